@@ -1,0 +1,151 @@
+// Package topology defines the versioned document that lists a cluster's
+// shards, hash ranges, seats and addresses. It does not say who leads.
+package topology
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/bits"
+	"net"
+	"regexp"
+	"slices"
+)
+
+const (
+	// Format is the version of the document's layout.
+	Format = 1
+	// Zones is the number of zones, and so of seats in a shard.
+	Zones = 3
+	// MaxShards is the most shards that a cluster can have.
+	MaxShards = 4096
+)
+
+// Zone is an index into Topology.Zones. Within a shard it also names a seat.
+type Zone int
+
+// Topology is one version of the document. It is never changed once shared.
+type Topology struct {
+	Format  int           `json:"format"`
+	Cluster string        `json:"cluster"`
+	Version uint64        `json:"version"`
+	Parent  string        `json:"parent,omitempty"` // Digest of the version before
+	Zones   [Zones]string `json:"zones"`
+	Shards  []Shard       `json:"shards"`
+	Routers []Router      `json:"routers"`
+}
+
+// Shard owns the key hashes from Start up to the next shard's Start.
+type Shard struct {
+	Start uint64      `json:"start,string"`
+	Seats [Zones]Seat `json:"seats"`
+}
+
+// Seat is a shard's place in one zone.
+type Seat struct {
+	Address string `json:"address"`
+	// Incarnation starts at 1 and rises when the seat moves to another machine.
+	Incarnation uint32 `json:"incarnation"`
+}
+
+// Router is where clients connect.
+type Router struct {
+	Zone    Zone   `json:"zone"`
+	Address string `json:"address"`
+}
+
+// EvenStart is the Start of shard i when n shards share the hashes equally.
+func EvenStart(i, n int) uint64 {
+	start, _ := bits.Div64(uint64(i), 0, uint64(n))
+	return start
+}
+
+// NodeName is the name of a seat's node, such as "node:3b".
+func (t *Topology) NodeName(shard int, zone Zone) string {
+	return fmt.Sprintf("node:%d%s", shard, t.Zones[zone])
+}
+
+// RouterName is the name of a router, such as "router:0".
+func RouterName(index int) string { return fmt.Sprintf("router:%d", index) }
+
+// ZoneNamed looks up a zone by its name.
+func (t *Topology) ZoneNamed(name string) (Zone, error) {
+	i := slices.Index(t.Zones[:], name)
+	if i < 0 {
+		return 0, fmt.Errorf("no zone %q: the zones are %v", name, t.Zones)
+	}
+	return Zone(i), nil
+}
+
+// Digest identifies this version's content.
+func (t *Topology) Digest() string {
+	encoded, err := json.Marshal(t)
+	if err != nil {
+		panic(err) // the document holds only strings and integers
+	}
+	sum := sha256.Sum256(encoded)
+	return hex.EncodeToString(sum[:])
+}
+
+var zoneName = regexp.MustCompile(`^[a-z][a-z0-9-]{0,31}$`)
+
+// Validate checks the document on its own, without regard to other versions.
+func (t *Topology) Validate() error {
+	switch {
+	case t.Format != Format:
+		return fmt.Errorf("format %d is not supported: this release reads format %d", t.Format, Format)
+	case t.Cluster == "" || t.Version == 0:
+		return errors.New("cluster and version must be set")
+	case (t.Version == 1) != (t.Parent == ""):
+		return errors.New("every version but the first must name its parent")
+	case len(t.Shards) == 0 || len(t.Shards) > MaxShards:
+		return fmt.Errorf("%d shards: a cluster has 1 to %d", len(t.Shards), MaxShards)
+	}
+	for i, name := range t.Zones {
+		if !zoneName.MatchString(name) || slices.Index(t.Zones[:], name) != i {
+			return fmt.Errorf("zone %q: names must differ and match %s", name, zoneName)
+		}
+	}
+	for i, shard := range t.Shards {
+		if (i == 0 && shard.Start != 0) || (i > 0 && shard.Start <= t.Shards[i-1].Start) {
+			return fmt.Errorf("shard %d: hash ranges must start at 0 and rise", i)
+		}
+	}
+	return t.validateProcesses()
+}
+
+func (t *Topology) validateProcesses() error {
+	owners := map[string]string{}
+	claim := func(name, address string) error {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if owner, taken := owners[address]; taken {
+			return fmt.Errorf("%s and %s share the address %s", owner, name, address)
+		}
+		owners[address] = name
+		return nil
+	}
+	for i, shard := range t.Shards {
+		for zone, seat := range shard.Seats {
+			name := t.NodeName(i, Zone(zone))
+			if seat.Incarnation == 0 {
+				return fmt.Errorf("%s: incarnation must be at least 1", name)
+			}
+			if err := claim(name, seat.Address); err != nil {
+				return err
+			}
+		}
+	}
+	for i, router := range t.Routers {
+		if router.Zone < 0 || router.Zone >= Zones {
+			return fmt.Errorf("%s: no zone %d", RouterName(i), router.Zone)
+		}
+		if err := claim(RouterName(i), router.Address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
