@@ -1,0 +1,121 @@
+// Package plan turns SQL text into a route. It does no I/O.
+//
+// A statement either gives the result that one PostgreSQL would give, or is
+// refused with SQLSTATE 0A000 and a hint. Every error is a *pgconn.PgError,
+// which may be shared and must not be changed.
+//
+// The extended protocol calls [Planner.Prepare] at Parse, again whenever the
+// [Scope] has changed, and [Plan.Route] at Bind. The simple protocol calls
+// [Planner.Split], and then [Planner.Plan] and [Statement.Route] for each
+// statement when its turn comes, since an earlier one may change the Scope.
+package plan
+
+// Kind says how a router must run a statement.
+type Kind uint8
+
+// The kinds of statement.
+const (
+	// Empty has only blanks and comments.
+	Empty Kind = iota
+	// Query is SELECT, VALUES, DML, or an EXPLAIN of one. It has a route.
+	Query
+	// Call is CALL or DO. It has a route.
+	Call
+	// Lock is LOCK TABLE. It has a route.
+	Lock
+	// Declare opens the cursor Name. Its route never has several shards.
+	Declare
+	// Fetch is FETCH or MOVE, and goes to the shard of the cursor Name.
+	Fetch
+	// Close closes the cursor Name, or every cursor if Name is empty.
+	Close
+	// DDL runs on every shard, in one transaction.
+	DDL
+	// Maintenance runs on every shard, outside a transaction if it is alone.
+	Maintenance
+
+	// Begin has Modes.
+	Begin
+	// Commit has Chain.
+	Commit
+	// Rollback has Chain.
+	Rollback
+	// Savepoint defines the savepoint Name.
+	Savepoint
+	// Release releases the savepoint Name.
+	Release
+	// RollbackTo returns to the savepoint Name.
+	RollbackTo
+	// SetTransaction has Modes. SET transaction_isolation and its like are one.
+	SetTransaction
+	// SetCharacteristics is SET SESSION CHARACTERISTICS, and has Modes.
+	SetCharacteristics
+	// SetConstraints must reach every shard that the transaction uses, now or later.
+	SetConstraints
+
+	// Set gives the setting Name a Value, and has Local. Its Tag is "SELECT"
+	// for a lone set_config(name, value, false), which returns a row.
+	Set
+	// Reset is RESET Name or SET Name TO DEFAULT, and has Local.
+	Reset
+	// ResetAll is RESET ALL.
+	ResetAll
+	// Show shows the setting Name, which is "all" for SHOW ALL.
+	Show
+	// Discard has the Name "all", "plans", "sequences" or "temp".
+	Discard
+	// Deallocate drops the prepared statement Name, or all if Name is empty.
+	Deallocate
+
+	// Status is SELECT zoneproof.status().
+	Status
+	// Switchover is SELECT zoneproof.switchover(Shard[, Zone]).
+	Switchover
+	// Vouch is SELECT zoneproof.vouch(Shard, Zone).
+	Vouch
+)
+
+// Plan is what the text of a statement says. It is shared, and never changes.
+type Plan struct {
+	Kind Kind
+	// Tag is the command tag without its counts, such as "START TRANSACTION"
+	// or "UPDATE". It is empty for DDL and Maintenance.
+	Tag string
+
+	// Writes is set if the statement certainly writes or locks.
+	Writes bool
+	// NoSnapshot is set if SET TRANSACTION may still follow the statement.
+	NoSnapshot bool
+	// Opaque is set if it runs user code that may use any table.
+	Opaque bool
+	// UnknownRelation is set if it names a relation that the catalog lacks.
+	// That counts as unsharded, so the catalog had better be current.
+	UnknownRelation bool
+	// KeyParams is set if Route reads parameters, and so needs their OIDs.
+	KeyParams bool
+
+	// Name is a setting (in lower case), savepoint, cursor or prepared statement.
+	Name string
+	// Value is a setting's value as set_config takes it.
+	Value string
+	// Local marks SET LOCAL.
+	Local bool
+	// Chain marks AND CHAIN.
+	Chain bool
+	Modes Modes
+
+	// Shard and Zone are the arguments of Switchover and Vouch.
+	Shard int
+	Zone  string
+
+	placement placement
+}
+
+// Modes are a transaction's modes, spelled as values of the settings
+// transaction_isolation, transaction_read_only and transaction_deferrable.
+// One that the statement doesn't give is empty.
+type Modes struct {
+	Isolation  string // such as "repeatable read"
+	ReadOnly   string // "on" or "off"
+	Deferrable string // "on" or "off"
+}
