@@ -1,0 +1,132 @@
+// Package config opens what every node and router starts from: a folder of
+// configuration, which init writes, and a folder of data, which is its own.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/creds"
+	"zoneproof/internal/link"
+	"zoneproof/internal/topology"
+)
+
+// Paths are the flags that nodes and routers share.
+type Paths struct {
+	// Config holds the process's credentials, which name it, and a topology.
+	Config string
+	// Data holds all that the process keeps on disk.
+	Data string
+	// Listen is the address to listen on. By default that is the port that the
+	// topology gives the process, on every interface. A process dials from the
+	// address that it listens on.
+	Listen string
+}
+
+// Process is an opened configuration.
+type Process struct {
+	Paths
+	Identity *creds.Identity
+	Topology *topology.Store
+	Listener net.Listener
+	Endpoint *link.Endpoint
+	Log      *slog.Logger
+
+	// Zone is the process's zone, and Index its shard or its router number.
+	Zone  topology.Zone
+	Index int
+
+	lock *os.File
+}
+
+// Kind is the sort of process that credentials are for.
+type Kind string
+
+// The kinds of process.
+const (
+	Node   Kind = "node"
+	Router Kind = "router"
+)
+
+// Open locks the data folder, loads the configuration, and starts to listen.
+func Open(kind Kind, paths Paths, log *slog.Logger) (_ *Process, err error) {
+	p := &Process{Paths: paths}
+	if p.Identity, err = creds.Load(paths.Config); err != nil {
+		return nil, err
+	}
+	p.Log = log.With("process", p.Identity.Name())
+	if p.lock, err = lockDir(paths.Data); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, p.lock.Close())
+		}
+	}()
+	if p.Topology, err = topology.OpenStore(paths.Config, paths.Data, p.Log); err != nil {
+		return nil, err
+	}
+	address, err := p.locate(kind)
+	if err != nil {
+		return nil, err
+	}
+	if p.Listen == "" {
+		_, port, _ := net.SplitHostPort(address) // the topology is valid
+		p.Listen = ":" + port
+	}
+	local, err := net.ResolveTCPAddr("tcp", p.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	if p.Listener, err = net.ListenTCP("tcp", local); err != nil {
+		return nil, err
+	}
+	p.Endpoint = link.NewEndpoint(p.Identity, local.IP)
+	return p, nil
+}
+
+// locate finds the process in the topology, and returns its address there.
+func (p *Process) locate(kind Kind) (string, error) {
+	t, _ := p.Topology.Current()
+	name := p.Identity.Name()
+	for i, router := range t.Routers {
+		if kind == Router && name == topology.RouterName(i) {
+			p.Index, p.Zone = i, router.Zone
+			return router.Address, nil
+		}
+	}
+	for i, shard := range t.Shards {
+		for zone, seat := range shard.Seats {
+			if kind == Node && name == t.NodeName(i, topology.Zone(zone)) {
+				p.Index, p.Zone = i, topology.Zone(zone)
+				return seat.Address, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("the credentials in %s are for %s, which is not a %s of the topology", p.Config, name, kind)
+}
+
+func lockDir(path string) (*os.File, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", path, err), dir.Close())
+	}
+	return dir, nil
+}
+
+// Close stops listening and unlocks the data folder.
+func (p *Process) Close() error {
+	_ = p.Listener.Close() // whoever served it has usually closed it
+	return p.lock.Close()
+}

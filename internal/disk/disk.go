@@ -1,0 +1,53 @@
+// Package disk keeps small documents so that a crash leaves the old or the new.
+package disk
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// WriteJSON replaces the file at path, and returns once that is durable.
+func WriteJSON(path string, document any) error {
+	encoded, err := json.MarshalIndent(document, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	dir := filepath.Dir(path)
+	if err := renameio.WriteFile(path, append(encoded, '\n'), 0o600, renameio.WithTempDir(dir)); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return SyncDir(dir)
+}
+
+// ReadJSON reads a document whose "format" field must be the given version.
+func ReadJSON(path string, format int, document any) error {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var header struct{ Format int }
+	if err := json.Unmarshal(encoded, &header); err != nil {
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	if header.Format != format {
+		return fmt.Errorf("%s has format %d: this release reads format %d", path, header.Format, format)
+	}
+	if err := json.Unmarshal(encoded, document); err != nil {
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return nil
+}
+
+// SyncDir makes a folder's creations, renames and removals durable.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

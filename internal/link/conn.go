@@ -1,0 +1,219 @@
+package link
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Kind says which message a frame holds. The link keeps 254 and 255 for itself.
+type Kind byte
+
+const (
+	kindPing Kind = 254
+	kindPong Kind = 255
+)
+
+const (
+	// MaxFrameBytes bounds one message.
+	MaxFrameBytes = 80 << 20
+	// A frame is a big-endian length, a kind, and that many bytes of CBOR.
+	headerBytes    = 5
+	maxQueuedBytes = 512 << 20
+	readBytes      = 16 << 10
+	// Larger buffers are dropped after use, so that idle links stay small.
+	keptBytes = 256 << 10
+)
+
+// ErrBacklog ends a connection whose peer reads too slowly.
+var ErrBacklog = errors.New("too much is queued for the peer")
+
+// Strings carry SQL in the client's encoding, so they need not be UTF-8.
+var decoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32}.DecMode()
+
+// Frame is one received message. It is valid until the next Receive.
+type Frame struct {
+	Kind Kind
+	body []byte
+}
+
+// Decode copies the message into v.
+func (f Frame) Decode(v any) error {
+	if err := decoder.Unmarshal(f.body, v); err != nil {
+		return fmt.Errorf("decode message of kind %d: %w", f.Kind, err)
+	}
+	return nil
+}
+
+// Conn carries frames in both directions. Any goroutine may send. One
+// goroutine must keep calling Receive, and must not block between calls, since
+// pings are answered there.
+type Conn struct {
+	raw      net.Conn
+	reader   *bufio.Reader
+	body     bytes.Buffer
+	received atomic.Uint64
+	watch    watch
+
+	wake chan struct{}
+	done chan struct{}
+
+	mu     sync.Mutex
+	queued *bytes.Buffer
+	err    error
+}
+
+// New takes over a connection. Close releases it.
+func New(raw net.Conn) *Conn {
+	c := &Conn{raw: raw, queued: new(bytes.Buffer), wake: make(chan struct{}, 1), done: make(chan struct{})}
+	c.reader = bufio.NewReaderSize(countingReader{c}, readBytes)
+	go c.write()
+	return c
+}
+
+// Send queues a message and never blocks. Messages arrive in order, or the
+// connection ends; a message past MaxFrameBytes ends it too.
+func (c *Conn) Send(kind Kind, message any) {
+	if err := c.enqueue(kind, message); err != nil {
+		c.Fail(err)
+	}
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Conn) enqueue(kind Kind, message any) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err != nil {
+		return nil
+	}
+	start := c.queued.Len()
+	if start > maxQueuedBytes {
+		return ErrBacklog
+	}
+	c.queued.Write([]byte{0, 0, 0, 0, byte(kind)})
+	err := cbor.MarshalToBuffer(message, c.queued)
+	size := c.queued.Len() - start - headerBytes
+	if err == nil && size > MaxFrameBytes {
+		err = errTooLarge(size)
+	}
+	if err != nil {
+		c.queued.Truncate(start)
+		return fmt.Errorf("encode message of kind %d: %w", kind, err)
+	}
+	binary.BigEndian.PutUint32(c.queued.Bytes()[start:], uint32(size))
+	return nil
+}
+
+func errTooLarge(size int) error {
+	return fmt.Errorf("%d bytes is past the limit of %d", size, MaxFrameBytes)
+}
+
+// write sends whatever was queued while the last write was under way.
+func (c *Conn) write() {
+	batch := new(bytes.Buffer)
+	for {
+		select {
+		case <-c.wake:
+		case <-c.done:
+			return
+		}
+		c.mu.Lock()
+		batch, c.queued = c.queued, batch
+		c.mu.Unlock()
+		if _, err := batch.WriteTo(c.raw); err != nil {
+			c.Fail(err)
+			return
+		}
+		recycle(batch)
+	}
+}
+
+func recycle(buffer *bytes.Buffer) {
+	if buffer.Cap() > keptBytes {
+		*buffer = bytes.Buffer{}
+	}
+	buffer.Reset()
+}
+
+// Receive waits for the next message. After an error the connection is closed.
+func (c *Conn) Receive() (Frame, error) {
+	for {
+		frame, err := c.read()
+		if err == nil && frame.Kind < kindPing {
+			return frame, nil
+		}
+		if err == nil {
+			err = c.answer(frame)
+		}
+		if err != nil {
+			c.Fail(err)
+			return Frame{}, c.Err()
+		}
+	}
+}
+
+func (c *Conn) read() (Frame, error) {
+	recycle(&c.body)
+	header, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return Frame{}, err
+	}
+	size, kind := int(binary.BigEndian.Uint32(header)), Kind(header[4])
+	if size > MaxFrameBytes {
+		return Frame{}, errTooLarge(size)
+	}
+	c.body.Grow(headerBytes + size)
+	whole := c.body.AvailableBuffer()[:headerBytes+size]
+	_, err = io.ReadFull(c.reader, whole)
+	return Frame{Kind: kind, body: whole[headerBytes:]}, err
+}
+
+type countingReader struct{ *Conn }
+
+func (r countingReader) Read(p []byte) (int, error) {
+	n, err := r.raw.Read(p)
+	r.received.Add(uint64(n))
+	return n, err
+}
+
+// Received counts the bytes read so far, pongs included.
+func (c *Conn) Received() uint64 { return c.received.Load() }
+
+// Fail closes the connection for a reason, unless it is closed already.
+func (c *Conn) Fail(reason error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.err == nil {
+		c.err = reason
+		close(c.done)
+		_ = c.raw.Close() // nothing more is wanted from it
+	}
+}
+
+// Close ends the connection, dropping what is still queued.
+func (c *Conn) Close() error {
+	c.Fail(net.ErrClosed)
+	return nil
+}
+
+// Done is closed when the connection has ended.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Err says why the connection ended, or is nil.
+func (c *Conn) Err() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.err
+}

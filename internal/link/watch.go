@@ -1,0 +1,98 @@
+package link
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	checkInterval = 50 * time.Millisecond
+	// SilenceLimit is how long a watched peer may say nothing, beyond the
+	// link's round trip.
+	SilenceLimit = 300 * time.Millisecond
+	// A round trip above this is measured again at each check, so that one slow
+	// answer doesn't blunt the watch for long.
+	slowRoundTrip = 20 * time.Millisecond
+	maxRoundTrip  = 5 * time.Second
+)
+
+// ErrSilent ends a watched connection whose peer stopped answering.
+var ErrSilent = errors.New("the peer has gone silent")
+
+var processStart = time.Now()
+
+// watch measures silence in checks made rather than in time passed, so that a
+// pause of this process is not held against the peer.
+type watch struct {
+	roundTrip atomic.Int64
+
+	mu       sync.Mutex
+	watchers int
+	checking bool
+	seen     uint64
+	silence  time.Duration
+}
+
+// Watch says that something now depends on the peer. Until the matching
+// Unwatch, a quiet peer is pinged, and a silent one ends the connection with
+// ErrSilent. A link that nobody watches sends nothing.
+func (c *Conn) Watch() {
+	w := &c.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.watchers++
+	if !w.checking {
+		w.checking, w.seen, w.silence = true, c.Received(), 0
+		time.AfterFunc(checkInterval, c.check)
+	}
+}
+
+// Unwatch undoes one Watch.
+func (c *Conn) Unwatch() {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	c.watch.watchers--
+}
+
+func (c *Conn) check() {
+	w := &c.watch
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.watchers == 0 || c.Err() != nil {
+		w.checking = false
+		return
+	}
+	w.silence += checkInterval
+	if received := c.Received(); received != w.seen {
+		w.seen, w.silence = received, 0
+	}
+	roundTrip := c.RoundTrip()
+	if w.silence >= SilenceLimit+roundTrip.Round(checkInterval) {
+		c.Fail(ErrSilent)
+	} else if w.silence > 0 || roundTrip > slowRoundTrip {
+		c.Ping()
+	}
+	time.AfterFunc(checkInterval, c.check)
+}
+
+// Ping makes the peer send something, and measures the round trip. Both ends
+// should ping a new link once, so that a slow network isn't taken for silence.
+func (c *Conn) Ping() { c.Send(kindPing, time.Since(processStart)) }
+
+// RoundTrip is the time that the last answered ping took.
+func (c *Conn) RoundTrip() time.Duration { return time.Duration(c.watch.roundTrip.Load()) }
+
+func (c *Conn) answer(frame Frame) error {
+	var sent time.Duration
+	if err := frame.Decode(&sent); err != nil {
+		return err
+	}
+	if frame.Kind == kindPing {
+		c.Send(kindPong, sent)
+	} else {
+		c.watch.roundTrip.Store(int64(min(max(time.Since(processStart)-sent, 0), maxRoundTrip)))
+	}
+	return nil
+}

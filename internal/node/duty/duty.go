@@ -1,0 +1,87 @@
+// Package duty is the seam between a node's two halves: the seat, which
+// replicates and elects, and the server, which runs routers' requests.
+package duty
+
+import (
+	"context"
+	"errors"
+
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// ErrEnded says that the epoch, or the run of PostgreSQL, is over for this node.
+var ErrEnded = errors.New("this node no longer leads the epoch")
+
+// Seat is what the server needs of the seat.
+type Seat interface {
+	// Current returns what the node may do now, and a channel that is closed
+	// when that changes. It is cheap enough to call for every request.
+	Current() (*Duty, <-chan struct{})
+	Report() wire.Report
+	Vouch(ctx context.Context) error
+	// Switchover checkpoints, calls drain, stops PostgreSQL and resigns.
+	Switchover(ctx context.Context, request wire.Switchover, drain Drain) error
+}
+
+// Drain holds new transactions and waits for the open ones to pass the gate.
+// If ctx ends first it lifts the hold and fails. Otherwise resume lifts it.
+type Drain func(ctx context.Context) (resume func(), err error)
+
+// Duty is one unchanging view of the seat.
+type Duty struct {
+	// Status has all but Catalog, Topology and Orphans, which others fill in.
+	Status wire.Status
+	// Postgres ends with this run of PostgreSQL, and is nil while none accepts
+	// connections. Backends survive a promotion, and nothing else.
+	Postgres context.Context
+	// At most one of these is set.
+	Primary Primary
+	Replica Replica
+}
+
+// Primary is the right to serve one established epoch.
+type Primary interface {
+	Epoch() wal.Epoch
+	// Done is closed when the right ends.
+	Done() <-chan struct{}
+	// Pass is the gate (rule 1). Call it after reading bytes from PostgreSQL, and
+	// release them when it calls back with no error. It calls back once, from
+	// another goroutine or at once, and in the order of the calls; the callback
+	// must not block. The only error is ErrEnded.
+	Pass(release func(durable wal.LSN, err error))
+	// Durable is a position that two zones hold.
+	Durable() wal.LSN
+	// Messages reads the WAL from a past durable position up to another, and
+	// yields the transactional logical messages with the given prefix. It fails
+	// if any of that WAL is gone.
+	Messages(ctx context.Context, from, to wal.LSN, prefix string, yield func(wal.Message)) error
+}
+
+// Replica is the right to serve reads of one primary's history (rule 3).
+type Replica interface {
+	// Done is closed when the right ends: before the node takes WAL from another
+	// primary, and before it is promoted.
+	Done() <-chan struct{}
+	// Readable says that the right still holds and that the copy is under 4 s
+	// stale. Check it before each statement, and again before releasing bytes.
+	Readable() bool
+	// Await waits until the copy has replayed up to lsn.
+	Await(ctx context.Context, lsn wal.LSN) error
+}
+
+// Wait passes the gate and blocks until then.
+func Wait(ctx context.Context, primary Primary) (wal.LSN, error) {
+	type verdict struct {
+		durable wal.LSN
+		err     error
+	}
+	passed := make(chan verdict, 1)
+	primary.Pass(func(durable wal.LSN, err error) { passed <- verdict{durable, err} })
+	select {
+	case v := <-passed:
+		return v.durable, v.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+)
+
+// Call asks a node for one thing outside any stream. Exactly one of its
+// pointers is set. Every call may be repeated, no admission limit delays it,
+// and what a primary answers has passed the gate.
+type Call struct {
+	ID uint64
+
+	Catalog    *GetCatalog `cbor:",omitempty"` // any node that serves reads
+	Resolve    *Resolve    `cbor:",omitempty"`
+	Decide     *Decision   `cbor:",omitempty"` // record it unless one exists; answer the one recorded
+	Finish     *Decision   `cbor:",omitempty"` // commit or roll back what is prepared, if it still is
+	Forget     *Decision   `cbor:",omitempty"` // drop the record, once every participant has finished
+	Switchover *Switchover `cbor:",omitempty"`
+	Inspect    *Inspect    `cbor:",omitempty"` // any node
+	Vouch      *Vouch      `cbor:",omitempty"` // any node
+}
+
+// Answer ends a call.
+type Answer struct {
+	ID uint64
+	// Unavailable says that this node can't answer now: ask the current primary.
+	Unavailable bool `cbor:",omitempty"`
+	// Error is a refusal in words for the operator.
+	Error string `cbor:",omitempty"`
+
+	Catalog *catalog.Catalog `cbor:",omitempty"`
+	Fate    Fate             `cbor:",omitempty"` // for Resolve and Decide
+	// Output is the Data of a committed request, if it was kept with its tag.
+	Output  []byte  `cbor:",omitempty"`
+	Durable wal.LSN `cbor:",omitempty"` // covers what Resolve found or Finish did
+	Report  *Report `cbor:",omitempty"`
+}
+
+// GetCatalog asks for the shard's catalog.
+type GetCatalog struct{}
+
+// Resolve asks the primary whether a tagged commit was applied (rule 12). The
+// router sends it only once the link or the epoch of that request has ended, or
+// the request has ended as InDoubt.
+type Resolve struct {
+	Tag Tag
+	// Since is a durable position that the router knew before it sent the request.
+	Since wal.LSN
+}
+
+// Fate is what became of a transaction.
+type Fate uint8
+
+// The fates of a transaction.
+const (
+	Unknown Fate = iota
+	Applied
+	NotApplied
+)
+
+// Decision is the outcome of a transaction across shards (rule 16).
+type Decision struct {
+	GID    string
+	Commit bool
+}
+
+// Switchover asks a primary to hand its shard over. It is answered once the
+// node has resigned, or has postponed the handover.
+type Switchover struct {
+	// Epoch is the one to end, so that a repeated call ends no other.
+	Epoch wal.Epoch
+	// To is the successor, or nil for the best placed replica.
+	To *topology.Zone
+}
+
+// Inspect asks for a Report.
+type Inspect struct{}
+
+// Vouch declares the node's disk current (rule 10).
+type Vouch struct{}

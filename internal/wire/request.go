@@ -1,0 +1,244 @@
+// Package wire defines what a router and a node say to each other over a
+// link.Queries connection, whose purpose carries this format's version.
+//
+// The router dials, and sends Hello. The node sends its Status at once, and
+// again whenever it changes. After that the link carries streams and calls.
+//
+// A stream is one transaction on one shard. The router numbers it, opens it with
+// its first Request, and has one Request on it outstanding at a time. The node
+// answers each Request with Replies, the last of which has an Outcome. When the
+// link ends, the node ends the backends of all its streams.
+package wire
+
+import (
+	"time"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/wal"
+)
+
+// The kinds of frame, each named after the type that it holds.
+const (
+	KindHello   link.Kind = iota + 1 // to the node
+	KindStatus                       // to the router
+	KindRequest                      // to the node
+	KindReply                        // to the router
+	KindCredit                       // to the node
+	KindCancel                       // to the node
+	KindCall                         // to the node
+	KindAnswer                       // to the router
+)
+
+const (
+	// MaxMessageBytes bounds one PostgreSQL message in either direction, and
+	// the steps of one Request together.
+	MaxMessageBytes = 64 << 20
+	// WindowBytes is how much Data of one Request a node sends before it waits
+	// for Credit. It may overshoot by one Reply.
+	WindowBytes = 256 << 10
+)
+
+// Hello opens a link.
+type Hello struct {
+	// Run is random for each start of the router, and Attempt counts its links
+	// to this node. A node answers nothing on a link until it has closed that
+	// Run's earlier links and their backends have ended, and it refuses a link
+	// that is older than one it has seen. So no request outlives its link.
+	Run     uint64
+	Attempt uint64
+}
+
+// StreamID names a stream within its link. It is never used again.
+type StreamID uint64
+
+// Tag names one attempt to commit. It is random, so nobody else can emit it.
+type Tag [16]byte
+
+// Request runs steps in a stream's transaction, and may then end it. Steps stop
+// at the first error. If End is not Stay, the stream is over whatever happens,
+// and an error means that the transaction was rolled back.
+type Request struct {
+	_      struct{} `cbor:",toarray"`
+	Stream StreamID
+	// Open is set on a stream's first request only.
+	Open *Open
+	// Catalog is the version that routed the steps. It must equal the shard's
+	// once they hold their locks, or the outcome is WrongCatalog.
+	Catalog uint64
+	Steps   []Step
+	End     End
+	// Tag is written to the WAL just before a Commit that has written.
+	Tag Tag
+	// GID names the transaction for Prepare.
+	GID string
+}
+
+// Open says how a stream's transaction must run.
+type Open struct {
+	_ struct{} `cbor:",toarray"`
+	// Epoch is the only epoch in which the stream may run on a primary. Zero
+	// asks for a replica read instead, which only a fresh replica runs.
+	Epoch wal.Epoch
+	// After is how far a replica must have replayed. It waits briefly for that.
+	After wal.LSN
+	Role  string
+	// Settings are the session's, in order. All else is at its default.
+	Settings []Setting
+	// Begin is the client's BEGIN with its options. It is empty for an implicit
+	// transaction, for which the node begins a block itself if it needs one.
+	Begin string
+	// Key is the hash of the key that routed the first statement, if Scope is OneKey.
+	Key   uint64
+	Scope Scope
+	// Waited is how long the router has held the request. Oldest goes first.
+	Waited time.Duration
+	// Patience is how much longer it may wait for a backend before Overloaded.
+	Patience time.Duration
+	// IdleLockTimeout is how long the transaction may sit idle while it blocks
+	// another. Zero is no limit.
+	IdleLockTimeout time.Duration
+}
+
+// Scope says which of a node's budgets a stream draws on.
+type Scope uint8
+
+// The scopes of a stream.
+const (
+	NoKey      Scope = iota
+	OneKey           // capped for each key
+	ManyShards       // part of a statement that goes to several shards
+)
+
+// Setting is a name and a value as set_config takes them.
+type Setting struct {
+	_           struct{} `cbor:",toarray"`
+	Name, Value string
+}
+
+// Step is one message of the client, made independent of its session. A step
+// that succeeds ends in exactly one of the messages that its Op lists.
+type Step struct {
+	_  struct{} `cbor:",toarray"`
+	Op Op
+	// SQL is one statement, for Query, Describe and Bind. The node prepares it
+	// on whichever backend it uses, and hides that from the output.
+	SQL        string
+	ParamTypes []uint32
+	Portal     string
+	// Values is a Bind message after its two names: formats and parameters.
+	Values  []byte
+	MaxRows uint32
+	Flags   StepFlags
+}
+
+// Op is what a step does.
+type Op uint8
+
+// Each op with its output. Notices may come anywhere in it.
+const (
+	Query          Op = iota // [RowDescription DataRow...] CommandComplete or EmptyQueryResponse
+	Describe                 // ParameterDescription, then RowDescription or NoData
+	Bind                     // BindComplete
+	DescribePortal           // RowDescription or NoData
+	Execute                  // DataRow..., then CommandComplete, EmptyQueryResponse or PortalSuspended
+	ClosePortal              // CloseComplete
+)
+
+// StepFlags is what the router's parser knows of a statement. None of it is
+// trusted for durability.
+type StepFlags uint8
+
+const (
+	// Writes marks a statement that is expected to write or lock rows.
+	Writes StepFlags = 1 << iota
+	// NoSnapshot marks a statement, such as SET or SAVEPOINT, after which the
+	// node must take no snapshot on the client's behalf.
+	NoSnapshot
+	// NeedsBlock marks CALL and DO, which must not be able to commit inside.
+	NeedsBlock
+	// Unkeyed marks a statement that runs users' code and names no key. It
+	// fails with 0A000 if it touches a sharded table.
+	Unkeyed
+	// DDL marks a change of schema or roles that the router sends to every
+	// shard. The node allows it, and raises the catalog version once for the
+	// transaction. DDL without the flag is refused by PostgreSQL.
+	DDL
+	// Maintenance marks VACUUM or ANALYZE: a stream's only step, run outside
+	// any transaction block. It is safe to run twice.
+	Maintenance
+)
+
+// End says what follows a request's steps.
+type End uint8
+
+// The ends of a request. The node sends no CommandComplete for any of them.
+const (
+	Stay End = iota
+	Commit
+	Rollback
+	Prepare
+)
+
+// Reply carries a request's output: whole PostgreSQL messages as the client
+// should see them, with no ReadyForQuery. All of it has passed the gate, or is
+// provisional under rule 1.
+type Reply struct {
+	_       struct{} `cbor:",toarray"`
+	Stream  StreamID
+	Data    []byte
+	Outcome Outcome
+	// Wrote says that the transaction has written or locked rows so far.
+	Wrote bool
+	// Durable, from a primary, is a position that two zones hold. After a
+	// Commit it covers that commit.
+	Durable wal.LSN
+	// Reason explains an Outcome from Aborted onward to the client.
+	Reason string
+}
+
+// Outcome ends a request.
+type Outcome uint8
+
+// The outcomes. From Aborted onward the stream is over.
+const (
+	// More says that further replies follow.
+	More Outcome = iota
+	// Done says that every step and the End succeeded.
+	Done
+	// Failed says that Data ends in the application's own ErrorResponse. After
+	// Stay, the stream remains open with its transaction in the failed state.
+	Failed
+	// Aborted says that the transaction was not applied and never will be. A
+	// node may also send it for an idle stream, unasked.
+	Aborted
+	// InDoubt says that Commit or Prepare reached PostgreSQL, that the backend
+	// has ended, and that the node can't tell the result.
+	InDoubt
+	// WrongCatalog is Aborted, because Request.Catalog is not the shard's.
+	WrongCatalog
+	// NeedsPrimary is Aborted, because a replica was stale, was behind
+	// Open.After, met a recovery conflict, or was asked to write.
+	NeedsPrimary
+	// Unavailable says that nothing ran: the node doesn't lead Open.Epoch, is
+	// holding new transactions, or its gate has stalled. Wait and send again.
+	Unavailable
+	// Overloaded says that nothing ran, since no backend came free in time.
+	Overloaded
+)
+
+// Credit tells the node that the client has taken some of a stream's Data. It
+// is needed only for replies whose outcome is More.
+type Credit struct {
+	_      struct{} `cbor:",toarray"`
+	Stream StreamID
+	Bytes  int
+}
+
+// Cancel interrupts a stream's outstanding request, which still gets its true
+// outcome. It never reaches another stream's statement.
+type Cancel struct {
+	Stream StreamID
+	// Abandon also ends the stream and discards its output. The outcome is then
+	// Aborted, unless it was too late for that.
+	Abandon bool
+}

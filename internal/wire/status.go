@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"time"
+
+	"zoneproof/internal/wal"
+)
+
+// Role is what a node does for its shard.
+type Role string
+
+// The roles. No node says Down of itself: that is what others say of it.
+const (
+	Primary Role = "primary" // leads an established epoch
+	Replica Role = "replica" // holds a proven copy
+	Joining Role = "joining" // starting, rebuilding or catching up
+	Down    Role = "down"
+)
+
+// Status is what routers need to route. Among nodes that say Primary, the
+// highest epoch wins.
+type Status struct {
+	Role Role
+	// Epoch is the one that a Primary leads, or the last that a Replica followed.
+	Epoch wal.Epoch
+	// Admitting says that a primary takes new streams.
+	Admitting bool
+	// Fresh says that a replica is at most 1 s stale.
+	Fresh bool
+	// Durable is a recent position that two zones hold. It is sent again after
+	// every few megabytes, to keep Resolve's search short.
+	Durable wal.LSN
+	// Catalog is the newest version that the node knows to be durable.
+	Catalog uint64
+	// Topology is the version of the node's topology.
+	Topology uint64
+	// Orphans are prepared transactions whose router may be gone. Any router
+	// that sees one settles it.
+	Orphans []string
+}
+
+// Report is a node's account of itself for an operator.
+type Report struct {
+	Role     Role         `json:"role"`
+	Epoch    wal.Epoch    `json:"epoch"`
+	Position wal.Position `json:"position"`
+	// Staleness is a replica's, if it has ever been fresh.
+	Staleness time.Duration `json:"staleness_ns,omitempty"`
+	// CaughtUp says that a replica is fresh and acknowledges writes.
+	CaughtUp bool `json:"caught_up"`
+	// Whole says that a primary has two such replicas, neither lagging.
+	Whole bool `json:"whole"`
+	// Why says what the node is waiting for, and what would end the wait.
+	Why string `json:"why,omitempty"`
+}
