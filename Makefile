@@ -1,0 +1,27 @@
+# Each target does its own set-up: see docs/install.md.
+
+# A package that starts clusters wants about four cores to itself.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+PACKAGES ?= ./...
+
+.PHONY: build test demo lint postgres clean
+
+build: postgres
+	go build -o bin/zoneproof ./cmd/zoneproof
+
+test: postgres
+	go test -p $(TEST_JOBS) -timeout 20m $(TEST_FLAGS) $(PACKAGES)
+
+demo: build
+	bin/zoneproof dev demo
+
+lint:
+	go vet $(PACKAGES)
+	bin=$$(scripts/conda-install lint golangci-lint golangci-lint=2.12) && "$$bin/golangci-lint" run $(PACKAGES)
+	bin=$$(scripts/conda-install shellcheck shellcheck shellcheck) && "$$bin/shellcheck" scripts/* .ci/run
+
+postgres:
+	@scripts/postgres-bin >/dev/null
+
+clean:
+	rm -rf bin
