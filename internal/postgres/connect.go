@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// These ports only name sockets in runDir.
+const (
+	serverPort   = 5432
+	upstreamPort = 5433
+	sourcePort   = 5434
+)
+
+func socketName(port int) string { return fmt.Sprintf("%s/.s.PGSQL.%d", runDir, port) }
+
+// conninfo leads a program to one of the sockets.
+func (w *Workspace) conninfo(port int) string {
+	return fmt.Sprintf("host=%s port=%d user=%s dbname=%s application_name=%s",
+		w.ProgramPath(runDir), port, Superuser, Database, w.label)
+}
+
+// Dial opens a raw connection to this PostgreSQL.
+func (i *Instance) Dial(ctx context.Context) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "unix", i.ws.ShortPath(socketName(serverPort)))
+}
+
+// Connect opens a session in Database, with params as start-up parameters.
+// Superuser's sessions ignore all defaults set for the database (see pinSettings).
+func (i *Instance) Connect(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error) {
+	return connect(ctx, i.Dial, Database, role, params)
+}
+
+func connect(ctx context.Context, dial Source, database, role string, params map[string]string) (*pgconn.PgConn, error) {
+	// Spelled out, so that PG* variables in the node's environment change nothing.
+	config, err := pgconn.ParseConfig("host=/ port=5432 user=none password=none passfile=/dev/null sslmode=disable " +
+		"connect_timeout=0 target_session_attrs=any")
+	if err != nil {
+		return nil, err
+	}
+	config.Database, config.User = database, role
+	config.RuntimeParams = map[string]string{}
+	maps.Copy(config.RuntimeParams, params)
+	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) }
+	return pgconn.ConnectConfig(ctx, config)
+}
+
+// execute runs statements in a session of their own, as Superuser.
+func execute(ctx context.Context, dial Source, database string, statements ...string) error {
+	conn, err := connect(ctx, dial, database, Superuser, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	for _, statement := range statements {
+		if err := conn.Exec(ctx, statement).Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListenUpstream opens the socket from which this PostgreSQL asks for WAL.
+//
+// A walreceiver connects only once all local WAL is replayed, and waits for an
+// answer without limit. Listen before each Start, or it will retry every
+// millisecond; and close the last run's listener first, whose backlog may hold
+// a connection that says nothing about this run.
+func (i *Instance) ListenUpstream() (net.Listener, error) { return i.listen(upstreamPort) }
+
+func (i *Instance) listen(port int) (net.Listener, error) {
+	name := socketName(port)
+	if err := i.remove(name); err != nil {
+		return nil, err
+	}
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Net: "unix", Name: i.ws.ShortPath(name)})
+	if err != nil {
+		return nil, err
+	}
+	// By the time of a late Close, the path may name a newer socket.
+	listener.SetUnlinkOnClose(false)
+	if err := i.ws.handOver(name); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}

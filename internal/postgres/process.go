@@ -1,0 +1,171 @@
+package postgres
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Process is a PostgreSQL program and everything that it has started.
+type Process struct {
+	cmd    *exec.Cmd
+	output tail
+	done   chan struct{}
+	err    error // set before done closes
+}
+
+// Spawn starts a program of the workspace's PostgreSQL. The program takes
+// nothing from this process's environment, and dies with this process.
+func (w *Workspace) Spawn(program string, args ...string) (*Process, error) {
+	dir, err := os.Open(w.path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = dir.Close() }()
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = writer.Close() }()
+
+	p := &Process{done: make(chan struct{}), cmd: &exec.Cmd{
+		Path:        filepath.Join(w.bin, program),
+		Args:        append([]string{filepath.Join(w.bin, program)}, args...),
+		Env:         []string{"PATH=" + w.bin + ":/usr/bin:/bin", "LC_ALL=C", "TZ=UTC"},
+		Dir:         "/",
+		Stdout:      writer,
+		Stderr:      writer,
+		ExtraFiles:  []*os.File{dir},
+		SysProcAttr: &syscall.SysProcAttr{Credential: w.owner, Setpgid: true, Pdeathsig: syscall.SIGKILL},
+	}}
+	started := make(chan error)
+	go p.supervise(reader, w.log.With("program", program), started)
+	if err := <-started; err != nil {
+		return nil, fmt.Errorf("start %s: %w", program, err)
+	}
+	return p, nil
+}
+
+func (p *Process) supervise(output *os.File, log *slog.Logger, started chan<- error) {
+	defer close(p.done)
+	defer func() { _ = output.Close() }()
+	// Pdeathsig fires when the thread that forked ends, so keep that thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	err := p.cmd.Start()
+	started <- err
+	if err != nil {
+		return
+	}
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		p.output.drain(output, log)
+	}()
+	err = p.cmd.Wait()
+	killOrphans(output, drained)
+	if err != nil {
+		p.err = fmt.Errorf("%s: %w: %s", filepath.Base(p.cmd.Path), err, strings.TrimSpace(p.output.String()))
+	}
+}
+
+// Done is closed once the program and all its descendants are gone.
+func (p *Process) Done() <-chan struct{} { return p.done }
+
+// Wait returns once the program is gone. If ctx ends first, it kills it.
+func (p *Process) Wait(ctx context.Context) error {
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		p.Kill()
+		return ctx.Err()
+	}
+}
+
+// Signal signals the program alone. That it has ended is no error.
+func (p *Process) Signal(signal syscall.Signal) error {
+	if err := p.cmd.Process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
+		return err
+	}
+	return nil
+}
+
+// Kill ends the program and its descendants at once, and waits until they are gone.
+func (p *Process) Kill() {
+	// Stopped, it can neither fork nor reap, so its children's ids hold.
+	if p.cmd.Process.Signal(syscall.SIGSTOP) == nil {
+		killDescendants(p.cmd.Process.Pid)
+		_ = p.Signal(syscall.SIGKILL)
+	}
+	<-p.done
+}
+
+// poll calls try until it succeeds or fails, or ctx or the program ends. It
+// starts at intervals of a millisecond, and slows down as the wait grows.
+func (p *Process) poll(ctx context.Context, try func() (bool, error)) error {
+	for start := time.Now(); ; {
+		if ok, err := try(); ok || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(min(time.Millisecond+time.Since(start)/50, 50*time.Millisecond)):
+		case <-p.done:
+			return errors.Join(ErrExited, p.err)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ErrExited says that PostgreSQL ended while it was being waited for.
+var ErrExited = errors.New("PostgreSQL has exited")
+
+// tail keeps the end of a program's output, for error messages.
+type tail struct {
+	mu   sync.Mutex
+	text string
+}
+
+const tailBytes = 4 << 10
+
+func (t *tail) String() string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.text
+}
+
+// drain logs each line until every writer has closed the pipe.
+func (t *tail) drain(pipe *os.File, log *slog.Logger) {
+	for reader := bufio.NewReaderSize(pipe, tailBytes); ; {
+		piece, _, err := reader.ReadLine()
+		if err != nil {
+			return
+		}
+		line := string(piece)
+		t.mu.Lock()
+		t.text += line + "\n"
+		t.text = t.text[max(0, len(t.text)-tailBytes):]
+		t.mu.Unlock()
+		log.Log(context.Background(), levelOf(line), line)
+	}
+}
+
+// levelOf hides routine lines. A FATAL only ends one connection, and whatever
+// ends the server is reported through its exit.
+func levelOf(line string) slog.Level {
+	if strings.Contains(line, "PANIC:") {
+		return slog.LevelError
+	}
+	return slog.LevelDebug
+}

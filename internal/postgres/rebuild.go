@@ -1,0 +1,169 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os/exec"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Source opens a raw connection to the primary's PostgreSQL.
+type Source func(context.Context) (net.Conn, error)
+
+// Copy takes a base backup, with the WAL that makes it consistent, and keeps it
+// beside the current data until Adopt or the next Open. PostgreSQL may be running.
+func (i *Instance) Copy(ctx context.Context, source Source) error {
+	err := i.remove(replacedDir, copyDir)
+	if err == nil {
+		err = i.build(copyDir, func() error {
+			_, err := i.runAgainst(ctx, source, "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
+				"--pgdata", i.ws.ProgramPath(buildingDir),
+				"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("copy from the primary: %w", err)
+	}
+	return nil
+}
+
+// Adopt replaces the data, if any, with the finished Copy. PostgreSQL must be
+// stopped. After a crash, Open finds either the old data or the new.
+func (i *Instance) Adopt() error {
+	if err := i.requireStopped(); err != nil {
+		return err
+	}
+	if !i.exists(copyDir) {
+		return errors.New("there is no finished copy to adopt")
+	}
+	if err := i.setDataAside(replacedDir); err != nil {
+		return err
+	}
+	if err := i.rename(copyDir, dataDir); err != nil {
+		return err
+	}
+	return i.remove(replacedDir)
+}
+
+// Rewind undoes, in place, what this PostgreSQL has and the primary lacks.
+// PostgreSQL must be stopped. After any error, Copy instead: the data is then
+// either as it was, or gone (see HasData).
+func (i *Instance) Rewind(ctx context.Context, source Source) error {
+	if err := i.rewind(ctx, source); err != nil {
+		return fmt.Errorf("rewind: %w", err)
+	}
+	return nil
+}
+
+func (i *Instance) rewind(ctx context.Context, source Source) error {
+	if err := i.ensureCleanStop(ctx); err != nil {
+		return err
+	}
+	// Until its first checkpoint, a new primary's pg_control names the old timeline.
+	if err := execute(ctx, source, Database, "CHECKPOINT"); err != nil {
+		return err
+	}
+	if err := i.setDataAside(rewindingDir); err != nil {
+		return err
+	}
+	output, err := i.runAgainst(ctx, source, "pg_rewind", "--source-server", i.ws.conninfo(sourcePort),
+		"--target-pgdata", i.ws.ProgramPath(rewindingDir), "--no-ensure-shutdown", "--no-sync", "--progress")
+	if leftUntouched(output, err) {
+		// That includes "no rewind required", which pg_rewind decides from the
+		// data files, although the WAL may have diverged.
+		return errors.Join(fmt.Errorf("pg_rewind changed nothing: %s", strings.TrimSpace(output)), i.rename(rewindingDir, dataDir))
+	}
+	if err == nil {
+		// The data is consistent only past the primary's insert position of just
+		// now, and an idle primary might not flush that far for a long time.
+		err = execute(ctx, source, Database, "CHECKPOINT")
+	}
+	if err == nil {
+		err = i.publish(rewindingDir, dataDir)
+	}
+	return errors.Join(err, i.remove(rewindingDir))
+}
+
+// leftUntouched reports whether pg_rewind ended by its own choice before it
+// announced its plan, which it does before its first write.
+func leftUntouched(output string, err error) bool {
+	var exit *exec.ExitError
+	chose := err == nil || errors.As(err, &exit) && exit.Exited()
+	return chose && len(output) < tailBytes && !strings.Contains(output, "need to copy")
+}
+
+// ensureCleanStop recovers crashed data as a standby. pg_rewind would do it as
+// a primary, and so write WAL in an epoch that isn't this node's.
+func (i *Instance) ensureCleanStop(ctx context.Context) error {
+	if err := i.requireStopped(); err != nil {
+		return err
+	}
+	control, err := readControl(i.ws.Path(dataDir))
+	if err != nil || control.cleanlyStopped {
+		return err
+	}
+	// Data that lacks WAL never becomes consistent.
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	server, err := i.startStandby(ctx, "--primary-conninfo=", "--wal-retrieve-retry-interval=1s")
+	if err != nil {
+		return err
+	}
+	return errors.Join(server.Ready(ctx), server.Stop(ctx))
+}
+
+// runAgainst runs a program while the socket of sourcePort leads to source.
+func (i *Instance) runAgainst(ctx context.Context, source Source, program string, args ...string) (string, error) {
+	listener, err := i.listen(sourcePort)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var tunnels sync.WaitGroup
+	tunnels.Go(func() {
+		for {
+			local, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			tunnels.Go(func() {
+				if err := tunnel(ctx, local, source); err != nil {
+					cancel(err)
+				}
+			})
+		}
+	})
+	output, err := i.ws.Run(ctx, program, args...)
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	cancel(nil)
+	_ = listener.Close()
+	tunnels.Wait()
+	return output, err
+}
+
+// tunnel joins local to a new connection from source, until either or ctx ends.
+func tunnel(ctx context.Context, local net.Conn, source Source) error {
+	remote, err := source(ctx)
+	if err != nil {
+		return errors.Join(err, local.Close())
+	}
+	hangUp := func() { _, _ = local.Close(), remote.Close() }
+	defer context.AfterFunc(ctx, hangUp)()
+	var directions sync.WaitGroup
+	for _, ends := range [][2]net.Conn{{local, remote}, {remote, local}} {
+		directions.Go(func() {
+			_, _ = io.Copy(ends[0], ends[1])
+			hangUp()
+		})
+	}
+	directions.Wait()
+	return nil
+}

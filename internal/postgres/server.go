@@ -1,0 +1,145 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Server is one run of PostgreSQL. Its methods may be called concurrently.
+type Server struct {
+	instance *Instance
+	process  *Process
+	pidFile  string
+	monitor  monitor
+	done     chan struct{}
+}
+
+// Start starts PostgreSQL, always as a standby (rule 8), and returns at once.
+// It first forgets every timeline of which the WAL holds no record.
+func (i *Instance) Start(ctx context.Context) (*Server, error) {
+	server, err := i.startStandby(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("start PostgreSQL: %w", err)
+	}
+	return server, nil
+}
+
+func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, error) {
+	if err := errors.Join(ctx.Err(), i.requireStopped()); err != nil {
+		return nil, err
+	}
+	if err := i.repairTimelines(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(i.remove(promoteFile), i.ws.WriteFile(dataDir+"/standby.signal", "")); err != nil {
+		return nil, err
+	}
+	return i.launch(dataDir, args...)
+}
+
+func (i *Instance) launch(dir string, args ...string) (*Server, error) {
+	// No earlier run is alive, but PostgreSQL would refuse to start if its id had been reused.
+	pidFile := filepath.Join(dir, "postmaster.pid")
+	if err := errors.Join(i.remove(pidFile, socketName(serverPort)+".lock"), i.writeConfig()); err != nil {
+		return nil, err
+	}
+	process, err := i.ws.Spawn("postgres", append([]string{
+		"-D", i.ws.ProgramPath(dir), "--config-file=" + i.ws.ProgramPath(configFile), "--cluster-name=" + i.ws.label,
+	}, args...)...)
+	if err != nil {
+		return nil, err
+	}
+	i.server = &Server{
+		instance: i, process: process, pidFile: i.ws.Path(pidFile), monitor: newMonitor(i), done: make(chan struct{}),
+	}
+	go i.server.watch()
+	return i.server, nil
+}
+
+func (s *Server) watch() {
+	defer close(s.done)
+	// The one System V segment would outlive a kill, and a machine has only
+	// 4096. Marked for removal now, it goes with the last process.
+	ctx := context.Background()
+	_ = s.process.poll(ctx, func() (bool, error) { return s.releaseSegment(), nil })
+	<-s.process.Done()
+	s.releaseSegment()
+	s.monitor.close(ctx)
+}
+
+// releaseSegment reports whether the segment's id is known yet.
+func (s *Server) releaseSegment() bool {
+	var key, id int
+	if _, err := fmt.Sscan(s.pidFileLine(segmentLine), &key, &id); err != nil {
+		return false
+	}
+	var segment unix.SysvShmDesc
+	if _, err := unix.SysvShmCtl(id, unix.IPC_STAT, &segment); err == nil && int(segment.Cpid) == s.process.cmd.Process.Pid {
+		_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
+	}
+	return true
+}
+
+// Lines of postmaster.pid, counted from zero.
+const (
+	segmentLine = 6
+	statusLine  = 7
+)
+
+func (s *Server) pidFileLine(index int) string {
+	text, _ := os.ReadFile(s.pidFile)
+	if lines := strings.Split(string(text), "\n"); index < len(lines)-1 {
+		return strings.TrimSpace(lines[index])
+	}
+	return ""
+}
+
+// Ready waits until PostgreSQL accepts connections. After a Rewind, that takes
+// WAL from upstream. It doesn't mean that all local WAL is replayed.
+func (s *Server) Ready(ctx context.Context) error {
+
+	return s.process.poll(ctx, func() (bool, error) {
+		return s.Err() == nil && s.pidFileLine(statusLine) == "ready", nil
+	})
+}
+
+// Done is closed once every process of this run is gone.
+func (s *Server) Done() <-chan struct{} { return s.done }
+
+// Err says why the run ended, with the end of its log. It is nil while
+// PostgreSQL runs, and after a clean stop.
+func (s *Server) Err() error {
+	select {
+	case <-s.process.Done():
+		return s.process.err
+	default:
+		return nil
+	}
+}
+
+// Stop shuts PostgreSQL down cleanly, or kills it if ctx ends first. A primary
+// waits until each connected replica has flushed all its WAL, so close the
+// connection of one that is silent.
+func (s *Server) Stop(ctx context.Context) error {
+	err := errors.Join(s.process.Signal(syscall.SIGINT), s.process.Wait(ctx))
+	<-s.done
+	return err
+}
+
+// Kill ends every process of this run at once, and returns when they are gone.
+func (s *Server) Kill() {
+	s.process.Kill()
+	<-s.done
+}
+
+// Checkpoint runs a checkpoint, or on a standby a restartpoint.
+func (s *Server) Checkpoint(ctx context.Context) error {
+	return execute(ctx, s.instance.Dial, Database, "CHECKPOINT")
+}

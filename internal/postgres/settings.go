@@ -1,0 +1,114 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// defaultSettings are those that Config.Settings may override.
+var defaultSettings = map[string]string{
+	// The node's gate makes commits durable, in groups.
+	"synchronous_commit": "off",
+
+	// No slot holds WAL for a replica. One that falls further behind copies afresh.
+	"wal_keep_size":          "1GB",
+	"max_slot_wal_keep_size": "1GB",
+	"min_wal_size":           "16MB",
+
+	// Readers never hold up replay, nor vacuum on the primary.
+	"hot_standby_feedback":        "off",
+	"max_standby_streaming_delay": "0",
+	"max_standby_archive_delay":   "0",
+
+	// A standby stops if any of these three is lower than on its primary.
+	"max_connections":           "120",
+	"max_prepared_transactions": "120",
+	"max_wal_senders":           "16",
+
+	// Hundreds of instances must idle on one machine.
+	"shared_buffers":                  "32MB",
+	"io_method":                       "sync",
+	"jit":                             "off",
+	"huge_pages":                      "off",
+	"bgwriter_delay":                  "1s",
+	"max_logical_replication_workers": "0",
+	"update_process_title":            "off",
+
+	// Files in the data directory, unlike POSIX segments, don't leak on a kill.
+	"dynamic_shared_memory_type": "mmap",
+	"min_dynamic_shared_memory":  "8MB",
+
+	// Clients' errors and statements stay out of the log.
+	"log_min_messages":        "log",
+	"log_min_error_statement": "panic",
+	"log_checkpoints":         "off",
+	"log_line_prefix":         "[%p] ",
+
+	"timezone":                   "UTC",
+	"log_timezone":               "UTC",
+	"default_text_search_config": "pg_catalog.english",
+}
+
+// fixedSettings are those that the node's promises or this package rely on.
+func (w *Workspace) fixedSettings() map[string]string {
+	return map[string]string{
+		"fsync":                     "on",
+		"full_page_writes":          "on",
+		"restart_after_crash":       "off",
+		"wal_level":                 "logical",
+		"hot_standby":               "on",
+		"synchronous_standby_names": "",
+		"recovery_target_timeline":  "latest",
+
+		// The node decides when a peer is dead, and holds a walreceiver's
+		// connection until there is a primary.
+		"primary_conninfo":            w.conninfo(upstreamPort),
+		"wal_receiver_timeout":        "0",
+		"wal_sender_timeout":          "0",
+		"wal_retrieve_retry_interval": "1ms",
+
+		"listen_addresses":        "",
+		"port":                    fmt.Sprint(serverPort),
+		"unix_socket_directories": w.ProgramPath(runDir),
+		"hba_file":                w.ProgramPath(runDir, "pg_hba.conf"),
+		"logging_collector":       "off",
+	}
+}
+
+var settingName = regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`)
+
+func (w *Workspace) settings(overrides map[string]string) (map[string]string, error) {
+	settings, fixed := maps.Clone(defaultSettings), w.fixedSettings()
+	for name, value := range overrides {
+		name = strings.ToLower(name)
+		if !settingName.MatchString(name) {
+			return nil, fmt.Errorf("%q is not the name of a PostgreSQL setting", name)
+		}
+		if _, ok := fixed[name]; ok {
+			return nil, fmt.Errorf("the node depends on PostgreSQL's setting %s; remove the override", name)
+		}
+		settings[name] = value
+	}
+	maps.Copy(settings, fixed)
+	return settings, nil
+}
+
+var settingQuoter = strings.NewReplacer(`\`, `\\`, `'`, `''`, "\n", `\n`)
+
+// writeConfig keeps the configuration outside the data directory, where no
+// copy or rewind can bring in another node's.
+func (i *Instance) writeConfig() error {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(i.settings)) {
+		fmt.Fprintf(&text, "%s = '%s'\n", name, settingQuoter.Replace(i.settings[name]))
+	}
+	return errors.Join(
+		i.ws.WriteFile(configFile, text.String()),
+		// Only the node and PostgreSQL can enter the socket's folder.
+		i.ws.WriteFile(runDir+"/pg_hba.conf", "local all all trust\nlocal replication "+Superuser+" trust\n"),
+	)
+}
