@@ -1,0 +1,91 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/onsale"
+)
+
+func onsaleCommand() *cobra.Command {
+	var (
+		cfg         onsale.Config
+		historyPath string
+		asJSON      bool
+	)
+	cmd := &cobra.Command{
+		Use:   "onsale --url URL [--url URL...]",
+		Short: "Run a ticket sale against zoneproof or stock PostgreSQL, and check every answer",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if historyPath != "" {
+				file, createErr := os.Create(historyPath)
+				if createErr != nil {
+					return createErr
+				}
+				defer func() { err = errors.Join(err, file.Close()) }()
+				cfg.History = file
+			}
+			cfg.Started = func(sale onsale.Sale) {
+				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
+			}
+			report, err := onsale.Run(cmd.Context(), cfg)
+			if err != nil {
+				return err
+			}
+			return printSaleReport(cmd.OutOrStdout(), report, asJSON)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVar(&cfg.URLs, "url", nil, "a router, or a stock PostgreSQL that may be the primary; repeat for each")
+	flags.StringArrayVar(&cfg.ReplicaURLs, "replica-url", nil, "a standby of stock PostgreSQL, for replica reads; repeat for each")
+	flags.IntVar(&cfg.Rate, "rate", onsale.DefaultRate, "requests a second, five reads to a checkout")
+	flags.DurationVar(&cfg.Duration, "duration", onsale.DefaultDuration, "how long requests arrive")
+	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
+	flags.Uint64Var(&cfg.Seed, "seed", 1, "seed of the arrivals")
+	flags.IntVar(&cfg.Connections, "connections", onsale.DefaultConnections, "size of each pool; a router has two")
+	flags.DurationVar(&cfg.RouterTimeout, "router-timeout", onsale.DefaultRouterTimeout, "leave a router that ignores a health check for this long")
+	flags.DurationVar(&cfg.Patience, "patience", onsale.DefaultPatience, "how long a request is retried")
+	flags.DurationVar(&cfg.RecoveryWait, "recovery-wait", onsale.DefaultRecoveryWait, "how long the set-up and the final read wait for the database")
+	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
+	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	cmd.AddCommand(onsaleCheckCommand(&asJSON))
+	return cmd
+}
+
+func onsaleCheckCommand(asJSON *bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   "check HISTORY",
+		Short: "Check the history of an earlier sale again",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer func() { _ = file.Close() }()
+			history, err := onsale.ReadHistory(file)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			report, err := onsale.Check(history)
+			if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return printSaleReport(cmd.OutOrStdout(), report, *asJSON)
+		},
+	}
+}
+
+// printSaleReport returns an error unless the sale passed.
+func printSaleReport(w io.Writer, report *onsale.Report, asJSON bool) error {
+	if asJSON {
+		return errors.Join(json.NewEncoder(w).Encode(report), report.Err())
+	}
+	return errors.Join(report.Print(w), report.Err())
+}

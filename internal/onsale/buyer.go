@@ -1,0 +1,125 @@
+package onsale
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// buyer carries one request from its arrival to its final outcome.
+type buyer struct {
+	*arrival
+	seller *seller
+	event  *event
+	router *router // of the latest attempt
+	token  string  // what a checkout was given, or what a read-back presents
+	offer  int64   // the seat that a checkout wants, as a count of the event's offers
+}
+
+// serve runs a request, and after a checkout reads the order back through another router.
+func (s *seller) serve(ctx context.Context, a *arrival) {
+	b := &buyer{arrival: a, seller: s, event: &s.events[a.rank]}
+	if a.Kind == BuySeat {
+		b.offer = b.event.offer(a.behind)
+	}
+	b.pursue(ctx)
+	if done := a.last(); a.Kind.isCheckout() && done.Outcome.served() {
+		// Only a token makes a replica safe to ask. Stock PostgreSQL has none, and a session's token
+		// doesn't cover a write that it learned of from a duplicate key.
+		replica := s.sale.Zoneproof && done.Outcome == OK
+		a.Request = Request{Kind: ReadOrder, Event: a.Event, Order: a.Order, Replica: replica, Due: done.Return}
+		b.pursue(ctx)
+	}
+}
+
+// pursue makes attempts until one serves the buyer, or patience ends, and records them. Every
+// failure is safe to retry, since all the attempts of a checkout insert the same key.
+func (b *buyer) pursue(ctx context.Context) {
+	defer b.seller.log(&b.Request)
+	b.changeRouter()
+	for {
+		a := b.attempt()
+		waited := a.Return - b.Due
+		if a.Outcome.served() || waited > b.seller.cfg.Patience {
+			return
+		}
+		if a.Outcome == Taken {
+			b.offer = b.event.offer(0)
+			continue
+		}
+		if !sleep(ctx, backoff(waited)) {
+			return
+		}
+		if blamesRouter(a.Code) {
+			b.changeRouter()
+		}
+	}
+}
+
+// backoff adds at most a twentieth to a stall, yet spares a database that is down a storm of retries.
+func backoff(waited time.Duration) time.Duration {
+	pause := min(max(waited/20, 2*time.Millisecond), time.Second)
+	return pause/2 + rand.N(pause/2)
+}
+
+// changeRouter moves to another router that is up, if there is one.
+func (b *buyer) changeRouter() {
+	previous := b.router
+	b.turn++
+	b.router = nil
+	if b.Replica {
+		b.router = choose(b.seller.standbys, b.turn, previous)
+	}
+	if b.router == nil {
+		b.router = choose(b.seller.writers, b.turn, previous)
+	}
+}
+
+func (b *buyer) attempt() *Attempt {
+	b.Attempts = append(b.Attempts, Attempt{Router: noRouter, Call: b.seller.now()})
+	a := b.last()
+	err := b.withConn(func(c *conn) error {
+		a.Call = b.seller.now()
+		return b.run(c, a)
+	})
+	if b.router != nil {
+		a.Router = b.router.index
+	}
+	a.end(b.seller.now(), err)
+	return a
+}
+
+// end completes an attempt. One that is not in doubt by now has failed for certain.
+func (a *Attempt) end(now time.Duration, err error) {
+	a.Return = now
+	if err == nil {
+		return
+	}
+	f := asFailure(err)
+	a.Code, a.Message = f.code, f.message
+	if a.Outcome != Unknown {
+		a.Outcome = Failed
+	}
+}
+
+func (b *buyer) withConn(work func(*conn) error) error {
+	if b.router == nil {
+		return errNoRouter
+	}
+	pools := b.router.pools.Load()
+	if pools == nil {
+		return errAbandoned
+	}
+	pool := pools.primary
+	if b.Replica {
+		pool = pools.replica
+	}
+	if b.Kind == BuyAdmission {
+		counter := b.router.counters[b.event.rank]
+		if err := counter.acquire(pool.life); err != nil {
+			return err
+		}
+		defer counter.release()
+	}
+	return pool.use(b.event.shard, work)
+}

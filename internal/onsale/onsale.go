@@ -1,0 +1,126 @@
+// Package onsale sells tickets through a database, records every request and answer, and checks
+// the record against the database's final state.
+//
+// It speaks only the PostgreSQL protocol and imports nothing else of zoneproof, so it judges a
+// cluster as an application would, and runs unchanged on stock PostgreSQL. A "router" here is
+// whatever answers at one URL.
+package onsale
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Defaults for the zero fields of a Config.
+const (
+	DefaultRate          = 1000
+	DefaultDuration      = 10 * time.Second
+	DefaultEvents        = 200
+	DefaultConnections   = 64
+	DefaultRouterTimeout = 300 * time.Millisecond
+	DefaultPatience      = 15 * time.Second
+	DefaultRecoveryWait  = time.Minute
+)
+
+const (
+	maxEvents      = 1 << 20
+	maxConnections = 1 << 14
+)
+
+// Config describes a sale. Only URLs is required.
+type Config struct {
+	// URLs name the routers. On stock PostgreSQL they name every server that is or may become the
+	// primary, and those that refuse writes count as down.
+	URLs []string
+	// ReplicaURLs name the standbys that serve replica reads on stock PostgreSQL.
+	ReplicaURLs []string
+
+	// Rate is in requests a second: one checkout to five reads.
+	Rate     int
+	Duration time.Duration
+	Events   int
+	// Seed fixes when each request arrives and what it asks for.
+	Seed uint64
+
+	// Connections bounds each pool. A router has one pool for primaries and one for replicas.
+	Connections int
+	// RouterTimeout is how long a router may ignore a health check before its clients leave it.
+	RouterTimeout time.Duration
+	// Patience is how long a request is retried.
+	Patience time.Duration
+	// RecoveryWait is how long the set-up, and the reading of the final state, wait for the database.
+	RecoveryWait time.Duration
+
+	// Started, if set, is called just before the first arrival. It must not block.
+	Started func(Sale)
+	// Stop, if set, ends the arrivals early when it is closed. The sale is still checked.
+	Stop <-chan struct{}
+	// History, if set, receives the history in the format that ReadHistory reads.
+	History io.Writer
+}
+
+func (c Config) withDefaults() Config {
+	c.Rate = cmp.Or(c.Rate, DefaultRate)
+	c.Duration = cmp.Or(c.Duration, DefaultDuration)
+	c.Events = cmp.Or(c.Events, DefaultEvents)
+	c.Connections = cmp.Or(c.Connections, DefaultConnections)
+	c.RouterTimeout = cmp.Or(c.RouterTimeout, DefaultRouterTimeout)
+	c.Patience = cmp.Or(c.Patience, DefaultPatience)
+	c.RecoveryWait = cmp.Or(c.RecoveryWait, DefaultRecoveryWait)
+	return c
+}
+
+func (c Config) validate() error {
+	switch {
+	case len(c.URLs) == 0:
+		return errors.New("no database to sell through: give at least one URL")
+	case c.Rate < 0 || c.Duration < 0 || c.Patience < 0 || c.RecoveryWait < 0:
+		return errors.New("the rate, the duration and the waits must be positive")
+	case c.Events < 0 || c.Events > maxEvents:
+		return fmt.Errorf("the number of events must be between 1 and %d", maxEvents)
+	case c.Connections < 0 || c.Connections > maxConnections:
+		return fmt.Errorf("the number of connections must be between 1 and %d", maxConnections)
+	case c.RouterTimeout < 0 || c.RouterTimeout > answerLimit/2:
+		return fmt.Errorf("the router timeout must be positive and at most %s", answerLimit/2)
+	}
+	return nil
+}
+
+// Run sets up a sale, runs it and checks it. An error means that there is no verdict; a verdict
+// against the database is in Report.Err.
+func Run(ctx context.Context, cfg Config) (*Report, error) {
+	history, err := record(ctx, cfg.withDefaults())
+	if history != nil && cfg.History != nil {
+		err = errors.Join(err, history.Write(cfg.History))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Check(history)
+}
+
+// record runs a sale. It returns a history even if the final state could not be read.
+func record(ctx context.Context, cfg Config) (*History, error) {
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	s, err := open(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	if err := s.stock(ctx); err != nil {
+		return nil, fmt.Errorf("set up the sale: %w", err)
+	}
+	s.connect(ctx)
+
+	history := s.sell(ctx)
+	if history.Final, err = s.finalState(ctx); err != nil {
+		return history, fmt.Errorf("read the final state: %w", err)
+	}
+	return history, nil
+}

@@ -1,0 +1,109 @@
+package onsale
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/puddle/v2"
+	"golang.org/x/sync/errgroup"
+)
+
+// parallelSetup bounds the connections, or events, that are set up at once.
+const parallelSetup = 16
+
+// limiter is a semaphore that serves its waiters in order.
+type limiter chan struct{}
+
+func (l limiter) acquire(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return errAbandoned
+	}
+}
+
+func (l limiter) release() { <-l }
+
+func newLimiters(count, size int) []limiter {
+	limiters := make([]limiter, count)
+	for i := range limiters {
+		limiters[i] = make(limiter, size)
+	}
+	return limiters
+}
+
+// poolLimits bounds a pool, and the part of it that one shard can hold.
+type poolLimits struct{ connections, shards int }
+
+// perShard is one and a half fair shares, so that while a lost zone stalls a third of the shards,
+// or even half, the others still find connections.
+func (l poolLimits) perShard() int {
+	const least = 2
+	return max(least, 3*l.connections/(2*l.shards))
+}
+
+// pool holds the connections to one router for as long as it passes its health checks.
+type pool struct {
+	life   context.Context
+	conns  *puddle.Pool[*conn]
+	shards []limiter
+}
+
+// newPool makes a pool whose connections each start with the command greeting, if it is not empty.
+func newPool(life context.Context, config *pgconn.Config, limits poolLimits, greeting string) *pool {
+	conns, err := puddle.NewPool(&puddle.Config[*conn]{
+		MaxSize:    int32(limits.connections),
+		Destructor: (*conn).close,
+		Constructor: func(context.Context) (*conn, error) {
+			c, err := dial(life, config)
+			if err == nil && greeting != "" {
+				if err = c.command(greeting); err != nil {
+					c.close()
+				}
+			}
+			return c, err
+		},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("onsale: a validated pool size was refused: %v", err))
+	}
+	return &pool{life: life, conns: conns, shards: newLimiters(limits.shards, limits.perShard())}
+}
+
+// fill opens every connection now, since a storm of handshakes would lengthen the first stall.
+// It stops at the first failure: requests open the rest, and record why they cannot.
+func (p *pool) fill() {
+	group, ctx := errgroup.WithContext(p.life)
+	group.SetLimit(parallelSetup)
+	for range p.conns.Stat().MaxResources() {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return p.conns.CreateResource(ctx)
+		})
+	}
+	_ = group.Wait()
+}
+
+// use lends a connection to work, out of one shard's share.
+func (p *pool) use(shard int, work func(*conn) error) error {
+	if err := p.shards[shard].acquire(p.life); err != nil {
+		return err
+	}
+	defer p.shards[shard].release()
+	resource, err := p.conns.Acquire(p.life)
+	if err != nil {
+		return err
+	}
+	c := resource.Value()
+	err = work(c)
+	if c.broken || c.inBlock {
+		resource.Destroy()
+	} else {
+		resource.Release()
+	}
+	return err
+}

@@ -1,0 +1,205 @@
+package onsale
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+const reportVersion = 1
+
+// Verdict is a report in one word.
+type Verdict string
+
+// The verdicts.
+const (
+	Pass Verdict = "pass"
+	Fail Verdict = "fail"
+	// Inconclusive means that no checkout succeeded, so the checks had nothing to find.
+	Inconclusive Verdict = "inconclusive"
+)
+
+// Report is what a sale measured, and what the checker found.
+type Report struct {
+	Version int     `json:"version"`
+	Sale    Sale    `json:"sale"`
+	Verdict Verdict `json:"verdict"`
+	// Throughput is the requests served a second, from the start until the last of them was.
+	Throughput float64 `json:"throughput"`
+
+	Checkouts    Latency `json:"checkouts"`
+	PrimaryReads Latency `json:"primary_reads"`
+	ReplicaReads Latency `json:"replica_reads"`
+	ReadBacks    Latency `json:"read_backs"`
+
+	// Errors counts failed attempts, by SQLSTATE or by the word for a failure that had none.
+	Errors map[string]int `json:"errors"`
+	// InDoubt counts the commits whose outcome the buyer was not told.
+	InDoubt int      `json:"in_doubt"`
+	Stall   Stalls   `json:"stall"`
+	Outages []Outage `json:"outages"`
+	// Staleness is the most that a replica read is proven to have lagged.
+	Staleness  time.Duration      `json:"staleness_ns"`
+	Violations map[Rule]Violation `json:"violations"`
+	// Timeline has an entry for each second, which covers the requests that were due in it.
+	Timeline []Second `json:"timeline"`
+}
+
+// Latency summarizes waits, from the intended start to the final outcome. Those of buyers who gave
+// up are included.
+type Latency struct {
+	Served int           `json:"served"`
+	GaveUp int           `json:"gave_up"`
+	P50    time.Duration `json:"p50_ns"`
+	P99    time.Duration `json:"p99_ns"`
+	P999   time.Duration `json:"p999_ns"`
+	Max    time.Duration `json:"max_ns"`
+}
+
+// Stalls has the longest wait of a checkout, apart for those that a lost router failed.
+type Stalls struct {
+	Surviving Stall `json:"surviving_routers"`
+	Lost      Stall `json:"lost_routers"`
+}
+
+// Stall is the longest wait among some checkouts.
+type Stall struct {
+	Checkouts int           `json:"checkouts"`
+	Wait      time.Duration `json:"wait_ns"`
+	Due       time.Duration `json:"due_ns"`
+	Event     int64         `json:"event"`
+}
+
+// Second is one second of a sale.
+type Second struct {
+	Served int    `json:"served"`
+	Errors int    `json:"errors"`
+	Stall  Stalls `json:"stall"`
+}
+
+// Err is nil if the verdict is Pass.
+func (r *Report) Err() error {
+	switch r.Verdict {
+	case Pass:
+		return nil
+	case Inconclusive:
+		return errors.New("no checkout succeeded, so the sale proves nothing")
+	}
+	var found []string
+	for _, rule := range slices.Sorted(maps.Keys(r.Violations)) {
+		found = append(found, fmt.Sprintf("%s (%d)", rule, r.Violations[rule].Count))
+	}
+	return fmt.Errorf("the checker found violations: %s", strings.Join(found, ", "))
+}
+
+func (r *Report) verdict() Verdict {
+	switch {
+	case len(r.Violations) > 0:
+		return Fail
+	case r.Checkouts.Served == 0:
+		return Inconclusive
+	default:
+		return Pass
+	}
+}
+
+// summarize measures a history.
+func summarize(h *History) *Report {
+	report := &Report{
+		Version: reportVersion, Sale: h.Sale, Outages: h.Outages,
+		Errors: map[string]int{}, Violations: map[Rule]Violation{},
+	}
+	waits := map[*Latency][]time.Duration{}
+	served, end := 0, h.Sale.Duration
+	for i := range h.Requests {
+		r := &h.Requests[i]
+		class, second := report.class(r), report.second(r.Due)
+		waits[class] = append(waits[class], r.wait())
+		if r.last().Outcome.served() {
+			class.Served++
+			second.Served++
+			served, end = served+1, max(end, r.last().Return)
+		} else {
+			class.GaveUp++
+		}
+		second.Errors += report.countErrors(r)
+		if r.Kind.isCheckout() {
+			lost := touchedOutage(r, h.Outages)
+			report.Stall.add(r, lost)
+			second.Stall.add(r, lost)
+		}
+	}
+	report.Throughput = float64(served) / end.Seconds()
+	for class, all := range waits {
+		slices.Sort(all)
+		rank := func(perMille int) time.Duration { return all[(len(all)*perMille+999)/1000-1] }
+		class.P50, class.P99, class.P999, class.Max = rank(500), rank(990), rank(999), rank(1000)
+	}
+	return report
+}
+
+func (r *Request) wait() time.Duration { return r.last().Return - r.Due }
+
+func (r *Report) class(request *Request) *Latency {
+	switch {
+	case request.Kind.isCheckout():
+		return &r.Checkouts
+	case request.Kind == ReadOrder:
+		return &r.ReadBacks
+	case request.Replica:
+		return &r.ReplicaReads
+	default:
+		return &r.PrimaryReads
+	}
+}
+
+func (r *Report) second(due time.Duration) *Second {
+	index := int(due / time.Second)
+	for len(r.Timeline) <= index {
+		r.Timeline = append(r.Timeline, Second{})
+	}
+	return &r.Timeline[index]
+}
+
+func (r *Report) countErrors(request *Request) (count int) {
+	for i := range request.Attempts {
+		a := &request.Attempts[i]
+		if a.Code != "" {
+			r.Errors[a.Code]++
+			count++
+		}
+		if a.Outcome == Unknown {
+			r.InDoubt++
+		}
+	}
+	return count
+}
+
+func (s *Stalls) add(r *Request, lost bool) {
+	stall := &s.Surviving
+	if lost {
+		stall = &s.Lost
+	}
+	stall.Checkouts++
+	if r.wait() > stall.Wait {
+		stall.Wait, stall.Due, stall.Event = r.wait(), r.Due, r.Event
+	}
+}
+
+// touchedOutage reports whether an attempt failed on a router that was down. The margin is for a
+// router that is cut off: it fails what it holds just before it stops answering health checks.
+func touchedOutage(r *Request, outages []Outage) bool {
+	const margin = healthInterval
+	for i := range r.Attempts {
+		a := &r.Attempts[i]
+		if a.Code != "" && slices.ContainsFunc(outages, func(o Outage) bool {
+			return a.Router == o.Router && a.Return >= o.From-margin && a.Call <= o.Until
+		}) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,140 @@
+package onsale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// seller is the application: its routers, its events and what it has recorded.
+type seller struct {
+	cfg     Config
+	sale    Sale
+	events  []event
+	routers []*router
+	// writers serve every request but replica reads on stock PostgreSQL, which go to standbys.
+	writers, standbys []*router
+
+	stopWatching context.CancelFunc
+	watchers     sync.WaitGroup
+
+	mu       sync.Mutex
+	requests [][]Request // in chunks, so that recording never waits for a large copy
+}
+
+type event struct {
+	id    int64
+	rank  int
+	shard int
+	// offered counts the seats that have been offered to buyers.
+	offered atomic.Int64
+}
+
+// open finds out what kind of database is behind the URLs.
+func open(ctx context.Context, cfg Config) (*seller, error) {
+	s := &seller{cfg: cfg, events: make([]event, cfg.Events), stopWatching: func() {}}
+	// The ids are drawn apart from the seed, so that sales on one database never share an event.
+	first := (1 + rand.Int64N(1<<32)) * maxEvents
+	s.sale = Sale{Duration: cfg.Duration, Rate: cfg.Rate, Seed: cfg.Seed, Events: cfg.Events, HottestEvent: first}
+	for rank := range s.events {
+		s.events[rank].id, s.events[rank].rank = first+int64(rank), rank
+	}
+	for i, url := range slices.Concat(cfg.URLs, cfg.ReplicaURLs) {
+		r, err := newRouter(i, url, cfg.Events)
+		if err != nil {
+			return nil, err
+		}
+		s.routers = append(s.routers, r)
+		s.sale.Routers = append(s.sale.Routers, r.address())
+	}
+	s.writers, s.standbys = s.routers[:len(cfg.URLs)], s.routers[len(cfg.URLs):]
+
+	if err := s.reachable(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.persist(ctx, 1, s.detect); err != nil {
+		return nil, fmt.Errorf("look for the zoneproof schema: %w", err)
+	}
+	if s.sale.Zoneproof && len(s.standbys) > 0 {
+		return nil, errors.New("zoneproof's routers choose replicas themselves: leave out the replica URLs")
+	}
+	if !s.sale.Zoneproof {
+		for _, r := range s.writers {
+			r.config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+		}
+	}
+	return s, nil
+}
+
+// reachable spares a mistyped URL the wait that a database in recovery deserves.
+func (s *seller) reachable(ctx context.Context) error {
+	var failures error
+	for _, r := range s.writers {
+		c, err := dial(ctx, r.config)
+		if err == nil {
+			c.close()
+			return nil
+		}
+		if asFailure(err).code == codeUnavailable {
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", r.address(), err))
+	}
+	return fmt.Errorf("no URL accepts a connection; check them, and that the database is up:\n%w", failures)
+}
+
+// connect starts every router's health checks, and waits until those that are up have full pools.
+func (s *seller) connect(ctx context.Context) {
+	limits := poolLimits{connections: s.cfg.Connections}
+	for i := range s.events {
+		limits.shards = max(limits.shards, s.events[i].shard+1)
+	}
+	ctx, s.stopWatching = context.WithCancel(ctx)
+	var unsettled sync.WaitGroup
+	for _, r := range s.routers {
+		unsettled.Add(1)
+		settled := sync.OnceFunc(unsettled.Done)
+		open := func(life context.Context) *pools { return s.openPools(life, r, limits) }
+		s.watchers.Go(func() {
+			defer settled()
+			r.watch(ctx, s.cfg.RouterTimeout, open, settled)
+		})
+	}
+	unsettled.Wait()
+}
+
+func (s *seller) openPools(life context.Context, r *router, limits poolLimits) *pools {
+	primary := newPool(life, r.config, limits, "")
+	primary.fill()
+	if !s.sale.Zoneproof {
+		return &pools{primary: primary, replica: primary}
+	}
+	replica := newPool(life, r.config, limits, "SET zoneproof.read_from = 'replica'")
+	replica.fill()
+	return &pools{primary: primary, replica: replica}
+}
+
+func (s *seller) close() {
+	s.stopWatching()
+	s.watchers.Wait()
+}
+
+func (s *seller) now() time.Duration { return time.Since(s.sale.Start) }
+
+func (s *seller) log(r *Request) {
+	const chunk = 4096
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.requests); n == 0 || len(s.requests[n-1]) == chunk {
+		s.requests = append(s.requests, make([]Request, 0, chunk))
+	}
+	last := &s.requests[len(s.requests)-1]
+	*last = append(*last, *r)
+}
