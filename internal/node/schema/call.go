@@ -1,0 +1,130 @@
+package schema
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"zoneproof/internal/wire"
+)
+
+const (
+	// WrongCatalog is the SQLSTATE with which a Call refuses a catalog version.
+	// Believe it only from a Call, since users' code can raise any SQLSTATE.
+	WrongCatalog = "ZP001"
+	// TagPrefix is the prefix of the logical messages that Seal emits. Their
+	// content is the tag's 16 bytes, then the output.
+	TagPrefix = "zoneproof.tag.1"
+)
+
+// Call is one of the node's statements on a client's backend. It runs none of
+// the users' code, whatever the backend's settings, and takes a snapshot.
+//
+// SQL is one of a few constants. Prepare it with no parameter types, under a
+// name that cannot be guessed: a function could replace a statement whose name
+// it knew. A client's settings can make PostgreSQL quote parameters, so drop a
+// Call's notices and pass its errors through Redact.
+type Call struct {
+	SQL string
+	// Params are all in the binary format.
+	Params [][]byte
+}
+
+// Key proves to PostgreSQL that a Call comes from the node. It is the same on
+// a shard's three seats, and never changes.
+type Key struct{ secret []byte }
+
+// LoadKey reads the shard's key, on a standby too, and checks the format of
+// what is installed.
+func LoadKey(ctx context.Context, conn *pgconn.PgConn) (Key, error) {
+	row, err := queryRow(ctx, conn, "SELECT format, secret FROM zoneproof.installation")
+	if err != nil {
+		return Key{}, fmt.Errorf("load the shard's key: %w", err)
+	}
+	if format := string(row[0]); format != fmt.Sprint(Format) {
+		return Key{}, fmt.Errorf("the database has format %s and this release reads format %d: run the release that wrote it", format, Format)
+	}
+	return Key{secret: row[1]}, nil
+}
+
+// Check follows the steps of a request that leaves its transaction open. It
+// fails with WrongCatalog unless version is the shard's, or was until this
+// transaction's own DDL. Wrote reads its one value.
+func Check(version uint64) Call {
+	return Call{SQL: "SELECT zoneproof.check($1)", Params: [][]byte{bigint(version)}}
+}
+
+// Seal takes the place of Check just before a commit or a PREPARE. It closes
+// every cursor, so that a transaction which has not written by now never will.
+//
+// If the transaction has written, Seal refuses uncoordinated changes that event
+// triggers don't see, and emits the tag and the output unless the tag is zero.
+// If it has not, Seal also does the work of Reset, which stands if the
+// transaction then commits.
+func (k Key) Seal(version uint64, tag wire.Tag, output []byte) Call {
+	var message []byte
+	if tag != (wire.Tag{}) {
+		message = append(tag[:], output...)
+	}
+	return Call{SQL: "SELECT zoneproof.seal($1, $2, $3)", Params: [][]byte{bigint(version), k.secret, message}}
+}
+
+// Wrote reads the value that Check or Seal returned, in either format. It says
+// whether the transaction has written or locked rows.
+func Wrote(value []byte) bool {
+	return len(value) != 1 || (value[0] != 0 && value[0] != 'f')
+}
+
+// BeginDDL comes just before each statement flagged wire.DDL, in the same
+// transaction, and permits it. It waits for any other transaction that has done
+// DDL on this shard, fails like Check, and raises the catalog version once for
+// the transaction.
+func (k Key) BeginDDL(version uint64) Call {
+	return Call{SQL: "SELECT zoneproof.begin_ddl($1, $2)", Params: [][]byte{bigint(version), k.secret}}
+}
+
+// EndDDL comes just after that statement, and withdraws the permit. Its error
+// is the statement's.
+func (k Key) EndDDL() Call {
+	return Call{SQL: "SELECT zoneproof.end_ddl($1)", Params: [][]byte{k.secret}}
+}
+
+// CheckUnkeyed follows a statement flagged wire.Unkeyed. It fails with 0A000 if
+// the transaction has touched a sharded table and there are other shards.
+func CheckUnkeyed() Call { return Call{SQL: "SELECT zoneproof.check_unkeyed()"} }
+
+// Reset clears what a client left on a backend, and keeps prepared statements.
+// Run it in a transaction of its own after any that Seal did not reset.
+func Reset() Call { return Call{SQL: "SELECT zoneproof.reset()"} }
+
+// Set applies one setting until the next reset. Those that choose how a
+// transaction starts take effect only in the next one.
+func Set(setting wire.Setting) Call {
+	return Call{
+		SQL:    "SELECT pg_catalog.set_config($1, $2, false)",
+		Params: [][]byte{[]byte(setting.Name), []byte(setting.Value)},
+	}
+}
+
+// Redact removes from a Call's error the fields that can quote its parameters.
+func Redact(e *pgproto3.ErrorResponse) {
+	e.Where, e.InternalQuery, e.InternalPosition, e.Position = "", "", 0, 0
+}
+
+// Explain turns the error of a client's statement into 0A000 if it comes from
+// the one guard that cannot raise that itself: a sequence that lives on shard 0
+// is kept exhausted on the other shards.
+func Explain(shard int, e *pgproto3.ErrorResponse) {
+	const sequenceExhausted = "2200H"
+	if shard == 0 || e.Code != sequenceExhausted {
+		return
+	}
+	e.Code, e.Detail = "0A000", e.Message
+	e.Message = fmt.Sprintf("the sequence has no value for shard %d", shard)
+	e.Hint = "A sequence lives on shard 0, unless it is the default of a sharded table's column. Call nextval in a statement of its own."
+}
+
+func bigint(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

@@ -1,0 +1,34 @@
+package schema
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/catalog"
+)
+
+// ReadCatalog reads the catalog in one snapshot, on a standby too.
+func ReadCatalog(ctx context.Context, conn *pgconn.PgConn) (*catalog.Catalog, error) {
+	row, err := queryRow(ctx, conn, "SELECT document FROM zoneproof.catalog")
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	var c catalog.Catalog
+	if err := json.Unmarshal(row[0], &c); err != nil {
+		return nil, fmt.Errorf("decode the catalog: %w", err)
+	}
+	return &c, nil
+}
+
+// ReadVersion reads the catalog's version alone. A new shard has version 1.
+func ReadVersion(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+	row, err := queryRow(ctx, conn, "SELECT version FROM zoneproof.ddl")
+	if err != nil {
+		return 0, fmt.Errorf("read the catalog version: %w", err)
+	}
+	return strconv.ParseUint(string(row[0]), 10, 64)
+}

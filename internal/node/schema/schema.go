@@ -1,0 +1,122 @@
+// Package schema is everything that Zoneproof keeps inside a shard's
+// PostgreSQL, in the schema zoneproof: the guards of rules 17 and 18, the
+// catalog version, and the decisions of rule 16. docs/security.md says what
+// they enforce.
+//
+// Functions that take a connection need one of the node's own: a superuser's,
+// with pinned settings, outside any transaction. A Call runs on a client's
+// backend instead.
+package schema
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/topology"
+)
+
+// Format is the version of what Install creates.
+const Format = 1
+
+// The files run in the order of their names.
+//
+//go:embed sql/*.sql
+var scripts embed.FS
+
+// Founding is what a new shard must know.
+type Founding struct {
+	Topology *topology.Topology
+	Shard    int
+	// Owner is the role to create. It owns the database, may create roles, and
+	// is an operator.
+	Owner string
+	// Verifier is the owner's SCRAM-SHA-256 secret, as pg_authid stores it.
+	Verifier string
+}
+
+func (f Founding) validate() error {
+	switch {
+	case f.Shard < 0 || f.Shard >= len(f.Topology.Shards):
+		return fmt.Errorf("the topology has no shard %d", f.Shard)
+	case f.Owner == "":
+		return errors.New("the owner has no name")
+	case !strings.HasPrefix(f.Verifier, "SCRAM-SHA-256$"):
+		return errors.New("the owner's verifier is not a SCRAM-SHA-256 secret")
+	}
+	return nil
+}
+
+// Install prepares a new database, in one transaction.
+func Install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
+	if err := f.validate(); err != nil {
+		return fmt.Errorf("install schema: %w", err)
+	}
+	if err := install(ctx, conn, f); err != nil {
+		_ = conn.Exec(ctx, "ROLLBACK").Close() // the first error is the one to report
+		return fmt.Errorf("install schema: %w", err)
+	}
+	return nil
+}
+
+func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
+	if err := conn.Exec(ctx, "BEGIN; SET LOCAL search_path = pg_catalog, pg_temp").Close(); err != nil {
+		return err
+	}
+	names, err := fs.Glob(scripts, "sql/*.sql")
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		script, err := scripts.ReadFile(name)
+		if err != nil {
+			return err
+		}
+		if err := conn.Exec(ctx, string(script)).Close(); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	_, err = query(ctx, conn, "CALL zoneproof.found($1, $2, $3, $4, $5)",
+		strconv.Itoa(Format), strconv.Itoa(f.Shard), rangeStarts(f.Topology), f.Owner, f.Verifier)
+	if err != nil {
+		return err
+	}
+	return conn.Exec(ctx, "COMMIT").Close()
+}
+
+// rangeStarts is a bytea[] literal of each shard's first hash.
+func rangeStarts(t *topology.Topology) string {
+	starts := make([]string, len(t.Shards))
+	for i, shard := range t.Shards {
+		starts[i] = fmt.Sprintf(`"\\x%016x"`, shard.Start)
+	}
+	return "{" + strings.Join(starts, ",") + "}"
+}
+
+// query runs one statement whose parameters and results are text.
+func query(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
+	params := make([][]byte, len(args))
+	for i, arg := range args {
+		params[i] = []byte(arg)
+	}
+	result := conn.ExecParams(ctx, sql, params, nil, nil, nil).Read()
+	return result.Rows, result.Err
+}
+
+// queryRow is query for a statement that returns exactly one row.
+func queryRow(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][]byte, error) {
+	rows, err := query(ctx, conn, sql, args...)
+	if err != nil {
+		return nil, err
+	}
+	if len(rows) != 1 {
+		return nil, fmt.Errorf("got %d rows, not 1", len(rows))
+	}
+	return rows[0], nil
+}

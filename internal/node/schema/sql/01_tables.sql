@@ -1,0 +1,50 @@
+-- The schema, and all that it stores. Only superusers can read or write these
+-- tables.
+
+CREATE SCHEMA zoneproof;
+GRANT USAGE ON SCHEMA zoneproof TO PUBLIC;
+
+-- Members may run status, switchover and vouch.
+CREATE ROLE zoneproof_operator NOLOGIN;
+
+-- One row, which never changes.
+CREATE TABLE zoneproof.installation (
+    format integer NOT NULL,
+    secret text NOT NULL
+);
+
+-- One row. Its lock serialises the transactions that do DDL.
+CREATE TABLE zoneproof.ddl (
+    version bigint NOT NULL,
+    -- The transaction that made this version.
+    author xid8,
+    -- True between begin_ddl and end_ddl, so never in a committed row.
+    permitted boolean NOT NULL DEFAULT false,
+    -- The one statement that may now run from inside a function.
+    repair text,
+    -- zoneproof.fingerprint as of the last coordinated statement.
+    fingerprint bytea
+);
+
+-- Every table of the users, partitions included.
+CREATE TABLE zoneproof.placements (
+    relid oid PRIMARY KEY,
+    -- The key's column, or null for a table that lives on shard 0.
+    key smallint,
+    -- How many columns it had after the last statement.
+    columns smallint NOT NULL
+);
+
+-- The sequences whose values are dealt out among the shards.
+CREATE TABLE zoneproof.interleaved (
+    relid oid PRIMARY KEY,
+    start bigint NOT NULL,
+    increment bigint NOT NULL
+);
+
+-- The outcomes of transactions across shards (rule 16).
+CREATE TABLE zoneproof.decisions (
+    gid text PRIMARY KEY,
+    commit boolean NOT NULL,
+    decided timestamptz NOT NULL DEFAULT now()
+);
