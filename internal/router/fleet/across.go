@@ -1,0 +1,180 @@
+package fleet
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// A GID is this prefix, which carries its version, then the deciding shard,
+	// a colon and a random name.
+	gidPrefix = "zoneproof/1:"
+	// abortWait is how long Abort waits for locks to be freed before it returns.
+	abortWait = 250 * time.Millisecond
+	// refusalLimit is the longest wait before a refused step is tried again.
+	refusalLimit = 5 * time.Second
+)
+
+// Transaction is a two-phase commit that this router coordinates (rule 16).
+//
+// Only the coordinator ever proposes to commit, and only it drops the record of
+// the decision, once it has learned it and every participant has finished. So an
+// abort that another router recorded stands for as long as the coordinator,
+// however long paused, could still ask.
+type Transaction struct {
+	// GID is for each participant's Prepare.
+	GID string
+
+	fleet        *Fleet
+	participants []int
+}
+
+// Across begins a two-phase commit on some shards, the first of which decides.
+// Once any Prepare has been sent, the caller must call Commit or Abort.
+func (f *Fleet) Across(shards []int) *Transaction {
+	return &Transaction{
+		GID:          gidPrefix + strconv.Itoa(shards[0]) + ":" + rand.Text(),
+		fleet:        f,
+		participants: slices.Clone(shards),
+	}
+}
+
+// Commit ends a transaction whose every Prepare was Done. If the fate is Applied,
+// it is visible everywhere, and durable holds a position for each shard, in the
+// order given to Across. The fate is Unknown if the ticket's time runs out or ctx
+// ends first, and the work then goes on in the background.
+func (tx *Transaction) Commit(ctx context.Context, t *Ticket) (fate wire.Fate, durable []wal.LSN) {
+	aborted, applied := make(chan struct{}), make(chan []wal.LSN, 1)
+	tx.fleet.spawn(func(ctx context.Context) { tx.complete(ctx, aborted, applied) })
+	ctx, cancel := t.doubt(ctx)
+	defer cancel()
+	select {
+	case <-aborted:
+		return wire.NotApplied, nil
+	case durable = <-applied:
+		return wire.Applied, durable
+	case <-ctx.Done():
+		return wire.Unknown, nil
+	}
+}
+
+func (tx *Transaction) complete(ctx context.Context, aborted chan<- struct{}, applied chan<- []wal.LSN) {
+	decider := tx.fleet.shards[tx.participants[0]]
+	decision, err := decider.decide(ctx, wire.Decision{GID: tx.GID, Commit: true})
+	if err != nil {
+		return
+	}
+	if !decision.Commit {
+		close(aborted)
+	}
+	durable := tx.finish(ctx, decision)
+	if ctx.Err() != nil {
+		return
+	}
+	if decision.Commit {
+		applied <- durable
+	}
+	_, _ = decider.insist(ctx, wire.Call{Forget: &decision}) // it fails only when the router stops
+}
+
+// Abort ends a transaction in place of Commit. It is certain at once, and needs
+// no record, since nobody else can propose to commit. Shards that are slow to
+// roll back do so in the background, and a Prepare that lands later still becomes
+// an orphan.
+func (tx *Transaction) Abort(ctx context.Context) {
+	finished := make(chan struct{})
+	tx.fleet.spawn(func(ctx context.Context) {
+		defer close(finished)
+		tx.finish(ctx, wire.Decision{GID: tx.GID})
+	})
+	sleep(ctx, abortWait, finished)
+}
+
+// finish returns when every participant has finished, or ctx has ended.
+func (tx *Transaction) finish(ctx context.Context, decision wire.Decision) []wal.LSN {
+	durable := make([]wal.LSN, len(tx.participants))
+	var finishing sync.WaitGroup
+	for i, index := range tx.participants {
+		finishing.Go(func() {
+			answer, _ := tx.fleet.shards[index].insist(ctx, wire.Call{Finish: &decision})
+			durable[i] = answer.Durable
+		})
+	}
+	finishing.Wait()
+	return durable
+}
+
+// decide proposes a decision, and returns the one that is recorded.
+func (s *shard) decide(ctx context.Context, proposal wire.Decision) (wire.Decision, error) {
+	answer, err := s.insist(ctx, wire.Call{Decide: &proposal})
+	return wire.Decision{GID: proposal.GID, Commit: answer.Fate == wire.Applied}, err
+}
+
+// insist repeats a step of a two-phase commit until it succeeds or ctx ends.
+// Giving up would leave rows locked.
+func (s *shard) insist(ctx context.Context, call wire.Call) (wire.Answer, error) {
+	for refusals := 0; ; refusals++ {
+		answer, err := s.askPrimary(ctx, call)
+		if err != nil || (answer.Error == "" && (call.Decide == nil || answer.Fate != wire.Unknown)) {
+			return answer, err
+		}
+		s.fleet.config.Log.Warn("a step of a two-phase commit failed, and will be repeated", "shard", s.index, "err", answer.Error)
+		if !sleep(ctx, backoff(refusals, refusalLimit), nil) {
+			return wire.Answer{}, context.Cause(ctx)
+		}
+	}
+}
+
+// orphan is a transaction that is prepared on a shard, and whose coordinator may
+// be gone. Each participant reports its own.
+type orphan struct {
+	shard *shard
+	gid   string
+}
+
+// adopt starts to settle an orphan, unless that is under way.
+func (f *Fleet) adopt(o orphan) {
+	if _, known := f.settling.LoadOrStore(o, nil); known {
+		return
+	}
+	f.spawn(func(ctx context.Context) {
+		defer f.settling.Delete(o)
+		if err := f.settle(ctx, o); err != nil && ctx.Err() == nil {
+			f.config.Log.Warn("cannot settle a prepared transaction", "shard", o.shard.index, "err", err)
+		}
+	})
+}
+
+func (f *Fleet) settle(ctx context.Context, o orphan) error {
+	decider, err := deciderOf(o.gid, len(f.shards))
+	if err != nil {
+		return err
+	}
+	decision, err := f.shards[decider].decide(ctx, wire.Decision{GID: o.gid})
+	if err != nil {
+		return err
+	}
+	if _, err = o.shard.insist(ctx, wire.Call{Finish: &decision}); err == nil {
+		f.config.Log.Info("settled a prepared transaction", "shard", o.shard.index, "gid", o.gid, "commit", decision.Commit)
+	}
+	return err
+}
+
+func deciderOf(gid string, shards int) (int, error) {
+	rest, ours := strings.CutPrefix(gid, gidPrefix)
+	number, _, _ := strings.Cut(rest, ":")
+	decider, err := strconv.Atoi(number)
+	if !ours || err != nil || decider < 0 || decider >= shards {
+		return 0, fmt.Errorf("%q was not named by a router of this release", gid)
+	}
+	return decider, nil
+}

@@ -1,0 +1,146 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/topology"
+)
+
+// Silence is counted in checks made, so that the router's own pauses add nothing.
+const (
+	contactInterval = 50 * time.Millisecond
+	// After this many quiet checks the router pings more nodes, then all of them,
+	// and then it is cut off.
+	widenChecks  = 2
+	allChecks    = 4
+	cutOffChecks = 10
+	// The nodes that are pinged in each other zone, at first and once widened.
+	fewProbes, moreProbes = 1, 8
+)
+
+// ErrCutOff says that the router has heard from no other zone for 500 ms.
+var ErrCutOff = errors.New("this router is cut off from the other zones")
+
+type contact struct {
+	heard atomic.Bool
+	spell atomic.Pointer[spell]
+}
+
+// spell is a time in contact with another zone.
+type spell struct {
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	since time.Time
+}
+
+func (c *contact) init() {
+	c.begin()
+	c.spell.Load().end(ErrCutOff)
+}
+
+func (c *contact) begin() {
+	ctx, end := context.WithCancelCause(context.Background())
+	c.spell.Store(&spell{ctx: ctx, end: end, since: time.Now()})
+}
+
+// hear runs for every frame, so it writes only when it must.
+func (c *contact) hear() {
+	if !c.heard.Load() {
+		c.heard.Store(true)
+	}
+}
+
+// Contact returns a context that ends, with the cause ErrCutOff, when the router
+// is cut off. It has ended already if the router is cut off now, as it is at first.
+func (f *Fleet) Contact() context.Context { return f.contact.spell.Load().ctx }
+
+// probes holds the links that are being pinged, with the bytes that each had
+// received at the last check.
+type probes map[*link.Conn]uint64
+
+// answered returns one of the links that have received something, or nil.
+func (p probes) answered() *link.Conn {
+	for conn, received := range p {
+		if conn.Received() != received {
+			return conn
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) watchContact(ctx context.Context) {
+	pinged, quiet := probes{}, 0
+	for sleep(ctx, contactInterval, nil) {
+		busy, answered := f.contact.heard.Swap(false), pinged.answered()
+		if busy || answered != nil {
+			quiet = 0
+			clear(pinged)
+			f.regainContact()
+		} else if quiet++; quiet == cutOffChecks {
+			clear(pinged)
+			f.loseContact()
+		}
+		if answered != nil {
+			pinged[answered] = answered.Received()
+		}
+		f.addProbes(pinged, quiet)
+		// Pinging even when busy keeps answers on their way, so that a network
+		// that turns slow leaves a gap of no more than its new delay.
+		for conn := range pinged {
+			conn.Ping()
+		}
+	}
+}
+
+// addProbes picks links to each other zone, more of them the longer the silence.
+func (f *Fleet) addProbes(pinged probes, quiet int) {
+	perZone := fewProbes
+	switch {
+	case quiet >= allChecks:
+		perZone = len(f.shards)
+	case quiet >= widenChecks:
+		perZone = moreProbes
+	case len(pinged) > 0:
+		return
+	}
+	for conn := range pinged {
+		if conn.Err() != nil {
+			delete(pinged, conn)
+		}
+	}
+	for zone := range topology.Zone(topology.Zones) {
+		first, wanted := rand.IntN(len(f.shards)), perZone
+		for i := 0; zone != f.config.Zone && i < len(f.shards) && wanted > 0; i++ {
+			if l := f.shards[(first+i)%len(f.shards)].view.Load().links[zone]; l != nil {
+				pinged[l.conn] = l.conn.Received()
+				wanted--
+			}
+		}
+	}
+}
+
+func (f *Fleet) regainContact() {
+	if f.Contact().Err() != nil {
+		f.contact.begin()
+		f.config.Log.Info("in contact with another zone")
+	}
+}
+
+// loseContact also ends the silent links. New ones come up sooner after the
+// network heals than TCP would retry the old.
+func (f *Fleet) loseContact() {
+	f.config.Log.Warn("cut off from the other zones: refusing clients")
+	f.contact.spell.Load().end(ErrCutOff)
+	for _, s := range f.shards {
+		for _, l := range s.view.Load().links {
+			if l != nil && l.zone != f.config.Zone {
+				l.conn.Fail(ErrCutOff)
+			}
+		}
+	}
+}

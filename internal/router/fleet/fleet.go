@@ -1,0 +1,138 @@
+// Package fleet is a router's view of every node: which of them lead, which are
+// fresh, and what the catalog is. It carries requests to them, holds requests
+// while a shard has no primary, and finds out what became of commits that a
+// failure left in doubt (rules 12, 13 and 16).
+package fleet
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+)
+
+// Config is what a fleet takes from its router.
+type Config struct {
+	Topology *topology.Store
+	Zone     topology.Zone
+	// DataDir keeps the last catalog.
+	DataDir string
+	// Dial is link.Endpoint.Dial.
+	Dial func(ctx context.Context, address, name string, purpose link.Purpose) (net.Conn, error)
+	Log  *slog.Logger
+}
+
+// Fleet is safe for concurrent use.
+type Fleet struct {
+	config   Config
+	run      uint64
+	shards   []*shard
+	buffer   buffer
+	catalogs catalogs
+	contact  contact
+	// turns numbers the spells in which a primary admits streams, over all shards.
+	turns atomic.Uint64
+	// settling holds the orphans that are being settled.
+	settling sync.Map
+
+	// life ends when Run is told to stop. No task starts after that.
+	life    context.Context
+	end     context.CancelFunc
+	tasks   sync.WaitGroup
+	tasksMu sync.Mutex
+}
+
+// New makes a fleet that is cut off, and knows only the catalog on its disk,
+// until Run has reached some nodes.
+func New(config Config) *Fleet {
+	f := &Fleet{config: config, run: rand.Uint64()}
+	f.life, f.end = context.WithCancel(context.Background())
+	for index := range f.Topology().Shards {
+		f.shards = append(f.shards, newShard(f, index))
+	}
+	f.contact.init()
+	f.loadCatalog()
+	return f
+}
+
+// Run keeps the links until ctx ends, and then waits for all the fleet's work.
+func (f *Fleet) Run(ctx context.Context) {
+	for _, s := range f.shards {
+		for _, seat := range s.seats {
+			f.spawn(seat.keepLinked)
+		}
+	}
+	f.spawn(f.followTopology)
+	f.spawn(f.followCatalog)
+	f.spawn(f.keepCatalog)
+	f.spawn(f.watchContact)
+	f.spawn(f.ageDurable)
+	<-ctx.Done()
+	f.tasksMu.Lock()
+	f.end()
+	f.tasksMu.Unlock()
+	f.tasks.Wait()
+}
+
+// spawn runs a task that must return when its context ends.
+func (f *Fleet) spawn(task func(context.Context)) {
+	f.tasksMu.Lock()
+	defer f.tasksMu.Unlock()
+	if f.life.Err() == nil {
+		f.tasks.Go(func() { task(f.life) })
+	}
+}
+
+// Topology returns the version in use.
+func (f *Fleet) Topology() *topology.Topology {
+	t, _ := f.config.Topology.Current()
+	return t
+}
+
+// Zone is the router's own.
+func (f *Fleet) Zone() topology.Zone { return f.config.Zone }
+
+// followTopology ends the links to seats that have moved.
+func (f *Fleet) followTopology(ctx context.Context) {
+	for {
+		t, changed := f.config.Topology.Current()
+		for _, s := range f.shards {
+			for _, l := range s.view.Load().links {
+				if l != nil {
+					l.checkPlace(t)
+				}
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// settleSeconds is how long a durable position takes to reach every replica
+// that still answers (rules 3 and 4).
+const settleSeconds = 5
+
+// Settled returns a position of the shard that this router has known to be
+// durable for 5 s. A token needs no entry at or below it.
+func (f *Fleet) Settled(shard int) wal.LSN { return wal.LSN(f.shards[shard].settled.Load()) }
+
+func (f *Fleet) ageDurable(ctx context.Context) {
+	samples := make([][settleSeconds]uint64, len(f.shards))
+	// Unlike a ticker's, these intervals are never short.
+	for slot := 0; sleep(ctx, time.Second, nil); slot = (slot + 1) % settleSeconds {
+		for i, s := range f.shards {
+			s.settled.Store(samples[i][slot])
+			samples[i][slot] = s.durable.Load()
+		}
+	}
+}

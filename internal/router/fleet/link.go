@@ -1,0 +1,160 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// A replica is avoided while its round trip is above slowRoundTrip, and
+	// measured again every remeasureInterval.
+	slowRoundTrip     = 100 * time.Millisecond
+	remeasureInterval = 250 * time.Millisecond
+)
+
+var (
+	errNoGreeting = errors.New("the node sent no status")
+	errMoved      = errors.New("the seat has moved")
+	errEpochOver  = errors.New("the shard has a newer primary")
+)
+
+// nodeLink is one connection to a node, with the streams and calls on it.
+type nodeLink struct {
+	shard *shard
+	zone  topology.Zone
+	name  string
+	place topology.Seat
+	conn  *link.Conn
+
+	greeted    bool         // belongs to the reader
+	awaited    bool         // guarded by shard.mu
+	remeasured atomic.Int64 // in Unix nanoseconds
+
+	// mu also guards the state of the link's streams.
+	mu      sync.Mutex
+	ended   bool
+	lastID  uint64
+	streams map[wire.StreamID]*Stream
+	calls   map[uint64]chan<- wire.Answer
+}
+
+// read hands out what the node sends, without blocking, until the link ends.
+func (l *nodeLink) read() error {
+	defer l.end()
+	greeting := time.AfterFunc(greetingTimeout, func() { l.conn.Fail(errNoGreeting) })
+	defer greeting.Stop()
+	var reply wire.Reply
+	for {
+		frame, err := l.conn.Receive()
+		if err == nil {
+			err = l.dispatch(frame, &reply)
+		}
+		if err != nil {
+			l.conn.Fail(err)
+			return err
+		}
+		if l.zone != l.shard.fleet.config.Zone {
+			l.shard.fleet.contact.hear()
+		}
+		if !l.greeted && frame.Kind == wire.KindStatus {
+			l.greeted = true
+			greeting.Stop()
+			l.checkPlace(l.shard.fleet.Topology())
+		}
+	}
+}
+
+// dispatch takes a Reply to decode into, since a new one would be allocated.
+func (l *nodeLink) dispatch(frame link.Frame, reply *wire.Reply) (err error) {
+	switch frame.Kind {
+	case wire.KindReply:
+		*reply = wire.Reply{}
+		if err = frame.Decode(reply); err == nil {
+			l.deliver(reply)
+		}
+	case wire.KindStatus:
+		var status wire.Status
+		if err = frame.Decode(&status); err == nil {
+			l.shard.heard(l, status)
+		}
+	case wire.KindAnswer:
+		var answer wire.Answer
+		if err = frame.Decode(&answer); err == nil {
+			l.answer(answer)
+		}
+	default:
+		err = fmt.Errorf("unexpected message of kind %d", frame.Kind)
+	}
+	return err
+}
+
+func (l *nodeLink) deliver(reply *wire.Reply) {
+	raise(&l.shard.durable, uint64(reply.Durable))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := l.streams[reply.Stream]; s != nil {
+		s.push(reply)
+	}
+}
+
+// end updates the view first, so that whoever it wakes doesn't pick this link.
+func (l *nodeLink) end() {
+	if l.greeted {
+		l.shard.lost(l)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ended = true
+	reason := l.conn.Err()
+	for _, s := range l.streams {
+		s.finish(reason)
+	}
+}
+
+// endEpochsBefore gives up on a deposed primary, which may never answer.
+func (l *nodeLink) endEpochsBefore(epoch wal.Epoch) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.streams {
+		if s.epoch != 0 && s.epoch < epoch {
+			s.abandon(errEpochOver)
+		}
+	}
+}
+
+// await says whether the router is waiting for this node's next status.
+func (l *nodeLink) await(awaited bool) {
+	switch {
+	case awaited && !l.awaited:
+		l.conn.Watch()
+	case !awaited && l.awaited:
+		l.conn.Unwatch()
+	}
+	l.awaited = awaited
+}
+
+func (l *nodeLink) checkPlace(t *topology.Topology) {
+	if t.Shards[l.shard.index].Seats[l.zone] != l.place {
+		l.conn.Fail(errMoved)
+	}
+}
+
+// slow also keeps the measure current, since an avoided link carries nothing.
+func (l *nodeLink) slow() bool {
+	if l.conn.RoundTrip() <= slowRoundTrip {
+		return false
+	}
+	now, last := time.Now().UnixNano(), l.remeasured.Load()
+	if time.Duration(now-last).Abs() > remeasureInterval && l.remeasured.CompareAndSwap(last, now) {
+		l.conn.Ping()
+	}
+	return true
+}

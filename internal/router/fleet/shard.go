@@ -1,0 +1,181 @@
+package fleet
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+type shard struct {
+	fleet *Fleet
+	index int
+	seats [topology.Zones]*seat
+	// durable is the highest position known to be in two zones, and settled is
+	// what that was 5 s ago.
+	durable, settled atomic.Uint64
+	buffered         atomic.Int64
+
+	// view is replaced under mu, and read without it.
+	view atomic.Pointer[view]
+	mu   sync.Mutex
+}
+
+// view is what the router knows of a shard at one moment. It never changes.
+type view struct {
+	// links holds those that are up and have brought a status.
+	links [topology.Zones]*nodeLink
+	// statuses holds each seat's last, even if its link has ended since.
+	statuses [topology.Zones]wire.Status
+	// epoch is the highest that any seat leads or follows.
+	epoch wal.Epoch
+	// primary is the link to that epoch's leader, if there is one.
+	primary *nodeLink
+	// turn names the spell in which the primary admits streams, or is zero.
+	turn uint64
+	// lostAt is when primary last became nil, and heldAt when turn became zero.
+	lostAt, heldAt time.Time
+
+	// changed is closed when the view is replaced, and turned when the turn is.
+	changed, turned chan struct{}
+}
+
+func newShard(f *Fleet, index int) *shard {
+	s := &shard{fleet: f, index: index}
+	for zone := range s.seats {
+		s.seats[zone] = &seat{shard: s, zone: topology.Zone(zone), hurry: make(chan struct{}, 1)}
+	}
+	now := time.Now()
+	s.view.Store(&view{lostAt: now, heldAt: now, changed: make(chan struct{}), turned: make(chan struct{})})
+	return s
+}
+
+// heard takes in a status, and lost the end of a link.
+func (s *shard) heard(l *nodeLink, status wire.Status) {
+	if status.Role != wire.Joining {
+		raise(&s.durable, uint64(status.Durable))
+	}
+	s.update(func(v *view) { v.links[l.zone], v.statuses[l.zone] = l, status })
+	s.fleet.catalogs.announce(status.Catalog)
+	for _, gid := range status.Orphans {
+		s.fleet.adopt(orphan{shard: s, gid: gid})
+	}
+}
+
+func (s *shard) lost(l *nodeLink) {
+	s.update(func(v *view) { v.links[l.zone] = nil })
+}
+
+func (s *shard) update(change func(*view)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.view.Load()
+	next := *old
+	change(&next)
+	next.choosePrimary()
+	next.changed = make(chan struct{})
+	s.advanceTurn(old, &next)
+	s.view.Store(&next)
+	s.react(old, &next)
+	close(old.changed)
+	if next.turned != old.turned {
+		close(old.turned)
+	}
+}
+
+func (v *view) choosePrimary() {
+	v.epoch, v.primary = 0, nil
+	for _, status := range v.statuses {
+		if status.Role == wire.Primary || status.Role == wire.Replica {
+			v.epoch = max(v.epoch, status.Epoch)
+		}
+	}
+	for zone, status := range v.statuses {
+		if status.Role == wire.Primary && status.Epoch == v.epoch {
+			v.primary = v.links[zone]
+		}
+	}
+}
+
+func (s *shard) advanceTurn(old, next *view) {
+	if old.primary != nil && next.primary == nil {
+		next.lostAt = time.Now()
+	}
+	admitting := next.primary != nil && next.statuses[next.primary.zone].Admitting
+	switch {
+	case admitting && (old.turn == 0 || next.primary != old.primary || next.epoch != old.epoch):
+		next.turn, next.turned = s.fleet.turns.Add(1), make(chan struct{})
+	case !admitting && old.turn != 0:
+		next.turn, next.turned, next.heldAt = 0, make(chan struct{}), time.Now()
+	}
+}
+
+func (s *shard) react(old, next *view) {
+	for _, l := range next.links {
+		if l == nil {
+			continue
+		}
+		// Until there is a primary again, the news of it may come on any link.
+		l.await(next.turn == 0)
+		if next.epoch > old.epoch {
+			l.endEpochsBefore(next.epoch)
+		}
+	}
+	log := s.fleet.config.Log
+	switch {
+	case next.primary == nil && old.primary != nil:
+		log.Info("shard has no primary", "shard", s.index, "epoch", old.epoch)
+		for _, seat := range s.seats {
+			signal(seat.hurry)
+		}
+	case next.primary != nil && (next.primary != old.primary || next.epoch != old.epoch):
+		log.Info("shard has a primary", "shard", s.index, "epoch", next.epoch, "node", next.primary.name)
+	}
+}
+
+// Replica returns a new stream on a fresh replica, in the router's own zone if
+// it can. It returns nil if the read must go to the primary instead.
+func (f *Fleet) Replica(shard int, t *Ticket) *Stream {
+	v := f.shards[shard].view.Load()
+	// One of the two other zones is tried first at random, to share the load.
+	stride := topology.Zone(1 + rand.IntN(topology.Zones-1))
+	for i := range topology.Zone(topology.Zones) {
+		zone := (f.config.Zone + i*stride) % topology.Zones
+		status, l := &v.statuses[zone], v.links[zone]
+		if l != nil && status.Role == wire.Replica && status.Fresh && !l.slow() {
+			return newStream(l, 0, t)
+		}
+	}
+	return nil
+}
+
+// Shard is what a router knows of a shard.
+type Shard struct {
+	// Epoch is the highest that the router has heard of.
+	Epoch wal.Epoch
+	// Led says that the router is linked to that epoch's primary, which is in
+	// the zone Primary.
+	Led     bool
+	Primary topology.Zone
+	// Admitting says that the primary takes new transactions.
+	Admitting bool
+	// Buffered counts the requests that wait in this router for the shard.
+	Buffered int
+	// Changed is closed when any of this but Buffered may have changed.
+	Changed <-chan struct{}
+}
+
+// Shard describes a shard as it is now.
+func (f *Fleet) Shard(index int) Shard {
+	s := f.shards[index]
+	v := s.view.Load()
+	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
+	if v.primary != nil {
+		described.Led, described.Primary = true, v.primary.zone
+	}
+	return described
+}

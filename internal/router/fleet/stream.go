@@ -1,0 +1,223 @@
+package fleet
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+var (
+	// ErrNotSent says that a request never left the router. Its stream is over,
+	// and the stream's transaction will never commit.
+	ErrNotSent = errors.New("the request was not sent")
+	// ErrLost says that a request was sent, and that its link or epoch ended
+	// before its outcome came. If it was a Commit, Resolve may find its fate.
+	ErrLost = errors.New("the request's outcome was lost")
+
+	errOver = errors.New("the transaction is over")
+)
+
+// minPatience lets a request that is at its deadline take a free backend.
+const minPatience = 50 * time.Millisecond
+
+// Stream is one transaction on one node. One goroutine uses it, but any may call
+// Cancel. A goroutine may send on several streams and then receive from each in
+// turn: each holds about wire.WindowBytes meanwhile.
+type Stream struct {
+	link    *nodeLink
+	epoch   wal.Epoch
+	arrived time.Time
+	wake    chan struct{}
+	// commit is what to ask if the outcome of the Commit is lost.
+	commit wire.Resolve
+	// owed is the Data that Receive has returned and not yet credited.
+	owed int
+
+	// The rest is guarded by link.mu.
+	id wire.StreamID // zero until the first Send
+	// outstanding says that the last request has no outcome yet, and last that
+	// its outcome will end the stream.
+	outstanding, last bool
+	over              error
+	replies           []wire.Reply
+	firstReply        [1]wire.Reply // spares most requests an allocation
+}
+
+func newStream(l *nodeLink, epoch wal.Epoch, t *Ticket) *Stream {
+	return &Stream{link: l, epoch: epoch, arrived: t.Arrived, wake: make(chan struct{}, 1)}
+}
+
+// Shard is the stream's shard.
+func (s *Stream) Shard() int { return s.link.shard.index }
+
+// OnReplica reports whether the stream is a replica read.
+func (s *Stream) OnReplica() bool { return s.epoch == 0 }
+
+// Send sends the stream's next request, or fails with ErrNotSent. It never blocks,
+// and keeps nothing of r. It fills in r's Stream and Tag, and the Epoch and Waited
+// of its Open. It limits Patience to the ticket's deadline, which is also what
+// zero stands for.
+func (s *Stream) Send(r *wire.Request) error {
+	if r.Open != nil {
+		r.Open.Epoch, r.Open.Waited = s.epoch, time.Since(s.arrived)
+		if left := max(MaxWait-r.Open.Waited, minPatience); r.Open.Patience == 0 || r.Open.Patience > left {
+			r.Open.Patience = left
+		}
+	}
+	if r.End == wire.Commit && !s.OnReplica() {
+		_, _ = rand.Read(r.Tag[:]) // it never fails
+		s.commit = wire.Resolve{Tag: r.Tag, Since: wal.LSN(s.link.shard.durable.Load())}
+	}
+	s.owed = 0
+
+	l := s.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.id == 0 && s.over == nil {
+		s.register()
+	}
+	if s.over != nil {
+		return fmt.Errorf("%w to %s: %w", ErrNotSent, l.name, s.over)
+	}
+	s.outstanding, s.last, r.Stream = true, r.End != wire.Stay, s.id
+	// Sending under the lock keeps streams in order, and a Cancel behind its request.
+	l.conn.Send(wire.KindRequest, r)
+	return nil
+}
+
+func (s *Stream) register() {
+	l := s.link
+	switch {
+	case l.ended:
+		s.over = l.conn.Err()
+	case s.epoch != 0 && s.epoch < l.shard.view.Load().epoch:
+		s.over = errEpochOver
+	default:
+		l.lastID++
+		s.id = wire.StreamID(l.lastID)
+		if len(l.streams) == 0 {
+			l.conn.Watch()
+		}
+		l.streams[s.id] = s
+	}
+}
+
+// Receive waits for the request's next reply, whose Data is then the caller's.
+// It fails with ErrLost, or with the cause of ctx, which leaves the stream as it
+// was. Calling it again tells the node that the last reply has been passed on.
+func (s *Stream) Receive(ctx context.Context) (wire.Reply, error) {
+	if s.owed > 0 {
+		s.link.conn.Send(wire.KindCredit, wire.Credit{Stream: s.id, Bytes: s.owed})
+		s.owed = 0
+	}
+	for {
+		if reply, ok, err := s.pop(); ok || err != nil {
+			return reply, err
+		}
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return wire.Reply{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *Stream) pop() (reply wire.Reply, ok bool, err error) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	if len(s.replies) == 0 {
+		if s.over != nil {
+			err = fmt.Errorf("%w by %s: %w", ErrLost, s.link.name, s.over)
+		}
+		return reply, false, err
+	}
+	reply, s.replies[0], s.replies = s.replies[0], wire.Reply{}, s.replies[1:]
+	if reply.Outcome == wire.More && s.outstanding {
+		s.owed = len(reply.Data)
+	}
+	return reply, true, nil
+}
+
+func (s *Stream) push(reply *wire.Reply) {
+	if s.outstanding {
+		if len(s.replies) == 0 {
+			s.replies = s.firstReply[:0]
+		}
+		s.replies = append(s.replies, *reply)
+		s.outstanding = reply.Outcome == wire.More
+	}
+	switch {
+	case reply.Outcome >= wire.Aborted && reply.Reason != "":
+		s.finish(errors.New(reply.Reason))
+	case reply.Outcome >= wire.Aborted, reply.Outcome != wire.More && s.last:
+		s.finish(errOver)
+	default:
+		signal(s.wake)
+	}
+}
+
+// finish takes a registered stream off its link.
+func (s *Stream) finish(reason error) {
+	l := s.link
+	s.over, s.outstanding = reason, false
+	delete(l.streams, s.id)
+	if len(l.streams) == 0 {
+		l.conn.Unwatch()
+	}
+	signal(s.wake)
+}
+
+func (s *Stream) abandon(reason error) {
+	s.link.conn.Send(wire.KindCancel, wire.Cancel{Stream: s.id, Abandon: true})
+	s.finish(reason)
+}
+
+// Err says why the stream is over, or is nil. An idle stream ends unasked if its
+// node aborts it, or if its link or epoch ends.
+func (s *Stream) Err() error {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	return s.over
+}
+
+// Cancel interrupts the outstanding request, if there is one. Receive still
+// returns its true outcome.
+func (s *Stream) Cancel() {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	if s.outstanding {
+		s.link.conn.Send(wire.KindCancel, wire.Cancel{Stream: s.id})
+	}
+}
+
+// Close releases the stream, and may be repeated. If the stream is not over, the
+// node rolls it back, unless a Commit or Prepare is too far along.
+func (s *Stream) Close() {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	if s.id != 0 && s.over == nil {
+		s.abandon(errOver)
+	}
+}
+
+// Resolve finds the fate of the stream's Commit, after ErrLost or InDoubt. It
+// asks each new primary in turn. The fate is Unknown if none can prove it in the
+// time that the ticket has left, or before ctx ends.
+func (s *Stream) Resolve(ctx context.Context, t *Ticket) wire.Answer {
+	// A replica writes nothing, and neither does a transaction never told to commit.
+	if s.commit.Tag == (wire.Tag{}) {
+		return wire.Answer{Fate: wire.NotApplied}
+	}
+	ctx, cancel := t.doubt(ctx)
+	defer cancel()
+	answer, err := s.link.shard.askPrimary(ctx, wire.Call{Resolve: &s.commit})
+	if err != nil || answer.Error != "" {
+		return wire.Answer{Fate: wire.Unknown}
+	}
+	return answer
+}

@@ -1,0 +1,141 @@
+// Package token keeps what a session has written, in a form that a client can
+// carry to any router, so that replica reads see those writes (rule 4).
+package token
+
+import (
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+)
+
+// Token holds a durable position for each of some shards. The zero Token is empty.
+type Token struct {
+	entries []entry // in order of shard
+}
+
+type entry struct {
+	shard    int
+	position wal.LSN
+}
+
+func (t *Token) find(shard int) (int, bool) {
+	return slices.BinarySearchFunc(t.entries, shard, func(e entry, shard int) int { return cmp.Compare(e.shard, shard) })
+}
+
+// Add makes the token cover a position, and reports whether it didn't before.
+func (t *Token) Add(shard int, position wal.LSN) bool {
+	if position <= t.After(shard) {
+		return false
+	}
+	if i, found := t.find(shard); found {
+		t.entries[i].position = position
+	} else {
+		t.entries = slices.Insert(t.entries, i, entry{shard, position})
+	}
+	return true
+}
+
+// After is how far a replica of the shard must have replayed.
+func (t *Token) After(shard int) wal.LSN {
+	if i, found := t.find(shard); found {
+		return t.entries[i].position
+	}
+	return 0
+}
+
+// Reset empties the token.
+func (t *Token) Reset() { t.entries = nil }
+
+// A token's text is the unpadded URL-safe base64 of a version byte, a checksum of
+// the cluster's name, a shard and a position as varints for each entry, and a
+// checksum of all that. It needs no signature: a forged one can only send its own
+// session's reads to a primary.
+const (
+	version       = 1
+	checksumBytes = 4
+	headerBytes   = 1 + checksumBytes
+	maxEntryBytes = 2 + binary.MaxVarintLen64
+)
+
+var encoding = base64.RawURLEncoding.Strict()
+
+// Codec converts one cluster's tokens to and from text. It is safe for concurrent use.
+type Codec struct {
+	cluster uint32
+	shards  int
+	settled func(shard int) wal.LSN
+}
+
+// NewCodec makes a codec. For each shard, settled returns a position that the
+// router has known to be durable for 5 s, which every fresh replica has.
+func NewCodec(t *topology.Topology, settled func(shard int) wal.LSN) *Codec {
+	return &Codec{cluster: crc32.ChecksumIEEE([]byte(t.Cluster)), shards: len(t.Shards), settled: settled}
+}
+
+// Encode drops the token's settled entries, and returns its text.
+func (c *Codec) Encode(t *Token) string {
+	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return e.position <= c.settled(e.shard) })
+	raw := make([]byte, 0, headerBytes+len(t.entries)*maxEntryBytes+checksumBytes)
+	raw = binary.BigEndian.AppendUint32(append(raw, version), c.cluster)
+	for _, e := range t.entries {
+		raw = binary.AppendUvarint(binary.AppendUvarint(raw, uint64(e.shard)), uint64(e.position))
+	}
+	return encoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+}
+
+// Merge adds a text's entries to the token. An empty text has none. The error is
+// a *pgconn.PgError with SQLSTATE 22023, and leaves the token as it was.
+func (c *Codec) Merge(t *Token, text string) error {
+	if text == "" {
+		return nil
+	}
+	raw, err := c.open(text)
+	if err != nil {
+		return err
+	}
+	var entries []entry
+	for len(raw) > 0 {
+		shard, n := binary.Uvarint(raw)
+		position, m := binary.Uvarint(raw[max(n, 0):])
+		if n <= 0 || m <= 0 || shard >= uint64(c.shards) {
+			return invalid("is malformed")
+		}
+		entries, raw = append(entries, entry{int(shard), wal.LSN(position)}), raw[n+m:]
+	}
+	for _, e := range entries {
+		t.Add(e.shard, e.position)
+	}
+	return nil
+}
+
+// open checks a text's envelope, and returns the bytes of its entries.
+func (c *Codec) open(text string) ([]byte, error) {
+	if len(text) > encoding.EncodedLen(headerBytes+topology.MaxShards*maxEntryBytes+checksumBytes) {
+		return nil, invalid("is too long")
+	}
+	raw, err := encoding.DecodeString(text)
+	end := len(raw) - checksumBytes
+	switch {
+	case err != nil || end < headerBytes || binary.BigEndian.Uint32(raw[end:]) != crc32.ChecksumIEEE(raw[:end]):
+		return nil, invalid("is malformed")
+	case raw[0] != version:
+		return nil, invalid("is from another release")
+	case binary.BigEndian.Uint32(raw[1:]) != c.cluster:
+		return nil, invalid("is from another cluster")
+	}
+	return raw[headerBytes:end], nil
+}
+
+func invalid(problem string) error {
+	return &pgconn.PgError{
+		Severity: "ERROR", Code: "22023", Message: "the value for zoneproof.token " + problem,
+		Hint: "Pass on what SHOW zoneproof.token gave on this cluster, unchanged.",
+	}
+}
