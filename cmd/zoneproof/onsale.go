@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -34,7 +35,8 @@ func onsaleCommand() *cobra.Command {
 			cfg.Started = func(sale onsale.Sale) {
 				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
 			}
-			report, err := onsale.Run(cmd.Context(), cfg)
+			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
+			report, err := onsale.Run(context.WithoutCancel(cmd.Context()), cfg)
 			if err != nil {
 				return err
 			}

@@ -14,6 +14,7 @@ const (
 	codeFull        = "53300"
 	codeUnavailable = "57P03"
 	codeUniqueKey   = "23505"
+	codeNoTable     = "42P01"
 )
 
 // Words for the failures that have no SQLSTATE.

@@ -112,13 +112,12 @@ func record(ctx context.Context, cfg Config) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.close()
 	if err := s.stock(ctx); err != nil {
 		return nil, fmt.Errorf("set up the sale: %w", err)
 	}
 	s.connect(ctx)
-
 	history := s.sell(ctx)
+	s.disconnect()
 	if history.Final, err = s.finalState(ctx); err != nil {
 		return history, fmt.Errorf("read the final state: %w", err)
 	}

@@ -16,7 +16,7 @@ func (s *seller) persist(ctx context.Context, count int, job func(*conn, int) er
 	var started atomic.Int64
 	for turn := range min(count, parallelSetup, s.cfg.Connections) {
 		group.Go(func() error {
-			w := worker{seller: s, turn: turn}
+			w := worker{seller: s, turn: s.healthy[turn%len(s.healthy)]}
 			defer w.hangUp()
 			for i := int(started.Add(1)) - 1; i < count; i = int(started.Add(1)) - 1 {
 				if err := w.insist(ctx, func(c *conn) error { return job(c, i) }); err != nil {

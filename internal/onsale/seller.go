@@ -21,6 +21,8 @@ type seller struct {
 	routers []*router
 	// writers serve every request but replica reads on stock PostgreSQL, which go to standbys.
 	writers, standbys []*router
+	// healthy has the indexes of the writers that were last seen to work. It is never empty.
+	healthy []int
 
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
@@ -39,7 +41,7 @@ type event struct {
 
 // open finds out what kind of database is behind the URLs.
 func open(ctx context.Context, cfg Config) (*seller, error) {
-	s := &seller{cfg: cfg, events: make([]event, cfg.Events), stopWatching: func() {}}
+	s := &seller{cfg: cfg, events: make([]event, cfg.Events)}
 	// The ids are drawn apart from the seed, so that sales on one database never share an event.
 	first := (1 + rand.Int64N(1<<32)) * maxEvents
 	s.sale = Sale{Duration: cfg.Duration, Rate: cfg.Rate, Seed: cfg.Seed, Events: cfg.Events, HottestEvent: first}
@@ -56,7 +58,7 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 	}
 	s.writers, s.standbys = s.routers[:len(cfg.URLs)], s.routers[len(cfg.URLs):]
 
-	if err := s.reachable(ctx); err != nil {
+	if err := s.probe(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.persist(ctx, 1, s.detect); err != nil {
@@ -73,21 +75,24 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 	return s, nil
 }
 
-// reachable spares a mistyped URL the wait that a database in recovery deserves.
-func (s *seller) reachable(ctx context.Context) error {
+// probe tries every writer once, to spare a mistyped URL the wait that a database in recovery deserves.
+func (s *seller) probe(ctx context.Context) error {
 	var failures error
 	for _, r := range s.writers {
 		c, err := dial(ctx, r.config)
 		if err == nil {
 			c.close()
-			return nil
 		}
-		if asFailure(err).code == codeUnavailable {
-			return nil
+		if err == nil || asFailure(err).code == codeUnavailable {
+			s.healthy = append(s.healthy, r.index)
+		} else {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", r.address(), err))
 		}
-		failures = errors.Join(failures, fmt.Errorf("%s: %w", r.address(), err))
 	}
-	return fmt.Errorf("no URL accepts a connection; check them, and that the database is up:\n%w", failures)
+	if len(s.healthy) == 0 {
+		return fmt.Errorf("no URL accepts a connection; check them, and that the database is up:\n%w", failures)
+	}
+	return nil
 }
 
 // connect starts every router's health checks, and waits until those that are up have full pools.
@@ -121,7 +126,17 @@ func (s *seller) openPools(life context.Context, r *router, limits poolLimits) *
 	return &pools{primary: primary, replica: replica}
 }
 
-func (s *seller) close() {
+// disconnect ends the health checks and closes the pools.
+func (s *seller) disconnect() {
+	var up []int
+	for _, r := range s.writers {
+		if r.pools.Load() != nil {
+			up = append(up, r.index)
+		}
+	}
+	if len(up) > 0 {
+		s.healthy = up
+	}
 	s.stopWatching()
 	s.watchers.Wait()
 }

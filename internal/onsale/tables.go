@@ -72,7 +72,6 @@ func (s *seller) createEvent(c *conn, rank int) error {
 
 // finalState reads every event from its primary.
 func (s *seller) finalState(ctx context.Context) ([]EventState, error) {
-	s.close() // the pools may hold all the connections that the server allows
 	states := make([]EventState, len(s.events))
 	err := s.persist(ctx, len(s.events), func(c *conn, rank int) (err error) {
 		states[rank], err = readEvent(c, s.events[rank].id)

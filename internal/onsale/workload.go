@@ -61,12 +61,24 @@ func (b *buyer) run(c *conn, a *Attempt) error {
 		// The row of the latest offer is the one that is changing.
 		latest := max(0, b.event.offered.Load()-1)
 		a.Seat, _ = seatOf(latest - latest%seatsPerRow)
-		return a.answer(c.queryExactly(seatsPerRow, selectSeats, b.Event, a.Seat, a.Seat+seatsPerRow-1))
+		return b.readVersions(c, a, seatsPerRow, selectSeats, b.Event, a.Seat, a.Seat+seatsPerRow-1)
 	case ReadCounter:
-		return a.answer(c.queryExactly(1, selectCounter, b.Event))
+		return b.readVersions(c, a, 1, selectCounter, b.Event)
 	default:
 		return a.answer(b.readOrder(c))
 	}
+}
+
+// readVersions reads count registers. Early in a sale, a replica is within its promise if it has
+// not replayed the set-up yet, so finding nothing is an answer.
+func (b *buyer) readVersions(c *conn, a *Attempt, count int, s *statement, args ...int64) error {
+	versions, err := c.queryExactly(count, s, args...)
+	if err != nil && b.Replica && a.Call <= maxStaleness {
+		if code := asFailure(err).code; code == codeNoTable || code == codeWrong && len(versions) == 0 {
+			err = nil
+		}
+	}
+	return a.answer(versions, err)
 }
 
 func (a *Attempt) answer(values []int64, err error) error {

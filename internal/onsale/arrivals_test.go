@@ -1,0 +1,40 @@
+package onsale
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestScheduleFollowsItsSeed(t *testing.T) {
+	draw := func(seed uint64) (arrivals []*arrival) {
+		schedule := newSchedule(Sale{Rate: 100, Events: 10, Seed: seed})
+		for range 100 {
+			arrivals = append(arrivals, schedule.next())
+		}
+		return arrivals
+	}
+	first, again, other := draw(1), draw(1), draw(2)
+	assert.Equal(t, first, again)
+	assert.NotEqual(t, first, other)
+}
+
+func TestScheduleHasTheRateMixAndSkew(t *testing.T) {
+	const rate, seconds = 6000, 30
+	schedule := newSchedule(Sale{Rate: rate, Events: DefaultEvents})
+	var arrivals, checkouts, hottest float64
+	for a := schedule.next(); a.Due < seconds*time.Second; a = schedule.next() {
+		arrivals++
+		if a.Kind.isCheckout() {
+			checkouts++
+		}
+		if a.rank == 0 {
+			hottest++
+		}
+	}
+	requests := arrivals + checkouts // each checkout is read back
+	assert.InEpsilon(t, rate*seconds, requests, 0.01)
+	assert.InEpsilon(t, 5, (requests-checkouts)/checkouts, 0.02)
+	assert.InDelta(t, 0.21, hottest/arrivals, 0.01)
+}

@@ -1,0 +1,249 @@
+package onsale
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"zoneproof/internal/postgres/pgtest"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// server is stock PostgreSQL, with a session for the test's own queries.
+type server struct {
+	*pgtest.Stock
+	t       *testing.T
+	scratch *pgtest.Scratch
+	session *pgconn.PgConn
+}
+
+func serve(t *testing.T, scratch *pgtest.Scratch, dir string, settings ...string) *server {
+	stock := scratch.Serve(dir, append(settings, "fsync=off")...)
+	session, err := pgconn.Connect(t.Context(), stock.URL)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = session.Conn().Close() })
+	return &server{Stock: stock, t: t, scratch: scratch, session: session}
+}
+
+func newPrimary(t *testing.T) *server {
+	t.Parallel()
+	scratch := pgtest.NewScratch(t)
+	scratch.InitDB("primary")
+	return serve(t, scratch, "primary")
+}
+
+// newStandby returns an asynchronous standby, and the link that it streams through.
+func (s *server) newStandby() (*server, *proxy) {
+	link := newProxy(s.t, s.Port)
+	s.scratch.MustRun("pg_basebackup", "--dbname", link.url(), "--pgdata", s.scratch.ProgramPath("standby"),
+		"--write-recovery-conf", "--checkpoint=fast", "--no-sync")
+	return serve(s.t, s.scratch, "standby"), link
+}
+
+func (s *server) count(from string) int {
+	n, err := strconv.Atoi(pgtest.Value(s.t, s.session, "SELECT count(*) FROM "+from))
+	require.NoError(s.t, err)
+	return n
+}
+
+// await polls until from has at least n rows.
+func (s *server) await(n int, from string) {
+	for start := time.Now(); s.count(from) < n; time.Sleep(10 * ms) {
+		require.Less(s.t, time.Since(start), time.Minute, "waiting for %d rows in %s", n, from)
+	}
+}
+
+// awaitOrders waits for n more orders than there are now.
+func (s *server) awaitOrders(n int) { s.await(s.count("onsale_orders")+n, "onsale_orders") }
+
+// awaitFirstOrder works on a standby, where the tables appear late.
+func (s *server) awaitFirstOrder() {
+	s.await(1, "pg_tables WHERE tablename = 'onsale_orders'")
+	s.await(1, "onsale_orders")
+}
+
+// lockCounter leaves a transaction open.
+func (s *server) lockCounter(event int64) {
+	pgtest.Query(s.t, s.session, fmt.Sprintf("BEGIN; SELECT FROM onsale_events WHERE event_id = %d FOR UPDATE", event))
+}
+
+// runSale sells for as long as script runs.
+func runSale(t *testing.T, cfg Config, script func(Sale)) (*Report, *History) {
+	var (
+		file          bytes.Buffer
+		sale          Sale
+		report        *Report
+		err           error
+		started, done = make(chan struct{}), make(chan struct{})
+		stop          = make(chan struct{})
+	)
+	cfg.Rate, cfg.Duration, cfg.Events, cfg.Connections = 600, time.Hour, 10, 12
+	cfg.RouterTimeout = 2 * time.Second // a busy test machine is no outage
+	cfg.Stop, cfg.History = stop, &file
+	cfg.Started = func(s Sale) { sale = s; close(started) }
+	go func() {
+		defer close(done)
+		report, err = Run(t.Context(), cfg)
+	}()
+	select {
+	case <-started:
+		script(sale)
+		close(stop)
+		<-done
+	case <-done:
+	}
+	require.NoError(t, err)
+	var text strings.Builder
+	require.NoError(t, report.Print(&text))
+	t.Log(text.String())
+	history, err := ReadHistory(&file)
+	require.NoError(t, err)
+	return report, history
+}
+
+func anyAttempt(h *History, outcome Outcome) bool {
+	return slices.ContainsFunc(h.Requests, func(r Request) bool {
+		return slices.ContainsFunc(r.Attempts, func(a Attempt) bool { return a.Outcome == outcome })
+	})
+}
+
+func TestHealthyPostgreSQLPassesSaleAfterSale(t *testing.T) {
+	primary := newPrimary(t)
+	standby, _ := primary.newStandby()
+	cfg := Config{URLs: []string{primary.URL}, ReplicaURLs: []string{standby.URL}}
+	orders := 0
+	for range 2 {
+		report, history := runSale(t, cfg, func(Sale) { primary.awaitOrders(250) })
+		require.NoError(t, report.Err())
+		assert.False(t, report.Sale.Zoneproof)
+		assert.Empty(t, report.Errors)
+		assert.Equal(t, report.Checkouts.Served, report.ReadBacks.Served)
+		assert.True(t, anyAttempt(history, Taken), "buyers compete for seats")
+		assert.True(t, slices.ContainsFunc(history.Requests, func(r Request) bool { return r.last().Router == 1 }), "the standby serves reads")
+		assert.Equal(t, report.Checkouts, mustCheck(t, history).Checkouts, "the history file tells the same story")
+		orders += report.Checkouts.Served
+		assert.Equal(t, orders, primary.count("onsale_orders"))
+	}
+}
+
+func TestAsynchronousPromotionIsCaught(t *testing.T) {
+	primary := newPrimary(t)
+	standby, link := primary.newStandby()
+	const lost = 100
+	report, _ := runSale(t, Config{URLs: []string{primary.URL, standby.URL}}, func(Sale) {
+		standby.awaitFirstOrder()
+		link.silent.Store(true)
+		primary.awaitOrders(2 * lost)
+		primary.Crash()
+		require.Equal(t, "t", pgtest.Value(t, standby.session, "SELECT pg_promote()"))
+		standby.awaitOrders(lost)
+	})
+	assert.Equal(t, Fail, report.Verdict)
+	assert.Greater(t, report.Violations[LostOrder].Count, lost)
+	for _, rule := range []Rule{DoubleSold, NotLinearizable, WrongFinalState} {
+		assert.Contains(t, report.Violations, rule)
+	}
+}
+
+func TestStaleStandbyIsCaught(t *testing.T) {
+	primary := newPrimary(t)
+	standby, link := primary.newStandby()
+	report, _ := runSale(t, Config{URLs: []string{primary.URL}, ReplicaURLs: []string{standby.URL}}, func(Sale) {
+		standby.awaitFirstOrder()
+		link.silent.Store(true)
+		primary.awaitOrders(50)
+		time.Sleep(maxStaleness)
+		primary.awaitOrders(50)
+	})
+	assert.Len(t, report.Violations, 1)
+	assert.Contains(t, report.Violations, StaleReplica)
+	assert.Greater(t, report.Staleness, maxStaleness)
+}
+
+func TestStandbyMayMissTheSetUpOnlyAtFirst(t *testing.T) {
+	primary := newPrimary(t)
+	standby, link := primary.newStandby()
+	link.silent.Store(true)
+	cfg := Config{URLs: []string{primary.URL}, ReplicaURLs: []string{standby.URL}, Patience: ms}
+	report, history := runSale(t, cfg, func(Sale) {
+		time.Sleep(maxStaleness)
+		primary.awaitOrders(50)
+	})
+	assert.Contains(t, report.Violations, UnexpectedError)
+	for _, r := range history.Requests {
+		assert.Equal(t, r.Replica && r.last().Call > maxStaleness, r.last().Code == codeNoTable, "%+v", r)
+	}
+}
+
+func TestBuyersLeaveAFrozenRouterAndOrderOnce(t *testing.T) {
+	primary := newPrimary(t)
+	frozen := newProxy(t, primary.Port)
+	report, history := runSale(t, Config{URLs: []string{primary.URL, frozen.url()}}, func(Sale) {
+		frozen.dieAtCommit.Store(true)
+		primary.awaitOrders(400)
+	})
+	require.NoError(t, report.Err())
+	require.Len(t, report.Outages, 1)
+	assert.Equal(t, 1, report.Outages[0].Router)
+	assert.Positive(t, report.InDoubt)
+	assert.True(t, anyAttempt(history, Duplicate), "the retry of the swallowed commit meets its key")
+	assert.Positive(t, report.Stall.Lost.Checkouts)
+	assert.Zero(t, report.Checkouts.GaveUp)
+	assert.Equal(t, report.Checkouts.Served, primary.count("onsale_orders"))
+}
+
+// A lock stands for a router that buffers: it holds requests, yet passes its health checks.
+func TestBlockedEventIsNoOutageAndStarvesNoOther(t *testing.T) {
+	primary := newPrimary(t)
+	const blocked = 3 * time.Second
+	report, _ := runSale(t, Config{URLs: []string{primary.URL}}, func(sale Sale) {
+		primary.lockCounter(sale.HottestEvent)
+		primary.await(1, "pg_locks WHERE NOT granted")
+		time.Sleep(blocked) // long enough for the hot event's buyers to outnumber the pool
+		primary.awaitOrders(50)
+		pgtest.Query(t, primary.session, "COMMIT")
+	})
+	require.NoError(t, report.Err())
+	assert.Empty(t, report.Errors)
+	assert.Empty(t, report.Outages)
+	assert.Greater(t, report.Stall.Surviving.Wait, blocked)
+	assert.Equal(t, report.Sale.HottestEvent, report.Stall.Surviving.Event)
+}
+
+func TestLiveServerThatNeverAnswersIsCaught(t *testing.T) {
+	primary := newPrimary(t)
+	report, _ := runSale(t, Config{URLs: []string{primary.URL}}, func(sale Sale) {
+		primary.lockCounter(sale.HottestEvent)
+		primary.await(perCounter, "pg_locks WHERE NOT granted")
+		time.Sleep(answerLimit)
+		// Only buyers who have timed out make room for more than perCounter waiters.
+		primary.await(perCounter+1, "pg_locks WHERE NOT granted")
+		pgtest.Query(t, primary.session, "COMMIT")
+	})
+	assert.Len(t, report.Violations, 1)
+	assert.Contains(t, report.Violations, Unanswered)
+}
+
+func TestBadConfigIsRefused(t *testing.T) {
+	closed := []string{fmt.Sprintf("postgres://nobody@127.0.0.1:%d/db", pgtest.FreePort(t))}
+	for want, cfg := range map[string]Config{
+		"at least one URL": {},
+		"must be positive": {URLs: closed, Rate: -1},
+		"number of events": {URLs: closed, Events: maxEvents + 1},
+		"URL 1":            {URLs: []string{"postgres://127.0.0.1:port"}},
+		"no URL accepts":   {URLs: closed},
+	} {
+		_, err := Run(t.Context(), cfg)
+		assert.ErrorContains(t, err, want)
+	}
+}
