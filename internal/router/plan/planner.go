@@ -1,6 +1,13 @@
 package plan
 
-import "zoneproof/internal/catalog"
+import (
+	"strings"
+	"sync"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
 
 // Scope is what gives names their meaning. It is comparable: a Plan holds for
 // as long as the Scope that made it stays equal.
@@ -11,29 +18,118 @@ type Scope struct {
 	Role       string
 }
 
-// Statement is one statement of a simple-protocol string.
-type Statement struct {
-	// SQL is the statement's text, without the semicolon.
-	SQL string
-	// Offset is the number of characters (not bytes) before SQL in the string:
-	// what to add to the position of an error that a shard reports.
-	Offset int
+// Planner plans statements and caches the plans. It is safe for concurrent use.
+type Planner struct {
+	cache *cache
+	// largeParse lets one long text be parsed at a time, since its tree can
+	// take some hundred times its size.
+	largeParse sync.Mutex
 }
 
-// Planner plans statements and caches the plans. It is safe for concurrent use.
-type Planner struct{}
+const largeText = 256 << 10
 
 // New returns a Planner whose cache holds about cacheBytes.
-func New(cacheBytes int) *Planner { return &Planner{} }
+func New(cacheBytes int) *Planner { return &Planner{cache: newCache(cacheBytes)} }
+
+var emptyPlan = &Plan{Kind: Empty, NoSnapshot: true}
 
 // Prepare plans the text of a Parse message, which has one statement at most.
-func (p *Planner) Prepare(scope Scope, sql string) (*Plan, error) { return &Plan{}, nil }
+func (p *Planner) Prepare(scope Scope, sql string) (*Plan, error) {
+	if strings.IndexByte(sql, 0) >= 0 { // it could pass for a shape
+		return nil, errBadEncoding
+	}
+	if plan := p.cache.get(scope, sql); plan != nil {
+		return plan, nil
+	}
+	if _, err := checkLimits(sql, func(token, int) {}); err != nil {
+		return nil, err
+	}
+	return p.build(scope, &Statement{SQL: sql, source: sql, shape: sql})
+}
 
 // Split appends the statements of a Query message to dst, and none if it is
 // empty. If there are several, a syntax error in any is reported here, since
 // PostgreSQL would run none of them.
-func (p *Planner) Split(dst []Statement, sql string) ([]Statement, error) { return dst, nil }
+func (p *Planner) Split(dst []Statement, sql string) ([]Statement, error) {
+	all, atomic, err := split(dst, sql, nil)
+	statements := all[len(dst):]
+	if len(statements) < 2 || (!atomic && p.cache.parsed(statements)) {
+		return all, err
+	}
+	ends := map[int]bool{}
+	err = p.withTree(sql, func(tree []*pg.RawStmt) error {
+		for _, raw := range tree {
+			ends[int(raw.GetStmtLocation()+raw.GetStmtLen())] = true
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return dst, err
+	case atomic:
+		all, _, err = split(dst, sql, ends)
+	default:
+		p.cache.markParsed(statements)
+	}
+	return all, err
+}
 
 // Plan plans a statement from Split. Queries that differ only in their
 // literals share a plan.
-func (p *Planner) Plan(scope Scope, s *Statement) (*Plan, error) { return &Plan{}, nil }
+func (p *Planner) Plan(scope Scope, s *Statement) (*Plan, error) {
+	if plan := p.cache.get(scope, s.shape); plan != nil {
+		return plan, nil
+	}
+	if plan := p.cache.get(scope, s.SQL); plan != nil {
+		return plan, nil
+	}
+	return p.build(scope, s)
+}
+
+func (p *Planner) build(scope Scope, s *Statement) (plan *Plan, err error) {
+	parsed := false
+	err = p.withTree(s.SQL, func(tree []*pg.RawStmt) (err error) {
+		parsed = true
+		switch len(tree) {
+		case 0:
+			plan = emptyPlan
+		case 1:
+			plan, err = classify(newNames(p.cache.indexOf(scope.Catalog), scope), s, tree[0].GetStmt())
+		default:
+			err = errSeveralCommands
+		}
+		return err
+	})
+	if !parsed && s.source != s.SQL { // PostgreSQL words its error for the whole string
+		if whole := p.withTree(s.source, func([]*pg.RawStmt) error { return nil }); whole != nil {
+			err = whole
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	p.remember(scope, s, plan)
+	return plan, nil
+}
+
+func (p *Planner) remember(scope Scope, s *Statement, plan *Plan) {
+	switch {
+	case plan.Kind == DDL: // it runs once, and may hold a password
+	case plan.placement.forShape:
+		p.cache.put(scope, s.shape, plan)
+	default:
+		p.cache.put(scope, s.SQL, plan)
+	}
+}
+
+func (p *Planner) withTree(sql string, use func([]*pg.RawStmt) error) error {
+	if len(sql) > largeText {
+		p.largeParse.Lock()
+		defer p.largeParse.Unlock()
+	}
+	tree, err := parse(sql)
+	if err != nil {
+		return err
+	}
+	return use(tree)
+}

@@ -1,6 +1,11 @@
 package plan
 
-import "zoneproof/internal/topology"
+import (
+	"slices"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/topology"
+)
 
 // Target says which shards a statement needs.
 type Target uint8
@@ -49,12 +54,97 @@ type Params struct {
 // AllShards, and other kinds AnyShard. If the cluster has a single shard, the
 // target is always OneShard. Only SomeShards allocates.
 func (p *Plan) Route(t *topology.Topology, params Params) (Route, error) {
-	return Route{}, nil
+	return p.route(keySet{topology: t, params: params})
 }
 
 // Route is [Plan.Route] for the plan that [Planner.Plan] gave this statement.
 func (s *Statement) Route(p *Plan, t *topology.Topology) (Route, error) {
-	return Route{}, nil
+	return p.route(keySet{topology: t, literals: s.literals})
 }
 
-type placement struct{}
+// placement is what the analysis of a statement leaves for routing.
+type placement struct {
+	everywhere bool
+	// home is set if it needs shard 0, and prefersHome if shard 0 is the best
+	// of all that would do.
+	home, prefersHome bool
+	// groups hold the keys of all the sharded rows that it uses, unless
+	// refusal says why one shard won't do.
+	groups  []keyGroup
+	refusal error
+	// scatters is set if the results of several shards add up to its own. Then
+	// only the shards of scatterKeys have any, or all if that is empty.
+	scatters    bool
+	scatterKeys []keyGroup
+	// forShape is set if the plan holds for any values of the literals.
+	forShape bool
+}
+
+// keyGroup is constants that are compared with, or stored in, a key.
+type keyGroup struct {
+	keyType catalog.KeyType
+	values  []constant
+}
+
+func (place *placement) constants(yield func(*constant) bool) {
+	for _, group := range place.groups {
+		for i := range group.values {
+			if !yield(&group.values[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (p *Plan) route(empty keySet) (Route, error) {
+	place := &p.placement
+	keys, refusal := empty, place.refusal
+	if refusal == nil {
+		refusal = place.collect(&keys)
+	}
+	switch {
+	case len(empty.topology.Shards) == 1:
+		return Route{Keyed: keys.found, Hash: keys.hash}, nil
+	case place.everywhere:
+		return Route{Target: AllShards}, nil
+	case refusal == nil:
+		return p.routeTo(&keys), nil
+	case !place.scatters:
+		return Route{}, refusal
+	}
+	if keys = empty; len(place.scatterKeys) == 0 || !keys.addGroups(place.scatterKeys) {
+		return Route{Target: AllShards}, nil
+	}
+	return p.routeTo(&keys), nil
+}
+
+// collect reads the keys, and says why one shard won't do.
+func (place *placement) collect(keys *keySet) error {
+	switch {
+	case !keys.addGroups(place.groups):
+		return errUnreadableKey
+	case len(keys.others) > 0:
+		return errKeysApart
+	case place.home && keys.shard != 0:
+		return errKeyAwayFromHome
+	}
+	return nil
+}
+
+func (p *Plan) routeTo(keys *keySet) Route {
+	switch {
+	case len(keys.others) > 0:
+		shards := append(keys.others, keys.shard) //nolint:gocritic // keys is not used again
+		slices.Sort(shards)
+		return Route{Target: SomeShards, Shards: shards}
+	case keys.found:
+		return Route{Shard: keys.shard, Keyed: true, Hash: keys.hash}
+	case p.placement.home:
+		return Route{}
+	case p.Opaque:
+		return Route{Target: CurrentShard}
+	case p.placement.prefersHome:
+		return Route{}
+	}
+	return Route{Target: AnyShard}
+}

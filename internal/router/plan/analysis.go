@@ -1,0 +1,164 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+const (
+	// maxSteps bounds the work of resolving names, which nested joins and stars
+	// could otherwise make grow much faster than the text.
+	maxSteps = 4_000_000
+	// maxDrivers is how many tables are tried as the driver of a scatter.
+	maxDrivers = 8
+)
+
+// analysis is the state of analyzing one query.
+type analysis struct {
+	graph
+	names     names
+	statement *Statement
+	plan      *Plan
+
+	needs    []need
+	sublinks map[*pg.SelectStmt][]column
+	steps    int
+	// oneShard is set by anything that rules out running on several shards.
+	oneShard bool
+	// err refuses the statement even if the cluster has one shard.
+	err error
+}
+
+// need is a slot that must be confined: the key of rows read, or of rows stored.
+type need struct {
+	slot   slot
+	table  *catalog.Relation
+	stored bool
+}
+
+func analyze(n names, s *Statement, plan Plan, node *pg.Node) (*Plan, error) {
+	a := &analysis{
+		names: n, statement: s, plan: &plan,
+		sublinks: map[*pg.SelectStmt][]column{}, oneShard: plan.Kind != Query,
+	}
+	a.newSlot("") // noSlot
+	result := a.query(node, nil)
+	if a.err != nil {
+		return nil, a.err
+	}
+	a.place(result.drivers)
+	return a.plan, a.err
+}
+
+// query analyzes a statement that gives rows.
+func (a *analysis) query(node *pg.Node, outer *namespace) rowSource {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_SelectStmt:
+		return a.selectRows(n.SelectStmt, outer)
+	case *pg.Node_InsertStmt:
+		return a.insert(n.InsertStmt, outer)
+	case *pg.Node_UpdateStmt:
+		return a.change(n.UpdateStmt, n.UpdateStmt.GetFromClause(), n.UpdateStmt.GetTargetList(), outer)
+	case *pg.Node_DeleteStmt:
+		return a.change(n.DeleteStmt, n.DeleteStmt.GetUsingClause(), nil, outer)
+	case *pg.Node_MergeStmt:
+		return a.merge(n.MergeStmt, outer)
+	}
+	a.walk(newLevel(outer), node)
+	return rowSource{}
+}
+
+// spend counts work, and reports whether the analysis may go on.
+func (a *analysis) spend(steps int) bool {
+	if a.steps += steps; a.steps > maxSteps {
+		a.refuse(errTooComplex)
+	}
+	return a.err == nil
+}
+
+func (a *analysis) refuse(err error) { a.err = cmp.Or(a.err, err) }
+
+// refuseIfSharded refuses the statement unless the cluster has one shard.
+func (a *analysis) refuseIfSharded(err error) {
+	if err != nil {
+		a.plan.placement.refusal, a.oneShard = err, true
+	}
+}
+
+func (a *analysis) require(table *catalog.Relation, stored bool) slot {
+	key := a.newSlot(table.KeyType)
+	a.needs = append(a.needs, need{key, table, stored})
+	return key
+}
+
+// place turns the graph into the plan's placement.
+func (a *analysis) place(drivers []slot) {
+	place := &a.plan.placement
+	confined := a.confined()
+	type reading struct {
+		seed    *seed
+		keyType catalog.KeyType
+	}
+	seen := map[reading]bool{}
+	for _, n := range a.needs {
+		switch r := (reading{confined[n.slot], n.table.KeyType}); {
+		case r.seed == nil && place.refusal == nil:
+			place.refusal = n.refusal()
+		case r.seed != nil && !seen[r] && a.spend(len(r.seed.values)):
+			seen[r] = true
+			place.groups = append(place.groups, keyGroup{r.keyType, r.seed.values})
+		}
+	}
+	if driver := a.driver(drivers); driver != noSlot {
+		place.scatters = true
+		if s := confined[driver]; s != nil {
+			place.scatterKeys = []keyGroup{{a.slots[driver].keyType, s.values}}
+		}
+	}
+	a.noteOrigins()
+}
+
+// noteOrigins lets the plan serve its whole shape, unless it holds a key's
+// value. Then it serves this text alone, and must hold the literals too.
+func (a *analysis) noteOrigins() {
+	place := &a.plan.placement
+	place.forShape = true
+	for c := range place.constants {
+		a.plan.KeyParams = a.plan.KeyParams || c.origin == fromParam
+		place.forShape = place.forShape && c.value == nil
+	}
+	for c := range place.constants {
+		if !place.forShape && c.origin == fromLiteral {
+			c.origin, c.value = fromPlan, slices.Clone(a.statement.literals[c.index].value)
+		}
+	}
+}
+
+// driver returns the first candidate that reaches every need.
+func (a *analysis) driver(candidates []slot) slot {
+	if a.oneShard || a.plan.Opaque || a.plan.placement.home {
+		return noSlot
+	}
+	for _, candidate := range candidates[:min(len(candidates), maxDrivers)] {
+		reached := a.flood([]seed{{slot: candidate}})
+		if !slices.ContainsFunc(a.needs, func(n need) bool { return n.stored || reached[n.slot] == nil }) {
+			return candidate
+		}
+	}
+	return noSlot
+}
+
+func (n need) refusal() error {
+	if n.stored {
+		return unsupported(fmt.Sprintf("storing a computed or default value in the key of %q", n.table.Name),
+			fmt.Sprintf("Give %q as a literal or a parameter. To change a row's key, delete it and insert another.", n.table.Key))
+	}
+	return unsupported(fmt.Sprintf("this statement on all shards of %q", n.table.Name),
+		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can have no aggregate, ORDER BY, "+
+			"LIMIT, DISTINCT, set operation, cursor, unsharded table or user function, and joins must be on the key.", n.table.Key))
+}

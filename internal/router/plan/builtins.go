@@ -1,0 +1,56 @@
+package plan
+
+import "strings"
+
+// aggregateFunctions are PostgreSQL 18's aggregates and window functions.
+var aggregateFunctions = setOf(`
+	any_value array_agg avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop covar_samp cume_dist
+	dense_rank every first_value json_agg json_agg_strict json_object_agg json_object_agg_strict
+	json_object_agg_unique json_object_agg_unique_strict jsonb_agg jsonb_agg_strict jsonb_object_agg
+	jsonb_object_agg_strict jsonb_object_agg_unique jsonb_object_agg_unique_strict lag last_value lead max min mode
+	nth_value ntile percent_rank percentile_cont percentile_disc range_agg range_intersect_agg rank regr_avgx
+	regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_number stddev stddev_pop
+	stddev_samp string_agg sum var_pop var_samp variance xmlagg`)
+
+// queryFunctions read tables that the text doesn't show.
+var queryFunctions = setOf(`
+	cursor_to_xml database_to_xml database_to_xml_and_xmlschema query_to_xml query_to_xml_and_xmlschema
+	schema_to_xml schema_to_xml_and_xmlschema table_to_xml table_to_xml_and_xmlschema ts_rewrite ts_stat`)
+
+// homeWriters and homeReaders use what lives on shard 0: sequences, advisory
+// locks and large objects.
+var (
+	homeWriters = setOf(`
+		nextval setval
+		pg_advisory_xact_lock pg_advisory_xact_lock_shared pg_try_advisory_xact_lock pg_try_advisory_xact_lock_shared
+		lo_creat lo_create lo_from_bytea lo_import lo_put lo_truncate lo_truncate64 lo_unlink lowrite`)
+	homeReaders = setOf(`
+		pg_get_sequence_data pg_sequence_last_value
+		lo_close lo_export lo_get lo_lseek lo_lseek64 lo_open lo_tell lo_tell64 loread`)
+)
+
+// readsCatalog reports whether a function may take or give an OID.
+func readsCatalog(name string) bool {
+	return (strings.HasPrefix(name, "pg_") && !strings.HasPrefix(name, "pg_sleep")) || strings.HasPrefix(name, "to_reg") ||
+		strings.HasSuffix(name, "_privilege") || strings.HasSuffix(name, "_description") || name == "format_type"
+}
+
+// refusedFunction refuses those that use a backend's session, which clients share.
+func refusedFunction(name string) error {
+	switch name {
+	case "set_config":
+		return errSetConfig
+	case "pg_notify":
+		return errNotify
+	case "currval", "lastval":
+		return unsupported(name, "Use the result of nextval, or INSERT ... RETURNING.")
+	case "setseed":
+		return unsupported(name, "Make repeatable random numbers in the application.")
+	case "pg_cancel_backend", "pg_terminate_backend":
+		return unsupported(name, "Cancel the statement through its own client.")
+	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
+		"pg_advisory_unlock", "pg_advisory_unlock_shared":
+		return unsupported("a session-level advisory lock", "Use pg_advisory_xact_lock inside a transaction.")
+	}
+	return nil
+}

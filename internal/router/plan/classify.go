@@ -1,0 +1,121 @@
+package plan
+
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// cursorWithHold is CURSOR_OPT_HOLD in PostgreSQL's parsenodes.h.
+const cursorWithHold = 0x20
+
+func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
+	switch stmt := unwrap(node).(type) {
+	case *pg.SelectStmt:
+		if plan, err := planLoneCall(n, stmt); plan != nil || err != nil {
+			return plan, err
+		}
+		return analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)
+	case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
+		return analyze(n, s, Plan{Kind: Query, Tag: strings.ToUpper(strings.TrimSuffix(typeName(stmt), "Stmt"))}, node)
+	case *pg.ExplainStmt:
+		return planExplain(n, s, stmt)
+	case *pg.DeclareCursorStmt:
+		if stmt.GetOptions()&cursorWithHold != 0 {
+			return nil, unsupported("a cursor WITH HOLD", "Declare the cursor without it, inside a transaction.")
+		}
+		return analyze(n, s, Plan{Kind: Declare, Tag: "DECLARE CURSOR", Name: stmt.GetPortalname()}, stmt.GetQuery())
+	case *pg.CallStmt:
+		return analyze(n, s, Plan{Kind: Call, Tag: "CALL", Opaque: true}, node)
+	case *pg.DoStmt:
+		return &Plan{Kind: Call, Tag: "DO", Opaque: true}, nil
+	case *pg.LockStmt:
+		return planLock(n, stmt), nil
+	case *pg.TransactionStmt:
+		return planTransaction(stmt)
+	case *pg.VariableSetStmt:
+		return planSet(stmt)
+	default:
+		if plan := planSessionCommand(stmt); plan != nil {
+			return plan, nil
+		}
+		return planDefinition(n, stmt)
+	}
+}
+
+func typeName(node proto.Message) string { return string(proto.MessageName(node).Name()) }
+
+func planSessionCommand(node proto.Message) *Plan {
+	switch stmt := node.(type) {
+	case *pg.VariableShowStmt:
+		return &Plan{Kind: Show, Tag: "SHOW", Name: lowerASCII(stmt.GetName()), NoSnapshot: true}
+	case *pg.ConstraintsSetStmt:
+		return &Plan{Kind: SetConstraints, Tag: "SET CONSTRAINTS", NoSnapshot: true}
+	case *pg.FetchStmt:
+		return &Plan{Kind: Fetch, Tag: choose(stmt.GetIsmove(), "MOVE", "FETCH"), Name: stmt.GetPortalname(), NoSnapshot: true}
+	case *pg.ClosePortalStmt:
+		name := stmt.GetPortalname()
+		return &Plan{Kind: Close, Tag: choose(name == "", "CLOSE CURSOR ALL", "CLOSE CURSOR"), Name: name}
+	case *pg.DeallocateStmt:
+		return &Plan{Kind: Deallocate, Tag: choose(stmt.GetIsall(), "DEALLOCATE ALL", "DEALLOCATE"), Name: stmt.GetName()}
+	case *pg.DiscardStmt:
+		what := strings.TrimPrefix(stmt.GetTarget().String(), "DISCARD_")
+		return &Plan{Kind: Discard, Tag: "DISCARD " + what, Name: lowerASCII(what)}
+	}
+	return nil
+}
+
+func choose[T any](condition bool, yes, no T) T {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+func planExplain(n names, s *Statement, stmt *pg.ExplainStmt) (*Plan, error) {
+	plan, err := classify(n, s, stmt.GetQuery())
+	if err != nil {
+		return nil, err
+	}
+	if plan.Kind != Query {
+		return nil, unsupported("EXPLAIN of this statement", "Explain a SELECT, INSERT, UPDATE, DELETE or MERGE.")
+	}
+	plan.Tag = "EXPLAIN"
+	plan.Writes = false // that takes ANALYZE, whose value may be a lifted literal
+	return plan, nil
+}
+
+func planLock(n names, stmt *pg.LockStmt) *Plan {
+	plan := &Plan{Kind: Lock, Tag: "LOCK TABLE", Writes: true, NoSnapshot: true, placement: placement{home: true}}
+	for _, table := range stmt.GetRelations() {
+		switch r, err := n.relation(table.GetRangeVar()); {
+		case r == nil:
+			plan.UnknownRelation = true
+		case err != nil || r.Key != "" || r.ReadsSharded:
+			plan.placement.everywhere = true
+		}
+	}
+	return plan
+}
+
+var transactionPlans = map[pg.TransactionStmtKind]Plan{
+	pg.TransactionStmtKind_TRANS_STMT_BEGIN:       {Kind: Begin, Tag: "BEGIN"},
+	pg.TransactionStmtKind_TRANS_STMT_START:       {Kind: Begin, Tag: "START TRANSACTION"},
+	pg.TransactionStmtKind_TRANS_STMT_COMMIT:      {Kind: Commit, Tag: "COMMIT"},
+	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:    {Kind: Rollback, Tag: "ROLLBACK"},
+	pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:   {Kind: Savepoint, Tag: "SAVEPOINT"},
+	pg.TransactionStmtKind_TRANS_STMT_RELEASE:     {Kind: Release, Tag: "RELEASE"},
+	pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO: {Kind: RollbackTo, Tag: "ROLLBACK"},
+}
+
+func planTransaction(stmt *pg.TransactionStmt) (*Plan, error) {
+	plan, ok := transactionPlans[stmt.GetKind()]
+	if !ok {
+		return nil, unsupported("a prepared transaction", "Use COMMIT, which is atomic across shards.")
+	}
+	plan.Name, plan.Chain, plan.NoSnapshot = stmt.GetSavepointName(), stmt.GetChain(), true
+	var err error
+	plan.Modes, err = modesOf(stmt.GetOptions())
+	return &plan, err
+}

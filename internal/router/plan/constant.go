@@ -1,0 +1,110 @@
+package plan
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+// origin says where a constant's value is found.
+type origin uint8
+
+const (
+	fromPlan    origin = iota // in constant.value, nil for NULL
+	fromLiteral               // in Statement.literals[constant.index]
+	fromParam                 // in Params.Values[constant.index]
+)
+
+// constant is an expression whose value is known before the statement runs.
+type constant struct {
+	origin origin
+	index  int
+	value  []byte
+	// cast is the kind of type that it is cast to, if any. Only casts that
+	// keep a key's value, or else fail, are accepted.
+	cast    catalog.KeyType
+	number  bool // a literal with no quotes
+	negated bool
+	array   bool // it stands for its elements
+}
+
+var keyTypes = map[string]catalog.KeyType{
+	"int2": catalog.IntegerKey, "int4": catalog.IntegerKey, "int8": catalog.IntegerKey,
+	"text": catalog.TextKey, "varchar": catalog.TextKey,
+	"uuid": catalog.UUIDKey,
+}
+
+// constants returns an expression as one constant, or an array expression as
+// the constants that give its elements. It returns nil for anything else.
+func (s *Statement) constants(node *pg.Node, array bool) []constant {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_ParamRef:
+		return []constant{{origin: fromParam, index: int(n.ParamRef.GetNumber()) - 1, array: array}}
+	case *pg.Node_AConst:
+		return s.literalConstant(n.AConst, array)
+	case *pg.Node_AArrayExpr:
+		if array {
+			return s.allConstants(n.AArrayExpr.GetElements())
+		}
+	case *pg.Node_TypeCast:
+		return castConstants(s.constants(n.TypeCast.GetArg(), array), n.TypeCast.GetTypeName(), array)
+	case *pg.Node_AExpr:
+		if !array && n.AExpr.GetLexpr() == nil && nameOf(n.AExpr.GetName()).builtin() == "-" {
+			if c := s.constants(n.AExpr.GetRexpr(), false); c != nil && c[0].cast == catalog.IntegerKey {
+				c[0].negated = !c[0].negated
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+// allConstants returns nil unless every expression is a constant.
+func (s *Statement) allConstants(nodes []*pg.Node) []constant {
+	var all []constant
+	for _, node := range nodes {
+		c := s.constants(node, false)
+		if c == nil {
+			return nil
+		}
+		all = append(all, c...)
+	}
+	return all
+}
+
+func castConstants(values []constant, to *pg.TypeName, array bool) []constant {
+	keyType := keyTypes[nameOf(to.GetNames()).builtin()]
+	if keyType == "" || len(to.GetTypmods()) > 0 || (len(to.GetArrayBounds()) > 0) != array ||
+		slices.ContainsFunc(values, func(c constant) bool { return c.cast != "" && c.cast != keyType }) {
+		return nil
+	}
+	for i := range values {
+		values[i].cast = keyType
+	}
+	return values
+}
+
+func (s *Statement) literalConstant(node *pg.A_Const, array bool) []constant {
+	c := constant{number: node.GetIval() != nil || node.GetFval() != nil, array: array}
+	switch {
+	case node.GetIsnull():
+		return []constant{c}
+	case !c.number && node.GetSval() == nil:
+		return nil
+	}
+	// The parser folds minus signs into a number, which then starts at the first.
+	start := int(node.GetLocation())
+	i := sort.Search(len(s.literals), func(i int) bool { return s.literals[i].start >= start })
+	if start >= 0 && i < len(s.literals) {
+		if signs := s.SQL[start:s.literals[i].start]; strings.TrimLeft(signs, "-( ") == "" {
+			c.origin, c.index, c.negated = fromLiteral, i, strings.Count(signs, "-")%2 == 1
+			return []constant{c}
+		}
+	}
+	c.value = append([]byte{}, textOf(node)...)
+	return []constant{c}
+}

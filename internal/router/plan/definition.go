@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"cmp"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+func setOf(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
+
+// definitions are the statements that do the same on every shard, inside a
+// transaction. Like the sets below, it has the names of the parser's nodes.
+var definitions = setOf(`
+	AlterCollationStmt AlterDefaultPrivilegesStmt AlterDomainStmt AlterEnumStmt AlterExtensionContentsStmt
+	AlterExtensionStmt AlterFunctionStmt AlterObjectDependsStmt AlterObjectSchemaStmt AlterOpFamilyStmt
+	AlterOperatorStmt AlterOwnerStmt AlterPolicyStmt AlterRoleStmt AlterSeqStmt AlterStatsStmt
+	AlterTSConfigurationStmt AlterTSDictionaryStmt AlterTableStmt AlterTypeStmt CommentStmt CompositeTypeStmt
+	CreateCastStmt CreateConversionStmt CreateDomainStmt CreateEnumStmt CreateExtensionStmt CreateFunctionStmt
+	CreateOpClassStmt CreateOpFamilyStmt CreatePolicyStmt CreateRangeStmt CreateRoleStmt CreateSchemaStmt
+	CreateSeqStmt CreateStatsStmt CreateStmt CreateTransformStmt CreateTrigStmt DefineStmt DropOwnedStmt
+	DropRoleStmt DropStmt GrantRoleStmt GrantStmt IndexStmt ReassignOwnedStmt ReindexStmt RenameStmt
+	TruncateStmt ViewStmt`)
+
+var maintenance = setOf(`CheckPointStmt ClusterStmt VacuumStmt`)
+
+var refusedStatements = []struct {
+	nodes map[string]bool
+	err   error
+}{
+	{setOf(`ListenStmt NotifyStmt UnlistenStmt`), errNotify},
+	{setOf(`CreateTableAsStmt RefreshMatViewStmt`), errTableFromQuery},
+	{setOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
+		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},
+	{setOf(`CopyStmt`), unsupported("COPY", "Use INSERT and SELECT.")},
+	{setOf(`PrepareStmt ExecuteStmt`), unsupported("PREPARE or EXECUTE in SQL", "Use the driver's prepared statements.")},
+	{setOf(`RuleStmt`), unsupported("a rule", "It could send rows to a table on another shard. Use a trigger.")},
+	{setOf(`AlterRoleSetStmt`), unsupported("a role's default setting", "Use SET, or options in the connection's URL.")},
+	{
+		setOf(`AlterPublicationStmt AlterSubscriptionStmt CreatePublicationStmt CreateSubscriptionStmt DropSubscriptionStmt`),
+		unsupported("logical replication", "Read the change stream."),
+	},
+}
+
+// planDefinition plans what goes to every shard, and refuses all else.
+func planDefinition(n names, stmt proto.Message) (*Plan, error) {
+	name := typeName(stmt)
+	for _, refused := range refusedStatements {
+		if refused.nodes[name] {
+			return nil, refused.err
+		}
+	}
+	if !definitions[name] && !maintenance[name] {
+		return nil, unsupported("this kind of statement ("+name+")", "See docs/sql.md for the statements that work.")
+	}
+	if len(n.path) > 0 && n.path[0] == temporarySchema {
+		return nil, errTemporary
+	}
+	if err := checkDefinition(stmt); err != nil {
+		return nil, err
+	}
+	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
+		return &Plan{Kind: Maintenance, placement: placement{everywhere: true}}, nil
+	}
+	return ddlPlan(), nil
+}
+
+func ddlPlan() *Plan { return &Plan{Kind: DDL, Writes: true, placement: placement{everywhere: true}} }
+
+func checkDefinition(node proto.Message) error {
+	err := checkClause(node)
+	eachChild(node, func(child proto.Message) { err = cmp.Or(err, checkDefinition(child)) })
+	return err
+}
+
+func checkClause(node proto.Message) error {
+	switch clause := node.(type) {
+	case *pg.RangeVar:
+		persistence := clause.GetRelpersistence()
+		return choose(persistence == "t" || persistence == "u" || clause.GetSchemaname() == temporarySchema, errTemporary, nil)
+	case *pg.AlterTableCmd:
+		return choose(clause.GetSubtype() == pg.AlterTableType_AT_SetUnLogged, errTemporary, nil)
+	case *pg.CreateFunctionStmt:
+		return choose(nameOf(clause.GetFuncname()).schema == temporarySchema, errTemporary, nil)
+	case interface{ GetConcurrent() bool }:
+		return choose(clause.GetConcurrent(), errConcurrently, nil)
+	case *pg.DefElem:
+		return choose(clause.GetDefname() == "concurrently", errConcurrently, nil)
+	case *pg.RenameStmt:
+		return checkObjectType(clause.GetRenameType())
+	case *pg.AlterOwnerStmt:
+		return checkObjectType(clause.GetObjectType())
+	}
+	return nil
+}
+
+func checkObjectType(object pg.ObjectType) error {
+	return choose(object == pg.ObjectType_OBJECT_DATABASE || object == pg.ObjectType_OBJECT_TABLESPACE, errDatabase, nil)
+}

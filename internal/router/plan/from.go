@@ -1,0 +1,181 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+// from adds the items of a FROM clause to rows.
+func (a *analysis) from(n *namespace, rows rowSource, items []*pg.Node) rowSource {
+	for _, item := range items {
+		rows = a.beside(rows, a.fromItem(n.seeing(rows), item))
+	}
+	return rows
+}
+
+// fromItem is given the namespace that a LATERAL item sees.
+func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
+	switch item := node.GetNode().(type) {
+	case *pg.Node_RangeVar:
+		v := item.RangeVar
+		if columns, ok := a.useCTE(n, v); ok {
+			return rowSource{columns: columns}.aliased(v.GetRelname(), v.GetAlias())
+		}
+		return a.read(v).rowSource
+	case *pg.Node_RangeTableSample:
+		sample := item.RangeTableSample
+		a.walk(n, append(sample.GetArgs(), sample.GetRepeatable())...)
+		return a.fromItem(n, sample.GetRelation())
+	case *pg.Node_RangeSubselect:
+		sub := item.RangeSubselect
+		rows := a.query(sub.GetSubquery(), choose(sub.GetLateral(), n, n.seeing(rowSource{})))
+		return rows.aliased("", sub.GetAlias())
+	case *pg.Node_JoinExpr:
+		return a.join(n, item.JoinExpr)
+	}
+	a.walk(n, node)
+	var alias *pg.Alias
+	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
+		alias = function.GetAlias()
+	}
+	return rowSource{columns: unknownColumns()}.aliased("", alias)
+}
+
+// scan is one mention of a table. Only a sharded one has a relation and a key.
+type scan struct {
+	rowSource
+	relation *catalog.Relation
+	key      slot
+}
+
+func (a *analysis) read(v *pg.RangeVar) scan { return a.open(v, false) }
+
+func (a *analysis) open(v *pg.RangeVar, stored bool) scan {
+	var s scan
+	r, err := a.names.relation(v)
+	a.refuseIfSharded(err)
+	switch place := &a.plan.placement; {
+	case r == nil && isSystemRelation(v):
+		place.prefersHome, a.oneShard = true, true
+	case r == nil:
+		place.home, a.plan.UnknownRelation = true, true
+	case r.ReadsSharded:
+		a.refuseIfSharded(unsupported(fmt.Sprintf("the view %q over a sharded table", r.Name), "Query its tables directly."))
+	case r.Key == "":
+		place.home = true
+	default:
+		s.relation, s.key = r, a.require(r, stored)
+		s.drivers = []slot{s.key}
+	}
+	s.columns = a.columnsOf(r, s.key)
+	s.rowSource = s.aliased(v.GetRelname(), v.GetAlias())
+	return s
+}
+
+func (a *analysis) columnsOf(r *catalog.Relation, key slot) []column {
+	switch {
+	case r == nil || !a.spend(len(r.Columns)):
+		return unknownColumns()
+	case len(r.Columns) == 0:
+		return append(unknownColumns(), column{name: r.Key, slot: key})
+	}
+	columns := make([]column, len(r.Columns))
+	for i, name := range r.Columns {
+		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot)}
+	}
+	return columns
+}
+
+// joinedSlots are the slots that a join's condition filters: those of a side
+// whose unmatched rows are dropped.
+func joinedSlots(left, right span, keepsLeft, keepsRight bool) span {
+	return span{choose(keepsLeft, right.first, left.first), choose(keepsRight, left.end, right.end)}
+}
+
+func (a *analysis) join(n *namespace, join *pg.JoinExpr) rowSource {
+	kind := join.GetJointype()
+	keepsLeft := kind == pg.JoinType_JOIN_LEFT || kind == pg.JoinType_JOIN_FULL
+	keepsRight := kind == pg.JoinType_JOIN_RIGHT || kind == pg.JoinType_JOIN_FULL
+
+	first := a.nextSlot()
+	left := a.fromItem(n, join.GetLarg())
+	leftSlots := a.since(first)
+	right := a.fromItem(n.seeing(a.beside(n.rowSource, left)), join.GetRarg())
+	filtered := joinedSlots(leftSlots, a.since(leftSlots.end), keepsLeft, keepsRight)
+	if keepsLeft {
+		right.drivers = nil
+	}
+	if keepsRight {
+		left.drivers = nil
+	}
+
+	rows := a.beside(left, right)
+	a.filter(n.seeing(rows), join.GetQuals(), filtered)
+	if names, known := a.usingNames(join, left.columns, right.columns); !known {
+		rows.columns = unknownColumns()
+	} else if len(names) > 0 {
+		rows.columns = a.joinUsing(names, left.columns, right.columns, filtered)
+		if alias := join.GetJoinUsingAlias(); alias != nil {
+			rows.tables = append(rows.tables, table{alias.GetAliasname(), rows.columns[:len(names)]})
+		}
+	}
+	if join.GetAlias() != nil {
+		return rows.aliased("", join.GetAlias())
+	}
+	return rows
+}
+
+// usingNames returns the columns of USING, or those that NATURAL implies.
+func (a *analysis) usingNames(join *pg.JoinExpr, left, right []column) (names []string, known bool) {
+	for _, name := range join.GetUsingClause() {
+		names = append(names, name.GetString_().GetSval())
+	}
+	if !join.GetIsNatural() {
+		return names, true
+	}
+	for _, c := range left {
+		if i, maybe := a.find(right, c.name); maybe || c.name == "" {
+			return nil, false
+		} else if i >= 0 {
+			names = append(names, c.name)
+		}
+	}
+	return names, true
+}
+
+// joinUsing returns the merged columns, and then the others.
+func (a *analysis) joinUsing(names []string, left, right []column, filtered span) []column {
+	merged := make([]column, len(names))
+	for i, name := range names {
+		var l, r slot
+		l, left = a.take(left, name)
+		r, right = a.take(right, name)
+		a.equate(equality{operand{slot: l}, operand{slot: r}}, filtered)
+		merged[i].name = name
+		// A merged column is that of a side whose every row may appear.
+		if a.slots[l].keyType != "" && a.slots[l].keyType == a.slots[r].keyType {
+			merged[i].slot = choose(filtered.has(r), l, choose(filtered.has(l), r, noSlot))
+		}
+	}
+	return slices.Concat(merged, left, right)
+}
+
+// take removes a column from a list.
+func (a *analysis) take(columns []column, name string) (slot, []column) {
+	i, _ := a.find(columns, name)
+	if i >= 0 {
+		return columns[i].slot, slices.Concat(columns[:i], columns[i+1:])
+	}
+	// It is one of those with no known name, so their positions are lost.
+	columns = slices.Clone(columns)
+	for i := range columns {
+		if columns[i].name == "" {
+			columns[i] = column{gap: true}
+		}
+	}
+	return noSlot, columns
+}

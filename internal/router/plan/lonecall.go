@@ -1,0 +1,95 @@
+package plan
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// routerFunctions work only as a statement of their own, in the form given.
+var routerFunctions = map[string]string{
+	"shard_table": "SELECT zoneproof.shard_table('table', 'key')",
+	"status":      "SELECT zoneproof.status()",
+	"switchover":  "SELECT zoneproof.switchover(3) or SELECT zoneproof.switchover(3, 'b')",
+	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
+}
+
+func misusedRouterFunction(name string) error {
+	return unsupported("this use of zoneproof."+name, "Call it alone, with literals: "+routerFunctions[name]+".")
+}
+
+// planLoneCall plans a SELECT that is a command in disguise, and returns nil
+// for any other.
+func planLoneCall(n names, stmt *pg.SelectStmt) (*Plan, error) {
+	call := loneCall(stmt)
+	name, args := nameOf(call.GetFuncname()), call.GetArgs()
+	switch own := n.own(name); {
+	case own == "shard_table":
+		return ddlPlan(), nil
+	case routerFunctions[own] != "":
+		return planAdminCall(own, args)
+	case name.builtin() == "set_config" && len(args) == 3:
+		return planSetConfig(args)
+	}
+	return nil, nil
+}
+
+// loneCall returns the call in SELECT f(...) or SELECT * FROM f(...).
+func loneCall(stmt *pg.SelectStmt) *pg.FuncCall {
+	targets, from := stmt.GetTargetList(), stmt.GetFromClause()
+	if len(targets) != 1 || len(from) > 1 {
+		return nil
+	}
+	value := targets[0].GetResTarget().GetVal()
+	if len(from) == 1 {
+		functions := from[0].GetRangeFunction().GetFunctions()
+		if !isStar(value) || len(functions) != 1 {
+			return nil
+		}
+		value = functions[0].GetList().GetItems()[0]
+	}
+	if value.GetFuncCall() == nil {
+		return nil
+	}
+	clauses := 0
+	eachChild(stmt, func(proto.Message) { clauses++ })
+	return choose(clauses == len(targets)+len(from), value.GetFuncCall(), nil)
+}
+
+func planAdminCall(name string, args []*pg.Node) (*Plan, error) {
+	plan := &Plan{Tag: "SELECT"}
+	switch {
+	case name == "status" && len(args) == 0:
+		plan.Kind = Status
+		return plan, nil
+	case name == "switchover" && (len(args) == 1 || len(args) == 2):
+		plan.Kind = Switchover
+	case name == "vouch" && len(args) == 2:
+		plan.Kind = Vouch
+	}
+	if plan.Kind == Empty || slices.ContainsFunc(args, func(arg *pg.Node) bool { return arg.GetAConst() == nil }) {
+		return nil, misusedRouterFunction(name)
+	}
+	var err error
+	if plan.Shard, err = strconv.Atoi(textOf(args[0].GetAConst())); err != nil {
+		return nil, misusedRouterFunction(name)
+	}
+	if len(args) == 2 {
+		plan.Zone = textOf(args[1].GetAConst())
+	}
+	return plan, nil
+}
+
+func planSetConfig(args []*pg.Node) (*Plan, error) {
+	name, value, local := args[0].GetAConst().GetSval(), args[1].GetAConst().GetSval(), args[2].GetAConst().GetBoolval()
+	if name == nil || value == nil || local == nil {
+		return nil, nil
+	}
+	plan := &Plan{Kind: Set, Tag: "SELECT", Name: lowerASCII(name.GetSval()), Value: value.GetSval(), Local: local.GetBoolval()}
+	if isMode(plan.Name) {
+		return nil, unsupported("set_config of a transaction mode", "Use SET TRANSACTION.")
+	}
+	return plan, CheckSetting(plan.Name, plan.Value)
+}

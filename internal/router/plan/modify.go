@@ -1,0 +1,141 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
+	n := a.with(stmt.GetWithClause(), outer)
+	defer a.endWith(stmt.GetWithClause(), n)
+
+	source := a.query(stmt.GetSelectStmt(), n)
+	target := a.open(stmt.GetRelation(), true)
+	if target.relation != nil {
+		position := keyPosition(target, stmt.GetCols(), stmt.GetOverride())
+		a.confine(target.key, operand{slot: slotAt(source.columns, position)})
+	}
+	moved := false
+	if conflict := stmt.GetOnConflictClause(); conflict != nil {
+		// Every unique constraint has the key, so the row in conflict has the same one.
+		both := n.seeing(a.beside(target.rowSource, target.aliased("excluded", nil)))
+		a.walk(both, conflict.GetWhereClause())
+		moved = a.assign(both, target, conflict.GetTargetList())
+	}
+	return a.returning(n.seeing(target.rowSource), stmt.GetReturningList(), moved)
+}
+
+// keyPosition says which of an INSERT's values is the key, or -1.
+func keyPosition(target scan, names []*pg.Node, override pg.OverridingKind) int {
+	switch key := target.relation.Key; {
+	case override == pg.OverridingKind_OVERRIDING_USER_VALUE:
+		return -1
+	case len(names) == 0:
+		return slices.Index(target.relation.Columns, key)
+	default:
+		return slices.IndexFunc(names, func(name *pg.Node) bool { return name.GetResTarget().GetName() == key })
+	}
+}
+
+// changeStmt is what UPDATE and DELETE have in common.
+type changeStmt interface {
+	GetWithClause() *pg.WithClause
+	GetRelation() *pg.RangeVar
+	GetWhereClause() *pg.Node
+	GetReturningList() []*pg.Node
+}
+
+func (a *analysis) change(stmt changeStmt, from, assignments []*pg.Node, outer *namespace) rowSource {
+	n := a.with(stmt.GetWithClause(), outer)
+	defer a.endWith(stmt.GetWithClause(), n)
+
+	first := a.nextSlot()
+	target := a.read(stmt.GetRelation())
+	n = n.seeing(a.from(n, target.rowSource, from))
+	a.filter(n, stmt.GetWhereClause(), a.since(first))
+	result := a.returning(n, stmt.GetReturningList(), a.assign(n, target, assignments))
+	result.drivers = target.drivers
+	return result
+}
+
+// assign analyzes a SET list, and reports whether it may change the key. A new
+// key must be on the statement's shard, like every other.
+func (a *analysis) assign(n *namespace, target scan, assignments []*pg.Node) (moved bool) {
+	for _, node := range assignments {
+		value := node.GetResTarget().GetVal()
+		// Each column of SET (a, b) = ... has a copy of the whole source.
+		multiple := value.GetMultiAssignRef()
+		if multiple.GetColno() > 1 {
+			a.walk(n, node.GetResTarget().GetIndirection()...)
+		} else {
+			a.walk(n, node)
+		}
+		if target.relation == nil || node.GetResTarget().GetName() != target.relation.Key {
+			continue
+		}
+		if fields := fieldsOf(multiple.GetSource()); len(fields) == int(multiple.GetNcolumns()) {
+			value = fields[multiple.GetColno()-1]
+		}
+		if source := a.operand(n, value); source.slot != target.key {
+			a.confine(a.require(target.relation, true), source)
+			moved = true
+		}
+	}
+	return moved
+}
+
+// returning ends the analysis of any statement that modifies rows. If those
+// may have got new keys, nothing is known of what it returns.
+func (a *analysis) returning(n *namespace, targets []*pg.Node, moved bool) rowSource {
+	a.plan.Writes = true
+	a.walk(n, targets...)
+	if moved {
+		return rowSource{columns: unknownColumns()}
+	}
+	return rowSource{columns: a.outputs(n, targets, span{})}
+}
+
+func (a *analysis) merge(stmt *pg.MergeStmt, outer *namespace) rowSource {
+	n := a.with(stmt.GetWithClause(), outer)
+	defer a.endWith(stmt.GetWithClause(), n)
+
+	first := a.nextSlot()
+	target := a.read(stmt.GetRelation())
+	targetSlots := a.since(first)
+	source := a.fromItem(n, stmt.GetSourceRelation())
+	sourceSlots := a.since(targetSlots.end)
+	both := n.seeing(a.beside(source, target.rowSource))
+
+	keepsTarget, keepsSource := false, false
+	for _, node := range stmt.GetMergeWhenClauses() {
+		when, seen := node.GetMergeWhenClause(), both
+		switch when.GetMatchKind() {
+		case pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE:
+			keepsTarget, seen = true, n.seeing(target.rowSource)
+		case pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_TARGET:
+			keepsSource, seen = true, n.seeing(source)
+		default:
+		}
+		a.mergeAction(seen, target, when)
+	}
+	a.filter(both, stmt.GetJoinCondition(), joinedSlots(targetSlots, sourceSlots, keepsTarget, keepsSource))
+	return a.returning(both, stmt.GetReturningList(), true)
+}
+
+func (a *analysis) mergeAction(n *namespace, target scan, when *pg.MergeWhenClause) {
+	a.walk(n, when.GetCondition())
+	if when.GetCommandType() != pg.CmdType_CMD_INSERT {
+		a.assign(n, target, when.GetTargetList())
+		return
+	}
+	values := when.GetValues()
+	a.walk(n, slices.Concat(when.GetTargetList(), values)...)
+	if target.relation == nil {
+		return
+	}
+	key := a.require(target.relation, true)
+	if i := keyPosition(target, when.GetTargetList(), when.GetOverride()); i >= 0 && i < len(values) && !slices.ContainsFunc(values, isStar) {
+		a.confine(key, a.operand(n, values[i]))
+	}
+}

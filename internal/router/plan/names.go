@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+const (
+	systemSchema    = "pg_catalog"
+	temporarySchema = "pg_temp"
+	ownSchema       = "zoneproof"
+	// maxNameBytes is where PostgreSQL cuts an identifier.
+	maxNameBytes = 63
+)
+
+// index is a catalog arranged for look-up.
+type index struct {
+	id        uint64
+	relations map[qualifiedName]*catalog.Relation
+	functions map[string][]catalog.Function
+}
+
+func newIndex(id uint64, source *catalog.Catalog) *index {
+	x := &index{id, map[qualifiedName]*catalog.Relation{}, map[string][]catalog.Function{}}
+	if source == nil {
+		return x
+	}
+	for i := range source.Relations {
+		r := &source.Relations[i]
+		x.relations[qualifiedName{r.Schema, r.Name}] = r
+	}
+	for _, f := range source.Functions {
+		x.functions[f.Name] = append(x.functions[f.Name], f)
+	}
+	return x
+}
+
+// names resolves names as one session would.
+type names struct {
+	*index
+	path []string
+}
+
+func newNames(x *index, scope Scope) names {
+	path := splitSearchPath(scope.SearchPath)
+	for i, schema := range path {
+		if schema == "$user" {
+			path[i] = scope.Role
+		}
+	}
+	return names{x, path}
+}
+
+// splitSearchPath reads a list that PostgreSQL has accepted.
+func splitSearchPath(list string) []string {
+	var path []string
+	l := lexer{sql: list}
+	for l.skipWhile(isSpace); l.pos < len(list); l.skipWhile(func(c byte) bool { return c == ',' || isSpace(c) }) {
+		start, name := l.pos, ""
+		if l.at(`"`) && l.skipQuoted(false) {
+			name = strings.ReplaceAll(list[start+1:l.pos-1], `""`, `"`)
+		} else {
+			l.skipWhile(func(c byte) bool { return c != ',' && !isSpace(c) })
+			name = lowerASCII(list[start:l.pos])
+		}
+		path = append(path, strings.ToValidUTF8(name[:min(len(name), maxNameBytes)], ""))
+	}
+	return path
+}
+
+func lowerASCII(s string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, s)
+}
+
+// relation returns nil for one that the catalog doesn't list.
+//
+// PostgreSQL skips the schemas that the role may not use, and the catalog
+// doesn't say which those are. So a name with several meanings is resolved only
+// if they are all routed alike, and then without its columns if those differ.
+func (n names) relation(v *pg.RangeVar) (*catalog.Relation, error) {
+	if v.GetSchemaname() != "" {
+		return n.relations[qualifiedName{v.GetSchemaname(), v.GetRelname()}], nil
+	}
+	var found *catalog.Relation
+	for _, schema := range n.path {
+		switch r := n.relations[qualifiedName{schema, v.GetRelname()}]; {
+		case r == nil:
+		case r.Key != "" && isSystemRelation(v),
+			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.ReadsSharded != found.ReadsSharded):
+			return r, unsupported("a table name that is sharded differently in two schemas of search_path",
+				"Write "+r.Name+" with its schema.")
+		case found == nil:
+			found = r
+		case !slices.Equal(r.Columns, found.Columns):
+			blurred := *found
+			blurred.Columns = nil
+			found = &blurred
+		}
+	}
+	return found, nil
+}
+
+func isSystemRelation(v *pg.RangeVar) bool {
+	switch v.GetSchemaname() {
+	case systemSchema, "information_schema", ownSchema:
+		return true
+	}
+	return v.GetSchemaname() == "" && strings.HasPrefix(v.GetRelname(), "pg_")
+}
+
+// function sums up the users' functions that a call may mean.
+func (n names) function(q qualifiedName) (aggregate, opaque bool) {
+	for _, f := range n.functions[q.name] {
+		if f.Schema != ownSchema && (f.Schema == q.schema || (q.schema == "" && slices.Contains(n.path, f.Schema))) {
+			aggregate, opaque = aggregate || f.Aggregate, opaque || f.Opaque
+		}
+	}
+	return aggregate, opaque
+}
+
+// own returns the name if it can mean a function of zoneproof's, else "".
+func (n names) own(q qualifiedName) string {
+	if q.schema == ownSchema || (q.schema == "" && slices.Contains(n.path, ownSchema)) {
+		return q.name
+	}
+	return ""
+}

@@ -1,0 +1,170 @@
+package plan
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+var (
+	// nameLists are the settings whose items SET quotes as identifiers.
+	nameLists = setOf(`search_path temp_tablespaces local_preload_libraries session_preload_libraries`)
+	// plainLists are the other settings that take several items.
+	plainLists = setOf(`datestyle createrole_self_grant restrict_nonsystem_relation_kind`)
+
+	isolationLevels = map[string]bool{"serializable": true, "repeatable read": true, "read committed": true, "read uncommitted": true}
+	// utf8Names are the client encodings in which a key's bytes are the stored ones.
+	utf8Names = setOf(`utf8 unicode sqlascii`)
+
+	bareName     = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
+	encodingJunk = regexp.MustCompile(`[^a-z0-9]`)
+)
+
+// CheckSetting refuses a value under which statements could not be routed. The
+// Planner applies it to SET; a router must apply it to a client's start-up options.
+func CheckSetting(name, value string) error {
+	switch name = lowerASCII(name); name {
+	case "role", "session_authorization":
+		if name != "role" || value != "none" {
+			return unsupported("changing the session's role", "Connect as that role.")
+		}
+	case "standard_conforming_strings":
+		if onOff(value) == "off" {
+			return unsupported("standard_conforming_strings = off", "Write strings with backslash escapes as E'...'.")
+		}
+	case "transform_null_equals":
+		if onOff(value) == "on" {
+			return unsupported("transform_null_equals = on", "Write IS NULL.")
+		}
+	case "client_encoding":
+		if !utf8Names[encodingJunk.ReplaceAllString(lowerASCII(value), "")] {
+			return unsupported("a client_encoding other than UTF8", "Set the client's encoding to UTF8.")
+		}
+	}
+	return nil
+}
+
+// onOff reads a Boolean as PostgreSQL does, and returns "" if it is none.
+func onOff(value string) string {
+	switch v := lowerASCII(value); {
+	case v == "":
+	case v == "1" || v == "on" || strings.HasPrefix("true", v) || strings.HasPrefix("yes", v):
+		return "on"
+	case v == "0" || v == "of" || v == "off" || strings.HasPrefix("false", v) || strings.HasPrefix("no", v):
+		return "off"
+	}
+	return ""
+}
+
+// set reports whether the setting is a transaction mode.
+func (m *Modes) set(name, value string) (isMode bool, err error) {
+	valid := onOff(value) != ""
+	switch name {
+	case "transaction_isolation":
+		m.Isolation = lowerASCII(value)
+		valid = isolationLevels[m.Isolation]
+	case "transaction_read_only":
+		m.ReadOnly = onOff(value)
+	case "transaction_deferrable":
+		m.Deferrable = onOff(value)
+	default:
+		return false, nil
+	}
+	if !valid {
+		return true, newError(codeBadParameter, `invalid value for parameter "`+name+`": "`+value+`"`, "")
+	}
+	return true, nil
+}
+
+func modesOf(options []*pg.Node) (Modes, error) {
+	var modes Modes
+	for _, option := range options {
+		if _, err := modes.set(option.GetDefElem().GetDefname(), textOf(option.GetDefElem().GetArg().GetAConst())); err != nil {
+			return Modes{}, err
+		}
+	}
+	return modes, nil
+}
+
+// textOf spells a string or a number.
+func textOf(c *pg.A_Const) string {
+	if c.GetIval() != nil {
+		return strconv.Itoa(int(c.GetIval().GetIval()))
+	}
+	return c.GetFval().GetFval() + c.GetSval().GetSval()
+}
+
+func planSet(stmt *pg.VariableSetStmt) (*Plan, error) {
+	plan := &Plan{Kind: Set, Tag: "SET", Name: lowerASCII(stmt.GetName()), Local: stmt.GetIsLocal(), NoSnapshot: true}
+	var err error
+	switch kind := stmt.GetKind(); {
+	case kind == pg.VariableSetKind_VAR_SET_VALUE:
+		if plan.Value, err = settingValue(plan.Name, stmt.GetArgs()); err != nil {
+			return nil, err
+		}
+		if isMode, err := plan.Modes.set(plan.Name, plan.Value); isMode {
+			plan.Kind = SetTransaction
+			return plan, err
+		}
+		err = CheckSetting(plan.Name, plan.Value)
+	case kind == pg.VariableSetKind_VAR_RESET_ALL:
+		plan.Kind, plan.Tag = ResetAll, "RESET"
+	case kind == pg.VariableSetKind_VAR_SET_MULTI && plan.Name != "transaction snapshot":
+		plan.Kind, plan.Name = choose(plan.Name == "transaction", SetTransaction, SetCharacteristics), ""
+		plan.Modes, err = modesOf(stmt.GetArgs())
+	case (kind == pg.VariableSetKind_VAR_RESET || kind == pg.VariableSetKind_VAR_SET_DEFAULT) && !isMode(plan.Name):
+		plan.Kind, plan.Tag = Reset, choose(kind == pg.VariableSetKind_VAR_RESET, "RESET", "SET")
+	default:
+		err = unsupported("this form of SET or RESET", "Give the setting or the transaction mode a value.")
+	}
+	return plan, err
+}
+
+func isMode(name string) bool {
+	is, _ := new(Modes).set(name, "")
+	return is
+}
+
+// settingValue joins SET's arguments into the text that set_config takes.
+func settingValue(name string, args []*pg.Node) (string, error) {
+	if len(args) > 1 && !nameLists[name] && !plainLists[name] {
+		return "", newError(codeBadParameter, "SET "+name+" takes only one argument", "")
+	}
+	items := make([]string, len(args))
+	for i, arg := range args {
+		switch c := arg.GetAConst(); {
+		case arg.GetTypeCast() != nil:
+			return zoneInterval(arg.GetTypeCast())
+		case c == nil:
+			return "", newError(codeSyntax, "SET takes no parameters", "Write the value as a literal.")
+		case c.GetSval() != nil && nameLists[name]:
+			items[i] = quoteName(textOf(c))
+		default:
+			items[i] = textOf(c)
+		}
+	}
+	return strings.Join(items, ", "), nil
+}
+
+// zoneInterval spells the argument of SET TIME ZONE INTERVAL.
+func zoneInterval(cast *pg.TypeCast) (string, error) {
+	const hourToMinute = 1<<10 | 1<<11 // PostgreSQL's mask of interval fields
+	text, fields := textOf(cast.GetArg().GetAConst()), cast.GetTypeName().GetTypmods()
+	if len(fields) > 0 && (fields[0].GetAConst().GetIval().GetIval() != hourToMinute || strings.Count(text, ":") != 1) {
+		return "", unsupported("this interval as a time zone", "Write it like INTERVAL '-08:00'.")
+	}
+	return "INTERVAL '" + text + "'", nil
+}
+
+// quoteName quotes only where PostgreSQL's quote_ident does, since SHOW shows it.
+func quoteName(name string) string {
+	if bareName.MatchString(name) {
+		scanned, err := pg.Scan(name)
+		if err == nil && scanned.GetTokens()[0].GetKeywordKind() <= pg.KeywordKind_UNRESERVED_KEYWORD {
+			return name
+		}
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}

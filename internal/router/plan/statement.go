@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"bytes"
+	"unicode/utf8"
+)
+
+// Statement is one statement of a simple-protocol string.
+type Statement struct {
+	// SQL is the statement's text, without the semicolon.
+	SQL string
+	// Offset is the number of characters (not bytes) before SQL in the string:
+	// what to add to the position of an error that a shard reports. The
+	// Planner's own errors have it added already.
+	Offset int
+
+	source string // the whole string
+	// shape is SQL with each of the literals replaced by a NUL and its kind.
+	shape    string
+	literals []literal
+}
+
+// literal is a number or string that was lifted out of a statement.
+type literal struct {
+	start int // in Statement.SQL
+	value []byte
+}
+
+// splitter cuts a string into statements, given its tokens in order.
+type splitter struct {
+	source     string
+	bytes      []byte // a copy of source, for the literals to point into
+	statements []Statement
+	// ends, if set, says which semicolons end a statement, by their offsets.
+	ends map[int]bool
+
+	start    int // of the current statement
+	offset   int // start, in characters
+	copied   int // how much of source is in shape
+	occupied bool
+	shape    []byte
+	literals []literal
+}
+
+func split(dst []Statement, sql string, ends map[int]bool) (statements []Statement, atomic bool, err error) {
+	s := splitter{source: sql, statements: dst, ends: ends}
+	if atomic, err = checkLimits(sql, s.add); err != nil {
+		return dst, false, err
+	}
+	s.cut(len(sql))
+	return s.statements, atomic, nil
+}
+
+func (s *splitter) add(t token, nesting int) {
+	if s.source[t.start] == ';' && nesting == 0 && (s.ends == nil || s.ends[t.start] || !s.occupied) {
+		s.cut(t.start)
+		return
+	}
+	s.occupied = true
+	if t.kind == tokenInteger || t.kind == tokenDecimal || t.kind == tokenString {
+		s.lift(t)
+	}
+}
+
+func (s *splitter) lift(t token) {
+	if s.bytes == nil {
+		s.bytes = []byte(s.source)
+		s.shape = make([]byte, 0, len(s.source)+8)
+	}
+	value := s.bytes[t.start:t.end]
+	if t.kind == tokenString {
+		if value = value[1 : len(value)-1]; bytes.IndexByte(value, '\'') >= 0 {
+			value = bytes.ReplaceAll(value, []byte("''"), []byte("'"))
+		}
+	}
+	s.literals = append(s.literals, literal{start: t.start - s.start, value: value})
+	s.shape = append(append(s.shape, s.source[s.copied:t.start]...), 0, byte(t.kind))
+	s.copied = t.end
+}
+
+func (s *splitter) cut(end int) {
+	sql := s.source[s.start:end]
+	if s.occupied {
+		shape := sql
+		if len(s.literals) > 0 {
+			shape = string(append(s.shape, s.source[s.copied:end]...))
+		}
+		s.statements = append(s.statements,
+			Statement{SQL: sql, Offset: s.offset, source: s.source, shape: shape, literals: s.literals})
+	}
+	if end < len(s.source) {
+		s.offset += utf8.RuneCountInString(sql) + 1
+		s.start, s.copied = end+1, end+1
+		s.occupied, s.shape, s.literals = false, s.shape[:0], nil
+	}
+}
