@@ -1,0 +1,67 @@
+package election
+
+import (
+	"errors"
+
+	"zoneproof/internal/wal"
+)
+
+// This file is rule 10: a disk may be old or empty.
+
+// examineDisk compares the disk with the mark, once its position is first known.
+func (m *Machine) examineDisk() {
+	mark, disk := m.config.Mark, m.claim()
+	if mark.Incarnation == m.incarnation {
+		m.state.Lost = m.state.Lost || m.config.State.Epoch < mark.Epoch || disk.Before(mark.Position)
+		m.proven = !m.state.Lost && !m.state.Retired
+	}
+	if disk == (wal.Position{}) && !m.config.Chartered {
+		m.state.Lost, m.proven = true, false
+	}
+}
+
+// informed says that both peers have spoken since this seat started, so that
+// highest covers any epoch in which it voted before.
+func (m *Machine) informed() bool {
+	peers := m.config.Self.Peers()
+	return m.peers[peers[0]].heard && m.peers[peers[1]].heard
+}
+
+// mayVoteUnproven lets an unproven seat back a candidate. Such a vote counts
+// only together with the third seat's, which is cast once at most.
+func (m *Machine) mayVoteUnproven(candidate Seat) bool {
+	return m.informed() && m.peers[candidate].last.Epoch == m.highest
+}
+
+// prove makes the seat proven once it has won an election of all three seats,
+// or has caught up with a leader of the highest epoch that its peers know.
+func (m *Machine) prove() {
+	if m.phase == Following && m.informed() && m.state.Epoch == m.highest && m.target.Epoch != m.highest {
+		// The leader's position covers all that it ever sent to this seat.
+		leader := &m.peers[m.subject].last
+		if leader.Echo[m.config.Self].Run == m.config.Run && leader.Position.Epoch == m.highest {
+			m.target = leader.Position
+		}
+	}
+	caughtUp := m.target.Epoch == m.highest && m.state.Epoch == m.highest && !m.position.Before(m.target)
+	if m.phase == Leading || caughtUp || m.vouched {
+		m.state.Lost = false
+		m.proven = m.state == m.saved
+	}
+}
+
+// Vouch takes an operator's word that this disk holds all that the seat ever
+// acknowledged. If that is false, acknowledged writes may be lost.
+func (m *Machine) Vouch() error {
+	switch {
+	case m.state.Retired:
+		return errors.New("this seat has moved to another machine")
+	case !m.measured:
+		return errors.New("the node has not yet read its disk; try again")
+	case !m.proven && m.claim() == (wal.Position{}):
+		return errors.New("this disk is empty; vouch for a seat that holds the data")
+	}
+	m.vouched = true
+	m.advance()
+	return nil
+}

@@ -1,0 +1,300 @@
+package election
+
+import (
+	"slices"
+	"time"
+
+	"zoneproof/internal/wal"
+)
+
+// TickInterval is how often the driver calls Tick and sends a heartbeat. Time is
+// counted in ticks, so a seat's own pauses are not held against its peers.
+// Safety depends on none of these figures.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	suspectTicks  = 7  // a peer has said nothing
+	deafTicks     = 14 // a peer talks, but doesn't hear this seat
+	abandonTicks  = 20 // stop waiting for WAL from a suspected leader
+	courtesyTicks = 3  // let a better candidate go first
+	thirdTicks    = 20 // wait for the third seat, so as to rewind rather than copy
+	campaignTicks = 10 // doubled after each failure, for slow disks and networks
+	maxDoublings  = 4
+)
+
+// Config is what a seat knows when it starts.
+type Config struct {
+	Self  Seat
+	Order [Seats]Seat
+	// Run is random, and not zero.
+	Run uint64
+	// Incarnations are the topology's.
+	Incarnations [Seats]uint32
+	// State is from the disk, and zero if there is none.
+	State State
+	// Mark is from memory, and zero if there is none.
+	Mark Mark
+	// Chartered says that init made this disk, and that it has never held data.
+	Chartered bool
+}
+
+// peer is what a seat knows of another.
+type peer struct {
+	last    Message
+	heard   bool // it has echoed this run, and has saved this seat's incarnation
+	silence int
+	deaf    int
+}
+
+func (p *peer) alive() bool { return p.silence < suspectTicks && p.deaf < deafTicks }
+
+// Machine is one seat's election and rejoin logic. It is not safe for
+// concurrent use.
+type Machine struct {
+	config      Config
+	incarnation uint32
+	// state runs ahead of saved while a write is under way. Nothing is decided
+	// or revealed until they are equal again.
+	state, saved State
+
+	peers     [Seats]peer
+	highest   wal.Epoch // in any message, or saved
+	sent      Message
+	phase     Phase
+	subject   Seat // Message.For
+	age       int  // ticks in this phase
+	electable int  // ticks for which this seat could have campaigned
+	defeats   int
+	history   wal.History
+	proof     Proof
+
+	task      Task
+	resting   wal.Epoch // a task of this epoch has just ended; start no other until the next tick
+	needsCopy bool
+	position  wal.Position
+	measured  bool
+	settled   bool
+	warm      bool
+	proven    bool
+	vouched   bool
+	target    wal.Position // reaching it proves this disk; zero until a leader sets it
+}
+
+// New starts a machine. Its first task is to settle.
+func New(config Config) *Machine {
+	m := &Machine{
+		config: config, state: config.State, saved: config.State,
+		phase: Searching, subject: Nobody, task: Task{ID: 1, Kind: Settle, Leader: Nobody},
+	}
+	if m.state.Epoch == 0 {
+		m.state = State{Epoch: wal.FoundingEpoch, Lost: !config.Chartered, Incarnations: config.Incarnations}
+	}
+	m.incarnation, m.highest = m.state.Incarnations[config.Self], m.state.Epoch
+	m.Assign(config.Incarnations)
+	return m
+}
+
+// Output says what the driver must bring about now.
+func (m *Machine) Output() Output {
+	return Output{
+		Proven: m.proven,
+		Mark:   Mark{Incarnation: m.incarnation, Epoch: m.saved.Epoch, Position: m.claim()},
+		State:  m.state,
+		Task:   m.task,
+	}
+}
+
+// claim is the position that this seat answers for (rule 9).
+func (m *Machine) claim() wal.Position { return m.position.Max(m.saved.Floor) }
+
+// Tick advances time by TickInterval.
+func (m *Machine) Tick() {
+	for _, seat := range m.config.Self.Peers() {
+		m.peers[seat].silence++
+		m.peers[seat].deaf++
+	}
+	m.age++
+	if m.electable > 0 {
+		m.electable++
+	}
+	m.resting = 0
+	m.advance()
+}
+
+// Receive takes a peer's message.
+func (m *Machine) Receive(message Message) {
+	self, from := m.config.Self, message.From
+	if !from.valid() || from == self || message.Incarnations[from] < m.state.Incarnations[from] {
+		return
+	}
+	m.learn(message.Incarnations)
+	p := &m.peers[from]
+	if message.Stamp.Run == p.last.Stamp.Run && message.Stamp.Sequence <= p.last.Stamp.Sequence {
+		return
+	}
+	if echo := message.Echo[self]; echo.Run == m.config.Run {
+		p.heard = p.heard || message.Incarnations[self] == m.incarnation
+		if echo != p.last.Echo[self] {
+			p.deaf = 0
+		}
+	}
+	p.last, p.silence = message, 0
+	m.highest = max(m.highest, message.Epoch)
+	m.advance()
+}
+
+// Disconnected says that a peer's process has closed its connection, or refuses one.
+func (m *Machine) Disconnected(seat Seat) {
+	m.peers[seat].silence = max(m.peers[seat].silence, suspectTicks)
+	m.advance()
+}
+
+// Assign takes the incarnations of a new topology (rule 11).
+func (m *Machine) Assign(incarnations [Seats]uint32) {
+	m.learn(incarnations)
+	m.advance()
+}
+
+func (m *Machine) learn(incarnations [Seats]uint32) {
+	for seat, incarnation := range incarnations {
+		if incarnation <= m.state.Incarnations[seat] {
+			continue
+		}
+		if Seat(seat) == m.config.Self {
+			m.state.Retired = true
+			continue
+		}
+		m.state.Incarnations[seat] = incarnation
+		m.peers[seat] = peer{silence: abandonTicks}
+	}
+}
+
+// Saved says that a state from Output is durable.
+func (m *Machine) Saved(state State) {
+	m.saved = state
+	m.advance()
+}
+
+// Settled reports the position that a Settle task read.
+func (m *Machine) Settled(task Task, position wal.Position) {
+	if task != m.task {
+		return
+	}
+	m.position, m.settled = position, true
+	if !m.measured {
+		m.measured = true
+		m.examineDisk()
+	}
+	m.advance()
+}
+
+// Flushed reports how far a Follow or Lead task has come.
+func (m *Machine) Flushed(task Task, position wal.Position) {
+	if task == m.task {
+		m.position = m.position.Max(position)
+		m.advance()
+	}
+}
+
+// Promoted reports that a Lead task's PostgreSQL accepts writes.
+func (m *Machine) Promoted(task Task, history wal.History) {
+	if task == m.task {
+		m.history = history
+		m.position = wal.Position{Epoch: task.Epoch, LSN: history.Fork()}
+	}
+}
+
+// SetWarm reports whether PostgreSQL accepts connections.
+func (m *Machine) SetWarm(warm bool) { m.warm = warm }
+
+// Ended reports that a task stopped by itself. A leader then gives way.
+func (m *Machine) Ended(task Task, result Result) {
+	if task != m.task {
+		return
+	}
+	m.needsCopy, m.resting = result == NeedsCopy || (m.needsCopy && task.Kind != Copy), task.Epoch
+	if m.phase == Leading {
+		m.warm = false
+		m.enter(Searching, Nobody)
+	}
+	m.start(Task{Kind: Settle, Leader: Nobody})
+	m.advance()
+}
+
+// Resigned reports that a Lead task has stopped PostgreSQL cleanly, for the
+// successor to take over.
+func (m *Machine) Resigned(task Task, successor Seat) {
+	if task == m.task && m.phase == Leading {
+		m.warm = false
+		m.enter(Searching, successor)
+		m.advance()
+	}
+}
+
+// Changed reports whether the peers should hear from this seat before its next
+// heartbeat is due.
+func (m *Machine) Changed() bool {
+	now, sent := m.view(), &m.sent
+	for _, seat := range m.config.Self.Peers() {
+		if now.Echo[seat].Run != sent.Echo[seat].Run {
+			return true
+		}
+	}
+	return now.Epoch != sent.Epoch || now.Phase != sent.Phase || now.For != sent.For || now.Flags != sent.Flags ||
+		now.Incarnations != sent.Incarnations || !slices.Equal(now.History, sent.History)
+}
+
+// Message returns the next message for both peers.
+func (m *Machine) Message() Message {
+	sequence := m.sent.Stamp.Sequence + 1
+	m.sent = m.view()
+	m.sent.Stamp = Stamp{Run: m.config.Run, Sequence: sequence}
+	return m.sent
+}
+
+func (m *Machine) view() Message {
+	view := Message{
+		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
+		Phase: m.phase, For: m.subject, History: m.history, Position: m.claim(),
+	}
+	if m.state.Epoch != m.saved.Epoch || m.state.Retired {
+		view.Phase, view.For = Saving, Nobody
+	}
+	for seat := range m.peers {
+		view.Echo[seat] = m.peers[seat].last.Stamp
+	}
+	set := func(flag Flags, on bool) {
+		if on {
+			view.Flags |= flag
+		}
+	}
+	set(Measured, m.measured)
+	set(Settled, m.settled)
+	set(Proven, m.proven)
+	set(Informed, m.informed())
+	set(Lost, m.state.Lost)
+	set(Rebuilding, m.position.Before(m.state.Floor) || m.task.Kind == Rewind)
+	set(Warm, m.warm)
+	return view
+}
+
+func (m *Machine) enter(phase Phase, subject Seat) {
+	m.phase, m.subject, m.age, m.electable, m.history = phase, subject, 0, 0, nil
+}
+
+// advance runs after every input.
+func (m *Machine) advance() {
+	if m.state.Retired || (m.phase == Leading && m.highest > m.state.Epoch) {
+		m.proven = m.proven && !m.state.Retired
+		m.enter(Searching, Nobody)
+	}
+	if m.mayDecide() {
+		m.elect()
+	}
+	if m.mayDecide() && !m.proven {
+		m.prove()
+	}
+	m.direct()
+}
+
+func (m *Machine) mayDecide() bool { return m.measured && m.state == m.saved && !m.state.Retired }

@@ -1,0 +1,212 @@
+package election
+
+import (
+	"cmp"
+	"slices"
+
+	"zoneproof/internal/wal"
+)
+
+// Proof shows that a winner holds every acknowledged write (rule 6).
+type Proof struct {
+	Epoch    wal.Epoch
+	Position wal.Position
+	// Votes are one proven seat's, or both other seats' (rule 10).
+	Votes []Vote
+}
+
+// Vote is one voter's part in a Proof.
+type Vote struct {
+	Seat     Seat
+	Position wal.Position
+	Proven   bool
+}
+
+// Proof returns the proof of the last election that this seat won.
+func (m *Machine) Proof() Proof { return m.proof }
+
+// quorum returns the votes by which the candidate wins, or nil. The pre-vote
+// asks it of hints, and the election of settled positions.
+//
+// An acknowledged write is on two seats. So of two proven seats one holds it,
+// and of all three one still holds it unless two have lost data. Either way the
+// highest position among them contains it.
+func quorum(candidate *Message, voters []*Message) []Vote {
+	if candidate.is(Rebuilding) {
+		return nil
+	}
+	var votes []Vote
+	lost := 0
+	if candidate.is(Lost) {
+		lost++
+	}
+	for _, voter := range voters {
+		if voter.From == candidate.From || candidate.Position.Before(voter.Position) {
+			continue
+		}
+		vote := Vote{Seat: voter.From, Position: voter.Position, Proven: voter.is(Proven)}
+		if vote.Proven && candidate.is(Proven) {
+			return []Vote{vote}
+		}
+		votes = append(votes, vote)
+		if voter.is(Lost) {
+			lost++
+		}
+	}
+	if len(votes) == Seats-1 && lost < 2 {
+		return votes
+	}
+	return nil
+}
+
+// wouldVote is the pre-vote.
+func (m *Message) wouldVote() bool {
+	return m.Phase == Searching && m.is(Measured) && (m.is(Proven) || m.is(Informed))
+}
+
+// elect moves the seat between phases. All that it has decided so far is saved.
+func (m *Machine) elect() {
+	if m.phase == Leading || m.joinLeader() || m.joinCandidate() {
+		return
+	}
+	if m.phase == Campaigning {
+		m.count()
+	} else if m.phase != Searching && !m.supportStands() {
+		m.enter(Searching, Nobody)
+	}
+	if m.phase == Searching {
+		m.considerCampaign()
+	}
+}
+
+// joinLeader follows a living leader, unless an epoch after its own is saved
+// here. An unproven seat also refuses one that is behind any epoch it has heard
+// of, since it may have voted there and forgotten.
+func (m *Machine) joinLeader() bool {
+	least := m.state.Epoch
+	if !m.proven {
+		least = m.highest
+	}
+	leader := Nobody
+	for _, seat := range m.config.Self.Peers() {
+		if p := &m.peers[seat]; p.alive() && p.last.Phase == Leading && p.last.Epoch >= least {
+			leader, least = seat, p.last.Epoch
+		}
+	}
+	if leader == Nobody {
+		return false
+	}
+	if m.phase != Following || m.subject != leader || m.state.Epoch != least {
+		m.state.Epoch, m.defeats = least, 0
+		m.enter(Following, leader)
+	}
+	return true
+}
+
+// joinCandidate votes, in an epoch above the saved one and so once at most
+// (rule 5).
+func (m *Machine) joinCandidate() bool {
+	for _, seat := range m.config.Self.Peers() {
+		p := &m.peers[seat]
+		if !p.alive() || p.last.Phase != Campaigning || p.last.Epoch <= m.state.Epoch {
+			continue
+		}
+		if m.proven || m.mayVoteUnproven(seat) {
+			m.state.Epoch = p.last.Epoch
+			m.enter(Voting, seat)
+			return true
+		}
+	}
+	return false
+}
+
+// supportStands says whether the seat that this one follows or voted for is
+// still at it.
+func (m *Machine) supportStands() bool {
+	p := &m.peers[m.subject]
+	return m.phase == Voting && p.alive() && p.last.Epoch == m.state.Epoch && p.last.Phase == Campaigning
+}
+
+// count wins the election, waits for votes, or gives up.
+func (m *Machine) count() {
+	var voters []*Message
+	undecided := !m.settled
+	for _, seat := range m.config.Self.Peers() {
+		p := &m.peers[seat]
+		backs := p.last.Epoch == m.state.Epoch && p.last.Phase == Voting && p.last.For == m.config.Self
+		if backs && p.last.is(Settled) {
+			voters = append(voters, &p.last)
+		} else if p.alive() && (backs || p.last.Epoch < m.state.Epoch) {
+			undecided = true
+		}
+	}
+	self := m.view()
+	if votes := quorum(&self, voters); votes != nil && m.settled {
+		m.proof = Proof{Epoch: m.state.Epoch, Position: m.position, Votes: votes}
+		m.defeats, m.state.Lost, m.needsCopy = 0, false, false
+		m.enter(Leading, Nobody)
+		return
+	}
+	if !undecided || m.highest > m.state.Epoch || m.age > campaignTicks<<min(m.defeats, maxDoublings) {
+		m.defeats++
+		m.enter(Searching, Nobody)
+	}
+}
+
+// considerCampaign starts an election that the pre-vote says this seat can win.
+// One bad link, or a seat that returns, therefore deposes nobody.
+func (m *Machine) considerCampaign() {
+	self := m.view()
+	searching, everyone := []*Message{&self}, true
+	for _, seat := range m.config.Self.Peers() {
+		switch p := &m.peers[seat]; {
+		case !p.alive():
+		case p.last.wouldVote():
+			searching = append(searching, &p.last)
+		case p.last.Phase == Leading && p.last.Epoch >= m.highest:
+			return
+		default:
+			everyone = false
+		}
+	}
+	if !self.wouldVote() || quorum(&self, searching) == nil {
+		m.electable = 0
+		return
+	}
+	m.electable = max(m.electable, 1)
+	ahead := 0
+	for _, rival := range searching[1:] {
+		if quorum(rival, searching) != nil && m.compareCandidates(rival, &self, searching) > 0 {
+			ahead++
+		}
+	}
+	if !everyone {
+		ahead++
+	}
+	if m.electable > ahead*courtesyTicks<<min(m.defeats, maxDoublings) {
+		m.state.Epoch = m.highest + 1
+		m.highest = m.state.Epoch
+		m.enter(Campaigning, m.config.Self)
+	}
+}
+
+// compareCandidates prefers the named successor, then a running PostgreSQL,
+// then more WAL, then the shard's order.
+func (m *Machine) compareCandidates(a, b *Message, searching []*Message) int {
+	merit := func(candidate *Message) int {
+		points := 0
+		if slices.ContainsFunc(searching, func(seat *Message) bool { return seat.For == candidate.From }) {
+			points += 2
+		}
+		if candidate.is(Warm) {
+			points++
+		}
+		return points
+	}
+	order := m.config.Order[:]
+	return cmp.Or(
+		cmp.Compare(merit(a), merit(b)),
+		a.Position.Compare(b.Position),
+		cmp.Compare(slices.Index(order, b.From), slices.Index(order, a.From)),
+	)
+}

@@ -1,0 +1,67 @@
+// Package gate holds back what a primary says until two zones hold all that it
+// could reveal, and a replica has confirmed the epoch (rules 1 and 2).
+package gate
+
+import (
+	"zoneproof/internal/election"
+	"zoneproof/internal/wal"
+)
+
+// Round is one measurement of the WAL, shared by all who began to wait before it.
+type Round struct {
+	// Number rises by one for each round of an epoch, from 1.
+	Number uint64
+	// Reach is the end of a record, at or past all that was written when the
+	// round began.
+	Reach wal.LSN
+	// Barrier says that the round wrote that record. A replica that acknowledges
+	// it has then confirmed the epoch too. Otherwise the round needs a probe.
+	Barrier bool
+}
+
+// Ack is a proven replica's word, given while it follows the gate's epoch.
+type Ack struct {
+	// Flushed is the end of its last complete record on disk.
+	Flushed wal.LSN
+	// Probe is the number of the last round whose probe it has seen.
+	Probe uint64
+}
+
+// Ledger decides which rounds have passed. It has no I/O, clock or goroutine.
+type Ledger struct {
+	open    []Round
+	acks    [election.Seats]Ack
+	passed  uint64
+	durable wal.LSN
+}
+
+// Add takes the next round.
+func (l *Ledger) Add(round Round) {
+	l.open = append(l.open, round)
+	l.settle()
+}
+
+// Acknowledge takes a replica's ack.
+func (l *Ledger) Acknowledge(from election.Seat, ack Ack) {
+	last := &l.acks[from]
+	last.Flushed, last.Probe = max(last.Flushed, ack.Flushed), max(last.Probe, ack.Probe)
+	l.settle()
+}
+
+// settle passes the last round that one replica vouches for, and with it all
+// earlier ones, which it covers in both respects.
+func (l *Ledger) settle() {
+	for i := len(l.open) - 1; i >= 0; i-- {
+		round := l.open[i]
+		for _, ack := range l.acks {
+			if ack.Flushed >= round.Reach && (round.Barrier || ack.Probe >= round.Number) {
+				l.passed, l.durable, l.open = round.Number, max(l.durable, round.Reach), l.open[i+1:]
+				return
+			}
+		}
+	}
+}
+
+// Passed returns the last round that has passed, and a position that two zones
+// hold and that covers it. The epoch is established once any round has passed.
+func (l *Ledger) Passed() (round uint64, durable wal.LSN) { return l.passed, l.durable }

@@ -1,0 +1,165 @@
+package wal
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const readBytes = 16 * pageBytes
+
+// Dir is a pg_wal folder.
+type Dir string
+
+// HistoryName is the file that lists the ancestors of an epoch's timeline.
+func HistoryName(epoch Epoch) string { return fmt.Sprintf("%08X.history", uint32(epoch)) }
+
+// History reads an epoch's history. That of FoundingEpoch is empty.
+func (d Dir) History(epoch Epoch) (History, error) {
+	if epoch == FoundingEpoch {
+		return nil, nil
+	}
+	text, err := os.ReadFile(filepath.Join(string(d), HistoryName(epoch)))
+	if err != nil {
+		return nil, err
+	}
+	var history History
+	for line := range strings.Lines(string(text)) {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		var end Position
+		var lsn string
+		if _, err = fmt.Sscan(line, &end.Epoch, &lsn); err == nil {
+			end.LSN, err = ParseLSN(lsn)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("damaged history of epoch %d: %w", epoch, err)
+		}
+		history = append(history, end)
+	}
+	return history, nil
+}
+
+// End reads the position of the log from its files, whether or not PostgreSQL
+// runs or has replayed them. Nothing may be writing to them. A timeline that has
+// files here but no record of its own doesn't count.
+func (d Dir) End() (Position, error) {
+	entries, err := os.ReadDir(string(d))
+	if err != nil {
+		return Position{}, err
+	}
+	for _, entry := range slices.Backward(entries) {
+		segment, ok := parseSegmentName(entry.Name())
+		if !ok {
+			continue
+		}
+		// PostgreSQL syncs a segment before it writes to the next, so the log has
+		// no hole before the last segment in which a whole record begins.
+		var end LSN
+		err := d.scan(segment.LSN, func(LSN) Epoch { return segment.Epoch }, func(record *Record) bool {
+			if !record.Tail {
+				end = record.End
+			}
+			return true
+		})
+		if !errors.Is(err, ErrInvalid) && !errors.Is(err, fs.ErrNotExist) {
+			return Position{}, err
+		}
+		if end == 0 {
+			continue
+		}
+		history, err := d.History(segment.Epoch)
+		if err != nil {
+			return Position{}, err
+		}
+		if end > history.Fork() {
+			return Position{Epoch: segment.Epoch, LSN: end}, nil
+		}
+	}
+	return Position{}, fmt.Errorf("%w: %s holds no record", ErrInvalid, d)
+}
+
+// parseSegmentName returns a segment's timeline and start.
+func parseSegmentName(name string) (Position, bool) {
+	if len(name) != 24 {
+		return Position{}, false
+	}
+	epoch, epochErr := strconv.ParseUint(name[:8], 16, 32)
+	number, numberErr := strconv.ParseUint(name[8:], 16, 64)
+	start := LSN(number>>32<<32 + number&0xffffffff*SegmentBytes)
+	return Position{Epoch: Epoch(epoch), LSN: start}, epochErr == nil && numberErr == nil
+}
+
+// scan visits records from a page onward, until visit returns false or the log ends.
+func (d Dir) scan(from LSN, epochOf func(segmentEnd LSN) Epoch, visit func(*Record) bool) error {
+	scanner, err := NewScanner(from)
+	buffer, more := make([]byte, readBytes), true
+	for err == nil && more {
+		at := scanner.At()
+		var data []byte
+		if data, err = d.read(SegmentName(epochOf(at|(SegmentBytes-1)), at), at%SegmentBytes, buffer); err == nil {
+			err = scanner.Feed(data, func(record *Record) { more = more && visit(record) })
+		}
+	}
+	if !more {
+		return nil
+	}
+	return err
+}
+
+func (d Dir) read(name string, offset LSN, buffer []byte) ([]byte, error) {
+	file, err := os.Open(filepath.Join(string(d), name))
+	if err != nil {
+		return nil, err
+	}
+	n, err := file.ReadAt(buffer, int64(offset))
+	if errors.Is(err, io.EOF) {
+		err = nil
+		if n == 0 {
+			err = fmt.Errorf("%w: %s is cut short", ErrInvalid, name)
+		}
+	}
+	return buffer[:n], errors.Join(err, file.Close())
+}
+
+// Messages yields the transactional logical messages with a prefix that end
+// after from and no later than to, in the log of the primary of an epoch. Both
+// are ends of records. It fails if any of that WAL is gone.
+func (d Dir) Messages(ctx context.Context, epoch Epoch, from, to LSN, prefix string, yield func(Message)) error {
+	if from >= to {
+		return nil
+	}
+	history, err := d.History(epoch)
+	if err != nil {
+		return err
+	}
+	var messages []Message
+	committed := map[uint32]bool{}
+	// The segment of a fork is whole only under the later timeline.
+	err = d.scan(from-from%pageBytes, func(at LSN) Epoch { return history.EpochAt(at, epoch) }, func(record *Record) bool {
+		if record.End > from && record.End <= to {
+			if content, ok := record.message(prefix); ok {
+				messages = append(messages, Message{XID: record.xid, Content: bytes.Clone(content)})
+			}
+			record.commits(func(xid uint32) { committed[xid] = true })
+		}
+		return record.End < to && ctx.Err() == nil
+	})
+	if err = errors.Join(err, ctx.Err()); err != nil {
+		return fmt.Errorf("read WAL from %s to %s: %w", from, to, err)
+	}
+	for _, message := range messages {
+		message.Committed = committed[message.XID]
+		yield(message)
+	}
+	return nil
+}

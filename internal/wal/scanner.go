@@ -1,0 +1,173 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// The layout of PostgreSQL 18's WAL on a 64-bit machine.
+const (
+	pageBytes        = 8192
+	pageMagic        = 0xD118
+	shortHeaderBytes = 24
+	longHeaderBytes  = 40 // on a segment's first page
+	pageContinues    = 0x0001
+
+	recordHeaderBytes = 24
+	recordAlignment   = 8
+	checksumOffset    = 20
+
+	managerLog         = 0
+	managerTransaction = 1
+	managerMessage     = 21
+	operationSwitch    = 0x40
+)
+
+var (
+	native     = binary.NativeEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// ErrInvalid marks bytes that are not the next valid record. In a file, that is
+// where the log ends.
+var ErrInvalid = errors.New("invalid WAL")
+
+// Record is a complete record. It is valid only during the call that gets it.
+type Record struct {
+	// End is where the record ends, as PostgreSQL counts it.
+	End LSN
+	// Tail marks the unchecked rest of a record that began before the scan did.
+	// Only End is then set.
+	Tail bool
+
+	xid           uint32
+	info, manager byte
+	// body is kept for transactions' ends and for logical messages.
+	body []byte
+}
+
+// Scanner finds the records in WAL that arrives in pieces of any size.
+type Scanner struct {
+	at      LSN // the next byte
+	resume  LSN // padding runs up to here
+	started bool
+
+	page      []byte // the page header so far
+	header    []byte // the record header so far
+	remaining uint32 // of the record's body, once its header is whole
+	checksum  uint32
+	record    Record
+}
+
+// NewScanner starts at the beginning of a page.
+func NewScanner(at LSN) (*Scanner, error) {
+	if at%pageBytes != 0 {
+		return nil, fmt.Errorf("%w: a scan must start at a page, not at %s", ErrInvalid, at)
+	}
+	return &Scanner{at: at}, nil
+}
+
+// At is the place of the next byte to feed.
+func (s *Scanner) At() LSN { return s.at }
+
+// Feed takes the next bytes and visits each record that they complete. After an
+// error the scanner is of no further use.
+func (s *Scanner) Feed(data []byte, visit func(*Record)) error {
+	for len(data) > 0 {
+		offset := int(s.at % pageBytes)
+		piece := data[:min(len(data), pageBytes-offset)]
+		var used int
+		var err error
+		switch size := s.pageHeaderBytes(); {
+		case s.at < s.resume:
+			used = min(len(piece), int(s.resume-s.at))
+		case offset < size:
+			used, err = s.takePageHeader(piece[:min(len(piece), size-offset)], size)
+		case s.remaining == 0:
+			used, err = s.takeRecordHeader(piece, visit)
+		default:
+			used, err = s.takeBody(piece, visit)
+		}
+		if err != nil {
+			return fmt.Errorf("%w at %s: %w", ErrInvalid, s.at, err)
+		}
+		s.at, data = s.at+LSN(used), data[used:]
+	}
+	return nil
+}
+
+func (s *Scanner) pageHeaderBytes() int {
+	if s.at%SegmentBytes < pageBytes {
+		return longHeaderBytes
+	}
+	return shortHeaderBytes
+}
+
+func (s *Scanner) takePageHeader(piece []byte, size int) (int, error) {
+	if s.page = append(s.page, piece...); len(s.page) < size {
+		return len(piece), nil
+	}
+	page := s.page
+	s.page = s.page[:0]
+	// A recycled file still holds valid pages, of an earlier address.
+	if native.Uint16(page) != pageMagic || LSN(native.Uint64(page[8:])) != s.at-s.at%pageBytes {
+		return 0, errors.New("not this page's header")
+	}
+	continues := native.Uint16(page[2:])&pageContinues != 0
+	if !s.started {
+		s.started = true
+		if continues {
+			s.record.Tail, s.remaining = true, native.Uint32(page[16:])
+		}
+	} else if continues != (s.remaining > 0 || len(s.header) > 0) {
+		return 0, errors.New("the page does not continue the last")
+	}
+	return len(piece), nil
+}
+
+func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, error) {
+	used := min(len(piece), recordHeaderBytes-len(s.header))
+	if s.header = append(s.header, piece[:used]...); len(s.header) < recordHeaderBytes {
+		return used, nil
+	}
+	length := native.Uint32(s.header)
+	if length < recordHeaderBytes {
+		return 0, errors.New("no record")
+	}
+	s.remaining, s.checksum = length-recordHeaderBytes, 0
+	s.record = Record{xid: native.Uint32(s.header[4:]), info: s.header[16], manager: s.header[17], body: s.record.body[:0]}
+	if s.remaining == 0 {
+		return used, s.finish(s.at+LSN(used), visit)
+	}
+	return used, nil
+}
+
+func (s *Scanner) takeBody(piece []byte, visit func(*Record)) (int, error) {
+	piece = piece[:min(len(piece), int(s.remaining))]
+	s.checksum = crc32.Update(s.checksum, castagnoli, piece)
+	if s.record.manager == managerTransaction || s.record.manager == managerMessage {
+		s.record.body = append(s.record.body, piece...)
+	}
+	if s.remaining -= uint32(len(piece)); s.remaining > 0 {
+		return len(piece), nil
+	}
+	return len(piece), s.finish(s.at+LSN(len(piece)), visit)
+}
+
+func (s *Scanner) finish(end LSN, visit func(*Record)) error {
+	boundary := LSN(recordAlignment)
+	if !s.record.Tail {
+		if crc32.Update(s.checksum, castagnoli, s.header[:checksumOffset]) != native.Uint32(s.header[checksumOffset:]) {
+			return errors.New("wrong checksum")
+		}
+		if s.record.manager == managerLog && s.record.info&0xF0 == operationSwitch {
+			boundary = SegmentBytes
+		}
+	}
+	s.resume = (end + boundary - 1) / boundary * boundary
+	s.record.End, s.header = s.resume, s.header[:0]
+	visit(&s.record)
+	return nil
+}
