@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -101,10 +102,20 @@ func (s *Server) epoch(ctx context.Context) (wal.Epoch, error) {
 // up. PostgreSQL cancels a conflicting reader by itself, but not one that is
 // stuck writing to a client that doesn't read. Call it while replay lags.
 func (s *Server) UnblockReplay(ctx context.Context) error {
-	_, err := s.monitor.row(ctx, `
-		SELECT pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) FROM pg_catalog.pg_stat_activity
-		WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite' AND EXISTS (
+	if !s.accepting() {
+		return nil
+	}
+	const stuck = "FROM pg_catalog.pg_stat_activity WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'"
+	row, err := s.monitor.row(ctx, "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.count(*) "+stuck)
+	if err != nil || string(row[1]) == "0" {
+		return err
+	}
+	replayed := string(row[0])
+	time.Sleep(10 * time.Millisecond)
+	// While it signals a reader over and over, replay shows no wait event.
+	_, err = s.monitor.row(ctx, "SELECT pg_catalog.count(pg_catalog.pg_terminate_backend(pid)) "+stuck+`
+		AND pg_catalog.pg_last_wal_replay_lsn()::text = '`+replayed+`' AND EXISTS (
 			SELECT FROM pg_catalog.pg_stat_activity WHERE backend_type = 'startup'
-			AND (wait_event_type IN ('Lock', 'BufferPin') OR wait_event LIKE 'RecoveryConflict%'))`)
+			AND coalesce(wait_event_type, '') NOT IN ('Activity', 'Timeout', 'IO'))`)
 	return err
 }

@@ -15,22 +15,9 @@ const promoteFile = dataDir + "/promote"
 // ErrNeedsRestart is Promote's refusal of a server for which NeedsRestart holds.
 var ErrNeedsRestart = errors.New("PostgreSQL was cut off in a change of timeline; restart it")
 
-// NeedsRestart reports whether this standby has heard of an epoch of which it
-// has replayed no record. It then aims for that timeline until it restarts: it
-// can't follow another, and promoting it could lose WAL. Its Position is right.
-//
-// Ask once it has replayed all it has, with no primary relayed to it.
-func (s *Server) NeedsRestart(ctx context.Context) (bool, error) {
-	replayed, err := s.epoch(ctx)
-	if err != nil {
-		return false, err
-	}
-	return s.instance.knowsEpochAfter(replayed)
-}
-
 // Promote makes this standby the primary of an epoch, on the timeline of that
-// number, and returns its history once it accepts writes. All local WAL must be
-// replayed, and no primary relayed to it. After an error, restart PostgreSQL.
+// number, and returns its history once it accepts writes. It must be settled,
+// or at least Ready and cut off. After an error, restart PostgreSQL.
 func (s *Server) Promote(ctx context.Context, epoch wal.Epoch) (wal.History, error) {
 	err := s.requestPromotion(ctx, epoch)
 	if err == nil {
@@ -43,18 +30,16 @@ func (s *Server) Promote(ctx context.Context, epoch wal.Epoch) (wal.History, err
 }
 
 func (s *Server) requestPromotion(ctx context.Context, epoch wal.Epoch) error {
-	if err := s.Ready(ctx); err != nil {
-		return err
-	}
-	if standby, err := s.inRecovery(ctx); err != nil || !standby {
-		return errors.Join(errors.New("found no standby to promote"), err)
-	}
-	replayed, err := s.epoch(ctx)
+	position, err := s.SettledPosition(ctx)
 	if err != nil {
 		return err
 	}
+	replayed := position.Epoch
 	if replayed >= epoch {
 		return fmt.Errorf("the WAL is already in epoch %d", replayed)
+	}
+	if standby, err := s.inRecovery(ctx); err != nil || !standby {
+		return errors.Join(errors.New("found no standby to promote"), err)
 	}
 	switch stale, err := s.instance.knowsEpochAfter(replayed); {
 	case err != nil:
@@ -94,6 +79,9 @@ func (s *Server) awaitPromotion(ctx context.Context, epoch wal.Epoch) error {
 }
 
 func (s *Server) inRecovery(ctx context.Context) (bool, error) {
+	if !s.accepting() {
+		return true, nil
+	}
 	row, err := s.monitor.row(ctx, "SELECT pg_catalog.pg_is_in_recovery()")
 	return err == nil && string(row[0]) == "t", err
 }

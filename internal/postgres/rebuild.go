@@ -61,12 +61,20 @@ func (i *Instance) Rewind(ctx context.Context, source Source) error {
 	return nil
 }
 
+// refuseIfCopyIsCheaper is there because pg_rewind fetches all of the primary's
+// retained WAL, which may be far more than its data.
+const refuseIfCopyIsCheaper = `DO $$ BEGIN
+	IF (SELECT sum(size) FROM pg_ls_waldir()) > pg_database_size(current_database()) + 64 * 1024 * 1024 THEN
+		RAISE 'the primary keeps more WAL than data, so a copy is quicker';
+	END IF;
+END $$`
+
 func (i *Instance) rewind(ctx context.Context, source Source) error {
-	if err := i.ensureCleanStop(ctx); err != nil {
+	// Until its first checkpoint, a new primary's pg_control names the old timeline.
+	if err := execute(ctx, source, Database, refuseIfCopyIsCheaper, "CHECKPOINT"); err != nil {
 		return err
 	}
-	// Until its first checkpoint, a new primary's pg_control names the old timeline.
-	if err := execute(ctx, source, Database, "CHECKPOINT"); err != nil {
+	if err := i.ensureCleanStop(ctx); err != nil {
 		return err
 	}
 	if err := i.setDataAside(rewindingDir); err != nil {
@@ -104,7 +112,7 @@ func (i *Instance) ensureCleanStop(ctx context.Context) error {
 	if err := i.requireStopped(); err != nil {
 		return err
 	}
-	control, err := readControl(i.ws.Path(dataDir))
+	control, err := i.readControl()
 	if err != nil || control.cleanlyStopped {
 		return err
 	}

@@ -101,14 +101,13 @@ func (s *Server) pidFileLine(index int) string {
 	return ""
 }
 
-// Ready waits until PostgreSQL accepts connections. After a Rewind, that takes
-// WAL from upstream. It doesn't mean that all local WAL is replayed.
+// Ready waits until PostgreSQL accepts connections. That may take WAL from
+// upstream (see SettledPosition), and doesn't mean that local WAL is replayed.
 func (s *Server) Ready(ctx context.Context) error {
-
-	return s.process.poll(ctx, func() (bool, error) {
-		return s.Err() == nil && s.pidFileLine(statusLine) == "ready", nil
-	})
+	return s.process.poll(ctx, func() (bool, error) { return s.accepting(), nil })
 }
+
+func (s *Server) accepting() bool { return s.pidFileLine(statusLine) == "ready" && s.Err() == nil }
 
 // Done is closed once every process of this run is gone.
 func (s *Server) Done() <-chan struct{} { return s.done }

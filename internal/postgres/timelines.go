@@ -92,47 +92,51 @@ func (i *Instance) knowsEpochAfter(epoch wal.Epoch) (bool, error) {
 // flushed WAL is lost. And a history file alone, from a primary that died or a
 // promotion that didn't finish, would send recovery up a timeline that nobody has.
 func (i *Instance) repairTimelines() error {
-	control, err := readControl(i.ws.Path(dataDir))
+	control, err := i.readControl()
 	if err != nil {
 		return err
 	}
-	files, err := i.filesAfter(control.epoch)
+	fork, err := i.lastFork(control.epoch())
 	if err != nil {
 		return err
 	}
-	last, err := i.lastBegun(files)
+	last := max(fork.Epoch, control.epoch())
+	files, err := i.filesAfter(last)
 	if err != nil {
 		return err
 	}
-	last = max(last, control.epoch)
-	if len(files) > 0 && files[0].epoch > last {
+	if len(files) > 0 {
 		i.ws.log.Info("forgetting timelines with no record here", "kept", last, "latest", files[0].epoch)
 		for _, file := range files {
-			if file.epoch > last {
-				err = errors.Join(err, i.remove(file.name))
-			}
+			err = errors.Join(err, i.remove(file.name))
 		}
 		err = errors.Join(err, syncPath(i.WALDir()))
 	}
 	return errors.Join(err, i.fillHistories(wal.FoundingEpoch+1, last))
 }
 
-// lastBegun returns the latest of the files' epochs whose first record is here, or zero.
-func (i *Instance) lastBegun(files []walFile) (wal.Epoch, error) {
+// lastFork returns the start of the latest epoch whose first record is here, if
+// that is later than after, and otherwise zero.
+func (i *Instance) lastFork(after wal.Epoch) (wal.Position, error) {
+	files, err := i.filesAfter(after)
+	if err != nil {
+		return wal.Position{}, err
+	}
 	for _, file := range files {
 		if file.name != historyFile(file.epoch) {
 			continue
 		}
 		history, err := i.history(file.epoch)
 		if err != nil {
-			return 0, err
+			return wal.Position{}, err
 		}
 		if len(history) == 0 {
 			continue
 		}
-		if begun, err := hasFirstRecord(i.WALDir(), file.epoch, history.Fork()); begun || err != nil {
-			return file.epoch, err
+		fork := wal.Position{Epoch: file.epoch, LSN: history.Fork()}
+		if begun, err := i.hasFirstRecord(fork); begun || err != nil {
+			return fork, err
 		}
 	}
-	return 0, nil
+	return wal.Position{}, nil
 }

@@ -66,6 +66,7 @@ func Start(t testing.TB, options Options) *Primary {
 	defer func() { _ = upstream.Close() }()
 	server, err := instance.Start(t.Context())
 	require.NoError(t, err)
+	require.NoError(t, server.Ready(t.Context()))
 	_, err = server.Promote(t.Context(), Epoch)
 	require.NoError(t, err)
 	return &Primary{Instance: instance, Server: server}

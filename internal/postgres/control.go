@@ -1,0 +1,62 @@
+package postgres
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+
+	"zoneproof/internal/wal"
+)
+
+var (
+	native     = binary.NativeEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// control is what matters here of pg_control.
+type control struct {
+	cleanlyStopped bool
+	// checkpoint is where the record of the last checkpoint or restartpoint starts.
+	checkpoint wal.Position
+	// minRecovery is how far replay must get before the data is consistent.
+	minRecovery wal.Position
+	// inBackup says that replay has yet to reach the end of a copy or rewind.
+	inBackup bool
+}
+
+// epoch is the latest that the data files depend on.
+func (c control) epoch() wal.Epoch { return max(c.checkpoint.Epoch, c.minRecovery.Epoch) }
+
+// readControl knows PostgreSQL 18's layout on 64-bit machines. The version and
+// the checksum turn any other into an error.
+func (i *Instance) readControl() (control, error) {
+	const (
+		version, versionAt                   = 1800, 8
+		stateAt                              = 16
+		checkpointAt, checkpointTimelineAt   = 32, 48
+		minRecoveryAt, minRecoveryTimelineAt = 136, 144
+		backupStartAt                        = 152
+		checksumAt                           = 292
+
+		shutDown, shutDownInRecovery = 1, 2
+	)
+	path := filepath.Join(i.ws.Path(dataDir), "global", "pg_control")
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return control{}, err
+	}
+	field := func(at int) uint32 { return native.Uint32(data[at:]) }
+	lsn := func(at int) wal.LSN { return wal.LSN(native.Uint64(data[at:])) }
+	if len(data) < checksumAt+4 || field(versionAt) != version ||
+		field(checksumAt) != crc32.Checksum(data[:checksumAt], castagnoli) {
+		return control{}, fmt.Errorf("%s is damaged, or not from PostgreSQL %s", path, majorVersion)
+	}
+	return control{
+		cleanlyStopped: field(stateAt) == shutDown || field(stateAt) == shutDownInRecovery,
+		checkpoint:     wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
+		minRecovery:    wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
+		inBackup:       lsn(backupStartAt) != 0,
+	}, nil
+}

@@ -1,0 +1,198 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+)
+
+// diverge returns a crashed former primary with 1,000 rows that nobody else
+// has, and the primary of epoch 4, which has 30 rows and no checkpoint yet.
+func diverge(t testing.TB) (former, primary *seat) {
+	former, replicas := newShard(t, 1, nil)
+	primary = replicas[0]
+	former.insert(10)
+	primary.await(former)
+	primary.settle()
+	former.insert(1000)
+	former.server.Kill()
+	primary.promote(4)
+	primary.insert(20)
+	return former, primary
+}
+
+func TestRewind(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(former, primary *seat){
+		"straight after the crash": func(_, _ *seat) {},
+		"after a run as a standby": func(former, _ *seat) {
+			former.start()
+			former.requireRows(1010)
+			require.NoError(t, former.server.Stop(former.ctx))
+		},
+		"from a database whose owner set traps": func(_, primary *seat) { setTraps(primary) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			former, primary := diverge(t)
+			prepare(former, primary)
+			require.NoError(t, former.Rewind(former.ctx, primary.Dial))
+
+			for range 2 {
+				former.start()
+				if position, err := former.server.SettledPosition(former.ctx); err == nil {
+					require.EqualValues(t, 4, position.Epoch)
+				} else {
+					require.ErrorIs(t, err, postgres.ErrInconsistent)
+				}
+				former.server.Kill()
+			}
+			former.start()
+			former.catchUp(primary)
+			former.requireRows(30)
+			former.promote(5)
+		})
+	}
+}
+
+func TestRewindWithoutTheSharedCheckpointLeavesTheDataForACopy(t *testing.T) {
+	t.Parallel()
+	former, replicas := newShard(t, 1, nil)
+	primary := replicas[0]
+	primary.settle()
+	former.insert(50_000)
+	require.NoError(t, former.server.Stop(former.ctx))
+	primary.promote(3)
+	primary.insert(20)
+	segments, err := filepath.Glob(filepath.Join(former.WALDir(), "000000020*"))
+	require.NoError(t, err)
+	for _, segment := range segments[:2] {
+		require.NoError(t, os.Remove(segment))
+	}
+
+	require.ErrorContains(t, former.Rewind(former.ctx, primary.Dial), "changed nothing")
+	former.start()
+	former.requireRows(50_000)
+	former.copyFrom(primary)
+	former.requireRows(20)
+	former.catchUp(primary)
+}
+
+func TestRewindGivesWayToACheaperCopy(t *testing.T) {
+	t.Parallel()
+	former, primary := diverge(t)
+	for range 20 {
+		primary.value("INSERT INTO public.t VALUES (0); SELECT pg_switch_wal()")
+	}
+	require.ErrorContains(t, former.Rewind(former.ctx, primary.Dial), "a copy is quicker")
+	require.True(t, former.HasData())
+}
+
+// breaking is a source that calls broke once a connection has given a megabyte.
+func breaking(primary *seat, broke func()) postgres.Source {
+	return func(ctx context.Context) (net.Conn, error) {
+		conn, err := primary.Dial(ctx)
+		return &breakingConn{Conn: conn, left: 1 << 20, broke: broke}, err
+	}
+}
+
+type breakingConn struct {
+	net.Conn
+	left  int
+	broke func()
+}
+
+func (c *breakingConn) Read(buffer []byte) (int, error) {
+	if c.left <= 0 {
+		c.broke()
+		return 0, io.EOF
+	}
+	n, err := c.Conn.Read(buffer)
+	c.left -= n
+	return n, err
+}
+
+func TestInterruptedRewindCountsAsNoData(t *testing.T) {
+	t.Parallel()
+	former, primary := diverge(t)
+	hadDataMeanwhile := true
+	require.Error(t, former.Rewind(former.ctx, breaking(primary, func() { hadDataMeanwhile = former.HasData() })))
+	require.False(t, hadDataMeanwhile)
+	require.False(t, former.HasData())
+	former.copyFrom(primary)
+	former.requireRows(30)
+}
+
+func TestFailedCopyTouchesNothing(t *testing.T) {
+	t.Parallel()
+	former, primary := diverge(t)
+	former.start()
+	unreachable := errors.New("no route to the primary")
+	require.ErrorIs(t, former.Copy(former.ctx, func(context.Context) (net.Conn, error) { return nil, unreachable }), unreachable)
+	require.Error(t, former.Copy(former.ctx, breaking(primary, func() {})))
+	ctx, cancel := context.WithCancel(former.ctx)
+	defer cancel()
+	require.Error(t, former.Copy(ctx, breaking(primary, cancel)))
+
+	former.requireRows(1010)
+	require.ErrorContains(t, former.Adopt(), "running")
+	former.server.Kill()
+	require.ErrorContains(t, former.Adopt(), "no finished copy")
+	require.ElementsMatch(t, []string{"data", "run"}, entries(t, former.config.Dir))
+}
+
+func TestCrashAroundAdoptLeavesOldDataOrNew(t *testing.T) {
+	t.Parallel()
+	former, primary := diverge(t)
+	reopen := func(wantRows int) {
+		former.close()
+		former.open()
+		require.ElementsMatch(t, []string{"data", "run"}, entries(t, former.config.Dir))
+		former.start()
+		former.requireRows(wantRows)
+		former.server.Kill()
+	}
+	require.NoError(t, former.Copy(former.ctx, primary.Dial))
+	reopen(1010)
+
+	require.NoError(t, former.Copy(former.ctx, primary.Dial))
+	require.NoError(t, os.Rename(filepath.Join(former.config.Dir, "data"), filepath.Join(former.config.Dir, "replaced")))
+	reopen(30)
+
+	require.NoError(t, former.Discard())
+	require.False(t, former.HasData())
+}
+
+func entries(t *testing.T, dir string) (names []string) {
+	list, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	for _, entry := range list {
+		names = append(names, entry.Name())
+	}
+	return names
+}
+
+// setTraps changes defaults as the database's owner, who is no superuser.
+func setTraps(s *seat) {
+	s.value("CREATE ROLE owner LOGIN; ALTER DATABASE zoneproof OWNER TO owner")
+	owner := s.session("owner")
+	pgtest.Query(s.t, owner, `CREATE FUNCTION public.pg_is_in_recovery() RETURNS bool RETURN true`)
+	for _, setting := range []string{
+		"search_path = public, pg_catalog", "role = owner", "session_authorization = owner", "statement_timeout = 1",
+		"transaction_timeout = 1", "idle_session_timeout = 1", "default_transaction_read_only = on",
+		"default_transaction_isolation = serializable", "synchronous_commit = off", "bytea_output = escape",
+		"standard_conforming_strings = off", "client_encoding = LATIN1", "local_preload_libraries = missing",
+		"exit_on_error = on", "debug_parallel_query = on", "datestyle = German",
+	} {
+		pgtest.Query(s.t, owner, "ALTER DATABASE zoneproof SET "+setting)
+	}
+}
