@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"zoneproof/internal/topology"
 )
 
 const (
@@ -33,7 +35,7 @@ var (
 )
 
 // Ticket stands for one request of a client, through all its attempts. It is
-// not safe for concurrent use.
+// not safe for concurrent use, so a request to several shards takes a copy for each.
 type Ticket struct {
 	Arrived time.Time
 	// Bytes is the memory that the request holds while it waits.
@@ -43,6 +45,8 @@ type Ticket struct {
 	// repeats counts how often it has come back within a turn.
 	turn    uint64
 	repeats int
+	// replicas holds the link to each zone's replica that has been tried.
+	replicas [topology.Zones]*nodeLink
 }
 
 // Deadline is when the request stops waiting for a primary.

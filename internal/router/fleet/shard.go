@@ -138,7 +138,8 @@ func (s *shard) react(old, next *view) {
 }
 
 // Replica returns a new stream on a fresh replica, in the router's own zone if
-// it can. It returns nil if the read must go to the primary instead.
+// it can, and never on one that the ticket has tried. It returns nil if the read
+// must go to the primary instead.
 func (f *Fleet) Replica(shard int, t *Ticket) *Stream {
 	v := f.shards[shard].view.Load()
 	// One of the two other zones is tried first at random, to share the load.
@@ -146,7 +147,8 @@ func (f *Fleet) Replica(shard int, t *Ticket) *Stream {
 	for i := range topology.Zone(topology.Zones) {
 		zone := (f.config.Zone + i*stride) % topology.Zones
 		status, l := &v.statuses[zone], v.links[zone]
-		if l != nil && status.Role == wire.Replica && status.Fresh && !l.slow() {
+		if l != nil && l != t.replicas[zone] && status.Role == wire.Replica && status.Fresh && !l.slow() {
+			t.replicas[zone] = l
 			return newStream(l, 0, t)
 		}
 	}

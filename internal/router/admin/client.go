@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/frontend"
+)
+
+const connectTimeout = 5 * time.Second
+
+// Remote is the URL of a router, whose functions it calls in an admin-only
+// session. That works while the router is cut off or full.
+type Remote string
+
+// Status returns what zoneproof.status() does.
+func (r Remote) Status(ctx context.Context) (*Cluster, error) {
+	text, err := r.call(ctx, "SELECT zoneproof.status()")
+	if err != nil {
+		return nil, err
+	}
+	var cluster Cluster
+	err = json.Unmarshal([]byte(text), &cluster)
+	if cluster.Format != Format {
+		return nil, fmt.Errorf("the router's status has format %d, and this release reads format %d: use the router's release", cluster.Format, Format)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the router's status: %w", err)
+	}
+	return &cluster, nil
+}
+
+// Switchover runs zoneproof.switchover(). The zone may be empty.
+func (r Remote) Switchover(ctx context.Context, shard int, zone string) (string, error) {
+	if zone == "" {
+		return r.call(ctx, fmt.Sprintf("SELECT zoneproof.switchover(%d)", shard))
+	}
+	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.switchover(%d, %s)", shard, literal(zone)))
+}
+
+// Vouch runs zoneproof.vouch().
+func (r Remote) Vouch(ctx context.Context, shard int, zone string) (string, error) {
+	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.vouch(%d, %s)", shard, literal(zone)))
+}
+
+func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+func (r Remote) call(ctx context.Context, sql string) (string, error) {
+	config, err := pgconn.ParseConfig(string(r))
+	if err != nil {
+		return "", fmt.Errorf("--url: %w", err)
+	}
+	config.RuntimeParams[frontend.AdminSetting] = "on"
+	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return "", withHint(err)
+	}
+	defer func() { _ = conn.Close(ctx) }() // the answer is in hand by then
+	results, err := conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return "", withHint(err)
+	}
+	if len(results) != 1 || len(results[0].Rows) != 1 || len(results[0].Rows[0]) != 1 {
+		return "", errors.New("the server's answer is not a router's: check --url")
+	}
+	return string(results[0].Rows[0][0]), nil
+}
+
+func withHint(err error) error {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Hint != "" {
+		return fmt.Errorf("%w\n%s", err, refusal.Hint)
+	}
+	return err
+}

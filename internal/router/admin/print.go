@@ -1,0 +1,91 @@
+package admin
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
+)
+
+// maxRows is the most shards that a table lists, unless it is asked for all.
+const maxRows = 32
+
+// WriteJSON writes the status for programs.
+func (c *Cluster) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(c)
+}
+
+// WriteTable writes the status for people: a summary, then a row for each shard.
+// Unless all is set, a large cluster's rows are only those of its worst shards.
+func (c *Cluster) WriteTable(w io.Writer, all bool) error {
+	var out strings.Builder
+	c.summarize(&out)
+	listed := c.Shards
+	if !all && len(listed) > maxRows {
+		listed = slices.Concat(c.inState(Refusing), c.inState(Degraded))
+		listed = listed[:min(len(listed), maxRows)]
+	}
+	if len(listed) > 0 {
+		writeRows(&out, listed)
+	}
+	for _, shard := range listed {
+		if shard.State != Whole {
+			fmt.Fprintf(&out, "\nShard %d is %s: %s.\n  Remedy: %s.\n", shard.Shard, shard.State, shard.Why, shard.Remedy)
+		}
+	}
+	if hidden := len(c.Shards) - len(listed); hidden > 0 {
+		fmt.Fprintf(&out, "\n%d shards are not listed: --all lists every shard.\n", hidden)
+	}
+	_, err := io.WriteString(w, out.String())
+	return err
+}
+
+func (c *Cluster) inState(state State) []Shard {
+	return slices.DeleteFunc(slices.Clone(c.Shards), func(s Shard) bool { return s.State != state })
+}
+
+func (c *Cluster) summarize(out *strings.Builder) {
+	fmt.Fprintf(out, "Cluster %s, topology %d, catalog %d\n", c.Name, c.Topology, c.Catalog)
+	fmt.Fprintf(out, "Router:  zone %s, %d requests buffered", c.Router.Zone, c.Router.Buffered)
+	if c.Router.CutOff {
+		out.WriteString(", cut off from the other zones")
+	}
+	fmt.Fprintf(out, "\nShards:  %d %s, %d %s, %d %s\n",
+		len(c.inState(Whole)), Whole, len(c.inState(Degraded)), Degraded, len(c.inState(Refusing)), Refusing)
+	for zone := 0; zone < topology.Zones && len(c.Shards) > 0; zone++ {
+		roles := map[wire.Role]int{}
+		for _, shard := range c.Shards {
+			roles[shard.Seats[zone].Role]++
+		}
+		fmt.Fprintf(out, "Zone %s:  %d primary, %d replica, %d joining, %d down\n",
+			c.Shards[0].Seats[zone].Zone, roles[wire.Primary], roles[wire.Replica], roles[wire.Joining], roles[wire.Down])
+	}
+}
+
+func writeRows(out *strings.Builder, shards []Shard) {
+	header := "\nSHARD\tSTATE\tEPOCH\tBUFFERED"
+	for _, seat := range shards[0].Seats {
+		header += "\tZONE " + seat.Zone
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	// A strings.Builder never fails.
+	_, _ = fmt.Fprintln(table, header)
+	for _, shard := range shards {
+		row := fmt.Sprintf("%d\t%s\t%d\t%d", shard.Shard, shard.State, shard.Epoch, shard.Buffered)
+		for _, seat := range shard.Seats {
+			row += "\t" + string(seat.Role)
+			if seat.Role == wire.Replica && !seat.CaughtUp {
+				row += " (behind)"
+			}
+		}
+		_, _ = fmt.Fprintln(table, row)
+	}
+	_ = table.Flush()
+}

@@ -1,0 +1,55 @@
+package frontend
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/binary"
+	"math"
+	mathrand "math/rand/v2"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// The lengths of a cancel key's secret in protocols 3.0 and 3.2.
+const shortSecretBytes, longSecretBytes = 4, 32
+
+// cancelKeys finds a session by the process ID that it was given.
+type cancelKeys struct{ sessions sync.Map }
+
+type cancelKey struct {
+	secret []byte
+	client *Client
+}
+
+// register queues the client's key for it, and returns what revokes the key.
+func (k *cancelKeys) register(c *Client) (revoke func()) {
+	key := &cancelKey{secret: make([]byte, shortSecretBytes), client: c}
+	if c.minor >= newestMinor {
+		key.secret = make([]byte, longSecretBytes)
+	}
+	_, _ = rand.Read(key.secret) // it never fails
+	for {
+		process := 1 + mathrand.Uint32N(math.MaxInt32)
+		if _, taken := k.sessions.LoadOrStore(process, key); !taken {
+			c.Send(&pgproto3.BackendKeyData{ProcessID: process, SecretKey: key.secret})
+			return func() { k.sessions.Delete(process) }
+		}
+	}
+}
+
+// cancel acts on the body of a CancelRequest. A wrong one does nothing.
+func (k *cancelKeys) cancel(request []byte) {
+	const processBytes = 4
+	if len(request) < processBytes {
+		return
+	}
+	found, _ := k.sessions.Load(binary.BigEndian.Uint32(request))
+	key, ok := found.(*cancelKey)
+	if !ok || subtle.ConstantTimeCompare(key.secret, request[processBytes:]) != 1 {
+		return
+	}
+	if cancel := key.client.onCancel.Load(); cancel != nil {
+		(*cancel)()
+	}
+}

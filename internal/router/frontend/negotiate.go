@@ -1,0 +1,119 @@
+package frontend
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+)
+
+// What may stand in a first packet in place of a protocol version.
+const (
+	cancelCode = 1234<<16 | 5678
+	tlsCode    = 1234<<16 | 5679
+	gssCode    = 1234<<16 | 5680
+)
+
+const (
+	codeBytes = 4
+	// maxHandshakeBytes bounds each message from a client that hasn't logged in.
+	// It has room for the token of a session that has written to every shard.
+	maxHandshakeBytes = 64 << 10
+	// tlsHandshakeRecord is the first byte from a client that opens with TLS.
+	tlsHandshakeRecord = 0x16
+	alpn               = "postgresql"
+)
+
+var errCancelRequest = errors.New("it was a cancel request")
+
+// negotiate settles encryption, and returns the startup packet that follows.
+func (s *server) negotiate(c *Client) (*startup, error) {
+	if err := s.acceptDirectTLS(c); err != nil {
+		return nil, err
+	}
+	asked := map[uint32]bool{}
+	for {
+		code, body, err := c.readPacket()
+		if err != nil {
+			return nil, err
+		}
+		switch {
+		case code == cancelCode:
+			s.cancels.cancel(body)
+			return nil, errCancelRequest
+		case code != tlsCode && code != gssCode:
+			return parseStartup(code, body)
+		case asked[code] || c.encrypted():
+			return nil, violation("encryption has been negotiated already")
+		case len(c.Reader.buffer) > c.start:
+			return nil, violation("received unencrypted data after a request for encryption")
+		}
+		asked[code] = true
+		if err := s.answerEncryption(c, code); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *server) answerEncryption(c *Client, code uint32) error {
+	if code == gssCode {
+		c.Write([]byte{'N'})
+		return c.Flush()
+	}
+	c.Write([]byte{'S'})
+	if err := c.Flush(); err != nil {
+		return err
+	}
+	secured := tls.Server(c.raw, s.tls)
+	c.use(secured)
+	return secured.Handshake()
+}
+
+func (s *server) acceptDirectTLS(c *Client) error {
+	if err := c.fill(1); err != nil || c.Reader.buffer[0] != tlsHandshakeRecord {
+		return err
+	}
+	secured := tls.Server(replayed{c.raw, io.MultiReader(bytes.NewReader(c.Reader.buffer), c.raw)}, s.tls)
+	c.Reader.buffer = nil
+	c.use(secured)
+	if err := secured.Handshake(); err != nil {
+		return err
+	}
+	if secured.ConnectionState().NegotiatedProtocol != alpn {
+		return violation("a connection that opens with TLS must name the protocol " + alpn + " by ALPN")
+	}
+	return nil
+}
+
+// replayed is a connection whose first bytes were read too soon.
+type replayed struct {
+	net.Conn
+	all io.Reader
+}
+
+func (r replayed) Read(p []byte) (int, error) { return r.all.Read(p) }
+
+func (c *Client) encrypted() bool { return c.conn != c.raw }
+
+func (c *Client) local() bool {
+	address, ok := c.raw.RemoteAddr().(*net.TCPAddr)
+	return ok && address.IP.IsLoopback()
+}
+
+// readPacket reads a message that has no type.
+func (r *Reader) readPacket() (code uint32, body []byte, err error) {
+	header, err := r.take(lengthBytes)
+	if err != nil {
+		return 0, nil, err
+	}
+	length := binary.BigEndian.Uint32(header)
+	if length < lengthBytes+codeBytes || length > maxHandshakeBytes {
+		return 0, nil, violation("invalid length of startup packet")
+	}
+	if body, err = r.take(int(length - lengthBytes)); err != nil {
+		return 0, nil, err
+	}
+	return binary.BigEndian.Uint32(body), body[codeBytes:], nil
+}

@@ -1,0 +1,225 @@
+// Package frontend accepts PostgreSQL clients for a router. It negotiates TLS and
+// the protocol, authenticates, and hands each client to a session, with a reader
+// and a writer whose memory is bounded.
+package frontend
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/creds"
+	"zoneproof/internal/link"
+)
+
+const (
+	// DefaultMaxClients is how many sessions a router holds, unless configured.
+	DefaultMaxClients = 40_000
+	// adminReserve is room past that limit for admin-only sessions.
+	adminReserve = 16
+	// Connections past twice the limit, counting those in their handshake, are
+	// refused before they are read.
+	connectionsPerClient = 2
+
+	handshakeTimeout = 10 * time.Second
+	// lastWords is how long a client has to take what was sent before a close.
+	lastWords = time.Second
+)
+
+// Cluster is what the frontend asks of the router's fleet.
+type Cluster interface {
+	// LatestCatalog is nil if the router has never had one.
+	LatestCatalog(ctx context.Context) *catalog.Catalog
+	// Contact ends when the router is cut off.
+	Contact() context.Context
+}
+
+// Config is what Serve needs.
+type Config struct {
+	Identity *creds.Identity
+	Cluster  Cluster
+	// MaxClients is DefaultMaxClients if zero.
+	MaxClients int
+	Log        *slog.Logger
+}
+
+// Session serves one authenticated client, starting with its ParameterStatus
+// messages and first ReadyForQuery. When it returns, what it wrote is flushed and
+// the connection is closed.
+//
+// ctx ends when the router stops or is cut off. Reads then fail, and the client
+// has a second to take what is written, so the session should answer what it holds and
+// return. Being cut off doesn't end an admin-only session.
+type Session func(ctx context.Context, client *Client)
+
+type server struct {
+	Config
+	session Session
+	tls     *tls.Config
+	auth    *authenticator
+	cancels cancelKeys
+	large   *semaphore.Weighted
+
+	connections atomic.Int64
+
+	mu       sync.Mutex
+	clients  int
+	stopping bool
+	sessions sync.WaitGroup
+}
+
+// Serve runs a session for each client, until ctx ends. It then refuses new
+// clients until the last session has returned, and closes the listener.
+func Serve(ctx context.Context, listener net.Listener, config Config, session Session) {
+	config.MaxClients = cmp.Or(config.MaxClients, DefaultMaxClients)
+	s := &server{
+		Config: config, session: session, auth: newAuthenticator(config.Identity),
+		large: semaphore.NewWeighted(largeMessagesBytes),
+		tls: &tls.Config{
+			MinVersion:   tls.VersionTLS12,
+			Certificates: []tls.Certificate{config.Identity.Certificate},
+			NextProtos:   []string{alpn},
+			// A resumed connection has no certificate to bind SCRAM to.
+			SessionTicketsDisabled: true,
+		},
+	}
+	accepting, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	context.AfterFunc(ctx, func() {
+		s.mu.Lock()
+		s.stopping = true
+		s.mu.Unlock()
+		s.sessions.Wait()
+		stop()
+	})
+	link.Accept(accepting, listener, s.Log, func(conn net.Conn) { s.serve(ctx, conn) })
+}
+
+func (s *server) serve(ctx context.Context, conn net.Conn) {
+	client := newClient(conn, s.large)
+	defer s.connections.Add(-1)
+	if s.connections.Add(1) > int64(connectionsPerClient*s.MaxClients+adminReserve) {
+		client.SendError(errFull)
+		_ = client.Flush() // it is going anyway
+		return
+	}
+	contact, err := s.greet(ctx, client)
+	if err != nil {
+		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+			client.SendError(refusal)
+			client.hangUp()
+		}
+		s.Log.Debug("no session for a connection", "from", conn.RemoteAddr(), "err", err)
+		return
+	}
+	defer s.leave()
+	defer client.hangUp()
+	defer s.cancels.register(client)()
+
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer context.AfterFunc(contact, func() { end(context.Cause(contact)) })()
+	defer context.AfterFunc(ctx, client.interrupt)()
+	s.session(ctx, client)
+}
+
+// greet takes a client through its handshake and admits it. It returns a context
+// that ends when the session must.
+func (s *server) greet(ctx context.Context, client *Client) (contact context.Context, err error) {
+	if err := client.raw.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	// TLS grows a stack that an idle session would otherwise keep.
+	var handshake sync.WaitGroup
+	handshake.Go(func() { err = s.handshake(ctx, client) })
+	handshake.Wait()
+	if err == nil {
+		err = client.raw.SetDeadline(time.Time{})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.enter(client)
+}
+
+func (s *server) handshake(ctx context.Context, client *Client) error {
+	start, err := s.negotiate(client)
+	if err != nil {
+		return err
+	}
+	if err := start.check(client); err != nil {
+		return err
+	}
+	// A client that can't be served is told before it spends time on SCRAM.
+	s.mu.Lock()
+	_, err = s.admissible(client)
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	known := s.Cluster.LatestCatalog(ctx)
+	if known == nil {
+		return fatal("57P03", "this router is starting, and has not reached a shard yet", hintAnotherRouter)
+	}
+	if client.Role, err = s.auth.authenticate(client, start.user, known.Roles); err != nil {
+		return err
+	}
+	if start.database != known.Database {
+		return fatal("3D000", `database "`+start.database+`" does not exist`, `This cluster's database is "`+known.Database+`".`)
+	}
+	return nil
+}
+
+const hintAnotherRouter = "Use another router."
+
+func (s *server) admissible(client *Client) (contact context.Context, err error) {
+	contact, limit := s.Cluster.Contact(), s.MaxClients
+	if client.AdminOnly {
+		contact, limit = context.Background(), limit+adminReserve
+	}
+	switch {
+	case s.stopping:
+		return nil, fatal("57P03", "this router is stopping", hintAnotherRouter)
+	case contact.Err() != nil:
+		return nil, fatal("57P03", "this router is cut off from the other zones",
+			hintAnotherRouter+" The commands zoneproof status and zoneproof vouch still work through this one.")
+	case s.clients >= limit:
+		return nil, errFull
+	}
+	return contact, nil
+}
+
+var errFull = fatal("53300", "this router has too many clients already", hintAnotherRouter)
+
+func (s *server) enter(client *Client) (contact context.Context, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if contact, err = s.admissible(client); err == nil {
+		s.clients++
+		s.sessions.Add(1)
+	}
+	return contact, err
+}
+
+func (s *server) leave() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients--
+	s.sessions.Done()
+}
+
+func fatal(code, message, hint string) *pgconn.PgError {
+	return &pgconn.PgError{Severity: "FATAL", Code: code, Message: message, Hint: hint}
+}
+
+func violation(message string) *pgconn.PgError { return fatal("08P01", message, "") }
