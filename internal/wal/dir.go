@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,35 +58,69 @@ func (d Dir) End() (Position, error) {
 	if err != nil {
 		return Position{}, err
 	}
+	var barren Epoch
 	for _, entry := range slices.Backward(entries) {
 		segment, ok := parseSegmentName(entry.Name())
-		if !ok {
+		if !ok || segment.Epoch == barren {
 			continue
 		}
-		// PostgreSQL syncs a segment before it writes to the next, so the log has
-		// no hole before the last segment in which a whole record begins.
-		var end LSN
-		err := d.scan(segment.LSN, func(LSN) Epoch { return segment.Epoch }, func(record *Record) bool {
-			if !record.Tail {
-				end = record.End
-			}
-			return true
-		})
-		if !errors.Is(err, ErrInvalid) && !errors.Is(err, fs.ErrNotExist) {
+		if begun, err := d.begun(segment); err != nil {
 			return Position{}, err
-		}
-		if end == 0 {
+		} else if !begun {
 			continue
 		}
 		history, err := d.History(segment.Epoch)
 		if err != nil {
 			return Position{}, err
 		}
-		if end > history.Fork() {
-			return Position{Epoch: segment.Epoch, LSN: end}, nil
+		end, err := d.endFrom(segment, history)
+		if err != nil || end > history.Fork() {
+			return Position{Epoch: segment.Epoch, LSN: end}, err
 		}
+		barren = segment.Epoch
 	}
 	return Position{}, fmt.Errorf("%w: %s holds no record", ErrInvalid, d)
+}
+
+// begun says whether a segment's file has been written since it got its name.
+func (d Dir) begun(segment Position) (bool, error) {
+	header, err := d.read(SegmentName(segment.Epoch, segment.LSN), 0, make([]byte, longHeaderBytes))
+	if err == nil {
+		err = (&Scanner{at: segment.LSN}).Feed(header, nil)
+	}
+	if isEnd(err) {
+		return false, nil
+	}
+	return len(header) == longHeaderBytes, err
+}
+
+func isEnd(err error) bool { return errors.Is(err, ErrInvalid) || errors.Is(err, fs.ErrNotExist) }
+
+// endFrom finds the end of a log whose last segment is given. PostgreSQL syncs a
+// segment before it writes to the next, so only the last can be torn. The scan
+// starts at a record before it, since a record is sure only by its link to the
+// one before.
+func (d Dir) endFrom(last Position, history History) (LSN, error) {
+	epochOf := func(at LSN) Epoch { return history.EpochAt(at, last.Epoch) }
+	for from, earlier := last.LSN, last.LSN-readBytes; ; earlier = (from - 1) / SegmentBytes * SegmentBytes {
+		_, missing := os.Stat(filepath.Join(string(d), SegmentName(epochOf(earlier|(SegmentBytes-1)), earlier)))
+		if missing == nil {
+			from = earlier
+		}
+		var first, end LSN
+		err := d.scan(from, epochOf, func(record *Record) bool {
+			if !record.Tail {
+				first, end = cmp.Or(first, record.Start), record.End
+			}
+			return true
+		})
+		if !isEnd(err) {
+			return 0, err
+		}
+		if missing != nil || (first != 0 && first < last.LSN) {
+			return end, nil
+		}
+	}
 }
 
 // parseSegmentName returns a segment's timeline and start.

@@ -36,8 +36,8 @@ var ErrInvalid = errors.New("invalid WAL")
 
 // Record is a complete record. It is valid only during the call that gets it.
 type Record struct {
-	// End is where the record ends, as PostgreSQL counts it.
-	End LSN
+	// Start and End are as PostgreSQL counts them.
+	Start, End LSN
 	// Tail marks the unchecked rest of a record that began before the scan did.
 	// Only End is then set.
 	Tail bool
@@ -53,6 +53,8 @@ type Scanner struct {
 	at      LSN // the next byte
 	resume  LSN // padding runs up to here
 	started bool
+
+	previous LSN // where the last record began; zero if unknown
 
 	page      []byte // the page header so far
 	header    []byte // the record header so far
@@ -128,16 +130,20 @@ func (s *Scanner) takePageHeader(piece []byte, size int) (int, error) {
 }
 
 func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, error) {
+	if len(s.header) == 0 {
+		s.previous, s.record = s.record.Start, Record{Start: s.at, body: s.record.body[:0]}
+	}
 	used := min(len(piece), recordHeaderBytes-len(s.header))
 	if s.header = append(s.header, piece[:used]...); len(s.header) < recordHeaderBytes {
 		return used, nil
 	}
 	length := native.Uint32(s.header)
-	if length < recordHeaderBytes {
+	// The unwritten part of a recycled page holds sound records of long ago.
+	if length < recordHeaderBytes || (s.previous != 0 && s.previous != LSN(native.Uint64(s.header[8:]))) {
 		return 0, errors.New("no record")
 	}
 	s.remaining, s.checksum = length-recordHeaderBytes, 0
-	s.record = Record{xid: native.Uint32(s.header[4:]), info: s.header[16], manager: s.header[17], body: s.record.body[:0]}
+	s.record.xid, s.record.info, s.record.manager = native.Uint32(s.header[4:]), s.header[16], s.header[17]
 	if s.remaining == 0 {
 		return used, s.finish(s.at+LSN(used), visit)
 	}
