@@ -54,7 +54,7 @@ func LoadKey(ctx context.Context, conn *pgconn.PgConn) (Key, error) {
 // fails with WrongCatalog unless version is the shard's, or was until this
 // transaction's own DDL. Wrote reads its one value.
 func Check(version uint64) Call {
-	return Call{SQL: "SELECT zoneproof.check($1)", Params: [][]byte{bigint(version)}}
+	return Call{SQL: "SELECT zoneproof.check_request($1)", Params: [][]byte{bigint(version)}}
 }
 
 // Seal takes the place of Check just before a commit or a PREPARE. It closes

@@ -25,7 +25,10 @@ import (
 // Format is the version of what Install creates.
 const Format = 1
 
-// The files run in the order of their names.
+// The files run in the order of their names. Their functions run under clients'
+// settings, so each takes one of three forms (rule 18): a RETURN body, whose names
+// are bound when it is created; a pinned search_path; or, where that costs too
+// much, a body that qualifies every name and uses no operator.
 //
 //go:embed sql/*.sql
 var scripts embed.FS
@@ -69,6 +72,26 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 	if err := conn.Exec(ctx, "BEGIN; SET LOCAL search_path = pg_catalog, pg_temp").Close(); err != nil {
 		return err
 	}
+	// A script takes no parameters, so it reads these as settings.
+	for name, value := range map[string]string{
+		"founding.format":   strconv.Itoa(Format),
+		"founding.prefix":   TagPrefix,
+		"founding.shard":    strconv.Itoa(f.Shard),
+		"founding.starts":   rangeStarts(f.Topology),
+		"founding.owner":    f.Owner,
+		"founding.verifier": f.Verifier,
+	} {
+		if _, err := query(ctx, conn, "SELECT set_config($1, $2, true)", name, value); err != nil {
+			return err
+		}
+	}
+	if err := runScripts(ctx, conn); err != nil {
+		return err
+	}
+	return conn.Exec(ctx, "COMMIT").Close()
+}
+
+func runScripts(ctx context.Context, conn *pgconn.PgConn) error {
 	names, err := fs.Glob(scripts, "sql/*.sql")
 	if err != nil {
 		return err
@@ -82,12 +105,7 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	_, err = query(ctx, conn, "CALL zoneproof.found($1, $2, $3, $4, $5)",
-		strconv.Itoa(Format), strconv.Itoa(f.Shard), rangeStarts(f.Topology), f.Owner, f.Verifier)
-	if err != nil {
-		return err
-	}
-	return conn.Exec(ctx, "COMMIT").Close()
+	return nil
 }
 
 // rangeStarts is a bytea[] literal of each shard's first hash.

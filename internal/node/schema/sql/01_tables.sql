@@ -12,6 +12,8 @@ CREATE TABLE zoneproof.installation (
     format integer NOT NULL,
     secret text NOT NULL
 );
+INSERT INTO zoneproof.installation
+VALUES (current_setting('founding.format')::integer, gen_random_uuid());
 
 -- One row. Its lock serialises the transactions that do DDL.
 CREATE TABLE zoneproof.ddl (
@@ -25,14 +27,16 @@ CREATE TABLE zoneproof.ddl (
     -- zoneproof.fingerprint as of the last coordinated statement.
     fingerprint bytea
 );
+INSERT INTO zoneproof.ddl (version) VALUES (1);
 
 -- Every table of the users, partitions included.
 CREATE TABLE zoneproof.placements (
     relid oid PRIMARY KEY,
     -- The key's column, or null for a table that lives on shard 0.
     key smallint,
-    -- How many columns it had after the last statement.
-    columns smallint NOT NULL
+    -- How many columns it had after the last statement. Null while the table is
+    -- being placed: what it lacks is then added, instead of being refused.
+    columns smallint
 );
 
 -- The sequences whose values are dealt out among the shards.

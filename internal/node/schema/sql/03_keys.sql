@@ -1,0 +1,68 @@
+-- Where a key belongs, and the functions behind the guard constraints.
+
+-- A range starts at 8 bytes, which compare with these 32 as with their first 8.
+CREATE FUNCTION zoneproof.hash(key bigint) RETURNS bytea
+IMMUTABLE PARALLEL SAFE RETURN sha256(int8send(key));
+CREATE FUNCTION zoneproof.hash(key uuid) RETURNS bytea
+IMMUTABLE PARALLEL SAFE RETURN sha256(uuid_send(key));
+-- Only as stable as convert_to, or it would not be inlined.
+CREATE FUNCTION zoneproof.hash(key text) RETURNS bytea
+STABLE PARALLEL SAFE RETURN sha256(convert_to(key, 'UTF8'));
+
+CREATE FUNCTION zoneproof.shard_of_hash(hash bytea) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.range_starts()) - 1;
+
+CREATE FUNCTION zoneproof.shard_of(key bigint) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
+CREATE FUNCTION zoneproof.shard_of(key uuid) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
+CREATE FUNCTION zoneproof.shard_of(key text) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
+
+-- The catalog's name for a type of key, or null if no key can have that type.
+CREATE FUNCTION zoneproof.key_type(type regtype) RETURNS text
+IMMUTABLE RETURN CASE
+    WHEN type = ANY ('{smallint,integer,bigint}'::regtype[]) THEN 'integer'
+    WHEN type = ANY ('{text,varchar}'::regtype[]) THEN 'text'
+    WHEN type = 'uuid'::regtype THEN 'uuid'
+END;
+
+CREATE FUNCTION zoneproof.owns(hash bytea) RETURNS boolean
+IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.own_range()) = 1;
+
+-- The guard of a sharded table. PostgreSQL parses and plans a constraint anew
+-- for each statement, but keeps the plans of a PL/pgSQL function. It raises its
+-- own error, which no handler of check_violation can swallow.
+CREATE FUNCTION zoneproof.holds(key anyelement) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    IF zoneproof.owns(zoneproof.hash(key)) THEN
+        RETURN true;
+    END IF;
+    RETURN zoneproof.refuse(
+        pg_catalog.format('key %L belongs to shard %s, but the statement ran on shard %s',
+            key, zoneproof.shard_of(key), zoneproof.this_shard()),
+        'Write each row in a statement that names its key. To change a key, delete the row and insert it again.');
+END $$;
+
+-- The guard of any other table. Both functions below are volatile so that the
+-- planner never calls them.
+CREATE FUNCTION zoneproof.on_shard_zero() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF pg_catalog.int4eq(zoneproof.this_shard(), 0) THEN
+        RETURN true;
+    END IF;
+    RETURN zoneproof.refuse(
+        pg_catalog.format('a table that is not sharded cannot hold rows on shard %s', zoneproof.this_shard()),
+        'Write it in a statement of its own, or shard it with zoneproof.shard_table.');
+END $$;
+
+-- Keeps a table empty between CREATE TABLE ... REFERENCES and shard_table.
+CREATE FUNCTION zoneproof.awaits_key() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RETURN zoneproof.refuse(
+        'a table that refers to a sharded table cannot hold rows until it is sharded too',
+        'Call zoneproof.shard_table on it with the column that refers to the key, or drop the foreign key.');
+END $$;

@@ -1,0 +1,98 @@
+-- What must hold after every statement of DDL. Each view lists violations, so
+-- it doesn't matter which statement brought one about.
+
+CREATE VIEW zoneproof.key_violations (message, hint) AS
+SELECT format('column %I of %s cannot be a shard key', t.key_name, t.name),
+    'A key is an integer, a uuid, or text with a deterministic collation, and is not a generated column.'
+FROM zoneproof.tables t
+JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum = t.key AND NOT a.attisdropped
+LEFT JOIN pg_collation c ON c.oid = a.attcollation
+WHERE zoneproof.key_type(a.atttypid) IS NULL OR a.attgenerated <> '' OR NOT c.collisdeterministic;
+
+CREATE VIEW zoneproof.table_violations (message, hint) AS
+SELECT format('%s must be logged and permanent', name),
+    'Leave out TEMPORARY and UNLOGGED: no replica would hold the data.'
+FROM zoneproof.relations WHERE relpersistence <> 'p' AND NOT trusted
+UNION ALL
+SELECT 'temporary objects are not supported', 'Sessions share backends. Use an ordinary schema.'
+FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()
+UNION ALL
+SELECT format('%s must keep its constraint zoneproof_guard and its shard key', name),
+    'To place rows differently, copy them into a new table.'
+FROM zoneproof.tables WHERE guard IS DISTINCT FROM wanted_guard
+UNION ALL
+SELECT format('the shard key of %s must be NOT NULL', name), 'A row with no key has no shard.'
+FROM zoneproof.tables WHERE NOT key_not_null
+UNION ALL
+SELECT format('%s must keep REPLICA IDENTITY FULL', name), 'Logical decoding needs whole rows.'
+FROM zoneproof.tables WHERE relreplident <> 'f';
+
+-- A shard can enforce a constraint alone only if rows that conflict have equal keys.
+CREATE VIEW zoneproof.constraint_violations (message, hint) AS
+SELECT format('%s must compare the shard key %I of %s for equality', i.indexrelid::regclass, t.key_name, t.name),
+    'Include the key in every primary key, unique index and exclusion constraint of a sharded table.'
+FROM zoneproof.tables t
+JOIN pg_index i ON i.indrelid = t.relid AND (i.indisunique OR i.indisexclusion)
+LEFT JOIN pg_constraint x ON x.conindid = i.indexrelid AND x.conrelid = t.relid AND x.conexclop IS NOT NULL
+WHERE t.key IS NOT NULL AND NOT EXISTS (
+    SELECT FROM generate_series(0, i.indnkeyatts - 1) AS n
+    JOIN pg_opclass class ON class.oid = i.indclass[n]
+    LEFT JOIN pg_collation c ON c.oid = i.indcollation[n]
+    LEFT JOIN pg_operator o ON o.oid = x.conexclop[n + 1]
+    WHERE i.indkey[n] = t.key AND zoneproof.key_type(class.opcintype) IS NOT NULL
+        AND c.collisdeterministic IS NOT false AND coalesce(o.oprname, '=') = '=')
+UNION ALL
+SELECT format('foreign key %I of %s could refer to a row on another shard', conname, relid::regclass),
+    'Shard the table that it refers to first, and let the foreign key pair the two shard keys.'
+FROM zoneproof.foreign_keys WHERE NOT local AND NOT awaits_key;
+
+-- Whether an expression may give each shard another value. PostgreSQL has no
+-- function that tells, and records no dependency on what is built in.
+CREATE FUNCTION zoneproof.is_mutable(expression pg_node_tree) RETURNS boolean
+STABLE RETURN expression::text LIKE '%{SQLVALUEFUNCTION %' OR EXISTS (
+    SELECT FROM regexp_matches(expression::text, ':(?:op)?funcid ([0-9]+)', 'g') AS found
+    JOIN pg_proc ON oid = found[1]::oid
+    WHERE provolatile <> 'i');
+
+-- ADD COLUMN evaluates a default that is not volatile once, and keeps it as the
+-- value of the rows that exist.
+CREATE VIEW zoneproof.default_violations (message, hint) AS
+SELECT format('each shard would compute its own default for the existing rows of %s', t.name),
+    format('Add column %I with a constant default, then use ALTER COLUMN SET DEFAULT.', a.attname)
+FROM zoneproof.tables t
+JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum > t.columns AND a.atthasmissing
+JOIN pg_type y ON y.oid = a.atttypid
+LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
+WHERE t.key IS NOT NULL AND zoneproof.shard_count() > 1
+    AND zoneproof.is_mutable(coalesce(d.adbin, y.typdefaultbin)) AND pg_relation_size(a.attrelid) > 0;
+
+-- Routers authenticate clients and nodes pool backends, so PostgreSQL could not
+-- honour these.
+CREATE VIEW zoneproof.role_violations (message, hint) AS
+SELECT 'ALTER ROLE SET and ALTER DATABASE SET are not supported',
+    'Use SET, or the options of the connection URL.'
+FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
+UNION ALL
+SELECT 'CONNECTION LIMIT is not supported', 'Limit the application''s pool instead.'
+WHERE EXISTS (SELECT FROM pg_authid WHERE rolconnlimit <> -1)
+    OR EXISTS (SELECT FROM pg_database WHERE datconnlimit <> -1)
+UNION ALL
+SELECT 'VALID UNTIL is not supported', 'Use ALTER ROLE NOLOGIN when the time comes.'
+FROM pg_authid WHERE rolvaliduntil <> 'infinity'
+UNION ALL
+SELECT format('the password of %I must be stored as SCRAM-SHA-256', rolname), 'RESET password_encryption.'
+FROM pg_authid WHERE NOT starts_with(rolpassword, 'SCRAM-SHA-256$')
+UNION ALL
+SELECT 'role zoneproof_operator cannot be dropped or renamed', 'Revoke it from its members instead.'
+WHERE NOT EXISTS (SELECT FROM pg_authid WHERE rolname = 'zoneproof_operator');
+
+CREATE FUNCTION zoneproof.verify_tables() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.key_violations;
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.table_violations;
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.constraint_violations;
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.default_violations;
+    UPDATE zoneproof.placements p SET columns = c.relnatts
+    FROM pg_class c WHERE c.oid = p.relid AND p.columns IS DISTINCT FROM c.relnatts;
+END $$;

@@ -1,0 +1,96 @@
+-- Catches what users' code did that neither a router nor an event trigger saw.
+--
+-- Each check has a cheap test on this backend's statistics counters, and an
+-- exact one behind it. The counters may still include earlier transactions, so
+-- they can only say that nothing happened.
+
+CREATE FUNCTION zoneproof.is_author() RETURNS boolean
+STABLE RETURN EXISTS (SELECT FROM zoneproof.ddl WHERE author = pg_current_xact_id_if_assigned());
+
+-- Event triggers miss roles, databases, REASSIGN OWNED, large objects, TRUNCATE,
+-- and the table that EXPLAIN ANALYZE CREATE TABLE AS makes.
+CREATE FUNCTION zoneproof.may_have_changed_catalogs() RETURNS boolean
+RETURN 0 < pg_stat_get_xact_tuples_inserted('pg_authid'::regclass)
+    + pg_stat_get_xact_tuples_updated('pg_authid'::regclass)
+    + pg_stat_get_xact_tuples_deleted('pg_authid'::regclass)
+    + pg_stat_get_xact_tuples_inserted('pg_auth_members'::regclass)
+    + pg_stat_get_xact_tuples_updated('pg_auth_members'::regclass)
+    + pg_stat_get_xact_tuples_deleted('pg_auth_members'::regclass)
+    + pg_stat_get_xact_tuples_inserted('pg_db_role_setting'::regclass)
+    + pg_stat_get_xact_tuples_updated('pg_database'::regclass)
+    + pg_stat_get_xact_tuples_inserted('pg_shdepend'::regclass)
+    + pg_stat_get_xact_tuples_updated('pg_shdepend'::regclass)
+    + pg_stat_get_xact_tuples_inserted('pg_class'::regclass)
+    + pg_stat_get_xact_tuples_updated('pg_class'::regclass);
+
+CREATE FUNCTION zoneproof.fingerprint() RETURNS bytea
+STABLE SET TimeZone = 'UTC' SET DateStyle = 'ISO'
+RETURN (SELECT sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')) FROM (
+    SELECT r::text FROM pg_authid r
+    UNION ALL SELECT m::text FROM pg_auth_members m
+    UNION ALL SELECT s::text FROM pg_db_role_setting s
+    UNION ALL SELECT d::text FROM pg_shdepend d
+    UNION ALL SELECT (datname, datdba, datistemplate, datconnlimit, datacl)::text FROM pg_database
+    UNION ALL SELECT (relid, relowner)::text FROM zoneproof.relations
+) AS facts (fact));
+
+CREATE FUNCTION zoneproof.refuse_uncoordinated() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_stat_force_next_flush();
+    IF zoneproof.fingerprint() <> (SELECT fingerprint FROM zoneproof.ddl) THEN
+        PERFORM zoneproof.refuse('the transaction changed roles, owners or tables on one shard alone',
+            'Send DDL as a statement of its own, not from a function or EXPLAIN. Use bytea instead of large objects.');
+    END IF;
+    IF zoneproof.shard_count() > 1 AND NOT zoneproof.is_author() THEN
+        PERFORM zoneproof.refuse(format('%s was truncated on one shard alone', l.name),
+            'Send TRUNCATE as a statement of its own, not from a function.')
+        FROM zoneproof.locked l JOIN pg_class c ON c.oid = l.relid
+        WHERE l.sharded AND l.mode = 'AccessExclusiveLock' AND age(c.xmin) <= 0;
+    END IF;
+END $$;
+
+-- A table that lives on shard 0 is empty on the others, so a function that read
+-- it there would get a wrong answer. watch_unsharded writes this test, which is
+-- constant unless there is both such a table and such a function.
+CREATE FUNCTION zoneproof.may_have_strayed() RETURNS boolean RETURN false;
+
+CREATE FUNCTION zoneproof.watch_unsharded() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    -- With more counters than this, the exact test is the cheaper one.
+    most constant integer := 256;
+    counters text[];
+BEGIN
+    SELECT array_agg(format('pg_stat_get_xact_numscans(%s::oid)', scanned)) INTO counters
+    FROM zoneproof.placements,
+        LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
+    WHERE key IS NULL AND zoneproof.this_shard() <> 0
+        AND EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled);
+    EXECUTE 'CREATE OR REPLACE FUNCTION zoneproof.may_have_strayed() RETURNS boolean RETURN ' || CASE
+        WHEN counters IS NULL THEN 'false'
+        WHEN cardinality(counters) > most THEN 'true'
+        ELSE '0 < ' || array_to_string(counters, ' + ')
+    END;
+END $$;
+
+CREATE FUNCTION zoneproof.refuse_strayed() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_stat_force_next_flush();
+    PERFORM zoneproof.refuse(
+        format('%s lives on shard 0, but was used on shard %s', name, zoneproof.this_shard()),
+        'Use it in a statement of its own, not from a function or trigger, or shard it by the same key.')
+    FROM zoneproof.locked WHERE NOT sharded AND NOT zoneproof.is_author();
+END $$;
+
+CREATE FUNCTION zoneproof.check_unkeyed() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF zoneproof.shard_count() > 1 THEN
+        PERFORM zoneproof.refuse(
+            format('a statement that names no key ran users'' code in a transaction that used sharded table %s', name),
+            'It would see one shard''s rows. Call the function from a statement that names a key.')
+        FROM zoneproof.locked WHERE sharded;
+    END IF;
+END $$;

@@ -1,0 +1,86 @@
+-- DDL runs only between the node's begin_ddl and end_ddl.
+
+CREATE FUNCTION zoneproof.begin_ddl(routed bigint, secret bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    raised bigint;
+BEGIN
+    PERFORM zoneproof.require_node(secret);
+    -- Waits for other DDL. Unlike a row lock, it then takes in invalidations.
+    LOCK zoneproof.ddl IN EXCLUSIVE MODE;
+    PERFORM zoneproof.require_catalog(routed);
+    PERFORM zoneproof.refuse_uncoordinated() WHERE zoneproof.may_have_changed_catalogs();
+    IF NOT zoneproof.is_author() THEN
+        -- Fails with 40001 if the snapshot is older than the last DDL, and would
+        -- hide some of it from the guards.
+        UPDATE zoneproof.ddl SET version = version + 1, author = pg_current_xact_id() RETURNING version INTO raised;
+        PERFORM zoneproof.define_constant('catalog_version', raised);
+    END IF;
+    UPDATE zoneproof.ddl SET permitted = true;
+END $$;
+
+CREATE FUNCTION zoneproof.end_ddl(secret bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.require_node(secret);
+    PERFORM zoneproof.register_tables();
+    PERFORM zoneproof.verify_tables();
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
+    PERFORM zoneproof.place_sequences();
+    PERFORM zoneproof.watch_unsharded();
+    UPDATE zoneproof.ddl SET permitted = false, repair = NULL, fingerprint = zoneproof.fingerprint();
+END $$;
+
+-- callers is the stack above the DDL, which is empty for a client's own statement.
+CREATE FUNCTION zoneproof.require_permit(callers text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM FROM zoneproof.ddl
+    WHERE permitted AND zoneproof.is_author()
+        AND (callers = '' OR starts_with(callers, 'SQL statement "' || repair || E'"\n'));
+    IF NOT FOUND THEN
+        PERFORM zoneproof.refuse('DDL must reach every shard',
+            'Send it as a statement of its own, not from a function, trigger or DO block.');
+    END IF;
+END $$;
+
+-- The stack above an event trigger's function, which calls this.
+CREATE FUNCTION zoneproof.ddl_callers() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET log_parameter_max_length_on_error = 0 AS $$
+DECLARE
+    stack text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    RETURN array_to_string((string_to_array(stack, E'\n'))[3:], E'\n');
+END $$;
+
+-- The node itself, these functions, and the scripts of trusted extensions.
+CREATE FUNCTION zoneproof.is_superuser() RETURNS boolean
+STABLE RETURN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user);
+
+CREATE FUNCTION zoneproof.before_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    callers text := zoneproof.ddl_callers();
+BEGIN
+    IF zoneproof.is_superuser() THEN
+        RETURN;
+    END IF;
+    PERFORM zoneproof.require_permit(callers);
+    IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') AND zoneproof.shard_count() > 1 THEN
+        PERFORM zoneproof.refuse(format('%s would run its query on each shard alone', tg_tag),
+            'Use CREATE TABLE, then INSERT.');
+    ELSIF tg_tag = 'CREATE PUBLICATION' THEN
+        PERFORM zoneproof.refuse('publications are not supported', 'Nothing outside the shard can subscribe to one.');
+    END IF;
+END $$;
+
+CREATE FUNCTION zoneproof.after_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    callers text := zoneproof.ddl_callers();
+BEGIN
+    IF callers = '' AND NOT zoneproof.is_superuser() THEN
+        PERFORM zoneproof.repair_tables();
+    END IF;
+END $$;

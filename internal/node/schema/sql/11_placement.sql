@@ -1,0 +1,120 @@
+-- Gives each table its guard and its replica identity.
+--
+-- ALTER TABLE evaluates a table's own expressions, so it must not run with
+-- privilege (rule 18). Privileged functions only choose the next statement and
+-- permit exactly that one. The client's role runs it.
+
+-- A new table follows the guard that it got from its parent or through LIKE.
+CREATE FUNCTION zoneproof.register_tables() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    DELETE FROM zoneproof.placements p WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = p.relid);
+    INSERT INTO zoneproof.placements (relid, key)
+    SELECT r.relid, c.conkey[1]
+    FROM zoneproof.relations r
+    LEFT JOIN pg_constraint c ON c.conrelid = r.relid AND c.conname = 'zoneproof_guard'
+    WHERE r.relkind IN ('r', 'p') AND NOT r.trusted
+        AND NOT EXISTS (SELECT FROM zoneproof.placements p WHERE p.relid = r.relid);
+END $$;
+
+CREATE VIEW zoneproof.repairs (rank, statement) AS
+SELECT 1, format('ALTER TABLE %s %s', name, concat_ws(', ',
+    CASE WHEN guard IS NOT NULL THEN 'DROP CONSTRAINT zoneproof_guard' END,
+    'ADD CONSTRAINT zoneproof_guard ' || wanted_guard,
+    'ALTER ' || quote_ident(key_name) || ' SET NOT NULL'))
+FROM zoneproof.tables
+WHERE NOT settled AND guard IS DISTINCT FROM wanted_guard AND relid NOT IN (SELECT inhrelid FROM pg_inherits)
+UNION ALL
+SELECT 2, format('ALTER TABLE %s REPLICA IDENTITY FULL', name)
+FROM zoneproof.tables WHERE NOT settled AND relreplident <> 'f'
+UNION ALL
+SELECT 3, format('ALTER TABLE %s DROP CONSTRAINT zoneproof_awaits_key', conrelid::regclass)
+FROM pg_constraint
+WHERE conname = 'zoneproof_awaits_key' AND conrelid <> 0 AND coninhcount = 0
+    AND (conrelid NOT IN (SELECT relid FROM zoneproof.foreign_keys WHERE awaits_key)
+        OR zoneproof.definition(conrelid, conname) <> 'CHECK (zoneproof.awaits_key())')
+UNION ALL
+SELECT 4, format('ALTER TABLE %s ADD CONSTRAINT zoneproof_awaits_key CHECK (zoneproof.awaits_key())', relid::regclass)
+FROM zoneproof.foreign_keys WHERE awaits_key AND zoneproof.definition(relid, 'zoneproof_awaits_key') IS NULL;
+
+-- Returns null once nothing is left to repair, and all invariants hold.
+CREATE FUNCTION zoneproof.next_repair() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    chosen text;
+BEGIN
+    PERFORM zoneproof.require_permit('');
+    PERFORM zoneproof.register_tables();
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.key_violations;
+    SELECT statement INTO chosen FROM zoneproof.repairs ORDER BY rank, statement LIMIT 1;
+    UPDATE zoneproof.ddl SET repair = chosen;
+    IF chosen IS NULL THEN
+        PERFORM zoneproof.verify_tables();
+    END IF;
+    RETURN chosen;
+END $$;
+
+CREATE FUNCTION zoneproof.repair_tables() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    repair text;
+BEGIN
+    LOOP
+        repair := zoneproof.next_repair();
+        EXIT WHEN repair IS NULL;
+        EXECUTE repair;
+    END LOOP;
+END $$;
+
+-- Records a table's key, and that of its partitions and children. Returns false
+-- if it has that key already.
+CREATE FUNCTION zoneproof.assign_key(target regclass, key_column text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    t zoneproof.tables;
+BEGIN
+    PERFORM zoneproof.require_permit('');
+    SELECT * INTO t FROM zoneproof.tables WHERE relid = target;
+    IF NOT FOUND THEN
+        RAISE wrong_object_type USING MESSAGE = format('%s is not a table that can be sharded', target);
+    ELSIF NOT pg_has_role(session_user, t.relowner, 'MEMBER') THEN
+        RAISE insufficient_privilege USING MESSAGE = format('must be owner of table %s', t.name);
+    ELSIF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = key_column AND attnum > 0) THEN
+        RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', key_column, t.name);
+    ELSIF t.key_name = key_column THEN
+        RETURN false;
+    ELSIF t.key IS NOT NULL THEN
+        PERFORM zoneproof.refuse(format('%s is already sharded by %I', t.name, t.key_name),
+            'To place rows differently, copy them into a new table.');
+    ELSIF EXISTS (SELECT FROM pg_inherits WHERE inhrelid = target) THEN
+        PERFORM zoneproof.refuse(format('%s is placed as its parent is', t.name), 'Shard the parent.');
+    END IF;
+    WITH RECURSIVE family (relid) AS (
+        SELECT target::oid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = relid
+    )
+    UPDATE zoneproof.placements p SET key = a.attnum, columns = NULL
+    FROM family JOIN pg_attribute a ON a.attrelid = family.relid AND a.attname = key_column
+    WHERE p.relid = family.relid;
+    RETURN true;
+END $$;
+
+-- A row that this snapshot misses is still checked, when the guard is added.
+CREATE FUNCTION zoneproof.shard_table("table" regclass, "column" text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    filled boolean;
+BEGIN
+    IF "table" IS NULL OR "column" IS NULL THEN
+        RAISE null_value_not_allowed USING MESSAGE = 'shard_table needs a table and a column';
+    END IF;
+    IF NOT zoneproof.assign_key("table", "column") THEN
+        RETURN;
+    END IF;
+    EXECUTE format('LOCK %s', "table");
+    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', "table") INTO filled;
+    IF filled THEN
+        PERFORM zoneproof.refuse(format('%s is not empty', "table"),
+            'Shard a new table, then copy the rows into it.');
+    END IF;
+    PERFORM zoneproof.repair_tables();
+END $$;
