@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,7 @@ func onsaleCommand() *cobra.Command {
 			cfg.Started = func(sale onsale.Sale) {
 				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
 			}
+			limitSaleThreads(cfg.Rate)
 			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
 			report, err := onsale.Run(context.WithoutCancel(cmd.Context()), cfg)
 			if err != nil {
@@ -58,6 +60,15 @@ func onsaleCommand() *cobra.Command {
 	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.AddCommand(onsaleCheckCommand(&asJSON))
 	return cmd
+}
+
+// limitSaleThreads leaves the machine to the database. With a thread for each core, the generator
+// spends half of its CPU on waking them.
+func limitSaleThreads(rate int) {
+	const requestsPerThread = 10_000
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+rate/requestsPerThread))
+	}
 }
 
 func onsaleCheckCommand(asJSON *bool) *cobra.Command {

@@ -6,6 +6,12 @@ import (
 	"time"
 )
 
+// The mean pause before a retry doubles from firstPause to longestPause.
+const (
+	firstPause   = 2 * time.Millisecond
+	longestPause = time.Second
+)
+
 // buyer carries one request from its arrival to its final outcome.
 type buyer struct {
 	*arrival
@@ -37,29 +43,23 @@ func (s *seller) serve(ctx context.Context, a *arrival) {
 func (b *buyer) pursue(ctx context.Context) {
 	defer b.seller.log(&b.Request)
 	b.changeRouter()
-	for {
+	for pause := firstPause; ; {
 		a := b.attempt()
-		waited := a.Return - b.Due
-		if a.Outcome.served() || waited > b.seller.cfg.Patience {
+		if a.Outcome.served() || a.Return-b.Due > b.seller.cfg.Patience {
 			return
 		}
 		if a.Outcome == Taken {
 			b.offer = b.event.offer(0)
 			continue
 		}
-		if !sleep(ctx, backoff(waited)) {
+		if !sleep(ctx, pause/2+rand.N(pause)) {
 			return
 		}
+		pause = min(2*pause, longestPause)
 		if blamesRouter(a.Code) {
 			b.changeRouter()
 		}
 	}
-}
-
-// backoff adds at most a twentieth to a stall, yet spares a database that is down a storm of retries.
-func backoff(waited time.Duration) time.Duration {
-	pause := min(max(waited/20, 2*time.Millisecond), time.Second)
-	return pause/2 + rand.N(pause/2)
 }
 
 // changeRouter moves to another router that is up, if there is one.
@@ -76,7 +76,10 @@ func (b *buyer) changeRouter() {
 }
 
 func (b *buyer) attempt() *Attempt {
-	b.Attempts = append(b.Attempts, Attempt{Router: noRouter, Call: b.seller.now()})
+	// A run of attempts that found no router is recorded as one, or an outage would fill the memory.
+	if b.router != nil || len(b.Attempts) == 0 || b.last().Router != noRouter {
+		b.Attempts = append(b.Attempts, Attempt{Router: noRouter, Call: b.seller.now()})
+	}
 	a := b.last()
 	err := b.withConn(func(c *conn) error {
 		a.Call = b.seller.now()

@@ -136,6 +136,33 @@ func TestHealthyPostgreSQLPassesSaleAfterSale(t *testing.T) {
 	}
 }
 
+// Stock PostgreSQL accepts any setting with a dot in its name, so two functions make it look like a router.
+func TestOnZoneproofOrdersAreReadBackThroughAnotherRouter(t *testing.T) {
+	primary := newPrimary(t)
+	pgtest.Query(t, primary.session, `CREATE SCHEMA zoneproof;
+		CREATE TABLE sharded (name regclass, key text);
+		CREATE FUNCTION zoneproof.shard_table(regclass, text) RETURNS void LANGUAGE sql AS 'INSERT INTO sharded VALUES ($1, $2)';
+		CREATE FUNCTION zoneproof.shard_of(bigint) RETURNS int RETURN ($1 + 3) % 4`)
+	report, history := runSale(t, Config{URLs: []string{primary.URL, primary.URL}}, func(Sale) { primary.awaitOrders(100) })
+	require.NoError(t, report.Err())
+	assert.True(t, report.Sale.Zoneproof)
+	assert.Equal(t, 3, report.Sale.HottestShard)
+	assert.Equal(t, len(tables), primary.count("sharded WHERE key = 'event_id'"))
+
+	soldBy := map[int64]int{}
+	for _, r := range history.Requests {
+		if r.Kind.isCheckout() {
+			soldBy[r.Order] = r.last().Router
+		} else if r.Kind == ReadOrder {
+			assert.True(t, r.Replica)
+			assert.Equal(t, 1-soldBy[r.Order], r.last().Router)
+		}
+	}
+
+	_, err := Run(t.Context(), Config{URLs: []string{primary.URL}, ReplicaURLs: []string{primary.URL}})
+	assert.ErrorContains(t, err, "leave out the replica URLs")
+}
+
 func TestAsynchronousPromotionIsCaught(t *testing.T) {
 	primary := newPrimary(t)
 	standby, link := primary.newStandby()
