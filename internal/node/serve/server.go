@@ -1,17 +1,37 @@
 // Package serve is the half of a node that runs routers' requests on pooled
 // PostgreSQL backends. It implements the node's side of package wire.
+//
+// Each link is a peer, and each stream has a goroutine that owns one backend
+// from its first request to its end. A request becomes one or two pipelines
+// (job.go), and what comes back leaves only through stream.release (rule 1).
 package serve
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
-	"net"
+	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/admission"
+	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// OwnBackends is how many superuser connections a Server may hold.
+	OwnBackends = 6
+
+	rememberedRuns = 1024
+	drainPoll      = time.Millisecond
 )
 
 // Postgres opens connections to the node's own PostgreSQL.
@@ -31,17 +51,156 @@ type Config struct {
 	Log         *slog.Logger
 }
 
-// OwnBackends is how many superuser connections a Server may hold.
-const OwnBackends = 6
-
 // Server serves the links of all routers.
-type Server struct{ config Config }
+type Server struct {
+	config Config
+	hashes topology.Range
+	door   *admission.Door
+	pool   *backend.Pool
+	own    *ownPool
+	roles  *roles
 
-// New makes a server, which serves nothing until Run.
-func New(config Config) *Server { return &Server{config: config} }
+	key      atomic.Pointer[schema.Key]
+	version  atomic.Uint64 // of the newest catalog known to be durable
+	catalog  atomic.Pointer[catalog.Catalog]
+	tags     tagIndex
+	prepared preparations
+	kicked   chan struct{}
 
-// Run follows the seat until ctx ends, and then closes every backend.
-func (s *Server) Run(ctx context.Context) { <-ctx.Done() }
+	mu       sync.Mutex
+	peers    map[*peer]struct{}
+	newest   map[uint64]*peer               // by Hello.Run
+	attempts *simplelru.LRU[uint64, uint64] // the same, for runs with no link left
+	orphans  []string
+	status   wire.Status // as last sent
+}
 
-// Handle is the link.Handler for link.Queries.
-func (s *Server) Handle(context.Context, net.Conn, string) error { return errors.ErrUnsupported }
+// New makes a server. Run it before it handles any link.
+func New(config Config) *Server {
+	current, _ := config.Topology.Current()
+	s := &Server{
+		config: config,
+		hashes: current.RangeOf(config.Shard),
+		door:   admission.New(config.MaxBackends),
+		pool:   backend.NewPool(config.Postgres.Connect, config.MaxBackends),
+		own:    newOwnPool(config.Postgres),
+		roles:  newRoles(),
+		kicked: make(chan struct{}, 1),
+		peers:  map[*peer]struct{}{},
+		newest: map[uint64]*peer{},
+	}
+	s.attempts, _ = simplelru.NewLRU[uint64, uint64](rememberedRuns, nil) // fails only for size 0
+	return s
+}
+
+// Run follows the seat until ctx ends, and then closes the idle backends.
+func (s *Server) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { s.keepUp(ctx) })
+	loops.Go(func() { s.watchIdlers(ctx) })
+	s.follow(ctx)
+	loops.Wait()
+	s.pool.Close()
+	s.own.close()
+}
+
+// follow ends the streams of each right that the seat loses, and tells routers.
+func (s *Server) follow(ctx context.Context) {
+	var last <-chan struct{}
+	for ctx.Err() == nil {
+		now, changed := s.config.Seat.Current()
+		_, moved := s.config.Topology.Current()
+		s.publish()
+		ends := endOf(now)
+		if closed(ends) {
+			ends = nil
+		}
+		if ends != last {
+			last = ends
+			s.kick()
+			for _, st := range s.streams() {
+				st.abortIfDeposed()
+			}
+		}
+		select {
+		case <-changed:
+		case <-moved:
+		case <-ends:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// endOf returns a channel that is closed when the duty's right to serve ends,
+// or nil if it has none.
+func endOf(d *duty.Duty) <-chan struct{} {
+	switch {
+	case d.Postgres == nil:
+		return nil
+	case d.Primary != nil:
+		return d.Primary.Done()
+	case d.Replica != nil:
+		return d.Replica.Done()
+	}
+	return nil
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+func poke(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Server) streams() []*stream {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var all []*stream
+	for p := range s.peers {
+		all = p.appendStreams(all)
+	}
+	return all
+}
+
+// drain is the duty.Drain of a planned failover.
+func (s *Server) drain(ctx context.Context) (func(), error) {
+	lift := s.door.Hold()
+	s.publish()
+	resume := func() {
+		lift()
+		s.publish()
+	}
+	if err := s.awaitDrained(ctx); err != nil {
+		open := s.door.Admitted()
+		resume()
+		return nil, fmt.Errorf("%d transactions are still open: %w", open, err)
+	}
+	return resume, nil
+}
+
+// A stream joins the gate's queue before it gives up its place, so one more
+// pass through the gate is behind every reply.
+func (s *Server) awaitDrained(ctx context.Context) error {
+	for s.door.Admitted() > 0 {
+		select {
+		case <-time.After(drainPoll):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	now, _ := s.config.Seat.Current()
+	if now.Primary == nil {
+		return duty.ErrEnded
+	}
+	_, err := duty.Wait(ctx, now.Primary)
+	return err
+}

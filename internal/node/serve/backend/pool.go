@@ -1,0 +1,152 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Connect opens a session as a role.
+type Connect func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error)
+
+// Spec says which backends will do.
+type Spec struct {
+	// Postgres ends with the run of PostgreSQL.
+	Postgres context.Context
+	Role     string
+	// Catalog is a version that the backend must not predate, since it keeps
+	// its role's defaults and its statements' types from when it first saw them.
+	Catalog uint64
+	// Settings is preferred, not required.
+	Settings uint64
+}
+
+// Pool keeps idle backends of all roles. It never makes a caller wait for
+// another, so callers must keep to its limit themselves.
+type Pool struct {
+	connect Connect
+	limit   int
+
+	mu     sync.Mutex
+	idle   []*Conn // the longest idle first
+	lent   int
+	closed atomic.Bool
+}
+
+// NewPool makes a pool that closes idle backends to stay within limit.
+func NewPool(connect Connect, limit int) *Pool { return &Pool{connect: connect, limit: limit} }
+
+// Take lends an idle backend, or returns nil.
+func (p *Pool) Take(spec Spec) *Conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	best := -1
+	for i, c := range slices.Backward(p.idle) {
+		if c.spec.Role != spec.Role || c.outdated(spec) {
+			continue
+		}
+		if c.Settings == spec.Settings {
+			best = i
+			break
+		}
+		best = max(best, i)
+	}
+	if best < 0 {
+		return nil
+	}
+	c := p.idle[best]
+	p.idle = slices.Delete(p.idle, best, best+1)
+	p.lent++
+	return c
+}
+
+func (c *Conn) outdated(spec Spec) bool {
+	return c.spec.Postgres != spec.Postgres || c.spec.Catalog < spec.Catalog
+}
+
+// Open lends a new backend.
+func (p *Pool) Open(spec Spec) (*Conn, error) {
+	p.mu.Lock()
+	p.lent++
+	p.mu.Unlock()
+	p.closeIdle(func(c *Conn, left int) bool { return c.outdated(spec) || p.lent+left > p.limit })
+	var c *Conn
+	session, err := p.connect(spec.Postgres, spec.Role, nil)
+	if err == nil {
+		c, err = newConn(spec, session)
+	}
+	if err != nil {
+		p.takeBack(nil)
+		return nil, fmt.Errorf("open a backend: %w", err)
+	}
+	return c, nil
+}
+
+// Put takes back a backend whose session has been reset.
+func (p *Pool) Put(c *Conn) {
+	if c.signaled.Load() || c.Pending() || c.InTransaction() {
+		p.Discard(c)
+		return
+	}
+	c.idleSince = time.Now()
+	if p.takeBack(c); p.closed.Load() {
+		p.Close()
+	}
+}
+
+// Close ends the idle backends, and each lent one when it comes back.
+func (p *Pool) Close() {
+	p.closed.Store(true)
+	p.closeIdle(func(*Conn, int) bool { return true })
+}
+
+// Discard ends a lent backend, and returns once it can do nothing more.
+func (p *Pool) Discard(c *Conn) {
+	c.close()
+	p.takeBack(nil)
+}
+
+func (p *Pool) takeBack(c *Conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.lent--; c != nil {
+		p.idle = append(p.idle, c)
+	}
+}
+
+// Trim closes the backends that are too old for spec, and all but keep of
+// those that have been idle for longer than age. It returns how many remain,
+// lent ones included.
+func (p *Pool) Trim(spec Spec, age time.Duration, keep int) int {
+	return p.closeIdle(func(c *Conn, left int) bool {
+		return c.outdated(spec) || (left > keep && time.Since(c.idleSince) > age)
+	})
+}
+
+// closeIdle calls unwanted with the lock held and the number that are still idle.
+func (p *Pool) closeIdle(unwanted func(c *Conn, left int) bool) (remaining int) {
+	var closing []*Conn
+	p.mu.Lock()
+	idle := len(p.idle)
+	p.idle = slices.DeleteFunc(p.idle, func(c *Conn) bool {
+		drop := unwanted(c, idle-len(closing))
+		if drop {
+			closing = append(closing, c)
+		}
+		return drop
+	})
+	remaining = p.lent + len(p.idle)
+	p.mu.Unlock()
+	for _, c := range closing {
+		c.Terminate()
+	}
+	for _, c := range closing {
+		c.close()
+	}
+	return remaining
+}

@@ -1,0 +1,159 @@
+package serve
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// maxCalls bounds those under way on one link. A router may have a call for
+// each request that it buffers.
+const maxCalls = 64 << 10
+
+// lifetimes are the contexts under which calls run.
+type lifetimes struct{ node, link context.Context }
+
+func (p *peer) onCall(life lifetimes, call *wire.Call) {
+	if p.calls.Add(1) > maxCalls {
+		p.calls.Add(-1)
+		p.conn.Send(wire.KindAnswer, wire.Answer{ID: call.ID, Unavailable: true})
+		return
+	}
+	p.calling.Go(func() {
+		defer p.calls.Add(-1)
+		<-p.ready
+		answer := p.server.answer(life, call)
+		answer.ID = call.ID
+		p.conn.Send(wire.KindAnswer, answer)
+	})
+}
+
+func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
+	seat := s.config.Seat
+	now, _ := seat.Current()
+	var answer wire.Answer
+	var err error
+	switch {
+	case call.Inspect != nil:
+		return wire.Answer{Report: new(seat.Report())}
+	case call.Vouch != nil:
+		return verdict(seat.Vouch(life.node))
+	case call.Switchover != nil: // once begun, it doesn't depend on who asked
+		return verdict(seat.Switchover(life.node, *call.Switchover, s.drain))
+	case call.Catalog != nil:
+		answer.Catalog, err = s.currentCatalog(life.link, now)
+	case now.Primary == nil:
+		err = duty.ErrEnded
+	case call.Resolve != nil:
+		answer, err = s.resolve(life.link, now.Primary, call.Resolve)
+	case call.Decide != nil:
+		answer, err = s.decide(life.link, now, *call.Decide)
+	case call.Finish != nil:
+		answer.Durable, err = s.finish(life.link, now, *call.Finish)
+	case call.Forget != nil:
+		answer.Durable, err = s.forget(life.link, now, call.Forget.GID)
+	default:
+		return wire.Answer{Error: "the node does not know this call: upgrade it"}
+	}
+	if err != nil {
+		s.config.Log.Debug("cannot answer a call", "err", err)
+		return wire.Answer{Unavailable: true}
+	}
+	return answer
+}
+
+func verdict(err error) wire.Answer {
+	switch {
+	case err == nil:
+		return wire.Answer{}
+	case errors.Is(err, duty.ErrEnded):
+		return wire.Answer{Unavailable: true}
+	}
+	return wire.Answer{Error: err.Error()}
+}
+
+// vet returns once what was read from the duty's PostgreSQL may be revealed.
+func vet(ctx context.Context, d *duty.Duty) (wal.LSN, error) {
+	switch {
+	case d.Primary != nil:
+		return duty.Wait(ctx, d.Primary)
+	case d.Replica != nil && d.Replica.Readable():
+		return 0, nil
+	}
+	return 0, duty.ErrEnded
+}
+
+func (s *Server) currentCatalog(ctx context.Context, d *duty.Duty) (*catalog.Catalog, error) {
+	if endOf(d) == nil {
+		return nil, duty.ErrEnded
+	}
+	version, err := s.readVersion(d)
+	if err != nil {
+		return nil, err
+	}
+	// Only a durable catalog is kept, since a lost version's number is used again.
+	current := s.catalog.Load()
+	if current == nil || current.Version != version {
+		if current, err = withOwn(s.own, d, schema.ReadCatalog); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := vet(ctx, d); err != nil {
+		return nil, err
+	}
+	s.catalog.Store(current)
+	s.learnVersion(current.Version)
+	return current, nil
+}
+
+func (s *Server) decide(ctx context.Context, d *duty.Duty, decision wire.Decision) (answer wire.Answer, err error) {
+	answer.Fate, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Fate, error) {
+		commit, err := schema.Decide(ctx, conn, decision)
+		if commit {
+			return wire.Applied, err
+		}
+		return wire.NotApplied, err
+	})
+	if err == nil {
+		answer.Durable, err = vet(ctx, d)
+	}
+	return answer, err
+}
+
+// finish also publishes the catalog version, which a finished DDL has raised.
+func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decision) (wal.LSN, error) {
+	version, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+		if err := schema.Finish(ctx, conn, decision); err != nil {
+			return 0, err
+		}
+		return schema.ReadVersion(ctx, conn)
+	})
+	if err != nil {
+		return 0, err
+	}
+	if !s.prepared.finish(decision.GID) {
+		s.kick() // it may be listed as an orphan
+	}
+	durable, err := vet(ctx, d)
+	if err == nil {
+		s.learnVersion(version)
+	}
+	return durable, err
+}
+
+func (s *Server) forget(ctx context.Context, d *duty.Duty, gid string) (wal.LSN, error) {
+	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
+		return struct{}{}, schema.Forget(ctx, conn, gid)
+	})
+	if err != nil {
+		return 0, err
+	}
+	return vet(ctx, d)
+}

@@ -1,0 +1,133 @@
+package serve
+
+import (
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+// The SQLSTATEs that a node looks for or raises.
+const (
+	featureNotSupported  = "0A000"
+	readOnlyTransaction  = "25006"
+	failedTransaction    = "25P02"
+	undefinedStatement   = "26000"
+	invalidTermination   = "2D000"
+	serializationFailure = "40001"
+	deadlockDetected     = "40P01"
+	tooManyConnections   = "53300"
+	programLimitExceeded = "54000"
+	wrongState           = "55000"
+	queryCanceled        = "57014"
+	internalError        = "XX000"
+)
+
+var (
+	canceledError          = newError(queryCanceled, "canceling statement due to user request", "")
+	failedTransactionError = newError(failedTransaction, "current transaction is aborted, commands ignored until end of transaction block", "")
+	copyError              = newError(featureNotSupported, "COPY FROM STDIN is not supported", "Use INSERT.")
+)
+
+func newError(code, message, hint string) *pgproto3.ErrorResponse {
+	return &pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: code, Message: message, Hint: hint}
+}
+
+// decodeError reads an error or a notice, which have the same fields.
+func decodeError(message backend.Message) *pgproto3.ErrorResponse {
+	e := new(pgproto3.ErrorResponse)
+	if err := e.Decode(message.Body()); err != nil {
+		return newError(internalError, "PostgreSQL sent a malformed error", "")
+	}
+	return e
+}
+
+func appendError(data []byte, e *pgproto3.ErrorResponse) []byte {
+	encoded, err := e.Encode(data)
+	if err != nil {
+		panic(err) // it fails only past a gigabyte, and none is read past wire.MaxMessageBytes
+	}
+	return encoded
+}
+
+func isShutdown(code string) bool { return strings.HasPrefix(code, "57P") }
+
+// dependsOnSchema says whether a statement could fail so on the wrong shard, or
+// under another version of the schema.
+func dependsOnSchema(code string) bool {
+	switch code[:min(len(code), 2)] {
+	case "0A", "22", "23", "28", "3F", "42":
+		return true
+	}
+	return false
+}
+
+// takeError decides whose fault an error is.
+func (j *job) takeError(message backend.Message) {
+	e, label := decodeError(message), message.Label
+	fatal := e.SeverityUnlocalized != "ERROR"
+	// PostgreSQL answers in order, and an ERROR from a commit means a rollback.
+	if label < endPart || (label == endPart && !fatal) {
+		j.mayEnd = false
+	}
+	switch {
+	case j.ended:
+		j.retire = true
+	case fatal: // lose follows, when the backend has gone
+		j.retry = label == ownPart || label == beginPart
+		if j.abortReason() == "" && !isShutdown(e.Code) && !j.mayEnd && j.failure != copyError {
+			j.refuse(wire.Aborted, "the shard's PostgreSQL ended the transaction")
+		}
+	case e.Code == undefinedStatement && j.backend.Mentions(e.Message):
+		j.server.roles.distrust(j.open.Role)
+		j.replaceBackend("a function dropped the node's prepared statements")
+	case message.Cached && e.Code == featureNotSupported && e.Routine == "RevalidateCachedQuery":
+		j.replaceBackend("the columns of a prepared statement have changed")
+	case e.Code == schema.WrongCatalog && (label == checkPart || label == guardPart):
+		j.refuseCatalog()
+	case j.onReplica() && j.dueToRecovery(e):
+		j.refuse(wire.NeedsPrimary, "the statement cannot run on a replica")
+	default:
+		j.fail(j.explain(e, label))
+	}
+}
+
+func (j *job) replaceBackend(reason string) {
+	j.retire, j.retry = true, true
+	j.refuse(wire.Aborted, reason)
+}
+
+// dueToRecovery errs towards the primary, which gives the true answer, as long
+// as the router can still go there unseen. Later the transaction is a READ ONLY
+// block, in which a primary would refuse a write too.
+func (j *job) dueToRecovery(e *pgproto3.ErrorResponse) bool {
+	switch e.Code {
+	case serializationFailure, deadlockDetected:
+		return true
+	case readOnlyTransaction, wrongState, featureNotSupported, internalError:
+		return j.first || j.open.Begin == "" || strings.Contains(e.Message, "recovery") || strings.Contains(e.Message, "hot standby")
+	}
+	return false
+}
+
+// explain returns the application's error as the client should see it.
+func (j *job) explain(e *pgproto3.ErrorResponse, label backend.Label) *pgproto3.ErrorResponse {
+	switch label {
+	case guardPart:
+		j.output = j.output[:j.settled]
+		schema.Redact(e)
+	case ownPart, checkPart:
+		schema.Redact(e)
+	default:
+		schema.Explain(j.server.config.Shard, e)
+	}
+	// In a block of the client's own, PostgreSQL would refuse it too.
+	if e.Code == invalidTermination && j.open.Begin == "" {
+		return newError(featureNotSupported, "a procedure or DO block cannot commit or roll back",
+			"Remove COMMIT and ROLLBACK from its body, and send each transaction from the client.")
+	}
+	return e
+}

@@ -1,0 +1,147 @@
+package serve
+
+import (
+	"errors"
+	"fmt"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// partBytes is how much output is collected before it is sent on.
+	partBytes   = 32 << 10
+	outputBytes = 256
+	// A DataRow's first value follows a count and a length.
+	firstValue = 6
+)
+
+// exchange sends the pipeline with a Sync, and reads all that answers it.
+func (j *job) exchange(sync backend.Label) {
+	b := j.backend
+	if !j.startRunning() { // and the unsent pipeline retires the backend
+		j.mayEnd = false
+		j.refuse(wire.Aborted, j.abortReason())
+		return
+	}
+	defer j.stopRunning()
+	b.Sync(sync)
+	err := b.Send()
+	var message backend.Message
+	for err == nil && b.Pending() {
+		if message, err = b.Next(); err == nil {
+			j.take(message)
+		}
+	}
+	if err != nil {
+		j.lose(err, message.Label)
+	}
+}
+
+func (j *job) take(message backend.Message) {
+	kind, label := message.Type(), message.Label
+	switch {
+	case kind == 'E':
+		j.takeError(message)
+	case kind == 'G': // PostgreSQL waits for rows that no step can bring
+		j.backend.Terminate()
+		j.mayEnd = false
+		j.fail(copyError)
+	case kind == 'N':
+		j.takeNotice(message)
+	case kind == 'S' && label == stepPart:
+		j.takeSetting(message)
+	case kind == 'Z' || kind == 'S' || kind == 'A' || !j.ok():
+	case label == stepPart || label == guardedPart || (label == columnsPart && kind == 'T'):
+		j.show(message)
+		// Only after a row, so that a guard can still take back a step's end.
+		if (kind == 'D' || kind == 'd') && len(j.output) >= partBytes {
+			j.flush()
+		}
+	case label == guardPart && kind == 'C':
+		j.settled = len(j.output)
+	case label == checkPart && kind == 'D':
+		j.wrote = schema.Wrote(message.Body()[firstValue:])
+	case label == endPart && kind == 'C':
+		j.ended = true
+	}
+}
+
+func (j *job) show(message backend.Message) {
+	if j.output == nil {
+		j.output = make([]byte, 0, outputBytes)
+	}
+	j.output = append(j.output, message.Bytes...)
+	if message.Label != guardedPart {
+		j.settled = len(j.output)
+	}
+}
+
+// flush sends the output so far, without an outcome.
+func (j *job) flush() {
+	j.spend(len(j.output))
+	p := j.parcel(wire.More)
+	p.provisional = j.wrote && !j.mayEnd // or it could hold the result of a commit
+	j.release(p)
+	j.output, j.settled, j.streamed = make([]byte, 0, min(len(j.output), partBytes)+outputBytes), 0, true
+}
+
+func (j *job) takeNotice(message backend.Message) {
+	switch message.Label {
+	case ownPart, checkPart, guardPart, beginPart, afterPart:
+		return
+	}
+	if notice := decodeError(message); isShutdown(notice.Code) {
+		return
+	}
+	j.show(message)
+	// The statement may run for long yet, and a notice is often its progress.
+	if !j.backend.Buffered() || len(j.output) >= partBytes {
+		j.flush()
+	}
+}
+
+// takeSetting passes on a change that the client's statements made.
+func (j *job) takeSetting(message backend.Message) {
+	j.show(message)
+	j.uncached = true
+	if j.backend.Parsed() != j.parsedBefore {
+		j.retire = true // one of them may have been parsed after the change
+	}
+}
+
+// lose handles a backend that can't be read any further. The job's answer waits
+// for returnBackend, so the backend has ended before the router hears of it.
+func (j *job) lose(err error, reached backend.Label) {
+	j.retire = true
+	j.backend.Terminate()
+	reason := j.abortReason()
+	if reason == "" {
+		reason = "the connection to the shard's PostgreSQL was lost"
+	}
+	switch {
+	case j.ended:
+	case errors.Is(err, backend.ErrNotSent):
+		j.mayEnd, j.retry = false, true
+		j.refuse(wire.Aborted, reason)
+	case errors.Is(err, backend.ErrTooLarge) && reached < endPart:
+		// PostgreSQL is blocked on this message, and dies before it goes on.
+		j.mayEnd = false
+		j.fail(newError(programLimitExceeded, fmt.Sprintf("a row or message is larger than %d MiB", wire.MaxMessageBytes>>20),
+			"Read a large value in pieces, with substring()."))
+		j.dropBackend()
+	case j.mayEnd && !j.onReplica():
+		j.refuse(wire.InDoubt, reason)
+	case j.failure == copyError:
+		j.dropBackend()
+	default:
+		j.refuse(wire.Aborted, reason)
+	}
+}
+
+// dropBackend leaves the transaction failed for good, savepoints and all.
+func (j *job) dropBackend() {
+	j.stopRunning()
+	j.returnBackend()
+}

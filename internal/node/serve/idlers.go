@@ -1,0 +1,69 @@
+package serve
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+const idlerInterval = 200 * time.Millisecond
+
+// watchIdlers rolls back each transaction that waits too long for its client,
+// to send or to read, while it blocks another.
+func (s *Server) watchIdlers(ctx context.Context) {
+	ticker := time.NewTicker(idlerInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if err := s.abortIdlers(); err != nil {
+			s.config.Log.Debug("cannot look for idle transactions that block others", "err", err)
+		}
+	}
+}
+
+func (s *Server) abortIdlers() error {
+	overdue := map[*stream]idleness{}
+	for _, st := range s.streams() {
+		st.mu.Lock()
+		st.abortIfDeposedLocked() // for a right that came and went unseen by follow
+		if limit := st.open.IdleLockTimeout; limit > 0 && st.idle.pid != 0 && time.Since(st.idle.since) >= limit {
+			overdue[st] = st.idle
+		}
+		st.mu.Unlock()
+	}
+	if len(overdue) == 0 {
+		return nil
+	}
+	now, _ := s.config.Seat.Current()
+	blocking, err := withOwn(s.own, now, listBlockers)
+	for st, idle := range overdue {
+		st.mu.Lock()
+		if blocking[idle.pid] && st.idle == idle {
+			st.abortLocked(fmt.Sprintf("the transaction was idle for %s while it blocked another (see zoneproof.idle_lock_timeout)", st.open.IdleLockTimeout))
+		}
+		st.mu.Unlock()
+	}
+	return err
+}
+
+func listBlockers(ctx context.Context, conn *pgconn.PgConn) (map[int]bool, error) {
+	result := conn.ExecParams(ctx, `
+		SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.pg_locks WHERE NOT granted`,
+		nil, nil, nil, nil).Read()
+	blocking := map[int]bool{}
+	for _, row := range result.Rows {
+		pid, err := strconv.Atoi(string(row[0]))
+		if err != nil {
+			return nil, err
+		}
+		blocking[pid] = true
+	}
+	return blocking, result.Err
+}

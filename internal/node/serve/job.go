@@ -1,0 +1,281 @@
+package serve
+
+import (
+	"errors"
+	"regexp"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// maxKeptBytes bounds the output that is written to the WAL with a tag.
+	maxKeptBytes = 2 << 10
+	// maxAttempts bounds the backends that a stream's first request may try.
+	maxAttempts = 3
+
+	reasonCatalog = "the schema has changed"
+)
+
+// Such a name needs no escaping, whatever the backend's settings.
+var plainGID = regexp.MustCompile(`^[ -&(-\[\]-~]{1,199}$`)
+
+// job is one request of a stream.
+type job struct {
+	*stream
+	*wire.Request
+	first bool
+	progress
+}
+
+// progress is what has become of a job. It starts afresh with each attempt.
+type progress struct {
+	output []byte
+	// settled is how much of output no guard can take back.
+	settled  int
+	streamed bool // some output has left
+	// failure is the application's error, and refusal an end that is not its fault.
+	failure *pgproto3.ErrorResponse
+	refusal *refusal
+	// retry says that the refusal is due to this backend alone.
+	retry bool
+	// mayEnd says that PostgreSQL may have run the commit or prepare, and ended
+	// that it has.
+	mayEnd, ended bool
+}
+
+type refusal struct {
+	outcome wire.Outcome
+	reason  string
+}
+
+func (j *job) ok() bool { return j.failure == nil && j.refusal == nil }
+
+func (j *job) fail(failure *pgproto3.ErrorResponse) {
+	if j.ok() {
+		j.failure = failure
+	}
+}
+
+// refuse ends the stream. The first refusal stands.
+func (j *job) refuse(outcome wire.Outcome, reason string) {
+	if outcome == wire.Aborted && j.onReplica() && j.admitted {
+		outcome = wire.NeedsPrimary
+	}
+	if j.refusal == nil {
+		j.refusal = &refusal{outcome, reason}
+	}
+}
+
+// refuseUnserved turns away a stream of which nothing has run.
+func (j *job) refuseUnserved() {
+	if j.onReplica() {
+		j.refuse(wire.NeedsPrimary, "the node is not a current replica")
+	} else {
+		j.refuse(wire.Unavailable, "the node is not taking new transactions")
+	}
+}
+
+func (j *job) run() {
+	switch {
+	case !j.ok():
+	case j.first:
+		j.runFirst()
+	case j.backend != nil:
+		j.execute()
+	case j.End != wire.Rollback || len(j.Steps) > 0:
+		j.fail(failedTransactionError)
+	}
+	if j.failure != nil && j.refusal == nil {
+		j.failed = true
+		j.blameCatalog()
+	}
+}
+
+func (j *job) runFirst() {
+	for attempt := 1; ; attempt++ {
+		if j.start(attempt > 1) {
+			j.execute()
+		}
+		if !j.retry || j.streamed || attempt == maxAttempts || j.abortReason() != "" {
+			break
+		}
+		j.returnBackend()
+		j.progress = progress{}
+	}
+	if j.failure != nil && j.backend != nil && !j.backend.InTransaction() {
+		j.returnBackend() // no block began, so none could hold the failed state
+	}
+}
+
+// start gets a backend with the session's settings, and queues the BEGIN.
+func (j *job) start(fresh bool) bool {
+	if err := j.takeBackend(j.Catalog, fresh); err != nil {
+		j.cannotConnect(err)
+		return false
+	}
+	if j.backend.Settings != j.settingsID {
+		// Apart from the steps, so that its ParameterStatus can't be taken for theirs.
+		j.queueOwn(ownPart, "", schema.Reset())
+		j.queueSettings(ownPart)
+		if j.exchange(ownPart); !j.ok() {
+			j.settings, j.settingsID = nil, 0
+			return false
+		}
+	}
+	// Within a block, no statement can commit or finish a prepared transaction.
+	switch j.maintenance = flagsOf(j.Steps)&wire.Maintenance != 0; {
+	case j.maintenance:
+	case j.open.Begin != "":
+		j.queueOwn(beginPart, "", schema.Call{SQL: j.open.Begin})
+	case j.onReplica(): // which may be promoted before this arrives
+		j.queueOwn(beginPart, "", schema.Call{SQL: "BEGIN READ ONLY"})
+	default:
+		j.queueOwn(beginPart, "", schema.Call{SQL: "BEGIN"})
+	}
+	return true
+}
+
+func (j *job) cannotConnect(err error) {
+	const invalidAuthorization, noPrivilege = "28000", "42501"
+	refused, _ := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case refused != nil && (refused.Code == invalidAuthorization || refused.Code == noPrivilege):
+		j.fail(newError(refused.Code, refused.Message, ""))
+	case refused != nil && refused.Code == tooManyConnections:
+		j.refuse(wire.Overloaded, "no more backends are allowed for this role or database")
+	default:
+		j.server.config.Log.Debug("cannot open a backend", "role", j.open.Role, "err", err)
+		j.refuseUnserved()
+	}
+}
+
+// execute runs the steps and the end. A rollback is left to returnBackend.
+func (j *job) execute() {
+	b := j.backend
+	if j.Catalog != j.catalog && len(j.Steps) > 0 {
+		j.uncached = true
+	}
+	parsed := b.Parsed()
+	checkable := j.queueSteps()
+	// A client's own BEGIN on a replica might turn out writable after a promotion.
+	commits := j.End == wire.Prepare || (j.End == wire.Commit && !j.maintenance && (!j.onReplica() || j.open.Begin == ""))
+	flags := flagsOf(j.Steps)
+	switch {
+	case !commits && !b.Pending():
+	case !commits:
+		if checkable {
+			j.queueOwn(checkPart, b.OwnPortal(), schema.Check(j.Catalog))
+		}
+		j.exchange(stepPart)
+		j.failed = j.failed && !checkable
+		if j.ok() && !j.maintenance && !b.InTransaction() {
+			j.retire = true
+			j.refuse(wire.InDoubt, "a statement ended the transaction")
+		}
+	case flags&(wire.Writes|wire.NoSnapshot) == 0 && b.Parsed() == parsed:
+		j.end(nil, j.wrote)
+	default:
+		// The steps go alone if their output is to be kept with the tag, or if
+		// it matters whether they changed a setting: the seal would hide that.
+		if j.exchange(stepPart); j.ok() {
+			j.end(j.keepable(), j.wrote || flags&wire.Writes != 0)
+		}
+	}
+}
+
+func (j *job) keepable() []byte {
+	if j.streamed || len(j.output) > maxKeptBytes {
+		return nil
+	}
+	return j.output
+}
+
+// end seals the transaction and commits or prepares it.
+func (j *job) end(kept []byte, likelyWrote bool) {
+	version := j.Catalog
+	if len(j.Steps) == 0 { // nothing was routed, so a newer version is no reason to fail
+		version = schema.AnyVersion
+	}
+	if j.End == wire.Prepare {
+		j.queueOwn(checkPart, "", j.key.Seal(version, wire.Tag{}, nil))
+		j.queueStatement(endPart, "", backend.Statement{SQL: "PREPARE TRANSACTION '" + j.GID + "'"}, nil)
+		j.server.prepared.hold(j.GID, j.peer)
+	} else {
+		j.queueOwn(checkPart, "", j.key.Seal(version, j.Tag, kept))
+		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
+	}
+	// The seal has reset the session only if the transaction never wrote.
+	resets := likelyWrote || j.End == wire.Prepare
+	if resets {
+		j.queueOwn(afterPart, "", schema.Reset())
+	}
+	j.queueSettings(afterPart)
+	j.mayEnd = true
+	j.exchange(afterPart)
+	j.clean = j.ended && (resets || !j.wrote)
+}
+
+// blameCatalog replaces an error that a stale route or a stale replica could
+// have caused. The failed transaction can no longer make the check itself.
+func (j *job) blameCatalog() {
+	if len(j.Steps) == 0 || !dependsOnSchema(j.failure.Code) {
+		return
+	}
+	version, err := j.server.readVersion(j.duty)
+	if err != nil {
+		j.refuse(wire.Aborted, "the shard's PostgreSQL does not answer")
+	} else if version != j.Catalog {
+		j.refuseCatalog()
+	}
+}
+
+func (j *job) refuseCatalog() {
+	j.retire = true // its statements were parsed under another version than it claims
+	j.server.kick()
+	if j.onReplica() && j.Catalog > j.server.version.Load() {
+		j.refuse(wire.NeedsPrimary, "the replica is behind the router's catalog")
+	}
+	j.refuse(wire.WrongCatalog, reasonCatalog)
+}
+
+// noteEnd tells the server's upkeep what the stream has left behind.
+func (j *job) noteEnd() {
+	if j.End == wire.Prepare && !j.ended {
+		if j.server.prepared.finish(j.GID); j.mayEnd {
+			j.server.kick()
+		}
+	}
+	// Routers should know of a new catalog before its client is told of the commit.
+	if j.End == wire.Commit && j.ended && j.changedDDL && j.server.pollVersion(j.duty.Postgres, j.duty) != nil {
+		j.server.kick()
+	}
+}
+
+// reply is the job's last.
+func (j *job) reply() *parcel {
+	p := j.parcel(wire.Done)
+	switch {
+	case j.refusal != nil:
+		p.Data, p.Outcome, p.Reason = nil, j.refusal.outcome, j.refusal.reason
+	case j.failure != nil:
+		p.Data, p.Outcome = appendError(p.Data, j.failure), wire.Failed
+	case j.End == wire.Stay:
+		p.provisional = j.wrote
+	case j.ended && (j.wrote || j.End == wire.Prepare):
+		p.fallback = wire.InDoubt
+	}
+	return p
+}
+
+func (j *job) parcel(outcome wire.Outcome) *parcel {
+	p := &parcel{Reply: wire.Reply{Stream: j.id, Data: j.output, Outcome: outcome, Wrote: j.wrote}, fallback: wire.Aborted}
+	if j.onReplica() {
+		p.fallback = wire.NeedsPrimary
+	}
+	return p
+}

@@ -1,0 +1,100 @@
+package serve
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+)
+
+const (
+	// preparedPatience is how long a live router has to finish what it prepared.
+	preparedPatience = time.Second
+	// A decision this old has lost the router that should have dropped it.
+	decisionPatience = 30 * time.Second
+	maxOrphans       = 256
+)
+
+// preparations are the prepared transactions that a router is seeing to. Any
+// other is an orphan. Their locks depend on the router, so its link is watched.
+type preparations struct {
+	mu   sync.Mutex
+	held map[string]preparation
+}
+
+type preparation struct {
+	gid   string
+	owner *peer
+	since time.Time
+}
+
+func (ps *preparations) hold(gid string, owner *peer) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.held == nil {
+		ps.held = map[string]preparation{}
+	}
+	if _, ok := ps.held[gid]; !ok {
+		ps.held[gid] = preparation{gid, owner, time.Now()}
+		owner.conn.Watch()
+	}
+}
+
+// release drops those that match, and reports whether any did.
+func (ps *preparations) release(match func(preparation) bool) (released bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for gid, held := range ps.held {
+		if match(held) {
+			delete(ps.held, gid)
+			held.owner.conn.Unwatch()
+			released = true
+		}
+	}
+	return released
+}
+
+func (ps *preparations) finish(gid string) (wasHeld bool) {
+	return ps.release(func(held preparation) bool { return held.gid == gid })
+}
+
+func (ps *preparations) list() []string {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.Collect(maps.Keys(ps.held))
+}
+
+// findOrphans needs no gate: all that a router does with one passes it.
+func (s *Server) findOrphans(d *duty.Duty) error {
+	s.prepared.release(func(held preparation) bool { return time.Since(held.since) > preparedPatience })
+	if d.Primary == nil {
+		s.setOrphans(nil)
+		return nil
+	}
+	held := s.prepared.list() // before and after, for those that finish or start meanwhile
+	prepared, err := withOwn(s.own, d, schema.ListPrepared)
+	if err != nil {
+		return err
+	}
+	held = append(held, s.prepared.list()...)
+	decisions, err := withOwn(s.own, d, schema.ListDecisions)
+	if err != nil {
+		return err
+	}
+	var orphans []string
+	for _, pending := range prepared {
+		if !slices.Contains(held, pending.GID) {
+			orphans = append(orphans, pending.GID)
+		}
+	}
+	for _, pending := range decisions {
+		if pending.Age > decisionPatience && len(orphans) < maxOrphans && !slices.Contains(orphans, pending.GID) {
+			orphans = append(orphans, pending.GID)
+		}
+	}
+	s.setOrphans(orphans)
+	return nil
+}

@@ -1,0 +1,125 @@
+package serve
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/postgres"
+)
+
+const (
+	ownTimeout = 10 * time.Second
+	// keptOwn is how many of its own connections a quiet node keeps.
+	keptOwn = 1
+)
+
+// ownPool holds the node's superuser connections (rule 18). No client's work
+// competes for them.
+type ownPool struct {
+	postgres Postgres
+	places   chan struct{}
+
+	mu   sync.Mutex
+	idle []ownConn // the longest idle first
+}
+
+type ownConn struct {
+	*pgconn.PgConn
+	run   context.Context
+	since time.Time
+}
+
+func newOwnPool(postgres Postgres) *ownPool {
+	return &ownPool{postgres: postgres, places: make(chan struct{}, OwnBackends)}
+}
+
+// withOwn runs work on one of the node's connections to the duty's PostgreSQL.
+func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
+	if d.Postgres == nil {
+		return result, duty.ErrEnded
+	}
+	ctx, cancel := context.WithTimeout(d.Postgres, ownTimeout)
+	defer cancel()
+	select {
+	case o.places <- struct{}{}:
+		defer func() { <-o.places }()
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+	for {
+		conn := o.take(d.Postgres)
+		reused := conn != nil
+		if !reused {
+			if conn, err = o.postgres.Connect(ctx, postgres.Superuser, nil); err != nil {
+				return result, err
+			}
+		}
+		if result, err = work(ctx, conn); err == nil {
+			o.put(ownConn{conn, d.Postgres, time.Now()})
+			return result, nil
+		}
+		// All work can be repeated, and a connection may die while it is idle.
+		died := conn.IsClosed()
+		hangUp(conn)
+		if !reused || !died || ctx.Err() != nil {
+			return result, err
+		}
+	}
+}
+
+func (o *ownPool) take(run context.Context) *pgconn.PgConn {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.idle) > 0 {
+		conn := o.idle[len(o.idle)-1]
+		o.idle = o.idle[:len(o.idle)-1]
+		if conn.run == run {
+			return conn.PgConn
+		}
+		hangUp(conn.PgConn)
+	}
+	return nil
+}
+
+func (o *ownPool) put(conn ownConn) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.idle = append(o.idle, conn)
+}
+
+// trim closes all but keep of the connections that have been idle for age.
+func (o *ownPool) trim(age time.Duration, keep int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.idle) > keep && time.Since(o.idle[0].since) >= age {
+		hangUp(o.idle[0].PgConn)
+		o.idle = o.idle[1:]
+	}
+}
+
+func (o *ownPool) close() { o.trim(0, 0) }
+
+// hangUp can't block: an idle socket has room for the goodbye.
+func hangUp(conn *pgconn.PgConn) { _ = conn.Close(context.Background()) }
+
+func (s *Server) loadKey(d *duty.Duty) (*schema.Key, error) {
+	if key := s.key.Load(); key != nil {
+		return key, nil
+	}
+	key, err := withOwn(s.own, d, schema.LoadKey)
+	if err != nil {
+		return nil, err
+	}
+	s.key.Store(&key)
+	return &key, nil
+}
+
+// readVersion returns the catalog version that PostgreSQL has, durable or not.
+func (s *Server) readVersion(d *duty.Duty) (uint64, error) {
+	return withOwn(s.own, d, schema.ReadVersion)
+}

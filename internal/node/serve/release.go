@@ -1,0 +1,90 @@
+package serve
+
+import (
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// outbox keeps a stream's replies in order. The stream's mu guards it.
+type outbox struct {
+	atGate int
+	// withheld says that a reply was dropped, so nothing later may succeed.
+	withheld bool
+	over     bool
+}
+
+// parcel is a reply on its way out.
+type parcel struct {
+	wire.Reply
+	// provisional marks results in a transaction that has written or locked rows.
+	provisional bool
+	// fallback replaces the outcome if the reply can never be released.
+	fallback wire.Outcome
+}
+
+// release is the only way in which a reply leaves (rules 1 to 3). It never blocks.
+func (st *stream) release(p *parcel) {
+	switch {
+	case p.Outcome >= wire.Aborted: // it holds nothing that PostgreSQL said
+		st.send(p, true)
+	case st.onReplica():
+		st.send(p, st.duty.Replica.Readable())
+	case st.skipsGate(p):
+		p.Durable = st.duty.Primary.Durable()
+		st.send(p, true)
+	default:
+		st.duty.Primary.Pass(func(durable wal.LSN, err error) {
+			p.Durable = durable
+			st.mu.Lock()
+			defer st.mu.Unlock()
+			st.atGate--
+			st.sendLocked(p, err == nil)
+		})
+	}
+}
+
+// skipsGate counts the parcel as waiting unless it may go at once.
+func (st *stream) skipsGate(p *parcel) bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if p.provisional && st.atGate == 0 {
+		return true
+	}
+	st.atGate++
+	return false
+}
+
+func (st *stream) send(p *parcel, allowed bool) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.sendLocked(p, allowed)
+}
+
+func (st *stream) sendLocked(p *parcel, allowed bool) {
+	if st.over {
+		return
+	}
+	if p.Outcome < wire.Aborted && (!allowed || st.withheld) {
+		reason := reasonDeposed
+		if st.onReplica() {
+			reason = reasonStale
+		}
+		st.withheld = true
+		st.abortLocked(reason)
+		if p.Outcome == wire.More {
+			return // the request may still commit, so only its end can say
+		}
+		p.Reply = wire.Reply{Stream: st.id, Outcome: p.fallback, Wrote: p.Wrote, Reason: reason}
+	}
+	st.over = p.Outcome >= wire.Aborted
+	st.peer.conn.Send(wire.KindReply, &p.Reply)
+}
+
+// spend waits until the window has room, and takes some. An aborted stream
+// doesn't wait: its backend is exiting, so little more can come.
+func (st *stream) spend(bytes int) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.waitForClient(func() bool { return st.unacked < wire.WindowBytes })
+	st.unacked += bytes
+}

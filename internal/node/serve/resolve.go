@@ -1,0 +1,121 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+const (
+	indexLifetime = 15 * time.Second
+	// Past this, a commit is still found, without its output.
+	maxIndexedOutputBytes = 64 << 20
+)
+
+// resolve says whether a tagged commit was applied (rule 12). The attempt's
+// backend has ended, by the rules of wire.Hello and wire.InDoubt, so its commit
+// record is either below the position at which the gate opens, or nowhere.
+func (s *Server) resolve(ctx context.Context, primary duty.Primary, request *wire.Resolve) (wire.Answer, error) {
+	durable, err := duty.Wait(ctx, primary)
+	if err != nil {
+		return wire.Answer{}, err
+	}
+	found, err := s.tags.find(ctx, primary, request.Tag, stretch{min(request.Since, durable), durable})
+	switch {
+	case closed(primary.Done()):
+		return wire.Answer{}, duty.ErrEnded
+	case ctx.Err() != nil:
+		return wire.Answer{}, ctx.Err()
+	case err != nil:
+		s.config.Log.Warn("cannot tell whether a commit was applied", "since", request.Since, "err", err)
+		return wire.Answer{Fate: wire.Unknown}, nil
+	case found.committed:
+		return wire.Answer{Fate: wire.Applied, Output: found.output, Durable: max(durable, found.in.to)}, nil
+	}
+	return wire.Answer{Fate: wire.NotApplied, Durable: durable}, nil
+}
+
+// stretch is the WAL between two durable positions.
+type stretch struct{ from, to wal.LSN }
+
+// sighting is a tag that was seen in a stretch.
+type sighting struct {
+	in        stretch
+	committed bool // within that stretch
+	output    []byte
+}
+
+// tagIndex holds the tags of one stretch, which grows as calls need it to, so
+// that the thousands of calls after a failover share their reading.
+type tagIndex struct {
+	mu          sync.Mutex
+	epoch       wal.Epoch
+	covered     stretch
+	tags        map[wire.Tag]sighting
+	outputBytes int
+	started     time.Time
+}
+
+func (x *tagIndex) find(ctx context.Context, primary duty.Primary, tag wire.Tag, want stretch) (sighting, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.tags == nil || x.epoch != primary.Epoch() || want.from > x.covered.to {
+		x.epoch, x.covered, x.started = primary.Epoch(), stretch{want.from, want.from}, time.Now()
+		x.tags, x.outputBytes = map[wire.Tag]sighting{}, 0
+	}
+	if want.from < x.covered.from {
+		if err := x.read(ctx, primary, stretch{want.from, x.covered.from}); err != nil {
+			return sighting{}, err
+		}
+	}
+	if want.to > x.covered.to {
+		if err := x.read(ctx, primary, stretch{x.covered.to, want.to}); err != nil {
+			return sighting{}, err
+		}
+	}
+	// A stretch may have ended between a tag and its commit.
+	if found, ok := x.tags[tag]; ok && !found.committed && found.in.to < want.to {
+		if err := x.read(ctx, primary, stretch{found.in.from, x.covered.to}); err != nil {
+			return sighting{}, err
+		}
+	}
+	return x.tags[tag], nil
+}
+
+// read adds a stretch that touches the covered one.
+func (x *tagIndex) read(ctx context.Context, primary duty.Primary, part stretch) error {
+	err := primary.Messages(ctx, part.from, part.to, schema.TagPrefix, func(message wal.Message) {
+		var tag wire.Tag
+		if copy(tag[:], message.Content) < len(tag) || x.tags[tag].committed {
+			return
+		}
+		found := sighting{in: part, committed: message.Committed}
+		if output := message.Content[len(tag):]; found.committed && len(output) > 0 && x.outputBytes < maxIndexedOutputBytes {
+			found.output = bytes.Clone(output)
+			x.outputBytes += len(output)
+		}
+		x.tags[tag] = found
+	})
+	if err != nil {
+		x.tags = nil // a tag may have been seen without its commit
+		return err
+	}
+	x.covered = stretch{min(x.covered.from, part.from), max(x.covered.to, part.to)}
+	return nil
+}
+
+// expire frees an old index, unless it is being read.
+func (x *tagIndex) expire() {
+	if x.mu.TryLock() {
+		defer x.mu.Unlock()
+		if time.Since(x.started) > indexLifetime {
+			x.tags = nil
+		}
+	}
+}

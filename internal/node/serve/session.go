@@ -1,0 +1,153 @@
+package serve
+
+import (
+	"hash/maphash"
+	"time"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+// cleanupTimeout bounds a rollback and reset, after which the backend is ended.
+const cleanupTimeout = 2 * time.Second
+
+// The parts of a pipeline, as they matter to one who reads the answers.
+const (
+	ownPart     backend.Label = iota // the node's statement: only an error is of interest
+	checkPart                        // the same, and its value says whether the transaction wrote
+	guardPart                        // the same, and its error replaces the result of a guardedPart
+	beginPart                        // BEGIN
+	quietPart                        // preparing a client's statement, which shows only notices
+	columnsPart                      // describing a Query, which doesn't show NoData
+	stepPart                         // shown whole
+	guardedPart                      // shown whole unless the next guardPart fails
+	endPart                          // COMMIT or PREPARE TRANSACTION
+	afterPart                        // all that follows it
+)
+
+// session is what a stream knows of its backend.
+type session struct {
+	// backend is nil before the first request, and if the transaction failed
+	// in a way that left none.
+	backend  *backend.Conn
+	settings []wire.Setting
+	// settingsID identifies settings, and is zero for none.
+	settingsID uint64
+	catalog    uint64
+	// parsedBefore is the backend's count of cached statements when it was taken.
+	parsedBefore uint64
+
+	// clean says that the backend is reset, and has the stream's settings again.
+	clean bool
+	// retire says that no other stream may have the backend.
+	retire bool
+	// uncached says that a client's statement may now be parsed differently
+	// than another stream would parse it.
+	uncached bool
+	// distrusted says that a function may drop prepared statements.
+	distrusted bool
+
+	maintenance bool
+	snapshot    bool // a statement has taken one
+	failed      bool
+	wrote       bool
+	changedDDL  bool
+	// portals has the flags of those that need guards when they are executed.
+	portals map[string]wire.StepFlags
+}
+
+var settingsSeed = maphash.MakeSeed()
+
+func identify(settings []wire.Setting) (id uint64) {
+	type link struct {
+		previous uint64
+		setting  wire.Setting
+	}
+	for _, setting := range settings {
+		id = maphash.Comparable(settingsSeed, link{id, setting})
+	}
+	return id
+}
+
+// takeBackend starts the session. A fresh backend is one that has never been used.
+func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
+	s := st.server
+	if st.key, err = s.loadKey(st.duty); err != nil {
+		return err
+	}
+	st.session = session{
+		settings: st.open.Settings, settingsID: identify(st.open.Settings),
+		catalog: catalog, distrusted: s.roles.use(st.open.Role),
+	}
+	spec := backend.Spec{Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Settings: st.settingsID}
+	if !fresh {
+		st.backend = s.pool.Take(spec)
+	}
+	if st.backend == nil {
+		if st.backend, err = s.pool.Open(spec); err != nil {
+			return err
+		}
+	}
+	st.parsedBefore = st.backend.Parsed()
+	return nil
+}
+
+// returnBackend rolls back what is open. When it returns, the transaction can
+// no longer commit, and its locks are free.
+func (st *stream) returnBackend() {
+	b := st.backend
+	if b == nil {
+		return
+	}
+	if !st.retire && !b.Pending() && (st.clean || st.cleanUp()) {
+		b.Settings = st.settingsID
+		st.server.pool.Put(b)
+	} else {
+		st.server.pool.Discard(b)
+	}
+	st.backend = nil
+}
+
+func (s *session) cleanUp() bool {
+	b := s.backend
+	if b.InTransaction() {
+		s.queueOwn(ownPart, "", schema.Call{SQL: "ROLLBACK"})
+	}
+	s.queueOwn(ownPart, "", schema.Reset())
+	s.queueSettings(ownPart)
+	b.Sync(ownPart)
+	timer := time.AfterFunc(cleanupTimeout, b.Terminate)
+	err := b.Send()
+	failed := false
+	for err == nil && b.Pending() {
+		var message backend.Message
+		if message, err = b.Next(); err == nil && message.Type() == 'E' {
+			failed = true
+		}
+	}
+	return timer.Stop() && err == nil && !failed
+}
+
+// queueSettings follows each reset, since the next stream is likely to want the same.
+func (s *session) queueSettings(label backend.Label) {
+	for _, setting := range s.settings {
+		s.queueOwn(label, "", schema.Set(setting))
+	}
+}
+
+// queueOwn adds one of the node's statements to the pipeline. The unnamed
+// portal is cheaper, but only free while the client can have no use for it.
+func (s *session) queueOwn(label backend.Label, portal string, call schema.Call) {
+	s.queueStatement(label, portal, backend.Statement{SQL: call.SQL, Cache: !s.distrusted}, call.Params)
+}
+
+func (s *session) queueStatement(label backend.Label, portal string, statement backend.Statement, params [][]byte) {
+	b := s.backend
+	var values [128]byte
+	b.Bind(label, portal, b.Prepare(label, statement), backend.AppendValues(values[:0], params...))
+	b.Execute(label, portal, 0)
+	if portal != "" {
+		b.ClosePortal(label, portal)
+	}
+}

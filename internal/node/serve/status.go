@@ -1,0 +1,60 @@
+package serve
+
+import (
+	"reflect"
+
+	"zoneproof/internal/wire"
+)
+
+// publish sends the status to every router if it has changed.
+func (s *Server) publish() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.publishLocked()
+}
+
+func (s *Server) publishLocked() {
+	now, _ := s.config.Seat.Current()
+	current, _ := s.config.Topology.Current()
+	status := now.Status
+	status.Admitting = status.Admitting && !s.door.Held()
+	status.Catalog, status.Topology = s.version.Load(), current.Version
+	if now.Primary != nil {
+		status.Orphans = s.orphans
+	}
+	if reflect.DeepEqual(status, s.status) {
+		return
+	}
+	s.status = status
+	for p := range s.peers {
+		if closed(p.ready) {
+			p.conn.Send(wire.KindStatus, status)
+		}
+	}
+}
+
+// greet sends a link its first status, and lets it be answered.
+func (s *Server) greet(p *peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.publishLocked()
+	p.conn.Send(wire.KindStatus, s.status)
+	close(p.ready)
+}
+
+// learnVersion records that a version of the catalog is durable.
+func (s *Server) learnVersion(version uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if version > s.version.Load() {
+		s.version.Store(version)
+		s.publishLocked()
+	}
+}
+
+func (s *Server) setOrphans(orphans []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.orphans = orphans
+	s.publishLocked()
+}

@@ -1,0 +1,86 @@
+package serve
+
+import (
+	"regexp"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+const guardFlags = wire.DDL | wire.Unkeyed
+
+// Of the statements that take no snapshot, these leave every setting alone.
+var keepsSettings = regexp.MustCompile(`(?i)^\s*(savepoint|release|rollback|lock|show|set\s+(transaction|constraints))\b`)
+
+// queueSteps adds the client's messages to the pipeline. It reports whether the
+// transaction can be checked afterwards, which takes a snapshot and fails in a
+// failed transaction.
+func (j *job) queueSteps() (checkable bool) {
+	b := j.backend
+	for i := range j.Steps {
+		step := &j.Steps[i]
+		switch step.Op {
+		case wire.Query:
+			b.Bind(quietPart, "", j.prepare(step), backend.NoValues)
+			b.DescribePortal(columnsPart, "")
+			j.queueExecute("", 0, step.Flags)
+		case wire.Describe:
+			b.Describe(stepPart, j.prepare(step))
+		case wire.Bind:
+			b.Bind(stepPart, step.Portal, j.prepare(step), step.Values)
+			j.notePortal(step.Portal, step.Flags)
+		case wire.DescribePortal:
+			b.DescribePortal(stepPart, step.Portal)
+		case wire.Execute:
+			j.queueExecute(step.Portal, step.MaxRows, step.Flags|j.portals[step.Portal])
+		case wire.ClosePortal:
+			b.ClosePortal(stepPart, step.Portal)
+			j.notePortal(step.Portal, 0)
+		}
+		checkable = checkable || !j.failed || step.Op == wire.Query || step.Op == wire.Execute
+	}
+	return checkable && j.snapshot && !j.maintenance
+}
+
+// prepare returns the name of a step's statement. A Query carries its values in
+// its text, so it would only crowd the cache.
+func (j *job) prepare(step *wire.Step) string {
+	name := j.backend.Prepare(quietPart, backend.Statement{
+		SQL: step.SQL, ParamTypes: step.ParamTypes, Settings: j.settingsID,
+		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted,
+	})
+	if step.Flags&wire.NoSnapshot == 0 {
+		j.snapshot = true
+	} else if !keepsSettings.MatchString(step.SQL) {
+		j.uncached = true
+	}
+	return name
+}
+
+func (s *session) notePortal(name string, flags wire.StepFlags) {
+	if flags&guardFlags == 0 {
+		delete(s.portals, name)
+		return
+	}
+	if s.portals == nil {
+		s.portals = map[string]wire.StepFlags{}
+	}
+	s.portals[name] = flags
+}
+
+func (j *job) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) {
+	b := j.backend
+	switch {
+	case flags&guardFlags == 0 || j.maintenance:
+		b.Execute(stepPart, portal, maxRows)
+	case flags&wire.DDL != 0:
+		j.changedDDL, j.uncached, j.snapshot = true, true, true
+		j.queueOwn(guardPart, b.OwnPortal(), j.key.BeginDDL(j.Catalog))
+		b.Execute(guardedPart, portal, maxRows)
+		j.queueOwn(guardPart, b.OwnPortal(), j.key.EndDDL())
+	default:
+		b.Execute(guardedPart, portal, maxRows)
+		j.queueOwn(guardPart, b.OwnPortal(), schema.CheckUnkeyed())
+	}
+}

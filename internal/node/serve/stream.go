@@ -1,0 +1,303 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/admission"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// replayPatience is how long a replica waits to reach a session's token.
+	replayPatience = 50 * time.Millisecond
+	// PostgreSQL drops a cancel that comes between two messages of a pipeline.
+	cancelInterval = 20 * time.Millisecond
+
+	reasonDeposed = "the shard's primary has changed"
+	reasonStale   = "the replica is no longer current"
+)
+
+// stream is one transaction. Its goroutine owns all that is above mu.
+type stream struct {
+	peer   *peer
+	server *Server
+	id     wire.StreamID
+	open   *wire.Open
+	// wake says that something below mu has changed.
+	wake chan struct{}
+
+	duty     *duty.Duty
+	key      *schema.Key
+	class    admission.Class
+	admitted bool
+	session
+
+	mu       sync.Mutex
+	next     *wire.Request
+	ends     <-chan struct{} // the end of the right under which it runs
+	aborted  string          // why, if it was
+	canceled bool
+	running  *backend.Conn // set while a signal would interrupt the client's work
+	unacked  int           // bytes of this request for which no credit has come
+	idle     idleness
+	outbox
+}
+
+// idleness describes a wait for the client by a stream that holds a backend.
+type idleness struct {
+	since time.Time
+	pid   int
+}
+
+func newStream(p *peer, first *wire.Request) *stream {
+	return &stream{peer: p, server: p.server, id: first.Stream, open: first.Open, wake: make(chan struct{}, 1)}
+}
+
+func (st *stream) run(request *wire.Request) {
+	defer st.peer.forget(st)
+	<-st.peer.ready
+	j := &job{stream: st, Request: request, first: true}
+	st.admit(j)
+	if st.admitted {
+		defer st.server.door.Leave(st.class)
+	}
+	for {
+		j.run()
+		if j.End != wire.Stay || j.refusal != nil {
+			break
+		}
+		st.release(j.reply())
+		if request = st.await(); request == nil {
+			j = &job{stream: st, Request: &wire.Request{}}
+			j.refuse(wire.Aborted, st.abortReason())
+			break
+		}
+		j = &job{stream: st, Request: request}
+	}
+	st.returnBackend()
+	j.noteEnd()
+	st.release(j.reply())
+}
+
+// admit finds the right under which the stream runs and a place for it, or ends the job.
+func (st *stream) admit(j *job) {
+	if !st.qualify(j) {
+		return
+	}
+	if st.open.Epoch == 0 && st.open.After != 0 && !st.awaitReplay() {
+		j.refuse(wire.NeedsPrimary, "the replica is behind the session's token")
+		return
+	}
+	st.class = classOf(j.Request)
+	err := st.server.door.Enter(admission.Ticket{
+		Class: st.class, Waited: st.open.Waited, Patience: st.open.Patience, Bytes: sizeOf(j.Steps), Interrupt: st.wake,
+	})
+	switch {
+	case err == nil:
+		st.admitted = true
+		st.qualify(j) // again, since it may have waited long
+	case errors.Is(err, admission.ErrOverloaded):
+		j.refuse(wire.Overloaded, "the shard is overloaded")
+	case errors.Is(err, admission.ErrHeld):
+		j.refuseUnserved()
+	case st.abortReason() != "":
+		j.refuse(wire.Aborted, st.abortReason())
+	default:
+		j.fail(canceledError)
+	}
+}
+
+// qualify checks that this node may start the stream now.
+func (st *stream) qualify(j *job) bool {
+	now, _ := st.server.config.Seat.Current()
+	open, owned := st.open, st.server.hashes
+	serves := now.Replica != nil && open.Epoch == 0 && now.Replica.Readable()
+	leads := now.Primary != nil && open.Epoch == now.Primary.Epoch() && now.Status.Admitting
+	st.duty = now
+	st.mu.Lock()
+	st.ends = endOf(now)
+	st.mu.Unlock()
+	switch {
+	case open.Scope == wire.OneKey && (open.Key < owned.First || open.Key > owned.Last):
+		j.refuse(wire.Aborted, fmt.Sprintf("shard %d does not own the key: the router's topology is wrong", st.server.config.Shard))
+	case now.Postgres == nil || (!serves && !leads) || closed(endOf(now)):
+		j.refuseUnserved()
+	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load():
+		j.refuse(wire.WrongCatalog, reasonCatalog)
+	}
+	return j.refusal == nil
+}
+
+func (st *stream) awaitReplay() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), replayPatience)
+	defer cancel()
+	return st.duty.Replica.Await(ctx, st.open.After) == nil
+}
+
+func classOf(first *wire.Request) admission.Class {
+	switch open := first.Open; {
+	case open.Scope == wire.ManyShards:
+		return admission.Class{Kind: admission.ManyShards}
+	case open.Scope != wire.OneKey:
+		return admission.Class{}
+	case first.End == wire.Stay || flagsOf(first.Steps)&wire.Writes != 0:
+		return admission.Class{Kind: admission.KeyWrites, Key: open.Key}
+	default:
+		return admission.Class{Kind: admission.KeyReads, Key: open.Key}
+	}
+}
+
+func flagsOf(steps []wire.Step) (flags wire.StepFlags) {
+	for i := range steps {
+		flags |= steps[i].Flags
+	}
+	return flags
+}
+
+func sizeOf(steps []wire.Step) (bytes int) {
+	const stepBytes = 128
+	for i := range steps {
+		bytes += stepBytes + len(steps[i].SQL) + len(steps[i].Values)
+	}
+	return bytes
+}
+
+func (st *stream) onReplica() bool { return st.open.Epoch == 0 }
+
+// await returns the next request, or nil once the stream is aborted.
+func (st *stream) await() *wire.Request {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.waitForClient(func() bool { return st.next != nil })
+	if st.aborted != "" {
+		return nil
+	}
+	request := st.next
+	st.next = nil
+	return request
+}
+
+// waitForClient gives up mu until ready holds or the stream is aborted.
+func (st *stream) waitForClient(ready func() bool) {
+	for st.aborted == "" && !ready() {
+		if st.backend != nil {
+			st.idle = idleness{since: time.Now(), pid: st.backend.PID()}
+		}
+		st.mu.Unlock()
+		<-st.wake
+		st.mu.Lock()
+		st.idle = idleness{}
+	}
+}
+
+func (st *stream) enqueue(request *wire.Request) error {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if request.Open != nil || st.next != nil {
+		return fmt.Errorf("stream %d is in use", st.id)
+	}
+	st.next, st.canceled, st.unacked = request, false, 0
+	poke(st.wake)
+	return nil
+}
+
+func (st *stream) credit(bytes int) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.unacked > 0 {
+		st.unacked = max(st.unacked-bytes, 0)
+		poke(st.wake)
+	}
+}
+
+// abort ends the stream as soon as it can. A commit that wins the race stands.
+func (st *stream) abort(reason string) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.abortLocked(reason)
+}
+
+func (st *stream) abortLocked(reason string) {
+	if st.aborted != "" {
+		return
+	}
+	st.aborted = reason
+	if st.running != nil {
+		st.running.Terminate()
+	}
+	poke(st.wake)
+}
+
+func (st *stream) abortIfDeposed() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.abortIfDeposedLocked()
+}
+
+func (st *stream) abortIfDeposedLocked() {
+	switch {
+	case !closed(st.ends):
+	case st.onReplica():
+		st.abortLocked(reasonStale)
+	default:
+		st.abortLocked(reasonDeposed)
+	}
+}
+
+func (st *stream) abortReason() string {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	return st.aborted
+}
+
+func (st *stream) cancel() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if !st.canceled {
+		st.canceled = true
+		st.keepCanceling()
+		poke(st.wake)
+	}
+}
+
+// keepCanceling signals under mu, so no signal is sent once the request is over.
+func (st *stream) keepCanceling() {
+	if !st.canceled || st.running == nil {
+		return
+	}
+	st.running.Cancel()
+	time.AfterFunc(cancelInterval, func() {
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.keepCanceling()
+	})
+}
+
+// startRunning exposes the backend to signals, unless the stream is aborted.
+func (st *stream) startRunning() bool {
+	readable := !st.onReplica() || st.duty.Replica.Readable()
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.abortIfDeposedLocked(); !readable {
+		st.abortLocked(reasonStale)
+	}
+	if st.aborted != "" {
+		return false
+	}
+	st.running = st.backend
+	st.keepCanceling()
+	return true
+}
+
+func (st *stream) stopRunning() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.running = nil
+}

@@ -1,0 +1,120 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/serve/admission"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wal"
+)
+
+const (
+	upkeepInterval = time.Second
+	// idleLifetime is how long a backend that is not kept warm may go unused.
+	idleLifetime = time.Minute
+
+	// A shard that writes busyBytes of WAL between two rounds of upkeep has
+	// clients, and they will all come to the replica that is promoted.
+	busyBytes    = 16 << 10
+	warmBackends = 8
+	warmRoles    = 4
+)
+
+// kick asks for a round of upkeep now.
+func (s *Server) kick() { poke(s.kicked) }
+
+// keepUp polls what PostgreSQL tells nobody, and sizes the pools.
+func (s *Server) keepUp(ctx context.Context) {
+	ticker := time.NewTicker(upkeepInterval)
+	defer ticker.Stop()
+	var written wal.LSN
+	for {
+		now, _ := s.config.Seat.Current()
+		err := errors.Join(s.findOrphans(now), s.pollVersion(ctx, now))
+		position := s.config.Seat.Report().Position.LSN
+		err = errors.Join(err, s.sizePools(ctx, now, written != 0 && position > written+busyBytes))
+		if written = position; err != nil {
+			s.config.Log.Debug("upkeep failed", "err", err)
+		}
+		s.tags.expire()
+		select {
+		case <-ticker.C:
+		case <-s.kicked:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Server) pollVersion(ctx context.Context, d *duty.Duty) error {
+	if endOf(d) == nil {
+		return nil
+	}
+	version, err := s.readVersion(d)
+	if err != nil || version <= s.version.Load() {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, upkeepInterval)
+	defer cancel()
+	if _, err := vet(ctx, d); err != nil {
+		return err
+	}
+	s.learnVersion(version)
+	_, err = s.loadKey(d) // so that no stream has to
+	return err
+}
+
+func (s *Server) sizePools(ctx context.Context, d *duty.Duty, busy bool) error {
+	s.own.trim(idleLifetime, keptOwn)
+	spec := backend.Spec{Postgres: d.Postgres, Catalog: s.version.Load()}
+	keep := 0
+	if busy {
+		keep = min(warmBackends, s.config.MaxBackends)
+	}
+	open := s.pool.Trim(spec, idleLifetime, keep)
+	if d.Replica == nil || open >= keep {
+		return nil
+	}
+	roles, err := s.likelyRoles(ctx, d)
+	for i := 0; len(roles) > 0 && open+i < keep && !closed(endOf(d)); i++ {
+		spec.Role = roles[i%len(roles)]
+		err = errors.Join(err, s.warm(spec))
+	}
+	return err
+}
+
+// likelyRoles are those that this node has served, or else any that can log in.
+func (s *Server) likelyRoles(ctx context.Context, d *duty.Duty) ([]string, error) {
+	names := s.roles.latest()
+	if len(names) == 0 {
+		current, err := s.currentCatalog(ctx, d)
+		if err != nil {
+			return nil, err
+		}
+		for _, role := range current.Roles {
+			names = append(names, role.Name)
+		}
+	}
+	return names[:min(len(names), warmRoles)], nil
+}
+
+// warm adds an idle backend, which has loaded the node's functions.
+func (s *Server) warm(spec backend.Spec) error {
+	if err := s.door.Enter(admission.Ticket{}); err != nil {
+		return err
+	}
+	defer s.door.Leave(admission.Class{})
+	b, err := s.pool.Open(spec)
+	if err != nil {
+		return err
+	}
+	if warming := (session{backend: b}); warming.cleanUp() {
+		s.pool.Put(b)
+	} else {
+		s.pool.Discard(b)
+	}
+	return nil
+}
