@@ -4,13 +4,13 @@
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 PACKAGES ?= ./...
 
-.PHONY: build test demo lint postgres clean
+.PHONY: build test demo lint setup clean
 
-build: postgres
+build: setup
 	go build -o bin/zoneproof ./cmd/zoneproof
 
-test: postgres
-	go test -p $(TEST_JOBS) -timeout 20m $(TEST_FLAGS) $(PACKAGES)
+test: setup
+	go test -count=1 -p $(TEST_JOBS) -timeout 20m $(TEST_FLAGS) $(PACKAGES)
 
 demo: build
 	bin/zoneproof dev demo
@@ -20,7 +20,7 @@ lint:
 	bin=$$(scripts/conda-install lint golangci-lint golangci-lint=2.12) && "$$bin/golangci-lint" run $(PACKAGES)
 	bin=$$(scripts/conda-install shellcheck shellcheck shellcheck) && "$$bin/shellcheck" scripts/* .ci/run
 
-postgres:
+setup:
 	@scripts/postgres-bin >/dev/null
 
 clean:

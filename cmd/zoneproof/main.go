@@ -41,7 +41,7 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
 	})
-	root.AddCommand()
+	root.AddCommand(initCommand(), devCommand(), onsaleCommand())
 	return root
 }
 
@@ -50,4 +50,10 @@ func setLogLevel(name string) error {
 		return fmt.Errorf("ZONEPROOF_LOG is %q: use debug, info, warn or error", name)
 	}
 	return nil
+}
+
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
 }

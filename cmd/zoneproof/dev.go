@@ -1,0 +1,140 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/dev"
+	"zoneproof/internal/postgres"
+)
+
+func devCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster on this machine, and break it",
+		Long:  "Run a whole cluster on this machine, as real processes on loopback in zones a, b and c, and break it.\n\n" + targetHelp,
+		Example: `  zoneproof dev up   --dir /tmp/cluster --detach
+  zoneproof dev kill --dir /tmp/cluster zone:a
+  zoneproof dev down --dir /tmp/cluster`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devStatusCommand(), devDownCommand())
+	cmd.AddCommand(devFaultCommands()...)
+	return cmd
+}
+
+// inFolder gives a command the --dir flag, and has it run on that folder.
+func inFolder(cmd *cobra.Command, run func(dir string, args []string) error) *cobra.Command {
+	dir := cmd.Flags().String("dir", "", "the cluster's `folder` (required)")
+	requireFlags(cmd, "dir")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if *dir == "" {
+			return errors.New("--dir is empty: name the cluster's folder")
+		}
+		return run(*dir, args)
+	}
+	return cmd
+}
+
+// onCluster has a command run on the existing cluster in --dir.
+func onCluster(cmd *cobra.Command, run func(c *dev.Cluster, args []string) error) *cobra.Command {
+	return inFolder(cmd, func(dir string, args []string) error {
+		c, err := dev.Open(dir)
+		if err != nil {
+			return err
+		}
+		return run(c, args)
+	})
+}
+
+func devUpCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Start a cluster, or restart one with its data",
+		Long: `Start a cluster, and print its URLs once every shard has a primary and two caught-up replicas.
+
+On an existing folder, restart that cluster with its data. Flags that are left out keep their last values.`,
+		Example: "  zoneproof dev up --dir /tmp/cluster --shards 8 --rtt 1ms --detach",
+		Args:    cobra.NoArgs,
+	}
+	options, flags := dev.DefaultOptions(), cmd.Flags()
+	flags.IntVar(&options.Shards, "shards", options.Shards, "number of shards, each with three nodes")
+	flags.IntVar(&options.Routers, "routers", options.Routers, "number of routers, placed in the zones in turn")
+	flags.DurationVar(&options.RTT, "rtt", 0, "round trip between zones, such as 1ms")
+	flags.DurationVar(&options.Drills, "drills", options.Drills, "time between planned failovers; 0 turns them off")
+	flags.BoolVar(&options.Direct, "direct", false, "put no proxy between the processes; refuses --rtt, cut and slow")
+	settingsFlag(cmd, &options.Settings)
+	detach := flags.Bool("detach", false, "return once the cluster is ready, and leave it running")
+
+	return inFolder(cmd, func(dir string, _ []string) error {
+		if c, err := dev.Open(dir); err == nil {
+			options = options.Over(c.Options(), flags.Changed)
+		}
+		if err := options.Validate(); err != nil {
+			return err
+		}
+		if _, err := postgres.FindBin(); err != nil {
+			return err
+		}
+		announce := func(c *dev.Cluster, notReady error) {
+			if notReady != nil {
+				cmd.PrintErrln(notReady)
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), strings.Join(c.URLs(), "\n"))
+		}
+		if !*detach {
+			return dev.Up(cmd.Context(), dir, options, slog.Default(), announce)
+		}
+		if err := dev.Detach(cmd.Context(), dir, options, "dev", "supervise", "--dir", dir); err != nil {
+			return err
+		}
+		c, err := dev.Open(dir)
+		if err == nil {
+			announce(c, nil)
+		}
+		return err
+	})
+}
+
+func devSuperviseCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "supervise", Short: "The process that up --detach leaves running", Hidden: true, Args: cobra.NoArgs}
+	return inFolder(cmd, func(dir string, _ []string) error {
+		return dev.Supervise(cmd.Context(), dir, cmd.InOrStdin(), cmd.OutOrStdout(), slog.Default())
+	})
+}
+
+func devStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show every process and the routers' URLs, whatever is down",
+		Example: "  zoneproof dev status --dir /tmp/cluster --json",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return onCluster(cmd, func(c *dev.Cluster, _ []string) error {
+		status, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+		}
+		return status.Print(cmd.OutOrStdout())
+	})
+}
+
+func devDownCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "down",
+		Short:   "Stop every process, and keep the data",
+		Example: "  zoneproof dev down --dir /tmp/cluster",
+		Args:    cobra.NoArgs,
+	}
+	return onCluster(cmd, func(c *dev.Cluster, _ []string) error { return c.Down(cmd.Context()) })
+}

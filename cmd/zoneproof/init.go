@@ -1,0 +1,68 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/provision"
+)
+
+const nextSteps = `Wrote cluster %[1]s: %[2]d shards, %[3]d routers.
+
+1. Install zoneproof and PostgreSQL 18 on each machine.
+2. Move each folder in %[4]s to the machine that it is named for.
+   Keep no copy: a node's data folder holds the consent to start a shard empty.
+3. On each machine, keep one process running for each folder within:
+     zoneproof node   --config node-0%[7]s/config --data node-0%[7]s/data
+     zoneproof router --config router-0/config --data router-0/data
+4. Check the cluster with one of the URLs in %[5]s:
+     zoneproof status --url URL
+
+Keep %[6]s secret and off those machines: it signs every certificate.
+`
+
+func initCommand() *cobra.Command {
+	var (
+		fleet          provision.Fleet
+		dir, ownerName string
+	)
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Write the topology and credentials of a new cluster on real machines",
+		Long: `Write the topology and credentials of a new cluster on real machines.
+
+The result holds one folder for each machine. Nothing is contacted, and nothing is overwritten.`,
+		Example: `  zoneproof init --dir cluster --shards 8 \
+    --nodes a=10.0.1.1,10.0.1.2 --nodes b=10.0.2.1,10.0.2.2 --nodes c=10.0.3.1,10.0.3.2 \
+    --routers a=10.0.1.9 --routers b=10.0.2.9 --routers c=10.0.3.9`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			t, err := fleet.Topology()
+			if err != nil {
+				return err
+			}
+			owner, err := provision.NewOwner(ownerName)
+			if err != nil {
+				return err
+			}
+			if err := provision.Write(dir, t, owner, provision.OnMachine(dir)); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), nextSteps, t.Cluster, len(t.Shards), len(t.Routers), filepath.Join(dir, provision.MachinesDir),
+				filepath.Join(dir, provision.OwnerFile), filepath.Join(dir, provision.AuthorityDir), t.Zones[0])
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", "`folder` to write (required)")
+	flags.IntVar(&fleet.Shards, "shards", 0, "number of shards, fixed for the cluster's life (required)")
+	flags.StringArrayVar(&fleet.Nodes, "nodes", nil, "`ZONE=HOST,...`: the machines that share a zone's seats (required for three zones)")
+	flags.StringArrayVar(&fleet.Routers, "routers", nil, "`ZONE=HOST,...`: machines that each run a router (required)")
+	flags.IntVar(&fleet.NodePort, "node-port", 7400, "port of a machine's first node; further nodes take the next ports")
+	flags.IntVar(&fleet.RouterPort, "router-port", 6432, "port of a machine's first router")
+	flags.StringVar(&ownerName, "owner", provision.DefaultOwner, "`role` that owns the database")
+	requireFlags(cmd, "dir", "shards", "nodes", "routers")
+	return cmd
+}

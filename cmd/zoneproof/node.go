@@ -1,0 +1,44 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/config"
+)
+
+// asProcess gives a command the flags that nodes and routers share, and has it
+// run on the configuration that they name.
+func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) error) *cobra.Command {
+	var paths config.Paths
+	flags := cmd.Flags()
+	flags.StringVar(&paths.Config, "config", "", "`folder` of credentials and topology, written by init (required)")
+	flags.StringVar(&paths.Data, "data", "", "`folder` for all that the process keeps on disk (required)")
+	flags.StringVar(&paths.Listen, "listen", "", "`address` to listen on and dial from (default: the topology's port, on every interface)")
+	requireFlags(cmd, "config", "data")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(*cobra.Command, []string) error {
+		process, err := config.Open(kind, paths, slog.Default())
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(process), process.Close())
+	}
+	return cmd
+}
+
+// settingsFlag adds --pg-set. Values may hold commas, which rules out cobra's map flag.
+func settingsFlag(cmd *cobra.Command, settings *map[string]string) {
+	*settings = map[string]string{}
+	cmd.Flags().Func("pg-set", "PostgreSQL setting as `name=value`; may be repeated", func(setting string) error {
+		name, value, found := strings.Cut(setting, "=")
+		if !found || name == "" {
+			return errors.New("write name=value, such as shared_buffers=4GB")
+		}
+		(*settings)[name] = value
+		return nil
+	})
+}

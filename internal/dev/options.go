@@ -1,0 +1,73 @@
+// Package dev runs a whole cluster on one machine, as real processes on
+// loopback, and applies faults to it from outside: signals, held packets and
+// changed disks.
+package dev
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"zoneproof/internal/topology"
+)
+
+const (
+	maxRouters = 256
+	maxDelay   = time.Minute
+)
+
+// Options describe a cluster. Shards and Routers are fixed when it is created.
+type Options struct {
+	Shards  int `json:"shards"`
+	Routers int `json:"routers"`
+	// RTT is the round trip between zones.
+	RTT time.Duration `json:"rtt_ns"`
+	// Drills is the time between planned failovers, or 0 for none.
+	Drills time.Duration `json:"drills_ns"`
+	// Direct puts no proxy between the processes.
+	Direct bool `json:"direct"`
+	// Settings are PostgreSQL's, for every node.
+	Settings map[string]string `json:"settings,omitempty"`
+}
+
+// DefaultOptions are those of a plain "dev up".
+func DefaultOptions() Options { return Options{Shards: 4, Routers: 3, Drills: 30 * time.Second} }
+
+// Validate checks the options, and names the flag that is wrong.
+func (o Options) Validate() error {
+	switch {
+	case o.Shards < 1 || o.Shards > topology.MaxShards:
+		return fmt.Errorf("--shards is %d: use 1 to %d", o.Shards, topology.MaxShards)
+	case o.Routers < 1 || o.Routers > maxRouters:
+		return fmt.Errorf("--routers is %d: use 1 to %d", o.Routers, maxRouters)
+	case o.RTT < 0 || o.RTT > maxDelay:
+		return fmt.Errorf("--rtt is %s: use 0 to %s", o.RTT, maxDelay)
+	case o.Drills < 0:
+		return errors.New("--drills is negative: 0 turns them off")
+	case o.Direct && o.RTT > 0:
+		return errors.New("--rtt needs a proxy between the processes, and --direct removes it: use one or the other")
+	}
+	return nil
+}
+
+// Over returns the options of a restart: o's where given says that the flag of
+// that name was, and otherwise those of the last start.
+func (o Options) Over(last Options, given func(flag string) bool) Options {
+	merged := Options{
+		Shards:   either(given("shards"), o.Shards, last.Shards),
+		Routers:  either(given("routers"), o.Routers, last.Routers),
+		Drills:   either(given("drills"), o.Drills, last.Drills),
+		Settings: either(given("pg-set"), o.Settings, last.Settings),
+	}
+	// These exclude each other, so the one that is given displaces the other.
+	merged.RTT = either(given("rtt") || o.Direct, o.RTT, last.RTT)
+	merged.Direct = either(given("direct") || o.RTT > 0, o.Direct, last.Direct)
+	return merged
+}
+
+func either[T any](first bool, a, b T) T {
+	if first {
+		return a
+	}
+	return b
+}

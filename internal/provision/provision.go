@@ -1,0 +1,177 @@
+// Package provision writes all that a new cluster starts from: its topology,
+// its credentials, and the charters that let its empty disks form shards.
+package provision
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/config"
+	"zoneproof/internal/creds"
+	"zoneproof/internal/topology"
+)
+
+// AuthorityDir is the folder, within a cluster's, of the key that signs all others.
+const AuthorityDir = "authority"
+
+const parallelWrites = 16
+
+// Process is one node or router of a topology.
+type Process struct {
+	Name string
+	Kind config.Kind
+	Zone topology.Zone
+	// Index is a node's shard, or a router's number.
+	Index   int
+	Address string
+}
+
+// Processes lists a topology's nodes, by shard and then zone, and then its routers.
+func Processes(t *topology.Topology) []Process {
+	var all []Process
+	for i, shard := range t.Shards {
+		for zone := range topology.Zone(topology.Zones) {
+			all = append(all, Process{t.NodeName(i, zone), config.Node, zone, i, shard.Seats[zone].Address})
+		}
+	}
+	for i, router := range t.Routers {
+		all = append(all, Process{topology.RouterName(i), config.Router, router.Zone, i, router.Address})
+	}
+	return all
+}
+
+// Host is the machine that the process runs on.
+func (p Process) Host() string {
+	host, _, _ := net.SplitHostPort(p.Address) // the topology is valid
+	return host
+}
+
+// In is the process's folder within parent.
+func (p Process) In(parent string) Home {
+	return Home(filepath.Join(parent, strings.ReplaceAll(p.Name, ":", "-")))
+}
+
+// Home is the folder of one process.
+type Home string
+
+// Config is the folder for the process's --config.
+func (h Home) Config() string { return filepath.Join(string(h), "config") }
+
+// Data is the folder for the process's --data.
+func (h Home) Data() string { return filepath.Join(string(h), "data") }
+
+// NewTopology makes the first version of a new cluster's topology, with even
+// hash ranges. It calls seat for the address of each node.
+func NewTopology(zones [topology.Zones]string, shards int, seat func(shard int, zone topology.Zone) string, routers []topology.Router) (*topology.Topology, error) {
+	if shards < 1 || shards > topology.MaxShards {
+		return nil, fmt.Errorf("%d shards: a cluster has 1 to %d", shards, topology.MaxShards)
+	}
+	if len(routers) == 0 {
+		return nil, errors.New("a cluster needs at least one router")
+	}
+	t := &topology.Topology{
+		Format:  topology.Format,
+		Cluster: strings.ToLower(rand.Text()[:16]),
+		Version: 1,
+		Zones:   zones,
+		Shards:  make([]topology.Shard, shards),
+		Routers: routers,
+	}
+	for i := range t.Shards {
+		t.Shards[i].Start = topology.EvenStart(i, shards)
+		for zone := range topology.Zone(topology.Zones) {
+			t.Shards[i].Seats[zone] = topology.Seat{Address: seat(i, zone), Incarnation: 1}
+		}
+	}
+	return t, t.Validate()
+}
+
+// Write puts a new cluster into dir: its topology, its authority, its owner,
+// and a Home for each process. It overwrites nothing.
+func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Home) error {
+	processes := Processes(t)
+	paths := []string{filepath.Join(dir, topology.File), filepath.Join(dir, AuthorityDir), filepath.Join(dir, OwnerFile)}
+	for _, p := range processes {
+		paths = append(paths, string(home(p)))
+	}
+	if err := checkAbsent(paths); err != nil {
+		return err
+	}
+	verifier, err := owner.verifier()
+	if err != nil {
+		return err
+	}
+	authority, err := creds.NewAuthority(t.Cluster)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t)); err != nil {
+		return err
+	}
+	err = forEach(processes, func(p Process) error {
+		if err := writeHome(home(p), p, authority); err != nil || p.Kind != config.Node {
+			return err
+		}
+		return config.WriteCharter(home(p).Data(), owner.Name, verifier)
+	})
+	if err != nil {
+		return err
+	}
+	return Publish(dir, t, home)
+}
+
+// Publish writes a version of the topology into each process's configuration,
+// and lastly into dir.
+func Publish(dir string, t *topology.Topology, home func(Process) Home) error {
+	err := forEach(Processes(t), func(p Process) error {
+		return t.Write(filepath.Join(home(p).Config(), topology.File))
+	})
+	if err != nil {
+		return err
+	}
+	return t.Write(filepath.Join(dir, topology.File))
+}
+
+func checkAbsent(paths []string) error {
+	for _, path := range paths {
+		_, err := os.Lstat(path)
+		if err == nil {
+			return fmt.Errorf("%s exists, and is never overwritten: choose another folder, or remove this one", path)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeHome(home Home, p Process, authority *creds.Identity) error {
+	identity, err := authority.Issue(p.Name, p.Host())
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(string(home), 0o755); err != nil {
+		return err
+	}
+	return errors.Join(identity.Save(home.Config()), os.Mkdir(home.Data(), 0o700))
+}
+
+func forEach(processes []Process, write func(Process) error) error {
+	var group errgroup.Group
+	group.SetLimit(parallelWrites)
+	for _, p := range processes {
+		group.Go(func() error { return write(p) })
+	}
+	return group.Wait()
+}
