@@ -70,22 +70,20 @@ func (c *Cluster) summarize(out *strings.Builder) {
 }
 
 func writeRows(out *strings.Builder, shards []Shard) {
-	header := "\nSHARD\tSTATE\tEPOCH\tBUFFERED"
-	for _, seat := range shards[0].Seats {
-		header += "\tZONE " + seat.Zone
-	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	// A strings.Builder never fails.
-	_, _ = fmt.Fprintln(table, header)
+	fmt.Fprint(table, "\nSHARD\tSTATE\tEPOCH\tBUFFERED")
+	for _, seat := range shards[0].Seats {
+		fmt.Fprint(table, "\tZONE ", seat.Zone)
+	}
 	for _, shard := range shards {
-		row := fmt.Sprintf("%d\t%s\t%d\t%d", shard.Shard, shard.State, shard.Epoch, shard.Buffered)
+		fmt.Fprintf(table, "\n%d\t%s\t%d\t%d", shard.Shard, shard.State, shard.Epoch, shard.Buffered)
 		for _, seat := range shard.Seats {
-			row += "\t" + string(seat.Role)
+			fmt.Fprint(table, "\t", seat.Role)
 			if seat.Role == wire.Replica && !seat.CaughtUp {
-				row += " (behind)"
+				fmt.Fprint(table, " (behind)")
 			}
 		}
-		_, _ = fmt.Fprintln(table, row)
 	}
-	_ = table.Flush()
+	fmt.Fprintln(table)
+	_ = table.Flush() // a strings.Builder never fails
 }

@@ -77,9 +77,11 @@ func (f *Fleet) watchContact(ctx context.Context) {
 	pinged, quiet := probes{}, 0
 	for sleep(ctx, contactInterval, nil) {
 		busy, answered := f.contact.heard.Swap(false), pinged.answered()
+		if answered != nil || (busy && quiet >= widenChecks) {
+			clear(pinged)
+		}
 		if busy || answered != nil {
 			quiet = 0
-			clear(pinged)
 			f.regainContact()
 		} else if quiet++; quiet == cutOffChecks {
 			clear(pinged)

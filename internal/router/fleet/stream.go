@@ -19,7 +19,8 @@ var (
 	// before its outcome came. If it was a Commit, Resolve may find its fate.
 	ErrLost = errors.New("the request's outcome was lost")
 
-	errOver = errors.New("the transaction is over")
+	errOver      = errors.New("the transaction is over")
+	errAbandoned = errors.New("the transaction was abandoned")
 )
 
 // minPatience lets a request that is at its deadline take a free backend.
@@ -69,9 +70,9 @@ func (s *Stream) Send(r *wire.Request) error {
 			r.Open.Patience = left
 		}
 	}
-	if r.End == wire.Commit && !s.OnReplica() {
+	tagged := r.End == wire.Commit && !s.OnReplica()
+	if tagged {
 		_, _ = rand.Read(r.Tag[:]) // it never fails
-		s.commit = wire.Resolve{Tag: r.Tag, Since: wal.LSN(s.link.shard.durable.Load())}
 	}
 	s.owed = 0
 
@@ -83,6 +84,9 @@ func (s *Stream) Send(r *wire.Request) error {
 	}
 	if s.over != nil {
 		return fmt.Errorf("%w to %s: %w", ErrNotSent, l.name, s.over)
+	}
+	if tagged {
+		s.commit = wire.Resolve{Tag: r.Tag, Since: wal.LSN(l.shard.durable.Load())}
 	}
 	s.outstanding, s.last, r.Stream = true, r.End != wire.Stay, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
@@ -201,7 +205,7 @@ func (s *Stream) Close() {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
 	if s.id != 0 && s.over == nil {
-		s.abandon(errOver)
+		s.abandon(errAbandoned)
 	}
 }
 
@@ -212,6 +216,10 @@ func (s *Stream) Resolve(ctx context.Context, t *Ticket) wire.Answer {
 	// A replica writes nothing, and neither does a transaction never told to commit.
 	if s.commit.Tag == (wire.Tag{}) {
 		return wire.Answer{Fate: wire.NotApplied}
+	}
+	// While the request may still be running, a missing tag proves nothing.
+	if over := s.Err(); over == nil || errors.Is(over, errAbandoned) {
+		return wire.Answer{Fate: wire.Unknown}
 	}
 	ctx, cancel := t.doubt(ctx)
 	defer cancel()

@@ -71,11 +71,9 @@ type server struct {
 	large   *semaphore.Weighted
 
 	connections atomic.Int64
-
-	mu       sync.Mutex
-	clients  int
-	stopping bool
-	sessions sync.WaitGroup
+	clients     atomic.Int64
+	// Each session holds closing for reading, and Serve takes it to wait for them.
+	closing sync.RWMutex
 }
 
 // Serve runs a session for each client, until ctx ends. It then refuses new
@@ -96,10 +94,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 	accepting, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() {
-		s.mu.Lock()
-		s.stopping = true
-		s.mu.Unlock()
-		s.sessions.Wait()
+		s.closing.Lock()
 		stop()
 	})
 	link.Accept(accepting, listener, s.Log, func(conn net.Conn) { s.serve(ctx, conn) })
@@ -149,7 +144,7 @@ func (s *server) greet(ctx context.Context, client *Client) (contact context.Con
 	if err != nil {
 		return nil, err
 	}
-	return s.enter(client)
+	return s.enter(ctx, client)
 }
 
 func (s *server) handshake(ctx context.Context, client *Client) error {
@@ -161,10 +156,7 @@ func (s *server) handshake(ctx context.Context, client *Client) error {
 		return err
 	}
 	// A client that can't be served is told before it spends time on SCRAM.
-	s.mu.Lock()
-	_, err = s.admissible(client)
-	s.mu.Unlock()
-	if err != nil {
+	if _, err := s.admissible(ctx, client, s.clients.Load()+1); err != nil {
 		return err
 	}
 	known := s.Cluster.LatestCatalog(ctx)
@@ -182,40 +174,42 @@ func (s *server) handshake(ctx context.Context, client *Client) error {
 
 const hintAnotherRouter = "Use another router."
 
-func (s *server) admissible(client *Client) (contact context.Context, err error) {
+var (
+	errFull     = fatal("53300", "this router has too many clients already", hintAnotherRouter)
+	errStopping = fatal("57P03", "this router is stopping", hintAnotherRouter)
+)
+
+// admissible says whether there is a place for a client that would be the nth.
+func (s *server) admissible(ctx context.Context, client *Client, nth int64) (contact context.Context, err error) {
 	contact, limit := s.Cluster.Contact(), s.MaxClients
 	if client.AdminOnly {
 		contact, limit = context.Background(), limit+adminReserve
 	}
 	switch {
-	case s.stopping:
-		return nil, fatal("57P03", "this router is stopping", hintAnotherRouter)
+	case ctx.Err() != nil:
+		return nil, errStopping
 	case contact.Err() != nil:
 		return nil, fatal("57P03", "this router is cut off from the other zones",
 			hintAnotherRouter+" The commands zoneproof status and zoneproof vouch still work through this one.")
-	case s.clients >= limit:
+	case nth > int64(limit):
 		return nil, errFull
 	}
 	return contact, nil
 }
 
-var errFull = fatal("53300", "this router has too many clients already", hintAnotherRouter)
-
-func (s *server) enter(client *Client) (contact context.Context, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if contact, err = s.admissible(client); err == nil {
-		s.clients++
-		s.sessions.Add(1)
+func (s *server) enter(ctx context.Context, client *Client) (contact context.Context, err error) {
+	if !s.closing.TryRLock() {
+		return nil, errStopping
+	}
+	if contact, err = s.admissible(ctx, client, s.clients.Add(1)); err != nil {
+		s.leave()
 	}
 	return contact, err
 }
 
 func (s *server) leave() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.clients--
-	s.sessions.Done()
+	s.clients.Add(-1)
+	s.closing.RUnlock()
 }
 
 func fatal(code, message, hint string) *pgconn.PgError {

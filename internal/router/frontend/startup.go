@@ -10,7 +10,7 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// AdminSetting, when on in the startup packet, asks for an admin-only session.
+// AdminSetting asks for an admin-only session, when on in the startup packet.
 const AdminSetting = "zoneproof.admin"
 
 const (
