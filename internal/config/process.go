@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -41,7 +43,9 @@ type Process struct {
 	Zone  topology.Zone
 	Index int
 
-	lock *os.File
+	lock       *os.File
+	exchanging atomic.Bool
+	exchanges  sync.WaitGroup
 }
 
 // Kind is the sort of process that credentials are for.
@@ -128,5 +132,6 @@ func lockDir(path string) (*os.File, error) {
 // Close stops listening and unlocks the data folder.
 func (p *Process) Close() error {
 	_ = p.Listener.Close() // whoever served it has usually closed it
+	p.exchanges.Wait()
 	return p.lock.Close()
 }

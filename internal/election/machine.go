@@ -65,7 +65,7 @@ type Machine struct {
 	age       int  // ticks in this phase
 	electable int  // ticks for which this seat could have campaigned
 	defeats   int
-	history   wal.History
+	history   wal.History // of the task's epoch
 	proof     Proof
 
 	task      Task
@@ -188,12 +188,18 @@ func (m *Machine) Settled(task Task, position wal.Position) {
 	m.advance()
 }
 
-// Flushed reports how far a Follow or Lead task has come.
-func (m *Machine) Flushed(task Task, position wal.Position) {
-	if task == m.task {
-		m.position = m.position.Max(position)
-		m.advance()
+// Flushed reports the end of a record that a Follow task is about to acknowledge,
+// or a Lead task to send. It says whether the task may: only then does the Mark
+// in Output cover it.
+func (m *Machine) Flushed(task Task, end wal.LSN) bool {
+	if task != m.task {
+		return false
 	}
+	if end != 0 {
+		m.position = m.position.Max(wal.Position{Epoch: m.history.EpochAt(end-1, task.Epoch), LSN: end})
+	}
+	m.advance()
+	return m.proven && task == m.task
 }
 
 // Promoted reports that a Lead task's PostgreSQL accepts writes.
@@ -255,7 +261,10 @@ func (m *Machine) Message() Message {
 func (m *Machine) view() Message {
 	view := Message{
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
-		Phase: m.phase, For: m.subject, History: m.history, Position: m.claim(),
+		Phase: m.phase, For: m.subject, Position: m.claim(),
+	}
+	if m.task.Kind == Lead {
+		view.History = m.history
 	}
 	if m.state.Epoch != m.saved.Epoch || m.state.Retired {
 		view.Phase, view.For = Saving, Nobody
@@ -279,7 +288,7 @@ func (m *Machine) view() Message {
 }
 
 func (m *Machine) enter(phase Phase, subject Seat) {
-	m.phase, m.subject, m.age, m.electable, m.history = phase, subject, 0, 0, nil
+	m.phase, m.subject, m.age, m.electable = phase, subject, 0, 0
 }
 
 // advance runs after every input.

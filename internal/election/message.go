@@ -112,6 +112,11 @@ type Mark struct {
 	Position    wal.Position
 }
 
+// Raise returns the mark that covers both m and next.
+func (m Mark) Raise(next Mark) Mark {
+	return Mark{Incarnation: next.Incarnation, Epoch: max(m.Epoch, next.Epoch), Position: m.Position.Max(next.Position)}
+}
+
 // Task is what the seat's PostgreSQL should be doing. The driver runs one task
 // at a time, and starts the next only when the last has wholly stopped.
 type Task struct {

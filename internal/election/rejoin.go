@@ -19,7 +19,10 @@ func (m *Machine) direct() {
 
 func (m *Machine) start(task Task) {
 	task.ID = m.task.ID + 1
-	m.task, m.settled = task, false
+	m.task, m.settled, m.history = task, false, nil
+	if task.Kind == Follow {
+		m.history = m.peers[task.Leader].last.History
+	}
 }
 
 func (m *Machine) wanted() Task {

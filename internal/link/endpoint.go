@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -133,6 +134,21 @@ func CloseWith(ctx context.Context, c interface{ Close() error }) func() {
 		stop()
 		_ = c.Close()
 	}
+}
+
+// Splice copies both ways until either connection or ctx ends, and closes both.
+func Splice(ctx context.Context, a, b net.Conn) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	var directions sync.WaitGroup
+	for _, ends := range [][2]net.Conn{{a, b}, {b, a}} {
+		directions.Go(func() {
+			defer CloseWith(ctx, ends[1])()
+			_, _ = io.Copy(ends[0], ends[1]) // each end's owner learns of a failure by the close
+			hangUp()
+		})
+	}
+	directions.Wait()
 }
 
 // abrupt closes without TLS's goodbye, which would block for seconds on a peer

@@ -34,9 +34,10 @@ func PrepareBarriers(ctx context.Context, conn *pgconn.PgConn) (*Barriers, error
 	return &Barriers{conn: conn, statement: statement}, nil
 }
 
-// Measure is a Config.Measure.
-func (b *Barriers) Measure(ctx context.Context) (wal.LSN, bool, error) {
-	result := b.conn.ExecStatement(ctx, b.statement, nil, nil, []int16{1}).Read()
+// Measure is a gate's Measure. To interrupt it, close the session's socket,
+// which costs less than watching a context in every round.
+func (b *Barriers) Measure() (wal.LSN, bool, error) {
+	result := b.conn.ExecStatement(context.Background(), b.statement, nil, nil, []int16{1}).Read()
 	if result.Err != nil {
 		return 0, false, fmt.Errorf("write a barrier: %w", result.Err)
 	}

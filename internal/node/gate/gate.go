@@ -11,15 +11,8 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// Config connects a gate to its PostgreSQL and its replicas.
-type Config struct {
-	// Measure returns a Round's Reach and Barrier, once the WAL is flushed here.
-	Measure func(ctx context.Context) (reach wal.LSN, barrier bool, err error)
-	// Probe asks the replicas to confirm the epoch. It must not block.
-	Probe func(round uint64)
-	// Pause is the time to leave before the next round.
-	Pause func() time.Duration
-}
+// Measure returns a Round's Reach and Barrier, once that much is flushed here.
+type Measure func() (reach wal.LSN, barrier bool, err error)
 
 type waiter struct {
 	round   uint64
@@ -28,8 +21,9 @@ type waiter struct {
 
 // Gate belongs to one epoch and one run of PostgreSQL.
 type Gate struct {
-	config Config
-	wake   chan struct{}
+	probe func(round uint64)
+	pause func() time.Duration
+	wake  chan struct{}
 
 	// releasing is held while waiters are called, which keeps them in order.
 	releasing sync.Mutex
@@ -43,8 +37,12 @@ type Gate struct {
 	ended     bool
 }
 
-// New makes a gate, through which nothing passes until Run.
-func New(config Config) *Gate { return &Gate{config: config, wake: make(chan struct{}, 1)} }
+// New makes a gate, through which nothing passes until Run. Probe asks the
+// replicas to confirm the epoch, and must not block. Pause gives the time to
+// leave between rounds.
+func New(probe func(round uint64), pause func() time.Duration) *Gate {
+	return &Gate{probe: probe, pause: pause, wake: make(chan struct{}, 1)}
+}
 
 // Pass implements duty.Primary.
 func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
@@ -65,7 +63,7 @@ func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
 
 // Run makes rounds while there are waiters. When ctx ends or PostgreSQL fails,
 // it fails every waiter, and all that come later.
-func (g *Gate) Run(ctx context.Context) error {
+func (g *Gate) Run(ctx context.Context, measure Measure) error {
 	defer g.update(func() { g.ended = true })
 	for {
 		select {
@@ -80,17 +78,17 @@ func (g *Gate) Run(ctx context.Context) error {
 		g.mu.Unlock()
 
 		var err error
-		if round.Reach, round.Barrier, err = g.config.Measure(ctx); err != nil {
+		if round.Reach, round.Barrier, err = measure(); err != nil {
 			return err
 		}
 		if !round.Barrier {
-			g.config.Probe(round.Number)
+			g.probe(round.Number)
 		}
 		g.update(func() {
 			g.measuring = false
 			g.ledger.Add(round)
 		})
-		time.Sleep(g.config.Pause())
+		time.Sleep(g.pause())
 	}
 }
 

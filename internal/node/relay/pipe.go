@@ -1,0 +1,141 @@
+// Package relay carries WAL from a primary's PostgreSQL to a replica's, and the
+// replica's acknowledgements back. Neither PostgreSQL can reach the other in any
+// other way, so to stop a relay is to fence.
+//
+// Its connection carries PostgreSQL's replication protocol unchanged, with two
+// messages of the relay's own mixed in: probes and acks.
+//
+// Two orders matter (rule 10). A sender reports a record before it sends the
+// record's last byte, and a receiver reports one before it acknowledges it.
+package relay
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+
+	"zoneproof/internal/wal"
+)
+
+// Message types. PostgreSQL uses only letters and digits.
+const (
+	typeProbe    = '?' // a round's number
+	typeAck      = '!' // a gate.Ack
+	typeCopyData = 'd'
+	typeCopyBoth = 'W'
+	typeError    = 'E'
+)
+
+// The first byte of a CopyData message.
+const (
+	copyWAL       = 'w'
+	copyKeepalive = 'k'
+	copyStatus    = 'r'
+)
+
+const (
+	headerBytes = 5
+	// A walsender sends 128 kB at a time; a history file grows by a line for each epoch.
+	maxMessageBytes = 64 << 20
+	bufferBytes     = 32 << 10
+)
+
+var order = binary.BigEndian
+
+// message is a whole message, header included. It is valid until the next read.
+type message []byte
+
+func newMessage(kind byte, values ...uint64) message {
+	m := order.AppendUint32([]byte{kind}, uint32(4+8*len(values)))
+	for _, value := range values {
+		m = order.AppendUint64(m, value)
+	}
+	return m
+}
+
+// is says that the message has a type, and a body of at least some size.
+func (m message) is(kind byte, size int) bool { return m[0] == kind && len(m) >= headerBytes+size }
+
+func (m message) isCopy(kind byte, size int) bool {
+	return m.is(typeCopyData, size) && m[headerBytes] == kind
+}
+
+func (m message) uint64At(offset int) uint64 { return order.Uint64(m[headerBytes+offset:]) }
+
+// saysGone recognises a walsender's error for a segment that has been removed.
+func (m message) saysGone() bool {
+	return m[0] == typeError && bytes.Contains(m, []byte("\x00C58P01\x00"))
+}
+
+// pipe is one connection. One goroutine reads it, and any may write.
+type pipe struct {
+	net.Conn
+	reader  *bufio.Reader
+	buffer  []byte
+	writing sync.Mutex
+}
+
+func newPipe(conn net.Conn) *pipe {
+	return &pipe{Conn: conn, reader: bufio.NewReaderSize(conn, bufferBytes)}
+}
+
+func (p *pipe) read() (message, error) { return p.readAfter(1) }
+
+// readStartup reads the one message that has no type.
+func (p *pipe) readStartup() (message, error) { return p.readAfter(0) }
+
+func (p *pipe) readAfter(typeBytes int) (message, error) {
+	header, err := p.reader.Peek(typeBytes + 4)
+	if err != nil {
+		return nil, err
+	}
+	length := int(order.Uint32(header[typeBytes:]))
+	if length < 4 || length > maxMessageBytes {
+		return nil, fmt.Errorf("a replication message of %d bytes", length)
+	}
+	p.buffer = slices.Grow(p.buffer[:0], typeBytes+length)[:typeBytes+length]
+	_, err = io.ReadFull(p.reader, p.buffer)
+	return p.buffer, err
+}
+
+func (p *pipe) write(m message) error {
+	p.writing.Lock()
+	defer p.writing.Unlock()
+	_, err := p.Write(m)
+	return err
+}
+
+// tracker finds the ends of records in what a walsender sends.
+type tracker struct{ scanner *wal.Scanner }
+
+// take returns the end of the last record that a message completes, or zero.
+// It calls each, if not nil, with every such end.
+func (t *tracker) take(m message, each func(wal.LSN)) (last wal.LSN, err error) {
+	const startAt, dataAt = 1, 25
+	if m[0] == typeCopyBoth {
+		t.scanner = nil // each timeline is streamed from the start of a segment
+	}
+	if !m.isCopy(copyWAL, dataAt) {
+		return 0, nil
+	}
+	start := wal.LSN(m.uint64At(startAt))
+	if t.scanner == nil {
+		if t.scanner, err = wal.NewScanner(start); err != nil {
+			return 0, err
+		}
+	}
+	if start != t.scanner.At() {
+		return 0, fmt.Errorf("WAL jumps from %s to %s", t.scanner.At(), start)
+	}
+	err = t.scanner.Feed(m[headerBytes+dataAt:], func(record *wal.Record) {
+		if last = record.End; each != nil {
+			each(last)
+		}
+	})
+	return last, err
+}

@@ -1,0 +1,154 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/wal"
+)
+
+var (
+	// ErrGone says that the primary no longer keeps the WAL that the replica needs.
+	ErrGone = errors.New("the primary has removed the WAL that this copy needs")
+	// ErrRestarted says that the walreceiver left. PostgreSQL starts another.
+	ErrRestarted = errors.New("the walreceiver closed its connection")
+	// ErrLingering says that the walreceiver didn't exit, and may yet write WAL.
+	ErrLingering = errors.New("the walreceiver did not exit")
+)
+
+// exitPatience is for the walreceiver's last flush.
+const exitPatience = 500 * time.Millisecond
+
+// Receiver is the replica's end of one relay.
+type Receiver struct {
+	// Flushed is told the end of the last complete record on disk, before it is
+	// acknowledged. If it returns false, nothing is acknowledged or confirmed.
+	Flushed func(end wal.LSN) bool
+
+	remote *pipe
+
+	mu        sync.Mutex
+	unflushed []wal.LSN // ends of records, in order
+	flushed   wal.LSN
+	probe     uint64
+	solicited bool // the walsender waits for a status message
+}
+
+// Run relays until either connection or ctx ends. Unless its error is
+// ErrLingering, the walreceiver has then flushed what it got and gone (rule 5).
+func (r *Receiver) Run(ctx context.Context, primary net.Conn, walreceiver *net.UnixConn) error {
+	group, ctx := errgroup.WithContext(ctx)
+	defer link.CloseWith(ctx, primary)()
+	defer func() { _ = walreceiver.Close() }()
+	r.remote = newPipe(primary)
+	local := newPipe(walreceiver)
+	group.Go(func() error {
+		<-ctx.Done()
+		return errors.Join(walreceiver.CloseWrite(), walreceiver.SetDeadline(time.Now().Add(exitPatience)))
+	})
+	group.Go(func() error { return r.takeWAL(local) })
+	group.Go(func() error { return r.takeStatus(local) })
+	err := group.Wait()
+	if _, drainErr := io.Copy(io.Discard, walreceiver); isTimeout(drainErr) {
+		return ErrLingering
+	}
+	return err
+}
+
+func isTimeout(err error) bool {
+	netErr, ok := errors.AsType[net.Error](err)
+	return ok && netErr.Timeout()
+}
+
+func (r *Receiver) takeWAL(local *pipe) error {
+	var records tracker
+	for {
+		m, err := r.remote.read()
+		switch {
+		case err != nil:
+			return fmt.Errorf("read from the primary: %w", err)
+		case m.saysGone():
+			return ErrGone
+		case m.is(typeProbe, 8):
+			err = r.acknowledge(0, m.uint64At(0))
+		default:
+			if err = r.note(&records, m); err == nil && local.write(m) != nil {
+				err = ErrRestarted
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Receiver) note(records *tracker, m message) error {
+	const replyAt = 17
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m[0] == typeCopyBoth {
+		r.unflushed = r.unflushed[:0]
+	}
+	r.solicited = r.solicited || (m.isCopy(copyKeepalive, replyAt+1) && m[headerBytes+replyAt] != 0)
+	_, err := records.take(m, func(end wal.LSN) { r.unflushed = append(r.unflushed, end) })
+	return err
+}
+
+func (r *Receiver) takeStatus(local *pipe) error {
+	const flushedAt, statusBytes = 9, 34
+	startup, err := local.readStartup()
+	if err != nil {
+		return errors.Join(ErrRestarted, err)
+	}
+	err = r.remote.write(startup)
+	for err == nil {
+		var m message
+		if m, err = local.read(); err != nil {
+			return errors.Join(ErrRestarted, err)
+		}
+		if m.isCopy(copyStatus, statusBytes) {
+			err = r.acknowledge(wal.LSN(m.uint64At(flushedAt)), 0)
+			// A walsender needs a status only to shut down, and each one wakes it.
+			if !r.takeSolicitation() {
+				continue
+			}
+		}
+		err = errors.Join(err, r.remote.write(m))
+	}
+	return err
+}
+
+func (r *Receiver) takeSolicitation() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	solicited := r.solicited
+	r.solicited = false
+	return solicited
+}
+
+// acknowledge takes a flush report or a probe, and sends an ack if it is news.
+// A flush may end inside a record, which doesn't count until it is whole.
+func (r *Receiver) acknowledge(flush wal.LSN, probe uint64) error {
+	r.mu.Lock()
+	whole, _ := slices.BinarySearch(r.unflushed, flush+1)
+	if whole > 0 {
+		r.flushed = max(r.flushed, r.unflushed[whole-1])
+		r.unflushed = slices.Delete(r.unflushed, 0, whole)
+	}
+	r.probe = max(r.probe, probe)
+	flushed, probed := r.flushed, r.probe
+	r.mu.Unlock()
+	if (whole == 0 && probe == 0) || !r.Flushed(flushed) {
+		return nil
+	}
+	return r.remote.write(newMessage(typeAck, uint64(flushed), probed))
+}

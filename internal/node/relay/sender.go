@@ -1,0 +1,109 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/wal"
+)
+
+// Sender is the primary's end of one relay.
+type Sender struct {
+	// Sending is told of a record before the replica can have all of it. If it
+	// returns false, the relay ends instead.
+	Sending func(end wal.LSN) bool
+	// Acknowledged gets each ack.
+	Acknowledged func(gate.Ack)
+
+	probe atomic.Uint64
+	wake  chan struct{}
+}
+
+// NewSender makes a sender. Set its functions before Run.
+func NewSender() *Sender { return &Sender{wake: make(chan struct{}, 1)} }
+
+// Probe asks the replica to confirm the epoch. It never blocks.
+func (s *Sender) Probe(round uint64) {
+	s.probe.Store(round)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run relays until either connection or ctx ends, and closes both. The replica
+// gets all that PostgreSQL sent before it closed its end.
+func (s *Sender) Run(ctx context.Context, replica, postgres net.Conn) error {
+	group, ctx := errgroup.WithContext(ctx)
+	defer link.CloseWith(ctx, replica)()
+	defer link.CloseWith(ctx, postgres)()
+	remote, local := newPipe(replica), newPipe(postgres)
+	startup, err := remote.readStartup()
+	if err == nil {
+		err = local.write(startup)
+	}
+	if err != nil {
+		return err
+	}
+	group.Go(func() error { return s.sendWAL(local, remote) })
+	group.Go(func() error { return s.takeAcks(remote, local) })
+	group.Go(func() error { return s.sendProbes(ctx, remote) })
+	return group.Wait()
+}
+
+func (s *Sender) sendWAL(local, remote *pipe) error {
+	var records tracker
+	for {
+		m, err := local.read()
+		if err != nil {
+			return fmt.Errorf("read from the walsender: %w", err)
+		}
+		end, err := records.take(m, nil)
+		if err != nil {
+			return err
+		}
+		if end != 0 && !s.Sending(end) {
+			return errors.New("the epoch is over")
+		}
+		if err := remote.write(m); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Sender) takeAcks(remote, local *pipe) error {
+	for {
+		m, err := remote.read()
+		switch {
+		case err != nil:
+			return fmt.Errorf("read from the replica: %w", err)
+		case m.is(typeAck, 16):
+			s.Acknowledged(gate.Ack{Flushed: wal.LSN(m.uint64At(0)), Probe: m.uint64At(8)})
+		default:
+			// A walsender that has gone is sendWAL's to report, after its last words.
+			if err := local.write(m); errors.Is(err, net.ErrClosed) {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Sender) sendProbes(ctx context.Context, remote *pipe) error {
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := remote.write(newMessage(typeProbe, s.probe.Load())); err != nil {
+			return err
+		}
+	}
+}

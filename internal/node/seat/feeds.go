@@ -1,0 +1,98 @@
+package seat
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+
+	"zoneproof/internal/election"
+	"zoneproof/internal/link"
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/node/relay"
+	"zoneproof/internal/wal"
+)
+
+// offer opens a peer's connection to a primary, which refuses it by closing.
+type offer struct {
+	Epoch       wal.Epoch
+	Incarnation uint32
+}
+
+// feed is the relay to one replica.
+type feed struct {
+	*relay.Sender
+	incarnation uint32
+	cancel      context.CancelFunc
+}
+
+// dropMoved stops feeding seats that have moved (rule 11).
+func (p *primary) dropMoved(incarnations [election.Seats]uint32) {
+	for i := range p.feeds {
+		if f := p.feeds[i].Load(); f != nil && f.incarnation < incarnations[i] {
+			f.cancel()
+		}
+	}
+}
+
+// admit reads a peer's offer, and connects it to this primary's PostgreSQL. It
+// calls admitted under mu, if the offer is for the epoch that this seat leads.
+func (s *Seat) admit(ctx context.Context, conn net.Conn, name string, admitted func(*primary, election.Seat, offer)) (net.Conn, error) {
+	peer, err := s.peerNamed(name)
+	if err != nil {
+		return nil, err
+	}
+	var asked offer
+	if err := binary.Read(conn, binary.BigEndian, &asked); err != nil {
+		return nil, err
+	}
+	// A peer names an epoch only after its promotion. So if the seat leads it
+	// after this, it was that epoch's run of PostgreSQL that answered.
+	local, err := s.postgres.Dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.primary == nil || s.primary.epoch != asked.Epoch || asked.Incarnation != s.output.State.Incarnations[peer] {
+		return nil, errors.Join(fmt.Errorf("not leading epoch %d for incarnation %d", asked.Epoch, asked.Incarnation), local.Close())
+	}
+	admitted(s.primary, peer, asked)
+	return local, nil
+}
+
+// ServeReplica is the link.Handler for link.Replicate.
+func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) error {
+	f := &feed{Sender: relay.NewSender()}
+	var feeding context.Context
+	walsender, err := s.admit(ctx, conn, name, func(p *primary, peer election.Seat, asked offer) {
+		feeding, f.cancel = context.WithCancel(p.feeding)
+		f.incarnation = asked.Incarnation
+		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
+		f.Acknowledged = func(ack gate.Ack) {
+			if feeding.Err() == nil {
+				p.gate.Acknowledge(peer, ack)
+			}
+		}
+		if old := p.feeds[peer].Swap(f); old != nil {
+			old.cancel()
+		}
+	})
+	if err != nil {
+		return err
+	}
+	defer f.cancel()
+	return f.Run(feeding, conn, walsender)
+}
+
+// ServeTunnel is the link.Handler for link.Tunnel. The WAL in a copy raises no
+// mark here, since it counts for nothing until the relay has acknowledged it.
+func (s *Seat) ServeTunnel(ctx context.Context, conn net.Conn, name string) error {
+	var feeding context.Context
+	local, err := s.admit(ctx, conn, name, func(p *primary, _ election.Seat, _ offer) { feeding = p.feeding })
+	if err == nil {
+		link.Splice(feeding, conn, local)
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package seat
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"net"
+	"sync"
+
+	"zoneproof/internal/election"
+	"zoneproof/internal/link"
+	"zoneproof/internal/node/relay"
+	"zoneproof/internal/wal"
+)
+
+// follow takes the leader's WAL, and serves reads once it is fresh.
+func (s *Seat) follow(ctx context.Context, task election.Task) error {
+	if s.run == nil {
+		return errors.New("PostgreSQL is not running")
+	}
+	running := s.run
+	ctx, cancel := running.within(ctx)
+	r := newReplica(ctx, task.Epoch)
+	var polling sync.WaitGroup
+	polling.Go(func() { r.poll(ctx, running.Server, func() { s.change(func() {}) }) })
+	s.change(func() { s.replica = r })
+
+	err := s.takeWAL(ctx, task, func(end wal.LSN) bool { return s.flushed(task, end) })
+	cancel(nil)
+	s.change(func() { s.replica = nil })
+	polling.Wait()
+	if s.run != nil && running.ctx.Err() != nil {
+		return s.postgresExit()
+	}
+	return err
+}
+
+// takeWAL relays the leader's WAL until ctx ends or the connection fails. When it
+// returns, PostgreSQL's WAL is flushed and can't grow.
+func (s *Seat) takeWAL(ctx context.Context, task election.Task, flushed func(wal.LSN) bool) error {
+	for {
+		primary, err := s.dialLeader(ctx, task, link.Replicate)
+		if err != nil {
+			return err
+		}
+		var walreceiver *net.UnixConn
+		select {
+		case walreceiver = <-s.run.walreceivers:
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), primary.Close())
+		}
+		switch err = (&relay.Receiver{Flushed: flushed}).Run(ctx, primary, walreceiver); {
+		case errors.Is(err, relay.ErrLingering):
+			s.killPostgres()
+			return err
+		case errors.Is(err, relay.ErrGone):
+			return errors.Join(err, errNeedsCopy)
+		case !errors.Is(err, relay.ErrRestarted):
+			return err
+		}
+	}
+}
+
+// dialLeader reaches the task's leader, for the task's epoch only.
+func (s *Seat) dialLeader(ctx context.Context, task election.Task, purpose link.Purpose) (net.Conn, error) {
+	conn, err := s.dial(ctx, task.Leader, purpose)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	asked := offer{Epoch: task.Epoch, Incarnation: s.output.Mark.Incarnation}
+	s.mu.Unlock()
+	if err := binary.Write(conn, binary.BigEndian, asked); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}

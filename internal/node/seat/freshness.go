@@ -1,0 +1,179 @@
+package seat
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
+)
+
+// Rule 3's limits on a replica's staleness.
+const (
+	freshLimit    = time.Second
+	readableLimit = 4 * time.Second
+)
+
+const (
+	// Replay is polled often for a waiting read, and seldom for freshness alone.
+	hurriedPoll = 500 * time.Microsecond
+	relaxedPoll = 20 * time.Millisecond
+	// Replay that stands still this long may be held up by a reader.
+	blockedAfter = 100 * time.Millisecond
+	maxExpected  = 128
+)
+
+// instant is a time on two clocks. Go's own stands still while a machine is
+// suspended, the wall clock can be set back, and the boot clock may not notice
+// a paused virtual machine; so an age is the greater of the two.
+type instant struct{ boot, wall int64 }
+
+func now() instant {
+	var boot unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot); err != nil {
+		panic(err) // every Linux has this clock
+	}
+	return instant{boot: boot.Nano(), wall: time.Now().UnixNano()}
+}
+
+func (i instant) age() time.Duration {
+	n := now()
+	return time.Duration(max(n.boot-i.boot, n.wall-i.wall))
+}
+
+// expectation says that a copy which has replayed up to durable is fresh as of asked.
+type expectation struct {
+	asked   instant
+	durable wal.LSN
+}
+
+// replica implements duty.Replica for one Follow task.
+type replica struct {
+	epoch wal.Epoch
+	done  <-chan struct{}
+	wake  chan struct{}
+
+	mu       sync.Mutex
+	expected []expectation
+	freshAt  instant // zero until the first expectation is met
+	replayed wal.LSN
+	advanced chan struct{} // closed when replayed rises
+	waiting  int
+}
+
+func newReplica(ctx context.Context, epoch wal.Epoch) *replica {
+	return &replica{epoch: epoch, done: ctx.Done(), wake: make(chan struct{}, 1), advanced: make(chan struct{})}
+}
+
+func (r *replica) Done() <-chan struct{} { return r.done }
+
+func (r *replica) Readable() bool {
+	staleness, _ := r.staleness()
+	select {
+	case <-r.done:
+		return false
+	default:
+		return staleness < readableLimit
+	}
+}
+
+func (r *replica) staleness() (_ time.Duration, known bool) {
+	r.mu.Lock()
+	freshAt := r.freshAt
+	r.mu.Unlock()
+	if freshAt == (instant{}) {
+		return never, false
+	}
+	return freshAt.age(), true
+}
+
+func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting++
+	defer func() { r.waiting-- }()
+	var err error
+	for r.replayed < lsn && err == nil {
+		advanced := r.advanced
+		r.mu.Unlock()
+		signal(r.wake)
+		select {
+		case <-advanced:
+		case <-r.done:
+			err = duty.ErrEnded
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		r.mu.Lock()
+	}
+	return err
+}
+
+// expect takes the primary's answer to a question asked at some instant.
+func (r *replica) expect(asked instant, durable wal.LSN) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.expected) == maxExpected {
+		r.expected = r.expected[:maxExpected-1]
+	}
+	r.expected = append(r.expected, expectation{asked: asked, durable: durable})
+	if r.meet(); len(r.expected) > 0 {
+		signal(r.wake)
+	}
+}
+
+func (r *replica) meet() {
+	for len(r.expected) > 0 && r.expected[0].durable <= r.replayed {
+		r.freshAt, r.expected = r.expected[0].asked, slices.Delete(r.expected, 0, 1)
+	}
+}
+
+// poll asks PostgreSQL how far it has replayed, while anyone needs to know. It
+// calls becameFresh the first time that the copy is.
+func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh func()) {
+	if server.Ready(ctx) != nil {
+		return
+	}
+	announce := sync.OnceFunc(becameFresh)
+	for moved := time.Now(); ctx.Err() == nil; {
+		replayed, _ := server.Replayed(ctx) // a failed query shows as no progress
+		advanced, behind, awaited := r.record(replayed)
+		if _, known := r.staleness(); known {
+			announce()
+		}
+		var later <-chan time.Time
+		switch {
+		case advanced || !behind:
+			moved = time.Now()
+		case time.Since(moved) > blockedAfter:
+			moved, _ = time.Now(), server.UnblockReplay(ctx)
+		}
+		if awaited {
+			time.Sleep(hurriedPoll)
+			continue
+		} else if behind {
+			later = time.After(relaxedPoll)
+		}
+		select {
+		case <-later:
+		case <-r.wake:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (r *replica) record(replayed wal.LSN) (advanced, behind, awaited bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if advanced = replayed > r.replayed; advanced {
+		close(r.advanced)
+		r.replayed, r.advanced = replayed, make(chan struct{})
+		r.meet()
+	}
+	return advanced, len(r.expected) > 0, r.waiting > 0 && !advanced
+}

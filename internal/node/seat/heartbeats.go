@@ -1,0 +1,178 @@
+package seat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"zoneproof/internal/election"
+	"zoneproof/internal/link"
+	"zoneproof/internal/wal"
+)
+
+const (
+	kindHeartbeat link.Kind = 1
+	// A silent connection is replaced, since after a long partition TCP would
+	// take seconds to retransmit. The machine has suspected the peer long before.
+	redialAfter = 2 * time.Second
+	redialPause = 50 * time.Millisecond
+	// never is the lag of a seat that doesn't follow this one.
+	never = time.Duration(math.MaxInt64)
+)
+
+// heartbeat is an election message, and rule 3's question and answer: a replica
+// asks by sending any message, and the primary answers when it echoes it.
+type heartbeat struct {
+	election.Message
+	// Durable is an established primary's, taken after the echoed message came.
+	Durable wal.LSN
+	// Staleness is a proven replica's, or never.
+	Staleness time.Duration
+	Topology  uint64
+}
+
+// heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
+// hear, so it hears only the machines that its topology names.
+type heartbeats struct {
+	due       bool
+	listeners [election.Seats]*link.Conn
+	// sent remembers the last few seconds of this seat's messages.
+	sent [256]struct {
+		stamp election.Stamp
+		at    instant
+	}
+	heard [election.Seats]struct {
+		staleness time.Duration
+		at        time.Time
+	}
+}
+
+// replicas returns how far each peer of a primary may be behind it.
+func (h *heartbeats) replicas(self election.Seat) (lags [2]time.Duration) {
+	for i, peer := range self.Peers() {
+		if heard := h.heard[peer]; heard.staleness == never || heard.at.IsZero() {
+			lags[i] = never
+		} else {
+			lags[i] = max(heard.staleness, time.Since(heard.at))
+		}
+	}
+	return lags
+}
+
+func (s *Seat) sendHeartbeat() {
+	t, _ := s.process.Topology.Current()
+	h, beat := &s.heartbeats, heartbeat{Message: s.machine.Message(), Staleness: never, Topology: t.Version}
+	if s.primary != nil && s.primary.epoch == beat.Epoch {
+		beat.Durable = s.primary.Durable()
+	}
+	if s.replica != nil && s.replica.epoch == beat.Epoch && s.output.Proven {
+		beat.Staleness, _ = s.replica.staleness()
+	}
+	entry := &h.sent[beat.Stamp.Sequence%uint64(len(h.sent))]
+	entry.stamp, entry.at, h.due = beat.Stamp, now(), false
+	for _, conn := range h.listeners {
+		if conn != nil {
+			conn.Send(kindHeartbeat, &beat)
+		}
+	}
+}
+
+func (s *Seat) takeHeartbeat(beat *heartbeat) {
+	s.step(func(m *election.Machine) {
+		m.Receive(beat.Message)
+		h, echo := &s.heartbeats, beat.Echo[s.self]
+		h.heard[beat.From].staleness, h.heard[beat.From].at = never, time.Now()
+		if beat.Phase == election.Following && beat.For == s.self && beat.Epoch == s.output.State.Epoch {
+			h.heard[beat.From].staleness = beat.Staleness
+		}
+		asked := h.sent[echo.Sequence%uint64(len(h.sent))]
+		answers := beat.Phase == election.Leading && beat.Durable != 0 && echo.Run != 0 && asked.stamp == echo
+		if answers && s.replica != nil && s.replica.epoch == beat.Epoch {
+			s.replica.expect(asked.at, beat.Durable)
+		}
+	})
+}
+
+// ServeHeartbeats is the link.Handler for link.Heartbeats.
+func (s *Seat) ServeHeartbeats(_ context.Context, raw net.Conn, name string) error {
+	peer, err := s.peerNamed(name)
+	if err != nil {
+		return err
+	}
+	conn := link.New(raw)
+	defer func() { _ = conn.Close() }()
+	s.change(func() {
+		if old := s.heartbeats.listeners[peer]; old != nil {
+			_ = old.Close()
+		}
+		s.heartbeats.listeners[peer] = conn
+	})
+	_, err = conn.Receive() // a listener says nothing, so this waits for it to leave
+	return err
+}
+
+func (s *Seat) peerNamed(name string) (election.Seat, error) {
+	peer := election.Seat(slices.Index(s.names[:], name))
+	if peer == election.Nobody || peer == s.self {
+		return peer, fmt.Errorf("%s is not another seat of this shard", name)
+	}
+	return peer, nil
+}
+
+func (s *Seat) address(peer election.Seat) string {
+	t, _ := s.process.Topology.Current()
+	return t.Shards[s.process.Index].Seats[peer].Address
+}
+
+func (s *Seat) dial(ctx context.Context, peer election.Seat, purpose link.Purpose) (net.Conn, error) {
+	return s.process.Endpoint.Dial(ctx, s.address(peer), s.names[peer], purpose)
+}
+
+// listenTo takes a peer's heartbeats until ctx ends.
+func (s *Seat) listenTo(ctx context.Context, peer election.Seat) {
+	for {
+		connected, err := s.listen(ctx, peer)
+		if exited := errors.Is(err, syscall.ECONNREFUSED) || (connected && !errors.Is(err, os.ErrDeadlineExceeded)); exited {
+			s.step(func(m *election.Machine) { m.Disconnected(peer) })
+		}
+		if ctx.Err() != nil || (!connected && !sleep(ctx, redialPause)) {
+			return
+		}
+	}
+}
+
+func (s *Seat) listen(ctx context.Context, peer election.Seat) (connected bool, _ error) {
+	address := s.address(peer)
+	raw, err := s.dial(ctx, peer, link.Heartbeats)
+	if err != nil {
+		return false, err
+	}
+	conn := link.New(raw)
+	defer link.CloseWith(ctx, conn)()
+	for address == s.address(peer) {
+		if err := raw.SetReadDeadline(time.Now().Add(redialAfter)); err != nil {
+			return connected, err
+		}
+		frame, err := conn.Receive()
+		if err != nil {
+			return connected, err
+		}
+		var beat heartbeat
+		if err := frame.Decode(&beat); err != nil {
+			return false, err
+		}
+		if beat.From != peer {
+			return false, fmt.Errorf("%s speaks for another seat", s.names[peer])
+		}
+		connected = true
+		s.takeHeartbeat(&beat)
+		s.process.LearnTopology(ctx, beat.Topology, address, s.names[peer])
+	}
+	return connected, errors.New("the seat has moved")
+}

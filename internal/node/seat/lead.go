@@ -1,0 +1,123 @@
+package seat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/config"
+	"zoneproof/internal/election"
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
+)
+
+// promotePatience is how long a winner may take before it gives way. It doubles
+// with each failure, so that a long replay finishes in the end.
+const promotePatience = 3 * time.Second
+
+// lead promotes PostgreSQL and serves the epoch, until another begins, PostgreSQL
+// fails or stalls, or the shard is handed over.
+func (s *Seat) lead(ctx context.Context, task election.Task) error {
+	s.mu.Lock()
+	proof := s.machine.Proof()
+	s.mu.Unlock()
+	s.logProof(proof)
+	history, err := s.promote(ctx, task.Epoch, proof.Position)
+	if err != nil {
+		return err
+	}
+
+	feeding, stopFeeding := context.WithCancel(ctx)
+	defer stopFeeding()
+	serving, stopServing := s.run.within(ctx)
+	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
+	p.feeding, p.serving, p.giveWay = feeding, serving, stopServing
+	s.change(func() {
+		s.primary = p
+		s.machine.Promoted(task, history)
+	})
+	err = s.runGate(serving, p)
+	stopServing(err)
+	s.change(func() { s.primary = nil })
+
+	if handover, ok := errors.AsType[handoverError](context.Cause(serving)); ok {
+		return s.handOver(ctx, p, handover.successor)
+	}
+	return context.Cause(serving)
+}
+
+func (s *Seat) logProof(proof election.Proof) {
+	votes := make([]string, len(proof.Votes))
+	for i, vote := range proof.Votes {
+		votes[i] = fmt.Sprintf("%s at %s (proven: %t)", s.names[vote.Seat], vote.Position, vote.Proven)
+	}
+	s.log.Info("elected: no voter has WAL that this seat lacks", "epoch", proof.Epoch, "position", proof.Position, "votes", votes)
+}
+
+func (s *Seat) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) (_ wal.History, err error) {
+	if at == (wal.Position{}) {
+		if at, err = s.found(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.readyStandby(ctx, at); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, promotePatience<<s.failedPromotions)
+	defer cancel()
+	s.run.promoted = true
+	history, err := s.run.Promote(ctx, epoch, at)
+	if err != nil {
+		s.failedPromotions = min(s.failedPromotions+1, 12)
+		return nil, err
+	}
+	s.failedPromotions = 0
+	return history, s.revokeCharter()
+}
+
+// found creates the shard's first data. Only a seat with a charter can win an
+// election with none.
+func (s *Seat) found(ctx context.Context) (wal.Position, error) {
+	charter, err := config.ReadCharter(s.process.Data)
+	if err != nil {
+		return wal.Position{}, fmt.Errorf("found the shard: %w", err)
+	}
+	t, _ := s.process.Topology.Current()
+	err = s.postgres.Create(ctx, func(ctx context.Context, conn *pgconn.PgConn) error {
+		return schema.Install(ctx, conn, schema.Founding{Topology: t, Shard: s.process.Index, Owner: charter.Owner, Verifier: charter.Verifier})
+	})
+	if err != nil {
+		return wal.Position{}, err
+	}
+	return s.postgres.Position()
+}
+
+// runGate runs the gate until ctx ends. Its first round establishes the epoch (rule 7).
+func (s *Seat) runGate(ctx context.Context, p *primary) error {
+	connect := sync.OnceValues(func() (*gate.Barriers, error) {
+		conn, err := s.postgres.Connect(ctx, postgres.Superuser, nil)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Conn().Close() })
+		return gate.PrepareBarriers(ctx, conn)
+	})
+	p.gate.Pass(func(_ wal.LSN, err error) {
+		if err == nil {
+			s.change(func() { p.established, p.admitting = true, true })
+		}
+	})
+	return p.gate.Run(ctx, func() (wal.LSN, bool, error) {
+		barriers, err := connect()
+		if err != nil {
+			return 0, false, err
+		}
+		return barriers.Measure()
+	})
+}

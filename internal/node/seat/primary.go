@@ -1,0 +1,107 @@
+package seat
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/election"
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
+)
+
+const (
+	// lagLimit is 200 ms of lag, plus the two heartbeats that it takes to measure.
+	lagLimit = 200*time.Millisecond + 2*election.TickInterval
+	// maxThrottle slows writers without stopping them, so that a replica whose
+	// replay is stuck still acknowledges.
+	maxThrottle = 100 * time.Millisecond
+
+	// In ticks: how long the gate may pass nothing before new work is refused;
+	// how long PostgreSQL may take over one round before the node gives way; and
+	// how often an idle gate checks on it.
+	blockedTicks = 12
+	stalledTicks = 40
+	idleTicks    = 10
+)
+
+var errStalled = errors.New("PostgreSQL or its disk has stalled")
+
+// primary implements duty.Primary for one Lead task.
+type primary struct {
+	task   election.Task
+	epoch  wal.Epoch
+	wal    wal.Dir
+	server *postgres.Server
+	gate   *gate.Gate
+	// feeding outlasts serving in a handover, so that the last record gets out.
+	serving, feeding context.Context
+	giveWay          context.CancelCauseFunc
+
+	feeds    [election.Seats]atomic.Pointer[feed]
+	throttle atomic.Int64
+	handover sync.Mutex
+
+	// Guarded by Seat.mu.
+	established, admitting  bool
+	progress                gate.Progress
+	blocked, stalled, quiet int // ticks
+}
+
+func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server) *primary {
+	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server}
+	p.gate = gate.New(p.probe, func() time.Duration { return time.Duration(p.throttle.Load()) })
+	return p
+}
+
+func (p *primary) Epoch() wal.Epoch                  { return p.epoch }
+func (p *primary) Done() <-chan struct{}             { return p.serving.Done() }
+func (p *primary) Pass(release func(wal.LSN, error)) { p.gate.Pass(release) }
+func (p *primary) Durable() wal.LSN                  { return p.gate.Progress().Durable }
+
+func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string, yield func(wal.Message)) error {
+	return p.wal.Messages(ctx, p.epoch, from, to, prefix, yield)
+}
+
+func (p *primary) probe(round uint64) {
+	for i := range p.feeds {
+		if f := p.feeds[i].Load(); f != nil {
+			f.Probe(round)
+		}
+	}
+}
+
+// tick watches the gate and the replicas' lags. The caller holds Seat.mu.
+func (p *primary) tick(lags [2]time.Duration) {
+	was, is := p.progress, p.gate.Progress()
+	p.progress = is
+	count := func(ticks *int, still bool) {
+		if *ticks++; !still {
+			*ticks = 0
+		}
+	}
+	count(&p.blocked, is.Passed == was.Passed && is.Passed < was.Begun)
+	count(&p.stalled, is.Begun == was.Begun && is.Measuring)
+	count(&p.quiet, is.Begun == was.Begun && !is.Measuring && (is.Passed == is.Begun))
+
+	p.admitting = p.established && p.blocked < blockedTicks
+	switch {
+	case p.stalled >= stalledTicks:
+		p.giveWay(errStalled)
+	case p.quiet >= idleTicks:
+		p.gate.Pass(func(wal.LSN, error) {})
+	case p.blocked > 0 || !p.established:
+		p.probe(is.Begun) // for a replica that has just connected, or just been proven
+	}
+
+	// One replica that lags is left behind. If the better one lags, the writes
+	// are too fast, and their backlog would become the next failover's stall.
+	throttle := time.Duration(0)
+	if best := min(lags[0], lags[1]); best != never && best > lagLimit {
+		throttle = min((best-lagLimit)/4, maxThrottle)
+	}
+	p.throttle.Store(int64(throttle))
+}

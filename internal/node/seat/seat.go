@@ -1,0 +1,211 @@
+// Package seat is the half of a node that replicates and elects. It drives an
+// election.Machine with real clocks, disks and connections, and runs the tasks
+// that the machine asks of PostgreSQL.
+package seat
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/config"
+	"zoneproof/internal/election"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+)
+
+// Seat implements duty.Seat.
+type Seat struct {
+	process  *config.Process
+	postgres *postgres.Instance
+	log      *slog.Logger
+	self     election.Seat
+	names    [election.Seats]string
+	failed   chan error // stops the node
+
+	published  atomic.Pointer[publication]
+	saveWanted chan struct{}
+	taskWanted chan struct{}
+	// These belong to the goroutine that runs tasks.
+	run              *run
+	earlyExits       int
+	failedPromotions int
+
+	// mu is held only for work that never waits, so that heartbeats flow
+	// whatever the disk and PostgreSQL do.
+	mu         sync.Mutex
+	machine    *election.Machine
+	output     election.Output
+	mark       *markFile
+	cancelTask context.CancelFunc
+	heartbeats heartbeats
+	accepting  context.Context // Duty.Postgres
+	primary    *primary
+	replica    *replica
+}
+
+// Open reads what the seat kept on disk, and its mark from runDir.
+func Open(process *config.Process, instance *postgres.Instance, runDir string) (*Seat, error) {
+	t, _ := process.Topology.Current()
+	s := &Seat{
+		process: process, postgres: instance, log: process.Log, self: election.Seat(process.Zone),
+		saveWanted: make(chan struct{}, 1), taskWanted: make(chan struct{}, 1), cancelTask: func() {},
+		failed: make(chan error, 1),
+	}
+	for zone := range s.names {
+		s.names[zone] = t.NodeName(process.Index, topology.Zone(zone))
+	}
+	state, err := readState(process.Data)
+	if err != nil {
+		return nil, err
+	}
+	_, err = config.ReadCharter(process.Data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	chartered := err == nil
+	if s.mark, err = openMark(runDir, t.Cluster, s.names[s.self]); err != nil {
+		return nil, err
+	}
+	s.machine = election.New(election.Config{
+		Self: s.self, Order: election.Order(process.Index), Run: rand.Uint64() | 1,
+		Incarnations: s.incarnations(t), State: state, Mark: s.mark.mark, Chartered: chartered,
+	})
+	s.output.State = state
+	s.published.Store(&publication{changed: make(chan struct{})})
+	s.publish()
+	return s, nil
+}
+
+func (s *Seat) incarnations(t *topology.Topology) (incarnations [election.Seats]uint32) {
+	for zone, seat := range t.Shards[s.process.Index].Seats {
+		incarnations[zone] = seat.Incarnation
+	}
+	return incarnations
+}
+
+// Run keeps the seat until ctx ends, and then stops PostgreSQL.
+func (s *Seat) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s.step(func(*election.Machine) {})
+
+	var loops sync.WaitGroup
+	loops.Go(func() { s.saveStates(ctx) })
+	loops.Go(func() { s.runTasks(ctx) })
+	for _, peer := range s.self.Peers() {
+		loops.Go(func() { s.listenTo(ctx, peer) })
+	}
+	err := s.tick(ctx)
+	cancel()
+	loops.Wait()
+	return errors.Join(err, s.mark.Close())
+}
+
+func (s *Seat) tick(ctx context.Context) error {
+	ticker := time.NewTicker(election.TickInterval)
+	defer ticker.Stop()
+	_, reassigned := s.process.Topology.Current()
+	for {
+		select {
+		case <-ticker.C:
+			s.step(func(m *election.Machine) {
+				m.Tick()
+				s.heartbeats.due = true
+				if s.primary != nil {
+					s.primary.tick(s.heartbeats.replicas(s.self))
+				}
+			})
+		case <-reassigned:
+			var t *topology.Topology
+			t, reassigned = s.process.Topology.Current()
+			s.step(func(m *election.Machine) { m.Assign(s.incarnations(t)) })
+		case err := <-s.failed:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// step gives the machine an input under mu, and brings about its output in the
+// order that it requires. It reports false if the mark could not be raised.
+func (s *Seat) step(input func(*election.Machine)) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	input(s.machine)
+	output := s.machine.Output()
+	if output.Proven {
+		if err := s.mark.raise(output.Mark); err != nil {
+			select {
+			case s.failed <- err:
+			default:
+			}
+			return false
+		}
+	}
+	if output.State != s.output.State {
+		signal(s.saveWanted)
+		if s.primary != nil {
+			s.primary.dropMoved(output.State.Incarnations)
+		}
+	}
+	if output.Task != s.output.Task {
+		s.cancelTask()
+		signal(s.taskWanted)
+	}
+	s.output = output
+	if s.heartbeats.due || s.machine.Changed() {
+		s.sendHeartbeat()
+		s.publish()
+	}
+	return true
+}
+
+// flushed reports a task's progress, and says whether it may tell a peer of it.
+func (s *Seat) flushed(task election.Task, end wal.LSN) (may bool) {
+	marked := s.step(func(m *election.Machine) { may = m.Flushed(task, end) })
+	return may && marked
+}
+
+// change alters, under mu, what the seat may do, and tells everyone at once.
+func (s *Seat) change(alter func()) {
+	s.step(func(*election.Machine) {
+		alter()
+		s.heartbeats.due = true
+	})
+}
+
+// Vouch implements duty.Seat.
+func (s *Seat) Vouch(context.Context) (err error) {
+	s.step(func(m *election.Machine) { err = m.Vouch() })
+	if err == nil {
+		s.log.Warn("an operator vouched for this disk")
+	}
+	return err
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// sleep reports whether ctx outlasted the pause.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+var _ duty.Seat = (*Seat)(nil)

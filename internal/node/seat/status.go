@@ -1,0 +1,88 @@
+package seat
+
+import (
+	"cmp"
+	"fmt"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/wire"
+)
+
+// durableStep is how far the durable position moves before routers hear of it.
+const durableStep = 1 << 20
+
+type publication struct {
+	duty    duty.Duty
+	changed chan struct{}
+}
+
+// Current implements duty.Seat.
+func (s *Seat) Current() (*duty.Duty, <-chan struct{}) {
+	current := s.published.Load()
+	return &current.duty, current.changed
+}
+
+// publish replaces the duty if it has changed. The caller holds mu.
+func (s *Seat) publish() {
+	old := s.published.Load()
+	was := &old.duty.Status
+	next := duty.Duty{Postgres: s.accepting, Status: wire.Status{Role: wire.Joining, Epoch: was.Epoch, Durable: was.Durable}}
+	now := &next.Status
+	if p := s.primary; p != nil && p.established {
+		next.Primary, now.Role, now.Epoch, now.Admitting = p, wire.Primary, p.epoch, p.admitting
+		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep {
+			now.Durable = durable
+		}
+	}
+	if r := s.replica; r != nil && s.output.Proven && s.accepting != nil {
+		if staleness, known := r.staleness(); known {
+			next.Replica, now.Role, now.Epoch, now.Fresh = r, wire.Replica, r.epoch, staleness <= freshLimit
+		}
+	}
+	if next.Postgres == old.duty.Postgres && next.Primary == old.duty.Primary && next.Replica == old.duty.Replica &&
+		now.Role == was.Role && now.Admitting == was.Admitting && now.Fresh == was.Fresh && now.Durable == was.Durable {
+		return
+	}
+	if now.Role != was.Role {
+		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)
+	}
+	s.published.Store(&publication{duty: next, changed: make(chan struct{})})
+	close(old.changed)
+}
+
+// Report implements duty.Seat.
+func (s *Seat) Report() wire.Report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	current, _ := s.Current()
+	report := wire.Report{
+		Role: current.Status.Role, Epoch: s.output.Mark.Epoch, Position: s.output.Mark.Position,
+		CaughtUp: current.Status.Fresh, Why: s.machine.Why(s.names),
+	}
+	switch {
+	case current.Primary != nil:
+		lagging := s.lagging()
+		if report.Whole = len(lagging) == 0; !s.primary.admitting {
+			report.Why = cmp.Or(report.Why, fmt.Sprintf("no replica is acknowledging writes: check %v", lagging))
+		}
+	case current.Replica != nil:
+		report.Staleness, _ = s.replica.staleness()
+	case s.primary != nil:
+		report.Why = cmp.Or(report.Why, "elected, and waiting for a proven replica to flush the epoch's first record")
+	default:
+		report.Why = cmp.Or(report.Why, "catching up with the primary, or being promoted")
+	}
+	return report
+}
+
+// lagging names the replicas that are not keeping up with this primary. The
+// caller holds mu.
+func (s *Seat) lagging() (names []string) {
+	lags := s.heartbeats.replicas(s.self)
+	for i, peer := range s.self.Peers() {
+		if lags[i] > lagLimit {
+			names = append(names, s.names[peer])
+		}
+	}
+	return names
+}
