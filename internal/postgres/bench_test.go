@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/wal"
 )
 
@@ -58,15 +60,20 @@ func BenchmarkFailover(b *testing.B) {
 		watch.time("stop", func() { require.NoError(b, p.server.Stop(p.ctx)) })
 		watch.time("start", func() { p.start(); p.position() })
 		next.settle()
+		var at wal.Position
+		watch.time("position", func() { at = next.onDisk() })
 		watch.time("established", func() {
 			watch.time("promote", func() {
-				_, err := next.server.Promote(next.ctx, epoch)
+				_, err := next.server.Promote(next.ctx, epoch, at)
 				require.NoError(b, err)
 			})
 			p.relay(next, math.MaxInt64)
 			p.eventually(func() bool { return p.position().Epoch == epoch })
 		})
-		watch.time("position", func() { p.position() })
+		watch.time("replayed", func() {
+			_, err := p.server.Replayed(p.ctx)
+			require.NoError(b, err)
+		})
 		p, next = next, p
 	}
 }
@@ -103,4 +110,44 @@ func BenchmarkRebuild(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkFlush is one flushed commit at a time, as the gate's barrier is.
+func BenchmarkFlush(b *testing.B) {
+	conn := pgtest.Start(b, pgtest.Options{Settings: benchSettings()}).Conn(b, postgres.Superuser)
+	for b.Loop() {
+		pgtest.Query(b, conn, "SELECT pg_logical_emit_message(true, 'test', repeat('x', 2000))")
+	}
+}
+
+// BenchmarkIdle reports what an instance costs in shards that do nothing.
+func BenchmarkIdle(b *testing.B) {
+	const shards, instances = 8, 24
+	var pids []int
+	for range shards {
+		p, replicas := newShard(b, 2, benchSettings())
+		for _, s := range append(replicas, p) {
+			s.position()
+			time.Sleep(50 * time.Millisecond) // for closed sessions to exit
+			pids = append(pids, tree(b, s.server.Pid())...)
+		}
+	}
+	sum := func(file, field string) (total float64) {
+		for _, pid := range pids {
+			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+			_, after, _ := strings.Cut(string(text), "\n"+field+":")
+			var value float64
+			_, _ = fmt.Sscan(after, &value)
+			total += value
+		}
+		return total / instances
+	}
+	time.Sleep(20 * time.Second) // for the first checkpoints to end
+	before := sum("status", "voluntary_ctxt_switches")
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	b.ReportMetric((sum("status", "voluntary_ctxt_switches")-before)/b.Elapsed().Seconds(), "wakeups/s")
+	b.ReportMetric((sum("smaps_rollup", "Pss_Anon")+sum("smaps_rollup", "Pss_Shmem"))/1024, "MiB")
+	b.ReportMetric(float64(len(pids))/instances, "processes")
 }

@@ -52,17 +52,23 @@ func connect(ctx context.Context, dial Source, database, role string, params map
 
 // execute runs statements in a session of their own, as Superuser.
 func execute(ctx context.Context, dial Source, database string, statements ...string) error {
+	_, err := query(ctx, dial, database, statements...)
+	return err
+}
+
+// query is execute that returns the last statement's results.
+func query(ctx context.Context, dial Source, database string, statements ...string) (results []*pgconn.Result, _ error) {
 	conn, err := connect(ctx, dial, database, Superuser, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = conn.Close(ctx) }()
 	for _, statement := range statements {
-		if err := conn.Exec(ctx, statement).Close(); err != nil {
-			return err
+		if results, err = conn.Exec(ctx, statement).ReadAll(); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return results, nil
 }
 
 // ListenUpstream opens the socket from which this PostgreSQL asks for WAL.

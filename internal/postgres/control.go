@@ -10,11 +10,6 @@ import (
 	"zoneproof/internal/wal"
 )
 
-var (
-	native     = binary.NativeEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
-
 // control is what matters here of pg_control.
 type control struct {
 	cleanlyStopped bool
@@ -22,12 +17,7 @@ type control struct {
 	checkpoint wal.Position
 	// minRecovery is how far replay must get before the data is consistent.
 	minRecovery wal.Position
-	// inBackup says that replay has yet to reach the end of a copy or rewind.
-	inBackup bool
 }
-
-// epoch is the latest that the data files depend on.
-func (c control) epoch() wal.Epoch { return max(c.checkpoint.Epoch, c.minRecovery.Epoch) }
 
 // readControl knows PostgreSQL 18's layout on 64-bit machines. The version and
 // the checksum turn any other into an error.
@@ -37,7 +27,6 @@ func (i *Instance) readControl() (control, error) {
 		stateAt                              = 16
 		checkpointAt, checkpointTimelineAt   = 32, 48
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
-		backupStartAt                        = 152
 		checksumAt                           = 292
 
 		shutDown, shutDownInRecovery = 1, 2
@@ -47,16 +36,15 @@ func (i *Instance) readControl() (control, error) {
 	if err != nil {
 		return control{}, err
 	}
-	field := func(at int) uint32 { return native.Uint32(data[at:]) }
-	lsn := func(at int) wal.LSN { return wal.LSN(native.Uint64(data[at:])) }
+	field := func(at int) uint32 { return binary.NativeEndian.Uint32(data[at:]) }
+	lsn := func(at int) wal.LSN { return wal.LSN(binary.NativeEndian.Uint64(data[at:])) }
 	if len(data) < checksumAt+4 || field(versionAt) != version ||
-		field(checksumAt) != crc32.Checksum(data[:checksumAt], castagnoli) {
+		field(checksumAt) != crc32.Checksum(data[:checksumAt], crc32.MakeTable(crc32.Castagnoli)) {
 		return control{}, fmt.Errorf("%s is damaged, or not from PostgreSQL %s", path, majorVersion)
 	}
 	return control{
 		cleanlyStopped: field(stateAt) == shutDown || field(stateAt) == shutDownInRecovery,
 		checkpoint:     wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
 		minRecovery:    wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
-		inBackup:       lsn(backupStartAt) != 0,
 	}, nil
 }

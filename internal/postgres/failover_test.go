@@ -82,7 +82,7 @@ func trap(t *testing.T) (trapped, other *seat, position wal.Position) {
 func TestShortSegmentOfANewTimelineHidesNoWAL(t *testing.T) {
 	t.Parallel()
 	trapped, _, position := trap(t)
-	_, err := trapped.server.Promote(trapped.ctx, 5)
+	_, err := trapped.server.Promote(trapped.ctx, 5, position)
 	require.ErrorIs(t, err, postgres.ErrNeedsRestart)
 
 	trapped.crashAndStart()
@@ -150,9 +150,12 @@ func TestCrashDuringPromotion(t *testing.T) {
 
 		epoch := before.Epoch + 3
 		ctx, cancel := context.WithTimeout(p.ctx, time.Duration(round)*1500*time.Microsecond)
-		_, _ = p.server.Promote(ctx, epoch)
+		_, _ = p.server.Promote(ctx, epoch, before)
 		cancel()
-		p.crashAndStart()
+		p.server.Kill()
+		unrepaired := p.onDisk()
+		p.start()
+		require.Equal(t, unrepaired, p.onDisk())
 		if after := p.settledPosition(); after != before {
 			require.Equal(t, epoch, after.Epoch)
 		}
@@ -193,11 +196,10 @@ func TestWalreceiverConnectsOnlyOnceAllWALIsReplayed(t *testing.T) {
 	replica := replicas[0]
 	replica.value("SELECT pg_wal_replay_pause()")
 	p.insert(100_000)
-	target := p.position()
-	received := fmt.Sprintf("SELECT pg_last_wal_receive_lsn() >= '%s'", target.LSN)
-	replica.eventually(func() bool { return replica.value(received) == "t" })
+	target := replica.awaitReceived(p)
 	replica.hangUp()
 	require.True(t, replica.position().Before(target))
+	require.False(t, replica.onDisk().Before(target))
 
 	replica.value("SELECT pg_wal_replay_resume()")
 	replica.settle()
@@ -230,26 +232,25 @@ func TestStuckReaderHoldsUpNeitherReplayNorPromotion(t *testing.T) {
 		return !replica.position().Before(target)
 	})
 	blockReplay()
+	replica.awaitReceived(p)
 	replica.hangUp()
-	_, err := replica.server.Promote(replica.ctx, 3)
+	_, err := replica.server.Promote(replica.ctx, 3, replica.onDisk())
 	require.NoError(t, err)
+	replica.requireRows(50_002)
 }
 
 func TestStandbyThatRefusesConnectionsCanBeElected(t *testing.T) {
 	t.Parallel()
 	p, _ := newShard(t, 0, nil)
 	p.insert(10)
-	pgtest.Query(t, p.session(postgres.Superuser), `BEGIN; DO $$ BEGIN FOR k IN 1..100 LOOP
-		BEGIN INSERT INTO public.t VALUES (k); EXCEPTION WHEN others THEN NULL; END;
-	END LOOP; END $$`)
-	require.NoError(t, p.server.Checkpoint(p.ctx))
+	p.overflowSubtransactions()
 	flushed := p.position()
 	p.crashAndStart()
 
 	ctx, cancel := context.WithTimeout(p.ctx, 300*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, p.server.Ready(ctx), context.DeadlineExceeded)
-	require.False(t, p.settledPosition().Before(flushed))
+	require.False(t, p.onDisk().Before(flushed))
 	require.False(t, p.needsRestart())
 	p.promote(3)
 	p.requireRows(10)
@@ -275,9 +276,54 @@ func TestPlannedFailoverNeedsNoRewind(t *testing.T) {
 func TestPromoteRefusesAnOldEpochAndAPrimary(t *testing.T) {
 	t.Parallel()
 	p, _ := newShard(t, 0, nil)
-	_, err := p.server.Promote(p.ctx, 3)
-	require.ErrorContains(t, err, "no standby")
+	_, err := p.server.Promote(p.ctx, 3, p.position())
+	require.ErrorContains(t, err, "not a standby")
 	p.crashAndStart()
-	_, err = p.server.Promote(p.ctx, 2)
+	_, err = p.server.Promote(p.ctx, 2, p.onDisk())
 	require.ErrorContains(t, err, "already in epoch 2")
+}
+
+func TestPromoteStraightAfterStartReplaysTheBacklog(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, nil)
+	p.insert(200_000)
+	p.server.Kill()
+	at := p.onDisk()
+	var err error
+	p.server, err = p.Start(p.ctx)
+	require.NoError(t, err)
+	history, err := p.server.Promote(p.ctx, 3, at)
+	require.NoError(t, err)
+	require.Equal(t, at.LSN, history.Fork())
+	p.requireRows(200_000)
+}
+
+func TestPromoteNeverLeavesAForkBeforeThePosition(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, nil)
+	p.crashAndStart()
+	at := p.settledPosition()
+	beyond := wal.Position{Epoch: at.Epoch, LSN: at.LSN + 8}
+	ctx, cancel := context.WithTimeout(p.ctx, 500*time.Millisecond)
+	defer cancel()
+	_, err := p.server.Promote(ctx, 3, beyond)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Equal(t, at, p.settledPosition())
+
+	p.promote(3)
+	p.overflowSubtransactions()
+	p.crashAndStart()
+	beyond = p.onDisk()
+	beyond.LSN += 8
+	_, err = p.server.Promote(p.ctx, 4, beyond)
+	require.ErrorContains(t, err, "lacks")
+	require.False(t, p.HasData())
+}
+
+// overflowSubtransactions leaves a checkpoint from which no standby accepts connections.
+func (s *seat) overflowSubtransactions() {
+	pgtest.Query(s.t, s.session(postgres.Superuser), `BEGIN; DO $$ BEGIN FOR k IN 1..100 LOOP
+		BEGIN INSERT INTO public.t VALUES (k); EXCEPTION WHEN others THEN NULL; END;
+	END LOOP; END $$`)
+	require.NoError(s.t, s.server.Checkpoint(s.ctx))
 }

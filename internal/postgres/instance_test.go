@@ -91,7 +91,7 @@ func TestOwnerCannotChangeTheSuperusersSettings(t *testing.T) {
 }
 
 // tree returns a server's processes, the postmaster first.
-func tree(t *testing.T, postmaster int) []int {
+func tree(t testing.TB, postmaster int) []int {
 	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster))
 	require.NoError(t, err)
 	pids := []int{postmaster}

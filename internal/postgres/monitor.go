@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -12,8 +11,7 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// monitor is a kept session that takes both SQL and replication commands. The
-// channel holds it, or nil, while nobody is using it.
+// monitor is a kept session. The channel holds it, or nil, while nobody is using it.
 type monitor struct {
 	instance *Instance
 	idle     chan *pgconn.PgConn
@@ -37,8 +35,8 @@ func (m monitor) row(ctx context.Context, query string) (row [][]byte, err error
 	defer func() { m.idle <- conn }()
 	for range 5 {
 		if conn == nil || conn.IsClosed() {
-			if conn, err = m.instance.Connect(ctx, Superuser, map[string]string{"replication": "database"}); err != nil {
-				continue
+			if conn, err = m.instance.Connect(ctx, Superuser, nil); err != nil {
+				return nil, err
 			}
 		}
 		var results []*pgconn.Result
@@ -56,46 +54,17 @@ func (m monitor) close(ctx context.Context) {
 	m.idle <- nil
 }
 
-// Position returns the epoch and the end of the last replayed record. On a
-// primary it returns how far WAL is flushed, which may be inside a record.
-func (s *Server) Position(ctx context.Context) (wal.Position, error) {
-	position, err := s.position(ctx)
+// Replayed returns the end of the last replayed record, with one query. It
+// fails before Ready, and on a primary.
+func (s *Server) Replayed(ctx context.Context) (wal.LSN, error) {
+	row, err := s.monitor.row(ctx, "SELECT pg_catalog.pg_last_wal_replay_lsn(), pg_catalog.pg_is_in_recovery()")
 	if err != nil {
-		return wal.Position{}, fmt.Errorf("read PostgreSQL's position: %w", err)
+		return 0, fmt.Errorf("ask how far WAL is replayed: %w", err)
 	}
-	return position, nil
-}
-
-// No one query gives both parts, so the epoch is read before and after the LSN.
-func (s *Server) position(ctx context.Context) (wal.Position, error) {
-	if err := s.Err(); err != nil {
-		return wal.Position{}, err
+	if string(row[1]) != "t" {
+		return 0, errors.New("PostgreSQL is not a standby")
 	}
-	before, err := s.epoch(ctx)
-	for err == nil {
-		var row [][]byte
-		if row, err = s.monitor.row(ctx, `SELECT CASE WHEN pg_catalog.pg_is_in_recovery()
-			THEN pg_catalog.pg_last_wal_replay_lsn() ELSE pg_catalog.pg_current_wal_flush_lsn() END`); err != nil {
-			break
-		}
-		lsn, parseErr := wal.ParseLSN(string(row[0]))
-		after, epochErr := s.epoch(ctx)
-		if err = errors.Join(parseErr, epochErr); err == nil && after == before {
-			return wal.Position{Epoch: after, LSN: lsn}, nil
-		}
-		before = after
-	}
-	return wal.Position{}, err
-}
-
-// epoch is the timeline of the last replayed record, or that of a primary.
-func (s *Server) epoch(ctx context.Context) (wal.Epoch, error) {
-	row, err := s.monitor.row(ctx, "IDENTIFY_SYSTEM")
-	if err != nil {
-		return 0, err
-	}
-	timeline, err := strconv.ParseUint(string(row[1]), 10, 32)
-	return wal.Epoch(timeline), err
+	return wal.ParseLSN(string(row[0]))
 }
 
 // UnblockReplay ends the sessions that may be holding up replay, if it is held

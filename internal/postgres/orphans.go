@@ -40,23 +40,30 @@ func isProgramWith(pid int, label string) bool {
 
 // killOrphans returns once drained closes, which is when no descendant of a
 // program that has exited still holds its output pipe. Backends leave their
-// process group and may be busy or stopped, so it hunts them by that pipe.
-func killOrphans(pipe *os.File, drained <-chan struct{}) {
-	info, err := pipe.Stat()
-	for pause := 2 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+// process group, and may be busy or stopped, so it has to search for them.
+func killOrphans(isOrphan func(pid int) bool, drained <-chan struct{}) {
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		select {
 		case <-drained:
 			return
 		case <-time.After(pause):
+			victims, _ := killMatching(isOrphan)
+			awaitExits(victims, time.Now())
 		}
+	}
+}
+
+// descendantsOf recognizes a program's descendants by the pipe that they write to.
+// In a container, root may not see another user's files, so backends are also
+// known by their title.
+func (w *Workspace) descendantsOf(program string, pipe *os.File) func(pid int) bool {
+	pipeInfo, _ := pipe.Stat()
+	return func(pid int) bool {
+		stderr, err := os.Stat(fmt.Sprintf("/proc/%d/fd/2", pid))
 		if err != nil {
-			continue
+			return program == "postgres" && isProgramWith(pid, w.label)
 		}
-		victims, _ := killMatching(func(pid int) bool {
-			stderr, err := os.Stat(fmt.Sprintf("/proc/%d/fd/2", pid))
-			return err == nil && os.SameFile(stderr, info)
-		})
-		awaitExits(victims, time.Now())
+		return os.SameFile(stderr, pipeInfo)
 	}
 }
 

@@ -49,14 +49,14 @@ func (w *Workspace) Spawn(program string, args ...string) (*Process, error) {
 		SysProcAttr: &syscall.SysProcAttr{Credential: w.owner, Setpgid: true, Pdeathsig: syscall.SIGKILL},
 	}}
 	started := make(chan error)
-	go p.supervise(reader, w.log.With("program", program), started)
+	go p.supervise(reader, w.descendantsOf(program, reader), w.log.With("program", program), started)
 	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start %s: %w", program, err)
 	}
 	return p, nil
 }
 
-func (p *Process) supervise(output *os.File, log *slog.Logger, started chan<- error) {
+func (p *Process) supervise(output *os.File, isDescendant func(int) bool, log *slog.Logger, started chan<- error) {
 	defer close(p.done)
 	defer func() { _ = output.Close() }()
 	// Pdeathsig fires when the thread that forked ends, so keep that thread.
@@ -73,7 +73,7 @@ func (p *Process) supervise(output *os.File, log *slog.Logger, started chan<- er
 		p.output.drain(output, log)
 	}()
 	err = p.cmd.Wait()
-	killOrphans(output, drained)
+	killOrphans(isDescendant, drained)
 	if err != nil {
 		p.err = fmt.Errorf("%s: %w: %s", filepath.Base(p.cmd.Path), err, strings.TrimSpace(p.output.String()))
 	}

@@ -12,76 +12,91 @@ import (
 
 const promoteFile = dataDir + "/promote"
 
-// ErrNeedsRestart is Promote's refusal of a server for which NeedsRestart holds.
+// ErrNeedsRestart is Promote's refusal of a standby for which NeedsRestart holds.
 var ErrNeedsRestart = errors.New("PostgreSQL was cut off in a change of timeline; restart it")
 
 // Promote makes this standby the primary of an epoch, on the timeline of that
-// number, and returns its history once it accepts writes. It must be settled,
-// or at least Ready and cut off. After an error, restart PostgreSQL.
-func (s *Server) Promote(ctx context.Context, epoch wal.Epoch) (wal.History, error) {
-	err := s.requestPromotion(ctx, epoch)
-	if err == nil {
-		err = s.awaitPromotion(ctx, epoch)
-	}
+// number, and returns its history once it accepts writes. at is the instance's
+// Position, and no primary may be relayed to it. It first replays its backlog.
+//
+// After an error, restart PostgreSQL. If it forked before at, which takes
+// damaged WAL, the data has been discarded: it would outrank seats that hold more.
+func (s *Server) Promote(ctx context.Context, epoch wal.Epoch, at wal.Position) (wal.History, error) {
+	history, err := s.promote(ctx, epoch, at)
 	if err != nil {
 		return nil, fmt.Errorf("promote to epoch %d: %w", epoch, err)
 	}
-	return s.instance.history(epoch)
+	return history, nil
 }
 
-func (s *Server) requestPromotion(ctx context.Context, epoch wal.Epoch) error {
-	position, err := s.SettledPosition(ctx)
-	if err != nil {
-		return err
+func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) (wal.History, error) {
+	if at.Epoch >= epoch {
+		return nil, fmt.Errorf("the WAL is already in epoch %d", at.Epoch)
 	}
-	replayed := position.Epoch
-	if replayed >= epoch {
-		return fmt.Errorf("the WAL is already in epoch %d", replayed)
-	}
-	if standby, err := s.inRecovery(ctx); err != nil || !standby {
-		return errors.Join(errors.New("found no standby to promote"), err)
-	}
-	switch stale, err := s.instance.knowsEpochAfter(replayed); {
+	switch stale, err := s.instance.NeedsRestart(at); {
 	case err != nil:
-		return err
+		return nil, err
 	case stale:
-		return ErrNeedsRestart
+		return nil, ErrNeedsRestart
 	}
-	// PostgreSQL takes the first number that has no history file.
-	if err := s.instance.fillHistories(replayed+1, epoch); err != nil {
-		return err
+	if err := s.awaitReplay(ctx, at.LSN); err != nil {
+		return nil, err
 	}
-	if err := s.instance.ws.WriteFile(promoteFile, ""); err != nil {
-		return err
-	}
-	return s.process.Signal(syscall.SIGUSR1)
-}
-
-func (s *Server) awaitPromotion(ctx context.Context, epoch wal.Epoch) error {
-	const patience = 25 * time.Millisecond
-	unblockAt := time.Now().Add(patience)
-	err := s.process.poll(ctx, func() (bool, error) {
-		standby, err := s.inRecovery(ctx)
-		if err == nil && standby && time.Now().After(unblockAt) {
-			unblockAt, err = time.Now().Add(patience), s.UnblockReplay(ctx)
-		}
-		return !standby, err
-	})
-	if err != nil {
-		return err
-	}
-	timeline, err := s.epoch(ctx)
-	if err == nil && timeline != epoch {
+	if err := s.leaveRecovery(ctx, at.Epoch, epoch); err != nil {
 		s.Kill()
-		return fmt.Errorf("PostgreSQL chose timeline %d", timeline)
+		return nil, err
 	}
-	return err
+	history, err := wal.Dir(s.instance.WALDir()).History(epoch)
+	if err == nil && (len(history) == 0 || history[len(history)-1].Before(at)) {
+		s.Kill()
+		return nil, errors.Join(fmt.Errorf("PostgreSQL's history %v lacks %s", history, at), s.instance.Discard())
+	}
+	return history, err
 }
 
-func (s *Server) inRecovery(ctx context.Context) (bool, error) {
-	if !s.accepting() {
-		return true, nil
+// awaitReplay gives up asking a standby that refuses connections (see
+// Instance.Position). PostgreSQL replays all that it can read before it
+// promotes; asking first only catches WAL that it can't read, while that is harmless.
+func (s *Server) awaitReplay(ctx context.Context, lsn wal.LSN) error {
+	const patience = 250 * time.Millisecond
+	start := time.Now()
+	return s.pollUnblocking(ctx, func() (bool, error) {
+		if !s.accepting() {
+			// Before it has a status, a postmaster would drop the request.
+			return time.Since(start) > patience && s.pidFileLine(statusLine) != "", nil
+		}
+		replayed, err := s.Replayed(ctx)
+		return replayed >= lsn, err
+	})
+}
+
+func (s *Server) leaveRecovery(ctx context.Context, from, to wal.Epoch) error {
+	// PostgreSQL takes the first number that has no history file.
+	if err := s.instance.fillHistories(from+1, to); err != nil {
+		return err
 	}
-	row, err := s.monitor.row(ctx, "SELECT pg_catalog.pg_is_in_recovery()")
-	return err == nil && string(row[0]) == "t", err
+	if err := errors.Join(s.instance.ws.WriteFile(promoteFile, ""), s.process.Signal(syscall.SIGUSR1)); err != nil {
+		return err
+	}
+	return s.pollUnblocking(ctx, func() (bool, error) {
+		if !s.accepting() {
+			return false, nil
+		}
+		row, err := s.monitor.row(ctx, "SELECT pg_catalog.pg_is_in_recovery()")
+		return err == nil && string(row[0]) == "f", err
+	})
+}
+
+// pollUnblocking waits for something that depends on replay.
+func (s *Server) pollUnblocking(ctx context.Context, try func() (bool, error)) error {
+	const interval = 25 * time.Millisecond
+	unblocked := time.Now()
+	return s.process.poll(ctx, func() (bool, error) {
+		done, err := try()
+		if !done && err == nil && time.Since(unblocked) > interval {
+			err = s.UnblockReplay(ctx)
+			unblocked = time.Now()
+		}
+		return done, err
+	})
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -52,8 +54,9 @@ func (i *Instance) Adopt() error {
 }
 
 // Rewind undoes, in place, what this PostgreSQL has and the primary lacks.
-// PostgreSQL must be stopped. After any error, Copy instead: the data is then
-// either as it was, or gone (see HasData).
+// PostgreSQL must be stopped. The result may be ErrInconsistent until it has
+// followed that primary for a moment. After any error, Copy instead: the data is
+// then either as it was, or gone (see HasData).
 func (i *Instance) Rewind(ctx context.Context, source Source) error {
 	if err := i.rewind(ctx, source); err != nil {
 		return fmt.Errorf("rewind: %w", err)
@@ -71,7 +74,9 @@ END $$`
 
 func (i *Instance) rewind(ctx context.Context, source Source) error {
 	// Until its first checkpoint, a new primary's pg_control names the old timeline.
-	if err := execute(ctx, source, Database, refuseIfCopyIsCheaper, "CHECKPOINT"); err != nil {
+	openSegment, err := query(ctx, source, Database, refuseIfCopyIsCheaper, "CHECKPOINT",
+		"SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_flush_lsn())")
+	if err != nil {
 		return err
 	}
 	if err := i.ensureCleanStop(ctx); err != nil {
@@ -88,6 +93,9 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		return errors.Join(fmt.Errorf("pg_rewind changed nothing: %s", strings.TrimSpace(output)), i.rename(rewindingDir, dataDir))
 	}
 	if err == nil {
+		err = i.dropSegmentsAfter(string(openSegment[0].Rows[0][0]))
+	}
+	if err == nil {
 		// The data is consistent only past the primary's insert position of just
 		// now, and an idle primary might not flush that far for a long time.
 		err = execute(ctx, source, Database, "CHECKPOINT")
@@ -96,6 +104,20 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		err = i.publish(rewindingDir, dataDir)
 	}
 	return errors.Join(err, i.remove(rewindingDir))
+}
+
+// dropSegmentsAfter removes the segments that the primary began while pg_rewind
+// was fetching them. They may follow a gap, and would then raise the Position
+// past what can be replayed.
+func (i *Instance) dropSegmentsAfter(last string) error {
+	dir := filepath.Join(rewindingDir, "pg_wal")
+	entries, err := os.ReadDir(i.ws.Path(dir))
+	for _, entry := range entries {
+		if name := entry.Name(); len(name) == len(last) && name > last {
+			err = errors.Join(err, i.remove(filepath.Join(dir, name)))
+		}
+	}
+	return err
 }
 
 // leftUntouched reports whether pg_rewind ended by its own choice before it

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,7 +50,7 @@ func TestRewind(t *testing.T) {
 
 			for range 2 {
 				former.start()
-				if position, err := former.server.SettledPosition(former.ctx); err == nil {
+				if position, err := former.Position(); err == nil {
 					require.EqualValues(t, 4, position.Epoch)
 				} else {
 					require.ErrorIs(t, err, postgres.ErrInconsistent)
@@ -62,6 +63,32 @@ func TestRewind(t *testing.T) {
 			former.promote(5)
 		})
 	}
+}
+
+func TestRewindFromABusyPrimary(t *testing.T) {
+	t.Parallel()
+	former, primary := diverge(t)
+	writer := primary.session(postgres.Superuser)
+	ctx, stop := context.WithCancel(primary.ctx)
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for ctx.Err() == nil {
+			_ = writer.Exec(primary.ctx, "INSERT INTO public.t VALUES (0); SELECT pg_sleep(0.001)").Close()
+		}
+	})
+	err := former.Rewind(former.ctx, primary.Dial)
+	stop()
+	writing.Wait()
+	require.NoError(t, err)
+
+	former.start()
+	if _, err := former.Position(); err != nil {
+		require.ErrorIs(t, err, postgres.ErrInconsistent)
+	}
+	former.catchUp(primary)
+	former.settle()
+	former.settledPosition()
+	require.Equal(t, primary.value("SELECT count(*) FROM public.t"), former.value("SELECT count(*) FROM public.t"))
 }
 
 func TestRewindWithoutTheSharedCheckpointLeavesTheDataForACopy(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -30,6 +31,8 @@ type seat struct {
 	server   *postgres.Server
 	upstream net.Listener
 	held     net.Conn // the walreceiver's connection
+	watched  *postgres.Server
+	watcher  *pgconn.PgConn // to watched
 	relaying sync.WaitGroup
 }
 
@@ -150,6 +153,16 @@ func (s *seat) await(primary *seat) {
 	s.eventually(func() bool { return !s.position().Before(target) })
 }
 
+// awaitReceived waits until s has flushed all that the primary has.
+func (s *seat) awaitReceived(primary *seat) wal.Position {
+	s.t.Helper()
+	target := primary.position()
+	s.eventually(func() bool {
+		return s.value(fmt.Sprintf("SELECT pg_last_wal_receive_lsn() >= '%s'", target.LSN)) == "t"
+	})
+	return target
+}
+
 func (s *seat) eventually(condition func() bool) {
 	s.t.Helper()
 	for deadline := time.Now().Add(patience); !condition(); time.Sleep(time.Millisecond) {
@@ -157,30 +170,46 @@ func (s *seat) eventually(condition func() bool) {
 	}
 }
 
+// position is PostgreSQL's own view: how far a standby has replayed, or a primary has flushed.
 func (s *seat) position() wal.Position {
 	s.t.Helper()
-	require.NoError(s.t, s.server.Ready(s.ctx))
-	position, err := s.server.Position(s.ctx)
+	if s.watched != s.server {
+		s.watched, s.watcher = s.server, s.connect(postgres.Superuser, map[string]string{"replication": "database"})
+	}
+	timeline := func() string { return pgtest.Query(s.t, s.watcher, "IDENTIFY_SYSTEM")[0][1] }
+	for {
+		before := timeline()
+		lsn, err := wal.ParseLSN(pgtest.Value(s.t, s.watcher,
+			"SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END"))
+		require.NoError(s.t, err)
+		if timeline() == before {
+			epoch, err := strconv.Atoi(before)
+			require.NoError(s.t, err)
+			return wal.Position{Epoch: wal.Epoch(epoch), LSN: lsn}
+		}
+	}
+}
+
+func (s *seat) onDisk() wal.Position {
+	s.t.Helper()
+	position, err := s.Position()
 	require.NoError(s.t, err)
 	return position
 }
 
-// settledPosition also checks PostgreSQL's answer against what is on disk.
+// settledPosition checks that the files and PostgreSQL agree.
 func (s *seat) settledPosition() wal.Position {
 	s.t.Helper()
-	position, err := s.server.SettledPosition(s.ctx)
-	require.NoError(s.t, err)
-	onDisk, err := s.PositionOnDisk()
-	require.NoError(s.t, err)
-	require.Equal(s.t, position, onDisk)
+	position := s.onDisk()
+	require.Equal(s.t, s.position(), position)
 	return position
 }
 
 func (s *seat) promote(epoch wal.Epoch) wal.History {
 	s.t.Helper()
 	s.settle()
-	before := s.settledPosition()
-	history, err := s.server.Promote(s.ctx, epoch)
+	before := s.onDisk()
+	history, err := s.server.Promote(s.ctx, epoch, before)
 	require.NoError(s.t, err)
 	require.Equal(s.t, before, history[len(history)-1])
 	require.Equal(s.t, epoch, s.position().Epoch)
@@ -194,14 +223,18 @@ func (s *seat) copyFrom(primary *seat) {
 		s.server.Kill()
 	}
 	require.NoError(s.t, s.Adopt())
+	copied := s.onDisk()
 	s.start()
+	require.Equal(s.t, copied, s.settledPosition())
 }
 
-// session stays open until the test ends.
-func (s *seat) session(role string) *pgconn.PgConn {
+func (s *seat) session(role string) *pgconn.PgConn { return s.connect(role, nil) }
+
+// connect returns a session that stays open until the test ends.
+func (s *seat) connect(role string, params map[string]string) *pgconn.PgConn {
 	s.t.Helper()
 	require.NoError(s.t, s.server.Ready(s.ctx))
-	conn, err := s.Connect(s.ctx, role, nil)
+	conn, err := s.Connect(s.ctx, role, params)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = conn.Conn().Close() })
 	return conn
@@ -231,7 +264,7 @@ func (s *seat) requireRows(want int) {
 
 func (s *seat) needsRestart() bool {
 	s.t.Helper()
-	needed, err := s.server.NeedsRestart(s.ctx)
+	needed, err := s.NeedsRestart(s.onDisk())
 	require.NoError(s.t, err)
 	return needed
 }

@@ -102,7 +102,7 @@ func (s *Server) pidFileLine(index int) string {
 }
 
 // Ready waits until PostgreSQL accepts connections. That may take WAL from
-// upstream (see SettledPosition), and doesn't mean that local WAL is replayed.
+// upstream (see Instance.Position), and doesn't mean that local WAL is replayed.
 func (s *Server) Ready(ctx context.Context) error {
 	return s.process.poll(ctx, func() (bool, error) { return s.accepting(), nil })
 }

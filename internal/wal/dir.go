@@ -70,8 +70,12 @@ func (d Dir) End() (Position, error) {
 			continue
 		}
 		history, err := d.History(segment.Epoch)
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return Position{}, err
+		}
+		// A promotion copies the fork's segment before it writes the history.
+		if len(history) == 0 && segment.Epoch != FoundingEpoch {
+			continue
 		}
 		end, err := d.endFrom(segment, history)
 		if err != nil || end > history.Fork() {

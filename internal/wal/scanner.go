@@ -25,6 +25,9 @@ const (
 	operationSwitch    = 0x40
 )
 
+// keptMessageBytes is about where a logical message's content is cut off. One can be 1 GB.
+const keptMessageBytes = 1 << 20
+
 var (
 	native     = binary.NativeEndian
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -153,7 +156,7 @@ func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, erro
 func (s *Scanner) takeBody(piece []byte, visit func(*Record)) (int, error) {
 	piece = piece[:min(len(piece), int(s.remaining))]
 	s.checksum = crc32.Update(s.checksum, castagnoli, piece)
-	if s.record.manager == managerTransaction || s.record.manager == managerMessage {
+	if s.record.manager == managerTransaction || (s.record.manager == managerMessage && len(s.record.body) < keptMessageBytes) {
 		s.record.body = append(s.record.body, piece...)
 	}
 	if s.remaining -= uint32(len(piece)); s.remaining > 0 {

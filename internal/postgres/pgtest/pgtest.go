@@ -66,8 +66,9 @@ func Start(t testing.TB, options Options) *Primary {
 	defer func() { _ = upstream.Close() }()
 	server, err := instance.Start(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, server.Ready(t.Context()))
-	_, err = server.Promote(t.Context(), Epoch)
+	position, err := instance.Position()
+	require.NoError(t, err)
+	_, err = server.Promote(t.Context(), Epoch, position)
 	require.NoError(t, err)
 	return &Primary{Instance: instance, Server: server}
 }
@@ -113,5 +114,5 @@ func FreePort(t testing.TB) int {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
-	return int(listener.Addr().(*net.TCPAddr).Port)
+	return listener.Addr().(*net.TCPAddr).Port
 }
