@@ -1,0 +1,107 @@
+package gate_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/wal"
+)
+
+func TestLedger(t *testing.T) {
+	type acks = [3]gate.Ack
+	barrier := gate.Round{Number: 1, Reach: 100, Barrier: true}
+	idle := gate.Round{Number: 2, Reach: 100}
+	for name, c := range map[string]struct {
+		rounds []gate.Round
+		acks   acks
+		passed uint64
+	}{
+		"no replica":                          {[]gate.Round{barrier}, acks{}, 0},
+		"flushed short of the barrier":        {[]gate.Round{barrier}, acks{1: {Flushed: 99, Probe: 1}}, 0},
+		"a flushed barrier confirms too":      {[]gate.Round{barrier}, acks{1: {Flushed: 100}}, 1},
+		"an old flush confirms no idle round": {[]gate.Round{barrier, idle}, acks{1: {Flushed: 100, Probe: 1}}, 1},
+		"a probe confirms an idle round":      {[]gate.Round{barrier, idle}, acks{2: {Flushed: 100, Probe: 2}}, 2},
+		"one replica must do both":            {[]gate.Round{barrier, idle}, acks{1: {Flushed: 100}, 2: {Probe: 2}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var ledger gate.Ledger
+			for _, round := range c.rounds {
+				ledger.Add(round)
+			}
+			ledger.Acknowledge(1, c.acks[1])
+			ledger.Acknowledge(2, c.acks[2])
+			passed, _ := ledger.Passed()
+			require.Equal(t, c.passed, passed)
+		})
+	}
+}
+
+type verdict struct {
+	waiter  string
+	durable wal.LSN
+	err     error
+}
+
+func TestWaiterNeedsARoundThatBeganAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, end := context.WithCancel(t.Context())
+		reaches := make(chan wal.LSN)
+		g := gate.New(func(uint64) {}, func() time.Duration { return 0 })
+		go func() { _ = g.Run(ctx, func() (wal.LSN, bool, error) { return <-reaches, true, nil }) }()
+		verdicts := make(chan verdict, 8)
+		wait := func(name string) {
+			g.Pass(func(durable wal.LSN, err error) { verdicts <- verdict{name, durable, err} })
+			synctest.Wait()
+		}
+
+		wait("early")
+		wait("during the first round")
+		reaches <- 100
+		synctest.Wait()
+		require.Empty(t, verdicts, "nothing passes without a replica")
+		g.Acknowledge(1, gate.Ack{Flushed: 150})
+		require.Equal(t, verdict{"early", 100, nil}, <-verdicts)
+		require.Empty(t, verdicts)
+
+		reaches <- 200
+		end()
+		synctest.Wait()
+		g.Acknowledge(1, gate.Ack{Flushed: 200})
+		wait("after the end")
+		require.Equal(t, verdict{"during the first round", 0, duty.ErrEnded}, <-verdicts)
+		require.Equal(t, verdict{"after the end", 0, duty.ErrEnded}, <-verdicts)
+	})
+}
+
+func TestBarrierFlushesAnAsynchronousCommit(t *testing.T) {
+	pg := pgtest.Start(t, pgtest.Options{Settings: map[string]string{"wal_writer_delay": "10s"}})
+	barriers, err := gate.PrepareBarriers(t.Context(), pg.Conn(t, postgres.Superuser))
+	require.NoError(t, err)
+	client := pg.Conn(t, postgres.Superuser)
+	lsn := func(function string) wal.LSN {
+		parsed, err := wal.ParseLSN(pgtest.Value(t, client, "SELECT "+function))
+		require.NoError(t, err)
+		return parsed
+	}
+	pgtest.Query(t, client, "SET synchronous_commit = off; CREATE TABLE public.t (k int)")
+	for range 20 {
+		pgtest.Query(t, client, "INSERT INTO public.t SELECT generate_series(1, 50)")
+		inserted := lsn("pg_current_wal_insert_lsn()")
+		reach, _, err := barriers.Measure()
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, reach, inserted)
+		require.GreaterOrEqual(t, lsn("pg_current_wal_flush_lsn()"), reach)
+	}
+	require.Eventually(t, func() bool {
+		_, barrier, err := barriers.Measure()
+		return err == nil && !barrier
+	}, time.Minute, time.Millisecond, "an idle primary writes no barrier")
+}
