@@ -33,7 +33,6 @@ func BenchmarkRequest(b *testing.B) {
 		{"read", []schema.Call{read}},
 		{"read+nothing", []schema.Call{read, {SQL: "SELECT true"}}},
 		{"read+check", []schema.Call{read, schema.Check(s.version(b))}},
-		{"read+reset", []schema.Call{read, schema.Reset()}},
 		{"read+seal", []schema.Call{read, c.seal()}},
 		{"write", []schema.Call{write("plain")}},
 		{"write+guard", []schema.Call{write("guarded")}},

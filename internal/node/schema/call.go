@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -18,6 +20,8 @@ const (
 	// TagPrefix is the prefix of the logical messages that Seal emits. Their
 	// content is the tag's 16 bytes, then the output.
 	TagPrefix = "zoneproof.tag.1"
+	// AnyVersion skips the check of the catalog version, for a request with no steps.
+	AnyVersion uint64 = math.MaxUint64
 )
 
 // Call is one of the node's statements on a client's backend. It runs none of
@@ -54,7 +58,7 @@ func LoadKey(ctx context.Context, conn *pgconn.PgConn) (Key, error) {
 // fails with WrongCatalog unless version is the shard's, or was until this
 // transaction's own DDL. Wrote reads its one value.
 func Check(version uint64) Call {
-	return Call{SQL: "SELECT zoneproof.check_request($1)", Params: [][]byte{bigint(version)}}
+	return Call{SQL: "SELECT zoneproof.check_request($1)", Params: [][]byte{versionParam(version)}}
 }
 
 // Seal takes the place of Check just before a commit or a PREPARE. It closes
@@ -67,9 +71,9 @@ func Check(version uint64) Call {
 func (k Key) Seal(version uint64, tag wire.Tag, output []byte) Call {
 	var message []byte
 	if tag != (wire.Tag{}) {
-		message = append(tag[:], output...)
+		message = slices.Concat(tag[:], output)
 	}
-	return Call{SQL: "SELECT zoneproof.seal($1, $2, $3)", Params: [][]byte{bigint(version), k.secret, message}}
+	return Call{SQL: "SELECT zoneproof.seal($1, $2, $3)", Params: [][]byte{versionParam(version), k.secret, message}}
 }
 
 // Wrote reads the value that Check or Seal returned, in either format. It says
@@ -83,7 +87,7 @@ func Wrote(value []byte) bool {
 // DDL on this shard, fails like Check, and raises the catalog version once for
 // the transaction.
 func (k Key) BeginDDL(version uint64) Call {
-	return Call{SQL: "SELECT zoneproof.begin_ddl($1, $2)", Params: [][]byte{bigint(version), k.secret}}
+	return Call{SQL: "SELECT zoneproof.begin_ddl($1, $2)", Params: [][]byte{versionParam(version), k.secret}}
 }
 
 // EndDDL comes just after that statement, and withdraws the permit. Its error
@@ -93,12 +97,13 @@ func (k Key) EndDDL() Call {
 }
 
 // CheckUnkeyed follows a statement flagged wire.Unkeyed. It fails with 0A000 if
-// the transaction has touched a sharded table and there are other shards.
+// the transaction has touched a sharded table and there are other shards. It
+// also drops the statements that the users' code prepared.
 func CheckUnkeyed() Call { return Call{SQL: "SELECT zoneproof.check_unkeyed()"} }
 
 // Reset clears what a client left on a backend, and keeps prepared statements.
 // Run it in a transaction of its own after any that Seal did not reset.
-func Reset() Call { return Call{SQL: "SELECT zoneproof.reset()"} }
+func Reset() Call { return Key{}.Seal(AnyVersion, wire.Tag{}, nil) }
 
 // Set applies one setting until the next reset. Those that choose how a
 // transaction starts take effect only in the next one.
@@ -127,4 +132,9 @@ func Explain(shard int, e *pgproto3.ErrorResponse) {
 	e.Hint = "A sequence lives on shard 0, unless it is the default of a sharded table's column. Call nextval in a statement of its own."
 }
 
-func bigint(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+func versionParam(version uint64) []byte {
+	if version == AnyVersion {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(nil, version)
+}

@@ -153,7 +153,12 @@ func inFunction(sql string) string {
 	return fmt.Sprintf("DO $do$ BEGIN EXECUTE $sql$%s$sql$; END $do$", sql)
 }
 
-func requireState(t testing.TB, code string, err error) *pgconn.PgError {
+func requireState(t testing.TB, code string, err error) {
+	t.Helper()
+	_ = errorWithState(t, code, err)
+}
+
+func errorWithState(t testing.TB, code string, err error) *pgconn.PgError {
 	t.Helper()
 	pgErr, ok := errors.AsType[*pgconn.PgError](err)
 	require.True(t, ok, "want SQLSTATE %s, got %v", code, err)
@@ -164,7 +169,7 @@ func requireState(t testing.TB, code string, err error) *pgconn.PgError {
 // requireRefusal checks for 0A000 with a hint, and that the message has some words.
 func requireRefusal(t testing.TB, words string, err error) {
 	t.Helper()
-	pgErr := requireState(t, unsupported, err)
+	pgErr := errorWithState(t, unsupported, err)
 	require.Contains(t, pgErr.Message, words)
 	require.NotEmpty(t, pgErr.Hint)
 }

@@ -49,10 +49,9 @@ JOIN zoneproof.placements child ON child.relid = c.conrelid
 LEFT JOIN zoneproof.placements parent ON parent.relid = c.confrelid
 WHERE c.contype = 'f' AND c.conparentid = 0;
 
--- The relations that this transaction has used.
+-- The tables that this transaction has used.
 CREATE VIEW zoneproof.locked AS
-SELECT r.relid, r.name, p.key IS NOT NULL AS sharded, l.mode
+SELECT p.relid, p.relid::regclass AS name, p.key IS NOT NULL AS sharded, l.mode
 FROM pg_locks l
 JOIN zoneproof.placements p ON p.relid = l.relation
-JOIN zoneproof.relations r USING (relid)
 WHERE l.locktype = 'relation' AND l.pid = pg_backend_pid();

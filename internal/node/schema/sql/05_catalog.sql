@@ -44,3 +44,9 @@ SELECT json_build_object(
         WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$'))
 ) AS document
 FROM zoneproof.ddl;
+
+-- The catalog without its roles, as the calling transaction sees it. A router
+-- routes by it after that transaction's own DDL.
+CREATE FUNCTION zoneproof.layout() RETURNS text
+STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN (SELECT (document::jsonb - 'roles')::text FROM zoneproof.catalog);

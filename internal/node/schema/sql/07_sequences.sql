@@ -38,6 +38,20 @@ BEGIN
     INSERT INTO zoneproof.interleaved VALUES (s.relid, start, increment);
 END $$;
 
+-- setval would reach one shard alone. It needs UPDATE, which nextval doesn't.
+CREATE FUNCTION zoneproof.forbid_setval(s zoneproof.sequences) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    grantees text;
+BEGIN
+    SELECT string_agg(CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, ', ') INTO grantees
+    FROM pg_class, aclexplode(coalesce(relacl, acldefault('s', relowner)))
+    WHERE oid = s.relid AND privilege_type = 'UPDATE';
+    IF grantees IS NOT NULL THEN
+        EXECUTE format('REVOKE UPDATE ON SEQUENCE %s FROM %s CASCADE', s.name, grantees);
+    END IF;
+END $$;
+
 CREATE FUNCTION zoneproof.verify_interleaved(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -69,8 +83,10 @@ BEGIN
     FOR s IN SELECT * FROM zoneproof.sequences WHERE zoneproof.shard_count() > 1 LOOP
         IF s.start IS NOT NULL THEN
             PERFORM zoneproof.verify_interleaved(s);
+            PERFORM zoneproof.forbid_setval(s);
         ELSIF s.feeds_sharded THEN
             PERFORM zoneproof.interleave(s);
+            PERFORM zoneproof.forbid_setval(s);
         ELSIF zoneproof.this_shard() <> 0 THEN
             PERFORM zoneproof.exhaust(s);
         END IF;

@@ -74,7 +74,7 @@ BEGIN
     END;
 END $$;
 
-CREATE FUNCTION zoneproof.refuse_strayed() RETURNS void
+CREATE FUNCTION zoneproof.require_no_stray() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_stat_force_next_flush();
@@ -82,11 +82,18 @@ BEGIN
         format('%s lives on shard 0, but was used on shard %s', name, zoneproof.this_shard()),
         'Use it in a statement of its own, not from a function or trigger, or shard it by the same key.')
     FROM zoneproof.locked WHERE NOT sharded AND NOT zoneproof.is_author();
+    RETURN true;
 END $$;
 
 CREATE FUNCTION zoneproof.check_unkeyed() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    left_behind text;
 BEGIN
+    -- Too slow for every reset, so it is done where users' code is known to have run.
+    FOR left_behind IN SELECT name FROM pg_prepared_statements WHERE from_sql LOOP
+        EXECUTE format('DEALLOCATE %I', left_behind);
+    END LOOP;
     IF zoneproof.shard_count() > 1 THEN
         PERFORM zoneproof.refuse(
             format('a statement that names no key ran users'' code in a transaction that used sharded table %s', name),

@@ -46,7 +46,7 @@ END $$;
 
 -- The stack above an event trigger's function, which calls this.
 CREATE FUNCTION zoneproof.ddl_callers() RETURNS text
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET log_parameter_max_length_on_error = 0 AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stack text;
 BEGIN

@@ -10,7 +10,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     DELETE FROM zoneproof.placements p WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = p.relid);
     INSERT INTO zoneproof.placements (relid, key)
-    SELECT r.relid, c.conkey[1]
+    SELECT r.relid, nullif(c.conkey[1], 0)
     FROM zoneproof.relations r
     LEFT JOIN pg_constraint c ON c.conrelid = r.relid AND c.conname = 'zoneproof_guard'
     WHERE r.relkind IN ('r', 'p') AND NOT r.trusted

@@ -17,7 +17,8 @@ REVOKE EXECUTE ON FUNCTION pg_prepared_statement, pg_prepared_xact FROM PUBLIC;
 REVOKE EXECUTE ON FUNCTION
     zoneproof.define_constant, zoneproof.fingerprint, zoneproof.refuse_uncoordinated, zoneproof.watch_unsharded,
     zoneproof.register_tables, zoneproof.verify_tables,
-    zoneproof.place_sequences, zoneproof.interleave, zoneproof.verify_interleaved, zoneproof.exhaust
+    zoneproof.place_sequences, zoneproof.interleave, zoneproof.verify_interleaved,
+    zoneproof.forbid_setval, zoneproof.exhaust
 FROM PUBLIC;
 
 DO $$
