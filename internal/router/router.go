@@ -1,0 +1,29 @@
+// Package router is the process that clients connect to. It holds no state that
+// matters: it learns of primaries from the nodes, and of tables from the shards.
+package router
+
+import (
+	"context"
+	"sync"
+
+	"zoneproof/internal/config"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/frontend"
+	"zoneproof/internal/router/session"
+)
+
+// Run serves clients until ctx ends, and returns once it has answered what it holds.
+func Run(ctx context.Context, p *config.Process) error {
+	nodes := fleet.New(fleet.Config{Topology: p.Topology, Zone: p.Zone, DataDir: p.Data, Dial: p.Endpoint.Dial, Log: p.Log})
+
+	// The links outlive the sessions, whose last commits still need them.
+	linksCtx, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
+	var links sync.WaitGroup
+	links.Go(func() { nodes.Run(linksCtx) })
+	defer links.Wait()
+	defer closeLinks()
+
+	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Log: p.Log}
+	frontend.Serve(ctx, p.Listener, clients, session.NewServer(nodes).Serve)
+	return nil
+}

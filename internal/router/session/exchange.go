@@ -1,0 +1,316 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/wire"
+)
+
+// stopGrace is how long a stopping router waits for a commit that it has sent.
+const stopGrace = 300 * time.Millisecond
+
+var errNeverCommitted = errors.New("its primary was lost before the commit")
+
+// part is a transaction's share on one shard.
+type part struct {
+	shard int
+	open  wire.Open
+	// replica says that a replica should run it, if one can.
+	replica bool
+	// stream is nil before the first request, and once the part is over.
+	stream *fleet.Stream
+	// owed are steps that must come before the client's next, such as a
+	// SAVEPOINT that the router answered itself. Their output is dropped.
+	owed []wire.Step
+	// wrote says that it has written or locked, so its results are provisional.
+	wrote bool
+}
+
+func (p *part) close() {
+	if p.stream != nil {
+		p.stream.Close()
+		p.stream = nil
+	}
+}
+
+// sink takes the output of an exchange's steps.
+type sink interface {
+	// take gets each message but an error. Last marks the one that ends a step.
+	take(m message, last bool)
+	// restart forgets what was taken. What it passed to the client is gone already.
+	restart()
+}
+
+// exchange is one request on a part, through all its attempts (rule 12).
+type exchange struct {
+	s       *session
+	part    *part
+	request wire.Request
+	ticket  fleet.Ticket
+	// sink is nil if the output is not wanted.
+	sink sink
+	// ctx interrupts the request, which then still gets its true outcome.
+	ctx context.Context
+
+	// opens says that this is the part's first request. No other can be sent
+	// again, since the client has seen results of the lost transaction.
+	opens bool
+	// owed counts the steps before the caller's, and done those that have succeeded.
+	owed, done int
+	// mark is where the client's output stood before this request's.
+	mark int
+	// unsent is why the last attempt never left, and failure its ErrorResponse.
+	unsent, failure error
+}
+
+// prepareExchange sets up a request for the steps that a part owes, and then these.
+func (s *session) prepareExchange(x *exchange, p *part, steps []wire.Step, end wire.End, to sink) {
+	*x = exchange{
+		s: s, part: p, sink: to, ctx: s.interrupt.ctx, opens: p.stream == nil, owed: len(p.owed),
+		request: wire.Request{Catalog: s.catalog().Version, Steps: steps, End: end},
+		ticket:  fleet.Ticket{Arrived: s.arrival()},
+	}
+	if len(p.owed) > 0 {
+		x.request.Steps, p.owed = slices.Concat(p.owed, steps), nil
+	}
+	for i := range steps {
+		x.ticket.Bytes += stepBytes(&steps[i])
+	}
+}
+
+func (s *session) newExchange(p *part, steps []wire.Step, end wire.End, to sink) *exchange {
+	x := new(exchange)
+	s.prepareExchange(x, p, steps, end, to)
+	return x
+}
+
+func stepBytes(step *wire.Step) int { return len(step.SQL) + len(step.Values) + 4*len(step.ParamTypes) }
+
+func (x *exchange) run() error {
+	x.start()
+	return x.finish()
+}
+
+// start sends the request. It waits only if the shard has no primary.
+func (x *exchange) start() {
+	s, p := x.s, x.part
+	s.out.flushIfDue()
+	s.interrupt.watch()
+	x.done, x.failure = 0, nil
+	if x.unsent = context.Cause(x.ctx); x.unsent != nil {
+		return
+	}
+	if x.opens {
+		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
+			return
+		}
+		p.open.After, p.open.Patience = s.token.After(p.shard), 0
+		x.request.Open = &p.open
+	}
+	x.unsent = p.stream.Send(&x.request)
+}
+
+func (x *exchange) openStream() (*fleet.Stream, error) {
+	if x.part.replica {
+		if stream := x.s.fleet.Replica(x.part.shard, &x.ticket); stream != nil {
+			return stream, nil
+		}
+	}
+	return x.s.fleet.Primary(x.ctx, x.part.shard, &x.ticket)
+}
+
+// finish passes on the request's output, and returns the error that the client
+// should get. If that leaves the part over before its End, the transaction is void.
+func (x *exchange) finish() error {
+	x.mark = x.s.out.position()
+	for {
+		again, err := x.attempt()
+		if again && x.opens && x.restart() {
+			x.part.close()
+			x.start()
+			continue
+		}
+		if x.request.End != wire.Stay {
+			x.part.close()
+		}
+		return err
+	}
+}
+
+// restart takes back the request's output, unless the client has some of it.
+func (x *exchange) restart() bool {
+	if !x.s.out.rewind(x.mark) {
+		return false
+	}
+	if x.done = 0; x.sink != nil {
+		x.sink.restart()
+	}
+	return true
+}
+
+// attempt waits for the outcome of one attempt. Again says that it provably was
+// not applied, and that another might succeed.
+func (x *exchange) attempt() (again bool, err error) {
+	if x.unsent != nil {
+		return x.lose(errors.Is(x.unsent, fleet.ErrNotSent), x.unsent)
+	}
+	reply, err := x.receive()
+	switch {
+	case err != nil:
+		return x.inDoubt(err)
+	case reply.Outcome == wire.Done:
+		if x.request.End == wire.Commit && x.part.wrote {
+			x.s.token.cover(x.part.shard, reply.Durable)
+		}
+		return false, nil
+	case reply.Outcome == wire.Failed && x.failure != nil:
+		if x.done < x.owed {
+			x.part.close() // it lacks a savepoint that the client has
+		}
+		return false, x.failure
+	case reply.Outcome == wire.InDoubt:
+		return x.inDoubt(refusal(&reply))
+	case reply.Outcome == wire.WrongCatalog:
+		if _, err = x.lose(false, errSchemaChanged); x.opens && x.restart() {
+			err = &staleCatalog{shard: x.part.shard, version: x.request.Catalog, command: x.s.at}
+		}
+		return false, err
+	case reply.Outcome == wire.NeedsPrimary:
+		x.part.replica = false
+	}
+	return x.lose(reply.Outcome != wire.Overloaded, refusal(&reply))
+}
+
+func (x *exchange) lose(again bool, reason error) (bool, error) {
+	x.part.close()
+	x.part.wrote = x.part.wrote && !x.opens
+	return again, reason
+}
+
+func refusal(reply *wire.Reply) error {
+	switch {
+	case reply.Reason != "":
+		return errors.New(reply.Reason)
+	case reply.Outcome == wire.Overloaded:
+		return errors.New("the shard is overloaded")
+	}
+	return errors.New("the shard ended it")
+}
+
+// inDoubt deals with a request whose outcome never came.
+func (x *exchange) inDoubt(reason error) (again bool, err error) {
+	s, p := x.s, x.part
+	alive := s.interrupt.life.Err() == nil && !s.out.broken
+	if !x.mayHaveCommitted() {
+		return x.lose(alive, reason)
+	}
+	if !alive {
+		return false, errUnknownOutcome
+	}
+	answer := p.stream.Resolve(s.interrupt.life, &x.ticket)
+	switch answer.Fate {
+	case wire.NotApplied:
+		return x.lose(true, errNeverCommitted)
+	case wire.Unknown:
+		return false, errUnknownOutcome
+	}
+	s.token.cover(p.shard, answer.Durable)
+	if !x.answered() && len(answer.Output) > 0 && x.restart() {
+		x.deliver(answer.Output)
+	}
+	if !x.answered() {
+		return false, errResultLost
+	}
+	return false, nil
+}
+
+func (x *exchange) mayHaveCommitted() bool {
+	steps := x.request.Steps
+	maintenance := len(steps) == 1 && steps[0].Flags&wire.Maintenance != 0
+	return x.request.End == wire.Commit && !x.part.stream.OnReplica() && !maintenance
+}
+
+// answered reports whether all the caller's steps have given their output.
+func (x *exchange) answered() bool {
+	return x.done == len(x.request.Steps) || x.owed == len(x.request.Steps)
+}
+
+// receive delivers replies until the last, which it returns.
+func (x *exchange) receive() (wire.Reply, error) {
+	s, stream := x.s, x.part.stream
+	for ctx := x.ctx; ; {
+		reply, err := stream.Receive(ctx)
+		if err != nil && !errors.Is(err, fleet.ErrLost) {
+			if s.interrupt.life.Err() == nil {
+				stream.Cancel()
+				ctx = s.interrupt.life
+				continue
+			}
+			reply, err = x.linger(err)
+		}
+		if err != nil {
+			return reply, err
+		}
+		x.part.wrote = x.part.wrote || reply.Wrote
+		if reply.Outcome >= wire.Aborted {
+			return reply, nil
+		}
+		// Spilling first keeps the last reply back, and a tag in it from the
+		// client, until the commit has succeeded.
+		if s.out.spill(); s.out.broken {
+			return reply, errClientGone
+		}
+		if x.deliver(reply.Data); reply.Outcome != wire.More {
+			return reply, nil
+		}
+	}
+}
+
+// linger gives a commit a last moment when the router stops, to spare the client 08007.
+func (x *exchange) linger(cause error) (wire.Reply, error) {
+	if errors.Is(cause, errClientGone) || errors.Is(cause, fleet.ErrCutOff) || !x.mayHaveCommitted() {
+		return wire.Reply{}, cause
+	}
+	ctx, cancel := context.WithTimeoutCause(context.Background(), stopGrace, cause)
+	defer cancel()
+	reply, err := x.part.stream.Receive(ctx)
+	if err == nil && reply.Outcome == wire.More {
+		err = cause
+	}
+	return reply, err
+}
+
+func (x *exchange) deliver(data []byte) {
+	steps := x.request.Steps
+	for m := range messages(data) {
+		switch m.kind() {
+		case msgError:
+			x.failure = decodeError(m)
+			return
+		case msgParameterStatus:
+			continue // it is the backend's, not the session's
+		}
+		last := x.done < len(steps) && endsStep(steps[x.done].Op, m.kind())
+		if x.sink != nil && x.done >= x.owed {
+			x.s.translate(x.part.shard, m)
+			x.sink.take(m, last)
+		}
+		if last {
+			x.done++
+		}
+	}
+}
+
+func endsStep(op wire.Op, kind byte) bool {
+	switch kind {
+	case msgCommandComplete, msgEmptyQuery, msgPortalSuspended, msgBindComplete, msgCloseComplete:
+		return true
+	case msgRowDescription, msgNoData:
+		return op == wire.Describe || op == wire.DescribePortal
+	}
+	return false
+}

@@ -1,0 +1,158 @@
+package session
+
+import (
+	"maps"
+	"slices"
+)
+
+// The limits of one session.
+const (
+	maxStatements = 1 << 14
+	maxPortals    = 1 << 12
+	// maxNameBytes bounds the text and values that its statements and portals
+	// hold. The unnamed ones are bounded by the size of a message instead.
+	maxNameBytes = 64 << 20
+)
+
+// namespace holds a session's prepared statements and portals. Cursors are portals too.
+type namespace struct {
+	statements map[string]*statement
+	portals    map[string]*portal
+	bytes      int
+	// serial counts the portals ever made.
+	serial uint64
+}
+
+// change holds what a name meant before a command that may be taken back.
+type change struct {
+	name      string
+	isPortal  bool
+	statement *statement
+	portal    *portal
+}
+
+// sized is a statement or a portal, or nil.
+type sized interface {
+	comparable
+	size() int
+}
+
+// replace gives a name a meaning, or none, and returns the one before.
+func replace[T sized](n *namespace, names *map[string]T, name string, meaning T) (before T) {
+	var none T
+	before = (*names)[name]
+	if name != "" {
+		n.bytes += weight(name, meaning) - weight(name, before)
+	}
+	switch {
+	case meaning == none:
+		delete(*names, name)
+	case *names == nil:
+		*names = map[string]T{name: meaning}
+	default:
+		(*names)[name] = meaning
+	}
+	return before
+}
+
+func weight[T sized](name string, meaning T) int {
+	var none T
+	if meaning == none {
+		return 0
+	}
+	return len(name) + meaning.size()
+}
+
+func (s *session) setStatement(name string, st *statement) {
+	s.record(change{name: name, statement: replace(&s.names, &s.names.statements, name, st)})
+}
+
+func (s *session) setPortal(name string, p *portal) {
+	if p != nil {
+		s.names.serial++
+		p.serial = s.names.serial
+	}
+	s.record(change{name: name, isPortal: true, portal: replace(&s.names, &s.names.portals, name, p)})
+}
+
+func (s *session) record(c change) {
+	if s.batch.pending() {
+		s.batch.undo = append(s.batch.undo, c)
+	}
+}
+
+func (n *namespace) revert(changes []change) {
+	for _, c := range slices.Backward(changes) {
+		if c.isPortal {
+			replace(n, &n.portals, c.name, c.portal)
+		} else {
+			replace(n, &n.statements, c.name, c.statement)
+		}
+	}
+}
+
+// dropPortals drops those that were made after the serial had a value.
+func (n *namespace) dropPortals(serial uint64) {
+	for name, p := range n.portals {
+		if p.serial > serial {
+			replace(n, &n.portals, name, nil)
+		}
+	}
+}
+
+// dropStatements drops the named ones.
+func (n *namespace) dropStatements() {
+	for name := range maps.Keys(n.statements) {
+		if name != "" {
+			replace(n, &n.statements, name, nil)
+		}
+	}
+}
+
+func (n *namespace) admitStatement(name string, bytes int) error {
+	switch {
+	case name == "":
+		return nil
+	case n.statements[name] != nil:
+		return newError(codeDuplicateStatement, "prepared statement %q already exists", name)
+	case len(n.statements) >= maxStatements:
+		return pastLimit("prepared statements in a session", maxStatements, "Close or DEALLOCATE some.")
+	}
+	return n.admit(bytes)
+}
+
+func (n *namespace) admitPortal(name string, bytes int) error {
+	switch {
+	case name == "":
+		return nil
+	case n.portals[name] != nil:
+		return newError(codeDuplicatePortal, "cursor %q already exists", name)
+	case len(n.portals) >= maxPortals:
+		return pastLimit("portals and cursors in a session", maxPortals, "Close some.")
+	}
+	return n.admit(bytes)
+}
+
+func (n *namespace) admit(bytes int) error {
+	if n.bytes+bytes > maxNameBytes {
+		return pastLimit("bytes of prepared statements and portals in a session", maxNameBytes, "Close or DEALLOCATE some.")
+	}
+	return nil
+}
+
+func (n *namespace) statement(name []byte) (*statement, error) {
+	switch st := n.statements[string(name)]; {
+	case st != nil:
+		return st, nil
+	case len(name) == 0:
+		return nil, newError(codeNoStatement, "unnamed prepared statement does not exist")
+	}
+	return nil, newError(codeNoStatement, "prepared statement %q does not exist", name)
+}
+
+func (n *namespace) portal(name []byte) (*portal, error) {
+	if p := n.portals[string(name)]; p != nil {
+		return p, nil
+	}
+	return nil, newError(codeNoPortal, "portal %q does not exist", name)
+}

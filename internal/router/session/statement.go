@@ -1,0 +1,167 @@
+package session
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// The cache of descriptions holds no more than the product of these.
+const (
+	maxDescriptions     = 1 << 13
+	maxDescriptionBytes = 16 << 10
+)
+
+// statement is a prepared statement. No backend belongs to it: a node prepares
+// the text again wherever it runs.
+type statement struct {
+	sql string
+	// types are those that the client gave, or that an earlier description fixed.
+	types []uint32
+	// scope is what plan and description hold for.
+	scope plan.Scope
+	plan  *plan.Plan
+	// description is nil until it is needed.
+	description *description
+	// fixed says that the client may rely on the description.
+	fixed bool
+}
+
+func (st *statement) size() int { return len(st.sql) }
+
+// description is a statement's types, with the OIDs of shard 0. It is shared.
+type description struct {
+	params []uint32
+	// row is a RowDescription or NoData.
+	row message
+}
+
+type descriptionKey struct {
+	version                      uint64
+	role, searchPath, sql, types string
+}
+
+type descriptionCache = lru.Cache[descriptionKey, *description]
+
+func newCache[K comparable, V any](size int) *lru.Cache[K, V] {
+	cache, err := lru.New[K, V](size)
+	if err != nil {
+		panic(err) // the size is a positive constant
+	}
+	return cache
+}
+
+// refresh plans a statement again if its names may have changed their meaning.
+func (s *session) refresh(st *statement) error {
+	scope := s.scope()
+	if scope == st.scope {
+		return s.admit(st.plan, nil)
+	}
+	p, err := s.planner.Prepare(scope, st.sql)
+	if err = s.admit(p, err); err != nil {
+		return err
+	}
+	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed}
+	if old := st.description; old != nil && st.fixed {
+		next.types = pinned(st.types, old.params)
+		if err := s.describeStatement(&next); err != nil {
+			return err
+		}
+		if p.Kind != plan.Fetch && !sameShape(old.row, next.description.row) {
+			changed := unsupported("cached plan must not change result type", "Prepare the statement again.")
+			changed.Routine = "RevalidateCachedQuery" // drivers look for it, and then do so
+			return changed
+		}
+	}
+	*st = next
+	return nil
+}
+
+// pinned keeps the types that PostgreSQL chose for parameters, as PostgreSQL does
+// when the schema changes. A user's type may have been dropped since.
+func pinned(given, described []uint32) []uint32 {
+	types := make([]uint32, len(described))
+	copy(types, given)
+	for i, oid := range described {
+		if oid < firstUserOID {
+			types[i] = oid
+		}
+	}
+	return types
+}
+
+func sameShape(a, b message) bool {
+	shape := func(row message) (shape []byte) {
+		for name, c := range columns(row) {
+			shape = slices.Concat(shape, name, []byte{0}, c.shape())
+		}
+		return shape
+	}
+	return bytes.Equal(shape(a), shape(b))
+}
+
+// describeStatement makes sure that a refreshed statement has its description.
+func (s *session) describeStatement(st *statement) (err error) {
+	p := st.plan
+	switch {
+	case p.Kind == plan.Fetch: // its rows are those of whichever cursor has the name now
+		st.description, err = s.askDescription(st)
+	case st.description != nil:
+	case !runsOnShards(p):
+		st.description = &description{params: st.types, row: appendMessage(nil, msgNoData)}
+		if name := ownColumn(p); name != "" {
+			st.description.row = textColumn(name)
+		}
+	case s.tx.ddl:
+		st.description, err = s.askDescription(st)
+	default:
+		st.description, err = s.cachedDescription(st)
+	}
+	return err
+}
+
+func (s *session) cachedDescription(st *statement) (*description, error) {
+	types, _ := binary.Append(nil, binary.BigEndian, st.types) // numbers always encode
+	key := descriptionKey{
+		version: st.scope.Catalog.Version, role: st.scope.Role, searchPath: st.scope.SearchPath,
+		sql: st.sql, types: string(types),
+	}
+	if d, ok := s.descriptions.Get(key); ok {
+		return d, nil
+	}
+	d, err := s.askDescription(st)
+	if err == nil && len(key.sql)+len(key.searchPath)+len(d.row)+8*len(d.params) <= maxDescriptionBytes && !d.guessed() {
+		s.descriptions.Add(key, d)
+	}
+	return d, err
+}
+
+func (s *session) askDescription(st *statement) (*description, error) {
+	p, err := s.informant(st.plan)
+	if err != nil {
+		return nil, err
+	}
+	step := wire.Step{Op: wire.Describe, SQL: st.sql, Flags: stepFlags(st.plan) & wire.NoSnapshot}
+	if step.ParamTypes, err = s.typesFor(p.shard, st.types); err != nil {
+		return nil, err
+	}
+	output, err := s.ask(p, st.scope.Catalog.Version, step)
+	if err != nil {
+		return nil, err
+	}
+	d := &description{row: appendMessage(nil, msgNoData)}
+	for _, m := range output {
+		switch m.kind() {
+		case msgParameterDescription:
+			d.params = (&fields{rest: m.body()}).oids()
+		case msgRowDescription:
+			d.row = bytes.Clone(m)
+		}
+	}
+	return d, nil
+}

@@ -1,0 +1,135 @@
+package session
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// firstUserOID is where the OIDs begin that differ between shards.
+const firstUserOID = 16384
+
+const userTypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname FROM pg_catalog.pg_type
+	WHERE oid OPERATOR(pg_catalog.>=) 16384`
+
+// typeMap pairs the OIDs that users' types have on different shards. Clients see
+// only those of shard 0, whose system catalogs they read. A pair stays true for
+// as long as the type exists, so the map is loaded only when an OID is missing.
+type typeMap struct {
+	mu sync.RWMutex
+	// pairs has the OIDs on one shard of the types on another.
+	pairs map[direction]map[uint32]uint32
+}
+
+type direction struct{ from, to int }
+
+func (t *typeMap) find(way direction, oid uint32) (uint32, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	paired, ok := t.pairs[way][oid]
+	return paired, ok
+}
+
+func (t *typeMap) store(way direction, from, to map[[2]string]uint32) {
+	pairs := make(map[uint32]uint32, len(from))
+	for name, oid := range from {
+		if paired, ok := to[name]; ok {
+			pairs[oid] = paired
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.pairs == nil {
+		t.pairs = map[direction]map[uint32]uint32{}
+	}
+	t.pairs[way] = pairs
+}
+
+// pairType returns the OID that a type has on another shard, or zero if there is none.
+func (s *session) pairType(way direction, oid uint32) (uint32, error) {
+	if oid < firstUserOID || way.from == way.to {
+		return oid, nil
+	}
+	if paired, ok := s.types.find(way, oid); ok {
+		return paired, nil
+	}
+	from, err := s.userTypes(way.from)
+	if err != nil {
+		return 0, err
+	}
+	to, err := s.userTypes(way.to)
+	if err != nil {
+		return 0, err
+	}
+	s.types.store(way, from, to)
+	paired, _ := s.types.find(way, oid)
+	return paired, nil
+}
+
+func (s *session) userTypes(shard int) (map[[2]string]uint32, error) {
+	output, err := s.query(s.outsider(shard), userTypesSQL)
+	types := map[[2]string]uint32{}
+	for _, row := range output.rows() {
+		oid, _ := strconv.ParseUint(string(row[0]), 10, 32) // PostgreSQL printed it
+		types[[2]string{string(row[1]), string(row[2])}] = uint32(oid)
+	}
+	return types, err
+}
+
+// typesFor returns the parameter types that a client gave as a shard knows them.
+// The shard infers one that it has no pair for.
+func (s *session) typesFor(shard int, types []uint32) (_ []uint32, err error) {
+	if shard == 0 || !slices.ContainsFunc(types, func(oid uint32) bool { return oid >= firstUserOID }) {
+		return types, nil
+	}
+	paired := make([]uint32, len(types))
+	for i, oid := range types {
+		if paired[i], err = s.pairType(direction{0, shard}, oid); err != nil {
+			return nil, err
+		}
+	}
+	return paired, nil
+}
+
+// translate changes a shard's OIDs in a description to those of shard 0. A
+// column's table becomes zero, which means that it isn't known.
+func (s *session) translate(shard int, m message) {
+	if shard == 0 {
+		return
+	}
+	switch m.kind() {
+	case msgRowDescription:
+		for _, c := range columns(m) {
+			clear(c.origin())
+			s.translateType(shard, c.typeOID())
+		}
+	case msgParameterDescription:
+		f := fields{rest: m.body()}
+		for oid := range slices.Chunk(f.bytes(4*f.count()), 4) {
+			s.translateType(shard, oid)
+		}
+	}
+}
+
+// translateType can't fail, since the statement may have committed already.
+// While shard 0 can't be asked, the type is described as unknown.
+func (s *session) translateType(shard int, oid []byte) {
+	paired, err := s.pairType(direction{shard, 0}, binary.BigEndian.Uint32(oid))
+	if err != nil || paired == 0 {
+		paired = pgtype.UnknownOID
+	}
+	binary.BigEndian.PutUint32(oid, paired)
+}
+
+// guessed reports whether translateType gave up on a type of the description.
+func (d *description) guessed() bool {
+	for _, c := range columns(d.row) {
+		if binary.BigEndian.Uint32(c.typeOID()) == pgtype.UnknownOID {
+			return true
+		}
+	}
+	return slices.Contains(d.params, pgtype.UnknownOID)
+}

@@ -1,0 +1,106 @@
+// Package setting holds a session's settings, which the router keeps because
+// the session has no backend of its own.
+package setting
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"zoneproof/internal/wire"
+)
+
+// Values is one state of a session's settings. It never changes, so a
+// transaction or a savepoint remembers the settings by keeping the pointer.
+type Values struct {
+	// List holds PostgreSQL's settings that were given, with names in lower case.
+	List []wire.Setting
+
+	// Replica is zoneproof.read_from = 'replica'.
+	Replica bool
+	// IdleLockTimeout is zoneproof.idle_lock_timeout.
+	IdleLockTimeout time.Duration
+}
+
+// Defaults are the settings of a session that gave none.
+var Defaults = &Values{IdleLockTimeout: 2 * time.Second}
+
+// PostgreSQL's settings that the router reads.
+const (
+	SearchPath        = "search_path"
+	DefaultIsolation  = "default_transaction_isolation"
+	DefaultReadOnly   = "default_transaction_read_only"
+	DefaultDeferrable = "default_transaction_deferrable"
+)
+
+// Get returns a setting of PostgreSQL's, or fallback if it was not given.
+func (v *Values) Get(name, fallback string) string {
+	if i := v.index(name); i >= 0 {
+		return v.List[i].Value
+	}
+	return fallback
+}
+
+func (v *Values) index(name string) int {
+	return slices.IndexFunc(v.List, func(s wire.Setting) bool { return s.Name == name })
+}
+
+// With gives a setting a value. PostgreSQL must have accepted one of its own.
+func (v *Values) With(name, value string) (*Values, error) {
+	next := *v
+	if IsOwn(name) {
+		return &next, next.setOwn(name, value)
+	}
+	next.List = append(v.without(name), wire.Setting{Name: name, Value: value})
+	return &next, checkSize(next.List)
+}
+
+// Like gives a setting the value that it has in other, or its default.
+func (v *Values) Like(name string, other *Values) *Values {
+	next := *v
+	switch name {
+	case ReadFrom:
+		next.Replica = other.Replica
+	case IdleLockTimeout:
+		next.IdleLockTimeout = other.IdleLockTimeout
+	default:
+		next.List = v.without(name)
+		if i := other.index(name); i >= 0 {
+			next.List = append(next.List, other.List[i])
+		}
+	}
+	return &next
+}
+
+func (v *Values) without(name string) []wire.Setting {
+	return slices.DeleteFunc(slices.Clone(v.List), func(s wire.Setting) bool { return s.Name == name })
+}
+
+// LocalSQL returns a statement that gives a setting its value in v until the
+// end of the transaction.
+func (v *Values) LocalSQL(name string) string {
+	i := v.index(name)
+	if i < 0 {
+		return "SET LOCAL " + Identifier(name) + " TO DEFAULT"
+	}
+	value := v.List[i].Value
+	if name == SearchPath || name == "temp_tablespaces" {
+		// SET would take the whole list for one name. Elsewhere SET is better,
+		// since it takes no snapshot.
+		return ConfigSQL(name, value)
+	}
+	return "SET LOCAL " + Identifier(name) + " TO " + literal(value)
+}
+
+// ConfigSQL returns a query that sets a setting until the end of the
+// transaction, and returns the value as PostgreSQL spells it.
+func ConfigSQL(name, value string) string {
+	return "SELECT pg_catalog.set_config(" + literal(name) + ", " + literal(value) + ", true)"
+}
+
+// Identifier quotes a name for SQL.
+func Identifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+var escaper = strings.NewReplacer(`\`, `\\`, `'`, `''`)
+
+func literal(text string) string { return "E'" + escaper.Replace(text) + "'" }
