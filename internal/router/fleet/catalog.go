@@ -21,8 +21,8 @@ const (
 	catalogFile   = "catalog.json"
 	catalogFormat = 1
 	fetchTimeout  = 2 * time.Second
-	// loginWait is how long a login waits for a catalog that is known to be newer.
-	loginWait = 500 * time.Millisecond
+	// newsWait is how long after a version is announced anyone waits for it.
+	newsWait = 500 * time.Millisecond
 )
 
 type keptCatalog struct {
@@ -33,8 +33,9 @@ type keptCatalog struct {
 
 type catalogs struct {
 	held atomic.Pointer[heldCatalog]
-	// announced is the highest version in any status.
+	// announced is the highest version in any status, and due is when it should be held.
 	announced atomic.Uint64
+	due       atomic.Pointer[time.Time]
 	// news wakes followCatalog.
 	news    chan struct{}
 	fetches singleflight.Group
@@ -51,7 +52,9 @@ func (h *heldCatalog) atLeast(version uint64) bool {
 }
 
 func (c *catalogs) announce(version uint64) {
-	if raise(&c.announced, version) {
+	if version > c.announced.Load() {
+		c.due.Store(new(time.Now().Add(newsWait)))
+		raise(&c.announced, version)
 		signal(c.news)
 	}
 }
@@ -75,8 +78,9 @@ func (f *Fleet) Catalog() *catalog.Catalog { return f.catalogs.held.Load().catal
 
 // LatestCatalog is Catalog, after a short wait if a newer one is on its way.
 func (f *Fleet) LatestCatalog(ctx context.Context) *catalog.Catalog {
-	if held := f.catalogs.held.Load(); !held.atLeast(f.catalogs.announced.Load()) {
-		sleep(ctx, loginWait, held.replaced)
+	c := &f.catalogs
+	if held := c.held.Load(); !held.atLeast(c.announced.Load()) {
+		sleep(ctx, time.Until(*c.due.Load()), held.replaced)
 	}
 	return f.Catalog()
 }
@@ -170,6 +174,7 @@ func (f *Fleet) loadCatalog() {
 			f.config.Log.Warn("ignoring the catalog on disk", "err", err)
 		}
 	}
+	f.catalogs.due.Store(new(time.Now().Add(newsWait)))
 	f.catalogs.news = make(chan struct{}, 1)
 	f.catalogs.held.Store(&heldCatalog{catalog: kept.Catalog, replaced: make(chan struct{}), fromDisk: true})
 }

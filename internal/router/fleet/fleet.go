@@ -26,8 +26,12 @@ type Config struct {
 	DataDir string
 	// Dial is link.Endpoint.Dial.
 	Dial func(ctx context.Context, address, name string, purpose link.Purpose) (net.Conn, error)
-	Log  *slog.Logger
+	// LearnTopology is config.Process.LearnTopology, or nil.
+	LearnTopology func(ctx context.Context, version uint64, address, name string)
+	Log           *slog.Logger
 }
+
+const topologyInterval = 250 * time.Millisecond
 
 // Fleet is safe for concurrent use.
 type Fleet struct {
@@ -99,20 +103,29 @@ func (f *Fleet) Topology() *topology.Topology {
 // Zone is the router's own.
 func (f *Fleet) Zone() topology.Zone { return f.config.Zone }
 
-// followTopology ends the links to seats that have moved.
+// followTopology ends the links to seats that have moved, and swaps topologies
+// with nodes that have another version, the newest first.
 func (f *Fleet) followTopology(ctx context.Context) {
 	for {
 		t, changed := f.config.Topology.Current()
+		var differing *nodeLink
+		var newest uint64
 		for _, s := range f.shards {
-			for _, l := range s.view.Load().links {
-				if l != nil {
-					l.checkPlace(t)
+			v := s.view.Load()
+			for zone, l := range v.links {
+				if l == nil {
+					continue
+				}
+				l.checkPlace(t)
+				if version := v.statuses[zone].Topology; version != t.Version && version > newest {
+					differing, newest = l, version
 				}
 			}
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if differing != nil && f.config.LearnTopology != nil {
+			f.config.LearnTopology(ctx, newest, differing.place.Address, differing.name)
+		}
+		if !sleep(ctx, topologyInterval, changed) {
 			return
 		}
 	}

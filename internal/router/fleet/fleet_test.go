@@ -94,6 +94,19 @@ func TestLinkFollowsASeatThatMoves(t *testing.T) {
 	})
 }
 
+func TestNewestOtherTopologyIsAskedFor(t *testing.T) {
+	simulate(t, 2, func(t *testing.T, cl *cluster) {
+		cl.nodes[0][a].become(wire.Status{Topology: 2})
+		cl.nodes[1][c].become(wire.Status{Topology: 3})
+		cl.nodes[1][a].become(wire.Status{Topology: 1})
+		time.Sleep(time.Second)
+		for len(cl.learned) > 1 {
+			<-cl.learned
+		}
+		require.Equal(t, "node:1c", <-cl.learned)
+	})
+}
+
 func TestIdleFleetOfFullSizePingsOneNode(t *testing.T) {
 	simulate(t, 256, func(t *testing.T, cl *cluster) {
 		received := func() (all []uint64) {
@@ -168,6 +181,14 @@ func TestCatalogOnlyRises(t *testing.T) {
 		cl.nodes[0][b].answerWith(serveCatalog(3))
 		require.EqualValues(t, 2, cl.CatalogAfter(t.Context(), 0, 1).Version, "nothing need be asked")
 		require.EqualValues(t, 3, cl.CatalogAfter(t.Context(), 0, 2).Version)
+
+		status.Catalog = 4
+		announcer.become(status)
+		start := time.Now()
+		for range 10 {
+			require.EqualValues(t, 3, cl.LatestCatalog(t.Context()).Version)
+		}
+		require.Less(t, time.Since(start), time.Second, "a version that never comes is waited for once")
 	})
 }
 

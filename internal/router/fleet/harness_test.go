@@ -36,6 +36,8 @@ type cluster struct {
 	nodes  [][topology.Zones]*node
 	config fleet.Config
 	stop   func()
+	// learned collects the names given to LearnTopology.
+	learned chan string
 }
 
 type node struct {
@@ -68,7 +70,7 @@ func simulate(t *testing.T, shards int, test func(*testing.T, *cluster)) {
 }
 
 func newCluster(t *testing.T, shards int) *cluster {
-	cl := &cluster{t: t, nodes: make([][topology.Zones]*node, shards)}
+	cl := &cluster{t: t, learned: make(chan string, 64), nodes: make([][topology.Zones]*node, shards)}
 	doc := &topology.Topology{Format: topology.Format, Cluster: "test", Version: 1, Zones: [3]string{"a", "b", "c"}}
 	byName := map[string]*node{}
 	for i := range shards {
@@ -92,6 +94,7 @@ func newCluster(t *testing.T, shards int) *cluster {
 	require.NoError(t, err)
 	cl.config = fleet.Config{
 		Topology: store, Zone: a, DataDir: dir, Log: log,
+		LearnTopology: func(_ context.Context, _ uint64, _, name string) { cl.learned <- name },
 		Dial: func(_ context.Context, address, name string, _ link.Purpose) (net.Conn, error) {
 			return byName[name].accept(address)
 		},

@@ -67,7 +67,6 @@ func (l *nodeLink) read() error {
 		if !l.greeted && frame.Kind == wire.KindStatus {
 			l.greeted = true
 			greeting.Stop()
-			l.checkPlace(l.shard.fleet.Topology())
 		}
 	}
 }

@@ -35,15 +35,11 @@ func signal(wake chan<- struct{}) {
 	}
 }
 
-// raise lifts a value, and reports whether it was lower.
-func raise(value *atomic.Uint64, to uint64) bool {
+// raise lifts a value, unless it is higher already.
+func raise(value *atomic.Uint64, to uint64) {
 	for {
-		old := value.Load()
-		if old >= to {
-			return false
-		}
-		if value.CompareAndSwap(old, to) {
-			return true
+		if old := value.Load(); old >= to || value.CompareAndSwap(old, to) {
+			return
 		}
 	}
 }
