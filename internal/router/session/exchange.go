@@ -155,6 +155,10 @@ func (x *exchange) restart() bool {
 // attempt waits for the outcome of one attempt. Again says that it provably was
 // not applied, and that another might succeed.
 func (x *exchange) attempt() (again bool, err error) {
+	if errors.Is(x.unsent, errCanceled) {
+		x.withdraw()
+		return false, errCanceled
+	}
 	if x.unsent != nil {
 		return x.lose(errors.Is(x.unsent, fleet.ErrNotSent), x.unsent)
 	}
@@ -183,6 +187,16 @@ func (x *exchange) attempt() (again bool, err error) {
 		x.part.replica = false
 	}
 	return x.lose(reply.Outcome != wire.Overloaded, refusal(&reply))
+}
+
+// withdraw leaves the part as it was before a request that never left, so that a
+// savepoint can still rescue the transaction.
+func (x *exchange) withdraw() {
+	p, tx := x.part, &x.s.tx
+	p.owed = slices.Clone(x.request.Steps[:x.owed])
+	if x.opens && tx.part(p.shard) == p {
+		tx.leave(p.shard)
+	}
 }
 
 func (x *exchange) lose(again bool, reason error) (bool, error) {

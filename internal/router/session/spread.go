@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strconv"
+	"strings"
 
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
@@ -181,7 +182,7 @@ func (sp *spread) takeCount() {
 	if sp.plan.Kind != plan.Query {
 		return
 	}
-	start := bytes.LastIndexByte([]byte(sp.tag), ' ') + 1
+	start := strings.LastIndexByte(sp.tag, ' ') + 1
 	if count, err := strconv.ParseUint(sp.tag[start:], 10, 64); err == nil {
 		sp.tag, sp.count = sp.tag[:start], count
 	}
