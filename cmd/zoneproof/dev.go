@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/dev"
+	"zoneproof/internal/dev/network"
 	"zoneproof/internal/postgres"
 )
 
@@ -24,7 +25,7 @@ func devCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devStatusCommand(), devDownCommand())
+	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand())
 	cmd.AddCommand(devFaultCommands()...)
 	return cmd
 }
@@ -107,6 +108,15 @@ func devSuperviseCommand() *cobra.Command {
 	return inFolder(cmd, func(dir string, _ []string) error {
 		return dev.Supervise(cmd.Context(), dir, cmd.InOrStdin(), cmd.OutOrStdout(), slog.Default())
 	})
+}
+
+func devProxyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "proxy", Short: "A part of a large cluster's network, run by its supervisor", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return network.Serve(cmd.InOrStdin(), cmd.OutOrStdout(), slog.Default())
+		},
+	}
 }
 
 func devStatusCommand() *cobra.Command {

@@ -41,7 +41,7 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
 	})
-	root.AddCommand(initCommand(), devCommand(), onsaleCommand())
+	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), devCommand(), onsaleCommand())
 	return root
 }
 

@@ -8,7 +8,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/config"
+	"zoneproof/internal/node"
 )
+
+func nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "node",
+		Short:   "Run one seat of a shard, with its PostgreSQL",
+		Long:    "Run one seat of a shard, with its PostgreSQL, until SIGTERM. Its credentials say which seat it is.",
+		Example: "  zoneproof node --config node-3b/config --data node-3b/data --pg-set shared_buffers=4GB",
+	}
+	var options node.Options
+	cmd.Flags().StringVar(&options.RunDir, "run", "/run/zoneproof", "`folder` in memory for the high-water mark: it must outlive the process, and not the boot")
+	settingsFlag(cmd, &options.Settings)
+	return asProcess(cmd, config.Node, func(p *config.Process) error { return node.Run(cmd.Context(), p, options) })
+}
 
 // asProcess gives a command the flags that nodes and routers share, and has it
 // run on the configuration that they name.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
 )
 
 const (
@@ -143,6 +144,15 @@ func (c *Cluster) AwaitShard(ctx context.Context, shard int, condition func(Shar
 		}
 		return fmt.Errorf("shard %d is %w: %s. Its logs are %s/node-%[1]d?/log", shard, ErrNotReady, nodes, c.dir)
 	})
+}
+
+// AwaitPrimary waits until a shard has a primary in an epoch above the given one.
+func (c *Cluster) AwaitPrimary(ctx context.Context, shard int, above wal.Epoch) (primary Process, err error) {
+	err = c.AwaitShard(ctx, shard, func(nodes Shard) (found bool) {
+		primary, found = nodes.Primary()
+		return found && primary.Epoch > above
+	})
+	return primary, err
 }
 
 // poll repeats a check while it says ErrNotReady. When the time is up, it

@@ -52,8 +52,7 @@ func (s *Supervisor) spawnOne(c *child) error {
 	}
 	cmd := exec.Command(s.binary, s.arguments(c.member)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
-	// A GOMAXPROCS in the environment comes later, and so wins.
-	cmd.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", s.threads(c.Kind))}, os.Environ()...)
+	cmd.Env = environment(either(c.Kind == config.Node, s.layout.Shards, s.layout.Routers))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 		return err
@@ -70,7 +69,7 @@ func (s *Supervisor) spawnOne(c *child) error {
 func (s *Supervisor) arguments(m member) []string {
 	args := []string{string(m.Kind), "--config", m.home.Config(), "--data", m.home.Data(), "--listen", m.listen.String()}
 	if m.Kind == config.Node {
-		args = append(args, "--run", m.runDir())
+		args = append(args, "--run", s.runDir(m))
 		for name, value := range s.layout.Settings {
 			args = append(args, "--pg-set", name+"="+value)
 		}
@@ -78,15 +77,13 @@ func (s *Supervisor) arguments(m member) []string {
 	return args
 }
 
-// threads is a process's share of the machine. Hundreds of Go runtimes that
-// each believe they own every core spend much of them looking for work.
-func (s *Supervisor) threads(kind config.Kind) int {
+// environment gives one of several like processes its share of the machine.
+// Hundreds of Go runtimes that each believe they own every core spend much of
+// them looking for work. A GOMAXPROCS of the user's comes later, and so wins.
+func environment(sharers int) []string {
 	const fewest, most = 2, 8
-	sharers := s.layout.Shards
-	if kind == config.Router {
-		sharers = s.layout.Routers
-	}
-	return min(max(runtime.GOMAXPROCS(0)/sharers, fewest), most)
+	threads := min(max(runtime.GOMAXPROCS(0)/sharers, fewest), most)
+	return append([]string{fmt.Sprintf("GOMAXPROCS=%d", threads)}, os.Environ()...)
 }
 
 func (s *Supervisor) noteExit(c *child, id proctree.ID, how string) {

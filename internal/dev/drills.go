@@ -45,5 +45,5 @@ func (s *Supervisor) switchOver(shard int, url string) {
 
 // faulty says that a fault is in force on a child. The caller holds mu.
 func (s *Supervisor) faulty(c *child) bool {
-	return c.id.State() != proctree.Running || c.postgresPaused || s.faultOn(c) != network.Fault{}
+	return c.id.State() != proctree.Running || c.postgresPaused || s.rules.On(c.host) != network.Fault{}
 }

@@ -74,8 +74,7 @@ func (s *Supervisor) Apply(ctx context.Context, r Request) ([]string, error) {
 	err = s.change(ctx, func() error {
 		defer s.remember(append(peers, groups...))
 		if r.Action == Cut || r.Action == Slow {
-			s.impair(r, groups, union(peers))
-			return nil
+			return s.enforce(impair(s.rules, r, groups, union(peers)))
 		}
 		return s.act(r.Action, children)
 	})
@@ -105,14 +104,11 @@ func (s *Supervisor) act(action Action, children []*child) error {
 		markPostgres(children, false)
 		return proctree.Resume(ids(children))
 	case Heal:
-		if s.network != nil {
-			s.network.Heal(hosts(children))
-		}
-		return nil
+		return s.enforce(s.rules.Heal(hosts(children)))
 	case Wipe:
 		return s.erase(children, func(m member) string { return m.home.Data() })
 	case LoseMark:
-		return s.erase(nodesOf(children), member.runDir)
+		return s.erase(nodesOf(children), s.runDir)
 	case KillPostgres:
 		return strikePostgres(children, proctree.Kill, false)
 	case PausePostgres:
@@ -122,19 +118,19 @@ func (s *Supervisor) act(action Action, children []*child) error {
 	}
 }
 
-func (s *Supervisor) impair(r Request, groups []group, peers []*child) {
+func impair(rules network.Rules, r Request, groups []group, peers []*child) network.Rules {
 	fault := network.Fault{Cut: r.Action == Cut, Delay: r.Delay}
 	if len(peers) == 0 {
 		for _, g := range groups {
-			s.network.Isolate(hosts(g.children), fault)
+			rules = rules.Isolate(hosts(g.children), fault)
 		}
-		return
+		return rules
 	}
 	targets := hosts(union(groups))
-	s.network.Impair(targets, hosts(peers), fault)
 	if !r.OneWay {
-		s.network.Impair(hosts(peers), targets, fault)
+		rules = rules.Impair(hosts(peers), targets, fault)
 	}
+	return rules.Impair(targets, hosts(peers), fault)
 }
 
 func hosts(children []*child) []int {

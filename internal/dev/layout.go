@@ -107,9 +107,6 @@ type member struct {
 	listen netip.AddrPort
 }
 
-// runDir stands in for the node's /run: it outlives the process and its disk.
-func (m member) runDir() string { return filepath.Join(string(m.home), "run") }
-
 func (m member) logPath() string { return filepath.Join(string(m.home), "log") }
 
 func readLayout(dir string) (l layout, err error) {

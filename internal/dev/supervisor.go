@@ -10,9 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"zoneproof/internal/config"
 	"zoneproof/internal/dev/network"
-	"zoneproof/internal/topology"
 )
 
 // errRunning says that a supervisor holds the cluster's folder.
@@ -23,24 +21,25 @@ var errRunning = errors.New("the cluster is running already")
 // processes are too.
 type Supervisor struct {
 	*Cluster
-	binary  string
-	log     *slog.Logger
-	lock    *os.File
-	network *network.Network // nil if the cluster is direct
+	binary string
+	log    *slog.Logger
+	lock   *os.File
 
 	ctx     context.Context // ends when the cluster is to stop
 	stop    context.CancelFunc
 	working sync.WaitGroup
 	close   func() error
 
-	mu       sync.Mutex // held while a fault is applied
-	children []*child   // in the order of members
+	mu       sync.Mutex      // held while a fault is applied
+	children []*child        // in the order of members
+	proxies  []network.Proxy // none if the cluster is direct
+	rules    network.Rules
 }
 
 // Start takes over the cluster in dir, or creates one there. Boot then starts
 // its processes from the given zoneproof binary.
 func Start(dir, binary string, options Options, log *slog.Logger) (_ *Supervisor, err error) {
-	if err := errors.Join(options.Validate(), checkOpenFiles(options)); err != nil {
+	if err := options.Validate(); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
@@ -58,7 +57,7 @@ func Start(dir, binary string, options Options, log *slog.Logger) (_ *Supervisor
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
-	if err := errors.Join(s.startNetwork(), s.record(), s.serveControl()); err != nil {
+	if err := errors.Join(s.loadMarks(), s.startProxies(), s.record(), s.serveControl()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -85,7 +84,7 @@ func openForStart(dir string, options Options) (*Cluster, error) {
 	case errors.Is(err, ErrNoCluster):
 		err = create(dir, options)
 	case err == nil:
-		err = errors.Join(c.prepare(options), c.forgetMarksOfLastBoot())
+		err = c.prepare(options)
 	}
 	if err != nil {
 		return nil, err
@@ -93,58 +92,14 @@ func openForStart(dir string, options Options) (*Cluster, error) {
 	return Open(dir)
 }
 
-// forgetMarksOfLastBoot does for the run folders what a reboot does for /run.
-func (c *Cluster) forgetMarksOfLastBoot() error {
-	_, rebooted, err := c.readRoster()
-	for _, m := range c.members {
-		if rebooted && m.Kind == config.Node {
-			err = errors.Join(err, empty(m.runDir()))
-		}
-	}
-	return err
-}
-
-// checkOpenFiles refuses a cluster whose connections the proxy could not hold.
-func checkOpenFiles(options Options) error {
-	const perNode = 12 // its listener, its process, and both ends of its links to its peers
-	need := uint64(options.Shards * topology.Zones * (2*options.Routers + perNode))
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil || options.Direct || need <= limit.Cur {
-		return err
-	}
-	return fmt.Errorf("the proxy needs about %d open files, and the limit is %d: raise \"ulimit -n\", or use --direct or fewer routers", need, limit.Cur)
-}
-
-func (s *Supervisor) startNetwork() (err error) {
-	if s.layout.Direct {
-		return nil
-	}
-	hosts := make([]network.Host, len(s.members))
-	for i, m := range s.members {
-		hosts[i] = network.Host{Zone: int(m.Zone), Private: m.listen}
-		if m.Kind == config.Node {
-			hosts[i].Public = s.layout.address(i)
-		}
-	}
-	s.network, err = network.Start(hosts, s.layout.RTT, s.log)
-	return err
-}
-
 // record writes the roster. The caller holds mu.
 func (s *Supervisor) record() error {
 	records := map[string]record{}
 	for _, c := range s.children {
-		fault := s.faultOn(c)
+		fault := s.rules.On(c.host)
 		records[c.Name] = record{ID: c.id, Exit: c.exit, Cut: fault.Cut, Delay: fault.Delay}
 	}
 	return s.writeRoster(records)
-}
-
-func (s *Supervisor) faultOn(c *child) network.Fault {
-	if s.network == nil {
-		return network.Fault{}
-	}
-	return s.network.FaultOn(c.host)
 }
 
 // Stopping is closed once "dev down" has been given, or Close called.
@@ -156,12 +111,7 @@ func (s *Supervisor) Close() error { return s.close() }
 func (s *Supervisor) shutDown() error {
 	s.stop()
 	s.mu.Lock()
-	err := s.terminate(s.children)
-	if s.network != nil {
-		s.network.Close()
-		s.network = nil
-	}
-	err = errors.Join(err, s.record())
+	err := errors.Join(s.terminate(s.children), s.stopProxies(), s.storeMarks(), s.record())
 	s.mu.Unlock()
 	s.working.Wait()
 	return errors.Join(err, s.lock.Close())

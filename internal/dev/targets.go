@@ -53,11 +53,7 @@ func (s *Supervisor) find(ctx context.Context, target string, recall bool) ([]*c
 func (s *Supervisor) findPrimary(ctx context.Context, shard int) ([]*child, error) {
 	ctx, cancel := context.WithTimeout(ctx, primaryTimeout)
 	defer cancel()
-	var primary Process
-	err := s.AwaitShard(ctx, shard, func(nodes Shard) (found bool) {
-		primary, found = nodes.Primary()
-		return found
-	})
+	primary, err := s.AwaitPrimary(ctx, shard, 0)
 	if err != nil {
 		return nil, fmt.Errorf("find primary:%d: %w", shard, err)
 	}

@@ -126,12 +126,10 @@ func (c *Cluster) Primary(shard int) dev.Process {
 }
 
 // PrimaryAfter waits until the shard has a primary in a later epoch, and returns it.
-func (c *Cluster) PrimaryAfter(shard int, epoch wal.Epoch) (primary dev.Process) {
+func (c *Cluster) PrimaryAfter(shard int, epoch wal.Epoch) dev.Process {
 	c.t.Helper()
-	require.NoError(c.t, c.AwaitShard(c.t.Context(), shard, func(nodes dev.Shard) (found bool) {
-		primary, found = nodes.Primary()
-		return found && primary.Epoch > epoch
-	}))
+	primary, err := c.AwaitPrimary(c.t.Context(), shard, epoch)
+	require.NoError(c.t, err)
 	return primary
 }
 

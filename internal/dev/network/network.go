@@ -5,6 +5,7 @@ package network
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -25,12 +26,27 @@ type Host struct {
 	Public netip.AddrPort
 }
 
-// Network is a running proxy.
+// Plan is what a proxy carries.
+type Plan struct {
+	Hosts []Host
+	// RoundTrip is the distance between zones.
+	RoundTrip time.Duration
+}
+
+// Proxy carries the connections to those hosts of a plan that have a public address.
+type Proxy interface {
+	// Enforce returns once the rules are in force.
+	Enforce(Rules) error
+	// Close drops every connection.
+	Close() error
+}
+
+// Network is a Proxy within this process.
 type Network struct {
 	hosts     []Host
 	byAddress map[netip.Addr]int
 	roundTrip time.Duration
-	rules     atomic.Pointer[[]rule]
+	rules     atomic.Pointer[Rules]
 	clock     *clock
 
 	stop    context.CancelFunc
@@ -40,27 +56,26 @@ type Network struct {
 	held map[*flow]struct{}
 }
 
-// Start listens on the hosts' public addresses. The round trip applies between zones.
-func Start(hosts []Host, roundTrip time.Duration, log *slog.Logger) (*Network, error) {
+// Start listens on the hosts' public addresses.
+func Start(plan Plan, log *slog.Logger) (*Network, error) {
 	clock, err := newClock()
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	n := &Network{hosts: hosts, byAddress: map[netip.Addr]int{}, roundTrip: roundTrip, clock: clock, stop: stop, held: map[*flow]struct{}{}}
-	n.rules.Store(new([]rule))
-	for i, host := range hosts {
+	n := &Network{hosts: plan.Hosts, byAddress: map[netip.Addr]int{}, roundTrip: plan.RoundTrip, clock: clock, stop: stop, held: map[*flow]struct{}{}}
+	n.rules.Store(new(Rules))
+	for i, host := range n.hosts {
 		n.byAddress[host.Private.Addr()] = i
 	}
 	n.serving.Go(func() { clock.run(ctx) })
-	for to, host := range hosts {
+	for to, host := range n.hosts {
 		if !host.Public.IsValid() {
 			continue
 		}
 		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", host.Public.String())
 		if err != nil {
-			n.Close()
-			return nil, fmt.Errorf("start the network: %w", err)
+			return nil, errors.Join(fmt.Errorf("start the network: %w", err), n.Close())
 		}
 		n.serving.Go(func() {
 			link.Accept(ctx, listener, log, func(caller net.Conn) { n.carry(ctx, caller.(*net.TCPConn), to) })
@@ -70,52 +85,43 @@ func Start(hosts []Host, roundTrip time.Duration, log *slog.Logger) (*Network, e
 }
 
 // Close drops every connection.
-func (n *Network) Close() {
+func (n *Network) Close() error {
 	n.stop()
 	n.serving.Wait()
+	return nil
 }
 
-// carry serves one connection until both of its directions have ended.
-func (n *Network) carry(ctx context.Context, caller *net.TCPConn, to int) {
-	from, known := n.byAddress[caller.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()]
-	if !known {
-		from = to // no fault concerns a caller from outside the cluster
+// Enforce puts new rules in force for all pairs at once.
+func (n *Network) Enforce(rules Rules) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.rules.Store(&rules)
+	for f := range n.held {
+		go f.deliver()
 	}
-	c := &connection{network: n, caller: caller}
-	c.ctx, c.close = context.WithCancel(ctx)
-	c.out, c.back = newFlow(c, from, to), newFlow(c, to, from)
-	c.back.sink = caller
-	c.out.send(segment{event: open})
-	c.out.read(caller)
-	<-c.ctx.Done()
+	clear(n.held)
+	return nil
 }
 
-// connection joins a caller to a callee. Ending ctx closes both sockets.
-type connection struct {
-	network   *Network
-	ctx       context.Context
-	close     context.CancelFunc
-	caller    *net.TCPConn
-	out, back *flow
-	finished  atomic.Int32
-}
-
-// dial reaches the callee, or sends its refusal back to the caller.
-func (c *connection) dial() *net.TCPConn {
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.ctx, "tcp", c.network.hosts[c.out.to].Private.String())
-	if err != nil {
-		c.back.send(segment{event: reset})
-		return nil
+// between is the state of a directed pair, with the distance between zones.
+func (n *Network) between(from, to int) Fault {
+	fault := n.rules.Load().between(from, to)
+	if n.hosts[from].Zone != n.hosts[to].Zone {
+		fault.Delay += n.roundTrip / 2
 	}
-	link.CloseWith(c.ctx, conn)
-	callee := conn.(*net.TCPConn)
-	go c.back.read(callee)
-	return callee
+	return fault
 }
 
-// finish notes that one direction will deliver nothing more.
-func (c *connection) finish() {
-	if c.finished.Add(1) == 2 {
-		c.close()
+// hold keeps a flow until the rules change, if its pair is cut.
+func (n *Network) hold(f *flow) bool {
+	if !n.between(f.from, f.to).Cut {
+		return false
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	cut := n.between(f.from, f.to).Cut // a change may have come in between
+	if cut {
+		n.held[f] = struct{}{}
+	}
+	return cut
 }

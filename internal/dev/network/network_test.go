@@ -47,11 +47,15 @@ func newRig(t testing.TB, roundTrip time.Duration) *rig {
 		r.listeners, hosts = append(r.listeners, listener), append(hosts, Host{Zone: zone, Private: private, Public: public})
 	}
 	var err error
-	r.Network, err = Start(hosts, roundTrip, slog.Default())
+	r.Network, err = Start(Plan{hosts, roundTrip}, slog.Default())
 	require.NoError(t, err)
-	t.Cleanup(r.Close)
+	t.Cleanup(func() { require.NoError(t, r.Close()) })
 	return r
 }
+
+func (r *rig) isolate(group []int, fault Fault) { _ = r.Enforce(r.rules.Load().Isolate(group, fault)) }
+
+func (r *rig) heal(hosts []int) { _ = r.Enforce(r.rules.Load().Heal(hosts)) }
 
 func (r *rig) keep(conn net.Conn, err error) *net.TCPConn {
 	require.NoError(r.t, err)
@@ -97,8 +101,8 @@ func (r *rig) hearNothing(conn net.Conn) {
 func TestCutHoldsBytesAndClosesUntilHealed(t *testing.T) {
 	r := newRig(t, 0)
 	caller, callee := r.connect(0, 2)
-	inside, neighbour := r.connect(0, 1)
-	r.Isolate([]int{0, 1}, Fault{Cut: true})
+	inside, neighbour := r.connect(1, 0)
+	r.isolate([]int{0, 1}, Fault{Cut: true})
 
 	r.say(caller, "last words")
 	require.NoError(t, caller.CloseWrite())
@@ -108,7 +112,7 @@ func TestCutHoldsBytesAndClosesUntilHealed(t *testing.T) {
 	r.say(inside, "still here")
 	r.hear(neighbour, "still here")
 
-	r.Heal([]int{0, 1})
+	r.heal([]int{0, 1})
 	r.hear(callee, "last words")
 	require.ErrorIs(t, r.readError(callee, time.Minute), io.EOF)
 	r.hear(caller, "hello?")
@@ -116,7 +120,7 @@ func TestCutHoldsBytesAndClosesUntilHealed(t *testing.T) {
 
 func TestNewConnectionHangsWhileCut(t *testing.T) {
 	r := newRig(t, 0)
-	r.Isolate([]int{2}, Fault{Cut: true})
+	r.isolate([]int{2}, Fault{Cut: true})
 	caller := r.dial(0, 2)
 	r.say(caller, "hello")
 	listener := r.listeners[2].(*net.TCPListener)
@@ -124,7 +128,7 @@ func TestNewConnectionHangsWhileCut(t *testing.T) {
 	_, err := listener.Accept()
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
-	r.Heal([]int{2})
+	r.heal([]int{2})
 	require.NoError(t, listener.SetDeadline(time.Time{}))
 	r.hear(r.keep(listener.Accept()), "hello")
 }
@@ -132,7 +136,7 @@ func TestNewConnectionHangsWhileCut(t *testing.T) {
 func TestDeadHostRefusesButNotThroughACut(t *testing.T) {
 	r := newRig(t, 0)
 	established, callee := r.connect(0, 2)
-	r.Isolate([]int{2}, Fault{Cut: true})
+	r.isolate([]int{2}, Fault{Cut: true})
 	require.NoError(t, r.listeners[2].Close())
 	require.NoError(t, callee.SetLinger(0))
 	require.NoError(t, callee.Close())
@@ -140,7 +144,7 @@ func TestDeadHostRefusesButNotThroughACut(t *testing.T) {
 	r.hearNothing(established)
 	r.hearNothing(fresh)
 
-	r.Heal([]int{2})
+	r.heal([]int{2})
 	require.ErrorContains(t, r.readError(established, time.Minute), "reset")
 	require.ErrorContains(t, r.readError(fresh, time.Minute), "reset")
 }
@@ -148,7 +152,7 @@ func TestDeadHostRefusesButNotThroughACut(t *testing.T) {
 func TestOneWayCut(t *testing.T) {
 	r := newRig(t, 0)
 	caller, callee := r.connect(0, 2)
-	r.Impair([]int{0}, []int{2}, Fault{Cut: true})
+	require.NoError(t, r.Enforce(Rules{}.Impair([]int{0}, []int{2}, Fault{Cut: true})))
 	r.say(caller, "lost")
 	r.say(callee, "heard")
 	r.hear(caller, "heard")
@@ -158,16 +162,16 @@ func TestOneWayCut(t *testing.T) {
 
 func TestRulesAreHealedApart(t *testing.T) {
 	r := newRig(t, 2*time.Millisecond)
-	r.Isolate([]int{0, 1}, Fault{Cut: true})
-	r.Isolate([]int{2}, Fault{Cut: true})
-	r.Isolate([]int{3}, Fault{Delay: time.Hour})
-	r.Isolate([]int{3}, Fault{Delay: time.Second})
-	r.Heal([]int{0, 1})
+	r.isolate([]int{0, 1}, Fault{Cut: true})
+	r.isolate([]int{2}, Fault{Cut: true})
+	r.isolate([]int{3}, Fault{Delay: time.Hour})
+	r.isolate([]int{3}, Fault{Delay: time.Second})
+	r.heal([]int{0, 1})
 	require.Equal(t, Fault{}, r.between(0, 1))
 	require.Equal(t, Fault{Cut: true, Delay: time.Millisecond}, r.between(0, 2))
 	require.Equal(t, Fault{Delay: time.Second + time.Millisecond}, r.between(3, 0))
-	require.Equal(t, Fault{}, r.FaultOn(0))
-	r.Heal([]int{2, 3})
+	require.Equal(t, Fault{}, r.rules.Load().On(0))
+	r.heal([]int{2, 3})
 	require.Empty(t, *r.rules.Load())
 }
 
@@ -175,7 +179,7 @@ func TestDelayIsNeverShortAndKeepsOrder(t *testing.T) {
 	const delay = 50 * time.Millisecond
 	r := newRig(t, 0)
 	caller, callee := r.connect(0, 2)
-	r.Isolate([]int{2}, Fault{Delay: delay})
+	r.isolate([]int{2}, Fault{Delay: delay})
 	start := time.Now()
 	r.say(caller, "a")
 	r.hear(callee, "a")
@@ -185,7 +189,7 @@ func TestDelayIsNeverShortAndKeepsOrder(t *testing.T) {
 
 	r.say(caller, "slow")
 	time.Sleep(delay / 5)
-	r.Heal([]int{2})
+	r.heal([]int{2})
 	r.say(caller, "fast")
 	r.hear(callee, "slowfast")
 }
@@ -195,7 +199,7 @@ func TestStreamLargerThanTheWindowSurvivesFlapping(t *testing.T) {
 	caller, callee := r.connect(0, 2)
 	sent := make([]byte, 3*windowBytes)
 	_, _ = rand.Read(sent)
-	r.Isolate([]int{0}, Fault{Cut: true})
+	r.isolate([]int{0}, Fault{Cut: true})
 	written := make(chan error)
 	go func() {
 		_, err := caller.Write(sent)
@@ -204,9 +208,9 @@ func TestStreamLargerThanTheWindowSurvivesFlapping(t *testing.T) {
 	go func() {
 		time.Sleep(quiet)
 		for range 20 {
-			r.Isolate([]int{0}, Fault{Cut: true})
+			r.isolate([]int{0}, Fault{Cut: true})
 			time.Sleep(time.Millisecond)
-			r.Heal([]int{0})
+			r.heal([]int{0})
 			time.Sleep(time.Millisecond)
 		}
 	}()

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/dev/demo"
+	"zoneproof/internal/postgres"
+)
+
+func devDemoCommand() *cobra.Command {
+	config := demo.DefaultConfig()
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Sell tickets through a temporary cluster while a zone is lost, and check every answer",
+		Example: `  zoneproof dev demo
+  zoneproof dev demo --fault cut --shards 8 --rate 5000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := postgres.FindBin(); err != nil {
+				return err
+			}
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			return demo.Run(cmd.Context(), binary, config, cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&config.Shards, "shards", config.Shards, "number of shards; the default suits this machine")
+	flags.IntVar(&config.Rate, "rate", config.Rate, "requests a second; the default suits this machine")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the sale; the zone is lost for its middle third")
+	flags.StringVar((*string)(&config.Fault), "fault", string(config.Fault), "how the zone is lost: kill, pause or cut")
+	return cmd
+}
