@@ -63,7 +63,9 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		return wire.Answer{Error: "the node does not know this call: upgrade it"}
 	}
 	if err != nil {
-		s.config.Log.Debug("cannot answer a call", "err", err)
+		if _, refused := errors.AsType[*pgconn.PgError](err); refused && !closed(endOf(now)) {
+			s.config.Log.Warn("PostgreSQL refused a call, which the router will repeat", "err", err)
+		}
 		return wire.Answer{Unavailable: true}
 	}
 	return answer

@@ -85,6 +85,9 @@ func (j *job) takeError(message backend.Message) {
 		j.server.roles.distrust(j.open.Role)
 		j.replaceBackend("a function dropped the node's prepared statements")
 	case message.Cached && e.Code == featureNotSupported && e.Routine == "RevalidateCachedQuery":
+		if j.Catalog < j.server.version.Load() {
+			j.refuseCatalog()
+		}
 		j.replaceBackend("the columns of a prepared statement have changed")
 	case e.Code == schema.WrongCatalog && (label == checkPart || label == guardPart):
 		j.refuseCatalog()

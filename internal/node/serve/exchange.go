@@ -106,7 +106,7 @@ func (j *job) takeNotice(message backend.Message) {
 func (j *job) takeSetting(message backend.Message) {
 	j.show(message)
 	j.uncached = true
-	if j.backend.Parsed() != j.parsedBefore {
+	if j.cached > 0 {
 		j.retire = true // one of them may have been parsed after the change
 	}
 }

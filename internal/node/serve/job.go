@@ -160,7 +160,7 @@ func (j *job) execute() {
 	if j.Catalog != j.catalog && len(j.Steps) > 0 {
 		j.uncached = true
 	}
-	parsed := b.Parsed()
+	cached := j.cached
 	checkable := j.queueSteps()
 	// A client's own BEGIN on a replica might turn out writable after a promotion.
 	commits := j.End == wire.Prepare || (j.End == wire.Commit && !j.maintenance && (!j.onReplica() || j.open.Begin == ""))
@@ -177,7 +177,7 @@ func (j *job) execute() {
 			j.retire = true
 			j.refuse(wire.InDoubt, "a statement ended the transaction")
 		}
-	case flags&(wire.Writes|wire.NoSnapshot) == 0 && b.Parsed() == parsed:
+	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached:
 		j.end(nil, j.wrote)
 	default:
 		// The steps go alone if their output is to be kept with the tag, or if

@@ -10,13 +10,8 @@ import (
 	"zoneproof/internal/node/schema"
 )
 
-const (
-	// preparedPatience is how long a live router has to finish what it prepared.
-	preparedPatience = time.Second
-	// A decision this old has lost the router that should have dropped it.
-	decisionPatience = 30 * time.Second
-	maxOrphans       = 256
-)
+// preparedPatience is how long a live router has to finish what it prepared.
+const preparedPatience = time.Second
 
 // preparations are the prepared transactions that a router is seeing to. Any
 // other is an orphan. Their locks depend on the router, so its link is watched.
@@ -80,18 +75,9 @@ func (s *Server) findOrphans(d *duty.Duty) error {
 		return err
 	}
 	held = append(held, s.prepared.list()...)
-	decisions, err := withOwn(s.own, d, schema.ListDecisions)
-	if err != nil {
-		return err
-	}
 	var orphans []string
 	for _, pending := range prepared {
 		if !slices.Contains(held, pending.GID) {
-			orphans = append(orphans, pending.GID)
-		}
-	}
-	for _, pending := range decisions {
-		if pending.Age > decisionPatience && len(orphans) < maxOrphans && !slices.Contains(orphans, pending.GID) {
 			orphans = append(orphans, pending.GID)
 		}
 	}

@@ -35,8 +35,8 @@ type session struct {
 	// settingsID identifies settings, and is zero for none.
 	settingsID uint64
 	catalog    uint64
-	// parsedBefore is the backend's count of cached statements when it was taken.
-	parsedBefore uint64
+	// cached counts the client's statements that the stream added to the cache.
+	cached uint64
 
 	// clean says that the backend is reset, and has the stream's settings again.
 	clean bool
@@ -89,7 +89,6 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 			return err
 		}
 	}
-	st.parsedBefore = st.backend.Parsed()
 	return nil
 }
 

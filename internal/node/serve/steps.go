@@ -46,10 +46,12 @@ func (j *job) queueSteps() (checkable bool) {
 // prepare returns the name of a step's statement. A Query carries its values in
 // its text, so it would only crowd the cache.
 func (j *job) prepare(step *wire.Step) string {
+	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{
 		SQL: step.SQL, ParamTypes: step.ParamTypes, Settings: j.settingsID,
 		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted,
 	})
+	j.cached += j.backend.Parsed() - parsed
 	if step.Flags&wire.NoSnapshot == 0 {
 		j.snapshot = true
 	} else if !keepsSettings.MatchString(step.SQL) {

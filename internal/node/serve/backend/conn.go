@@ -68,7 +68,7 @@ func newConn(spec Spec, session *pgconn.PgConn) (*Conn, error) {
 	}
 	c := &Conn{spec: spec, raw: hijacked.Conn, process: process, status: hijacked.TxStatus}
 	c.reader = bufio.NewReaderSize(c.raw, readBytes)
-	c.pipeline.init(rand.Text())
+	c.init(rand.Text())
 	c.stopWatch = context.AfterFunc(spec.Postgres, func() { _ = c.raw.Close() })
 	return c, nil
 }
