@@ -14,7 +14,9 @@ import (
 
 // Run serves clients until ctx ends, and returns once it has answered what it holds.
 func Run(ctx context.Context, p *config.Process) error {
-	nodes := fleet.New(fleet.Config{Topology: p.Topology, Zone: p.Zone, DataDir: p.Data, Dial: p.Endpoint.Dial, Log: p.Log})
+	nodes := fleet.New(fleet.Config{
+		Topology: p.Topology, LearnTopology: p.LearnTopology, Zone: p.Zone, DataDir: p.Data, Dial: p.Endpoint.Dial, Log: p.Log,
+	})
 
 	// The links outlive the sessions, whose last commits still need them.
 	linksCtx, closeLinks := context.WithCancel(context.WithoutCancel(ctx))
