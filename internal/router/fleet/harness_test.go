@@ -32,7 +32,7 @@ const a, b, c topology.Zone = 0, 1, 2
 // shard starts in epoch 2, with its primary in zone b.
 type cluster struct {
 	*fleet.Fleet
-	t      *testing.T
+	t      testing.TB
 	nodes  [][topology.Zones]*node
 	config fleet.Config
 	stop   func()
@@ -69,7 +69,7 @@ func simulate(t *testing.T, shards int, test func(*testing.T, *cluster)) {
 	})
 }
 
-func newCluster(t *testing.T, shards int) *cluster {
+func newCluster(t testing.TB, shards int) *cluster {
 	cl := &cluster{t: t, learned: make(chan string, 64), nodes: make([][topology.Zones]*node, shards)}
 	doc := &topology.Topology{Format: topology.Format, Cluster: "test", Version: 1, Zones: [3]string{"a", "b", "c"}}
 	byName := map[string]*node{}
