@@ -51,7 +51,7 @@ func (s *Supervisor) spawnOne(c *child) error {
 		return err
 	}
 	cmd := exec.Command(s.binary, s.arguments(c.member)...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
+	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = environment(either(c.Kind == config.Node, s.layout.Shards, s.layout.Routers))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
