@@ -70,10 +70,12 @@ func BenchmarkFailover(b *testing.B) {
 			p.relay(next, math.MaxInt64)
 			p.eventually(func() bool { return p.position().Epoch == epoch })
 		})
-		watch.time("replayed", func() {
+		replayed := func() {
 			_, err := p.server.Replayed(p.ctx)
 			require.NoError(b, err)
-		})
+		}
+		replayed() // connects
+		watch.time("replayed", replayed)
 		p, next = next, p
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -292,7 +293,20 @@ func TestPromoteStraightAfterStartReplaysTheBacklog(t *testing.T) {
 	var err error
 	p.server, err = p.Start(p.ctx)
 	require.NoError(t, err)
-	history, err := p.server.Promote(p.ctx, 3, at)
+	// It is slow to start, as on a crowded machine.
+	postmaster := p.server.Pid()
+	p.eventually(func() bool { return len(postgres.ChildrenOf(postmaster)) >= 3 })
+	children := postgres.ChildrenOf(postmaster)
+	freeze(children)
+	thawed := make(chan struct{})
+	time.AfterFunc(500*time.Millisecond, func() {
+		defer close(thawed)
+		for _, child := range children {
+			_ = syscall.Kill(child, syscall.SIGCONT)
+		}
+	})
+	history, err := p.server.Promote(p.ctx, 5, at)
+	<-thawed
 	require.NoError(t, err)
 	require.Equal(t, at.LSN, history.Fork())
 	p.requireRows(200_000)

@@ -92,14 +92,7 @@ func TestOwnerCannotChangeTheSuperusersSettings(t *testing.T) {
 
 // tree returns a server's processes, the postmaster first.
 func tree(t testing.TB, postmaster int) []int {
-	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", postmaster))
-	require.NoError(t, err)
-	pids := []int{postmaster}
-	for field := range strings.FieldsSeq(string(children)) {
-		pid, err := strconv.Atoi(field)
-		require.NoError(t, err)
-		pids = append(pids, pid)
-	}
+	pids := append([]int{postmaster}, postgres.ChildrenOf(postmaster)...)
 	require.Greater(t, len(pids), 3)
 	return pids
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -67,14 +66,14 @@ func (w *Workspace) descendantsOf(program string, pipe *os.File) func(pid int) b
 	}
 }
 
-// killDescendants is a short cut that spares killOrphans its search.
-func killDescendants(pid int) {
-	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
-	for field := range strings.FieldsSeq(string(children)) {
+func childrenOf(pid int) (children []int) {
+	list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	for field := range strings.FieldsSeq(string(list)) {
 		if child, err := strconv.Atoi(field); err == nil {
-			_ = syscall.Kill(child, syscall.SIGKILL)
+			children = append(children, child)
 		}
 	}
+	return children
 }
 
 // killMatching kills the processes that match, and returns a pidfd for each.

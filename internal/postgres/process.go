@@ -103,9 +103,12 @@ func (p *Process) Signal(signal syscall.Signal) error {
 
 // Kill ends the program and its descendants at once, and waits until they are gone.
 func (p *Process) Kill() {
-	// Stopped, it can neither fork nor reap, so its children's ids hold.
+	// Stopped, it can neither fork nor reap, so its children's ids hold. Killing
+	// them here spares killOrphans its search.
 	if p.cmd.Process.Signal(syscall.SIGSTOP) == nil {
-		killDescendants(p.cmd.Process.Pid)
+		for _, child := range childrenOf(p.cmd.Process.Pid) {
+			_ = syscall.Kill(child, syscall.SIGKILL)
+		}
 		_ = p.Signal(syscall.SIGKILL)
 	}
 	<-p.done

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -54,21 +55,26 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	return history, err
 }
 
-// awaitReplay gives up asking a standby that refuses connections (see
-// Instance.Position). PostgreSQL replays all that it can read before it
-// promotes; asking first only catches WAL that it can't read, while that is harmless.
+// awaitReplay waits until replay reaches lsn, or until a standby that refuses
+// connections (see Instance.Position) has run out of WAL. Any sooner, it might
+// not have chosen its timeline yet, and would take an empty history file's.
 func (s *Server) awaitReplay(ctx context.Context, lsn wal.LSN) error {
-	const patience = 250 * time.Millisecond
-	start := time.Now()
+	// A walreceiver may start a moment before connections are accepted.
+	const patience = 50 * time.Millisecond
+	var exhausted time.Time
 	return s.pollUnblocking(ctx, func() (bool, error) {
-		if !s.accepting() {
-			// Before it has a status, a postmaster would drop the request.
-			return time.Since(start) > patience && s.pidFileLine(statusLine) != "", nil
+		if s.accepting() {
+			replayed, err := s.Replayed(ctx)
+			return replayed >= lsn, err
 		}
-		replayed, err := s.Replayed(ctx)
-		return replayed >= lsn, err
+		if exhausted.IsZero() && slices.ContainsFunc(childrenOf(s.process.cmd.Process.Pid), isWalreceiver) {
+			exhausted = time.Now()
+		}
+		return !exhausted.IsZero() && time.Since(exhausted) > patience, nil
 	})
 }
+
+func isWalreceiver(pid int) bool { return isProgramWith(pid, ": walreceiver") }
 
 func (s *Server) leaveRecovery(ctx context.Context, from, to wal.Epoch) error {
 	// PostgreSQL takes the first number that has no history file.
