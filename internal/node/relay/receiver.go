@@ -30,6 +30,9 @@ const exitPatience = 500 * time.Millisecond
 
 // Receiver is the replica's end of one relay.
 type Receiver struct {
+	// Held is the end of the last record on disk. It starts at the settled
+	// position, since an idle primary may send nothing that would tell it.
+	Held wal.LSN
 	// Flushed is told the end of the last complete record on disk, before it is
 	// acknowledged. If it returns false, nothing is acknowledged or confirmed.
 	Flushed func(end wal.LSN) bool
@@ -38,7 +41,6 @@ type Receiver struct {
 
 	mu        sync.Mutex
 	unflushed []wal.LSN // ends of records, in order
-	flushed   wal.LSN
 	probe     uint64
 	solicited bool // the walsender waits for a status message
 }
@@ -141,11 +143,11 @@ func (r *Receiver) acknowledge(flush wal.LSN, probe uint64) error {
 	r.mu.Lock()
 	whole, _ := slices.BinarySearch(r.unflushed, flush+1)
 	if whole > 0 {
-		r.flushed = max(r.flushed, r.unflushed[whole-1])
+		r.Held = max(r.Held, r.unflushed[whole-1])
 		r.unflushed = slices.Delete(r.unflushed, 0, whole)
 	}
 	r.probe = max(r.probe, probe)
-	flushed, probed := r.flushed, r.probe
+	flushed, probed := r.Held, r.probe
 	r.mu.Unlock()
 	if (whole == 0 && probe == 0) || !r.Flushed(flushed) {
 		return nil

@@ -129,7 +129,8 @@ func (r *replica) expect(asked instant, durable wal.LSN) {
 
 func (r *replica) meet() {
 	for len(r.expected) > 0 && r.expected[0].durable <= r.replayed {
-		r.freshAt, r.expected = r.expected[0].asked, slices.Delete(r.expected, 0, 1)
+		r.freshAt = r.expected[0].asked
+		r.expected = slices.Delete(r.expected, 0, 1)
 	}
 }
 

@@ -35,6 +35,7 @@ type Seat struct {
 	taskWanted chan struct{}
 	// These belong to the goroutine that runs tasks.
 	run              *run
+	settledAt        wal.Position
 	earlyExits       int
 	failedPromotions int
 

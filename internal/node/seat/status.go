@@ -43,7 +43,7 @@ func (s *Seat) publish() {
 		now.Role == was.Role && now.Admitting == was.Admitting && now.Fresh == was.Fresh && now.Durable == was.Durable {
 		return
 	}
-	if now.Role != was.Role {
+	if now.Role != was.Role && was.Role != "" {
 		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)
 	}
 	s.published.Store(&publication{duty: next, changed: make(chan struct{})})

@@ -92,6 +92,7 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 	if err != nil {
 		return err
 	}
+	s.settledAt = position
 	s.step(func(m *election.Machine) { m.Settled(task, position) })
 	if position == (wal.Position{}) {
 		<-ctx.Done()
