@@ -120,6 +120,8 @@ func (a *analysis) place(drivers []slot) {
 			place.scatterKeys = []keyGroup{{a.slots[driver].keyType, s.values}}
 		}
 	}
+	// An unsharded table's triggers and policies, or a view, may call any function.
+	a.plan.Opaque = a.plan.Opaque || (place.home && a.names.anyOpaque)
 	a.noteOrigins()
 }
 

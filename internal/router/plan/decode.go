@@ -15,22 +15,23 @@ func decodeInteger(value []byte, e encoding) (key int64, valid bool) {
 	switch {
 	case !e.binary && e.numeric:
 		whole, fraction, _ := bytes.Cut(value, []byte("."))
-		key, valid = parseInteger(whole)
+		key, valid = parseInteger(whole, e.negated)
 		return key, valid && len(bytes.TrimLeft(fraction, "0")) == 0
 	case !e.binary:
-		return parseInteger(value)
+		return parseInteger(value, e.negated)
 	case e.numeric || len(value) == 0 || len(value) > 8:
 		return 0, false
 	}
 	var wide [8]byte
 	copy(wide[:], value)
-	return int64(binary.BigEndian.Uint64(wide[:])) >> (64 - 8*len(value)), true //nolint:gosec // two's complement
+	key = int64(binary.BigEndian.Uint64(wide[:])) >> (64 - 8*len(value))
+	return choose(e.negated, -key, key), true
 }
 
 // parseInteger reads a sign, a prefix of 0x, 0o or 0b, digits and underscores.
-func parseInteger(text []byte) (key int64, valid bool) {
+func parseInteger(text []byte, negated bool) (key int64, valid bool) {
 	text, negative := bytes.CutPrefix(trimSpace(text), []byte("-"))
-	text = bytes.TrimPrefix(text, []byte("+"))
+	text, negative = bytes.TrimPrefix(text, []byte("+")), negative != negated
 	base := uint64(10)
 	if len(text) > 2 && text[0] == '0' {
 		switch text[1] | 0x20 {

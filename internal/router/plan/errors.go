@@ -35,6 +35,8 @@ var (
 		"Use fewer nested parentheses, and shorter chains of operators, joins and set operations.")
 	errTooComplex = newError(codeTooComplex, "statement is too complex to route",
 		"Use fewer tables and columns in one statement.")
+	errDenseComments = newError(codeTooComplex, "SQL text opens too many comments with nothing between them",
+		"Remove the comments, or put spaces between them.")
 	errSeveralCommands = newError(codeSyntax, "cannot insert multiple commands into a prepared statement", "")
 
 	errKeysApart = unsupported("this statement on keys of several shards",

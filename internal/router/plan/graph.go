@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"zoneproof/internal/catalog"
@@ -105,7 +106,7 @@ func (g *graph) flood(seeds []seed) []*seed {
 
 // confined gives each slot the narrowest seed that reaches it.
 func (g *graph) confined() []*seed {
-	width := func(s seed) int { return 2*len(s.values) + choose(s.values[0].array, 1, 0) }
+	width := func(s seed) int { return choose(s.values[0].array, math.MaxInt, len(s.values)) }
 	slices.SortStableFunc(g.seeds, func(a, b seed) int { return cmp.Compare(width(a), width(b)) })
 	return g.flood(g.seeds)
 }

@@ -116,7 +116,7 @@ func (k *keySet) addValue(value []byte, e encoding, array bool) bool {
 	case e.key == catalog.IntegerKey:
 		key, valid := decodeInteger(value, e)
 		if valid {
-			k.addHash(topology.HashInteger(choose(e.negated, -key, key)))
+			k.addHash(topology.HashInteger(key))
 		}
 		return valid || !e.numeric
 	case e.key == catalog.UUIDKey && !e.binary:

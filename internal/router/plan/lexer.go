@@ -26,6 +26,10 @@ type token struct {
 type lexer struct {
 	sql string
 	pos int
+
+	// PostgreSQL's scanner reads to the end of a run of operator characters for
+	// each comment that opens in it, which is quadratic. rescanned adds that up.
+	rescanned, runEnd int
 }
 
 func isDigit(c byte) bool      { return '0' <= c && c <= '9' }
@@ -80,6 +84,10 @@ func (l *lexer) skipComment() bool {
 	for depth := 0; l.pos < len(l.sql); {
 		switch {
 		case l.at("/*"):
+			for l.runEnd = max(l.runEnd, l.pos); isOperator(l.peek(l.runEnd - l.pos)); {
+				l.runEnd++
+			}
+			l.rescanned += l.runEnd - l.pos
 			l.pos += 2
 			depth++
 		case l.at("*/"):

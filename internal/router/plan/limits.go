@@ -78,7 +78,7 @@ func checkLimits(sql string, visit func(t token, nesting int)) (atomic bool, err
 		}
 		visit(t, len(m.groups))
 	}
-	return m.atomic, nil
+	return m.atomic, choose[error](l.rescanned > MaxBytes, errDenseComments, nil)
 }
 
 func (m *measure) add(kind tokenKind, text string) {
@@ -104,7 +104,9 @@ func (m *measure) addOperator(text string) {
 	switch text {
 	case "=", "<", ">", "<=", ">=", "<>", "!=": // these don't associate
 	default:
-		m.group.links += len(text) - strings.Count(text, "::") // "+-+-" is four operators
+		operators := len(text) - strings.Count(text, "::") // "+-+-" is four
+		m.group.links += operators
+		m.tokens += (operators - 1) * m.group.itemCopies
 	}
 }
 
@@ -127,7 +129,7 @@ func (m *measure) addMark(mark byte) {
 }
 
 // addWord counts the keywords by which the grammar recurses without brackets.
-// AND, OR and WHEN make flat lists.
+// AND, OR and WHEN make flat lists. SELECT counts for its many layers.
 func (m *measure) addWord(word string) {
 	var buffer [len("intersect")]byte
 	if len(word) > len(buffer) {
@@ -143,7 +145,7 @@ func (m *measure) addWord(word string) {
 	case "union", "intersect", "except":
 		m.group.spanning++
 	case "not", "is", "isnull", "notnull", "collate", "at", "join", "case", "in", "like", "ilike",
-		"similar", "between", "operator", "any", "some", "all":
+		"similar", "between", "operator", "any", "some", "all", "select":
 		m.group.links++
 	}
 }

@@ -22,10 +22,11 @@ type index struct {
 	id        uint64
 	relations map[qualifiedName]*catalog.Relation
 	functions map[string][]catalog.Function
+	anyOpaque bool
 }
 
 func newIndex(id uint64, source *catalog.Catalog) *index {
-	x := &index{id, map[qualifiedName]*catalog.Relation{}, map[string][]catalog.Function{}}
+	x := &index{id: id, relations: map[qualifiedName]*catalog.Relation{}, functions: map[string][]catalog.Function{}}
 	if source == nil {
 		return x
 	}
@@ -35,6 +36,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 	}
 	for _, f := range source.Functions {
 		x.functions[f.Name] = append(x.functions[f.Name], f)
+		x.anyOpaque = x.anyOpaque || (f.Opaque && f.Schema != ownSchema)
 	}
 	return x
 }
@@ -60,7 +62,8 @@ func splitSearchPath(list string) []string {
 	var path []string
 	l := lexer{sql: list}
 	for l.skipWhile(isSpace); l.pos < len(list); l.skipWhile(func(c byte) bool { return c == ',' || isSpace(c) }) {
-		start, name := l.pos, ""
+		var name string
+		start := l.pos
 		if l.at(`"`) && l.skipQuoted(false) {
 			name = strings.ReplaceAll(list[start+1:l.pos-1], `""`, `"`)
 		} else {

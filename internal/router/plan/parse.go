@@ -35,6 +35,9 @@ var newerSyntax = regexp.MustCompile(`(?is)(\breturning\s+with|\)\s*virtual|\ben
 
 func syntaxError(sql string, err error) error {
 	reported := newError(codeSyntax, err.Error(), "")
+	if strings.HasPrefix(reported.Message, "memory exhausted") { // the grammar's own stack
+		return errTooDeep
+	}
 	var located *parser.Error
 	if !errors.As(err, &located) || located.Cursorpos <= 0 {
 		return reported

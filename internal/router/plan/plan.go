@@ -86,7 +86,7 @@ type Plan struct {
 	Writes bool
 	// NoSnapshot is set if SET TRANSACTION may still follow the statement.
 	NoSnapshot bool
-	// Opaque is set if it runs user code that may use any table.
+	// Opaque is set if it may run user code that may use any table.
 	Opaque bool
 	// UnknownRelation is set if it names a relation that the catalog lacks.
 	// That counts as unsharded, so the catalog had better be current.

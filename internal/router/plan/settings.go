@@ -18,6 +18,9 @@ var (
 	// utf8Names are the client encodings in which a key's bytes are the stored ones.
 	utf8Names = setOf(`utf8 unicode sqlascii`)
 
+	trueWords  = setOf(`1 on t tr tru true y ye yes`)
+	falseWords = setOf(`0 of off f fa fal fals false n no`)
+
 	bareName     = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
 	encodingJunk = regexp.MustCompile(`[^a-z0-9]`)
 )
@@ -48,14 +51,8 @@ func CheckSetting(name, value string) error {
 
 // onOff reads a Boolean as PostgreSQL does, and returns "" if it is none.
 func onOff(value string) string {
-	switch v := lowerASCII(value); {
-	case v == "":
-	case v == "1" || v == "on" || strings.HasPrefix("true", v) || strings.HasPrefix("yes", v):
-		return "on"
-	case v == "0" || v == "of" || v == "off" || strings.HasPrefix("false", v) || strings.HasPrefix("no", v):
-		return "off"
-	}
-	return ""
+	value = lowerASCII(value)
+	return choose(trueWords[value], "on", choose(falseWords[value], "off", ""))
 }
 
 // set reports whether the setting is a transaction mode.

@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestKinds(t *testing.T) {
+	set := func(name, value string) Plan {
+		return Plan{Kind: Set, Tag: "SET", Name: name, Value: value, NoSnapshot: true}
+	}
+	ddl := Plan{Kind: DDL, Writes: true}
+	for sql, want := range map[string]Plan{
+		" ; -- nothing": {Kind: Empty, NoSnapshot: true},
+		"START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY NOT DEFERRABLE": {
+			Kind: Begin, Tag: "START TRANSACTION", NoSnapshot: true, Modes: Modes{"repeatable read", "on", "off"},
+		},
+		"END AND CHAIN":                 {Kind: Commit, Tag: "COMMIT", Chain: true, NoSnapshot: true},
+		"ROLLBACK TO A":                 {Kind: RollbackTo, Tag: "ROLLBACK", Name: "a", NoSnapshot: true},
+		"SET TRANSACTION READ WRITE":    {Kind: SetTransaction, Tag: "SET", NoSnapshot: true, Modes: Modes{ReadOnly: "off"}},
+		"SET transaction_read_only = 1": {Kind: SetTransaction, Tag: "SET", Name: "transaction_read_only", Value: "1", NoSnapshot: true, Modes: Modes{ReadOnly: "on"}},
+		"SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY": {
+			Kind: SetCharacteristics, Tag: "SET", NoSnapshot: true, Modes: Modes{ReadOnly: "on"},
+		},
+		`SET search_path = '$user', Public, 'a,b', "select"`: set("search_path", `"$user", public, "a,b", "select"`),
+		"SET DateStyle = ISO, MDY":                           set("datestyle", "iso, mdy"),
+		"SET TIME ZONE -7.5":                                 set("timezone", "-7.5"),
+		"SET TIME ZONE INTERVAL '-08:00' HOUR TO MINUTE":     set("timezone", "INTERVAL '-08:00'"),
+		"SET NAMES 'utf-8'":                                  set("client_encoding", "utf-8"),
+		"SET zoneproof.token = 'x''y'":                       set("zoneproof.token", "x'y"),
+		"SET LOCAL work_mem TO DEFAULT":                      {Kind: Reset, Tag: "SET", Name: "work_mem", Local: true, NoSnapshot: true},
+		"RESET ALL":                                          {Kind: ResetAll, Tag: "RESET", NoSnapshot: true},
+		"SHOW TRANSACTION ISOLATION LEVEL":                   {Kind: Show, Tag: "SHOW", Name: "transaction_isolation", NoSnapshot: true},
+		"SELECT pg_catalog.set_config('A.b', '', false)":     {Kind: Set, Tag: "SELECT", Name: "a.b"},
+		"DISCARD ALL":                                        {Kind: Discard, Tag: "DISCARD ALL", Name: "all"},
+		"DEALLOCATE ALL":                                     {Kind: Deallocate, Tag: "DEALLOCATE ALL"},
+		"MOVE 5 IN c":                                        {Kind: Fetch, Tag: "MOVE", Name: "c", NoSnapshot: true},
+		"CLOSE c":                                            {Kind: Close, Tag: "CLOSE CURSOR", Name: "c"},
+		"SELECT * FROM zoneproof.status()":                   {Kind: Status, Tag: "SELECT"},
+		"SELECT zoneproof.switchover(3)":                     {Kind: Switchover, Tag: "SELECT", Shard: 3},
+		"SELECT zoneproof.vouch(2, 'b')":                     {Kind: Vouch, Tag: "SELECT", Shard: 2, Zone: "b"},
+		"SELECT FROM t WHERE k = $1 FOR SHARE":               {Kind: Query, Tag: "SELECT", Writes: true, KeyParams: true},
+		"WITH d AS (DELETE FROM missing) SELECT opaque()":    {Kind: Query, Tag: "SELECT", Writes: true, Opaque: true, UnknownRelation: true},
+		"UPDATE t SET v = $1":                                {Kind: Query, Tag: "UPDATE", Writes: true},
+		"ANALYZE":                                            {Kind: Maintenance},
+		"REINDEX SCHEMA public":                              {Kind: Maintenance},
+		"CREATE ROLE r LOGIN PASSWORD 'p'":                   ddl,
+		"ALTER TEXT SEARCH DICTIONARY d (a = b)":             ddl,
+		"SELECT zoneproof.shard_table($1, $2)":               ddl,
+	} {
+		plan, err := New(0).Prepare(testScope, sql)
+		require.NoError(t, err, sql)
+		got := *plan
+		got.placement = placement{}
+		assert.Equal(t, want, got, sql)
+	}
+}
+
+func TestRefusedWhateverTheShards(t *testing.T) {
+	for want, statements := range map[string]string{
+		codeUnsupported: `
+			PREPARE TRANSACTION 'x'
+			COMMIT PREPARED 'x'
+			LISTEN c
+			SELECT pg_notify('c', '')
+			CREATE TEMP TABLE x ()
+			CREATE TABLE pg_temp.x ()
+			CREATE SCHEMA s CREATE UNLOGGED TABLE x ()
+			ALTER TABLE t SET UNLOGGED
+			DECLARE c CURSOR WITH HOLD FOR SELECT 1
+			SELECT pg_try_advisory_lock(1)
+			PREPARE p AS SELECT 1
+			EXPLAIN EXECUTE p
+			COPY t FROM STDIN
+			CREATE INDEX CONCURRENTLY ON t (v)
+			DROP INDEX CONCURRENTLY i
+			REINDEX TABLE CONCURRENTLY t
+			ALTER TABLE t DETACH PARTITION p CONCURRENTLY
+			CREATE DATABASE d
+			ALTER DATABASE d RENAME TO e
+			ALTER SYSTEM RESET ALL
+			ALTER ROLE r SET search_path = s
+			CREATE PUBLICATION p
+			CREATE FOREIGN TABLE f () SERVER s
+			SET ROLE r
+			SET SESSION AUTHORIZATION r
+			SET TRANSACTION SNAPSHOT 'x'
+			SET standard_conforming_strings = no
+			SET client_encoding = LATIN1
+			SELECT set_config('role', 'r', true)
+			SELECT set_config('a.b', 'c', false), 1
+			SELECT set_config('a.b', 'c', false) WHERE false
+			CREATE TABLE x AS SELECT 1
+			SELECT 1 INTO x UNION SELECT 2
+			CREATE MATERIALIZED VIEW m AS SELECT 1
+			SELECT lastval()
+			SELECT zoneproof.shard_table(relname, 'k') FROM pg_class
+			SELECT zoneproof.switchover($1)
+			SELECT zoneproof.vouch(1)
+			DELETE FROM t RETURNING WITH (OLD AS o) o.v
+			CREATE TABLE x (a int, b int GENERATED ALWAYS AS (a) VIRTUAL)
+			CREATE TABLE x (a int, b int GENERATED ALWAYS AS (a))
+			CREATE TABLE x (a int CHECK (a > 0) NOT ENFORCED)
+			CREATE TABLE x (a int, b tsrange, PRIMARY KEY (a, b WITHOUT OVERLAPS))
+			ALTER TABLE x ADD FOREIGN KEY (a, PERIOD b) REFERENCES y
+			ALTER TABLE x ADD CONSTRAINT c NOT NULL a
+			VACUUM ONLY t`,
+		codeBadParameter: "SET work_mem = 1, 2\nSET transaction_isolation = 'none'",
+		codeSyntax:       "SELEC 1\nSELECT 'open\nSELECT 1 /* open\nSELECT 1; SELECT 2\nSET a.b = $1",
+		codeBadEncoding:  "SELECT '\xff'\nSELECT \x00",
+	} {
+		for _, sql := range lines(statements) {
+			_, err := New(0).Prepare(testScope, sql)
+			assert.Equal(t, want, codeOf(err), sql)
+		}
+	}
+}
+
+func TestSyntaxErrorsArePlacedInTheWholeString(t *testing.T) {
+	for sql, position := range map[string]int32{"SELECT 'é'; SELECT 1 +;": 23, ";SELECT 1 +;": 12} {
+		_, err := routeSimple(New(1<<20), testScope, four, sql)
+		var reported *pgconn.PgError
+		require.ErrorAs(t, err, &reported)
+		assert.Equal(t, `syntax error at or near ";"`, reported.Message)
+		assert.Equal(t, position, reported.Position)
+	}
+}
