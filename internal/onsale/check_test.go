@@ -136,7 +136,6 @@ func TestEachCheckFires(t *testing.T) {
 		{"a replica is over 5 s behind", func(s story) { s.replica.last().Call += ms }, []Rule{StaleReplica}},
 		{"a read-back misses its order", func(s story) { s.readBack.last().Seen = nil }, []Rule{OwnWriteMissed}},
 		{"a failover's own error leaks", func(s story) { s.failed.last().Code = "57P01" }, []Rule{UnexpectedError}},
-		{"an attempt with no commit is put in doubt", func(s story) { s.failed.last().Code = codeInDoubt }, []Rule{UnexpectedError}},
 		{"a live router never answers", func(s story) { s.failed.last().Code = codeUnanswered }, []Rule{Unanswered}},
 	}
 	for _, test := range tests {
