@@ -25,6 +25,8 @@ type Status struct {
 	Epoch wal.Epoch
 	// Admitting says that a primary takes new streams.
 	Admitting bool
+	// Handover says that it holds them for a planned failover, not for a fault.
+	Handover bool
 	// Fresh says that a replica is at most 1 s stale.
 	Fresh bool
 	// Durable is a recent position that two zones hold. It is sent again after

@@ -184,7 +184,7 @@ func TestDrain(t *testing.T) {
 	ctx, giveUp := context.WithCancel(t.Context())
 	attempts <- ctx
 	postponed := n.startCall(wire.Call{Switchover: &wire.Switchover{}})
-	n.awaitStatus(func(s wire.Status) bool { return !s.Admitting })
+	n.awaitStatus(func(s wire.Status) bool { return s.Handover && !s.Admitting })
 	n.begin().send(wire.Commit, increment(2)).expect(wire.Unavailable)
 	giveUp()
 	require.Contains(t, within(t, postponed).Error, "still open")

@@ -63,7 +63,7 @@ func (j *job) fail(failure *pgproto3.ErrorResponse) {
 
 // refuse ends the stream. The first refusal stands.
 func (j *job) refuse(outcome wire.Outcome, reason string) {
-	if outcome == wire.Aborted && j.onReplica() && j.admitted {
+	if outcome == wire.Aborted && j.onReplica() && j.place != nil {
 		outcome = wire.NeedsPrimary
 	}
 	if j.refusal == nil {
@@ -91,7 +91,6 @@ func (j *job) run() {
 		j.fail(failedTransactionError)
 	}
 	if j.failure != nil && j.refusal == nil {
-		j.failed = true
 		j.blameCatalog()
 	}
 }
@@ -172,7 +171,6 @@ func (j *job) execute() {
 			j.queueOwn(checkPart, b.OwnPortal(), schema.Check(j.Catalog))
 		}
 		j.exchange(stepPart)
-		j.failed = j.failed && !checkable
 		if j.ok() && !j.maintenance && !b.InTransaction() {
 			j.retire = true
 			j.refuse(wire.InDoubt, "a statement ended the transaction")

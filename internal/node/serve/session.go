@@ -50,7 +50,6 @@ type session struct {
 
 	maintenance bool
 	snapshot    bool // a statement has taken one
-	failed      bool
 	wrote       bool
 	changedDDL  bool
 	// portals has the flags of those that need guards when they are executed.

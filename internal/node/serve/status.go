@@ -17,7 +17,8 @@ func (s *Server) publishLocked() {
 	now, _ := s.config.Seat.Current()
 	current, _ := s.config.Topology.Current()
 	status := now.Status
-	status.Admitting = status.Admitting && !s.door.Held()
+	status.Handover = s.door.Held()
+	status.Admitting = status.Admitting && !status.Handover
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	if now.Primary != nil {
 		status.Orphans = s.orphans

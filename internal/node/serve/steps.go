@@ -38,7 +38,7 @@ func (j *job) queueSteps() (checkable bool) {
 			b.ClosePortal(stepPart, step.Portal)
 			j.notePortal(step.Portal, 0)
 		}
-		checkable = checkable || !j.failed || step.Op == wire.Query || step.Op == wire.Execute
+		checkable = checkable || !b.Failed() || step.Op == wire.Query || step.Op == wire.Execute
 	}
 	return checkable && j.snapshot && !j.maintenance
 }

@@ -33,10 +33,9 @@ type stream struct {
 	// wake says that something below mu has changed.
 	wake chan struct{}
 
-	duty     *duty.Duty
-	key      *schema.Key
-	class    admission.Class
-	admitted bool
+	duty  *duty.Duty
+	key   *schema.Key
+	place *admission.Place
 	session
 
 	mu       sync.Mutex
@@ -65,8 +64,8 @@ func (st *stream) run(request *wire.Request) {
 	<-st.peer.ready
 	j := &job{stream: st, Request: request, first: true}
 	st.admit(j)
-	if st.admitted {
-		defer st.server.door.Leave(st.class)
+	if st.place != nil {
+		defer st.place.Leave()
 	}
 	for {
 		j.run()
@@ -95,13 +94,14 @@ func (st *stream) admit(j *job) {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the session's token")
 		return
 	}
-	st.class = classOf(j.Request)
-	err := st.server.door.Enter(admission.Ticket{
-		Class: st.class, Waited: st.open.Waited, Patience: st.open.Patience, Bytes: sizeOf(j.Steps), Interrupt: st.wake,
+	class := classOf(j.Request)
+	var err error
+	st.place, err = st.server.door.Enter(admission.Ticket{
+		Class: class, Brief: class.Kind == admission.KeyWrites && j.End == wire.Commit,
+		Waited: st.open.Waited, Patience: st.open.Patience, Bytes: sizeOf(j.Steps), Interrupt: st.wake,
 	})
 	switch {
 	case err == nil:
-		st.admitted = true
 		st.qualify(j) // again, since it may have waited long
 	case errors.Is(err, admission.ErrOverloaded):
 		j.refuse(wire.Overloaded, "the shard is overloaded")

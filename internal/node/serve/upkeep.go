@@ -103,10 +103,11 @@ func (s *Server) likelyRoles(ctx context.Context, d *duty.Duty) ([]string, error
 
 // warm adds an idle backend, which has loaded the node's functions.
 func (s *Server) warm(spec backend.Spec) error {
-	if err := s.door.Enter(admission.Ticket{}); err != nil {
+	place, err := s.door.Enter(admission.Ticket{})
+	if err != nil {
 		return err
 	}
-	defer s.door.Leave(admission.Class{})
+	defer place.Leave()
 	b, err := s.pool.Open(spec)
 	if err != nil {
 		return err

@@ -15,6 +15,13 @@ const (
 	// A class may hold this fraction of the backends, and no fewer than minShare.
 	shareDivisor = 4
 	minShare     = 2
+
+	// Each commit of a row wakes all that wait for it, so sixteen writers of one
+	// row cost PostgreSQL three times the CPU of four, and commit less. A key's
+	// brief writes therefore pass through a narrow lane. One that turns out slow
+	// stops counting, so that it doesn't hold up the key's other rows.
+	laneWidth = 4
+	laneTime  = 25 * time.Millisecond
 )
 
 // The ways in which Enter fails.
@@ -40,11 +47,14 @@ const (
 	KeyReads
 	KeyWrites
 	ManyShards
+	keyLane
 )
 
 // Ticket describes a stream that wants a backend.
 type Ticket struct {
 	Class Class
+	// Brief marks a key's write that commits without waiting for its client.
+	Brief bool
 	// Waited is its age so far, and Patience how much longer it may wait.
 	Waited, Patience time.Duration
 	// Bytes is the memory that it holds meanwhile.
@@ -71,26 +81,50 @@ func New(backends int) *Door {
 	return &Door{share: max(backends/shareDivisor, minShare), all: queue{free: backends, size: backends}, classes: map[Class]*queue{}}
 }
 
-// Enter waits for a place, which Leave gives back.
-func (d *Door) Enter(ticket Ticket) error {
+// Place is a stream's share of the backends.
+type Place struct {
+	door  *Door
+	class Class
+	// lane is set while the stream counts against its key's lane.
+	lane *time.Timer
+}
+
+// Enter waits for a place.
+func (d *Door) Enter(ticket Ticket) (*Place, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var arrived time.Time
-	if ticket.Class.Kind != Uncapped {
-		class := d.classes[ticket.Class]
-		if class == nil {
-			class = &queue{free: d.share, size: d.share}
-			d.classes[ticket.Class] = class
-		}
-		if err := d.take(class, ticket, &arrived); err != nil {
-			d.tidy(ticket.Class, class)
-			return err
+	if err := d.enterClass(ticket.Class, d.share, ticket, &arrived); err != nil {
+		return nil, err
+	}
+	place := &Place{door: d, class: ticket.Class}
+	var err error
+	if ticket.Brief {
+		if err = d.enterClass(place.laneClass(), laneWidth, ticket, &arrived); err == nil {
+			place.lane = time.AfterFunc(laneTime, place.overstay)
 		}
 	}
-	err := d.take(&d.all, ticket, &arrived)
+	if err == nil {
+		err = d.take(&d.all, ticket, &arrived)
+	}
 	if err != nil {
-		d.leaveClass(ticket.Class)
+		place.leaveClasses()
+		return nil, err
 	}
+	return place, nil
+}
+
+func (d *Door) enterClass(class Class, size int, ticket Ticket, arrived *time.Time) error {
+	if class.Kind == Uncapped {
+		return nil
+	}
+	q := d.classes[class]
+	if q == nil {
+		q = &queue{free: size, size: size}
+		d.classes[class] = q
+	}
+	err := d.take(q, ticket, arrived)
+	d.tidy(class, q)
 	return err
 }
 
@@ -124,12 +158,33 @@ func (d *Door) take(q *queue, ticket Ticket, arrived *time.Time) error {
 	return err
 }
 
-// Leave gives back the place that Enter took.
-func (d *Door) Leave(class Class) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.all.release()
-	d.leaveClass(class)
+// Leave gives the place back.
+func (p *Place) Leave() {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	p.door.all.release()
+	p.leaveClasses()
+}
+
+func (p *Place) leaveClasses() {
+	p.leaveLane()
+	p.door.leaveClass(p.class)
+}
+
+func (p *Place) laneClass() Class { return Class{Kind: keyLane, Key: p.class.Key} }
+
+func (p *Place) overstay() {
+	p.door.mu.Lock()
+	defer p.door.mu.Unlock()
+	p.leaveLane()
+}
+
+func (p *Place) leaveLane() {
+	if p.lane != nil {
+		p.lane.Stop()
+		p.lane = nil
+		p.door.leaveClass(p.laneClass())
+	}
 }
 
 func (d *Door) leaveClass(class Class) {

@@ -20,47 +20,72 @@ func (d *Door) awaitWaiting(t *testing.T, count int) {
 	}, time.Minute, time.Millisecond)
 }
 
+func (d *Door) mustEnter(t *testing.T, ticket Ticket) *Place {
+	t.Helper()
+	place, err := d.Enter(ticket)
+	assert.NoError(t, err)
+	return place
+}
+
+func (d *Door) refusal(ticket Ticket) error {
+	_, err := d.Enter(ticket)
+	return err
+}
+
 func TestOldestGoesFirst(t *testing.T) {
 	d := New(1)
-	require.NoError(t, d.Enter(Ticket{}))
+	first := d.mustEnter(t, Ticket{})
 	order := make(chan int)
 	for _, age := range rand.Perm(10) {
 		go func() {
-			assert.NoError(t, d.Enter(Ticket{Waited: time.Duration(age) * time.Hour, Patience: time.Hour}))
+			defer d.mustEnter(t, Ticket{Waited: time.Duration(age) * time.Hour, Patience: time.Hour}).Leave()
 			order <- age
 		}()
 	}
 	d.awaitWaiting(t, 10)
+	first.Leave()
 	for age := 9; age >= 0; age-- {
-		d.Leave(Class{})
 		require.Equal(t, age, <-order)
 	}
 }
 
 func TestWaitsEnd(t *testing.T) {
 	d := New(1)
-	require.NoError(t, d.Enter(Ticket{}))
-	require.ErrorIs(t, d.Enter(Ticket{Patience: time.Millisecond}), ErrOverloaded)
-	require.ErrorIs(t, d.Enter(Ticket{Patience: time.Hour, Bytes: maxWaitingBytes + 1}), ErrOverloaded)
+	first := d.mustEnter(t, Ticket{})
+	require.ErrorIs(t, d.refusal(Ticket{Patience: time.Millisecond}), ErrOverloaded)
+	require.ErrorIs(t, d.refusal(Ticket{Patience: time.Hour, Bytes: maxWaitingBytes + 1}), ErrOverloaded)
 
 	verdicts := make(chan error)
 	for range 3 { // two wait among all, and one in its class
-		go func() { verdicts <- d.Enter(Ticket{Class: Class{Kind: ManyShards}, Patience: time.Hour}) }()
+		go func() { verdicts <- d.refusal(Ticket{Class: Class{Kind: ManyShards}, Patience: time.Hour}) }()
 	}
 	d.awaitWaiting(t, 3)
 	resume := d.Hold()
 	for range 3 {
 		require.ErrorIs(t, <-verdicts, ErrHeld)
 	}
-	d.Leave(Class{})
-	require.ErrorIs(t, d.Enter(Ticket{}), ErrHeld)
+	first.Leave()
+	require.ErrorIs(t, d.refusal(Ticket{}), ErrHeld)
 	resume()
-	require.NoError(t, d.Enter(Ticket{}))
+	d.mustEnter(t, Ticket{})
 	require.Empty(t, d.classes)
 }
 
+func TestSlowWritesLeaveTheLaneButNotTheCap(t *testing.T) {
+	const share = 2 * laneWidth
+	d := New(share * shareDivisor)
+	ticket := Ticket{Class: Class{Kind: KeyWrites, Key: 1}, Brief: true, Patience: time.Hour}
+	start := time.Now()
+	for range share {
+		d.mustEnter(t, ticket)
+	}
+	require.GreaterOrEqual(t, time.Since(start), laneTime)
+	ticket.Patience = 2 * laneTime
+	require.ErrorIs(t, d.refusal(ticket), ErrOverloaded)
+}
+
 func TestCapsHoldAndNoPlaceIsLost(t *testing.T) {
-	const backends = 8
+	const backends = 24
 	d := New(backends)
 	var all atomic.Int32
 	var keys [6]atomic.Int32
@@ -72,7 +97,8 @@ func TestCapsHoldAndNoPlaceIsLost(t *testing.T) {
 				if rand.N(100) == 0 {
 					d.Hold()()
 				}
-				if d.Enter(Ticket{Class: class, Patience: rand.N(time.Millisecond)}) != nil {
+				place, err := d.Enter(Ticket{Class: class, Brief: rand.N(4) > 0, Patience: rand.N(time.Millisecond)})
+				if err != nil {
 					continue
 				}
 				assert.LessOrEqual(t, all.Add(1), int32(backends))
@@ -80,7 +106,7 @@ func TestCapsHoldAndNoPlaceIsLost(t *testing.T) {
 				time.Sleep(rand.N(100 * time.Microsecond))
 				all.Add(-1)
 				keys[class.Key].Add(-1)
-				d.Leave(class)
+				place.Leave()
 			}
 		})
 	}

@@ -79,6 +79,9 @@ func (c *Conn) PID() int { return c.process.Pid }
 // InTransaction reports whether a block, failed or not, was open at the last Sync.
 func (c *Conn) InTransaction() bool { return c.status != 'I' }
 
+// Failed reports whether a failed block was open at the last Sync.
+func (c *Conn) Failed() bool { return c.status == 'E' }
+
 // Send writes the pipeline, which must end in Sync. Call Next while Pending.
 func (c *Conn) Send() error {
 	out := c.out

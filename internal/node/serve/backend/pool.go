@@ -14,6 +14,9 @@ import (
 // Connect opens a session as a role.
 type Connect func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error)
 
+// Routers read SQL and keys under these settings, so no role's default may change them.
+var pinned = map[string]string{"client_encoding": "UTF8", "standard_conforming_strings": "on"}
+
 // Spec says which backends will do.
 type Spec struct {
 	// Postgres ends with the run of PostgreSQL.
@@ -76,7 +79,7 @@ func (p *Pool) Open(spec Spec) (*Conn, error) {
 	p.mu.Unlock()
 	p.closeIdle(func(c *Conn, left int) bool { return c.outdated(spec) || p.lent+left > p.limit })
 	var c *Conn
-	session, err := p.connect(spec.Postgres, spec.Role, nil)
+	session, err := p.connect(spec.Postgres, spec.Role, pinned)
 	if err == nil {
 		c, err = newConn(spec, session)
 	}
