@@ -23,14 +23,6 @@ import (
 )
 
 const (
-	// DefaultMaxClients is how many sessions a router holds, unless configured.
-	DefaultMaxClients = 40_000
-	// adminReserve is room past that limit for admin-only sessions.
-	adminReserve = 16
-	// Connections past twice the limit, counting those in their handshake, are
-	// refused before they are read.
-	connectionsPerClient = 2
-
 	handshakeTimeout = 10 * time.Second
 	// lastWords is how long a client has to take what was sent before a close.
 	lastWords = time.Second
@@ -65,6 +57,7 @@ type Session func(ctx context.Context, client *Client)
 type server struct {
 	Config
 	session Session
+	limits  limits
 	tls     *tls.Config
 	auth    *authenticator
 	cancels cancelKeys
@@ -79,10 +72,10 @@ type server struct {
 // Serve runs a session for each client, until ctx ends. It then refuses new
 // clients until the last session has returned, and closes the listener.
 func Serve(ctx context.Context, listener net.Listener, config Config, session Session) {
-	config.MaxClients = cmp.Or(config.MaxClients, DefaultMaxClients)
+	wanted := int64(cmp.Or(config.MaxClients, DefaultMaxClients))
 	s := &server{
 		Config: config, session: session, auth: newAuthenticator(config.Identity),
-		large: semaphore.NewWeighted(largeMessagesBytes),
+		limits: limitsFor(wanted, fileLimit()), large: semaphore.NewWeighted(largeMessagesBytes),
 		tls: &tls.Config{
 			MinVersion:   tls.VersionTLS12,
 			Certificates: []tls.Certificate{config.Identity.Certificate},
@@ -90,6 +83,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 			// A resumed connection has no certificate to bind SCRAM to.
 			SessionTicketsDisabled: true,
 		},
+	}
+	if s.limits.clients < wanted {
+		s.Log.Info("the limit on open files caps the number of clients", "clients", s.limits.clients)
 	}
 	accepting, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -103,7 +99,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 func (s *server) serve(ctx context.Context, conn net.Conn) {
 	client := newClient(conn, s.large)
 	defer s.connections.Add(-1)
-	if s.connections.Add(1) > int64(connectionsPerClient*s.MaxClients+adminReserve) {
+	if s.connections.Add(1) > s.limits.connections {
 		client.SendError(errFull)
 		_ = client.Flush() // it is going anyway
 		return
@@ -181,7 +177,7 @@ var (
 
 // admissible says whether there is a place for a client that would be the nth.
 func (s *server) admissible(ctx context.Context, client *Client, nth int64) (contact context.Context, err error) {
-	contact, limit := s.Cluster.Contact(), s.MaxClients
+	contact, limit := s.Cluster.Contact(), s.limits.clients
 	if client.AdminOnly {
 		contact, limit = context.Background(), limit+adminReserve
 	}
@@ -191,7 +187,7 @@ func (s *server) admissible(ctx context.Context, client *Client, nth int64) (con
 	case contact.Err() != nil:
 		return nil, fatal("57P03", "this router is cut off from the other zones",
 			hintAnotherRouter+" The commands zoneproof status and zoneproof vouch still work through this one.")
-	case nth > int64(limit):
+	case nth > limit:
 		return nil, errFull
 	}
 	return contact, nil

@@ -217,6 +217,12 @@ func TestFullRouterKeepsRoomForOperators(t *testing.T) {
 	}, 30*time.Second, 10*time.Millisecond)
 }
 
+func TestLimitsLeaveFilesForLinks(t *testing.T) {
+	require.EqualValues(t, DefaultMaxClients, limitsFor(DefaultMaxClients, 65536).clients)
+	require.Equal(t, limits{clients: 17952, connections: 18976}, limitsFor(DefaultMaxClients, 20000))
+	require.Equal(t, limits{clients: 768, connections: 896}, limitsFor(DefaultMaxClients, 1024))
+}
+
 func TestCutOffAnswersClosesAndRefuses(t *testing.T) {
 	r := startRouter(t, 0)
 	idle, busy, operator := connect(t, r.url("")), connect(t, r.url("")), connect(t, r.url("zoneproof.admin=on"))
