@@ -65,7 +65,7 @@ func dial(t *testing.T, url string) *client {
 	conn, err := pgconn.Connect(t.Context(), url)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close(context.Background()) })
-	return &client{t: t, conn: conn, keys: keys{strings.NewReplacer()}}
+	return &client{t: t, conn: conn}
 }
 
 func (c *client) send(r round) {
@@ -77,23 +77,30 @@ func (c *client) send(r round) {
 }
 
 // receive returns a line for each message up to a ReadyForQuery. Rows that come
-// together are sorted, since shards return them in no order.
+// together are sorted, and so are settings, since neither has an order.
 func (c *client) receive() (lines []string) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
 	defer cancel()
-	for rows := 0; ; {
+	for unordered := 0; ; {
 		m, err := c.conn.ReceiveMessage(ctx)
 		require.NoError(c.t, err, "after %q", lines)
-		if _, isRow := m.(*pgproto3.DataRow); isRow {
-			rows++
-		} else {
-			slices.Sort(lines[len(lines)-rows:])
-			rows = 0
+		line := summarize(m)
+		if line == "" {
+			continue
 		}
-		if line := summarize(m); line != "" {
-			lines = append(lines, line)
+		switch m.(type) {
+		case *pgproto3.DataRow, *pgproto3.ParameterStatus:
+			unordered++
+		default:
+			slices.Sort(lines[len(lines)-unordered:])
+			unordered = 0
 		}
+		// Whether a description comes before an error depends on the stage that fails.
+		if n := len(lines); n > 0 && strings.HasPrefix(line, "error") && strings.HasPrefix(lines[n-1], "columns") {
+			lines = lines[:n-1]
+		}
+		lines = append(lines, line)
 		if _, ready := m.(*pgproto3.ReadyForQuery); ready {
 			return lines
 		}

@@ -1,8 +1,8 @@
 package router_test
 
 import (
+	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -11,7 +11,15 @@ import (
 )
 
 // keys replaces KA and KC with keys of shard 0, and KB and KD with keys of shard 1.
-type keys struct{ *strings.Replacer }
+type keys map[string]string
+
+var keyName = regexp.MustCompile(`(^|[ (])K[A-D]\b`)
+
+func (k keys) Replace(text string) string {
+	return keyName.ReplaceAllStringFunc(text, func(match string) string {
+		return match[:len(match)-2] + k[match[len(match)-2:]]
+	})
+}
 
 // setUp makes the tables on a cluster of two shards, with a row of t on each.
 func setUp(t *testing.T, cluster *devtest.Cluster) keys {
@@ -22,7 +30,7 @@ func setUp(t *testing.T, cluster *devtest.Cluster) keys {
 		shard := c.must("SELECT zoneproof.shard_of(" + key + "::bigint)")
 		found[shard] = append(found[shard], key)
 	}
-	k := keys{strings.NewReplacer("KA", found["0"][0], "KC", found["0"][1], "KB", found["1"][0], "KD", found["1"][1])}
+	k := keys{"KA": found["0"][0], "KC": found["0"][1], "KB": found["1"][0], "KD": found["1"][1]}
 	c.must("BEGIN;" + tablesSQL + ";" + shardingSQL + ";" + k.Replace(resetSQL) + "; COMMIT")
 	return k
 }
@@ -32,6 +40,8 @@ func (k keys) fill(r round) (filled round) {
 		switch m := m.(type) {
 		case *pgproto3.Query:
 			filled = append(filled, query(k.Replace(m.String))...)
+		case *pgproto3.Parse:
+			filled = append(filled, parse(m.Name, k.Replace(m.Query), m.ParameterOIDs...)...)
 		case *pgproto3.Bind:
 			b := *m
 			b.Parameters = nil

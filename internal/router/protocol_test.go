@@ -1,13 +1,13 @@
 package router_test
 
 import (
-	"encoding/json"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev"
@@ -79,7 +79,7 @@ var scripts = map[string][]round{
 	"cursors": append(queries("DECLARE c CURSOR FOR SELECT 1", "BEGIN", "DECLARE c CURSOR FOR SELECT n, generate_series(1, 5) FROM t WHERE k = KB",
 		"SELECT n FROM t WHERE k = KA", "FETCH 2 c", "MOVE c"), synced(describe('P', "c"), execute("c", 1), parse("f", "FETCH c"), describe('S', "f"), run("FETCH c")),
 		query("CLOSE c"), query("DECLARE c CURSOR FOR SELECT 1; CLOSE ALL; DECLARE c CURSOR FOR SELECT 2; FETCH c"), query("FETCH d"), query("COMMIT")),
-	"maintenance": append(queries("VACUUM t", "ANALYZE", "BEGIN; ANALYZE t; COMMIT", "BEGIN; VACUUM t", "ROLLBACK"), synced(run("VACUUM plain"))),
+	"maintenance": append(queries("VACUUM t", "ANALYZE plain, t", "BEGIN; ANALYZE t; COMMIT", "BEGIN; VACUUM t", "ROLLBACK"), synced(run("VACUUM plain"))),
 	"statements": {
 		synced(), synced(parse("a", "SELECT n, s FROM t WHERE k = $1"), describe('S', "a")), synced(parse("a", "SELECT 1")),
 		synced(bind("", "a", "KA"), execute("", 0), bind("", "a", "KB"), describe('P', ""), execute("", 0), execute("", 0)),
@@ -132,21 +132,35 @@ func TestAnswersAsPostgreSQLDoes(t *testing.T) {
 	stockURL := scratch.Serve("stock", "timezone=UTC").URL
 	cluster := devtest.Start(t, dev.Options{Shards: 2})
 	keys := setUp(t, cluster)
-	dial(t, stockURL).must(tablesSQL)
+	dial(t, stockURL).must(tablesSQL + ";" + keys.Replace(resetSQL))
 
-	for name, script := range scripts {
+	compare := func(name string, script []round) {
 		t.Run(name, func(t *testing.T) {
-			stock, routed := dial(t, stockURL), dial(t, cluster.URL(0))
-			for _, r := range slices.Concat(queries(resetSQL), script, queries("SELECT * FROM t")) {
-				r = keys.fill(r)
-				assert.Equal(t, stock.do(r), routed.do(r), "answers to %s", show(t, r))
+			stock, routed := dial(t, withOptions(stockURL, "app.x=0")), dial(t, withOptions(cluster.URL(0), "app.x=0"))
+			stock.keys, routed.keys = keys, keys
+			stock.must(resetSQL)
+			routed.must(resetSQL)
+			script = append(script, queries("ROLLBACK", "SELECT * FROM t")...)
+			for i, r := range script {
+				require.Equal(t, stock.do(r), routed.do(r), "answers to the last of\n%s", show(script[max(i-8, 0):i+1]))
 			}
 		})
 	}
+	for name, script := range scripts {
+		compare(name, script)
+	}
+	for seed := range *seeds {
+		compare(fmt.Sprint("seed ", seed), randomScript(seed))
+	}
 }
 
-func show(t *testing.T, r round) string {
-	text, err := json.Marshal(r)
-	require.NoError(t, err)
-	return string(text)
+func show(script []round) string {
+	var text strings.Builder
+	for _, r := range script {
+		for _, m := range r {
+			fmt.Fprintf(&text, "%s%v ", strings.TrimPrefix(fmt.Sprintf("%T", m), "*pgproto3."), m)
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
 }

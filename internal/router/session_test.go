@@ -47,7 +47,7 @@ func withOptions(base string, options ...string) string {
 	if strings.Contains(base, "?") {
 		separator = "&"
 	}
-	return base + separator + "options=" + url.PathEscape("-c "+strings.Join(options, " -c "))
+	return base + separator + "options=" + strings.ReplaceAll(url.QueryEscape("-c "+strings.Join(options, " -c ")), "+", "%20")
 }
 
 func (c *client) eventually(sql, want string) {
@@ -179,6 +179,7 @@ func testTokens(t *testing.T, f fixture) {
 	assert.Equal(t, "f", reader.must("COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY;"+onReplica))
 	reader.must("COMMIT; CREATE FUNCTION bump(key bigint) RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 WHERE k = key RETURNING n'")
 	assert.Equal(t, "50", reader.must("SELECT bump(k) FROM t WHERE k = KB"), "a SELECT that writes goes to the primary")
+	writer.must("DROP FUNCTION bump")
 }
 
 func testCancel(t *testing.T, f fixture) {
@@ -237,8 +238,7 @@ func testSlowClient(t *testing.T, f fixture) {
 
 func testUserTypes(t *testing.T, f fixture) {
 	c := f.session(t, 0)
-	// A change that only shard 0 sees sets its OIDs apart.
-	c.expect("CREATE TYPE burnt AS (a int); CREATE TABLE t (a int)", "CREATE TYPE", "error 42P07", "ready I")
+	// DDL that fails on shard 0 reaches no other, which sets their OIDs apart.
 	c.expect("CREATE TABLE broken (a int, b int DEFAULT 1/0 CHECK (nothing))", "error 42703 at 54", "ready I")
 	c.must("CREATE TYPE mood AS ENUM ('calm'); CREATE TABLE moods (k bigint, m mood); SELECT zoneproof.shard_table('moods', 'k')")
 	oid, err := strconv.ParseUint(c.must("SELECT 'mood'::regtype::oid"), 10, 32)

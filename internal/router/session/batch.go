@@ -12,9 +12,9 @@ type batch struct {
 	// place is the first statement's, and command the one that added it.
 	place   place
 	command int
-	// reads says that no statement in it is known to write.
-	reads bool
-	bytes int
+	// reads holds for all its statements, and opaque for any.
+	reads, opaque bool
+	bytes         int
 
 	steps []wire.Step
 	slots []slot
@@ -48,7 +48,7 @@ func (b *batch) clear() {
 // enqueue adds a step to the batch, after it has flushed one that the step can't join.
 func (s *session) enqueue(at *place, step wire.Step, offset int) error {
 	b, size := &s.batch, stepBytes(&step)
-	if b.pending() && (b.place.shard != at.shard || b.place.version != at.version || b.bytes+size > maxRoundBytes) {
+	if b.pending() && (b.place.shard != at.shard || b.place.catalog != at.catalog || b.bytes+size > maxRoundBytes) {
 		if err := s.flush(wire.Stay); err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func (s *session) enqueue(at *place, step wire.Step, offset int) error {
 	if !b.pending() {
 		b.place, b.command, b.reads = *at, s.at, true
 	}
-	b.reads = b.reads && at.reads
+	b.reads, b.opaque = b.reads && at.reads, b.opaque || at.opaque
 	b.bytes += size
 	b.steps = append(b.steps, step)
 	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: len(b.undo)})
@@ -83,7 +83,10 @@ func (s *session) flush(end wire.End) error {
 	b.out = &s.out
 	x, p := &b.exchange, s.join(&b.place, b.reads && end == wire.Commit)
 	s.prepareExchange(x, p, b.steps, end, b)
-	x.request.Catalog = b.place.version
+	x.request.Catalog = b.place.catalog.Version
+	if b.reads && !b.opaque {
+		x.readsUnder = b.place.catalog
+	}
 	err := x.run()
 	if err == nil {
 		s.retries = 0

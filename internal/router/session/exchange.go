@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/wire"
 )
@@ -53,6 +54,8 @@ type exchange struct {
 	ticket  fleet.Ticket
 	// sink is nil if the output is not wanted.
 	sink sink
+	// readsUnder is the catalog that planned the steps, if their text only reads.
+	readsUnder *catalog.Catalog
 	// ctx interrupts the request, which then still gets its true outcome.
 	ctx context.Context
 
@@ -245,7 +248,14 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 func (x *exchange) mayHaveCommitted() bool {
 	steps := x.request.Steps
 	maintenance := len(steps) == 1 && steps[0].Flags&wire.Maintenance != 0
-	return x.request.End == wire.Commit && !x.part.stream.OnReplica() && !maintenance
+	return x.request.End == wire.Commit && !x.part.stream.OnReplica() && !maintenance && !x.cannotWrite()
+}
+
+// cannotWrite is a proof that spares a lost SELECT its Resolve, and the client
+// 08007. It needs a database with no function that a view or policy could call.
+func (x *exchange) cannotWrite() bool {
+	return x.readsUnder != nil && !x.part.wrote &&
+		!slices.ContainsFunc(x.readsUnder.Functions, func(f catalog.Function) bool { return f.Opaque && f.Schema != "zoneproof" })
 }
 
 // answered reports whether all the caller's steps have given their output.

@@ -228,9 +228,9 @@ func withFormats(row message, values []byte) message {
 // shard holds its locks, so no later change of the catalog concerns it.
 func (s *session) again(p *portal) *place {
 	if s.batch.pending() && s.batch.place.shard == p.place.shard {
-		p.place.version = s.batch.place.version
+		p.place.catalog = s.batch.place.catalog
 	} else {
-		p.place.version = s.catalog().Version
+		p.place.catalog = s.catalog()
 	}
 	return &p.place
 }

@@ -3,6 +3,7 @@ package session
 import (
 	"math/rand/v2"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
 )
@@ -12,13 +13,13 @@ type place struct {
 	// shard is set for a statement that joins a batch, and shards for a spread.
 	shard  int
 	shards []int
-	// version is that of the catalog that routed it.
-	version uint64
+	// catalog is the one that routed it.
+	catalog *catalog.Catalog
 	scope   wire.Scope
 	key     uint64
 	flags   wire.StepFlags
-	// reads says that a replica may be asked to run it.
-	reads bool
+	// reads says that a replica may be asked to run it, and opaque that it runs users' code.
+	reads, opaque bool
 }
 
 // runsOnShards reports whether PostgreSQL runs a statement, not the router.
@@ -37,7 +38,7 @@ func runsOnShards(p *plan.Plan) bool {
 // locate settles what a route leaves to the session.
 func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (place, error) {
 	at := place{
-		shard: route.Shard, version: scope.Catalog.Version, flags: stepFlags(p),
+		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque,
 		reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
 	switch {

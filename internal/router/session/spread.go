@@ -51,9 +51,9 @@ func (s *session) spread(p *plan.Plan, at *place, steps []wire.Step) error {
 		return err
 	}
 	if p.Kind == plan.DDL {
-		s.tx.ddl, s.tx.version = true, at.version
+		s.tx.ddl, s.tx.version = true, at.catalog.Version
 		if !s.lastStatement() {
-			if err := s.loadOwnCatalog(at.version); err != nil {
+			if err := s.loadOwnCatalog(at.catalog.Version); err != nil {
 				return err
 			}
 		}
@@ -136,7 +136,7 @@ func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 		p.open.IdleLockTimeout = 0 // it is idle only while other shards work
 	}
 	x := s.newExchange(p, steps, end, sp)
-	x.request.Catalog = sp.place.version
+	x.request.Catalog = sp.place.catalog.Version
 	return x, nil
 }
 
@@ -167,8 +167,8 @@ func (sp *spread) take(m message, _ bool) {
 			sp.s.out.pass(m)
 		}
 	default:
-		// Every shard says the same about a change of schema.
-		if sp.first || sp.plan.Kind != plan.DDL {
+		// Every shard says the same about DDL and maintenance.
+		if sp.first || sp.plan.Kind != plan.DDL && sp.plan.Kind != plan.Maintenance {
 			sp.s.out.pass(m)
 		}
 		if m.kind() == msgDataRow && sp.plan.Kind == plan.Query {

@@ -30,8 +30,9 @@ type transaction struct {
 	// ending says that the last error came from the commit itself.
 	ending bool
 
-	// opening is what each part begins with. Modes include later changes.
-	opening, modes plan.Modes
+	// opening is what each part begins with. Modes include later changes, and
+	// chained is what AND CHAIN passed on from the transaction before.
+	opening, modes, chained plan.Modes
 	// setup brings a new part up to date: it makes the savepoints that exist, and
 	// the settings that were changed.
 	setup      []wire.Step
@@ -170,9 +171,9 @@ func overlay(base, change plan.Modes) plan.Modes {
 func (s *session) modes() plan.Modes {
 	given := s.settings.committed
 	return overlay(plan.Modes{
-		Isolation:  given.Get(setting.DefaultIsolation, ""),
-		ReadOnly:   given.Get(setting.DefaultReadOnly, ""),
-		Deferrable: given.Get(setting.DefaultDeferrable, ""),
+		Isolation:  given.Get(setting.DefaultIsolation, "read committed"),
+		ReadOnly:   given.Get(setting.DefaultReadOnly, "off"),
+		Deferrable: given.Get(setting.DefaultDeferrable, "off"),
 	}, s.tx.modes)
 }
 
@@ -195,6 +196,7 @@ func (s *session) fail(e *pgconn.PgError) *pgconn.PgError {
 		s.endTransaction(false)
 	} else {
 		tx.failed, tx.void = true, tx.void || lost
+		s.restore(s.lastSavepoint())
 	}
 	return e
 }
