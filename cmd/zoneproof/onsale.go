@@ -52,7 +52,7 @@ func onsaleCommand() *cobra.Command {
 	flags.DurationVar(&cfg.Duration, "duration", onsale.DefaultDuration, "how long requests arrive")
 	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "seed of the arrivals")
-	flags.IntVar(&cfg.Connections, "connections", onsale.DefaultConnections, "size of each pool; a router has two")
+	flags.IntVar(&cfg.Connections, "connections", 0, "size of each pool; a router has two (default 256, or 64 on stock PostgreSQL)")
 	flags.DurationVar(&cfg.RouterTimeout, "router-timeout", onsale.DefaultRouterTimeout, "leave a router that ignores a health check for this long")
 	flags.DurationVar(&cfg.Patience, "patience", onsale.DefaultPatience, "how long a request is retried")
 	flags.DurationVar(&cfg.RecoveryWait, "recovery-wait", onsale.DefaultRecoveryWait, "how long the set-up and the final read wait for the database")

@@ -118,7 +118,7 @@ func (b *buyer) withConn(work func(*conn) error) error {
 		pool = pools.replica
 	}
 	if b.Kind == BuyAdmission {
-		counter := b.router.counters[b.event.rank]
+		counter := pool.counters[b.event.rank]
 		if err := counter.acquire(pool.life); err != nil {
 			return err
 		}

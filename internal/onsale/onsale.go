@@ -20,10 +20,16 @@ const (
 	DefaultRate          = 1000
 	DefaultDuration      = 10 * time.Second
 	DefaultEvents        = 200
-	DefaultConnections   = 64
 	DefaultRouterTimeout = 300 * time.Millisecond
 	DefaultPatience      = 15 * time.Second
 	DefaultRecoveryWait  = time.Minute
+)
+
+// The default pools. A router's is large enough that the backlog of a failover queues in the
+// database, not in the generator. Stock PostgreSQL allows 100 connections.
+const (
+	routerConnections = 256
+	stockConnections  = 64
 )
 
 const (
@@ -67,7 +73,6 @@ func (c Config) withDefaults() Config {
 	c.Rate = cmp.Or(c.Rate, DefaultRate)
 	c.Duration = cmp.Or(c.Duration, DefaultDuration)
 	c.Events = cmp.Or(c.Events, DefaultEvents)
-	c.Connections = cmp.Or(c.Connections, DefaultConnections)
 	c.RouterTimeout = cmp.Or(c.RouterTimeout, DefaultRouterTimeout)
 	c.Patience = cmp.Or(c.Patience, DefaultPatience)
 	c.RecoveryWait = cmp.Or(c.RecoveryWait, DefaultRecoveryWait)

@@ -77,6 +77,8 @@ func (s *server) lockCounter(event int64) {
 	pgtest.Query(s.t, s.session, fmt.Sprintf("BEGIN; SELECT FROM onsale_events WHERE event_id = %d FOR UPDATE", event))
 }
 
+const testConnections = 12
+
 // runSale sells for as long as script runs.
 func runSale(t *testing.T, cfg Config, script func(Sale)) (*Report, *History) {
 	var (
@@ -87,7 +89,7 @@ func runSale(t *testing.T, cfg Config, script func(Sale)) (*Report, *History) {
 		started, done = make(chan struct{}), make(chan struct{})
 		stop          = make(chan struct{})
 	)
-	cfg.Rate, cfg.Duration, cfg.Events, cfg.Connections = 600, time.Hour, 10, 12
+	cfg.Rate, cfg.Duration, cfg.Events, cfg.Connections = 600, time.Hour, 10, testConnections
 	cfg.RouterTimeout = 2 * time.Second // a busy test machine is no outage
 	cfg.Stop, cfg.History = stop, &file
 	cfg.Started = func(s Sale) { sale = s; close(started) }
@@ -251,6 +253,7 @@ func TestLiveServerThatNeverAnswersIsCaught(t *testing.T) {
 	primary := newPrimary(t)
 	report, _ := runSale(t, Config{URLs: []string{primary.URL}}, func(sale Sale) {
 		primary.lockCounter(sale.HottestEvent)
+		perCounter := poolLimits{connections: testConnections, shards: 1}.perCounter()
 		primary.await(perCounter, "pg_locks WHERE NOT granted")
 		time.Sleep(answerLimit)
 		// Only buyers who have timed out make room for more than perCounter waiters.

@@ -14,7 +14,7 @@ import (
 func (s *seller) persist(ctx context.Context, count int, job func(*conn, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var started atomic.Int64
-	for turn := range min(count, parallelSetup, s.cfg.Connections) {
+	for turn := range min(count, parallelSetup, max(1, s.cfg.Connections)) {
 		group.Go(func() error {
 			w := worker{seller: s, turn: s.healthy[turn%len(s.healthy)]}
 			defer w.hangUp()

@@ -34,21 +34,25 @@ func newLimiters(count, size int) []limiter {
 	return limiters
 }
 
-// poolLimits bounds a pool, and the part of it that one shard can hold.
-type poolLimits struct{ connections, shards int }
+// poolLimits bounds a pool, and the parts of it that one shard and one event's counter can hold.
+type poolLimits struct{ connections, shards, events int }
 
 // perShard is one and a half fair shares, so that while a lost zone stalls a third of the shards,
 // or even half, the others still find connections.
 func (l poolLimits) perShard() int {
 	const least = 2
-	return max(least, 3*l.connections/(2*l.shards))
+	return min(l.connections, max(least, 3*l.connections/(2*l.shards)))
 }
+
+// perCounter leaves half of a shard's connections to the neighbours of a row that is fought over.
+func (l poolLimits) perCounter() int { return max(1, l.perShard()/2) }
 
 // pool holds the connections to one router for as long as it passes its health checks.
 type pool struct {
-	life   context.Context
-	conns  *puddle.Pool[*conn]
-	shards []limiter
+	life     context.Context
+	conns    *puddle.Pool[*conn]
+	shards   []limiter
+	counters []limiter // by the rank of the event
 }
 
 // newPool makes a pool whose connections each start with the command greeting, if it is not empty.
@@ -69,7 +73,10 @@ func newPool(life context.Context, config *pgconn.Config, limits poolLimits, gre
 	if err != nil {
 		panic(fmt.Sprintf("onsale: a validated pool size was refused: %v", err))
 	}
-	return &pool{life: life, conns: conns, shards: newLimiters(limits.shards, limits.perShard())}
+	return &pool{
+		life: life, conns: conns,
+		shards: newLimiters(limits.shards, limits.perShard()), counters: newLimiters(limits.events, limits.perCounter()),
+	}
 }
 
 // fill opens every connection now, since a storm of handshakes would lengthen the first stall.

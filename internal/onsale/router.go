@@ -17,8 +17,6 @@ const (
 	healthInterval = 50 * time.Millisecond
 	// healthGrace is a second look for the answer, in case the generator was the one that paused.
 	healthGrace = 10 * time.Millisecond
-	// perCounter bounds the connections to one router that queue for the lock on one counter.
-	perCounter = 4
 )
 
 // router is one URL, with the pools that are open while it passes its health checks.
@@ -26,8 +24,6 @@ type router struct {
 	index  int
 	config *pgconn.Config
 	pools  atomic.Pointer[pools] // nil while the router is down
-	// counters has a limiter for each event, so that a hot one leaves connections to its neighbours.
-	counters []limiter
 
 	mu      sync.Mutex
 	outages []span
@@ -39,12 +35,12 @@ type pools struct{ primary, replica *pool }
 // span is a time when a router was down. until is zero while that lasts.
 type span struct{ from, until time.Time }
 
-func newRouter(index int, url string, events int) (*router, error) {
+func newRouter(index int, url string) (*router, error) {
 	config, err := pgconn.ParseConfig(url)
 	if err != nil {
 		return nil, fmt.Errorf("URL %d: %w", index+1, err)
 	}
-	return &router{index: index, config: config, counters: newLimiters(events, perCounter)}, nil
+	return &router{index: index, config: config}, nil
 }
 
 func (r *router) address() string {

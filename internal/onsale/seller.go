@@ -1,6 +1,7 @@
 package onsale
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 		s.events[rank].id, s.events[rank].rank = first+int64(rank), rank
 	}
 	for i, url := range slices.Concat(cfg.URLs, cfg.ReplicaURLs) {
-		r, err := newRouter(i, url, cfg.Events)
+		r, err := newRouter(i, url)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +68,10 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 	if s.sale.Zoneproof && len(s.standbys) > 0 {
 		return nil, errors.New("zoneproof's routers choose replicas themselves: leave out the replica URLs")
 	}
-	if !s.sale.Zoneproof {
+	if s.sale.Zoneproof {
+		s.cfg.Connections = cmp.Or(cfg.Connections, routerConnections)
+	} else {
+		s.cfg.Connections = cmp.Or(cfg.Connections, stockConnections)
 		for _, r := range s.writers {
 			r.config.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 		}
@@ -97,7 +101,7 @@ func (s *seller) probe(ctx context.Context) error {
 
 // connect starts every router's health checks, and waits until those that are up have full pools.
 func (s *seller) connect(ctx context.Context) {
-	limits := poolLimits{connections: s.cfg.Connections}
+	limits := poolLimits{connections: s.cfg.Connections, events: len(s.events)}
 	for i := range s.events {
 		limits.shards = max(limits.shards, s.events[i].shard+1)
 	}
