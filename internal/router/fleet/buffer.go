@@ -17,10 +17,10 @@ const (
 	maxDoubt = 9500 * time.Millisecond
 	// promisedWait is rule 13's limit.
 	promisedWait = 10 * time.Second
-	// After this long with no primary, a shard's new requests fail at once.
+	// This long into an outage, a shard's new requests fail at once.
 	// Waiting, they would fill the applications' pools and stop other shards.
-	leaderlessLimit = 2 * time.Second
-	retryLimit      = 250 * time.Millisecond
+	outageLimit = 2 * time.Second
+	retryLimit  = 250 * time.Millisecond
 
 	// BufferBytes bounds what waits in one router. Each request counts as its
 	// size plus requestOverhead, so 30,000 of 7 KiB fit.
@@ -129,12 +129,12 @@ func (s *shard) hold(ctx context.Context, v *view, t *Ticket) (*view, error) {
 }
 
 // hopeless reports whether the request came too long into an outage to be held.
-// A primary that holds new transactions gets as long as a request can wait.
+// A planned failover gets as long as a request can wait.
 func (s *shard) hopeless(v *view, t *Ticket) bool {
 	// What passed while the router was cut off says nothing about the shard.
 	inContact := t.Arrived.Sub(s.fleet.contact.spell.Load().since)
-	if v.primary == nil {
-		return min(t.Arrived.Sub(v.lostAt), inContact) > leaderlessLimit
+	if v.outage() {
+		return min(t.Arrived.Sub(v.lostAt), inContact) > outageLimit
 	}
 	return v.turn == 0 && min(t.Arrived.Sub(v.heldAt), inContact) > MaxWait
 }

@@ -31,9 +31,16 @@ func TestEachShardWaitsForItsOwnPrimary(t *testing.T) {
 	})
 }
 
-func TestOutageFailsNewRequestsAtOnceAndOldOnesInTime(t *testing.T) {
+func TestDeadPrimaryIsAnOutage(t *testing.T) { testOutage(t, (*node).kill) }
+
+func TestStalledPrimaryIsAnOutage(t *testing.T) {
+	testOutage(t, func(n *node) { n.become(wire.Status{Role: wire.Primary, Epoch: 2}) })
+}
+
+// testOutage checks that new requests soon fail at once, and old ones in time.
+func testOutage(t *testing.T, fault func(*node)) {
 	simulate(t, 1, func(t *testing.T, cl *cluster) {
-		cl.nodes[0][b].kill()
+		fault(cl.nodes[0][b])
 		old := ticket()
 		waiting := cl.await(t.Context(), 0, old)
 

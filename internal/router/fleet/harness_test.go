@@ -119,7 +119,7 @@ func primary(epoch wal.Epoch) wire.Status {
 }
 
 func holding(epoch wal.Epoch) wire.Status {
-	return wire.Status{Role: wire.Primary, Epoch: epoch, Catalog: 1}
+	return wire.Status{Role: wire.Primary, Epoch: epoch, Handover: true, Catalog: 1}
 }
 
 func replica(epoch wal.Epoch) wire.Status {

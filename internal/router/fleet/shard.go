@@ -37,7 +37,7 @@ type view struct {
 	primary *nodeLink
 	// turn names the spell in which the primary admits streams, or is zero.
 	turn uint64
-	// lostAt is when primary last became nil, and heldAt when turn became zero.
+	// lostAt is when the last outage began, and heldAt when turn became zero.
 	lostAt, heldAt time.Time
 
 	// changed is closed when the view is replaced, and turned when the turn is.
@@ -101,8 +101,18 @@ func (v *view) choosePrimary() {
 	}
 }
 
+// outage reports whether the shard has no primary, or one that can't take writes.
+// A hold for a planned failover is not one.
+func (v *view) outage() bool {
+	if v.primary == nil {
+		return true
+	}
+	status := &v.statuses[v.primary.zone]
+	return !status.Admitting && !status.Handover
+}
+
 func (s *shard) advanceTurn(old, next *view) {
-	if old.primary != nil && next.primary == nil {
+	if !old.outage() && next.outage() {
 		next.lostAt = time.Now()
 	}
 	admitting := next.primary != nil && next.statuses[next.primary.zone].Admitting
