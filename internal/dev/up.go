@@ -12,9 +12,13 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"zoneproof/internal/dev/proctree"
 )
+
+// dyingTime is how long a process that was just killed may take to go.
+const dyingTime = time.Second
 
 func supervisorLog(dir string) string { return filepath.Join(dir, "supervisor.log") }
 
@@ -57,9 +61,13 @@ func retireIdleSupervisor(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
+	deadline := time.Now().Add(dyingTime)
 	for _, r := range records {
-		if r.State() != proctree.Gone {
-			return nil
+		for r.State() != proctree.Gone {
+			if time.Now().After(deadline) {
+				return nil
+			}
+			time.Sleep(pollInterval)
 		}
 	}
 	return c.Down(ctx)
