@@ -195,6 +195,9 @@ func touchedOutage(r *Request, outages []Outage) bool {
 	const margin = healthInterval
 	for i := range r.Attempts {
 		a := &r.Attempts[i]
+		if a.Router == noRouter && a.Code == codeUnreachable {
+			return true
+		}
 		if a.Code != "" && slices.ContainsFunc(outages, func(o Outage) bool {
 			return a.Router == o.Router && a.Return >= o.From-margin && a.Call <= o.Until
 		}) {

@@ -36,6 +36,11 @@ func TestStallsRunFromTheIntendedStartAndKeepLostRoutersApart(t *testing.T) {
 	assert.Equal(t, 700*ms, report.Timeline[1].Stall.Lost.Wait)
 }
 
+func TestWaitingForAnyRouterIsALostRoutersStallAndSheddingIsNot(t *testing.T) {
+	assert.True(t, touchedOutage(&Request{Attempts: []Attempt{{Router: noRouter, Code: codeUnreachable}}}, nil))
+	assert.False(t, touchedOutage(&Request{Attempts: []Attempt{{Router: noRouter, Code: codeShed}}}, nil))
+}
+
 func TestPrintedReportShowsTheEvidence(t *testing.T) {
 	s := newStory()
 	s.dropOrder(4)
