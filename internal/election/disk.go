@@ -16,8 +16,13 @@ func (m *Machine) examineDisk() {
 		m.proven = !m.state.Lost && !m.state.Retired
 	}
 	if disk == (wal.Position{}) && !m.config.Chartered {
-		m.state.Lost, m.proven = true, false
+		m.distrust()
 	}
+}
+
+// distrust records that the disk has lost data, which it can under a running node too.
+func (m *Machine) distrust() {
+	m.state.Lost, m.proven, m.vouched, m.target = true, false, false, wal.Position{}
 }
 
 // informed says that both peers have spoken since this seat started, so that

@@ -180,10 +180,13 @@ func (m *Machine) Settled(task Task, position wal.Position) {
 	if task != m.task {
 		return
 	}
+	claimed := m.claim()
 	m.position, m.settled = position, true
 	if !m.measured {
 		m.measured = true
 		m.examineDisk()
+	} else if m.claim().Before(claimed) {
+		m.distrust()
 	}
 	m.advance()
 }

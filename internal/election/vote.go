@@ -32,7 +32,8 @@ func (m *Machine) Proof() Proof { return m.proof }
 // and of all three one still holds it unless two have lost data. Either way the
 // highest position among them contains it.
 func quorum(candidate *Message, voters []*Message) []Vote {
-	if candidate.is(Rebuilding) {
+	// Only a disk that init made can found a shard, and not one that is merely empty.
+	if candidate.is(Rebuilding) || (candidate.is(Lost) && candidate.Position == wal.Position{}) {
 		return nil
 	}
 	var votes []Vote
