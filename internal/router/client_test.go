@@ -13,8 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// patience is far longer than any step of a test should take.
-const patience = 30 * time.Second
+const (
+	// patience is far longer than any step of a test should take.
+	patience = 30 * time.Second
+	// settle is ample time for a router to read a statement.
+	settle = 500 * time.Millisecond
+)
 
 // round is what a client sends before it waits for an answer.
 type round []pgproto3.FrontendMessage

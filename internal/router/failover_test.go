@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -153,6 +154,13 @@ func TestShardWithNoPrimary(t *testing.T) {
 	f.Start(killed...)
 	f.WaitWhole()
 	waiting.expect("SELECT n FROM t WHERE k = KA", `["10"]`, "SELECT 1", "ready I")
+
+	// A router that stops finds out what it can first.
+	stopped := f.session(t, 2)
+	stopped.send(query("UPDATE t SET n = length(pg_sleep(600)::text) WHERE k = KB"))
+	time.Sleep(settle)
+	require.NoError(t, syscall.Kill(f.Process("router:2").PID, syscall.SIGTERM))
+	stopped.await("error 40001", "ready I")
 
 	// A router that is cut off answers what it holds, and closes.
 	other.must("BEGIN")

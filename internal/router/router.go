@@ -4,6 +4,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"zoneproof/internal/config"
@@ -11,6 +12,8 @@ import (
 	"zoneproof/internal/router/frontend"
 	"zoneproof/internal/router/session"
 )
+
+var errStopping = errors.New("this router is stopping")
 
 // Run serves clients until ctx ends, and returns once it has answered what it holds.
 func Run(ctx context.Context, p *config.Process) error {
@@ -25,7 +28,10 @@ func Run(ctx context.Context, p *config.Process) error {
 	defer links.Wait()
 	defer closeLinks()
 
+	// Clients read the cause in their errors.
+	clientsCtx, stop := context.WithCancelCause(linksCtx)
+	defer context.AfterFunc(ctx, func() { stop(errStopping) })()
 	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Log: p.Log}
-	frontend.Serve(ctx, p.Listener, clients, session.NewServer(nodes).Serve)
+	frontend.Serve(clientsCtx, p.Listener, clients, session.NewServer(nodes).Serve)
 	return nil
 }

@@ -196,7 +196,7 @@ func testCancel(t *testing.T, f fixture) {
 
 // cancelSoon cancels a statement once it has had time to start waiting.
 func (c *client) cancelSoon() {
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(settle)
 	require.NoError(c.t, c.conn.CancelRequest(c.t.Context()))
 }
 

@@ -294,16 +294,20 @@ func (x *exchange) receive() (wire.Reply, error) {
 	}
 }
 
-// linger gives a commit a last moment when the router stops, to spare the client 08007.
+// linger hurries a commit to its outcome when the router stops, to spare the client 08007.
 func (x *exchange) linger(cause error) (wire.Reply, error) {
 	if errors.Is(cause, errClientGone) || errors.Is(cause, fleet.ErrCutOff) || !x.mayHaveCommitted() {
 		return wire.Reply{}, cause
 	}
 	ctx, cancel := context.WithTimeoutCause(context.Background(), stopGrace, cause)
 	defer cancel()
+	x.part.stream.Cancel()
 	reply, err := x.part.stream.Receive(ctx)
-	if err == nil && reply.Outcome == wire.More {
+	switch {
+	case err == nil && reply.Outcome == wire.More:
 		err = cause
+	case reply.Outcome == wire.Failed: // the client didn't ask for the cancel
+		reply = wire.Reply{Outcome: wire.Aborted, Reason: cause.Error()}
 	}
 	return reply, err
 }

@@ -146,8 +146,11 @@ func (s *session) deallocate(name string) error {
 }
 
 func (s *session) discard(what, sql string) error {
+	if what == "sequences" {
+		return s.owe(quietStep(sql), maxOwed)
+	}
 	if what != "all" {
-		return s.owe(quietStep(sql), maxOwed) // outside a transaction, there is nothing to discard
+		return nil // a session has no plans, temporary tables or channels of its own
 	}
 	if s.tx.inBlock() {
 		return newError(codeActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
