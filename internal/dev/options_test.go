@@ -31,6 +31,8 @@ func TestHighestEpochIsThePrimary(t *testing.T) {
 	}
 	primary, _ := shard.Primary()
 	require.Equal(t, "b", primary.Name)
+	shard.depose()
+	require.Equal(t, []wire.Role{wire.Joining, wire.Primary}, []wire.Role{shard[0].Role, shard[1].Role})
 	require.False(t, shard.Whole())
 	shard[0].Seat = &Seat{Role: wire.Replica, Epoch: 4, CaughtUp: true}
 	require.True(t, shard.Whole())

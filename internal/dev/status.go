@@ -126,7 +126,22 @@ func (c *Cluster) describe(ctx context.Context, members []member) ([]Process, er
 			return ctx.Err()
 		})
 	}
-	return processes, asking.Wait()
+	err = asking.Wait()
+	for i := 0; i < len(processes) && processes[i].Seat != nil; i += topology.Zones {
+		Shard(processes[i : i+topology.Zones]).depose()
+	}
+	return processes, err
+}
+
+// depose leaves at most one primary. One that is cut off may not know that it
+// has been replaced.
+func (s Shard) depose() {
+	primary, _ := s.Primary()
+	for i, p := range s {
+		if p.Role == wire.Primary && p.Epoch < primary.Epoch {
+			s[i].Role, s[i].Why = wire.Joining, "says that it leads, but "+primary.Name+" has replaced it"
+		}
+	}
 }
 
 func (c *Cluster) describeOne(ctx context.Context, m member, r record) Process {

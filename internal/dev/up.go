@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"zoneproof/internal/dev/proctree"
 )
 
@@ -22,9 +24,9 @@ const dyingTime = time.Second
 
 func supervisorLog(dir string) string { return filepath.Join(dir, "supervisor.log") }
 
-// Up runs the cluster in dir until ctx ends or "dev down" is given. It calls
-// started once the cluster is ready, or with ErrNotReady: a cluster that is only
-// waiting is left running, to be looked into.
+// Up is the whole life of a supervisor's process: it runs the cluster in dir until
+// ctx ends or "dev down" is given. It calls started once the cluster is ready, or
+// with ErrNotReady: a cluster that is only waiting is left running, to be looked into.
 func Up(ctx context.Context, dir string, options Options, log *slog.Logger, started func(*Cluster, error)) error {
 	binary, err := os.Executable()
 	if err != nil {
@@ -36,6 +38,10 @@ func Up(ctx context.Context, dir string, options Options, log *slog.Logger, star
 	s, err := Start(dir, binary, options, log)
 	if err != nil {
 		return err
+	}
+	// Down waits for the lock, so a copy is kept open until this process has gone.
+	if _, err := unix.FcntlInt(s.lock.Fd(), unix.F_DUPFD_CLOEXEC, 0); err != nil {
+		return errors.Join(err, s.Close())
 	}
 	if err = s.Boot(ctx); err != nil && !errors.Is(err, ErrNotReady) {
 		return errors.Join(err, s.Close())

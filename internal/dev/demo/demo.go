@@ -28,6 +28,9 @@ type Config struct {
 	Fault dev.Action
 }
 
+// The buyers' pools grow with the rate, so that a small machine isn't spent on logins.
+const requestsPerConnection, fewestConnections = 20, 32
+
 var cures = map[dev.Action]dev.Action{dev.Kill: dev.Restart, dev.Pause: dev.Resume, dev.Cut: dev.Heal}
 
 // DefaultConfig is sized for this machine, which also runs the buyers.
@@ -89,7 +92,7 @@ func (d demo) run(ctx context.Context) error {
 	var report *onsale.Report
 	group.Go(func() (err error) {
 		report, err = onsale.Run(ctx, onsale.Config{
-			URLs: d.cluster.URLs(), Rate: d.Rate, Duration: d.Duration,
+			URLs: d.cluster.URLs(), Rate: d.Rate, Duration: d.Duration, Connections: max(d.Rate/requestsPerConnection, fewestConnections),
 			Started: func(sale onsale.Sale) { group.Go(func() error { return d.loseZone(ctx, sale) }) },
 		})
 		return err

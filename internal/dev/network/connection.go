@@ -1,55 +1,79 @@
 package network
 
 import (
-	"context"
-	"net"
-	"sync/atomic"
+	"errors"
 
-	"zoneproof/internal/link"
+	"golang.org/x/sys/unix"
 )
 
-// carry serves one connection until both of its directions have ended.
-func (n *Network) carry(ctx context.Context, caller *net.TCPConn, to int) {
-	from, known := n.byAddress[caller.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()]
-	if !known {
-		from = to // no fault concerns a caller from outside the cluster
-	}
-	c := &connection{network: n, caller: caller}
-	c.ctx, c.close = context.WithCancel(ctx)
-	defer link.CloseWith(c.ctx, caller)()
-	c.out, c.back = newFlow(c, from, to), newFlow(c, to, from)
-	c.back.sink = caller
-	c.out.send(segment{event: open})
-	c.out.read(caller)
-	<-c.ctx.Done()
-}
-
-// connection joins a caller to a callee. Ending ctx closes both sockets.
+// connection joins a caller to a callee. It belongs to its loop's goroutine.
 type connection struct {
-	network   *Network
-	ctx       context.Context
-	close     context.CancelFunc
-	caller    *net.TCPConn
-	out, back *flow
-	finished  atomic.Int32
+	loop           *loop
+	caller, callee socket
+	closed         bool
 }
 
-// dial reaches the callee, or sends its refusal back to the caller.
-func (c *connection) dial() *net.TCPConn {
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(c.ctx, "tcp", c.network.hosts[c.out.to].Private.String())
+// socket is the proxy's side of a connection to one process.
+type socket struct {
+	fd             int // negative until it is open
+	reader, writer *flow
+	// Events come only on a change, so these remember what is left to read.
+	readable, hungUp bool
+	// broken says that a write failed, which takes the error that a read would get.
+	broken bool
+}
+
+// carry takes over a caller's socket.
+func (l *loop) carry(fd, from, to int) {
+	c := &connection{loop: l}
+	out := &flow{connection: c, from: from, to: to, source: &c.caller, sink: &c.callee}
+	back := &flow{connection: c, from: to, to: from, source: &c.callee, sink: &c.caller}
+	c.caller, c.callee = socket{fd: -1, reader: out, writer: back}, socket{fd: -1, reader: back, writer: out}
+	if err := c.adopt(&c.caller, fd); err != nil {
+		c.fail(err)
+		return
+	}
+	out.send(segment{event: open})
+}
+
+func (c *connection) adopt(s *socket, fd int) error {
+	s.fd, c.loop.sockets[int32(fd)] = fd, s
+	return c.loop.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP)
+}
+
+// dial starts to reach the callee. A refusal comes back like any other reset.
+func (c *connection) dial(to int) error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		c.back.send(segment{event: reset})
-		return nil
+		return err
 	}
-	link.CloseWith(c.ctx, conn)
-	callee := conn.(*net.TCPConn)
-	go c.back.read(callee)
-	return callee
+	address := c.loop.network.hosts[to].Private
+	err = unix.Connect(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+	c.callee.broken = err != nil && !errors.Is(err, unix.EINPROGRESS)
+	return errors.Join(c.adopt(&c.callee, fd), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
 }
 
-// finish notes that one direction will deliver nothing more.
-func (c *connection) finish() {
-	if c.finished.Add(1) == 2 {
-		c.close()
+// notice acts on an event. One meant for an earlier socket with the same number
+// costs only a wasted read.
+func (s *socket) notice(events uint32) {
+	s.hungUp = s.hungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+	s.readable = s.readable || s.hungUp || events&unix.EPOLLIN != 0
+	s.writer.pump()
+	s.reader.pump()
+}
+
+// fail drops a connection through no fault that anyone asked for.
+func (c *connection) fail(err error) {
+	c.loop.network.log.Warn("the proxy dropped a connection", "err", err)
+	c.close()
+}
+
+func (c *connection) close() {
+	for _, s := range []*socket{&c.caller, &c.callee} {
+		if s.fd >= 0 && !c.closed {
+			delete(c.loop.sockets, int32(s.fd))
+			_ = unix.Close(s.fd) // nothing more is wanted from it
+		}
 	}
+	c.closed = true
 }

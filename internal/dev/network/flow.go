@@ -2,10 +2,7 @@ package network
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"net"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,13 +11,12 @@ import (
 const (
 	// windowBytes is how much one direction holds before its sender must wait.
 	windowBytes = 16 << 20
-	readBytes   = 64 << 10
 	// segmentBytes is what a segment costs in memory beyond its data.
 	segmentBytes = 64
+	readBytes    = 128 << 10
+	// turnSegments keeps a flow with a backlog from delaying the loop's others.
+	turnSegments = 8
 )
-
-// Most connections are idle, so a buffer is borrowed only for one read.
-var buffers = sync.Pool{New: func() any { return new([readBytes]byte) }}
 
 type event uint8
 
@@ -41,137 +37,120 @@ type segment struct {
 // flow is one direction of a connection.
 type flow struct {
 	*connection
-	from, to int
-	// sink is nil until the callee is dialed, and once nothing more can be
-	// delivered. It belongs to deliver while busy is set, and else to send.
-	sink *net.TCPConn
+	from, to     int
+	source, sink *socket
 
-	mu     sync.Mutex
-	room   sync.Cond
 	queue  []segment
-	queued int  // bytes
-	busy   bool // deliver is running, or the clock or a heal will run it
+	queued int       // bytes
+	alarm  time.Time // when the loop will next pump it, if ever
+	// drained says that the source has ended, and finished that the sink will
+	// be given nothing more.
+	drained, finished bool
 }
 
-func newFlow(c *connection, from, to int) *flow {
-	f := &flow{connection: c, from: from, to: to}
-	f.room.L = &f.mu
-	context.AfterFunc(c.ctx, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.room.Broadcast()
-	})
-	return f
+// pump moves what it can, and arranges to be called again for the rest.
+func (f *flow) pump() {
+	f.deliver()
+	if f.wantsToRead() {
+		f.read()
+	}
+	if f.wantsToRead() {
+		f.loop.wake(f, time.Now())
+	}
 }
 
-// read sends all that comes from the source, and then the way that it ended.
-func (f *flow) read(source *net.TCPConn) {
-	raw, err := source.SyscallConn()
-	var (
-		buffer  *[readBytes]byte
-		size    int
-		readErr error
-	)
-	tryRead := func(fd uintptr) bool {
-		buffer = buffers.Get().(*[readBytes]byte)
-		if size, readErr = unix.Read(int(fd), buffer[:]); errors.Is(readErr, unix.EAGAIN) {
-			buffers.Put(buffer)
-			buffer = nil
-		}
-		return buffer != nil
+func (f *flow) wantsToRead() bool {
+	return f.source.readable && !f.drained && !f.closed && f.queued < windowBytes
+}
+
+func (f *flow) read() {
+	size, err := receive(f.source.fd, f.loop.buffer[:])
+	switch {
+	case errors.Is(err, unix.EAGAIN):
+		f.source.readable = false
+	case size > 0:
+		f.source.readable = size == readBytes || f.source.hungUp
+		f.send(segment{data: f.loop.buffer[:size]})
+	case err == nil && !f.source.broken:
+		f.drained = true
+		f.send(segment{event: end})
+	default:
+		f.drained = true
+		f.send(segment{event: reset})
 	}
-	for err == nil {
-		if err = errors.Join(raw.Read(tryRead), readErr); err != nil {
-			break
-		}
-		if size == 0 {
-			f.send(segment{event: end})
-			return
-		}
-		f.send(segment{data: buffer[:size]})
-		buffers.Put(buffer)
-	}
-	f.send(segment{event: reset})
 }
 
 // send passes a segment on, at once if nothing stands in its way. It does not
 // keep the segment's data.
 func (f *flow) send(s segment) {
-	fault := f.network.between(f.from, f.to)
-	f.mu.Lock()
-	if !f.busy && fault == (Fault{}) {
-		f.mu.Unlock()
-		f.apply(s)
-		return
-	}
-	defer f.mu.Unlock()
-	s.data, s.due = bytes.Clone(s.data), time.Now().Add(fault.Delay)
+	s.due = time.Now().Add(f.loop.network.between(f.from, f.to).Delay)
 	f.queue, f.queued = append(f.queue, s), f.queued+len(s.data)+segmentBytes
-	if !f.busy {
-		f.busy = true
-		f.network.clock.at(s.due, f)
-	}
-	for f.queued > windowBytes && f.ctx.Err() == nil {
-		f.room.Wait()
+	f.deliver()
+	if last := len(f.queue) - 1; last >= 0 {
+		f.queue[last].data = bytes.Clone(f.queue[last].data)
 	}
 }
 
 // deliver applies the segments that are due, in order.
 func (f *flow) deliver() {
-	for f.ctx.Err() == nil && !f.network.hold(f) {
-		s, due := f.next()
-		if !due {
+	for turn := 0; len(f.queue) > 0 && !f.closed; turn++ {
+		s := &f.queue[0]
+		if f.loop.network.between(f.from, f.to).Cut {
+			f.loop.held[f] = struct{}{}
 			return
 		}
-		f.apply(s)
-		if f.rest() {
+		if now := time.Now(); s.due.After(now) || turn == turnSegments {
+			f.loop.wake(f, now.Add(max(s.due.Sub(now), 0)))
 			return
 		}
+		if !f.apply(s) {
+			return
+		}
+		f.queued -= len(s.data) + segmentBytes
+		*s, f.queue = segment{}, f.queue[1:]
 	}
 }
 
-// next takes the first segment, or arranges to be back when that is due.
-func (f *flow) next() (segment, bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	s := f.queue[0]
-	if time.Until(s.due) > 0 {
-		f.network.clock.at(s.due, f)
-		return segment{}, false
-	}
-	f.queue[0] = segment{}
-	f.queue, f.queued = f.queue[1:], f.queued-len(s.data)-segmentBytes
-	f.room.Signal()
-	return s, true
-}
-
-// rest hands the sink back to send, if nothing is queued.
-func (f *flow) rest() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.busy = len(f.queue) > 0
-	return !f.busy
-}
-
-func (f *flow) apply(s segment) {
+// apply returns false if the sink is full. An event will say when it has room.
+func (f *flow) apply(s *segment) bool {
 	switch {
 	case s.event == open:
-		f.sink = f.dial()
-	case s.event == reset:
-		if f.sink != nil {
-			_ = f.sink.SetLinger(0) // else it is closed in the orderly way, which will do
+		if err := f.dial(f.to); err != nil {
+			f.fail(err)
 		}
+	case s.event == reset:
+		_ = unix.SetsockoptLinger(f.sink.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // an orderly close will do
 		f.close()
-	case f.sink == nil:
+	case f.finished:
 	case s.event == end:
-		_ = f.sink.CloseWrite() // the opposite flow reads any error
-		f.sink = nil
+		_ = unix.Shutdown(f.sink.fd, unix.SHUT_WR) // the opposite flow reads any error
 		f.finish()
 	default:
-		// The sender learns of a failure from the opposite flow, which may be cut.
-		if _, err := f.sink.Write(s.data); err != nil {
-			f.sink = nil
-			f.finish()
+		return f.write(s)
+	}
+	return true
+}
+
+func (f *flow) write(s *segment) bool {
+	for len(s.data) > 0 {
+		size, err := transmit(f.sink.fd, s.data)
+		if errors.Is(err, unix.EAGAIN) {
+			return false
 		}
+		if err != nil {
+			// The sender learns of this from the opposite flow, which may be cut.
+			f.sink.broken = true
+			f.finish()
+			break
+		}
+		s.data, f.queued = s.data[size:], f.queued-size
+	}
+	return true
+}
+
+// finish ends this direction, and with the second one the connection.
+func (f *flow) finish() {
+	if f.finished = true; f.source.writer.finished {
+		f.close()
 	}
 }

@@ -8,14 +8,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"zoneproof/internal/link"
 )
+
+const coresPerLoop, maxLoops = 4, 4
 
 // Host is one process. Elsewhere in this package its index names it.
 type Host struct {
@@ -47,59 +53,86 @@ type Network struct {
 	byAddress map[netip.Addr]int
 	roundTrip time.Duration
 	rules     atomic.Pointer[Rules]
-	clock     *clock
+	log       *slog.Logger
+	loops     []*loop
 
-	stop    context.CancelFunc
-	serving sync.WaitGroup
-
-	mu   sync.Mutex // also held to replace the rules
-	held map[*flow]struct{}
+	stopAccepting      context.CancelFunc
+	accepting, looping sync.WaitGroup
 }
 
 // Start listens on the hosts' public addresses.
 func Start(plan Plan, log *slog.Logger) (*Network, error) {
-	clock, err := newClock()
-	if err != nil {
-		return nil, err
-	}
 	ctx, stop := context.WithCancel(context.Background())
-	n := &Network{hosts: plan.Hosts, byAddress: map[netip.Addr]int{}, roundTrip: plan.RoundTrip, clock: clock, stop: stop, held: map[*flow]struct{}{}}
+	n := &Network{hosts: plan.Hosts, byAddress: map[netip.Addr]int{}, roundTrip: plan.RoundTrip, log: log, stopAccepting: stop}
 	n.rules.Store(new(Rules))
 	for i, host := range n.hosts {
 		n.byAddress[host.Private.Addr()] = i
 	}
-	n.serving.Go(func() { clock.run(ctx) })
+	for range min(max(runtime.GOMAXPROCS(0)/coresPerLoop, 1), maxLoops) {
+		l, err := newLoop(n)
+		if err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
+		n.loops = append(n.loops, l)
+		n.looping.Go(l.run)
+	}
 	for to, host := range n.hosts {
 		if !host.Public.IsValid() {
 			continue
 		}
-		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", host.Public.String())
+		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp4", host.Public.String())
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("start the network: %w", err), n.Close())
 		}
-		n.serving.Go(func() {
-			link.Accept(ctx, listener, log, func(caller net.Conn) { n.carry(ctx, caller.(*net.TCPConn), to) })
+		n.accepting.Go(func() {
+			link.Accept(ctx, listener, log, func(caller net.Conn) { n.handOver(caller.(*net.TCPConn), to) })
 		})
 	}
 	return n, nil
 }
 
-// Close drops every connection.
-func (n *Network) Close() error {
-	n.stop()
-	n.serving.Wait()
-	return nil
+// handOver gives a loop its own descriptor of a new connection.
+func (n *Network) handOver(caller *net.TCPConn, to int) {
+	from, known := n.byAddress[caller.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()]
+	if !known {
+		from = to // no fault concerns a caller from outside the cluster
+	}
+	raw, err := caller.SyscallConn()
+	if err != nil {
+		return // the proxy is closing
+	}
+	_ = raw.Control(func(shared uintptr) {
+		fd, err := unix.FcntlInt(shared, unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			n.log.Warn("the proxy dropped a new connection", "err", err)
+			return
+		}
+		l := n.loops[rand.N(len(n.loops))]
+		l.post(func() { l.carry(fd, from, to) })
+	})
 }
 
 // Enforce puts new rules in force for all pairs at once.
 func (n *Network) Enforce(rules Rules) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	n.rules.Store(&rules)
-	for f := range n.held {
-		go f.deliver()
+	for _, l := range n.loops {
+		l.post(l.retryHeld)
 	}
-	clear(n.held)
+	return nil
+}
+
+// Close drops every connection.
+func (n *Network) Close() error {
+	n.stopAccepting()
+	n.accepting.Wait()
+	for _, l := range n.loops {
+		l.post(func() { l.stopped = true })
+	}
+	n.looping.Wait()
+	for _, l := range n.loops {
+		l.release()
+	}
+	n.loops = nil
 	return nil
 }
 
@@ -110,18 +143,4 @@ func (n *Network) between(from, to int) Fault {
 		fault.Delay += n.roundTrip / 2
 	}
 	return fault
-}
-
-// hold keeps a flow until the rules change, if its pair is cut.
-func (n *Network) hold(f *flow) bool {
-	if !n.between(f.from, f.to).Cut {
-		return false
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	cut := n.between(f.from, f.to).Cut // a change may have come in between
-	if cut {
-		n.held[f] = struct{}{}
-	}
-	return cut
 }

@@ -219,6 +219,27 @@ func TestStreamLargerThanTheWindowSurvivesFlapping(t *testing.T) {
 	require.True(t, bytes.Equal(sent, got))
 }
 
+func TestEndedConnectionsLeaveNoSocket(t *testing.T) {
+	r := newRig(t, time.Millisecond)
+	openFiles := func() int {
+		entries, err := os.ReadDir("/proc/self/fd")
+		require.NoError(t, err)
+		return len(entries)
+	}
+	before := openFiles()
+	for i := range 60 {
+		caller, callee := r.connect(0, 1+i%2)
+		r.say(caller, "never read")
+		if i%3 == 0 {
+			r.hear(callee, "never read")
+		}
+		require.NoError(t, caller.Close())
+		_, _ = callee.Write([]byte("too late"))
+		require.NoError(t, callee.Close())
+	}
+	require.Eventually(t, func() bool { return openFiles() <= before }, time.Minute, time.Millisecond)
+}
+
 func BenchmarkRoundTrip(b *testing.B) {
 	for _, roundTrip := range []time.Duration{0, time.Millisecond} {
 		b.Run(roundTrip.String(), func(b *testing.B) {

@@ -1,0 +1,133 @@
+// Package faultydisk stalls or fills the disk of one process tree. The tree runs
+// under a seccomp filter that refers its positioned writes and its syncs to this
+// process, which lets them through, holds them or fails them. That needs no
+// privilege and no mount, and touches nothing else on the file system.
+package faultydisk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Condition is how a disk treats writes and syncs.
+type Condition string
+
+// The conditions.
+const (
+	Sound   Condition = ""
+	Stalled Condition = "stalled" // they hang
+	Full    Condition = "full"    // they fail with ENOSPC
+)
+
+// Disk is one folder, as one process tree sees it.
+type Disk struct {
+	folder string
+	exited chan struct{}
+
+	mu        sync.Mutex
+	listener  int // -1 once closed
+	condition Condition
+	held      []uint64
+}
+
+// Start starts a command whose disk is the given folder, named without links.
+// Wait takes the place of the command's own.
+func Start(cmd *exec.Cmd, folder string) (*Disk, error) {
+	d := &Disk{folder: folder + "/", exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// A filter can't be taken off, so this thread is never unlocked and ends with
+		// the goroutine. It outlasts the command, whose Pdeathsig is tied to it.
+		runtime.LockOSThread()
+		var err error
+		if d.listener, err = filterThread(); err != nil {
+			started <- fmt.Errorf("disk faults need seccomp's user notifications (Linux 5.5): %w", err)
+			return
+		}
+		if err := cmd.Start(); err != nil {
+			started <- errors.Join(err, unix.Close(d.listener))
+			return
+		}
+		started <- nil
+		_ = cmd.Wait() // ProcessState says how it ended
+		close(d.exited)
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	go d.serve()
+	return d, nil
+}
+
+// Wait returns once the command has ended, and its ProcessState is set.
+func (d *Disk) Wait() { <-d.exited }
+
+// Condition is Sound for a nil Disk.
+func (d *Disk) Condition() Condition {
+	if d == nil {
+		return Sound
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.condition
+}
+
+// Set changes the condition. The calls that a stall held then meet the new one.
+func (d *Disk) Set(condition Condition) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	held := d.held
+	d.condition, d.held = condition, nil
+	for _, id := range held {
+		d.treat(id, condition)
+	}
+}
+
+func (d *Disk) serve() {
+	for {
+		select {
+		case <-d.exited:
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			_ = unix.Close(d.listener)
+			d.listener, d.held = -1, nil
+			return
+		default:
+		}
+		if call, found := receive(d.listener); found {
+			d.decide(call)
+		}
+	}
+}
+
+func (d *Disk) decide(call notification) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	condition := d.condition
+	if condition != Sound {
+		path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", call.thread, call.args[0])) // the caller may be gone
+		if !strings.HasPrefix(path+"/", d.folder) {
+			condition = Sound
+		}
+	}
+	d.treat(call.id, condition)
+}
+
+// treat answers a call, or holds it. The caller holds mu.
+func (d *Disk) treat(id uint64, condition Condition) {
+	switch condition {
+	case Stalled:
+		d.held = append(d.held, id)
+	case Full:
+		respond(d.listener, response{id: id, errno: -int32(unix.ENOSPC)})
+	case Sound:
+		respond(d.listener, response{id: id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+	}
+}
