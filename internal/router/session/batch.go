@@ -48,7 +48,8 @@ func (b *batch) clear() {
 // enqueue adds a step to the batch, after it has flushed one that the step can't join.
 func (s *session) enqueue(at *place, step wire.Step, offset int) error {
 	b, size := &s.batch, stepBytes(&step)
-	if b.pending() && (b.place.shard != at.shard || b.place.catalog != at.catalog || b.bytes+size > maxRoundBytes) {
+	if b.pending() && (b.place.shard != at.shard || b.place.catalog != at.catalog || b.bytes+size > maxRoundBytes ||
+		len(b.steps) >= maxRoundCommands) {
 		if err := s.flush(wire.Stay); err != nil {
 			return err
 		}

@@ -9,7 +9,7 @@ const (
 	maxOwed = 64
 	// maxSetup and maxSetupBytes bound the savepoints and SETs that a transaction remembers.
 	maxSetup      = 1 << 16
-	maxSetupBytes = 16 << 20
+	maxSetupBytes = 4 << 20
 )
 
 func quietStep(sql string) wire.Step {

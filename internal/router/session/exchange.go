@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/wire"
@@ -107,6 +109,10 @@ func (x *exchange) start() {
 	if x.unsent = context.Cause(x.ctx); x.unsent != nil {
 		return
 	}
+	if x.ticket.Bytes > wire.MaxMessageBytes {
+		x.unsent = pastLimit("bytes for a statement and its values", wire.MaxMessageBytes, "Send the data in smaller statements.")
+		return
+	}
 	if x.opens {
 		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
 			return
@@ -158,9 +164,9 @@ func (x *exchange) restart() bool {
 // attempt waits for the outcome of one attempt. Again says that it provably was
 // not applied, and that another might succeed.
 func (x *exchange) attempt() (again bool, err error) {
-	if errors.Is(x.unsent, errCanceled) {
+	if _, refused := errors.AsType[*pgconn.PgError](x.unsent); refused { // canceled, or too large
 		x.withdraw()
-		return false, errCanceled
+		return false, x.unsent
 	}
 	if x.unsent != nil {
 		return x.lose(errors.Is(x.unsent, fleet.ErrNotSent), x.unsent)

@@ -12,8 +12,9 @@ const (
 	// A longer pipeline runs in several rounds, in the same transaction.
 	maxRoundBytes    = 1 << 20
 	maxRoundCommands = 4096
-	// A round that has grown past this is not used again.
-	maxPooledBytes = 256 << 10
+	// A round that has grown past these is not used again.
+	maxPooledBytes    = 256 << 10
+	maxPooledCommands = 1024
 )
 
 // The commands that a simple query becomes. Other commands are the client's messages.
@@ -60,7 +61,8 @@ func (s *session) takeRound() {
 
 func (s *session) dropRound() {
 	s.interrupt.unwatch()
-	if len(s.commands) == 0 && max(cap(s.bodies), cap(s.out.buffer), cap(s.batch.local)) <= maxPooledBytes {
+	small := cap(s.commands) <= maxPooledCommands && max(cap(s.bodies), cap(s.out.buffer), cap(s.batch.local)) <= maxPooledBytes
+	if small && len(s.commands) == 0 {
 		s.out.client = nil
 		clear(s.statements)
 		rounds.Put(s.round)
@@ -100,7 +102,7 @@ func (s *session) run() {
 			continue
 		}
 		err := s.dispatch(c)
-		if err == nil && s.at == len(s.commands)-1 {
+		if err == nil && (s.at == len(s.commands)-1 || len(s.batch.local) > maxRoundBytes) {
 			err = s.flush(wire.Stay)
 		}
 		if err != nil {
