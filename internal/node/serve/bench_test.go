@@ -22,6 +22,7 @@ const benchClients = 32
 func benchmark(b *testing.B, key func(client int) int, steps func(k int) []wire.Step) {
 	n := startNode(b, benchClients)
 	n.must(query(fmt.Sprintf("INSERT INTO t SELECT k, 0 FROM generate_series(3, %d) k", benchClients)))
+	n.awaitInertReads()
 	n.seat.free = true
 	var left atomic.Int64
 	run := func(requests int) {

@@ -16,9 +16,11 @@ const (
 	readOnlyTransaction  = "25006"
 	failedTransaction    = "25P02"
 	undefinedStatement   = "26000"
+	invalidAuthorization = "28000"
 	invalidTermination   = "2D000"
 	serializationFailure = "40001"
 	deadlockDetected     = "40P01"
+	noPrivilege          = "42501"
 	tooManyConnections   = "53300"
 	programLimitExceeded = "54000"
 	wrongState           = "55000"
@@ -77,7 +79,7 @@ func (j *job) takeError(message backend.Message) {
 	case j.ended:
 		j.retire = true
 	case fatal: // lose follows, when the backend has gone
-		j.retry = label == ownPart || label == beginPart
+		j.retry = label == ownPart || label == beginPart || j.inert
 		if j.abortReason() == "" && !isShutdown(e.Code) && !j.mayEnd && j.failure != copyError {
 			j.refuse(wire.Aborted, "the shard's PostgreSQL ended the transaction")
 		}
@@ -89,8 +91,11 @@ func (j *job) takeError(message backend.Message) {
 			j.refuseCatalog()
 		}
 		j.replaceBackend("the columns of a prepared statement have changed")
-	case e.Code == schema.WrongCatalog && (label == checkPart || label == guardPart):
+	case e.Code == schema.WrongCatalog && (label == checkPart || label == readPart || label == guardPart):
 		j.refuseCatalog()
+	case e.Code == noPrivilege && label == readPart:
+		j.server.config.Log.Error("a read that was judged inert has written; please report this", "role", j.open.Role)
+		j.replaceBackend("a read turned out to write")
 	case j.onReplica() && j.dueToRecovery(e):
 		j.refuse(wire.NeedsPrimary, "the statement cannot run on a replica")
 	default:
@@ -122,7 +127,7 @@ func (j *job) explain(e *pgproto3.ErrorResponse, label backend.Label) *pgproto3.
 	case guardPart:
 		j.output = j.output[:j.settled]
 		schema.Redact(e)
-	case ownPart, checkPart:
+	case ownPart, checkPart, readPart:
 		schema.Redact(e)
 	default:
 		schema.Explain(j.server.config.Shard, e)

@@ -89,7 +89,7 @@ func (j *job) flush() {
 
 func (j *job) takeNotice(message backend.Message) {
 	switch message.Label {
-	case ownPart, checkPart, guardPart, beginPart, afterPart:
+	case ownPart, checkPart, readPart, guardPart, beginPart, afterPart:
 		return
 	}
 	if notice := decodeError(message); isShutdown(notice.Code) {

@@ -34,6 +34,7 @@ type job struct {
 
 // progress is what has become of a job. It starts afresh with each attempt.
 type progress struct {
+	inert  bool // see package inert
 	output []byte
 	// settled is how much of output no guard can take back.
 	settled  int
@@ -97,7 +98,12 @@ func (j *job) run() {
 
 func (j *job) runFirst() {
 	for attempt := 1; ; attempt++ {
-		if j.start(attempt > 1) {
+		switch j.inert = attempt == 1 && j.isInert(); {
+		case !j.start(attempt > 1):
+		case j.inert:
+			j.read()
+		default:
+			j.queueBegin()
 			j.execute()
 		}
 		if !j.retry || j.streamed || attempt == maxAttempts || j.abortReason() != "" {
@@ -111,7 +117,7 @@ func (j *job) runFirst() {
 	}
 }
 
-// start gets a backend with the session's settings, and queues the BEGIN.
+// start gets a backend with the session's settings.
 func (j *job) start(fresh bool) bool {
 	if err := j.takeBackend(j.Catalog, fresh); err != nil {
 		j.cannotConnect(err)
@@ -126,7 +132,12 @@ func (j *job) start(fresh bool) bool {
 			return false
 		}
 	}
-	// Within a block, no statement can commit or finish a prepared transaction.
+	return true
+}
+
+// queueBegin opens a block, within which no statement can commit by itself or
+// finish a prepared transaction.
+func (j *job) queueBegin() {
 	switch j.maintenance = flagsOf(j.Steps)&wire.Maintenance != 0; {
 	case j.maintenance:
 	case j.open.Begin != "":
@@ -136,11 +147,9 @@ func (j *job) start(fresh bool) bool {
 	default:
 		j.queueOwn(beginPart, "", schema.Call{SQL: "BEGIN"})
 	}
-	return true
 }
 
 func (j *job) cannotConnect(err error) {
-	const invalidAuthorization, noPrivilege = "28000", "42501"
 	refused, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case refused != nil && (refused.Code == invalidAuthorization || refused.Code == noPrivilege):

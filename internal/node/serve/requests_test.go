@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -204,4 +205,44 @@ func TestBackendsAreSharedAmongRolesAndReplaced(t *testing.T) {
 	n.value("SELECT count(pg_terminate_backend(pid, 10000)) " + clients)
 	require.Empty(t, x.send(wire.Commit).expect(wire.Aborted).Data)
 	require.Equal(t, "1", n.counter(1))
+}
+
+// awaitInertReads waits until reads skip the block, as PostgreSQL's own record shows.
+func (n *node) awaitInertReads() {
+	n.t.Helper()
+	require.Eventually(n.t, func() bool {
+		n.must(query("SELECT 1"))
+		return n.value("SELECT count(*) > 0 FROM pg_stat_activity WHERE usename = 'app' AND query LIKE '%refuse_stranger%'") == "t"
+	}, patience, 5*time.Millisecond)
+}
+
+func TestInertReads(t *testing.T) {
+	n := startNode(t, 2)
+	n.awaitInertReads()
+	zone := func() []wire.Step { return prepared("SELECT current_setting('TimeZone')") }
+	for range 2 {
+		require.Equal(t, []string{"Asia/Tokyo"}, n.begin(settings("TimeZone", "Asia/Tokyo")).do(wire.Commit, zone()).rows)
+		require.Equal(t, "2DC", n.must(zone()).kinds)
+		require.Equal(t, []string{"UTC"}, n.must(zone()).rows)
+		n.begin().send(wire.Commit, query("SELECT 1/0")).expectError("22012")
+	}
+	n.value("SELECT count(pg_terminate_backend(pid, 10000)) FROM pg_stat_activity WHERE usename = 'app'")
+	n.must(zone())
+
+	// The table becomes a view that writes, while a read of it waits for its lock.
+	x := n.begin(block)
+	for _, sql := range []string{
+		"ALTER TABLE t RENAME TO old",
+		"CREATE FUNCTION bump() RETURNS int LANGUAGE sql AS 'UPDATE old SET n = n + 1 RETURNING n'",
+		"CREATE VIEW t AS SELECT bump() AS n",
+	} {
+		x.do(wire.Stay, flagged(wire.DDL, query(sql)))
+	}
+	read := n.begin().send(wire.Commit, query("SELECT n FROM t"))
+	n.awaitLockWaiters(1)
+	x.do(wire.Commit)
+	read.expect(wire.WrongCatalog)
+	require.Equal(t, "0", n.value("SELECT sum(n) FROM public.old"))
+	n.awaitInertReads()
+	require.True(t, n.must(query("SELECT n FROM t")).Wrote)
 }

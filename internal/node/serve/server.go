@@ -63,6 +63,7 @@ type Server struct {
 	key      atomic.Pointer[schema.Key]
 	version  atomic.Uint64 // of the newest catalog known to be durable
 	catalog  atomic.Pointer[catalog.Catalog]
+	judge    atomic.Pointer[judge]
 	tags     tagIndex
 	prepared preparations
 	kicked   chan struct{}

@@ -16,7 +16,8 @@ const cleanupTimeout = 2 * time.Second
 const (
 	ownPart     backend.Label = iota // the node's statement: only an error is of interest
 	checkPart                        // the same, and its value says whether the transaction wrote
-	guardPart                        // the same, and its error replaces the result of a guardedPart
+	readPart                         // the check that follows inert reads
+	guardPart                        // the node's, and its error replaces the result of a guardedPart
 	beginPart                        // BEGIN
 	quietPart                        // preparing a client's statement, which shows only notices
 	columnsPart                      // describing a Query, which doesn't show NoData

@@ -49,6 +49,7 @@ func (s *Server) learnVersion(version uint64) {
 	defer s.mu.Unlock()
 	if version > s.version.Load() {
 		s.version.Store(version)
+		s.kick()
 		s.publishLocked()
 	}
 }

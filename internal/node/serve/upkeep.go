@@ -33,7 +33,7 @@ func (s *Server) keepUp(ctx context.Context) {
 	var written wal.LSN
 	for {
 		now, _ := s.config.Seat.Current()
-		err := errors.Join(s.findOrphans(now), s.pollVersion(ctx, now))
+		err := errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now))
 		position := s.config.Seat.Report().Position.LSN
 		err = errors.Join(err, s.sizePools(ctx, now, written != 0 && position > written+busyBytes))
 		if written = position; err != nil {

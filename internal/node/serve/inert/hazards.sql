@@ -1,0 +1,28 @@
+-- Lists the names that an inert read may not use, and an empty name if a read
+-- could reach a function with effects and not name it. The connection's
+-- search_path is pg_catalog. Objects from 16384 on were made after initdb.
+WITH functions AS (
+    SELECT p.oid, proname, pronamespace, p.oid >= 16384 AS added,
+        -- Whatever changes a session or takes a transaction id is marked in one of
+        -- the first two ways. Only for compiled code are the marks believed.
+        provolatile = 'v' OR proparallel <> 's' OR (p.oid >= 16384 AND lanname NOT IN ('c', 'internal')) AS effects
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+), unnamed (function) AS (
+    SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384
+    UNION ALL
+    SELECT castfunc FROM pg_cast WHERE oid >= 16384
+    UNION ALL
+    -- A domain's check runs whenever a literal or a parameter takes its type.
+    SELECT (regexp_matches(conbin::text, ':funcid (\d+)', 'g'))[1]::oid FROM pg_constraint WHERE contypid <> 0 AND oid >= 16384
+    UNION ALL
+    -- The planner evaluates parts of indexes, constraints, statistics and
+    -- partition keys. The classes left out are run only by a write, or by name.
+    SELECT refobjid FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
+    WHERE refclassid = 'pg_proc'::regclass AND objid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace
+        AND classid <> ALL (ARRAY['pg_trigger', 'pg_event_trigger', 'pg_attrdef', 'pg_rewrite', 'pg_policy', 'pg_proc']::regclass[])
+)
+SELECT 'function', proname::text FROM functions WHERE effects OR added
+UNION
+SELECT 'relation', relname::text FROM pg_class WHERE oid >= 16384 AND (relkind IN ('v', 'f') OR relrowsecurity)
+UNION
+SELECT 'unnamed', '' FROM unnamed JOIN functions ON oid = function WHERE effects

@@ -1,0 +1,72 @@
+package inert_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+)
+
+func TestJudge(t *testing.T) {
+	conn := pgtest.Start(t, pgtest.Options{}).Conn(t, postgres.Superuser)
+	long := strings.Repeat("f", 63)
+	pgtest.Query(t, conn, `
+		CREATE SCHEMA zoneproof;
+		CREATE TABLE public.t (k serial PRIMARY KEY, holds text CHECK (holds <> ''));
+		CREATE TABLE public.guarded (k int); ALTER TABLE public.guarded ENABLE ROW LEVEL SECURITY;
+		CREATE VIEW public."My View" AS SELECT 1;
+		CREATE DOMAIN public.positive AS int CHECK (abs(VALUE) = VALUE);
+		CREATE FUNCTION public.holds(public.t) RETURNS int IMMUTABLE PARALLEL SAFE RETURN 1;
+		CREATE FUNCTION public.f(int) RETURNS int IMMUTABLE PARALLEL SAFE LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+		CREATE FUNCTION public.a$b() RETURNS int RETURN 1;
+		CREATE FUNCTION public.`+long+`() RETURNS int RETURN 1;
+		CREATE AGGREGATE public.total(int) (SFUNC = int4pl, STYPE = int, PARALLEL = SAFE);
+		CREATE FUNCTION public.audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER audit BEFORE INSERT ON public.t FOR EACH ROW EXECUTE FUNCTION public.audit();
+		ALTER TABLE public.t ADD c int DEFAULT public.f(1)`)
+	judge, err := inert.Load(t.Context(), conn)
+	require.NoError(t, err)
+
+	for _, sql := range []string{
+		"SELECT holds FROM t WHERE k = $1",
+		"select count(*), max(k), now(), lower('X') from t",
+		"-- name: Update\n/* delete */ WITH x AS (SELECT 1::positive) SELECT * FROM x",
+	} {
+		assert.True(t, judge.Inert(sql), sql)
+	}
+	for _, sql := range []string{
+		"", "-- select", "/* select", "VACUUM", "/* select */ VACUUM", "/* /* */ select */ VACUUM", "/* /*/ select */ */ VACUUM",
+		"-- x\rVACUUM\nselect", "EXPLAIN SELECT 1", "SELECT 1 INTO u", "SELECT 1 FROM t FOR KEY SHARE", "SELECT 1 FROM t FOR UPDATE",
+		"WITH x AS (DELETE FROM t) SELECT 1",
+		"SELECT NextVal('s')", "SELECT txid_current()", "SELECT set_config('a.b', '', false)", "SELECT setseed(0)",
+		"SELECT table_to_xml('t', true, true, '')", "SELECT (1::bigint).pg_advisory_lock",
+		"SELECT f(1)", `SELECT "f" (1)`, "SELECT f/**/(1)", "SELECT f -- x\n(1)", `SELECT U&"\0066"(1)`, "SELECT a$b()",
+		"SELECT t.holds FROM t", `SELECT t . "holds" FROM t`, "SELECT t./**/holds FROM t", "SELECT " + long + "x()",
+		"SELECT total(1)", "SELECT * FROM guarded", `SELECT * FROM "My View"`,
+	} {
+		assert.False(t, judge.Inert(sql), sql)
+	}
+
+	for _, ddl := range []string{
+		"CREATE OPERATOR public.! (RIGHTARG = bigint, FUNCTION = pg_advisory_lock)",
+		"CREATE OPERATOR public.! (RIGHTARG = int, FUNCTION = public.f)",
+		"CREATE CAST (public.t AS int) WITH FUNCTION public.holds AS IMPLICIT",
+		"ALTER DOMAIN public.positive ADD CHECK (set_config('a.b', '', false) = '')",
+		"CREATE INDEX ON public.t (k) WHERE k > public.f(1)",
+		"ALTER TABLE public.t ADD CHECK (k > public.f(1))",
+		"CREATE STATISTICS public.s ON (k + public.f(1)) FROM public.t",
+		"CREATE TABLE public.p (k int) PARTITION BY RANGE (public.f(k))",
+		`CREATE VIEW public."?" AS SELECT 1`,
+	} {
+		pgtest.Query(t, conn, "BEGIN; "+ddl)
+		judge, err := inert.Load(t.Context(), conn)
+		require.NoError(t, err)
+		assert.False(t, judge.Inert("SELECT 1"), ddl)
+		pgtest.Query(t, conn, "ROLLBACK")
+	}
+}
