@@ -31,6 +31,7 @@ const (
 	// overtime is more than the last round of a sale, and its recovery, can take.
 	overtime    = 15 * time.Minute
 	historyFile = "history.jsonl"
+	stampLayout = "15:04:05.000"
 	storyFile   = "chaos.log"
 )
 
@@ -121,7 +122,7 @@ type run struct {
 func (r *run) say(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fmt.Fprintf(r.out, "%s  %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+	fmt.Fprintf(r.out, "%s  %s\n", time.Now().Format(stampLayout), fmt.Sprintf(format, args...))
 }
 
 func (r *run) run(ctx context.Context) error {
@@ -129,12 +130,11 @@ func (r *run) run(ctx context.Context) error {
 	if err := r.cluster.Boot(ctx); err != nil {
 		return err
 	}
+	if err := createBundles(ctx, r.cluster.URLs()[0]); err != nil {
+		return err
+	}
 	for r.start = time.Now(); !r.over(); {
-		err := r.sell(ctx)
-		if err == nil {
-			err = r.copies.check(ctx, r.cluster.Cluster)
-		}
-		if err := errors.Join(err, r.logs.check(context.WithoutCancel(ctx), r.cluster.Cluster)); err != nil {
+		if err := errors.Join(r.sellAndCheck(ctx), r.logs.check(context.WithoutCancel(ctx), r.cluster.Cluster)); err != nil {
 			return err
 		}
 		r.say("Sale %d passed, and the copies agree. %d faults so far.", r.totals.sales, r.faultCount())
@@ -149,8 +149,20 @@ func (r *run) over() bool {
 	return time.Since(r.start) >= r.Duration
 }
 
+func (r *run) sellAndCheck(ctx context.Context) error {
+	b := &bundles{urls: r.cluster.URLs(), firstKey: r.totals.sales * bundleKeys}
+	if err := r.sell(ctx, b); err != nil {
+		return errors.Join(err, b.wrong)
+	}
+	if err := r.copies.check(ctx, r.cluster.Cluster); err != nil {
+		return err
+	}
+	r.totals.addBundles(b.told)
+	return b.check(ctx)
+}
+
 // sell runs one sale under faults. The buyers go on until every shard is whole.
-func (r *run) sell(ctx context.Context) error {
+func (r *run) sell(ctx context.Context, b *bundles) error {
 	history, err := os.Create(filepath.Join(r.cluster.Dir(), historyFile))
 	if err != nil {
 		return err
@@ -165,12 +177,18 @@ func (r *run) sell(ctx context.Context) error {
 		Started: func(sale onsale.Sale) {
 			r.say("Sale %d starts.", r.totals.sales+1)
 			shaker.Go(func() error {
+				b.sell(shaking, r.Seed, healed)
+				return nil
+			})
+			shaker.Go(func() error {
 				defer close(healed)
 				return r.shake(shaking, sale.Start.Add(r.Sale))
 			})
 		},
 	})
-	stopShaking()
+	if err != nil {
+		stopShaking()
+	}
 	err = errors.Join(shaker.Wait(), err, history.Close())
 	if report == nil {
 		return err

@@ -93,16 +93,14 @@ func (e *episode) hit(b blow, targets ...string) (cure func()) {
 	}
 }
 
-// endure keeps a blow in force for a while.
-func (e *episode) endure(b blow, targets ...string) {
-	cure := e.hit(b, targets...)
+// endure keeps a fault in force for a while.
+func (e *episode) endure(cure func()) {
 	e.hold()
 	cure()
 }
 
-// impair keeps a fault of the network in force for a while. Healing its first
-// side alone leaves other episodes' faults on the same routers in force.
-func (e *episode) impair(request dev.Request) {
+// impair applies a fault to the network, and returns what heals it.
+func (e *episode) impair(request dev.Request) (heal func()) {
 	e.apply(request)
 	what := fmt.Sprint(request.Action, " ", request.Targets)
 	if len(request.Peers) > 0 {
@@ -112,9 +110,10 @@ func (e *episode) impair(request dev.Request) {
 		what += " by " + request.Delay.String()
 	}
 	e.count("%s", what)
-	e.hold()
-	e.do(request.Targets, dev.Heal)
-	e.note("heal %s", request.Targets)
+	return func() {
+		e.do(request.Targets, dev.Heal)
+		e.note("heal %s", request.Targets)
+	}
 }
 
 func (e *episode) holdTime() time.Duration {

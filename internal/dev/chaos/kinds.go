@@ -1,22 +1,18 @@
 package chaos
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/topology"
 )
 
 const (
-	seats             = topology.Zones
-	longestDelay      = 600 * time.Millisecond
-	longestFlap       = 700 * time.Millisecond
-	switchoverTimeout = 30 * time.Second
+	seats        = topology.Zones
+	longestDelay = 600 * time.Millisecond
+	longestFlap  = 700 * time.Millisecond
 )
 
 // kind is a script that applies faults, and heals them all before it ends.
@@ -90,16 +86,16 @@ func Kinds() (names []string) {
 }
 
 func onNode(blows ...blow) func(*episode) {
-	return func(e *episode) { e.endure(oneOf(e, blows...), e.victim()) }
+	return func(e *episode) { e.endure(e.hit(oneOf(e, blows...), e.victim())) }
 }
 
 func onZone(blows ...blow) func(*episode) {
-	return func(e *episode) { e.endure(oneOf(e, blows...), "zone:"+e.nodes()[0].Zone) }
+	return func(e *episode) { e.endure(e.hit(oneOf(e, blows...), "zone:"+e.nodes()[0].Zone)) }
 }
 
 func (e *episode) router() string { return topology.RouterName(e.random.IntN(routers)) }
 
-func lostRouter(e *episode) { e.endure(oneOf(e, kill, pause, cut, wipe), e.router()) }
+func lostRouter(e *episode) { e.endure(e.hit(oneOf(e, kill, pause, cut, wipe), e.router())) }
 
 func cutBetween(from, to string, oneWay bool) dev.Request {
 	return dev.Request{Action: dev.Cut, Targets: []string{from}, Peers: []string{to}, OneWay: oneWay}
@@ -116,18 +112,18 @@ func link(oneWay bool) func(*episode) {
 				request.Targets, request.Peers = request.Peers, request.Targets
 			}
 		}
-		e.impair(request)
+		e.endure(e.impair(request))
 	}
 }
 
 func routerLink(e *episode) {
 	node, router := e.victim(), e.router()
-	e.impair(oneOf(e, cutBetween(node, router, false), cutBetween(node, router, true), cutBetween(router, node, true)))
+	e.endure(e.impair(oneOf(e, cutBetween(node, router, false), cutBetween(node, router, true), cutBetween(router, node, true))))
 }
 
 func zoneLink(e *episode) {
 	nodes, i := e.nodes(), e.random.IntN(2)
-	e.impair(cutBetween("zone:"+nodes[i].Zone, "zone:"+nodes[1-i].Zone, e.random.IntN(2) == 0))
+	e.endure(e.impair(cutBetween("zone:"+nodes[i].Zone, "zone:"+nodes[1-i].Zone, e.random.IntN(2) == 0)))
 }
 
 func flappingLink(e *episode) {
@@ -147,7 +143,7 @@ func flappingLink(e *episode) {
 
 func slowReplica(e *episode) {
 	slowed := names(e.nodes())[1 : 2+e.random.IntN(2)]
-	e.impair(dev.Request{Action: dev.Slow, Targets: slowed, Delay: time.Millisecond + e.upTo(longestDelay)})
+	e.endure(e.impair(dev.Request{Action: dev.Slow, Targets: slowed, Delay: time.Millisecond + e.upTo(longestDelay)}))
 }
 
 // switchover counts only one that happened. One may be postponed, which is no failure.
@@ -160,14 +156,8 @@ func switchover(e *episode) {
 }
 
 func (e *episode) switchOver(router int) error {
-	ctx, cancel := context.WithTimeout(e.ctx, switchoverTimeout)
-	defer cancel()
-	conn, err := pgconn.Connect(ctx, e.run.cluster.URLs()[router])
-	if err != nil {
-		return err
-	}
-	defer func() { _ = conn.Close(ctx) }()
-	return conn.Exec(ctx, fmt.Sprintf("SELECT zoneproof.switchover(%d)", e.shard)).Close()
+	_, err := ask(e.ctx, e.run.cluster.URLs()[router], fmt.Sprintf("SELECT zoneproof.switchover(%d)", e.shard))
+	return err
 }
 
 // oldDisk brings a node back with a disk that lacks what it has since acknowledged.
@@ -198,7 +188,9 @@ func twoSeats(e *episode) {
 	e.cureAll(cures...)
 }
 
-func wholeShard(e *episode) { e.endure(oneOf(e, kill, reboot, crashPostgres, fillDisk), names(e.nodes())...) }
+func wholeShard(e *episode) {
+	e.endure(e.hit(oneOf(e, kill, reboot, crashPostgres, fillDisk), names(e.nodes())...))
+}
 
 // cureAll cures in a random order, with a while before each.
 func (e *episode) cureAll(cures ...func()) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	watchInterval = time.Millisecond
-	watchTimeout  = 10 * time.Second
+	watchTimeout  = 5 * time.Second
 
 	stateFile                    = "seat.json"
 	elected, handingOver         = "elected: ", "handing over"
@@ -44,19 +44,18 @@ func midSwitchover(e *episode) {
 	defer asking.Wait()
 	asking.Go(func() { _ = e.switchOver(router) }) // the fault may well spoil it
 	if _, seen := e.await(moment, electionTime); seen {
-		e.endure(oneOf(e, harmless...), oneOf(e, nodes...).Name)
+		e.endure(e.hit(oneOf(e, harmless...), oneOf(e, nodes...).Name))
 	}
 }
 
-// midRewind first cuts the primary off, which leaves it WAL that no other seat has.
+// midRewind cuts the primary off from its peers but not from the routers, which
+// leaves it WAL that no other seat has.
 func midRewind(e *episode) {
 	nodes := e.nodes()
 	succession, moment := logged(nodes[1:], elected), logged(nodes[:1], startingRewind, startingCopy)
-	heal := e.hit(cut, nodes[0].Name)
+	heal := e.impair(dev.Request{Action: dev.Cut, Targets: names(nodes[:1]), Peers: names(nodes[1:])})
 	e.await(succession, time.Second)
-	e.do([]string{nodes[0].Name}, dev.Kill) // or the held WAL might yet be delivered
 	heal()
-	e.do([]string{nodes[0].Name}, dev.Restart)
 	e.interrupt(moment, nodes)
 }
 
@@ -71,7 +70,7 @@ func midCopy(e *episode) {
 // interrupt strikes, in the middle of a rebuild, its node or one of the others.
 func (e *episode) interrupt(moment sign, nodes dev.Shard) {
 	if actor, seen := e.await(moment, rebuildTime); seen {
-		e.endure(oneOf(e, harmless...), oneOf(e, actor, oneOf(e, nodes...).Name))
+		e.endure(e.hit(oneOf(e, harmless...), oneOf(e, actor, oneOf(e, nodes...).Name)))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 // totals add up the sales' reports.
 type totals struct {
 	sales, checkouts, reads, gaveUp, inDoubt int
+	bundles                                  [sold + 1]int // by what the buyer was told
 	// recovery is the longest time from the end of a round until the cluster was whole.
 	recovery, staleness time.Duration
 }
@@ -24,6 +25,12 @@ func (t *totals) add(report *onsale.Report) {
 	t.gaveUp += report.Checkouts.GaveUp
 	t.inDoubt += report.InDoubt
 	t.staleness = max(t.staleness, report.Staleness)
+}
+
+func (t *totals) addBundles(heard []told) {
+	for _, outcome := range heard {
+		t.bundles[outcome]++
+	}
 }
 
 // countFault returns the fault's number.
@@ -53,6 +60,7 @@ func (r *run) summarize(err error, interrupted bool) {
 	fmt.Fprintf(&b, "Elections: %d. Rewinds begun: %d. Copies begun: %d.\n", r.logs.elections, r.logs.rewinds, r.logs.copies)
 	fmt.Fprintf(&b, "Sales: %d, with %d checkouts and %d reads served. Checkouts given up: %d. Commits in doubt: %d.\n",
 		t.sales, t.checkouts, t.reads, t.gaveUp, t.inDoubt)
+	fmt.Fprintf(&b, "Bundles across shards: %d sold, %d refused, %d in doubt.\n", t.bundles[sold], t.bundles[refused], t.bundles[inDoubt])
 	fmt.Fprintf(&b, "Longest recovery: %s. Greatest replica staleness seen: %s.\n", t.recovery.Round(time.Millisecond), t.staleness.Round(time.Millisecond))
 	switch {
 	case err == nil:

@@ -5,15 +5,15 @@
 package faultydisk
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/dev/proctree"
 )
 
 // Condition is how a disk treats writes and syncs.
@@ -40,30 +40,30 @@ type Disk struct {
 // Start starts a command whose disk is the given folder, named without links.
 // Wait takes the place of the command's own.
 func Start(cmd *exec.Cmd, folder string) (*Disk, error) {
-	d := &Disk{folder: folder + "/", exited: make(chan struct{})}
-	started := make(chan error)
-	go func() {
-		// A filter can't be taken off, so this thread is never unlocked and ends with
-		// the goroutine. It outlasts the command, whose Pdeathsig is tied to it.
-		runtime.LockOSThread()
-		var err error
+	d := &Disk{folder: folder + "/", exited: make(chan struct{}), listener: -1}
+	wait, err := proctree.Start(cmd, func() (err error) {
 		if d.listener, err = filterThread(); err != nil {
-			started <- fmt.Errorf("disk faults need seccomp's user notifications (Linux 5.5): %w", err)
-			return
+			return fmt.Errorf("disk faults need seccomp's user notifications (Linux 5.5): %w", err)
 		}
-		if err := cmd.Start(); err != nil {
-			started <- errors.Join(err, unix.Close(d.listener))
-			return
-		}
-		started <- nil
-		_ = cmd.Wait() // ProcessState says how it ended
-		close(d.exited)
-	}()
-	if err := <-started; err != nil {
+		return nil
+	})
+	if err != nil {
+		d.close()
 		return nil, err
 	}
+	go func() {
+		wait()
+		close(d.exited)
+	}()
 	go d.serve()
 	return d, nil
+}
+
+func (d *Disk) close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_ = unix.Close(d.listener)
+	d.listener, d.held = -1, nil
 }
 
 // Wait returns once the command has ended, and its ProcessState is set.
@@ -94,10 +94,7 @@ func (d *Disk) serve() {
 	for {
 		select {
 		case <-d.exited:
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			_ = unix.Close(d.listener)
-			d.listener, d.held = -1, nil
+			d.close()
 			return
 		default:
 		}
