@@ -34,6 +34,7 @@ type Gate struct {
 	waiters   []waiter
 	begun     uint64 // rounds
 	measuring bool
+	expired   uint64 // waiters of rounds up to this one have waited too long
 	ended     bool
 }
 
@@ -94,8 +95,15 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 
 // Acknowledge takes a replica's ack, and releases the waiters that it covers.
 func (g *Gate) Acknowledge(from election.Seat, ack Ack) {
-	g.update(func() { g.ledger.Acknowledge(from, ack) })
+	g.update(func() {
+		if !g.ended {
+			g.ledger.Acknowledge(from, ack)
+		}
+	})
 }
+
+// Expire fails the waiters of every round that has begun. The gate goes on.
+func (g *Gate) Expire() { g.update(func() { g.expired = g.begun }) }
 
 func (g *Gate) update(change func()) {
 	g.releasing.Lock()
@@ -103,12 +111,11 @@ func (g *Gate) update(change func()) {
 	g.mu.Lock()
 	change()
 	passed, durable := g.ledger.Passed()
-	var err error
 	if g.ended {
-		passed, durable, err = g.begun+1, 0, duty.ErrEnded
+		g.expired = g.begun + 1
 	}
 	count := 0
-	for count < len(g.waiters) && g.waiters[count].round <= passed {
+	for count < len(g.waiters) && g.waiters[count].round <= max(passed, g.expired) {
 		count++
 	}
 	if count > 0 {
@@ -117,7 +124,11 @@ func (g *Gate) update(change func()) {
 	}
 	g.mu.Unlock()
 	for _, w := range g.due[:count] {
-		w.release(durable, err)
+		if w.round <= passed {
+			w.release(durable, nil)
+		} else {
+			w.release(0, duty.ErrEnded)
+		}
 	}
 	clear(g.due[:count])
 }

@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/election"
+	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
@@ -118,6 +119,11 @@ func (s *Seat) runGate(ctx context.Context, p *primary) error {
 		if err != nil {
 			return 0, false, err
 		}
-		return barriers.Measure()
+		reach, barrier, err := barriers.Measure()
+		// A replica may hold this WAL from a copy, which raised no mark here.
+		if err == nil && !s.flushed(p.task, reach) {
+			err = duty.ErrEnded
+		}
+		return reach, barrier, err
 	})
 }

@@ -60,11 +60,16 @@ func (s *Seat) saveStates(ctx context.Context) {
 	}
 }
 
-// markFile holds a format, an incarnation, an epoch, and a position's epoch and
-// LSN. One small write replaces them all, so a kill can't tear it.
+type storedMark struct {
+	Format uint32
+	Mark   election.Mark
+}
+
+// markFile is replaced by one small write, so a kill can't tear it.
 type markFile struct {
 	*os.File
-	mark election.Mark
+	mark   election.Mark
+	buffer []byte
 }
 
 func openMark(runDir, cluster, name string) (*markFile, error) {
@@ -75,10 +80,7 @@ func openMark(runDir, cluster, name string) (*markFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--run: %w", err)
 	}
-	var stored struct {
-		Format uint32
-		Mark   election.Mark
-	}
+	var stored storedMark
 	err = binary.Read(file, binary.BigEndian, &stored)
 	if err == nil && stored.Format != markFormat {
 		err = fmt.Errorf("format %d: this release reads format %d", stored.Format, markFormat)
@@ -90,16 +92,16 @@ func openMark(runDir, cluster, name string) (*markFile, error) {
 }
 
 func (f *markFile) raise(mark election.Mark) error {
-	if mark = f.mark.Raise(mark); mark == f.mark {
+	if mark == f.mark {
 		return nil
 	}
-	encoded := make([]byte, 0, 24)
-	for _, value := range []uint32{markFormat, mark.Incarnation, uint32(mark.Epoch), uint32(mark.Position.Epoch)} {
-		encoded = binary.BigEndian.AppendUint32(encoded, value)
+	encoded, err := binary.Append(f.buffer[:0], binary.BigEndian, &storedMark{Format: markFormat, Mark: mark})
+	if err == nil {
+		_, err = f.WriteAt(encoded, 0)
 	}
-	if _, err := f.WriteAt(binary.BigEndian.AppendUint64(encoded, uint64(mark.Position.LSN)), 0); err != nil {
+	if err != nil {
 		return fmt.Errorf("raise the mark: %w", err)
 	}
-	f.mark = mark
+	f.mark, f.buffer = mark, encoded
 	return nil
 }

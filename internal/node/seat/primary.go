@@ -20,10 +20,11 @@ const (
 	// replay is stuck still acknowledges.
 	maxThrottle = 100 * time.Millisecond
 
-	// In ticks: how long the gate may pass nothing before new work is refused;
-	// how long PostgreSQL may take over one round before the node gives way; and
-	// how often an idle gate checks on it.
+	// In ticks: how long the gate may pass nothing before new work is refused,
+	// and before its waiters fail (rule 13); how long PostgreSQL may take over one
+	// round before the node gives way; and how often an idle gate checks on it.
 	blockedTicks = 12
+	expiryTicks  = 80
 	stalledTicks = 40
 	idleTicks    = 10
 )
@@ -88,6 +89,9 @@ func (p *primary) tick(lags [2]time.Duration) {
 	count(&p.quiet, is.Begun == was.Begun && !is.Measuring && (is.Passed == is.Begun))
 
 	p.admitting = p.established && p.blocked < blockedTicks
+	if p.established && p.blocked >= expiryTicks && p.blocked%idleTicks == 0 {
+		go p.gate.Expire() // waiters must not be called under Seat.mu
+	}
 	switch {
 	case p.stalled >= stalledTicks:
 		p.giveWay(errStalled)
