@@ -21,9 +21,10 @@ func onsaleCommand() *cobra.Command {
 		asJSON      bool
 	)
 	cmd := &cobra.Command{
-		Use:   "onsale --url URL [--url URL...]",
-		Short: "Run a ticket sale against zoneproof or stock PostgreSQL, and check every answer",
-		Args:  cobra.NoArgs,
+		Use:     "onsale --url URL [--url URL...]",
+		Short:   "Run a ticket sale against zoneproof or stock PostgreSQL, and check every answer",
+		Example: `  zoneproof onsale --url "$ROUTER0" --url "$ROUTER1" --rate 5000 --duration 30s --history sale.jsonl`,
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if historyPath != "" {
 				file, createErr := os.Create(historyPath)
@@ -73,9 +74,10 @@ func limitSaleThreads(rate int) {
 
 func onsaleCheckCommand(asJSON *bool) *cobra.Command {
 	return &cobra.Command{
-		Use:   "check HISTORY",
-		Short: "Check the history of an earlier sale again",
-		Args:  cobra.ExactArgs(1),
+		Use:     "check HISTORY",
+		Short:   "Check the history of an earlier sale again",
+		Example: "  zoneproof onsale check sale.jsonl",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {
