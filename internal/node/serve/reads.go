@@ -55,11 +55,11 @@ func (j *job) isInert() bool {
 	for i := range j.Steps {
 		step := &j.Steps[i]
 		hasSQL := step.Op == wire.Query || step.Op == wire.Describe || step.Op == wire.Bind
-		if step.Flags != 0 || (hasSQL && !judge.Inert(step.SQL)) {
+		if hasSQL && !judge.Inert(step.SQL) {
 			return false
 		}
 	}
-	return true
+	return flagsOf(j.Steps) == 0
 }
 
 // read runs inert steps, whose transaction the Sync ends.

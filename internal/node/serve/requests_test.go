@@ -211,7 +211,8 @@ func TestBackendsAreSharedAmongRolesAndReplaced(t *testing.T) {
 func (n *node) awaitInertReads() {
 	n.t.Helper()
 	require.Eventually(n.t, func() bool {
-		n.must(query("SELECT 1"))
+		bind := prepared("SELECT 1")
+		n.must(bind[:1], []wire.Step{{Op: wire.DescribePortal, Flags: wire.NoSnapshot}}, bind[1:])
 		return n.value("SELECT count(*) > 0 FROM pg_stat_activity WHERE usename = 'app' AND query LIKE '%refuse_stranger%'") == "t"
 	}, patience, 5*time.Millisecond)
 }

@@ -11,7 +11,7 @@ import (
 const guardFlags = wire.DDL | wire.Unkeyed
 
 // Of the statements that take no snapshot, these leave every setting alone.
-var keepsSettings = regexp.MustCompile(`(?i)^\s*(savepoint|release|rollback|lock|show|set\s+(transaction|constraints))\b`)
+var keepsSettings = regexp.MustCompile(`(?i)^\s*(savepoint|release|rollback|lock|show|fetch|move|set\s+(transaction|constraints))\b`)
 
 // queueSteps adds the client's messages to the pipeline. It reports whether the
 // transaction can be checked afterwards, which takes a snapshot and fails in a

@@ -154,9 +154,12 @@ func classOf(first *wire.Request) admission.Class {
 	}
 }
 
+// flagsOf leaves out the steps that start no statement and run none.
 func flagsOf(steps []wire.Step) (flags wire.StepFlags) {
 	for i := range steps {
-		flags |= steps[i].Flags
+		if op := steps[i].Op; op != wire.DescribePortal && op != wire.ClosePortal {
+			flags |= steps[i].Flags
+		}
 	}
 	return flags
 }

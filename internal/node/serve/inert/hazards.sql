@@ -23,6 +23,7 @@ WITH functions AS (
 )
 SELECT 'function', proname::text FROM functions WHERE effects OR added
 UNION
-SELECT 'relation', relname::text FROM pg_class WHERE oid >= 16384 AND (relkind IN ('v', 'f') OR relrowsecurity)
+SELECT 'relation', relname::text FROM pg_class
+WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (relkind IN ('v', 'f') OR relrowsecurity)
 UNION
 SELECT 'unnamed', '' FROM unnamed JOIN functions ON oid = function WHERE effects
