@@ -88,7 +88,7 @@ func TestCommitOutlastsItsClient(t *testing.T) {
 		fate, _ := cl.Across([]int{0, 1}).Commit(t.Context(), held)
 		require.Equal(t, wire.Unknown, fate, "success waits for every participant")
 		require.Less(t, time.Since(held.Arrived), 10*time.Second)
-		time.Sleep(time.Hour)
+		time.Sleep(5 * time.Minute)
 		require.Equal(t, []string{"decide 0", "commit 0"}, l.take())
 
 		cl.nodes[1][c].become(primary(3))
@@ -100,7 +100,7 @@ func TestPausedCoordinatorFindsTheAbortThatSettledItsOrphan(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, cl *cluster) {
 		l, tx := newLedger(cl), cl.Across([]int{0, 1})
 		cl.nodes[1][b].become(orphaned(tx.GID))
-		time.Sleep(time.Hour)
+		time.Sleep(5 * time.Minute)
 		require.Equal(t, []string{"decide 0", "abort 1"}, l.take())
 
 		fate, _ := tx.Commit(t.Context(), ticket())

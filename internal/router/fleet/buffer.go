@@ -138,3 +138,22 @@ func (s *shard) hopeless(v *view, t *Ticket) bool {
 	}
 	return v.turn == 0 && min(t.Arrived.Sub(v.heldAt), inContact) > MaxWait
 }
+
+// watchOutages gives up on the streams of a primary whose gate has stalled. With no
+// second zone, nobody deposes it, and it would hold them for ever. Their link has to
+// end with them, or no later Resolve could be trusted.
+func (f *Fleet) watchOutages(ctx context.Context) {
+	for sleep(ctx, surveyInterval, nil) {
+		for _, s := range f.shards {
+			v := s.view.Load()
+			if !v.outage() || time.Since(v.lostAt) < outageLimit {
+				continue
+			}
+			for _, l := range v.links {
+				if l != nil {
+					l.endIfLeading()
+				}
+			}
+		}
+	}
+}

@@ -114,3 +114,27 @@ func TestCommitsAcrossShardsAreAtomicThroughFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestShardWithNoReplicaAnswersEveryWrite(t *testing.T) {
+	cluster := devtest.Start(t, dev.Options{Shards: 2})
+	conn := cluster.Connect(0)
+	_, err := conn.Exec(t.Context(), "CREATE TABLE unsharded (n int)")
+	require.NoError(t, err)
+	replicas := cluster.Replicas(0)
+	killed := cluster.Kill(replicas[0].Name, replicas[1].Name)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var refusal *pgconn.PgError
+	for n, codes := range [][]string{{"08007", "40001"}, {"40001"}} {
+		_, err = conn.Exec(ctx, fmt.Sprintf("INSERT INTO unsharded VALUES (%d)", n))
+		require.ErrorAs(t, err, &refusal)
+		require.Contains(t, codes, refusal.Code)
+	}
+
+	cluster.Start(killed...)
+	cluster.WaitWhole()
+	var applied bool
+	require.NoError(t, conn.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM unsharded WHERE n = 1)").Scan(&applied))
+	require.False(t, applied)
+}

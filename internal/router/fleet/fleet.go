@@ -31,7 +31,8 @@ type Config struct {
 	Log           *slog.Logger
 }
 
-const topologyInterval = 250 * time.Millisecond
+// surveyInterval paces the tasks that look over every shard.
+const surveyInterval = 250 * time.Millisecond
 
 // Fleet is safe for concurrent use.
 type Fleet struct {
@@ -78,6 +79,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.keepCatalog)
 	f.spawn(f.watchContact)
 	f.spawn(f.ageDurable)
+	f.spawn(f.watchOutages)
 	<-ctx.Done()
 	f.tasksMu.Lock()
 	f.end()
@@ -125,7 +127,7 @@ func (f *Fleet) followTopology(ctx context.Context) {
 		if differing != nil && f.config.LearnTopology != nil {
 			f.config.LearnTopology(ctx, newest, differing.place.Address, differing.name)
 		}
-		if !sleep(ctx, topologyInterval, changed) {
+		if !sleep(ctx, surveyInterval, changed) {
 			return
 		}
 	}

@@ -23,6 +23,7 @@ const (
 var (
 	errNoGreeting = errors.New("the node sent no status")
 	errMoved      = errors.New("the seat has moved")
+	errStalled    = errors.New("the primary cannot reach a second zone")
 	errEpochOver  = errors.New("the shard has a newer primary")
 )
 
@@ -123,8 +124,20 @@ func (l *nodeLink) endEpochsBefore(epoch wal.Epoch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, s := range l.streams {
-		if s.epoch != 0 && s.epoch < epoch {
+		if !s.OnReplica() && s.epoch < epoch {
 			s.abandon(errEpochOver)
+		}
+	}
+}
+
+// endIfLeading ends the link if a primary's stream is open on it.
+func (l *nodeLink) endIfLeading() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.streams {
+		if !s.OnReplica() {
+			l.conn.Fail(errStalled)
+			return
 		}
 	}
 }

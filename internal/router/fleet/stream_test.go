@@ -109,6 +109,21 @@ func TestSilentNodeEndsItsStreams(t *testing.T) {
 	})
 }
 
+func TestStalledPrimaryCannotHoldACommitForEver(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, cl *cluster) {
+		n, held := cl.nodes[0][b], ticket()
+		s, _ := cl.send(wire.Commit)
+		n.answerWith(func(wire.Call) *wire.Answer { return nil })
+		n.become(wire.Status{Role: wire.Primary, Epoch: 2})
+
+		_, err := s.Receive(t.Context())
+		require.ErrorIs(t, err, fleet.ErrLost)
+		require.Equal(t, wire.Unknown, s.Resolve(t.Context(), held).Fate)
+		require.Less(t, time.Since(held.Arrived), 10*time.Second)
+		require.EqualValues(t, 2, n.dials.Load(), "it was asked on a new link, which then stayed up")
+	})
+}
+
 func TestResolveFollowsFailoversUntilOneAnswers(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, cl *cluster) {
 		nodes, known := cl.nodes[0], primary(2)
