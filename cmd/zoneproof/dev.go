@@ -25,7 +25,7 @@ func devCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand())
+	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand(), devChaosCommand())
 	cmd.AddCommand(devFaultCommands()...)
 	return cmd
 }
@@ -70,6 +70,7 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 	flags.DurationVar(&options.RTT, "rtt", 0, "round trip between zones, such as 1ms")
 	flags.DurationVar(&options.Drills, "drills", options.Drills, "time between planned failovers; 0 turns them off")
 	flags.BoolVar(&options.Direct, "direct", false, "put no proxy between the processes; refuses --rtt, cut and slow")
+	flags.BoolVar(&options.DiskFaults, "disk-faults", false, "allow stall-disk and fill-disk, at a cost to every write")
 	settingsFlag(cmd, &options.Settings)
 	detach := flags.Bool("detach", false, "return once the cluster is ready, and leave it running")
 

@@ -28,6 +28,12 @@ func devFaultCommands() []*cobra.Command {
 		devFaultCommand(dev.LoseMark, "Make killed nodes forget their high-water marks, as a reboot does", "node:3b"),
 		devFaultCommand(dev.KillPostgres, "Send SIGKILL to PostgreSQL, but not to its node", "primary:3"),
 		devFaultCommand(dev.PausePostgres, "Send SIGSTOP to PostgreSQL, but not to its node; resume undoes it", "primary:3"),
+		devFaultCommand(dev.StallDisk, "Make nodes' writes and syncs hang; needs up --disk-faults", "primary:3"),
+		devFaultCommand(dev.FillDisk, "Make nodes' writes and syncs fail for want of space; needs up --disk-faults", "primary:3"),
+		devFaultCommand(dev.MendDisk, "Undo stall-disk and fill-disk", "primary:3"),
+		devFaultCommand(dev.SaveDisk, "Keep a copy of killed targets' disks", "node:3b"),
+		devFaultCommand(dev.RollBack, "Give killed targets the disks that save-disk kept", "node:3b"),
+		devFaultCommand(dev.Move, "Give killed nodes' seats a new incarnation and an empty disk", "node:3b"),
 	}
 }
 

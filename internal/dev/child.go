@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"zoneproof/internal/config"
+	"zoneproof/internal/dev/faultydisk"
 	"zoneproof/internal/dev/proctree"
 )
 
@@ -28,6 +29,7 @@ type child struct {
 	id             proctree.ID // zero once it is known to have ended
 	exit           string
 	postgresPaused bool
+	disk           *faultydisk.Disk // of this run, with Options.DiskFaults
 	// alias is the "primary:N" by which a fault chose this node.
 	alias string
 }
@@ -54,13 +56,14 @@ func (s *Supervisor) spawnOne(c *child) error {
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = environment(either(c.Kind == config.Node, s.layout.Shards, s.layout.Routers))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+	wait, err := s.launch(c, cmd)
+	if err := errors.Join(err, log.Close()); err != nil {
 		return err
 	}
 	id := proctree.Identify(cmd.Process.Pid)
 	c.id, c.exit, c.postgresPaused = id, "", false
 	s.working.Go(func() {
-		_ = cmd.Wait() // ProcessState says how it ended
+		wait()
 		s.noteExit(c, id, cmd.ProcessState.String())
 	})
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/dev/faultydisk"
 	"zoneproof/internal/dev/network"
 	"zoneproof/internal/dev/proctree"
 )
@@ -45,5 +46,5 @@ func (s *Supervisor) switchOver(shard int, url string) {
 
 // faulty says that a fault is in force on a child. The caller holds mu.
 func (s *Supervisor) faulty(c *child) bool {
-	return c.id.State() != proctree.Running || c.postgresPaused || s.rules.On(c.host) != network.Fault{}
+	return c.id.State() != proctree.Running || c.postgresPaused || c.disk.Condition() != faultydisk.Sound || s.rules.On(c.host) != network.Fault{}
 }

@@ -62,7 +62,7 @@ func (s *Supervisor) Apply(ctx context.Context, r Request) ([]string, error) {
 	if err := r.validate(s.layout.Direct); err != nil {
 		return nil, err
 	}
-	groups, err := s.resolve(ctx, r.Targets, slices.Contains([]Action{Restart, Resume, Heal, Wipe, LoseMark}, r.Action))
+	groups, err := s.resolve(ctx, r.Targets, slices.Contains([]Action{Restart, Resume, Heal, Wipe, LoseMark, MendDisk, SaveDisk, RollBack, Move}, r.Action))
 	if err != nil {
 		return nil, err
 	}
@@ -106,15 +106,15 @@ func (s *Supervisor) act(action Action, children []*child) error {
 	case Heal:
 		return s.enforce(s.rules.Heal(hosts(children)))
 	case Wipe:
-		return s.erase(children, func(m member) string { return m.home.Data() })
+		return s.whileDown(children, func(m member) error { return empty(m.home.Data()) })
 	case LoseMark:
-		return s.erase(nodesOf(children), s.runDir)
+		return s.whileDown(nodesOf(children), func(m member) error { return empty(s.runDir(m)) })
 	case KillPostgres:
 		return strikePostgres(children, proctree.Kill, false)
 	case PausePostgres:
 		return strikePostgres(children, proctree.Pause, true)
 	default:
-		return fmt.Errorf("no action %q", action)
+		return s.actOnDisks(action, children)
 	}
 }
 
@@ -141,19 +141,22 @@ func hosts(children []*child) []int {
 	return all
 }
 
-// erase empties one folder of each child, all of which must be down.
-func (s *Supervisor) erase(children []*child, folder func(member) string) error {
+// whileDown changes what each child keeps, if all of them are down.
+func (s *Supervisor) whileDown(children []*child, alter func(member) error) error {
 	for _, c := range children {
 		if c.id.State() != proctree.Gone {
-			return fmt.Errorf("%s is not down, so nothing was erased: \"zoneproof dev kill --dir %s %[1]s\" comes first", c.Name, s.dir)
+			return fmt.Errorf("%s is not down, so nothing was changed: \"zoneproof dev kill --dir %s %[1]s\" comes first", c.Name, s.dir)
 		}
 	}
 	err := s.bury(children)
 	for _, c := range children {
-		err = errors.Join(err, empty(folder(c.member)))
+		err = errors.Join(err, alter(c.member))
 	}
 	return err
 }
+
+// ErrNoPostgres says that a fault found no PostgreSQL to strike.
+var ErrNoPostgres = errors.New("no PostgreSQL is running under those targets")
 
 func strikePostgres(children []*child, strike func([]proctree.ID) error, paused bool) error {
 	nodes := nodesOf(children)
@@ -162,7 +165,7 @@ func strikePostgres(children []*child, strike func([]proctree.ID) error, paused 
 		return err
 	}
 	if len(servers) == 0 {
-		return errors.New("no PostgreSQL is running under those targets")
+		return ErrNoPostgres
 	}
 	markPostgres(nodes, paused)
 	return strike(servers)

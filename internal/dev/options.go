@@ -26,6 +26,8 @@ type Options struct {
 	Drills time.Duration `json:"drills_ns"`
 	// Direct puts no proxy between the processes.
 	Direct bool `json:"direct"`
+	// DiskFaults lets disks stall and fill. Every write of a node then passes through the supervisor.
+	DiskFaults bool `json:"disk_faults,omitempty"`
 	// Settings are PostgreSQL's, for every node.
 	Settings map[string]string `json:"settings,omitempty"`
 }
@@ -54,10 +56,11 @@ func (o Options) Validate() error {
 // that name was, and otherwise those of the last start.
 func (o Options) Over(last Options, given func(flag string) bool) Options {
 	merged := Options{
-		Shards:   either(given("shards"), o.Shards, last.Shards),
-		Routers:  either(given("routers"), o.Routers, last.Routers),
-		Drills:   either(given("drills"), o.Drills, last.Drills),
-		Settings: either(given("pg-set"), o.Settings, last.Settings),
+		Shards:     either(given("shards"), o.Shards, last.Shards),
+		Routers:    either(given("routers"), o.Routers, last.Routers),
+		Drills:     either(given("drills"), o.Drills, last.Drills),
+		DiskFaults: either(given("disk-faults"), o.DiskFaults, last.DiskFaults),
+		Settings:   either(given("pg-set"), o.Settings, last.Settings),
 	}
 	// These exclude each other, so the one that is given displaces the other.
 	merged.RTT = either(given("rtt") || o.Direct, o.RTT, last.RTT)

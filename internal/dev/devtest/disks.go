@@ -1,0 +1,22 @@
+package devtest
+
+import "zoneproof/internal/dev"
+
+// StallDisk makes the writes and syncs of nodes and their PostgreSQL hang, until
+// MendDisk or Kill. It needs Options.DiskFaults.
+func (c *Cluster) StallDisk(targets ...string) []string { return c.do(dev.StallDisk, targets) }
+
+// FillDisk is like StallDisk, but they fail with ENOSPC.
+func (c *Cluster) FillDisk(targets ...string) []string { return c.do(dev.FillDisk, targets) }
+
+// MendDisk undoes StallDisk and FillDisk.
+func (c *Cluster) MendDisk(targets ...string) []string { return c.do(dev.MendDisk, targets) }
+
+// SaveDisk keeps a copy of killed targets' disks.
+func (c *Cluster) SaveDisk(targets ...string) []string { return c.do(dev.SaveDisk, targets) }
+
+// RollBack gives killed targets the disks that SaveDisk kept.
+func (c *Cluster) RollBack(targets ...string) []string { return c.do(dev.RollBack, targets) }
+
+// Move gives killed nodes' seats a new incarnation and an empty disk, for Start.
+func (c *Cluster) Move(targets ...string) []string { return c.do(dev.Move, targets) }
