@@ -13,16 +13,31 @@ func (m *Machine) examineDisk() {
 	mark, disk := m.config.Mark, m.claim()
 	if mark.Incarnation == m.incarnation {
 		m.state.Lost = m.state.Lost || m.config.State.Epoch < mark.Epoch || disk.Before(mark.Position)
+		for seat, incarnation := range mark.Incarnations {
+			m.state.Lost = m.state.Lost || m.config.State.Incarnations[seat] < incarnation
+		}
 		m.proven = !m.state.Lost && !m.state.Retired
 	}
 	if disk == (wal.Position{}) && !m.config.Chartered {
-		m.distrust()
+		m.state.Lost, m.proven = true, false
 	}
 }
 
-// distrust records that the disk has lost data, which it can under a running node too.
-func (m *Machine) distrust() {
+// startOver follows a loss of data under a running node. It begins a new run,
+// since what peers said before the loss proves nothing now.
+func (m *Machine) startOver() {
 	m.state.Lost, m.proven, m.vouched, m.target = true, false, false, wal.Position{}
+	m.config.Run++
+	for seat := range m.peers {
+		m.peers[seat].heard = false
+	}
+}
+
+// isAnswer says that a message was sent after this seat started, by a peer that
+// refuses the seat's former incarnations (rule 11).
+func (m *Machine) isAnswer(message *Message) bool {
+	self := m.config.Self
+	return message.Echo[self].Run == m.config.Run && message.Incarnations[self] == m.incarnation
 }
 
 // informed says that both peers have spoken since this seat started, so that
@@ -30,6 +45,19 @@ func (m *Machine) distrust() {
 func (m *Machine) informed() bool {
 	peers := m.config.Self.Peers()
 	return m.peers[peers[0]].heard && m.peers[peers[1]].heard
+}
+
+// keepForgottenEpoch saves an epoch that only this seat still knows of, because the
+// peer that named it has lost its disk. An unproven seat follows no leader from
+// before it, so the leader must hear of it and give way.
+func (m *Machine) keepForgottenEpoch() bool {
+	peers := m.config.Self.Peers()
+	if m.proven || m.highest == max(m.state.Epoch, m.peers[peers[0]].last.Epoch, m.peers[peers[1]].last.Epoch) {
+		return false
+	}
+	m.state.Epoch = m.highest
+	m.enter(Searching, Nobody)
+	return true
 }
 
 // mayVoteUnproven lets an unproven seat back a candidate. Such a vote counts
@@ -44,7 +72,7 @@ func (m *Machine) prove() {
 	if m.phase == Following && m.informed() && m.state.Epoch == m.highest && m.target.Epoch != m.highest {
 		// The leader's position covers all that it ever sent to this seat.
 		leader := &m.peers[m.subject].last
-		if leader.Echo[m.config.Self].Run == m.config.Run && leader.Position.Epoch == m.highest {
+		if m.isAnswer(leader) && leader.Position.Epoch == m.highest {
 			m.target = leader.Position
 		}
 	}
@@ -56,7 +84,8 @@ func (m *Machine) prove() {
 }
 
 // Vouch takes an operator's word that this disk holds all that the seat ever
-// acknowledged. If that is false, acknowledged writes may be lost.
+// acknowledged. If that is false, acknowledged writes may be lost. If both other
+// seats have lost data, it lets this one win an election all the same.
 func (m *Machine) Vouch() error {
 	switch {
 	case m.state.Retired:
@@ -66,7 +95,8 @@ func (m *Machine) Vouch() error {
 	case !m.proven && m.claim() == (wal.Position{}):
 		return errors.New("this disk is empty; vouch for a seat that holds the data")
 	}
-	m.vouched = true
+	peers := m.config.Self.Peers()
+	m.vouched, m.overruled = true, m.peers[peers[0]].last.is(Lost) && m.peers[peers[1]].last.is(Lost)
 	m.advance()
 	return nil
 }

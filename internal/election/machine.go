@@ -19,6 +19,7 @@ const (
 	courtesyTicks = 3  // let a better candidate go first
 	thirdTicks    = 20 // wait for the third seat, so as to rewind rather than copy
 	campaignTicks = 10 // doubled after each failure, for slow disks and networks
+	benchTicks    = 10 // after a failed promotion, so as not to race through epochs
 	maxDoublings  = 4
 )
 
@@ -41,7 +42,7 @@ type Config struct {
 // peer is what a seat knows of another.
 type peer struct {
 	last    Message
-	heard   bool // it has echoed this run, and has saved this seat's incarnation
+	heard   bool // see isAnswer
 	silence int
 	deaf    int
 }
@@ -65,6 +66,7 @@ type Machine struct {
 	age       int  // ticks in this phase
 	electable int  // ticks for which this seat could have campaigned
 	defeats   int
+	benched   int         // ticks before it may campaign again
 	history   wal.History // of the task's epoch
 	proof     Proof
 
@@ -77,6 +79,7 @@ type Machine struct {
 	warm      bool
 	proven    bool
 	vouched   bool
+	overruled bool
 	target    wal.Position // reaching it proves this disk; zero until a leader sets it
 }
 
@@ -98,7 +101,7 @@ func New(config Config) *Machine {
 func (m *Machine) Output() Output {
 	return Output{
 		Proven: m.proven,
-		Mark:   Mark{Incarnation: m.incarnation, Epoch: m.saved.Epoch, Position: m.claim()},
+		Mark:   Mark{Incarnation: m.incarnation, Epoch: m.saved.Epoch, Position: m.claim(), Incarnations: m.saved.Incarnations},
 		State:  m.state,
 		Task:   m.task,
 	}
@@ -117,7 +120,7 @@ func (m *Machine) Tick() {
 	if m.electable > 0 {
 		m.electable++
 	}
-	m.resting = 0
+	m.benched, m.resting = max(m.benched-1, 0), 0
 	m.advance()
 }
 
@@ -132,12 +135,10 @@ func (m *Machine) Receive(message Message) {
 	if message.Stamp.Run == p.last.Stamp.Run && message.Stamp.Sequence <= p.last.Stamp.Sequence {
 		return
 	}
-	if echo := message.Echo[self]; echo.Run == m.config.Run {
-		p.heard = p.heard || message.Incarnations[self] == m.incarnation
-		if echo != p.last.Echo[self] {
-			p.deaf = 0
-		}
+	if echo := message.Echo[self]; echo.Run == m.config.Run && echo != p.last.Echo[self] {
+		p.deaf = 0
 	}
+	p.heard = p.heard || m.isAnswer(&message)
 	p.last, p.silence = message, 0
 	m.highest = max(m.highest, message.Epoch)
 	m.advance()
@@ -186,7 +187,7 @@ func (m *Machine) Settled(task Task, position wal.Position) {
 		m.measured = true
 		m.examineDisk()
 	} else if m.claim().Before(claimed) {
-		m.distrust()
+		m.startOver()
 	}
 	m.advance()
 }
@@ -223,6 +224,9 @@ func (m *Machine) Ended(task Task, result Result) {
 	}
 	m.needsCopy, m.resting = result == NeedsCopy || (m.needsCopy && task.Kind != Copy), task.Epoch
 	if m.phase == Leading {
+		if m.history == nil {
+			m.benched = benchTicks
+		}
 		m.warm = false
 		m.enter(Searching, Nobody)
 	}
@@ -287,11 +291,13 @@ func (m *Machine) view() Message {
 	set(Lost, m.state.Lost)
 	set(Rebuilding, m.position.Before(m.state.Floor) || m.task.Kind == Rewind)
 	set(Warm, m.warm)
+	set(Overruled, m.overruled)
 	return view
 }
 
 func (m *Machine) enter(phase Phase, subject Seat) {
 	m.phase, m.subject, m.age, m.electable = phase, subject, 0, 0
+	m.overruled = m.overruled && phase != Leading && phase != Following
 }
 
 // advance runs after every input.

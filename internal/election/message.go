@@ -87,6 +87,8 @@ const (
 	Warm
 	// Measured says that the seat has read its position since it started.
 	Measured
+	// Overruled says that an operator chose this seat after both others lost data.
+	Overruled
 )
 
 func (m *Message) is(flags Flags) bool { return m.Flags&flags == flags }
@@ -110,11 +112,8 @@ type Mark struct {
 	Incarnation uint32
 	Epoch       wal.Epoch
 	Position    wal.Position
-}
-
-// Raise returns the mark that covers both m and next.
-func (m Mark) Raise(next Mark) Mark {
-	return Mark{Incarnation: next.Incarnation, Epoch: max(m.Epoch, next.Epoch), Position: m.Position.Max(next.Position)}
+	// Incarnations keep an old disk from undoing a peer's move (rule 11).
+	Incarnations [Seats]uint32
 }
 
 // Task is what the seat's PostgreSQL should be doing. The driver runs one task

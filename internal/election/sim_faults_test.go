@@ -132,12 +132,12 @@ func (h *host) resetConnections() {
 }
 
 func (h *host) pause() {
-	h.pausedUntil = h.now + h.outage()
+	h.pausedUntil = max(h.pausedUntil, h.now+h.outage())
 	h.logf(h, "is paused until %d", h.pausedUntil)
 }
 
 func (h *host) stallDisk() {
-	h.stalledUntil = h.now + h.outage()
+	h.stalledUntil = max(h.stalledUntil, h.now+h.outage())
 	h.logf(h, "has its disk stalled until %d", h.stalledUntil)
 }
 

@@ -2,6 +2,7 @@ package election_test
 
 import (
 	"fmt"
+	"strings"
 
 	"zoneproof/internal/election"
 	"zoneproof/internal/wal"
@@ -201,7 +202,7 @@ func (n *node) step() {
 	was, output := n.output, n.machine.Output()
 	n.output = output
 	if output.Proven {
-		n.mark = n.mark.Raise(output.Mark)
+		n.mark = output.Mark
 		n.amnesic = n.amnesic && n.unaware
 	}
 	if output.State != was.State {
@@ -283,10 +284,11 @@ func describe(m *election.Message) string {
 		text += fmt.Sprintf(" (%c)", 'a'+m.For)
 	}
 	text += fmt.Sprintf(" in epoch %d at %d:%d among %v", m.Epoch, m.Position.Epoch, m.Position.LSN, m.Incarnations)
-	for bit, name := range []string{"settled", "proven", "informed", "lost", "rebuilding", "warm", "measured"} {
+	parts := []string{text}
+	for bit, name := range []string{"settled", "proven", "informed", "lost", "rebuilding", "warm", "measured", "overruled"} {
 		if m.Flags&(1<<bit) != 0 {
-			text += ", " + name
+			parts = append(parts, name)
 		}
 	}
-	return text
+	return strings.Join(parts, ", ")
 }

@@ -67,14 +67,14 @@ func (w *world) checkRelease(h *host, before, seen *record) {
 }
 
 // checkReplicaRead holds a replica to its claim of freshness. Replay may run ahead
-// of the flush report that raises the mark, so an old disk may take back what
-// was read in between. No writer was told of that.
+// of both seats' marks, so an old disk may take back a write that was read there
+// before its writer was answered.
 func (w *world) checkReplicaRead(r *replica) {
 	seen := r.pg.replayed
 	w.require(seen.holds(r.fresh.released),
 		"stale read: replica %v answers from %v, though %v was acknowledged before it asked", r, seen, r.fresh.released)
 	if w.oracle.oldDisks {
-		seen = seen.upTo(r.mark.Position.LSN)
+		seen = seen.upTo(w.oracle.released.position().LSN)
 	}
 	w.reveal(r.host, seen)
 }

@@ -90,6 +90,9 @@ func (p *primary) measure() {
 		} else {
 			p.probe()
 		}
+		if !p.flushed(p.task, round.Reach) {
+			return
+		}
 		p.measuring = false
 		p.ledger.Add(round)
 		p.release()

@@ -13,6 +13,7 @@ import (
 var (
 	seedCount = flag.Uint64("seeds", 2000, "how many seeds TestSimulation runs")
 	firstSeed = flag.Uint64("seed", 1, "the first seed; with -seeds=1, its trace is printed")
+	progress  = flag.Bool("progress", true, "check progress after healing, and not only safety")
 )
 
 const stormTime millis = 6000
@@ -32,6 +33,9 @@ func simulate(seed uint64, trace *strings.Builder) (result outcome) {
 		w.storm(stormTime)
 		result.recovery = w.checkProgress()
 	})
+	if !*progress && strings.HasPrefix(string(result.broken), "no progress") {
+		result.broken = ""
+	}
 	result.counts = w.counts
 	return result
 }

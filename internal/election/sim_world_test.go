@@ -21,6 +21,8 @@ const (
 	tick = millis(election.TickInterval / 1e6)
 	// horizon exceeds every delay.
 	horizon millis = 4096
+	// maxPending bounds the memory of a run that has gone wrong.
+	maxPending = 20_000
 )
 
 type event struct {
@@ -33,6 +35,7 @@ type world struct {
 	rand     *rand.Rand
 	now      millis
 	calendar [horizon]*event
+	pending  int
 	trace    *strings.Builder // nil unless the run is a replay
 
 	order [election.Seats]election.Seat
@@ -70,6 +73,9 @@ func newWorld(seed uint64, shard int, trace *strings.Builder) *world {
 }
 
 func (w *world) after(delay millis, run func()) {
+	if w.pending++; w.pending > maxPending {
+		panic(violation("no progress: the seats flood each other with messages"))
+	}
 	slot := &w.calendar[(w.now+delay)%horizon]
 	*slot = &event{run: run, next: *slot}
 }
@@ -79,7 +85,7 @@ func (w *world) run(duration millis) {
 	for end := w.now + duration; w.now < end; w.now++ {
 		for slot := &w.calendar[w.now%horizon]; *slot != nil; w.counts.Events++ {
 			e := *slot
-			*slot = e.next
+			*slot, w.pending = e.next, w.pending-1
 			e.run()
 		}
 	}

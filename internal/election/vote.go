@@ -54,7 +54,7 @@ func quorum(candidate *Message, voters []*Message) []Vote {
 			lost++
 		}
 	}
-	if len(votes) == Seats-1 && lost < 2 {
+	if len(votes) == Seats-1 && (lost < 2 || candidate.is(Overruled)) {
 		return votes
 	}
 	return nil
@@ -67,7 +67,7 @@ func (m *Message) wouldVote() bool {
 
 // elect moves the seat between phases. All that it has decided so far is saved.
 func (m *Machine) elect() {
-	if m.phase == Leading || m.joinLeader() || m.joinCandidate() {
+	if m.phase == Leading || m.keepForgottenEpoch() || m.joinLeader() || m.joinCandidate() {
 		return
 	}
 	if m.phase == Campaigning {
@@ -170,7 +170,7 @@ func (m *Machine) considerCampaign() {
 			everyone = false
 		}
 	}
-	if !self.wouldVote() || quorum(&self, searching) == nil {
+	if m.benched > 0 || !self.wouldVote() || quorum(&self, searching) == nil {
 		m.electable = 0
 		return
 	}

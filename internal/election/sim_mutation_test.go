@@ -1,0 +1,75 @@
+package election_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const ledger = "../node/gate/ledger.go"
+
+// mutations each remove a rule, or one clause of it, from the machine, the ledger
+// or the model of the driver.
+var mutations = []struct{ name, file, from, to string }{
+	{"1 release without a flush", ledger, "ack.Flushed >= round.Reach &&", ""},
+	{"1 release without confirming the epoch", ledger, "&& (round.Barrier || ack.Probe >= round.Number)", ""},
+	{"2 waiters outlive their epoch", "sim_serve_test.go", "n.waiters = nil", "for i := range n.waiters { n.waiters[i].round = 1 }"},
+	{"5 vote twice", "vote.go", "p.last.Epoch <= m.state.Epoch {", "p.last.Epoch < m.state.Epoch {"},
+	{"5 vote before settling", "vote.go", "backs && p.last.is(Settled)", "backs"},
+	{"6 ignore positions", "vote.go", "|| candidate.Position.Before(voter.Position)", ""},
+	{"6 win alone", "vote.go", "len(votes) == Seats-1 && (lost < 2 || candidate.is(Overruled)) {\n\t\treturn votes", "true {\n\t\treturn []Vote{}"},
+	{"7 follow without the prefix check", "rejoin.go", "leader.History.Contains(m.position, leader.Epoch)", "true"},
+	{"7 read before the epoch is replayed", "sim_serve_test.go", "&& r.expected[0].durable <= r.watched.replayed.LSN", ""},
+	{"8 a crashed primary restarts as one", "sim_tasks_test.go", "pg := h.pg\n", "pg := h.pg\nif pg != nil && pg.promoted { pg.end = h.disk.log; return }\n"},
+	{"9 no floor", "rejoin.go", "task.Kind, m.state.Floor = Rewind, m.claim()", "task.Kind = Rewind"},
+	{"9 rewind whatever the third seat holds", "rejoin.go", "case m.thirdIsSafe():", "case true:"},
+	{"10 trust a disk with no mark", "disk.go", "mark.Incarnation == m.incarnation", "true"},
+	{"10 trust a disk below its mark", "disk.go", "|| disk.Before(mark.Position)", ""},
+	{"10 count an unproven vote", "vote.go", "vote.Proven && candidate.is(Proven)", "true"},
+	{"10 be proven without catching up", "disk.go", "&& !m.position.Before(m.target)", ""},
+	{"10 hear from one peer", "disk.go", ".heard && m.peers", ".heard || m.peers"},
+	{"10 acknowledge unproven", "machine.go", "return m.proven && task == m.task", "return task == m.task"},
+	{"11 move a seat with no new incarnation", "sim_faults_test.go", "topology[h.seat]++", ""},
+}
+
+// TestEveryRuleIsNeeded builds the simulator with each mutation in turn, and
+// expects it to find a breach of safety.
+func TestEveryRuleIsNeeded(t *testing.T) {
+	found := regexp.MustCompile(`seed \d+: (lost write|stale read|two primaries|diverged follower|one copy|no progress): .*`)
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Parallel()
+			overlay := mutate(t, mutation.file, mutation.from, mutation.to)
+			// A seat that goes below its floor is taken for one that has lost data,
+			// so only progress depends on the floor.
+			progress := fmt.Sprint("-progress=", mutation.name == "9 no floor")
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=3m", "-overlay", overlay,
+				"-run", "^TestSimulation$", "-seeds=30000", progress).CombinedOutput()
+			require.Regexp(t, found, string(output))
+			t.Log(found.FindString(string(output)))
+		})
+	}
+}
+
+// mutate returns an overlay for the go command, which changes no file in the tree.
+func mutate(t *testing.T, file, from, to string) string {
+	path, err := filepath.Abs(file)
+	require.NoError(t, err)
+	source, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), from), "%s has changed: update this mutation", file)
+
+	mutant, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	require.NoError(t, os.WriteFile(mutant, []byte(strings.Replace(string(source), from, to, 1)), 0o600))
+	encoded, err := json.Marshal(map[string]map[string]string{"Replace": {path: mutant}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlay, encoded, 0o600))
+	return overlay
+}
