@@ -1,0 +1,175 @@
+// Package feed answers zoneproof.changes(shard, after), which returns the next
+// batch of a shard's change stream. A router stores nothing of the stream: it
+// reads ahead a little from whichever seat serves, and any router can take over
+// from a position.
+package feed
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/link"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/topology"
+)
+
+// Snapshot is the position that asks for the stored rows first. The empty
+// position asks for the oldest change retained.
+const Snapshot = "snapshot"
+
+// The SQLSTATEs that a consumer must tell apart.
+const (
+	// CodeGone says that what follows the position is no longer retained.
+	CodeGone = "72000"
+	// CodeSnapshotLost says that a snapshot cannot go on, and must start again.
+	CodeSnapshotLost = "55000"
+	// CodeRetry says to ask again after the same position, on any router.
+	CodeRetry = "40001"
+
+	codeBadArgument = "22023"
+	codeLimit       = "54000"
+)
+
+const (
+	// Wait is the longest that a call waits for a change. Being short, it lets a
+	// consumer tell a quiet shard from a lost router.
+	Wait = 250 * time.Millisecond
+	// maxReaders bounds a router's memory for consumers, with batchBytes.
+	maxReaders = 2048
+)
+
+// Fleet is the part of a *fleet.Fleet that a feed uses.
+type Fleet interface {
+	Topology() *topology.Topology
+	Sources(shard int) ([]fleet.Source, <-chan struct{})
+	Dial(ctx context.Context, shard int, zone topology.Zone, purpose link.Purpose) (net.Conn, error)
+}
+
+// Server holds what the feeds of one router share.
+type Server struct {
+	fleet   Fleet
+	readers *semaphore.Weighted
+}
+
+// NewServer returns a Server that reads from the fleet's nodes.
+func NewServer(f Fleet) *Server { return &Server{fleet: f, readers: semaphore.NewWeighted(maxReaders)} }
+
+// Streams is what zoneproof.streams() returns, as JSON.
+type Streams struct {
+	// Cluster names the cluster, outside which a position means nothing.
+	Cluster string `json:"cluster"`
+	Shards  int    `json:"shards"`
+}
+
+// Streams answers zoneproof.streams().
+func (s *Server) Streams() (string, error) {
+	t := s.fleet.Topology()
+	text, err := json.Marshal(Streams{Cluster: t.Cluster, Shards: len(t.Shards)})
+	return string(text), err
+}
+
+// Feed is one session's readers, one at most for each shard.
+type Feed struct {
+	server  *Server
+	readers map[int]*reader
+}
+
+// Open returns a feed for one goroutine, which must close it.
+func (s *Server) Open() *Feed { return &Feed{server: s, readers: map[int]*reader{}} }
+
+// Close waits for the readers to end. It does nothing to a nil feed.
+func (f *Feed) Close() {
+	if f != nil {
+		for shard := range f.readers {
+			f.drop(shard)
+		}
+	}
+}
+
+func (f *Feed) drop(shard int) {
+	if r := f.readers[shard]; r != nil {
+		r.close()
+		delete(f.readers, shard)
+	}
+}
+
+// Next returns the whole lines that follow a position, if any come in time, and
+// the position to pass next. Its error is ctx's cause, or a *pgconn.PgError.
+func (f *Feed) Next(ctx context.Context, shard int, after string) (lines []byte, next string, err error) {
+	r := f.readers[shard]
+	if r == nil || !r.continues(after) {
+		if r, err = f.start(shard, after); err != nil {
+			return nil, "", err
+		}
+	}
+	lines, next, err = r.next(ctx)
+	if err != nil && ctx.Err() == nil {
+		f.drop(shard)
+		err = explain(shard, after, err)
+	}
+	return lines, next, err
+}
+
+func (f *Feed) start(shard int, after string) (*reader, error) {
+	if shards := len(f.server.fleet.Topology().Shards); shard < 0 || shard >= shards {
+		return nil, failure(codeBadArgument, "", "no shard %d: the shards are 0 to %d", shard, shards-1)
+	}
+	request, err := requestAfter(after)
+	if err != nil {
+		return nil, explain(shard, after, err)
+	}
+	f.drop(shard)
+	if !f.server.readers.TryAcquire(1) {
+		return nil, failure(CodeRetry, hintRetry, "this router serves %d change streams already", maxReaders)
+	}
+	f.readers[shard] = startReader(f.server, shard, after, request)
+	return f.readers[shard], nil
+}
+
+func requestAfter(after string) (changes.Request, error) {
+	if after == "" || after == Snapshot {
+		return changes.Request{Snapshot: after == Snapshot}, nil
+	}
+	position, err := changes.ParsePosition(after)
+	if err != nil {
+		return changes.Request{}, failure(codeBadArgument, "", "%v", err)
+	}
+	if position.InSnapshot() {
+		return changes.Request{}, fmt.Errorf("%w: it goes on only in the session that began it, within %s", errSnapshotLost, idleLimit)
+	}
+	return changes.Request{After: position}, nil
+}
+
+const (
+	hintRetry    = "Ask again after the same position, on any router."
+	hintSnapshot = "Discard the copy of this shard, and take a new snapshot."
+)
+
+var errSnapshotLost = errors.New("the snapshot was interrupted")
+
+func explain(shard int, after string, err error) error {
+	if known, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return known
+	}
+	switch {
+	case errors.Is(err, errSnapshotLost):
+		return failure(CodeSnapshotLost, hintSnapshot, "shard %d: %v", shard, err)
+	case errors.Is(err, changes.ErrGone):
+		return failure(CodeGone, hintSnapshot, "shard %d, after %q: %v", shard, after, err)
+	case errors.Is(err, changes.ErrRefused):
+		return failure(codeBadArgument, "Check that the position came from this shard of this cluster.", "shard %d, after %q: %v", shard, after, err)
+	}
+	return failure(CodeRetry, hintRetry, "shard %d: %v", shard, err)
+}
+
+func failure(code, hint, format string, args ...any) error {
+	return &pgconn.PgError{Severity: "ERROR", Code: code, Message: fmt.Sprintf(format, args...), Hint: hint}
+}

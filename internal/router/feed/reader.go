@@ -1,0 +1,133 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"zoneproof/internal/changes"
+)
+
+const (
+	// batchBytes is how far a reader gets ahead of its consumer, unless one of the
+	// node's batches is larger.
+	batchBytes = 512 << 10
+	// maxBatchBytes fits in one message of PostgreSQL's protocol.
+	maxBatchBytes = 1<<30 - 1<<10
+	// A reader that nobody calls for idleLimit lets go of its seat.
+	idleLimit = time.Minute
+)
+
+var errIdle = errors.New("the consumer has stopped asking")
+
+// reader holds what a follower has fetched, until the consumer asks for it.
+type reader struct {
+	// given is the last position that the consumer was given. It is the session's.
+	given string
+	idle  *time.Timer
+	life  context.Context
+	stop  context.CancelCauseFunc
+	done  chan struct{}
+	// filled and emptied each wake one side when the other has changed held.
+	filled, emptied chan struct{}
+
+	mu   sync.Mutex
+	held changes.Batch
+}
+
+func startReader(s *Server, shard int, after string, request changes.Request) *reader {
+	r := &reader{given: after, done: make(chan struct{}), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
+	r.life, r.stop = context.WithCancelCause(context.Background())
+	r.idle = time.AfterFunc(idleLimit, func() {
+		r.stop(errIdle)
+		<-r.done
+		r.take()
+	})
+	go func() {
+		defer close(r.done)
+		defer s.readers.Release(1)
+		f := follower{fleet: s.fleet, shard: shard, request: request, deliver: r.put}
+		r.stop(f.run(r.life))
+	}()
+	return r
+}
+
+func (r *reader) close() {
+	r.idle.Stop()
+	r.stop(nil)
+	<-r.done
+}
+
+// continues reports whether next would return what follows a position. If so,
+// next must be called.
+func (r *reader) continues(after string) bool { return after == r.given && r.idle.Stop() }
+
+// put blocks while the consumer has enough to fetch.
+func (r *reader) put(ctx context.Context, batch changes.Batch) error {
+	if len(batch.Text) > maxBatchBytes {
+		return failure(codeLimit, hintSnapshot, "the change at %s is past the limit of 1 GiB as JSON", batch.Through)
+	}
+	for !r.add(batch) {
+		select {
+		case <-r.emptied:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (r *reader) add(batch changes.Batch) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.held.Text) > 0 && len(r.held.Text)+len(batch.Text) > batchBytes {
+		return false
+	}
+	r.held = changes.Batch{Text: append(r.held.Text, batch.Text...), Through: batch.Through}
+	if len(batch.Text) > 0 {
+		signal(r.filled)
+	}
+	return true
+}
+
+func (r *reader) take() changes.Batch {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	select {
+	case <-r.filled:
+	default:
+	}
+	batch := r.held
+	r.held = changes.Batch{}
+	signal(r.emptied)
+	return batch
+}
+
+// next reports the follower's error only once all that came before it is taken.
+func (r *reader) next(ctx context.Context) (lines []byte, position string, err error) {
+	r.idle.Stop()
+	defer r.idle.Reset(idleLimit)
+	patience := time.NewTimer(Wait)
+	defer patience.Stop()
+	select {
+	case <-r.filled:
+	case <-patience.C:
+	case <-r.done:
+		err = context.Cause(r.life)
+	case <-ctx.Done():
+		return nil, "", context.Cause(ctx)
+	}
+	batch := r.take()
+	if batch.Through != (changes.Position{}) {
+		r.given, err = batch.Through.String(), nil
+	}
+	return batch.Text, r.given, err
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
