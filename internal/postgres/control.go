@@ -12,7 +12,8 @@ import (
 
 // control is what matters here of pg_control.
 type control struct {
-	cleanlyStopped bool
+	// stoppedAsPrimary and stoppedAsStandby say that the last run ended cleanly.
+	stoppedAsPrimary, stoppedAsStandby bool
 	// checkpoint is where the record of the last checkpoint or restartpoint starts.
 	checkpoint wal.Position
 	// minRecovery is how far replay must get before the data is consistent.
@@ -43,8 +44,9 @@ func (i *Instance) readControl() (control, error) {
 		return control{}, fmt.Errorf("%s is damaged, or not from PostgreSQL %s", path, majorVersion)
 	}
 	return control{
-		cleanlyStopped: field(stateAt) == shutDown || field(stateAt) == shutDownInRecovery,
-		checkpoint:     wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
-		minRecovery:    wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
+		stoppedAsPrimary: field(stateAt) == shutDown,
+		stoppedAsStandby: field(stateAt) == shutDownInRecovery,
+		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
+		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
 	}, nil
 }

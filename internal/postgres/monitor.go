@@ -33,9 +33,12 @@ func (m monitor) row(ctx context.Context, query string) (row [][]byte, err error
 		return nil, ctx.Err()
 	}
 	defer func() { m.idle <- conn }()
-	for range 5 {
+	for attempt := range 10 {
+		time.Sleep(time.Duration(attempt) * time.Millisecond)
 		if conn == nil || conn.IsClosed() {
-			if conn, err = m.instance.Connect(ctx, Superuser, nil); err != nil {
+			if conn, err = m.instance.Connect(ctx, Superuser, nil); isConflict(err) {
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 		}
@@ -45,6 +48,12 @@ func (m monitor) row(ctx context.Context, query string) (row [][]byte, err error
 		}
 	}
 	return nil, err
+}
+
+// isConflict says that replay cancelled a session, as it may even during its start.
+func isConflict(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (failure.Code == "40001" || failure.Code == "40P01")
 }
 
 func (m monitor) close(ctx context.Context) {

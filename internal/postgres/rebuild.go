@@ -128,14 +128,18 @@ func leftUntouched(output string, err error) bool {
 	return chose && len(output) < tailBytes && !strings.Contains(output, "need to copy")
 }
 
-// ensureCleanStop recovers crashed data as a standby. pg_rewind would do it as
-// a primary, and so write WAL in an epoch that isn't this node's.
+// ensureCleanStop replays all the WAL as a standby. pg_rewind would recover crashed
+// data as a primary, and so write WAL in an epoch that isn't this node's.
+//
+// A clean stop alone won't do. pg_rewind undoes only the WAL up to the minimum
+// recovery point, and a standby stopped during crash recovery has none, though its
+// pages hold later changes.
 func (i *Instance) ensureCleanStop(ctx context.Context) error {
 	if err := i.requireStopped(); err != nil {
 		return err
 	}
-	control, err := i.readControl()
-	if err != nil || control.cleanlyStopped {
+	control, end, err := i.readDisk()
+	if err != nil || control.stoppedAsPrimary || (control.stoppedAsStandby && control.minRecovery.LSN >= end.LSN) {
 		return err
 	}
 	// Data that lacks WAL never becomes consistent.
@@ -145,7 +149,7 @@ func (i *Instance) ensureCleanStop(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(server.Ready(ctx), server.Stop(ctx))
+	return errors.Join(server.awaitReplay(ctx, end.LSN), server.Stop(ctx))
 }
 
 // runAgainst runs a program while the socket of sourcePort leads to source.
