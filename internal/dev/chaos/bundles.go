@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,20 +17,6 @@ import (
 const (
 	bundleKeys  = 16
 	bundlePause = 30 * time.Millisecond
-	// askTimeout outlasts the usual pause of a router.
-	askTimeout = 30 * time.Second
-)
-
-// retryable are the errors that a fault may cause.
-var retryable = []string{"40001", "08007", "53300", "57P03"}
-
-// told is what a bundle's buyer heard.
-type told int
-
-const (
-	refused told = iota
-	inDoubt
-	sold
 )
 
 // bundles are those of one sale.
@@ -85,10 +70,8 @@ func (b *bundles) buyThrough(ctx context.Context, url string, random *rand.Rand,
 			err = b.buy(ctx, conn, b.firstKey+keys[0], b.firstKey+keys[1])
 		}
 		cancel()
-		if code := sqlState(err); code != "" && !slices.Contains(retryable, code) {
-			b.complain(fmt.Errorf("a bundle got an unexpected error: %w", err))
-		}
 		if err != nil {
+			b.complain(unexpected(err))
 			hangUp()
 		}
 	}
@@ -106,11 +89,7 @@ func (b *bundles) buy(ctx context.Context, conn *pgconn.PgConn, keys ...int) err
 	}
 	_, err := execute(ctx, conn, "COMMIT")
 	b.mu.Lock()
-	if err == nil {
-		b.told[id] = sold
-	} else if sqlState(err) != "40001" {
-		b.told[id] = inDoubt
-	}
+	b.told[id] = toldBy(err)
 	b.mu.Unlock()
 	for i := 0; err == nil && i < len(keys); i++ {
 		var rows [][][]byte
@@ -140,50 +119,5 @@ func (b *bundles) check(ctx context.Context) error {
 	for _, row := range rows {
 		counts[string(row[0])]++
 	}
-	return errors.Join(b.wrong, judgeBundles(b.told, counts))
-}
-
-func judgeBundles(heard []told, rows map[string]int) error {
-	for id, outcome := range heard {
-		switch count := rows[fmt.Sprint(id)]; {
-		case count != 0 && count != 2:
-			return fmt.Errorf("bundle %d is torn: it has %d rows, not 2", id, count)
-		case count == 0 && outcome == sold:
-			return fmt.Errorf("bundle %d was committed, and is lost", id)
-		case count != 0 && outcome == refused:
-			return fmt.Errorf("bundle %d was refused, and yet applied", id)
-		}
-	}
-	return nil
-}
-
-func sqlState(err error) string {
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return failure.Code
-	}
-	return ""
-}
-
-// execute runs statements one by one, and returns the rows of the last.
-func execute(ctx context.Context, conn *pgconn.PgConn, statements ...string) (rows [][][]byte, _ error) {
-	for _, statement := range statements {
-		results, err := conn.Exec(ctx, statement).ReadAll()
-		if err != nil {
-			return nil, err
-		}
-		rows = results[0].Rows
-	}
-	return rows, nil
-}
-
-// ask is execute on a connection of its own.
-func ask(ctx context.Context, url string, statements ...string) ([][][]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	conn, err := pgconn.Connect(ctx, url)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = conn.Close(ctx) }()
-	return execute(ctx, conn, statements...)
+	return errors.Join(b.wrong, judge("bundle", b.told, counts, 2))
 }

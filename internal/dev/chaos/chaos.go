@@ -71,8 +71,8 @@ func (c Config) validate() error {
 func Run(ctx context.Context, binary string, config Config, out io.Writer) error {
 	options := dev.Options{
 		Shards: config.Shards, Routers: routers, RTT: time.Millisecond, DiskFaults: true,
-		// Old WAL is then recycled within a run, and a disk is quick to save.
-		Settings: map[string]string{"wal_keep_size": "64MB", "max_wal_size": "64MB"},
+		// Faults then meet checkpoints and recycled WAL, and a disk is quick to save.
+		Settings: map[string]string{"wal_keep_size": "24MB", "max_wal_size": "32MB", "checkpoint_timeout": "30s"},
 	}
 	deck, err := newDeck(config.Kinds, rand.New(rand.NewPCG(config.Seed, 0)))
 	if err := errors.Join(err, config.validate(), options.Validate()); err != nil {

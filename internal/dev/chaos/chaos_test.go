@@ -88,12 +88,14 @@ func TestTheCopyAuditCanFail(t *testing.T) {
 
 func TestTheLogAuditFindsCrashes(t *testing.T) {
 	for line, crashed := range map[string]bool{
-		"panic: runtime error: index out of range":                      true,
-		"fatal error: concurrent map writes":                            true,
-		`level=ERROR msg="[7] PANIC:  invalid max offset number"`:       true,
-		`level=WARN err="(PID 7) was terminated by signal 11: SIGSEGV"`: true,
-		`level=ERROR msg="PANIC:  could not write: ` + excuse + `"`:     false,
-		`level=WARN err="(PID 7) was terminated by signal 9: Killed"`:   false,
+		"panic: runtime error: index out of range":                                                 true,
+		"fatal error: concurrent map writes":                                                       true,
+		`level=ERROR msg="[7] PANIC:  invalid max offset number"`:                                  true,
+		`level=WARN err="(PID 7) was terminated by signal 11: SIGSEGV"`:                            true,
+		`[7] PANIC:  could not write: ` + excuse + `\n(PID 7) was terminated by signal 6: Aborted`: false,
+		`[7] PANIC:  could not write: ` + excuse + `\n(PID 8) was terminated by signal 6: Aborted`: true,
+		`level=ERROR msg="[7] PANIC:  could not write: ` + excuse + `"`:                            false,
+		`level=WARN err="(PID 7) was terminated by signal 9: Killed"`:                              false,
 	} {
 		log := filepath.Join(t.TempDir(), "log")
 		require.NoError(t, os.WriteFile(log, []byte("first\n"+line+"\n"), 0o600))
@@ -102,8 +104,8 @@ func TestTheLogAuditFindsCrashes(t *testing.T) {
 }
 
 func TestBundlesAreJudged(t *testing.T) {
-	require.NoError(t, judgeBundles([]told{sold, refused, inDoubt, inDoubt}, map[string]int{"0": 2, "2": 2}))
-	require.ErrorContains(t, judgeBundles([]told{inDoubt}, map[string]int{"0": 1}), "torn")
-	require.ErrorContains(t, judgeBundles([]told{sold}, nil), "lost")
-	require.ErrorContains(t, judgeBundles([]told{refused}, map[string]int{"0": 2}), "yet applied")
+	require.NoError(t, judge("bundle", []told{sold, refused, inDoubt, inDoubt}, map[string]int{"0": 2, "2": 2}, 2))
+	require.ErrorContains(t, judge("bundle", []told{inDoubt}, map[string]int{"0": 1}, 2), "torn")
+	require.ErrorContains(t, judge("bundle", []told{sold}, nil, 2), "lost")
+	require.ErrorContains(t, judge("bundle", []told{refused}, map[string]int{"0": 2}, 2), "yet applied")
 }

@@ -47,13 +47,13 @@ type copyAudit struct {
 func (a *copyAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 	sold := digests{}
 	for shard := range cluster.Options().Shards {
-		agreed, err := agree(ctx, cluster, shard)
-		for deadline := time.Now().Add(settleTimeout); err != nil && ctx.Err() == nil && time.Now().Before(deadline); {
-			time.Sleep(settleInterval)
+		var agreed digests
+		err := settle(ctx, func() (err error) {
 			agreed, err = agree(ctx, cluster, shard)
-		}
+			return err
+		})
 		if err != nil {
-			return fmt.Errorf("shard %d, after %s: %w", shard, settleTimeout, err)
+			return fmt.Errorf("shard %d: %w", shard, err)
 		}
 		for group, digest := range agreed {
 			if strings.HasPrefix(group, salesSchema) {
@@ -66,6 +66,19 @@ func (a *copyAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 	}
 	a.past = sold
 	return nil
+}
+
+// settle repeats a check until it passes, or has failed for settleTimeout.
+func settle(ctx context.Context, check func() error) error {
+	for start := time.Now(); ; time.Sleep(settleInterval) {
+		err := check()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		if time.Since(start) > settleTimeout {
+			return fmt.Errorf("after %s: %w", settleTimeout, err)
+		}
+	}
 }
 
 func agree(ctx context.Context, cluster *dev.Cluster, shard int) (agreed digests, _ error) {

@@ -169,8 +169,12 @@ func (e *episode) victim() string {
 }
 
 func (e *episode) awaitWhole() {
+	e.step(func() error { return e.run.cluster.AwaitShard(e.ctx, e.shard, dev.Shard.Whole) })
+}
+
+func (e *episode) step(run func() error) {
 	if e.err == nil {
-		e.err = e.run.cluster.AwaitShard(e.ctx, e.shard, dev.Shard.Whole)
+		e.err = run()
 	}
 }
 

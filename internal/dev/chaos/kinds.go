@@ -73,6 +73,7 @@ func kinds() []kind {
 		{name: "pause-zone", script: onZone(pause), wide: true},
 		{name: "cut-zone", script: onZone(cut), wide: true},
 		{name: "zone-link", script: zoneLink, wide: true},
+		{name: "mid-ddl", script: midSchemaChange, wide: true},
 		{name: "lost-router", script: lostRouter, wide: true},
 	}
 }

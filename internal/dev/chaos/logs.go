@@ -10,8 +10,13 @@ import (
 	"zoneproof/internal/dev"
 )
 
-// alarm matches a crash of Go, also one that a kill cut short, or of PostgreSQL.
-var alarm = regexp.MustCompile(`^(panic: |fatal error: |SIG[A-Z]+: |WARNING: DATA RACE)|PANIC: |terminated by signal (4|6|7|8|11):`)
+var (
+	// goCrash also finds one that a kill cut short.
+	goCrash = regexp.MustCompile(`^(panic: |fatal error: |SIG[A-Z]+: |WARNING: DATA RACE)`)
+	// A process of PostgreSQL that panics then aborts. One line may quote several such.
+	postgresPanic = regexp.MustCompile(`\[(\d+)\] PANIC: (.*?)(\\n|$)`)
+	postgresCrash = regexp.MustCompile(`\(PID (\d+)\) was terminated by signal (4|6|7|8|11):`)
+)
 
 // excuse is what PostgreSQL rightly panics over.
 const excuse = "No space left on device"
@@ -19,6 +24,7 @@ const excuse = "No space left on device"
 // logAudit reads each process's log once, a part at each check.
 type logAudit struct {
 	offsets                    map[string]int64
+	excused                    map[string]bool // ids of processes that panicked over a full disk
 	elections, rewinds, copies int
 }
 
@@ -36,7 +42,7 @@ func (a *logAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 
 func (a *logAudit) read(log string) error {
 	if a.offsets == nil {
-		a.offsets = map[string]int64{}
+		a.offsets, a.excused = map[string]int64{}, map[string]bool{}
 	}
 	text := readFrom(log, a.offsets[log])
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
@@ -45,9 +51,21 @@ func (a *logAudit) read(log string) error {
 	a.rewinds += bytes.Count(text, []byte(startingRewind))
 	a.copies += bytes.Count(text, []byte(startingCopy))
 	for line := range bytes.Lines(text) {
-		if alarm.Match(line) && !containsAny(line, excuse) {
+		if a.showsCrash(bytes.TrimSpace(line)) {
 			return fmt.Errorf("%s holds a crash: %s", log, bytes.TrimSpace(line))
 		}
 	}
 	return nil
+}
+
+func (a *logAudit) showsCrash(line []byte) bool {
+	crashed := goCrash.Match(line)
+	for _, match := range postgresPanic.FindAllSubmatch(line, -1) {
+		full := containsAny(match[2], excuse)
+		a.excused[string(match[1])], crashed = full, crashed || !full
+	}
+	for _, match := range postgresCrash.FindAllSubmatch(line, -1) {
+		crashed = crashed || !a.excused[string(match[1])]
+	}
+	return crashed
 }
