@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -19,44 +20,91 @@ const (
 	exchangePause = time.Second
 )
 
+// Stamp says which topology a process holds.
+//
+// An exchange is a series of JSON values. Each end sends its stamp. The one with
+// the higher version then sends its document, and the other its stamp again.
+type Stamp struct {
+	Version uint64 `json:"version"`
+	Digest  string `json:"digest"`
+	// Refused says why the process did not take the document that it was sent.
+	Refused string `json:"refused,omitempty"`
+}
+
+// StampOf returns a topology's stamp.
+func StampOf(t *topology.Topology) Stamp { return Stamp{Version: t.Version, Digest: t.Digest()} }
+
 // LearnTopology takes note that a node has some version. If that differs from
 // the one in use, they swap documents in the background, and each keeps the newer.
 func (p *Process) LearnTopology(ctx context.Context, version uint64, address, name string) {
-	if t, _ := p.Topology.Current(); version == t.Version || !p.exchanging.CompareAndSwap(false, true) {
+	t, _ := p.Topology.Current()
+	if version == t.Version || !p.exchanging.CompareAndSwap(false, true) {
 		return
 	}
 	p.exchanges.Go(func() {
 		defer time.AfterFunc(exchangePause, func() { p.exchanging.Store(false) })
-		conn, err := p.Endpoint.Dial(ctx, address, name, link.Topology)
-		if err == nil {
-			defer link.CloseWith(ctx, conn)()
-			err = p.ExchangeTopology(ctx, conn, name)
-		}
-		if err != nil && ctx.Err() == nil {
+		if _, err := p.SwapTopology(ctx, t, address, name); err != nil && ctx.Err() == nil {
 			p.Log.Warn("keeping the topology in use", "peer", name, "err", err)
 		}
 	})
 }
 
-// ExchangeTopology is the link.Handler for link.Topology. Both ends run it.
+// SwapTopology offers a version to the named process, or adopts that process's if
+// it is newer. It returns what that process then holds, even with an error if the
+// process answered.
+func (p *Process) SwapTopology(ctx context.Context, offered *topology.Topology, address, name string) (Stamp, error) {
+	conn, err := p.Endpoint.Dial(ctx, address, name, link.Topology)
+	if err != nil {
+		return Stamp{}, err
+	}
+	defer link.CloseWith(ctx, conn)()
+	return p.exchange(conn, offered, name)
+}
+
+// ExchangeTopology is the link.Handler for link.Topology.
 func (p *Process) ExchangeTopology(_ context.Context, conn net.Conn, peer string) error {
-	if err := conn.SetDeadline(time.Now().Add(exchangeTimeout)); err != nil {
-		return err
-	}
 	ours, _ := p.Topology.Current()
-	sent := make(chan error, 1)
-	go func() { sent <- json.NewEncoder(conn).Encode(ours) }()
-	var theirs topology.Topology
-	err := json.NewDecoder(io.LimitReader(conn, maxTopologyBytes)).Decode(&theirs)
-	if err = errors.Join(err, <-sent); err != nil {
+	_, err := p.exchange(conn, ours, peer)
+	return err
+}
+
+func (p *Process) exchange(conn net.Conn, ours *topology.Topology, peer string) (theirs Stamp, err error) {
+	if err := conn.SetDeadline(time.Now().Add(exchangeTimeout)); err != nil {
+		return Stamp{}, err
+	}
+	out, in := json.NewEncoder(conn), json.NewDecoder(io.LimitReader(conn, maxTopologyBytes))
+	if err := errors.Join(out.Encode(StampOf(ours)), in.Decode(&theirs)); err != nil {
+		return Stamp{}, err
+	}
+	switch {
+	case theirs.Version > ours.Version:
+		return theirs, p.receive(in, out, peer)
+	case theirs.Version < ours.Version:
+		if err = out.Encode(ours); err == nil {
+			err = in.Decode(&theirs)
+		}
+		if theirs.Refused != "" {
+			err = fmt.Errorf("%s refused %s", peer, theirs.Refused)
+		}
+	}
+	return theirs, err
+}
+
+func (p *Process) receive(in *json.Decoder, out *json.Encoder, peer string) error {
+	var newer topology.Topology
+	if err := in.Decode(&newer); err != nil {
 		return err
 	}
-	switch err := p.Topology.Offer(&theirs); {
+	err := p.Topology.Offer(&newer)
+	held, _ := p.Topology.Current()
+	answer := StampOf(held)
+	switch {
 	case errors.Is(err, topology.ErrNotNewer):
+		err = nil
 	case err != nil:
-		return err
+		answer.Refused = err.Error()
 	default:
-		p.Log.Info("adopted a topology", "version", theirs.Version, "from", peer)
+		p.Log.Info("adopted a topology", "version", newer.Version, "from", peer)
 	}
-	return nil
+	return errors.Join(err, out.Encode(answer))
 }

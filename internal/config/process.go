@@ -1,4 +1,4 @@
-// Package config opens what every node and router starts from: a folder of
+// Package config opens what every process starts from: a folder of
 // configuration, which init writes, and a folder of data, which is its own.
 package config
 
@@ -18,7 +18,7 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// Paths are the flags that nodes and routers share.
+// Paths are the flags that all kinds of process share.
 type Paths struct {
 	// Config holds the process's credentials, which name it, and a topology.
 	Config string
@@ -39,7 +39,7 @@ type Process struct {
 	Endpoint *link.Endpoint
 	Log      *slog.Logger
 
-	// Zone is the process's zone, and Index its shard or its router number.
+	// Zone is the process's zone, and Index is as in topology.Process.
 	Zone  topology.Zone
 	Index int
 
@@ -49,12 +49,14 @@ type Process struct {
 }
 
 // Kind is the sort of process that credentials are for.
-type Kind string
+type Kind = topology.Kind
 
 // The kinds of process.
 const (
-	Node   Kind = "node"
-	Router Kind = "router"
+	Node    = topology.NodeKind
+	Router  = topology.RouterKind
+	Host    = topology.HostKind
+	Control = topology.ControlKind
 )
 
 // Open locks the data folder, loads the configuration, and starts to listen.
@@ -98,18 +100,10 @@ func Open(kind Kind, paths Paths, log *slog.Logger) (_ *Process, err error) {
 func (p *Process) locate(kind Kind) (string, error) {
 	t, _ := p.Topology.Current()
 	name := p.Identity.Name()
-	for i, router := range t.Routers {
-		if kind == Router && name == topology.RouterName(i) {
-			p.Index, p.Zone = i, router.Zone
-			return router.Address, nil
-		}
-	}
-	for i, shard := range t.Shards {
-		for zone, seat := range shard.Seats {
-			if kind == Node && name == t.NodeName(i, topology.Zone(zone)) {
-				p.Index, p.Zone = i, topology.Zone(zone)
-				return seat.Address, nil
-			}
+	for _, listed := range t.Processes() {
+		if listed.Kind == kind && listed.Name == name {
+			p.Index, p.Zone = listed.Index, listed.Zone
+			return listed.Address, nil
 		}
 	}
 	return "", fmt.Errorf("the credentials in %s are for %s, which is not a %s of the topology", p.Config, name, kind)

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"net"
 	"regexp"
 	"slices"
 )
@@ -35,12 +34,21 @@ type Topology struct {
 	Zones   [Zones]string `json:"zones"`
 	Shards  []Shard       `json:"shards"`
 	Routers []Router      `json:"routers"`
+
+	// The rest is for hosts and the control plane. A cluster can do without both.
+	Machines []Machine `json:"machines,omitempty"`
+	// Staged are images that every host keeps in its cache, besides the one it runs.
+	Staged   []string  `json:"staged,omitempty"`
+	Controls []Control `json:"controls,omitempty"`
+	Policy   Policy    `json:"policy,omitzero"`
 }
 
 // Shard owns the key hashes from Start up to the next shard's Start.
 type Shard struct {
 	Start uint64      `json:"start,string"`
 	Seats [Zones]Seat `json:"seats"`
+	// Move is zero unless a seat is moving.
+	Move Move `json:"move,omitzero"`
 }
 
 // Seat is a shard's place in one zone.
@@ -48,10 +56,20 @@ type Seat struct {
 	Address string `json:"address"`
 	// Incarnation starts at 1 and rises when the seat moves to another machine.
 	Incarnation uint32 `json:"incarnation"`
+	// Machine is empty for a node that no host runs.
+	Machine string `json:"machine,omitempty"`
 }
 
 // Router is where clients connect.
 type Router struct {
+	Zone    Zone   `json:"zone"`
+	Address string `json:"address"`
+	// Machine is empty for a router that no host runs.
+	Machine string `json:"machine,omitempty"`
+}
+
+// Control is where an instance of the control plane takes commands.
+type Control struct {
 	Zone    Zone   `json:"zone"`
 	Address string `json:"address"`
 }
@@ -114,38 +132,4 @@ func (t *Topology) Validate() error {
 		}
 	}
 	return t.validateProcesses()
-}
-
-func (t *Topology) validateProcesses() error {
-	owners := map[string]string{}
-	claim := func(name, address string) error {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-		if owner, taken := owners[address]; taken {
-			return fmt.Errorf("%s and %s share the address %s", owner, name, address)
-		}
-		owners[address] = name
-		return nil
-	}
-	for i, shard := range t.Shards {
-		for zone, seat := range shard.Seats {
-			name := t.NodeName(i, Zone(zone))
-			if seat.Incarnation == 0 {
-				return fmt.Errorf("%s: incarnation must be at least 1", name)
-			}
-			if err := claim(name, seat.Address); err != nil {
-				return err
-			}
-		}
-	}
-	for i, router := range t.Routers {
-		if router.Zone < 0 || router.Zone >= Zones {
-			return fmt.Errorf("%s: no zone %d", RouterName(i), router.Zone)
-		}
-		if err := claim(RouterName(i), router.Address); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"time"
+
+	"zoneproof/internal/router/admin"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+)
+
+// The operators' commands. Those that change the topology answer with its new version.
+const (
+	StatusCommand        = "status"         // answers with a Status
+	PauseCommand         = "pause"          // takes whether to pause or to resume
+	DrainCommand         = "drain"          // takes a Drain
+	AddMachineCommand    = "add-machine"    // takes a topology.Machine
+	RetireMachineCommand = "retire-machine" // takes its name
+)
+
+// Drain keeps primaries off a target, or with Undo lets them back.
+type Drain struct {
+	// Target is such as "zone:a" or "machine:10.0.1.1".
+	Target string `json:"target"`
+	Undo   bool   `json:"undo,omitempty"`
+}
+
+// Status is what an instance knows. It is never changed once shared.
+type Status struct {
+	Instance string `json:"instance"`
+	// Active says that this instance won the election. A standby only watches.
+	Active bool `json:"active"`
+	// Metadata is what is wrong with etcd, or empty.
+	Metadata string             `json:"metadata,omitempty"`
+	Topology *topology.Topology `json:"topology"`
+	// Cluster is nil until the first survey, and Surveyed is when the last began.
+	Cluster  *admin.Cluster `json:"cluster"`
+	Surveyed time.Time      `json:"surveyed"`
+	// Silent gives, for each machine that has fallen wholly silent, since when.
+	Silent map[string]time.Time `json:"silent,omitempty"`
+	// Holds say what the active instance would do and cannot, and why.
+	Holds []string `json:"holds,omitempty"`
+	// Failovers are the most recent, oldest first.
+	Failovers []Failover `json:"failovers"`
+}
+
+// Reason says why a shard failed over.
+type Reason string
+
+// The reasons. A job, such as an upgrade, gives its own.
+const (
+	// Unplanned is any failover that the control plane did not ask for, an
+	// operator's switchover included.
+	Unplanned Reason = "unplanned"
+	Drill     Reason = "drill"
+	Balance   Reason = "balance"
+	Draining  Reason = "drain"
+)
+
+// Failover is one change of a shard's epoch.
+type Failover struct {
+	At     time.Time `json:"at"`
+	Shard  int       `json:"shard"`
+	From   string    `json:"from"`
+	To     string    `json:"to"`
+	Epoch  wal.Epoch `json:"epoch"`
+	Reason Reason    `json:"reason"`
+	// Stall is how long the control plane saw no primary admit transactions. It
+	// leaves out the time that it took to notice a primary that fell silent.
+	Stall time.Duration `json:"stall_ns"`
+}
