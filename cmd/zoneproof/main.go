@@ -45,7 +45,7 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
 	})
-	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), devCommand(), onsaleCommand())
+	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), changesCommand(), devCommand(), onsaleCommand())
 	return root
 }
 

@@ -61,12 +61,12 @@ func (r Remote) call(ctx context.Context, sql string) (string, error) {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
-		return "", withHint(err)
+		return "", WithHint(err)
 	}
 	defer func() { _ = conn.Close(ctx) }() // the answer is in hand by then
 	results, err := conn.Exec(ctx, sql).ReadAll()
 	if err != nil {
-		return "", withHint(err)
+		return "", WithHint(err)
 	}
 	if len(results) != 1 || len(results[0].Rows) != 1 || len(results[0].Rows[0]) != 1 {
 		return "", errors.New("the server's answer is not a router's: check --url")
@@ -74,7 +74,8 @@ func (r Remote) call(ctx context.Context, sql string) (string, error) {
 	return string(results[0].Rows[0][0]), nil
 }
 
-func withHint(err error) error {
+// WithHint adds the hint of a router's error to its text.
+func WithHint(err error) error {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Hint != "" {
 		return fmt.Errorf("%w\n%s", err, refusal.Hint)
 	}

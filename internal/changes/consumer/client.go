@@ -1,0 +1,150 @@
+package consumer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/admin"
+	"zoneproof/internal/router/feed"
+)
+
+const (
+	// A router answers within feed.Wait, so one that takes minPatience is taken
+	// for lost. Patience grows for a slow network or a large row.
+	minPatience = 4 * feed.Wait
+	maxPatience = 2 * time.Minute
+	// Leaving a router costs a snapshot all its progress.
+	snapshotPatience = 10 * time.Second
+	// The pause once every router has failed starts at firstPause, and doubles.
+	firstPause, maxPause = 25 * time.Millisecond, 400 * time.Millisecond
+)
+
+// client is a connection to whichever router works.
+type client struct {
+	*Routers
+	// log hides that of the routers, to name a shard.
+	log  *slog.Logger
+	conn *pgconn.PgConn
+	turn int
+	// failures counts those since the last answer.
+	failures int
+	patience time.Duration
+}
+
+func (r *Routers) newClient() *client { return &client{Routers: r, log: r.log, patience: minPatience} }
+
+func (c *client) connect(ctx context.Context) (streams feed.Streams, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	if c.conn, err = pgconn.ConnectConfig(ctx, c.configs[c.turn]); err != nil {
+		return streams, err
+	}
+	row, err := c.query(ctx, "SELECT zoneproof.streams()")
+	switch {
+	case strings.HasPrefix(Code(err), "42"), Code(err) == "3F000": // no such function or schema
+		return streams, fmt.Errorf("%w: %w", ErrNotRouter, err)
+	case err != nil:
+		return streams, err
+	case len(row) != 1 || json.Unmarshal(row[0], &streams) != nil:
+		return streams, ErrNotRouter
+	case c.Cluster != "" && streams.Cluster != c.Cluster:
+		return streams, fmt.Errorf("%w: the URLs lead to two clusters, %s and %s", errMixed, c.Cluster, streams.Cluster)
+	}
+	return streams, nil
+}
+
+var errMixed = errors.New("check --url")
+
+func (c *client) fetch(ctx context.Context, shard int, after string) (lines []byte, next string, err error) {
+	if c.conn == nil {
+		if _, err := c.connect(ctx); err != nil {
+			return nil, "", err
+		}
+	}
+	patience, start := c.patience, time.Now()
+	if inSnapshot(after) {
+		patience = max(patience, snapshotPatience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	row, err := c.query(ctx, "SELECT * FROM zoneproof.changes($1, $2)", []byte(strconv.Itoa(shard)), []byte(after))
+	if err != nil {
+		return nil, "", err
+	}
+	if len(row) != 2 {
+		return nil, "", ErrNotRouter
+	}
+	if next = string(row[0]); next != after {
+		c.patience = min(max(minPatience, 4*time.Since(start)), maxPatience)
+	}
+	c.failures = 0
+	return row[1], next, nil
+}
+
+// query returns the one row of a result, or nil.
+func (c *client) query(ctx context.Context, sql string, args ...[]byte) ([][]byte, error) {
+	result := c.conn.ExecParams(ctx, sql, args, nil, nil, nil).Read()
+	if result.Err != nil || len(result.Rows) != 1 {
+		return nil, result.Err
+	}
+	return result.Rows[0], nil
+}
+
+// moveOn turns to the next router after an error, or returns why that is no use.
+func (c *client) moveOn(ctx context.Context, err error) error {
+	c.hangUp()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if final(err) {
+		return admin.WithHint(err)
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		c.patience = min(2*c.patience, maxPatience)
+	}
+	// A long outage is reported once for each router, and then ever more rarely.
+	if c.failures++; c.failures <= len(c.configs) || c.failures&(c.failures-1) == 0 {
+		config := c.configs[c.turn]
+		c.log.Warn("no answer from a router; trying again", "host", config.Host, "port", config.Port, "err", err)
+	}
+	c.turn = (c.turn + 1) % len(c.configs)
+	if rounds := c.failures / len(c.configs); c.failures%len(c.configs) == 0 {
+		select {
+		case <-time.After(min(firstPause<<min(rounds-1, 8), maxPause)):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *client) hangUp() {
+	if c.conn != nil {
+		_ = c.conn.Conn().Close() // a goodbye could wait on a lost router
+		c.conn = nil
+	}
+}
+
+// Code returns an error's SQLSTATE, if it has one.
+func Code(err error) string {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return refusal.Code
+	}
+	return ""
+}
+
+// final reports whether every router would give the error again.
+func final(err error) bool {
+	switch Code(err) {
+	case "", feed.CodeRetry, "53300", "57014", "57P03":
+		return errors.Is(err, ErrNotRouter) || errors.Is(err, errMixed)
+	}
+	return true
+}

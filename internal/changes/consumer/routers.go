@@ -1,0 +1,105 @@
+// Package consumer reads the change stream through routers, with nothing but
+// their SQL functions. It is the command zoneproof changes.
+package consumer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/router/feed"
+)
+
+// startLimit is how long no router may answer before the URLs count as wrong.
+const startLimit = 5 * time.Second
+
+// ErrNotRouter says that a URL leads to some other server.
+var ErrNotRouter = errors.New("the server is not a zoneproof router: check --url")
+
+// Routers are the ways into one cluster, the preferred first.
+type Routers struct {
+	feed.Streams
+	configs []*pgconn.Config
+	log     *slog.Logger
+}
+
+// Find asks the first router that answers which cluster it serves.
+func Find(ctx context.Context, urls []string, log *slog.Logger) (*Routers, error) {
+	r := &Routers{log: log}
+	for _, url := range urls {
+		config, err := pgconn.ParseConfig(url)
+		if err != nil {
+			return nil, fmt.Errorf("--url: %w", err)
+		}
+		r.configs = append(r.configs, config)
+	}
+	if len(urls) == 0 {
+		return nil, errors.New("no router to ask: give --url")
+	}
+	c := r.newClient()
+	defer c.hangUp()
+	for start := time.Now(); ; {
+		streams, err := c.connect(ctx)
+		if err == nil {
+			r.Streams = streams
+			return r, nil
+		}
+		if c.failures >= len(urls)-1 && time.Since(start) > startLimit && !final(err) {
+			return nil, fmt.Errorf("no router answers; check --url, and that the cluster is up: %w", err)
+		}
+		if err := c.moveOn(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// Rotated returns the same routers, with another one first.
+func (r *Routers) Rotated(by int) *Routers {
+	rotated, first := *r, by%len(r.configs)
+	rotated.configs = append(r.configs[first:len(r.configs):len(r.configs)], r.configs[:first]...)
+	return &rotated
+}
+
+// Deliver takes whole lines, or none, and the position to resume after once they
+// are handled. Inside a snapshot that is feed.Snapshot.
+type Deliver func(lines []byte, resume string) error
+
+// Follow delivers what follows a position, through any failure that another
+// router or a later try can mend. An interrupted snapshot starts again.
+func (r *Routers) Follow(ctx context.Context, shard int, after string, deliver Deliver) error {
+	c := r.newClient()
+	defer c.hangUp()
+	c.log = r.log.With("shard", shard)
+	for resume := after; ; {
+		lines, next, err := c.fetch(ctx, shard, after)
+		if err != nil {
+			if resume != after {
+				c.log.Warn("the snapshot starts again", "err", err)
+				after = resume
+				if Code(err) == feed.CodeSnapshotLost {
+					continue
+				}
+			}
+			if err := c.moveOn(ctx, err); err != nil {
+				return err
+			}
+			continue
+		}
+		if after = next; !inSnapshot(next) {
+			resume = next
+		}
+		if err := deliver(lines, resume); err != nil {
+			return err
+		}
+	}
+}
+
+func inSnapshot(after string) bool {
+	position, err := changes.ParsePosition(after)
+	return err == nil && position.InSnapshot()
+}
