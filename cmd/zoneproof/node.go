@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/config"
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/node"
 )
 
@@ -39,6 +40,7 @@ func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) e
 		if err != nil {
 			return err
 		}
+		go cpu.FitThreads(cmd.Context())
 		return errors.Join(run(process), process.Close())
 	}
 	return cmd

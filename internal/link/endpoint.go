@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"zoneproof/internal/creds"
+	"zoneproof/internal/socket"
 )
 
 // Purpose says what a connection carries, and in which version of its format.
@@ -72,7 +73,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, name string, purpose Purpo
 	}
 	config := e.tls.Clone()
 	config.ServerName, config.NextProtos = creds.ServerName(name), []string{string(purpose)}
-	conn := abrupt{tls.Client(raw, config)}
+	conn := abrupt{tls.Client(socket.Wrap(raw), config)}
 	if err := conn.handshake(ctx); err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", name, err)
 	}
@@ -90,7 +91,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handlers ma
 		config.NextProtos = append(config.NextProtos, string(purpose))
 	}
 	Accept(ctx, listener, log, func(raw net.Conn) {
-		conn := abrupt{tls.Server(raw, config)}
+		conn := abrupt{tls.Server(socket.Wrap(raw), config)}
 		if err := conn.handshake(ctx); err != nil {
 			log.Debug("handshake failed", "from", raw.RemoteAddr(), "err", err)
 			return

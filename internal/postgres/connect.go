@@ -8,6 +8,8 @@ import (
 	"net"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/socket"
 )
 
 // These ports only name sockets in runDir.
@@ -27,7 +29,11 @@ func (w *Workspace) conninfo(port int) string {
 
 // Dial opens a raw connection to this PostgreSQL.
 func (i *Instance) Dial(ctx context.Context) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "unix", i.ws.ShortPath(socketName(serverPort)))
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", i.ws.ShortPath(socketName(serverPort)))
+	if err != nil {
+		return nil, err
+	}
+	return socket.Wrap(conn), nil
 }
 
 // Connect opens a session in Database, with params as start-up parameters.

@@ -14,6 +14,18 @@ import (
 // Measure returns a Round's Reach and Barrier, once that much is flushed here.
 type Measure func() (reach wal.LSN, barrier bool, err error)
 
+// Pace is the time to leave after a round.
+type Pace struct {
+	// Throttle holds writers back, for replicas that lag.
+	Throttle time.Duration
+	// Gather lets more waiters share the next round. It is skipped for a lone
+	// client, and cut short once fullRound are waiting.
+	Gather time.Duration
+}
+
+// fullRound is enough waiters to make a round's cost a small part of each one's.
+const fullRound = 48
+
 type waiter struct {
 	round   uint64
 	release func(wal.LSN, error)
@@ -22,7 +34,8 @@ type waiter struct {
 // Gate belongs to one epoch and one run of PostgreSQL.
 type Gate struct {
 	probe func(round uint64)
-	pause func() time.Duration
+	pace  func() Pace
+	full  chan struct{}
 	wake  chan struct{}
 
 	// releasing is held while waiters are called, which keeps them in order.
@@ -33,16 +46,17 @@ type Gate struct {
 	ledger    Ledger
 	waiters   []waiter
 	begun     uint64 // rounds
+	gathered  int    // waiters for the next round
+	crowded   bool   // two have waited at once since the last round began
 	measuring bool
 	expired   uint64 // waiters of rounds up to this one have waited too long
 	ended     bool
 }
 
 // New makes a gate, through which nothing passes until Run. Probe asks the
-// replicas to confirm the epoch, and must not block. Pause gives the time to
-// leave between rounds.
-func New(probe func(round uint64), pause func() time.Duration) *Gate {
-	return &Gate{probe: probe, pause: pause, wake: make(chan struct{}, 1)}
+// replicas to confirm the epoch, and must not block.
+func New(probe func(round uint64), pace func() Pace) *Gate {
+	return &Gate{probe: probe, pace: pace, wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 }
 
 // Pass implements duty.Primary.
@@ -53,31 +67,31 @@ func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
 		release(0, duty.ErrEnded)
 		return
 	}
-	round := g.begun + 1
-	first := len(g.waiters) == 0 || g.waiters[len(g.waiters)-1].round != round
-	g.waiters = append(g.waiters, waiter{round: round, release: release})
-	g.mu.Unlock()
-	if first {
-		g.wake <- struct{}{} // never blocks: Run takes each round's signal before it begins that round
+	g.crowded = g.crowded || len(g.waiters) > 0
+	g.waiters = append(g.waiters, waiter{round: g.begun + 1, release: release})
+	// Neither blocks, since Run empties both before it begins the next round.
+	switch g.gathered++; g.gathered {
+	case 1:
+		g.wake <- struct{}{}
+	case fullRound:
+		g.full <- struct{}{}
 	}
+	g.mu.Unlock()
 }
 
 // Run makes rounds while there are waiters. When ctx ends or PostgreSQL fails,
 // it fails every waiter, and all that come later.
 func (g *Gate) Run(ctx context.Context, measure Measure) error {
 	defer g.update(func() { g.ended = true })
+	gathering := time.NewTimer(0)
+	defer gathering.Stop()
 	for {
 		select {
 		case <-g.wake:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		g.mu.Lock()
-		g.begun++
-		round := Round{Number: g.begun}
-		g.measuring = true
-		g.mu.Unlock()
-
+		round, crowded := g.begin()
 		var err error
 		if round.Reach, round.Barrier, err = measure(); err != nil {
 			return err
@@ -89,8 +103,29 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			g.measuring = false
 			g.ledger.Add(round)
 		})
-		time.Sleep(g.pause())
+		pace := g.pace()
+		time.Sleep(pace.Throttle)
+		if crowded && pace.Gather > 0 {
+			gathering.Reset(pace.Gather)
+			select {
+			case <-gathering.C:
+			case <-g.full:
+			}
+		}
 	}
+}
+
+func (g *Gate) begin() (_ Round, crowded bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	select {
+	case <-g.full:
+	default:
+	}
+	crowded = g.crowded
+	g.begun++
+	g.gathered, g.crowded, g.measuring = 0, false, true
+	return Round{Number: g.begun}, crowded
 }
 
 // Acknowledge takes a replica's ack, and releases the waiters that it covers.

@@ -54,7 +54,7 @@ func TestWaiterNeedsARoundThatBeganAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithCancel(t.Context())
 		reaches := make(chan wal.LSN)
-		g := gate.New(func(uint64) {}, func() time.Duration { return 0 })
+		g := gate.New(func(uint64) {}, func() gate.Pace { return gate.Pace{} })
 		go func() { _ = g.Run(ctx, func() (wal.LSN, bool, error) { return <-reaches, true, nil }) }()
 		verdicts := make(chan verdict, 8)
 		wait := func(name string) {

@@ -3,6 +3,8 @@
 package gate
 
 import (
+	"slices"
+
 	"zoneproof/internal/election"
 	"zoneproof/internal/wal"
 )
@@ -51,8 +53,7 @@ func (l *Ledger) Acknowledge(from election.Seat, ack Ack) {
 // settle passes the last round that one replica vouches for, and with it all
 // earlier ones, which it covers in both respects.
 func (l *Ledger) settle() {
-	for i := len(l.open) - 1; i >= 0; i-- {
-		round := l.open[i]
+	for i, round := range slices.Backward(l.open) {
 		for _, ack := range l.acks {
 			if ack.Flushed >= round.Reach && (round.Barrier || ack.Probe >= round.Number) {
 				l.passed, l.durable, l.open = round.Number, max(l.durable, round.Reach), l.open[i+1:]

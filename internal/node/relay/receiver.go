@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/socket"
 	"zoneproof/internal/wal"
 )
 
@@ -52,7 +53,7 @@ func (r *Receiver) Run(ctx context.Context, primary net.Conn, walreceiver *net.U
 	defer link.CloseWith(ctx, primary)()
 	defer func() { _ = walreceiver.Close() }()
 	r.remote = newPipe(primary)
-	local := newPipe(walreceiver)
+	local := newPipe(socket.Wrap(walreceiver))
 	group.Go(func() error {
 		<-ctx.Done()
 		return errors.Join(walreceiver.CloseWrite(), walreceiver.SetDeadline(time.Now().Add(exitPatience)))

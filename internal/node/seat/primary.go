@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/postgres"
@@ -19,6 +20,7 @@ const (
 	// maxThrottle slows writers without stopping them, so that a replica whose
 	// replay is stuck still acknowledges.
 	maxThrottle = 100 * time.Millisecond
+	maxGather   = 8 * time.Millisecond
 
 	// In ticks: how long the gate may pass nothing before new work is refused,
 	// and before its waiters fail (rule 13); how long PostgreSQL may take over one
@@ -44,6 +46,7 @@ type primary struct {
 
 	feeds    [election.Seats]atomic.Pointer[feed]
 	throttle atomic.Int64
+	machine  cpu.Meter
 	handover sync.Mutex
 
 	// Guarded by Seat.mu.
@@ -54,7 +57,7 @@ type primary struct {
 
 func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server) *primary {
 	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server}
-	p.gate = gate.New(p.probe, func() time.Duration { return time.Duration(p.throttle.Load()) })
+	p.gate = gate.New(p.probe, p.pace)
 	return p
 }
 
@@ -65,6 +68,12 @@ func (p *primary) Durable() wal.LSN                  { return p.gate.Progress().
 
 func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string, yield func(wal.Message)) error {
 	return p.wal.Messages(ctx, p.epoch, from, to, prefix, yield)
+}
+
+// pace trades latency for CPU only on a machine that is short of it. A round
+// costs three flushes and a dozen wake-ups, however few waiters share it.
+func (p *primary) pace() gate.Pace {
+	return gate.Pace{Throttle: time.Duration(p.throttle.Load()), Gather: p.machine.Scale(maxGather)}
 }
 
 func (p *primary) probe(round uint64) {

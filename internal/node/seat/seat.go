@@ -28,7 +28,6 @@ type Seat struct {
 	log      *slog.Logger
 	self     election.Seat
 	names    [election.Seats]string
-	failed   chan error // stops the node
 
 	published  atomic.Pointer[publication]
 	saveWanted chan struct{}
@@ -44,7 +43,7 @@ type Seat struct {
 	mu         sync.Mutex
 	machine    *election.Machine
 	output     election.Output
-	mark       *markFile
+	mark       *markPage
 	cancelTask context.CancelFunc
 	heartbeats heartbeats
 	accepting  context.Context // Duty.Postgres
@@ -58,7 +57,6 @@ func Open(process *config.Process, instance *postgres.Instance, runDir string) (
 	s := &Seat{
 		process: process, postgres: instance, log: process.Log, self: election.Seat(process.Zone),
 		saveWanted: make(chan struct{}, 1), taskWanted: make(chan struct{}, 1), cancelTask: func() {},
-		failed: make(chan error, 1),
 	}
 	for zone := range s.names {
 		s.names[zone] = t.NodeName(process.Index, topology.Zone(zone))
@@ -77,7 +75,7 @@ func Open(process *config.Process, instance *postgres.Instance, runDir string) (
 	}
 	s.machine = election.New(election.Config{
 		Self: s.self, Order: election.Order(process.Index), Run: rand.Uint64() | 1,
-		Incarnations: s.incarnations(t), State: state, Mark: s.mark.mark, Chartered: chartered,
+		Incarnations: s.incarnations(t), State: state, Mark: s.mark.get(), Chartered: chartered,
 	})
 	s.output.State = state
 	s.published.Store(&publication{changed: make(chan struct{})})
@@ -94,7 +92,6 @@ func (s *Seat) incarnations(t *topology.Topology) (incarnations [election.Seats]
 
 // Run keeps the seat until ctx ends, and then stops PostgreSQL.
 func (s *Seat) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
 	s.step(func(*election.Machine) {})
 
 	var loops sync.WaitGroup
@@ -103,13 +100,12 @@ func (s *Seat) Run(ctx context.Context) error {
 	for _, peer := range s.self.Peers() {
 		loops.Go(func() { s.listenTo(ctx, peer) })
 	}
-	err := s.tick(ctx)
-	cancel()
+	s.tick(ctx)
 	loops.Wait()
-	return errors.Join(err, s.mark.Close())
+	return nil
 }
 
-func (s *Seat) tick(ctx context.Context) error {
+func (s *Seat) tick(ctx context.Context) {
 	ticker := time.NewTicker(election.TickInterval)
 	defer ticker.Stop()
 	_, reassigned := s.process.Topology.Current()
@@ -127,29 +123,21 @@ func (s *Seat) tick(ctx context.Context) error {
 			var t *topology.Topology
 			t, reassigned = s.process.Topology.Current()
 			s.step(func(m *election.Machine) { m.Assign(s.incarnations(t)) })
-		case err := <-s.failed:
-			return err
 		case <-ctx.Done():
-			return nil
+			return
 		}
 	}
 }
 
 // step gives the machine an input under mu, and brings about its output in the
-// order that it requires. It reports false if the mark could not be raised.
-func (s *Seat) step(input func(*election.Machine)) bool {
+// order that it requires.
+func (s *Seat) step(input func(*election.Machine)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	input(s.machine)
 	output := s.machine.Output()
 	if output.Proven {
-		if err := s.mark.raise(output.Mark); err != nil {
-			select {
-			case s.failed <- err:
-			default:
-			}
-			return false
-		}
+		s.mark.raise(output.Mark)
 	}
 	if output.State != s.output.State {
 		signal(s.saveWanted)
@@ -166,13 +154,12 @@ func (s *Seat) step(input func(*election.Machine)) bool {
 		s.sendHeartbeat()
 		s.publish()
 	}
-	return true
 }
 
 // flushed reports a task's progress, and says whether it may tell a peer of it.
 func (s *Seat) flushed(task election.Task, end wal.LSN) (may bool) {
-	marked := s.step(func(m *election.Machine) { may = m.Flushed(task, end) })
-	return may && marked
+	s.step(func(m *election.Machine) { may = m.Flushed(task, end) })
+	return may
 }
 
 // change alters, under mu, what the seat may do, and tells everyone at once.

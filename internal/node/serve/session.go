@@ -81,15 +81,12 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 		catalog: catalog, distrusted: s.roles.use(st.open.Role),
 	}
 	spec := backend.Spec{Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Settings: st.settingsID}
-	if !fresh {
-		st.backend = s.pool.Take(spec)
+	if fresh {
+		st.backend, err = s.pool.Open(spec)
+	} else {
+		st.backend, err = s.pool.Take(spec)
 	}
-	if st.backend == nil {
-		if st.backend, err = s.pool.Open(spec); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // returnBackend rolls back what is open. When it returns, the transaction can

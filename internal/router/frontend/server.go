@@ -20,6 +20,7 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
 	"zoneproof/internal/link"
+	"zoneproof/internal/socket"
 )
 
 const (
@@ -93,7 +94,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 		s.closing.Lock()
 		stop()
 	})
-	link.Accept(accepting, listener, s.Log, func(conn net.Conn) { s.serve(ctx, conn) })
+	link.Accept(accepting, listener, s.Log, func(conn net.Conn) { s.serve(ctx, socket.Wrap(conn)) })
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {

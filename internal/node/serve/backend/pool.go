@@ -29,25 +29,46 @@ type Spec struct {
 	Settings uint64
 }
 
-// Pool keeps idle backends of all roles. It never makes a caller wait for
-// another, so callers must keep to its limit themselves.
+// maxOpening bounds the backends that are being started. A new one costs as much
+// as a hundred requests, so a burst is served sooner by those already running.
+const maxOpening = 2
+
+// Pool keeps idle backends of all roles. It opens one for a caller that finds
+// none, so callers must keep to its limit themselves.
 type Pool struct {
 	connect Connect
 	limit   int
 
-	mu     sync.Mutex
-	idle   []*Conn // the longest idle first
-	lent   int
-	closed atomic.Bool
+	mu      sync.Mutex
+	idle    []*Conn // the longest idle first
+	lent    int
+	opening int
+	freed   sync.Cond // a backend has come back, or has finished opening
+	closed  atomic.Bool
 }
 
 // NewPool makes a pool that closes idle backends to stay within limit.
-func NewPool(connect Connect, limit int) *Pool { return &Pool{connect: connect, limit: limit} }
+func NewPool(connect Connect, limit int) *Pool {
+	p := &Pool{connect: connect, limit: limit}
+	p.freed.L = &p.mu
+	return p
+}
 
-// Take lends an idle backend, or returns nil.
-func (p *Pool) Take(spec Spec) *Conn {
+// Take lends an idle backend, or a new one.
+func (p *Pool) Take(spec Spec) (*Conn, error) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
+	c := p.takeIdle(spec)
+	for ; c == nil && p.opening >= maxOpening; c = p.takeIdle(spec) {
+		p.freed.Wait()
+	}
+	if c != nil {
+		p.mu.Unlock()
+		return c, nil
+	}
+	return p.openAndUnlock(spec)
+}
+
+func (p *Pool) takeIdle(spec Spec) *Conn {
 	best := -1
 	for i, c := range slices.Backward(p.idle) {
 		if c.spec.Role != spec.Role || c.outdated(spec) {
@@ -75,8 +96,19 @@ func (c *Conn) outdated(spec Spec) bool {
 // Open lends a new backend.
 func (p *Pool) Open(spec Spec) (*Conn, error) {
 	p.mu.Lock()
+	return p.openAndUnlock(spec)
+}
+
+func (p *Pool) openAndUnlock(spec Spec) (*Conn, error) {
 	p.lent++
+	p.opening++
 	p.mu.Unlock()
+	defer func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.opening--
+		p.freed.Broadcast()
+	}()
 	p.closeIdle(func(c *Conn, left int) bool { return c.outdated(spec) || p.lent+left > p.limit })
 	var c *Conn
 	session, err := p.connect(spec.Postgres, spec.Role, pinned)
@@ -119,6 +151,7 @@ func (p *Pool) takeBack(c *Conn) {
 	defer p.mu.Unlock()
 	if p.lent--; c != nil {
 		p.idle = append(p.idle, c)
+		p.freed.Signal()
 	}
 }
 

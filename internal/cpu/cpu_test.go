@@ -1,0 +1,29 @@
+package cpu
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
+	fit := threadFit{most: 4, threads: 1}
+	require.Equal(t, 1, fit.next(0.5))
+	require.Equal(t, 2, fit.next(0.9))
+	require.Equal(t, 4, fit.next(3.9))
+	for range calmSamples - 1 {
+		require.Equal(t, 4, fit.next(0))
+	}
+	require.Equal(t, 1, fit.next(0))
+}
+
+func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
+	for busy, want := range map[float64]time.Duration{0: 0, 0.5: 0, 0.9: time.Second, 1: time.Second} {
+		meter := Meter{busy: busy, sampled: time.Now().Add(time.Hour)}
+		require.Equal(t, want, meter.Scale(time.Second))
+	}
+	idle, total := sample()
+	require.Positive(t, idle)
+	require.Greater(t, total, idle)
+}

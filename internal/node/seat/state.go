@@ -1,0 +1,53 @@
+package seat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"zoneproof/internal/disk"
+	"zoneproof/internal/election"
+)
+
+const (
+	stateFile   = "seat.json"
+	stateFormat = 1
+	saveBackoff = 250 * time.Millisecond
+)
+
+type storedState struct {
+	Format int `json:"format"`
+	election.State
+}
+
+func readState(dataDir string) (election.State, error) {
+	var stored storedState
+	err := disk.ReadJSON(filepath.Join(dataDir, stateFile), stateFormat, &stored)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return stored.State, fmt.Errorf("%w; without that file the node rejoins as one that has lost data", err)
+	}
+	return stored.State, nil
+}
+
+func (s *Seat) saveStates(ctx context.Context) {
+	for {
+		select {
+		case <-s.saveWanted:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		state := s.output.State
+		s.mu.Unlock()
+		if err := disk.WriteJSON(filepath.Join(s.process.Data, stateFile), storedState{Format: stateFormat, State: state}); err != nil {
+			s.log.Error("the seat cannot vote until its state is saved", "err", err)
+			sleep(ctx, saveBackoff)
+			signal(s.saveWanted)
+			continue
+		}
+		s.step(func(m *election.Machine) { m.Saved(state) })
+	}
+}
