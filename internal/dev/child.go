@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -54,7 +53,6 @@ func (s *Supervisor) spawnOne(c *child) error {
 	}
 	cmd := exec.Command(s.binary, s.arguments(c.member)...)
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = environment(either(c.Kind == config.Node, s.layout.Shards, s.layout.Routers))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	wait, err := s.launch(c, cmd)
 	if err := errors.Join(err, log.Close()); err != nil {
@@ -78,15 +76,6 @@ func (s *Supervisor) arguments(m member) []string {
 		}
 	}
 	return args
-}
-
-// environment gives one of several like processes its share of the machine.
-// Hundreds of Go runtimes that each believe they own every core spend much of
-// them looking for work. A GOMAXPROCS of the user's comes later, and so wins.
-func environment(sharers int) []string {
-	const fewest, most = 2, 8
-	threads := min(max(runtime.GOMAXPROCS(0)/sharers, fewest), most)
-	return append([]string{fmt.Sprintf("GOMAXPROCS=%d", threads)}, os.Environ()...)
 }
 
 func (s *Supervisor) noteExit(c *child, id proctree.ID, how string) {

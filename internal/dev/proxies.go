@@ -58,7 +58,7 @@ func (s *Supervisor) startProxy(part network.Plan, parts int) (network.Proxy, er
 		return network.Start(part, s.log)
 	}
 	cmd := exec.Command(s.binary, "dev", "proxy")
-	cmd.Env, cmd.Stderr = environment(parts), os.Stderr
+	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // it ends with its input, not with a terminal's signal
 	return network.Spawn(cmd, part)
 }
