@@ -57,7 +57,7 @@ func (t *task) end(result election.Result) {
 	t.closeFeeds()
 	t.stopServing()
 	if t.replica != nil && t.pg != nil {
-		t.disk.log = t.pg.end // the walreceiver flushes as it exits
+		t.disk.log, t.pg.replayed = t.pg.end, t.pg.end // the walreceiver flushes as it exits
 	}
 	t.task, t.primary, t.replica = nil, nil, nil
 	t.machine.Ended(t.Task, result)
