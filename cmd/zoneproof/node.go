@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/changes/logfile"
 	"zoneproof/internal/config"
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/node"
@@ -21,6 +22,8 @@ func nodeCommand() *cobra.Command {
 	}
 	var options node.Options
 	cmd.Flags().StringVar(&options.RunDir, "run", "/run/zoneproof", "`folder` in memory for the high-water mark: it must outlive the process, and not the boot")
+	cmd.Flags().DurationVar(&options.Changes.Age, "changes-retention", logfile.DefaultLimits.Age, "how long the change log keeps a change")
+	cmd.Flags().Int64Var(&options.Changes.Bytes, "changes-max-bytes", logfile.DefaultLimits.Bytes, "size past which the change log drops its oldest changes")
 	settingsFlag(cmd, &options.Settings)
 	return asProcess(cmd, config.Node, func(p *config.Process) error { return node.Run(cmd.Context(), p, options) })
 }

@@ -40,7 +40,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Tip is how far a log has come, and all that a decoder needs to go on from there.
 type Tip struct {
 	Through Position
-	// Definitions is the number of the last table definition at or before Through.
+	// Definitions numbers the last table definition in a transaction that is
+	// wholly at or before Through.
 	Definitions uint64
 }
 
@@ -54,11 +55,11 @@ func NewBlock(kind Kind, tip Tip, body []byte) Block {
 
 // Seal fills in the header, for which b has left room before its body.
 func (b Block) Seal(kind Kind, tip Tip) Block {
-	header := append(b[:4], blockFormat, byte(kind))
-	header = binary.BigEndian.AppendUint32(header, uint32(len(b)-HeaderBytes))
-	header = binary.BigEndian.AppendUint64(header, uint64(tip.Through.Commit))
-	header = binary.BigEndian.AppendUint32(header, tip.Through.Ordinal)
-	binary.BigEndian.PutUint64(b[len(header):], tip.Definitions)
+	b[4], b[5] = blockFormat, byte(kind)
+	binary.BigEndian.PutUint32(b[6:], uint32(len(b)-HeaderBytes))
+	binary.BigEndian.PutUint64(b[10:], uint64(tip.Through.Commit))
+	binary.BigEndian.PutUint32(b[18:], tip.Through.Ordinal)
+	binary.BigEndian.PutUint64(b[22:], tip.Definitions)
 	binary.BigEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
 	return b
 }
@@ -99,7 +100,7 @@ func ReadBlock(r io.Reader, reuse Block) (Block, error) {
 		more := min(size-have, max(step, have))
 		b = slices.Grow(b, more)[:have+more]
 		if _, err := io.ReadFull(r, b[have:]); err != nil {
-			return nil, fmt.Errorf("a block of changes is cut short: %v", err) //nolint:errorlint // not a clean EOF
+			return nil, fmt.Errorf("a block of changes is cut short: %w", err)
 		}
 	}
 	if binary.BigEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
@@ -107,3 +108,6 @@ func ReadBlock(r io.Reader, reuse Block) (Block, error) {
 	}
 	return b, nil
 }
+
+// Oversized says that ReadBlock would refuse the block.
+func (b Block) Oversized() bool { return len(b)-HeaderBytes > maxBodyBytes }

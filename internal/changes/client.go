@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"strings"
 	"time"
 
 	"zoneproof/internal/link"
@@ -52,29 +54,34 @@ func Stream(ctx context.Context, conn net.Conn, request Request, deliver func(Ba
 	if err := json.NewEncoder(conn).Encode(request); err != nil {
 		return fmt.Errorf("ask for changes: %w", err)
 	}
-	reader := bufio.NewReaderSize(impatient{conn}, 64<<10)
+	err := ReadBlocks(bufio.NewReaderSize(Impatient{conn}, 64<<10), func(b Block) error { return deliver(b.Batch()) })
+	if errors.Is(err, net.ErrClosed) && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+// ReadBlocks yields a node's blocks until an error, which may be its refusal.
+func ReadBlocks(r io.Reader, yield func(Block) error) error {
 	var block Block
 	for {
 		var err error
-		if block, err = ReadBlock(reader, block); err != nil {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
+		if block, err = ReadBlock(r, block); err != nil {
 			return fmt.Errorf("read changes: %w", err)
 		}
-		if err = block.Err(); err == nil {
-			err = deliver(block.Batch())
+		if refusal := refusals[block.Kind()]; refusal != nil {
+			return fmt.Errorf("%w: %s", refusal, block.Body())
 		}
-		if err != nil {
+		if err := yield(block); err != nil {
 			return err
 		}
 	}
 }
 
-// impatient fails a read that gets nothing for too long.
-type impatient struct{ net.Conn }
+// Impatient fails a read when the node has missed several heartbeats.
+type Impatient struct{ net.Conn }
 
-func (c impatient) Read(p []byte) (int, error) {
+func (c Impatient) Read(p []byte) (int, error) {
 	if err := c.SetReadDeadline(time.Now().Add(silence)); err != nil {
 		return 0, err
 	}
@@ -83,10 +90,13 @@ func (c impatient) Read(p []byte) (int, error) {
 
 var refusals = map[Kind]error{KindGone: ErrGone, KindElsewhere: ErrElsewhere, KindRefused: ErrRefused}
 
-// Err is the refusal that a block holds, if any.
-func (b Block) Err() error {
-	if err := refusals[b.Kind()]; err != nil {
-		return fmt.Errorf("%w: %s", err, b.Body())
+// Refusal is the block that ends a stream for a reason. Any reason but ErrGone and
+// ErrRefused arrives as ErrElsewhere.
+func Refusal(reason error) Block {
+	for kind, refusal := range refusals {
+		if errors.Is(reason, refusal) {
+			return NewBlock(kind, Tip{}, []byte(strings.Replace(reason.Error(), refusal.Error()+": ", "", 1)))
+		}
 	}
-	return nil
+	return NewBlock(KindElsewhere, Tip{}, []byte(reason.Error()))
 }

@@ -9,11 +9,15 @@ import (
 	"path/filepath"
 	"sync"
 
+	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/capture"
+	"zoneproof/internal/changes/logfile"
 	"zoneproof/internal/config"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/seat"
 	"zoneproof/internal/node/serve"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/wire"
 )
 
 const maxBackends = 64
@@ -24,7 +28,17 @@ type Options struct {
 	RunDir string
 	// Settings override PostgreSQL's.
 	Settings map[string]string
+	// Changes bound the change log.
+	Changes logfile.Limits
 }
+
+// reporter is the seat as an operator sees it, with its part in the change stream.
+type reporter struct {
+	*seat.Seat
+	changes *capture.Capture
+}
+
+func (r reporter) Report() wire.Report { return r.changes.Amend(r.Seat.Report()) }
 
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, process *config.Process, options Options) (err error) {
@@ -39,23 +53,34 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	if err != nil {
 		return err
 	}
+	stream, err := capture.Open(capture.Config{
+		Dir: filepath.Join(process.Data, "changes"), Limits: options.Changes, Shard: process.Index,
+		Seat: own, Connect: instance.Connect, Log: process.Log,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stream.Close()) }()
 	server := serve.New(serve.Config{
-		Seat: own, Postgres: instance, Topology: process.Topology, Shard: process.Index,
+		Seat: reporter{own, stream}, Postgres: instance, Topology: process.Topology, Shard: process.Index,
 		MaxBackends: maxBackends, Log: process.Log,
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
-	var halves sync.WaitGroup
-	defer halves.Wait()
+	var parts sync.WaitGroup
+	defer parts.Wait()
 	defer cancel()
-	halves.Go(func() { server.Run(ctx) })
-	halves.Go(func() {
+	parts.Go(func() { server.Run(ctx) })
+	parts.Go(func() { stream.Run(ctx) })
+	parts.Go(func() {
 		process.Endpoint.Serve(ctx, process.Listener, map[link.Purpose]link.Handler{
 			link.Queries:    server.Handle,
 			link.Heartbeats: own.ServeHeartbeats,
 			link.Replicate:  own.ServeReplica,
 			link.Tunnel:     own.ServeTunnel,
 			link.Topology:   process.ExchangeTopology,
+			changes.Purpose: stream.ServeConsumer,
+			capture.Purpose: stream.ServePeer,
 		}, process.Log)
 	})
 	return own.Run(ctx)

@@ -103,5 +103,6 @@ func (i *Instance) furnish(ctx context.Context, setup func(context.Context, *pgc
 			return err
 		}
 	}
-	return server.Stop(ctx)
+	// The first primary's slot is thus older than any client's write.
+	return errors.Join(execute(ctx, i.Dial, Database, CreateSlot), server.Stop(ctx))
 }

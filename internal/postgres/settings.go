@@ -15,9 +15,11 @@ var defaultSettings = map[string]string{
 	"synchronous_commit": "off",
 
 	// No slot holds WAL for a replica. One that falls further behind copies afresh.
-	"wal_keep_size":          "1GB",
-	"max_slot_wal_keep_size": "1GB",
-	"min_wal_size":           "16MB",
+	"wal_keep_size": "1GB",
+	"min_wal_size":  "16MB",
+
+	// The change stream's slot. Writes are throttled long before it holds this much.
+	"max_slot_wal_keep_size": "16GB",
 
 	// Readers never hold up replay, nor vacuum on the primary.
 	"hot_standby_feedback":        "off",

@@ -48,7 +48,8 @@ type Primary interface {
 	// Pass is the gate (rule 1). Call it after reading bytes from PostgreSQL, and
 	// release them when it calls back with no error. It calls back once, from
 	// another goroutine or at once, and in the order of the calls; the callback
-	// must not block. The only error is ErrEnded.
+	// must not block. The only error is ErrEnded, which it also gives when no
+	// replica has answered for seconds, although the epoch may go on.
 	Pass(release func(durable wal.LSN, err error))
 	// Durable is a position that two zones hold.
 	Durable() wal.LSN
@@ -66,6 +67,8 @@ type Replica interface {
 	// Readable says that the right still holds and that the copy is under 4 s
 	// stale. Check it before each statement, and again before releasing bytes.
 	Readable() bool
+	// Durable is the last position that the primary said two zones hold.
+	Durable() wal.LSN
 	// Await waits until the copy has replayed up to lsn.
 	Await(ctx context.Context, lsn wal.LSN) error
 }

@@ -88,7 +88,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 }
 
 // ServeTunnel is the link.Handler for link.Tunnel. The WAL in a copy raises no
-// mark here, since it counts for nothing until the relay has acknowledged it.
+// mark here, since the mark covers each round of the gate before that can pass.
 func (s *Seat) ServeTunnel(ctx context.Context, conn net.Conn, name string) error {
 	var feeding context.Context
 	local, err := s.admit(ctx, conn, name, func(p *primary, _ election.Seat, _ offer) { feeding = p.feeding })

@@ -61,6 +61,7 @@ type replica struct {
 	mu       sync.Mutex
 	expected []expectation
 	freshAt  instant // zero until the first expectation is met
+	durable  wal.LSN
 	replayed wal.LSN
 	advanced chan struct{} // closed when replayed rises
 	waiting  int
@@ -92,6 +93,12 @@ func (r *replica) staleness() (_ time.Duration, known bool) {
 	return freshAt.age(), true
 }
 
+func (r *replica) Durable() wal.LSN {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.durable
+}
+
 func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -118,6 +125,7 @@ func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {
 func (r *replica) expect(asked instant, durable wal.LSN) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.durable = max(r.durable, durable)
 	if len(r.expected) == maxExpected {
 		r.expected = r.expected[:maxExpected-1]
 	}

@@ -1,0 +1,221 @@
+// Package capture keeps a seat's change log complete, and serves it (rule 15).
+//
+// The primary decodes, and the replicas copy its log. Every seat also keeps a
+// slot just behind the end of its log, so any of them can take over: after an
+// election, or for as long as a new primary has no slot that reaches back far enough.
+package capture
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/changes/logfile"
+	"zoneproof/internal/link"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// Seat is what capture needs of the seat.
+type Seat interface {
+	Current() (*duty.Duty, <-chan struct{})
+	// Restrain has a primary's gate leave at least this long between rounds.
+	Restrain(pause time.Duration)
+	// Peers names the other two seats, and DialPeer reaches one by that index.
+	Peers() [2]string
+	DialPeer(ctx context.Context, peer int, purpose link.Purpose) (net.Conn, error)
+}
+
+// Config describes a Capture.
+type Config struct {
+	Dir     string
+	Limits  logfile.Limits
+	Shard   int
+	Seat    Seat
+	Connect decode.Connect
+	Log     *slog.Logger
+}
+
+// Capture is one seat's part in the change stream.
+type Capture struct {
+	Config
+	log       *logfile.Log
+	board     *board
+	term      atomic.Pointer[term]
+	snapshots chan struct{} // a semaphore
+	// waiting counts the snapshots that wait for open writes.
+	waiting atomic.Int32
+}
+
+// Open finds the seat's log.
+func Open(config Config) (*Capture, error) {
+	log, err := logfile.Open(config.Dir, config.Limits)
+	if err != nil {
+		return nil, err
+	}
+	return &Capture{Config: config, log: log, board: newBoard(), snapshots: make(chan struct{}, maxSnapshots)}, nil
+}
+
+// Close releases the log, once Run and every handler have returned.
+func (c *Capture) Close() error { return c.log.Close() }
+
+// Run works whenever the seat is a primary or a replica, until ctx ends. Rule 7
+// forbids decoding at any other time.
+func (c *Capture) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		began, changed := c.Seat.Current()
+		if began.Postgres == nil || (began.Primary == nil && began.Replica == nil) {
+			await(ctx, changed)
+			continue
+		}
+		working, stop := context.WithCancel(ctx)
+		var done sync.WaitGroup
+		done.Go(func() { c.runTerm(working, began) })
+		for now := began; sameTerm(now, began) && await(ctx, changed); {
+			now, changed = c.Seat.Current()
+		}
+		stop()
+		done.Wait()
+	}
+}
+
+func sameTerm(a, b *duty.Duty) bool {
+	return a.Postgres == b.Postgres && a.Primary == b.Primary && a.Replica == b.Replica
+}
+
+// Amend adds to the seat's report. A seat is not healthy until it could take over
+// the stream, or rebuilding one seat after another might leave a gap.
+func (c *Capture) Amend(report wire.Report) wire.Report {
+	if report.Role != wire.Primary && report.Role != wire.Replica {
+		return report
+	}
+	now, _ := c.Seat.Current()
+	view, _ := c.board.read()
+	own, why := view.own, ""
+	switch t := c.term.Load(); {
+	case t == nil || !sameTerm(t.duty, now) || own.Epoch == 0:
+		why = "checking the change stream's slot"
+	case own.Confirmed == 0:
+		why = "the change stream's slot waits for the write transactions that are open on the primary to end"
+	case !own.canDecode():
+		why = "fetching the change log from a peer"
+	}
+	if why != "" {
+		if report.CaughtUp, report.Whole = false, false; report.Role == wire.Replica {
+			report.Role = wire.Joining
+		}
+	} else if c.waiting.Load() > 0 {
+		why = "a consumer's snapshot waits for the open write transactions to end"
+	}
+	if report.Why == "" {
+		report.Why = why
+	}
+	return report
+}
+
+// term is one spell as a primary, or as a replica of one primary.
+type term struct {
+	*Capture
+	duty    *duty.Duty
+	done    <-chan struct{}
+	session *session
+	// slotUse is held by whoever may move or replace the slot.
+	slotUse sync.Mutex
+	decoder atomic.Pointer[decode.Decoder]
+	// fed says that the log has a source at work.
+	fed atomic.Bool
+	// syncing keeps the news of two syncs in order.
+	syncing sync.Mutex
+	// hangUps make a watch of a peer dial again.
+	hangUps [2]atomic.Pointer[context.CancelFunc]
+}
+
+func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
+	t := &term{Capture: c, duty: d, done: ctx.Done(), session: &session{connect: c.Connect}}
+	defer t.session.close()
+	c.term.Store(t)
+	defer c.board.update(func(v *view) { v.own.Epoch = 0 })
+
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	run := func(name string, job func(context.Context) error) {
+		jobs.Go(func() { t.persist(ctx, name, job) })
+	}
+	run("keep the change log", t.keepLog)
+	run("keep the slot", t.keepSlot)
+	run("extend the change log", t.extend)
+	for peer := range c.Seat.Peers() {
+		jobs.Go(func() { t.watch(ctx, peer) })
+	}
+	if d.Primary != nil {
+		run("help a peer make its slot", t.nudge)
+		run("bound the WAL that the slot holds", t.brake)
+	}
+}
+
+// Attempts are quick at first, since most failures are races with a change of role.
+const (
+	firstRetry   = 10 * time.Millisecond
+	slowestRetry = time.Second
+)
+
+// persist runs a job again whenever it returns, and logs the failures that last.
+func (t *term) persist(ctx context.Context, name string, job func(context.Context) error) {
+	var logged time.Time
+	for pause := firstRetry; ; pause = min(2*pause, slowestRetry) {
+		started := time.Now()
+		err := job(ctx)
+		if time.Since(started) > slowestRetry || err == nil || errors.Is(err, errReplanned) {
+			pause = firstRetry
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+		if pause == slowestRetry && time.Since(logged) > time.Minute {
+			logged = time.Now()
+			t.Log.Warn("cannot "+name, "err", err)
+		} else if err != nil {
+			t.Log.Debug("will try again to "+name, "err", err)
+		}
+	}
+}
+
+func (t *term) durable() wal.LSN {
+	if t.duty.Primary != nil {
+		return t.duty.Primary.Durable()
+	}
+	return t.duty.Replica.Durable()
+}
+
+// awaitDurable waits until the record that starts at lsn is durable. A commit's
+// own client is usually at the gate already.
+func (t *term) awaitDurable(ctx context.Context, lsn wal.LSN) error {
+	const poll, patientPolls = 2 * time.Millisecond, 10
+	for polls := 0; t.durable() <= lsn; polls++ {
+		if !sleep(ctx, poll) {
+			return ctx.Err()
+		}
+		if t.duty.Primary != nil && polls >= patientPolls {
+			_, _ = duty.Wait(ctx, t.duty.Primary) // the loop sees whether it passed
+		}
+	}
+	return nil
+}
+
+// await reports whether the event came before ctx ended.
+func await[T any](ctx context.Context, event <-chan T) bool {
+	select {
+	case <-event:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func sleep(ctx context.Context, pause time.Duration) bool { return await(ctx, time.After(pause)) }

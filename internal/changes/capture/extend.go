@@ -1,0 +1,168 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/decode"
+)
+
+const (
+	// Lines are gathered for longer while no consumer waits for them.
+	hurriedPace = 15 * time.Millisecond
+	relaxedPace = 200 * time.Millisecond
+	syncEvery   = 2 * time.Second
+	// strandedPatience is how long the stream waits for the one seat that might
+	// continue it without a gap.
+	strandedPatience = time.Minute
+)
+
+// errReplanned ends a job that should start again at once.
+var errReplanned = errors.New("the situation has changed")
+
+// extend feeds the log from the best source, until that fails or another is better.
+func (t *term) extend(ctx context.Context) error {
+	chosen, changed := t.plan()
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for now := chosen; await(ctx, changed); {
+			if now, changed = t.plan(); now != chosen {
+				cancel(errReplanned)
+			}
+		}
+	})
+	cancel(t.feed(ctx, chosen))
+	watching.Wait()
+	return context.Cause(ctx)
+}
+
+func (t *term) plan() (plan, <-chan struct{}) {
+	v, changed := t.board.read()
+	tip, _ := t.log.Tip()
+	return v.choose(tip.Through), changed
+}
+
+func (t *term) feed(ctx context.Context, chosen plan) error {
+	defer t.fed.Store(false)
+	switch chosen.source {
+	case ownSlot:
+		return t.decode(ctx)
+	case peerLog, refill:
+		return t.copyLog(ctx, chosen.peer, chosen.source == refill)
+	case stranded:
+		return t.begin(ctx, strandedPatience)
+	case lost:
+		return t.begin(ctx, 0)
+	case nowhere:
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (t *term) decode(ctx context.Context) error {
+	t.slotUse.Lock()
+	defer t.slotUse.Unlock()
+	tip, _ := t.log.Tip()
+	if replica := t.duty.Replica; replica != nil {
+		if err := replica.Await(ctx, tip.Through.Resume()); err != nil {
+			return err
+		}
+	}
+	decoder, err := decode.Open(ctx, decode.Config{
+		Connect: t.Connect, Shard: t.Shard, From: tip,
+		Durable: t.durable, AwaitDurable: t.awaitDurable, Pace: t.pace, Emit: t.log.Append,
+	})
+	if err != nil {
+		return err
+	}
+	t.decoder.Store(decoder)
+	t.fed.Store(true)
+	err = decoder.Run(ctx)
+	t.decoder.Store(nil)
+	if errors.Is(err, decode.ErrUndecodable) {
+		t.Log.Error("giving up the slot; once every seat has, consumers must take a new snapshot", "err", err)
+		err = errors.Join(err, t.dropSlot(ctx))
+		t.publishSlot(slot{})
+	}
+	return err
+}
+
+func (t *term) pace() time.Duration {
+	if v, _ := t.board.read(); v.own.Consumers+v.peers[0].Consumers+v.peers[1].Consumers > 0 {
+		return hurriedPace
+	}
+	return relaxedPace
+}
+
+// begin starts a log that continues no other. That is harmless if the slot is
+// older than every table, and otherwise leaves a gap, of which consumers are told.
+func (t *term) begin(ctx context.Context, patience time.Duration) error {
+	t.slotUse.Lock()
+	defer t.slotUse.Unlock()
+	slot, err := t.inspect(ctx)
+	if err != nil {
+		return err
+	}
+	var definitions uint64
+	if !slot.precedesTables {
+		t.Log.Warn("no seat in reach can continue the change log", "giving up after", patience)
+		if !sleep(ctx, patience) {
+			return nil
+		}
+		if slot, definitions, err = t.remakeSlot(ctx); err != nil {
+			return err
+		}
+		t.Log.Error("the change log begins anew, and consumers must take a new snapshot", "at", slot.confirmed)
+	}
+	if slot.confirmed == 0 {
+		return errors.New("the slot is gone")
+	}
+	if err := t.awaitDurable(ctx, slot.confirmed-1); err != nil {
+		return err
+	}
+	if err := t.reset(changes.Tip{Through: changes.Reached(slot.confirmed), Definitions: definitions}); err != nil {
+		return err
+	}
+	t.publishSlot(slot)
+	return nil
+}
+
+func (t *term) reset(tip changes.Tip) error { return errors.Join(t.log.Reset(tip), t.sync()) }
+
+// keepLog syncs and trims the log. It is asleep while the log stands still.
+func (t *term) keepLog(ctx context.Context) error {
+	for {
+		_, grown := t.log.Tip()
+		if err := t.sync(); err != nil {
+			return err
+		}
+		// Until the seat can decode it is not healthy, so that is news worth a hurry.
+		pause := syncEvery
+		if v, _ := t.board.read(); !v.own.canDecode() {
+			pause = hurriedPace
+		}
+		if !sleep(ctx, pause) {
+			return nil
+		}
+		select {
+		case <-grown:
+		case <-time.After(t.log.SyncEvery()):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (t *term) sync() error {
+	t.syncing.Lock()
+	defer t.syncing.Unlock()
+	flushed, err := t.log.Sync()
+	if err == nil {
+		t.board.update(func(v *view) { v.own.Floor, v.own.Flushed = t.log.Floor(), flushed })
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package capture
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/link"
+)
+
+const (
+	maxRequestBytes = 4 << 10
+	requestPatience = 10 * time.Second
+)
+
+// answer reads a request and serves it, until the other side goes. Whatever
+// error ends that is sent as a refusal.
+func answer(ctx context.Context, conn net.Conn, request any, serve func(context.Context, *outlet) error) error {
+	out := &outlet{writer: bufio.NewWriterSize(conn, 16<<10)}
+	_ = conn.SetReadDeadline(time.Now().Add(requestPatience)) // a closed connection fails the read too
+	if err := json.NewDecoder(io.LimitReader(conn, maxRequestBytes)).Decode(request); err != nil {
+		return out.refuse(errors.Join(changes.ErrRefused, err))
+	}
+	_ = conn.SetReadDeadline(time.Time{})
+
+	ctx, cancel := context.WithCancel(ctx)
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	defer link.CloseWith(ctx, conn)()
+	listening.Go(func() {
+		defer cancel()
+		_, _ = io.Copy(io.Discard, conn) // only its end matters
+	})
+	return out.refuse(serve(ctx, out))
+}
+
+// outlet writes blocks to one connection.
+type outlet struct {
+	// writingSince is in Unix nanoseconds, or zero between writes.
+	writingSince atomic.Int64
+
+	mu      sync.Mutex
+	writer  *bufio.Writer
+	through changes.Position
+}
+
+func (o *outlet) write(do func() error) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.writingSince.Store(time.Now().UnixNano())
+	defer o.writingSince.Store(0)
+	return do()
+}
+
+// stalled is how long the reader has kept a write waiting.
+func (o *outlet) stalled() time.Duration {
+	if since := o.writingSince.Load(); since != 0 {
+		return time.Since(time.Unix(0, since))
+	}
+	return 0
+}
+
+func (o *outlet) send(block changes.Block) error {
+	return o.write(func() error {
+		o.through = block.Tip().Through
+		_, err := o.writer.Write(block)
+		return err
+	})
+}
+
+func (o *outlet) flush() error { return o.write(o.writer.Flush) }
+
+// beat sends heartbeats until ctx ends or the returned function is called.
+func (o *outlet) beat(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var beating sync.WaitGroup
+	beating.Go(func() {
+		for err := error(nil); err == nil && sleep(ctx, changes.Heartbeat); {
+			err = o.write(func() error {
+				_, err := o.writer.Write(changes.NewBlock(changes.KindLines, changes.Tip{Through: o.through}, nil))
+				return errors.Join(err, o.writer.Flush())
+			})
+		}
+	})
+	return func() {
+		cancel()
+		beating.Wait()
+	}
+}
+
+func (o *outlet) refuse(reason error) error {
+	if reason == nil {
+		return nil
+	}
+	return errors.Join(reason, o.send(changes.Refusal(reason)), o.flush())
+}

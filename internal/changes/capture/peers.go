@@ -1,0 +1,131 @@
+package capture
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/link"
+)
+
+// Purpose is that of a connection between two seats' logs.
+const Purpose link.Purpose = "zoneproof-change-log/1"
+
+// peerRequest asks for a seat's states, or else for its log.
+type peerRequest struct {
+	States bool
+	After  changes.Position
+	// Heartbeats are for one that follows a replica. A lost primary ends the term.
+	Heartbeats bool
+}
+
+// ask yields the blocks with which a peer answers, until an error.
+func (t *term) ask(ctx context.Context, peer int, request peerRequest, yield func(changes.Block) error) error {
+	conn, err := t.Seat.DialPeer(ctx, peer, Purpose)
+	if err != nil {
+		return err
+	}
+	defer link.CloseWith(ctx, conn)()
+	if err := json.NewEncoder(conn).Encode(request); err != nil {
+		return err
+	}
+	reader := bufio.NewReader(conn)
+	if request.Heartbeats {
+		reader.Reset(changes.Impatient{Conn: conn})
+	}
+	return changes.ReadBlocks(reader, yield)
+}
+
+// watch keeps a peer's state on the board.
+func (t *term) watch(ctx context.Context, peer int) {
+	for pause := firstRetry; ; pause = min(2*pause, relaxedPace) {
+		attempt, hangUp := context.WithCancel(ctx)
+		t.hangUps[peer].Store(&hangUp)
+		_ = t.ask(attempt, peer, peerRequest{States: true}, func(block changes.Block) error { // the seat reports a peer that is down
+			var s state
+			err := json.Unmarshal(block.Body(), &s)
+			t.board.update(func(v *view) { v.peers[peer] = s })
+			return err
+		})
+		hangUp()
+		t.board.update(func(v *view) { v.peers[peer].Epoch, v.peers[peer].Consumers = 0, 0 })
+		if !sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// copyLog follows a peer's log: from the tip of this one, or else in its place.
+func (t *term) copyLog(ctx context.Context, peer int, replace bool) error {
+	v, _ := t.board.read()
+	tip, _ := t.log.Tip()
+	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads}
+	if replace {
+		request.After = changes.Position{}
+	}
+	err := t.ask(ctx, peer, request, func(block changes.Block) error {
+		t.fed.Store(true)
+		switch through := block.Tip().Through; {
+		case replace && through != changes.Position{}:
+			if replace = false; request.After.Before(tip.Through) {
+				t.Log.Warn("no peer retains the changes that follow this seat's log, so it takes a peer's instead", "tip", tip.Through)
+			}
+			tip = block.Tip()
+			return t.reset(tip)
+		case !replace && tip.Through.Before(through):
+			tip = block.Tip()
+			return t.log.Append(block)
+		}
+		return nil
+	})
+	if netErr, ok := errors.AsType[net.Error](err); ok && netErr.Timeout() && request.Heartbeats && ctx.Err() == nil {
+		(*t.hangUps[peer].Load())() // its last state is no longer to be trusted
+	}
+	return err
+}
+
+// ServePeer is the link.Handler for Purpose.
+func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) error {
+	peers := c.Seat.Peers()
+	peer := slices.Index(peers[:], name)
+	if peer < 0 {
+		return fmt.Errorf("%s is not another seat of this shard", name)
+	}
+	var request peerRequest
+	return answer(ctx, conn, &request, func(ctx context.Context, out *outlet) error {
+		if request.States {
+			return c.sendStates(ctx, out)
+		}
+		if request.Heartbeats {
+			defer out.beat(ctx)()
+		}
+		return c.sendLog(ctx, out, request.After, func(grown <-chan struct{}) error {
+			if v, _ := c.board.read(); v.peers[peer].Consumers == 0 && v.peers[peer].canDecode() && !request.Heartbeats {
+				sleep(ctx, relaxedPace)
+			}
+			await(ctx, grown)
+			return ctx.Err()
+		})
+	})
+}
+
+func (c *Capture) sendStates(ctx context.Context, out *outlet) error {
+	for sent, first := (state{}), true; ; first = false {
+		v, changed := c.board.read()
+		if first || v.own != sent {
+			sent = v.own
+			encoded, err := json.Marshal(sent)
+			if err := errors.Join(err, out.send(changes.NewBlock(changes.KindState, changes.Tip{}, encoded)), out.flush()); err != nil {
+				return err
+			}
+		}
+		if !await(ctx, changed) {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package capture
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
+)
+
+const (
+	// Writes slow down once decoding lags by this part of max_slot_wal_keep_size,
+	// and most at four times that.
+	brakeFraction = 16
+	hardestBrake  = 400 * time.Millisecond
+)
+
+// landmark logs the open transactions. A slot can only start, or restart, at such
+// a record, and PostgreSQL itself writes one every 15 s.
+func (t *term) landmark(ctx context.Context) error {
+	_, err := t.session.row(ctx, "SELECT pg_log_standby_snapshot()")
+	return err
+}
+
+// nudge writes landmarks while a replica is making a slot.
+func (t *term) nudge(ctx context.Context) error {
+	for pause := firstRetry; ctx.Err() == nil; {
+		v, changed := t.board.read()
+		if waits := func(peer int) bool { return v.peers[peer].Epoch != 0 && v.peers[peer].Confirmed == 0 }; !waits(0) && !waits(1) {
+			pause = firstRetry
+			await(ctx, changed)
+			continue
+		}
+		if err := t.landmark(ctx); err != nil {
+			return err
+		}
+		if _, err := duty.Wait(ctx, t.duty.Primary); err != nil {
+			return err
+		}
+		sleep(ctx, pause)
+		pause = min(pause+pause/2, slowestRetry)
+	}
+	return nil
+}
+
+// brake keeps the WAL that slots hold short: for the sake of the next primary,
+// which must read it all again, and so that PostgreSQL never drops any (rule 15).
+// It is asleep until the duty changes, as it does with each megabyte of WAL.
+func (t *term) brake(ctx context.Context) error {
+	defer t.Seat.Restrain(0)
+	for marked := t.durable(); ; {
+		_, changed := t.Seat.Current()
+		if !sleep(ctx, syncEvery/2) {
+			return nil
+		}
+		durable, pause := t.durable(), time.Duration(0)
+		if durable > marked+wal.SegmentBytes/4 {
+			marked = durable
+			if err := t.landmark(ctx); err != nil {
+				return err
+			}
+		}
+		limit, err := t.enforceLimit(ctx)
+		if err != nil {
+			return err
+		}
+		// With no source, holding writes back would not help the log along.
+		if tip, _ := t.log.Tip(); t.fed.Load() && limit > 0 {
+			pause = brakeFor(durable-min(durable, tip.Through.Resume()), limit)
+		}
+		if t.Seat.Restrain(pause); pause == 0 {
+			await(ctx, changed)
+		}
+	}
+}
+
+func brakeFor(lag, limit wal.LSN) time.Duration {
+	excess := float64(lag)*brakeFraction/float64(limit) - 1
+	return time.Duration(min(max(excess/3, 0), 1) * float64(hardestBrake))
+}
+
+// enforceLimit returns max_slot_wal_keep_size, or zero for no limit. Once the slot
+// holds three quarters of that, it ends the oldest transaction that has written:
+// no pause at the gate slows a single one, nor frees the WAL that it pins.
+func (t *term) enforceLimit(ctx context.Context) (wal.LSN, error) {
+	row, err := t.session.row(ctx, `SELECT greatest(most, 0), (
+		SELECT pg_terminate_backend(pid) FROM (
+			SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user
+				AND xact_start < now() - interval '1 second'
+			ORDER BY age(backend_xid) DESC LIMIT 1) AS oldest, pg_replication_slots
+		WHERE slot_name = '`+postgres.Slot+`' AND most > 0 AND pg_current_wal_lsn() - restart_lsn > most * 0.75)
+		FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) AS most`)
+	if err != nil {
+		return 0, err
+	}
+	if row[1] == "t" {
+		t.Log.Warn("ended the oldest write transaction, since the change stream's slot holds nearly max_slot_wal_keep_size")
+	}
+	limit, err := strconv.ParseUint(row[0], 10, 64)
+	return wal.LSN(limit), err
+}

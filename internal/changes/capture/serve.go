@@ -1,0 +1,177 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/node/duty"
+)
+
+const (
+	maxConsumers = 256
+	maxSnapshots = 4
+	// A snapshot holds back vacuum, so its consumer may not stall for ever.
+	snapshotPatience = time.Minute
+	// aheadPatience is how long a consumer waits for a log that is behind it.
+	aheadPatience = 2 * time.Second
+)
+
+var errNotLive = errors.New("this seat is not taking new changes")
+
+// ServeConsumer is the link.Handler for changes.Purpose.
+func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) error {
+	var request changes.Request
+	return answer(ctx, conn, &request, func(ctx context.Context, out *outlet) (err error) {
+		var count int
+		c.board.update(func(v *view) { v.own.Consumers++; count = v.own.Consumers })
+		defer c.board.update(func(v *view) { v.own.Consumers-- })
+		if count > maxConsumers {
+			return fmt.Errorf("this seat has %d consumers already", maxConsumers)
+		}
+		after := request.After
+		if request.Snapshot {
+			after = changes.Position{}
+		}
+		out.through = after
+		defer out.beat(ctx)()
+		if request.Snapshot {
+			after, err = c.sendSnapshot(ctx, conn, out)
+		} else {
+			err = c.vet(ctx, after)
+		}
+		if err != nil {
+			return err
+		}
+		return c.sendLog(ctx, out, after, c.awaitLines(ctx, after))
+	})
+}
+
+// vet refuses a position after which to resume would skip changes.
+func (c *Capture) vet(ctx context.Context, after changes.Position) error {
+	if after.InSnapshot() {
+		return fmt.Errorf("%w: %s is inside a snapshot that was cut short; take a new one", changes.ErrGone, after)
+	}
+	now, _ := c.Seat.Current()
+	if now.Primary == nil || after.Resume() <= now.Primary.Durable() {
+		return nil
+	}
+	durable, err := duty.Wait(ctx, now.Primary)
+	if err == nil && after.Resume() > durable {
+		return fmt.Errorf("%w: %s is past the end of this shard's stream; is it another shard's?", changes.ErrRefused, after)
+	}
+	return err
+}
+
+// sendLog sends all that follows a position, and calls wait at the end of the log.
+func (c *Capture) sendLog(ctx context.Context, out *outlet, after changes.Position, wait func(grown <-chan struct{}) error) error {
+	reader, err := c.log.Read(after)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = reader.Close() }()
+	for err == nil && ctx.Err() == nil {
+		block, grown, readErr := reader.Next()
+		if errors.Is(readErr, changes.ErrDamaged) {
+			c.Log.Error("dropped the change log up to a damaged part", "err", readErr)
+		}
+		switch {
+		case readErr != nil:
+			return readErr
+		case block != nil:
+			err = out.send(block)
+		default:
+			if err = out.flush(); err == nil {
+				err = wait(grown)
+			}
+		}
+	}
+	return err
+}
+
+// awaitLines keeps a consumer at the end of the log only while that is live.
+func (c *Capture) awaitLines(ctx context.Context, after changes.Position) func(<-chan struct{}) error {
+	started := time.Now()
+	return func(grown <-chan struct{}) error {
+		select {
+		case <-grown:
+			return nil
+		case <-time.After(changes.Heartbeat / 2):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		now, _ := c.Seat.Current()
+		tip, _ := c.log.Tip()
+		switch t := c.term.Load(); {
+		case t == nil || !t.fed.Load():
+			return errNotLive
+		case now.Primary != nil && now.Status.Admitting:
+			return nil
+		case !now.Status.Fresh:
+			return errNotLive
+		case tip.Through.Before(after) && time.Since(started) > aheadPatience:
+			return errors.New("this seat's log has not reached the position")
+		}
+		return nil
+	}
+}
+
+// sendSnapshot returns the position at which the stream goes on. A replica could
+// not serve one: replay would cancel it.
+func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet) (none changes.Position, _ error) {
+	t := c.term.Load()
+	if t == nil || t.duty.Primary == nil {
+		return none, errors.New("only the primary takes snapshots")
+	}
+	select {
+	case c.snapshots <- struct{}{}:
+		defer func() { <-c.snapshots }()
+	default:
+		return none, fmt.Errorf("the primary is taking %d snapshots already", maxSnapshots)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var guards sync.WaitGroup
+	defer guards.Wait()
+	defer cancel()
+	guards.Go(func() {
+		await(ctx, t.done)
+		cancel()
+	})
+
+	c.waiting.Add(1)
+	snapshot, err := decode.TakeSnapshot(ctx, c.Connect)
+	if c.waiting.Add(-1); err != nil {
+		return none, err
+	}
+	defer func() { _ = snapshot.Close() }()
+	if _, err := duty.Wait(ctx, t.duty.Primary); err != nil {
+		return none, err
+	}
+	guards.Go(func() {
+		if t.obstructs(ctx, snapshot.PID(), out) {
+			_ = conn.Close()
+		}
+	})
+	return snapshot.Through, snapshot.Emit(ctx, c.Shard, out.send)
+}
+
+// obstructs returns true once a stalled consumer keeps others waiting for its
+// snapshot, or false when ctx ends with no write under way.
+func (t *term) obstructs(ctx context.Context, pid uint32, out *outlet) bool {
+	for sleep(ctx, changes.Heartbeat) {
+		if out.stalled() < time.Second {
+			continue
+		}
+		blocked, _ := t.session.row(ctx, fmt.Sprintf( // an error shows as no row
+			"SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND %d = ANY (pg_blocking_pids(pid))", pid))
+		if blocked != nil || out.stalled() > snapshotPatience {
+			return true
+		}
+	}
+	return out.stalled() > changes.Heartbeat
+}

@@ -1,0 +1,187 @@
+package capture
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
+)
+
+const (
+	// A seat's slot may lag this far before the primary stops protecting it.
+	slotPatience = 256 << 20
+	// An advance reads the WAL again from the start of the oldest open transaction.
+	// The pause after it is this many times what it took.
+	advanceRest = 20
+	idleSession = 30 * time.Second
+)
+
+const inspectSQL = `SELECT confirmed_flush_lsn, restart_lsn,
+	NOT EXISTS (SELECT FROM zoneproof.definitions WHERE number = 1 AND lsn < confirmed_flush_lsn)
+	FROM pg_replication_slots
+	WHERE slot_name = '` + postgres.Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL`
+
+// slot is zero if there is none that can be used.
+type slot struct {
+	confirmed, restart wal.LSN
+	precedesTables     bool
+}
+
+func (t *term) inspect(ctx context.Context) (s slot, _ error) {
+	row, err := t.session.row(ctx, inspectSQL)
+	if err != nil || row == nil {
+		return s, err
+	}
+	var restartErr error
+	s.confirmed, err = wal.ParseLSN(row[0])
+	s.restart, restartErr = wal.ParseLSN(row[1])
+	s.precedesTables = row[2] == "t"
+	return s, errors.Join(err, restartErr)
+}
+
+func (t *term) publishSlot(s slot) {
+	t.board.update(func(v *view) {
+		v.own.Epoch, v.own.Leads = t.duty.Status.Epoch, t.duty.Primary != nil
+		v.own.Confirmed, v.own.Restart = s.confirmed, s.restart
+	})
+}
+
+// keepSlot keeps a valid slot just behind the log. It is asleep while no seat has news.
+func (t *term) keepSlot(ctx context.Context) error {
+	// What peers hear must be the truth about the log, or a primary might give it up.
+	if v, _ := t.board.read(); !v.own.hasLog() {
+		if err := t.sync(); err != nil {
+			return err
+		}
+	}
+	for {
+		_, changed := t.board.read()
+		rest, err := t.tendSlot(ctx)
+		if err != nil || !sleep(ctx, rest) {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-time.After(idleSession):
+			t.session.close()
+			await(ctx, changed)
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
+	decoder := t.decoder.Load()
+	if decoder == nil {
+		if !t.slotUse.TryLock() {
+			return 0, errReplanned
+		}
+		defer t.slotUse.Unlock()
+	}
+	s, err := t.inspect(ctx)
+	if err != nil {
+		return 0, err
+	}
+	t.publishSlot(s)
+	v, _ := t.board.read()
+	target := v.releasable(slotPatience)
+	switch {
+	case s.confirmed == 0 && decoder == nil:
+		return 0, cmp.Or(t.replaceSlot(ctx), errReplanned)
+	case s.confirmed == 0 || target <= s.confirmed:
+		return syncEvery / 4, nil
+	case decoder != nil:
+		return syncEvery / 2, decoder.Confirm(target)
+	case v.choose(v.own.Flushed).source == ownSlot:
+		return syncEvery / 4, nil // an advance would keep the decoder waiting
+	}
+	started := time.Now()
+	if _, err = t.session.row(ctx, fmt.Sprintf("SELECT pg_replication_slot_advance('%s', '%s')", postgres.Slot, target)); err == nil {
+		if s, err = t.inspect(ctx); err == nil {
+			t.publishSlot(s)
+		}
+	}
+	return max(syncEvery/2, advanceRest*time.Since(started)), err
+}
+
+// dropSlot and replaceSlot need slotUse.
+func (t *term) dropSlot(ctx context.Context) error {
+	_, err := t.session.row(ctx, "SELECT pg_terminate_backend(active_pid, 1000), pg_drop_replication_slot(slot_name) "+
+		"FROM pg_replication_slots WHERE slot_name = '"+postgres.Slot+"'")
+	return err
+}
+
+// replaceSlot waits for the open write transactions, in a session of its own.
+func (t *term) replaceSlot(ctx context.Context) error {
+	if err := t.dropSlot(ctx); err != nil {
+		return err
+	}
+	own := &session{connect: t.Connect}
+	defer own.close()
+	_, err := own.row(ctx, postgres.CreateSlot)
+	return err
+}
+
+// remakeSlot also tells the number of the last definition before the new slot.
+func (t *term) remakeSlot(ctx context.Context) (slot, uint64, error) {
+	// The lock waits for DDL whose commit is in the WAL, and not yet visible.
+	const lastSQL = "LOCK zoneproof.ddl IN SHARE MODE; SELECT coalesce(max(number), 0) FROM zoneproof.definitions"
+	before, err := t.session.row(ctx, lastSQL)
+	if err == nil {
+		err = t.replaceSlot(ctx)
+	}
+	if err != nil {
+		return slot{}, 0, err
+	}
+	after, err := t.session.row(ctx, lastSQL)
+	if err != nil || after[0] != before[0] {
+		return slot{}, 0, errors.Join(errors.New("the tables changed while the slot was made"), err)
+	}
+	number, err := strconv.ParseUint(after[0], 10, 64)
+	s, inspectErr := t.inspect(ctx)
+	return s, number, errors.Join(err, inspectErr)
+}
+
+// session is a connection of the node's own, opened when it is needed.
+type session struct {
+	connect decode.Connect
+	mu      sync.Mutex
+	conn    *pgconn.PgConn
+}
+
+// row returns the first row of the last statement, or nil.
+func (s *session) row(ctx context.Context, sql string) (row []string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil || s.conn.IsClosed() {
+		// A backend that waits for a lock would otherwise outlive its term.
+		if s.conn, err = s.connect(ctx, postgres.Superuser, map[string]string{"client_connection_check_interval": "100"}); err != nil {
+			return nil, err
+		}
+	}
+	results, err := s.conn.Exec(ctx, sql).ReadAll()
+	if err != nil || len(results[len(results)-1].Rows) == 0 {
+		return nil, err
+	}
+	for _, value := range results[len(results)-1].Rows[0] {
+		row = append(row, string(value))
+	}
+	return row, nil
+}
+
+func (s *session) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn != nil {
+		_ = s.conn.Close(context.Background()) // it has no transaction
+	}
+}

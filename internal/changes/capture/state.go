@@ -1,0 +1,77 @@
+package capture
+
+import (
+	"sync"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/wal"
+)
+
+// state is what a seat tells its peers.
+type state struct {
+	// Epoch is zero unless the seat is in a term, and has looked at its slot.
+	Epoch wal.Epoch
+	Leads bool
+	// The log has every line after Floor up to Flushed, which is zero with no log.
+	Floor, Flushed changes.Position
+	// Confirmed and Restart are the slot's, or zero while it is being made.
+	Confirmed, Restart wal.LSN
+	// Consumers counts those that it serves, for whose sake its source hurries.
+	Consumers int
+}
+
+func (s state) hasLog() bool { return s.Flushed != changes.Position{} }
+
+// canDecode says that the slot reaches back to the end of the log.
+func (s state) canDecode() bool {
+	return s.Epoch != 0 && s.Confirmed != 0 && s.hasLog() && s.Confirmed <= s.Flushed.Resume()
+}
+
+// view is what a seat knows of its shard. A peer that is out of reach keeps its
+// last state, with no Epoch.
+type view struct {
+	own   state
+	peers [2]state
+}
+
+// releasable is how far the seat's slot may advance: as far as two seats hold the
+// flushed log (rule 15).
+//
+// A primary also stays behind its replicas' slots. Its own then keeps the old rows
+// of the catalogs that theirs need, which spares them hot_standby_feedback. A slot
+// that has fallen further behind than patience is given up, and will be made anew.
+func (v view) releasable(patience wal.LSN) wal.LSN {
+	held := min(v.own.Flushed.Resume(), max(v.peers[0].Flushed.Resume(), v.peers[1].Flushed.Resume()))
+	lsn := held
+	for _, peer := range v.peers {
+		if v.own.Leads && peer.Restart != 0 && peer.Restart+patience > held {
+			lsn = min(lsn, peer.Restart)
+		}
+	}
+	return lsn
+}
+
+// board holds the view, and tells of its changes.
+type board struct {
+	mu      sync.Mutex
+	view    view
+	changed chan struct{}
+}
+
+func newBoard() *board { return &board{changed: make(chan struct{})} }
+
+func (b *board) read() (view, <-chan struct{}) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.view, b.changed
+}
+
+func (b *board) update(alter func(*view)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	was := b.view
+	if alter(&b.view); b.view != was {
+		close(b.changed)
+		b.changed = make(chan struct{})
+	}
+}

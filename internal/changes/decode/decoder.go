@@ -1,0 +1,211 @@
+// Package decode makes the lines of the change stream: from a logical slot, and
+// from the stored rows for a snapshot. The same WAL gives the same lines on every
+// seat, wherever decoding starts (rule 14).
+package decode
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/link"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/socket"
+	"zoneproof/internal/wal"
+)
+
+// ErrUndecodable says that no attempt would get past a transaction.
+var ErrUndecodable = errors.New("a transaction cannot be decoded")
+
+// progressEvery paces the blocks that only say how far decoding has come.
+const progressEvery = 100 * time.Millisecond
+
+// Connect opens a session, as postgres.Instance does.
+type Connect func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error)
+
+// replicating opens a walsender's session, which also runs SQL.
+func (connect Connect) replicating(ctx context.Context) (*pgconn.PgConn, error) {
+	params := maps.Clone(Settings)
+	// With no timeout at all, a walsender looks for a reply after each message.
+	params["replication"], params["wal_sender_timeout"] = "database", "24d"
+	return connect(ctx, postgres.Superuser, params)
+}
+
+// Config says what to decode, and for whom.
+type Config struct {
+	Connect Connect
+	Shard   int
+	// From is the tip to go on from. A standby must have replayed that far.
+	From changes.Tip
+	// Durable is a position that a primary has confirmed (rule 15), and
+	// AwaitDurable waits until it is past a given one.
+	Durable      func() wal.LSN
+	AwaitDurable func(context.Context, wal.LSN) error
+	// Pace is how long lines may be gathered.
+	Pace func() time.Duration
+	// Emit takes each block, which is valid during the call.
+	Emit func(changes.Block) error
+}
+
+// Decoder reads postgres.Slot.
+type Decoder struct {
+	config Config
+	feed   *feed
+	translator
+
+	durable wal.LSN
+	// passed is how far the walsender has read, with no transaction still to send.
+	passed    wal.LSN
+	emitted   changes.Position
+	emittedAt time.Time
+}
+
+// Open starts a walsender. Nothing else may move or replace the slot meanwhile.
+func Open(ctx context.Context, config Config) (*Decoder, error) {
+	conn, err := config.Connect.replicating(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Conn().Close() }()
+	start := config.From.Through.Resume()
+	// PostgreSQL would silently start later.
+	results, err := conn.Exec(ctx, fmt.Sprintf(
+		"SELECT FROM pg_replication_slots WHERE slot_name = '%s' AND confirmed_flush_lsn <= '%s'", postgres.Slot, start)).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	if len(results[0].Rows) == 0 {
+		return nil, fmt.Errorf("the slot is gone, or past %s", start)
+	}
+	d := &Decoder{config: config, emitted: config.From.Through}
+	d.translator = translator{lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions, relations: map[uint32]*relation{}}
+	if d.definitions, err = loadDefinitions(ctx, conn, d.defined); err != nil {
+		return nil, err
+	}
+	command, _ := (&pgproto3.Query{String: fmt.Sprintf(
+		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names 'zoneproof')", postgres.Slot, start)}).Encode(nil)
+	if _, err := conn.Conn().Write(command); err != nil {
+		return nil, err
+	}
+	d.feed, err = newFeed(conn.Conn().(*socket.Conn).Conn.(syscall.Conn))
+	return d, err
+}
+
+// Confirm lets the slot advance. Any goroutine may call it.
+func (d *Decoder) Confirm(lsn wal.LSN) error {
+	status := []byte{'r'}
+	for _, value := range []wal.LSN{lsn, lsn, lsn, 0} { // written, flushed, applied, a clock
+		status = binary.BigEndian.AppendUint64(status, uint64(value))
+	}
+	message, _ := (&pgproto3.CopyData{Data: append(status, 0)}).Encode(nil)
+	return d.feed.send(message)
+}
+
+// Run decodes until an error, and ends the walsender as soon as ctx ends.
+func (d *Decoder) Run(ctx context.Context) error {
+	defer link.CloseWith(ctx, d.feed)()
+	for {
+		pace := d.config.Pace()
+		arrived, err := d.feed.fill(pace)
+		for kind, body, ok := d.feed.next(); ok && err == nil; kind, body, ok = d.feed.next() {
+			err = d.take(ctx, kind, body, pace)
+		}
+		if err == nil && !arrived {
+			err = d.rest()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (d *Decoder) take(ctx context.Context, kind byte, body []byte, pace time.Duration) error {
+	const payloadAt = 25
+	switch {
+	case kind == 'E':
+		return walsenderError(body)
+	case kind != 'd' || len(body) < 9:
+		return nil
+	case body[0] == 'k' && !d.inTransaction():
+		d.passed = wal.LSN(binary.BigEndian.Uint64(body[1:]))
+		return d.flushIfOlder(pace)
+	case body[0] != 'w' || len(body) <= payloadAt:
+		return nil
+	}
+	if err := d.translate(body[payloadAt:]); err != nil {
+		return err
+	}
+	if !d.inTransaction() {
+		return d.flushIfOlder(pace)
+	}
+	if d.at.Commit < d.durable {
+		return nil
+	}
+	if d.durable = d.config.Durable(); d.at.Commit < d.durable {
+		return nil
+	}
+	// The transaction has only just begun, and must wait.
+	if err := d.flushIfOlder(0); err != nil {
+		return err
+	}
+	return d.config.AwaitDurable(ctx, d.at.Commit)
+}
+
+func walsenderError(body []byte) error {
+	var response pgproto3.ErrorResponse
+	if err := response.Decode(body); err != nil {
+		return err
+	}
+	err := pgconn.ErrorResponseToPgError(&response)
+	if err.Code == "54000" || strings.HasPrefix(err.Message, "invalid memory alloc request size") {
+		return fmt.Errorf("%w: %w", ErrUndecodable, err)
+	}
+	return err
+}
+
+// rest hands over all that it can, and waits for the walsender.
+func (d *Decoder) rest() error {
+	timeout := -time.Millisecond
+	if !d.inTransaction() {
+		if err := d.flushIfOlder(0); err != nil {
+			return err
+		}
+		if d.emitted.Resume() < d.passed {
+			timeout = progressEvery
+		}
+	}
+	return d.feed.wait(timeout)
+}
+
+// flushIfOlder emits a block if the last one is older than the pace. No line of
+// an unfinished transaction may be waiting.
+func (d *Decoder) flushIfOlder(pace time.Duration) error {
+	if d.empty() {
+		pace = progressEvery
+	}
+	if time.Since(d.emittedAt) < pace {
+		return nil
+	}
+	// Past the durable position, another primary may yet commit something else.
+	if reached := min(d.passed, d.config.Durable()); reached > d.tip.Through.Resume() {
+		d.tip.Through = changes.Reached(reached)
+	}
+	if d.tip.Through == d.emitted {
+		return nil
+	}
+	return d.flush()
+}
+
+func (d *Decoder) emit(block changes.Block) error {
+	d.emitted, d.emittedAt = block.Tip().Through, time.Now()
+	return d.config.Emit(block)
+}

@@ -1,0 +1,327 @@
+// Package logfile keeps one seat's change log on disk, bounded in age and size.
+//
+// A log is a folder of segments, each a run of changes.Block. A segment is named
+// for the position of the last line before it, and opens with an empty block
+// that repeats the log's tip. Only the last segment can have a torn end.
+package logfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/disk"
+)
+
+const (
+	suffix = ".log"
+	// A log is dropped in about this many parts, by size and by age.
+	parts           = 16
+	maxSegmentBytes = 16 << 20
+)
+
+// Limits say when old lines go: whichever comes first.
+type Limits struct {
+	Age   time.Duration
+	Bytes int64
+}
+
+// DefaultLimits are a node's unless it is told otherwise.
+var DefaultLimits = Limits{Age: 24 * time.Hour, Bytes: 8 << 30}
+
+func (l Limits) validate() error {
+	if l.Age < time.Second || l.Bytes < 1<<20 {
+		return fmt.Errorf("a change log cannot be kept to %s and %d bytes: allow at least 1s and 1048576", l.Age, l.Bytes)
+	}
+	return nil
+}
+
+type segment struct {
+	// number rises by one from segment to segment.
+	number int
+	floor  changes.Position
+	size   int64
+	// The times of its first and last lines, which are zero while it has none.
+	first, last time.Time
+}
+
+// Log may be used by any goroutine.
+type Log struct {
+	dir    string
+	limits Limits
+
+	// writing is held over I/O, and mu only over memory. To change what mu
+	// guards takes both.
+	writing  sync.Mutex
+	file     *os.File // the last segment
+	lastLine changes.Position
+
+	mu       sync.Mutex
+	segments []segment
+	numbered int
+	tip      changes.Tip
+	changed  chan struct{}
+}
+
+// Open finds the log in a folder, which may have none yet.
+func Open(dir string, limits Limits) (*Log, error) {
+	if err := limits.validate(); err != nil {
+		return nil, err
+	}
+	l := &Log{dir: dir, limits: limits, changed: make(chan struct{})}
+	if err := errors.Join(os.MkdirAll(dir, 0o700), l.list(), l.recover()); err != nil {
+		return nil, fmt.Errorf("open the change log: %w; without %s the node fetches it from a peer", err, dir)
+	}
+	return l, nil
+}
+
+func (l *Log) path(s segment) string { return filepath.Join(l.dir, s.floor.String()+suffix) }
+
+func (l *Log) list() error {
+	entries, err := os.ReadDir(l.dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		floor, err := changes.ParsePosition(strings.TrimSuffix(entry.Name(), suffix))
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		l.numbered++
+		l.segments = append(l.segments, segment{l.numbered, floor, info.Size(), info.ModTime(), info.ModTime()})
+	}
+	return nil
+}
+
+// recover cuts the log after its last sound block.
+func (l *Log) recover() (err error) {
+	for len(l.segments) > 0 {
+		last := &l.segments[len(l.segments)-1]
+		if l.file, err = os.OpenFile(l.path(*last), os.O_RDWR, 0); err != nil {
+			return err
+		}
+		last.size, l.lastLine = 0, last.floor
+		reader := bufio.NewReader(l.file)
+		block, err := changes.ReadBlock(reader, nil)
+		for ; err == nil; block, err = changes.ReadBlock(reader, block) {
+			last.size, l.tip = last.size+int64(len(block)), block.Tip()
+			l.noteLastLine(block)
+		}
+		if !errors.Is(err, changes.ErrDamaged) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return errors.Join(err, l.file.Close())
+		}
+		if l.lastLine == last.floor {
+			last.first, last.last = time.Time{}, time.Time{}
+		}
+		if last.size > 0 {
+			return errors.Join(l.file.Truncate(last.size), l.file.Sync())
+		}
+		if err := errors.Join(l.file.Close(), os.Remove(l.path(*last))); err != nil {
+			return err
+		}
+		l.file, l.segments = nil, l.segments[:len(l.segments)-1]
+	}
+	return nil
+}
+
+func (l *Log) noteLastLine(block changes.Block) {
+	if body := block.Body(); len(body) > 0 {
+		line := changes.Line(body[bytes.LastIndexByte(body[:len(body)-1], '\n')+1:])
+		_ = l.lastLine.UnmarshalText(line.PositionText()) // the block has passed its checksum
+	}
+}
+
+// Close releases the log, without syncing it.
+func (l *Log) Close() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Close()
+}
+
+// Tip is how far the log has come, or zero if it has not begun. The channel is
+// closed when that changes.
+func (l *Log) Tip() (changes.Tip, <-chan struct{}) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tip, l.changed
+}
+
+// Floor is the lowest position after which the log has every line.
+func (l *Log) Floor() changes.Position {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return changes.Position{}
+	}
+	return l.segments[0].floor
+}
+
+func (l *Log) change(alter func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	alter()
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// Reset drops every line, and begins the log anew at a tip.
+func (l *Log) Reset(tip changes.Tip) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if err := l.clear(); err != nil {
+		return err
+	}
+	l.lastLine = tip.Through
+	return l.begin(tip)
+}
+
+func (l *Log) clear() error {
+	for len(l.segments) > 0 {
+		if err := l.dropOldest(); err != nil {
+			return err
+		}
+	}
+	if l.file != nil {
+		_ = l.file.Close() // it has been removed
+	}
+	l.file = nil
+	l.change(func() { l.tip = changes.Tip{} })
+	return nil
+}
+
+// begin starts a segment. The one before must be synced.
+func (l *Log) begin(tip changes.Tip) error {
+	next := segment{number: l.numbered + 1, floor: l.lastLine, size: changes.HeaderBytes}
+	file, err := os.OpenFile(l.path(next), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(changes.NewBlock(changes.KindLines, tip, nil)); err == nil {
+		err = errors.Join(file.Sync(), disk.SyncDir(l.dir))
+	}
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	if l.file != nil {
+		_ = l.file.Close() // it has been synced
+	}
+	l.file = file
+	l.change(func() { l.segments, l.numbered, l.tip = append(l.segments, next), next.number, tip })
+	return nil
+}
+
+// Append adds a block, which must hold every line between the tip and its own.
+func (l *Log) Append(block changes.Block) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	if l.file == nil || !l.tip.Through.Before(block.Tip().Through) {
+		return fmt.Errorf("a block through %s does not extend a log through %s", block.Tip().Through, l.tip.Through)
+	}
+	now := time.Now()
+	if err := l.trim(now); err != nil {
+		return err
+	}
+	last := &l.segments[len(l.segments)-1]
+	if _, err := l.file.WriteAt(block, last.size); err != nil {
+		return errors.Join(err, l.file.Truncate(last.size))
+	}
+	l.noteLastLine(block)
+	l.change(func() {
+		last.size, l.tip = last.size+int64(len(block)), block.Tip()
+		if len(block.Body()) == 0 {
+			return
+		}
+		if last.last = now; last.first.IsZero() {
+			last.first = now
+		}
+	})
+	return nil
+}
+
+// Sync drops what is past the limits, and returns a position up to which the log
+// would survive a loss of power. It doesn't hold up Append.
+func (l *Log) Sync() (changes.Position, error) {
+	l.writing.Lock()
+	if l.file == nil {
+		l.writing.Unlock()
+		return changes.Position{}, nil
+	}
+	err := l.trim(time.Now())
+	file, through := l.file, l.tip.Through
+	l.writing.Unlock()
+	if err == nil {
+		err = file.Sync()
+	}
+	if errors.Is(err, os.ErrClosed) {
+		return l.Sync()
+	}
+	return through, err
+}
+
+// SyncEvery is how often an idle log needs a Sync, so that old lines go.
+func (l *Log) SyncEvery() time.Duration { return l.limits.Age / parts }
+
+func (l *Log) trim(now time.Time) error {
+	last := l.segments[len(l.segments)-1]
+	full := last.size >= min(l.limits.Bytes/parts, maxSegmentBytes)
+	if !last.first.IsZero() && (full || now.Sub(last.first) > l.limits.Age/parts) {
+		if err := l.file.Sync(); err != nil {
+			return err
+		}
+		if err := l.begin(l.tip); err != nil {
+			return err
+		}
+	}
+	var total int64
+	for _, s := range l.segments {
+		total += s.size
+	}
+	// The newest lines stay whatever their size, or no reader might ever see them.
+	for len(l.segments) > 1 && (now.Sub(l.segments[0].last) > l.limits.Age || total > l.limits.Bytes && len(l.segments) > 2) {
+		total -= l.segments[0].size
+		if err := l.dropOldest(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropOldest syncs each removal, since one that was undone would leave a hole.
+func (l *Log) dropOldest() error {
+	if err := os.Remove(l.path(l.segments[0])); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	l.change(func() { l.segments = l.segments[1:] })
+	return disk.SyncDir(l.dir)
+}
+
+// condemn drops a damaged segment and all before it. A log that loses its last
+// segment is as one that has not begun.
+func (l *Log) condemn(number int) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	for len(l.segments) > 0 && l.segments[0].number <= number {
+		if len(l.segments) == 1 {
+			return l.clear()
+		}
+		if err := l.dropOldest(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package logfile
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sort"
+
+	"zoneproof/internal/changes"
+)
+
+// ErrNotBegun says that the seat has no log yet.
+var ErrNotBegun = errors.New("this seat has no change log yet")
+
+// Reader follows a log. It holds nothing back: one that falls behind the limits
+// gets changes.ErrGone.
+type Reader struct {
+	log   *Log
+	after changes.Position
+
+	segment segment // its size is as far as buffer may read
+	offset  int64
+	file    *os.File
+	buffer  *bufio.Reader
+	block   changes.Block
+}
+
+// Read starts after a position, or at the oldest line for the zero position. The
+// first block is then an empty one, with the tip at which the log begins.
+func (l *Log) Read(after changes.Position) (*Reader, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return nil, ErrNotBegun
+	}
+	next := sort.Search(len(l.segments), func(i int) bool { return after.Before(l.segments[i].floor) })
+	if next == 0 && after != (changes.Position{}) {
+		return nil, l.gone()
+	}
+	r := &Reader{log: l, after: after, buffer: bufio.NewReaderSize(nil, 32<<10)}
+	return r, r.open(l.segments[max(next-1, 0)])
+}
+
+// gone needs mu.
+func (l *Log) gone() error {
+	if len(l.segments) == 0 {
+		return ErrNotBegun
+	}
+	return fmt.Errorf("%w: the log begins after %s", changes.ErrGone, l.segments[0].floor)
+}
+
+func (r *Reader) open(s segment) error {
+	file, err := os.Open(r.log.path(s))
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: it has just been dropped", changes.ErrGone)
+	}
+	if err != nil {
+		return err
+	}
+	_ = r.Close() // it was only read
+	r.file, r.offset = file, 0
+	r.extend(s)
+	return nil
+}
+
+func (r *Reader) extend(s segment) {
+	r.segment = s
+	r.buffer.Reset(io.NewSectionReader(r.file, r.offset, s.size-r.offset))
+}
+
+// Close releases the reader's file.
+func (r *Reader) Close() error { return r.file.Close() }
+
+// Next returns the next block, which is valid until the next call. At the end of
+// the log it returns instead a channel that is closed when there may be more.
+func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
+	for {
+		if r.offset == r.segment.size {
+			if more, err := r.advance(); more != nil || err != nil {
+				return nil, more, err
+			}
+		}
+		var err error
+		if r.block, err = changes.ReadBlock(r.buffer, r.block); err != nil {
+			return nil, nil, errors.Join(fmt.Errorf("%s at byte %d: %w", r.file.Name(), r.offset, err), r.log.condemn(r.segment.number))
+		}
+		r.offset += int64(len(r.block))
+		tip := r.block.Tip()
+		if !r.after.Before(tip.Through) {
+			continue
+		}
+		block, rest := r.block, r.block.Batch().After(r.after).Text
+		if r.after = tip.Through; len(rest) < len(block.Body()) {
+			block = changes.NewBlock(changes.KindLines, tip, rest)
+		}
+		return block, nil, nil
+	}
+}
+
+func (r *Reader) advance() (<-chan struct{}, error) {
+	l := r.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return nil, l.gone()
+	}
+	switch i := r.segment.number - l.segments[0].number; {
+	case i < 0 && r.after.Before(l.segments[0].floor):
+		return nil, l.gone()
+	case i < 0:
+		return nil, r.open(l.segments[0])
+	case l.segments[i].size > r.offset:
+		r.extend(l.segments[i])
+		return nil, nil
+	case i+1 < len(l.segments):
+		return nil, r.open(l.segments[i+1])
+	}
+	return l.changed, nil
+}

@@ -1,0 +1,188 @@
+-- What the change stream needs: a publication, each table's definition in the
+-- WAL, and rows that can be decoded.
+
+CREATE PUBLICATION zoneproof FOR ALL TABLES WITH (publish_generated_columns = stored);
+
+-- A published table takes no update or delete without an identity.
+DO $$
+DECLARE
+    keyless regclass;
+BEGIN
+    FOR keyless IN
+        SELECT oid FROM pg_class WHERE relnamespace = 'zoneproof'::regnamespace AND relkind = 'r' AND NOT relhasindex
+    LOOP
+        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', keyless);
+    END LOOP;
+END $$;
+
+-- One row for each table that a statement changed. The decoder reads the first
+-- four columns by their order.
+CREATE TABLE zoneproof.definitions (
+    -- Rises in the order of the commits, since DDL is serialised.
+    number bigint PRIMARY KEY,
+    relid oid NOT NULL,
+    -- Null once the table is dropped.
+    facts jsonb,
+    news jsonb NOT NULL,
+    lsn pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn(),
+    superseded timestamptz
+);
+CREATE INDEX ON zoneproof.definitions (relid) WHERE superseded IS NULL;
+
+-- The tables whose values the current statement has computed anew.
+CREATE TABLE zoneproof.rewritten (relid oid PRIMARY KEY);
+
+CREATE FUNCTION zoneproof.note_rewrite() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO zoneproof.rewritten SELECT pg_event_trigger_table_rewrite_oid()
+    WHERE pg_event_trigger_table_rewrite_reason() & 6 <> 0 -- a default, or a type
+    ON CONFLICT DO NOTHING;
+END $$;
+CREATE EVENT TRIGGER zoneproof_rewrite ON table_rewrite EXECUTE FUNCTION zoneproof.note_rewrite();
+
+-- How to_jsonb takes apart each type that a table's rows hold, however deep.
+CREATE FUNCTION zoneproof.shapes(relid oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (WITH RECURSIVE used (oid) AS (
+        SELECT atttypid FROM pg_attribute WHERE attrelid = relid AND attnum > 0
+        UNION
+        SELECT part FROM used JOIN pg_type t USING (oid), LATERAL (
+            VALUES (t.typbasetype), (t.typelem)
+            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) AS parts (part)
+    )
+    SELECT coalesce(jsonb_object_agg(oid, shape) FILTER (WHERE shape IS NOT NULL), '{}')
+    FROM used, LATERAL (SELECT CASE
+        WHEN t.typtype = 'd' THEN jsonb_build_object('base', t.typbasetype::bigint)
+        WHEN t.typsubscript = 'array_subscript_handler'::regproc THEN jsonb_build_object('element', t.typelem::bigint,
+            'delimiter', CASE WHEN t.typname IN ('int2vector', 'oidvector') THEN ' ' ELSE t.typdelim::text END)
+        WHEN t.typtype = 'c' THEN (
+            SELECT jsonb_build_object('width', count(*), 'fields',
+                coalesce(jsonb_agg(jsonb_build_object('name', attname, 'type', atttypid::bigint) ORDER BY attnum), '[]'))
+            FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
+        WHEN t.typtype = 'e' THEN (
+            SELECT jsonb_build_object('labels', coalesce(jsonb_object_agg(e.oid, enumlabel), '{}'))
+            FROM pg_enum e WHERE enumtypid = t.oid)
+        WHEN t.typtype = 'b' AND t.typname = 'hstore' THEN '{"hstore": true}'
+    END FROM pg_type t WHERE t.oid = used.oid) AS s (shape));
+END $$;
+
+CREATE FUNCTION zoneproof.facts(relid oid) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT CASE WHEN c.relispartition THEN jsonb_build_object('root', pg_partition_root(relid)::oid::bigint)
+    ELSE jsonb_build_object(
+        'name', n.nspname || '.' || c.relname,
+        'columns', ARRAY(
+            SELECT jsonb_build_object('number', attnum, 'name', attname, 'oid', atttypid::bigint,
+                'type', format_type(atttypid, atttypmod), 'not_null', attnotnull, 'generated', attgenerated <> '',
+                'default', CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, adrelid) END)
+            FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+            WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+        'key', ARRAY(
+            SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+            WHERE conrelid = relid AND contype = 'p' ORDER BY array_position(conkey, attnum)),
+        'shapes', zoneproof.shapes(relid),
+        -- Unlike pg_partition_tree, this locks no partition.
+        'leaves', CASE WHEN c.relkind = 'r' THEN ARRAY[relid::bigint] ELSE ARRAY(
+            SELECT leaf.oid::bigint FROM pg_class leaf
+            WHERE leaf.relispartition AND leaf.relkind = 'r' AND pg_partition_root(leaf.oid) = relid ORDER BY 1) END)
+    END
+    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = relid);
+END $$;
+
+-- The facts on which the JSON of a stored row depends. Facts that contain the old
+-- ones, as they do after a label is added to an enum, give the same JSON.
+CREATE FUNCTION zoneproof.looks(facts jsonb) RETURNS jsonb
+IMMUTABLE RETURN jsonb_build_array(facts -> 'shapes', jsonb_array_length(facts -> 'columns'), ARRAY(
+    SELECT c - '{type,not_null,generated,default}'::text[] FROM jsonb_array_elements(facts -> 'columns') AS c));
+
+-- What a statement did to a table's stored rows.
+CREATE FUNCTION zoneproof.news(was jsonb, facts jsonb) RETURNS jsonb
+STABLE RETURN (
+    SELECT jsonb_build_object(
+        'rows_changed', NOT facts -> 'leaves' @> coalesce(was -> 'leaves', '[]') OR coalesce(bool_or(
+            pg_relation_size(leaf) > 0 AND (leaf IN (SELECT relid FROM zoneproof.rewritten)
+                OR NOT coalesce(was -> 'leaves' @> id AND zoneproof.looks(facts) @> zoneproof.looks(was), false))), false),
+        -- For a type that is not built in, to_jsonb would look for a user's cast.
+        'existing', (
+            SELECT jsonb_object_agg(attname, to_jsonb(attmissingval) -> 0) FROM pg_attribute
+            WHERE attrelid = (facts -> 'leaves' ->> 0)::oid AND atthasmissing AND atttypid < 16384
+                AND pg_column_size(attmissingval) < 1024))
+    FROM jsonb_array_elements(facts -> 'leaves') AS id, CAST(id::bigint AS oid) AS leaf);
+
+-- PostgreSQL can store a row whose text it cannot produce, and would then fail
+-- to decode it for ever (rule 15).
+CREATE FUNCTION zoneproof.refuse_oversized() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET bytea_output = hex AS $$
+DECLARE
+    most constant integer := 128 * 1024 * 1024;
+BEGIN
+    BEGIN
+        IF octet_length(concat(NEW)) <= most THEN
+            RETURN NULL;
+        END IF;
+    EXCEPTION WHEN internal_error OR program_limit_exceeded THEN
+        NULL; -- the text would pass 1 GB
+    END;
+    RAISE program_limit_exceeded USING
+        MESSAGE = format('a row of %I.%I takes over 128 MB as text, which is too large for the change stream', tg_table_schema, tg_table_name),
+        HINT = 'Split the value over several rows. A bytea takes twice its size as text.';
+END $$;
+
+-- Only a table with a TOAST table can hold such a row, and no compression makes
+-- one of 32 kB. Creating a trigger evaluates nothing, so this may have privilege.
+CREATE FUNCTION zoneproof.bound_rows() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    wanted constant text := 'TRIGGER zoneproof_row_size AFTER INSERT OR UPDATE ON %s FOR EACH ROW'
+        ' WHEN ((pg_column_size(new.*) > 32768)) EXECUTE FUNCTION zoneproof.refuse_oversized()';
+    unbounded regclass;
+BEGIN
+    FOR unbounded IN
+        SELECT c.oid FROM zoneproof.placements p JOIN pg_class c ON c.oid = p.relid
+        LEFT JOIN pg_trigger t ON t.tgrelid = c.oid AND t.tgname = 'zoneproof_row_size' AND t.tgenabled = 'O'
+        WHERE c.relkind = 'r' AND c.reltoastrelid <> 0
+            AND pg_get_triggerdef(t.oid) IS DISTINCT FROM format('CREATE ' || wanted, c.oid::regclass)
+    LOOP
+        EXECUTE format('CREATE OR REPLACE ' || wanted, unbounded);
+    END LOOP;
+END $$;
+
+CREATE FUNCTION zoneproof.record_definitions() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
+SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = hex AS $$
+BEGIN
+    PERFORM zoneproof.refuse(format('column %I of %s is a virtual generated column', attname, attrelid::regclass),
+        'Add STORED. The change stream needs whole rows, and PostgreSQL cannot decode a virtual column.')
+    FROM zoneproof.placements JOIN pg_attribute ON attrelid = relid WHERE attgenerated = 'v';
+    PERFORM zoneproof.bound_rows();
+
+    WITH fresh AS MATERIALIZED (
+        SELECT relid, zoneproof.facts(relid) AS facts FROM zoneproof.placements
+    ), changed AS (
+        SELECT relid, last.number AS replaced, last.facts AS was, fresh.facts
+        FROM fresh FULL JOIN (SELECT * FROM zoneproof.definitions WHERE superseded IS NULL) AS last USING (relid)
+        WHERE fresh.facts IS DISTINCT FROM last.facts
+            OR EXISTS (SELECT FROM zoneproof.rewritten r WHERE fresh.facts -> 'leaves' @> to_jsonb(r.relid::bigint))
+    ), retired AS (
+        UPDATE zoneproof.definitions SET superseded = now() WHERE number IN (SELECT replaced FROM changed)
+    )
+    INSERT INTO zoneproof.definitions (number, relid, facts, news, superseded)
+    SELECT (SELECT coalesce(max(number), 0) FROM zoneproof.definitions) + row_number() OVER (ORDER BY relid),
+        relid, facts, zoneproof.news(was, facts), CASE WHEN facts IS NULL THEN now() END
+    FROM changed ORDER BY relid;
+
+    DELETE FROM zoneproof.rewritten;
+    -- No slot lives this long. The first row shows that there has been a table, and the last keeps the count.
+    DELETE FROM zoneproof.definitions
+    WHERE superseded < now() - interval '30 days' AND number > 1 AND number < (SELECT max(number) FROM zoneproof.definitions);
+    RETURN NULL;
+END $$;
+
+-- end_ddl withdraws the permit once a statement's tables are in their final form.
+CREATE TRIGGER record_definitions AFTER UPDATE ON zoneproof.ddl
+FOR EACH ROW WHEN (OLD.permitted AND NOT NEW.permitted) EXECUTE FUNCTION zoneproof.record_definitions();
+
+REVOKE EXECUTE ON FUNCTION zoneproof.note_rewrite, zoneproof.bound_rows, zoneproof.record_definitions FROM PUBLIC;
