@@ -1,0 +1,43 @@
+package scenario
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// list returns a field of "go list" for the packages.
+func list(t *testing.T, field string, packages ...string) []string {
+	output, err := exec.Command("go", append([]string{"list", "-f", `{{join .` + field + ` "\n"}}`}, packages...)...).Output()
+	require.NoError(t, err)
+	paths := strings.Fields(string(output))
+	require.NotEmpty(t, paths)
+	return paths
+}
+
+func TestServingImportsNothingThatMayBeDown(t *testing.T) {
+	for _, path := range list(t, "Deps", "zoneproof/internal/node", "zoneproof/internal/router") {
+		assert.NotRegexp(t, `^zoneproof/internal/(dev|control|host|onsale)(/|$)|etcd|containerregistry|oras|containerd|docker`, path,
+			"nodes and routers must serve without the control plane, its store and the registry, and hold no fault injection")
+	}
+}
+
+// A seed replays a simulated failure only if the machine has no other input.
+func TestElectionImportsNoIO(t *testing.T) {
+	pure := []string{"cmp", "errors", "fmt", "maps", "slices", "strings", "time", "zoneproof/internal/wal"}
+	assert.Subset(t, pure, list(t, "Imports", "zoneproof/internal/election"))
+
+	// Three of those could still reach a clock, a terminal or a file.
+	for _, name := range list(t, "GoFiles", "zoneproof/internal/election") {
+		source, err := os.ReadFile(filepath.Join("..", "election", name))
+		require.NoError(t, err)
+		impure := regexp.MustCompile(`(?m)\b(time\.(Now|Since|Until|Sleep|After|Tick|New)|fmt\.(Print|Scan)|wal\.Dir)|^\s*go `)
+		assert.Empty(t, impure.FindAllString(string(source), -1), name)
+	}
+}
