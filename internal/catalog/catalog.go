@@ -12,9 +12,19 @@ type Catalog struct {
 	// Relations lists the users' tables, views and sequences.
 	Relations []Relation `json:"relations"`
 	// Functions lists the users' functions, procedures and aggregates, and
-	// those of extensions.
+	// those of extensions. An operator, or a type with a check or a cast, is
+	// listed under its own name as a function that calls the ones behind it.
 	Functions []Function `json:"functions"`
-	Roles     []Role     `json:"roles"`
+	// Shadows lists the users' operators and types that could be taken for the
+	// built-in ones by which keys are compared and cast.
+	Shadows []Name `json:"shadows,omitempty"`
+	Roles   []Role `json:"roles"`
+}
+
+// Name is the name of an object in a schema.
+type Name struct {
+	Schema string `json:"schema"`
+	Name   string `json:"name"`
 }
 
 // RelationKind is pg_class.relkind.
@@ -42,6 +52,37 @@ type Relation struct {
 	KeyType KeyType `json:"key_type,omitempty"`
 	// ReadsSharded marks a view that depends, at any depth, on a sharded table.
 	ReadsSharded bool `json:"reads_sharded,omitempty"`
+	// Definition is the query of such a view.
+	Definition string `json:"definition,omitempty"`
+	Hooks      []Hook `json:"hooks,omitempty"`
+}
+
+// Events is a set of things that a statement does to a relation, a letter for each.
+type Events string
+
+// The events.
+const (
+	Select Events = "s"
+	Insert Events = "i"
+	Update Events = "u"
+	Delete Events = "d"
+)
+
+// Hook is users' code that a statement runs without naming it. It has one of
+// Trigger, SQL and Relation.
+type Hook struct {
+	On Events `json:"on"`
+	// Trigger is a trigger's function.
+	Trigger      Name `json:"trigger,omitzero"`
+	PerStatement bool `json:"per_statement,omitempty"`
+	Deferrable   bool `json:"deferrable,omitempty"`
+	// SQL is a query that stands for a policy, default, check or view.
+	SQL string `json:"sql,omitempty"`
+	// Rows are the table names under which the code sees the rows at hand.
+	Rows []string `json:"rows,omitempty"`
+	// Relation is one that the event passes to: a partition or child, a table
+	// under a view, or one whose foreign key cascades.
+	Relation Name `json:"relation,omitzero"`
 }
 
 // KeyType says how a key becomes its canonical bytes.
@@ -62,7 +103,28 @@ type Function struct {
 	Aggregate bool `json:"aggregate,omitempty"`
 	// Opaque marks one whose body may read or write tables: any that is
 	// neither IMMUTABLE nor written in C.
-	Opaque bool `json:"opaque,omitempty"`
+	Opaque    bool `json:"opaque,omitempty"`
+	Volatile  bool `json:"volatile,omitempty"`
+	Procedure bool `json:"procedure,omitempty"`
+
+	// Language is empty for compiled code, which has no Body.
+	Language string  `json:"language,omitempty"`
+	Body     string  `json:"body,omitempty"`
+	Params   []Param `json:"params,omitempty"`
+	// Settings are its SET clauses, as name=value.
+	Settings []string `json:"settings,omitempty"`
+	// Definer is the role that it runs as, if not the caller's.
+	Definer string `json:"definer,omitempty"`
+}
+
+// Param is a function's parameter.
+type Param struct {
+	Name string `json:"name,omitempty"`
+	// Mode is as in pg_proc.proargmodes.
+	Mode string `json:"mode"`
+	// KeyType is set if a key can have its type, or that of its elements.
+	KeyType KeyType `json:"key_type,omitempty"`
+	Array   bool    `json:"array,omitempty"`
 }
 
 // Role is a role that may log in. Superusers are never listed.
@@ -72,4 +134,6 @@ type Role struct {
 	Verifier string `json:"verifier"`
 	// Operator lets the role run status, switchover and vouch.
 	Operator bool `json:"operator,omitempty"`
+	// Consumer lets the role read the change stream.
+	Consumer bool `json:"consumer,omitempty"`
 }

@@ -30,24 +30,25 @@ func TestReadCatalog(t *testing.T) {
 	got, err := schema.ReadCatalog(t.Context(), b.node)
 	require.NoError(t, err)
 	id, name := []string{"id"}, []string{"name"}
+	integer := catalog.Param{Mode: "i", KeyType: catalog.IntegerKey}
 	require.Equal(t, &catalog.Catalog{
 		Version: 4, Database: postgres.Database, Schemas: []string{"app", "public"},
 		Relations: []catalog.Relation{
 			{Schema: "app", Name: "part", Kind: catalog.Table, Columns: name, Key: "name", KeyType: catalog.TextKey},
 			{Schema: "app", Name: "users", Kind: catalog.PartitionedTable, Columns: name, Key: "name", KeyType: catalog.TextKey},
-			{Schema: "public", Name: "far", Kind: catalog.View, Columns: id, ReadsSharded: true},
-			{Schema: "public", Name: "near", Kind: catalog.View, Columns: id, ReadsSharded: true},
-			{Schema: "public", Name: "plain", Kind: catalog.View, Columns: id},
+			{Schema: "public", Name: "far", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.near;"},
+			{Schema: "public", Name: "near", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.seats;"},
+			{Schema: "public", Name: "plain", Kind: catalog.View, Columns: id, Hooks: []catalog.Hook{{On: "siud", SQL: " SELECT id\n   FROM public.venues;"}}},
 			{Schema: "public", Name: "seats", Kind: catalog.Table, Columns: []string{"event", "id", "state"}, Key: "event", KeyType: catalog.IntegerKey},
 			{Schema: "public", Name: "venues", Kind: catalog.Table, Columns: id},
 		},
 		Functions: []catalog.Function{
-			{Schema: "public", Name: "pure"},
-			{Schema: "public", Name: "total", Aggregate: true},
-			{Schema: "public", Name: "work", Opaque: true},
+			{Schema: "public", Name: "pure", Language: "sql", Body: "RETURN 1", Params: []catalog.Param{integer, integer}},
+			{Schema: "public", Name: "total", Aggregate: true, Language: "sql", Body: "SELECT public.pure()"},
+			{Schema: "public", Name: "work", Opaque: true, Volatile: true, Procedure: true, Language: "sql"},
 		},
 		Roles: []catalog.Role{
-			{Name: owner, Verifier: verifier, Operator: true},
+			{Name: owner, Verifier: verifier, Operator: true, Consumer: true},
 			{Name: "ann", Verifier: verifier, Operator: true},
 			{Name: "bob", Verifier: verifier},
 		},

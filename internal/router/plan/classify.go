@@ -13,7 +13,7 @@ const cursorWithHold = 0x20
 func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	switch stmt := unwrap(node).(type) {
 	case *pg.SelectStmt:
-		if plan, err := planLoneCall(n, stmt); plan != nil || err != nil {
+		if plan, err := planLoneCall(n, s, stmt); plan != nil || err != nil {
 			return plan, err
 		}
 		return analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)

@@ -11,6 +11,8 @@ import (
 // routerFunctions work only as a statement of their own, in the form given.
 var routerFunctions = map[string]string{
 	"shard_table": "SELECT zoneproof.shard_table('table', 'key')",
+	"changes":     "SELECT * FROM zoneproof.changes(3, 'position'), where $1 and $2 work too",
+	"streams":     "SELECT zoneproof.streams()",
 	"status":      "SELECT zoneproof.status()",
 	"switchover":  "SELECT zoneproof.switchover(3) or SELECT zoneproof.switchover(3, 'b')",
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
@@ -22,12 +24,16 @@ func misusedRouterFunction(name string) error {
 
 // planLoneCall plans a SELECT that is a command in disguise, and returns nil
 // for any other.
-func planLoneCall(n names, stmt *pg.SelectStmt) (*Plan, error) {
+func planLoneCall(n names, s *Statement, stmt *pg.SelectStmt) (*Plan, error) {
 	call := loneCall(stmt)
 	name, args := nameOf(call.GetFuncname()), call.GetArgs()
 	switch own := n.own(name); {
 	case own == "shard_table":
 		return ddlPlan(), nil
+	case own == "changes":
+		return planChanges(s, args)
+	case own == "streams" && len(args) == 0:
+		return &Plan{Kind: Streams, Tag: "SELECT"}, nil
 	case routerFunctions[own] != "":
 		return planAdminCall(own, args)
 	case name.builtin() == "set_config" && len(args) == 3:

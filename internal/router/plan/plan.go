@@ -73,6 +73,10 @@ const (
 	Switchover
 	// Vouch is SELECT zoneproof.vouch(Shard, Zone).
 	Vouch
+	// Streams is SELECT zoneproof.streams().
+	Streams
+	// Changes is SELECT * FROM zoneproof.changes(shard, after). See [Plan.Stream].
+	Changes
 )
 
 // Plan is what the text of a statement says. It is shared, and never changes.
@@ -108,6 +112,7 @@ type Plan struct {
 	Shard int
 	Zone  string
 
+	arguments []constant
 	placement placement
 }
 

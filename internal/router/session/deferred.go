@@ -13,6 +13,8 @@ func (s *session) executeDeferred(name string, p *portal, maxRows uint32) (err e
 		return s.executeFinished(name, p)
 	case d.started:
 		return s.resume(name, p, maxRows)
+	case p.plan.Kind == plan.Changes:
+		err = s.executeChanges(p.plan, d)
 	case runsOnShards(p.plan):
 		err = s.executeSpread(name, p, maxRows)
 	default:

@@ -23,6 +23,8 @@ func ownColumn(p *plan.Plan) string {
 		return "switchover"
 	case p.Kind == plan.Vouch:
 		return "vouch"
+	case p.Kind == plan.Streams:
+		return "streams"
 	}
 	return ""
 }
@@ -104,7 +106,7 @@ func (s *session) answerRow(p *plan.Plan, column string, simple bool) error {
 		return err
 	}
 	if simple {
-		s.out.pass(textColumn(column))
+		s.out.pass(textColumns(column))
 	}
 	s.out.send(&pgproto3.DataRow{Values: [][]byte{append([]byte{}, value...)}})
 	if p.Kind == plan.Show {
@@ -119,6 +121,8 @@ func (s *session) ownValue(p *plan.Plan) (string, error) {
 	switch p.Kind {
 	case plan.Show:
 		return s.show(p.Name), setting.CheckOwn(p.Name)
+	case plan.Streams:
+		return s.feeds.Streams()
 	case plan.Set:
 		err := s.set(p.Name, p.Value, p.Local)
 		return s.show(p.Name), err

@@ -23,13 +23,13 @@ func FuzzReadParams(f *testing.F) {
 		var want pgproto3.Bind
 		require.NoError(t, want.Decode(append([]byte{0, 0}, values...)))
 		require.Equal(t, want.Parameters, params.Values)
-		require.Len(t, withFormats(textColumn("a"), values), len(textColumn("a")))
+		require.Len(t, withFormats(textColumns("a"), values), len(textColumns("a")))
 	})
 }
 
 // FuzzMessages checks that any bytes from a node split into whole messages.
 func FuzzMessages(f *testing.F) {
-	f.Add([]byte(textColumn("a")))
+	f.Add([]byte(textColumns("a")))
 	f.Add([]byte{'T', 0, 0, 0, 6, 0, 9, 'C', 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		joined := []byte{}

@@ -100,9 +100,11 @@ func encode(dst []byte, m pgproto3.BackendMessage) []byte {
 	return dst
 }
 
-// textColumn describes the result of a statement that the router answers itself.
-func textColumn(name string) message {
-	return encode(nil, &pgproto3.RowDescription{Fields: []pgproto3.FieldDescription{
-		{Name: []byte(name), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1},
-	}})
+// textColumns describes the result of a statement that the router answers itself.
+func textColumns(names ...string) message {
+	var row pgproto3.RowDescription
+	for _, name := range names {
+		row.Fields = append(row.Fields, pgproto3.FieldDescription{Name: []byte(name), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1})
+	}
+	return encode(nil, &row)
 }

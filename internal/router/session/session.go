@@ -16,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/router/feed"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
 	"zoneproof/internal/router/plan"
@@ -27,6 +28,7 @@ const planCacheBytes = 64 << 20
 // Server holds what the sessions of one router share.
 type Server struct {
 	fleet        *fleet.Fleet
+	feeds        *feed.Server
 	planner      *plan.Planner
 	tokens       *token.Codec
 	descriptions *descriptionCache
@@ -39,6 +41,7 @@ type Server struct {
 func NewServer(f *fleet.Fleet) *Server {
 	return &Server{
 		fleet:        f,
+		feeds:        feed.NewServer(f),
 		planner:      plan.New(planCacheBytes),
 		tokens:       token.NewCodec(f.Topology(), f.Settled),
 		descriptions: newCache[descriptionKey, *description](maxDescriptions),
@@ -56,6 +59,8 @@ type session struct {
 	reported reportState
 	tx       transaction
 	names    namespace
+	// feed is nil until the session asks for changes.
+	feed *feed.Feed
 	// skipping is set from an error until the next Sync.
 	skipping bool
 
@@ -69,6 +74,7 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s.interrupt.start(ctx, client)
 	defer s.interrupt.stop()
 	defer s.tx.abandon()
+	defer func() { s.feed.Close() }()
 
 	if !s.greet() {
 		return

@@ -44,6 +44,9 @@ func (s *session) runSimple(statement *plan.Statement) error {
 	if err = s.admit(p, err); err != nil {
 		return err
 	}
+	if p.Kind == plan.Changes {
+		return s.runChanges(p, statement, plan.Params{})
+	}
 	if !runsOnShards(p) {
 		return s.runLocal(p, statement.SQL, true)
 	}

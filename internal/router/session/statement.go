@@ -112,10 +112,12 @@ func (s *session) describeStatement(st *statement) (err error) {
 	case p.Kind == plan.Fetch: // its rows are those of whichever cursor has the name now
 		st.description, err = s.askDescription(st)
 	case st.description != nil:
+	case p.Kind == plan.Changes:
+		st.description = &description{params: p.ParamTypes(st.types), row: changesRow}
 	case !runsOnShards(p):
 		st.description = &description{params: st.types, row: appendMessage(nil, msgNoData)}
 		if name := ownColumn(p); name != "" {
-			st.description.row = textColumn(name)
+			st.description.row = textColumns(name)
 		}
 	case s.tx.ddl:
 		st.description, err = s.askDescription(st)

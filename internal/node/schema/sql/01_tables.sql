@@ -6,6 +6,8 @@ GRANT USAGE ON SCHEMA zoneproof TO PUBLIC;
 
 -- Members may run status, switchover and vouch.
 CREATE ROLE zoneproof_operator NOLOGIN;
+-- Members may read the change stream, and so every row of every table.
+CREATE ROLE zoneproof_consumer NOLOGIN;
 
 -- One row, which never changes.
 CREATE TABLE zoneproof.installation (
@@ -52,3 +54,14 @@ CREATE TABLE zoneproof.decisions (
     commit boolean NOT NULL,
     decided timestamptz NOT NULL DEFAULT now()
 );
+
+-- Users' queries and expressions as text, by the relation or function that has
+-- them. Deparsing locks tables, so DDL does it and reading the catalog never waits.
+CREATE TABLE zoneproof.deparsed (
+    relid oid,
+    function oid,
+    events text,
+    sql text NOT NULL
+);
+ALTER TABLE zoneproof.deparsed REPLICA IDENTITY FULL;
+CREATE INDEX ON zoneproof.deparsed (relid);

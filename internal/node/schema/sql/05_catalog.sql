@@ -8,10 +8,10 @@ WITH RECURSIVE readers (relid) AS (
     FROM readers
     JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = readers.relid
     JOIN pg_rewrite w ON d.classid = 'pg_rewrite'::regclass AND d.objid = w.oid
-), operators (oid) AS (
-    SELECT oid FROM pg_authid WHERE rolname = 'zoneproof_operator'
+), members (oid, privilege) AS (
+    SELECT oid, rolname FROM pg_authid WHERE rolname IN ('zoneproof_operator', 'zoneproof_consumer')
     UNION
-    SELECT m.member FROM operators JOIN pg_auth_members m ON m.roleid = operators.oid
+    SELECT m.member, privilege FROM members JOIN pg_auth_members m ON m.roleid = members.oid
 )
 SELECT json_build_object(
     'version', version,
@@ -26,19 +26,22 @@ SELECT json_build_object(
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = r.relid AND attnum > 0 AND NOT attisdropped),
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type),
-            'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers)
+            'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
+            'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND r.relkind = 'v' AND relid IN (TABLE readers)),
+            'hooks', CASE WHEN r.relkind <> 'v' OR r.relid NOT IN (TABLE readers) THEN h.hooks END
         ) ORDER BY r.nspname, r.relname)
         FROM zoneproof.relations r
+        LEFT JOIN (SELECT relid, jsonb_agg(document ORDER BY document) AS hooks FROM zoneproof.hooks GROUP BY relid) h USING (relid)
         LEFT JOIN (SELECT relid, key_name, key_type FROM zoneproof.tables) t USING (relid)),
     'functions', (
-        SELECT json_agg(json_build_object(
-            'schema', nspname, 'name', proname, 'aggregate', aggregate, 'opaque', opaque
-        ) ORDER BY nspname, proname, aggregate, opaque)
-        FROM (SELECT DISTINCT nspname, proname, aggregate, NOT (immutable OR compiled) AS opaque
-            FROM zoneproof.functions) f),
+        SELECT json_agg(jsonb_build_object('schema', nspname, 'name', name) || document ORDER BY nspname, name, document)
+        FROM zoneproof.routines),
+    'shadows', (SELECT json_agg(json_build_object('schema', nspname, 'name', name) ORDER BY nspname, name) FROM zoneproof.shadows),
     'roles', (
         SELECT json_agg(json_build_object(
-            'name', rolname, 'verifier', rolpassword, 'operator', oid IN (TABLE operators)
+            'name', rolname, 'verifier', rolpassword,
+            'operator', (oid, 'zoneproof_operator'::name) IN (TABLE members),
+            'consumer', (oid, 'zoneproof_consumer'::name) IN (TABLE members)
         ) ORDER BY rolname)
         FROM pg_authid
         WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$'))

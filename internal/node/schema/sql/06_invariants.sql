@@ -83,8 +83,9 @@ UNION ALL
 SELECT format('the password of %I must be stored as SCRAM-SHA-256', rolname), 'RESET password_encryption.'
 FROM pg_authid WHERE NOT starts_with(rolpassword, 'SCRAM-SHA-256$')
 UNION ALL
-SELECT 'role zoneproof_operator cannot be dropped or renamed', 'Revoke it from its members instead.'
-WHERE NOT EXISTS (SELECT FROM pg_authid WHERE rolname = 'zoneproof_operator');
+SELECT format('role %s cannot be dropped or renamed', privilege), 'Revoke it from its members instead.'
+FROM (VALUES ('zoneproof_operator'), ('zoneproof_consumer')) AS own (privilege)
+WHERE NOT EXISTS (SELECT FROM pg_authid WHERE rolname = privilege);
 
 CREATE FUNCTION zoneproof.verify_tables() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

@@ -28,6 +28,7 @@ BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
     PERFORM zoneproof.place_sequences();
     PERFORM zoneproof.watch_unsharded();
+    PERFORM zoneproof.deparse();
     UPDATE zoneproof.ddl SET permitted = false, repair = NULL, fingerprint = zoneproof.fingerprint();
 END $$;
 

@@ -16,17 +16,20 @@ REVOKE EXECUTE ON FUNCTION pg_prepared_statement, pg_prepared_xact FROM PUBLIC;
 -- node's secret or permit.
 REVOKE EXECUTE ON FUNCTION
     zoneproof.define_constant, zoneproof.fingerprint, zoneproof.refuse_uncoordinated, zoneproof.watch_unsharded,
-    zoneproof.register_tables, zoneproof.verify_tables,
+    zoneproof.register_tables, zoneproof.verify_tables, zoneproof.deparse,
     zoneproof.place_sequences, zoneproof.interleave, zoneproof.verify_interleaved,
     zoneproof.forbid_setval, zoneproof.exhaust
 FROM PUBLIC;
+
+-- A function's owner declares with this what a router cannot prove of it.
+GRANT SET ON PARAMETER zoneproof.keeps_to_shard TO PUBLIC;
 
 DO $$
 DECLARE
     owner text := current_setting('founding.owner');
 BEGIN
     EXECUTE format('CREATE ROLE %I LOGIN CREATEROLE PASSWORD %L', owner, current_setting('founding.verifier'));
-    EXECUTE format('GRANT zoneproof_operator TO %I WITH ADMIN OPTION', owner);
+    EXECUTE format('GRANT zoneproof_operator, zoneproof_consumer TO %I WITH ADMIN OPTION', owner);
     EXECUTE format('ALTER DATABASE %I OWNER TO %I', current_database(), owner);
 END $$;
 

@@ -1,0 +1,139 @@
+-- The users' code, for routers to read. They refuse a statement whose code could
+-- need rows of another shard.
+
+-- Which objects call a user's function or operator, or cast to a user's type.
+CREATE VIEW zoneproof.callers AS
+SELECT classid, objid FROM pg_depend
+WHERE refobjid >= 16384 AND refclassid = ANY ('{pg_proc,pg_operator,pg_type}'::regclass[])
+    AND refobjid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = 'zoneproof'::regnamespace);
+
+CREATE FUNCTION zoneproof.deparse() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+BEGIN
+    DELETE FROM zoneproof.deparsed;
+    INSERT INTO zoneproof.deparsed (function, sql)
+    SELECT oid, pg_get_function_sqlbody(oid) FROM pg_proc
+    WHERE oid >= 16384 AND prosqlbody IS NOT NULL AND pronamespace <> 'zoneproof'::regnamespace;
+
+    INSERT INTO zoneproof.deparsed (relid, events, sql)
+    SELECT relid, 'siud', pg_get_viewdef(relid) FROM zoneproof.relations WHERE relkind = 'v'
+    UNION ALL
+    SELECT relid, events, format('SELECT %s FROM %I', pg_get_expr(expression, relid), relname)
+    FROM (
+        SELECT polrelid, CASE polcmd WHEN 'a' THEN 'i' WHEN 'w' THEN 'u' WHEN 'd' THEN 'd' ELSE 'siud' END, expression
+        FROM pg_policy JOIN pg_class c ON c.oid = polrelid AND relrowsecurity, LATERAL (VALUES (polqual), (polwithcheck)) AS v (expression)
+        UNION ALL
+        SELECT adrelid, 'iu', adbin FROM pg_attrdef WHERE (tableoid, oid) IN (TABLE zoneproof.callers)
+        UNION ALL
+        SELECT conrelid, 'iu', conbin FROM pg_constraint WHERE (tableoid, oid) IN (TABLE zoneproof.callers)
+    ) AS e (relid, events, expression)
+    JOIN zoneproof.relations USING (relid)
+    WHERE expression IS NOT NULL;
+END $$;
+
+-- A query that calls functions with arguments of which nothing is known.
+CREATE FUNCTION zoneproof.calls(called oid[]) RETURNS text
+STABLE RETURN (
+    SELECT 'SELECT ' || string_agg(format('%I.%I()', nspname, proname), ', ' ORDER BY nspname, proname)
+    FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled);
+
+-- The functions that run when a value takes a type, or leaves it.
+CREATE VIEW zoneproof.type_code (type, sql) AS
+WITH RECURSIVE uses (type, function) AS (
+    SELECT contypid, refobjid FROM pg_constraint c
+    JOIN pg_depend ON classid = c.tableoid AND objid = c.oid AND refclassid = 'pg_proc'::regclass
+    WHERE contypid >= 16384
+    UNION
+    SELECT type, castfunc FROM pg_cast, LATERAL (VALUES (castsource), (casttarget)) AS v (type)
+    WHERE oid >= 16384 AND type >= 16384
+    UNION
+    SELECT t.oid, function FROM uses JOIN pg_type t ON type IN (typbasetype, typelem)
+)
+SELECT type, zoneproof.calls(array_agg(function)) FROM uses GROUP BY type;
+
+-- In the JSON form of catalog.Function.
+CREATE VIEW zoneproof.routines (nspname, name, document) AS
+SELECT f.nspname, f.proname, jsonb_strip_nulls(jsonb_build_object(
+    'aggregate', aggregate, 'opaque', NOT (immutable OR compiled),
+    'volatile', provolatile = 'v', 'procedure', prokind = 'p') || CASE
+    WHEN prokind = 'a' THEN (
+        SELECT jsonb_build_object('language', 'sql', 'body', zoneproof.calls(array_agg(refobjid)))
+        FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND refclassid = p.tableoid)
+    WHEN compiled THEN '{}'
+    ELSE jsonb_build_object(
+        'language', (SELECT lanname FROM pg_language WHERE oid = prolang),
+        'body', coalesce(d.sql, prosrc), 'settings', proconfig,
+        'definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END,
+        'params', (
+            SELECT jsonb_agg(jsonb_build_object(
+                'name', a.name, 'mode', coalesce(a.mode, 'i'), 'array', t.typelem <> 0,
+                'key_type', zoneproof.key_type(coalesce(nullif(t.typelem, 0), t.oid))) ORDER BY a.n)
+            FROM unnest(coalesce(proallargtypes, proargtypes::oid[]), proargnames, proargmodes)
+                WITH ORDINALITY AS a (type, name, mode, n)
+            JOIN pg_type t ON t.oid = a.type))
+    END)
+FROM zoneproof.functions f
+JOIN pg_proc p USING (oid)
+LEFT JOIN zoneproof.deparsed d ON d.function = p.oid
+UNION ALL
+SELECT nspname, name, jsonb_build_object('language', 'sql', 'body', sql)
+FROM (
+    SELECT oprnamespace, oprname, zoneproof.calls(ARRAY[oprcode::oid]) FROM pg_operator WHERE oid >= 16384
+    UNION ALL
+    SELECT typnamespace, typname, sql FROM zoneproof.type_code JOIN pg_type ON oid = type
+) AS indirect (namespace, name, sql)
+JOIN pg_namespace n ON n.oid = namespace
+WHERE sql IS NOT NULL;
+
+CREATE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
+STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FROM zoneproof.relations WHERE relid = relation);
+
+-- In the JSON form of catalog.Hook.
+CREATE VIEW zoneproof.hooks (relid, document) AS
+WITH RECURSIVE triggers AS (
+    SELECT t.*, t.tableoid AS classid, concat(
+        CASE WHEN tgtype & 4 > 0 THEN 'i' END, CASE WHEN tgtype & 16 > 0 THEN 'u' END, CASE WHEN tgtype & 8 > 0 THEN 'd' END) AS events
+    FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled IN ('O', 'A')
+), own (relid, document) AS (
+    SELECT tgrelid, jsonb_build_object(
+        'on', events, 'trigger', jsonb_build_object('schema', nspname, 'name', proname),
+        'per_statement', tgtype & 1 = 0, 'deferrable', tgdeferrable, 'rows', array_remove(ARRAY[tgoldtable, tgnewtable], NULL))
+    FROM triggers JOIN zoneproof.functions f ON f.oid = tgfoid
+    UNION ALL
+    SELECT tgrelid, jsonb_build_object('on', events, 'sql', zoneproof.calls(ARRAY[refobjid])) -- its WHEN
+    FROM triggers t JOIN pg_depend d ON d.classid = t.classid AND objid = t.oid AND refclassid = 'pg_proc'::regclass
+    WHERE refobjid <> tgfoid AND zoneproof.calls(ARRAY[refobjid]) IS NOT NULL
+    UNION ALL
+    SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
+    FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid)
+    UNION ALL
+    SELECT attrelid, jsonb_build_object('on', 'iu', 'sql', sql)
+    FROM zoneproof.type_code JOIN pg_attribute ON atttypid = type WHERE sql IS NOT NULL
+), passes (relid, target, events) AS (
+    SELECT inhparent, inhrelid, 'iud' FROM pg_inherits
+    UNION
+    SELECT confrelid, conrelid, 'ud' FROM pg_constraint
+    WHERE contype = 'f' AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd'))
+    UNION
+    SELECT ev_class, refobjid, 'iud' FROM pg_rewrite w
+    JOIN pg_depend ON classid = w.tableoid AND objid = w.oid AND refclassid = 'pg_class'::regclass
+    WHERE ev_class >= 16384 AND refobjid <> ev_class
+), hooked (relid) AS (
+    SELECT relid FROM own
+    UNION
+    SELECT passes.relid FROM hooked JOIN passes ON target = hooked.relid
+)
+TABLE own
+UNION ALL
+SELECT relid, jsonb_build_object('on', events, 'relation', zoneproof.name_of(target))
+FROM passes WHERE target IN (TABLE hooked);
+
+-- An operator on built-in types can win over PostgreSQL's own from anywhere on
+-- the path, by a closer match. One of an extension's types cannot.
+CREATE VIEW zoneproof.shadows (nspname, name) AS
+SELECT nspname, oprname FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace
+WHERE o.oid >= 16384 AND oprname IN ('=', '-') AND oprleft < 16384 AND oprright < 16384
+    AND coalesce(zoneproof.key_type(oprleft), zoneproof.key_type(oprright)) IS NOT NULL
+UNION
+SELECT nspname, typname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+WHERE t.oid >= 16384 AND typname IN ('int2', 'int4', 'int8', 'text', 'varchar', 'uuid');
