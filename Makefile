@@ -4,7 +4,7 @@
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 PACKAGES ?= ./...
 
-.PHONY: build test demo lint setup clean
+.PHONY: build test demo bench lint setup clean
 
 build: setup
 	go build -o bin/zoneproof ./cmd/zoneproof
@@ -14,6 +14,9 @@ test: setup
 
 demo: build
 	bin/zoneproof dev demo
+
+bench: build
+	bin/zoneproof dev bench $(BENCH_FLAGS)
 
 lint:
 	go vet $(PACKAGES)

@@ -25,7 +25,7 @@ func devCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand(), devChaosCommand())
+	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand(), devChaosCommand(), devBenchCommand())
 	cmd.AddCommand(devFaultCommands()...)
 	return cmd
 }

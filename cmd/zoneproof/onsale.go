@@ -37,7 +37,9 @@ func onsaleCommand() *cobra.Command {
 			cfg.Started = func(sale onsale.Sale) {
 				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
 			}
-			limitSaleThreads(cfg.Rate)
+			if cfg.Clients == 0 {
+				limitSaleThreads(cfg.Rate)
+			}
 			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
 			report, err := onsale.Run(context.WithoutCancel(cmd.Context()), cfg)
 			if err != nil {
@@ -49,7 +51,10 @@ func onsaleCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&cfg.URLs, "url", nil, "a router, or a stock PostgreSQL that may be the primary; repeat for each")
 	flags.StringArrayVar(&cfg.ReplicaURLs, "replica-url", nil, "a standby of stock PostgreSQL, for replica reads; repeat for each")
-	flags.IntVar(&cfg.Rate, "rate", onsale.DefaultRate, "requests a second, five reads to a checkout")
+	flags.StringVar((*string)(&cfg.Workload), "workload", string(onsale.Mixed), fmt.Sprint("what buyers ask for: one of ", onsale.Workloads()))
+	flags.StringVar((*string)(&cfg.Style), "style", string(onsale.Interactive), fmt.Sprint("how checkouts are sent: one of ", onsale.Styles()))
+	flags.IntVar(&cfg.Rate, "rate", 0, fmt.Sprintf("requests a second (default %d)", onsale.DefaultRate))
+	flags.IntVar(&cfg.Clients, "clients", 0, "in place of a rate, this `number` of clients each make one request after another")
 	flags.DurationVar(&cfg.Duration, "duration", onsale.DefaultDuration, "how long requests arrive")
 	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "seed of the arrivals")

@@ -53,7 +53,7 @@ func Check(h *History) (*Report, error) {
 			return nil
 		})
 	}
-	report := summarize(h)
+	report := h.Measure(func(*Request) bool { return true })
 	_ = group.Wait()
 
 	for i := range checks {
@@ -76,6 +76,8 @@ type eventCheck struct {
 	orders   map[int64]Order
 	// registers holds the counter and each seat that anyone wrote, by seat.
 	registers map[int64]*register
+	// unnumbered holds the applied admissions whose buyers never learned their version.
+	unnumbered []write
 
 	violations map[Rule]Violation
 	staleness  time.Duration
@@ -85,6 +87,7 @@ func (c *eventCheck) run(final *EventState, zoneproof bool) {
 	c.final, c.violations, c.registers = final, map[Rule]Violation{}, map[int64]*register{}
 	c.checkErrors(zoneproof)
 	c.checkOrders()
+	c.numberWrites()
 	c.checkWrites()
 	c.checkFinalVersions()
 	c.checkReads()

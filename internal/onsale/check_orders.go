@@ -57,9 +57,7 @@ func (c *eventCheck) checkCheckout(r *Request) {
 	case last.Outcome == OK:
 		c.flag(DoubledOrder, "%s was applied, and its retry was acknowledged too", applied.describe(r))
 	}
-	if applied.Version > 0 {
-		c.addWrite(r, applied)
-	}
+	c.addWrite(r, applied)
 }
 
 func (c *eventCheck) checkReadBack(r *Request) {

@@ -62,6 +62,13 @@ func (g *register) superseded(version int64) time.Duration {
 }
 
 func (c *eventCheck) addWrite(r *Request, a *Attempt) {
+	switch {
+	case r.Kind == JoinWaitlist:
+		return
+	case a.Version == 0 && a.Outcome != OK:
+		c.unnumbered = append(c.unnumbered, write{request: r, attempt: a})
+		return
+	}
 	g := c.registers[a.Seat]
 	if g == nil {
 		g = &register{}
@@ -72,6 +79,30 @@ func (c *eventCheck) addWrite(r *Request, a *Attempt) {
 		w.known = a.Return
 	}
 	g.writes = append(g.writes, w)
+}
+
+// numberWrites gives the counter's unclaimed versions to the admissions whose answers were lost. A
+// lower version has the earlier deadline, so if any assignment is valid, the one in order of call is.
+func (c *eventCheck) numberWrites() {
+	if len(c.unnumbered) == 0 {
+		return
+	}
+	claimed := map[int64]bool{}
+	if counter := c.registers[admission]; counter != nil {
+		for _, w := range counter.writes {
+			claimed[w.attempt.Version] = true
+		}
+	}
+	slices.SortFunc(c.unnumbered, func(a, b write) int { return cmp.Compare(a.attempt.Call, b.attempt.Call) })
+	var version int64
+	for _, w := range c.unnumbered {
+		for version++; claimed[version]; {
+			version++
+		}
+		numbered := *w.attempt
+		numbered.Version = version
+		c.addWrite(w.request, &numbered)
+	}
 }
 
 // checkWrites sorts the registers, and finds the tickets that two buyers got.
@@ -104,7 +135,7 @@ func (s sighting) String() string {
 func (c *eventCheck) sightings() iter.Seq[sighting] {
 	return func(yield func(sighting) bool) {
 		for _, r := range c.requests {
-			if r.Kind != ReadSeats && r.Kind != ReadCounter {
+			if r.Kind.isCheckout() || r.Kind == ReadOrder {
 				continue
 			}
 			a := r.last()

@@ -37,8 +37,8 @@ type conn struct {
 	unwatch  func() bool
 	prepared map[*statement]bool
 
-	parsing *statement // sent for preparing, and not yet confirmed
-	pending int        // ReadyForQuery messages to come
+	parsing []*statement // sent for preparing, and not yet confirmed
+	pending int          // ReadyForQuery messages to come
 	broken  bool
 	inBlock bool // inside a transaction block
 	token   string
@@ -88,12 +88,17 @@ func (c *conn) sendCommand(sql string) {
 	c.pending++
 }
 
-// sendQuery queues a statement. An exchange has room for one.
 func (c *conn) sendQuery(s *statement, args ...int64) {
+	c.sendStatement(s, args...)
+	c.sendSync()
+}
+
+// sendStatement queues a statement with no Sync. An exchange has room for each statement once.
+func (c *conn) sendStatement(s *statement, args ...int64) {
 	if !c.prepared[s] {
 		types := slices.Repeat([]uint32{pgtype.Int8OID}, len(args))
 		c.frontend.SendParse(&pgproto3.Parse{Name: s.name, Query: s.sql, ParameterOIDs: types})
-		c.parsing = s
+		c.parsing = append(c.parsing, s)
 	}
 	encoded := make([]byte, 0, 8*len(args))
 	params := make([][]byte, len(args))
@@ -106,7 +111,6 @@ func (c *conn) sendQuery(s *statement, args ...int64) {
 		ParameterFormatCodes: binaryFormat, ResultFormatCodes: binaryFormat,
 	})
 	c.frontend.SendExecute(&pgproto3.Execute{})
-	c.sendSync()
 }
 
 func (c *conn) sendSync() {
@@ -140,6 +144,7 @@ func (c *conn) exchange(limit time.Duration) error {
 			c.track(message)
 		}
 	}
+	c.parsing = nil // an error skips the rest
 	if c.broken = err != nil; c.broken {
 		return cmp.Or(first, c.interruption(err))
 	}
@@ -150,7 +155,9 @@ func (c *conn) exchange(limit time.Duration) error {
 func (c *conn) track(message pgproto3.BackendMessage) {
 	switch m := message.(type) {
 	case *pgproto3.ParseComplete:
-		c.prepared[c.parsing] = true
+		if len(c.parsing) > 0 {
+			c.prepared[c.parsing[0]], c.parsing = true, c.parsing[1:]
+		}
 	case *pgproto3.ParameterStatus:
 		if m.Name == tokenSetting {
 			c.token = m.Value

@@ -16,8 +16,12 @@ type Sale struct {
 	Start time.Time `json:"start"`
 	// Duration is how long requests arrived. It is the planned time until the sale has ended.
 	Duration time.Duration `json:"duration_ns"`
-	Rate     int           `json:"rate"`
-	Seed     uint64        `json:"seed"`
+	Workload Workload      `json:"workload"`
+	Style    Style         `json:"style"`
+	// Rate is 0 in a closed loop, and Clients in an open one.
+	Rate    int    `json:"rate"`
+	Clients int    `json:"clients,omitempty"`
+	Seed    uint64 `json:"seed"`
 	// Zoneproof is false on stock PostgreSQL.
 	Zoneproof bool `json:"zoneproof"`
 	// Routers are host:port, in the order of the URLs, with replica URLs last.
@@ -35,12 +39,14 @@ type Kind string
 const (
 	BuySeat      Kind = "buy_seat"
 	BuyAdmission Kind = "buy_admission"
+	JoinWaitlist Kind = "join_waitlist"
+	ReadSeat     Kind = "read_seat"
 	ReadSeats    Kind = "read_seats"
 	ReadCounter  Kind = "read_counter"
 	ReadOrder    Kind = "read_order"
 )
 
-func (k Kind) isCheckout() bool { return k == BuySeat || k == BuyAdmission }
+func (k Kind) isCheckout() bool { return k == BuySeat || k == BuyAdmission || k == JoinWaitlist }
 
 // Request is one wish of one buyer, with every attempt that it took.
 type Request struct {
@@ -56,6 +62,9 @@ type Request struct {
 }
 
 func (r *Request) last() *Attempt { return &r.Attempts[len(r.Attempts)-1] }
+
+// End is when the buyer had the final outcome.
+func (r *Request) End() time.Duration { return r.last().Return }
 
 // Outcome is what an attempt told the buyer.
 type Outcome string
@@ -92,6 +101,7 @@ type Attempt struct {
 	// Seat is the seat that BuySeat tried, or the first that ReadSeats read. It is otherwise admission.
 	Seat int64 `json:"seat,omitempty"`
 	// Version is what a checkout wrote: the seat's performance, or the count of admissions sold.
+	// The count is 0 if the answer that held it never came.
 	Version int64 `json:"version,omitempty"`
 	// Seen is what a read returned: versions, or for ReadOrder the attempt that wrote the order.
 	Seen []int64 `json:"seen,omitempty"`
@@ -107,6 +117,7 @@ type Outage struct {
 // EventState is one snapshot of an event's rows.
 type EventState struct {
 	Event int64 `json:"event"`
+	Shard int   `json:"shard,omitempty"`
 	// Versions holds the count of admissions sold, then each seat's performance, indexed by seat.
 	Versions []int64 `json:"versions"`
 	Orders   []Order `json:"orders"`

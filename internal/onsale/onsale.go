@@ -1,7 +1,7 @@
 // Package onsale sells tickets through a database, records every request and answer, and checks
 // the record against the database's final state.
 //
-// It speaks only the PostgreSQL protocol and imports nothing else of zoneproof, so it judges a
+// It speaks only the PostgreSQL protocol and knows nothing of zoneproof's insides, so it judges a
 // cluster as an application would, and runs unchanged on stock PostgreSQL. A "router" here is
 // whatever answers at one URL.
 package onsale
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -45,12 +46,19 @@ type Config struct {
 	// ReplicaURLs name the standbys that serve replica reads on stock PostgreSQL.
 	ReplicaURLs []string
 
-	// Rate is in requests a second: one checkout to five reads.
-	Rate     int
+	// Workload is Mixed, and Style is Interactive, unless set.
+	Workload Workload
+	Style    Style
+	// Rate is in requests a second.
+	Rate int
+	// Clients, if set, replaces Rate with a closed loop: each makes one request after another.
+	Clients  int
 	Duration time.Duration
 	Events   int
 	// Seed fixes when each request arrives and what it asks for.
 	Seed uint64
+	// HottestOpens is how far into the sale the hottest event's requests are left out.
+	HottestOpens time.Duration
 
 	// Connections bounds each pool. A router has one pool for primaries and one for replicas.
 	Connections int
@@ -61,6 +69,8 @@ type Config struct {
 	// RecoveryWait is how long the set-up, and the reading of the final state, wait for the database.
 	RecoveryWait time.Duration
 
+	// Prepared, if set, is called after the set-up. The sale starts when it returns.
+	Prepared func()
 	// Started, if set, is called just before the first arrival. It must not block.
 	Started func(Sale)
 	// Stop, if set, ends the arrivals early when it is closed. The sale is still checked.
@@ -70,7 +80,10 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Rate = cmp.Or(c.Rate, DefaultRate)
+	c.Workload, c.Style = cmp.Or(c.Workload, Mixed), cmp.Or(c.Style, Interactive)
+	if c.Clients == 0 {
+		c.Rate = cmp.Or(c.Rate, DefaultRate)
+	}
 	c.Duration = cmp.Or(c.Duration, DefaultDuration)
 	c.Events = cmp.Or(c.Events, DefaultEvents)
 	c.RouterTimeout = cmp.Or(c.RouterTimeout, DefaultRouterTimeout)
@@ -83,6 +96,14 @@ func (c Config) validate() error {
 	switch {
 	case len(c.URLs) == 0:
 		return errors.New("no database to sell through: give at least one URL")
+	case !slices.Contains(Workloads(), c.Workload):
+		return fmt.Errorf("there is no workload %q: choose from %v", c.Workload, Workloads())
+	case !slices.Contains(Styles(), c.Style):
+		return fmt.Errorf("there is no style %q: choose from %v", c.Style, Styles())
+	case c.Clients < 0 || c.Clients > maxWaiting:
+		return fmt.Errorf("the number of clients must be between 1 and %d", maxWaiting)
+	case c.Clients > 0 && c.Rate != 0:
+		return errors.New("a closed loop sets its own pace: give a rate or a number of clients, not both")
 	case c.Rate < 0 || c.Duration < 0 || c.Patience < 0 || c.RecoveryWait < 0:
 		return errors.New("the rate, the duration and the waits must be positive")
 	case c.Events < 0 || c.Events > maxEvents:
@@ -98,7 +119,7 @@ func (c Config) validate() error {
 // Run sets up a sale, runs it and checks it. An error means that there is no verdict; a verdict
 // against the database is in Report.Err.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
-	history, err := record(ctx, cfg.withDefaults())
+	history, err := Record(ctx, cfg)
 	if history != nil && cfg.History != nil {
 		err = errors.Join(err, history.Write(cfg.History))
 	}
@@ -108,8 +129,9 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	return Check(history)
 }
 
-// record runs a sale. It returns a history even if the final state could not be read.
-func record(ctx context.Context, cfg Config) (*History, error) {
+// Record runs a sale, for Check to judge. It returns a history even if the final state could not be read.
+func Record(ctx context.Context, cfg Config) (*History, error) {
+	cfg = cfg.withDefaults()
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
@@ -121,6 +143,9 @@ func record(ctx context.Context, cfg Config) (*History, error) {
 		return nil, fmt.Errorf("set up the sale: %w", err)
 	}
 	s.connect(ctx)
+	if cfg.Prepared != nil {
+		cfg.Prepared()
+	}
 	history := s.sell(ctx)
 	s.disconnect()
 	if history.Final, err = s.finalState(ctx); err != nil {

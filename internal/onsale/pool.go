@@ -35,17 +35,29 @@ func newLimiters(count, size int) []limiter {
 }
 
 // poolLimits bounds a pool, and the parts of it that one shard and one event's counter can hold.
-type poolLimits struct{ connections, shards, events int }
+type poolLimits struct {
+	connections, shards, events int
+	// undivided lets one counter hold it all.
+	undivided bool
+}
 
 // perShard is one and a half fair shares, so that while a lost zone stalls a third of the shards,
 // or even half, the others still find connections.
 func (l poolLimits) perShard() int {
 	const least = 2
+	if l.undivided {
+		return l.connections
+	}
 	return min(l.connections, max(least, 3*l.connections/(2*l.shards)))
 }
 
 // perCounter leaves half of a shard's connections to the neighbours of a row that is fought over.
-func (l poolLimits) perCounter() int { return max(1, l.perShard()/2) }
+func (l poolLimits) perCounter() int {
+	if l.undivided {
+		return l.connections
+	}
+	return max(1, l.perShard()/2)
+}
 
 // pool holds the connections to one router for as long as it passes its health checks.
 type pool struct {

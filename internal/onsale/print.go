@@ -16,8 +16,12 @@ func (r *Report) Print(w io.Writer) error {
 	if r.Sale.Zoneproof {
 		database = "zoneproof"
 	}
-	fmt.Fprintf(&b, "Sale of %d events on %s for %.1f s, seed %d: %.0f requests a second served, %d offered\n\n",
-		r.Sale.Events, database, r.Sale.Duration.Seconds(), r.Sale.Seed, r.Throughput, r.Sale.Rate)
+	load := fmt.Sprint(r.Sale.Rate, " offered")
+	if r.Sale.Clients > 0 {
+		load = fmt.Sprint(r.Sale.Clients, " clients")
+	}
+	fmt.Fprintf(&b, "Sale of %d events on %s for %.1f s (%s, %s, seed %d): %.0f requests a second served, %s\n\n",
+		r.Sale.Events, database, r.Sale.Duration.Seconds(), r.Sale.Workload, r.Sale.Style, r.Sale.Seed, r.Throughput, load)
 
 	const columns = "%-14s %9v %8v %10s %10s %10s %10s\n"
 	fmt.Fprintf(&b, columns, "", "served", "gave up", "p50", "p99", "p99.9", "max")

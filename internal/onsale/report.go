@@ -30,6 +30,7 @@ type Report struct {
 	// Throughput is the requests served a second, from the start until the last of them was.
 	Throughput float64 `json:"throughput"`
 
+	All          Latency `json:"all"`
 	Checkouts    Latency `json:"checkouts"`
 	PrimaryReads Latency `json:"primary_reads"`
 	ReplicaReads Latency `json:"replica_reads"`
@@ -99,31 +100,37 @@ func (r *Report) verdict() Verdict {
 	switch {
 	case len(r.Violations) > 0:
 		return Fail
-	case r.Checkouts.Served == 0:
+	case r.All.Served == 0, r.Checkouts.Served == 0 && r.Sale.Workload != PointReads:
 		return Inconclusive
 	default:
 		return Pass
 	}
 }
 
-// summarize measures a history.
-func summarize(h *History) *Report {
+// Measure summarizes some of the requests, and checks nothing. Throughput is over the whole sale.
+func (h *History) Measure(counts func(*Request) bool) *Report {
 	report := &Report{
 		Version: reportVersion, Sale: h.Sale, Outages: h.Outages,
 		Errors: map[string]int{}, Violations: map[Rule]Violation{},
 	}
 	waits := map[*Latency][]time.Duration{}
-	served, end := 0, h.Sale.Duration
+	end := h.Sale.Duration
 	for i := range h.Requests {
 		r := &h.Requests[i]
+		if !counts(r) {
+			continue
+		}
 		class, second := report.class(r), report.second(r.Due)
 		waits[class] = append(waits[class], r.wait())
+		waits[&report.All] = append(waits[&report.All], r.wait())
 		if r.last().Outcome.served() {
 			class.Served++
 			second.Served++
-			served, end = served+1, max(end, r.last().Return)
+			report.All.Served++
+			end = max(end, r.End())
 		} else {
 			class.GaveUp++
+			report.All.GaveUp++
 		}
 		second.Errors += report.countErrors(r)
 		if r.Kind.isCheckout() {
@@ -132,7 +139,7 @@ func summarize(h *History) *Report {
 			second.Stall.add(r, lost)
 		}
 	}
-	report.Throughput = float64(served) / end.Seconds()
+	report.Throughput = float64(report.All.Served) / end.Seconds()
 	for class, all := range waits {
 		slices.Sort(all)
 		rank := func(perMille int) time.Duration { return all[(len(all)*perMille+999)/1000-1] }
@@ -141,7 +148,7 @@ func summarize(h *History) *Report {
 	return report
 }
 
-func (r *Request) wait() time.Duration { return r.last().Return - r.Due }
+func (r *Request) wait() time.Duration { return r.End() - r.Due }
 
 func (r *Report) class(request *Request) *Latency {
 	switch {

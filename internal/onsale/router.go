@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/socket"
 )
 
 const (
@@ -39,6 +41,14 @@ func newRouter(index int, url string) (*router, error) {
 	config, err := pgconn.ParseConfig(url)
 	if err != nil {
 		return nil, fmt.Errorf("URL %d: %w", index+1, err)
+	}
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return socket.Wrap(conn), nil
 	}
 	return &router{index: index, config: config}, nil
 }

@@ -45,7 +45,10 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 	s := &seller{cfg: cfg, events: make([]event, cfg.Events)}
 	// The ids are drawn apart from the seed, so that sales on one database never share an event.
 	first := (1 + rand.Int64N(1<<32)) * maxEvents
-	s.sale = Sale{Duration: cfg.Duration, Rate: cfg.Rate, Seed: cfg.Seed, Events: cfg.Events, HottestEvent: first}
+	s.sale = Sale{
+		Duration: cfg.Duration, Workload: cfg.Workload, Style: cfg.Style, Rate: cfg.Rate, Clients: cfg.Clients,
+		Seed: cfg.Seed, Events: cfg.Events, HottestEvent: first,
+	}
 	for rank := range s.events {
 		s.events[rank].id, s.events[rank].rank = first+int64(rank), rank
 	}
@@ -101,7 +104,7 @@ func (s *seller) probe(ctx context.Context) error {
 
 // connect starts every router's health checks, and waits until those that are up have full pools.
 func (s *seller) connect(ctx context.Context) {
-	limits := poolLimits{connections: s.cfg.Connections, events: len(s.events)}
+	limits := poolLimits{connections: s.cfg.Connections, events: len(s.events), undivided: s.cfg.Workload == HotRow}
 	for i := range s.events {
 		limits.shards = max(limits.shards, s.events[i].shard+1)
 	}
@@ -122,7 +125,7 @@ func (s *seller) connect(ctx context.Context) {
 func (s *seller) openPools(life context.Context, r *router, limits poolLimits) *pools {
 	primary := newPool(life, r.config, limits, "")
 	primary.fill()
-	if !s.sale.Zoneproof {
+	if !s.sale.Zoneproof || s.cfg.Workload != Mixed {
 		return &pools{primary: primary, replica: primary}
 	}
 	replica := newPool(life, r.config, limits, "SET zoneproof.read_from = 'replica'")

@@ -75,6 +75,7 @@ func (s *seller) finalState(ctx context.Context) ([]EventState, error) {
 	states := make([]EventState, len(s.events))
 	err := s.persist(ctx, len(s.events), func(c *conn, rank int) (err error) {
 		states[rank], err = readEvent(c, s.events[rank].id)
+		states[rank].Shard = s.events[rank].shard
 		return err
 	})
 	if err != nil {

@@ -1,7 +1,6 @@
 package onsale
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,9 @@ import (
 // version is the number of admissions sold.
 const (
 	// admission stands for the counter wherever a seat is named. Seats count from 1.
-	admission     = 0
+	admission = 0
+	// waitlist is the seat of an order that bought nothing.
+	waitlist      = -1
 	seatsPerEvent = 512
 	seatsPerRow   = 8
 )
@@ -24,14 +25,7 @@ const (
 const seatVersion = "CASE state WHEN 'held' THEN -1 ELSE performance END"
 
 var (
-	holdSeat = &statement{"hold_seat", `UPDATE onsale_seats SET state = 'held', performance = $3
-		WHERE event_id = $1 AND id = $2 AND performance < $3 RETURNING performance`}
-	sellSeat = &statement{"sell_seat", `UPDATE onsale_seats SET state = 'sold'
-		WHERE event_id = $1 AND id = $2 AND state = 'held' RETURNING performance`}
-	sellAdmission = &statement{"sell_admission", `UPDATE onsale_events SET remaining = remaining - 1
-		WHERE event_id = $1 RETURNING capacity - remaining`}
-	insertOrder = &statement{"insert_order", `INSERT INTO onsale_orders (event_id, id, attempt, seat_id)
-		VALUES ($1, $2, $3, $4)`}
+	selectSeat  = &statement{"select_seat", `SELECT ` + seatVersion + ` FROM onsale_seats WHERE event_id = $1 AND id = $2`}
 	selectSeats = &statement{"select_seats", `SELECT ` + seatVersion + ` FROM onsale_seats
 		WHERE event_id = $1 AND id BETWEEN $2 AND $3 ORDER BY id`}
 	selectCounter = &statement{"select_counter", `SELECT capacity - remaining FROM onsale_events WHERE event_id = $1`}
@@ -53,10 +47,11 @@ func seatOf(offer int64) (seat, performance int64) {
 // run makes one attempt on a connection, and fills in what it learned.
 func (b *buyer) run(c *conn, a *Attempt) error {
 	switch b.Kind {
-	case BuySeat:
-		return b.checkout(c, a, b.buySeat)
-	case BuyAdmission:
-		return b.checkout(c, a, b.buyAdmission)
+	case BuySeat, BuyAdmission, JoinWaitlist:
+		return b.checkout(c, a)
+	case ReadSeat:
+		a.Seat = b.seat
+		return b.readVersions(c, a, 1, selectSeat, b.Event, a.Seat)
 	case ReadSeats:
 		// The row of the latest offer is the one that is changing.
 		latest := max(0, b.event.offered.Load()-1)
@@ -107,74 +102,4 @@ func (b *buyer) readOrder(c *conn) ([]int64, error) {
 	c.sendCommand("RESET " + tokenSetting)
 	err := c.exchange(answerLimit)
 	return c.values, err
-}
-
-// checkout runs body in a transaction, and commits it unless body fails or finds the seat taken.
-func (b *buyer) checkout(c *conn, a *Attempt, body func(*conn, *Attempt) error) error {
-	err := c.command("BEGIN")
-	if err == nil {
-		err = body(c, a)
-	}
-	if err == nil && a.Outcome != Taken {
-		err = commit(c, a)
-		b.token = c.token
-		return err
-	}
-	if err != nil && asFailure(err).code == codeUniqueKey {
-		a.Outcome, err = Duplicate, nil
-	}
-	if c.inBlock && !c.broken {
-		// What the transaction saw is provisional until its rollback succeeds.
-		err = cmp.Or(err, c.command("ROLLBACK"))
-	}
-	return err
-}
-
-func commit(c *conn, a *Attempt) error {
-	switch err := c.command("COMMIT"); {
-	case err != nil:
-		if asFailure(err).code != codeRetry {
-			a.Outcome = Unknown
-		}
-		return err
-	case c.rolledBack:
-		return &failure{code: codeWrong, message: "COMMIT rolled back a transaction that had no error"}
-	default:
-		a.Outcome = OK
-		return nil
-	}
-}
-
-func (b *buyer) buySeat(c *conn, a *Attempt) error {
-	a.Seat, a.Version = seatOf(b.offer)
-	held, err := c.query(holdSeat, b.Event, a.Seat, a.Version)
-	if err != nil {
-		return err
-	}
-	if len(held) == 0 {
-		a.Outcome = Taken
-		return nil
-	}
-	if err := b.placeOrder(c, a); err != nil {
-		return err
-	}
-	_, err = c.queryExactly(1, sellSeat, b.Event, a.Seat)
-	return err
-}
-
-// buyAdmission locks the counter last, to hold the hottest row for one round trip only.
-func (b *buyer) buyAdmission(c *conn, a *Attempt) error {
-	if err := b.placeOrder(c, a); err != nil {
-		return err
-	}
-	sold, err := c.queryExactly(1, sellAdmission, b.Event)
-	if err == nil {
-		a.Version = sold[0]
-	}
-	return err
-}
-
-func (b *buyer) placeOrder(c *conn, a *Attempt) error {
-	_, err := c.query(insertOrder, b.Event, b.Order, int64(len(b.Attempts)-1), a.Seat)
-	return err
 }

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/bench"
+	"zoneproof/internal/onsale"
+)
+
+func devBenchCommand() *cobra.Command {
+	config, asJSON := bench.DefaultConfig(), false
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Time zoneproof beside stock PostgreSQL and PgBouncer, on the same cores",
+		Long: `Run checked on-sales on zoneproof and on stock PostgreSQL behind PgBouncer in turn, and compare costs
+and stalls with their targets. PgBouncer 1.21 or later must be on PATH. A missed target is no error.
+A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
+		Example: `  zoneproof dev bench
+  zoneproof dev bench --only peak,hot-row --repeats 1
+  zoneproof dev bench --only stalls --rate 5000 --shards 8
+  zoneproof dev bench --only calm --duration 30m --repeats 1`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			progress := cmd.OutOrStdout()
+			if asJSON {
+				progress = cmd.ErrOrStderr()
+			}
+			summary, err := bench.Run(cmd.Context(), binary, config, progress)
+			switch {
+			case summary == nil:
+				return err
+			case asJSON:
+				return errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(summary))
+			default:
+				return errors.Join(err, summary.Print(cmd.OutOrStdout()))
+			}
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&config.Only, "only", nil, "only these `experiments`: "+strings.Join(bench.Names(), ", "))
+	flags.StringVar((*string)(&config.Side), "side", "", "only this side: zoneproof or peer")
+	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of one measurement")
+	flags.IntVar(&config.Repeats, "repeats", config.Repeats, "runs of each experiment on each side")
+	flags.IntVar(&config.Shards, "shards", 0, "number of shards (default 1, or one to two cores for peak and the stalls)")
+	flags.IntVar(&config.Cores, "cores", 0, "cores that the servers share (default half of the machine's, at most 6)")
+	flags.IntVar(&config.Rate, "rate", 0, "requests a second for the stalls, neighbours and calm, in place of a search for the capacity")
+	flags.Float64Var(&config.Load, "load", 0, "share of the capacity for those (default 0.6, or 0.8 for calm)")
+	flags.StringVar((*string)(&config.Style), "style", string(config.Style), fmt.Sprint("how the mixed sale sends checkouts: one of ", onsale.Styles()))
+	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers")
+	flags.StringToStringVar(&config.Settings, "pg-set", nil, "a PostgreSQL setting for both sides, as `name=value`")
+	flags.BoolVar(&asJSON, "json", false, "print the summary as JSON, and all else on standard error")
+	cmd.MarkFlagsMutuallyExclusive("rate", "load")
+	return cmd
+}

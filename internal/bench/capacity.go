@@ -1,0 +1,117 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"zoneproof/internal/onsale"
+)
+
+const (
+	// p99Limit is what a rate must stay under to count as sustained.
+	p99Limit = 50 * time.Millisecond
+	// A step of the search is short, since there are several.
+	longestStep = 3 * time.Second
+	maxSteps    = 7
+	// The search ends when a rate that held and one that didn't are this close.
+	resolution = 1.07
+	// guessClients fill the cores, without piling up on the hottest row.
+	guessClients = 96
+)
+
+// perCore finds the capacity of the healthy cluster, and then with a zone down.
+func (t *trial) perCore(ctx context.Context) error {
+	healthy, err := t.searchCapacity(ctx, "healthy")
+	if err != nil {
+		return err
+	}
+	t.capacities[t.shape] = healthy
+	t.note(perCoreHealthy, float64(healthy)/float64(t.Cores))
+	if err := t.system.loseZone(ctx); err != nil {
+		return err
+	}
+	degraded, err := t.searchCapacity(ctx, "zone down")
+	if err == nil {
+		t.note(perCoreZoneDown, float64(degraded)/float64(t.Cores))
+	}
+	return err
+}
+
+// searchCapacity starts from what a closed loop achieves.
+func (t *trial) searchCapacity(ctx context.Context, what string) (int, error) {
+	step := min(t.Duration, longestStep)
+	guess, err := t.measure(ctx, step/2, t.saturating(onsale.Mixed, guessClients))
+	if err != nil {
+		return 0, err
+	}
+	var best *measurement
+	steps := fmt.Sprintf("closed loop %.0f", guess.rate())
+	capacity, err := search(int(0.9*guess.rate()), func(rate int) (bool, error) {
+		config := t.steady(0, onsale.Mixed)
+		config.Rate = rate
+		m, err := t.measure(ctx, step, config)
+		if err != nil {
+			return false, err
+		}
+		steps += fmt.Sprintf(", %d: %.0f ms", rate, millis(m.p99))
+		if m.p99 < p99Limit {
+			best = m
+		}
+		return m.p99 < p99Limit, nil
+	})
+	t.say("%s, p99 by rate: %s", what, steps)
+	if best != nil {
+		t.report(what, best)
+	}
+	return capacity, err
+}
+
+// search returns the highest rate that it saw hold, or 0 if none did.
+func search(rate int, holds func(rate int) (bool, error)) (int, error) {
+	const up, down = 1.2, 0.75
+	held, failed := 0, 0
+	for range maxSteps {
+		rate = max(rate, 1)
+		ok, err := holds(rate)
+		switch {
+		case err != nil:
+			return 0, err
+		case ok:
+			held = rate
+		default:
+			failed = rate
+		}
+		switch {
+		case failed == 0:
+			rate = int(up * float64(rate))
+		case held == 0:
+			rate = int(down * float64(rate))
+		case float64(failed) <= resolution*float64(held):
+			return held, nil
+		default:
+			rate = (held + failed) / 2
+		}
+	}
+	return held, nil
+}
+
+// loaded describes a sale at --rate, or else at a share of this side's capacity.
+func (t *trial) loaded(ctx context.Context, share float64) (config onsale.Config, err error) {
+	config = t.system.sale(0)
+	config.Style, config.Rate = t.Style, t.Rate
+	if config.Rate > 0 {
+		return config, nil
+	}
+	if t.capacities[t.shape] == 0 {
+		if t.capacities[t.shape], err = t.searchCapacity(ctx, "capacity"); err != nil {
+			return config, err
+		}
+	}
+	if config.Rate = int(cmp.Or(t.Load, share) * float64(t.capacities[t.shape])); config.Rate == 0 {
+		return config, errors.New("no rate kept its p99 under 50 ms, so the machine is too busy to find a capacity: give --rate")
+	}
+	return config, nil
+}

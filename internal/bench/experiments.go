@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/dev"
+)
+
+// experiment fills some rows of the summary.
+type experiment struct {
+	name  string
+	group string
+	run   func(*trial, context.Context) error
+	// shards is zoneproof's number, or 0 for one to every two cores. The peer has one, unless shardsPeer.
+	shards     int
+	shardsPeer bool
+	oursOnly   bool
+}
+
+func (e experiment) shardsFor(cores int) int {
+	if e.shards == 0 {
+		return max(cores/2, 1)
+	}
+	return e.shards
+}
+
+// The groups. Experiments in none run only when they are named.
+const (
+	costs  = "costs"
+	stalls = "stalls"
+)
+
+var experiments = []experiment{
+	{name: "capacity", group: costs, shards: 1, run: (*trial).perCore},
+	{name: "peak", group: costs, shardsPeer: true, run: (*trial).peak},
+	{name: "hot-row", group: costs, shards: 1, run: (*trial).hotRow},
+	{name: "point-read", group: costs, shards: 1, run: (*trial).pointRead},
+	{name: "commit", group: costs, shards: 1, run: (*trial).commit},
+	{name: "latency", group: costs, shards: 1, run: (*trial).latency},
+	{name: "neighbours", group: costs, shards: 1, run: (*trial).neighbours},
+	{name: "idle", group: costs, shards: 1, run: (*trial).idle},
+	{name: "zone-pause", group: stalls, oursOnly: true, run: zoneLoss(zonePaused, dev.Pause, dev.Resume)},
+	{name: "zone-cut", group: stalls, oursOnly: true, run: zoneLoss(zoneCut, dev.Cut, dev.Heal)},
+	{name: "zone-kill", group: stalls, oursOnly: true, run: zoneLoss(zoneKilled, dev.Kill, dev.Restart)},
+	{name: "crash", group: stalls, oursOnly: true, run: (*trial).crashes},
+	{name: "switchover", group: stalls, oursOnly: true, run: (*trial).switchovers},
+	{name: "calm", oursOnly: true, run: (*trial).calm},
+}
+
+// Names lists what Config.Only may hold.
+func Names() []string {
+	names := []string{costs, stalls}
+	for _, e := range experiments {
+		names = append(names, e.name)
+	}
+	return names
+}
+
+func choose(only []string) ([]experiment, error) {
+	if len(only) == 0 {
+		only = []string{costs, stalls}
+	}
+	for _, name := range only {
+		if !slices.Contains(Names(), name) {
+			return nil, fmt.Errorf("--only has %q: choose from %s", name, strings.Join(Names(), ", "))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(experiments), func(e experiment) bool {
+		return !slices.Contains(only, e.name) && !slices.Contains(only, e.group)
+	}), nil
+}

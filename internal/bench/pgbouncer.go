@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+
+	"zoneproof/internal/creds"
+)
+
+const (
+	// oldestMinor is the first PgBouncer 1.x that can pool prepared statements.
+	oldestMinor = 21
+	// One PgBouncer fills a core at about a third of what these many cores of PostgreSQL serve.
+	coresPerPrimaryBouncer, coresPerStandbyBouncer = 3, 6
+	// The backends of one server, which its PgBouncers divide. A commit holds one until a standby has it.
+	primaryBackends, standbyBackends = 128, 16
+)
+
+// findPgBouncer returns the path and version of the one on PATH.
+func findPgBouncer(ctx context.Context) (path, version string, err error) {
+	const advice = "put PgBouncer 1.21 or later on PATH, or leave the peer out with --side zoneproof"
+	if path, err = exec.LookPath("pgbouncer"); err != nil {
+		return "", "", errors.New("found no pgbouncer: " + advice)
+	}
+	output, err := exec.CommandContext(ctx, path, "--version").Output()
+	var major, minor int
+	if err == nil {
+		_, err = fmt.Sscanf(string(output), "PgBouncer %d.%d", &major, &minor)
+	}
+	if err != nil {
+		return "", "", fmt.Errorf("ask %s for its version: %w: %s", path, err, advice)
+	}
+	version = fmt.Sprintf("%d.%d", major, minor)
+	if major == 1 && minor < oldestMinor {
+		return "", "", fmt.Errorf("%s is version %s, which can't pool prepared statements and would be an unfair peer: %s", path, version, advice)
+	}
+	return path, version, nil
+}
+
+const bouncerConfig = `[databases]
+postgres = host=%[1]s port=%[2]d
+[pgbouncer]
+listen_addr = %[3]s
+listen_port = %[4]d
+listen_backlog = 4096
+so_reuseport = 1
+unix_socket_dir =
+pidfile = %[1]s/%[5]s
+auth_type = scram-sha-256
+auth_file = %[1]s/users
+client_tls_sslmode = require
+client_tls_cert_file = %[1]s/%[6]s
+client_tls_key_file = %[1]s/%[7]s
+pool_mode = transaction
+default_pool_size = %[8]d
+max_client_conn = %[9]d
+max_prepared_statements = 100
+log_connections = 0
+log_disconnections = 0
+log_stats = 0
+`
+
+// startBouncers starts several that share one port, since each has one thread.
+func (s *stock) startBouncers(ctx context.Context, role part) error {
+	coresEach, backends := coresPerPrimaryBouncer, primaryBackends
+	if role == replicaPostgres {
+		coresEach, backends = coresPerStandbyBouncer, standbyBackends
+	}
+	count := max(s.trial.Cores/s.trial.shards/coresEach, 1)
+	// A workspace finds programs from PostgreSQL's folder.
+	binary, err := filepath.Rel(s.trial.pgBin, s.trial.pgBouncer)
+	if err := errors.Join(err, s.workspace.WriteFile("users", fmt.Sprintf("%q %q\n", peerRole, s.password))); err != nil {
+		return err
+	}
+	for i := range count {
+		config, pidFile := fmt.Sprintf("pgbouncer-%d.ini", i), fmt.Sprintf("pgbouncer-%d.pid", i)
+		err := s.workspace.WriteFile(config, fmt.Sprintf(bouncerConfig, s.workspace.ProgramPath(), postgresPort, s.address, bouncerPort,
+			pidFile, creds.CertificateFile, creds.KeyFile, max(backends/count, 1), 2*idleConnections))
+		if err != nil {
+			return err
+		}
+		if err := s.launch(ctx, front, bouncerPort, pidFile, binary, s.workspace.ProgramPath(config)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
