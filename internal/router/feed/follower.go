@@ -67,7 +67,7 @@ func (f *follower) run(ctx context.Context) error {
 			round = time.Now()
 			continue
 		}
-		served := f.served
+		asked := f.request
 		err := f.read(ctx, sources[i])
 		if _, known := errors.AsType[*pgconn.PgError](err); known || errors.Is(err, changes.ErrRefused) {
 			return err
@@ -76,7 +76,7 @@ func (f *follower) run(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", errSnapshotLost, err)
 		}
 		moving := errors.Is(err, errBetterSeat)
-		if moving || f.served != served {
+		if moving || f.request != asked {
 			round = time.Now()
 		}
 		if !moving {
