@@ -54,13 +54,13 @@ func TestReplicaFollowsAcrossSeveralAndSkippedEpochs(t *testing.T) {
 	require.Equal(t, history, late.promote(10)[:len(history)])
 }
 
-// trap leaves both replicas with 20,000 rows in one segment, and the first of
+// trap leaves both replicas with 10,000 rows in one segment, and the first of
 // them with a short copy of that segment under timeline 4.
 func trap(t *testing.T) (trapped, other *seat, position wal.Position) {
 	p, replicas := newShard(t, 2, nil)
 	trapped, other = replicas[0], replicas[1]
 	p.value("SELECT pg_switch_wal()")
-	p.insert(20000)
+	p.insert(10000)
 	require.NoError(t, p.server.Stop(p.ctx))
 	p.start()
 	other.settle()
@@ -70,7 +70,7 @@ func trap(t *testing.T) (trapped, other *seat, position wal.Position) {
 
 	require.Equal(t, position.LSN, p.promote(4).Fork())
 	// It first fetches the segment again under the old timeline.
-	trapped.relay(p, int64(position.LSN%wal.SegmentBytes)+1<<20)
+	trapped.relay(p, int64(position.LSN%wal.SegmentBytes)*3/2)
 	trapped.relaying.Wait()
 	p.server.Kill()
 	trapped.settle()
@@ -89,7 +89,7 @@ func TestShortSegmentOfANewTimelineHidesNoWAL(t *testing.T) {
 	trapped.crashAndStart()
 	require.Equal(t, position, trapped.settledPosition())
 	require.Len(t, trapped.promote(5), 2)
-	trapped.requireRows(20000)
+	trapped.requireRows(10000)
 }
 
 func TestAbandonedTimelineDoesNotStopAReplicaFollowing(t *testing.T) {
@@ -99,7 +99,7 @@ func TestAbandonedTimelineDoesNotStopAReplicaFollowing(t *testing.T) {
 	other.insert(1)
 	trapped.crashAndStart()
 	trapped.catchUp(other)
-	trapped.requireRows(20001)
+	trapped.requireRows(10001)
 }
 
 // The relay is cut ever later in a switch across two epochs, each time with a crash.

@@ -40,7 +40,7 @@ func TestCreateUnderALongPrivatePath(t *testing.T) {
 	require.Equal(t, "zoneproof UTF8 C.UTF-8",
 		s.value("SELECT string_agg(concat_ws(' ', datname, pg_encoding_to_char(encoding), datlocale), ',') FROM pg_database"))
 	for name, want := range map[string]string{
-		"data_checksums": "on", "wal_segment_size": "4MB", "fsync": "on", "listen_addresses": "", "in_hot_standby": "on",
+		"data_checksums": "on", "wal_segment_size": "1MB", "fsync": "on", "listen_addresses": "", "in_hot_standby": "on",
 		"work_mem": "7MB", "application_name": `it's \ odd`,
 	} {
 		require.Equal(t, want, s.value("SHOW "+name), name)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/postgres/pgtest"
 )
 
@@ -117,7 +118,7 @@ func TestRewindWithoutTheSharedCheckpointLeavesTheDataForACopy(t *testing.T) {
 func TestRewindGivesWayToACheaperCopy(t *testing.T) {
 	t.Parallel()
 	former, primary := diverge(t)
-	for range 20 {
+	for range 80 << 20 / wal.SegmentBytes {
 		primary.value("INSERT INTO public.t VALUES (0); SELECT pg_switch_wal()")
 	}
 	require.ErrorContains(t, former.Rewind(former.ctx, primary.Dial), "a copy is quicker")

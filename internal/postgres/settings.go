@@ -16,7 +16,8 @@ var defaultSettings = map[string]string{
 
 	// No slot holds WAL for a replica. One that falls further behind copies afresh.
 	"wal_keep_size": "1GB",
-	"min_wal_size":  "16MB",
+	// A promotion renames and syncs every recycled segment before it takes writes.
+	"wal_recycle": "off",
 
 	// The change stream's slot. Writes are throttled long before it holds this much.
 	"max_slot_wal_keep_size": "16GB",

@@ -155,7 +155,8 @@ func TestEndLeavesOutATornRecord(t *testing.T) {
 
 func TestEndIgnoresWhatARecycledSegmentHeld(t *testing.T) {
 	t.Parallel()
-	w := newWriter(t, map[string]string{"wal_keep_size": "0", "min_wal_size": "64MB"})
+	w := newWriter(t, map[string]string{"wal_keep_size": "0", "wal_recycle": "on", "min_wal_size": "64MB"})
+	w.run("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
 	fill := func() (start, end wal.LSN) {
 		w.run("SELECT pg_switch_wal()")
 		return w.emit(100), w.emit(100)

@@ -88,7 +88,7 @@ func (h History) Fork() LSN {
 
 // SegmentBytes is the size of one WAL file. A change of timeline copies one
 // segment and streams it again, so small segments shorten a failover.
-const SegmentBytes = 4 << 20
+const SegmentBytes = 1 << 20
 
 // SegmentName is the file in pg_wal that holds lsn on the epoch's timeline.
 func SegmentName(epoch Epoch, lsn LSN) string {

@@ -51,6 +51,7 @@ type primary struct {
 
 	// Guarded by Seat.mu.
 	established, admitting  bool
+	restraint               time.Duration // the change log's throttle
 	progress                gate.Progress
 	blocked, stalled, quiet int // ticks
 }
@@ -116,5 +117,5 @@ func (p *primary) tick(lags [2]time.Duration) {
 	if best := min(lags[0], lags[1]); best != never && best > lagLimit {
 		throttle = min((best-lagLimit)/4, maxThrottle)
 	}
-	p.throttle.Store(int64(throttle))
+	p.throttle.Store(int64(max(throttle, p.restraint)))
 }
