@@ -140,7 +140,11 @@ func (m *Machine) Receive(message Message) {
 	}
 	p.heard = p.heard || m.isAnswer(&message)
 	p.last, p.silence = message, 0
-	m.highest = max(m.highest, message.Epoch)
+	if message.Epoch > m.highest {
+		// After a cut or a pause, the other peer's pre-vote may be from before this
+		// epoch, with the rest of its backlog still to come.
+		m.highest, m.benched = message.Epoch, max(m.benched, courtesyTicks)
+	}
 	m.advance()
 }
 
