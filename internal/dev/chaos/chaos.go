@@ -111,6 +111,7 @@ type run struct {
 	start   time.Time
 	logs    logAudit
 	copies  copyAudit
+	stream  streamAudit
 	totals  totals
 
 	mu     sync.Mutex // guards out and faults
@@ -130,6 +131,10 @@ func (r *run) run(ctx context.Context) error {
 	if err := r.cluster.Boot(ctx); err != nil {
 		return err
 	}
+	if err := r.stream.start(ctx, r.cluster.URLs()); err != nil {
+		return err
+	}
+	defer r.stream.stop()
 	if err := createBundles(ctx, r.cluster.URLs()[0]); err != nil {
 		return err
 	}
@@ -158,7 +163,7 @@ func (r *run) sellAndCheck(ctx context.Context) error {
 		return err
 	}
 	r.totals.addBundles(b.told)
-	return b.check(ctx)
+	return errors.Join(b.check(ctx), r.stream.check(ctx))
 }
 
 // sell runs one sale under faults. The buyers go on until every shard is whole.
