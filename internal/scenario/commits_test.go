@@ -169,11 +169,10 @@ func TestF2SlowReplicasNeverMakeCommitsAsynchronous(t *testing.T) {
 
 	// With none at all, no commit is acknowledged, for longer than any request may wait.
 	s.Pause(s.a.Name, s.b.Name)
-	time.Sleep(2 * moment) // acknowledgements that were on their way
-	before := l.applied()
+	from := time.Now()
 	s.awaitStatus(admin.Refusing)
 	time.Sleep(answerLimit)
-	require.Equal(t, before, l.applied(), "commits acknowledged by the primary alone")
+	until := time.Now()
 
 	s.Cut(s.p.Name)
 	s.Kill(s.p.Name)
@@ -181,6 +180,7 @@ func TestF2SlowReplicasNeverMakeCommitsAsynchronous(t *testing.T) {
 	s.Resume(s.a.Name, s.b.Name)
 	l.progress()
 	require.NotEmpty(t, l.finish())
+	l.requireNoneAcknowledged(from, until)
 }
 
 func TestFrozenRoutersRowLocksAreFreed(t *testing.T) {

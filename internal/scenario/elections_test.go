@@ -201,7 +201,7 @@ func TestRewindWithoutTheSharedCheckpoint(t *testing.T) {
 	s.Heal(s.p.Name)
 	s.Start(s.p.Name)
 	s.requireRecovery()
-	s.readOn(s.p, "READ COMMITTED")
+	s.readOn(s.p)
 	unseen()
 }
 

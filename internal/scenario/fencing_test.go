@@ -24,7 +24,7 @@ func TestFormerPrimarysLastCommitIsNeverSeen(t *testing.T) {
 
 	s.Heal(s.p.Name)
 	s.requireRecovery()
-	s.requireUnseen(s.readOn(s.p, "READ COMMITTED").do(countSQL(strayKey)))
+	s.requireUnseen(s.readOn(s.p).do(countSQL(strayKey)))
 	unseen()
 	s.requireFailure(<-committing)
 }
@@ -32,7 +32,7 @@ func TestFormerPrimarysLastCommitIsNeverSeen(t *testing.T) {
 // PostgreSQL lets a standby's transaction outlive the promotion, and see new commits.
 func TestPromotedReaderSeesNoUnreplicatedWrite(t *testing.T) {
 	s := newStage(t, dev.Options{})
-	reader := s.readOn(s.a, "READ COMMITTED")
+	reader := s.readOn(s.a)
 	s.switchover(0, s.a.Zone)
 	s.cast()
 	s.strand(s.near(s.a))
@@ -149,7 +149,7 @@ func TestReplicaReadsAgreeOnTheOrderOfCommitsOnlyWithinANode(t *testing.T) {
 func TestCutOffReplicaServesNoStaleRead(t *testing.T) {
 	const bound = 5 * time.Second
 	s := newStage(t, dev.Options{})
-	open, tokenless, bearer := s.readOn(s.a, "READ COMMITTED"), s.near(s.a, fromReplica), s.near(s.a, fromReplica)
+	open, tokenless, bearer := s.readOn(s.a), s.near(s.a, fromReplica), s.near(s.a, fromReplica)
 	writer := s.near(s.b)
 	s.CutLink(s.p.Name, s.a.Name)
 	writer.must(addSQL(1))

@@ -103,7 +103,10 @@ func (w *writer) add(ctx context.Context, conn *pgconn.PgConn) {
 	case returning:
 		sql += " RETURNING n"
 	case inBlock:
-		if !w.note(ask(ctx, conn, "BEGIN;"+sql)) {
+		if got := ask(ctx, conn, "BEGIN;"+sql); !w.note(got) {
+			if got.code() == inDoubt {
+				w.codes["08007 with no commit to doubt"]++
+			}
 			return
 		}
 		sql = "COMMIT"
@@ -123,11 +126,17 @@ func (w *writer) note(got answer) (ok bool) {
 	return got.err == nil
 }
 
-func (l *load) applied() (total int64) {
+// requireNoneAcknowledged checks the commits that were both sent and answered in a
+// span of time, once the load has finished.
+func (l *load) requireNoneAcknowledged(from, until time.Time) {
+	l.s.t.Helper()
 	for _, w := range l.writers {
-		total += w.applied.Load()
+		for _, c := range w.commits {
+			if c.sent.After(from) && c.sent.Add(c.took).Before(until) {
+				require.Error(l.s.t, c.err, "one zone acknowledged a commit of key %d", w.key)
+			}
+		}
 	}
-	return total
 }
 
 // progress waits until every writer has committed a few times more.

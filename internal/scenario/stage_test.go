@@ -209,8 +209,8 @@ func (s *stage) strand(writer *client) <-chan answer {
 }
 
 // failOver lets A and B elect after strand. P stays cut off from them.
-func (s *stage) failOver() dev.Process {
+func (s *stage) failOver() {
 	s.t.Helper()
 	s.Resume(s.b.Name)
-	return s.PrimaryAfter(0, s.p.Epoch)
+	s.PrimaryAfter(0, s.p.Epoch)
 }

@@ -101,14 +101,14 @@ func TestTwoZonesKilledGiveOnlyTheContractsErrors(t *testing.T) {
 			survivor, second, third := choose(s)
 			l := s.write(writersIn(6, survivor.Zone)...)
 			s.Kill("zone:"+second.Zone, "zone:"+third.Zone)
-			time.Sleep(moment) // answers that were on their way
-			before := l.applied()
+			from := time.Now()
 			time.Sleep(answerLimit)
-			require.Equal(t, before, l.applied(), "commits acknowledged by one zone")
+			until := time.Now()
 
 			s.Start("zone:" + second.Zone)
 			l.progress()
 			require.Positive(t, l.finish()[turnedAway])
+			l.requireNoneAcknowledged(from, until)
 		})
 	}
 }
