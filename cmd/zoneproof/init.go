@@ -36,7 +36,8 @@ func initCommand() *cobra.Command {
 The result holds one folder for each machine. Nothing is contacted, and nothing is overwritten.`,
 		Example: `  zoneproof init --dir cluster --shards 8 \
     --nodes a=10.0.1.1,10.0.1.2 --nodes b=10.0.2.1,10.0.2.2 --nodes c=10.0.3.1,10.0.3.2 \
-    --routers a=10.0.1.9 --routers b=10.0.2.9 --routers c=10.0.3.9`,
+    --routers a=10.0.1.9 --routers b=10.0.2.9 --routers c=10.0.3.9 \
+    --control a=10.0.1.9 --control b=10.0.2.9 --control c=10.0.3.9 --spares a=10.0.1.3`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := fleet.Topology()
@@ -60,7 +61,11 @@ The result holds one folder for each machine. Nothing is contacted, and nothing 
 	flags.IntVar(&fleet.Shards, "shards", 0, "number of shards, fixed for the cluster's life (required)")
 	flags.StringArrayVar(&fleet.Nodes, "nodes", nil, "`ZONE=HOST,...`: the machines that share a zone's seats (required for three zones)")
 	flags.StringArrayVar(&fleet.Routers, "routers", nil, "`ZONE=HOST,...`: machines that each run a router (required)")
-	flags.IntVar(&fleet.NodePort, "node-port", 7400, "port of a machine's first node; further nodes take the next ports")
+	flags.StringArrayVar(&fleet.Spares, "spares", nil, "`ZONE=HOST,...`: empty machines that take the seats of one that is lost")
+	flags.StringArrayVar(&fleet.Controls, "control", nil, "`ZONE=HOST,...`: machines that each run the control plane and a member of etcd; give one in each zone")
+	flags.IntVar(&fleet.Room, "room", 0, "most seats that replacements may bring a machine to (default: as many as the fullest in its zone starts with)")
+	flags.IntVar(&fleet.ControlPort, "control-port", 7300, "port of the control plane; etcd takes the next two")
+	flags.IntVar(&fleet.NodePort, "node-port", 7400, "port of a machine's first node; further nodes take the next ports, and its host the one before")
 	flags.IntVar(&fleet.RouterPort, "router-port", 6432, "port of a machine's first router")
 	flags.StringVar(&ownerName, "owner", provision.DefaultOwner, "`role` that owns the database")
 	requireFlags(cmd, "dir", "shards", "nodes", "routers")

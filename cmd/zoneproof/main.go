@@ -46,6 +46,7 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
 	})
 	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), changesCommand(), devCommand(), onsaleCommand())
+	root.AddCommand(controlCommand(), drainCommand(), drillsCommand(), machineCommand())
 	return root
 }
 

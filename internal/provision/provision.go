@@ -24,26 +24,17 @@ const AuthorityDir = "authority"
 
 const parallelWrites = 16
 
-// Process is one node or router of a topology.
-type Process struct {
-	Name string
-	Kind config.Kind
-	Zone topology.Zone
-	// Index is a node's shard, or a router's number.
-	Index   int
-	Address string
-}
+// Process is one that a topology lists.
+type Process topology.Process
 
 // Processes lists a topology's nodes, by shard and then zone, and then its routers.
 func Processes(t *topology.Topology) []Process {
-	var all []Process
-	for i, shard := range t.Shards {
-		for zone := range topology.Zone(topology.Zones) {
-			all = append(all, Process{t.NodeName(i, zone), config.Node, zone, i, shard.Seats[zone].Address})
-		}
-	}
-	for i, router := range t.Routers {
-		all = append(all, Process{topology.RouterName(i), config.Router, router.Zone, i, router.Address})
+	return everyProcess(t)[:len(t.Shards)*topology.Zones+len(t.Routers)]
+}
+
+func everyProcess(t *topology.Topology) (all []Process) {
+	for _, p := range t.Processes() {
+		all = append(all, Process(p))
 	}
 	return all
 }
@@ -71,6 +62,16 @@ func (h Home) Data() string { return filepath.Join(string(h), "data") }
 // NewTopology makes the first version of a new cluster's topology, with even
 // hash ranges. It calls seat for the address of each node.
 func NewTopology(zones [topology.Zones]string, shards int, seat func(shard int, zone topology.Zone) string, routers []topology.Router) (*topology.Topology, error) {
+	t, err := newTopology(zones, shards, routers, func(shard int, zone topology.Zone) topology.Seat {
+		return topology.Seat{Address: seat(shard, zone), Incarnation: 1}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return t, t.Validate()
+}
+
+func newTopology(zones [topology.Zones]string, shards int, routers []topology.Router, seat func(int, topology.Zone) topology.Seat) (*topology.Topology, error) {
 	if shards < 1 || shards > topology.MaxShards {
 		return nil, fmt.Errorf("%d shards: a cluster has 1 to %d", shards, topology.MaxShards)
 	}
@@ -88,17 +89,17 @@ func NewTopology(zones [topology.Zones]string, shards int, seat func(shard int, 
 	for i := range t.Shards {
 		t.Shards[i].Start = topology.EvenStart(i, shards)
 		for zone := range topology.Zone(topology.Zones) {
-			t.Shards[i].Seats[zone] = topology.Seat{Address: seat(i, zone), Incarnation: 1}
+			t.Shards[i].Seats[zone] = seat(i, zone)
 		}
 	}
-	return t, t.Validate()
+	return t, nil
 }
 
 // Write puts a new cluster into dir: its topology, its authority, its owner,
 // and a Home for each process. It overwrites nothing.
 func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Home) error {
-	processes := Processes(t)
-	paths := []string{filepath.Join(dir, topology.File), filepath.Join(dir, AuthorityDir), filepath.Join(dir, OwnerFile)}
+	processes := append(everyProcess(t), MetadataMembers(t)...)
+	paths := []string{filepath.Join(dir, topology.File), filepath.Join(dir, AuthorityDir), filepath.Join(dir, OwnerFile), filepath.Join(dir, OperatorDir)}
 	for _, p := range processes {
 		paths = append(paths, string(home(p)))
 	}
@@ -116,11 +117,11 @@ func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Hom
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t)); err != nil {
+	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t), writeOperator(dir, t, authority)); err != nil {
 		return err
 	}
 	err = forEach(processes, func(p Process) error {
-		if err := writeHome(home(p), p, authority); err != nil || p.Kind != config.Node {
+		if err := writeHome(home(p), p, t, authority); err != nil || p.Kind != config.Node {
 			return err
 		}
 		return config.WriteCharter(home(p).Data(), owner.Name, verifier)
@@ -134,13 +135,16 @@ func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Hom
 // Publish writes a version of the topology into each process's configuration,
 // and lastly into dir.
 func Publish(dir string, t *topology.Topology, home func(Process) Home) error {
-	err := forEach(Processes(t), func(p Process) error {
+	err := forEach(everyProcess(t), func(p Process) error {
 		return t.Write(filepath.Join(home(p).Config(), topology.File))
 	})
 	if err != nil {
 		return err
 	}
-	return t.Write(filepath.Join(dir, topology.File))
+	if len(t.Controls) > 0 {
+		err = t.Write(filepath.Join(dir, OperatorDir, topology.File))
+	}
+	return errors.Join(err, t.Write(filepath.Join(dir, topology.File)))
 }
 
 func checkAbsent(paths []string) error {
@@ -156,15 +160,23 @@ func checkAbsent(paths []string) error {
 	return nil
 }
 
-func writeHome(home Home, p Process, authority *creds.Identity) error {
-	identity, err := authority.Issue(p.Name, p.Host())
+func writeHome(home Home, p Process, t *topology.Topology, authority *creds.Identity) error {
+	identity, err := authority.Issue(p.Name, p.serverNames()...)
 	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(string(home), 0o755); err != nil {
 		return err
 	}
-	return errors.Join(identity.Save(home.Config()), os.Mkdir(home.Data(), 0o700))
+	err = errors.Join(identity.Save(home.Config()), os.Mkdir(home.Data(), 0o700))
+	switch p.Kind {
+	case config.Control:
+		return errors.Join(err, writeSeatCredentials(home.Config(), t, authority))
+	case Metadata:
+		return errors.Join(err, writeEtcdEnvironment(home, t, p.Index))
+	default:
+		return err
+	}
 }
 
 func forEach(processes []Process, write func(Process) error) error {

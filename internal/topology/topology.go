@@ -72,6 +72,8 @@ type Router struct {
 type Control struct {
 	Zone    Zone   `json:"zone"`
 	Address string `json:"address"`
+	// Metadata is the client address of the member of etcd that runs beside it.
+	Metadata string `json:"metadata"`
 }
 
 // EvenStart is the Start of shard i when n shards share the hashes equally.

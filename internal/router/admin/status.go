@@ -80,10 +80,19 @@ func Status(ctx context.Context, f Fleet, role catalog.Role) (string, error) {
 	if err := authorize(f, role); err != nil {
 		return "", err
 	}
+	encoded, err := json.Marshal(Survey(ctx, f))
+	if err != nil {
+		return "", failure("XX000", "", "encode the status: %v", err)
+	}
+	return string(encoded), nil
+}
+
+// Survey is Status for a caller that needs no authorization.
+func Survey(ctx context.Context, f Fleet) *Cluster {
 	t := f.Topology()
-	cluster := Cluster{
-		Format: Format, Name: t.Cluster, Topology: t.Version, Catalog: f.Catalog().Version,
-		Shards: inspectAll(ctx, f, t),
+	cluster := &Cluster{Format: Format, Name: t.Cluster, Topology: t.Version, Shards: inspectAll(ctx, f, t)}
+	if known := f.Catalog(); known != nil {
+		cluster.Catalog = known.Version
 	}
 	cluster.Router = Router{Zone: t.Zones[f.Zone()], CutOff: f.Contact().Err() != nil}
 	for i := range cluster.Shards {
@@ -97,11 +106,7 @@ func Status(ctx context.Context, f Fleet, role catalog.Role) (string, error) {
 		shard.judge(primary, seen.Admitting, cluster.Router.CutOff)
 		cluster.Router.Buffered += seen.Buffered
 	}
-	encoded, err := json.Marshal(cluster)
-	if err != nil {
-		return "", failure("XX000", "", "encode the status: %v", err)
-	}
-	return string(encoded), nil
+	return cluster
 }
 
 func inspectAll(ctx context.Context, f Fleet, t *topology.Topology) []Shard {

@@ -31,13 +31,18 @@ func Switchover(ctx context.Context, f Fleet, role catalog.Role, shard int, zone
 		}
 		to = &zone
 	}
+	return HandOver(ctx, f, shard, to)
+}
+
+// HandOver is Switchover for a caller that needs no authorization. to may be nil.
+func HandOver(ctx context.Context, f Fleet, shard int, to *topology.Zone) (string, error) {
 	before, ok := awaitServing(ctx, f, shard, fleet.Shard{})
 	if !ok {
 		return "", failure("55000", hintStatus, "shard %d has no primary to hand it over", shard)
 	}
 	zones := f.Topology().Zones
 	if to != nil && *to == before.Primary {
-		return fmt.Sprintf("shard %d has its primary in zone %s already (epoch %d)", shard, zoneName, before.Epoch), nil
+		return fmt.Sprintf("shard %d has its primary in zone %s already (epoch %d)", shard, zones[*to], before.Epoch), nil
 	}
 	if err := askToResign(ctx, f, shard, before, to); err != nil {
 		return "", err

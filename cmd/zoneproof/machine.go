@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/creds"
+	"zoneproof/internal/provision"
+	"zoneproof/internal/topology"
+)
+
+func machineCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "machine",
+		Short:   "Add a machine to a running cluster, or retire one",
+		Example: "  zoneproof machine retire --config cluster/operator 10.0.1.1",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(machineAddCommand(), machineRetireCommand())
+	return cmd
+}
+
+func machineAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add HOST",
+		Short: "List a machine as a spare, and write its folder",
+		Long: `List a machine as a spare, and write the folder that its host starts from.
+
+For a machine that is listed already, such as one that was reinstalled, the folder also has fresh
+credentials and an empty disk for each of its nodes and routers.`,
+		Example: "  zoneproof machine add --config cluster/operator --authority cluster/authority --zone a --room 8 --dir new 10.0.1.4",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	authorityDir := flags.String("authority", "", "the `folder` of the key that signs, written by init (required)")
+	dir := flags.String("dir", "", "`folder` to write (required)")
+	zoneName := flags.String("zone", "", "the machine's zone (required)")
+	room := flags.Int("room", 0, "most seats that it may come to hold (required)")
+	port := flags.Uint16("port", 7399, "its host's port; its nodes take the next ones")
+	requireFlags(cmd, "authority", "dir", "zone", "room")
+	return asOperator(cmd, func(client *api.Client, args []string) error {
+		authority, err := creds.Load(*authorityDir)
+		if err != nil {
+			return err
+		}
+		if !authority.Certificate.Leaf.Equal(client.Identity.Authority) {
+			return errors.New("--authority is not this cluster's: name the authority folder that init wrote")
+		}
+		status, err := client.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		added := topology.Machine{Name: provision.MachineName(args[0]), Address: net.JoinHostPort(args[0], strconv.Itoa(int(*port))), Seats: *room}
+		if added.Zone, err = status.Topology.ZoneNamed(*zoneName); err != nil {
+			return err
+		}
+		t, err := client.Change(cmd.Context(), api.AddMachineCommand, added)
+		if err != nil {
+			return err
+		}
+		if err := provision.WriteMachine(*dir, t, added.Name, authority); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", added.Name, *dir)
+		return nil
+	})
+}
+
+func machineRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire HOST",
+		Short: "Move a machine's seats to others in its zone, and then forget it",
+		Long: `Move a machine's seats to others in its zone, whether it is alive or not, and then forget it.
+
+The command returns at once, and "zoneproof control status" shows the moves. A machine that runs a
+router stays listed for that.`,
+		Example: "  zoneproof machine retire --config cluster/operator 10.0.1.1",
+		Args:    cobra.ExactArgs(1),
+	}
+	return asOperator(cmd, func(client *api.Client, args []string) error {
+		name := provision.MachineName(args[0])
+		_, err := client.Change(cmd.Context(), api.RetireMachineCommand, name)
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is retiring\n", name)
+		}
+		return err
+	})
+}

@@ -1,0 +1,92 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/topology"
+)
+
+func ownCommands() map[string]Command {
+	return map[string]Command{
+		api.StatusCommand:        Typed(status),
+		api.PauseCommand:         editing(pause),
+		api.DrainCommand:         editing(drain),
+		api.AddMachineCommand:    editing(addMachine),
+		api.RetireMachineCommand: editing(retireMachine),
+	}
+}
+
+func status(ctx context.Context, l *Leader, _ any) (any, error) {
+	l.survey(ctx)
+	return l.Status(), nil
+}
+
+// editing makes a command that publishes a change, and answers with the topology.
+func editing[T any](edit func(*topology.Topology, T) error) Command {
+	return Typed(func(ctx context.Context, l *Leader, request T) (any, error) {
+		return l.Publish(ctx, func(next *topology.Topology) error { return edit(next, request) })
+	})
+}
+
+func pause(t *topology.Topology, paused bool) error {
+	t.Policy.Paused = paused
+	return nil
+}
+
+func drain(t *topology.Topology, request api.Drain) error {
+	switch kind, name, _ := strings.Cut(request.Target, ":"); kind {
+	case "zone":
+		zone, err := t.ZoneNamed(name)
+		if err != nil {
+			return err
+		}
+		if t.Policy.Drained[zone] = !request.Undo; !slices.Contains(t.Policy.Drained[:], false) {
+			return errors.New("the other zones are drained, and primaries must be somewhere: undo one of those first")
+		}
+		return nil
+	case "machine":
+		m, err := machineNamed(t, name)
+		if err == nil {
+			m.Drained = !request.Undo
+		}
+		return err
+	}
+	return fmt.Errorf("no target %q: write zone:NAME or machine:NAME", request.Target)
+}
+
+func machineNamed(t *topology.Topology, name string) (*topology.Machine, error) {
+	if m := t.Machine(name); m != nil {
+		return m, nil
+	}
+	return nil, fmt.Errorf("no machine %q: zoneproof control status lists them", name)
+}
+
+// addMachine gives the newcomer the image that its zone runs. For a machine that
+// is listed already, it sets the room and ends any retirement.
+func addMachine(t *topology.Topology, added topology.Machine) error {
+	if m := t.Machine(added.Name); m != nil {
+		if m.Zone != added.Zone || m.Address != added.Address {
+			return fmt.Errorf("machine %s is at %s in zone %s already: retire it first", m.Name, m.Address, t.Zones[m.Zone])
+		}
+		m.Seats, m.Retiring = added.Seats, false
+		return nil
+	}
+	if i := slices.IndexFunc(t.Machines, func(m topology.Machine) bool { return m.Zone == added.Zone && !m.Retiring }); i >= 0 {
+		added.Image = t.Machines[i].Image
+	}
+	t.Machines = append(t.Machines, added)
+	return nil
+}
+
+func retireMachine(t *topology.Topology, name string) error {
+	m, err := machineNamed(t, name)
+	if err == nil {
+		m.Retiring = true
+	}
+	return err
+}

@@ -1,0 +1,125 @@
+package decide
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"zoneproof/internal/topology"
+)
+
+// Pace limits the replacement of seats.
+type Pace struct {
+	// After is how long a machine must be silent to count as gone. Zero is never.
+	After time.Duration
+	// Moves is the most that may be under way at once.
+	Moves int
+}
+
+// EndMoves edits next, a copy of the world's topology, to end the moves whose
+// shards are whole again and to drop the retired machines that nothing needs.
+func (w World) EndMoves(next *topology.Topology) {
+	needed := map[string]bool{}
+	for i := range next.Shards {
+		if w.Shards[i].Whole {
+			next.Shards[i].Move = topology.Move{}
+		}
+		// A machine outlives its last move by one version, which tells its host to free the disk.
+		needed[w.Topology.Shards[i].Move.From] = true
+	}
+	for _, p := range next.Processes() {
+		needed[p.Machine] = needed[p.Machine] || p.Kind != topology.HostKind
+	}
+	next.Machines = slices.DeleteFunc(next.Machines, func(m topology.Machine) bool { return m.Retiring && !needed[m.Name] })
+}
+
+// StartMoves edits next to move seats off machines that are gone or retiring
+// (rule 11). It returns what keeps other such seats where they are.
+func (w World) StartMoves(next *topology.Topology, silence Silence, pace Pace) (holds []string) {
+	moving, down := 0, w.ZonesDown()
+	for _, shard := range next.Shards {
+		if shard.Move != (topology.Move{}) {
+			moving++
+		}
+	}
+	for _, from := range next.Machines {
+		since, silent := silence[from.Name]
+		// A drain announces maintenance, so the silence that follows is expected.
+		expected := from.Drained || next.Policy.Drained[from.Zone]
+		gone := silent && !expected && pace.After > 0 && w.Now.Sub(since) >= pace.After
+		if down[from.Zone] || (!gone && !from.Retiring) {
+			continue
+		}
+		for _, shard := range next.ShardsOn(from) {
+			// A newcomer whose machine is lost too moves on within the same move.
+			again := next.Shards[shard].Move != (topology.Move{})
+			if !again && moving >= pace.Moves {
+				continue
+			}
+			if err := w.move(next, shard, from); err != nil {
+				holds = append(holds, fmt.Sprintf("seats wait to leave machine %s: %v", from.Name, err))
+			} else if !again {
+				moving++
+			}
+		}
+	}
+	return slices.Compact(holds)
+}
+
+func (w World) move(next *topology.Topology, index int, from topology.Machine) error {
+	shard, seen := &next.Shards[index], w.Shards[index]
+	if shard.Move != (topology.Move{}) && shard.Move.Zone != from.Zone {
+		return fmt.Errorf("shard %d is moving another seat", index)
+	}
+	for zone := range topology.Zone(topology.Zones) {
+		if !seen.Led || seen.Primary == from.Zone || (zone != from.Zone && !seen.Current[zone]) {
+			return fmt.Errorf("shard %d needs a primary and a caught-up replica in the other zones", index)
+		}
+	}
+	to, found := w.roomiest(next, from)
+	if !found {
+		return fmt.Errorf("no machine in zone %s has room: zoneproof machine add", next.Zones[from.Zone])
+	}
+	address, err := freeAddress(next, to)
+	if err != nil {
+		return err
+	}
+	shard.Seats[from.Zone] = topology.Seat{Address: address, Incarnation: shard.Seats[from.Zone].Incarnation + 1, Machine: to.Name}
+	if shard.Move == (topology.Move{}) {
+		shard.Move = topology.Move{Zone: from.Zone, From: from.Name}
+	}
+	return nil
+}
+
+// roomiest finds the live machine with the most room for a seat that leaves another.
+func (w World) roomiest(t *topology.Topology, from topology.Machine) (best topology.Machine, found bool) {
+	most := 0
+	for _, m := range t.Machines {
+		if m.Zone != from.Zone || !w.Hosts[m.Name] || m.Drained || m.Retiring {
+			continue
+		}
+		if room := m.Seats - len(t.ShardsOn(m)); room > most {
+			best, most = m, room
+		}
+	}
+	return best, most > 0
+}
+
+// freeAddress takes the first unused port after that of the machine's host.
+func freeAddress(t *topology.Topology, m topology.Machine) (string, error) {
+	taken := map[string]bool{}
+	for _, p := range t.Processes() {
+		taken[p.Address] = true
+	}
+	_, hostPort, _ := net.SplitHostPort(m.Address) // the topology is valid
+	first, err := strconv.Atoi(hostPort)
+	for port := first + 1; err == nil && port <= math.MaxUint16; port++ {
+		if address := net.JoinHostPort(m.Host(), strconv.Itoa(port)); !taken[address] {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("machine %s has no free port after %s", m.Name, hostPort)
+}

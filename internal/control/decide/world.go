@@ -1,0 +1,102 @@
+// Package decide holds the control plane's choices, as functions of what it has
+// seen. It does no I/O and reads no clock.
+package decide
+
+import (
+	"slices"
+	"time"
+
+	"zoneproof/internal/topology"
+)
+
+// World is one survey of the cluster.
+type World struct {
+	Now      time.Time
+	Topology *topology.Topology
+	Shards   []Shard
+	// Hosts holds the machines whose host process answered.
+	Hosts map[string]bool
+}
+
+// Shard is what a survey found of one shard.
+type Shard struct {
+	// Led says that it has a primary, which is in the zone Primary.
+	Led     bool
+	Primary topology.Zone
+	// Whole says that it has two caught-up replicas too.
+	Whole bool
+	// Up holds the seats that answered, and Current those that lead or have caught up.
+	Up, Current [topology.Zones]bool
+}
+
+// answering returns the machines on which anything answered.
+func (w World) answering() map[string]bool {
+	alive := map[string]bool{}
+	for name, up := range w.Hosts {
+		alive[name] = up
+	}
+	for i, shard := range w.Shards {
+		for zone, seat := range w.Topology.Shards[i].Seats {
+			alive[seat.Machine] = alive[seat.Machine] || shard.Up[zone]
+		}
+	}
+	return alive
+}
+
+// ZonesDown marks the zones in which most machines are silent. A seat that is on
+// no listed machine counts as a machine.
+func (w World) ZonesDown() (down [topology.Zones]bool) {
+	var margin [topology.Zones]int
+	count := func(zone topology.Zone, answers bool) {
+		if answers {
+			margin[zone]++
+		} else {
+			margin[zone]--
+		}
+	}
+	alive := w.answering()
+	for _, m := range w.Topology.Machines {
+		if !m.Retiring {
+			count(m.Zone, alive[m.Name])
+		}
+	}
+	for i, shard := range w.Shards {
+		for zone, seat := range w.Topology.Shards[i].Seats {
+			if seat.Machine == "" {
+				count(topology.Zone(zone), shard.Up[zone])
+			}
+		}
+	}
+	for zone := range down {
+		down[zone] = margin[zone] < 0
+	}
+	return down
+}
+
+// ZoneDown returns the name of a zone that is down, or "".
+func (w World) ZoneDown() string {
+	down := w.ZonesDown()
+	if zone := slices.Index(down[:], true); zone >= 0 {
+		return w.Topology.Zones[zone]
+	}
+	return ""
+}
+
+// Silence gives, for each machine on which nothing answers, since when.
+type Silence map[string]time.Time
+
+// After returns the silence as of a later survey. It doesn't count the time in
+// which a machine's zone is down, so a zone that returns slowly starts no copies.
+func (s Silence) After(w World) Silence {
+	next, alive, down := Silence{}, w.answering(), w.ZonesDown()
+	for _, m := range w.Topology.Machines {
+		if alive[m.Name] || down[m.Zone] {
+			continue
+		}
+		next[m.Name] = w.Now
+		if since, silent := s[m.Name]; silent {
+			next[m.Name] = since
+		}
+	}
+	return next
+}

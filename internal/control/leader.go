@@ -1,0 +1,219 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/decide"
+	"zoneproof/internal/router/admin"
+	"zoneproof/internal/topology"
+)
+
+const rotaKey = "rota"
+
+// Leader is an instance during one term as the active one. Its writes to etcd
+// fail once the term is over.
+type Leader struct {
+	*Plane
+	store
+	versions versions
+	holds    holds
+}
+
+// lead acts until ctx ends.
+func (p *Plane) lead(ctx context.Context, s store) error {
+	l := &Leader{Plane: p, store: s, holds: holds{log: p.Process.Log, byTopic: map[string][]string{}}}
+	var rota decide.Rota
+	if _, err := l.Load(ctx, rotaKey, &rota); err != nil && !errors.Is(err, errDamaged) {
+		return err
+	}
+	records, err := l.loadFailovers(ctx)
+	if err != nil {
+		return err
+	}
+	p.history.add(records...)
+	p.Process.Log.Info("this instance is active")
+	p.leader.Store(l)
+	defer p.leader.Store(nil)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { l.keepHistory(ctx, records) })
+	tasks.Go(func() { l.planFailovers(ctx, decide.NewPlanner(p.options.Drills, rota, time.Now())) })
+	tasks.Go(func() { p.eachSurvey(ctx, func(seen *survey) { l.moveSeats(ctx, seen) }) })
+	for _, extension := range p.options.Extensions {
+		if extension.Lead != nil {
+			tasks.Go(func() { extension.Lead(ctx, l) })
+		}
+	}
+	tasks.Wait()
+	return context.Cause(ctx)
+}
+
+func (l *Leader) planFailovers(ctx context.Context, planner *decide.Planner) {
+	l.eachSurvey(ctx, func(seen *survey) {
+		for ctx.Err() == nil && l.planFailover(ctx, planner, seen) {
+			seen = l.survey(ctx)
+		}
+	})
+}
+
+// planFailover returns true if it moved a primary.
+func (l *Leader) planFailover(ctx context.Context, planner *decide.Planner, seen *survey) bool {
+	job, err := l.anyJob(ctx)
+	// An instance that has just started may not have heard of a pause yet.
+	if err != nil || !l.versions.settledAt(seen.Topology) {
+		return false
+	}
+	next, hold := planner.Next(seen.World, job)
+	if stuck := seen.Undrained(); next == nil && len(stuck) > 0 {
+		hold = fmt.Sprintf("shards %v cannot be drained yet: each must be whole, and have an undrained seat", stuck)
+	}
+	l.holds.set("failovers", hold)
+	if next == nil {
+		return false
+	}
+	began := time.Now()
+	err = l.Switchover(ctx, next.Shard, next.To, next.Reason)
+	planner.Tried(*next, began, err == nil)
+	if err == nil {
+		err = l.Save(ctx, rotaKey, planner.Rota)
+	}
+	if err != nil && ctx.Err() == nil {
+		l.Process.Log.Warn("a planned failover did not finish", "shard", next.Shard, "reason", next.Reason, "err", err)
+	}
+	return err == nil
+}
+
+// Switchover hands a shard to a zone, and returns once the new primary serves.
+func (l *Leader) Switchover(ctx context.Context, shard int, to topology.Zone, reason api.Reason) error {
+	// An instance that was frozen finds out here that it has been replaced.
+	if _, err := l.do(ctx); err != nil {
+		return err
+	}
+	ending := turn{shard, l.fleet.Shard(shard).Epoch}
+	l.history.asked.Store(ending, reason)
+	_, err := admin.HandOver(ctx, l.fleet, shard, &to)
+	if l.fleet.Shard(shard).Epoch == ending.epoch {
+		l.history.asked.Delete(ending)
+	}
+	return err
+}
+
+// Evacuate moves every primary out of a zone, evenly. It may be called again
+// after an error.
+func (l *Leader) Evacuate(ctx context.Context, zone topology.Zone, reason api.Reason) error {
+	for {
+		seen := l.survey(ctx)
+		next, left := seen.Evacuate(zone, reason)
+		switch {
+		case left == 0:
+			return nil
+		case next == nil:
+			return fmt.Errorf("%d shards cannot leave zone %s yet: each must be whole, and have an undrained seat", left, seen.Topology.Zones[zone])
+		}
+		if err := l.Switchover(ctx, next.Shard, next.To, reason); err != nil {
+			return err
+		}
+	}
+}
+
+// errOutdated drops a decision that was made on a survey of an earlier topology.
+var errOutdated = errors.New("the topology has changed")
+
+// moveSeats also keeps the fleet and etcd at one version, as every Publish does.
+func (l *Leader) moveSeats(ctx context.Context, seen *survey) {
+	job, err := l.anyJob(ctx)
+	if err != nil {
+		return
+	}
+	var waiting []string
+	published, err := l.Publish(ctx, func(next *topology.Topology) error {
+		if next.Parent != seen.Topology.Digest() {
+			return errOutdated
+		}
+		// Just after a move begins, a survey may still have heard the old seat.
+		if l.versions.heldSince(seen.Now.Add(-surveyInterval)) {
+			seen.EndMoves(next)
+		}
+		if job == "" {
+			waiting = seen.StartMoves(next, seen.silence, l.options.Pace)
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errOutdated) || ctx.Err() != nil:
+	case err != nil:
+		l.holds.set("moves", "the topology cannot change: "+err.Error())
+	default:
+		l.holds.set("moves", waiting...)
+		l.logMoves(seen.Topology, published)
+	}
+}
+
+func (l *Leader) logMoves(before, after *topology.Topology) {
+	for i, now := range after.Shards {
+		was := before.Shards[i]
+		switch {
+		case now.Seats != was.Seats:
+			seat := now.Seats[now.Move.Zone]
+			l.Process.Log.Info("moving a seat", "node", after.NodeName(i, now.Move.Zone), "from", now.Move.From, "to", seat.Machine, "incarnation", seat.Incarnation)
+		case now.Move != was.Move:
+			l.Process.Log.Info("moved a seat", "node", after.NodeName(i, was.Move.Zone))
+		}
+	}
+}
+
+// keepHistory copies to etcd the failovers that it lacks, and drops the oldest there.
+func (l *Leader) keepHistory(ctx context.Context, stored []api.Failover) {
+	saved := map[turn]bool{}
+	for _, f := range stored {
+		saved[turnOf(f)] = true
+	}
+	for sleep(ctx, surveyInterval) {
+		records, kept, grew := l.history.recent(), map[turn]bool{}, false
+		for _, f := range records {
+			if !saved[turnOf(f)] && l.Save(ctx, failoverKey(f), f) == nil {
+				saved[turnOf(f)], grew = true, true
+			}
+			kept[turnOf(f)] = saved[turnOf(f)]
+		}
+		if saved = kept; grew && len(records) == keptFailovers {
+			_ = l.dropFailoversBefore(ctx, records[0]) // the next failover tries again
+		}
+	}
+}
+
+// holds collects what the active instance is waiting for, and logs each when it begins.
+type holds struct {
+	log     *slog.Logger
+	mu      sync.Mutex
+	byTopic map[string][]string
+}
+
+func (h *holds) set(topic string, reasons ...string) {
+	reasons = slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" })
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, reason := range reasons {
+		if !slices.Contains(h.byTopic[topic], reason) {
+			h.log.Info("waiting", "why", reason)
+		}
+	}
+	h.byTopic[topic] = reasons
+}
+
+func (h *holds) list() (all []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, topic := range slices.Sorted(maps.Keys(h.byTopic)) {
+		all = append(all, h.byTopic[topic]...)
+	}
+	return all
+}
