@@ -11,14 +11,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/changes/audit"
 	"zoneproof/internal/onsale"
 )
 
 func onsaleCommand() *cobra.Command {
 	var (
-		cfg         onsale.Config
-		historyPath string
-		asJSON      bool
+		cfg            onsale.Config
+		historyPath    string
+		asJSON, stream bool
 	)
 	cmd := &cobra.Command{
 		Use:     "onsale --url URL [--url URL...]",
@@ -41,7 +42,7 @@ func onsaleCommand() *cobra.Command {
 				limitSaleThreads(cfg.Rate)
 			}
 			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
-			report, err := onsale.Run(context.WithoutCancel(cmd.Context()), cfg)
+			report, err := runSale(cmd, cfg, stream)
 			if err != nil {
 				return err
 			}
@@ -63,9 +64,22 @@ func onsaleCommand() *cobra.Command {
 	flags.DurationVar(&cfg.Patience, "patience", onsale.DefaultPatience, "how long a request is retried")
 	flags.DurationVar(&cfg.RecoveryWait, "recovery-wait", onsale.DefaultRecoveryWait, "how long the set-up and the final read wait for the database")
 	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
+	flags.BoolVar(&stream, "stream", true, "on zoneproof, also replay the change stream and compare it with the tables")
 	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.AddCommand(onsaleCheckCommand(&asJSON))
 	return cmd
+}
+
+func runSale(cmd *cobra.Command, cfg onsale.Config, stream bool) (*onsale.Report, error) {
+	ctx := context.WithoutCancel(cmd.Context())
+	if !stream {
+		return onsale.Run(ctx, cfg)
+	}
+	report, totals, err := audit.RunSale(ctx, cfg)
+	if totals != nil {
+		cmd.PrintErrf("Change stream: %s.\n", totals)
+	}
+	return report, err
 }
 
 // limitSaleThreads leaves the machine to the database. With a thread for each core, the generator

@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -142,6 +144,7 @@ type trial struct {
 	shape
 	name   string
 	dir    string
+	log    *slog.Logger // into dir
 	system system
 	// ours is the system again, if that is zoneproof.
 	ours *cluster
@@ -162,7 +165,17 @@ func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {
 			err = errors.Join(err, os.RemoveAll(t.dir))
 		}
 	}()
-	if side == Ours {
+	return t.run(ctx, e)
+}
+
+func (t *trial) run(ctx context.Context, e experiment) (err error) {
+	log, err := os.Create(filepath.Join(t.dir, "log"))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	t.log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	if t.side == Ours {
 		t.ours, err = startCluster(ctx, t)
 		t.system = t.ours
 	} else {

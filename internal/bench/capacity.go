@@ -24,32 +24,34 @@ const (
 
 // perCore finds the capacity of the healthy cluster, and then with a zone down.
 func (t *trial) perCore(ctx context.Context) error {
-	healthy, err := t.searchCapacity(ctx, "healthy")
+	healthy, m, err := t.searchCapacity(ctx, "healthy")
 	if err != nil {
 		return err
 	}
 	t.capacities[t.shape] = healthy
 	t.note(perCoreHealthy, float64(healthy)/float64(t.Cores))
+	if m != nil {
+		t.note(busyAtCapacity, t.busy(m))
+	}
 	if err := t.system.loseZone(ctx); err != nil {
 		return err
 	}
-	degraded, err := t.searchCapacity(ctx, "zone down")
+	degraded, _, err := t.searchCapacity(ctx, "zone down")
 	if err == nil {
 		t.note(perCoreZoneDown, float64(degraded)/float64(t.Cores))
 	}
 	return err
 }
 
-// searchCapacity starts from what a closed loop achieves.
-func (t *trial) searchCapacity(ctx context.Context, what string) (int, error) {
+// searchCapacity starts from what a closed loop achieves. best is nil if no rate held.
+func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, best *measurement, _ error) {
 	step := min(t.Duration, longestStep)
 	guess, err := t.measure(ctx, step/2, t.saturating(onsale.Mixed, guessClients))
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	var best *measurement
 	steps := fmt.Sprintf("closed loop %.0f", guess.rate())
-	capacity, err := search(int(0.9*guess.rate()), func(rate int) (bool, error) {
+	capacity, err = search(int(0.9*guess.rate()), func(rate int) (bool, error) {
 		config := t.steady(0, onsale.Mixed)
 		config.Rate = rate
 		m, err := t.measure(ctx, step, config)
@@ -66,7 +68,7 @@ func (t *trial) searchCapacity(ctx context.Context, what string) (int, error) {
 	if best != nil {
 		t.report(what, best)
 	}
-	return capacity, err
+	return capacity, best, err
 }
 
 // search returns the highest rate that it saw hold, or 0 if none did.
@@ -106,7 +108,7 @@ func (t *trial) loaded(ctx context.Context, share float64) (config onsale.Config
 		return config, nil
 	}
 	if t.capacities[t.shape] == 0 {
-		if t.capacities[t.shape], err = t.searchCapacity(ctx, "capacity"); err != nil {
+		if t.capacities[t.shape], _, err = t.searchCapacity(ctx, "capacity"); err != nil {
 			return config, err
 		}
 	}

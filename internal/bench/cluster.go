@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -33,7 +32,7 @@ func startCluster(ctx context.Context, t *trial) (*cluster, error) {
 		Settings: map[string]string{"shared_buffers": sharedBuffers},
 	}
 	maps.Copy(options.Settings, t.Settings)
-	s, err := dev.Start(filepath.Join(t.dir, "cluster"), t.binary, options, slog.Default())
+	s, err := dev.Start(filepath.Join(t.dir, "cluster"), t.binary, options, t.log)
 	if err != nil {
 		return nil, err
 	}

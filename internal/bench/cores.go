@@ -9,8 +9,6 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"zoneproof/internal/topology"
 )
 
 const (
@@ -54,11 +52,11 @@ func divideCores(servers int) (c cores, _ error) {
 }
 
 // claim moves this process to the generator's cores. Routers and nodes start there too, so they
-// are told how many threads to run: a zone's share of the servers' cores.
+// are told how many cores they will have.
 func (c *cores) claim() error {
 	runtime.GOMAXPROCS(max(c.generator.Count(), 2))
 	if os.Getenv("GOMAXPROCS") == "" {
-		if err := os.Setenv("GOMAXPROCS", strconv.Itoa(max(c.servers.Count()/topology.Zones, 2))); err != nil {
+		if err := os.Setenv("GOMAXPROCS", strconv.Itoa(max(c.servers.Count(), 2))); err != nil {
 			return err
 		}
 	}

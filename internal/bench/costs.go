@@ -30,6 +30,7 @@ func (t *trial) peak(ctx context.Context) error {
 	if err == nil {
 		t.report(fmt.Sprintf("%d × %d offered", t.shards, peakRate), m)
 		t.note(cpuAtPeak, m.cpu())
+		t.note(p99AtPeak, millis(m.p99))
 	}
 	return err
 }

@@ -114,6 +114,11 @@ func (m *measurement) cpu(only ...part) (micros float64) {
 	return micros / float64(m.served)
 }
 
+// busy is the percentage of the servers' cores that they used.
+func (t *trial) busy(m *measurement) float64 {
+	return 100 * m.cpu() * m.rate() / 1e6 / float64(t.Cores)
+}
+
 // report prints a measurement, with where its CPU went.
 func (t *trial) report(what string, m *measurement) {
 	var shares []string
@@ -124,7 +129,7 @@ func (t *trial) report(what string, m *measurement) {
 	}
 	line := fmt.Sprintf("%s: %.0f/s, p50 %.1f ms, p99 %.1f ms, %.0f µs each (%s), cores %.0f%% busy, generator's %.0f%%",
 		what, m.rate(), millis(m.p50), millis(m.p99), m.cpu(), strings.Join(shares, ", "),
-		100*m.cpu()*m.rate()/1e6/float64(t.Cores),
+		t.busy(m),
 		100*(m.after.generator-m.before.generator).Seconds()/m.span().Seconds()/float64(t.cores.generator.Count()))
 	if m.failed > 0 {
 		line += fmt.Sprintf(", %d failed attempts", m.failed)

@@ -5,10 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
 	mathrand "math/rand/v2"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -26,17 +24,13 @@ import (
 type peer struct {
 	trial    *trial
 	password string
-	tls      string // the folder of the certificate
-	log      *os.File
+	tls      string     // the folder of the certificate
 	shards   [][]*stock // the primary first
 	proxy    *network.Network
 }
 
-func startPeer(ctx context.Context, t *trial) (_ *peer, err error) {
+func startPeer(ctx context.Context, t *trial) (*peer, error) {
 	p := &peer{trial: t, password: rand.Text(), tls: filepath.Join(t.dir, "tls")}
-	if p.log, err = os.Create(filepath.Join(t.dir, "log")); err != nil {
-		return nil, err
-	}
 	if err := p.start(ctx); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
@@ -61,7 +55,7 @@ func (p *peer) start(ctx context.Context) (err error) {
 			plan.Hosts = append(plan.Hosts, network.Host{Zone: 1, Private: copies[0].near(port), Public: copies[0].far(port)})
 		}
 	}
-	if p.proxy, err = network.Start(plan, slog.Default()); err != nil {
+	if p.proxy, err = network.Start(plan, p.trial.log); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -123,5 +117,5 @@ func (p *peer) close() (err error) {
 	if p.proxy != nil {
 		err = errors.Join(err, p.proxy.Close())
 	}
-	return errors.Join(err, p.log.Close())
+	return err
 }

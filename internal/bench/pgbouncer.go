@@ -13,8 +13,8 @@ import (
 const (
 	// oldestMinor is the first PgBouncer 1.x that can pool prepared statements.
 	oldestMinor = 21
-	// One PgBouncer fills a core at about a third of what these many cores of PostgreSQL serve.
-	coresPerPrimaryBouncer, coresPerStandbyBouncer = 3, 6
+	// PgBouncer takes up to two fifths of the peer's CPU, and none of them should be the bottleneck.
+	coresPerPrimaryBouncer, coresPerStandbyBouncer = 2, 6
 	// The backends of one server, which its PgBouncers divide. A commit holds one until a standby has it.
 	primaryBackends, standbyBackends = 128, 16
 )

@@ -40,8 +40,10 @@ func (t target) met(figure float64) bool {
 
 var (
 	perCoreHealthy  = &row{name: "requests/s per core", target: target{atLeast, 2, true}}
+	busyAtCapacity  = &row{name: "  with cores busy, %"}
 	perCoreZoneDown = &row{name: "the same, zone down", target: target{atLeast, 2, true}}
 	cpuAtPeak       = &row{name: "µs per request at peak", target: target{atMost, 0.5, true}}
+	p99AtPeak       = &row{name: "  with a p99 of, ms"}
 	hotRows         = map[onsale.Style]*row{
 		onsale.Interactive:  {name: "hot row/s, interactive", target: target{atLeast, 2, true}},
 		onsale.Pipelined:    {name: "hot row/s, pipelined", target: target{atLeast, 20, true}},

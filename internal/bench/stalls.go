@@ -25,6 +25,10 @@ type episode struct {
 	healthy, struck, undone, whole time.Duration
 }
 
+func (e episode) beforeFault() *onsale.Report {
+	return e.history.Measure(func(r *onsale.Request) bool { return e.healthy <= r.Due && r.End() < e.struck })
+}
+
 // fault strikes, and returns what undoes it.
 type fault func(*sale) (undo func() error, _ error)
 
@@ -47,14 +51,14 @@ func (t *trial) endure(ctx context.Context, prepare func(*sale) error, strike fa
 		if err != nil {
 			return err
 		}
-		e.undone, err = t.recover(ctx, s, undo)
+		e.undone, err = t.sitOut(ctx, s, undo)
 		e.whole = s.now()
 		return err
 	})
 	return e, err
 }
 
-func (t *trial) recover(ctx context.Context, s *sale, undo func() error) (undone time.Duration, _ error) {
+func (t *trial) sitOut(ctx context.Context, s *sale, undo func() error) (undone time.Duration, _ error) {
 	if err := sleep(ctx, settling+t.Duration/2); err != nil {
 		return 0, err
 	}
@@ -90,7 +94,7 @@ func (t *trial) stall(what string, e episode, r *row) *onsale.Report {
 	worst := report.Stall.Surviving
 	t.say("%s, %d offered: stall %.0f ms at %+.2f s, on a lost router %.0f ms; healthy: longest %.0f ms; undone at %+.1f s, whole at %+.1f s; errors %v",
 		what, e.Rate, millis(worst.Wait), (worst.Due - e.struck).Seconds(), millis(report.Stall.Lost.Wait),
-		millis(e.history.Measure(func(r *onsale.Request) bool { return e.healthy <= r.Due && r.End() < e.struck }).Checkouts.Max),
+		millis(e.beforeFault().Checkouts.Max),
 		(e.undone - e.struck).Seconds(), (e.whole - e.struck).Seconds(), report.Errors)
 	t.note(r, millis(worst.Wait))
 	return report
@@ -106,7 +110,7 @@ func zoneLoss(r *row, do, undo dev.Action) func(*trial, context.Context) error {
 				return err
 			}
 			t.note(lostRouter, millis(t.stall("zone "+zone, e, r).Stall.Lost.Wait))
-			healthy := millis(e.history.Measure(func(r *onsale.Request) bool { return e.healthy <= r.Due && r.End() < e.struck }).All.P99)
+			healthy := millis(e.beforeFault().All.P99)
 			down, rejoining := millis(e.due(e.struck+settling, e.undone).All.P99), millis(e.due(e.undone, e.whole).All.P99)
 			t.say("zone %s: p99 %.1f ms healthy, %.1f ms down, %.1f ms rejoining", zone, healthy, down, rejoining)
 			t.note(p99ZoneDown, ratio(down, healthy))

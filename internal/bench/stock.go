@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"net/netip"
 	"os"
@@ -121,7 +120,7 @@ func (s *stock) slot() string { return strings.ReplaceAll(s.name, "-", "_") }
 
 // furnish makes the server's folder, with the secrets that its programs read.
 func (s *stock) furnish() (err error) {
-	log := slog.New(slog.NewTextHandler(s.log, &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)
+	log := s.trial.log.With("server", s.name)
 	if s.workspace, err = postgres.OpenWorkspace(s.trial.pgBin, filepath.Join(s.trial.dir, s.name), log); err != nil {
 		return err
 	}

@@ -107,6 +107,8 @@ func (c *eventCheck) checkErrors(zoneproof bool) {
 			switch a := &r.Attempts[i]; {
 			case a.Code == codeUnanswered:
 				c.flag(Unanswered, "%s had no answer after %s, though the router passed its health checks", a.describe(r), answerLimit)
+			case a.Code == codeInDoubt && a.Outcome != Unknown && r.Kind.isCheckout():
+				c.flag(UnexpectedError, "%s got %s with no commit to doubt: %s", a.describe(r), a.Code, a.Message)
 			case a.Code != "" && !transient(a.Code, zoneproof):
 				c.flag(UnexpectedError, "%s got %s: %s", a.describe(r), a.Code, a.Message)
 			}

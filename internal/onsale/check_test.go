@@ -74,6 +74,13 @@ func TestCorrectHistoryPasses(t *testing.T) {
 	assert.Equal(t, maxStaleness, report.Staleness, "a read that is exactly as stale as promised passes")
 }
 
+func TestAdmissionsWithNoAnswerFillTheGaps(t *testing.T) {
+	s := newStory()
+	s.retried.Attempts[0].Version = 0
+	s.first.last().Outcome, s.first.last().Code, s.first.last().Version = Unknown, codeBroken, 0
+	assert.Empty(t, mustCheck(t, s.History).Violations)
+}
+
 func TestEachCheckFires(t *testing.T) {
 	tests := []struct {
 		name   string
@@ -136,6 +143,13 @@ func TestEachCheckFires(t *testing.T) {
 		{"a replica is over 5 s behind", func(s story) { s.replica.last().Call += ms }, []Rule{StaleReplica}},
 		{"a read-back misses its order", func(s story) { s.readBack.last().Seen = nil }, []Rule{OwnWriteMissed}},
 		{"a failover's own error leaks", func(s story) { s.failed.last().Code = "57P01" }, []Rule{UnexpectedError}},
+		{"an attempt with no commit is put in doubt", func(s story) { s.failed.last().Code = codeInDoubt }, []Rule{UnexpectedError}},
+		{"an admission with no answer began after a read saw it", func(s story) {
+			s.retried.Attempts[0].Version, s.counter.last().Seen = 0, []int64{3}
+		}, []Rule{UncommittedRead}},
+		{"an admission with no answer left the counter alone", func(s story) {
+			s.retried.Attempts[0].Version, s.final.Versions[admission] = 0, 2
+		}, []Rule{WrongFinalState}},
 		{"a live router never answers", func(s story) { s.failed.last().Code = codeUnanswered }, []Rule{Unanswered}},
 	}
 	for _, test := range tests {

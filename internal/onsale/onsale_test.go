@@ -89,7 +89,10 @@ func runSale(t *testing.T, cfg Config, script func(Sale)) (*Report, *History) {
 		started, done = make(chan struct{}), make(chan struct{})
 		stop          = make(chan struct{})
 	)
-	cfg.Rate, cfg.Duration, cfg.Events, cfg.Connections = 600, time.Hour, 10, testConnections
+	cfg.Duration, cfg.Events, cfg.Connections = time.Hour, 10, testConnections
+	if cfg.Clients == 0 {
+		cfg.Rate = 600
+	}
 	cfg.RouterTimeout = 2 * time.Second // a busy test machine is no outage
 	cfg.Stop, cfg.History = stop, &file
 	cfg.Started = func(s Sale) { sale = s; close(started) }
@@ -136,6 +139,42 @@ func TestHealthyPostgreSQLPassesSaleAfterSale(t *testing.T) {
 		orders += report.Checkouts.Served
 		assert.Equal(t, orders, primary.count("onsale_orders"))
 	}
+}
+
+func TestEachStyleAndWorkloadPassesInAClosedLoop(t *testing.T) {
+	primary := newPrimary(t)
+	for _, style := range Styles() {
+		for _, workload := range []Workload{Mixed, HotRow, Commits} {
+			cfg := Config{URLs: []string{primary.URL}, Style: style, Workload: workload, Clients: 4}
+			report, history := runSale(t, cfg, func(Sale) { primary.awaitOrders(400) })
+			require.NoError(t, report.Err())
+			assert.Empty(t, report.Errors)
+			assert.Equal(t, workload == Mixed, anyAttempt(history, Taken))
+			assert.Equal(t, workload == Mixed, report.All.Served > report.Checkouts.Served)
+			assert.Equal(t, workload == HotRow, history.Final[0].Versions[admission] == int64(report.All.Served))
+		}
+	}
+}
+
+func TestPointReadsAreChecked(t *testing.T) {
+	primary := newPrimary(t)
+	cfg := Config{URLs: []string{primary.URL}, Workload: PointReads, Clients: 2}
+	report, _ := runSale(t, cfg, func(Sale) { primary.await(2, "pg_stat_activity WHERE query LIKE 'SELECT CASE%'") })
+	require.NoError(t, report.Err())
+	assert.Equal(t, report.All, report.PrimaryReads)
+
+	report, _ = runSale(t, cfg, func(Sale) {
+		pgtest.Query(t, primary.session, "UPDATE onsale_seats SET state = 'held'")
+		primary.await(1, "pg_stat_activity WHERE query LIKE 'SELECT CASE%' AND query_start > '"+pgtest.Value(t, primary.session, "SELECT now()")+"'")
+	})
+	assert.Contains(t, report.Violations, UncommittedRead)
+}
+
+func TestHottestEventCanOpenLate(t *testing.T) {
+	primary := newPrimary(t)
+	report, history := runSale(t, Config{URLs: []string{primary.URL}, HottestOpens: time.Hour}, func(Sale) { primary.awaitOrders(50) })
+	require.NoError(t, report.Err())
+	assert.Zero(t, history.Measure(func(r *Request) bool { return r.Event == history.Sale.HottestEvent }).All)
 }
 
 // Stock PostgreSQL accepts any setting with a dot in its name, so two functions make it look like a router.
@@ -215,9 +254,15 @@ func TestStandbyMayMissTheSetUpOnlyAtFirst(t *testing.T) {
 }
 
 func TestBuyersLeaveAFrozenRouterAndOrderOnce(t *testing.T) {
+	for _, style := range Styles() {
+		t.Run(string(style), func(t *testing.T) { leaveAFrozenRouter(t, style) })
+	}
+}
+
+func leaveAFrozenRouter(t *testing.T, style Style) {
 	primary := newPrimary(t)
 	frozen := newProxy(t, primary.Port)
-	report, history := runSale(t, Config{URLs: []string{primary.URL, frozen.url()}}, func(Sale) {
+	report, history := runSale(t, Config{URLs: []string{primary.URL, frozen.url()}, Style: style}, func(Sale) {
 		frozen.dieAtCommit.Store(true)
 		primary.awaitOrders(400)
 	})
@@ -270,6 +315,9 @@ func TestBadConfigIsRefused(t *testing.T) {
 		"at least one URL": {},
 		"must be positive": {URLs: closed, Rate: -1},
 		"number of events": {URLs: closed, Events: maxEvents + 1},
+		"no workload":      {URLs: closed, Workload: "idle"},
+		"no style":         {URLs: closed, Style: "baroque"},
+		"not both":         {URLs: closed, Rate: 1, Clients: 1},
 		"URL 1":            {URLs: []string{"postgres://127.0.0.1:port"}},
 		"no URL accepts":   {URLs: closed},
 	} {

@@ -1,16 +1,19 @@
 package onsale
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+// commitSucceeded matches the end of a block, or of an update that commits by itself.
+var commitSucceeded = regexp.MustCompile("(COMMIT|UPDATE 1)\x00Z....I")
 
 // proxy stands for a router or a replication link that can go silent without closing anything.
 type proxy struct {
@@ -59,7 +62,7 @@ func (p *proxy) forward(to io.WriteCloser, from io.Reader) {
 		if err != nil {
 			return
 		}
-		if bytes.Contains(buffer[:n], []byte("COMMIT\x00Z")) && p.dieAtCommit.CompareAndSwap(true, false) {
+		if commitSucceeded.Match(buffer[:n]) && p.dieAtCommit.CompareAndSwap(true, false) {
 			p.silent.Store(true)
 		}
 		if !p.silent.Load() {
