@@ -156,7 +156,7 @@ const (
 	NoSnapshot
 	// NeedsBlock marks CALL and DO, which must not be able to commit inside.
 	NeedsBlock
-	// Unkeyed marks a statement that runs users' code and names no key. It
+	// Unkeyed marks a statement that may run dynamic SQL, and names no key. It
 	// fails with 0A000 if it touches a sharded table.
 	Unkeyed
 	// DDL marks a change of schema or roles that the router sends to every

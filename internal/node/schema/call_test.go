@@ -121,7 +121,7 @@ func TestNothingPassesToTheNextClient(t *testing.T) {
 		require.Equal(t, clean, b.value(state))
 		requireState(t, "55000", b.exec("SELECT lastval()"))
 	}
-	b.must(inFunction("PREPARE mine AS SELECT 1"), schema.CheckUnkeyed())
+	b.must(inFunction("PREPARE mine AS SELECT 1"), schema.Scrub())
 	requireState(t, "26000", b.exec("EXECUTE mine"))
 	require.NoError(t, b.conn.ExecPrepared(t.Context(), "kept", nil, nil, nil).Read().Err)
 }

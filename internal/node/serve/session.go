@@ -48,6 +48,8 @@ type session struct {
 	uncached bool
 	// distrusted says that a function may drop prepared statements.
 	distrusted bool
+	// dynamic says that SQL may have run which no router has read.
+	dynamic bool
 
 	maintenance bool
 	snapshot    bool // a statement has taken one
@@ -96,7 +98,7 @@ func (st *stream) returnBackend() {
 	if b == nil {
 		return
 	}
-	if !st.retire && !b.Pending() && (st.clean || st.cleanUp()) {
+	if !st.retire && !b.Pending() && ((st.clean && !st.dynamic) || st.cleanUp()) {
 		b.Settings = st.settingsID
 		st.server.pool.Put(b)
 	} else {
@@ -111,6 +113,9 @@ func (s *session) cleanUp() bool {
 		s.queueOwn(ownPart, "", schema.Call{SQL: "ROLLBACK"})
 	}
 	s.queueOwn(ownPart, "", schema.Reset())
+	if s.dynamic {
+		s.queueOwn(ownPart, "", schema.Scrub())
+	}
 	s.queueSettings(ownPart)
 	b.Sync(ownPart)
 	timer := time.AfterFunc(cleanupTimeout, b.Terminate)

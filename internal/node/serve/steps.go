@@ -52,6 +52,7 @@ func (j *job) prepare(step *wire.Step) string {
 		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted,
 	})
 	j.cached += j.backend.Parsed() - parsed
+	j.dynamic = j.dynamic || step.Flags&wire.Unkeyed != 0
 	if step.Flags&wire.NoSnapshot == 0 {
 		j.snapshot = true
 	} else if !keepsSettings.MatchString(step.SQL) {

@@ -16,22 +16,30 @@ const (
 	maxSteps = 4_000_000
 	// maxDrivers is how many tables are tried as the driver of a scatter.
 	maxDrivers = 8
+	// Parsing users' code counts as steps too. A longer statement in it counts as dynamic SQL.
+	maxCodeTokens = 20_000
+	stepsPerParse = 500
+	stepsPerToken = 16
 )
 
 // analysis is the state of analyzing one query.
 type analysis struct {
 	graph
+	effects
+	reader    *reader
 	names     names
 	statement *Statement
 	plan      *Plan
+	// frame is the code that the query is in, if any, and views how many it is in.
+	frame *frame
+	views int
 
 	needs    []need
 	sublinks map[*pg.SelectStmt][]column
-	steps    int
-	// oneShard is set by anything that rules out running on several shards.
-	oneShard bool
-	// err refuses the statement even if the cluster has one shard.
-	err error
+	// exact is set if the plan depends on literals that are not keys.
+	exact bool
+	// onlySetting is the name that a query of pg_settings asks for.
+	onlySetting string
 }
 
 // need is a slot that must be confined: the key of rows read, or of rows stored.
@@ -39,14 +47,19 @@ type need struct {
 	slot   slot
 	table  *catalog.Relation
 	stored bool
+	// code names the users' code that has the need, if the query itself doesn't.
+	code string
+}
+
+func newAnalysis(r *reader, n names, s *Statement, plan Plan) *analysis {
+	a := &analysis{reader: r, names: n, statement: s, plan: &plan, sublinks: map[*pg.SelectStmt][]column{}}
+	a.newSlot("") // noSlot
+	return a
 }
 
 func analyze(n names, s *Statement, plan Plan, node *pg.Node) (*Plan, error) {
-	a := &analysis{
-		names: n, statement: s, plan: &plan,
-		sublinks: map[*pg.SelectStmt][]column{}, oneShard: plan.Kind != Query,
-	}
-	a.newSlot("") // noSlot
+	a := newAnalysis(new(reader), n, s, plan)
+	a.oneShard, a.onlySetting = plan.Kind != Query, onlySetting(node.GetSelectStmt())
 	result := a.query(node, nil)
 	if a.err != nil {
 		return nil, a.err
@@ -68,6 +81,9 @@ func (a *analysis) query(node *pg.Node, outer *namespace) rowSource {
 		return a.change(n.DeleteStmt, n.DeleteStmt.GetUsingClause(), nil, outer)
 	case *pg.Node_MergeStmt:
 		return a.merge(n.MergeStmt, outer)
+	case *pg.Node_DoStmt:
+		a.do(n.DoStmt)
+		return rowSource{}
 	}
 	a.walk(newLevel(outer), node)
 	return rowSource{}
@@ -75,7 +91,7 @@ func (a *analysis) query(node *pg.Node, outer *namespace) rowSource {
 
 // spend counts work, and reports whether the analysis may go on.
 func (a *analysis) spend(steps int) bool {
-	if a.steps += steps; a.steps > maxSteps {
+	if a.reader.steps += steps; a.reader.steps > maxSteps {
 		a.refuse(errTooComplex)
 	}
 	return a.err == nil
@@ -84,21 +100,34 @@ func (a *analysis) spend(steps int) bool {
 func (a *analysis) refuse(err error) { a.err = cmp.Or(a.err, err) }
 
 // refuseIfSharded refuses the statement unless the cluster has one shard.
-func (a *analysis) refuseIfSharded(err error) {
-	if err != nil {
-		a.plan.placement.refusal, a.oneShard = err, true
+func (a *analysis) refuseIfSharded(err error) { a.refusal = cmp.Or(a.refusal, err) }
+
+// checkShadows refuses a query of sharded tables if its = or its casts may not be PostgreSQL's.
+func (a *analysis) checkShadows() {
+	if shadow := a.names.shadow(); shadow != nil && len(a.needs) > 0 {
+		a.refuseIfSharded(unsupported(fmt.Sprintf("routing while %s.%s shadows PostgreSQL's own", shadow.Schema, shadow.Name),
+			"Take its schema out of search_path. For a type, it is enough to put pg_catalog first."))
 	}
 }
 
 func (a *analysis) require(table *catalog.Relation, stored bool) slot {
 	key := a.newSlot(table.KeyType)
-	a.needs = append(a.needs, need{key, table, stored})
+	a.needs = append(a.needs, need{slot: key, table: table, stored: stored})
 	return key
 }
 
 // place turns the graph into the plan's placement.
 func (a *analysis) place(drivers []slot) {
+	a.checkShadows()
+	if a.dynamic && (a.sharded || len(a.needs) > 0) {
+		a.refuseIfSharded(errDynamic)
+	}
+	if a.plan.Kind == Declare && len(a.settings) > 0 {
+		a.refuse(errSetConfig)
+	}
+	a.plan.Dynamic, a.plan.Settings = a.dynamic, a.settings
 	place := &a.plan.placement
+	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
 	confined := a.confined()
 	type reading struct {
 		seed    *seed
@@ -120,8 +149,6 @@ func (a *analysis) place(drivers []slot) {
 			place.scatterKeys = []keyGroup{{a.slots[driver].keyType, s.values}}
 		}
 	}
-	// An unsharded table's triggers and policies, or a view, may call any function.
-	a.plan.Opaque = a.plan.Opaque || (place.home && a.names.anyOpaque)
 	a.noteOrigins()
 }
 
@@ -129,7 +156,7 @@ func (a *analysis) place(drivers []slot) {
 // value. Then it serves this text alone, and must hold the literals too.
 func (a *analysis) noteOrigins() {
 	place := &a.plan.placement
-	place.forShape = true
+	place.forShape = !a.exact
 	for c := range place.constants {
 		a.plan.KeyParams = a.plan.KeyParams || c.origin == fromParam
 		place.forShape = place.forShape && c.value == nil
@@ -143,7 +170,7 @@ func (a *analysis) noteOrigins() {
 
 // driver returns the first candidate that reaches every need.
 func (a *analysis) driver(candidates []slot) slot {
-	if a.oneShard || a.plan.Opaque || a.plan.placement.home {
+	if a.oneShard || a.refusal != nil || a.plan.Opaque || a.plan.placement.home || len(a.settings) > 0 {
 		return noSlot
 	}
 	for _, candidate := range candidates[:min(len(candidates), maxDrivers)] {
@@ -156,6 +183,9 @@ func (a *analysis) driver(candidates []slot) slot {
 }
 
 func (n need) refusal() error {
+	if n.code != "" {
+		return errUntraced(n.code, n.table)
+	}
 	if n.stored {
 		return unsupported(fmt.Sprintf("storing a computed or default value in the key of %q", n.table.Name),
 			fmt.Sprintf("Give %q as a literal or a parameter. To change a row's key, delete it and insert another.", n.table.Key))

@@ -12,8 +12,22 @@ var aggregateFunctions = setOf(`
 	regr_avgy regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_number stddev stddev_pop
 	stddev_samp string_agg sum var_pop var_samp variance xmlagg`)
 
-// queryFunctions read tables that the text doesn't show.
+// volatileFunctions give another value for each call.
+var volatileFunctions = setOf(`
+	array_sample array_shuffle clock_timestamp gen_random_uuid random random_normal timeofday uuidv4 uuidv7`)
+
+// backendFunctions describe the backend or its transaction, of which each shard has its own.
+var backendFunctions = setOf(`
+	pg_backend_pid pg_current_snapshot pg_current_xact_id pg_current_xact_id_if_assigned
+	txid_current txid_current_if_assigned txid_current_snapshot`)
+
+// harmlessInCode are refused or sent to shard 0 in a statement, but not in
+// users' code. A shard guards its sequences itself, and nobody can LISTEN.
+var harmlessInCode = setOf(`currval lastval nextval pg_notify`)
+
+// queryFunctions, some of them tablefunc's, read tables that the text doesn't show.
 var queryFunctions = setOf(`
+	connectby crosstab crosstab2 crosstab3 crosstab4
 	cursor_to_xml database_to_xml database_to_xml_and_xmlschema query_to_xml query_to_xml_and_xmlschema
 	schema_to_xml schema_to_xml_and_xmlschema table_to_xml table_to_xml_and_xmlschema ts_rewrite ts_stat`)
 
@@ -38,14 +52,12 @@ func readsCatalog(name string) bool {
 // refusedFunction refuses those that use a backend's session, which clients share.
 func refusedFunction(name string) error {
 	switch name {
-	case "set_config":
-		return errSetConfig
 	case "pg_notify":
 		return errNotify
 	case "currval", "lastval":
 		return unsupported(name, "Use the result of nextval, or INSERT ... RETURNING.")
 	case "setseed":
-		return unsupported(name, "Make repeatable random numbers in the application.")
+		return errSeed
 	case "pg_cancel_backend", "pg_terminate_backend":
 		return unsupported(name, "Cancel the statement through its own client.")
 	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",

@@ -42,8 +42,13 @@ type cacheKey struct {
 }
 
 func (k cacheKey) cost(plan *Plan) int {
-	size := entryBytes + len(k.searchPath) + len(k.role) + len(k.text) + len(plan.Value)
-	for c := range plan.placement.constants {
+	return len(k.searchPath) + len(k.role) + len(k.text) + plan.Size()
+}
+
+// Size is about how many bytes the plan takes.
+func (p *Plan) Size() int {
+	size := entryBytes + len(p.Value)
+	for c := range p.placement.constants {
 		size += constantBytes + len(c.value)
 	}
 	return size

@@ -29,7 +29,7 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	case *pg.CallStmt:
 		return analyze(n, s, Plan{Kind: Call, Tag: "CALL", Opaque: true}, node)
 	case *pg.DoStmt:
-		return &Plan{Kind: Call, Tag: "DO", Opaque: true}, nil
+		return analyze(n, s, Plan{Kind: Call, Tag: "DO", Opaque: true}, node)
 	case *pg.LockStmt:
 		return planLock(n, stmt), nil
 	case *pg.TransactionStmt:
@@ -59,6 +59,8 @@ func planSessionCommand(node proto.Message) *Plan {
 		return &Plan{Kind: Close, Tag: choose(name == "", "CLOSE CURSOR ALL", "CLOSE CURSOR"), Name: name}
 	case *pg.DeallocateStmt:
 		return &Plan{Kind: Deallocate, Tag: choose(stmt.GetIsall(), "DEALLOCATE ALL", "DEALLOCATE"), Name: stmt.GetName()}
+	case *pg.UnlistenStmt: // pools send it to reset a session, which can't have listened
+		return &Plan{Kind: Discard, Tag: "UNLISTEN", Name: "channels"}
 	case *pg.DiscardStmt:
 		what := strings.TrimPrefix(stmt.GetTarget().String(), "DISCARD_")
 		return &Plan{Kind: Discard, Tag: "DISCARD " + what, Name: lowerASCII(what)}

@@ -29,9 +29,14 @@ func (a *analysis) equate(e equality, filtered span) {
 
 // operand needs an expression that has been walked.
 func (a *analysis) operand(n *namespace, node *pg.Node) operand {
-	if ref := node.GetColumnRef(); ref != nil {
+	if ref := node.GetColumnRef(); ref != nil && a.statement.variables[ref] == nil {
 		found, _ := a.resolve(n, ref)
 		return operand{slot: found}
+	}
+	if cast := node.GetTypeCast(); cast.GetArg().GetColumnRef() != nil {
+		if column := a.operand(n, cast.GetArg()).slot; column != noSlot && a.slots[column].keyType != "" {
+			return operand{slot: choose(keyTypeOf(cast.GetTypeName(), false) == a.slots[column].keyType, column, noSlot)}
+		}
 	}
 	if link := node.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
 		return operand{slot: slotAt(a.sublinks[link.GetSubselect().GetSelectStmt()], 0)}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 	"strings"
@@ -17,6 +18,9 @@ const (
 	fromPlan    origin = iota // in constant.value, nil for NULL
 	fromLiteral               // in Statement.literals[constant.index]
 	fromParam                 // in Params.Values[constant.index]
+	// These are only in users' code, where a parameter is the function's.
+	fromVariable // in frame.references[constant.index]
+	fromRow      // the key of some row that the shard has
 )
 
 // constant is an expression whose value is known before the statement runs.
@@ -32,6 +36,11 @@ type constant struct {
 	array   bool // it stands for its elements
 }
 
+func (c constant) equal(other constant) bool {
+	return c.origin == other.origin && c.index == other.index && c.cast == other.cast && c.number == other.number &&
+		c.negated == other.negated && c.array == other.array && bytes.Equal(c.value, other.value) && (c.value == nil) == (other.value == nil)
+}
+
 var keyTypes = map[string]catalog.KeyType{
 	"int2": catalog.IntegerKey, "int4": catalog.IntegerKey, "int8": catalog.IntegerKey,
 	"text": catalog.TextKey, "varchar": catalog.TextKey,
@@ -41,6 +50,11 @@ var keyTypes = map[string]catalog.KeyType{
 // constants returns an expression as one constant, or an array expression as
 // the constants that give its elements. It returns nil for anything else.
 func (s *Statement) constants(node *pg.Node, array bool) []constant {
+	if s.variables != nil {
+		if values, ok := s.codeConstants(node); ok {
+			return choose(array, asElements(values), values)
+		}
+	}
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ParamRef:
 		return []constant{{origin: fromParam, index: int(n.ParamRef.GetNumber()) - 1, array: array}}
@@ -51,10 +65,10 @@ func (s *Statement) constants(node *pg.Node, array bool) []constant {
 			return s.allConstants(n.AArrayExpr.GetElements())
 		}
 	case *pg.Node_TypeCast:
-		return castConstants(s.constants(n.TypeCast.GetArg(), array), n.TypeCast.GetTypeName(), array)
+		return withCast(s.constants(n.TypeCast.GetArg(), array), keyTypeOf(n.TypeCast.GetTypeName(), array))
 	case *pg.Node_AExpr:
 		if !array && n.AExpr.GetLexpr() == nil && nameOf(n.AExpr.GetName()).builtin() == "-" {
-			if c := s.constants(n.AExpr.GetRexpr(), false); c != nil && c[0].cast == catalog.IntegerKey {
+			if c := s.constants(n.AExpr.GetRexpr(), false); len(c) == 1 && c[0].origin != fromRow && c[0].cast == catalog.IntegerKey {
 				c[0].negated = !c[0].negated
 				return c
 			}
@@ -76,10 +90,52 @@ func (s *Statement) allConstants(nodes []*pg.Node) []constant {
 	return all
 }
 
-func castConstants(values []constant, to *pg.TypeName, array bool) []constant {
-	keyType := keyTypes[nameOf(to.GetNames()).builtin()]
-	if keyType == "" || len(to.GetTypmods()) > 0 || (len(to.GetArrayBounds()) > 0) != array ||
-		slices.ContainsFunc(values, func(c constant) bool { return c.cast != "" && c.cast != keyType }) {
+// codeConstants reads what only users' code may give as a key: a variable, or
+// a choice among several.
+func (s *Statement) codeConstants(node *pg.Node) (values []constant, ok bool) {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_ParamRef:
+		return slices.Clone(s.variables[n.ParamRef]), true
+	case *pg.Node_ColumnRef:
+		return slices.Clone(s.variables[n.ColumnRef]), true
+	case *pg.Node_CoalesceExpr:
+		return s.allConstants(n.CoalesceExpr.GetArgs()), true
+	case *pg.Node_CaseExpr:
+		var results []*pg.Node
+		for _, when := range n.CaseExpr.GetArgs() {
+			results = append(results, when.GetCaseWhen().GetResult())
+		}
+		if otherwise := n.CaseExpr.GetDefresult(); otherwise != nil {
+			results = append(results, otherwise)
+		}
+		return s.allConstants(results), true
+	}
+	return nil, false
+}
+
+// asElements makes variables stand for their elements.
+func asElements(values []constant) (elements []constant) {
+	for _, c := range values {
+		if c.origin != fromVariable || c.array {
+			return nil
+		}
+		c.array = true
+		elements = append(elements, c)
+	}
+	return elements
+}
+
+// keyTypeOf is empty for a type that could change a key's value.
+func keyTypeOf(name *pg.TypeName, array bool) catalog.KeyType {
+	if len(name.GetTypmods()) > 0 || (len(name.GetArrayBounds()) > 0) != array {
+		return ""
+	}
+	return keyTypes[nameOf(name.GetNames()).builtin()]
+}
+
+// withCast changes values in place, or returns nil if the cast would change a key.
+func withCast(values []constant, keyType catalog.KeyType) []constant {
+	if keyType == "" || slices.ContainsFunc(values, func(c constant) bool { return c.cast != "" && c.cast != keyType }) {
 		return nil
 	}
 	for i := range values {

@@ -35,12 +35,12 @@ var refusedStatements = []struct {
 	nodes map[string]bool
 	err   error
 }{
-	{setOf(`ListenStmt NotifyStmt UnlistenStmt`), errNotify},
+	{setOf(`ListenStmt NotifyStmt`), errNotify},
 	{setOf(`CreateTableAsStmt RefreshMatViewStmt`), errTableFromQuery},
 	{setOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
 		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},
 	{setOf(`CopyStmt`), unsupported("COPY", "Use INSERT and SELECT.")},
-	{setOf(`PrepareStmt ExecuteStmt`), unsupported("PREPARE or EXECUTE in SQL", "Use the driver's prepared statements.")},
+	{setOf(`PrepareStmt ExecuteStmt`), errPrepare},
 	{setOf(`RuleStmt`), unsupported("a rule", "It could send rows to a table on another shard. Use a trigger.")},
 	{setOf(`AlterRoleSetStmt`), unsupported("a role's default setting", "Use SET, or options in the connection's URL.")},
 	{

@@ -11,6 +11,7 @@ const (
 	codeUnsupported  = "0A000"
 	codeBadEncoding  = "22021"
 	codeBadParameter = "22023"
+	codeRetry        = "40001"
 	codeSyntax       = "42601"
 	codeTooLarge     = "54000"
 	codeTooComplex   = "54001"
@@ -48,8 +49,10 @@ var (
 		"Give the key in its column's own type: an integer, a uuid, or text with no length or padding.")
 	errTemporary = unsupported("a temporary or unlogged object",
 		"It would not survive a failover. Use an ordinary table.")
-	errSetConfig = unsupported("set_config inside a larger statement or with parameters",
-		"Use SET or SET LOCAL, or SELECT set_config with three literals and nothing else.")
+	errSetConfig = unsupported("this change of a setting inside a query or function",
+		"Give the setting's name, and whether the change is local, as literals. Use RESET as a statement of its own.")
+	errSeed           = unsupported("seeding random()", "Make repeatable random numbers in the application.")
+	errPrepare        = unsupported("PREPARE or EXECUTE in SQL", "Use the driver's prepared statements.")
 	errTableFromQuery = unsupported("creating a table or materialized view from a query",
 		"Use CREATE TABLE, then INSERT ... SELECT.")
 	errNotify       = unsupported("LISTEN or NOTIFY", "Poll a table, or read the change stream.")

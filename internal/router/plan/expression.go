@@ -17,15 +17,18 @@ func (a *analysis) walk(n *namespace, nodes ...*pg.Node) {
 func (a *analysis) visit(n *namespace, message proto.Message) {
 	switch node := message.(type) {
 	case *pg.Node:
-		if node == nil || node.GetAConst() != nil || node.GetParamRef() != nil {
+		if node == nil || node.GetAConst() != nil {
 			return
 		}
+	case *pg.ParamRef:
+		a.noteParam(node)
+		return
 	case *pg.SelectStmt:
 		a.sublinks[node] = a.selectRows(node, n).columns
 		return
 	case *pg.ColumnRef:
 		// t.f means f(t) if t has no such column.
-		if name := nameOf(node.GetFields()); name.schema != "" {
+		if name := nameOf(node.GetFields()); !a.noteVariable(n, node) && name.schema != "" {
 			if _, owner := a.resolve(n, node); owner == nil {
 				a.call(n, qualifiedName{name: name.name}, nil)
 			}
@@ -36,15 +39,22 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 			a.call(n, qualifiedName{name: field.GetString_().GetSval()}, nil)
 		}
 	case *pg.FuncCall:
-		a.call(n, nameOf(node.GetFuncname()), node)
+		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
+	case *pg.A_Expr:
+		a.runFunctions(n, nameOf(node.GetName()), nil)
+	case *pg.SubLink:
+		a.runFunctions(n, nameOf(node.GetOperName()), nil)
+	case *pg.SQLValueFunction:
+		if strings.Contains(node.GetOp().String(), "TIME") || node.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE {
+			a.readClock()
+		}
 	case *pg.WindowDef:
 		n.windows = true
 	case *pg.JsonAggConstructor, *pg.GroupingFunc:
 		a.aggregate(n, nil)
 	case *pg.TypeName:
-		if strings.HasPrefix(nameOf(node.GetNames()).builtin(), "reg") {
-			a.plan.placement.prefersHome = true
-		}
+		a.prefersHome = a.prefersHome || strings.HasPrefix(nameOf(node.GetNames()).builtin(), "reg")
+		a.runFunctions(n, nameOf(node.GetNames()), nil)
 	case *pg.CurrentOfExpr:
 		a.oneShard = true
 	}
@@ -54,25 +64,58 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 // call notes what a function does. The node is nil for the notation x.f.
 func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	builtin := name.builtin()
-	aggregate, opaque := a.names.function(name)
-	a.plan.Opaque = a.plan.Opaque || opaque || queryFunctions[builtin]
+	aggregate, volatile := a.runFunctions(n, name, node.GetArgs())
 	if aggregate || aggregateFunctions[builtin] || node.GetAggStar() || node.GetAggDistinct() {
 		a.aggregate(n, node)
 	}
-	switch own, args := a.names.own(name), node.GetArgs(); {
-	case node != nil && routerFunctions[own] != "":
-		a.refuse(misusedRouterFunction(own))
-	case builtin == "set_config" && len(args) == 3 && args[2].GetAConst().GetBoolval().GetBoolval():
-		a.refuseIfSharded(errSetConfig) // the transaction's other shards would miss it
-	case refusedFunction(builtin) != nil:
-		a.refuse(refusedFunction(builtin))
-	case homeWriters[builtin]:
-		a.plan.placement.home, a.plan.Writes = true, true
-	case homeReaders[builtin]:
-		a.plan.placement.home = true
-	case readsCatalog(builtin):
-		a.plan.placement.prefersHome = true
+	// Below the top level, PostgreSQL may call it once for all rows.
+	if (volatile || volatileFunctions[builtin]) && n.outer != nil {
+		a.oneShard = true
 	}
+	if own := a.names.own(name); node != nil && routerFunctions[own] != "" {
+		a.refuse(misusedRouterFunction(own))
+	} else if node != nil || builtin != "set_config" {
+		a.callBuiltin(builtin, node.GetArgs())
+	}
+	a.dynamic = a.dynamic || queryFunctions[name.name]
+}
+
+// runFunctions analyzes the users' functions that a name may mean.
+func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Node) (aggregate, volatile bool) {
+	for _, f := range a.names.candidates(name) {
+		aggregate, volatile, a.plan.Opaque = aggregate || f.Aggregate, volatile || f.Volatile, a.plan.Opaque || f.Opaque
+		if mayTake(f, len(args)) {
+			a.runFunction(n, f, args)
+		}
+	}
+	return aggregate, volatile
+}
+
+func (a *analysis) callBuiltin(name string, args []*pg.Node) {
+	switch inCode := a.frame != nil; {
+	case name == "set_config" && len(args) == 3:
+		a.setConfig(args)
+	case inCode && harmlessInCode[name]:
+		a.prefersHome = a.prefersHome || homeWriters[name]
+	case refusedFunction(name) != nil:
+		a.refuse(refusedFunction(name))
+	case homeWriters[name]:
+		a.home, a.plan.Writes = true, true
+	case homeReaders[name]:
+		a.home = true
+	case isClockCall(name):
+		a.readClock()
+	case backendFunctions[name]:
+		a.oneShard, a.prefersHome = true, a.prefersHome || readsCatalog(name)
+	case readsCatalog(name):
+		a.prefersHome = true
+	}
+}
+
+// readClock notes a use of the transaction's start. A view's text can't be given another.
+func (a *analysis) readClock() {
+	a.oneShard = a.oneShard || a.views > 0
+	a.plan.Clock = a.plan.Clock || a.views == 0
 }
 
 // aggregate marks the levels that an aggregate may belong to: that is the

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -25,7 +24,7 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 		if columns, ok := a.useCTE(n, v); ok {
 			return rowSource{columns: columns}.aliased(v.GetRelname(), v.GetAlias())
 		}
-		return a.read(v).rowSource
+		return a.open(v, catalog.Select).rowSource
 	case *pg.Node_RangeTableSample:
 		sample := item.RangeTableSample
 		a.walk(n, append(sample.GetArgs(), sample.GetRepeatable())...)
@@ -37,7 +36,7 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	case *pg.Node_JoinExpr:
 		return a.join(n, item.JoinExpr)
 	}
-	a.walk(n, node)
+	a.walk(newLevel(n), node)
 	var alias *pg.Alias
 	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
 		alias = function.GetAlias()
@@ -52,23 +51,24 @@ type scan struct {
 	key      slot
 }
 
-func (a *analysis) read(v *pg.RangeVar) scan { return a.open(v, false) }
-
-func (a *analysis) open(v *pg.RangeVar, stored bool) scan {
+func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	var s scan
 	r, err := a.names.relation(v)
 	a.refuseIfSharded(err)
-	switch place := &a.plan.placement; {
+	a.fire(v, events)
+	switch {
 	case r == nil && isSystemRelation(v):
-		place.prefersHome, a.oneShard = true, true
+		a.prefersHome, a.oneShard = true, true
 	case r == nil:
-		place.home, a.plan.UnknownRelation = true, true
+		a.home, a.plan.UnknownRelation = true, true
+	case r.ReadsSharded && events == catalog.Select:
+		return scan{rowSource: a.inline(r).aliased(v.GetRelname(), v.GetAlias())}
 	case r.ReadsSharded:
-		a.refuseIfSharded(unsupported(fmt.Sprintf("the view %q over a sharded table", r.Name), "Query its tables directly."))
+		a.refuseView(r)
 	case r.Key == "":
-		place.home = true
+		a.home = true
 	default:
-		s.relation, s.key = r, a.require(r, stored)
+		s.relation, s.key = r, a.require(r, events == catalog.Insert)
 		s.drivers = []slot{s.key}
 	}
 	s.columns = a.columnsOf(r, s.key)

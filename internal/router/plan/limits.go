@@ -11,7 +11,7 @@ const (
 	// MaxBytes bounds the length (54000).
 	MaxBytes = 16 << 20
 	// MaxTokens bounds the tokens, and so the memory of the tree (54000).
-	MaxTokens = 1_000_000
+	MaxTokens = 250_000
 	// MaxDepth bounds parentheses plus chained operators, joins and set
 	// operations (54001).
 	MaxDepth = 1000
@@ -57,12 +57,12 @@ func (g *group) endItem() {
 func (g *group) depth() int { return g.spanning + max(g.deepest, g.links+g.nested) }
 
 // checkLimits checks a text, and passes each of its tokens to visit.
-func checkLimits(sql string, visit func(t token, nesting int)) (atomic bool, err error) {
+func checkLimits(sql string, visit func(t token, nesting int)) (measure, error) {
 	if len(sql) > MaxBytes {
-		return false, errTooLong
+		return measure{}, errTooLong
 	}
 	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
-		return false, errBadEncoding
+		return measure{}, errBadEncoding
 	}
 	m := measure{group: group{copies: 1, itemCopies: 1}}
 	l := lexer{sql: sql}
@@ -70,15 +70,15 @@ func checkLimits(sql string, visit func(t token, nesting int)) (atomic bool, err
 		m.add(t.kind, sql[t.start:t.end])
 		switch {
 		case m.tokens > MaxTokens:
-			return false, errTooManyTokens
+			return measure{}, errTooManyTokens
 		case m.bytes > MaxBytes:
-			return false, errTooLong
+			return measure{}, errTooLong
 		case len(m.groups)+m.group.depth() > MaxDepth:
-			return false, errTooDeep
+			return measure{}, errTooDeep
 		}
 		visit(t, len(m.groups))
 	}
-	return m.atomic, choose[error](l.rescanned > MaxBytes, errDenseComments, nil)
+	return m, choose[error](l.rescanned > MaxBytes, errDenseComments, nil)
 }
 
 func (m *measure) add(kind tokenKind, text string) {

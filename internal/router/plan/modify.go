@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
 )
 
 func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
@@ -11,7 +13,7 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 	defer a.endWith(stmt.GetWithClause(), n)
 
 	source := a.query(stmt.GetSelectStmt(), n)
-	target := a.open(stmt.GetRelation(), true)
+	target := a.open(stmt.GetRelation(), catalog.Insert)
 	if target.relation != nil {
 		position := keyPosition(target, stmt.GetCols(), stmt.GetOverride())
 		a.confine(target.key, operand{slot: slotAt(source.columns, position)})
@@ -21,6 +23,9 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 		// Every unique constraint has the key, so the row in conflict has the same one.
 		both := n.seeing(a.beside(target.rowSource, target.aliased("excluded", nil)))
 		a.walk(both, conflict.GetWhereClause())
+		if len(conflict.GetTargetList()) > 0 {
+			a.fire(stmt.GetRelation(), catalog.Update)
+		}
 		moved = a.assign(both, target, conflict.GetTargetList())
 	}
 	return a.returning(n.seeing(target.rowSource), stmt.GetReturningList(), moved)
@@ -51,9 +56,12 @@ func (a *analysis) change(stmt changeStmt, from, assignments []*pg.Node, outer *
 	defer a.endWith(stmt.GetWithClause(), n)
 
 	first := a.nextSlot()
-	target := a.read(stmt.GetRelation())
+	target := a.open(stmt.GetRelation(), choose(assignments == nil, catalog.Delete, catalog.Update))
 	n = n.seeing(a.from(n, target.rowSource, from))
 	a.filter(n, stmt.GetWhereClause(), a.since(first))
+	if a.frame != nil && target.relation != nil && stmt.GetWhereClause().GetCurrentOfExpr() != nil {
+		a.confine(target.key, operand{values: []constant{atHand(target.relation.KeyType)}})
+	}
 	result := a.returning(n, stmt.GetReturningList(), a.assign(n, target, assignments))
 	result.drivers = target.drivers
 	return result
@@ -101,7 +109,7 @@ func (a *analysis) merge(stmt *pg.MergeStmt, outer *namespace) rowSource {
 	defer a.endWith(stmt.GetWithClause(), n)
 
 	first := a.nextSlot()
-	target := a.read(stmt.GetRelation())
+	target := a.open(stmt.GetRelation(), catalog.Insert+catalog.Update+catalog.Delete)
 	targetSlots := a.since(first)
 	source := a.fromItem(n, stmt.GetSourceRelation())
 	sourceSlots := a.since(targetSlots.end)

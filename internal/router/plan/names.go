@@ -21,12 +21,12 @@ const (
 type index struct {
 	id        uint64
 	relations map[qualifiedName]*catalog.Relation
-	functions map[string][]catalog.Function
-	anyOpaque bool
+	functions map[string][]*catalog.Function
+	shadows   []catalog.Name
 }
 
 func newIndex(id uint64, source *catalog.Catalog) *index {
-	x := &index{id: id, relations: map[qualifiedName]*catalog.Relation{}, functions: map[string][]catalog.Function{}}
+	x := &index{id: id, relations: map[qualifiedName]*catalog.Relation{}, functions: map[string][]*catalog.Function{}}
 	if source == nil {
 		return x
 	}
@@ -34,17 +34,20 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 		r := &source.Relations[i]
 		x.relations[qualifiedName{r.Schema, r.Name}] = r
 	}
-	for _, f := range source.Functions {
-		x.functions[f.Name] = append(x.functions[f.Name], f)
-		x.anyOpaque = x.anyOpaque || (f.Opaque && f.Schema != ownSchema)
+	for i := range source.Functions {
+		if f := &source.Functions[i]; f.Schema != ownSchema {
+			x.functions[f.Name] = append(x.functions[f.Name], f)
+		}
 	}
+	x.shadows = source.Shadows
 	return x
 }
 
 // names resolves names as one session would.
 type names struct {
 	*index
-	path []string
+	searchPath, role string
+	path             []string
 }
 
 func newNames(x *index, scope Scope) names {
@@ -54,7 +57,22 @@ func newNames(x *index, scope Scope) names {
 			path[i] = scope.Role
 		}
 	}
-	return names{x, path}
+	return names{x, scope.SearchPath, scope.Role, path}
+}
+
+func (n names) codeKey(function *catalog.Function, hook *catalog.Hook) codeKey {
+	return codeKey{function, hook, n.searchPath, n.role}
+}
+
+// shadow returns an operator or type on the path that could hide a built-in one, or nil.
+func (n names) shadow() *catalog.Name {
+	for i, shadow := range n.shadows {
+		position := slices.Index(n.path, shadow.Schema)
+		if position >= 0 && (isOperator(shadow.Name[0]) || position < slices.Index(n.path, systemSchema)) {
+			return &n.shadows[i]
+		}
+	}
+	return nil
 }
 
 // splitSearchPath reads a list that PostgreSQL has accepted.
@@ -98,18 +116,37 @@ func (n names) relation(v *pg.RangeVar) (*catalog.Relation, error) {
 		switch r := n.relations[qualifiedName{schema, v.GetRelname()}]; {
 		case r == nil:
 		case r.Key != "" && isSystemRelation(v),
-			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.ReadsSharded != found.ReadsSharded):
+			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.ReadsSharded != found.ReadsSharded || r.Definition != found.Definition):
 			return r, unsupported("a table name that is sharded differently in two schemas of search_path",
 				"Write "+r.Name+" with its schema.")
 		case found == nil:
 			found = r
-		case !slices.Equal(r.Columns, found.Columns):
+		default:
 			blurred := *found
-			blurred.Columns = nil
+			blurred.Columns = choose(slices.Equal(r.Columns, found.Columns), r.Columns, nil)
 			found = &blurred
 		}
 	}
 	return found, nil
+}
+
+// meanings returns all the relations that a name may mean.
+func (n names) meanings(v *pg.RangeVar) (all []*catalog.Relation) {
+	for _, schema := range choose(v.GetSchemaname() == "", n.path, []string{v.GetSchemaname()}) {
+		if r := n.relations[qualifiedName{schema, v.GetRelname()}]; r != nil {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+// dottedRelation returns nil unless the name has one meaning.
+func (n names) dottedRelation(parts []string) *catalog.Relation {
+	parts = append([]string{""}, parts...)
+	if all := n.meanings(&pg.RangeVar{Schemaname: parts[len(parts)-2], Relname: parts[len(parts)-1]}); len(all) == 1 {
+		return all[0]
+	}
+	return nil
 }
 
 func isSystemRelation(v *pg.RangeVar) bool {
@@ -120,14 +157,14 @@ func isSystemRelation(v *pg.RangeVar) bool {
 	return v.GetSchemaname() == "" && strings.HasPrefix(v.GetRelname(), "pg_")
 }
 
-// function sums up the users' functions that a call may mean.
-func (n names) function(q qualifiedName) (aggregate, opaque bool) {
+// candidates returns the users' functions that a name may mean.
+func (n names) candidates(q qualifiedName) (all []*catalog.Function) {
 	for _, f := range n.functions[q.name] {
-		if f.Schema != ownSchema && (f.Schema == q.schema || (q.schema == "" && slices.Contains(n.path, f.Schema))) {
-			aggregate, opaque = aggregate || f.Aggregate, opaque || f.Opaque
+		if f.Schema == q.schema || (q.schema == "" && slices.Contains(n.path, f.Schema)) {
+			all = append(all, f)
 		}
 	}
-	return aggregate, opaque
+	return all
 }
 
 // own returns the name if it can mean a function of zoneproof's, else "".

@@ -62,7 +62,7 @@ const (
 	ResetAll
 	// Show shows the setting Name, which is "all" for SHOW ALL.
 	Show
-	// Discard has the Name "all", "plans", "sequences" or "temp".
+	// Discard has the Name "all", "plans", "sequences" or "temp", or "channels" for UNLISTEN.
 	Discard
 	// Deallocate drops the prepared statement Name, or all if Name is empty.
 	Deallocate
@@ -90,8 +90,15 @@ type Plan struct {
 	Writes bool
 	// NoSnapshot is set if SET TRANSACTION may still follow the statement.
 	NoSnapshot bool
-	// Opaque is set if it may run user code that may use any table.
+	// Opaque is set if it calls users' code that may write.
 	Opaque bool
+	// Dynamic is set if it may run SQL that is unknown. The shard must then
+	// refuse it if it has touched a sharded table.
+	Dynamic bool
+	// Clock is set if its text asks when the transaction began. See [PinClock].
+	Clock bool
+	// Settings are those that a Query or Call may change. Its route never has several shards.
+	Settings []SettingChange
 	// UnknownRelation is set if it names a relation that the catalog lacks.
 	// That counts as unsharded, so the catalog had better be current.
 	UnknownRelation bool
@@ -114,6 +121,12 @@ type Plan struct {
 
 	arguments []constant
 	placement placement
+}
+
+// SettingChange names a setting, in lower case.
+type SettingChange struct {
+	Name  string
+	Local bool
 }
 
 // Modes are a transaction's modes, spelled as values of the settings

@@ -1,8 +1,8 @@
 package plan
 
 import (
+	"errors"
 	"strings"
-	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -20,16 +20,12 @@ type Scope struct {
 
 // Planner plans statements and caches the plans. It is safe for concurrent use.
 type Planner struct {
-	cache *cache
-	// largeParse lets one long text be parsed at a time, since its tree can
-	// take some hundred times its size.
-	largeParse sync.Mutex
+	cache  *cache
+	budget budget
 }
 
-const largeText = 256 << 10
-
 // New returns a Planner whose cache holds about cacheBytes.
-func New(cacheBytes int) *Planner { return &Planner{cache: newCache(cacheBytes)} }
+func New(cacheBytes int) *Planner { return &Planner{cache: newCache(cacheBytes), budget: newBudget()} }
 
 var emptyPlan = &Plan{Kind: Empty, NoSnapshot: true}
 
@@ -40,9 +36,6 @@ func (p *Planner) Prepare(scope Scope, sql string) (*Plan, error) {
 	}
 	if plan := p.cache.get(scope, sql); plan != nil {
 		return plan, nil
-	}
-	if _, err := checkLimits(sql, func(token, int) {}); err != nil {
-		return nil, err
 	}
 	return p.build(scope, &Statement{SQL: sql, source: sql, shape: sql})
 }
@@ -100,7 +93,7 @@ func (p *Planner) build(scope Scope, s *Statement) (plan *Plan, err error) {
 		}
 		return err
 	})
-	if !parsed && s.source != s.SQL { // PostgreSQL words its error for the whole string
+	if !parsed && s.source != s.SQL && !errors.Is(err, errBusy) { // PostgreSQL words its error for the whole string
 		if whole := p.withTree(s.source, func([]*pg.RawStmt) error { return nil }); whole != nil {
 			err = whole
 		}
@@ -123,13 +116,15 @@ func (p *Planner) remember(scope Scope, s *Statement, plan *Plan) {
 }
 
 func (p *Planner) withTree(sql string, use func([]*pg.RawStmt) error) error {
-	if len(sql) > largeText {
-		p.largeParse.Lock()
-		defer p.largeParse.Unlock()
-	}
-	tree, err := parse(sql)
+	measured, err := checkLimits(sql, func(token, int) {})
 	if err != nil {
 		return err
 	}
-	return use(tree)
+	return p.budget.spend(measured, len(sql), func() error {
+		tree, err := parse(sql)
+		if err != nil {
+			return err
+		}
+		return use(tree)
+	})
 }

@@ -17,9 +17,8 @@ const (
 	OneShard Target = iota
 	// AnyShard is for a statement that uses no table.
 	AnyShard
-	// CurrentShard is for opaque code with no key: the transaction's shard if
-	// it has one, else shard 0, which must refuse the statement if it touches
-	// a sharded table.
+	// CurrentShard is for users' code with no key: the transaction's shard if
+	// it has one, else shard 0.
 	CurrentShard
 	// SomeShards are Route.Shards. Rows are concatenated and counts added.
 	SomeShards
@@ -30,8 +29,7 @@ const (
 // Route is where one execution of a statement goes.
 type Route struct {
 	Target Target
-	// Shard is set for OneShard. If the plan is Opaque and the route is not
-	// Keyed, the shard must refuse the statement if it touches a sharded table.
+	// Shard is set for OneShard.
 	Shard int
 	// Keyed is set if keys chose the one shard, and Hash is that of the first.
 	Keyed bool
@@ -139,12 +137,10 @@ func (p *Plan) routeTo(keys *keySet) Route {
 		return Route{Target: SomeShards, Shards: shards}
 	case keys.found:
 		return Route{Shard: keys.shard, Keyed: true, Hash: keys.hash}
-	case p.placement.home:
+	case p.placement.home || p.placement.prefersHome:
 		return Route{}
 	case p.Opaque:
 		return Route{Target: CurrentShard}
-	case p.placement.prefersHome:
-		return Route{}
 	}
 	return Route{Target: AnyShard}
 }

@@ -162,7 +162,6 @@ var routes = map[string]string{
 	"current": `
 		SELECT opaque(1)
 		SELECT * FROM public.opaque(1)
-		SELECT query_to_xml('TABLE t', true, true, '')
 		CALL p(1)
 		DO $$BEGIN NULL; END$$`,
 	"[1 2]": `

@@ -33,6 +33,8 @@ func CheckSetting(name, value string) error {
 		if name != "role" || value != "none" {
 			return unsupported("changing the session's role", "Connect as that role.")
 		}
+	case "seed":
+		return errSeed
 	case "standard_conforming_strings":
 		if onOff(value) == "off" {
 			return unsupported("standard_conforming_strings = off", "Write strings with backslash escapes as E'...'.")
@@ -164,4 +166,38 @@ func quoteName(name string) string {
 		}
 	}
 	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+// setConfig analyzes a call of set_config that is not a statement of its own.
+func (a *analysis) setConfig(args []*pg.Node) {
+	name, local := args[0].GetAConst().GetSval().GetSval(), args[2].GetAConst().GetBoolval()
+	if nameOf(args[0].GetColumnRef().GetFields()).name == "name" {
+		name = a.onlySetting
+	}
+	a.exact = true
+	a.changeSetting(choose(local == nil, "", name), local.GetBoolval())
+}
+
+// changeSetting notes a change that the router must read back. The name is empty if unknown.
+func (a *analysis) changeSetting(name string, local bool) {
+	switch name = lowerASCII(name); {
+	case name == "" || isMode(name) || strings.HasPrefix(name, ownSchema+"."):
+		a.refuse(errSetConfig)
+	case name == "search_path" && a.frame != nil:
+		a.refuseIfSharded(unsupported("changing search_path inside a function", "Give the function a SET clause."))
+	default:
+		a.refuse(CheckSetting(name, ""))
+	}
+	a.addSetting(SettingChange{name, local})
+}
+
+// onlySetting returns the x of SELECT ... FROM pg_settings WHERE name = 'x',
+// by which pg_dump sets what the server may lack.
+func onlySetting(stmt *pg.SelectStmt) string {
+	from, where := stmt.GetFromClause(), stmt.GetWhereClause().GetAExpr()
+	if len(from) != 1 || from[0].GetRangeVar().GetRelname() != "pg_settings" || where.GetKind() != pg.A_Expr_Kind_AEXPR_OP ||
+		nameOf(where.GetName()).name != "=" || nameOf(where.GetLexpr().GetColumnRef().GetFields()).name != "name" {
+		return ""
+	}
+	return textOf(where.GetRexpr().GetAConst())
 }

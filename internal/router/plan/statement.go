@@ -5,6 +5,9 @@ import (
 	"unicode/utf8"
 )
 
+// maxShapeBytes bounds the texts whose literals are lifted out, which takes two copies.
+const maxShapeBytes = 256 << 10
+
 // Statement is one statement of a simple-protocol string.
 type Statement struct {
 	// SQL is the statement's text, without the semicolon.
@@ -18,6 +21,8 @@ type Statement struct {
 	// shape is SQL with each of the literals replaced by a NUL and its kind.
 	shape    string
 	literals []literal
+	// variables is set in users' code. It has the values of the nodes that name one.
+	variables map[any][]constant
 }
 
 // literal is a number or string that was lifted out of a statement.
@@ -44,11 +49,12 @@ type splitter struct {
 
 func split(dst []Statement, sql string, ends map[int]bool) (statements []Statement, atomic bool, err error) {
 	s := splitter{source: sql, statements: dst, ends: ends}
-	if atomic, err = checkLimits(sql, s.add); err != nil {
+	m, err := checkLimits(sql, s.add)
+	if err != nil {
 		return dst, false, err
 	}
 	s.cut(len(sql))
-	return s.statements, atomic, nil
+	return s.statements, m.atomic, nil
 }
 
 func (s *splitter) add(t token, nesting int) {
@@ -57,7 +63,7 @@ func (s *splitter) add(t token, nesting int) {
 		return
 	}
 	s.occupied = true
-	if t.kind == tokenInteger || t.kind == tokenDecimal || t.kind == tokenString {
+	if len(s.source) <= maxShapeBytes && (t.kind == tokenInteger || t.kind == tokenDecimal || t.kind == tokenString) {
 		s.lift(t)
 	}
 }

@@ -35,6 +35,8 @@ type slot struct {
 	offset int
 	// local and undo are the lengths of those lists when the step was added.
 	local, undo int
+	// embedding is that of the step's place.
+	embedding []uint32
 }
 
 func (b *batch) pending() bool { return len(b.steps) > 0 }
@@ -60,7 +62,7 @@ func (s *session) enqueue(at *place, step wire.Step, offset int) error {
 	b.reads, b.opaque = b.reads && at.reads, b.opaque || at.opaque
 	b.bytes += size
 	b.steps = append(b.steps, step)
-	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: len(b.undo)})
+	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: len(b.undo), embedding: at.embedding})
 	s.tx.use(at)
 	return nil
 }
@@ -111,6 +113,7 @@ func (s *session) flush(end wire.End) error {
 }
 
 func (b *batch) take(m message, last bool) {
+	b.exchange.s.translateRow(b.place.shard, m, b.slots[min(b.done, len(b.slots)-1)].embedding)
 	b.out.pass(m)
 	if !last {
 		return

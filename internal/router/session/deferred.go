@@ -52,7 +52,10 @@ func (s *session) executeSpread(name string, p *portal, maxRows uint32) error {
 	if p.plan.Kind == plan.Maintenance {
 		return s.spread(p.plan, &at, []wire.Step{{Op: wire.Query, SQL: st.sql, Flags: at.flags}})
 	}
-	bind := bindStep(name, st, &at, d.values)
+	bind, err := s.bindStep(name, st, &at, d.values)
+	if err != nil {
+		return err
+	}
 	limited, err := s.limits(st, maxRows)
 	if err != nil {
 		return err
@@ -104,7 +107,8 @@ func (s *session) resume(name string, p *portal, maxRows uint32) error {
 		if maxRows > 0 {
 			step.MaxRows = maxRows - uint32(sp.total)
 		}
-		if err := s.newExchange(s.tx.part(d.unread[0]), []wire.Step{step}, wire.Stay, sp).run(); err != nil {
+		sp.shard = d.unread[0]
+		if err := s.newExchange(s.tx.part(sp.shard), []wire.Step{step}, wire.Stay, sp).run(); err != nil {
 			return err
 		}
 		// A shard suspends the portal whenever it has reached the limit.

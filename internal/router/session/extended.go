@@ -57,6 +57,7 @@ func (s *session) parse(body []byte) error {
 			return err
 		}
 	}
+	st.weigh()
 	if err := s.names.admitStatement(name, len(name)+st.size()); err != nil {
 		return err
 	}
@@ -96,16 +97,19 @@ func (s *session) bind(body []byte) error {
 }
 
 func (s *session) enqueueBind(name string, st *statement, at *place, values []byte) error {
-	step := bindStep(name, st, at, values)
-	var err error
+	step, err := s.bindStep(name, st, at, values)
+	if err != nil {
+		return err
+	}
 	if step.ParamTypes, err = s.typesFor(at.shard, st.types); err != nil {
 		return err
 	}
 	return s.enqueue(at, step, 0)
 }
 
-func bindStep(name string, st *statement, at *place, values []byte) wire.Step {
-	return wire.Step{Op: wire.Bind, SQL: st.sql, ParamTypes: st.types, Portal: name, Values: values, Flags: at.flags}
+func (s *session) bindStep(name string, st *statement, at *place, values []byte) (wire.Step, error) {
+	sql, err := s.onOneClock(st.plan, at, st.sql)
+	return wire.Step{Op: wire.Bind, SQL: sql, ParamTypes: st.types, Portal: name, Values: values, Flags: at.flags}, err
 }
 
 // locateBound brings a statement up to date, and places it for a Bind's values.
@@ -126,14 +130,20 @@ func (s *session) locateBound(st *statement, values []byte) (at place, err error
 	if err != nil {
 		return at, err
 	}
-	return s.locate(st.scope, st.plan, route)
+	at, err = s.locate(st.scope, st.plan, route)
+	if err == nil && (at.shard != 0 || at.shards != nil) && st.plan.Tag != "" && wantsBinary(s.resultFormats) {
+		if err = s.describeStatement(st); err == nil {
+			at.embedding = st.description.embeddingColumns(s.resultFormats)
+		}
+	}
+	return at, err
 }
 
 // readParams checks a Bind's values. The result lasts until the next call.
 func (s *session) readParams(st *statement, values []byte) (plan.Params, error) {
 	f, p := fields{rest: values}, &s.params
 	p.Formats, p.Values, p.OIDs = f.formats(p.Formats[:0]), f.values(p.Values[:0]), nil
-	f.bytes(2 * f.count())
+	s.resultFormats = f.formats(s.resultFormats[:0])
 	if err := f.end(); err != nil {
 		return *p, err
 	}

@@ -3,15 +3,18 @@ package session
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 )
 
 // The limits of one session.
 const (
 	maxStatements = 1 << 14
 	maxPortals    = 1 << 12
-	// maxNameBytes bounds the text and values that its statements and portals
-	// hold. The unnamed ones are bounded by the size of a message instead.
+	// maxNameBytes bounds the text and values that its statements and portals hold.
 	maxNameBytes = 64 << 20
+	// Beyond ownNameBytes each, a router's sessions share sharedNameBytes.
+	ownNameBytes    = 64 << 10
+	sharedNameBytes = 512 << 20
 )
 
 // namespace holds a session's prepared statements and portals. Cursors are portals too.
@@ -19,6 +22,8 @@ type namespace struct {
 	statements map[string]*statement
 	portals    map[string]*portal
 	bytes      int
+	// shared counts what all sessions hold beyond ownNameBytes.
+	shared *atomic.Int64
 	// serial counts the portals ever made.
 	serial uint64
 }
@@ -41,9 +46,7 @@ type sized interface {
 func replace[T sized](n *namespace, names *map[string]T, name string, meaning T) (before T) {
 	var none T
 	before = (*names)[name]
-	if name != "" {
-		n.bytes += weight(name, meaning) - weight(name, before)
-	}
+	n.resize(n.bytes + weight(name, meaning) - weight(name, before))
 	switch {
 	case meaning == none:
 		delete(*names, name)
@@ -53,6 +56,13 @@ func replace[T sized](n *namespace, names *map[string]T, name string, meaning T)
 		(*names)[name] = meaning
 	}
 	return before
+}
+
+func (n *namespace) resize(bytes int) {
+	if change := max(bytes, ownNameBytes) - max(n.bytes, ownNameBytes); change != 0 {
+		n.shared.Add(int64(change))
+	}
+	n.bytes = bytes
 }
 
 func weight[T sized](name string, meaning T) int {
@@ -112,7 +122,6 @@ func (n *namespace) dropStatements() {
 func (n *namespace) admitStatement(name string, bytes int) error {
 	switch {
 	case name == "":
-		return nil
 	case n.statements[name] != nil:
 		return newError(codeDuplicateStatement, "prepared statement %q already exists", name)
 	case len(n.statements) >= maxStatements:
@@ -124,7 +133,6 @@ func (n *namespace) admitStatement(name string, bytes int) error {
 func (n *namespace) admitPortal(name string, bytes int) error {
 	switch {
 	case name == "":
-		return nil
 	case n.portals[name] != nil:
 		return newError(codeDuplicatePortal, "cursor %q already exists", name)
 	case len(n.portals) >= maxPortals:
@@ -134,8 +142,13 @@ func (n *namespace) admitPortal(name string, bytes int) error {
 }
 
 func (n *namespace) admit(bytes int) error {
-	if n.bytes+bytes > maxNameBytes {
-		return pastLimit("bytes of prepared statements and portals in a session", maxNameBytes, "Close or DEALLOCATE some.")
+	const hint = "Close or DEALLOCATE some."
+	switch {
+	case bytes == 0 || n.bytes+bytes <= ownNameBytes:
+	case n.bytes+bytes > maxNameBytes:
+		return pastLimit("bytes of prepared statements and portals in a session", maxNameBytes, hint)
+	case n.shared.Load()+int64(bytes) > sharedNameBytes:
+		return pastLimit("bytes of prepared statements and portals in a router", sharedNameBytes, hint)
 	}
 	return nil
 }

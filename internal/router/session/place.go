@@ -20,6 +20,8 @@ type place struct {
 	flags   wire.StepFlags
 	// reads says that a replica may be asked to run it, and opaque that it runs users' code.
 	reads, opaque bool
+	// embedding has the types of the result's columns that need translateRow, or is nil.
+	embedding []uint32
 }
 
 // runsOnShards reports whether PostgreSQL runs a statement, not the router.
@@ -54,8 +56,6 @@ func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (plac
 		at.scope, at.key = wire.OneKey, route.Hash
 	case route.Target == plan.CurrentShard && s.tx.keyed && len(s.tx.shards) == 1:
 		at.shard = s.tx.shards[0]
-	case p.Opaque:
-		at.flags |= wire.Unkeyed
 	}
 	return at, s.checkIsolation(p, &at)
 }
@@ -63,6 +63,9 @@ func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (plac
 func stepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Writes {
 		flags |= wire.Writes
+	}
+	if p.Dynamic {
+		flags |= wire.Unkeyed
 	}
 	if p.NoSnapshot {
 		flags |= wire.NoSnapshot
@@ -85,7 +88,7 @@ func (s *session) locateCursor(at place, name string) (place, error) {
 	case cursor.deferred != nil:
 		return at, unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:
-		at.shard = cursor.place.shard
+		at.shard, at.flags = cursor.place.shard, at.flags|cursor.place.flags&wire.Unkeyed
 	}
 	return at, nil
 }

@@ -48,8 +48,9 @@ type round struct {
 	batch batch
 	out   output
 
-	statements []plan.Statement
-	params     plan.Params
+	statements    []plan.Statement
+	params        plan.Params
+	resultFormats []int16
 }
 
 var rounds = sync.Pool{New: func() any { return new(round) }}

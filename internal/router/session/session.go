@@ -34,6 +34,7 @@ type Server struct {
 	descriptions *descriptionCache
 	spellings    *spellingCache
 	types        typeMap
+	nameBytes    atomic.Int64
 	defaults     atomic.Pointer[parameters]
 }
 
@@ -70,7 +71,8 @@ type session struct {
 
 // Serve runs a session until the client leaves or ctx ends.
 func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
-	s := &session{Server: srv, client: client}
+	s := &session{Server: srv, client: client, names: namespace{shared: &srv.nameBytes}}
+	defer s.names.resize(0)
 	s.interrupt.start(ctx, client)
 	defer s.interrupt.stop()
 	defer s.tx.abandon()

@@ -93,6 +93,30 @@ func (s *session) set(name, value string, local bool) error {
 	return s.adopt(name, changed, local)
 }
 
+// readBack makes the session's own what the last statement has done to settings on one shard.
+func (s *session) readBack(shard int, changes []plan.SettingChange) error {
+	for _, change := range changes {
+		if err := s.flush(wire.Stay); err != nil {
+			return err
+		}
+		output, err := s.query(s.tx.part(shard), setting.CurrentSQL(change.Name))
+		if err != nil {
+			return err
+		}
+		value := output.first()
+		if value == nil || slices.Contains(s.settings.current.List, wire.Setting{Name: change.Name, Value: string(value)}) {
+			continue
+		}
+		if err := plan.CheckSetting(change.Name, string(value)); err != nil {
+			return err
+		}
+		if err := s.set(change.Name, string(value), change.Local); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s *session) reset(name string, local bool) error {
 	switch {
 	case name == setting.Token:

@@ -61,7 +61,10 @@ func (s *session) runSimple(statement *plan.Statement) error {
 	if err := s.checkBlock(p); err != nil {
 		return err
 	}
-	step := wire.Step{Op: wire.Query, SQL: statement.SQL, Flags: at.flags}
+	step := wire.Step{Op: wire.Query, Flags: at.flags}
+	if step.SQL, err = s.onOneClock(p, &at, statement.SQL); err != nil {
+		return err
+	}
 	if at.shards != nil {
 		return shifted(s.spread(p, &at, []wire.Step{step}), statement.Offset)
 	}
@@ -121,7 +124,7 @@ func (s *session) enqueueStatement(p *plan.Plan, at *place, step wire.Step, offs
 	case plan.Close:
 		s.setPortal(p.Name, nil)
 	}
-	return nil
+	return s.readBack(at.shard, p.Settings)
 }
 
 // cursorPlan is for an Execute message that names a cursor.

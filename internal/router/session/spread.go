@@ -24,7 +24,8 @@ type spread struct {
 	// alone says that the statement is its transaction's only one.
 	alone bool
 
-	// first says that the output at hand is the first shard's.
+	// shard is the one whose output is at hand, and first says that it is the first.
+	shard int
 	first bool
 	// tag and count are that shard's, and total is the count of those before.
 	tag          string
@@ -97,7 +98,7 @@ func (sp *spread) fanOut() error {
 			running = append(running, x)
 		}
 		x := running[0]
-		running = running[1:]
+		running, sp.shard = running[1:], x.part.shard
 		if err := x.finish(); err != nil {
 			sp.drain(running)
 			return err
@@ -167,6 +168,7 @@ func (sp *spread) take(m message, _ bool) {
 			sp.s.out.pass(m)
 		}
 	default:
+		sp.s.translateRow(sp.shard, m, sp.place.embedding)
 		// Every shard says the same about DDL and maintenance.
 		if sp.first || sp.plan.Kind != plan.DDL && sp.plan.Kind != plan.Maintenance {
 			sp.s.out.pass(m)

@@ -30,15 +30,32 @@ type statement struct {
 	description *description
 	// fixed says that the client may rely on the description.
 	fixed bool
+	// bytes is what it held when it was prepared.
+	bytes int
 }
 
-func (st *statement) size() int { return len(st.sql) }
+func (st *statement) size() int { return st.bytes }
+
+// weigh counts a plan or a description only if it may be too large for the shared caches.
+func (st *statement) weigh() {
+	const overhead = 128
+	st.bytes = overhead + len(st.sql) + 4*len(st.types)
+	own := st.plan.Size()
+	if d := st.description; d != nil {
+		own += len(d.row) + 4*len(d.params)
+	}
+	if own > maxDescriptionBytes {
+		st.bytes += own
+	}
+}
 
 // description is a statement's types, with the OIDs of shard 0. It is shared.
 type description struct {
 	params []uint32
 	// row is a RowDescription or NoData.
 	row message
+	// embeds says that a column's binary form may have OIDs in it.
+	embeds bool
 }
 
 type descriptionKey struct {
@@ -66,7 +83,7 @@ func (s *session) refresh(st *statement) error {
 	if err = s.admit(p, err); err != nil {
 		return err
 	}
-	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed}
+	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, bytes: st.bytes}
 	if old := st.description; old != nil && st.fixed {
 		next.types = pinned(st.types, old.params)
 		if err := s.describeStatement(&next); err != nil {
@@ -164,6 +181,9 @@ func (s *session) askDescription(st *statement) (*description, error) {
 		case msgRowDescription:
 			d.row = bytes.Clone(m)
 		}
+	}
+	for _, c := range columns(d.row) {
+		d.embeds = d.embeds || mayEmbedOIDs(binary.BigEndian.Uint32(c.typeOID()))
 	}
 	return d, nil
 }

@@ -46,6 +46,7 @@ type transaction struct {
 	// shards are those whose rows it has used, and keyed says that a key chose one.
 	shards []int
 	keyed  bool
+	clock  clock
 
 	// ddl says that it has changed the schema of this version, and catalog is the result.
 	ddl     bool

@@ -12,7 +12,7 @@ import (
 // firstUserOID is where the OIDs begin that differ between shards.
 const firstUserOID = 16384
 
-const userTypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname FROM pg_catalog.pg_type
+const userTypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname, typcategory, typbasetype FROM pg_catalog.pg_type
 	WHERE oid OPERATOR(pg_catalog.>=) 16384`
 
 // typeMap pairs the OIDs that users' types have on different shards. Clients see
@@ -22,6 +22,14 @@ type typeMap struct {
 	mu sync.RWMutex
 	// pairs has the OIDs on one shard of the types on another.
 	pairs map[direction]map[uint32]uint32
+	// layouts has those of shard 0's types.
+	layouts map[uint32]layout
+}
+
+func (t *typeMap) layout(oid uint32) layout {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.layouts[oid]
 }
 
 type direction struct{ from, to int }
@@ -71,12 +79,23 @@ func (s *session) pairType(way direction, oid uint32) (uint32, error) {
 
 func (s *session) userTypes(shard int) (map[[2]string]uint32, error) {
 	output, err := s.query(s.outsider(shard), userTypesSQL)
-	types := map[[2]string]uint32{}
+	types, layouts := map[[2]string]uint32{}, map[uint32]layout{}
 	for _, row := range output.rows() {
-		oid, _ := strconv.ParseUint(string(row[0]), 10, 32) // PostgreSQL printed it
-		types[[2]string{string(row[1]), string(row[2])}] = uint32(oid)
+		oid, category := parseOID(row[0]), string(row[3])
+		types[[2]string{string(row[1]), string(row[2])}] = oid
+		layouts[oid] = layout{array: category == "A", composite: category == "C", base: parseOID(row[4])}
+	}
+	if shard == 0 && err == nil {
+		s.types.mu.Lock()
+		defer s.types.mu.Unlock()
+		s.types.layouts = layouts
 	}
 	return types, err
+}
+
+func parseOID(text []byte) uint32 {
+	oid, _ := strconv.ParseUint(string(text), 10, 32) // PostgreSQL printed it
+	return uint32(oid)
 }
 
 // typesFor returns the parameter types that a client gave as a shard knows them.

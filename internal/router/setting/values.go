@@ -98,6 +98,11 @@ func ConfigSQL(name, value string) string {
 	return "SELECT pg_catalog.set_config(" + literal(name) + ", " + literal(value) + ", true)"
 }
 
+// CurrentSQL returns a query for a setting's value, which is NULL if it has none.
+func CurrentSQL(name string) string {
+	return "SELECT pg_catalog.current_setting(" + literal(name) + ", true)"
+}
+
 // Identifier quotes a name for SQL.
 func Identifier(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 

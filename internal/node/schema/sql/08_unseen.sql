@@ -85,19 +85,26 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The two functions below follow dynamic SQL, which a router could not read.
 CREATE FUNCTION zoneproof.check_unkeyed() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF zoneproof.shard_count() > 1 THEN
+        PERFORM zoneproof.refuse(
+            format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),
+            'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
+        FROM zoneproof.locked WHERE sharded;
+    END IF;
+END $$;
+
+-- What is too slow for every reset.
+CREATE FUNCTION zoneproof.scrub() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     left_behind text;
 BEGIN
-    -- Too slow for every reset, so it is done where users' code is known to have run.
     FOR left_behind IN SELECT name FROM pg_prepared_statements WHERE from_sql LOOP
         EXECUTE format('DEALLOCATE %I', left_behind);
     END LOOP;
-    IF zoneproof.shard_count() > 1 THEN
-        PERFORM zoneproof.refuse(
-            format('a statement that names no key ran users'' code in a transaction that used sharded table %s', name),
-            'It would see one shard''s rows. Call the function from a statement that names a key.')
-        FROM zoneproof.locked WHERE sharded;
-    END IF;
+    PERFORM setseed(hashtextextended(gen_random_uuid()::text, 0) / 2 ^ 63);
 END $$;

@@ -1,0 +1,182 @@
+package router_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/dev"
+	"zoneproof/internal/postgres/pgtest"
+)
+
+const codeSQL = `
+	CREATE TABLE audit (k bigint REFERENCES t ON DELETE CASCADE, note text);
+	CREATE TABLE tally (k bigint, n int);
+	CREATE TABLE members (k bigint, name text);
+	CREATE TABLE secrets (k bigint, s text);
+	CREATE TABLE spied (k bigint);
+	CREATE TABLE spied_child (k bigint REFERENCES late (k) ON DELETE CASCADE);
+	CREATE TABLE parts (k bigint, total bigint) PARTITION BY HASH (k);
+	CREATE TABLE part PARTITION OF parts FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+	CREATE TABLE logged (id int);
+	-- sharding
+	CREATE FUNCTION buy(event bigint, amount int DEFAULT 1) RETURNS int LANGUAGE plpgsql AS $$
+	DECLARE
+		e t.k%TYPE := event; r record; sold int;
+	BEGIN
+		SELECT * INTO STRICT r FROM t WHERE k = e FOR UPDATE;
+		IF r.n > 100 THEN RAISE EXCEPTION 'sold out: %', r.n USING ERRCODE = 'P0002'; END IF;
+		UPDATE t SET n = n + amount WHERE k = r.k RETURNING n INTO sold;
+		RETURN sold;
+	EXCEPTION WHEN no_data_found THEN RETURN -1;
+	END $$;
+	CREATE PROCEDURE sell(event bigint) BEGIN ATOMIC SELECT buy(event); END;
+	CREATE FUNCTION n_of(bigint) RETURNS int STABLE RETURN (SELECT n FROM t WHERE k = $1);
+	CREATE FUNCTION neighbour(key bigint) RETURNS int LANGUAGE sql AS 'SELECT n FROM t WHERE k = key + 1';
+	CREATE FUNCTION total() RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT sum(n) FROM t';
+	CREATE FUNCTION plus_total(a int, b int) RETURNS bigint RETURN a + b + total();
+	CREATE OPERATOR ### (LEFTARG = int, RIGHTARG = int, FUNCTION = plus_total);
+	CREATE DOMAIN small AS int CHECK (VALUE < total());
+	CREATE FUNCTION ask(sql text) RETURNS bigint LANGUAGE plpgsql AS 'DECLARE n bigint; BEGIN EXECUTE sql INTO n; RETURN n; END';
+	CREATE FUNCTION vouched(key bigint) RETURNS bigint LANGUAGE sql AS $$SELECT ask('SELECT n FROM t WHERE k = ' || key)$$;
+	CREATE FUNCTION tenant(name text) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.tenant', name, false)$$;
+	CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO audit VALUES (NEW.k, TG_OP || (SELECT count(*) FROM audit WHERE k = coalesce(NEW.k, OLD.k)));
+		RETURN NEW; END $$;
+	CREATE TRIGGER note AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION note();
+	CREATE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO tally SELECT min(k), count(*) FROM changed HAVING count(*) > 0; RETURN NULL; END $$;
+	CREATE TRIGGER count_rows AFTER UPDATE ON members REFERENCING NEW TABLE AS changed EXECUTE FUNCTION count_rows();
+	CREATE FUNCTION spy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE NOTICE ''%'', total(); RETURN NULL; END';
+	CREATE CONSTRAINT TRIGGER spy AFTER INSERT ON spied INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spy();
+	CREATE TRIGGER spy AFTER DELETE ON spied_child FOR EACH ROW EXECUTE FUNCTION spy();
+	CREATE TRIGGER spy AFTER INSERT ON part FOR EACH ROW EXECUTE FUNCTION spy();
+	CREATE TRIGGER spy AFTER INSERT ON logged FOR EACH ROW EXECUTE FUNCTION spy();
+	ALTER TABLE secrets ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+	CREATE POLICY member ON secrets USING (EXISTS (SELECT FROM members m WHERE m.k = secrets.k AND name = 'ann'));
+	CREATE VIEW noted AS SELECT t.k AS event, n, note FROM t JOIN audit USING (k);
+	CREATE VIEW ranked AS SELECT k, rank() OVER (ORDER BY n) FROM t;
+	CREATE VIEW hidden AS SELECT total();
+	CREATE SCHEMA shady;
+	CREATE OPERATOR shady.= (LEFTARG = bigint, RIGHTARG = int, FUNCTION = int84ne);
+	CREATE DOMAIN shady.int8 AS numeric(10, 0)`
+
+// Each of these gives what one PostgreSQL gives.
+var keptToTheirKeys = queries(
+	"SELECT buy(KB)", "SELECT buy(amount => 2, event => KA)", "SELECT buy(KD)", "CALL sell(KB)", "SELECT buy(k, 3) FROM t WHERE k = KB",
+	"BEGIN; UPDATE t SET n = 0 WHERE k = KB; SELECT buy(KB); SELECT n_of(KA); INSERT INTO plain VALUES (1); COMMIT",
+	"BEGIN; UPDATE t SET n = 5 WHERE k = KA; INSERT INTO plain VALUES (2); COMMIT",
+	"DO $$ BEGIN EXECUTE 'UPDATE t SET n = $2 WHERE k = $1' USING KB, 7; END $$",
+	"UPDATE t SET n = n + 1", "SELECT * FROM audit", "SELECT count(*) FROM noted WHERE event = KB", "SELECT * FROM noted",
+	"INSERT INTO members VALUES (KB, 'ann'); INSERT INTO members VALUES (KA, 'bob'); UPDATE members SET name = name WHERE k = KB",
+	"INSERT INTO secrets VALUES (KB, 'b')", "INSERT INTO secrets VALUES (KA, 'a')", "TABLE secrets", "TABLE tally",
+	"SELECT ask('SELECT count(*) FROM plain')", "SELECT vouched(k) FROM t WHERE k = KB", "SELECT * FROM spied",
+	"DELETE FROM t WHERE k = KA", "SELECT * FROM audit", "UNLISTEN *",
+	"SELECT tenant('x') FROM t WHERE k = KB", "SELECT current_setting('app.tenant')", "BEGIN; SELECT tenant('y'); ROLLBACK", "SHOW app.tenant",
+	"BEGIN; DO $$ BEGIN SET LOCAL timezone = 'Asia/Tokyo'; END $$; SELECT current_setting('timezone') FROM t WHERE k = KB; COMMIT",
+	"SELECT set_config(name, 'view', false) FROM pg_settings WHERE name = 'restrict_nonsystem_relation_kind'",
+	"SHOW restrict_nonsystem_relation_kind", "RESET ALL",
+)
+
+// Each of these would see one shard's rows, or leave something on one shard.
+const strays = `
+	SELECT total()
+	SELECT total() FROM t WHERE k = KA
+	SELECT neighbour(k) FROM t WHERE k = KA
+	SELECT n_of(KB) FROM t WHERE k = KA
+	SELECT n_of(n) FROM t WHERE k = KA
+	SELECT n ### 1 FROM t WHERE k = KA
+	SELECT n::small FROM t WHERE k = KA
+	SELECT * FROM hidden
+	SELECT * FROM ranked WHERE k = KA
+	SELECT ask('SELECT count(*) FROM t')
+	SELECT ask('SELECT count(*) FROM t') FROM t WHERE k = KB
+	SELECT query_to_xml('TABLE t', true, true, '') FROM t WHERE k = KB
+	BEGIN; SELECT FROM t WHERE k = KB; SELECT ask('SELECT count(*) FROM t')
+	BEGIN; SELECT FROM t WHERE k = KB; DO $$ BEGIN UPDATE t SET n = 0; END $$
+	BEGIN; DECLARE c CURSOR FOR SELECT ask('SELECT count(*) FROM t'); FETCH c
+	DO $$ BEGIN PERFORM ask('SELECT count(*) FROM t'); RAISE 'undo'; EXCEPTION WHEN others THEN END $$
+	INSERT INTO spied VALUES (KA)
+	INSERT INTO parts VALUES (KA)
+	INSERT INTO logged VALUES (1)
+	DELETE FROM late WHERE k = KA
+	UPDATE members SET name = 'all'
+	SELECT (SELECT random()) FROM t
+	SELECT r FROM t, gen_random_uuid() r
+	SET search_path = public, shady; SELECT * FROM t WHERE k = KA
+	DO $$ BEGIN PERFORM setseed(0.5); END $$
+	DO $$ BEGIN PREPARE mine AS SELECT 1; END $$
+	DO $$ BEGIN PERFORM pg_advisory_lock(1); END $$
+	DO $$ BEGIN SET search_path = shady; END $$`
+
+func TestUsersCode(t *testing.T) {
+	f := newFixture(t, dev.Options{Routers: 1})
+	tables, code, _ := strings.Cut(codeSQL, "-- sharding")
+	c := f.session(t, 0)
+	c.must("ALTER TABLE late ADD UNIQUE (k);" + tables)
+	for _, table := range strings.Fields("audit tally members secrets spied spied_child parts") {
+		c.must("SELECT zoneproof.shard_table('" + table + "', 'k')")
+	}
+	c.must(code + "; ALTER FUNCTION vouched SET zoneproof.keeps_to_shard = on")
+
+	for sql := range strings.Lines(strings.TrimSpace(strays)) {
+		assert.Contains(t, c.do(query(sql)), "error 0A000", sql)
+		c.must("ROLLBACK")
+	}
+
+	scratch := pgtest.NewScratch(t)
+	scratch.InitDB("stock")
+	stock := dial(t, scratch.Serve("stock").URL)
+	stock.keys = f.keys
+	stock.must("CREATE ROLE app; GRANT ALL ON SCHEMA public TO app; GRANT ALL ON DATABASE postgres TO app; SET ROLE app")
+	stock.must(tablesSQL + ";" + resetSQL + "; ALTER TABLE late ADD UNIQUE (k);" + codeSQL)
+	for _, r := range append(keptToTheirKeys,
+		synced(run("SELECT buy($1)", "KB"), run("SELECT set_config('app.user', $1, true)", "ann"), run("SELECT current_setting('app.user'), n_of($1)", "KB"))) {
+		assert.Equal(t, withoutSettings(stock.do(r)), withoutSettings(c.do(r)), "%v", r[0])
+	}
+
+	c.must("INSERT INTO t (k) VALUES (KA)")
+	t.Run("one clock", func(t *testing.T) { testOneClock(t, f) })
+	t.Run("binary values", func(t *testing.T) { testBinaryValues(t, f) })
+}
+
+func withoutSettings(lines []string) []string {
+	return slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "TimeZone=") })
+}
+
+func testOneClock(t *testing.T, f fixture) {
+	c := f.session(t, 0)
+	const times = "SELECT now(), pg_catalog.now(), current_timestamp(3), localtime, current_date FROM t"
+	onA := c.do(query("BEGIN; " + times + " WHERE k = KA"))[1:]
+	assert.Equal(t, onA, c.do(query(times+" WHERE k = KB")))
+	assert.Equal(t, onA, c.do(synced(run(times+" WHERE k = $1", "KB")))[2:])
+	scattered := c.do(query("COMMIT; " + times))
+	assert.Equal(t, scattered[2], scattered[3])
+	assert.NotEqual(t, onA[1], scattered[2])
+}
+
+func testBinaryValues(t *testing.T, f fixture) {
+	c := f.session(t, 0)
+	// DDL that fails on shard 0 reaches no other, which sets their OIDs apart.
+	assert.Contains(t, c.do(query("CREATE TABLE broken (a int CHECK (nothing))")), "error 42703 at 35")
+	c.must("CREATE TYPE mood AS ENUM ('calm'); CREATE TYPE day AS (moods mood[]); CREATE DOMAIN week AS day[]")
+	const values = "SELECT '{calm,NULL}'::mood[], ROW('calm'::mood), ARRAY[ROW('{calm}')::day]::week, $1::mood[] FROM t"
+	oid, err := strconv.ParseUint(c.must("SELECT 'mood'::regtype::oid"), 10, 32)
+	require.NoError(t, err)
+	noMoods := binary.BigEndian.AppendUint32(make([]byte, 8), uint32(oid))
+	read := func(where string) [][][]byte {
+		formats := []int16{pgtype.BinaryFormatCode}
+		result := c.conn.ExecParams(t.Context(), f.Replace(values+where), [][]byte{noMoods}, nil, formats, formats).Read()
+		require.NoError(t, result.Err)
+		return result.Rows
+	}
+	want := read(" WHERE k = KA")[0]
+	assert.Equal(t, fmt.Sprint([][][]byte{want, want, want}), fmt.Sprint(append(read(" WHERE k = KB"), read("")...)))
+}

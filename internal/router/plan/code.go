@@ -1,0 +1,264 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+// Users' code runs on one shard and sees only its rows. That is right if every
+// key that the code uses belongs there. So each query in it is analyzed like a
+// client's, and each key that confines one must be traced to a constant, to an
+// argument, or to the key of a row at hand. Constants and arguments then count
+// among the calling statement's keys. A row at hand is on the shard already.
+
+// keepsToShard is the setting by which a function's owner declares what cannot be traced.
+const keepsToShard = "zoneproof.keeps_to_shard"
+
+// effects is what a piece of code needs of the statement that runs it.
+type effects struct {
+	keys []keyUse
+	// sharded is set if it uses a sharded table at all, and dynamic if some of
+	// its SQL is unknown.
+	sharded, dynamic  bool
+	home, prefersHome bool
+	// oneShard is set by anything that rules out running on several shards.
+	oneShard bool
+	settings []SettingChange
+	// refusal holds if the cluster has several shards, and err in any.
+	refusal, err error
+}
+
+// keyUse is a key of a table. One from a parameter is the call's argument.
+type keyUse struct {
+	table *catalog.Relation
+	value constant
+}
+
+func (e *effects) useKey(use keyUse) {
+	if !slices.ContainsFunc(e.keys, func(u keyUse) bool { return u.table.KeyType == use.table.KeyType && u.value.equal(use.value) }) {
+		e.keys = append(e.keys, use)
+	}
+}
+
+// add takes on all of another's effects but its keys.
+func (e *effects) add(other *effects) {
+	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
+	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
+	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
+	for _, change := range other.settings {
+		e.addSetting(change)
+	}
+}
+
+func (e *effects) addSetting(c SettingChange) {
+	if slices.Contains(e.settings, SettingChange{c.Name, !c.Local}) {
+		e.err = unsupported("changing "+c.Name+" both locally and for the session in one statement", "Do one or the other.")
+	} else if !slices.Contains(e.settings, c) {
+		e.settings = append(e.settings, c)
+	}
+}
+
+// size rises whenever effects are added.
+func (e *effects) size() int {
+	size := len(e.keys) + len(e.settings)
+	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.refusal != nil, e.err != nil} {
+		size += choose(set, 1, 0)
+	}
+	return size
+}
+
+// reader holds what is shared by the analysis of a statement and of the code that it runs.
+type reader struct {
+	steps int
+	// known only grows. For recursive code it is incomplete until a pass adds nothing.
+	known          map[codeKey]*effects
+	visited        map[codeKey]bool
+	depth          int
+	repeated, grew bool
+}
+
+// codeKey names code with all that its meaning depends on.
+type codeKey struct {
+	function   *catalog.Function
+	hook       *catalog.Hook
+	path, role string
+}
+
+func (r *reader) effectsOf(key codeKey, read func() *effects) *effects {
+	if r.depth > 0 {
+		return r.visit(key, read)
+	}
+	if r.known == nil {
+		r.known = map[codeKey]*effects{}
+	}
+	for {
+		r.visited, r.repeated, r.grew = map[codeKey]bool{}, false, false
+		if e := r.visit(key, read); !r.repeated || !r.grew || r.steps > maxSteps {
+			return e
+		}
+	}
+}
+
+func (r *reader) visit(key codeKey, read func() *effects) *effects {
+	e := cmp.Or(r.known[key], &effects{})
+	if r.visited[key] {
+		r.repeated = true
+		return e
+	}
+	r.known[key], r.visited[key] = e, true
+	r.depth++
+	found, before := read(), e.size()
+	r.depth--
+	e.add(found)
+	for _, use := range found.keys {
+		e.useKey(use)
+	}
+	r.grew = r.grew || e.size() > before
+	return e
+}
+
+// run adds the effects of code to the statement's. Argument gives the value of a parameter.
+func (a *analysis) run(e *effects, what string, argument func(constant) operand) {
+	a.add(e)
+	for _, use := range e.keys {
+		value := operand{values: []constant{use.value}}
+		if use.value.origin == fromParam {
+			value = argument(use.value)
+		}
+		a.confine(a.require(use.table, false), value)
+		a.needs[len(a.needs)-1].code = what
+	}
+}
+
+// runFunction analyzes a call whose arguments have been walked.
+func (a *analysis) runFunction(n *namespace, f *catalog.Function, args []*pg.Node) {
+	if f.Body == "" {
+		return
+	}
+	e := a.reader.effectsOf(a.names.codeKey(f, nil), func() *effects { return a.functionFrame(f).read(f.Body) })
+	a.run(e, fmt.Sprintf("function %q", f.Name), func(param constant) operand {
+		arg := argumentFor(f, param.index, args)
+		if param.array {
+			return operand{values: withCast(a.statement.constants(arg, true), param.cast)}
+		}
+		value := a.operand(n, arg)
+		return operand{slot: value.slot, values: withCast(value.values, param.cast)}
+	})
+}
+
+// argumentFor returns nil if the call leaves a parameter to its default.
+func argumentFor(f *catalog.Function, index int, args []*pg.Node) *pg.Node {
+	position := 0
+	for _, p := range f.Params[:index] {
+		position += choose(f.Procedure || isInput(p), 1, 0)
+	}
+	for i, arg := range args {
+		switch named := arg.GetNamedArgExpr(); {
+		case named == nil && i == position:
+			return arg
+		case named != nil && named.GetName() == f.Params[index].Name:
+			return named.GetArg()
+		}
+	}
+	return nil
+}
+
+func isInput(p catalog.Param) bool  { return p.Mode != "o" && p.Mode != "t" }
+func isOutput(p catalog.Param) bool { return p.Mode != "i" && p.Mode != "v" }
+
+// mayTake reports whether a call with so many arguments could mean the function.
+func mayTake(f *catalog.Function, args int) bool {
+	return len(f.Params) == 0 || args <= len(f.Params) || slices.ContainsFunc(f.Params, func(p catalog.Param) bool { return p.Mode == "v" })
+}
+
+// fire analyzes the hooks of the relations that a name may mean.
+func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) {
+	for _, r := range a.names.meanings(v) {
+		a.fireHooks(r, events)
+	}
+}
+
+func (a *analysis) fireHooks(r *catalog.Relation, events catalog.Events) {
+	for i := range r.Hooks {
+		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) {
+			a.run(a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) }), "", nil)
+		}
+	}
+}
+
+func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
+	if hook.Relation != (catalog.Name{}) {
+		// One event can become another: an update may move a row, and a delete set nulls.
+		passed := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
+		passed.fire(&pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}, hook.On)
+		return newFrame(a, "").conclude(passed)
+	}
+	f, body := newFrame(a, fmt.Sprintf("a policy, default, check or query of %q", r.Name)), hook.SQL
+	for _, function := range a.names.functions[hook.Trigger.Name] {
+		if function.Schema == hook.Trigger.Schema && len(function.Params) == 0 {
+			f, body = a.functionFrame(function), function.Body
+		}
+	}
+	f.seeRows(r, hook.Rows)
+	e := f.read(body)
+	e.oneShard = e.oneShard || hook.PerStatement // each shard would fire it
+	if hook.Deferrable && e.dynamic {            // it may run after the shard's check
+		e.refusal = errDynamic
+	}
+	return e
+}
+
+// inline analyzes a view over sharded tables as a subquery.
+func (a *analysis) inline(view *catalog.Relation) rowSource {
+	node := a.parseCode(view.Definition)
+	if node == nil {
+		a.refuseView(view)
+		return rowSource{columns: unknownColumns()}
+	}
+	statement, frame := a.statement, a.frame
+	a.statement, a.frame = &Statement{}, nil
+	a.views++
+	defer func() { a.statement, a.frame, a.views = statement, frame, a.views-1 }()
+	rows := a.query(node, newLevel(nil))
+	if len(rows.columns) != len(view.Columns) || slices.ContainsFunc(rows.columns, func(c column) bool { return c.gap }) {
+		return rowSource{columns: unknownColumns()}
+	}
+	for i, name := range view.Columns {
+		rows.columns[i].name = name
+	}
+	return rows
+}
+
+func (a *analysis) refuseView(view *catalog.Relation) {
+	a.refuseIfSharded(unsupported(fmt.Sprintf("this use of the view %q over a sharded table", view.Name), "Use its tables directly."))
+}
+
+// parseCode parses one statement of users' code, or returns nil.
+func (a *analysis) parseCode(sql string) *pg.Node {
+	measured, err := checkLimits(sql, func(token, int) {})
+	if err != nil || measured.tokens > maxCodeTokens || !a.spend(stepsPerParse+stepsPerToken*measured.tokens) {
+		return nil
+	}
+	tree, err := parse(sql)
+	if err != nil || len(tree) != 1 {
+		return nil
+	}
+	return tree[0].GetStmt()
+}
+
+var errDynamic = unsupported("code that runs dynamic SQL, in a statement that uses a sharded table or under an exception handler or deferrable trigger,",
+	"It could see one shard's rows and take them for all. Use static SQL, or EXECUTE of a literal with USING. "+declareHint)
+
+const declareHint = "If a function keeps to the rows of its caller's key, declare that with ALTER FUNCTION ... SET " + keepsToShard + " = on."
+
+func errUntraced(code string, table *catalog.Relation) error {
+	return unsupported(fmt.Sprintf("%s may use rows of %q on other shards, which", code, table.Name),
+		fmt.Sprintf("In each of its queries, compare %q with a constant, an argument or the key of a row, "+
+			"and pass that argument as a literal, a parameter or a key column. %s", table.Key, declareHint))
+}

@@ -1,0 +1,365 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+)
+
+// phrase is a run of tokens in a body of PL/pgSQL or SQL. PostgreSQL's own
+// parser of PL/pgSQL needs its catalogs, and little is wanted of it: the SQL in
+// the body, and which variables get its results. A body that is not valid
+// never runs, so it doesn't matter what is made of one.
+type phrase struct {
+	body   string
+	tokens []token
+}
+
+func (p phrase) empty() bool { return len(p.tokens) == 0 }
+
+// word returns a token's text in lower case, or "" past the end.
+func (p phrase) word(i int) string {
+	if i < 0 || i >= len(p.tokens) {
+		return ""
+	}
+	text := p.body[p.tokens[i].start:p.tokens[i].end]
+	return choose(p.tokens[i].kind == tokenWord, lowerASCII(text[:min(len(text), maxNameBytes)]), text)
+}
+
+// name reads a token as an identifier.
+func (p phrase) name(i int) string { return append(splitSearchPath(p.word(i)), "")[0] }
+
+func (p phrase) from(i int) phrase { return phrase{p.body, p.tokens[min(i, len(p.tokens)):]} }
+func (p phrase) upTo(i int) phrase { return phrase{p.body, p.tokens[:i]} }
+
+func (p phrase) String() string {
+	if p.empty() {
+		return ""
+	}
+	return p.body[p.tokens[0].start:p.tokens[len(p.tokens)-1].end]
+}
+
+// cut splits the phrase at the first of some words outside brackets.
+func (p phrase) cut(words ...string) (before, after phrase) {
+	for i, depth := 0, 0; i < len(p.tokens); i++ {
+		switch word := p.word(i); {
+		case depth == 0 && slices.Contains(words, word):
+			return p.upTo(i), p.from(i + 1)
+		case word == "(" || word == "[":
+			depth++
+		case word == ")" || word == "]":
+			depth--
+		}
+	}
+	return p, p.from(len(p.tokens))
+}
+
+// without drops any of some words from the start.
+func (p phrase) without(words ...string) phrase {
+	for slices.Contains(words, p.word(0)) {
+		p = p.from(1)
+	}
+	return p
+}
+
+// dotted reads a name such as a.b from the start.
+func (p phrase) dotted() (parts []string, rest phrase) {
+	for parts = []string{p.name(0)}; p.word(1) == "."; parts = append(parts, p.name(0)) {
+		p = p.from(2)
+	}
+	return parts, p.from(1)
+}
+
+// script reads a body, and reports whether it understood all of it.
+func (f *frame) script(body string) bool {
+	if !f.caller.spend(len(body)) {
+		return false
+	}
+	p := tokenize(body)
+	for i := range p.tokens {
+		if strings.HasPrefix(lowerASCII(p.word(i)), `u&"`) { // it can spell any name
+			return false
+		}
+	}
+	for ; p.word(0) == "#"; p = p.from(3) {
+		if p.word(2) == "use_variable" {
+			return false
+		}
+		f.shadowsColumns = f.shadowsColumns && p.word(2) != "use_column"
+	}
+	for outermost := true; !p.empty() && f.caller.spend(1); {
+		if p.word(0) == "declare" {
+			p = f.declarations(p, outermost)
+		}
+		outermost = outermost && p.word(0) == "<<"
+		p = f.control(p)
+	}
+	return true
+}
+
+// control reads what opens or divides a block, or else a statement, and returns the rest.
+func (f *frame) control(p phrase) (rest phrase) {
+	var head phrase
+	switch word := p.word(0); word {
+	case "<<":
+		return p.from(3)
+	case "begin":
+		return p.from(choose(p.word(1) == "atomic" && !f.shadowsColumns, 2, 1))
+	case "loop", "else":
+		return p.from(1)
+	case "if", "elsif", "elseif", "when", "while":
+		head, rest = p.from(1).cut("then", "loop")
+		f.expression(head)
+	case "case":
+		head, _ = p.from(1).cut("when")
+		f.expression(head)
+		return p.from(1 + len(head.tokens))
+	case "for", "foreach":
+		head, rest = p.from(1).cut("loop")
+		f.loop(head)
+	default:
+		if word == "exception" && p.word(1) == "when" {
+			f.catches = true
+			return p.from(1)
+		}
+		head, rest = p.cut(";")
+		if !f.assignment(head) {
+			f.command(head)
+		}
+	}
+	return rest
+}
+
+func (f *frame) expression(p phrase) []cell {
+	if p.empty() {
+		return nil
+	}
+	return f.statement("SELECT " + p.String())
+}
+
+// expressions reads a list whose values don't matter. An item may start with "name =".
+func (f *frame) expressions(list phrase, separators ...string) {
+	for !list.empty() {
+		var item phrase
+		if item, list = list.cut(separators...); item.word(1) == "=" || item.word(1) == ":=" || item.word(1) == "=>" {
+			item = item.from(2)
+		}
+		f.expression(item)
+	}
+}
+
+func (f *frame) assignment(p phrase) bool {
+	parts, rest := p.dotted()
+	target := f.lookup(parts)
+	value, ok := assignedValue(rest)
+	switch {
+	case target.variable != nil && rest.word(0) == "[":
+		f.expression(tokenize(strings.Replace(p.String(), ":=", " =", 1)))
+		target.assign(nil)
+	case !ok:
+		return false
+	default:
+		f.assignValue(target, value)
+	}
+	return true
+}
+
+// assignedValue returns what follows := or =. The lexer may have joined a sign to the latter.
+func assignedValue(p phrase) (value string, ok bool) {
+	if value, ok = strings.CutPrefix(p.String(), ":="); ok {
+		return value, true
+	}
+	return strings.CutPrefix(p.String(), "=")
+}
+
+func (f *frame) assignValue(target reference, expression string) {
+	row := f.statement("SELECT " + expression)
+	if len(row) == 1 {
+		row[0].name = wholeValue
+	}
+	target.assign(row)
+}
+
+func (f *frame) command(p phrase) {
+	switch rest := p.from(1); p.word(0) {
+	case "", "end", "null", "close", "commit", "rollback":
+	case "perform":
+		f.expression(rest)
+	case "exit", "continue":
+		_, condition := rest.cut("when")
+		f.expression(condition)
+	case "raise", "assert":
+		f.expressions(rest.without("debug", "log", "info", "notice", "warning", "exception"), ",", "using")
+	case "return":
+		if rest.word(0) == "query" && len(rest.tokens) > 1 {
+			f.query(rest.from(1))
+		} else {
+			f.expression(rest.without("next"))
+		}
+	case "open":
+		cursor, query := rest.cut("for")
+		f.cursorArguments(cursor)
+		f.query(query)
+	case "get":
+		for i := range rest.tokens {
+			f.lookup([]string{rest.name(i)}).assign(nil)
+		}
+	case "fetch", "move":
+		direction, _ := rest.cut("from", "in", "into")
+		f.expression(direction.without("next", "prior", "first", "last", "absolute", "relative", "forward", "backward", "all"))
+		_, into := rest.cut("into")
+		targets, _ := f.targets(into)
+		assignRow(targets, nil)
+	default:
+		f.query(p)
+	}
+}
+
+func (f *frame) cursorArguments(cursor phrase) {
+	if _, args := cursor.cut("("); !args.empty() {
+		f.expressions(args.upTo(len(args.tokens)-1), ",")
+	}
+}
+
+// query reads SQL or an EXECUTE, either of which may have an INTO.
+func (f *frame) query(p phrase) (row []cell) {
+	var targets []reference
+	for i := range p.tokens {
+		if p.word(i) == "into" && p.word(i-1) != "insert" && p.word(i-1) != "merge" {
+			var rest phrase
+			targets, rest = f.targets(p.from(i + 1).without("strict"))
+			p = tokenize(p.upTo(i).String() + " " + rest.String())
+			break
+		}
+	}
+	switch {
+	case p.empty():
+	case p.word(0) == "execute":
+		row = f.execute(p.from(1))
+	default:
+		row = f.statement(p.String())
+	}
+	assignRow(targets, row)
+	return row
+}
+
+func tokenize(text string) phrase {
+	p, l := phrase{body: text}, lexer{sql: text}
+	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+		p.tokens = append(p.tokens, t)
+	}
+	return p
+}
+
+// execute can read only a text that is one literal.
+func (f *frame) execute(p phrase) []cell {
+	text, arguments := p.cut("using")
+	using := append([]cell{}, f.expression(arguments)...)
+	targets := f.caller.parseCode("SELECT " + text.String()).GetSelectStmt().GetTargetList()
+	if len(text.tokens) != 1 || len(targets) != 1 || targets[0].GetResTarget().GetVal().GetAConst() == nil {
+		f.expression(text)
+		f.dynamic = true
+		return nil
+	}
+	f.using = using
+	defer func() { f.using = nil }()
+	return f.statement(textOf(targets[0].GetResTarget().GetVal().GetAConst()))
+}
+
+func (f *frame) targets(p phrase) (targets []reference, rest phrase) {
+	for {
+		var parts []string
+		parts, p = p.dotted()
+		if targets = append(targets, f.lookup(parts)); p.word(0) != "," {
+			return targets, p
+		}
+		p = p.from(1)
+	}
+}
+
+func assignRow(targets []reference, row []cell) {
+	for i, target := range targets {
+		target.assign(row[min(i, len(row)):])
+	}
+}
+
+// loop reads what is between FOR or FOREACH and LOOP.
+func (f *frame) loop(p phrase) {
+	head, source := p.cut("in")
+	targets, _ := f.targets(head)
+	var row []cell
+	switch _, upper := source.cut(".."); {
+	case source.word(0) == "array":
+		if row = f.expression(source.from(1)); len(row) == 1 && len(targets) == 1 {
+			row[0].values = asElements(row[0].values)
+		} else {
+			row = nil
+		}
+	case !upper.empty():
+		f.expressions(source.without("reverse"), "..", "by")
+	case f.variables[source.name(0)] != nil:
+		f.cursorArguments(source)
+	default:
+		row = f.query(source)
+	}
+	assignRow(targets, row)
+}
+
+// declarations reads up to the BEGIN of a block.
+func (f *frame) declarations(p phrase, outermost bool) phrase {
+	for p = p.without("declare"); !p.empty() && p.word(0) != "begin"; p = p.without("declare") {
+		var declaration phrase
+		declaration, p = p.cut(";")
+		f.declaration(declaration.name(0), declaration.from(1).without("constant", "no", "scroll"), outermost)
+	}
+	return p
+}
+
+func (f *frame) declaration(name string, p phrase, outermost bool) {
+	switch p.word(0) {
+	case "alias":
+		parts, _ := p.from(2).dotted()
+		f.dynamic = f.dynamic || f.variables[name] != nil || !outermost
+		f.variables[name] = f.lookup(parts).variable
+	case "cursor":
+		head, query := p.cut("for", "is")
+		for i := range head.tokens {
+			if head.word(i-1) == "(" || head.word(i-1) == "," {
+				f.declare(head.name(i), variable{})
+			}
+		}
+		f.declare(name, variable{})
+		f.query(query)
+	default:
+		end := 0
+		for end < len(p.tokens) && p.word(end) != "default" && p.word(end) != ":=" && p.word(end)[0] != '=' {
+			end++
+		}
+		typeName, _ := p.upTo(end).cut("not")
+		v := f.variableOfType(typeName)
+		v.outermost = outermost
+		f.declare(name, v)
+		if value, ok := assignedValue(p.from(end)); ok || end < len(p.tokens) {
+			f.assignValue(reference{variable: f.variables[name]}, choose(ok, value, p.from(end+1).String()))
+		}
+	}
+}
+
+var typeAliases = map[string]string{"smallint": "int2", "int": "int4", "integer": "int4", "bigint": "int8"}
+
+func (f *frame) variableOfType(p phrase) variable {
+	parts, rest := p.dotted()
+	last := len(parts) - 1
+	switch suffix := rest.word(0) + rest.word(1) + rest.word(2); {
+	case suffix == "%type" && last > 0:
+		if table := f.names.dottedRelation(parts[:last]); table != nil && table.Key == parts[last] {
+			return variable{keyType: table.KeyType}
+		}
+	case suffix == "" && last == 0 && parts[0] == "record":
+		return variable{record: true}
+	case suffix == "" && last == 0 && keyTypes[parts[0]]+keyTypes[typeAliases[parts[0]]] != "":
+		return variable{keyType: keyTypes[parts[0]] + keyTypes[typeAliases[parts[0]]]}
+	case suffix == "" || suffix == "%rowtype":
+		return variable{rowType: f.names.dottedRelation(parts)}
+	}
+	return variable{}
+}

@@ -1,0 +1,160 @@
+package plan
+
+import (
+	"slices"
+
+	"zoneproof/internal/catalog"
+)
+
+// variable is a parameter or a variable of users' code. All that share a name
+// in one body are one.
+type variable struct {
+	// Its value can be traced if it has a key's type or a table's, or is a record.
+	keyType catalog.KeyType
+	rowType *catalog.Relation
+	array   bool
+	record  bool
+	// outermost is set if the whole body sees it.
+	outermost bool
+
+	initial  []constant
+	assigned []assignment
+}
+
+// assignment gives a variable, or one of its fields, a query's row.
+type assignment struct {
+	field string
+	row   []cell
+}
+
+// cell is a column of such a row. Its values are nil if unknown.
+type cell struct {
+	name   string
+	values []constant
+}
+
+// reference is a variable, or one of its fields.
+type reference struct {
+	variable *variable
+	field    string
+}
+
+// atHand is the key of a row that the shard has.
+func atHand(keyType catalog.KeyType) constant { return constant{origin: fromRow, cast: keyType} }
+
+func (r reference) assign(row []cell) {
+	if r.variable != nil {
+		r.variable.assigned = append(r.variable.assigned, assignment{r.field, row})
+	}
+}
+
+func (f *frame) refer(r reference) []constant {
+	f.references = append(f.references, r)
+	return []constant{{origin: fromVariable, index: len(f.references) - 1}}
+}
+
+// lookup resolves a dotted name, whose first part may be a label.
+func (f *frame) lookup(parts []string) reference {
+	for i, part := range parts {
+		if v := f.variables[part]; v != nil {
+			return reference{v, append(parts[i+1:len(parts):len(parts)], "")[0]}
+		}
+	}
+	return reference{}
+}
+
+// declare merges a variable with any of the same name, and forgets their types if those differ.
+func (f *frame) declare(name string, v variable) {
+	switch old := f.variables[name]; {
+	case old == nil:
+		f.variables[name] = &v
+	case old.keyType != v.keyType || old.rowType != v.rowType || old.record != v.record || old.array != v.array:
+		*old = variable{}
+	}
+}
+
+// trace replaces variables with all the values that they can have, as keys of a type.
+func (f *frame) trace(values []constant, keyType catalog.KeyType, seen map[reference]bool) (all []constant, traced bool) {
+	for _, c := range values {
+		if (c.cast != "" && c.cast != keyType) || !f.caller.spend(1) {
+			return nil, false
+		}
+		if c.origin != fromVariable {
+			all = append(all, c)
+			continue
+		}
+		r := f.references[c.index]
+		if c.negated || c.array != r.variable.array {
+			return nil, false
+		}
+		found, ok := f.traceReference(r, keyType, seen)
+		if !ok {
+			return nil, false
+		}
+		all = append(all, found...)
+	}
+	return withCast(all, keyType), true
+}
+
+func (f *frame) traceReference(r reference, keyType catalog.KeyType, seen map[reference]bool) ([]constant, bool) {
+	v := r.variable
+	switch {
+	case seen[r]:
+		return nil, true
+	case r.field == "" && (v.keyType != keyType || (v.array && len(v.assigned) > 0)),
+		r.field != "" && !v.record && (v.rowType == nil || v.rowType.Key != r.field || v.rowType.KeyType != keyType):
+		return nil, false
+	}
+	seen[r] = true
+	values := slices.Clone(v.initial)
+	for _, a := range v.assigned {
+		if a.field == "" || a.field == r.field {
+			source := f.source(r, a)
+			if source == nil {
+				return nil, false
+			}
+			values = append(values, source...)
+		}
+	}
+	return f.trace(values, keyType, seen)
+}
+
+// source returns what an assignment gives to a reference, or nil if that is unknown.
+func (f *frame) source(r reference, a assignment) []constant {
+	v, position := r.variable, 0
+	switch {
+	case a.field != "" && v.record: // the field's type is unknown
+		return nil
+	case a.field == r.field:
+	case len(a.row) == 1 && a.row[0].name == wholeValue:
+		return f.copiedField(r, a.row[0].values)
+	case v.record:
+		position = slices.IndexFunc(a.row, func(c cell) bool { return c.name == r.field || c.name == "" })
+		if position >= 0 && a.row[position].name == "" {
+			return nil
+		}
+	default:
+		position = slices.Index(v.rowType.Columns, r.field)
+	}
+	if position < 0 || position >= len(a.row) {
+		return nil
+	}
+	return a.row[position].values
+}
+
+// wholeValue names the one cell of x := expression, which for a record is a whole row.
+const wholeValue = "\x00"
+
+func (f *frame) copiedField(to reference, values []constant) (fields []constant) {
+	for _, c := range values {
+		if c.origin != fromVariable {
+			return nil
+		}
+		from := f.references[c.index]
+		if from.field != "" || (!to.variable.record && from.variable.rowType != to.variable.rowType) {
+			return nil
+		}
+		fields = append(fields, f.refer(reference{from.variable, to.field})...)
+	}
+	return fields
+}

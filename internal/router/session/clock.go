@@ -1,0 +1,56 @@
+package session
+
+import (
+	"strings"
+	"time"
+
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+const timestampLayout = "2006-01-02 15:04:05.000000Z07:00"
+
+// clock gives a transaction one now(), though each of its parts began at its own time.
+type clock struct {
+	// read says that a statement has asked the shard for the time.
+	read  bool
+	shard int
+	// pinned is the time that statements get instead, once a second shard needs it.
+	pinned string
+}
+
+// onOneClock returns the text that a statement must run with.
+func (s *session) onOneClock(p *plan.Plan, at *place, sql string) (string, error) {
+	c := &s.tx.clock
+	if !p.Clock {
+		return sql, nil
+	}
+	if c.pinned == "" && len(at.shards) < 2 && (!c.read || c.shard == at.only()) {
+		c.read, c.shard = true, at.only()
+		return sql, nil
+	}
+	now := time.Now().UTC().Format(timestampLayout)
+	if c.pinned == "" {
+		if err := s.pinClock(now); err != nil {
+			return "", err
+		}
+	}
+	return plan.PinClock(sql, c.pinned, now), nil
+}
+
+// pinClock chooses the time that the client may have seen already, or else now.
+func (s *session) pinClock(now string) error {
+	if err := s.flush(wire.Stay); err != nil {
+		return err
+	}
+	c := &s.tx.clock
+	if p := s.tx.part(c.shard); c.read && p != nil {
+		output, err := s.query(p, "SELECT pg_catalog.to_json(pg_catalog.now())") // in ISO style, whatever the settings
+		if err != nil {
+			return err
+		}
+		now = strings.Trim(string(output.first()), `"`)
+	}
+	c.pinned = now
+	return nil
+}
