@@ -12,8 +12,8 @@ import (
 
 // control is what matters here of pg_control.
 type control struct {
-	// stoppedAsPrimary and stoppedAsStandby say that the last run ended cleanly.
-	stoppedAsPrimary, stoppedAsStandby bool
+	// stoppedAsPrimary says that the WAL ends with a shutdown checkpoint of this data.
+	stoppedAsPrimary bool
 	// checkpoint is where the record of the last checkpoint or restartpoint starts.
 	checkpoint wal.Position
 	// minRecovery is how far replay must get before the data is consistent.
@@ -30,7 +30,7 @@ func (i *Instance) readControl() (control, error) {
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
 		checksumAt                           = 292
 
-		shutDown, shutDownInRecovery = 1, 2
+		shutDown = 1
 	)
 	path := filepath.Join(i.ws.Path(dataDir), "global", "pg_control")
 	data, err := os.ReadFile(path)
@@ -45,7 +45,6 @@ func (i *Instance) readControl() (control, error) {
 	}
 	return control{
 		stoppedAsPrimary: field(stateAt) == shutDown,
-		stoppedAsStandby: field(stateAt) == shutDownInRecovery,
 		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
 	}, nil

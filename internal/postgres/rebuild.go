@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"zoneproof/internal/wal"
 )
 
 // Source opens a raw connection to the primary's PostgreSQL.
@@ -82,6 +84,10 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err := i.ensureCleanStop(ctx); err != nil {
 		return err
 	}
+	control, err := i.readControl()
+	if err != nil {
+		return err
+	}
 	if err := i.setDataAside(rewindingDir); err != nil {
 		return err
 	}
@@ -91,6 +97,9 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		// That includes "no rewind required", which pg_rewind decides from the
 		// data files, although the WAL may have diverged.
 		return errors.Join(fmt.Errorf("pg_rewind changed nothing: %s", strings.TrimSpace(output)), i.rename(rewindingDir, dataDir))
+	}
+	if err == nil {
+		err = i.requireReplayFrom(control.checkpoint.LSN)
 	}
 	if err == nil {
 		err = i.dropSegmentsAfter(string(openSegment[0].Rows[0][0]))
@@ -104,6 +113,22 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		err = i.publish(rewindingDir, dataDir)
 	}
 	return errors.Join(err, i.remove(rewindingDir))
+}
+
+// requireReplayFrom checks that the rewound data replays from no later than the last
+// checkpoint that its pages hold. PostgreSQL may skip a restartpoint.
+func (i *Instance) requireReplayFrom(flushed wal.LSN) error {
+	label, err := os.ReadFile(i.ws.Path(rewindingDir, "backup_label"))
+	if err != nil {
+		return err
+	}
+	_, rest, _ := strings.Cut(string(label), "CHECKPOINT LOCATION: ")
+	location, _, _ := strings.Cut(rest, "\n")
+	chosen, err := wal.ParseLSN(location)
+	if err == nil && chosen > flushed {
+		err = fmt.Errorf("pg_rewind chose the checkpoint at %s, but the data holds only that at %s", chosen, flushed)
+	}
+	return err
 }
 
 // dropSegmentsAfter removes the segments that the primary began while pg_rewind
@@ -131,15 +156,15 @@ func leftUntouched(output string, err error) bool {
 // ensureCleanStop replays all the WAL as a standby. pg_rewind would recover crashed
 // data as a primary, and so write WAL in an epoch that isn't this node's.
 //
-// A clean stop alone won't do. pg_rewind undoes only the WAL up to the minimum
-// recovery point, and a standby stopped during crash recovery has none, though its
-// pages hold later changes.
+// A standby's clean stop proves nothing, since it may have come in the middle of
+// replay. pg_rewind trusts that no page is newer than the minimum recovery point,
+// and none older than the last shared checkpoint. Both hold only after a full replay.
 func (i *Instance) ensureCleanStop(ctx context.Context) error {
 	if err := i.requireStopped(); err != nil {
 		return err
 	}
 	control, end, err := i.readDisk()
-	if err != nil || control.stoppedAsPrimary || (control.stoppedAsStandby && control.minRecovery.LSN >= end.LSN) {
+	if err != nil || control.stoppedAsPrimary {
 		return err
 	}
 	// Data that lacks WAL never becomes consistent.

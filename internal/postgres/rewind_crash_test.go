@@ -32,6 +32,40 @@ func TestRewindAfterAStopDuringCrashRecovery(t *testing.T) {
 	former.server.Kill()
 	primary.promote(4)
 
+	stopDuringRecovery(t, former)
+	require.NoError(t, former.Rewind(former.ctx, primary.Dial))
+	former.start()
+	former.catchUp(primary)
+	require.Equal(t, "100000", former.value("SELECT count(*) FROM public.kept"))
+}
+
+// A new primary's minimum recovery point is the end of its WAL, however old its last
+// restartpoint. pg_rewind would skip the replay from there to the last checkpoint record.
+func TestRewindOfAPrimaryThatNeverCheckpointed(t *testing.T) {
+	t.Parallel()
+	first, replicas := newShard(t, 2, map[string]string{"autovacuum": "off"})
+	former, primary := replicas[0], replicas[1]
+	first.insert(200_000)
+	require.NoError(t, first.server.Checkpoint(first.ctx))
+	for _, replica := range replicas {
+		replica.await(first)
+		replica.settle()
+	}
+	_, err := former.server.Promote(former.ctx, 3, former.onDisk())
+	require.NoError(t, err)
+	former.server.Kill()
+	primary.promote(4)
+
+	stopDuringRecovery(t, former)
+	require.NoError(t, former.Rewind(former.ctx, primary.Dial))
+	former.start()
+	former.catchUp(primary)
+	former.requireRows(200_000)
+}
+
+// stopDuringRecovery starts a crashed primary as a standby, and stops it once replay begins.
+func stopDuringRecovery(t *testing.T, former *seat) {
+	t.Helper()
 	server, err := former.Start(former.ctx)
 	require.NoError(t, err)
 	former.eventually(func() bool {
@@ -40,8 +74,4 @@ func TestRewindAfterAStopDuringCrashRecovery(t *testing.T) {
 		return err == nil && control[stateAt] != inProduction
 	})
 	require.NoError(t, server.Stop(former.ctx))
-	require.NoError(t, former.Rewind(former.ctx, primary.Dial))
-	former.start()
-	former.catchUp(primary)
-	require.Equal(t, "100000", former.value("SELECT count(*) FROM public.kept"))
 }
