@@ -25,6 +25,7 @@ lint:
 
 setup:
 	@scripts/postgres-bin >/dev/null
+	@scripts/etcd-bin >/dev/null || echo "No etcd: clusters will serve, but with no control plane." >&2
 
 clean:
 	rm -rf bin

@@ -26,6 +26,7 @@ func devCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand(), devChaosCommand(), devBenchCommand())
+	cmd.AddCommand(devRegistryCommand())
 	cmd.AddCommand(devFaultCommands()...)
 	return cmd
 }
@@ -69,8 +70,11 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 	flags.IntVar(&options.Routers, "routers", options.Routers, "number of routers, placed in the zones in turn")
 	flags.DurationVar(&options.RTT, "rtt", 0, "round trip between zones, such as 1ms")
 	flags.DurationVar(&options.Drills, "drills", options.Drills, "time between planned failovers; 0 turns them off")
+	flags.BoolVar(&options.Services, "services", options.Services, "also run the control plane, etcd and an image registry; without them there are no drills")
 	flags.BoolVar(&options.Direct, "direct", false, "put no proxy between the processes; refuses --rtt, cut and slow")
 	flags.BoolVar(&options.DiskFaults, "disk-faults", false, "allow stall-disk and fill-disk, at a cost to every write")
+	flags.DurationVar(&options.ChangesRetention, "changes-retention", 0, "how long each change log keeps a change (default: a node's)")
+	flags.Int64Var(&options.ChangesMaxBytes, "changes-max-bytes", 0, "size past which each change log drops its oldest changes (default: a node's)")
 	settingsFlag(cmd, &options.Settings)
 	detach := flags.Bool("detach", false, "return once the cluster is ready, and leave it running")
 

@@ -13,7 +13,8 @@ const targetHelp = `A target is one of:
   zone:a      every process in zone a
   node:3b     shard 3's node in zone b, with its PostgreSQL
   primary:3   shard 3's primary or, when a fault is undone, the node that it struck by that name
-  router:0    the first router`
+  router:0    the first router
+  control     the control plane; likewise metadata, its etcd, and registry. These are in no zone`
 
 func devFaultCommands() []*cobra.Command {
 	return []*cobra.Command{

@@ -29,6 +29,7 @@ func status(ctx context.Context, l *Leader, _ any) (any, error) {
 // editing makes a command that publishes a change, and answers with the topology.
 func editing[T any](edit func(*topology.Topology, T) error) Command {
 	return Typed(func(ctx context.Context, l *Leader, request T) (any, error) {
+		l.survey(ctx) // to know which nodes can be reached now
 		return l.Publish(ctx, func(next *topology.Topology) error { return edit(next, request) })
 	})
 }

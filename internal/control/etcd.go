@@ -18,9 +18,10 @@ import (
 
 const (
 	// leaseSeconds is how long a dead or frozen instance stays active.
-	leaseSeconds = 5
-	etcdTimeout  = 3 * time.Second
-	campaignRest = 500 * time.Millisecond
+	leaseSeconds   = 5
+	electionFolder = "election"
+	etcdTimeout    = 3 * time.Second
+	campaignRest   = 500 * time.Millisecond
 )
 
 // errDeposed refuses a write by an instance that is no longer the active one.
@@ -74,8 +75,11 @@ func (p *Plane) serveTerm(ctx context.Context) error {
 	p.trouble.Store(new(""))
 
 	s := store{client: client, prefix: "/zoneproof/1/" + p.fleet.Topology().Cluster + "/", end: end}
-	election := concurrency.NewElection(session, s.prefix+"election")
-	if err = election.Campaign(term, p.Process.Identity.Name()); err == nil {
+	election := concurrency.NewElection(session, s.prefix+electionFolder)
+	if err = s.withdraw(term, p.Process.Identity.Name()); err == nil {
+		err = election.Campaign(term, p.Process.Identity.Name())
+	}
+	if err == nil {
 		s.elected = etcd.Compare(etcd.CreateRevision(election.Key()), "=", election.Rev())
 		err = p.lead(term, s)
 	}
@@ -111,6 +115,21 @@ type store struct {
 	prefix  string
 	elected etcd.Cmp
 	end     context.CancelCauseFunc
+}
+
+// withdraw ends any candidacy that an instance has left behind, so that after a
+// restart nobody waits for its old lease.
+func (s store) withdraw(ctx context.Context, instance string) error {
+	candidates, err := s.client.Get(ctx, s.prefix+electionFolder, etcd.WithPrefix())
+	if err != nil {
+		return err
+	}
+	for _, candidate := range candidates.Kvs {
+		if string(candidate.Value) == instance {
+			_, _ = s.client.Revoke(ctx, etcd.LeaseID(candidate.Lease)) // else it expires
+		}
+	}
+	return nil
 }
 
 // do applies operations only if the term has not ended.

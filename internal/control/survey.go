@@ -31,7 +31,7 @@ type survey struct {
 func (p *Plane) keepSurveying(ctx context.Context) {
 	interval := surveyInterval
 	if p.options.Drills > 0 {
-		interval = min(interval, max(p.options.Drills, hastyInterval))
+		interval = min(interval, max(p.options.Drills/4, hastyInterval))
 	}
 	for sleep(ctx, interval) {
 		p.survey(ctx)

@@ -37,14 +37,16 @@ func (s *Supervisor) Boot(ctx context.Context) error {
 		return err
 	}
 	// A shard that waits for an operator needs the routers, to be vouched for.
-	if err := s.startChildren(ctx, s.children); err != nil {
+	if err := s.startChildren(ctx, s.children[:s.layout.servingCount()]); err != nil {
 		return err
 	}
-	s.working.Go(s.drill)
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.AwaitWhole(ctx)
 	}
-	return s.AwaitWhole(ctx)
+	if err == nil || errors.Is(err, ErrNotReady) {
+		s.bootServices(ctx)
+	}
+	return err
 }
 
 func (s *Supervisor) bootShards(ctx context.Context) error {
@@ -115,7 +117,7 @@ func (c *Cluster) AwaitWhole(ctx context.Context) error {
 			return err
 		}
 	}
-	for i, router := range c.members[c.layout.Shards*topology.Zones:] {
+	for i, router := range c.members[c.layout.Shards*topology.Zones : c.layout.servingCount()] {
 		err := poll(ctx, func(ctx context.Context) error {
 			if err := execute(ctx, c.urls[i], "SELECT 1"); err != nil {
 				return fmt.Errorf("%s is %w (see %s): %w", router.Name, ErrNotReady, router.logPath(), err)

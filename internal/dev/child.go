@@ -47,11 +47,15 @@ func (s *Supervisor) spawn(children []*child) error {
 }
 
 func (s *Supervisor) spawnOne(c *child) error {
+	cmd, err := s.command(c.member)
+	if err != nil {
+		c.exit = "could not start: " + err.Error()
+		return err
+	}
 	log, err := os.OpenFile(c.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	cmd := exec.Command(s.binary, s.arguments(c.member)...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	wait, err := s.launch(c, cmd)
@@ -67,12 +71,25 @@ func (s *Supervisor) spawnOne(c *child) error {
 	return nil
 }
 
+func (s *Supervisor) command(m member) (*exec.Cmd, error) {
+	if m.isService() {
+		return s.serviceCommand(m)
+	}
+	return exec.Command(s.binary, s.arguments(m)...), nil
+}
+
 func (s *Supervisor) arguments(m member) []string {
 	args := []string{string(m.Kind), "--config", m.home.Config(), "--data", m.home.Data(), "--listen", m.listen.String()}
 	if m.Kind == config.Node {
 		args = append(args, "--run", s.runDir(m))
 		for name, value := range s.layout.Settings {
 			args = append(args, "--pg-set", name+"="+value)
+		}
+		if s.layout.ChangesRetention != 0 {
+			args = append(args, "--changes-retention", s.layout.ChangesRetention.String())
+		}
+		if s.layout.ChangesMaxBytes != 0 {
+			args = append(args, "--changes-max-bytes", fmt.Sprint(s.layout.ChangesMaxBytes))
 		}
 	}
 	return args
@@ -103,12 +120,12 @@ func (s *Supervisor) kill(children []*child) error {
 	return errors.Join(proctree.Kill(ids(children)), s.bury(children))
 }
 
-// terminate stops the routers first, so that they can finish what they hold.
+// terminate stops the routers and the control plane first, so that they can finish what they hold.
 func (s *Supervisor) terminate(children []*child) error {
-	nodes := nodesOf(children)
+	callers := slices.DeleteFunc(slices.Clone(children), (*child).takesLinks)
 	return errors.Join(
-		proctree.Terminate(ids(children[len(nodes):]), stopGrace),
-		proctree.Terminate(ids(nodes), stopGrace),
+		proctree.Terminate(ids(callers), stopGrace),
+		proctree.Terminate(ids(children), stopGrace),
 		s.bury(children),
 	)
 }

@@ -130,7 +130,6 @@ func TestRestartKeepsData(t *testing.T) {
 func TestFaultCommands(t *testing.T) {
 	sh := newShell(t)
 	sh.run("up", "--shards", "1", "--drills", "0", "--detach")
-	sh.refuse("no control process", "kill", "control")
 	sh.refuse("node:0a to node:0c", "kill", "router:0", "node:1a")
 	sh.refuse("no shard 1", "kill", "primary:1")
 	sh.refuse("needs a target", "kill")
@@ -150,6 +149,9 @@ func TestFaultCommands(t *testing.T) {
 	sh.run("heal", "primary:0")
 	require.Contains(t, sh.run("start", "primary:0"), old.Name)
 
+	sh.run("kill", "control", "metadata", "registry")
+	sh.run("wipe", "control", "metadata", "registry")
+	sh.run("start", "control", "metadata", "registry")
 	sh.run("pause", "zone:b")
 	sh.run("cut", "zone:c")
 	for _, p := range sh.status().Processes {
@@ -160,6 +162,18 @@ func TestFaultCommands(t *testing.T) {
 	}
 	sh.run("down")
 	sh.requireNoProcess()
+}
+
+func TestAClusterServesWhenItsServicesCannotStart(t *testing.T) {
+	sh := newShell(t)
+	t.Setenv("ZONEPROOF_ETCD", filepath.Join(sh.dir, "missing"))
+	sh.run("up", "--shards", "1", "--routers", "1", "--detach")
+	require.Equal(t, []int{1}, sh.query("SELECT 1"))
+	require.Regexp(t, "metadata .* down .*could not start", sh.run("status"))
+
+	sh.run("down")
+	sh.run("up", "--detach", "--services=false")
+	sh.refuse("no control process", "kill", "control")
 }
 
 func TestMistakesAreExplained(t *testing.T) {

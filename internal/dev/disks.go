@@ -88,12 +88,11 @@ func rollBack(m member) error {
 // processes to pass it on. The newcomer takes over the old node's address.
 func (s *Supervisor) move(m member) error {
 	path := filepath.Join(s.dir, topology.File)
-	t, err := topology.Read(path)
+	t, err := s.newestTopology()
 	if err != nil {
 		return err
 	}
-	t.Parent = t.Digest()
-	t.Version++
+	t = t.Next()
 	t.Shards[m.Index].Seats[m.Zone].Incarnation++
 	return errors.Join(t.Write(path), t.Write(filepath.Join(m.home.Config(), topology.File)), empty(m.home.Data()), empty(s.runDir(m)))
 }

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"zoneproof/internal/config"
 	"zoneproof/internal/creds"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/link"
@@ -40,7 +39,7 @@ type layout struct {
 	Format int `json:"format"`
 	Options
 	// Every process has its own address in 127.Block.0.0/16, and is reached at
-	// Port. A node that is behind the proxy listens at Port+1.
+	// Port. One that is behind the proxy listens at Port+1, and etcd at the next too.
 	Block byte   `json:"block"`
 	Port  uint16 `json:"port"`
 }
@@ -77,8 +76,8 @@ func (l *layout) choosePort() (err error) {
 }
 
 func (l layout) tryPort() error {
-	for i := range l.Shards*topology.Zones + l.Routers {
-		for _, port := range []uint16{l.Port, l.Port + 1} {
+	for i := range l.servingCount() + len(services) {
+		for _, port := range []uint16{l.Port, l.Port + 1, l.Port + 2} {
 			listener, err := net.Listen("tcp", netip.AddrPortFrom(l.address(i).Addr(), port).String())
 			if err != nil {
 				return err
@@ -95,7 +94,7 @@ func (l layout) tryPort() error {
 type Cluster struct {
 	dir      string
 	layout   layout
-	members  []member // nodes by shard and zone, then routers
+	members  []member // nodes by shard and zone, then routers, then any services
 	urls     []string
 	endpoint *link.Endpoint
 }
@@ -144,12 +143,16 @@ func Open(dir string) (c *Cluster, err error) {
 		return nil, err
 	}
 	c.urls, c.endpoint = owner.URLs(t), link.NewEndpoint(identity, nil)
-	for i, p := range provision.Processes(t) {
-		listen := c.layout.address(i)
-		if p.Kind == config.Node && !c.layout.Direct {
-			listen = netip.AddrPortFrom(listen.Addr(), listen.Port()+1)
+	processes := provision.Processes(t)
+	if c.layout.Services {
+		processes = append(processes, c.layout.services()...)
+	}
+	for i, p := range processes {
+		m := member{Process: p, home: homeIn(c.dir)(p), listen: c.layout.address(i)}
+		if m.takesLinks() && !c.layout.Direct {
+			m.listen = netip.AddrPortFrom(m.listen.Addr(), m.listen.Port()+1)
 		}
-		c.members = append(c.members, member{Process: p, home: p.In(c.dir), listen: listen})
+		c.members = append(c.members, m)
 	}
 	return c, nil
 }
@@ -185,6 +188,7 @@ func create(dir string, options Options) error {
 	if err != nil {
 		return err
 	}
+	t.Controls = l.controls()
 	owner, err := provision.NewOwner(provision.DefaultOwner)
 	if err != nil {
 		return err
@@ -200,14 +204,20 @@ func create(dir string, options Options) error {
 	if err != nil {
 		return err
 	}
-	if err := identity.Save(filepath.Join(dir, supervisorDir)); err != nil {
+	images := homeIn(dir)(provision.Process{Kind: registry}).Data()
+	if err := errors.Join(identity.Save(filepath.Join(dir, supervisorDir)), os.MkdirAll(images, 0o700)); err != nil {
 		return err
 	}
 	return disk.WriteJSON(filepath.Join(dir, layoutFile), l)
 }
 
 func homeIn(dir string) func(provision.Process) provision.Home {
-	return func(p provision.Process) provision.Home { return p.In(dir) }
+	return func(p provision.Process) provision.Home {
+		if slices.Contains(services, p.Kind) {
+			p.Name = string(p.Kind)
+		}
+		return p.In(dir)
+	}
 }
 
 // prepare readies a stopped cluster for its next start.
@@ -227,24 +237,23 @@ func (c *Cluster) prepare(options Options) error {
 	if err := disk.WriteJSON(filepath.Join(c.dir, layoutFile), l); err != nil {
 		return err
 	}
-	return readdress(c.dir, l)
+	return c.readdress(l)
 }
 
 // readdress publishes a new version of the topology if the port has changed.
-func readdress(dir string, l layout) error {
-	t, err := topology.Read(filepath.Join(dir, topology.File))
+func (c *Cluster) readdress(l layout) error {
+	t, err := c.newestTopology()
 	if err != nil || slices.Equal(t.Routers, l.routers()) {
 		return err
 	}
-	t.Parent = t.Digest()
-	t.Version++
-	t.Routers = l.routers()
+	t = t.Next()
+	t.Routers, t.Controls = l.routers(), l.controls()
 	for i := range t.Shards {
 		for zone := range topology.Zone(topology.Zones) {
 			t.Shards[i].Seats[zone].Address = l.seat(i, zone)
 		}
 	}
-	return provision.Publish(dir, t, homeIn(dir))
+	return provision.Publish(c.dir, t, homeIn(c.dir))
 }
 
 // empty removes all that is in a folder.

@@ -22,7 +22,9 @@ type Options struct {
 	Routers int `json:"routers"`
 	// RTT is the round trip between zones.
 	RTT time.Duration `json:"rtt_ns"`
-	// Drills is the time between planned failovers, or 0 for none.
+	// Services adds the control plane, its etcd and an image registry.
+	Services bool `json:"services"`
+	// Drills is the time between the control plane's planned failovers, or 0 for none.
 	Drills time.Duration `json:"drills_ns"`
 	// Direct puts no proxy between the processes.
 	Direct bool `json:"direct"`
@@ -30,10 +32,15 @@ type Options struct {
 	DiskFaults bool `json:"disk_faults,omitempty"`
 	// Settings are PostgreSQL's, for every node.
 	Settings map[string]string `json:"settings,omitempty"`
+	// These bound each node's change log. Zero is the node's default.
+	ChangesRetention time.Duration `json:"changes_retention_ns,omitempty"`
+	ChangesMaxBytes  int64         `json:"changes_max_bytes,omitempty"`
 }
 
 // DefaultOptions are those of a plain "dev up".
-func DefaultOptions() Options { return Options{Shards: 4, Routers: 3, Drills: 30 * time.Second} }
+func DefaultOptions() Options {
+	return Options{Shards: 4, Routers: 3, Services: true, Drills: 30 * time.Second}
+}
 
 // Validate checks the options, and names the flag that is wrong.
 func (o Options) Validate() error {
@@ -58,9 +65,13 @@ func (o Options) Over(last Options, given func(flag string) bool) Options {
 	merged := Options{
 		Shards:     either(given("shards"), o.Shards, last.Shards),
 		Routers:    either(given("routers"), o.Routers, last.Routers),
+		Services:   either(given("services"), o.Services, last.Services),
 		Drills:     either(given("drills"), o.Drills, last.Drills),
 		DiskFaults: either(given("disk-faults"), o.DiskFaults, last.DiskFaults),
 		Settings:   either(given("pg-set"), o.Settings, last.Settings),
+
+		ChangesRetention: either(given("changes-retention"), o.ChangesRetention, last.ChangesRetention),
+		ChangesMaxBytes:  either(given("changes-max-bytes"), o.ChangesMaxBytes, last.ChangesMaxBytes),
 	}
 	// These exclude each other, so the one that is given displaces the other.
 	merged.RTT = either(given("rtt") || o.Direct, o.RTT, last.RTT)

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"zoneproof/internal/config"
 	"zoneproof/internal/dev/network"
 )
 
@@ -23,7 +22,7 @@ func (s *Supervisor) startProxies() error {
 	plan := network.Plan{RoundTrip: s.layout.RTT}
 	for i, m := range s.members {
 		host := network.Host{Zone: int(m.Zone), Private: m.listen}
-		if m.Kind == config.Node {
+		if m.takesLinks() {
 			host.Public = s.layout.address(i)
 		}
 		plan.Hosts = append(plan.Hosts, host)

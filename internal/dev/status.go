@@ -3,10 +3,8 @@ package dev
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,7 +13,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/dev/proctree"
-	"zoneproof/internal/link"
+	"zoneproof/internal/node/probe"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -32,12 +30,13 @@ type Status struct {
 	Processes []Process `json:"processes"`
 }
 
-// Process is the state of a node or a router.
+// Process is the state of a node, a router or a service.
 type Process struct {
-	Name string      `json:"name"`
-	Kind config.Kind `json:"kind"`
-	Zone string      `json:"zone"`
-	// Seat is nil for a router.
+	Name    string      `json:"name"`
+	Kind    config.Kind `json:"kind"`
+	Zone    string      `json:"zone"` // empty for a service
+	Address string      `json:"address"`
+	// Seat is nil but for a node.
 	*Seat
 	// PID is 0 unless the process exists.
 	PID     int    `json:"pid"`
@@ -147,7 +146,7 @@ func (s Shard) depose() {
 func (c *Cluster) describeOne(ctx context.Context, m member, r record) Process {
 	state := r.State()
 	p := Process{
-		Name: m.Name, Kind: m.Kind, Zone: zoneNames[m.Zone], DataDir: m.home.Data(), Log: m.logPath(),
+		Name: m.Name, Kind: m.Kind, Zone: m.zoneName(), Address: m.Address, DataDir: m.home.Data(), Log: m.logPath(),
 		State: stateNames[state], Cut: r.Cut, Delay: r.Delay, Exit: r.Exit,
 	}
 	if state != proctree.Gone {
@@ -160,43 +159,15 @@ func (c *Cluster) describeOne(ctx context.Context, m member, r record) Process {
 	if state != proctree.Running {
 		return p
 	}
-	report, err := c.inspect(ctx, m)
+	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
+	defer cancel()
+	report, err := probe.Inspect(ctx, c.endpoint, m.listen.String(), m.Name)
 	if err != nil {
 		p.Role, p.Why = wire.Joining, "does not answer: "+err.Error()
 		return p
 	}
 	p.Role, p.Epoch, p.CaughtUp, p.Whole, p.Why = report.Role, report.Epoch, report.CaughtUp, report.Whole, report.Why
 	return p
-}
-
-func (c *Cluster) inspect(ctx context.Context, node member) (*wire.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
-	defer cancel()
-	raw, err := c.endpoint.Dial(ctx, node.listen.String(), node.Name, link.Queries)
-	if err != nil {
-		return nil, err
-	}
-	conn := link.New(raw)
-	defer link.CloseWith(ctx, conn)()
-	conn.Send(wire.KindHello, wire.Hello{Run: rand.Uint64(), Attempt: 1})
-	conn.Send(wire.KindCall, wire.Call{ID: 1, Inspect: &wire.Inspect{}})
-	for {
-		frame, err := conn.Receive()
-		if err != nil {
-			return nil, cmp.Or(ctx.Err(), err)
-		}
-		if frame.Kind != wire.KindAnswer {
-			continue
-		}
-		var answer wire.Answer
-		if err := frame.Decode(&answer); err != nil {
-			return nil, err
-		}
-		if answer.Report == nil {
-			return nil, errors.New(cmp.Or(answer.Error, "it has no report yet"))
-		}
-		return answer.Report, nil
-	}
 }
 
 // Print writes the status as a table.
@@ -208,7 +179,7 @@ func (s Status) Print(w io.Writer) error {
 		if p.Seat != nil {
 			role, epoch = string(p.Role), fmt.Sprint(p.Epoch)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", p.Name, p.Zone, p.State, p.PID, role, epoch, p.notes())
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", p.Name, cmp.Or(p.Zone, "-"), p.State, p.PID, role, epoch, p.notes())
 	}
 	fmt.Fprintf(table, "\n%s\n", strings.Join(s.URLs, "\n"))
 	return table.Flush()

@@ -31,18 +31,3 @@ func TestEachFaultDeposesAPrimaryAndCanBeUndone(t *testing.T) {
 		c.WaitWhole()
 	}
 }
-
-func TestDrillsVisitEveryShardAndWaitForFaults(t *testing.T) {
-	const interval = 300 * time.Millisecond
-	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 2, Drills: interval})
-	for shard := range 2 {
-		c.PrimaryAfter(shard, c.Primary(shard).Epoch)
-	}
-	c.Kill("router:1")
-	// A drill may have begun before the fault, so one more failover is allowed.
-	before := c.Primary(0).Epoch + c.Primary(1).Epoch
-	time.Sleep(10 * interval)
-	require.LessOrEqual(t, c.Primary(0).Epoch+c.Primary(1).Epoch, before+1)
-	c.Start("router:1")
-	c.PrimaryAfter(0, c.Primary(0).Epoch)
-}

@@ -7,6 +7,11 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"zoneproof/internal/config"
+	"zoneproof/internal/dev/faultydisk"
+	"zoneproof/internal/dev/network"
+	"zoneproof/internal/dev/proctree"
 )
 
 // primaryTimeout lets "primary:N" outlast an election.
@@ -35,7 +40,7 @@ func (s *Supervisor) resolve(ctx context.Context, targets []string, recall bool)
 func (s *Supervisor) find(ctx context.Context, target string, recall bool) ([]*child, error) {
 	kind, name, _ := strings.Cut(target, ":")
 	found := s.filter(func(c *child) bool {
-		return c.Name == target || (kind == "zone" && zoneNames[c.Zone] == name) || (recall && target != "" && c.alias == target)
+		return c.Name == target || (kind == "zone" && name != "" && c.zoneName() == name) || (recall && target != "" && c.alias == target)
 	})
 	if len(found) > 0 {
 		return found, nil
@@ -43,10 +48,10 @@ func (s *Supervisor) find(ctx context.Context, target string, recall bool) ([]*c
 	if shard, err := strconv.Atoi(name); err == nil && kind == "primary" {
 		return s.findPrimary(ctx, shard)
 	}
-	if slices.Contains([]string{"control", "metadata", "registry"}, target) {
-		return nil, fmt.Errorf("this release has no %s process: a cluster is only nodes and routers, and serves without one", target)
+	if slices.Contains(services, config.Kind(target)) {
+		return nil, fmt.Errorf("there is no %s process: start the cluster with --services", target)
 	}
-	return nil, fmt.Errorf("no target %q: use zone:a to zone:c, node:0a to node:%dc, primary:0 to primary:%[2]d, or router:0 to router:%d",
+	return nil, fmt.Errorf("no target %q: use zone:a to zone:c, node:0a to node:%dc, primary:0 to primary:%[2]d, router:0 to router:%d, control, metadata or registry",
 		target, s.layout.Shards-1, s.layout.Routers-1)
 }
 
@@ -89,4 +94,9 @@ func (s *Supervisor) remember(groups []group) {
 			}
 		}
 	}
+}
+
+// faulty says that a fault is in force on a child. The caller holds mu.
+func (s *Supervisor) faulty(c *child) bool {
+	return c.id.State() != proctree.Running || c.postgresPaused || c.disk.Condition() != faultydisk.Sound || s.rules.On(c.host) != network.Fault{}
 }

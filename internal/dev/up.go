@@ -54,7 +54,7 @@ func Up(ctx context.Context, dir string, options Options, log *slog.Logger, star
 	return s.Close()
 }
 
-// retireIdleSupervisor makes way for a restart after every process was killed.
+// retireIdleSupervisor makes way for a restart after every node and router was killed.
 func retireIdleSupervisor(ctx context.Context, dir string) error {
 	c, err := Open(dir)
 	if errors.Is(err, ErrNoCluster) {
@@ -68,8 +68,8 @@ func retireIdleSupervisor(ctx context.Context, dir string) error {
 		return err
 	}
 	deadline := time.Now().Add(dyingTime)
-	for _, r := range records {
-		for r.State() != proctree.Gone {
+	for _, m := range c.members[:c.layout.servingCount()] {
+		for records[m.Name].State() != proctree.Gone {
 			if time.Now().After(deadline) {
 				return nil
 			}

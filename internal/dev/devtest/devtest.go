@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/control/api"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -39,10 +40,15 @@ type Cluster struct {
 }
 
 // Start returns once the cluster is whole. Shards is 1 unless set, and Routers
-// is 3, which puts router 0 in zone a, 1 in b and 2 in c.
+// is 3, which puts router 0 in zone a, 1 in b and 2 in c. There is no control
+// plane, and so no drill, without Services.
 func Start(t testing.TB, options dev.Options) *Cluster {
 	t.Helper()
 	options.Shards, options.Routers = cmp.Or(options.Shards, 1), cmp.Or(options.Routers, 3)
+	if options.Services {
+		_, err := dev.FindEtcd()
+		require.NoError(t, err)
+	}
 	c := &Cluster{t: t}
 	c.up(t.TempDir(), Binary(t), options)
 	return c
@@ -141,6 +147,14 @@ func (c *Cluster) Replicas(shard int) (replicas []dev.Process) {
 		return nodes.Whole()
 	}))
 	return replicas
+}
+
+// Control waits until the control plane is active, with a status that meets a condition.
+func (c *Cluster) Control(condition func(*api.Status) bool) *api.Status {
+	c.t.Helper()
+	status, err := c.AwaitControl(c.t.Context(), condition)
+	require.NoError(c.t, err)
+	return status
 }
 
 // WaitWhole waits until every shard has a primary and two caught-up replicas,
