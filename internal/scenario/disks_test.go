@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/dev/proctree"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
@@ -107,10 +108,12 @@ func TestSeatMovesByANewTopologyVersion(t *testing.T) {
 	newcomer := exec.Command(devtest.Binary(t), "node",
 		"--config", home.Config(), "--data", home.Data(), "--run", t.TempDir(), "--listen", seat.Address)
 	newcomer.Stderr, newcomer.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	require.NoError(t, newcomer.Start())
+	wait, err := proctree.Start(newcomer, nil)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, newcomer.Process.Signal(syscall.SIGTERM))
-		require.NoError(t, newcomer.Wait())
+		wait()
+		require.True(t, newcomer.ProcessState.Success(), newcomer.ProcessState)
 	})
 
 	s.await("the routers use the new version", func() bool {

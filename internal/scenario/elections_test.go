@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev"
+	"zoneproof/internal/wal"
 )
 
 func TestWrongPromotionByReplayedPosition(t *testing.T) {
@@ -96,10 +97,14 @@ func TestTimelinesOfTwoWinnersAreToldApart(t *testing.T) {
 func TestTimelinesShortSegmentHidesNoRow(t *testing.T) {
 	s := newStage(t, dev.Options{})
 	s.beneath(s.p).must("SELECT pg_switch_wal()")
-	s.leaveBehind(s.b, 20_000)
+	s.leaveBehind(s.b, wal.SegmentBytes/256) // about half of a segment
 	s.Kill(s.b.Name)
 	s.CutLink(s.p.Name, s.a.Name)
 	s.flushRecord() // puts P ahead of A
+	fork, err := wal.ParseLSN(s.beneath(s.p).must("SELECT pg_current_wal_lsn()"))
+	require.NoError(t, err)
+	const fetched = wal.SegmentBytes / 8
+	require.Greater(t, int(fork%wal.SegmentBytes), 2*fetched, "the short copy must hide rows")
 	s.Kill(s.p.Name)
 	time.Sleep(several) // A gives up on the WAL that the cut holds
 	s.Heal(s.a.Name)
@@ -114,12 +119,12 @@ func TestTimelinesShortSegmentHidesNoRow(t *testing.T) {
 		return err == nil
 	})
 	s.Cut(s.p.Name)
-	// The fetch is too quick to interrupt, so leave what half of one would.
+	// The fetch is too quick to interrupt, so leave what a part of one would.
 	require.NoFileExists(t, walPath(s.a, segment))
 	output, err := exec.Command("cp", "-p", walPath(s.p, segment), walPath(s.a, "short")).CombinedOutput() // keeps the owner
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, errors.Join(
-		os.Truncate(walPath(s.a, "short"), 1<<20), os.Truncate(walPath(s.a, "short"), 16<<20),
+		os.Truncate(walPath(s.a, "short"), fetched), os.Truncate(walPath(s.a, "short"), wal.SegmentBytes),
 		os.Rename(walPath(s.a, "short"), walPath(s.a, segment))))
 	s.Kill(s.p.Name)
 
@@ -206,7 +211,7 @@ func TestRewindWithoutTheSharedCheckpoint(t *testing.T) {
 }
 
 func TestWALRetentionIsBoundedAndAFormerPrimaryStillRejoins(t *testing.T) {
-	s := newStage(t, dev.Options{Settings: map[string]string{"wal_keep_size": "32MB", "max_wal_size": "64MB"}})
+	s := newStage(t, dev.Options{Settings: map[string]string{"wal_keep_size": "8MB"}})
 	needed := s.beneath(s.p).must("SELECT pg_walfile_name(pg_current_wal_lsn())")
 	s.Kill(s.p.Name)
 	successor := s.PrimaryAfter(0, s.p.Epoch)
