@@ -104,5 +104,6 @@ func (i *Instance) furnish(ctx context.Context, setup func(context.Context, *pgc
 		}
 	}
 	// The first primary's slot is thus older than any client's write.
-	return errors.Join(execute(ctx, i.Dial, Database, CreateSlot), server.Stop(ctx))
+	err = execute(ctx, i.Dial, Database, "SELECT pg_create_logical_replication_slot('"+Slot+"', 'pgoutput')")
+	return errors.Join(err, server.Stop(ctx))
 }

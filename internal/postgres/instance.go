@@ -22,9 +22,8 @@ const (
 	Superuser = "zoneproof_node"
 	// Database is the only database.
 	Database = "zoneproof"
-	// Slot is the one logical slot, and CreateSlot makes it. A rewind or a copy loses it.
-	Slot       = "zoneproof_changes"
-	CreateSlot = "SELECT pg_catalog.pg_create_logical_replication_slot('" + Slot + "', 'pgoutput')"
+	// Slot is the change stream's logical slot. A rewind or a copy loses it.
+	Slot = "zoneproof_changes"
 )
 
 // What lies under Config.Dir. Only dataDir outlasts an Open, and it only ever

@@ -128,6 +128,8 @@ type term struct {
 	// slotUse is held by whoever may move or replace the slot.
 	slotUse sync.Mutex
 	decoder atomic.Pointer[decode.Decoder]
+	// advanced is when the slot last was, and is guarded by slotUse.
+	advanced time.Time
 	// fed says that the log has a source at work.
 	fed atomic.Bool
 	// syncing keeps the news of two syncs in order.
@@ -149,6 +151,7 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
 	}
 	run("keep the change log", t.keepLog)
 	run("keep the slot", t.keepSlot)
+	run("keep the catalogs' horizon", t.keepHorizon)
 	run("extend the change log", t.extend)
 	for peer := range c.Seat.Peers() {
 		jobs.Go(func() { t.watch(ctx, peer) })
@@ -206,6 +209,13 @@ func (t *term) awaitDurable(ctx context.Context, lsn wal.LSN) error {
 		}
 	}
 	return nil
+}
+
+func (t *term) awaitReplay(ctx context.Context, lsn wal.LSN) error {
+	if t.duty.Replica == nil {
+		return nil
+	}
+	return t.duty.Replica.Await(ctx, lsn)
 }
 
 // await reports whether the event came before ctx ended.

@@ -50,7 +50,7 @@ func (t *term) feed(ctx context.Context, chosen plan) error {
 	defer t.fed.Store(false)
 	switch chosen.source {
 	case ownSlot:
-		return t.decode(ctx)
+		return t.decodeOrGiveUp(ctx)
 	case peerLog, refill:
 		return t.copyLog(ctx, chosen.peer, chosen.source == refill)
 	case stranded:
@@ -63,14 +63,25 @@ func (t *term) feed(ctx context.Context, chosen plan) error {
 	return nil
 }
 
-func (t *term) decode(ctx context.Context) error {
+// decodeOrGiveUp leaves on the board what has become of the slot.
+func (t *term) decodeOrGiveUp(ctx context.Context) error {
 	t.slotUse.Lock()
 	defer t.slotUse.Unlock()
+	err := t.decode(ctx)
+	if errors.Is(err, decode.ErrUndecodable) {
+		t.Log.Error("giving up the slot; once every seat has, consumers must take a new snapshot", "err", err)
+		err = errors.Join(err, t.dropSlot(ctx))
+	}
+	if ctx.Err() == nil {
+		err = errors.Join(err, t.reinspect(ctx))
+	}
+	return err
+}
+
+func (t *term) decode(ctx context.Context) error {
 	tip, _ := t.log.Tip()
-	if replica := t.duty.Replica; replica != nil {
-		if err := replica.Await(ctx, tip.Through.Resume()); err != nil {
-			return err
-		}
+	if err := t.awaitReplay(ctx, tip.Through.Resume()); err != nil {
+		return err
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
 		Connect: t.Connect, Shard: t.Shard, From: tip,
@@ -80,15 +91,9 @@ func (t *term) decode(ctx context.Context) error {
 		return err
 	}
 	t.decoder.Store(decoder)
+	defer t.decoder.Store(nil)
 	t.fed.Store(true)
-	err = decoder.Run(ctx)
-	t.decoder.Store(nil)
-	if errors.Is(err, decode.ErrUndecodable) {
-		t.Log.Error("giving up the slot; once every seat has, consumers must take a new snapshot", "err", err)
-		err = errors.Join(err, t.dropSlot(ctx))
-		t.publishSlot(slot{})
-	}
-	return err
+	return decoder.Run(ctx)
 }
 
 func (t *term) pace() time.Duration {
@@ -127,8 +132,7 @@ func (t *term) begin(ctx context.Context, patience time.Duration) error {
 	if err := t.reset(changes.Tip{Through: changes.Reached(slot.confirmed), Definitions: definitions}); err != nil {
 		return err
 	}
-	t.publishSlot(slot)
-	return nil
+	return t.reinspect(ctx)
 }
 
 func (t *term) reset(tip changes.Tip) error { return errors.Join(t.log.Reset(tip), t.sync()) }

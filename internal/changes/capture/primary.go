@@ -15,6 +15,7 @@ const (
 	// and most at four times that.
 	brakeFraction = 16
 	hardestBrake  = 400 * time.Millisecond
+	landmarkBytes = 1 << 20
 )
 
 // landmark logs the open transactions. A slot can only start, or restart, at such
@@ -56,7 +57,7 @@ func (t *term) brake(ctx context.Context) error {
 			return nil
 		}
 		durable, pause := t.durable(), time.Duration(0)
-		if durable > marked+wal.SegmentBytes/4 {
+		if durable > marked+landmarkBytes {
 			marked = durable
 			if err := t.landmark(ctx); err != nil {
 				return err

@@ -17,23 +17,25 @@ import (
 )
 
 const (
-	// A seat's slot may lag this far before the primary stops protecting it.
-	slotPatience = 256 << 20
 	// An advance reads the WAL again from the start of the oldest open transaction.
 	// The pause after it is this many times what it took.
 	advanceRest = 20
-	idleSession = 30 * time.Second
+	// What a slot lags, the seat must read again when it takes over.
+	advanceBytes = 4 << 20
+	advanceEvery = 30 * time.Second
+	idleSession  = 30 * time.Second
 )
 
-const inspectSQL = `SELECT confirmed_flush_lsn, restart_lsn,
+const inspectSQL = `SELECT confirmed_flush_lsn, catalog_xmin, pg_snapshot_xmax(pg_current_snapshot()),
 	NOT EXISTS (SELECT FROM zoneproof.definitions WHERE number = 1 AND lsn < confirmed_flush_lsn)
 	FROM pg_replication_slots
 	WHERE slot_name = '` + postgres.Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL`
 
 // slot is zero if there is none that can be used.
 type slot struct {
-	confirmed, restart wal.LSN
-	precedesTables     bool
+	confirmed      wal.LSN
+	xmin           xid
+	precedesTables bool
 }
 
 func (t *term) inspect(ctx context.Context) (s slot, _ error) {
@@ -41,18 +43,27 @@ func (t *term) inspect(ctx context.Context) (s slot, _ error) {
 	if err != nil || row == nil {
 		return s, err
 	}
-	var restartErr error
+	var xmin uint32
+	var next xid
+	if _, err := fmt.Sscan(row[1]+" "+row[2], &xmin, &next); err != nil {
+		return s, err
+	}
+	s.xmin, s.precedesTables = next+xid(int32(xmin-uint32(next))), row[3] == "t"
 	s.confirmed, err = wal.ParseLSN(row[0])
-	s.restart, restartErr = wal.ParseLSN(row[1])
-	s.precedesTables = row[2] == "t"
-	return s, errors.Join(err, restartErr)
+	return s, err
 }
 
-func (t *term) publishSlot(s slot) {
+// reinspect puts the slot on the board.
+func (t *term) reinspect(ctx context.Context) error {
+	s, err := t.inspect(ctx)
+	if err != nil {
+		return err
+	}
 	t.board.update(func(v *view) {
 		v.own.Epoch, v.own.Leads = t.duty.Status.Epoch, t.duty.Primary != nil
-		v.own.Confirmed, v.own.Restart = s.confirmed, s.restart
+		v.own.Confirmed, v.own.Xmin = s.confirmed, s.xmin
 	})
+	return nil
 }
 
 // keepSlot keeps a valid slot just behind the log. It is asleep while no seat has news.
@@ -87,30 +98,36 @@ func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
 		}
 		defer t.slotUse.Unlock()
 	}
-	s, err := t.inspect(ctx)
-	if err != nil {
+	if err := t.reinspect(ctx); err != nil {
 		return 0, err
 	}
-	t.publishSlot(s)
 	v, _ := t.board.read()
-	target := v.releasable(slotPatience)
+	confirmed, target := v.own.Confirmed, v.releasable()
 	switch {
-	case s.confirmed == 0 && decoder == nil:
+	case confirmed == 0 && decoder == nil:
 		return 0, cmp.Or(t.replaceSlot(ctx), errReplanned)
-	case s.confirmed == 0 || target <= s.confirmed:
+	case confirmed == 0 || target <= confirmed:
 		return syncEvery / 4, nil
 	case decoder != nil:
 		return syncEvery / 2, decoder.Confirm(target)
-	case v.choose(v.own.Flushed).source == ownSlot:
-		return syncEvery / 4, nil // an advance would keep the decoder waiting
+	case !v.worthAdvancing(time.Since(t.advanced)):
+		return syncEvery / 2, nil
+	}
+	if err := t.awaitReplay(ctx, target); err != nil {
+		return 0, err
 	}
 	started := time.Now()
-	if _, err = t.session.row(ctx, fmt.Sprintf("SELECT pg_replication_slot_advance('%s', '%s')", postgres.Slot, target)); err == nil {
-		if s, err = t.inspect(ctx); err == nil {
-			t.publishSlot(s)
-		}
-	}
-	return max(syncEvery/2, advanceRest*time.Since(started)), err
+	err := decode.AdvanceSlot(ctx, t.Connect, target)
+	t.advanced = time.Now()
+	return max(syncEvery/2, advanceRest*time.Since(started)), errors.Join(err, t.reinspect(ctx))
+}
+
+// worthAdvancing is for a slot that is not being read, where an advance takes a
+// new walsender. It is in vain while an open transaction holds the primary's back.
+func (v view) worthAdvancing(since time.Duration) bool {
+	chosen := v.choose(v.own.Flushed)
+	return chosen.source == peerLog && v.peers[chosen.peer].Xmin > v.own.Xmin &&
+		(v.releasable() > v.own.Confirmed+advanceBytes || since > advanceEvery)
 }
 
 // dropSlot and replaceSlot need slotUse.
@@ -120,15 +137,12 @@ func (t *term) dropSlot(ctx context.Context) error {
 	return err
 }
 
-// replaceSlot waits for the open write transactions, in a session of its own.
+// replaceSlot waits for the open write transactions.
 func (t *term) replaceSlot(ctx context.Context) error {
 	if err := t.dropSlot(ctx); err != nil {
 		return err
 	}
-	own := &session{connect: t.Connect}
-	defer own.close()
-	_, err := own.row(ctx, postgres.CreateSlot)
-	return err
+	return decode.CreateSlot(ctx, t.Connect)
 }
 
 // remakeSlot also tells the number of the last definition before the new slot.
@@ -163,8 +177,7 @@ func (s *session) row(ctx context.Context, sql string) (row []string, err error)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil || s.conn.IsClosed() {
-		// A backend that waits for a lock would otherwise outlive its term.
-		if s.conn, err = s.connect(ctx, postgres.Superuser, map[string]string{"client_connection_check_interval": "100"}); err != nil {
+		if s.conn, err = s.connect(ctx, postgres.Superuser, nil); err != nil {
 			return nil, err
 		}
 	}

@@ -14,8 +14,9 @@ type state struct {
 	Leads bool
 	// The log has every line after Floor up to Flushed, which is zero with no log.
 	Floor, Flushed changes.Position
-	// Confirmed and Restart are the slot's, or zero while it is being made.
-	Confirmed, Restart wal.LSN
+	// Confirmed and Xmin are the slot's, or zero while it is being made.
+	Confirmed wal.LSN
+	Xmin      xid
 	// Consumers counts those that it serves, for whose sake its source hurries.
 	Consumers int
 }
@@ -36,19 +37,8 @@ type view struct {
 
 // releasable is how far the seat's slot may advance: as far as two seats hold the
 // flushed log (rule 15).
-//
-// A primary also stays behind its replicas' slots. Its own then keeps the old rows
-// of the catalogs that theirs need, which spares them hot_standby_feedback. A slot
-// that has fallen further behind than patience is given up, and will be made anew.
-func (v view) releasable(patience wal.LSN) wal.LSN {
-	held := min(v.own.Flushed.Resume(), max(v.peers[0].Flushed.Resume(), v.peers[1].Flushed.Resume()))
-	lsn := held
-	for _, peer := range v.peers {
-		if v.own.Leads && peer.Restart != 0 && peer.Restart+patience > held {
-			lsn = min(lsn, peer.Restart)
-		}
-	}
-	return lsn
+func (v view) releasable() wal.LSN {
+	return min(v.own.Flushed.Resume(), max(v.peers[0].Flushed.Resume(), v.peers[1].Flushed.Resume()))
 }
 
 // board holds the view, and tells of its changes.

@@ -5,7 +5,6 @@ package decode
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -91,8 +90,7 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 	if d.definitions, err = loadDefinitions(ctx, conn, d.defined); err != nil {
 		return nil, err
 	}
-	command, _ := (&pgproto3.Query{String: fmt.Sprintf(
-		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names 'zoneproof')", postgres.Slot, start)}).Encode(nil)
+	command, _ := startAt(start).Encode(nil)
 	if _, err := conn.Conn().Write(command); err != nil {
 		return nil, err
 	}
@@ -102,11 +100,7 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 
 // Confirm lets the slot advance. Any goroutine may call it.
 func (d *Decoder) Confirm(lsn wal.LSN) error {
-	status := []byte{'r'}
-	for _, value := range []wal.LSN{lsn, lsn, lsn, 0} { // written, flushed, applied, a clock
-		status = binary.BigEndian.AppendUint64(status, uint64(value))
-	}
-	message, _ := (&pgproto3.CopyData{Data: append(status, 0)}).Encode(nil)
+	message, _ := confirmation(lsn).Encode(nil)
 	return d.feed.send(message)
 }
 
@@ -130,15 +124,15 @@ func (d *Decoder) Run(ctx context.Context) error {
 
 func (d *Decoder) take(ctx context.Context, kind byte, body []byte, pace time.Duration) error {
 	const payloadAt = 25
-	switch {
+	switch passed, keepalive := asKeepalive(body); {
 	case kind == 'E':
 		return walsenderError(body)
-	case kind != 'd' || len(body) < 9:
+	case kind != 'd':
 		return nil
-	case body[0] == 'k' && !d.inTransaction():
-		d.passed = wal.LSN(binary.BigEndian.Uint64(body[1:]))
+	case keepalive && !d.inTransaction():
+		d.passed = passed
 		return d.flushIfOlder(pace)
-	case body[0] != 'w' || len(body) <= payloadAt:
+	case len(body) <= payloadAt || body[0] != 'w':
 		return nil
 	}
 	if err := d.translate(body[payloadAt:]); err != nil {

@@ -131,7 +131,7 @@ func (l *Log) recover() (err error) {
 		if err := errors.Join(l.file.Close(), os.Remove(l.path(*last))); err != nil {
 			return err
 		}
-		l.file, l.segments = nil, l.segments[:len(l.segments)-1]
+		l.file, l.segments, l.numbered = nil, l.segments[:len(l.segments)-1], l.numbered-1
 	}
 	return nil
 }

@@ -24,8 +24,6 @@ func (s *Seat) Restrain(pause time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.primary != nil {
-		s.primary.restrain(pause)
+		s.primary.restraint = pause
 	}
 }
-
-func (*primary) restrain(time.Duration) {} // not yet applied to the gate

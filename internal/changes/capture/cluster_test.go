@@ -1,0 +1,259 @@
+package capture_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/changes"
+	"zoneproof/internal/dev"
+	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wire"
+)
+
+const patience, poll = time.Minute, 20 * time.Millisecond
+
+var nodes = []string{"node:0a", "node:0b", "node:0c"}
+
+// shard is a cluster of one shard, whose table t gets the keys 1, 2, 3 and so on.
+type shard struct {
+	*devtest.Cluster
+	t       *testing.T
+	client  *pgx.Conn
+	written int
+}
+
+func startShard(t *testing.T, settings map[string]string) *shard {
+	t.Parallel()
+	s := &shard{t: t, Cluster: devtest.Start(t, dev.Options{Routers: 1, Settings: settings})}
+	s.client = s.Connect(0)
+	s.exec("CREATE TABLE t (k int PRIMARY KEY, pad text)")
+	return s
+}
+
+func (s *shard) exec(sql string) {
+	s.t.Helper()
+	_, err := s.client.Exec(s.t.Context(), sql)
+	require.NoError(s.t, err)
+}
+
+func (s *shard) write(rows int) {
+	s.t.Helper()
+	s.exec(fmt.Sprintf("INSERT INTO t SELECT g, repeat('x', 500) FROM generate_series(%d, %d) g", s.written+1, s.written+rows))
+	s.written += rows
+}
+
+// beneath runs SQL as the superuser on a node's PostgreSQL, and returns its last value.
+func (s *shard) beneath(node, sql string) (value string, _ error) {
+	folder, err := os.Open(filepath.Join(s.Process(node).DataDir, "postgres", "run"))
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = folder.Close() }()
+	conn, err := pgx.Connect(s.t.Context(), fmt.Sprintf("host=/proc/self/fd/%d port=5432 user=%s dbname=%s", folder.Fd(), postgres.Superuser, postgres.Database))
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = conn.Close(context.Background()) }()
+	results, err := conn.PgConn().Exec(s.t.Context(), sql).ReadAll()
+	for _, result := range results {
+		for _, row := range result.Rows {
+			value = string(row[0])
+		}
+	}
+	return value, err
+}
+
+func (s *shard) await(node, sql, want string) {
+	s.t.Helper()
+	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
+		value, err := s.beneath(node, sql)
+		require.NoError(t, err)
+		require.Equal(t, want, value)
+	}, patience, poll, "%s on %s", sql, node)
+}
+
+// pin opens a write transaction that survives failovers, so that no slot can be made.
+func (s *shard) pin() (release func()) {
+	_, err := s.beneath(s.Primary(0).Name, "BEGIN; SELECT pg_current_xact_id(); PREPARE TRANSACTION 'pin'")
+	require.NoError(s.t, err)
+	return func() {
+		_, err := s.beneath(s.Primary(0).Name, "ROLLBACK PREPARED 'pin'")
+		require.NoError(s.t, err)
+	}
+}
+
+func (s *shard) loseSlot(node string) {
+	s.t.Helper()
+	s.await(node, "SELECT pg_terminate_backend(active_pid)"+ofSlot+"; SELECT pg_sleep(0.005); SELECT pg_drop_replication_slot(slot_name)"+ofSlot, "")
+}
+
+// keys reads a seat's log from its disk, and gives the keys inserted as ranges.
+func (s *shard) keys(dataDir string) string {
+	paths, _ := filepath.Glob(filepath.Join(dataDir, "changes", "*"))
+	var bounds []int
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err.Error()
+		}
+		_ = changes.ReadBlocks(bufio.NewReader(file), func(block changes.Block) error { // it ends with the file
+			for line := range block.Batch().Lines() {
+				var k int
+				_, rest, _ := strings.Cut(string(line[:min(len(line), 120)]), `"op":"insert","key":{"k":`)
+				if k, _ = strconv.Atoi(strings.Split(rest, "}")[0]); k == 0 {
+					continue
+				}
+				if len(bounds) == 0 || bounds[len(bounds)-1] != k-1 {
+					bounds = append(bounds, k, k)
+				}
+				bounds[len(bounds)-1] = k
+			}
+			return nil
+		})
+		_ = file.Close()
+	}
+	return fmt.Sprint(bounds)
+}
+
+// awaitLogs waits until each log has every key from the first on, once and in order.
+func (s *shard) awaitLogs(first int, nodes ...string) {
+	s.t.Helper()
+	for _, node := range nodes {
+		dir := s.Process(node).DataDir
+		require.EventuallyWithT(s.t, func(t *assert.CollectT) {
+			require.Equal(t, fmt.Sprint([]int{first, s.written}), s.keys(dir))
+		}, patience, poll, node)
+	}
+}
+
+const (
+	ofSlot   = " FROM pg_replication_slots WHERE slot_name = '" + postgres.Slot + "'"
+	decoding = "SELECT count(*)" + ofSlot + " AND active_pid IN (SELECT pid FROM pg_stat_replication)"
+)
+
+func TestAReplicaDecodesForAPrimaryWithNoSlot(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(10)
+	old, replicas := s.Primary(0), s.Replicas(0)
+	release := s.pin()
+	s.loseSlot(replicas[0].Name)
+	s.write(10)
+	require.Eventually(t, func() bool {
+		p := s.Process(replicas[0].Name)
+		return p.Role == wire.Joining && strings.Contains(p.Why, "slot waits")
+	}, patience, poll)
+
+	// Only the seat with no slot holds the last write, so it must win.
+	s.Kill(replicas[1].Name)
+	s.write(10)
+	s.Kill(old.Name)
+	s.Start(replicas[1].Name)
+	require.Equal(t, replicas[0].Name, s.PrimaryAfter(0, old.Epoch).Name)
+	s.write(10)
+	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
+	s.await(replicas[1].Name, decoding, "1")
+
+	release()
+	s.await(replicas[0].Name, decoding, "1")
+	s.await(replicas[1].Name, decoding, "0")
+	s.Start(old.Name)
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+}
+
+func TestLosingEverySlotDropsTheLogsRatherThanLeaveAGap(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+	release := s.pin()
+	for _, p := range append(s.Replicas(0), s.Primary(0)) {
+		s.loseSlot(p.Name)
+	}
+	s.write(10)
+	release()
+	require.Eventually(t, func() bool { return s.keys(s.Primary(0).DataDir) == "[]" }, patience, poll)
+	s.WaitWhole()
+	s.write(10)
+	s.awaitLogs(21, nodes...)
+}
+
+func TestThePrimaryKeepsTheCatalogRowsThatReplicasNeed(t *testing.T) {
+	s := startShard(t, nil)
+	primary, replicas := s.Primary(0), s.Replicas(0)
+	start, err := s.beneath(primary.Name, "SELECT pg_current_xact_id()")
+	require.NoError(t, err)
+	s.Kill(replicas[0].Name)
+	for i := range 10 {
+		s.exec(fmt.Sprintf("ALTER TABLE t ADD c%d int", i))
+	}
+	passed := fmt.Sprintf("SELECT bool_and(catalog_xmin::text::bigint > %s)", start)
+	awaitPassed := func(slots string) {
+		require.Eventually(t, func() bool {
+			s.write(500)
+			value, _ := s.beneath(primary.Name, passed+slots)
+			return value == "t"
+		}, patience, 10*poll)
+	}
+	awaitPassed(ofSlot)
+	_, err = s.beneath(primary.Name, "VACUUM pg_class, pg_attribute")
+	require.NoError(t, err)
+
+	release := s.pin() // so that a slot that was lost would stay lost
+	s.Start(replicas[0].Name)
+	s.WaitWhole()
+	release()
+	awaitPassed(" FROM pg_replication_slots")
+	s.awaitLogs(1, nodes...)
+}
+
+func TestNoWriterOutrunsTheSlot(t *testing.T) {
+	s := startShard(t, map[string]string{"max_slot_wal_keep_size": "96MB", "max_wal_size": "32MB"})
+	idler := s.Connect(0)
+	_, err := idler.Exec(t.Context(), "BEGIN; INSERT INTO t VALUES (-1)")
+	require.NoError(t, err)
+	for range 300 {
+		s.write(1000)
+	}
+	_, err = idler.Exec(t.Context(), "COMMIT")
+	require.ErrorContains(t, err, "40001", "it pinned too much WAL")
+	s.awaitLogs(1, nodes...)
+}
+
+// Replay cancels whatever holds a snapshot on a standby while hot rows are pruned.
+func TestSlotsAreMadeAndMovedUnderAHotRow(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(1)
+	writer := s.Connect(0)
+	ctx, stop := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer stop()
+	writing.Go(func() {
+		for ctx.Err() == nil {
+			_, _ = writer.Exec(ctx, "UPDATE t SET pad = repeat(md5(pad), 50) WHERE k = 1") // the slots show whether it works
+		}
+	})
+	replica := s.Replicas(0)[0].Name
+	s.Kill(replica)
+	s.Wipe(replica)
+	s.Start(replica)
+	s.WaitWhole()
+	now, err := s.beneath(s.Primary(0).Name, "SELECT pg_current_wal_lsn()")
+	require.NoError(t, err)
+	for _, node := range nodes {
+		s.await(node, "SELECT restart_lsn > '"+now+"'"+ofSlot, "t")
+	}
+}
