@@ -57,7 +57,7 @@ func TestChildrenThatEndedAreCounted(t *testing.T) {
 	_, err = output.Read(make([]byte, 1))
 	require.NoError(t, err)
 
-	measured := &trial{system: fixedServers{list: []server{{parent.Process.Pid, primaryNode, primaryPostgres}}}}
+	measured := &trial{system: fixedServers{list: []server{{pid: parent.Process.Pid, own: primaryNode, below: primaryPostgres}}}}
 	used, err := measured.usage(t.Context())
 	require.NoError(t, err)
 	assert.InDelta(t, 1, used.servers[primaryPostgres].Seconds(), 0.3)

@@ -50,11 +50,11 @@ func (c *cluster) servers(ctx context.Context) (servers []server, err error) {
 		switch {
 		case p.PID == 0:
 		case p.Seat == nil:
-			servers = append(servers, server{p.PID, front, front})
+			servers = append(servers, server{pid: p.PID, own: front, below: front, first: p.Zone == "a"})
 		case p.Role == wire.Primary:
-			servers = append(servers, server{p.PID, primaryNode, primaryPostgres})
+			servers = append(servers, server{pid: p.PID, own: primaryNode, below: primaryPostgres})
 		default:
-			servers = append(servers, server{p.PID, replicaNode, replicaPostgres})
+			servers = append(servers, server{pid: p.PID, own: replicaNode, below: replicaPostgres})
 		}
 	}
 	return servers, err

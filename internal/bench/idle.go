@@ -15,13 +15,13 @@ import (
 const (
 	idleConnections = 30_000
 	// spareFiles are left to the rest of this process, and of the router.
-	spareFiles      = 2000
+	spareFiles      = 2500
 	parallelConnect = 32
 	// One source address has too few ports.
 	sourceAddresses = 8
 )
 
-// idle opens connections to one router, runs a query on each, and weighs the routers. If the limit
+// idle opens connections to one router, runs a query on each, and weighs it. If the limit
 // on open files allows too few, it scales their cost up.
 func (t *trial) idle(ctx context.Context) error {
 	var limit unix.Rlimit

@@ -168,7 +168,7 @@ func (s *stock) launch(ctx context.Context, role part, port uint16, pidFile, nam
 			err = execute(ctx, s.url(s.near(port)), "SELECT 1")
 		}
 		if err == nil {
-			s.programs = append(s.programs, program{server{pid, role, role}, process})
+			s.programs = append(s.programs, program{server{pid: pid, own: role, below: role, first: s == s.shards[0][0]}, process})
 			return nil
 		}
 		if ended := endedAlone(process); ended != nil {

@@ -35,6 +35,8 @@ var partNames = map[Side][parts]string{
 type server struct {
 	pid        int
 	own, below part
+	// first says that it is in zone a, whose clients use the first URL.
+	first bool
 }
 
 // processes lists the servers and all their descendants, parents first.
@@ -110,11 +112,11 @@ func (t *trial) usage(ctx context.Context) (usage, error) {
 	return u, err
 }
 
-// frontMemory is the resident bytes of the routers, or of PgBouncer.
+// frontMemory is the resident bytes of what answers at the first URL.
 func (t *trial) frontMemory(ctx context.Context) (total int64, err error) {
 	servers, err := t.system.servers(ctx)
 	for _, s := range servers {
-		if s.own == front {
+		if s.own == front && s.first {
 			total += readStat(s.pid)[residentField] * int64(os.Getpagesize())
 		}
 	}
