@@ -47,6 +47,7 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 	})
 	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), changesCommand(), devCommand(), onsaleCommand())
 	root.AddCommand(controlCommand(), drainCommand(), drillsCommand(), machineCommand())
+	root.AddCommand(hostCommand(), imageCommand(), upgradeCommand())
 	return root
 }
 

@@ -36,6 +36,9 @@ func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) e
 	flags.StringVar(&paths.Config, "config", "", "`folder` of credentials and topology, written by init (required)")
 	flags.StringVar(&paths.Data, "data", "", "`folder` for all that the process keeps on disk (required)")
 	flags.StringVar(&paths.Listen, "listen", "", "`address` to listen on and dial from (default: the topology's port, on every interface)")
+	if kind == config.Router {
+		flags.BoolVar(&paths.Shared, "shared", false, "let another router with this flag use the same address and data folder, to take over")
+	}
 	requireFlags(cmd, "config", "data")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(*cobra.Command, []string) error {

@@ -15,6 +15,7 @@ import (
 
 	"zoneproof/internal/creds"
 	"zoneproof/internal/link"
+	"zoneproof/internal/socket"
 	"zoneproof/internal/topology"
 )
 
@@ -28,6 +29,8 @@ type Paths struct {
 	// topology gives the process, on every interface. A process dials from the
 	// address that it listens on.
 	Listen string
+	// Shared lets a successor open the same folder and address while this process runs.
+	Shared bool
 }
 
 // Process is an opened configuration.
@@ -66,7 +69,7 @@ func Open(kind Kind, paths Paths, log *slog.Logger) (_ *Process, err error) {
 		return nil, err
 	}
 	p.Log = log.With("process", p.Identity.Name())
-	if p.lock, err = lockDir(paths.Data); err != nil {
+	if p.lock, err = lockDir(paths.Data, paths.Shared); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -89,7 +92,7 @@ func Open(kind Kind, paths Paths, log *slog.Logger) (_ *Process, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	if p.Listener, err = net.ListenTCP("tcp", local); err != nil {
+	if p.Listener, err = socket.Listen(local.String(), paths.Shared); err != nil {
 		return nil, err
 	}
 	p.Endpoint = link.NewEndpoint(p.Identity, local.IP)
@@ -109,7 +112,7 @@ func (p *Process) locate(kind Kind) (string, error) {
 	return "", fmt.Errorf("the credentials in %s are for %s, which is not a %s of the topology", p.Config, name, kind)
 }
 
-func lockDir(path string) (*os.File, error) {
+func lockDir(path string, shared bool) (*os.File, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -117,7 +120,11 @@ func lockDir(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	how := unix.LOCK_EX
+	if shared {
+		how = unix.LOCK_SH
+	}
+	if err := unix.Flock(int(dir.Fd()), how|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", path, err), dir.Close())
 	}
 	return dir, nil

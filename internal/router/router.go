@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/router/fleet"
@@ -16,6 +17,7 @@ import (
 var errStopping = errors.New("this router is stopping")
 
 // Run serves clients until ctx ends, and returns once it has answered what it holds.
+// If the listener is closed first, it returns when the last client has left.
 func Run(ctx context.Context, p *config.Process) error {
 	nodes := fleet.New(fleet.Config{
 		Topology: p.Topology, LearnTopology: p.LearnTopology, Zone: p.Zone, DataDir: p.Data, Dial: p.Endpoint.Dial, Log: p.Log,
@@ -32,6 +34,16 @@ func Run(ctx context.Context, p *config.Process) error {
 	clientsCtx, stop := context.WithCancelCause(linksCtx)
 	defer context.AfterFunc(ctx, func() { stop(errStopping) })()
 	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Log: p.Log}
+	awaitContact(ctx, nodes)
 	frontend.Serve(clientsCtx, p.Listener, clients, session.NewServer(nodes).Serve)
 	return nil
+}
+
+// awaitContact lets the first clients wait in the listener's queue while the links
+// come up, rather than be told that the router is cut off.
+func awaitContact(ctx context.Context, nodes *fleet.Fleet) {
+	const patience, interval = 500 * time.Millisecond, 5 * time.Millisecond
+	for start := time.Now(); nodes.Contact().Err() != nil && ctx.Err() == nil && time.Since(start) < patience; {
+		time.Sleep(interval)
+	}
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/host/image"
+)
+
+func imageCommand() *cobra.Command {
+	var (
+		registry             image.Registry
+		binary, architecture string
+	)
+	push := &cobra.Command{
+		Use:   "push REGISTRY/REPOSITORY:TAG",
+		Short: "Pack a zoneproof binary into an OCI image, and upload it",
+		Long: `Pack a zoneproof binary into an OCI image, upload it, and print its name by digest.
+
+It needs no container engine. It logs in with what Docker's config.json holds for the registry.`,
+		Example: "  zoneproof image push registry.example.com/zoneproof:v2",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			pinned, err := registry.Push(cmd.Context(), args[0], binary, architecture)
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), pinned)
+			}
+			return err
+		},
+	}
+	push.Flags().StringVar(&binary, "binary", "/proc/self/exe", "`file` to pack")
+	push.Flags().StringVar(&architecture, "arch", runtime.GOARCH, "`architecture` that the binary is for")
+	insecureRegistryFlag(push, &registry.Insecure)
+	cmd := &cobra.Command{Use: "image", Short: "Make the images that hosts run"}
+	cmd.AddCommand(push)
+	return cmd
+}
+
+func insecureRegistryFlag(cmd *cobra.Command, insecure *bool) {
+	cmd.Flags().BoolVar(insecure, "insecure-registry", false, "allow plain HTTP to a registry that is not at a loopback or private IP address")
+}
