@@ -123,6 +123,17 @@ func TestSeatMovesByANewTopologyVersion(t *testing.T) {
 	s.await("the old node has retired", func() bool {
 		return s.Process(s.b.Name).Why == "this seat has moved to another machine; stop this node"
 	})
+	linked := 0
+	for range 50 {
+		status, err := s.operator().Status(t.Context())
+		require.NoError(t, err)
+		if status.Shards[0].Seats[routerIn(s.b.Zone)].Why == "" {
+			linked++
+		}
+		time.Sleep(2 * tick)
+	}
+	require.GreaterOrEqual(t, linked, 40, "the old node keeps displacing the newcomer's links")
+
 	s.Kill(s.p.Name) // nothing commits now without the newcomer
 	l.progress()
 	l.finish()
