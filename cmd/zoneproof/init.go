@@ -14,9 +14,11 @@ const nextSteps = `Wrote cluster %[1]s: %[2]d shards, %[3]d routers.
 1. Install zoneproof and PostgreSQL 18 on each machine.
 2. Move each folder in %[4]s to the machine that it is named for.
    Keep no copy: a node's data folder holds the consent to start a shard empty.
-3. On each machine, keep one process running for each folder within:
-     zoneproof node   --config node-0%[7]s/config --data node-0%[7]s/data
-     zoneproof router --config router-0/config --data router-0/data
+3. On each machine, keep its host running, which starts its nodes and routers:
+     zoneproof host --config host/config --data host/data
+   Where there are such folders, also keep etcd and the control plane running:
+     cd metadata-0 && env $(cat etcd.env) etcd
+     zoneproof control --config control-0/config --data control-0/data
 4. Check the cluster with one of the URLs in %[5]s:
      zoneproof status --url URL
 
@@ -52,7 +54,7 @@ The result holds one folder for each machine. Nothing is contacted, and nothing 
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), nextSteps, t.Cluster, len(t.Shards), len(t.Routers), filepath.Join(dir, provision.MachinesDir),
-				filepath.Join(dir, provision.OwnerFile), filepath.Join(dir, provision.AuthorityDir), t.Zones[0])
+				filepath.Join(dir, provision.OwnerFile), filepath.Join(dir, provision.AuthorityDir))
 			return nil
 		},
 	}

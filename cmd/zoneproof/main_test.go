@@ -33,7 +33,7 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	visit(rootCommand())
 }
 
-// The test follows init's instructions, with addresses on loopback for machines.
+// The test runs nodes and routers with no host, and addresses on loopback for machines.
 func TestInitWritesAClusterThatServes(t *testing.T) {
 	binary, dir, run := devtest.Binary(t), t.TempDir(), t.TempDir()
 	network := fmt.Sprintf("127.1.%d", 1+rand.N(250))

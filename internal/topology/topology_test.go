@@ -105,3 +105,24 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestMachinesAreChecked(t *testing.T) {
+	placed := sample(1)
+	placed.Machines = []topology.Machine{{Name: "m", Zone: 1, Address: "m:1"}}
+	placed.Shards[0].Seats[1].Machine = "m"
+	require.NoError(t, placed.Validate())
+	for why, spoil := range map[string]func(*topology.Topology){
+		"zone a has no machine m": func(t *topology.Topology) { t.Shards[0].Seats[0].Machine = "m" },
+		"zone b has no machine m": func(t *topology.Topology) { t.Machines = nil },
+		"names must differ":       func(t *topology.Topology) { t.Machines[0].Name = "../m" },
+		"no zone 3":               func(t *topology.Topology) { t.Machines[0].Zone = 3 },
+		"share the address":       func(t *topology.Topology) { t.Machines[0].Address = t.Shards[0].Seats[1].Address },
+		"@sha256:":                func(t *topology.Topology) { t.Machines[0].Image = "zoneproof:latest" },
+		"a move must":             func(t *topology.Topology) { t.Shards[0].Move.Zone = 1 },
+	} {
+		spoiled := placed.Next()
+		spoil(spoiled)
+		require.ErrorContains(t, spoiled.Validate(), why)
+	}
+	require.NoError(t, placed.Validate(), "Next must copy")
+}

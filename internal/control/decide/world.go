@@ -3,6 +3,7 @@
 package decide
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -32,9 +33,7 @@ type Shard struct {
 // answering returns the machines on which anything answered.
 func (w World) answering() map[string]bool {
 	alive := map[string]bool{}
-	for name, up := range w.Hosts {
-		alive[name] = up
-	}
+	maps.Copy(alive, w.Hosts)
 	for i, shard := range w.Shards {
 		for zone, seat := range w.Topology.Shards[i].Seats {
 			alive[seat.Machine] = alive[seat.Machine] || shard.Up[zone]
