@@ -168,7 +168,7 @@ func walsenderError(body []byte) error {
 
 // rest hands over all that it can, and waits for the walsender.
 func (d *Decoder) rest() error {
-	timeout := -time.Millisecond
+	var timeout time.Duration
 	if !d.inTransaction() {
 		if err := d.flushIfOlder(0); err != nil {
 			return err

@@ -20,8 +20,8 @@ const (
 	pauseStep    = 100 * time.Microsecond
 )
 
-// feed reads a walsender's messages in batches. It is kept out of Go's poller,
-// which would wake a thread for each of them.
+// feed reads a walsender's messages in batches. Except while it has nothing to
+// do, it stays out of Go's poller, which would wake a thread for each of them.
 type feed struct {
 	file *os.File
 	raw  syscall.RawConn
@@ -38,19 +38,27 @@ func newFeed(conn syscall.Conn) (*feed, error) {
 	if err != nil {
 		return nil, err
 	}
-	var copied int
-	err = control(raw, func(fd int) (err error) {
-		if err = unix.SetNonblock(fd, false); err == nil {
-			copied, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	f := &feed{buffer: make([]byte, readBytes)}
+	if f.file, err = duplicate(raw, false); err == nil {
+		f.raw, err = f.file.SyscallConn()
+	}
+	return f, err
+}
+
+// duplicate relies on package os, which polls a file only if it would not block.
+// No call on either kind does block, since each says so.
+func duplicate(raw syscall.RawConn, polled bool) (file *os.File, _ error) {
+	err := control(raw, func(fd int) error {
+		if err := unix.SetNonblock(fd, polled); err != nil {
+			return err
+		}
+		copied, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err == nil {
+			file = os.NewFile(uintptr(copied), "walsender")
 		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	f := &feed{file: os.NewFile(uintptr(copied), "walsender"), buffer: make([]byte, readBytes)}
-	f.raw, err = f.file.SyscallConn()
-	return f, err
+	return file, err
 }
 
 func control(raw syscall.RawConn, use func(fd int) error) error {
@@ -101,8 +109,9 @@ func (f *feed) fill(pace time.Duration) (bool, error) {
 	case len(rest) > 0 || f.taken > busyMessages || f.end > readBytes/2:
 		f.pause /= 2
 	case f.taken < busyMessages/2:
-		f.pause = min(f.pause+f.pause/2+pauseStep, pace)
+		f.pause += f.pause/2 + pauseStep
 	}
+	f.pause = min(f.pause, pace)
 	if wanted := max(size, readBytes); wanted != len(f.buffer) {
 		f.buffer = make([]byte, wanted)
 	}
@@ -110,8 +119,8 @@ func (f *feed) fill(pace time.Duration) (bool, error) {
 		copy(f.buffer, rest)
 	}
 	f.start, f.end, f.taken = 0, len(rest), 0
-	if len(rest) == 0 {
-		nap(f.pause)
+	if len(rest) == 0 && f.pause > time.Millisecond/2 { // Go sleeps for a millisecond at least
+		time.Sleep(f.pause)
 	}
 	var n int
 	err := control(f.raw, func(fd int) (err error) {
@@ -131,19 +140,26 @@ func (f *feed) fill(pace time.Duration) (bool, error) {
 	return true, nil
 }
 
-// nap can be shorter than the millisecond to which Go rounds a sleep.
-func nap(pause time.Duration) {
-	if pause >= time.Millisecond {
-		time.Sleep(pause)
-	} else if pause >= pauseStep {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // a signal only cuts it short
-	}
-}
-
-// wait returns when there is more to read, or after the timeout unless that is negative.
+// wait returns when there is more to read, or after the timeout unless that is zero.
+// To block in the kernel instead would stop a node that runs on one thread.
 func (f *feed) wait(timeout time.Duration) error {
-	return control(f.raw, func(fd int) error {
-		_, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, int(timeout.Milliseconds()))
+	polled, err := duplicate(f.raw, true)
+	if err != nil {
 		return err
-	})
+	}
+	defer func() { _ = polled.Close() }()
+	raw, err := polled.SyscallConn()
+	if err == nil && timeout > 0 {
+		err = polled.SetReadDeadline(time.Now().Add(timeout))
+	}
+	if err == nil {
+		err = raw.Read(func(fd uintptr) bool {
+			_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			return !errors.Is(err, unix.EAGAIN)
+		})
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return err
 }
