@@ -26,6 +26,8 @@ type peerRequest struct {
 
 // ask yields the blocks with which a peer answers, until an error.
 func (t *term) ask(ctx context.Context, peer int, request peerRequest, yield func(changes.Block) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	conn, err := t.Seat.DialPeer(ctx, peer, Purpose)
 	if err != nil {
 		return err

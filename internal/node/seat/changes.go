@@ -14,9 +14,26 @@ func (s *Seat) Peers() [2]string {
 	return [2]string{s.names[peers[0]], s.names[peers[1]]}
 }
 
-// DialPeer implements capture.Seat.
+// DialPeer implements capture.Seat. Until ctx ends, a move of the peer closes the connection.
 func (s *Seat) DialPeer(ctx context.Context, peer int, purpose link.Purpose) (net.Conn, error) {
-	return s.dial(ctx, s.self.Peers()[peer], purpose)
+	seat := s.self.Peers()[peer]
+	_, changed := s.process.Topology.Current()
+	address := s.address(seat)
+	conn, err := s.dial(ctx, seat, purpose)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		for ; s.address(seat) == address; _, changed = s.process.Topology.Current() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		_ = conn.Close()
+	}()
+	return conn, nil
 }
 
 // Restrain implements capture.Seat.
