@@ -11,24 +11,28 @@ import (
 
 const sampleInterval = 250 * time.Millisecond
 
-// Meter measures the cores that this process may run on. It costs nothing while
-// nobody asks. The zero Meter is ready for use.
-type Meter struct {
+// meter measures the cores that this process may run on. It costs nothing while
+// nobody asks.
+type meter struct {
 	mu          sync.Mutex
 	sampled     time.Time
 	idle, total float64
 	busy        float64
 }
 
-// Scale returns how long work should wait to be done in a batch: not at all while
+var machine meter
+
+// Linger returns how long work should wait to be done in a batch: not at all while
 // the cores have time to spare, and up to most as they run out of it.
-func (m *Meter) Scale(most time.Duration) time.Duration {
-	const relaxed, pressed = 0.5, 0.85
+func Linger(most time.Duration) time.Duration { return machine.linger(most) }
+
+func (m *meter) linger(most time.Duration) time.Duration {
+	const relaxed, pressed = 0.65, 0.95
 	return time.Duration(float64(most) * min(max(m.share()-relaxed, 0)/(pressed-relaxed), 1))
 }
 
 // share is how much of the cores' time was lately in use.
-func (m *Meter) share() float64 {
+func (m *meter) share() float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if time.Since(m.sampled) >= sampleInterval {

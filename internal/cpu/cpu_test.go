@@ -19,9 +19,9 @@ func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 }
 
 func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
-	for busy, want := range map[float64]time.Duration{0: 0, 0.5: 0, 0.9: time.Second, 1: time.Second} {
-		meter := Meter{busy: busy, sampled: time.Now().Add(time.Hour)}
-		require.Equal(t, want, meter.Scale(time.Second))
+	for busy, want := range map[float64]time.Duration{0: 0, 0.5: 0, 0.96: time.Second, 1: time.Second} {
+		m := meter{busy: busy, sampled: time.Now().Add(time.Hour)}
+		require.Equal(t, want, m.linger(time.Second))
 	}
 	idle, total := sample()
 	require.Positive(t, idle)

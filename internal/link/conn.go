@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -64,8 +65,10 @@ type Conn struct {
 	received atomic.Uint64
 	watch    watch
 
-	wake chan struct{}
-	done chan struct{}
+	lingering atomic.Bool // linger is running, or about to be
+	linger    *time.Timer
+	wake      chan struct{}
+	done      chan struct{}
 
 	mu     sync.Mutex
 	queued *bytes.Buffer
@@ -76,15 +79,32 @@ type Conn struct {
 func New(raw net.Conn) *Conn {
 	c := &Conn{raw: raw, queued: new(bytes.Buffer), wake: make(chan struct{}, 1), done: make(chan struct{})}
 	c.reader = bufio.NewReaderSize(countingReader{c}, readBytes)
+	c.linger = time.AfterFunc(time.Hour, c.flush)
+	c.linger.Stop()
 	go c.write()
 	return c
 }
 
 // Send queues a message and never blocks. Messages arrive in order, or the
 // connection ends; a message past MaxFrameBytes ends it too.
-func (c *Conn) Send(kind Kind, message any) {
-	if err := c.enqueue(kind, message); err != nil {
+func (c *Conn) Send(kind Kind, message any) { c.SendWithin(0, kind, message) }
+
+// SendWithin is Send for a message that may wait a while to share a write.
+func (c *Conn) SendWithin(wait time.Duration, kind Kind, message any) {
+	switch err := c.enqueue(kind, message); {
+	case err != nil:
 		c.Fail(err)
+	case wait == 0:
+		c.flush()
+	case c.lingering.CompareAndSwap(false, true):
+		c.linger.Reset(wait)
+	}
+}
+
+func (c *Conn) flush() {
+	if c.lingering.Load() {
+		c.linger.Stop()
+		c.lingering.Store(false)
 	}
 	select {
 	case c.wake <- struct{}{}:

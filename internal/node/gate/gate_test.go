@@ -2,6 +2,7 @@ package gate_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,4 +105,51 @@ func TestBarrierFlushesAnAsynchronousCommit(t *testing.T) {
 		_, barrier, err := barriers.Measure()
 		return err == nil && !barrier
 	}, time.Minute, time.Millisecond, "an idle primary writes no barrier")
+}
+
+func TestGateGoesOnAfterItsWaitersExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gate.New(func(uint64) {}, func() gate.Pace { return gate.Pace{} })
+		go func() { _ = g.Run(t.Context(), func() (wal.LSN, bool, error) { return 100, false, nil }) }()
+		verdicts := make(chan error, 2)
+		wait := func() {
+			g.Pass(func(_ wal.LSN, err error) { verdicts <- err })
+			synctest.Wait()
+		}
+		wait()
+		g.Expire()
+		require.ErrorIs(t, <-verdicts, duty.ErrEnded)
+		wait()
+		g.Acknowledge(1, gate.Ack{Flushed: 100, Probe: 1})
+		require.Empty(t, verdicts)
+		g.Acknowledge(1, gate.Ack{Flushed: 100, Probe: 2})
+		require.NoError(t, <-verdicts)
+	})
+}
+
+func TestOnlyACrowdIsMadeToGather(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g *gate.Gate
+		confirm := func(round uint64) { go g.Acknowledge(1, gate.Ack{Probe: round}) }
+		g = gate.New(confirm, func() gate.Pace { return gate.Pace{Gather: time.Second} })
+		go func() {
+			_ = g.Run(t.Context(), func() (wal.LSN, bool, error) { time.Sleep(time.Millisecond); return 0, false, nil })
+		}()
+		timeToPass := func(waiters int) time.Duration {
+			began := time.Now()
+			var passing sync.WaitGroup
+			for range waiters {
+				passing.Add(1)
+				g.Pass(func(wal.LSN, error) { passing.Done() })
+			}
+			passing.Wait()
+			return time.Since(began)
+		}
+		for range 3 {
+			require.Equal(t, time.Millisecond, timeToPass(1))
+		}
+		require.GreaterOrEqual(t, timeToPass(2)+timeToPass(2), time.Second)
+		require.Less(t, timeToPass(48), time.Second, "a full round goes at once")
+		time.Sleep(time.Minute)
+	})
 }

@@ -46,7 +46,6 @@ type primary struct {
 
 	feeds    [election.Seats]atomic.Pointer[feed]
 	throttle atomic.Int64
-	machine  cpu.Meter
 	handover sync.Mutex
 
 	// Guarded by Seat.mu.
@@ -74,7 +73,7 @@ func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string,
 // pace trades latency for CPU only on a machine that is short of it. A round
 // costs three flushes and a dozen wake-ups, however few waiters share it.
 func (p *primary) pace() gate.Pace {
-	return gate.Pace{Throttle: time.Duration(p.throttle.Load()), Gather: p.machine.Scale(maxGather)}
+	return gate.Pace{Throttle: time.Duration(p.throttle.Load()), Gather: cpu.Linger(maxGather)}
 }
 
 func (p *primary) probe(round uint64) {

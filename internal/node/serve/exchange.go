@@ -80,8 +80,12 @@ func (j *job) show(message backend.Message) {
 
 // flush sends the output so far, without an outcome.
 func (j *job) flush() {
+	if j.peer == nil {
+		j.refuse(wire.Aborted, "a batch cannot send its output in parts")
+		return
+	}
 	j.spend(len(j.output))
-	p := j.parcel(wire.More)
+	p := j.parcel(j.output, wire.More)
 	p.provisional = j.wrote && !j.mayEnd // or it could hold the result of a commit
 	j.release(p)
 	j.output, j.settled, j.streamed = make([]byte, 0, min(len(j.output), partBytes)+outputBytes), 0, true

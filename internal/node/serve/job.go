@@ -98,7 +98,7 @@ func (j *job) run() {
 
 func (j *job) runFirst() {
 	for attempt := 1; ; attempt++ {
-		switch j.inert = attempt == 1 && j.isInert(); {
+		switch j.inert = attempt == 1 && j.server.isInert(j.Request); {
 		case !j.start(attempt > 1):
 		case j.inert:
 			j.read()
@@ -169,6 +169,7 @@ func (j *job) execute() {
 		j.uncached = true
 	}
 	cached := j.cached
+	j.untamed = j.untamed || !j.server.isTame(j.Request)
 	checkable := j.queueSteps()
 	// A client's own BEGIN on a replica might turn out writable after a promotion.
 	commits := j.End == wire.Prepare || (j.End == wire.Commit && !j.maintenance && (!j.onReplica() || j.open.Begin == ""))
@@ -208,6 +209,14 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 	if len(j.Steps) == 0 { // nothing was routed, so a newer version is no reason to fail
 		version = schema.AnyVersion
 	}
+	j.mayEnd = true
+	if j.End == wire.Commit && !j.untamed {
+		j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
+		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
+		j.exchange(afterPart)
+		j.clean = j.ended
+		return
+	}
 	if j.End == wire.Prepare {
 		j.queueOwn(checkPart, "", j.key.Seal(version, wire.Tag{}, nil))
 		j.queueStatement(endPart, "", backend.Statement{SQL: "PREPARE TRANSACTION '" + j.GID + "'"}, nil)
@@ -222,7 +231,6 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 		j.queueOwn(afterPart, "", schema.Reset())
 	}
 	j.queueSettings(afterPart)
-	j.mayEnd = true
 	j.exchange(afterPart)
 	j.clean = j.ended && (resets || !j.wrote)
 }
@@ -265,7 +273,7 @@ func (j *job) noteEnd() {
 
 // reply is the job's last.
 func (j *job) reply() *parcel {
-	p := j.parcel(wire.Done)
+	p := j.parcel(j.output, wire.Done)
 	switch {
 	case j.refusal != nil:
 		p.Data, p.Outcome, p.Reason = nil, j.refusal.outcome, j.refusal.reason
@@ -279,9 +287,9 @@ func (j *job) reply() *parcel {
 	return p
 }
 
-func (j *job) parcel(outcome wire.Outcome) *parcel {
-	p := &parcel{Reply: wire.Reply{Stream: j.id, Data: j.output, Outcome: outcome, Wrote: j.wrote}, fallback: wire.Aborted}
-	if j.onReplica() {
+func (st *stream) parcel(data []byte, outcome wire.Outcome) *parcel {
+	p := &parcel{Reply: wire.Reply{Stream: st.id, Data: data, Outcome: outcome, Wrote: st.wrote}, fallback: wire.Aborted}
+	if st.onReplica() {
 		p.fallback = wire.NeedsPrimary
 	}
 	return p

@@ -159,13 +159,15 @@ func (p *peer) onRequest(request *wire.Request) error {
 		p.conn.Send(wire.KindReply, &wire.Reply{Stream: request.Stream, Outcome: wire.Aborted, Reason: "the transaction was rolled back"})
 		return nil
 	}
-	st = newStream(p, request)
+	st = newStream(p.server, p, request)
 	p.mu.Lock()
 	p.streams[st.id] = st
 	p.mu.Unlock()
 	p.conn.Watch()
 	p.streaming.Add(1)
-	go st.run(request)
+	if !p.server.batches.offer(st, request) {
+		go st.run(request)
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -47,19 +48,29 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 }
 
 // isInert reports whether a stream's first request is a whole transaction of inert reads.
-func (j *job) isInert() bool {
-	judge := j.server.judge.Load()
-	if judge == nil || judge.catalog != j.Catalog || j.open.Begin != "" || j.End == wire.Stay || j.End == wire.Prepare {
+func (s *Server) isInert(r *wire.Request) bool {
+	whole := r.Open.Begin == "" && (r.End == wire.Commit || r.End == wire.Rollback)
+	return whole && flagsOf(r.Steps) == 0 && s.allSteps(r, (*inert.Judge).Inert)
+}
+
+// isTame reports whether a request can leave nothing in its session.
+func (s *Server) isTame(r *wire.Request) bool {
+	return len(r.Steps) == 0 || (flagsOf(r.Steps)&^(wire.Writes|wire.NoSnapshot) == 0 && s.allSteps(r, (*inert.Judge).Tame))
+}
+
+func (s *Server) allSteps(r *wire.Request, pass func(*inert.Judge, string) bool) bool {
+	judge := s.judge.Load()
+	if judge == nil || judge.catalog != r.Catalog {
 		return false
 	}
-	for i := range j.Steps {
-		step := &j.Steps[i]
+	for i := range r.Steps {
+		step := &r.Steps[i]
 		hasSQL := step.Op == wire.Query || step.Op == wire.Describe || step.Op == wire.Bind
-		if hasSQL && !judge.Inert(step.SQL) {
+		if hasSQL && !pass(judge.Judge, step.SQL) {
 			return false
 		}
 	}
-	return flagsOf(j.Steps) == 0
+	return true
 }
 
 // read runs inert steps, whose transaction the Sync ends.
@@ -68,6 +79,10 @@ func (j *job) read() {
 	check := schema.Check(j.Catalog)
 	check.SQL = checkReadSQL
 	j.queueOwn(readPart, "", check)
+	began := time.Now()
 	j.exchange(stepPart)
 	j.clean = j.ok()
+	if j.peer != nil {
+		j.server.batches.learn(j, time.Since(began))
+	}
 }

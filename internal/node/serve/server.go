@@ -53,12 +53,13 @@ type Config struct {
 
 // Server serves the links of all routers.
 type Server struct {
-	config Config
-	hashes topology.Range
-	door   *admission.Door
-	pool   *backend.Pool
-	own    *ownPool
-	roles  *roles
+	config  Config
+	hashes  topology.Range
+	door    *admission.Door
+	pool    *backend.Pool
+	own     *ownPool
+	roles   *roles
+	batches *batches
 
 	key      atomic.Pointer[schema.Key]
 	version  atomic.Uint64 // of the newest catalog known to be durable
@@ -80,15 +81,16 @@ type Server struct {
 func New(config Config) *Server {
 	current, _ := config.Topology.Current()
 	s := &Server{
-		config: config,
-		hashes: current.RangeOf(config.Shard),
-		door:   admission.New(config.MaxBackends),
-		pool:   backend.NewPool(config.Postgres.Connect, config.MaxBackends),
-		own:    newOwnPool(config.Postgres),
-		roles:  newRoles(),
-		kicked: make(chan struct{}, 1),
-		peers:  map[*peer]struct{}{},
-		newest: map[uint64]*peer{},
+		config:  config,
+		hashes:  current.RangeOf(config.Shard),
+		door:    admission.New(config.MaxBackends),
+		pool:    backend.NewPool(config.Postgres.Connect, config.MaxBackends),
+		own:     newOwnPool(config.Postgres),
+		roles:   newRoles(),
+		batches: newBatches(),
+		kicked:  make(chan struct{}, 1),
+		peers:   map[*peer]struct{}{},
+		newest:  map[uint64]*peer{},
 	}
 	s.attempts, _ = simplelru.NewLRU[uint64, uint64](rememberedRuns, nil) // fails only for size 0
 	return s

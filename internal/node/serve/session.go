@@ -51,6 +51,9 @@ type session struct {
 	// dynamic says that SQL may have run which no router has read.
 	dynamic bool
 
+	// untamed says that a statement may have left something in the session.
+	untamed bool
+
 	maintenance bool
 	snapshot    bool // a statement has taken one
 	wrote       bool

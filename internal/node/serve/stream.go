@@ -26,7 +26,7 @@ const (
 
 // stream is one transaction. Its goroutine owns all that is above mu.
 type stream struct {
-	peer   *peer
+	peer   *peer // nil for a batch
 	server *Server
 	id     wire.StreamID
 	open   *wire.Open
@@ -55,8 +55,8 @@ type idleness struct {
 	pid   int
 }
 
-func newStream(p *peer, first *wire.Request) *stream {
-	return &stream{peer: p, server: p.server, id: first.Stream, open: first.Open, wake: make(chan struct{}, 1)}
+func newStream(s *Server, p *peer, first *wire.Request) *stream {
+	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, wake: make(chan struct{}, 1)}
 }
 
 func (st *stream) run(request *wire.Request) {
@@ -117,7 +117,7 @@ func (st *stream) admit(j *job) {
 // qualify checks that this node may start the stream now.
 func (st *stream) qualify(j *job) bool {
 	now, _ := st.server.config.Seat.Current()
-	open, owned := st.open, st.server.hashes
+	open := st.open
 	serves := now.Replica != nil && open.Epoch == 0 && now.Replica.Readable()
 	leads := now.Primary != nil && open.Epoch == now.Primary.Epoch() && now.Status.Admitting
 	st.duty = now
@@ -125,7 +125,7 @@ func (st *stream) qualify(j *job) bool {
 	st.ends = endOf(now)
 	st.mu.Unlock()
 	switch {
-	case open.Scope == wire.OneKey && (open.Key < owned.First || open.Key > owned.Last):
+	case !st.ownsKey():
 		j.refuse(wire.Aborted, fmt.Sprintf("shard %d does not own the key: the router's topology is wrong", st.server.config.Shard))
 	case now.Postgres == nil || (!serves && !leads) || closed(endOf(now)):
 		j.refuseUnserved()
@@ -133,6 +133,11 @@ func (st *stream) qualify(j *job) bool {
 		j.refuse(wire.WrongCatalog, reasonCatalog)
 	}
 	return j.refusal == nil
+}
+
+func (st *stream) ownsKey() bool {
+	owned := st.server.hashes
+	return st.open.Scope != wire.OneKey || (owned.First <= st.open.Key && st.open.Key <= owned.Last)
 }
 
 func (st *stream) awaitReplay() bool {

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -90,8 +92,19 @@ func (s *Stream) Send(r *wire.Request) error {
 	}
 	s.outstanding, s.last, r.Stream = true, r.End != wire.Stay, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
-	l.conn.Send(wire.KindRequest, r)
+	l.conn.SendWithin(l.lingerFor(r), wire.KindRequest, r)
 	return nil
+}
+
+// lingerFor lets a read on a busy machine wait to share a packet. It holds no
+// lock meanwhile, unlike a transaction's statement. The caller holds l.mu.
+func (l *nodeLink) lingerFor(r *wire.Request) time.Duration {
+	const maxLinger = 3 * time.Millisecond
+	writes := slices.ContainsFunc(r.Steps, func(step wire.Step) bool { return step.Flags&wire.Writes != 0 })
+	if r.Open == nil || r.End == wire.Stay || writes || len(l.streams) == 1 {
+		return 0
+	}
+	return cpu.Linger(maxLinger)
 }
 
 func (s *Stream) register() {

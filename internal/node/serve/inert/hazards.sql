@@ -1,5 +1,5 @@
--- Lists the names that an inert read may not use, and an empty name if a read
--- could reach a function with effects and not name it. The connection's
+-- Lists the names that an inert read or a tame write may not use, and an empty
+-- name if either could reach a function with effects and not name it. The connection's
 -- search_path is pg_catalog. Objects from 16384 on were made after initdb.
 WITH functions AS (
     SELECT p.oid, proname, pronamespace, p.oid >= 16384 AS added,
@@ -20,10 +20,35 @@ WITH functions AS (
     SELECT refobjid FROM pg_depend JOIN pg_proc p ON p.oid = refobjid
     WHERE refclassid = 'pg_proc'::regclass AND objid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace
         AND classid <> ALL (ARRAY['pg_trigger', 'pg_event_trigger', 'pg_attrdef', 'pg_rewrite', 'pg_policy', 'pg_proc']::regclass[])
+), hooked (relation) AS (
+    -- A write to these runs code that it doesn't name. Zero stands for any table.
+    SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal
+    UNION ALL
+    SELECT ev_class FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'
+    UNION ALL
+    SELECT attrelid FROM pg_attribute WHERE attidentity <> ''
+    UNION ALL
+    SELECT relation FROM (
+        SELECT adrelid, adbin FROM pg_attrdef
+        UNION ALL SELECT conrelid, conbin FROM pg_constraint WHERE conrelid <> 0 AND oid >= 16384
+        UNION ALL SELECT 0, typdefaultbin FROM pg_type WHERE oid >= 16384
+    ) AS expressions (relation, tree), regexp_matches(tree::text, ':funcid (\d+)', 'g') AS called
+    JOIN functions ON oid = called[1]::oid
+    WHERE effects AND pronamespace <> 'zoneproof'::regnamespace
+), linked (relation) AS (
+    -- A write to these may go on to another table.
+    SELECT unnest(ARRAY[inhparent, inhrelid]) FROM pg_inherits
+    UNION ALL
+    SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint WHERE contype = 'f'
 )
 SELECT 'function', proname::text FROM functions WHERE effects OR added
 UNION
 SELECT 'relation', relname::text FROM pg_class
 WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (relkind IN ('v', 'f') OR relrowsecurity)
+UNION
+SELECT 'written', relname::text FROM pg_class
+WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (
+    oid IN (TABLE hooked) OR 0 IN (TABLE hooked)
+    OR (oid IN (TABLE linked) AND EXISTS (TABLE hooked INTERSECT TABLE linked)))
 UNION
 SELECT 'unnamed', '' FROM unnamed JOIN functions ON oid = function WHERE effects

@@ -8,6 +8,10 @@
 // index. So a statement is inert if none of its words is such a keyword or name,
 // and the database has no unnamed way to reach a function with effects. The
 // test ignores quoting, and so errs only towards the slower path.
+//
+// A statement that changes rows is tame by the same test, if it also names no
+// table with a trigger, a rule or a default that has effects. A transaction of
+// tame statements needs a tag, but no reset.
 package inert
 
 import (
@@ -29,8 +33,10 @@ var hazardsSQL string
 type hazard uint8
 
 const (
-	whenCalled hazard = iota + 1
+	whenCalled hazard = 1 << iota
 	anywhere
+	writeKeyword
+	whenWritten
 )
 
 // Judge knows one version of a database's schema.
@@ -47,7 +53,7 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 	}
 	hazards := map[string]hazard{}
 	for _, keyword := range []string{"insert", "update", "delete", "merge", "into", "share"} {
-		hazards[keyword] = anywhere
+		hazards[keyword] = writeKeyword
 	}
 	for _, row := range result.Rows {
 		kind, name := string(row[0]), string(row[1])
@@ -56,8 +62,10 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 			word, level := string(fold(nil, name[start:end])), anywhere
 			if kind == "function" && end-start == len(name) {
 				level = whenCalled
+			} else if kind == "written" {
+				level = whenWritten
 			}
-			hazards[word], found = max(hazards[word], level), true
+			hazards[word], found = hazards[word]|level, true
 		}
 		if !found {
 			return &Judge{}, nil
@@ -67,28 +75,41 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 }
 
 // Inert reports whether one statement is sure to have no effect.
-func (j *Judge) Inert(sql string) bool {
+func (j *Judge) Inert(sql string) bool { return j.hazardsOf(sql)&^whenWritten == 0 }
+
+// Tame reports whether one statement is sure to have no effect but on rows.
+func (j *Judge) Tame(sql string) bool {
+	found := j.hazardsOf(sql)
+	return found&anywhere == 0 && found != writeKeyword|whenWritten
+}
+
+// hazardsOf counts a function that is called, and all that it can't read, as anywhere.
+func (j *Judge) hazardsOf(sql string) (found hazard) {
 	sql = skipComments(sql)
 	if j.hazards == nil || strings.Contains(sql, `&"`) { // U&"..." can spell any name
-		return false
+		return anywhere
 	}
 	commented := strings.Contains(sql, "--") || strings.Contains(sql, "/*")
 	var buffer [maxWordBytes]byte
-	reads := false
+	known := false
 	for start, end := range words(sql) {
 		if end-start > maxWordBytes {
-			return false
+			return anywhere
 		}
 		word := fold(buffer[:0], sql[start:end])
-		if start == 0 {
-			reads = string(word) == "select" || string(word) == "with"
-		}
 		level := j.hazards[string(word)]
-		if !reads || level == anywhere || (level == whenCalled && (commented || mayBeCall(sql[:start], sql[end:]))) {
-			return false
+		if start == 0 {
+			known = string(word) == "select" || string(word) == "with" || level&writeKeyword != 0
 		}
+		if !known || level&anywhere != 0 || (level&whenCalled != 0 && (commented || mayBeCall(sql[:start], sql[end:]))) {
+			return anywhere
+		}
+		found |= level &^ whenCalled
 	}
-	return reads
+	if !known {
+		return anywhere
+	}
+	return found
 }
 
 const spaces = " \t\n\r\f\v"

@@ -52,6 +52,24 @@ func TestJudge(t *testing.T) {
 		assert.False(t, judge.Inert(sql), sql)
 	}
 
+	pgtest.Query(t, conn, `
+		CREATE TABLE public.plain (k int PRIMARY KEY CHECK (abs(k) = k), at timestamptz DEFAULT now());
+		CREATE TABLE public.numbered (k int GENERATED ALWAYS AS IDENTITY);
+		CREATE TABLE public.counted (k serial);
+		CREATE TABLE public.checked (k int CHECK (set_config('a.b', '', false) = ''));
+		CREATE TABLE public.parent (k int PRIMARY KEY);
+		ALTER TABLE public.t ADD FOREIGN KEY (k) REFERENCES public.parent ON DELETE CASCADE`)
+	judge, err = inert.Load(t.Context(), conn)
+	require.NoError(t, err)
+	for sql, tame := range map[string]bool{
+		"SELECT k FROM t": true, "INSERT INTO plain VALUES (1)": true, "WITH x AS (DELETE FROM plain) SELECT 1": true,
+		"UPDATE plain SET k = f(k)": false, "INSERT INTO t DEFAULT VALUES": false, "INSERT INTO numbered DEFAULT VALUES": false,
+		"INSERT INTO counted DEFAULT VALUES": false, "INSERT INTO checked VALUES (1)": false, "DELETE FROM parent": false,
+		"DELETE FROM guarded": false, "SET a.b = 1": false, "DECLARE c CURSOR FOR SELECT 1": false, "": false,
+	} {
+		assert.Equal(t, tame, judge.Tame(sql), sql)
+	}
+
 	for _, ddl := range []string{
 		"CREATE OPERATOR public.! (RIGHTARG = bigint, FUNCTION = pg_advisory_lock)",
 		"CREATE OPERATOR public.! (RIGHTARG = int, FUNCTION = public.f)",

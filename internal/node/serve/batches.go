@@ -1,0 +1,233 @@
+package serve
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"zoneproof/internal/cpu"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// Waking PostgreSQL costs more than a point read does. So inert reads that are
+// known to be quick and small run many to a pipeline, as one transaction that
+// begins after all of them arrived. Such a read is safe to run twice, so if
+// anything at all goes amiss, each runs again as a stream of its own.
+
+const (
+	quickTime    = 5 * time.Millisecond
+	quickBytes   = partBytes / 8
+	quickEntries = 1024
+
+	maxBatch = 64
+	// batchBytes leaves room for results that have grown, since a batch can't stream.
+	batchBytes = partBytes / 2
+	// batchPatience bounds how long one slow read holds up the others.
+	batchPatience = 150 * time.Millisecond
+	maxGather     = 4 * time.Millisecond
+	maxWorkers    = 8
+	maxQueued     = maxWorkers * maxBatch * 8
+)
+
+// member is a read that waits for a batch. Its stream has no goroutine.
+type member struct {
+	*stream
+	request *wire.Request
+	bytes   int // of its statement's last result
+	// answer is the index of its result in the batch.
+	answer int
+}
+
+// laneKey is what the members of a batch have in common.
+type laneKey struct {
+	role              string
+	epoch             wal.Epoch
+	catalog, settings uint64
+}
+
+type lane struct {
+	queued  []member
+	workers int
+}
+
+type batches struct {
+	mu    sync.Mutex
+	lanes map[laneKey]*lane
+	// quick has the size of each statement's result, when it last ran alone.
+	quick *simplelru.LRU[string, int]
+}
+
+func newBatches() *batches {
+	quick, _ := simplelru.NewLRU[string, int](quickEntries, nil) // fails only for size 0
+	return &batches{lanes: map[laneKey]*lane{}, quick: quick}
+}
+
+// soleStatement returns the SQL of a keyed request that runs one statement to its end.
+func soleStatement(r *wire.Request) (sql string, ok bool) {
+	if r.Open.Scope != wire.OneKey || len(r.Steps) == 0 {
+		return "", false
+	}
+	last := len(r.Steps) - 1
+	for i, step := range r.Steps {
+		begins := step.Op == wire.Query || step.Op == wire.Bind
+		runs := step.Op == wire.Query || step.Op == wire.Execute
+		if step.Portal != "" || step.MaxRows != 0 || step.Op == wire.Describe || begins != (i == 0) || runs != (i == last) {
+			return "", false
+		}
+	}
+	return r.Steps[0].SQL, len(r.Steps[0].SQL) <= quickBytes
+}
+
+// learn notes how an inert read went that ran alone.
+func (b *batches) learn(j *job, took time.Duration) {
+	if sql, ok := soleStatement(j.Request); ok && j.ok() && !j.streamed && took < quickTime && len(j.output) <= quickBytes {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.quick.Add(sql, len(j.output))
+	}
+}
+
+// offer takes a stream's first request if it can run in a batch. It never blocks.
+func (b *batches) offer(st *stream, request *wire.Request) bool {
+	sql, ok := soleStatement(request)
+	if !ok || !st.server.isInert(request) || !st.ownsKey() || !closed(st.peer.ready) {
+		return false
+	}
+	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings)}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	size, quick := b.quick.Get(sql)
+	l := b.lanes[key]
+	if !quick || (l != nil && len(l.queued) >= maxQueued) {
+		return false
+	}
+	if l == nil {
+		l = new(lane)
+		b.lanes[key] = l
+	}
+	l.queued = append(l.queued, member{stream: st, request: request, bytes: size})
+	if l.workers < maxWorkers && len(l.queued) > l.workers*maxBatch {
+		l.workers++
+		go b.work(key, l)
+	}
+	return true
+}
+
+// work runs a lane's batches until it is empty. On a busy machine it lets the
+// next one gather, unless the lane has a lone client.
+func (b *batches) work(key laneKey, l *lane) {
+	var members []member
+	for {
+		var more bool
+		if members, more = b.take(key, l, members[:0]); len(members) == 0 {
+			return
+		}
+		if !runBatch(members) {
+			b.disband(members)
+		}
+		if !more && (len(members) > 1 || b.hasQueue(l)) {
+			time.Sleep(cpu.Linger(maxGather))
+		}
+	}
+}
+
+func (b *batches) hasQueue(l *lane) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(l.queued) > 0
+}
+
+// take moves the next batch into members, and says whether it was full.
+func (b *batches) take(key laneKey, l *lane, members []member) (_ []member, full bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	count := 0
+	for size := 0; count < min(len(l.queued), maxBatch) && size < batchBytes; count++ {
+		size += l.queued[count].bytes
+	}
+	members = append(members, l.queued[:count]...)
+	l.queued = slices.Delete(l.queued, 0, count)
+	if count == 0 {
+		if l.workers--; l.workers == 0 {
+			delete(b.lanes, key)
+		}
+	}
+	return members, len(l.queued) > 0
+}
+
+// disband runs each read alone, and has its statement prove itself again.
+func (b *batches) disband(members []member) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, m := range members {
+		b.quick.Remove(m.request.Steps[0].SQL)
+		go m.run(m.request)
+	}
+}
+
+// runBatch answers every member, or none.
+func runBatch(members []member) bool {
+	j := merge(members)
+	defer time.AfterFunc(batchPatience, func() { j.abort("the batch is slow") }).Stop()
+	j.admit(j)
+	if j.place != nil {
+		defer j.place.Leave()
+	}
+	j.run()
+	j.returnBackend()
+	if !j.ok() {
+		return false
+	}
+	results := splitResults(j.output)
+	for _, m := range members {
+		m.duty = j.duty
+		m.release(m.parcel(results[m.answer], wire.Done))
+		m.peer.forget(m.stream)
+	}
+	return true
+}
+
+// merge makes one job of the members, on a stream with no peer. Reads that are
+// the same to the byte run once: neither calls a volatile function, and both
+// arrived before it runs, so its answer is one that each could have had.
+func merge(members []member) *job {
+	first := members[0]
+	open := *first.open
+	open.Scope, open.Patience = wire.NoKey, batchPatience
+	request := &wire.Request{Open: &open, Catalog: first.request.Catalog, End: wire.Rollback}
+	request.Steps = make([]wire.Step, 0, len(members)*len(first.request.Steps))
+	answers := 0
+	for i := range members {
+		m := &members[i]
+		open.After = max(open.After, m.open.After)
+		if twin := slices.IndexFunc(members[:i], m.repeats); twin >= 0 {
+			m.answer = members[twin].answer
+			continue
+		}
+		request.Steps, m.answer = append(request.Steps, m.request.Steps...), answers
+		answers++
+	}
+	return &job{stream: newStream(first.server, nil, request), Request: request, first: true}
+}
+
+func (m *member) repeats(other member) bool {
+	return m.open.Key == other.open.Key && slices.EqualFunc(m.request.Steps, other.request.Steps, func(a, b wire.Step) bool {
+		return a.Op == b.Op && bytes.Equal(a.Values, b.Values) && a.SQL == b.SQL && slices.Equal(a.ParamTypes, b.ParamTypes)
+	})
+}
+
+// splitResults cuts output after each CommandComplete.
+func splitResults(output []byte) (results [][]byte) {
+	for end := 0; end < len(output); {
+		kind := output[end]
+		if end += 1 + int(binary.BigEndian.Uint32(output[end+1:])); kind == 'C' {
+			results, output, end = append(results, output[:end]), output[end:], 0
+		}
+	}
+	return results
+}
