@@ -89,3 +89,6 @@ func (c *Conn) Write(p []byte) (int, error) { return c.writes.run("write", c.raw
 
 // CloseWrite lets the peer read to the end, while this end goes on reading.
 func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }
+
+// SyscallConn implements syscall.Conn.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }

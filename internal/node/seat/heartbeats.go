@@ -134,9 +134,16 @@ func (s *Seat) dial(ctx context.Context, peer election.Seat, purpose link.Purpos
 	return s.process.Endpoint.Dial(ctx, s.address(peer), s.names[peer], purpose)
 }
 
-// listenTo takes a peer's heartbeats until ctx ends.
+func (s *Seat) retired() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.output.State.Retired
+}
+
+// listenTo takes a peer's heartbeats until ctx ends. A retired seat stops, since
+// a peer keeps one listener for each seat, and that must be the successor.
 func (s *Seat) listenTo(ctx context.Context, peer election.Seat) {
-	for {
+	for !s.retired() {
 		connected, err := s.listen(ctx, peer)
 		if exited := errors.Is(err, syscall.ECONNREFUSED) || (connected && !errors.Is(err, os.ErrDeadlineExceeded)); exited {
 			s.step(func(m *election.Machine) { m.Disconnected(peer) })
