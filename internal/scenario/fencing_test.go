@@ -97,9 +97,10 @@ func TestFencingCoversOpenSessions(t *testing.T) {
 	require.Equal(t, "1000", s.near(s.p).must(readSQL(sessions.key)))
 }
 
-// The cluster runs no control plane and no metadata store.
 func TestF3PausedPrimaryWakesBelievingItLeads(t *testing.T) {
-	s := newStage(t, dev.Options{Shards: 2})
+	s := newStage(t, dev.Options{Shards: 2, Services: true})
+	s.Kill("control", "metadata")
+	s.cast()
 	sessions := s.trap()
 	sleepers := s.Pause(s.p.Name, routerName(s.p.Zone))
 	wake := time.After(20 * time.Second)
