@@ -34,6 +34,9 @@ func Run(ctx context.Context, p *config.Process) error {
 	clientsCtx, stop := context.WithCancelCause(linksCtx)
 	defer context.AfterFunc(ctx, func() { stop(errStopping) })()
 	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Log: p.Log}
+	if p.Shared {
+		clients.SharedDir = p.Data
+	}
 	awaitContact(ctx, nodes)
 	frontend.Serve(clientsCtx, p.Listener, clients, session.NewServer(nodes).Serve)
 	return nil

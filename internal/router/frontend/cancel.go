@@ -14,6 +14,9 @@ import (
 // The lengths of a cancel key's secret in protocols 3.0 and 3.2.
 const shortSecretBytes, longSecretBytes = 4, 32
 
+// processBytes is the length of the process ID that comes before the secret.
+const processBytes = 4
+
 // cancelKeys finds a session by the process ID that it was given.
 type cancelKeys struct{ sessions sync.Map }
 
@@ -38,18 +41,18 @@ func (k *cancelKeys) register(c *Client) (revoke func()) {
 	}
 }
 
-// cancel acts on the body of a CancelRequest. A wrong one does nothing.
-func (k *cancelKeys) cancel(request []byte) {
-	const processBytes = 4
+// cancel acts on the body of a CancelRequest, and says whether the key is known.
+func (k *cancelKeys) cancel(request []byte) bool {
 	if len(request) < processBytes {
-		return
+		return false
 	}
 	found, _ := k.sessions.Load(binary.BigEndian.Uint32(request))
 	key, ok := found.(*cancelKey)
 	if !ok || subtle.ConstantTimeCompare(key.secret, request[processBytes:]) != 1 {
-		return
+		return false
 	}
 	if cancel := key.client.onCancel.Load(); cancel != nil {
 		(*cancel)()
 	}
+	return true
 }

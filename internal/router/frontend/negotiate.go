@@ -41,7 +41,9 @@ func (s *server) negotiate(c *Client) (*startup, error) {
 		}
 		switch {
 		case code == cancelCode:
-			s.cancels.cancel(body)
+			if !s.cancels.cancel(body) && s.siblings != nil {
+				s.siblings.forward(body)
+			}
 			return nil, errCancelRequest
 		case code != tlsCode && code != gssCode:
 			return parseStartup(code, body)

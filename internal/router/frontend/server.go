@@ -43,7 +43,9 @@ type Config struct {
 	Cluster  Cluster
 	// MaxClients is DefaultMaxClients if zero.
 	MaxClients int
-	Log        *slog.Logger
+	// SharedDir is set if other routers may listen at this address: it is their common folder.
+	SharedDir string
+	Log       *slog.Logger
 }
 
 // Session serves one authenticated client, starting with its ParameterStatus
@@ -62,7 +64,9 @@ type server struct {
 	tls     *tls.Config
 	auth    *authenticator
 	cancels cancelKeys
-	large   *semaphore.Weighted
+	// siblings is nil unless the address is shared.
+	siblings *siblings
+	large    *semaphore.Weighted
 
 	connections atomic.Int64
 	clients     atomic.Int64
@@ -94,6 +98,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 		s.closing.Lock()
 		stop()
 	})
+	if s.SharedDir != "" {
+		defer s.shareCancels()()
+	}
 	link.Accept(accepting, listener, s.Log, func(conn net.Conn) { s.serve(ctx, socket.Wrap(conn)) })
 }
 
