@@ -37,10 +37,16 @@ SIGTERM ends only the host: the next one finds them again. "host stop" ends them
 	flags := cmd.Flags()
 	flags.StringArrayVar(&nodeFlags, "node-flag", nil, "`flag` for each node, as in --node-flag=--changes-retention=48h; may be repeated")
 	flags.StringArrayVar(&routerFlags, "router-flag", nil, "`flag` for each router, as in --router-flag=--linger=10m; may be repeated")
+	runDir := flags.String("run", "/run/zoneproof", "`folder` in memory for the nodes' high-water marks: it must outlive the host, and not the boot")
 	insecureRegistryFlag(cmd, &options.InsecureRegistry)
 	settingsFlag(cmd, &settings)
 	cmd.AddCommand(hostStatusCommand(), hostStopCommand())
 	return asProcess(cmd, config.Host, func(p *config.Process) error {
+		marks, err := filepath.Abs(*runDir)
+		if err != nil {
+			return err
+		}
+		nodeFlags = append(nodeFlags, "--run", marks)
 		for _, name := range slices.Sorted(maps.Keys(settings)) {
 			nodeFlags = append(nodeFlags, "--pg-set", name+"="+settings[name])
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -102,8 +103,12 @@ func Open(kind Kind, paths Paths, log *slog.Logger) (_ *Process, err error) {
 // locate finds the process in the topology, and returns its address there.
 func (p *Process) locate(kind Kind) (string, error) {
 	t, _ := p.Topology.Current()
-	name := p.Identity.Name()
-	for _, listed := range t.Processes() {
+	name, known := p.Identity.Name(), t.Processes()
+	// A host that a wrong version drops must still run its machine, and hear of the next.
+	if first, err := topology.Read(filepath.Join(p.Config, topology.File)); err == nil && kind == Host {
+		known = append(known, first.Processes()...)
+	}
+	for _, listed := range known {
 		if listed.Kind == kind && listed.Name == name {
 			p.Index, p.Zone = listed.Index, listed.Zone
 			return listed.Address, nil

@@ -1,8 +1,6 @@
 package host_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -18,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/config"
-	"zoneproof/internal/creds"
+	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 	"zoneproof/internal/dev/proctree"
@@ -30,190 +28,117 @@ import (
 	"zoneproof/internal/topology"
 )
 
-const (
-	patience = 2 * time.Minute
-	// crashingRelease passes a host's trial, and then won't start.
-	crashingRelease = "#!/bin/sh\n[ \"$1\" = --help ]\n"
-)
+// crashingRelease passes a host's trial, and then won't start.
+const crashingRelease = "#!/bin/sh\n[ \"$1\" = --help ]\n"
 
 // The machines. Each of the first three holds its zone's seats and a router, and
 // the last is a spare in zone a.
 const a, b, c, spare = 0, 1, 2, 3
 
-var services = []string{"registry", "metadata", "control"}
+var (
+	machines = []int{a, b, c}
+	services = []string{"metadata:0", "control:0"}
+)
 
-// fleet is a cluster as init writes it, run by real hosts, with a loopback
-// address for each machine. It starts on the image v1.
+// fleet is a small site with a registry, which starts on the image v1.
 type fleet struct {
+	*controltest.Site
 	t        *testing.T
-	dir      string
 	binary   string
-	ips      []string
-	registry string
-	v1       string
-	first    *topology.Topology
-	urls     []string
-	endpoint *link.Endpoint
-	started  map[string]proctree.ID
+	registry proctree.ID
+	// repository is where images are pushed.
+	repository, v1 string
+	first          *topology.Topology
+	names          []string // of the machines
+	endpoint       *link.Endpoint
 }
 
-func startFleet(t *testing.T, shards int, withSpare bool) *fleet {
-	f := &fleet{t: t, dir: t.TempDir(), started: map[string]proctree.ID{}}
-	t.Cleanup(f.cleanUp)
-	f.binary = f.release("installed", "")
-	block := fmt.Sprintf("127.%d.%d.", 2+rand.N(250), 128+rand.N(120))
-	f.ips = []string{block + "1", block + "2", block + "3"}
-	zones := []string{"a=" + f.ips[a], "b=" + f.ips[b], "c=" + f.ips[c]}
-	plan := provision.Fleet{
-		Shards: shards, Nodes: zones, Routers: zones, Controls: []string{"b=" + block + "9"},
-		NodePort: 7400, RouterPort: 6432, ControlPort: 7300,
-	}
-	if withSpare {
-		f.ips = append(f.ips, block+"4")
-		plan.Spares = []string{"a=" + f.ips[spare]}
-	}
-	f.registry = block + "9:5000"
-	f.start("registry")
-	f.v1 = f.push("v1", f.release("v1", "one"))
+func startFleet(t *testing.T, shards int) *fleet {
+	address := fmt.Sprintf("127.%d.249.%d:5000", 2+rand.N(250), 1+rand.N(250))
+	f := &fleet{t: t, binary: devtest.Binary(t), repository: address + "/zoneproof"}
+	registry := exec.Command(f.binary, "dev", "registry", "--listen", address, "--data", t.TempDir())
+	registry.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	f.registry = f.run(registry)
+	f.v1 = f.push("v1", f.release("one"))
 
-	var err error
-	f.first, err = plan.Topology()
-	require.NoError(t, err)
-	for i := range f.first.Machines {
-		f.first.Machines[i].Image = f.v1
+	f.Site = controltest.StartSmall(t, controltest.Options{Shards: shards, ControlFlags: []string{"--drills", "0"}}, f.v1)
+	t.Cleanup(f.showLogs)
+	for zone := range topology.Zone(topology.Zones) {
+		f.names = append(f.names, f.Machine(zone, controltest.NodeMachine))
 	}
-	owner, err := provision.NewOwner(provision.DefaultOwner)
+	f.names = append(f.names, f.Machine(0, controltest.SpareMachine))
+	var err error
+	f.first, err = topology.Read(filepath.Join(f.Dir, topology.File))
 	require.NoError(t, err)
-	require.NoError(t, provision.Write(f.dir, f.first, owner, provision.OnMachine(f.dir)))
-	identity, err := creds.Load(f.operator())
-	require.NoError(t, err)
-	f.urls, f.endpoint = owner.URLs(f.first), link.NewEndpoint(identity, nil)
-	f.start("metadata", "control")
-	f.start(f.ips...)
+	f.endpoint = link.NewEndpoint(f.Client.Identity, nil)
 	f.awaitWhole()
 	return f
 }
 
-// release writes the working tree's binary with a suffix, which gives it another digest.
-func (f *fleet) release(name, suffix string) string {
-	binary, err := os.ReadFile(devtest.Binary(f.t))
+// run starts a command that is killed when the test ends.
+func (f *fleet) run(cmd *exec.Cmd) proctree.ID {
+	_, err := proctree.Start(cmd, nil)
 	require.NoError(f.t, err)
-	return f.writeProgram(name, append(binary, suffix...))
+	id := proctree.Identify(cmd.Process.Pid)
+	f.t.Cleanup(func() { require.NoError(f.t, proctree.Kill([]proctree.ID{id})) })
+	return id
 }
 
-func (f *fleet) writeProgram(name string, content []byte) string {
-	// A fork while the file is open for writing would make it "busy" to run.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	path := filepath.Join(f.dir, "zoneproof-"+name)
-	require.NoError(f.t, os.WriteFile(path, content, 0o755))
-	return path
+func (f *fleet) showLogs() {
+	if f.t.Failed() {
+		logs, _ := filepath.Glob(filepath.Join(f.Dir, provision.MachinesDir, "*", "[nr]*", "log"))
+		for _, log := range logs {
+			f.t.Logf("the end of %s:\n%s", log, dev.LogTail(log, 20))
+		}
+	}
+}
+
+// release is the working tree's binary with a suffix, which gives it another digest.
+func (f *fleet) release(suffix string) string {
+	binary, err := os.ReadFile(f.binary)
+	require.NoError(f.t, err)
+	return string(binary) + suffix
 }
 
 func (f *fleet) push(tag, binary string) (pinned string) {
-	f.await("the registry to take "+tag, func() (err error) {
-		pinned, err = f.command("image", "push", f.registry+"/zoneproof:"+tag, "--binary", binary)
-		return err
+	path := filepath.Join(f.t.TempDir(), "zoneproof")
+	require.NoError(f.t, os.WriteFile(path, []byte(binary), 0o600))
+	f.await("the registry to take "+tag, func() error {
+		output, err := exec.Command(f.binary, "image", "push", f.repository+":"+tag, "--binary", path).CombinedOutput()
+		pinned = strings.TrimSpace(string(output))
+		return unless(err == nil, "%s", pinned)
 	})
 	return pinned
 }
 
-func (f *fleet) operator() string { return filepath.Join(f.dir, provision.OperatorDir) }
-
 // path names a file in a machine's folder.
 func (f *fleet) path(machine int, names ...string) string {
-	return filepath.Join(f.dir, provision.MachinesDir, f.ips[machine], filepath.Join(names...))
+	return filepath.Join(f.Folder(f.names[machine]), filepath.Join(names...))
 }
 
-func (f *fleet) hostFolders(machine int) []string {
-	return []string{"--config", f.path(machine, "host", "config"), "--data", f.path(machine, "host", "data")}
-}
-
-func (f *fleet) command(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 2*patience)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, f.binary, args...).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("zoneproof %s: %w\n%s", strings.Join(args, " "), err, output)
+// hosts returns the names of some machines' hosts.
+func (f *fleet) hosts(machines ...int) (names []string) {
+	for _, machine := range machines {
+		names = append(names, topology.HostName(f.names[machine]))
 	}
-	return strings.TrimSpace(string(output)), err
+	return names
 }
 
+// operate runs an operator's command that may fail.
 func (f *fleet) operate(args ...string) (string, error) {
-	return f.command(append(args, "--config", f.operator())...)
+	output, err := controltest.Operate(f.binary, filepath.Join(f.Dir, provision.OperatorDir), args...)
+	return output, unless(err == nil, "%s", output)
 }
 
-// start starts services by their names, and hosts by their addresses.
-func (f *fleet) start(names ...string) {
-	for _, name := range names {
-		cmd := f.commandFor(name)
-		log, err := os.OpenFile(filepath.Join(f.dir, name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		require.NoError(f.t, err)
-		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		_, err = proctree.Start(cmd, nil)
-		require.NoError(f.t, errors.Join(err, log.Close()))
-		f.started[name] = proctree.Identify(cmd.Process.Pid)
-	}
-}
-
-func (f *fleet) commandFor(name string) *exec.Cmd {
-	if name == "registry" {
-		return exec.Command(f.binary, "dev", "registry", "--listen", f.registry, "--data", filepath.Join(f.dir, name))
-	}
-	control := f.first.Controls[0]
-	home := provision.OnMachine(f.dir)(provision.Process{Name: name + ":0", Address: control.Address})
-	switch name {
-	case "control":
-		return exec.Command(f.binary, name, "--config", home.Config(), "--data", home.Data(), "--listen", control.Address, "--drills", "0")
-	case "metadata":
-		etcd, err := dev.FindEtcd()
-		require.NoError(f.t, err)
-		cmd := exec.Command(etcd)
-		cmd.Env = provision.EtcdEnvironment(f.first.Cluster, f.first.Controls, 0, home)
-		return cmd
-	}
-	machine := slices.Index(f.ips, name)
-	return exec.Command(f.binary, slices.Concat([]string{"host"}, f.hostFolders(machine),
-		[]string{"--listen", f.first.Machine(name).Address, "--node-flag=--run=" + f.path(machine, "run")})...)
-}
-
-// signal reaches those that start started, and not their children.
-func (f *fleet) signal(signal syscall.Signal, names ...string) {
-	for _, name := range names {
-		id := f.started[name]
-		require.NoError(f.t, syscall.Kill(id.PID, signal))
-		if signal != syscall.SIGSTOP {
-			f.await(name+" to end", func() error { return unless(id.State() == proctree.Gone, "it runs") })
-		}
-	}
-}
-
-// within lists the processes that have a folder in their arguments, or work in it.
-func within(dir string) ([]proctree.ID, error) {
-	return proctree.Find(func(args []string, folder string) bool {
-		return slices.ContainsFunc(append(args, folder), func(s string) bool { return strings.HasPrefix(s, dir+"/") })
-	})
+func (f *fleet) signalServices(signal syscall.Signal) {
+	require.NoError(f.t, syscall.Kill(f.registry.PID, signal))
+	f.Signal(signal, services...)
 }
 
 // powerOff ends all that a machine runs, and loses its memory.
 func (f *fleet) powerOff(machine int) {
-	running, err := within(f.path(machine))
-	require.NoError(f.t, errors.Join(err, proctree.Kill(running), os.RemoveAll(f.path(machine, "run"))))
-}
-
-func (f *fleet) cleanUp() {
-	running, err := within(f.dir)
-	for _, id := range f.started {
-		running = append(running, id)
-	}
-	require.NoError(f.t, errors.Join(err, proctree.Kill(running)))
-	if f.t.Failed() {
-		own, _ := filepath.Glob(filepath.Join(f.dir, "*.log"))
-		hosted, _ := filepath.Glob(filepath.Join(f.dir, provision.MachinesDir, "*", "*", "log"))
-		for _, log := range append(own, hosted...) {
-			f.t.Logf("the end of %s:\n%s", log, dev.LogTail(log, 25))
-		}
-	}
+	f.Lose(f.names[machine])
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.Dir, "run", f.names[machine])))
 }
 
 func unless(ok bool, format string, args ...any) error {
@@ -230,19 +155,24 @@ func (f *fleet) await(what string, check func() error) {
 		if err == nil {
 			return
 		}
-		require.Less(f.t, time.Since(start), patience, "waiting for %s: %v", what, err)
+		require.Less(f.t, time.Since(start), controltest.Patience, "waiting for %s: %v", what, err)
 	}
 }
 
 func (f *fleet) awaitStatus(machine int, what string, holds func(*host.Status) bool) (status *host.Status) {
 	f.t.Helper()
 	f.await(what, func() (err error) {
-		if status, err = host.Ask(f.t.Context(), f.endpoint, *f.first.Machine(f.ips[machine])); err != nil {
+		if status, err = host.Ask(f.t.Context(), f.endpoint, *f.first.Machine(f.names[machine])); err != nil {
 			return err
 		}
 		return unless(holds(status), "%+v", status)
 	})
 	return status
+}
+
+func (f *fleet) status(machine int) *host.Status {
+	f.t.Helper()
+	return f.awaitStatus(machine, "the host to answer", func(*host.Status) bool { return true })
 }
 
 // awaitImage waits until all of a machine's processes are ready on an image, and
@@ -261,7 +191,7 @@ func (f *fleet) awaitImage(machine int, image string) map[string]int {
 
 func (f *fleet) awaitWhole() {
 	f.t.Helper()
-	for _, url := range f.urls {
+	for _, url := range f.URLs {
 		f.await("every shard to be whole", func() error {
 			cluster, err := admin.Remote(url).Status(f.t.Context())
 			if err != nil {
@@ -272,19 +202,20 @@ func (f *fleet) awaitWhole() {
 	}
 }
 
-// offer edits the newest topology, and gives it to one host only.
-func (f *fleet) offer(machine int, edit func(*topology.Topology)) uint64 {
-	current, err := topology.Read(f.path(machine, "host", "data", topology.File))
+// offer edits the newest topology, and gives it to the host of machine a only.
+func (f *fleet) offer(edit func(*topology.Topology)) uint64 {
+	current, err := topology.Read(f.path(a, "host", "data", topology.File))
 	require.NoError(f.t, err)
 	next := current.Next()
 	edit(next)
 	sender := config.Process{Endpoint: f.endpoint, Log: slog.Default()}
-	_, err = sender.SwapTopology(f.t.Context(), next, f.first.Machine(f.ips[machine]).Address, topology.HostName(f.ips[machine]))
+	_, err = sender.SwapTopology(f.t.Context(), next, f.first.Machine(f.names[a]).Address, f.hosts(a)[0])
 	require.NoError(f.t, err)
 	return next.Version
 }
 
-// sell starts a sale, and returns what ends it and checks its history.
+// sell starts a sale, and returns what ends it and checks its history. Its buyers
+// don't leave a router that is merely slow, so any error is the cluster's.
 func (f *fleet) sell() (finish func() *onsale.Report) {
 	var (
 		report               *onsale.Report
@@ -294,7 +225,7 @@ func (f *fleet) sell() (finish func() *onsale.Report) {
 	go func() {
 		defer close(ended)
 		report, err = onsale.Run(f.t.Context(), onsale.Config{
-			URLs: f.urls, Rate: 60, Duration: 10 * time.Minute, Events: 8, Connections: 8, RouterTimeout: 3 * time.Second,
+			URLs: f.URLs, Rate: 60, Duration: 10 * time.Minute, Events: 8, Connections: 8, RouterTimeout: 3 * time.Second,
 			Started: func(onsale.Sale) { close(started) }, Stop: stop,
 		})
 	}()

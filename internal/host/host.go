@@ -11,17 +11,20 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/link"
+	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
 
@@ -55,8 +58,8 @@ type Host struct {
 
 // New returns the host of the machine that the process's credentials name.
 func New(process *config.Process, options Options) (*Host, error) {
-	t, _ := process.Topology.Current()
-	h := &Host{process: process, options: options, machine: t.Machines[process.Index].Name, slots: map[string]*slot{}}
+	machine := strings.TrimPrefix(process.Identity.Name(), topology.HostName(""))
+	h := &Host{process: process, options: options, machine: machine, slots: map[string]*slot{}}
 	var err error
 	if h.dir, err = machineFolder(process.Config); err != nil {
 		return nil, err
@@ -83,6 +86,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	h.adoptNewestOnDisk()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	t, changed := h.process.Topology.Current()
@@ -102,6 +106,17 @@ func (h *Host) Run(ctx context.Context) error {
 		case <-changed:
 			t, changed = h.process.Topology.Current()
 			h.addSlots(ctx, &tasks, t, nil)
+		}
+	}
+}
+
+// adoptNewestOnDisk takes the topology of the machine's processes, if theirs is
+// newer. Otherwise a host that has lost its data would act on init's version.
+func (h *Host) adoptNewestOnDisk() {
+	copies, _ := fs.Glob(os.DirFS(h.dir), filepath.Join(provision.Home("*").Data(), topology.File)) // the pattern is valid
+	for _, name := range copies {
+		if t, err := topology.Read(filepath.Join(h.dir, name)); err == nil && h.process.Topology.Offer(t) == nil {
+			h.process.Log.Info("adopted a topology", "version", t.Version, "from", name)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -123,22 +125,37 @@ func (p *process) stop(ctx context.Context) error {
 // listening asks the kernel, since a connection to a port that two routers share
 // may reach either.
 func (p *process) listening() bool {
-	const listenState = 0x0A
 	proc, err := procfs.NewProc(p.pid)
-	files, _ := procfs.NewDefaultFS() // it is there if the process is
 	if err != nil {
 		return false
 	}
-	open, _ := proc.FileDescriptorTargets()
-	v4, _ := files.NetTCP()
-	v6, _ := files.NetTCP6() // a machine may have no IPv6
-	for _, socket := range slices.Concat(v4, v6) {
-		if socket.St == listenState && strings.HasSuffix(p.listen, fmt.Sprint(":", socket.LocalPort)) &&
-			slices.Contains(open, fmt.Sprintf("socket:[%d]", socket.Inode)) {
-			return true
+	open, _ := proc.FileDescriptorTargets() // none if it has ended
+	return slices.ContainsFunc(slices.Concat(listeners("tcp", p.listen), listeners("tcp6", p.listen)), func(socket string) bool {
+		return slices.Contains(open, socket)
+	})
+}
+
+// listeners names the sockets that listen at an address's port. They come first
+// in the kernel's table, so it needn't list a busy router's connections.
+func listeners(table, address string) (sockets []string) {
+	const localField, stateField, inodeField, listenState = 1, 3, 9, "0A"
+	file, err := os.Open("/proc/net/" + table)
+	if err != nil {
+		return nil // a machine may have no IPv6
+	}
+	defer func() { _ = file.Close() }() // it is only read
+	port, _ := strconv.Atoi(address[strings.LastIndexByte(address, ':')+1:])
+	lines := bufio.NewScanner(file)
+	for lines.Scan(); lines.Scan(); { // past the heading
+		fields := strings.Fields(lines.Text())
+		if len(fields) <= inodeField || fields[stateField] != listenState {
+			break
+		}
+		if strings.HasSuffix(fields[localField], fmt.Sprintf(":%04X", port)) {
+			sockets = append(sockets, "socket:["+fields[inodeField]+"]")
 		}
 	}
-	return false
+	return sockets
 }
 
 // findProcesses returns what earlier hosts started in a machine's folder, oldest

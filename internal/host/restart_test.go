@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/dev/proctree"
 	"zoneproof/internal/host"
 	"zoneproof/internal/topology"
@@ -32,37 +33,37 @@ func (f *fleet) damage(machine int, pattern string) {
 }
 
 func TestMachinesRestartWithEveryServiceFrozenOrDead(t *testing.T) {
-	f := startFleet(t, 1, false)
+	f := startFleet(t, 1)
 	finish := f.sell()
 	reboot := func(machine int, whileOff func()) {
 		f.powerOff(machine)
 		whileOff()
-		f.start(f.ips[machine])
+		f.Start(f.hosts(machine)...)
 		f.awaitImage(machine, f.v1)
 		f.awaitWhole()
 	}
 
-	f.signal(syscall.SIGSTOP, services...)
+	f.signalServices(syscall.SIGSTOP)
 	reboot(a, func() {})
 	t.Log("a damaged binary is unpacked again")
 	reboot(b, func() { f.damage(b, "zoneproof") })
 
-	f.signal(syscall.SIGKILL, services...)
+	f.signalServices(syscall.SIGKILL)
 	reboot(a, func() {})
 	t.Log("an image that is damaged throughout comes from another host")
 	reboot(c, func() { f.damage(c, "*") })
 	assert.Zero(t, finish().All.GaveUp)
 
 	t.Log("the whole fleet starts from its disks")
-	for machine := range f.ips {
+	for machine := range machines {
 		f.powerOff(machine)
 	}
-	f.start(f.ips...)
+	f.Start(f.hosts(machines...)...)
 	f.awaitWhole()
 }
 
 func TestProcessesOutliveTheirHost(t *testing.T) {
-	f := startFleet(t, 1, false)
+	f := startFleet(t, 1)
 	before := f.awaitImage(a, f.v1)
 	finish := f.sell()
 
@@ -70,14 +71,12 @@ func TestProcessesOutliveTheirHost(t *testing.T) {
 	stranger := exec.Command("sh", "node", "--config", f.path(a, "node-0a", "config"), "--data", f.path(a, "node-0a", "data"), "--listen", ":7400")
 	stranger.Dir, stranger.SysProcAttr = f.path(a, "node-0a"), &syscall.SysProcAttr{Setsid: true}
 	require.NoError(t, os.WriteFile(f.path(a, "node-0a", "node"), []byte("sleep 600\n"), 0o600))
-	_, err := proctree.Start(stranger, nil)
-	require.NoError(t, err)
-	strangerID := proctree.Identify(stranger.Process.Pid)
+	strangerID := f.run(stranger)
 
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
-		f.signal(signal, f.ips...)
+		f.Signal(signal, f.hosts(machines...)...)
 		f.awaitWhole()
-		f.start(f.ips...)
+		f.Start(f.hosts(machines...)...)
 		assert.Equal(t, before, f.awaitImage(a, f.v1))
 	}
 	assert.Empty(t, finish().Errors)
@@ -86,25 +85,22 @@ func TestProcessesOutliveTheirHost(t *testing.T) {
 	require.NoError(t, syscall.Kill(before["node:0a"], syscall.SIGKILL))
 	f.awaitStatus(a, "a restart", func(s *host.Status) bool { return s.Process("node:0a").Restarts == 1 })
 	f.awaitWhole()
-	shown, err := f.command("host", "status", "--config", f.path(a, "host", "config"))
-	require.NoError(t, err)
-	assert.Regexp(t, `router:0 +ready`, shown)
+	assert.Regexp(t, `router:0 +ready`, f.Operator("host", "status", "--machine", f.names[a]))
 
-	stop := append([]string{"host", "stop"}, f.hostFolders(a)...)
-	_, err = f.command(stop...)
-	require.ErrorContains(t, err, "stop it first")
-	f.signal(syscall.SIGTERM, f.ips[a])
-	shown, err = f.command(stop...)
-	require.NoError(t, err)
-	assert.Equal(t, "Stopped 2 processes.", shown)
+	stop := func() string {
+		output, _ := controltest.Operate(f.binary, f.path(a, "host", "config"), "host", "stop", "--data", f.path(a, "host", "data"))
+		return output
+	}
+	assert.Contains(t, stop(), "stop it first")
+	f.Signal(syscall.SIGTERM, f.hosts(a)...)
+	assert.Equal(t, "Stopped 2 processes.\n", stop())
 	assert.Equal(t, proctree.Running, strangerID.State())
 }
 
 func TestAWrongTopologyDoesNotStopTheFleet(t *testing.T) {
-	f := startFleet(t, 1, false)
-	crashing := f.push("crashing", f.writeProgram("crashing", []byte(crashingRelease)))
-	f.signal(syscall.SIGKILL, "control")
-	machines := []int{a, b, c}
+	f := startFleet(t, 1)
+	crashing := f.push("crashing", crashingRelease)
+	f.Signal(syscall.SIGKILL, "control:0")
 	var before []map[string]int
 	for machine := range machines {
 		before = append(before, f.awaitImage(machine, f.v1))
@@ -119,7 +115,7 @@ func TestAWrongTopologyDoesNotStopTheFleet(t *testing.T) {
 	}
 	// Only one host is told, so the others learn of each version by gossip.
 	untouched := func(problem string, edit func(*topology.Topology)) {
-		version := f.offer(a, edit)
+		version := f.offer(edit)
 		for machine := range machines {
 			f.awaitStatus(machine, problem, func(s *host.Status) bool {
 				return s.Topology == version && !slices.ContainsFunc(s.Processes, func(p host.Process) bool { return !strings.Contains(p.Problem, problem) })
@@ -132,14 +128,18 @@ func TestAWrongTopologyDoesNotStopTheFleet(t *testing.T) {
 		for zone := range topology.Zones {
 			next.Shards[0].Seats[zone].Machine, next.Routers[zone].Machine = "", ""
 		}
+		next.Machines = slices.DeleteFunc(next.Machines, func(m topology.Machine) bool { return m.Name == f.names[c] })
 	})
+	t.Log("a host that is no longer listed still starts")
+	f.Signal(syscall.SIGKILL, f.hosts(c)...)
+	f.Start(f.hosts(c)...)
 	untouched("waiting for image", func(next *topology.Topology) {
-		next.Shards, next.Routers = f.first.Shards, f.first.Routers
-		everywhere(f.registry + "/zoneproof@sha256:" + strings.Repeat("0", 64))(next)
+		next.Shards, next.Routers, next.Machines = f.first.Shards, f.first.Routers, slices.Clone(f.first.Machines)
+		everywhere(f.repository + "@sha256:" + strings.Repeat("0", 64))(next)
 	})
 
 	t.Log("an image that crashes costs the shard one replica, and no router")
-	f.offer(a, everywhere(crashing))
+	f.offer(everywhere(crashing))
 	var lost []string
 	for machine := range machines {
 		f.awaitStatus(machine, "the node to crash, or be held back", func(s *host.Status) bool {
@@ -155,7 +155,7 @@ func TestAWrongTopologyDoesNotStopTheFleet(t *testing.T) {
 	f.await("a replica to be lost", func() error {
 		lost = nil
 		for machine := range machines {
-			if node := f.awaitStatus(machine, "a status", func(*host.Status) bool { return true }).Processes[0]; node.Image == crashing {
+			if node := f.status(machine).Processes[0]; node.Image == crashing {
 				lost = append(lost, node.Name)
 			}
 		}
@@ -163,7 +163,7 @@ func TestAWrongTopologyDoesNotStopTheFleet(t *testing.T) {
 	})
 	assert.Len(t, lost, 1)
 
-	f.offer(a, everywhere(f.v1))
+	f.offer(everywhere(f.v1))
 	for machine := range machines {
 		f.awaitImage(machine, f.v1)
 	}

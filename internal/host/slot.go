@@ -139,7 +139,7 @@ func (s *slot) step(ctx context.Context, t *topology.Topology) error {
 // assign records an assignment, and the image of a process that has got going.
 // The process starts even if the record can't be saved.
 func (s *slot) assign(address string, incarnation uint32) error {
-	next := placement{Format: placementFormat, Address: address, Incarnation: incarnation, Images: s.held.Images}
+	next := placement{Format: placementFormat, Address: address, Incarnation: max(incarnation, s.held.Incarnation), Images: s.held.Images}
 	if p := s.current; p != nil && p.ready {
 		next.Images = slices.Compact(append([]string{p.image}, next.Images...))
 		next.Images = next.Images[:min(len(next.Images), 2)]

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -16,16 +17,9 @@ import (
 	"zoneproof/internal/topology"
 )
 
-func (f *fleet) awaitControl() {
-	f.await("the control plane", func() error {
-		_, err := f.operate("control", "status")
-		return err
-	})
-}
-
 // assertRunning asks the kernel which binary each process runs.
 func (f *fleet) assertRunning(image string) {
-	for machine := range f.ips {
+	for machine := range machines {
 		for name, pid := range f.awaitImage(machine, image) {
 			binary, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", pid))
 			require.NoError(f.t, err)
@@ -35,16 +29,18 @@ func (f *fleet) assertRunning(image string) {
 }
 
 func TestUpgradeAndRollbackCauseNoError(t *testing.T) {
-	f := startFleet(t, 2, false)
-	v2 := f.push("v2", f.release("v2", "two"))
-	f.awaitControl()
+	f := startFleet(t, 2)
+	v2 := f.push("v2", f.release("two"))
 	finish := f.sell()
+
+	conn, err := pgconn.Connect(t.Context(), f.URLs[a])
+	require.NoError(t, err)
 
 	var progress string
 	upgraded := make(chan error, 1)
 	go func() {
 		var err error
-		progress, err = f.operate("upgrade", "--image", f.registry+"/zoneproof:v2", "--soak", "1s")
+		progress, err = f.operate("upgrade", "--image", f.repository+":v2", "--soak", "1s")
 		upgraded <- err
 	}()
 	f.await("the second zone", func() error {
@@ -58,25 +54,33 @@ func TestUpgradeAndRollbackCauseNoError(t *testing.T) {
 		return unless(slices.Contains(state.Finished[:], true) && state.Stage == upgrade.Restarting, "%s", shown)
 	})
 	t.Log("every service dies halfway, and the registry never returns")
-	f.signal(syscall.SIGKILL, services...)
+	f.signalServices(syscall.SIGKILL)
 	f.awaitWhole()
-	f.start("metadata", "control")
+	f.Start(services...)
 	require.NoError(t, <-upgraded)
 	t.Log(progress)
 	assert.Contains(t, progress, "(3 of 3)")
 	f.assertRunning(v2)
 
-	progress, err := f.operate("upgrade", "--rollback")
-	require.NoError(t, err)
-	t.Log(progress)
+	t.Log(f.Operator("upgrade", "--rollback"))
 	f.assertRunning(f.v1)
 	f.awaitWhole()
-	assert.NotEmpty(t, f.awaitStatus(a, "a status", func(*host.Status) bool { return true }).Process("router:0").Lingering)
+	assert.NotEmpty(t, f.status(a).Process("router:0").Lingering)
+
+	t.Log("a cancel request reaches a session on a router that was replaced twice")
+	canceled := make(chan error, 1)
+	go func() { canceled <- conn.Exec(t.Context(), "SELECT pg_sleep(600)").Close() }()
+	f.await("the cancel", func() error {
+		require.NoError(t, conn.CancelRequest(t.Context()))
+		return unless(len(canceled) > 0, "the statement runs")
+	})
+	require.ErrorContains(t, <-canceled, "57014")
+	require.NoError(t, conn.Close(t.Context()))
 
 	report := finish()
 	assert.Empty(t, report.Errors)
 	assert.Empty(t, report.Outages)
-	for machine := range f.ips {
+	for machine := range machines {
 		f.awaitStatus(machine, "the replaced routers to end with their clients", func(s *host.Status) bool {
 			return !slices.ContainsFunc(s.Processes, func(p host.Process) bool { return len(p.Lingering) > 0 || p.Restarts > 0 })
 		})
@@ -84,30 +88,29 @@ func TestUpgradeAndRollbackCauseNoError(t *testing.T) {
 }
 
 func TestUpgradeHaltsOnABadImage(t *testing.T) {
-	f := startFleet(t, 1, false)
-	f.push("foreign", f.writeProgram("foreign", []byte("no program")))
-	f.push("crashing", f.writeProgram("crashing", []byte(crashingRelease)))
-	f.awaitControl()
+	f := startFleet(t, 1)
+	f.push("foreign", "no program")
+	f.push("crashing", crashingRelease)
 	var before []map[string]int
-	for machine := range f.ips {
+	for machine := range machines {
 		before = append(before, f.awaitImage(machine, f.v1))
 	}
-	changed := func() (machines int) {
-		for machine := range f.ips {
-			status := f.awaitStatus(machine, "a status", func(*host.Status) bool { return true })
+	changed := func() (count int) {
+		for machine := range machines {
+			status := f.status(machine)
 			if slices.ContainsFunc(status.Processes, func(p host.Process) bool { return p.PID != before[machine][p.Name] }) {
-				machines++
+				count++
 			}
 		}
-		return machines
+		return count
 	}
 	finish := f.sell()
 
-	_, err := f.operate("upgrade", "--image", f.registry+"/zoneproof:foreign", "--grace", "1s")
+	_, err := f.operate("upgrade", "--image", f.repository+":foreign", "--grace", "1s")
 	require.ErrorContains(t, err, "its binary does not run on this machine")
 	assert.Zero(t, changed())
 
-	_, err = f.operate("upgrade", "--image", f.registry+"/zoneproof:crashing")
+	_, err = f.operate("upgrade", "--image", f.repository+":crashing")
 	require.ErrorContains(t, err, "keeps ending on the new image")
 	assert.Equal(t, 1, changed())
 
@@ -120,32 +123,32 @@ func TestUpgradeHaltsOnABadImage(t *testing.T) {
 }
 
 func TestAMovedSeatKeepsItsDiskUntilTheShardIsWhole(t *testing.T) {
-	f := startFleet(t, 1, true)
-	f.awaitControl()
+	f := startFleet(t, 1)
 	finish := f.sell()
 
-	f.signal(syscall.SIGKILL, f.ips[spare], "registry")
+	f.Signal(syscall.SIGKILL, f.hosts(spare)...)
+	require.NoError(t, syscall.Kill(f.registry.PID, syscall.SIGKILL))
 	require.NoError(t, os.RemoveAll(f.path(spare, "host", "data", "images")))
-	_, err := f.operate("drain", "machine:"+f.ips[a])
+	_, err := f.operate("drain", "machine:"+f.names[a])
 	require.NoError(t, err)
 	f.awaitWhole()
-	f.signal(syscall.SIGKILL, "control")
+	f.Signal(syscall.SIGKILL, "control:0")
 
 	// This version skips the move's record, as if it were over already.
-	f.offer(a, func(next *topology.Topology) {
-		next.Shards[0].Seats[0] = topology.Seat{Address: f.ips[spare] + ":7400", Incarnation: 2, Machine: f.ips[spare]}
+	f.offer(func(next *topology.Topology) {
+		next.Shards[0].Seats[0] = topology.Seat{Address: f.names[spare] + ":7400", Incarnation: 2, Machine: f.names[spare]}
 	})
 	f.awaitStatus(a, "the old node to stop", func(s *host.Status) bool {
 		node := s.Process("node:0a")
 		return node.PID == 0 && node.Problem != ""
 	})
-	f.start(f.ips[spare])
+	f.Start(f.hosts(spare)...)
 	f.awaitStatus(spare, "the newcomer to ask for credentials", func(s *host.Status) bool {
 		return s.Process("node:0a") != nil && s.Process("node:0a").Problem != ""
 	})
 	assert.DirExists(t, f.path(a, "node-0a", "moved-1", "postgres"))
 
-	f.start("control")
+	f.Start("control:0")
 	f.awaitStatus(a, "the old disk to go", func(s *host.Status) bool { return s.Process("node:0a") == nil })
 	assert.NoDirExists(t, f.path(a, "node-0a"))
 	assert.Contains(t, f.awaitImage(spare, f.v1), "node:0a")

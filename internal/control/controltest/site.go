@@ -63,17 +63,20 @@ type Site struct {
 	running map[string]proctree.ID
 }
 
+func newSite(t *testing.T, options Options) *Site {
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	return &Site{
+		Dir: dir, Binary: devtest.Binary(t), t: t, options: options, block: 2 + rand.N(250),
+		listed: map[string]provision.Process{}, running: map[string]proctree.ID{},
+	}
+}
+
 // Start returns once every shard is whole.
 func Start(t *testing.T, options Options) *Site {
 	t.Helper()
-	s := &Site{
-		Binary: devtest.Binary(t), t: t, options: options, block: 2 + rand.N(250),
-		listed: map[string]provision.Process{}, running: map[string]proctree.ID{},
-	}
-	dir, err := filepath.EvalSymlinks(t.TempDir())
-	require.NoError(t, err)
-	s.Dir = dir
-	args := []string{"init", "--dir", dir, "--shards", fmt.Sprint(options.Shards)}
+	s := newSite(t, options)
+	args := []string{"init", "--dir", s.Dir, "--shards", fmt.Sprint(options.Shards)}
 	for zone, name := range []string{"a", "b", "c"} {
 		for flag, number := range map[string]int{"--nodes": NodeMachine, "--spares": SpareMachine, "--routers": RouterMachine, "--control": RouterMachine} {
 			args = append(args, flag, name+"="+s.Machine(topology.Zone(zone), number))
@@ -81,6 +84,13 @@ func Start(t *testing.T, options Options) *Site {
 	}
 	output, err := exec.Command(s.Binary, args...).CombinedOutput()
 	require.NoError(t, err, string(output))
+	s.launch()
+	return s
+}
+
+// launch starts the cluster that has been written into the site's folder.
+func (s *Site) launch() {
+	t, dir := s.t, s.Dir
 	top, err := topology.Read(filepath.Join(dir, topology.File))
 	require.NoError(t, err)
 	owner, err := provision.ReadOwner(dir)
@@ -93,7 +103,6 @@ func Start(t *testing.T, options Options) *Site {
 	s.List(top)
 	s.Start(slices.Collect(maps.Keys(s.listed))...)
 	s.Await("every shard is whole", Whole)
-	return s
 }
 
 // Machine is the name and the address of a machine.
