@@ -45,6 +45,9 @@ credentials and an empty disk for each of its nodes and routers.`,
 	port := flags.Uint16("port", 7399, "its host's port; its nodes take the next ones")
 	requireFlags(cmd, "authority", "dir", "zone", "room")
 	return asOperator(cmd, func(client *api.Client, args []string) error {
+		if *port == 0 {
+			return errors.New("--port is 0: name the port that the machine's host will listen on")
+		}
 		authority, err := creds.Load(*authorityDir)
 		if err != nil {
 			return err

@@ -1,15 +1,19 @@
 package control_test
 
 import (
-	"fmt"
+	"context"
+	"log/slog"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/config"
+	"zoneproof/internal/control"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/dev"
@@ -214,10 +218,55 @@ func TestAVersionThatOnlyALostNodeHoldsCausesNoFork(t *testing.T) {
 	c.refuse("of 3 nodes are known to hold version 1", c.OperatorDir(), "drills", "pause")
 
 	c.Start("node:0b")
-	published := c.Control(func(s *api.Status) bool { return s.Cluster.Shards[0].Primary != "" && len(s.Holds) == 0 })
+	c.Control(func(s *api.Status) bool { return s.Cluster.Shards[0].Primary != "" && len(s.Holds) == 0 })
 	c.operate("drills", "pause")
 	c.Start("node:0c")
-	published = c.Control(func(s *api.Status) bool { return s.Topology.Version > published.Topology.Version })
-	require.Equal(t, topology.Policy{Paused: true}, published.Topology.Policy, fmt.Sprint("version ", published.Topology.Version))
-	c.awaitEverywhere(published.Topology)
+	published := c.Control(controltest.Whole).Topology
+	require.Equal(t, topology.Policy{Paused: true}, published.Policy)
+	c.awaitEverywhere(published)
+}
+
+func TestAVersionThatReachedOnlyEtcdIsPublishedByTheNextInstance(t *testing.T) {
+	c := start(t, dev.Options{Routers: 1})
+	c.operate("drain", "zone:a")
+	c.Do(dev.Request{Action: dev.Cut, Targets: []string{"control"}, Peers: []string{"zone:a", "zone:b", "zone:c"}})
+	c.refuse("the change is stored", c.OperatorDir(), "drills", "pause")
+	c.Wipe(c.Kill("control")...)
+	c.Start(c.Heal("control")...)
+	c.awaitEverywhere(c.Control(func(s *api.Status) bool { return s.Topology.Policy.Paused }).Topology)
+}
+
+func TestAJobHoldsDrillsAndOutlivesItsInstance(t *testing.T) {
+	c := start(t, dev.Options{Routers: 1})
+	c.Kill("control")
+	// runInstance runs one in this process, with an extension, until that returns.
+	runInstance := func(lead func(context.Context, *control.Leader)) {
+		p := c.Process("control")
+		process, err := config.Open(config.Control, config.Paths{
+			Config: provision.Home(filepath.Dir(p.DataDir)).Config(), Data: p.DataDir, Listen: p.Address,
+		}, slog.New(slog.NewTextHandler(t.Output(), nil)))
+		require.NoError(t, err)
+		ctx, stop := context.WithTimeout(t.Context(), controltest.Patience)
+		defer stop()
+		extension := control.Extension{Lead: func(ctx context.Context, l *control.Leader) { lead(ctx, l); stop() }}
+		require.NoError(t, control.Run(ctx, process, control.Options{Drills: drills, Extensions: []control.Extension{extension}}))
+		require.ErrorIs(t, ctx.Err(), context.Canceled, "it was never active")
+		require.NoError(t, process.Close())
+	}
+
+	var first *control.Leader
+	runInstance(func(ctx context.Context, l *control.Leader) {
+		first = l
+		assert.NoError(t, l.SaveJob(ctx, "migration", 1))
+	})
+	runInstance(func(ctx context.Context, l *control.Leader) {
+		assert.Error(t, first.SaveJob(ctx, "migration", 2), "its term is over")
+		var step int
+		_, err := l.Job(ctx, "migration", &step)
+		assert.NoError(t, err)
+		assert.Equal(t, 1, step)
+		assert.Eventually(t, func() bool { return holding("planned failovers wait for the migration")(l.Status()) }, controltest.Patience, drills)
+		assert.NoError(t, l.EndJob(ctx, "migration"))
+		assert.Eventually(t, func() bool { return len(l.Status().Failovers) > 0 }, controltest.Patience, drills)
+	})
 }

@@ -69,11 +69,13 @@ func (l *Leader) Publish(ctx context.Context, edit func(next *topology.Topology)
 	}
 	v.stored, v.pending, v.published = config.StampOf(next), next, true
 	l.Process.Log.Info("publishing a topology", "version", next.Version)
-	current, _, err = l.settle(ctx)
-	if err == nil && current.Digest() != next.Digest() {
-		err = fmt.Errorf("the fleet took another version %d first: try again", current.Version)
+	if current, _, err = l.settle(ctx); err != nil {
+		return nil, fmt.Errorf("the change is stored, and takes effect once the nodes can be reached: %w", err)
 	}
-	return current, err
+	if current.Digest() != next.Digest() {
+		return nil, fmt.Errorf("the fleet took another version %d first: try again", current.Version)
+	}
+	return current, nil
 }
 
 // settle brings most nodes, and then etcd, to the newest version. The caller holds mu.

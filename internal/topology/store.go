@@ -65,10 +65,17 @@ func (t *Topology) Succeeds(old *Topology) error {
 		if shard.Start != old.Shards[i].Start {
 			return fmt.Errorf("shard %d: a hash range cannot change", i)
 		}
+		moved := 0
 		for zone, seat := range shard.Seats {
-			if seat.Incarnation < old.Shards[i].Seats[zone].Incarnation {
+			switch was := old.Shards[i].Seats[zone]; {
+			case seat.Incarnation < was.Incarnation:
 				return fmt.Errorf("%s: an incarnation cannot fall", t.NodeName(i, Zone(zone)))
+			case seat.Incarnation > was.Incarnation:
+				moved++
 			}
+		}
+		if moved > 1 && t.Parent == old.Digest() {
+			return fmt.Errorf("shard %d: only one seat may move at a time (rule 11)", i)
 		}
 	}
 	return nil
