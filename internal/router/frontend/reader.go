@@ -20,7 +20,7 @@ const (
 	busyBytes = 16 << 10
 	// Messages past largeBytes share largeMessagesBytes with all other clients'.
 	largeBytes         = 64 << 10
-	largeMessagesBytes = 512 << 20
+	largeMessagesBytes = 128 << 20
 )
 
 var (
