@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"time"
 
@@ -119,19 +120,35 @@ func digest(ctx context.Context, node dev.Process) (digests, error) {
 	}
 	found := digests{}
 	for _, row := range lists[1].Rows {
-		table, group := string(row[0]), "'all'::text"
-		if strings.HasPrefix(table, salesSchema) {
-			group = "event_id"
-		}
-		sums, err := conn.Exec(ctx, fmt.Sprintf("SELECT %s, count(*), sum(hashtextextended(t::text, 0)) FROM %s t GROUP BY 1", group, table)).ReadAll()
-		if err != nil {
+		if err := found.add(ctx, conn, string(row[0])); err != nil {
 			return nil, err
-		}
-		for _, sum := range sums[0].Rows {
-			found[fmt.Sprintf("%s (%s)", table, sum[0])] = fmt.Sprintf("%s rows, hash %s", sum[1], sum[2])
 		}
 	}
 	return found, nil
+}
+
+// add reads a table twice, from its heap and through an index if it has one.
+func (d digests) add(ctx context.Context, conn *pgconn.PgConn, table string) error {
+	group := "'all'::text"
+	if strings.HasPrefix(table, salesSchema) {
+		group = "event_id"
+	}
+	query := fmt.Sprintf("SELECT %s, count(*), sum(hashtextextended(t::text, 0)) FROM %s t GROUP BY 1 ORDER BY 1", group, table)
+	heap, err := execute(ctx, conn, "SET enable_seqscan = on; SET enable_indexscan = off; SET enable_bitmapscan = off", query)
+	if err != nil {
+		return err
+	}
+	indexed, err := execute(ctx, conn, "SET enable_seqscan = off; SET enable_indexscan = on", query)
+	if err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(heap, indexed) {
+		return fmt.Errorf("%s differs from its index", table)
+	}
+	for _, sum := range heap {
+		d[fmt.Sprintf("%s (%s)", table, sum[0])] = fmt.Sprintf("%s rows, hash %s", sum[1], sum[2])
+	}
+	return nil
 }
 
 // connectBeneath opens a session on a node's PostgreSQL, through its private socket.
