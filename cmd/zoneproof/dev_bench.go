@@ -37,7 +37,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 			}
 			summary, err := bench.Run(cmd.Context(), binary, config, progress)
 			switch {
-			case summary == nil:
+			case summary == nil || len(summary.Results) == 0:
 				return err
 			case asJSON:
 				return errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(summary))

@@ -142,16 +142,16 @@ func (b *bench) sides(e experiment) []Side {
 type trial struct {
 	*bench
 	shape
-	name   string
-	dir    string
-	log    *slog.Logger // into dir
-	system system
+	experiment experiment
+	dir        string
+	log        *slog.Logger // into dir
+	system     system
 	// ours is the system again, if that is zoneproof.
 	ours *cluster
 }
 
 func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {
-	t := &trial{bench: b, name: e.name, shape: shape{side: side, shards: 1}}
+	t := &trial{bench: b, experiment: e, shape: shape{side: side, shards: 1}}
 	if side == Ours || e.shardsPeer {
 		t.shards = cmp.Or(b.Shards, e.shardsFor(b.Cores))
 	}
@@ -165,10 +165,10 @@ func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {
 			err = errors.Join(err, os.RemoveAll(t.dir))
 		}
 	}()
-	return t.run(ctx, e)
+	return t.run(ctx)
 }
 
-func (t *trial) run(ctx context.Context, e experiment) (err error) {
+func (t *trial) run(ctx context.Context) (err error) {
 	log, err := os.Create(filepath.Join(t.dir, "log"))
 	if err != nil {
 		return err
@@ -188,7 +188,7 @@ func (t *trial) run(ctx context.Context, e experiment) (err error) {
 	if err := t.pin(ctx); err != nil {
 		return err
 	}
-	return e.run(t, ctx)
+	return t.experiment.run(t, ctx)
 }
 
 // system is a running side.
@@ -204,7 +204,7 @@ type system interface {
 }
 
 func (t *trial) say(format string, args ...any) {
-	line := fmt.Sprintf("%-12s %-9s ", t.name, t.side) + fmt.Sprintf(format, args...)
+	line := fmt.Sprintf("%-12s %-9s ", t.experiment.name, t.side) + fmt.Sprintf(format, args...)
 	_, _ = fmt.Fprintln(t.progress, strings.TrimSpace(line)) // the summary's writer reports a broken output
 }
 

@@ -18,6 +18,8 @@ type experiment struct {
 	shards     int
 	shardsPeer bool
 	oursOnly   bool
+	// readOnly lets the peer do with a small pool, which costs it less.
+	readOnly bool
 }
 
 func (e experiment) shardsFor(cores int) int {
@@ -37,7 +39,7 @@ var experiments = []experiment{
 	{name: "capacity", group: costs, shards: 1, run: (*trial).perCore},
 	{name: "peak", group: costs, shardsPeer: true, run: (*trial).peak},
 	{name: "hot-row", group: costs, shards: 1, run: (*trial).hotRow},
-	{name: "point-read", group: costs, shards: 1, run: (*trial).pointRead},
+	{name: "point-read", group: costs, shards: 1, readOnly: true, run: (*trial).pointRead},
 	{name: "commit", group: costs, shards: 1, run: (*trial).commit},
 	{name: "latency", group: costs, shards: 1, run: (*trial).latency},
 	{name: "neighbours", group: costs, shards: 1, run: (*trial).neighbours},

@@ -79,6 +79,9 @@ func (t *trial) observe(ctx context.Context, m *measurement, span time.Duration,
 		}
 		m.sales = append(m.sales, s)
 	}
+	if err := t.awaitQuiet(ctx); err != nil {
+		return err
+	}
 	for _, s := range m.sales {
 		s.start()
 	}
@@ -93,6 +96,22 @@ func (t *trial) observe(ctx context.Context, m *measurement, span time.Duration,
 	return cmp.Or(interrupted, err)
 }
 
+// awaitQuiet gives the servers a moment to finish replaying the set-up, which is no cost of a request.
+func (t *trial) awaitQuiet(ctx context.Context) error {
+	const look, looks, quietPercent = 200 * time.Millisecond, 15, 15
+	before, err := t.usage(ctx)
+	for i := 0; i < looks && err == nil; i++ {
+		m := &measurement{before: before}
+		interrupted := sleep(ctx, look)
+		m.after, err = t.usage(ctx)
+		if err = cmp.Or(interrupted, err); t.busy(m) < quietPercent {
+			break
+		}
+		before = m.after
+	}
+	return err
+}
+
 func failures(report *onsale.Report) (count int) {
 	for _, n := range report.Errors {
 		count += n
@@ -104,19 +123,24 @@ func (m *measurement) span() time.Duration { return m.after.at.Sub(m.before.at) 
 
 func (m *measurement) rate() float64 { return float64(m.served) / m.span().Seconds() }
 
-// cpu is the microseconds that a request cost in some parts, or in all.
-func (m *measurement) cpu(only ...part) (micros float64) {
+// used is the CPU time of some parts, or of all.
+func (m *measurement) used(only ...part) (total time.Duration) {
 	for p := range parts {
 		if len(only) == 0 || slices.Contains(only, p) {
-			micros += float64((m.after.servers[p] - m.before.servers[p]).Microseconds())
+			total += m.after.servers[p] - m.before.servers[p]
 		}
 	}
-	return micros / float64(m.served)
+	return total
+}
+
+// cpu is the microseconds that a request cost in some parts, or in all.
+func (m *measurement) cpu(only ...part) float64 {
+	return float64(m.used(only...).Microseconds()) / float64(m.served)
 }
 
 // busy is the percentage of the servers' cores that they used.
 func (t *trial) busy(m *measurement) float64 {
-	return 100 * m.cpu() * m.rate() / 1e6 / float64(t.Cores)
+	return 100 * m.used().Seconds() / m.span().Seconds() / float64(t.Cores)
 }
 
 // report prints a measurement, with where its CPU went.

@@ -16,7 +16,7 @@ const (
 	// PgBouncer takes up to two fifths of the peer's CPU, and none of them should be the bottleneck.
 	coresPerPrimaryBouncer, coresPerStandbyBouncer = 2, 6
 	// The backends of one server, which its PgBouncers divide. A commit holds one until a standby has it.
-	primaryBackends, standbyBackends = 128, 16
+	writingBackends, readingBackends = 128, 18
 )
 
 // findPgBouncer returns the path and version of the one on PATH.
@@ -65,9 +65,12 @@ log_stats = 0
 
 // startBouncers starts several that share one port, since each has one thread.
 func (s *stock) startBouncers(ctx context.Context, role part) error {
-	coresEach, backends := coresPerPrimaryBouncer, primaryBackends
+	coresEach, backends := coresPerPrimaryBouncer, writingBackends
 	if role == replicaPostgres {
-		coresEach, backends = coresPerStandbyBouncer, standbyBackends
+		coresEach = coresPerStandbyBouncer
+	}
+	if role == replicaPostgres || s.trial.experiment.readOnly {
+		backends = readingBackends
 	}
 	count := max(s.trial.Cores/s.trial.shards/coresEach, 1)
 	// A workspace finds programs from PostgreSQL's folder.
