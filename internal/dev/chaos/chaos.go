@@ -1,7 +1,7 @@
 // Package chaos sells tickets through a local cluster under seeded random faults,
 // and checks the sale, the recovery and the copies.
 //
-// A run is a series of sales, each checked and then forgotten, which bounds its
+// A run is a series of sales, whose histories are checked and dropped to save
 // memory. A sale holds rounds of faults, and a round one episode for the whole
 // cluster or one for each of several shards.
 package chaos
