@@ -62,10 +62,11 @@ type Events string
 
 // The events.
 const (
-	Select Events = "s"
-	Insert Events = "i"
-	Update Events = "u"
-	Delete Events = "d"
+	Select   Events = "s"
+	Insert   Events = "i"
+	Update   Events = "u"
+	Delete   Events = "d"
+	Truncate Events = "t"
 )
 
 // Hook is users' code that a statement runs without naming it. It has one of

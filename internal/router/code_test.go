@@ -39,6 +39,7 @@ const codeSQL = `
 	END $$;
 	CREATE PROCEDURE sell(event bigint) BEGIN ATOMIC SELECT buy(event); END;
 	CREATE FUNCTION n_of(bigint) RETURNS int STABLE RETURN (SELECT n FROM t WHERE k = $1);
+	CREATE FUNCTION fill(key bigint) RETURNS void LANGUAGE sql AS 'INSERT INTO tally SELECT key, g FROM generate_series(1, 2) g';
 	CREATE FUNCTION neighbour(key bigint) RETURNS int LANGUAGE sql AS 'SELECT n FROM t WHERE k = key + 1';
 	CREATE FUNCTION total() RETURNS bigint IMMUTABLE LANGUAGE sql AS 'SELECT sum(n) FROM t';
 	CREATE FUNCTION plus_total(a int, b int) RETURNS bigint RETURN a + b + total();
@@ -58,6 +59,8 @@ const codeSQL = `
 	CREATE CONSTRAINT TRIGGER spy AFTER INSERT ON spied INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION spy();
 	CREATE TRIGGER spy AFTER DELETE ON spied_child FOR EACH ROW EXECUTE FUNCTION spy();
 	CREATE TRIGGER spy AFTER INSERT ON part FOR EACH ROW EXECUTE FUNCTION spy();
+	CREATE TRIGGER spy_all BEFORE TRUNCATE ON spied EXECUTE FUNCTION spy();
+	CREATE FUNCTION defaulted(n bigint DEFAULT total()) RETURNS bigint RETURN n;
 	CREATE TRIGGER spy AFTER INSERT ON logged FOR EACH ROW EXECUTE FUNCTION spy();
 	ALTER TABLE secrets ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 	CREATE POLICY member ON secrets USING (EXISTS (SELECT FROM members m WHERE m.k = secrets.k AND name = 'ann'));
@@ -70,7 +73,7 @@ const codeSQL = `
 
 // Each of these gives what one PostgreSQL gives.
 var keptToTheirKeys = queries(
-	"SELECT buy(KB)", "SELECT buy(amount => 2, event => KA)", "SELECT buy(KD)", "CALL sell(KB)", "SELECT buy(k, 3) FROM t WHERE k = KB",
+	"SELECT fill(KB)", "SELECT buy(KB)", "SELECT buy(amount => 2, event => KA)", "SELECT buy(KD)", "CALL sell(KB)", "SELECT buy(k, 3) FROM t WHERE k = KB",
 	"BEGIN; UPDATE t SET n = 0 WHERE k = KB; SELECT buy(KB); SELECT n_of(KA); INSERT INTO plain VALUES (1); COMMIT",
 	"BEGIN; UPDATE t SET n = 5 WHERE k = KA; INSERT INTO plain VALUES (2); COMMIT",
 	"DO $$ BEGIN EXECUTE 'UPDATE t SET n = $2 WHERE k = $1' USING KB, 7; END $$",
@@ -78,6 +81,7 @@ var keptToTheirKeys = queries(
 	"INSERT INTO members VALUES (KB, 'ann'); INSERT INTO members VALUES (KA, 'bob'); UPDATE members SET name = name WHERE k = KB",
 	"INSERT INTO secrets VALUES (KB, 'b')", "INSERT INTO secrets VALUES (KA, 'a')", "TABLE secrets", "TABLE tally",
 	"SELECT ask('SELECT count(*) FROM plain')", "SELECT vouched(k) FROM t WHERE k = KB", "SELECT * FROM spied",
+	"ALTER TABLE audit ADD CHECK (n_of(k) < 1000), ALTER note SET DEFAULT now()", "TRUNCATE tally",
 	"DELETE FROM t WHERE k = KA", "SELECT * FROM audit", "UNLISTEN *",
 	"SELECT tenant('x') FROM t WHERE k = KB", "SELECT current_setting('app.tenant')", "BEGIN; SELECT tenant('y'); ROLLBACK", "SHOW app.tenant",
 	"BEGIN; DO $$ BEGIN SET LOCAL timezone = 'Asia/Tokyo'; END $$; SELECT current_setting('timezone') FROM t WHERE k = KB; COMMIT",
@@ -108,6 +112,10 @@ const strays = `
 	INSERT INTO logged VALUES (1)
 	DELETE FROM late WHERE k = KA
 	UPDATE members SET name = 'all'
+	SELECT defaulted() FROM t WHERE k = KA
+	ALTER TABLE t ADD seen bigint DEFAULT neighbour(1)
+	ALTER TABLE t ALTER s TYPE timestamptz USING now()
+	TRUNCATE spied
 	SELECT (SELECT random()) FROM t
 	SELECT r FROM t, gen_random_uuid() r
 	SET search_path = public, shady; SELECT * FROM t WHERE k = KA
@@ -121,7 +129,7 @@ func TestUsersCode(t *testing.T) {
 	tables, code, _ := strings.Cut(codeSQL, "-- sharding")
 	c := f.session(t, 0)
 	c.must("ALTER TABLE late ADD UNIQUE (k);" + tables)
-	for _, table := range strings.Fields("audit tally members secrets spied spied_child parts") {
+	for table := range strings.FieldsSeq("audit tally members secrets spied spied_child parts") {
 		c.must("SELECT zoneproof.shard_table('" + table + "', 'k')")
 	}
 	c.must(code + "; ALTER FUNCTION vouched SET zoneproof.keeps_to_shard = on")
@@ -157,6 +165,8 @@ func testOneClock(t *testing.T, f fixture) {
 	onA := c.do(query("BEGIN; " + times + " WHERE k = KA"))[1:]
 	assert.Equal(t, onA, c.do(query(times+" WHERE k = KB")))
 	assert.Equal(t, onA, c.do(synced(run(times+" WHERE k = $1", "KB")))[2:])
+	c.must(`CREATE PROCEDURE echo(INOUT at timestamptz) LANGUAGE sql AS 'SELECT at'`)
+	assert.Equal(t, c.must(`SELECT "now"() FROM t WHERE k = KB`), c.must("CALL echo(now())"))
 	scattered := c.do(query("COMMIT; " + times))
 	assert.Equal(t, scattered[2], scattered[3])
 	assert.NotEqual(t, onA[1], scattered[2])

@@ -27,7 +27,7 @@ type budget struct {
 }
 
 func newBudget() budget {
-	processors := int64(runtime.GOMAXPROCS(0))
+	processors := int64(runtime.NumCPU())
 	return budget{
 		small: semaphore.NewWeighted(processors), large: semaphore.NewWeighted(MaxTokens),
 		leastShare: MaxTokens / max(1, processors/2),

@@ -24,8 +24,8 @@ func PinClock(sql, transactionStart, statementStart string) string {
 	p, copied := tokenize(sql), 0
 	for i := range p.tokens {
 		name, first, last, precision := p.word(i), i, i, ""
-		if isClockCall(name) {
-			name, last = choose(p.word(i+1)+p.word(i+2) == "()", name, ""), i+2
+		if unquoted := strings.Trim(name, `"`); isClockCall(unquoted) {
+			name, last = choose(p.word(i+1)+p.word(i+2) == "()", unquoted, ""), i+2
 			first -= choose(p.word(i-1) == "." && p.name(i-2) == systemSchema, 2, 0)
 		} else if p.word(i+1) == "(" && p.word(i+3) == ")" {
 			precision, last = "("+p.word(i+2)+")", i+3
@@ -33,9 +33,12 @@ func PinClock(sql, transactionStart, statementStart string) string {
 		if clockTypes[name] == "" || p.word(first-1) == "." || p.word(first-1) == "as" {
 			continue
 		}
-		// A subquery gives its column's name to the result, as the call would.
-		fmt.Fprintf(&pinned, `%s(SELECT '%s'::pg_catalog.timestamptz::pg_catalog.%q%s AS %q)`, sql[copied:p.tokens[first].start],
-			choose(name == "statement_timestamp", statementStart, transactionStart), clockTypes[name], precision, name)
+		value := fmt.Sprintf(`'%s'::pg_catalog.timestamptz::pg_catalog.%q%s`,
+			choose(name == "statement_timestamp", statementStart, transactionStart), clockTypes[name], precision)
+		if p.word(0) != "call" { // which takes no subquery. One gives its column's name to the result.
+			value = fmt.Sprintf("SELECT %s AS %q", value, name)
+		}
+		pinned.WriteString(sql[copied:p.tokens[first].start] + "(" + value + ")")
 		copied = p.tokens[last].end
 	}
 	return pinned.String() + sql[copied:]

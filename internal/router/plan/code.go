@@ -27,6 +27,8 @@ type effects struct {
 	// its SQL is unknown.
 	sharded, dynamic  bool
 	home, prefersHome bool
+	// defines is set if it has DDL, which the shard refuses by the time of the commit.
+	defines bool
 	// oneShard is set by anything that rules out running on several shards.
 	oneShard bool
 	settings []SettingChange
@@ -50,6 +52,7 @@ func (e *effects) useKey(use keyUse) {
 func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
+	e.defines = e.defines || other.defines
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -67,7 +70,7 @@ func (e *effects) addSetting(c SettingChange) {
 // size rises whenever effects are added.
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
-	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.refusal != nil, e.err != nil} {
+	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.defines, e.refusal != nil, e.err != nil} {
 		size += choose(set, 1, 0)
 	}
 	return size
@@ -208,8 +211,12 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 	f.seeRows(r, hook.Rows)
 	e := f.read(body)
 	e.oneShard = e.oneShard || hook.PerStatement // each shard would fire it
-	if hook.Deferrable && e.dynamic {            // it may run after the shard's check
+	// It may run after the shard's last check, and after the router has read settings back.
+	if hook.Deferrable && e.dynamic {
 		e.refusal = errDynamic
+	}
+	if hook.Deferrable && (e.defines || slices.ContainsFunc(e.settings, func(c SettingChange) bool { return !c.Local })) {
+		e.err = unsupported("DDL or SET in a deferrable trigger", "Send it as a statement of its own.")
 	}
 	return e
 }

@@ -6,6 +6,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/catalog"
 )
 
 func setOf(words string) map[string]bool {
@@ -69,7 +71,51 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
 		return &Plan{Kind: Maintenance, placement: placement{everywhere: true}}, nil
 	}
-	return ddlPlan(), nil
+	plan := ddlPlan()
+	plan.placement.refusal = checkCodeOfDefinition(n, stmt)
+	return plan, nil
+}
+
+// checkCodeOfDefinition refuses DDL that runs code on every shard, unless that
+// code keeps to the row at hand.
+func checkCodeOfDefinition(n names, stmt proto.Message) error {
+	a := newAnalysis(new(reader), n, &Statement{}, Plan{})
+	a.frame = newFrame(a, "the statement")
+	switch stmt := stmt.(type) {
+	case *pg.TruncateStmt:
+		for _, table := range stmt.GetRelations() {
+			a.fire(table.GetRangeVar(), catalog.Truncate)
+		}
+	case *pg.AlterTableStmt:
+		a.alter(stmt)
+	}
+	if e := a.frame.conclude(a); e.refusal != nil || e.dynamic || e.home || len(e.keys) > 0 {
+		return cmp.Or(e.refusal, unsupported("DDL that runs code which may use other rows than the one at hand",
+			"Every shard would run it on its own rows. Change the schema first, and then the rows."))
+	}
+	return nil
+}
+
+// alter analyzes the expressions that ALTER TABLE evaluates for the rows that exist.
+func (a *analysis) alter(stmt *pg.AlterTableStmt) {
+	table, _ := a.names.relation(stmt.GetRelation())
+	if table == nil {
+		return
+	}
+	n := newLevel(nil).seeing(rowSource{columns: a.columnsAtHand(table)}.aliased(table.Name, nil))
+	for _, node := range stmt.GetCmds() {
+		switch command := node.GetAlterTableCmd(); command.GetSubtype() {
+		case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint:
+			a.walk(n, node)
+		case pg.AlterTableType_AT_AlterColumnType:
+			a.plan.Clock = false
+			if a.walk(n, node); a.plan.Clock && table.Key != "" {
+				a.refuseIfSharded(unsupported("USING the current time on a sharded table", "Each shard has its own. Write the time as a literal."))
+			}
+		default:
+		}
+	}
+	a.home = a.home && table.Key != "" // or else only shard 0 has rows to evaluate it for
 }
 
 func ddlPlan() *Plan { return &Plan{Kind: DDL, Writes: true, placement: placement{everywhere: true}} }

@@ -172,14 +172,18 @@ func (f *frame) rowsAtHand(a *analysis) *namespace {
 	n := newLevel(nil)
 	n.ctes = map[string]*cte{}
 	for _, name := range f.rows {
-		key := noSlot
-		if f.table.Key != "" {
-			key = a.newSlot(f.table.KeyType)
-			a.confine(key, operand{values: []constant{atHand(f.table.KeyType)}})
-		}
-		n.ctes[name] = &cte{columns: a.columnsOf(f.table, key)}
+		n.ctes[name] = &cte{columns: a.columnsAtHand(f.table)}
 	}
 	return n
+}
+
+func (a *analysis) columnsAtHand(table *catalog.Relation) []column {
+	key := noSlot
+	if table.Key != "" {
+		key = a.newSlot(table.KeyType)
+		a.confine(key, operand{values: []constant{atHand(table.KeyType)}})
+	}
+	return a.columnsOf(table, key)
 }
 
 // codeStatement leaves DDL to the shard, which refuses it.
@@ -198,6 +202,8 @@ func (a *analysis) codeStatement(node *pg.Node, n *namespace) rowSource {
 		a.changeSetting(choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), stmt.GetIsLocal())
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:
 		a.refuse(errPrepare)
+	default:
+		a.defines = definitions[typeName(stmt)]
 	}
 	return rowSource{}
 }

@@ -41,7 +41,19 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
 		alias = function.GetAlias()
 	}
+	if alias != nil && a.isSeries(node.GetRangeFunction()) {
+		return rowSource{columns: []column{{name: alias.GetAliasname()}}}.aliased("", alias)
+	}
 	return rowSource{columns: unknownColumns()}.aliased("", alias)
+}
+
+// isSeries recognizes generate_series, whose one column takes the name of its alias.
+func (a *analysis) isSeries(item *pg.RangeFunction) bool {
+	if len(item.GetFunctions()) != 1 || item.GetOrdinality() {
+		return false
+	}
+	name := nameOf(item.GetFunctions()[0].GetList().GetItems()[0].GetFuncCall().GetFuncname())
+	return name.builtin() == "generate_series" && a.names.candidates(name) == nil
 }
 
 // scan is one mention of a table. Only a sharded one has a relation and a key.

@@ -103,7 +103,7 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	switch {
 	case len(empty.topology.Shards) == 1:
 		return Route{Keyed: keys.found, Hash: keys.hash}, nil
-	case place.everywhere:
+	case place.everywhere && refusal == nil:
 		return Route{Target: AllShards}, nil
 	case refusal == nil:
 		return p.routeTo(&keys), nil

@@ -58,7 +58,10 @@ func (s *session) translateValue(shard int, oid uint32, value []byte) {
 		if f.bad {
 			return 0
 		}
-		s.translateType(shard, embedded)
+		// A type that only this transaction knows keeps its OID.
+		if paired, _ := s.pairType(direction{shard, 0}, binary.BigEndian.Uint32(embedded)); paired != 0 {
+			binary.BigEndian.PutUint32(embedded, paired)
+		}
 		return binary.BigEndian.Uint32(embedded)
 	}
 	switch form := s.layoutOf(shard, oid); {

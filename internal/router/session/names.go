@@ -14,7 +14,7 @@ const (
 	maxNameBytes = 64 << 20
 	// Beyond ownNameBytes each, a router's sessions share sharedNameBytes.
 	ownNameBytes    = 64 << 10
-	sharedNameBytes = 512 << 20
+	sharedNameBytes = 256 << 20
 )
 
 // namespace holds a session's prepared statements and portals. Cursors are portals too.

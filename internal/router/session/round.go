@@ -65,7 +65,6 @@ func (s *session) dropRound() {
 	small := cap(s.commands) <= maxPooledCommands && max(cap(s.bodies), cap(s.out.buffer), cap(s.batch.local)) <= maxPooledBytes
 	if small && len(s.commands) == 0 {
 		s.out.client = nil
-		clear(s.statements)
 		rounds.Put(s.round)
 	}
 	s.round = nil
@@ -73,15 +72,19 @@ func (s *session) dropRound() {
 
 func (r *round) add(c command) { r.commands = append(r.commands, c) }
 
-// keep copies a message's body. The copy lasts until the round has run.
+// keep makes a message's body last until the round has run. One that fills the
+// round needs no copy, since nothing more is read before then.
 func (r *round) keep(body []byte) []byte {
+	if len(body) >= maxRoundBytes {
+		return body
+	}
 	start := len(r.bodies)
 	r.bodies = append(r.bodies, body...)
 	return r.bodies[start:len(r.bodies):len(r.bodies)]
 }
 
 func (r *round) full() bool {
-	return len(r.bodies) >= maxRoundBytes || len(r.commands) >= maxRoundCommands
+	return max(len(r.bodies), len(r.commands[len(r.commands)-1].body)) >= maxRoundBytes || len(r.commands) >= maxRoundCommands
 }
 
 // next is the kind of the command after the running one, or zero.
@@ -113,6 +116,8 @@ func (s *session) run() {
 	}
 	s.batch.clear()
 	clear(s.commands)
+	clear(s.statements)
+	clear(s.params.Values)
 	s.commands, s.bodies, s.retries = s.commands[:0], s.bodies[:0], 0
 }
 

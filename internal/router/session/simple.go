@@ -24,7 +24,6 @@ func (s *session) split(body []byte) (err error) {
 	if err := f.end(); err != nil {
 		return err
 	}
-	clear(s.statements)
 	if s.statements, err = s.planner.Split(s.statements[:0], sql); err != nil {
 		return err
 	}

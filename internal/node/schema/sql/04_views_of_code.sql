@@ -81,6 +81,10 @@ FROM (
     SELECT oprnamespace, oprname, zoneproof.calls(ARRAY[oprcode::oid]) FROM pg_operator WHERE oid >= 16384
     UNION ALL
     SELECT typnamespace, typname, sql FROM zoneproof.type_code JOIN pg_type ON oid = type
+    UNION ALL
+    SELECT pronamespace, proname, zoneproof.calls(ARRAY(
+        SELECT found[1]::oid FROM regexp_matches(proargdefaults::text, ':(?:op)?funcid ([0-9]+)', 'g') AS found))
+    FROM pg_proc WHERE oid >= 16384 AND proargdefaults IS NOT NULL
 ) AS indirect (namespace, name, sql)
 JOIN pg_namespace n ON n.oid = namespace
 WHERE sql IS NOT NULL;
@@ -92,7 +96,8 @@ STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FRO
 CREATE VIEW zoneproof.hooks (relid, document) AS
 WITH RECURSIVE triggers AS (
     SELECT t.*, t.tableoid AS classid, concat(
-        CASE WHEN tgtype & 4 > 0 THEN 'i' END, CASE WHEN tgtype & 16 > 0 THEN 'u' END, CASE WHEN tgtype & 8 > 0 THEN 'd' END) AS events
+        CASE WHEN tgtype & 4 > 0 THEN 'i' END, CASE WHEN tgtype & 16 > 0 THEN 'u' END,
+        CASE WHEN tgtype & 8 > 0 THEN 'd' END, CASE WHEN tgtype & 32 > 0 THEN 't' END) AS events
     FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled IN ('O', 'A')
 ), own (relid, document) AS (
     SELECT tgrelid, jsonb_build_object(
