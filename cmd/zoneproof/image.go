@@ -33,7 +33,13 @@ It needs no container engine. It logs in with what Docker's config.json holds fo
 	push.Flags().StringVar(&binary, "binary", "/proc/self/exe", "`file` to pack")
 	push.Flags().StringVar(&architecture, "arch", runtime.GOARCH, "`architecture` that the binary is for")
 	insecureRegistryFlag(push, &registry.Insecure)
-	cmd := &cobra.Command{Use: "image", Short: "Make the images that hosts run"}
+	cmd := &cobra.Command{
+		Use:     "image",
+		Short:   "Make the images that hosts run",
+		Example: push.Example,
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
 	cmd.AddCommand(push)
 	return cmd
 }

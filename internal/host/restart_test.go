@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -95,6 +96,18 @@ func TestProcessesOutliveTheirHost(t *testing.T) {
 	f.Signal(syscall.SIGTERM, f.hosts(a)...)
 	assert.Equal(t, "Stopped 2 processes.\n", stop())
 	assert.Equal(t, proctree.Running, strangerID.State())
+
+	t.Log("a retired router waits for its clients only so long")
+	router := f.run(exec.Command(f.binary, "router", "--config", f.path(a, "router-0", "config"), "--data", f.path(a, "router-0", "data"),
+		"--listen", f.first.Routers[a].Address, "--linger", "1s"))
+	var conn *pgconn.PgConn
+	f.await("a connection", func() (err error) {
+		conn, err = pgconn.Connect(t.Context(), f.URLs[a])
+		return err
+	})
+	require.NoError(t, syscall.Kill(router.PID, syscall.SIGUSR1))
+	f.await("the router to end", func() error { return unless(router.State() == proctree.Gone, "it runs") })
+	assert.Error(t, conn.Ping(t.Context()))
 }
 
 func TestAWrongTopologyDoesNotStopTheFleet(t *testing.T) {

@@ -112,7 +112,7 @@ func (s *stepper) fetch(v view, now time.Time) action {
 func (s *stepper) nextZone(v view, now time.Time) {
 	s.Zone = topology.Zone(slices.Index(s.Finished[:], false))
 	if s.Zone < 0 {
-		s.Zone, s.Stage, s.Progress = 0, Done, "every node and router runs it"
+		s.finish(v)
 		return
 	}
 	for zone := range topology.Zone(topology.Zones) {
@@ -122,16 +122,38 @@ func (s *stepper) nextZone(v view, now time.Time) {
 		}
 	}
 	// A rollback can't wait for a planned failover, which may need the zone well.
-	if s.Rollback || len(v.outdated(s.Zone, s.Image)) == 0 {
+	if s.Rollback || len(s.outdated(v)) == 0 {
 		s.enter(v, Restarting, now)
 	} else {
 		s.enter(v, Evacuating, now)
 	}
 }
 
+// outdated lists what the zone in hand waits for. A rollback goes on without a
+// silent machine, which takes its image when it returns.
+func (s *stepper) outdated(v view) []string {
+	waiting, unknown := v.outdated(s.Zone, s.target(s.Zone))
+	if s.Rollback {
+		return waiting
+	}
+	return append(waiting, unknown...)
+}
+
+func (s *stepper) finish(v view) {
+	s.Zone, s.Stage, s.Progress = 0, Done, "every node and router runs it"
+	var unknown []string
+	for zone := range topology.Zone(topology.Zones) {
+		_, silent := v.outdated(zone, s.target(zone))
+		unknown = append(unknown, silent...)
+	}
+	if len(unknown) > 0 {
+		s.Progress += ", except perhaps " + summary(unknown)
+	}
+}
+
 func (s *stepper) roll(v view, now time.Time) action {
 	zone, image := s.Zone, s.target(s.Zone)
-	leading, outdated := v.primaries(zone), v.outdated(zone, image)
+	leading, outdated := v.primaries(zone), s.outdated(v)
 	switch {
 	case s.Stage == Evacuating && len(leading) > 0:
 		s.wait(v, leading)

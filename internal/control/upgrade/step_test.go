@@ -172,6 +172,17 @@ func TestARollbackBeginsWithTheZoneThatIsUnwell(t *testing.T) {
 	assert.Equal(t, version+2, w.Version)
 }
 
+func TestARollbackGoesOnWithoutASilentHost(t *testing.T) {
+	w := newWorld(t)
+	w.finish()
+	w.spoil = func(v view) { v.hosts["b"] = nil }
+	w.request(backward)
+	w.finish()
+	assert.Equal(t, Done, w.Stage)
+	assert.Contains(t, w.Progress, "except perhaps node:0b: host:b does not answer")
+	assert.True(t, w.reached(w.Topology))
+}
+
 func TestARepeatedRequestChangesNothing(t *testing.T) {
 	w := newWorld(t)
 	for _, request := range []Request{forward, backward} {

@@ -93,17 +93,18 @@ func (v view) unfetched(image string) (waiting, trouble []string) {
 	return append(slices.Clone(trouble), waiting...), trouble
 }
 
-// outdated lists a zone's processes that are not yet ready on an image.
-func (v view) outdated(zone topology.Zone, image string) (waiting []string) {
+// outdated lists a zone's processes that are not yet ready on an image, and apart
+// from them those that no host answers for.
+func (v view) outdated(zone topology.Zone, image string) (waiting, unknown []string) {
 	for _, p := range v.hosted(zone) {
 		switch report := v.report(p); {
 		case report == nil:
-			waiting = append(waiting, p.Name+": "+topology.HostName(p.Machine)+" does not answer for it")
+			unknown = append(unknown, p.Name+": "+topology.HostName(p.Machine)+" does not answer for it")
 		case report.Image != image || !report.Ready:
 			waiting = append(waiting, p.Name+": "+cmp.Or(report.Problem, "restarting"))
 		}
 	}
-	return waiting
+	return waiting, unknown
 }
 
 func (v view) crashing(zone topology.Zone, image string) (problems []string) {
