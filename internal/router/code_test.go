@@ -187,6 +187,9 @@ func testBinaryValues(t *testing.T, f fixture) {
 		require.NoError(t, result.Err)
 		return result.Rows
 	}
+	c.must("CREATE TABLE days (k bigint, d mood[]); SELECT zoneproof.shard_table('days', 'k'); INSERT INTO days VALUES (KB, '{}')")
+	stored := c.conn.ExecParams(t.Context(), f.Replace("SELECT d FROM days WHERE k = KB"), nil, nil, nil, []int16{1}).Read()
+	assert.Equal(t, [][][]byte{{noMoods}}, stored.Rows)
 	want := read(" WHERE k = KA")[0]
 	assert.Equal(t, fmt.Sprint([][][]byte{want, want, want}), fmt.Sprint(append(read(" WHERE k = KB"), read("")...)))
 }

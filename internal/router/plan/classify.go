@@ -53,7 +53,7 @@ func planSessionCommand(node proto.Message) *Plan {
 	case *pg.ConstraintsSetStmt:
 		return &Plan{Kind: SetConstraints, Tag: "SET CONSTRAINTS", NoSnapshot: true}
 	case *pg.FetchStmt:
-		return &Plan{Kind: Fetch, Tag: choose(stmt.GetIsmove(), "MOVE", "FETCH"), Name: stmt.GetPortalname(), NoSnapshot: true}
+		return &Plan{Kind: Fetch, Tag: choose(stmt.GetIsmove(), "MOVE", "FETCH"), Name: stmt.GetPortalname(), NoSnapshot: true, UserTypes: true}
 	case *pg.ClosePortalStmt:
 		name := stmt.GetPortalname()
 		return &Plan{Kind: Close, Tag: choose(name == "", "CLOSE CURSOR ALL", "CLOSE CURSOR"), Name: name}

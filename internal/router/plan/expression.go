@@ -27,12 +27,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		a.sublinks[node] = a.selectRows(node, n).columns
 		return
 	case *pg.ColumnRef:
-		// t.f means f(t) if t has no such column.
-		if name := nameOf(node.GetFields()); !a.noteVariable(n, node) && name.schema != "" {
-			if _, owner := a.resolve(n, node); owner == nil {
-				a.call(n, qualifiedName{name: name.name}, nil)
-			}
-		}
+		a.visitColumn(n, node)
 		return
 	case *pg.A_Indirection:
 		for _, field := range node.GetIndirection() {
@@ -55,10 +50,24 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 	case *pg.TypeName:
 		a.prefersHome = a.prefersHome || strings.HasPrefix(nameOf(node.GetNames()).builtin(), "reg")
 		a.runFunctions(n, nameOf(node.GetNames()), nil)
+		if name := nameOf(node.GetNames()); name.schema != systemSchema && keyTypes[name.builtin()] == "" {
+			a.plan.UserTypes = true
+		}
 	case *pg.CurrentOfExpr:
 		a.oneShard = true
 	}
 	eachChild(message, func(child proto.Message) { a.visit(n, child) })
+}
+
+func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
+	name := nameOf(ref.GetFields())
+	if _, owner := a.resolve(n, ref); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
+		return
+	}
+	a.plan.UserTypes = true // it may be a whole row
+	if name.schema != "" {  // t.f means f(t) if t has no such column
+		a.call(n, qualifiedName{name: name.name}, nil)
+	}
 }
 
 // call notes what a function does. The node is nil for the notation x.f.
@@ -84,6 +93,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Node) (aggregate, volatile bool) {
 	for _, f := range a.names.candidates(name) {
 		aggregate, volatile, a.plan.Opaque = aggregate || f.Aggregate, volatile || f.Volatile, a.plan.Opaque || f.Opaque
+		a.plan.UserTypes = true
 		if mayTake(f, len(args)) {
 			a.runFunction(n, f, args)
 		}

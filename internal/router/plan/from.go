@@ -68,6 +68,7 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	r, err := a.names.relation(v)
 	a.refuseIfSharded(err)
 	a.fire(v, events)
+	a.plan.UserTypes = a.plan.UserTypes || slices.ContainsFunc(a.names.meanings(v), func(r *catalog.Relation) bool { return r.UserTypes })
 	switch {
 	case r == nil && isSystemRelation(v):
 		a.prefersHome, a.oneShard = true, true

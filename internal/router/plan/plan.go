@@ -102,6 +102,8 @@ type Plan struct {
 	// UnknownRelation is set if it names a relation that the catalog lacks.
 	// That counts as unsharded, so the catalog had better be current.
 	UnknownRelation bool
+	// UserTypes is set if its rows may hold users' types that no parameter gave.
+	UserTypes bool
 	// KeyParams is set if Route reads parameters, and so needs their OIDs.
 	KeyParams bool
 

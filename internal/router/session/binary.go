@@ -87,4 +87,8 @@ func (s *session) layoutOf(shard int, oid uint32) layout {
 	return s.types.layout(oid)
 }
 
-func wantsBinary(formats []int16) bool { return slices.Contains(formats, pgtype.BinaryFormatCode) }
+// mayEmbedOIDs spares a plain statement the round trip for its description.
+func (st *statement) mayEmbedOIDs(formats []int16) bool {
+	return (st.description != nil || st.plan.UserTypes || slices.ContainsFunc(st.types, mayEmbedOIDs)) &&
+		slices.Contains(formats, pgtype.BinaryFormatCode)
+}

@@ -131,7 +131,7 @@ func (s *session) locateBound(st *statement, values []byte) (at place, err error
 		return at, err
 	}
 	at, err = s.locate(st.scope, st.plan, route)
-	if err == nil && (at.shard != 0 || at.shards != nil) && st.plan.Tag != "" && wantsBinary(s.resultFormats) {
+	if err == nil && (at.shard != 0 || at.shards != nil) && st.mayEmbedOIDs(s.resultFormats) {
 		if err = s.describeStatement(st); err == nil {
 			at.embedding = st.description.embeddingColumns(s.resultFormats)
 		}

@@ -25,6 +25,7 @@ SELECT json_build_object(
             'columns', (
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = r.relid AND attnum > 0 AND NOT attisdropped),
+            'user_types', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.relid AND atttypid >= 16384),
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type),
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
             'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND r.relkind = 'v' AND relid IN (TABLE readers)),
