@@ -22,6 +22,10 @@ import (
 // with each failure, so that a long replay finishes in the end.
 const promotePatience = 3 * time.Second
 
+// toldEpochs bounds the history in each heartbeat. A seat that has missed more
+// epochs than this is rebuilt, as if it had diverged.
+const toldEpochs = 32
+
 // lead promotes PostgreSQL and serves the epoch, until another begins, PostgreSQL
 // fails or stalls, or the shard is handed over.
 func (s *Seat) lead(ctx context.Context, task election.Task) error {
@@ -41,7 +45,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	p.feeding, p.serving, p.giveWay = feeding, serving, stopServing
 	s.change(func() {
 		s.primary = p
-		s.machine.Promoted(task, history)
+		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])
 	})
 	err = s.runGate(serving, p)
 	stopServing(err)

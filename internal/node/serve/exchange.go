@@ -88,6 +88,9 @@ func (j *job) flush() {
 	p := j.parcel(j.output, wire.More)
 	p.provisional = j.wrote && !j.mayEnd // or it could hold the result of a commit
 	j.release(p)
+	if len(j.output) > backend.LargeBytes {
+		j.spend(0) // it keeps its room until the client has it
+	}
 	j.output, j.settled, j.streamed = make([]byte, 0, min(len(j.output), partBytes)+outputBytes), 0, true
 }
 
@@ -135,6 +138,9 @@ func (j *job) lose(err error, reached backend.Label) {
 		j.fail(newError(programLimitExceeded, fmt.Sprintf("a row or message is larger than %d MiB", wire.MaxMessageBytes>>20),
 			"Read a large value in pieces, with substring()."))
 		j.dropBackend()
+	case errors.Is(err, backend.ErrNoRoom) && reached < endPart:
+		j.mayEnd = false
+		j.refuse(wire.Aborted, err.Error())
 	case j.mayEnd && !j.onReplica():
 		j.refuse(wire.InDoubt, reason)
 	case j.failure == copyError:

@@ -12,7 +12,8 @@ import (
 const idlerInterval = 200 * time.Millisecond
 
 // watchIdlers rolls back each transaction that waits too long for its client,
-// to send or to read, while it blocks another.
+// to send or to read, while it blocks another by a lock. One whose client has
+// stopped reading also gives up its backend to a stream that waits for one.
 func (s *Server) watchIdlers(ctx context.Context) {
 	ticker := time.NewTicker(idlerInterval)
 	defer ticker.Stop()
@@ -43,14 +44,22 @@ func (s *Server) abortIdlers() error {
 	}
 	now, _ := s.config.Seat.Current()
 	blocking, err := withOwn(s.own, now, listBlockers)
+	if err != nil {
+		return err
+	}
+	waiting := s.door.Waiting()
 	for st, idle := range overdue {
 		st.mu.Lock()
+		if waiting > 0 && idle.reading && st.idle == idle {
+			blocking[idle.pid] = true
+			waiting--
+		}
 		if blocking[idle.pid] && st.idle == idle {
 			st.abortLocked(fmt.Sprintf("the transaction was idle for %s while it blocked another (see zoneproof.idle_lock_timeout)", st.open.IdleLockTimeout))
 		}
 		st.mu.Unlock()
 	}
-	return err
+	return nil
 }
 
 func listBlockers(ctx context.Context, conn *pgconn.PgConn) (map[int]bool, error) {

@@ -85,6 +85,6 @@ func (st *stream) sendLocked(p *parcel, allowed bool) {
 func (st *stream) spend(bytes int) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.waitForClient(func() bool { return st.unacked < wire.WindowBytes })
+	st.waitForClient(true, func() bool { return st.unacked < wire.WindowBytes })
 	st.unacked += bytes
 }

@@ -53,6 +53,8 @@ type stream struct {
 type idleness struct {
 	since time.Time
 	pid   int
+	// reading says that the client is to read, not to send.
+	reading bool
 }
 
 func newStream(s *Server, p *peer, first *wire.Request) *stream {
@@ -183,7 +185,7 @@ func (st *stream) onReplica() bool { return st.open.Epoch == 0 }
 func (st *stream) await() *wire.Request {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.waitForClient(func() bool { return st.next != nil })
+	st.waitForClient(false, func() bool { return st.next != nil })
 	if st.aborted != "" {
 		return nil
 	}
@@ -193,10 +195,10 @@ func (st *stream) await() *wire.Request {
 }
 
 // waitForClient gives up mu until ready holds or the stream is aborted.
-func (st *stream) waitForClient(ready func() bool) {
+func (st *stream) waitForClient(reading bool, ready func() bool) {
 	for st.aborted == "" && !ready() {
 		if st.backend != nil {
-			st.idle = idleness{since: time.Now(), pid: st.backend.PID()}
+			st.idle = idleness{since: time.Now(), pid: st.backend.PID(), reading: reading}
 		}
 		st.mu.Unlock()
 		<-st.wake

@@ -223,6 +223,13 @@ func (d *Door) Held() bool {
 	return d.holds > 0
 }
 
+// Waiting counts the streams that wait for a place.
+func (d *Door) Waiting() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.waiting
+}
+
 // Admitted counts the places that are taken.
 func (d *Door) Admitted() int {
 	d.mu.Lock()

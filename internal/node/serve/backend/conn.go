@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/wire"
 )
@@ -52,11 +53,12 @@ type Conn struct {
 	signaled  atomic.Bool
 	status    byte
 	idleSince time.Time
+	share     share
 
 	pipeline
 }
 
-func newConn(spec Spec, session *pgconn.PgConn) (*Conn, error) {
+func newConn(spec Spec, session *pgconn.PgConn, room *semaphore.Weighted) (*Conn, error) {
 	hijacked, err := session.Hijack()
 	if err != nil {
 		return nil, errors.Join(err, session.Close(spec.Postgres))
@@ -66,7 +68,7 @@ func newConn(spec Spec, session *pgconn.PgConn) (*Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, hijacked.Conn.Close())
 	}
-	c := &Conn{spec: spec, raw: hijacked.Conn, process: process, status: hijacked.TxStatus}
+	c := &Conn{spec: spec, raw: hijacked.Conn, process: process, status: hijacked.TxStatus, share: share{room: room}}
 	c.reader = bufio.NewReaderSize(c.raw, readBytes)
 	c.init(rand.Text())
 	c.stopWatch = context.AfterFunc(spec.Postgres, func() { _ = c.raw.Close() })
@@ -132,6 +134,7 @@ func (c *Conn) Next() (Message, error) {
 }
 
 func (c *Conn) read() ([]byte, error) {
+	c.share.release()
 	header, err := c.reader.Peek(headerBytes)
 	if err != nil {
 		return nil, err
@@ -143,6 +146,9 @@ func (c *Conn) read() ([]byte, error) {
 	case size > wire.MaxMessageBytes:
 		return nil, ErrTooLarge
 	case size > readBytes:
+		if err := c.share.reserve(c.spec.Postgres, size); err != nil {
+			return nil, err
+		}
 		bytes := make([]byte, size)
 		_, err := io.ReadFull(c.reader, bytes)
 		return bytes, err
@@ -172,6 +178,7 @@ func (c *Conn) signal(signal os.Signal) {
 func (c *Conn) close() {
 	c.Terminate()
 	_, _ = io.Copy(io.Discard, c.reader)
+	c.share.release()
 	c.stopWatch()
 	_ = c.raw.Close()
 	c.writing.Wait()

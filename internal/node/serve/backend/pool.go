@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
 )
 
 // Connect opens a session as a role.
@@ -38,6 +39,7 @@ const maxOpening = 2
 type Pool struct {
 	connect Connect
 	limit   int
+	room    *semaphore.Weighted
 
 	mu      sync.Mutex
 	idle    []*Conn // the longest idle first
@@ -49,7 +51,7 @@ type Pool struct {
 
 // NewPool makes a pool that closes idle backends to stay within limit.
 func NewPool(connect Connect, limit int) *Pool {
-	p := &Pool{connect: connect, limit: limit}
+	p := &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
 	p.freed.L = &p.mu
 	return p
 }
@@ -113,7 +115,7 @@ func (p *Pool) openAndUnlock(spec Spec) (*Conn, error) {
 	var c *Conn
 	session, err := p.connect(spec.Postgres, spec.Role, pinned)
 	if err == nil {
-		c, err = newConn(spec, session)
+		c, err = newConn(spec, session, p.room)
 	}
 	if err != nil {
 		p.takeBack(nil)
