@@ -55,7 +55,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	}
 	stream, err := capture.Open(capture.Config{
 		Dir: filepath.Join(process.Data, "changes"), Limits: options.Changes, Shard: process.Index,
-		Seat: own, Connect: instance.Connect, Log: process.Log,
+		Seat: own, Postgres: instance, Log: process.Log,
 	})
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"zoneproof/internal/changes/logfile"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -34,12 +35,12 @@ type Seat interface {
 
 // Config describes a Capture.
 type Config struct {
-	Dir     string
-	Limits  logfile.Limits
-	Shard   int
-	Seat    Seat
-	Connect decode.Connect
-	Log     *slog.Logger
+	Dir      string
+	Limits   logfile.Limits
+	Shard    int
+	Seat     Seat
+	Postgres *postgres.Instance
+	Log      *slog.Logger
 }
 
 // Capture is one seat's part in the change stream.
@@ -139,7 +140,7 @@ type term struct {
 }
 
 func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
-	t := &term{Capture: c, duty: d, done: ctx.Done(), session: &session{connect: c.Connect}}
+	t := &term{Capture: c, duty: d, done: ctx.Done(), session: &session{connect: c.Postgres.Connect}}
 	defer t.session.close()
 	c.term.Store(t)
 	defer c.board.update(func(v *view) { v.own.Epoch = 0 })

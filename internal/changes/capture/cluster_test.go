@@ -257,3 +257,22 @@ func TestSlotsAreMadeAndMovedUnderAHotRow(t *testing.T) {
 		s.await(node, "SELECT restart_lsn > '"+now+"'"+ofSlot, "t")
 	}
 }
+
+func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
+	s := startShard(t, nil)
+	old, replicas := s.Primary(0), s.Replicas(0)
+	release := s.pin()
+	s.loseSlot(replicas[0].Name)
+	s.Kill(replicas[1].Name)
+	s.exec("ALTER TABLE t ADD c int")
+	s.write(10)
+	s.await(replicas[0].Name, "SELECT pg_drop_replication_slot('zoneproof_horizon')", "")
+	s.Kill(old.Name)
+	s.Start(replicas[1].Name)
+	require.Equal(t, replicas[0].Name, s.PrimaryAfter(0, old.Epoch).Name)
+	_, err := s.beneath(replicas[0].Name, "VACUUM pg_class, pg_proc")
+	require.NoError(t, err)
+	s.write(10)
+	release()
+	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
+}

@@ -84,7 +84,7 @@ func (t *term) decode(ctx context.Context) error {
 		return err
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
-		Connect: t.Connect, Shard: t.Shard, From: tip,
+		Connect: t.Postgres.Connect, Shard: t.Shard, From: tip,
 		Durable: t.durable, AwaitDurable: t.awaitDurable, Pace: t.pace, Emit: t.log.Append,
 	})
 	if err != nil {

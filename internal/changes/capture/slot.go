@@ -34,7 +34,7 @@ const inspectSQL = `SELECT confirmed_flush_lsn, catalog_xmin, pg_snapshot_xmax(p
 // slot is zero if there is none that can be used.
 type slot struct {
 	confirmed      wal.LSN
-	xmin           xid
+	xmin           postgres.XID
 	precedesTables bool
 }
 
@@ -44,11 +44,11 @@ func (t *term) inspect(ctx context.Context) (s slot, _ error) {
 		return s, err
 	}
 	var xmin uint32
-	var next xid
+	var next postgres.XID
 	if _, err := fmt.Sscan(row[1]+" "+row[2], &xmin, &next); err != nil {
 		return s, err
 	}
-	s.xmin, s.precedesTables = next+xid(int32(xmin-uint32(next))), row[3] == "t"
+	s.xmin, s.precedesTables = next.Widen(xmin), row[3] == "t"
 	s.confirmed, err = wal.ParseLSN(row[0])
 	return s, err
 }
@@ -117,7 +117,7 @@ func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
 		return 0, err
 	}
 	started := time.Now()
-	err := decode.AdvanceSlot(ctx, t.Connect, target)
+	err := decode.AdvanceSlot(ctx, t.Postgres.Connect, target)
 	t.advanced = time.Now()
 	return max(syncEvery/2, advanceRest*time.Since(started)), errors.Join(err, t.reinspect(ctx))
 }
@@ -142,7 +142,7 @@ func (t *term) replaceSlot(ctx context.Context) error {
 	if err := t.dropSlot(ctx); err != nil {
 		return err
 	}
-	return decode.CreateSlot(ctx, t.Connect)
+	return decode.CreateSlot(ctx, t.Postgres.Connect)
 }
 
 // remakeSlot also tells the number of the last definition before the new slot.

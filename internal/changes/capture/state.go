@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
 
@@ -16,7 +17,7 @@ type state struct {
 	Floor, Flushed changes.Position
 	// Confirmed and Xmin are the slot's, or zero while it is being made.
 	Confirmed wal.LSN
-	Xmin      xid
+	Xmin      postgres.XID
 	// Consumers counts those that it serves, for whose sake its source hurries.
 	Consumers int
 }

@@ -146,7 +146,7 @@ func TestNothingPastTheDurablePositionShows(t *testing.T) {
 
 func TestASlotPastTheTipIsRefused(t *testing.T) {
 	s := startShard(t)
-	pgtest.Query(t, s.node, "SELECT pg_replication_slot_advance(slot_name, '"+s.flushed().String()+"') FROM pg_replication_slots")
+	pgtest.Query(t, s.node, "SELECT pg_replication_slot_advance(slot_name, '"+s.flushed().String()+"') FROM pg_replication_slots WHERE plugin = 'pgoutput'")
 	require.ErrorContains(t, s.decodeTo(s.origin, s.flushed(), func(changes.Block) {}), "past")
 }
 
@@ -170,7 +170,7 @@ func TestSnapshotJoinsTheStream(t *testing.T) {
 	require.Equal(t, through, rows[len(rows)-1].Position)
 	require.False(t, through.Before(s.tip.Through))
 	require.True(t, through.Before(s.commit("INSERT INTO t VALUES (2)")[0].Position))
-	require.Equal(t, "1", pgtest.Value(t, s.node, "SELECT count(*) FROM pg_replication_slots"))
+	require.Equal(t, "1", pgtest.Value(t, s.node, "SELECT count(*) FROM pg_replication_slots WHERE plugin = 'pgoutput'"))
 }
 
 func TestWhatCannotBeDecodedIsRefused(t *testing.T) {

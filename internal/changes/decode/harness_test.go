@@ -46,7 +46,7 @@ func startShard(t *testing.T) *shard {
 	var err error
 	s.key, err = schema.LoadKey(t.Context(), s.node)
 	require.NoError(t, err)
-	s.origin.Through = changes.Reached(s.lsn("SELECT confirmed_flush_lsn FROM pg_replication_slots"))
+	s.origin.Through = changes.Reached(s.lsn("SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE plugin = 'pgoutput'"))
 	s.tip = s.origin
 	return s
 }
@@ -117,7 +117,7 @@ func (s *shard) decode(from changes.Tip, durable wal.LSN) (blocks []changes.Bloc
 
 func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.Block)) error {
 	require.Eventually(s.t, func() bool {
-		return pgtest.Value(s.t, s.node, "SELECT bool_or(active) FROM pg_replication_slots") == "f"
+		return pgtest.Value(s.t, s.node, "SELECT bool_or(active) FROM pg_replication_slots WHERE plugin = 'pgoutput'") == "f"
 	}, time.Minute, time.Millisecond)
 	ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Minute)
 	defer cancel()
