@@ -38,6 +38,9 @@ func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, e
 	if err := i.repairTimelines(); err != nil {
 		return nil, err
 	}
+	if err := i.pruneTimelines(); err != nil {
+		i.ws.log.Warn("cannot free the files of old timelines", "err", err)
+	}
 	if err := errors.Join(i.remove(promoteFile), i.ws.WriteFile(dataDir+"/standby.signal", "")); err != nil {
 		return nil, err
 	}
