@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/postgres"
-	"zoneproof/internal/wal"
 	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/wal"
 )
 
 // diverge returns a crashed former primary with 1,000 rows that nobody else
