@@ -165,7 +165,7 @@ func explain(shard int, after string, err error) error {
 	case errors.Is(err, changes.ErrGone):
 		return failure(CodeGone, hintSnapshot, "shard %d, after %q: %v", shard, after, err)
 	case errors.Is(err, changes.ErrRefused):
-		return failure(codeBadArgument, "Check that the position came from this shard of this cluster.", "shard %d, after %q: %v", shard, after, err)
+		return failure(codeBadArgument, "", "shard %d, after %q: %v", shard, after, err)
 	}
 	return failure(CodeRetry, hintRetry, "shard %d: %v", shard, err)
 }

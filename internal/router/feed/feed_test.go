@@ -38,6 +38,8 @@ type seat struct {
 	has     uint32
 	refusal changes.Kind
 	silent  bool
+	// brief says that it hangs up after one block.
+	brief bool
 }
 
 const lineBytes = 1 << 10
@@ -108,7 +110,9 @@ func (s *seats) answer(conn net.Conn, zone topology.Zone) {
 		default:
 			time.Sleep(changes.Heartbeat)
 		}
-		_, err = conn.Write(block)
+		if _, err = conn.Write(block); seat.brief {
+			err = errors.Join(net.ErrClosed, conn.Close())
+		}
 	}
 }
 
@@ -189,6 +193,16 @@ func TestAPositionIsGoneOnlyIfNoSeatHasIt(t *testing.T) {
 		require.Equal(t, CodeGone, code(t, f, 0, at(1).String()))
 		s.change(func() { s.seat[1].refusal = changes.KindElsewhere })
 		require.Equal(t, CodeRetry, code(t, f, 0, at(1).String()), "the primary may yet have it")
+	})
+}
+
+func TestReplicasThatOnlyBeatDoNotHideThePrimary(t *testing.T) {
+	serve(t, 0, func(t *testing.T, s *seats, f *Feed) {
+		s.change(func() {
+			s.sources[1], s.sources[2] = s.sources[2], s.sources[1]
+			s.seat = [topology.Zones]seat{{brief: true}, {has: 2}, {brief: true}}
+		})
+		read(t, f, 1, 2)
 	})
 }
 

@@ -140,16 +140,17 @@ func (f *follower) read(ctx context.Context, source fleet.Source) error {
 }
 
 func (f *follower) accept(ctx context.Context, batch changes.Batch) error {
+	defer func() { f.served = time.Now() }() // a wait for the consumer is no outage
 	// A seat that is behind the consumer must not take it back.
-	if f.request.After.Before(batch.Through) {
-		if err := f.deliver(ctx, batch); err != nil {
-			return err
-		}
-		f.mu.Lock()
-		f.request = changes.Request{After: batch.Through}
-		f.mu.Unlock()
+	if !f.request.After.Before(batch.Through) {
+		return nil
 	}
-	f.served = time.Now()
+	if err := f.deliver(ctx, batch); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.request = changes.Request{After: batch.Through}
 	return nil
 }
 
