@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -61,7 +62,7 @@ func Find(ctx context.Context, urls []string, log *slog.Logger) (*Routers, error
 // Rotated returns the same routers, with another one first.
 func (r *Routers) Rotated(by int) *Routers {
 	rotated, first := *r, by%len(r.configs)
-	rotated.configs = append(r.configs[first:len(r.configs):len(r.configs)], r.configs[:first]...)
+	rotated.configs = slices.Concat(r.configs[first:], r.configs[:first])
 	return &rotated
 }
 
