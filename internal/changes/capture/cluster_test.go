@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -230,6 +231,7 @@ func TestNoWriterOutrunsTheSlot(t *testing.T) {
 	_, err = idler.Exec(t.Context(), "COMMIT")
 	require.ErrorContains(t, err, "40001", "it pinned too much WAL")
 	s.awaitLogs(1, nodes...)
+	s.await(s.Primary(0).Name, "SELECT pg_current_wal_lsn() - restart_lsn < 40e6"+ofSlot, "t")
 }
 
 // Replay cancels whatever holds a snapshot on a standby while hot rows are pruned.
@@ -275,4 +277,21 @@ func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
 	s.write(10)
 	release()
 	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
+}
+
+func TestLaggingDecodingSlowsWrites(t *testing.T) {
+	s := startShard(t, map[string]string{"max_slot_wal_keep_size": "64MB", "max_wal_size": "16MB"})
+	s.write(1)
+	s.awaitLogs(1, nodes...)
+	value, err := s.beneath(s.Primary(0).Name, "SELECT active_pid"+ofSlot)
+	require.NoError(t, err)
+	walsender, err := strconv.Atoi(value)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(walsender, syscall.SIGSTOP))
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); {
+		s.write(200)
+	}
+	s.await(s.Primary(0).Name, "SELECT safe_wal_size > 0"+ofSlot, "t")
+	require.NoError(t, syscall.Kill(walsender, syscall.SIGCONT))
+	s.awaitLogs(1, nodes...)
 }

@@ -29,7 +29,8 @@ func (t *term) extend(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		for now := chosen; await(ctx, changed); {
+		for await(ctx, changed) {
+			var now plan
 			if now, changed = t.plan(); now != chosen {
 				cancel(errReplanned)
 			}

@@ -71,7 +71,7 @@ func TestTheHorizonWaitsForAnAbsentSeatOnlySoLong(t *testing.T) {
 }
 
 func TestTheBrakeHardensWithTheLag(t *testing.T) {
-	for lag, want := range map[wal.LSN]time.Duration{0: 0, 100: 0, 250: hardestBrake / 2, 400: hardestBrake, 1500: hardestBrake} {
+	for lag, want := range map[wal.LSN]time.Duration{0: 0, 100: 0, 200: brakeStep, 400: 9 * brakeStep, 1500: hardestBrake} {
 		require.Equal(t, want, brakeFor(lag, 1600), lag)
 	}
 }

@@ -2,7 +2,7 @@ package capture
 
 import (
 	"context"
-	"strconv"
+	"fmt"
 	"time"
 
 	"zoneproof/internal/node/duty"
@@ -11,11 +11,14 @@ import (
 )
 
 const (
-	// Writes slow down once decoding lags by this part of max_slot_wal_keep_size,
-	// and most at four times that.
+	// Writes slow down once decoding lags by this part of max_slot_wal_keep_size.
+	// The pause at the gate then grows with the square of the excess.
 	brakeFraction = 16
-	hardestBrake  = 400 * time.Millisecond
+	brakeStep     = 40 * time.Millisecond
+	hardestBrake  = 3 * time.Second
+	// A landmark follows this much WAL, and they go on while the slot holds pinnedBytes.
 	landmarkBytes = 1 << 20
+	pinnedBytes   = 32 << 20
 )
 
 // landmark logs the open transactions. A slot can only start, or restart, at such
@@ -56,14 +59,11 @@ func (t *term) brake(ctx context.Context) error {
 		if !sleep(ctx, syncEvery/2) {
 			return nil
 		}
+		held, limit, err := t.enforceLimit(ctx)
 		durable, pause := t.durable(), time.Duration(0)
-		if durable > marked+landmarkBytes {
-			marked = durable
-			if err := t.landmark(ctx); err != nil {
-				return err
-			}
+		if err == nil && (durable > marked+landmarkBytes || held > pinnedBytes) {
+			marked, err = durable, t.landmark(ctx)
 		}
-		limit, err := t.enforceLimit(ctx)
 		if err != nil {
 			return err
 		}
@@ -71,34 +71,35 @@ func (t *term) brake(ctx context.Context) error {
 		if tip, _ := t.log.Tip(); t.fed.Load() && limit > 0 {
 			pause = brakeFor(durable-min(durable, tip.Through.Resume()), limit)
 		}
-		if t.Seat.Restrain(pause); pause == 0 {
+		if t.Seat.Restrain(pause); pause == 0 && held <= pinnedBytes {
 			await(ctx, changed)
 		}
 	}
 }
 
 func brakeFor(lag, limit wal.LSN) time.Duration {
-	excess := float64(lag)*brakeFraction/float64(limit) - 1
-	return time.Duration(min(max(excess/3, 0), 1) * float64(hardestBrake))
+	excess := max(float64(lag)*brakeFraction/float64(limit)-1, 0)
+	return time.Duration(min(excess*excess*float64(brakeStep), float64(hardestBrake)))
 }
 
-// enforceLimit returns max_slot_wal_keep_size, or zero for no limit. Once the slot
-// holds three quarters of that, it ends the oldest transaction that has written:
-// no pause at the gate slows a single one, nor frees the WAL that it pins.
-func (t *term) enforceLimit(ctx context.Context) (wal.LSN, error) {
-	row, err := t.session.row(ctx, `SELECT greatest(most, 0), (
-		SELECT pg_terminate_backend(pid) FROM (
-			SELECT pid FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user
-				AND xact_start < now() - interval '1 second'
-			ORDER BY age(backend_xid) DESC LIMIT 1) AS oldest, pg_replication_slots
-		WHERE slot_name = '`+postgres.Slot+`' AND most > 0 AND pg_current_wal_lsn() - restart_lsn > most * 0.75)
-		FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) AS most`)
+// enforceLimit returns how much WAL the slot holds, and max_slot_wal_keep_size, or
+// zero for no limit. At three quarters of that it ends the oldest transaction that
+// has written: no pause at the gate slows a single one, nor frees the WAL that it pins.
+func (t *term) enforceLimit(ctx context.Context) (held, limit wal.LSN, _ error) {
+	row, err := t.session.row(ctx, `SELECT held, greatest(most, 0), CASE WHEN most > 0 AND held > most * 0.75 THEN (
+			SELECT pg_terminate_backend(pid) FROM (
+				SELECT pid FROM pg_stat_activity
+				WHERE backend_xid IS NOT NULL AND usename <> current_user AND xact_start < now() - interval '1 second'
+				ORDER BY age(backend_xid) DESC LIMIT 1) AS oldest) END
+		FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) AS most, (
+			SELECT greatest(max(pg_current_wal_lsn() - restart_lsn), 0) AS held
+			FROM pg_replication_slots WHERE slot_name = '`+postgres.Slot+`') AS slot`)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
-	if row[1] == "t" {
+	if row[2] == "t" {
 		t.Log.Warn("ended the oldest write transaction, since the change stream's slot holds nearly max_slot_wal_keep_size")
 	}
-	limit, err := strconv.ParseUint(row[0], 10, 64)
-	return wal.LSN(limit), err
+	_, err = fmt.Sscan(row[0]+" "+row[1], &held, &limit)
+	return held, limit, err
 }

@@ -23,7 +23,6 @@ const (
 	// What a slot lags, the seat must read again when it takes over.
 	advanceBytes = 4 << 20
 	advanceEvery = 30 * time.Second
-	idleSession  = 30 * time.Second
 )
 
 const inspectSQL = `SELECT confirmed_flush_lsn, catalog_xmin, pg_snapshot_xmax(pg_current_snapshot()),
@@ -74,7 +73,7 @@ func (t *term) keepSlot(ctx context.Context) error {
 			return err
 		}
 	}
-	for {
+	for idle := false; ; {
 		_, changed := t.board.read()
 		rest, err := t.tendSlot(ctx)
 		if err != nil || !sleep(ctx, rest) {
@@ -82,9 +81,12 @@ func (t *term) keepSlot(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
-		case <-time.After(idleSession):
-			t.session.close()
-			await(ctx, changed)
+			idle = false
+		case <-time.After(advanceEvery): // for one more look
+			if idle = !idle; !idle {
+				t.session.close()
+				await(ctx, changed)
+			}
 		case <-ctx.Done():
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -166,7 +167,7 @@ func TestATornEndIsCutOff(t *testing.T) {
 		last, err := os.ReadFile(paths[len(paths)-1])
 		require.NoError(r, err)
 		kept := rapid.IntRange(0, len(last)).Draw(r, "kept")
-		torn := append(last[:kept], rapid.SliceOfN(rapid.Byte(), 0, 50).Draw(r, "garbage")...)
+		torn := slices.Concat(last[:kept], rapid.SliceOfN(rapid.Byte(), 0, 50).Draw(r, "garbage"))
 		require.NoError(r, os.WriteFile(paths[len(paths)-1], torn, 0o600))
 
 		log := open(r, dir)
