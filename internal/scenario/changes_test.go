@@ -105,7 +105,9 @@ func TestStreamStartsAndIsCancelledBehindAnOpenWrite(t *testing.T) {
 	waits := func() bool {
 		status, err := s.operator().Status(t.Context())
 		require.NoError(t, err)
-		return strings.Contains(status.Shards[0].Seats[routerIn(s.p.Zone)].Why, "snapshot")
+		var text strings.Builder
+		require.NoError(t, status.WriteTable(&text, true))
+		return strings.Contains(text.String(), "snapshot waits")
 	}
 	first := s.tail(s.a, "--snapshot")
 	s.await("status shows the wait", waits)

@@ -38,6 +38,12 @@ func (c *Cluster) WriteTable(w io.Writer, all bool) error {
 	for _, shard := range listed {
 		if shard.State != Whole {
 			fmt.Fprintf(&out, "\nShard %d is %s: %s.\n  Remedy: %s.\n", shard.Shard, shard.State, shard.Why, shard.Remedy)
+			continue
+		}
+		for _, seat := range shard.Seats {
+			if seat.Why != "" {
+				fmt.Fprintf(&out, "\nShard %d, zone %s: %s.\n", shard.Shard, seat.Zone, seat.Why)
+			}
 		}
 	}
 	if hidden := len(c.Shards) - len(listed); hidden > 0 {

@@ -49,12 +49,12 @@ func (r *router) Contact() context.Context                       { return r.cont
 func (r *router) Accept() (net.Conn, error) {
 	conn, err := r.Listener.Accept()
 	if err == nil && r.distant.Load() {
-		conn = distantConn{conn}
+		conn = distantConn{conn.(*net.TCPConn)}
 	}
 	return conn, err
 }
 
-type distantConn struct{ net.Conn }
+type distantConn struct{ *net.TCPConn }
 
 func (distantConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
 
