@@ -82,13 +82,23 @@ func (i *Instance) moveHorizon(ctx context.Context, choose func(held, next XID) 
 		return err
 	}
 	horizon := min(choose(next.Widen(held), next), next) // PostgreSQL ignores one that it has not reached
-	const clockAndXmin = 16
-	feedback := append([]byte{'h'}, make([]byte, clockAndXmin)...)
-	feedback = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(feedback, uint32(horizon)), uint32(horizon>>32))
 	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s PHYSICAL %s", horizonSlot, end)})
-	conn.Frontend().Send(&pgproto3.CopyData{Data: feedback})
+	if horizon < next.Widen(held) {
+		// Feedback moves a horizon only forward, unless it has been cleared. For that
+		// instant the one for all tables stands in for it.
+		conn.Frontend().Send(feedback(horizon, 0))
+	}
+	conn.Frontend().Send(feedback(0, horizon))
 	conn.Frontend().Send(&pgproto3.CopyDone{})
 	return errors.Join(conn.Frontend().Flush(), awaitReady(ctx, conn))
+}
+
+func feedback(tables, catalogs XID) *pgproto3.CopyData {
+	data := binary.BigEndian.AppendUint64([]byte{'h'}, 0) // a clock
+	for _, x := range []XID{tables, catalogs} {
+		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, uint32(x)), uint32(x>>32))
+	}
+	return &pgproto3.CopyData{Data: data}
 }
 
 func awaitReady(ctx context.Context, conn *pgconn.PgConn) error {
