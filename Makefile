@@ -18,6 +18,8 @@ demo: build
 bench: build
 	bin/zoneproof dev bench $(BENCH_FLAGS)
 
+# A cache that checkouts share would report on the files of another.
+lint: export GOLANGCI_LINT_CACHE = $(CURDIR)/bin/lint-cache
 lint:
 	go vet $(PACKAGES)
 	bin=$$(scripts/conda-install lint golangci-lint golangci-lint=2.12) && "$$bin/golangci-lint" run $(PACKAGES)
