@@ -15,7 +15,7 @@ import (
 
 // Each of these may add flags to the command, and returns what makes its
 // extension once they are parsed.
-var extensions = []func(*cobra.Command) func() control.Extension{upgradeExtension}
+var extensions = []func(*cobra.Command) func() control.Extension{upgradeExtension, dashboardExtension}
 
 func controlCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -93,6 +93,9 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 				cmd.PrintErrln(notReady)
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), strings.Join(c.URLs(), "\n"))
+			if url := c.Dashboard(); url != "" {
+				cmd.PrintErrln("Dashboard:", url)
+			}
 		}
 		if !*detach {
 			return dev.Up(cmd.Context(), dir, options, slog.Default(), announce)

@@ -15,7 +15,6 @@ import (
 )
 
 func main() {
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: &logLevel})))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
@@ -27,20 +26,19 @@ func main() {
 	}
 }
 
-var logLevel slog.LevelVar
-
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "zoneproof",
 		Short: "Sharded PostgreSQL that keeps serving through the loss of a zone",
 		Long: `Sharded PostgreSQL that keeps serving through the loss of a zone.
 
-Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or error.`,
+Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or error.
+ZONEPROOF_LOG_FORMAT is text or json.`,
 		Example: `  zoneproof dev demo
   zoneproof dev up --dir /tmp/cluster --detach`,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
-		PersistentPreRunE: func(*cobra.Command, []string) error { return setLogLevel(os.Getenv("ZONEPROOF_LOG")) },
+		PersistentPreRunE: func(*cobra.Command, []string) error { return setUpLogs() },
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
@@ -51,9 +49,19 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 	return root
 }
 
-func setLogLevel(name string) error {
-	if name != "" && logLevel.UnmarshalText([]byte(name)) != nil {
+func setUpLogs() error {
+	var level slog.Level
+	if name := os.Getenv("ZONEPROOF_LOG"); name != "" && level.UnmarshalText([]byte(name)) != nil {
 		return fmt.Errorf("ZONEPROOF_LOG is %q: use debug, info, warn or error", name)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format := os.Getenv("ZONEPROOF_LOG_FORMAT"); format {
+	case "", "text":
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+	case "json":
+		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+	default:
+		return fmt.Errorf("ZONEPROOF_LOG_FORMAT is %q: use text or json", format)
 	}
 	return nil
 }

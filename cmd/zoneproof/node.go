@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,9 @@ import (
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/node"
 )
+
+// metricsVariable lets one setting reach a host and all its processes.
+const metricsVariable = "ZONEPROOF_METRICS"
 
 func nodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -36,12 +41,19 @@ func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) e
 	flags.StringVar(&paths.Config, "config", "", "`folder` of credentials and topology, written by init (required)")
 	flags.StringVar(&paths.Data, "data", "", "`folder` for all that the process keeps on disk (required)")
 	flags.StringVar(&paths.Listen, "listen", "", "`address` to listen on and dial from (default: the topology's port, on every interface)")
+	paths.Metrics = config.Loopback
+	flags.Var(&paths.Metrics, "metrics", "where to serve /metrics, /healthz and /readyz: loopback, off, IP or IP:PORT; the port is by default 2000 above the topology's; also $"+metricsVariable)
 	if kind == config.Router {
 		flags.BoolVar(&paths.Shared, "shared", false, "let another router with this flag use the same address and data folder, to take over")
 	}
 	requireFlags(cmd, "config", "data")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(*cobra.Command, []string) error {
+		if preset := os.Getenv(metricsVariable); preset != "" && !flags.Changed("metrics") {
+			if err := paths.Metrics.Set(preset); err != nil {
+				return fmt.Errorf("%s is %q: %w", metricsVariable, preset, err)
+			}
+		}
 		process, err := config.Open(kind, paths, slog.Default())
 		if err != nil {
 			return err

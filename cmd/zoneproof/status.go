@@ -32,7 +32,7 @@ shard down.`,
 	}
 	routerFlag(cmd, &router)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print all of it as JSON")
-	cmd.Flags().BoolVar(&all, "all", false, "list every shard of a large cluster, not only the worst")
+	cmd.Flags().BoolVar(&all, "all", false, "list every shard of a large cluster, not only the worst, and more failovers")
 	return cmd
 }
 

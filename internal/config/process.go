@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -32,6 +33,8 @@ type Paths struct {
 	Listen string
 	// Shared lets a successor open the same folder and address while this process runs.
 	Shared bool
+	// Metrics is where to serve metrics and health.
+	Metrics SidePort
 }
 
 // Process is an opened configuration.
@@ -47,6 +50,8 @@ type Process struct {
 	Zone  topology.Zone
 	Index int
 
+	// port is the process's in the topology.
+	port       int
 	lock       *os.File
 	exchanging atomic.Bool
 	exchanges  sync.WaitGroup
@@ -85,8 +90,9 @@ func Open(kind Kind, paths Paths, log *slog.Logger) (_ *Process, err error) {
 	if err != nil {
 		return nil, err
 	}
+	_, port, _ := net.SplitHostPort(address) // the topology is valid
+	p.port, _ = strconv.Atoi(port)
 	if p.Listen == "" {
-		_, port, _ := net.SplitHostPort(address) // the topology is valid
 		p.Listen = ":" + port
 	}
 	local, err := net.ResolveTCPAddr("tcp", p.Listen)

@@ -11,11 +11,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/decide"
+	"zoneproof/internal/observe"
 	"zoneproof/internal/router/fleet"
 )
 
@@ -47,6 +49,7 @@ type Plane struct {
 	commands map[string]Command
 	fleet    *fleet.Fleet
 	history  history
+	stalls   *prometheus.HistogramVec
 	leader   atomic.Pointer[Leader]
 	// trouble is what last went wrong with etcd, until something goes right.
 	trouble atomic.Pointer[string]
@@ -57,10 +60,13 @@ type Plane struct {
 
 // Run runs an instance until ctx ends.
 func Run(ctx context.Context, process *config.Process, options Options) error {
-	p := &Plane{Process: process, options: options, commands: ownCommands(), fleet: fleet.New(fleet.Config{
+	p := &Plane{Process: process, options: options, commands: ownCommands()}
+	p.stalls = observe.Durations("control_failover_stall_seconds", "How long the instance saw no primary admit requests, in each failover.",
+		"reason", string(api.Drill), string(api.Unplanned))
+	p.fleet = fleet.New(fleet.Config{
 		Topology: process.Topology, LearnTopology: process.LearnTopology, Zone: process.Zone,
-		DataDir: process.Data, Dial: process.Endpoint.Dial, Log: process.Log,
-	})}
+		DataDir: process.Data, Dial: process.Endpoint.Dial, OnFailover: p.record, Log: process.Log,
+	})
 	p.trouble.Store(new("not reached yet"))
 	p.latest.Store(&survey{replaced: make(chan struct{})})
 	for _, extension := range options.Extensions {
@@ -68,7 +74,7 @@ func Run(ctx context.Context, process *config.Process, options Options) error {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context){p.fleet.Run, p.keepSurveying, p.watchFailovers, p.campaign} {
+	for _, task := range []func(context.Context){p.fleet.Run, p.keepSurveying, p.serveMetrics, p.campaign} {
 		group.Go(func() error { task(ctx); return nil })
 	}
 	for _, extension := range options.Extensions {

@@ -1,10 +1,8 @@
 package control
 
 import (
-	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/router/fleet"
@@ -49,48 +47,14 @@ func (h *history) add(records ...api.Failover) {
 	h.failovers = slices.Delete(all, 0, max(len(all)-keptFailovers, 0))
 }
 
-func (p *Plane) watchFailovers(ctx context.Context) {
-	var watching sync.WaitGroup
-	for shard := range p.fleet.Topology().Shards {
-		watching.Go(func() { p.watchShard(ctx, shard) })
-	}
-	watching.Wait()
-}
-
-// watchShard times each gap between one primary's last admission and the next's first.
-func (p *Plane) watchShard(ctx context.Context, shard int) {
-	var (
-		served fleet.Shard
-		held   time.Time
-	)
-	for {
-		seen, now := p.fleet.Shard(shard), time.Now()
-		if held.IsZero() {
-			held = now
-		}
-		if seen.Admitting {
-			if served.Admitting && seen.Epoch > served.Epoch {
-				p.record(shard, served, seen, held, now)
-			}
-			served, held = seen, time.Time{}
-		}
-		select {
-		case <-seen.Changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (p *Plane) record(shard int, before, after fleet.Shard, held, now time.Time) {
-	zones := p.fleet.Topology().Zones
-	f := api.Failover{
-		At: held, Shard: shard, From: zones[before.Primary], To: zones[after.Primary], Epoch: after.Epoch,
-		Reason: api.Unplanned, Stall: now.Sub(held),
-	}
-	if reason, asked := p.history.asked.LoadAndDelete(turn{shard, before.Epoch}); asked {
+func (p *Plane) record(seen fleet.Failover) {
+	f := api.Failover{At: seen.At, Shard: seen.Shard, From: seen.From, To: seen.To, Epoch: seen.Epoch, Reason: api.Unplanned, Stall: seen.Stall}
+	if reason, asked := p.history.asked.LoadAndDelete(turn{seen.Shard, seen.Ended}); asked {
 		f.Reason = reason.(api.Reason)
+	} else if seen.Planned {
+		f.Reason = api.Handover
 	}
 	p.history.add(f)
-	p.Process.Log.Info("failover", "shard", shard, "from", f.From, "to", f.To, "epoch", f.Epoch, "reason", f.Reason, "stall", f.Stall)
+	p.stalls.WithLabelValues(string(f.Reason)).Observe(f.Stall.Seconds())
+	p.Process.Log.Info("failover", "shard", f.Shard, "from", f.From, "to", f.To, "epoch", f.Epoch, "reason", f.Reason, "stall", f.Stall)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/dashboard"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
@@ -63,6 +65,15 @@ func (m member) zoneName() string {
 
 // OperatorDir is the folder that commands to the control plane take as --config.
 func (c *Cluster) OperatorDir() string { return filepath.Join(c.dir, provision.OperatorDir) }
+
+// Dashboard is the URL of the control plane's, or empty without services.
+func (c *Cluster) Dashboard() string {
+	if !c.layout.Services {
+		return ""
+	}
+	control := netip.MustParseAddrPort(c.layout.serviceAddress(config.Control))
+	return "http://" + netip.AddrPortFrom(control.Addr(), control.Port()+dashboard.PortOffset).String() + "/"
+}
 
 func (s *Supervisor) serviceCommand(m member) (*exec.Cmd, error) {
 	switch m.Kind {

@@ -24,6 +24,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/link"
+	"zoneproof/internal/observe"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
@@ -94,6 +95,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.addSlots(ctx, &tasks, t, found)
 	tasks.Go(func() { h.images.keep(ctx) })
 	tasks.Go(func() { h.gossip(ctx) })
+	tasks.Go(func() { observe.Serve(ctx, h.process, observe.Source{Ready: h.ready, Collect: h.collect}) })
 	tasks.Go(func() {
 		h.process.Endpoint.Serve(ctx, h.process.Listener, map[link.Purpose]link.Handler{
 			link.Topology: h.process.ExchangeTopology, statusPurpose: h.serveStatus, blobsPurpose: h.images.serveBlob,

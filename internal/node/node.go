@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/seat"
 	"zoneproof/internal/node/serve"
+	"zoneproof/internal/observe"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wire"
 )
@@ -72,6 +73,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	defer cancel()
 	parts.Go(func() { server.Run(ctx) })
 	parts.Go(func() { stream.Run(ctx) })
+	parts.Go(func() { observe.Serve(ctx, process, reporter{own, stream}.source(process.Index)) })
 	parts.Go(func() {
 		process.Endpoint.Serve(ctx, process.Listener, map[link.Purpose]link.Handler{
 			link.Queries:    server.Handle,

@@ -5,10 +5,13 @@ package router
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"time"
 
 	"zoneproof/internal/config"
+	"zoneproof/internal/observe"
+	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
 	"zoneproof/internal/router/session"
@@ -19,8 +22,10 @@ var errStopping = errors.New("this router is stopping")
 // Run serves clients until ctx ends, and returns once it has answered what it holds.
 // If the listener is closed first, it returns when the last client has left.
 func Run(ctx context.Context, p *config.Process) error {
+	metrics := newMetrics()
 	nodes := fleet.New(fleet.Config{
 		Topology: p.Topology, LearnTopology: p.LearnTopology, Zone: p.Zone, DataDir: p.Data, Dial: p.Endpoint.Dial, Log: p.Log,
+		OnFailover: metrics.noteFailover,
 	})
 
 	// The links outlive the sessions, whose last commits still need them.
@@ -30,15 +35,24 @@ func Run(ctx context.Context, p *config.Process) error {
 	defer links.Wait()
 	defer closeLinks()
 
+	// A router that has been replaced leaves the metrics' port to its successor too.
+	listening, replaced := context.WithCancel(linksCtx)
+	defer replaced()
+	links.Go(func() { observe.Serve(listening, p, metrics.source(nodes)) })
+
 	// Clients read the cause in their errors.
 	clientsCtx, stop := context.WithCancelCause(linksCtx)
 	defer context.AfterFunc(ctx, func() { stop(errStopping) })()
-	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Log: p.Log}
+	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Counts: &metrics.clients, Log: p.Log}
+	clients.Colleagues = &frontend.Colleagues{
+		TLS:    p.Endpoint.ServerTLS(admin.AccountPurpose),
+		Answer: func(w io.Writer) error { return admin.WriteAccount(w, nodes, metrics.clients.Clients()) },
+	}
 	if p.Shared {
 		clients.SharedDir = p.Data
 	}
 	awaitContact(ctx, nodes)
-	frontend.Serve(clientsCtx, p.Listener, clients, session.NewServer(nodes).Serve)
+	frontend.Serve(clientsCtx, watchedListener{p.Listener, replaced}, clients, session.NewServer(nodes).Serve)
 	return nil
 }
 

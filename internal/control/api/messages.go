@@ -48,12 +48,12 @@ type Reason string
 
 // The reasons. A job, such as an upgrade, gives its own.
 const (
-	// Unplanned is any failover that the control plane did not ask for, an
-	// operator's switchover included.
 	Unplanned Reason = "unplanned"
-	Drill     Reason = "drill"
-	Balance   Reason = "balance"
-	Draining  Reason = "drain"
+	// Handover is a planned failover that this instance did not ask for, such as an operator's switchover.
+	Handover Reason = "handover"
+	Drill    Reason = "drill"
+	Balance  Reason = "balance"
+	Draining Reason = "drain"
 )
 
 // Failover is one change of a shard's epoch.

@@ -31,6 +31,7 @@ type Fleet interface {
 	Catalog() *catalog.Catalog
 	Contact() context.Context
 	Shard(index int) fleet.Shard
+	Failovers() []fleet.Failover
 	Call(ctx context.Context, shard int, zone topology.Zone, call wire.Call) (wire.Answer, error)
 }
 

@@ -48,6 +48,10 @@ func (f *fake) Topology() *topology.Topology { return &f.topology }
 func (*fake) Zone() topology.Zone            { return 0 }
 func (*fake) Contact() context.Context       { return context.Background() }
 
+func (*fake) Failovers() []fleet.Failover {
+	return []fleet.Failover{{At: time.Unix(0, 0), Shard: 3, From: "b", To: "a", Epoch: 2, Planned: true, Stall: 80 * time.Millisecond}}
+}
+
 func (*fake) Catalog() *catalog.Catalog {
 	return &catalog.Catalog{Version: 4, Roles: []catalog.Role{owner, buyer}}
 }
@@ -97,7 +101,7 @@ func TestStatusSaysWhyAndWhatWouldEndIt(t *testing.T) {
 		f.reports["node:7c"] = nil
 		f.set(200, fleet.Shard{Epoch: 5, Buffered: 12})
 		f.reports["node:200a"], f.reports["node:200c"] = nil, nil
-		f.reports["node:200b"] = &wire.Report{Role: wire.Replica, Why: "it needs a second vote"}
+		f.reports["node:200b"] = &wire.Report{Role: wire.Replica, Staleness: 3 * time.Second, Why: "it needs a second vote"}
 
 		text, err := admin.Status(t.Context(), f, owner)
 		require.NoError(t, err)
@@ -112,9 +116,9 @@ Zone a:  255 primary, 0 replica, 0 joining, 1 down
 Zone b:  0 primary, 256 replica, 0 joining, 0 down
 Zone c:  0 primary, 254 replica, 0 joining, 2 down
 
-SHARD  STATE            EPOCH  BUFFERED  ZONE a   ZONE b            ZONE c
-200    refusing writes  5      12        down     replica (behind)  down
-7      degraded         2      0         primary  replica           down
+SHARD  STATE            EPOCH  BUFFERED  LAG  ZONE a   ZONE b            ZONE c
+200    refusing writes  5      12        3s   down     replica (behind)  down
+7      degraded         2      0         0s   primary  replica           down
 
 Shard 200 is refusing writes: no primary; node:200a is down; node:200b: it needs a second vote; node:200c is down.
   Remedy: start or reconnect node:200a or node:200c.
@@ -123,6 +127,9 @@ Shard 7 is degraded: node:7c is down.
   Remedy: start or reconnect node:7c.
 
 254 shards are not listed: --all lists every shard.
+
+FAILOVER              SHARD  FROM  TO  EPOCH  PLANNED  STALL
+1970-01-01T00:00:00Z  3      b     a   2      true     80ms
 `, table.String())
 
 		require.NoError(t, cluster.WriteTable(&table, true))

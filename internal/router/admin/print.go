@@ -7,13 +7,15 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
+	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
-// maxRows is the most shards that a table lists, unless it is asked for all.
-const maxRows = 32
+// The most shards and failovers that a table lists, unless it is asked for all.
+const maxRows, maxFailovers = 32, 5
 
 // WriteJSON writes the status for programs.
 func (c *Cluster) WriteJSON(w io.Writer) error {
@@ -49,6 +51,11 @@ func (c *Cluster) WriteTable(w io.Writer, all bool) error {
 	if hidden := len(c.Shards) - len(listed); hidden > 0 {
 		fmt.Fprintf(&out, "\n%d shards are not listed: --all lists every shard.\n", hidden)
 	}
+	if all {
+		writeFailovers(&out, c.Failovers)
+	} else {
+		writeFailovers(&out, c.Failovers[max(len(c.Failovers)-maxFailovers, 0):])
+	}
 	_, err := io.WriteString(w, out.String())
 	return err
 }
@@ -77,12 +84,12 @@ func (c *Cluster) summarize(out *strings.Builder) {
 
 func writeRows(out *strings.Builder, shards []Shard) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprint(table, "\nSHARD\tSTATE\tEPOCH\tBUFFERED")
+	fmt.Fprint(table, "\nSHARD\tSTATE\tEPOCH\tBUFFERED\tLAG")
 	for _, seat := range shards[0].Seats {
 		fmt.Fprint(table, "\tZONE ", seat.Zone)
 	}
 	for _, shard := range shards {
-		fmt.Fprintf(table, "\n%d\t%s\t%d\t%d", shard.Shard, shard.State, shard.Epoch, shard.Buffered)
+		fmt.Fprintf(table, "\n%d\t%s\t%d\t%d\t%s", shard.Shard, shard.State, shard.Epoch, shard.Buffered, shard.Lag().Round(time.Millisecond))
 		for _, seat := range shard.Seats {
 			fmt.Fprint(table, "\t", seat.Role)
 			if seat.Role == wire.Replica && !seat.CaughtUp {
@@ -91,5 +98,21 @@ func writeRows(out *strings.Builder, shards []Shard) {
 		}
 	}
 	fmt.Fprintln(table)
+	_ = table.Flush() // a strings.Builder never fails
+}
+
+func writeFailovers(out *strings.Builder, failovers []fleet.Failover) {
+	if len(failovers) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nFAILOVER\tSHARD\tFROM\tTO\tEPOCH\tPLANNED\tSTALL")
+	for _, f := range failovers {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%d\t%t\t%s", f.At.UTC().Format(time.RFC3339), f.Shard, f.From, f.To, f.Epoch, f.Planned, f.Stall.Round(time.Millisecond))
+		if f.CutOff {
+			fmt.Fprint(table, " (this router was cut off)")
+		}
+		fmt.Fprintln(table)
+	}
 	_ = table.Flush() // a strings.Builder never fails
 }

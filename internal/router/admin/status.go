@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -43,6 +44,8 @@ type Cluster struct {
 	Catalog  uint64  `json:"catalog"`
 	Router   Router  `json:"router"`
 	Shards   []Shard `json:"shards"`
+	// Failovers are the last that the router saw, oldest first. Survey leaves them out.
+	Failovers []fleet.Failover `json:"failovers,omitempty"`
 }
 
 // Router is the router that answered.
@@ -80,7 +83,9 @@ func Status(ctx context.Context, f Fleet, role catalog.Role) (string, error) {
 	if err := authorize(f, role); err != nil {
 		return "", err
 	}
-	encoded, err := json.Marshal(Survey(ctx, f))
+	cluster := Survey(ctx, f)
+	cluster.Failovers = f.Failovers()
+	encoded, err := json.Marshal(cluster)
 	if err != nil {
 		return "", failure("XX000", "", "encode the status: %v", err)
 	}
@@ -137,6 +142,14 @@ func inspect(ctx context.Context, f Fleet, shard int, zone topology.Zone) wire.R
 		return wire.Report{Role: wire.Joining, Why: cmp.Or(answer.Error, "it is starting")}
 	}
 	return *answer.Report
+}
+
+// Lag is the staleness of the shard's stalest replica.
+func (s Shard) Lag() (lag time.Duration) {
+	for _, seat := range s.Seats {
+		lag = max(lag, seat.Staleness)
+	}
+	return lag
 }
 
 // judge sets the shard's State, Why and Remedy from its seats.

@@ -78,6 +78,9 @@ func (b *buffer) reserve(size int64) bool {
 	}
 }
 
+// BufferUsed is the share of BufferBytes that waiting requests take.
+func (f *Fleet) BufferUsed() float64 { return float64(f.buffer.bytes.Load()) / BufferBytes }
+
 // Primary returns a new stream on the shard's primary, and waits in the failover
 // buffer if that admits none now. It fails with ErrNoPrimary, ErrBufferFull or
 // the cause of ctx.

@@ -28,7 +28,9 @@ type Config struct {
 	Dial func(ctx context.Context, address, name string, purpose link.Purpose) (net.Conn, error)
 	// LearnTopology is config.Process.LearnTopology, or nil.
 	LearnTopology func(ctx context.Context, version uint64, address, name string)
-	Log           *slog.Logger
+	// OnFailover is told of each, unless it is nil. It must not block.
+	OnFailover func(Failover)
+	Log        *slog.Logger
 }
 
 // surveyInterval paces the tasks that look over every shard.
@@ -36,12 +38,13 @@ const surveyInterval = 250 * time.Millisecond
 
 // Fleet is safe for concurrent use.
 type Fleet struct {
-	config   Config
-	run      uint64
-	shards   []*shard
-	buffer   buffer
-	catalogs catalogs
-	contact  contact
+	config    Config
+	run       uint64
+	shards    []*shard
+	buffer    buffer
+	catalogs  catalogs
+	contact   contact
+	failovers failovers
 	// turns numbers the spells in which a primary admits streams, over all shards.
 	turns atomic.Uint64
 	// settling holds the orphans that are being settled.

@@ -19,6 +19,7 @@ type shard struct {
 	// what that was 5 s ago.
 	durable, settled atomic.Uint64
 	buffered         atomic.Int64
+	streams          atomic.Uint64
 
 	// view is replaced under mu, and read without it.
 	view atomic.Pointer[view]
@@ -39,6 +40,8 @@ type view struct {
 	turn uint64
 	// lostAt is when the last outage began, and heldAt when turn became zero.
 	lostAt, heldAt time.Time
+	// served is the last primary that had a turn.
+	served tenure
 
 	// changed is closed when the view is replaced, and turned when the turn is.
 	changed, turned chan struct{}
@@ -119,8 +122,11 @@ func (s *shard) advanceTurn(old, next *view) {
 	switch {
 	case admitting && (old.turn == 0 || next.primary != old.primary || next.epoch != old.epoch):
 		next.turn, next.turned = s.fleet.turns.Add(1), make(chan struct{})
+		next.served = tenure{epoch: next.epoch, zone: next.primary.zone}
+		s.noteFailover(old, next)
 	case !admitting && old.turn != 0:
 		next.turn, next.turned, next.heldAt = 0, make(chan struct{}), time.Now()
+		next.served.handingOver = next.statuses[next.served.zone].Handover
 	}
 }
 
@@ -177,7 +183,9 @@ type Shard struct {
 	Admitting bool
 	// Buffered counts the requests that wait in this router for the shard.
 	Buffered int
-	// Changed is closed when any of this but Buffered may have changed.
+	// Streams counts those that the router has opened to its nodes.
+	Streams uint64
+	// Changed is closed when any of this but the counts may have changed.
 	Changed <-chan struct{}
 }
 
@@ -185,7 +193,7 @@ type Shard struct {
 func (f *Fleet) Shard(index int) Shard {
 	s := f.shards[index]
 	v := s.view.Load()
-	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
+	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Streams: s.streams.Load(), Changed: v.changed}
 	if v.primary != nil {
 		described.Led, described.Primary = true, v.primary.zone
 	}

@@ -52,6 +52,7 @@ type Stream struct {
 }
 
 func newStream(l *nodeLink, epoch wal.Epoch, t *Ticket) *Stream {
+	l.shard.streams.Add(1)
 	return &Stream{link: l, epoch: epoch, arrived: t.Arrived, wake: make(chan struct{}, 1)}
 }
 

@@ -24,6 +24,8 @@ type Client struct {
 	// AdminOnly says that the client gave AdminSetting. It may have been let in
 	// while the router is full or cut off, so it must run admin functions only.
 	AdminOnly bool
+	// Counts are the router's.
+	Counts *Counts
 
 	Reader
 	Writer

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 )
 
 // What may stand in a first packet in place of a protocol version.
@@ -26,7 +27,10 @@ const (
 	alpn               = "postgresql"
 )
 
-var errCancelRequest = errors.New("it was a cancel request")
+var (
+	errCancelRequest = errors.New("it was a cancel request")
+	errColleague     = errors.New("it was one of the cluster's processes")
+)
 
 // negotiate settles encryption, and returns the startup packet that follows.
 func (s *server) negotiate(c *Client) (*startup, error) {
@@ -83,10 +87,22 @@ func (s *server) acceptDirectTLS(c *Client) error {
 	if err := secured.Handshake(); err != nil {
 		return err
 	}
-	if secured.ConnectionState().NegotiatedProtocol != alpn {
+	state := secured.ConnectionState()
+	if len(state.VerifiedChains) > 0 { // only colleagues are asked for a certificate
+		return errors.Join(errColleague, s.Colleagues.Answer(secured))
+	}
+	if state.NegotiatedProtocol != alpn {
 		return violation("a connection that opens with TLS must name the protocol " + alpn + " by ALPN")
 	}
 	return nil
+}
+
+// colleagueTLS returns nil for a client, which leaves it the usual configuration.
+func (s *server) colleagueTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if s.Colleagues != nil && slices.Equal(hello.SupportedProtos, s.Colleagues.TLS.NextProtos) {
+		return s.Colleagues.TLS, nil
+	}
+	return nil, nil
 }
 
 // replayed is a connection whose first bytes were read too soon.

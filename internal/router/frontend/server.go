@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -45,7 +46,17 @@ type Config struct {
 	MaxClients int
 	// SharedDir is set if other routers may listen at this address: it is their common folder.
 	SharedDir string
-	Log       *slog.Logger
+	// Counts and Colleagues may be nil.
+	Counts     *Counts
+	Colleagues *Colleagues
+	Log        *slog.Logger
+}
+
+// Colleagues are the cluster's own processes, which open with TLS and name another protocol.
+type Colleagues struct {
+	// TLS verifies them, and names that protocol.
+	TLS    *tls.Config
+	Answer func(io.Writer) error
 }
 
 // Session serves one authenticated client, starting with its ParameterStatus
@@ -69,7 +80,6 @@ type server struct {
 	large    *semaphore.Weighted
 
 	connections atomic.Int64
-	clients     atomic.Int64
 	// Each session holds closing for reading, and Serve takes it to wait for them.
 	closing sync.RWMutex
 }
@@ -78,6 +88,7 @@ type server struct {
 // clients until the last session has returned, and closes the listener.
 func Serve(ctx context.Context, listener net.Listener, config Config, session Session) {
 	wanted := int64(cmp.Or(config.MaxClients, DefaultMaxClients))
+	config.Counts = cmp.Or(config.Counts, new(Counts))
 	s := &server{
 		Config: config, session: session, auth: newAuthenticator(config.Identity),
 		limits: limitsFor(wanted, fileLimit()), large: semaphore.NewWeighted(largeMessagesBytes),
@@ -89,6 +100,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 			SessionTicketsDisabled: true,
 		},
 	}
+	s.tls.GetConfigForClient = s.colleagueTLS
 	if s.limits.clients < wanted {
 		s.Log.Info("the limit on open files caps the number of clients", "clients", s.limits.clients)
 	}
@@ -106,8 +118,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
 	client := newClient(conn, s.large)
+	client.Counts = s.Counts
 	defer s.connections.Add(-1)
 	if s.connections.Add(1) > s.limits.connections {
+		s.Counts.CountError(errFull.Code)
 		client.SendError(errFull)
 		_ = client.Flush() // it is going anyway
 		return
@@ -115,6 +129,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 	contact, err := s.greet(ctx, client)
 	if err != nil {
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+			s.Counts.CountError(refusal.Code)
 			client.SendError(refusal)
 			client.hangUp()
 		}
@@ -160,7 +175,7 @@ func (s *server) handshake(ctx context.Context, client *Client) error {
 		return err
 	}
 	// A client that can't be served is told before it spends time on SCRAM.
-	if _, err := s.admissible(ctx, client, s.clients.Load()+1); err != nil {
+	if _, err := s.admissible(ctx, client, s.Counts.clients.Load()+1); err != nil {
 		return err
 	}
 	known := s.Cluster.LatestCatalog(ctx)
@@ -205,14 +220,14 @@ func (s *server) enter(ctx context.Context, client *Client) (contact context.Con
 	if !s.closing.TryRLock() {
 		return nil, errStopping
 	}
-	if contact, err = s.admissible(ctx, client, s.clients.Add(1)); err != nil {
+	if contact, err = s.admissible(ctx, client, s.Counts.clients.Add(1)); err != nil {
 		s.leave()
 	}
 	return contact, err
 }
 
 func (s *server) leave() {
-	s.clients.Add(-1)
+	s.Counts.clients.Add(-1)
 	s.closing.RUnlock()
 }
 

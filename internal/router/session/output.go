@@ -63,7 +63,10 @@ func (o *output) retractTag() {
 
 func (o *output) send(m pgproto3.BackendMessage) { o.buffer = encode(o.buffer, m) }
 
-func (o *output) report(e *pgconn.PgError) { o.send(response(e, "ERROR")) }
+func (o *output) report(e *pgconn.PgError) {
+	o.client.Counts.CountError(e.Code)
+	o.send(response(e, "ERROR"))
+}
 
 func (o *output) warn(e *pgconn.PgError) {
 	o.send((*pgproto3.NoticeResponse)(response(e, "WARNING")))

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"zoneproof/internal/observe"
+	"zoneproof/internal/router/admin"
+	"zoneproof/internal/topology"
+)
+
+func (p *Plane) serveMetrics(ctx context.Context) {
+	observe.Serve(ctx, p.Process, observe.Source{Ready: p.ready, Collect: p.collect, Kept: []prometheus.Collector{p.stalls}})
+}
+
+func (p *Plane) ready() error {
+	if trouble := *p.trouble.Load(); trouble != "" {
+		return fmt.Errorf("etcd: %s", trouble)
+	}
+	return context.Cause(p.fleet.Contact())
+}
+
+func (p *Plane) collect(s observe.Scrape) {
+	status := p.Status()
+	s.Flag("control_active", "Whether this instance is the active one.", status.Active)
+	s.Flag("control_drills_paused", "Whether an operator has paused planned failovers.", status.Topology.Policy.Paused)
+	s.Gauge("control_silent_machines", "Machines on which nothing answers.", float64(len(status.Silent)))
+	moving := 0
+	for _, shard := range status.Topology.Shards {
+		if shard.Move != (topology.Move{}) {
+			moving++
+		}
+	}
+	s.Gauge("control_moving_seats", "Seats that are being replaced.", float64(moving))
+	if status.Cluster == nil {
+		return
+	}
+	counts := map[admin.State]int{admin.Whole: 0, admin.Degraded: 0, admin.Refusing: 0}
+	for _, shard := range status.Cluster.Shards {
+		counts[shard.State]++
+	}
+	for state, count := range counts {
+		s.With("state", state).Gauge("control_shards", "Shards in each state, as of the last survey.", float64(count))
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+
+	"zoneproof/internal/observe"
+	"zoneproof/internal/wire"
+)
+
+func (r reporter) source(shard int) observe.Source {
+	return observe.Source{Ready: r.ready, Collect: func(s observe.Scrape) { r.collect(s.With("shard", shard)) }}
+}
+
+func (r reporter) ready() error {
+	current, _ := r.Current()
+	if current.Status.Admitting || current.Status.Fresh {
+		return nil
+	}
+	return errors.New(cmp.Or(r.Report().Why, "it has not caught up with its primary"))
+}
+
+func (r reporter) collect(s observe.Scrape) {
+	report := r.Report()
+	for _, role := range []wire.Role{wire.Primary, wire.Replica, wire.Joining} {
+		s.With("role", role).Flag("node_role", "Whether the node has this role.", report.Role == role)
+	}
+	s.Gauge("node_epoch", "The highest epoch that the node knows of.", float64(report.Epoch))
+	s.Gauge("node_wal_position_bytes", "The end of the node's flushed WAL.", float64(report.Position.LSN))
+	s.Flag("node_shard_whole", "Whether the node is a primary with two caught-up replicas.", report.Whole)
+	if report.Role == wire.Replica {
+		s.Gauge("node_replica_lag_seconds", "How stale a read from this replica may be.", report.Staleness.Seconds())
+	}
+}

@@ -1,0 +1,76 @@
+package fleet
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
+)
+
+// keptFailovers has room for the loss of a zone that leads every one of 256 shards.
+const keptFailovers = 256
+
+// Failover is one change of a shard's epoch, as one router saw it.
+type Failover struct {
+	// At is when the router learned that the old primary admits no more.
+	At    time.Time `json:"at"`
+	Shard int       `json:"shard"`
+	From  string    `json:"from"`
+	To    string    `json:"to"`
+	// Ended is the old primary's epoch, and Epoch the new one's.
+	Ended wal.Epoch `json:"ended"`
+	Epoch wal.Epoch `json:"epoch"`
+	// Planned says that the old primary was handing over.
+	Planned bool `json:"planned"`
+	// Stall lasts from At until the new primary admits. So it leaves out the time
+	// that it took to notice a primary that fell silent.
+	Stall time.Duration `json:"stall_ns"`
+	// CutOff says that the router was, for some of that time. The shard may have served sooner.
+	CutOff bool `json:"cut_off,omitempty"`
+}
+
+// tenure is a primary that has admitted streams.
+type tenure struct {
+	epoch wal.Epoch
+	zone  topology.Zone
+	// handingOver says that its last hold was for a planned failover.
+	handingOver bool
+}
+
+type failovers struct {
+	mu     sync.Mutex
+	recent []Failover
+}
+
+// Failovers returns the most recent, oldest first.
+func (f *Fleet) Failovers() []Failover {
+	f.failovers.mu.Lock()
+	defer f.failovers.mu.Unlock()
+	return slices.Clone(f.failovers.recent)
+}
+
+// noteFailover is told of each new turn, and records those that begin an epoch.
+func (s *shard) noteFailover(old, next *view) {
+	f, now := s.fleet, time.Now()
+	held := now
+	if old.turn == 0 {
+		held = old.heldAt
+	}
+	if old.served.epoch == 0 || next.epoch <= old.served.epoch {
+		return
+	}
+	zones, contact := f.Topology().Zones, f.contact.spell.Load()
+	failover := Failover{
+		At: held, Shard: s.index, From: zones[old.served.zone], To: zones[next.served.zone], Ended: old.served.epoch, Epoch: next.epoch,
+		Planned: old.served.handingOver, Stall: now.Sub(held), CutOff: contact.ctx.Err() != nil || contact.since.After(held),
+	}
+	f.failovers.mu.Lock()
+	recent := append(f.failovers.recent, failover)
+	f.failovers.recent = recent[max(len(recent)-keptFailovers, 0):]
+	f.failovers.mu.Unlock()
+	if f.config.OnFailover != nil {
+		f.config.OnFailover(failover)
+	}
+}

@@ -1,0 +1,64 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"zoneproof/internal/observe"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/frontend"
+)
+
+type metrics struct {
+	clients frontend.Counts
+	stalls  *prometheus.HistogramVec
+}
+
+func newMetrics() *metrics {
+	return &metrics{stalls: observe.Durations("router_failover_stall_seconds",
+		"How long the router saw no primary admit requests, in each failover.", "planned", "true", "false")}
+}
+
+func (m *metrics) noteFailover(f fleet.Failover) {
+	if !f.CutOff {
+		m.stalls.WithLabelValues(strconv.FormatBool(f.Planned)).Observe(f.Stall.Seconds())
+	}
+}
+
+func (m *metrics) source(nodes *fleet.Fleet) observe.Source {
+	return observe.Source{
+		Ready: func() error { return context.Cause(nodes.Contact()) },
+		Kept:  []prometheus.Collector{m.stalls},
+		Collect: func(s observe.Scrape) {
+			s.Gauge("router_clients", "Clients that are logged in.", float64(m.clients.Clients()))
+			for code, count := range m.clients.Errors() {
+				s.With("sqlstate", code).Counter("router_errors_total", "Errors that clients were sent.", count)
+			}
+			s.Gauge("router_buffer_used_ratio", "How full the failover buffer is.", nodes.BufferUsed())
+			for i := range nodes.Topology().Shards {
+				shard, s := nodes.Shard(i), s.With("shard", i)
+				s.Flag("router_shard_writable", "Whether the router reaches a primary that admits requests.", shard.Admitting)
+				s.Gauge("router_buffered_requests", "Requests that wait for a primary.", float64(shard.Buffered))
+				s.Counter("router_transactions_total", "Transactions begun on a shard, retries and replica reads included.", shard.Streams)
+			}
+		},
+	}
+}
+
+// watchedListener says when it has been closed.
+type watchedListener struct {
+	net.Listener
+	closed func()
+}
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if errors.Is(err, net.ErrClosed) {
+		l.closed()
+	}
+	return conn, err
+}
