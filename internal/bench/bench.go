@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/onsale"
 	"zoneproof/internal/postgres"
 )
@@ -212,10 +213,6 @@ func (t *trial) say(format string, args ...any) {
 func (t *trial) note(r *row, value float64) { t.summary.add(r, t.side, value) }
 
 func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	chans.Sleep(ctx, d)
+	return ctx.Err()
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"zoneproof/internal/chans"
 )
 
 // The mean pause before a retry doubles from firstPause to longestPause.
@@ -52,7 +54,7 @@ func (b *buyer) pursue(ctx context.Context) {
 			b.offer = b.event.offer(0)
 			continue
 		}
-		if !sleep(ctx, pause/2+rand.N(pause)) {
+		if !chans.Sleep(ctx, pause/2+rand.N(pause)) {
 			return
 		}
 		pause = min(2*pause, longestPause)

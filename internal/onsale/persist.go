@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/chans"
 )
 
 // persist runs job(0) to job(count-1), which must be safe to repeat, on connections of their own.
@@ -49,7 +51,7 @@ func (w *worker) insist(ctx context.Context, job func(*conn) error) error {
 		if wait := w.seller.cfg.RecoveryWait; time.Since(start) > wait {
 			return fmt.Errorf("the database did not come back in %s: %w", wait, err)
 		}
-		if !sleep(ctx, healthInterval) {
+		if !chans.Sleep(ctx, healthInterval) {
 			return context.Cause(ctx)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/socket"
 )
 
@@ -64,7 +65,7 @@ func (r *router) watch(ctx context.Context, timeout time.Duration, open func(con
 	for ctx.Err() == nil {
 		r.live(ctx, timeout, open, settled)
 		settled()
-		sleep(ctx, healthInterval)
+		chans.Sleep(ctx, healthInterval)
 	}
 }
 
@@ -83,7 +84,7 @@ func (r *router) live(ctx context.Context, timeout time.Duration, open func(cont
 	r.pools.Store(p)
 	passed := r.markUp()
 	up()
-	for sleep(life, healthInterval) && healthy(health, timeout) {
+	for chans.Sleep(life, healthInterval) && healthy(health, timeout) {
 		passed = time.Now()
 	}
 	r.pools.Store(nil)
@@ -148,15 +149,5 @@ func choose(routers []*router, turn uint32, shunned *router) *router {
 		return choose(routers, turn, nil)
 	default:
 		return nil
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -17,6 +17,3 @@ func (c *Cluster) SaveDisk(targets ...string) []string { return c.do(dev.SaveDis
 
 // RollBack gives killed targets the disks that SaveDisk kept.
 func (c *Cluster) RollBack(targets ...string) []string { return c.do(dev.RollBack, targets) }
-
-// Move gives killed nodes' seats a new incarnation and an empty disk, for Start.
-func (c *Cluster) Move(targets ...string) []string { return c.do(dev.Move, targets) }

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 )
@@ -63,7 +64,7 @@ func (f *follower) run(ctx context.Context) error {
 			if err := f.verdict(sources); err != nil {
 				return err
 			}
-			pause(ctx, retryInterval)
+			chans.Sleep(ctx, retryInterval)
 			round = time.Now()
 			continue
 		}
@@ -191,11 +192,4 @@ func (f *follower) outranked(zone topology.Zone, sources []fleet.Source) bool {
 		}
 	}
 	return false
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

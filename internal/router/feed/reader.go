@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/chans"
 )
 
 const (
@@ -86,7 +87,7 @@ func (r *reader) add(batch changes.Batch) bool {
 	}
 	r.held = changes.Batch{Text: append(r.held.Text, batch.Text...), Through: batch.Through}
 	if len(batch.Text) > 0 {
-		signal(r.filled)
+		chans.Signal(r.filled)
 	}
 	return true
 }
@@ -100,7 +101,7 @@ func (r *reader) take() changes.Batch {
 	}
 	batch := r.held
 	r.held = changes.Batch{}
-	signal(r.emptied)
+	chans.Signal(r.emptied)
 	return batch
 }
 
@@ -123,11 +124,4 @@ func (r *reader) next(ctx context.Context) (lines []byte, position string, err e
 		r.given, err = batch.Through.String(), nil
 	}
 	return batch.Text, r.given, err
-}
-
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }
