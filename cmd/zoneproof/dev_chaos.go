@@ -1,13 +1,11 @@
 package main
 
 import (
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/dev/chaos"
-	"zoneproof/internal/postgres"
 )
 
 func devChaosCommand() *cobra.Command {
@@ -23,10 +21,7 @@ ended by itself, and no prepared transaction is left. A failed run keeps its fol
   zoneproof dev chaos --faults 20 --kinds mid-rewind,old-disk`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := postgres.FindBin(); err != nil {
-				return err
-			}
-			binary, err := os.Executable()
+			binary, err := clusterBinary()
 			if err != nil {
 				return err
 			}

@@ -18,10 +18,7 @@ func devDemoCommand() *cobra.Command {
   zoneproof dev demo --fault cut --shards 8 --rate 5000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := postgres.FindBin(); err != nil {
-				return err
-			}
-			binary, err := os.Executable()
+			binary, err := clusterBinary()
 			if err != nil {
 				return err
 			}
@@ -34,4 +31,12 @@ func devDemoCommand() *cobra.Command {
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the sale; the zone is lost for its middle third")
 	flags.StringVar((*string)(&config.Fault), "fault", string(config.Fault), "how the zone is lost: kill, pause or cut")
 	return cmd
+}
+
+// clusterBinary returns this program, for a temporary cluster to run, if PostgreSQL is there too.
+func clusterBinary() (string, error) {
+	if _, err := postgres.FindBin(); err != nil {
+		return "", err
+	}
+	return os.Executable()
 }

@@ -74,7 +74,7 @@ func sqlState(err error) string {
 	return ""
 }
 
-// Pending is a prepared transaction, or a decision that is not yet forgotten.
+// Pending is a prepared transaction.
 type Pending struct {
 	GID string
 	// Age is by the wall clock, which after a failover is another machine's. It
@@ -84,26 +84,17 @@ type Pending struct {
 
 // ListPrepared lists the prepared transactions, oldest first.
 func ListPrepared(ctx context.Context, conn *pgconn.PgConn) ([]Pending, error) {
-	return listPending(ctx, conn, "pg_catalog.pg_prepared_xacts", "prepared")
-}
-
-// ListDecisions lists the recorded decisions, oldest first.
-func ListDecisions(ctx context.Context, conn *pgconn.PgConn) ([]Pending, error) {
-	return listPending(ctx, conn, "zoneproof.decisions", "decided")
-}
-
-func listPending(ctx context.Context, conn *pgconn.PgConn, relation, since string) ([]Pending, error) {
-	rows, err := query(ctx, conn, fmt.Sprintf(`
-		SELECT gid, EXTRACT(epoch FROM pg_catalog.now() OPERATOR(pg_catalog.-) %[2]s)
-		FROM %[1]s ORDER BY %[2]s`, relation, since))
+	rows, err := query(ctx, conn, `
+		SELECT gid, EXTRACT(epoch FROM pg_catalog.now() OPERATOR(pg_catalog.-) prepared)
+		FROM pg_catalog.pg_prepared_xacts ORDER BY prepared`)
 	if err != nil {
-		return nil, fmt.Errorf("list %s: %w", relation, err)
+		return nil, fmt.Errorf("list prepared transactions: %w", err)
 	}
 	pending := make([]Pending, len(rows))
 	for i, row := range rows {
 		age, err := time.ParseDuration(string(row[1]) + "s")
 		if err != nil {
-			return nil, fmt.Errorf("list %s: %w", relation, err)
+			return nil, fmt.Errorf("list prepared transactions: %w", err)
 		}
 		pending[i] = Pending{GID: string(row[0]), Age: age}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/wire"
 )
 
@@ -51,9 +52,7 @@ func TestRivalsAgreeOnOneOutcome(t *testing.T) {
 		})
 		require.Equal(t, commits[0], b.value(fmt.Sprint("SELECT count(*) FROM venues WHERE id = ", round)) == "1")
 
-		decisions, err := schema.ListDecisions(t.Context(), b.node)
-		require.NoError(t, err)
-		require.Len(t, decisions, 1)
+		require.Equal(t, [][]string{{gid}}, pgtest.Query(t, b.node, "SELECT gid FROM zoneproof.decisions"))
 		race(t, conns, func(_ int, conn *pgconn.PgConn) error { return schema.Forget(t.Context(), conn, gid) })
 	}
 }
