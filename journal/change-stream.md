@@ -57,6 +57,8 @@ Consumers get an explicit error in each case, never a silent gap.
   reported healthy until it has a slot again, which is usually within 100 ms but waits for open write transactions. If
   all three lose theirs meanwhile, the log begins anew. It does so too when the only seat that might still decode has
   been out of reach for a minute.
+- In 684 faults of `dev chaos`, weighted towards rewinds and elections, a standby's slot was still invalidated twice just
+  after a promotion, for a reason not yet found. Each time the primary had its own slot, and no consumer lost its place.
 - The row-size trigger doesn't see a value that `ALTER TABLE` computes. If such a row passes 1 GB as text, a later write
   to it cannot be decoded, and the log begins anew after it.
 - Throttling is a pause at the gate, so it slows reads too.
