@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -67,9 +68,25 @@ func newSite(t *testing.T, options Options) *Site {
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
 	return &Site{
-		Dir: dir, Binary: devtest.Binary(t), t: t, options: options, block: 2 + rand.N(250),
+		Dir: dir, Binary: devtest.Binary(t), t: t, options: options, block: claimBlock(t),
 		listed: map[string]provision.Process{}, running: map[string]proctree.ID{},
 	}
+}
+
+// claimBlock reserves 127.BLOCK.0.0/16 from all other sites on this machine, which
+// use the same ports, by listening in it until the test ends.
+func claimBlock(t *testing.T) int {
+	var err error
+	for _, i := range rand.Perm(250) {
+		block := 2 + i
+		var claim net.Listener
+		if claim, err = net.Listen("tcp", fmt.Sprintf("127.%d.255.1:5001", block)); err == nil {
+			t.Cleanup(func() { _ = claim.Close() })
+			return block
+		}
+	}
+	require.FailNow(t, "no block of loopback addresses is free", "%v", err)
+	return 0
 }
 
 // Start returns once every shard is whole.
