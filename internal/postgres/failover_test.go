@@ -54,8 +54,8 @@ func TestReplicaFollowsAcrossSeveralAndSkippedEpochs(t *testing.T) {
 	require.Equal(t, history, late.promote(10)[:len(history)])
 }
 
-// trap leaves both replicas with 10,000 rows in one segment, and the first of
-// them with a short copy of that segment under timeline 4.
+// trap leaves both replicas with 10,000 rows, which span two segments, and the
+// first of them with a short copy of the last segment under timeline 4.
 func trap(t *testing.T) (trapped, other *seat, position wal.Position) {
 	p, replicas := newShard(t, 2, nil)
 	trapped, other = replicas[0], replicas[1]

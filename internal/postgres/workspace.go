@@ -128,8 +128,11 @@ func (w *Workspace) WriteFile(name, content string) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString(content)
-	return errors.Join(err, file.Close(), w.handOver(name))
+	// Not by name: PostgreSQL may already have seen a signal file, and removed it.
+	if _, err = file.WriteString(content); err == nil && w.owner != nil {
+		err = file.Chown(int(w.owner.Uid), int(w.owner.Gid))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // handOver gives a file to the user that runs the programs.
