@@ -118,7 +118,7 @@ func TestRestartKeepsData(t *testing.T) {
 	sh.run("down")
 	sh.requireNoProcess()
 	sh.refuse("cannot change", "up", "--detach", "--shards", "2")
-	router, err := url.Parse(strings.TrimSpace(urls))
+	router, err := url.Parse(strings.Fields(urls)[0])
 	require.NoError(t, err)
 	squatter, err := net.Listen("tcp", router.Host)
 	require.NoError(t, err)

@@ -132,7 +132,7 @@ func FuzzHandshake(f *testing.F) {
 	f.Add(cancel)
 	r := &router{contact: context.Background()}
 	r.known.Store(&catalog.Catalog{Database: "buyer", Roles: []catalog.Role{{Name: "buyer", Verifier: verifier(f, "secret")}}})
-	s := &server{Config: Config{Cluster: r}, limits: limits{clients: 1}, auth: newAuthenticator(identity(f)), tls: &tls.Config{}}
+	s := &server{Config: Config{Counts: new(Counts), Cluster: r}, limits: limits{clients: 1}, auth: newAuthenticator(identity(f)), tls: &tls.Config{}}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		require.Error(t, s.handshake(t.Context(), newClient(scripted{input: bytes.NewReader(input)}, nil)))
 	})
