@@ -194,3 +194,13 @@ func TestFrozenRoutersRowLocksAreFreed(t *testing.T) {
 	s.requireFailure(holder.do("COMMIT"))
 	require.Equal(t, "1", s.must(readSQL(1)))
 }
+
+// An idle shard sends its replicas nothing, so a frozen one even stays fresh.
+func TestReadOnAFrozenReplicaMovesOn(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	reader := s.readOn(s.a)
+	reader.must("ROLLBACK")
+	s.PausePostgres(s.a.Name)
+	require.Equal(t, "1", reader.must(countSQL(1)))
+	s.requireRecovery()
+}

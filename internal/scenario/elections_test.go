@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -229,4 +230,25 @@ func TestWALRetentionIsBoundedAndAFormerPrimaryStillRejoins(t *testing.T) {
 	s.Start(s.p.Name)
 	s.requireRecovery()
 	require.Equal(t, 1, logged(copying))
+}
+
+// Every seat's log ends in a record that is torn at the end of a segment.
+func TestTimelinesForkInsideATornRecord(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	s.insert(100)
+	end := s.beneath(s.p).must(fmt.Sprintf("SELECT pg_logical_emit_message(false, '', repeat('x', %d), true)", 2*wal.SegmentBytes))
+	torn, err := wal.ParseLSN(end)
+	require.NoError(t, err)
+	for _, replica := range []dev.Process{s.a, s.b} {
+		s.awaitBeneath(replica, fmt.Sprintf("SELECT pg_last_wal_receive_lsn() >= '%s'", end), "t")
+	}
+	seats := s.Kill(s.p.Name, s.a.Name, s.b.Name)
+	s.LoseMark(seats...)
+	for _, node := range []dev.Process{s.p, s.a, s.b} {
+		require.NoError(t, os.Remove(walPath(node, wal.SegmentName(s.p.Epoch, torn))))
+	}
+	logged := s.watchLogs(s.p, s.a, s.b)
+	s.Start(seats...)
+	s.requireRecovery()
+	require.Zero(t, logged("PANIC")+logged("starting to copy"))
 }

@@ -146,3 +146,13 @@ func TestOneRefusingShardDoesNotStopTheOthers(t *testing.T) {
 	require.EqualValues(t, poolSize*rounds, served.Load())
 	require.Equal(t, fmt.Sprint(poolSize*rounds), s.must(readSQL(healthy)))
 }
+
+func TestSwitchoverKeepsReadOnlyBlocksOpen(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	promoted, following := s.readOn(s.a), s.readOn(s.b)
+	s.switchover(0, s.a.Zone)
+	for _, reader := range []*client{promoted, following} {
+		require.Equal(t, "1", reader.must(countSQL(1)))
+		reader.must("COMMIT")
+	}
+}

@@ -28,6 +28,7 @@ const (
 	typeAck      = '!' // a gate.Ack
 	typeCopyData = 'd'
 	typeCopyBoth = 'W'
+	typeQuery    = 'Q'
 	typeError    = 'E'
 )
 

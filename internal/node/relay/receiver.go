@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -118,6 +119,9 @@ func (r *Receiver) takeStatus(local *pipe) error {
 		if m, err = local.read(); err != nil {
 			return errors.Join(ErrRestarted, err)
 		}
+		if m[0] == typeQuery {
+			m = r.leaveNoGap(m)
+		}
 		if m.isCopy(copyStatus, statusBytes) {
 			err = r.acknowledge(wal.LSN(m.uint64At(flushedAt)), 0)
 			// A walsender needs a status only to shut down, and each one wakes it.
@@ -128,6 +132,29 @@ func (r *Receiver) takeStatus(local *pipe) error {
 		err = errors.Join(err, r.remote.write(m))
 	}
 	return err
+}
+
+var startReplication = regexp.MustCompile(`^(START_REPLICATION )([0-9A-F]+/[0-9A-F]+)`)
+
+// leaveNoGap makes a stream start no later than the segment where the log ends.
+//
+// If the last record is torn at the end of a segment, PostgreSQL asks only for the
+// next one. But a new primary's timeline forks where that record began. The replica
+// would then flush and acknowledge WAL that it could never replay, and panic.
+func (r *Receiver) leaveNoGap(query message) message {
+	r.mu.Lock()
+	latest := r.Held - r.Held%wal.SegmentBytes
+	r.mu.Unlock()
+	text := query[headerBytes:]
+	parts := startReplication.FindSubmatch(text)
+	if parts == nil || latest == 0 {
+		return query
+	}
+	if asked, err := wal.ParseLSN(string(parts[2])); err != nil || asked <= latest {
+		return query
+	}
+	text = slices.Concat(parts[1], []byte(latest.String()), text[len(parts[0]):])
+	return append(order.AppendUint32([]byte{typeQuery}, uint32(4+len(text))), text...)
 }
 
 func (r *Receiver) takeSolicitation() bool {

@@ -20,7 +20,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	}
 	running := s.run
 	ctx, cancel := running.within(ctx)
-	r := newReplica(ctx, task.Epoch)
+	r := newReplica(ctx, cancel, task.Epoch, s.settledAt.LSN)
 	var polling sync.WaitGroup
 	polling.Go(func() { r.poll(ctx, running.Server, func() { s.change(func() {}) }) })
 	s.change(func() { s.replica = r })
@@ -31,6 +31,10 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	polling.Wait()
 	if s.run != nil && running.ctx.Err() != nil {
 		return s.postgresExit()
+	}
+	if errors.Is(context.Cause(ctx), errStalled) {
+		s.killPostgres()
+		return errStalled
 	}
 	return err
 }

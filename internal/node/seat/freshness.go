@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,9 +55,15 @@ type expectation struct {
 
 // replica implements duty.Replica for one Follow task.
 type replica struct {
-	epoch wal.Epoch
-	done  <-chan struct{}
-	wake  chan struct{}
+	epoch  wal.Epoch
+	done   <-chan struct{}
+	wake   chan struct{}
+	giveUp context.CancelCauseFunc
+
+	// answered says that PostgreSQL has answered since the last tick.
+	answered     atomic.Bool
+	quiet, stuck int     // ticks, guarded by Seat.mu
+	settled      wal.LSN // where the log ended when the task began
 
 	mu       sync.Mutex
 	expected []expectation
@@ -67,8 +74,29 @@ type replica struct {
 	waiting  int
 }
 
-func newReplica(ctx context.Context, epoch wal.Epoch) *replica {
-	return &replica{epoch: epoch, done: ctx.Done(), wake: make(chan struct{}, 1), advanced: make(chan struct{})}
+func newReplica(ctx context.Context, giveUp context.CancelCauseFunc, epoch wal.Epoch, settled wal.LSN) *replica {
+	return &replica{
+		epoch: epoch, settled: settled, done: ctx.Done(), giveUp: giveUp,
+		wake: make(chan struct{}, 1), advanced: make(chan struct{}),
+	}
+}
+
+// tick checks on a PostgreSQL that accepts connections, and has it restarted in
+// two cases. A frozen one would hold its reads for ever, and on an idle shard it
+// would even stay fresh. And one whose last record is torn at the end of a segment
+// waits for the rest of it, although the new timeline has overwritten its start.
+func (r *replica) tick(flushed wal.LSN) {
+	const askTicks = 2 * idleTicks
+	r.mu.Lock()
+	stuck := r.replayed == r.settled && flushed > r.settled && len(r.expected) > 0
+	r.mu.Unlock()
+	count(&r.stuck, stuck)
+	count(&r.quiet, !r.answered.Swap(false))
+	if r.quiet >= askTicks+stalledTicks || r.stuck >= stalledTicks {
+		r.giveUp(errStalled)
+	} else if r.quiet >= askTicks {
+		signal(r.wake)
+	}
 }
 
 func (r *replica) Done() <-chan struct{} { return r.done }
@@ -151,6 +179,7 @@ func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh
 	announce := sync.OnceFunc(becameFresh)
 	for moved := time.Now(); ctx.Err() == nil; {
 		replayed, _ := server.Replayed(ctx) // a failed query shows as no progress
+		r.answered.Store(true)
 		advanced, behind, awaited := r.record(replayed)
 		if _, known := r.staleness(); known {
 			announce()

@@ -21,14 +21,6 @@ const (
 	// replay is stuck still acknowledges.
 	maxThrottle = 100 * time.Millisecond
 	maxGather   = 8 * time.Millisecond
-
-	// In ticks: how long the gate may pass nothing before new work is refused,
-	// and before its waiters fail (rule 13); how long PostgreSQL may take over one
-	// round before the node gives way; and how often an idle gate checks on it.
-	blockedTicks = 12
-	expiryTicks  = 80
-	stalledTicks = 40
-	idleTicks    = 10
 )
 
 var errStalled = errors.New("PostgreSQL or its disk has stalled")
@@ -49,10 +41,9 @@ type primary struct {
 	handover sync.Mutex
 
 	// Guarded by Seat.mu.
-	established, admitting  bool
-	restraint               time.Duration // the change log's throttle
-	progress                gate.Progress
-	blocked, stalled, quiet int // ticks
+	established, admitting bool
+	restraint              time.Duration // the change log's throttle
+	vitals
 }
 
 func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server) *primary {
@@ -86,28 +77,18 @@ func (p *primary) probe(round uint64) {
 
 // tick watches the gate and the replicas' lags. The caller holds Seat.mu.
 func (p *primary) tick(lags [2]time.Duration) {
-	was, is := p.progress, p.gate.Progress()
-	p.progress = is
-	count := func(ticks *int, still bool) {
-		if *ticks++; !still {
-			*ticks = 0
-		}
-	}
-	count(&p.blocked, is.Passed == was.Passed && is.Passed < was.Begun)
-	count(&p.stalled, is.Begun == was.Begun && is.Measuring)
-	count(&p.quiet, is.Begun == was.Begun && !is.Measuring && (is.Passed == is.Begun))
-
+	p.vitals.tick(p.gate.Progress())
 	p.admitting = p.established && p.blocked < blockedTicks
 	if p.established && p.blocked >= expiryTicks && p.blocked%idleTicks == 0 {
 		go p.gate.Expire() // waiters must not be called under Seat.mu
 	}
 	switch {
-	case p.stalled >= stalledTicks:
+	case p.stalled():
 		p.giveWay(errStalled)
 	case p.quiet >= idleTicks:
 		p.gate.Pass(func(wal.LSN, error) {})
 	case p.blocked > 0 || !p.established:
-		p.probe(is.Begun) // for a replica that has just connected, or just been proven
+		p.probe(p.last.Begun) // for a replica that has just connected, or just been proven
 	}
 
 	// One replica that lags is left behind. If the better one lags, the writes

@@ -117,6 +117,8 @@ func (s *Seat) tick(ctx context.Context) {
 				s.heartbeats.due = true
 				if s.primary != nil {
 					s.primary.tick(s.heartbeats.replicas(s.self))
+				} else if s.replica != nil && s.accepting != nil {
+					s.replica.tick(s.output.Mark.Position.LSN)
 				}
 			})
 		case <-reassigned:

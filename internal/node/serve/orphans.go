@@ -13,11 +13,18 @@ import (
 // preparedPatience is how long a live router has to finish what it prepared.
 const preparedPatience = time.Second
 
+// inheritedPatience is how long it has to find a new primary.
+const inheritedPatience = 500 * time.Millisecond
+
 // preparations are the prepared transactions that a router is seeing to. Any
 // other is an orphan. Their locks depend on the router, so its link is watched.
 type preparations struct {
 	mu   sync.Mutex
 	held map[string]preparation
+
+	// These belong to findOrphans.
+	primary  duty.Primary
+	promoted time.Time
 }
 
 type preparation struct {
@@ -65,7 +72,11 @@ func (ps *preparations) list() []string {
 // findOrphans needs no gate: all that a router does with one passes it.
 func (s *Server) findOrphans(d *duty.Duty) error {
 	s.prepared.release(func(held preparation) bool { return time.Since(held.since) > preparedPatience })
-	if d.Primary == nil {
+	if d.Primary != s.prepared.primary {
+		s.prepared.primary, s.prepared.promoted = d.Primary, time.Now()
+		time.AfterFunc(inheritedPatience, s.kick)
+	}
+	if d.Primary == nil || time.Since(s.prepared.promoted) < inheritedPatience {
 		s.setOrphans(nil)
 		return nil
 	}

@@ -22,13 +22,15 @@ type parcel struct {
 	fallback wire.Outcome
 }
 
-// release is the only way in which a reply leaves (rules 1 to 3). It never blocks.
+// release is the only way in which a reply leaves (rules 1 to 3).
 func (st *stream) release(p *parcel) {
 	switch {
 	case p.Outcome >= wire.Aborted: // it holds nothing that PostgreSQL said
 		st.send(p, true)
-	case st.onReplica():
-		st.send(p, st.duty.Replica.Readable())
+	case st.onReplica() && !st.mayRead():
+		st.send(p, false)
+	case st.duty.Primary == nil:
+		st.send(p, true)
 	case st.skipsGate(p):
 		p.Durable = st.duty.Primary.Durable()
 		st.send(p, true)

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,8 +14,6 @@ import (
 )
 
 const (
-	// replayPatience is how long a replica waits to reach a session's token.
-	replayPatience = 50 * time.Millisecond
 	// PostgreSQL drops a cancel that comes between two messages of a pipeline.
 	cancelInterval = 20 * time.Millisecond
 
@@ -125,6 +122,9 @@ func (st *stream) qualify(j *job) bool {
 	st.duty = now
 	st.mu.Lock()
 	st.ends = endOf(now)
+	if serves && st.spansFailovers() && now.Postgres != nil {
+		st.ends = now.Postgres.Done()
+	}
 	st.mu.Unlock()
 	switch {
 	case !st.ownsKey():
@@ -140,12 +140,6 @@ func (st *stream) qualify(j *job) bool {
 func (st *stream) ownsKey() bool {
 	owned := st.server.hashes
 	return st.open.Scope != wire.OneKey || (owned.First <= st.open.Key && st.open.Key <= owned.Last)
-}
-
-func (st *stream) awaitReplay() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), replayPatience)
-	defer cancel()
-	return st.duty.Replica.Await(ctx, st.open.After) == nil
 }
 
 func classOf(first *wire.Request) admission.Class {
@@ -178,8 +172,6 @@ func sizeOf(steps []wire.Step) (bytes int) {
 	}
 	return bytes
 }
-
-func (st *stream) onReplica() bool { return st.open.Epoch == 0 }
 
 // await returns the next request, or nil once the stream is aborted.
 func (st *stream) await() *wire.Request {
@@ -292,7 +284,7 @@ func (st *stream) keepCanceling() {
 
 // startRunning exposes the backend to signals, unless the stream is aborted.
 func (st *stream) startRunning() bool {
-	readable := !st.onReplica() || st.duty.Replica.Readable()
+	readable := !st.onReplica() || st.mayRead()
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	if st.abortIfDeposedLocked(); !readable {

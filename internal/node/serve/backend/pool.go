@@ -32,10 +32,13 @@ type Spec struct {
 
 // maxOpening bounds the backends that are being started. A new one costs as much
 // as a hundred requests, so a burst is served sooner by those already running.
-const maxOpening = 2
+const maxOpening = 3
 
-// Pool keeps idle backends of all roles. It opens one for a caller that finds
-// none, so callers must keep to its limit themselves.
+// openTimeout is for a postmaster that is frozen while its backends run.
+const openTimeout = 3 * time.Second
+
+// Pool keeps idle backends of all roles. A caller that finds none gets, in its
+// turn, the next to come back or to be opened. Callers keep to the limit themselves.
 type Pool struct {
 	connect Connect
 	limit   int
@@ -43,37 +46,75 @@ type Pool struct {
 
 	mu      sync.Mutex
 	idle    []*Conn // the longest idle first
-	lent    int
+	waiting []*waiter
+	lent    int // those being opened included
 	opening int
-	freed   sync.Cond // a backend has come back, or has finished opening
 	closed  atomic.Bool
+}
+
+type waiter struct {
+	spec   Spec
+	served chan struct{}
+	conn   *Conn
+	err    error
 }
 
 // NewPool makes a pool that closes idle backends to stay within limit.
 func NewPool(connect Connect, limit int) *Pool {
-	p := &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
-	p.freed.L = &p.mu
-	return p
+	return &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
 }
 
-// Take lends an idle backend, or a new one.
+// Take lends an idle backend, or waits for one.
 func (p *Pool) Take(spec Spec) (*Conn, error) {
 	p.mu.Lock()
-	c := p.takeIdle(spec)
-	for ; c == nil && p.opening >= maxOpening; c = p.takeIdle(spec) {
-		p.freed.Wait()
-	}
-	if c != nil {
+	if c := p.takeIdle(spec); c != nil {
 		p.mu.Unlock()
 		return c, nil
 	}
-	return p.openAndUnlock(spec)
+	w := &waiter{spec: spec, served: make(chan struct{})}
+	p.waiting = append(p.waiting, w)
+	p.grow()
+	p.mu.Unlock()
+	<-w.served
+	return w.conn, w.err
+}
+
+// grow starts to open backends for those that wait. The caller holds mu.
+func (p *Pool) grow() {
+	for p.opening < min(maxOpening, len(p.waiting)) && p.lent < p.limit {
+		spec := p.waiting[p.opening].spec
+		p.lent++
+		p.opening++
+		go func() {
+			c, err := p.open(spec)
+			p.mu.Lock()
+			p.opening--
+			if err != nil {
+				p.serve(nil, err, func(wanted Spec) bool { return wanted.Role == spec.Role && wanted.Postgres == spec.Postgres })
+			}
+			p.mu.Unlock()
+			p.takeBack(c)
+		}()
+	}
+}
+
+// serve answers the first waiter that fits, if there is one. The caller holds mu.
+func (p *Pool) serve(c *Conn, err error, fits func(Spec) bool) bool {
+	i := slices.IndexFunc(p.waiting, func(w *waiter) bool { return fits(w.spec) })
+	if i < 0 {
+		return false
+	}
+	w := p.waiting[i]
+	p.waiting = slices.Delete(p.waiting, i, i+1)
+	w.conn, w.err = c, err
+	close(w.served)
+	return true
 }
 
 func (p *Pool) takeIdle(spec Spec) *Conn {
 	best := -1
 	for i, c := range slices.Backward(p.idle) {
-		if c.spec.Role != spec.Role || c.outdated(spec) {
+		if !c.suits(spec) {
 			continue
 		}
 		if c.Settings == spec.Settings {
@@ -91,6 +132,8 @@ func (p *Pool) takeIdle(spec Spec) *Conn {
 	return c
 }
 
+func (c *Conn) suits(spec Spec) bool { return c.spec.Role == spec.Role && !c.outdated(spec) }
+
 func (c *Conn) outdated(spec Spec) bool {
 	return c.spec.Postgres != spec.Postgres || c.spec.Catalog < spec.Catalog
 }
@@ -98,30 +141,24 @@ func (c *Conn) outdated(spec Spec) bool {
 // Open lends a new backend.
 func (p *Pool) Open(spec Spec) (*Conn, error) {
 	p.mu.Lock()
-	return p.openAndUnlock(spec)
-}
-
-func (p *Pool) openAndUnlock(spec Spec) (*Conn, error) {
 	p.lent++
-	p.opening++
 	p.mu.Unlock()
-	defer func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.opening--
-		p.freed.Broadcast()
-	}()
-	p.closeIdle(func(c *Conn, left int) bool { return c.outdated(spec) || p.lent+left > p.limit })
-	var c *Conn
-	session, err := p.connect(spec.Postgres, spec.Role, pinned)
-	if err == nil {
-		c, err = newConn(spec, session, p.room)
-	}
+	c, err := p.open(spec)
 	if err != nil {
 		p.takeBack(nil)
+	}
+	return c, err
+}
+
+func (p *Pool) open(spec Spec) (*Conn, error) {
+	p.closeIdle(func(c *Conn, left int) bool { return c.outdated(spec) || p.lent+left > p.limit })
+	ctx, cancel := context.WithTimeout(spec.Postgres, openTimeout)
+	defer cancel()
+	session, err := p.connect(ctx, spec.Role, pinned)
+	if err != nil {
 		return nil, fmt.Errorf("open a backend: %w", err)
 	}
-	return c, nil
+	return newConn(spec, session, p.room)
 }
 
 // Put takes back a backend whose session has been reset.
@@ -130,10 +167,7 @@ func (p *Pool) Put(c *Conn) {
 		p.Discard(c)
 		return
 	}
-	c.idleSince = time.Now()
-	if p.takeBack(c); p.closed.Load() {
-		p.Close()
-	}
+	p.takeBack(c)
 }
 
 // Close ends the idle backends, and each lent one when it comes back.
@@ -148,12 +182,18 @@ func (p *Pool) Discard(c *Conn) {
 	p.takeBack(nil)
 }
 
+// takeBack takes nil for a backend that has ended, or never began.
 func (p *Pool) takeBack(c *Conn) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.lent--; c != nil {
-		p.idle = append(p.idle, c)
-		p.freed.Signal()
+	if c == nil || !p.serve(c, nil, c.suits) {
+		if p.lent--; c != nil {
+			c.idleSince, p.idle = time.Now(), append(p.idle, c)
+		}
+	}
+	p.grow()
+	p.mu.Unlock()
+	if p.closed.Load() {
+		p.Close()
 	}
 }
 

@@ -1,0 +1,54 @@
+package serve
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// replayPatience is how long a replica waits to reach a session's token.
+	replayPatience = 50 * time.Millisecond
+	// failoverPatience is how long an open block waits for its replica to find
+	// the next primary, or to become it.
+	failoverPatience = time.Second
+)
+
+// onReplica says that the stream began as a replica read.
+func (st *stream) onReplica() bool { return st.open.Epoch == 0 }
+
+func (st *stream) awaitReplay() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), replayPatience)
+	defer cancel()
+	return st.duty.Replica.Await(ctx, st.open.After) == nil
+}
+
+// spansFailovers is true of a client's own block. The router can run any other
+// replica read again unseen.
+func (st *stream) spansFailovers() bool { return st.onReplica() && st.open.Begin != "" }
+
+// mayRead checks rule 3 for a stream that began on a replica. A block whose right
+// has ended takes the next one of the same run of PostgreSQL, whose history holds
+// all that it has seen. If that is a primary's, its replies pass the gate.
+func (st *stream) mayRead() bool {
+	if closed(endOf(st.duty)) && st.spansFailovers() {
+		st.awaitNextRight()
+	}
+	return st.duty.Primary != nil || st.duty.Replica.Readable()
+}
+
+func (st *stream) awaitNextRight() {
+	run := st.duty.Postgres
+	ctx, cancel := context.WithTimeout(run, failoverPatience)
+	defer cancel()
+	for ctx.Err() == nil && st.abortReason() == "" {
+		now, changed := st.server.config.Seat.Current()
+		if ends := endOf(now); ends != nil && !closed(ends) && now.Postgres == run {
+			st.duty = now
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
