@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/onsale"
 )
@@ -29,10 +30,12 @@ const (
 	// Few events keep the tables, and so a fresh copy, small through a long run.
 	eventsPerShard = 10
 	// overtime is more than the last round of a sale, and its recovery, can take.
-	overtime    = 15 * time.Minute
-	historyFile = "history.jsonl"
-	stampLayout = "15:04:05.000"
-	storyFile   = "chaos.log"
+	overtime = 15 * time.Minute
+	// A sale that starts as the run ends must still sell something, or it proves nothing.
+	shortestSale = 2 * time.Second
+	historyFile  = "history.jsonl"
+	stampLayout  = "15:04:05.000"
+	storyFile    = "chaos.log"
 )
 
 // Config describes a run.
@@ -187,6 +190,7 @@ func (r *run) sell(ctx context.Context, b *bundles) error {
 			})
 			shaker.Go(func() error {
 				defer close(healed)
+				defer chans.Await(shaking, time.After(shortestSale))
 				return r.shake(shaking, sale.Start.Add(r.Sale))
 			})
 		},
