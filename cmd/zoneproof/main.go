@@ -44,7 +44,7 @@ ZONEPROOF_LOG_FORMAT is text or json.`,
 		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
 	})
 	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), changesCommand(), devCommand(), onsaleCommand())
-	root.AddCommand(controlCommand(), drainCommand(), drillsCommand(), machineCommand())
+	root.AddCommand(controlCommand(), drainCommand(), drillsCommand(), machineCommand(), reissueCommand())
 	root.AddCommand(hostCommand(), imageCommand(), upgradeCommand())
 	return root
 }

@@ -69,14 +69,15 @@ func TestEveryProcessServesWhatTheRulesAndDocsName(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(await(t, own["router:0"]+"/targets", http.StatusOK, "")), &targets))
 	require.Len(t, targets, 3+3+4+1, "nodes, routers, hosts and the control plane")
 
-	var served string
+	var all strings.Builder
 	for _, address := range addresses(targets) {
 		await(t, address+"/healthz", http.StatusOK, "ok")
 		await(t, address+"/readyz", http.StatusOK, "ok")
 		metrics := await(t, address+"/metrics", http.StatusOK, "zoneproof_ready 1")
 		promtool(t, metrics, "check", "metrics")
-		served += metrics
+		all.WriteString(metrics)
 	}
+	served := all.String()
 	rules, err := os.ReadFile("../../packaging/alerts.yml")
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`zoneproof_\w+`).FindAllString(string(rules), -1) {

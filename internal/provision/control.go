@@ -44,31 +44,10 @@ func (p Process) serverNames() []string {
 	}
 }
 
-func writeOperator(dir string, t *topology.Topology, authority *creds.Identity) error {
-	if len(t.Controls) == 0 {
-		return nil
-	}
-	return issue(filepath.Join(dir, OperatorDir), OperatorDir, authority)
-}
-
 // SeatCredentials is where the control plane's configuration keeps a node's
 // credentials, for the machine that its seat may move to.
 func SeatCredentials(configDir, node string) string {
 	return string(Process{Name: node}.In(filepath.Join(configDir, "seats")))
-}
-
-func writeSeatCredentials(configDir string, t *topology.Topology, authority *creds.Identity) error {
-	return forEach(Processes(t)[:len(t.Shards)*topology.Zones], func(node Process) error {
-		return issue(SeatCredentials(configDir, node.Name), node.Name, authority)
-	})
-}
-
-func issue(dir, name string, authority *creds.Identity) error {
-	identity, err := authority.Issue(name)
-	if err != nil {
-		return err
-	}
-	return identity.Save(dir)
 }
 
 // EtcdEnvironment configures the member of etcd that has an index among some

@@ -117,7 +117,7 @@ func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Hom
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t), writeOperator(dir, t, authority)); err != nil {
+	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t), issuerOf(authority).issueOperator(dir, t)); err != nil {
 		return err
 	}
 	err = forEach(processes, func(p Process) error {
@@ -161,22 +161,14 @@ func checkAbsent(paths []string) error {
 }
 
 func writeHome(home Home, p Process, t *topology.Topology, authority *creds.Identity) error {
-	identity, err := authority.Issue(p.Name, p.serverNames()...)
-	if err != nil {
-		return err
-	}
 	if err := os.MkdirAll(string(home), 0o755); err != nil {
 		return err
 	}
-	err = errors.Join(identity.Save(home.Config()), os.Mkdir(home.Data(), 0o700))
-	switch p.Kind {
-	case config.Control:
-		return errors.Join(err, writeSeatCredentials(home.Config(), t, authority))
-	case Metadata:
+	err := errors.Join(issuerOf(authority).issueProcess(home, p, t), os.Mkdir(home.Data(), 0o700))
+	if p.Kind == Metadata {
 		return errors.Join(err, writeEtcdEnvironment(home, t, p.Index))
-	default:
-		return err
 	}
+	return err
 }
 
 func forEach(processes []Process, write func(Process) error) error {

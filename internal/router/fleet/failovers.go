@@ -67,8 +67,7 @@ func (s *shard) noteFailover(old, next *view) {
 		Planned: old.served.handingOver, Stall: now.Sub(held), CutOff: contact.ctx.Err() != nil || contact.since.After(held),
 	}
 	f.failovers.mu.Lock()
-	recent := append(f.failovers.recent, failover)
-	f.failovers.recent = recent[max(len(recent)-keptFailovers, 0):]
+	f.failovers.recent = append(f.failovers.recent[max(len(f.failovers.recent)-keptFailovers+1, 0):], failover)
 	f.failovers.mu.Unlock()
 	if f.config.OnFailover != nil {
 		f.config.OnFailover(failover)
