@@ -10,6 +10,7 @@ build: setup
 	go build -o bin/zoneproof ./cmd/zoneproof
 
 test: setup
+	-@scripts/promtool-bin >/dev/null; scripts/chromium-bin >/dev/null
 	go test -count=1 -p $(TEST_JOBS) -timeout 20m $(TEST_FLAGS) $(PACKAGES)
 
 demo: build

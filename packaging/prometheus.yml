@@ -9,3 +9,4 @@ scrape_configs:
   - job_name: zoneproof
     http_sd_configs:
       - url: http://10.0.1.9:8432/targets
+        refresh_interval: 15s

@@ -16,8 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/creds"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/link"
 	"zoneproof/internal/observe"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
@@ -131,6 +133,27 @@ func TestFaultsShowWithNoControlPlane(t *testing.T) {
 	}
 	await(t, at[survivor.Name]+"/readyz", http.StatusServiceUnavailable, killed.Name)
 	await(t, router, http.StatusOK, `zoneproof_router_shard_writable{shard="0"} 0`)
+}
+
+func TestARouterGivesItsAccountOnlyToItsOwnCluster(t *testing.T) {
+	c := devtest.Start(t, dev.Options{Routers: 1})
+	own, err := creds.Load(c.OperatorDir())
+	require.NoError(t, err)
+	ask := func(identity *creds.Identity) (*admin.Account, error) {
+		return admin.AskAccount(t.Context(), link.NewEndpoint(identity, nil), c.Process("router:0").Address, "router:0")
+	}
+	require.Eventually(t, func() bool {
+		account, err := ask(own)
+		return err == nil && len(account.Buffered) == 1
+	}, controltest.Patience, 50*time.Millisecond)
+
+	other, err := creds.NewAuthority("another")
+	require.NoError(t, err)
+	stranger, err := other.Issue("control:0")
+	require.NoError(t, err)
+	stranger.Authority = own.Authority // so that only the router can refuse
+	_, err = ask(stranger)
+	require.Error(t, err)
 }
 
 func TestATakenPortStopsNothing(t *testing.T) {

@@ -69,6 +69,7 @@ func TestThePageFollowsARealCluster(t *testing.T) {
 
 	_, err := controltest.Operate(devtest.Binary(t), c.OperatorDir(), "drills", "pause")
 	require.NoError(t, err)
+	awaitText(t, page, "#notes", "paused") // so the last drill is over
 	c.WaitWhole()
 	lost := c.Primary(0).Zone
 	c.Kill("zone:" + lost)
