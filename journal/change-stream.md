@@ -46,6 +46,7 @@ log on each seat. No node passed 45 MB of memory, nor the walsender 95 MB.
 |---|---|---|
 | `pg_create_logical_replication_slot` on a standby | It holds a snapshot, as `pg_replication_slot_advance` does. Under a hot row replay canceled it every time, and a rebuilt seat never got a slot. | A short-lived walsender does both. |
 | Letting the primary's own slot lag, to keep the catalog rows that standbys need | A new primary with no slot pruned `pg_proc` within 30 ms, which invalidated the only slot that could decode. | Each seat holds the three slots' `catalog_xmin` in a physical slot, and guesses one before a promotion if it has none. |
+| A new slot for each rebuilt seat | Three failovers within 3 s rebuilt all three seats, each before the last one's slot was of use. Consumers lost their place in 2 of 21 short runs of `dev chaos`. | A copy or a rewind brings along the primary's slot, with the WAL that it needs. |
 | Waiting for the walsender in `poll(2)` | It blocked a node's only thread, and halved the commit rate. | The socket joins Go's poller just for the wait. |
 | Reading keys and types from the catalogs | They may have changed by the time that a row is decoded, so two seats could disagree. | DDL writes each table's definition to a published table. Each block of the log names the last one. |
 
@@ -53,12 +54,12 @@ log on each seat. No node passed 45 MB of memory, nor the walsender 95 MB.
 
 Consumers get an explicit error in each case, never a silent gap.
 
-- A rewind or a fresh copy destroys the seat's slot without waiting for two others to be able to decode. A seat is not
-  reported healthy until it has a slot again, which is usually within 100 ms but waits for open write transactions. If
-  all three lose theirs meanwhile, the log begins anew. It does so too when the only seat that might still decode has
-  been out of reach for a minute.
-- In 684 faults of `dev chaos`, weighted towards rewinds and elections, a standby's slot was still invalidated twice just
-  after a promotion, for a reason not yet found. Each time the primary had its own slot, and no consumer lost its place.
+- A rebuilt seat takes over its primary's slot. If the primary has no valid one, the seat makes its own, which cannot
+  decode the past, and it doesn't wait for two others to be able to. If all three are in that state, the log begins anew.
+  It does so too when the only seat that might still decode has been out of reach for a minute.
+- In 684 faults of `dev chaos`, weighted towards rewinds and elections, a standby's slot was invalidated twice just after
+  a promotion, for a reason not established. No consumer lost its place. That was before rebuilt seats also took over
+  the primary's horizon, whose absence is the likeliest cause.
 - The row-size trigger doesn't see a value that `ALTER TABLE` computes. If such a row passes 1 GB as text, a later write
   to it cannot be decoded, and the log begins anew after it.
 - Throttling is a pause at the gate, so it slows reads too.

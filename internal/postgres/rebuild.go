@@ -19,22 +19,27 @@ import (
 // Source opens a raw connection to the primary's PostgreSQL.
 type Source func(context.Context) (net.Conn, error)
 
-// Copy takes a base backup, with the WAL that makes it consistent, and keeps it
-// beside the current data until Adopt or the next Open. PostgreSQL may be running.
+// Copy takes a base backup, with the WAL that makes it consistent and the primary's
+// slots, and keeps it beside the current data until Adopt or the next Open.
+// PostgreSQL may be running.
 func (i *Instance) Copy(ctx context.Context, source Source) error {
 	err := i.remove(replacedDir, copyDir)
 	if err == nil {
 		err = i.build(copyDir, func() error {
-			_, err := i.runAgainst(ctx, source, "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
-				"--pgdata", i.ws.ProgramPath(buildingDir),
-				"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")
-			return err
+			return i.withSlots(ctx, source, buildingDir, func() error { return i.backUp(ctx, source) })
 		})
 	}
 	if err != nil {
 		return fmt.Errorf("copy from the primary: %w", err)
 	}
 	return nil
+}
+
+func (i *Instance) backUp(ctx context.Context, source Source) error {
+	_, err := i.runAgainst(ctx, source, "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
+		"--pgdata", i.ws.ProgramPath(buildingDir),
+		"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")
+	return err
 }
 
 // Adopt replaces the data, if any, with the finished Copy. PostgreSQL must be
@@ -88,16 +93,7 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
-	if err := i.setDataAside(rewindingDir); err != nil {
-		return err
-	}
-	output, err := i.runAgainst(ctx, source, "pg_rewind", "--source-server", i.ws.conninfo(sourcePort),
-		"--target-pgdata", i.ws.ProgramPath(rewindingDir), "--no-ensure-shutdown", "--no-sync", "--progress")
-	if leftUntouched(output, err) {
-		// That includes "no rewind required", which pg_rewind decides from the
-		// data files, although the WAL may have diverged.
-		return errors.Join(fmt.Errorf("pg_rewind changed nothing: %s", strings.TrimSpace(output)), i.rename(rewindingDir, dataDir))
-	}
+	err = i.withSlots(ctx, source, rewindingDir, func() error { return i.runRewind(ctx, source) })
 	if err == nil {
 		err = i.requireReplayFrom(control.checkpoint.LSN)
 	}
@@ -115,20 +111,40 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	return errors.Join(err, i.remove(rewindingDir))
 }
 
+// runRewind leaves its result in rewindingDir, or else puts back data that is untouched.
+func (i *Instance) runRewind(ctx context.Context, source Source) error {
+	if err := i.setDataAside(rewindingDir); err != nil {
+		return err
+	}
+	output, err := i.runAgainst(ctx, source, "pg_rewind", "--source-server", i.ws.conninfo(sourcePort),
+		"--target-pgdata", i.ws.ProgramPath(rewindingDir), "--no-ensure-shutdown", "--no-sync", "--progress")
+	if leftUntouched(output, err) {
+		// That includes "no rewind required", which pg_rewind decides from the
+		// data files, although the WAL may have diverged.
+		return errors.Join(fmt.Errorf("pg_rewind changed nothing: %s", strings.TrimSpace(output)), i.rename(rewindingDir, dataDir))
+	}
+	return err
+}
+
 // requireReplayFrom checks that the rewound data replays from no later than the last
 // checkpoint that its pages hold. PostgreSQL may skip a restartpoint.
 func (i *Instance) requireReplayFrom(flushed wal.LSN) error {
-	label, err := os.ReadFile(i.ws.Path(rewindingDir, "backup_label"))
-	if err != nil {
-		return err
-	}
-	_, rest, _ := strings.Cut(string(label), "CHECKPOINT LOCATION: ")
-	location, _, _ := strings.Cut(rest, "\n")
-	chosen, err := wal.ParseLSN(location)
+	chosen, err := i.backupCheckpoint(rewindingDir)
 	if err == nil && chosen > flushed {
 		err = fmt.Errorf("pg_rewind chose the checkpoint at %s, but the data holds only that at %s", chosen, flushed)
 	}
 	return err
+}
+
+// backupCheckpoint is the checkpoint from which copied or rewound data replays.
+func (i *Instance) backupCheckpoint(dir string) (wal.LSN, error) {
+	label, err := os.ReadFile(i.ws.Path(dir, "backup_label"))
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(string(label), "CHECKPOINT LOCATION: ")
+	location, _, _ := strings.Cut(rest, "\n")
+	return wal.ParseLSN(location)
 }
 
 // dropSegmentsAfter removes the segments that the primary began while pg_rewind

@@ -21,6 +21,8 @@ var defaultSettings = map[string]string{
 
 	// The change stream's slot. Writes are throttled long before it holds this much.
 	"max_slot_wal_keep_size": "16GB",
+	// Snapshots and rebuilds take temporary ones, which outlast a cut connection for a while.
+	"max_replication_slots": "20",
 
 	// Readers never hold up replay, nor vacuum on the primary.
 	"hot_standby_feedback":        "off",

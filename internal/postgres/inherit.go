@@ -1,0 +1,168 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/wal"
+)
+
+// Neither pg_basebackup nor pg_rewind brings a slot along, and a new one cannot
+// decode the past. Three quick rebuilds would leave no seat able to continue the
+// change log (rule 15), so a rebuilt copy takes over the primary's slots.
+//
+// A slot's state file is what the primary itself would restart from after a crash.
+// It is valid in the copy too, if that has what the slot held when the file was
+// read: catalog rows, the files in pg_logical, and WAL. A temporary twin of the slot
+// holds those on the primary until the copy is complete.
+const pinSQL = `SELECT pg_copy_logical_replication_slot(slot_name, 'zoneproof_pin_' || pg_backend_pid(), true)
+		FROM pg_replication_slots
+		WHERE slot_name = '` + Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL;
+	SELECT restart_lsn || ' ' || catalog_xmin || ' ' || (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int)
+		FROM pg_replication_slots WHERE slot_name = 'zoneproof_pin_' || pg_backend_pid()`
+
+var errNoSlot = errors.New("the primary has no usable slot")
+
+// inheritance is what a rebuild takes from the primary besides its data.
+type inheritance struct {
+	conn *pgconn.PgConn
+	// restart and xmin are what the twin holds, and epoch is the primary's.
+	restart wal.LSN
+	xmin    uint32
+	epoch   wal.Epoch
+	// states are the slots' files, by name.
+	states map[string][]byte
+}
+
+// withSlots calls fill, which makes dir a copy of the primary's data, and adds the
+// primary's slots. If the primary is in reach and has none to give, the copy does without.
+func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fill func() error) error {
+	conn, err := connect(ctx, source, Database, Superuser, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	h := &inheritance{conn: conn, states: map[string][]byte{}}
+	unavailable := h.pin(ctx)
+	if unavailable != nil && conn.IsClosed() {
+		return unavailable
+	}
+	if err := fill(); err != nil {
+		return err
+	}
+	if unavailable == nil {
+		unavailable = i.fetchWAL(ctx, h, dir)
+	}
+	// The twin has held throughout only if its session is still there.
+	if err := conn.Ping(ctx); err != nil {
+		return err
+	}
+	if unavailable != nil {
+		i.ws.log.Info("this copy will have to make its own slot", "why", unavailable)
+		return nil
+	}
+	return i.writeSlots(dir, h.states)
+}
+
+func (h *inheritance) pin(ctx context.Context) error {
+	results, err := h.conn.Exec(ctx, pinSQL).ReadAll()
+	if err != nil {
+		return err
+	}
+	if len(results[1].Rows) == 0 {
+		return errNoSlot
+	}
+	var restart string
+	if _, err := fmt.Sscan(string(results[1].Rows[0][0]), &restart, &h.xmin, &h.epoch); err != nil {
+		return err
+	}
+	if h.restart, err = wal.ParseLSN(restart); err != nil {
+		return err
+	}
+	if h.states[horizonSlot], err = h.read(ctx, statePath(horizonSlot)); err != nil {
+		return err
+	}
+	// PostgreSQL moves a slot in memory, where the twin came from, just before it does on disk.
+	const attempts, pause = 200, 10 * time.Millisecond
+	for range attempts {
+		if h.states[Slot], err = h.read(ctx, statePath(Slot)); err != nil || h.covers(h.states[Slot]) {
+			return err
+		}
+		chans.Sleep(ctx, pause)
+	}
+	return errNoSlot
+}
+
+// covers reports whether the twin holds all that a state file needs.
+func (h *inheritance) covers(state []byte) bool {
+	// The layout is PostgreSQL 18's ReplicationSlotOnDisk.
+	const version, versionAt, catalogXminAt, restartAt = 5, 8, 92, 96
+	order := binary.NativeEndian
+	return len(state) >= restartAt+8 && order.Uint32(state[versionAt:]) == version &&
+		int32(order.Uint32(state[catalogXminAt:])-h.xmin) >= 0 && wal.LSN(order.Uint64(state[restartAt:])) >= h.restart
+}
+
+func statePath(slot string) string { return filepath.Join("pg_replslot", slot, "state") }
+
+// read returns a file of the primary's data, or nil if there is none.
+func (h *inheritance) read(ctx context.Context, path string) ([]byte, error) {
+	result := h.conn.ExecParams(ctx, "SELECT pg_read_binary_file($1, true)", [][]byte{[]byte(path)}, nil, nil, []int16{1}).Read()
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	return result.Rows[0][0], nil
+}
+
+// fetchWAL extends the copy's WAL back to where the slot restarts. It goes from
+// the newest segment to the oldest, so that a failure leaves no gap.
+func (i *Instance) fetchWAL(ctx context.Context, h *inheritance, dir string) error {
+	history, err := wal.Dir(i.ws.Path(dir, "pg_wal")).History(h.epoch)
+	if err != nil {
+		return err
+	}
+	newest, err := i.backupCheckpoint(dir)
+	if err != nil {
+		return err
+	}
+	for last := newest | (wal.SegmentBytes - 1); last >= h.restart && last >= wal.SegmentBytes; last -= wal.SegmentBytes {
+		path := filepath.Join("pg_wal", wal.SegmentName(history.EpochAt(last, h.epoch), last))
+		if i.exists(filepath.Join(dir, path)) {
+			continue
+		}
+		segment, err := h.read(ctx, path)
+		if err != nil {
+			return err
+		}
+		if len(segment) != wal.SegmentBytes {
+			return fmt.Errorf("the primary lacks %s", path)
+		}
+		if err := i.ws.WriteFile(filepath.Join(dir, path), string(segment)); err != nil {
+			return errors.Join(err, i.remove(filepath.Join(dir, path)))
+		}
+	}
+	return nil
+}
+
+func (i *Instance) writeSlots(dir string, states map[string][]byte) error {
+	for slot, state := range states {
+		if state == nil {
+			continue
+		}
+		path := filepath.Join(dir, statePath(slot))
+		if err := os.Mkdir(i.ws.Path(filepath.Dir(path)), 0o700); err != nil {
+			return err
+		}
+		if err := errors.Join(i.ws.handOver(filepath.Dir(path)), i.ws.WriteFile(path, string(state))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+package postgres_test
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/postgres"
+)
+
+// decoded is every change that a seat's slot can still yield, as one digest with a count.
+func (s *seat) decoded() string {
+	s.t.Helper()
+	return s.value(`SELECT count(*) || ' ' || md5(string_agg(lsn || encode(data, 'hex'), ''))
+		FROM pg_logical_slot_peek_binary_changes('` + postgres.Slot + `', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')
+		WHERE get_byte(data, 0) = ascii('I')`)
+}
+
+// makeSlot replaces the founding slot, which is older than the publication.
+func (s *seat) makeSlot() {
+	s.value("CREATE PUBLICATION p FOR TABLE public.t")
+	s.value("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
+	s.value("SELECT pg_create_logical_replication_slot('" + postgres.Slot + "', 'pgoutput')")
+}
+
+// Each seat is rebuilt from the last one that was, so the slot and its WAL are
+// handed on twice, across three timelines and a change to the table.
+func TestRebuiltCopiesDecodeWhatThePrimaryCould(t *testing.T) {
+	t.Parallel()
+	first, _ := newShard(t, 0, map[string]string{"wal_keep_size": "0"})
+	first.makeSlot()
+	first.insert(10000)
+	first.value("ALTER TABLE public.t ADD c int")
+	first.value("VACUUM FULL pg_attribute")
+	first.insert(10)
+	first.crashAndStart()
+	first.promote(3)
+	first.insert(10000)
+
+	second := newSeat(t, nil)
+	second.copyFrom(first)
+	second.catchUp(first)
+	want := first.decoded()
+	require.Regexp(t, "^20010 ", want)
+	require.Equal(t, want, second.decoded())
+
+	second.settle()
+	first.insert(1000)
+	first.server.Kill()
+	second.promote(5)
+	second.insert(5)
+	require.NoError(t, first.Rewind(first.ctx, second.Dial))
+	first.start()
+	first.catchUp(second)
+	want = second.decoded()
+	require.Regexp(t, "^20015 ", want)
+	require.Equal(t, want, first.decoded())
+
+	second.eventually(func() bool { return second.value("SELECT count(*) FROM pg_replication_slots WHERE temporary") == "0" })
+}
+
+// The primary moves its slot on and prunes the catalogs while the copy is taken.
+func TestInheritedSlotOutlastsThePrimarysOwn(t *testing.T) {
+	t.Parallel()
+	primary, _ := newShard(t, 0, map[string]string{"wal_keep_size": "0"})
+	primary.makeSlot()
+	primary.insert(10000)
+	want := primary.decoded()
+
+	replica, dials := newSeat(t, nil), 0
+	require.NoError(t, replica.Copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
+		if dials++; dials == 2 { // pg_basebackup's first connection
+			primary.value("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
+			primary.value("ALTER TABLE public.t DROP pad")
+			primary.value("VACUUM pg_attribute")
+			primary.value("SELECT pg_switch_wal()")
+			primary.value("CHECKPOINT")
+		}
+		return primary.Dial(ctx)
+	}))
+	require.NoError(t, replica.Adopt())
+	replica.start()
+	replica.catchUp(primary)
+	require.Equal(t, want, replica.decoded())
+}
