@@ -1,7 +1,10 @@
 # Each target does its own set-up: see docs/install.md.
 
-# A package that starts clusters wants about four cores to itself.
-TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# A package that starts clusters wants about eight cores to itself: starved nodes
+# rightly suspect each other, and fail over in the middle of a test.
+TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+# A package that runs this long has hung, and prints where.
+TEST_TIMEOUT ?= $(shell [ $$(nproc) -ge 16 ] && echo 7m || echo 30m)
 PACKAGES ?= ./...
 
 .PHONY: build test demo bench lint setup clean
