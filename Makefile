@@ -7,14 +7,13 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 TEST_TIMEOUT ?= $(shell [ $$(nproc) -ge 16 ] && echo 7m || echo 30m)
 PACKAGES ?= ./...
 
-.PHONY: build test demo bench lint setup clean
+.PHONY: build test demo bench lint setup test-setup clean
 
 build: setup
 	go build -o bin/zoneproof ./cmd/zoneproof
 
-test: setup
-	-@scripts/promtool-bin >/dev/null; scripts/chromium-bin >/dev/null
-	go test -count=1 -p $(TEST_JOBS) -timeout 20m $(TEST_FLAGS) $(PACKAGES)
+test: setup test-setup
+	go test -count=1 -p $(TEST_JOBS) -timeout $(TEST_TIMEOUT) $(TEST_FLAGS) $(PACKAGES)
 
 demo: build
 	bin/zoneproof dev demo
@@ -32,6 +31,10 @@ lint:
 setup:
 	@scripts/postgres-bin >/dev/null
 	@scripts/etcd-bin >/dev/null || echo "No etcd: clusters will serve, but with no control plane." >&2
+
+# A tool that is missing fails only the tests that need it.
+test-setup:
+	@for tool in registry promtool chromium; do scripts/$$tool-bin >/dev/null || echo "No $$tool: its tests will fail." >&2; done
 
 clean:
 	rm -rf bin
