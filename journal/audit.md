@@ -23,7 +23,7 @@ write, so the final tables say which writes were applied, how often and in which
 
 Each run then plants 12 lies in its history, one at a time. The checker caught all 12 in every run.
 
-Ten runs on four commits, 9c8fa97 to b7ab1e0, made 1.16 million operations and over 6,000 switchovers in 29 minutes. The
+Eleven runs on four commits, 9c8fa97 to b7ab1e0, made 1.36 million operations and 6,400 switchovers in 30 minutes. The
 last three runs were on b7ab1e0.
 
 ## Promises
