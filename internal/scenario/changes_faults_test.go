@@ -214,3 +214,21 @@ func TestStreamAuditOfASaleCanFail(t *testing.T) {
 	require.ErrorContains(t, report.Err(), string(audit.WrongStream))
 	require.Contains(t, report.Violations[audit.WrongStream].Examples[0], "is in the replay, but not stored")
 }
+
+// No new slot can be made while the write is open, so only the first primary's,
+// handed on with its data, can decode what was written just before it was lost.
+func TestStreamOutlivesRebuildsBehindAnOpenWrite(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	stream := s.caughtUp(s.a)
+	stream.stop()
+	s.beneath(s.p).must("BEGIN; SELECT pg_current_xact_id()")
+	for _, node := range []dev.Process{s.a, s.b, s.p} {
+		s.insert(10)
+		s.Start(s.Wipe(s.Kill(node.Name)...)...)
+		s.WaitWhole()
+	}
+	s.insert(10)
+	stream = s.tail(s.a, "--after", stream.position.String())
+	stream.requireInserts(101, 140)
+	stream.requireQuiet()
+}

@@ -35,7 +35,7 @@ const (
 
 // places bounds the clusters that run at once. On a starved machine nodes
 // rightly suspect each other, and the cast changes in the middle of a scene.
-var places = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 2))
+var places = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
 
 // stage is a cluster with a table t, and the cast of its shard 0.
 type stage struct {
