@@ -98,13 +98,3 @@ func (p *Plane) Status() *api.Status {
 	}
 	return status
 }
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -13,6 +13,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/control/api"
 )
 
@@ -37,7 +38,7 @@ func (p *Plane) campaign(ctx context.Context) {
 		if trouble := err.Error(); *p.trouble.Swap(&trouble) != trouble {
 			p.Process.Log.Warn("standing by without the metadata store: serving is unaffected", "err", err)
 		}
-		sleep(ctx, campaignRest)
+		chans.Sleep(ctx, campaignRest)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/decide"
 	"zoneproof/internal/router/admin"
@@ -176,7 +177,7 @@ func (l *Leader) keepHistory(ctx context.Context, stored []api.Failover) {
 	for _, f := range stored {
 		saved[turnOf(f)] = true
 	}
-	for sleep(ctx, surveyInterval) {
+	for chans.Sleep(ctx, surveyInterval) {
 		records, kept, grew := l.history.recent(), map[turn]bool{}, false
 		for _, f := range records {
 			if !saved[turnOf(f)] && l.Save(ctx, failoverKey(f), f) == nil {

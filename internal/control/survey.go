@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/control/decide"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
@@ -33,7 +34,7 @@ func (p *Plane) keepSurveying(ctx context.Context) {
 	if p.options.Drills > 0 {
 		interval = min(interval, max(p.options.Drills/4, hastyInterval))
 	}
-	for sleep(ctx, interval) {
+	for chans.Sleep(ctx, interval) {
 		p.survey(ctx)
 	}
 }

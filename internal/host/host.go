@@ -22,6 +22,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/config"
 	"zoneproof/internal/link"
 	"zoneproof/internal/observe"
@@ -164,7 +165,7 @@ func (h *Host) listSlots() []*slot {
 // gossip swaps topologies with another host, or with one of the machine's own
 // nodes, so that a version reaches every machine with the control plane down.
 func (h *Host) gossip(ctx context.Context) {
-	for sleep(ctx, gossipInterval/2+rand.N(gossipInterval)) {
+	for chans.Sleep(ctx, gossipInterval/2+rand.N(gossipInterval)) {
 		t, _ := h.process.Topology.Current()
 		peers := slices.DeleteFunc(t.Processes(), func(p topology.Process) bool {
 			ours := p.Machine == h.machine
@@ -179,16 +180,6 @@ func (h *Host) gossip(ctx context.Context) {
 			h.process.Log.Debug("no exchange of topologies", "peer", peer.Name, "err", err)
 		}
 		cancel()
-	}
-}
-
-// sleep returns false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/host/image"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
@@ -86,10 +87,7 @@ func (im *images) program(ctx context.Context, name string) (string, error) {
 		err = try(ctx, program)
 	case err != nil && wasReady:
 		im.note(name, err)
-		select {
-		case im.damaged <- struct{}{}:
-		default:
-		}
+		chans.Signal(im.damaged)
 	}
 	return program, err
 }

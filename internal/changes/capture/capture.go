@@ -16,6 +16,7 @@ import (
 
 	"zoneproof/internal/changes/decode"
 	"zoneproof/internal/changes/logfile"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/postgres"
@@ -72,13 +73,13 @@ func (c *Capture) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		began, changed := c.Seat.Current()
 		if began.Postgres == nil || (began.Primary == nil && began.Replica == nil) {
-			await(ctx, changed)
+			chans.Await(ctx, changed)
 			continue
 		}
 		working, stop := context.WithCancel(ctx)
 		var done sync.WaitGroup
 		done.Go(func() { c.runTerm(working, began) })
-		for now := began; sameTerm(now, began) && await(ctx, changed); {
+		for now := began; sameTerm(now, began) && chans.Await(ctx, changed); {
 			now, changed = c.Seat.Current()
 		}
 		stop()
@@ -178,7 +179,7 @@ func (t *term) persist(ctx context.Context, name string, job func(context.Contex
 		if time.Since(started) > slowestRetry || err == nil || errors.Is(err, errReplanned) {
 			pause = firstRetry
 		}
-		if !sleep(ctx, pause) {
+		if !chans.Sleep(ctx, pause) {
 			return
 		}
 		if pause == slowestRetry && time.Since(logged) > time.Minute {
@@ -202,7 +203,7 @@ func (t *term) durable() wal.LSN {
 func (t *term) awaitDurable(ctx context.Context, lsn wal.LSN) error {
 	const poll, patientPolls = 2 * time.Millisecond, 10
 	for polls := 0; t.durable() <= lsn; polls++ {
-		if !sleep(ctx, poll) {
+		if !chans.Sleep(ctx, poll) {
 			return ctx.Err()
 		}
 		if t.duty.Primary != nil && polls >= patientPolls {
@@ -218,15 +219,3 @@ func (t *term) awaitReplay(ctx context.Context, lsn wal.LSN) error {
 	}
 	return t.duty.Replica.Await(ctx, lsn)
 }
-
-// await reports whether the event came before ctx ended.
-func await[T any](ctx context.Context, event <-chan T) bool {
-	select {
-	case <-event:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
-func sleep(ctx context.Context, pause time.Duration) bool { return await(ctx, time.After(pause)) }

@@ -8,6 +8,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/chans"
 )
 
 const (
@@ -29,7 +30,7 @@ func (t *term) extend(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() {
-		for await(ctx, changed) {
+		for chans.Await(ctx, changed) {
 			var now plan
 			if now, changed = t.plan(); now != chosen {
 				cancel(errReplanned)
@@ -116,7 +117,7 @@ func (t *term) begin(ctx context.Context, patience time.Duration) error {
 	var definitions uint64
 	if !slot.precedesTables {
 		t.Log.Warn("no seat in reach can continue the change log", "giving up after", patience)
-		if !sleep(ctx, patience) {
+		if !chans.Sleep(ctx, patience) {
 			return nil
 		}
 		if slot, definitions, err = t.remakeSlot(ctx); err != nil {
@@ -150,7 +151,7 @@ func (t *term) keepLog(ctx context.Context) error {
 		if v, _ := t.board.read(); !v.own.canDecode() {
 			pause = hurriedPace
 		}
-		if !sleep(ctx, pause) {
+		if !chans.Sleep(ctx, pause) {
 			return nil
 		}
 		select {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
 )
 
@@ -34,7 +35,7 @@ func (t *term) keepHorizon(ctx context.Context) error {
 		case (wanted > set || !exact) && time.Since(raised) > raiseEvery:
 			set, raised, exact, err = wanted, time.Now(), true, t.Postgres.SetHorizon(ctx, wanted)
 		}
-		if err != nil || !await(ctx, changed) {
+		if err != nil || !chans.Await(ctx, changed) {
 			return err
 		}
 	}

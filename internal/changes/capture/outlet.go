@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 )
 
@@ -82,7 +83,7 @@ func (o *outlet) beat(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beating sync.WaitGroup
 	beating.Go(func() {
-		for err := error(nil); err == nil && sleep(ctx, changes.Heartbeat); {
+		for err := error(nil); err == nil && chans.Sleep(ctx, changes.Heartbeat); {
 			err = o.write(func() error {
 				_, err := o.writer.Write(changes.NewBlock(changes.KindLines, changes.Tip{Through: o.through}, nil))
 				return errors.Join(err, o.writer.Flush())

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 )
 
@@ -56,7 +57,7 @@ func (t *term) watch(ctx context.Context, peer int) {
 		})
 		hangUp()
 		t.board.update(func(v *view) { v.peers[peer].Epoch, v.peers[peer].Consumers = 0, 0 })
-		if !sleep(ctx, pause) {
+		if !chans.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -108,9 +109,9 @@ func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) err
 		}
 		return c.sendLog(ctx, out, request.After, func(grown <-chan struct{}) error {
 			if v, _ := c.board.read(); v.peers[peer].Consumers == 0 && v.peers[peer].canDecode() && !request.Heartbeats {
-				sleep(ctx, relaxedPace)
+				chans.Sleep(ctx, relaxedPace)
 			}
-			await(ctx, grown)
+			chans.Await(ctx, grown)
 			return ctx.Err()
 		})
 	})
@@ -126,7 +127,7 @@ func (c *Capture) sendStates(ctx context.Context, out *outlet) error {
 				return err
 			}
 		}
-		if !await(ctx, changed) {
+		if !chans.Await(ctx, changed) {
 			return nil
 		}
 	}

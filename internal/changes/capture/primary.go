@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
@@ -34,7 +35,7 @@ func (t *term) nudge(ctx context.Context) error {
 		v, changed := t.board.read()
 		if waits := func(peer int) bool { return v.peers[peer].Epoch != 0 && v.peers[peer].Confirmed == 0 }; !waits(0) && !waits(1) {
 			pause = firstRetry
-			await(ctx, changed)
+			chans.Await(ctx, changed)
 			continue
 		}
 		if err := t.landmark(ctx); err != nil {
@@ -43,7 +44,7 @@ func (t *term) nudge(ctx context.Context) error {
 		if _, err := duty.Wait(ctx, t.duty.Primary); err != nil {
 			return err
 		}
-		sleep(ctx, pause)
+		chans.Sleep(ctx, pause)
 		pause = min(pause+pause/2, slowestRetry)
 	}
 	return nil
@@ -56,7 +57,7 @@ func (t *term) brake(ctx context.Context) error {
 	defer t.Seat.Restrain(0)
 	for marked := t.durable(); ; {
 		_, changed := t.Seat.Current()
-		if !sleep(ctx, syncEvery/2) {
+		if !chans.Sleep(ctx, syncEvery/2) {
 			return nil
 		}
 		held, limit, err := t.enforceLimit(ctx)
@@ -72,7 +73,7 @@ func (t *term) brake(ctx context.Context) error {
 			pause = brakeFor(durable-min(durable, tip.Through.Resume()), limit)
 		}
 		if t.Seat.Restrain(pause); pause == 0 && held <= pinnedBytes {
-			await(ctx, changed)
+			chans.Await(ctx, changed)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 )
 
@@ -139,7 +140,7 @@ func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet) 
 	defer guards.Wait()
 	defer cancel()
 	guards.Go(func() {
-		await(ctx, t.done)
+		chans.Await(ctx, t.done)
 		cancel()
 	})
 
@@ -163,7 +164,7 @@ func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet) 
 // obstructs returns true once a stalled consumer keeps others waiting for its
 // snapshot, or false when ctx ends with no write under way.
 func (t *term) obstructs(ctx context.Context, pid uint32, out *outlet) bool {
-	for sleep(ctx, changes.Heartbeat) {
+	for chans.Sleep(ctx, changes.Heartbeat) {
 		if out.stalled() < time.Second {
 			continue
 		}

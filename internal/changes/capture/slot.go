@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
@@ -76,7 +77,7 @@ func (t *term) keepSlot(ctx context.Context) error {
 	for idle := false; ; {
 		_, changed := t.board.read()
 		rest, err := t.tendSlot(ctx)
-		if err != nil || !sleep(ctx, rest) {
+		if err != nil || !chans.Sleep(ctx, rest) {
 			return err
 		}
 		select {
@@ -85,7 +86,7 @@ func (t *term) keepSlot(ctx context.Context) error {
 		case <-time.After(advanceEvery): // for one more look
 			if idle = !idle; !idle {
 				t.session.close()
-				await(ctx, changed)
+				chans.Await(ctx, changed)
 			}
 		case <-ctx.Done():
 		}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -96,7 +97,7 @@ func (tx *Transaction) Abort(ctx context.Context) {
 		defer close(finished)
 		tx.finish(ctx, wire.Decision{GID: tx.GID})
 	})
-	sleep(ctx, abortWait, finished)
+	chans.SleepUnless(ctx, abortWait, finished)
 }
 
 // finish returns when every participant has finished, or ctx has ended.
@@ -128,7 +129,7 @@ func (s *shard) insist(ctx context.Context, call wire.Call) (wire.Answer, error)
 			return answer, err
 		}
 		s.fleet.config.Log.Warn("a step of a two-phase commit failed, and will be repeated", "shard", s.index, "err", answer.Error)
-		if !sleep(ctx, backoff(refusals, refusalLimit), nil) {
+		if !chans.Sleep(ctx, backoff(refusals, refusalLimit)) {
 			return wire.Answer{}, context.Cause(ctx)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/topology"
 )
 
@@ -122,7 +123,7 @@ func (s *shard) hold(ctx context.Context, v *view, t *Ticket) (*view, error) {
 			wait = min(wait, backoff(t.repeats, retryLimit))
 			t.repeats++
 		}
-		if !sleep(ctx, wait, v.turned) {
+		if !chans.SleepUnless(ctx, wait, v.turned) {
 			return nil, context.Cause(ctx)
 		}
 		if v = s.view.Load(); v.turn != 0 {
@@ -146,7 +147,7 @@ func (s *shard) hopeless(v *view, t *Ticket) bool {
 // second zone, nobody deposes it, and it would hold them for ever. Their link has to
 // end with them, or no later Resolve could be trusted.
 func (f *Fleet) watchOutages(ctx context.Context) {
-	for sleep(ctx, surveyInterval, nil) {
+	for chans.Sleep(ctx, surveyInterval) {
 		for _, s := range f.shards {
 			v := s.view.Load()
 			if !v.outage() || time.Since(v.lostAt) < outageLimit {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -79,7 +80,7 @@ func (s *shard) askPrimary(ctx context.Context, call wire.Call) (wire.Answer, er
 				return answer, nil
 			}
 		}
-		if !sleep(ctx, backoff(failures, retryLimit), v.changed) {
+		if !chans.SleepUnless(ctx, backoff(failures, retryLimit), v.changed) {
 			return wire.Answer{}, context.Cause(ctx)
 		}
 	}

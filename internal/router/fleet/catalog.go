@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/wire"
 )
@@ -55,7 +56,7 @@ func (c *catalogs) announce(version uint64) {
 	if version > c.announced.Load() {
 		c.due.Store(new(time.Now().Add(newsWait)))
 		raise(&c.announced, version)
-		signal(c.news)
+		chans.Signal(c.news)
 	}
 }
 
@@ -80,7 +81,7 @@ func (f *Fleet) Catalog() *catalog.Catalog { return f.catalogs.held.Load().catal
 func (f *Fleet) LatestCatalog(ctx context.Context) *catalog.Catalog {
 	c := &f.catalogs
 	if held := c.held.Load(); !held.atLeast(c.announced.Load()) {
-		sleep(ctx, time.Until(*c.due.Load()), held.replaced)
+		chans.SleepUnless(ctx, time.Until(*c.due.Load()), held.replaced)
 	}
 	return f.Catalog()
 }
@@ -128,7 +129,7 @@ func (f *Fleet) followCatalog(ctx context.Context) {
 			continue
 		}
 		if failures > 0 {
-			sleep(ctx, backoff(failures, retryLimit), c.news)
+			chans.SleepUnless(ctx, backoff(failures, retryLimit), c.news)
 		}
 		failures++
 		if l := f.catalogSource(); l != nil {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 )
@@ -75,7 +76,7 @@ func (p probes) answered() *link.Conn {
 
 func (f *Fleet) watchContact(ctx context.Context) {
 	pinged, quiet := probes{}, 0
-	for sleep(ctx, contactInterval, nil) {
+	for chans.Sleep(ctx, contactInterval) {
 		busy, answered := f.contact.heard.Swap(false), pinged.answered()
 		if answered != nil || (busy && quiet >= widenChecks) {
 			clear(pinged)

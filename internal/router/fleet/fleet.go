@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
@@ -130,7 +131,7 @@ func (f *Fleet) followTopology(ctx context.Context) {
 		if differing != nil && f.config.LearnTopology != nil {
 			f.config.LearnTopology(ctx, newest, differing.place.Address, differing.name)
 		}
-		if !sleep(ctx, surveyInterval, changed) {
+		if !chans.SleepUnless(ctx, surveyInterval, changed) {
 			return
 		}
 	}
@@ -147,7 +148,7 @@ func (f *Fleet) Settled(shard int) wal.LSN { return wal.LSN(f.shards[shard].sett
 func (f *Fleet) ageDurable(ctx context.Context) {
 	samples := make([][settleSeconds]uint64, len(f.shards))
 	// Unlike a ticker's, these intervals are never short.
-	for slot := 0; sleep(ctx, time.Second, nil); slot = (slot + 1) % settleSeconds {
+	for slot := 0; chans.Sleep(ctx, time.Second); slot = (slot + 1) % settleSeconds {
 		for i, s := range f.shards {
 			s.settled.Store(samples[i][slot])
 			samples[i][slot] = s.durable.Load()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
@@ -36,7 +37,7 @@ func (s *seat) keepLinked(ctx context.Context) {
 		if s.shard.view.Load().turn == 0 {
 			limit = urgentRedial
 		}
-		if !sleep(ctx, backoff(failures, limit), s.hurry) {
+		if !chans.SleepUnless(ctx, backoff(failures, limit), s.hurry) {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -146,7 +147,7 @@ func (s *shard) react(old, next *view) {
 	case next.primary == nil && old.primary != nil:
 		log.Info("shard has no primary", "shard", s.index, "epoch", old.epoch)
 		for _, seat := range s.seats {
-			signal(seat.hurry)
+			chans.Signal(seat.hurry)
 		}
 	case next.primary != nil && (next.primary != old.primary || next.epoch != old.epoch):
 		log.Info("shard has a primary", "shard", s.index, "epoch", next.epoch, "node", next.primary.name)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -175,7 +176,7 @@ func (s *Stream) push(reply *wire.Reply) {
 	case reply.Outcome >= wire.Aborted, reply.Outcome != wire.More && s.last:
 		s.finish(errOver)
 	default:
-		signal(s.wake)
+		chans.Signal(s.wake)
 	}
 }
 
@@ -187,7 +188,7 @@ func (s *Stream) finish(reason error) {
 	if len(l.streams) == 0 {
 		l.conn.Unwatch()
 	}
-	signal(s.wake)
+	chans.Signal(s.wake)
 }
 
 func (s *Stream) abandon(reason error) {
