@@ -23,11 +23,15 @@ import (
 // It is valid in the copy too, if that has what the slot held when the file was
 // read: catalog rows, the files in pg_logical, and WAL. A temporary twin of the slot
 // holds those on the primary until the copy is complete.
-const pinSQL = `SELECT pg_copy_logical_replication_slot(slot_name, 'zoneproof_pin_' || pg_backend_pid(), true)
+const pinSQL = `SELECT pg_copy_logical_replication_slot(slot_name, ` + twinName + `, true)
 		FROM pg_replication_slots
 		WHERE slot_name = '` + Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL;
-	SELECT restart_lsn || ' ' || catalog_xmin || ' ' || (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int)
-		FROM pg_replication_slots WHERE slot_name = 'zoneproof_pin_' || pg_backend_pid()`
+	SELECT restart_lsn || ' ' || catalog_xmin || ' ' || (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int)` + ofTwin
+
+const (
+	twinName = "'zoneproof_twin_' || pg_backend_pid()"
+	ofTwin   = " FROM pg_replication_slots WHERE slot_name = " + twinName
+)
 
 var errNoSlot = errors.New("the primary has no usable slot")
 
@@ -61,9 +65,13 @@ func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fil
 	if unavailable == nil {
 		unavailable = i.fetchWAL(ctx, h, dir)
 	}
-	// The twin has held throughout only if its session is still there.
-	if err := conn.Ping(ctx); err != nil {
+	// The twin ends with its session, or once it holds max_slot_wal_keep_size.
+	held, err := conn.Exec(ctx, "SELECT"+ofTwin+" AND invalidation_reason IS NULL").ReadAll()
+	if err != nil {
 		return err
+	}
+	if unavailable == nil && len(held[0].Rows) == 0 {
+		unavailable = errors.New("the primary wrote more than max_slot_wal_keep_size meanwhile")
 	}
 	if unavailable != nil {
 		i.ws.log.Info("this copy will have to make its own slot", "why", unavailable)
