@@ -109,3 +109,11 @@ the rule is needed, not that the node keeps it. Tests on real processes do that.
   marks, nothing can tell.
 - The driver is modelled by hand, and the model must follow when it changes. `gate.Gate` is modelled too; only its ledger
   is real. PostgreSQL's timeline files, partial records and clocks are not modelled.
+
+## Found on real processes
+
+| Fault | Harm | Fix |
+|---|---|---|
+| A replica's last record was torn at the end of a segment. PostgreSQL asked the new primary only for the next segment, although the new timeline forks in the one before. | The replica flushed and acknowledged WAL that it could not replay, and panicked. No write was lost in the two runs that met it, but one could have been. | The relay moves the start of the stream back. If replay still waits for the torn record, PostgreSQL is restarted. |
+| A primary's disk was capped at 20 operations a second. Each barrier took about half a second, so it never counted as stalled. | An 11 s stall | A primary gives way after seconds of slow barriers, unless its replicas are as slow |
+| A replica's PostgreSQL was frozen under a live node. | Its reads hung until it thawed | The node asks it something every second, and restarts it after 2 s more |

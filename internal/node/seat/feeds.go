@@ -25,6 +25,7 @@ type feed struct {
 	*relay.Sender
 	incarnation uint32
 	cancel      context.CancelFunc
+	done        <-chan struct{}
 }
 
 // dropMoved stops feeding seats that have moved (rule 11).
@@ -32,6 +33,15 @@ func (p *primary) dropMoved(incarnations [election.Seats]uint32) {
 	for i := range p.feeds {
 		if f := p.feeds[i].Load(); f != nil && f.incarnation < incarnations[i] {
 			f.cancel()
+		}
+	}
+}
+
+// awaitFeeds waits until the relays that run now have ended.
+func (p *primary) awaitFeeds() {
+	for i := range p.feeds {
+		if f := p.feeds[i].Load(); f != nil {
+			<-f.done
 		}
 	}
 }
@@ -68,7 +78,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 	var feeding context.Context
 	walsender, err := s.admit(ctx, conn, name, func(p *primary, peer election.Seat, asked offer) {
 		feeding, f.cancel = context.WithCancel(p.feeding)
-		f.incarnation = asked.Incarnation
+		f.incarnation, f.done = asked.Incarnation, feeding.Done()
 		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
 		f.Acknowledged = func(ack gate.Ack) {
 			if feeding.Err() == nil {

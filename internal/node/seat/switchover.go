@@ -105,9 +105,14 @@ func (s *Seat) requireWhole() error {
 // it can follow its successor without a rewind.
 func (s *Seat) handOver(ctx context.Context, p *primary, successor election.Seat) error {
 	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[successor])
-	stopping, cancel := context.WithTimeout(ctx, handoverPatience)
+	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, successor) }) }
+	defer resign()
+	// A walsender exits once its replica has that record, well before PostgreSQL does.
+	go func() {
+		p.awaitFeeds()
+		resign()
+	}()
+	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoverPatience)
 	defer cancel()
-	err := s.stopPostgres(stopping)
-	s.step(func(m *election.Machine) { m.Resigned(p.task, successor) })
-	return err
+	return s.stopPostgres(stopping)
 }

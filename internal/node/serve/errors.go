@@ -97,7 +97,7 @@ func (j *job) takeError(message backend.Message) {
 		j.server.config.Log.Error("a read that was judged inert has written; please report this", "role", j.open.Role)
 		j.replaceBackend("a read turned out to write")
 	case j.onReplica() && j.dueToRecovery(e):
-		j.refuse(wire.NeedsPrimary, "the statement cannot run on a replica")
+		j.refuse(wire.NeedsPrimary, "the statement writes, or the replica's replay removed rows that it needed")
 	default:
 		j.fail(j.explain(e, label))
 	}
