@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"zoneproof/internal/chans"
 )
 
 // Kind says which message a frame holds. The link keeps 254 and 255 for itself.
@@ -106,10 +108,7 @@ func (c *Conn) flush() {
 		c.linger.Stop()
 		c.lingering.Store(false)
 	}
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	chans.Signal(c.wake)
 }
 
 func (c *Conn) enqueue(kind Kind, message any) error {

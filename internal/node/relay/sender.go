@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/wal"
@@ -32,10 +33,7 @@ func NewSender() *Sender { return &Sender{wake: make(chan struct{}, 1)} }
 // Probe asks the replica to confirm the epoch. It never blocks.
 func (s *Sender) Probe(round uint64) {
 	s.probe.Store(round)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	chans.Signal(s.wake)
 }
 
 // Run relays until either connection or ctx ends, and closes both. The replica

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
@@ -95,7 +96,7 @@ func (r *replica) tick(flushed wal.LSN) {
 	if r.quiet >= askTicks+stalledTicks || r.stuck >= stalledTicks {
 		r.giveUp(errStalled)
 	} else if r.quiet >= askTicks {
-		signal(r.wake)
+		chans.Signal(r.wake)
 	}
 }
 
@@ -136,7 +137,7 @@ func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {
 	for r.replayed < lsn && err == nil {
 		advanced := r.advanced
 		r.mu.Unlock()
-		signal(r.wake)
+		chans.Signal(r.wake)
 		select {
 		case <-advanced:
 		case <-r.done:
@@ -159,7 +160,7 @@ func (r *replica) expect(asked instant, durable wal.LSN) {
 	}
 	r.expected = append(r.expected, expectation{asked: asked, durable: durable})
 	if r.meet(); len(r.expected) > 0 {
-		signal(r.wake)
+		chans.Signal(r.wake)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
 	"zoneproof/internal/wal"
@@ -148,7 +149,7 @@ func (s *Seat) listenTo(ctx context.Context, peer election.Seat) {
 		if exited := errors.Is(err, syscall.ECONNREFUSED) || (connected && !errors.Is(err, os.ErrDeadlineExceeded)); exited {
 			s.step(func(m *election.Machine) { m.Disconnected(peer) })
 		}
-		if ctx.Err() != nil || (!connected && !sleep(ctx, redialPause)) {
+		if ctx.Err() != nil || (!connected && !chans.Sleep(ctx, redialPause)) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
@@ -90,7 +91,7 @@ func (r *run) acceptWalreceivers(listener net.Listener) {
 			return
 		}
 		if err != nil {
-			sleep(r.ctx, redialPause)
+			chans.Sleep(r.ctx, redialPause)
 			continue
 		}
 		select {

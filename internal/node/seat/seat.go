@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/config"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/duty"
@@ -142,14 +143,14 @@ func (s *Seat) step(input func(*election.Machine)) {
 		s.mark.raise(output.Mark)
 	}
 	if output.State != s.output.State {
-		signal(s.saveWanted)
+		chans.Signal(s.saveWanted)
 		if s.primary != nil {
 			s.primary.dropMoved(output.State.Incarnations)
 		}
 	}
 	if output.Task != s.output.Task {
 		s.cancelTask()
-		signal(s.taskWanted)
+		chans.Signal(s.taskWanted)
 	}
 	s.output = output
 	if s.heartbeats.due || s.machine.Changed() {
@@ -179,23 +180,6 @@ func (s *Seat) Vouch(context.Context) (err error) {
 		s.log.Warn("an operator vouched for this disk")
 	}
 	return err
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// sleep reports whether ctx outlasted the pause.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-time.After(pause):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 var _ duty.Seat = (*Seat)(nil)

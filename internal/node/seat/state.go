@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/election"
 )
@@ -44,8 +45,8 @@ func (s *Seat) saveStates(ctx context.Context) {
 		s.mu.Unlock()
 		if err := disk.WriteJSON(filepath.Join(s.process.Data, stateFile), storedState{Format: stateFormat, State: state}); err != nil {
 			s.log.Error("the seat cannot vote until its state is saved", "err", err)
-			sleep(ctx, saveBackoff)
-			signal(s.saveWanted)
+			chans.Sleep(ctx, saveBackoff)
+			chans.Signal(s.saveWanted)
 			continue
 		}
 		s.step(func(m *election.Machine) { m.Saved(state) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/wire"
@@ -55,7 +56,7 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 			return nil
 		case p.serving.Err() != nil:
 			return duty.ErrEnded
-		case time.Now().After(deadline) || !sleep(ctx, retryPause):
+		case time.Now().After(deadline) || !chans.Sleep(ctx, retryPause):
 			return fmt.Errorf("postponed: %w; try again later", err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/config"
 	"zoneproof/internal/election"
 	"zoneproof/internal/postgres"
@@ -72,7 +73,7 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 	if err != nil {
 		s.log.Warn("stopped trying to "+task.Kind.String(), "epoch", task.Epoch, "err", err)
 		if task.Kind == election.Settle || task.Kind == election.Copy {
-			sleep(ctx, failurePause)
+			chans.Sleep(ctx, failurePause)
 		}
 	}
 	result := election.Finished

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -95,7 +96,7 @@ func (b *batches) learn(j *job, took time.Duration) {
 // offer takes a stream's first request if it can run in a batch. It never blocks.
 func (b *batches) offer(st *stream, request *wire.Request) bool {
 	sql, ok := soleStatement(request)
-	if !ok || !st.server.isInert(request) || !st.ownsKey() || !closed(st.peer.ready) {
+	if !ok || !st.server.isInert(request) || !st.ownsKey() || !chans.Closed(st.peer.ready) {
 		return false
 	}
 	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings)}

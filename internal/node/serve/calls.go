@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/wal"
@@ -63,7 +64,7 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		return wire.Answer{Error: "the node does not know this call: upgrade it"}
 	}
 	if err != nil {
-		if _, refused := errors.AsType[*pgconn.PgError](err); refused && !closed(endOf(now)) {
+		if _, refused := errors.AsType[*pgconn.PgError](err); refused && !chans.Closed(endOf(now)) {
 			s.config.Log.Warn("PostgreSQL refused a call, which the router will repeat", "err", err)
 		}
 		return wire.Answer{Unavailable: true}

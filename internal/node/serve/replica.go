@@ -3,6 +3,8 @@ package serve
 import (
 	"context"
 	"time"
+
+	"zoneproof/internal/chans"
 )
 
 const (
@@ -30,7 +32,7 @@ func (st *stream) spansFailovers() bool { return st.onReplica() && st.open.Begin
 // has ended takes the next one of the same run of PostgreSQL, whose history holds
 // all that it has seen. If that is a primary's, its replies pass the gate.
 func (st *stream) mayRead() bool {
-	if closed(endOf(st.duty)) && st.spansFailovers() {
+	if chans.Closed(endOf(st.duty)) && st.spansFailovers() {
 		st.awaitNextRight()
 	}
 	return st.duty.Primary != nil || st.duty.Replica.Readable()
@@ -42,7 +44,7 @@ func (st *stream) awaitNextRight() {
 	defer cancel()
 	for ctx.Err() == nil && st.abortReason() == "" {
 		now, changed := st.server.config.Seat.Current()
-		if ends := endOf(now); ends != nil && !closed(ends) && now.Postgres == run {
+		if ends := endOf(now); ends != nil && !chans.Closed(ends) && now.Postgres == run {
 			st.duty = now
 			return
 		}

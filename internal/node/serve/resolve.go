@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/wal"
@@ -28,7 +29,7 @@ func (s *Server) resolve(ctx context.Context, primary duty.Primary, request *wir
 	}
 	found, err := s.tags.find(ctx, primary, request.Tag, stretch{min(request.Since, durable), durable})
 	switch {
-	case closed(primary.Done()):
+	case chans.Closed(primary.Done()):
 		return wire.Answer{}, duty.ErrEnded
 	case ctx.Err() != nil:
 		return wire.Answer{}, ctx.Err()

@@ -18,6 +18,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/admission"
@@ -115,7 +116,7 @@ func (s *Server) follow(ctx context.Context) {
 		_, moved := s.config.Topology.Current()
 		s.publish()
 		ends := endOf(now)
-		if closed(ends) {
+		if chans.Closed(ends) {
 			ends = nil
 		}
 		if ends != last {
@@ -146,22 +147,6 @@ func endOf(d *duty.Duty) <-chan struct{} {
 		return d.Replica.Done()
 	}
 	return nil
-}
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
-
-func poke(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 func (s *Server) streams() []*stream {

@@ -3,6 +3,7 @@ package serve
 import (
 	"reflect"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (s *Server) publishLocked() {
 	}
 	s.status = status
 	for p := range s.peers {
-		if closed(p.ready) {
+		if chans.Closed(p.ready) {
 			p.conn.Send(wire.KindStatus, status)
 		}
 	}

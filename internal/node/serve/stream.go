@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/admission"
@@ -129,7 +130,7 @@ func (st *stream) qualify(j *job) bool {
 	switch {
 	case !st.ownsKey():
 		j.refuse(wire.Aborted, fmt.Sprintf("shard %d does not own the key: the router's topology is wrong", st.server.config.Shard))
-	case now.Postgres == nil || (!serves && !leads) || closed(endOf(now)):
+	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)):
 		j.refuseUnserved()
 	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load():
 		j.refuse(wire.WrongCatalog, reasonCatalog)
@@ -206,7 +207,7 @@ func (st *stream) enqueue(request *wire.Request) error {
 		return fmt.Errorf("stream %d is in use", st.id)
 	}
 	st.next, st.canceled, st.unacked = request, false, 0
-	poke(st.wake)
+	chans.Signal(st.wake)
 	return nil
 }
 
@@ -215,7 +216,7 @@ func (st *stream) credit(bytes int) {
 	defer st.mu.Unlock()
 	if st.unacked > 0 {
 		st.unacked = max(st.unacked-bytes, 0)
-		poke(st.wake)
+		chans.Signal(st.wake)
 	}
 }
 
@@ -234,7 +235,7 @@ func (st *stream) abortLocked(reason string) {
 	if st.running != nil {
 		st.running.Terminate()
 	}
-	poke(st.wake)
+	chans.Signal(st.wake)
 }
 
 func (st *stream) abortIfDeposed() {
@@ -245,7 +246,7 @@ func (st *stream) abortIfDeposed() {
 
 func (st *stream) abortIfDeposedLocked() {
 	switch {
-	case !closed(st.ends):
+	case !chans.Closed(st.ends):
 	case st.onReplica():
 		st.abortLocked(reasonStale)
 	default:
@@ -265,7 +266,7 @@ func (st *stream) cancel() {
 	if !st.canceled {
 		st.canceled = true
 		st.keepCanceling()
-		poke(st.wake)
+		chans.Signal(st.wake)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
@@ -24,7 +25,7 @@ const (
 )
 
 // kick asks for a round of upkeep now.
-func (s *Server) kick() { poke(s.kicked) }
+func (s *Server) kick() { chans.Signal(s.kicked) }
 
 // keepUp polls what PostgreSQL tells nobody, and sizes the pools.
 func (s *Server) keepUp(ctx context.Context) {
@@ -79,7 +80,7 @@ func (s *Server) sizePools(ctx context.Context, d *duty.Duty, busy bool) error {
 		return nil
 	}
 	roles, err := s.likelyRoles(ctx, d)
-	for i := 0; len(roles) > 0 && open+i < keep && !closed(endOf(d)); i++ {
+	for i := 0; len(roles) > 0 && open+i < keep && !chans.Closed(endOf(d)); i++ {
 		spec.Role = roles[i%len(roles)]
 		err = errors.Join(err, s.warm(spec))
 	}
