@@ -61,9 +61,7 @@ func (s *Server) Handle(ctx context.Context, raw net.Conn, name string) error {
 	p.conn.Fail(p.receive(lifetimes{node: ctx, link: linked}))
 	unlink()
 	open := p.appendStreams(nil)
-	for _, st := range open {
-		st.abort("the router's link ended")
-	}
+	abortAll(open, "the router's link ended")
 	if len(open) > 0 && ctx.Err() == nil {
 		s.config.Log.Warn("ended the transactions of a lost router", "router", name, "count", len(open), "err", p.conn.Err())
 	}

@@ -227,6 +227,21 @@ func (st *stream) abort(reason string) {
 	st.abortLocked(reason)
 }
 
+// abortAll ends the streams that are running before those that are idle, whose
+// locks would otherwise pass to the former and let them commit for nobody.
+func abortAll(streams []*stream, reason string) {
+	for _, st := range streams {
+		st.mu.Lock()
+		if st.running != nil {
+			st.abortLocked(reason)
+		}
+		st.mu.Unlock()
+	}
+	for _, st := range streams {
+		st.abort(reason)
+	}
+}
+
 func (st *stream) abortLocked(reason string) {
 	if st.aborted != "" {
 		return
