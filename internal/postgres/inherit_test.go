@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,9 +70,10 @@ func TestInheritedSlotOutlastsThePrimarysOwn(t *testing.T) {
 	primary.insert(10000)
 	want := primary.decoded()
 
-	replica, dials := newSeat(t, nil), 0
+	replica := newSeat(t, nil)
+	var dials atomic.Int32
 	require.NoError(t, replica.Copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
-		if dials++; dials == 2 { // pg_basebackup's first connection
+		if dials.Add(1) == 2 { // pg_basebackup's first connection
 			primary.value("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
 			primary.value("ALTER TABLE public.t DROP pad")
 			primary.value("VACUUM pg_attribute")
