@@ -67,10 +67,11 @@ func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fil
 	}
 	// The twin ends with its session, or once it holds max_slot_wal_keep_size.
 	held, err := conn.Exec(ctx, "SELECT"+ofTwin+" AND invalidation_reason IS NULL").ReadAll()
-	if err != nil {
+	// PostgreSQL then ends the session too, which is no reason to copy again.
+	if err != nil && execute(ctx, source, Database, "SELECT") != nil {
 		return err
 	}
-	if unavailable == nil && len(held[0].Rows) == 0 {
+	if unavailable == nil && (err != nil || len(held[0].Rows) == 0) {
 		unavailable = errors.New("the primary wrote more than max_slot_wal_keep_size meanwhile")
 	}
 	if unavailable != nil {

@@ -87,3 +87,23 @@ func TestInheritedSlotOutlastsThePrimarysOwn(t *testing.T) {
 	replica.catchUp(primary)
 	require.Equal(t, want, replica.decoded())
 }
+
+// PostgreSQL ends the twin's session once it holds too much WAL. The copy is still good.
+func TestCopyOutlastsItsTwin(t *testing.T) {
+	t.Parallel()
+	primary, _ := newShard(t, 0, map[string]string{"wal_keep_size": "0", "max_slot_wal_keep_size": "4MB"})
+	primary.makeSlot()
+	replica := newSeat(t, nil)
+	var dials atomic.Int32
+	require.NoError(t, replica.Copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
+		if dials.Add(1) == 2 { // pg_basebackup's first connection
+			for range 8 {
+				primary.insert(10)
+				primary.value("SELECT pg_switch_wal()")
+				primary.value("CHECKPOINT")
+				primary.value("SELECT pg_replication_slot_advance('" + postgres.Slot + "', pg_current_wal_flush_lsn())")
+			}
+		}
+		return primary.Dial(ctx)
+	}))
+}
