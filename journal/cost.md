@@ -35,6 +35,8 @@ Batching and sharing went in together, so what sharing alone gains is not known.
 An interactive checkout is four or five round trips, each through a router, a node and PostgreSQL, where the peer has one hop
 fewer. That is over half of the sale's CPU, and nothing can batch it without holding the hot row longer. Not tried:
 
+- Counting writes to tables with a `text` or other long column as tame. The trigger that bounds their rows now sends them the
+  slow way, although it leaves nothing in a session.
 - Skipping the catalog check after each statement while the node knows that no DDL is under way.
 - Dropping the second exchange by which a write's result is kept with its tag. A prototype doubled the rate on one hot row, but
   such a commit would end as 08007 when a failover caught it.
