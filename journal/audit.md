@@ -24,7 +24,8 @@ write, so the final tables say which writes were applied, how often and in which
 Each run then plants 12 lies in its history, one at a time. The checker caught all 12 in every run.
 
 Eleven runs on four commits, 9c8fa97 to b7ab1e0, made 1.36 million operations and 6,400 switchovers in 30 minutes. The
-last three runs were on b7ab1e0.
+last three runs were on b7ab1e0. Seven of the first eight failed, on retryable errors and waits for locks. The checker
+was then changed to note those that no promise forbids, and they are among the findings below.
 
 A second model, which also wrote none of the product, repeated the audit with the same checker after the last fixes. No
 run violated a promise, and findings 5 and 6 came in every one.
