@@ -250,5 +250,7 @@ func TestTimelinesForkInsideATornRecord(t *testing.T) {
 	logged := s.watchLogs(s.p, s.a, s.b)
 	s.Start(seats...)
 	s.requireRecovery()
+	s.insert(5)
+	s.requireEqualCopies()
 	require.Zero(t, logged("PANIC")+logged("starting to copy"))
 }
