@@ -63,3 +63,11 @@ Consumers get an explicit error in each case, never a silent gap.
 - The row-size trigger doesn't see a value that `ALTER TABLE` computes. If such a row passes 1 GB as text, a later write
   to it cannot be decoded, and the log begins anew after it.
 - Throttling is a pause at the gate, so it slows reads too.
+
+## A lowered horizon doesn't reach old sessions
+
+`TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots` failed 3 times in about 75. The new primary pruned `pg_proc` past a horizon
+that it had just set. A backend remembers the highest horizon that it has seen, and sessions survive a promotion. A standby that
+has to guess a horizon before its promotion now ends its sessions too, and the test then passed 140 times of 140.
+
+The same may explain the rare loss of a standby's slot in chaos runs, since `LowerHorizon` ends no session. That is not fixed.

@@ -38,6 +38,10 @@ func (i *Instance) SetHorizon(ctx context.Context, oldest XID) error {
 	return i.moveHorizon(ctx, func(_, _ XID) XID { return oldest })
 }
 
+// A session remembers the latest horizon that it has seen, and would prune by it.
+const endSessionsSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+	WHERE backend_type IN ('client backend', 'walsender') AND pid <> pg_backend_pid()`
+
 // ensureHorizon guesses one for a standby that has none, as after a rebuild. Its
 // first session as a primary might otherwise cost both its peers their slots. No
 // promotion fails for the want of it.
@@ -51,6 +55,7 @@ func (s *Server) ensureHorizon(ctx context.Context) {
 	if err == nil && string(row[0]) == "0" {
 		const firstXID = 3
 		err = s.instance.moveHorizon(ctx, func(_, next XID) XID { return max(next, HorizonPatience+firstXID) - HorizonPatience })
+		err = errors.Join(err, execute(ctx, s.instance.Dial, Database, endSessionsSQL))
 	}
 	if err != nil {
 		s.instance.ws.log.Warn("cannot protect the other seats' slots", "err", err)
