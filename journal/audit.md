@@ -37,6 +37,7 @@ run violated a promise, and findings 5 and 6 came in every one.
 | 6dbc95c | Switchovers only | 2 | 156,282 | 944 | 2.0 s |
 | f40b5f2 | All | 4 | 307,676 | 449 | 9.5 s |
 | 5cb132f | 34 wiped primaries | 1 | 88,974 | Drills only | 2.0 s |
+| 71a7f8e, run by a third model | All | 4 | 283,751 | 419 | 9.5 s |
 
 ## Promises
 
