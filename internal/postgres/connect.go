@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/socket"
 )
@@ -75,6 +76,26 @@ func query(ctx context.Context, dial Source, database string, statements ...stri
 		}
 	}
 	return results, nil
+}
+
+// Converse sends messages for which pgconn has no call, as the replication protocol
+// takes, and reads the answers until one is the last or an error.
+func Converse(ctx context.Context, conn *pgconn.PgConn, last func(pgproto3.BackendMessage) bool, messages ...pgproto3.FrontendMessage) error {
+	for _, message := range messages {
+		conn.Frontend().Send(message)
+	}
+	if err := conn.Frontend().Flush(); err != nil {
+		return err
+	}
+	for {
+		answer, err := conn.ReceiveMessage(ctx)
+		if refusal, ok := answer.(*pgproto3.ErrorResponse); ok {
+			return pgconn.ErrorResponseToPgError(refusal)
+		}
+		if err != nil || last(answer) {
+			return err
+		}
+	}
 }
 
 // ListenUpstream opens the socket from which this PostgreSQL asks for WAL.

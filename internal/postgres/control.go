@@ -18,6 +18,8 @@ type control struct {
 	checkpoint wal.Position
 	// minRecovery is how far replay must get before the data is consistent.
 	minRecovery wal.Position
+	// nextXID is as of that checkpoint.
+	nextXID XID
 }
 
 // readControl knows PostgreSQL 18's layout on 64-bit machines. The version and
@@ -28,6 +30,7 @@ func (i *Instance) readControl() (control, error) {
 		stateAt                              = 16
 		checkpointAt, checkpointTimelineAt   = 32, 48
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
+		nextXIDAt                            = 64
 		checksumAt                           = 292
 
 		shutDown = 1
@@ -47,5 +50,6 @@ func (i *Instance) readControl() (control, error) {
 		stoppedAsPrimary: field(stateAt) == shutDown,
 		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
+		nextXID:          XID(binary.NativeEndian.Uint64(data[nextXIDAt:])),
 	}, nil
 }

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
+	"io/fs"
+	"os"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
@@ -16,6 +16,10 @@ import (
 // also keep every old version of a hot row, and which a new primary hears too late.
 // So each seat keeps a physical slot, which holds no WAL and only the horizon of
 // the catalogs that all three need. It takes effect with the seat's promotion.
+//
+// The horizon is on disk before PostgreSQL starts, and then only rises. Lowering it
+// would be in vain, since each session prunes by the highest that it has seen. A
+// crash takes it back to its last checkpoint, which only keeps more rows.
 const horizonSlot = "zoneproof_horizon"
 
 // XID is a transaction's id, with its count of wraparounds.
@@ -28,95 +32,50 @@ func (x XID) Widen(short uint32) XID { return x + XID(int32(short-uint32(x))) }
 // its seat cannot be asked.
 const HorizonPatience XID = 2 << 20
 
-// LowerHorizon keeps at least the catalogs' rows that a transaction could see.
-func (i *Instance) LowerHorizon(ctx context.Context, oldest XID) error {
-	return i.moveHorizon(ctx, func(held, _ XID) XID { return min(oldest, held) })
+// Patient is the horizon for a slot of which nothing is known, when another is at x.
+func (x XID) Patient() XID {
+	const reserved = 3 // each wraparound begins with ids that would clear a horizon
+	x = max(x, HorizonPatience+reserved) - HorizonPatience
+	if uint32(x) < reserved {
+		return x - reserved
+	}
+	return x
 }
 
-// SetHorizon also lets older rows go.
-func (i *Instance) SetHorizon(ctx context.Context, oldest XID) error {
-	return i.moveHorizon(ctx, func(_, _ XID) XID { return oldest })
-}
-
-// A session remembers the latest horizon that it has seen, and would prune by it.
-const endSessionsSQL = `SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-	WHERE backend_type IN ('client backend', 'walsender') AND pid <> pg_backend_pid()`
-
-// ensureHorizon guesses one for a standby that has none, as after a rebuild. Its
-// first session as a primary might otherwise cost both its peers their slots. No
-// promotion fails for the want of it.
-func (s *Server) ensureHorizon(ctx context.Context) {
-	if !s.accepting() {
-		return
+// ensureHorizon gives one to data that has none, while PostgreSQL is stopped.
+func (i *Instance) ensureHorizon() error {
+	state, err := os.ReadFile(i.ws.Path(dataDir, statePath(horizonSlot)))
+	if xmin, _, _ := slotState(state).holds(); xmin != 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	row, err := s.monitor.row(ctx, "SELECT count(catalog_xmin) FROM pg_get_replication_slots() WHERE slot_name = '"+horizonSlot+"'")
-	if err == nil && string(row[0]) == "0" {
-		const firstXID = 3
-		err = s.instance.moveHorizon(ctx, func(_, next XID) XID { return max(next, HorizonPatience+firstXID) - HorizonPatience })
-		err = errors.Join(err, execute(ctx, s.instance.Dial, Database, endSessionsSQL))
-	}
+	control, err := i.readControl()
 	if err != nil {
-		s.instance.ws.log.Warn("cannot protect the other seats' slots", "err", err)
+		return err
 	}
+	return i.writeSlot(dataDir, horizonSlot, physicalState(horizonSlot, control.nextXID.Patient()))
 }
 
-// moveHorizon plays a standby for a moment, since no function sets a slot's horizon.
-// With none held, choose is given the next transaction for both.
-func (i *Instance) moveHorizon(ctx context.Context, choose func(held, next XID) XID) error {
+// RaiseHorizon lets go of the catalogs' rows that no transaction from oldest on can
+// see. PostgreSQL ignores a horizon that is lower than it has, or that it has not
+// reached. No function sets one, so this plays a standby for a moment.
+func (i *Instance) RaiseHorizon(ctx context.Context, oldest XID) error {
 	conn, err := i.Connect(ctx, Superuser, map[string]string{"replication": "database"})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	const ofSlot = " FROM pg_replication_slots WHERE slot_name = '" + horizonSlot + "'"
-	results, err := conn.Exec(ctx, `SELECT concat_ws(' ', next, coalesce((SELECT catalog_xmin`+ofSlot+`), next::xid),
-			CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END)
-		FROM pg_snapshot_xmax(pg_current_snapshot()) AS next;
-		SELECT pg_create_physical_replication_slot('`+horizonSlot+`') WHERE NOT EXISTS (SELECT`+ofSlot+`)`).ReadAll()
+	system, err := conn.Exec(ctx, "IDENTIFY_SYSTEM").ReadAll()
 	if err != nil {
 		return err
 	}
-	var (
-		next XID
-		held uint32
-		end  string
-	)
-	if _, err := fmt.Sscan(string(results[0].Rows[0][0]), &next, &held, &end); err != nil {
-		return err
-	}
-	horizon := min(choose(next.Widen(held), next), next) // PostgreSQL ignores one that it has not reached
-	conn.Frontend().Send(&pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s PHYSICAL %s", horizonSlot, end)})
-	if horizon < next.Widen(held) {
-		// Feedback moves a horizon only forward, unless it has been cleared. For that
-		// instant the one for all tables stands in for it.
-		conn.Frontend().Send(feedback(horizon, 0))
-	}
-	conn.Frontend().Send(feedback(0, horizon))
-	conn.Frontend().Send(&pgproto3.CopyDone{})
-	return errors.Join(conn.Frontend().Flush(), awaitReady(ctx, conn))
+	end := system[0].Rows[0][2]
+	return Converse(ctx, conn, func(answer pgproto3.BackendMessage) bool {
+		_, ready := answer.(*pgproto3.ReadyForQuery)
+		return ready
+	}, &pgproto3.Query{String: fmt.Sprintf("START_REPLICATION SLOT %s PHYSICAL %s", horizonSlot, end)}, feedback(oldest), &pgproto3.CopyDone{})
 }
 
-func feedback(tables, catalogs XID) *pgproto3.CopyData {
-	data := binary.BigEndian.AppendUint64([]byte{'h'}, 0) // a clock
-	for _, x := range []XID{tables, catalogs} {
-		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, uint32(x)), uint32(x>>32))
-	}
-	return &pgproto3.CopyData{Data: data}
-}
-
-func awaitReady(ctx context.Context, conn *pgconn.PgConn) error {
-	for {
-		message, err := conn.ReceiveMessage(ctx)
-		if err != nil {
-			return err
-		}
-		switch message := message.(type) {
-		case *pgproto3.ErrorResponse:
-			return pgconn.ErrorResponseToPgError(message)
-		case *pgproto3.ReadyForQuery:
-			return nil
-		}
-	}
+func feedback(catalogs XID) *pgproto3.CopyData {
+	data := append([]byte{'h'}, make([]byte, 16)...) // a clock, and no horizon for users' tables
+	return &pgproto3.CopyData{Data: binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, uint32(catalogs)), uint32(catalogs>>32))}
 }

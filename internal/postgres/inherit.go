@@ -2,10 +2,8 @@ package postgres
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -111,15 +109,10 @@ func (h *inheritance) pin(ctx context.Context) error {
 }
 
 // covers reports whether the twin holds all that a state file needs.
-func (h *inheritance) covers(state []byte) bool {
-	// The layout is PostgreSQL 18's ReplicationSlotOnDisk.
-	const version, versionAt, catalogXminAt, restartAt = 5, 8, 92, 96
-	order := binary.NativeEndian
-	return len(state) >= restartAt+8 && order.Uint32(state[versionAt:]) == version &&
-		int32(order.Uint32(state[catalogXminAt:])-h.xmin) >= 0 && wal.LSN(order.Uint64(state[restartAt:])) >= h.restart
+func (h *inheritance) covers(state slotState) bool {
+	xmin, restart, ok := state.holds()
+	return ok && int32(xmin-h.xmin) >= 0 && restart >= h.restart
 }
-
-func statePath(slot string) string { return filepath.Join("pg_replslot", slot, "state") }
 
 // read returns a file of the primary's data, or nil if there is none.
 func (h *inheritance) read(ctx context.Context, path string) ([]byte, error) {
@@ -165,11 +158,7 @@ func (i *Instance) writeSlots(dir string, states map[string][]byte) error {
 		if state == nil {
 			continue
 		}
-		path := filepath.Join(dir, statePath(slot))
-		if err := os.Mkdir(i.ws.Path(filepath.Dir(path)), 0o700); err != nil {
-			return err
-		}
-		if err := errors.Join(i.ws.handOver(filepath.Dir(path)), i.ws.WriteFile(path, string(state))); err != nil {
+		if err := i.writeSlot(dir, slot, state); err != nil {
 			return err
 		}
 	}

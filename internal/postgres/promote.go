@@ -43,7 +43,6 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	if err := s.awaitReplay(ctx, at.LSN); err != nil {
 		return nil, err
 	}
-	s.ensureHorizon(ctx)
 	if err := s.leaveRecovery(ctx, at.Epoch, epoch); err != nil {
 		s.Kill()
 		return nil, err

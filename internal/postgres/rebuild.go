@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -13,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/link"
 	"zoneproof/internal/wal"
 )
 
@@ -230,15 +230,6 @@ func tunnel(ctx context.Context, local net.Conn, source Source) error {
 	if err != nil {
 		return errors.Join(err, local.Close())
 	}
-	hangUp := func() { _, _ = local.Close(), remote.Close() }
-	defer context.AfterFunc(ctx, hangUp)()
-	var directions sync.WaitGroup
-	for _, ends := range [][2]net.Conn{{local, remote}, {remote, local}} {
-		directions.Go(func() {
-			_, _ = io.Copy(ends[0], ends[1])
-			hangUp()
-		})
-	}
-	directions.Wait()
+	link.Splice(ctx, local, remote)
 	return nil
 }

@@ -173,8 +173,7 @@ func (s *seat) eventually(condition func() bool) {
 // position is PostgreSQL's own view: how far a standby has replayed, or a primary has flushed.
 func (s *seat) position() wal.Position {
 	s.t.Helper()
-	// A promotion that has to guess the catalogs' horizon ends every session.
-	if s.watched != s.server || s.watcher.Ping(s.ctx) != nil {
+	if s.watched != s.server {
 		s.watched, s.watcher = s.server, s.connect(postgres.Superuser, map[string]string{"replication": "database"})
 	}
 	timeline := func() string { return pgtest.Query(s.t, s.watcher, "IDENTIFY_SYSTEM")[0][1] }

@@ -136,6 +136,9 @@ type term struct {
 	fed atomic.Bool
 	// syncing keeps the news of two syncs in order.
 	syncing sync.Mutex
+	// raised is the last horizon that was set, and is guarded by raising.
+	raising sync.Mutex
+	raised  postgres.XID
 	// hangUps make a watch of a peer dial again.
 	hangUps [2]atomic.Pointer[context.CancelFunc]
 }

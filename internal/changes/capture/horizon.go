@@ -10,33 +10,48 @@ import (
 
 const raiseEvery = 15 * time.Second
 
-// horizon is the oldest transaction whose view of the catalogs a slot needs, or zero.
-func (v view) horizon() (oldest postgres.XID) {
+// horizon is the oldest transaction whose view of the catalogs any slot needs, or
+// will. It cannot be lowered again, so a peer counts at its word only while it is in
+// reach and has a slot: one that is away may come back with a slot that it inherited.
+func (v view) horizon() postgres.XID {
 	newest := max(v.own.Xmin, v.peers[0].Xmin, v.peers[1].Xmin)
-	for _, s := range []state{v.own, v.peers[0], v.peers[1]} {
-		if s.Xmin != 0 && (s.Epoch != 0 || s.Xmin+postgres.HorizonPatience > newest) && (oldest == 0 || s.Xmin < oldest) {
-			oldest = s.Xmin
+	oldest := newest
+	if v.own.Xmin != 0 {
+		oldest = v.own.Xmin
+	}
+	for _, peer := range v.peers {
+		if peer.Epoch == 0 || peer.Xmin == 0 {
+			peer.Xmin = newest.Patient()
 		}
+		oldest = min(oldest, peer.Xmin)
 	}
 	return oldest
 }
 
-// keepHorizon lowers the horizon at once, and raises it only at leisure: by then
-// it has heard from the peers that are up.
+// raiseHorizon does nothing unless the horizon has passed the one that was last set.
+func (t *term) raiseHorizon(ctx context.Context) error {
+	t.raising.Lock()
+	defer t.raising.Unlock()
+	v, _ := t.board.read()
+	wanted := v.horizon()
+	if wanted <= t.raised {
+		return nil
+	}
+	err := t.Postgres.RaiseHorizon(ctx, wanted)
+	if err == nil {
+		t.raised = wanted
+	}
+	return err
+}
+
+// keepHorizon is asleep while no seat has news.
 func (t *term) keepHorizon(ctx context.Context) error {
-	var set postgres.XID
-	for raised, exact := time.Now(), false; ; {
-		v, changed := t.board.read()
-		var err error
-		switch wanted := v.horizon(); {
-		case wanted == 0:
-		case set == 0 || wanted < set:
-			set, err = wanted, t.Postgres.LowerHorizon(ctx, wanted)
-		case (wanted > set || !exact) && time.Since(raised) > raiseEvery:
-			set, raised, exact, err = wanted, time.Now(), true, t.Postgres.SetHorizon(ctx, wanted)
-		}
-		if err != nil || !chans.Await(ctx, changed) {
+	for chans.Sleep(ctx, raiseEvery) {
+		_, changed := t.board.read()
+		if err := t.raiseHorizon(ctx); err != nil {
 			return err
 		}
+		chans.Await(ctx, changed)
 	}
+	return nil
 }

@@ -65,9 +65,12 @@ func TestTheHorizonWaitsForAnAbsentSeatOnlySoLong(t *testing.T) {
 	horizon := func(a, b state) postgres.XID { return view{own: state{Epoch: 5}, peers: [2]state{a, b}}.horizon() }
 	old, recent, far := state{Epoch: 5, Xmin: 800}, state{Epoch: 5, Xmin: 900}, state{Epoch: 5, Xmin: 900 + postgres.HorizonPatience}
 	require.Zero(t, horizon(state{}, state{}))
-	require.Equal(t, old.Xmin, horizon(recent, absent(old)))
+	require.Equal(t, old.Xmin, horizon(recent, old))
 	require.Equal(t, old.Xmin, horizon(far, old))
-	require.Equal(t, far.Xmin, horizon(far, absent(old)))
+	for _, unknown := range []state{{}, {Epoch: 5}, absent(old), absent(recent)} {
+		require.EqualValues(t, 3, horizon(recent, unknown))
+		require.Equal(t, recent.Xmin, horizon(far, unknown))
+	}
 }
 
 func TestTheBrakeHardensWithTheLag(t *testing.T) {

@@ -142,7 +142,9 @@ func (t *term) dropSlot(ctx context.Context) error {
 
 // replaceSlot waits for the open write transactions.
 func (t *term) replaceSlot(ctx context.Context) error {
-	if err := t.dropSlot(ctx); err != nil {
+	// A new slot starts out holding all that the horizon does, and a standby's is lost
+	// if the primary prunes any of that.
+	if err := errors.Join(t.dropSlot(ctx), t.raiseHorizon(ctx)); err != nil {
 		return err
 	}
 	return decode.CreateSlot(ctx, t.Postgres.Connect)

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/postgres"
@@ -34,25 +33,14 @@ func AdvanceSlot(ctx context.Context, connect Connect, lsn wal.LSN) error {
 		return err
 	}
 	defer func() { _ = conn.Conn().Close() }()
-	conn.Frontend().Send(startAt(lsn))
-	conn.Frontend().Send(confirmation(lsn - 1)) // a walsender that is at the confirmed position stays silent
-	if err := conn.Frontend().Flush(); err != nil {
-		return err
-	}
-	for {
-		message, err := conn.ReceiveMessage(ctx)
-		if err != nil {
-			return err
+	return postgres.Converse(ctx, conn, func(answer pgproto3.BackendMessage) bool {
+		data, ok := answer.(*pgproto3.CopyData)
+		if !ok {
+			return false
 		}
-		switch message := message.(type) {
-		case *pgproto3.ErrorResponse:
-			return pgconn.ErrorResponseToPgError(message)
-		case *pgproto3.CopyData:
-			if passed, keepalive := asKeepalive(message.Data); !keepalive || passed >= lsn {
-				return nil
-			}
-		}
-	}
+		passed, keepalive := asKeepalive(data.Data)
+		return !keepalive || passed >= lsn
+	}, startAt(lsn), confirmation(lsn-1)) // a walsender that is at the confirmed position stays silent
 }
 
 func startAt(lsn wal.LSN) *pgproto3.Query {
