@@ -45,29 +45,37 @@ log on each seat. No node passed 45 MB of memory, nor the walsender 95 MB.
 | Tried | Result | Instead |
 |---|---|---|
 | `pg_create_logical_replication_slot` on a standby | It holds a snapshot, as `pg_replication_slot_advance` does. Under a hot row replay canceled it every time, and a rebuilt seat never got a slot. | A short-lived walsender does both. |
-| Letting the primary's own slot lag, to keep the catalog rows that standbys need | A new primary with no slot pruned `pg_proc` within 30 ms, which invalidated the only slot that could decode. | Each seat holds the three slots' `catalog_xmin` in a physical slot, and guesses one before a promotion if it has none. |
+| Letting the primary's own slot lag, to keep the catalog rows that standbys need | A new primary with no slot pruned `pg_proc` within 30 ms, which invalidated the only slot that could decode. | Each seat holds the three slots' `catalog_xmin` in a physical slot, which only rises (see below). |
 | A new slot for each rebuilt seat | Three failovers within 3 s rebuilt all three seats, each before the last one's slot was of use. Consumers lost their place in 2 of 21 short runs of `dev chaos`. | A copy or a rewind brings along the primary's slot, with the WAL that it needs. |
 | Waiting for the walsender in `poll(2)` | It blocked a node's only thread, and halved the commit rate. | The socket joins Go's poller just for the wait. |
 | Reading keys and types from the catalogs | They may have changed by the time that a row is decoded, so two seats could disagree. | DDL writes each table's definition to a published table. Each block of the log names the last one. |
 
-## Where it falls short of rule 15
+## The horizon only rises
 
-Consumers get an explicit error in each case, never a silent gap.
+At first the horizon followed the three slots both ways, and a standby with none guessed one just before its promotion. Two
+signs said that this was wrong. `TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots` failed 3 times in about 75: the new primary
+pruned `pg_proc` past a horizon that it had just set. And in 684 faults of `dev chaos`, a standby's slot was invalidated twice
+just after a promotion.
 
-- A rebuilt seat takes over its primary's slot. If the primary has no valid one, the seat makes its own, which cannot
-  decode the past, and it doesn't wait for two others to be able to. If all three are in that state, the log begins anew.
-  It does so too when the only seat that might still decode has been out of reach for a minute.
-- In 684 faults of `dev chaos`, weighted towards rewinds and elections, a standby's slot was invalidated twice just after
-  a promotion, for a reason not established. No consumer lost its place. That was before rebuilt seats also took over
-  the primary's horizon, whose absence is the likeliest cause.
-- The row-size trigger doesn't see a value that `ALTER TABLE` computes. If such a row passes 1 GB as text, a later write
-  to it cannot be decoded, and the log begins anew after it.
-- Throttling is a pause at the gate, so it slows reads too.
+A backend remembers the highest horizon that it has seen, and sessions survive a promotion. So a lowered horizon doesn't bind
+them. PostgreSQL also saves a physical slot only at a checkpoint, so a crash could leave a seat with no horizon at all.
 
-## A lowered horizon doesn't reach old sessions
+| Option | Outcome |
+|---|---|
+| End every session when the horizon is lowered | Tried for the guess, and the test then passed 140 times of 140. In general it would end clients' transactions on a primary, and leaves a window until they have exited. |
+| Always keep two million transactions of the catalogs' history | Needs no word from peers, but a quiet database with much DDL would never vacuum its catalogs. Not built. |
+| Write the slot's file before PostgreSQL starts, and only raise it | Chosen. No session can have seen a higher one, and a crash only takes it back. A peer that is away or has no slot holds it two million transactions back. |
 
-`TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots` failed 3 times in about 75. The new primary pruned `pg_proc` past a horizon
-that it had just set. A backend remembers the highest horizon that it has seen, and sessions survive a promotion. A standby that
-has to guess a horizon before its promotion now ends its sessions too, and the test then passed 140 times of 140.
+## A halt instead of a gap
 
-The same may explain the rare loss of a standby's slot in chaos runs, since `LowerHorizon` ends no session. That is not fixed.
+The log used to begin anew by itself when no seat could decode, or the only one that could had been away for a minute. A minute
+is an ordinary outage, and a new snapshot of a large shard is dear. Now the stream halts, the gate slows writes so that the absent
+seat can catch up from `wal_keep_size`, and only an operator can accept a gap.
+
+What remains:
+
+- If the only seat that can decode must itself be rewound or copied, its slot is lost, and the operator has to restart the stream.
+  That takes both other seats to be without a usable slot at once. Keeping a seat's own slot through a copy was not built: only
+  replay tells whether the catalog rows that a slot needs were pruned, and a copy skips it.
+- The throttle is a pause at the gate, of 3 s at most. It slows reads too, and a writer that goes on for long enough still passes
+  `wal_keep_size`.

@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/consumer"
+	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/feed"
 )
 
@@ -53,6 +54,35 @@ retained is an error. The role must be a member of zoneproof_consumer.`,
 	flags.BoolVar(&snapshot, "snapshot", false, "print the stored rows first, then what follows them")
 	requireFlags(cmd, "url", "shard")
 	cmd.MarkFlagsMutuallyExclusive("after", "snapshot")
+	cmd.AddCommand(restartChangesCommand())
+	return cmd
+}
+
+func restartChangesCommand() *cobra.Command {
+	var router admin.Remote
+	var shard int
+	cmd := &cobra.Command{
+		Use:   "restart --url URL --shard N",
+		Short: "Begin a shard's change stream anew, after it has halted",
+		Long: `Begin a shard's change stream anew, after it has halted.
+
+A stream halts, and "zoneproof status" says so, while no seat in reach can decode the
+next change. It goes on by itself if such a seat returns. If none will, this gives up
+the changes since then, and each consumer must take a new snapshot. A stream that has
+not halted is left alone.`,
+		Example: `  zoneproof changes restart --url "$ROUTER0" --shard 3`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			result, err := router.RestartChanges(cmd.Context(), shard)
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), result)
+			}
+			return err
+		},
+	}
+	routerFlag(cmd, &router)
+	cmd.Flags().IntVar(&shard, "shard", 0, "the shard's number `N`, from 0")
+	requireFlags(cmd, "shard")
 	return cmd
 }
 

@@ -20,6 +20,8 @@ type Call struct {
 	Switchover *Switchover `cbor:",omitempty"`
 	Inspect    *Inspect    `cbor:",omitempty"` // any node
 	Vouch      *Vouch      `cbor:",omitempty"` // any node
+
+	RestartChanges *RestartChanges `cbor:",omitempty"`
 }
 
 // Answer ends a call.
@@ -80,3 +82,6 @@ type Inspect struct{}
 
 // Vouch declares the node's disk current (rule 10).
 type Vouch struct{}
+
+// RestartChanges has a primary whose change log has halted begin it anew (rule 15).
+type RestartChanges struct{}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type Capture struct {
 	log       *logfile.Log
 	board     *board
 	term      atomic.Pointer[term]
+	halt      atomic.Pointer[halt]
 	snapshots chan struct{} // a semaphore
 	// waiting counts the snapshots that wait for open writes.
 	waiting atomic.Int32
@@ -100,7 +102,9 @@ func (c *Capture) Amend(report wire.Report) wire.Report {
 	now, _ := c.Seat.Current()
 	view, _ := c.board.read()
 	own, why := view.own, ""
-	switch t := c.term.Load(); {
+	switch t, h := c.term.Load(), c.halt.Load(); {
+	case h != nil:
+		why, report.Why = h.why, strings.TrimSuffix(h.why+"; "+report.Why, "; ")
 	case t == nil || !sameTerm(t.duty, now) || own.Epoch == 0:
 		why = "checking the change stream's slot"
 	case own.Confirmed == 0:

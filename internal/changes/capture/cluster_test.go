@@ -21,6 +21,7 @@ import (
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/router/admin"
 	"zoneproof/internal/wire"
 )
 
@@ -175,20 +176,60 @@ func TestAReplicaDecodesForAPrimaryWithNoSlot(t *testing.T) {
 	s.awaitLogs(1, nodes...)
 }
 
-func TestLosingEverySlotDropsTheLogsRatherThanLeaveAGap(t *testing.T) {
+func (s *shard) restart() error {
+	_, err := admin.Remote(s.URL(0)).RestartChanges(s.t.Context(), 0)
+	return err
+}
+
+func (s *shard) awaitWhy(node, why string) {
+	s.t.Helper()
+	require.EventuallyWithT(s.t, func(t *assert.CollectT) { require.Contains(t, s.Process(node).Why, why) }, patience, poll)
+}
+
+func TestOnlyAnOperatorLeavesAGap(t *testing.T) {
 	s := startShard(t, nil)
 	s.write(10)
 	s.awaitLogs(1, nodes...)
-	release := s.pin()
-	for _, p := range append(s.Replicas(0), s.Primary(0)) {
+	require.ErrorContains(t, s.restart(), "not waiting for an operator")
+	release, primary := s.pin(), s.Primary(0)
+	for _, p := range append(s.Replicas(0), primary) {
 		s.loseSlot(p.Name)
 	}
 	s.write(10)
 	release()
-	require.Eventually(t, func() bool { return s.keys(s.Primary(0).DataDir) == "[]" }, patience, poll)
+	s.awaitWhy(primary.Name, "has stopped, since no seat can decode what follows its log; accept a gap with: zoneproof changes restart --shard 0")
+	require.Equal(t, "[1 10]", s.keys(primary.DataDir))
+
+	require.NoError(t, s.restart())
+	require.Equal(t, "[]", s.keys(primary.DataDir))
 	s.WaitWhole()
 	s.write(10)
 	s.awaitLogs(21, nodes...)
+}
+
+func TestTheStreamAndItsWALWaitForTheOnlySeatThatCanDecode(t *testing.T) {
+	s := startShard(t, map[string]string{"wal_keep_size": "64MB", "max_wal_size": "16MB"})
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+	primary, replicas := s.Primary(0), s.Replicas(0)
+	s.Kill(replicas[0].Name)
+	release := s.pin()
+	s.loseSlot(replicas[1].Name)
+	s.loseSlot(primary.Name)
+	s.write(10)
+	release()
+	s.awaitWhy(primary.Name, "waits for a seat that is out of reach")
+
+	// Unthrottled, this would write more than wal_keep_size.
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); {
+		s.write(200)
+	}
+	_, err := s.beneath(primary.Name, "CHECKPOINT")
+	require.NoError(t, err)
+	require.Equal(t, "[1 10]", s.keys(primary.DataDir))
+	s.Start(replicas[0].Name)
+	s.awaitLogs(1, nodes...)
+	s.WaitWhole()
 }
 
 func TestThePrimaryKeepsTheCatalogRowsThatReplicasNeed(t *testing.T) {
@@ -269,6 +310,8 @@ func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
 	s.exec("ALTER TABLE t ADD c int")
 	s.write(10)
 	s.await(replicas[0].Name, "SELECT pg_drop_replication_slot('zoneproof_horizon')", "")
+	s.Start(s.Kill(replicas[0].Name)...)
+	s.write(10)
 	s.Kill(old.Name)
 	s.Start(replicas[1].Name)
 	require.Equal(t, replicas[0].Name, s.PrimaryAfter(0, old.Epoch).Name)

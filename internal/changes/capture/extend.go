@@ -16,9 +16,6 @@ const (
 	hurriedPace = 15 * time.Millisecond
 	relaxedPace = 200 * time.Millisecond
 	syncEvery   = 2 * time.Second
-	// strandedPatience is how long the stream waits for the one seat that might
-	// continue it without a gap.
-	strandedPatience = time.Minute
 )
 
 // errReplanned ends a job that should start again at once.
@@ -55,10 +52,8 @@ func (t *term) feed(ctx context.Context, chosen plan) error {
 		return t.decodeOrGiveUp(ctx)
 	case peerLog, refill:
 		return t.copyLog(ctx, chosen.peer, chosen.source == refill)
-	case stranded:
-		return t.begin(ctx, strandedPatience)
-	case lost:
-		return t.begin(ctx, 0)
+	case stranded, lost:
+		return t.awaitSource(ctx, chosen.source)
 	case nowhere:
 	}
 	<-ctx.Done()
@@ -71,7 +66,7 @@ func (t *term) decodeOrGiveUp(ctx context.Context) error {
 	defer t.slotUse.Unlock()
 	err := t.decode(ctx)
 	if errors.Is(err, decode.ErrUndecodable) {
-		t.Log.Error("giving up the slot; once every seat has, consumers must take a new snapshot", "err", err)
+		t.Log.Error("giving up the slot; once every seat has, the change stream stops", "err", err)
 		err = errors.Join(err, t.dropSlot(ctx))
 	}
 	if ctx.Err() == nil {
@@ -103,38 +98,6 @@ func (t *term) pace() time.Duration {
 		return hurriedPace
 	}
 	return relaxedPace
-}
-
-// begin starts a log that continues no other. That is harmless if the slot is
-// older than every table, and otherwise leaves a gap, of which consumers are told.
-func (t *term) begin(ctx context.Context, patience time.Duration) error {
-	t.slotUse.Lock()
-	defer t.slotUse.Unlock()
-	slot, err := t.inspect(ctx)
-	if err != nil {
-		return err
-	}
-	var definitions uint64
-	if !slot.precedesTables {
-		t.Log.Warn("no seat in reach can continue the change log", "giving up after", patience)
-		if !chans.Sleep(ctx, patience) {
-			return nil
-		}
-		if slot, definitions, err = t.remakeSlot(ctx); err != nil {
-			return err
-		}
-		t.Log.Error("the change log begins anew, and consumers must take a new snapshot", "at", slot.confirmed)
-	}
-	if slot.confirmed == 0 {
-		return errors.New("the slot is gone")
-	}
-	if err := t.awaitDurable(ctx, slot.confirmed-1); err != nil {
-		return err
-	}
-	if err := t.reset(changes.Tip{Through: changes.Reached(slot.confirmed), Definitions: definitions}); err != nil {
-		return err
-	}
-	return t.reinspect(ctx)
 }
 
 func (t *term) reset(tip changes.Tip) error { return errors.Join(t.log.Reset(tip), t.sync()) }

@@ -68,14 +68,38 @@ func (t *term) brake(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// With no source, holding writes back would not help the log along.
-		if tip, _ := t.log.Tip(); t.fed.Load() && limit > 0 {
-			pause = brakeFor(durable-min(durable, tip.Through.Resume()), limit)
+		if pause, err = t.pauseFor(ctx, durable, limit); err != nil {
+			return err
 		}
 		if t.Seat.Restrain(pause); pause == 0 && held <= pinnedBytes {
 			chans.Await(ctx, changed)
 		}
 	}
+}
+
+// pauseFor is the gate's pause when this much WAL is durable, and slots hold up to limit.
+func (t *term) pauseFor(ctx context.Context, durable, limit wal.LSN) (time.Duration, error) {
+	v, _ := t.board.read()
+	tip, _ := t.log.Tip()
+	logged := max(tip.Through.Resume(), v.peers[0].Flushed.Resume(), v.peers[1].Flushed.Resume())
+	switch chosen := v.choose(tip.Through).source; {
+	case chosen == lost || logged == 0:
+		return 0, nil // holding writes back would save nothing
+	case chosen == stranded || chosen == nowhere:
+		// The seat that can decode is away. It keeps its slot only if it can catch up
+		// from the WAL that is kept for replicas.
+		row, err := t.session.row(ctx, "SELECT pg_size_bytes(current_setting('wal_keep_size'))")
+		if err == nil {
+			_, err = fmt.Sscan(row[0], &limit)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	if limit == 0 {
+		return 0, nil
+	}
+	return brakeFor(durable-min(durable, logged), limit), nil
 }
 
 func brakeFor(lag, limit wal.LSN) time.Duration {

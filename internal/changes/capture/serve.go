@@ -108,7 +108,9 @@ func (c *Capture) awaitLines(ctx context.Context, after changes.Position) func(<
 		}
 		now, _ := c.Seat.Current()
 		tip, _ := c.log.Tip()
-		switch t := c.term.Load(); {
+		switch t, h := c.term.Load(), c.halt.Load(); {
+		case h != nil:
+			return errors.New(h.why)
 		case t == nil || !t.fed.Load():
 			return errNotLive
 		case now.Primary != nil && now.Status.Admitting:

@@ -53,17 +53,20 @@ func (t *term) inspect(ctx context.Context) (s slot, _ error) {
 	return s, err
 }
 
-// reinspect puts the slot on the board.
 func (t *term) reinspect(ctx context.Context) error {
 	s, err := t.inspect(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		t.post(s)
 	}
+	return err
+}
+
+// post puts the slot on the board.
+func (t *term) post(s slot) {
 	t.board.update(func(v *view) {
 		v.own.Epoch, v.own.Leads = t.duty.Status.Epoch, t.duty.Primary != nil
 		v.own.Confirmed, v.own.Xmin = s.confirmed, s.xmin
 	})
-	return nil
 }
 
 // keepSlot keeps a valid slot just behind the log. It is asleep while no seat has news.

@@ -52,6 +52,8 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		answer.Catalog, err = s.currentCatalog(life.link, now)
 	case now.Primary == nil:
 		err = duty.ErrEnded
+	case call.RestartChanges != nil:
+		return verdict(s.config.RestartChanges(life.node))
 	case call.Resolve != nil:
 		answer, err = s.resolve(life.link, now.Primary, call.Resolve)
 	case call.Decide != nil:

@@ -50,6 +50,8 @@ type Config struct {
 	// up to OwnBackends more for itself.
 	MaxBackends int
 	Log         *slog.Logger
+	// RestartChanges answers the call of that name.
+	RestartChanges func(context.Context) error
 }
 
 // Server serves the links of all routers.

@@ -16,6 +16,8 @@ var routerFunctions = map[string]string{
 	"status":      "SELECT zoneproof.status()",
 	"switchover":  "SELECT zoneproof.switchover(3) or SELECT zoneproof.switchover(3, 'b')",
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
+
+	"restart_changes": "SELECT zoneproof.restart_changes(3)",
 }
 
 func misusedRouterFunction(name string) error {
@@ -74,6 +76,8 @@ func planAdminCall(name string, args []*pg.Node) (*Plan, error) {
 		plan.Kind = Switchover
 	case name == "vouch" && len(args) == 2:
 		plan.Kind = Vouch
+	case name == "restart_changes" && len(args) == 1:
+		plan.Kind = RestartChanges
 	}
 	if plan.Kind == Empty || slices.ContainsFunc(args, func(arg *pg.Node) bool { return arg.GetAConst() == nil }) {
 		return nil, misusedRouterFunction(name)

@@ -73,6 +73,8 @@ const (
 	Switchover
 	// Vouch is SELECT zoneproof.vouch(Shard, Zone).
 	Vouch
+	// RestartChanges is SELECT zoneproof.restart_changes(Shard).
+	RestartChanges
 	// Streams is SELECT zoneproof.streams().
 	Streams
 	// Changes is SELECT * FROM zoneproof.changes(shard, after). See [Plan.Stream].
@@ -117,7 +119,7 @@ type Plan struct {
 	Chain bool
 	Modes Modes
 
-	// Shard and Zone are the arguments of Switchover and Vouch.
+	// Shard and Zone are the arguments of Switchover, Vouch and RestartChanges.
 	Shard int
 	Zone  string
 

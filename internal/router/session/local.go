@@ -23,6 +23,8 @@ func ownColumn(p *plan.Plan) string {
 		return "switchover"
 	case p.Kind == plan.Vouch:
 		return "vouch"
+	case p.Kind == plan.RestartChanges:
+		return "restart_changes"
 	case p.Kind == plan.Streams:
 		return "streams"
 	}
@@ -133,6 +135,8 @@ func (s *session) ownValue(p *plan.Plan) (string, error) {
 	switch p.Kind {
 	case plan.Switchover:
 		return admin.Switchover(ctx, s.fleet, role, p.Shard, p.Zone)
+	case plan.RestartChanges:
+		return admin.RestartChanges(ctx, s.fleet, role, p.Shard)
 	case plan.Vouch:
 		return admin.Vouch(ctx, s.fleet, role, p.Shard, p.Zone)
 	}

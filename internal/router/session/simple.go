@@ -82,10 +82,10 @@ func (s *session) admit(p *plan.Plan, err error) error {
 	switch p.Kind {
 	case plan.Empty, plan.Commit, plan.Rollback, plan.RollbackTo:
 		return nil
-	case plan.Status, plan.Switchover, plan.Vouch:
+	case plan.Status, plan.Switchover, plan.Vouch, plan.RestartChanges:
 	default:
 		if s.client.AdminOnly {
-			return newError(codeCannotConnect, "this connection is only for status, switchover and vouch")
+			return newError(codeCannotConnect, "this connection is only for status, switchover, vouch and restart_changes")
 		}
 	}
 	if s.tx.failed {

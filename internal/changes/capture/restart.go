@@ -1,0 +1,95 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"zoneproof/internal/changes"
+)
+
+// halt is a primary's wait for a seat that can continue the log, or for an operator.
+type halt struct {
+	why string
+	// consent carries the channel for the outcome of a restart.
+	consent chan chan<- error
+	over    <-chan struct{}
+}
+
+// awaitSource is for a primary whose log no seat in reach can continue. Only an
+// operator may then leave a gap (rule 15).
+func (t *term) awaitSource(ctx context.Context, chosen source) error {
+	if founded, err := t.found(ctx); founded || err != nil {
+		return err
+	}
+	why := "the change stream has stopped, since no seat can decode what follows its log;"
+	if chosen == stranded {
+		why = "the change stream waits for a seat that is out of reach, since no other can decode what follows its log; bring that back, or"
+	}
+	h := &halt{consent: make(chan chan<- error), over: ctx.Done(),
+		why: fmt.Sprintf("%s accept a gap with: zoneproof changes restart --shard %d", why, t.Shard)}
+	t.halt.Store(h)
+	defer t.halt.Store(nil)
+	t.Log.Warn(h.why)
+	select {
+	case outcome := <-h.consent:
+		err := t.beginAnew(ctx)
+		outcome <- err
+		return err
+	case <-ctx.Done():
+		return nil
+	}
+}
+
+// found starts the log at a slot that is older than every table, and so misses nothing.
+func (t *term) found(ctx context.Context) (bool, error) {
+	t.slotUse.Lock()
+	defer t.slotUse.Unlock()
+	slot, err := t.inspect(ctx)
+	if err != nil || !slot.precedesTables {
+		return false, err
+	}
+	return true, t.begin(ctx, slot, 0)
+}
+
+func (t *term) beginAnew(ctx context.Context) error {
+	t.slotUse.Lock()
+	defer t.slotUse.Unlock()
+	slot, definitions, err := t.remakeSlot(ctx)
+	if err != nil {
+		return err
+	}
+	t.Log.Error("an operator restarted the change log, and consumers must take a new snapshot", "at", slot.confirmed)
+	return t.begin(ctx, slot, definitions)
+}
+
+// begin starts a log that continues no other, and needs slotUse.
+func (t *term) begin(ctx context.Context, at slot, definitions uint64) error {
+	if at.confirmed == 0 {
+		return errors.New("the slot is gone")
+	}
+	if err := t.awaitDurable(ctx, at.confirmed-1); err != nil {
+		return err
+	}
+	err := t.reset(changes.Tip{Through: changes.Reached(at.confirmed), Definitions: definitions})
+	t.post(at)
+	return err
+}
+
+// Restart is an operator's consent to a gap. It is refused unless the log has halted.
+func (c *Capture) Restart(ctx context.Context) error {
+	refusal := errors.New("its change stream is not waiting for an operator")
+	h := c.halt.Load()
+	if h == nil {
+		return refusal
+	}
+	outcome := make(chan error, 1)
+	select {
+	case h.consent <- outcome:
+		return <-outcome
+	case <-h.over:
+		return refusal
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
