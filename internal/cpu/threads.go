@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/pulse"
 )
 
 const (
 	// threadLoad is the share of a core at which a thread counts as full.
 	threadLoad = 0.6
 	// calmSamples is how long fewer threads must have been enough.
-	calmSamples = 8
+	calmSamples = 10
+	// fitInterval shares a wake-up with a node's other chores.
+	fitInterval = 200 * time.Millisecond
 )
 
 // FitThreads keeps GOMAXPROCS at what the process needs, up to its value now,
@@ -22,25 +27,15 @@ const (
 func FitThreads(ctx context.Context) {
 	fit := threadFit{most: runtime.GOMAXPROCS(1), threads: 1}
 	defer runtime.GOMAXPROCS(fit.most)
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
-	for used, at := usedTime(), time.Now(); ; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	ticks := pulse.NewTicker(ctx, fitInterval).C
+	for used, at := usedTime(), time.Now(); chans.Await(ctx, ticks); {
 		usedNow, now := usedTime(), time.Now()
 		runtime.GOMAXPROCS(fit.next(float64(usedNow-used) / float64(now.Sub(at))))
 		used, at = usedNow, now
 	}
 }
 
-func usedTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &used) // every Linux has this clock
-	return time.Duration(used.Nano())
-}
+func usedTime() time.Duration { return pulse.Clock(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 type threadFit struct{ most, threads, calm int }
 

@@ -7,12 +7,14 @@
 package postgres
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -168,12 +170,25 @@ func (i *Instance) rename(from, to string) error {
 // publish syncs a tree and then renames it. Syncing many files at once lets
 // them share the file system's journal commits; PostgreSQL's tools go one by one.
 func (i *Instance) publish(from, to string) error {
+	const syncers = 16
 	var group errgroup.Group
-	group.SetLimit(32)
+	paths := make(chan string)
+	for range syncers {
+		group.Go(func() (err error) {
+			// Go keeps a thread for good, unless it is locked to a goroutine that
+			// ends. Hundreds of nodes would use up a machine's process ids.
+			runtime.LockOSThread()
+			for path := range paths {
+				err = cmp.Or(err, syncPath(path))
+			}
+			return err
+		})
+	}
 	err := filepath.WalkDir(i.ws.Path(from), func(path string, _ fs.DirEntry, err error) error {
-		group.Go(func() error { return syncPath(path) })
+		paths <- path
 		return err
 	})
+	close(paths)
 	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ var defaultSettings = map[string]string{
 	// Hundreds of instances must idle on one machine.
 	"shared_buffers":                  "32MB",
 	"io_method":                       "sync",
+	"io_max_concurrency":              "1",
 	"jit":                             "off",
 	"huge_pages":                      "off",
 	"bgwriter_delay":                  "1s",

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/pulse"
 	"zoneproof/internal/wal"
 )
 
@@ -36,11 +37,7 @@ const (
 type instant struct{ boot, wall int64 }
 
 func now() instant {
-	var boot unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &boot); err != nil {
-		panic(err) // every Linux has this clock
-	}
-	return instant{boot: boot.Nano(), wall: time.Now().UnixNano()}
+	return instant{boot: int64(pulse.Clock(unix.CLOCK_BOOTTIME)), wall: time.Now().UnixNano()}
 }
 
 func (i instant) age() time.Duration {

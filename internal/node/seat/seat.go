@@ -11,13 +11,13 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/config"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/pulse"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 )
@@ -107,12 +107,11 @@ func (s *Seat) Run(ctx context.Context) error {
 }
 
 func (s *Seat) tick(ctx context.Context) {
-	ticker := time.NewTicker(election.TickInterval)
-	defer ticker.Stop()
+	ticks := pulse.NewTicker(ctx, election.TickInterval).C
 	_, reassigned := s.process.Topology.Current()
 	for {
 		select {
-		case <-ticker.C:
+		case <-ticks:
 			s.step(func(m *election.Machine) {
 				m.Tick()
 				s.heartbeats.due = true

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/pulse"
 )
 
 const idlerInterval = 200 * time.Millisecond
@@ -15,14 +18,7 @@ const idlerInterval = 200 * time.Millisecond
 // to send or to read, while it blocks another by a lock. One whose client has
 // stopped reading also gives up its backend to a stream that waits for one.
 func (s *Server) watchIdlers(ctx context.Context) {
-	ticker := time.NewTicker(idlerInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
+	for ticks := pulse.NewTicker(ctx, idlerInterval).C; chans.Await(ctx, ticks); {
 		if err := s.abortIdlers(); err != nil {
 			s.config.Log.Debug("cannot look for idle transactions that block others", "err", err)
 		}

@@ -60,7 +60,9 @@ func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn
 			}
 		}
 		if result, err = work(ctx, conn); err == nil {
-			o.put(ownConn{conn, d.Postgres, time.Now()})
+			if !conn.IsClosed() {
+				o.put(ownConn{conn, d.Postgres, time.Now()})
+			}
 			return result, nil
 		}
 		// All work can be repeated, and a connection may die while it is idle.

@@ -9,7 +9,7 @@ import (
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
-	"zoneproof/internal/wal"
+	"zoneproof/internal/pulse"
 )
 
 const (
@@ -17,9 +17,7 @@ const (
 	// idleLifetime is how long a backend that is not kept warm may go unused.
 	idleLifetime = time.Minute
 
-	// A shard that writes busyBytes of WAL between two rounds of upkeep has
-	// clients, and they will all come to the replica that is promoted.
-	busyBytes    = 16 << 10
+	// A busy shard's clients will all come to the replica that is promoted.
 	warmBackends = 8
 	warmRoles    = 4
 )
@@ -29,21 +27,24 @@ func (s *Server) kick() { chans.Signal(s.kicked) }
 
 // keepUp polls what PostgreSQL tells nobody, and sizes the pools.
 func (s *Server) keepUp(ctx context.Context) {
-	ticker := time.NewTicker(upkeepInterval)
-	defer ticker.Stop()
-	var written wal.LSN
+	ticks := pulse.NewTicker(ctx, upkeepInterval).C
+	var writes activity
 	for {
 		now, _ := s.config.Seat.Current()
-		err := errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now))
-		position := s.config.Seat.Report().Position.LSN
-		err = errors.Join(err, s.sizePools(ctx, now, written != 0 && position > written+busyBytes))
-		if written = position; err != nil {
+		var err error
+		if writes.worthPolling() {
+			err = errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now))
+		}
+		if err = errors.Join(err, s.sizePools(ctx, now, writes.busy())); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)
+			writes.stir()
 		}
 		s.tags.expire()
 		select {
-		case <-ticker.C:
+		case <-ticks:
+			writes.observe(s.config.Seat.Report().Position.LSN)
 		case <-s.kicked:
+			writes.stir()
 		case <-ctx.Done():
 			return
 		}
