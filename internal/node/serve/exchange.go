@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -16,6 +17,10 @@ const (
 	// A DataRow's first value follows a count and a length.
 	firstValue = 6
 )
+
+// promotion begins the ParameterStatus that each backend of a standby sends with its
+// first answer as a primary. It is no client's doing, so the backend stays in the pool.
+var promotion = []byte("in_hot_standby\x00")
 
 // exchange sends the pipeline with a Sync, and reads all that answers it.
 func (j *job) exchange(sync backend.Label) {
@@ -50,7 +55,7 @@ func (j *job) take(message backend.Message) {
 		j.fail(copyError)
 	case kind == 'N':
 		j.takeNotice(message)
-	case kind == 'S' && label == stepPart:
+	case kind == 'S' && label == stepPart && !bytes.HasPrefix(message.Body(), promotion):
 		j.takeSetting(message)
 	case kind == 'Z' || kind == 'S' || kind == 'A' || !j.ok():
 	case label == stepPart || label == guardedPart || (label == columnsPart && kind == 'T'):

@@ -34,6 +34,7 @@ type stream struct {
 	duty  *duty.Duty
 	key   *schema.Key
 	place *admission.Place
+	turn  uint64 // the last that it took
 	session
 
 	mu       sync.Mutex
@@ -68,7 +69,7 @@ func (st *stream) run(request *wire.Request) {
 		defer st.place.Leave()
 	}
 	for {
-		j.run()
+		st.runInTurn(j)
 		if j.End != wire.Stay || j.refusal != nil {
 			break
 		}

@@ -66,6 +66,7 @@ type Ticket struct {
 // Door admits streams. A stream first takes a place in its class, and keeps it
 // while it waits for a place among all.
 type Door struct {
+	Turns Turns
 	share int
 
 	mu           sync.Mutex
@@ -136,13 +137,13 @@ func (d *Door) take(q *queue, ticket Ticket, arrived *time.Time) error {
 	case q.free > 0:
 		q.free--
 		return nil
-	case d.waiting >= maxWaiting || d.waitingBytes+ticket.Bytes > maxWaitingBytes:
+	case d.waiting >= maxWaiting || d.waitingBytes+ticket.Bytes > maxWaitingBytes || q.overloaded(time.Now()):
 		return ErrOverloaded
 	case arrived.IsZero():
 		*arrived = time.Now()
 	}
 	w := &waiter{born: arrived.Add(-ticket.Waited), verdict: make(chan error, 1)}
-	heap.Push(&q.waiters, w)
+	q.push(w, time.Now())
 	d.waiting, d.waitingBytes = d.waiting+1, d.waitingBytes+ticket.Bytes
 	d.mu.Unlock()
 	decided, err := w.wait(arrived.Add(ticket.Patience), ticket.Interrupt)

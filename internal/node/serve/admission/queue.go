@@ -5,11 +5,44 @@ import (
 	"time"
 )
 
+// A queue is overloaded once it has stood for longer than a failover's backlog does,
+// while a newcomer would wait past maxDelay at the pace at which it moves. A short
+// queue never is, nor one that a lock has stopped: those that wait there may yet be served.
+const (
+	backlogTime = 2 * time.Second
+	maxDelay    = time.Second
+	shortQueue  = 4 // times its size
+	// pace is a moving average of about paceSamples gaps, none counted as over maxGap.
+	paceSamples = 64
+	maxGap      = 100 * time.Millisecond
+)
+
 // queue is a semaphore that serves the oldest first. It has waiters only while
 // nothing is free.
 type queue struct {
 	size, free int
 	waiters    waiters
+	// formed is when it last got a first waiter, and moved when it last served one.
+	formed, moved time.Time
+	pace          time.Duration
+}
+
+func (q *queue) push(w *waiter, now time.Time) {
+	if len(q.waiters) == 0 {
+		q.formed, q.moved, q.pace = now, now, 0
+	}
+	heap.Push(&q.waiters, w)
+}
+
+func (q *queue) serve(now time.Time) {
+	q.pace += (min(now.Sub(q.moved), maxGap) - q.pace) / paceSamples
+	q.moved = now
+	heap.Pop(&q.waiters).(*waiter).verdict <- nil
+}
+
+func (q *queue) overloaded(now time.Time) bool {
+	length := len(q.waiters)
+	return length > shortQueue*q.size && time.Duration(length)*q.pace > maxDelay && now.Sub(q.formed) > backlogTime
 }
 
 func (q *queue) release() {
@@ -17,7 +50,7 @@ func (q *queue) release() {
 		q.free++
 		return
 	}
-	heap.Pop(&q.waiters).(*waiter).verdict <- nil
+	q.serve(time.Now())
 }
 
 func (q *queue) dismiss(reason error) {

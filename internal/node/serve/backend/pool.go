@@ -30,9 +30,15 @@ type Spec struct {
 	Settings uint64
 }
 
-// maxOpening bounds the backends that are being started. A new one costs as much
-// as a hundred requests, so a burst is served sooner by those already running.
-const maxOpening = 3
+// A new backend costs as much as a hundred requests, so a backlog is served sooner
+// by those already running. While they keep coming back, the pool opens one at a time,
+// and then rests for restFactor times as long as that took: the busier the machine,
+// the longer. Once none has come back for stuckAfter, it opens maxOpening at a time.
+const (
+	maxOpening = 3
+	restFactor = 4
+	stuckAfter = 10 * time.Millisecond
+)
 
 // openTimeout is for a postmaster that is frozen while its backends run.
 const openTimeout = 3 * time.Second
@@ -49,7 +55,10 @@ type Pool struct {
 	waiting []*waiter
 	lent    int // those being opened included
 	opening int
-	closed  atomic.Bool
+	// returned is when a used backend last went to a waiter, and rested when the next may be opened.
+	returned, rested time.Time
+	regrow           *time.Timer
+	closed           atomic.Bool
 }
 
 type waiter struct {
@@ -61,7 +70,13 @@ type waiter struct {
 
 // NewPool makes a pool that closes idle backends to stay within limit.
 func NewPool(connect Connect, limit int) *Pool {
-	return &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
+	p := &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
+	p.regrow = time.AfterFunc(stuckAfter, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.grow()
+	})
+	return p
 }
 
 // Take lends an idle backend, or waits for one.
@@ -82,20 +97,27 @@ func (p *Pool) Take(spec Spec) (*Conn, error) {
 // grow starts to open backends for those that wait. The caller holds mu.
 func (p *Pool) grow() {
 	for p.opening < min(maxOpening, len(p.waiting)) && p.lent < p.limit {
-		spec := p.waiting[p.opening].spec
+		now := time.Now()
+		if now.Sub(p.returned) < stuckAfter && (p.opening > 0 || now.Before(p.rested)) {
+			p.regrow.Reset(stuckAfter)
+			return
+		}
+		go p.add(p.waiting[p.opening].spec, now)
 		p.lent++
 		p.opening++
-		go func() {
-			c, err := p.open(spec)
-			p.mu.Lock()
-			p.opening--
-			if err != nil {
-				p.serve(nil, err, func(wanted Spec) bool { return wanted.Role == spec.Role && wanted.Postgres == spec.Postgres })
-			}
-			p.mu.Unlock()
-			p.takeBack(c)
-		}()
 	}
+}
+
+func (p *Pool) add(spec Spec, began time.Time) {
+	c, err := p.open(spec)
+	p.mu.Lock()
+	p.opening--
+	p.rested = time.Now().Add(min(restFactor*time.Since(began), time.Second))
+	if err != nil {
+		p.serve(nil, err, func(wanted Spec) bool { return wanted.Role == spec.Role && wanted.Postgres == spec.Postgres })
+	}
+	p.mu.Unlock()
+	p.takeBack(c, false)
 }
 
 // serve answers the first waiter that fits, if there is one. The caller holds mu.
@@ -145,7 +167,7 @@ func (p *Pool) Open(spec Spec) (*Conn, error) {
 	p.mu.Unlock()
 	c, err := p.open(spec)
 	if err != nil {
-		p.takeBack(nil)
+		p.takeBack(nil, false)
 	}
 	return c, err
 }
@@ -167,7 +189,7 @@ func (p *Pool) Put(c *Conn) {
 		p.Discard(c)
 		return
 	}
-	p.takeBack(c)
+	p.takeBack(c, true)
 }
 
 // Close ends the idle backends, and each lent one when it comes back.
@@ -179,13 +201,17 @@ func (p *Pool) Close() {
 // Discard ends a lent backend, and returns once it can do nothing more.
 func (p *Pool) Discard(c *Conn) {
 	c.close()
-	p.takeBack(nil)
+	p.takeBack(nil, false)
 }
 
 // takeBack takes nil for a backend that has ended, or never began.
-func (p *Pool) takeBack(c *Conn) {
+func (p *Pool) takeBack(c *Conn, used bool) {
 	p.mu.Lock()
-	if c == nil || !p.serve(c, nil, c.suits) {
+	if c != nil && p.serve(c, nil, c.suits) {
+		if used {
+			p.returned = time.Now()
+		}
+	} else {
 		if p.lent--; c != nil {
 			c.idleSince, p.idle = time.Now(), append(p.idle, c)
 		}

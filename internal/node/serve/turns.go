@@ -1,0 +1,45 @@
+package serve
+
+import (
+	"hash/maphash"
+
+	"zoneproof/internal/wire"
+)
+
+var turnSeed = maphash.MakeSeed()
+
+// runInTurn runs a job. One that writes and then waits for its client first takes
+// its turn among those that are the same to the byte, and so want the same rows.
+func (st *stream) runInTurn(j *job) {
+	if id := turnOf(j); id != 0 && id != st.turn && st.mayWait() {
+		st.turn = id // it holds those rows from now on
+		turns := &st.server.door.Turns
+		turns.Take(id, st.wake)
+		defer turns.Leave(id)
+	}
+	j.run()
+}
+
+func turnOf(j *job) uint64 {
+	if !j.ok() || j.End != wire.Stay || j.open.Scope != wire.OneKey || flagsOf(j.Steps)&wire.Writes == 0 {
+		return 0
+	}
+	var id maphash.Hash
+	id.SetSeed(turnSeed)
+	for i := range j.Steps {
+		_, _ = id.WriteString(j.Steps[i].SQL) // neither ever fails
+		_, _ = id.Write(j.Steps[i].Values)
+	}
+	return id.Sum64() ^ j.open.Key
+}
+
+// mayWait clears wake, which then yields only for a later abort or cancel.
+func (st *stream) mayWait() bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	select {
+	case <-st.wake:
+	default:
+	}
+	return st.aborted == "" && !st.canceled
+}
