@@ -149,6 +149,9 @@ func TestAnswersAsPostgreSQLDoes(t *testing.T) {
 	for name, script := range scripts {
 		compare(name, script)
 	}
+	for name, script := range stateScripts {
+		compare(name, script)
+	}
 	for seed := range *seeds {
 		compare(fmt.Sprint("seed ", seed), randomScript(seed))
 	}

@@ -119,6 +119,7 @@ func (a *analysis) require(table *catalog.Relation, stored bool) slot {
 // place turns the graph into the plan's placement.
 func (a *analysis) place(drivers []slot) {
 	a.checkShadows()
+	a.checkSessionLock()
 	if a.dynamic && (a.sharded || len(a.needs) > 0) {
 		a.refuseIfSharded(errDynamic)
 	}

@@ -60,9 +60,6 @@ func refusedFunction(name string) error {
 		return errSeed
 	case "pg_cancel_backend", "pg_terminate_backend":
 		return unsupported(name, "Cancel the statement through its own client.")
-	case "pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
-		"pg_advisory_unlock", "pg_advisory_unlock_shared":
-		return unsupported("a session-level advisory lock", "Use pg_advisory_xact_lock inside a transaction.")
 	}
 	return nil
 }

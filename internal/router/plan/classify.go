@@ -7,9 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// cursorWithHold is CURSOR_OPT_HOLD in PostgreSQL's parsenodes.h.
-const cursorWithHold = 0x20
-
 func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	switch stmt := unwrap(node).(type) {
 	case *pg.SelectStmt:
@@ -22,10 +19,11 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	case *pg.ExplainStmt:
 		return planExplain(n, s, stmt)
 	case *pg.DeclareCursorStmt:
-		if stmt.GetOptions()&cursorWithHold != 0 {
-			return nil, unsupported("a cursor WITH HOLD", "Declare the cursor without it, inside a transaction.")
-		}
-		return analyze(n, s, Plan{Kind: Declare, Tag: "DECLARE CURSOR", Name: stmt.GetPortalname()}, stmt.GetQuery())
+		return planDeclare(n, s, stmt)
+	case *pg.PrepareStmt:
+		return &Plan{Kind: Prepare, Tag: "PREPARE", Name: stmt.GetName()}, nil
+	case *pg.ExecuteStmt:
+		return planExecute(stmt)
 	case *pg.CallStmt:
 		return analyze(n, s, Plan{Kind: Call, Tag: "CALL", Opaque: true}, node)
 	case *pg.DoStmt:
@@ -53,7 +51,7 @@ func planSessionCommand(node proto.Message) *Plan {
 	case *pg.ConstraintsSetStmt:
 		return &Plan{Kind: SetConstraints, Tag: "SET CONSTRAINTS", NoSnapshot: true}
 	case *pg.FetchStmt:
-		return &Plan{Kind: Fetch, Tag: choose(stmt.GetIsmove(), "MOVE", "FETCH"), Name: stmt.GetPortalname(), NoSnapshot: true, UserTypes: true}
+		return planFetch(stmt)
 	case *pg.ClosePortalStmt:
 		name := stmt.GetPortalname()
 		return &Plan{Kind: Close, Tag: choose(name == "", "CLOSE CURSOR ALL", "CLOSE CURSOR"), Name: name}

@@ -37,7 +37,7 @@ func TestKinds(t *testing.T) {
 		"SELECT pg_catalog.set_config('A.b', '', false)":     {Kind: Set, Tag: "SELECT", Name: "a.b"},
 		"DISCARD ALL":                                        {Kind: Discard, Tag: "DISCARD ALL", Name: "all"},
 		"DEALLOCATE ALL":                                     {Kind: Deallocate, Tag: "DEALLOCATE ALL"},
-		"MOVE 5 IN c":                                        {Kind: Fetch, Tag: "MOVE", Name: "c", NoSnapshot: true, UserTypes: true},
+		"MOVE 5 IN c":                                        {Kind: Fetch, Tag: "MOVE", Name: "c", NoSnapshot: true, UserTypes: true, Movement: Movement{Count: 5}},
 		"CLOSE c":                                            {Kind: Close, Tag: "CLOSE CURSOR", Name: "c"},
 		"SELECT * FROM zoneproof.status()":                   {Kind: Status, Tag: "SELECT"},
 		"SELECT zoneproof.switchover(3)":                     {Kind: Switchover, Tag: "SELECT", Shard: 3},
@@ -70,9 +70,11 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			CREATE TABLE pg_temp.x ()
 			CREATE SCHEMA s CREATE UNLOGGED TABLE x ()
 			ALTER TABLE t SET UNLOGGED
-			DECLARE c CURSOR WITH HOLD FOR SELECT 1
-			SELECT pg_try_advisory_lock(1)
-			PREPARE p AS SELECT 1
+			DECLARE c CURSOR WITH HOLD FOR SELECT pg_advisory_lock(1)
+			SELECT pg_try_advisory_lock(k) FROM t WHERE k = 1
+			SELECT pg_advisory_lock(opaque())
+			SELECT pg_advisory_lock(1), pg_advisory_xact_lock(2)
+			EXECUTE p(1 + 1)
 			EXPLAIN EXECUTE p
 			COPY t FROM STDIN
 			CREATE INDEX CONCURRENTLY ON t (v)

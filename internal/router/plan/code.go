@@ -29,6 +29,8 @@ type effects struct {
 	home, prefersHome bool
 	// defines is set if it has DDL, which the shard refuses by the time of the commit.
 	defines bool
+	// advisory is set if it uses advisory locks of the transaction's.
+	advisory bool
 	// oneShard is set by anything that rules out running on several shards.
 	oneShard bool
 	settings []SettingChange
@@ -52,7 +54,7 @@ func (e *effects) useKey(use keyUse) {
 func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
-	e.defines = e.defines || other.defines
+	e.defines, e.advisory = e.defines || other.defines, e.advisory || other.advisory
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -70,7 +72,7 @@ func (e *effects) addSetting(c SettingChange) {
 // size rises whenever effects are added.
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
-	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.defines, e.refusal != nil, e.err != nil} {
+	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.defines, e.advisory, e.refusal != nil, e.err != nil} {
 		size += choose(set, 1, 0)
 	}
 	return size

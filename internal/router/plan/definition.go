@@ -42,7 +42,6 @@ var refusedStatements = []struct {
 	{setOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
 		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},
 	{setOf(`CopyStmt`), unsupported("COPY", "Use INSERT and SELECT.")},
-	{setOf(`PrepareStmt ExecuteStmt`), errPrepare},
 	{setOf(`RuleStmt`), unsupported("a rule", "It could send rows to a table on another shard. Use a trigger.")},
 	{setOf(`AlterRoleSetStmt`), unsupported("a role's default setting", "Use SET, or options in the connection's URL.")},
 	{

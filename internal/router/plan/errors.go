@@ -52,7 +52,7 @@ var (
 	errSetConfig = unsupported("this change of a setting inside a query or function",
 		"Give the setting's name, and whether the change is local, as literals. Use RESET as a statement of its own.")
 	errSeed           = unsupported("seeding random()", "Make repeatable random numbers in the application.")
-	errPrepare        = unsupported("PREPARE or EXECUTE in SQL", "Use the driver's prepared statements.")
+	errPrepare        = unsupported("PREPARE, EXECUTE or DEALLOCATE inside a function", "Send it as a statement of its own.")
 	errTableFromQuery = unsupported("creating a table or materialized view from a query",
 		"Use CREATE TABLE, then INSERT ... SELECT.")
 	errNotify       = unsupported("LISTEN or NOTIFY", "Poll a table, or read the change stream.")

@@ -66,6 +66,10 @@ const (
 	Discard
 	// Deallocate drops the prepared statement Name, or all if Name is empty.
 	Deallocate
+	// Prepare defines the prepared statement Name. See [Body] and [DeclaredTypes].
+	Prepare
+	// Execute runs the prepared statement Name. See [Plan.Arguments].
+	Execute
 
 	// Status is SELECT zoneproof.status().
 	Status
@@ -119,12 +123,25 @@ type Plan struct {
 	Chain bool
 	Modes Modes
 
+	Cursor   Cursor
+	Movement Movement
+	// SessionLock is set if it takes or frees the session's advisory locks, and
+	// uses no table. TransactionLock is set if it may use the transaction's.
+	SessionLock, TransactionLock bool
+
 	// Shard and Zone are the arguments of Switchover, Vouch and RestartChanges.
 	Shard int
 	Zone  string
 
 	arguments []constant
+	executed  []argument
 	placement placement
+}
+
+// ConcernsSession reports whether a statement may work on state that outlives a transaction,
+// other than settings.
+func (p *Plan) ConcernsSession() bool {
+	return p.SessionLock || p.Kind == Declare || p.Kind == Fetch || p.Kind == Close || p.Kind == Prepare || p.Kind == Execute
 }
 
 // SettingChange names a setting, in lower case.

@@ -15,6 +15,11 @@ var errAbortedAcross = errors.New("a shard rolled it back while its router was o
 // commit commits the transaction, together with its last batch if it can.
 func (s *session) commit() error {
 	tx, b := &s.tx, &s.batch
+	if s.holdsLocks() {
+		if err := s.confirmLocks(); err != nil {
+			return err
+		}
+	}
 	if err := tx.checkParts(); err != nil {
 		tx.ending = !b.pending()
 		s.names.revert(b.undo)

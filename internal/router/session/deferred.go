@@ -9,10 +9,14 @@ import (
 func (s *session) executeDeferred(name string, p *portal, maxRows uint32) (err error) {
 	d := p.deferred
 	switch {
+	case d.cursor != nil:
+		return s.executeCursor(d.cursor, maxRows)
 	case d.finished:
 		return s.executeFinished(name, p)
 	case d.started:
 		return s.resume(name, p, maxRows)
+	case d.kept:
+		err = s.runKept(call{statement: d.statement, values: d.values, maxRows: maxRows})
 	case p.plan.Kind == plan.Changes:
 		err = s.executeChanges(p.plan, d)
 	case runsOnShards(p.plan):

@@ -28,6 +28,9 @@ type deferred struct {
 	unread   []int
 	started  bool
 	finished bool
+	// kept marks a statement for runKept, and cursor a cursor that the router has spooled.
+	kept   bool
+	cursor *cursor
 }
 
 func (p *portal) size() int {
@@ -76,20 +79,29 @@ func (s *session) bind(body []byte) error {
 	if err != nil {
 		return err
 	}
-	at, err := s.locateBound(st, f.rest)
+	if st.plan.ConcernsSession() {
+		if kept, err := s.bindKept(name, st, f.rest); kept {
+			return err
+		}
+	}
+	return s.bindStatement(name, st, f.rest)
+}
+
+func (s *session) bindStatement(name string, st *statement, values []byte) error {
+	at, err := s.locateBound(st, values)
 	if err != nil {
 		return err
 	}
 	p := &portal{plan: st.plan, place: at}
 	if !runsOnShards(st.plan) || at.shards != nil {
-		p.deferred = &deferred{statement: st, values: bytes.Clone(f.rest)}
+		p.deferred = &deferred{statement: st, values: bytes.Clone(values)}
 	}
 	if err := s.names.admitPortal(name, len(name)+p.size()); err != nil {
 		return err
 	}
 	if p.deferred != nil {
 		s.answer(msgBindComplete)
-	} else if err := s.enqueueBind(name, st, &at, f.rest); err != nil {
+	} else if err := s.enqueueBind(name, st, &at, values); err != nil {
 		return err
 	}
 	s.setPortal(name, p)
@@ -203,6 +215,10 @@ func (s *session) describePortal(name []byte) error {
 	if p.deferred == nil {
 		return s.enqueue(s.again(p), wire.Step{Op: wire.DescribePortal, Portal: string(name), Flags: wire.NoSnapshot}, 0)
 	}
+	if c := p.deferred.cursor; c != nil {
+		s.answer(msgRowDescription, c.description().body()...)
+		return nil
+	}
 	st := p.deferred.statement
 	if err := s.refresh(st); err != nil {
 		return err
@@ -218,10 +234,7 @@ func (s *session) describePortal(name []byte) error {
 
 // withFormats returns a statement's RowDescription with the formats that a Bind asked for.
 func withFormats(row message, values []byte) message {
-	f := fields{rest: values}
-	f.formats(nil)
-	f.values(nil)
-	formats := f.formats(nil)
+	_, formats := cutResultFormats(values)
 	row = bytes.Clone(row)
 	for _, c := range columns(row) {
 		if len(formats) > 0 {
@@ -251,6 +264,10 @@ func (s *session) execute(body []byte) error {
 	if err := f.end(); err != nil {
 		return err
 	}
+	return s.executePortal(name, maxRows)
+}
+
+func (s *session) executePortal(name []byte, maxRows uint32) error {
 	p, err := s.names.portal(name)
 	if err != nil {
 		return err
@@ -298,7 +315,7 @@ func (s *session) close(body []byte) error {
 
 // closeLater closes a portal before its shards' next statements.
 func (s *session) closeLater(p *portal, step wire.Step) error {
-	if p == nil || p.deferred != nil && !p.deferred.started {
+	if p == nil || p.deferred != nil && p.place.shards == nil {
 		return nil
 	}
 	if err := s.flush(wire.Stay); err != nil {

@@ -87,6 +87,7 @@ func (s *session) apply(p *plan.Plan, sql string) error {
 		return s.resetAll()
 	case plan.Close:
 		s.names.dropPortals(0)
+		s.closeCursors()
 		return s.owe(quietStep("CLOSE ALL"), maxOwed)
 	case plan.Deallocate:
 		return s.deallocate(p.Name)
@@ -164,6 +165,8 @@ func (s *session) discard(what, sql string) error {
 		return newError(codeActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.names.dropStatements()
+	s.closeCursors()
+	s.freeLocks()
 	if err := s.resetAll(); err != nil {
 		return err
 	}

@@ -15,6 +15,8 @@ const heldBytes = 64 << 10
 // output is what the session has for its client.
 type output struct {
 	client *frontend.Client
+	// divert, if set, takes the output instead, and reports whether it wants more.
+	divert func([]byte) bool
 	buffer []byte
 	// sent counts the bytes before the buffer. Positions count from the same start.
 	sent int
@@ -87,7 +89,11 @@ func (o *output) flushIfDue() {
 
 // flush reports whether the client can still be written to.
 func (o *output) flush() bool {
-	if len(o.buffer) > 0 && !o.broken {
+	switch {
+	case len(o.buffer) == 0 || o.broken:
+	case o.divert != nil:
+		o.broken = !o.divert(o.buffer)
+	default:
 		o.client.Write(o.buffer)
 		o.broken = o.client.Flush() != nil
 	}

@@ -36,6 +36,8 @@ type Server struct {
 	types        typeMap
 	nameBytes    atomic.Int64
 	defaults     atomic.Pointer[parameters]
+
+	spooledExtents atomic.Int64
 }
 
 // NewServer returns a Server whose sessions use the fleet.
@@ -60,6 +62,7 @@ type session struct {
 	reported reportState
 	tx       transaction
 	names    namespace
+	kept     *keptState
 	// feed is nil until the session asks for changes.
 	feed *feed.Feed
 	// skipping is set from an error until the next Sync.
@@ -75,6 +78,7 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	defer s.names.resize(0)
 	s.interrupt.start(ctx, client)
 	defer s.interrupt.stop()
+	defer s.abandonKept()
 	defer s.tx.abandon()
 	defer func() { s.feed.Close() }()
 

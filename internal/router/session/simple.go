@@ -43,6 +43,11 @@ func (s *session) runSimple(statement *plan.Statement) error {
 	if err = s.admit(p, err); err != nil {
 		return err
 	}
+	if p.ConcernsSession() {
+		if kept, err := s.runKeptSimple(scope, p, statement); kept {
+			return err
+		}
+	}
 	if p.Kind == plan.Changes {
 		return s.runChanges(p, statement, plan.Params{})
 	}
@@ -97,11 +102,17 @@ func (s *session) admit(p *plan.Plan, err error) error {
 // checkBlock refuses what PostgreSQL would refuse outside a block. A node can't,
 // since it may run any transaction in a block of its own.
 func (s *session) checkBlock(p *plan.Plan) error {
+	if p.TransactionLock {
+		if s.holdsLocks() {
+			return errLocksOfBothKinds
+		}
+		s.tx.advisory = true
+	}
 	switch {
 	case s.tx.inBlock():
 	case p.Kind == plan.Lock:
 		return needsBlock("LOCK TABLE")
-	case p.Kind == plan.Declare:
+	case p.Kind == plan.Declare && !p.Cursor.Hold:
 		return needsBlock("DECLARE CURSOR")
 	}
 	return nil

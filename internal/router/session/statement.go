@@ -89,7 +89,7 @@ func (s *session) refresh(st *statement) error {
 		if err := s.describeStatement(&next); err != nil {
 			return err
 		}
-		if p.Kind != plan.Fetch && !sameShape(old.row, next.description.row) {
+		if p.Kind != plan.Fetch && p.Kind != plan.Execute && !sameShape(old.row, next.description.row) {
 			changed := unsupported("cached plan must not change result type", "Prepare the statement again.")
 			changed.Routine = "RevalidateCachedQuery" // drivers look for it, and then do so
 			return changed
@@ -126,6 +126,10 @@ func sameShape(a, b message) bool {
 func (s *session) describeStatement(st *statement) (err error) {
 	p := st.plan
 	switch {
+	case p.Kind == plan.Execute:
+		err = s.describeExecute(st)
+	case p.Kind == plan.Fetch && s.spooled(p.Name) != nil:
+		st.description = s.spooled(p.Name).describeFetch(st)
 	case p.Kind == plan.Fetch: // its rows are those of whichever cursor has the name now
 		st.description, err = s.askDescription(st)
 	case st.description != nil:

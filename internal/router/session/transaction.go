@@ -47,6 +47,8 @@ type transaction struct {
 	shards []int
 	keyed  bool
 	clock  clock
+	// advisory says that it may hold advisory locks of its own.
+	advisory bool
 
 	// ddl says that it has changed the schema of this version, and catalog is the result.
 	ddl     bool
@@ -208,5 +210,5 @@ func (s *session) endTransaction(committed bool) {
 	s.tx = transaction{parts: s.tx.parts, shards: s.tx.shards[:0]}
 	s.settings.end(committed)
 	s.token.end(committed)
-	s.names.dropPortals(0)
+	s.endPortals(committed)
 }

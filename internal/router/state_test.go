@@ -1,0 +1,130 @@
+package router_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/dev"
+)
+
+// inBinary is an unnamed statement whose rows come in the given formats.
+func inBinary(sql string, formats ...int16) round {
+	return synced(parse("", sql), round{&pgproto3.Bind{ResultFormatCodes: formats}}, describe('P', ""), execute("", 0))
+}
+
+// stateScripts are like scripts, and use what outlives a transaction.
+var stateScripts = map[string][]round{
+	"PREPARE": append(queries("PREPARE a AS SELECT n, s FROM t WHERE k = $1", "EXECUTE a(KA)", "EXECUTE a(KB)", "EXECUTE a(NULL)",
+		"EXECUTE a", "EXECUTE a(1, 2)", "EXECUTE b", "PREPARE a AS SELECT 1", "SELECT 1; PREPARE b AS SELECT nothing FROM t",
+		`PREPARE "B" (int8, numeric(3, 1), unknown, double precision, int[], boolean) AS SELECT $1, $2, $3, $4, $5, $6, $7::date`,
+		`EXECUTE "B"(-5, 1.25, '', 1e3, '{1}'::int[], true, '2020-02-02'::date)`,
+		"PREPARE add (bigint, int) AS UPDATE t SET n = n + $2 WHERE k = $1", "PREPARE every AS UPDATE t SET n = n * 2 RETURNING n",
+		"BEGIN; EXECUTE add(KA, 1); EXECUTE add(KB, 2); EXECUTE every; EXECUTE every; PREPARE kept AS SELECT k FROM t", "ROLLBACK", "EXECUTE kept",
+		"EXECUTE add(KB, 3); SELECT 1/0", "EXECUTE add(KB, 4)", "BEGIN; SELECT 1/0", "EXECUTE kept", "ROLLBACK", "DEALLOCATE kept", "EXECUTE kept"),
+		synced(run("PREPARE c AS SELECT n FROM t WHERE k = $1"), run("EXECUTE c(KB)"), run("EXECUTE add(KA, 1)"), describe('S', "c"), bind("", "c", "KA"), execute("", 0)),
+		inBinary("EXECUTE c(KA)", 1), synced(parse("d", "SELECT $1::int + 1"), parse("e", "EXECUTE d(1)"), describe('S', "e")), query("EXECUTE d(2)")),
+	"held cursors": append(queries("DECLARE c CURSOR WITH HOLD FOR SELECT n, s, generate_series(1, 9), NULL::date FROM t WHERE k = KB", "FETCH 2 c",
+		"UPDATE t SET n = 0", "BEGIN; FETCH c; DECLARE d CURSOR WITH HOLD FOR SELECT n FROM t; FETCH ALL d; ROLLBACK", "FETCH c", "FETCH d",
+		"DECLARE c CURSOR WITH HOLD FOR SELECT 1", "DECLARE d CURSOR WITH HOLD FOR SELECT nothing FROM t", "DECLARE d CURSOR WITH HOLD FOR SELECT n FROM t FOR UPDATE",
+		"DECLARE d CURSOR WITH HOLD FOR WITH gone AS (DELETE FROM plain RETURNING id) SELECT * FROM gone",
+		"BEGIN; SAVEPOINT a; DECLARE d CURSOR WITH HOLD FOR SELECT 1; ROLLBACK TO a; DECLARE d BINARY CURSOR WITH HOLD FOR SELECT 2, 'x'; COMMIT", "FETCH d",
+		"BEGIN; DECLARE every CURSOR FOR SELECT k FROM t; DELETE FROM t; FETCH 5 every", "SELECT 1/0", "FETCH c", "ROLLBACK", "FETCH every",
+		"BEGIN; DECLARE every CURSOR FOR SELECT k FROM t; COMMIT; FETCH every"),
+		inBinary("FETCH 2 c", 1), inBinary("FETCH c", 1, 0, 0, 1), synced(describe('P', "c"), execute("c", 1), execute("c", 5), run("MOVE c"), run("CLOSE c")),
+		synced(run("DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT n, $2::text FROM t WHERE k = $1", "KB", "x")), synced(describe('P', "c"), run("FETCH 9 c")),
+		query("CLOSE ALL"), query("FETCH c"), query("DECLARE c CURSOR WITH HOLD FOR SELECT 1"), query("DISCARD ALL"), query("CLOSE c")),
+	"scrolling":    movements("SCROLL", 7),
+	"no scrolling": movements("NO SCROLL", 400),
+	"scrolling far": append(queries("DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT g, repeat('x', g % 97 + g / 2999 * 50000) FROM generate_series(1, 3000) g",
+		"FETCH 1500 c", "FETCH LAST c", "FETCH BACKWARD 900 c", "FETCH FIRST c"), inBinary("FETCH ALL c", 1)),
+	"advisory locks": append(queries("SELECT pg_advisory_unlock(1)", "SELECT pg_advisory_lock(1)", "SELECT pg_try_advisory_lock(1) AS again, pg_try_advisory_lock_shared(hashtext('x'), 2)",
+		"BEGIN; UPDATE t SET n = 0; SELECT pg_advisory_lock(3); SELECT 1/0", "SELECT pg_advisory_unlock(3)", "ROLLBACK", "SELECT pg_advisory_lock(1/0)", "SELECT pg_advisory_lock('x')",
+		"UPDATE t SET n = 1 WHERE k = KB", "CREATE TABLE locked (a int); DROP TABLE locked", "SELECT * FROM pg_advisory_unlock(3)", "SELECT pg_advisory_unlock(1)",
+		"PREPARE unlock AS SELECT pg_advisory_unlock($1)", "EXECUTE unlock(1)", "SELECT pg_advisory_unlock(1)", "SELECT pg_advisory_unlock_all()", "SELECT pg_advisory_xact_lock(1)"),
+		synced(run("SELECT pg_advisory_lock($1)", "5"), run("EXECUTE unlock(5)"), run("SELECT pg_try_advisory_lock($1)", "5")), query("DISCARD ALL"), inBinary("SELECT pg_advisory_unlock(5)", 1)),
+	"a named portal on several shards": {
+		query("BEGIN"), synced(parse("all", "SELECT k FROM t"), bind("p", "all"), execute("p", 0), closeName('P', "p"), bind("p", "all"), execute("p", 0)),
+	},
+}
+
+// movements makes a held cursor go to and fro, and declares it again after every few.
+func movements(scroll string, rows int) (script []round) {
+	random := rand.New(rand.NewPCG(1, uint64(rows)))
+	for i := range 400 {
+		if i%4 == 0 {
+			script = append(script, query(fmt.Sprintf("CLOSE ALL; DECLARE c %s CURSOR WITH HOLD FOR SELECT generate_series(1, %d)", scroll, i/4%8*rows/7)))
+		}
+		count := fmt.Sprint(random.IntN(12) - 4)
+		ways := []string{"FORWARD " + count, "BACKWARD " + count, "ABSOLUTE " + count, "RELATIVE " + count, "0", "ALL", "BACKWARD ALL", "NEXT"}
+		script = append(script, query([]string{"FETCH ", "MOVE "}[random.IntN(2)]+ways[random.IntN(len(ways))]+" IN c"))
+	}
+	return script
+}
+
+func TestSessionState(t *testing.T) {
+	f := newFixture(t, dev.Options{})
+	const lock, tryLock, unlock = "SELECT pg_advisory_lock(1)", "SELECT pg_try_advisory_lock(1)", "SELECT pg_advisory_unlock(1)"
+
+	t.Run("is each client's own", func(t *testing.T) {
+		owner, other := f.session(t, 0), f.session(t, 0)
+		owner.must("PREPARE p AS SELECT 1; DECLARE c CURSOR WITH HOLD FOR SELECT 1;" + lock)
+		other.expect("EXECUTE p", "error 26000", "ready I")
+		other.expect("FETCH c", "error 34000", "ready I")
+		assert.Equal(t, "f", other.must(unlock))
+		other.must("SELECT pg_advisory_unlock_all()")
+		assert.Equal(t, "f", other.must(tryLock))
+		assert.Equal(t, "f", other.must("SELECT pg_try_advisory_xact_lock(1)"))
+		require.NoError(t, owner.conn.Conn().Close())
+		other.must(lock)
+	})
+
+	t.Run("two migrations take turns", func(t *testing.T) {
+		first, second := f.session(t, 0), f.session(t, 1, "zoneproof.idle_lock_timeout=1ms")
+		first.must("SET zoneproof.idle_lock_timeout = 1; SET idle_in_transaction_session_timeout = 400;" + lock)
+		second.must("SELECT pg_advisory_lock(2)")
+		second.expect("SET LOCAL lock_timeout = 20;"+lock, "SET", "error 55P03", "ready I")
+		second.send(query(lock))
+		second.cancelSoon()
+		second.await("error 57014", "ready I")
+		second.send(query(lock))
+		first.must("SET zoneproof.idle_lock_timeout = 0; SET idle_in_transaction_session_timeout = 0")
+		for _, sql := range []string{"CREATE TABLE migrated (a int)", "BEGIN; INSERT INTO migrated VALUES (1); ALTER TABLE migrated ADD b int; COMMIT"} {
+			first.must(sql)
+		}
+		assert.Equal(t, "0", first.must("SELECT count(*) FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE locktype = 'advisory' AND granted "+
+			"AND objid = 1 AND backend_xmin IS NOT NULL"), "a lock holds back no vacuum")
+		assert.Equal(t, "t", first.must(unlock))
+		second.await(`[""]`, "SELECT 1", "ready I")
+		second.expect("SELECT pg_advisory_xact_lock(1)", "error 0A000", "ready I")
+		second.expect("SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)", `["t" "t"]`, "SELECT 1", "ready I")
+		second.expect("SELECT pg_advisory_xact_lock(1);"+lock, `[""]`, "SELECT 1", "error 0A000", "ready I")
+	})
+
+	t.Run("a cursor refuses rows that it would spell wrongly", func(t *testing.T) {
+		c := f.session(t, 0)
+		c.must("DECLARE c CURSOR WITH HOLD FOR SELECT now(); SET timezone = 'Asia/Tokyo'")
+		c.expect("FETCH c", "error 0A000", "ready I")
+	})
+
+	t.Run("a failover loses none of it silently", func(t *testing.T) {
+		reader, holder, heir := f.session(t, 0), f.session(t, 1), f.session(t, 2)
+		reader.must("SET app.who = 'me'; PREPARE p AS SELECT current_setting('app.who') FROM t WHERE k = $1")
+		reader.must("DECLARE c CURSOR WITH HOLD FOR SELECT generate_series(1, 50000) FROM t; MOVE 100 c")
+		holder.must(lock + "; BEGIN;" + addToB)
+		f.Kill("primary:0")
+		heir.must(lock)
+		assert.Equal(t, "me", reader.must("EXECUTE p(KA)"))
+		assert.True(t, slices.Contains(reader.do(query("FETCH ALL c")), "FETCH 99900"))
+
+		_, err := holder.conn.Exec(t.Context(), "COMMIT").ReadAll()
+		require.ErrorContains(t, err, "advisory locks were lost")
+		assert.True(t, holder.conn.IsClosed())
+		assert.Equal(t, "20", heir.must("SELECT n FROM t WHERE k = KB"))
+	})
+}
