@@ -18,6 +18,7 @@ import (
 func onsaleCommand() *cobra.Command {
 	var (
 		cfg            onsale.Config
+		spread         onsale.Spread
 		historyPath    string
 		asJSON, stream bool
 	)
@@ -39,10 +40,10 @@ func onsaleCommand() *cobra.Command {
 				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
 			}
 			if cfg.Clients == 0 {
-				limitSaleThreads(cfg.Rate)
+				limitSaleThreads(cfg.Rate / max(1, len(spread.Machines)))
 			}
 			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
-			report, err := runSale(cmd, cfg, stream)
+			report, err := runSale(cmd, cfg, spread, stream)
 			if err != nil {
 				return err
 			}
@@ -58,6 +59,10 @@ func onsaleCommand() *cobra.Command {
 	flags.IntVar(&cfg.Clients, "clients", 0, "in place of a rate, this `number` of clients each make one request after another")
 	flags.DurationVar(&cfg.Duration, "duration", onsale.DefaultDuration, "how long requests arrive")
 	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
+	flags.IntVar(&cfg.Headliners, "headliners", 1, "flatten the demand, so that about this many events draw over half of what the hottest does")
+	flags.StringSliceVar(&spread.Machines, "machines", nil, "share the sale between these load machines, each a `HOST:PORT` that the others can reach")
+	flags.IntVar(&spread.Self, "machine", 0, "which of --machines this is, counting from 0")
+	cmd.MarkFlagsRequiredTogether("machines", "machine")
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "seed of the arrivals")
 	flags.IntVar(&cfg.Connections, "connections", 0, "size of each pool; a router has two (default 256, or 64 on stock PostgreSQL)")
 	flags.DurationVar(&cfg.RouterTimeout, "router-timeout", onsale.DefaultRouterTimeout, "leave a router that ignores a health check for this long")
@@ -65,13 +70,22 @@ func onsaleCommand() *cobra.Command {
 	flags.DurationVar(&cfg.RecoveryWait, "recovery-wait", onsale.DefaultRecoveryWait, "how long the set-up and the final read wait for the database")
 	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
 	flags.BoolVar(&stream, "stream", true, "on zoneproof, also replay the change stream and compare it with the tables")
+	cmd.MarkFlagsMutuallyExclusive("machines", "history")
 	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
-	cmd.AddCommand(onsaleCheckCommand(&asJSON))
+	cmd.AddCommand(onsaleCheckCommand(&asJSON), onsaleChartCommand())
 	return cmd
 }
 
-func runSale(cmd *cobra.Command, cfg onsale.Config, stream bool) (*onsale.Report, error) {
+func runSale(cmd *cobra.Command, cfg onsale.Config, spread onsale.Spread, stream bool) (*onsale.Report, error) {
 	ctx := context.WithoutCancel(cmd.Context())
+	if len(spread.Machines) > 0 {
+		if stream {
+			share := audit.NewSaleShare(cfg)
+			defer share.Stop()
+			spread.Stream = share
+		}
+		return onsale.RunSpread(ctx, cfg, spread)
+	}
 	if !stream {
 		return onsale.Run(ctx, cfg)
 	}

@@ -46,21 +46,22 @@ type arrival struct {
 
 // schedule draws Poisson arrivals from a seed. Nothing that the database does can change it.
 type schedule struct {
-	workload  Workload
-	events    int
-	random    *rand.Rand
-	demand    *rand.Zipf
-	meanGap   float64 // in nanoseconds
-	due       float64
-	lastOrder int64
+	workload Workload
+	events   int
+	random   *rand.Rand
+	demand   *rand.Zipf
+	meanGap  float64 // in nanoseconds
+	due      float64
+	orders   int
+	share    share
 }
 
-func newSchedule(sale Sale) *schedule {
-	random := rand.New(rand.NewPCG(sale.Seed, 0))
+func newSchedule(sale Sale, share share) *schedule {
+	random := rand.New(rand.NewPCG(sale.Seed, uint64(share.index)))
 	s := &schedule{
-		workload: sale.Workload, events: sale.Events, random: random,
-		demand:  rand.NewZipf(random, skew, 1, uint64(sale.Events-1)),
-		meanGap: float64(time.Second) / float64(max(sale.Rate, 1)),
+		workload: sale.Workload, events: sale.Events, random: random, share: share,
+		demand:  rand.NewZipf(random, skew, float64(max(sale.Headliners, 1)), uint64(sale.Events-1)),
+		meanGap: float64(time.Second) / float64(max(share.part(sale.Rate), 1)),
 	}
 	if s.workload == Mixed {
 		s.meanGap = s.meanGap * requestsPerCheckout / arrivalsPerCheckout
@@ -83,8 +84,8 @@ func (s *schedule) next() *arrival {
 		a.Kind, a.rank = JoinWaitlist, s.random.IntN(s.events)
 	}
 	if a.Kind.isCheckout() {
-		s.lastOrder++
-		a.Order = s.lastOrder
+		a.Order = 1 + int64(s.share.nth(s.orders))
+		s.orders++
 	}
 	return a
 }

@@ -9,7 +9,7 @@ import (
 
 func TestScheduleFollowsItsSeed(t *testing.T) {
 	draw := func(seed uint64) (arrivals []*arrival) {
-		schedule := newSchedule(Sale{Workload: Mixed, Rate: 100, Events: 10, Seed: seed})
+		schedule := newSchedule(Sale{Workload: Mixed, Rate: 100, Events: 10, Seed: seed}, alone)
 		for range 100 {
 			arrivals = append(arrivals, schedule.next())
 		}
@@ -22,7 +22,7 @@ func TestScheduleFollowsItsSeed(t *testing.T) {
 
 func TestScheduleHasTheRateMixAndSkew(t *testing.T) {
 	const rate, seconds = 6000, 30
-	schedule := newSchedule(Sale{Workload: Mixed, Rate: rate, Events: DefaultEvents})
+	schedule := newSchedule(Sale{Workload: Mixed, Rate: rate, Events: DefaultEvents}, alone)
 	var arrivals, checkouts, hottest float64
 	for a := schedule.next(); a.Due < seconds*time.Second; a = schedule.next() {
 		arrivals++

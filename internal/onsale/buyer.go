@@ -43,7 +43,7 @@ func (s *seller) serve(ctx context.Context, a *arrival) {
 // pursue makes attempts until one serves the buyer, or patience ends, and records them. Every
 // failure is safe to retry, since all the attempts of a checkout insert the same key.
 func (b *buyer) pursue(ctx context.Context) {
-	defer b.seller.log(&b.Request)
+	defer b.seller.log(b.arrival)
 	b.changeRouter()
 	for pause := firstPause; ; {
 		a := b.attempt()
@@ -120,7 +120,7 @@ func (b *buyer) withConn(work func(*conn) error) error {
 		pool = pools.replica
 	}
 	if b.Kind == BuyAdmission {
-		counter := pool.counters[b.event.rank]
+		counter := pool.counters[b.event.rank%len(pool.counters)]
 		if err := counter.acquire(pool.life); err != nil {
 			return err
 		}

@@ -54,19 +54,26 @@ func Check(h *History) (*Report, error) {
 		})
 	}
 	report := h.Measure(func(*Request) bool { return true })
+	for i := range h.Requests {
+		report.plot(&h.Requests[i], h.Outages)
+	}
 	_ = group.Wait()
 
 	for i := range checks {
-		report.Staleness = max(report.Staleness, checks[i].staleness)
-		for rule, found := range checks[i].violations {
-			all := report.Violations[rule]
-			all.Count += found.Count
-			all.Examples = append(all.Examples, found.Examples[:min(len(found.Examples), maxExamples-len(all.Examples))]...)
-			report.Violations[rule] = all
-		}
+		report.addFindings(checks[i].violations, checks[i].staleness)
 	}
 	report.Verdict = report.verdict()
 	return report, nil
+}
+
+func (r *Report) addFindings(violations map[Rule]Violation, staleness time.Duration) {
+	r.Staleness = max(r.Staleness, staleness)
+	for rule, found := range violations {
+		all := r.Violations[rule]
+		all.Count += found.Count
+		all.Examples = append(all.Examples, found.Examples[:min(len(found.Examples), maxExamples-len(all.Examples))]...)
+		r.Violations[rule] = all
+	}
 }
 
 // eventCheck judges the requests of one event.

@@ -49,7 +49,7 @@ const intoOrders = `INSERT INTO onsale_orders (event_id, id, attempt, seat_id) `
 func (b *buyer) checkout(c *conn, a *Attempt) error {
 	switch b.Kind {
 	case BuySeat:
-		a.Seat, a.Version = seatOf(b.offer)
+		a.Seat, a.Version = b.seller.share.seatOf(b.offer)
 	case JoinWaitlist:
 		a.Seat = waitlist
 	}

@@ -28,6 +28,7 @@ type Sale struct {
 	Routers []string `json:"routers"`
 	// Events counts the events. Their ids run up from HottestEvent, in order of falling demand.
 	Events       int   `json:"events"`
+	Headliners   int   `json:"headliners,omitempty"`
 	HottestEvent int64 `json:"hottest_event"`
 	HottestShard int   `json:"hottest_shard"`
 }

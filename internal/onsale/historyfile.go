@@ -78,6 +78,10 @@ func ReadHistory(r io.Reader) (*History, error) {
 // maxHistorySpan bounds a history's times, and with them the size of a report's timeline.
 const maxHistorySpan = 30 * 24 * time.Hour
 
+func (r *Request) plausible() bool {
+	return len(r.Attempts) > 0 && min(r.Due, r.End()) >= 0 && max(r.Due, r.End()) <= maxHistorySpan
+}
+
 // validate refuses a history that no complete sale could have recorded.
 func (h *History) validate() error {
 	if len(h.Final) != h.Sale.Events || len(h.Final) == 0 {
@@ -95,7 +99,7 @@ func (h *History) validate() error {
 	for i := range h.Requests {
 		r := &h.Requests[i]
 		rank := r.Event - h.Sale.HottestEvent
-		if rank < 0 || rank >= int64(h.Sale.Events) || len(r.Attempts) == 0 || r.Due < 0 || r.Due > maxHistorySpan {
+		if rank < 0 || rank >= int64(h.Sale.Events) || !r.plausible() {
 			return fmt.Errorf("the history is damaged: request %d has no attempt, or an impossible event or time", i+1)
 		}
 	}

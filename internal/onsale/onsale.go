@@ -55,6 +55,8 @@ type Config struct {
 	Clients  int
 	Duration time.Duration
 	Events   int
+	// Headliners flattens the top of the demand: about this many events draw over half of what the hottest does.
+	Headliners int
 	// Seed fixes when each request arrives and what it asks for.
 	Seed uint64
 	// HottestOpens is how far into the sale the hottest event's requests are left out.
@@ -86,6 +88,7 @@ func (c Config) withDefaults() Config {
 	}
 	c.Duration = cmp.Or(c.Duration, DefaultDuration)
 	c.Events = cmp.Or(c.Events, DefaultEvents)
+	c.Headliners = cmp.Or(c.Headliners, 1)
 	c.RouterTimeout = cmp.Or(c.RouterTimeout, DefaultRouterTimeout)
 	c.Patience = cmp.Or(c.Patience, DefaultPatience)
 	c.RecoveryWait = cmp.Or(c.RecoveryWait, DefaultRecoveryWait)
@@ -108,6 +111,8 @@ func (c Config) validate() error {
 		return errors.New("the rate, the duration and the waits must be positive")
 	case c.Events < 0 || c.Events > maxEvents:
 		return fmt.Errorf("the number of events must be between 1 and %d", maxEvents)
+	case c.Headliners < 0 || c.Headliners > c.Events:
+		return errors.New("the number of headliners must be between 1 and the number of events")
 	case c.Connections < 0 || c.Connections > maxConnections:
 		return fmt.Errorf("the number of connections must be between 1 and %d", maxConnections)
 	case c.RouterTimeout < 0 || c.RouterTimeout > answerLimit/2:
@@ -146,7 +151,7 @@ func Record(ctx context.Context, cfg Config) (*History, error) {
 	if cfg.Prepared != nil {
 		cfg.Prepared()
 	}
-	history := s.sell(ctx)
+	history := s.sell(ctx, time.Now())
 	s.disconnect()
 	if history.Final, err = s.finalState(ctx); err != nil {
 		return history, fmt.Errorf("read the final state: %w", err)

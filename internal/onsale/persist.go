@@ -18,7 +18,7 @@ func (s *seller) persist(ctx context.Context, count int, job func(*conn, int) er
 	var started atomic.Int64
 	for turn := range min(count, parallelSetup, max(1, s.cfg.Connections)) {
 		group.Go(func() error {
-			w := worker{seller: s, turn: s.healthy[turn%len(s.healthy)]}
+			w := s.newWorker(s.share.nth(turn))
 			defer w.hangUp()
 			for i := int(started.Add(1)) - 1; i < count; i = int(started.Add(1)) - 1 {
 				if err := w.insist(ctx, func(c *conn) error { return job(c, i) }); err != nil {
@@ -36,6 +36,10 @@ type worker struct {
 	seller *seller
 	turn   int
 	conn   *conn
+}
+
+func (s *seller) newWorker(turn int) *worker {
+	return &worker{seller: s, turn: s.healthy[turn%len(s.healthy)]}
 }
 
 func (w *worker) insist(ctx context.Context, job func(*conn) error) error {

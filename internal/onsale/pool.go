@@ -12,6 +12,9 @@ import (
 // parallelSetup bounds the connections, or events, that are set up at once.
 const parallelSetup = 16
 
+// maxCounters bounds a pool's limiters of counters. Colder events share them.
+const maxCounters = 1024
+
 // limiter is a semaphore that serves its waiters in order.
 type limiter chan struct{}
 
@@ -87,15 +90,15 @@ func newPool(life context.Context, config *pgconn.Config, limits poolLimits, gre
 	}
 	return &pool{
 		life: life, conns: conns,
-		shards: newLimiters(limits.shards, limits.perShard()), counters: newLimiters(limits.events, limits.perCounter()),
+		shards: newLimiters(limits.shards, limits.perShard()), counters: newLimiters(min(limits.events, maxCounters), limits.perCounter()),
 	}
 }
 
 // fill opens every connection now, since a storm of handshakes would lengthen the first stall.
 // It stops at the first failure: requests open the rest, and record why they cannot.
-func (p *pool) fill() {
+func (p *pool) fill(atOnce int) {
 	group, ctx := errgroup.WithContext(p.life)
-	group.SetLimit(parallelSetup)
+	group.SetLimit(atOnce)
 	for range p.conns.Stat().MaxResources() {
 		group.Go(func() error {
 			if ctx.Err() != nil {

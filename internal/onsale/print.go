@@ -36,6 +36,9 @@ func (r *Report) Print(w io.Writer) error {
 	fmt.Fprintf(&b, "\nFailed attempts: %s\n", r.errorCounts())
 	fmt.Fprintf(&b, "Commits in doubt: %d\n", r.InDoubt)
 	fmt.Fprintf(&b, "Greatest replica staleness seen: %s\n", millis(r.Staleness))
+	if r.Spread != nil {
+		r.Spread.print(&b)
+	}
 	for _, o := range r.Outages {
 		fmt.Fprintf(&b, "Router %d was down from %.2f s to %.2f s\n", o.Router, o.From.Seconds(), o.Until.Seconds())
 	}

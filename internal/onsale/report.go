@@ -47,6 +47,9 @@ type Report struct {
 	Violations map[Rule]Violation `json:"violations"`
 	// Timeline has an entry for each second, which covers the requests that were due in it.
 	Timeline []Second `json:"timeline"`
+	// Curve has an entry for each TickLength. Measure leaves it out.
+	Curve  []Tick        `json:"curve,omitempty"`
+	Spread *SpreadReport `json:"spread,omitempty"`
 }
 
 // Latency summarizes waits, from the intended start to the final outcome. Those of buyers who gave
@@ -109,10 +112,8 @@ func (r *Report) verdict() Verdict {
 
 // Measure summarizes some of the requests, and checks nothing. Throughput is over the whole sale.
 func (h *History) Measure(counts func(*Request) bool) *Report {
-	report := &Report{
-		Version: reportVersion, Sale: h.Sale, Outages: h.Outages,
-		Errors: map[string]int{}, Violations: map[Rule]Violation{},
-	}
+	report := newReport(h.Sale)
+	report.Outages = h.Outages
 	waits := map[*Latency][]time.Duration{}
 	end := h.Sale.Duration
 	for i := range h.Requests {
@@ -120,23 +121,12 @@ func (h *History) Measure(counts func(*Request) bool) *Report {
 		if !counts(r) {
 			continue
 		}
-		class, second := report.class(r), report.second(r.Due)
+		report.count(r, h.Outages)
+		class := report.classes()[classOf(r)]
 		waits[class] = append(waits[class], r.wait())
 		waits[&report.All] = append(waits[&report.All], r.wait())
 		if r.last().Outcome.served() {
-			class.Served++
-			second.Served++
-			report.All.Served++
 			end = max(end, r.End())
-		} else {
-			class.GaveUp++
-			report.All.GaveUp++
-		}
-		second.Errors += report.countErrors(r)
-		if r.Kind.isCheckout() {
-			lost := touchedOutage(r, h.Outages)
-			report.Stall.add(r, lost)
-			second.Stall.add(r, lost)
 		}
 	}
 	report.Throughput = float64(report.All.Served) / end.Seconds()
@@ -150,25 +140,53 @@ func (h *History) Measure(counts func(*Request) bool) *Report {
 
 func (r *Request) wait() time.Duration { return r.End() - r.Due }
 
-func (r *Report) class(request *Request) *Latency {
-	switch {
-	case request.Kind.isCheckout():
-		return &r.Checkouts
-	case request.Kind == ReadOrder:
-		return &r.ReadBacks
-	case request.Replica:
-		return &r.ReplicaReads
-	default:
-		return &r.PrimaryReads
+func newReport(sale Sale) *Report {
+	return &Report{Version: reportVersion, Sale: sale, Errors: map[string]int{}, Violations: map[Rule]Violation{}}
+}
+
+// count adds a request to all but the percentiles and the curve.
+func (r *Report) count(request *Request, outages []Outage) {
+	class, second := r.classes()[classOf(request)], grown(&r.Timeline, int(request.Due/time.Second))
+	if request.last().Outcome.served() {
+		class.Served++
+		second.Served++
+		r.All.Served++
+	} else {
+		class.GaveUp++
+		r.All.GaveUp++
+	}
+	second.Errors += r.countErrors(request)
+	if request.Kind.isCheckout() {
+		lost := touchedOutage(request, outages)
+		r.Stall.add(request, lost)
+		second.Stall.add(request, lost)
 	}
 }
 
-func (r *Report) second(due time.Duration) *Second {
-	index := int(due / time.Second)
-	for len(r.Timeline) <= index {
-		r.Timeline = append(r.Timeline, Second{})
+// The classes of request, each with a latency of its own.
+const (
+	checkouts = iota
+	primaryReads
+	replicaReads
+	readBacks
+	classCount
+)
+
+func (r *Report) classes() [classCount]*Latency {
+	return [...]*Latency{checkouts: &r.Checkouts, primaryReads: &r.PrimaryReads, replicaReads: &r.ReplicaReads, readBacks: &r.ReadBacks}
+}
+
+func classOf(request *Request) int {
+	switch {
+	case request.Kind.isCheckout():
+		return checkouts
+	case request.Kind == ReadOrder:
+		return readBacks
+	case request.Replica:
+		return replicaReads
+	default:
+		return primaryReads
 	}
-	return &r.Timeline[index]
 }
 
 func (r *Report) countErrors(request *Request) (count int) {
@@ -190,10 +208,7 @@ func (s *Stalls) add(r *Request, lost bool) {
 	if lost {
 		stall = &s.Lost
 	}
-	stall.Checkouts++
-	if r.wait() > stall.Wait {
-		stall.Wait, stall.Due, stall.Event = r.wait(), r.Due, r.Event
-	}
+	stall.merge(Stall{Checkouts: 1, Wait: r.wait(), Due: r.Due, Event: r.Event})
 }
 
 // touchedOutage reports whether an attempt failed on a router that was down. The margin is for a

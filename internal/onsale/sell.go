@@ -11,9 +11,9 @@ import (
 const maxWaiting = 250_000
 
 // sell runs the arrivals, and waits for every request.
-func (s *seller) sell(ctx context.Context) *History {
+func (s *seller) sell(ctx context.Context, start time.Time) *History {
 	s.sale.HottestShard = s.events[0].shard
-	s.sale.Start = time.Now()
+	s.sale.Start = start
 	if s.cfg.Started != nil {
 		s.cfg.Started(s.sale)
 	}
@@ -39,7 +39,7 @@ func (s *seller) openLoop(ctx context.Context, buyers *sync.WaitGroup) {
 	room := make(limiter, maxWaiting)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	schedule := newSchedule(s.sale)
+	schedule := newSchedule(s.sale, s.share)
 	for a := schedule.next(); s.await(ctx, timer, a.Due); a = schedule.next() {
 		if !s.admit(a) {
 			continue
@@ -53,7 +53,7 @@ func (s *seller) openLoop(ctx context.Context, buyers *sync.WaitGroup) {
 		default:
 			a.Attempts = []Attempt{{Router: noRouter, Call: a.Due}}
 			a.last().end(s.now(), errShed)
-			s.log(&a.Request)
+			s.log(a)
 		}
 	}
 }
@@ -63,8 +63,8 @@ func (s *seller) closedLoop(ctx context.Context, buyers *sync.WaitGroup) {
 	open, end := context.WithCancel(ctx)
 	defer end()
 	var mu sync.Mutex
-	schedule := newSchedule(s.sale)
-	for range s.cfg.Clients {
+	schedule := newSchedule(s.sale, s.share)
+	for range s.share.part(s.cfg.Clients) {
 		buyers.Go(func() {
 			for open.Err() == nil {
 				mu.Lock()

@@ -28,6 +28,11 @@ type seller struct {
 	stopWatching context.CancelFunc
 	watchers     sync.WaitGroup
 
+	share share
+	// spool, if set, takes the requests, and logged counts them.
+	spool  *spool
+	logged atomic.Int64
+
 	mu       sync.Mutex
 	requests [][]Request // in chunks, so that recording never waits for a large copy
 }
@@ -42,16 +47,13 @@ type event struct {
 
 // open finds out what kind of database is behind the URLs.
 func open(ctx context.Context, cfg Config) (*seller, error) {
-	s := &seller{cfg: cfg, events: make([]event, cfg.Events)}
-	// The ids are drawn apart from the seed, so that sales on one database never share an event.
-	first := (1 + rand.Int64N(1<<32)) * maxEvents
+	s := &seller{cfg: cfg, events: make([]event, cfg.Events), share: alone}
 	s.sale = Sale{
 		Duration: cfg.Duration, Workload: cfg.Workload, Style: cfg.Style, Rate: cfg.Rate, Clients: cfg.Clients,
-		Seed: cfg.Seed, Events: cfg.Events, HottestEvent: first,
+		Seed: cfg.Seed, Events: cfg.Events, Headliners: cfg.Headliners,
 	}
-	for rank := range s.events {
-		s.events[rank].id, s.events[rank].rank = first+int64(rank), rank
-	}
+	// The ids are drawn apart from the seed, so that sales on one database never share an event.
+	s.nameEvents((1 + rand.Int64N(1<<32)) * maxEvents)
 	for i, url := range slices.Concat(cfg.URLs, cfg.ReplicaURLs) {
 		r, err := newRouter(i, url)
 		if err != nil {
@@ -80,6 +82,13 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 		}
 	}
 	return s, nil
+}
+
+func (s *seller) nameEvents(first int64) {
+	s.sale.HottestEvent = first
+	for rank := range s.events {
+		s.events[rank].id, s.events[rank].rank = first+int64(rank), rank
+	}
 }
 
 // probe tries every writer once, to spare a mistyped URL the wait that a database in recovery deserves.
@@ -123,13 +132,15 @@ func (s *seller) connect(ctx context.Context) {
 }
 
 func (s *seller) openPools(life context.Context, r *router, limits poolLimits) *pools {
+	// When many routers return together, their handshakes must not crowd out the requests.
+	atOnce := min(parallelSetup, max(1, 3*parallelSetup/len(s.routers)))
 	primary := newPool(life, r.config, limits, "")
-	primary.fill()
+	primary.fill(atOnce)
 	if !s.sale.Zoneproof || s.cfg.Workload != Mixed {
 		return &pools{primary: primary, replica: primary}
 	}
 	replica := newPool(life, r.config, limits, "SET zoneproof.read_from = 'replica'")
-	replica.fill()
+	replica.fill(atOnce)
 	return &pools{primary: primary, replica: replica}
 }
 
@@ -150,7 +161,12 @@ func (s *seller) disconnect() {
 
 func (s *seller) now() time.Duration { return time.Since(s.sale.Start) }
 
-func (s *seller) log(r *Request) {
+func (s *seller) log(a *arrival) {
+	if s.spool != nil {
+		s.logged.Add(1)
+		s.spool.add(a.rank, &a.Request)
+		return
+	}
 	const chunk = 4096
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -158,5 +174,5 @@ func (s *seller) log(r *Request) {
 		s.requests = append(s.requests, make([]Request, 0, chunk))
 	}
 	last := &s.requests[len(s.requests)-1]
-	*last = append(*last, *r)
+	*last = append(*last, a.Request)
 }

@@ -21,6 +21,9 @@ const (
 	seatsPerRow   = 8
 )
 
+// Registers counts an event's counter and seats.
+const Registers = 1 + seatsPerEvent
+
 // seatVersion is impossible for a seat that is held, which no other transaction may ever see.
 const seatVersion = "CASE state WHEN 'held' THEN -1 ELSE performance END"
 
@@ -40,8 +43,10 @@ func (e *event) offer(behind int64) int64 {
 	return e.offered.Add(1) - 1
 }
 
-func seatOf(offer int64) (seat, performance int64) {
-	return offer%seatsPerEvent + 1, offer/seatsPerEvent + 1
+// seatOf gives each load machine rows of its own, since they don't share their count of offers.
+func (s share) seatOf(offer int64) (seat, performance int64) {
+	seats := int64(seatsPerEvent / seatsPerRow / s.of * seatsPerRow)
+	return int64(s.index)*seats + offer%seats + 1, offer/seats + 1
 }
 
 // run makes one attempt on a connection, and fills in what it learned.
@@ -55,7 +60,7 @@ func (b *buyer) run(c *conn, a *Attempt) error {
 	case ReadSeats:
 		// The row of the latest offer is the one that is changing.
 		latest := max(0, b.event.offered.Load()-1)
-		a.Seat, _ = seatOf(latest - latest%seatsPerRow)
+		a.Seat, _ = b.seller.share.seatOf(latest - latest%seatsPerRow)
 		return b.readVersions(c, a, seatsPerRow, selectSeats, b.Event, a.Seat, a.Seat+seatsPerRow-1)
 	case ReadCounter:
 		return b.readVersions(c, a, 1, selectCounter, b.Event)

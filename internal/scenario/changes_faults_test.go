@@ -211,8 +211,8 @@ func TestStreamAuditOfASaleCanFail(t *testing.T) {
 	}
 	report, _, err = audit.RunSale(t.Context(), config)
 	require.NoError(t, err)
-	require.ErrorContains(t, report.Err(), string(audit.WrongStream))
-	require.Contains(t, report.Violations[audit.WrongStream].Examples[0], "is in the replay, but not stored")
+	require.ErrorContains(t, report.Err(), string(onsale.WrongStream))
+	require.Contains(t, report.Violations[onsale.WrongStream].Examples[0], "is in the replay, but not stored")
 }
 
 // No new slot can be made while the write is open, so only the first primary's,

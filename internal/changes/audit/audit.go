@@ -34,10 +34,9 @@ func (r *Rules) covers(table string) bool { return strings.HasPrefix(table, r.Pr
 
 // Audit is a running audit.
 type Audit struct {
-	urls    []string
-	rules   Rules
-	routers *consumer.Routers
-	shards  []*shard
+	urls   []string
+	rules  Rules
+	shards []*shard
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -56,18 +55,28 @@ func (t Totals) String() string {
 // Start begins a snapshot of every shard, and doesn't wait for it. The audit runs
 // until Stop.
 func Start(ctx context.Context, urls []string, rules Rules) (*Audit, error) {
-	routers, err := consumer.Find(ctx, urls, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return nil, fmt.Errorf("audit the change stream: %w", err)
-	}
-	a := &Audit{urls: urls, rules: rules, routers: routers}
-	ctx, a.stop = context.WithCancel(ctx)
-	for index := range routers.Shards {
-		s := &shard{judge: newJudge(index, &a.rules), saved: feed.Snapshot}
-		a.shards = append(a.shards, s)
-		a.running.Go(func() { s.run(ctx, routers) })
+	a := &Audit{urls: urls, rules: rules}
+	if err := a.start(ctx, maxLife, func(shard int) *judge { return newJudge(shard, &a.rules) }); err != nil {
+		return nil, err
 	}
 	return a, nil
+}
+
+// start follows each shard that has a judge.
+func (a *Audit) start(ctx context.Context, maxLife time.Duration, judgeOf func(shard int) *judge) error {
+	routers, err := consumer.Find(ctx, a.urls, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return fmt.Errorf("audit the change stream: %w", err)
+	}
+	ctx, a.stop = context.WithCancel(ctx)
+	for index := range routers.Shards {
+		if judge := judgeOf(index); judge != nil {
+			s := &shard{judge: judge, saved: feed.Snapshot, maxLife: maxLife}
+			a.shards = append(a.shards, s)
+			a.running.Go(func() { s.run(ctx, routers) })
+		}
+	}
+	return nil
 }
 
 // Stop ends the consumers.
@@ -126,8 +135,9 @@ func (a *Audit) each(visit func(*shard) error) (err error) {
 
 // shard is a series of consumers of one shard.
 type shard struct {
-	mu    sync.Mutex // guards all
-	judge *judge
+	mu      sync.Mutex // guards all
+	judge   *judge
+	maxLife time.Duration
 	// saved is where the next consumer starts. It lags, as a state file would.
 	saved string
 	// kill ends the present consumer, after which it delivers nothing.
@@ -164,7 +174,7 @@ func (s *shard) consume(ctx context.Context, routers *consumer.Routers) error {
 	s.judge.resume(positionOf(after))
 	s.mu.Unlock()
 
-	life := rand.N(maxLife)
+	life := rand.N(s.maxLife)
 	born := time.Now()
 	return routers.Follow(ctx, s.judge.shard, after, func(lines []byte, resume string) error {
 		s.mu.Lock()
@@ -179,7 +189,7 @@ func (s *shard) consume(ctx context.Context, routers *consumer.Routers) error {
 		case s.saved == feed.Snapshot:
 			s.saved = resume
 			s.snapshots++
-		case age < life/2:
+		case age < life-min(life, maxLife)/2:
 			s.saved = resume
 		case age > life:
 			s.kills++

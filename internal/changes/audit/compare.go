@@ -78,7 +78,7 @@ func (s *shard) subtractFrom(counts tally, stale map[string]bool) error {
 	if err := s.hasSnapshot(); err != nil {
 		return err
 	}
-	replica := &s.judge.copy
+	replica := s.judge.copy.(*replica)
 	if s.judge.midway {
 		return fmt.Errorf("shard %d has not ended the transaction at %s", s.judge.shard, s.judge.previous)
 	}

@@ -15,7 +15,7 @@ var lineSeed = maphash.MakeSeed()
 // after another, and applies each position once.
 type judge struct {
 	shard int
-	copy  replica
+	copy  mirror
 	// previous is the latest line, and midway says that its transaction goes on.
 	previous changes.Position
 	midway   bool
@@ -28,13 +28,22 @@ type judge struct {
 	changes, repeats int
 }
 
+// mirror is what a consumer makes of the lines.
+type mirror interface {
+	apply(*changes.Change) error
+	// reset empties it, for a snapshot.
+	reset()
+}
+
+func (r *replica) reset() { clear(r.tables) }
+
 type seen struct {
 	position changes.Position
 	hash     uint64
 }
 
 func newJudge(shard int, rules *Rules) *judge {
-	return &judge{shard: shard, copy: replica{rules: rules, tables: map[string]*table{}}}
+	return &judge{shard: shard, copy: &replica{rules: rules, tables: map[string]*table{}}}
 }
 
 // resume announces a consumer that starts after a position. No later one may start before it.
@@ -69,7 +78,7 @@ func (j *judge) takeLine(line changes.Line) error {
 	case c.Shard != j.shard:
 		return errors.New("a line is of another shard")
 	case c.Snapshot && (c.Position.Ordinal == 1 || c.Position.Commit != j.previous.Commit):
-		clear(j.copy.tables)
+		j.copy.reset()
 		j.previous, j.midway, j.through, j.recent, j.again = changes.Position{}, false, changes.Position{}, nil, nil
 	case len(j.again) > 0:
 		return j.takeRepeat(this)

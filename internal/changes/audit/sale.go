@@ -10,9 +10,6 @@ import (
 	"zoneproof/internal/onsale"
 )
 
-// WrongStream is the rule that a sale breaks if its change stream fails the audit.
-const WrongStream onsale.Rule = "wrong change stream"
-
 // SaleUpdates are the only updates that a checkout makes.
 var SaleUpdates = map[string]func(before, after Row) bool{
 	"public.onsale_events": func(before, after Row) bool { return after.integer("remaining") == before.integer("remaining")-1 },
@@ -59,7 +56,7 @@ func RunSale(ctx context.Context, config onsale.Config) (*onsale.Report, *Totals
 		return nil, nil, context.Cause(ctx)
 	}
 	if err != nil {
-		report.Verdict, report.Violations[WrongStream] = onsale.Fail, onsale.Violation{Count: 1, Examples: []string{err.Error()}}
+		report.Verdict, report.Violations[onsale.WrongStream] = onsale.Fail, onsale.Violation{Count: 1, Examples: []string{err.Error()}}
 	}
 	return report, new(a.Totals()), nil
 }
