@@ -38,6 +38,9 @@ type Receiver struct {
 	// Flushed is told the end of the last complete record on disk, before it is
 	// acknowledged. If it returns false, nothing is acknowledged or confirmed.
 	Flushed func(end wal.LSN) bool
+	// Replayed is told how far PostgreSQL has replayed, whenever it has flushed
+	// WAL or run out of it.
+	Replayed func(end wal.LSN)
 
 	remote *pipe
 
@@ -108,7 +111,7 @@ func (r *Receiver) note(records *tracker, m message) error {
 }
 
 func (r *Receiver) takeStatus(local *pipe) error {
-	const flushedAt, statusBytes = 9, 34
+	const flushedAt, replayedAt, statusBytes = 9, 17, 34
 	startup, err := local.readStartup()
 	if err != nil {
 		return errors.Join(ErrRestarted, err)
@@ -124,6 +127,7 @@ func (r *Receiver) takeStatus(local *pipe) error {
 		}
 		if m.isCopy(copyStatus, statusBytes) {
 			err = r.acknowledge(wal.LSN(m.uint64At(flushedAt)), 0)
+			r.Replayed(wal.LSN(m.uint64At(replayedAt)))
 			// A walsender needs a status only to shut down, and each one wakes it.
 			if !r.takeSolicitation() {
 				continue

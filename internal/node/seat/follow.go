@@ -25,7 +25,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	polling.Go(func() { r.poll(ctx, running.Server, func() { s.change(func() {}) }) })
 	s.change(func() { s.replica = r })
 
-	err := s.takeWAL(ctx, task, s.settledAt.LSN, func(end wal.LSN) bool { return s.flushed(task, end) })
+	err := s.takeWAL(ctx, task, s.settledAt.LSN, func(end wal.LSN) bool { return s.flushed(task, end) }, r.hear)
 	cancel(nil)
 	s.change(func() { s.replica = nil })
 	polling.Wait()
@@ -41,7 +41,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 
 // takeWAL relays the leader's WAL until ctx ends or the connection fails. When it
 // returns, PostgreSQL's WAL is flushed and can't grow.
-func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, flushed func(wal.LSN) bool) error {
+func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, flushed func(wal.LSN) bool, replayed func(wal.LSN)) error {
 	for {
 		primary, err := s.dialLeader(ctx, task, link.Replicate)
 		if err != nil {
@@ -53,7 +53,7 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, fl
 		case <-ctx.Done():
 			return errors.Join(ctx.Err(), primary.Close())
 		}
-		receiver := &relay.Receiver{Held: held, Flushed: flushed}
+		receiver := &relay.Receiver{Held: held, Flushed: flushed, Replayed: replayed}
 		err = receiver.Run(ctx, primary, walreceiver)
 		switch held = receiver.Held; {
 		case errors.Is(err, relay.ErrLingering):

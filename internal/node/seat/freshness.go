@@ -23,9 +23,8 @@ const (
 )
 
 const (
-	// Replay is polled often for a waiting read, and seldom for freshness alone.
-	hurriedPoll = 500 * time.Microsecond
-	relaxedPoll = 20 * time.Millisecond
+	// The walreceiver reports replay, except in the middle of a backlog. Then it is polled.
+	pollPause = 20 * time.Millisecond
 	// Replay that stands still this long may be held up by a reader.
 	blockedAfter = 100 * time.Millisecond
 	maxExpected  = 128
@@ -69,7 +68,6 @@ type replica struct {
 	durable  wal.LSN
 	replayed wal.LSN
 	advanced chan struct{} // closed when replayed rises
-	waiting  int
 }
 
 func newReplica(ctx context.Context, giveUp context.CancelCauseFunc, epoch wal.Epoch, settled wal.LSN) *replica {
@@ -128,13 +126,10 @@ func (r *replica) Durable() wal.LSN {
 func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.waiting++
-	defer func() { r.waiting-- }()
 	var err error
 	for r.replayed < lsn && err == nil {
 		advanced := r.advanced
 		r.mu.Unlock()
-		chans.Signal(r.wake)
 		select {
 		case <-advanced:
 		case <-r.done:
@@ -156,13 +151,16 @@ func (r *replica) expect(asked instant, durable wal.LSN) {
 		r.expected = r.expected[:maxExpected-1]
 	}
 	r.expected = append(r.expected, expectation{asked: asked, durable: durable})
-	if r.meet(); len(r.expected) > 0 {
+	if r.meet(); len(r.expected) > 1 { // the last is often on its way
 		chans.Signal(r.wake)
 	}
 }
 
 func (r *replica) meet() {
 	for len(r.expected) > 0 && r.expected[0].durable <= r.replayed {
+		if r.freshAt == (instant{}) {
+			chans.Signal(r.wake) // for poll to announce it
+		}
 		r.freshAt = r.expected[0].asked
 		r.expected = slices.Delete(r.expected, 0, 1)
 	}
@@ -175,25 +173,23 @@ func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh
 		return
 	}
 	announce := sync.OnceFunc(becameFresh)
+	var last wal.LSN
 	for moved := time.Now(); ctx.Err() == nil; {
 		replayed, _ := server.Replayed(ctx) // a failed query shows as no progress
 		r.answered.Store(true)
-		advanced, behind, awaited := r.record(replayed)
+		behind := r.record(replayed)
 		if _, known := r.staleness(); known {
 			announce()
 		}
 		var later <-chan time.Time
 		switch {
-		case advanced || !behind:
-			moved = time.Now()
+		case replayed > last || !behind:
+			last, moved = max(last, replayed), time.Now()
 		case time.Since(moved) > blockedAfter:
 			moved, _ = time.Now(), server.UnblockReplay(ctx)
 		}
-		if awaited {
-			time.Sleep(hurriedPoll)
-			continue
-		} else if behind {
-			later = time.After(relaxedPoll)
+		if behind {
+			later = time.After(pollPause)
 		}
 		select {
 		case <-later:
@@ -203,13 +199,27 @@ func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh
 	}
 }
 
-func (r *replica) record(replayed wal.LSN) (advanced, behind, awaited bool) {
+// hear takes the walreceiver's report. Until PostgreSQL has answered a query, it
+// may not be consistent, and what it has replayed says nothing of its data.
+func (r *replica) hear(replayed wal.LSN) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if advanced = replayed > r.replayed; advanced {
+	if r.replayed != 0 {
+		r.advance(replayed)
+	}
+}
+
+func (r *replica) record(replayed wal.LSN) (behind bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.advance(replayed)
+	return len(r.expected) > 0
+}
+
+func (r *replica) advance(replayed wal.LSN) {
+	if replayed > r.replayed {
 		close(r.advanced)
 		r.replayed, r.advanced = replayed, make(chan struct{})
 		r.meet()
 	}
-	return advanced, len(r.expected) > 0, r.waiting > 0 && !advanced
 }
