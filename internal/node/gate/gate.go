@@ -14,17 +14,13 @@ import (
 // Measure returns a Round's Reach and Barrier, once that much is flushed here.
 type Measure func() (reach wal.LSN, barrier bool, err error)
 
-// Pace is the time to leave after a round.
-type Pace struct {
+// Pace is what the gate's owner says of the time to leave between rounds.
+type Pace interface {
 	// Throttle holds writers back, for replicas that lag.
-	Throttle time.Duration
-	// Gather lets more waiters share the next round. It is skipped for a lone
-	// client, and cut short once fullRound are waiting.
-	Gather time.Duration
+	Throttle() time.Duration
+	// Pressure, from 0 to 1, is how short of CPU the machine is. Rounds grow with it.
+	Pressure() float64
 }
-
-// fullRound is enough waiters to make a round's cost a small part of each one's.
-const fullRound = 48
 
 type waiter struct {
 	round   uint64
@@ -34,7 +30,7 @@ type waiter struct {
 // Gate belongs to one epoch and one run of PostgreSQL.
 type Gate struct {
 	probe func(round uint64)
-	pace  func() Pace
+	pace  Pace
 	full  chan struct{}
 	wake  chan struct{}
 
@@ -47,7 +43,8 @@ type Gate struct {
 	waiters   []waiter
 	begun     uint64 // rounds
 	gathered  int    // waiters for the next round
-	crowded   bool   // two have waited at once since the last round began
+	quorum    int    // and how many of them end the gathering
+	crowd     crowd
 	measuring bool
 	expired   uint64 // waiters of rounds up to this one have waited too long
 	ended     bool
@@ -55,7 +52,7 @@ type Gate struct {
 
 // New makes a gate, through which nothing passes until Run. Probe asks the
 // replicas to confirm the epoch, and must not block.
-func New(probe func(round uint64), pace func() Pace) *Gate {
+func New(probe func(round uint64), pace Pace) *Gate {
 	return &Gate{probe: probe, pace: pace, wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 }
 
@@ -67,13 +64,13 @@ func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
 		release(0, duty.ErrEnded)
 		return
 	}
-	g.crowded = g.crowded || len(g.waiters) > 0
 	g.waiters = append(g.waiters, waiter{round: g.begun + 1, release: release})
+	g.crowd.see(len(g.waiters))
 	// Neither blocks, since Run empties both before it begins the next round.
 	switch g.gathered++; g.gathered {
 	case 1:
 		g.wake <- struct{}{}
-	case fullRound:
+	case g.quorum:
 		g.full <- struct{}{}
 	}
 	g.mu.Unlock()
@@ -91,7 +88,7 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		round, crowded := g.begin()
+		round, quorum := g.begin()
 		var err error
 		if round.Reach, round.Barrier, err = measure(); err != nil {
 			return err
@@ -103,10 +100,9 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			g.measuring = false
 			g.ledger.Add(round)
 		})
-		pace := g.pace()
-		time.Sleep(pace.Throttle)
-		if crowded && pace.Gather > 0 {
-			gathering.Reset(pace.Gather)
+		time.Sleep(g.pace.Throttle())
+		if quorum > 1 {
+			gathering.Reset(maxGather)
 			select {
 			case <-gathering.C:
 			case <-g.full:
@@ -115,17 +111,16 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 	}
 }
 
-func (g *Gate) begin() (_ Round, crowded bool) {
+func (g *Gate) begin() (_ Round, quorum int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	select {
 	case <-g.full:
 	default:
 	}
-	crowded = g.crowded
 	g.begun++
-	g.gathered, g.crowded, g.measuring = 0, false, true
-	return Round{Number: g.begun}, crowded
+	g.gathered, g.quorum, g.measuring = 0, g.crowd.quorum(g.pace), true
+	return Round{Number: g.begun}, g.quorum
 }
 
 // Acknowledge takes a replica's ack, and releases the waiters that it covers.

@@ -2,7 +2,7 @@ package gate_test
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,7 +55,7 @@ func TestWaiterNeedsARoundThatBeganAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithCancel(t.Context())
 		reaches := make(chan wal.LSN)
-		g := gate.New(func(uint64) {}, func() gate.Pace { return gate.Pace{} })
+		g := gate.New(func(uint64) {}, pressure(0))
 		go func() { _ = g.Run(ctx, func() (wal.LSN, bool, error) { return <-reaches, true, nil }) }()
 		verdicts := make(chan verdict, 8)
 		wait := func(name string) {
@@ -109,7 +109,7 @@ func TestBarrierFlushesAnAsynchronousCommit(t *testing.T) {
 
 func TestGateGoesOnAfterItsWaitersExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := gate.New(func(uint64) {}, func() gate.Pace { return gate.Pace{} })
+		g := gate.New(func(uint64) {}, pressure(0))
 		go func() { _ = g.Run(t.Context(), func() (wal.LSN, bool, error) { return 100, false, nil }) }()
 		verdicts := make(chan error, 2)
 		wait := func() {
@@ -127,29 +127,76 @@ func TestGateGoesOnAfterItsWaitersExpire(t *testing.T) {
 	})
 }
 
-func TestOnlyACrowdIsMadeToGather(t *testing.T) {
+// pressure is the pace of a machine that is this short of CPU.
+type pressure float64
+
+func (pressure) Throttle() time.Duration { return 0 }
+func (p pressure) Pressure() float64     { return float64(p) }
+
+// A paced gate takes flushTime for each round, and hears from a replica tripTime later.
+const flushTime, tripTime = 500 * time.Microsecond, 2 * time.Millisecond
+
+// paced runs a gate under clients for a second of fake time, and counts its rounds and waiters.
+func paced(t *testing.T, pace gate.Pace, clients func(pass func() bool)) (rounds, passed int) {
 	synctest.Test(t, func(t *testing.T) {
+		ctx, end := context.WithTimeout(t.Context(), time.Second)
+		defer end()
 		var g *gate.Gate
-		confirm := func(round uint64) { go g.Acknowledge(1, gate.Ack{Probe: round}) }
-		g = gate.New(confirm, func() gate.Pace { return gate.Pace{Gather: time.Second} })
-		go func() {
-			_ = g.Run(t.Context(), func() (wal.LSN, bool, error) { time.Sleep(time.Millisecond); return 0, false, nil })
-		}()
-		timeToPass := func(waiters int) time.Duration {
-			began := time.Now()
-			var passing sync.WaitGroup
-			for range waiters {
-				passing.Add(1)
-				g.Pass(func(wal.LSN, error) { passing.Done() })
-			}
-			passing.Wait()
-			return time.Since(began)
-		}
-		for range 3 {
-			require.Equal(t, time.Millisecond, timeToPass(1))
-		}
-		require.GreaterOrEqual(t, timeToPass(2)+timeToPass(2), time.Second)
-		require.Less(t, timeToPass(48), time.Second, "a full round goes at once")
-		time.Sleep(time.Minute)
+		g = gate.New(func(round uint64) {
+			time.AfterFunc(tripTime, func() { g.Acknowledge(1, gate.Ack{Probe: round}) })
+		}, pace)
+		var count atomic.Int64
+		go clients(func() bool {
+			verdict := make(chan error, 1)
+			g.Pass(func(_ wal.LSN, err error) { verdict <- err })
+			return <-verdict == nil && count.Add(1) > 0
+		})
+		_ = g.Run(ctx, func() (wal.LSN, bool, error) { time.Sleep(flushTime); return 0, false, ctx.Err() })
+		time.Sleep(time.Second)
+		rounds, passed = int(g.Progress().Begun), int(count.Load())
 	})
+	return rounds, passed
+}
+
+// inTurn makes clients that each think for a millisecond after an answer.
+func inTurn(clients int) func(func() bool) {
+	return func(pass func() bool) {
+		for range clients {
+			go func() {
+				for pass() {
+					time.Sleep(time.Millisecond)
+				}
+			}()
+			time.Sleep(100 * time.Microsecond)
+		}
+	}
+}
+
+func arriving(perSecond int) func(func() bool) {
+	return func(pass func() bool) {
+		for range perSecond {
+			go pass()
+			time.Sleep(time.Second / time.Duration(perSecond))
+		}
+	}
+}
+
+func TestRoundsAreSizedByTheCrowd(t *testing.T) {
+	const unhindered = int(time.Second / (flushTime + tripTime + time.Millisecond))
+	_, passed := paced(t, pressure(1), inTurn(1))
+	require.InDelta(t, unhindered, passed, 1, "a lone client never waits for others")
+	for _, clients := range []int{4, 12, 32} {
+		_, passed = paced(t, pressure(0), inTurn(clients))
+		require.Greater(t, passed, clients*unhindered*3/4, "%d clients that take turns lose little", clients)
+	}
+	_, passed = paced(t, pressure(1), inTurn(12))
+	require.Greater(t, passed, 12*unhindered*3/4, "a round doesn't wait for more clients than there are")
+	rounds, passed := paced(t, pressure(0), arriving(500))
+	require.InDelta(t, passed, rounds, 3, "a trickle is served at once")
+	rounds, passed = paced(t, pressure(0), arriving(4000))
+	require.Greater(t, passed, 8*rounds, "a crowd shares rounds")
+	rounds, passed = paced(t, pressure(1), arriving(1000))
+	require.Greater(t, passed, 8*rounds, "so do fewer, on a busy machine")
+	rounds, passed = paced(t, pressure(1), arriving(20000))
+	require.Less(t, passed, 50*rounds, "a full round goes at once")
 }

@@ -20,12 +20,11 @@ const (
 	// maxThrottle slows writers without stopping them, so that a replica whose
 	// replay is stuck still acknowledges.
 	maxThrottle = 100 * time.Millisecond
-	maxGather   = 8 * time.Millisecond
 )
 
 var errStalled = errors.New("PostgreSQL or its disk has stalled")
 
-// primary implements duty.Primary for one Lead task.
+// primary implements duty.Primary and gate.Pace for one Lead task.
 type primary struct {
 	task   election.Task
 	epoch  wal.Epoch
@@ -48,7 +47,7 @@ type primary struct {
 
 func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server) *primary {
 	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server}
-	p.gate = gate.New(p.probe, p.pace)
+	p.gate = gate.New(p.probe, p)
 	return p
 }
 
@@ -61,11 +60,8 @@ func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string,
 	return p.wal.Messages(ctx, p.epoch, from, to, prefix, yield)
 }
 
-// pace trades latency for CPU only on a machine that is short of it. A round
-// costs three flushes and a dozen wake-ups, however few waiters share it.
-func (p *primary) pace() gate.Pace {
-	return gate.Pace{Throttle: time.Duration(p.throttle.Load()), Gather: cpu.Linger(maxGather)}
-}
+func (p *primary) Throttle() time.Duration { return time.Duration(p.throttle.Load()) }
+func (p *primary) Pressure() float64       { return cpu.Linger(time.Second).Seconds() }
 
 func (p *primary) probe(round uint64) {
 	for i := range p.feeds {
