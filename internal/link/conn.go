@@ -3,6 +3,7 @@ package link
 import (
 	"bufio"
 	"bytes"
+	"encoding"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ const (
 const (
 	// MaxFrameBytes bounds one message.
 	MaxFrameBytes = 80 << 20
-	// A frame is a big-endian length, a kind, and that many bytes of CBOR.
+	// A frame is a big-endian length, a kind, and that many bytes: CBOR, unless
+	// the message encodes itself.
 	headerBytes    = 5
 	maxQueuedBytes = 512 << 20
 	readBytes      = 16 << 10
@@ -51,7 +53,13 @@ type Frame struct {
 
 // Decode copies the message into v.
 func (f Frame) Decode(v any) error {
-	if err := decoder.Unmarshal(f.body, v); err != nil {
+	var err error
+	if own, ok := v.(encoding.BinaryUnmarshaler); ok {
+		err = own.UnmarshalBinary(f.body)
+	} else {
+		err = decoder.Unmarshal(f.body, v)
+	}
+	if err != nil {
 		return fmt.Errorf("decode message of kind %d: %w", f.Kind, err)
 	}
 	return nil
@@ -122,7 +130,7 @@ func (c *Conn) enqueue(kind Kind, message any) error {
 		return ErrBacklog
 	}
 	c.queued.Write([]byte{0, 0, 0, 0, byte(kind)})
-	err := cbor.MarshalToBuffer(message, c.queued)
+	err := encode(message, c.queued)
 	size := c.queued.Len() - start - headerBytes
 	if err == nil && size > MaxFrameBytes {
 		err = errTooLarge(size)
@@ -133,6 +141,16 @@ func (c *Conn) enqueue(kind Kind, message any) error {
 	}
 	binary.BigEndian.PutUint32(c.queued.Bytes()[start:], uint32(size))
 	return nil
+}
+
+func encode(message any, to *bytes.Buffer) error {
+	own, ok := message.(encoding.BinaryAppender)
+	if !ok {
+		return cbor.MarshalToBuffer(message, to)
+	}
+	data, err := own.AppendBinary(to.AvailableBuffer())
+	to.Write(data)
+	return err
 }
 
 func errTooLarge(size int) error {

@@ -58,7 +58,6 @@ type Tag [16]byte
 // at the first error. If End is not Stay, the stream is over whatever happens,
 // and an error means that the transaction was rolled back.
 type Request struct {
-	_      struct{} `cbor:",toarray"`
 	Stream StreamID
 	// Open is set on a stream's first request only.
 	Open *Open
@@ -75,7 +74,6 @@ type Request struct {
 
 // Open says how a stream's transaction must run.
 type Open struct {
-	_ struct{} `cbor:",toarray"`
 	// Epoch is the only epoch in which the stream may run on a primary. Zero
 	// asks for a replica read instead, which only a fresh replica runs.
 	Epoch wal.Epoch
@@ -111,14 +109,12 @@ const (
 
 // Setting is a name and a value as set_config takes them.
 type Setting struct {
-	_           struct{} `cbor:",toarray"`
 	Name, Value string
 }
 
 // Step is one message of the client, made independent of its session. A step
 // that succeeds ends in exactly one of the messages that its Op lists.
 type Step struct {
-	_  struct{} `cbor:",toarray"`
 	Op Op
 	// SQL is one statement, for Query, Describe and Bind. The node prepares it
 	// on whichever backend it uses, and hides that from the output.
@@ -183,7 +179,6 @@ const (
 // should see them, with no ReadyForQuery. All of it has passed the gate, or is
 // provisional under rule 1.
 type Reply struct {
-	_       struct{} `cbor:",toarray"`
 	Stream  StreamID
 	Data    []byte
 	Outcome Outcome

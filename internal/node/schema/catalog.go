@@ -32,3 +32,12 @@ func ReadVersion(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 	}
 	return strconv.ParseUint(string(row[0]), 10, 64)
 }
+
+// DDLPending reports whether a transaction that has done DDL is open or prepared.
+func DDLPending(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
+	row, err := queryRow(ctx, conn, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'zoneproof.ddl'::regclass AND mode = 'ExclusiveLock')`)
+	if err != nil {
+		return false, fmt.Errorf("look for unfinished DDL: %w", err)
+	}
+	return string(row[0]) != "f", nil
+}

@@ -39,6 +39,7 @@ type progress struct {
 	// settled is how much of output no guard can take back.
 	settled  int
 	streamed bool // some output has left
+	counted  bool // a step has counted rows that it changed
 	// failure is the application's error, and refusal an end that is not its fault.
 	failure *pgproto3.ErrorResponse
 	refusal *refusal
@@ -169,7 +170,8 @@ func (j *job) execute() {
 		j.uncached = true
 	}
 	cached := j.cached
-	j.untamed = j.untamed || !j.server.isTame(j.Request)
+	tame := j.server.isTame(j.Request)
+	j.untamed = j.untamed || !tame
 	checkable := j.queueSteps()
 	// A client's own BEGIN on a replica might turn out writable after a promotion.
 	commits := j.End == wire.Prepare || (j.End == wire.Commit && !j.maintenance && (!j.onReplica() || j.open.Begin == ""))
@@ -178,9 +180,10 @@ func (j *job) execute() {
 	case !commits && !b.Pending():
 	case !commits:
 		if checkable {
-			j.queueOwn(checkPart, b.OwnPortal(), schema.Check(j.Catalog))
+			j.exchangeSteps(tame)
+		} else {
+			j.exchange(stepPart)
 		}
-		j.exchange(stepPart)
 		if j.ok() && !j.maintenance && !b.InTransaction() {
 			j.retire = true
 			j.refuse(wire.InDoubt, "a statement ended the transaction")

@@ -68,6 +68,7 @@ type Server struct {
 	version  atomic.Uint64 // of the newest catalog known to be durable
 	catalog  atomic.Pointer[catalog.Catalog]
 	judge    atomic.Pointer[judge]
+	steady   steadiness
 	tags     tagIndex
 	prepared preparations
 	kicked   chan struct{}

@@ -107,7 +107,9 @@ func (st *stream) returnBackend() {
 	} else {
 		st.server.pool.Discard(b)
 	}
-	st.backend = nil
+	if st.backend = nil; st.changedDDL {
+		st.server.steady.endDDL()
+	}
 }
 
 func (s *session) cleanUp() bool {

@@ -78,7 +78,8 @@ func (j *job) queueExecute(portal string, maxRows uint32, flags wire.StepFlags) 
 	case flags&guardFlags == 0 || j.maintenance:
 		b.Execute(stepPart, portal, maxRows)
 	case flags&wire.DDL != 0:
-		j.changedDDL, j.uncached, j.snapshot = true, true, true
+		j.noteDDL()
+		j.uncached, j.snapshot = true, true
 		j.queueOwn(guardPart, b.OwnPortal(), j.key.BeginDDL(j.Catalog))
 		b.Execute(guardedPart, portal, maxRows)
 		j.queueOwn(guardPart, b.OwnPortal(), j.key.EndDDL())

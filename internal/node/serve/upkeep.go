@@ -33,7 +33,7 @@ func (s *Server) keepUp(ctx context.Context) {
 		now, _ := s.config.Seat.Current()
 		var err error
 		if writes.worthPolling() {
-			err = errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now))
+			err = errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now))
 		}
 		if err = errors.Join(err, s.sizePools(ctx, now, writes.busy())); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,8 +158,9 @@ func (s *shard) react(old, next *view) {
 // must go to the primary instead.
 func (f *Fleet) Replica(shard int, t *Ticket) *Stream {
 	v := f.shards[shard].view.Load()
-	// One of the two other zones is tried first at random, to share the load.
-	stride := topology.Zone(1 + rand.IntN(topology.Zones-1))
+	// The other two zones take turns to come first, long enough for reads to share packets.
+	const turn = 100 * time.Millisecond
+	stride := topology.Zone(1 + (t.Arrived.UnixNano()/int64(turn)+int64(shard))&1)
 	for i := range topology.Zone(topology.Zones) {
 		zone := (f.config.Zone + i*stride) % topology.Zones
 		status, l := &v.statuses[zone], v.links[zone]

@@ -146,6 +146,18 @@ func (s *Stream) Receive(ctx context.Context) (wire.Reply, error) {
 	}
 }
 
+// AnswersWithin waits a while for a reply, and leaves it for Receive.
+func (s *Stream) AnswersWithin(patience time.Duration) bool {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-s.wake:
+		return true
+	case <-timer.C:
+		return false
+	}
+}
+
 func (s *Stream) pop() (reply wire.Reply, ok bool, err error) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()

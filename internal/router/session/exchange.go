@@ -103,7 +103,9 @@ func (x *exchange) run() error {
 // start sends the request. It waits only if the shard has no primary.
 func (x *exchange) start() {
 	s, p := x.s, x.part
-	s.out.flushIfDue()
+	if !x.opens || !p.replica { // see holdAnswers
+		s.out.flushIfDue()
+	}
 	s.interrupt.watch()
 	x.done, x.failure = 0, nil
 	if x.unsent = context.Cause(x.ctx); x.unsent != nil {
@@ -129,6 +131,7 @@ func (x *exchange) openStream() (*fleet.Stream, error) {
 			return stream, nil
 		}
 	}
+	x.s.out.flushIfDue()
 	return x.s.fleet.Primary(x.ctx, x.part.shard, &x.ticket)
 }
 
@@ -272,6 +275,7 @@ func (x *exchange) answered() bool {
 // receive delivers replies until the last, which it returns.
 func (x *exchange) receive() (wire.Reply, error) {
 	s, stream := x.s, x.part.stream
+	x.holdAnswers()
 	for ctx := x.ctx; ; {
 		reply, err := stream.Receive(ctx)
 		if err != nil && !errors.Is(err, fleet.ErrLost) {
@@ -297,6 +301,15 @@ func (x *exchange) receive() (wire.Reply, error) {
 		if x.deliver(reply.Data); reply.Outcome != wire.More {
 			return reply, nil
 		}
+	}
+}
+
+// holdAnswers lets earlier answers share a packet with that of a replica read, if
+// it is quick. Such a read often comes in one pipeline with the SET of a token.
+func (x *exchange) holdAnswers() {
+	const patience = 20 * time.Millisecond
+	if x.s.out.due && !x.part.stream.AnswersWithin(patience) {
+		x.s.out.flush()
 	}
 }
 

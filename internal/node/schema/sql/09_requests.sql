@@ -34,14 +34,20 @@ RETURN CASE
     ELSE pg_current_xact_id_if_assigned() IS NOT NULL
 END;
 
--- pg_logical_emit_message is strict, so a null message emits nothing.
+-- The seal of a transaction that can have changed nothing but rows.
+CREATE FUNCTION zoneproof.tag(secret bytea, message bytea) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    RETURN zoneproof.require_node(secret) AND pg_catalog.pg_logical_emit_message(true, zoneproof.tag_prefix(), message) IS NOT NULL;
+END $$;
+
 CREATE FUNCTION zoneproof.seal_writes(secret bytea, message bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF zoneproof.require_node(secret) AND zoneproof.may_have_changed_catalogs() THEN
         PERFORM zoneproof.refuse_uncoordinated();
     END IF;
-    RETURN pg_catalog.pg_logical_emit_message(true, zoneproof.tag_prefix(), message) IS NOT NULL OR message IS NULL;
+    RETURN message IS NULL OR zoneproof.tag(secret, message);
 END $$;
 
 -- With nothing written, this is DISCARD ALL but for prepared statements and

@@ -22,7 +22,7 @@ WITH functions AS (
         AND classid <> ALL (ARRAY['pg_trigger', 'pg_event_trigger', 'pg_attrdef', 'pg_rewrite', 'pg_policy', 'pg_proc']::regclass[])
 ), hooked (relation) AS (
     -- A write to these runs code that it doesn't name. Zero stands for any table.
-    SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal
+    SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.refuse_oversized')
     UNION ALL
     SELECT ev_class FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'
     UNION ALL
@@ -31,6 +31,7 @@ WITH functions AS (
     SELECT relation FROM (
         SELECT adrelid, adbin FROM pg_attrdef
         UNION ALL SELECT conrelid, conbin FROM pg_constraint WHERE conrelid <> 0 AND oid >= 16384
+        UNION ALL SELECT tgrelid, tgqual FROM pg_trigger
         UNION ALL SELECT 0, typdefaultbin FROM pg_type WHERE oid >= 16384
     ) AS expressions (relation, tree), regexp_matches(tree::text, ':funcid (\d+)', 'g') AS called
     JOIN functions ON oid = called[1]::oid

@@ -57,6 +57,10 @@ func TestJudge(t *testing.T) {
 		CREATE TABLE public.numbered (k int GENERATED ALWAYS AS IDENTITY);
 		CREATE TABLE public.counted (k serial);
 		CREATE TABLE public.checked (k int CHECK (set_config('a.b', '', false) = ''));
+		CREATE FUNCTION zoneproof.refuse_oversized() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TABLE public.bounded (k text); CREATE TABLE public.mimic (k text);
+		CREATE TRIGGER size AFTER INSERT ON public.bounded FOR EACH ROW WHEN (pg_column_size(new.*) > 1) EXECUTE FUNCTION zoneproof.refuse_oversized();
+		CREATE TRIGGER size AFTER INSERT ON public.mimic FOR EACH ROW WHEN (set_config('a.b', '', false) = '') EXECUTE FUNCTION zoneproof.refuse_oversized();
 		CREATE TABLE public.parent (k int PRIMARY KEY);
 		ALTER TABLE public.t ADD FOREIGN KEY (k) REFERENCES public.parent ON DELETE CASCADE`)
 	judge, err = inert.Load(t.Context(), conn)
@@ -65,6 +69,7 @@ func TestJudge(t *testing.T) {
 		"SELECT k FROM t": true, "INSERT INTO plain VALUES (1)": true, "WITH x AS (DELETE FROM plain) SELECT 1": true,
 		"UPDATE plain SET k = f(k)": false, "INSERT INTO t DEFAULT VALUES": false, "INSERT INTO numbered DEFAULT VALUES": false,
 		"INSERT INTO counted DEFAULT VALUES": false, "INSERT INTO checked VALUES (1)": false, "DELETE FROM parent": false,
+		"INSERT INTO bounded VALUES ('')": true, "INSERT INTO mimic VALUES ('')": false,
 		"DELETE FROM guarded": false, "SET a.b = 1": false, "DECLARE c CURSOR FOR SELECT 1": false, "": false,
 	} {
 		assert.Equal(t, tame, judge.Tame(sql), sql)

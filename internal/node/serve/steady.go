@@ -1,0 +1,103 @@
+package serve
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wire"
+)
+
+// The check that follows each request of an open transaction tells two things:
+// that the catalog is the one that routed it, and whether it has written. It costs
+// a third as much as a small write. But all DDL passes through this node, and a
+// write's own result usually shows that it wrote, so mostly no check is needed.
+
+// steadiness proves that a primary's catalog can't have changed.
+type steadiness struct {
+	// proof is withdrawn before any DDL is sent, and never stored again.
+	proof atomic.Pointer[steadyCatalog]
+
+	mu sync.Mutex
+	// begun and ended count the transactions that do DDL on this node's backends.
+	begun, ended uint64
+}
+
+type steadyCatalog struct {
+	primary duty.Primary
+	version uint64
+}
+
+func (s *steadiness) beginDDL() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.begun++
+	s.proof.Store(nil)
+}
+
+// endDDL says that the transaction is over or prepared.
+func (s *steadiness) endDDL() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended++
+}
+
+// prove looks for a moment at which no DDL is open or prepared.
+func (s *steadiness) prove(own *ownPool, d *duty.Duty) error {
+	s.mu.Lock()
+	ended, open := s.ended, s.begun > s.ended
+	s.mu.Unlock()
+	if proof := s.proof.Load(); d.Primary == nil || open || (proof != nil && proof.primary == d.Primary) {
+		return nil
+	}
+	version, err := withOwn(own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+		if pending, err := schema.DDLPending(ctx, conn); pending || err != nil {
+			return 0, err
+		}
+		return schema.ReadVersion(ctx, conn)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && version != 0 && s.begun == ended {
+		s.proof.Store(&steadyCatalog{d.Primary, version})
+	}
+	return err
+}
+
+// noteDDL comes before a stream's backend is sent any.
+func (st *stream) noteDDL() {
+	if !st.changedDDL {
+		st.changedDDL = true
+		st.server.steady.beginDDL()
+	}
+}
+
+// exchangeSteps runs the steps of a request that leaves its transaction open.
+func (j *job) exchangeSteps(tame bool) {
+	proof := j.server.steady.proof.Load()
+	steady := proof != nil && proof.primary == j.duty.Primary && proof.version == j.Catalog
+	if steady && tame && (j.wrote || flagsOf(j.Steps)&wire.Writes != 0) {
+		j.exchange(stepPart)
+		if !j.ok() || ((j.wrote || j.counted) && j.server.steady.proof.Load() == proof) {
+			j.wrote = j.wrote || j.ok()
+			return
+		}
+	}
+	j.queueOwn(checkPart, j.backend.OwnPortal(), schema.Check(j.Catalog))
+	j.exchange(stepPart)
+}
+
+// countsRows reports whether a CommandComplete is that of a statement that changed some.
+func countsRows(tag []byte) bool {
+	verb, _, _ := bytes.Cut(tag, []byte{' '})
+	switch string(verb) {
+	case "INSERT", "UPDATE", "DELETE", "MERGE":
+		return !bytes.HasSuffix(tag, []byte(" 0\x00"))
+	}
+	return false
+}

@@ -1,0 +1,184 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Every statement costs a Request and a Reply, and encoding those by reflection
+// took a tenth of the CPU of routers and nodes. Their fields go in order instead,
+// numbers as varints, and lists and strings after their lengths.
+
+var errMalformed = errors.New("the message is malformed")
+
+// coder writes fields or reads them, so that one list of fields serves both ways.
+type coder struct {
+	data         []byte
+	reading, bad bool
+}
+
+func (r *Request) code(c *coder) {
+	number(c, &r.Stream)
+	opens := r.Open != nil
+	if c.flag(&opens); opens {
+		if c.reading {
+			r.Open = new(Open)
+		}
+		r.Open.code(c)
+	}
+	number(c, &r.Catalog)
+	for i := range length(c, &r.Steps) {
+		r.Steps[i].code(c)
+	}
+	if number(c, &r.End); r.End == Commit {
+		c.fixed(r.Tag[:])
+	}
+	c.text(&r.GID)
+}
+
+func (o *Open) code(c *coder) {
+	number(c, &o.Epoch)
+	number(c, &o.After)
+	c.text(&o.Role)
+	for i := range length(c, &o.Settings) {
+		c.text(&o.Settings[i].Name)
+		c.text(&o.Settings[i].Value)
+	}
+	c.text(&o.Begin)
+	number(c, &o.Key)
+	number(c, &o.Scope)
+	number(c, &o.Waited)
+	number(c, &o.Patience)
+	number(c, &o.IdleLockTimeout)
+}
+
+func (s *Step) code(c *coder) {
+	number(c, &s.Op)
+	c.text(&s.SQL)
+	for i := range length(c, &s.ParamTypes) {
+		number(c, &s.ParamTypes[i])
+	}
+	c.text(&s.Portal)
+	c.bytes(&s.Values)
+	number(c, &s.MaxRows)
+	number(c, &s.Flags)
+}
+
+func (r *Reply) code(c *coder) {
+	number(c, &r.Stream)
+	c.bytes(&r.Data)
+	number(c, &r.Outcome)
+	c.flag(&r.Wrote)
+	number(c, &r.Durable)
+	c.text(&r.Reason)
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (r Request) AppendBinary(data []byte) ([]byte, error) {
+	c := coder{data: data}
+	r.code(&c)
+	return c.data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *Request) UnmarshalBinary(data []byte) error {
+	c := coder{data: data, reading: true}
+	*r = Request{}
+	r.code(&c)
+	return c.end()
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (r Reply) AppendBinary(data []byte) ([]byte, error) {
+	c := coder{data: data}
+	r.code(&c)
+	return c.data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (r *Reply) UnmarshalBinary(data []byte) error {
+	c := coder{data: data, reading: true}
+	*r = Reply{}
+	r.code(&c)
+	return c.end()
+}
+
+func (c *coder) end() error {
+	if c.bad || len(c.data) > 0 {
+		return errMalformed
+	}
+	return nil
+}
+
+// skip passes over n bytes that were read. A negative n says that they were missing.
+func (c *coder) skip(n int) {
+	if n < 0 {
+		c.bad, n = true, len(c.data)
+	}
+	c.data = c.data[n:]
+}
+
+func number[T ~uint8 | ~uint32 | ~uint64 | ~int64](c *coder, value *T) {
+	if !c.reading {
+		c.data = binary.AppendUvarint(c.data, uint64(*value))
+		return
+	}
+	read, n := protowire.ConsumeVarint(c.data)
+	*value = T(read)
+	c.skip(n)
+}
+
+func (c *coder) flag(value *bool) {
+	bit := protowire.EncodeBool(*value)
+	if number(c, &bit); c.reading {
+		*value = protowire.DecodeBool(bit)
+	}
+}
+
+// length codes that of a list. Reading makes the list, whose items take a byte each at least.
+func length[T any](c *coder, list *[]T) int {
+	count := uint64(len(*list))
+	switch number(c, &count); {
+	case !c.reading || count == 0:
+	case count > uint64(len(c.data)):
+		c.skip(-1)
+	default:
+		*list = make([]T, count)
+	}
+	return len(*list)
+}
+
+func (c *coder) fixed(value []byte) {
+	switch {
+	case !c.reading:
+		c.data = append(c.data, value...)
+	case len(c.data) < len(value):
+		c.skip(-1)
+	default:
+		c.skip(copy(value, c.data))
+	}
+}
+
+func (c *coder) bytes(value *[]byte) {
+	if !c.reading {
+		c.data = protowire.AppendBytes(c.data, *value)
+		return
+	}
+	read, n := protowire.ConsumeBytes(c.data)
+	if c.skip(n); len(read) > 0 {
+		*value = bytes.Clone(read)
+	}
+}
+
+func (c *coder) text(value *string) {
+	if !c.reading {
+		c.data = protowire.AppendString(c.data, *value)
+		return
+	}
+	read, n := protowire.ConsumeString(c.data)
+	*value = read
+	c.skip(n)
+}
