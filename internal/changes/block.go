@@ -28,6 +28,8 @@ const (
 	// format, a kind, the body's length and a Tip.
 	HeaderBytes = 30
 	blockFormat = 1
+	// SmallBytes is a size that only a block with a very large row passes.
+	SmallBytes = 1 << 20
 	// One line can be large: two rows at the size limit, with every byte escaped.
 	maxBodyBytes = 2<<30 - 1
 )
@@ -84,29 +86,61 @@ func (b Block) Batch() Batch { return Batch{Text: b.Body(), Through: b.Tip().Thr
 
 // ReadBlock reads and checks a block, reusing an earlier one's memory if it is small.
 func ReadBlock(r io.Reader, reuse Block) (Block, error) {
-	const step = 1 << 20 // so that a damaged length allocates nothing
-	if cap(reuse) > step {
+	b, err := ReadHeader(r, reuse)
+	if err != nil {
+		return nil, err
+	}
+	return b.ReadBody(r)
+}
+
+// ReadHeader is the first half of ReadBlock, and ReadBody or SkipBody the second.
+func ReadHeader(r io.Reader, reuse Block) (Block, error) {
+	if cap(reuse) > SmallBytes {
 		reuse = nil
 	}
 	b := slices.Grow(reuse[:0], HeaderBytes)[:HeaderBytes]
 	if _, err := io.ReadFull(r, b); err != nil {
 		return nil, err
 	}
-	size := b.Size()
-	if b[4] != blockFormat || size-HeaderBytes > maxBodyBytes {
-		return nil, fmt.Errorf("%w: format %d, %d bytes", ErrDamaged, b[4], size)
-	}
-	for have := len(b); have < size; have = len(b) {
-		more := min(size-have, max(step, have))
-		b = slices.Grow(b, more)[:have+more]
-		if _, err := io.ReadFull(r, b[have:]); err != nil {
-			return nil, fmt.Errorf("a block of changes is cut short: %w", err)
-		}
-	}
-	if binary.BigEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
-		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
+	if b[4] != blockFormat || b.Size()-HeaderBytes > maxBodyBytes {
+		return nil, fmt.Errorf("%w: format %d, %d bytes", ErrDamaged, b[4], b.Size())
 	}
 	return b, nil
+}
+
+// ReadBody completes a header. It grows in steps, so that a damaged length allocates little.
+func (b Block) ReadBody(r io.Reader) (Block, error) {
+	const growth = 16
+	for have, size := len(b), b.Size(); have < size; have = len(b) {
+		more := min(size-have, max(SmallBytes, growth*have))
+		b = slices.Grow(b, more)[:have+more]
+		if _, err := io.ReadFull(r, b[have:]); err != nil {
+			return nil, cutShort(err)
+		}
+	}
+	if err := b.check(crc32.Checksum(b[4:], castagnoli)); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// SkipBody checks the body that follows a header, and keeps none of it.
+func (b Block) SkipBody(r io.Reader) error {
+	sum := crc32.New(castagnoli)
+	_, _ = sum.Write(b[4:]) // a hash never fails
+	if _, err := io.CopyN(sum, r, int64(b.Size()-HeaderBytes)); err != nil {
+		return cutShort(err)
+	}
+	return b.check(sum.Sum32())
+}
+
+func cutShort(err error) error { return fmt.Errorf("a block of changes is cut short: %w", err) }
+
+func (b Block) check(sum uint32) error {
+	if binary.BigEndian.Uint32(b) != sum {
+		return fmt.Errorf("%w: wrong checksum", ErrDamaged)
+	}
+	return nil
 }
 
 // Oversized says that ReadBlock would refuse the block.

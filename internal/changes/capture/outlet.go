@@ -68,10 +68,16 @@ func (o *outlet) stalled() time.Duration {
 	return 0
 }
 
-func (o *outlet) send(block changes.Block) error {
+func (o *outlet) send(block changes.Block) error { return o.sendWith(block, nil) }
+
+// sendWith takes the rest of the block from a reader, unless that is nil.
+func (o *outlet) sendWith(block changes.Block, rest io.Reader) error {
 	return o.write(func() error {
 		o.through = block.Tip().Through
 		_, err := o.writer.Write(block)
+		if err == nil && rest != nil {
+			_, err = o.writer.ReadFrom(rest)
+		}
 		return err
 	})
 }

@@ -85,7 +85,7 @@ func (c *Capture) sendLog(ctx context.Context, out *outlet, after changes.Positi
 		case readErr != nil:
 			return readErr
 		case block != nil:
-			err = out.send(block)
+			err = out.sendWith(block, reader.Rest())
 		default:
 			if err = out.flush(); err == nil {
 				err = wait(grown)

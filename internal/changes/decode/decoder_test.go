@@ -188,11 +188,35 @@ func TestWhatCannotBeDecodedIsRefused(t *testing.T) {
 	require.Equal(t, "54000", code(ddl("DROP TRIGGER zoneproof_row_size ON t"), "UPDATE t SET v = "+huge))
 }
 
-// No trigger sees the default of a new column, so such a row can still be made.
+// These take a few hundred bytes on disk, and 137 MB as text.
+const swollenArray, swollenJSON = "array_fill(1e131071, ARRAY[1100])", "('[' || repeat('1e131071,', 1100) || '0]')::jsonb"
+
+func TestNoStatementStoresAnOversizedRow(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl(`CREATE TABLE "T t" (id int, n int, g numeric[] GENERATED ALWAYS AS (ARRAY[id]) STORED) PARTITION BY LIST (id)`),
+		ddl(`CREATE TABLE "user" PARTITION OF "T t" DEFAULT`), `INSERT INTO "T t" VALUES (1, 1)`,
+		ddl("CREATE TABLE j (v jsonb)"), ddl("CREATE DOMAIN d AS numeric[]"), ddl("CREATE TABLE u (v d)"),
+		ddl(`ALTER TABLE "user" ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`))
+	for _, step := range []any{
+		ddl(`ALTER TABLE "T t" ALTER n TYPE bytea USING repeat(repeat('x', 1000), 70000)::bytea`),
+		ddl(`ALTER TABLE "T t" ADD v numeric[] DEFAULT array_fill(1e131071, ARRAY[1100 + random()::int])`),
+		ddl(`ALTER TABLE "T t" ADD v numeric[] DEFAULT ` + swollenArray),
+		ddl(`ALTER TABLE "T t" ADD v numeric[] GENERATED ALWAYS AS (` + swollenArray + ") STORED"),
+		ddl(`ALTER TABLE "T t" ALTER g SET EXPRESSION AS (` + swollenArray + ")"),
+		"INSERT INTO j VALUES (" + swollenJSON + ")",
+		"INSERT INTO u VALUES (" + swollenArray + ")",
+	} {
+		var refusal *pgconn.PgError
+		require.ErrorAs(t, s.try(step), &refusal, step)
+		require.Equal(t, "54000", refusal.Code, "%s: %s", step, refusal)
+	}
+	s.commit(ddl(`ALTER TABLE "T t" ALTER n TYPE text USING repeat('x', 4000000), ADD v text DEFAULT 'small'`), "INSERT INTO j VALUES ('[1e131071]')")
+	require.Equal(t, "0", pgtest.Value(t, s.node, "SELECT count(*) FROM pg_constraint WHERE conname = 'zoneproof_fits'"))
+}
+
 func TestAnUndecodableRowIsRecognised(t *testing.T) {
 	s := startShard(t)
-	s.commit(ddl("CREATE TABLE t (id int)"), "INSERT INTO t VALUES (1)",
-		ddl("ALTER TABLE t ADD v numeric[] DEFAULT array_fill(1e131071, ARRAY[9000 + random()::int])"))
-	require.NoError(t, s.try("DELETE FROM t"))
+	s.commit(ddl("CREATE TABLE t (v numeric[])"))
+	pgtest.Query(t, s.node, "SET session_replication_role = replica; INSERT INTO public.t VALUES (array_fill(1e131071, ARRAY[9000]))")
 	require.ErrorIs(t, s.decodeTo(s.tip, s.flushed(), func(changes.Block) {}), decode.ErrUndecodable)
 }

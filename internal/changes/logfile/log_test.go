@@ -1,7 +1,10 @@
 package logfile_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -181,6 +184,45 @@ func TestATornEndIsCutOff(t *testing.T) {
 		require.NoError(r, err)
 		require.Equal(r, between(origin.Through, 12), positions)
 	})
+}
+
+func TestALargeBlockIsReadFromTheFile(t *testing.T) {
+	dir := t.TempDir()
+	log := filled(t, dir, 1)
+	small := transaction(2)
+	huge := fmt.Sprintf(`{"shard":0,"position":"%s","table":"%s"}`+"\n", at(2, 4), strings.Repeat("x", 2*changes.SmallBytes))
+	large := changes.NewBlock(changes.KindLines, small.Tip(), append(small.Body(), huge...))
+	require.NoError(t, log.Append(large))
+	next := func(after changes.Position) (changes.Block, io.Reader, error) {
+		reader, err := log.Read(after)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = reader.Close() })
+		block, _, err := reader.Next()
+		if err != nil {
+			return nil, nil, err
+		}
+		return block, reader.Rest(), nil
+	}
+
+	header, rest, err := next(transaction(1).Tip().Through)
+	require.NoError(t, err)
+	require.Len(t, header, changes.HeaderBytes)
+	whole, err := changes.ReadBlock(io.MultiReader(bytes.NewReader(header), rest), nil)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(large, whole))
+
+	part, rest, err := next(at(2, 3))
+	require.NoError(t, err)
+	require.Nil(t, rest)
+	require.True(t, huge == string(part.Body()))
+
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	file, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("y"), changes.SmallBytes)
+	require.NoError(t, errors.Join(err, file.Close()))
+	_, _, err = next(transaction(1).Tip().Through)
+	require.ErrorIs(t, err, changes.ErrDamaged)
 }
 
 func TestDamageIsNeverServed(t *testing.T) {

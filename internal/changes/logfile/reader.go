@@ -25,6 +25,8 @@ type Reader struct {
 	file    *os.File
 	buffer  *bufio.Reader
 	block   changes.Block
+	// through is the tip of the last block, whether or not that was returned.
+	through changes.Position
 }
 
 // Read starts after a position, or at the oldest line for the zero position. The
@@ -75,6 +77,9 @@ func (r *Reader) Close() error { return r.file.Close() }
 
 // Next returns the next block, which is valid until the next call. At the end of
 // the log it returns instead a channel that is closed when there may be more.
+//
+// Of a large block it may return only the header, so that many readers of one row
+// take no more memory than one. Rest then has the body.
 func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
 	for {
 		if r.offset == r.segment.size {
@@ -82,12 +87,11 @@ func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
 				return nil, more, err
 			}
 		}
-		var err error
-		if r.block, err = changes.ReadBlock(r.buffer, r.block); err != nil {
+		if err := r.readBlock(); err != nil {
 			return nil, nil, errors.Join(fmt.Errorf("%s at byte %d: %w", r.file.Name(), r.offset, err), r.log.condemn(r.segment.number))
 		}
-		r.offset += int64(len(r.block))
 		tip := r.block.Tip()
+		r.offset, r.through = r.offset+int64(r.block.Size()), tip.Through
 		if !r.after.Before(tip.Through) {
 			continue
 		}
@@ -97,6 +101,27 @@ func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
 		}
 		return block, nil, nil
 	}
+}
+
+func (r *Reader) readBlock() (err error) {
+	if r.block, err = changes.ReadHeader(r.buffer, r.block); err != nil {
+		return err
+	}
+	startsInside := r.through.Before(r.after) && r.after.Before(r.block.Tip().Through)
+	if r.block.Size() > changes.SmallBytes && !startsInside {
+		return r.block.SkipBody(r.buffer)
+	}
+	r.block, err = r.block.ReadBody(r.buffer)
+	return err
+}
+
+// Rest is what Next left out of its block, or nil. It is valid until the next call.
+func (r *Reader) Rest() io.Reader {
+	missing := int64(r.block.Size() - len(r.block))
+	if missing == 0 {
+		return nil
+	}
+	return io.NewSectionReader(r.file, r.offset-missing, missing)
 }
 
 func (r *Reader) advance() (<-chan struct{}, error) {

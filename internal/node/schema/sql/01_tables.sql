@@ -41,6 +41,13 @@ CREATE TABLE zoneproof.placements (
     columns smallint
 );
 
+-- The tables whose values the current statement has computed anew, and whether the
+-- size of their rows has been checked since.
+CREATE TABLE zoneproof.rewritten (
+    relid oid PRIMARY KEY,
+    measured boolean NOT NULL DEFAULT false
+);
+
 -- The sequences whose values are dealt out among the shards.
 CREATE TABLE zoneproof.interleaved (
     relid oid PRIMARY KEY,

@@ -1,4 +1,4 @@
--- Gives each table its guard and its replica identity.
+-- Gives each table its guard and its replica identity, and measures rewritten rows.
 --
 -- ALTER TABLE evaluates a table's own expressions, so it must not run with
 -- privilege (rule 18). Privileged functions only choose the next statement and
@@ -16,6 +16,12 @@ BEGIN
     WHERE r.relkind IN ('r', 'p') AND NOT r.trusted
         AND NOT EXISTS (SELECT FROM zoneproof.placements p WHERE p.relid = r.relid);
 END $$;
+
+-- No trigger sees the rows that ALTER TABLE computes. They are measured by adding this
+-- constraint for a moment, whose scan, unlike a query, no policy or privilege narrows.
+CREATE FUNCTION zoneproof.size_check(relid oid) RETURNS text
+STABLE SET quote_all_identifiers = off
+RETURN (SELECT format('CHECK (zoneproof.require_fit(%I.*)) NO INHERIT', relname) FROM pg_class WHERE oid = relid);
 
 CREATE VIEW zoneproof.repairs (rank, statement) AS
 SELECT 1, format('ALTER TABLE %s %s', name, concat_ws(', ',
@@ -35,7 +41,13 @@ WHERE conname = 'zoneproof_awaits_key' AND conrelid <> 0 AND coninhcount = 0
         OR zoneproof.definition(conrelid, conname) <> 'CHECK (zoneproof.awaits_key())')
 UNION ALL
 SELECT 4, format('ALTER TABLE %s ADD CONSTRAINT zoneproof_awaits_key CHECK (zoneproof.awaits_key())', relid::regclass)
-FROM zoneproof.foreign_keys WHERE awaits_key AND zoneproof.definition(relid, 'zoneproof_awaits_key') IS NULL;
+FROM zoneproof.foreign_keys WHERE awaits_key AND zoneproof.definition(relid, 'zoneproof_awaits_key') IS NULL
+UNION ALL
+SELECT 5, format('ALTER TABLE %s DROP CONSTRAINT zoneproof_fits', conrelid::regclass)
+FROM pg_constraint WHERE conname = 'zoneproof_fits' AND conrelid <> 0 AND coninhcount = 0
+UNION ALL
+SELECT 6, format('ALTER TABLE %s ADD CONSTRAINT zoneproof_fits %s', relid::regclass, zoneproof.size_check(relid))
+FROM zoneproof.rewritten JOIN pg_class c ON c.oid = relid WHERE NOT measured AND c.reltoastrelid <> 0;
 
 -- Returns null once nothing is left to repair, and all invariants hold.
 CREATE FUNCTION zoneproof.next_repair() RETURNS text
@@ -46,6 +58,8 @@ BEGIN
     PERFORM zoneproof.require_permit('');
     PERFORM zoneproof.register_tables();
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.key_violations;
+    UPDATE zoneproof.rewritten SET measured = true
+    WHERE zoneproof.definition(relid, 'zoneproof_fits') = zoneproof.size_check(relid);
     SELECT statement INTO chosen FROM zoneproof.repairs ORDER BY rank, statement LIMIT 1;
     UPDATE zoneproof.ddl SET repair = chosen;
     IF chosen IS NULL THEN

@@ -29,15 +29,12 @@ CREATE TABLE zoneproof.definitions (
 );
 CREATE INDEX ON zoneproof.definitions (relid) WHERE superseded IS NULL;
 
--- The tables whose values the current statement has computed anew.
-CREATE TABLE zoneproof.rewritten (relid oid PRIMARY KEY);
-
 CREATE FUNCTION zoneproof.note_rewrite() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     INSERT INTO zoneproof.rewritten SELECT pg_event_trigger_table_rewrite_oid()
     WHERE pg_event_trigger_table_rewrite_reason() & 6 <> 0 -- a default, or a type
-    ON CONFLICT DO NOTHING;
+    ON CONFLICT (relid) DO UPDATE SET measured = false;
 END $$;
 CREATE EVENT TRIGGER zoneproof_rewrite ON table_rewrite EXECUTE FUNCTION zoneproof.note_rewrite();
 
@@ -114,40 +111,59 @@ STABLE RETURN (
 
 -- PostgreSQL can store a row whose text it cannot produce, and would then fail
 -- to decode it for ever (rule 15).
-CREATE FUNCTION zoneproof.refuse_oversized() RETURNS trigger
+CREATE FUNCTION zoneproof.require_fit(whole record) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET bytea_output = hex AS $$
 DECLARE
     most constant integer := 128 * 1024 * 1024;
 BEGIN
     BEGIN
-        IF octet_length(concat(NEW)) <= most THEN
-            RETURN NULL;
+        IF octet_length(concat(whole)) <= most THEN
+            RETURN true;
         END IF;
     EXCEPTION WHEN internal_error OR program_limit_exceeded THEN
         NULL; -- the text would pass 1 GB
     END;
     RAISE program_limit_exceeded USING
-        MESSAGE = format('a row of %I.%I takes over 128 MB as text, which is too large for the change stream', tg_table_schema, tg_table_name),
+        MESSAGE = format('a row of %s takes over 128 MB as text, which is too large for the change stream', pg_typeof(whole)),
         HINT = 'Split the value over several rows. A bytea takes twice its size as text.';
 END $$;
 
--- Only a table with a TOAST table can hold such a row, and no compression makes
--- one of 32 kB. Creating a trigger evaluates nothing, so this may have privilege.
+CREATE FUNCTION zoneproof.refuse_oversized() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.require_fit(NEW);
+    RETURN NULL;
+END $$;
+
+-- Only a table with a TOAST table can hold such a row. Most types are not stored in
+-- 32 kB if their text is that large, however well they compress. Many numerics in one
+-- value are, since 1e131071 takes 8 bytes, so with those the text itself is measured.
+-- Creating a trigger evaluates nothing, so this may have privilege.
 CREATE FUNCTION zoneproof.bound_rows() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    wanted constant text := 'TRIGGER zoneproof_row_size AFTER INSERT OR UPDATE ON %s FOR EACH ROW'
-        ' WHEN ((pg_column_size(new.*) > 32768)) EXECUTE FUNCTION zoneproof.refuse_oversized()';
-    unbounded regclass;
+    unbounded text;
 BEGIN
     FOR unbounded IN
-        SELECT c.oid FROM zoneproof.placements p JOIN pg_class c ON c.oid = p.relid
-        LEFT JOIN pg_trigger t ON t.tgrelid = c.oid AND t.tgname = 'zoneproof_row_size' AND t.tgenabled = 'O'
-        WHERE c.relkind = 'r' AND c.reltoastrelid <> 0
-            AND pg_get_triggerdef(t.oid) IS DISTINCT FROM format('CREATE ' || wanted, c.oid::regclass)
+        SELECT wanted FROM zoneproof.placements p JOIN pg_class c ON c.oid = p.relid
+        LEFT JOIN pg_trigger t ON t.tgrelid = c.oid AND t.tgname = 'zoneproof_row_size' AND t.tgenabled = 'O',
+        format('TRIGGER zoneproof_row_size AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION zoneproof.refuse_oversized()',
+            c.oid::regclass, CASE WHEN EXISTS (
+                SELECT FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                WHERE attrelid = c.oid AND attnum > 0 AND (y.oid >= 16384 AND y.typtype <> 'e' OR y.typtype = 'c'
+                    OR y.typname ~ '^_?(jsonb|jsonpath|nummultirange)$|^_(numeric|numrange)$'))
+            THEN '((pg_column_size(new.*) > 32768) OR (octet_length(concat(new.*)) > 32768))'
+            ELSE '(pg_column_size(new.*) > 32768)' END) AS wanted
+        WHERE c.relkind = 'r' AND c.reltoastrelid <> 0 AND pg_get_triggerdef(t.oid) IS DISTINCT FROM 'CREATE ' || wanted
     LOOP
-        EXECUTE format('CREATE OR REPLACE ' || wanted, unbounded);
+        EXECUTE 'CREATE OR REPLACE ' || unbounded;
     END LOOP;
+    -- A new column's default joins every stored row, which nothing then reads.
+    IF EXISTS (SELECT FROM zoneproof.placements JOIN pg_attribute ON attrelid = relid
+        WHERE atthasmissing AND octet_length(concat(attmissingval)) > 65536) THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'the default of a new column takes over 64 kB as text',
+            HINT = 'Add the column without it, then use SET DEFAULT and UPDATE.';
+    END IF;
 END $$;
 
 CREATE FUNCTION zoneproof.record_definitions() RETURNS trigger
