@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ const (
 	snapshotPatience = 10 * time.Second
 	// The pause once every router has failed starts at firstPause, and doubles.
 	firstPause, maxPause = 25 * time.Millisecond, 400 * time.Millisecond
+
+	zones = 3
 )
 
 // client is a connection to whichever router works.
@@ -107,7 +110,8 @@ func (c *client) moveOn(ctx context.Context, err error) error {
 	if final(err) {
 		return admin.WithHint(err)
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
+	// One silent zone is no sign of a slow network.
+	if errors.Is(err, context.DeadlineExceeded) && (c.failures+1)%min(zones, len(c.configs)) == 0 {
 		c.patience = min(2*c.patience, maxPatience)
 	}
 	// A long outage is reported once for each router, and then ever more rarely.
@@ -115,7 +119,7 @@ func (c *client) moveOn(ctx context.Context, err error) error {
 		config := c.configs[c.turn]
 		c.log.Warn("no answer from a router; trying again", "host", config.Host, "port", config.Port, "err", err)
 	}
-	c.turn = (c.turn + 1) % len(c.configs)
+	c.turn = (c.turn + stride(len(c.configs))) % len(c.configs)
 	if rounds := c.failures / len(c.configs); c.failures%len(c.configs) == 0 {
 		select {
 		case <-time.After(min(firstPause<<min(rounds-1, 8), maxPause)):
@@ -123,6 +127,16 @@ func (c *client) moveOn(ctx context.Context, err error) error {
 		}
 	}
 	return nil
+}
+
+// stride is a step that visits every router, and leaves a zone at once whether the
+// routers are listed zone by zone or in turn.
+func stride(routers int) int {
+	step := (routers + zones - 1) / zones
+	for new(big.Int).GCD(nil, nil, big.NewInt(int64(step)), big.NewInt(int64(routers))).Int64() != 1 {
+		step++
+	}
+	return step
 }
 
 func (c *client) hangUp() {
