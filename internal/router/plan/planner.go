@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/setting"
 )
 
 // Scope is what gives names their meaning. It is comparable: a Plan holds for
@@ -71,6 +72,9 @@ func (p *Planner) Split(dst []Statement, sql string) ([]Statement, error) {
 // literals share a plan.
 func (p *Planner) Plan(scope Scope, s *Statement) (*Plan, error) {
 	if plan := p.cache.get(scope, s.shape); plan != nil {
+		if plan.setsToken() {
+			return plan.withToken(s), nil
+		}
 		return plan, nil
 	}
 	if plan := p.cache.get(scope, s.SQL); plan != nil {
@@ -108,11 +112,22 @@ func (p *Planner) build(scope Scope, s *Statement) (plan *Plan, err error) {
 func (p *Planner) remember(scope Scope, s *Statement, plan *Plan) {
 	switch {
 	case plan.Kind == DDL: // it runs once, and may hold a password
+	case plan.setsToken(): // no two are alike, and they would push out every other plan
+		if plan.Tag == "SET" && len(s.literals) == 1 && string(s.literals[0].value) == plan.Value {
+			p.cache.put(scope, s.shape, plan)
+		}
 	case plan.placement.forShape:
 		p.cache.put(scope, s.shape, plan)
 	default:
 		p.cache.put(scope, s.SQL, plan)
 	}
+}
+
+func (p *Plan) setsToken() bool { return p.Kind == Set && p.Name == setting.Token }
+
+// withToken is for a statement with the shape of the one that p was made for.
+func (p *Plan) withToken(s *Statement) *Plan {
+	return &Plan{Kind: Set, Tag: p.Tag, Name: p.Name, Local: p.Local, NoSnapshot: p.NoSnapshot, Value: string(s.literals[0].value)}
 }
 
 func (p *Planner) withTree(sql string, use func([]*pg.RawStmt) error) error {
