@@ -24,9 +24,10 @@ var defaultSettings = map[string]string{
 	// Snapshots and rebuilds take temporary ones, which outlast a cut connection for a while.
 	"max_replication_slots": "20",
 
-	// Readers never hold up replay, nor vacuum on the primary.
+	// Readers never hold up vacuum on the primary, and replay only for as long as a
+	// quick read takes. To cancel one of those usually ends its backend too.
 	"hot_standby_feedback":        "off",
-	"max_standby_streaming_delay": "0",
+	"max_standby_streaming_delay": "10ms",
 	"max_standby_archive_delay":   "0",
 
 	// A standby stops if any of these three is lower than on its primary.
