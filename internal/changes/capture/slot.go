@@ -21,8 +21,9 @@ const (
 	// An advance reads the WAL again from the start of the oldest open transaction.
 	// The pause after it is this many times what it took.
 	advanceRest = 20
-	// What a slot lags, the seat must read again when it takes over.
-	advanceBytes = 4 << 20
+	// What a slot lags, the seat must read again when it takes over. Each advance
+	// also reads a few megabytes twice, from the landmark before the last.
+	advanceBytes = 16 << 20
 	advanceEvery = 30 * time.Second
 )
 

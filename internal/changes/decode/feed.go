@@ -8,6 +8,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,6 +72,15 @@ func control(raw syscall.RawConn, use func(fd int) error) error {
 	return err
 }
 
+// receive never blocks, so it need not wake the runtime's monitor (see package socket).
+func receive(fd uintptr, into []byte, flags uintptr) (int, error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(unsafe.SliceData(into))), uintptr(len(into)), flags|unix.MSG_DONTWAIT, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
 // Close also ends a wait.
 func (f *feed) Close() error {
 	_ = control(f.raw, func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RDWR) }) // it may be closed already
@@ -124,7 +134,7 @@ func (f *feed) fill(pace time.Duration) (bool, error) {
 	}
 	var n int
 	err := control(f.raw, func(fd int) (err error) {
-		n, _, err = unix.Recvfrom(fd, f.buffer[f.end:], unix.MSG_DONTWAIT)
+		n, err = receive(uintptr(fd), f.buffer[f.end:], 0)
 		return err
 	})
 	switch {
@@ -154,7 +164,7 @@ func (f *feed) wait(timeout time.Duration) error {
 	}
 	if err == nil {
 		err = raw.Read(func(fd uintptr) bool {
-			_, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+			_, err := receive(fd, make([]byte, 1), unix.MSG_PEEK)
 			return !errors.Is(err, unix.EAGAIN)
 		})
 	}
