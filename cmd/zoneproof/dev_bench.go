@@ -56,7 +56,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.IntVar(&config.Rate, "rate", 0, "requests a second for the stalls, neighbours and calm, in place of a search for the capacity")
 	flags.Float64Var(&config.Load, "load", 0, "share of the capacity for those (default 0.6, or 0.8 for calm)")
 	flags.StringVar((*string)(&config.Style), "style", string(config.Style), fmt.Sprint("how the mixed sale sends checkouts: one of ", onsale.Styles()))
-	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers")
+	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers, and in cold")
 	flags.StringToStringVar(&config.Settings, "pg-set", nil, "a PostgreSQL setting for both sides, as `name=value`")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as JSON, and all else on standard error")
 	cmd.MarkFlagsMutuallyExclusive("rate", "load")

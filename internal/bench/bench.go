@@ -51,7 +51,7 @@ type Config struct {
 	// Load is the share of capacity at which faults and neighbours are measured. Zero means each experiment's own.
 	Load  float64      `json:"load,omitempty"`
 	Style onsale.Style `json:"style"`
-	// BallastMB is how much data shard 0 holds during planned failovers.
+	// BallastMB is how much data shard 0 holds during planned failovers, and in "cold".
 	BallastMB int `json:"ballast_mb,omitempty"`
 	// Settings are PostgreSQL's, for both sides.
 	Settings map[string]string `json:"settings,omitempty"`

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -20,7 +21,7 @@ func TestSmallRunFillsItsRowsAndLeavesNothing(t *testing.T) {
 	t.Setenv("TMPDIR", scratch)
 	t.Setenv("GOMAXPROCS", "2")
 	config := DefaultConfig()
-	config.Only, config.Side = []string{"latency", "switchover"}, Ours
+	config.Only, config.Side = []string{"latency", "switchover", "simple-read"}, Ours
 	config.Duration, config.Repeats, config.Shards, config.Rate = time.Second, 1, 1, 100
 	summary, err := Run(t.Context(), binary, config, t.Output())
 	require.NoError(t, err)
@@ -30,13 +31,22 @@ func TestSmallRunFillsItsRowsAndLeavesNothing(t *testing.T) {
 	for _, result := range summary.Results {
 		figures[result.Name] = result.Figures[Ours]
 	}
-	assert.Len(t, figures, 3)
+	assert.Len(t, figures, 6)
+	assert.Positive(t, figures[simpleReads.name+", per s"])
 	assert.Greater(t, figures[medianCommit.name], millis(roundTrip), "a commit must reach another zone")
 	assert.Greater(t, figures[switchoverStall.name], millis(roundTrip))
 	assert.Zero(t, figures[switchoverErrors.name])
 	left, err := os.ReadDir(scratch)
 	require.NoError(t, err)
 	assert.Empty(t, left)
+}
+
+func TestADrillsWrongAnswerIsCaught(t *testing.T) {
+	result := &pgconn.Result{CommandTag: pgconn.NewCommandTag("SELECT 2"), Rows: [][][]byte{{[]byte("1")}, {[]byte("2")}}}
+	require.NoError(t, compare(result, "SELECT 2", "1", "2"))
+	assert.ErrorContains(t, compare(result, "SELECT 2", "2", "1"), "wrong answer")
+	assert.ErrorContains(t, compare(result, "SELECT 2", "1"), "wrong answer")
+	assert.ErrorContains(t, compare(result, "UPDATE 2", "1", "2"), "wrong answer")
 }
 
 // fixedServers is a system of which only the processes are asked.

@@ -71,22 +71,29 @@ func (t *trial) saturate(ctx context.Context, workload onsale.Workload, r *row) 
 	return err
 }
 
-// latency times commits from when they were sent, since the generator's timer error would hide a difference.
 func (t *trial) latency(ctx context.Context) error {
-	config := t.steady(0, onsale.Commits)
+	if err := t.median(ctx, onsale.Commits, medianCommit); err != nil {
+		return err
+	}
+	return t.median(ctx, onsale.PointReads, medianRead)
+}
+
+// median times requests from when they were sent, since the generator's timer error would hide a difference.
+func (t *trial) median(ctx context.Context, workload onsale.Workload, r *row) error {
+	config := t.steady(0, workload)
 	config.Rate, config.Connections = lowRate, 4
 	m, err := t.measure(ctx, t.Duration, config)
 	if err != nil {
 		return err
 	}
 	var times []time.Duration
-	for _, r := range m.sales[0].history.Requests {
-		times = append(times, r.End()-r.Attempts[0].Call)
+	for _, request := range m.sales[0].history.Requests {
+		times = append(times, request.End()-request.Attempts[0].Call)
 	}
 	slices.Sort(times)
 	median := millis(times[len(times)/2])
-	t.report(fmt.Sprintf("median %.2f ms from sending", median), m)
-	t.note(medianCommit, median)
+	t.report(fmt.Sprintf("%s, median %.2f ms from sending", workload, median), m)
+	t.note(r, median)
 	return nil
 }
 

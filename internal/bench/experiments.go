@@ -33,6 +33,7 @@ func (e experiment) shardsFor(cores int) int {
 const (
 	costs  = "costs"
 	stalls = "stalls"
+	others = "others"
 )
 
 var experiments = []experiment{
@@ -49,12 +50,19 @@ var experiments = []experiment{
 	{name: "zone-kill", group: stalls, oursOnly: true, run: zoneLoss(zoneKilled, dev.Kill, dev.Restart)},
 	{name: "crash", group: stalls, oursOnly: true, run: (*trial).crashes},
 	{name: "switchover", group: stalls, oursOnly: true, run: (*trial).switchovers},
+	{name: "connect", group: others, shards: 1, readOnly: true, run: withItems(connecting)},
+	{name: "simple-read", group: others, shards: 1, readOnly: true, run: withItems(simpleReads)},
+	{name: "simple-write", group: others, shards: 1, run: withItems(simpleWrites)},
+	{name: "large", group: others, shards: 1, run: (*trial).large},
+	{name: "all-shards", group: others, shards: 4, readOnly: true, run: withItems(totalling, ranking)},
+	{name: "copy", group: others, shards: 4, run: withItems(copying)},
+	{name: "cold", shards: 1, run: (*trial).cold},
 	{name: "calm", oursOnly: true, run: (*trial).calm},
 }
 
 // Names lists what Config.Only may hold.
 func Names() []string {
-	names := []string{costs, stalls}
+	names := []string{costs, stalls, others}
 	for _, e := range experiments {
 		names = append(names, e.name)
 	}

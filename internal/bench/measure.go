@@ -20,6 +20,8 @@ const (
 	patientTimeout = 5 * time.Second
 )
 
+var errNoneServed = errors.New("no request was served during the measurement: lengthen --duration")
+
 // measurement is one span of steady load.
 type measurement struct {
 	before, after usage
@@ -66,12 +68,12 @@ func (t *trial) measure(ctx context.Context, span time.Duration, configs ...onsa
 		m.p50, m.p99, m.failed = max(m.p50, due.All.P50), max(m.p99, due.All.P99), m.failed+failures(due)
 	}
 	if m.served == 0 {
-		return nil, errors.New("no request was served during the measurement: lengthen --duration")
+		return nil, errNoneServed
 	}
 	return m, nil
 }
 
-func (t *trial) observe(ctx context.Context, m *measurement, span time.Duration, configs []onsale.Config) (err error) {
+func (t *trial) observe(ctx context.Context, m *measurement, span time.Duration, configs []onsale.Config) error {
 	for _, config := range configs {
 		s, err := t.prepareSale(ctx, config)
 		if err != nil {
@@ -85,6 +87,11 @@ func (t *trial) observe(ctx context.Context, m *measurement, span time.Duration,
 	for _, s := range m.sales {
 		s.start()
 	}
+	return t.span(ctx, m, span)
+}
+
+// span reads the CPU's use on either side of a span, which follows the warming up.
+func (t *trial) span(ctx context.Context, m *measurement, span time.Duration) (err error) {
 	if err := sleep(ctx, warmUp); err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ var (
 	cpuPerRead    = &row{name: "µs per point read", target: target{under, 70, false}}
 	cpuPerCommit  = &row{name: "µs per commit", target: target{under, 400, false}}
 	medianCommit  = &row{name: "median commit, ms", target: target{atMost, 1.1, true}}
+	medianRead    = &row{name: "median primary read, ms"}
 	neighboursP99 = &row{name: "neighbours' p99, ×alone", target: target{atMost, 2, false}}
 	idleMemory    = &row{name: "30,000 idle clients, MB", target: target{under, 1000, false}}
 
