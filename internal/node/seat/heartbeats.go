@@ -36,6 +36,8 @@ type heartbeat struct {
 	// Staleness is a proven replica's, or never.
 	Staleness time.Duration
 	Topology  uint64
+	// Rest says that a primary rests, or that a replica can. An older seat says neither.
+	Rest bool `cbor:",omitempty"`
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -51,16 +53,17 @@ type heartbeats struct {
 	heard [election.Seats]struct {
 		staleness time.Duration
 		at        time.Time
+		canRest   bool
 	}
 }
 
-// replicas returns how far each peer of a primary may be behind it.
-func (h *heartbeats) replicas(self election.Seat) (lags [2]time.Duration) {
-	for i, peer := range self.Peers() {
-		if heard := h.heard[peer]; heard.staleness == never || heard.at.IsZero() {
+// replicaLags returns how far each peer of a primary may be behind it. The caller holds mu.
+func (s *Seat) replicaLags() (lags [2]time.Duration) {
+	for i, peer := range s.self.Peers() {
+		if heard := s.heartbeats.heard[peer]; heard.staleness == never || heard.at.IsZero() {
 			lags[i] = never
 		} else {
-			lags[i] = max(heard.staleness, time.Since(heard.at))
+			lags[i] = max(heard.staleness, time.Since(heard.at)) - s.rest.slack()
 		}
 	}
 	return lags
@@ -70,10 +73,10 @@ func (s *Seat) sendHeartbeat() {
 	t, _ := s.process.Topology.Current()
 	h, beat := &s.heartbeats, heartbeat{Message: s.machine.Message(), Staleness: never, Topology: t.Version}
 	if s.primary != nil && s.primary.epoch == beat.Epoch {
-		beat.Durable = s.primary.Durable()
+		beat.Durable, beat.Rest = s.primary.Durable(), s.rest.resting
 	}
 	if s.replica != nil && s.replica.epoch == beat.Epoch && s.output.Proven {
-		beat.Staleness, _ = s.replica.staleness()
+		beat.Staleness, beat.Rest = s.replica.staleness()
 	}
 	entry := &h.sent[beat.Stamp.Sequence%uint64(len(h.sent))]
 	entry.stamp, entry.at, h.due = beat.Stamp, now(), false
@@ -90,12 +93,20 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		h, echo := &s.heartbeats, beat.Echo[s.self]
 		h.heard[beat.From].staleness, h.heard[beat.From].at = never, time.Now()
 		if beat.Phase == election.Following && beat.For == s.self && beat.Epoch == s.output.State.Epoch {
-			h.heard[beat.From].staleness = beat.Staleness
+			h.heard[beat.From].staleness, h.heard[beat.From].canRest = beat.Staleness, beat.Rest
 		}
 		asked := h.sent[echo.Sequence%uint64(len(h.sent))]
-		answers := beat.Phase == election.Leading && beat.Durable != 0 && echo.Run != 0 && asked.stamp == echo
-		if answers && s.replica != nil && s.replica.epoch == beat.Epoch {
+		if beat.Phase != election.Leading || s.replica == nil || s.replica.epoch != beat.Epoch {
+			return
+		}
+		if beat.Durable != 0 && echo.Run != 0 && asked.stamp == echo {
 			s.replica.expect(asked.at, beat.Durable)
+		}
+		if beat.Rest {
+			s.rest.follow()
+			s.tick()
+		} else {
+			s.rest.end()
 		}
 	})
 }

@@ -47,6 +47,7 @@ type Seat struct {
 	mark       *markPage
 	cancelTask context.CancelFunc
 	heartbeats heartbeats
+	rest       rest
 	accepting  context.Context // Duty.Postgres
 	primary    *primary
 	replica    *replica
@@ -93,7 +94,7 @@ func (s *Seat) incarnations(t *topology.Topology) (incarnations [election.Seats]
 
 // Run keeps the seat until ctx ends, and then stops PostgreSQL.
 func (s *Seat) Run(ctx context.Context) error {
-	s.step(func(*election.Machine) {})
+	s.step(func(*election.Machine) { s.rest.clock = pulse.NewTicker(ctx, election.TickInterval) })
 
 	var loops sync.WaitGroup
 	loops.Go(func() { s.saveStates(ctx) })
@@ -101,25 +102,21 @@ func (s *Seat) Run(ctx context.Context) error {
 	for _, peer := range s.self.Peers() {
 		loops.Go(func() { s.listenTo(ctx, peer) })
 	}
-	s.tick(ctx)
+	s.keepTime(ctx)
 	loops.Wait()
 	return nil
 }
 
-func (s *Seat) tick(ctx context.Context) {
-	ticks := pulse.NewTicker(ctx, election.TickInterval).C
+func (s *Seat) keepTime(ctx context.Context) {
 	_, reassigned := s.process.Topology.Current()
 	for {
 		select {
-		case <-ticks:
-			s.step(func(m *election.Machine) {
-				m.Tick()
-				s.heartbeats.due = true
-				if s.primary != nil {
-					s.primary.tick(s.heartbeats.replicas(s.self))
-				} else if s.replica != nil && s.accepting != nil {
-					s.replica.tick(s.output.Mark.Position.LSN)
+		case <-s.rest.clock.C:
+			s.step(func(*election.Machine) {
+				if s.primary == nil {
+					s.rest.end() // in a rest, only a late heartbeat lets this clock tick
 				}
+				s.tick()
 			})
 		case <-reassigned:
 			var t *topology.Topology
@@ -152,7 +149,11 @@ func (s *Seat) step(input func(*election.Machine)) {
 		chans.Signal(s.taskWanted)
 	}
 	s.output = output
-	if s.heartbeats.due || s.machine.Changed() {
+	changed := s.machine.Changed()
+	if changed {
+		s.rest.end()
+	}
+	if s.heartbeats.due || changed {
 		s.sendHeartbeat()
 		s.publish()
 	}

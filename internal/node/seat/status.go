@@ -78,7 +78,7 @@ func (s *Seat) Report() wire.Report {
 // lagging names the replicas that are not keeping up with this primary. The
 // caller holds mu.
 func (s *Seat) lagging() (names []string) {
-	lags := s.heartbeats.replicas(s.self)
+	lags := s.replicaLags()
 	for i, peer := range s.self.Peers() {
 		if lags[i] > lagLimit {
 			names = append(names, s.names[peer])
