@@ -68,6 +68,17 @@ no network delay. The commands are `go test ./internal/postgres -run XXX -bench 
 An idle instance has 6.7 processes, 19 MiB of private and shared memory, and 1.5 wake-ups a second (Idle, 30). By
 extrapolation, 768 need 14.5 GiB and 5,100 processes.
 
+## PostgreSQL can lose a prepared transaction
+
+`dev chaos --seed 4001` tore two bundles after 288 faults: each was committed on one shard, and rolled back on the other. The
+second shard's WAL had their `PREPARE` records and no `COMMIT PREPARED`. Its primary at the time had just been rewound, had
+answered that they did not exist, and so counted as finished. The decision was then forgotten, and the next primary found two orphans.
+
+A file in `pg_twophase` can be newer than the checkpoint from which recovery starts. PostgreSQL 18.6 logs `removing future
+two-phase state file`, but tries `FFFFFFFF000002F8` for `00000000000002F8`. At the `PREPARE` it finds the file still there, and
+skips the record. Both are warnings, which the node's log level hid. A rewind, a copy and a crash in the middle of a checkpoint each
+lose the transaction every time, in `internal/postgres/prepared_test.go`. The node now removes those files before each start.
+
 ## Left open
 
 - In a failover a replica receives the fork's segment twice, on the old timeline and then the new: up to 8 MB. That is

@@ -41,7 +41,7 @@ func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, e
 	if err := i.pruneTimelines(); err != nil {
 		i.ws.log.Warn("cannot free the files of old timelines", "err", err)
 	}
-	if err := errors.Join(i.ensureHorizon(), i.remove(promoteFile), i.ws.WriteFile(dataDir+"/standby.signal", "")); err != nil {
+	if err := errors.Join(i.dropFuturePrepared(), i.ensureHorizon(), i.remove(promoteFile), i.ws.WriteFile(dataDir+"/standby.signal", "")); err != nil {
 		return nil, err
 	}
 	return i.launch(dataDir, args...)

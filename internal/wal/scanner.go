@@ -47,7 +47,7 @@ type Record struct {
 
 	xid           uint32
 	info, manager byte
-	// body is kept for transactions' ends and for logical messages.
+	// body is kept for transactions' ends, checkpoints and logical messages.
 	body []byte
 }
 
@@ -156,7 +156,7 @@ func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, erro
 func (s *Scanner) takeBody(piece []byte, visit func(*Record)) (int, error) {
 	piece = piece[:min(len(piece), int(s.remaining))]
 	s.checksum = crc32.Update(s.checksum, castagnoli, piece)
-	if s.record.manager == managerTransaction || (s.record.manager == managerMessage && len(s.record.body) < keptMessageBytes) {
+	if s.record.manager == managerTransaction || s.record.isCheckpoint() || (s.record.manager == managerMessage && len(s.record.body) < keptMessageBytes) {
 		s.record.body = append(s.record.body, piece...)
 	}
 	if s.remaining -= uint32(len(piece)); s.remaining > 0 {
