@@ -192,6 +192,6 @@ func (n need) refusal() error {
 			fmt.Sprintf("Give %q as a literal or a parameter. To change a row's key, delete it and insert another.", n.table.Key))
 	}
 	return unsupported(fmt.Sprintf("this statement on all shards of %q", n.table.Name),
-		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can have no aggregate, ORDER BY, "+
-			"LIMIT, DISTINCT, set operation, cursor, unsharded table or user function, and joins must be on the key.", n.table.Key))
+		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can call no user function, "+
+			"and one that writes or locks rows can have no ORDER BY, LIMIT or unsharded table, and must join on the key.", n.table.Key))
 }

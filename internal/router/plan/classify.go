@@ -74,6 +74,7 @@ func choose[T any](condition bool, yes, no T) T {
 }
 
 func planExplain(n names, s *Statement, stmt *pg.ExplainStmt) (*Plan, error) {
+	s.shape, s.literals = s.SQL, nil // the plan depends on the values of options
 	plan, err := classify(n, s, stmt.GetQuery())
 	if err != nil {
 		return nil, err
@@ -82,7 +83,15 @@ func planExplain(n names, s *Statement, stmt *pg.ExplainStmt) (*Plan, error) {
 		return nil, unsupported("EXPLAIN of this statement", "Explain a SELECT, INSERT, UPDATE, DELETE or MERGE.")
 	}
 	plan.Tag = "EXPLAIN"
-	plan.Writes = false // that takes ANALYZE, whose value may be a lifted literal
+	plan.Writes, plan.Explain.Text = false, true // only ANALYZE writes, and the shard finds that out
+	for _, node := range stmt.GetOptions() {
+		switch option, value := node.GetDefElem(), node.GetDefElem().GetArg(); option.GetDefname() {
+		case "format":
+			plan.Explain.Text = value.GetString_().GetSval() == "text"
+		case "analyze":
+			plan.Explain.Analyze = value == nil || value.GetInteger().GetIval() == 1 || onOff(value.GetString_().GetSval()) == "on"
+		}
+	}
 	return plan, nil
 }
 

@@ -42,7 +42,7 @@ var (
 
 	errKeysApart = unsupported("this statement on keys of several shards",
 		"Send one statement for each key; a transaction may span shards. "+
-			"Only a plain SELECT, UPDATE or DELETE runs on several shards at once.")
+			"What calls a user function, or locks rows under ORDER BY or LIMIT, runs on one shard.")
 	errKeyAwayFromHome = unsupported("using a key of another shard together with unsharded data",
 		"Unsharded tables, sequences and advisory locks live on shard 0. Use them in a statement of their own.")
 	errUnreadableKey = unsupported("routing by a key of this type or spelling",

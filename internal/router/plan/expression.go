@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -44,7 +45,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 			a.readClock()
 		}
 	case *pg.WindowDef:
-		n.windows = true
+		n.windows = append(n.windows, node)
 	case *pg.JsonAggConstructor, *pg.GroupingFunc:
 		a.aggregate(n, nil)
 	case *pg.TypeName:
@@ -74,7 +75,7 @@ func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	builtin := name.builtin()
 	aggregate, volatile := a.runFunctions(n, name, node.GetArgs())
-	if aggregate || aggregateFunctions[builtin] || node.GetAggStar() || node.GetAggDistinct() {
+	if node.GetOver() == nil && (aggregate || aggregateFunctions[builtin] || node.GetAggStar() || node.GetAggDistinct()) {
 		a.aggregate(n, node)
 	}
 	// Below the top level, PostgreSQL may call it once for all rows.
@@ -136,12 +137,23 @@ func (a *analysis) aggregate(n *namespace, call *pg.FuncCall) {
 	if call.GetAggStar() && call.GetAggFilter() == nil {
 		return
 	}
-	for _, arg := range call.GetArgs() {
-		if _, owner := a.resolve(n, arg.GetColumnRef()); owner == n {
-			return
-		}
+	if slices.ContainsFunc(call.GetArgs(), func(arg *pg.Node) bool { return a.usesOwnColumn(n, arg) }) {
+		return
 	}
 	for ; n != nil && a.spend(1); n = n.outer {
 		n.aggregates = true
 	}
+}
+
+// usesOwnColumn reports whether an expression surely names a column of its own level.
+func (a *analysis) usesOwnColumn(n *namespace, message proto.Message) (uses bool) {
+	switch node := message.(type) {
+	case *pg.SelectStmt:
+	case *pg.ColumnRef:
+		_, owner := a.resolve(n, node)
+		return owner == n
+	default:
+		eachChild(message, func(child proto.Message) { uses = uses || a.spend(1) && a.usesOwnColumn(n, child) })
+	}
+	return uses
 }

@@ -79,8 +79,9 @@ func (a *analysis) beside(left, right rowSource) rowSource {
 // level is one SELECT or DML statement.
 type level struct {
 	ctes map[string]*cte
-	// aggregates and windows are set if its rows depend on each other that way.
-	aggregates, windows bool
+	// aggregates is set if its rows may be aggregated, and windows lists those that it defines or names.
+	aggregates bool
+	windows    []*pg.WindowDef
 }
 
 // namespace is the names that an expression sees.

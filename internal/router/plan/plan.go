@@ -123,6 +123,7 @@ type Plan struct {
 	Chain bool
 	Modes Modes
 
+	Explain  Explain
 	Cursor   Cursor
 	Movement Movement
 	// SessionLock is set if it takes or frees the session's advisory locks, and
@@ -142,6 +143,12 @@ type Plan struct {
 // other than settings.
 func (p *Plan) ConcernsSession() bool {
 	return p.SessionLock || p.Kind == Declare || p.Kind == Fetch || p.Kind == Close || p.Kind == Prepare || p.Kind == Execute
+}
+
+// Explain has the options of EXPLAIN that a router must know.
+type Explain struct {
+	// Text is set for the format text.
+	Text, Analyze bool
 }
 
 // SettingChange names a setting, in lower case.

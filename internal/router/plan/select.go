@@ -35,13 +35,8 @@ func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 	case len(stmt.GetValuesLists()) > 0:
 		return a.values(n, stmt.GetValuesLists())
 	}
-	separable := !n.windows && keepsKeysApart(stmt)
-	result := rowSource{columns: a.outputs(n, stmt.GetTargetList(), choose(separable, own, span{}))}
-	if separable && !n.aggregates && stmt.GetHavingClause() == nil &&
-		len(stmt.GetGroupClause())+len(stmt.GetDistinctClause())+len(stmt.GetSortClause()) == 0 {
-		result.drivers = n.drivers
-	}
-	return result
+	separable := len(n.windows) == 0 && keepsKeysApart(stmt)
+	return rowSource{columns: a.outputs(n, stmt.GetTargetList(), choose(separable, own, span{})), drivers: a.driversOf(n, stmt)}
 }
 
 // keepsKeysApart reports whether, if a key is among the outputs, the rows with

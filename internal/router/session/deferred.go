@@ -11,6 +11,8 @@ func (s *session) executeDeferred(name string, p *portal, maxRows uint32) (err e
 	switch {
 	case d.cursor != nil:
 		return s.executeCursor(d.cursor, maxRows)
+	case d.merging != nil:
+		return d.merging.resume(maxRows)
 	case d.finished:
 		return s.executeFinished(name, p)
 	case d.started:
@@ -53,6 +55,9 @@ func (s *session) executeSpread(name string, p *portal, maxRows uint32) error {
 		at.shards = []int{at.shard}
 	}
 	p.plan, p.place = st.plan, at
+	if at.merged {
+		return s.startMerge(name, d, at, maxRows, nil)
+	}
 	if p.plan.Kind == plan.Maintenance {
 		return s.spread(p.plan, &at, []wire.Step{{Op: wire.Query, SQL: st.sql, Flags: at.flags}})
 	}

@@ -31,6 +31,8 @@ type deferred struct {
 	// kept marks a statement for runKept, and cursor a cursor that the router has spooled.
 	kept   bool
 	cursor *cursor
+	// merging is set once a merged statement has started.
+	merging *merging
 }
 
 func (p *portal) size() int {
@@ -139,10 +141,7 @@ func (s *session) locateBound(st *statement, values []byte) (at place, err error
 		return at, err
 	}
 	route, err := st.plan.Route(s.fleet.Topology(), params)
-	if err != nil {
-		return at, err
-	}
-	at, err = s.locate(st.scope, st.plan, route)
+	at, err = s.locateOrMerge(st.scope, st.plan, route, err)
 	if err == nil && (at.shard != 0 || at.shards != nil) && st.mayEmbedOIDs(s.resultFormats) {
 		if err = s.describeStatement(st); err == nil {
 			at.embedding = st.description.embeddingColumns(s.resultFormats)

@@ -20,6 +20,8 @@ type place struct {
 	flags   wire.StepFlags
 	// reads says that a replica may be asked to run it, and opaque that it runs users' code.
 	reads, opaque bool
+	// merged says that package merge chooses among the shards, for each of its steps.
+	merged bool
 	// embedding has the types of the result's columns that need translateRow, or is nil.
 	embedding []uint32
 }
@@ -56,6 +58,9 @@ func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (plac
 		at.scope, at.key = wire.OneKey, route.Hash
 	case route.Target == plan.CurrentShard && s.tx.keyed && len(s.tx.shards) == 1:
 		at.shard = s.tx.shards[0]
+	}
+	if p.Tag == "EXPLAIN" && at.shards == nil && len(p.Settings) == 0 { // a spread tells the route
+		at.shards = []int{at.shard}
 	}
 	return at, s.checkIsolation(p, &at)
 }

@@ -19,6 +19,7 @@ import (
 	"zoneproof/internal/router/feed"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
+	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/token"
 )
@@ -33,6 +34,7 @@ type Server struct {
 	tokens       *token.Codec
 	descriptions *descriptionCache
 	spellings    *spellingCache
+	merges       *mergeCache
 	types        typeMap
 	nameBytes    atomic.Int64
 	defaults     atomic.Pointer[parameters]
@@ -48,6 +50,7 @@ func NewServer(f *fleet.Fleet) *Server {
 		planner:      plan.New(planCacheBytes),
 		tokens:       token.NewCodec(f.Topology(), f.Settled),
 		descriptions: newCache[descriptionKey, *description](maxDescriptions),
+		merges:       newCache[descriptionKey, *merge.Query](maxMergedQueries),
 		spellings:    newCache[spellingKey, string](maxSpellings),
 	}
 }

@@ -55,15 +55,15 @@ func (s *session) runSimple(statement *plan.Statement) error {
 		return s.runLocal(p, statement.SQL, true)
 	}
 	route, err := statement.Route(p, s.fleet.Topology())
-	if err != nil {
-		return err
-	}
-	at, err := s.locate(scope, p, route)
+	at, err := s.locateOrMerge(scope, p, route, err)
 	if err != nil {
 		return err
 	}
 	if err := s.checkBlock(p); err != nil {
 		return err
+	}
+	if at.merged {
+		return shifted(s.mergeSimple(scope, p, at, statement.SQL), statement.Offset)
 	}
 	step := wire.Step{Op: wire.Query, Flags: at.flags}
 	if step.SQL, err = s.onOneClock(p, &at, statement.SQL); err != nil {

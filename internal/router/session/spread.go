@@ -10,10 +10,6 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// maxFanOut is how many shards work on one statement at a time. Each of them
-// may have wire.WindowBytes waiting in the router.
-const maxFanOut = 16
-
 // spread is one statement on several shards. It passes on their rows, shard
 // after shard, and adds up their counts.
 type spread struct {
@@ -71,7 +67,7 @@ func (sp *spread) run() error {
 	mark := s.out.position()
 	fresh := !slices.ContainsFunc(sp.place.shards, func(shard int) bool { return s.tx.part(shard) != nil })
 	s.tx.use(sp.place)
-	err := sp.fanOut()
+	err := s.fanOut(sp.place.shards, sp.width, sp.exchangeFor, sp.finish)
 	if !isStale(err) {
 		s.retries = 0
 		return err
@@ -85,28 +81,14 @@ func (sp *spread) run() error {
 	return err
 }
 
-func (sp *spread) fanOut() error {
-	var running []*exchange
-	for waiting := sp.place.shards; len(waiting)+len(running) > 0; sp.first = false {
-		for ; len(waiting) > 0 && len(running) < sp.width(); waiting = waiting[1:] {
-			x, err := sp.exchangeFor(waiting[0])
-			if err != nil {
-				sp.drain(running)
-				return err
-			}
-			x.start()
-			running = append(running, x)
-		}
-		x := running[0]
-		running, sp.shard = running[1:], x.part.shard
-		if err := x.finish(); err != nil {
-			sp.drain(running)
-			return err
-		}
-		sp.total, sp.count = sp.total+sp.count, 0
-		if sp.alone && !x.part.wrote {
-			sp.s.tx.leave(x.part.shard)
-		}
+func (sp *spread) finish(x *exchange) error {
+	sp.shard = x.part.shard
+	if err := x.finish(); err != nil {
+		return err
+	}
+	sp.total, sp.count, sp.first = sp.total+sp.count, 0, false
+	if sp.alone && !x.part.wrote {
+		sp.s.tx.leave(x.part.shard)
 	}
 	return nil
 }
@@ -141,20 +123,6 @@ func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 	return x, nil
 }
 
-// drain ends the requests that are still running after another has failed.
-func (sp *spread) drain(running []*exchange) {
-	for _, x := range running {
-		// With a savepoint, a cancel might hit the step that makes it on this part.
-		if x.part.stream != nil && len(sp.s.tx.savepoints) == 0 {
-			x.part.stream.Cancel()
-		}
-	}
-	for _, x := range running {
-		x.sink, x.opens = nil, false
-		_ = x.finish() // the client gets the first error, and a lost part voids the transaction
-	}
-}
-
 func (sp *spread) take(m message, _ bool) {
 	switch m.kind() {
 	case msgBindComplete:
@@ -168,6 +136,9 @@ func (sp *spread) take(m message, _ bool) {
 			sp.s.out.pass(m)
 		}
 	default:
+		if sp.plan.Tag == "EXPLAIN" && m.kind() == msgDataRow && sp.count == 0 {
+			sp.explainRoute()
+		}
 		sp.s.translateRow(sp.shard, m, sp.place.embedding)
 		// Every shard says the same about DDL and maintenance.
 		if sp.first || sp.plan.Kind != plan.DDL && sp.plan.Kind != plan.Maintenance {

@@ -148,12 +148,16 @@ func (s *session) describeStatement(st *statement) (err error) {
 	return err
 }
 
-func (s *session) cachedDescription(st *statement) (*description, error) {
+func (st *statement) key() descriptionKey {
 	types, _ := binary.Append(nil, binary.BigEndian, st.types) // numbers always encode
-	key := descriptionKey{
+	return descriptionKey{
 		version: st.scope.Catalog.Version, role: st.scope.Role, searchPath: st.scope.SearchPath,
 		sql: st.sql, types: string(types),
 	}
+}
+
+func (s *session) cachedDescription(st *statement) (*description, error) {
+	key := st.key()
 	if d, ok := s.descriptions.Get(key); ok {
 		return d, nil
 	}

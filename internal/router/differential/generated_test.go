@@ -1,0 +1,162 @@
+package differential
+
+import (
+	_ "embed"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	seed       = flag.Uint64("seed", 1, "seed of the generated statements")
+	statements = flag.Int("statements", 2000, "how many statements to generate")
+	refusals   = flag.Bool("refusals", false, "print each valid statement that was refused")
+
+	//go:embed testdata/schema.sql
+	schemaSQL string
+	//go:embed testdata/rows.sql
+	rowsSQL string
+
+	shardKeys = map[string]string{"customers": "id", "orders": "customer_id", "items": "customer_id", "coupons": "code", "t": "k", "u": "k"}
+	tables    = append(slices.Sorted(maps.Keys(shardKeys)), "products")
+)
+
+const (
+	// Each worker has a schema of its own, whose rows it restores after so many statements.
+	workers       = 8
+	restoreEvery  = 250
+	maxComplaints = 3
+)
+
+// twins are one session on the cluster and one on the stock server.
+type twins struct{ cluster, stock client }
+
+func (s servers) twins(t testing.TB, schema string) twins {
+	w := twins{connect(t, s.URL(0)), connect(t, s.stockURL)}
+	w.must("SET search_path = " + schema)
+	return w
+}
+
+func (w twins) must(sql string) {
+	w.cluster.must(sql)
+	w.stock.must(sql)
+}
+
+// restore gives both servers the first rows again. The stock server computes them.
+func (w twins) restore() {
+	w.must("DELETE FROM " + strings.Join(tables, "; DELETE FROM "))
+	w.stock.must(rowsSQL)
+	var inserts []string
+	for _, table := range tables {
+		const insert = `SELECT format('INSERT INTO %[1]s VALUES (%%s)', string_agg(quote_nullable(%[2]s), ', ' ORDER BY n))
+			FROM %[1]s r, json_each_text(to_json(r)) WITH ORDINALITY AS c (name, value, n) GROUP BY r.ctid`
+		value := "value"
+		if table == "customers" { // whose JSON is not their input
+			value = "CASE c.name WHEN 'tags' THEN r.tags::text WHEN 'spot' THEN r.spot::text ELSE value END"
+		}
+		inserts = append(inserts, slices.Concat(w.stock.must(fmt.Sprintf(insert, table, value))...)...)
+	}
+	w.cluster.must(strings.Join(inserts, ";"))
+}
+
+// tally counts statements by their rule and their outcome.
+type tally struct {
+	sync.Mutex
+	counts map[string]map[string]int
+}
+
+func (t *tally) add(rule, outcome string) {
+	t.Lock()
+	defer t.Unlock()
+	for _, rule := range []string{rule, "total"} {
+		if t.counts[rule] == nil {
+			t.counts[rule] = map[string]int{}
+		}
+		t.counts[rule][outcome]++
+	}
+}
+
+// compare runs a statement on both servers, and names the outcome.
+func (w twins) compare(r request) string {
+	t := w.cluster.t
+	got := w.cluster.do(r)
+	if got.Code == "0A000" {
+		w.stock.must("BEGIN")
+		r.inBlock = false
+		want := w.stock.do(r)
+		if w.stock.must("ROLLBACK"); want.err != nil {
+			return "invalid"
+		}
+		if assert.NotEmpty(t, got.err.Hint, "%+v", r); *refusals {
+			t.Logf("%s %s\n%s", got.err.Message, got.err.Detail, r.sql)
+		}
+		return "refused"
+	}
+	want := w.stock.do(r)
+	reason := got.err
+	invalid := want.err != nil
+	got.err, want.err = nil, nil
+	switch {
+	case !assert.Equal(t, want, got, "%+v\n%v", r, reason) || r.writes() && !w.sameRows(r):
+		return "different"
+	case invalid:
+		return "invalid"
+	}
+	return "same"
+}
+
+func (w twins) sameRows(after request) bool {
+	return !slices.ContainsFunc(tables, func(table string) bool {
+		all := request{sql: "TABLE " + table}
+		return !assert.Equal(w.cluster.t, w.stock.do(all), w.cluster.do(all), "%s after %+v", table, after)
+	})
+}
+
+func TestGeneratedStatements(t *testing.T) {
+	s, total := startServers(t, 3), tally{counts: map[string]map[string]int{}}
+	for worker := range workers {
+		w := s.twins(t, fmt.Sprint("w", worker))
+		w.stock.must(fmt.Sprintf("CREATE SCHEMA w%d; %s", worker, schemaSQL))
+		sql := fmt.Sprintf("CREATE SCHEMA w%d; %s", worker, schemaSQL)
+		for table, key := range shardKeys {
+			sql += fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s');", table, key)
+		}
+		w.cluster.must(sql)
+	}
+	t.Run("workers", func(t *testing.T) {
+		for worker := range workers {
+			t.Run(fmt.Sprint(worker), func(t *testing.T) {
+				t.Parallel()
+				s.twins(t, fmt.Sprint("w", worker)).work(rand.New(rand.NewPCG(*seed, uint64(worker))), &total)
+			})
+		}
+	})
+	for _, rule := range slices.Sorted(maps.Keys(total.counts)) {
+		n := total.counts[rule]
+		t.Logf("%-8s %v: %.1f%% of the valid refused", rule, n, 100*float64(n["refused"])/float64(n["refused"]+n["same"]))
+	}
+	n := total.counts["total"]
+	require.Greater(t, n["same"], *statements*8/10, "too few statements were compared")
+}
+
+func (w twins) work(random *rand.Rand, total *tally) {
+	for i, complaints := 0, 0; i < *statements/workers && complaints < maxComplaints; i++ {
+		if i%restoreEvery == 0 {
+			w.restore()
+		}
+		rule := strings.Trim(grammar["statement"][random.IntN(len(grammar["statement"]))], "<>")
+		outcome := w.compare(generate(random, rule))
+		if total.add(rule, outcome); outcome == "different" {
+			complaints++
+			w.restore()
+		}
+	}
+}

@@ -1,0 +1,18 @@
+CREATE TYPE tier AS ENUM ('gold', 'basic', 'silver');
+CREATE TYPE point2 AS (x int, label text);
+CREATE DOMAIN email AS text CHECK (VALUE LIKE '%@%');
+CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+CREATE TABLE customers (
+    id bigint PRIMARY KEY, name text COLLATE "und-x-icu", email email, nick text COLLATE caseless, tier tier,
+    country char(3), balance numeric(10, 2), born date, tags text[], profile jsonb, token uuid, spot point2);
+CREATE TABLE orders (
+    customer_id bigint, id int, status varchar(10), total numeric(10, 2), weight real, placed timestamptz,
+    wait interval, product_id int, gift boolean, PRIMARY KEY (customer_id, id));
+CREATE TABLE items (
+    customer_id bigint, order_id int, line int, quantity smallint, price float8, product_id int,
+    PRIMARY KEY (customer_id, order_id, line));
+CREATE TABLE coupons (code text PRIMARY KEY, uses int, secret bytea);
+CREATE TABLE products (id int PRIMARY KEY, title text, price numeric);
+CREATE TABLE t (k int NOT NULL, id int, v int);
+CREATE TABLE u (id int, k bigint NOT NULL, w int);
+CREATE VIEW paid AS SELECT customer_id, id, total FROM orders WHERE status = 'paid';

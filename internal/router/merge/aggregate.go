@@ -1,0 +1,116 @@
+package merge
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/plan"
+)
+
+// combiners are the aggregates that each shard can compute over its own rows,
+// with the aggregate that then combines the results.
+var combiners = map[string]string{
+	"count": "sum", "sum": "sum", "avg": "sum", "min": "min", "max": "max", "any_value": "any_value",
+	"bool_and": "bool_and", "every": "bool_and", "bool_or": "bool_or",
+	"bit_and": "bit_and", "bit_or": "bit_or", "bit_xor": "bit_xor",
+}
+
+// usersOwn returns the users' functions that have a call's name, in any schema.
+func (s *splitter) usersOwn(call *pg.FuncCall) (found []catalog.Function) {
+	_, name := lastTwo(call.GetFuncname())
+	for _, f := range s.Scope.Catalog.Functions {
+		if f.Name == name {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// isAggregate may take another function for one. PostgreSQL then rejects the final
+// query, unless it makes no difference.
+func (s *splitter) isAggregate(call *pg.FuncCall) bool {
+	_, name := lastTwo(call.GetFuncname())
+	return call != nil && call.GetOver() == nil &&
+		(plan.IsBuiltinAggregate(name) || slices.ContainsFunc(s.usersOwn(call), func(f catalog.Function) bool { return f.Aggregate }))
+}
+
+func (s *splitter) combiner(call *pg.FuncCall) string {
+	if _, name := lastTwo(call.GetFuncname()); !call.GetAggDistinct() && len(call.GetAggOrder()) == 0 && s.usersOwn(call) == nil {
+		return combiners[name]
+	}
+	return ""
+}
+
+// rewriteAggregate makes a call of an aggregate take the parts.
+func (s *splitter) rewriteAggregate(node *pg.Node) {
+	call := node.GetFuncCall()
+	if s.raw || s.combiner(call) == "" {
+		s.liftInputs(call)
+		return
+	}
+	for _, arg := range call.GetArgs() {
+		s.operands = append(s.operands, single(arg))
+	}
+	if filter := call.GetAggFilter(); filter != nil {
+		s.operands = append(s.operands, filter)
+	}
+	combine := func(name string) (*pg.Node, int) {
+		partial := proto.CloneOf(call)
+		partial.Funcname = dotted(systemSchema, name)
+		s.parts = append(s.parts, &pg.Node{Node: &pg.Node_FuncCall{FuncCall: partial}})
+		return builtin(combiners[name], columnRef(columnName(len(s.parts)-1))), len(s.parts) - 1
+	}
+	switch _, name := lastTwo(call.GetFuncname()); name {
+	case "count", "sum":
+		total, part := combine(name)
+		s.sums[total] = part
+		if node.Node = coalesce(total).GetNode(); name == "count" {
+			node.Node = coalesce(total, integer(0)).GetNode()
+		}
+	case "avg": // PostgreSQL divides the same two numbers
+		sum, part := combine("sum")
+		count, _ := combine("count")
+		s.means = append(s.means, part)
+		node.Node = coalesce(pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_OP, dotted(systemSchema, "/"), sum, count, 0)).GetNode()
+	default:
+		combined, _ := combine(name)
+		node.Node = combined.GetNode()
+	}
+}
+
+// liftInputs has the shards give an aggregate's inputs, for the rows that pass its FILTER.
+func (s *splitter) liftInputs(call *pg.FuncCall) {
+	var inputs []*pg.Node
+	for _, arg := range call.GetArgs() {
+		if call.GetAggWithinGroup() { // it is evaluated once for the group
+			walk(arg, s.rewriteNode)
+		} else {
+			inputs = append(inputs, arg)
+		}
+	}
+	for _, by := range call.GetAggOrder() {
+		inputs = append(inputs, by.GetSortBy().GetNode())
+	}
+	filter := proto.CloneOf(call.GetAggFilter())
+	for _, input := range inputs {
+		if isConstant(input) {
+			continue
+		}
+		if filter != nil {
+			input.Node = pg.MakeCaseExprNode(nil, []*pg.Node{pg.MakeCaseWhenNode(filter, proto.CloneOf(input), 0)}, 0).GetNode()
+		}
+		s.liftInput(input)
+	}
+	if filter != nil && !isConstant(filter) {
+		s.liftInput(call.GetAggFilter())
+	}
+}
+
+func (s *splitter) liftInput(input *pg.Node) {
+	column := s.lift(input)
+	s.finer = append(s.finer, s.part(single(input)))
+	input.Node = column.GetNode()
+}

@@ -1,0 +1,216 @@
+package merge
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/router/plan"
+)
+
+// Each text that is tried counts its length, and no less than minTextBytes.
+const (
+	maxTriedBytes = 16 << 20
+	minTextBytes  = 16 << 10
+)
+
+// step is one statement for some shards, and what the router does with its rows.
+type step struct {
+	text
+	// route is the plan that says which shards run it.
+	route *plan.Plan
+	// width is the number of its columns, not counting the keys of its order.
+	width int
+	// order is how the shards' rows interleave, if that matters.
+	order *order
+	// bounds has its LIMIT and OFFSET, if any. They are its last parameters.
+	bounds *bounds
+	// oneRow says that each shard gives one row at most.
+	oneRow bool
+	// groups is an input that it may take in parts, cut between groups. The
+	// results then stand for those of shards, and inOrder says that they follow each other.
+	groups  *input
+	inOrder bool
+}
+
+type compiler struct {
+	*Execution
+	inputs []*input
+	tried  int
+	bytes  int
+	// refusal is why the planner last turned a text down.
+	refusal error
+}
+
+// Compile cuts a SELECT, or the EXPLAIN of one, into steps that suit the execution's keys.
+func Compile(x *Execution) (*Query, error) {
+	c, q := &compiler{Execution: x}, &Query{}
+	node, err := c.parseFaithfully()
+	if err != nil {
+		return nil, err
+	}
+	fields := x.Fields
+	if explain := node.GetExplainStmt(); explain != nil {
+		node, fields, explain.Query = explain.GetQuery(), nil, selectNode(newSelect(nil))
+		if q.explain, err = c.deparse(&pg.Node{Node: &pg.Node_ExplainStmt{ExplainStmt: explain}}); err != nil {
+			return nil, err
+		}
+		q.explain = strings.TrimSuffix(q.explain, "SELECT")
+	}
+	if err := checkMergeable(node); err != nil {
+		return nil, err
+	}
+	if q.root, err = c.query(node.GetSelectStmt(), fields); err != nil {
+		return nil, ownError(err)
+	}
+	q.Bytes = c.bytes
+	return q, nil
+}
+
+// parseFaithfully makes sure that the statement survives being written out again.
+func (c *compiler) parseFaithfully() (*pg.Node, error) {
+	node, err := c.Planner.Parse(c.SQL)
+	if err != nil {
+		return nil, err
+	}
+	forgetLocations(node)
+	sql, err := c.deparse(node)
+	if err != nil {
+		return nil, err
+	}
+	again, err := c.Planner.Parse(sql)
+	if forgetLocations(again); err != nil || !proto.Equal(node, again) {
+		return nil, errSyntax
+	}
+	return node, nil
+}
+
+var errSyntax = cannotMerge("some of this query's syntax")
+
+func checkMergeable(node *pg.Node) (err error) {
+	walk(node, func(m proto.Message) bool {
+		switch m := m.(type) {
+		case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.LockingClause:
+			err = cannotMerge("merging rows that the statement writes or locks")
+		case *pg.RangeVar:
+			if plan.IsSystemRelation(m) { // its OIDs would mean nothing on another shard
+				err = cannotMerge("using a system catalog")
+			}
+		}
+		return err == nil
+	})
+	return err
+}
+
+// treeVersion is what the deparser demands of a tree. Even an empty one has it.
+var treeVersion = func() int32 {
+	tree, _ := pg.Parse("")
+	return tree.GetVersion()
+}()
+
+func (c *compiler) deparse(node *pg.Node) (string, error) {
+	sql, err := pg.Deparse(&pg.ParseResult{Version: treeVersion, Stmts: []*pg.RawStmt{{Stmt: node}}})
+	if err != nil {
+		return "", errSyntax
+	}
+	if c.tried += max(len(sql), minTextBytes); c.tried > maxTriedBytes {
+		return "", &pgconn.PgError{Code: "54001", Message: "statement is too complex to merge", Hint: "Use fewer subqueries, and arrays for long lists."}
+	}
+	return sql, nil
+}
+
+// routeOf returns the plan of a query whose shards' rows add up to its own, or nil.
+func (c *compiler) routeOf(stmt *pg.SelectStmt) (*plan.Plan, error) {
+	sql, err := c.deparse(selectNode(stmt))
+	if err != nil {
+		return nil, err
+	}
+	p, err := c.Planner.Prepare(c.Scope, sql)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := p.Route(c.Topology, c.Params); err != nil {
+		c.refusal = err
+		return nil, nil
+	}
+	c.bytes += p.Size() + 2*len(sql)
+	return p, nil
+}
+
+// direct returns the step for a query that needs no merging, or nil.
+func (c *compiler) direct(stmt *pg.SelectStmt) (*step, error) {
+	route, err := c.routeOf(stmt)
+	if route == nil {
+		return nil, err
+	}
+	text, err := c.render(stmt)
+	return &step{text: text, route: route}, err
+}
+
+// query compiles a query that stands alone. Fields are its columns, if they are known.
+func (c *compiler) query(stmt *pg.SelectStmt, fields []Field) (_ *step, err error) {
+	if fields == nil {
+		if fields, err = c.describe(stmt); err != nil {
+			return nil, err
+		}
+	}
+	body, shape, err := c.peel(stmt, fields)
+	if err != nil {
+		return nil, err
+	}
+	// Each attempt gathers more of what the query reads.
+	for _, reach := range []reach{nothing, subqueries, unshardedTables, allTables} {
+		attempt := proto.CloneOf(body)
+		if changed, err := c.gather(attempt, reach, nil); err != nil {
+			return nil, err
+		} else if !changed && reach != nothing {
+			continue
+		}
+		st, err := c.direct(attempt)
+		if st == nil && err == nil {
+			st, err = c.split(attempt, shape)
+		}
+		if err == nil && st != nil && body.GetLarg() != nil {
+			err = c.checkTypes(st, fields)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if st != nil {
+			return st, c.wrap(st, shape)
+		}
+	}
+	return nil, c.refusal
+}
+
+// checkTypes refuses a set operation whose branches chose other types on their own.
+func (c *compiler) checkTypes(st *step, want []Field) error {
+	got, err := c.Shards.Describe(st.sql)
+	if err == nil && !slices.EqualFunc(got, want, func(a, b Field) bool { return a.Type == b.Type }) {
+		return cannotMerge("a set operation with a literal of no type")
+	}
+	return err
+}
+
+func (c *compiler) describe(stmt *pg.SelectStmt) ([]Field, error) {
+	text, err := c.render(stmt)
+	if err != nil {
+		return nil, err
+	}
+	return c.Shards.Describe(text.sql)
+}
+
+// Suits reports whether a query that was compiled for other keys can run with these.
+func (q *Query) Suits(x *Execution) bool { return q.root.checkRoutes(x) == nil }
+
+func (st *step) checkRoutes(x *Execution) error {
+	_, err := st.route.Route(x.Topology, x.Params)
+	for _, in := range st.inputs {
+		err = errors.Join(err, in.step.checkRoutes(x))
+	}
+	return err
+}

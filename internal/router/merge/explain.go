@@ -1,0 +1,88 @@
+package merge
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Route says in words which shards run a statement. With none, any may.
+func Route(shards []int, all int) string {
+	switch {
+	case len(shards) == 0:
+		return "any shard"
+	case len(shards) == 1:
+		return fmt.Sprint("shard ", shards[0])
+	case len(shards) == all:
+		return fmt.Sprintf("all %d shards", all)
+	}
+	return "shards " + strings.ReplaceAll(strings.Trim(fmt.Sprint(shards), "[]"), " ", ", ")
+}
+
+// explain lists the steps in the order in which they run, each with its shards' plans.
+// Only the format text has room for more than the plans.
+func (r *run) explain(q *Query) (stream, error) {
+	e := explainer{run: r, prefix: q.explain}
+	e.say("Route: merged by the router")
+	err := e.step(q.root)
+	return func() (rows []row, _ error) {
+		rows, e.rows = e.rows, nil
+		return rows, nil
+	}, err
+}
+
+type explainer struct {
+	*run
+	prefix string
+	steps  []*step
+	rows   []row
+}
+
+func (e *explainer) say(format string, args ...any) {
+	if line := fmt.Sprintf(format, args...); e.Plan.Explain.Text {
+		e.rows = append(e.rows, row{values: append(binary.BigEndian.AppendUint32(nil, uint32(len(line))), line...)})
+	}
+}
+
+func (e *explainer) step(st *step) error {
+	var notes string
+	for _, in := range st.inputs {
+		if !slices.Contains(e.steps, in.step) {
+			if err := e.step(in.step); err != nil {
+				return err
+			}
+		}
+		notes += fmt.Sprintf(", with the rows of step %d", 1+slices.Index(e.steps, in.step))
+	}
+	shards, err := e.shardsOf(st)
+	if err != nil {
+		return err
+	}
+	if st.order != nil && len(shards) > 1 {
+		notes += ", merged in order"
+	}
+	e.steps = append(e.steps, st)
+	e.say("Step %d: %s%s", len(e.steps), Route(shards, len(e.Topology.Shards)), notes)
+	w, err := e.window(st.bounds)
+	if err != nil {
+		return err
+	}
+	statement := Statement{SQL: e.prefix + st.sql, Params: make([][]byte, st.paramCount()), Formats: e.Formats}
+	if e.Plan.Explain.Analyze {
+		if statement.Params, err = e.inputsOf(st); err != nil {
+			return err
+		}
+	}
+	if st.bounds != nil {
+		statement.Params = append(statement.Params, w.fromStart().params()...)
+	}
+	pages, err := e.Shards.Run(shards, statement)
+	for _, page := range pages {
+		if len(shards) > 1 {
+			e.say("Shard %d:", page.Shard)
+		}
+		e.rows = appendRows(e.rows, page.Rows, 1)
+	}
+	return err
+}

@@ -1,0 +1,184 @@
+package merge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"zoneproof/internal/router/plan"
+)
+
+const (
+	// maxInputBytes bounds the inputs of one execution, and maxSentBytes their copies for one step's shards.
+	maxInputBytes = 48 << 20
+	maxSentBytes  = 256 << 20
+	// A step with a LIMIT up to fewRows, or with no table and inputs up to fewBytes, runs to its end at once.
+	fewRows  = 1024
+	fewBytes = 1 << 20
+	// partBytes is how much of its groups a step takes at a time.
+	partBytes = 8 << 20
+)
+
+// run is the state of one execution.
+type run struct {
+	*Execution
+	// gathered has the parameters of the inputs, which are read once, and bytes their size.
+	gathered map[*input][][]byte
+	bytes    int
+}
+
+// Rows is the result of an execution.
+type Rows struct {
+	next  stream
+	rows  []row
+	width int
+	body  []byte
+}
+
+// Run starts an execution.
+func (q *Query) Run(x *Execution) (*Rows, error) {
+	r := &run{Execution: x, gathered: map[*input][][]byte{}}
+	start := func() (stream, error) { return r.start(q.root, x.Formats, true) }
+	if q.explain != "" {
+		start = func() (stream, error) { return r.explain(q) }
+	}
+	next, err := start()
+	return &Rows{next: next, width: len(x.Fields)}, ownError(err)
+}
+
+// Next returns the body of the next DataRow, which lasts until the next call, or nil.
+func (r *Rows) Next() (body []byte, err error) {
+	if len(r.rows) == 0 {
+		if r.rows, err = r.next(); len(r.rows) == 0 {
+			return nil, ownError(err)
+		}
+	}
+	r.body = append(binary.BigEndian.AppendUint16(r.body[:0], uint16(r.width)), r.rows[0].values...)
+	r.rows = r.rows[1:]
+	return r.body, nil
+}
+
+// shardsOf returns nil for a step that any shard can run.
+func (r *run) shardsOf(st *step) ([]int, error) {
+	route, err := st.route.Route(r.Topology, r.Params)
+	switch route.Target {
+	case plan.AllShards:
+		for shard := range r.Topology.Shards {
+			route.Shards = append(route.Shards, shard)
+		}
+	case plan.OneShard:
+		route.Shards = []int{route.Shard}
+	default:
+	}
+	return route.Shards, err
+}
+
+// start runs a step, whose columns come in the given formats.
+func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
+	w, err := r.window(st.bounds)
+	if err != nil {
+		return nil, err
+	}
+	statement := Statement{SQL: st.sql, Formats: formats, Final: final}
+	if st.order != nil {
+		keyFormats, err := r.formatsOf(st.order.columns)
+		if err != nil {
+			return nil, err
+		}
+		statement.Formats = slices.Concat(formats, keyFormats)
+	}
+	// What the shards can't do of the window is left to the router.
+	pushed, left := w, window{count: unlimited}
+	if st.mayBeSeveral() {
+		pushed, left = w.fromStart(), w
+	}
+	if st.bounds != nil {
+		statement.Params = pushed.params()
+	}
+	var next stream
+	if st.groups != nil {
+		next, err = r.inParts(st, statement)
+	} else {
+		next, err = r.onShards(st, statement, pushed.count <= fewRows && !pushed.ties)
+	}
+	return limited(next, left), err
+}
+
+// formatsOf returns the formats in which values must travel to be read back.
+func (r *run) formatsOf(columns []column) ([]int16, error) {
+	if r.LossyText && slices.ContainsFunc(columns, func(c column) bool { return c.asText }) {
+		return nil, unsupported("merging arrays across shards is not supported with these settings", "RESET DateStyle and extra_float_digits.")
+	}
+	return formatsOf(columns), nil
+}
+
+func (r *run) onShards(st *step, statement Statement, few bool) (stream, error) {
+	m, err := r.scan(st, statement, few)
+	if err != nil {
+		return nil, err
+	}
+	return m.next, nil
+}
+
+// scan gathers a step's inputs, and starts it on its shards.
+func (r *run) scan(st *step, statement Statement, few bool) (*merger, error) {
+	shards, err := r.shardsOf(st)
+	if err != nil {
+		return nil, err
+	}
+	inputs, err := r.inputsOf(st)
+	if err != nil {
+		return nil, err
+	}
+	size := 0
+	for _, param := range inputs {
+		size += len(param)
+	}
+	if size*len(shards) > maxSentBytes {
+		return nil, ErrTooLarge
+	}
+	statement.Params = append(inputs, statement.Params...) //nolint:gocritic // inputs is not used again
+	var pages []Page
+	if few || st.oneRow || shards == nil && size <= fewBytes {
+		pages, err = r.Shards.Run(shards, statement)
+	} else {
+		pages, err = r.Shards.Open(shards, statement, firstPageRows)
+	}
+	return r.newMerger(st, pages), err
+}
+
+func (r *run) inputsOf(st *step) (params [][]byte, err error) {
+	for _, in := range st.inputs {
+		if r.gathered[in] == nil {
+			if r.gathered[in], err = r.gather(in); err != nil {
+				return nil, err
+			}
+		}
+		params = append(params, r.gathered[in]...)
+	}
+	return params, nil
+}
+
+func (r *run) gather(in *input) ([][]byte, error) {
+	formats, err := r.formatsOf(in.columns)
+	if err != nil {
+		return nil, err
+	}
+	next, err := r.start(in.step, formats, false)
+	if err != nil {
+		return nil, err
+	}
+	all := newArrays(in.columns)
+	for {
+		rows, err := next()
+		if len(rows) == 0 {
+			r.bytes += all.bytes
+			return all.params(), err
+		}
+		for _, row := range rows {
+			all.add(row.values)
+		}
+		if r.bytes+all.bytes > maxInputBytes {
+			return nil, ErrTooLarge
+		}
+	}
+}

@@ -1,0 +1,282 @@
+package merge
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/router/plan"
+)
+
+// splitter parts a query with aggregates or windows in two. The shards run its
+// FROM and WHERE, and aggregate what they can. The rest runs on their results.
+type splitter struct {
+	*compiler
+	body *pg.SelectStmt
+	// parts are the columns that the shards give. Keys are the first of them.
+	parts []*pg.Node
+	keys  int
+	// finer are further parts to group by, which DISTINCT aggregates take.
+	finer []int
+	// operands are all that the shards evaluate for one row.
+	operands []*pg.Node
+
+	grouped, groupingSets bool
+	// raw says that the shards can't aggregate, and give every row.
+	raw bool
+	// sums are the expressions that total a part, by its index, and means those parts that an avg divides.
+	sums  map[*pg.Node]int
+	means []int
+	unfit bool
+}
+
+// split returns the step that finishes a query, or nil if it can't be parted so.
+func (c *compiler) split(body *pg.SelectStmt, last *shape) (*step, error) {
+	s := &splitter{compiler: c, body: body, sums: map[*pg.Node]int{}}
+	final := &pg.SelectStmt{TargetList: body.GetTargetList(), HavingClause: body.GetHavingClause(), WindowClause: body.GetWindowClause()}
+	windows := s.survey(final)
+	if s.unfit || len(body.GetFromClause()) == 0 || !s.grouped && !windows {
+		return nil, nil
+	}
+	values, err := s.expandStars()
+	if err != nil || s.unfit {
+		return nil, err
+	}
+	final = newSelect(values)
+	for _, item := range body.GetGroupClause() {
+		if final.GroupClause, err = s.addGroup(final.GroupClause, proto.CloneOf(item), values); err != nil {
+			return nil, err
+		}
+	}
+	s.keys = len(s.parts)
+	final.HavingClause, final.WindowClause, final.GroupDistinct = body.GetHavingClause(), body.GetWindowClause(), body.GetGroupDistinct()
+	final = s.rewrite(final)
+	if s.unfit {
+		return nil, nil
+	}
+	return s.steps(final, last, windows)
+}
+
+// survey finds out how a query aggregates, and reports whether it has windows.
+func (s *splitter) survey(outputs *pg.SelectStmt) (windows bool) {
+	s.grouped = len(s.body.GetGroupClause()) > 0 || outputs.GetHavingClause() != nil
+	walk(outputs, func(node proto.Message) bool {
+		switch node := node.(type) {
+		case *pg.SelectStmt:
+			s.unfit = s.unfit || node != outputs && mentions(node, withNames(s.body))
+			return node == outputs
+		case *pg.JsonAggConstructor:
+			s.unfit = true
+		case *pg.FuncCall:
+			windows = windows || node.GetOver() != nil
+			if s.isAggregate(node) {
+				s.grouped, s.raw = true, s.raw || s.combiner(node) == "" && !node.GetAggDistinct()
+			}
+		}
+		return true
+	})
+	return windows
+}
+
+// expandStars returns an expression for each column.
+func (s *splitter) expandStars() (values []*pg.Node, err error) {
+	for _, value := range valuesOf(s.body.GetTargetList()) {
+		if !plan.IsStar(value) {
+			values = append(values, value)
+			continue
+		}
+		parts := value.GetColumnRef().GetFields()
+		if s.unfit = parts == nil; s.unfit {
+			return nil, nil
+		}
+		fields, err := s.describe(s.rows(value))
+		if err != nil {
+			return nil, err
+		}
+		for _, field := range fields {
+			values = append(values, pg.MakeColumnRefNode(slices.Concat(parts[:len(parts)-1], dotted(field.Name)), 0))
+		}
+	}
+	return values, nil
+}
+
+// rows selects values from the rows that pass the query's WHERE.
+func (s *splitter) rows(values ...*pg.Node) *pg.SelectStmt {
+	stmt := newSelect(values, s.body.GetFromClause()...)
+	stmt.WithClause, stmt.WhereClause = s.body.GetWithClause(), s.body.GetWhereClause()
+	return stmt
+}
+
+// addGroup makes a key of each expression in an item of GROUP BY, and appends the item in terms of those.
+func (s *splitter) addGroup(items []*pg.Node, item *pg.Node, values []*pg.Node) (_ []*pg.Node, err error) {
+	var inner *[]*pg.Node
+	switch row, set := item.GetRowExpr(), item.GetGroupingSet(); {
+	case set != nil:
+		inner, s.groupingSets = &set.Content, true
+	case row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST:
+		inner = &row.Args
+	default:
+		value, err := s.groupValue(item, values)
+		return append(items, s.lift(value)), err
+	}
+	var rewritten []*pg.Node
+	for _, member := range *inner {
+		if rewritten, err = s.addGroup(rewritten, member, values); err != nil {
+			return nil, err
+		}
+	}
+	*inner = rewritten
+	return append(items, item), nil
+}
+
+// groupValue resolves an item of GROUP BY, for which the name of an input comes before that of an output.
+func (s *splitter) groupValue(item *pg.Node, values []*pg.Node) (*pg.Node, error) {
+	if i := position(item); i >= 0 {
+		return values[i], nil
+	}
+	name := bareName(item)
+	i := slices.IndexFunc(s.body.GetTargetList(), func(target *pg.Node) bool { return name != "" && target.GetResTarget().GetName() == name })
+	if i < 0 {
+		return item, nil
+	}
+	inputs, err := s.describe(s.rows(star()))
+	if slices.ContainsFunc(inputs, func(f Field) bool { return f.Name == name }) {
+		return item, err
+	}
+	return s.body.GetTargetList()[i].GetResTarget().GetVal(), err
+}
+
+// part has the shards give an expression, and returns its index.
+func (s *splitter) part(value *pg.Node) int {
+	if indexOf(s.parts, value) < 0 {
+		s.parts = append(s.parts, proto.CloneOf(value))
+	}
+	return indexOf(s.parts, value)
+}
+
+// lift has the shards evaluate an expression for each row, and returns its column.
+func (s *splitter) lift(value *pg.Node) *pg.Node {
+	s.operands = append(s.operands, proto.CloneOf(single(value)))
+	return columnRef(columnName(s.part(single(value))))
+}
+
+// rewrite returns a query's outputs in terms of the parts.
+func (s *splitter) rewrite(final *pg.SelectStmt) *pg.SelectStmt {
+	final = proto.CloneOf(final)
+	for _, value := range valuesOf(final.GetTargetList()) {
+		if indexOf(s.parts[:s.keys], value) >= 0 {
+			value.Node = s.lift(value).GetNode()
+		} else {
+			walk(value, s.rewriteNode)
+		}
+	}
+	for _, clause := range append(final.GetWindowClause(), final.GetHavingClause()) {
+		walk(clause, s.rewriteNode)
+	}
+	return final
+}
+
+// rewriteNode leaves the shards as little as it can, since they would evaluate it
+// even for the groups that HAVING drops.
+func (s *splitter) rewriteNode(m proto.Message) bool {
+	node, ok := m.(*pg.Node)
+	switch {
+	case !ok:
+		return true
+	case node.GetSelectStmt() != nil || isConstant(node):
+	case indexOf(s.parts[:s.keys], node) >= 0:
+		node.Node = s.lift(node).GetNode()
+	case s.isAggregate(node.GetFuncCall()):
+		s.rewriteAggregate(node)
+	case node.GetColumnRef() != nil || node.GetSubLink() != nil && isCorrelated(node.GetSubLink().GetSubselect()):
+		s.unfit = s.unfit || s.groupingSets || plan.IsStar(node)
+		value := s.lift(node)
+		if s.grouped { // it is the same in all of a group
+			value = builtin("any_value", value)
+		}
+		node.Node = value.GetNode()
+	default:
+		return true
+	}
+	return false
+}
+
+// steps makes the shards' step, and returns the one that takes its rows.
+func (s *splitter) steps(final *pg.SelectStmt, last *shape, windows bool) (*step, error) {
+	route, err := s.routeOf(s.rows(s.operands...))
+	if route == nil {
+		return nil, err
+	}
+	in := &input{}
+	final.FromClause = []*pg.Node{s.newInput(in)}
+	if fit, err := s.routeOf(final); fit == nil {
+		return nil, err
+	}
+	if err := s.compileParts(in, route); err != nil {
+		return nil, err
+	}
+	for sum, part := range s.sums {
+		if in.columns[part].oid == pgtype.Int8OID { // whose sum is a numeric
+			sum.Node = builtin("int8", &pg.Node{Node: sum.GetNode()}).GetNode()
+		}
+	}
+	st, err := s.direct(final)
+	if err != nil {
+		return nil, err
+	}
+	partial := &shape{width: len(s.parts), columns: in.columns}
+	if s.keys > 0 && !s.groupingSets && !windows && !has[*pg.SubLink](final) {
+		st.groups, st.inOrder = in, partial.sortByGroups(s.keys, last, valuesOf(final.GetTargetList()))
+	}
+	return st, s.wrap(in.step, partial)
+}
+
+func (s *splitter) compileParts(in *input, route *plan.Plan) error {
+	if s.grouped && !s.raw && len(s.parts) == 0 { // or the shards would give every row
+		s.parts = []*pg.Node{builtin("count", integer(1))}
+	}
+	partial := s.rows(s.parts...)
+	for i := range s.parts {
+		if !s.raw && (i < s.keys || slices.Contains(s.finer, i)) {
+			partial.GroupClause = append(partial.GroupClause, integer(i+1))
+		}
+	}
+	text, err := s.render(partial)
+	if err != nil {
+		return err
+	}
+	in.step = &step{text: text, route: route, oneRow: s.grouped && !s.raw && len(partial.GetGroupClause()) == 0}
+	if in.columns, err = s.probe(text, len(s.parts)); err != nil {
+		return err
+	}
+	narrow := false
+	for _, part := range s.means {
+		if in.columns[part].oid == pgtype.Float4OID { // which avg adds up as a float8
+			sum := s.parts[part].GetFuncCall()
+			sum.Args[0], narrow, in.columns[part].oid = builtin("float8", sum.GetArgs()[0]), true, pgtype.Float8OID
+		}
+	}
+	if narrow {
+		return s.compileParts(in, route)
+	}
+	return nil
+}
+
+// sortByGroups orders the parts by their first columns. It follows the final
+// query's order if it can, and reports whether that query's results then do too.
+func (s *shape) sortByGroups(keys int, final *shape, outputs []*pg.Node) (inOrder bool) {
+	inOrder = final.peers == 0
+	for _, k := range final.keys {
+		k.column = slices.Index(columnNames(keys), bareName(outputs[k.column]))
+		if inOrder = inOrder && k.column >= 0; inOrder {
+			s.addKey(k)
+		}
+	}
+	for i := range keys {
+		s.addKey(key{column: i})
+	}
+	s.peers = keys
+	return inOrder
+}

@@ -1,0 +1,97 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// This file has what package merge needs of the planner.
+
+// MayMerge reports whether a statement that Route refuses may run in several steps instead.
+func (p *Plan) MayMerge() bool {
+	return (p.Tag == "SELECT" || p.Tag == "EXPLAIN") && p.Kind == Query &&
+		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && len(p.Settings) == 0
+}
+
+// Scatters reports whether some keys could route a query to several shards.
+func (p *Plan) Scatters() bool { return p.placement.scatters }
+
+// Parse returns the tree of a text that has one statement.
+func (p *Planner) Parse(sql string) (node *pg.Node, err error) {
+	err = p.withTree(sql, func(tree []*pg.RawStmt) error {
+		if len(tree) != 1 {
+			return errSeveralCommands
+		}
+		node = tree[0].GetStmt()
+		return nil
+	})
+	return node, err
+}
+
+// EachChild visits the messages directly inside a node of a tree.
+func EachChild(node proto.Message, visit func(proto.Message)) { eachChild(node, visit) }
+
+// IsStar reports whether an expression expands to several columns.
+func IsStar(node *pg.Node) bool { return isStar(node) }
+
+// IsSystemRelation reports whether a name may mean a system catalog.
+func IsSystemRelation(v *pg.RangeVar) bool { return isSystemRelation(v) }
+
+// IsBuiltinAggregate reports whether PostgreSQL has an aggregate or a window function of that name.
+func IsBuiltinAggregate(name string) bool { return aggregateFunctions[name] }
+
+// driversOf returns the keys such that each of a query's rows depends on the rows
+// of one value alone. Whatever brings rows together must keep those values apart.
+func (a *analysis) driversOf(n *namespace, stmt *pg.SelectStmt) []slot {
+	if stmt.GetLimitCount() != nil || stmt.GetLimitOffset() != nil || len(stmt.GetSortClause()) > 0 {
+		return nil
+	}
+	drivers := slices.Clone(n.drivers)
+	keepAmong := func(items []*pg.Node) {
+		found := a.slotsOf(n, items)
+		drivers = slices.DeleteFunc(drivers, func(driver slot) bool { return !found[driver] })
+	}
+	outputs := make([]*pg.Node, len(stmt.GetTargetList()))
+	for i, target := range stmt.GetTargetList() {
+		outputs[i] = target.GetResTarget().GetVal()
+	}
+	if n.aggregates || stmt.GetHavingClause() != nil || len(stmt.GetGroupClause()) > 0 {
+		keepAmong(byPosition(stmt.GetGroupClause(), outputs))
+	}
+	if distinct := stmt.GetDistinctClause(); len(distinct) > 0 {
+		keepAmong(choose(distinct[0].GetNode() == nil, outputs, nil))
+	}
+	for _, window := range n.windows {
+		if window.GetRefname() == "" && (window.GetName() == "" || slices.ContainsFunc(stmt.GetWindowClause(), func(w *pg.Node) bool { return w.GetWindowDef() == window })) {
+			keepAmong(window.GetPartitionClause())
+		}
+	}
+	return drivers
+}
+
+// byPosition replaces the items of GROUP BY that are numbers with those outputs.
+func byPosition(items, outputs []*pg.Node) []*pg.Node {
+	items = slices.Clone(items)
+	for i, item := range items {
+		if at := int(item.GetAConst().GetIval().GetIval()); 0 < at && at <= len(outputs) && !slices.ContainsFunc(outputs[:at], isStar) {
+			items[i] = outputs[at-1]
+		}
+	}
+	return items
+}
+
+func (a *analysis) slotsOf(n *namespace, items []*pg.Node) map[slot]bool {
+	found := map[slot]bool{}
+	for _, item := range items {
+		if !isStar(item) {
+			found[a.operand(n, item).slot] = true
+		} else if columns := a.expandStar(n, item); a.spend(len(columns)) {
+			for _, c := range columns {
+				found[c.slot] = true
+			}
+		}
+	}
+	return found
+}

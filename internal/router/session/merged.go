@@ -1,0 +1,218 @@
+package session
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// The cache of merged queries holds no more than the product of these.
+	maxMergedQueries    = 1 << 10
+	maxMergedQueryBytes = 64 << 10
+	// maxOpenMerges bounds a session's suspended portals that hold rows of several shards.
+	maxOpenMerges = 8
+)
+
+type mergeCache = lru.Cache[descriptionKey, *merge.Query]
+
+// merging is one execution of a statement whose shards' rows package merge combines.
+type merging struct {
+	s     *session
+	place place
+	// portal is the name of the client's, and of those that it has on shards.
+	portal string
+	types  []uint32
+	params plan.Params
+	// alone says that the statement is its transaction's only one.
+	alone bool
+	// began is the statement's own time, if it asks for any.
+	began string
+
+	explains bool
+	// final is that of the statement that is open on shards.
+	final bool
+	rows  *merge.Rows
+}
+
+// locateOrMerge is locate for the result of Route. What has no route may be merged.
+func (s *session) locateOrMerge(scope plan.Scope, p *plan.Plan, route plan.Route, refusal error) (place, error) {
+	if refusal == nil {
+		return s.locate(scope, p, route)
+	}
+	if !p.MayMerge() {
+		return place{}, refusal
+	}
+	at, err := s.locate(scope, p, plan.Route{Target: plan.AllShards})
+	at.merged = true
+	return at, err
+}
+
+// mergeSimple runs a statement of a simple query as an unnamed portal.
+func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, sql string) error {
+	if err := s.flush(wire.Stay); err != nil {
+		return err
+	}
+	st := &statement{sql: sql, scope: scope, plan: p}
+	if err := s.describeStatement(st); err != nil {
+		return err
+	}
+	if len(st.description.params) > 0 {
+		return newError("42P02", "there is no parameter $1")
+	}
+	const noFormatsOrValues = "\x00\x00\x00\x00\x00\x00"
+	d := &deferred{statement: st, values: []byte(noFormatsOrValues)}
+	return s.startMerge("", d, at, 0, st.description.row)
+}
+
+// startMerge runs a portal's first Execute. Row is a description to send first, if any.
+// It can start over for a stale catalog if it has left no trace.
+func (s *session) startMerge(name string, d *deferred, at place, maxRows uint32, row message) error {
+	s.out.flushIfDue()
+	mark, fresh := s.out.position(), len(s.tx.parts) == 0
+	m := &merging{s: s, place: at, portal: name, alone: fresh && s.lastStatement() && !s.tx.inBlock()}
+	err := m.start(d, maxRows)
+	if err == nil {
+		s.out.buffer = append(s.out.buffer, row...)
+		d.merging = m
+		err = m.execute(maxRows)
+	}
+	if !isStale(err) {
+		s.retries = 0
+		return err
+	}
+	if d.merging = nil; !fresh || !s.out.rewind(mark) {
+		return errSchemaChanged
+	}
+	for len(s.tx.parts) > 0 {
+		s.tx.leave(s.tx.parts[0].shard)
+	}
+	return err
+}
+
+func (m *merging) start(d *deferred, maxRows uint32) error {
+	s, st := m.s, d.statement
+	if maxRows > 0 && s.openMerges() >= maxOpenMerges {
+		return pastLimit("open portals that merge several shards", maxOpenMerges, "Read one to its end, or close it.")
+	}
+	if err := s.describeStatement(st); err != nil {
+		return err
+	}
+	if st.plan.Clock {
+		if _, err := s.onOneClock(st.plan, &m.place, ""); err != nil {
+			return err
+		}
+		m.began = time.Now().UTC().Format(timestampLayout)
+	}
+	x, err := m.execution(st, d.values)
+	if err != nil {
+		return err
+	}
+	query, err := s.mergedQuery(st, x)
+	if err == nil {
+		m.rows, err = query.Run(x)
+	}
+	return err
+}
+
+func (m *merging) execution(st *statement, values []byte) (*merge.Execution, error) {
+	s := m.s
+	params, err := s.readParams(st, values)
+	if err != nil {
+		return nil, err
+	}
+	m.params = plan.Params{Values: slices.Clone(params.Values), Formats: slices.Clone(params.Formats), OIDs: params.OIDs}
+	m.types, m.explains = params.OIDs, st.plan.Tag == "EXPLAIN"
+	digits, _ := strconv.Atoi(s.settings.current.Get("extra_float_digits", "1")) // a shard has checked it
+	x := &merge.Execution{
+		Planner: s.planner, Scope: st.scope, Topology: s.fleet.Topology(), Shards: m,
+		SQL: st.sql, Plan: st.plan, Params: m.params, Fields: fieldsOf(st.description.row),
+		LossyText: digits < 1 || !strings.HasPrefix(s.parameter("datestyle"), "ISO"),
+	}
+	if count := len(s.resultFormats); count > 1 && count != len(x.Fields) {
+		return nil, newError(codeProtocol, "bind message has %d result formats but query has %d columns", count, len(x.Fields))
+	}
+	for i := range x.Fields {
+		x.Formats = append(x.Formats, merge.FormatAt(s.resultFormats, i))
+	}
+	return x, nil
+}
+
+func fieldsOf(row message) []merge.Field {
+	all := []merge.Field{}
+	for name, c := range columns(row) {
+		all = append(all, merge.Field{Name: string(name), Type: binary.BigEndian.Uint32(c.typeOID())})
+	}
+	return all
+}
+
+func (s *session) mergedQuery(st *statement, x *merge.Execution) (*merge.Query, error) {
+	key := st.key()
+	if query, ok := s.merges.Get(key); ok && !s.tx.ddl && query.Suits(x) {
+		return query, nil
+	}
+	query, err := merge.Compile(x)
+	if err == nil && !s.tx.ddl && query.Bytes+len(key.sql)+len(key.searchPath) <= maxMergedQueryBytes {
+		s.merges.Add(key, query)
+	}
+	return query, err
+}
+
+func (s *session) openMerges() (count int) {
+	for _, p := range s.names.portals {
+		if d := p.deferred; d != nil && d.merging != nil && d.merging.rows != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// execute gives the client up to maxRows more rows, or all for zero.
+func (m *merging) execute(maxRows uint32) error {
+	s, count := m.s, uint64(0)
+	for ; m.rows != nil; count++ {
+		if maxRows > 0 && count == uint64(maxRows) {
+			s.out.message(msgPortalSuspended)
+			return nil
+		}
+		body, err := m.rows.Next()
+		if err != nil {
+			return err
+		}
+		if body == nil {
+			m.rows = nil
+			break
+		}
+		s.out.message(msgDataRow, body...)
+		if s.out.spill(); s.out.broken {
+			return errClientGone
+		}
+	}
+	if m.explains {
+		s.out.tag("EXPLAIN")
+	} else {
+		s.out.tag("SELECT " + strconv.FormatUint(count, 10))
+	}
+	return nil
+}
+
+// resume runs a later Execute.
+func (m *merging) resume(maxRows uint32) error {
+	if err := m.s.flush(wire.Stay); err != nil {
+		return err
+	}
+	m.place.catalog = m.s.catalog()
+	err := m.execute(maxRows)
+	if isStale(err) {
+		return errSchemaChanged
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+package session
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// mergePortal is for the steps that end within one request.
+const mergePortal = "zoneproof merge"
+
+// pageSink gathers one shard's rows for package merge.
+type pageSink struct {
+	merge.Page
+	m     *merging
+	part  *part
+	final bool
+	// bytes is what it holds, and total what all the sinks of one request do.
+	bytes int
+	total *int
+}
+
+func (k *pageSink) take(m message, _ bool) {
+	const rowOverhead = 64
+	switch m.kind() {
+	case msgDataRow:
+		k.bytes += len(m) + rowOverhead
+		if *k.total += len(m) + rowOverhead; *k.total > merge.MaxHeldBytes {
+			k.part.stream.Cancel()
+			return
+		}
+		if k.final {
+			k.m.s.translateRow(k.Shard, m, k.m.place.embedding)
+		}
+		k.Rows = append(k.Rows, m.body())
+	case msgPortalSuspended:
+		k.More = true
+	case msgNotice:
+		k.m.s.out.pass(m)
+	}
+}
+
+func (k *pageSink) restart() {
+	*k.total -= k.bytes
+	k.Rows, k.More, k.bytes = nil, false, 0
+}
+
+func (m *merging) Describe(sql string) ([]merge.Field, error) {
+	st := &statement{sql: sql, types: m.types, scope: plan.Scope{Catalog: m.place.catalog}, plan: cursorPlan}
+	d, err := m.s.askDescription(st)
+	if err != nil {
+		return nil, err
+	}
+	return fieldsOf(d.row), nil
+}
+
+func (m *merging) Run(shards []int, st merge.Statement) ([]merge.Page, error) {
+	bind := m.bindStep(st)
+	return m.request(shards, st.Final, func(p *part) ([]wire.Step, wire.End) {
+		if m.alone && p.stream == nil {
+			return []wire.Step{bind, {Op: wire.Execute}}, wire.Commit
+		}
+		bind := bind
+		bind.Portal = mergePortal
+		return []wire.Step{bind, {Op: wire.Execute, Portal: mergePortal}, closeStep(mergePortal)}, wire.Stay
+	})
+}
+
+func (m *merging) Open(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
+	bind := m.bindStep(st)
+	bind.Portal, m.final = m.portal, st.Final
+	return m.page(shards, rows, closeStep(m.portal), bind)
+}
+
+func (m *merging) Fetch(shards []int, rows int) ([]merge.Page, error) { return m.page(shards, rows) }
+
+func (m *merging) page(shards []int, rows int, before ...wire.Step) ([]merge.Page, error) {
+	pages, err := m.request(shards, m.final, func(*part) ([]wire.Step, wire.End) {
+		return append(slices.Clone(before), wire.Step{Op: wire.Execute, Portal: m.portal, MaxRows: uint32(rows)}), wire.Stay
+	})
+	for _, page := range pages {
+		if m.alone && !page.More {
+			m.s.tx.leave(page.Shard)
+		}
+	}
+	return pages, err
+}
+
+func closeStep(portal string) wire.Step {
+	return wire.Step{Op: wire.ClosePortal, Portal: portal}
+}
+
+// bindStep puts a statement's own parameters after the client's.
+func (m *merging) bindStep(st merge.Statement) wire.Step {
+	count := uint16(len(m.params.Values) + len(st.Params))
+	values := binary.BigEndian.AppendUint16(nil, count)
+	for i := range int(count) {
+		format := int16(pgtype.BinaryFormatCode)
+		if i < len(m.params.Values) {
+			format = merge.FormatAt(m.params.Formats, i)
+		}
+		values = binary.BigEndian.AppendUint16(values, uint16(format))
+	}
+	values = binary.BigEndian.AppendUint16(values, count)
+	for _, value := range slices.Concat(m.params.Values, st.Params) {
+		size := int32(len(value))
+		if value == nil {
+			size = -1
+		}
+		values = append(binary.BigEndian.AppendUint32(values, uint32(size)), value...)
+	}
+	values = binary.BigEndian.AppendUint16(values, uint16(len(st.Formats)))
+	values, _ = binary.Append(values, binary.BigEndian, st.Formats) // numbers always encode
+	if m.began != "" {
+		st.SQL = plan.PinClock(st.SQL, m.s.tx.clock.pinned, m.began)
+	}
+	return wire.Step{Op: wire.Bind, SQL: st.SQL, ParamTypes: m.types, Values: values}
+}
+
+// request sends each shard some steps, and returns their rows. With no shards, it picks one.
+func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.Step, wire.End)) ([]merge.Page, error) {
+	s, scope, total := m.s, wire.ManyShards, 0
+	if shards == nil {
+		shards, scope = []int{m.anyShard()}, wire.NoKey
+	}
+	var pages []merge.Page
+	err := s.fanOut(shards, func() int { return maxFanOut }, func(shard int) (*exchange, error) {
+		types, err := s.typesFor(shard, m.types)
+		if err != nil {
+			return nil, err
+		}
+		at := &place{shard: shard, scope: scope}
+		p := s.join(at, m.alone)
+		s.tx.use(at)
+		own, end := steps(p)
+		for i := range own {
+			if own[i].Op == wire.Bind {
+				own[i].ParamTypes = types
+			}
+		}
+		x := s.newExchange(p, own, end, &pageSink{Page: merge.Page{Shard: shard}, m: m, part: p, final: final, total: &total})
+		x.request.Catalog, x.readsUnder = m.place.catalog.Version, m.place.catalog
+		return x, nil
+	}, func(x *exchange) error {
+		err := x.finish()
+		if total > merge.MaxHeldBytes {
+			return merge.ErrTooLarge
+		}
+		if pages = append(pages, x.sink.(*pageSink).Page); err == nil && x.request.End != wire.Stay {
+			s.tx.leave(x.part.shard)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return pages, nil
+}
+
+// anyShard prefers one on which the transaction has a backend.
+func (m *merging) anyShard() int {
+	if parts := m.s.tx.parts; len(parts) > 0 {
+		return parts[rand.N(len(parts))].shard
+	}
+	return m.s.anyShard()
+}
