@@ -77,6 +77,7 @@ var keptToTheirKeys = queries(
 	"BEGIN; UPDATE t SET n = 0 WHERE k = KB; SELECT buy(KB); SELECT n_of(KA); INSERT INTO plain VALUES (1); COMMIT",
 	"BEGIN; UPDATE t SET n = 5 WHERE k = KA; INSERT INTO plain VALUES (2); COMMIT",
 	"DO $$ BEGIN EXECUTE 'UPDATE t SET n = $2 WHERE k = $1' USING KB, 7; END $$",
+	"SELECT count(DISTINCT r), count(*) FROM (SELECT (SELECT random()) AS r FROM t) s", "SELECT count(DISTINCT r), count(*) FROM t, gen_random_uuid() r",
 	"UPDATE t SET n = n + 1", "SELECT * FROM audit", "SELECT count(*) FROM noted WHERE event = KB", "SELECT * FROM noted",
 	"INSERT INTO members VALUES (KB, 'ann'); INSERT INTO members VALUES (KA, 'bob'); UPDATE members SET name = name WHERE k = KB",
 	"INSERT INTO secrets VALUES (KB, 'b')", "INSERT INTO secrets VALUES (KA, 'a')", "TABLE secrets", "TABLE tally",
@@ -116,8 +117,6 @@ const strays = `
 	ALTER TABLE t ADD seen bigint DEFAULT neighbour(1)
 	ALTER TABLE t ALTER s TYPE timestamptz USING now()
 	TRUNCATE spied
-	SELECT (SELECT random()) FROM t
-	SELECT r FROM t, gen_random_uuid() r
 	SET search_path = public, shady; SELECT * FROM t WHERE k = KA
 	DO $$ BEGIN PERFORM setseed(0.5); END $$
 	DO $$ BEGIN PREPARE mine AS SELECT 1; END $$

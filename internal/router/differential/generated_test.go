@@ -31,7 +31,7 @@ var (
 
 const (
 	// Each worker has a schema of its own, whose rows it restores after so many statements.
-	workers       = 8
+	workers       = 4
 	restoreEvery  = 250
 	maxComplaints = 3
 )
