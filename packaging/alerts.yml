@@ -21,6 +21,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Shards that lack a primary with two caught-up replicas: {{ $value }}."
+      - alert: ZoneproofChangeStreamHalted
+        expr: max by (cluster, shard) (zoneproof_node_changes_halted) == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The change stream of shard {{ $labels.shard }} has halted. zoneproof status says why."
       - alert: ZoneproofRouterNotServing
         expr: up{kind="router"} == 0 or zoneproof_ready{kind="router"} == 0
         for: 1m

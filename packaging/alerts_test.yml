@@ -52,6 +52,18 @@ tests:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "Shards that lack a primary with two caught-up replicas: 1."}
 
+  - name: a change stream that halts for a moment after an election pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'zoneproof_node_changes_halted{process="node:0a", shard="0"}', values: 0 0 0 1 0}
+      - {series: 'zoneproof_node_changes_halted{process="node:1a", shard="1"}', values: 0 1 1 1 1}
+    alert_rule_test:
+      - alertname: ZoneproofChangeStreamHalted
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page, shard: "1"}
+            exp_annotations: {summary: The change stream of shard 1 has halted. zoneproof status says why.}
+
   - name: what clients felt
     interval: 1m
     input_series:

@@ -28,6 +28,7 @@ func (r reporter) collect(s observe.Scrape) {
 	s.Gauge("node_epoch", "The highest epoch that the node knows of.", float64(report.Epoch))
 	s.Gauge("node_wal_position_bytes", "The end of the node's flushed WAL.", float64(report.Position.LSN))
 	s.Flag("node_shard_whole", "Whether the node is a primary with two caught-up replicas.", report.Whole)
+	s.Flag("node_changes_halted", "Whether the node is a primary whose change stream no seat in reach can continue.", r.changes.Halted())
 	if report.Role == wire.Replica {
 		s.Gauge("node_replica_lag_seconds", "How stale a read from this replica may be.", report.Staleness.Seconds())
 	}

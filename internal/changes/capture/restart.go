@@ -76,6 +76,9 @@ func (t *term) begin(ctx context.Context, at slot, definitions uint64) error {
 	return err
 }
 
+// Halted reports whether the seat is a primary whose log waits for a seat or an operator.
+func (c *Capture) Halted() bool { return c.halt.Load() != nil }
+
 // Restart is an operator's consent to a gap. It is refused unless the log has halted.
 func (c *Capture) Restart(ctx context.Context) error {
 	refusal := errors.New("its change stream is not waiting for an operator")
