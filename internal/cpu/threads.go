@@ -24,13 +24,17 @@ const (
 // FitThreads keeps GOMAXPROCS at what the process needs, up to its value now,
 // until ctx ends. With a thread to spare, each hand-off between goroutines wakes
 // one to look for work, which costs a lightly loaded process a third of its CPU.
+// It also keeps the heap small while the process is idle.
 func FitThreads(ctx context.Context) {
 	fit := threadFit{most: runtime.GOMAXPROCS(1), threads: 1}
 	defer runtime.GOMAXPROCS(fit.most)
+	var heap heapFit
 	ticks := pulse.NewTicker(ctx, fitInterval).C
 	for used, at := usedTime(), time.Now(); chans.Await(ctx, ticks); {
 		usedNow, now := usedTime(), time.Now()
-		runtime.GOMAXPROCS(fit.next(float64(usedNow-used) / float64(now.Sub(at))))
+		cores := float64(usedNow-used) / float64(now.Sub(at))
+		runtime.GOMAXPROCS(fit.next(cores))
+		heap.fit(cores)
 		used, at = usedNow, now
 	}
 }

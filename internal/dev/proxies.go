@@ -14,7 +14,7 @@ import (
 )
 
 // startProxies puts the network between the processes. It runs in this process,
-// unless the limit on open files calls for several.
+// unless the cluster calls for several.
 func (s *Supervisor) startProxies() error {
 	if s.layout.Direct {
 		return nil
@@ -43,13 +43,14 @@ func (s *Supervisor) startProxies() error {
 }
 
 // nodesPerProxy leaves half of the open files for connections that pile up at a cut.
+// It is also small, since a busy machine gives a proxy no more time than one node.
 func nodesPerProxy(routers int) (int, error) {
-	const peerLinks = 6
+	const peerLinks, most = 6, 24
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	return max(int(limit.Cur/2)/(2*(routers+peerLinks)), 1), nil
+	return min(max(int(limit.Cur/2)/(2*(routers+peerLinks)), 1), most), nil
 }
 
 func (s *Supervisor) startProxy(part network.Plan, parts int) (network.Proxy, error) {
@@ -57,7 +58,7 @@ func (s *Supervisor) startProxy(part network.Plan, parts int) (network.Proxy, er
 		return network.Start(part, s.log)
 	}
 	cmd := exec.Command(s.binary, "dev", "proxy")
-	cmd.Stderr = os.Stderr
+	cmd.Stderr, cmd.Env = os.Stderr, append(os.Environ(), "GOMAXPROCS=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // it ends with its input, not with a terminal's signal
 	return network.Spawn(cmd, part)
 }

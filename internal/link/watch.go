@@ -30,6 +30,7 @@ type watch struct {
 
 	mu       sync.Mutex
 	watchers int
+	owed     bool // Verify has yet to hear from the peer
 	checking bool
 	seen     uint64
 	silence  time.Duration
@@ -43,7 +44,19 @@ func (c *Conn) Watch() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.watchers++
-	if !w.checking {
+	c.startChecking()
+}
+
+// Verify watches the peer until it next says something.
+func (c *Conn) Verify() {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	c.watch.owed = true
+	c.startChecking()
+}
+
+func (c *Conn) startChecking() {
+	if w := &c.watch; !w.checking {
 		w.checking, w.seen, w.silence = true, c.Received(), 0
 		time.AfterFunc(checkInterval, c.check)
 	}
@@ -60,13 +73,13 @@ func (c *Conn) check() {
 	w := &c.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.watchers == 0 || c.Err() != nil {
-		w.checking = false
-		return
-	}
 	w.silence += checkInterval
 	if received := c.Received(); received != w.seen {
-		w.seen, w.silence = received, 0
+		w.seen, w.silence, w.owed = received, 0, false
+	}
+	if (w.watchers == 0 && !w.owed) || c.Err() != nil {
+		w.checking = false
+		return
 	}
 	roundTrip := c.RoundTrip()
 	if w.silence >= SilenceLimit+roundTrip.Round(checkInterval) {

@@ -71,6 +71,11 @@ func (f *flow) read() {
 	case size > 0:
 		f.source.readable = size == readBytes || f.source.hungUp
 		f.send(segment{data: f.loop.buffer[:size]})
+	case f.sink.fd < 0 && f.loop.network.between(f.from, f.to).Cut:
+		// The caller gave up on a connection that TCP would never have made.
+		// Kept until the cut is healed, these would use up the proxy's files.
+		delete(f.loop.held, f)
+		f.close()
 	case err == nil && !f.source.broken:
 		f.drained = true
 		f.send(segment{event: end})

@@ -219,14 +219,31 @@ func TestStreamLargerThanTheWindowSurvivesFlapping(t *testing.T) {
 	require.True(t, bytes.Equal(sent, got))
 }
 
+func openFiles(t *testing.T) int {
+	entries, err := os.ReadDir("/proc/self/fd")
+	require.NoError(t, err)
+	return len(entries)
+}
+
+func TestDialsThatGaveUpAtACutLeaveNoSocket(t *testing.T) {
+	r := newRig(t, 0)
+	r.isolate([]int{2}, Fault{Cut: true})
+	before := openFiles(t)
+	var callers []net.Conn
+	for range 20 {
+		callers = append(callers, r.dial(0, 2))
+		r.say(callers[len(callers)-1], "hello")
+	}
+	require.Eventually(t, func() bool { return openFiles(t) >= before+2*len(callers) }, time.Minute, time.Millisecond)
+	for _, caller := range callers {
+		require.NoError(t, caller.Close())
+	}
+	require.Eventually(t, func() bool { return openFiles(t) <= before }, time.Minute, time.Millisecond)
+}
+
 func TestEndedConnectionsLeaveNoSocket(t *testing.T) {
 	r := newRig(t, time.Millisecond)
-	openFiles := func() int {
-		entries, err := os.ReadDir("/proc/self/fd")
-		require.NoError(t, err)
-		return len(entries)
-	}
-	before := openFiles()
+	before := openFiles(t)
 	for i := range 60 {
 		caller, callee := r.connect(0, 1+i%2)
 		r.say(caller, "never read")
@@ -237,7 +254,7 @@ func TestEndedConnectionsLeaveNoSocket(t *testing.T) {
 		_, _ = callee.Write([]byte("too late"))
 		require.NoError(t, callee.Close())
 	}
-	require.Eventually(t, func() bool { return openFiles() <= before }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return openFiles(t) <= before }, time.Minute, time.Millisecond)
 }
 
 func BenchmarkRoundTrip(b *testing.B) {

@@ -36,8 +36,8 @@ type heartbeat struct {
 	// Staleness is a proven replica's, or never.
 	Staleness time.Duration
 	Topology  uint64
-	// Rest says that a primary rests, or that a replica can. An older seat says neither.
-	Rest bool `cbor:",omitempty"`
+	// Rest says that a primary rests, or that a replica can.
+	Rest bool
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to

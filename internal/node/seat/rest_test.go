@@ -21,7 +21,9 @@ func newIdleShard(t *testing.T) *idleShard {
 	return &idleShard{rest: rest{clock: pulse.NewTicker(t.Context(), election.TickInterval)}}
 }
 
-func (s *idleShard) round() { s.progress.Begun, s.progress.Passed = s.progress.Begun+1, s.progress.Passed+1 }
+func (s *idleShard) round() {
+	s.progress.Begun, s.progress.Passed = s.progress.Begun+1, s.progress.Passed+1
+}
 
 func (s *idleShard) ticks(count uint64, whole bool) {
 	for range count {

@@ -45,6 +45,7 @@ type Fleet struct {
 	buffer    buffer
 	catalogs  catalogs
 	contact   contact
+	dials     dialQueues
 	failovers failovers
 	// turns numbers the spells in which a primary admits streams, over all shards.
 	turns atomic.Uint64
@@ -61,7 +62,7 @@ type Fleet struct {
 // New makes a fleet that is cut off, and knows only the catalog on its disk,
 // until Run has reached some nodes.
 func New(config Config) *Fleet {
-	f := &Fleet{config: config, run: rand.Uint64()}
+	f := &Fleet{config: config, run: rand.Uint64(), dials: newDialQueues()}
 	f.life, f.end = context.WithCancel(context.Background())
 	for index := range f.Topology().Shards {
 		f.shards = append(f.shards, newShard(f, index))
@@ -84,6 +85,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.watchContact)
 	f.spawn(f.ageDurable)
 	f.spawn(f.watchOutages)
+	f.spawn(f.verifyAwaited)
 	<-ctx.Done()
 	f.tasksMu.Lock()
 	f.end()

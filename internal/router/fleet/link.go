@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
@@ -142,15 +144,27 @@ func (l *nodeLink) endIfLeading() {
 	}
 }
 
-// await says whether the router is waiting for this node's next status.
+// await says whether the router is waiting for this node's next status. The link
+// is then verified, and again each second. Watching it all the while would have
+// every router ping a third of all nodes, just when they are electing.
 func (l *nodeLink) await(awaited bool) {
-	switch {
-	case awaited && !l.awaited:
-		l.conn.Watch()
-	case !awaited && l.awaited:
-		l.conn.Unwatch()
+	if awaited && !l.awaited {
+		l.conn.Verify()
 	}
 	l.awaited = awaited
+}
+
+func (f *Fleet) verifyAwaited(ctx context.Context) {
+	for chans.Sleep(ctx, time.Second) {
+		for _, s := range f.shards {
+			v := s.view.Load()
+			for _, l := range v.links {
+				if l != nil && v.turn == 0 {
+					l.conn.Verify()
+				}
+			}
+		}
+	}
 }
 
 func (l *nodeLink) checkPlace(t *topology.Topology) {

@@ -47,7 +47,11 @@ func (s *seat) keepLinked(ctx context.Context) {
 // the link lasted.
 func (s *seat) serveLink(ctx context.Context) time.Duration {
 	f := s.shard.fleet
-	l, err := s.dial(ctx)
+	var l *nodeLink
+	err := s.paced(ctx, func() (err error) {
+		l, err = s.dial(ctx)
+		return err
+	})
 	if err != nil {
 		f.config.Log.Debug("cannot reach a node", "err", err)
 		return 0
