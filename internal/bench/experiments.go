@@ -57,6 +57,7 @@ var experiments = []experiment{
 	{name: "all-shards", group: others, shards: 4, readOnly: true, run: withItems(totalling, ranking)},
 	{name: "copy", group: others, shards: 4, run: withItems(copying)},
 	{name: "cold", shards: 1, run: (*trial).cold},
+	{name: "rebuild", shards: 1, oursOnly: true, run: (*trial).rebuilds},
 	{name: "calm", oursOnly: true, run: (*trial).calm},
 }
 

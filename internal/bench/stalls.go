@@ -16,7 +16,8 @@ const (
 	calmLoad = 0.8
 	// longestSale bounds the memory of a history.
 	longestSale = time.Minute
-	ballastRow  = 1000 // bytes
+	// A page of ballast holds one row, so that its WAL and change log take little of the disk.
+	ballastRow, ballastPage = 500, 8192 // bytes
 )
 
 // episode is a sale with a fault in it. Its times are from the sale's start.
@@ -96,7 +97,9 @@ func (t *trial) stall(what string, e episode, r *row) *onsale.Report {
 		what, e.Rate, millis(worst.Wait), (worst.Due - e.struck).Seconds(), millis(report.Stall.Lost.Wait),
 		millis(e.beforeFault().Checkouts.Max),
 		(e.undone - e.struck).Seconds(), (e.whole - e.struck).Seconds(), report.Errors)
-	t.note(r, millis(worst.Wait))
+	if r != nil {
+		t.note(r, millis(worst.Wait))
+	}
 	return report
 }
 
@@ -169,11 +172,11 @@ func (t *trial) addBallast(ctx context.Context) error {
 	if t.BallastMB == 0 {
 		return nil
 	}
-	const batchMB = 10
-	statements := []string{"CREATE TABLE ballast (filler text)"}
+	const batchMB, batchRows = 100, 100_000_000 / ballastPage
+	statements := []string{"CREATE TABLE ballast (id bigserial PRIMARY KEY, filler text) WITH (fillfactor = 10)"}
 	for range (t.BallastMB + batchMB - 1) / batchMB {
 		statements = append(statements,
-			fmt.Sprintf("INSERT INTO ballast SELECT repeat('x', %d) FROM generate_series(1, %d)", ballastRow, batchMB*1_000_000/ballastRow))
+			fmt.Sprintf("INSERT INTO ballast (filler) SELECT repeat('x', %d) FROM generate_series(1, %d)", ballastRow, batchRows))
 	}
 	if err := execute(ctx, t.ours.urls[0], statements...); err != nil {
 		return err

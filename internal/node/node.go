@@ -66,6 +66,8 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 		Seat: reporter{own, stream}, Postgres: instance, Topology: process.Topology, Shard: process.Index,
 		MaxBackends: maxBackends, Log: process.Log, RestartChanges: stream.Restart,
 	})
+	own.Consult(server.RouterLinks)
+	stream.Yield = server.AwaitBacklog
 
 	ctx, cancel := context.WithCancel(ctx)
 	var parts sync.WaitGroup

@@ -2,10 +2,12 @@ package postgres
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"zoneproof/internal/wal"
 )
@@ -23,6 +25,37 @@ func (i *Instance) fillHistories(first, end wal.Epoch) error {
 		}
 	}
 	return nil
+}
+
+// KnowsOf reports whether an epoch has a history file here.
+func (i *Instance) KnowsOf(epoch wal.Epoch) bool {
+	return i.exists(filepath.Join(walDir, wal.HistoryName(epoch)))
+}
+
+// Announce writes the history of an epoch that begins where this standby's log ends.
+// Its next walreceiver then asks for that timeline at once, rather than fetch the
+// file, and the rest of the old timeline only to be told that there is none.
+// It calls written once PostgreSQL can read the file. No WAL of the epoch may be
+// relayed until it returns.
+func (i *Instance) Announce(epoch wal.Epoch, fork wal.Position, written func()) error {
+	history, err := wal.Dir(i.WALDir()).History(fork.Epoch)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	for _, end := range append(history, fork) {
+		fmt.Fprintf(&text, "%d\t%s\tno recovery target specified\n", end.Epoch, end.LSN)
+	}
+	const draft = runDir + "/history"
+	if err := errors.Join(i.fillHistories(fork.Epoch+1, epoch), i.ws.WriteFile(draft, text.String())); err != nil {
+		return err
+	}
+	name := i.ws.Path(walDir, wal.HistoryName(epoch))
+	if err := os.Rename(i.ws.Path(draft), name); err != nil {
+		return err
+	}
+	written()
+	return errors.Join(syncPath(name), syncPath(i.WALDir()))
 }
 
 // filesAfter lists the segments and history files of later epochs, the latest first.

@@ -43,6 +43,8 @@ type Config struct {
 	Seat     Seat
 	Postgres *postgres.Instance
 	Log      *slog.Logger
+	// Yield, if set, returns once a new primary can spare the CPU to start decoding.
+	Yield func(context.Context)
 }
 
 // Capture is one seat's part in the change stream.
@@ -161,7 +163,12 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
 	run("keep the change log", t.keepLog)
 	run("keep the slot", t.keepSlot)
 	run("keep the catalogs' horizon", t.keepHorizon)
-	run("extend the change log", t.extend)
+	jobs.Go(func() {
+		if d.Primary != nil && c.Yield != nil {
+			c.Yield(ctx)
+		}
+		t.persist(ctx, "extend the change log", t.extend)
+	})
 	for peer := range c.Seat.Peers() {
 		jobs.Go(func() { t.watch(ctx, peer) })
 	}

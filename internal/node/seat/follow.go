@@ -47,11 +47,9 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, fl
 		if err != nil {
 			return err
 		}
-		var walreceiver *net.UnixConn
-		select {
-		case walreceiver = <-s.run.walreceivers:
-		case <-ctx.Done():
-			return errors.Join(ctx.Err(), primary.Close())
+		walreceiver, err := s.nextWalreceiver(ctx, task, held)
+		if err != nil {
+			return errors.Join(err, primary.Close())
 		}
 		receiver := &relay.Receiver{Held: held, Flushed: flushed, Replayed: replayed}
 		err = receiver.Run(ctx, primary, walreceiver)
@@ -64,6 +62,34 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, fl
 		case !errors.Is(err, relay.ErrRestarted):
 			return err
 		}
+	}
+}
+
+// nextWalreceiver takes a request for WAL. After a failover, one that already names
+// the new timeline saves three round trips and a second copy of the last segment.
+func (s *Seat) nextWalreceiver(ctx context.Context, task election.Task, held wal.LSN) (*net.UnixConn, error) {
+	s.mu.Lock()
+	fork := s.machine.Fork()
+	atFork := task.Kind == election.Follow && s.output.Task == task && fork == s.settledAt && held == fork.LSN
+	s.mu.Unlock()
+	walreceiver, err := s.run.takeWalreceiver(ctx)
+	if err != nil || !atFork || s.postgres.KnowsOf(task.Epoch) {
+		return walreceiver, err
+	}
+	hangUp := func() { _ = walreceiver.Close() }
+	defer hangUp()
+	if err := s.postgres.Announce(task.Epoch, fork, hangUp); err != nil {
+		return nil, err
+	}
+	return s.run.takeWalreceiver(ctx)
+}
+
+func (r *run) takeWalreceiver(ctx context.Context) (*net.UnixConn, error) {
+	select {
+	case walreceiver := <-r.walreceivers:
+		return walreceiver, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 

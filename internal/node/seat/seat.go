@@ -47,6 +47,7 @@ type Seat struct {
 	mark       *markPage
 	cancelTask context.CancelFunc
 	heartbeats heartbeats
+	inquiry    inquiry
 	rest       rest
 	accepting  context.Context // Duty.Postgres
 	primary    *primary

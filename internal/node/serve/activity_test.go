@@ -10,11 +10,11 @@ func TestOneBurstOfWALIsNotBusy(t *testing.T) {
 	var a activity
 	a.observe(1 << 20)
 	a.observe(2 << 20)
-	require.False(t, a.busy())
+	require.Zero(t, a.warm())
 	a.observe(3 << 20)
-	require.True(t, a.busy())
+	require.GreaterOrEqual(t, a.warm(), fewWarm)
 	a.observe(3<<20 + 100)
-	require.False(t, a.busy())
+	require.Zero(t, a.warm())
 }
 
 func TestStillWALIsSeldomPolled(t *testing.T) {

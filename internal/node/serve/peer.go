@@ -20,6 +20,7 @@ var errSuperseded = errors.New("the router has opened a newer link")
 // peer is one link from a router.
 type peer struct {
 	server *Server
+	name   string
 	conn   *link.Conn
 	hello  wire.Hello
 	// ready is closed once the earlier links of the router's run have settled,
@@ -37,7 +38,7 @@ type peer struct {
 // Handle is the link.Handler for link.Queries.
 func (s *Server) Handle(ctx context.Context, raw net.Conn, name string) error {
 	p := &peer{
-		server: s, conn: link.New(raw), streams: map[wire.StreamID]*stream{},
+		server: s, name: name, conn: link.New(raw), streams: map[wire.StreamID]*stream{},
 		ready: make(chan struct{}), settled: make(chan struct{}),
 	}
 	defer link.CloseWith(ctx, p.conn)()

@@ -85,7 +85,7 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 		settings: st.open.Settings, settingsID: identify(st.open.Settings),
 		catalog: catalog, distrusted: s.roles.use(st.open.Role),
 	}
-	spec := backend.Spec{Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Settings: st.settingsID}
+	spec := backend.Spec{Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Settings: st.settingsID, Born: st.born}
 	if fresh {
 		st.backend, err = s.pool.Open(spec)
 	} else {

@@ -28,6 +28,7 @@ type stream struct {
 	server *Server
 	id     wire.StreamID
 	open   *wire.Open
+	born   time.Time // when its router got it
 	// wake says that something below mu has changed.
 	wake chan struct{}
 
@@ -57,7 +58,7 @@ type idleness struct {
 }
 
 func newStream(s *Server, p *peer, first *wire.Request) *stream {
-	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, wake: make(chan struct{}, 1)}
+	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, born: time.Now().Add(-first.Open.Waited), wake: make(chan struct{}, 1)}
 }
 
 func (st *stream) run(request *wire.Request) {

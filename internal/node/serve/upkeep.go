@@ -17,9 +17,7 @@ const (
 	// idleLifetime is how long a backend that is not kept warm may go unused.
 	idleLifetime = time.Minute
 
-	// A busy shard's clients will all come to the replica that is promoted.
-	warmBackends = 8
-	warmRoles    = 4
+	warmRoles = 4
 )
 
 // kick asks for a round of upkeep now.
@@ -35,7 +33,7 @@ func (s *Server) keepUp(ctx context.Context) {
 		if writes.worthPolling() {
 			err = errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now))
 		}
-		if err = errors.Join(err, s.sizePools(ctx, now, writes.busy())); err != nil {
+		if err = errors.Join(err, s.sizePools(ctx, now, writes.warm())); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)
 			writes.stir()
 		}
@@ -69,13 +67,10 @@ func (s *Server) pollVersion(ctx context.Context, d *duty.Duty) error {
 	return err
 }
 
-func (s *Server) sizePools(ctx context.Context, d *duty.Duty, busy bool) error {
+func (s *Server) sizePools(ctx context.Context, d *duty.Duty, warm int) error {
 	s.own.trim(idleLifetime, keptOwn)
 	spec := backend.Spec{Postgres: d.Postgres, Catalog: s.version.Load()}
-	keep := 0
-	if busy {
-		keep = min(warmBackends, s.config.MaxBackends)
-	}
+	keep := min(warm, s.config.MaxBackends)
 	open := s.pool.Trim(spec, idleLifetime, keep)
 	if d.Replica == nil || open >= keep {
 		return nil

@@ -28,6 +28,8 @@ type Spec struct {
 	Catalog uint64
 	// Settings is preferred, not required.
 	Settings uint64
+	// Born orders those that wait, oldest first.
+	Born time.Time
 }
 
 // A new backend costs as much as a hundred requests, so a backlog is served sooner
@@ -37,7 +39,7 @@ type Spec struct {
 const (
 	maxOpening = 3
 	restFactor = 4
-	stuckAfter = 10 * time.Millisecond
+	stuckAfter = 30 * time.Millisecond
 )
 
 // openTimeout is for a postmaster that is frozen while its backends run.
@@ -55,10 +57,11 @@ type Pool struct {
 	waiting []*waiter
 	lent    int // those being opened included
 	opening int
-	// returned is when a used backend last went to a waiter, and rested when the next may be opened.
-	returned, rested time.Time
-	regrow           *time.Timer
-	closed           atomic.Bool
+	// moved is when the queue formed or was last given a used backend, and rested
+	// when the next may be opened.
+	moved, rested time.Time
+	regrow        *time.Timer
+	closed        atomic.Bool
 }
 
 type waiter struct {
@@ -87,7 +90,11 @@ func (p *Pool) Take(spec Spec) (*Conn, error) {
 		return c, nil
 	}
 	w := &waiter{spec: spec, served: make(chan struct{})}
-	p.waiting = append(p.waiting, w)
+	if len(p.waiting) == 0 {
+		p.moved = time.Now()
+	}
+	at, _ := slices.BinarySearchFunc(p.waiting, spec.Born, func(w *waiter, born time.Time) int { return w.spec.Born.Compare(born) })
+	p.waiting = slices.Insert(p.waiting, at, w)
 	p.grow()
 	p.mu.Unlock()
 	<-w.served
@@ -98,8 +105,8 @@ func (p *Pool) Take(spec Spec) (*Conn, error) {
 func (p *Pool) grow() {
 	for p.opening < min(maxOpening, len(p.waiting)) && p.lent < p.limit {
 		now := time.Now()
-		if now.Sub(p.returned) < stuckAfter && (p.opening > 0 || now.Before(p.rested)) {
-			p.regrow.Reset(stuckAfter)
+		if now.Sub(p.moved) < stuckAfter && (p.opening > 0 || now.Before(p.rested)) {
+			p.regrow.Reset(stuckAfter / 3)
 			return
 		}
 		go p.add(p.waiting[p.opening].spec, now)
@@ -192,6 +199,13 @@ func (p *Pool) Put(c *Conn) {
 	p.takeBack(c, true)
 }
 
+// Waiting counts the callers that wait for a backend.
+func (p *Pool) Waiting() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.waiting)
+}
+
 // Close ends the idle backends, and each lent one when it comes back.
 func (p *Pool) Close() {
 	p.closed.Store(true)
@@ -209,7 +223,7 @@ func (p *Pool) takeBack(c *Conn, used bool) {
 	p.mu.Lock()
 	if c != nil && p.serve(c, nil, c.suits) {
 		if used {
-			p.returned = time.Now()
+			p.moved = time.Now()
 		}
 	} else {
 		if p.lent--; c != nil {
