@@ -48,6 +48,16 @@ var stateScripts = map[string][]round{
 		"UPDATE t SET n = 1 WHERE k = KB", "CREATE TABLE locked (a int); DROP TABLE locked", "SELECT * FROM pg_advisory_unlock(3)", "SELECT pg_advisory_unlock(1)",
 		"PREPARE unlock AS SELECT pg_advisory_unlock($1)", "EXECUTE unlock(1)", "SELECT pg_advisory_unlock(1)", "SELECT pg_advisory_unlock_all()", "SELECT pg_advisory_xact_lock(1)"),
 		synced(run("SELECT pg_advisory_lock($1)", "5"), run("EXECUTE unlock(5)"), run("SELECT pg_try_advisory_lock($1)", "5")), query("DISCARD ALL"), inBinary("SELECT pg_advisory_unlock(5)", 1)),
+	"set_config with parameters": {
+		synced(run("SELECT set_config($1, $2, $3) AS now", "Work_Mem", "8192", "f")), query("SHOW work_mem"),
+		synced(run("SELECT set_config($1, $2::text, true)", "app.x", "7"), run("SELECT current_setting('app.x') FROM t")), query("SHOW app.x"),
+		synced(run("SELECT set_config('work_mem', $1, false)", "much")), synced(run("SELECT set_config($1, '1', false)", "nothing")),
+		query("PREPARE put AS SELECT set_config($1, $2, $3)"), query("EXECUTE put('work_mem', NULL, false)"), query("SHOW work_mem"),
+		synced(run("EXECUTE put('application_name', 'x', false)")),
+	},
+	"SET in dynamic SQL": queries("DO $$ BEGIN EXECUTE format('SET app.x = %L', 'z'); EXECUTE 'set session time zone ' || quote_literal('Asia/Tokyo'); END $$",
+		"SELECT current_setting('app.x'), current_setting('timezone') FROM t",
+		"BEGIN; DO $$ BEGIN EXECUTE format($q$SET LOCAL work_mem TO %s$q$, 99); END $$; SELECT current_setting('work_mem') FROM t WHERE k = KB; COMMIT", "SHOW work_mem"),
 	"a named portal on several shards": {
 		query("BEGIN"), synced(parse("all", "SELECT k FROM t"), bind("p", "all"), execute("p", 0), closeName('P', "p"), bind("p", "all"), execute("p", 0)),
 	},
@@ -104,6 +114,12 @@ func TestSessionState(t *testing.T) {
 		second.expect("SELECT pg_advisory_xact_lock(1)", "error 0A000", "ready I")
 		second.expect("SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)", `["t" "t"]`, "SELECT 1", "ready I")
 		second.expect("SELECT pg_advisory_xact_lock(1);"+lock, `[""]`, "SELECT 1", "error 0A000", "ready I")
+	})
+
+	t.Run("a dynamic SET that the router can't follow is refused", func(t *testing.T) {
+		for _, text := range []string{"format('SET %I = 1', 'work_mem')", "'RESET ' || 'work_mem'"} {
+			f.session(t, 0).expect("DO $$ BEGIN EXECUTE "+text+"; END $$", "error 0A000", "ready I")
+		}
 	})
 
 	t.Run("a cursor refuses rows that it would spell wrongly", func(t *testing.T) {

@@ -94,7 +94,7 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			SET client_encoding = LATIN1
 			SELECT set_config('role', 'r', true)
 			SELECT set_config($1, 'c', false), 1
-			SELECT set_config('a.b', 'c', $1)
+			SELECT 1, set_config('a.b', 'c', $1)
 			SET seed = 0.5
 			CREATE TABLE x AS SELECT 1
 			SELECT 1 INTO x UNION SELECT 2

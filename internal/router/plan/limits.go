@@ -56,12 +56,14 @@ func (g *group) endItem() {
 
 func (g *group) depth() int { return g.spanning + max(g.deepest, g.links+g.nested) }
 
+func validText(text string) bool { return utf8.ValidString(text) && strings.IndexByte(text, 0) < 0 }
+
 // checkLimits checks a text, and passes each of its tokens to visit.
 func checkLimits(sql string, visit func(t token, nesting int)) (measure, error) {
 	if len(sql) > MaxBytes {
 		return measure{}, errTooLong
 	}
-	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
+	if !validText(sql) {
 		return measure{}, errBadEncoding
 	}
 	m := measure{group: group{copies: 1, itemCopies: 1}}

@@ -95,9 +95,13 @@ func planAdminCall(name string, args []*pg.Node) (*Plan, error) {
 func planSetConfig(args []*pg.Node) (*Plan, error) {
 	name, value, local := args[0].GetAConst().GetSval(), args[1].GetAConst().GetSval(), args[2].GetAConst().GetBoolval()
 	if name == nil || value == nil || local == nil {
-		return nil, nil
+		return planBoundSetConfig(args), nil
 	}
-	plan := &Plan{Kind: Set, Tag: "SELECT", Name: lowerASCII(name.GetSval()), Value: value.GetSval(), Local: local.GetBoolval()}
+	return planConfig(name.GetSval(), value.GetSval(), local.GetBoolval())
+}
+
+func planConfig(name, value string, local bool) (*Plan, error) {
+	plan := &Plan{Kind: Set, Tag: "SELECT", Name: lowerASCII(name), Value: value, Local: local}
 	if isMode(plan.Name) {
 		return nil, unsupported("set_config of a transaction mode", "Use SET TRANSACTION.")
 	}

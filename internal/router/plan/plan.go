@@ -129,6 +129,8 @@ type Plan struct {
 	// SessionLock is set if it takes or frees the session's advisory locks, and
 	// uses no table. TransactionLock is set if it may use the transaction's.
 	SessionLock, TransactionLock bool
+	// Configures is set for a lone set_config with parameters. See [Plan.Configured].
+	Configures bool
 
 	// Shard and Zone are the arguments of Switchover, Vouch and RestartChanges.
 	Shard int
@@ -139,10 +141,10 @@ type Plan struct {
 	placement placement
 }
 
-// ConcernsSession reports whether a statement may work on state that outlives a transaction,
-// other than settings.
+// ConcernsSession reports whether a statement may work on state that the router keeps for the
+// session, other than by a plain SET.
 func (p *Plan) ConcernsSession() bool {
-	return p.SessionLock || p.Kind == Declare || p.Kind == Fetch || p.Kind == Close || p.Kind == Prepare || p.Kind == Execute
+	return p.SessionLock || p.Configures || p.Kind == Declare || p.Kind == Fetch || p.Kind == Close || p.Kind == Prepare || p.Kind == Execute
 }
 
 // Explain has the options of EXPLAIN that a router must know.

@@ -257,6 +257,7 @@ func (f *frame) execute(p phrase) []cell {
 	targets := f.caller.parseCode("SELECT " + text.String()).GetSelectStmt().GetTargetList()
 	if len(text.tokens) != 1 || len(targets) != 1 || targets[0].GetResTarget().GetVal().GetAConst() == nil {
 		f.expression(text)
+		f.noteDynamicSet(text)
 		f.dynamic = true
 		return nil
 	}

@@ -89,7 +89,7 @@ func (s *session) bindKept(name string, st *statement, values []byte) (kept bool
 			return true, err
 		}
 		st, values = prepared, bound
-		if !st.plan.SessionLock {
+		if !st.plan.ConcernsSession() {
 			return true, s.bindStatement(name, st, values)
 		}
 	}
@@ -117,6 +117,9 @@ func (s *session) runKept(c call) error {
 		return s.fetch(c)
 	case plan.Close:
 		return s.closeCursor(c.plan)
+	}
+	if c.plan.Configures {
+		return s.configure(c)
 	}
 	return s.runOnLocks(c)
 }

@@ -57,7 +57,7 @@ func (s *session) prepared(execute *plan.Plan) (*statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	if st.plan.ConcernsSession() && !st.plan.SessionLock {
+	if st.plan.ConcernsSession() && st.plan.Kind != plan.Query {
 		return nil, unsupported("EXECUTE of a statement about cursors or prepared statements is not supported", "Send the statement itself.")
 	}
 	return st, s.refreshAndDescribe(st)
@@ -92,9 +92,9 @@ func (s *session) executePrepared(execute *plan.Plan) error {
 	if err != nil {
 		return err
 	}
-	if st.plan.SessionLock {
+	if st.plan.ConcernsSession() {
 		s.out.pass(st.description.row)
-		return s.runOnLocks(call{statement: st, values: values})
+		return s.runKept(call{statement: st, values: values})
 	}
 	return s.runNested(st, values, func(client *output, m message) error {
 		client.pass(m)

@@ -1,0 +1,62 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// planBoundSetConfig plans a lone set_config whose arguments are parameters and
+// literals, and returns nil for any other. It is how a driver passes a value to SET.
+func planBoundSetConfig(args []*pg.Node) *Plan {
+	plan := &Plan{Kind: Query, Tag: "SELECT", Configures: true}
+	for i, arg := range args {
+		if cast := arg.GetTypeCast(); cast != nil && i < 2 && keyTypeOf(cast.GetTypeName(), false) == keyTypes["text"] {
+			arg = cast.GetArg()
+		}
+		switch c := arg.GetAConst(); {
+		case arg.GetParamRef() != nil:
+			plan.arguments = append(plan.arguments, constant{origin: fromParam, index: int(arg.GetParamRef().GetNumber()) - 1})
+		case c.GetSval() != nil && i < 2:
+			plan.arguments = append(plan.arguments, constant{value: append([]byte{}, textOf(c)...)})
+		case c.GetBoolval() != nil && i == 2:
+			plan.arguments = append(plan.arguments, constant{value: []byte(choose(c.GetBoolval().GetBoolval(), "on", "off"))})
+		default:
+			return nil
+		}
+	}
+	return choose(slices.ContainsFunc(plan.arguments, func(c constant) bool { return c.origin == fromParam }), plan, nil)
+}
+
+// Configured returns the Set or Reset that a plan with Configures amounts to.
+// PostgreSQL must have described the parameters.
+func (p *Plan) Configured(params Params) (*Plan, error) {
+	var values [3][]byte
+	for i, c := range p.arguments {
+		if values[i] = c.value; c.origin != fromParam {
+			continue
+		}
+		if c.index >= len(params.Values) {
+			return nil, errSetConfig
+		}
+		values[i] = params.Values[c.index]
+		binary := len(params.Formats) > 0 && params.Formats[min(c.index, len(params.Formats)-1)] != pgtype.TextFormatCode
+		switch oid := params.OIDs[c.index]; {
+		case oid == pgtype.BoolOID && i == 2 && binary && len(values[i]) == 1:
+			values[i] = []byte(choose(values[i][0] != 0, "on", "off"))
+		case oid != pgtype.TextOID && oid != pgtype.VarcharOID && (oid != pgtype.BoolOID || i != 2):
+			return nil, unsupported("set_config of a parameter that is not text", "Pass the value as a string.")
+		}
+	}
+	name, value, local := values[0], values[1], onOff(string(values[2]))
+	switch {
+	case name == nil || local == "":
+		return nil, errSetConfig
+	case !validText(string(name)) || !validText(string(value)):
+		return nil, errBadEncoding
+	case value == nil && !isMode(lowerASCII(string(name))):
+		return &Plan{Kind: Reset, Name: lowerASCII(string(name)), Local: local == "on"}, nil
+	}
+	return planConfig(string(name), string(value), local == "on")
+}
