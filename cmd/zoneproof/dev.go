@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/network"
 	"zoneproof/internal/postgres"
@@ -122,6 +123,7 @@ func devProxyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "proxy", Short: "A part of a large cluster's network, run by its supervisor", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			go cpu.FitThreads(cmd.Context())
 			return network.Serve(cmd.InOrStdin(), cmd.OutOrStdout(), slog.Default())
 		},
 	}
