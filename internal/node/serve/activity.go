@@ -46,6 +46,8 @@ func (a *activity) warm() int {
 	return int(min(max(a.written/busyBytes, fewWarm), manyWarm))
 }
 
+func (a *activity) justSettled() bool { return a.still == settlingRounds }
+
 func (a *activity) worthPolling() bool {
 	return a.still <= settlingRounds || a.still%restingRounds == 0
 }

@@ -40,7 +40,9 @@ func (s *Server) keepUp(ctx context.Context) {
 		s.tags.expire()
 		select {
 		case <-ticks:
-			writes.observe(s.config.Seat.Report().Position.LSN)
+			if writes.observe(s.config.Seat.Report().Position.LSN); writes.justSettled() {
+				s.own.close() // a backend keeps up to 12 MB of what it has read
+			}
 		case <-s.kicked:
 			writes.stir()
 		case <-ctx.Done():
