@@ -2,6 +2,7 @@ package cpu
 
 import (
 	"runtime/debug"
+	"runtime/metrics"
 	"time"
 )
 
@@ -11,27 +12,48 @@ const (
 	idleCores, busyCores = 0.03, 0.25
 	idleSamples          = int(5 * time.Second / fitInterval)
 	idleGCPercent        = 25
+	// A process that uses half a core may make this much garbage between collections.
+	mostGarbage = 32 << 20
+	// Go counts a smaller heap as this large.
+	leastHeap = 4 << 20
 )
 
 // heapFit keeps an idle process's heap close to what it holds. Left alone, Go would
-// keep twice that, which is gigabytes on a machine with hundreds of nodes.
+// keep twice that, which is gigabytes on a machine with hundreds of nodes. A busy one
+// gets room instead: rows in transit would fill its few megabytes hundreds of times a second.
 type heapFit struct {
 	idle    bool
 	samples int
 	sum     float64
-	// usual is the collector's setting to go back to.
-	usual int
+	// usual is the collector's setting as the process started, and percent is what it is now.
+	usual, percent int
+}
+
+func newHeapFit() *heapFit {
+	usual := int(int64(readMetric("/gc/gogc:percent"))) // -1 is off
+	return &heapFit{usual: usual, percent: usual}
 }
 
 func (h *heapFit) fit(cores float64) {
-	switch idle := h.judge(cores); {
-	case idle && !h.idle:
-		h.idle, h.usual = true, debug.SetGCPercent(idleGCPercent)
-		debug.FreeOSMemory()
-	case !idle && h.idle:
-		h.idle = false
-		debug.SetGCPercent(h.usual)
+	wasIdle, percent := h.idle, h.usual
+	if h.idle = h.judge(cores); h.idle {
+		percent = idleGCPercent
+	} else if garbage := uint64(min(2*cores, 1) * mostGarbage); garbage >= 2*leastHeap {
+		percent *= int(max(garbage/max(readMetric("/gc/heap/live:bytes"), leastHeap), 1))
 	}
+	if percent != h.percent {
+		h.percent = percent
+		debug.SetGCPercent(percent)
+	}
+	if h.idle && !wasIdle {
+		debug.FreeOSMemory()
+	}
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 func (h *heapFit) judge(cores float64) (idle bool) {

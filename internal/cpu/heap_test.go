@@ -1,6 +1,7 @@
 package cpu
 
 import (
+	"runtime"
 	"runtime/debug"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 func TestHeapIsTightOnlyWhileIdle(t *testing.T) {
 	const usual = 150
 	defer debug.SetGCPercent(debug.SetGCPercent(usual))
-	var heap heapFit
+	heap := newHeapFit()
 	after := func(samples int, cores float64) (percent int) {
 		for range samples {
 			heap.fit(cores)
@@ -23,7 +24,12 @@ func TestHeapIsTightOnlyWhileIdle(t *testing.T) {
 	require.Equal(t, idleGCPercent, after(1, 0.002))
 	require.Equal(t, idleGCPercent, after(1, 0.1), "a collection is not load")
 	require.Equal(t, idleGCPercent, after(idleSamples-1, 0.002))
-	require.Equal(t, usual, after(1, 0.5))
+	require.Equal(t, 8*usual, after(1, 0.5), "a busy process with a small heap collects less")
 	require.Equal(t, idleGCPercent, after(idleSamples, 0.002))
 	require.Equal(t, usual, after(idleSamples, 0.05))
+
+	live := make([]byte, mostGarbage)
+	runtime.GC()
+	require.Equal(t, usual, after(1, 3), "a large heap has room enough")
+	runtime.KeepAlive(live)
 }

@@ -24,11 +24,11 @@ const (
 // FitThreads keeps GOMAXPROCS at what the process needs, up to its value now,
 // until ctx ends. With a thread to spare, each hand-off between goroutines wakes
 // one to look for work, which costs a lightly loaded process a third of its CPU.
-// It also keeps the heap small while the process is idle.
+// It fits the heap too.
 func FitThreads(ctx context.Context) {
 	fit := threadFit{most: runtime.GOMAXPROCS(1), threads: 1}
 	defer runtime.GOMAXPROCS(fit.most)
-	var heap heapFit
+	heap := newHeapFit()
 	ticks := pulse.NewTicker(ctx, fitInterval).C
 	for used, at := usedTime(), time.Now(); chans.Await(ctx, ticks); {
 		usedNow, now := usedTime(), time.Now()
