@@ -149,10 +149,12 @@ type trial struct {
 	system     system
 	// ours is the system again, if that is zoneproof.
 	ours *cluster
+	// stocked has the first URL of each database that a sale has made its tables in.
+	stocked map[string]bool
 }
 
 func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {
-	t := &trial{bench: b, experiment: e, shape: shape{side: side, shards: 1}}
+	t := &trial{bench: b, experiment: e, shape: shape{side: side, shards: 1}, stocked: map[string]bool{}}
 	if side == Ours || e.shardsPeer {
 		t.shards = cmp.Or(b.Shards, e.shardsFor(b.Cores))
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// peakRate is one shard's share of the peak: 700 commits and 3,500 reads a second.
 	peakRate = 4200
+	// peakSpans lengthens that measurement, to take in work that is done only every 20 s or so.
+	peakSpans = 4
 	// saturatingClients keep the cores busy across the round trips.
 	saturatingClients = 384
 	lowRate           = 200
@@ -26,7 +28,7 @@ func (t *trial) peak(ctx context.Context) error {
 		configs[shard] = t.steady(shard, onsale.Mixed)
 		configs[shard].Rate, configs[shard].Connections = peakRate, poolSize/2
 	}
-	m, err := t.measure(ctx, t.Duration, configs...)
+	m, err := t.measure(ctx, peakSpans*t.Duration, configs...)
 	if err == nil {
 		t.report(fmt.Sprintf("%d × %d offered", t.shards, peakRate), m)
 		t.note(cpuAtPeak, m.cpu())

@@ -18,6 +18,8 @@ const (
 	poolSize = 96
 	// A busy router is no lost one.
 	patientTimeout = 5 * time.Second
+	// slotDelay is how long after a write zoneproof's replicas begin to move their slots past it.
+	slotDelay = 3 * time.Second
 )
 
 var errNoneServed = errors.New("no request was served during the measurement: lengthen --duration")
@@ -106,6 +108,11 @@ func (t *trial) span(ctx context.Context, m *measurement, span time.Duration) (e
 // awaitQuiet gives the servers a moment to finish replaying the set-up, which is no cost of a request.
 func (t *trial) awaitQuiet(ctx context.Context) error {
 	const look, looks, quietPercent = 200 * time.Millisecond, 15, 15
+	if t.side == Ours {
+		if err := sleep(ctx, min(slotDelay, t.Duration)); err != nil {
+			return err
+		}
+	}
 	before, err := t.usage(ctx)
 	for i := 0; i < looks && err == nil; i++ {
 		m := &measurement{before: before}

@@ -31,6 +31,7 @@ func (t *trial) prepareSale(ctx context.Context, config onsale.Config) (*sale, e
 	s := &sale{trial: t}
 	step, stop, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	config.Duration, config.Seed, config.Stop = unlimited, rand.Uint64(), stop
+	config.TablesExist, t.stocked[config.URLs[0]] = t.stocked[config.URLs[0]], true
 	config.Prepared = func() {
 		step <- struct{}{}
 		<-step

@@ -71,6 +71,8 @@ type Config struct {
 	// RecoveryWait is how long the set-up, and the reading of the final state, wait for the database.
 	RecoveryWait time.Duration
 
+	// TablesExist spares the set-up its DDL, after an earlier sale on the same database.
+	TablesExist bool
 	// Prepared, if set, is called after the set-up. The sale starts when it returns.
 	Prepared func()
 	// Started, if set, is called just before the first arrival. It must not block.

@@ -40,6 +40,9 @@ func (s *seller) stock(ctx context.Context) error {
 }
 
 func (s *seller) createTables(c *conn, _ int) error {
+	if s.cfg.TablesExist {
+		return nil
+	}
 	for _, table := range tables {
 		err := c.command(fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s)", table.name, table.columns))
 		if err == nil && s.sale.Zoneproof {
