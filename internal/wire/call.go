@@ -22,6 +22,8 @@ type Call struct {
 	Vouch      *Vouch      `cbor:",omitempty"` // any node
 
 	RestartChanges *RestartChanges `cbor:",omitempty"`
+	Waiting        *Waiting        `cbor:",omitempty"`
+	Blocks         *GetBlocks      `cbor:",omitempty"` // its answer has not passed the gate
 }
 
 // Answer ends a call.
@@ -38,6 +40,9 @@ type Answer struct {
 	Output  []byte  `cbor:",omitempty"`
 	Durable wal.LSN `cbor:",omitempty"` // covers what Resolve found or Finish did
 	Report  *Report `cbor:",omitempty"`
+	Blocks  []Block `cbor:",omitempty"`
+	// Ended says that Decide found the deciding shard's own part no longer prepared.
+	Ended bool `cbor:",omitempty"`
 }
 
 // GetCatalog asks for the shard's catalog.

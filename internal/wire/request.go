@@ -27,6 +27,7 @@ const (
 	KindCancel                       // to the node
 	KindCall                         // to the node
 	KindAnswer                       // to the router
+	KindFeed                         // to the node
 )
 
 const (
@@ -121,7 +122,8 @@ type Step struct {
 	SQL        string
 	ParamTypes []uint32
 	Portal     string
-	// Values is a Bind message after its two names: formats and parameters.
+	// Values is a Bind message after its two names: formats and parameters. For
+	// Copy it is the data.
 	Values  []byte
 	MaxRows uint32
 	Flags   StepFlags
@@ -138,6 +140,10 @@ const (
 	DescribePortal           // RowDescription or NoData
 	Execute                  // DataRow..., then CommandComplete, EmptyQueryResponse or PortalSuspended
 	ClosePortal              // CloseComplete
+	// These execute the unnamed portal, which is a COPY FROM STDIN, and end a request that
+	// has no Commit. The data is all in Values, or for CopyStream comes in Feeds.
+	Copy // CopyInResponse, then CommandComplete
+	CopyStream
 )
 
 // StepFlags is what the router's parser knows of a statement. None of it is
@@ -159,7 +165,7 @@ const (
 	// shard. The node allows it, and raises the catalog version once for the
 	// transaction. DDL without the flag is refused by PostgreSQL.
 	DDL
-	// Maintenance marks VACUUM or ANALYZE: a stream's only step, run outside
+	// Maintenance marks VACUUM and its like: a stream's only step, run outside
 	// any transaction block. It is safe to run twice.
 	Maintenance
 )

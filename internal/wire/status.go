@@ -39,6 +39,8 @@ type Status struct {
 	// Orphans are prepared transactions whose router may be gone. Any router
 	// that sees one settles it.
 	Orphans []string
+	// Leftovers are old decisions to commit, which their router may never drop.
+	Leftovers []string
 }
 
 // Report is a node's account of itself for an operator.

@@ -43,7 +43,7 @@ func TestRivalsAgreeOnOneOutcome(t *testing.T) {
 
 		commits := make([]bool, len(conns))
 		race(t, conns, func(i int, conn *pgconn.PgConn) (err error) {
-			commits[i], err = schema.Decide(t.Context(), conn, wire.Decision{GID: gid, Commit: (i+round)%2 == 0})
+			commits[i], _, err = schema.Decide(t.Context(), conn, wire.Decision{GID: gid, Commit: (i+round)%2 == 0})
 			return err
 		})
 		require.NotContains(t, commits, !commits[0])
@@ -55,4 +55,40 @@ func TestRivalsAgreeOnOneOutcome(t *testing.T) {
 		require.Equal(t, [][]string{{gid}}, pgtest.Query(t, b.node, "SELECT gid FROM zoneproof.decisions"))
 		race(t, conns, func(_ int, conn *pgconn.PgConn) error { return schema.Forget(t.Context(), conn, gid) })
 	}
+}
+
+func TestADroppedAbortStillStands(t *testing.T) {
+	t.Parallel()
+	b := withTables(t, 0)
+	decide := func(gid string, commit bool) [2]bool {
+		recorded, ended, err := schema.Decide(t.Context(), b.node, wire.Decision{GID: gid, Commit: commit})
+		require.NoError(t, err)
+		return [2]bool{recorded, ended}
+	}
+	sweep := func() (leftovers []string, kept string) {
+		leftovers, err := schema.Sweep(t.Context(), b.node, 0)
+		require.NoError(t, err)
+		return leftovers, pgtest.Value(t, b.node, "SELECT string_agg(gid, ' ' ORDER BY gid) FROM zoneproof.decisions")
+	}
+	b.must("BEGIN", "INSERT INTO venues VALUES (1)", "PREPARE TRANSACTION 'won'")
+	require.Equal(t, [2]bool{true, false}, decide("won", true))
+	require.NoError(t, schema.Finish(t.Context(), b.node, wire.Decision{GID: "won", Commit: true}))
+
+	// Another shard's part was settled while this one's had yet to be prepared.
+	b.must("BEGIN", "INSERT INTO venues VALUES (2)")
+	require.Equal(t, [2]bool{false, true}, decide("lost", false))
+	for _, step := range []string{"SELECT 1", "PREPARE TRANSACTION 'lost'"} {
+		b.must(step)
+		_, kept := sweep()
+		require.Equal(t, "lost won", kept)
+	}
+	require.Equal(t, [2]bool{false, false}, decide("lost", true))
+	require.NoError(t, schema.Finish(t.Context(), b.node, wire.Decision{GID: "lost"}))
+	leftovers, kept := sweep()
+	require.Equal(t, []string{"won"}, leftovers)
+	require.Equal(t, "won", kept)
+
+	require.Equal(t, [2]bool{false, true}, decide("lost", true))
+	_, kept = sweep()
+	require.Equal(t, "won", kept)
 }

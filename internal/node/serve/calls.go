@@ -30,7 +30,12 @@ func (p *peer) onCall(life lifetimes, call *wire.Call) {
 	p.calling.Go(func() {
 		defer p.calls.Add(-1)
 		<-p.ready
-		answer := p.server.answer(life, call)
+		var answer wire.Answer
+		if call.Waiting != nil {
+			p.noteWaiting(call.Waiting)
+		} else {
+			answer = p.server.answer(life, call)
+		}
 		answer.ID = call.ID
 		p.conn.Send(wire.KindAnswer, answer)
 	})
@@ -54,6 +59,8 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		err = duty.ErrEnded
 	case call.RestartChanges != nil:
 		return verdict(s.config.RestartChanges(life.node))
+	case call.Blocks != nil:
+		answer.Blocks, err = s.blocks(now)
 	case call.Resolve != nil:
 		answer, err = s.resolve(life.link, now.Primary, call.Resolve)
 	case call.Decide != nil:
@@ -119,12 +126,12 @@ func (s *Server) currentCatalog(ctx context.Context, d *duty.Duty) (*catalog.Cat
 }
 
 func (s *Server) decide(ctx context.Context, d *duty.Duty, decision wire.Decision) (answer wire.Answer, err error) {
-	answer.Fate, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Fate, error) {
-		commit, err := schema.Decide(ctx, conn, decision)
+	answer, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Answer, error) {
+		commit, ended, err := schema.Decide(ctx, conn, decision)
 		if commit {
-			return wire.Applied, err
+			return wire.Answer{Fate: wire.Applied}, err
 		}
-		return wire.NotApplied, err
+		return wire.Answer{Fate: wire.NotApplied, Ended: ended}, err
 	})
 	if err == nil {
 		answer.Durable, err = vet(ctx, d)

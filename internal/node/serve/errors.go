@@ -31,7 +31,7 @@ const (
 var (
 	canceledError          = newError(queryCanceled, "canceling statement due to user request", "")
 	failedTransactionError = newError(failedTransaction, "current transaction is aborted, commands ignored until end of transaction block", "")
-	copyError              = newError(featureNotSupported, "COPY FROM STDIN is not supported", "Use INSERT.")
+	copyError              = newError(featureNotSupported, "COPY FROM STDIN is not supported here", "Send it as a statement of its own.")
 )
 
 func newError(code, message, hint string) *pgproto3.ErrorResponse {

@@ -49,7 +49,7 @@ func (j *job) take(message backend.Message) {
 	switch {
 	case kind == 'E':
 		j.takeError(message)
-	case kind == 'G': // PostgreSQL waits for rows that no step can bring
+	case kind == 'G' && !j.copies(): // PostgreSQL waits for rows that no step can bring
 		j.backend.Terminate()
 		j.mayEnd = false
 		j.fail(copyError)

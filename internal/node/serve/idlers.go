@@ -3,10 +3,7 @@ package serve
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"time"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/pulse"
@@ -39,9 +36,15 @@ func (s *Server) abortIdlers() error {
 		return nil
 	}
 	now, _ := s.config.Seat.Current()
-	blocking, err := withOwn(s.own, now, listBlockers)
+	blockers, err := s.readBlockers(now)
 	if err != nil {
 		return err
+	}
+	blocking := map[int]bool{}
+	for _, pids := range blockers {
+		for _, pid := range pids {
+			blocking[pid] = true
+		}
 	}
 	waiting := s.door.Waiting()
 	for st, idle := range overdue {
@@ -56,19 +59,4 @@ func (s *Server) abortIdlers() error {
 		st.mu.Unlock()
 	}
 	return nil
-}
-
-func listBlockers(ctx context.Context, conn *pgconn.PgConn) (map[int]bool, error) {
-	result := conn.ExecParams(ctx, `
-		SELECT pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.pg_locks WHERE NOT granted`,
-		nil, nil, nil, nil).Read()
-	blocking := map[int]bool{}
-	for _, row := range result.Rows {
-		pid, err := strconv.Atoi(string(row[0]))
-		if err != nil {
-			return nil, err
-		}
-		blocking[pid] = true
-	}
-	return blocking, result.Err
 }

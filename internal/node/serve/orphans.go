@@ -1,10 +1,13 @@
 package serve
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
@@ -16,6 +19,9 @@ const preparedPatience = time.Second
 // inheritedPatience is how long it has to find a new primary.
 const inheritedPatience = 500 * time.Millisecond
 
+// decisionPatience is how long it has to drop its decision. Nothing is lost if it is late.
+const decisionPatience = 5 * time.Second
+
 // preparations are the prepared transactions that a router is seeing to. Any
 // other is an orphan. Their locks depend on the router, so its link is watched.
 type preparations struct {
@@ -25,6 +31,7 @@ type preparations struct {
 	// These belong to findOrphans.
 	primary  duty.Primary
 	promoted time.Time
+	swept    time.Time
 }
 
 type preparation struct {
@@ -78,6 +85,7 @@ func (s *Server) findOrphans(d *duty.Duty) error {
 	}
 	if d.Primary == nil || time.Since(s.prepared.promoted) < inheritedPatience {
 		s.setOrphans(nil)
+		s.setLeftovers(nil)
 		return nil
 	}
 	held := s.prepared.list() // before and after, for those that finish or start meanwhile
@@ -93,5 +101,22 @@ func (s *Server) findOrphans(d *duty.Duty) error {
 		}
 	}
 	s.setOrphans(orphans)
+	return s.findLeftovers(d)
+}
+
+// findLeftovers drops the old decisions that nobody can need, and announces the others.
+func (s *Server) findLeftovers(d *duty.Duty) error {
+	if time.Since(s.prepared.swept) < decisionPatience {
+		return nil
+	}
+	leftovers, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) ([]string, error) {
+		return schema.Sweep(ctx, conn, decisionPatience)
+	})
+	if err != nil {
+		return err
+	}
+	if s.setLeftovers(leftovers); len(leftovers) == 0 {
+		s.prepared.swept = time.Now()
+	}
 	return nil
 }

@@ -125,6 +125,8 @@ func (p *peer) receive(life lifetimes) error {
 			err = dispatch(frame, p.onRequest)
 		case wire.KindCredit:
 			err = dispatch(frame, p.onCredit)
+		case wire.KindFeed:
+			err = dispatch(frame, p.onFeed)
 		case wire.KindCancel:
 			err = dispatch(frame, p.onCancel)
 		case wire.KindCall:
@@ -178,7 +180,7 @@ func validate(request *wire.Request) error {
 		return fmt.Errorf("the name %q cannot be prepared", request.GID)
 	}
 	for i := range request.Steps {
-		if op := request.Steps[i].Op; op > wire.ClosePortal {
+		if op := request.Steps[i].Op; op > wire.CopyStream {
 			return fmt.Errorf("unknown op %d", op)
 		}
 	}

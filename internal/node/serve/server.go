@@ -71,14 +71,15 @@ type Server struct {
 	steady   steadiness
 	tags     tagIndex
 	prepared preparations
+	waits    lockWaits
 	kicked   chan struct{}
 
-	mu       sync.Mutex
-	peers    map[*peer]struct{}
-	newest   map[uint64]*peer               // by Hello.Run
-	attempts *simplelru.LRU[uint64, uint64] // the same, for runs with no link left
-	orphans  []string
-	status   wire.Status // as last sent
+	mu                 sync.Mutex
+	peers              map[*peer]struct{}
+	newest             map[uint64]*peer               // by Hello.Run
+	attempts           *simplelru.LRU[uint64, uint64] // the same, for runs with no link left
+	orphans, leftovers []string
+	status             wire.Status // as last sent
 }
 
 // New makes a server. Run it before it handles any link.

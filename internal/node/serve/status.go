@@ -22,7 +22,7 @@ func (s *Server) publishLocked() {
 	status.Admitting = status.Admitting && !status.Handover
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	if now.Primary != nil {
-		status.Orphans = s.orphans
+		status.Orphans, status.Leftovers = s.orphans, s.leftovers
 	}
 	if reflect.DeepEqual(status, s.status) {
 		return
@@ -53,6 +53,13 @@ func (s *Server) learnVersion(version uint64) {
 		s.kick()
 		s.publishLocked()
 	}
+}
+
+func (s *Server) setLeftovers(leftovers []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leftovers = leftovers
+	s.publishLocked()
 }
 
 func (s *Server) setOrphans(orphans []string) {

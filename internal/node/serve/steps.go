@@ -34,6 +34,10 @@ func (j *job) queueSteps() (checkable bool) {
 			b.DescribePortal(stepPart, step.Portal)
 		case wire.Execute:
 			j.queueExecute(step.Portal, step.MaxRows, step.Flags|j.portals[step.Portal])
+		case wire.Copy, wire.CopyStream:
+			if j.queueCopy(step); !j.ok() {
+				return false
+			}
 		case wire.ClosePortal:
 			b.ClosePortal(stepPart, step.Portal)
 			j.notePortal(step.Portal, 0)

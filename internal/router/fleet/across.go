@@ -27,10 +27,9 @@ const (
 
 // Transaction is a two-phase commit that this router coordinates (rule 16).
 //
-// Only the coordinator ever proposes to commit, and only it drops the record of
-// the decision, once it has learned it and every participant has finished. So an
-// abort that another router recorded stands for as long as the coordinator,
-// however long paused, could still ask.
+// Only the coordinator ever proposes to commit, and it can only while the deciding
+// shard's part is prepared. So however long it is paused, a decision to abort may be
+// dropped once that part is over, and one to commit once every part has committed.
 type Transaction struct {
 	// GID is for each participant's Prepare.
 	GID string
@@ -54,13 +53,13 @@ func (f *Fleet) Across(shards []int) *Transaction {
 // order given to Across. The fate is Unknown if the ticket's time runs out or ctx
 // ends first, and the work then goes on in the background.
 func (tx *Transaction) Commit(ctx context.Context, t *Ticket) (fate wire.Fate, durable []wal.LSN) {
-	aborted, applied := make(chan struct{}), make(chan []wal.LSN, 1)
+	aborted, applied := make(chan wire.Fate, 1), make(chan []wal.LSN, 1)
 	tx.fleet.spawn(func(ctx context.Context) { tx.complete(ctx, aborted, applied) })
 	ctx, cancel := t.doubt(ctx)
 	defer cancel()
 	select {
-	case <-aborted:
-		return wire.NotApplied, nil
+	case fate = <-aborted:
+		return fate, nil
 	case durable = <-applied:
 		return wire.Applied, durable
 	case <-ctx.Done():
@@ -68,14 +67,19 @@ func (tx *Transaction) Commit(ctx context.Context, t *Ticket) (fate wire.Fate, d
 	}
 }
 
-func (tx *Transaction) complete(ctx context.Context, aborted chan<- struct{}, applied chan<- []wal.LSN) {
+func (tx *Transaction) complete(ctx context.Context, aborted chan<- wire.Fate, applied chan<- []wal.LSN) {
 	decider := tx.fleet.shards[tx.participants[0]]
-	decision, err := decider.decide(ctx, wire.Decision{GID: tx.GID, Commit: true})
-	if err != nil {
+	proposals := 0
+	answer, err := decider.insistCounting(ctx, wire.Call{Decide: &wire.Decision{GID: tx.GID, Commit: true}}, &proposals)
+	decision := wire.Decision{GID: tx.GID, Commit: answer.Fate == wire.Applied}
+	switch {
+	case err != nil:
 		return
-	}
-	if !decision.Commit {
-		close(aborted)
+	case decision.Commit:
+	case answer.Ended && proposals > 1: // an earlier one may have won, been carried out and been dropped
+		aborted <- wire.Unknown
+	default:
+		aborted <- wire.NotApplied
 	}
 	durable := tx.finish(ctx, decision)
 	if ctx.Err() != nil {
@@ -123,8 +127,12 @@ func (s *shard) decide(ctx context.Context, proposal wire.Decision) (wire.Decisi
 // insist repeats a step of a two-phase commit until it succeeds or ctx ends.
 // Giving up would leave rows locked.
 func (s *shard) insist(ctx context.Context, call wire.Call) (wire.Answer, error) {
+	return s.insistCounting(ctx, call, new(int))
+}
+
+func (s *shard) insistCounting(ctx context.Context, call wire.Call, sent *int) (wire.Answer, error) {
 	for refusals := 0; ; refusals++ {
-		answer, err := s.askPrimary(ctx, call)
+		answer, err := s.askCounting(ctx, call, sent)
 		if err != nil || (answer.Error == "" && (call.Decide == nil || answer.Fate != wire.Unknown)) {
 			return answer, err
 		}
@@ -140,6 +148,8 @@ func (s *shard) insist(ctx context.Context, call wire.Call) (wire.Answer, error)
 type orphan struct {
 	shard *shard
 	gid   string
+	// leftover marks one of which only the decision is known to be left.
+	leftover bool
 }
 
 // adopt starts to settle an orphan, unless that is under way.
@@ -164,9 +174,29 @@ func (f *Fleet) settle(ctx context.Context, o orphan) error {
 	if err != nil {
 		return err
 	}
+	if o.leftover {
+		return f.forget(ctx, o.shard, decision)
+	}
 	if _, err = o.shard.insist(ctx, wire.Call{Finish: &decision}); err == nil {
 		f.config.Log.Info("settled a prepared transaction", "shard", o.shard.index, "gid", o.gid, "commit", decision.Commit)
 	}
+	return err
+}
+
+// forget drops a decision to commit whose coordinator is gone. Since that alone knew the
+// participants, it first finishes the transaction on every shard.
+func (f *Fleet) forget(ctx context.Context, decider *shard, decision wire.Decision) error {
+	if !decision.Commit { // another router was first, and the shard drops such decisions itself
+		return nil
+	}
+	everywhere := &Transaction{GID: decision.GID, fleet: f}
+	for shard := range f.shards {
+		everywhere.participants = append(everywhere.participants, shard)
+	}
+	if everywhere.finish(ctx, decision); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	_, err := decider.insist(ctx, wire.Call{Forget: &decision})
 	return err
 }
 

@@ -72,9 +72,15 @@ func (l *nodeLink) answer(answer wire.Answer) {
 // askPrimary repeats a call until a primary answers it, or ctx ends. It takes no
 // room in the buffer, and doesn't wait for the primary to admit streams.
 func (s *shard) askPrimary(ctx context.Context, call wire.Call) (wire.Answer, error) {
+	return s.askCounting(ctx, call, new(int))
+}
+
+// askCounting also counts the times that it sends the call.
+func (s *shard) askCounting(ctx context.Context, call wire.Call, sent *int) (wire.Answer, error) {
 	for failures := 0; ; failures++ {
 		v := s.view.Load()
 		if v.primary != nil {
+			*sent++
 			answer, err := v.primary.call(ctx, call, func(now *view) bool { return now.epoch > v.epoch })
 			if err == nil && !answer.Unavailable {
 				return answer, nil

@@ -67,6 +67,9 @@ func (s *shard) heard(l *nodeLink, status wire.Status) {
 	for _, gid := range status.Orphans {
 		s.fleet.adopt(orphan{shard: s, gid: gid})
 	}
+	for _, gid := range status.Leftovers {
+		s.fleet.adopt(orphan{shard: s, gid: gid, leftover: true})
+	}
 }
 
 func (s *shard) lost(l *nodeLink) {

@@ -14,7 +14,11 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 			return plan, err
 		}
 		return analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)
-	case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
+	case *pg.InsertStmt:
+		return planInsert(n, s, node)
+	case *pg.CopyStmt:
+		return planCopy(n, s, stmt)
+	case *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt:
 		return analyze(n, s, Plan{Kind: Query, Tag: strings.ToUpper(strings.TrimSuffix(typeName(stmt), "Stmt"))}, node)
 	case *pg.ExplainStmt:
 		return planExplain(n, s, stmt)

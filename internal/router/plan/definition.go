@@ -41,7 +41,6 @@ var refusedStatements = []struct {
 	{setOf(`CreateTableAsStmt RefreshMatViewStmt`), errTableFromQuery},
 	{setOf(`AlterDatabaseRefreshCollStmt AlterDatabaseSetStmt AlterDatabaseStmt AlterSystemStmt AlterTableMoveAllStmt
 		AlterTableSpaceOptionsStmt CreateTableSpaceStmt CreatedbStmt DropTableSpaceStmt DropdbStmt LoadStmt`), errDatabase},
-	{setOf(`CopyStmt`), unsupported("COPY", "Use INSERT and SELECT.")},
 	{setOf(`RuleStmt`), unsupported("a rule", "It could send rows to a table on another shard. Use a trigger.")},
 	{setOf(`AlterRoleSetStmt`), unsupported("a role's default setting", "Use SET, or options in the connection's URL.")},
 	{
@@ -63,6 +62,9 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 	}
 	if len(n.path) > 0 && n.path[0] == temporarySchema {
 		return nil, errTemporary
+	}
+	if plan, err := planConcurrent(n, stmt); plan != nil {
+		return plan, err
 	}
 	if err := checkDefinition(stmt); err != nil {
 		return nil, err
@@ -136,8 +138,6 @@ func checkClause(node proto.Message) error {
 		return choose(nameOf(clause.GetFuncname()).schema == temporarySchema, errTemporary, nil)
 	case interface{ GetConcurrent() bool }:
 		return choose(clause.GetConcurrent(), errConcurrently, nil)
-	case *pg.DefElem:
-		return choose(clause.GetDefname() == "concurrently", errConcurrently, nil)
 	case *pg.RenameStmt:
 		return checkObjectType(clause.GetRenameType())
 	case *pg.AlterOwnerStmt:

@@ -56,7 +56,7 @@ var (
 	errTableFromQuery = unsupported("creating a table or materialized view from a query",
 		"Use CREATE TABLE, then INSERT ... SELECT.")
 	errNotify       = unsupported("LISTEN or NOTIFY", "Poll a table, or read the change stream.")
-	errConcurrently = unsupported("CONCURRENTLY", "Run the statement without it.")
+	errConcurrently = unsupported("CONCURRENTLY in this statement", "Run the statement without it.")
 	errDatabase     = unsupported("managing databases, tablespaces or the server",
 		"A cluster has one database, whose servers it configures itself. Use schemas, and SET.")
 )

@@ -36,6 +36,8 @@ type Route struct {
 	Hash  uint64
 	// Shards is set for SomeShards: two or more, in rising order.
 	Shards []int
+	// Rows has the shard of each row of a VALUES list that is Divided.
+	Rows []int
 }
 
 // Params are the parameters of a Bind message.
@@ -76,6 +78,10 @@ type placement struct {
 	scatterKeys []keyGroup
 	// forShape is set if the plan holds for any values of the literals.
 	forShape bool
+
+	copy       *Copy
+	division   *division
+	concurrent *Concurrent
 }
 
 // keyGroup is constants that are compared with, or stored in, a key.
@@ -96,6 +102,9 @@ func (place *placement) constants(yield func(*constant) bool) {
 
 func (p *Plan) route(empty keySet) (Route, error) {
 	place := &p.placement
+	if place.copy != nil && place.copy.From {
+		return p.routeCopyFrom(empty)
+	}
 	keys, refusal := empty, place.refusal
 	if refusal == nil {
 		refusal = place.collect(&keys)
@@ -107,6 +116,8 @@ func (p *Plan) route(empty keySet) (Route, error) {
 		return Route{Target: AllShards}, nil
 	case refusal == nil:
 		return p.routeTo(&keys), nil
+	case p.Divided():
+		return p.routeDivided(empty, refusal)
 	case !place.scatters:
 		return Route{}, refusal
 	}

@@ -165,10 +165,14 @@ var routes = map[string]string{
 		CALL p(1)
 		DO $$BEGIN NULL; END$$`,
 	"[1 2]": `
+		INSERT INTO t VALUES (K1), (K2)
+		INSERT INTO t SELECT * FROM unnest(ARRAY[K1, K2])
 		SELECT * FROM t WHERE k IN (K2, K1, L1)
 		SELECT * FROM t WHERE k = K1 OR k = K2
 		DELETE FROM t WHERE k = ANY ('{ "K2" , K1,NULL}')`,
 	"all": `
+		INSERT INTO u SELECT (x).*, K1 FROM f() x
+		INSERT INTO u SELECT * FROM unnest(NULL::pair[], ARRAY[K1])
 		TABLE t
 		SELECT pure(v) FROM t WHERE k = K1 OR v = 1
 		SELECT * FROM t WHERE NOT k = K1
@@ -214,14 +218,13 @@ var routes = map[string]string{
 		SELECT t.opaque FROM t
 		WITH c AS (SELECT * FROM t) SELECT * FROM c a, c b WHERE a.k = K1
 		WITH d AS (DELETE FROM t RETURNING k) SELECT * FROM d WHERE k = K1
-		INSERT INTO t VALUES (K1), (K2)
+		INSERT INTO t VALUES (K1), (K2), (K1 + 1)
 		INSERT INTO t (id) VALUES (1)
 		INSERT INTO t DEFAULT VALUES
 		INSERT INTO t VALUES (K1 + 1)
 		INSERT INTO t VALUES (K1.5)
 		INSERT INTO t VALUES (K1, nextval('s'))
 		INSERT INTO t OVERRIDING USER VALUE VALUES (K1)
-		INSERT INTO u SELECT (x).*, K1 FROM f() x
 		INSERT INTO words VALUES (007)
 		INSERT INTO words SELECT k FROM t WHERE k = 'K1'
 		INSERT INTO t VALUES (K1) ON CONFLICT (k, id) DO UPDATE SET k = K2

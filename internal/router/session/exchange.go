@@ -277,7 +277,7 @@ func (x *exchange) receive() (wire.Reply, error) {
 	s, stream := x.s, x.part.stream
 	x.holdAnswers()
 	for ctx := x.ctx; ; {
-		reply, err := stream.Receive(ctx)
+		reply, err := s.listen(ctx, stream)
 		if err != nil && !errors.Is(err, fleet.ErrLost) {
 			if s.interrupt.life.Err() == nil {
 				stream.Cancel()

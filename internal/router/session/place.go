@@ -13,6 +13,8 @@ type place struct {
 	// shard is set for a statement that joins a batch, and shards for a spread.
 	shard  int
 	shards []int
+	// rows are the Route's.
+	rows []int
 	// catalog is the one that routed it.
 	catalog *catalog.Catalog
 	scope   wire.Scope
@@ -51,7 +53,7 @@ func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (plac
 	case p.Kind == plan.Fetch || p.Kind == plan.Close:
 		return s.locateCursor(at, p.Name)
 	case route.Target == plan.SomeShards:
-		at.scope, at.shards = wire.ManyShards, route.Shards
+		at.scope, at.shards, at.rows = wire.ManyShards, route.Shards, route.Rows
 	case route.Target == plan.AnyShard:
 		at.shard = s.anyShard()
 	case route.Keyed:

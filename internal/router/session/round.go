@@ -138,6 +138,8 @@ func (s *session) dispatch(c *command) error {
 		return s.execute(c.body)
 	case msgClose:
 		return s.close(c.body)
+	case msgCopyData, msgCopyDone, msgCopyFail: // no COPY has taken it
+		return nil
 	case msgFlush:
 		err := s.flush(wire.Stay)
 		s.out.due = true
@@ -188,7 +190,7 @@ func (s *session) recoverFrom(err error) {
 		}
 	}
 	s.batch.clear()
-	s.out.report(s.fail(asPgError(err)))
+	s.out.report(s.fail(s.blameDeadlock(asPgError(err))))
 	s.out.due, s.skipping = true, true
 	if s.commands[s.at].endsTransaction() {
 		s.at--

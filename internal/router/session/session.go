@@ -161,7 +161,11 @@ func (s *session) accept(kind byte, body []byte, err error) bool {
 		s.add(command{kind: endOfQuery})
 		s.run()
 	case msgCopyData, msgCopyDone, msgCopyFail:
-		// PostgreSQL ignores these after a COPY has failed.
+		// They may follow an Execute that has yet to run. After a COPY has failed, they are ignored.
+		if len(s.commands) > 0 {
+			s.add(command{kind: kind, body: s.keep(body), err: err})
+			s.run()
+		}
 	default:
 		violation := newError(codeProtocol, "invalid frontend message type %d", kind)
 		violation.Severity = "FATAL"

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,9 @@ type spread struct {
 	steps []wire.Step
 	// alone says that the statement is its transaction's only one.
 	alone bool
+	// If they are set, stepsOn gives each shard steps of its own, and sink takes the output.
+	stepsOn func(shard int) []wire.Step
+	sink    sink
 
 	// shard is the one whose output is at hand, and first says that it is the first.
 	shard int
@@ -42,6 +46,9 @@ func (s *session) lastStatement() bool {
 func (s *session) spread(p *plan.Plan, at *place, steps []wire.Step) error {
 	if err := s.flush(wire.Stay); err != nil {
 		return err
+	}
+	if p.Bulk() {
+		return s.runBulk(p, at, steps)
 	}
 	sp := s.newSpread(p, at, steps)
 	if err := sp.run(); err != nil {
@@ -105,6 +112,9 @@ func (sp *spread) width() int {
 
 func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 	s, steps, end := sp.s, slices.Clone(sp.steps), wire.Stay
+	if sp.stepsOn != nil {
+		steps = sp.stepsOn(shard)
+	}
 	if steps[0].ParamTypes, err = s.typesFor(shard, steps[0].ParamTypes); err != nil {
 		return nil, err
 	}
@@ -118,7 +128,7 @@ func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 	if sp.alone && !sp.place.reads {
 		p.open.IdleLockTimeout = 0 // it is idle only while other shards work
 	}
-	x := s.newExchange(p, steps, end, sp)
+	x := s.newExchange(p, steps, end, cmp.Or[sink](sp.sink, sp))
 	x.request.Catalog = sp.place.catalog.Version
 	return x, nil
 }

@@ -59,12 +59,19 @@ END $$;
 CREATE FUNCTION zoneproof.is_superuser() RETURNS boolean
 STABLE RETURN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user);
 
+-- Indexes are built and dropped CONCURRENTLY, and a schema's are rebuilt, outside any
+-- transaction that could hold a permit. Only a router sends a statement so.
+CREATE FUNCTION zoneproof.maintains_indexes(tag text, callers text) RETURNS boolean
+STABLE SECURITY DEFINER
+RETURN callers = '' AND NOT zoneproof.is_author()
+    AND (tag = 'REINDEX' OR tag IN ('CREATE INDEX', 'DROP INDEX') AND current_query() ~* 'concurrently');
+
 CREATE FUNCTION zoneproof.before_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
-    IF zoneproof.is_superuser() THEN
+    IF zoneproof.is_superuser() OR zoneproof.maintains_indexes(tg_tag, callers) THEN
         RETURN;
     END IF;
     PERFORM zoneproof.require_permit(callers);
@@ -81,7 +88,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
-    IF callers = '' AND NOT zoneproof.is_superuser() THEN
+    IF callers = '' AND NOT zoneproof.is_superuser() AND NOT zoneproof.maintains_indexes(tg_tag, callers) THEN
         PERFORM zoneproof.repair_tables();
     END IF;
 END $$;

@@ -1,0 +1,128 @@
+package serve
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wire"
+)
+
+// copies reports whether the request brings the data for a COPY.
+func (j *job) copies() bool { return len(j.Steps) > 0 && j.Steps[len(j.Steps)-1].Op >= wire.Copy }
+
+// queueCopy runs the unnamed portal, which is a COPY FROM STDIN.
+func (j *job) queueCopy(step *wire.Step) {
+	b := j.backend
+	if b.Execute(stepPart, "", 0); step.Op == wire.Copy {
+		b.CopyData(step.Values)
+	} else if j.streamCopy(); !j.ok() {
+		return
+	}
+	b.ClosePortal(quietPart, "")
+	if step.Flags&wire.Unkeyed != 0 {
+		j.queueOwn(guardPart, b.OwnPortal(), schema.CheckUnkeyed())
+	}
+}
+
+// streamCopy is exchange for a pipeline that ends in a COPY whose data is still to come.
+func (j *job) streamCopy() {
+	b := j.backend
+	if !j.startRunning() {
+		j.refuse(wire.Aborted, j.abortReason())
+		return
+	}
+	defer j.stopRunning()
+	feeds, over := make(chan *wire.Feed, wire.FeedWindow+1), make(chan struct{})
+	j.expectFeeds(feeds)
+	defer j.expectFeeds(nil)
+
+	var feeding sync.WaitGroup
+	start := sync.OnceFunc(func() { feeding.Go(func() { j.feed(b, feeds, over) }) })
+	stop := sync.OnceFunc(func() { close(over) })
+	err := b.SendUnsynced(stepPart)
+	var message backend.Message
+	for err == nil && b.Pending() {
+		if message, err = b.Next(); err != nil {
+			break
+		}
+		switch j.take(message); message.Type() {
+		case 'G':
+			j.flush()
+			start()
+		case 'E':
+			stop()
+			start()
+		}
+	}
+	if stop(); err != nil {
+		b.Terminate()
+	}
+	if feeding.Wait(); err != nil {
+		j.lose(err, message.Label)
+	}
+}
+
+// feed passes the router's data to PostgreSQL. Each reply waits at the gate, so a
+// COPY goes no faster than a replica and the change stream can follow.
+func (st *stream) feed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan struct{}) {
+	for {
+		next := st.awaitFeed(b, feeds, over)
+		if len(next.Data) > 0 {
+			b.Feed(next.Data)
+		}
+		switch next.End {
+		case wire.CopyMore:
+			st.release(st.parcel(nil, wire.More))
+		case wire.CopyDone:
+			b.EndCopy(backend.CopyDone)
+			return
+		default:
+			b.EndCopy(backend.CopyFail)
+			return
+		}
+	}
+}
+
+func (st *stream) awaitFeed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan struct{}) *wire.Feed {
+	st.setIdle(idleness{since: time.Now(), pid: b.PID()})
+	defer st.setIdle(idleness{})
+	select {
+	case next := <-feeds:
+		return next
+	case <-over:
+		return &wire.Feed{End: wire.CopyFail}
+	}
+}
+
+func (st *stream) setIdle(idle idleness) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.idle = idle
+}
+
+func (st *stream) expectFeeds(feeds chan *wire.Feed) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.feeds = feeds
+}
+
+func (p *peer) onFeed(feed *wire.Feed) error {
+	st := p.stream(feed.Stream)
+	if st == nil {
+		return nil
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.feeds == nil {
+		return nil
+	}
+	select {
+	case st.feeds <- feed:
+		return nil
+	default:
+		return fmt.Errorf("stream %d was fed past its window", st.id)
+	}
+}

@@ -1,0 +1,99 @@
+package serve
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/wire"
+)
+
+// lockWaits lets all the calls that arrive during one reading of the locks share the next.
+type lockWaits struct {
+	mu       sync.Mutex
+	read     time.Time
+	blockers map[int][]int
+}
+
+// noteWaiting marks a stream as a part of a transaction that is waiting, here or elsewhere.
+func (p *peer) noteWaiting(waits *wire.Waiting) {
+	st := p.stream(waits.Stream)
+	if st == nil {
+		return
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.waiter = waits.Waiter; st.idle.pid != 0 {
+		st.idle.since = time.Now()
+	}
+}
+
+// blocks lists the waits between named streams. It needs no gate: all that can follow
+// from it is a rollback.
+func (s *Server) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
+	blockers, err := s.readBlockers(d)
+	named := s.namedBackends()
+	for pid, waiter := range named {
+		seen := map[int]bool{pid: true}
+		for pending := []int{pid}; len(pending) > 0; pending = pending[1:] {
+			for _, blocker := range blockers[pending[0]] {
+				if by, ok := named[blocker]; ok && !seen[blocker] {
+					blocks = append(blocks, wire.Block{Blocked: waiter.Name, By: by})
+				} else if !seen[blocker] {
+					pending = append(pending, blocker)
+				}
+				seen[blocker] = true
+			}
+		}
+	}
+	return blocks, err
+}
+
+func (s *Server) namedBackends() map[int]wire.Waiter {
+	named := map[int]wire.Waiter{}
+	for _, st := range s.streams() {
+		st.mu.Lock()
+		pid := st.idle.pid
+		if st.running != nil {
+			pid = st.running.PID()
+		}
+		if pid != 0 && st.waiter.Name != 0 {
+			named[pid] = st.waiter
+		}
+		st.mu.Unlock()
+	}
+	return named
+}
+
+func (s *Server) readBlockers(d *duty.Duty) (map[int][]int, error) {
+	asked, w := time.Now(), &s.waits
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.read.Before(asked) {
+		began := time.Now()
+		blockers, err := withOwn(s.own, d, listWaits)
+		if err != nil {
+			return nil, err
+		}
+		w.read, w.blockers = began, blockers
+	}
+	return w.blockers, nil
+}
+
+// listWaits has the backends that block each one that waits for a lock.
+func listWaits(ctx context.Context, conn *pgconn.PgConn) (map[int][]int, error) {
+	result := conn.ExecParams(ctx, `
+		SELECT pid, pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.pg_locks WHERE NOT granted`,
+		nil, nil, nil, nil).Read()
+	blockers := map[int][]int{}
+	for _, row := range result.Rows {
+		waiter, _ := strconv.Atoi(string(row[0])) // PostgreSQL printed both
+		blocker, _ := strconv.Atoi(string(row[1]))
+		blockers[waiter] = append(blockers[waiter], blocker)
+	}
+	return blockers, result.Err
+}

@@ -1,0 +1,161 @@
+package copyrows
+
+import (
+	"bytes"
+	"errors"
+)
+
+// MaxRowBytes bounds a row, which is held whole until its end has come.
+const MaxRowBytes = 60 << 20
+
+var (
+	// ErrMalformed says that no further row can be found. The rest of what was
+	// given is in the hand of [Dealer.Lead], which will say what is wrong with it.
+	ErrMalformed = errors.New("the data is malformed")
+	// ErrTooLarge says that a row is past MaxRowBytes.
+	ErrTooLarge = errors.New("a row is too large")
+)
+
+type kind uint8
+
+const (
+	incomplete kind = iota
+	preamble        // a header, which each shard gets before its rows
+	row
+	ignored // along with all that follows it
+	malformed
+)
+
+// piece is what some data starts with.
+type piece struct {
+	kind kind
+	size int
+	key  []byte
+	// lines is how many PostgreSQL counts for it, and linesIfFirst how many if
+	// a shard gets it before any other.
+	lines, linesIfFirst int
+}
+
+type scanner interface {
+	// scan is given the same data again, and more, for as long as it is incomplete.
+	// Last says that there is no more.
+	scan(data []byte, last bool) piece
+}
+
+// Key says where rows belong.
+type Key struct {
+	// Column is the key's place among the Columns that a row has.
+	Column, Columns int
+	// Shard is given a key's value, as text unless the format is binary. It
+	// returns false for one that PostgreSQL is sure to reject.
+	Shard func(value []byte) (shard int, ok bool)
+}
+
+// Dealer deals the rows of one COPY into a hand for each shard.
+type Dealer struct {
+	// Hands has nil for a shard that has been dealt nothing.
+	Hands []*Hand
+	// Lead is the first shard to be dealt anything. It has seen how lines end, so
+	// it also gets what belongs nowhere.
+	Lead int
+
+	scanner scanner
+	shardOf func([]byte) (int, bool)
+	// unread is the start of a piece whose end has not come.
+	unread []byte
+	// header is the preamble, and headerLines what it counts for.
+	header      []byte
+	headerLines int
+	lines       uint64
+	dealt, over bool
+}
+
+// NewDealer returns a Dealer for a sharded table. The fallback is the Lead if no row names one.
+func NewDealer(f Format, key Key, shards, fallback int) *Dealer {
+	d := &Dealer{Hands: make([]*Hand, shards), Lead: fallback, shardOf: key.Shard}
+	if f.Binary {
+		d.scanner = &tupleScanner{columns: key.Columns, column: key.Column}
+	} else {
+		d.scanner = newLineScanner(f, key.Column)
+	}
+	return d
+}
+
+// NewPassThrough returns a Dealer that gives all to shard 0, unread.
+func NewPassThrough() *Dealer { return &Dealer{Hands: []*Hand{{}}, dealt: true} }
+
+// Deal takes the next bytes, which may end anywhere. After an error it takes no more.
+func (d *Dealer) Deal(data []byte) error {
+	if d.scanner == nil {
+		d.Hands[0].Data = append(d.Hands[0].Data, data...)
+		return nil
+	}
+	if d.over {
+		return nil
+	}
+	d.unread = append(d.unread, data...)
+	return d.dealUnread(false)
+}
+
+// Close takes the end of the data. The Lead then has a hand, even if it is empty.
+func (d *Dealer) Close() error {
+	err := d.dealUnread(true)
+	d.hand(d.Lead)
+	return err
+}
+
+// Line is the number of the line that is being read.
+func (d *Dealer) Line() uint64 { return d.lines + 1 }
+
+func (d *Dealer) dealUnread(last bool) error {
+	rest := d.unread
+	for len(rest) > 0 && !d.over {
+		p := d.scanner.scan(rest, last)
+		switch p.kind {
+		case incomplete:
+			return d.keep(rest)
+		case ignored:
+			d.over = true
+		case malformed:
+			d.hand(d.Lead).add(rest, d.lines, piece{})
+			d.over = true
+			return ErrMalformed
+		case preamble:
+			d.header, d.headerLines = bytes.Clone(rest[:p.size]), p.lines
+		case row:
+			if p.size > MaxRowBytes {
+				return ErrTooLarge
+			}
+			d.handFor(p.key).add(rest[:p.size], d.lines, p)
+		}
+		d.lines, rest = d.lines+uint64(p.lines), rest[p.size:]
+	}
+	return d.keep(nil)
+}
+
+func (d *Dealer) keep(rest []byte) error {
+	if len(rest) > MaxRowBytes {
+		return ErrTooLarge
+	}
+	if len(rest) < len(d.unread) {
+		d.unread = append(d.unread[:0], rest...)
+	}
+	return nil
+}
+
+func (d *Dealer) handFor(key []byte) *Hand {
+	if shard, ok := d.shardOf(key); ok {
+		return d.hand(shard)
+	}
+	return d.hand(d.Lead)
+}
+
+func (d *Dealer) hand(shard int) *Hand {
+	if d.Hands[shard] == nil {
+		d.Hands[shard] = &Hand{Data: bytes.Clone(d.header), lines: uint64(d.headerLines)}
+	}
+	if !d.dealt {
+		d.Lead, d.dealt = shard, true
+	}
+	return d.Hands[shard]
+}

@@ -1,0 +1,63 @@
+package copyrows
+
+import "sort"
+
+// A shard reports on a line before it is further past it than its socket, its
+// buffers and its batch of 1,000 rows allow. A hand remembers at least this much.
+const (
+	rememberedBytes = 2 << 20
+	rememberedRows  = 2048
+)
+
+// Hand is one shard's part of the data.
+type Hand struct {
+	// Data is what is still to be sent. The caller empties it.
+	Data []byte
+
+	// lines counts as the shard will.
+	lines        uint64
+	older, newer stretch
+}
+
+// stretch maps the shard's line numbers to the client's.
+type stretch struct {
+	// shifts has an entry wherever the difference between the two changes.
+	shifts      []shift
+	rows, bytes int
+}
+
+// shift says that the shard's lines after one are the client's lines after another.
+type shift struct{ own, client uint64 }
+
+// add takes a piece that follows so many of the client's lines.
+func (h *Hand) add(data []byte, before uint64, p piece) {
+	if h.newer.rows >= rememberedRows && h.newer.bytes >= rememberedBytes {
+		h.older, h.newer = h.newer, stretch{shifts: h.older.shifts[:0]}
+	}
+	h.newer.note(shift{h.lines, before})
+	h.newer.rows, h.newer.bytes = h.newer.rows+1, h.newer.bytes+len(data)
+	h.Data = append(h.Data, data...)
+	if h.lines > 0 || p.linesIfFirst == p.lines {
+		h.lines += uint64(p.lines)
+		return
+	}
+	// An error in a row's values names the row's last line.
+	h.lines = uint64(p.linesIfFirst)
+	h.newer.note(shift{h.lines - 1, before + uint64(p.lines) - 1})
+}
+
+func (s *stretch) note(next shift) {
+	if n := len(s.shifts); n == 0 || s.shifts[n-1].client-s.shifts[n-1].own != next.client-next.own {
+		s.shifts = append(s.shifts, next)
+	}
+}
+
+// ClientLine returns the client's number for a line that the shard has named.
+func (h *Hand) ClientLine(line uint64) uint64 {
+	for _, shifts := range [][]shift{h.newer.shifts, h.older.shifts} {
+		if i := sort.Search(len(shifts), func(i int) bool { return shifts[i].own >= line }); i > 0 {
+			return shifts[i-1].client + line - shifts[i-1].own
+		}
+	}
+	return line // the header's
+}

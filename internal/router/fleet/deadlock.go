@@ -1,0 +1,110 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/wire"
+)
+
+// A deadlock across shards is a cycle that no one PostgreSQL can see. Each transaction
+// with several parts looks for one while it waits: it gives its parts a random name,
+// and follows those that block it from shard to shard. Of a cycle's members, only the
+// one with the highest name gives way, so routers need not agree on anything.
+
+// blockedOn is one wait of a cycle.
+type blockedOn struct {
+	shard       int
+	blocked, by uint64
+}
+
+// search is one transaction's look at the waits.
+type search struct {
+	fleet *Fleet
+	self  wire.Waiter
+	// known has the waits of each shard that has been asked.
+	known map[int][]wire.Block
+	seen  map[uint64]bool
+}
+
+// AwaitDeadlock returns true once a waiting transaction must give way, or false when ctx
+// ends. At each interval it also tells the parts' nodes that the transaction is not idle.
+func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval time.Duration) bool {
+	name := rand.Uint64() | 1
+	for {
+		// Shards answer at different times. Waits that are seen twice held together in between.
+		if cycle := f.findCycle(ctx, parts, name, interval); cycle != nil && slices.Equal(cycle, f.findCycle(ctx, parts, name, interval)) {
+			return true
+		}
+		if !chans.Sleep(ctx, interval) {
+			return false
+		}
+	}
+}
+
+// findCycle leaves a cycle within one shard to its PostgreSQL.
+func (f *Fleet) findCycle(ctx context.Context, parts []*Stream, name uint64, patience time.Duration) []blockedOn {
+	s := &search{fleet: f, self: wire.Waiter{Name: name}, known: map[int][]wire.Block{}, seen: map[uint64]bool{}}
+	s.announce(ctx, parts, patience)
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	cycle := s.follow(ctx, s.self)
+	if !slices.ContainsFunc(cycle, func(b blockedOn) bool { return b.shard != cycle[0].shard }) {
+		return nil
+	}
+	return cycle
+}
+
+func (s *search) announce(ctx context.Context, parts []*Stream, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	ids := make([]wire.StreamID, len(parts))
+	for i, part := range parts {
+		part.link.mu.Lock()
+		if ids[i] = part.id; part.outstanding {
+			s.self.Shards = append(s.self.Shards, part.Shard())
+		}
+		part.link.mu.Unlock()
+	}
+	var calls sync.WaitGroup
+	for i, part := range parts {
+		calls.Go(func() { // a part that can't be reached is lost, and ends the wait
+			_, _ = part.link.call(ctx, wire.Call{Waiting: &wire.Waiting{Stream: ids[i], Waiter: s.self}}, nil)
+		})
+	}
+	calls.Wait()
+}
+
+// follow returns a path from a waiter to the searcher through lower names, last wait first.
+func (s *search) follow(ctx context.Context, from wire.Waiter) []blockedOn {
+	s.seen[from.Name] = true
+	for _, shard := range from.Shards {
+		for _, block := range s.blocksOn(ctx, shard) {
+			step := blockedOn{shard, block.Blocked, block.By.Name}
+			switch {
+			case step.blocked != from.Name:
+			case step.by == s.self.Name:
+				return []blockedOn{step}
+			case step.by < s.self.Name && !s.seen[step.by]:
+				if path := s.follow(ctx, block.By); path != nil {
+					return append(path, step)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (s *search) blocksOn(ctx context.Context, shard int) []wire.Block {
+	if _, asked := s.known[shard]; !asked && shard < len(s.fleet.shards) {
+		answer, _ := s.fleet.shards[shard].askPrimary(ctx, wire.Call{Blocks: &wire.GetBlocks{}}) // with no answer, no waits
+		slices.SortFunc(answer.Blocks, func(a, b wire.Block) int { return cmp.Compare(a.By.Name, b.By.Name) })
+		s.known[shard] = answer.Blocks
+	}
+	return s.known[shard]
+}

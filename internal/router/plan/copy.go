@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/topology"
+)
+
+// Copy describes a COPY, whose plan is a Query. One TO STDOUT is routed as its query is.
+// One FROM STDIN always has AllShards and NoSnapshot, since only its rows can place it.
+type Copy struct {
+	From   bool
+	Format copyrows.Format
+	// Table is set for a COPY into a sharded table, and Columns if it lists them.
+	Table   *catalog.Relation
+	Columns []string
+	// OneShard is set if it fires code that must run only once.
+	OneShard bool
+	// RejectLimit is that option's value, or zero.
+	RejectLimit uint64
+}
+
+// Copy returns nil for any other statement.
+func (p *Plan) Copy() *Copy { return p.placement.copy }
+
+// ShardOf is for [copyrows.Key].
+func (c *Copy) ShardOf(t *topology.Topology, value []byte) (shard int, ok bool) {
+	keys := keySet{topology: t}
+	keys.addValue(value, encoding{key: c.Table.KeyType, binary: c.Format.Binary}, false)
+	return keys.shard, keys.found
+}
+
+func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
+	if stmt.GetFilename() != "" || stmt.GetIsProgram() {
+		return nil, unsupported("COPY with a file or program on the server", `Use STDIN or STDOUT, as psql's \copy does.`)
+	}
+	c := &Copy{From: stmt.GetIsFrom()}
+	refusal := c.readOptions(stmt.GetOptions())
+	a := newAnalysis(new(reader), n, s, Plan{Kind: Query, Tag: "COPY"})
+	a.exact = true // the options may be lifted literals
+	switch {
+	case c.From:
+		a.copyFrom(stmt, c, refusal)
+	case stmt.GetQuery() != nil:
+		a.place(a.query(stmt.GetQuery(), nil).drivers)
+	default:
+		a.place(a.open(stmt.GetRelation(), catalog.Select).drivers)
+	}
+	a.plan.placement.copy = c
+	return a.plan, a.err
+}
+
+// copyFrom is given why the data can't be split, if it can't.
+func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
+	target := a.open(stmt.GetRelation(), catalog.Insert)
+	c.Table = target.relation
+	a.walk(newLevel(nil).seeing(target.rowSource), stmt.GetWhereClause())
+	if len(a.settings) > 0 {
+		a.refuse(unsupported("a COPY whose triggers change a setting", "Use INSERT."))
+	}
+	a.plan.Writes, a.plan.NoSnapshot = true, true
+	if c.Table == nil {
+		a.home = true
+		a.place(nil)
+		return
+	}
+	c.OneShard = firesOnce(c.Table, catalog.Insert)
+	for _, name := range stmt.GetAttlist() {
+		c.Columns = append(c.Columns, name.GetString_().GetSval())
+	}
+	if c.Columns != nil && !slices.Contains(c.Columns, c.Table.Key) {
+		a.refuseIfSharded(unsupported(fmt.Sprintf("a COPY into %q without its key", c.Table.Name), fmt.Sprintf("Include the column %q.", c.Table.Key)))
+	}
+	a.checkShadows()
+	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))
+}
+
+// strays refuses to store rows on several shards if the statement uses any others.
+func (a *analysis) strays(table *catalog.Relation) error {
+	if len(a.needs) == 1 && !a.home && !a.dynamic && len(a.settings) == 0 {
+		return nil
+	}
+	return unsupported(fmt.Sprintf("storing rows of %q on several shards in a statement that also uses other keys or unsharded data", table.Name),
+		"Its triggers and functions may use only the key of the row at hand. Insert the rows of one key at a time.")
+}
+
+// readOptions leaves it to PostgreSQL to reject what is wrong with them.
+func (c *Copy) readOptions(nodes []*pg.Node) error {
+	options := map[string]string{}
+	for _, node := range nodes {
+		options[node.GetDefElem().GetDefname()] = optionText(node.GetDefElem().GetArg())
+	}
+	f, header := &c.Format, lowerASCII(options["header"])
+	f.Binary, f.CSV = options["format"] == "binary", options["format"] == "csv"
+	f.Header = !slices.Contains([]string{"", "0", "false", "off"}, header)
+	f.Delimiter = cmp.Or(options["delimiter"], choose(f.CSV, ",", "\t"))[0]
+	f.Quote = cmp.Or(options["quote"], `"`)[0]
+	f.Escape = cmp.Or(options["escape"], options["quote"], `"`)[0]
+
+	c.RejectLimit, _ = strconv.ParseUint(options["reject_limit"], 10, 64)
+	if c.RejectLimit > 0 && lowerASCII(options["log_verbosity"]) == "silent" {
+		return unsupported("REJECT_LIMIT with LOG_VERBOSITY silent on a sharded table", "Leave out LOG_VERBOSITY.")
+	}
+	var known bool
+	if f.Charset, known = copyrows.Charset(cmp.Or(options["encoding"], "utf8")); !known {
+		return unsupported(fmt.Sprintf("a COPY into a sharded table in the encoding %q", options["encoding"]),
+			"Convert the data to UTF8. The LATIN, ISO_8859, WIN and KOI8 encodings work too.")
+	}
+	return nil
+}
+
+func optionText(arg *pg.Node) string {
+	switch value := unwrap(arg).(type) {
+	case nil:
+		return "true"
+	case *pg.Boolean:
+		return strconv.FormatBool(value.GetBoolval())
+	case *pg.Integer:
+		return strconv.Itoa(int(value.GetIval()))
+	}
+	return arg.GetString_().GetSval() + arg.GetFloat().GetFval()
+}
+
+func (p *Plan) routeCopyFrom(keys keySet) (Route, error) {
+	refusal := p.placement.refusal
+	if refusal == nil {
+		refusal = p.placement.collect(&keys)
+	}
+	return Route{Target: AllShards}, choose(len(keys.topology.Shards) > 1, refusal, nil)
+}

@@ -1,0 +1,240 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/catalog"
+)
+
+// division says how an INSERT whose rows belong to several shards becomes one for
+// each. A VALUES list is cut up. Any other source is run whole by each shard, which
+// keeps its own rows, so it must read no table and give the same keys everywhere.
+type division struct {
+	// listed is set for a VALUES list. The placement's one group then has each row's key.
+	listed bool
+	// key is the key's place among a row's values.
+	key     int
+	keyType catalog.KeyType
+	// numbered is set if RETURNING can't be matched with the given rows by counting.
+	numbered bool
+	// untyped has an entry for each of a SELECT's outputs, if any is a bare string
+	// or NULL. Those take their type from the table, which a subquery would prevent.
+	untyped []bool
+}
+
+// Divided reports whether a route with several shards calls for [Plan.Divide].
+func (p *Plan) Divided() bool { return p.placement.division != nil && p.Tag == "INSERT" }
+
+// planInsert adds a division to the plan of an INSERT that one shard may not do for.
+func planInsert(n names, s *Statement, node *pg.Node) (*Plan, error) {
+	plan, err := analyze(n, s, Plan{Kind: Query, Tag: "INSERT"}, node)
+	if err != nil {
+		return nil, err
+	}
+	stmt, place := node.GetInsertStmt(), &plan.placement
+	source := stmt.GetSelectStmt().GetSelectStmt()
+	oneKey := place.refusal == nil && !slices.ContainsFunc(place.groups, func(g keyGroup) bool { return len(g.values) > 1 || g.values[0].array })
+	if oneKey || source == nil || stmt.GetWithClause() != nil || !layoutOfInsert(s.SQL).found() {
+		return plan, nil
+	}
+	a := newAnalysis(new(reader), n, s, Plan{})
+	a.insert(stmt, nil)
+	a.checkShadows()
+	table, _ := n.relation(stmt.GetRelation())
+	if a.err != nil || a.refusal != nil || table == nil || table.Key == "" || a.strays(table) != nil {
+		return plan, nil
+	}
+	if place.division = a.divide(stmt, table, place); place.division != nil {
+		a.plan, a.exact = plan, !place.forShape
+		a.noteOrigins()
+		plan.KeyParams = true // a share's parameters keep the types that they have in the whole
+	}
+	return plan, nil
+}
+
+func (a *analysis) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *placement) *division {
+	source, events := stmt.GetSelectStmt().GetSelectStmt(), catalog.Insert
+	if len(stmt.GetOnConflictClause().GetTargetList()) > 0 {
+		events += catalog.Update
+	}
+	d := &division{key: keyPosition(scan{relation: table}, stmt.GetCols(), stmt.GetOverride()), keyType: table.KeyType}
+	if d.key < 0 || firesOnce(table, events) {
+		return nil
+	}
+	if rows := source.GetValuesLists(); len(rows) > 0 {
+		maySkip := slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool { return h.SQL == "" })
+		d.listed, d.numbered = true, len(stmt.GetReturningList()) > 0 && (maySkip || stmt.GetOnConflictClause() != nil)
+		return choose(place.refusal == nil && isBareList(source) && len(place.groups[0].values) == len(rows), d, nil)
+	}
+	d.numbered = len(stmt.GetReturningList()) > 0
+	if !a.sameEverywhere(source, d.key) || !d.findUntyped(source) {
+		return nil
+	}
+	if place.refusal != nil {
+		if place.groups = nil; !slices.ContainsFunc(source.GetTargetList(), a.mayExpand) {
+			if keys := a.keysOf(source, d.key); keys != nil {
+				place.groups = []keyGroup{{table.KeyType, keys}}
+			}
+		}
+	}
+	return d
+}
+
+// firesOnce reports whether a table has a statement-level trigger, which each shard would fire.
+func firesOnce(table *catalog.Relation, events catalog.Events) bool {
+	return slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool {
+		return h.PerStatement && strings.ContainsAny(string(h.On), string(events))
+	})
+}
+
+func isBareList(stmt *pg.SelectStmt) bool {
+	clauses := 0
+	eachChild(stmt, func(proto.Message) { clauses++ })
+	return clauses == len(stmt.GetValuesLists())
+}
+
+func isStarTarget(target *pg.Node) bool { return isStar(target.GetResTarget().GetVal()) }
+
+// sameEverywhere reports whether a query that reads no users' table gives every shard the
+// same rows. An output that only lands in a column other than the key may differ.
+func (a *analysis) sameEverywhere(source *pg.SelectStmt, key int) bool {
+	alone := newAnalysis(a.reader, a.names, a.statement, Plan{})
+	if alone.selectRows(source, nil); alone.prefersHome || alone.plan.Opaque {
+		return false
+	}
+	free := map[proto.Message]bool{}
+	if targets := source.GetTargetList(); !slices.ContainsFunc(targets, isStarTarget) &&
+		len(source.GetSortClause())+len(source.GetDistinctClause())+len(source.GetGroupClause()) == 0 {
+		for i, target := range targets {
+			free[target] = i != key
+		}
+	}
+	same := true
+	var visit func(proto.Message)
+	visit = func(node proto.Message) {
+		if call, ok := node.(*pg.FuncCall); ok {
+			name := nameOf(call.GetFuncname())
+			same = same && !volatileFunctions[name.builtin()] && !backendFunctions[name.builtin()] && a.names.own(name) == "" &&
+				!slices.ContainsFunc(a.names.candidates(name), func(f *catalog.Function) bool { return f.Volatile })
+		}
+		if !free[node] {
+			eachChild(node, visit)
+		}
+	}
+	visit(source)
+	return same
+}
+
+// findUntyped reports whether the places of all such outputs are known.
+func (d *division) findUntyped(source *pg.SelectStmt) bool {
+	targets := source.GetTargetList()
+	untyped := make([]bool, len(targets))
+	for i, target := range targets {
+		value := target.GetResTarget().GetVal().GetAConst()
+		untyped[i] = value.GetIsnull() || value.GetSval() != nil
+	}
+	if !slices.Contains(untyped, true) || len(source.GetDistinctClause()) > 0 {
+		return true
+	}
+	d.untyped = untyped
+	return d.key < len(targets) && !slices.ContainsFunc(targets, isStarTarget)
+}
+
+// mayExpand reports whether an output is a star over anything but the FROM clause.
+func (*analysis) mayExpand(target *pg.Node) bool {
+	return isStarTarget(target) && target.GetResTarget().GetVal().GetColumnRef() == nil
+}
+
+// keysOf returns constants that include the values of a query's output, or nil. It knows
+// the forms that drivers send, so that those go only to the shards that have rows.
+func (a *analysis) keysOf(source *pg.SelectStmt, output int) []constant {
+	targets, from := source.GetTargetList(), source.GetFromClause()
+	switch {
+	case len(targets) == 1 && len(from) == 1 && isStarTarget(targets[0]):
+		return a.keysOfItem(from[0], func([]*pg.Node) int { return output })
+	case output >= len(targets) || slices.ContainsFunc(targets, isStarTarget):
+		return nil
+	}
+	value := targets[output].GetResTarget().GetVal()
+	if cast := value.GetTypeCast(); cast != nil {
+		return withCast(a.keysOfValue(cast.GetArg(), from), keyTypeOf(cast.GetTypeName(), false))
+	}
+	return a.keysOfValue(value, from)
+}
+
+func (a *analysis) keysOfValue(value *pg.Node, from []*pg.Node) []constant {
+	if arrays := a.unnested(value); len(arrays) == 1 {
+		return a.statement.constants(arrays[0], true)
+	}
+	name := nameOf(value.GetColumnRef().GetFields()).name
+	if len(from) != 1 || name == "" {
+		return nil
+	}
+	return a.keysOfItem(from[0], func(columns []*pg.Node) int {
+		return slices.IndexFunc(columns, func(c *pg.Node) bool { return c.GetString_().GetSval() == name })
+	})
+}
+
+// keysOfItem reads a column of a VALUES list or of unnest, which it finds by their alias.
+func (a *analysis) keysOfItem(item *pg.Node, find func(columns []*pg.Node) int) []constant {
+	if sub := item.GetRangeSubselect(); sub != nil {
+		var cells []*pg.Node
+		i := find(sub.GetAlias().GetColnames())
+		for _, row := range sub.GetSubquery().GetSelectStmt().GetValuesLists() {
+			if values := row.GetList().GetItems(); i >= 0 && i < len(values) && !slices.ContainsFunc(values, isStar) {
+				cells = append(cells, values[i])
+			} else {
+				return nil
+			}
+		}
+		return a.statement.allConstants(cells)
+	}
+	function := item.GetRangeFunction()
+	if len(function.GetFunctions()) != 1 {
+		return nil
+	}
+	arrays, i := a.unnested(function.GetFunctions()[0].GetList().GetItems()[0]), find(function.GetAlias().GetColnames())
+	if i < 0 || i >= len(arrays) || slices.ContainsFunc(arrays[:i], mayHoldRows) {
+		return nil
+	}
+	return a.statement.constants(arrays[i], true)
+}
+
+// unnested returns the arguments of a call of PostgreSQL's unnest.
+func (a *analysis) unnested(node *pg.Node) []*pg.Node {
+	name := nameOf(node.GetFuncCall().GetFuncname())
+	return choose(name.builtin() == "unnest" && a.names.candidates(name) == nil, node.GetFuncCall().GetArgs(), nil)
+}
+
+var scalarTypes = setOf(`bool bytea date float4 float8 inet int2 int4 int8 jsonb text timestamptz timetz uuid`)
+
+// mayHoldRows is true of an array that unnest may turn into several columns.
+func mayHoldRows(array *pg.Node) bool {
+	name := nameOf(array.GetTypeCast().GetTypeName().GetNames())
+	return !scalarTypes[name.builtin()] && (name.schema != systemSchema || strings.HasPrefix(name.name, "pg_"))
+}
+
+// routeDivided routes an INSERT that was refused a single shard.
+func (p *Plan) routeDivided(empty keySet, refusal error) (Route, error) {
+	place, keys := &p.placement, empty
+	switch readable := len(place.groups) > 0 && keys.addGroups(place.groups); {
+	case !readable && place.division.listed:
+		return Route{}, refusal
+	case !readable:
+		return Route{Target: AllShards}, nil
+	}
+	route := p.routeTo(&keys)
+	if group := place.groups[0]; place.division.listed {
+		route.Rows = make([]int, len(group.values))
+		for i := range group.values {
+			key := empty
+			key.addConstant(&group.values[i], group.keyType)
+			route.Rows[i] = choose(key.found, key.shard, route.Shards[0]) // where a NULL is rejected first
+		}
+	}
+	return route, nil
+}

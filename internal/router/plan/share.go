@@ -1,0 +1,231 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"zoneproof/internal/catalog"
+)
+
+// rowSetting carries a row's number from an INSERT's source to its RETURNING. That
+// works because PostgreSQL stores and returns each row before it takes the next.
+const rowSetting = "'zoneproof.row'"
+
+var keyCasts = map[catalog.KeyType]string{
+	catalog.IntegerKey: "pg_catalog.int8", catalog.TextKey: "pg_catalog.text", catalog.UUIDKey: "pg_catalog.uuid",
+}
+
+// Share is one shard's part of a divided INSERT.
+type Share struct {
+	SQL string
+	// Params has, for each of its parameters, the index of the whole statement's.
+	Params []int
+	// Numbered says that each row that it returns ends in one more column: the row's
+	// place in the whole, as text. Otherwise Rows has those places.
+	Numbered bool
+	Rows     []int
+
+	whole  string
+	copies []copied
+}
+
+// copied is a stretch of a share's text that comes from the whole statement, in bytes.
+type copied struct{ at, from, size int }
+
+// Position moves the position of an error from the share's text to the whole's, or to zero.
+func (s *Share) Position(position int32) int32 {
+	at := byteOffset(s.SQL, int(position)-1)
+	for _, c := range s.copies {
+		if position > 0 && c.at <= at && at < c.at+c.size {
+			return int32(utf8.RuneCountInString(s.whole[:c.from+at-c.at])) + 1
+		}
+	}
+	return 0
+}
+
+// Divide makes a share for each shard of a route, whose Rows it is given. The text is the
+// statement's, after [PinClock] if need be.
+func (p *Plan) Divide(sql string, shards, rows []int) map[int]*Share {
+	d, layout := p.placement.division, layoutOfInsert(sql)
+	writers := make(map[int]*shareWriter, len(shards))
+	for _, shard := range shards {
+		w := &shareWriter{insertLayout: layout, Share: Share{whole: sql, Numbered: d.numbered}, numbers: map[int]int{}}
+		w.copy(0, layout.source)
+		writers[shard] = w
+	}
+	if d.listed {
+		for i, row := range layout.items(layout.source+1, layout.clauses) {
+			writers[rows[i]].addRow(d, row, i)
+		}
+	}
+	shares := make(map[int]*Share, len(shards))
+	for shard, w := range writers {
+		if !d.listed {
+			w.addQuery(d, shard, shards[0])
+		}
+		if w.copy(layout.clauses, len(layout.tokens)); d.numbered {
+			w.add(", pg_catalog.current_setting(" + rowSetting + ")")
+		}
+		w.SQL, shares[shard] = w.text.String(), &w.Share
+	}
+	return shares
+}
+
+// insertLayout finds the parts of an INSERT among its tokens. A plan can't keep them,
+// since it serves texts whose literals differ.
+type insertLayout struct {
+	phrase
+	// source is the first token of VALUES or the query, and clauses the first after its end.
+	source, clauses int
+}
+
+func (l insertLayout) found() bool { return l.source > 0 }
+
+func layoutOfInsert(sql string) insertLayout {
+	l := insertLayout{phrase: tokenize(sql)}
+	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
+	const afterName = 3
+	for i := range l.outside(afterName, len(l.tokens)) {
+		switch word := l.word(i); {
+		case l.source == 0 && (word == "select" || word == "with" || word == "values" && l.word(i+1) == "(" && l.word(i-1) != "as"):
+			l.source = i
+		case word == "returning" && l.word(i-1) != "as",
+			word == "on" && l.word(i+1) == "conflict" && slices.Contains([]string{"(", "on", "do"}, l.word(i+2)):
+			l.clauses = i
+			return l
+		}
+	}
+	l.clauses = len(l.tokens)
+	return l
+}
+
+// outside yields the tokens of a range that are in no brackets, and follow no dot.
+func (l insertLayout) outside(first, end int) func(yield func(int) bool) {
+	return func(yield func(int) bool) {
+		for i, depth := first, 0; i < end; i++ {
+			switch l.body[l.tokens[i].start] {
+			case '(', '[':
+				depth++
+			case ')', ']':
+				depth--
+			default:
+				if depth == 0 && l.word(i-1) != "." && !yield(i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// items cuts a range of tokens at its commas.
+func (l insertLayout) items(first, end int) (items [][2]int) {
+	for i := range l.outside(first, end) {
+		if l.body[l.tokens[i].start] == ',' {
+			items, first = append(items, [2]int{first, i}), i+1
+		}
+	}
+	return append(items, [2]int{first, end})
+}
+
+type shareWriter struct {
+	insertLayout
+	Share
+	text strings.Builder
+	// numbers has the share's number for each of the whole's parameters that it uses.
+	numbers map[int]int
+}
+
+func (w *shareWriter) add(text string) { w.text.WriteString(text) }
+
+// copy adds a range of tokens, and renumbers the parameters among them.
+func (w *shareWriter) copy(first, end int) {
+	if first >= end {
+		return
+	}
+	w.add(" ")
+	from := w.tokens[first].start
+	for _, t := range w.tokens[first:end] {
+		if w.body[t.start] != '$' {
+			continue
+		}
+		number, err := strconv.Atoi(w.body[t.start+1 : t.end])
+		if err != nil { // a quoted string
+			continue
+		}
+		if w.numbers[number] == 0 {
+			w.Params = append(w.Params, number-1)
+			w.numbers[number] = len(w.Params)
+		}
+		w.copyBytes(from, t.start+1)
+		w.add(strconv.Itoa(w.numbers[number]))
+		from = t.end
+	}
+	w.copyBytes(from, w.tokens[end-1].end)
+}
+
+func (w *shareWriter) copyBytes(from, to int) {
+	w.copies = append(w.copies, copied{w.text.Len(), from, to - from})
+	w.add(w.body[from:to])
+}
+
+func (w *shareWriter) addRow(d *division, row [2]int, number int) {
+	w.add(choose(len(w.Rows) == 0, " VALUES", ","))
+	if w.Rows = append(w.Rows, number); !d.numbered {
+		w.copy(row[0], row[1])
+		return
+	}
+	key := w.items(row[0]+1, row[1]-1)[d.key]
+	w.copy(row[0], key[0])
+	w.add(fmt.Sprintf(" CASE WHEN pg_catalog.set_config(%s, '%d', true) IS NOT NULL THEN CAST(", rowSetting, number))
+	w.copy(key[0], key[1])
+	w.add(" AS " + keyCasts[d.keyType] + ") END")
+	w.copy(key[1], row[1])
+}
+
+// addQuery keeps the rows of one shard. The first shard gets those with no key, and rejects them.
+func (w *shareWriter) addQuery(d *division, shard, first int) {
+	columns := make([]string, max(d.key+1, len(d.untyped)))
+	for i := range columns {
+		columns[i] = "zoneproof_" + strconv.Itoa(i)
+	}
+	w.addOutputs(d, columns)
+	w.add(" FROM (SELECT * FROM (")
+	w.copy(w.source, w.clauses)
+	w.add(") AS zoneproof_source OFFSET 0) AS zoneproof_rows (" + strings.Join(columns, ", ") + ") WHERE ")
+	own := fmt.Sprintf("COALESCE(zoneproof.shard_of(CAST(%s AS %s)), %d) OPERATOR(pg_catalog.=) %d", columns[d.key], keyCasts[d.keyType], first, shard)
+	if d.numbered { // the subquery runs once, before the first row is counted
+		own = fmt.Sprintf(`CASE WHEN (SELECT pg_catalog.set_config(%[1]s, '0', true)) IS NULL THEN false
+			WHEN pg_catalog.set_config(%[1]s, CAST(CAST(pg_catalog.current_setting(%[1]s) AS pg_catalog.int8) OPERATOR(pg_catalog.+) 1 AS pg_catalog.text), true) IS NOT NULL
+			THEN %[2]s END`, rowSetting, own)
+	}
+	w.add(own)
+}
+
+func (w *shareWriter) addOutputs(d *division, columns []string) {
+	if w.add(" SELECT"); d.untyped == nil {
+		w.add(" *")
+		return
+	}
+	first := w.source
+	for i := range w.outside(w.source, w.clauses) {
+		if w.word(i) == "select" {
+			first = i + choose(w.word(i+1) == "all", 2, 1)
+			break
+		}
+	}
+	outputs := w.items(first, w.clauses)
+	for i, untyped := range d.untyped {
+		if w.add(choose(i == 0, " ", ", ")); !untyped || i >= len(outputs) {
+			w.add(columns[i])
+			continue
+		}
+		literal := outputs[i][0]
+		for w.word(literal) == "(" {
+			literal++
+		}
+		w.copy(literal, literal+choose(w.word(literal+1) == "uescape", 3, 1))
+	}
+}

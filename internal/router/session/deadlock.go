@@ -1,0 +1,69 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/wire"
+)
+
+const (
+	codeDeadlock = "40P01"
+	// A waiting transaction looks for a deadlock after each lockInterval, or sooner
+	// if its parts would otherwise be taken for idle.
+	lockInterval    = 500 * time.Millisecond
+	minLockInterval = 20 * time.Millisecond
+)
+
+var errDeadlock = &pgconn.PgError{
+	Code: codeDeadlock, Message: "deadlock detected",
+	Detail: "Transactions waited for each other's locks on several shards.", Hint: "Retry the transaction.",
+}
+
+// listen is Receive on one of the transaction's streams.
+func (s *session) listen(ctx context.Context, stream *fleet.Stream) (wire.Reply, error) {
+	if len(s.tx.parts) > 1 {
+		defer s.watchLocks()()
+	}
+	return stream.Receive(ctx)
+}
+
+// watchLocks cancels the running statement if it must give way in a deadlock, until stop is called.
+func (s *session) watchLocks() (stop func()) {
+	parts := make([]*fleet.Stream, 0, len(s.tx.parts))
+	for _, p := range s.tx.parts {
+		if p.stream != nil && !p.stream.OnReplica() {
+			parts = append(parts, p.stream)
+		}
+	}
+	if len(parts) < 2 {
+		return func() {}
+	}
+	interval := lockInterval
+	if limit := s.settings.current.IdleLockTimeout; limit > 0 {
+		interval = min(interval, max(limit/4, minLockInterval))
+	}
+	ctx, end := context.WithCancel(context.Background())
+	cancel := s.interrupt.cancel
+	timer := time.AfterFunc(interval, func() {
+		if s.fleet.AwaitDeadlock(ctx, parts, interval) && ctx.Err() == nil {
+			cancel(errDeadlock)
+		}
+	})
+	return func() {
+		timer.Stop()
+		end()
+	}
+}
+
+// blameDeadlock gives a shard's report of a cancel its true cause.
+func (s *session) blameDeadlock(e *pgconn.PgError) *pgconn.PgError {
+	if e.Code == codeCanceled && errors.Is(context.Cause(s.interrupt.ctx), errDeadlock) {
+		return errDeadlock
+	}
+	return e
+}

@@ -1,0 +1,24 @@
+package wire
+
+// Waiting tells a node that a stream's transaction waits for a shard, and so is not idle.
+type Waiting struct {
+	Stream StreamID
+	Waiter Waiter
+}
+
+// Waiter is a transaction with several parts, during one wait.
+type Waiter struct {
+	// Name is random, and not zero.
+	Name uint64
+	// Shards are those where it has a request outstanding.
+	Shards []int
+}
+
+// GetBlocks asks a primary which Waiters wait there for each other's locks.
+type GetBlocks struct{}
+
+// Block says that one Waiter waits for another, perhaps through transactions that have one part.
+type Block struct {
+	Blocked uint64
+	By      Waiter
+}
