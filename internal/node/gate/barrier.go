@@ -10,11 +10,11 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// The barrier is a transactional message, so that its commit flushes all the WAL
-// before it. It is skipped when the insert position is flushed already. That
-// position is then the end of a record, which it is not at the start of a page.
+// The barrier is a message that asks to be flushed, with all the WAL before it, and
+// needs no transaction. It is skipped when the insert position is flushed already.
+// That position is then the end of a record, which it is not at the start of a page.
 const measureSQL = `
-	SELECT CASE WHEN needed THEN pg_catalog.pg_logical_emit_message(true, 'zoneproof.barrier', '') ELSE inserted END, needed
+	SELECT CASE WHEN needed THEN pg_catalog.pg_logical_emit_message(false, 'zoneproof.barrier', ''::pg_catalog.text, true) ELSE inserted END, needed
 	FROM (SELECT inserted, inserted OPERATOR(pg_catalog.<>) pg_catalog.pg_current_wal_flush_lsn() AS needed
 	      FROM pg_catalog.pg_current_wal_insert_lsn() AS inserted OFFSET 0) AS now`
 
