@@ -15,7 +15,7 @@ import (
 // The layout, in pixels. Marks have their texts above the first panel.
 const (
 	width, height    = 1200, 720
-	left, right      = 70, 1090
+	left, right      = 70, 1070
 	firstTop         = 190
 	panelHeight, gap = 220, 45
 	// maxPoints keeps a long sale's lines legible: a point then covers several ticks.
@@ -48,7 +48,7 @@ type axis struct {
 }
 
 func linear(highest float64) axis {
-	step := roundStep(highest / 5)
+	step := roundStep(highest / 8)
 	var rules []float64
 	for i := range int(math.Ceil(highest/step)) + 1 {
 		rules = append(rules, float64(i)*step)
@@ -99,8 +99,8 @@ func WriteSVG(w io.Writer, report *onsale.Report, marks []Mark) error {
 		report.Throughput, sale.Duration.Seconds(), strings.ToUpper(string(report.Verdict))))
 	d.panel(firstTop, "Served a second", throughput, linear)
 	bottom := d.panel(firstTop+panelHeight+gap, "Wait in ms, by when it began", latency, logarithmic)
-	for _, seconds := range linear(sale.Duration.Seconds() / 2).rules {
-		if at := time.Duration(2*seconds) * time.Second; at <= sale.Duration {
+	for _, seconds := range linear(sale.Duration.Seconds()).rules {
+		if at := time.Duration(seconds) * time.Second; at <= sale.Duration {
 			d.text(d.x(at), bottom+18, `text-anchor="middle"`, fmt.Sprintf("%.0f s", at.Seconds()))
 		}
 	}
