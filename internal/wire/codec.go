@@ -33,7 +33,9 @@ func (r *Request) code(c *coder) {
 	for i := range length(c, &r.Steps) {
 		r.Steps[i].code(c)
 	}
-	if number(c, &r.End); r.End == Commit {
+	number(c, &r.End)
+	tagged := r.Tag != Tag{}
+	if c.flag(&tagged); tagged {
 		c.fixed(r.Tag[:])
 	}
 	c.text(&r.GID)

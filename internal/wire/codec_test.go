@@ -14,9 +14,6 @@ import (
 func TestRequestsSurviveTheCodec(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := rapid.Make[Request]().Draw(t, "request")
-		if sent.End %= Prepare + 1; sent.End != Commit {
-			sent.Tag = Tag{}
-		}
 		data, err := sent.AppendBinary(nil)
 		require.NoError(t, err)
 		var got Request

@@ -67,7 +67,8 @@ type Request struct {
 	Catalog uint64
 	Steps   []Step
 	End     End
-	// Tag is written to the WAL just before a Commit that has written.
+	// Tag is in the WAL before a Commit that has written. If an earlier request
+	// of the stream has the same, it may have been written then.
 	Tag Tag
 	// GID names the transaction for Prepare.
 	GID string

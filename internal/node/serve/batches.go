@@ -3,6 +3,7 @@ package serve
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -59,50 +60,70 @@ type lane struct {
 type batches struct {
 	mu    sync.Mutex
 	lanes map[laneKey]*lane
-	// quick has the size of each statement's result, when it last ran alone.
-	quick *simplelru.LRU[string, int]
+	// quick has the size of each shape's result, when it last ran alone.
+	quick *simplelru.LRU[uint64, int]
 }
 
 func newBatches() *batches {
-	quick, _ := simplelru.NewLRU[string, int](quickEntries, nil) // fails only for size 0
+	quick, _ := simplelru.NewLRU[uint64, int](quickEntries, nil) // fails only for size 0
 	return &batches{lanes: map[laneKey]*lane{}, quick: quick}
 }
 
-// soleStatement returns the SQL of a keyed request that runs one statement to its end.
-func soleStatement(r *wire.Request) (sql string, ok bool) {
+// soleStatement returns the shape of a keyed request that runs one statement to its end.
+func soleStatement(r *wire.Request) (shape uint64, ok bool) {
 	if r.Open.Scope != wire.OneKey || len(r.Steps) == 0 {
-		return "", false
+		return 0, false
 	}
 	last := len(r.Steps) - 1
 	for i, step := range r.Steps {
 		begins := step.Op == wire.Query || step.Op == wire.Bind
 		runs := step.Op == wire.Query || step.Op == wire.Execute
 		if step.Portal != "" || step.MaxRows != 0 || step.Op == wire.Describe || begins != (i == 0) || runs != (i == last) {
-			return "", false
+			return 0, false
 		}
 	}
-	return r.Steps[0].SQL, len(r.Steps[0].SQL) <= quickBytes
+	if len(r.Steps[0].SQL) > quickBytes {
+		return 0, false
+	}
+	return shapeOf(&r.Steps[0]), true
+}
+
+// shapeOf is the same for queries that differ only in numbers and strings. It is a
+// guess at which are equally quick, and no answer depends on it.
+func shapeOf(step *wire.Step) uint64 {
+	if step.Op != wire.Query {
+		return maphash.String(hashSeed, step.SQL)
+	}
+	var shape maphash.Hash
+	shape.SetSeed(hashSeed)
+	quoted := false
+	for _, c := range []byte(step.SQL) {
+		if quoted = quoted != (c == '\''); !quoted && (c < '0' || c > '9') {
+			_ = shape.WriteByte(c) // it never fails
+		}
+	}
+	return shape.Sum64()
 }
 
 // learn notes how an inert read went that ran alone.
 func (b *batches) learn(j *job, took time.Duration) {
-	if sql, ok := soleStatement(j.Request); ok && j.ok() && !j.streamed && took < quickTime && len(j.output) <= quickBytes {
+	if shape, ok := soleStatement(j.Request); ok && j.ok() && !j.streamed && took < quickTime && len(j.output) <= quickBytes {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.quick.Add(sql, len(j.output))
+		b.quick.Add(shape, len(j.output))
 	}
 }
 
 // offer takes a stream's first request if it can run in a batch. It never blocks.
 func (b *batches) offer(st *stream, request *wire.Request) bool {
-	sql, ok := soleStatement(request)
+	shape, ok := soleStatement(request)
 	if !ok || !st.server.isInert(request) || !st.ownsKey() || !chans.Closed(st.peer.ready) {
 		return false
 	}
 	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings)}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	size, quick := b.quick.Get(sql)
+	size, quick := b.quick.Get(shape)
 	l := b.lanes[key]
 	if !quick || (l != nil && len(l.queued) >= maxQueued) {
 		return false
@@ -166,7 +187,7 @@ func (b *batches) disband(members []member) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, m := range members {
-		b.quick.Remove(m.request.Steps[0].SQL)
+		b.quick.Remove(shapeOf(&m.request.Steps[0]))
 		go m.run(m.request)
 	}
 }

@@ -60,7 +60,6 @@ func (j *job) take(message backend.Message) {
 	case kind == 'Z' || kind == 'S' || kind == 'A' || !j.ok():
 	case label == stepPart || label == guardedPart || (label == columnsPart && kind == 'T'):
 		j.show(message)
-		j.counted = j.counted || (kind == 'C' && countsRows(message.Body()))
 		// Only after a row, so that a guard can still take back a step's end.
 		if (kind == 'D' || kind == 'd') && len(j.output) >= partBytes {
 			j.flush()

@@ -39,7 +39,6 @@ type progress struct {
 	// settled is how much of output no guard can take back.
 	settled  int
 	streamed bool // some output has left
-	counted  bool // a step has counted rows that it changed
 	// failure is the application's error, and refusal an end that is not its fault.
 	failure *pgproto3.ErrorResponse
 	refusal *refusal
@@ -214,7 +213,9 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 	}
 	j.mayEnd = true
 	if j.End == wire.Commit && !j.untamed {
-		j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
+		if len(j.Steps) > 0 || !j.wrote || j.tagged != j.Tag {
+			j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
+		}
 		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
 		j.exchange(afterPart)
 		j.clean = j.ended

@@ -53,6 +53,8 @@ type session struct {
 
 	// untamed says that a statement may have left something in the session.
 	untamed bool
+	// tagged is in the WAL already. Only a savepoint, which is not tame, could undo that.
+	tagged wire.Tag
 
 	maintenance bool
 	snapshot    bool // a statement has taken one
@@ -62,7 +64,7 @@ type session struct {
 	portals map[string]wire.StepFlags
 }
 
-var settingsSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
 func identify(settings []wire.Setting) (id uint64) {
 	type link struct {
@@ -70,7 +72,7 @@ func identify(settings []wire.Setting) (id uint64) {
 		setting  wire.Setting
 	}
 	for _, setting := range settings {
-		id = maphash.Comparable(settingsSeed, link{id, setting})
+		id = maphash.Comparable(hashSeed, link{id, setting})
 	}
 	return id
 }

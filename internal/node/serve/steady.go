@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -15,8 +14,8 @@ import (
 
 // The check that follows each request of an open transaction tells two things:
 // that the catalog is the one that routed it, and whether it has written. It costs
-// a third as much as a small write. But all DDL passes through this node, and a
-// write's own result usually shows that it wrote, so mostly no check is needed.
+// a third as much as a small write. But all DDL passes through this node, so once
+// a transaction has written, mostly no check is needed.
 
 // steadiness proves that a primary's catalog can't have changed.
 type steadiness struct {
@@ -80,24 +79,19 @@ func (st *stream) noteDDL() {
 // exchangeSteps runs the steps of a request that leaves its transaction open.
 func (j *job) exchangeSteps(tame bool) {
 	proof := j.server.steady.proof.Load()
-	steady := proof != nil && proof.primary == j.duty.Primary && proof.version == j.Catalog
-	if steady && tame && (j.wrote || flagsOf(j.Steps)&wire.Writes != 0) {
-		j.exchange(stepPart)
-		if !j.ok() || ((j.wrote || j.counted) && j.server.steady.proof.Load() == proof) {
-			j.wrote = j.wrote || j.ok()
+	if tame && j.wrote && proof != nil && proof.primary == j.duty.Primary && proof.version == j.Catalog {
+		if j.exchange(stepPart); !j.ok() || j.server.steady.proof.Load() == proof {
 			return
 		}
 	}
-	j.queueOwn(checkPart, j.backend.OwnPortal(), schema.Check(j.Catalog))
-	j.exchange(stepPart)
-}
-
-// countsRows reports whether a CommandComplete is that of a statement that changed some.
-func countsRows(tag []byte) bool {
-	verb, _, _ := bytes.Cut(tag, []byte{' '})
-	switch string(verb) {
-	case "INSERT", "UPDATE", "DELETE", "MERGE":
-		return !bytes.HasSuffix(tag, []byte(" 0\x00"))
+	// A tag costs a third as much here, after a write, as it does in a backend that
+	// has slept until the commit. And then it would be holding the row.
+	check, tags := schema.Check(j.Catalog), !j.untamed && !j.wrote && j.Tag != wire.Tag{}
+	if tags {
+		check = j.key.SealTame(j.Catalog, j.Tag, nil)
 	}
-	return false
+	j.queueOwn(checkPart, j.backend.OwnPortal(), check)
+	if j.exchange(stepPart); tags && j.ok() && j.wrote {
+		j.tagged = j.Tag
+	}
 }

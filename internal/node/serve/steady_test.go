@@ -11,10 +11,12 @@ import (
 
 func write(sql string) []wire.Step { return flagged(wire.Writes, prepared(sql)) }
 
-// goesUnchecked runs a write, and reports whether no check followed it.
+// goesUnchecked reports whether no check follows a transaction's second write.
 func (n *node) goesUnchecked() bool {
 	x := n.begin(block)
-	require.True(n.t, x.do(wire.Stay, write("UPDATE t SET n = n WHERE k = 2")).Wrote)
+	for range 2 {
+		require.True(n.t, x.do(wire.Stay, write("UPDATE t SET n = n WHERE k = 2")).Wrote)
+	}
 	defer x.do(wire.Rollback)
 	return n.value("SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE '%n = n WHERE k = 2'") == "1"
 }
@@ -25,20 +27,32 @@ func (n *node) awaitSteady() {
 	}
 }
 
-func TestAnUncheckedWriteKnowsWhetherItWrote(t *testing.T) {
+func TestACommitIsFoundWheneverItsTagWasWritten(t *testing.T) {
 	n := startNode(t, 3)
 	n.awaitSteady()
-	for sql, wrote := range map[string]bool{
-		"UPDATE t SET n = 0 WHERE k = 10":                                           false,
-		"INSERT INTO t VALUES (1, 0) ON CONFLICT DO NOTHING":                        false,
-		"INSERT INTO t SELECT k, 0 FROM generate_series(11, 20) k":                  true,
-		"WITH x AS (DELETE FROM t WHERE k = 1) UPDATE t SET n = 0 WHERE k = 10":     true,
-		"SELECT 1 FROM t WHERE k = 1 FOR UPDATE":                                    true,
-		"WITH x AS (DELETE FROM t WHERE k = 10) SELECT * FROM generate_series(1,3)": false,
+	for name, body := range map[string]func(*txn){
+		"with the first write": func(x *txn) { x.do(wire.Stay, increment(1)) },
+		"after a write of no rows": func(x *txn) {
+			require.False(t, x.do(wire.Stay, increment(10)).Wrote)
+			x.do(wire.Stay, increment(1))
+		},
+		"under a savepoint that is undone": func(x *txn) {
+			x.do(wire.Stay, flagged(wire.NoSnapshot, query("SAVEPOINT s")), increment(2))
+			x.do(wire.Stay, flagged(wire.NoSnapshot, query("ROLLBACK TO s")), increment(1))
+		},
+		"under another tag": func(x *txn) {
+			x.do(wire.Stay, increment(1))
+			x.tag[0]++
+		},
 	} {
-		x := n.begin(block)
-		require.Equal(t, wrote, x.do(wire.Stay, write(sql)).Wrote, sql)
-		x.do(wire.Rollback)
+		for end, fate := range map[wire.End]wire.Fate{wire.Commit: wire.Applied, wire.Rollback: wire.NotApplied} {
+			since, x := n.must(query("SELECT 1")).Durable, n.begin(block)
+			body(x)
+			ask := wire.Call{Resolve: &wire.Resolve{Tag: x.tag, Since: since}}
+			require.Equal(t, wire.NotApplied, n.call(ask).Fate, "%s: the tag alone is no commit", name)
+			x.do(end)
+			require.Equal(t, fate, n.call(ask).Fate, name)
+		}
 	}
 }
 
@@ -47,8 +61,9 @@ func TestDDLThatBeginsDuringAnUncheckedWriteIsNoticed(t *testing.T) {
 	n.awaitSteady()
 	holder := n.begin(block)
 	holder.do(wire.Stay, write("UPDATE t SET n = 1 WHERE k = 1"))
-	// It reaches the second table only after the DDL.
-	late := n.begin(block).send(wire.Stay, write("UPDATE t SET n = 2 WHERE k = 1"), write("DELETE FROM later"))
+	late := n.begin(block)
+	late.do(wire.Stay, write("UPDATE t SET n = 2 WHERE k = 2"))
+	late.send(wire.Stay, write("UPDATE t SET n = 2 WHERE k = 1"), write("DELETE FROM later"))
 	n.awaitLockWaiters(1)
 	n.ddl("CREATE TABLE later (k int)")
 	holder.do(wire.Rollback)

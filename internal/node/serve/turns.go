@@ -6,8 +6,6 @@ import (
 	"zoneproof/internal/wire"
 )
 
-var turnSeed = maphash.MakeSeed()
-
 // runInTurn runs a job. One that writes and then waits for its client first takes
 // its turn among those that are the same to the byte, and so want the same rows.
 func (st *stream) runInTurn(j *job) {
@@ -25,7 +23,7 @@ func turnOf(j *job) uint64 {
 		return 0
 	}
 	var id maphash.Hash
-	id.SetSeed(turnSeed)
+	id.SetSeed(hashSeed)
 	for i := range j.Steps {
 		_, _ = id.WriteString(j.Steps[i].SQL) // neither ever fails
 		_, _ = id.Write(j.Steps[i].Values)

@@ -39,6 +39,9 @@ type Stream struct {
 	wake    chan struct{}
 	// commit is what to ask if the outcome of the Commit is lost.
 	commit wire.Resolve
+	// tagged is when that was chosen, and committing says that the Commit was sent.
+	tagged     time.Time
+	committing bool
 	// owed is the Data that Receive has returned and not yet credited.
 	owed int
 
@@ -74,10 +77,7 @@ func (s *Stream) Send(r *wire.Request) error {
 			r.Open.Patience = left
 		}
 	}
-	tagged := r.End == wire.Commit && !s.OnReplica()
-	if tagged {
-		_, _ = rand.Read(r.Tag[:]) // it never fails
-	}
+	s.tag(r)
 	s.owed = 0
 
 	l := s.link
@@ -89,21 +89,38 @@ func (s *Stream) Send(r *wire.Request) error {
 	if s.over != nil {
 		return fmt.Errorf("%w to %s: %w", ErrNotSent, l.name, s.over)
 	}
-	if tagged {
-		s.commit = wire.Resolve{Tag: r.Tag, Since: wal.LSN(l.shard.durable.Load())}
-	}
+	s.committing = r.End == wire.Commit && !s.OnReplica()
 	s.outstanding, s.last, r.Stream = true, r.End != wire.Stay, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
 	l.conn.SendWithin(l.lingerFor(r), wire.KindRequest, r)
 	return nil
 }
 
+// tag gives one to a commit, and to the writes before it, which can emit it more
+// cheaply. A commit needs a new one if it has output to keep with it, or if the
+// search for the old one would be long.
+func (s *Stream) tag(r *wire.Request) {
+	const tagLifetime = 250 * time.Millisecond
+	commits := r.End == wire.Commit
+	if r.Tag = (wire.Tag{}); s.OnReplica() || !commits && !writes(r) {
+		return
+	}
+	if s.tagged.IsZero() || commits && (len(r.Steps) > 0 || time.Since(s.tagged) > tagLifetime) {
+		_, _ = rand.Read(s.commit.Tag[:]) // it never fails
+		s.commit.Since, s.tagged = wal.LSN(s.link.shard.durable.Load()), time.Now()
+	}
+	r.Tag = s.commit.Tag
+}
+
+func writes(r *wire.Request) bool {
+	return slices.ContainsFunc(r.Steps, func(step wire.Step) bool { return step.Flags&wire.Writes != 0 })
+}
+
 // lingerFor lets a read on a busy machine wait to share a packet. It holds no
 // lock meanwhile, unlike a transaction's statement. The caller holds l.mu.
 func (l *nodeLink) lingerFor(r *wire.Request) time.Duration {
 	const maxLinger = 3 * time.Millisecond
-	writes := slices.ContainsFunc(r.Steps, func(step wire.Step) bool { return step.Flags&wire.Writes != 0 })
-	if r.Open == nil || r.End == wire.Stay || writes || len(l.streams) == 1 {
+	if r.Open == nil || r.End == wire.Stay || writes(r) || len(l.streams) == 1 {
 		return 0
 	}
 	return cpu.Linger(maxLinger)
@@ -241,7 +258,7 @@ func (s *Stream) Close() {
 // time that the ticket has left, or before ctx ends.
 func (s *Stream) Resolve(ctx context.Context, t *Ticket) wire.Answer {
 	// A replica writes nothing, and neither does a transaction never told to commit.
-	if s.commit.Tag == (wire.Tag{}) {
+	if !s.committing {
 		return wire.Answer{Fate: wire.NotApplied}
 	}
 	// While the request may still be running, a missing tag proves nothing.
