@@ -18,7 +18,7 @@ const (
 	// Believe it only from a Call, since users' code can raise any SQLSTATE.
 	WrongCatalog = "ZP001"
 	// TagPrefix is the prefix of the logical messages that Seal emits. Their
-	// content is the tag's 16 bytes, then the output.
+	// content is the tag's 16 bytes, then what the caller keeps with it.
 	TagPrefix = "zoneproof.tag.1"
 	// AnyVersion skips the check of the catalog version, for a request with no steps.
 	AnyVersion uint64 = math.MaxUint64

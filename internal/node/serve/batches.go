@@ -220,7 +220,8 @@ func runBatch(members []member) bool {
 func merge(members []member) *job {
 	first := members[0]
 	open := *first.open
-	open.Scope, open.Patience = wire.NoKey, batchPatience
+	// It goes before transactions, each of which holds its backend far longer for one client.
+	open.Scope, open.Waited, open.Patience = wire.NoKey, time.Minute, batchPatience
 	request := &wire.Request{Open: &open, Catalog: first.request.Catalog, End: wire.Rollback}
 	request.Steps = make([]wire.Step, 0, len(members)*len(first.request.Steps))
 	answers := 0

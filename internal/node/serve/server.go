@@ -69,6 +69,7 @@ type Server struct {
 	catalog  atomic.Pointer[catalog.Catalog]
 	judge    atomic.Pointer[judge]
 	steady   steadiness
+	owed     owedOutputs
 	tags     tagIndex
 	prepared preparations
 	waits    lockWaits
