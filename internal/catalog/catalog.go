@@ -57,6 +57,20 @@ type Relation struct {
 	// Definition is the query of such a view.
 	Definition string `json:"definition,omitempty"`
 	Hooks      []Hook `json:"hooks,omitempty"`
+	// Defaults are those of the key, and those that read the time.
+	Defaults []Default `json:"defaults,omitempty"`
+	// Stride is the increment of a sequence whose values are dealt out among the shards.
+	Stride int64 `json:"stride,omitempty"`
+}
+
+// Default is the expression that a column gets if an INSERT gives it none.
+type Default struct {
+	Column string `json:"column"`
+	SQL    string `json:"sql"`
+	// Type is the column's, as SQL spells it.
+	Type string `json:"type"`
+	// Clock says that it may ask when the transaction began.
+	Clock bool `json:"clock,omitempty"`
 }
 
 // Events is a set of things that a statement does to a relation, a letter for each.

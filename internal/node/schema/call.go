@@ -96,6 +96,9 @@ func (k Key) EndDDL() Call {
 	return Call{SQL: "SELECT zoneproof.end_ddl($1)", Params: [][]byte{k.secret}}
 }
 
+// WatchUnkeyed comes before a statement flagged wire.Unkeyed is planned.
+func WatchUnkeyed() Call { return Call{SQL: "SELECT zoneproof.watch_unkeyed()"} }
+
 // CheckUnkeyed follows a statement flagged wire.Unkeyed. It fails with 0A000 if
 // the transaction has touched a sharded table and there are other shards.
 func CheckUnkeyed() Call { return Call{SQL: "SELECT zoneproof.check_unkeyed()"} }

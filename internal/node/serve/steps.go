@@ -50,6 +50,9 @@ func (j *job) queueSteps() (checkable bool) {
 // prepare returns the name of a step's statement. A Query carries its values in
 // its text, so it would only crowd the cache.
 func (j *job) prepare(step *wire.Step) string {
+	if step.Flags&wire.Unkeyed != 0 {
+		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.WatchUnkeyed())
+	}
 	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{
 		SQL: step.SQL, ParamTypes: step.ParamTypes, Settings: j.settingsID,

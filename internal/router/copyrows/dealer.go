@@ -61,6 +61,7 @@ type Dealer struct {
 
 	scanner scanner
 	shardOf func([]byte) (int, bool)
+	prefix  *prefix
 	// unread is the start of a piece whose end has not come.
 	unread []byte
 	// header is the preamble, and headerLines what it counts for.
@@ -121,12 +122,12 @@ func (d *Dealer) dealUnread(last bool) error {
 			d.over = true
 			return ErrMalformed
 		case preamble:
-			d.header, d.headerLines = bytes.Clone(rest[:p.size]), p.lines
+			d.header, d.headerLines = bytes.Clone(d.prefix.to(rest[:p.size], p.kind)), p.lines
 		case row:
 			if p.size > MaxRowBytes {
 				return ErrTooLarge
 			}
-			d.handFor(p.key).add(rest[:p.size], d.lines, p)
+			d.handFor(p.key).add(d.prefix.to(rest[:p.size], p.kind), d.lines, p)
 		}
 		d.lines, rest = d.lines+uint64(p.lines), rest[p.size:]
 	}

@@ -35,10 +35,9 @@ func (c *compiler) boundsOf(stmt *pg.SelectStmt) (_ *bounds, err error) {
 	values := []*pg.Node{b.count, b.offset}
 	for i, value := range values {
 		if value == nil {
-			value = &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
+			value = null()
 		}
-		cast := &pg.TypeCast{Arg: coalesce(value), TypeName: &pg.TypeName{Names: dotted(systemSchema, "int8"), Typemod: -1}}
-		values[i] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: cast}}
+		values[i] = cast(value, "int8")
 	}
 	query := newSelect(values)
 	route, err := c.routeOf(query)

@@ -64,6 +64,9 @@ func Compile(x *Execution) (*Query, error) {
 	if err := checkMergeable(node); err != nil {
 		return nil, err
 	}
+	if err := c.joinSequences(node); err != nil {
+		return nil, err
+	}
 	if q.root, err = c.query(node.GetSelectStmt(), fields); err != nil {
 		return nil, ownError(err)
 	}

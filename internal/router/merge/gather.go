@@ -130,9 +130,7 @@ func (g *gatherer) fromItem(item *pg.Node, level *pg.SelectStmt, ctes []string) 
 	}
 	c, whole, level := g.compiler, g.whole, proto.CloneOf(level)
 	rows := c.newInput(&input{compile: func() (*step, []column, error) { return c.table(table, level, whole) }})
-	item.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{
-		Subquery: selectNode(newSelect([]*pg.Node{star()}, rows)), Alias: &pg.Alias{Aliasname: aliasOf(table)},
-	}}
+	item.Node = subquery(newSelect([]*pg.Node{star()}, rows), aliasOf(table)).GetNode()
 	g.changed = g.changed || route.Scatters() == (g.reach == allTables)
 }
 

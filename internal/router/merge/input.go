@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -80,7 +79,7 @@ func (c *compiler) render(stmt *pg.SelectStmt) (t text, err error) {
 		}
 		names := make([]string, len(in.columns))
 		for i, col := range in.columns {
-			names[i] = columnName(i) + " AS " + pgx.Identifier{col.name}.Sanitize()
+			names[i] = columnName(i) + " AS " + quoted(col.name)
 		}
 		rows := rowsOf(in.columns, len(c.Params.Values)+t.paramCount())
 		t.inputs = append(t.inputs, in)

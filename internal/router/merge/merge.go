@@ -113,6 +113,15 @@ func ownError(err error) error {
 		refusal.Detail = "One of its parts failed: " + e.Message + "."
 		return refusal
 	}
+	return Unplaced(err)
+}
+
+// Unplaced drops an error's position, which is not one in the client's text.
+func Unplaced(err error) error {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return err
+	}
 	unplaced := *e
 	unplaced.Position = 0
 	return &unplaced

@@ -3,6 +3,7 @@ package merge
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -81,6 +82,25 @@ func integer(n int) *pg.Node { return pg.MakeAConstIntNode(int64(n), 0) }
 func builtin(name string, args ...*pg.Node) *pg.Node {
 	return pg.MakeFuncCallNode(dotted(systemSchema, name), args, 0)
 }
+
+func null() *pg.Node { return &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}} }
+
+// cast keeps its operand in brackets of its own, whatever that is.
+func cast(value *pg.Node, builtinType string) *pg.Node {
+	if !isConstant(value) {
+		value = coalesce(value)
+	}
+	name := &pg.TypeName{Names: dotted(systemSchema, builtinType), Typemod: -1}
+	return &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: value, TypeName: name}}}
+}
+
+func subquery(stmt *pg.SelectStmt, alias string, columns ...*pg.Node) *pg.Node {
+	return &pg.Node{Node: &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{
+		Subquery: selectNode(stmt), Alias: &pg.Alias{Aliasname: alias, Colnames: columns},
+	}}}
+}
+
+func quoted(name string) string { return pgx.Identifier{name}.Sanitize() }
 
 func coalesce(args ...*pg.Node) *pg.Node {
 	return &pg.Node{Node: &pg.Node_CoalesceExpr{CoalesceExpr: &pg.CoalesceExpr{Args: args}}}

@@ -38,6 +38,8 @@ type analysis struct {
 	sublinks map[*pg.SelectStmt][]column
 	// exact is set if the plan depends on literals that are not keys.
 	exact bool
+	// perShard is set once it has met zoneproof.shards().
+	perShard bool
 	// onlySetting is the name that a query of pg_settings asks for.
 	onlySetting string
 }
@@ -127,6 +129,7 @@ func (a *analysis) place(drivers []slot) {
 		a.refuse(errSetConfig)
 	}
 	a.plan.Dynamic, a.plan.Settings = a.dynamic, a.settings
+	a.plan.HiddenClock = a.clock || a.dynamic
 	place := &a.plan.placement
 	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
 	confined := a.confined()

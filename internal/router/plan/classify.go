@@ -13,7 +13,7 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 		if plan, err := planLoneCall(n, s, stmt); plan != nil || err != nil {
 			return plan, err
 		}
-		return analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)
+		return planSelect(n, s, node)
 	case *pg.InsertStmt:
 		return planInsert(n, s, node)
 	case *pg.CopyStmt:
@@ -87,6 +87,7 @@ func planExplain(n names, s *Statement, stmt *pg.ExplainStmt) (*Plan, error) {
 		return nil, unsupported("EXPLAIN of this statement", "Explain a SELECT, INSERT, UPDATE, DELETE or MERGE.")
 	}
 	plan.Tag = "EXPLAIN"
+	plan.HiddenClock, plan.DefaultClock, plan.MayFill = plan.HiddenClock || plan.DefaultClock, false, false
 	plan.Writes, plan.Explain.Text = false, true // only ANALYZE writes, and the shard finds that out
 	for _, node := range stmt.GetOptions() {
 		switch option, value := node.GetDefElem(), node.GetDefElem().GetArg(); option.GetDefname() {

@@ -33,6 +33,8 @@ type effects struct {
 	advisory bool
 	// oneShard is set by anything that rules out running on several shards.
 	oneShard bool
+	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
+	clock    bool
 	settings []SettingChange
 	// refusal holds if the cluster has several shards, and err in any.
 	refusal, err error
@@ -54,7 +56,7 @@ func (e *effects) useKey(use keyUse) {
 func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
-	e.defines, e.advisory = e.defines || other.defines, e.advisory || other.advisory
+	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -72,7 +74,7 @@ func (e *effects) addSetting(c SettingChange) {
 // size rises whenever effects are added.
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
-	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.defines, e.advisory, e.refusal != nil, e.err != nil} {
+	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.advisory, e.refusal != nil, e.err != nil} {
 		size += choose(set, 1, 0)
 	}
 	return size

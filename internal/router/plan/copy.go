@@ -23,6 +23,10 @@ type Copy struct {
 	Columns []string
 	// OneShard is set if it fires code that must run only once.
 	OneShard bool
+	// Times are the defaults that read the time and that it leaves out, and HiddenClock
+	// stands for that of the plan.
+	Times       []catalog.Default
+	HiddenClock bool
 	// RejectLimit is that option's value, or zero.
 	RejectLimit uint64
 }
@@ -48,6 +52,8 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 	switch {
 	case c.From:
 		a.copyFrom(stmt, c, refusal)
+		a.noteCopiedDefaults(stmt, c)
+		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic, false
 	case stmt.GetQuery() != nil:
 		a.place(a.query(stmt.GetQuery(), nil).drivers)
 	default:

@@ -74,6 +74,9 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 	}
 	plan := ddlPlan()
 	plan.placement.refusal = checkCodeOfDefinition(n, stmt)
+	if alter, ok := stmt.(*pg.AlterTableStmt); ok {
+		plan.foreignKeyAcross = addsForeignKeyAcross(n, alter)
+	}
 	return plan, nil
 }
 
@@ -89,6 +92,13 @@ func checkCodeOfDefinition(n names, stmt proto.Message) error {
 		}
 	case *pg.AlterTableStmt:
 		a.alter(stmt)
+	case *pg.IndexStmt:
+		if table, _ := n.relation(stmt.GetRelation()); table != nil {
+			a.walk(a.seeingRowOf(table), append(stmt.GetIndexParams(), stmt.GetWhereClause())...)
+			a.home = a.home && table.Key != ""
+		}
+	case *pg.AlterDomainStmt:
+		a.walk(newLevel(nil), stmt.GetDef())
 	}
 	if e := a.frame.conclude(a); e.refusal != nil || e.dynamic || e.home || len(e.keys) > 0 {
 		return cmp.Or(e.refusal, unsupported("DDL that runs code which may use other rows than the one at hand",
@@ -97,13 +107,17 @@ func checkCodeOfDefinition(n names, stmt proto.Message) error {
 	return nil
 }
 
+func (a *analysis) seeingRowOf(table *catalog.Relation) *namespace {
+	return newLevel(nil).seeing(rowSource{columns: a.columnsAtHand(table)}.aliased(table.Name, nil))
+}
+
 // alter analyzes the expressions that ALTER TABLE evaluates for the rows that exist.
 func (a *analysis) alter(stmt *pg.AlterTableStmt) {
 	table, _ := a.names.relation(stmt.GetRelation())
 	if table == nil {
 		return
 	}
-	n := newLevel(nil).seeing(rowSource{columns: a.columnsAtHand(table)}.aliased(table.Name, nil))
+	n := a.seeingRowOf(table)
 	for _, node := range stmt.GetCmds() {
 		switch command := node.GetAlterTableCmd(); command.GetSubtype() {
 		case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint:

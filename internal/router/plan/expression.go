@@ -87,6 +87,12 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	} else if node != nil || builtin != "set_config" {
 		a.callBuiltin(builtin, node.GetArgs())
 	}
+	switch a.names.own(name) {
+	case "next_identity":
+		a.home, a.plan.Writes = true, true
+	case "setval":
+		a.plan.Writes = true
+	}
 	a.dynamic = a.dynamic || queryFunctions[name.name]
 }
 
@@ -124,9 +130,9 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	}
 }
 
-// readClock notes a use of the transaction's start. A view's text can't be given another.
+// readClock notes a use of the transaction's start.
 func (a *analysis) readClock() {
-	a.oneShard = a.oneShard || a.views > 0
+	a.clock = a.clock || a.views > 0 || a.frame != nil
 	a.plan.Clock = a.plan.Clock || a.views == 0
 }
 

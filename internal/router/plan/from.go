@@ -37,6 +37,9 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 		return a.join(n, item.JoinExpr)
 	}
 	a.walk(newLevel(n), node)
+	if rows, found := a.eachShard(node.GetRangeFunction()); found {
+		return rows
+	}
 	var alias *pg.Alias
 	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
 		alias = function.GetAlias()
@@ -78,6 +81,8 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 		return scan{rowSource: a.inline(r).aliased(v.GetRelname(), v.GetAlias())}
 	case r.ReadsSharded:
 		a.refuseView(r)
+	case r.Stride != 0:
+		a.readSequence(r)
 	case r.Key == "":
 		a.home = true
 	default:

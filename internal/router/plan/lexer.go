@@ -30,6 +30,8 @@ type lexer struct {
 	// PostgreSQL's scanner reads to the end of a run of operator characters for
 	// each comment that opens in it, which is quadratic. rescanned adds that up.
 	rescanned, runEnd int
+	// between, if set, is told of the blanks between two pieces of a string.
+	between func(start, end int)
 }
 
 func isDigit(c byte) bool      { return '0' <= c && c <= '9' }
@@ -175,6 +177,9 @@ func (l *lexer) scanString(backslashes bool) tokenKind {
 		if l.peek(0) != '\'' || !strings.ContainsAny(l.sql[end:l.pos], "\r\n") {
 			l.pos = end
 			return kind
+		}
+		if l.between != nil {
+			l.between(end, l.pos)
 		}
 	}
 	return tokenOther

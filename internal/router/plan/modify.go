@@ -14,6 +14,8 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 
 	source := a.query(stmt.GetSelectStmt(), n)
 	target := a.open(stmt.GetRelation(), catalog.Insert)
+	a.noteDefaults(stmt, source.columns, outer == nil)
+	a.noteAssignedDefaults(stmt.GetRelation(), stmt.GetOnConflictClause().GetTargetList())
 	if target.relation != nil {
 		position := keyPosition(target, stmt.GetCols(), stmt.GetOverride())
 		a.confine(target.key, operand{slot: slotAt(source.columns, position)})
@@ -57,6 +59,7 @@ func (a *analysis) change(stmt changeStmt, from, assignments []*pg.Node, outer *
 
 	first := a.nextSlot()
 	target := a.open(stmt.GetRelation(), choose(assignments == nil, catalog.Delete, catalog.Update))
+	a.noteAssignedDefaults(stmt.GetRelation(), assignments)
 	n = n.seeing(a.from(n, target.rowSource, from))
 	a.filter(n, stmt.GetWhereClause(), a.since(first))
 	if a.frame != nil && target.relation != nil && stmt.GetWhereClause().GetCurrentOfExpr() != nil {
@@ -126,6 +129,7 @@ func (a *analysis) merge(stmt *pg.MergeStmt, outer *namespace) rowSource {
 		default:
 		}
 		a.mergeAction(seen, target, when)
+		a.noteMergedDefaults(stmt.GetRelation(), when)
 	}
 	a.filter(both, stmt.GetJoinCondition(), joinedSlots(targetSlots, sourceSlots, keepsTarget, keepsSource))
 	return a.returning(both, stmt.GetReturningList(), true)

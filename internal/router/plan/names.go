@@ -23,6 +23,8 @@ type index struct {
 	relations map[qualifiedName]*catalog.Relation
 	functions map[string][]*catalog.Function
 	shadows   []catalog.Name
+	// interleaves is set if some sequence is dealt out among the shards.
+	interleaves bool
 }
 
 func newIndex(id uint64, source *catalog.Catalog) *index {
@@ -33,6 +35,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 	for i := range source.Relations {
 		r := &source.Relations[i]
 		x.relations[qualifiedName{r.Schema, r.Name}] = r
+		x.interleaves = x.interleaves || r.Stride != 0
 	}
 	for i := range source.Functions {
 		if f := &source.Functions[i]; f.Schema != ownSchema {

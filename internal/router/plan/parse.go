@@ -16,7 +16,7 @@ const messagesPerLevel = 32
 
 // parse needs a text that has passed checkLimits.
 func parse(sql string) ([]*pg.RawStmt, error) {
-	encoded, err := parser.ParseToProtobuf(sql)
+	encoded, err := parser.ParseToProtobuf(withoutInnerComments(sql))
 	if err != nil {
 		return nil, syntaxError(sql, err)
 	}
@@ -25,6 +25,23 @@ func parse(sql string) ([]*pg.RawStmt, error) {
 		return nil, newError(codeTooComplex, "statement cannot be analyzed: "+err.Error(), "Simplify the statement.")
 	}
 	return tree.GetStmts(), nil
+}
+
+// withoutInnerComments blanks the line comments between the pieces of a string,
+// which PostgreSQL allows and this parser doesn't. No byte moves.
+func withoutInnerComments(sql string) string {
+	if !strings.Contains(sql, "--") {
+		return sql
+	}
+	text := []byte(sql)
+	l := lexer{sql: sql, between: func(start, end int) {
+		for i := start; i < end; i++ {
+			text[i] = choose(isNewline(text[i]), text[i], ' ')
+		}
+	}}
+	for l.next().kind != tokenEnd { //nolint:revive // between does the work
+	}
+	return string(text)
 }
 
 // newerSyntax matches a text up to and including the token at which

@@ -103,6 +103,10 @@ type Plan struct {
 	Dynamic bool
 	// Clock is set if its text asks when the transaction began. See [PinClock].
 	Clock bool
+	// HiddenClock is set if code that it runs may ask that, and DefaultClock if an INSERT's defaults do.
+	HiddenClock, DefaultClock bool
+	// MayFill is set if package merge may find it a route, or one time, by writing values out.
+	MayFill bool
 	// Settings are those that a Query or Call may change. Its route never has several shards.
 	Settings []SettingChange
 	// UnknownRelation is set if it names a relation that the catalog lacks.
@@ -139,6 +143,8 @@ type Plan struct {
 	arguments []constant
 	executed  []argument
 	placement placement
+	// foreignKeyAcross is for Reword.
+	foreignKeyAcross bool
 }
 
 // ConcernsSession reports whether a statement may work on state that the router keeps for the

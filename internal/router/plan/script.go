@@ -3,6 +3,8 @@ package plan
 import (
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5"
 )
 
 // phrase is a run of tokens in a body of PL/pgSQL or SQL. PostgreSQL's own
@@ -336,6 +338,7 @@ func (f *frame) declaration(name string, p phrase, outermost bool) {
 			end++
 		}
 		typeName, _ := p.upTo(end).cut("not")
+		f.runTypeCode(typeName)
 		v := f.variableOfType(typeName)
 		v.outermost = outermost
 		f.declare(name, v)
@@ -346,6 +349,18 @@ func (f *frame) declaration(name string, p phrase, outermost bool) {
 }
 
 var typeAliases = map[string]string{"smallint": "int2", "int": "int4", "integer": "int4", "bigint": "int8"}
+
+// runTypeCode analyzes the checks and casts of a variable's type. For %TYPE, those of the whole row stand in.
+func (f *frame) runTypeCode(p phrase) {
+	parts, _ := p.dotted()
+	for _, name := range parts {
+		for _, code := range f.names.functions[name] {
+			if len(code.Params) == 0 && !code.Opaque {
+				f.statement("SELECT NULL::" + pgx.Identifier{code.Schema, code.Name}.Sanitize())
+			}
+		}
+	}
+}
 
 func (f *frame) variableOfType(p phrase) variable {
 	parts, rest := p.dotted()

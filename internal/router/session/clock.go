@@ -10,24 +10,42 @@ import (
 
 const timestampLayout = "2006-01-02 15:04:05.000000Z07:00"
 
+var errOwnClock = unsupported("a trigger, function, view or default that reads now() is not supported on this transaction's second shard",
+	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself.")
+
 // clock gives a transaction one now(), though each of its parts began at its own time.
 type clock struct {
-	// read says that a statement has asked the shard for the time.
+	// read says that a statement has asked the shard for the time, which is then the transaction's.
 	read  bool
 	shard int
 	// pinned is the time that statements get instead, once a second shard needs it.
 	pinned string
 }
 
+// isShards reports whether the transaction's time is, or can become, that of a statement's one shard.
+func (c *clock) isShards(at *place) bool {
+	return len(at.shards) < 2 && (c.read && c.shard == at.only() || !c.read && c.pinned == "")
+}
+
+// take makes it so, if it can.
+func (c *clock) take(at *place) bool {
+	if !c.isShards(at) {
+		return false
+	}
+	c.read, c.shard = true, at.only()
+	return true
+}
+
 // onOneClock returns the text that a statement must run with.
 func (s *session) onOneClock(p *plan.Plan, at *place, sql string) (string, error) {
 	c := &s.tx.clock
-	if !p.Clock {
+	switch hidden := p.HiddenClock || p.DefaultClock; {
+	case !p.Clock && !hidden:
 		return sql, nil
-	}
-	if c.pinned == "" && len(at.shards) < 2 && (!c.read || c.shard == at.only()) {
-		c.read, c.shard = true, at.only()
+	case c.take(at):
 		return sql, nil
+	case hidden:
+		return "", errOwnClock
 	}
 	now := time.Now().UTC().Format(timestampLayout)
 	if c.pinned == "" {

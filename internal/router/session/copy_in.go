@@ -60,6 +60,9 @@ func (s *session) copyIn(p *plan.Plan, at *place, sql string) error {
 	if c.dealer, err = c.newDealer((&fields{rest: invitation.body()[1:]}).count()); err != nil {
 		return err
 	}
+	if err := c.prependTimes(); err != nil {
+		return err
+	}
 	s.out.pass(invitation)
 	s.out.flush()
 	s.retries = 0

@@ -40,6 +40,9 @@ func (c *copyIn) join(shard int) (*copyShare, *part, error) {
 	if err := s.checkIsolation(c.plan, &at); err != nil {
 		return nil, nil, err
 	}
+	if c.plan.Copy().HiddenClock && !s.tx.clock.take(&at) {
+		return nil, nil, errOwnClock
+	}
 	if len(c.dealer.Hands) > 1 {
 		at.scope = wire.ManyShards
 	}

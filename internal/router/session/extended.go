@@ -91,6 +91,11 @@ func (s *session) bind(body []byte) error {
 
 func (s *session) bindStatement(name string, st *statement, values []byte) error {
 	at, err := s.locateBound(st, values)
+	if st.plan != nil && !st.filled && s.needsFilling(st.plan, &at, err) {
+		if st, values, err = s.fill(st, values, err); err == nil {
+			at, err = s.locateBound(st, values)
+		}
+	}
 	if err != nil {
 		return err
 	}

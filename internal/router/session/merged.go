@@ -56,21 +56,28 @@ func (s *session) locateOrMerge(scope plan.Scope, p *plan.Plan, route plan.Route
 	return at, err
 }
 
-// mergeSimple runs a statement of a simple query as an unnamed portal.
-func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, sql string) error {
+// describeSimple makes a simple query's statement one that can be bound.
+func (s *session) describeSimple(scope plan.Scope, p *plan.Plan, sql string) (*statement, error) {
 	if err := s.flush(wire.Stay); err != nil {
-		return err
+		return nil, err
 	}
 	st := &statement{sql: sql, scope: scope, plan: p}
 	if err := s.describeStatement(st); err != nil {
-		return err
+		return nil, err
 	}
 	if len(st.description.params) > 0 {
-		return newError("42P02", "there is no parameter $1")
+		return nil, newError("42P02", "there is no parameter $1")
 	}
-	const noFormatsOrValues = "\x00\x00\x00\x00\x00\x00"
-	d := &deferred{statement: st, values: []byte(noFormatsOrValues)}
-	return s.startMerge("", d, at, 0, st.description.row)
+	return st, nil
+}
+
+// mergeSimple runs a statement of a simple query as an unnamed portal.
+func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, sql string) error {
+	st, err := s.describeSimple(scope, p, sql)
+	if err != nil {
+		return err
+	}
+	return s.startMerge("", &deferred{statement: st, values: bindValues(nil, nil)}, at, 0, st.description.row)
 }
 
 // startMerge runs a portal's first Execute. Row is a description to send first, if any.
@@ -106,10 +113,10 @@ func (m *merging) start(d *deferred, maxRows uint32) error {
 	if err := s.describeStatement(st); err != nil {
 		return err
 	}
-	if st.plan.Clock {
-		if _, err := s.onOneClock(st.plan, &m.place, ""); err != nil {
-			return err
-		}
+	if _, err := s.onOneClock(st.plan, &m.place, ""); err != nil {
+		return err
+	}
+	if st.plan.Clock && s.tx.clock.pinned != "" {
 		m.began = time.Now().UTC().Format(timestampLayout)
 	}
 	x, err := m.execution(st, d.values)

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 
@@ -98,25 +97,7 @@ func closeStep(portal string) wire.Step {
 
 // bindStep puts a statement's own parameters after the client's.
 func (m *merging) bindStep(st merge.Statement) wire.Step {
-	count := uint16(len(m.params.Values) + len(st.Params))
-	values := binary.BigEndian.AppendUint16(nil, count)
-	for i := range int(count) {
-		format := int16(pgtype.BinaryFormatCode)
-		if i < len(m.params.Values) {
-			format = merge.FormatAt(m.params.Formats, i)
-		}
-		values = binary.BigEndian.AppendUint16(values, uint16(format))
-	}
-	values = binary.BigEndian.AppendUint16(values, count)
-	for _, value := range slices.Concat(m.params.Values, st.Params) {
-		size := int32(len(value))
-		if value == nil {
-			size = -1
-		}
-		values = append(binary.BigEndian.AppendUint32(values, uint32(size)), value...)
-	}
-	values = binary.BigEndian.AppendUint16(values, uint16(len(st.Formats)))
-	values, _ = binary.Append(values, binary.BigEndian, st.Formats) // numbers always encode
+	values := m.bindValues(st.Params, pgtype.BinaryFormatCode, st.Formats)
 	if m.began != "" {
 		st.SQL = plan.PinClock(st.SQL, m.s.tx.clock.pinned, m.began)
 	}

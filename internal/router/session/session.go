@@ -35,6 +35,7 @@ type Server struct {
 	descriptions *descriptionCache
 	spellings    *spellingCache
 	merges       *mergeCache
+	fills        *fillCache
 	types        typeMap
 	nameBytes    atomic.Int64
 	defaults     atomic.Pointer[parameters]
@@ -51,6 +52,7 @@ func NewServer(f *fleet.Fleet) *Server {
 		tokens:       token.NewCodec(f.Topology(), f.Settled),
 		descriptions: newCache[descriptionKey, *description](maxDescriptions),
 		merges:       newCache[descriptionKey, *merge.Query](maxMergedQueries),
+		fills:        newCache[descriptionKey, *merge.Filled](maxMergedQueries),
 		spellings:    newCache[spellingKey, string](maxSpellings),
 	}
 }

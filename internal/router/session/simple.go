@@ -56,6 +56,9 @@ func (s *session) runSimple(statement *plan.Statement) error {
 	}
 	route, err := statement.Route(p, s.fleet.Topology())
 	at, err := s.locateOrMerge(scope, p, route, err)
+	if s.needsFilling(p, &at, err) {
+		return shifted(s.fillSimple(scope, p, statement.SQL, err), statement.Offset)
+	}
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (s *session) spread(p *plan.Plan, at *place, steps []wire.Step) error {
 	}
 	sp := s.newSpread(p, at, steps)
 	if err := sp.run(); err != nil {
-		return err
+		return p.Reword(err)
 	}
 	if p.Kind == plan.DDL {
 		s.tx.ddl, s.tx.version = true, at.catalog.Version

@@ -30,6 +30,8 @@ type statement struct {
 	description *description
 	// fixed says that the client may rely on the description.
 	fixed bool
+	// filled marks one that the router wrote in the place of the client's.
+	filled bool
 	// bytes is what it held when it was prepared.
 	bytes int
 }
@@ -83,7 +85,7 @@ func (s *session) refresh(st *statement) error {
 	if err = s.admit(p, err); err != nil {
 		return err
 	}
-	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, bytes: st.bytes}
+	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, bytes: st.bytes}
 	if old := st.description; old != nil && st.fixed {
 		next.types = pinned(st.types, old.params)
 		if err := s.describeStatement(&next); err != nil {

@@ -67,6 +67,8 @@ CREATE TABLE zoneproof.decisions (
 CREATE TABLE zoneproof.deparsed (
     relid oid,
     function oid,
+    -- Set for a default that a router may have to write out.
+    column_name name,
     events text,
     sql text NOT NULL
 );

@@ -66,3 +66,7 @@ BEGIN
         'a table that refers to a sharded table cannot hold rows until it is sharded too',
         'Call zoneproof.shard_table on it with the column that refers to the key, or drop the foreign key.');
 END $$;
+
+-- A router treats this as a sharded table with one row on each shard.
+CREATE FUNCTION zoneproof.shards() RETURNS SETOF integer
+LANGUAGE sql IMMUTABLE PARALLEL SAFE ROWS 1 BEGIN ATOMIC SELECT zoneproof.this_shard(); END;

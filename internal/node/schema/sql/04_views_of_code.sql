@@ -7,8 +7,13 @@ SELECT classid, objid FROM pg_depend
 WHERE refobjid >= 16384 AND refclassid = ANY ('{pg_proc,pg_operator,pg_type}'::regclass[])
     AND refobjid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = 'zoneproof'::regnamespace);
 
+-- Whether a deparsed expression may ask when the transaction or the statement began.
+CREATE FUNCTION zoneproof.reads_clock(sql text) RETURNS boolean
+IMMUTABLE RETURN sql ~ '(now|(transaction|statement)_timestamp)"?[(][)]|CURRENT_(DATE|TIME)|LOCALTIME';
+
 CREATE FUNCTION zoneproof.deparse() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
+SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 AS $$
 BEGIN
     DELETE FROM zoneproof.deparsed;
     INSERT INTO zoneproof.deparsed (function, sql)
@@ -26,9 +31,25 @@ BEGIN
         SELECT adrelid, 'iu', adbin FROM pg_attrdef WHERE (tableoid, oid) IN (TABLE zoneproof.callers)
         UNION ALL
         SELECT conrelid, 'iu', conbin FROM pg_constraint WHERE (tableoid, oid) IN (TABLE zoneproof.callers)
+        UNION ALL
+        SELECT indrelid, 'iu', expression FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) AS v (expression)
+        WHERE ('pg_class'::regclass, indexrelid) IN (TABLE zoneproof.callers)
+        UNION ALL
+        SELECT partrelid, 'iu', partexprs FROM pg_partitioned_table WHERE ('pg_class'::regclass, partrelid) IN (TABLE zoneproof.callers)
     ) AS e (relid, events, expression)
     JOIN zoneproof.relations USING (relid)
     WHERE expression IS NOT NULL;
+
+    INSERT INTO zoneproof.deparsed (relid, column_name, sql)
+    SELECT p.relid, attname, sql
+    FROM zoneproof.placements p
+    JOIN pg_attribute ON attrelid = p.relid AND attgenerated = '' AND NOT attisdropped
+    JOIN pg_type t ON t.oid = atttypid
+    LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum,
+    LATERAL (SELECT CASE
+        WHEN attidentity <> '' THEN format('zoneproof.next_identity(%L, %L)', p.relid::regclass, attname)
+        ELSE pg_get_expr(coalesce(adbin, typdefaultbin), p.relid) END) AS e (sql)
+    WHERE sql IS NOT NULL AND (attnum = p.key OR zoneproof.reads_clock(sql));
 END $$;
 
 -- A query that calls functions with arguments of which nothing is known.
@@ -37,19 +58,25 @@ STABLE RETURN (
     SELECT 'SELECT ' || string_agg(format('%I.%I()', nspname, proname), ', ' ORDER BY nspname, proname)
     FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled);
 
--- The functions that run when a value takes a type, or leaves it.
-CREATE VIEW zoneproof.type_code (type, sql) AS
-WITH RECURSIVE uses (type, function) AS (
-    SELECT contypid, refobjid FROM pg_constraint c
+-- The functions that run when a value takes a type, or leaves it. A cast may run when the value is only read.
+CREATE VIEW zoneproof.type_code (type, sql, casts) AS
+WITH RECURSIVE members (type, member) AS (
+    SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE oid >= 16384
+    UNION ALL
+    SELECT t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid >= 16384 AND atttypid >= 16384
+    UNION ALL
+    SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range WHERE rngtypid >= 16384
+), uses (type, function, casts) AS (
+    SELECT contypid, refobjid, false FROM pg_constraint c
     JOIN pg_depend ON classid = c.tableoid AND objid = c.oid AND refclassid = 'pg_proc'::regclass
     WHERE contypid >= 16384
     UNION
-    SELECT type, castfunc FROM pg_cast, LATERAL (VALUES (castsource), (casttarget)) AS v (type)
+    SELECT type, castfunc, true FROM pg_cast, LATERAL (VALUES (castsource), (casttarget)) AS v (type)
     WHERE oid >= 16384 AND type >= 16384
     UNION
-    SELECT t.oid, function FROM uses JOIN pg_type t ON type IN (typbasetype, typelem)
+    SELECT m.type, function, casts FROM uses JOIN members m ON member = uses.type
 )
-SELECT type, zoneproof.calls(array_agg(function)) FROM uses GROUP BY type;
+SELECT type, zoneproof.calls(array_agg(function)), bool_or(casts) FROM uses GROUP BY type;
 
 -- In the JSON form of catalog.Function.
 CREATE VIEW zoneproof.routines (nspname, name, document) AS
@@ -82,6 +109,11 @@ FROM (
     UNION ALL
     SELECT typnamespace, typname, sql FROM zoneproof.type_code JOIN pg_type ON oid = type
     UNION ALL
+    SELECT pronamespace, proname, sql FROM zoneproof.type_code
+    JOIN pg_proc ON oid >= 16384 AND type = ANY (coalesce(proallargtypes, proargtypes::oid[]) || prorettype)
+    UNION ALL
+    SELECT oprnamespace, oprname, sql FROM zoneproof.type_code JOIN pg_operator ON oid >= 16384 AND type IN (oprleft, oprright, oprresult)
+    UNION ALL
     SELECT pronamespace, proname, zoneproof.calls(ARRAY(
         SELECT found[1]::oid FROM regexp_matches(proargdefaults::text, ':(?:op)?funcid ([0-9]+)', 'g') AS found))
     FROM pg_proc WHERE oid >= 16384 AND proargdefaults IS NOT NULL
@@ -110,9 +142,9 @@ WITH RECURSIVE triggers AS (
     WHERE refobjid <> tgfoid AND zoneproof.calls(ARRAY[refobjid]) IS NOT NULL
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
-    FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid)
+    FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL
     UNION ALL
-    SELECT attrelid, jsonb_build_object('on', 'iu', 'sql', sql)
+    SELECT attrelid, jsonb_build_object('on', CASE WHEN casts THEN 'siud' ELSE 'iu' END, 'sql', sql)
     FROM zoneproof.type_code JOIN pg_attribute ON atttypid = type WHERE sql IS NOT NULL
 ), passes (relid, target, events) AS (
     SELECT inhparent, inhrelid, 'iud' FROM pg_inherits

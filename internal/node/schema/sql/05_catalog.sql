@@ -29,6 +29,11 @@ SELECT json_build_object(
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type),
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
             'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND r.relkind = 'v' AND relid IN (TABLE readers)),
+            'defaults', (
+                SELECT json_agg(json_build_object(
+                    'column', attname, 'sql', sql, 'type', format_type(atttypid, -1), 'clock', zoneproof.reads_clock(sql)) ORDER BY attname)
+                FROM zoneproof.deparsed JOIN pg_attribute ON attrelid = relid AND attname = column_name WHERE relid = r.relid),
+            'stride', (SELECT increment FROM zoneproof.interleaved WHERE relid = r.relid),
             'hooks', CASE WHEN r.relkind <> 'v' OR r.relid NOT IN (TABLE readers) THEN h.hooks END
         ) ORDER BY r.nspname, r.relname)
         FROM zoneproof.relations r

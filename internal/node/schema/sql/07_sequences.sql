@@ -6,6 +6,7 @@ CREATE VIEW zoneproof.sequences AS
 SELECT r.relid, r.name, r.relowner, s.seqstart, s.seqincrement, s.seqcycle,
     pg_sequence_last_value(r.relid) AS last,
     CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END AS final,
+    CASE WHEN s.seqincrement > 0 THEN s.seqmin ELSE s.seqmax END AS origin,
     i.start, i.increment,
     r.relid IN (
         SELECT d.objid FROM pg_depend d -- an identity column
@@ -91,4 +92,44 @@ BEGIN
             PERFORM zoneproof.exhaust(s);
         END IF;
     END LOOP;
+END $$;
+
+-- setval for every shard, each of which goes on with its own values. Routers call it.
+CREATE FUNCTION zoneproof.setval(sequence regclass, value bigint, called boolean) RETURNS bigint
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    s zoneproof.sequences;
+    steps numeric;
+BEGIN
+    SELECT * INTO s FROM zoneproof.sequences WHERE relid = sequence;
+    IF NOT FOUND THEN
+        RAISE wrong_object_type USING MESSAGE = format('%s is not a sequence', sequence);
+    ELSIF NOT (has_sequence_privilege(session_user, sequence, 'UPDATE') OR pg_has_role(session_user, s.relowner, 'USAGE')) THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', s.name);
+    ELSIF s.start IS NULL THEN
+        RETURN CASE WHEN zoneproof.this_shard() = 0 THEN pg_catalog.setval(sequence, value, called) ELSE value END;
+    ELSIF value NOT BETWEEN SYMMETRIC s.origin AND s.final THEN
+        RAISE numeric_value_out_of_range USING MESSAGE = format('setval: value %s is out of bounds for sequence %s', value, s.name);
+    END IF;
+    -- The last of this shard's values that counts as used, or else the first that doesn't.
+    steps := (value::numeric(40, 20) - s.start) / s.increment;
+    steps := CASE WHEN called THEN floor(steps) ELSE ceil(steps) END;
+    IF s.start + steps * s.increment NOT BETWEEN SYMMETRIC s.origin AND s.final THEN
+        steps := steps + CASE WHEN called THEN 1 ELSE -1 END;
+        called := NOT called;
+    END IF;
+    PERFORM pg_catalog.setval(sequence, (s.start + steps * s.increment)::bigint, called);
+    RETURN value;
+END $$;
+
+-- The next value of an identity column, which needs no privilege on its sequence.
+CREATE FUNCTION zoneproof.next_identity("table" regclass, "column" text) RETURNS bigint
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT has_any_column_privilege(session_user, "table", 'INSERT')
+        OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = "table" AND attname = "column" AND attidentity <> '')
+    THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', "table");
+    END IF;
+    RETURN nextval(pg_get_serial_sequence(coalesce(pg_partition_root("table"), "table")::text, "column"));
 END $$;

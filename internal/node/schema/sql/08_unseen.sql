@@ -85,7 +85,21 @@ BEGIN
     RETURN true;
 END $$;
 
--- The two functions below follow dynamic SQL, which a router could not read.
+-- The functions below surround dynamic SQL, which a router could not read. Its
+-- locks show what it used, unless an exception handler dropped them. This rises even then.
+CREATE FUNCTION zoneproof.sharded_reads() RETURNS text
+RETURN (SELECT coalesce(sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned)), 0)::text
+    FROM zoneproof.placements,
+        LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
+    WHERE key IS NOT NULL);
+
+CREATE FUNCTION zoneproof.watch_unkeyed() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true)
+    WHERE coalesce(current_setting('zoneproof.sharded_reads', true), '') = '';
+END $$;
+
 CREATE FUNCTION zoneproof.check_unkeyed() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -94,6 +108,9 @@ BEGIN
             format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),
             'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
         FROM zoneproof.locked WHERE sharded;
+        PERFORM zoneproof.refuse('a statement that names no key ran dynamic SQL that used a sharded table',
+            'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
+        WHERE nullif(current_setting('zoneproof.sharded_reads', true), '') <> zoneproof.sharded_reads();
     END IF;
 END $$;
 

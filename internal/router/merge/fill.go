@@ -1,0 +1,260 @@
+package merge
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/plan"
+)
+
+// Filled is a statement with the values written out that shards must not each
+// compute on their own: an INSERT's keys and times, or the arguments of setval.
+type Filled struct {
+	// Ask is a query to run first, or empty. It takes the client's parameters.
+	Ask string
+	// Apart says that Ask reads no table, and so needs no part in the transaction.
+	Apart bool
+	// SQL takes each value that Ask gave as a further parameter, in text format.
+	SQL string
+}
+
+// Fill rewrites a statement whose plan has MayFill. It returns nil if that can't help.
+func Fill(x *Execution) (*Filled, error) {
+	f := &filler{compiler: compiler{Execution: x}}
+	node, err := f.parseFaithfully()
+	if err != nil {
+		return nil, err
+	}
+	if call := plan.SetvalOf(node.GetSelectStmt()); call != nil {
+		return f.setval(node.GetSelectStmt(), call)
+	}
+	f.stmt = node.GetInsertStmt()
+	if f.table = x.Planner.Table(x.Scope, f.stmt.GetRelation()); f.table == nil || f.table.Columns == nil {
+		return nil, nil
+	}
+	if err := f.fill(); err != nil || !f.changed {
+		return nil, ownError(err)
+	}
+	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask)}
+	if f.ask != nil {
+		if filled.Ask, err = f.deparse(selectNode(f.ask)); err != nil {
+			return nil, err
+		}
+	}
+	filled.SQL, err = f.deparse(node)
+	return filled, err
+}
+
+// setval evaluates the arguments once, and has every shard apply them.
+func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall) (*Filled, error) {
+	args := append(call.GetArgs(), cast(pg.MakeAConstStrNode("true", 0), "bool"))
+	name := stmt.GetTargetList()[0].GetResTarget().GetName()
+	stmt.TargetList = newSelect([]*pg.Node{cast(cast(args[0], "regclass"), "text"), cast(args[1], "int8"), cast(args[2], "bool")}).GetTargetList()
+	query, err := f.deparse(selectNode(stmt))
+	if name == "" {
+		name = "setval"
+	}
+	first := len(f.Params.Values) + 1
+	return &Filled{
+		Ask: "SELECT pg_catalog.array_agg(s), pg_catalog.array_agg(v), pg_catalog.array_agg(c) FROM (" + query + ") AS q (s, v, c)",
+		SQL: fmt.Sprintf(`SELECT v AS %s FROM zoneproof.shards() AS shard, LATERAL (
+			SELECT zoneproof.setval(pg_catalog.unnest($%d::pg_catalog.text[]), pg_catalog.unnest($%d::pg_catalog.int8[]), pg_catalog.unnest($%d::pg_catalog.bool[]))
+			) AS q (v) WHERE shard OPERATOR(pg_catalog.=) 0 OR v OPERATOR(pg_catalog.<>) v`, quoted(name), first, first+1, first+2),
+	}, err
+}
+
+type filler struct {
+	compiler
+	stmt  *pg.InsertStmt
+	table *catalog.Relation
+	// source is a VALUES list or a query, and names are the columns that it gives.
+	source *pg.SelectStmt
+	names  []string
+
+	ask     *pg.SelectStmt
+	changed bool
+}
+
+var keyTypes = map[catalog.KeyType]string{catalog.IntegerKey: "int8", catalog.TextKey: "text", catalog.UUIDKey: "uuid"}
+
+func (f *filler) fill() error {
+	if err := f.listColumns(); err != nil {
+		return err
+	}
+	for _, d := range f.table.Defaults {
+		if d.Clock && d.Column != f.table.Key {
+			if err := f.writeDefault(d); err != nil {
+				return err
+			}
+		}
+	}
+	if f.table.Key == "" || !f.mayOverride() {
+		return nil
+	}
+	if len(f.source.GetValuesLists()) > 0 {
+		return f.askListedKeys()
+	}
+	return f.askQueryKeys()
+}
+
+// listColumns gives the statement a list of columns, and DEFAULT VALUES a row.
+func (f *filler) listColumns() error {
+	if f.stmt.GetSelectStmt() == nil {
+		f.stmt.SelectStmt = selectNode(newValues([]*pg.Node{useDefault()}))
+	}
+	f.source = f.stmt.GetSelectStmt().GetSelectStmt()
+	if len(f.stmt.GetCols()) == 0 {
+		query := proto.CloneOf(f.source)
+		if rows := query.GetValuesLists(); len(rows) > 0 {
+			query = newSelect(rows[0].GetList().GetItems())
+		}
+		width := len(query.GetTargetList())
+		if query.GetLarg() != nil || slices.ContainsFunc(valuesOf(query.GetTargetList()), plan.IsStar) {
+			fields, err := f.describe(query)
+			if width = len(fields); err != nil {
+				return err
+			}
+		}
+		for _, name := range f.table.Columns[:width] {
+			f.stmt.Cols = append(f.stmt.Cols, pg.MakeResTargetNodeWithName(name, 0))
+		}
+	}
+	for _, col := range f.stmt.GetCols() {
+		f.names = append(f.names, col.GetResTarget().GetName())
+	}
+	return nil
+}
+
+func newValues(rows ...[]*pg.Node) *pg.SelectStmt {
+	stmt := newSelect(nil)
+	for _, row := range rows {
+		stmt.ValuesLists = append(stmt.ValuesLists, pg.MakeListNode(row))
+	}
+	return stmt
+}
+
+func useDefault() *pg.Node {
+	return &pg.Node{Node: &pg.Node_SetToDefault{SetToDefault: &pg.SetToDefault{}}}
+}
+
+// cells returns a column of the VALUES list. It adds the column if need be.
+func (f *filler) cells(name string) (cells []*pg.Node) {
+	given := slices.Contains(f.names, name)
+	if !given {
+		f.addColumn(name)
+	}
+	for _, row := range f.source.GetValuesLists() {
+		values := &row.GetList().Items
+		if !given {
+			*values = append(*values, useDefault())
+		}
+		cells = append(cells, (*values)[len(*values)-len(f.names)+slices.Index(f.names, name)])
+	}
+	return cells
+}
+
+func (f *filler) addColumn(name string) {
+	f.names, f.stmt.Cols = append(f.names, name), append(f.stmt.Cols, pg.MakeResTargetNodeWithName(name, 0))
+}
+
+// addOutput adds a column to a source that is a query.
+func (f *filler) addOutput(name string, value *pg.Node, wrapped bool) {
+	if wrapped {
+		f.source = newSelect([]*pg.Node{star()}, subquery(f.source, "zoneproof_rows"))
+		f.stmt.SelectStmt = selectNode(f.source)
+	}
+	f.source.TargetList, f.changed = append(f.source.TargetList, pg.MakeResTargetNodeWithNameAndVal(columnName(len(f.names)), value, 0)), true
+	f.addColumn(name)
+}
+
+func (f *filler) expression(d catalog.Default) (*pg.Node, error) {
+	node, err := f.Planner.Parse("SELECT " + d.SQL)
+	if err != nil {
+		return nil, err
+	}
+	return valuesOf(node.GetSelectStmt().GetTargetList())[0], nil
+}
+
+func (f *filler) writeDefault(d catalog.Default) error {
+	value, err := f.expression(d)
+	switch {
+	case err != nil || f.hasStarRow():
+	case len(f.source.GetValuesLists()) > 0:
+		for _, cell := range f.cells(d.Column) {
+			if cell.GetSetToDefault() != nil {
+				cell.Node, f.changed = value.GetNode(), true
+			}
+		}
+	case !slices.Contains(f.names, d.Column):
+		f.addOutput(d.Column, value, f.source.GetLarg() != nil || len(f.source.GetDistinctClause()) > 0)
+	}
+	return err
+}
+
+func (f *filler) hasStarRow() bool {
+	return slices.ContainsFunc(f.source.GetValuesLists(), func(row *pg.Node) bool { return slices.ContainsFunc(row.GetList().GetItems(), plan.IsStar) })
+}
+
+// mayOverride lets the key be given even if it is GENERATED ALWAYS. PostgreSQL has
+// accepted the statement, so that allows nothing else.
+func (f *filler) mayOverride() bool {
+	if f.stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE || f.hasStarRow() {
+		return false
+	}
+	f.stmt.Override = pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
+	return true
+}
+
+func (f *filler) defaultKey() (*pg.Node, error) {
+	for _, d := range f.table.Defaults {
+		if d.Column == f.table.Key {
+			return f.expression(d)
+		}
+	}
+	return null(), nil
+}
+
+func (f *filler) askListedKeys() error {
+	cells, keyType := f.cells(f.table.Key), keyTypes[f.table.KeyType]
+	if !slices.ContainsFunc(cells, func(cell *pg.Node) bool { return !isConstant(cell) }) && f.changed {
+		return nil
+	}
+	byDefault, err := f.defaultKey()
+	if err != nil || mentions(f.source, withNames(&pg.SelectStmt{WithClause: f.stmt.GetWithClause()})) || f.source.GetWithClause() != nil {
+		return err
+	}
+	if len(f.Params.Values)+len(cells) > maxParams {
+		return cannotMerge("computing the keys of so many rows")
+	}
+	var rows [][]*pg.Node
+	for i, cell := range cells {
+		value := &pg.Node{Node: cell.GetNode()}
+		if cell.GetSetToDefault() != nil {
+			value = byDefault
+		}
+		rows = append(rows, []*pg.Node{cast(value, keyType)})
+		cell.Node = cast(pg.MakeParamRefNode(int32(len(f.Params.Values)+1+i), 0), keyType).GetNode()
+	}
+	f.ask, f.changed = newValues(rows...), true
+	return nil
+}
+
+// askQueryKeys counts the rows of a source that is the same each time, and numbers them.
+func (f *filler) askQueryKeys() error {
+	if slices.Contains(f.names, f.table.Key) || has[*pg.RangeVar](f.source) {
+		return nil
+	}
+	byDefault, err := f.defaultKey()
+	if err != nil {
+		return err
+	}
+	keyType := keyTypes[f.table.KeyType]
+	f.ask = newSelect([]*pg.Node{builtin("array_agg", cast(byDefault, keyType))}, subquery(proto.CloneOf(f.source), "zoneproof_rows"))
+	key, err := f.expression(catalog.Default{SQL: fmt.Sprintf("($%d::pg_catalog.%s[])[pg_catalog.row_number() OVER ()]", len(f.Params.Values)+1, keyType)})
+	f.addOutput(f.table.Key, key, true)
+	return err
+}

@@ -1,0 +1,145 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+// Table returns the users' relation that a name means, or nil.
+func (p *Planner) Table(scope Scope, name *pg.RangeVar) *catalog.Relation {
+	table, err := newNames(p.cache.indexOf(scope.Catalog), scope).relation(name)
+	return choose(err == nil, table, nil)
+}
+
+// takesDefault reports whether an INSERT may leave a column to its default in some row.
+func takesDefault(table *catalog.Relation, stmt *pg.InsertStmt, given []column, name string) bool {
+	position := slices.Index(table.Columns, name)
+	if len(stmt.GetCols()) > 0 {
+		position = slices.IndexFunc(stmt.GetCols(), func(col *pg.Node) bool { return col.GetResTarget().GetName() == name })
+	} else if position >= len(given) {
+		return true
+	}
+	return position < 0 || slices.ContainsFunc(stmt.GetSelectStmt().GetSelectStmt().GetValuesLists(), func(row *pg.Node) bool {
+		values := row.GetList().GetItems()
+		return position < len(values) && values[position].GetSetToDefault() != nil
+	})
+}
+
+// noteDefaults finds out whether an INSERT reads the time through a default. A
+// router can write such defaults out, but only in a client's own statement.
+func (a *analysis) noteDefaults(stmt *pg.InsertStmt, given []column, outermost bool) {
+	timed := a.hasTimedDefault(stmt.GetRelation(), func(table *catalog.Relation, name string) bool { return takesDefault(table, stmt, given, name) })
+	// The defaults of the table under a view are unknown.
+	a.clock = a.clock || slices.ContainsFunc(a.names.meanings(stmt.GetRelation()), func(r *catalog.Relation) bool { return r.Kind == catalog.View })
+	if outermost && a.frame == nil && a.plan.Tag == "INSERT" {
+		a.plan.DefaultClock, a.plan.MayFill = timed, true
+	} else {
+		a.clock = a.clock || timed
+	}
+}
+
+// hasTimedDefault reports whether a used default of a table reads the time.
+func (a *analysis) hasTimedDefault(name *pg.RangeVar, used func(table *catalog.Relation, column string) bool) bool {
+	return slices.ContainsFunc(a.names.meanings(name), func(table *catalog.Relation) bool {
+		return slices.ContainsFunc(table.Defaults, func(d catalog.Default) bool { return d.Clock && used(table, d.Column) })
+	})
+}
+
+func (a *analysis) noteMergedDefaults(table *pg.RangeVar, when *pg.MergeWhenClause) {
+	if when.GetCommandType() != pg.CmdType_CMD_INSERT {
+		a.noteAssignedDefaults(table, when.GetTargetList())
+		return
+	}
+	row := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{ValuesLists: []*pg.Node{pg.MakeListNode(when.GetValues())}}}}
+	a.noteDefaults(&pg.InsertStmt{Relation: table, Cols: when.GetTargetList(), SelectStmt: row}, make([]column, len(when.GetValues())), false)
+}
+
+// noteAssignedDefaults is for SET column = DEFAULT.
+func (a *analysis) noteAssignedDefaults(table *pg.RangeVar, assignments []*pg.Node) {
+	assigned := func(_ *catalog.Relation, name string) bool {
+		return slices.ContainsFunc(assignments, func(node *pg.Node) bool {
+			value := node.GetResTarget().GetVal()
+			values := append(fieldsOf(value.GetMultiAssignRef().GetSource()), value)
+			return node.GetResTarget().GetName() == name && slices.ContainsFunc(values, func(v *pg.Node) bool { return v.GetSetToDefault() != nil })
+		})
+	}
+	if len(assignments) > 0 && a.hasTimedDefault(table, assigned) {
+		a.clock = true
+	}
+}
+
+// shardsTable stands for zoneproof.shards(), which has a row on each shard.
+var shardsTable = &catalog.Relation{Name: "zoneproof.shards()", Key: "shards", KeyType: catalog.IntegerKey}
+
+// eachShard analyzes a call of it in FROM. Its column is no key, whatever it is compared with.
+func (a *analysis) eachShard(item *pg.RangeFunction) (rows rowSource, found bool) {
+	functions := item.GetFunctions()
+	if len(functions) != 1 || a.names.own(nameOf(functions[0].GetList().GetItems()[0].GetFuncCall().GetFuncname())) != "shards" {
+		return rows, false
+	}
+	a.perShard = true
+	rows = rowSource{columns: unknownColumns(), drivers: []slot{a.require(shardsTable, false)}}
+	return rows.aliased("shards", item.GetAlias()), true
+}
+
+// readSequence refuses to take one shard's part of an interleaved sequence for the whole.
+func (a *analysis) readSequence(sequence *catalog.Relation) {
+	if !a.perShard {
+		a.refuseIfSharded(unsupported(fmt.Sprintf("this use of the sequence %q, which feeds a sharded table,", sequence.Name),
+			"Read it in a SELECT that writes nothing and calls no user function."))
+	}
+}
+
+// SetvalOf returns the call in SELECT setval(...), with or without a FROM, or nil.
+func SetvalOf(stmt *pg.SelectStmt) *pg.FuncCall {
+	targets := stmt.GetTargetList()
+	if len(targets) != 1 {
+		return nil
+	}
+	call := targets[0].GetResTarget().GetVal().GetFuncCall()
+	return choose(nameOf(call.GetFuncname()).builtin() == "setval", call, nil)
+}
+
+// planSelect leaves a setval with no route if it may have to reach every shard.
+func planSelect(n names, s *Statement, node *pg.Node) (*Plan, error) {
+	plan, err := analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)
+	if err == nil && n.interleaves && SetvalOf(node.GetSelectStmt()) != nil {
+		plan.MayFill, plan.placement.refusal = true, unsupported("setval in this place", "Send SELECT setval(...) as a statement of its own.")
+	}
+	return plan, err
+}
+
+// noteCopiedDefaults lists the defaults that a COPY can be given as one value for all rows.
+func (a *analysis) noteCopiedDefaults(stmt *pg.CopyStmt, c *Copy) {
+	marksDefaults := slices.ContainsFunc(stmt.GetOptions(), func(o *pg.Node) bool { return o.GetDefElem().GetDefname() == "default" })
+	for _, table := range a.names.meanings(stmt.GetRelation()) {
+		for _, d := range table.Defaults {
+			listed := len(stmt.GetAttlist()) == 0 ||
+				slices.ContainsFunc(stmt.GetAttlist(), func(name *pg.Node) bool { return name.GetString_().GetSval() == d.Column })
+			switch {
+			case !d.Clock || listed && !marksDefaults:
+			case !listed && table == c.Table && a.sameEverywhere(a.parseCode("SELECT "+d.SQL).GetSelectStmt(), 0):
+				c.Times = append(c.Times, d)
+			default:
+				a.clock = true
+			}
+		}
+	}
+}
+
+// WithTimes returns the text of a COPY with the columns of Times first, and a query for their values.
+func (c *Copy) WithTimes(sql string) (copySQL, valuesSQL string) {
+	var names, values []string
+	for _, d := range c.Times {
+		names, values = append(names, pgx.Identifier{d.Column}.Sanitize()+", "), append(values, "("+d.SQL+")::"+d.Type)
+	}
+	_, list := tokenize(sql).cut("(")
+	start := list.tokens[0].start
+	return sql[:start] + strings.Join(names, "") + sql[start:], "SELECT " + strings.Join(values, ", ")
+}

@@ -1,0 +1,38 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// addsForeignKeyAcross reports whether ALTER TABLE adds a foreign key that doesn't pair two shard keys.
+func addsForeignKeyAcross(n names, stmt *pg.AlterTableStmt) (across bool) {
+	child, _ := n.relation(stmt.GetRelation())
+	var visit func(proto.Message)
+	visit = func(node proto.Message) {
+		if key, ok := node.(*pg.Constraint); ok && key.GetPktable() != nil {
+			if parent, _ := n.relation(key.GetPktable()); parent != nil && child != nil && parent.Key+child.Key != "" {
+				own := slices.IndexFunc(key.GetFkAttrs(), func(name *pg.Node) bool { return name.GetString_().GetSval() == child.Key })
+				other := key.GetPkAttrs()
+				across = across || own < 0 || parent.Key == "" || own < len(other) && other[own].GetString_().GetSval() != parent.Key
+			}
+		}
+		eachChild(node, visit)
+	}
+	visit(stmt)
+	return across
+}
+
+// Reword turns the violation of such a foreign key into its refusal. A shard checks
+// its own rows, and misses the others', before its guards see the key.
+func (p *Plan) Reword(err error) error {
+	const foreignKeyViolation = "23503"
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == foreignKeyViolation && p.foreignKeyAcross {
+		return unsupported("a foreign key that could refer to a row on another shard", "Shard both tables, and let the foreign key pair the two shard keys.")
+	}
+	return err
+}
