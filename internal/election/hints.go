@@ -2,14 +2,11 @@ package election
 
 import "zoneproof/internal/wal"
 
-// Silence returns the leader that this seat follows, or Nobody, and the ticks
-// for which it has said nothing.
-func (m *Machine) Silence() (leader Seat, ticks int) {
-	if m.phase != Following {
-		return Nobody, 0
-	}
-	return m.subject, m.peers[m.subject].silence
-}
+// Follows reports whether a peer is this seat's leader.
+func (m *Machine) Follows(peer Seat) bool { return m.phase == Following && m.subject == peer }
+
+// Silence returns the ticks for which a peer has said nothing.
+func (m *Machine) Silence(peer Seat) int { return m.peers[peer].silence }
 
 // Fork returns where the leader of the Follow task left the epoch before its own.
 func (m *Machine) Fork() (fork wal.Position) {

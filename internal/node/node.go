@@ -66,7 +66,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 		Seat: reporter{own, stream}, Postgres: instance, Topology: process.Topology, Shard: process.Index,
 		MaxBackends: maxBackends, Log: process.Log, RestartChanges: stream.Restart,
 	})
-	own.Consult(server.RouterLinks)
+	own.Consult(server)
 	stream.Yield = server.AwaitBacklog
 
 	ctx, cancel := context.WithCancel(ctx)

@@ -47,7 +47,8 @@ type Seat struct {
 	mark       *markPage
 	cancelTask context.CancelFunc
 	heartbeats heartbeats
-	inquiry    inquiry
+	routers    Routers
+	inquiries  [election.Seats]inquiry
 	rest       rest
 	accepting  context.Context // Duty.Postgres
 	primary    *primary

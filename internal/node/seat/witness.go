@@ -5,52 +5,63 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// A leader that says nothing may only be short of CPU, so the machine waits seven
+// A peer that says nothing may only be short of CPU, so the machine waits seven
 // ticks. A lost zone needs no such patience, and shows by its routers being silent too.
 const (
-	lateTicks    = 2 // the leader's heartbeat is late: ping its zone's routers
-	verdictTicks = 4 // none has answered: suspect the leader now
+	lateTicks    = 2 // the peer's heartbeat is late: ping its zone's routers
+	verdictTicks = 4 // none has answered: the zone is lost
 )
 
-// Witnesses returns this node's links to the routers of a zone. It must not block.
-type Witnesses func(topology.Zone) []*link.Conn
-
-// inquiry is guarded by Seat.mu.
-type inquiry struct {
-	witnesses Witnesses
-	// asked holds what each link had received when it was pinged.
-	asked map[*link.Conn]uint64
+// Routers is what a seat needs of the routers that are linked to its node. Neither method may block.
+type Routers interface {
+	LinksFrom(topology.Zone) []*link.Conn
+	// Evict frees the locks that a lost zone's transactions keep from others.
+	Evict(topology.Zone)
 }
 
 // Consult gives the seat its witnesses. Call it before Run.
-func (s *Seat) Consult(witnesses Witnesses) { s.inquiry.witnesses = witnesses }
+func (s *Seat) Consult(routers Routers) { s.routers = routers }
 
 // inquire follows each tick of the machine. The caller holds mu.
 func (s *Seat) inquire() {
-	leader, silence := s.machine.Silence()
-	if s.inquiry.zoneIsLost(topology.Zone(leader), silence) {
-		s.log.Warn("the primary is silent, and so are the routers of its zone", "primary", s.names[leader])
-		s.machine.Disconnected(leader)
+	for _, peer := range s.self.Peers() {
+		zone, leads := topology.Zone(peer), s.machine.Follows(peer)
+		silence := 0
+		if leads || s.primary != nil {
+			silence = s.machine.Silence(peer)
+		}
+		if !s.inquiries[peer].zoneIsLost(silence, func() []*link.Conn { return s.routers.LinksFrom(zone) }) {
+			continue
+		}
+		s.log.Warn("a peer is silent, and so are the routers of its zone", "peer", s.names[peer])
+		if leads {
+			s.machine.Disconnected(peer)
+		} else {
+			s.routers.Evict(zone)
+		}
 	}
 }
 
-func (q *inquiry) zoneIsLost(zone topology.Zone, silence int) bool {
+// inquiry holds what each witness had received when it was pinged.
+type inquiry map[*link.Conn]uint64
+
+func (q *inquiry) zoneIsLost(silence int, witnesses func() []*link.Conn) bool {
 	switch {
 	case silence < lateTicks:
-		q.asked = nil
+		*q = nil
 	case silence == lateTicks:
-		q.asked = map[*link.Conn]uint64{}
-		for _, conn := range q.witnesses(zone) {
-			q.asked[conn] = conn.Received()
+		*q = inquiry{}
+		for _, conn := range witnesses() {
+			(*q)[conn] = conn.Received()
 			conn.Ping()
 		}
 	case silence == verdictTicks:
-		for conn, received := range q.asked {
+		for conn, received := range *q {
 			if conn.Received() != received {
 				return false
 			}
 		}
-		return len(q.asked) > 0
+		return len(*q) > 0
 	}
 	return false
 }

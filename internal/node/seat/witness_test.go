@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/link"
-	"zoneproof/internal/topology"
 )
 
 func routerLink(t *testing.T, answers bool) *link.Conn {
@@ -26,13 +25,14 @@ func TestAZoneIsLostOnlyIfItHasRoutersAndNoneAnswers(t *testing.T) {
 	silent, living := routerLink(t, false), routerLink(t, true)
 	zones := [][]*link.Conn{{silent}, {silent, living}, {}}
 	for zone, lost := range []bool{true, false, false} {
-		q := inquiry{witnesses: func(zone topology.Zone) []*link.Conn { return zones[zone] }}
+		var q inquiry
+		witnesses := func() []*link.Conn { return zones[zone] }
 		for silence := range verdictTicks {
-			require.False(t, q.zoneIsLost(topology.Zone(zone), silence))
+			require.False(t, q.zoneIsLost(silence, witnesses))
 		}
-		if received, asked := q.asked[living]; asked {
+		if received, asked := q[living]; asked {
 			require.Eventually(t, func() bool { return living.Received() != received }, time.Minute, time.Millisecond)
 		}
-		require.Equal(t, lost, q.zoneIsLost(topology.Zone(zone), verdictTicks), "zone %d", zone)
+		require.Equal(t, lost, q.zoneIsLost(verdictTicks, witnesses), "zone %d", zone)
 	}
 }

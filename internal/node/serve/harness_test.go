@@ -53,6 +53,7 @@ type node struct {
 func twoShards() *topology.Topology {
 	layout := &topology.Topology{Format: topology.Format, Cluster: "test", Version: 1, Zones: [3]string{"a", "b", "c"}}
 	for i := range 2 {
+		layout.Routers = append(layout.Routers, topology.Router{Zone: topology.Zone(i), Address: fmt.Sprintf("127.0.0.1:%d", 100+i)})
 		shard := topology.Shard{Start: topology.EvenStart(i, 2)}
 		for zone := range shard.Seats {
 			shard.Seats[zone] = topology.Seat{Address: fmt.Sprintf("127.0.0.1:%d", 1+3*i+zone), Incarnation: 1}
@@ -129,10 +130,12 @@ type router struct {
 	answers map[uint64]chan wire.Answer
 }
 
-func (n *node) dial(hello wire.Hello) *router {
+func (n *node) dial(hello wire.Hello) *router { return n.dialAs("router:0", hello) }
+
+func (n *node) dialAs(name string, hello wire.Hello) *router {
 	near, far := net.Pipe()
 	r := &router{tb: n.t, conn: link.New(near), replies: map[wire.StreamID]chan wire.Reply{}, answers: map[uint64]chan wire.Answer{}}
-	n.work.Go(func() { _ = n.server.Handle(n.ctx, far, "router:0") })
+	n.work.Go(func() { _ = n.server.Handle(n.ctx, far, name) })
 	n.work.Go(r.receive)
 	r.conn.Send(wire.KindHello, hello)
 	return r

@@ -1,14 +1,24 @@
 package serve
 
 import (
+	"errors"
 	"slices"
 
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 )
 
-// RouterLinks returns the links from the routers of a zone.
-func (s *Server) RouterLinks(zone topology.Zone) (links []*link.Conn) {
+var errZoneLost = errors.New("the router's zone has gone silent")
+
+// LinksFrom returns the links from the routers of a zone.
+func (s *Server) LinksFrom(zone topology.Zone) (links []*link.Conn) {
+	for _, p := range s.peersIn(zone) {
+		links = append(links, p.conn)
+	}
+	return links
+}
+
+func (s *Server) peersIn(zone topology.Zone) (peers []*peer) {
 	current, _ := s.config.Topology.Current()
 	var names []string
 	for i, router := range current.Routers {
@@ -20,8 +30,47 @@ func (s *Server) RouterLinks(zone topology.Zone) (links []*link.Conn) {
 	defer s.mu.Unlock()
 	for p := range s.peers {
 		if slices.Contains(names, p.name) {
-			links = append(links, p.conn)
+			peers = append(peers, p)
 		}
 	}
-	return links
+	return peers
+}
+
+// Evict ends the links from a silent zone if a transaction of theirs blocks another.
+// Otherwise nobody waits for them, and each gets its full time to answer.
+func (s *Server) Evict(zone topology.Zone) {
+	go func() {
+		peers := s.peersIn(zone)
+		if s.blockOthers(peers) {
+			for _, p := range peers {
+				p.conn.Fail(errZoneLost)
+			}
+		}
+	}()
+}
+
+func (s *Server) blockOthers(peers []*peer) bool {
+	var streams []*stream
+	for _, p := range peers {
+		streams = p.appendStreams(streams)
+	}
+	idle := map[int]bool{}
+	for _, st := range streams {
+		st.mu.Lock()
+		if st.idle.pid != 0 {
+			idle[st.idle.pid] = true
+		}
+		st.mu.Unlock()
+	}
+	if len(idle) == 0 {
+		return false
+	}
+	now, _ := s.config.Seat.Current()
+	blockers, _ := s.readBlockers(now) // with no answer, the links' own watch decides
+	for _, pids := range blockers {
+		if slices.ContainsFunc(pids, func(pid int) bool { return idle[pid] }) {
+			return true
+		}
+	}
+	return false
 }
