@@ -45,6 +45,7 @@ ZONEPROOF_LOG_FORMAT is text or json.`,
 	})
 	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), changesCommand(), devCommand(), onsaleCommand())
 	root.AddCommand(controlCommand(), drainCommand(), drillsCommand(), machineCommand(), reissueCommand())
+	root.AddCommand(loadCommand(), dumpCommand())
 	root.AddCommand(hostCommand(), imageCommand(), upgradeCommand())
 	return root
 }

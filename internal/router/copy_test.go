@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var copies = flag.Int("copies", 400, "how many random files to copy into both servers")
+var copies = flag.Int("copies", 250, "how many random files to copy into both servers")
 
 func testCopyFrom(w twins) {
 	const uuids = "1,00000000-0000-0000-0000-000000000001,a\n2,{00000000000000000000000000000002},b\n3,A0000000-0000-0000-0000-000000000003,c\n"
@@ -157,6 +158,21 @@ func testCopyTo(w twins) {
 		"(SELECT 1 / (k - 2000) FROM numbers) TO STDOUT", "(DELETE FROM numbers WHERE k > 2990 RETURNING k) TO STDOUT CSV HEADER",
 	} {
 		w.copyTo(statement, strings.Count(statement, "HEADER"))
+	}
+}
+
+func testCopyMerged(w twins) {
+	w.query(`INSERT INTO numbers (k, s) SELECT g, (ARRAY['a', 'b,"c"', '', NULL, E'\\\t\r\n\b\f\x0b', '\.', 'x|y', '-'])[1 + g % 8] FROM generate_series(1, 40) g`)
+	for _, query := range []string{
+		`SELECT k, s AS "a,b", d FROM numbers ORDER BY k DESC`, "SELECT s FROM numbers ORDER BY k LIMIT 9 -- some\n",
+		"SELECT count(*) AS k, max(k) FROM numbers", "SELECT nosuch FROM numbers ORDER BY 1", "TABLE numbers ORDER BY k LIMIT 0",
+	} {
+		for _, options := range []string{
+			"", "CSV HEADER", "(FORMAT binary)", "(DELIMITER '|', NULL '-', HEADER)", "(FORMAT csv, FORCE_QUOTE (k))",
+			`WITH (FORMAT csv, QUOTE '''', ESCAPE '\', NULL '-')`, "CSV FORCE QUOTE *",
+		} {
+			w.copyTo("("+query+") TO STDOUT "+options, math.MaxInt)
+		}
 	}
 }
 

@@ -108,4 +108,9 @@ func TestBundlesAreJudged(t *testing.T) {
 	require.ErrorContains(t, judge("bundle", []told{inDoubt}, map[string]int{"0": 1}, 2), "torn")
 	require.ErrorContains(t, judge("bundle", []told{sold}, nil, 2), "lost")
 	require.ErrorContains(t, judge("bundle", []told{refused}, map[string]int{"0": 2}, 2), "yet applied")
+
+	row := func(key, amount string) [][]byte { return [][]byte{[]byte(key), []byte(amount)} }
+	transfers := [][][]byte{row("1", "-5"), row("2", "5"), row("1", "2"), row("2", "-2")}
+	require.NoError(t, judgeAccounts(transfers, [][][]byte{row("1", "-3"), row("2", "3")}))
+	require.ErrorContains(t, judgeAccounts(transfers, [][][]byte{row("1", "-3")}), "account 2 differs by -3")
 }

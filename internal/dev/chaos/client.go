@@ -13,6 +13,8 @@ import (
 // askTimeout outlasts the usual pause of a router.
 const askTimeout = 30 * time.Second
 
+const deadlock = "40P01"
+
 // retryable are the errors that a fault may cause.
 var retryable = []string{"40001", "08007", "53300", "57P03"}
 

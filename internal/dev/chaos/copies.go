@@ -44,7 +44,7 @@ type copyAudit struct {
 	past digests
 }
 
-// check fails unless each shard's copies come to agree, with nothing prepared.
+// check fails unless each shard's copies come to agree, with nothing left of a two-phase commit.
 func (a *copyAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 	sold := digests{}
 	for shard := range cluster.Options().Shards {
@@ -110,7 +110,7 @@ func digest(ctx context.Context, node dev.Process) (digests, error) {
 		return nil, err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	lists, err := conn.Exec(ctx, `SELECT gid FROM pg_prepared_xacts;
+	lists, err := conn.Exec(ctx, `SELECT gid FROM pg_prepared_xacts UNION ALL SELECT 'the decision of ' || gid FROM zoneproof.decisions;
 		SELECT format('%I.%I', schemaname, tablename) FROM pg_tables WHERE schemaname NOT IN ('pg_catalog', 'information_schema')`).ReadAll()
 	if err != nil {
 		return nil, err

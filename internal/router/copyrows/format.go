@@ -15,6 +15,7 @@ import (
 type Format struct {
 	Binary, CSV, Header      bool
 	Delimiter, Quote, Escape byte
+	Null                     string
 	// Charset is nil for UTF-8.
 	Charset *charmap.Charmap
 }

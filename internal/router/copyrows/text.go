@@ -2,6 +2,7 @@ package copyrows
 
 import (
 	"bytes"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -152,7 +153,8 @@ func (s *lineScanner) textKey(line []byte) []byte {
 	return nil
 }
 
-var controls = [256]byte{'b': '\b', 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
+// The text format writes each of these bytes as a backslash and its letter.
+const controlBytes, controlLetters = "\b\f\n\r\t\v", "bfnrtv"
 
 func (s *lineScanner) unescape(field []byte) []byte {
 	s.value = s.value[:0]
@@ -173,8 +175,8 @@ func (s *lineScanner) unescape(field []byte) []byte {
 			s.value, field = append(s.value, octal), rest[octalDigits:]
 		case c == 'x' && hexDigits > 0:
 			s.value, field = append(s.value, hex), field[hexDigits:]
-		case controls[c] != 0:
-			s.value = append(s.value, controls[c])
+		case strings.IndexByte(controlLetters, c) >= 0:
+			s.value = append(s.value, controlBytes[strings.IndexByte(controlLetters, c)])
 		default:
 			s.keep(c)
 		}

@@ -29,6 +29,8 @@ type Copy struct {
 	HiddenClock bool
 	// RejectLimit is that option's value, or zero.
 	RejectLimit uint64
+	// Query is set if a route with several shards calls for it.
+	Query *CopyQuery
 }
 
 // Copy returns nil for any other statement.
@@ -56,6 +58,9 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic, false
 	case stmt.GetQuery() != nil:
 		a.place(a.query(stmt.GetQuery(), nil).drivers)
+		if !a.plan.Writes && !a.plan.Scatters() && refusal == nil && c.Format.Charset == nil {
+			c.Query = newCopyQuery(s.SQL, stmt.GetOptions())
+		}
 	default:
 		a.place(a.open(stmt.GetRelation(), catalog.Select).drivers)
 	}
@@ -107,6 +112,10 @@ func (c *Copy) readOptions(nodes []*pg.Node) error {
 	f.Binary, f.CSV = options["format"] == "binary", options["format"] == "csv"
 	f.Header = !slices.Contains([]string{"", "0", "false", "off"}, header)
 	f.Delimiter = cmp.Or(options["delimiter"], choose(f.CSV, ",", "\t"))[0]
+	f.Null = choose(f.CSV, "", `\N`)
+	if null, given := options["null"]; given {
+		f.Null = null
+	}
 	f.Quote = cmp.Or(options["quote"], `"`)[0]
 	f.Escape = cmp.Or(options["escape"], options["quote"], `"`)[0]
 

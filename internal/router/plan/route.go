@@ -118,6 +118,8 @@ func (p *Plan) route(empty keySet) (Route, error) {
 		return p.routeTo(&keys), nil
 	case p.Divided():
 		return p.routeDivided(empty, refusal)
+	case place.copy != nil && place.copy.Query != nil:
+		return Route{Target: AllShards}, nil
 	case !place.scatters:
 		return Route{}, refusal
 	}

@@ -58,6 +58,9 @@ func (p *Plan) Divide(sql string, shards, rows []int) map[int]*Share {
 	}
 	if d.listed {
 		for i, row := range layout.items(layout.source+1, layout.clauses) {
+			if len(shards) == 1 { // the catalog has changed since the Bind
+				rows = append(rows, shards[0])
+			}
 			writers[rows[i]].addRow(d, row, i)
 		}
 	}
@@ -90,6 +93,8 @@ func layoutOfInsert(sql string) insertLayout {
 	const afterName = 3
 	for i := range l.outside(afterName, len(l.tokens)) {
 		switch word := l.word(i); {
+		case l.source == 0 && (word == "union" || word == "intersect" || word == "except"): // it began in brackets
+			return l
 		case l.source == 0 && (word == "select" || word == "with" || word == "values" && l.word(i+1) == "(" && l.word(i-1) != "as"):
 			l.source = i
 		case word == "returning" && l.word(i-1) != "as",

@@ -26,12 +26,16 @@ func (s *session) copyOut(p *plan.Plan, at *place, steps []wire.Step) error {
 	if err := c.run(); err != nil {
 		return err
 	}
-	if c.format.Binary {
-		s.out.message(msgCopyData, []byte(copyrows.BinaryTrailer)...)
-	}
-	s.out.message(msgCopyDone)
+	endCopyOut(&s.out, c.format)
 	c.complete()
 	return nil
+}
+
+func endCopyOut(client *output, f copyrows.Format) {
+	if f.Binary {
+		client.message(msgCopyData, []byte(copyrows.BinaryTrailer)...)
+	}
+	client.message(msgCopyDone)
 }
 
 func (c *copyOut) take(m message, last bool) {

@@ -150,6 +150,8 @@ func (s *session) runBulk(p *plan.Plan, at *place, steps []wire.Step) error {
 		return s.runConcurrently(p, at, steps[0].SQL)
 	case p.Copy().From:
 		return s.copyIn(p, at, steps[0].SQL)
+	case p.Copy().Query != nil:
+		return s.copyQuery(p)
 	}
 	return s.copyOut(p, at, steps)
 }

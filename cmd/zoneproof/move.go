@@ -1,0 +1,84 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/move"
+)
+
+const urlUsage = "a router's `URL`, for the database's owner; PGPASSWORD may hold the password"
+
+func loadCommand() *cobra.Command {
+	var load move.Load
+	var keys []string
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "load --url URL [--shard TABLE=COLUMN]... [--check] [FILE]",
+		Short: "Load what pg_dump wrote, and shard its tables",
+		Long: `Load a dump in pg_dump's plain format, from FILE or standard input.
+
+Each table named by --shard is sharded before its rows come, and the others live on
+shard 0. A load carries on through failovers. If it stops, the same command on the
+same dump goes on where it did.`,
+		Example: `  pg_dump --no-owner --no-privileges --file shop.sql shop
+  zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id --check shop.sql
+  zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id shop.sql`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			for _, text := range keys {
+				key, err := move.ParseKey(text)
+				if err != nil {
+					return err
+				}
+				load.Keys = append(load.Keys, key)
+			}
+			load.Dump, load.Progress = cmd.InOrStdin(), cmd.ErrOrStderr()
+			if len(args) == 1 && args[0] != "-" {
+				file, err := os.Open(args[0])
+				if err != nil {
+					return err
+				}
+				defer func() { _ = file.Close() }() // it was only read
+				info, err := file.Stat()
+				if err != nil {
+					return err
+				}
+				load.Dump, load.Size = file, info.Size()
+			}
+			if check {
+				return load.Check(cmd.Context())
+			}
+			return load.Run(cmd.Context())
+		},
+	}
+	cmd.Flags().StringVar(&load.URL, "url", "", urlUsage)
+	cmd.Flags().StringArrayVar(&keys, "shard", nil, "shard a table by a column, given as `TABLE=COLUMN`; repeat for others")
+	cmd.Flags().BoolVar(&check, "check", false, "change nothing, and list the schema's statements that would fail")
+	requireFlags(cmd, "url")
+	return cmd
+}
+
+func dumpCommand() *cobra.Command {
+	var dump move.Dump
+	cmd := &cobra.Command{
+		Use:   "dump --url URL [--live]",
+		Short: "Write the database as a script for a single PostgreSQL",
+		Long: `Write the schema, rows and sequences to standard output, in pg_dump's plain format.
+
+Writes to the cluster wait until the dump has ended, so that it is of one moment.
+It leaves out owners and privileges, and all that only a cluster needs. It runs
+PostgreSQL 18's pg_dump, which it finds through ZONEPROOF_PG_BIN as a node would.`,
+		Example: `  zoneproof dump --url "$ROUTER0" | psql --set ON_ERROR_STOP=on --single-transaction shop`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dump.Progress = cmd.ErrOrStderr()
+			return dump.Run(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&dump.URL, "url", "", urlUsage)
+	cmd.Flags().BoolVar(&dump.Live, "live", false, "let writes go on; each table of each shard is then of its own moment")
+	requireFlags(cmd, "url")
+	return cmd
+}

@@ -1,0 +1,93 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+)
+
+const (
+	// patience is how long failures may follow each other before a load gives up.
+	patience   = time.Minute
+	retryPause = 200 * time.Millisecond
+)
+
+// retryable are the errors that a failover, a deadlock or a router's end may cause.
+var retryable = []string{"40001", "40P01", "08007", "53300", "57P03"}
+
+// client is a session that can be made again, with its settings.
+type client struct {
+	config   *pgconn.Config
+	conn     *pgconn.PgConn
+	settings []string
+}
+
+func connect(ctx context.Context, url string, settings ...string) (*client, error) {
+	config, err := pgconn.ParseConfig(url)
+	if err != nil {
+		return nil, fmt.Errorf("--url: %w", err)
+	}
+	c := &client{config: config, settings: settings}
+	return c, c.reconnect(ctx)
+}
+
+func (c *client) reconnect(ctx context.Context) error {
+	conn, err := pgconn.ConnectConfig(ctx, c.config)
+	if err != nil {
+		return err
+	}
+	c.conn = conn
+	return c.exec(ctx, strings.Join(c.settings, "\n"))
+}
+
+func (c *client) close() { _ = c.conn.Close(context.Background()) } // nothing is left to commit
+
+func (c *client) exec(ctx context.Context, sql string) error { return c.conn.Exec(ctx, sql).Close() }
+
+// rows returns those of one query, with "" for NULL.
+func (c *client) rows(ctx context.Context, sql string) (rows [][]string, _ error) {
+	result := c.conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
+	for _, values := range result.Rows {
+		row := make([]string, len(values))
+		for i, value := range values {
+			row[i] = string(value)
+		}
+		rows = append(rows, row)
+	}
+	return rows, result.Err
+}
+
+// insist repeats work that is safe to repeat, each time in a new session.
+func (c *client) insist(ctx context.Context, work func() error) error {
+	err := work()
+	for failing := time.Now(); c.mayRetry(err) && time.Since(failing) < patience && chans.Sleep(ctx, retryPause); {
+		c.close()
+		if err = c.reconnect(ctx); err == nil {
+			err = work()
+		}
+	}
+	return err
+}
+
+func (c *client) mayRetry(err error) bool {
+	if code := sqlState(err); code != "" {
+		return slices.Contains(retryable, code)
+	}
+	return err != nil && c.conn.IsClosed()
+}
+
+func sqlState(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

@@ -1,0 +1,246 @@
+package move
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
+)
+
+// defaultBatchBytes is how much of a table one transaction loads.
+const defaultBatchBytes = 32 << 20
+
+// Each step of a load commits together with its number. So one whose outcome was
+// lost can be sent again, and so can a whole dump.
+const (
+	createLedger = `CREATE SCHEMA IF NOT EXISTS zoneproof_load;
+		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL)`
+	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
+)
+
+// Key names the column by which a table is to be sharded.
+type Key struct{ Table, Column string }
+
+// ParseKey reads TABLE=COLUMN. A table with no schema is in public.
+func ParseKey(text string) (Key, error) {
+	table, column, _ := strings.Cut(text, "=")
+	if table == "" || column == "" {
+		return Key{}, fmt.Errorf("--shard is %q: write TABLE=COLUMN, such as seats=event_id", text)
+	}
+	if !strings.Contains(table, ".") {
+		table = "public." + table
+	}
+	return Key{table, column}, nil
+}
+
+func (k Key) statement() *statement {
+	return &statement{sql: fmt.Sprintf("SELECT zoneproof.shard_table(%s, %s)", literal(k.Table), literal(k.Column))}
+}
+
+// Load describes the loading of one dump.
+type Load struct {
+	URL string
+	// Dump is in the plain format, and Size is its length if that is known.
+	Dump io.Reader
+	Size int64
+	Keys []Key
+	// Progress gets a line each second, and a summary.
+	Progress io.Writer
+	// BatchBytes is zero for the default.
+	BatchBytes int
+}
+
+// loader is a Load at work.
+type loader struct {
+	Load
+	*client
+	progress *progress
+	steps    int
+}
+
+// Run loads the dump, or what an earlier Run has left of it.
+func (l Load) Run(ctx context.Context) error {
+	return l.with(ctx, func(w *loader) error {
+		if err := w.insist(ctx, func() error { return w.exec(ctx, createLedger) }); err != nil {
+			return explain(&statement{sql: "record the load's progress"}, err)
+		}
+		stop := w.progress.report(l.Progress)
+		err := w.each(ctx, w.apply)
+		if stop(); err != nil {
+			return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)
+		}
+		// A sample of the rows takes little time, and the first queries need it.
+		if err := w.insist(ctx, func() error { return errors.Join(w.exec(ctx, "ANALYZE"), w.exec(ctx, dropLedger)) }); err != nil {
+			return fmt.Errorf("all is loaded, but ANALYZE and %s are still to be run: %w", dropLedger, err)
+		}
+		fmt.Fprintln(l.Progress, w.progress.summary())
+		return nil
+	})
+}
+
+// Check tries the dump's schema in a transaction that it rolls back, and lists all that is refused.
+func (l Load) Check(ctx context.Context) error {
+	return l.with(ctx, func(w *loader) error {
+		refused := 0
+		if err := w.exec(ctx, "BEGIN"); err != nil {
+			return err
+		}
+		err := w.each(ctx, func(ctx context.Context, st *statement) error {
+			if st.isData() {
+				return nil
+			}
+			err := w.exec(ctx, "SAVEPOINT checked; "+st.sql)
+			if sqlState(err) != "" && !w.mayRetry(err) {
+				refused++
+				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, err))
+				err = w.exec(ctx, "ROLLBACK TO checked")
+			}
+			if err != nil {
+				return err
+			}
+			return w.exec(ctx, "RELEASE checked")
+		})
+		if err == nil && refused > 0 {
+			return fmt.Errorf("%d statements of the schema would fail; nothing was changed", refused)
+		} else if err == nil {
+			fmt.Fprintln(l.Progress, "The schema would load. Nothing was changed.")
+		}
+		return err
+	})
+}
+
+func (l Load) with(ctx context.Context, work func(*loader) error) error {
+	c, err := connect(ctx, l.URL)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	if l.BatchBytes == 0 {
+		l.BatchBytes = defaultBatchBytes
+	}
+	return work(&loader{Load: l, client: c, progress: newProgress(l.Size)})
+}
+
+// each visits the dump's statements while it reads the next, with the calls of shard_table among them.
+func (w *loader) each(ctx context.Context, visit func(context.Context, *statement) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	statements := make(chan *statement)
+	var reading errgroup.Group
+	reading.Go(func() error { // it may be left waiting for its pipe
+		defer close(statements)
+		return w.read(func(st *statement) bool {
+			select {
+			case statements <- st:
+			case <-ctx.Done():
+			}
+			return ctx.Err() == nil
+		})
+	})
+	for {
+		select {
+		case st, more := <-statements:
+			if !more {
+				return errors.Join(reading.Wait(), ctx.Err())
+			}
+			if err := visit(ctx, st); err != nil {
+				return explain(st, err)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (w *loader) read(yield func(*statement) bool) error {
+	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
+	for {
+		st, err := dump.next()
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if err != nil && !dump.complete {
+			return errors.New("the dump is empty, or lacks the line with which pg_dump ends: is it cut short?")
+		}
+		for ; len(keys) > 0 && (st == nil || st.followsTables()); keys = keys[1:] {
+			yield(keys[0].statement())
+		}
+		if st == nil || !yield(st) {
+			return nil
+		}
+	}
+}
+
+func (w *loader) apply(ctx context.Context, st *statement) error {
+	w.progress.begin(st)
+	if st.isSetting() {
+		err := w.insist(ctx, func() error { return w.exec(ctx, st.sql) })
+		w.settings = append(slices.DeleteFunc(w.settings, func(sql string) bool { return sql == st.sql }), st.sql)
+		return err
+	}
+	w.steps++
+	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
+	err := w.insist(ctx, func() error { return w.step(ctx, st, checksum) })
+	w.progress.end(st)
+	return err
+}
+
+// step does nothing if it has been done.
+func (w *loader) step(ctx context.Context, st *statement, checksum string) error {
+	if err := w.exec(ctx, "BEGIN"); err != nil {
+		return err
+	}
+	// This waits for an attempt that may yet commit.
+	row, err := w.rows(ctx, fmt.Sprintf(`INSERT INTO zoneproof_load.steps AS s VALUES (%d, %s)
+		ON CONFLICT (number) DO UPDATE SET checksum = s.checksum RETURNING old.checksum`, w.steps, checksum))
+	switch {
+	case err != nil:
+	case row[0][0] == checksum:
+		return w.exec(ctx, "ROLLBACK")
+	case row[0][0] != "":
+		return fmt.Errorf("an unfinished load had something else here. Give it the same dump and --shard flags, or drop what it made, and run %s", dropLedger)
+	case st.rows != nil:
+		_, err = w.conn.CopyFrom(ctx, bytes.NewReader(st.rows), st.sql)
+	default:
+		err = w.exec(ctx, st.sql)
+	}
+	if err != nil {
+		return err
+	}
+	return w.exec(ctx, "COMMIT")
+}
+
+var copyLine = regexp.MustCompile(`(?m)^COPY .*?, line (\d+)`)
+
+// explain says where in the dump a statement failed, and all that the server said.
+func explain(st *statement, err error) error {
+	line, text := st.line, err.Error()
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		if found := copyLine.FindStringSubmatch(e.Where); found != nil {
+			row, _ := strconv.Atoi(found[1])
+			line += row - 1
+		}
+		text = strings.Join(strings.FieldsFunc(text+"\n"+e.Detail+"\n"+e.Hint+"\n"+advice(st, e), func(r rune) bool { return r == '\n' }), "\n  ")
+	}
+	if line == 0 {
+		return fmt.Errorf("%s\n  %s", st.title(), text)
+	}
+	return fmt.Errorf("line %d: %s\n  %s", line, st.title(), text)
+}
+
+func advice(st *statement, e *pgconn.PgError) string {
+	const undefinedObject, noPrivilege = "42704", "42501"
+	if (e.Code == undefinedObject || e.Code == noPrivilege) && strings.Contains(e.Message, "role") && st.rows == nil {
+		return "Create the role first, or give pg_dump --no-owner and --no-privileges."
+	}
+	return ""
+}

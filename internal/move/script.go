@@ -1,0 +1,174 @@
+// Package move loads what pg_dump wrote into a cluster, and dumps a cluster in a form
+// that a single PostgreSQL loads. It is an ordinary client of a router.
+package move
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/router/plan"
+)
+
+const (
+	endOfRows = `\.`
+	endOfDump = "-- PostgreSQL database dump complete"
+)
+
+// statement is one of a script's. A COPY with many rows comes as several, each with some.
+type statement struct {
+	sql string
+	// tree is nil for syntax that the parser doesn't know, which a router will refuse.
+	tree *pg.Node
+	// line is where it starts, or else where its rows do.
+	line int
+	rows []byte
+}
+
+// script reads the plain format of pg_dump.
+type script struct {
+	source *bufio.Reader
+	// batchBytes is the size from which a COPY's rows are cut.
+	batchBytes int
+	lines      int
+	// copying is the COPY whose rows come next, if any do.
+	copying *statement
+	// complete says that the comment with which pg_dump ends has come. A pg_dump that
+	// fails may stop between two statements.
+	complete bool
+}
+
+func newScript(source io.Reader, batchBytes int) *script {
+	return &script{source: bufio.NewReaderSize(source, 1<<20), batchBytes: batchBytes}
+}
+
+// next returns io.EOF after the last statement.
+func (s *script) next() (*statement, error) {
+	if s.copying == nil {
+		st, err := s.readStatement()
+		if err != nil || !st.tree.GetCopyStmt().GetIsFrom() {
+			return st, err
+		}
+		s.copying = st
+	}
+	return s.readRows()
+}
+
+// appendLine returns io.EOF only if there is nothing left.
+func (s *script) appendLine(text []byte, limit int) ([]byte, error) {
+	for start := len(text); ; {
+		piece, err := s.source.ReadSlice('\n')
+		switch text = append(text, piece...); {
+		case len(text)-start > limit:
+			return nil, fmt.Errorf("line %d is longer than %d MiB", s.lines+1, limit>>20)
+		case err == nil, errors.Is(err, io.EOF) && len(text) > start:
+			s.lines++
+			return text, nil
+		case !errors.Is(err, bufio.ErrBufferFull):
+			return text, err
+		}
+	}
+}
+
+// readStatement relies on pg_dump ending a line after each statement.
+func (s *script) readStatement() (*statement, error) {
+	st := &statement{line: s.lines + 1}
+	for text := []byte(nil); len(text) <= plan.MaxBytes; {
+		var err error
+		if text, err = s.appendLine(text, plan.MaxBytes); errors.Is(err, io.EOF) && len(text) > 0 {
+			return nil, fmt.Errorf("the dump ends inside the statement at line %d: is it cut short?", st.line)
+		} else if err != nil {
+			return nil, err
+		}
+		if st.line == 1 && s.lines == 1 {
+			if text = bytes.TrimPrefix(text, []byte("\ufeff")); isArchive(text) {
+				return nil, errors.New("the dump is an archive, compressed or in UTF-16: pipe it through pg_restore -f -, gunzip or iconv")
+			}
+		}
+		switch trimmed := bytes.TrimSpace(text); {
+		case isAside(trimmed) && st.line == s.lines:
+			s.complete = s.complete || string(trimmed) == endOfDump
+			text, st.line = text[:0], s.lines+1
+		case trimmed[0] == '\\':
+			return nil, fmt.Errorf("line %d is a command for psql: dump one database, without --create", st.line)
+		case trimmed[len(trimmed)-1] == ';' && st.parse(string(trimmed)):
+			return st, nil
+		}
+	}
+	return nil, fmt.Errorf("the statement at line %d is longer than %d MiB", st.line, plan.MaxBytes>>20)
+}
+
+func isArchive(start []byte) bool {
+	return bytes.HasPrefix(start, []byte("PGDMP")) || bytes.IndexByte(start, 0) >= 0 || bytes.HasPrefix(start, []byte("\x1f\x8b"))
+}
+
+// isAside is true of a line between statements that means nothing to a server.
+func isAside(line []byte) bool {
+	return len(line) == 0 || bytes.HasPrefix(line, []byte("--")) ||
+		bytes.HasPrefix(line, []byte(`\restrict `)) || bytes.HasPrefix(line, []byte(`\unrestrict `))
+}
+
+// parse reports whether a text that ends in a semicolon is a whole statement.
+func (st *statement) parse(sql string) bool {
+	tree, err := pg.Parse(sql)
+	if err != nil && (strings.HasPrefix(err.Error(), "unterminated") || strings.HasSuffix(err.Error(), "at end of input")) {
+		return false
+	}
+	if st.sql = sql; len(tree.GetStmts()) > 0 {
+		st.tree = tree.GetStmts()[0].GetStmt()
+	}
+	return true
+}
+
+func (s *script) readRows() (_ *statement, err error) {
+	batch := *s.copying
+	for batch.line, batch.rows = s.lines+1, []byte{}; len(batch.rows) < s.batchBytes; {
+		start := len(batch.rows)
+		if batch.rows, err = s.appendLine(batch.rows, copyrows.MaxRowBytes); errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("the dump ends inside the rows of the COPY at line %d: is it cut short?", s.copying.line)
+		} else if err != nil {
+			return nil, err
+		}
+		if line := batch.rows[start:]; line[0] == '\\' && string(bytes.TrimRight(line, "\r\n")) == endOfRows {
+			batch.rows, s.copying = batch.rows[:start], nil
+			break
+		}
+	}
+	return &batch, nil
+}
+
+// isSetting is true of SET, and of the set_config with which a dump empties search_path.
+func (st *statement) isSetting() bool {
+	return st.tree.GetVariableSetStmt() != nil || strings.HasPrefix(st.sql, "SELECT pg_catalog.set_config(")
+}
+
+// isData is true of rows, and of a sequence's value.
+func (st *statement) isData() bool {
+	return st.rows != nil || st.tree.GetInsertStmt() != nil || strings.HasPrefix(st.sql, "SELECT pg_catalog.setval(")
+}
+
+// followsTables is true of the statements that pg_dump writes only once every table is defined.
+func (st *statement) followsTables() bool {
+	for _, command := range st.tree.GetAlterTableStmt().GetCmds() {
+		if command.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_AddConstraint {
+			return true
+		}
+	}
+	return st.isData() || st.tree.GetIndexStmt() != nil
+}
+
+// title is its first line, for people.
+func (st *statement) title() string {
+	const width = 100
+	if table := st.tree.GetCopyStmt().GetRelation(); table != nil {
+		return "COPY " + strings.TrimPrefix(table.GetSchemaname()+"."+table.GetRelname(), ".")
+	}
+	first, _, _ := strings.Cut(st.sql, "\n")
+	return fmt.Sprintf("%.*s", width, strings.TrimSpace(first))
+}

@@ -1,0 +1,42 @@
+# Writes across shards
+
+None of these choices was settled by a measurement. Each was argued from what one PostgreSQL answers, and then checked against a
+stock server.
+
+## One COPY for each shard, not one for each chunk
+
+A `COPY` statement for each chunk would have needed nothing new between router and node. It was rejected because PostgreSQL checks
+foreign keys and fires triggers when a statement ends: a row that refers to a later row of the same file would fail or not, as the
+chunks fell. So a request can now stay open while data follows it.
+
+Such a request can't be sent again after a failover. Most `COPY`s from drivers are small, so one of up to 1 MiB is held whole and
+sent as an ordinary request.
+
+The router words almost no error itself. What it can't split goes to the shard that got the first line, since that shard knows
+how lines end, and only the line's number is changed on the way back.
+
+## The order of RETURNING
+
+| Option | Why not |
+|---|---|
+| Match returned rows to given ones by counting | Wrong once `ON CONFLICT DO NOTHING` or a trigger skips a row. Used where neither can |
+| Match them by key | Two rows may share a key, and either may be the one skipped |
+| A statement for each run of rows of one shard | Loses "cannot affect row a second time", and checks foreign keys too early |
+| The source sets a setting to the row's number, and `RETURNING` reads it | Chosen. PostgreSQL stores and returns each row before it takes the next |
+
+## Deadlocks
+
+Before, a cycle across shards was ended by the idle timeout: a part counted as idle while its transaction waited elsewhere. That
+also ended transactions that merely waited long, and did nothing for sessions that had turned the timeout off.
+
+A central detector would have needed an elected owner. Instead each waiting transaction follows its own blockers, and of a cycle
+only the highest random name gives way. A transaction on one shard pays nothing.
+
+## Dropping decisions
+
+A router that died between its decision and dropping it left the row for good. Dropping rows by age alone is wrong: a paused
+coordinator could then propose to commit what had been rolled back. So a new decision to commit needs the deciding shard's own part
+to be still prepared, and an abort is kept until every transaction older than it has ended. Age only says when to look.
+
+The price: a coordinator that had to repeat its proposal, and then finds an abort with that part gone, can't know that its first
+proposal lost. Its client gets 08007.
