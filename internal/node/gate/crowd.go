@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// maxGather is the longest that a round waits for its quorum.
-	maxGather = 10 * time.Millisecond
+	// usualGather is the longest that a round waits for its quorum. Pressure doubles it.
+	usualGather = 8 * time.Millisecond
 	// fullRound is enough waiters to make a round's cost a small part of each one's.
 	fullRound = 48
 	// With CPU to spare, a crowd under smallCrowd is served as fast as the disk allows.
@@ -30,18 +30,27 @@ type crowd struct {
 
 func (c *crowd) see(waiting int) { c.most = max(c.most, waiting) }
 
-// quorum is called as a round begins, and returns how many the next should wait for.
-func (c *crowd) quorum(pace Pace) int {
+// gathering says what a round waits for: so many waiters, but no longer than this.
+type gathering struct {
+	quorum   int
+	patience time.Duration
+}
+
+// next is called as a round begins, and plans the one after.
+func (c *crowd) next(pace Pace) (none gathering) {
 	most := c.most
 	c.most = 0
 	if most < 2 {
 		c.lately = 0
-		return 1
+		return none
 	}
 	c.lately = max(float64(most), c.lately*crowdDecay)
 	pressure := pace.Pressure()
 	if c.lately < smallCrowd*(1-pressure) {
-		return 1
+		return none
 	}
-	return min(int(math.Round(c.lately*(1+pressure)/2)), fullRound)
+	return gathering{
+		quorum:   min(int(math.Round(c.lately*(1+pressure)/2)), fullRound),
+		patience: time.Duration(float64(usualGather) * (1 + pressure)),
+	}
 }

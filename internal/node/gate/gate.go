@@ -80,15 +80,15 @@ func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
 // it fails every waiter, and all that come later.
 func (g *Gate) Run(ctx context.Context, measure Measure) error {
 	defer g.update(func() { g.ended = true })
-	gathering := time.NewTimer(0)
-	defer gathering.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	for {
 		select {
 		case <-g.wake:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		round, quorum := g.begin()
+		round, next := g.begin()
 		var err error
 		if round.Reach, round.Barrier, err = measure(); err != nil {
 			return err
@@ -101,26 +101,27 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			g.ledger.Add(round)
 		})
 		time.Sleep(g.pace.Throttle())
-		if quorum > 1 {
-			gathering.Reset(maxGather)
+		if next.quorum > 1 {
+			timer.Reset(next.patience)
 			select {
-			case <-gathering.C:
+			case <-timer.C:
 			case <-g.full:
 			}
 		}
 	}
 }
 
-func (g *Gate) begin() (_ Round, quorum int) {
+func (g *Gate) begin() (Round, gathering) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	select {
 	case <-g.full:
 	default:
 	}
+	next := g.crowd.next(g.pace)
 	g.begun++
-	g.gathered, g.quorum, g.measuring = 0, g.crowd.quorum(g.pace), true
-	return Round{Number: g.begun}, g.quorum
+	g.gathered, g.quorum, g.measuring = 0, next.quorum, true
+	return Round{Number: g.begun}, next
 }
 
 // Acknowledge takes a replica's ack, and releases the waiters that it covers.
