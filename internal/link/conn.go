@@ -35,8 +35,10 @@ const (
 	headerBytes    = 5
 	maxQueuedBytes = 512 << 20
 	readBytes      = 16 << 10
-	// Larger buffers are dropped after use, so that idle links stay small.
+	// A link gives up larger buffers after use, so that idle ones stay small.
 	keptBytes = 256 << 10
+	// Links share those that a few streams' windows fill.
+	sharedBytes = 4 << 20
 )
 
 // ErrBacklog ends a connection whose peer reads too slowly.
@@ -125,6 +127,7 @@ func (c *Conn) enqueue(kind Kind, message any) error {
 	if c.err != nil {
 		return nil
 	}
+	borrow(c.queued)
 	start := c.queued.Len()
 	if start > maxQueuedBytes {
 		return ErrBacklog
@@ -177,11 +180,22 @@ func (c *Conn) write() {
 	}
 }
 
+// Without spares, a large result would need a new buffer for each window.
+var spares = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func borrow(buffer *bytes.Buffer) {
+	if buffer.Cap() == 0 {
+		*buffer = *spares.Get().(*bytes.Buffer)
+	}
+}
+
 func recycle(buffer *bytes.Buffer) {
-	if buffer.Cap() > keptBytes {
+	if buffer.Reset(); buffer.Cap() > keptBytes {
+		if buffer.Cap() <= sharedBytes {
+			spares.Put(new(*buffer))
+		}
 		*buffer = bytes.Buffer{}
 	}
-	buffer.Reset()
 }
 
 // Receive waits for the next message. After an error the connection is closed.
@@ -211,6 +225,7 @@ func (c *Conn) read() (Frame, error) {
 	if size > MaxFrameBytes {
 		return Frame{}, errTooLarge(size)
 	}
+	borrow(&c.body)
 	c.body.Grow(headerBytes + size)
 	whole := c.body.AvailableBuffer()[:headerBytes+size]
 	_, err = io.ReadFull(c.reader, whole)
