@@ -33,7 +33,7 @@ func machineAddCommand() *cobra.Command {
 		Long: `List a machine as a spare, and write the folder that its host starts from.
 
 For a machine that is listed already, such as one that was reinstalled, the folder also has fresh
-credentials and an empty disk for each of its nodes and routers.`,
+credentials and an empty disk for each of its nodes and routers, and for its control plane and etcd.`,
 		Example: "  zoneproof machine add --config cluster/operator --authority cluster/authority --zone a --room 8 --dir new 10.0.1.4",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -118,16 +118,18 @@ func (f Fleet) addMachines(machines []topology.Machine, zone topology.Zone, host
 }
 
 // WriteMachine writes a folder for a machine that is new or has been emptied: that
-// of its host, and of each process that the topology assigns to it. Its nodes have
-// no charter, so they copy from their peers. It overwrites nothing.
+// of its host, and of each process that the topology assigns to it, etcd too. Its nodes
+// have no charter, so they copy from their peers. It overwrites nothing.
 func WriteMachine(folder string, t *topology.Topology, machine string, authority *creds.Identity) error {
 	if err := checkAbsent([]string{folder}); err != nil {
 		return err
 	}
-	processes := slices.DeleteFunc(everyProcess(t), func(p Process) bool { return p.Machine != machine })
+	processes := slices.DeleteFunc(append(everyProcess(t), MetadataMembers(t)...), func(p Process) bool {
+		return cmp.Or(p.Machine, MachineName(p.Host())) != machine
+	})
 	return forEach(processes, func(p Process) error {
 		home := p.onMachine(folder)
-		if err := writeHome(home, p, t, authority); err != nil {
+		if err := writeHome(home, p, t, authority); err != nil || p.Kind == Metadata {
 			return err
 		}
 		return t.Write(filepath.Join(home.Config(), topology.File))

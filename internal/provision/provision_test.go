@@ -1,8 +1,10 @@
 package provision
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -93,4 +95,25 @@ func TestWriteGivesEachMachineAllItNeedsAndOverwritesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, owner, kept)
 	require.Equal(t, "postgres://app:"+owner.Password+"@e1.test:6432/zoneproof?sslmode=require", kept.URLs(top)[0])
+}
+
+func TestAReinstalledMachineGetsAllThatItFirstHadButCharters(t *testing.T) {
+	fleet, dir := testFleet(), t.TempDir()
+	fleet.Controls, fleet.ControlPort = []string{"east=e1.test", "west=w1.test"}, 7300
+	top, err := fleet.Topology()
+	require.NoError(t, err)
+	require.NoError(t, Write(dir, top, Owner{Name: "app", Password: "secret"}, OnMachine(dir)))
+	authority, err := creds.Load(filepath.Join(dir, AuthorityDir))
+	require.NoError(t, err)
+	require.NoError(t, WriteMachine(filepath.Join(dir, "new"), top, "e1.test", authority))
+	list := func(folder string) (paths []string) {
+		require.NoError(t, fs.WalkDir(os.DirFS(filepath.Join(dir, folder)), ".", func(path string, _ fs.DirEntry, err error) error {
+			paths = append(paths, path)
+			return err
+		}))
+		return paths
+	}
+	first := list(filepath.Join(MachinesDir, "e1.test"))
+	require.Contains(t, first, "metadata-0/"+EtcdFile)
+	require.Equal(t, slices.DeleteFunc(first, func(path string) bool { return filepath.Base(path) == "charter.json" }), list("new"))
 }
