@@ -338,3 +338,21 @@ func TestLaggingDecodingSlowsWrites(t *testing.T) {
 	require.NoError(t, syscall.Kill(walsender, syscall.SIGCONT))
 	s.awaitLogs(1, nodes...)
 }
+
+func TestSlotsAdvanceThroughFailoversInQuickSuccession(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(1)
+	start, err := s.beneath(s.Primary(0).Name, "SELECT pg_current_wal_lsn()")
+	require.NoError(t, err)
+	for failovers := 0; ; failovers++ {
+		require.Less(t, failovers, 40)
+		s.write(1)
+		if _, err := admin.Remote(s.URL(0)).Switchover(t.Context(), 0, ""); err != nil {
+			s.WaitWhole()
+		}
+		if moved, _ := s.beneath(s.Primary(0).Name, "SELECT restart_lsn > '"+start+"'"+ofSlot); moved == "t" {
+			break
+		}
+	}
+	s.awaitLogs(1, nodes...)
+}

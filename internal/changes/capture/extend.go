@@ -90,6 +90,10 @@ func (t *term) decode(ctx context.Context) error {
 	t.decoder.Store(decoder)
 	defer t.decoder.Store(nil)
 	t.fed.Store(true)
+	// A term may end before keepSlot's next look, and so may every one after it.
+	if v, _ := t.board.read(); v.releasable() > v.own.Confirmed {
+		_ = decoder.Confirm(v.releasable()) // Run meets the same failure
+	}
 	return decoder.Run(ctx)
 }
 
