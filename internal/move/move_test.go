@@ -93,7 +93,8 @@ func TestRoundTrip(t *testing.T) {
 	require.ErrorContains(t, load(keys, text(dump[:seats]), iotest.ErrReader(io.ErrClosedPipe)).Run(t.Context()), "closed pipe")
 	require.ErrorContains(t, load(keys[1:], text(dump)).Run(t.Context()), "an unfinished load had something else here")
 	damaged := strings.Replace(dump, "\n30\t5\tfree\t", "\n30\t5\tlost\t", 1)
-	line := strings.Count(damaged[:strings.Index(damaged, "\tlost\t")], "\n") + 1
+	sound, _, _ := strings.Cut(damaged, "\tlost\t")
+	line := strings.Count(sound, "\n") + 1
 	require.Regexp(t, regexp.MustCompile(`^line `+strconv.Itoa(line)+`: COPY public.seats\n.*"lost"`), load(keys, text(damaged)).Run(t.Context()).Error())
 	var killed []string
 	kill := interlude(func() { killed = cluster.Kill("primary:0") })

@@ -71,7 +71,7 @@ func TestBulkWrites(t *testing.T) {
 	for name, test := range map[string]func(twins){
 		"copy from": testCopyFrom, "random copy": testRandomCopy, "large copy": testLargeCopy, "copy to": testCopyTo,
 		"binary copy": testBinaryCopy, "copy protocol": testCopyProtocol, "insert": testInsert, "insert with parameters": testInsertParameters,
-		"copy of a merged query": testCopyMerged, "null key": testNullKey, "refusals": testBulkRefusals,
+		"copy of a merged query": testCopyMerged, "generated keys": testGeneratedKeys, "null key": testNullKey, "refusals": testBulkRefusals,
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := twins{t, cluster, dialNoting(t, stockURL), dialNoting(t, cluster.URL(0))}
@@ -178,6 +178,10 @@ func testBulkRefusals(w twins) {
 		"INSERT INTO numbers (k) SELECT g FROM generate_series(1, 9) g WHERE random() < 0.5",
 		"INSERT INTO numbers (k) SELECT g FROM generate_series(1, 9) g ORDER BY random() LIMIT 3",
 		"INSERT INTO numbers (k) SELECT k FROM home",
+		"INSERT INTO numbers (k) SELECT n FROM odd",
+		"INSERT INTO numbers (k) SELECT k FROM odd LIMIT 1",
+		"INSERT INTO numbers (k) SELECT 4 FROM odd",
+		"COPY numbers (s) FROM STDIN",
 		"INSERT INTO numbers (k) (SELECT 1) UNION SELECT 4",
 		"INSERT INTO numbers (k) SELECT oid::int FROM pg_class",
 		"INSERT INTO numbers (k, s) VALUES (1, (SELECT s FROM home)), (2, ''), (3, ''), (4, '')",

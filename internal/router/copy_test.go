@@ -226,3 +226,31 @@ func testCopyProtocol(w twins) {
 		w.sameRows("numbers", show([]round{r}))
 	}
 }
+
+// The keys themselves differ from one PostgreSQL's, since sequences are interleaved.
+func testGeneratedKeys(w twins) {
+	for i, key := range []string{"serial", "bigint GENERATED ALWAYS AS IDENTITY", "uuid DEFAULT gen_random_uuid()"} {
+		table := fmt.Sprint("keyless", i)
+		copyRows := func(options, data string) {
+			w.same(key+options, func(conn *pgx.Conn) (any, error) {
+				return conn.PgConn().CopyFrom(w.Context(), strings.NewReader(data), "COPY "+table+" (n, s) FROM STDIN "+options)
+			})
+		}
+		w.query("BEGIN")
+		w.query("CREATE TABLE " + table + " (n int, k " + key + " PRIMARY KEY, made timestamptz DEFAULT now(), s text)")
+		_, err := w.routed.Exec(w.Context(), "SELECT zoneproof.shard_table('"+table+"', 'k')")
+		require.NoError(w, err)
+		copyRows("", "1\ta\n2\tb\n3\t\\N\n")
+		w.query("COMMIT")
+		copyRows("(FORMAT csv, HEADER match)", "n,s\n"+manyRows(10_000, 0, ""))
+		copyRows("CSV", "1,a\n2,b\n3,c\n4,d\n5,e\nsix,f\n")
+		w.same(key, func(conn *pgx.Conn) (any, error) {
+			copied, err := conn.CopyFrom(w.Context(), pgx.Identifier{table}, []string{"n"}, pgx.CopyFromRows([][]any{{7}, {8}, {9}}))
+			return fmt.Sprint(copied), err
+		})
+		w.query("SELECT count(DISTINCT k), count(DISTINCT made), sum(n), count(s) FROM " + table)
+		if i < 2 {
+			w.query("SELECT n FROM " + table + " ORDER BY k LIMIT 20")
+		}
+	}
+}

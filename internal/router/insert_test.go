@@ -33,6 +33,9 @@ func testInsert(w twins) {
 		"INSERT INTO numbers (k) WITH g AS (SELECT 401 AS k UNION ALL SELECT 402) SELECT k + n FROM g, generate_series(0, 20, 10) n RETURNING k",
 		"INSERT INTO numbers (k, s) SELECT g, left(gen_random_uuid()::text, 0) FROM generate_series(500, 520) g",
 		"INSERT INTO numbers (k) SELECT g FROM generate_series(1, 0) g RETURNING k",
+		"INSERT INTO odd SELECT k, k FROM numbers WHERE k > 100",
+		"INSERT INTO odd SELECT o.k, n + 2 FROM odd o LEFT JOIN numbers USING (k) WHERE k IN (1, 4, 6, 101)",
+		"INSERT INTO numbers (k, s) SELECT k, 'odd' FROM odd WHERE n < 8 ON CONFLICT DO NOTHING",
 		"BEGIN", "SAVEPOINT a", "INSERT INTO numbers (k) VALUES (601), (602), (603), (604), (1)", "ROLLBACK TO a",
 		"INSERT INTO numbers (k, s) VALUES (601, (now() = now())::text), (602, ''), (603, '') RETURNING s", "COMMIT",
 	} {

@@ -62,6 +62,7 @@ type Dealer struct {
 	scanner scanner
 	shardOf func([]byte) (int, bool)
 	prefix  *prefix
+	keys    *keySource
 	// unread is the start of a piece whose end has not come.
 	unread []byte
 	// header is the preamble, and headerLines what it counts for.
@@ -121,17 +122,28 @@ func (d *Dealer) dealUnread(last bool) error {
 			d.hand(d.Lead).add(rest, d.lines, piece{})
 			d.over = true
 			return ErrMalformed
-		case preamble:
-			d.header, d.headerLines = bytes.Clone(d.prefix.to(rest[:p.size], p.kind)), p.lines
-		case row:
-			if p.size > MaxRowBytes {
-				return ErrTooLarge
+		case preamble, row:
+			if err := d.dealPiece(rest[:p.size], p); err != nil {
+				return err
 			}
-			d.handFor(p.key).add(d.prefix.to(rest[:p.size], p.kind), d.lines, p)
 		}
 		d.lines, rest = d.lines+uint64(p.lines), rest[p.size:]
 	}
 	return d.keep(nil)
+}
+
+func (d *Dealer) dealPiece(data []byte, p piece) error {
+	switch data, err := d.complete(data, &p); {
+	case err != nil:
+		return err
+	case len(data) > MaxRowBytes:
+		return ErrTooLarge
+	case p.kind == preamble:
+		d.header, d.headerLines = bytes.Clone(data), p.lines
+	default:
+		d.handFor(p.key).add(data, d.lines, p)
+	}
+	return nil
 }
 
 func (d *Dealer) keep(rest []byte) error {

@@ -1,9 +1,6 @@
 package copyrows
 
-import (
-	"encoding/binary"
-	"strings"
-)
+import "encoding/binary"
 
 // prefix is some columns that every row gets before its own.
 type prefix struct {
@@ -16,24 +13,53 @@ type prefix struct {
 
 // Prepend gives each row further columns, which come first. Their values are in the COPY's format, text or binary.
 func (d *Dealer) Prepend(f Format, names []string, values [][]byte) {
-	p := &prefix{binary: f.Binary, columns: len(values)}
+	d.prefix = new(prefix)
+	d.prefix.set(f, names, values)
+}
+
+// keySource makes up the keys of rows that have none.
+type keySource struct {
+	prefix
+	format Format
+	names  []string
+	next   func() ([]byte, error)
+}
+
+// Generate gives each row a key as its first column, before those of Prepend.
+func (d *Dealer) Generate(f Format, name string, next func() ([]byte, error)) {
+	d.keys = &keySource{format: f, names: []string{name}, next: next}
+	d.keys.set(f, d.keys.names, [][]byte{nil})
+}
+
+// complete returns a piece with all that is to come before it, and gives a row its key.
+func (d *Dealer) complete(data []byte, p *piece) (_ []byte, err error) {
+	if data = d.prefix.to(data, p.kind); d.keys == nil {
+		return data, nil
+	}
+	if p.kind == row {
+		p.key, err = d.keys.next()
+		d.keys.set(d.keys.format, d.keys.names, [][]byte{p.key})
+	}
+	return d.keys.to(data, p.kind), err
+}
+
+func (p *prefix) set(f Format, names []string, values [][]byte) {
+	p.binary, p.columns, p.header, p.row = f.Binary, len(values), p.header[:0], p.row[:0]
 	for i, value := range values {
 		if f.Binary {
 			p.row = append(binary.BigEndian.AppendUint32(p.row, uint32(len(value))), value...)
 		} else {
-			p.header, p.row = append(p.header, f.field(names[i])...), append(p.row, f.field(string(value))...)
+			p.header, p.row = f.appendField(p.header, []byte(names[i])), f.appendField(p.row, value)
 		}
 	}
-	d.prefix = p
 }
 
-// field writes a value and the delimiter after it.
-func (f Format) field(value string) string {
-	delimiter, quote, escape := string(f.Delimiter), string(f.Quote), string(f.Escape)
+// appendField adds a value and the delimiter after it.
+func (f *Format) appendField(dst, value []byte) []byte {
 	if f.CSV {
-		return quote + strings.NewReplacer(quote, escape+quote, escape, escape+escape).Replace(value) + quote + delimiter
+		return append(f.appendQuoted(dst, value), f.Delimiter)
 	}
-	return strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`, delimiter, `\`+delimiter).Replace(value) + delimiter
+	return append(f.appendEscaped(dst, value), f.Delimiter)
 }
 
 // to returns a piece with the prefix. The result lasts until the next call.

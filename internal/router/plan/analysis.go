@@ -40,6 +40,8 @@ type analysis struct {
 	exact bool
 	// perShard is set once it has met zoneproof.shards().
 	perShard bool
+	// inserted is the key of the rows that the statement itself inserts, if it is an INSERT.
+	inserted slot
 	// onlySetting is the name that a query of pg_settings asks for.
 	onlySetting string
 }
@@ -179,7 +181,7 @@ func (a *analysis) driver(candidates []slot) slot {
 	}
 	for _, candidate := range candidates[:min(len(candidates), maxDrivers)] {
 		reached := a.flood([]seed{{slot: candidate}})
-		if !slices.ContainsFunc(a.needs, func(n need) bool { return n.stored || reached[n.slot] == nil }) {
+		if !slices.ContainsFunc(a.needs, func(n need) bool { return n.stored && n.slot != a.inserted || reached[n.slot] == nil }) {
 			return candidate
 		}
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
@@ -27,6 +29,8 @@ type Copy struct {
 	// stands for that of the plan.
 	Times       []catalog.Default
 	HiddenClock bool
+	// KeyDefault is set if it leaves out the key.
+	KeyDefault *catalog.Default
 	// RejectLimit is that option's value, or zero.
 	RejectLimit uint64
 	// Query is set if a route with several shards calls for it.
@@ -87,10 +91,38 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 		c.Columns = append(c.Columns, name.GetString_().GetSval())
 	}
 	if c.Columns != nil && !slices.Contains(c.Columns, c.Table.Key) {
-		a.refuseIfSharded(unsupported(fmt.Sprintf("a COPY into %q without its key", c.Table.Name), fmt.Sprintf("Include the column %q.", c.Table.Key)))
+		a.findKeyDefault(c)
 	}
 	a.checkShadows()
 	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))
+}
+
+// findKeyDefault accepts a default that may be computed ahead, and more often than it is used.
+func (a *analysis) findKeyDefault(c *Copy) {
+	if i := slices.IndexFunc(c.Table.Defaults, func(d catalog.Default) bool { return d.Column == c.Table.Key && !d.Clock }); i >= 0 {
+		alone := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
+		if alone.query(a.parseCode("SELECT "+c.Table.Defaults[i].SQL), nil); !alone.plan.Opaque && !alone.plan.TransactionLock {
+			c.KeyDefault = &c.Table.Defaults[i]
+			return
+		}
+	}
+	a.refuseIfSharded(unsupported(fmt.Sprintf("a COPY into %q without its key", c.Table.Name),
+		fmt.Sprintf("Include the column %q, or give it a default that reads no clock and calls no user function.", c.Table.Key)))
+}
+
+// WithKey returns the text of a COPY with the column of KeyDefault first, and a query for $1 of its values.
+func (c *Copy) WithKey(sql string) (copySQL, valuesSQL string) {
+	return withColumns(sql, c.Table.Key), fmt.Sprintf("SELECT (%s)::%s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4)", c.KeyDefault.SQL, c.KeyDefault.Type)
+}
+
+// withColumns adds to the start of a COPY's list of columns.
+func withColumns(sql string, columns ...string) string {
+	_, list := tokenize(sql).cut("(")
+	var names strings.Builder
+	for _, name := range columns {
+		names.WriteString(pgx.Identifier{name}.Sanitize() + ", ")
+	}
+	return sql[:list.tokens[0].start] + names.String() + sql[list.tokens[0].start:]
 }
 
 // strays refuses to store rows on several shards if the statement uses any others.

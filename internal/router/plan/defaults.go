@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
@@ -137,9 +136,7 @@ func (a *analysis) noteCopiedDefaults(stmt *pg.CopyStmt, c *Copy) {
 func (c *Copy) WithTimes(sql string) (copySQL, valuesSQL string) {
 	var names, values []string
 	for _, d := range c.Times {
-		names, values = append(names, pgx.Identifier{d.Column}.Sanitize()+", "), append(values, "("+d.SQL+")::"+d.Type)
+		names, values = append(names, d.Column), append(values, "("+d.SQL+")::"+d.Type)
 	}
-	_, list := tokenize(sql).cut("(")
-	start := list.tokens[0].start
-	return sql[:start] + strings.Join(names, "") + sql[start:], "SELECT " + strings.Join(values, ", ")
+	return withColumns(sql, names...), "SELECT " + strings.Join(values, ", ")
 }

@@ -30,7 +30,12 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 		}
 		moved = a.assign(both, target, conflict.GetTargetList())
 	}
-	return a.returning(n.seeing(target.rowSource), stmt.GetReturningList(), moved)
+	result := a.returning(n.seeing(target.rowSource), stmt.GetReturningList(), moved)
+	// Rows that get their keys from the rows that they are made of stay on those rows' shards.
+	if outer == nil && target.relation != nil {
+		a.inserted, result.drivers = target.key, source.drivers
+	}
+	return result
 }
 
 // keyPosition says which of an INSERT's values is the key, or -1.

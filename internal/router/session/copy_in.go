@@ -63,6 +63,7 @@ func (s *session) copyIn(p *plan.Plan, at *place, sql string) error {
 	if err := c.prependTimes(); err != nil {
 		return err
 	}
+	c.generateKeys()
 	s.out.pass(invitation)
 	s.out.flush()
 	s.retries = 0

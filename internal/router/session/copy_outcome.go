@@ -68,8 +68,9 @@ func (sh *copyShare) conclude(err error) {
 		sh.fail(err, 0)
 	case e.Code == codeCanceled && e.Routine == "CopyGetData": // the router's own CopyFail
 	default:
-		renumbered, line := *e, uint64(0)
-		if renumbered.Where, line = sh.renumber(contextLine, e.Where); e.Code == codeCanceled || e.Code == codeDeadlock {
+		where, line := sh.renumber(contextLine, e.Where)
+		renumbered := *e
+		if renumbered.Where = where; e.Code == codeCanceled || e.Code == codeDeadlock {
 			line = 0
 		}
 		sh.fail(&renumbered, line)
