@@ -27,6 +27,9 @@ lint:
 	go vet $(PACKAGES)
 	bin=$$(scripts/conda-install lint golangci-lint golangci-lint=2.12) && "$$bin/golangci-lint" run $(PACKAGES)
 	bin=$$(scripts/conda-install shellcheck shellcheck shellcheck) && "$$bin/shellcheck" scripts/* .ci/run
+	$$(scripts/python-bin) -m mypy --config-file internal/drivers/python/mypy.ini --cache-dir bin/mypy-cache internal/drivers/python
+	scripts/node-bin >/dev/null && internal/drivers/node/node_modules/.bin/tsc -p internal/drivers/node --noEmit
+	$$(scripts/javac-bin) -Xlint:all,-path -Werror -cp "$$(scripts/jdbc-bin)" -d bin/classes internal/drivers/java/*.java
 
 setup:
 	@scripts/postgres-bin >/dev/null
@@ -34,7 +37,7 @@ setup:
 
 # A tool that is missing fails only the tests that need it.
 test-setup:
-	@for tool in registry promtool chromium; do scripts/$$tool-bin >/dev/null || echo "No $$tool: its tests will fail." >&2; done
+	@for tool in registry promtool chromium python node javac jdbc; do scripts/$$tool-bin >/dev/null || echo "No $$tool: its tests will fail." >&2; done
 
 clean:
 	rm -rf bin
