@@ -151,7 +151,7 @@ func TestCutOffReplicaServesNoStaleRead(t *testing.T) {
 	const bound = 5 * time.Second
 	s := newStage(t, dev.Options{})
 	open, tokenless, bearer := s.readOn(s.a), s.near(s.a, fromReplica), s.near(s.a, fromReplica)
-	writer := s.near(s.b)
+	repeatable, writer := s.readOn(s.a, "SET default_transaction_isolation = 'repeatable read'"), s.near(s.b)
 	s.CutLink(s.p.Name, s.a.Name)
 	writer.must(addSQL(1))
 	tooStale := time.After(bound)
@@ -160,5 +160,6 @@ func TestCutOffReplicaServesNoStaleRead(t *testing.T) {
 	require.Equal(t, "1", bearer.must(readSQL(1)))
 	<-tooStale
 	require.Equal(t, "1", tokenless.must(readSQL(1)))
-	require.Equal(t, notApplied, open.do(readSQL(1)).code())
+	require.Equal(t, "1", open.must(readSQL(1)), "the block moves to the primary")
+	require.Equal(t, notApplied, repeatable.do(readSQL(1)).code())
 }

@@ -55,10 +55,10 @@ func (s *session) commit() error {
 }
 
 // checkParts fails if a part is known to be lost. Even one that only read may have
-// held an advisory lock that the others counted on.
+// held an advisory lock that the others counted on, unless it was on a replica.
 func (tx *transaction) checkParts() error {
 	for _, p := range tx.parts {
-		if err := p.stream.Err(); err != nil {
+		if err := p.stream.Err(); err != nil && !p.stream.OnReplica() {
 			p.close()
 			return err
 		}

@@ -140,7 +140,11 @@ func (x *exchange) openStream() (*fleet.Stream, error) {
 func (x *exchange) finish() error {
 	x.mark = x.s.out.position()
 	for {
+		onReplica := x.part.replica && x.part.stream != nil && x.part.stream.OnReplica()
 		again, err := x.attempt()
+		if again && onReplica && !x.opens {
+			again, err = x.leaveReplica(err)
+		}
 		if again && x.opens && x.restart() {
 			x.part.close()
 			x.start()

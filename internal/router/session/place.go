@@ -22,6 +22,8 @@ type place struct {
 	flags   wire.StepFlags
 	// reads says that a replica may be asked to run it, and opaque that it runs users' code.
 	reads, opaque bool
+	// ties says that it may leave a lock or a cursor on its backend, or read its clock.
+	ties bool
 	// merged says that package merge chooses among the shards, for each of its steps.
 	merged bool
 	// embedding has the types of the result's columns that need translateRow, or is nil.
@@ -44,7 +46,7 @@ func runsOnShards(p *plan.Plan) bool {
 // locate settles what a route leaves to the session.
 func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (place, error) {
 	at := place{
-		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque,
+		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque, ties: p.Opaque || p.Writes || p.Clock,
 		reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
 	switch {

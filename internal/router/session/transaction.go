@@ -47,6 +47,8 @@ type transaction struct {
 	shards []int
 	keyed  bool
 	clock  clock
+	// tied says that a statement may have left something on its backend that later ones need.
+	tied bool
 	// advisory says that it may hold advisory locks of its own.
 	advisory bool
 
@@ -81,7 +83,7 @@ func (tx *transaction) part(shard int) *part {
 // use notes where a statement goes.
 func (tx *transaction) use(at *place) {
 	tx.started, tx.last = true, at.only()
-	tx.keyed = tx.keyed || at.scope == wire.OneKey
+	tx.keyed, tx.tied = tx.keyed || at.scope == wire.OneKey, tx.tied || at.ties
 	if !at.takesSnapshot() {
 		return
 	}
@@ -124,7 +126,7 @@ func (s *session) join(at *place, whole bool) *part {
 	p.owed = slices.Clone(s.tx.setup)
 	if s.settings.current.Replica {
 		modes := s.modes()
-		p.replica = modes.Isolation != serializable && (modes.ReadOnly == "on" || whole && !s.tx.explicit)
+		p.replica = modes.Isolation != serializable && (whole && !s.tx.explicit || modes.ReadOnly == "on" && !s.fleet.Shunned(at.shard))
 	}
 	s.tx.parts = append(s.tx.parts, p)
 	return p

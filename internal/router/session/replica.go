@@ -1,0 +1,56 @@
+package session
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/wire"
+)
+
+// A replica never holds up its replay, so it ends a block whose snapshot is in the
+// way. On a busy table that takes only milliseconds.
+
+var errReplicaLost = &pgconn.PgError{
+	Code:    codeRetry,
+	Message: "the transaction was not applied: its replica removed rows that it might need, or is no longer current",
+	Hint:    "Retry the transaction. This router will send it to the primary.",
+}
+
+// leaveReplica deals with a later request of a block that its replica has ended.
+// It reports whether the request is ready to open the block again on the primary.
+func (x *exchange) leaveReplica(reason error) (again bool, err error) {
+	s, p := x.s, x.part
+	own := x.request.Steps[x.owed:]
+	switch {
+	case p.wrote || s.tx.part(p.shard) != p || errors.Is(reason, errSchemaChanged):
+		return false, reason
+	case len(own) == 0 && x.request.End != wire.Stay:
+		return false, nil // each of its answers was sound when it was given
+	case !s.mayStartAnew(own) || !x.restart():
+		s.fleet.Shun(p.shard)
+		return false, errReplicaLost
+	}
+	p.replica = false
+	x.opens, x.owed, x.request.Steps = true, len(s.tx.setup), slices.Concat(s.tx.setup, own)
+	return true, reason
+}
+
+// mayStartAnew reports whether the next steps would see no difference on another
+// backend. Under READ COMMITTED each statement takes a snapshot of its own.
+func (s *session) mayStartAnew(next []wire.Step) bool {
+	if s.tx.tied || s.modes().Isolation == repeatableRead {
+		return false
+	}
+	if len(next) > 0 && (next[0].Op == wire.Execute || next[0].Op == wire.DescribePortal) {
+		return false
+	}
+	for name, p := range s.names.portals {
+		boundNext := slices.ContainsFunc(next, func(step wire.Step) bool { return step.Op == wire.Bind && step.Portal == name })
+		if name != "" && !boundNext && (p.deferred == nil || p.deferred.started) {
+			return false
+		}
+	}
+	return true
+}
