@@ -50,7 +50,9 @@ func TestVersionIgnoresTheSnapshot(t *testing.T) {
 		}
 		b.commit(ddl("COMMENT ON TABLE venues IS 'changed'"))
 		reader.must("TABLE seats")
-		require.NoError(t, run(schema.Check(old+1)))
+		require.NoError(t, run(check), "it has not used that table")
+		b.commit(ddl("COMMENT ON TABLE seats IS 'changed'"))
+		require.NoError(t, run(schema.Check(old+2)))
 		requireState(t, schema.WrongCatalog, run(check))
 	}
 }

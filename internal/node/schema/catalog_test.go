@@ -89,7 +89,7 @@ func TestAStandbyServesTheCatalogAndTheCalls(t *testing.T) {
 
 	reader := b.backend(t, owner)
 	reader.commit(schema.CheckUnkeyed(), "TABLE seats", schema.Check(version))
-	requireState(t, schema.WrongCatalog, reader.try(schema.Check(version-1)))
+	requireState(t, schema.WrongCatalog, reader.try("TABLE seats", "TABLE venues", schema.Check(version-1)))
 	reader.must(schema.Reset())
 }
 

@@ -83,6 +83,7 @@ func (st *stream) run(request *wire.Request) {
 			break
 		}
 		j = &job{stream: st, Request: request}
+		j.awaitCatalog()
 	}
 	st.returnBackend()
 	j.noteEnd()
@@ -91,6 +92,9 @@ func (st *stream) run(request *wire.Request) {
 
 // admit finds the right under which the stream runs and a place for it, or ends the job.
 func (st *stream) admit(j *job) {
+	if st.joinsBlock() {
+		j.awaitCatalog()
+	}
 	if !st.qualify(j) {
 		return
 	}
@@ -136,7 +140,7 @@ func (st *stream) qualify(j *job) bool {
 		j.refuse(wire.Aborted, fmt.Sprintf("shard %d does not own the key: the router's topology is wrong", st.server.config.Shard))
 	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)):
 		j.refuseUnserved()
-	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load():
+	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load() && !st.joinsBlock():
 		j.refuse(wire.WrongCatalog, reasonCatalog)
 	}
 	return j.refusal == nil

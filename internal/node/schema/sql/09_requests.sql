@@ -29,7 +29,7 @@ END $$;
 -- is at least the one that was committed when the steps got theirs.
 CREATE FUNCTION zoneproof.check_request(routed bigint) RETURNS boolean
 RETURN CASE
-    WHEN routed <> zoneproof.catalog_version() AND NOT zoneproof.require_catalog(routed) THEN NULL
+    WHEN routed <> zoneproof.catalog_version() AND NOT zoneproof.require_routing(routed) THEN NULL
     WHEN zoneproof.may_have_strayed() AND NOT zoneproof.require_no_stray() THEN NULL
     ELSE pg_current_xact_id_if_assigned() IS NOT NULL
 END;

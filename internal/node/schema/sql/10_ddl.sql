@@ -29,6 +29,7 @@ BEGIN
     PERFORM zoneproof.place_sequences();
     PERFORM zoneproof.watch_unsharded();
     PERFORM zoneproof.deparse();
+    PERFORM zoneproof.record_ddl();
     UPDATE zoneproof.ddl SET permitted = false, repair = NULL, fingerprint = zoneproof.fingerprint();
 END $$;
 

@@ -16,7 +16,7 @@ REVOKE EXECUTE ON FUNCTION pg_prepared_statement, pg_prepared_xact FROM PUBLIC;
 -- node's secret or permit.
 REVOKE EXECUTE ON FUNCTION
     zoneproof.define_constant, zoneproof.fingerprint, zoneproof.refuse_uncoordinated, zoneproof.watch_unsharded,
-    zoneproof.register_tables, zoneproof.verify_tables, zoneproof.deparse,
+    zoneproof.register_tables, zoneproof.verify_tables, zoneproof.deparse, zoneproof.record_ddl, zoneproof.outline,
     zoneproof.place_sequences, zoneproof.interleave, zoneproof.verify_interleaved,
     zoneproof.forbid_setval, zoneproof.exhaust
 FROM PUBLIC;

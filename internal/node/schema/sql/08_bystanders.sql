@@ -1,0 +1,68 @@
+-- Says whether the DDL since a version of the catalog concerns this transaction, so
+-- that a migration fails no transaction on other tables.
+--
+-- The record is a constant, since a row would be hidden from an older snapshot:
+--   version     the catalog's
+--   since       the oldest version for which "relations" tells the whole story
+--   relations   the last version that changed each, by OID
+--   outline     a digest of what a statement may depend on without locking it
+
+SELECT zoneproof.define_constant('recent_ddl', jsonb_build_object('version', version, 'since', version, 'relations', '{}'::jsonb))
+FROM zoneproof.ddl;
+
+-- Code, types, schemas and roles, and the names that a search path chooses among.
+CREATE FUNCTION zoneproof.outline() RETURNS text
+STABLE SET TimeZone = 'UTC' SET DateStyle = 'ISO'
+RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')), 'hex') FROM (
+    SELECT (oid, xmin)::text FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace
+    UNION ALL SELECT (oid, xmin)::text FROM pg_operator WHERE oid >= 16384
+    UNION ALL SELECT (oid, xmin)::text FROM pg_cast WHERE oid >= 16384
+    UNION ALL SELECT (oid, xmin)::text FROM pg_constraint WHERE contypid >= 16384
+    UNION ALL SELECT (t.oid, t.xmin)::text FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
+        WHERE t.oid >= 16384 AND typcategory <> 'A' AND coalesce(relkind, 'c') = 'c'
+    UNION ALL SELECT (oid, xmin)::text FROM pg_namespace
+    UNION ALL SELECT (oid, xmin)::text FROM pg_authid
+    UNION ALL SELECT (oid, xmin)::text FROM pg_auth_members
+    UNION ALL SELECT (relname, array_agg((nspname, relid) ORDER BY relid))::text FROM zoneproof.relations GROUP BY relname HAVING count(*) > 1
+) AS facts (fact));
+
+CREATE VIEW zoneproof.own_locks AS
+SELECT relation, mode FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND relation >= 16384;
+
+-- Follows each statement of DDL. Whatever changes a relation takes a stronger lock than DML does.
+CREATE FUNCTION zoneproof.record_ddl() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    remembered constant integer := 64;
+    earlier jsonb := zoneproof.recent_ddl();
+    outline text := zoneproof.outline();
+    raised bigint := (SELECT version FROM zoneproof.ddl);
+    since bigint := CASE WHEN outline = earlier ->> 'outline' THEN greatest((earlier -> 'since')::bigint, raised - remembered) ELSE raised END;
+BEGIN
+    PERFORM zoneproof.define_constant('recent_ddl', jsonb_build_object(
+        'version', raised, 'since', since, 'outline', outline, 'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
+    FROM (
+        SELECT relid, max(version) AS version FROM (
+            SELECT key, value::bigint FROM jsonb_each(earlier -> 'relations')
+            UNION ALL
+            SELECT relid::text, raised FROM zoneproof.own_locks JOIN zoneproof.relations ON relid = relation
+            WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
+        ) AS changes (relid, version)
+        WHERE version > since GROUP BY relid
+    ) AS latest;
+END $$;
+
+-- Like require_catalog, but passes an older version if nothing has changed since that
+-- the transaction has used. Its steps still hold their locks when this runs.
+CREATE FUNCTION zoneproof.require_routing(routed bigint) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    recent jsonb := zoneproof.recent_ddl();
+BEGIN
+    IF routed NOT BETWEEN (recent -> 'since')::bigint AND (recent -> 'version')::bigint
+        OR EXISTS (SELECT FROM zoneproof.own_locks WHERE (recent -> 'relations' -> relation::text)::bigint > routed)
+    THEN
+        RETURN zoneproof.require_catalog(routed);
+    END IF;
+    RETURN true;
+END $$;

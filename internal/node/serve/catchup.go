@@ -1,0 +1,32 @@
+package serve
+
+import (
+	"time"
+
+	"zoneproof/internal/wire"
+)
+
+const (
+	catchUpPatience = time.Second
+	catchUpInterval = time.Millisecond
+)
+
+// joinsBlock is true of a first request that a router may be unable to send again,
+// since its statement also runs on shards where the transaction was open before.
+// Like a later request, it is refused only for DDL that concerns it.
+func (st *stream) joinsBlock() bool { return st.open.Scope == wire.ManyShards && st.open.Begin != "" }
+
+// awaitCatalog holds a request that was routed by a catalog which other shards have
+// committed, and this one is about to.
+func (j *job) awaitCatalog() {
+	if len(j.Steps) == 0 || j.Catalog <= max(j.catalog, j.server.version.Load()) {
+		return
+	}
+	j.server.kick() // a replica learns of it only by asking
+	for deadline := time.Now().Add(catchUpPatience); j.Catalog > j.server.version.Load() && time.Now().Before(deadline); {
+		if j.abortReason() != "" {
+			return
+		}
+		time.Sleep(catchUpInterval)
+	}
+}
