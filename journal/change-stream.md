@@ -47,6 +47,7 @@ log on each seat. No node passed 45 MB of memory, nor the walsender 95 MB.
 | `pg_create_logical_replication_slot` on a standby | It holds a snapshot, as `pg_replication_slot_advance` does. Under a hot row replay canceled it every time, and a rebuilt seat never got a slot. | A short-lived walsender does both. |
 | Letting the primary's own slot lag, to keep the catalog rows that standbys need | A new primary with no slot pruned `pg_proc` within 30 ms, which invalidated the only slot that could decode. | Each seat holds the three slots' `catalog_xmin` in a physical slot, which only rises (see below). |
 | A new slot for each rebuilt seat | Three failovers within 3 s rebuilt all three seats, each before the last one's slot was of use. Consumers lost their place in 2 of 21 short runs of `dev chaos`. | A copy or a rewind brings along the primary's slot, with the WAL that it needs. |
+| Moving the slot only on a timer, first after half a second | With a failover every 0.4 s it never moved. Each primary read more WAL again, and after about 2,000 failovers the stream stood still. The audit of that sale failed. | A decoder confirms what two seats hold as soon as it starts. |
 | Waiting for the walsender in `poll(2)` | It blocked a node's only thread, and halved the commit rate. | The socket joins Go's poller just for the wait. |
 | Reading keys and types from the catalogs | They may have changed by the time that a row is decoded, so two seats could disagree. | DDL writes each table's definition to a published table. Each block of the log names the last one. |
 
