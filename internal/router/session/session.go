@@ -33,6 +33,7 @@ type Server struct {
 	planner      *plan.Planner
 	tokens       *token.Codec
 	descriptions *descriptionCache
+	askers       askers
 	spellings    *spellingCache
 	merges       *mergeCache
 	fills        *fillCache

@@ -163,6 +163,12 @@ func (s *session) cachedDescription(st *statement) (*description, error) {
 	if d, ok := s.descriptions.Get(key); ok {
 		return d, nil
 	}
+	if len(s.tx.parts) == 0 { // or it would ask its own shard, and may hold locks
+		defer s.askers.wait(s.interrupt.ctx, key)()
+		if d, ok := s.descriptions.Get(key); ok {
+			return d, nil
+		}
+	}
 	d, err := s.askDescription(st)
 	if err == nil && len(key.sql)+len(key.searchPath)+len(d.row)+8*len(d.params) <= maxDescriptionBytes && !d.guessed() {
 		s.descriptions.Add(key, d)
