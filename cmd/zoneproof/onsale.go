@@ -58,6 +58,7 @@ func onsaleCommand() *cobra.Command {
 	flags.IntVar(&cfg.Rate, "rate", 0, fmt.Sprintf("requests a second (default %d)", onsale.DefaultRate))
 	flags.IntVar(&cfg.Clients, "clients", 0, "in place of a rate, this `number` of clients each make one request after another")
 	flags.DurationVar(&cfg.Duration, "duration", onsale.DefaultDuration, "how long requests arrive")
+	flags.DurationVar(&cfg.Ramp, "ramp", 0, "for this long at the start, the rate rises evenly from nothing")
 	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
 	flags.IntVar(&cfg.Headliners, "headliners", 1, "flatten the demand, so that about this many events draw over half of what the hottest does")
 	flags.StringSliceVar(&spread.Machines, "machines", nil, "share the sale between these load machines, each a `HOST:PORT` that the others can reach")

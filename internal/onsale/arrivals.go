@@ -1,6 +1,7 @@
 package onsale
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -51,6 +52,7 @@ type schedule struct {
 	random   *rand.Rand
 	demand   *rand.Zipf
 	meanGap  float64 // in nanoseconds
+	ramp     float64
 	due      float64
 	orders   int
 	share    share
@@ -59,7 +61,7 @@ type schedule struct {
 func newSchedule(sale Sale, share share) *schedule {
 	random := rand.New(rand.NewPCG(sale.Seed, uint64(share.index)))
 	s := &schedule{
-		workload: sale.Workload, events: sale.Events, random: random, share: share,
+		workload: sale.Workload, events: sale.Events, random: random, share: share, ramp: float64(sale.Ramp),
 		demand:  rand.NewZipf(random, skew, float64(max(sale.Headliners, 1)), uint64(sale.Events-1)),
 		meanGap: float64(time.Second) / float64(max(share.part(sale.Rate), 1)),
 	}
@@ -72,7 +74,7 @@ func newSchedule(sale Sale, share share) *schedule {
 func (s *schedule) next() *arrival {
 	s.due += s.random.ExpFloat64() * s.meanGap
 	a := &arrival{turn: s.random.Uint32()}
-	a.Due = time.Duration(s.due)
+	a.Due = s.ramped(s.due)
 	switch s.workload {
 	case Mixed:
 		s.mix(a)
@@ -88,6 +90,14 @@ func (s *schedule) next() *arrival {
 		s.orders++
 	}
 	return a
+}
+
+// ramped delays an arrival of a sale that opens at its full rate. The ramp has the arrivals of half its length.
+func (s *schedule) ramped(due float64) time.Duration {
+	if due < s.ramp/2 {
+		return time.Duration(math.Sqrt(2 * due * s.ramp))
+	}
+	return time.Duration(due + s.ramp/2)
 }
 
 func (s *schedule) mix(a *arrival) {

@@ -38,3 +38,12 @@ func TestScheduleHasTheRateMixAndSkew(t *testing.T) {
 	assert.InEpsilon(t, 5, (requests-checkouts)/checkouts, 0.02)
 	assert.InDelta(t, 0.21, hottest/arrivals, 0.01)
 }
+
+func TestRampRisesEvenlyToTheRate(t *testing.T) {
+	schedule := newSchedule(Sale{Workload: Commits, Rate: 40_000, Events: 1, Ramp: 2 * time.Second}, alone)
+	var perSecond [4]int
+	for a := schedule.next(); a.Due < 4*time.Second; a = schedule.next() {
+		perSecond[a.Due/time.Second]++
+	}
+	assert.InEpsilonSlice(t, []int{10_000, 30_000, 40_000, 40_000}, perSecond[:], 0.03)
+}

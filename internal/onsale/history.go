@@ -16,6 +16,7 @@ type Sale struct {
 	Start time.Time `json:"start"`
 	// Duration is how long requests arrived. It is the planned time until the sale has ended.
 	Duration time.Duration `json:"duration_ns"`
+	Ramp     time.Duration `json:"ramp_ns,omitempty"`
 	Workload Workload      `json:"workload"`
 	Style    Style         `json:"style"`
 	// Rate is 0 in a closed loop, and Clients in an open one.

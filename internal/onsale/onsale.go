@@ -54,7 +54,9 @@ type Config struct {
 	// Clients, if set, replaces Rate with a closed loop: each makes one request after another.
 	Clients  int
 	Duration time.Duration
-	Events   int
+	// Ramp is the first part of the duration, in which the rate rises evenly from nothing.
+	Ramp   time.Duration
+	Events int
 	// Headliners flattens the top of the demand: about this many events draw over half of what the hottest does.
 	Headliners int
 	// Seed fixes when each request arrives and what it asks for.
@@ -109,7 +111,9 @@ func (c Config) validate() error {
 		return fmt.Errorf("the number of clients must be between 1 and %d", maxWaiting)
 	case c.Clients > 0 && c.Rate != 0:
 		return errors.New("a closed loop sets its own pace: give a rate or a number of clients, not both")
-	case c.Rate < 0 || c.Duration < 0 || c.Patience < 0 || c.RecoveryWait < 0:
+	case c.Clients > 0 && c.Ramp != 0:
+		return errors.New("a closed loop has no rate to ramp up: give a rate, or no ramp")
+	case c.Rate < 0 || c.Duration < 0 || c.Ramp < 0 || c.Patience < 0 || c.RecoveryWait < 0:
 		return errors.New("the rate, the duration and the waits must be positive")
 	case c.Events < 0 || c.Events > maxEvents:
 		return fmt.Errorf("the number of events must be between 1 and %d", maxEvents)

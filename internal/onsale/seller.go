@@ -12,7 +12,12 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
 )
+
+// returningRouters is how many routers have their pools refilled at once.
+const returningRouters = 3
 
 // seller is the application: its routers, its events and what it has recorded.
 type seller struct {
@@ -50,7 +55,7 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 	s := &seller{cfg: cfg, events: make([]event, cfg.Events), share: alone}
 	s.sale = Sale{
 		Duration: cfg.Duration, Workload: cfg.Workload, Style: cfg.Style, Rate: cfg.Rate, Clients: cfg.Clients,
-		Seed: cfg.Seed, Events: cfg.Events, Headliners: cfg.Headliners,
+		Seed: cfg.Seed, Events: cfg.Events, Headliners: cfg.Headliners, Ramp: cfg.Ramp,
 	}
 	// The ids are drawn apart from the seed, so that sales on one database never share an event.
 	s.nameEvents((1 + rand.Int64N(1<<32)) * maxEvents)
@@ -118,11 +123,19 @@ func (s *seller) connect(ctx context.Context) {
 		limits.shards = max(limits.shards, s.events[i].shard+1)
 	}
 	ctx, s.stopWatching = context.WithCancel(ctx)
+	connected, returning := make(chan struct{}), make(limiter, returningRouters)
+	defer close(connected)
 	var unsettled sync.WaitGroup
 	for _, r := range s.routers {
 		unsettled.Add(1)
 		settled := sync.OnceFunc(unsettled.Done)
-		open := func(life context.Context) *pools { return s.openPools(life, r, limits) }
+		open := func(life context.Context) *pools {
+			// A returning zone's handshakes must not crowd out the requests.
+			if chans.Closed(connected) && returning.acquire(life) == nil {
+				defer returning.release()
+			}
+			return s.openPools(life, r, limits)
+		}
 		s.watchers.Go(func() {
 			defer settled()
 			r.watch(ctx, s.cfg.RouterTimeout, open, settled)
@@ -132,8 +145,7 @@ func (s *seller) connect(ctx context.Context) {
 }
 
 func (s *seller) openPools(life context.Context, r *router, limits poolLimits) *pools {
-	// When many routers return together, their handshakes must not crowd out the requests.
-	atOnce := min(parallelSetup, max(1, 3*parallelSetup/len(s.routers)))
+	atOnce := min(parallelSetup, max(1, returningRouters*parallelSetup/len(s.routers)))
 	primary := newPool(life, r.config, limits, "")
 	primary.fill(atOnce)
 	if !s.sale.Zoneproof || s.cfg.Workload != Mixed {
