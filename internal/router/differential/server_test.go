@@ -104,17 +104,21 @@ func (c client) do(r request) answer {
 		c.conn.Frontend().Send(m)
 	}
 	require.NoError(c.t, c.conn.Frontend().Flush())
-	var a answer
+	a := c.receive()
+	if !r.ordered() {
+		slices.Sort(a.Rows)
+	}
+	return a
+}
+
+func (c client) receive() (a answer) {
 	for ready := false; !ready; {
 		m, err := c.conn.ReceiveMessage(c.t.Context())
-		require.NoError(c.t, err, r.sql)
+		require.NoError(c.t, err)
 		ready = a.take(m)
 	}
 	if a.err != nil { // how much comes before an error depends on the plan
 		return answer{Code: a.err.Code, err: a.err}
-	}
-	if !r.ordered() {
-		slices.Sort(a.Rows)
 	}
 	return a
 }
@@ -124,11 +128,13 @@ func (a *answer) take(m pgproto3.BackendMessage) (ready bool) {
 	switch m := m.(type) {
 	case *pgproto3.ParameterStatus:
 	case *pgproto3.DataRow:
-		row := ""
+		var row []byte
 		for _, value := range m.Values {
-			row += fmt.Sprintf("%q%v ", value, map[bool]string{true: "null"}[value == nil])
+			if row = append(row, ' '); value != nil {
+				row = strconv.AppendQuote(row, string(value))
+			}
 		}
-		a.Rows = append(a.Rows, row)
+		a.Rows = append(a.Rows, string(row))
 	case *pgproto3.RowDescription:
 		for _, f := range m.Fields {
 			a.Messages = append(a.Messages, fmt.Sprintf("%s %d %d %d", f.Name, min(f.DataTypeOID, firstUserOID), f.TypeModifier, f.Format))
