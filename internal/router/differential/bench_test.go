@@ -13,18 +13,19 @@ import (
 
 var benchRows = flag.Int("rows", 1_000_000, "rows in the benchmark's table")
 
-// A text with NEW differs each time, and is sent as a simple query. The others are prepared.
+// NEW is another number each time, in a simple query. The others are prepared.
 var timedQueries = [][2]string{
 	{"count", "SELECT count(*) FROM events"},
-	{"count, new text", "SELECT count(*) FROM events WHERE id <> NEW"},
+	{"count, new literal", "SELECT count(*) FROM events WHERE id <> NEW"},
+	{"count, new shape", "SELECT count(*) FROM events /* NEW */"},
 	{"few groups", "SELECT kind, avg(amount), max(at) FROM events GROUP BY kind ORDER BY kind"},
-	{"few groups, new text", "SELECT kind, avg(amount), max(at) FROM events WHERE id <> NEW GROUP BY kind ORDER BY kind"},
+	{"few groups, new literal", "SELECT kind, avg(amount), max(at) FROM events WHERE id <> NEW GROUP BY kind ORDER BY kind"},
 	{"top groups", "SELECT visitor, sum(amount) FROM events GROUP BY visitor ORDER BY 2 DESC, 1 LIMIT 10"},
 	{"top keys", "SELECT k, sum(amount) FROM events GROUP BY k ORDER BY 2 DESC, 1 LIMIT 10"},
 	{"count distinct", "SELECT count(DISTINCT visitor) FROM events"},
 	{"distinct", "SELECT DISTINCT visitor FROM events"},
 	{"newest", "SELECT * FROM events ORDER BY at DESC, id DESC LIMIT 20"},
-	{"newest, new text", "SELECT * FROM events WHERE id <> NEW ORDER BY at DESC, id DESC LIMIT 20"},
+	{"newest, new literal", "SELECT * FROM events WHERE id <> NEW ORDER BY at DESC, id DESC LIMIT 20"},
 	{"all by key", "SELECT * FROM events ORDER BY k, id"},
 	{"all by text", "SELECT * FROM events ORDER BY name"},
 	{"all by ICU text", "SELECT * FROM events ORDER BY title"},
@@ -56,7 +57,7 @@ func (c client) timed(sql string) time.Duration {
 	ctx := c.t.Context()
 	if strings.Contains(sql, "NEW") {
 		began := time.Now()
-		require.NoError(c.t, c.conn.Exec(ctx, strings.Replace(sql, "NEW", strconv.Itoa(-began.Nanosecond()), 1)).Close())
+		require.NoError(c.t, c.conn.Exec(ctx, strings.Replace(sql, "NEW", strconv.Itoa(*benchRows+1+began.Nanosecond()), 1)).Close())
 		return time.Since(began)
 	}
 	_, err := c.conn.Prepare(ctx, "", sql, nil)

@@ -66,7 +66,17 @@ func testBounds(t *testing.T, s servers) {
 	w.same("SELECT id FROM events ORDER BY id LIMIT -1", "SELECT id FROM events ORDER BY id OFFSET -1", "SELECT nothing FROM events ORDER BY 1",
 		"SELECT id FROM events ORDER BY id LIMIT 9223372036854775807 OFFSET 29990", "SELECT id FROM events ORDER BY id LIMIT NULL OFFSET 29990.4",
 		"SELECT sum(1 / (id - 77)) FROM events", "SELECT count(*) FROM events WHERE id = $1", "SELECT (SELECT id FROM events)",
-		"SELECT count(*), sum(id), avg(id), max(name) FROM events WHERE false", "SELECT count(*) FROM events GROUP BY ()")
+		"SELECT count(*), sum(id), avg(id), max(name) FROM events WHERE false", "SELECT count(*) FROM events GROUP BY ()",
+		"SELECT count(*), sum(-amount), sum(id), sum(k) FROM events", "SELECT count(id), sum(amount) FROM events WHERE id = 0",
+		"SELECT sum(CASE id WHEN 7 THEN 'NaN' ELSE amount END) FROM events", "SELECT sum(round(amount / 7 - 17.8, (k % 5)::int)) FROM events")
+	const odd = "'{NaN,-Infinity,Infinity,0,-0,0.00001,-0.00001,1e4,-1e4,10000.5,9999,-9999.5,1,NULL}'"
+	for _, name := range []string{"numeric", "real", "float8"} {
+		w.same(fmt.Sprintf("SELECT id FROM events WHERE id %% 97 = 0 ORDER BY (%s::%s[])[1 + id %% 14], id", odd, name))
+	}
+	w.create("CREATE EXTENSION citext")
+	w.same("SELECT max(translate(name, 'f', 'F')::citext), min(name), avg(kind) FROM events")
+	const misspelled = "SELECT count(*) FROM events WHERE name = 'né' AND id IN (1, 200000) AND nothing"
+	assert.Equal(t, w.stock.do(request{sql: misspelled}).err.Position, w.cluster.do(request{sql: misspelled}).err.Position)
 }
 
 func testRoutes(t *testing.T, s servers) {
@@ -153,7 +163,7 @@ func testCrowd(t *testing.T, s servers) {
 		conn := connect(t, s.URL(0)).conn
 		group.Go(func() (err error) {
 			for i := 0; i < 5 && err == nil; i++ {
-				_, err = conn.Exec(t.Context(), "SELECT id FROM events WHERE k < 12 ORDER BY title OFFSET 1100").ReadAll()
+				_, err = conn.Exec(t.Context(), "SELECT id FROM events WHERE k < 24 ORDER BY title OFFSET 2300").ReadAll()
 			}
 			return err
 		})

@@ -10,6 +10,8 @@ import (
 	"zoneproof/internal/router/plan"
 )
 
+const firstUserOID = 16384
+
 // combiners are the aggregates that each shard can compute over its own rows,
 // with the aggregate that then combines the results.
 var combiners = map[string]string{
@@ -37,11 +39,18 @@ func (s *splitter) isAggregate(call *pg.FuncCall) bool {
 		(plan.IsBuiltinAggregate(name) || slices.ContainsFunc(s.usersOwn(call), func(f catalog.Function) bool { return f.Aggregate }))
 }
 
+// combiner trusts an extension's compiled min or max, such as citext's, to be one.
 func (s *splitter) combiner(call *pg.FuncCall) string {
-	if _, name := lastTwo(call.GetFuncname()); !call.GetAggDistinct() && len(call.GetAggOrder()) == 0 && s.usersOwn(call) == nil {
+	unknown := slices.ContainsFunc(s.usersOwn(call), func(f catalog.Function) bool { return !f.Aggregate || f.Body != "" })
+	if _, name := lastTwo(call.GetFuncname()); !call.GetAggDistinct() && len(call.GetAggOrder()) == 0 && !unknown {
 		return combiners[name]
 	}
 	return ""
+}
+
+// groupsItsInputs reports whether it is enough for shards to give each of an aggregate's inputs once.
+func groupsItsInputs(call *pg.FuncCall) bool {
+	return call.GetAggDistinct() && slices.ContainsFunc(call.GetArgs(), func(arg *pg.Node) bool { return !isConstant(arg) })
 }
 
 // rewriteAggregate makes a call of an aggregate take the parts.
@@ -59,9 +68,11 @@ func (s *splitter) rewriteAggregate(node *pg.Node) {
 	}
 	combine := func(name string) (*pg.Node, int) {
 		partial := proto.CloneOf(call)
-		partial.Funcname = dotted(systemSchema, name)
+		qualifier := call.GetFuncname()[:len(call.GetFuncname())-1]
+		partial.Funcname = slices.Concat(qualifier, dotted(name))
 		s.parts = append(s.parts, &pg.Node{Node: &pg.Node_FuncCall{FuncCall: partial}})
-		return builtin(combiners[name], columnRef(columnName(len(s.parts)-1))), len(s.parts) - 1
+		part := len(s.parts) - 1
+		return pg.MakeFuncCallNode(slices.Concat(qualifier, dotted(combiners[name])), []*pg.Node{columnRef(columnName(part))}, 0), part
 	}
 	switch _, name := lastTwo(call.GetFuncname()); name {
 	case "count", "sum":

@@ -27,6 +27,8 @@ type window struct {
 
 const unlimited = math.MaxInt64
 
+var everything = window{count: unlimited}
+
 func (c *compiler) boundsOf(stmt *pg.SelectStmt) (_ *bounds, err error) {
 	b := &bounds{count: stmt.GetLimitCount(), offset: stmt.GetLimitOffset(), ties: stmt.GetLimitOption() == pg.LimitOption_LIMIT_OPTION_WITH_TIES}
 	if b.count == nil && b.offset == nil {
@@ -77,12 +79,12 @@ func (w window) fromStart() window {
 
 func (r *run) window(b *bounds) (window, error) {
 	if b == nil {
-		return window{count: unlimited}, nil
+		return everything, nil
 	}
 	count, plainCount := r.plainInteger(b.count)
 	offset, plainOffset := r.plainInteger(b.offset)
 	if !plainCount || !plainOffset {
-		pages, err := r.Shards.Run(nil, Statement{SQL: b.sql})
+		pages, err := r.Shards.Run(nil, Statement{SQL: b.sql}, 0)
 		if err != nil {
 			return window{}, err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -35,6 +36,10 @@ type step struct {
 	// results then stand for those of shards, and inOrder says that they follow each other.
 	groups  *input
 	inOrder bool
+	// totals says that it only adds up the columns of its one input.
+	totals bool
+	// wasSmall says that each shard's rows last fitted in a page.
+	wasSmall atomic.Bool
 }
 
 type compiler struct {

@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,10 +25,7 @@ func (r *run) explain(q *Query) (stream, error) {
 	e := explainer{run: r, prefix: q.explain}
 	e.say("Route: merged by the router")
 	err := e.step(q.root)
-	return func() (rows []row, _ error) {
-		rows, e.rows = e.rows, nil
-		return rows, nil
-	}, err
+	return streamOf(e.rows), err
 }
 
 type explainer struct {
@@ -41,7 +37,7 @@ type explainer struct {
 
 func (e *explainer) say(format string, args ...any) {
 	if line := fmt.Sprintf(format, args...); e.Plan.Explain.Text {
-		e.rows = append(e.rows, row{values: append(binary.BigEndian.AppendUint32(nil, uint32(len(line))), line...)})
+		e.rows = append(e.rows, row{values: appendValue(nil, []byte(line))})
 	}
 }
 
@@ -77,7 +73,7 @@ func (e *explainer) step(st *step) error {
 	if st.bounds != nil {
 		statement.Params = append(statement.Params, w.fromStart().params()...)
 	}
-	pages, err := e.Shards.Run(shards, statement)
+	pages, err := e.Shards.Run(shards, statement, 0)
 	for _, page := range pages {
 		if len(shards) > 1 {
 			e.say("Shard %d:", page.Shard)

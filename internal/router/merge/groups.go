@@ -21,7 +21,7 @@ func (r *run) inParts(st *step, statement Statement) (stream, error) {
 				return nil, err
 			}
 			statement.Params = slices.Concat(part.params(), bounds)
-			if pages, err := r.Shards.Run(shards, statement); err != nil || len(pages[0].Rows) > 0 {
+			if pages, err := r.Shards.Run(shards, statement, 0); err != nil || len(pages[0].Rows) > 0 {
 				return pages, err
 			}
 		}
@@ -68,7 +68,7 @@ func (r *run) startGroups(in *input) (*grouper, error) {
 	if in.step.order != nil {
 		formats = append(formats, formatsOf(in.step.order.columns)...)
 	}
-	m, err := r.scan(in.step, Statement{SQL: in.step.sql, Formats: formats}, false)
+	m, err := r.scan(in.step, Statement{SQL: in.step.sql, Formats: formats}, everything)
 	if err != nil {
 		return nil, err
 	}

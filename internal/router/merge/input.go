@@ -134,7 +134,7 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 		rows[i] = fmt.Sprintf(probeRow, i, name)
 	}
 	sql := fmt.Sprintf(probeSQL, query.sql, strings.Join(names, ", "), strings.Join(rows, ", "))
-	pages, err := c.Shards.Run(nil, Statement{SQL: sql, Params: make([][]byte, query.paramCount())})
+	pages, err := c.Shards.Run(nil, Statement{SQL: sql, Params: make([][]byte, query.paramCount())}, 0)
 	if err != nil {
 		return nil, err
 	}

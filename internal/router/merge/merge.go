@@ -21,10 +21,10 @@ import (
 type Shards interface {
 	// Describe returns the columns of a query.
 	Describe(sql string) ([]Field, error)
-	// Run returns all the rows of a statement, a page for each shard. With no
-	// shards, it picks one.
-	Run(shards []int, st Statement) ([]Page, error)
-	// Open is Run for the first rows. It replaces the last statement that was opened.
+	// Run returns up to so many rows of a statement, or all for zero, in a page for
+	// each shard. With no shards, it picks one.
+	Run(shards []int, st Statement, rows int) ([]Page, error)
+	// Open is Run, but keeps the rest, and the backends meanwhile. It replaces the last statement that was opened.
 	Open(shards []int, st Statement, rows int) ([]Page, error)
 	// Fetch returns further rows of that statement.
 	Fetch(shards []int, rows int) ([]Page, error)
@@ -73,7 +73,7 @@ type Execution struct {
 	LossyText bool
 }
 
-// Query is a statement cut into steps. It never changes, and holds for the same
+// Query is a statement cut into steps. It is shared, and holds for the same
 // text, parameter types and scope.
 type Query struct {
 	root *step

@@ -4,7 +4,7 @@ import "slices"
 
 const (
 	// firstPageRows is small, since nothing is known yet of the rows' size.
-	firstPageRows = 256
+	firstPageRows = 512
 	// Later pages have about pageBytes, or less if all shards' together would pass allPagesBytes.
 	pageBytes     = 512 << 10
 	allPagesBytes = 16 << 20
@@ -17,7 +17,7 @@ type source struct {
 	shard int
 	rows  []row
 	more  bool
-	// offer is how many of its rows take part in the next round.
+	// offer is how many of its rows PostgreSQL would sort in the next round.
 	offer int
 }
 
@@ -30,6 +30,8 @@ type merger struct {
 	sources []*source
 	// last is the row that it took last, if there is one.
 	last []row
+	// out is what the last round gave.
+	out []row
 	// count and bytes are of the rows that the last fetch gave.
 	count, bytes int
 	// oneGroup says that all rows are here, and that their order doesn't matter.
@@ -127,28 +129,35 @@ func (m *merger) takeAll() (rows []row) {
 func (m *merger) round() ([]row, error) {
 	offers := [][]row{m.last}
 	for _, s := range m.sources {
-		s.offer = min(s.offer, max(m.pageRows(), minOffer))
-		offers = append(offers, s.rows[:min(s.offer, len(s.rows))])
+		offered := len(s.rows)
+		if s.offer = min(s.offer, max(m.pageRows(), minOffer)); m.order.comparers == nil {
+			offered = min(offered, s.offer)
+		}
+		offers = append(offers, s.rows[:offered])
 	}
 	picks, err := m.order.interleave(m.run.Shards, offers)
 	if err != nil {
 		return nil, err
 	}
-	rows, taken := make([]row, 0, len(picks)), make([]int, len(offers))
+	taken := make([]int, len(offers))
 	var latest row
-	for _, p := range picks[len(m.last):] {
-		latest = offers[p.offer][taken[p.offer]]
-		if latest.peer = p.peer; !p.peer || !m.order.distinct {
-			rows = append(rows, latest)
+	m.out = m.out[:0]
+	for i, peer := range picks {
+		if i == 0 {
+			continue
 		}
-		s := m.sources[p.offer-1]
-		if taken[p.offer]++; taken[p.offer] == len(offers[p.offer]) && (s.more || taken[p.offer] < len(s.rows)) {
+		latest = offers[i][taken[i]]
+		if latest.peer = peer; !peer || !m.order.distinct {
+			m.out = append(m.out, latest)
+		}
+		s := m.sources[i-1]
+		if taken[i]++; taken[i] == len(offers[i]) && (s.more || taken[i] < len(s.rows)) {
 			break
 		}
 	}
 	m.last = []row{latest}
 	for i, s := range m.sources {
-		s.rows, s.offer = s.rows[taken[i+1]:], max(minOffer, 4*taken[i+1])
+		s.rows, s.offer = s.rows[taken[i+1]:], max(minOffer, 8*taken[i+1], s.offer-s.offer/8)
 	}
-	return rows, nil
+	return m.out, nil
 }

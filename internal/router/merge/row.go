@@ -19,7 +19,7 @@ type row struct {
 
 func (r row) size() int { return len(r.values) + len(r.keys) + rowBytes }
 
-// stream returns its next rows, and none once it has ended.
+// stream returns its next rows, in a slice that lasts until the next call, and none once it has ended.
 type stream func() ([]row, error)
 
 // framedSize is the size of the first value, with its length.
@@ -60,4 +60,19 @@ func sizeOf(rows []row) (size int) {
 		size += r.size()
 	}
 	return size
+}
+
+func appendValue(values, value []byte) []byte {
+	size := int32(len(value))
+	if value == nil {
+		size = -1
+	}
+	return append(binary.BigEndian.AppendUint32(values, uint32(size)), value...)
+}
+
+func streamOf(rows []row) stream {
+	return func() (all []row, _ error) {
+		all, rows = rows, nil
+		return all, nil
+	}
 }

@@ -11,8 +11,8 @@ const (
 	// maxInputBytes bounds the inputs of one execution, and maxSentBytes their copies for one step's shards.
 	maxInputBytes = 48 << 20
 	maxSentBytes  = 256 << 20
-	// A step with a LIMIT up to fewRows, or with no table and inputs up to fewBytes, runs to its end at once.
-	fewRows  = 1024
+	// A step whose LIMIT allows all its shards fewRows, or with no table and inputs up to fewBytes, runs to its end at once.
+	fewRows  = 4096
 	fewBytes = 1 << 20
 	// partBytes is how much of its groups a step takes at a time.
 	partBytes = 8 << 20
@@ -74,6 +74,11 @@ func (r *run) shardsOf(st *step) ([]int, error) {
 
 // start runs a step, whose columns come in the given formats.
 func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
+	if st.totals {
+		if total, err := r.totals(st, formats); total != nil || err != nil {
+			return total, err
+		}
+	}
 	w, err := r.window(st.bounds)
 	if err != nil {
 		return nil, err
@@ -87,7 +92,7 @@ func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
 		statement.Formats = slices.Concat(formats, keyFormats)
 	}
 	// What the shards can't do of the window is left to the router.
-	pushed, left := w, window{count: unlimited}
+	pushed, left := w, everything
 	if st.mayBeSeveral() {
 		pushed, left = w.fromStart(), w
 	}
@@ -98,7 +103,7 @@ func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
 	if st.groups != nil {
 		next, err = r.inParts(st, statement)
 	} else {
-		next, err = r.onShards(st, statement, pushed.count <= fewRows && !pushed.ties)
+		next, err = r.onShards(st, statement, pushed)
 	}
 	return limited(next, left), err
 }
@@ -111,8 +116,8 @@ func (r *run) formatsOf(columns []column) ([]int16, error) {
 	return formatsOf(columns), nil
 }
 
-func (r *run) onShards(st *step, statement Statement, few bool) (stream, error) {
-	m, err := r.scan(st, statement, few)
+func (r *run) onShards(st *step, statement Statement, w window) (stream, error) {
+	m, err := r.scan(st, statement, w)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +125,7 @@ func (r *run) onShards(st *step, statement Statement, few bool) (stream, error) 
 }
 
 // scan gathers a step's inputs, and starts it on its shards.
-func (r *run) scan(st *step, statement Statement, few bool) (*merger, error) {
+func (r *run) scan(st *step, statement Statement, w window) (*merger, error) {
 	shards, err := r.shardsOf(st)
 	if err != nil {
 		return nil, err
@@ -137,13 +142,26 @@ func (r *run) scan(st *step, statement Statement, few bool) (*merger, error) {
 		return nil, ErrTooLarge
 	}
 	statement.Params = append(inputs, statement.Params...) //nolint:gocritic // inputs is not used again
-	var pages []Page
-	if few || st.oneRow || shards == nil && size <= fewBytes {
-		pages, err = r.Shards.Run(shards, statement)
-	} else {
-		pages, err = r.Shards.Open(shards, statement, firstPageRows)
-	}
+	few := !w.ties && w.count <= int64(fewRows/max(len(shards), 1))
+	pages, err := r.firstPages(st, shards, statement, few || st.oneRow || shards == nil && size <= fewBytes)
 	return r.newMerger(st, pages), err
+}
+
+// firstPages keeps no backend if it expects that no shard has a second page.
+func (r *run) firstPages(st *step, shards []int, statement Statement, few bool) ([]Page, error) {
+	if few {
+		return r.Shards.Run(shards, statement, 0)
+	}
+	rows := min(max(fewRows/max(len(shards), 1), minOffer), firstPageRows)
+	hasMore := func(p Page) bool { return p.More }
+	if st.wasSmall.Load() {
+		if pages, err := r.Shards.Run(shards, statement, rows); !slices.ContainsFunc(pages, hasMore) {
+			return pages, err
+		}
+	}
+	pages, err := r.Shards.Open(shards, statement, rows)
+	st.wasSmall.Store(err == nil && !slices.ContainsFunc(pages, hasMore))
+	return pages, err
 }
 
 func (r *run) inputsOf(st *step) (params [][]byte, err error) {

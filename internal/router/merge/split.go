@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -72,7 +73,7 @@ func (s *splitter) survey(outputs *pg.SelectStmt) (windows bool) {
 		case *pg.FuncCall:
 			windows = windows || node.GetOver() != nil
 			if s.isAggregate(node) {
-				s.grouped, s.raw = true, s.raw || s.combiner(node) == "" && !node.GetAggDistinct()
+				s.grouped, s.raw = true, s.raw || s.combiner(node) == "" && !groupsItsInputs(node)
 			}
 		}
 		return true
@@ -217,6 +218,11 @@ func (s *splitter) steps(final *pg.SelectStmt, last *shape, windows bool) (*step
 	if err := s.compileParts(in, route); err != nil {
 		return nil, err
 	}
+	for _, part := range slices.AppendSeq(slices.Clone(s.means), maps.Values(s.sums)) {
+		if in.columns[part].oid >= firstUserOID {
+			return nil, cannotMerge("adding up values of type " + in.columns[part].typeName)
+		}
+	}
 	for sum, part := range s.sums {
 		if in.columns[part].oid == pgtype.Int8OID { // whose sum is a numeric
 			sum.Node = builtin("int8", &pg.Node{Node: sum.GetNode()}).GetNode()
@@ -226,8 +232,9 @@ func (s *splitter) steps(final *pg.SelectStmt, last *shape, windows bool) (*step
 	if err != nil {
 		return nil, err
 	}
+	st.totals = s.onlyTotals(in, last)
 	partial := &shape{width: len(s.parts), columns: in.columns}
-	if s.keys > 0 && !s.groupingSets && !windows && !has[*pg.SubLink](final) {
+	if s.keys > 0 && route.Scatters() && !s.groupingSets && !windows && !has[*pg.SubLink](final) {
 		st.groups, st.inOrder = in, partial.sortByGroups(s.keys, last, valuesOf(final.GetTargetList()))
 	}
 	return st, s.wrap(in.step, partial)

@@ -13,7 +13,11 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 		if plan, err := planLoneCall(n, s, stmt); plan != nil || err != nil {
 			return plan, err
 		}
-		return planSelect(n, s, node)
+		plan, err := planSelect(n, s, node)
+		if err == nil {
+			plan.loose = s.looseLiterals(stmt)
+		}
+		return plan, err
 	case *pg.InsertStmt:
 		return planInsert(n, s, node)
 	case *pg.CopyStmt:

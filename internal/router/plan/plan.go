@@ -143,6 +143,8 @@ type Plan struct {
 	arguments []constant
 	executed  []argument
 	placement placement
+	// loose is for Generalize.
+	loose []int
 	// foreignKeyAcross is for Reword.
 	foreignKeyAcross bool
 }

@@ -57,27 +57,28 @@ func (s *session) locateOrMerge(scope plan.Scope, p *plan.Plan, route plan.Route
 }
 
 // describeSimple makes a simple query's statement one that can be bound.
-func (s *session) describeSimple(scope plan.Scope, p *plan.Plan, sql string) (*statement, error) {
+func (s *session) describeSimple(scope plan.Scope, p *plan.Plan, sql string, types ...uint32) (*statement, error) {
 	if err := s.flush(wire.Stay); err != nil {
 		return nil, err
 	}
-	st := &statement{sql: sql, scope: scope, plan: p}
+	st := &statement{sql: sql, types: types, scope: scope, plan: p}
 	if err := s.describeStatement(st); err != nil {
 		return nil, err
 	}
-	if len(st.description.params) > 0 {
+	if len(st.description.params) > len(st.types) {
 		return nil, newError("42P02", "there is no parameter $1")
 	}
 	return st, nil
 }
 
 // mergeSimple runs a statement of a simple query as an unnamed portal.
-func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, sql string) error {
-	st, err := s.describeSimple(scope, p, sql)
+func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, simple *plan.Statement) error {
+	general := simple.Generalize(p)
+	st, err := s.describeSimple(scope, p, general.SQL, general.Types...)
 	if err != nil {
-		return err
+		return shifted(err, general.Shift(int(asPgError(err).Position)))
 	}
-	return s.startMerge("", &deferred{statement: st, values: bindValues(nil, nil)}, at, 0, st.description.row)
+	return s.startMerge("", &deferred{statement: st, values: bindValues(general.Values, nil)}, at, 0, st.description.row)
 }
 
 // startMerge runs a portal's first Execute. Row is a description to send first, if any.

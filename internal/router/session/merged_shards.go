@@ -59,15 +59,15 @@ func (m *merging) Describe(sql string) ([]merge.Field, error) {
 	return fieldsOf(d.row), nil
 }
 
-func (m *merging) Run(shards []int, st merge.Statement) ([]merge.Page, error) {
+func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
 	bind := m.bindStep(st)
 	return m.request(shards, st.Final, func(p *part) ([]wire.Step, wire.End) {
 		if m.alone && p.stream == nil {
-			return []wire.Step{bind, {Op: wire.Execute}}, wire.Commit
+			return []wire.Step{bind, {Op: wire.Execute, MaxRows: uint32(rows)}}, wire.Commit
 		}
 		bind := bind
 		bind.Portal = mergePortal
-		return []wire.Step{bind, {Op: wire.Execute, Portal: mergePortal}, closeStep(mergePortal)}, wire.Stay
+		return []wire.Step{bind, {Op: wire.Execute, Portal: mergePortal, MaxRows: uint32(rows)}, closeStep(mergePortal)}, wire.Stay
 	})
 }
 

@@ -66,7 +66,7 @@ func (s *session) runSimple(statement *plan.Statement) error {
 		return err
 	}
 	if at.merged {
-		return shifted(s.mergeSimple(scope, p, at, statement.SQL), statement.Offset)
+		return shifted(s.mergeSimple(scope, p, at, statement), statement.Offset)
 	}
 	step := wire.Step{Op: wire.Query, Flags: at.flags}
 	if step.SQL, err = s.onOneClock(p, &at, statement.SQL); err != nil {
