@@ -22,13 +22,15 @@ type meter struct {
 
 var machine meter
 
-// Linger returns how long work should wait to be done in a batch: not at all while
-// the cores have time to spare, and up to most as they run out of it.
-func Linger(most time.Duration) time.Duration { return machine.linger(most) }
+// Pressure is 0 while the cores have time to spare, and rises to 1 as they run out of it.
+func Pressure() float64 { return machine.pressure() }
 
-func (m *meter) linger(most time.Duration) time.Duration {
-	const relaxed, pressed = 0.65, 0.95
-	return time.Duration(float64(most) * min(max(m.share()-relaxed, 0)/(pressed-relaxed), 1))
+// Linger returns how long work should wait to be done in a batch: up to most, by the Pressure.
+func Linger(most time.Duration) time.Duration { return time.Duration(float64(most) * Pressure()) }
+
+func (m *meter) pressure() float64 {
+	const relaxed, pressed = 0.3, 0.6
+	return min(max(m.share()-relaxed, 0)/(pressed-relaxed), 1)
 }
 
 // share is how much of the cores' time was lately in use.

@@ -19,9 +19,9 @@ func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 }
 
 func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
-	for busy, want := range map[float64]time.Duration{0: 0, 0.5: 0, 0.96: time.Second, 1: time.Second} {
+	for busy, want := range map[float64]float64{0: 0, 0.25: 0, 0.45: 0.5, 0.96: 1, 1: 1} {
 		m := meter{busy: busy, sampled: time.Now().Add(time.Hour)}
-		require.Equal(t, want, m.linger(time.Second))
+		require.InDelta(t, want, m.pressure(), 0.01)
 	}
 	idle, total := sample()
 	require.Positive(t, idle)

@@ -61,7 +61,7 @@ func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string,
 }
 
 func (p *primary) Throttle() time.Duration { return time.Duration(p.throttle.Load()) }
-func (p *primary) Pressure() float64       { return cpu.Linger(time.Second).Seconds() }
+func (p *primary) Pressure() float64       { return cpu.Pressure() }
 
 func (p *primary) probe(round uint64) {
 	for i := range p.feeds {

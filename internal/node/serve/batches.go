@@ -2,6 +2,7 @@ package serve
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -27,6 +28,8 @@ const (
 	quickEntries = 1024
 
 	maxBatch = 64
+	// fullBatch is enough reads to make a batch's cost a small part of each one's.
+	fullBatch = 24
 	// batchBytes leaves room for results that have grown, since a batch can't stream.
 	batchBytes = partBytes / 2
 	// batchPatience bounds how long one slow read holds up the others.
@@ -55,6 +58,8 @@ type laneKey struct {
 type lane struct {
 	queued  []member
 	workers int
+	// full ends a worker's wait for more reads.
+	full chan struct{}
 }
 
 type batches struct {
@@ -129,10 +134,13 @@ func (b *batches) offer(st *stream, request *wire.Request) bool {
 		return false
 	}
 	if l == nil {
-		l = new(lane)
+		l = &lane{full: make(chan struct{}, 1)}
 		b.lanes[key] = l
 	}
 	l.queued = append(l.queued, member{stream: st, request: request, bytes: size})
+	if len(l.queued) == fullBatch {
+		chans.Signal(l.full)
+	}
 	if l.workers < maxWorkers && len(l.queued) > l.workers*maxBatch {
 		l.workers++
 		go b.work(key, l)
@@ -153,7 +161,7 @@ func (b *batches) work(key laneKey, l *lane) {
 			b.disband(members)
 		}
 		if !more && (len(members) > 1 || b.hasQueue(l)) {
-			time.Sleep(cpu.Linger(maxGather))
+			chans.SleepUnless(context.Background(), cpu.Linger(maxGather), l.full)
 		}
 	}
 }
@@ -168,6 +176,10 @@ func (b *batches) hasQueue(l *lane) bool {
 func (b *batches) take(key laneKey, l *lane, members []member) (_ []member, full bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	select {
+	case <-l.full:
+	default:
+	}
 	count := 0
 	for size := 0; count < min(len(l.queued), maxBatch) && size < batchBytes; count++ {
 		size += l.queued[count].bytes

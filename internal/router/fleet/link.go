@@ -47,6 +47,8 @@ type nodeLink struct {
 	lastID  uint64
 	streams map[wire.StreamID]*Stream
 	calls   map[uint64]chan<- wire.Answer
+
+	lingering lingering
 }
 
 // read hands out what the node sends, without blocking, until the link ends.

@@ -119,11 +119,13 @@ func writes(r *wire.Request) bool {
 // lingerFor lets a read on a busy machine wait to share a packet. It holds no
 // lock meanwhile, unlike a transaction's statement. The caller holds l.mu.
 func (l *nodeLink) lingerFor(r *wire.Request) time.Duration {
-	const maxLinger = 3 * time.Millisecond
-	if r.Open == nil || r.End == wire.Stay || writes(r) || len(l.streams) == 1 {
+	if r.Open == nil || r.End == wire.Stay || writes(r) {
 		return 0
 	}
-	return cpu.Linger(maxLinger)
+	if wait := l.lingering.wait(time.Now(), cpu.Linger); len(l.streams) > 1 {
+		return wait
+	}
+	return 0
 }
 
 func (s *Stream) register() {
