@@ -30,6 +30,8 @@ const (
 	maxBatch = 64
 	// fullBatch is enough reads to make a batch's cost a small part of each one's.
 	fullBatch = 24
+	// A batch that takes slowBatch may be waiting for the disk, so the next starts beside it.
+	slowBatch = time.Millisecond
 	// batchBytes leaves room for results that have grown, since a batch can't stream.
 	batchBytes = partBytes / 2
 	// batchPatience bounds how long one slow read holds up the others.
@@ -58,6 +60,9 @@ type laneKey struct {
 type lane struct {
 	queued  []member
 	workers int
+	// running counts the workers that have a batch, of which the last began at began.
+	running int
+	began   time.Time
 	// full ends a worker's wait for more reads.
 	full chan struct{}
 }
@@ -141,11 +146,15 @@ func (b *batches) offer(st *stream, request *wire.Request) bool {
 	if len(l.queued) == fullBatch {
 		chans.Signal(l.full)
 	}
-	if l.workers < maxWorkers && len(l.queued) > l.workers*maxBatch {
+	if l.workers < maxWorkers && (len(l.queued) > l.workers*maxBatch || l.heldUp()) {
 		l.workers++
 		go b.work(key, l)
 	}
 	return true
+}
+
+func (l *lane) heldUp() bool {
+	return l.running == l.workers && len(l.queued) >= fullBatch/2 && time.Since(l.began) > slowBatch
 }
 
 // work runs a lane's batches until it is empty. On a busy machine it lets the
@@ -160,16 +169,18 @@ func (b *batches) work(key laneKey, l *lane) {
 		if !runBatch(members) {
 			b.disband(members)
 		}
-		if !more && (len(members) > 1 || b.hasQueue(l)) {
+		if queued := b.finish(l); !more && queued < fullBatch && len(members)+queued > 1 {
 			chans.SleepUnless(context.Background(), cpu.Linger(maxGather), l.full)
 		}
 	}
 }
 
-func (b *batches) hasQueue(l *lane) bool {
+// finish ends a batch, and counts the reads that wait for the next.
+func (b *batches) finish(l *lane) (queued int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return len(l.queued) > 0
+	l.running--
+	return len(l.queued)
 }
 
 // take moves the next batch into members, and says whether it was full.
@@ -186,10 +197,10 @@ func (b *batches) take(key laneKey, l *lane, members []member) (_ []member, full
 	}
 	members = append(members, l.queued[:count]...)
 	l.queued = slices.Delete(l.queued, 0, count)
-	if count == 0 {
-		if l.workers--; l.workers == 0 {
-			delete(b.lanes, key)
-		}
+	if count > 0 {
+		l.running, l.began = l.running+1, time.Now()
+	} else if l.workers--; l.workers == 0 {
+		delete(b.lanes, key)
 	}
 	return members, len(l.queued) > 0
 }
