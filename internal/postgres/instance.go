@@ -24,7 +24,7 @@ const (
 	Superuser = "zoneproof_node"
 	// Database is the only database.
 	Database = "zoneproof"
-	// Slot is the change stream's logical slot. A rewind or a copy loses it.
+	// Slot is the change stream's logical slot. A rewind or a copy takes the primary's.
 	Slot = "zoneproof_changes"
 )
 

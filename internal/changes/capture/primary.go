@@ -61,14 +61,15 @@ func (t *term) brake(ctx context.Context) error {
 			return nil
 		}
 		held, limit, err := t.enforceLimit(ctx)
-		durable, pause := t.durable(), time.Duration(0)
+		durable := t.durable()
 		if err == nil && (durable > marked+landmarkBytes || held > pinnedBytes) {
 			marked, err = durable, t.landmark(ctx)
 		}
 		if err != nil {
 			return err
 		}
-		if pause, err = t.pauseFor(ctx, durable, limit); err != nil {
+		pause, err := t.pauseFor(ctx, durable, limit)
+		if err != nil {
 			return err
 		}
 		if t.Seat.Restrain(pause); pause == 0 && held <= pinnedBytes {
