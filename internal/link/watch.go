@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"zoneproof/internal/pulse"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	// SilenceLimit is how long a watched peer may say nothing, beyond the
 	// link's round trip.
 	SilenceLimit = 300 * time.Millisecond
+	// verifyLimit is the same for a link that nothing depends on yet.
+	verifyLimit = time.Second
 	// A round trip above this is measured again at each check, so that one slow
 	// answer doesn't blunt the watch for long.
 	slowRoundTrip = 20 * time.Millisecond
@@ -34,6 +38,8 @@ type watch struct {
 	checking bool
 	seen     uint64
 	silence  time.Duration
+	due      time.Time // of the next check
+	strain   pulse.Strain
 }
 
 // Watch says that something now depends on the peer. Until the matching
@@ -47,7 +53,7 @@ func (c *Conn) Watch() {
 	c.startChecking()
 }
 
-// Verify watches the peer until it next says something.
+// Verify watches the peer, with more patience, until it next says something.
 func (c *Conn) Verify() {
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
@@ -58,8 +64,13 @@ func (c *Conn) Verify() {
 func (c *Conn) startChecking() {
 	if w := &c.watch; !w.checking {
 		w.checking, w.seen, w.silence = true, c.Received(), 0
-		time.AfterFunc(checkInterval, c.check)
+		c.checkLater()
 	}
+}
+
+func (c *Conn) checkLater() {
+	c.watch.due = time.Now().Add(checkInterval)
+	time.AfterFunc(checkInterval, c.check)
 }
 
 // Unwatch undoes one Watch.
@@ -73,21 +84,27 @@ func (c *Conn) check() {
 	w := &c.watch
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.silence += checkInterval
+	excused := w.strain.Excuses(time.Since(w.due))
 	if received := c.Received(); received != w.seen {
 		w.seen, w.silence, w.owed = received, 0, false
+	} else if !excused || w.silence == 0 {
+		w.silence += checkInterval
 	}
 	if (w.watchers == 0 && !w.owed) || c.Err() != nil {
 		w.checking = false
 		return
 	}
-	roundTrip := c.RoundTrip()
-	if w.silence >= SilenceLimit+roundTrip.Round(checkInterval) {
-		c.Fail(ErrSilent)
-	} else if w.silence > 0 || roundTrip > slowRoundTrip {
-		c.Ping()
+	roundTrip, limit := c.RoundTrip(), SilenceLimit
+	if w.watchers == 0 {
+		limit = verifyLimit
 	}
-	time.AfterFunc(checkInterval, c.check)
+	switch {
+	case w.silence >= limit+roundTrip.Round(checkInterval):
+		c.Fail(ErrSilent)
+	case w.silence == checkInterval, w.silence == 0 && roundTrip > slowRoundTrip:
+		c.Ping() // once: TCP repeats it if need be
+	}
+	c.checkLater()
 }
 
 // Ping makes the peer send something, and measures the round trip. Both ends

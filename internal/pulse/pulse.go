@@ -25,10 +25,12 @@ const grid = 50 * time.Millisecond
 var phase = rand.N[time.Duration](1<<16) * grid
 
 // Ticker signals once in each interval. Like a time.Ticker, it drops the ticks
-// that its reader, or the process, is late for.
+// that its reader, or the process, is late for. Its methods are called one at a time.
 type Ticker struct {
 	C     <-chan struct{}
 	timer syscall.RawConn
+	// due is when the tick after the last call of Late was to come.
+	due, interval time.Duration
 }
 
 // NewTicker starts a ticker that lasts until ctx ends. Its first tick comes
@@ -68,7 +70,17 @@ func (t *Ticker) Postpone(wait, interval time.Duration) {
 	t.set(Clock(unix.CLOCK_MONOTONIC)+wait, interval)
 }
 
+// Late says how long ago the tick that was just taken fell due. Call it for each tick.
+func (t *Ticker) Late() time.Duration {
+	late := Clock(unix.CLOCK_MONOTONIC) - t.due
+	if late >= 0 {
+		t.due += late.Truncate(t.interval) + t.interval
+	}
+	return late
+}
+
 func (t *Ticker) set(first, interval time.Duration) {
+	t.due, t.interval = first, interval
 	_ = t.timer.Control(func(fd uintptr) { // nothing waits for a timer that is closed
 		schedule := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(first)), Interval: unix.NsecToTimespec(int64(interval))}
 		if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, unix.TFD_TIMER_ABSTIME, uintptr(unsafe.Pointer(&schedule)), 0, 0, 0); errno != 0 {

@@ -104,7 +104,7 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		}
 		if beat.Rest {
 			s.rest.follow()
-			s.tick()
+			s.tick(0)
 		} else {
 			s.rest.end()
 		}

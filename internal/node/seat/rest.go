@@ -70,9 +70,11 @@ func (r *rest) lead(v *vitals, whole bool) {
 }
 
 // tick advances the seat's time, and makes a heartbeat due. The caller holds mu.
-func (s *Seat) tick() {
-	s.machine.Tick()
-	s.inquire()
+func (s *Seat) tick(late time.Duration) {
+	if !s.strain.Excuses(late) {
+		s.machine.Tick()
+		s.inquire()
+	}
 	s.heartbeats.due = true
 	skipped := 0 // PostgreSQL is checked as often in a rest
 	if s.rest.resting {

@@ -50,6 +50,7 @@ type Seat struct {
 	routers    Routers
 	inquiries  [election.Seats]inquiry
 	rest       rest
+	strain     pulse.Strain
 	accepting  context.Context // Duty.Postgres
 	primary    *primary
 	replica    *replica
@@ -115,10 +116,11 @@ func (s *Seat) keepTime(ctx context.Context) {
 		select {
 		case <-s.rest.clock.C:
 			s.step(func(*election.Machine) {
+				late := s.rest.clock.Late()
 				if s.primary == nil {
 					s.rest.end() // in a rest, only a late heartbeat lets this clock tick
 				}
-				s.tick()
+				s.tick(late)
 			})
 		case <-reassigned:
 			var t *topology.Topology

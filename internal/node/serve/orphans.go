@@ -13,8 +13,12 @@ import (
 	"zoneproof/internal/node/schema"
 )
 
-// preparedPatience is how long a live router has to finish what it prepared.
-const preparedPatience = time.Second
+// preparedPatience is how long a live router has to finish what it prepared. DDL
+// waits for the slowest of all shards.
+func (s *Server) preparedPatience() time.Duration {
+	t, _ := s.config.Topology.Current()
+	return time.Second + time.Duration(len(t.Shards))*10*time.Millisecond
+}
 
 // inheritedPatience is how long it has to find a new primary.
 const inheritedPatience = 500 * time.Millisecond
@@ -78,7 +82,7 @@ func (ps *preparations) list() []string {
 
 // findOrphans needs no gate: all that a router does with one passes it.
 func (s *Server) findOrphans(d *duty.Duty) error {
-	s.prepared.release(func(held preparation) bool { return time.Since(held.since) > preparedPatience })
+	s.prepared.release(func(held preparation) bool { return time.Since(held.since) > s.preparedPatience() })
 	if d.Primary != s.prepared.primary {
 		s.prepared.primary, s.prepared.promoted = d.Primary, time.Now()
 		time.AfterFunc(inheritedPatience, s.kick)

@@ -9,6 +9,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
+	"zoneproof/internal/pulse"
 	"zoneproof/internal/topology"
 )
 
@@ -76,7 +77,11 @@ func (p probes) answered() *link.Conn {
 
 func (f *Fleet) watchContact(ctx context.Context) {
 	pinged, quiet := probes{}, 0
-	for chans.Sleep(ctx, contactInterval) {
+	var strain pulse.Strain
+	for slept := time.Now(); chans.Sleep(ctx, contactInterval); slept = time.Now() {
+		if strain.Excuses(time.Since(slept)-contactInterval) && quiet > 0 {
+			continue
+		}
 		busy, answered := f.contact.heard.Swap(false), pinged.answered()
 		if answered != nil || (busy && quiet >= widenChecks) {
 			clear(pinged)

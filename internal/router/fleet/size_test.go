@@ -50,7 +50,7 @@ func TestShardWithNoPrimaryIsSeldomPinged(t *testing.T) {
 		require.LessOrEqual(t, n.linkBytes()-before, uint64((seconds+1)*pingBytes))
 
 		n.muted.Store(true)
-		time.Sleep(1500 * time.Millisecond)
+		time.Sleep(2500 * time.Millisecond)
 		require.Greater(t, n.dials.Load(), int64(1), "a silent link is still replaced")
 	})
 }
