@@ -84,16 +84,17 @@ func (t *term) keepSlot(ctx context.Context) error {
 		if err != nil || !chans.Sleep(ctx, rest) {
 			return err
 		}
+		unused := time.AfterFunc(2*syncEvery, t.session.close) // its backend takes 3 MB
 		select {
 		case <-changed:
 			idle = false
 		case <-time.After(advanceEvery): // for one more look
 			if idle = !idle; !idle {
-				t.session.close()
 				chans.Await(ctx, changed)
 			}
 		case <-ctx.Done():
 		}
+		unused.Stop()
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	// What upkeep polls changes only with the WAL. Polling goes on for a few rounds
 	// after that stops, for replay and for routers' patience, and then becomes rare.
 	settlingRounds = 5
-	restingRounds  = 15
+	restingRounds  = 60
 )
 
 // activity follows a shard's writes from one round of upkeep to the next.
@@ -46,7 +46,7 @@ func (a *activity) warm() int {
 	return int(min(max(a.written/busyBytes, fewWarm), manyWarm))
 }
 
-func (a *activity) justSettled() bool { return a.still == settlingRounds }
+func (a *activity) settled() bool { return a.still >= settlingRounds }
 
 func (a *activity) worthPolling() bool {
 	return a.still <= settlingRounds || a.still%restingRounds == 0
