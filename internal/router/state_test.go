@@ -18,6 +18,15 @@ func inBinary(sql string, formats ...int16) round {
 	return synced(parse("", sql), round{&pgproto3.Bind{ResultFormatCodes: formats}}, describe('P', ""), execute("", 0))
 }
 
+const conditionalDDL = `DO $$ BEGIN
+	BEGIN CREATE TYPE mood AS ENUM ('calm'); EXCEPTION WHEN duplicate_object THEN RAISE NOTICE 'it exists'; END;
+	IF NOT EXISTS (SELECT FROM information_schema.columns WHERE table_name = 't' AND column_name = 'mood') THEN
+		ALTER TABLE t ADD mood mood;
+		CREATE TABLE moods (id int PRIMARY KEY, mood mood);
+	END IF;
+	IF to_regrole('moody') IS NULL THEN CREATE ROLE moody; END IF;
+END $$`
+
 // stateScripts are like scripts, and use what outlives a transaction.
 var stateScripts = map[string][]round{
 	"PREPARE": append(queries("PREPARE a AS SELECT n, s FROM t WHERE k = $1", "EXECUTE a(KA)", "EXECUTE a(KB)", "EXECUTE a(NULL)",
@@ -58,6 +67,9 @@ var stateScripts = map[string][]round{
 	"SET in dynamic SQL": queries("DO $$ BEGIN EXECUTE format('SET app.x = %L', 'z'); EXECUTE 'set session time zone ' || quote_literal('Asia/Tokyo'); END $$",
 		"SELECT current_setting('app.x'), current_setting('timezone') FROM t",
 		"BEGIN; DO $$ BEGIN EXECUTE format($q$SET LOCAL work_mem TO %s$q$, 99); END $$; SELECT current_setting('work_mem') FROM t WHERE k = KB; COMMIT", "SHOW work_mem"),
+	"conditional DDL": queries(conditionalDDL, conditionalDDL, "BEGIN; INSERT INTO moods VALUES (1, 'calm'); UPDATE t SET mood = 'calm'; COMMIT", "SELECT mood::text FROM t",
+		"DO $$ BEGIN ALTER TABLE t DROP mood; RAISE NOTICE 'dropped'; PERFORM 1/0; END $$", "SELECT id FROM moods",
+		"DO $$ BEGIN ALTER TABLE t DROP mood; DROP TABLE moods; EXECUTE 'DROP TYPE mood'; DROP ROLE moody; END $$"),
 	"a named portal on several shards": {
 		query("BEGIN"), synced(parse("all", "SELECT k FROM t"), bind("p", "all"), execute("p", 0), closeName('P', "p"), bind("p", "all"), execute("p", 0)),
 	},
@@ -120,6 +132,21 @@ func TestSessionState(t *testing.T) {
 		for _, text := range []string{"format('SET %I = 1', 'work_mem')", "'RESET ' || 'work_mem'"} {
 			f.session(t, 0).expect("DO $$ BEGIN EXECUTE "+text+"; END $$", "error 0A000", "ready I")
 		}
+	})
+
+	t.Run("a block's DDL reaches all shards or none", func(t *testing.T) {
+		c := f.session(t, 0)
+		for _, body := range []string{
+			"ALTER TABLE t ADD CHECK (n < 15); EXCEPTION WHEN check_violation THEN NULL", // only shard 1 has such a row
+			"IF zoneproof.this_shard() = 1 THEN CREATE ROLE stray; END IF",
+			"IF EXISTS (SELECT FROM t WHERE k = KB) THEN CREATE TABLE stray (); END IF",
+			"CREATE TABLE stray (a int); INSERT INTO stray VALUES (1)",
+			"CREATE UNLOGGED TABLE stray ()",
+			"CREATE FUNCTION stray() RETURNS int RETURN 1; PERFORM stray()",
+		} {
+			assert.Contains(t, c.do(query("DO $$ BEGIN "+body+"; END $$")), "error 0A000", body)
+		}
+		c.must("DO $$ BEGIN CREATE TABLE stray (k bigint); END $$; SELECT zoneproof.shard_table('stray', 'k'); INSERT INTO stray VALUES (KB)")
 	})
 
 	t.Run("a cursor refuses rows that it would spell wrongly", func(t *testing.T) {

@@ -49,7 +49,7 @@ const forbidden = `
 
 // onlyFromARouter works as a statement, but would reach one shard from a function.
 const onlyFromARouter = `
-	CREATE TABLE lone ()
+	CREATE TABLE lone (a int); INSERT INTO lone VALUES (1)
 	TRUNCATE late
 	ALTER ROLE CURRENT_USER PASSWORD 'changed'
 	INSERT INTO t SELECT generate_series(100, 120)

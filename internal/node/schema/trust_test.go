@@ -27,7 +27,8 @@ func TestDDLNeedsARouter(t *testing.T) {
 		{ddl("CREATE TABLE u ()"), "CREATE TABLE t ()"},
 		{"SAVEPOINT s", b.key.BeginDDL(b.version(t)), "ROLLBACK TO s", "CREATE TABLE t ()"},
 		// A permit doesn't extend to code that the statement runs.
-		{ddl(inFunction("CREATE TABLE t ()"))},
+		{ddl("DO $$ BEGIN PERFORM sneak(); END $$")},
+		{ddl(inFunction("ALTER TABLE seats ADD n int DEFAULT sneak()"))},
 		{ddl("ALTER TABLE seats ADD n int DEFAULT sneak()")},
 		{ddl("TRUNCATE venues")},
 	} {

@@ -35,7 +35,7 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	case *pg.CallStmt:
 		return analyze(n, s, Plan{Kind: Call, Tag: "CALL", Opaque: true}, node)
 	case *pg.DoStmt:
-		return analyze(n, s, Plan{Kind: Call, Tag: "DO", Opaque: true}, node)
+		return planDo(n, s, node)
 	case *pg.LockStmt:
 		return planLock(n, stmt), nil
 	case *pg.TransactionStmt:

@@ -27,8 +27,10 @@ type effects struct {
 	// its SQL is unknown.
 	sharded, dynamic  bool
 	home, prefersHome bool
-	// defines is set if it has DDL, which the shard refuses by the time of the commit.
+	// defines is set if it has DDL, which the shard refuses unless [planDo] allows it.
 	defines bool
+	// irregular is set if it has a command that not every shard could run as DDL.
+	irregular bool
 	// advisory is set if it uses advisory locks of the transaction's.
 	advisory bool
 	// oneShard is set by anything that rules out running on several shards.
@@ -56,6 +58,7 @@ func (e *effects) useKey(use keyUse) {
 func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
+	e.irregular = e.irregular || other.irregular
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
@@ -74,7 +77,7 @@ func (e *effects) addSetting(c SettingChange) {
 // size rises whenever effects are added.
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
-	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.advisory, e.refusal != nil, e.err != nil} {
+	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory, e.refusal != nil, e.err != nil} {
 		size += choose(set, 1, 0)
 	}
 	return size

@@ -203,7 +203,7 @@ func (a *analysis) codeStatement(node *pg.Node, n *namespace) rowSource {
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:
 		a.refuse(errPrepare)
 	default:
-		a.defines = definitions[typeName(stmt)]
+		a.noteUtility(stmt)
 	}
 	return rowSource{}
 }
@@ -231,7 +231,7 @@ func (a *analysis) do(stmt *pg.DoStmt) {
 		}
 	}
 	f := a.functionFrame(&block)
-	f.what, a.exact = "the DO block", true
+	f.what, a.exact = theBlock, true
 	a.run(f.read(block.Body), f.what, nil)
 }
 

@@ -46,7 +46,7 @@ func runsOnShards(p *plan.Plan) bool {
 // locate settles what a route leaves to the session.
 func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (place, error) {
 	at := place{
-		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque, ties: p.Opaque || p.Writes || p.Clock,
+		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque, ties: p.Opaque || p.Writes || p.Clock || p.HiddenClock,
 		reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
 	switch {

@@ -56,6 +56,9 @@ func (s *session) spread(p *plan.Plan, at *place, steps []wire.Step) error {
 	}
 	if p.Kind == plan.DDL {
 		s.tx.ddl, s.tx.version = true, at.catalog.Version
+		if err := s.compareBranches(p); err != nil {
+			return err
+		}
 		if !s.lastStatement() {
 			if err := s.loadOwnCatalog(at.catalog.Version); err != nil {
 				return err

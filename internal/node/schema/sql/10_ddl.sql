@@ -39,10 +39,11 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM FROM zoneproof.ddl
     WHERE permitted AND zoneproof.is_author()
-        AND (callers = '' OR starts_with(callers, 'SQL statement "' || repair || E'"\n'));
+        AND (callers = '' OR starts_with(callers, 'SQL statement "' || repair || E'"\n')
+            OR repair IS NULL AND zoneproof.is_in_block(callers));
     IF NOT FOUND THEN
         PERFORM zoneproof.refuse('DDL must reach every shard',
-            'Send it as a statement of its own, not from a function, trigger or DO block.');
+            'Send it as a statement of its own, or in a DO block that uses no table, makes no function and has no dynamic SQL.');
     END IF;
 END $$;
 
@@ -89,7 +90,9 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
-    IF callers = '' AND NOT zoneproof.is_superuser() AND NOT zoneproof.maintains_indexes(tg_tag, callers) THEN
+    IF zoneproof.is_superuser() OR zoneproof.maintains_indexes(tg_tag, callers) THEN
+        RETURN;
+    ELSIF callers = '' OR zoneproof.note_block_ddl(callers) THEN
         PERFORM zoneproof.repair_tables();
     END IF;
 END $$;
