@@ -106,6 +106,22 @@ func TestSessionState(t *testing.T) {
 		other.must(lock)
 	})
 
+	t.Run("a custom setting exists only for a client that has set it", func(t *testing.T) {
+		other := f.session(t, 0)
+		for i, set := range []string{
+			"SET %s = 'x'", "BEGIN; SET LOCAL %s = 'x'; SELECT 1 FROM t; COMMIT", "BEGIN; SELECT 1 FROM t; SET %s = 'x'; SELECT 1 FROM t; ROLLBACK",
+			"SELECT set_config('%s', s, true) FROM t WHERE k = KB", "DO $$ BEGIN SET %s = 'x'; END $$; RESET ALL",
+		} {
+			setter, name := f.session(t, 0), fmt.Sprint("app.jwt.n", i)
+			exists := "SELECT current_setting('" + name + "', true) IS NOT NULL FROM t"
+			for range 3 {
+				setter.must(fmt.Sprintf(set, name))
+				other.expect(exists, `["f"]`, `["f"]`, "SELECT 2", "ready I")
+				setter.expect(exists, `["t"]`, `["t"]`, "SELECT 2", "ready I")
+			}
+		}
+	})
+
 	t.Run("two migrations take turns", func(t *testing.T) {
 		first, second := f.session(t, 0), f.session(t, 1, "zoneproof.idle_lock_timeout=1ms")
 		first.must("SET zoneproof.idle_lock_timeout = 1; SET idle_in_transaction_session_timeout = 400;" + lock)

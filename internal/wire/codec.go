@@ -48,6 +48,7 @@ func (o *Open) code(c *coder) {
 	for i := range length(c, &o.Settings) {
 		c.text(&o.Settings[i].Name)
 		c.text(&o.Settings[i].Value)
+		c.flag(&o.Settings[i].Default)
 	}
 	c.text(&o.Begin)
 	number(c, &o.Key)

@@ -112,6 +112,8 @@ const (
 // Setting is a name and a value as set_config takes them.
 type Setting struct {
 	Name, Value string
+	// Default stands for no value. It is for a custom setting that must exist.
+	Default bool
 }
 
 // Step is one message of the client, made independent of its session. A step
@@ -169,6 +171,9 @@ const (
 	// Maintenance marks VACUUM and its like: a stream's only step, run outside
 	// any transaction block. It is safe to run twice.
 	Maintenance
+	// Defines marks a statement that may set a custom setting which Open.Settings
+	// lacks. No reset removes one, so the backend ends with the stream.
+	Defines
 )
 
 // End says what follows a request's steps.

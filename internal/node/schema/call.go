@@ -114,6 +114,9 @@ func Reset() Call { return Key{}.Seal(AnyVersion, wire.Tag{}, nil) }
 // Set applies one setting until the next reset. Those that choose how a
 // transaction starts take effect only in the next one.
 func Set(setting wire.Setting) Call {
+	if setting.Default {
+		return Call{SQL: "SELECT pg_catalog.set_config($1, NULL, false)", Params: [][]byte{[]byte(setting.Name)}}
+	}
 	return Call{
 		SQL:    "SELECT pg_catalog.set_config($1, $2, false)",
 		Params: [][]byte{[]byte(setting.Name), []byte(setting.Value)},

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"hash/maphash"
+	"strings"
 	"time"
 
 	"zoneproof/internal/node/schema"
@@ -77,6 +78,16 @@ func identify(settings []wire.Setting) (id uint64) {
 	return id
 }
 
+// identifyCustoms depends only on the names of the custom settings, in any order.
+func identifyCustoms(settings []wire.Setting) (id uint64) {
+	for _, setting := range settings {
+		if strings.Contains(setting.Name, ".") {
+			id += maphash.String(hashSeed, setting.Name)
+		}
+	}
+	return id
+}
+
 // takeBackend starts the session. A fresh backend is one that has never been used.
 func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 	s := st.server
@@ -88,10 +99,13 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 		catalog: catalog, distrusted: s.roles.use(st.open.Role),
 	}
 	spec := backend.Spec{Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Settings: st.settingsID, Born: st.born}
-	if fresh {
+	if spec.Customs = identifyCustoms(st.settings); fresh {
 		st.backend, err = s.pool.Open(spec)
 	} else {
 		st.backend, err = s.pool.Take(spec)
+	}
+	if err == nil {
+		st.backend.Dedicate(spec.Customs)
 	}
 	return err
 }

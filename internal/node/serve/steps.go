@@ -59,6 +59,7 @@ func (j *job) prepare(step *wire.Step) string {
 		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted,
 	})
 	j.cached += j.backend.Parsed() - parsed
+	j.retire = j.retire || step.Flags&wire.Defines != 0
 	j.dynamic = j.dynamic || step.Flags&wire.Unkeyed != 0
 	if step.Flags&wire.NoSnapshot == 0 {
 		j.snapshot = true

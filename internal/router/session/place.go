@@ -49,6 +49,9 @@ func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (plac
 		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque, ties: p.Opaque || p.Writes || p.Clock || p.HiddenClock,
 		reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
+	if s.mayDefine(p) {
+		at.flags |= wire.Defines
+	}
 	switch {
 	case p.Kind == plan.DDL || p.Kind == plan.Maintenance || route.Target == plan.AllShards:
 		at.scope, at.shards = wire.ManyShards, s.allShards()

@@ -23,6 +23,8 @@ type settingState struct {
 	// committed is how the transaction began, and session how it would end if
 	// it committed now. Current includes SET LOCAL.
 	committed, session, current *setting.Values
+	// customs are the custom settings that it has ever set.
+	customs []string
 }
 
 func (st *settingState) end(committed bool) {
@@ -73,6 +75,9 @@ func (s *session) startSetting(name, value string, canAsk bool) (err error) {
 			return err
 		}
 	}
+	if err := s.define(name); err != nil {
+		return err
+	}
 	s.settings.session, err = s.settings.session.With(name, value)
 	s.settings.end(err == nil)
 	return err
@@ -104,6 +109,11 @@ func (s *session) readBack(shard int, changes []plan.SettingChange) error {
 			return err
 		}
 		value := output.first()
+		if value == nil { // its branch was not taken, but the backend is spent already
+			if err := s.define(change.Name); err != nil {
+				return err
+			}
+		}
 		if value == nil || slices.Contains(s.settings.current.List, wire.Setting{Name: change.Name, Value: string(value)}) {
 			continue
 		}
@@ -158,6 +168,9 @@ func (s *session) resetAll() error {
 // adopt makes one setting's change current, on the transaction's parts too. They
 // get it as SET LOCAL, since later transactions start from the router's copy.
 func (s *session) adopt(name string, changed *setting.Values, local bool) error {
+	if err := s.define(name); err != nil {
+		return err
+	}
 	st := &s.settings
 	switch {
 	case local:
@@ -220,16 +233,6 @@ func (s *session) spell(name, value string) (string, error) {
 		s.spellings.Add(key, spelled)
 	}
 	return spelled, nil
-}
-
-// placeholder reports whether a name is an application's own, which takes any value.
-func placeholder(name string) bool {
-	prefix, rest, _ := strings.Cut(name, ".")
-	return prefix != "plpgsql" && plainWord(prefix) && plainWord(rest)
-}
-
-func plainWord(word string) bool {
-	return word != "" && word[0] >= 'a' && strings.Trim(word, "abcdefghijklmnopqrstuvwxyz0123456789_") == ""
 }
 
 // plainName reports whether PostgreSQL keeps an application's name as it is.

@@ -134,7 +134,7 @@ func (s *session) join(at *place, whole bool) *part {
 
 func (s *session) newPart(shard int, settings *setting.Values) *part {
 	return &part{shard: shard, open: wire.Open{
-		Role: s.client.Role.Name, Settings: settings.List, IdleLockTimeout: s.settings.current.IdleLockTimeout,
+		Role: s.client.Role.Name, Settings: s.settings.withCustoms(settings), IdleLockTimeout: s.settings.current.IdleLockTimeout,
 	}}
 }
 

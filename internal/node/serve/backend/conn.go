@@ -45,6 +45,7 @@ type Conn struct {
 	Settings uint64
 
 	spec      Spec
+	dedicated bool
 	raw       net.Conn
 	reader    *bufio.Reader
 	process   *os.Process

@@ -28,6 +28,8 @@ type Spec struct {
 	Catalog uint64
 	// Settings is preferred, not required.
 	Settings uint64
+	// Customs identifies the custom settings that exist, since none can be removed.
+	Customs uint64
 	// Born orders those that wait, oldest first.
 	Born time.Time
 }
@@ -161,7 +163,12 @@ func (p *Pool) takeIdle(spec Spec) *Conn {
 	return c
 }
 
-func (c *Conn) suits(spec Spec) bool { return c.spec.Role == spec.Role && !c.outdated(spec) }
+func (c *Conn) suits(spec Spec) bool {
+	return c.spec.Role == spec.Role && !c.outdated(spec) && (c.spec.Customs == spec.Customs || !c.dedicated)
+}
+
+// Dedicate keeps a backend for streams with these custom settings. Until then it suits any.
+func (c *Conn) Dedicate(customs uint64) { c.spec.Customs, c.dedicated = customs, true }
 
 func (c *Conn) outdated(spec Spec) bool {
 	return c.spec.Postgres != spec.Postgres || c.spec.Catalog < spec.Catalog
