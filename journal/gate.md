@@ -7,16 +7,24 @@ row of an on-sale is one counter, so whatever a commit holds its lock across set
 
 ## Options
 
-| Option | Lock held across | Safe? | One hot row, commits/s |
-|---|---|---|---|
-| PostgreSQL's synchronous commit | A local flush, the trip to a replica, its flush | No: a cancel, a terminated backend or a function that sets `synchronous_commit` lets an unreplicated commit be seen | 349 interactive, 534 pipelined |
-| Commit asynchronously, and hold every answer at a gate in the node | Only the client's own round trips | Yes: the check is outside PostgreSQL | 746 interactive, 5,009 pipelined |
+Both were built inside the node. The loser is [gate-synchronous.patch](gate-synchronous.patch), on commit 0589f06: sessions commit
+with `ANY 1`, the relay passes every status to the walsender, a commit skips the gate, and a read waits only for a probe.
 
-`zoneproof dev bench --only hot-row` on an 8-core virtual machine, 4 cores for the servers, 1 ms between zones, one run. The
-first row is the peer, behind PgBouncer. It was not built inside the node, since it is unsafe there too.
+| | PostgreSQL's synchronous commit | Commit asynchronously, and hold answers at the gate |
+|---|---|---|
+| A lock is held across | A local flush, the trip to a replica, its flush | Only the client's own round trips |
+| Safe? | No: a cancel, a terminated backend or a function that sets `synchronous_commit` lets an unreplicated commit be seen | Yes: the check is outside PostgreSQL |
+| One hot row, interactive, checkouts/s | 328, 277, 293 | 759, 831, 584 |
+| The same, pipelined | 445, 461, 460 | 5,509, 3,951, 6,508 |
+| The sale at 2 × 4,200 requests/s: µs each | 433, 384, 402 | 354, 382, 349 |
+| Its p99, ms | 1,205, 150, 568 | 25, 62, 19 |
+| Median commit at low load, ms | 3.88, 3.70, 3.82 | 4.15, 4.02, 3.61 |
 
-The gate's price is that reads on a primary wait as well. A primary read takes a trip between zones
-that stock PostgreSQL doesn't, and each round costs three flushes.
+`zoneproof dev bench --only peak,latency,hot-row` on an 8-core virtual machine, 4 cores for the servers, 1 ms between zones;
+three alternating runs. The gate wins on everything but a lone commit, which pays for one more exchange with PostgreSQL. It would
+have been chosen for safety alone.
+
+A read on a primary waits at the gate too: see [confirming.md](confirming.md). [pacing.md](pacing.md) says when a round begins.
 
 ## How a round works, and why
 
@@ -39,9 +47,3 @@ that stock PostgreSQL doesn't, and each round costs three flushes.
 
 Giving up the epoch after those 4 s would have been simpler. But a live primary is what lets two wiped replicas copy afresh;
 without it the shard needs an operator.
-
-## Pacing
-
-Rounds back to back were the largest single cost: 8 shards at 5,000 requests a second overloaded 8 cores. A fixed pause
-would slow a lone client from one round trip to the pause, so the pause grows with the machine's load, and is skipped unless two
-waiters have overlapped. [cost.md](cost.md) has the figures.
