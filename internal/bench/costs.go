@@ -26,7 +26,7 @@ func (t *trial) peak(ctx context.Context) error {
 	configs := make([]onsale.Config, t.shards)
 	for shard := range configs {
 		configs[shard] = t.steady(shard, onsale.Mixed)
-		configs[shard].Rate, configs[shard].Connections = peakRate, poolSize/2
+		configs[shard].Rate, configs[shard].Connections = peakRate, poolSize/4
 	}
 	m, err := t.measure(ctx, peakSpans*t.Duration, configs...)
 	if err == nil {

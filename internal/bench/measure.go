@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// poolSize is for sales with no faults, which have no backlog to hold.
-	poolSize = 96
+	// poolSize is for each router or PgBouncer. With 96, two routers' pools were the
+	// limit at 13,000 requests a second, while a third of the cores stood idle.
+	poolSize = 256
 	// A busy router is no lost one.
 	patientTimeout = 5 * time.Second
 	// slotDelay is how long after a write zoneproof's replicas begin to move their slots past it.
