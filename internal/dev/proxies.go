@@ -13,6 +13,10 @@ import (
 	"zoneproof/internal/dev/network"
 )
 
+// A busy machine gives a proxy no more time than any one backend, and a starved
+// proxy is a partition. So beyond fewShards, each carries only fairShare nodes.
+const fewShards, fairShare = 8, 9
+
 // startProxies puts the network between the processes. It runs in this process,
 // unless the cluster calls for several.
 func (s *Supervisor) startProxies() error {
@@ -31,6 +35,9 @@ func (s *Supervisor) startProxies() error {
 	if err != nil {
 		return err
 	}
+	if s.layout.Shards > fewShards {
+		size = min(size, fairShare)
+	}
 	parts := plan.Split(size)
 	for _, part := range parts {
 		proxy, err := s.startProxy(part, len(parts))
@@ -43,14 +50,13 @@ func (s *Supervisor) startProxies() error {
 }
 
 // nodesPerProxy leaves half of the open files for connections that pile up at a cut.
-// It is also small, since a busy machine gives a proxy no more time than one node.
 func nodesPerProxy(routers int) (int, error) {
-	const peerLinks, most = 6, 24
+	const peerLinks = 6
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, fmt.Errorf("read the limit on open files: %w", err)
 	}
-	return min(max(int(limit.Cur/2)/(2*(routers+peerLinks)), 1), most), nil
+	return max(int(limit.Cur/2)/(2*(routers+peerLinks)), 1), nil
 }
 
 func (s *Supervisor) startProxy(part network.Plan, parts int) (network.Proxy, error) {

@@ -5,8 +5,10 @@ import "time"
 const (
 	// A tick is late by tolerance only on a machine that has run out of CPU.
 	tolerance = 5 * time.Millisecond
-	// Each late tick excuses itself and the next, but never more than mostExcused in a row.
-	excusedEach, mostExcused = 2, 5
+	// Each late tick earns two excuses, for itself and a later one.
+	excusedEach, mostOwed = 2, 10
+	// Time still passes on a machine that stays starved.
+	mostExcused = 5
 )
 
 // Strain slows the count of a peer's silence while this process is short of CPU.
@@ -17,7 +19,7 @@ type Strain struct{ owed, inARow int }
 // Excuses reports whether a tick that came so late is not to be held against a peer.
 func (s *Strain) Excuses(late time.Duration) bool {
 	if late > tolerance {
-		s.owed = excusedEach
+		s.owed = min(s.owed+excusedEach, mostOwed)
 	}
 	excused := s.owed > 0 && s.inARow < mostExcused
 	if s.owed, s.inARow = max(s.owed-1, 0), s.inARow+1; !excused {

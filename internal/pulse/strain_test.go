@@ -13,6 +13,7 @@ func TestStrain(t *testing.T) {
 		"......":        "......",
 		".L....":        ".xx...",
 		"L.L...":        "xxxx..",
+		"LL....":        "xxxx..",
 		"LLLLLLLLLLLLL": "xxxxx.xxxxx.x",
 	} {
 		var strain Strain
