@@ -16,9 +16,11 @@ const (
 	SilenceLimit = 300 * time.Millisecond
 	// verifyLimit is the same for a link that nothing depends on yet.
 	verifyLimit = time.Second
-	// A round trip above this is measured again at each check, so that one slow
-	// answer doesn't blunt the watch for long.
+	// A round trip above this is measured again, so that one slow answer doesn't
+	// blunt the watch for long. If it stays slow the network may be full, and
+	// pings on every link would keep it so: they then come only every remeasure.
 	slowRoundTrip = 20 * time.Millisecond
+	remeasure     = time.Second
 	maxRoundTrip  = 5 * time.Second
 )
 
@@ -40,6 +42,8 @@ type watch struct {
 	silence  time.Duration
 	due      time.Time // of the next check
 	strain   pulse.Strain
+	// remeasured is when a slow round trip last caused a ping. A quick one clears it.
+	remeasured time.Time
 }
 
 // Watch says that something now depends on the peer. Until the matching
@@ -101,10 +105,23 @@ func (c *Conn) check() {
 	switch {
 	case w.silence >= limit+roundTrip.Round(checkInterval):
 		c.Fail(ErrSilent)
-	case w.silence == checkInterval, w.silence == 0 && roundTrip > slowRoundTrip:
+	case w.silence == checkInterval, w.silence == 0 && w.doubts(roundTrip):
 		c.Ping() // once: TCP repeats it if need be
 	}
 	c.checkLater()
+}
+
+// doubts reports whether a round trip should be measured again now.
+func (w *watch) doubts(roundTrip time.Duration) bool {
+	if roundTrip <= slowRoundTrip {
+		w.remeasured = time.Time{}
+		return false
+	}
+	if roundTrip < SilenceLimit && time.Since(w.remeasured) < remeasure {
+		return false
+	}
+	w.remeasured = time.Now()
+	return true
 }
 
 // Ping makes the peer send something, and measures the round trip. Both ends
