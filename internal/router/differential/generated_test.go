@@ -100,7 +100,16 @@ func (w twins) compare(r request) string {
 		}
 		return "refused"
 	}
+	if got.Code == "40001" { // as when a starved machine holds up a commit. It must have left no trace.
+		if t.Log(got.err); w.sameRows(r) {
+			return "not applied"
+		}
+		return "different"
+	}
 	want := w.stock.do(r)
+	if want.Code == "0A000" { // PostgreSQL's planner gives up on some full joins, so there is nothing to compare with
+		return "invalid"
+	}
 	reason := got.err
 	invalid := want.err != nil
 	got.err, want.err = nil, nil
@@ -124,12 +133,10 @@ func TestGeneratedStatements(t *testing.T) {
 	s, total := startServers(t, 3), tally{counts: map[string]map[string]int{}}
 	for worker := range workers {
 		w := s.twins(t, fmt.Sprint("w", worker))
-		w.stock.must(fmt.Sprintf("CREATE SCHEMA w%d; %s", worker, schemaSQL))
-		sql := fmt.Sprintf("CREATE SCHEMA w%d; %s", worker, schemaSQL)
+		w.must(fmt.Sprintf("CREATE SCHEMA w%d; %s", worker, schemaSQL))
 		for table, key := range shardKeys {
-			sql += fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s');", table, key)
+			w.cluster.must(fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s')", table, key))
 		}
-		w.cluster.must(sql)
 	}
 	t.Run("workers", func(t *testing.T) {
 		for worker := range workers {
@@ -144,7 +151,8 @@ func TestGeneratedStatements(t *testing.T) {
 		t.Logf("%-8s %v: %.1f%% of the valid refused", rule, n, 100*float64(n["refused"])/float64(n["refused"]+n["same"]))
 	}
 	n := total.counts["total"]
-	require.Greater(t, n["same"], *statements*8/10, "too few statements were compared")
+	require.LessOrEqual(t, n["not applied"], *statements/500)
+	require.Greater(t, n["same"], *statements*9/10, "too few statements were compared")
 }
 
 func (w twins) work(random *rand.Rand, total *tally) {

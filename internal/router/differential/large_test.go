@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -75,6 +76,12 @@ func testBounds(t *testing.T, s servers) {
 	}
 	w.create("CREATE EXTENSION citext")
 	w.same("SELECT max(translate(name, 'f', 'F')::citext), min(name), avg(kind) FROM events")
+	const depth = 990
+	w.same("SELECT sum(id"+strings.Repeat(" + 1", depth/2)+") FROM events WHERE id < 9",
+		"SELECT "+strings.Repeat("abs(", depth)+"count(*)"+strings.Repeat(")", depth)+" FROM events")
+	w.cluster.refused("SELECT sum(id" + strings.Repeat(" + 1", depth) + ") FROM events") // written out with brackets, it is twice as deep
+	nested := strings.Repeat("SELECT * FROM (", depth/2) + "TABLE events" + strings.Repeat(") s LIMIT 1", depth/2)
+	assert.Equal(t, "54001", w.cluster.do(request{sql: nested}).Code)
 	const misspelled = "SELECT count(*) FROM events WHERE name = 'né' AND id IN (1, 200000) AND nothing"
 	assert.Equal(t, w.stock.do(request{sql: misspelled}).err.Position, w.cluster.do(request{sql: misspelled}).err.Position)
 }

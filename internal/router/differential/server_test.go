@@ -98,7 +98,12 @@ func (r request) messages() []pgproto3.FrontendMessage {
 func (c client) do(r request) answer {
 	if r.inBlock {
 		c.must("BEGIN")
-		defer c.must("COMMIT")
+		r.inBlock = false
+		a := c.do(r)
+		if end := c.do(request{sql: "COMMIT"}); end.err != nil {
+			return end
+		}
+		return a
 	}
 	for _, m := range r.messages() {
 		c.conn.Frontend().Send(m)

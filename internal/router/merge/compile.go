@@ -69,6 +69,9 @@ func Compile(x *Execution) (*Query, error) {
 	if err := checkMergeable(node); err != nil {
 		return nil, err
 	}
+	if (len(find[*pg.SelectStmt](node))+len(find[*pg.RangeVar](node)))*len(c.SQL) > maxTriedBytes { // each may be searched or copied whole
+		return nil, errTooComplex
+	}
 	if err := c.joinSequences(node); err != nil {
 		return nil, err
 	}
@@ -97,7 +100,10 @@ func (c *compiler) parseFaithfully() (*pg.Node, error) {
 	return node, nil
 }
 
-var errSyntax = cannotMerge("some of this query's syntax")
+var (
+	errSyntax     = cannotMerge("some of this query's syntax")
+	errTooComplex = &pgconn.PgError{Code: "54001", Message: "statement is too complex to merge", Hint: "Use fewer subqueries, and arrays for long lists."}
+)
 
 func checkMergeable(node *pg.Node) (err error) {
 	walk(node, func(m proto.Message) bool {
@@ -126,7 +132,7 @@ func (c *compiler) deparse(node *pg.Node) (string, error) {
 		return "", errSyntax
 	}
 	if c.tried += max(len(sql), minTextBytes); c.tried > maxTriedBytes {
-		return "", &pgconn.PgError{Code: "54001", Message: "statement is too complex to merge", Hint: "Use fewer subqueries, and arrays for long lists."}
+		return "", errTooComplex
 	}
 	return sql, nil
 }
@@ -171,17 +177,14 @@ func (c *compiler) query(stmt *pg.SelectStmt, fields []Field) (_ *step, err erro
 		return nil, err
 	}
 	// Each attempt gathers more of what the query reads.
-	for _, reach := range []reach{nothing, subqueries, unshardedTables, allTables} {
+	for _, reach := range []reach{nothing, subqueries, unshardedTables, shardedTables} {
 		attempt := proto.CloneOf(body)
 		if changed, err := c.gather(attempt, reach, nil); err != nil {
 			return nil, err
 		} else if !changed && reach != nothing {
 			continue
 		}
-		st, err := c.direct(attempt)
-		if st == nil && err == nil {
-			st, err = c.split(attempt, shape)
-		}
+		st, err := c.attempt(attempt, shape, reach >= unshardedTables)
 		if err == nil && st != nil && body.GetLarg() != nil {
 			err = c.checkTypes(st, fields)
 		}
@@ -193,6 +196,22 @@ func (c *compiler) query(stmt *pg.SelectStmt, fields []Field) (_ *step, err erro
 		}
 	}
 	return nil, c.refusal
+}
+
+// attempt returns nil if a query can neither run whole nor be split. Keyless says that
+// tables have become inputs, with no primary key for GROUP BY to stand on.
+func (c *compiler) attempt(body *pg.SelectStmt, last *shape, keyless bool) (st *step, err error) {
+	ways := []func() (*step, error){
+		func() (*step, error) { return c.direct(body) },
+		func() (*step, error) { return c.split(body, last, keyless) },
+	}
+	if keyless && len(body.GetGroupClause()) > 0 {
+		slices.Reverse(ways)
+	}
+	if st, err = ways[0](); st == nil && err == nil {
+		return ways[1]()
+	}
+	return st, err
 }
 
 // checkTypes refuses a set operation whose branches chose other types on their own.

@@ -42,24 +42,24 @@ func (e *explainer) say(format string, args ...any) {
 }
 
 func (e *explainer) step(st *step) error {
-	var notes string
+	notes := []string{""}
 	for _, in := range st.inputs {
 		if !slices.Contains(e.steps, in.step) {
 			if err := e.step(in.step); err != nil {
 				return err
 			}
 		}
-		notes += fmt.Sprintf(", with the rows of step %d", 1+slices.Index(e.steps, in.step))
+		notes = append(notes, fmt.Sprint("with the rows of step ", 1+slices.Index(e.steps, in.step)))
 	}
 	shards, err := e.shardsOf(st)
 	if err != nil {
 		return err
 	}
 	if st.order != nil && len(shards) > 1 {
-		notes += ", merged in order"
+		notes = append(notes, "merged in order")
 	}
 	e.steps = append(e.steps, st)
-	e.say("Step %d: %s%s", len(e.steps), Route(shards, len(e.Topology.Shards)), notes)
+	e.say("Step %d: %s%s", len(e.steps), Route(shards, len(e.Topology.Shards)), strings.Join(notes, ", "))
 	w, err := e.window(st.bounds)
 	if err != nil {
 		return err

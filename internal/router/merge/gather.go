@@ -9,18 +9,18 @@ import (
 	"zoneproof/internal/router/plan"
 )
 
-// reach says what to read beforehand, as inputs. Each includes those before it.
+// reach says what to read beforehand, as inputs. Each includes the subqueries.
 type reach uint8
 
 const (
 	nothing reach = iota
 	subqueries
 	unshardedTables
-	allTables
+	shardedTables
 )
 
 // gather replaces what a query reads with inputs. Ctes are the WITH queries in
-// sight. It reports whether it replaced anything that a shorter reach leaves.
+// sight. It reports whether it replaced anything of that kind.
 func (c *compiler) gather(stmt *pg.SelectStmt, reach reach, ctes []string) (changed bool, err error) {
 	if reach == nothing {
 		return false, nil
@@ -74,7 +74,7 @@ func standsAlone(sub *pg.SelectStmt, ctes []string) bool {
 
 func (g *gatherer) subquery(sub *pg.SelectStmt) {
 	c, query := g.compiler, proto.CloneOf(sub)
-	rows := c.newInput(&input{compile: func() (*step, []column, error) { return c.asInput(query, c.query) }})
+	rows := c.newInput(&input{early: true, compile: func() (*step, []column, error) { return c.asInput(query, c.query) }})
 	proto.Reset(sub)
 	proto.Merge(sub, newSelect([]*pg.Node{star()}, rows))
 	g.changed = g.changed || g.reach == subqueries
@@ -125,13 +125,13 @@ func (g *gatherer) fromItem(item *pg.Node, level *pg.SelectStmt, ctes []string) 
 		return
 	}
 	var route *plan.Plan
-	if route, g.err = g.routeOf(newSelect(nil, item)); route == nil || route.Scatters() && g.reach < allTables {
+	if route, g.err = g.routeOf(newSelect(nil, item)); route == nil || route.Scatters() != (g.reach == shardedTables) {
 		return
 	}
 	c, whole, level := g.compiler, g.whole, proto.CloneOf(level)
-	rows := c.newInput(&input{compile: func() (*step, []column, error) { return c.table(table, level, whole) }})
+	rows := c.newInput(&input{early: true, compile: func() (*step, []column, error) { return c.table(table, level, whole) }})
 	item.Node = subquery(newSelect([]*pg.Node{star()}, rows), aliasOf(table)).GetNode()
-	g.changed = g.changed || route.Scatters() == (g.reach == allTables)
+	g.changed = true
 }
 
 // table compiles a scan of the rows and columns that a query can need of a table.

@@ -20,6 +20,8 @@ const maxParams = 1<<16 - 1
 type input struct {
 	// compile is called only once a text that is kept needs the input.
 	compile func() (*step, []column, error)
+	// early marks a subquery or table that is read whole, whether or not the query comes to need it.
+	early   bool
 	step    *step
 	columns []column
 }
@@ -94,7 +96,7 @@ func (c *compiler) render(stmt *pg.SelectStmt) (t text, err error) {
 // rowsOf is an item of FROM with the rows in the parameters after the given
 // number, and with their positions as n.
 func rowsOf(columns []column, params int) string {
-	arrays := fmt.Sprintf("pg_catalog.generate_series(1, $%d::pg_catalog.int4) AS n", params+1)
+	arrays := []string{fmt.Sprintf("pg_catalog.generate_series(1, $%d::pg_catalog.int4) AS n", params+1)}
 	for i, col := range columns {
 		value := fmt.Sprintf("pg_catalog.unnest($%d::%s[])", params+2+i, col.typeName)
 		if col.asText {
@@ -103,9 +105,9 @@ func rowsOf(columns []column, params int) string {
 		if col.collation != "" {
 			value += " COLLATE " + col.collation
 		}
-		arrays += ", " + value + " AS " + columnName(i)
+		arrays = append(arrays, value+" AS "+columnName(i))
 	}
-	return "(SELECT " + arrays + ") AS zoneproof_arrays"
+	return "(SELECT " + strings.Join(arrays, ", ") + ") AS zoneproof_arrays"
 }
 
 // probeSQL describes the columns of a query without running it. COALESCE gives

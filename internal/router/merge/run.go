@@ -2,7 +2,11 @@ package merge
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/router/plan"
 )
@@ -141,7 +145,7 @@ func (r *run) scan(st *step, statement Statement, w window) (*merger, error) {
 	if size*len(shards) > maxSentBytes {
 		return nil, ErrTooLarge
 	}
-	statement.Params = append(inputs, statement.Params...) //nolint:gocritic // inputs is not used again
+	statement.Params = slices.Concat(inputs, statement.Params)
 	few := !w.ties && w.count <= int64(fewRows/max(len(shards), 1))
 	pages, err := r.firstPages(st, shards, statement, few || st.oneRow || shards == nil && size <= fewBytes)
 	return r.newMerger(st, pages), err
@@ -168,12 +172,23 @@ func (r *run) inputsOf(st *step) (params [][]byte, err error) {
 	for _, in := range st.inputs {
 		if r.gathered[in] == nil {
 			if r.gathered[in], err = r.gather(in); err != nil {
-				return nil, err
+				return nil, in.explain(err)
 			}
 		}
 		params = append(params, r.gathered[in]...)
 	}
 	return params, nil
+}
+
+// explain disowns an error in data that one PostgreSQL might never have evaluated.
+func (in *input) explain(err error) error {
+	const cardinality, data = "21", "22"
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !in.early || !ok || !strings.HasPrefix(e.Code, cardinality) && !strings.HasPrefix(e.Code, data) {
+		return err
+	}
+	return unsupported("a part of this query failed when it was run first, on its own: "+e.Message,
+		"Across shards, a subquery runs even if the query doesn't need it. Make it valid for all the rows that it reads.")
 }
 
 func (r *run) gather(in *input) ([][]byte, error) {

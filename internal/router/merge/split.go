@@ -19,12 +19,12 @@ type splitter struct {
 	// parts are the columns that the shards give. Keys are the first of them.
 	parts []*pg.Node
 	keys  int
-	// finer are further parts to group by, which DISTINCT aggregates take.
+	// finer are further parts to group by, such as those that DISTINCT aggregates take.
 	finer []int
 	// operands are all that the shards evaluate for one row.
 	operands []*pg.Node
 
-	grouped, groupingSets bool
+	grouped, groupingSets, keyless bool
 	// raw says that the shards can't aggregate, and give every row.
 	raw bool
 	// sums are the expressions that total a part, by its index, and means those parts that an avg divides.
@@ -34,8 +34,8 @@ type splitter struct {
 }
 
 // split returns the step that finishes a query, or nil if it can't be parted so.
-func (c *compiler) split(body *pg.SelectStmt, last *shape) (*step, error) {
-	s := &splitter{compiler: c, body: body, sums: map[*pg.Node]int{}}
+func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step, error) {
+	s := &splitter{compiler: c, body: body, keyless: keyless, sums: map[*pg.Node]int{}}
 	final := &pg.SelectStmt{TargetList: body.GetTargetList(), HavingClause: body.GetHavingClause(), WindowClause: body.GetWindowClause()}
 	windows := s.survey(final)
 	if s.unfit || len(body.GetFromClause()) == 0 || !s.grouped && !windows {
@@ -194,6 +194,9 @@ func (s *splitter) rewriteNode(m proto.Message) bool {
 	case node.GetColumnRef() != nil || node.GetSubLink() != nil && isCorrelated(node.GetSubLink().GetSubselect()):
 		s.unfit = s.unfit || s.groupingSets || plan.IsStar(node)
 		value := s.lift(node)
+		if s.grouped && s.keyless {
+			s.finer = append(s.finer, s.part(single(node)))
+		}
 		if s.grouped { // it is the same in all of a group
 			value = builtin("any_value", value)
 		}
