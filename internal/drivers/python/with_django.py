@@ -25,7 +25,7 @@ settings.configure(
 django.setup()
 
 from django.contrib.auth.models import Permission, User  # noqa: E402
-from shop.models import Event, Seat  # noqa: E402
+from shop.models import Buyer, Event, Seat  # noqa: E402
 
 
 def use_contrib() -> None:
@@ -53,6 +53,8 @@ def use_shards() -> None:
     extra, created = Event.objects.update_or_create(pk=Event().pk, defaults={"name": "extra"})
     Seat.objects.create(event=extra, number=1)
     expect((created, extra.delete()[0]), (True, 2))
+    buyers = [Buyer.objects.create(name="first"), *Buyer.objects.bulk_create(Buyer(name=str(n)) for n in range(9))]
+    expect([Buyer.objects.get(pk=buyer.pk).name for buyer in buyers], [buyer.name for buyer in buyers])
     with transaction.atomic():
         expect(sum(1 for _ in Seat.objects.iterator()), 20 * SEATS)
 

@@ -1,4 +1,4 @@
-"""Events and their seats, which share a shard."""
+"""Events and their seats, which share a shard, and buyers."""
 
 import uuid
 
@@ -16,4 +16,11 @@ class Seat(models.Model):
     event = models.ForeignKey(Event, models.CASCADE)
     number = models.IntegerField()
     sold = models.BooleanField(default=False)
+    objects = models.Manager()
+
+
+class Buyer(models.Model):
+    """Sharded by the id that Django gives any model."""
+
+    name = models.TextField()
     objects = models.Manager()
