@@ -23,7 +23,7 @@ func (f fixture) repeat(t *testing.T, statements ...string) (stop func() (int64,
 	for router := range 3 {
 		conn := f.session(t, router, "zoneproof.idle_lock_timeout=0").conn
 		clients.Go(func() error {
-			defer conn.Close(t.Context())
+			defer func() { _ = conn.Close(t.Context()) }() // a failed transaction would keep its locks
 			for ; ctx.Err() == nil; done.Add(1) {
 				for _, sql := range statements {
 					if _, err := conn.Exec(t.Context(), f.Replace(sql)).ReadAll(); err != nil {

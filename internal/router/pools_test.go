@@ -38,26 +38,7 @@ func TestClientsOfABusyPool(t *testing.T) {
 		reader.expect("DELETE FROM t WHERE k = KC", "error 25006", "ready I")
 	})
 
-	t.Run("twenty statement caches, and one name for other texts", func(t *testing.T) {
-		var clients errgroup.Group
-		for i := range 20 {
-			conn := f.Connect(i % 3)
-			_, err := conn.Prepare(t.Context(), "mine", f.Replace(fmt.Sprintf("SELECT %d FROM t WHERE k = KA", i)))
-			require.NoError(t, err)
-			clients.Go(func() error {
-				for n := range 20 {
-					for sql, want := range map[string]int{"mine": i, fmt.Sprintf("SELECT count(*) + %d FROM plain", n%5): n % 5} {
-						got := -1
-						if err := conn.QueryRow(t.Context(), sql).Scan(&got); err != nil || got != want {
-							return fmt.Errorf("%s gave client %d a %d: %w", sql, i, got, err)
-						}
-					}
-				}
-				return nil
-			})
-		}
-		require.NoError(t, clients.Wait())
-	})
+	t.Run("twenty statement caches, and one name for other texts", func(t *testing.T) { testStatementCaches(t, f) })
 
 	t.Run("statements are released for one client", func(t *testing.T) {
 		a, b := f.session(t, 0), f.session(t, 0)
@@ -106,6 +87,27 @@ func TestClientsOfABusyPool(t *testing.T) {
 		assert.Equal(t, "t", c.must("SELECT pg_advisory_unlock(7)"))
 		assert.Equal(t, "t", rival.must("SELECT pg_try_advisory_lock(7)"))
 	})
+}
+
+func testStatementCaches(t *testing.T, f fixture) {
+	var clients errgroup.Group
+	for i := range 20 {
+		conn := f.Connect(i % 3)
+		_, err := conn.Prepare(t.Context(), "mine", f.Replace(fmt.Sprintf("SELECT %d FROM t WHERE k = KA", i)))
+		require.NoError(t, err)
+		clients.Go(func() error {
+			for n := range 20 {
+				for sql, want := range map[string]int{"mine": i, fmt.Sprintf("SELECT count(*) + %d FROM plain", n%5): n % 5} {
+					got := -1
+					if err := conn.QueryRow(t.Context(), sql).Scan(&got); err != nil || got != want {
+						return fmt.Errorf("%s gave client %d a %d: %w", sql, i, got, err)
+					}
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, clients.Wait())
 }
 
 func TestSpellingsOfAKey(t *testing.T) {

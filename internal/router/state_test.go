@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
@@ -142,6 +143,16 @@ func TestSessionState(t *testing.T) {
 		second.expect("SELECT pg_advisory_xact_lock(1)", "error 0A000", "ready I")
 		second.expect("SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)", `["t" "t"]`, "SELECT 1", "ready I")
 		second.expect("SELECT pg_advisory_xact_lock(1);"+lock, `[""]`, "SELECT 1", "error 0A000", "ready I")
+	})
+
+	t.Run("a migration builds an index concurrently while the next one waits", func(t *testing.T) {
+		first, second := f.session(t, 0), f.session(t, 1)
+		first.must(lock)
+		second.send(query(lock))
+		time.Sleep(settle)
+		first.expect("CREATE INDEX CONCURRENTLY ON t (n)", "CREATE INDEX", "ready I")
+		assert.Equal(t, "t", first.must(unlock))
+		second.await(`[""]`, "SELECT 1", "ready I")
 	})
 
 	t.Run("a dynamic SET that the router can't follow is refused", func(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 // no table, so its steps are all NoSnapshot, and no change of the schema ends it.
 
 const (
+	codeLockTimeout = "55P03"
+	// lockTurn is longer than PostgreSQL takes to look for a deadlock.
+	lockTurn      = "2s"
 	lockSavepoint = "SAVEPOINT locks"
 	countLocksSQL = `SELECT pg_catalog.count(*) FROM pg_catalog.pg_locks
 		WHERE locktype OPERATOR(pg_catalog.=) 'advisory' AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()`
@@ -42,13 +45,32 @@ func (s *session) runOnLocks(c call) error {
 	if s.tx.advisory {
 		return errLocksOfBothKinds
 	}
+	s.out.flushIfDue()
+	given := s.settings.current
+	if s.holdsLocks() || given.Get("lock_timeout", "0") != "0" || given.Get("statement_timeout", "0") != "0" {
+		return s.tryOnLocks(c, given)
+	}
+	// CREATE INDEX CONCURRENTLY waits for every older transaction. If its session has the
+	// lock that this one awaits, PostgreSQL can't see the cycle. So the wait comes in turns.
+	given, err := given.With("lock_timeout", lockTurn)
+	if err != nil {
+		return err
+	}
+	for mark := s.out.position(); ; s.freeLocks() {
+		if err := s.tryOnLocks(c, given); err == nil || asPgError(err).Code != codeLockTimeout || !s.out.rewind(mark) {
+			return err
+		}
+	}
+}
+
+func (s *session) tryOnLocks(c call, given *setting.Values) error {
 	had := s.holdsLocks()
 	holder := s.state().locks
 	if !had {
 		holder = s.newLockHolder()
 	}
 	for _, name := range lockSettings {
-		holder.owed = append(holder.owed, quietStep(s.settings.current.LocalSQL(name)))
+		holder.owed = append(holder.owed, quietStep(given.LocalSQL(name)))
 	}
 	steps := []wire.Step{quietStep(c.sql)}
 	if !c.simple {
