@@ -39,7 +39,7 @@ func planLoneCall(n names, s *Statement, stmt *pg.SelectStmt) (*Plan, error) {
 	case routerFunctions[own] != "":
 		return planAdminCall(own, args)
 	case name.builtin() == "set_config" && len(args) == 3:
-		return planSetConfig(args)
+		return planSetConfig(args, renamesColumn(stmt))
 	}
 	return nil, nil
 }
@@ -92,9 +92,9 @@ func planAdminCall(name string, args []*pg.Node) (*Plan, error) {
 	return plan, nil
 }
 
-func planSetConfig(args []*pg.Node) (*Plan, error) {
+func planSetConfig(args []*pg.Node, renamed bool) (*Plan, error) {
 	name, value, local := args[0].GetAConst().GetSval(), args[1].GetAConst().GetSval(), args[2].GetAConst().GetBoolval()
-	if name == nil || value == nil || local == nil {
+	if name == nil || value == nil || local == nil || renamed {
 		return planBoundSetConfig(args), nil
 	}
 	return planConfig(name.GetSval(), value.GetSval(), local.GetBoolval())

@@ -1,14 +1,17 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// planBoundSetConfig plans a lone set_config whose arguments are parameters and
-// literals, and returns nil for any other. It is how a driver passes a value to SET.
+// renamesColumn reports whether a lone call's result may not have the function's name.
+func renamesColumn(stmt *pg.SelectStmt) bool {
+	return stmt.GetTargetList()[0].GetResTarget().GetName() != "" || len(stmt.GetFromClause()) > 0
+}
+
+// planBoundSetConfig plans a lone set_config that a shard must describe, if its arguments
+// are parameters and literals. It is how a driver passes a value to SET.
 func planBoundSetConfig(args []*pg.Node) *Plan {
 	plan := &Plan{Kind: Query, Tag: "SELECT", Configures: true}
 	for i, arg := range args {
@@ -26,7 +29,7 @@ func planBoundSetConfig(args []*pg.Node) *Plan {
 			return nil
 		}
 	}
-	return choose(slices.ContainsFunc(plan.arguments, func(c constant) bool { return c.origin == fromParam }), plan, nil)
+	return plan
 }
 
 // Configured returns the Set or Reset that a plan with Configures amounts to.

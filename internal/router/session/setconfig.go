@@ -7,13 +7,13 @@ import (
 	"zoneproof/internal/router/setting"
 )
 
-// configure runs a lone set_config that has parameters.
+// configure runs a lone set_config that has parameters or an alias.
 func (s *session) configure(c call) error {
-	if c.simple {
-		return newError("42P02", "a simple query has no parameters")
-	}
 	if err := s.refreshAndDescribe(c.statement); err != nil {
 		return err
+	}
+	if c.simple && len(c.description.params) > 0 {
+		return newError("42P02", "a simple query has no parameters")
 	}
 	params, err := s.readParams(c.statement, c.values)
 	if err != nil {
@@ -25,6 +25,9 @@ func (s *session) configure(c call) error {
 	}
 	value, err := s.applyConfig(change)
 	if err == nil {
+		if c.simple {
+			s.out.pass(c.description.row)
+		}
 		s.out.send(&pgproto3.DataRow{Values: [][]byte{append([]byte{}, value...)}})
 		s.out.tag("SELECT 1")
 	}
