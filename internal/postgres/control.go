@@ -16,6 +16,8 @@ type control struct {
 	stoppedAsPrimary bool
 	// checkpoint is where the record of the last checkpoint or restartpoint starts.
 	checkpoint wal.Position
+	// redo is where replay starts.
+	redo wal.LSN
 	// minRecovery is how far replay must get before the data is consistent.
 	minRecovery wal.Position
 	// nextXID is as of that checkpoint.
@@ -30,6 +32,7 @@ func (i *Instance) readControl() (control, error) {
 		stateAt                              = 16
 		checkpointAt, checkpointTimelineAt   = 32, 48
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
+		redoAt                               = 40
 		nextXIDAt                            = 64
 		checksumAt                           = 292
 
@@ -49,6 +52,7 @@ func (i *Instance) readControl() (control, error) {
 	return control{
 		stoppedAsPrimary: field(stateAt) == shutDown,
 		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
+		redo:             lsn(redoAt),
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
 		nextXID:          XID(binary.NativeEndian.Uint64(data[nextXIDAt:])),
 	}, nil

@@ -183,8 +183,11 @@ func (i *Instance) ensureCleanStop(ctx context.Context) error {
 	if err != nil || control.stoppedAsPrimary {
 		return err
 	}
-	// Data that lacks WAL never becomes consistent.
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	// Data that lacks WAL never becomes consistent. But giving up costs a whole
+	// copy, so a long replay gets as long as it would take on a slow disk.
+	const slowReplay = 4 << 20 // bytes a second
+	replay := time.Duration((end.LSN-min(control.redo, end.LSN))/slowReplay) * time.Second
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second+replay)
 	defer cancel()
 	server, err := i.startStandby(ctx, "--primary-conninfo=", "--wal-retrieve-retry-interval=1s")
 	if err != nil {
