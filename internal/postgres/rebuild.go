@@ -36,7 +36,7 @@ func (i *Instance) Copy(ctx context.Context, source Source) error {
 }
 
 func (i *Instance) backUp(ctx context.Context, source Source) error {
-	_, err := i.runAgainst(ctx, source, "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
+	_, err := i.runAgainst(ctx, i.trickle(source, buildingDir), "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
 		"--pgdata", i.ws.ProgramPath(buildingDir),
 		"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")
 	return err
@@ -116,7 +116,7 @@ func (i *Instance) runRewind(ctx context.Context, source Source) error {
 	if err := i.setDataAside(rewindingDir); err != nil {
 		return err
 	}
-	output, err := i.runAgainst(ctx, source, "pg_rewind", "--source-server", i.ws.conninfo(sourcePort),
+	output, err := i.runAgainst(ctx, i.trickle(source, rewindingDir), "pg_rewind", "--source-server", i.ws.conninfo(sourcePort),
 		"--target-pgdata", i.ws.ProgramPath(rewindingDir), "--no-ensure-shutdown", "--no-sync", "--progress")
 	if leftUntouched(output, err) {
 		// That includes "no rewind required", which pg_rewind decides from the

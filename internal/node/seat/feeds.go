@@ -6,12 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
+	"zoneproof/internal/cpu"
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/node/relay"
 	"zoneproof/internal/wal"
+)
+
+// A copy takes only the CPU that clients leave, but never less than it needs for about 50 MB/s.
+const (
+	tunnelBytes = 256 << 10
+	tunnelPause = 5 * time.Millisecond
 )
 
 // offer opens a peer's connection to a primary, which refuses it by closing.
@@ -103,7 +111,7 @@ func (s *Seat) ServeTunnel(ctx context.Context, conn net.Conn, name string) erro
 	var feeding context.Context
 	local, err := s.admit(ctx, conn, name, func(p *primary, _ election.Seat, _ offer) { feeding = p.feeding })
 	if err == nil {
-		link.Splice(feeding, conn, local)
+		link.Splice(feeding, conn, link.Paced(local, tunnelBytes, func() { time.Sleep(cpu.Linger(tunnelPause)) }))
 	}
 	return err
 }
