@@ -71,8 +71,8 @@ func (i *Instance) Rewind(ctx context.Context, source Source) error {
 	return nil
 }
 
-// refuseIfCopyIsCheaper is there because pg_rewind fetches all of the primary's
-// retained WAL, which may be far more than its data.
+// refuseIfCopyIsCheaper is there because a rewind may fetch and replay all of the
+// primary's retained WAL, which may be far more than its data.
 const refuseIfCopyIsCheaper = `DO $$ BEGIN
 	IF (SELECT sum(size) FROM pg_ls_waldir()) > pg_database_size(current_database()) + 64 * 1024 * 1024 THEN
 		RAISE 'the primary keeps more WAL than data, so a copy is quicker';
@@ -81,24 +81,31 @@ END $$`
 
 func (i *Instance) rewind(ctx context.Context, source Source) error {
 	// Until its first checkpoint, a new primary's pg_control names the old timeline.
-	openSegment, err := query(ctx, source, Database, refuseIfCopyIsCheaper, "CHECKPOINT",
+	results, err := query(ctx, source, Database, refuseIfCopyIsCheaper, "CHECKPOINT",
 		"SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_flush_lsn())")
 	if err != nil {
 		return err
 	}
+	openSegment := string(results[0].Rows[0][0])
 	if err := i.ensureCleanStop(ctx); err != nil {
 		return err
 	}
-	control, err := i.readControl()
+	control, end, err := i.readDisk()
 	if err != nil {
 		return err
 	}
-	err = i.withSlots(ctx, source, rewindingDir, func() error { return i.runRewind(ctx, source) })
+	shared, err := i.sharedSegments(ctx, source, openSegment, end)
+	if err != nil {
+		return err
+	}
+	err = i.withSlots(ctx, source, rewindingDir, func() error {
+		return i.keeping(shared, source, func(source Source) error { return i.runRewind(ctx, source) })
+	})
 	if err == nil {
 		err = i.requireReplayFrom(control.checkpoint.LSN)
 	}
 	if err == nil {
-		err = i.dropSegmentsAfter(string(openSegment[0].Rows[0][0]))
+		err = i.dropSegmentsAfter(openSegment)
 	}
 	if err == nil {
 		// The data is consistent only past the primary's insert position of just

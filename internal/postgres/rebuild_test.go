@@ -66,6 +66,31 @@ func TestRewind(t *testing.T) {
 	}
 }
 
+func TestRewindKeepsTheWALFromBeforeTheFork(t *testing.T) {
+	t.Parallel()
+	former, replicas := newShard(t, 1, nil)
+	primary := replicas[0]
+	former.insert(100_000)
+	primary.await(former)
+	primary.settle()
+	former.insert(50_000)
+	former.server.Kill()
+	fork := primary.promote(3).Fork()
+	primary.insert(20)
+	before := filepath.Join(former.WALDir(), wal.SegmentName(2, fork-2*wal.SegmentBytes))
+	kept, err := os.Stat(before)
+	require.NoError(t, err)
+
+	require.NoError(t, former.Rewind(former.ctx, primary.Dial))
+	now, err := os.Stat(before)
+	require.NoError(t, err)
+	require.Equal(t, kept.ModTime(), now.ModTime(), "the segment was fetched again")
+	require.NoFileExists(t, filepath.Join(former.WALDir(), wal.SegmentName(2, fork+2*wal.SegmentBytes)))
+	former.start()
+	former.catchUp(primary)
+	former.requireRows(100_020)
+}
+
 func TestRewindFromABusyPrimary(t *testing.T) {
 	t.Parallel()
 	former, primary := diverge(t)

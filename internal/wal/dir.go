@@ -32,8 +32,16 @@ func (d Dir) History(epoch Epoch) (History, error) {
 	if err != nil {
 		return nil, err
 	}
-	var history History
-	for line := range strings.Lines(string(text)) {
+	history, err := ParseHistory(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("damaged history of epoch %d: %w", epoch, err)
+	}
+	return history, nil
+}
+
+// ParseHistory reads the text of a history file.
+func ParseHistory(text string) (history History, err error) {
+	for line := range strings.Lines(text) {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
@@ -43,7 +51,7 @@ func (d Dir) History(epoch Epoch) (History, error) {
 			end.LSN, err = ParseLSN(lsn)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("damaged history of epoch %d: %w", epoch, err)
+			return nil, err
 		}
 		history = append(history, end)
 	}
