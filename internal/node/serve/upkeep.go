@@ -17,7 +17,9 @@ const (
 	// idleLifetime is how long a backend that is not kept warm may go unused.
 	idleLifetime = time.Minute
 
-	warmRoles = 4
+	// Few are warmed in one round, since a former primary begins while its backlog drains.
+	warmAtOnce = 4
+	warmRoles  = 4
 )
 
 // kick asks for a round of upkeep now.
@@ -78,7 +80,7 @@ func (s *Server) sizePools(ctx context.Context, d *duty.Duty, warm int) error {
 		return nil
 	}
 	roles, err := s.likelyRoles(ctx, d)
-	for i := 0; len(roles) > 0 && open+i < keep && !chans.Closed(endOf(d)); i++ {
+	for i := 0; len(roles) > 0 && i < min(keep-open, warmAtOnce) && !chans.Closed(endOf(d)); i++ {
 		spec.Role = roles[i%len(roles)]
 		err = errors.Join(err, s.warm(spec))
 	}
