@@ -141,13 +141,17 @@ func (d *Door) take(q *queue, ticket Ticket, arrived *time.Time) error {
 	case q.free > 0:
 		q.free--
 		return nil
-	case d.waiting >= maxWaiting || d.waitingBytes+ticket.Bytes > maxWaitingBytes || q.overloaded(time.Now()):
+	case d.waiting >= maxWaiting || d.waitingBytes+ticket.Bytes > maxWaitingBytes:
 		return ErrOverloaded
 	case arrived.IsZero():
 		*arrived = time.Now()
 	}
 	w := &waiter{born: arrived.Add(-ticket.Waited), verdict: make(chan error, 1)}
-	q.push(w, time.Now())
+	now := time.Now()
+	if q.overloaded(now) {
+		ticket.Patience = min(ticket.Patience, maxDelay)
+	}
+	q.push(w, now)
 	d.waiting, d.waitingBytes = d.waiting+1, d.waitingBytes+ticket.Bytes
 	d.mu.Unlock()
 	decided, err := w.wait(arrived.Add(ticket.Patience), ticket.Interrupt)

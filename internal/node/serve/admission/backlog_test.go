@@ -93,3 +93,22 @@ func TestNoStatementWaitsForATurnThatMayNeverCome(t *testing.T) {
 	close(interrupt)
 	require.Zero(t, <-started)
 }
+
+func TestAnOverloadedQueueRefusesNewcomersAndKeepsItsBacklog(t *testing.T) {
+	d := New(1)
+	first := d.mustEnter(t, Ticket{})
+	const backlog = 20
+	served := make(chan *Place)
+	for range backlog {
+		go func() { served <- d.mustEnter(t, Ticket{Patience: time.Hour}) }()
+	}
+	d.awaitWaiting(t, backlog)
+	d.mu.Lock()
+	d.all.formed, d.all.pace = time.Now().Add(-time.Minute), maxGap
+	d.mu.Unlock()
+	require.ErrorIs(t, d.refusal(Ticket{Patience: time.Hour}), ErrOverloaded)
+	first.Leave()
+	for range backlog {
+		(<-served).Leave()
+	}
+}

@@ -8,6 +8,9 @@ import (
 // A queue is overloaded once it has stood for longer than a failover's backlog does,
 // while a newcomer would wait past maxDelay at the pace at which it moves. A short
 // queue never is, nor one that a lock has stopped: those that wait there may yet be served.
+//
+// Newcomers then wait no longer than maxDelay. Refused at once, they would come
+// straight back, and their retries would take the CPU from those being served.
 const (
 	backlogTime = 2 * time.Second
 	maxDelay    = time.Second
