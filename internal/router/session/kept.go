@@ -134,8 +134,7 @@ func bindValues(params [][]byte, resultFormats []int16) []byte {
 		}
 		values = append(binary.BigEndian.AppendUint32(values, uint32(size)), param...)
 	}
-	values, _ = binary.Append(binary.BigEndian.AppendUint16(values, uint16(len(resultFormats))), binary.BigEndian, resultFormats) // numbers always encode
-	return values
+	return appendFormats(values, resultFormats)
 }
 
 // cutResultFormats splits the end of a Bind message before its last field.

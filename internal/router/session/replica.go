@@ -32,7 +32,7 @@ func (x *exchange) leaveReplica(reason error) (again bool, err error) {
 		s.fleet.Shun(p.shard)
 		return false, errReplicaLost
 	}
-	p.replica = false
+	p.replica, p.open.Settings = false, s.settings.withCustoms(s.settings.committed)
 	x.opens, x.owed, x.request.Steps = true, len(s.tx.setup), slices.Concat(s.tx.setup, own)
 	return true, reason
 }
