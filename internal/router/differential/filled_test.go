@@ -72,7 +72,9 @@ func testComputedKeys(t *testing.T, s servers) {
 		"INSERT INTO serials VALUES (5000, 0) ON CONFLICT DO NOTHING",
 		"SELECT setval(pg_get_serial_sequence('serials', 'k'), coalesce(max(k), 1), max(k) IS NOT NULL) AS top FROM serials",
 		"INSERT INTO serials (n) VALUES (1), (2), (3) RETURNING k > 5000", "SELECT max(k) = (SELECT last_value FROM serials_k_seq) FROM serials",
-		"CREATE SEQUENCE IF NOT EXISTS solo", "SELECT setval('solo', 7)", "SELECT nextval('solo')")
+		"CREATE SEQUENCE IF NOT EXISTS solo", "SELECT setval('solo', 7)", "SELECT nextval('solo')", "SELECT 1, setval('solo', 9)")
+	w.cluster.refused("SELECT 1, setval('serials_k_seq', 9)")
+	assert.Equal(t, [][]string{{"3"}}, w.cluster.must("SELECT count(nullif(pg_relation_size('serials'), 0)) FROM zoneproof.shards()"))
 
 	w.cluster.must("CREATE ROLE clerk LOGIN PASSWORD 'clerk'; GRANT INSERT ON identities, serials TO clerk")
 	clerk := connect(t, "postgres://clerk:clerk@"+strings.SplitN(s.URL(0), "@", 2)[1])

@@ -87,6 +87,9 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	} else if node != nil || builtin != "set_config" {
 		a.callBuiltin(builtin, node.GetArgs())
 	}
+	if builtin == "setval" {
+		a.checkSetval(node.GetArgs())
+	}
 	switch a.names.own(name) {
 	case "next_identity":
 		a.home, a.plan.Writes = true, true
