@@ -47,7 +47,12 @@ func (c *client) reconnect(ctx context.Context) error {
 	return c.exec(ctx, strings.Join(c.settings, "\n"))
 }
 
-func (c *client) close() { _ = c.conn.Close(context.Background()) } // nothing is left to commit
+func (c *client) close() {
+	if c.conn != nil {
+		_ = c.conn.Close(context.Background()) // nothing is left to commit
+		c.conn = nil
+	}
+}
 
 func (c *client) exec(ctx context.Context, sql string) error { return c.conn.Exec(ctx, sql).Close() }
 
@@ -65,22 +70,29 @@ func (c *client) rows(ctx context.Context, sql string) (rows [][]string, _ error
 }
 
 // insist repeats work that is safe to repeat, each time in a new session.
-func (c *client) insist(ctx context.Context, work func() error) error {
-	err := work()
-	for failing := time.Now(); c.mayRetry(err) && time.Since(failing) < patience && chans.Sleep(ctx, retryPause); {
-		c.close()
-		if err = c.reconnect(ctx); err == nil {
+func (c *client) insist(ctx context.Context, work func() error) (err error) {
+	for failing := (time.Time{}); ; c.close() {
+		if c.conn == nil {
+			err = c.reconnect(ctx)
+		}
+		if err == nil {
 			err = work()
 		}
+		if failing.IsZero() {
+			failing = time.Now()
+		}
+		if !c.mayRetry(err) || time.Since(failing) > patience || !chans.Sleep(ctx, retryPause) {
+			return err
+		}
+		err = nil
 	}
-	return err
 }
 
 func (c *client) mayRetry(err error) bool {
 	if code := sqlState(err); code != "" {
 		return slices.Contains(retryable, code)
 	}
-	return err != nil && c.conn.IsClosed()
+	return err != nil && (c.conn == nil || c.conn.IsClosed())
 }
 
 func sqlState(err error) string {

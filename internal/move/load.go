@@ -1,14 +1,12 @@
 package move
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -17,15 +15,7 @@ import (
 )
 
 // defaultBatchBytes is how much of a table one transaction loads.
-const defaultBatchBytes = 32 << 20
-
-// Each step of a load commits together with its number. So one whose outcome was
-// lost can be sent again, and so can a whole dump.
-const (
-	createLedger = `CREATE SCHEMA IF NOT EXISTS zoneproof_load;
-		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL)`
-	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
-)
+const defaultBatchBytes = 16 << 20
 
 // Key names the column by which a table is to be sharded.
 type Key struct{ Table, Column string }
@@ -64,7 +54,6 @@ type loader struct {
 	Load
 	*client
 	progress *progress
-	steps    int
 }
 
 // Run loads the dump, or what an earlier Run has left of it.
@@ -74,7 +63,9 @@ func (l Load) Run(ctx context.Context) error {
 			return explain(&statement{sql: "record the load's progress"}, err)
 		}
 		stop := w.progress.report(l.Progress)
-		err := w.each(ctx, w.apply)
+		steps := newSteps(w)
+		err := w.each(ctx, steps.apply)
+		err = cmp.Or(steps.finishBatches(), err) // a batch's error is the earlier
 		if stop(); err != nil {
 			return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)
 		}
@@ -104,10 +95,10 @@ func (l Load) Check(ctx context.Context) error {
 				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, err))
 				err = w.exec(ctx, "ROLLBACK TO checked")
 			}
-			if err != nil {
-				return err
+			if err == nil {
+				err = w.exec(ctx, "RELEASE checked")
 			}
-			return w.exec(ctx, "RELEASE checked")
+			return explain(st, err)
 		})
 		if err == nil && refused > 0 {
 			return fmt.Errorf("%d statements of the schema would fail; nothing was changed", refused)
@@ -132,7 +123,7 @@ func (l Load) with(ctx context.Context, work func(*loader) error) error {
 
 // each visits the dump's statements while it reads the next, with the calls of shard_table among them.
 func (w *loader) each(ctx context.Context, visit func(context.Context, *statement) error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	wanted, cancel := context.WithCancel(ctx)
 	defer cancel()
 	statements := make(chan *statement)
 	var reading errgroup.Group
@@ -141,9 +132,9 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 		return w.read(func(st *statement) bool {
 			select {
 			case statements <- st:
-			case <-ctx.Done():
+			case <-wanted.Done():
 			}
-			return ctx.Err() == nil
+			return wanted.Err() == nil
 		})
 	})
 	for {
@@ -153,7 +144,7 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 				return errors.Join(reading.Wait(), ctx.Err())
 			}
 			if err := visit(ctx, st); err != nil {
-				return explain(st, err)
+				return err
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -180,49 +171,13 @@ func (w *loader) read(yield func(*statement) bool) error {
 	}
 }
 
-func (w *loader) apply(ctx context.Context, st *statement) error {
-	w.progress.begin(st)
-	if st.isSetting() {
-		err := w.insist(ctx, func() error { return w.exec(ctx, st.sql) })
-		w.settings = append(slices.DeleteFunc(w.settings, func(sql string) bool { return sql == st.sql }), st.sql)
-		return err
-	}
-	w.steps++
-	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
-	err := w.insist(ctx, func() error { return w.step(ctx, st, checksum) })
-	w.progress.end(st)
-	return err
-}
-
-// step does nothing if it has been done.
-func (w *loader) step(ctx context.Context, st *statement, checksum string) error {
-	if err := w.exec(ctx, "BEGIN"); err != nil {
-		return err
-	}
-	// This waits for an attempt that may yet commit.
-	row, err := w.rows(ctx, fmt.Sprintf(`INSERT INTO zoneproof_load.steps AS s VALUES (%d, %s)
-		ON CONFLICT (number) DO UPDATE SET checksum = s.checksum RETURNING old.checksum`, w.steps, checksum))
-	switch {
-	case err != nil:
-	case row[0][0] == checksum:
-		return w.exec(ctx, "ROLLBACK")
-	case row[0][0] != "":
-		return fmt.Errorf("an unfinished load had something else here. Give it the same dump and --shard flags, or drop what it made, and run %s", dropLedger)
-	case st.rows != nil:
-		_, err = w.conn.CopyFrom(ctx, bytes.NewReader(st.rows), st.sql)
-	default:
-		err = w.exec(ctx, st.sql)
-	}
-	if err != nil {
-		return err
-	}
-	return w.exec(ctx, "COMMIT")
-}
-
 var copyLine = regexp.MustCompile(`(?m)^COPY .*?, line (\d+)`)
 
 // explain says where in the dump a statement failed, and all that the server said.
 func explain(st *statement, err error) error {
+	if err == nil {
+		return nil
+	}
 	line, text := st.line, err.Error()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if found := copyLine.FindStringSubmatch(e.Where); found != nil {

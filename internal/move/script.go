@@ -154,13 +154,16 @@ func (st *statement) isData() bool {
 }
 
 // followsTables is true of the statements that pg_dump writes only once every table is defined.
-func (st *statement) followsTables() bool {
+func (st *statement) followsTables() bool { return st.isData() || st.buildsIndex() }
+
+// buildsIndex is true of any constraint too, since that reads the whole table.
+func (st *statement) buildsIndex() bool {
 	for _, command := range st.tree.GetAlterTableStmt().GetCmds() {
 		if command.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_AddConstraint {
 			return true
 		}
 	}
-	return st.isData() || st.tree.GetIndexStmt() != nil
+	return st.tree.GetIndexStmt() != nil
 }
 
 // title is its first line, for people.

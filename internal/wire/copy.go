@@ -2,7 +2,7 @@ package wire
 
 // FeedWindow is how many Feeds a router may send ahead of their replies. A Feed
 // that ends the data needs no room.
-const FeedWindow = 4
+const FeedWindow = 8
 
 // Feed brings data to a CopyStream step, once its CopyInResponse has come. Unless
 // it ends the data, a Reply with no Data and the outcome More says that PostgreSQL

@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -65,9 +67,10 @@ func (j *job) streamCopy() {
 	}
 }
 
-// feed passes the router's data to PostgreSQL. Each reply waits at the gate, so a
-// COPY goes no faster than a replica and the change stream can follow.
+// feed passes the router's data to PostgreSQL. Its replies hold nothing that PostgreSQL
+// said, so they need no gate.
 func (st *stream) feed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan struct{}) {
+	pace := copyPace{primary: st.duty.Primary}
 	for {
 		next := st.awaitFeed(b, feeds, over)
 		if len(next.Data) > 0 {
@@ -75,7 +78,8 @@ func (st *stream) feed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan str
 		}
 		switch next.End {
 		case wire.CopyMore:
-			st.release(st.parcel(nil, wire.More))
+			pace.keep(len(next.Data), over)
+			st.send(st.parcel(nil, wire.More), true)
 		case wire.CopyDone:
 			b.EndCopy(backend.CopyDone)
 			return
@@ -84,6 +88,33 @@ func (st *stream) feed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan str
 			return
 		}
 	}
+}
+
+// paceBytes is how much data a COPY takes for each pass through the gate. Waiting there
+// for every feed would leave PostgreSQL idle for most of the time.
+const paceBytes = 4 << 20
+
+// copyPace keeps a COPY from going faster than a replica and the change stream can follow.
+type copyPace struct {
+	primary duty.Primary
+	bytes   int
+	passed  chan struct{}
+}
+
+// keep waits, after each paceBytes, for the pass that it began after the last.
+func (p *copyPace) keep(bytes int, over <-chan struct{}) {
+	if p.bytes += bytes; p.bytes < paceBytes || p.primary == nil {
+		return
+	}
+	if p.passed != nil {
+		select {
+		case <-p.passed:
+		case <-over:
+		}
+	}
+	passed := make(chan struct{})
+	p.bytes, p.passed = 0, passed
+	p.primary.Pass(func(wal.LSN, error) { close(passed) })
 }
 
 func (st *stream) awaitFeed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan struct{}) *wire.Feed {

@@ -2,6 +2,7 @@ package copyrows
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 )
 
@@ -34,6 +35,10 @@ type piece struct {
 	// lines is how many PostgreSQL counts for it, and linesIfFirst how many if
 	// a shard gets it before any other.
 	lines, linesIfFirst int
+	// complaint is what is wrong with a malformed one that no shard could be shown.
+	complaint string
+	// fault has how many of each kind precede the line that an error would name, if the two can differ.
+	fault *shift
 }
 
 type scanner interface {
@@ -58,6 +63,8 @@ type Dealer struct {
 	// Lead is the first shard to be dealt anything. It has seen how lines end, so
 	// it also gets what belongs nowhere.
 	Lead int
+	// Complaint is for the client if, after ErrMalformed, no shard has one.
+	Complaint string
 
 	scanner scanner
 	shardOf func([]byte) (int, bool)
@@ -119,8 +126,9 @@ func (d *Dealer) dealUnread(last bool) error {
 		case ignored:
 			d.over = true
 		case malformed:
-			d.hand(d.Lead).add(rest, d.lines, piece{})
-			d.over = true
+			if d.Complaint, d.over = cmp.Or(p.complaint, "the COPY data is malformed"), true; p.complaint == "" {
+				d.hand(d.Lead).add(rest, d.lines, piece{})
+			}
 			return ErrMalformed
 		case preamble, row:
 			if err := d.dealPiece(rest[:p.size], p); err != nil {

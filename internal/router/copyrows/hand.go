@@ -37,13 +37,12 @@ func (h *Hand) add(data []byte, before uint64, p piece) {
 	h.newer.note(shift{h.lines, before})
 	h.newer.rows, h.newer.bytes = h.newer.rows+1, h.newer.bytes+len(data)
 	h.Data = append(h.Data, data...)
-	if h.lines > 0 || p.linesIfFirst == p.lines {
+	if h.lines > 0 || p.fault == nil {
 		h.lines += uint64(p.lines)
 		return
 	}
-	// An error in a row's values names the row's last line.
 	h.lines = uint64(p.linesIfFirst)
-	h.newer.note(shift{h.lines - 1, before + uint64(p.lines) - 1})
+	h.newer.note(shift{p.fault.own, before + p.fault.client})
 }
 
 func (s *stretch) note(next shift) {

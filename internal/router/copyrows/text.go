@@ -47,11 +47,11 @@ func newLineScanner(f Format, column int) *lineScanner {
 
 func (s *lineScanner) scan(data []byte, last bool) piece {
 	for i := s.scanned; i < len(data); i++ {
-		c := data[i]
-		if !s.stops[c] {
-			s.escaped = false
+		if plain := s.plainBytes(data[i:]); plain > 0 {
+			i, s.escaped = i+plain-1, false
 			continue
 		}
+		c := data[i]
 		// An end marker with its line's end is the most that has to be seen ahead.
 		if !last && (c == '\r' || c == '\\') && len(data)-i < len("\\.\r\n") {
 			s.scanned = i
@@ -78,6 +78,16 @@ func (s *lineScanner) scan(data []byte, last bool) piece {
 	return s.line(data, len(data), len(data))
 }
 
+func (s *lineScanner) plainBytes(data []byte) int {
+	stops := &s.stops
+	for i, c := range data {
+		if stops[c] {
+			return i
+		}
+	}
+	return len(data)
+}
+
 // inQuotes takes in one of the stops, and reports whether quotes are open after it.
 func (s *lineScanner) inQuotes(c byte) bool {
 	isEscape := c == s.Escape && s.Escape != s.Quote
@@ -95,6 +105,13 @@ func (s *lineScanner) inQuotes(c byte) bool {
 }
 
 func (s *lineScanner) endLine(data []byte, at int, found ending) piece {
+	// After a shard's first line, this newline would be taken for part of that line's ending.
+	if s.ending == carriageReturn && found == newline && at == 0 {
+		if s.CSV {
+			return piece{kind: malformed, complaint: "unquoted newline found in data"}
+		}
+		return piece{kind: malformed, complaint: "literal newline found in data"}
+	}
 	if s.ending != undecided && s.ending != found {
 		return piece{kind: malformed}
 	}
@@ -112,6 +129,10 @@ func (s *lineScanner) line(data []byte, end, size int) piece {
 	p := piece{kind: row, size: size, lines: 1 + s.returns, linesIfFirst: 1 + s.returns}
 	if s.ending == newline {
 		p.lines = 1 + s.newlines
+		if s.returns+s.newlines > 0 {
+			sound := s.wellEncoded(data[:end])
+			p.fault = &shift{uint64(bytes.Count(sound, []byte("\r"))), uint64(bytes.Count(sound, []byte("\n")))}
+		}
 	}
 	switch s.partial = (partial{}); {
 	case s.Header:
@@ -122,6 +143,21 @@ func (s *lineScanner) line(data []byte, end, size int) piece {
 		p.key = s.textKey(data[:end])
 	}
 	return p
+}
+
+// wellEncoded is how much of a line PostgreSQL reads before it can find fault with it.
+func (s *lineScanner) wellEncoded(line []byte) []byte {
+	for i := 0; i < len(line); {
+		r, size := utf8.DecodeRune(line[i:])
+		if s.Charset != nil {
+			r, size = s.Charset.DecodeByte(line[i]), 1
+		}
+		if r == 0 || r == utf8.RuneError && size == 1 {
+			return line[:i]
+		}
+		i += size
+	}
+	return line
 }
 
 func (s *lineScanner) endMarker(data []byte, at int) piece {

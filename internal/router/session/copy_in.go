@@ -151,7 +151,7 @@ func (c *copyIn) transfer() error {
 	case c.failure != nil:
 		return c.failure
 	case c.malformed:
-		return c.atLine(newError("22P04", "the COPY data is malformed"))
+		return c.atLine(newError("22P04", "%s", c.dealer.Complaint))
 	}
 	return err
 }

@@ -105,9 +105,9 @@ func (sp *spread) finish(x *exchange) error {
 
 // width is how many shards may work at once now. Statements that lock take the
 // shards in order, so that they can't deadlock with each other. DDL needs that
-// only for shard 0, where it takes a lock that all DDL takes.
+// only for shard 0, where a transaction's first takes a lock that all DDL takes.
 func (sp *spread) width() int {
-	if sp.plan.Kind == plan.DDL && sp.first || sp.plan.Kind != plan.DDL && sp.plan.Writes {
+	if sp.plan.Kind == plan.DDL && sp.first && !sp.s.tx.ddl || sp.plan.Kind != plan.DDL && sp.plan.Writes {
 		return 1
 	}
 	return maxFanOut

@@ -1,0 +1,158 @@
+package move
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/chans"
+)
+
+// Each step of a load commits together with its number. So one whose outcome was
+// lost can be sent again, and so can a whole dump.
+const (
+	createLedger = `CREATE SCHEMA IF NOT EXISTS zoneproof_load;
+		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL)`
+	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
+	// A transaction's first DDL runs on shard 0 before the others, and any later on all at once.
+	firstDDL = "COMMENT ON SCHEMA zoneproof_load IS NULL"
+
+	// copiers is how many batches of rows go at once, so that the shards work while one commits.
+	copiers = 4
+)
+
+// steps applies a dump's statements.
+type steps struct {
+	*loader
+	count int
+	// bare says that the dump made the tables, which then have no foreign keys or triggers
+	// until their rows are in. Only then may several batches run at once.
+	bare bool
+	// spare has a place for each copier, which holds its session once it has one.
+	spare   chan *client
+	copying *errgroup.Group
+	// failed ends when a batch has.
+	failed context.Context
+	// last is closed when the latest has committed.
+	last chan struct{}
+}
+
+func newSteps(w *loader) *steps {
+	s := &steps{loader: w, spare: make(chan *client, copiers)}
+	for range copiers {
+		s.spare <- nil
+	}
+	return s
+}
+
+func (s *steps) apply(ctx context.Context, st *statement) error {
+	if st.rows != nil && s.bare {
+		return s.startBatch(ctx, st)
+	}
+	if err := s.finishBatches(); err != nil {
+		return err
+	}
+	s.progress.begin(st)
+	if st.isSetting() {
+		err := s.insist(ctx, func() error { return s.exec(ctx, st.sql) })
+		s.settings = append(slices.DeleteFunc(s.settings, func(sql string) bool { return sql == st.sql }), st.sql)
+		return explain(st, err)
+	}
+	s.count++
+	s.bare = st.tree.GetCreateStmt() != nil || s.bare && !st.buildsIndex()
+	return s.take(ctx, s.client, st, s.count, func() error { return nil })
+}
+
+func (s *steps) startBatch(ctx context.Context, st *statement) error {
+	if s.copying == nil {
+		s.copying, s.failed = errgroup.WithContext(ctx)
+	}
+	var c *client
+	select {
+	case c = <-s.spare:
+	case <-s.failed.Done():
+		return cmp.Or(s.finishBatches(), ctx.Err())
+	}
+	s.progress.begin(st)
+	s.count++
+	number, settings, failed, previous, done := s.count, slices.Clone(s.settings), s.failed, s.last, make(chan struct{})
+	s.last = done
+	// Batches commit in order, so that a dump can be mended from its first error on.
+	awaitTurn := func() error {
+		if previous == nil || chans.Await(failed, previous) {
+			return nil
+		}
+		return context.Cause(failed)
+	}
+	s.copying.Go(func() error {
+		if c == nil {
+			c = &client{config: s.config, settings: settings}
+		}
+		defer func() { s.spare <- c }()
+		err := s.take(ctx, c, st, number, awaitTurn)
+		if err == nil {
+			close(done)
+		}
+		return err
+	})
+	return nil
+}
+
+// finishBatches also ends the copiers' sessions, whose settings may be about to change.
+func (s *steps) finishBatches() error {
+	if s.copying == nil {
+		return nil
+	}
+	err := s.copying.Wait()
+	s.copying, s.last = nil, nil
+	for range copiers {
+		if c := <-s.spare; c != nil {
+			c.close()
+		}
+		s.spare <- nil
+	}
+	return err
+}
+
+func (s *steps) take(ctx context.Context, c *client, st *statement, number int, awaitTurn func() error) error {
+	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
+	err := c.insist(ctx, func() error { return c.step(ctx, st, number, checksum, awaitTurn) })
+	s.progress.end(st)
+	return explain(st, err)
+}
+
+// step does nothing if it has been done.
+func (c *client) step(ctx context.Context, st *statement, number int, checksum string, awaitTurn func() error) error {
+	if err := c.exec(ctx, "BEGIN"); err != nil {
+		return err
+	}
+	// This waits for an attempt that may yet commit.
+	row, err := c.rows(ctx, fmt.Sprintf(`INSERT INTO zoneproof_load.steps AS s VALUES (%d, %s)
+		ON CONFLICT (number) DO UPDATE SET checksum = s.checksum RETURNING old.checksum`, number, checksum))
+	switch {
+	case err != nil:
+	case row[0][0] == checksum:
+		return c.exec(ctx, "ROLLBACK")
+	case row[0][0] != "":
+		err = fmt.Errorf("an unfinished load had something else here. Give it the same dump and --shard flags, or drop what it made, and run %s", dropLedger)
+	case st.rows != nil:
+		_, err = c.conn.CopyFrom(ctx, bytes.NewReader(st.rows), st.sql)
+	case st.buildsIndex():
+		err = c.exec(ctx, firstDDL+"; "+st.sql)
+	default:
+		err = c.exec(ctx, st.sql)
+	}
+	if err != nil {
+		return err
+	}
+	if err := awaitTurn(); err != nil {
+		return err
+	}
+	return c.exec(ctx, "COMMIT")
+}
