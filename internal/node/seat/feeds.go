@@ -16,10 +16,10 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// A copy takes only the CPU that clients leave, but never less than it needs for about 50 MB/s.
+// A copy takes only the CPU that clients leave, but never less than it needs for about 100 MB/s.
 const (
 	tunnelBytes = 256 << 10
-	tunnelPause = 5 * time.Millisecond
+	tunnelPause = 2500 * time.Microsecond
 )
 
 // offer opens a peer's connection to a primary, which refuses it by closing.

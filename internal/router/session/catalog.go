@@ -57,7 +57,7 @@ func (s *session) arrival() time.Time {
 	if s.retries > 0 {
 		return s.stale
 	}
-	return time.Now()
+	return s.waiting.arrival()
 }
 
 // awaitCatalog returns when it is worth planning again. The shard may be the one

@@ -132,6 +132,7 @@ func (x *exchange) openStream() (*fleet.Stream, error) {
 		}
 	}
 	x.s.out.flushIfDue()
+	defer x.s.waiting.end(x.s.waiting.begin())
 	return x.s.fleet.Primary(x.ctx, x.part.shard, &x.ticket)
 }
 

@@ -44,6 +44,7 @@ type round struct {
 	// stale is when the round first met a stale catalog, and retries how often.
 	stale   time.Time
 	retries int
+	waiting waiting
 
 	batch batch
 	out   output
@@ -57,6 +58,7 @@ var rounds = sync.Pool{New: func() any { return new(round) }}
 
 func (s *session) takeRound() {
 	s.round = rounds.Get().(*round)
+	s.waiting = waiting{}
 	s.out = output{client: s.client, buffer: s.out.buffer[:0]}
 }
 
@@ -169,6 +171,7 @@ func (s *session) sync(simple bool) error {
 }
 
 func (s *session) ready() {
+	s.waiting = waiting{}
 	s.reportParameters()
 	s.out.message(msgReadyForQuery, s.tx.status())
 	s.out.due = true

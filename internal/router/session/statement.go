@@ -163,6 +163,7 @@ func (s *session) cachedDescription(st *statement) (*description, error) {
 	if d, ok := s.descriptions.Get(key); ok {
 		return d, nil
 	}
+	defer s.waiting.end(s.waiting.begin())
 	if len(s.tx.parts) == 0 { // or it would ask its own shard, and may hold locks
 		defer s.askers.wait(s.interrupt.ctx, key)()
 		if d, ok := s.descriptions.Get(key); ok {
