@@ -39,6 +39,9 @@ func onsaleCommand() *cobra.Command {
 			cfg.Started = func(sale onsale.Sale) {
 				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
 			}
+			cfg.Progress = func(p onsale.Progress) {
+				cmd.PrintErrf("%.0f s: %.0f requests a second from this machine, %d waiting, %d routers up\n", p.Elapsed.Seconds(), p.Rate, p.Waiting, p.Routers)
+			}
 			if cfg.Clients == 0 {
 				limitSaleThreads(cfg.Rate / max(1, len(spread.Machines)))
 			}

@@ -26,6 +26,8 @@ type buyer struct {
 
 // serve runs a request, and after a checkout reads the order back through another router.
 func (s *seller) serve(ctx context.Context, a *arrival) {
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
 	b := &buyer{arrival: a, seller: s, event: &s.events[a.rank]}
 	if a.Kind == BuySeat {
 		b.offer = b.event.offer(a.behind)

@@ -79,6 +79,8 @@ type Config struct {
 	Prepared func()
 	// Started, if set, is called just before the first arrival. It must not block.
 	Started func(Sale)
+	// Progress, if set, is called every ten seconds.
+	Progress func(Progress)
 	// Stop, if set, ends the arrivals early when it is closed. The sale is still checked.
 	Stop <-chan struct{}
 	// History, if set, receives the history in the format that ReadHistory reads.

@@ -136,7 +136,7 @@ func (r *router) outagesSince(start time.Time) []Outage {
 
 // choose spreads turns evenly over the routers that are up, and returns shunned only if no other is.
 func choose(routers []*router, turn uint32, shunned *router) *router {
-	up := make([]*router, 0, 32)
+	up := make([]*router, 0, 128) // on the stack
 	for _, r := range routers {
 		if r != shunned && r.pools.Load() != nil {
 			up = append(up, r)

@@ -17,7 +17,9 @@ func (s *seller) sell(ctx context.Context, start time.Time) *History {
 	if s.cfg.Started != nil {
 		s.cfg.Started(s.sale)
 	}
-	var buyers sync.WaitGroup
+	var buyers, reporter sync.WaitGroup
+	selling, end := context.WithCancel(ctx)
+	reporter.Go(func() { s.reportProgress(selling) })
 	if s.cfg.Clients > 0 {
 		s.closedLoop(ctx, &buyers)
 	} else {
@@ -25,6 +27,8 @@ func (s *seller) sell(ctx context.Context, start time.Time) *History {
 	}
 	elapsed := min(s.now(), s.cfg.Duration)
 	buyers.Wait()
+	end()
+	reporter.Wait()
 
 	history := &History{Sale: s.sale, Requests: slices.Concat(s.requests...)}
 	history.Sale.Duration, s.requests = elapsed, nil

@@ -34,9 +34,10 @@ type seller struct {
 	watchers     sync.WaitGroup
 
 	share share
-	// spool, if set, takes the requests, and logged counts them.
-	spool  *spool
-	logged atomic.Int64
+	// spool, if set, takes the requests.
+	spool *spool
+	// logged counts the requests that have ended, and waiting the buyers who are being served.
+	logged, waiting atomic.Int64
 
 	mu       sync.Mutex
 	requests [][]Request // in chunks, so that recording never waits for a large copy
@@ -174,8 +175,8 @@ func (s *seller) disconnect() {
 func (s *seller) now() time.Duration { return time.Since(s.sale.Start) }
 
 func (s *seller) log(a *arrival) {
+	s.logged.Add(1)
 	if s.spool != nil {
-		s.logged.Add(1)
 		s.spool.add(a.rank, &a.Request)
 		return
 	}
