@@ -8,6 +8,9 @@ func (m *Machine) Follows(peer Seat) bool { return m.phase == Following && m.sub
 // Silence returns the ticks for which a peer has said nothing.
 func (m *Machine) Silence(peer Seat) int { return m.peers[peer].silence }
 
+// Overdue says that a peer's heartbeat is late, but that it is not yet suspected.
+func (m *Machine) Overdue(peer Seat) bool { return m.peers[peer].silence > 0 && m.peers[peer].alive() }
+
 // Fork returns where the leader of the Follow task left the epoch before its own.
 func (m *Machine) Fork() (fork wal.Position) {
 	if len(m.history) > 0 {

@@ -18,11 +18,9 @@ import (
 	"zoneproof/internal/chans"
 )
 
-// grid is what ticks are aligned to, on a clock that a machine's processes share.
-const grid = 50 * time.Millisecond
-
-// phase keeps the processes of one machine from all doing their slower chores at once.
-var phase = rand.N[time.Duration](1<<16) * grid
+// phase makes the tickers of one process fall due together, and those of a
+// machine's processes apart.
+var phase = rand.N(time.Hour)
 
 // Ticker signals once in each interval. Like a time.Ticker, it drops the ticks
 // that its reader, or the process, is late for. Its methods are called one at a time.

@@ -17,8 +17,14 @@ const (
 type Strain struct{ owed, inARow int }
 
 // Excuses reports whether a tick that came so late is not to be held against a peer.
-func (s *Strain) Excuses(late time.Duration) bool {
-	if late > tolerance {
+func (s *Strain) Excuses(late time.Duration) bool { return s.ExcusesIf(Starved(late)) }
+
+// Starved says that a tick came too late for a machine with CPU to spare.
+func Starved(late time.Duration) bool { return late > tolerance }
+
+// ExcusesIf is Excuses for a caller that has other signs of starvation.
+func (s *Strain) ExcusesIf(starved bool) bool {
+	if starved {
 		s.owed = min(s.owed+excusedEach, mostOwed)
 	}
 	excused := s.owed > 0 && s.inARow < mostExcused

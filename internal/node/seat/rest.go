@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"slices"
 	"time"
 
 	"zoneproof/internal/election"
@@ -71,7 +72,7 @@ func (r *rest) lead(v *vitals, whole bool) {
 
 // tick advances the seat's time, and makes a heartbeat due. The caller holds mu.
 func (s *Seat) tick(late time.Duration) {
-	if !s.strain.Excuses(late) {
+	if !s.strain.ExcusesIf(pulse.Starved(late) || (s.missesPeer() && pulse.Crowded())) {
 		s.machine.Tick()
 		s.inquire()
 	}
@@ -89,6 +90,11 @@ func (s *Seat) tick(late time.Duration) {
 		s.replica.quiet += skipped
 		s.replica.tick(s.output.Mark.Position.LSN)
 	}
+}
+
+func (s *Seat) missesPeer() bool {
+	peers := s.self.Peers()
+	return slices.ContainsFunc(peers[:], s.machine.Overdue)
 }
 
 func (s *Seat) replicasCanRest() bool {
