@@ -134,16 +134,25 @@ func testPortals(t *testing.T, s servers) {
 	w.must("BEGIN")
 	both(open("a", "SELECT id FROM events ORDER BY title")...)
 	both(open("b", "SELECT visitor, count(*) FROM events GROUP BY 1 ORDER BY 1")...)
+	both(open("unread", "SELECT count(*) FROM events")[:2]...)
+	both(open("plain", "SELECT 1 FROM events WHERE id < 999")[:2]...)
 	w.must("DELETE FROM events WHERE id % 3 = 0; SELECT count(*) FROM events")
 	for _, rows := range []uint32{2000, 1, 0, 5} {
 		both(&pgproto3.Execute{Portal: "a", MaxRows: rows}, &pgproto3.Execute{Portal: "b", MaxRows: rows})
 	}
+	both(&pgproto3.Execute{Portal: "unread"}, &pgproto3.Execute{Portal: "plain"})
 	both(&pgproto3.Close{ObjectType: 'P', Name: "a"})
 	both(open("a", "SELECT id FROM events ORDER BY id DESC")...)
 	for _, sql := range []string{"DECLARE c CURSOR FOR SELECT id FROM events ORDER BY at", "FETCH 1 FROM c", "SAVEPOINT s", "SELECT avg(1 / (id - 7)) FROM events", "ROLLBACK TO s"} {
 		assert.Equal(t, w.stock.do(request{sql: sql}).Code, w.cluster.do(request{sql: sql}).Code, sql)
 	}
-	w.must("ROLLBACK")
+	w.must("ROLLBACK; BEGIN")
+	for i := range 8 {
+		require.Empty(t, w.cluster.exchange(open(fmt.Sprint(i), "SELECT id FROM events ORDER BY id")...).Code)
+	}
+	assert.Empty(t, w.cluster.exchange(&pgproto3.Close{ObjectType: 'P', Name: "1"}).Code)
+	assert.Empty(t, w.cluster.exchange(open("again", "SELECT id FROM events ORDER BY id")...).Code)
+	assert.Equal(t, "54000", w.cluster.exchange(open("ninth", "SELECT id FROM events ORDER BY id")...).Code)
 }
 
 func testCancel(t *testing.T, s servers) {

@@ -47,14 +47,16 @@ func (r *run) mergeParts(st *step, nextPart func() ([]Page, error)) (stream, err
 			return m.next, err
 		}
 		m.add(pages[0])
-		if r.bytes += sizeOf(m.sources[len(m.sources)-1].rows); r.bytes > MaxHeldBytes {
-			return nil, ErrTooLarge
+		r.bytes += sizeOf(m.sources[len(m.sources)-1].rows)
+		if err := r.keep(r.bytes, MaxHeldBytes); err != nil {
+			return nil, err
 		}
 	}
 }
 
 // grouper cuts sorted rows between groups.
 type grouper struct {
+	*run
 	columns []column
 	rows    []row
 	source  stream
@@ -72,7 +74,7 @@ func (r *run) startGroups(in *input) (*grouper, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &grouper{columns: in.columns, source: m.next}, m.takeAsOneGroup(partBytes)
+	return &grouper{run: r, columns: in.columns, source: m.next}, m.takeAsOneGroup(partBytes)
 }
 
 func (g *grouper) next() (_ *arrays, err error) {
@@ -83,11 +85,11 @@ func (g *grouper) next() (_ *arrays, err error) {
 				return part, err
 			}
 		}
-		switch {
-		case part.bytes+part.count*rowBytes >= partBytes && !g.rows[0].peer:
+		if part.bytes+part.count*rowBytes >= partBytes && !g.rows[0].peer {
 			return part, nil
-		case part.bytes > maxInputBytes:
-			return nil, ErrTooLarge
+		}
+		if err := g.keep(part.bytes, maxInputBytes); err != nil {
+			return nil, err
 		}
 		part.add(g.rows[0].values)
 		g.rows = g.rows[1:]

@@ -28,6 +28,8 @@ type Shards interface {
 	Open(shards []int, st Statement, rows int) ([]Page, error)
 	// Fetch returns further rows of that statement.
 	Fetch(shards []int, rows int) ([]Page, error)
+	// Hold fails if the router can't spare so many bytes for rows that are kept.
+	Hold(bytes int) error
 }
 
 // Field is a column of a query.
@@ -90,8 +92,10 @@ const MaxHeldBytes = 128 << 20
 var ErrTooLarge = unsupported("this query would hold too many rows of several shards at once",
 	"Filter or aggregate the rows first, give it a LIMIT, or group and join by the shard key.")
 
+const codeUnsupported = "0A000"
+
 func unsupported(message, hint string) *pgconn.PgError {
-	return &pgconn.PgError{Code: "0A000", Message: message, Hint: hint}
+	return &pgconn.PgError{Code: codeUnsupported, Message: message, Hint: hint}
 }
 
 // cannotMerge refuses a feature. Its name completes "... across shards".
@@ -107,7 +111,7 @@ func ownError(err error) error {
 	if !ok {
 		return err
 	}
-	if strings.HasPrefix(e.Code, invalidSQL) && e.Code != denied {
+	if strings.HasPrefix(e.Code, invalidSQL) && e.Code != denied || e.Code == codeUnsupported && e.Hint == "" {
 		refusal := unsupported("this query cannot be divided among the shards",
 			"Write each column with its table's name, in GROUP BY as elsewhere, or give the query the keys of one shard.")
 		refusal.Detail = "One of its parts failed: " + e.Message + "."

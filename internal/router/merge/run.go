@@ -210,8 +210,15 @@ func (r *run) gather(in *input) ([][]byte, error) {
 		for _, row := range rows {
 			all.add(row.values)
 		}
-		if r.bytes+all.bytes > maxInputBytes {
-			return nil, ErrTooLarge
+		if err := r.keep(r.bytes+all.bytes, maxInputBytes); err != nil {
+			return nil, err
 		}
 	}
+}
+
+func (r *run) keep(bytes, limit int) error {
+	if bytes > limit {
+		return ErrTooLarge
+	}
+	return r.Shards.Hold(bytes)
 }

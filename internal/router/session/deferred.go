@@ -56,7 +56,7 @@ func (s *session) executeSpread(name string, p *portal, maxRows uint32) error {
 	}
 	p.plan, p.place = st.plan, at
 	if at.merged {
-		return s.startMerge(name, d, at, maxRows, nil)
+		return s.startMerge(name, d, at, maxRows > 0, func(m *merging) error { return m.execute(maxRows) })
 	}
 	if p.plan.Kind == plan.Maintenance {
 		return s.spread(p.plan, &at, []wire.Step{{Op: wire.Query, SQL: st.sql, Flags: at.flags}})

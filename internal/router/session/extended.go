@@ -86,7 +86,13 @@ func (s *session) bind(body []byte) error {
 			return err
 		}
 	}
-	return s.bindStatement(name, st, f.rest)
+	if err := s.bindStatement(name, st, f.rest); err != nil {
+		return err
+	}
+	if err = s.takeSnapshot(name); isStale(err) { // it will be bound again
+		s.setPortal(name, nil)
+	}
+	return err
 }
 
 func (s *session) bindStatement(name string, st *statement, values []byte) error {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,9 @@ const (
 	maxMergedQueryBytes = 64 << 10
 	// maxOpenMerges bounds a session's suspended portals that hold rows of several shards.
 	maxOpenMerges = 8
+	// maxMergeBytes bounds what all of a router's merges hold, beyond freeMergeBytes each.
+	maxMergeBytes  = 512 << 20
+	freeMergeBytes = 64 << 10
 )
 
 type mergeCache = lru.Cache[descriptionKey, *merge.Query]
@@ -38,9 +42,13 @@ type merging struct {
 	began string
 
 	explains bool
+	// failed says that rows may have been lost to an error.
+	failed bool
 	// final is that of the statement that is open on shards.
 	final bool
-	rows  *merge.Rows
+	// rows is nil once it is over, and held is its share of maxMergeBytes.
+	rows *merge.Rows
+	held int
 }
 
 // locateOrMerge is locate for the result of Route. What has no route may be merged.
@@ -78,20 +86,25 @@ func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, simple *
 	if err != nil {
 		return shifted(err, general.Shift(int(asPgError(err).Position)))
 	}
-	return s.startMerge("", &deferred{statement: st, values: bindValues(general.Values, nil)}, at, 0, st.description.row)
+	return s.startMerge("", &deferred{statement: st, values: bindValues(general.Values, nil)}, at, false, func(m *merging) error {
+		s.out.pass(st.description.row)
+		return m.execute(0)
+	})
 }
 
-// startMerge runs a portal's first Execute. Row is a description to send first, if any.
+// startMerge starts a portal, which may stay open, and then reads from it.
 // It can start over for a stale catalog if it has left no trace.
-func (s *session) startMerge(name string, d *deferred, at place, maxRows uint32, row message) error {
+func (s *session) startMerge(name string, d *deferred, at place, staysOpen bool, read func(*merging) error) error {
 	s.out.flushIfDue()
 	mark, fresh := s.out.position(), len(s.tx.parts) == 0
 	m := &merging{s: s, place: at, portal: name, alone: fresh && s.lastStatement() && !s.tx.inBlock()}
-	err := m.start(d, maxRows)
+	err := m.start(d, staysOpen)
 	if err == nil {
-		s.out.buffer = append(s.out.buffer, row...)
 		d.merging = m
-		err = m.execute(maxRows)
+		err = read(m)
+	}
+	if m.failed = err != nil; m.failed {
+		m.release()
 	}
 	if !isStale(err) {
 		s.retries = 0
@@ -106,11 +119,12 @@ func (s *session) startMerge(name string, d *deferred, at place, maxRows uint32,
 	return err
 }
 
-func (m *merging) start(d *deferred, maxRows uint32) error {
+func (m *merging) start(d *deferred, staysOpen bool) error {
 	s, st := m.s, d.statement
-	if maxRows > 0 && s.openMerges() >= maxOpenMerges {
+	if s.releaseClosed(); staysOpen && len(s.merged) >= maxOpenMerges {
 		return pastLimit("open portals that merge several shards", maxOpenMerges, "Read one to its end, or close it.")
 	}
+	s.merged = append(s.merged, m)
 	if err := s.describeStatement(st); err != nil {
 		return err
 	}
@@ -174,13 +188,39 @@ func (s *session) mergedQuery(st *statement, x *merge.Execution) (*merge.Query, 
 	return query, err
 }
 
-func (s *session) openMerges() (count int) {
-	for _, p := range s.names.portals {
-		if d := p.deferred; d != nil && d.merging != nil && d.merging.rows != nil {
-			count++
+// Hold raises the statement's share of memory to so many bytes, unless the router has none left.
+func (m *merging) Hold(bytes int) error {
+	more := int64(bytes - freeMergeBytes - m.held)
+	if more <= 0 {
+		return nil
+	}
+	if m.held += int(more); m.s.mergeBytes.Add(more) > maxMergeBytes {
+		return errMergesBusy
+	}
+	return nil
+}
+
+var errMergesBusy = errors.New("the router is merging too many large results")
+
+func (m *merging) release() {
+	m.s.mergeBytes.Add(int64(-m.held))
+	m.rows, m.held = nil, 0
+	m.s.merged = slices.DeleteFunc(m.s.merged, func(other *merging) bool { return other == m })
+}
+
+// releaseClosed releases the merges whose portals are gone.
+func (s *session) releaseClosed() {
+	for _, m := range slices.Clone(s.merged) {
+		if p := s.names.portals[m.portal]; p == nil || p.deferred == nil || p.deferred.merging != m {
+			m.release()
 		}
 	}
-	return count
+}
+
+func (s *session) releaseMerges() {
+	for len(s.merged) > 0 {
+		s.merged[0].release()
+	}
 }
 
 // execute gives the client up to maxRows more rows, or all for zero.
@@ -196,7 +236,7 @@ func (m *merging) execute(maxRows uint32) error {
 			return err
 		}
 		if body == nil {
-			m.rows = nil
+			m.release()
 			break
 		}
 		s.out.message(msgDataRow, body...)
@@ -217,8 +257,12 @@ func (m *merging) resume(maxRows uint32) error {
 	if err := m.s.flush(wire.Stay); err != nil {
 		return err
 	}
+	if m.failed {
+		return newError(codePortalState, "portal %q cannot be run", m.portal)
+	}
 	m.place.catalog = m.s.catalog()
 	err := m.execute(maxRows)
+	m.failed = err != nil
 	if isStale(err) {
 		return errSchemaChanged
 	}

@@ -20,9 +20,16 @@ type pageSink struct {
 	m     *merging
 	part  *part
 	final bool
-	// bytes is what it holds, and total what all the sinks of one request do.
+	// bytes is what it holds.
 	bytes int
-	total *int
+	*pageTally
+}
+
+// pageTally is for all the sinks of one request.
+type pageTally struct {
+	total int
+	// full is why they take no more.
+	full error
 }
 
 func (k *pageSink) take(m message, _ bool) {
@@ -30,7 +37,13 @@ func (k *pageSink) take(m message, _ bool) {
 	switch m.kind() {
 	case msgDataRow:
 		k.bytes += len(m) + rowOverhead
-		if *k.total += len(m) + rowOverhead; *k.total > merge.MaxHeldBytes {
+		if k.total += len(m) + rowOverhead; k.full != nil {
+			return
+		}
+		if k.full = k.m.Hold(k.total); k.total > merge.MaxHeldBytes {
+			k.full = merge.ErrTooLarge
+		}
+		if k.full != nil {
 			k.part.stream.Cancel()
 			return
 		}
@@ -46,7 +59,7 @@ func (k *pageSink) take(m message, _ bool) {
 }
 
 func (k *pageSink) restart() {
-	*k.total -= k.bytes
+	k.total -= k.bytes
 	k.Rows, k.More, k.bytes = nil, false, 0
 }
 
@@ -106,7 +119,7 @@ func (m *merging) bindStep(st merge.Statement) wire.Step {
 
 // request sends each shard some steps, and returns their rows. With no shards, it picks one.
 func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.Step, wire.End)) ([]merge.Page, error) {
-	s, scope, total := m.s, wire.ManyShards, 0
+	s, scope, tally := m.s, wire.ManyShards, new(pageTally)
 	if shards == nil {
 		shards, scope = []int{m.anyShard()}, wire.NoKey
 	}
@@ -125,13 +138,13 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 				own[i].ParamTypes = types
 			}
 		}
-		x := s.newExchange(p, own, end, &pageSink{Page: merge.Page{Shard: shard}, m: m, part: p, final: final, total: &total})
+		x := s.newExchange(p, own, end, &pageSink{Page: merge.Page{Shard: shard}, m: m, part: p, final: final, pageTally: tally})
 		x.request.Catalog, x.readsUnder = m.place.catalog.Version, m.place.catalog
 		return x, nil
 	}, func(x *exchange) error {
 		err := x.finish()
-		if total > merge.MaxHeldBytes {
-			return merge.ErrTooLarge
+		if tally.full != nil {
+			return tally.full
 		}
 		if pages = append(pages, x.sink.(*pageSink).Page); err == nil && x.request.End != wire.Stay {
 			s.tx.leave(x.part.shard)

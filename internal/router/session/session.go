@@ -42,6 +42,7 @@ type Server struct {
 	defaults     atomic.Pointer[parameters]
 
 	spooledExtents atomic.Int64
+	mergeBytes     atomic.Int64
 }
 
 // NewServer returns a Server whose sessions use the fleet.
@@ -69,6 +70,8 @@ type session struct {
 	tx       transaction
 	names    namespace
 	kept     *keptState
+	// merged are the merges that have rows left.
+	merged []*merging
 	// feed is nil until the session asks for changes.
 	feed *feed.Feed
 	// skipping is set from an error until the next Sync.
@@ -85,6 +88,7 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s.interrupt.start(ctx, client)
 	defer s.interrupt.stop()
 	defer s.abandonKept()
+	defer s.releaseMerges()
 	defer s.tx.abandon()
 	defer func() { s.feed.Close() }()
 

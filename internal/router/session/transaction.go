@@ -208,6 +208,7 @@ func (s *session) fail(e *pgconn.PgError) *pgconn.PgError {
 
 // endTransaction starts the next transaction, once this one's parts are over.
 func (s *session) endTransaction(committed bool) {
+	s.releaseMerges()
 	s.tx.abandon()
 	s.tx = transaction{parts: s.tx.parts, shards: s.tx.shards[:0]}
 	s.settings.end(committed)
