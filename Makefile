@@ -28,7 +28,7 @@ lint:
 	bin=$$(scripts/conda-install lint golangci-lint golangci-lint=2.12) && "$$bin/golangci-lint" run $(PACKAGES)
 	bin=$$(scripts/conda-install shellcheck shellcheck shellcheck) && "$$bin/shellcheck" scripts/* .ci/run
 	$$(scripts/python-bin) -m mypy --config-file internal/drivers/python/mypy.ini --cache-dir bin/mypy-cache internal/drivers/python
-	scripts/node-bin >/dev/null && internal/drivers/node/node_modules/.bin/tsc -p internal/drivers/node --noEmit
+	$$(scripts/node-bin) internal/drivers/node/node_modules/typescript/bin/tsc -p internal/drivers/node --noEmit
 	$$(scripts/javac-bin) -Xlint:all,-path -Werror -cp "$$(scripts/jdbc-bin)" -d bin/classes internal/drivers/java/*.java
 
 setup:
