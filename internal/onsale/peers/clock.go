@@ -71,7 +71,8 @@ func (g *Group) Probe(ctx context.Context, start time.Time) (Probe, error) {
 	return p, err
 }
 
-// WatchClock probes until the function that it returns is called, and once more then.
+// WatchClock probes until the function that it returns is called, and once more then. Only that
+// last probe must succeed: the loss of another leaves a longer gap.
 func (g *Group) WatchClock(ctx context.Context, start time.Time) (stop func() (Clock, error)) {
 	var (
 		clock Clock
@@ -81,11 +82,12 @@ func (g *Group) WatchClock(ctx context.Context, start time.Time) (stop func() (C
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for last := g.self == 0; !last && err == nil; {
+		for last := g.self == 0; !last; {
 			last = !chans.Sleep(watching, probePause)
 			var p Probe
-			p, err = g.Probe(ctx, start)
-			clock = append(clock, p)
+			if p, err = g.Probe(ctx, start); err == nil {
+				clock = append(clock, p)
+			}
 		}
 	}()
 	return func() (Clock, error) {
