@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/onsale"
 )
 
 func TestSmallRunFillsItsRowsAndLeavesNothing(t *testing.T) {
@@ -49,6 +50,15 @@ func TestADrillsWrongAnswerIsCaught(t *testing.T) {
 	assert.ErrorContains(t, compare(result, "UPDATE 2", "1", "2"), "wrong answer")
 }
 
+func TestOnlyLatenessIsForgivenThePeer(t *testing.T) {
+	report := &onsale.Report{Violations: map[onsale.Rule]onsale.Violation{}}
+	assert.False(t, onlyLate(report))
+	report.Violations[onsale.Unanswered] = onsale.Violation{Count: 1}
+	assert.True(t, onlyLate(report))
+	report.Violations[onsale.LostOrder] = onsale.Violation{Count: 1}
+	assert.False(t, onlyLate(report))
+}
+
 // fixedServers is a system of which only the processes are asked.
 type fixedServers struct {
 	system
@@ -77,7 +87,7 @@ func TestChildrenThatEndedAreCounted(t *testing.T) {
 
 func TestSearchEndsJustUnderTheLimit(t *testing.T) {
 	const limit = 10_000
-	for _, guess := range []int{limit * 2 / 3, limit, 2 * limit} {
+	for _, guess := range []int{limit / 3, limit * 2 / 3, limit, 2 * limit} {
 		found, err := search(guess, func(rate int) (bool, error) { return rate <= limit, nil })
 		require.NoError(t, err)
 		assert.LessOrEqual(t, found, limit)

@@ -15,7 +15,9 @@ const (
 	p99Limit = 50 * time.Millisecond
 	// A step of the search is short, since there are several.
 	longestStep = 3 * time.Second
-	maxSteps    = 7
+	maxSteps    = 10
+	// A step that fails while it serves this share of its rate may have met noise, and gets one more try.
+	keptUp = 0.97
 	// The search ends when a rate that held and one that didn't are this close.
 	resolution = 1.07
 	// guessClients fill the cores, without piling up on the hottest row.
@@ -54,15 +56,20 @@ func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, 
 	capacity, err = search(int(0.9*guess.rate()), func(rate int) (bool, error) {
 		config := t.steady(0, onsale.Mixed)
 		config.Rate = rate
-		m, err := t.measure(ctx, step, config)
-		if err != nil {
-			return false, err
+		for range 2 {
+			m, err := t.measure(ctx, step, config)
+			if err != nil {
+				return false, err
+			}
+			if steps += fmt.Sprintf(", %d: %.0f ms", rate, millis(m.p99)); m.p99 < p99Limit {
+				best = m
+				return true, nil
+			}
+			if m.rate() < keptUp*float64(rate) {
+				break
+			}
 		}
-		steps += fmt.Sprintf(", %d: %.0f ms", rate, millis(m.p99))
-		if m.p99 < p99Limit {
-			best = m
-		}
-		return m.p99 < p99Limit, nil
+		return false, nil
 	})
 	t.say("%s, p99 by rate: %s", what, steps)
 	if best != nil {

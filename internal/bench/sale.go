@@ -79,13 +79,20 @@ func (s *sale) finish() error {
 	if err == nil {
 		report, err = onsale.Check(s.history)
 	}
-	if err == nil && report.Err() != nil {
+	if err == nil && s.trial.side == Peer && onlyLate(report) {
+		s.trial.say("overloaded: %d statements had no answer in time", report.Violations[onsale.Unanswered].Count)
+	} else if err == nil && report.Err() != nil {
 		err = errors.Join(report.Err(), report.Print(s.trial.progress))
 	}
 	if err != nil && s.history != nil {
 		err = errors.Join(err, s.keep())
 	}
 	return err
+}
+
+// onlyLate says that a sale broke no promise but that of a timely answer, which the peer doesn't make.
+func onlyLate(report *onsale.Report) bool {
+	return len(report.Violations) == 1 && report.Violations[onsale.Unanswered].Count > 0
 }
 
 func (s *sale) keep() error {
