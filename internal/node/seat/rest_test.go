@@ -27,7 +27,7 @@ func (s *idleShard) round() {
 
 func (s *idleShard) ticks(count uint64, whole bool) {
 	for range count {
-		s.vitals.tick(s.progress)
+		s.tick(s.progress)
 		if s.lead(&s.vitals, whole); s.quiet >= idleTicks {
 			s.round()
 		}
