@@ -58,22 +58,44 @@ func TestSwitchoverOfEveryShardCausesNoErrorAndNoRewind(t *testing.T) {
 	require.Zero(t, logged(rewinding)+logged(copying))
 }
 
+// freeze stops the process of a node's PostgreSQL whose id a query gives.
+func (s *stage) freeze(node dev.Process, sql string) int {
+	pid, err := strconv.Atoi(s.beneath(node).must(sql))
+	require.NoError(s.t, err)
+	require.NoError(s.t, syscall.Kill(pid, syscall.SIGSTOP))
+	return pid
+}
+
+func TestSwitchoverPastAStuckShutdownLosesNothing(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	l := s.write(&writer{zone: "a", key: s.keyOn(0)})
+	s.freeze(s.p, "SELECT pg_backend_pid()")
+	s.switchover(0, s.a.Zone)
+	l.progress()
+	require.Empty(t, l.finish())
+	s.cast()
+	s.requireRows()
+}
+
 func TestBufferingWaitsForEachShardsOwnPrimary(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 2})
 	delayed := &writer{zone: "a", key: s.keyOn(1)}
 	l := s.write(&writer{zone: "a", key: s.keyOn(0)}, delayed)
-	// A frozen session holds up PostgreSQL's shutdown, until the node loses patience.
-	pid, err := strconv.Atoi(s.beneath(s.Primary(1)).must("SELECT pg_backend_pid()"))
-	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
+	// A frozen postmaster holds up the successor's promotion.
+	successor := s.Replicas(1)[0]
+	pid := s.freeze(successor, `SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)`)
+	logged := s.watchLogs(successor)
 
 	var both errgroup.Group
-	for shard := range 2 {
+	for shard, zone := range []string{"", successor.Zone} {
 		both.Go(func() error {
-			_, err := s.operator().Switchover(t.Context(), shard, "")
+			_, err := s.operator().Switchover(t.Context(), shard, zone)
 			return err
 		})
 	}
+	s.await("the election", func() bool { return logged("starting to lead") > 0 })
+	time.Sleep(1500 * time.Millisecond)
+	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
 	require.NoError(t, both.Wait())
 	l.progress()
 	require.Empty(t, l.finish())

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/cpu"
@@ -34,6 +35,7 @@ type feed struct {
 	incarnation uint32
 	cancel      context.CancelFunc
 	done        <-chan struct{}
+	flushed     atomic.Uint64
 }
 
 // dropMoved stops feeding seats that have moved (rule 11).
@@ -90,6 +92,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
 		f.Acknowledged = func(ack gate.Ack) {
 			if feeding.Err() == nil {
+				f.flushed.Store(uint64(ack.Flushed))
 				p.gate.Acknowledge(peer, ack)
 			}
 		}

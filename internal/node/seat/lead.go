@@ -52,7 +52,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	s.change(func() { s.primary = nil })
 
 	if handover, ok := errors.AsType[handoverError](context.Cause(serving)); ok {
-		return s.handOver(ctx, p, handover.successor)
+		return s.handOver(ctx, p, handover)
 	}
 	return context.Cause(serving)
 }

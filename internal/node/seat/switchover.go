@@ -21,12 +21,19 @@ const (
 	// After a checkpoint this quick, the one at shutdown has little left to write.
 	quickCheckpoint = 50 * time.Millisecond
 	maxCheckpoints  = 3
+	// The allowances after a quick checkpoint and a slow one. Each is far from the
+	// time that the last is expected to take, since a kill at its very end costs a rewind.
+	quickAllowance, slowAllowance = 120 * time.Millisecond, 20 * time.Millisecond
 	// A replica that freezes would hold up the shutdown for ever.
 	handoverPatience = 2 * time.Second
 )
 
 // handoverError is the cause with which a switchover ends a primary's serving.
-type handoverError struct{ successor election.Seat }
+type handoverError struct {
+	successor election.Seat
+	// allowance is how long PostgreSQL's last checkpoint may keep the shard waiting.
+	allowance time.Duration
+}
 
 func (handoverError) Error() string { return "handing the shard over" }
 
@@ -66,14 +73,9 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.S
 	if err := s.requireWhole(); err != nil {
 		return err
 	}
-	for range maxCheckpoints {
-		started := time.Now()
-		if err := p.server.Checkpoint(ctx); err != nil {
-			return err
-		}
-		if time.Since(started) < quickCheckpoint {
-			break
-		}
+	allowance, err := p.prepareShutdown(ctx)
+	if err != nil {
+		return err
 	}
 	if err := s.requireWhole(); err != nil {
 		return err
@@ -85,12 +87,27 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.S
 		return errors.New("a transaction is still open")
 	}
 	defer resume()
-	p.giveWay(handoverError{successor})
+	p.giveWay(handoverError{successor, allowance})
 	// The hold may be lifted only when the server has seen the epoch end.
 	for current, changed := s.Current(); current.Primary == p; current, changed = s.Current() {
 		<-changed
 	}
 	return nil
+}
+
+// prepareShutdown leaves the last checkpoint little to write, and returns its allowance.
+func (p *primary) prepareShutdown(ctx context.Context) (time.Duration, error) {
+	// The shutdown would end a vacuum anyway, and until then it dirties pages.
+	if err := p.server.CancelVacuums(ctx); err != nil {
+		return 0, err
+	}
+	for range maxCheckpoints {
+		started := time.Now()
+		if err := p.server.Checkpoint(ctx); err != nil || time.Since(started) < quickCheckpoint {
+			return quickAllowance, err
+		}
+	}
+	return slowAllowance, nil
 }
 
 func (s *Seat) requireWhole() error {
@@ -102,18 +119,29 @@ func (s *Seat) requireWhole() error {
 	return nil
 }
 
-// handOver stops PostgreSQL cleanly. Both replicas then hold its last record, so
-// it can follow its successor without a rewind.
-func (s *Seat) handOver(ctx context.Context, p *primary, successor election.Seat) error {
-	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[successor])
-	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, successor) }) }
+// handOver stops PostgreSQL so that both replicas hold its last record, and it can
+// follow its successor without a rewind. That record is a checkpoint, if it comes in
+// time. Otherwise PostgreSQL is killed before it writes one, provided that the
+// successor has all the rest: it could not win against a longer log.
+func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError) error {
+	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[handover.successor])
+	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, handover.successor) }) }
 	defer resign()
-	// A walsender exits once its replica has that record, well before PostgreSQL does.
+	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handoverPatience)
+	defer kill()
+	// A walsender exits once its replica has the checkpoint, well before PostgreSQL does.
 	go func() {
 		p.awaitFeeds()
 		resign()
 	}()
-	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), handoverPatience)
-	defer cancel()
+	drained := s.Report().Position
+	defer time.AfterFunc(handover.allowance, func() {
+		f := p.feeds[handover.successor].Load()
+		if s.Report().Position == drained && f != nil && f.flushed.Load() >= uint64(drained.LSN) {
+			s.log.Info("not waiting for the last checkpoint", "after", handover.allowance)
+			kill()
+			resign()
+		}
+	}).Stop()
 	return s.stopPostgres(stopping)
 }
