@@ -62,6 +62,7 @@ func testComputedKeys(t *testing.T, s servers) {
 	}
 	w.same("SELECT n FROM serials ORDER BY k", "SELECT n FROM identities ORDER BY k", "INSERT INTO identities VALUES (1, 1)", "INSERT INTO names (n) VALUES (1)",
 		"INSERT INTO names VALUES (lower('A'), 1), ('b' || 1, 2), ((SELECT max(n)::text FROM serials), 3) ON CONFLICT DO NOTHING RETURNING *",
+		"INSERT INTO serials VALUES (-5, 0), (-2 * 3, 0), (-7.4, 0), ('-8', 0) ON CONFLICT DO NOTHING RETURNING k",
 		"INSERT INTO names VALUES (repeat('x', 6), 1)", "TABLE names")
 	oneRow := request{sql: "INSERT INTO serials (n) VALUES ($1) RETURNING n", params: []string{"7"}, extended: true, pageRows: 5}
 	assert.Equal(t, w.stock.do(oneRow).Code, w.cluster.do(oneRow).Code)
@@ -72,7 +73,8 @@ func testComputedKeys(t *testing.T, s servers) {
 		"INSERT INTO serials VALUES (5000, 0) ON CONFLICT DO NOTHING",
 		"SELECT setval(pg_get_serial_sequence('serials', 'k'), coalesce(max(k), 1), max(k) IS NOT NULL) AS top FROM serials",
 		"INSERT INTO serials (n) VALUES (1), (2), (3) RETURNING k > 5000", "SELECT max(k) = (SELECT last_value FROM serials_k_seq) FROM serials",
-		"CREATE SEQUENCE IF NOT EXISTS solo", "SELECT setval('solo', 7)", "SELECT nextval('solo')", "SELECT 1, setval('solo', 9)")
+		"CREATE SEQUENCE IF NOT EXISTS solo", "SELECT setval('solo', 7)", "SELECT nextval('solo')", "SELECT 1, setval('solo', 9)",
+		"INSERT INTO names VALUES ('p', nextval('solo')), ('q', nextval('solo')), ('r', nextval('solo')) ON CONFLICT DO NOTHING RETURNING *")
 	w.cluster.refused("SELECT 1, setval('serials_k_seq', 9)")
 	assert.Equal(t, [][]string{{"3"}}, w.cluster.must("SELECT count(nullif(pg_relation_size('serials'), 0)) FROM zoneproof.shards()"))
 

@@ -50,6 +50,13 @@ func (w twins) must(sql string) {
 	w.stock.must(sql)
 }
 
+func (w twins) define(schema string) {
+	w.must("CREATE SCHEMA " + schema + "; " + schemaSQL)
+	for table, key := range shardKeys {
+		w.cluster.must(fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s')", table, key))
+	}
+}
+
 // restore gives both servers the first rows again. The stock server computes them.
 func (w twins) restore() {
 	w.must("DELETE FROM " + strings.Join(tables, "; DELETE FROM "))
@@ -132,11 +139,7 @@ func (w twins) sameRows(after request) bool {
 func TestGeneratedStatements(t *testing.T) {
 	s, total := startServers(t, 3), tally{counts: map[string]map[string]int{}}
 	for worker := range workers {
-		w := s.twins(t, fmt.Sprint("w", worker))
-		w.must(fmt.Sprintf("CREATE SCHEMA w%d; %s", worker, schemaSQL))
-		for table, key := range shardKeys {
-			w.cluster.must(fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s')", table, key))
-		}
+		s.twins(t, fmt.Sprint("w", worker)).define(fmt.Sprint("w", worker))
 	}
 	t.Run("workers", func(t *testing.T) {
 		for worker := range workers {

@@ -96,7 +96,7 @@ func (f *filler) fill() error {
 		return nil
 	}
 	if len(f.source.GetValuesLists()) > 0 {
-		return f.askListedKeys()
+		return f.askListed()
 	}
 	return f.askQueryKeys()
 }
@@ -218,28 +218,38 @@ func (f *filler) defaultKey() (*pg.Node, error) {
 	return null(), nil
 }
 
-func (f *filler) askListedKeys() error {
-	cells, keyType := f.cells(f.table.Key), keyTypes[f.table.KeyType]
-	if !slices.ContainsFunc(cells, func(cell *pg.Node) bool { return !isConstant(cell) }) && f.changed {
-		return nil
-	}
+// askListed asks for the keys of a VALUES list, and for the cells that only call
+// nextval, which would tie the statement to shard 0.
+func (f *filler) askListed() error {
 	byDefault, err := f.defaultKey()
 	if err != nil || mentions(f.source, withNames(&pg.SelectStmt{WithClause: f.stmt.GetWithClause()})) || f.source.GetWithClause() != nil {
 		return err
 	}
-	if len(f.Params.Values)+len(cells) > maxParams {
+	keys := f.cells(f.table.Key)
+	computed := slices.ContainsFunc(keys, func(cell *pg.Node) bool { return !isConstant(cell) }) || !f.changed
+	var asked [][]*pg.Node
+	for i, row := range f.source.GetValuesLists() {
+		for _, cell := range row.GetList().GetItems() {
+			value, valueType := &pg.Node{Node: cell.GetNode()}, "int8"
+			_, function := lastTwo(cell.GetFuncCall().GetFuncname())
+			switch {
+			case cell == keys[i] && computed:
+				if valueType = keyTypes[f.table.KeyType]; cell.GetSetToDefault() != nil {
+					value = byDefault
+				}
+			case function != "nextval":
+				continue
+			}
+			asked = append(asked, []*pg.Node{cast(cast(value, valueType), "text")})
+			cell.Node = cast(pg.MakeParamRefNode(int32(len(f.Params.Values)+len(asked)), 0), valueType).GetNode()
+		}
+	}
+	if len(f.Params.Values)+len(asked) > maxParams {
 		return cannotMerge("computing the keys of so many rows")
 	}
-	var rows [][]*pg.Node
-	for i, cell := range cells {
-		value := &pg.Node{Node: cell.GetNode()}
-		if cell.GetSetToDefault() != nil {
-			value = byDefault
-		}
-		rows = append(rows, []*pg.Node{cast(value, keyType)})
-		cell.Node = cast(pg.MakeParamRefNode(int32(len(f.Params.Values)+1+i), 0), keyType).GetNode()
+	if len(asked) > 0 {
+		f.ask, f.changed = newValues(asked...), true
 	}
-	f.ask, f.changed = newValues(rows...), true
 	return nil
 }
 
