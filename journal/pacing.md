@@ -64,7 +64,7 @@ It begins at 30%, which has most of the saving for about 3 ms at the median. Any
 | The CPU of processes that had ended | Replay ended a replica's backend about once a second. Replicas' PostgreSQL took 59 µs of each request, and 49 with 20 ms of grace. | Readers get 10 ms |
 | The same | To advance its slot, a replica decodes the WAL, and a few megabytes of it twice | Steps of 16 MB, in place of 4 |
 | Reading the barrier | An id, a commit record and a decoded transaction in each round | A message that asks for its own flush. The gain was not measured. |
-| `--only cold` | Reads that waited for the disk ran one after another in their batch | The next batch starts beside a slow one |
+| `--only cold` | Reads that waited for the disk ran one after another in their batch | The next batch starts beside a slow one. The rate was 0.23 of the peer's in one run before, and 0.38 and 0.32 after. |
 
 Not built, or not kept:
 
