@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"zoneproof/internal/onsale"
@@ -52,7 +53,7 @@ func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, 
 	if err != nil {
 		return 0, nil, err
 	}
-	steps := fmt.Sprintf("closed loop %.0f", guess.rate())
+	steps := []string{fmt.Sprintf("closed loop %.0f", guess.rate())}
 	capacity, err = search(int(0.9*guess.rate()), func(rate int) (bool, error) {
 		config := t.steady(0, onsale.Mixed)
 		config.Rate = rate
@@ -61,7 +62,7 @@ func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, 
 			if err != nil {
 				return false, err
 			}
-			if steps += fmt.Sprintf(", %d: %.0f ms", rate, millis(m.p99)); m.p99 < p99Limit {
+			if steps = append(steps, fmt.Sprintf("%d: %.0f ms", rate, millis(m.p99))); m.p99 < p99Limit {
 				best = m
 				return true, nil
 			}
@@ -71,7 +72,7 @@ func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, 
 		}
 		return false, nil
 	})
-	t.say("%s, p99 by rate: %s", what, steps)
+	t.say("%s, p99 by rate: %s", what, strings.Join(steps, ", "))
 	if best != nil {
 		t.report(what, best)
 	}
