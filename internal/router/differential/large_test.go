@@ -47,6 +47,8 @@ func testLargeAnswers(t *testing.T, s servers) {
 		"SELECT DISTINCT count(*), left(max(long), 1) FROM " + wide + " GROUP BY visitor", "SELECT kind, count(DISTINCT long) FROM " + wide + " GROUP BY 1",
 	}
 	w.same(queries...)
+	w.same("SELECT count(*), count(DISTINCT repeat(md5((id % 27000)::text), 60)), count(kind) FROM events", // more than can be gathered
+		"SELECT count(DISTINCT kind), count(*) FROM events WHERE id < 0")
 	w.cluster.must("SET zoneproof.read_from = 'replica'; SET zoneproof.token = '" + s.token(t) + "'")
 	w.same(queries[1], queries[8], queries[10])
 }

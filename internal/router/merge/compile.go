@@ -36,8 +36,8 @@ type step struct {
 	// results then stand for those of shards, and inOrder says that they follow each other.
 	groups  *input
 	inOrder bool
-	// totals says that it only adds up the columns of its one input.
-	totals bool
+	// totals says that it only adds up the columns of its one input, and counts that its own results add up.
+	totals, counts bool
 	// wasSmall says that each shard's rows last fitted in a page.
 	wasSmall atomic.Bool
 }

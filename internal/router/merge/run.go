@@ -78,6 +78,9 @@ func (r *run) shardsOf(st *step) ([]int, error) {
 
 // start runs a step, whose columns come in the given formats.
 func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
+	if st.counts {
+		return r.counts(st, formats)
+	}
 	if st.totals {
 		if total, err := r.totals(st, formats); total != nil || err != nil {
 			return total, err

@@ -240,6 +240,10 @@ func (s *splitter) steps(final *pg.SelectStmt, last *shape, windows bool) (*step
 	if s.keys > 0 && route.Scatters() && !s.groupingSets && !windows && !has[*pg.SubLink](final) {
 		st.groups, st.inOrder = in, partial.sortByGroups(s.keys, last, valuesOf(final.GetTargetList()))
 	}
+	if route.Scatters() && s.countsOneValue(last) {
+		st.groups, st.inOrder, st.counts = in, true, true
+		partial.keys, partial.peers = []key{{column: s.finer[0]}}, 1
+	}
 	return st, s.wrap(in.step, partial)
 }
 

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/big"
 	"slices"
@@ -10,19 +11,28 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
 
-// onlyTotals reports whether a query's one row has nothing but counts and sums of
-// exact numbers, each of the part in its own place.
-func (s *splitter) onlyTotals(parts *input, last *shape) bool {
-	outputs := valuesOf(s.body.GetTargetList())
-	if !parts.step.oneRow || s.groupingSets || s.body.GetHavingClause() != nil || len(last.keys) > 0 || last.bounds != nil || len(outputs) != len(parts.columns) {
+// onlyCalls reports whether a query's one row has nothing but calls of some aggregates.
+func (s *splitter) onlyCalls(last *shape, names ...string) bool {
+	if s.keys > 0 || s.raw || s.groupingSets || s.body.GetHavingClause() != nil || len(last.keys) > 0 || last.bounds != nil {
 		return false
 	}
-	return !slices.ContainsFunc(parts.columns, func(c column) bool { return c.oid != pgtype.Int8OID && c.oid != pgtype.NumericOID }) &&
-		!slices.ContainsFunc(outputs, func(output *pg.Node) bool {
-			call := output.GetFuncCall()
-			_, name := lastTwo(call.GetFuncname())
-			return !s.isAggregate(call) || name != "count" && name != "sum"
-		})
+	return !slices.ContainsFunc(valuesOf(s.body.GetTargetList()), func(output *pg.Node) bool {
+		call := output.GetFuncCall()
+		_, name := lastTwo(call.GetFuncname())
+		return !s.isAggregate(call) || s.usersOwn(call) != nil || !slices.Contains(names, name)
+	})
+}
+
+// onlyTotals reports whether a query has only counts and sums of exact numbers, each of the part in its own place.
+func (s *splitter) onlyTotals(parts *input, last *shape) bool {
+	return parts.step.oneRow && len(s.body.GetTargetList()) == len(parts.columns) && s.onlyCalls(last, "count", "sum") &&
+		!slices.ContainsFunc(parts.columns, func(c column) bool { return c.oid != pgtype.Int8OID && c.oid != pgtype.NumericOID })
+}
+
+// countsOneValue reports whether a query has only counts, and DISTINCT of one value.
+// Its counts over parts that share no such value add up.
+func (s *splitter) countsOneValue(last *shape) bool {
+	return len(slices.Compact(slices.Clone(s.finer))) == 1 && s.onlyCalls(last, "count")
 }
 
 // totals spares such a step its round trip. It returns no stream if PostgreSQL must add the numbers.
@@ -37,16 +47,34 @@ func (r *run) totals(st *step, formats []int16) (stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows := m.takeAll()
+	return addRows(m.takeAll(), len(parts.columns), formats, func(i int) bool { return parts.columns[i].oid == pgtype.Int8OID }), nil
+}
+
+// counts runs a step in parts, and adds up their rows.
+func (r *run) counts(st *step, formats []int16) (stream, error) {
+	next, err := r.inParts(st, Statement{SQL: st.sql})
+	all := []row{{values: bytes.Repeat(appendValue(nil, []byte("0")), st.width)}}
+	for err == nil {
+		var rows []row
+		if rows, err = next(); len(rows) == 0 {
+			break
+		}
+		all = append(all, rows...)
+	}
+	return addRows(all, st.width, formats, func(int) bool { return true }), err
+}
+
+// addRows returns nil if a column can't be added up.
+func addRows(rows []row, width int, formats []int16, isInteger func(column int) bool) stream {
 	var total []byte
-	for i, col := range parts.columns {
-		sum, ok := addUp(rows, col.oid == pgtype.Int8OID, FormatAt(formats, i))
+	for i := range width {
+		sum, ok := addUp(rows, isInteger(i), FormatAt(formats, i))
 		if !ok {
-			return nil, nil
+			return nil
 		}
 		total = appendValue(total, sum)
 	}
-	return streamOf([]row{{values: total}}), nil
+	return streamOf([]row{{values: total}})
 }
 
 // addUp takes the first value off each row. It fails for NaN, infinity and overflow.
