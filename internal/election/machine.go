@@ -14,6 +14,7 @@ const TickInterval = 50 * time.Millisecond
 
 const (
 	suspectTicks  = 7  // a peer has said nothing
+	blackoutTicks = 5  // a peer that then speaks again may have suspected the leader for no fault of its own
 	deafTicks     = 14 // a peer talks, but doesn't hear this seat
 	abandonTicks  = 20 // stop waiting for WAL from a suspected leader
 	courtesyTicks = 3  // let a better candidate go first
@@ -139,6 +140,10 @@ func (m *Machine) Receive(message Message) {
 		p.deaf = 0
 	}
 	p.heard = p.heard || m.isAnswer(&message)
+	if p.heard && p.silence >= blackoutTicks {
+		// The whole network may have paused, with the leader's word still to come.
+		m.benched = max(m.benched, courtesyTicks)
+	}
 	p.last, p.silence = message, 0
 	if message.Epoch > m.highest {
 		// After a cut or a pause, the other peer's pre-vote may be from before this

@@ -24,13 +24,16 @@ func (s *Seat) Consult(routers Routers) { s.routers = routers }
 
 // inquire follows each tick of the machine. The caller holds mu.
 func (s *Seat) inquire() {
-	for _, peer := range s.self.Peers() {
+	peers := s.self.Peers()
+	for i, peer := range peers {
 		zone, leads := topology.Zone(peer), s.machine.Follows(peer)
 		silence := 0
 		if leads || s.primary != nil {
 			silence = s.machine.Silence(peer)
 		}
-		if !s.inquiries[peer].zoneIsLost(silence, func() []*link.Conn { return s.routers.LinksFrom(zone) }) {
+		lost := s.inquiries[peer].zoneIsLost(silence, func() []*link.Conn { return s.routers.LinksFrom(zone) })
+		// If the third zone is silent too, the fault is here or everywhere.
+		if !lost || s.machine.Silence(peers[1-i]) > lateTicks {
 			continue
 		}
 		s.log.Warn("a peer is silent, and so are the routers of its zone", "peer", s.names[peer])
