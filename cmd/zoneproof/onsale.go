@@ -43,7 +43,7 @@ func onsaleCommand() *cobra.Command {
 				cmd.PrintErrf("%.0f s: %.0f requests a second from this machine, %d waiting, %d routers up\n", p.Elapsed.Seconds(), p.Rate, p.Waiting, p.Routers)
 			}
 			if cfg.Clients == 0 {
-				limitSaleThreads(cfg.Rate / max(1, len(spread.Machines)))
+				limitSaleThreads(cfg.Rate / max(1, len(spread.Machines)), len(cfg.URLs))
 			}
 			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
 			report, err := runSale(cmd, cfg, spread, stream)
@@ -101,11 +101,11 @@ func runSale(cmd *cobra.Command, cfg onsale.Config, spread onsale.Spread, stream
 }
 
 // limitSaleThreads leaves the machine to the database. With a thread for each core, the generator
-// spends half of its CPU on waking them.
-func limitSaleThreads(rate int) {
-	const requestsPerThread = 10_000
+// spends half of its CPU on waking them. Each router adds health checks, and pools to fill when it returns.
+func limitSaleThreads(rate, routers int) {
+	const requestsPerThread, routersPerThread = 10_000, 5
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+rate/requestsPerThread))
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+rate/requestsPerThread+routers/routersPerThread))
 	}
 }
 
