@@ -1,7 +1,7 @@
 # Writes across shards
 
-None of these choices was settled by a measurement. Each was argued from what one PostgreSQL answers, and then checked against a
-stock server.
+Only the pace of a load was settled by measurement. The rest was argued from what one PostgreSQL answers, and then checked against
+a stock server.
 
 ## One COPY for each shard, not one for each chunk
 
@@ -14,6 +14,17 @@ sent as an ordinary request.
 
 The router words almost no error itself. What it can't split goes to the shard that got the first line, since that shard knows
 how lines end, and only the line's number is changed on the way back.
+
+## The pace of a load
+
+At first every 64 KiB of a `COPY` was acknowledged through the gate, to hold it to what the replicas can take, and a load sent one
+batch at a time. Five runs of 10 million rows on 8 shards copied 501,000 to 653,000 rows a second, and made 408,000 to 531,000 with
+the primary key. A sixth, the first on its machine, ran past the 80 s allowed for making the dump and loading it.
+
+The first guess was the shard's guard, which does double the time of a `COPY` in PostgreSQL: 1.0 s against 0.5 s for 315,000 rows.
+But samples of `pg_stat_activity` found the backends waiting for data in 186 of 278. So a `COPY` now passes the gate once for each
+4 MiB, a load has four batches under way, and indexes are built on all shards at once. [moving.md](../docs/moving.md#speed) has the
+result; the first of those three runs passed the 80 s too. The three changes were not measured apart.
 
 ## The order of RETURNING
 

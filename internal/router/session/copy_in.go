@@ -28,9 +28,6 @@ const (
 	probeSavepoint = "zoneproof_copy"
 )
 
-// noValues is the end of a Bind message with no parameters.
-var noValues = make([]byte, 6)
-
 // copyIn is a COPY FROM STDIN. Each shard that gets rows runs the client's statement once.
 type copyIn struct {
 	s     *session
@@ -52,7 +49,7 @@ type copyIn struct {
 
 func (s *session) copyIn(p *plan.Plan, at *place, sql string) error {
 	at.flags &^= wire.NoSnapshot
-	c := &copyIn{s: s, plan: p, place: at, bind: wire.Step{Op: wire.Bind, SQL: sql, Values: noValues, Flags: at.flags}}
+	c := &copyIn{s: s, plan: p, place: at, bind: wire.Step{Op: wire.Bind, SQL: sql, Values: bindValues(nil, nil), Flags: at.flags}}
 	invitation, err := c.probe()
 	if err != nil {
 		return err
