@@ -26,6 +26,16 @@ But samples of `pg_stat_activity` found the backends waiting for data in 186 of 
 4 MiB, a load has four batches under way, and indexes are built on all shards at once. [moving.md](../docs/moving.md#speed) has the
 result; the first of those three runs passed the 80 s too. The three changes were not measured apart.
 
+## A failover in the middle of a large transaction
+
+A test that kills a primary during a `COPY` left its shard with no primary, in about one run of six. A large transaction is flushed
+where a segment ends, which is inside a record. The replica then wanted the next segment, and PostgreSQL's walreceiver starts no
+stream until the primary's WAL has got there. The winner's timeline forks before that, and it writes nothing until a replica
+follows. Chaos had not met this, since its small commits flush whole records.
+
+Switching segments at every promotion would have added a megabyte to each failover, and restarting the replica's PostgreSQL would
+have replayed the whole transaction. So the primary begins a segment only when a walreceiver asks for its position twice in a row.
+
 ## The order of RETURNING
 
 | Option | Why not |

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ type Sender struct {
 	Sending func(end wal.LSN) bool
 	// Acknowledged gets each ack.
 	Acknowledged func(gate.Ack)
+	// Outrun is told that the replica waits for the primary to begin its next segment.
+	Outrun func() error
 
 	probe atomic.Uint64
 	wake  chan struct{}
@@ -77,8 +80,12 @@ func (s *Sender) sendWAL(local, remote *pipe) error {
 }
 
 func (s *Sender) takeAcks(remote, local *pipe) error {
+	identified := false
 	for {
 		m, err := remote.read()
+		if err == nil && m[0] == typeQuery {
+			identified, err = s.noteQuery(m, identified)
+		}
 		switch {
 		case err != nil:
 			return fmt.Errorf("read from the replica: %w", err)
@@ -91,6 +98,23 @@ func (s *Sender) takeAcks(remote, local *pipe) error {
 			}
 		}
 	}
+}
+
+// noteQuery finds a walreceiver that asks for the primary's position again and again.
+//
+// One whose last record is torn at the end of a segment wants the next segment, and
+// starts no stream until the primary's WAL has got there. But a new primary's timeline
+// forks where that record began, and it writes nothing until a replica follows (rule 7).
+func (s *Sender) noteQuery(query message, identified bool) (stillIdentified bool, err error) {
+	switch text := query[headerBytes:]; {
+	case startReplication.Match(text):
+		return false, nil
+	case !bytes.HasPrefix(text, []byte("IDENTIFY_SYSTEM")):
+		return identified, nil
+	case identified:
+		return true, s.Outrun()
+	}
+	return true, nil
 }
 
 func (s *Sender) sendProbes(ctx context.Context, remote *pipe) error {

@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/node/relay"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
 
@@ -90,6 +91,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 		feeding, f.cancel = context.WithCancel(p.feeding)
 		f.incarnation, f.done = asked.Incarnation, feeding.Done()
 		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
+		f.Outrun = func() error { return s.beginSegment(feeding) }
 		f.Acknowledged = func(ack gate.Ack) {
 			if feeding.Err() == nil {
 				f.flushed.Store(uint64(ack.Flushed))
@@ -106,6 +108,16 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 	}
 	defer f.cancel()
 	return f.Run(feeding, conn, walsender)
+}
+
+// beginSegment moves the primary's flushed WAL into its next segment.
+func (s *Seat) beginSegment(ctx context.Context) error {
+	conn, err := s.postgres.Connect(ctx, postgres.Superuser, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }() // its work is flushed by then
+	return conn.Exec(ctx, "SELECT pg_catalog.pg_switch_wal(); SELECT pg_catalog.pg_logical_emit_message(false, 'zoneproof.segment', '', true)").Close()
 }
 
 // ServeTunnel is the link.Handler for link.Tunnel. The WAL in a copy raises no

@@ -1,0 +1,38 @@
+package scenario
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/dev"
+	"zoneproof/internal/wal"
+)
+
+// A large transaction is flushed where a segment ends, which is inside a record. The
+// replica that follows the winner then wants a segment that the winner has not begun.
+func TestPrimaryDiesInALargeTransaction(t *testing.T) {
+	s := newStage(t, dev.Options{Settings: map[string]string{"wal_writer_delay": "10s", "wal_writer_flush_after": "1GB", "wal_buffers": "64kB"}})
+	writer, a, b := s.beneath(s.p), s.beneath(s.a), s.beneath(s.b)
+	writer.must("BEGIN")
+	atSegmentsEnd := fmt.Sprintf("SELECT (pg_last_wal_receive_lsn() - '0/0') %% %d = 0", wal.SegmentBytes)
+	s.await("both replicas' logs end with a segment", func() bool {
+		writer.must("SELECT count(pg_logical_emit_message(true, 'large', repeat('x', 7000))) FROM generate_series(1, 30)")
+		// Stopped, the node can't flush the rest of the record before it is killed.
+		require.NoError(t, syscall.Kill(s.p.PID, syscall.SIGSTOP))
+		time.Sleep(tick)
+		torn := a.must(atSegmentsEnd) == "t" && b.must(atSegmentsEnd) == "t"
+		if !torn {
+			require.NoError(t, syscall.Kill(s.p.PID, syscall.SIGCONT))
+		}
+		return torn
+	})
+	s.Kill(s.p.Name)
+	s.rows++
+	s.near(s.a).must(insertSQL(s.rows)) // with no retry
+	s.Start(s.p.Name)
+	s.requireRecovery()
+}
