@@ -43,7 +43,7 @@ func onsaleCommand() *cobra.Command {
 				cmd.PrintErrf("%.0f s: %.0f requests a second from this machine, %d waiting, %d routers up\n", p.Elapsed.Seconds(), p.Rate, p.Waiting, p.Routers)
 			}
 			if cfg.Clients == 0 {
-				limitSaleThreads(cfg.Rate / max(1, len(spread.Machines)), len(cfg.URLs))
+				limitSaleThreads(cfg.Rate/max(1, len(spread.Machines)), len(cfg.URLs))
 			}
 			cfg.Stop = cmd.Context().Done() // an interrupted sale is still checked
 			report, err := runSale(cmd, cfg, spread, stream)
