@@ -67,6 +67,9 @@ them. PostgreSQL also saves a physical slot only at a checkpoint, so a crash cou
 | Always keep two million transactions of the catalogs' history | Needs no word from peers, but a quiet database with much DDL would never vacuum its catalogs. Not built. |
 | Write the slot's file before PostgreSQL starts, and only raise it | Chosen. No session can have seen a higher one, and a crash only takes it back. A peer that is away or has no slot holds it two million transactions back. |
 
+Afterwards, two runs of `dev chaos --hold 1s` with PostgreSQL's log on, one weighted towards rewinds and elections, had 2,049
+faults and 1,078 elections. No slot was invalidated.
+
 ## A halt instead of a gap
 
 The log used to begin anew by itself when no seat could decode, or the only one that could had been away for a minute. A minute

@@ -170,5 +170,9 @@ func levelOf(line string) slog.Level {
 	if strings.Contains(line, "PANIC:") {
 		return slog.LevelError
 	}
+	// The panic that follows this one speaks only of a missing file.
+	if strings.Contains(line, `LOG:  could not fsync file "pg_wal/`) {
+		return slog.LevelWarn
+	}
 	return slog.LevelDebug
 }

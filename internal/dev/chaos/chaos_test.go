@@ -87,7 +87,16 @@ func TestTheCopyAuditCanFail(t *testing.T) {
 }
 
 func TestTheLogAuditFindsCrashes(t *testing.T) {
+	const (
+		refused = `msg="[7] LOG:  could not fsync file \"pg_wal/xlogtemp.7\": ` + excuse + `"` + "\n"
+		missing = `PANIC:  could not open file \"pg_wal/000000C0000000000000014F\": No such file or directory"`
+	)
 	for line, crashed := range map[string]bool{
+		refused + `msg="[7] ` + missing:                         false,
+		refused + `msg="[8] ` + missing:                         true,
+		`msg="[7] ` + missing:                                   true,
+		refused + `msg="[7] PANIC:  invalid max offset number"`: true,
+
 		"panic: runtime error: index out of range":                                                 true,
 		"fatal error: concurrent map writes":                                                       true,
 		`level=ERROR msg="[7] PANIC:  invalid max offset number"`:                                  true,

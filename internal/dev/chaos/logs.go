@@ -16,6 +16,9 @@ var (
 	// A process of PostgreSQL that panics then aborts. One line may quote several such.
 	postgresPanic = regexp.MustCompile(`\[(\d+)\] PANIC: (.*?)(\\n|$)`)
 	postgresCrash = regexp.MustCompile(`\(PID (\d+)\) was terminated by signal (4|6|7|8|11):`)
+	// If the disk fills just as a new segment is renamed, the process goes on to open it in vain.
+	segmentRefused = regexp.MustCompile(`\[(\d+)\] LOG:  could not fsync file \\"pg_wal/xlogtemp\.\d+\\": ` + excuse)
+	segmentMissing = regexp.MustCompile(`^ could not open file \\"pg_wal/[0-9A-F]{24}\\": No such file`)
 )
 
 // excuse is what PostgreSQL rightly panics over.
@@ -25,6 +28,7 @@ const excuse = "No space left on device"
 type logAudit struct {
 	offsets                    map[string]int64
 	excused                    map[string]bool // ids of processes that panicked over a full disk
+	refused                    map[string]bool // and of those that it refused a segment
 	elections, rewinds, copies int
 }
 
@@ -42,7 +46,7 @@ func (a *logAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 
 func (a *logAudit) read(log string) error {
 	if a.offsets == nil {
-		a.offsets, a.excused = map[string]int64{}, map[string]bool{}
+		a.offsets, a.excused, a.refused = map[string]int64{}, map[string]bool{}, map[string]bool{}
 	}
 	text := readFrom(log, a.offsets[log])
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
@@ -60,8 +64,11 @@ func (a *logAudit) read(log string) error {
 
 func (a *logAudit) showsCrash(line []byte) bool {
 	crashed := goCrash.Match(line)
+	for _, match := range segmentRefused.FindAllSubmatch(line, -1) {
+		a.refused[string(match[1])] = true
+	}
 	for _, match := range postgresPanic.FindAllSubmatch(line, -1) {
-		full := containsAny(match[2], excuse)
+		full := containsAny(match[2], excuse) || a.refused[string(match[1])] && segmentMissing.Match(match[2])
 		a.excused[string(match[1])], crashed = full, crashed || !full
 	}
 	for _, match := range postgresCrash.FindAllSubmatch(line, -1) {
