@@ -41,6 +41,12 @@ func (f fixture) repeat(t *testing.T, statements ...string) (stop func() (int64,
 	}
 }
 
+// After the swap, a statement that was routed to shard 0 would find the table empty.
+const (
+	swappable = "CREATE TABLE swapped (k bigint); CREATE TABLE fresh (k bigint); SELECT zoneproof.shard_table('fresh', 'k'); INSERT INTO fresh VALUES (KB);"
+	swap      = "ALTER TABLE swapped RENAME TO old; ALTER TABLE fresh RENAME TO swapped"
+)
+
 func TestBystanders(t *testing.T) {
 	f := newFixture(t, dev.Options{RTT: time.Millisecond})
 
@@ -83,6 +89,39 @@ func TestBystanders(t *testing.T) {
 			assert.Contains(t, c.receive(), "error 40001", sql)
 			c.must("ROLLBACK")
 		}
+	})
+
+	t.Run("a statement that has given up its locks is not let through either", func(t *testing.T) {
+		const count = "(SELECT count(*) FROM swapped)"
+		const caught = "DECLARE n bigint; BEGIN n := 1 / " + count + "; EXCEPTION WHEN division_by_zero THEN INSERT INTO plain VALUES (-1); END"
+		for _, kind := range []struct{ setup, sql string }{
+			{"", "SAVEPOINT a; SELECT " + count + "; ROLLBACK TO a"},
+			{"", "DO $$" + caught + "$$"},
+			{"CREATE FUNCTION catching() RETURNS void LANGUAGE plpgsql AS $$" + caught + "$$", "SELECT catching()"},
+		} {
+			migrator, c := f.session(t, 0, "zoneproof.idle_lock_timeout=0"), f.session(t, 1)
+			migrator.must(swappable + kind.setup)
+			c.must("BEGIN; SELECT count(*) FROM plain")
+			migrator.must("BEGIN;" + swap)
+			c.send(query(kind.sql))
+			time.Sleep(settle)
+			migrator.must("COMMIT")
+			assert.Contains(t, c.receive(), "error 40001", kind.sql)
+			c.must("ROLLBACK; DROP TABLE swapped, old; DROP FUNCTION IF EXISTS catching")
+		}
+	})
+
+	t.Run("a deferred trigger doesn't run under another catalog", func(t *testing.T) {
+		migrator, c := f.session(t, 0), f.session(t, 1)
+		migrator.must(swappable + `CREATE TABLE checked (k bigint);
+			CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS $$
+				BEGIN IF EXISTS (SELECT FROM swapped) THEN RAISE 'forbidden'; END IF; RETURN NULL; END $$;
+			CREATE CONSTRAINT TRIGGER forbid AFTER INSERT ON checked INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION forbid()`)
+		c.must("INSERT INTO checked VALUES (1)")
+		c.must("BEGIN; INSERT INTO checked VALUES (2)")
+		migrator.must(swap)
+		assert.Contains(t, c.do(query("COMMIT")), "error 40001")
+		assert.Equal(t, "1", c.must("SELECT count(*) FROM checked"))
 	})
 
 	t.Run("a busy table fails no READ COMMITTED block on a replica", func(t *testing.T) {

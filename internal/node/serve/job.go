@@ -216,6 +216,9 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 		j.clean = j.ended
 		return
 	}
+	if j.untamed && !j.onReplica() {
+		j.queueOwn(guardPart, "", schema.FenceDeferred(j.catalog))
+	}
 	if j.End == wire.Prepare {
 		j.queueOwn(checkPart, "", j.key.Seal(version, wire.Tag{}, nil))
 		j.queueStatement(endPart, "", backend.Statement{SQL: "PREPARE TRANSACTION '" + j.GID + "'"}, nil)

@@ -44,7 +44,25 @@ func (j *job) queueSteps() (checkable bool) {
 		}
 		checkable = checkable || !b.Failed() || step.Op == wire.Query || step.Op == wire.Execute
 	}
-	return checkable && j.snapshot && !j.maintenance
+	if checkable = checkable && j.snapshot && !j.maintenance; checkable && (j.dynamic || mayFreeLocks(j.Steps)) {
+		j.queueOwn(guardPart, b.OwnPortal(), schema.CheckExact(j.Catalog))
+	}
+	return checkable
+}
+
+// mayFreeLocks is true of DO, whose code the catalog doesn't have, and of what
+// could be a ROLLBACK TO after a statement.
+func mayFreeLocks(steps []wire.Step) bool {
+	ran := false
+	for i := range steps {
+		step := &steps[i]
+		control := step.Flags&wire.NoSnapshot != 0
+		if step.Flags&wire.NeedsBlock != 0 || (ran && control && step.SQL != "") {
+			return true
+		}
+		ran = ran || !control
+	}
+	return false
 }
 
 // prepare returns the name of a step's statement. A Query carries its values in

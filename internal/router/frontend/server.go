@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -117,6 +118,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
+	// A client would repeat whatever set off a bug, on one router after another.
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.Log.Error("a session has crashed; please report this", "cause", cause, "stack", string(debug.Stack()))
+		}
+	}()
 	client := newClient(conn, s.large)
 	client.Counts = s.Counts
 	defer s.connections.Add(-1)

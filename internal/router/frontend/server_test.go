@@ -120,6 +120,8 @@ func (r *router) session(ctx context.Context, c *Client) {
 			case <-ctx.Done():
 				c.SendError(&pgconn.PgError{Code: "40001"})
 			}
+		case "crash\x00":
+			panic("a bug")
 		case "linger\x00":
 			r.waiting <- c
 			<-r.released
@@ -272,6 +274,13 @@ func TestGone(t *testing.T) {
 	require.NoError(t, conn.Conn().Close())
 	require.Error(t, <-waiting)
 	require.Eventually(t, client.Gone, 30*time.Second, time.Millisecond)
+}
+
+func TestACrashedSessionEndsAlone(t *testing.T) {
+	r := startRouter(t, 0)
+	other := connect(t, r.url(""))
+	require.Error(t, <-run(t, connect(t, r.url("")), "crash"))
+	require.NoError(t, <-run(t, other, "hello"))
 }
 
 func TestSessionSurvivesAnOversizedMessage(t *testing.T) {

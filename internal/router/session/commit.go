@@ -58,6 +58,9 @@ func (s *session) commit() error {
 // held an advisory lock that the others counted on, unless it was on a replica.
 func (tx *transaction) checkParts() error {
 	for _, p := range tx.parts {
+		if p.stream == nil {
+			return errNeverCommitted
+		}
 		if err := p.stream.Err(); err != nil && !p.stream.OnReplica() {
 			p.close()
 			return err

@@ -64,6 +64,8 @@ type exchange struct {
 	// opens says that this is the part's first request. No other can be sent
 	// again, since the client has seen results of the lost transaction.
 	opens bool
+	// reopens says that the part had begun on a replica, so its caller can't start over.
+	reopens bool
 	// owed counts the steps before the caller's, and done those that have succeeded.
 	owed, done int
 	// mark is where the client's output stood before this request's.
@@ -196,7 +198,7 @@ func (x *exchange) attempt() (again bool, err error) {
 	case reply.Outcome == wire.InDoubt:
 		return x.inDoubt(refusal(&reply))
 	case reply.Outcome == wire.WrongCatalog:
-		if _, err = x.lose(false, errSchemaChanged); x.opens && x.restart() {
+		if _, err = x.lose(false, errSchemaChanged); x.opens && !x.reopens && x.restart() {
 			err = &staleCatalog{shard: x.part.shard, version: x.request.Catalog, command: x.s.at}
 		}
 		return false, err

@@ -22,7 +22,7 @@ type place struct {
 	flags   wire.StepFlags
 	// reads says that a replica may be asked to run it, and opaque that it runs users' code.
 	reads, opaque bool
-	// ties says that it may leave a lock or a cursor on its backend, or read its clock.
+	// ties says that it may leave a lock, a cursor or a setting on its backend, or read its clock.
 	ties bool
 	// merged says that package merge chooses among the shards, for each of its steps.
 	merged bool
@@ -46,7 +46,8 @@ func runsOnShards(p *plan.Plan) bool {
 // locate settles what a route leaves to the session.
 func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (place, error) {
 	at := place{
-		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque, ties: p.Opaque || p.Writes || p.Clock || p.HiddenClock,
+		shard: route.Shard, catalog: scope.Catalog, flags: stepFlags(p), opaque: p.Opaque,
+		ties:  p.Opaque || p.Writes || p.Clock || p.HiddenClock || len(p.Settings) > 0,
 		reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
 	if s.mayDefine(p) {

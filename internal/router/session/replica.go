@@ -33,7 +33,7 @@ func (x *exchange) leaveReplica(reason error) (again bool, err error) {
 		return false, errReplicaLost
 	}
 	p.replica, p.open.Settings = false, s.settings.withCustoms(s.settings.committed)
-	x.opens, x.owed, x.request.Steps = true, len(s.tx.setup), slices.Concat(s.tx.setup, own)
+	x.opens, x.reopens, x.owed, x.request.Steps = true, true, len(s.tx.setup), slices.Concat(s.tx.setup, own)
 	return true, reason
 }
 

@@ -6,6 +6,8 @@
 --   since       the oldest version for which "relations" tells the whole story
 --   relations   the last version that changed each, by OID
 --   outline     a digest of what a statement may depend on without locking it
+--   catches     whether a user's function might undo a subtransaction, and so free its locks
+--   deferring   the tables with a user's trigger that can be put off until the commit
 
 SELECT zoneproof.define_constant('recent_ddl', jsonb_build_object('version', version, 'since', version, 'relations', '{}'::jsonb))
 FROM zoneproof.ddl;
@@ -40,7 +42,12 @@ DECLARE
     since bigint := CASE WHEN outline = earlier ->> 'outline' THEN greatest((earlier -> 'since')::bigint, raised - remembered) ELSE raised END;
 BEGIN
     PERFORM zoneproof.define_constant('recent_ddl', jsonb_build_object(
-        'version', raised, 'since', since, 'outline', outline, 'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
+        'version', raised, 'since', since, 'outline', outline,
+        'catches', EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+            WHERE p.oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND lanname NOT IN ('c', 'internal')
+                AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '\mexception\s*(when\M|--|/\*)|\mexecute\M')),
+        'deferring', (SELECT jsonb_object_agg(tgrelid, true) FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal),
+        'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
     FROM (
         SELECT relid, max(version) AS version FROM (
             SELECT key, value::bigint FROM jsonb_each(earlier -> 'relations')
@@ -59,10 +66,27 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     recent jsonb := zoneproof.recent_ddl();
 BEGIN
-    IF routed NOT BETWEEN (recent -> 'since')::bigint AND (recent -> 'version')::bigint
+    IF routed NOT BETWEEN (recent -> 'since')::bigint AND (recent -> 'version')::bigint OR (recent -> 'catches')::boolean
         OR EXISTS (SELECT FROM zoneproof.own_locks WHERE (recent -> 'relations' -> relation::text)::bigint > routed)
     THEN
         RETURN zoneproof.require_catalog(routed);
     END IF;
     RETURN true;
+END $$;
+
+CREATE FUNCTION zoneproof.has_deferring() RETURNS boolean
+RETURN jsonb_typeof(zoneproof.recent_ddl() -> 'deferring') = 'object';
+
+-- A deferred trigger runs after the last check, so no DDL may commit until it has.
+CREATE FUNCTION zoneproof.fence_deferred(began bigint) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM FROM zoneproof.own_locks WHERE mode = 'RowExclusiveLock' AND zoneproof.recent_ddl() -> 'deferring' ? relation::text;
+    IF FOUND THEN
+        LOCK zoneproof.ddl IN ROW SHARE MODE NOWAIT;
+        PERFORM zoneproof.require_catalog(began);
+    END IF;
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RAISE SQLSTATE 'ZP001' USING MESSAGE = 'the catalog is being changed';
 END $$;
