@@ -98,6 +98,7 @@ func TestTheLogAuditFindsCrashes(t *testing.T) {
 		refused + `msg="[7] PANIC:  invalid max offset number"`: true,
 
 		"panic: runtime error: index out of range":                                                 true,
+		`level=ERROR msg="a session has crashed; please report this"`:                              true,
 		"fatal error: concurrent map writes":                                                       true,
 		`level=ERROR msg="[7] PANIC:  invalid max offset number"`:                                  true,
 		`level=WARN err="(PID 7) was terminated by signal 11: SIGSEGV"`:                            true,

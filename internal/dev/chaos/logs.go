@@ -12,7 +12,7 @@ import (
 
 var (
 	// goCrash also finds one that a kill cut short.
-	goCrash = regexp.MustCompile(`^(panic: |fatal error: |SIG[A-Z]+: |WARNING: DATA RACE)`)
+	goCrash = regexp.MustCompile(`^(panic: |fatal error: |SIG[A-Z]+: |WARNING: DATA RACE)|a session has crashed`)
 	// A process of PostgreSQL that panics then aborts. One line may quote several such.
 	postgresPanic = regexp.MustCompile(`\[(\d+)\] PANIC: (.*?)(\\n|$)`)
 	postgresCrash = regexp.MustCompile(`\(PID (\d+)\) was terminated by signal (4|6|7|8|11):`)
