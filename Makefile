@@ -6,13 +6,15 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 # A package that runs this long has hung, and prints where.
 TEST_TIMEOUT ?= $(shell [ $$(nproc) -ge 16 ] && echo 7m || echo 30m)
 PACKAGES ?= ./...
+PREFIX ?= $(shell [ $$(id -u) -eq 0 ] && echo /usr/local || echo "$$HOME/.local")
 
-.PHONY: build test demo bench lint setup test-setup clean
+.PHONY: build test demo bench lint dist install release-binary test-setup clean
 
-build: setup
+build:
 	go build -o bin/zoneproof ./cmd/zoneproof
+	@bin/zoneproof setup
 
-test: setup test-setup
+test: build test-setup
 	go test -count=1 -p $(TEST_JOBS) -timeout $(TEST_TIMEOUT) $(TEST_FLAGS) $(PACKAGES)
 
 demo: build
@@ -31,13 +33,19 @@ lint:
 	$$(scripts/node-bin) internal/drivers/node/node_modules/typescript/bin/tsc -p internal/drivers/node --noEmit
 	$$(scripts/javac-bin) -Xlint:all,-path -Werror -cp "$$(scripts/jdbc-bin)" -d bin/classes internal/drivers/java/*.java
 
-setup:
-	@scripts/postgres-bin >/dev/null
-	@scripts/etcd-bin >/dev/null || echo "No etcd: clusters will serve, but with no control plane." >&2
+dist: release-binary
+	scripts/dist bin/release/zoneproof bin/dist
+
+install: release-binary
+	scripts/install bin/release/zoneproof "$(DESTDIR)$(PREFIX)"
+
+release-binary:
+	go build -trimpath -ldflags=-s -o bin/release/zoneproof ./cmd/zoneproof
 
 # A tool that is missing fails only the tests that need it.
 test-setup:
 	@for tool in registry promtool chromium python node javac jdbc; do scripts/$$tool-bin >/dev/null || echo "No $$tool: its tests will fail." >&2; done
+	@[ -e .git ] || echo "No git history: the test that opens each release's data will be skipped." >&2
 
 clean:
 	rm -rf bin

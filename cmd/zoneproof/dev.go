@@ -24,7 +24,7 @@ func devCommand() *cobra.Command {
   zoneproof dev kill --dir /tmp/cluster zone:a
   zoneproof dev down --dir /tmp/cluster`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		RunE: showHelp,
 	}
 	cmd.AddCommand(devUpCommand(), devSuperviseCommand(), devProxyCommand(), devStatusCommand(), devDownCommand(), devDemoCommand(), devChaosCommand(), devBenchCommand())
 	cmd.AddCommand(devRegistryCommand())

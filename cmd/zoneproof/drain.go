@@ -18,7 +18,7 @@ Until the drain is undone, a primary that an election puts there is moved out ag
 there are not replaced, however long they are silent. Interrupting the command doesn't undo it.`,
 		Example: `  zoneproof drain --config cluster/operator zone:a
   zoneproof drain --config cluster/operator zone:a --undo`,
-		Args: cobra.ExactArgs(1),
+		Args: oneArgument("zone:NAME or machine:NAME"),
 	}
 	undo := cmd.Flags().Bool("undo", false, "let primaries back")
 	return asOperator(cmd, func(client *api.Client, args []string) error {
@@ -46,7 +46,7 @@ func drillsCommand() *cobra.Command {
 A pause stops drills and balancing, but not drains. One failover that has begun may still finish.`,
 		Example:   "  zoneproof drills pause --config cluster/operator",
 		ValidArgs: []string{"pause", "resume"},
-		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
+		Args:      cobra.MatchAll(oneArgument("pause or resume"), cobra.OnlyValidArgs),
 	}
 	return asOperator(cmd, func(client *api.Client, args []string) error {
 		_, err := client.Change(cmd.Context(), api.PauseCommand, args[0] == "pause")

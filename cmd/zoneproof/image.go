@@ -21,7 +21,7 @@ func imageCommand() *cobra.Command {
 
 It needs no container engine. It logs in with what Docker's config.json holds for the registry.`,
 		Example: "  zoneproof image push registry.example.com/zoneproof:v2",
-		Args:    cobra.ExactArgs(1),
+		Args:    oneArgument("the name to give the image"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			pinned, err := registry.Push(cmd.Context(), args[0], binary, architecture)
 			if err == nil {
@@ -38,7 +38,7 @@ It needs no container engine. It logs in with what Docker's config.json holds fo
 		Short:   "Make the images that hosts run",
 		Example: push.Example,
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		RunE:    showHelp,
 	}
 	cmd.AddCommand(push)
 	return cmd

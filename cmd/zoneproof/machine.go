@@ -20,7 +20,7 @@ func machineCommand() *cobra.Command {
 		Short:   "Add a machine to a running cluster, or retire one",
 		Example: "  zoneproof machine retire --config cluster/operator 10.0.1.1",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+		RunE:    showHelp,
 	}
 	cmd.AddCommand(machineAddCommand(), machineRetireCommand())
 	return cmd
@@ -35,7 +35,7 @@ func machineAddCommand() *cobra.Command {
 For a machine that is listed already, such as one that was reinstalled, the folder also has fresh
 credentials and an empty disk for each of its nodes and routers, and for its control plane and etcd.`,
 		Example: "  zoneproof machine add --config cluster/operator --authority cluster/authority --zone a --room 8 --dir new 10.0.1.4",
-		Args:    cobra.ExactArgs(1),
+		Args:    oneArgument("the machine's address"),
 	}
 	flags := cmd.Flags()
 	authorityDir := flags.String("authority", "", "the `folder` of the key that signs, written by init (required)")
@@ -84,7 +84,7 @@ func machineRetireCommand() *cobra.Command {
 The command returns at once, and "zoneproof control status" shows the moves. A machine that runs a
 router stays listed for that.`,
 		Example: "  zoneproof machine retire --config cluster/operator 10.0.1.1",
-		Args:    cobra.ExactArgs(1),
+		Args:    oneArgument("the machine's address"),
 	}
 	return asOperator(cmd, func(client *api.Client, args []string) error {
 		name := provision.MachineName(args[0])

@@ -9,15 +9,19 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
+// release is the newest heading of CHANGELOG.md.
+const release = "0.1.0"
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
+	if err := execute(ctx, rootCommand()); err != nil {
 		if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 			err = errors.New("interrupted")
 		}
@@ -36,18 +40,29 @@ Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or 
 ZONEPROOF_LOG_FORMAT is text or json.`,
 		Example: `  zoneproof dev demo
   zoneproof dev up --dir /tmp/cluster --detach`,
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		PersistentPreRunE: func(*cobra.Command, []string) error { return setUpLogs() },
+		Version:       version(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w: see %s --help", err, cmd.CommandPath())
-	})
-	root.AddCommand(initCommand(), nodeCommand(), routerCommand(), statusCommand(), switchoverCommand(), vouchCommand(), changesCommand(), devCommand(), onsaleCommand())
-	root.AddCommand(controlCommand(), drainCommand(), drillsCommand(), machineCommand(), reissueCommand())
-	root.AddCommand(loadCommand(), dumpCommand())
-	root.AddCommand(hostCommand(), imageCommand(), upgradeCommand())
+	addGroup(root, "Try it", setupCommand(), devCommand(), onsaleCommand())
+	addGroup(root, "Run a cluster", initCommand(), hostCommand(), controlCommand(), nodeCommand(), routerCommand())
+	addGroup(root, "Operate it", statusCommand(), switchoverCommand(), vouchCommand(), drainCommand(), drillsCommand(),
+		machineCommand(), reissueCommand(), imageCommand(), upgradeCommand())
+	addGroup(root, "Move data", loadCommand(), dumpCommand(), changesCommand())
+	addBuiltIns(root)
 	return root
+}
+
+// version adds the commit to the release's number, if the build knew it.
+func version() string {
+	if build, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range build.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s (commit %.12s)", release, setting.Value)
+			}
+		}
+	}
+	return release
 }
 
 func setUpLogs() error {
@@ -65,10 +80,4 @@ func setUpLogs() error {
 		return fmt.Errorf("ZONEPROOF_LOG_FORMAT is %q: use text or json", format)
 	}
 	return nil
-}
-
-func requireFlags(cmd *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(cmd.MarkFlagRequired(name))
-	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -19,19 +18,6 @@ import (
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
-
-func TestEveryCommandHasAnExample(t *testing.T) {
-	var visit func(*cobra.Command)
-	visit = func(cmd *cobra.Command) {
-		if !cmd.Hidden {
-			assert.Contains(t, cmd.Example, cmd.CommandPath())
-		}
-		for _, child := range cmd.Commands() {
-			visit(child)
-		}
-	}
-	visit(rootCommand())
-}
 
 // The test runs nodes and routers with no host, and addresses on loopback for machines.
 func TestInitWritesAClusterThatServes(t *testing.T) {

@@ -114,7 +114,7 @@ func onsaleCheckCommand(asJSON *bool) *cobra.Command {
 		Use:     "check HISTORY",
 		Short:   "Check the history of an earlier sale again",
 		Example: "  zoneproof onsale check sale.jsonl",
-		Args:    cobra.ExactArgs(1),
+		Args:    oneArgument("the file that onsale --history wrote"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, err := os.Open(args[0])
 			if err != nil {

@@ -18,7 +18,7 @@ func onsaleChartCommand() *cobra.Command {
 		Use:     "chart REPORT [--marks FILE] [--svg FILE]",
 		Short:   "Print a report that --json wrote, with its throughput and latency between faults, and draw them",
 		Example: "  zoneproof onsale chart report.json --marks faults.txt --svg sale.svg",
-		Args:    cobra.ExactArgs(1),
+		Args:    oneArgument("a file with what onsale --json printed"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			report, marks, err := readChart(args[0], marksPath)
 			if err != nil {

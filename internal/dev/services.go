@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -24,7 +23,6 @@ const (
 	// doesn't bring back one that was killed.
 	noZone topology.Zone = -1
 
-	etcdVariable = "ZONEPROOF_ETCD"
 	// serviceTimeout is how long a start waits for services that it can do without.
 	serviceTimeout = 20 * time.Second
 )
@@ -90,24 +88,6 @@ func (s *Supervisor) serviceCommand(m member) (*exec.Cmd, error) {
 	cmd.Env = append(provision.EtcdEnvironment("dev", []topology.Control{{Metadata: m.listen.String()}}, 0, m.home),
 		"GOMAXPROCS=2", "ETCD_HEARTBEAT_INTERVAL=50", "ETCD_ELECTION_TIMEOUT=250", "ETCD_UNSUPPORTED_ARCH=arm64")
 	return cmd, nil
-}
-
-// FindEtcd returns $ZONEPROOF_ETCD, else the etcd on PATH, else the copy that the
-// project's set-up installs.
-func FindEtcd() (string, error) {
-	if named := os.Getenv(etcdVariable); named != "" {
-		return exec.LookPath(named)
-	}
-	root := "/opt"
-	if home, err := os.UserHomeDir(); err == nil && os.Geteuid() != 0 {
-		root = filepath.Join(home, ".cache")
-	}
-	for _, name := range []string{"etcd", filepath.Join(root, "zoneproof/etcd/bin/etcd")} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path, nil
-		}
-	}
-	return "", fmt.Errorf("found no etcd: run `make setup`, or set %s to the program", etcdVariable)
 }
 
 // bootServices only reports what goes wrong, since the cluster serves without them.

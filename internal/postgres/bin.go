@@ -13,11 +13,12 @@ import (
 const (
 	majorVersion = "18"
 	binVariable  = "ZONEPROOF_PG_BIN"
+	debianBin    = "/usr/lib/postgresql/" + majorVersion + "/bin"
 )
 
 // FindBin returns the folder of PostgreSQL 18's programs: $ZONEPROOF_PG_BIN,
 // else that of the postgres on PATH if it is version 18, else the copy that
-// the project's set-up installs.
+// "zoneproof setup" installs, else Debian's, which is not on PATH.
 func FindBin() (string, error) {
 	if bin := os.Getenv(binVariable); bin != "" {
 		if err := checkVersion(bin); err != nil {
@@ -25,12 +26,12 @@ func FindBin() (string, error) {
 		}
 		return filepath.Abs(bin)
 	}
-	for _, bin := range []string{binOnPath(), installedBin()} {
+	for _, bin := range []string{binOnPath(), installedBin(), debianBin} {
 		if bin != "" && checkVersion(bin) == nil {
 			return bin, nil
 		}
 	}
-	return "", fmt.Errorf("found no PostgreSQL %s on PATH or in %s; run `make setup`, or set %s to its bin folder",
+	return "", fmt.Errorf("found no PostgreSQL %s on PATH or in %s; run `zoneproof setup`, or set %s to its bin folder",
 		majorVersion, installedBin(), binVariable)
 }
 
