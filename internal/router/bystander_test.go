@@ -111,6 +111,15 @@ func TestBystanders(t *testing.T) {
 		}
 	})
 
+	t.Run("nor is a cursor whose function reads a table that has changed since", func(t *testing.T) {
+		migrator, c := f.session(t, 0), f.session(t, 0)
+		migrator.must(swappable + "CREATE FUNCTION lazy() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN count(*) FROM swapped; END'")
+		c.must("BEGIN; DECLARE c CURSOR FOR SELECT lazy()")
+		migrator.must(swap)
+		assert.Contains(t, c.do(query("FETCH 1 FROM c")), "error 40001")
+		c.must("ROLLBACK; DROP TABLE swapped, old")
+	})
+
 	t.Run("a deferred trigger doesn't run under another catalog", func(t *testing.T) {
 		migrator, c := f.session(t, 0), f.session(t, 1)
 		migrator.must(swappable + `CREATE TABLE checked (k bigint);

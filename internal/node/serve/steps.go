@@ -44,10 +44,22 @@ func (j *job) queueSteps() (checkable bool) {
 		}
 		checkable = checkable || !b.Failed() || step.Op == wire.Query || step.Op == wire.Execute
 	}
-	if checkable = checkable && j.snapshot && !j.maintenance; checkable && (j.dynamic || mayFreeLocks(j.Steps)) {
-		j.queueOwn(guardPart, b.OwnPortal(), schema.CheckExact(j.Catalog))
+	if checkable = checkable && j.snapshot && !j.maintenance; checkable {
+		j.queueExtraChecks()
 	}
 	return checkable
+}
+
+// queueExtraChecks covers what the check of the request's own version would miss.
+func (j *job) queueExtraChecks() {
+	portal := j.backend.OwnPortal()
+	if j.dynamic || mayFreeLocks(j.Steps) {
+		j.queueOwn(guardPart, portal, schema.CheckExact(j.Catalog))
+	}
+	// A portal that an earlier version routed calls its functions as it is read.
+	if j.untamed && j.Catalog != j.catalog {
+		j.queueOwn(guardPart, portal, schema.Check(j.catalog))
+	}
 }
 
 // mayFreeLocks is true of DO, whose code the catalog doesn't have, and of what
