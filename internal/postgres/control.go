@@ -24,6 +24,12 @@ type control struct {
 	nextXID XID
 }
 
+// Redo is where this run's replay would start after a crash.
+func (s *Server) Redo() (wal.LSN, error) {
+	control, err := s.instance.readControl()
+	return control.redo, err
+}
+
 // readControl knows PostgreSQL 18's layout on 64-bit machines. The version and
 // the checksum turn any other into an error.
 func (i *Instance) readControl() (control, error) {

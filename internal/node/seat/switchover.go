@@ -21,6 +21,9 @@ const (
 	// After a checkpoint this quick, the one at shutdown has little left to write.
 	quickCheckpoint = 50 * time.Millisecond
 	maxCheckpoints  = 3
+	// After more WAL than this, a checkpoint at full speed could keep commits from
+	// the disk for seconds. The old primary replays that WAL instead, off duty.
+	mostToCheckpoint = 128 << 20
 	// The allowances after a quick checkpoint and a slow one. Each is far from the
 	// time that the last is expected to take, since a kill at its very end costs a rewind.
 	quickAllowance, slowAllowance = 120 * time.Millisecond, 20 * time.Millisecond
@@ -101,6 +104,9 @@ func (p *primary) prepareShutdown(ctx context.Context) (time.Duration, error) {
 	if err := p.server.CancelVacuums(ctx); err != nil {
 		return 0, err
 	}
+	if redo, err := p.server.Redo(); err == nil && p.Durable() > redo+mostToCheckpoint {
+		return slowAllowance, nil
+	}
 	for range maxCheckpoints {
 		started := time.Now()
 		if err := p.server.Checkpoint(ctx); err != nil || time.Since(started) < quickCheckpoint {
@@ -129,19 +135,22 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 	defer resign()
 	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handoverPatience)
 	defer kill()
+	feeding, fed := context.WithCancel(stopping)
 	// A walsender exits once its replica has the checkpoint, well before PostgreSQL does.
 	go func() {
 		p.awaitFeeds()
+		fed()
 		resign()
 	}()
-	drained := s.Report().Position
-	defer time.AfterFunc(handover.allowance, func() {
-		f := p.feeds[handover.successor].Load()
-		if s.Report().Position == drained && f != nil && f.flushed.Load() >= uint64(drained.LSN) {
-			s.log.Info("not waiting for the last checkpoint", "after", handover.allowance)
-			kill()
-			resign()
+	go func() {
+		const poll = 5 * time.Millisecond
+		for wait := handover.allowance; chans.Sleep(feeding, wait); wait = poll {
+			if f := p.feeds[handover.successor].Load(); f != nil && f.flushed.Load() >= uint64(s.Report().Position.LSN) {
+				s.log.Info("not waiting for the last checkpoint")
+				kill()
+				resign()
+			}
 		}
-	}).Stop()
+	}()
 	return s.stopPostgres(stopping)
 }
