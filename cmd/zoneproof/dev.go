@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -89,7 +90,10 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 		if _, err := postgres.FindBin(); err != nil {
 			return err
 		}
+		stopProgress := showProgress(cmd, func(ctx context.Context) string { return bootProgress(ctx, dir) })
+		defer stopProgress()
 		announce := func(c *dev.Cluster, notReady error) {
+			stopProgress()
 			if notReady != nil {
 				cmd.PrintErrln(notReady)
 			}
@@ -110,6 +114,20 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 		}
 		return err
 	})
+}
+
+func bootProgress(ctx context.Context, dir string) string {
+	c, err := dev.Open(dir)
+	if err != nil {
+		return "writing the cluster's folder"
+	}
+	whole, shards := 0, c.Options().Shards
+	for i := range shards {
+		if shard, err := c.Shard(ctx, i); err == nil && shard.Whole() {
+			whole++
+		}
+	}
+	return fmt.Sprintf("%d of %d shards are whole", whole, shards)
 }
 
 func devSuperviseCommand() *cobra.Command {
@@ -156,5 +174,8 @@ func devDownCommand() *cobra.Command {
 		Example: "  zoneproof dev down --dir /tmp/cluster",
 		Args:    cobra.NoArgs,
 	}
-	return onCluster(cmd, func(c *dev.Cluster, _ []string) error { return c.Down(cmd.Context()) })
+	return onCluster(cmd, func(c *dev.Cluster, _ []string) error {
+		defer showWait(cmd, "stopping the cluster")()
+		return c.Down(cmd.Context())
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -114,9 +115,13 @@ A primary among them fails over as in a crash, so drain the machine first.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			paths.Listen = "127.0.0.1:0" // only the lock on the data folder is wanted
 			process, err := config.Open(config.Host, paths, slog.Default())
-			if err != nil {
+			if errors.Is(err, syscall.EWOULDBLOCK) {
 				return fmt.Errorf("%w\nA running host would start them again, so stop it first", err)
 			}
+			if err != nil {
+				return err
+			}
+			defer showWait(cmd, "waiting for the processes to end")()
 			stopped, err := host.StopAll(cmd.Context(), paths.Config)
 			if err = errors.Join(err, process.Close()); err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "Stopped %d processes.\n", stopped)

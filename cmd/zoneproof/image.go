@@ -23,6 +23,7 @@ It needs no container engine. It logs in with what Docker's config.json holds fo
 		Example: "  zoneproof image push registry.example.com/zoneproof:v2",
 		Args:    oneArgument("the name to give the image"),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			defer showWait(cmd, "packing and uploading")()
 			pinned, err := registry.Push(cmd.Context(), args[0], binary, architecture)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), pinned)

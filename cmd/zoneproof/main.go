@@ -38,7 +38,7 @@ func rootCommand() *cobra.Command {
 
 Logs go to standard error. ZONEPROOF_LOG sets their level: debug, info, warn or error.
 ZONEPROOF_LOG_FORMAT is text or json.`,
-		Example: `  zoneproof dev demo
+		Example: `  zoneproof setup && zoneproof dev demo
   zoneproof dev up --dir /tmp/cluster --detach`,
 		Version:       version(),
 		SilenceUsage:  true,

@@ -28,6 +28,9 @@ func onsaleCommand() *cobra.Command {
 		Example: `  zoneproof onsale --url "$ROUTER0" --url "$ROUTER1" --rate 5000 --duration 30s --history sale.jsonl`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := cfg.Validate(); err != nil {
+				return err
+			}
 			if historyPath != "" {
 				file, createErr := os.Create(historyPath)
 				if createErr != nil {
@@ -74,6 +77,7 @@ func onsaleCommand() *cobra.Command {
 	flags.DurationVar(&cfg.RecoveryWait, "recovery-wait", onsale.DefaultRecoveryWait, "how long the set-up and the final read wait for the database")
 	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
 	flags.BoolVar(&stream, "stream", true, "on zoneproof, also replay the change stream and compare it with the tables")
+	requireFlags(cmd, "url")
 	cmd.MarkFlagsMutuallyExclusive("machines", "history")
 	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	cmd.AddCommand(onsaleCheckCommand(&asJSON), onsaleChartCommand())
@@ -121,6 +125,7 @@ func onsaleCheckCommand(asJSON *bool) *cobra.Command {
 				return err
 			}
 			defer func() { _ = file.Close() }()
+			defer showWait(cmd, "checking the history")()
 			history, err := onsale.ReadHistory(file)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)

@@ -54,6 +54,10 @@ func readChart(reportPath, marksPath string) (*onsale.Report, []chart.Mark, erro
 	if err := json.Unmarshal(text, &report); err != nil {
 		return nil, nil, fmt.Errorf("%s: give what `zoneproof onsale --json` printed: %w", reportPath, err)
 	}
+	if report.Version != onsale.ReportVersion {
+		return nil, nil, fmt.Errorf("%s has version %d, and this release reads version %d: give what its `zoneproof onsale --json` printed",
+			reportPath, report.Version, onsale.ReportVersion)
+	}
 	if marksPath == "" {
 		return &report, nil, nil
 	}

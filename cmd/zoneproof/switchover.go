@@ -23,6 +23,7 @@ primary and the command fails.`,
 		Example: "  zoneproof switchover --url postgres://owner@router.example.com:5432/tickets --shard 3 --to b",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			defer showWait(cmd, "waiting for a checkpoint, and for open transactions to end")()
 			result, err := router.Switchover(cmd.Context(), shard, zone)
 			if err == nil {
 				fmt.Fprintln(cmd.OutOrStdout(), result)

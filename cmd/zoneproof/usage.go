@@ -24,7 +24,7 @@ func execute(ctx context.Context, root *cobra.Command) error {
 	})
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil || begun {
-		return err
+		return advise(err, cmd.CommandPath())
 	}
 	return fmt.Errorf("%s\nFor example:\n%s\nSee %s --help", strings.TrimSpace(err.Error()), cmd.Example, cmd.CommandPath())
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"net"
 	"regexp"
 	"strings"
 	"testing"
@@ -55,5 +56,24 @@ func TestEveryCommandNamesItsHelpWhenMisused(t *testing.T) {
 			require.ErrorContains(t, err, "See "+cmd.CommandPath()+" --help", wrong)
 			require.ErrorContains(t, err, cmd.Example)
 		}
+	}
+}
+
+func TestFailuresNameTheNextStep(t *testing.T) {
+	t.Chdir(t.TempDir())
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	t.Setenv("ZONEPROOF_PG_BIN", t.TempDir())
+	for line, step := range map[string]string{
+		"status --url junk": "Write postgres://",
+		"status --url postgres://app@" + listener.Addr().String(): "try a router of another zone",
+		"onsale --url junk --workload junk":                       "choose from",
+		"onsale check missing":                                    "zoneproof onsale check --help",
+		"setup":                                                   "point ZONEPROOF_PG_BIN at",
+	} {
+		root := rootCommand()
+		root.SetArgs(strings.Fields(line))
+		assert.ErrorContains(t, execute(t.Context(), root), step, line)
 	}
 }

@@ -101,7 +101,9 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-func (c Config) validate() error {
+// Validate refuses what no sale can do, before anything is contacted.
+func (c Config) Validate() error {
+	c = c.withDefaults()
 	switch {
 	case len(c.URLs) == 0:
 		return errors.New("no database to sell through: give at least one URL")
@@ -145,7 +147,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 // Record runs a sale, for Check to judge. It returns a history even if the final state could not be read.
 func Record(ctx context.Context, cfg Config) (*History, error) {
 	cfg = cfg.withDefaults()
-	if err := cfg.validate(); err != nil {
+	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
 	s, err := open(ctx, cfg)

@@ -9,7 +9,8 @@ import (
 	"time"
 )
 
-const reportVersion = 1
+// ReportVersion is that of a report's JSON.
+const ReportVersion = 1
 
 // Verdict is a report in one word.
 type Verdict string
@@ -141,7 +142,7 @@ func (h *History) Measure(counts func(*Request) bool) *Report {
 func (r *Request) wait() time.Duration { return r.End() - r.Due }
 
 func newReport(sale Sale) *Report {
-	return &Report{Version: reportVersion, Sale: sale, Errors: map[string]int{}, Violations: map[Rule]Violation{}}
+	return &Report{Version: ReportVersion, Sale: sale, Errors: map[string]int{}, Violations: map[Rule]Violation{}}
 }
 
 // count adds a request to all but the percentiles and the curve.

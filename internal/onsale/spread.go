@@ -59,7 +59,7 @@ type record struct {
 // RunSpread is Run on one of several machines. Each returns the report of the whole sale.
 func RunSpread(ctx context.Context, cfg Config, spread Spread) (*Report, error) {
 	cfg = cfg.withDefaults()
-	if err := errors.Join(cfg.validate(), spread.validate(cfg)); err != nil {
+	if err := errors.Join(cfg.Validate(), spread.validate(cfg)); err != nil {
 		return nil, err
 	}
 	s, err := open(ctx, cfg)

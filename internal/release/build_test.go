@@ -1,0 +1,42 @@
+package release
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const root = "../.."
+
+// run returns what a program printed. It also works while a test cleans up.
+func run(t *testing.T, program string, args ...string) string {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Stderr = t.Output()
+	output, err := cmd.Output()
+	require.NoError(t, err, "%s printed %s", cmd, output)
+	return strings.TrimSpace(string(output))
+}
+
+// binaryOf builds a commit, unless an earlier run has.
+func binaryOf(t *testing.T, commit string) string {
+	commit = run(t, "git", "rev-parse", "--verify", commit+"^{commit}")
+	binary, err := filepath.Abs(filepath.Join(root, "bin", "test", "zoneproof-"+commit))
+	require.NoError(t, err)
+	if _, err := os.Stat(binary); err != nil {
+		source, archive := t.TempDir(), filepath.Join(t.TempDir(), "source.tar")
+		run(t, "git", "-C", root, "archive", "--output", archive, commit)
+		run(t, "tar", "-C", source, "-xf", archive)
+		run(t, "go", "build", "-C", source, "-buildvcs=false", "-ldflags=-s", "-o", binary+".new", "./cmd/zoneproof")
+		require.NoError(t, os.Rename(binary+".new", binary))
+	}
+	return binary
+}
