@@ -59,9 +59,8 @@ func (w twins) define(schema string) {
 
 // restore gives both servers the first rows again. The stock server computes them.
 func (w twins) restore() {
-	w.must("DELETE FROM " + strings.Join(tables, "; DELETE FROM "))
-	w.stock.must(rowsSQL)
-	var inserts []string
+	inserts := []string{"DELETE FROM " + strings.Join(tables, "; DELETE FROM ")}
+	w.stock.must(inserts[0] + ";" + rowsSQL)
 	for _, table := range tables {
 		const insert = `SELECT format('INSERT INTO %[1]s VALUES (%%s)', string_agg(quote_nullable(%[2]s), ', ' ORDER BY n))
 			FROM %[1]s r, json_each_text(to_json(r)) WITH ORDINALITY AS c (name, value, n) GROUP BY r.ctid`
@@ -71,7 +70,12 @@ func (w twins) restore() {
 		}
 		inserts = append(inserts, slices.Concat(w.stock.must(fmt.Sprintf(insert, table, value))...)...)
 	}
-	w.cluster.must(strings.Join(inserts, ";"))
+	all := request{sql: strings.Join(inserts, ";")}
+	got := w.cluster.do(all)
+	if got.Code == "40001" { // a starved machine can hold up a commit for too long
+		got = w.cluster.do(all)
+	}
+	require.Nil(w.cluster.t, got.err)
 }
 
 // tally counts statements by their rule and their outcome.
