@@ -51,6 +51,8 @@ type Endpoint struct {
 func NewEndpoint(id *creds.Identity, source net.IP) *Endpoint {
 	trusted := x509.NewCertPool()
 	trusted.AddCert(id.Authority)
+	dialer := socket.DialFrom(source)
+	dialer.Timeout, dialer.KeepAlive = connectTimeout, keepAlive
 	return &Endpoint{
 		tls: &tls.Config{
 			MinVersion:                  tls.VersionTLS13,
@@ -61,7 +63,7 @@ func NewEndpoint(id *creds.Identity, source net.IP) *Endpoint {
 			SessionTicketsDisabled:      true,
 			DynamicRecordSizingDisabled: true,
 		},
-		dialer: net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Timeout: connectTimeout, KeepAlive: keepAlive},
+		dialer: dialer,
 	}
 }
 

@@ -14,10 +14,21 @@ import (
 func Listen(address string, shared bool) (net.Listener, error) {
 	var config net.ListenConfig
 	if shared {
-		config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
-			failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
-			return cmp.Or(failed, err)
-		}
+		config.Control = enable(unix.SOL_SOCKET, unix.SO_REUSEPORT)
 	}
 	return config.Listen(context.Background(), "tcp", address)
+}
+
+// DialFrom returns a dialer with a source address. It leaves the port for connect
+// to choose, which can give one port to many connections. Bind could not: a machine
+// would have 28,000 in all, and search them for longer and longer.
+func DialFrom(source net.IP) net.Dialer {
+	return net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Control: enable(unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT)}
+}
+
+func enable(level, option int) func(_, _ string, raw syscall.RawConn) error {
+	return func(_, _ string, raw syscall.RawConn) (err error) {
+		failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, option, 1) })
+		return cmp.Or(failed, err)
+	}
 }
