@@ -56,6 +56,9 @@ func dial(life context.Context, config *pgconn.Config) (*conn, error) {
 	if err != nil {
 		return nil, refusal(err)
 	}
+	if err := pg.SyncConn(ctx); err != nil { // or pgconn may still be reading
+		return nil, refusal(errors.Join(err, pg.Close(ctx)))
+	}
 	raw, err := pg.Hijack()
 	if err != nil {
 		return nil, refusal(errors.Join(err, pg.Close(ctx)))

@@ -90,6 +90,9 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 	if d.definitions, err = loadDefinitions(ctx, conn, d.defined); err != nil {
 		return nil, err
 	}
+	if err := conn.SyncConn(ctx); err != nil { // or pgconn may still be reading
+		return nil, err
+	}
 	command, _ := startAt(start).Encode(nil)
 	if _, err := conn.Conn().Write(command); err != nil {
 		return nil, err

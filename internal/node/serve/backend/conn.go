@@ -59,7 +59,11 @@ type Conn struct {
 	pipeline
 }
 
-func newConn(spec Spec, session *pgconn.PgConn, room *semaphore.Weighted) (*Conn, error) {
+func newConn(ctx context.Context, spec Spec, session *pgconn.PgConn, room *semaphore.Weighted) (*Conn, error) {
+	// After a slow write, pgconn leaves a reader running that would take our first answer.
+	if err := session.SyncConn(ctx); err != nil {
+		return nil, errors.Join(err, session.Close(ctx))
+	}
 	hijacked, err := session.Hijack()
 	if err != nil {
 		return nil, errors.Join(err, session.Close(spec.Postgres))

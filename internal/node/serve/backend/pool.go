@@ -194,7 +194,7 @@ func (p *Pool) open(spec Spec) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open a backend: %w", err)
 	}
-	return newConn(spec, session, p.room)
+	return newConn(ctx, spec, session, p.room)
 }
 
 // Put takes back a backend whose session has been reset.
