@@ -92,6 +92,12 @@ func testGuards(t *testing.T, owner, guest *client) {
 			refused(c, "SELECT as_owner($sql$"+sql+"$sql$) FROM t WHERE k = KB")
 		}
 	}
+	for _, c := range []*client{owner, guest} { // only a block that the router can read may define a table
+		refused(c, dynamically("CREATE TABLE lone ()"))
+		refused(c, "SELECT as_owner('CREATE TABLE lone ()') FROM t WHERE k = KB")
+		refused(c, "DO $$ BEGIN CREATE TABLE first (); PERFORM as_owner('CREATE TABLE lone ()'); END $$")
+		refused(c, "DO $$ BEGIN CREATE TABLE first (); PERFORM as_owner('DO $x$ BEGIN CREATE TABLE lone (); END $x$'); END $$")
+	}
 	refused(owner, dynamically("COMMIT PREPARED 'theirs'"))
 	for _, sql := range []string{"COMMIT PREPARED 'theirs'", "SELECT zoneproof.status()", "SELECT zoneproof.switchover(0)", "SELECT zoneproof.shard_table('plain', 'id')"} {
 		refused(guest, sql)
