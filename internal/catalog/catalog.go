@@ -120,9 +120,10 @@ type Function struct {
 	Aggregate bool `json:"aggregate,omitempty"`
 	// Opaque marks one whose body may read or write tables: any that is
 	// neither IMMUTABLE nor written in C.
-	Opaque    bool `json:"opaque,omitempty"`
-	Volatile  bool `json:"volatile,omitempty"`
-	Procedure bool `json:"procedure,omitempty"`
+	Opaque     bool `json:"opaque,omitempty"`
+	Volatile   bool `json:"volatile,omitempty"`
+	Procedure  bool `json:"procedure,omitempty"`
+	ReturnsSet bool `json:"returns_set,omitempty"`
 
 	// Language is empty for compiled code, which has no Body.
 	Language string  `json:"language,omitempty"`

@@ -128,6 +128,14 @@ func Redact(e *pgproto3.ErrorResponse) {
 	e.Where, e.InternalQuery, e.InternalPosition, e.Position = "", "", 0, 0
 }
 
+// Unmask gives 0A000 to a refusal that was raised so as to pass users' exception handlers.
+func Unmask(e *pgproto3.ErrorResponse) {
+	const assertFailure = "P0004"
+	if e.Code == assertFailure && e.SchemaName == "zoneproof" {
+		e.Code, e.SchemaName = refused, ""
+	}
+}
+
 // Explain turns the error of a client's statement into 0A000 if it comes from
 // the one guard that cannot raise that itself: a sequence that lives on shard 0
 // is kept exhausted on the other shards.
@@ -136,7 +144,7 @@ func Explain(shard int, e *pgproto3.ErrorResponse) {
 	if shard == 0 || e.Code != sequenceExhausted {
 		return
 	}
-	e.Code, e.Detail = "0A000", e.Message
+	e.Code, e.Detail = refused, e.Message
 	e.Message = fmt.Sprintf("the sequence has no value for shard %d", shard)
 	e.Hint = "A sequence lives on shard 0, unless it is the default of a sharded table's column. Call nextval in a statement of its own."
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/node/schema"
@@ -162,7 +163,9 @@ func errorWithState(t testing.TB, code string, err error) *pgconn.PgError {
 	t.Helper()
 	pgErr, ok := errors.AsType[*pgconn.PgError](err)
 	require.True(t, ok, "want SQLSTATE %s, got %v", code, err)
-	require.Equal(t, code, pgErr.Code, "%v\n%s", pgErr, pgErr.Where)
+	reported := pgproto3.ErrorResponse{Code: pgErr.Code, SchemaName: pgErr.SchemaName}
+	schema.Unmask(&reported)
+	require.Equal(t, code, reported.Code, "%v\n%s", pgErr, pgErr.Where)
 	return pgErr
 }
 

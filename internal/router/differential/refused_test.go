@@ -12,7 +12,7 @@ func TestWrittenStatements(t *testing.T) {
 	s := startServers(t, 3)
 	for name, test := range map[string]func(*testing.T, servers){
 		"computed keys": testComputedKeys, "one time": testOneTime, "promises": testPromises, "unnamed code": testUnnamedCode,
-		"corners": testCorners,
+		"corners": testCorners, "one shard's view": testOneShardsView, "handlers": testHandlers, "session state": testSessionState,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

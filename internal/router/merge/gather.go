@@ -141,7 +141,7 @@ func (c *compiler) table(table *pg.RangeVar, level, whole *pg.SelectStmt) (*step
 	if err != nil {
 		return nil, nil, err
 	}
-	used, all := usedNames(whole, aliasOf(table))
+	used, all := usedNames(whole, aliasOf(table), fields)
 	var values, filters []*pg.Node
 	for _, field := range fields {
 		if all || used[field.Name] {
@@ -161,7 +161,7 @@ func (c *compiler) table(table *pg.RangeVar, level, whole *pg.SelectStmt) (*step
 }
 
 // usedNames returns the names in a query, or says that it may use every column of a table.
-func usedNames(query *pg.SelectStmt, alias string) (used map[string]bool, all bool) {
+func usedNames(query *pg.SelectStmt, alias string, fields []Field) (used map[string]bool, all bool) {
 	used = map[string]bool{}
 	walk(query, func(node proto.Message) bool {
 		switch node := node.(type) {
@@ -169,13 +169,18 @@ func usedNames(query *pg.SelectStmt, alias string) (used map[string]bool, all bo
 			used[node.GetSval()] = true
 		case *pg.ColumnRef:
 			qualifier, name := lastTwo(node.GetFields())
-			all = all || name == alias || name == "" && (qualifier == "" || qualifier == alias)
+			isCall := qualifier == alias && !hasField(fields, name) // t.f means f(t), and t.* is no field either
+			all = all || name == alias || name == "" && qualifier == "" || isCall
 		case *pg.JoinExpr:
 			all = all || node.GetIsNatural() || node.GetAlias() != nil
 		}
 		return true
 	})
 	return used, all
+}
+
+func hasField(fields []Field, name string) bool {
+	return slices.ContainsFunc(fields, func(f Field) bool { return f.Name == name })
 }
 
 func conjuncts(condition *pg.Node) (all []*pg.Node) {
@@ -197,7 +202,7 @@ func concernsOnly(condition *pg.Node, alias string, fields []Field, level *pg.Se
 	merges := slices.ContainsFunc(find[*pg.JoinExpr](level), func(j *pg.JoinExpr) bool { return j.GetIsNatural() || len(j.GetUsingClause()) > 0 })
 	foreign := func(ref *pg.ColumnRef) bool {
 		qualifier, name := lastTwo(ref.GetFields())
-		return qualifier != alias && (qualifier != "" || merges) || !slices.ContainsFunc(fields, func(f Field) bool { return f.Name == name })
+		return qualifier != alias && (qualifier != "" || merges) || !hasField(fields, name)
 	}
 	return !has[*pg.FuncCall](condition) && !has[*pg.SubLink](condition) && !slices.ContainsFunc(find[*pg.ColumnRef](condition), foreign)
 }

@@ -22,6 +22,8 @@ type shape struct {
 	// distinct keeps a group's first row. Every column counts if whole is set.
 	distinct, whole bool
 	bounds          *bounds
+	// generates says that an output makes several rows of one, which must keep their order.
+	generates bool
 	// columns is nil until their types are known.
 	columns []column
 }
@@ -85,9 +87,13 @@ func (c *compiler) peel(stmt *pg.SelectStmt, fields []Field) (body *pg.SelectStm
 	if s.bounds, err = c.boundsOf(body); err != nil {
 		return nil, nil, err
 	}
+	s.generates = len(s.keys) > 0 && !s.whole &&
+		slices.ContainsFunc(body.GetTargetList(), func(output *pg.Node) bool { return c.Planner.ReturnsSet(c.Scope, output) })
 	switch ties := s.bounds != nil && s.bounds.ties; {
 	case ties && s.distinct:
 		return nil, nil, cannotMerge("DISTINCT together with WITH TIES")
+	case s.generates && (ties || s.distinct): // PostgreSQL may pick the rows before it calls the function
+		return nil, nil, cannotMerge("a set-returning output together with DISTINCT ON or WITH TIES")
 	case len(s.hidden) > 0 && len(body.GetValuesLists()) > 0:
 		return nil, nil, cannotMerge("sorting VALUES by an expression")
 	case ties:
@@ -180,6 +186,9 @@ func (c *compiler) wrap(st *step, s *shape) error {
 	st.sql += strings.Join(outputs, ", ") + from
 	if len(keys) > 0 {
 		st.sql += " ORDER BY " + orderBy(s.keys)
+	}
+	if s.generates {
+		st.sql += ", pg_catalog.row_number() OVER ()"
 	}
 	st.sql += s.bounds.clause(len(c.Params.Values) + st.paramCount())
 	return nil

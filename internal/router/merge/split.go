@@ -52,12 +52,30 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 		}
 	}
 	s.keys = len(s.parts)
+	s.unfit = s.groupingSets && !surelyDiffer(s.parts)
 	final.HavingClause, final.WindowClause, final.GroupDistinct = body.GetHavingClause(), body.GetWindowClause(), body.GetGroupDistinct()
 	final = s.rewrite(final)
 	if s.unfit {
 		return nil, nil
 	}
 	return s.steps(final, last, windows)
+}
+
+// surelyDiffer reports whether no key is another one spelled otherwise, or a constant.
+// A grouping set nulls all the spellings of a key, and only one place of a constant.
+func surelyDiffer(keys []*pg.Node) bool {
+	var seen []*pg.Node
+	for _, key := range keys {
+		bare := proto.CloneOf(key)
+		for _, ref := range find[*pg.ColumnRef](bare) {
+			ref.Fields = ref.GetFields()[len(ref.GetFields())-1:]
+		}
+		if !has[*pg.ColumnRef](bare) || indexOf(seen, bare) >= 0 {
+			return false
+		}
+		seen = append(seen, bare)
+	}
+	return true
 }
 
 // survey finds out how a query aggregates, and reports whether it has windows.
@@ -143,7 +161,7 @@ func (s *splitter) groupValue(item *pg.Node, values []*pg.Node) (*pg.Node, error
 		return item, nil
 	}
 	inputs, err := s.describe(s.rows(star()))
-	if slices.ContainsFunc(inputs, func(f Field) bool { return f.Name == name }) {
+	if hasField(inputs, name) {
 		return item, err
 	}
 	return s.body.GetTargetList()[i].GetResTarget().GetVal(), err

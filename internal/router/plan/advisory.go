@@ -1,6 +1,11 @@
 package plan
 
-import "strings"
+import (
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
 
 var (
 	// sessionLocks take or free a session's advisory locks. So does unlockAll,
@@ -11,6 +16,8 @@ var (
 
 	errSessionLock = unsupported("a session's advisory lock in a statement that uses a table or users' code",
 		"Take and free the lock in a SELECT of its own, or use pg_advisory_xact_lock.")
+	errLockApart = unsupported("a session's advisory lock in a statement that reads a setting, the time or the backend's ids",
+		"Read the value first, and pass it as a literal or a parameter.")
 )
 
 const unlockAll = "pg_advisory_unlock_all"
@@ -35,4 +42,31 @@ func (a *analysis) checkSessionLock() {
 	if p.SessionLock && (p.Kind != Query || p.Opaque || p.UnknownRelation || a.home || a.dynamic || len(a.needs)+len(a.settings) > 0) {
 		a.refuse(errSessionLock)
 	}
+}
+
+// checkApart refuses what has another value on the backend that holds the locks.
+func (a *analysis) checkApart(message proto.Message) {
+	if a.plan.Clock {
+		a.refuse(errLockApart)
+	}
+	looksUp := false
+	switch node := message.(type) {
+	case *pg.RangeVar:
+		looksUp = true
+		if node.GetRelname() == "pg_settings" {
+			a.refuse(errLockApart)
+		}
+	case *pg.TypeName:
+		looksUp = strings.HasPrefix(nameOf(node.GetNames()).builtin(), "reg")
+	case *pg.SQLValueFunction:
+		looksUp = node.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_SCHEMA
+	case *pg.FuncCall:
+		name := nameOf(node.GetFuncname()).builtin()
+		looksUp = readsCatalog(name) && !strings.Contains(name, "_advisory_") || strings.HasPrefix(name, "current_schema")
+		if name == "current_setting" || backendFunctions[name] {
+			a.refuse(errLockApart)
+		}
+	}
+	a.plan.LockUsesSchema = a.plan.LockUsesSchema || looksUp
+	eachChild(message, a.checkApart)
 }

@@ -68,6 +68,9 @@ func analyze(n names, s *Statement, plan Plan, node *pg.Node) (*Plan, error) {
 	if a.err != nil {
 		return nil, a.err
 	}
+	if a.plan.SessionLock {
+		a.checkApart(node)
+	}
 	a.place(result.drivers)
 	return a.plan, a.err
 }
@@ -197,6 +200,6 @@ func (n need) refusal() error {
 			fmt.Sprintf("Give %q as a literal or a parameter. To change a row's key, delete it and insert another.", n.table.Key))
 	}
 	return unsupported(fmt.Sprintf("this statement on all shards of %q", n.table.Name),
-		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can call no user function, "+
+		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can use no user function or ctid, "+
 			"and one that writes or locks rows can have no ORDER BY, LIMIT or unsharded table, and must join on the key.", n.table.Key))
 }

@@ -34,5 +34,5 @@ func (a *analysis) noteUtility(stmt proto.Message) {
 		return
 	}
 	plan, err := planDefinition(a.names, stmt)
-	a.irregular = err != nil || plan.Kind != DDL || plan.Bulk() || plan.placement.refusal != nil
+	a.irregular = err != nil || plan.Kind != DDL || plan.Bulk() || plan.foreignKeyAcross || plan.placement.refusal != nil
 }

@@ -16,6 +16,14 @@ var aggregateFunctions = setOf(`
 var volatileFunctions = setOf(`
 	array_sample array_shuffle clock_timestamp gen_random_uuid random random_normal timeofday uuidv4 uuidv7`)
 
+// setFunctions return several rows.
+var setFunctions = setOf(`
+	aclexplode generate_series generate_subscripts json_array_elements json_array_elements_text json_each json_each_text
+	json_object_keys json_populate_recordset json_to_recordset jsonb_array_elements jsonb_array_elements_text jsonb_each
+	jsonb_each_text jsonb_object_keys jsonb_path_query jsonb_path_query_tz jsonb_populate_recordset jsonb_to_recordset
+	pg_options_to_table pg_snapshot_xip regexp_matches regexp_split_to_table string_to_table ts_debug ts_parse ts_stat
+	ts_token_type txid_snapshot_xip unnest`)
+
 // backendFunctions describe the backend or its transaction, of which each shard has its own.
 var backendFunctions = setOf(`
 	pg_backend_pid pg_current_snapshot pg_current_xact_id pg_current_xact_id_if_assigned

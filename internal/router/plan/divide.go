@@ -106,11 +106,12 @@ func (a *analysis) sameEverywhere(source *pg.SelectStmt, key int) bool {
 	if alone.selectRows(source, nil); alone.prefersHome || alone.plan.Opaque {
 		return false
 	}
-	free := map[proto.Message]bool{}
+	free, limited := map[proto.Message]bool{}, source.GetLimitCount() != nil || source.GetLimitOffset() != nil
 	if targets := source.GetTargetList(); !slices.ContainsFunc(targets, isStarTarget) &&
 		len(source.GetSortClause())+len(source.GetDistinctClause())+len(source.GetGroupClause()) == 0 {
 		for i, target := range targets {
-			free[target] = i != key
+			// A subquery may run once for all rows, and a set's size decides which rows a LIMIT keeps.
+			free[target] = i != key && !hasSubquery(target) && (!limited || !a.names.returnsSet(target))
 		}
 	}
 	same := true
@@ -127,6 +128,12 @@ func (a *analysis) sameEverywhere(source *pg.SelectStmt, key int) bool {
 	}
 	visit(source)
 	return same
+}
+
+func hasSubquery(node proto.Message) bool {
+	_, found := node.(*pg.SubLink)
+	eachChild(node, func(child proto.Message) { found = found || hasSubquery(child) })
+	return found
 }
 
 // findUntyped reports whether the places of all such outputs are known.

@@ -60,8 +60,14 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 	eachChild(message, func(child proto.Message) { a.visit(n, child) })
 }
 
+// rowAddress has the same values on each shard, for different rows.
+const rowAddress = "ctid"
+
 func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 	name := nameOf(ref.GetFields())
+	if name.name == rowAddress {
+		a.oneShard, a.plan.addressesRows = true, true
+	}
 	if _, owner := a.resolve(n, ref); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
 		return
 	}
@@ -103,7 +109,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Node) (aggregate, volatile bool) {
 	for _, f := range a.names.candidates(name) {
 		aggregate, volatile, a.plan.Opaque = aggregate || f.Aggregate, volatile || f.Volatile, a.plan.Opaque || f.Opaque
-		a.plan.UserTypes = true
+		a.plan.UserTypes, a.plan.Volatile = true, a.plan.Volatile || volatile
 		if mayTake(f, len(args)) {
 			a.runFunction(n, f, args)
 		}
@@ -118,6 +124,7 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 		a.setConfig(args)
 	case inCode && harmlessInCode[name]:
 		a.prefersHome = a.prefersHome || homeWriters[name]
+		a.draws = a.draws || name == "nextval" && !a.isInterleaved(args)
 	case refusedFunction(name) != nil:
 		a.refuse(refusedFunction(name))
 	case homeWriters[name]:

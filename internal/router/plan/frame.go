@@ -25,6 +25,8 @@ type frame struct {
 	shadowsColumns bool
 	// declared is set if it has keepsToShard, and catches if it has an exception handler.
 	declared, catches bool
+	// catchesExhaustion is set if a handler would catch a sequence's refusal to work off shard 0.
+	catchesExhaustion bool
 
 	variables map[string]*variable
 	// references are what constants of the origin fromVariable index.
@@ -96,6 +98,9 @@ func (f *frame) read(body string) *effects {
 	f.traceKeys()
 	if f.dynamic && f.catches { // rolling back would drop the locks that show what it read
 		f.refusal = cmp.Or(f.refusal, errDynamic)
+	}
+	if f.draws && f.catchesExhaustion {
+		f.home = true
 	}
 	if f.declared {
 		f.dynamic, f.refusal = false, nil

@@ -52,8 +52,9 @@ func loneCall(stmt *pg.SelectStmt) *pg.FuncCall {
 	}
 	value := targets[0].GetResTarget().GetVal()
 	if len(from) == 1 {
-		functions := from[0].GetRangeFunction().GetFunctions()
-		if !isStar(value) || len(functions) != 1 {
+		item := from[0].GetRangeFunction()
+		functions := item.GetFunctions()
+		if !isStar(value) || len(functions) != 1 || item.GetOrdinality() {
 			return nil
 		}
 		value = functions[0].GetList().GetItems()[0]

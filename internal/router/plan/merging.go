@@ -5,6 +5,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/catalog"
 )
 
 // This file has what package merge needs of the planner.
@@ -12,7 +14,7 @@ import (
 // MayMerge reports whether a statement that Route refuses may run in several steps instead.
 func (p *Plan) MayMerge() bool {
 	return (p.Tag == "SELECT" || p.Tag == "EXPLAIN") && p.Kind == Query &&
-		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && len(p.Settings) == 0
+		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && !p.addressesRows && len(p.Settings) == 0
 }
 
 // Scatters reports whether some keys could route a query to several shards.
@@ -41,6 +43,23 @@ func IsSystemRelation(v *pg.RangeVar) bool { return isSystemRelation(v) }
 
 // IsBuiltinAggregate reports whether PostgreSQL has an aggregate or a window function of that name.
 func IsBuiltinAggregate(name string) bool { return aggregateFunctions[name] }
+
+// ReturnsSet reports whether an output may give several rows for one.
+func (p *Planner) ReturnsSet(scope Scope, output *pg.Node) bool {
+	return p.cache.indexOf(scope.Catalog).returnsSet(output)
+}
+
+func (x *index) returnsSet(node proto.Message) (found bool) {
+	switch node := node.(type) {
+	case *pg.SelectStmt:
+		return false
+	case *pg.FuncCall:
+		name := nameOf(node.GetFuncname()).name
+		found = setFunctions[name] || slices.ContainsFunc(x.functions[name], func(f *catalog.Function) bool { return f.ReturnsSet })
+	}
+	eachChild(node, func(child proto.Message) { found = found || x.returnsSet(child) })
+	return found
+}
 
 // driversOf returns the keys such that each of a query's rows depends on the rows
 // of one value alone. Whatever brings rows together must keep those values apart.

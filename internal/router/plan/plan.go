@@ -98,6 +98,8 @@ type Plan struct {
 	NoSnapshot bool
 	// Opaque is set if it calls users' code that may write.
 	Opaque bool
+	// Volatile is set if it calls a user's function that is declared so.
+	Volatile bool
 	// Dynamic is set if it may run SQL that is unknown. The shard must then
 	// refuse it if it has touched a sharded table.
 	Dynamic bool
@@ -133,6 +135,8 @@ type Plan struct {
 	// SessionLock is set if it takes or frees the session's advisory locks, and
 	// uses no table. TransactionLock is set if it may use the transaction's.
 	SessionLock, TransactionLock bool
+	// LockUsesSchema is set if a statement with SessionLock looks something up in the catalogs.
+	LockUsesSchema bool
 	// Configures is set for a lone set_config with parameters. See [Plan.Configured].
 	Configures bool
 
@@ -143,6 +147,8 @@ type Plan struct {
 	arguments []constant
 	executed  []argument
 	placement placement
+	// addressesRows is set if it uses ctid.
+	addressesRows bool
 	// loose is for Generalize.
 	loose []int
 	// foreignKeyAcross is for Reword.

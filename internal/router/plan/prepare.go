@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -62,6 +63,8 @@ type argument struct {
 
 var (
 	builtinTypes = pgtype.NewMap()
+	// negativeZero is a value of a float, but not of the numeric that such a literal is.
+	negativeZero = regexp.MustCompile(`^-[0._]+([eE]|$)`)
 
 	fitsDecimal = map[uint32]bool{pgtype.NumericOID: true, pgtype.Float4OID: true, pgtype.Float8OID: true}
 	fitsInteger = map[uint32]bool{
@@ -103,6 +106,8 @@ func argumentOf(node *pg.Node) (arg argument, ok bool) {
 		return argument{strconv.AppendBool(nil, c.GetBoolval().GetBoolval()), map[uint32]bool{pgtype.BoolOID: true}}, true
 	case err == nil:
 		return argument{strconv.AppendInt(nil, whole, 10), fitsInteger}, true
+	case negativeZero.Match(text):
+		text = text[1:]
 	}
 	return argument{text, fitsDecimal}, c.GetFval() != nil
 }

@@ -98,6 +98,9 @@ func (f *frame) script(body string) bool {
 	return true
 }
 
+// exhaustion has the conditions that catch the error of a sequence with no more values.
+var exhaustion = setOf(`others data_exception sequence_generator_limit_exceeded`)
+
 // control reads what opens or divides a block, or else a statement, and returns the rest.
 func (f *frame) control(p phrase) (rest phrase) {
 	var head phrase
@@ -110,6 +113,9 @@ func (f *frame) control(p phrase) (rest phrase) {
 		return p.from(1)
 	case "if", "elsif", "elseif", "when", "while":
 		head, rest = p.from(1).cut("then", "loop")
+		for i := range head.tokens {
+			f.catchesExhaustion = f.catchesExhaustion || f.catches && exhaustion[head.word(i)]
+		}
 		f.expression(head)
 	case "case":
 		head, _ = p.from(1).cut("when")

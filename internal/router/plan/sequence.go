@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
 )
 
 // checkSetval refuses one that would move only one shard's part of an interleaved sequence.
@@ -12,13 +14,26 @@ func (a *analysis) checkSetval(args []*pg.Node) {
 		return
 	}
 	a.exact = true
-	arg := args[0]
+	if sequence := a.sequenceOf(args[0]); sequence == nil || sequence.Stride != 0 {
+		a.refuseIfSharded(unsupported("this use of setval on a sequence that may feed a sharded table",
+			"Send SELECT setval(...) as a statement of its own."))
+	}
+}
+
+// isInterleaved reports whether a call's sequence surely has values on every shard.
+func (a *analysis) isInterleaved(args []*pg.Node) bool {
+	if len(args) == 0 {
+		return false
+	}
+	sequence := a.sequenceOf(args[0])
+	return sequence != nil && sequence.Stride != 0
+}
+
+// sequenceOf returns the sequence that a literal names, or nil.
+func (a *analysis) sequenceOf(arg *pg.Node) *catalog.Relation {
 	if cast := arg.GetTypeCast(); cast != nil {
 		arg = cast.GetArg()
 	}
 	parts, _ := tokenize(strings.TrimSpace(arg.GetAConst().GetSval().GetSval())).dotted()
-	if sequence := a.names.dottedRelation(parts); sequence == nil || sequence.Stride != 0 {
-		a.refuseIfSharded(unsupported("this use of setval on a sequence that may feed a sharded table",
-			"Send SELECT setval(...) as a statement of its own."))
-	}
+	return a.names.dottedRelation(parts)
 }

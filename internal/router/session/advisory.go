@@ -26,7 +26,7 @@ const (
 var (
 	// lockSettings are all that the holder takes from the session. Others, such
 	// as idle_in_transaction_session_timeout, would end it.
-	lockSettings = []string{"lock_timeout", "statement_timeout", "client_min_messages", setting.SearchPath}
+	lockSettings = append([]string{"lock_timeout", "statement_timeout", "client_min_messages", setting.SearchPath}, spellingSettings...)
 
 	errLocksLost = &pgconn.PgError{
 		Severity: "FATAL", Code: codeRetry,
@@ -36,6 +36,9 @@ var (
 	// Each kind is on another backend, so a session would wait for itself.
 	errLocksOfBothKinds = unsupported("holding advisory locks of the session and of a transaction at once is not supported",
 		"Use one kind, or use two connections.")
+	// That backend can't see what the transaction has defined.
+	errLockAfterDDL = unsupported("a session's advisory lock whose statement reads the catalogs is not supported after DDL in the same transaction",
+		"Read the value first, and pass it as a literal or a parameter.")
 )
 
 func (s *session) holdsLocks() bool { return s.kept != nil && s.kept.locks != nil }
@@ -44,6 +47,9 @@ func (s *session) holdsLocks() bool { return s.kept != nil && s.kept.locks != ni
 func (s *session) runOnLocks(c call) error {
 	if s.tx.advisory {
 		return errLocksOfBothKinds
+	}
+	if s.tx.ddl && c.plan.LockUsesSchema {
+		return errLockAfterDDL
 	}
 	s.out.flushIfDue()
 	given := s.settings.current

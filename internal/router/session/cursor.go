@@ -36,11 +36,18 @@ func (s *session) spooled(name string) *cursor {
 	return nil
 }
 
+// PostgreSQL would run such a query only as far as it is fetched, unless it is held past a commit.
+var errCursorEffects = unsupported("in a transaction block, nextval or a user's volatile function is not supported in a cursor that is held or on several shards",
+	"Declare it WITH HOLD outside the block, or make the function STABLE.")
+
 func (s *session) declare(c call) error {
 	name := c.plan.Name
 	// PostgreSQL checks what a cursor's query may not do.
 	if err := s.describeStatement(c.statement); err != nil {
 		return err
+	}
+	if s.tx.inBlock() && (c.plan.Writes || c.plan.Volatile) {
+		return errCursorEffects
 	}
 	if err := s.names.admitPortal(name, len(name)+spoolMemory); err != nil {
 		return err

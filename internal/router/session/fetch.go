@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -118,7 +119,16 @@ func (c *cursor) describeFetch(st *statement) *description {
 	return &description{params: st.types, row: c.row}
 }
 
+// writesLossyText reports whether floats or times may not read back as they were.
+func (s *session) writesLossyText() bool {
+	digits, _ := strconv.Atoi(s.settings.current.Get("extra_float_digits", "1")) // a shard has checked it
+	return digits < 1 || !strings.HasPrefix(s.parameter("datestyle"), "ISO")
+}
+
 func (s *session) sendRows(c *cursor, rows span, formats []int16) error {
+	if slices.Contains(formats, 1) && s.writesLossyText() {
+		return unsupported("binary rows from this cursor are not supported with these settings", "RESET DateStyle and extra_float_digits, and declare it again.")
+	}
 	for _, name := range spellingSettings {
 		if s.parameter(name) != s.parameterIn(c.settings, name) {
 			return unsupported("fetching from this cursor after a change of "+name+" is not supported",

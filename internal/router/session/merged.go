@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -153,11 +152,10 @@ func (m *merging) execution(st *statement, values []byte) (*merge.Execution, err
 	}
 	m.params = plan.Params{Values: slices.Clone(params.Values), Formats: slices.Clone(params.Formats), OIDs: params.OIDs}
 	m.types, m.explains = params.OIDs, st.plan.Tag == "EXPLAIN"
-	digits, _ := strconv.Atoi(s.settings.current.Get("extra_float_digits", "1")) // a shard has checked it
 	x := &merge.Execution{
 		Planner: s.planner, Scope: st.scope, Topology: s.fleet.Topology(), Shards: m,
 		SQL: st.sql, Plan: st.plan, Params: m.params, Fields: fieldsOf(st.description.row),
-		LossyText: digits < 1 || !strings.HasPrefix(s.parameter("datestyle"), "ISO"),
+		LossyText: s.writesLossyText(),
 	}
 	if count := len(s.resultFormats); count > 1 && count != len(x.Fields) {
 		return nil, newError(codeProtocol, "bind message has %d result formats but query has %d columns", count, len(x.Fields))

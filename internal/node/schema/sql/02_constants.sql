@@ -21,9 +21,16 @@ FROM zoneproof.ddl, zoneproof.installation,
     CAST(current_setting('founding.shard') AS integer) AS shard,
     CAST(current_setting('founding.starts') AS bytea[]) AS starts;
 
--- How every guard says no.
+-- How every guard says no. Under a user's code it takes a condition that WHEN OTHERS
+-- doesn't catch, or the statement would succeed without its write. Nodes report it as 0A000.
 CREATE FUNCTION zoneproof.refuse(message text, hint text) RETURNS boolean
 LANGUAGE plpgsql AS $$
+DECLARE
+    stack pg_catalog.text;
 BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    IF stack OPERATOR(pg_catalog.~) E'\nPL/pgSQL function (?!zoneproof[.])' THEN
+        RAISE assert_failure USING MESSAGE = message, HINT = hint, SCHEMA = 'zoneproof';
+    END IF;
     RAISE feature_not_supported USING MESSAGE = message, HINT = hint;
 END $$;

@@ -82,7 +82,7 @@ SELECT type, zoneproof.calls(array_agg(function)), bool_or(casts) FROM uses GROU
 CREATE VIEW zoneproof.routines (nspname, name, document) AS
 SELECT f.nspname, f.proname, jsonb_strip_nulls(jsonb_build_object(
     'aggregate', aggregate, 'opaque', NOT (immutable OR compiled),
-    'volatile', provolatile = 'v', 'procedure', prokind = 'p') || CASE
+    'volatile', provolatile = 'v', 'procedure', prokind = 'p', 'returns_set', proretset) || CASE
     WHEN prokind = 'a' THEN (
         SELECT jsonb_build_object('language', 'sql', 'body', zoneproof.calls(array_agg(refobjid)))
         FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND refclassid = p.tableoid)

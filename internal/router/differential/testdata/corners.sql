@@ -69,3 +69,9 @@ SELECT (array_agg(id ORDER BY id))[2], (max(tags))[1], max(profile ->> 'n') COLL
 SELECT count(DISTINCT now()), count(DISTINCT statement_timestamp()), bool_and(localtimestamp(2) IS NOT NULL) FROM orders
 SELECT count(*) FROM orders GROUP BY now()::date, current_date
 SELECT count(DISTINCT r) > 100 FROM (SELECT random() AS r FROM orders ORDER BY r) s
+SELECT id, customer_id, generate_series(1, 9) FROM orders ORDER BY id, customer_id LIMIT 40
+SELECT id, unnest(ARRAY[5, 3, 4, 1, 2]), count(*) FROM orders GROUP BY id ORDER BY id DESC LIMIT 12
+SELECT c.to_jsonb FROM customers c JOIN orders o ON o.id = c.id ORDER BY c.id LIMIT 3
+SELECT status, o.status, count(*) FROM orders o GROUP BY GROUPING SETS ((status), (o.status))
+SELECT o.id / 2, count(*) FROM orders o GROUP BY ROLLUP (id / 2, o.id / 2)
+SELECT 5 AS five, 5, count(*) FROM orders GROUP BY ROLLUP (five)
