@@ -92,5 +92,5 @@ The second model also read the latest changes, and tried the stock clients.
   fix of finding 2: a promoted replica's open block was refused, and now must wait at the gate and succeed.
 - **pgbench** on two shards, through drills, ran a script that names a key in the simple, extended and prepared
   protocols. None of 50,441 transactions failed, and the counters added up to exactly that.
-- **psql's** `\d` commands, `\bind`, `\parse`, `\gdesc`, pipelines, `FETCH_COUNT` and `ON_ERROR_ROLLBACK` work. `\copy` is
-  refused, as documented.
+- **psql's** `\d` commands, `\bind`, `\parse`, `\gdesc`, pipelines, `FETCH_COUNT` and `ON_ERROR_ROLLBACK` work. `\copy` was
+  not yet built.

@@ -73,11 +73,7 @@ not halted is left alone.`,
 		Example: `  zoneproof changes restart --url "$ROUTER0" --shard 3`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			result, err := router.RestartChanges(cmd.Context(), shard)
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), result)
-			}
-			return err
+			return tell(cmd)(router.RestartChanges(cmd.Context(), shard))
 		},
 	}
 	routerFlag(cmd, &router)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"time"
 
@@ -82,12 +81,9 @@ func controlStatusCommand() *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print all of it as JSON")
 	return asOperator(cmd, func(client *api.Client, _ []string) error {
 		status, err := client.Status(cmd.Context())
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case *asJSON:
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
 		}
-		return status.Print(cmd.OutOrStdout())
+		return show(cmd, status, *asJSON)
 	})
 }

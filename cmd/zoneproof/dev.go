@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -160,10 +159,7 @@ func devStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
-		}
-		return status.Print(cmd.OutOrStdout())
+		return show(cmd, status, *asJSON)
 	})
 }
 

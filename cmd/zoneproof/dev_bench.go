@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -36,14 +35,10 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 				progress = cmd.ErrOrStderr()
 			}
 			summary, err := bench.Run(cmd.Context(), binary, config, progress)
-			switch {
-			case summary == nil || len(summary.Results) == 0:
+			if summary == nil || len(summary.Results) == 0 {
 				return err
-			case asJSON:
-				return errors.Join(err, json.NewEncoder(cmd.OutOrStdout()).Encode(summary))
-			default:
-				return errors.Join(err, summary.Print(cmd.OutOrStdout()))
 			}
+			return errors.Join(err, show(cmd, summary, asJSON))
 		},
 	}
 	flags := cmd.Flags()

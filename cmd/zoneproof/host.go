@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -86,13 +85,10 @@ func hostStatusCommand() *cobra.Command {
 				return fmt.Errorf("the topology in %s has no machine %q: name one with --machine", dir, machine)
 			}
 			status, err := host.Ask(cmd.Context(), link.NewEndpoint(identity, nil), t.Machines[i])
-			switch {
-			case err != nil:
+			if err != nil {
 				return fmt.Errorf("the host does not answer, though its processes may well be running: %w", err)
-			case asJSON:
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(status)
 			}
-			return status.Print(cmd.OutOrStdout())
+			return show(cmd, status, asJSON)
 		},
 	}
 	cmd.Flags().StringVar(&dir, "config", "", "`folder` of a host's or the operator's credentials and topology (required)")

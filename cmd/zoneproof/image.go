@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -24,11 +23,7 @@ It needs no container engine. It logs in with what Docker's config.json holds fo
 		Args:    oneArgument("the name to give the image"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			defer showWait(cmd, "packing and uploading")()
-			pinned, err := registry.Push(cmd.Context(), args[0], binary, architecture)
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), pinned)
-			}
-			return err
+			return tell(cmd)(registry.Push(cmd.Context(), args[0], binary, architecture))
 		},
 	}
 	push.Flags().StringVar(&binary, "binary", "/proc/self/exe", "`file` to pack")

@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 
@@ -53,7 +51,7 @@ func onsaleCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printSaleReport(cmd.OutOrStdout(), report, asJSON)
+			return errors.Join(show(cmd, report, asJSON), report.Err())
 		},
 	}
 	flags := cmd.Flags()
@@ -134,15 +132,7 @@ func onsaleCheckCommand(asJSON *bool) *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
-			return printSaleReport(cmd.OutOrStdout(), report, *asJSON)
+			return errors.Join(show(cmd, report, *asJSON), report.Err())
 		},
 	}
-}
-
-// printSaleReport returns an error unless the sale passed.
-func printSaleReport(w io.Writer, report *onsale.Report, asJSON bool) error {
-	if asJSON {
-		return errors.Join(json.NewEncoder(w).Encode(report), report.Err())
-	}
-	return errors.Join(report.Print(w), report.Err())
 }

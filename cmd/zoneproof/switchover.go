@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/router/admin"
@@ -24,11 +22,7 @@ primary and the command fails.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			defer showWait(cmd, "waiting for a checkpoint, and for open transactions to end")()
-			result, err := router.Switchover(cmd.Context(), shard, zone)
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), result)
-			}
-			return err
+			return tell(cmd)(router.Switchover(cmd.Context(), shard, zone))
 		},
 	}
 	routerFlag(cmd, &router)

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"fmt"
-
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/router/admin"
@@ -25,11 +23,7 @@ node last ran. If it has, the shard can lose writes that it acknowledged.`,
 		Example: "  zoneproof vouch --url postgres://owner@router.example.com:5432/tickets --shard 3 --zone b",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			result, err := router.Vouch(cmd.Context(), shard, zone)
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), result)
-			}
-			return err
+			return tell(cmd)(router.Vouch(cmd.Context(), shard, zone))
 		},
 	}
 	routerFlag(cmd, &router)

@@ -7,14 +7,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
-	"slices"
 
-	"zoneproof/internal/creds"
 	"zoneproof/internal/disk"
-	"zoneproof/internal/link"
-	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
 
@@ -90,24 +85,6 @@ func (l layout) tryPort() error {
 	return nil
 }
 
-// Cluster is a cluster's folder, whether or not the cluster is running.
-type Cluster struct {
-	dir      string
-	layout   layout
-	members  []member // nodes by shard and zone, then routers, then any services
-	urls     []string
-	endpoint *link.Endpoint
-}
-
-// member is one process of the cluster.
-type member struct {
-	provision.Process
-	home   provision.Home
-	listen netip.AddrPort
-}
-
-func (m member) logPath() string { return filepath.Join(string(m.home), "log") }
-
 func readLayout(dir string) (l layout, err error) {
 	err = disk.ReadJSON(filepath.Join(dir, layoutFile), layoutFormat, &l)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -119,144 +96,4 @@ func readLayout(dir string) (l layout, err error) {
 		}
 	}
 	return l, err
-}
-
-// Open reads the cluster in dir.
-func Open(dir string) (c *Cluster, err error) {
-	c = new(Cluster)
-	if c.layout, err = readLayout(dir); err != nil {
-		return nil, err
-	}
-	if c.dir, err = canonical(dir); err != nil {
-		return nil, err
-	}
-	t, err := topology.Read(filepath.Join(c.dir, topology.File))
-	if err != nil {
-		return nil, err
-	}
-	owner, err := provision.ReadOwner(c.dir)
-	if err != nil {
-		return nil, err
-	}
-	identity, err := creds.Load(c.ownPath(""))
-	if err != nil {
-		return nil, err
-	}
-	c.urls, c.endpoint = owner.URLs(t), link.NewEndpoint(identity, nil)
-	processes := provision.Processes(t)
-	if c.layout.Services {
-		processes = append(processes, c.layout.services()...)
-	}
-	for i, p := range processes {
-		m := member{Process: p, home: homeIn(c.dir)(p), listen: c.layout.address(i)}
-		if m.takesLinks() && !c.layout.Direct {
-			m.listen = netip.AddrPortFrom(m.listen.Addr(), m.listen.Port()+1)
-		}
-		c.members = append(c.members, m)
-	}
-	return c, nil
-}
-
-// canonical gives a folder the one name by which its processes are recognized.
-func canonical(dir string) (string, error) {
-	absolute, err := filepath.Abs(dir)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(absolute)
-}
-
-// Dir is the cluster's folder.
-func (c *Cluster) Dir() string { return c.dir }
-
-// Options are those that the cluster last started with.
-func (c *Cluster) Options() Options { return c.layout.Options }
-
-// URLs are the routers', in order, with the owner's credentials.
-func (c *Cluster) URLs() []string { return slices.Clone(c.urls) }
-
-// ownPath names a file of the supervisor's, in a folder that only its user can enter.
-func (c *Cluster) ownPath(name string) string { return filepath.Join(c.dir, supervisorDir, name) }
-
-// create writes a new cluster into dir.
-func create(dir string, options Options) error {
-	l := layout{Format: layoutFormat, Options: options, Block: 2 + rand.N[byte](250)}
-	if err := l.choosePort(); err != nil {
-		return err
-	}
-	t, err := provision.NewTopology(zoneNames, l.Shards, l.seat, l.routers())
-	if err != nil {
-		return err
-	}
-	t.Controls = l.controls()
-	owner, err := provision.NewOwner(provision.DefaultOwner)
-	if err != nil {
-		return err
-	}
-	if err := provision.Write(dir, t, owner, homeIn(dir)); err != nil {
-		return err
-	}
-	authority, err := creds.Load(filepath.Join(dir, provision.AuthorityDir))
-	if err != nil {
-		return err
-	}
-	identity, err := authority.Issue("supervisor")
-	if err != nil {
-		return err
-	}
-	images := homeIn(dir)(provision.Process{Kind: registry}).Data()
-	if err := errors.Join(identity.Save(filepath.Join(dir, supervisorDir)), os.MkdirAll(images, 0o700)); err != nil {
-		return err
-	}
-	return disk.WriteJSON(filepath.Join(dir, layoutFile), l)
-}
-
-func homeIn(dir string) func(provision.Process) provision.Home {
-	return func(p provision.Process) provision.Home {
-		if slices.Contains(services, p.Kind) {
-			p.Name = string(p.Kind)
-		}
-		return p.In(dir)
-	}
-}
-
-// prepare readies a stopped cluster for its next start.
-func (c *Cluster) prepare(options Options) error {
-	l := c.layout
-	if options.Shards != l.Shards || options.Routers != l.Routers {
-		return fmt.Errorf("the cluster in %s has --shards %d --routers %d, which cannot change: leave those flags out, or choose another folder",
-			c.dir, l.Shards, l.Routers)
-	}
-	l.Options = options
-	if err := c.killLeftovers(c.members); err != nil {
-		return err
-	}
-	if err := l.choosePort(); err != nil {
-		return err
-	}
-	if err := disk.WriteJSON(filepath.Join(c.dir, layoutFile), l); err != nil {
-		return err
-	}
-	return c.readdress(l)
-}
-
-// readdress publishes a new version of the topology if the port has changed.
-func (c *Cluster) readdress(l layout) error {
-	t, err := c.newestTopology()
-	if err != nil || slices.Equal(t.Routers, l.routers()) {
-		return err
-	}
-	t = t.Next()
-	t.Routers, t.Controls = l.routers(), l.controls()
-	for i := range t.Shards {
-		for zone := range topology.Zone(topology.Zones) {
-			t.Shards[i].Seats[zone].Address = l.seat(i, zone)
-		}
-	}
-	return provision.Publish(c.dir, t, homeIn(c.dir))
-}
-
-// empty removes all that is in a folder.
-func empty(dir string) error {
-	return errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700))
 }

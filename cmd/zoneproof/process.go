@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"zoneproof/internal/config"
+	"zoneproof/internal/cpu"
+)
+
+// metricsVariable lets one setting reach a host and all its processes.
+const metricsVariable = "ZONEPROOF_METRICS"
+
+// asProcess gives a command the flags that nodes and routers share, and has it
+// run on the configuration that they name.
+func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) error) *cobra.Command {
+	var paths config.Paths
+	flags := cmd.Flags()
+	flags.StringVar(&paths.Config, "config", "", "`folder` of credentials and topology, written by init (required)")
+	flags.StringVar(&paths.Data, "data", "", "`folder` for all that the process keeps on disk (required)")
+	flags.StringVar(&paths.Listen, "listen", "", "`address` to listen on and dial from (default: the topology's port, on every interface)")
+	paths.Metrics = config.Loopback
+	flags.Var(&paths.Metrics, "metrics", "where to serve /metrics, /healthz and /readyz: loopback, off, IP or IP:PORT; the port is by default 2000 above the topology's; also $"+metricsVariable)
+	if kind == config.Router {
+		flags.BoolVar(&paths.Shared, "shared", false, "let another router with this flag use the same address and data folder, to take over")
+	}
+	requireFlags(cmd, "config", "data")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if preset := os.Getenv(metricsVariable); preset != "" && !flags.Changed("metrics") {
+			if err := paths.Metrics.Set(preset); err != nil {
+				return fmt.Errorf("%s is %q: %w", metricsVariable, preset, err)
+			}
+		}
+		process, err := config.Open(kind, paths, slog.Default())
+		if err != nil {
+			return err
+		}
+		go cpu.FitThreads(cmd.Context())
+		return errors.Join(run(process), process.Close())
+	}
+	return cmd
+}
+
+// settingsFlag adds --pg-set. Values may hold commas, which rules out cobra's map flag.
+func settingsFlag(cmd *cobra.Command, settings *map[string]string) {
+	*settings = map[string]string{}
+	cmd.Flags().Func("pg-set", "PostgreSQL setting as `name=value`; may be repeated", func(setting string) error {
+		name, value, found := strings.Cut(setting, "=")
+		if !found || name == "" {
+			return errors.New("write name=value, such as shared_buffers=4GB")
+		}
+		(*settings)[name] = value
+		return nil
+	})
+}
