@@ -128,11 +128,15 @@ func Redact(e *pgproto3.ErrorResponse) {
 	e.Where, e.InternalQuery, e.InternalPosition, e.Position = "", "", 0, 0
 }
 
-// Unmask gives 0A000 to a refusal that was raised so as to pass users' exception handlers.
+// Unmask gives 0A000 to a refusal that was raised so as to pass users' exception
+// handlers, and to their code's lack of a value that the session may have drawn on another backend.
 func Unmask(e *pgproto3.ErrorResponse) {
-	const assertFailure = "P0004"
-	if e.Code == assertFailure && e.SchemaName == "zoneproof" {
+	const assertFailure, wrongState = "P0004", "55000"
+	switch {
+	case e.Code == assertFailure && e.SchemaName == "zoneproof":
 		e.Code, e.SchemaName = refused, ""
+	case e.Code == wrongState && e.Where != "" && (e.Routine == "currval_oid" || e.Routine == "lastval"):
+		e.Code, e.Hint = refused, "Use NEW in a trigger, or else the result of nextval, or INSERT ... RETURNING."
 	}
 }
 

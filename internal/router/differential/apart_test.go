@@ -59,4 +59,16 @@ func testSessionState(t *testing.T, s servers) {
 		BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT nextval('drawn') FROM generate_series(1, 9)
 		SET LOCAL extra_float_digits = 0; DECLARE c BINARY CURSOR WITH HOLD FOR SELECT 0.1::float8 + 0.2; FETCH c`)...)
 	assert.Equal(t, [][]string{{"2"}}, w.cluster.must("SELECT nextval('drawn')"))
+	testCurrvalInCode(w)
+}
+
+func testCurrvalInCode(w twins) {
+	w.create(`CREATE TABLE recalled (k serial, id serial);
+		CREATE FUNCTION recall() RETURNS bigint LANGUAGE sql AS $$SELECT currval('recalled_id_seq')$$;
+		CREATE FUNCTION store(key int) RETURNS bool LANGUAGE sql AS 'INSERT INTO recalled VALUES (key); SELECT recall() = max(id) FROM recalled WHERE k = key';
+		CREATE FUNCTION recall_key() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM currval('recalled_k_seq'); RETURN NULL; END$$`, "recalled")
+	w.same("SELECT store(4)")
+	w.cluster.refused(keysApart(w.cluster).Replace("BEGIN; INSERT INTO recalled VALUES (KA); INSERT INTO recalled VALUES (KB); SELECT recall()"))
+	w.must("CREATE TRIGGER recall AFTER INSERT ON recalled FOR EACH ROW EXECUTE FUNCTION recall_key()")
+	w.cluster.refused("INSERT INTO recalled DEFAULT VALUES")
 }

@@ -130,6 +130,9 @@ func (a *analysis) place(drivers []slot) {
 	if a.dynamic && (a.sharded || len(a.needs) > 0) {
 		a.refuseIfSharded(errDynamic)
 	}
+	if a.recalls && !a.advances && a.plan.Tag != "COPY" { // an earlier statement may have drawn on another backend
+		a.refuse(refusedFunction("currval"))
+	}
 	if a.plan.Kind == Declare && len(a.settings) > 0 {
 		a.refuse(errSetConfig)
 	}

@@ -35,6 +35,8 @@ type effects struct {
 	advisory bool
 	// draws is set if it calls nextval of a sequence that may live on shard 0 alone.
 	draws bool
+	// recalls is set if it calls currval or lastval, and advances if it inserts or calls nextval.
+	recalls, advances bool
 	// oneShard is set by anything that rules out running on several shards.
 	oneShard bool
 	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
@@ -60,6 +62,7 @@ func (e *effects) useKey(use keyUse) {
 func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
+	e.recalls, e.advances = e.recalls || other.recalls, e.advances || other.advances
 	e.irregular, e.draws = e.irregular || other.irregular, e.draws || other.draws
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
@@ -79,7 +82,10 @@ func (e *effects) addSetting(c SettingChange) {
 // size rises whenever effects are added.
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
-	for _, set := range []bool{e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.draws, e.advisory, e.refusal != nil, e.err != nil} {
+	for _, set := range []bool{
+		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
+		e.draws, e.recalls, e.advances, e.refusal != nil, e.err != nil,
+	} {
 		size += choose(set, 1, 0)
 	}
 	return size

@@ -33,6 +33,7 @@ func takesDefault(table *catalog.Relation, stmt *pg.InsertStmt, given []column, 
 // noteDefaults finds out whether an INSERT reads the time through a default. A
 // router can write such defaults out, but only in a client's own statement.
 func (a *analysis) noteDefaults(stmt *pg.InsertStmt, given []column, outermost bool) {
+	a.advances = true
 	timed := a.hasTimedDefault(stmt.GetRelation(), func(table *catalog.Relation, name string) bool { return takesDefault(table, stmt, given, name) })
 	// The defaults of the table under a view are unknown.
 	a.clock = a.clock || slices.ContainsFunc(a.names.meanings(stmt.GetRelation()), func(r *catalog.Relation) bool { return r.Kind == catalog.View })

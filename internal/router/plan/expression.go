@@ -119,6 +119,7 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 
 func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.noteAdvisoryLock(name)
+	a.recalls, a.advances = a.recalls || name == "currval" || name == "lastval", a.advances || name == "nextval"
 	switch inCode := a.frame != nil; {
 	case name == "set_config" && len(args) == 3:
 		a.setConfig(args)
