@@ -28,6 +28,7 @@ RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLA
     UNION ALL SELECT (relname, array_agg((nspname, relid) ORDER BY relid))::text FROM zoneproof.relations GROUP BY relname HAVING count(*) > 1
 ) AS facts (fact));
 
+-- A check that reads it must allow views, which pg_dump's session forbids.
 CREATE VIEW zoneproof.own_locks AS
 SELECT relation, mode FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND relation >= 16384;
 
@@ -62,7 +63,7 @@ END $$;
 -- Like require_catalog, but passes an older version if nothing has changed since that
 -- the transaction has used. Its steps still hold their locks when this runs.
 CREATE FUNCTION zoneproof.require_routing(routed bigint) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
 DECLARE
     recent jsonb := zoneproof.recent_ddl();
 BEGIN
@@ -79,7 +80,7 @@ RETURN jsonb_typeof(zoneproof.recent_ddl() -> 'deferring') = 'object';
 
 -- A deferred trigger runs after the last check, so no DDL may commit until it has.
 CREATE FUNCTION zoneproof.fence_deferred(began bigint) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
 BEGIN
     PERFORM FROM zoneproof.own_locks WHERE mode = 'RowExclusiveLock' AND zoneproof.recent_ddl() -> 'deferring' ? relation::text;
     IF FOUND THEN
