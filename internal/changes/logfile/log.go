@@ -6,14 +6,10 @@
 package logfile
 
 import (
-	"bufio"
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -84,64 +80,6 @@ func Open(dir string, limits Limits) (*Log, error) {
 }
 
 func (l *Log) path(s segment) string { return filepath.Join(l.dir, s.floor.String()+suffix) }
-
-func (l *Log) list() error {
-	entries, err := os.ReadDir(l.dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		floor, err := changes.ParsePosition(strings.TrimSuffix(entry.Name(), suffix))
-		if err != nil {
-			return err
-		}
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		l.numbered++
-		l.segments = append(l.segments, segment{l.numbered, floor, info.Size(), info.ModTime(), info.ModTime()})
-	}
-	return nil
-}
-
-// recover cuts the log after its last sound block.
-func (l *Log) recover() (err error) {
-	for len(l.segments) > 0 {
-		last := &l.segments[len(l.segments)-1]
-		if l.file, err = os.OpenFile(l.path(*last), os.O_RDWR, 0); err != nil {
-			return err
-		}
-		last.size, l.lastLine = 0, last.floor
-		reader := bufio.NewReader(l.file)
-		block, err := changes.ReadBlock(reader, nil)
-		for ; err == nil; block, err = changes.ReadBlock(reader, block) {
-			last.size, l.tip = last.size+int64(len(block)), block.Tip()
-			l.noteLastLine(block)
-		}
-		if !errors.Is(err, changes.ErrDamaged) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return errors.Join(err, l.file.Close())
-		}
-		if l.lastLine == last.floor {
-			last.first, last.last = time.Time{}, time.Time{}
-		}
-		if last.size > 0 {
-			return errors.Join(l.file.Truncate(last.size), l.file.Sync())
-		}
-		if err := errors.Join(l.file.Close(), os.Remove(l.path(*last))); err != nil {
-			return err
-		}
-		l.file, l.segments, l.numbered = nil, l.segments[:len(l.segments)-1], l.numbered-1
-	}
-	return nil
-}
-
-func (l *Log) noteLastLine(block changes.Block) {
-	if body := block.Body(); len(body) > 0 {
-		line := changes.Line(body[bytes.LastIndexByte(body[:len(body)-1], '\n')+1:])
-		_ = l.lastLine.UnmarshalText(line.PositionText()) // the block has passed its checksum
-	}
-}
 
 // Close releases the log, without syncing it.
 func (l *Log) Close() error {
@@ -275,40 +213,6 @@ func (l *Log) Sync() (changes.Position, error) {
 
 // SyncEvery is how often an idle log needs a Sync, so that old lines go.
 func (l *Log) SyncEvery() time.Duration { return l.limits.Age / parts }
-
-func (l *Log) trim(now time.Time) error {
-	last := l.segments[len(l.segments)-1]
-	full := last.size >= min(l.limits.Bytes/parts, maxSegmentBytes)
-	if !last.first.IsZero() && (full || now.Sub(last.first) > l.limits.Age/parts) {
-		if err := l.file.Sync(); err != nil {
-			return err
-		}
-		if err := l.begin(l.tip); err != nil {
-			return err
-		}
-	}
-	var total int64
-	for _, s := range l.segments {
-		total += s.size
-	}
-	// The newest lines stay whatever their size, or no reader might ever see them.
-	for len(l.segments) > 1 && (now.Sub(l.segments[0].last) > l.limits.Age || total > l.limits.Bytes && len(l.segments) > 2) {
-		total -= l.segments[0].size
-		if err := l.dropOldest(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// dropOldest syncs each removal, since one that was undone would leave a hole.
-func (l *Log) dropOldest() error {
-	if err := os.Remove(l.path(l.segments[0])); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	l.change(func() { l.segments = l.segments[1:] })
-	return disk.SyncDir(l.dir)
-}
 
 // condemn drops a damaged segment and all before it. A log that loses its last
 // segment is as one that has not begun.
