@@ -14,10 +14,10 @@ import (
 
 const root = "../.."
 
-// run returns what a program printed. It also works while a test cleans up.
+// run returns what a program printed.
 func run(t *testing.T, program string, args ...string) string {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(context.Background(), 15*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Stderr = t.Output()

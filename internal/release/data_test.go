@@ -2,11 +2,15 @@ package release
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -38,9 +42,8 @@ func TestThisBuildOpensTheDataOfEachRelease(t *testing.T) {
 			}
 			require.NotEmpty(t, commit, "commit %s first", script)
 			c := &cluster{t: t, binary: binaryOf(t, commit), dir: t.TempDir()}
-			t.Cleanup(func() { c.dev("down") })
 			before := c.write(script)
-			c.dev("down")
+			c.down()
 			c.binary = devtest.Binary(t)
 			c.up()
 			c.requireHolds(before)
@@ -55,6 +58,7 @@ type cluster struct {
 	binary, dir string
 	url         string
 	conn        *pgx.Conn
+	down        func()
 }
 
 // contents is what a cluster shows of all that it stores.
@@ -66,16 +70,35 @@ type contents struct {
 	token    string
 }
 
-func (c *cluster) dev(action string, args ...string) string {
-	return run(c.t, c.binary, append([]string{"dev", action, "--dir", c.dir}, args...)...)
+func (c *cluster) shards() (found [shards]dev.Shard) {
+	var status dev.Status
+	require.NoError(c.t, json.Unmarshal([]byte(run(c.t, c.binary, "dev", "status", "--dir", c.dir, "--json")), &status))
+	for _, p := range status.Processes {
+		if p.Seat != nil {
+			found[p.Shard] = append(found[p.Shard], p)
+		}
+	}
+	return found
 }
 
 func (c *cluster) operate(args ...string) string {
 	return run(c.t, c.binary, append(args, "--config", filepath.Join(c.dir, "operator"))...)
 }
 
+// up stays attached, so that the cluster ends even if the test is killed.
 func (c *cluster) up() {
-	c.url = strings.Fields(c.dev("up", "--shards", fmt.Sprint(shards), "--routers", "1", "--direct", "--drills", "0", "--detach"))[0]
+	cmd := exec.Command(c.binary, "dev", "up", "--dir", c.dir, "--shards", fmt.Sprint(shards), "--routers", "1", "--direct", "--drills", "0")
+	cmd.Stderr, cmd.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	urls, err := cmd.StdoutPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, cmd.Start())
+	c.down = sync.OnceFunc(func() { assert.NoError(c.t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })
+	c.t.Cleanup(c.down)
+	_, err = fmt.Fscanln(urls, &c.url)
+	require.NoError(c.t, err)
+	for _, shard := range c.shards() {
+		require.True(c.t, shard.Whole(), shard)
+	}
 	conn, err := pgx.Connect(c.t.Context(), c.url+"&default_query_exec_mode=simple_protocol")
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.PgConn().Conn().Close() })
@@ -116,15 +139,10 @@ func (c *cluster) read() (found contents) {
 	require.NoError(c.t, json.Unmarshal([]byte(c.operate("control", "status", "--json")), &control))
 	require.NotEmpty(c.t, control.Topology)
 	found.topology = control.Topology
-	var status dev.Status
-	require.NoError(c.t, json.Unmarshal([]byte(c.dev("status", "--json")), &status))
-	for _, p := range status.Processes {
-		if p.Seat != nil {
-			found.epochs[p.Shard] = max(found.epochs[p.Shard], uint64(p.Epoch))
-		}
-	}
-	for shard := range shards {
-		found.streams[shard] = c.stream(shard, 101)
+	for i, shard := range c.shards() {
+		primary, serves := shard.Primary()
+		require.True(c.t, serves, shard)
+		found.epochs[i], found.streams[i] = uint64(primary.Epoch), c.stream(i, 101)
 	}
 	return found
 }
