@@ -21,9 +21,10 @@ those marked 64 from an 8-core one. [docs/scale.md](../docs/scale.md#one-machine
 | Dials that gave up at a cut | "too many open files" in the proxies | The proxy drops them | | |
 | Idle backends of the node's own, at 3 to 12 MB | `smaps_rollup` | They are closed | 7.5 GB | 2.7 GB |
 | Go's spare heap | The same | Given back while idle | 13 MB a node (16) | 11 |
-| Any burst of CPU | One `CREATE TABLE` caused 1,877 elections and 127,000 ended links, and the cluster never recovered | Late ticks don't count; a proxy for each 9 nodes | 12 primaries of 256 | All, with 12 moved in a sale's set-up |
-| Starvation that a light process doesn't feel | Those 12 | Ticks don't count on a crowded machine; processes tick apart | 12, and 55 s of set-up | None in five set-ups of 25 to 29 s |
-| Source ports | `dev status`: "bind: address already in use" for 539 nodes | `connect` chooses the port | | |
+| Any burst of CPU | One `CREATE TABLE` was followed by 1,877 elections and 127,000 silent links in three minutes, with no recovery | Late ticks don't count; a proxy for each 9 nodes | 12 primaries of 256 | All, with 12 moved in a sale's set-up |
+| Starvation that a light process doesn't feel | Those 12 | Ticks don't count on a crowded machine; processes tick apart | 12, and 55 s of set-up | None in four set-ups of 25 to 29 s |
+| Source ports | `dev status`: "bind: address already in use" for 539 nodes | `connect` chooses the port | | Not run again at full size |
+| The sale's generator | Its 2 threads ran for 0.85 s and waited for a core for 1.1 s of each second | A thread for each 5 routers | | |
 
 ## Rests
 
@@ -54,8 +55,25 @@ ticks went in together, so what each gains is not known.
 The price is paid in a real loss. The first promotions crowd the machine, and the shards that have yet to suspect their primary then
 take longer: the last of 86 had a primary after 1.06 s with late ticks alone, and after 1.4 to 1.5 s with both signs.
 
+## What is left
+
+A cut stalls checkouts for 2.4 to 3.0 s, against an aim of 2 s, and a heal for 8 to 13 s. Before the ticks were spread and the
+generator had more threads, those were 5.7 s and 26 s.
+
+The sale keeps 16 cores busy, of which nodes take 7 and proxies 2.6. Even then the generator's threads wait for a core twice as long
+as they run, and in the two seconds after a cut or a heal, 7 to 15 times as long. Its buyers hold the hottest row, which takes 88
+interactive checkouts a second, while they wait. After a heal the longest waits fall by about a second each second, long after the
+cores have room again. That fits a backlog on one row, but no run told the events apart, and there is no profile of these seconds at
+full size. At 24 shards, the largest named costs of a heal were TLS handshakes and PostgreSQL. Not tried:
+
+- The clients on another machine, or `--style one-statement`, either of which would show the hot row's part.
+- Believing a zone's silence at once, even on a crowded machine, when the other zones' routers do answer.
+- Keeping a cut-off router's links, or resuming their TLS sessions; spreading the rewinds over some seconds.
+- Rests for shards with few requests. About 140 shards have some, and beat at the full rate.
+
 ## Wrong guesses
 
+- **That the search for a source port burned CPU.** With 23,000 links open, a dial cost the same either way.
 - **That the load of the list of hazards made DDL dear.** Its query takes 8 ms. The DDL itself takes over 100 ms on a new backend.
 - **That 64 shards on 8 cores stand for 256 on 32.** With a quarter of the routers, events and rate, a cut stalled checkouts for
   1.1 s, and the hottest row had a quarter of its load. With all 30 routers, the clients' handshakes were four times their share.

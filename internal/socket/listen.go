@@ -20,8 +20,8 @@ func Listen(address string, shared bool) (net.Listener, error) {
 }
 
 // DialFrom returns a dialer with a source address. It leaves the port for connect
-// to choose, which can give one port to many connections. Bind could not: a machine
-// would have 28,000 in all, and search them for longer and longer.
+// to choose, which can give one port to many connections. Bind reserves it, and
+// fails once a machine's other sockets, closed ones included, hold all 28,000.
 func DialFrom(source net.IP) net.Dialer {
 	return net.Dialer{LocalAddr: &net.TCPAddr{IP: source}, Control: enable(unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT)}
 }
