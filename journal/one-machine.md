@@ -23,7 +23,7 @@ those marked 64 from an 8-core one. [docs/scale.md](../docs/scale.md#one-machine
 | Go's spare heap | The same | Given back while idle | 13 MB a node (16) | 11 |
 | Any burst of CPU | One `CREATE TABLE` was followed by 1,877 elections and 127,000 silent links in three minutes, with no recovery | Late ticks don't count; a proxy for each 9 nodes | 12 primaries of 256 | All, with 12 moved in a sale's set-up |
 | Starvation that a light process doesn't feel | Those 12 | Ticks don't count on a crowded machine; processes tick apart | 12, and 55 s of set-up | None in four set-ups of 25 to 29 s |
-| Source ports | `dev status`: "bind: address already in use" for 539 nodes | `connect` chooses the port | | Not run again at full size |
+| Source ports | `dev status`: "bind: address already in use" for 539 nodes | `connect` chooses the port | | Not run again at full size, and a smaller model never ran out |
 | The sale's generator | Its 2 threads ran for 0.85 s and waited for a core for 1.1 s of each second | A thread for each 5 routers | | |
 
 ## Rests
