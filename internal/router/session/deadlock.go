@@ -24,9 +24,10 @@ var errDeadlock = &pgconn.PgError{
 	Detail: "Transactions waited for each other's locks on several shards.", Hint: "Retry the transaction.",
 }
 
-// listen is Receive on one of the transaction's streams.
+// listen is Receive on one of the transaction's streams. No search can follow a wait
+// on a replica, so during one the other parts count as idle, which breaks any cycle.
 func (s *session) listen(ctx context.Context, stream *fleet.Stream) (wire.Reply, error) {
-	if len(s.tx.parts) > 1 {
+	if len(s.tx.parts) > 1 && !stream.OnReplica() {
 		defer s.watchLocks()()
 	}
 	return stream.Receive(ctx)
