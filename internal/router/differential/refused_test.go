@@ -13,6 +13,8 @@ func TestWrittenStatements(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, servers){
 		"computed keys": testComputedKeys, "one time": testOneTime, "promises": testPromises, "unnamed code": testUnnamedCode,
 		"corners": testCorners, "one shard's view": testOneShardsView, "handlers": testHandlers, "session state": testSessionState,
+		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
+		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

@@ -136,7 +136,7 @@ func (a *analysis) place(drivers []slot) {
 	if a.plan.Kind == Declare && len(a.settings) > 0 {
 		a.refuse(errSetConfig)
 	}
-	a.plan.Dynamic, a.plan.Settings = a.dynamic, a.settings
+	a.plan.Dynamic, a.plan.Settings, a.plan.Fetches = a.dynamic, a.settings, a.fetches
 	a.plan.HiddenClock = a.clock || a.dynamic
 	place := &a.plan.placement
 	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
@@ -154,6 +154,9 @@ func (a *analysis) place(drivers []slot) {
 			seen[r] = true
 			place.groups = append(place.groups, keyGroup{r.keyType, r.seed.values})
 		}
+	}
+	if place.refusal != nil && a.plan.Tag == "SELECT" && a.plan.namesUsersType() {
+		place.refusal = errTypeOf
 	}
 	if driver := a.driver(drivers); driver != noSlot {
 		place.scatters = true

@@ -37,6 +37,8 @@ type effects struct {
 	draws bool
 	// recalls is set if it calls currval or lastval, and advances if it inserts or calls nextval.
 	recalls, advances bool
+	// fetches is set if it uses a cursor that it has not opened.
+	fetches bool
 	// oneShard is set by anything that rules out running on several shards.
 	oneShard bool
 	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
@@ -63,7 +65,7 @@ func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
 	e.recalls, e.advances = e.recalls || other.recalls, e.advances || other.advances
-	e.irregular, e.draws = e.irregular || other.irregular, e.draws || other.draws
+	e.irregular, e.draws, e.fetches = e.irregular || other.irregular, e.draws || other.draws, e.fetches || other.fetches
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
@@ -84,7 +86,7 @@ func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
-		e.draws, e.recalls, e.advances, e.refusal != nil, e.err != nil,
+		e.draws, e.fetches, e.recalls, e.advances, e.refusal != nil, e.err != nil,
 	} {
 		size += choose(set, 1, 0)
 	}
@@ -160,6 +162,9 @@ func (a *analysis) runFunction(n *namespace, f *catalog.Function, args []*pg.Nod
 		return
 	}
 	e := a.reader.effectsOf(a.names.codeKey(f, nil), func() *effects { return a.functionFrame(f).read(f.Body) })
+	if e.dynamic && a.frame != nil && slices.ContainsFunc(args, hasSessionSQL) {
+		a.refuse(errSessionSQL)
+	}
 	a.run(e, fmt.Sprintf("function %q", f.Name), func(param constant) operand {
 		arg := argumentFor(f, param.index, args)
 		if param.array {

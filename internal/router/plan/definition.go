@@ -66,14 +66,14 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 	if plan, err := planConcurrent(n, stmt); plan != nil {
 		return plan, err
 	}
-	if err := checkDefinition(stmt); err != nil {
+	if err := cmp.Or(checkDefinition(stmt), checkStoredCalls(stmt)); err != nil {
 		return nil, err
 	}
 	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
 		return &Plan{Kind: Maintenance, placement: placement{everywhere: true}}, nil
 	}
 	plan := ddlPlan()
-	plan.placement.refusal = checkCodeOfDefinition(n, stmt)
+	plan.placement.refusal = choose(storesTimeWord(stmt), ErrTimeWord, checkCodeOfDefinition(n, stmt))
 	if alter, ok := stmt.(*pg.AlterTableStmt); ok {
 		plan.foreignKeyAcross = addsForeignKeyAcross(n, alter)
 	}

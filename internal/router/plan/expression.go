@@ -19,8 +19,11 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 	switch node := message.(type) {
 	case *pg.Node:
 		if node == nil || node.GetAConst() != nil {
+			a.noteTimeString(node)
 			return
 		}
+	case *pg.TypeCast:
+		a.noteTimeCast(node)
 	case *pg.ParamRef:
 		a.noteParam(node)
 		return
@@ -119,6 +122,8 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 
 func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.noteAdvisoryLock(name)
+	a.plan.ReadsSettings = a.plan.ReadsSettings || name == "current_setting"
+	a.plan.asksType = a.plan.asksType || name == "pg_typeof" && !slices.ContainsFunc(args, isTotal)
 	a.recalls, a.advances = a.recalls || name == "currval" || name == "lastval", a.advances || name == "nextval"
 	switch inCode := a.frame != nil; {
 	case name == "set_config" && len(args) == 3:

@@ -27,6 +27,14 @@ type frame struct {
 	declared, catches bool
 	// catchesExhaustion is set if a handler would catch a sequence's refusal to work off shard 0.
 	catchesExhaustion bool
+	// catchesRefusals is set if a handler would catch a shard's refusal of a write.
+	catchesRefusals bool
+	// written is set for a body as its author wrote it, where a literal's type doesn't show.
+	written                 bool
+	opensCursor, usesCursor bool
+	// executed has the texts of dynamic SQL, and assigned the expressions that each variable gets.
+	executed []phrase
+	assigned map[*variable][]string
 
 	variables map[string]*variable
 	// references are what constants of the origin fromVariable index.
@@ -46,12 +54,12 @@ type pendingKey struct {
 }
 
 func newFrame(caller *analysis, what string) *frame {
-	return &frame{caller: caller, names: caller.names, what: what, variables: map[string]*variable{}}
+	return &frame{caller: caller, names: caller.names, what: what, variables: map[string]*variable{}, assigned: map[*variable][]string{}}
 }
 
 func (a *analysis) functionFrame(function *catalog.Function) *frame {
 	f := newFrame(a, fmt.Sprintf("function %q", function.Name))
-	f.label, f.shadowsColumns = function.Name, function.Language == "plpgsql"
+	f.label, f.shadowsColumns, f.written = function.Name, function.Language == "plpgsql", true
 	f.dynamic = function.Language != "" && function.Language != "sql" && !f.shadowsColumns
 	path, role := f.names.searchPath, cmp.Or(function.Definer, f.names.role)
 	for _, setting := range function.Settings {
@@ -96,17 +104,28 @@ func (f *frame) read(body string) *effects {
 		f.dynamic = true
 	}
 	f.traceKeys()
+	f.readExecuted()
+	f.fetches = f.fetches || f.usesCursor && !f.opensCursor
 	if f.dynamic && f.catches { // rolling back would drop the locks that show what it read
 		f.refusal = cmp.Or(f.refusal, errDynamic)
 	}
-	if f.draws && f.catchesExhaustion {
+	if f.draws && (f.catchesExhaustion || f.catchesRefusals) {
 		f.home = true
 	}
 	if f.declared {
 		f.dynamic, f.refusal = false, nil
 	}
+	if f.catchesRefusals && f.sharded {
+		f.refusal = cmp.Or(f.refusal, errCatchesRefusals)
+	}
+	if f.catchesRefusals && (f.defines || f.irregular) {
+		f.err = cmp.Or(f.err, errCatchesRefusals)
+	}
 	return &f.effects
 }
+
+var errCatchesRefusals = unsupported("catching assert_failure or plpgsql_error in code that uses a sharded table or has DDL",
+	"That would catch a shard's refusal of a write too. Catch raise_exception, no_data_found, too_many_rows or OTHERS.")
 
 func (f *frame) traceKeys() {
 	for _, key := range f.pending {

@@ -14,8 +14,20 @@ import (
 // MayMerge reports whether a statement that Route refuses may run in several steps instead.
 func (p *Plan) MayMerge() bool {
 	return (p.Tag == "SELECT" || p.Tag == "EXPLAIN") && p.Kind == Query &&
-		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && !p.addressesRows && len(p.Settings) == 0
+		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && !p.addressesRows && len(p.Settings) == 0 && !p.namesUsersType()
 }
+
+// namesUsersType is true of a query that could tell that gathered values have lost their domain or row type.
+func (p *Plan) namesUsersType() bool { return p.asksType && p.UserTypes }
+
+// isTotal is true of an aggregate whose type is the same for a domain and its base type.
+func isTotal(node *pg.Node) bool {
+	name := nameOf(node.GetFuncCall().GetFuncname()).builtin()
+	return name == "count" || name == "sum" || name == "avg"
+}
+
+var errTypeOf = unsupported("pg_typeof in a query that combines users' types or whole rows of several shards",
+	"Ask for the type in a query with one key, or with no ORDER BY, LIMIT, aggregate or join.")
 
 // Scatters reports whether some keys could route a query to several shards.
 func (p *Plan) Scatters() bool { return p.placement.scatters }

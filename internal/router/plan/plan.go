@@ -111,6 +111,8 @@ type Plan struct {
 	MayFill bool
 	// Settings are those that a Query or Call may change. Its route never has several shards.
 	Settings []SettingChange
+	// ReadsSettings is set if it calls current_setting, and Fetches if its code may use the client's cursors.
+	ReadsSettings, Fetches bool
 	// UnknownRelation is set if it names a relation that the catalog lacks.
 	// That counts as unsharded, so the catalog had better be current.
 	UnknownRelation bool
@@ -149,6 +151,10 @@ type Plan struct {
 	placement placement
 	// addressesRows is set if it uses ctid.
 	addressesRows bool
+	// asksType is set if it calls pg_typeof.
+	asksType bool
+	// timeParams are the indexes of the parameters that it casts to a time type.
+	timeParams []int
 	// loose is for Generalize.
 	loose []int
 	// foreignKeyAcross is for Reword.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -36,6 +37,9 @@ func (f *frame) script(body string) bool {
 // exhaustion has the conditions that catch the error of a sequence with no more values.
 var exhaustion = setOf(`others data_exception sequence_generator_limit_exceeded`)
 
+// refusalCondition matches those that catch the error by which a shard refuses a write in users' code.
+var refusalCondition = regexp.MustCompile(`^"?(assert_failure|plpgsql_error)"?$|['$]P000[04]['$]`)
+
 // control reads what opens or divides a block, or else a statement, and returns the rest.
 func (f *frame) control(p phrase) (rest phrase) {
 	var head phrase
@@ -49,7 +53,8 @@ func (f *frame) control(p phrase) (rest phrase) {
 	case "if", "elsif", "elseif", "when", "while":
 		head, rest = p.from(1).cut("then", "loop")
 		for i := range head.tokens {
-			f.catchesExhaustion = f.catchesExhaustion || f.catches && exhaustion[head.word(i)]
+			f.catchesExhaustion = f.catchesExhaustion || f.catches && exhaustion[head.name(i)]
+			f.catchesRefusals = f.catchesRefusals || f.catches && word == "when" && refusalCondition.MatchString(head.word(i))
 		}
 		f.expression(head)
 	case "case":
@@ -120,11 +125,14 @@ func (f *frame) assignValue(target reference, expression string) {
 		row[0].name = wholeValue
 	}
 	target.assign(row)
+	f.assigned[target.variable] = append(f.assigned[target.variable], expression)
 }
 
 func (f *frame) command(p phrase) {
 	switch rest := p.from(1); p.word(0) {
-	case "", "end", "null", "close", "commit", "rollback":
+	case "", "end", "null", "commit", "rollback":
+	case "close":
+		f.usesCursor = true
 	case "perform":
 		f.expression(rest)
 	case "exit", "continue":
@@ -140,6 +148,7 @@ func (f *frame) command(p phrase) {
 		}
 	case "open":
 		cursor, query := rest.cut("for")
+		f.opensCursor = true
 		f.cursorArguments(cursor)
 		f.query(query)
 	case "get":
@@ -147,6 +156,7 @@ func (f *frame) command(p phrase) {
 			f.lookup([]string{rest.name(i)}).assign(nil)
 		}
 	case "fetch", "move":
+		f.usesCursor = true
 		direction, _ := rest.cut("from", "in", "into")
 		f.expression(direction.without("next", "prior", "first", "last", "absolute", "relative", "forward", "backward", "all"))
 		_, into := rest.cut("into")
@@ -182,6 +192,9 @@ func (f *frame) query(p phrase) (row []cell) {
 		row = f.statement(p.String())
 	}
 	assignRow(targets, row)
+	if len(targets) == 1 && p.word(0) == "select" {
+		f.assigned[targets[0].variable] = append(f.assigned[targets[0].variable], p.String())
+	}
 	return row
 }
 
@@ -192,8 +205,7 @@ func (f *frame) execute(p phrase) []cell {
 	targets := f.caller.parseCode("SELECT " + text.String()).GetSelectStmt().GetTargetList()
 	if len(text.tokens) != 1 || len(targets) != 1 || targets[0].GetResTarget().GetVal().GetAConst() == nil {
 		f.expression(text)
-		f.noteDynamicSet(text)
-		f.dynamic = true
+		f.dynamic, f.executed = true, append(f.executed, text)
 		return nil
 	}
 	f.using = using

@@ -14,6 +14,7 @@ var errAbortedAcross = errors.New("a shard rolled it back while its router was o
 
 // commit commits the transaction, together with its last batch if it can.
 func (s *session) commit() error {
+	s.noteOutdated()
 	tx, b := &s.tx, &s.batch
 	if s.holdsLocks() {
 		if err := s.confirmLocks(); err != nil {

@@ -102,6 +102,12 @@ func (s *session) bindStatement(name string, st *statement, values []byte) error
 			at, err = s.locateBound(st, values)
 		}
 	}
+	if err == nil {
+		err = s.checkValues(st, &at, s.params)
+	}
+	if err == nil {
+		err = s.checkParamTypes(st, &at)
+	}
 	if err != nil {
 		return err
 	}
@@ -134,6 +140,9 @@ func (s *session) enqueueBind(name string, st *statement, at *place, values []by
 
 func (s *session) bindStep(name string, st *statement, at *place, values []byte) (wire.Step, error) {
 	sql, err := s.onOneClock(st.plan, at, st.sql)
+	if at.timed && st.timeStrings != nil {
+		sql = unshared(sql)
+	}
 	return wire.Step{Op: wire.Bind, SQL: sql, ParamTypes: st.types, Portal: name, Values: values, Flags: at.flags}, err
 }
 

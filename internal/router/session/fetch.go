@@ -135,6 +135,9 @@ func (s *session) sendRows(c *cursor, rows span, formats []int16) error {
 				"Change it back, or declare the cursor again.")
 		}
 	}
+	if err := s.checkOutdated(c); err != nil {
+		return err
+	}
 	var pending conversion
 	mark := s.out.position()
 	for i := range rows.count {

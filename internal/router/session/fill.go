@@ -92,7 +92,11 @@ func (s *session) askValues(form *merge.Filled, m *merging) ([][]byte, error) {
 	if err := s.refresh(st); err != nil {
 		return nil, err
 	}
-	if p := st.plan; form.Apart && !s.tx.ddl && !p.Opaque && !p.Clock && !p.TransactionLock && p.Settings == nil {
+	timed, err := s.readsTimeWord(st, m.params)
+	if err != nil {
+		return nil, err
+	}
+	if p := st.plan; form.Apart && !timed && !p.HiddenClock && !s.tx.ddl && !p.Opaque && !p.Clock && !p.TransactionLock && p.Settings == nil {
 		return s.askApart(st, values)
 	}
 	return s.askNested(st, values)
@@ -103,7 +107,10 @@ func (s *session) askNested(st *statement, values []byte) ([][]byte, error) {
 	defer func(block bool) { s.tx.block = block }(s.tx.block)
 	s.tx.block = true // the transaction goes on after it
 	var rows answers
-	err := s.runNested(st, values, func(_ *output, m message) error {
+	err := s.runNested(st, values, func(client *output, m message) error {
+		if m.kind() == msgNotice {
+			client.pass(m)
+		}
 		rows = append(rows, slices.Clone(m))
 		return nil
 	})
@@ -153,6 +160,11 @@ func (s *session) askApart(st *statement, values []byte) ([][]byte, error) {
 	x := s.newExchange(s.outsider(route.Shard), []wire.Step{bind, {Op: wire.Execute, Flags: bind.Flags}}, wire.Rollback, &rows)
 	x.request.Catalog = st.scope.Catalog.Version
 	err = x.run()
+	for _, m := range rows {
+		if m.kind() == msgNotice {
+			s.out.pass(m)
+		}
+	}
 	return slices.Concat(rows.rows()...), err
 }
 

@@ -24,6 +24,8 @@ type place struct {
 	reads, opaque bool
 	// ties says that it may leave a lock, a cursor or a setting on its backend, or read its clock.
 	ties bool
+	// timed says that it has a string such as 'now' as a time.
+	timed bool
 	// merged says that package merge chooses among the shards, for each of its steps.
 	merged bool
 	// embedding has the types of the result's columns that need translateRow, or is nil.

@@ -37,6 +37,7 @@ type Server struct {
 	spellings    *spellingCache
 	merges       *mergeCache
 	fills        *fillCache
+	facts        *factCache
 	types        typeMap
 	nameBytes    atomic.Int64
 	defaults     atomic.Pointer[parameters]
@@ -55,6 +56,7 @@ func NewServer(f *fleet.Fleet) *Server {
 		descriptions: newCache[descriptionKey, *description](maxDescriptions),
 		merges:       newCache[descriptionKey, *merge.Query](maxMergedQueries),
 		fills:        newCache[descriptionKey, *merge.Filled](maxMergedQueries),
+		facts:        newCache[descriptionKey, string](maxMergedQueries),
 		spellings:    newCache[spellingKey, string](maxSpellings),
 	}
 }

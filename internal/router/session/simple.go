@@ -65,6 +65,9 @@ func (s *session) runSimple(statement *plan.Statement) error {
 	if err := s.checkBlock(p); err != nil {
 		return err
 	}
+	if err := s.checkSimple(scope, p, &at, statement.SQL); err != nil {
+		return err
+	}
 	if at.merged {
 		return shifted(s.mergeSimple(scope, p, at, statement), statement.Offset)
 	}
@@ -105,6 +108,9 @@ func (s *session) admit(p *plan.Plan, err error) error {
 // checkBlock refuses what PostgreSQL would refuse outside a block. A node can't,
 // since it may run any transaction in a block of its own.
 func (s *session) checkBlock(p *plan.Plan) error {
+	if p.Fetches && s.hasSpooled() {
+		return errFetchInCode
+	}
 	if p.TransactionLock {
 		if s.holdsLocks() {
 			return errLocksOfBothKinds

@@ -32,6 +32,8 @@ type statement struct {
 	fixed bool
 	// filled marks one that the router wrote in the place of the client's.
 	filled bool
+	// timeStrings are its literals that would read the clock if they had a time type.
+	timeStrings []plan.Span
 	// bytes is what it held when it was prepared.
 	bytes int
 }
@@ -86,6 +88,7 @@ func (s *session) refresh(st *statement) error {
 		return err
 	}
 	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, bytes: st.bytes}
+	next.timeStrings = plan.TimeStrings(st.sql)
 	if old := st.description; old != nil && st.fixed {
 		next.types = pinned(st.types, old.params)
 		if err := s.describeStatement(&next); err != nil {

@@ -9,7 +9,8 @@ WHERE refobjid >= 16384 AND refclassid = ANY ('{pg_proc,pg_operator,pg_type}'::r
 
 -- Whether a deparsed expression may ask when the transaction or the statement began.
 CREATE FUNCTION zoneproof.reads_clock(sql text) RETURNS boolean
-IMMUTABLE RETURN sql ~ '(now|(transaction|statement)_timestamp)"?[(][)]|CURRENT_(DATE|TIME)|LOCALTIME';
+IMMUTABLE RETURN sql ~ '(now|(transaction|statement)_timestamp)"?[(][)]|CURRENT_(DATE|TIME)|LOCALTIME'
+    OR sql ~* '''(now|today|tomorrow|yesterday)[^'']*''::text[)]::(date|time)';
 
 CREATE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on

@@ -1,0 +1,30 @@
+package plan
+
+import (
+	"cmp"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// checkStoredCalls refuses a call that works on the session, in an expression that routers
+// read only if it calls users' code: a default, a check, or a trigger's WHEN.
+func checkStoredCalls(message proto.Message) (err error) {
+	switch node := message.(type) {
+	case *pg.ViewStmt, *pg.CreatePolicyStmt, *pg.AlterPolicyStmt:
+		return nil
+	case *pg.CreateFunctionStmt:
+		for _, param := range node.GetParameters() {
+			err = cmp.Or(err, checkStoredCalls(param))
+		}
+		return err
+	case *pg.FuncCall:
+		name := nameOf(node.GetFuncname()).builtin()
+		if strings.HasPrefix(name, "pg_") && strings.Contains(name, "_advisory_") || name == "set_config" || name == "setseed" {
+			return unsupported(name+" in a default, a check or a trigger's condition", "Call it in a statement of its own.")
+		}
+	}
+	eachChild(message, func(child proto.Message) { err = cmp.Or(err, checkStoredCalls(child)) })
+	return err
+}

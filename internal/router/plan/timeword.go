@@ -1,0 +1,157 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// The input functions of the time types read these words from their own shard's clock.
+var (
+	timeWords = []string{"now", "today", "tomorrow", "yesterday"}
+	timeTypes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange`)
+
+	// ErrTimeWord refuses such a word where shards would disagree about it.
+	ErrTimeWord = unsupported("'now', 'today', 'tomorrow' or 'yesterday' as a time, on several shards or on a transaction's second,",
+		"Each shard would read its own clock. Write now(), current_date or current_date + 1 instead.")
+)
+
+// nextTimeWord returns where the first such word ends, or zero. The function now() is none.
+func nextTimeWord[T string | []byte](text T) int {
+	for start, end := 0, 0; start < len(text); start = end + 1 {
+		for end = start; end < len(text) && isLetter(text[end]); {
+			end++
+		}
+		for _, word := range timeWords {
+			if end-start == len(word) && text[start]|0x20 == word[0] && strings.EqualFold(string(text[start:end]), word) &&
+				(end == len(text) || text[end] != '(') {
+				return end
+			}
+		}
+	}
+	return 0
+}
+
+// MayReadClock reports whether a value would read the clock if it had a time type, or were
+// an array, range or row of one.
+func MayReadClock[T string | []byte](value T) bool {
+	const longestTime = 256
+	return (len(value) <= longestTime || strings.IndexByte("{[( ", value[0]) >= 0) && nextTimeWord(value) > 0
+}
+
+// Misspell changes the last letter of each time word, so that no time type accepts the text.
+func Misspell(text string) string {
+	changed := []byte(text)
+	for rest := changed; nextTimeWord(rest) > 0; {
+		end := nextTimeWord(rest)
+		rest[end-1], rest = 'x', rest[end:]
+	}
+	return string(changed)
+}
+
+// Span is a stretch of a text, in bytes.
+type Span struct{ Start, End int }
+
+// Has reports whether the position of an error in the text lies in the span.
+func (s Span) Has(text string, position int32) bool {
+	at := byteOffset(text, int(position)-1)
+	return position > 0 && s.Start <= at && at < s.End
+}
+
+// TimeStrings finds the string literals that have a time word.
+func TimeStrings(sql string) (found []Span) {
+	if nextTimeWord(sql) == 0 {
+		return nil
+	}
+	for _, t := range tokenize(sql).tokens {
+		if text := sql[t.start:t.end]; isString(text) && nextTimeWord(text) > 0 {
+			found = append(found, Span{t.start, t.end})
+		}
+	}
+	return found
+}
+
+// isString reports whether a token is a string literal, in any spelling.
+func isString(token string) bool {
+	return strings.HasSuffix(token, "'") || len(token) > 1 && token[0] == '$' && !isDigit(token[1])
+}
+
+// UsesParam reports whether a text has a parameter, such as "$1".
+func UsesParam(sql, param string) bool {
+	return slices.ContainsFunc(tokenize(sql).tokens, func(t token) bool { return sql[t.start:t.end] == param })
+}
+
+func isTimeType(name *pg.TypeName) bool { return timeTypes[nameOf(name.GetNames()).builtin()] }
+
+func hasTimeWord(node *pg.Node) bool { return nextTimeWord(node.GetAConst().GetSval().GetSval()) > 0 }
+
+// noteTimeString is for a literal in users' code, whose type no shard can be asked for.
+func (a *analysis) noteTimeString(node *pg.Node) {
+	text := lowerASCII(strings.TrimSpace(node.GetAConst().GetSval().GetSval()))
+	a.clock = a.clock || a.frame != nil && a.frame.written && slices.Contains(timeWords, text)
+}
+
+// noteTimeCast finds what no shard would reject when it is shown the statement misspelled:
+// a literal in a view or in users' code, and text that becomes a time only as the statement runs.
+func (a *analysis) noteTimeCast(cast *pg.TypeCast) {
+	if !isTimeType(cast.GetTypeName()) {
+		return
+	}
+	value := cast.GetArg()
+	for value.GetTypeCast() != nil {
+		value = value.GetTypeCast().GetArg()
+	}
+	switch {
+	case a.frame != nil || a.views > 0:
+		a.clock = a.clock || hasTimeWord(value)
+	case value.GetParamRef() != nil:
+		a.plan.timeParams = append(a.plan.timeParams, int(value.GetParamRef().GetNumber())-1)
+	case value != cast.GetArg() && value.GetAConst().GetSval() != nil:
+		a.clock, a.exact = a.clock || hasTimeWord(value), true
+	}
+}
+
+// CastsTimeWord reports whether the statement casts a parameter that has a time word to a time type.
+func (p *Plan) CastsTimeWord(params Params) bool {
+	return slices.ContainsFunc(p.timeParams, func(i int) bool {
+		return 0 <= i && i < len(params.Values) && MayReadClock(params.Values[i]) && utf8.Valid(params.Values[i])
+	})
+}
+
+// Describable returns the query of a COPY (...) TO, which PostgreSQL would not look into
+// until it ran, and any other text as it is. Positions in the query stay the same.
+func Describable(sql string) string {
+	p := tokenize(sql)
+	if p.word(0) != "copy" || p.word(1) != "(" {
+		return sql
+	}
+	query, _ := p.from(2).cut(")")
+	return strings.Repeat(" ", utf8.RuneCountInString(sql[:p.tokens[2].start])) + query.String()
+}
+
+// storesTimeWord reports whether DDL would have each shard store its own time in the schema.
+func storesTimeWord(message proto.Message) (found bool) {
+	switch node := message.(type) {
+	case *pg.TypeCast:
+		found = isTimeType(node.GetTypeName()) && hasTimeWord(node.GetArg())
+	case *pg.ColumnDef:
+		found = isTimeType(node.GetTypeName()) && slices.ContainsFunc(node.GetConstraints(), hasTimeDefault)
+	case *pg.CreateDomainStmt:
+		found = isTimeType(node.GetTypeName()) && slices.ContainsFunc(node.GetConstraints(), hasTimeDefault)
+	case *pg.FunctionParameter:
+		found = isTimeType(node.GetArgType()) && hasTimeWord(node.GetDefexpr())
+	case *pg.AlterTableCmd: // the column's type doesn't show
+		found = node.GetSubtype() == pg.AlterTableType_AT_ColumnDefault && strings.EqualFold(node.GetDef().GetAConst().GetSval().GetSval(), "now")
+	case *pg.PartitionBoundSpec:
+		found = slices.ContainsFunc(slices.Concat(node.GetLowerdatums(), node.GetUpperdatums()), hasTimeWord)
+	}
+	eachChild(message, func(child proto.Message) { found = found || storesTimeWord(child) })
+	return found
+}
+
+func hasTimeDefault(constraint *pg.Node) bool {
+	return hasTimeWord(constraint.GetConstraint().GetRawExpr())
+}
