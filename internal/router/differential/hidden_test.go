@@ -57,9 +57,10 @@ func testTimeWords(t *testing.T, s servers) {
 		request{sql: keys.Replace("INSERT INTO worded VALUES (KA, 'now', 'x'); SELECT count(*) FROM worded WHERE d = 'now'; SELECT k FROM worded WHERE at = now()")},
 		bound("SELECT count(*) FROM worded WHERE s = $1 AND d = $2", "'now'", "'now'"),
 		bound("INSERT INTO drawn_at (at) VALUES ($1) RETURNING at = now()", "'now'"))
-	w.must(keys.Replace("CREATE DOMAIN label AS text; BEGIN; INSERT INTO worded (k, at) VALUES (KB, now())"))
+	w.must("CREATE DOMAIN label AS text")
+	w.must(keys.Replace("BEGIN; INSERT INTO worded (k, at) VALUES (KB, now())"))
 	w.sameRequests(bound("SELECT count(*) FROM worded WHERE s = $1::label OR s = $2::label OR d = $3", "'now'", "'today'", "'now'"),
-		bound(keys.Replace("SELECT count(*) FROM worded WHERE k = KB AND at = $1"), "'now'"), request{sql: "COMMIT"})
+		request{sql: "CLOSE ALL"}, bound(keys.Replace("SELECT count(*) FROM worded WHERE k = KB AND at = $1"), "'now'"), request{sql: "COMMIT"})
 }
 
 func testCaughtRefusals(t *testing.T, s servers) {

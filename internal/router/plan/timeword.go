@@ -21,8 +21,9 @@ var (
 
 // nextTimeWord returns where the first such word ends, or zero. The function now() is none.
 func nextTimeWord[T string | []byte](text T) int {
-	for start, end := 0, 0; start < len(text); start = end + 1 {
-		for end = start; end < len(text) && isLetter(text[end]); {
+	for end := 0; end < len(text); end++ {
+		start := end
+		for end < len(text) && isLetter(text[end]) {
 			end++
 		}
 		for _, word := range timeWords {
