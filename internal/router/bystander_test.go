@@ -139,9 +139,13 @@ func TestBystanders(t *testing.T) {
 		const read = "SELECT pg_is_in_recovery(), current_setting('app.who'), pg_sleep(%f) FROM t WHERE k = KB"
 		// moved runs a block until its replica ends it, which has to come in the end.
 		moved := func(begin string) []string {
-			reader.eventually(fmt.Sprintf(read, 0.0), "t")
-			reader.must(begin + "; SET LOCAL app.who = 'you'; SAVEPOINT a")
-			for deadline := time.Now().Add(patience); ; {
+			deadline := time.Now().Add(patience)
+			// A first statement that the replica cancels rightly starts the block on the primary.
+			for reader.must(begin + "; SET LOCAL app.who = 'you'; SAVEPOINT a"); reader.must(fmt.Sprintf(read, 0.0)) != "t"; {
+				require.True(t, time.Now().Before(deadline), "the block never began on a replica")
+				reader.must("ROLLBACK;" + begin + "; SET LOCAL app.who = 'you'; SAVEPOINT a")
+			}
+			for {
 				require.True(t, time.Now().Before(deadline), "the replica never ended the block")
 				if got := reader.do(query(fmt.Sprintf(read, 0.1))); got[1] != `["t" "you" ""]` {
 					return got
