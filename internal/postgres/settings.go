@@ -19,6 +19,9 @@ var defaultSettings = map[string]string{
 	// A promotion renames and syncs every recycled segment before it takes writes.
 	"wal_recycle": "off",
 
+	// Left to the kernel, a bulk load's pages pile up, and whoever syncs them holds up the WAL.
+	"backend_flush_after": "256kB",
+
 	// The change stream's slot. Writes are throttled long before it holds this much.
 	"max_slot_wal_keep_size": "16GB",
 	// Snapshots and rebuilds take temporary ones, which outlast a cut connection for a while.
