@@ -15,3 +15,4 @@ INSERT INTO venues SELECT 1, string_agg(md5(n::text), '') FROM generate_series(1
 ALTER TABLE seats ADD price int DEFAULT 9;
 SELECT sell(7);
 DELETE FROM seats WHERE event_id = 8;
+UPDATE buyers SET profile = NULL WHERE name = 'Zoë 3';
