@@ -49,9 +49,15 @@ Each run then plants 19 lies in its history, one at a time. The checker caught a
 | bfc426d | Most | 3 | 295,535 | 8.3 s | None |
 | 6fc480a with the fix of 12, two runs | One core | 8 | 386,025 | None in 30 s | 15 |
 | c06343c | Most | 3 | 294,728 | 18.3 s, for a lock | 15, which the checker took for a wait for locks |
+| 30b83ce, repeated by a third model | All | 5 | 453,278 | 11.5 s, for a lock | None; finding 16, staged |
+
+The last run passed at its first attempt, with its staged races, dump and load. Porcupine accepted all 36 keys, and no log shows a
+panic or a crashed session. Seven requests waited over 10 s, all for rows while a shard had no quorum (finding 4). No DDL did.
 
 The checker was changed after it had failed three runs on something that the docs allow: an `ALTER TABLE` that waited
 for other DDL's lock, and in two runs the 40001 of finding 6 under its new message. The first audit did the same for findings 4 to 6.
+Both excuses were too wide, and the first hid finding 15. Now a wait of over 10 s is excused only while a shard has no quorum, and
+that 40001 only under its own message, in a block or a sorted merge. The last run's history passes the narrower checker too.
 
 ## Promises
 
@@ -67,7 +73,7 @@ for other DDL's lock, and in two runs the 40001 of finding 6 under its new messa
 | P5: the stream is complete, in commit order, and the same byte for byte on every delivery | Held |
 | P6: serving, failover and a restart need no service; every shard is whole again unaided | Held |
 | Transactions, DDL, multi-row `INSERT`, `COPY` and deadlock victims are atomic across shards, and nothing stays locked | Held |
-| A deadlock across shards is detected | Mostly; broken twice by finding 15 |
+| A deadlock across shards is detected | Broken twice by finding 15, now fixed |
 | A statement gives one PostgreSQL's result or is refused, merged queries included | Broken by findings 9 to 11, now fixed |
 | A block that moves to the primary keeps its settings, or fails if it needs its snapshot or time | Broken by finding 8, now fixed |
 | A session's advisory lock excludes others through failovers; a held cursor keeps its rows | Held |
@@ -98,7 +104,7 @@ found 8, 12 and 15; 9 to 11 came from reading the code, and then staging the rac
 | 3 | A plain `SELECT` gets 08007 if its router is cut off, or after 9.5 s if its shard loses its quorum. 40001 would be true. | Allowed |
 | 4 | A row that a transaction across shards has prepared stays locked on a healthy shard while the deciding shard has no quorum. Its writers waited up to 16 s. | A wait for locks, which P4 exempts |
 | 5 | DDL on one table failed open transactions on others with 40001. | Mostly fixed by ed56037. docs/sql.md states the rest, but a block that is moving to the primary gets it too |
-| 6 | With no fault, a replica ends a `READ ONLY` block that holds a snapshot of a table being updated. | Most blocks now move to the primary. The rest get 40001, a stated limit of P3. So, rarely, does a lone merged `SELECT` of several steps |
+| 6 | With no fault, a replica ends a `READ ONLY` block that holds a snapshot of a table being updated. | Most blocks now move to the primary. The rest get 40001, a stated limit of P3. So can a lone `SELECT`: see finding 16 |
 | 7 | A rebuild threw away its finished copy if the primary wrote more than `max_slot_wal_keep_size` meanwhile. | Fixed by 6a3ac97: `TestCopyOutlastsItsTwin` |
 | 8 | A block that left its replica at a `Parse`, just as DDL committed, kept a part with no stream. It then lost its `SET LOCAL` values, or its `COMMIT` crashed the router. All three routers died in one run. | Fixed by aa5d050 |
 | 9 | A statement counted as a bystander of DDL if it held no lock on the changed table. But an exception handler frees its locks. So a function that waited for a rename read the wrong shard and answered "missing", and one that waited for `shard_table` skipped its insert. | Fixed by aa5d050 |
@@ -107,7 +113,8 @@ found 8, 12 and 15; 9 to 11 came from reading the code, and then staging the rac
 | 12 | On a starved node, a request hung for good in its first exchange with a new backend: once under all faults, and twice in 37 spells on one core. The node took over pgconn's socket without `SyncConn`, so pgconn's background reader could take the next reply. A write slowed to 60 ms showed that on a bare PostgreSQL. The change stream's decoder had the same gap. | Fixed by 237aca7: none in 65 spells |
 | 13 | A commit that a crash caught got 08007 "the transaction committed, but its result was lost": 1 to 17 in each run with crashes and hot keys, and 2 with neither volleys nor fast paths. The later runs confirm that each was applied. | Allowed |
 | 14 | With this mix of transactions across shards on a busy machine, from 5 of 43 to 17 of 26 back-to-back switchovers were postponed, since some transaction outlasted the 80 ms hold. With the first audit's load, none of 220 was. So the later audit saw few switchovers complete. | By design |
-| 15 | DDL and readers of its table waited for each other with no 40P01, twice: for 30 s until the DDL's client hung up, and for 18 s until a primary was killed. Other DDL waited too, and the second time so did three transfers. The suspected cause is untested: the search for cycles leaves out parts on replicas, while a reader that waits on one keeps its other parts from counting as idle. | Open at c06343c. A `lock_timeout` on DDL should bound it |
+| 15 | DDL and readers of its table waited for each other with no 40P01, twice: for 30 s until the DDL's client hung up, and for 18 s until a primary was killed. Other DDL waited too, and the second time so did three transfers. The search for cycles leaves out parts on replicas, while a reader that waited on one kept its other parts from counting as idle. | Fixed by 5bec524, with a test. It did not recur in the one run since |
+| 16 | Replay fails a lone `SELECT` with 40001 if it is merged and needs another page, or if its rows have begun to reach the client. The merged one's hint says that the retry will go to the primary, but only blocks do: under 400 updates a second, a read of 0.7 s failed 5 times in a row. | Open. A stated limit of P3, with a wrong hint |
 
 ## Review
 
@@ -115,3 +122,9 @@ After the first audit, a second model read a rebuilt copy's slot (finding 7), `l
 nothing else. No test that changed from 3b54fa6 to 5cb132f was looser. pgbench ran 50,441 transactions through drills in its three
 protocols; none failed, and the counters added up. psql's `\d` commands, `\bind`, `\parse`, `\gdesc`, pipelines, `FETCH_COUNT` and
 `ON_ERROR_ROLLBACK` worked.
+
+The third model read the tests that changed from ba3fbb3 to 30b83ce, five rewritten tests of the change stream, the buffering test
+and the schema tests' use of `Unmask`. None is looser. With the catalogs' first horizon moved on purpose to the last checkpoint,
+`TestNoSessionEverSeesPastTheHorizon` failed; the test of a rebuilt primary failed only with it 100,000 transactions further on.
+The chaos log audit excuses a panic over a missing WAL segment if a process with that id ever failed to sync one on a full disk.
+It never forgets the id, so a later panic of that one kind could pass.
