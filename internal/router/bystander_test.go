@@ -159,6 +159,9 @@ func TestBystanders(t *testing.T) {
 		const begin = "BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"
 		assert.Contains(t, moved(begin), "error 40001")
 		assert.Equal(t, "f", reader.must("ROLLBACK;"+begin+";"+fmt.Sprintf(read, 0.0)))
+		// So does that of a merged query, which is lost in the same way.
+		reader.must("COMMIT")
+		assert.Equal(t, "f", reader.must("SELECT bool_and(pg_is_in_recovery()) FROM t"))
 		_, err := stop()
 		require.NoError(t, err)
 	})

@@ -126,7 +126,10 @@ func (s *session) join(at *place, whole bool) *part {
 	p.owed = slices.Clone(s.tx.setup)
 	if s.settings.current.Replica {
 		modes := s.modes()
-		p.replica = modes.Isolation != serializable && (whole && !s.tx.explicit || modes.ReadOnly == "on" && !s.fleet.Shunned(at.shard))
+		lone := whole && !s.tx.explicit
+		// A merge reads in pages, so a replica can fail it as it fails a block.
+		shunned := (!lone || at.scope == wire.ManyShards) && s.fleet.Shunned(at.shard)
+		p.replica = modes.Isolation != serializable && (lone || modes.ReadOnly == "on") && !shunned
 	}
 	s.tx.parts = append(s.tx.parts, p)
 	return p
