@@ -50,14 +50,15 @@ Each run then plants 19 lies in its history, one at a time. The checker caught a
 | 6fc480a with the fix of 12, two runs | One core | 8 | 386,025 | None in 30 s | 15 |
 | c06343c | Most | 3 | 294,728 | 18.3 s, for a lock | 15, which the checker took for a wait for locks |
 | 30b83ce, repeated by a third model | All | 5 | 453,278 | 11.5 s, for a lock | None; finding 16, staged |
+| d9fbaf5, with the tightened checker | Mostly all | 3 | 320,167 | 11.7 s, for a lock | None |
 
-The last run passed at its first attempt, with its staged races, dump and load. Porcupine accepted all 36 keys, and no log shows a
+The last two runs each passed at the first attempt, with their staged races, dump and load. In that of 30b83ce, porcupine accepted all 36 keys, and no log shows a
 panic or a crashed session. Seven requests waited over 10 s, all for rows while a shard had no quorum (finding 4). No DDL did.
 
 The checker was changed after it had failed three runs on something that the docs allow: an `ALTER TABLE` that waited
 for other DDL's lock, and in two runs the 40001 of finding 6 under its new message. The first audit did the same for findings 4 to 6.
 Both excuses were too wide, and the first hid finding 15. Now a wait of over 10 s is excused only while a shard has no quorum, and
-that 40001 only under its own message, in a block or a sorted merge. The last run's history passes the narrower checker too.
+that 40001 only under its own message, in a block or a sorted merge. The history of 30b83ce passes the narrower checker too.
 
 ## Promises
 
@@ -114,7 +115,7 @@ found 8, 12 and 15; 9 to 11 came from reading the code, and then staging the rac
 | 13 | A commit that a crash caught got 08007 "the transaction committed, but its result was lost": 1 to 17 in each run with crashes and hot keys, and 2 with neither volleys nor fast paths. The later runs confirm that each was applied. | Allowed |
 | 14 | With this mix of transactions across shards on a busy machine, from 5 of 43 to 17 of 26 back-to-back switchovers were postponed, since some transaction outlasted the 80 ms hold. With the first audit's load, none of 220 was. So the later audit saw few switchovers complete. | By design |
 | 15 | DDL and readers of its table waited for each other with no 40P01, twice: for 30 s until the DDL's client hung up, and for 18 s until a primary was killed. Other DDL waited too, and the second time so did three transfers. The search for cycles leaves out parts on replicas, while a reader that waited on one kept its other parts from counting as idle. | Fixed by 5bec524, with a test. It did not recur in the one run since |
-| 16 | Replay fails a lone `SELECT` with 40001 if it is merged and needs another page, or if its rows have begun to reach the client. The merged one's hint says that the retry will go to the primary, but only blocks do: under 400 updates a second, a read of 0.7 s failed 5 times in a row. | Open. A stated limit of P3, with a wrong hint |
+| 16 | Replay fails a lone `SELECT` with 40001 if it is merged and needs another page, or if its rows have begun to reach the client. The merged one's hint said that the retry would go to the primary, but only blocks did: under 400 updates a second, a read of 0.7 s failed 5 times in a row. | The merged one's retry now goes there (d9fbaf5). The rest is a stated limit of P3 |
 
 ## Review
 

@@ -20,8 +20,7 @@ guided the work and are not results; [docs/performance.md](../docs/performance.m
 | | The node's | 22-24 µs | 13-15 µs |
 | No reset after a tame write; reads linger in the router | CPU per request at the peak, against the peer's | 1.49× | 0.8-1.0×, both overloaded |
 
-[pipelining-off.patch](pipelining-off.patch), [pipelining-two-exchanges.patch](pipelining-two-exchanges.patch) and
-[sharing-off.patch](sharing-off.patch) keep the options that lost.
+[pipelining.md](pipelining.md) and [sharing.md](sharing.md) take batching and sharing apart.
 
 ## Wrong guesses
 
