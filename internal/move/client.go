@@ -2,7 +2,6 @@ package move
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/pgsql"
 )
 
 const (
@@ -89,17 +89,8 @@ func (c *client) insist(ctx context.Context, work func() error) (err error) {
 }
 
 func (c *client) mayRetry(err error) bool {
-	if code := sqlState(err); code != "" {
+	if code := pgsql.State(err); code != "" {
 		return slices.Contains(retryable, code)
 	}
 	return err != nil && (c.conn == nil || c.conn.IsClosed())
 }
-
-func sqlState(err error) string {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return e.Code
-	}
-	return ""
-}
-
-func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }

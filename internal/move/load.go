@@ -12,6 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/pgsql"
 )
 
 // defaultBatchBytes is how much of a table one transaction loads.
@@ -33,7 +35,7 @@ func ParseKey(text string) (Key, error) {
 }
 
 func (k Key) statement() *statement {
-	return &statement{sql: fmt.Sprintf("SELECT zoneproof.shard_table(%s, %s)", literal(k.Table), literal(k.Column))}
+	return &statement{sql: fmt.Sprintf("SELECT zoneproof.shard_table(%s, %s)", pgsql.Literal(k.Table), pgsql.Literal(k.Column))}
 }
 
 // Load describes the loading of one dump.
@@ -90,7 +92,7 @@ func (l Load) Check(ctx context.Context) error {
 				return nil
 			}
 			err := w.exec(ctx, "SAVEPOINT checked; "+st.sql)
-			if sqlState(err) != "" && !w.mayRetry(err) {
+			if pgsql.State(err) != "" && !w.mayRetry(err) {
 				refused++
 				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, err))
 				err = w.exec(ctx, "ROLLBACK TO checked")

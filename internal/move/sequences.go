@@ -6,6 +6,8 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+
+	"zoneproof/internal/pgsql"
 )
 
 // sequencesSQL has, for one whose values are dealt out among the shards, its increment before that.
@@ -29,7 +31,7 @@ func (w *dumper) setSequences(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("read %s: %w", name, err)
 		}
-		fmt.Fprintf(w.out, "SELECT pg_catalog.setval(%s, %s, %t);\n\n", literal(name), rows[0][0], rows[0][1] == "t")
+		fmt.Fprintf(w.out, "SELECT pg_catalog.setval(%s, %s, %t);\n\n", pgsql.Literal(name), rows[0][0], rows[0][1] == "t")
 	}
 	return nil
 }

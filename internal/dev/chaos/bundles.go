@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/pgsql"
 )
 
 // A checkout stays on one shard. So that two-phase commit meets the faults too,
@@ -90,7 +92,7 @@ func (b *bundles) buy(ctx context.Context, conn *pgconn.PgConn, keys ...int) err
 	id := len(b.told)
 	b.told = append(b.told, refused)
 	b.mu.Unlock()
-	if err := writeBundle(ctx, conn, id, keys[0], keys[1]); sqlState(err) == deadlock {
+	if err := writeBundle(ctx, conn, id, keys[0], keys[1]); pgsql.State(err) == deadlock {
 		_, err = execute(ctx, conn, "ROLLBACK")
 		return err
 	} else if err != nil {

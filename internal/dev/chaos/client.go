@@ -2,12 +2,13 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/pgsql"
 )
 
 // askTimeout outlasts the usual pause of a router.
@@ -31,7 +32,7 @@ func toldBy(err error) told {
 	switch {
 	case err == nil:
 		return sold
-	case sqlState(err) == "40001":
+	case pgsql.State(err) == "40001":
 		return refused
 	}
 	return inDoubt
@@ -39,7 +40,7 @@ func toldBy(err error) told {
 
 // unexpected is nil unless a router sent an error that no fault excuses.
 func unexpected(err error) error {
-	if code := sqlState(err); code != "" && !slices.Contains(retryable, code) {
+	if code := pgsql.State(err); code != "" && !slices.Contains(retryable, code) {
 		return fmt.Errorf("an unexpected error, seen at %s: %w", time.Now().Format(stampLayout), err)
 	}
 	return nil
@@ -58,13 +59,6 @@ func judge(what string, heard []told, found map[string]int, parts int) error {
 		}
 	}
 	return nil
-}
-
-func sqlState(err error) string {
-	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return failure.Code
-	}
-	return ""
 }
 
 // execute runs statements one by one, and returns the rows of the last.

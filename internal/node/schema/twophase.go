@@ -2,13 +2,13 @@ package schema
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func Decide(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) (commit, 
 			ELSE true END`,
 		d.GID, strconv.FormatBool(d.Commit))
 	switch {
-	case sqlState(err) == refused:
+	case pgsql.State(err) == refused:
 		return false, true, nil
 	case err != nil:
 		return false, false, fmt.Errorf("decide %q: %w", d.GID, err)
@@ -84,7 +84,7 @@ func Finish(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) error {
 	}
 	for {
 		_, err := query(ctx, conn, sql)
-		switch code := sqlState(err); {
+		switch code := pgsql.State(err); {
 		case err == nil || code == undefinedObject:
 			return nil
 		case code != objectBusy:
@@ -96,13 +96,6 @@ func Finish(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) error {
 			return fmt.Errorf("finish %q: %w", d.GID, ctx.Err())
 		}
 	}
-}
-
-func sqlState(err error) string {
-	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
-		return pgErr.Code
-	}
-	return ""
 }
 
 // Pending is a prepared transaction.

@@ -6,11 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/frontend"
 )
 
@@ -42,15 +42,13 @@ func (r Remote) Switchover(ctx context.Context, shard int, zone string) (string,
 	if zone == "" {
 		return r.call(ctx, fmt.Sprintf("SELECT zoneproof.switchover(%d)", shard))
 	}
-	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.switchover(%d, %s)", shard, literal(zone)))
+	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.switchover(%d, %s)", shard, pgsql.Literal(zone)))
 }
 
 // Vouch runs zoneproof.vouch().
 func (r Remote) Vouch(ctx context.Context, shard int, zone string) (string, error) {
-	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.vouch(%d, %s)", shard, literal(zone)))
+	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.vouch(%d, %s)", shard, pgsql.Literal(zone)))
 }
-
-func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 
 func (r Remote) call(ctx context.Context, sql string) (string, error) {
 	config, err := pgconn.ParseConfig(string(r))

@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
 )
@@ -104,7 +105,7 @@ func (x *indexing) chooseName() (sql string, taken bool, err error) {
 		if spec.Name == "" {
 			name, sql = spec.Named(x.sql, tried)
 		}
-		x.condition = "c.relname OPERATOR(pg_catalog.=) " + literal(name) + ` AND c.relnamespace OPERATOR(pg_catalog.=)
+		x.condition = "c.relname OPERATOR(pg_catalog.=) " + pgsql.Literal(name) + ` AND c.relnamespace OPERATOR(pg_catalog.=)
 			(SELECT relnamespace FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ` + x.relation() + ")"
 		states, err := x.survey([]int{0})
 		taken = states[0].name != "" && (states[0].valid || !states[0].leftover)
@@ -171,7 +172,7 @@ func (x *indexing) announce() {
 }
 
 func (x *indexing) relation() string {
-	return "pg_catalog.to_regclass(" + literal(x.plan.Concurrent().Relation) + ")"
+	return "pg_catalog.to_regclass(" + pgsql.Literal(x.plan.Concurrent().Relation) + ")"
 }
 
 // run passes on the first shard's notices, unless it is given a sink.

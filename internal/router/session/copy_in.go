@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
@@ -120,7 +120,7 @@ func (c *copyIn) keyColumn(columns int) (int, error) {
 		return 0, unsupported("this table name has several meanings in search_path", "Write it with its schema, or list the columns.")
 	}
 	rows, err := c.s.lookUp(c.plan, `SELECT attname FROM pg_catalog.pg_attribute
-		WHERE attrelid OPERATOR(pg_catalog.=) `+literal(pgx.Identifier{spec.Table.Schema, spec.Table.Name}.Sanitize())+`::pg_catalog.regclass
+		WHERE attrelid OPERATOR(pg_catalog.=) `+pgsql.Literal(pgx.Identifier{spec.Table.Schema, spec.Table.Name}.Sanitize())+`::pg_catalog.regclass
 		AND attnum OPERATOR(pg_catalog.>) 0 AND NOT attisdropped AND attgenerated OPERATOR(pg_catalog.=) '' ORDER BY attnum`)
 	return slices.IndexFunc(rows, func(row [][]byte) bool { return string(row[0]) == spec.Table.Key }), err
 }
@@ -136,8 +136,6 @@ func (s *session) lookUp(about *plan.Plan, sql string) ([][][]byte, error) {
 }
 
 // literal relies on standard_conforming_strings, which no session can turn off.
-func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
 // transfer runs the COPY on its shards, and leaves no request outstanding.
 func (c *copyIn) transfer() error {
 	err := c.receive()

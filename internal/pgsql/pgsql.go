@@ -1,0 +1,20 @@
+// Package pgsql holds the small things that every speaker of SQL needs.
+package pgsql
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// State returns an error's SQLSTATE, or "" if it has none.
+func State(err error) string {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return e.Code
+	}
+	return ""
+}
+
+// Literal quotes text for a session that has standard_conforming_strings on.
+func Literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
