@@ -35,8 +35,8 @@ a shared one, a lock wait, a cancel or a failure would reach strangers.
 What remained was the number of exchanges for a write that arrives whole:
 
 1. **Always two.** The first runs the statements, and the second commits with their result in the tag, so that a failover can't
-   lose the answer to a commit that it keeps. [pipelining-two-exchanges.patch](pipelining-two-exchanges.patch).
-2. **One, while writers queue for one key.** Each commits at once, and the next tag carries its result (`internal/node/serve/kept.go`).
+   lose the answer to a commit that it keeps.
+2. **One, while writers queue for one key.** Each commits at once, and the next tag carries its result ([pipelining-one-exchange.patch](pipelining-one-exchange.patch)).
 
 | `--only hot-row`, checkouts a second | Two exchanges | One |
 |---|---|---|
@@ -46,5 +46,7 @@ What remained was the number of exchanges for a write that arrives whole:
 
 One earlier run on the 8-core machine gave 4,765 and 9,574, pipelined.
 
-One exchange was chosen, since it doubles the hot row's rate. The price is that in a crash the last few of those writers have no
-later tag to carry their results, and can end as 08007. Writers that don't queue keep two exchanges, and don't pay it.
+One exchange was chosen at first, since it doubles the hot row's rate. Its price is that in a crash the last few of those writers
+have no result in the WAL, and end as 08007 although they committed. That was thought to need a crowd, but a fifth writer is
+enough. `TestFailovers`, which allows its clients no error, then failed once with two; it doesn't print their codes. Two exchanges
+were restored: the true answer matters more than the rate.

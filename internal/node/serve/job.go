@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// maxKeptBytes bounds the output that is written to the WAL with a tag.
+	maxKeptBytes = 2 << 10
 	// maxAttempts bounds the backends that a stream's first request may try.
 	maxAttempts = 3
 
@@ -187,10 +189,6 @@ func (j *job) execute() {
 		}
 	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached:
 		j.end(nil, j.wrote)
-	case j.first && tame && j.place.Crowded():
-		if j.end(nil, true); j.ended && j.wrote {
-			j.server.owed.add(j.Tag, j.keepable())
-		}
 	default:
 		// The steps go alone if their output is to be kept with the tag, or if
 		// it matters whether they changed a setting: the seal would hide that.
@@ -198,6 +196,13 @@ func (j *job) execute() {
 			j.end(j.keepable(), j.wrote || flags&wire.Writes != 0)
 		}
 	}
+}
+
+func (j *job) keepable() []byte {
+	if j.streamed || len(j.output) > maxKeptBytes {
+		return nil
+	}
+	return j.output
 }
 
 // end seals the transaction and commits or prepares it.
@@ -209,7 +214,7 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 	j.mayEnd = true
 	if j.End == wire.Commit && !j.untamed {
 		if len(j.Steps) > 0 || !j.wrote || j.tagged != j.Tag {
-			j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, j.server.owed.after(kept)))
+			j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
 		}
 		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
 		j.exchange(afterPart)
@@ -224,7 +229,7 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 		j.queueStatement(endPart, "", backend.Statement{SQL: "PREPARE TRANSACTION '" + j.GID + "'"}, nil)
 		j.server.prepared.hold(j.GID, j.peer)
 	} else {
-		j.queueOwn(checkPart, "", j.key.Seal(version, j.Tag, keep(kept)))
+		j.queueOwn(checkPart, "", j.key.Seal(version, j.Tag, kept))
 		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
 	}
 	// The seal has reset the session only if the transaction never wrote.

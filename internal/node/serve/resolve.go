@@ -47,8 +47,8 @@ type stretch struct{ from, to wal.LSN }
 
 // sighting is a tag that was seen in a stretch.
 type sighting struct {
-	in        stretch // zero if only its output was seen
-	committed bool    // within that stretch
+	in        stretch
+	committed bool // within that stretch
 	output    []byte
 }
 
@@ -81,7 +81,7 @@ func (x *tagIndex) find(ctx context.Context, primary duty.Primary, tag wire.Tag,
 		}
 	}
 	// A stretch may have ended between a tag and its commit.
-	if found := x.tags[tag]; found.in != (stretch{}) && !found.committed && found.in.to < want.to {
+	if found, ok := x.tags[tag]; ok && !found.committed && found.in.to < want.to {
 		if err := x.read(ctx, primary, stretch{found.in.from, x.covered.to}); err != nil {
 			return sighting{}, err
 		}
@@ -92,18 +92,16 @@ func (x *tagIndex) find(ctx context.Context, primary duty.Primary, tag wire.Tag,
 // read adds a stretch that touches the covered one.
 func (x *tagIndex) read(ctx context.Context, primary duty.Primary, part stretch) error {
 	err := primary.Messages(ctx, part.from, part.to, schema.TagPrefix, func(message wal.Message) {
-		own := true
-		for tag, output := range keptOutputs(message.Content) {
-			found := x.tags[tag]
-			if own && !found.committed {
-				found.in, found.committed = part, message.Committed
-			}
-			if found.output == nil && len(output) > 0 && x.outputBytes < maxIndexedOutputBytes {
-				found.output = bytes.Clone(output)
-				x.outputBytes += len(output)
-			}
-			x.tags[tag], own = found, false
+		var tag wire.Tag
+		if copy(tag[:], message.Content) < len(tag) || x.tags[tag].committed {
+			return
 		}
+		found := sighting{in: part, committed: message.Committed}
+		if output := message.Content[len(tag):]; found.committed && len(output) > 0 && x.outputBytes < maxIndexedOutputBytes {
+			found.output = bytes.Clone(output)
+			x.outputBytes += len(output)
+		}
+		x.tags[tag] = found
 	})
 	if err != nil {
 		x.tags = nil // a tag may have been seen without its commit

@@ -69,7 +69,6 @@ type Server struct {
 	catalog  atomic.Pointer[catalog.Catalog]
 	judge    atomic.Pointer[judge]
 	steady   steadiness
-	owed     owedOutputs
 	tags     tagIndex
 	prepared preparations
 	waits    lockWaits

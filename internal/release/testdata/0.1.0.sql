@@ -16,3 +16,4 @@ ALTER TABLE seats ADD price int DEFAULT 9;
 SELECT sell(7);
 DELETE FROM seats WHERE event_id = 8;
 UPDATE buyers SET profile = NULL WHERE name = 'Zoë 3';
+-- The release is the commit that last changed this file.

@@ -87,12 +87,8 @@ type Place struct {
 	door  *Door
 	class Class
 	// lane is set while the stream counts against its key's lane.
-	lane    *time.Timer
-	crowded bool
+	lane *time.Timer
 }
-
-// Crowded reports whether a brief write had to wait for others of its key.
-func (p *Place) Crowded() bool { return p.crowded }
 
 // Enter waits for a place.
 func (d *Door) Enter(ticket Ticket) (*Place, error) {
@@ -106,7 +102,7 @@ func (d *Door) Enter(ticket Ticket) (*Place, error) {
 	var err error
 	if ticket.Brief {
 		if err = d.enterClass(place.laneClass(), laneWidth, ticket, &arrived); err == nil {
-			place.lane, place.crowded = time.AfterFunc(laneTime, place.overstay), !arrived.IsZero()
+			place.lane = time.AfterFunc(laneTime, place.overstay)
 		}
 	}
 	if err == nil {
