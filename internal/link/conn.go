@@ -3,7 +3,6 @@ package link
 import (
 	"bufio"
 	"bytes"
-	"encoding"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -49,15 +48,16 @@ var decoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements:
 
 // Frame is one received message. It is valid until the next Receive.
 type Frame struct {
-	Kind Kind
-	body []byte
+	Kind    Kind
+	version Version
+	body    []byte
 }
 
 // Decode copies the message into v.
 func (f Frame) Decode(v any) error {
 	var err error
-	if own, ok := v.(encoding.BinaryUnmarshaler); ok {
-		err = own.UnmarshalBinary(f.body)
+	if own, ok := v.(decodable); ok {
+		err = own.Decode(f.body, f.version)
 	} else {
 		err = decoder.Unmarshal(f.body, v)
 	}
@@ -72,6 +72,7 @@ func (f Frame) Decode(v any) error {
 // pings are answered there.
 type Conn struct {
 	raw      net.Conn
+	version  Version
 	reader   *bufio.Reader
 	body     bytes.Buffer
 	received atomic.Uint64
@@ -89,7 +90,7 @@ type Conn struct {
 
 // New takes over a connection. Close releases it.
 func New(raw net.Conn) *Conn {
-	c := &Conn{raw: raw, queued: new(bytes.Buffer), wake: make(chan struct{}, 1), done: make(chan struct{})}
+	c := &Conn{raw: raw, version: versionOf(raw), queued: new(bytes.Buffer), wake: make(chan struct{}, 1), done: make(chan struct{})}
 	c.reader = bufio.NewReaderSize(countingReader{c}, readBytes)
 	c.linger = time.AfterFunc(time.Hour, c.flush)
 	c.linger.Stop()
@@ -133,7 +134,7 @@ func (c *Conn) enqueue(kind Kind, message any) error {
 		return ErrBacklog
 	}
 	c.queued.Write([]byte{0, 0, 0, 0, byte(kind)})
-	err := encode(message, c.queued)
+	err := encode(message, c.version, c.queued)
 	size := c.queued.Len() - start - headerBytes
 	if err == nil && size > MaxFrameBytes {
 		err = errTooLarge(size)
@@ -146,14 +147,13 @@ func (c *Conn) enqueue(kind Kind, message any) error {
 	return nil
 }
 
-func encode(message any, to *bytes.Buffer) error {
-	own, ok := message.(encoding.BinaryAppender)
+func encode(message any, version Version, to *bytes.Buffer) error {
+	own, ok := message.(encodable)
 	if !ok {
 		return cbor.MarshalToBuffer(message, to)
 	}
-	data, err := own.AppendBinary(to.AvailableBuffer())
-	to.Write(data)
-	return err
+	to.Write(own.Encode(to.AvailableBuffer(), version))
+	return nil
 }
 
 func errTooLarge(size int) error {
@@ -229,7 +229,7 @@ func (c *Conn) read() (Frame, error) {
 	c.body.Grow(headerBytes + size)
 	whole := c.body.AvailableBuffer()[:headerBytes+size]
 	_, err = io.ReadFull(c.reader, whole)
-	return Frame{Kind: kind, body: whole[headerBytes:]}, err
+	return Frame{Kind: kind, version: c.version, body: whole[headerBytes:]}, err
 }
 
 type countingReader struct{ *Conn }

@@ -19,12 +19,12 @@ import (
 )
 
 // Purpose says what a connection carries, and in which version of its format.
-// It is agreed in the TLS handshake, so a mismatch fails there.
+// It is agreed in the TLS handshake, so a pair with no version in common fails there.
 type Purpose string
 
 // The connections that a node accepts.
 const (
-	Queries    Purpose = "zoneproof-queries/1"    // a router's requests
+	Queries    Purpose = "zoneproof-queries/2"    // a router's requests
 	Heartbeats Purpose = "zoneproof-heartbeats/1" // another seat's election messages
 	Replicate  Purpose = "zoneproof-replicate/1"  // WAL for a replica
 	Tunnel     Purpose = "zoneproof-tunnel/1"     // a rewind or a fresh copy
@@ -74,7 +74,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, name string, purpose Purpo
 		return nil, fmt.Errorf("connect to %s: %w", name, err)
 	}
 	config := e.tls.Clone()
-	config.ServerName, config.NextProtos = creds.ServerName(name), []string{string(purpose)}
+	config.ServerName, config.NextProtos = creds.ServerName(name), purpose.versions()
 	conn := abrupt{tls.Client(socket.Wrap(raw), config)}
 	if err := conn.handshake(ctx); err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", name, err)
@@ -89,8 +89,11 @@ type Handler func(ctx context.Context, conn net.Conn, peer string) error
 // Serve accepts connections until ctx ends, and waits for their handlers.
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handlers map[Purpose]Handler, log *slog.Logger) {
 	config := e.tls.Clone()
-	for purpose := range handlers {
-		config.NextProtos = append(config.NextProtos, string(purpose))
+	byVersion := map[string]Handler{}
+	for purpose, handler := range handlers {
+		for _, version := range purpose.versions() {
+			config.NextProtos, byVersion[version] = append(config.NextProtos, version), handler
+		}
 	}
 	Accept(ctx, listener, log, func(raw net.Conn) {
 		conn := abrupt{tls.Server(socket.Wrap(raw), config)}
@@ -99,8 +102,8 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handlers ma
 			return
 		}
 		state := conn.ConnectionState()
-		peer, purpose := state.PeerCertificates[0].Subject.CommonName, Purpose(state.NegotiatedProtocol)
-		if handler := handlers[purpose]; handler != nil {
+		peer, purpose := state.PeerCertificates[0].Subject.CommonName, state.NegotiatedProtocol
+		if handler := byVersion[purpose]; handler != nil {
 			err := handler(ctx, conn, peer)
 			log.Debug("connection ended", "peer", peer, "purpose", purpose, "err", err)
 		}

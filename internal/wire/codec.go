@@ -6,17 +6,23 @@ import (
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"zoneproof/internal/link"
 )
 
 // Every statement costs a Request and a Reply, and encoding those by reflection
 // took a tenth of the CPU of routers and nodes. Their fields go in order instead,
 // numbers as varints, and lists and strings after their lengths.
+//
+// A released version's list never changes. A later field goes under a test such
+// as c.version >= 2, so a peer that speaks an earlier version never sees it.
 
 var errMalformed = errors.New("the message is malformed")
 
 // coder writes fields or reads them, so that one list of fields serves both ways.
 type coder struct {
 	data         []byte
+	version      link.Version
 	reading, bad bool
 }
 
@@ -79,31 +85,31 @@ func (r *Reply) code(c *coder) {
 	c.text(&r.Reason)
 }
 
-// AppendBinary implements encoding.BinaryAppender.
-func (r Request) AppendBinary(data []byte) ([]byte, error) {
-	c := coder{data: data}
+// Encode appends the fields that a link of this version carries.
+func (r Request) Encode(data []byte, version link.Version) []byte {
+	c := coder{data: data, version: version}
 	r.code(&c)
-	return c.data, nil
+	return c.data
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (r *Request) UnmarshalBinary(data []byte) error {
-	c := coder{data: data, reading: true}
+// Decode undoes Encode. Fields of a later version are left zero.
+func (r *Request) Decode(data []byte, version link.Version) error {
+	c := coder{data: data, version: version, reading: true}
 	*r = Request{}
 	r.code(&c)
 	return c.end()
 }
 
-// AppendBinary implements encoding.BinaryAppender.
-func (r Reply) AppendBinary(data []byte) ([]byte, error) {
-	c := coder{data: data}
+// Encode appends the fields that a link of this version carries.
+func (r Reply) Encode(data []byte, version link.Version) []byte {
+	c := coder{data: data, version: version}
 	r.code(&c)
-	return c.data, nil
+	return c.data
 }
 
-// UnmarshalBinary implements encoding.BinaryUnmarshaler.
-func (r *Reply) UnmarshalBinary(data []byte) error {
-	c := coder{data: data, reading: true}
+// Decode undoes Encode. Fields of a later version are left zero.
+func (r *Reply) Decode(data []byte, version link.Version) error {
+	c := coder{data: data, version: version, reading: true}
 	*r = Reply{}
 	r.code(&c)
 	return c.end()

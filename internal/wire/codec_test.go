@@ -1,48 +1,63 @@
 package wire
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"zoneproof/internal/link"
 )
+
+var newest = link.Queries.Version()
 
 // The messages are made by reflection, so a field that the codec forgets fails these.
 
 func TestRequestsSurviveTheCodec(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := rapid.Make[Request]().Draw(t, "request")
-		data, err := sent.AppendBinary(nil)
-		require.NoError(t, err)
+		data := sent.Encode(nil, newest)
 		var got Request
-		require.NoError(t, got.UnmarshalBinary(data))
+		require.NoError(t, got.Decode(data, newest))
 		require.Empty(t, cmp.Diff(sent, got, cmpopts.EquateEmpty()))
-		require.Error(t, got.UnmarshalBinary(data[:rapid.IntRange(0, len(data)-1).Draw(t, "cut")]))
+		require.Error(t, got.Decode(data[:rapid.IntRange(0, len(data)-1).Draw(t, "cut")], newest))
 	})
 }
 
 func TestRepliesSurviveTheCodec(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sent := rapid.Make[Reply]().Draw(t, "reply")
-		data, err := sent.AppendBinary(nil)
-		require.NoError(t, err)
+		data := sent.Encode(nil, newest)
 		var got Reply
-		require.NoError(t, got.UnmarshalBinary(data))
+		require.NoError(t, got.Decode(data, newest))
 		require.Empty(t, cmp.Diff(sent, got, cmpopts.EquateEmpty()))
-		require.Error(t, got.UnmarshalBinary(append(data, 0)))
+		require.Error(t, got.Decode(append(data, 0), newest))
 	})
 }
 
+// The bytes are those of release 0.1.0.
+func TestVersion1StaysAsReleased(t *testing.T) {
+	request := Request{
+		Stream: 1, Catalog: 2, End: Commit, Tag: Tag{3}, GID: "g",
+		Open:  &Open{Epoch: 4, After: 5, Role: "r", Settings: []Setting{{Name: "n", Value: "v"}}, Begin: "b", Key: 6, Scope: OneKey, Waited: 7, Patience: 8, IdleLockTimeout: 9},
+		Steps: []Step{{Op: Bind, SQL: "s", ParamTypes: []uint32{10}, Portal: "p", Values: []byte{11}, MaxRows: 12, Flags: Writes}},
+	}
+	require.Equal(t, "01010405017201016e017600016206010708090201020173010a0170010b0c010101030000000000000000000000000000000167", hex.EncodeToString(request.Encode(nil, 1)))
+	reply := Reply{Stream: 1, Data: []byte{2}, Outcome: Aborted, Wrote: true, Durable: 4, Reason: "r"}
+	require.Equal(t, "0101020301040172", hex.EncodeToString(reply.Encode(nil, 1)))
+}
+
 func FuzzRequest(f *testing.F) {
-	seed, _ := (&Request{Open: &Open{Role: "shop"}, Steps: []Step{{SQL: "SELECT 1"}}, End: Commit}).AppendBinary(nil)
+	seed := (&Request{Open: &Open{Role: "shop"}, Steps: []Step{{SQL: "SELECT 1"}}, End: Commit}).Encode(nil, newest)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Request
-		if first.UnmarshalBinary(data) == nil {
-			again, _ := first.AppendBinary(nil)
-			require.NoError(t, second.UnmarshalBinary(again))
+		if first.Decode(data, newest) == nil {
+			again := first.Encode(nil, newest)
+			require.NoError(t, second.Decode(again, newest))
 			require.Equal(t, first, second)
 		}
 	})
