@@ -33,6 +33,8 @@ var processStart = time.Now()
 // pause of this process is not held against the peer.
 type watch struct {
 	roundTrip atomic.Int64
+	// answered is when the last answered ping was sent, since processStart.
+	answered atomic.Int64
 
 	mu       sync.Mutex
 	watchers int
@@ -140,6 +142,7 @@ func (c *Conn) answer(frame Frame) error {
 		c.Send(kindPong, sent)
 	} else {
 		c.watch.roundTrip.Store(int64(min(max(time.Since(processStart)-sent, 0), maxRoundTrip)))
+		c.watch.answered.Store(int64(sent))
 	}
 	return nil
 }
