@@ -15,17 +15,18 @@ import (
 
 func onsaleCommand() *cobra.Command {
 	var (
-		cfg            onsale.Config
-		spread         onsale.Spread
-		historyPath    string
-		asJSON, stream bool
+		cfg                    onsale.Config
+		spread                 onsale.Spread
+		historyPath            string
+		asJSON, stream, expert bool
 	)
 	cmd := &cobra.Command{
 		Use:     "onsale --url URL [--url URL...]",
 		Short:   "Run a ticket sale against zoneproof or stock PostgreSQL, and check every answer",
-		Example: `  zoneproof onsale --url "$ROUTER0" --url "$ROUTER1" --rate 5000 --duration 30s --history sale.jsonl`,
+		Example: `  zoneproof onsale --url "$URL" --rate 5000 --duration 30s --history sale.jsonl`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			cfg.Ordinary = !expert && !cmd.Flags().Changed("router-timeout")
 			if err := cfg.Validate(); err != nil {
 				return err
 			}
@@ -41,7 +42,7 @@ func onsaleCommand() *cobra.Command {
 				cmd.PrintErrf("The sale has started. Its hottest event is %d, on shard %d.\n", sale.HottestEvent, sale.HottestShard)
 			}
 			cfg.Progress = func(p onsale.Progress) {
-				cmd.PrintErrf("%.0f s: %.0f requests a second from this machine, %d waiting, %d routers up\n", p.Elapsed.Seconds(), p.Rate, p.Waiting, p.Routers)
+				cmd.PrintErrf("%.0f s: %.0f requests a second from this machine, %d waiting\n", p.Elapsed.Seconds(), p.Rate, p.Waiting)
 			}
 			if cfg.Clients == 0 {
 				limitSaleThreads(cfg.Rate/max(1, len(spread.Machines)), len(cfg.URLs))
@@ -55,7 +56,23 @@ func onsaleCommand() *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringArrayVar(&cfg.URLs, "url", nil, "a router, or a stock PostgreSQL that may be the primary; repeat for each")
+	saleFlags(cmd, &cfg)
+	flags.BoolVar(&expert, "expert", false, "check each router's health, keep pools for each, and limit each shard's share of them")
+	flags.StringSliceVar(&spread.Machines, "machines", nil, "share the sale between these load machines, each a `HOST:PORT` that the others can reach")
+	flags.IntVar(&spread.Self, "machine", 0, "which of --machines this is, counting from 0")
+	cmd.MarkFlagsRequiredTogether("machines", "machine")
+	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
+	flags.BoolVar(&stream, "stream", true, "on zoneproof, also replay the change stream and compare it with the tables")
+	requireFlags(cmd, "url")
+	cmd.MarkFlagsMutuallyExclusive("machines", "history")
+	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	cmd.AddCommand(onsaleCheckCommand(&asJSON), onsaleChartCommand())
+	return cmd
+}
+
+func saleFlags(cmd *cobra.Command, cfg *onsale.Config) {
+	flags := cmd.Flags()
+	flags.StringArrayVar(&cfg.URLs, "url", nil, "the front door, a router, or a stock PostgreSQL that may be the primary; repeat for each")
 	flags.StringArrayVar(&cfg.ReplicaURLs, "replica-url", nil, "a standby of stock PostgreSQL, for replica reads; repeat for each")
 	flags.StringVar((*string)(&cfg.Workload), "workload", string(onsale.Mixed), fmt.Sprint("what buyers ask for: one of ", onsale.Workloads()))
 	flags.StringVar((*string)(&cfg.Style), "style", string(onsale.Interactive), fmt.Sprint("how checkouts are sent: one of ", onsale.Styles()))
@@ -65,21 +82,12 @@ func onsaleCommand() *cobra.Command {
 	flags.DurationVar(&cfg.Ramp, "ramp", 0, "for this long at the start, the rate rises evenly from nothing")
 	flags.IntVar(&cfg.Events, "events", onsale.DefaultEvents, "number of events on sale")
 	flags.IntVar(&cfg.Headliners, "headliners", 1, "flatten the demand, so that about this many events draw over half of what the hottest does")
-	flags.StringSliceVar(&spread.Machines, "machines", nil, "share the sale between these load machines, each a `HOST:PORT` that the others can reach")
-	flags.IntVar(&spread.Self, "machine", 0, "which of --machines this is, counting from 0")
-	cmd.MarkFlagsRequiredTogether("machines", "machine")
+	flags.Float64Var(&cfg.Lookups, "lookups", onsale.UsualLookups, "the `share` of buyers who then list all their orders, naming no event")
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "seed of the arrivals")
-	flags.IntVar(&cfg.Connections, "connections", 0, "size of each pool; a router has two (default 256, or 64 on stock PostgreSQL)")
-	flags.DurationVar(&cfg.RouterTimeout, "router-timeout", onsale.DefaultRouterTimeout, "leave a router that ignores a health check for this long")
+	flags.IntVar(&cfg.Connections, "connections", 0, "size of each of the two pools, which an expert has for each router (default 256, or 64 on stock PostgreSQL)")
+	flags.DurationVar(&cfg.RouterTimeout, "router-timeout", onsale.DefaultRouterTimeout, "leave a router that ignores a health check for this long; implies --expert")
 	flags.DurationVar(&cfg.Patience, "patience", onsale.DefaultPatience, "how long a request is retried")
 	flags.DurationVar(&cfg.RecoveryWait, "recovery-wait", onsale.DefaultRecoveryWait, "how long the set-up and the final read wait for the database")
-	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
-	flags.BoolVar(&stream, "stream", true, "on zoneproof, also replay the change stream and compare it with the tables")
-	requireFlags(cmd, "url")
-	cmd.MarkFlagsMutuallyExclusive("machines", "history")
-	cmd.PersistentFlags().BoolVar(&asJSON, "json", false, "print the report as JSON")
-	cmd.AddCommand(onsaleCheckCommand(&asJSON), onsaleChartCommand())
-	return cmd
 }
 
 func runSale(cmd *cobra.Command, cfg onsale.Config, spread onsale.Spread, stream bool) (*onsale.Report, error) {

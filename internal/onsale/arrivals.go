@@ -43,6 +43,8 @@ type arrival struct {
 	// behind is how many offers back a rival's first choice of seat lies, or 0 for a fresh seat.
 	behind int64
 	seat   int64 // that ReadSeat reads
+	// looksUp says that a checkout is followed by FindOrders, not ReadOrder.
+	looksUp bool
 }
 
 // schedule draws Poisson arrivals from a seed. Nothing that the database does can change it.
@@ -53,6 +55,7 @@ type schedule struct {
 	demand   *rand.Zipf
 	meanGap  float64 // in nanoseconds
 	ramp     float64
+	lookups  float64
 	due      float64
 	orders   int
 	share    share
@@ -61,7 +64,7 @@ type schedule struct {
 func newSchedule(sale Sale, share share) *schedule {
 	random := rand.New(rand.NewPCG(sale.Seed, uint64(share.index)))
 	s := &schedule{
-		workload: sale.Workload, events: sale.Events, random: random, share: share, ramp: float64(sale.Ramp),
+		workload: sale.Workload, events: sale.Events, random: random, share: share, ramp: float64(sale.Ramp), lookups: sale.Lookups,
 		demand:  rand.NewZipf(random, skew, float64(max(sale.Headliners, 1)), uint64(sale.Events-1)),
 		meanGap: float64(time.Second) / float64(max(share.part(sale.Rate), 1)),
 	}
@@ -107,6 +110,7 @@ func (s *schedule) mix(a *arrival) {
 		return
 	}
 	a.Kind = s.either(BuySeat, BuyAdmission)
+	a.looksUp = s.lookups > 0 && s.random.Float64() < s.lookups
 	if a.Kind == BuySeat && s.random.IntN(rivalOdds) == 0 {
 		a.behind = 1 + s.random.Int64N(rivalReach)
 	}

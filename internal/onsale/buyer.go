@@ -19,12 +19,12 @@ type buyer struct {
 	*arrival
 	seller *seller
 	event  *event
-	router *router // of the latest attempt
+	router *router // of an expert's latest attempt
 	token  string  // what a checkout was given, or what a read-back presents
 	offer  int64   // the seat that a checkout wants, as a count of the event's offers
 }
 
-// serve runs a request, and after a checkout reads the order back through another router.
+// serve runs a request, and after a checkout reads the order back on another connection.
 func (s *seller) serve(ctx context.Context, a *arrival) {
 	s.waiting.Add(1)
 	defer s.waiting.Add(-1)
@@ -37,7 +37,11 @@ func (s *seller) serve(ctx context.Context, a *arrival) {
 		// Only a token makes a replica safe to ask. Stock PostgreSQL has none, and a session's token
 		// doesn't cover a write that it learned of from a duplicate key.
 		replica := s.sale.Zoneproof && done.Outcome == OK
-		a.Request = Request{Kind: ReadOrder, Event: a.Event, Order: a.Order, Replica: replica, Due: done.Return}
+		kind := ReadOrder
+		if a.looksUp {
+			kind = FindOrders
+		}
+		a.Request = Request{Kind: kind, Event: a.Event, Order: a.Order, Replica: replica, Due: done.Return}
 		b.pursue(ctx)
 	}
 }
@@ -46,7 +50,6 @@ func (s *seller) serve(ctx context.Context, a *arrival) {
 // failure is safe to retry, since all the attempts of a checkout insert the same key.
 func (b *buyer) pursue(ctx context.Context) {
 	defer b.seller.log(b.arrival)
-	b.changeRouter()
 	for pause := firstPause; ; {
 		a := b.attempt()
 		if a.Outcome.served() || a.Return-b.Due > b.seller.cfg.Patience {
@@ -60,37 +63,21 @@ func (b *buyer) pursue(ctx context.Context) {
 			return
 		}
 		pause = min(2*pause, longestPause)
-		if blamesRouter(a.Code) {
-			b.changeRouter()
-		}
-	}
-}
-
-// changeRouter moves to another router that is up, if there is one.
-func (b *buyer) changeRouter() {
-	previous := b.router
-	b.turn++
-	b.router = nil
-	if b.Replica {
-		b.router = choose(b.seller.standbys, b.turn, previous)
-	}
-	if b.router == nil {
-		b.router = choose(b.seller.writers, b.turn, previous)
 	}
 }
 
 func (b *buyer) attempt() *Attempt {
-	// A run of attempts that found no router is recorded as one, or an outage would fill the memory.
-	if b.router != nil || len(b.Attempts) == 0 || b.last().Router != noRouter {
-		b.Attempts = append(b.Attempts, Attempt{Router: noRouter, Call: b.seller.now()})
-	}
+	b.Attempts = append(b.Attempts, Attempt{Call: b.seller.now()})
 	a := b.last()
-	err := b.withConn(func(c *conn) error {
+	router, err := b.seller.client.lend(b, func(c *conn) error {
 		a.Call = b.seller.now()
 		return b.run(c, a)
 	})
-	if b.router != nil {
-		a.Router = b.router.index
+	a.Router = router
+	// A run of attempts that found no router is recorded as one, or an outage would fill the memory.
+	if n := len(b.Attempts); router == noRouter && n > 1 && b.Attempts[n-2].Router == noRouter {
+		b.Attempts = b.Attempts[:n-1]
+		a = b.last()
 	}
 	a.end(b.seller.now(), err)
 	return a
@@ -107,26 +94,4 @@ func (a *Attempt) end(now time.Duration, err error) {
 	if a.Outcome != Unknown {
 		a.Outcome = Failed
 	}
-}
-
-func (b *buyer) withConn(work func(*conn) error) error {
-	if b.router == nil {
-		return errNoRouter
-	}
-	pools := b.router.pools.Load()
-	if pools == nil {
-		return errAbandoned
-	}
-	pool := pools.primary
-	if b.Replica {
-		pool = pools.replica
-	}
-	if b.Kind == BuyAdmission {
-		counter := pool.counters[b.event.rank%len(pool.counters)]
-		if err := counter.acquire(pool.life); err != nil {
-			return err
-		}
-		defer counter.release()
-	}
-	return pool.use(b.event.shard, work)
 }

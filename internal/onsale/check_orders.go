@@ -21,7 +21,7 @@ func (c *eventCheck) checkOrders() {
 		case r.Kind.isCheckout():
 			delete(unclaimed, r.Order)
 			c.checkCheckout(r)
-		case r.Kind == ReadOrder && r.last().Outcome == OK:
+		case r.Kind.readsBack() && r.last().Outcome == OK:
 			c.checkReadBack(r)
 		}
 	}

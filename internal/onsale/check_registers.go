@@ -135,7 +135,7 @@ func (s sighting) String() string {
 func (c *eventCheck) sightings() iter.Seq[sighting] {
 	return func(yield func(sighting) bool) {
 		for _, r := range c.requests {
-			if r.Kind.isCheckout() || r.Kind == ReadOrder {
+			if r.Kind.isCheckout() || r.Kind.readsBack() {
 				continue
 			}
 			a := r.last()

@@ -29,13 +29,13 @@ var (
 		WHERE event_id = $1 AND id = $2 AND state = 'held' RETURNING performance`}
 	sellAdmission = &statement{"sell_admission", `UPDATE onsale_events SET remaining = remaining - 1
 		WHERE event_id = $1 RETURNING capacity - remaining`}
-	insertOrder = &statement{"insert_order", intoOrders + `VALUES ($1, $2, $3, $4)`}
+	insertOrder = &statement{"insert_order", intoOrders + `VALUES ($1, $2, $3, $4, $5)`}
 	// Only the transaction that holds a seat can see it held.
-	orderHeldSeat = &statement{"order_held_seat", intoOrders + `SELECT $1, $2, $3, $4 FROM onsale_seats
+	orderHeldSeat = &statement{"order_held_seat", intoOrders + `SELECT $1, $2, $3, $4, $5 FROM onsale_seats
 		WHERE event_id = $1 AND id = $4 AND state = 'held'`}
-	orderSeat = &statement{"order_seat", `WITH sold AS (UPDATE onsale_seats SET state = 'sold', performance = $5
-			WHERE event_id = $1 AND id = $4 AND performance < $5 RETURNING performance),
-		ordered AS (` + intoOrders + `SELECT $1, $2, $3, $4 FROM sold)
+	orderSeat = &statement{"order_seat", `WITH sold AS (UPDATE onsale_seats SET state = 'sold', performance = $6
+			WHERE event_id = $1 AND id = $4 AND performance < $6 RETURNING performance),
+		ordered AS (` + intoOrders + `SELECT $1, $2, $3, $4, $5 FROM sold)
 		SELECT performance FROM sold`}
 	// EXISTS makes the insert run before the counter is locked.
 	orderAdmission = &statement{"order_admission", `WITH ordered AS (` + insertOrder.sql + ` RETURNING id)
@@ -43,7 +43,7 @@ var (
 		WHERE event_id = $1 AND EXISTS (SELECT FROM ordered) RETURNING capacity - remaining`}
 )
 
-const intoOrders = `INSERT INTO onsale_orders (event_id, id, attempt, seat_id) `
+const intoOrders = `INSERT INTO onsale_orders (event_id, id, attempt, seat_id, buyer) `
 
 // checkout makes one attempt at an order.
 func (b *buyer) checkout(c *conn, a *Attempt) error {
@@ -63,7 +63,7 @@ func (b *buyer) checkout(c *conn, a *Attempt) error {
 }
 
 func (b *buyer) order(a *Attempt) []int64 {
-	return []int64{b.Event, b.Order, int64(len(b.Attempts) - 1), a.Seat}
+	return []int64{b.Event, b.Order, int64(len(b.Attempts) - 1), a.Seat, b.seller.sale.buyerOf(b.Order)}
 }
 
 // inBlock runs a transaction, and commits it unless a statement fails or finds the seat taken.

@@ -42,6 +42,7 @@ type conn struct {
 	broken  bool
 	inBlock bool // inside a transaction block
 	token   string
+	router  int // which one an ordinary client's connection reached
 
 	// What the last exchange returned. values is overwritten by the next.
 	values     []int64

@@ -23,6 +23,7 @@ const (
 	codeUnreachable = "unreachable" // no connection could be made
 	codeAbandoned   = "abandoned"   // the client left a router that failed its health check
 	codeUnanswered  = "unanswered"  // a router that passed its health checks exceeded answerLimit
+	codeTimedOut    = "timed out"   // an ordinary client had no answer within answerLimit
 	codeShed        = "shed"        // the generator had no room for the request
 	codeWrong       = "wrong"       // an answer that the statement cannot have
 )
@@ -30,6 +31,7 @@ const (
 var (
 	errAbandoned  = &failure{code: codeAbandoned, message: "the router failed its health check"}
 	errUnanswered = &failure{code: codeUnanswered, message: "no answer in time"}
+	errTimedOut   = &failure{code: codeTimedOut, message: "no answer in time"}
 	errNoRouter   = &failure{code: codeUnreachable, message: "every router is down"}
 	errShed       = &failure{code: codeShed, message: "too many requests were waiting in the generator"}
 )
@@ -58,7 +60,7 @@ func refusal(err error) error {
 // PostgreSQL makes no promise to hide a shutdown.
 func transient(code string, zoneproof bool) bool {
 	switch code {
-	case codeRetry, codeInDoubt, codeFull, codeUnavailable, codeBroken, codeUnreachable, codeAbandoned, codeShed:
+	case codeRetry, codeInDoubt, codeFull, codeUnavailable, codeBroken, codeUnreachable, codeAbandoned, codeTimedOut, codeShed:
 		return true
 	}
 	return !zoneproof && (strings.HasPrefix(code, "57P") || strings.HasPrefix(code, "08"))

@@ -23,6 +23,9 @@ type Sale struct {
 	Rate    int    `json:"rate"`
 	Clients int    `json:"clients,omitempty"`
 	Seed    uint64 `json:"seed"`
+	// Ordinary is false for an expert client.
+	Ordinary bool    `json:"ordinary,omitempty"`
+	Lookups  float64 `json:"lookups,omitempty"`
 	// Zoneproof is false on stock PostgreSQL.
 	Zoneproof bool `json:"zoneproof"`
 	// Routers are host:port, in the order of the URLs, with replica URLs last.
@@ -46,15 +49,18 @@ const (
 	ReadSeats    Kind = "read_seats"
 	ReadCounter  Kind = "read_counter"
 	ReadOrder    Kind = "read_order"
+	FindOrders   Kind = "find_orders"
 )
 
 func (k Kind) isCheckout() bool { return k == BuySeat || k == BuyAdmission || k == JoinWaitlist }
+
+func (k Kind) readsBack() bool { return k == ReadOrder || k == FindOrders }
 
 // Request is one wish of one buyer, with every attempt that it took.
 type Request struct {
 	Kind  Kind  `json:"kind"`
 	Event int64 `json:"event"`
-	// Order is the unique key of a checkout, or the order that ReadOrder reads back.
+	// Order is the unique key of a checkout, or the order that is read back.
 	Order   int64 `json:"order,omitempty"`
 	Replica bool  `json:"replica,omitempty"`
 	// Due is the intended start, from which the buyer's wait runs.
@@ -105,7 +111,7 @@ type Attempt struct {
 	// Version is what a checkout wrote: the seat's performance, or the count of admissions sold.
 	// The count is 0 if the answer that held it never came.
 	Version int64 `json:"version,omitempty"`
-	// Seen is what a read returned: versions, or for ReadOrder the attempt that wrote the order.
+	// Seen is what a read returned: versions, or for a read-back the attempt that wrote the order.
 	Seen []int64 `json:"seen,omitempty"`
 }
 

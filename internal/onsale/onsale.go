@@ -26,6 +26,9 @@ const (
 	DefaultRecoveryWait  = time.Minute
 )
 
+// UsualLookups is the share of lookups in the sales that the manual measures.
+const UsualLookups = 0.1
+
 // The default pools. A router's is large enough that the backlog of a failover queues in the
 // database, not in the generator. Stock PostgreSQL allows 100 connections.
 const (
@@ -64,9 +67,15 @@ type Config struct {
 	// HottestOpens is how far into the sale the hottest event's requests are left out.
 	HottestOpens time.Duration
 
-	// Connections bounds each pool. A router has one pool for primaries and one for replicas.
+	// Lookups is the share of buyers who look for their order among all that are theirs, naming no event.
+	Lookups float64
+
+	// Ordinary sells through two first-come pools, with no knowledge of shards and no health checks.
+	// Otherwise the client is an expert, with two pools for each router.
+	Ordinary bool
+	// Connections bounds each pool. One of a pair is for primaries, and one for replicas.
 	Connections int
-	// RouterTimeout is how long a router may ignore a health check before its clients leave it.
+	// RouterTimeout is how long a router may ignore an expert's health check before it is left.
 	RouterTimeout time.Duration
 	// Patience is how long a request is retried.
 	Patience time.Duration
@@ -123,6 +132,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("the number of events must be between 1 and %d", maxEvents)
 	case c.Headliners < 0 || c.Headliners > c.Events:
 		return errors.New("the number of headliners must be between 1 and the number of events")
+	case !(c.Lookups >= 0 && c.Lookups <= 1):
+		return errors.New("the share of lookups must be between 0 and 1")
 	case c.Connections < 0 || c.Connections > maxConnections:
 		return fmt.Errorf("the number of connections must be between 1 and %d", maxConnections)
 	case c.RouterTimeout < 0 || c.RouterTimeout > answerLimit/2:
@@ -162,7 +173,7 @@ func Record(ctx context.Context, cfg Config) (*History, error) {
 		cfg.Prepared()
 	}
 	history := s.sell(ctx, time.Now())
-	s.disconnect()
+	s.client.close()
 	if history.Final, err = s.finalState(ctx); err != nil {
 		return history, fmt.Errorf("read the final state: %w", err)
 	}

@@ -316,6 +316,7 @@ func TestBadConfigIsRefused(t *testing.T) {
 		"must be positive": {URLs: closed, Rate: -1},
 		"number of events": {URLs: closed, Events: maxEvents + 1},
 		"no workload":      {URLs: closed, Workload: "idle"},
+		"share of lookups": {URLs: closed, Lookups: 1.5},
 		"no style":         {URLs: closed, Style: "baroque"},
 		"not both":         {URLs: closed, Rate: 1, Clients: 1},
 		"URL 1":            {URLs: []string{"postgres://127.0.0.1:port"}},

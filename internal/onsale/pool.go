@@ -2,15 +2,9 @@ package onsale
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/puddle/v2"
-	"golang.org/x/sync/errgroup"
 )
-
-// parallelSetup bounds the connections, or events, that are set up at once.
-const parallelSetup = 16
 
 // maxCounters bounds a pool's limiters of counters. Colder events share them.
 const maxCounters = 1024
@@ -62,52 +56,20 @@ func (l poolLimits) perCounter() int {
 	return max(1, l.perShard()/2)
 }
 
-// pool holds the connections to one router for as long as it passes its health checks.
+// pool holds an expert's connections to one router for as long as it passes its health checks.
 type pool struct {
-	life     context.Context
-	conns    *puddle.Pool[*conn]
+	*connections
 	shards   []limiter
 	counters []limiter // by the rank of the event
 }
 
 // newPool makes a pool whose connections each start with the command greeting, if it is not empty.
 func newPool(life context.Context, config *pgconn.Config, limits poolLimits, greeting string) *pool {
-	conns, err := puddle.NewPool(&puddle.Config[*conn]{
-		MaxSize:    int32(limits.connections),
-		Destructor: (*conn).close,
-		Constructor: func(context.Context) (*conn, error) {
-			c, err := dial(life, config)
-			if err == nil && greeting != "" {
-				if err = c.command(greeting); err != nil {
-					c.close()
-				}
-			}
-			return c, err
-		},
-	})
-	if err != nil {
-		panic(fmt.Sprintf("onsale: a validated pool size was refused: %v", err))
-	}
 	return &pool{
-		life: life, conns: conns,
-		shards: newLimiters(limits.shards, limits.perShard()), counters: newLimiters(min(limits.events, maxCounters), limits.perCounter()),
+		connections: newConnections(life, limits.connections, func() (*conn, error) { return dialAndGreet(life, config, greeting) }),
+		shards:      newLimiters(limits.shards, limits.perShard()),
+		counters:    newLimiters(min(limits.events, maxCounters), limits.perCounter()),
 	}
-}
-
-// fill opens every connection now, since a storm of handshakes would lengthen the first stall.
-// It stops at the first failure: requests open the rest, and record why they cannot.
-func (p *pool) fill(atOnce int) {
-	group, ctx := errgroup.WithContext(p.life)
-	group.SetLimit(atOnce)
-	for range p.conns.Stat().MaxResources() {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
-			return p.conns.CreateResource(ctx)
-		})
-	}
-	_ = group.Wait()
 }
 
 // use lends a connection to work, out of one shard's share.
@@ -116,16 +78,5 @@ func (p *pool) use(shard int, work func(*conn) error) error {
 		return err
 	}
 	defer p.shards[shard].release()
-	resource, err := p.conns.Acquire(p.life)
-	if err != nil {
-		return err
-	}
-	c := resource.Value()
-	err = work(c)
-	if c.broken || c.inBlock {
-		resource.Destroy()
-	} else {
-		resource.Release()
-	}
-	return err
+	return p.lend(work)
 }

@@ -20,8 +20,12 @@ func (r *Report) Print(w io.Writer) error {
 	if r.Sale.Clients > 0 {
 		load = fmt.Sprint(r.Sale.Clients, " clients")
 	}
-	fmt.Fprintf(&b, "Sale of %d events on %s for %.1f s (%s, %s, seed %d): %.0f requests a second served, %s\n\n",
-		r.Sale.Events, database, r.Sale.Duration.Seconds(), r.Sale.Workload, r.Sale.Style, r.Sale.Seed, r.Throughput, load)
+	client := "expert"
+	if r.Sale.Ordinary {
+		client = "ordinary"
+	}
+	fmt.Fprintf(&b, "Sale of %d events on %s for %.1f s (%s client, %s, %s, seed %d): %.0f requests a second served, %s\n\n",
+		r.Sale.Events, database, r.Sale.Duration.Seconds(), client, r.Sale.Workload, r.Sale.Style, r.Sale.Seed, r.Throughput, load)
 
 	const columns = "%-14s %9v %8v %10s %10s %10s %10s\n"
 	fmt.Fprintf(&b, columns, "", "served", "gave up", "p50", "p99", "p99.9", "max")
@@ -42,11 +46,22 @@ func (r *Report) Print(w io.Writer) error {
 	for _, o := range r.Outages {
 		fmt.Fprintf(&b, "Router %d was down from %.2f s to %.2f s\n", o.Router, o.From.Seconds(), o.Until.Seconds())
 	}
-	fmt.Fprintf(&b, "Longest checkout stall on surviving routers: %s\n", r.Stall.Surviving)
-	fmt.Fprintf(&b, "Longest checkout stall on a lost router: %s\n\n", r.Stall.Lost)
+	r.printStalls(&b)
 	r.printVerdict(&b)
 	_, err := io.WriteString(w, b.String())
 	return err
+}
+
+// printStalls tells routers apart only for an expert, since nobody else knows which were lost.
+func (r *Report) printStalls(b *strings.Builder) {
+	if !r.Sale.Ordinary {
+		fmt.Fprintf(b, "Longest checkout stall on surviving routers: %s\n", r.Stall.Surviving)
+		fmt.Fprintf(b, "Longest checkout stall on a lost router: %s\n\n", r.Stall.Lost)
+		return
+	}
+	longest := r.Stall.Longest()
+	fmt.Fprintf(b, "Longest checkout stall: %s\n", longest)
+	fmt.Fprintf(b, "Attempts of that checkout: %d, which took %s; the rest was waiting for the pool or to retry\n\n", longest.Attempts, millis(longest.InDatabase))
 }
 
 func (r *Report) errorCounts() string {

@@ -16,8 +16,6 @@ type Progress struct {
 	Rate float64
 	// Waiting counts the requests that have arrived and not ended.
 	Waiting int64
-	// Routers counts those that are up.
-	Routers int
 }
 
 // reportProgress runs until ctx ends.
@@ -26,11 +24,6 @@ func (s *seller) reportProgress(ctx context.Context) {
 	for ended := int64(0); s.cfg.Progress != nil && chans.Sleep(ctx, progressInterval); {
 		now, total := Progress{Elapsed: s.now(), Waiting: s.waiting.Load()}, s.logged.Load()
 		now.Rate = float64(total-ended) / (now.Elapsed - before.Elapsed).Seconds()
-		for _, r := range s.routers {
-			if r.pools.Load() != nil {
-				now.Routers++
-			}
-		}
 		s.cfg.Progress(now)
 		before, ended = now, total
 	}

@@ -13,8 +13,7 @@ func TestProgressGivesTheRateSinceTheLastReport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 5*progressInterval/2)
 		defer stop()
-		s := &seller{sale: Sale{Start: time.Now()}, routers: []*router{{}, {}}}
-		s.routers[0].pools.Store(&pools{})
+		s := &seller{sale: Sale{Start: time.Now()}}
 		s.logged.Store(500)
 		var got []Progress
 		s.cfg.Progress = func(p Progress) {
@@ -23,6 +22,6 @@ func TestProgressGivesTheRateSinceTheLastReport(t *testing.T) {
 			s.waiting.Add(7)
 		}
 		s.reportProgress(ctx)
-		assert.Equal(t, []Progress{{10 * time.Second, 50, 0, 1}, {20 * time.Second, 10, 7, 1}}, got)
+		assert.Equal(t, []Progress{{10 * time.Second, 50, 0}, {20 * time.Second, 10, 7}}, got)
 	})
 }

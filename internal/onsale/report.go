@@ -76,6 +76,10 @@ type Stall struct {
 	Wait      time.Duration `json:"wait_ns"`
 	Due       time.Duration `json:"due_ns"`
 	Event     int64         `json:"event"`
+	// Attempts is how many the longest took, and InDatabase how much of its wait they were. The rest went
+	// on waiting for a connection, and on pauses between them.
+	Attempts   int           `json:"attempts"`
+	InDatabase time.Duration `json:"in_database_ns"`
 }
 
 // Second is one second of a sale.
@@ -181,7 +185,7 @@ func classOf(request *Request) int {
 	switch {
 	case request.Kind.isCheckout():
 		return checkouts
-	case request.Kind == ReadOrder:
+	case request.Kind.readsBack():
 		return readBacks
 	case request.Replica:
 		return replicaReads
@@ -209,7 +213,17 @@ func (s *Stalls) add(r *Request, lost bool) {
 	if lost {
 		stall = &s.Lost
 	}
-	stall.merge(Stall{Checkouts: 1, Wait: r.wait(), Due: r.Due, Event: r.Event})
+	one := Stall{Checkouts: 1, Wait: r.wait(), Due: r.Due, Event: r.Event, Attempts: len(r.Attempts)}
+	for i := range r.Attempts {
+		one.InDatabase += r.Attempts[i].Return - r.Attempts[i].Call
+	}
+	stall.merge(one)
+}
+
+// Longest is the stall of all checkouts together.
+func (s Stalls) Longest() Stall {
+	s.Surviving.merge(s.Lost)
+	return s.Surviving
 }
 
 // touchedOutage reports whether an attempt failed on a router that was down. The margin is for a

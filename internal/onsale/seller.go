@@ -12,12 +12,16 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-
-	"zoneproof/internal/chans"
 )
 
-// returningRouters is how many routers have their pools refilled at once.
-const returningRouters = 3
+const readFromReplica = "SET zoneproof.read_from = 'replica'"
+
+// client is how the application reaches the database.
+type client interface {
+	// lend runs a buyer's latest attempt on a connection, and says whose that was, or noRouter.
+	lend(b *buyer, work func(*conn) error) (router int, err error)
+	close()
+}
 
 // seller is the application: its routers, its events and what it has recorded.
 type seller struct {
@@ -30,8 +34,7 @@ type seller struct {
 	// healthy has the indexes of the writers that were last seen to work. It is never empty.
 	healthy []int
 
-	stopWatching context.CancelFunc
-	watchers     sync.WaitGroup
+	client client
 
 	share share
 	// spool, if set, takes the requests.
@@ -56,7 +59,7 @@ func open(ctx context.Context, cfg Config) (*seller, error) {
 	s := &seller{cfg: cfg, events: make([]event, cfg.Events), share: alone}
 	s.sale = Sale{
 		Duration: cfg.Duration, Workload: cfg.Workload, Style: cfg.Style, Rate: cfg.Rate, Clients: cfg.Clients,
-		Seed: cfg.Seed, Events: cfg.Events, Headliners: cfg.Headliners, Ramp: cfg.Ramp,
+		Seed: cfg.Seed, Events: cfg.Events, Headliners: cfg.Headliners, Ramp: cfg.Ramp, Ordinary: cfg.Ordinary, Lookups: cfg.Lookups,
 	}
 	// The ids are drawn apart from the seed, so that sales on one database never share an event.
 	s.nameEvents((1 + rand.Int64N(1<<32)) * maxEvents)
@@ -117,60 +120,17 @@ func (s *seller) probe(ctx context.Context) error {
 	return nil
 }
 
-// connect starts every router's health checks, and waits until those that are up have full pools.
+// connect fills the pools.
 func (s *seller) connect(ctx context.Context) {
-	limits := poolLimits{connections: s.cfg.Connections, events: len(s.events), undivided: s.cfg.Workload == HotRow}
-	for i := range s.events {
-		limits.shards = max(limits.shards, s.events[i].shard+1)
+	if s.cfg.Ordinary {
+		s.client = newOrdinary(ctx, s)
+	} else {
+		s.client = newExpert(ctx, s)
 	}
-	ctx, s.stopWatching = context.WithCancel(ctx)
-	connected, returning := make(chan struct{}), make(limiter, returningRouters)
-	defer close(connected)
-	var unsettled sync.WaitGroup
-	for _, r := range s.routers {
-		unsettled.Add(1)
-		settled := sync.OnceFunc(unsettled.Done)
-		open := func(life context.Context) *pools {
-			// A returning zone's handshakes must not crowd out the requests.
-			if chans.Closed(connected) && returning.acquire(life) == nil {
-				defer returning.release()
-			}
-			return s.openPools(life, r, limits)
-		}
-		s.watchers.Go(func() {
-			defer settled()
-			r.watch(ctx, s.cfg.RouterTimeout, open, settled)
-		})
-	}
-	unsettled.Wait()
 }
 
-func (s *seller) openPools(life context.Context, r *router, limits poolLimits) *pools {
-	atOnce := min(parallelSetup, max(1, returningRouters*parallelSetup/len(s.routers)))
-	primary := newPool(life, r.config, limits, "")
-	primary.fill(atOnce)
-	if !s.sale.Zoneproof || s.cfg.Workload != Mixed {
-		return &pools{primary: primary, replica: primary}
-	}
-	replica := newPool(life, r.config, limits, "SET zoneproof.read_from = 'replica'")
-	replica.fill(atOnce)
-	return &pools{primary: primary, replica: replica}
-}
-
-// disconnect ends the health checks and closes the pools.
-func (s *seller) disconnect() {
-	var up []int
-	for _, r := range s.writers {
-		if r.pools.Load() != nil {
-			up = append(up, r.index)
-		}
-	}
-	if len(up) > 0 {
-		s.healthy = up
-	}
-	s.stopWatching()
-	s.watchers.Wait()
-}
+// routersChooseReplicas reports whether replica reads need a pool of their own to the writers.
+func (s *seller) routersChooseReplicas() bool { return s.sale.Zoneproof && s.cfg.Workload == Mixed }
 
 func (s *seller) now() time.Duration { return time.Since(s.sale.Start) }
 

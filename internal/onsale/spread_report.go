@@ -77,8 +77,9 @@ func (s *Stalls) merge(other Stalls) {
 }
 
 func (s *Stall) merge(other Stall) {
-	s.Checkouts += other.Checkouts
+	count := s.Checkouts + other.Checkouts
 	if other.Wait > s.Wait {
-		s.Wait, s.Due, s.Event = other.Wait, other.Due, other.Event
+		*s = other
 	}
+	s.Checkouts = count
 }

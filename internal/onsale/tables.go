@@ -12,11 +12,12 @@ const capacity = 1 << 40
 var tables = []struct{ name, columns string }{
 	{"onsale_events", `event_id bigint PRIMARY KEY, capacity bigint NOT NULL, remaining bigint NOT NULL`},
 	{"onsale_seats", `event_id bigint, id bigint, state text NOT NULL, performance bigint NOT NULL, PRIMARY KEY (event_id, id)`},
-	{"onsale_orders", `event_id bigint, id bigint, attempt bigint NOT NULL, seat_id bigint NOT NULL, PRIMARY KEY (event_id, id)`},
+	{"onsale_orders", `event_id bigint, id bigint, attempt bigint NOT NULL, seat_id bigint NOT NULL, buyer bigint, PRIMARY KEY (event_id, id)`},
 }
 
 var (
 	findSchema  = &statement{"find_schema", `SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = 'zoneproof'`}
+	findBuyers  = &statement{"find_buyers", `SELECT 1 FROM pg_catalog.pg_attribute WHERE attrelid = 'onsale_orders'::regclass AND attname = 'buyer'`}
 	findShard   = &statement{"find_shard", `SELECT zoneproof.shard_of($1::bigint)`}
 	insertEvent = &statement{"insert_event", `INSERT INTO onsale_events (event_id, capacity, remaining)
 		VALUES ($1, $2, $2) ON CONFLICT DO NOTHING`}
@@ -52,7 +53,19 @@ func (s *seller) createTables(c *conn, _ int) error {
 			return fmt.Errorf("create %s: %w", table.name, err)
 		}
 	}
-	return nil
+	return s.prepareBuyers(c)
+}
+
+// prepareBuyers adds the column of buyers to a table that an earlier release made, and its index if the sale needs it.
+func (s *seller) prepareBuyers(c *conn) error {
+	found, err := c.query(findBuyers)
+	if err == nil && len(found) == 0 {
+		err = c.command("ALTER TABLE onsale_orders ADD COLUMN IF NOT EXISTS buyer bigint")
+	}
+	if err == nil && s.cfg.Lookups > 0 {
+		err = c.command("CREATE INDEX IF NOT EXISTS onsale_orders_buyer ON onsale_orders (buyer)")
+	}
+	return err
 }
 
 func (s *seller) createEvent(c *conn, rank int) error {

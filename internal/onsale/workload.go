@@ -16,9 +16,10 @@ const (
 	// admission stands for the counter wherever a seat is named. Seats count from 1.
 	admission = 0
 	// waitlist is the seat of an order that bought nothing.
-	waitlist      = -1
-	seatsPerEvent = 512
-	seatsPerRow   = 8
+	waitlist       = -1
+	seatsPerEvent  = 512
+	seatsPerRow    = 8
+	ordersPerBuyer = 2
 )
 
 // Registers counts an event's counter and seats.
@@ -33,6 +34,7 @@ var (
 		WHERE event_id = $1 AND id BETWEEN $2 AND $3 ORDER BY id`}
 	selectCounter = &statement{"select_counter", `SELECT capacity - remaining FROM onsale_events WHERE event_id = $1`}
 	selectOrder   = &statement{"select_order", `SELECT attempt FROM onsale_orders WHERE event_id = $1 AND id = $2`}
+	findOrders    = &statement{"find_orders", `SELECT id, attempt FROM onsale_orders WHERE buyer = $1`}
 )
 
 // offer returns a fresh offer or, if behind is positive, one that was made to an earlier buyer.
@@ -64,8 +66,10 @@ func (b *buyer) run(c *conn, a *Attempt) error {
 		return b.readVersions(c, a, seatsPerRow, selectSeats, b.Event, a.Seat, a.Seat+seatsPerRow-1)
 	case ReadCounter:
 		return b.readVersions(c, a, 1, selectCounter, b.Event)
+	case FindOrders:
+		return a.answer(b.findOrder(c))
 	default:
-		return a.answer(b.readOrder(c))
+		return a.answer(b.readBack(c, selectOrder, b.Event, b.Order))
 	}
 }
 
@@ -97,13 +101,32 @@ func (c *conn) queryExactly(count int, s *statement, args ...int64) ([]int64, er
 	return values, err
 }
 
-func (b *buyer) readOrder(c *conn) ([]int64, error) {
+// buyerOf gives each buyer a few orders, mostly for different events, and an id that no other sale has.
+func (s *Sale) buyerOf(order int64) int64 { return s.HottestEvent<<9 + order/ordersPerBuyer }
+
+// findOrder lists the buyer's orders, and returns the attempt in each row of the one just placed.
+func (b *buyer) findOrder(c *conn) (attempts []int64, err error) {
+	sale := &b.seller.sale
+	rows, err := b.readBack(c, findOrders, sale.buyerOf(b.Order))
+	for row := range slices.Chunk(rows, 2) {
+		if len(row) != 2 || sale.buyerOf(row[0]) != sale.buyerOf(b.Order) {
+			return nil, &failure{code: codeWrong, message: fmt.Sprintf("the buyer of order %d was shown %v", b.Order, row)}
+		}
+		if row[0] == b.Order {
+			attempts = append(attempts, row[1])
+		}
+	}
+	return attempts, err
+}
+
+// readBack runs a query that must see the buyer's checkout.
+func (b *buyer) readBack(c *conn, s *statement, args ...int64) ([]int64, error) {
 	if !b.Replica {
-		return c.query(selectOrder, b.Event, b.Order)
+		return c.query(s, args...)
 	}
 	// The reset keeps this buyer's token from making the next one's reads fresher than promised.
 	c.sendCommand("SET " + tokenSetting + " = '" + strings.ReplaceAll(b.token, "'", "''") + "'")
-	c.sendQuery(selectOrder, b.Event, b.Order)
+	c.sendQuery(s, args...)
 	c.sendCommand("RESET " + tokenSetting)
 	err := c.exchange(answerLimit)
 	return c.values, err

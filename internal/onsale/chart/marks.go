@@ -61,13 +61,13 @@ func sum(report *onsale.Report, from, until time.Duration) (total onsale.Tick, s
 func WriteTable(w io.Writer, report *onsale.Report, marks []Mark) error {
 	marks = slices.Concat([]Mark{{Text: "start"}}, during(report, marks), []Mark{{At: report.Sale.Duration}})
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "from s\trequests/s\tcheckouts/s\tp50 ms\tp99 ms\tstall ms\ton a lost router\tfailed attempts\t")
+	fmt.Fprintln(table, "from s\trequests/s\tcheckouts/s\tp50 ms\tp99 ms\tlongest checkout ms\tof that, in the database\tfailed attempts\t")
 	for i, mark := range marks[:len(marks)-1] {
 		t, seconds := sum(report, mark.At, marks[i+1].At)
 		seconds = max(seconds, onsale.TickLength.Seconds())
 		fmt.Fprintf(table, "%.1f\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.0f\t%d\t  %s\n", mark.At.Seconds(),
 			float64(t.Served)/seconds, float64(t.Checkouts)/seconds, millis(t.Waits.Within(500)), millis(t.Waits.Within(990)),
-			millis(t.Stall.Surviving.Wait), millis(t.Stall.Lost.Wait), t.Errors, mark.Text)
+			millis(t.Stall.Longest().Wait), millis(t.Stall.Longest().InDatabase), t.Errors, mark.Text)
 	}
 	return table.Flush()
 }

@@ -35,7 +35,7 @@ var (
 		{"checkouts", green, func(t *onsale.Tick, seconds float64) float64 { return float64(t.Checkouts) / seconds }},
 	}
 	latency = []series{
-		{"longest checkout", red, func(t *onsale.Tick, _ float64) float64 { return millis(max(t.Stall.Surviving.Wait, t.Stall.Lost.Wait)) }},
+		{"longest checkout", red, func(t *onsale.Tick, _ float64) float64 { return millis(t.Stall.Longest().Wait) }},
 		{"p99", orange, func(t *onsale.Tick, _ float64) float64 { return millis(t.Waits.Within(990)) }},
 		{"p50", blue, func(t *onsale.Tick, _ float64) float64 { return millis(t.Waits.Within(500)) }},
 	}
