@@ -1,7 +1,9 @@
 package release
 
 import (
+	"cmp"
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,21 @@ import (
 )
 
 const root = "../.."
+
+var writtenBy = flag.String("written-by", "", "a `commit` that stands in for each release")
+
+// releases has the commit of each. Its script in testdata writes the data that later builds must open.
+var releases = map[string]string{"0.1.0": "472ba6f83238022faf801acb9f013adbfe3a2533"}
+
+// eachRelease runs a subtest for each release.
+func eachRelease(t *testing.T, test func(t *testing.T, commit, script string)) {
+	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
+		t.Skip("releases are built from git's history, which this copy lacks")
+	}
+	for name, commit := range releases {
+		t.Run(name, func(t *testing.T) { test(t, cmp.Or(*writtenBy, commit), filepath.Join("testdata", name+".sql")) })
+	}
+}
 
 // run returns what a program printed.
 func run(t *testing.T, program string, args ...string) string {

@@ -3,7 +3,6 @@ package release
 import (
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,34 +21,19 @@ import (
 	"zoneproof/internal/dev/devtest"
 )
 
-var writtenBy = flag.String("written-by", "", "a `commit` that writes the data in place of each release")
-
 const shards = 2
 
 // Each release is built from its own commit, and writes a cluster that this build must then open.
 func TestThisBuildOpensTheDataOfEachRelease(t *testing.T) {
-	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
-		t.Skip("releases are built from git's history, which this copy lacks")
-	}
-	scripts, err := filepath.Glob("testdata/*.sql")
-	require.NoError(t, err)
-	require.NotEmpty(t, scripts)
-	for _, script := range scripts {
-		t.Run(filepath.Base(script), func(t *testing.T) {
-			commit := *writtenBy
-			if commit == "" {
-				commit = run(t, "git", "log", "-1", "--format=%H", "--", script)
-			}
-			require.NotEmpty(t, commit, "commit %s first", script)
-			c := &cluster{t: t, binary: binaryOf(t, commit), dir: t.TempDir()}
-			before := c.write(script)
-			c.down()
-			c.binary = devtest.Binary(t)
-			c.up()
-			c.requireHolds(before)
-			c.requireCarriesOn(before)
-		})
-	}
+	eachRelease(t, func(t *testing.T, commit, script string) {
+		c := &cluster{t: t, binary: binaryOf(t, commit), dir: t.TempDir()}
+		before := c.write(script)
+		c.down()
+		c.binary = devtest.Binary(t)
+		c.up()
+		c.requireHolds(before)
+		c.requireCarriesOn(before)
+	})
 }
 
 // cluster is driven only by commands and SQL, which every release keeps.

@@ -23,7 +23,7 @@ func TestPackagesHoldTheProgramItsUnitsAndCompletion(t *testing.T) {
 
 	changelog, err := os.ReadFile(root + "/CHANGELOG.md")
 	require.NoError(t, err)
-	version := string(regexp.MustCompile(`(?m)^## (\S+)`).FindSubmatch(changelog)[1])
+	version := string(regexp.MustCompile(`(?m)^## (\d\S+)`).FindSubmatch(changelog)[1])
 	assert.Equal(t, version, run(t, "dpkg-deb", "--field", built[1], "Version"))
 	assert.FileExists(t, "testdata/"+version+".sql", "each release's data is tested")
 	for line := range strings.Lines(run(t, "dpkg-deb", "--contents", built[1])) {

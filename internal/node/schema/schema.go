@@ -10,10 +10,8 @@ package schema
 
 import (
 	"context"
-	"embed"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strconv"
 	"strings"
 
@@ -22,16 +20,9 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// Format is the version of what Install creates.
+// Format changes only if an earlier release could no longer run the shard. Other
+// changes raise Revision.
 const Format = 1
-
-// The files run in the order of their names. Their functions run under clients'
-// settings, so each takes one of three forms (rule 18): a RETURN body, whose names
-// are bound when it is created; a pinned search_path; or, where that costs too
-// much, a body that qualifies every name and uses no operator.
-//
-//go:embed sql/*.sql
-var scripts embed.FS
 
 // Founding is what a new shard must know.
 type Founding struct {
@@ -61,17 +52,13 @@ func Install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 	if err := f.validate(); err != nil {
 		return fmt.Errorf("install schema: %w", err)
 	}
-	if err := install(ctx, conn, f); err != nil {
-		_ = conn.Exec(ctx, "ROLLBACK").Close() // the first error is the one to report
+	if err := transact(ctx, conn, func() error { return install(ctx, conn, f) }); err != nil {
 		return fmt.Errorf("install schema: %w", err)
 	}
 	return nil
 }
 
 func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
-	if err := conn.Exec(ctx, "BEGIN; SET LOCAL search_path = pg_catalog, pg_temp").Close(); err != nil {
-		return err
-	}
 	// A script takes no parameters, so it reads these as settings.
 	for name, value := range map[string]string{
 		"founding.format":   strconv.Itoa(Format),
@@ -85,27 +72,10 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 			return err
 		}
 	}
-	if err := runScripts(ctx, conn); err != nil {
+	if err := conn.Exec(ctx, "CREATE SCHEMA zoneproof").Close(); err != nil {
 		return err
 	}
-	return conn.Exec(ctx, "COMMIT").Close()
-}
-
-func runScripts(ctx context.Context, conn *pgconn.PgConn) error {
-	names, err := fs.Glob(scripts, "sql/*.sql")
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		script, err := scripts.ReadFile(name)
-		if err != nil {
-			return err
-		}
-		if err := conn.Exec(ctx, string(script)).Close(); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	return nil
+	return runScripts(ctx, conn)
 }
 
 // rangeStarts is a bytea[] literal of each shard's first hash.

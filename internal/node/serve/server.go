@@ -69,6 +69,7 @@ type Server struct {
 	catalog  atomic.Pointer[catalog.Catalog]
 	judge    atomic.Pointer[judge]
 	steady   steadiness
+	revision atomic.Pointer[revision]
 	tags     tagIndex
 	prepared preparations
 	waits    lockWaits
@@ -106,6 +107,7 @@ func (s *Server) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.keepUp(ctx) })
 	loops.Go(func() { s.watchIdlers(ctx) })
+	loops.Go(func() { s.keepMigrated(ctx) })
 	s.follow(ctx)
 	loops.Wait()
 	s.pool.Close()

@@ -20,6 +20,9 @@ func (s *Server) publishLocked() {
 	status := now.Status
 	status.Handover = s.door.Held()
 	status.Admitting = status.Admitting && !status.Handover
+	if s.awaitsMigration(now) {
+		status.Admitting, status.Fresh = false, false
+	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	if now.Primary != nil {
 		status.Orphans, status.Leftovers = s.orphans, s.leftovers

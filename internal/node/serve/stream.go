@@ -138,7 +138,7 @@ func (st *stream) qualify(j *job) bool {
 	switch {
 	case !st.ownsKey():
 		j.refuse(wire.Aborted, fmt.Sprintf("shard %d does not own the key: the router's topology is wrong", st.server.config.Shard))
-	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)):
+	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)) || !st.server.migrated(now):
 		j.refuseUnserved()
 	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load() && !st.joinsBlock():
 		j.refuse(wire.WrongCatalog, reasonCatalog)

@@ -1,39 +1,39 @@
 -- Where a key belongs, and the functions behind the guard constraints.
 
 -- A range starts at 8 bytes, which compare with these 32 as with their first 8.
-CREATE FUNCTION zoneproof.hash(key bigint) RETURNS bytea
+CREATE OR REPLACE FUNCTION zoneproof.hash(key bigint) RETURNS bytea
 IMMUTABLE PARALLEL SAFE RETURN sha256(int8send(key));
-CREATE FUNCTION zoneproof.hash(key uuid) RETURNS bytea
+CREATE OR REPLACE FUNCTION zoneproof.hash(key uuid) RETURNS bytea
 IMMUTABLE PARALLEL SAFE RETURN sha256(uuid_send(key));
 -- Only as stable as convert_to, or it would not be inlined.
-CREATE FUNCTION zoneproof.hash(key text) RETURNS bytea
+CREATE OR REPLACE FUNCTION zoneproof.hash(key text) RETURNS bytea
 STABLE PARALLEL SAFE RETURN sha256(convert_to(key, 'UTF8'));
 
-CREATE FUNCTION zoneproof.shard_of_hash(hash bytea) RETURNS integer
+CREATE OR REPLACE FUNCTION zoneproof.shard_of_hash(hash bytea) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.range_starts()) - 1;
 
-CREATE FUNCTION zoneproof.shard_of(key bigint) RETURNS integer
+CREATE OR REPLACE FUNCTION zoneproof.shard_of(key bigint) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
-CREATE FUNCTION zoneproof.shard_of(key uuid) RETURNS integer
+CREATE OR REPLACE FUNCTION zoneproof.shard_of(key uuid) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
-CREATE FUNCTION zoneproof.shard_of(key text) RETURNS integer
+CREATE OR REPLACE FUNCTION zoneproof.shard_of(key text) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
 
 -- The catalog's name for a type of key, or null if no key can have that type.
-CREATE FUNCTION zoneproof.key_type(type regtype) RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.key_type(type regtype) RETURNS text
 IMMUTABLE RETURN CASE
     WHEN type = ANY ('{smallint,integer,bigint}'::regtype[]) THEN 'integer'
     WHEN type = ANY ('{text,varchar}'::regtype[]) THEN 'text'
     WHEN type = 'uuid'::regtype THEN 'uuid'
 END;
 
-CREATE FUNCTION zoneproof.owns(hash bytea) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.owns(hash bytea) RETURNS boolean
 IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.own_range()) = 1;
 
 -- The guard of a sharded table. PostgreSQL parses and plans a constraint anew
 -- for each statement, but keeps the plans of a PL/pgSQL function. It raises its
 -- own error, which no handler of check_violation can swallow.
-CREATE FUNCTION zoneproof.holds(key anyelement) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.holds(key anyelement) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
     IF zoneproof.owns(zoneproof.hash(key)) THEN
@@ -47,7 +47,7 @@ END $$;
 
 -- The guard of any other table. Both functions below are volatile so that the
 -- planner never calls them.
-CREATE FUNCTION zoneproof.on_shard_zero() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.on_shard_zero() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     IF pg_catalog.int4eq(zoneproof.this_shard(), 0) THEN
@@ -59,7 +59,7 @@ BEGIN
 END $$;
 
 -- Keeps a table empty between CREATE TABLE ... REFERENCES and shard_table.
-CREATE FUNCTION zoneproof.awaits_key() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.awaits_key() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     RETURN zoneproof.refuse(
@@ -68,5 +68,5 @@ BEGIN
 END $$;
 
 -- A router treats this as a sharded table with one row on each shard.
-CREATE FUNCTION zoneproof.shards() RETURNS SETOF integer
+CREATE OR REPLACE FUNCTION zoneproof.shards() RETURNS SETOF integer
 LANGUAGE sql IMMUTABLE PARALLEL SAFE ROWS 1 BEGIN ATOMIC SELECT zoneproof.this_shard(); END;

@@ -2,17 +2,17 @@
 -- need rows of another shard.
 
 -- Which objects call a user's function or operator, or cast to a user's type.
-CREATE VIEW zoneproof.callers AS
+CREATE OR REPLACE VIEW zoneproof.callers AS
 SELECT classid, objid FROM pg_depend
 WHERE refobjid >= 16384 AND refclassid = ANY ('{pg_proc,pg_operator,pg_type}'::regclass[])
     AND refobjid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = 'zoneproof'::regnamespace);
 
 -- Whether a deparsed expression may ask when the transaction or the statement began.
-CREATE FUNCTION zoneproof.reads_clock(sql text) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.reads_clock(sql text) RETURNS boolean
 IMMUTABLE RETURN sql ~ '(now|(transaction|statement)_timestamp)"?[(][)]|CURRENT_(DATE|TIME)|LOCALTIME'
     OR sql ~* '''(now|today|tomorrow|yesterday)[^'']*''::text[)]::(date|time)';
 
-CREATE FUNCTION zoneproof.deparse() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 AS $$
 BEGIN
@@ -54,13 +54,13 @@ BEGIN
 END $$;
 
 -- A query that calls functions with arguments of which nothing is known.
-CREATE FUNCTION zoneproof.calls(called oid[]) RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.calls(called oid[]) RETURNS text
 STABLE RETURN (
     SELECT 'SELECT ' || string_agg(format('%I.%I()', nspname, proname), ', ' ORDER BY nspname, proname)
     FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled);
 
 -- The functions that run when a value takes a type, or leaves it. A cast may run when the value is only read.
-CREATE VIEW zoneproof.type_code (type, sql, casts) AS
+CREATE OR REPLACE VIEW zoneproof.type_code (type, sql, casts) AS
 WITH RECURSIVE members (type, member) AS (
     SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE oid >= 16384
     UNION ALL
@@ -80,7 +80,7 @@ WITH RECURSIVE members (type, member) AS (
 SELECT type, zoneproof.calls(array_agg(function)), bool_or(casts) FROM uses GROUP BY type;
 
 -- In the JSON form of catalog.Function.
-CREATE VIEW zoneproof.routines (nspname, name, document) AS
+CREATE OR REPLACE VIEW zoneproof.routines (nspname, name, document) AS
 SELECT f.nspname, f.proname, jsonb_strip_nulls(jsonb_build_object(
     'aggregate', aggregate, 'opaque', NOT (immutable OR compiled),
     'volatile', provolatile = 'v', 'procedure', prokind = 'p', 'returns_set', proretset) || CASE
@@ -122,11 +122,11 @@ FROM (
 JOIN pg_namespace n ON n.oid = namespace
 WHERE sql IS NOT NULL;
 
-CREATE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
+CREATE OR REPLACE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
 STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FROM zoneproof.relations WHERE relid = relation);
 
 -- In the JSON form of catalog.Hook.
-CREATE VIEW zoneproof.hooks (relid, document) AS
+CREATE OR REPLACE VIEW zoneproof.hooks (relid, document) AS
 WITH RECURSIVE triggers AS (
     SELECT t.*, t.tableoid AS classid, concat(
         CASE WHEN tgtype & 4 > 0 THEN 'i' END, CASE WHEN tgtype & 16 > 0 THEN 'u' END,
@@ -168,7 +168,7 @@ FROM passes WHERE target IN (TABLE hooked);
 
 -- An operator on built-in types can win over PostgreSQL's own from anywhere on
 -- the path, by a closer match. One of an extension's types cannot.
-CREATE VIEW zoneproof.shadows (nspname, name) AS
+CREATE OR REPLACE VIEW zoneproof.shadows (nspname, name) AS
 SELECT nspname, oprname FROM pg_operator o JOIN pg_namespace n ON n.oid = oprnamespace
 WHERE o.oid >= 16384 AND oprname IN ('=', '-') AND oprleft < 16384 AND oprright < 16384
     AND coalesce(zoneproof.key_type(oprleft), zoneproof.key_type(oprright)) IS NOT NULL

@@ -1,6 +1,6 @@
 -- The catalog that routers read, in the JSON form of catalog.Catalog.
 
-CREATE VIEW zoneproof.catalog AS
+CREATE OR REPLACE VIEW zoneproof.catalog AS
 WITH RECURSIVE readers (relid) AS (
     SELECT relid FROM zoneproof.placements WHERE key IS NOT NULL
     UNION
@@ -56,6 +56,6 @@ FROM zoneproof.ddl;
 
 -- The catalog without its roles, as the calling transaction sees it. A router
 -- routes by it after that transaction's own DDL.
-CREATE FUNCTION zoneproof.layout() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.layout() RETURNS text
 STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 RETURN (SELECT (document::jsonb - 'roles')::text FROM zoneproof.catalog);

@@ -1,7 +1,7 @@
 -- What must hold after every statement of DDL. Each view lists violations, so
 -- it doesn't matter which statement brought one about.
 
-CREATE VIEW zoneproof.key_violations (message, hint) AS
+CREATE OR REPLACE VIEW zoneproof.key_violations (message, hint) AS
 SELECT format('column %I of %s cannot be a shard key', t.key_name, t.name),
     'A key is an integer, a uuid, or text with a deterministic collation, and is not a generated column.'
 FROM zoneproof.tables t
@@ -9,7 +9,7 @@ JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum = t.key AND NOT a.attis
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 WHERE zoneproof.key_type(a.atttypid) IS NULL OR a.attgenerated <> '' OR NOT c.collisdeterministic;
 
-CREATE VIEW zoneproof.table_violations (message, hint) AS
+CREATE OR REPLACE VIEW zoneproof.table_violations (message, hint) AS
 SELECT format('%s must be logged and permanent', name),
     'Leave out TEMPORARY and UNLOGGED: no replica would hold the data.'
 FROM zoneproof.relations WHERE relpersistence <> 'p' AND NOT trusted
@@ -28,7 +28,7 @@ SELECT format('%s must keep REPLICA IDENTITY FULL', name), 'Logical decoding nee
 FROM zoneproof.tables WHERE relreplident <> 'f';
 
 -- A shard can enforce a constraint alone only if rows that conflict have equal keys.
-CREATE VIEW zoneproof.constraint_violations (message, hint) AS
+CREATE OR REPLACE VIEW zoneproof.constraint_violations (message, hint) AS
 SELECT format('%s must compare the shard key %I of %s for equality', i.indexrelid::regclass, t.key_name, t.name),
     'Include the key in every primary key, unique index and exclusion constraint of a sharded table.'
 FROM zoneproof.tables t
@@ -48,7 +48,7 @@ FROM zoneproof.foreign_keys WHERE NOT local AND NOT awaits_key;
 
 -- Whether an expression may give each shard another value. PostgreSQL has no
 -- function that tells, and records no dependency on what is built in.
-CREATE FUNCTION zoneproof.is_mutable(expression pg_node_tree) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.is_mutable(expression pg_node_tree) RETURNS boolean
 STABLE RETURN expression::text LIKE '%{SQLVALUEFUNCTION %' OR EXISTS (
     SELECT FROM regexp_matches(expression::text, ':(?:op)?funcid ([0-9]+)', 'g') AS found
     JOIN pg_proc ON oid = found[1]::oid
@@ -56,7 +56,7 @@ STABLE RETURN expression::text LIKE '%{SQLVALUEFUNCTION %' OR EXISTS (
 
 -- ADD COLUMN evaluates a default that is not volatile once, and keeps it as the
 -- value of the rows that exist.
-CREATE VIEW zoneproof.default_violations (message, hint) AS
+CREATE OR REPLACE VIEW zoneproof.default_violations (message, hint) AS
 SELECT format('each shard would compute its own default for the existing rows of %s', t.name),
     format('Add column %I with a constant default, then use ALTER COLUMN SET DEFAULT.', a.attname)
 FROM zoneproof.tables t
@@ -68,7 +68,7 @@ WHERE t.key IS NOT NULL AND zoneproof.shard_count() > 1
 
 -- Routers authenticate clients and nodes pool backends, so PostgreSQL could not
 -- honour these.
-CREATE VIEW zoneproof.role_violations (message, hint) AS
+CREATE OR REPLACE VIEW zoneproof.role_violations (message, hint) AS
 SELECT 'ALTER ROLE SET and ALTER DATABASE SET are not supported',
     'Use SET, or the options of the connection URL.'
 FROM pg_db_role_setting WHERE setrole NOT IN (SELECT oid FROM pg_authid WHERE rolsuper)
@@ -87,7 +87,7 @@ SELECT format('role %s cannot be dropped or renamed', privilege), 'Revoke it fro
 FROM (VALUES ('zoneproof_operator'), ('zoneproof_consumer')) AS own (privilege)
 WHERE NOT EXISTS (SELECT FROM pg_authid WHERE rolname = privilege);
 
-CREATE FUNCTION zoneproof.verify_tables() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.verify_tables() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.key_violations;

@@ -2,7 +2,7 @@
 -- table is interleaved: of N shards, each takes every Nth value. Any other is
 -- kept exhausted everywhere but on shard 0.
 
-CREATE VIEW zoneproof.sequences AS
+CREATE OR REPLACE VIEW zoneproof.sequences AS
 SELECT r.relid, r.name, r.relowner, s.seqstart, s.seqincrement, s.seqcycle,
     pg_sequence_last_value(r.relid) AS last,
     CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END AS final,
@@ -22,7 +22,7 @@ JOIN pg_sequence s ON s.seqrelid = r.relid
 LEFT JOIN zoneproof.interleaved i USING (relid)
 WHERE NOT r.trusted;
 
-CREATE FUNCTION zoneproof.interleave(s zoneproof.sequences) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.interleave(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     start bigint := s.seqstart + s.seqincrement * zoneproof.this_shard();
@@ -40,7 +40,7 @@ BEGIN
 END $$;
 
 -- setval would reach one shard alone. It needs UPDATE, which nextval doesn't.
-CREATE FUNCTION zoneproof.forbid_setval(s zoneproof.sequences) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.forbid_setval(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     grantees text;
@@ -53,7 +53,7 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION zoneproof.verify_interleaved(s zoneproof.sequences) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.verify_interleaved(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF s.seqcycle OR (s.seqstart, s.seqincrement) <> (s.start, s.increment)
@@ -64,7 +64,7 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION zoneproof.exhaust(s zoneproof.sequences) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.exhaust(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF s.seqcycle THEN
@@ -75,7 +75,7 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION zoneproof.place_sequences() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.place_sequences() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s zoneproof.sequences;
@@ -95,7 +95,7 @@ BEGIN
 END $$;
 
 -- setval for every shard, each of which goes on with its own values. Routers call it.
-CREATE FUNCTION zoneproof.setval(sequence regclass, value bigint, called boolean) RETURNS bigint
+CREATE OR REPLACE FUNCTION zoneproof.setval(sequence regclass, value bigint, called boolean) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s zoneproof.sequences;
@@ -123,7 +123,7 @@ BEGIN
 END $$;
 
 -- The next value of an identity column, which needs no privilege on its sequence.
-CREATE FUNCTION zoneproof.next_identity("table" regclass, "column" text) RETURNS bigint
+CREATE OR REPLACE FUNCTION zoneproof.next_identity("table" regclass, "column" text) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT has_any_column_privilege(session_user, "table", 'INSERT')

@@ -9,11 +9,8 @@
 --   catches     whether a user's function might undo a subtransaction, and so free its locks
 --   deferring   the tables with a user's trigger that can be put off until the commit
 
-SELECT zoneproof.define_constant('recent_ddl', jsonb_build_object('version', version, 'since', version, 'relations', '{}'::jsonb))
-FROM zoneproof.ddl;
-
 -- Code, types, schemas and roles, and the names that a search path chooses among.
-CREATE FUNCTION zoneproof.outline() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.outline() RETURNS text
 STABLE SET TimeZone = 'UTC' SET DateStyle = 'ISO'
 RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')), 'hex') FROM (
     SELECT (oid, xmin)::text FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace
@@ -29,11 +26,11 @@ RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLA
 ) AS facts (fact));
 
 -- A check that reads it must allow views, which pg_dump's session forbids.
-CREATE VIEW zoneproof.own_locks AS
+CREATE OR REPLACE VIEW zoneproof.own_locks AS
 SELECT relation, mode FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND relation >= 16384;
 
 -- Follows each statement of DDL. Whatever changes a relation takes a stronger lock than DML does.
-CREATE FUNCTION zoneproof.record_ddl() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.record_ddl() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     remembered constant integer := 64;
@@ -62,7 +59,7 @@ END $$;
 
 -- Like require_catalog, but passes an older version if nothing has changed since that
 -- the transaction has used. Its steps still hold their locks when this runs.
-CREATE FUNCTION zoneproof.require_routing(routed bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.require_routing(routed bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
 DECLARE
     recent jsonb := zoneproof.recent_ddl();
@@ -75,11 +72,11 @@ BEGIN
     RETURN true;
 END $$;
 
-CREATE FUNCTION zoneproof.has_deferring() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.has_deferring() RETURNS boolean
 RETURN jsonb_typeof(zoneproof.recent_ddl() -> 'deferring') = 'object';
 
 -- A deferred trigger runs after the last check, so no DDL may commit until it has.
-CREATE FUNCTION zoneproof.fence_deferred(began bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.fence_deferred(began bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
 BEGIN
     PERFORM FROM zoneproof.own_locks WHERE mode = 'RowExclusiveLock' AND zoneproof.recent_ddl() -> 'deferring' ? relation::text;

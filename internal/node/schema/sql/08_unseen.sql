@@ -4,12 +4,12 @@
 -- exact one behind it. The counters may still include earlier transactions, so
 -- they can only say that nothing happened.
 
-CREATE FUNCTION zoneproof.is_author() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.is_author() RETURNS boolean
 STABLE RETURN EXISTS (SELECT FROM zoneproof.ddl WHERE author = pg_current_xact_id_if_assigned());
 
 -- Event triggers miss roles, databases, REASSIGN OWNED, large objects, TRUNCATE,
 -- and the table that EXPLAIN ANALYZE CREATE TABLE AS makes.
-CREATE FUNCTION zoneproof.may_have_changed_catalogs() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.may_have_changed_catalogs() RETURNS boolean
 RETURN 0 < pg_stat_get_xact_tuples_inserted('pg_authid'::regclass)
     + pg_stat_get_xact_tuples_updated('pg_authid'::regclass)
     + pg_stat_get_xact_tuples_deleted('pg_authid'::regclass)
@@ -23,7 +23,7 @@ RETURN 0 < pg_stat_get_xact_tuples_inserted('pg_authid'::regclass)
     + pg_stat_get_xact_tuples_inserted('pg_class'::regclass)
     + pg_stat_get_xact_tuples_updated('pg_class'::regclass);
 
-CREATE FUNCTION zoneproof.fingerprint() RETURNS bytea
+CREATE OR REPLACE FUNCTION zoneproof.fingerprint() RETURNS bytea
 STABLE SET TimeZone = 'UTC' SET DateStyle = 'ISO'
 RETURN (SELECT sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')) FROM (
     SELECT r::text FROM pg_authid r
@@ -34,7 +34,7 @@ RETURN (SELECT sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C")
     UNION ALL SELECT (relid, relowner)::text FROM zoneproof.relations
 ) AS facts (fact));
 
-CREATE FUNCTION zoneproof.refuse_uncoordinated() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.refuse_uncoordinated() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_stat_force_next_flush();
@@ -53,9 +53,7 @@ END $$;
 -- A table that lives on shard 0 is empty on the others, so a function that read
 -- it there would get a wrong answer. watch_unsharded writes this test, which is
 -- constant unless there is both such a table and such a function.
-CREATE FUNCTION zoneproof.may_have_strayed() RETURNS boolean RETURN false;
-
-CREATE FUNCTION zoneproof.watch_unsharded() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.watch_unsharded() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     -- With more counters than this, the exact test is the cheaper one.
@@ -74,7 +72,7 @@ BEGIN
     END;
 END $$;
 
-CREATE FUNCTION zoneproof.require_no_stray() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.require_no_stray() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_stat_force_next_flush();
@@ -87,20 +85,20 @@ END $$;
 
 -- The functions below surround dynamic SQL, which a router could not read. Its
 -- locks show what it used, unless an exception handler dropped them. This rises even then.
-CREATE FUNCTION zoneproof.sharded_reads() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.sharded_reads() RETURNS text
 RETURN (SELECT coalesce(sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned)), 0)::text
     FROM zoneproof.placements,
         LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
     WHERE key IS NOT NULL);
 
-CREATE FUNCTION zoneproof.watch_unkeyed() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.watch_unkeyed() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true)
     WHERE coalesce(current_setting('zoneproof.sharded_reads', true), '') = '';
 END $$;
 
-CREATE FUNCTION zoneproof.check_unkeyed() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.check_unkeyed() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF zoneproof.shard_count() > 1 THEN
@@ -115,7 +113,7 @@ BEGIN
 END $$;
 
 -- What is too slow for every reset.
-CREATE FUNCTION zoneproof.scrub() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.scrub() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     left_behind text;

@@ -2,16 +2,16 @@
 -- evaluate only simple expressions, which PL/pgSQL runs without the executor,
 -- and call no function that isn't inlined: each call would add a microsecond.
 
-CREATE FUNCTION zoneproof.refuse_stranger() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.refuse_stranger() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     RAISE insufficient_privilege USING MESSAGE = 'only the node may call this function';
 END $$;
 
-CREATE FUNCTION zoneproof.require_node(secret bytea) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.require_node(secret bytea) RETURNS boolean
 RETURN CASE WHEN sha256(secret) = zoneproof.secret_digest() THEN true ELSE zoneproof.refuse_stranger() END;
 
-CREATE FUNCTION zoneproof.require_catalog(routed bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.require_catalog(routed bigint) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     committed bigint := zoneproof.catalog_version() - zoneproof.is_author()::integer;
@@ -27,7 +27,7 @@ END $$;
 --
 -- A backend takes in invalidations whenever it gets a new lock, so the version
 -- is at least the one that was committed when the steps got theirs.
-CREATE FUNCTION zoneproof.check_request(routed bigint) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.check_request(routed bigint) RETURNS boolean
 RETURN CASE
     WHEN routed <> zoneproof.catalog_version() AND NOT zoneproof.require_routing(routed) THEN NULL
     WHEN zoneproof.may_have_strayed() AND NOT zoneproof.require_no_stray() THEN NULL
@@ -35,13 +35,13 @@ RETURN CASE
 END;
 
 -- The seal of a transaction that can have changed nothing but rows.
-CREATE FUNCTION zoneproof.tag(secret bytea, message bytea) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.tag(secret bytea, message bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     RETURN zoneproof.require_node(secret) AND pg_catalog.pg_logical_emit_message(true, zoneproof.tag_prefix(), message) IS NOT NULL;
 END $$;
 
-CREATE FUNCTION zoneproof.seal_writes(secret bytea, message bytea) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.seal_writes(secret bytea, message bytea) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     IF zoneproof.require_node(secret) AND zoneproof.may_have_changed_catalogs() THEN
@@ -52,7 +52,7 @@ END $$;
 
 -- With nothing written, this is DISCARD ALL but for prepared statements and
 -- their plans. No temporary object is ever committed.
-CREATE FUNCTION zoneproof.seal(routed bigint, secret bytea, message bytea) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.seal(routed bigint, secret bytea, message bytea) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE 'CLOSE ALL';

@@ -1,18 +1,14 @@
 -- Migrations wrap DDL in a DO block to make it conditional. A router sends such a
 -- block to every shard as DDL, and then checks that all took the same branches.
 
--- One row: a digest of all the DDL that blocks have ever run, equal on all shards.
-CREATE TABLE zoneproof.block_ddl (digest bytea NOT NULL);
-INSERT INTO zoneproof.block_ddl VALUES ('');
-
 -- The block's must be the only frame of code. No function's can end so, since its
 -- name is followed by its arguments.
-CREATE FUNCTION zoneproof.is_in_block(callers text) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.is_in_block(callers text) RETURNS boolean
 RETURN callers ~ '\nPL/pgSQL function inline_code_block line [0-9]+ at (SQL statement|EXECUTE)$'
     AND regexp_count(callers, '(^|\n)(PL/pgSQL|SQL) function ') = 1;
 
 -- Follows each piece of DDL, and reports whether it was a block's own and not a repair.
-CREATE FUNCTION zoneproof.note_block_ddl(callers text) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.note_block_ddl(callers text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE zoneproof.block_ddl SET digest = sha256(digest || convert_to(callers, 'UTF8'))
@@ -22,7 +18,7 @@ BEGIN
 END $$;
 
 -- Event triggers don't see roles, keys and grants on the database.
-CREATE FUNCTION zoneproof.branches_taken() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.branches_taken() RETURNS text
 STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 RETURN (SELECT encode(sha256(digest || convert_to(concat(
     (SELECT string_agg((rolname, rolinherit, rolcreaterole, rolcanlogin, rolconnlimit)::text, ' ' ORDER BY rolname) FROM pg_authid),

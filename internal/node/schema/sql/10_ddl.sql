@@ -1,6 +1,6 @@
 -- DDL runs only between the node's begin_ddl and end_ddl.
 
-CREATE FUNCTION zoneproof.begin_ddl(routed bigint, secret bytea) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.begin_ddl(routed bigint, secret bytea) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     raised bigint;
@@ -19,7 +19,7 @@ BEGIN
     UPDATE zoneproof.ddl SET permitted = true;
 END $$;
 
-CREATE FUNCTION zoneproof.end_ddl(secret bytea) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.end_ddl(secret bytea) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.require_node(secret);
@@ -34,7 +34,7 @@ BEGIN
 END $$;
 
 -- callers is the stack above the DDL, which is empty for a client's own statement.
-CREATE FUNCTION zoneproof.require_permit(callers text) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.require_permit(callers text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM FROM zoneproof.ddl
@@ -48,7 +48,7 @@ BEGIN
 END $$;
 
 -- The stack above an event trigger's function, which calls this.
-CREATE FUNCTION zoneproof.ddl_callers() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.ddl_callers() RETURNS text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stack text;
@@ -58,17 +58,17 @@ BEGIN
 END $$;
 
 -- The node itself, these functions, and the scripts of trusted extensions.
-CREATE FUNCTION zoneproof.is_superuser() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.is_superuser() RETURNS boolean
 STABLE RETURN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user);
 
 -- Indexes are built and dropped CONCURRENTLY, and a schema's are rebuilt, outside any
 -- transaction that could hold a permit. Only a router sends a statement so.
-CREATE FUNCTION zoneproof.maintains_indexes(tag text, callers text) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.maintains_indexes(tag text, callers text) RETURNS boolean
 STABLE SECURITY DEFINER
 RETURN callers = '' AND NOT zoneproof.is_author()
     AND (tag = 'REINDEX' OR tag IN ('CREATE INDEX', 'DROP INDEX') AND current_query() ~* 'concurrently');
 
-CREATE FUNCTION zoneproof.before_ddl() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION zoneproof.before_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
@@ -85,7 +85,7 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION zoneproof.after_ddl() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION zoneproof.after_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();

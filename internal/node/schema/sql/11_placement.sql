@@ -5,7 +5,7 @@
 -- permit exactly that one. The client's role runs it.
 
 -- A new table follows the guard that it got from its parent or through LIKE.
-CREATE FUNCTION zoneproof.register_tables() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.register_tables() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     DELETE FROM zoneproof.placements p WHERE NOT EXISTS (SELECT FROM pg_class WHERE oid = p.relid);
@@ -19,11 +19,11 @@ END $$;
 
 -- No trigger sees the rows that ALTER TABLE computes. They are measured by adding this
 -- constraint for a moment, whose scan, unlike a query, no policy or privilege narrows.
-CREATE FUNCTION zoneproof.size_check(relid oid) RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.size_check(relid oid) RETURNS text
 STABLE SET quote_all_identifiers = off
 RETURN (SELECT format('CHECK (zoneproof.require_fit(%I.*)) NO INHERIT', relname) FROM pg_class WHERE oid = relid);
 
-CREATE VIEW zoneproof.repairs (rank, statement) AS
+CREATE OR REPLACE VIEW zoneproof.repairs (rank, statement) AS
 SELECT 1, format('ALTER TABLE %s %s', name, concat_ws(', ',
     CASE WHEN guard IS NOT NULL THEN 'DROP CONSTRAINT zoneproof_guard' END,
     'ADD CONSTRAINT zoneproof_guard ' || wanted_guard,
@@ -50,7 +50,7 @@ SELECT 6, format('ALTER TABLE %s ADD CONSTRAINT zoneproof_fits %s', relid::regcl
 FROM zoneproof.rewritten JOIN pg_class c ON c.oid = relid WHERE NOT measured AND c.reltoastrelid <> 0;
 
 -- Returns null once nothing is left to repair, and all invariants hold.
-CREATE FUNCTION zoneproof.next_repair() RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.next_repair() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     chosen text;
@@ -68,7 +68,7 @@ BEGIN
     RETURN chosen;
 END $$;
 
-CREATE FUNCTION zoneproof.repair_tables() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.repair_tables() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     repair text;
@@ -82,7 +82,7 @@ END $$;
 
 -- Records a table's key, and that of its partitions and children. Returns false
 -- if it has that key already.
-CREATE FUNCTION zoneproof.assign_key(target regclass, key_column text) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.assign_key(target regclass, key_column text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     t zoneproof.tables;
@@ -113,7 +113,7 @@ BEGIN
 END $$;
 
 -- A row that this snapshot misses is still checked, when the guard is added.
-CREATE FUNCTION zoneproof.shard_table("table" regclass, "column" text) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.shard_table("table" regclass, "column" text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     filled boolean;

@@ -1,4 +1,4 @@
--- Who may do what. This runs last, once every function exists.
+-- Who may do what.
 
 -- Tags and barriers are the node's.
 REVOKE EXECUTE ON FUNCTION
@@ -23,17 +23,3 @@ FROM PUBLIC;
 
 -- A function's owner declares with this what a router cannot prove of it.
 GRANT SET ON PARAMETER zoneproof.keeps_to_shard TO PUBLIC;
-
-DO $$
-DECLARE
-    owner text := current_setting('founding.owner');
-BEGIN
-    EXECUTE format('CREATE ROLE %I LOGIN CREATEROLE PASSWORD %L', owner, current_setting('founding.verifier'));
-    EXECUTE format('GRANT zoneproof_operator, zoneproof_consumer TO %I WITH ADMIN OPTION', owner);
-    EXECUTE format('ALTER DATABASE %I OWNER TO %I', current_database(), owner);
-END $$;
-
-CREATE EVENT TRIGGER zoneproof_before_ddl ON ddl_command_start EXECUTE FUNCTION zoneproof.before_ddl();
-CREATE EVENT TRIGGER zoneproof_after_ddl ON ddl_command_end EXECUTE FUNCTION zoneproof.after_ddl();
-
-UPDATE zoneproof.ddl SET fingerprint = zoneproof.fingerprint();

@@ -1,45 +1,16 @@
--- What the change stream needs: a publication, each table's definition in the
--- WAL, and rows that can be decoded.
+-- What the change stream needs: each table's definition in the WAL, and rows
+-- that can be decoded.
 
-CREATE PUBLICATION zoneproof FOR ALL TABLES WITH (publish_generated_columns = stored);
-
--- A published table takes no update or delete without an identity.
-DO $$
-DECLARE
-    keyless regclass;
-BEGIN
-    FOR keyless IN
-        SELECT oid FROM pg_class WHERE relnamespace = 'zoneproof'::regnamespace AND relkind = 'r' AND NOT relhasindex
-    LOOP
-        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', keyless);
-    END LOOP;
-END $$;
-
--- One row for each table that a statement changed. The decoder reads the first
--- four columns by their order.
-CREATE TABLE zoneproof.definitions (
-    -- Rises in the order of the commits, since DDL is serialised.
-    number bigint PRIMARY KEY,
-    relid oid NOT NULL,
-    -- Null once the table is dropped.
-    facts jsonb,
-    news jsonb NOT NULL,
-    lsn pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn(),
-    superseded timestamptz
-);
-CREATE INDEX ON zoneproof.definitions (relid) WHERE superseded IS NULL;
-
-CREATE FUNCTION zoneproof.note_rewrite() RETURNS event_trigger
+CREATE OR REPLACE FUNCTION zoneproof.note_rewrite() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     INSERT INTO zoneproof.rewritten SELECT pg_event_trigger_table_rewrite_oid()
     WHERE pg_event_trigger_table_rewrite_reason() & 6 <> 0 -- a default, or a type
     ON CONFLICT (relid) DO UPDATE SET measured = false;
 END $$;
-CREATE EVENT TRIGGER zoneproof_rewrite ON table_rewrite EXECUTE FUNCTION zoneproof.note_rewrite();
 
 -- How to_jsonb takes apart each type that a table's rows hold, however deep.
-CREATE FUNCTION zoneproof.shapes(relid oid) RETURNS jsonb
+CREATE OR REPLACE FUNCTION zoneproof.shapes(relid oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (WITH RECURSIVE used (oid) AS (
@@ -65,7 +36,7 @@ BEGIN
     END FROM pg_type t WHERE t.oid = used.oid) AS s (shape));
 END $$;
 
-CREATE FUNCTION zoneproof.facts(relid oid) RETURNS jsonb
+CREATE OR REPLACE FUNCTION zoneproof.facts(relid oid) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT CASE WHEN c.relispartition THEN jsonb_build_object('root', pg_partition_root(relid)::oid::bigint)
@@ -91,12 +62,12 @@ END $$;
 
 -- The facts on which the JSON of a stored row depends. Facts that contain the old
 -- ones, as they do after a label is added to an enum, give the same JSON.
-CREATE FUNCTION zoneproof.looks(facts jsonb) RETURNS jsonb
+CREATE OR REPLACE FUNCTION zoneproof.looks(facts jsonb) RETURNS jsonb
 IMMUTABLE RETURN jsonb_build_array(facts -> 'shapes', jsonb_array_length(facts -> 'columns'), ARRAY(
     SELECT c - '{type,not_null,generated,default}'::text[] FROM jsonb_array_elements(facts -> 'columns') AS c));
 
 -- What a statement did to a table's stored rows.
-CREATE FUNCTION zoneproof.news(was jsonb, facts jsonb) RETURNS jsonb
+CREATE OR REPLACE FUNCTION zoneproof.news(was jsonb, facts jsonb) RETURNS jsonb
 STABLE RETURN (
     SELECT jsonb_build_object(
         'rows_changed', NOT facts -> 'leaves' @> coalesce(was -> 'leaves', '[]') OR coalesce(bool_or(
@@ -111,7 +82,7 @@ STABLE RETURN (
 
 -- PostgreSQL can store a row whose text it cannot produce, and would then fail
 -- to decode it for ever (rule 15).
-CREATE FUNCTION zoneproof.require_fit(whole record) RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.require_fit(whole record) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET bytea_output = hex AS $$
 DECLARE
     most constant integer := 128 * 1024 * 1024;
@@ -128,7 +99,7 @@ BEGIN
         HINT = 'Split the value over several rows. A bytea takes twice its size as text.';
 END $$;
 
-CREATE FUNCTION zoneproof.refuse_oversized() RETURNS trigger
+CREATE OR REPLACE FUNCTION zoneproof.refuse_oversized() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.require_fit(NEW);
@@ -139,7 +110,7 @@ END $$;
 -- 32 kB if their text is that large, however well they compress. Many numerics in one
 -- value are, since 1e131071 takes 8 bytes, so with those the text itself is measured.
 -- Creating a trigger evaluates nothing, so this may have privilege.
-CREATE FUNCTION zoneproof.bound_rows() RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.bound_rows() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     unbounded text;
@@ -166,7 +137,7 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION zoneproof.record_definitions() RETURNS trigger
+CREATE OR REPLACE FUNCTION zoneproof.record_definitions() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = hex AS $$
 BEGIN
@@ -198,7 +169,7 @@ BEGIN
 END $$;
 
 -- end_ddl withdraws the permit once a statement's tables are in their final form.
-CREATE TRIGGER record_definitions AFTER UPDATE ON zoneproof.ddl
+CREATE OR REPLACE TRIGGER record_definitions AFTER UPDATE ON zoneproof.ddl
 FOR EACH ROW WHEN (OLD.permitted AND NOT NEW.permitted) EXECUTE FUNCTION zoneproof.record_definitions();
 
 REVOKE EXECUTE ON FUNCTION zoneproof.note_rewrite, zoneproof.bound_rows, zoneproof.record_definitions FROM PUBLIC;

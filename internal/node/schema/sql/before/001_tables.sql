@@ -1,7 +1,6 @@
--- The schema, and all that it stores. Only superusers can read or write these
+-- What a shard is founded with. Only superusers can read or write these
 -- tables.
 
-CREATE SCHEMA zoneproof;
 GRANT USAGE ON SCHEMA zoneproof TO PUBLIC;
 
 -- Members may run status, switchover and vouch.
@@ -74,3 +73,41 @@ CREATE TABLE zoneproof.deparsed (
 );
 ALTER TABLE zoneproof.deparsed REPLICA IDENTITY FULL;
 CREATE INDEX ON zoneproof.deparsed (relid);
+
+-- One row: a digest of all the DDL that blocks have ever run, equal on all shards.
+CREATE TABLE zoneproof.block_ddl (digest bytea NOT NULL);
+INSERT INTO zoneproof.block_ddl VALUES ('');
+
+-- One row for each table that a statement changed. The decoder reads the first
+-- four columns by their order.
+CREATE TABLE zoneproof.definitions (
+    -- Rises in the order of the commits, since DDL is serialised.
+    number bigint PRIMARY KEY,
+    relid oid NOT NULL,
+    -- Null once the table is dropped.
+    facts jsonb,
+    news jsonb NOT NULL,
+    lsn pg_lsn NOT NULL DEFAULT pg_current_wal_insert_lsn(),
+    superseded timestamptz
+);
+CREATE INDEX ON zoneproof.definitions (relid) WHERE superseded IS NULL;
+
+CREATE PUBLICATION zoneproof FOR ALL TABLES WITH (publish_generated_columns = stored);
+
+SELECT zoneproof.define_constant('catalog_version', version),
+    zoneproof.define_constant('secret_digest', sha256(convert_to(secret, 'UTF8'))),
+    zoneproof.define_constant('tag_prefix', current_setting('founding.prefix')),
+    zoneproof.define_constant('this_shard', shard),
+    zoneproof.define_constant('shard_count', cardinality(starts)),
+    zoneproof.define_constant('range_starts', starts),
+    -- This shard's start, and the next shard's if there is one.
+    zoneproof.define_constant('own_range', starts[shard + 1 : shard + 2])
+FROM zoneproof.ddl, zoneproof.installation,
+    CAST(current_setting('founding.shard') AS integer) AS shard,
+    CAST(current_setting('founding.starts') AS bytea[]) AS starts;
+
+SELECT zoneproof.define_constant('recent_ddl', jsonb_build_object('version', version, 'since', version, 'relations', '{}'::jsonb))
+FROM zoneproof.ddl;
+
+-- watch_unsharded replaces this.
+CREATE FUNCTION zoneproof.may_have_strayed() RETURNS boolean RETURN false;

@@ -1,0 +1,22 @@
+-- Runs first in every migration, founding included.
+
+-- The files of before/ and after/ that have run.
+CREATE TABLE IF NOT EXISTS zoneproof.steps (name text PRIMARY KEY);
+-- Revision 1 kept no record of its own.
+INSERT INTO zoneproof.steps
+SELECT unnest(ARRAY['before/001_tables.sql', 'after/001_owner.sql']) WHERE to_regclass('zoneproof.installation') IS NOT NULL
+ON CONFLICT DO NOTHING;
+
+-- Each revision that the shard has had, with a digest of its files.
+CREATE TABLE IF NOT EXISTS zoneproof.revisions (number integer PRIMARY KEY, digest text NOT NULL);
+
+-- What every request needs is kept in functions that return a constant. The
+-- planner folds them away, they ignore the snapshot, and replacing one
+-- invalidates every plan that used it, on standbys too.
+
+CREATE OR REPLACE FUNCTION zoneproof.define_constant(name text, value anyelement) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION zoneproof.%1$I() RETURNS %2$s'
+        ' IMMUTABLE PARALLEL SAFE RETURN %3$L::%2$s', name, pg_typeof(value), value);
+END $$;

@@ -1,0 +1,18 @@
+-- Runs last in every migration, founding included.
+
+-- A published table takes no update or delete without an identity.
+DO $$
+DECLARE
+    keyless regclass;
+BEGIN
+    FOR keyless IN
+        SELECT oid FROM pg_class WHERE relnamespace = 'zoneproof'::regnamespace AND relkind = 'r' AND NOT relhasindex
+            AND relreplident <> 'f'
+    LOOP
+        EXECUTE format('ALTER TABLE %s REPLICA IDENTITY FULL', keyless);
+    END LOOP;
+END $$;
+
+-- What DDL derives from the users' objects, by functions that may just have changed.
+SELECT zoneproof.watch_unsharded(), zoneproof.deparse();
+UPDATE zoneproof.ddl SET fingerprint = zoneproof.fingerprint() WHERE fingerprint IS DISTINCT FROM zoneproof.fingerprint();

@@ -1,0 +1,81 @@
+package release
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/topology"
+)
+
+const verifier = "SCRAM-SHA-256$4096:c2FsdHNhbHRzYWx0c2FsdA==$" +
+	"AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA=:AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA="
+
+// ownObjects describes all that is installed, but for the constants that differ between shards.
+const ownObjects = `
+	SELECT pg_get_functiondef(oid) || concat(proacl) FROM pg_proc
+	WHERE pronamespace = 'zoneproof'::regnamespace AND prokind <> 'a' AND proname NOT IN ('secret_digest', 'recent_ddl')
+	UNION ALL SELECT concat(oid::regprocedure, proacl) FROM pg_proc WHERE proacl IS NOT NULL
+	UNION ALL SELECT concat_ws(' ', relname, relkind, relreplident, relacl, pg_get_viewdef(oid), pg_get_indexdef(oid),
+		ARRAY(SELECT (attname, atttypid::regtype, attnotnull) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
+	FROM pg_class c WHERE relnamespace = 'zoneproof'::regnamespace
+	UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger
+	UNION ALL SELECT concat(evtname, evtevent, evtfoid::regproc) FROM pg_event_trigger
+	UNION ALL SELECT rolname::text FROM pg_authid
+	ORDER BY 1`
+
+// foundedBy runs the SQL of a release that had no migrations, as its nodes did.
+func foundedBy(t *testing.T, commit string) *pgtest.Primary {
+	sql := `SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL founding.format = 1; SET LOCAL founding.prefix = 'zoneproof.tag.1';
+		SET LOCAL founding.shard = 0; SET LOCAL founding.starts = '{"\\x0000000000000000"}'; SET LOCAL founding.owner = shop;
+		SET LOCAL founding.verifier = '` + verifier + "';\n"
+	for _, name := range strings.Fields(run(t, "git", "-C", root, "ls-tree", "--name-only", commit, "internal/node/schema/sql/")) {
+		sql += run(t, "git", "show", commit+":"+name) + "\n"
+	}
+	return pgtest.Start(t, pgtest.Options{Setup: func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, sql).Close() }})
+}
+
+func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
+	t.Parallel()
+	fresh := pgtest.Start(t, pgtest.Options{Setup: func(ctx context.Context, conn *pgconn.PgConn) error {
+		one := &topology.Topology{Shards: make([]topology.Shard, 1)}
+		return schema.Install(ctx, conn, schema.Founding{Topology: one, Owner: "shop", Verifier: verifier})
+	}}).Conn(t, postgres.Superuser)
+	eachRelease(t, func(t *testing.T, commit, _ string) {
+		shard := foundedBy(t, commit)
+		conn := shard.Conn(t, postgres.Superuser)
+		migrated := func() bool {
+			done, err := schema.Migrated(t.Context(), conn)
+			require.NoError(t, err)
+			return done
+		}
+		before := pgtest.Query(t, conn, ownObjects)
+
+		reader := shard.Conn(t, postgres.Superuser)
+		pgtest.Query(t, reader, "BEGIN; TABLE zoneproof.repairs")
+		require.Equal(t, "55P03", pgsql.State(schema.Migrate(t.Context(), conn)), "it gives way to a lock, halfway")
+		require.False(t, migrated())
+		require.Empty(t, cmp.Diff(before, pgtest.Query(t, conn, ownObjects)))
+		pgtest.Query(t, reader, "COMMIT")
+
+		require.NoError(t, schema.Migrate(t.Context(), conn))
+		require.True(t, migrated())
+		require.Empty(t, cmp.Diff(pgtest.Query(t, fresh, ownObjects), pgtest.Query(t, conn, ownObjects)))
+
+		pgtest.Query(t, conn, "UPDATE zoneproof.revisions SET digest = 'of another build'")
+		require.False(t, migrated())
+		require.NoError(t, schema.Migrate(t.Context(), conn), "the code can run again, and the steps don't")
+		require.Empty(t, cmp.Diff(pgtest.Query(t, fresh, ownObjects), pgtest.Query(t, conn, ownObjects)))
+
+		pgtest.Query(t, conn, "UPDATE zoneproof.revisions SET number = number + 1, digest = 'of a later release'")
+		require.True(t, migrated(), "a rollback leaves a later release's SQL alone")
+	})
+}
