@@ -68,10 +68,15 @@ func (c *Client) Gone() bool {
 	return err != nil || polled[0].Revents != 0
 }
 
+// StopReading makes the present Read fail, and every later one that must wait. It may be
+// called from any goroutine.
+func (c *Client) StopReading() {
+	_ = c.raw.SetReadDeadline(time.Now()) // it fails only on a closed connection
+}
+
 // interrupt ends a read at once, and a write soon.
 func (c *Client) interrupt() {
-	// These fail only on a closed connection.
-	_ = c.raw.SetReadDeadline(time.Now())
+	c.StopReading()
 	_ = c.raw.SetWriteDeadline(time.Now().Add(lastWords))
 }
 

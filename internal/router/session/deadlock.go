@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -59,12 +58,4 @@ func (s *session) watchLocks() (stop func()) {
 		timer.Stop()
 		end()
 	}
-}
-
-// blameDeadlock gives a shard's report of a cancel its true cause.
-func (s *session) blameDeadlock(e *pgconn.PgError) *pgconn.PgError {
-	if e.Code == codeCanceled && errors.Is(context.Cause(s.interrupt.ctx), errDeadlock) {
-		return errDeadlock
-	}
-	return e
 }

@@ -117,6 +117,10 @@ func (x *exchange) start() {
 		x.unsent = pastLimit("bytes for a statement and its values", wire.MaxMessageBytes, "Send the data in smaller statements.")
 		return
 	}
+	if x.outgrewReplica() {
+		x.unsent = errReplicaOutgrown
+		return
+	}
 	if x.opens {
 		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
 			return
@@ -300,6 +304,7 @@ func (x *exchange) receive() (wire.Reply, error) {
 		if reply.Outcome >= wire.Aborted {
 			return reply, nil
 		}
+		x.coverSeen(&reply)
 		// Spilling first keeps the last reply back, and a tag in it from the
 		// client, until the commit has succeeded.
 		if s.out.spill(); s.out.broken {

@@ -24,7 +24,7 @@ type interrupter struct {
 
 	// Only the session changes these, under mu, so it reads them freely.
 	mu sync.Mutex
-	// ctx ends with life, and at a CancelRequest.
+	// ctx ends with life, and at a CancelRequest or a timeout.
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	timer    *time.Timer
@@ -35,11 +35,14 @@ func (i *interrupter) start(ctx context.Context, client *frontend.Client) {
 	i.client = client
 	i.life, i.end = context.WithCancelCause(ctx)
 	i.ctx, i.cancel = context.WithCancelCause(i.life)
-	client.OnCancel(func() {
-		i.mu.Lock()
-		defer i.mu.Unlock()
-		i.cancel(errCanceled)
-	})
+	client.OnCancel(func() { i.cancelFor(errCanceled) })
+}
+
+// cancelFor interrupts the running statement. Any goroutine may call it.
+func (i *interrupter) cancelFor(cause error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.cancel(cause)
 }
 
 func (i *interrupter) stop() { i.end(errClientGone) }

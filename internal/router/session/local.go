@@ -34,6 +34,9 @@ func ownColumn(p *plan.Plan) string {
 // runLocal runs a statement that the router answers itself.
 func (s *session) runLocal(p *plan.Plan, sql string, simple bool) error {
 	if p.Kind == plan.Commit || p.Kind == plan.Rollback {
+		if !s.batch.pending() {
+			s.untimeStatement() // as in PostgreSQL, a commit takes as long as it takes
+		}
 		tag, err := s.finish(p)
 		if err == nil {
 			s.out.tag(tag)

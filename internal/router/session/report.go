@@ -7,8 +7,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/router/setting"
-	"zoneproof/internal/router/token"
-	"zoneproof/internal/wal"
 )
 
 // parameters has the defaults of the settings that PostgreSQL reports, by their
@@ -82,36 +80,4 @@ func (s *session) reportParameters() {
 		}
 		s.token.changed = false
 	}
-}
-
-// tokenState is the session's token (rule 4).
-type tokenState struct {
-	token.Token
-	changed bool
-	// before is the token as it was before this transaction's RESET, if any.
-	before *token.Token
-}
-
-func (t *tokenState) cover(shard int, position wal.LSN) {
-	t.changed = t.Add(shard, position) || t.changed
-}
-
-func (t *tokenState) reset() {
-	if t.before == nil {
-		before := t.Token
-		t.before = &before
-	}
-	t.Token, t.changed = token.Token{}, true
-}
-
-func (t *tokenState) end(committed bool) {
-	if t.before != nil && !committed {
-		t.Token, t.changed = *t.before, true
-	}
-	t.before = nil
-}
-
-func (s *session) mergeToken(text string) error {
-	s.token.changed = true
-	return s.tokens.Merge(&s.token.Token, text)
 }

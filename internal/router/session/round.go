@@ -127,6 +127,9 @@ func (s *session) dispatch(c *command) error {
 	if c.err != nil {
 		return c.err
 	}
+	if err := s.timeCommand(c); err != nil {
+		return err
+	}
 	switch c.kind {
 	case simpleStatement:
 		return s.runSimple(&c.statement)
@@ -171,7 +174,7 @@ func (s *session) sync(simple bool) error {
 }
 
 func (s *session) ready() {
-	s.waiting = waiting{}
+	s.waiting, s.timeouts.ready = waiting{}, true
 	s.reportParameters()
 	s.out.message(msgReadyForQuery, s.tx.status())
 	s.out.due = true
@@ -193,7 +196,12 @@ func (s *session) recoverFrom(err error) {
 		}
 	}
 	s.batch.clear()
-	s.out.report(s.fail(s.blameDeadlock(asPgError(err))))
+	e := s.blame(asPgError(err))
+	if e == errTransactionTimeout {
+		s.terminate(e)
+		return
+	}
+	s.out.report(s.fail(e))
 	s.out.due, s.skipping = true, true
 	if s.commands[s.at].endsTransaction() {
 		s.at--

@@ -65,6 +65,7 @@ type session struct {
 	*Server
 	client    *frontend.Client
 	interrupt interrupter
+	timeouts  timeouts
 
 	settings settingState
 	token    tokenState
@@ -89,6 +90,7 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	defer s.names.resize(0)
 	s.interrupt.start(ctx, client)
 	defer s.interrupt.stop()
+	defer s.disarm()
 	defer s.abandonKept()
 	defer s.releaseMerges()
 	defer s.tx.abandon()
@@ -122,9 +124,13 @@ func (s *session) greet() bool {
 // serveRounds waits for the client, and serves it until it has nothing more to
 // say. It reports whether the connection is still open.
 func (s *session) serveRounds() bool {
-	kind, body, err := s.client.Read()
+	kind, body, err := s.readIdle()
 	s.takeRound()
 	defer s.dropRound()
+	if timeout := s.timeouts.struck; timeout != nil {
+		s.terminate(timeout)
+		return false
+	}
 	s.interrupt.forgetCancel()
 	for {
 		if !s.accept(kind, body, err) {

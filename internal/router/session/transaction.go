@@ -47,6 +47,8 @@ type transaction struct {
 	shards []int
 	keyed  bool
 	clock  clock
+	// deadline is that of transaction_timeout.
+	deadline deadline
 	// tied says that a statement may have left something on its backend that later ones need.
 	tied bool
 	// advisory says that it may hold advisory locks of its own.

@@ -20,6 +20,8 @@ type Values struct {
 	Replica bool
 	// IdleLockTimeout is zoneproof.idle_lock_timeout.
 	IdleLockTimeout time.Duration
+	// Timeouts are read from List.
+	Timeouts Timeouts
 }
 
 // Defaults are the settings of a session that gave none.
@@ -52,6 +54,7 @@ func (v *Values) With(name, value string) (*Values, error) {
 		return &next, next.setOwn(name, value)
 	}
 	next.List = append(v.without(name), wire.Setting{Name: name, Value: value})
+	next.noteTimeout(name)
 	return &next, checkSize(next.List)
 }
 
@@ -68,6 +71,7 @@ func (v *Values) Like(name string, other *Values) *Values {
 		if i := other.index(name); i >= 0 {
 			next.List = append(next.List, other.List[i])
 		}
+		next.noteTimeout(name)
 	}
 	return &next
 }

@@ -42,6 +42,13 @@ func (t *Token) Add(shard int, position wal.LSN) bool {
 	return true
 }
 
+// Include makes the token cover all that another does.
+func (t *Token) Include(other *Token) {
+	for _, e := range other.entries {
+		t.Add(e.shard, e.position)
+	}
+}
+
 // After is how far a replica of the shard must have replayed.
 func (t *Token) After(shard int) wal.LSN {
 	if i, found := t.find(shard); found {
@@ -109,9 +116,7 @@ func (c *Codec) Merge(t *Token, text string) error {
 		}
 		entries, raw = append(entries, entry{int(shard), wal.LSN(position)}), raw[n+m:]
 	}
-	for _, e := range entries {
-		t.Add(e.shard, e.position)
-	}
+	t.Include(&Token{entries})
 	return nil
 }
 

@@ -37,5 +37,5 @@ func (c *Conn) Feed(data []byte) {
 // EndCopy writes CopyDone or CopyFail, and the Sync. After an error, PostgreSQL ignores either.
 func (c *Conn) EndCopy(end string) {
 	c.writing.Wait()
-	_, _ = c.raw.Write([]byte(end + "S\x00\x00\x00\x04"))
+	_, _ = c.raw.Write([]byte(end + "S\x00\x00\x00\x04" + stayAwake))
 }

@@ -160,8 +160,15 @@ func (p *pipeline) ClosePortal(label Label, portal string) {
 	p.named(part{label: label}, 'C', 'P', portal)
 }
 
+// stayAwake is a Flush, which has no answer. PostgreSQL counts a backend as idle from its
+// ReadyForQuery to the next message, so after this no idle timeout of a client's can end it.
+const stayAwake = "H\x00\x00\x00\x04"
+
 // Sync ends the pipeline.
-func (p *pipeline) Sync(label Label) { p.end(p.begin(part{label: label, sync: true}, 'S')) }
+func (p *pipeline) Sync(label Label) {
+	p.end(p.begin(part{label: label, sync: true}, 'S'))
+	p.out = append(p.out, stayAwake...)
+}
 
 func (p *pipeline) named(part part, kind, object byte, name string) {
 	start := p.begin(part, kind)
