@@ -22,6 +22,8 @@ const (
 	campaignTicks = 10 // doubled after each failure, for slow disks and networks
 	benchTicks    = 10 // after a failed promotion, so as not to race through epochs
 	maxDoublings  = 4
+	// The bench doubles with each failed promotion, and most while PostgreSQL doesn't even start.
+	maxColdDoublings = 10
 )
 
 // Config is what a seat knows when it starts.
@@ -67,6 +69,7 @@ type Machine struct {
 	age       int  // ticks in this phase
 	electable int  // ticks for which this seat could have campaigned
 	defeats   int
+	fumbles   int         // promotions that have failed in a row
 	benched   int         // ticks before it may campaign again
 	history   wal.History // of the task's epoch
 	proof     Proof
@@ -209,6 +212,9 @@ func (m *Machine) Flushed(task Task, end wal.LSN) bool {
 		return false
 	}
 	if end != 0 {
+		if m.fumbles > 0 { // its disk works again
+			m.fumbles, m.benched = 0, 0
+		}
 		m.position = m.position.Max(wal.Position{Epoch: m.history.EpochAt(end-1, task.Epoch), LSN: end})
 	}
 	m.advance()
@@ -218,13 +224,17 @@ func (m *Machine) Flushed(task Task, end wal.LSN) bool {
 // Promoted reports that a Lead task's PostgreSQL accepts writes.
 func (m *Machine) Promoted(task Task, history wal.History) {
 	if task == m.task {
-		m.history = history
+		m.history, m.fumbles = history, 0
 		m.position = wal.Position{Epoch: task.Epoch, LSN: history.Fork()}
 	}
 }
 
 // SetWarm reports whether PostgreSQL accepts connections.
-func (m *Machine) SetWarm(warm bool) { m.warm = warm }
+func (m *Machine) SetWarm(warm bool) {
+	if m.warm = warm; warm {
+		m.benched = min(m.benched, benchTicks<<maxDoublings)
+	}
+}
 
 // Ended reports that a task stopped by itself. A leader then gives way.
 func (m *Machine) Ended(task Task, result Result) {
@@ -234,7 +244,8 @@ func (m *Machine) Ended(task Task, result Result) {
 	m.needsCopy, m.resting = result == NeedsCopy || (m.needsCopy && task.Kind != Copy), task.Epoch
 	if m.phase == Leading {
 		if m.history == nil {
-			m.benched = benchTicks
+			m.benched = benchTicks << min(m.fumbles, maxColdDoublings)
+			m.fumbles++
 		}
 		m.warm = false
 		m.enter(Searching, Nobody)

@@ -22,6 +22,18 @@ type control struct {
 	minRecovery wal.Position
 	// nextXID is as of that checkpoint.
 	nextXID XID
+	ages    Ages
+	limits  Limits
+}
+
+// Ages count the ids that have been given out since the oldest one that no vacuum
+// has frozen. PostgreSQL refuses writes when either nears 2^31.
+type Ages struct{ Transactions, Multixacts uint32 }
+
+// Ages are as of the last checkpoint. It may be called at any time.
+func (i *Instance) Ages() (Ages, error) {
+	control, err := i.readControl()
+	return control.ages, err
 }
 
 // Redo is where this run's replay would start after a crash.
@@ -40,6 +52,9 @@ func (i *Instance) readControl() (control, error) {
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
 		redoAt                               = 40
 		nextXIDAt                            = 64
+		oldestXIDAt                          = 84
+		nextMultixactAt, oldestMultixactAt   = 76, 92
+		limitsAt                             = 180
 		checksumAt                           = 292
 
 		shutDown = 1
@@ -55,11 +70,18 @@ func (i *Instance) readControl() (control, error) {
 		field(checksumAt) != crc32.Checksum(data[:checksumAt], crc32.MakeTable(crc32.Castagnoli)) {
 		return control{}, fmt.Errorf("%s is damaged, or not from PostgreSQL %s", path, majorVersion)
 	}
+	var limits Limits
+	for index := range limits {
+		limits[index] = int(field(limitsAt + 4*index))
+	}
+	nextXID := XID(binary.NativeEndian.Uint64(data[nextXIDAt:]))
 	return control{
 		stoppedAsPrimary: field(stateAt) == shutDown,
 		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
 		redo:             lsn(redoAt),
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
-		nextXID:          XID(binary.NativeEndian.Uint64(data[nextXIDAt:])),
+		nextXID:          nextXID,
+		ages:             Ages{uint32(nextXID) - field(oldestXIDAt), field(nextMultixactAt) - field(oldestMultixactAt)},
+		limits:           limits,
 	}, nil
 }

@@ -62,6 +62,8 @@ type Instance struct {
 	ws       *Workspace
 	settings map[string]string
 	server   *Server // the last one started
+
+	configured, wanted Limits
 }
 
 // Open takes charge of a folder. It ends any PostgreSQL left from the last run
@@ -73,6 +75,9 @@ func Open(config Config) (*Instance, error) {
 	}
 	i := &Instance{ws: ws}
 	if i.settings, err = ws.settings(config.Settings); err == nil {
+		i.configured, err = parseLimits(i.settings)
+	}
+	if i.wanted = i.configured; err == nil {
 		err = i.tidy()
 	}
 	if err != nil {

@@ -132,7 +132,7 @@ func (p *Process) poll(ctx context.Context, try func() (bool, error)) error {
 }
 
 // ErrExited says that PostgreSQL ended while it was being waited for.
-var ErrExited = errors.New("PostgreSQL has exited")
+var ErrExited = errors.New("PostgreSQL exited")
 
 // tail keeps the end of a program's output, for error messages.
 type tail struct {

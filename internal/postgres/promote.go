@@ -41,13 +41,17 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	case stale:
 		return nil, ErrNeedsRestart
 	}
-	if err := s.awaitReplay(ctx, at.LSN); err != nil {
+	if err := s.AwaitReplay(ctx, at.LSN); err != nil {
 		return nil, err
 	}
 	if err := s.leaveRecovery(ctx, at.Epoch, epoch); err != nil {
 		s.Kill()
 		return nil, err
 	}
+	return s.checkFork(epoch, at)
+}
+
+func (s *Server) checkFork(epoch wal.Epoch, at wal.Position) (wal.History, error) {
 	history, err := wal.Dir(s.instance.WALDir()).History(epoch)
 	if err == nil && (len(history) == 0 || history[len(history)-1].Before(at)) {
 		s.Kill()
@@ -56,10 +60,10 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	return history, err
 }
 
-// awaitReplay waits until replay reaches lsn, or until a standby that refuses
+// AwaitReplay waits until replay reaches lsn, or until a standby that refuses
 // connections (see Instance.Position) has run out of WAL. Any sooner, it might
 // not have chosen its timeline yet, and would take an empty history file's.
-func (s *Server) awaitReplay(ctx context.Context, lsn wal.LSN) error {
+func (s *Server) AwaitReplay(ctx context.Context, lsn wal.LSN) error {
 	// A walreceiver may start a moment before connections are accepted.
 	const patience = 50 * time.Millisecond
 	var exhausted time.Time

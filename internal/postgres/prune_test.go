@@ -39,3 +39,33 @@ func TestOldTimelinesAreFreedAndARecentReplicaStillFollows(t *testing.T) {
 	late.crashAndStart()
 	late.requireRows(last - first + 1)
 }
+
+func TestEpochsWithNoRecordLeaveFewFiles(t *testing.T) {
+	t.Parallel()
+	const leap = 1000
+	p, replicas := newShard(t, 1, nil)
+	r := replicas[0]
+	histories := func(s *seat) int {
+		files, err := filepath.Glob(filepath.Join(s.WALDir(), "*.history"))
+		require.NoError(t, err)
+		return len(files)
+	}
+	for epoch := wal.Epoch(leap); epoch <= leap+1; epoch++ {
+		r.settle()
+		p.insert(1)
+		require.NoError(t, p.server.Stop(p.ctx))
+		p.start()
+		p.promote(epoch)
+		r.catchUp(p)
+	}
+	require.Less(t, histories(p), leap/3)
+	require.NoError(t, r.server.ForgetEpochs(r.ctx, leap+1))
+	require.Less(t, histories(r), leap/3)
+
+	// Its last restartpoint is from before the leap.
+	r.settle()
+	r.crashAndStart()
+	r.catchUp(p)
+	r.promote(leap + 2)
+	r.requireRows(2)
+}

@@ -200,7 +200,7 @@ func (i *Instance) ensureCleanStop(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(server.awaitReplay(ctx, end.LSN), server.Stop(ctx))
+	return errors.Join(server.AwaitReplay(ctx, end.LSN), server.Stop(ctx))
 }
 
 // runAgainst runs a program while the socket of sourcePort leads to source.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -17,6 +18,7 @@ type Server struct {
 	instance *Instance
 	process  *Process
 	pidFile  string
+	limits   Limits
 	monitor  monitor
 	done     chan struct{}
 }
@@ -31,36 +33,46 @@ func (i *Instance) Start(ctx context.Context) (*Server, error) {
 	return server, nil
 }
 
+const standbyFile = dataDir + "/standby.signal"
+
 func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, error) {
-	if err := errors.Join(ctx.Err(), i.requireStopped()); err != nil {
+	if err := i.prepareRecovery(ctx); err != nil {
 		return nil, err
 	}
-	if err := i.repairTimelines(); err != nil {
+	required, err := i.RequiredLimits()
+	if err = errors.Join(err, i.ws.WriteFile(standbyFile, "")); err != nil {
 		return nil, err
 	}
-	if err := i.pruneTimelines(); err != nil {
-		i.ws.log.Warn("cannot free the files of old timelines", "err", err)
-	}
-	if err := errors.Join(i.dropFuturePrepared(), i.ensureHorizon(), i.remove(promoteFile), i.ws.WriteFile(dataDir+"/standby.signal", "")); err != nil {
-		return nil, err
-	}
-	return i.launch(dataDir, args...)
+	return i.launch(dataDir, i.wanted.Max(required), args...)
 }
 
-func (i *Instance) launch(dir string, args ...string) (*Server, error) {
+func (i *Instance) prepareRecovery(ctx context.Context) error {
+	if err := errors.Join(ctx.Err(), i.requireStopped()); err != nil {
+		return err
+	}
+	if err := i.repairTimelines(); err != nil {
+		return err
+	}
+	if err := i.pruneTimelines(ctx); err != nil {
+		i.ws.log.Warn("cannot free the files of old timelines", "err", err)
+	}
+	return errors.Join(i.dropFuturePrepared(), i.ensureHorizon(), i.remove(promoteFile, recoveryFile))
+}
+
+func (i *Instance) launch(dir string, limits Limits, args ...string) (*Server, error) {
 	// No earlier run is alive, but PostgreSQL would refuse to start if its id had been reused.
 	pidFile := filepath.Join(dir, "postmaster.pid")
 	if err := errors.Join(i.remove(pidFile, socketName(serverPort)+".lock"), i.writeConfig()); err != nil {
 		return nil, err
 	}
-	process, err := i.ws.Spawn("postgres", append([]string{
+	process, err := i.ws.Spawn("postgres", slices.Concat([]string{
 		"-D", i.ws.ProgramPath(dir), "--config-file=" + i.ws.ProgramPath(configFile), "--cluster-name=" + i.ws.label,
-	}, args...)...)
+	}, limits.assignments("--"), args)...)
 	if err != nil {
 		return nil, err
 	}
 	i.server = &Server{
-		instance: i, process: process, pidFile: i.ws.Path(pidFile), monitor: newMonitor(i), done: make(chan struct{}),
+		instance: i, process: process, pidFile: i.ws.Path(pidFile), limits: limits, monitor: newMonitor(i), done: make(chan struct{}),
 	}
 	go i.server.watch()
 	return i.server, nil

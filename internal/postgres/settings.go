@@ -14,7 +14,7 @@ var defaultSettings = map[string]string{
 	// The node's gate makes commits durable, in groups.
 	"synchronous_commit": "off",
 
-	// No slot holds WAL for a replica. One that falls further behind copies afresh.
+	// WAL is held only for a seat that is catching up. One that is away for longer copies afresh.
 	"wal_keep_size": "1GB",
 	// A promotion renames and syncs every recycled segment before it takes writes.
 	"wal_recycle": "off",
@@ -33,10 +33,12 @@ var defaultSettings = map[string]string{
 	"max_standby_streaming_delay": "10ms",
 	"max_standby_archive_delay":   "0",
 
-	// A standby stops if any of these three is lower than on its primary.
+	// These are the Limits.
 	"max_connections":           "120",
 	"max_prepared_transactions": "120",
 	"max_wal_senders":           "16",
+	"max_worker_processes":      "8",
+	"max_locks_per_transaction": "64",
 
 	// Hundreds of instances must idle on one machine.
 	"shared_buffers":                  "32MB",

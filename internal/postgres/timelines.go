@@ -89,5 +89,5 @@ func (i *Instance) repairTimelines() error {
 		i.ws.log.Info("forgetting timelines with no record here", "kept", last)
 		err = errors.Join(err, i.remove(barren...), syncPath(i.WALDir()))
 	}
-	return errors.Join(err, i.fillHistories(wal.FoundingEpoch+1, last))
+	return errors.Join(err, i.fillHistories(max(firstHistory(control, end), wal.FoundingEpoch+1), last))
 }

@@ -18,11 +18,12 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	if s.run == nil {
 		return errors.New("PostgreSQL is not running")
 	}
-	running := s.run
+	running, lasting := s.run, ctx
 	ctx, cancel := running.within(ctx)
 	r := newReplica(ctx, cancel, task.Epoch, s.settledAt.LSN)
 	var polling sync.WaitGroup
 	polling.Go(func() { r.poll(ctx, running.Server, func() { s.change(func() {}) }) })
+	polling.Go(func() { s.tend(ctx, task, r, running) })
 	s.change(func() { s.replica = r })
 
 	err := s.takeWAL(ctx, task, s.settledAt.LSN, func(end wal.LSN) bool { return s.flushed(task, end) }, r.hear)
@@ -32,9 +33,13 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	if s.run != nil && running.ctx.Err() != nil {
 		return s.postgresExit()
 	}
-	if errors.Is(context.Cause(ctx), errStalled) {
+	switch cause := context.Cause(ctx); {
+	case errors.Is(cause, errStalled):
 		s.killPostgres()
-		return errStalled
+		return cause
+	case errors.Is(cause, errNewLimits):
+		s.stopStandby(lasting)
+		return cause
 	}
 	return err
 }

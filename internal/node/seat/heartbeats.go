@@ -37,7 +37,8 @@ type heartbeat struct {
 	Staleness time.Duration
 	Topology  uint64
 	// Rest says that a primary rests, or that a replica can.
-	Rest bool
+	Rest      bool
+	Condition *condition
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -78,6 +79,7 @@ func (s *Seat) sendHeartbeat() {
 	if s.replica != nil && s.replica.epoch == beat.Epoch && s.output.Proven {
 		beat.Staleness, beat.Rest = s.replica.staleness()
 	}
+	beat.Condition = &s.conditions.own
 	entry := &h.sent[beat.Stamp.Sequence%uint64(len(h.sent))]
 	entry.stamp, entry.at, h.due = beat.Stamp, now(), false
 	for _, conn := range h.listeners {
@@ -90,6 +92,7 @@ func (s *Seat) sendHeartbeat() {
 func (s *Seat) takeHeartbeat(beat *heartbeat) {
 	s.step(func(m *election.Machine) {
 		m.Receive(beat.Message)
+		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]
 		h.heard[beat.From].staleness, h.heard[beat.From].at = never, time.Now()
 		if beat.Phase == election.Following && beat.For == s.self && beat.Epoch == s.output.State.Epoch {

@@ -77,7 +77,11 @@ func (s *Seat) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) (_
 	ctx, cancel := context.WithTimeout(ctx, promotePatience<<s.failedPromotions)
 	defer cancel()
 	s.run.promoted = true
-	history, err := s.run.Promote(ctx, epoch, at)
+	promote := s.run.Promote
+	if s.failedPromotions == 0 && s.mayLowerLimits() {
+		promote = s.promoteLower
+	}
+	history, err := promote(ctx, epoch, at)
 	if err != nil {
 		s.failedPromotions = min(s.failedPromotions+1, 12)
 		return nil, err

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
 	"zoneproof/internal/postgres"
@@ -15,13 +17,11 @@ import (
 // rewind works in place, so the machine asks for it only under rule 9. The data
 // is consistent only once it has taken some more WAL.
 func (s *Seat) rewind(ctx context.Context, task election.Task) error {
-	stopping, cancel := context.WithTimeout(ctx, shutdownPatience)
-	defer cancel()
-	_ = s.stopPostgres(stopping) // Rewind recovers data that wasn't stopped cleanly
+	s.stopStandby(ctx)
 	if err := s.postgres.Rewind(ctx, s.source(task)); err != nil {
 		return errors.Join(err, errNeedsCopy)
 	}
-	if err := s.startPostgres(ctx); err != nil {
+	if err := s.startPostgres(ctx, s.postgres.Start); err != nil {
 		return errors.Join(err, errNeedsCopy)
 	}
 	running := s.run
@@ -44,11 +44,24 @@ func (s *Seat) rewind(ctx context.Context, task election.Task) error {
 // copy keeps the old data until the new is whole and durable. The new copy holds
 // a checkpoint of the leader's epoch, so the position never falls.
 func (s *Seat) copy(ctx context.Context, task election.Task) error {
+	if !chans.Sleep(ctx, s.countCopy()) {
+		return ctx.Err()
+	}
 	if err := s.postgres.Copy(ctx, s.source(task)); err != nil {
 		return err
 	}
 	s.killPostgres()
 	return s.postgres.Adopt()
+}
+
+// countCopy returns the pause before a copy. Each costs the primary a checkpoint and
+// a read of all its data, so those that don't put the seat on duty grow rarer.
+func (s *Seat) countCopy() time.Duration {
+	const longest = 30 * time.Second
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.copies++
+	return min(time.Duration(s.copies-1)*time.Duration(s.copies-1)*time.Second/2, longest)
 }
 
 func (s *Seat) source(task election.Task) postgres.Source {

@@ -41,20 +41,21 @@ func (s *Seat) readyStandby(ctx context.Context, position wal.Position) error {
 		if err != nil {
 			return err
 		}
-		if !misled && s.run.ctx.Err() == nil {
+		if !misled && s.run.ctx.Err() == nil && !s.run.Outgrown() {
 			return nil
 		}
 		s.killPostgres()
 	}
-	return s.startPostgres(context.WithoutCancel(ctx))
+	return s.startPostgres(context.WithoutCancel(ctx), s.postgres.Start)
 }
 
-func (s *Seat) startPostgres(ctx context.Context) error {
+func (s *Seat) startPostgres(ctx context.Context, start func(context.Context) (*postgres.Server, error)) error {
 	listener, err := s.postgres.ListenUpstream()
 	if err != nil {
 		return err
 	}
-	server, err := s.postgres.Start(ctx)
+	s.postgres.WantLimits(s.wantedLimits())
+	server, err := start(ctx)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
@@ -63,6 +64,7 @@ func (s *Seat) startPostgres(ctx context.Context) error {
 	r.helpers.Go(func() { r.acceptWalreceivers(listener) })
 	r.helpers.Go(func() {
 		if r.Ready(r.ctx) == nil {
+			s.offerLimits(r.Limits())
 			s.setAccepting(r.ctx)
 		}
 		select {
@@ -105,7 +107,7 @@ func (r *run) acceptWalreceivers(listener net.Listener) {
 // within returns a context that also ends with this run.
 func (r *run) within(ctx context.Context) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	stop := context.AfterFunc(r.ctx, func() { cancel(errors.New("PostgreSQL exited")) })
+	stop := context.AfterFunc(r.ctx, func() { cancel(postgres.ErrExited) })
 	return ctx, func(cause error) {
 		stop()
 		cancel(cause)
@@ -116,10 +118,10 @@ func (r *run) within(ctx context.Context) (context.Context, context.CancelCauseF
 func (s *Seat) postgresExit() error {
 	r := s.run
 	s.killPostgres()
-	if s.earlyExits++; time.Since(r.started) > earlyExit {
+	if s.earlyExits++; time.Since(r.started) > earlyExit || r.Outgrown() {
 		s.earlyExits = 0
 	}
-	err := fmt.Errorf("PostgreSQL exited: %w", r.Err())
+	err := fmt.Errorf("%w: %w", postgres.ErrExited, r.Err())
 	if s.earlyExits >= maxEarlyExits {
 		s.earlyExits = 0
 		return errors.Join(err, errNeedsCopy)
@@ -151,7 +153,12 @@ func (s *Seat) shutDown(ctx context.Context) {
 	if s.run != nil && s.run.promoted {
 		s.killPostgres()
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownPatience)
+	s.stopStandby(context.WithoutCancel(ctx))
+}
+
+// stopStandby kills a PostgreSQL that is slow to stop, which only makes its next start longer.
+func (s *Seat) stopStandby(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, shutdownPatience)
 	defer cancel()
 	if err := s.stopPostgres(ctx); err != nil {
 		s.log.Warn("PostgreSQL did not stop cleanly", "err", err)

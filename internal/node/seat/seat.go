@@ -38,6 +38,7 @@ type Seat struct {
 	settledAt        wal.Position
 	earlyExits       int
 	failedPromotions int
+	lastRefit        refit
 
 	// mu is held only for work that never waits, so that heartbeats flow
 	// whatever the disk and PostgreSQL do.
@@ -47,6 +48,9 @@ type Seat struct {
 	mark       *markPage
 	cancelTask context.CancelFunc
 	heartbeats heartbeats
+	conditions conditions
+	setback    error // why the seat is not on duty, if a task has failed since it was
+	copies     int   // made or tried since then
 	routers    Routers
 	inquiries  [election.Seats]inquiry
 	rest       rest

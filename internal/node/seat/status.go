@@ -3,6 +3,7 @@ package seat
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/wire"
@@ -43,6 +44,9 @@ func (s *Seat) publish() {
 		now.Role == was.Role && now.Admitting == was.Admitting && now.Fresh == was.Fresh && now.Durable == was.Durable {
 		return
 	}
+	if now.Role != wire.Joining {
+		s.setback, s.copies = nil, 0
+	}
 	if now.Role != was.Role && was.Role != "" {
 		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)
 	}
@@ -72,7 +76,21 @@ func (s *Seat) Report() wire.Report {
 	default:
 		report.Why = cmp.Or(report.Why, "catching up with the primary, or being promoted")
 	}
+	if s.setback != nil {
+		report.Why += "; its last try failed: " + gist(s.setback)
+	}
 	return report
+}
+
+// gist is the line of an error that says most. That of a program holds the end of its log.
+func gist(err error) string {
+	lines := strings.Split(err.Error(), "\n")
+	for _, line := range lines {
+		if strings.Contains(line, "FATAL:") || strings.Contains(line, "PANIC:") || strings.Contains(line, "error:") {
+			return line
+		}
+	}
+	return lines[0]
 }
 
 // lagging names the replicas that are not keeping up with this primary. The

@@ -72,7 +72,8 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 	}
 	if err != nil {
 		s.log.Warn("stopped trying to "+task.Kind.String(), "epoch", task.Epoch, "err", err)
-		if task.Kind == election.Settle || task.Kind == election.Copy {
+		s.noteSetback(task, err)
+		if task.Kind == election.Settle {
 			chans.Sleep(ctx, failurePause)
 		}
 	}
@@ -81,6 +82,13 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 		result = election.NeedsCopy
 	}
 	s.step(func(m *election.Machine) { m.Ended(task, result) })
+}
+
+// noteSetback keeps, for the operator, a failure that may well recur.
+func (s *Seat) noteSetback(task election.Task, err error) {
+	if task.Kind == election.Copy || errors.Is(err, postgres.ErrExited) {
+		s.change(func() { s.setback = err })
+	}
 }
 
 // settle reads the position from the WAL's files, so a vote waits neither for

@@ -1,0 +1,55 @@
+package seat
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/election"
+)
+
+const (
+	tendInterval = 500 * time.Millisecond
+	// A replica goes off duty only after the other has been fresh for so many rounds.
+	// The two numbers differ, so that the second sees the first go.
+	firstTurn, secondTurn = 2, 5
+	// One whose replay has stopped is of little use, and waits no longer than this.
+	stoppedTurn = 20
+)
+
+// tend does a replica's upkeep until its Follow task ends, and ends that task when
+// PostgreSQL has to stop for it.
+func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running *run) {
+	first, third := task.Leader.Peers()[0] == s.self, election.Seats-s.self-task.Leader
+	turn := secondTurn
+	if first {
+		turn = firstTurn
+	}
+	forgetEpochs := sync.OnceFunc(func() {
+		if err := running.ForgetEpochs(ctx, task.Epoch); err != nil {
+			s.log.Warn("cannot free the files of old epochs", "err", err)
+		}
+	})
+	var covered, stopped int
+	for chans.Sleep(ctx, tendInterval) {
+		if _, known := r.staleness(); known {
+			forgetEpochs()
+		}
+		next, due := s.dueRefit(task.Epoch, running)
+		count(&stopped, running.Outgrown())
+		count(&covered, (due || stopped > 0) && s.isFresh(third, task))
+		if covered >= turn || stopped >= stoppedTurn || (stopped > 0 && first) {
+			s.lastRefit = next
+			r.giveUp(errNewLimits)
+			return
+		}
+	}
+}
+
+// isFresh reports whether a peer can carry the task's leader without this seat.
+func (s *Seat) isFresh(peer election.Seat, task election.Task) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conditions.peers[peer].present() && s.conditions.peers[peer].freshIn == task.Epoch
+}

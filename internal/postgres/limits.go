@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"zoneproof/internal/wal"
+)
+
+// limitNames are in the order of pg_control's fields.
+var limitNames = [...]string{
+	"max_connections", "max_worker_processes", "max_wal_senders", "max_prepared_transactions", "max_locks_per_transaction",
+}
+
+// Limits are the settings that a standby needs at least as high as its primary. A
+// promotion puts the new primary's in the WAL. A standby with less then stops
+// replaying, and doesn't start again until it has as much.
+type Limits [len(limitNames)]int
+
+// Max returns the higher of each limit.
+func (l Limits) Max(other Limits) Limits {
+	for i := range l {
+		l[i] = max(l[i], other[i])
+	}
+	return l
+}
+
+// Covers reports whether no limit is lower than the other's.
+func (l Limits) Covers(other Limits) bool { return l.Max(other) == l }
+
+func (l Limits) String() string { return strings.Join(l.assignments(""), " ") }
+
+func (l Limits) assignments(prefix string) (all []string) {
+	for i, name := range limitNames {
+		all = append(all, fmt.Sprintf("%s%s=%d", prefix, name, l[i]))
+	}
+	return all
+}
+
+func parseLimits(settings map[string]string) (limits Limits, _ error) {
+	for i, name := range limitNames {
+		value, err := strconv.ParseUint(strings.TrimSpace(settings[name]), 0, 31)
+		if err != nil {
+			return limits, fmt.Errorf("PostgreSQL's setting %s must be a whole number, not %q", name, settings[name])
+		}
+		limits[i] = int(value)
+	}
+	return limits, nil
+}
+
+// ConfiguredLimits are those of Config.Settings. It may be called at any time.
+func (i *Instance) ConfiguredLimits() Limits { return i.configured }
+
+// RequiredLimits are those of the primary whose WAL was replayed last. It may be
+// called at any time.
+func (i *Instance) RequiredLimits() (Limits, error) {
+	control, err := i.readControl()
+	return control.limits, err
+}
+
+// WantLimits takes the place of the configured limits from the next start on. A
+// standby gets more wherever its data requires more.
+func (i *Instance) WantLimits(limits Limits) { i.wanted = limits }
+
+// Limits are those of this run.
+func (s *Server) Limits() Limits { return s.limits }
+
+// Outgrown reports whether replay has met a primary with higher limits, and so stopped.
+func (s *Server) Outgrown() bool {
+	required, err := s.instance.RequiredLimits()
+	return err == nil && !s.limits.Covers(required)
+}
+
+const recoveryFile = dataDir + "/recovery.signal"
+
+// StartPromoted is Start and Promote in one, with the wanted limits even where they are
+// lower than required. A standby can't have those, so this is the only way to lower
+// them. Follow it with Promoted. PostgreSQL must have replayed all its WAL before it
+// stopped, since this recovery doesn't check the change stream's slot for conflicts.
+func (i *Instance) StartPromoted(ctx context.Context, epoch wal.Epoch, at wal.Position) (*Server, error) {
+	if err := i.prepareRecovery(ctx); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(i.fillHistories(at.Epoch+1, epoch), i.ws.WriteFile(recoveryFile, ""), i.remove(standbyFile)); err != nil {
+		return nil, err
+	}
+	return i.launch(dataDir, i.wanted, "--hot-standby=off", "--restore-command=false", fmt.Sprint("--recovery-target-timeline=", at.Epoch))
+}
+
+// Promoted waits for the end of StartPromoted, and answers as Promote does.
+func (s *Server) Promoted(ctx context.Context, epoch wal.Epoch, at wal.Position) (wal.History, error) {
+	if err := s.Ready(ctx); err != nil {
+		s.Kill()
+		return nil, fmt.Errorf("promote to epoch %d with lower limits: %w", epoch, err)
+	}
+	return s.checkFork(epoch, at)
+}
