@@ -115,6 +115,7 @@ func TestSessionsAreTheClients(t *testing.T) {
 		assert.Equal(t, "1min", c.must("SELECT current_setting('idle_session_timeout') FROM t"))
 	})
 	t.Run("a token inside a block", func(t *testing.T) { testTokenInBlock(t, f) })
+	t.Run("cached plans", func(t *testing.T) { testCachedPlans(t, f, stock) })
 	t.Run("a retry's token", func(t *testing.T) { testTokenOfRetry(t, f) })
 }
 

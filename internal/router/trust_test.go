@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -140,7 +141,9 @@ func testHostileOwner(t *testing.T, f fixture) {
 		c.must("CREATE FUNCTION " + function + " LANGUAGE plpgsql AS $$ BEGIN RAISE 'ran as %', current_user; END $$")
 	}
 	c.must(`SET search_path = public, pg_catalog; SET synchronous_commit = off; SET client_min_messages = debug5;
-		SET debug_print_plan = on; SET log_parameter_max_length_on_error = -1; SET exit_on_error = on; SET idle_session_timeout = 50`)
+		SET debug_print_plan = on; SET log_parameter_max_length_on_error = -1; SET exit_on_error = on`)
+	f.session(t, 0, "idle_session_timeout=500").must("UPDATE t SET n = 0") // which its backends keep in the pool
+	time.Sleep(2 * settle)
 	for i := range 10 {
 		c.must(fmt.Sprintf("UPDATE t SET n = %d", i))
 	}

@@ -174,6 +174,8 @@ const (
 	// Defines marks a statement that may set a custom setting which Open.Settings
 	// lacks. No reset removes one, so the backend ends with the stream.
 	Defines
+	// DefinedNothing takes back one earlier Defines, once the router has looked.
+	DefinedNothing
 )
 
 // End says what follows a request's steps.

@@ -103,10 +103,6 @@ func WatchUnkeyed() Call { return Call{SQL: "SELECT zoneproof.watch_unkeyed()"} 
 // the transaction has touched a sharded table and there are other shards.
 func CheckUnkeyed() Call { return Call{SQL: "SELECT zoneproof.check_unkeyed()"} }
 
-// Scrub comes after Reset on a backend that ran such a statement, even in vain.
-// It drops the statements that dynamic SQL prepared, and the seed that it set.
-func Scrub() Call { return Call{SQL: "SELECT zoneproof.scrub()"} }
-
 // Reset clears what a client left on a backend, and keeps prepared statements.
 // Run it in a transaction of its own after any that Seal did not reset.
 func Reset() Call { return Key{}.Seal(AnyVersion, wire.Tag{}, nil) }

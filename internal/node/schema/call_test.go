@@ -123,8 +123,6 @@ func TestNothingPassesToTheNextClient(t *testing.T) {
 		require.Equal(t, clean, b.value(state))
 		requireState(t, "55000", b.exec("SELECT lastval()"))
 	}
-	b.must(inFunction("PREPARE mine AS SELECT 1"), schema.Scrub())
-	requireState(t, "26000", b.exec("EXECUTE mine"))
 	require.NoError(t, b.conn.ExecPrepared(t.Context(), "kept", nil, nil, nil).Read().Err)
 }
 

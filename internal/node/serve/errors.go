@@ -75,6 +75,9 @@ func (j *job) takeError(message backend.Message) {
 	if label < endPart || (label == endPart && !fatal) {
 		j.mayEnd = false
 	}
+	if j.discards {
+		j.mixPlans()
+	}
 	switch {
 	case j.ended:
 		j.retire = true

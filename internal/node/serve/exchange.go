@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/wire"
 )
 
@@ -117,6 +118,9 @@ func (j *job) takeNotice(message backend.Message) {
 // takeSetting passes on a change that the client's statements made.
 func (j *job) takeSetting(message backend.Message) {
 	j.show(message)
+	if name, _, _ := bytes.Cut(message.Body(), []byte{0}); shapesPlans(inert.Code{}, string(name)) {
+		j.mixPlans()
+	}
 	j.uncached = true
 	if j.cached > 0 {
 		j.retire = true // one of them may have been parsed after the change

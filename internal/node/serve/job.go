@@ -44,6 +44,8 @@ type progress struct {
 	refusal *refusal
 	// retry says that the refusal is due to this backend alone.
 	retry bool
+	// discards says that the request drops the backend's plans, unless an error comes first.
+	discards bool
 	// mayEnd says that PostgreSQL may have run the commit or prepare, and ended
 	// that it has.
 	mayEnd, ended bool
@@ -121,6 +123,10 @@ func (j *job) runFirst() {
 func (j *job) start(fresh bool) bool {
 	if err := j.takeBackend(j.Catalog, fresh); err != nil {
 		j.cannotConnect(err)
+		return false
+	}
+	if !j.takePath() {
+		j.replaceBackend("its functions were compiled under another search_path")
 		return false
 	}
 	if j.backend.Settings != j.settingsID {

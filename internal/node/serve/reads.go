@@ -19,6 +19,7 @@ const checkReadSQL = "SELECT zoneproof.refuse_stranger() WHERE zoneproof.check_r
 // judge is an inert.Judge with the catalog version that it knows.
 type judge struct {
 	*inert.Judge
+	code    inert.Code
 	catalog uint64
 }
 
@@ -39,9 +40,13 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 		if err != nil {
 			return struct{}{}, err
 		}
+		code, err := inert.LoadCode(ctx, conn)
+		if err != nil {
+			return struct{}{}, err
+		}
 		after, err := schema.ReadVersion(ctx, conn)
 		if err == nil && after == durable {
-			s.judge.Store(&judge{loaded, durable})
+			s.judge.Store(&judge{loaded, code, durable})
 		}
 		return struct{}{}, err
 	})

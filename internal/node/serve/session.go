@@ -51,6 +51,9 @@ type session struct {
 	distrusted bool
 	// dynamic says that SQL may have run which no router has read.
 	dynamic bool
+	// mayDefine counts the statements that may have made a custom setting, for all that the node knows.
+	mayDefine int
+	planning
 
 	// untamed says that a statement may have left something in the session.
 	untamed bool
@@ -117,7 +120,9 @@ func (st *stream) returnBackend() {
 	if b == nil {
 		return
 	}
-	if !st.retire && !b.Pending() && ((st.clean && !st.dynamic) || st.cleanUp()) {
+	// No reset undoes all that dynamic SQL can do, or removes a custom setting, which even failed DDL can make.
+	spent := st.retire || st.dynamic || st.changedDDL || st.mayDefine > 0
+	if !spent && !b.Pending() && (st.clean || st.cleanUp()) {
 		b.Settings = st.settingsID
 		st.server.pool.Put(b)
 	} else {
@@ -134,9 +139,6 @@ func (s *session) cleanUp() bool {
 		s.queueOwn(ownPart, "", schema.Call{SQL: "ROLLBACK"})
 	}
 	s.queueOwn(ownPart, "", schema.Reset())
-	if s.dynamic {
-		s.queueOwn(ownPart, "", schema.Scrub())
-	}
 	s.queueSettings(ownPart)
 	b.Sync(ownPart)
 	timer := time.AfterFunc(cleanupTimeout, b.Terminate)

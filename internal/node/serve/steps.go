@@ -83,13 +83,18 @@ func (j *job) prepare(step *wire.Step) string {
 	if step.Flags&wire.Unkeyed != 0 {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.WatchUnkeyed())
 	}
+	j.guardPlans(step)
 	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{
 		SQL: step.SQL, ParamTypes: step.ParamTypes, Settings: j.settingsID,
 		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted,
 	})
 	j.cached += j.backend.Parsed() - parsed
-	j.retire = j.retire || step.Flags&wire.Defines != 0
+	if step.Flags&wire.Defines != 0 {
+		j.mayDefine++
+	} else if step.Flags&wire.DefinedNothing != 0 {
+		j.mayDefine--
+	}
 	j.dynamic = j.dynamic || step.Flags&wire.Unkeyed != 0
 	if step.Flags&wire.NoSnapshot == 0 {
 		j.snapshot = true

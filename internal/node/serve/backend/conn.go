@@ -43,6 +43,9 @@ var (
 type Conn struct {
 	// Settings identifies the settings of the session.
 	Settings uint64
+	// Plans identifies the settings under which users' code was planned, and Path the
+	// search_path under which it was compiled. Zero says that none was.
+	Plans, Path uint64
 
 	spec      Spec
 	dedicated bool

@@ -1,0 +1,35 @@
+package inert
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+//go:embed code.sql
+var codeSQL string
+
+// Code says what the plans of a database's functions may depend on. A backend keeps those
+// plans through any reset, with their literals already read.
+type Code struct {
+	// Exists is set if users have written a function at all.
+	Exists bool
+	// Folded is set if one is IMMUTABLE, so that a plan may hold what it read from any setting.
+	Folded bool
+	// Timed is set if one has a literal such as 'today'.
+	Timed bool
+	// ByPath is set if the type of a variable in one depends on search_path.
+	ByPath bool
+}
+
+// LoadCode reads the functions, on one of the node's own connections.
+func LoadCode(ctx context.Context, conn *pgconn.PgConn) (Code, error) {
+	result := conn.ExecParams(ctx, codeSQL, nil, nil, nil, nil).Read()
+	if result.Err != nil {
+		return Code{}, fmt.Errorf("read what functions depend on: %w", result.Err)
+	}
+	is := func(column int) bool { return string(result.Rows[0][column]) == "t" }
+	return Code{Exists: is(0), Folded: is(1), Timed: is(2), ByPath: is(3)}, nil
+}

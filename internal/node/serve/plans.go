@@ -1,0 +1,131 @@
+package serve
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"regexp"
+	"strings"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/wire"
+)
+
+// PostgreSQL plans the statements of a function once for each backend, and reads their literals
+// then, under the settings of whoever called it first. So a backend remembers the settings under
+// which users' code ran on it, and drops its plans before any runs under others (rule 17).
+// Clients whose settings agree pay nothing, and nor do statements that run no such code.
+
+const (
+	// mixed stands for settings that no stream has.
+	mixed      uint64 = 1
+	searchPath        = "search_path"
+)
+
+// setStep matches the statements by which a router changes a setting, and has its name.
+var setStep = regexp.MustCompile(`^(?:SET LOCAL "|SELECT pg_catalog\.set_config\(E')([^"']+)`)
+
+// planning is what a stream knows of its backend's plans.
+type planning struct {
+	// changes identifies what the transaction has done to the settings that matter.
+	changes uint64
+	// own is random, for plans that no other stream may use.
+	own uint64
+	// ranCode says that a statement may have run users' code.
+	ranCode bool
+}
+
+// codeOf assumes the worst of a catalog that the judge has yet to read.
+func (s *Server) codeOf(catalog uint64) (inert.Code, *inert.Judge) {
+	if judge := s.judge.Load(); judge != nil && judge.catalog == catalog {
+		return judge.code, judge.Judge
+	}
+	return inert.Code{Exists: true, Folded: true, Timed: true}, new(inert.Judge)
+}
+
+func shapesPlans(code inert.Code, name string) bool {
+	if strings.Contains(name, ".") {
+		return code.Folded
+	}
+	return name != "application_name" && !strings.HasSuffix(name, "_timeout")
+}
+
+func chain(id uint64, text string) uint64 {
+	type link struct {
+		id   uint64
+		text string
+	}
+	return maphash.Comparable(hashSeed, link{id, text})
+}
+
+// guardPlans comes before each statement of a client's.
+func (j *job) guardPlans(step *wire.Step) {
+	if !j.untamed {
+		return
+	}
+	code, judge := j.server.codeOf(j.Catalog)
+	if !code.Exists {
+		return
+	}
+	switch set := setStep.FindStringSubmatch(step.SQL); {
+	case set != nil && !shapesPlans(code, set[1]):
+	case set != nil || j.changes != 0 && strings.HasPrefix(step.SQL, "ROLLBACK TO"):
+		j.changes = chain(j.changes, step.SQL)
+		j.mixPlans()
+		if set != nil && set[1] == searchPath && !j.first {
+			j.backend.Path = mixed
+		}
+	case step.Flags&wire.NoSnapshot == 0 && !judge.Tame(step.SQL):
+		j.usePlans(code)
+	}
+}
+
+func (j *job) usePlans(code inert.Code) {
+	wanted := chain(j.changes, "")
+	for _, setting := range j.settings {
+		if shapesPlans(code, setting.Name) {
+			wanted += chain(chain(0, setting.Name), setting.Value)
+		}
+	}
+	if code.Timed {
+		if j.own == 0 {
+			j.own = rand.Uint64()
+		}
+		wanted += j.own
+	}
+	b := j.backend
+	if b.Plans != 0 && b.Plans != wanted {
+		j.queueOwn(ownPart, b.OwnPortal(), schema.Call{SQL: "DISCARD PLANS"})
+		j.discards = true
+	}
+	b.Plans, j.ranCode = wanted, true
+}
+
+// mixPlans follows a change of settings, under which an open cursor or a deferred trigger may run code too.
+func (s *session) mixPlans() {
+	if s.ranCode {
+		s.backend.Plans = mixed
+	}
+}
+
+// takePath reports whether a backend suits a stream's search_path. PL/pgSQL looks up the types of
+// a function's variables at its first call, and only the backend's end makes it forget them.
+func (j *job) takePath() bool {
+	if code, _ := j.server.codeOf(j.Catalog); !code.ByPath || j.inert {
+		return true
+	}
+	path := chain(0, "")
+	for _, setting := range j.settings {
+		if setting.Name == searchPath {
+			path = chain(path, setting.Value)
+		}
+	}
+	for i := range j.Steps {
+		if set := setStep.FindStringSubmatch(j.Steps[i].SQL); set != nil && set[1] == searchPath {
+			path = chain(path, j.Steps[i].SQL)
+		}
+	}
+	suits := j.backend.Path == 0 || j.backend.Path == path
+	j.backend.Path = path
+	return suits
+}
