@@ -43,6 +43,11 @@ func (i *Instance) Connect(ctx context.Context, role string, params map[string]s
 	return connect(ctx, i.Dial, Database, role, params)
 }
 
+// Connect opens a session in Database, as Superuser.
+func (s Source) Connect(ctx context.Context) (*pgconn.PgConn, error) {
+	return connect(ctx, s, Database, Superuser, nil)
+}
+
 func connect(ctx context.Context, dial Source, database, role string, params map[string]string) (*pgconn.PgConn, error) {
 	// Spelled out, so that PG* variables in the node's environment change nothing.
 	config, err := pgconn.ParseConfig("host=/ port=5432 user=none password=none passfile=/dev/null sslmode=disable " +

@@ -21,10 +21,11 @@ import (
 	"zoneproof/internal/dev/devtest"
 )
 
-const shards = 2
+const shards, routers = 2, 3
 
 // Each release is built from its own commit, and writes a cluster that this build must then open.
 func TestThisBuildOpensTheDataOfEachRelease(t *testing.T) {
+	t.Parallel()
 	eachRelease(t, func(t *testing.T, commit, script string) {
 		c := &cluster{t: t, binary: binaryOf(t, commit), dir: t.TempDir()}
 		before := c.write(script)
@@ -40,7 +41,7 @@ func TestThisBuildOpensTheDataOfEachRelease(t *testing.T) {
 type cluster struct {
 	t           *testing.T
 	binary, dir string
-	url         string
+	urls        []string
 	conn        *pgx.Conn
 	down        func()
 }
@@ -71,19 +72,26 @@ func (c *cluster) operate(args ...string) string {
 
 // up stays attached, so that the cluster ends even if the test is killed.
 func (c *cluster) up() {
-	cmd := exec.Command(c.binary, "dev", "up", "--dir", c.dir, "--shards", fmt.Sprint(shards), "--routers", "1", "--direct", "--drills", "0")
+	cmd := exec.Command(c.binary, "dev", "up", "--dir", c.dir, "--shards", fmt.Sprint(shards), "--routers", fmt.Sprint(routers), "--direct", "--drills", "0")
 	cmd.Stderr, cmd.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	urls, err := cmd.StdoutPipe()
 	require.NoError(c.t, err)
 	require.NoError(c.t, cmd.Start())
 	c.down = sync.OnceFunc(func() { assert.NoError(c.t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })
 	c.t.Cleanup(c.down)
-	_, err = fmt.Fscanln(urls, &c.url)
-	require.NoError(c.t, err)
+	c.urls = make([]string, routers)
+	for i := range c.urls {
+		_, err = fmt.Fscanln(urls, &c.urls[i])
+		require.NoError(c.t, err)
+	}
 	for _, shard := range c.shards() {
 		require.True(c.t, shard.Whole(), shard)
 	}
-	conn, err := pgx.Connect(c.t.Context(), c.url+"&default_query_exec_mode=simple_protocol")
+	c.connect(0)
+}
+
+func (c *cluster) connect(router int) {
+	conn, err := pgx.Connect(c.t.Context(), c.urls[router]+"&default_query_exec_mode=simple_protocol")
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.PgConn().Conn().Close() })
 	c.conn = conn
@@ -105,7 +113,7 @@ func (c *cluster) write(script string) contents {
 		c.query(statement)
 	}
 	c.operate("drills", "pause")
-	run(c.t, c.binary, "switchover", "--url", c.url, "--shard", "0")
+	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "0")
 	c.query("UPDATE seats SET price = 101")
 	token := c.query("SHOW zoneproof.token")[0]
 	written := c.read()
@@ -169,7 +177,7 @@ func (c *cluster) requireCarriesOn(before contents) {
 	c.query("INSERT INTO seats (event_id) SELECT n FROM generate_series(1, 20) n")
 	c.query("SELECT sell(9)")
 	require.Empty(c.t, c.query("SELECT id FROM seats GROUP BY id HAVING count(*) > 1"))
-	run(c.t, c.binary, "switchover", "--url", c.url, "--shard", "1")
+	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "1")
 	c.query("UPDATE seats SET price = 102")
 	for shard := range shards {
 		require.True(c.t, strings.HasPrefix(c.stream(shard, 102), before.streams[shard]), "shard %d's stream has lost its start", shard)

@@ -6,11 +6,14 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/pgsql"
 )
 
 // Revision numbers this release's SQL. Raise it with the first change to that
@@ -38,7 +41,8 @@ var files embed.FS
 
 type script struct{ name, sql string }
 
-func (s script) isStep() bool { return strings.Contains(s.name, "/") }
+func (s script) isStep() bool     { return strings.Contains(s.name, "/") }
+func (s script) isFounding() bool { return strings.Contains(s.name, "/001_") }
 
 // scripts returns the files in order, and a digest of them all.
 var scripts = sync.OnceValues(func() (all []script, digest string) {
@@ -47,78 +51,66 @@ var scripts = sync.OnceValues(func() (all []script, digest string) {
 		names, _ := fs.Glob(files, "sql/"+pattern+".sql") // fails only for a bad pattern
 		for _, name := range names {
 			sql, _ := files.ReadFile(name) // it is embedded
-			all = append(all, script{strings.TrimPrefix(name, "sql/"), string(sql)})
+			next := script{strings.TrimPrefix(name, "sql/"), string(sql)}
+			if next.isStep() && !next.isFounding() {
+				next.sql = "INSERT INTO zoneproof.steps VALUES (" + pgsql.Literal(next.name) + ");\n" + next.sql
+			}
+			all = append(all, next)
 			hash.Write(sql)
 		}
 	}
-	return all, fmt.Sprintf("%x", hash.Sum(nil))
+	digest = fmt.Sprintf("%x", hash.Sum(nil))
+	record := fmt.Sprintf("INSERT INTO zoneproof.revisions VALUES (%d, '%s') ON CONFLICT (number) DO UPDATE SET digest = excluded.digest", Revision, digest)
+	return append(all, script{"the record", record}), digest
 })
+
+const scriptSettings = "SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL event_triggers = off"
 
 // Migrated reports whether a shard has this release's SQL or a later one's. It
 // works on a standby too. The digest tells apart the builds between two releases.
 func Migrated(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
-	row, err := queryRow(ctx, conn, "SELECT EXISTS (SELECT FROM pg_catalog.pg_tables WHERE (schemaname, tablename) = ('zoneproof', 'revisions'))")
-	if err == nil && string(row[0]) == "t" {
-		_, digest := scripts()
-		row, err = queryRow(ctx, conn, "SELECT EXISTS (SELECT FROM zoneproof.revisions WHERE number > $1 OR (number, digest) = ($1, $2))",
-			strconv.Itoa(Revision), digest)
-	}
-	if err != nil {
-		return false, fmt.Errorf("read the shard's revision: %w", err)
-	}
-	return string(row[0]) == "t", nil
+	_, digest := scripts()
+	rows, err := readRecord(ctx, conn, "SELECT number FROM zoneproof.revisions WHERE number > $1 OR (number, digest) = ($1, $2)",
+		strconv.Itoa(Revision), digest)
+	return len(rows) > 0, err
 }
 
-// Migrate brings a shard's SQL up to this release's, unless it is Migrated. It is
-// one transaction, so a failover leaves all of it or none. Clients would queue
-// behind it while it waited for a lock, so it soon fails instead: try again then.
-func Migrate(ctx context.Context, conn *pgconn.PgConn) error {
-	err := transact(ctx, conn, func() error {
-		// The lock keeps out DDL and other migrations.
-		if err := conn.Exec(ctx, "SET LOCAL lock_timeout = '50ms'; LOCK zoneproof.ddl IN SHARE ROW EXCLUSIVE MODE").Close(); err != nil {
-			return err
-		}
-		if done, err := Migrated(ctx, conn); done || err != nil {
-			return err
-		}
-		return runScripts(ctx, conn)
-	})
+// readRecord queries the tables of begin.sql. Revision 1 had none, and gives no rows.
+func readRecord(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
+	rows, err := query(ctx, conn, "SELECT FROM pg_catalog.to_regclass('zoneproof.revisions') AS kept WHERE kept IS NOT NULL")
+	if len(rows) > 0 {
+		rows, err = query(ctx, conn, sql, args...)
+	}
 	if err != nil {
+		return nil, fmt.Errorf("read the shard's revision: %w", err)
+	}
+	return rows, nil
+}
+
+// Migrate brings a shard's SQL up to this release's, unless it is Migrated.
+//
+// It is one transaction, so a failover leaves all of it or none. It is also one
+// message, so a caller whose zone goes silent leaves no locks held. Clients would
+// queue behind it while it waited for a lock, so it soon fails instead. It also
+// fails if another node has just run one of its steps. Try again after either.
+func Migrate(ctx context.Context, conn *pgconn.PgConn) error {
+	if done, err := Migrated(ctx, conn); done || err != nil {
+		return err
+	}
+	steps, err := readRecord(ctx, conn, "SELECT name FROM zoneproof.steps")
+	if err != nil {
+		return err
+	}
+	// The lock keeps out DDL and other migrations.
+	statements := []string{scriptSettings, "SET LOCAL lock_timeout = '50ms'", "LOCK zoneproof.ddl IN SHARE ROW EXCLUSIVE MODE"}
+	all, _ := scripts()
+	for _, next := range all {
+		if !next.isFounding() && !slices.ContainsFunc(steps, func(row [][]byte) bool { return string(row[0]) == next.name }) {
+			statements = append(statements, next.sql)
+		}
+	}
+	if err := conn.Exec(ctx, strings.Join(statements, "\n;\n")).Close(); err != nil {
 		return fmt.Errorf("migrate the shard's SQL: %w", err)
 	}
 	return nil
-}
-
-func transact(ctx context.Context, conn *pgconn.PgConn, work func() error) error {
-	err := conn.Exec(ctx, "BEGIN; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL event_triggers = off").Close()
-	if err == nil {
-		err = work()
-	}
-	if err != nil {
-		_ = conn.Exec(ctx, "ROLLBACK").Close() // the first error is the one to report
-		return err
-	}
-	return conn.Exec(ctx, "COMMIT").Close()
-}
-
-func runScripts(ctx context.Context, conn *pgconn.PgConn) error {
-	all, digest := scripts()
-	for _, script := range all {
-		if err := script.run(ctx, conn); err != nil {
-			return fmt.Errorf("%s: %w", script.name, err)
-		}
-	}
-	_, err := query(ctx, conn, "INSERT INTO zoneproof.revisions VALUES ($1, $2) ON CONFLICT (number) DO UPDATE SET digest = $2",
-		strconv.Itoa(Revision), digest)
-	return err
-}
-
-func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
-	if s.isStep() {
-		added, err := query(ctx, conn, "INSERT INTO zoneproof.steps VALUES ($1) ON CONFLICT DO NOTHING RETURNING name", s.name)
-		if len(added) == 0 || err != nil {
-			return err
-		}
-	}
-	return conn.Exec(ctx, s.sql).Close()
 }

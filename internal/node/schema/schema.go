@@ -52,13 +52,17 @@ func Install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 	if err := f.validate(); err != nil {
 		return fmt.Errorf("install schema: %w", err)
 	}
-	if err := transact(ctx, conn, func() error { return install(ctx, conn, f) }); err != nil {
+	if err := install(ctx, conn, f); err != nil {
+		_ = conn.Exec(ctx, "ROLLBACK").Close() // the first error is the one to report
 		return fmt.Errorf("install schema: %w", err)
 	}
 	return nil
 }
 
 func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
+	if err := conn.Exec(ctx, "BEGIN; CREATE SCHEMA zoneproof; "+scriptSettings).Close(); err != nil {
+		return err
+	}
 	// A script takes no parameters, so it reads these as settings.
 	for name, value := range map[string]string{
 		"founding.format":   strconv.Itoa(Format),
@@ -72,10 +76,13 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 			return err
 		}
 	}
-	if err := conn.Exec(ctx, "CREATE SCHEMA zoneproof").Close(); err != nil {
-		return err
+	all, _ := scripts()
+	for _, next := range all {
+		if err := conn.Exec(ctx, next.sql).Close(); err != nil {
+			return fmt.Errorf("%s: %w", next.name, err)
+		}
 	}
-	return runScripts(ctx, conn)
+	return conn.Exec(ctx, "COMMIT").Close()
 }
 
 // rangeStarts is a bytea[] literal of each shard's first hash.

@@ -48,7 +48,7 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 	var err error
 	switch {
 	case call.Inspect != nil:
-		return wire.Answer{Report: new(seat.Report())}
+		return wire.Answer{Report: s.report()}
 	case call.Vouch != nil:
 		return verdict(seat.Vouch(life.node))
 	case call.Switchover != nil: // once begun, it doesn't depend on who asked

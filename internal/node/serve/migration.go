@@ -9,9 +9,16 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wire"
 )
 
-const migrationRetry = 100 * time.Millisecond
+const (
+	migrationTimeout = time.Minute
+	migrationPoll    = 50 * time.Millisecond
+	// A replica tries seldom, since the primary is serving and each try holds some locks.
+	migrationRetry = time.Second
+)
 
 // revision says whether a run of PostgreSQL has this release's SQL. Only a rewind
 // can take that away again, and a rewind ends the run.
@@ -44,7 +51,19 @@ func (s *Server) readRevision(d *duty.Duty) (bool, error) {
 	return migrated, err
 }
 
-// keepMigrated migrates a shard that an earlier release left.
+// report keeps an upgrade from going on to the next zone before the migration is done.
+func (s *Server) report() *wire.Report {
+	report := s.config.Seat.Report()
+	if now, _ := s.config.Seat.Current(); s.awaitsMigration(now) {
+		report.CaughtUp, report.Whole = false, false
+		report.Why = "the shard's SQL is not yet migrated to this release; if that lasts, the node's log says what is in the way"
+	}
+	return &report
+}
+
+// keepMigrated migrates a shard that an earlier release left. An upgraded node
+// starts as a replica, and does that through the earlier release's primary, which
+// goes on serving. So normally no failover has to wait for it.
 func (s *Server) keepMigrated(ctx context.Context) {
 	for ctx.Err() == nil {
 		now, changed := s.config.Seat.Current()
@@ -55,21 +74,39 @@ func (s *Server) keepMigrated(ctx context.Context) {
 			}
 			continue
 		}
-		if err := s.migrate(now); err != nil {
-			s.config.Log.Warn("the shard's SQL is not migrated yet", "err", err)
+		began, pause := time.Now(), migrationPoll
+		if err := s.migrate(ctx, now); err != nil {
+			s.config.Log.Warn("cannot migrate the shard's SQL yet", "err", err)
+			if now.Primary == nil {
+				pause = migrationRetry
+			}
+		} else {
+			s.config.Log.Info("the shard's SQL is migrated", "revision", schema.Revision, "took", time.Since(began))
 		}
 		if migrated, _ := s.readRevision(now); !migrated {
-			chans.SleepUnless(ctx, migrationRetry, changed)
+			chans.SleepUnless(ctx, pause, endOf(now))
+			_, _ = s.readRevision(now) // the next round reports what is wrong
 		}
 	}
 }
 
-func (s *Server) migrate(d *duty.Duty) error {
-	if d.Primary == nil {
-		return nil
+func (s *Server) migrate(ctx context.Context, d *duty.Duty) error {
+	ctx, cancel := context.WithTimeout(ctx, migrationTimeout)
+	defer cancel()
+	connect := s.config.ConnectLeader
+	if d.Primary != nil {
+		connect = func(ctx context.Context) (*pgconn.PgConn, error) {
+			return s.config.Postgres.Connect(ctx, postgres.Superuser, nil)
+		}
 	}
-	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
-		return struct{}{}, schema.Migrate(ctx, conn)
-	})
-	return err
+	go func() { // the next primary must not wait for an answer from a silent one
+		chans.SleepUnless(ctx, migrationTimeout, endOf(d))
+		cancel()
+	}()
+	conn, err := connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer hangUp(conn)
+	return schema.Migrate(ctx, conn)
 }

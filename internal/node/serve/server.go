@@ -50,6 +50,8 @@ type Config struct {
 	// up to OwnBackends more for itself.
 	MaxBackends int
 	Log         *slog.Logger
+	// ConnectLeader opens a superuser's session on the primary that a replica follows.
+	ConnectLeader func(context.Context) (*pgconn.PgConn, error)
 	// RestartChanges answers the call of that name.
 	RestartChanges func(context.Context) error
 }

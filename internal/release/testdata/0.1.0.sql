@@ -1,4 +1,4 @@
--- Release 0.1.0 is the commit that last changed this file. Its binary runs these statements, one a line, on two shards.
+-- The binary of release 0.1.0 runs these statements, one a line, on two shards.
 CREATE TYPE state AS ENUM ('free', 'sold');
 CREATE TABLE seats (event_id bigint, id bigserial, state state NOT NULL DEFAULT 'free', PRIMARY KEY (event_id, id));
 CREATE TABLE buyers (name text PRIMARY KEY, profile jsonb);
@@ -16,4 +16,3 @@ ALTER TABLE seats ADD price int DEFAULT 9;
 SELECT sell(7);
 DELETE FROM seats WHERE event_id = 8;
 UPDATE buyers SET profile = NULL WHERE name = 'Zoë 3';
--- The release is the commit that last changed this file.

@@ -1,11 +1,7 @@
 -- Runs first in every migration, founding included.
 
--- The files of before/ and after/ that have run.
+-- The files of before/ and after/ that have run, but for those of founding.
 CREATE TABLE IF NOT EXISTS zoneproof.steps (name text PRIMARY KEY);
--- Revision 1 kept no record of its own.
-INSERT INTO zoneproof.steps
-SELECT unnest(ARRAY['before/001_tables.sql', 'after/001_owner.sql']) WHERE to_regclass('zoneproof.installation') IS NOT NULL
-ON CONFLICT DO NOTHING;
 
 -- Each revision that the shard has had, with a digest of its files.
 CREATE TABLE IF NOT EXISTS zoneproof.revisions (number integer PRIMARY KEY, digest text NOT NULL);

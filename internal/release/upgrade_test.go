@@ -1,0 +1,117 @@
+package release
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/onsale"
+)
+
+// The release's own supervisor runs the cluster throughout. It starts each process
+// from its own path, where the test puts one build or the other.
+func TestEachReleaseUpgradesUnderASale(t *testing.T) {
+	t.Parallel()
+	eachRelease(t, func(t *testing.T, commit, script string) {
+		released, current := binaryOf(t, commit), devtest.Binary(t)
+		u := &upgrade{cluster: &cluster{t: t, binary: filepath.Join(t.TempDir(), "zoneproof"), dir: t.TempDir()}}
+		u.installed = u.binary
+		u.install(released)
+		before := u.write(script)
+		u.binary = released
+		u.query("CREATE TABLE tallies (k int PRIMARY KEY, n int)")
+		u.query("SELECT zoneproof.shard_table('tallies', 'k')")
+		u.query("INSERT INTO tallies SELECT k, 0 FROM generate_series(1, 20) k")
+
+		report := controltest.DuringSale(t, u.urls, func(onsale.Sale) {
+			u.replace("a", current, "b")
+			u.exercise("the release's primaries lead shards that a new replica has migrated")
+			u.lead(0, "a")
+			u.exercise("one primary of each build")
+			u.dev("kill", "node:0a")
+			u.exercise("the release has taken over from a new primary that died")
+			u.dev("start", "node:0a")
+			u.replace("b", current, "a")
+			u.replace("c", current, "b")
+			u.exercise("the upgrade is done")
+			u.replace("a", released, "b")
+			u.lead(1, "a")
+			u.exercise("a zone is rolled back, and leads a shard")
+		})
+		t.Logf("the longest stall, with routers and a primary killed: %v", report.Stall.Longest())
+		u.binary = current
+		u.requireCarriesOn(before)
+	})
+}
+
+type upgrade struct {
+	*cluster
+	installed string
+	tally     int
+}
+
+func (u *upgrade) dev(args ...string) {
+	run(u.t, u.binary, append(append([]string{"dev"}, args...), "--dir", u.dir)...)
+}
+
+// install leaves the running processes their old file.
+func (u *upgrade) install(binary string) {
+	run(u.t, "cp", binary, u.installed+".new")
+	require.NoError(u.t, os.Rename(u.installed+".new", u.installed))
+}
+
+func (u *upgrade) awaitWhole() {
+	for deadline := time.Now().Add(controltest.Patience); ; time.Sleep(50 * time.Millisecond) {
+		found := u.shards()
+		if found[0].Whole() && found[1].Whole() {
+			return
+		}
+		require.True(u.t, time.Now().Before(deadline), "%+v", found)
+	}
+}
+
+func (u *upgrade) lead(shard int, zone string) {
+	u.awaitWhole()
+	if primary, _ := u.shards()[shard].Primary(); primary.Name != fmt.Sprint("node:", shard, zone) {
+		run(u.t, u.binary, "switchover", "--url", u.urls[0], "--shard", strconv.Itoa(shard), "--to", zone)
+	}
+}
+
+// replace moves a zone's primaries to another, and restarts it with a binary.
+func (u *upgrade) replace(zone, binary, refuge string) {
+	for shard := range shards {
+		u.lead(shard, refuge)
+	}
+	u.awaitWhole()
+	u.install(binary)
+	u.dev("kill", "zone:"+zone)
+	u.dev("start", "zone:"+zone)
+	u.awaitWhole()
+}
+
+// exercise does through each router what the sale doesn't: DDL, writes and reads
+// across shards, a sequence, and a replica read of its own write.
+func (u *upgrade) exercise(when string) {
+	u.t.Log(when)
+	for router := range routers {
+		u.connect(router)
+		u.tally++
+		u.query(fmt.Sprintf("CREATE VIEW tally_%d AS SELECT 1", u.tally))
+		u.query("BEGIN")
+		u.query("UPDATE tallies SET n = n + 1")
+		u.query("INSERT INTO seats (event_id) VALUES ($1)", 100+u.tally)
+		u.query("COMMIT")
+		for _, from := range []string{"primary", "replica"} {
+			u.query("SET zoneproof.read_from = $1", from)
+			require.Equal(u.t, []string{strconv.Itoa(20 * u.tally)}, u.query("SELECT sum(n) FROM tallies"), "%s: router %d, %s", when, router, from)
+		}
+		u.query("RESET zoneproof.read_from")
+	}
+}
