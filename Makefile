@@ -13,6 +13,7 @@ PREFIX ?= $(shell [ $$(id -u) -eq 0 ] && echo /usr/local || echo "$$HOME/.local"
 build:
 	go build -o bin/zoneproof ./cmd/zoneproof
 	@bin/zoneproof setup
+	@scripts/haproxy-bin >/dev/null || echo "No HAProxy: clusters will have no front door, and its tests will fail." >&2
 
 test: build test-setup
 	go test -count=1 -p $(TEST_JOBS) -timeout $(TEST_TIMEOUT) $(TEST_FLAGS) $(PACKAGES)

@@ -61,6 +61,7 @@ func devUpCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Start a cluster, or restart one with its data",
 		Long: `Start a cluster, and print its URLs once every shard has a primary and two caught-up replicas.
+The first is the front door's, which applications should use. The rest are the routers'.
 
 On an existing folder, restart that cluster with its data. Flags that are left out keep their last values.`,
 		Example: "  zoneproof dev up --dir /tmp/cluster --shards 8 --rtt 1ms --detach",
@@ -89,6 +90,10 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 		if _, err := postgres.FindBin(); err != nil {
 			return err
 		}
+		_, err := dev.FindHAProxy()
+		if options.FrontDoor = err == nil; err != nil {
+			cmd.PrintErrf("Serving with no front door, so a client of a frozen router will wait for it: %v\n", err)
+		}
 		stopProgress := showProgress(cmd, func(ctx context.Context) string { return bootProgress(ctx, dir) })
 		defer stopProgress()
 		announce := func(c *dev.Cluster, notReady error) {
@@ -96,7 +101,7 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 			if notReady != nil {
 				cmd.PrintErrln(notReady)
 			}
-			fmt.Fprintln(cmd.OutOrStdout(), strings.Join(c.URLs(), "\n"))
+			fmt.Fprintln(cmd.OutOrStdout(), strings.TrimSpace(c.FrontDoorURL()+"\n"+strings.Join(c.URLs(), "\n")))
 			if url := c.Dashboard(); url != "" {
 				cmd.PrintErrln("Dashboard:", url)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/frontdoor"
 	"zoneproof/internal/provision"
 )
 
@@ -21,6 +22,9 @@ const nextSteps = `Wrote cluster %[1]s: %[2]d shards, %[3]d routers.
      zoneproof control --config control-0/config --data control-0/data
 4. Check the cluster with one of the URLs in %[5]s:
      zoneproof status --url URL
+5. On each application's machine, keep HAProxy running with its zone's file from %[7]s,
+   and connect to %[8]s in place of a router:
+     haproxy -f zone-%[9]s.cfg
 
 Keep %[6]s secret and off those machines: it signs every certificate.
 `
@@ -54,7 +58,8 @@ The result holds one folder for each machine. Nothing is contacted, and nothing 
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), nextSteps, t.Cluster, len(t.Shards), len(t.Routers), filepath.Join(dir, provision.MachinesDir),
-				filepath.Join(dir, provision.OwnerFile), filepath.Join(dir, provision.AuthorityDir))
+				filepath.Join(dir, provision.OwnerFile), filepath.Join(dir, provision.AuthorityDir),
+				filepath.Join(dir, provision.FrontDoorDir), frontdoor.DefaultAddress, t.Zones[0])
 			return nil
 		},
 	}

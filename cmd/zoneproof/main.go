@@ -45,7 +45,7 @@ ZONEPROOF_LOG_FORMAT is text or json.`,
 		SilenceErrors: true,
 	}
 	addGroup(root, "Try it", setupCommand(), devCommand(), onsaleCommand())
-	addGroup(root, "Run a cluster", initCommand(), hostCommand(), controlCommand(), nodeCommand(), routerCommand())
+	addGroup(root, "Run a cluster", initCommand(), hostCommand(), controlCommand(), nodeCommand(), routerCommand(), frontDoorCommand())
 	addGroup(root, "Operate it", statusCommand(), switchoverCommand(), vouchCommand(), drainCommand(), drillsCommand(),
 		machineCommand(), reissueCommand(), imageCommand(), upgradeCommand())
 	addGroup(root, "Move data", loadCommand(), dumpCommand(), changesCommand())

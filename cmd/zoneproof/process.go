@@ -13,8 +13,8 @@ import (
 	"zoneproof/internal/cpu"
 )
 
-// metricsVariable lets one setting reach a host and all its processes.
-const metricsVariable = "ZONEPROOF_METRICS"
+// Each of these lets one setting reach a host and all its processes.
+const metricsVariable, frontDoorsVariable = "ZONEPROOF_METRICS", "ZONEPROOF_FRONT_DOORS"
 
 // asProcess gives a command the flags that nodes and routers share, and has it
 // run on the configuration that they name.
@@ -28,13 +28,16 @@ func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) e
 	flags.Var(&paths.Metrics, "metrics", "where to serve /metrics, /healthz and /readyz: loopback, off, IP or IP:PORT; the port is by default 2000 above the topology's; also $"+metricsVariable)
 	if kind == config.Router {
 		flags.BoolVar(&paths.Shared, "shared", false, "let another router with this flag use the same address and data folder, to take over")
+		flags.Var(&paths.FrontDoors, "front-doors", "networks, with commas, whose front doors are believed about a client's address; also $"+frontDoorsVariable)
 	}
 	requireFlags(cmd, "config", "data")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(*cobra.Command, []string) error {
-		if preset := os.Getenv(metricsVariable); preset != "" && !flags.Changed("metrics") {
-			if err := paths.Metrics.Set(preset); err != nil {
-				return fmt.Errorf("%s is %q: %w", metricsVariable, preset, err)
+		for name, variable := range map[string]string{"metrics": metricsVariable, "front-doors": frontDoorsVariable} {
+			if preset, flag := os.Getenv(variable), flags.Lookup(name); preset != "" && flag != nil && !flag.Changed {
+				if err := flag.Value.Set(preset); err != nil {
+					return fmt.Errorf("%s is %q: %w", variable, preset, err)
+				}
 			}
 		}
 		process, err := config.Open(kind, paths, slog.Default())

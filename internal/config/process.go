@@ -35,6 +35,8 @@ type Paths struct {
 	Shared bool
 	// Metrics is where to serve metrics and health.
 	Metrics SidePort
+	// FrontDoors are those that a router believes about a client's address.
+	FrontDoors Networks
 }
 
 // Process is an opened configuration.

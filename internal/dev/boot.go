@@ -44,6 +44,9 @@ func (s *Supervisor) Boot(ctx context.Context) error {
 		err = s.AwaitWhole(ctx)
 	}
 	if err == nil || errors.Is(err, ErrNotReady) {
+		if err := s.bootFrontDoor(ctx); err != nil {
+			return err
+		}
 		s.bootServices(ctx)
 	}
 	return err

@@ -72,6 +72,9 @@ func (s *Supervisor) spawnOne(c *child) error {
 }
 
 func (s *Supervisor) command(m member) (*exec.Cmd, error) {
+	if m.Kind == frontDoor {
+		return s.frontDoorCommand(m)
+	}
 	if m.isService() {
 		return s.serviceCommand(m)
 	}

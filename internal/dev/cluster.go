@@ -15,7 +15,7 @@ import (
 type Cluster struct {
 	dir      string
 	layout   layout
-	members  []member // nodes by shard and zone, then routers, then any services
+	members  []member // nodes by shard and zone, then routers, then any services and front door
 	urls     []string
 	endpoint *link.Endpoint
 }
@@ -61,6 +61,9 @@ func Open(dir string) (c *Cluster, err error) {
 			m.listen = netip.AddrPortFrom(m.listen.Addr(), m.listen.Port()+1)
 		}
 		c.members = append(c.members, m)
+	}
+	if c.layout.FrontDoor {
+		c.members = append(c.members, c.frontDoorMember())
 	}
 	return c, nil
 }

@@ -71,15 +71,19 @@ func (l *layout) choosePort() (err error) {
 }
 
 func (l layout) tryPort() error {
+	addresses := []netip.AddrPort{l.frontDoorAddress()}
 	for i := range l.servingCount() + len(services) {
 		for _, port := range []uint16{l.Port, l.Port + 1, l.Port + 2} {
-			listener, err := net.Listen("tcp", netip.AddrPortFrom(l.address(i).Addr(), port).String())
-			if err != nil {
-				return err
-			}
-			if err := listener.Close(); err != nil {
-				return err
-			}
+			addresses = append(addresses, netip.AddrPortFrom(l.address(i).Addr(), port))
+		}
+	}
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", address.String())
+		if err != nil {
+			return err
+		}
+		if err := listener.Close(); err != nil {
+			return err
 		}
 	}
 	return nil

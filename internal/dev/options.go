@@ -24,6 +24,8 @@ type Options struct {
 	RTT time.Duration `json:"rtt_ns"`
 	// Services adds the control plane, its etcd and an image registry.
 	Services bool `json:"services"`
+	// FrontDoor adds HAProxy, outside the zones.
+	FrontDoor bool `json:"front_door,omitempty"`
 	// Drills is the time between the control plane's planned failovers, or 0 for none.
 	Drills time.Duration `json:"drills_ns"`
 	// Direct puts no proxy between the processes.

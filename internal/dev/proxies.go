@@ -25,6 +25,9 @@ func (s *Supervisor) startProxies() error {
 	}
 	plan := network.Plan{RoundTrip: s.layout.RTT}
 	for i, m := range s.members {
+		if m.Kind == frontDoor {
+			break // like a client, it reaches the routers directly
+		}
 		host := network.Host{Zone: int(m.Zone), Private: m.listen}
 		if m.takesLinks() {
 			host.Public = s.layout.address(i)

@@ -52,7 +52,9 @@ func (l layout) services() (processes []provision.Process) {
 func (m member) isService() bool { return slices.Contains(services, m.Kind) }
 
 // takesLinks says that other members connect to it, so that it is behind the proxy.
-func (m member) takesLinks() bool { return m.Kind != config.Router && m.Kind != config.Control }
+func (m member) takesLinks() bool {
+	return m.Kind != config.Router && m.Kind != config.Control && m.Kind != frontDoor
+}
 
 func (m member) zoneName() string {
 	if m.Zone == noZone {
@@ -98,7 +100,7 @@ func (s *Supervisor) bootServices(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, serviceTimeout)
 	defer cancel()
 	var err error
-	for _, c := range slices.Backward(s.children[s.layout.servingCount():]) {
+	for _, c := range slices.Backward(s.filter((*child).isService)) {
 		err = errors.Join(err, s.startChildren(ctx, []*child{c}))
 	}
 	if err == nil {

@@ -26,6 +26,8 @@ const (
 
 // Status is the state of a cluster, as "dev status --json" prints it.
 type Status struct {
+	// URL is the front door's, if there is one.
+	URL       string    `json:"url,omitempty"`
 	URLs      []string  `json:"urls"`
 	Dashboard string    `json:"dashboard,omitempty"`
 	Processes []Process `json:"processes"`
@@ -67,7 +69,7 @@ var stateNames = map[proctree.State]string{proctree.Running: "running", proctree
 // Status asks every node directly, past any cut, and needs no supervisor.
 func (c *Cluster) Status(ctx context.Context) (Status, error) {
 	processes, err := c.describe(ctx, c.members)
-	return Status{URLs: c.URLs(), Dashboard: c.Dashboard(), Processes: processes}, err
+	return Status{URL: c.FrontDoorURL(), URLs: c.URLs(), Dashboard: c.Dashboard(), Processes: processes}, err
 }
 
 // Shard is the state of one shard's nodes.
@@ -183,6 +185,9 @@ func (s Status) Print(w io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", p.Name, cmp.Or(p.Zone, "-"), p.State, p.PID, role, epoch, p.notes())
 	}
 	fmt.Fprintf(table, "\n%s\n", strings.Join(s.URLs, "\n"))
+	if s.URL != "" {
+		fmt.Fprintln(table, "Front door:", s.URL)
+	}
 	if s.Dashboard != "" {
 		fmt.Fprintln(table, "Dashboard:", s.Dashboard)
 	}

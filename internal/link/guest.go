@@ -2,9 +2,11 @@ package link
 
 import "crypto/tls"
 
-// ServerTLS admits the cluster's processes for one purpose, at a port that Serve doesn't own.
-func (e *Endpoint) ServerTLS(purpose Purpose) *tls.Config {
+// ServerTLS admits the cluster's processes for some purposes, at a port that Serve doesn't own.
+func (e *Endpoint) ServerTLS(purposes ...Purpose) *tls.Config {
 	config := e.tls.Clone()
-	config.NextProtos = []string{string(purpose)}
+	for _, purpose := range purposes {
+		config.NextProtos = append(config.NextProtos, string(purpose))
+	}
 	return config
 }

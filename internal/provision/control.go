@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/frontdoor"
 	"zoneproof/internal/topology"
 )
 
@@ -39,6 +40,8 @@ func (p Process) serverNames() []string {
 	switch p.Kind {
 	case config.Control, Metadata:
 		return []string{p.Host(), creds.ServerName(string(p.Kind))}
+	case config.Router:
+		return append([]string{p.Host()}, frontdoor.Hosts...)
 	default:
 		return []string{p.Host()}
 	}

@@ -96,10 +96,10 @@ func newTopology(zones [topology.Zones]string, shards int, routers []topology.Ro
 }
 
 // Write puts a new cluster into dir: its topology, its authority, its owner,
-// and a Home for each process. It overwrites nothing.
+// its front doors' configuration, and a Home for each process. It overwrites nothing.
 func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Home) error {
 	processes := append(everyProcess(t), MetadataMembers(t)...)
-	paths := []string{filepath.Join(dir, topology.File), filepath.Join(dir, AuthorityDir), filepath.Join(dir, OwnerFile), filepath.Join(dir, OperatorDir)}
+	paths := []string{filepath.Join(dir, topology.File), filepath.Join(dir, AuthorityDir), filepath.Join(dir, OwnerFile), filepath.Join(dir, OperatorDir), filepath.Join(dir, FrontDoorDir)}
 	for _, p := range processes {
 		paths = append(paths, string(home(p)))
 	}
@@ -117,7 +117,7 @@ func Write(dir string, t *topology.Topology, owner Owner, home func(Process) Hom
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t), issuerOf(authority).issueOperator(dir, t)); err != nil {
+	if err := errors.Join(authority.Save(filepath.Join(dir, AuthorityDir)), owner.write(dir, t), issuerOf(authority).issueOperator(dir, t), WriteFrontDoors(dir, t)); err != nil {
 		return err
 	}
 	err = forEach(processes, func(p Process) error {

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"errors"
 	"net"
 	"strconv"
@@ -29,15 +28,16 @@ func (m *metrics) noteFailover(f fleet.Failover) {
 	}
 }
 
-func (m *metrics) source(nodes *fleet.Fleet) observe.Source {
+func (m *metrics) source(nodes *fleet.Fleet, ready func() error) observe.Source {
 	return observe.Source{
-		Ready: func() error { return context.Cause(nodes.Contact()) },
+		Ready: ready,
 		Kept:  []prometheus.Collector{m.stalls},
 		Collect: func(s observe.Scrape) {
 			s.Gauge("router_clients", "Clients that are logged in.", float64(m.clients.Clients()))
 			for code, count := range m.clients.Errors() {
 				s.With("sqlstate", code).Counter("router_errors_total", "Errors that clients were sent.", count)
 			}
+			s.Gauge("router_lag_seconds", "How long pings to the quicker of the other zones take.", nodes.Lag().Seconds())
 			s.Gauge("router_buffer_used_ratio", "How full the failover buffer is.", nodes.BufferUsed())
 			for i := range nodes.Topology().Shards {
 				shard, s := nodes.Shard(i), s.With("shard", i)

@@ -35,18 +35,26 @@ func Run(ctx context.Context, p *config.Process) error {
 	defer links.Wait()
 	defer closeLinks()
 
+	readiness := &readiness{nodes: nodes, endpoint: p.Endpoint, log: p.Log}
+	links.Go(func() { readiness.run(linksCtx) })
+
 	// A router that has been replaced leaves the metrics' port to its successor too.
 	listening, replaced := context.WithCancel(linksCtx)
 	defer replaced()
-	links.Go(func() { observe.Serve(listening, p, metrics.source(nodes)) })
+	links.Go(func() { observe.Serve(listening, p, metrics.source(nodes, readiness.ready)) })
 
 	// Clients read the cause in their errors.
 	clientsCtx, stop := context.WithCancelCause(linksCtx)
 	defer context.AfterFunc(ctx, func() { stop(errStopping) })()
-	clients := frontend.Config{Identity: p.Identity, Cluster: nodes, Counts: &metrics.clients, Log: p.Log}
+	clients := frontend.Config{
+		Identity: p.Identity, Cluster: nodes, Index: p.Index, Ready: readiness.ready, FrontDoors: p.FrontDoors, Counts: &metrics.clients, Log: p.Log,
+	}
 	clients.Colleagues = &frontend.Colleagues{
-		TLS:    p.Endpoint.ServerTLS(admin.AccountPurpose),
-		Answer: func(w io.Writer) error { return admin.WriteAccount(w, nodes, metrics.clients.Clients()) },
+		TLS: p.Endpoint.ServerTLS(admin.AccountPurpose, frontend.CancelPurpose),
+		Answer: func(w io.Writer) error {
+			return admin.WriteAccount(w, nodes, metrics.clients.Clients(), readiness.lag())
+		},
+		PassCancel: func(ctx context.Context, router int, request []byte) { passCancel(ctx, p, router, request) },
 	}
 	if p.Shared {
 		clients.SharedDir = p.Data

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"zoneproof/internal/link"
 	"zoneproof/internal/router/fleet"
@@ -16,18 +17,20 @@ const (
 	maxAccountBytes              = 1 << 20
 )
 
-// Account is what only a router knows, for the dashboard.
+// Account is what only a router knows, for the dashboard and for other routers.
 type Account struct {
 	CutOff  bool `json:"cut_off"`
 	Clients int  `json:"clients"`
+	// Lag is the fleet's while the router is ready, and otherwise zero.
+	Lag time.Duration `json:"lag_ns,omitempty"`
 	// Buffered counts the requests that wait for each shard.
 	Buffered  []int            `json:"buffered"`
 	Failovers []fleet.Failover `json:"failovers"`
 }
 
 // WriteAccount answers AskAccount.
-func WriteAccount(w io.Writer, f Fleet, clients int) error {
-	account := Account{CutOff: f.Contact().Err() != nil, Clients: clients, Failovers: f.Failovers()}
+func WriteAccount(w io.Writer, f Fleet, clients int, lag time.Duration) error {
+	account := Account{CutOff: f.Contact().Err() != nil, Clients: clients, Lag: lag, Failovers: f.Failovers()}
 	for i := range f.Topology().Shards {
 		account.Buffered = append(account.Buffered, f.Shard(i).Buffered)
 	}

@@ -49,6 +49,8 @@ type Fleet struct {
 	failovers failovers
 	// turns numbers the spells in which a primary admits streams, over all shards.
 	turns atomic.Uint64
+	// lag is a time.Duration.
+	lag atomic.Int64
 	// settling holds the orphans that are being settled.
 	settling sync.Map
 
@@ -83,6 +85,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.followCatalog)
 	f.spawn(f.keepCatalog)
 	f.spawn(f.watchContact)
+	f.spawn(f.measureLag)
 	f.spawn(f.ageDurable)
 	f.spawn(f.watchOutages)
 	f.spawn(f.verifyAwaited)

@@ -17,6 +17,9 @@ const shortSecretBytes, longSecretBytes = 4, 32
 // processBytes is the length of the process ID that comes before the secret.
 const processBytes = 4
 
+// A process ID, modulo routerSlots, is the index of its router.
+const routerSlots = 1 << 12
+
 // cancelKeys finds a session by the process ID that it was given.
 type cancelKeys struct{ sessions sync.Map }
 
@@ -26,14 +29,14 @@ type cancelKey struct {
 }
 
 // register queues the client's key for it, and returns what revokes the key.
-func (k *cancelKeys) register(c *Client) (revoke func()) {
+func (k *cancelKeys) register(c *Client, router int) (revoke func()) {
 	key := &cancelKey{secret: make([]byte, shortSecretBytes), client: c}
 	if c.minor >= newestMinor {
 		key.secret = make([]byte, longSecretBytes)
 	}
 	_, _ = rand.Read(key.secret) // it never fails
 	for {
-		process := 1 + mathrand.Uint32N(math.MaxInt32)
+		process := (1+mathrand.Uint32N(math.MaxInt32/routerSlots))*routerSlots + uint32(router%routerSlots)
 		if _, taken := k.sessions.LoadOrStore(process, key); !taken {
 			c.Send(&pgproto3.BackendKeyData{ProcessID: process, SecretKey: key.secret})
 			return func() { k.sessions.Delete(process) }

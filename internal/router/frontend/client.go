@@ -3,6 +3,7 @@ package frontend
 import (
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,6 +32,8 @@ type Client struct {
 	Writer
 
 	raw net.Conn
+	// address is the client's own, if a trusted front door has given it, and otherwise raw's.
+	address netip.AddrPort
 	// conn is raw, or TLS over it.
 	conn net.Conn
 	// minor is the minor version of the protocol.
@@ -39,7 +42,7 @@ type Client struct {
 }
 
 func newClient(raw net.Conn, large *semaphore.Weighted) *Client {
-	c := &Client{raw: raw, Reader: Reader{large: large}}
+	c := &Client{raw: raw, address: addressOf(raw.RemoteAddr()), Reader: Reader{large: large}}
 	c.use(raw)
 	return c
 }

@@ -2,12 +2,14 @@ package frontend
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
-	"slices"
+
+	"zoneproof/internal/link"
 )
 
 // What may stand in a first packet in place of a protocol version.
@@ -33,7 +35,7 @@ var (
 )
 
 // negotiate settles encryption, and returns the startup packet that follows.
-func (s *server) negotiate(c *Client) (*startup, error) {
+func (s *server) negotiate(ctx context.Context, c *Client) (*startup, error) {
 	if err := s.acceptDirectTLS(c); err != nil {
 		return nil, err
 	}
@@ -45,9 +47,7 @@ func (s *server) negotiate(c *Client) (*startup, error) {
 		}
 		switch {
 		case code == cancelCode:
-			if !s.cancels.cancel(body) && s.siblings != nil {
-				s.siblings.forward(body)
-			}
+			s.cancel(ctx, body)
 			return nil, errCancelRequest
 		case code != tlsCode && code != gssCode:
 			return parseStartup(code, body)
@@ -78,18 +78,17 @@ func (s *server) answerEncryption(c *Client, code uint32) error {
 }
 
 func (s *server) acceptDirectTLS(c *Client) error {
-	if err := c.fill(1); err != nil || c.Reader.buffer[0] != tlsHandshakeRecord {
+	if err := c.fill(1); err != nil || c.Reader.buffer[c.start] != tlsHandshakeRecord {
 		return err
 	}
-	secured := tls.Server(replayed{c.raw, io.MultiReader(bytes.NewReader(c.Reader.buffer), c.raw)}, s.tls)
-	c.Reader.buffer = nil
+	secured := tls.Server(replayed{c.raw, c.rest()}, s.tls)
 	c.use(secured)
 	if err := secured.Handshake(); err != nil {
 		return err
 	}
 	state := secured.ConnectionState()
 	if len(state.VerifiedChains) > 0 { // only colleagues are asked for a certificate
-		return errors.Join(errColleague, s.Colleagues.Answer(secured))
+		return errors.Join(errColleague, s.answerColleague(c, link.Purpose(state.NegotiatedProtocol)))
 	}
 	if state.NegotiatedProtocol != alpn {
 		return violation("a connection that opens with TLS must name the protocol " + alpn + " by ALPN")
@@ -97,12 +96,11 @@ func (s *server) acceptDirectTLS(c *Client) error {
 	return nil
 }
 
-// colleagueTLS returns nil for a client, which leaves it the usual configuration.
-func (s *server) colleagueTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if s.Colleagues != nil && slices.Equal(hello.SupportedProtos, s.Colleagues.TLS.NextProtos) {
-		return s.Colleagues.TLS, nil
-	}
-	return nil, nil
+// rest takes over all that is unread, whether or not it has arrived.
+func (c *Client) rest() io.Reader {
+	unread := c.Reader.buffer[c.start:]
+	c.Reader.buffer, c.start = nil, 0
+	return io.MultiReader(bytes.NewReader(unread), c.raw)
 }
 
 // replayed is a connection whose first bytes were read too soon.
@@ -114,11 +112,6 @@ type replayed struct {
 func (r replayed) Read(p []byte) (int, error) { return r.all.Read(p) }
 
 func (c *Client) encrypted() bool { return c.conn != c.raw }
-
-func (c *Client) local() bool {
-	address, ok := c.raw.RemoteAddr().(*net.TCPAddr)
-	return ok && address.IP.IsLoopback()
-}
 
 // readPacket reads a message that has no type.
 func (r *Reader) readPacket() (code uint32, body []byte, err error) {

@@ -8,10 +8,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
+	"net/netip"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,12 @@ type Cluster interface {
 type Config struct {
 	Identity *creds.Identity
 	Cluster  Cluster
+	// Index is the router's in the topology.
+	Index int
+	// Ready returns why a balancer should take clients elsewhere, or nil.
+	Ready func() error
+	// FrontDoors are believed about a client's address, as this machine always is.
+	FrontDoors []netip.Prefix
 	// MaxClients is DefaultMaxClients if zero.
 	MaxClients int
 	// SharedDir is set if other routers may listen at this address: it is their common folder.
@@ -51,13 +58,6 @@ type Config struct {
 	Counts     *Counts
 	Colleagues *Colleagues
 	Log        *slog.Logger
-}
-
-// Colleagues are the cluster's own processes, which open with TLS and name another protocol.
-type Colleagues struct {
-	// TLS verifies them, and names that protocol.
-	TLS    *tls.Config
-	Answer func(io.Writer) error
 }
 
 // Session serves one authenticated client, starting with its ParameterStatus
@@ -140,18 +140,26 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 			client.SendError(refusal)
 			client.hangUp()
 		}
-		s.Log.Debug("no session for a connection", "from", conn.RemoteAddr(), "err", err)
+		s.Log.Log(ctx, levelOf(err), "no session for a connection", "from", client.address, "err", err)
 		return
 	}
 	defer s.leave()
 	defer client.hangUp()
-	defer s.cancels.register(client)()
+	defer s.cancels.register(client, s.Index)()
 
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	defer context.AfterFunc(contact, func() { end(context.Cause(contact)) })()
 	defer context.AfterFunc(ctx, client.interrupt)()
 	s.session(ctx, client)
+}
+
+// levelOf shows an operator the logins that failed, as PostgreSQL does.
+func levelOf(err error) slog.Level {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && strings.HasPrefix(refusal.Code, "28") {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }
 
 // greet takes a client through its handshake and admits it. It returns a context
@@ -174,7 +182,10 @@ func (s *server) greet(ctx context.Context, client *Client) (contact context.Con
 }
 
 func (s *server) handshake(ctx context.Context, client *Client) error {
-	start, err := s.negotiate(client)
+	if err := s.meetBalancer(ctx, client); err != nil {
+		return err
+	}
+	start, err := s.negotiate(ctx, client)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,58 @@
+// Package frontdoor configures HAProxy to stand between applications and routers.
+// A frozen router can't say goodbye, and pools wait for ever by default, so
+// something else has to end its connections.
+package frontdoor
+
+import (
+	_ "embed"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"text/template"
+
+	"zoneproof/internal/topology"
+)
+
+const (
+	// AddressVariable tells HAProxy where to listen, in place of DefaultAddress.
+	AddressVariable = "ZONEPROOF_FRONT_DOOR"
+	// DefaultAddress suits a front door on an application's own machine.
+	DefaultAddress = "127.0.0.1:6431"
+)
+
+// Hosts are the names of a front door on a client's own machine. Every router's certificate has them.
+var Hosts = []string{"localhost", "127.0.0.1", "::1"}
+
+//go:embed haproxy.cfg
+var source string
+
+var configuration = template.Must(template.New("").Parse(source))
+
+type router struct {
+	Name, Address, Port string
+	Near                bool
+}
+
+// Write writes the configuration of a front door in the named zone, or in none if that is empty.
+func Write(w io.Writer, t *topology.Topology, zone string) error {
+	if zone != "" {
+		if _, err := t.ZoneNamed(zone); err != nil {
+			return err
+		}
+	}
+	var routers []router
+	for _, p := range t.Processes() {
+		if p.Kind != topology.RouterKind {
+			continue
+		}
+		if strings.ContainsAny(p.Address, " \t\r\n\"'\\#$@") {
+			return fmt.Errorf("%s has the address %q, which is no host and port", p.Name, p.Address)
+		}
+		_, port, _ := net.SplitHostPort(p.Address) // the topology is valid
+		routers = append(routers, router{Name: fmt.Sprint("router-", p.Index), Address: p.Address, Port: port, Near: t.Zones[p.Zone] == zone})
+	}
+	return configuration.Execute(w, map[string]any{
+		"Zone": zone, "Routers": routers, "Address": "${" + AddressVariable + "-" + DefaultAddress + "}",
+	})
+}

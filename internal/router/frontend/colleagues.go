@@ -1,0 +1,72 @@
+package frontend
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"io"
+	"slices"
+	"time"
+
+	"zoneproof/internal/link"
+)
+
+const (
+	// CancelPurpose carries one byte for a length, and then the body of a CancelRequest.
+	CancelPurpose link.Purpose = "zoneproof-cancel/1"
+	passTimeout                = 2 * time.Second
+)
+
+// Colleagues are the cluster's own processes, which open with TLS and name another protocol.
+type Colleagues struct {
+	// TLS verifies them, and names CancelPurpose and the protocol that Answer speaks.
+	TLS    *tls.Config
+	Answer func(io.Writer) error
+	// PassCancel gives a request to the router with that index.
+	PassCancel func(ctx context.Context, router int, request []byte)
+}
+
+// colleagueTLS returns nil for a client, which leaves it the usual configuration.
+func (s *server) colleagueTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if s.Colleagues != nil && len(hello.SupportedProtos) == 1 && slices.Contains(s.Colleagues.TLS.NextProtos, hello.SupportedProtos[0]) {
+		return s.Colleagues.TLS, nil
+	}
+	return nil, nil
+}
+
+func (s *server) answerColleague(c *Client, purpose link.Purpose) error {
+	if purpose != CancelPurpose {
+		return s.Colleagues.Answer(c.conn)
+	}
+	length, err := c.take(1)
+	if err != nil {
+		return err
+	}
+	request, err := c.take(int(length[0]))
+	if err == nil {
+		s.cancelHere(request)
+	}
+	return err
+}
+
+// cancel acts on a client's request. That comes on a new connection, which a
+// balancer may have given to any router, so the process ID says whose it is.
+func (s *server) cancel(ctx context.Context, request []byte) {
+	if len(request) < processBytes || len(request) > processBytes+longSecretBytes || s.cancelHere(request) {
+		return
+	}
+	if owner := int(binary.BigEndian.Uint32(request) % routerSlots); owner != s.Index && s.Colleagues != nil {
+		ctx, cancel := context.WithTimeout(ctx, passTimeout)
+		defer cancel()
+		s.Colleagues.PassCancel(ctx, owner, request)
+	}
+}
+
+// cancelHere says whether the session is this process's own.
+func (s *server) cancelHere(request []byte) bool {
+	known := s.cancels.cancel(request)
+	if !known && s.siblings != nil {
+		s.siblings.forward(request)
+	}
+	return known
+}
