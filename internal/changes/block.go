@@ -142,6 +142,3 @@ func (b Block) check(sum uint32) error {
 	}
 	return nil
 }
-
-// Oversized says that ReadBlock would refuse the block.
-func (b Block) Oversized() bool { return len(b)-HeaderBytes > maxBodyBytes }

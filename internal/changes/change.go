@@ -51,6 +51,8 @@ type Definition struct {
 	RowsChanged bool   `json:"rows_changed"`
 	RenamedFrom string `json:"renamed_from,omitempty"`
 	Dropped     bool   `json:"dropped,omitempty"`
+	// Omitted says why the line stands for changes that could not be written as lines.
+	Omitted string `json:"omitted,omitempty"`
 }
 
 // Column is one column of a Definition.

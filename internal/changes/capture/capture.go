@@ -138,6 +138,8 @@ type term struct {
 	decoder atomic.Pointer[decode.Decoder]
 	// advanced is when the slot last was, and is guarded by slotUse.
 	advanced time.Time
+	// stall belongs to the job that extends the log.
+	stall stall
 	// fed says that the log has a source at work.
 	fed atomic.Bool
 	// syncing keeps the news of two syncs in order.
@@ -175,6 +177,7 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
 	if d.Primary != nil {
 		run("help a peer make its slot", t.nudge)
 		run("bound the WAL that the slot holds", t.brake)
+		run("record that every seat is upgraded", t.recordUpgrade)
 	}
 }
 

@@ -3,6 +3,7 @@ package capture
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -49,7 +50,7 @@ func (t *term) feed(ctx context.Context, chosen plan) error {
 	defer t.fed.Store(false)
 	switch chosen.source {
 	case ownSlot:
-		return t.decodeOrGiveUp(ctx)
+		return t.decodeOrStall(ctx)
 	case peerLog, refill:
 		return t.copyLog(ctx, chosen.peer, chosen.source == refill)
 	case stranded, lost:
@@ -60,28 +61,13 @@ func (t *term) feed(ctx context.Context, chosen plan) error {
 	return nil
 }
 
-// decodeOrGiveUp leaves on the board what has become of the slot.
-func (t *term) decodeOrGiveUp(ctx context.Context) error {
-	t.slotUse.Lock()
-	defer t.slotUse.Unlock()
-	err := t.decode(ctx)
-	if errors.Is(err, decode.ErrUndecodable) {
-		t.Log.Error("giving up the slot; once every seat has, the change stream stops", "err", err)
-		err = errors.Join(err, t.dropSlot(ctx))
-	}
-	if ctx.Err() == nil {
-		err = errors.Join(err, t.reinspect(ctx))
-	}
-	return err
-}
-
 func (t *term) decode(ctx context.Context) error {
 	tip, _ := t.log.Tip()
 	if err := t.awaitReplay(ctx, tip.Through.Resume()); err != nil {
 		return err
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
-		Connect: t.Postgres.Connect, Shard: t.Shard, From: tip,
+		Connect: t.Postgres.Connect, Shard: t.Shard, From: tip, TempDir: filepath.Dir(t.Dir),
 		Durable: t.durable, AwaitDurable: t.awaitDurable, Pace: t.pace, Emit: t.log.Append,
 	})
 	if err != nil {

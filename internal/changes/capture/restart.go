@@ -8,7 +8,7 @@ import (
 	"zoneproof/internal/changes"
 )
 
-// halt is a primary's wait for a seat that can continue the log, or for an operator.
+// halt is a wait for a seat that can continue the log, for decoding to succeed, or for an operator.
 type halt struct {
 	why string
 	// consent carries the channel for the outcome of a restart.
@@ -26,19 +26,30 @@ func (t *term) awaitSource(ctx context.Context, chosen source) error {
 	if chosen == stranded {
 		why = "the change stream waits for a seat that is out of reach, since no other can decode what follows its log; bring that back, or"
 	}
+	if outcome := t.awaitConsent(ctx, why); outcome != nil {
+		return t.restart(ctx, outcome)
+	}
+	return nil
+}
+
+// awaitConsent reports a halt until an operator accepts a gap, or returns nil when ctx ends.
+func (t *term) awaitConsent(ctx context.Context, why string) (outcome chan<- error) {
 	h := &halt{consent: make(chan chan<- error), over: ctx.Done(),
 		why: fmt.Sprintf("%s accept a gap with: zoneproof changes restart --shard %d", why, t.Shard)}
 	t.halt.Store(h)
 	defer t.halt.Store(nil)
 	t.Log.Warn(h.why)
 	select {
-	case outcome := <-h.consent:
-		err := t.beginAnew(ctx)
-		outcome <- err
-		return err
+	case outcome = <-h.consent:
 	case <-ctx.Done():
-		return nil
 	}
+	return outcome
+}
+
+func (t *term) restart(ctx context.Context, outcome chan<- error) error {
+	err := t.beginAnew(ctx)
+	outcome <- err
+	return err
 }
 
 // found starts the log at a slot that is older than every table, and so misses nothing.
@@ -76,7 +87,7 @@ func (t *term) begin(ctx context.Context, at slot, definitions uint64) error {
 	return err
 }
 
-// Halted reports whether the seat is a primary whose log waits for a seat or an operator.
+// Halted reports whether the seat's log waits for a seat, for decoding to succeed, or for an operator.
 func (c *Capture) Halted() bool { return c.halt.Load() != nil }
 
 // Restart is an operator's consent to a gap. It is refused unless the log has halted.

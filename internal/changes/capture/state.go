@@ -20,6 +20,8 @@ type state struct {
 	Xmin      postgres.XID
 	// Consumers counts those that it serves, for whose sake its source hurries.
 	Consumers int
+	// HoldsRows is false for release 0.1.0, which gives other lines for a deferrable key.
+	HoldsRows bool
 }
 
 func (s state) hasLog() bool { return s.Flushed != changes.Position{} }
@@ -49,7 +51,9 @@ type board struct {
 	changed chan struct{}
 }
 
-func newBoard() *board { return &board{changed: make(chan struct{})} }
+func newBoard() *board {
+	return &board{view: view{own: state{HoldsRows: true}}, changed: make(chan struct{})}
+}
 
 func (b *board) read() (view, <-chan struct{}) {
 	b.mu.Lock()

@@ -5,7 +5,6 @@ package decode
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"strings"
@@ -21,9 +20,6 @@ import (
 	"zoneproof/internal/socket"
 	"zoneproof/internal/wal"
 )
-
-// ErrUndecodable says that no attempt would get past a transaction.
-var ErrUndecodable = errors.New("a transaction cannot be decoded")
 
 // progressEvery paces the blocks that only say how far decoding has come.
 const progressEvery = 100 * time.Millisecond
@@ -45,6 +41,8 @@ type Config struct {
 	Shard   int
 	// From is the tip to go on from. A standby must have replayed that far.
 	From changes.Tip
+	// TempDir is for the rows of a large transaction that must wait for its end.
+	TempDir string
 	// Durable is a position that a primary has confirmed (rule 15), and
 	// AwaitDurable waits until it is past a given one.
 	Durable      func() wal.LSN
@@ -86,7 +84,10 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 		return nil, fmt.Errorf("the slot is gone, or past %s", start)
 	}
 	d := &Decoder{config: config, emitted: config.From.Through}
-	d.translator = translator{lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions, relations: map[uint32]*relation{}}
+	d.translator = translator{
+		lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions,
+		relations: map[uint32]*relation{}, tempDir: config.TempDir,
+	}
 	if d.definitions, err = loadDefinitions(ctx, conn, d.defined); err != nil {
 		return nil, err
 	}
@@ -110,6 +111,11 @@ func (d *Decoder) Confirm(lsn wal.LSN) error {
 // Run decodes until an error, and ends the walsender as soon as ctx ends.
 func (d *Decoder) Run(ctx context.Context) error {
 	defer link.CloseWith(ctx, d.feed)()
+	defer func() {
+		for _, h := range d.held {
+			h.close()
+		}
+	}()
 	for {
 		pace := d.config.Pace()
 		arrived, err := d.feed.fill(pace)
@@ -129,7 +135,7 @@ func (d *Decoder) take(ctx context.Context, kind byte, body []byte, pace time.Du
 	const payloadAt = 25
 	switch passed, keepalive := asKeepalive(body); {
 	case kind == 'E':
-		return walsenderError(body)
+		return d.fail(ctx, body)
 	case kind != 'd':
 		return nil
 	case keepalive && !d.inTransaction():
@@ -157,14 +163,15 @@ func (d *Decoder) take(ctx context.Context, kind byte, body []byte, pace time.Du
 	return d.config.AwaitDurable(ctx, d.at.Commit)
 }
 
-func walsenderError(body []byte) error {
+// fail takes the error with which the walsender stops.
+func (d *Decoder) fail(ctx context.Context, body []byte) error {
 	var response pgproto3.ErrorResponse
 	if err := response.Decode(body); err != nil {
 		return err
 	}
 	err := pgconn.ErrorResponseToPgError(&response)
-	if err.Code == "54000" || strings.HasPrefix(err.Message, "invalid memory alloc request size") {
-		return fmt.Errorf("%w: %w", ErrUndecodable, err)
+	if d.inTransaction() && strings.Contains(err.Where, "in the change callback") && isRowsFault(err) {
+		return d.omitRest(ctx, err)
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/changes/decode"
 	"zoneproof/internal/postgres/pgtest"
 )
 
@@ -212,11 +211,4 @@ func TestNoStatementStoresAnOversizedRow(t *testing.T) {
 	}
 	s.commit(ddl(`ALTER TABLE "T t" ALTER n TYPE text USING repeat('x', 4000000), ADD v text DEFAULT 'small'`), "INSERT INTO j VALUES ('[1e131071]')")
 	require.Equal(t, "0", pgtest.Value(t, s.node, "SELECT count(*) FROM pg_constraint WHERE conname = 'zoneproof_fits'"))
-}
-
-func TestAnUndecodableRowIsRecognised(t *testing.T) {
-	s := startShard(t)
-	s.commit(ddl("CREATE TABLE t (v numeric[])"))
-	pgtest.Query(t, s.node, "SET session_replication_role = replica; INSERT INTO public.t VALUES (array_fill(1e131071, ARRAY[9000]))")
-	require.ErrorIs(t, s.decodeTo(s.tip, s.flushed(), func(changes.Block) {}), decode.ErrUndecodable)
 }

@@ -1,6 +1,7 @@
 package decode
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -21,7 +22,9 @@ type definition struct {
 	Name    string
 	Columns []definedColumn
 	Key     []string
-	Shapes  shapes
+	// Deferrable says that rows may share a Key until their transaction ends.
+	Deferrable bool
+	Shapes     shapes
 	// Leaves hold the rows: its partitions, or the table itself.
 	Leaves []uint32
 }
@@ -112,4 +115,13 @@ func (d *definition) layout(fields []field) *layout {
 		l.key = l.columns
 	}
 	return l
+}
+
+// render appends a line's key and after.
+func (l *layout) render(out []byte, keyed, after [][]byte) []byte {
+	return renderObject(append(renderObject(out, l.key, keyed), `,"after":`...), l.columns, after)
+}
+
+func (l *layout) sameKey(a, b [][]byte) bool {
+	return !slices.ContainsFunc(l.key, func(c column) bool { return !bytes.Equal(a[c.index], b[c.index]) })
 }

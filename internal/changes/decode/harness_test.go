@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -127,12 +128,13 @@ func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.B
 		cancel()
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
-		Connect: s.Connect, Shard: 3, From: from,
+		Connect: s.Connect, Shard: 3, From: from, TempDir: s.t.TempDir(),
 		Durable:      func() wal.LSN { return durable },
 		AwaitDurable: func(context.Context, wal.LSN) error { stop(); return context.Canceled },
 		Pace:         func() time.Duration { return time.Millisecond },
 		Emit: func(block changes.Block) error {
-			if yield(block); block.Tip().Through.Resume() >= durable {
+			yield(block)
+			if from = block.Tip(); from.Through.Resume() >= durable {
 				stop()
 			}
 			return nil
@@ -143,6 +145,9 @@ func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.B
 	}
 	if reached.Load() {
 		return nil
+	}
+	if errors.Is(err, decode.ErrOmitted) {
+		return s.decodeTo(from, durable, yield)
 	}
 	return err
 }
@@ -194,6 +199,8 @@ func brief(lines []changes.Change) (words []string) {
 		case line.Op == changes.Truncate:
 		case d == nil:
 			word += " " + string(line.Key) + " " + string(line.After)
+		case d.Omitted != "":
+			word += " omitted"
 		case d.Dropped:
 			word += " dropped"
 		case d.RenamedFrom != "":

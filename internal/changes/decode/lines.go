@@ -10,8 +10,10 @@ import (
 
 const (
 	blockBytes = 64 << 10
-	notLast    = `,"last":false}` + "\n"
-	isLast     = `,"last":true}` + "\n"
+	// maxLineBytes fits, with the rest of its block, in one message of PostgreSQL's protocol.
+	maxLineBytes = 1<<30 - 1<<20
+	notLast      = `,"last":false}` + "\n"
+	isLast       = `,"last":true}` + "\n"
 )
 
 // lines gathers lines into blocks. A block is cut only before a line or after a
@@ -47,10 +49,11 @@ func (l *lines) flush() error {
 	return err
 }
 
-// add writes a line whose fields from the key's value on come from rest.
+// add writes a line whose fields from the key's value on come from rest. After
+// errTooLarge, another line must take its place.
 func (l *lines) add(table []byte, op changes.Op, rest func(out []byte) []byte) error {
 	if l.at.Ordinal == math.MaxUint32-1 {
-		return fmt.Errorf("%w: over %d lines at one position", ErrUndecodable, l.at.Ordinal)
+		return fmt.Errorf("over %d lines at one position", l.at.Ordinal)
 	}
 	if l.at.Ordinal++; !l.tip.Through.Before(l.at) {
 		return nil
@@ -60,24 +63,24 @@ func (l *lines) add(table []byte, op changes.Op, rest func(out []byte) []byte) e
 			return err
 		}
 	}
-	l.newest, l.tip.Through = len(l.block), l.at
 	out := append(l.at.Append(append(l.block, l.prefix...)), `","table":`...)
 	out = append(append(append(append(out, table...), `,"op":"`...), op...), `","key":`...)
-	l.block = append(append(rest(out), l.mark...), notLast...)
-	if l.block.Oversized() {
-		return fmt.Errorf("%w: a row of %s takes %d bytes", ErrUndecodable, table, len(l.block))
+	if out = rest(out); len(out)-len(l.block) > maxLineBytes {
+		l.at.Ordinal--
+		return errTooLarge
 	}
+	l.newest, l.tip.Through = len(l.block), l.at
+	l.block = append(append(out, l.mark...), notLast...)
 	return nil
 }
 
 // row takes the row that gives the key, and the new row unless op is Delete.
 func (l *lines) row(table *layout, op changes.Op, keyed, after [][]byte) error {
 	return l.add(table.name, op, func(out []byte) []byte {
-		out = append(renderObject(out, table.key, keyed), `,"after":`...)
 		if op == changes.Delete {
-			return append(out, "null"...)
+			return append(renderObject(out, table.key, keyed), `,"after":null`...)
 		}
-		return renderObject(out, table.columns, after)
+		return table.render(out, keyed, after)
 	})
 }
 

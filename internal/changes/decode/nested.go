@@ -75,7 +75,7 @@ func arrayRenderer(element renderer, delimiter string) renderer {
 		}
 		_, text, _ = bytes.Cut(text, []byte("{")) // the bounds may come first
 		out = append(out, '[')
-		for len(text) > 0 {
+		for len(text) > 0 && len(out) <= maxLineBytes+blockBytes { // past that, the line will be omitted
 			if i := strings.IndexByte("{}"+delimiter, text[0]); i >= 0 {
 				out, text = append(out, "[],"[i]), text[1:]
 				continue

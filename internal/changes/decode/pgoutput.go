@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 
@@ -63,7 +62,9 @@ func (c *cursor) tuple(values, old [][]byte) [][]byte {
 type relation struct {
 	isDefinitions bool
 	fields        []field
-	layout        *layout // nil until a row needs it
+	// These are nil until a row needs them.
+	root   *definition
+	layout *layout
 }
 
 // translator turns pgoutput's messages, in version 1 of its protocol, into lines.
@@ -74,6 +75,9 @@ type translator struct {
 	defined   uint64
 	relations map[uint32]*relation
 	old, new  [][]byte
+	xid       uint32
+	held      []*heldRows
+	tempDir   string
 }
 
 func (t *translator) inTransaction() bool { return t.at.Commit != 0 }
@@ -83,7 +87,12 @@ func (t *translator) translate(message []byte) (err error) {
 	switch c.byte() {
 	case 'B':
 		t.at = changes.Position{Commit: c.lsn()}
+		c.take(8) // its time
+		t.xid = c.uint32()
 	case 'C':
+		if err := t.release(nil); err != nil {
+			return err
+		}
 		c.take(1 + 8) // flags, and the start of the commit record
 		t.end(changes.Tip{Through: changes.Reached(c.lsn()), Definitions: t.defined})
 	case 'R':
@@ -122,15 +131,15 @@ func (t *translator) change(c *cursor, op changes.Op) error {
 		return errMalformed
 	}
 	if r.layout == nil {
-		if root := t.definitions.rootOf(relid); root != nil {
-			r.layout = root.layout(r.fields)
+		if r.root = t.definitions.rootOf(relid); r.root != nil {
+			r.layout = r.root.layout(r.fields)
 		} else if !r.isDefinitions || op != changes.Insert {
 			return nil
 		}
 	}
 	// The first row gives the key: the old one, or for an insert the new.
 	if whole := c.byte(); whole != 'O' && op != changes.Insert {
-		return fmt.Errorf("%w: %s has lost REPLICA IDENTITY FULL", ErrUndecodable, r.layout.name)
+		return t.omit(r.root, errNoIdentity)
 	}
 	t.old = c.tuple(t.old, nil)
 	after := t.old
@@ -144,8 +153,10 @@ func (t *translator) change(c *cursor, op changes.Op) error {
 		return errMalformed
 	case r.isDefinitions:
 		return t.define(after)
+	case r.root.Deferrable:
+		return t.orOmit(r.root, t.deferredRow(r.root, r.layout, op, t.old, after))
 	}
-	return t.row(r.layout, op, t.old, after)
+	return t.orOmit(r.root, t.row(r.layout, op, t.old, after))
 }
 
 // define takes a new row of zoneproof.definitions.
@@ -159,8 +170,11 @@ func (t *translator) define(row [][]byte) error {
 		return err
 	}
 	var n news
+	if json.Unmarshal(row[newsAt], &n) != nil { // a default may nest deeper than Go reads
+		n = news{RowsChanged: true}
+	}
 	t.defined, err = strconv.ParseUint(string(row[numberAt]), 10, 64)
-	if err := errors.Join(err, json.Unmarshal(row[newsAt], &n)); err != nil {
+	if err := errors.Join(err, t.redefineHeld(was, is, n)); err != nil {
 		return err
 	}
 	for _, r := range t.relations {
@@ -195,7 +209,7 @@ func (t *translator) truncated(c *cursor) error {
 	}
 	var err error
 	for _, root := range roots {
-		if emptied[root] < len(root.Leaves) {
+		if err = errors.Join(err, t.release(root)); emptied[root] < len(root.Leaves) {
 			err = errors.Join(err, t.schema(root.Name, root.public(news{RowsChanged: true})))
 		} else {
 			err = errors.Join(err, t.truncate(root.Name))

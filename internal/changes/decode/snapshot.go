@@ -94,6 +94,9 @@ func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) err
 			return err
 		}
 		if _, err := s.conn.CopyTo(ctx, rows, command); err != nil {
+			if e, ok := errors.AsType[*pgconn.PgError](err); ok && isRowsFault(e) {
+				return unfit(err)
+			}
 			return err
 		}
 		if _, err := s.query(ctx, "ROLLBACK TO unlocked"); err != nil {
@@ -101,6 +104,11 @@ func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) err
 		}
 	}
 	return nil
+}
+
+// unfit keeps a consumer from starting a snapshot again and again.
+func unfit(err error) error {
+	return fmt.Errorf("%w: %w; update or delete that row to take a snapshot", changes.ErrRefused, err)
 }
 
 // The planner evaluates parts of the expressions of a table's indexes and
@@ -152,7 +160,11 @@ func (r *copyRows) Write(row []byte) (int, error) {
 	if len(r.values) < len(r.layout.columns) {
 		return 0, errors.New("a row has too few columns")
 	}
-	return len(row), r.out.row(r.layout, changes.Insert, r.values, r.values)
+	err := r.out.row(r.layout, changes.Insert, r.values, r.values)
+	if errors.Is(err, errTooLarge) {
+		err = unfit(err)
+	}
+	return len(row), err
 }
 
 // unescape works in place.

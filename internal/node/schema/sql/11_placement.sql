@@ -47,7 +47,7 @@ SELECT 5, format('ALTER TABLE %s DROP CONSTRAINT zoneproof_fits', conrelid::regc
 FROM pg_constraint WHERE conname = 'zoneproof_fits' AND conrelid <> 0 AND coninhcount = 0
 UNION ALL
 SELECT 6, format('ALTER TABLE %s ADD CONSTRAINT zoneproof_fits %s', relid::regclass, zoneproof.size_check(relid))
-FROM zoneproof.rewritten JOIN pg_class c ON c.oid = relid WHERE NOT measured AND c.reltoastrelid <> 0;
+FROM zoneproof.rewritten JOIN zoneproof.row_bounds USING (relid) WHERE NOT measured;
 
 -- Returns null once nothing is left to repair, and all invariants hold.
 CREATE OR REPLACE FUNCTION zoneproof.next_repair() RETURNS text

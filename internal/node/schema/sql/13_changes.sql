@@ -18,6 +18,7 @@ BEGIN
         UNION
         SELECT part FROM used JOIN pg_type t USING (oid), LATERAL (
             VALUES (t.typbasetype), (t.typelem)
+            UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)
             UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0) AS parts (part)
     )
     SELECT coalesce(jsonb_object_agg(oid, shape) FILTER (WHERE shape IS NOT NULL), '{}')
@@ -56,6 +57,8 @@ BEGIN
         'leaves', CASE WHEN c.relkind = 'r' THEN ARRAY[relid::bigint] ELSE ARRAY(
             SELECT leaf.oid::bigint FROM pg_class leaf
             WHERE leaf.relispartition AND leaf.relkind = 'r' AND pg_partition_root(leaf.oid) = relid ORDER BY 1) END)
+        || coalesce((SELECT '{"deferrable": true}'::jsonb FROM pg_constraint, zoneproof.decoders
+            WHERE conrelid = relid AND contype = 'p' AND condeferrable AND hold_rows), '{}')
     END
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = relid);
 END $$;
@@ -85,17 +88,21 @@ STABLE RETURN (
 CREATE OR REPLACE FUNCTION zoneproof.require_fit(whole record) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET bytea_output = hex AS $$
 DECLARE
-    most constant integer := 128 * 1024 * 1024;
+    mb constant integer := 1024 * 1024;
+    size integer;
 BEGIN
     BEGIN
-        IF octet_length(concat(whole)) <= most THEN
+        size := octet_length(concat(whole));
+        -- JSON repeats the names of fields, and has six bytes for a control character.
+        -- A line may hold two rows.
+        IF size <= mb OR size <= 128 * mb AND octet_length(to_json(whole)::text) <= 480 * mb THEN
             RETURN true;
         END IF;
     EXCEPTION WHEN internal_error OR program_limit_exceeded THEN
         NULL; -- the text would pass 1 GB
     END;
     RAISE program_limit_exceeded USING
-        MESSAGE = format('a row of %s takes over 128 MB as text, which is too large for the change stream', pg_typeof(whole)),
+        MESSAGE = format('a row of %s takes over 128 MB as text or 480 MB as JSON, which is too large for the change stream', pg_typeof(whole)),
         HINT = 'Split the value over several rows. A bytea takes twice its size as text.';
 END $$;
 
@@ -106,9 +113,30 @@ BEGIN
     RETURN NULL;
 END $$;
 
--- Only a table with a TOAST table can hold such a row. Most types are not stored in
--- 32 kB if their text is that large, however well they compress. Many numerics in one
--- value are, since 1e131071 takes 8 bytes, so with those the text itself is measured.
+-- A longer label or a new field makes stored arrays longer as text, so they are measured
+-- as if they had been rewritten. Only large ones matter, and those are in a TOAST table.
+-- This runs before after_ddl, whose repairs need the table's owner.
+CREATE OR REPLACE FUNCTION zoneproof.note_reshaped() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO zoneproof.rewritten
+    SELECT c.oid FROM zoneproof.definitions d, jsonb_array_elements(d.facts -> 'leaves') AS leaf, pg_class c
+    WHERE (SELECT repair IS NULL FROM zoneproof.ddl) AND d.superseded IS NULL AND c.oid = leaf::bigint::oid AND CASE
+        WHEN NOT d.facts -> 'shapes' @? '$.*.element ? (@ >= 16384)' OR c.reltoastrelid = 0 THEN false
+        WHEN NOT EXISTS (SELECT FROM jsonb_each(zoneproof.shapes(d.relid)) AS now WHERE NOT now.value @> (d.facts -> 'shapes' -> now.key)) THEN false
+        ELSE pg_has_role(session_user, c.relowner, 'USAGE') AND pg_relation_size(c.reltoastrelid) > 0 END
+    ON CONFLICT (relid) DO UPDATE SET measured = false;
+END $$;
+
+-- CREATE TABLE AS stores its rows before the table has a trigger.
+CREATE OR REPLACE FUNCTION zoneproof.note_filled() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO zoneproof.rewritten SELECT NEW.relid WHERE pg_relation_size(NEW.relid) > 0 ON CONFLICT DO NOTHING;
+    RETURN NULL;
+END $$;
+CREATE OR REPLACE TRIGGER note_filled AFTER INSERT ON zoneproof.placements FOR EACH ROW EXECUTE FUNCTION zoneproof.note_filled();
+
 -- Creating a trigger evaluates nothing, so this may have privilege.
 CREATE OR REPLACE FUNCTION zoneproof.bound_rows() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -116,16 +144,13 @@ DECLARE
     unbounded text;
 BEGIN
     FOR unbounded IN
-        SELECT wanted FROM zoneproof.placements p JOIN pg_class c ON c.oid = p.relid
-        LEFT JOIN pg_trigger t ON t.tgrelid = c.oid AND t.tgname = 'zoneproof_row_size' AND t.tgenabled = 'O',
+        SELECT wanted FROM zoneproof.row_bounds b
+        LEFT JOIN pg_trigger t ON t.tgrelid = b.relid AND t.tgname = 'zoneproof_row_size' AND t.tgenabled = 'O',
         format('TRIGGER zoneproof_row_size AFTER INSERT OR UPDATE ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION zoneproof.refuse_oversized()',
-            c.oid::regclass, CASE WHEN EXISTS (
-                SELECT FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
-                WHERE attrelid = c.oid AND attnum > 0 AND (y.oid >= 16384 AND y.typtype <> 'e' OR y.typtype = 'c'
-                    OR y.typname ~ '^_?(jsonb|jsonpath|nummultirange)$|^_(numeric|numrange)$'))
+            b.relid::regclass, CASE WHEN b.by_text
             THEN '((pg_column_size(new.*) > 32768) OR (octet_length(concat(new.*)) > 32768))'
             ELSE '(pg_column_size(new.*) > 32768)' END) AS wanted
-        WHERE c.relkind = 'r' AND c.reltoastrelid <> 0 AND pg_get_triggerdef(t.oid) IS DISTINCT FROM 'CREATE ' || wanted
+        WHERE pg_get_triggerdef(t.oid) IS DISTINCT FROM 'CREATE ' || wanted
     LOOP
         EXECUTE 'CREATE OR REPLACE ' || unbounded;
     END LOOP;
@@ -157,9 +182,13 @@ BEGIN
         UPDATE zoneproof.definitions SET superseded = now() WHERE number IN (SELECT replaced FROM changed)
     )
     INSERT INTO zoneproof.definitions (number, relid, facts, news, superseded)
-    SELECT (SELECT coalesce(max(number), 0) FROM zoneproof.definitions) + row_number() OVER (ORDER BY relid),
-        relid, facts, zoneproof.news(was, facts), CASE WHEN facts IS NULL THEN now() END
-    FROM changed ORDER BY relid;
+    SELECT (SELECT coalesce(max(number), 0) FROM zoneproof.definitions) + row_number() OVER (ORDER BY facts IS NOT NULL, relid) AS number,
+        relid, facts, zoneproof.news(was, facts) || CASE
+            -- In a DO block tables may trade names, which no order of lines could tell.
+            WHEN facts -> 'name' <> was -> 'name' AND facts -> 'name' IN (SELECT was -> 'name' FROM changed WHERE facts IS NOT NULL)
+            THEN '{"rows_changed": true}'::jsonb ELSE '{}' END,
+        CASE WHEN facts IS NULL THEN now() END
+    FROM changed ORDER BY number; -- a dropped table comes first, since another may have its name
 
     DELETE FROM zoneproof.rewritten;
     -- No slot lives this long. The first row shows that there has been a table, and the last keeps the count.
@@ -172,4 +201,14 @@ END $$;
 CREATE OR REPLACE TRIGGER record_definitions AFTER UPDATE ON zoneproof.ddl
 FOR EACH ROW WHEN (OLD.permitted AND NOT NEW.permitted) EXECUTE FUNCTION zoneproof.record_definitions();
 
-REVOKE EXECUTE ON FUNCTION zoneproof.note_rewrite, zoneproof.bound_rows, zoneproof.record_definitions FROM PUBLIC;
+-- For when what definitions tell has changed, with no DDL.
+CREATE OR REPLACE FUNCTION zoneproof.record_definitions_now() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
+BEGIN
+    LOCK zoneproof.ddl IN SHARE ROW EXCLUSIVE MODE;
+    UPDATE zoneproof.ddl SET permitted = true;
+    UPDATE zoneproof.ddl SET permitted = false;
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.note_rewrite, zoneproof.note_reshaped, zoneproof.note_filled, zoneproof.bound_rows,
+    zoneproof.record_definitions, zoneproof.record_definitions_now FROM PUBLIC;
