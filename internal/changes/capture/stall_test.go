@@ -30,6 +30,10 @@ func TestAStallShowsUntilItPassesOrAnOperatorEndsIt(t *testing.T) {
 
 	stall()
 	require.NoError(t, s.restart())
+	for _, node := range nodes { // a replica first tries its own slot
+		dir := s.Process(node).DataDir
+		require.Eventually(t, func() bool { return s.keys(dir) == "[]" }, patience, poll, node)
+	}
 	do(mend)
 	s.WaitWhole()
 	s.write(10)
