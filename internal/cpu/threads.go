@@ -21,6 +21,12 @@ const (
 	fitInterval = 200 * time.Millisecond
 )
 
+// allowedCores is read before FitThreads changes it.
+var allowedCores = runtime.GOMAXPROCS(0)
+
+// Cores is how many this process may use, by its affinity and its cgroup's quota.
+func Cores() int { return allowedCores }
+
 // FitThreads keeps GOMAXPROCS at what the process needs, up to its value now,
 // until ctx ends. With a thread to spare, each hand-off between goroutines wakes
 // one to look for work, which costs a lightly loaded process a third of its CPU.

@@ -21,8 +21,6 @@ import (
 	"zoneproof/internal/wire"
 )
 
-const maxBackends = 64
-
 // Options are a node's own flags.
 type Options struct {
 	// RunDir is in memory that outlives the process but not the machine.
@@ -44,7 +42,7 @@ func (r reporter) Report() wire.Report { return r.changes.Amend(r.Seat.Report())
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, process *config.Process, options Options) (err error) {
 	instance, err := postgres.Open(postgres.Config{
-		Dir: filepath.Join(process.Data, "postgres"), Settings: options.Settings, Log: process.Log,
+		Dir: filepath.Join(process.Data, "postgres"), Settings: sizedSettings(options.Settings), Log: process.Log,
 	})
 	if err != nil {
 		return err
@@ -64,7 +62,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	defer func() { err = errors.Join(err, stream.Close()) }()
 	server := serve.New(serve.Config{
 		Seat: reporter{own, stream}, Postgres: instance, Topology: process.Topology, Shard: process.Index,
-		MaxBackends: maxBackends, Log: process.Log, RestartChanges: stream.Restart, ConnectLeader: own.ConnectLeader,
+		Log: process.Log, RestartChanges: stream.Restart, ConnectLeader: own.ConnectLeader,
 	})
 	own.Consult(server)
 	stream.Yield = server.AwaitBacklog

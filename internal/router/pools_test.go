@@ -13,7 +13,7 @@ import (
 	"zoneproof/internal/dev"
 )
 
-// nodeBackends is how many transactions a node runs at once.
+// nodeBackends is how many transactions a node runs at once, with max_connections at 96.
 const nodeBackends = 64
 
 // crowd opens transactions that each keep one of shard 0's backends.
@@ -26,7 +26,7 @@ func (f fixture) crowd(t *testing.T, clients int) {
 // TestClientsOfABusyPool has the faults that users of other poolers have reported.
 // internal/drivers has them again with the real drivers.
 func TestClientsOfABusyPool(t *testing.T) {
-	f := newFixture(t, dev.Options{})
+	f := newFixture(t, dev.Options{Settings: map[string]string{"max_connections": "96"}})
 	f.crowd(t, nodeBackends-2)
 
 	t.Run("a read-only session on a pool of one", func(t *testing.T) {

@@ -62,6 +62,9 @@ func (o *Open) code(c *coder) {
 	number(c, &o.Waited)
 	number(c, &o.Patience)
 	number(c, &o.IdleLockTimeout)
+	if c.version >= 2 {
+		c.flag(&o.Joins)
+	}
 }
 
 func (s *Step) code(c *coder) {

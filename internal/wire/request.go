@@ -97,6 +97,8 @@ type Open struct {
 	// IdleLockTimeout is how long the transaction may sit idle while it blocks
 	// another. Zero is no limit.
 	IdleLockTimeout time.Duration
+	// Joins says that the transaction has a backend on another shard. It goes first.
+	Joins bool
 }
 
 // Scope says which of a node's budgets a stream draws on.

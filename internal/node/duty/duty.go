@@ -5,6 +5,7 @@ package duty
 import (
 	"context"
 	"errors"
+	"time"
 
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -51,6 +52,9 @@ type Primary interface {
 	// must not block. The only error is ErrEnded, which it also gives when no
 	// replica has answered for seconds, although the epoch may go on.
 	Pass(release func(durable wal.LSN, err error))
+	// Throttle is how long writes must gather before they are let in, while replicas
+	// or the change log lag. It is zero otherwise.
+	Throttle() time.Duration
 	// Durable is a position that two zones hold.
 	Durable() wal.LSN
 	// Messages reads the WAL from a past durable position up to another, and

@@ -16,8 +16,6 @@ type Measure func() (reach wal.LSN, barrier bool, err error)
 
 // Pace is what the gate's owner says of the time to leave between rounds.
 type Pace interface {
-	// Throttle holds writers back, for replicas that lag.
-	Throttle() time.Duration
 	// Pressure, from 0 to 1, is how short of CPU the machine is. Rounds grow with it.
 	Pressure() float64
 }
@@ -100,7 +98,6 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			g.measuring = false
 			g.ledger.Add(round)
 		})
-		time.Sleep(g.pace.Throttle())
 		if next.quorum > 1 {
 			timer.Reset(next.patience)
 			select {

@@ -130,8 +130,7 @@ func TestGateGoesOnAfterItsWaitersExpire(t *testing.T) {
 // pressure is the pace of a machine that is this short of CPU.
 type pressure float64
 
-func (pressure) Throttle() time.Duration { return 0 }
-func (p pressure) Pressure() float64     { return float64(p) }
+func (p pressure) Pressure() float64 { return float64(p) }
 
 // A paced gate takes flushTime for each round, and hears from a replica tripTime later.
 const flushTime, tripTime = 500 * time.Microsecond, 2 * time.Millisecond

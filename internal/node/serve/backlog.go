@@ -14,7 +14,7 @@ func (s *Server) AwaitBacklog(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
 	for chans.Sleep(ctx, poll) {
-		if s.door.Waiting()+s.pool.Waiting() == 0 {
+		if s.door.Waiting() == 0 {
 			return
 		}
 	}

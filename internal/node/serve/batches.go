@@ -221,7 +221,7 @@ func runBatch(members []member) bool {
 	defer time.AfterFunc(batchPatience, func() { j.abort("the batch is slow") }).Stop()
 	j.admit(j)
 	if j.place != nil {
-		defer j.place.Leave()
+		defer j.leave()
 	}
 	j.run()
 	j.returnBackend()

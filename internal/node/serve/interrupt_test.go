@@ -123,7 +123,7 @@ func TestAdmission(t *testing.T) {
 	n.begin(key(2)).do(wire.Commit, increment(2))
 	n.begin(key(1)).do(wire.Commit, query("SELECT n FROM t"))
 	n.begin(key(1), func(o *wire.Open) { o.Patience = moment }).send(wire.Commit, increment(1)).expect(wire.Overloaded)
-	require.Equal(t, "1", n.value("SELECT count(*) FROM pg_locks WHERE NOT granted"))
+	require.Equal(t, "2", n.value("SELECT count(*) FROM pg_locks WHERE NOT granted"), "half of the backends")
 	holder.do(wire.Commit)
 	for _, x := range hot {
 		x.expect(wire.Done)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -22,6 +23,7 @@ type seat struct {
 	barrier *pgconn.PgConn
 	stale   atomic.Bool
 	scans   atomic.Int32
+	pause   atomic.Int64
 	// switchover stands in for the seat's part of a planned failover.
 	switchover func(context.Context, duty.Drain) error
 
@@ -94,6 +96,8 @@ func (s *seat) openGate() {
 	s.shut = false
 	s.releaseAll()
 }
+
+func (s *seat) Throttle() time.Duration { return time.Duration(s.pause.Load()) }
 
 func (s *seat) waiting() int {
 	s.gate.Lock()

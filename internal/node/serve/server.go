@@ -46,8 +46,7 @@ type Config struct {
 	Postgres Postgres
 	Topology *topology.Store
 	Shard    int
-	// MaxBackends caps clients' backends, across all roles. The server opens
-	// up to OwnBackends more for itself.
+	// MaxBackends, if set, caps clients' backends below what max_connections has room for.
 	MaxBackends int
 	Log         *slog.Logger
 	// ConnectLeader opens a superuser's session on the primary that a replica follows.
@@ -62,6 +61,7 @@ type Server struct {
 	hashes  topology.Range
 	door    *admission.Door
 	pool    *backend.Pool
+	size    size
 	own     *ownPool
 	roles   *roles
 	batches *batches
@@ -88,11 +88,13 @@ type Server struct {
 // New makes a server. Run it before it handles any link.
 func New(config Config) *Server {
 	current, _ := config.Topology.Current()
+	limits := config.limitsFor(firstConnections)
 	s := &Server{
 		config:  config,
 		hashes:  current.RangeOf(config.Shard),
-		door:    admission.New(config.MaxBackends),
-		pool:    backend.NewPool(config.Postgres.Connect, config.MaxBackends),
+		door:    admission.New(limits, config.throttle),
+		pool:    backend.NewPool(config.Postgres.Connect, limits.Most()),
+		size:    size{limits: limits},
 		own:     newOwnPool(config.Postgres),
 		roles:   newRoles(),
 		batches: newBatches(),

@@ -101,14 +101,13 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 		settings: st.open.Settings, settingsID: identify(st.open.Settings),
 		catalog: catalog, distrusted: s.roles.use(st.open.Role),
 	}
-	spec := backend.Spec{Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Settings: st.settingsID, Born: st.born}
-	if spec.Customs = identifyCustoms(st.settings); fresh {
-		st.backend, err = s.pool.Open(spec)
+	if fresh {
+		st.backend, err = s.pool.Open(st.specFor(catalog))
 	} else {
-		st.backend, err = s.pool.Take(spec)
+		st.backend, st.supply.lent = st.supply.lent, nil
 	}
 	if err == nil {
-		st.backend.Dedicate(spec.Customs)
+		st.backend.Dedicate(st.supply.spec.Customs)
 	}
 	return err
 }

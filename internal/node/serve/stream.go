@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -28,14 +27,15 @@ type stream struct {
 	server *Server
 	id     wire.StreamID
 	open   *wire.Open
-	born   time.Time // when its router got it
 	// wake says that something below mu has changed.
 	wake chan struct{}
 
 	duty  *duty.Duty
 	key   *schema.Key
 	place *admission.Place
-	turn  uint64 // the last that it took
+	// supply has the backend that came with the place, until the session starts.
+	supply *supply
+	turn   uint64 // the last that it took
 	session
 
 	mu       sync.Mutex
@@ -60,7 +60,7 @@ type idleness struct {
 }
 
 func newStream(s *Server, p *peer, first *wire.Request) *stream {
-	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, born: time.Now().Add(-first.Open.Waited), wake: make(chan struct{}, 1)}
+	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, wake: make(chan struct{}, 1)}
 }
 
 func (st *stream) run(request *wire.Request) {
@@ -69,7 +69,7 @@ func (st *stream) run(request *wire.Request) {
 	j := &job{stream: st, Request: request, first: true}
 	st.admit(j)
 	if st.place != nil {
-		defer st.place.Leave()
+		defer st.leave()
 	}
 	for {
 		st.runInTurn(j)
@@ -77,6 +77,7 @@ func (st *stream) run(request *wire.Request) {
 			break
 		}
 		st.release(j.reply())
+		st.rest()
 		if request = st.await(); request == nil {
 			j = &job{stream: st, Request: &wire.Request{}}
 			j.refuse(wire.Aborted, st.abortReason())
@@ -102,24 +103,7 @@ func (st *stream) admit(j *job) {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the session's token")
 		return
 	}
-	class := classOf(j.Request)
-	var err error
-	st.place, err = st.server.door.Enter(admission.Ticket{
-		Class: class, Brief: class.Kind == admission.KeyWrites && j.End == wire.Commit,
-		Waited: st.open.Waited, Patience: st.open.Patience, Bytes: sizeOf(j.Steps), Interrupt: st.wake,
-	})
-	switch {
-	case err == nil:
-		st.qualify(j) // again, since it may have waited long
-	case errors.Is(err, admission.ErrOverloaded):
-		j.refuse(wire.Overloaded, "the shard is overloaded")
-	case errors.Is(err, admission.ErrHeld):
-		j.refuseUnserved()
-	case st.abortReason() != "":
-		j.refuse(wire.Aborted, st.abortReason())
-	default:
-		j.fail(canceledError)
-	}
+	j.enter()
 }
 
 // qualify checks that this node may start the stream now.
@@ -149,19 +133,6 @@ func (st *stream) qualify(j *job) bool {
 func (st *stream) ownsKey() bool {
 	owned := st.server.hashes
 	return st.open.Scope != wire.OneKey || (owned.First <= st.open.Key && st.open.Key <= owned.Last)
-}
-
-func classOf(first *wire.Request) admission.Class {
-	switch open := first.Open; {
-	case open.Scope == wire.ManyShards:
-		return admission.Class{Kind: admission.ManyShards}
-	case open.Scope != wire.OneKey:
-		return admission.Class{}
-	case first.End == wire.Stay || flagsOf(first.Steps)&wire.Writes != 0:
-		return admission.Class{Kind: admission.KeyWrites, Key: open.Key}
-	default:
-		return admission.Class{Kind: admission.KeyReads, Key: open.Key}
-	}
 }
 
 // flagsOf leaves out the steps that start no statement and run none.

@@ -9,11 +9,13 @@ import (
 // runInTurn runs a job. One that writes and then waits for its client first takes
 // its turn among those that are the same to the byte, and so want the same rows.
 func (st *stream) runInTurn(j *job) {
-	if id := turnOf(j); id != 0 && id != st.turn && st.mayWait() {
+	switch id := turnOf(j); {
+	case st.place == nil:
+	case id != 0 && id != st.turn && st.mayWait():
 		st.turn = id // it holds those rows from now on
-		turns := &st.server.door.Turns
-		turns.Take(id, st.wake)
-		defer turns.Leave(id)
+		st.place.Run(id, st.wake)
+	case !j.first:
+		st.place.Run(0, nil)
 	}
 	j.run()
 }

@@ -7,7 +7,6 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
-	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/pulse"
 )
@@ -33,7 +32,7 @@ func (s *Server) keepUp(ctx context.Context) {
 		now, _ := s.config.Seat.Current()
 		var err error
 		if writes.worthPolling() {
-			err = errors.Join(s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now))
+			err = errors.Join(s.resize(now), s.findOrphans(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now))
 		}
 		if err = errors.Join(err, s.sizePools(ctx, now, writes.warm())); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)
@@ -74,7 +73,7 @@ func (s *Server) pollVersion(ctx context.Context, d *duty.Duty) error {
 func (s *Server) sizePools(ctx context.Context, d *duty.Duty, warm int) error {
 	s.own.trim(idleLifetime, keptOwn)
 	spec := backend.Spec{Postgres: d.Postgres, Catalog: s.version.Load()}
-	keep := min(warm, s.config.MaxBackends)
+	keep := min(warm, s.size.limits.Backends)
 	open := s.pool.Trim(spec, idleLifetime, keep)
 	if d.Replica == nil || open >= keep {
 		return nil
@@ -104,11 +103,6 @@ func (s *Server) likelyRoles(ctx context.Context, d *duty.Duty) ([]string, error
 
 // warm adds an idle backend, which has loaded the node's functions.
 func (s *Server) warm(spec backend.Spec) error {
-	place, err := s.door.Enter(admission.Ticket{})
-	if err != nil {
-		return err
-	}
-	defer place.Leave()
 	b, err := s.pool.Open(spec)
 	if err != nil {
 		return err

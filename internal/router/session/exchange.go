@@ -125,7 +125,7 @@ func (x *exchange) start() {
 		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
 			return
 		}
-		p.open.After, p.open.Patience = s.token.After(p.shard), 0
+		p.open.After, p.open.Patience, p.open.Joins = s.token.After(p.shard), 0, s.tx.joins(p)
 		x.request.Open = &p.open
 	}
 	x.unsent = p.stream.Send(&x.request)

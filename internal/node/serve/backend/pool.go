@@ -30,119 +30,39 @@ type Spec struct {
 	Settings uint64
 	// Customs identifies the custom settings that exist, since none can be removed.
 	Customs uint64
-	// Born orders those that wait, oldest first.
-	Born time.Time
 }
-
-// A new backend costs as much as a hundred requests, so a backlog is served sooner
-// by those already running. While they keep coming back, the pool opens one at a time,
-// and then rests for restFactor times as long as that took: the busier the machine,
-// the longer. Once none has come back for stuckAfter, it opens maxOpening at a time.
-const (
-	maxOpening = 3
-	restFactor = 4
-	stuckAfter = 30 * time.Millisecond
-)
 
 // openTimeout is for a postmaster that is frozen while its backends run.
 const openTimeout = 3 * time.Second
 
-// Pool keeps idle backends of all roles. A caller that finds none gets, in its
-// turn, the next to come back or to be opened. Callers keep to the limit themselves.
+// Pool keeps idle backends of all roles. It makes nobody wait, and callers keep to the limit themselves.
 type Pool struct {
 	connect Connect
-	limit   int
 	room    *semaphore.Weighted
 
-	mu      sync.Mutex
-	idle    []*Conn // the longest idle first
-	waiting []*waiter
-	lent    int // those being opened included
-	opening int
-	// moved is when the queue formed or was last given a used backend, and rested
-	// when the next may be opened.
-	moved, rested time.Time
-	regrow        *time.Timer
-	closed        atomic.Bool
-}
-
-type waiter struct {
-	spec   Spec
-	served chan struct{}
-	conn   *Conn
-	err    error
+	mu     sync.Mutex
+	limit  int
+	idle   []*Conn // the longest idle first
+	lent   int     // those being opened included
+	closed atomic.Bool
 }
 
 // NewPool makes a pool that closes idle backends to stay within limit.
 func NewPool(connect Connect, limit int) *Pool {
-	p := &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
-	p.regrow = time.AfterFunc(stuckAfter, func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.grow()
-	})
-	return p
+	return &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
 }
 
-// Take lends an idle backend, or waits for one.
-func (p *Pool) Take(spec Spec) (*Conn, error) {
+// Resize changes the limit.
+func (p *Pool) Resize(limit int) {
 	p.mu.Lock()
-	if c := p.takeIdle(spec); c != nil {
-		p.mu.Unlock()
-		return c, nil
-	}
-	w := &waiter{spec: spec, served: make(chan struct{})}
-	if len(p.waiting) == 0 {
-		p.moved = time.Now()
-	}
-	at, _ := slices.BinarySearchFunc(p.waiting, spec.Born, func(w *waiter, born time.Time) int { return w.spec.Born.Compare(born) })
-	p.waiting = slices.Insert(p.waiting, at, w)
-	p.grow()
-	p.mu.Unlock()
-	<-w.served
-	return w.conn, w.err
+	defer p.mu.Unlock()
+	p.limit = limit
 }
 
-// grow starts to open backends for those that wait. The caller holds mu.
-func (p *Pool) grow() {
-	for p.opening < min(maxOpening, len(p.waiting)) && p.lent < p.limit {
-		now := time.Now()
-		if now.Sub(p.moved) < stuckAfter && (p.opening > 0 || now.Before(p.rested)) {
-			p.regrow.Reset(stuckAfter / 3)
-			return
-		}
-		go p.add(p.waiting[p.opening].spec, now)
-		p.lent++
-		p.opening++
-	}
-}
-
-func (p *Pool) add(spec Spec, began time.Time) {
-	c, err := p.open(spec)
+// Take lends an idle backend, or returns nil.
+func (p *Pool) Take(spec Spec) *Conn {
 	p.mu.Lock()
-	p.opening--
-	p.rested = time.Now().Add(min(restFactor*time.Since(began), time.Second))
-	if err != nil {
-		p.serve(nil, err, func(wanted Spec) bool { return wanted.Role == spec.Role && wanted.Postgres == spec.Postgres })
-	}
-	p.mu.Unlock()
-	p.takeBack(c, false)
-}
-
-// serve answers the first waiter that fits, if there is one. The caller holds mu.
-func (p *Pool) serve(c *Conn, err error, fits func(Spec) bool) bool {
-	i := slices.IndexFunc(p.waiting, func(w *waiter) bool { return fits(w.spec) })
-	if i < 0 {
-		return false
-	}
-	w := p.waiting[i]
-	p.waiting = slices.Delete(p.waiting, i, i+1)
-	w.conn, w.err = c, err
-	close(w.served)
-	return true
-}
-
-func (p *Pool) takeIdle(spec Spec) *Conn {
+	defer p.mu.Unlock()
 	best := -1
 	for i, c := range slices.Backward(p.idle) {
 		if !c.suits(spec) {
@@ -181,7 +101,7 @@ func (p *Pool) Open(spec Spec) (*Conn, error) {
 	p.mu.Unlock()
 	c, err := p.open(spec)
 	if err != nil {
-		p.takeBack(nil, false)
+		p.takeBack(nil)
 	}
 	return c, err
 }
@@ -203,14 +123,7 @@ func (p *Pool) Put(c *Conn) {
 		p.Discard(c)
 		return
 	}
-	p.takeBack(c, true)
-}
-
-// Waiting counts the callers that wait for a backend.
-func (p *Pool) Waiting() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.waiting)
+	p.takeBack(c)
 }
 
 // Close ends the idle backends, and each lent one when it comes back.
@@ -222,22 +135,15 @@ func (p *Pool) Close() {
 // Discard ends a lent backend, and returns once it can do nothing more.
 func (p *Pool) Discard(c *Conn) {
 	c.close()
-	p.takeBack(nil, false)
+	p.takeBack(nil)
 }
 
 // takeBack takes nil for a backend that has ended, or never began.
-func (p *Pool) takeBack(c *Conn, used bool) {
+func (p *Pool) takeBack(c *Conn) {
 	p.mu.Lock()
-	if c != nil && p.serve(c, nil, c.suits) {
-		if used {
-			p.moved = time.Now()
-		}
-	} else {
-		if p.lent--; c != nil {
-			c.idleSince, p.idle = time.Now(), append(p.idle, c)
-		}
+	if p.lent--; c != nil {
+		c.idleSince, p.idle = time.Now(), append(p.idle, c)
 	}
-	p.grow()
 	p.mu.Unlock()
 	if p.closed.Load() {
 		p.Close()

@@ -1,0 +1,118 @@
+package admission
+
+import "time"
+
+// state is what a stream is waiting for.
+type state uint8
+
+const (
+	outside state = iota
+	queued        // for a backend
+	running       // for PostgreSQL
+	parked        // for its turn at a row
+	resting       // for its client
+)
+
+// stream is a Ticket in the scheduler.
+type stream struct {
+	Ticket
+	flow  *flow
+	state state
+	// slow says that it has been in its state for slowAfter, and slotted that it takes a slot.
+	slow, slotted bool
+	row           *row
+	// inFlow orders it by age while it is queued. alarm is its deadline then, and later
+	// the time at which it turns slow.
+	inFlow, alarm entry[*stream]
+	// decide is called when a wait ends.
+	decide func(error)
+}
+
+// role counts one role's streams.
+type role struct{ streams, slots int }
+
+type classID struct {
+	role            string
+	statement       uint64
+	kind            Kind
+	joins, mayWrite bool
+}
+
+// class is the streams that begin alike, whatever their keys. When a table is locked or a
+// query is costly, it is a class that turns slow.
+type class struct {
+	classID
+	role  *role
+	flows map[uint64]*flow
+	// ready has the flows that have a waiter and room for it, by that waiter's age.
+	ready queue[*flow]
+	// crowded has flows that were taken off it for holding too many backends.
+	crowded      []*flow
+	queued, slow int
+	// skipped is the last dispatch in which its first waiter could not go.
+	skipped uint64
+}
+
+// flow is the streams of a class that have one key.
+type flow struct {
+	class   *class
+	key     uint64
+	waiters queue[*stream]
+	inClass entry[*flow]
+	// Of the streams that hold a backend, busy counts those that aren't waiting for
+	// their client, and quick those of them that aren't slow.
+	held, busy, quick int
+	// pace is the usual time between admissions while it has waiters, and moved the last.
+	pace  time.Duration
+	moved time.Time
+}
+
+// hasRoom limits a flow by what it has in PostgreSQL. Streams that wait for their
+// clients take no part in the fight for a row, so they don't count.
+func (f *flow) hasRoom() bool {
+	switch f.class.kind {
+	case Unkeyed:
+		return true
+	case KeyWrite:
+		return f.busy < flowWidth && f.quick < rowWidth
+	}
+	return f.busy < flowWidth
+}
+
+// file keeps the flow's entry in its class true.
+func (f *flow) file() {
+	if len(f.waiters) > 0 && f.hasRoom() {
+		f.class.ready.set(&f.inClass, f.waiters.first().at)
+	} else {
+		f.class.ready.drop(&f.inClass)
+	}
+}
+
+// notePace takes an admission from the flow's queue. A lock that stops the flow for long
+// says little about the pace that will follow.
+func (f *flow) notePace(now time.Time) {
+	const samples = 64
+	f.pace += (min(now.Sub(f.moved), slowAfter) - f.pace) / samples
+	f.moved = now
+}
+
+// due orders classes. It is the birth of the first waiter, put off for browsing and for
+// each of the class's streams that has turned slow. The delay is bounded, so none starves.
+func (c *class) due() time.Time {
+	delay := c.slow
+	if !c.mayWrite {
+		delay++
+	}
+	return c.ready.first().at.Add(min(time.Duration(delay)*slowAfter, longestDelay))
+}
+
+// before says which of two classes is served first.
+func (c *class) before(other *class) bool {
+	switch {
+	case c.joins != other.joins:
+		return c.joins
+	case c.role.slots != other.role.slots:
+		return c.role.slots < other.role.slots
+	}
+	return c.due().Before(other.due())
+}

@@ -1,0 +1,47 @@
+package admission
+
+import "time"
+
+// A new backend costs as much as a hundred requests, so on a busy machine a backlog is
+// served sooner by those already running. While they keep coming back, one is opened at
+// a time. A rest follows, of restFactor times as long as that opening had to wait for
+// the machine, which is what it took beyond the quickest. Once none has come back for
+// slowAfter, maxOpening are opened at a time.
+const (
+	maxOpening = 3
+	restFactor = 4
+)
+
+type growth struct {
+	opening  int
+	quickest time.Duration
+	// returned is when a backend last came back, and rested when the next may be opened.
+	returned, rested time.Time
+}
+
+// grow is for a stream that could go but for a backend.
+func (s *scheduler) grow(now time.Time, st *stream) {
+	c, most := st.flow.class, maxOpening
+	if now.Sub(s.returned) < slowAfter {
+		if most = 1; now.Before(s.rested) {
+			return
+		}
+	}
+	for s.opening < min(most, c.queued) && s.held+s.opening < s.limitFor(c) {
+		s.opening++
+		s.open(st)
+	}
+}
+
+// opened takes the end of an opening. Its backend goes to whoever is best by now.
+func (s *scheduler) opened(now time.Time, st *stream, took time.Duration, err error) {
+	s.opening--
+	if err == nil && (s.quickest == 0 || took < s.quickest) {
+		s.quickest = took
+	}
+	s.rested = now.Add(min(restFactor*(took-s.quickest), longestDelay))
+	if err != nil && st.state == queued {
+		s.refuse(st, err)
+	}
+	s.step(now)
+}

@@ -1,0 +1,309 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A stream that waits this long for one thing is slow. It isn't using a core, or
+	// else it is one that quick work should not queue behind.
+	slowAfter = 25 * time.Millisecond
+	// longestDelay is how much younger than a slow class's waiter another may be, and still go first.
+	longestDelay = time.Second
+
+	slotsPerCore   = 4
+	reserveDivisor = 8
+	leastShare     = 2
+	// flowWidth bounds one key's statements in PostgreSQL.
+	flowWidth = 16
+	// Each commit of a row wakes all that wait for it, so sixteen writers of one row
+	// cost PostgreSQL three times the CPU of four, and commit less.
+	rowWidth = 4
+
+	maxQueued      = 32 << 10
+	maxQueuedBytes = 256 << 20
+)
+
+// scheduler is the step function. Each of its steps takes the time, changes the
+// state, and ends some waits by calling their streams' decide.
+type scheduler struct {
+	limits Limits
+	// pause is the time between groups of writes, or zero. The last group was let in at
+	// pulsed, and has room for so many more.
+	pause     time.Duration
+	pulsed    time.Time
+	pulseRoom int
+	holds     int
+	// open starts to add a backend for a stream. The step opened reports the end.
+	open func(*stream)
+
+	roles   map[string]*role
+	classes map[classID]*class
+	// waiting has the classes with a queued stream.
+	waiting []*class
+	alarms  queue[*stream]
+	rows    map[uint64]*row
+	growth
+
+	queued, queuedBytes, parked int
+	held, slots                 int
+	dispatches                  uint64
+}
+
+func newScheduler(limits Limits, open func(*stream)) *scheduler {
+	return &scheduler{limits: limits, open: open, roles: map[string]*role{}, classes: map[classID]*class{}, rows: map[uint64]*row{}}
+}
+
+// arrive queues a stream. Its wait ends with a backend, or with an error.
+func (s *scheduler) arrive(now time.Time, st *stream) {
+	if s.holds > 0 {
+		st.decide(ErrHeld)
+		return
+	}
+	s.ring(now)
+	f := s.flowOf(st)
+	if len(f.waiters) == 0 {
+		f.moved, f.pace = now, 0
+	}
+	hopeless := time.Duration(len(f.waiters))*f.pace > st.Patience
+	st.flow, st.inFlow.value, st.alarm.value = f, st, st
+	f.class.role.streams++
+	f.waiters.set(&st.inFlow, now.Add(-st.Waited))
+	s.move(st, queued, now.Add(st.Patience))
+	s.dispatch(now)
+	if st.state == queued && (hopeless || s.queued > maxQueued || s.queuedBytes > maxQueuedBytes) {
+		s.refuse(st, ErrOverloaded)
+	}
+}
+
+// rest says that a stream has begun to wait for its client.
+func (s *scheduler) rest(now time.Time, st *stream) {
+	s.leaveRow(now, st)
+	s.move(st, resting, now.Add(slowAfter))
+	s.step(now)
+}
+
+// leave says that a stream is over, and has given back its backend.
+func (s *scheduler) leave(now time.Time, st *stream) {
+	s.leaveRow(now, st)
+	s.remove(st)
+	s.returned = now
+	s.step(now)
+}
+
+// interrupt ends a stream's wait, if it still has one.
+func (s *scheduler) interrupt(now time.Time, st *stream) {
+	switch st.state {
+	case queued:
+		s.refuse(st, ErrInterrupted)
+	case parked:
+		s.startGroup(now, st.row, slices.Index(st.row.waiting, st)+1)
+	}
+}
+
+// hold turns away all that are queued, and all that arrive until holds is lowered again.
+func (s *scheduler) hold() {
+	s.holds++
+	for _, e := range slices.Clone(s.alarms) {
+		if e.value.state == queued {
+			s.refuse(e.value, ErrHeld)
+		}
+	}
+}
+
+// tick must come every tickInterval while a stream is queued or parked.
+func (s *scheduler) tick(now time.Time) {
+	s.freeRows(now)
+	for _, c := range s.waiting {
+		for _, f := range c.crowded {
+			f.file()
+		}
+		c.crowded = c.crowded[:0]
+	}
+	s.step(now)
+}
+
+func (s *scheduler) tickInterval() time.Duration {
+	const usual = slowAfter / 5
+	if s.pause > 0 {
+		return min(max(s.pause, time.Millisecond), usual)
+	}
+	return usual
+}
+
+func (s *scheduler) step(now time.Time) {
+	s.ring(now)
+	s.dispatch(now)
+}
+
+// ring deals with the streams whose time has come.
+func (s *scheduler) ring(now time.Time) {
+	for s.alarms.due(now) {
+		st := s.alarms.first().value
+		if st.state == queued {
+			s.refuse(st, ErrOverloaded)
+			continue
+		}
+		s.count(st, -1)
+		st.slow, st.slotted = true, false
+		s.count(st, 1)
+		s.alarms.drop(&st.alarm)
+		st.flow.file()
+	}
+}
+
+// dispatch admits all that can go, the best first.
+func (s *scheduler) dispatch(now time.Time) {
+	s.dispatches++
+	for {
+		var best *class
+		for _, c := range s.waiting {
+			if c.skipped != s.dispatches && s.mayAdmit(now, c) && (best == nil || c.before(best)) {
+				best = c
+			}
+		}
+		if best == nil {
+			return
+		}
+		f := best.ready.first().value
+		st := f.waiters.first().value
+		if !st.Supply.Lend() {
+			best.skipped = s.dispatches
+			s.grow(now, st)
+			continue
+		}
+		if best.mayWrite && s.pause > 0 {
+			s.pulseRoom--
+		}
+		f.notePace(now)
+		s.start(now, st, true)
+	}
+}
+
+func (s *scheduler) mayAdmit(now time.Time, c *class) bool {
+	free := s.limitFor(c) - s.held
+	if free <= 0 || !c.joins && s.slots >= s.limits.slots() || c.mayWrite && !s.mayWrite(now) {
+		return false
+	}
+	// Slow streams of one kind leave an eighth of the backends to the others.
+	if c.kind != Unkeyed && c.slow >= max((reserveDivisor-1)*free, leastShare) {
+		return false
+	}
+	// No key takes more than it leaves. One that has is looked at again in the next tick.
+	for len(c.ready) > 0 && c.kind != Unkeyed && c.ready.first().value.held >= max(free, leastShare) {
+		c.crowded = append(c.crowded, c.ready.first().value)
+		c.ready.drop(c.ready.first())
+	}
+	return len(c.ready) > 0
+}
+
+func (s *scheduler) limitFor(c *class) int {
+	if c.joins {
+		return s.limits.Most()
+	}
+	return s.limits.Backends
+}
+
+// mayWrite lets in the writes that have gathered during a pause, up to one for each slot.
+func (s *scheduler) mayWrite(now time.Time) bool {
+	if s.pause == 0 {
+		return true
+	}
+	if now.Sub(s.pulsed) >= s.pause {
+		s.pulsed, s.pulseRoom = now, s.limits.slots()
+	}
+	return s.pulsed.Equal(now) && s.pulseRoom > 0
+}
+
+// start ends a stream's wait, and lets it run.
+func (s *scheduler) start(now time.Time, st *stream, slotted bool) {
+	s.count(st, -1)
+	st.state = outside
+	st.slotted = slotted
+	s.move(st, running, now.Add(slowAfter))
+	st.decide(nil)
+}
+
+func (s *scheduler) refuse(st *stream, reason error) {
+	s.remove(st)
+	st.decide(reason)
+}
+
+// move changes a stream's state, and sets its alarm.
+func (s *scheduler) move(st *stream, to state, alarm time.Time) {
+	s.count(st, -1)
+	st.state, st.slow, st.slotted = to, false, st.slotted && to == running
+	s.count(st, 1)
+	if to != queued {
+		st.flow.waiters.drop(&st.inFlow)
+	}
+	s.alarms.set(&st.alarm, alarm)
+	st.flow.file()
+}
+
+func (s *scheduler) remove(st *stream) {
+	f, c := st.flow, st.flow.class
+	s.count(st, -1)
+	st.state = outside
+	s.alarms.drop(&st.alarm)
+	f.waiters.drop(&st.inFlow)
+	if f.file(); f.held+len(f.waiters) == 0 {
+		delete(c.flows, f.key)
+	}
+	if len(c.flows) == 0 {
+		delete(s.classes, c.classID)
+	}
+	if c.role.streams--; c.role.streams == 0 {
+		delete(s.roles, st.Role)
+	}
+}
+
+// count adds a stream to the totals, or takes it off them.
+func (s *scheduler) count(st *stream, n int) {
+	f, c := st.flow, st.flow.class
+	switch st.state {
+	case outside:
+		return
+	case queued:
+		s.queued, s.queuedBytes = s.queued+n, s.queuedBytes+n*st.Bytes
+		if c.queued += n; c.queued == 0 {
+			s.waiting = slices.DeleteFunc(s.waiting, func(other *class) bool { return other == c })
+		} else if c.queued == n {
+			s.waiting = append(s.waiting, c)
+		}
+		return
+	case parked:
+		s.parked += n
+	}
+	s.held, f.held = s.held+n, f.held+n
+	if st.slow {
+		c.slow += n
+	}
+	if st.slotted {
+		s.slots, c.role.slots = s.slots+n, c.role.slots+n
+	}
+	if st.state != resting {
+		if f.busy += n; !st.slow {
+			f.quick += n
+		}
+	}
+}
+
+func (s *scheduler) flowOf(st *stream) *flow {
+	id := classID{st.Role, st.Statement, st.Kind, st.Joins, st.MayWrite}
+	c := s.classes[id]
+	if c == nil {
+		if s.roles[st.Role] == nil {
+			s.roles[st.Role] = new(role)
+		}
+		c = &class{classID: id, role: s.roles[st.Role], flows: map[uint64]*flow{}}
+		s.classes[id] = c
+	}
+	f := c.flows[st.Key]
+	if f == nil {
+		f = &flow{class: c, key: st.Key}
+		f.inClass.value, c.flows[st.Key] = f, f
+	}
+	return f
+}

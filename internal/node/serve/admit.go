@@ -1,0 +1,175 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/cpu"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/serve/admission"
+	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// otherConnections are those of max_connections that clients never get: the server's
+	// own, the seat's, the change stream's, and backends that are on their way out.
+	otherConnections = 24
+	// firstConnections stands in for max_connections until that has been read.
+	firstConnections = 96
+)
+
+// size is how many backends a run of PostgreSQL has room for. It belongs to keepUp.
+type size struct {
+	run    context.Context
+	limits admission.Limits
+}
+
+func (c *Config) limitsFor(maxConnections int) admission.Limits {
+	limits := admission.Limits{Backends: maxConnections, Cores: cpu.Cores()}
+	if c.MaxBackends > 0 {
+		limits.Backends = c.MaxBackends
+	}
+	return limits.Within(maxConnections - otherConnections)
+}
+
+// resize follows the max_connections that is in force, which may not be the one configured here.
+func (s *Server) resize(d *duty.Duty) error {
+	if d.Postgres == nil || s.size.run == d.Postgres {
+		return nil
+	}
+	connections, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (int, error) {
+		result := conn.ExecParams(ctx, "SHOW max_connections", nil, nil, nil, nil).Read()
+		if result.Err != nil {
+			return 0, result.Err
+		}
+		return strconv.Atoi(string(result.Rows[0][0]))
+	})
+	if err == nil {
+		s.size = size{d.Postgres, s.config.limitsFor(connections)}
+		s.pool.Resize(s.size.limits.Most())
+		s.door.Resize(s.size.limits)
+	}
+	return err
+}
+
+func (c *Config) throttle() time.Duration {
+	if now, _ := c.Seat.Current(); now.Primary != nil {
+		return now.Primary.Throttle()
+	}
+	return 0
+}
+
+// supply is the admission.Supply of one stream.
+type supply struct {
+	pool *backend.Pool
+	spec backend.Spec
+	lent *backend.Conn
+}
+
+func (s *supply) Lend() bool {
+	s.lent = s.pool.Take(s.spec)
+	return s.lent != nil
+}
+
+func (s *supply) Open() error {
+	b, err := s.pool.Open(s.spec)
+	if err == nil {
+		s.pool.Put(b)
+	}
+	return err
+}
+
+func (st *stream) specFor(catalog uint64) backend.Spec {
+	return backend.Spec{
+		Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog,
+		Settings: identify(st.open.Settings), Customs: identifyCustoms(st.open.Settings),
+	}
+}
+
+// enter waits for a place and its backend, or ends the job. A stream's whole wait for
+// them is the call of Enter.
+func (j *job) enter() {
+	j.supply = &supply{pool: j.server.pool, spec: j.specFor(j.Catalog)}
+	var err error
+	j.place, err = j.server.door.Enter(j.ticket(), j.wake)
+	switch {
+	case err == nil:
+		j.qualify(j) // again, since it may have waited long
+	case errors.Is(err, admission.ErrOverloaded):
+		j.refuse(wire.Overloaded, "the shard is overloaded")
+	case errors.Is(err, admission.ErrHeld):
+		j.refuseUnserved()
+	case !errors.Is(err, admission.ErrInterrupted):
+		j.cannotConnect(err)
+	case j.abortReason() != "":
+		j.refuse(wire.Aborted, j.abortReason())
+	default:
+		j.fail(canceledError)
+	}
+}
+
+func (j *job) ticket() admission.Ticket {
+	open := j.open
+	ticket := admission.Ticket{
+		Role: open.Role, Kind: j.kind(), Joins: open.Joins, MayWrite: j.mayWrite(),
+		Waited: open.Waited, Patience: open.Patience, Bytes: sizeOf(j.Steps), Supply: j.supply,
+	}
+	if open.Scope == wire.OneKey {
+		ticket.Key = open.Key
+	}
+	for i := range j.Steps {
+		// A SET or a SAVEPOINT says nothing of what follows, nor does one read of a batch.
+		if step := &j.Steps[i]; j.peer != nil && step.SQL != "" && step.Flags&wire.NoSnapshot == 0 {
+			ticket.Statement = shapeOf(step)
+			break
+		}
+	}
+	return ticket
+}
+
+func (j *job) kind() admission.Kind {
+	switch {
+	case j.open.Scope == wire.ManyShards:
+		return admission.FanOut
+	case j.open.Scope != wire.OneKey:
+		return admission.Unkeyed
+	case j.End == wire.Stay:
+		return admission.KeyBlock
+	case flagsOf(j.Steps)&wire.Writes != 0:
+		return admission.KeyWrite
+	}
+	return admission.KeyRead
+}
+
+// mayWrite errs towards writing: a function can, and so can a block's later statements.
+func (j *job) mayWrite() bool {
+	switch {
+	case j.peer == nil || j.onReplica():
+		return false
+	case j.open.Begin != "":
+		return !strings.Contains(j.open.Begin, "READ ONLY")
+	}
+	return flagsOf(j.Steps)&wire.Writes != 0 || !j.server.allSteps(j.Request, (*inert.Judge).Inert)
+}
+
+// rest comes before a wait for the client.
+func (st *stream) rest() {
+	if st.place != nil {
+		st.place.Rest()
+	}
+}
+
+// leave gives up the place, and its backend if the session never started.
+func (st *stream) leave() {
+	if unused := st.supply.lent; unused != nil {
+		st.server.pool.Put(unused)
+	}
+	st.place.Leave()
+}
