@@ -7,6 +7,9 @@ type Catalog struct {
 	// Version rises with every committed change of schema or roles.
 	Version  uint64 `json:"version"`
 	Database string `json:"database"`
+	// Revision is that of the shard's own SQL. A later one may say more of the same
+	// Version. It is zero if the SQL, or the node that read it, is release 0.1.0's.
+	Revision int `json:"revision,omitempty"`
 	// Schemas lists the users' schemas.
 	Schemas []string `json:"schemas"`
 	// Relations lists the users' tables, views and sequences.
@@ -19,6 +22,8 @@ type Catalog struct {
 	// built-in ones by which keys are compared and cast.
 	Shadows []Name `json:"shadows,omitempty"`
 	Roles   []Role `json:"roles"`
+	// RoleNames leaves out the roles that have always had one name.
+	RoleNames []RoleName `json:"role_names,omitempty"`
 }
 
 // Name is the name of an object in a schema.
@@ -59,6 +64,8 @@ type Relation struct {
 	Hooks      []Hook `json:"hooks,omitempty"`
 	// Defaults are those of the key, and those that read the time.
 	Defaults []Default `json:"defaults,omitempty"`
+	// Numbered lists the columns whose default draws from a sequence.
+	Numbered []string `json:"numbered,omitempty"`
 	// Stride is the increment of a sequence whose values are dealt out among the shards.
 	Stride int64 `json:"stride,omitempty"`
 }
@@ -143,15 +150,4 @@ type Param struct {
 	// KeyType is set if a key can have its type, or that of its elements.
 	KeyType KeyType `json:"key_type,omitempty"`
 	Array   bool    `json:"array,omitempty"`
-}
-
-// Role is a role that may log in. Superusers are never listed.
-type Role struct {
-	Name string `json:"name"`
-	// Verifier is the SCRAM-SHA-256 secret as pg_authid stores it.
-	Verifier string `json:"verifier"`
-	// Operator lets the role run status, switchover and vouch.
-	Operator bool `json:"operator,omitempty"`
-	// Consumer lets the role read the change stream.
-	Consumer bool `json:"consumer,omitempty"`
 }

@@ -48,7 +48,7 @@ func (i *Instance) Create(ctx context.Context, setup func(context.Context, *pgco
 	err := i.build(dataDir, func() error {
 		_, err := i.ws.Run(ctx, "initdb", "--pgdata", i.ws.ProgramPath(buildingDir),
 			"--username", Superuser, "--auth=reject", "--data-checksums", "--no-sync", "--no-instructions",
-			"--encoding=UTF8", "--locale=C", "--locale-provider=builtin", "--builtin-locale=C.UTF-8",
+			"--encoding=UTF8", "--locale=C", "--lc-ctype=C.UTF-8", "--locale-provider=builtin", "--builtin-locale=C.UTF-8",
 			fmt.Sprint("--wal-segsize=", wal.SegmentBytes>>20),
 			"--set", "dynamic_shared_memory_type=mmap", "--set", "cluster_name="+i.ws.label)
 		if err != nil {

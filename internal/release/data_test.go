@@ -177,6 +177,19 @@ func (c *cluster) requireCarriesOn(before contents) {
 	c.query("INSERT INTO seats (event_id) SELECT n FROM generate_series(1, 20) n")
 	c.query("SELECT sell(9)")
 	require.Empty(c.t, c.query("SELECT id FROM seats GROUP BY id HAVING count(*) > 1"))
+	c.query("INSERT INTO events (name) SELECT 'later' FROM generate_series(1, 20)")
+	require.Equal(c.t, []string{"1", "2"}, append(c.query("SELECT nextval('cached')"), c.query("SELECT nextval('cached')")...))
+
+	// The old index knows no Greek letter, so none is learned until it is built anew.
+	c.query("SET enable_seqscan = off")
+	const greek = "SELECT id FROM events WHERE name LIKE '%λλάδ%'"
+	require.Len(c.t, c.query(greek), 20)
+	require.Equal(c.t, []string{"by_name"}, c.query("SELECT name FROM zoneproof.letter_indexes"))
+	c.query("DROP INDEX by_name")
+	c.query("CREATE INDEX by_name ON events USING gin (name gin_trgm_ops)")
+	require.Len(c.t, c.query(greek), 20)
+	require.Len(c.t, c.query("SELECT id FROM events WHERE name % 'Ελλάδα'"), 20)
+
 	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "1")
 	c.query("UPDATE seats SET price = 102")
 	for shard := range shards {

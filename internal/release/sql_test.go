@@ -30,11 +30,12 @@ const ownObjects = `
 	UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger
 	UNION ALL SELECT concat(evtname, evtevent, evtfoid::regproc) FROM pg_event_trigger
 	UNION ALL SELECT rolname::text FROM pg_authid
+	UNION ALL SELECT datctype FROM pg_database
 	ORDER BY 1`
 
 // foundedBy runs the SQL of a release that had no migrations, as its nodes did.
 func foundedBy(t *testing.T, commit string) *pgtest.Primary {
-	sql := `SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL founding.format = 1; SET LOCAL founding.prefix = 'zoneproof.tag.1';
+	sql := `UPDATE pg_database SET datctype = 'C'; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL founding.format = 1; SET LOCAL founding.prefix = 'zoneproof.tag.1';
 		SET LOCAL founding.shard = 0; SET LOCAL founding.starts = '{"\\x0000000000000000"}'; SET LOCAL founding.owner = shop;
 		SET LOCAL founding.verifier = '` + verifier + "';\n"
 	for _, name := range strings.Fields(run(t, "git", "-C", root, "ls-tree", "--name-only", commit, "internal/node/schema/sql/")) {

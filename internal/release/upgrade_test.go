@@ -46,7 +46,9 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 			u.exercise("a zone is rolled back, and leads a shard")
 		})
 		t.Logf("the longest stall, with routers and a primary killed: %v", report.Stall.Longest())
+		u.replace("a", current, "b")
 		u.binary = current
+		u.connect(0)
 		u.requireCarriesOn(before)
 	})
 }

@@ -34,6 +34,8 @@ type Status struct {
 	Durable wal.LSN
 	// Catalog is the newest version that the node knows to be durable.
 	Catalog uint64
+	// Revision is that of the catalogs that the node hands out.
+	Revision int
 	// Topology is the version of the node's topology.
 	Topology uint64
 	// Orphans are prepared transactions whose router may be gone. Any router

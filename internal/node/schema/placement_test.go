@@ -215,7 +215,8 @@ func TestSequencesNeverRepeatAcrossShards(t *testing.T) {
 		require.Equal(t, []string{"(3,-20)", "(4,-25)"}[index], b.value(insert))
 		requireState(t, denied, b.try(ddl("GRANT ALL ON t_a_seq TO PUBLIC"), "SELECT setval('t_a_seq', 2)"))
 		requireRefusal(t, "interleaved", b.try(ddl("ALTER SEQUENCE t_a_seq INCREMENT 1")))
-		requireRefusal(t, "interleaved", b.try(ddl(fmt.Sprint("ALTER SEQUENCE t_a_seq RESTART ", 100+index))))
+		b.commit(ddl("ALTER SEQUENCE t_a_seq RESTART 100"))
+		require.Equal(t, []string{"101", "100"}[index], b.value("SELECT nextval('t_a_seq')"))
 		b.commit(ddl("TRUNCATE t RESTART IDENTITY"), ddl("ALTER SEQUENCE solo RESTART"))
 		require.Equal(t, []string{"(1,-10)", "(2,-15)"}[index], b.value(insert))
 

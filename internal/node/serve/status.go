@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/node/schema"
 	"zoneproof/internal/wire"
 )
 
@@ -22,6 +23,8 @@ func (s *Server) publishLocked() {
 	status.Admitting = status.Admitting && !status.Handover
 	if s.awaitsMigration(now) {
 		status.Admitting, status.Fresh = false, false
+	} else {
+		status.Revision = schema.Revision
 	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	if now.Primary != nil {

@@ -8,7 +8,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -61,7 +60,7 @@ func Vouch(ctx context.Context, f Fleet, role catalog.Role, shard int, zoneName 
 
 // authorize asks the current catalog, so that a revocation reaches open sessions.
 func authorize(f Fleet, role catalog.Role) error {
-	if slices.ContainsFunc(f.Catalog().Roles, func(r catalog.Role) bool { return r.Name == role.Name && r.Operator }) {
+	if f.Catalog().Current(role).Operator {
 		return nil
 	}
 	return failure("42501", "Connect as the role that owns the database.", "permission denied: role %q is not an operator", role.Name)

@@ -75,7 +75,7 @@ func testComputedKeys(t *testing.T, s servers) {
 		"INSERT INTO serials (n) VALUES (1), (2), (3) RETURNING k > 5000", "SELECT max(k) = (SELECT last_value FROM serials_k_seq) FROM serials",
 		"CREATE SEQUENCE IF NOT EXISTS solo", "SELECT setval('solo', 7)", "SELECT nextval('solo')", "SELECT 1, setval('solo', 9)",
 		"INSERT INTO names VALUES ('p', nextval('solo')), ('q', nextval('solo')), ('r', nextval('solo')) ON CONFLICT DO NOTHING RETURNING *")
-	w.cluster.refused("SELECT 1, setval('serials_k_seq', 9)")
+	w.same("SELECT 1, setval('serials_k_seq', 9)")
 	assert.Equal(t, [][]string{{"3"}}, w.cluster.must("SELECT count(nullif(pg_relation_size('serials'), 0)) FROM zoneproof.shards()"))
 
 	w.cluster.must("CREATE ROLE clerk LOGIN PASSWORD 'clerk'; GRANT INSERT ON identities, serials TO clerk")

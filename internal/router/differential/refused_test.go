@@ -14,6 +14,7 @@ func TestWrittenStatements(t *testing.T) {
 		"computed keys": testComputedKeys, "one time": testOneTime, "promises": testPromises, "unnamed code": testUnnamedCode,
 		"corners": testCorners, "one shard's view": testOneShardsView, "handlers": testHandlers, "session state": testSessionState,
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
+		"sequences": testSequences, "alphabets": testAlphabets,
 		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })

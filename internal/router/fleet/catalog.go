@@ -37,6 +37,8 @@ type catalogs struct {
 	// announced is the highest version in any status, and due is when it should be held.
 	announced atomic.Uint64
 	due       atomic.Pointer[time.Time]
+	// revision is the highest in any status.
+	revision atomic.Uint64
 	// news wakes followCatalog.
 	news    chan struct{}
 	fetches singleflight.Group
@@ -52,10 +54,19 @@ func (h *heldCatalog) atLeast(version uint64) bool {
 	return h.catalog != nil && h.catalog.Version >= version
 }
 
-func (c *catalogs) announce(version uint64) {
-	if version > c.announced.Load() {
+// covers reports whether a catalog of this version and revision would say nothing new.
+func (h *heldCatalog) covers(version uint64, revision int) bool {
+	return h.atLeast(version+1) || (h.atLeast(version) && h.catalog.Revision >= revision)
+}
+
+func (c *catalogs) announce(status *wire.Status) {
+	if status.Catalog > c.announced.Load() {
 		c.due.Store(new(time.Now().Add(newsWait)))
-		raise(&c.announced, version)
+		raise(&c.announced, status.Catalog)
+		chans.Signal(c.news)
+	}
+	if revision := uint64(status.Revision); revision > c.revision.Load() {
+		raise(&c.revision, revision)
 		chans.Signal(c.news)
 	}
 }
@@ -64,11 +75,12 @@ func (c *catalogs) announce(version uint64) {
 func (c *catalogs) offer(offered *catalog.Catalog) {
 	for offered != nil {
 		old := c.held.Load()
-		if old.atLeast(offered.Version) {
+		if old.covers(offered.Version, offered.Revision) {
 			return
 		}
 		if c.held.CompareAndSwap(old, &heldCatalog{catalog: offered, replaced: make(chan struct{})}) {
 			close(old.replaced)
+			chans.Signal(c.news) // it may be of an earlier revision
 		}
 	}
 }
@@ -120,7 +132,7 @@ func (f *Fleet) CatalogAfter(ctx context.Context, shard int, stale uint64) *cata
 func (f *Fleet) followCatalog(ctx context.Context) {
 	c := &f.catalogs
 	for failures := 0; ctx.Err() == nil; {
-		if c.held.Load().atLeast(c.announced.Load()) {
+		if held := c.held.Load(); held.atLeast(c.announced.Load()) && uint64(held.catalog.Revision) >= c.revision.Load() {
 			failures = 0
 			select {
 			case <-c.news:
@@ -149,7 +161,7 @@ func (f *Fleet) catalogSource() *nodeLink {
 	for _, s := range f.shards {
 		v := s.view.Load()
 		for zone, l := range v.links {
-			if status := &v.statuses[zone]; l != nil && (l == v.primary || status.Fresh) && !held.atLeast(status.Catalog) {
+			if status := &v.statuses[zone]; l != nil && (l == v.primary || status.Fresh) && !held.covers(status.Catalog, status.Revision) {
 				sources = append(sources, l)
 			}
 		}

@@ -64,7 +64,7 @@ func (s *shard) heard(l *nodeLink, status wire.Status) {
 		raise(&s.durable, uint64(status.Durable))
 	}
 	s.update(func(v *view) { v.links[l.zone], v.statuses[l.zone] = l, status })
-	s.fleet.catalogs.announce(status.Catalog)
+	s.fleet.catalogs.announce(&status)
 	for _, gid := range status.Orphans {
 		s.fleet.adopt(orphan{shard: s, gid: gid})
 	}

@@ -206,6 +206,10 @@ func (s *server) handshake(ctx context.Context, client *Client) error {
 	if start.database != known.Database {
 		return fatal("3D000", `database "`+start.database+`" does not exist`, `This cluster's database is "`+known.Database+`".`)
 	}
+	if client.Role.Barred {
+		return fatal("42501", `permission denied for database "`+known.Database+`"`, "The role needs the CONNECT privilege.")
+	}
+	client.Role.LoggedIn = known.Version
 	return nil
 }
 

@@ -109,7 +109,7 @@ func SetvalOf(stmt *pg.SelectStmt) *pg.FuncCall {
 // planSelect leaves a setval with no route if it may have to reach every shard.
 func planSelect(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	plan, err := analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)
-	if err == nil && n.interleaves && SetvalOf(node.GetSelectStmt()) != nil {
+	if err == nil && n.numbersSharded && SetvalOf(node.GetSelectStmt()) != nil {
 		plan.MayFill, plan.placement.refusal = true, unsupported("setval in this place", "Send SELECT setval(...) as a statement of its own.")
 	}
 	return plan, err

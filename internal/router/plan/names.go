@@ -23,8 +23,8 @@ type index struct {
 	relations map[qualifiedName]*catalog.Relation
 	functions map[string][]*catalog.Function
 	shadows   []catalog.Name
-	// interleaves is set if some sequence is dealt out among the shards.
-	interleaves bool
+	// numbersSharded is set if some sequence feeds a sharded table.
+	numbersSharded bool
 }
 
 func newIndex(id uint64, source *catalog.Catalog) *index {
@@ -35,7 +35,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 	for i := range source.Relations {
 		r := &source.Relations[i]
 		x.relations[qualifiedName{r.Schema, r.Name}] = r
-		x.interleaves = x.interleaves || r.Stride != 0
+		x.numbersSharded = x.numbersSharded || r.Stride != 0 || (r.Key != "" && len(r.Numbered) > 0)
 	}
 	for i := range source.Functions {
 		if f := &source.Functions[i]; f.Schema != ownSchema {

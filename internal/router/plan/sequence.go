@@ -10,7 +10,7 @@ import (
 
 // checkSetval refuses one that would move only one shard's part of an interleaved sequence.
 func (a *analysis) checkSetval(args []*pg.Node) {
-	if !a.names.interleaves || len(args) == 0 {
+	if !a.names.numbersSharded || len(args) == 0 {
 		return
 	}
 	a.exact = true

@@ -48,6 +48,7 @@ func (s *session) scope() plan.Scope {
 	c := s.tx.catalog
 	if c == nil {
 		c = s.fleet.LatestCatalog(s.interrupt.ctx)
+		s.followRename(c)
 	}
 	return plan.Scope{Catalog: c, SearchPath: s.parameter(setting.SearchPath), Role: s.client.Role.Name}
 }

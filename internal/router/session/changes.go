@@ -1,12 +1,9 @@
 package session
 
 import (
-	"slices"
-
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
 )
@@ -55,13 +52,12 @@ func (s *session) runChanges(p *plan.Plan, simple *plan.Statement, params plan.P
 
 // mayConsume asks the current catalog, so that a revocation reaches open sessions.
 func (s *session) mayConsume() error {
-	name := s.client.Role.Name
-	if slices.ContainsFunc(s.fleet.Catalog().Roles, func(r catalog.Role) bool { return r.Name == name && r.Consumer }) {
+	if s.fleet.Catalog().Current(s.client.Role).Consumer {
 		return nil
 	}
 	return &pgconn.PgError{
 		Code:    "42501",
-		Message: `permission denied: role "` + name + `" may not read the change stream`,
+		Message: `permission denied: role "` + s.client.Role.Name + `" may not read the change stream`,
 		Hint:    "As the database's owner, GRANT zoneproof_consumer to it.",
 	}
 }

@@ -102,7 +102,7 @@ func (s *session) admit(p *plan.Plan, err error) error {
 	if s.tx.failed {
 		return errFailed
 	}
-	return nil
+	return s.checkRole()
 }
 
 // checkBlock refuses what PostgreSQL would refuse outside a block. A node can't,

@@ -8,13 +8,10 @@ WITH RECURSIVE readers (relid) AS (
     FROM readers
     JOIN pg_depend d ON d.refclassid = 'pg_class'::regclass AND d.refobjid = readers.relid
     JOIN pg_rewrite w ON d.classid = 'pg_rewrite'::regclass AND d.objid = w.oid
-), members (oid, privilege) AS (
-    SELECT oid, rolname FROM pg_authid WHERE rolname IN ('zoneproof_operator', 'zoneproof_consumer')
-    UNION
-    SELECT m.member, privilege FROM members JOIN pg_auth_members m ON m.roleid = members.oid
 )
 SELECT json_build_object(
     'version', version,
+    'revision', (SELECT max(number) FROM zoneproof.revisions),
     'database', current_database(),
     'schemas', (
         SELECT json_agg(nspname ORDER BY nspname) FROM pg_namespace
@@ -33,6 +30,10 @@ SELECT json_build_object(
                 SELECT json_agg(json_build_object(
                     'column', attname, 'sql', sql, 'type', format_type(atttypid, -1), 'clock', zoneproof.reads_clock(sql)) ORDER BY attname)
                 FROM zoneproof.deparsed JOIN pg_attribute ON attrelid = relid AND attname = column_name WHERE relid = r.relid),
+            'numbered', (
+                SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                WHERE attrelid = r.relid AND (attidentity <> '' OR y.typdefault ~ 'nextval'
+                    OR (attrelid, attnum) IN (SELECT relid, attnum FROM zoneproof.sequence_uses))),
             'stride', (SELECT increment FROM zoneproof.interleaved WHERE relid = r.relid),
             'hooks', CASE WHEN r.relkind <> 'v' OR r.relid NOT IN (TABLE readers) THEN h.hooks END
         ) ORDER BY r.nspname, r.relname)
@@ -43,11 +44,15 @@ SELECT json_build_object(
         SELECT json_agg(jsonb_build_object('schema', nspname, 'name', name) || document ORDER BY nspname, name, document)
         FROM zoneproof.routines),
     'shadows', (SELECT json_agg(json_build_object('schema', nspname, 'name', name) ORDER BY nspname, name) FROM zoneproof.shadows),
+    'role_names', (
+        SELECT json_agg(json_build_object('name', name, 'since', since, 'until', until, 'now', rolname) ORDER BY name, since, until, rolname)
+        FROM zoneproof.role_names JOIN pg_authid ON oid = role WHERE since > 0 OR until IS NOT NULL),
     'roles', (
         SELECT json_agg(json_build_object(
             'name', rolname, 'verifier', rolpassword,
-            'operator', (oid, 'zoneproof_operator'::name) IN (TABLE members),
-            'consumer', (oid, 'zoneproof_consumer'::name) IN (TABLE members)
+            'operator', zoneproof.acts_as(oid, 'zoneproof_operator'),
+            'consumer', zoneproof.acts_as(oid, 'zoneproof_consumer'),
+            'barred', NOT has_database_privilege(oid, current_database(), 'CONNECT')
         ) ORDER BY rolname)
         FROM pg_authid
         WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$'))
@@ -58,4 +63,4 @@ FROM zoneproof.ddl;
 -- routes by it after that transaction's own DDL.
 CREATE OR REPLACE FUNCTION zoneproof.layout() RETURNS text
 STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
-RETURN (SELECT (document::jsonb - 'roles')::text FROM zoneproof.catalog);
+RETURN (SELECT (document::jsonb - 'roles' - 'role_names')::text FROM zoneproof.catalog);

@@ -1,6 +1,10 @@
 -- No two shards hand out the same value of a sequence. One that feeds a sharded
 -- table is interleaved: of N shards, each takes every Nth value. Any other is
 -- kept exhausted everywhere but on shard 0.
+--
+-- Routers draw keys on shard 0, which would get only one Nth of an interleaved range.
+-- So a sequence that feeds only keys stays there, if it belongs to its column or its
+-- range is narrow. A wide one that stands alone may yet be shared with other columns.
 
 CREATE OR REPLACE VIEW zoneproof.sequences AS
 SELECT r.relid, r.name, r.relowner, s.seqstart, s.seqincrement, s.seqcycle,
@@ -8,18 +12,16 @@ SELECT r.relid, r.name, r.relowner, s.seqstart, s.seqincrement, s.seqcycle,
     CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END AS final,
     CASE WHEN s.seqincrement > 0 THEN s.seqmin ELSE s.seqmax END AS origin,
     i.start, i.increment,
-    r.relid IN (
-        SELECT d.objid FROM pg_depend d -- an identity column
-        JOIN zoneproof.placements p ON d.refclassid = 'pg_class'::regclass AND p.relid = d.refobjid
-        WHERE d.classid = 'pg_class'::regclass AND d.deptype = 'i' AND p.key IS NOT NULL
-        UNION ALL
-        SELECT d.refobjid FROM pg_depend d -- a default
-        JOIN pg_attrdef a ON d.classid = 'pg_attrdef'::regclass AND a.oid = d.objid
-        JOIN zoneproof.placements p ON p.relid = a.adrelid
-        WHERE d.refclassid = 'pg_class'::regclass AND p.key IS NOT NULL) AS feeds_sharded
+    u.sequence IS NOT NULL AS feeds_sharded,
+    u.only_keys AND (s.seqmax::numeric - s.seqmin < 2 ^ 62 OR EXISTS (
+        SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = r.relid AND deptype IN ('a', 'i'))) AS numbers_keys
 FROM zoneproof.relations r
 JOIN pg_sequence s ON s.seqrelid = r.relid
 LEFT JOIN zoneproof.interleaved i USING (relid)
+LEFT JOIN (
+    SELECT sequence, bool_and(attnum = key) AS only_keys
+    FROM zoneproof.sequence_uses JOIN zoneproof.placements USING (relid) WHERE key IS NOT NULL GROUP BY sequence
+) u ON u.sequence = r.relid
 WHERE NOT r.trusted;
 
 CREATE OR REPLACE FUNCTION zoneproof.interleave(s zoneproof.sequences) RETURNS void
@@ -56,12 +58,13 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.verify_interleaved(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF s.seqcycle OR (s.seqstart, s.seqincrement) <> (s.start, s.increment)
-        OR ((pg_get_sequence_data(s.relid)).last_value::numeric - s.start) % s.increment <> 0
-    THEN
+    IF s.seqcycle OR (s.seqstart, s.seqincrement) <> (s.start, s.increment) THEN
         PERFORM zoneproof.refuse(format('sequence %s is interleaved among the shards, and must stay so', s.name),
             'Create a new sequence, and make it the column''s default.');
     END IF;
+    -- RESTART WITH gives every shard the same value, and each goes on to its own.
+    PERFORM zoneproof.setval(s.relid, last_value, is_called) FROM pg_get_sequence_data(s.relid)
+    WHERE (last_value::numeric - s.start) % s.increment <> 0;
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.exhaust(s zoneproof.sequences) RETURNS void
@@ -75,17 +78,52 @@ BEGIN
     END IF;
 END $$;
 
+-- PostgreSQL refuses a range that leaves out a sequence's last value, as nearly any
+-- leaves out an exhausted one's. So this comes before a statement that may alter it,
+-- and moves it to the start that it is about to have. end_ddl exhausts it again.
+-- The statement's text is only a hint: a sequence that it doesn't alter comes to no harm.
+CREATE OR REPLACE FUNCTION zoneproof.revive_sequences(tag text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    statement text := replace(lower(current_query()), '""', '"');
+    start numeric := substring(statement FROM '\mstart\s+(?:with\s+)?(-?[0-9]+)');
+    revival text;
+BEGIN
+    PERFORM zoneproof.require_permit('');
+    FOR revival IN
+        SELECT format('ALTER SEQUENCE %s RESTART %s', r.name, least(greatest(coalesce(start, seqstart), seqmin), seqmax))
+        FROM zoneproof.relations r JOIN pg_sequence ON seqrelid = r.relid
+        WHERE zoneproof.this_shard() <> 0 AND pg_has_role(session_user, r.relowner, 'MEMBER')
+            AND r.relid NOT IN (SELECT relid FROM zoneproof.interleaved)
+            AND CASE tag WHEN 'ALTER SEQUENCE' THEN strpos(statement, lower(r.relname)) > 0 ELSE
+                statement ~ '\m(maxvalue|minvalue|type)\M' AND statement !~ 'nextval' AND EXISTS (
+                    SELECT FROM zoneproof.sequence_uses u JOIN pg_class t ON t.oid = u.relid
+                    WHERE u.sequence = r.relid AND strpos(statement, lower(t.relname)) > 0) END
+    LOOP
+        EXECUTE revival;
+    END LOOP;
+END $$;
+
+-- A backend would drop its cached values between two clients. Unlike ALTER SEQUENCE,
+-- this waits for no transaction that has drawn from one.
+CREATE OR REPLACE FUNCTION zoneproof.uncache_sequences() RETURNS void
+LANGUAGE sql BEGIN ATOMIC
+    UPDATE pg_sequence SET seqcache = 1 WHERE seqcache <> 1;
+END;
+REVOKE EXECUTE ON FUNCTION zoneproof.uncache_sequences FROM PUBLIC;
+
 CREATE OR REPLACE FUNCTION zoneproof.place_sequences() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s zoneproof.sequences;
 BEGIN
+    PERFORM zoneproof.uncache_sequences();
     DELETE FROM zoneproof.interleaved WHERE relid NOT IN (SELECT seqrelid FROM pg_sequence);
     FOR s IN SELECT * FROM zoneproof.sequences WHERE zoneproof.shard_count() > 1 LOOP
         IF s.start IS NOT NULL THEN
             PERFORM zoneproof.verify_interleaved(s);
             PERFORM zoneproof.forbid_setval(s);
-        ELSIF s.feeds_sharded THEN
+        ELSIF s.feeds_sharded AND NOT s.numbers_keys THEN
             PERFORM zoneproof.interleave(s);
             PERFORM zoneproof.forbid_setval(s);
         ELSIF zoneproof.this_shard() <> 0 THEN

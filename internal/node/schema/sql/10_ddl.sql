@@ -26,7 +26,9 @@ BEGIN
     PERFORM zoneproof.register_tables();
     PERFORM zoneproof.verify_tables();
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
+    PERFORM zoneproof.record_role_names(version) FROM zoneproof.ddl;
     PERFORM zoneproof.place_sequences();
+    PERFORM zoneproof.learn_alphabets();
     PERFORM zoneproof.watch_unsharded();
     PERFORM zoneproof.deparse();
     PERFORM zoneproof.record_ddl();
@@ -80,6 +82,8 @@ BEGIN
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') AND zoneproof.shard_count() > 1 THEN
         PERFORM zoneproof.refuse(format('%s would run its query on each shard alone', tg_tag),
             'Use CREATE TABLE, then INSERT.');
+    ELSIF tg_tag IN ('ALTER SEQUENCE', 'ALTER TABLE') THEN
+        PERFORM zoneproof.revive_sequences(tg_tag);
     ELSIF tg_tag = 'CREATE PUBLICATION' THEN
         PERFORM zoneproof.refuse('publications are not supported', 'Nothing outside the shard can subscribe to one.');
     END IF;

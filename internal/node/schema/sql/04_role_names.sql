@@ -1,0 +1,24 @@
+-- A session logs in by a name, but belongs to the role that had the name then.
+
+-- Follows each statement of DDL. Roles that are first seen by a migration have had
+-- their names since version 0.
+CREATE OR REPLACE FUNCTION zoneproof.record_role_names(version bigint) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    DELETE FROM zoneproof.role_names WHERE role NOT IN (SELECT oid FROM pg_authid);
+    UPDATE zoneproof.role_names SET until = version FROM pg_authid WHERE oid = role AND until IS NULL AND rolname <> name;
+    INSERT INTO zoneproof.role_names (role, name, since)
+    SELECT oid, rolname, version FROM pg_authid WHERE oid NOT IN (SELECT role FROM zoneproof.role_names WHERE until IS NULL);
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.record_role_names FROM PUBLIC;
+
+-- The catalog version in which this backend's role got its name.
+CREATE OR REPLACE FUNCTION zoneproof.named_since() RETURNS bigint
+STABLE SECURITY DEFINER
+RETURN (SELECT coalesce(max(since), 0) FROM zoneproof.role_names WHERE name = session_user);
+
+-- Whether a role has another's privileges, or can take them with SET ROLE. Being a
+-- member is not enough: whoever creates a role is one, only to administer it.
+CREATE OR REPLACE FUNCTION zoneproof.acts_as(role oid, privilege name) RETURNS boolean
+STABLE RETURN has_database_privilege(role, current_database(), 'CONNECT') AND EXISTS (
+    SELECT FROM pg_roles p WHERE rolname = privilege AND pg_has_role(role, p.oid, 'USAGE, SET'));
