@@ -32,7 +32,7 @@ lint:
 	bin=$$(scripts/conda-install shellcheck shellcheck shellcheck) && "$$bin/shellcheck" scripts/* .ci/run
 	$$(scripts/python-bin) -m mypy --config-file internal/drivers/python/mypy.ini --cache-dir bin/mypy-cache internal/drivers/python
 	$$(scripts/node-bin) internal/drivers/node/node_modules/typescript/bin/tsc -p internal/drivers/node --noEmit
-	$$(scripts/javac-bin) -Xlint:all,-path -Werror -cp "$$(scripts/jdbc-bin)" -d bin/classes internal/drivers/java/*.java
+	$$(scripts/javac-bin) -Xlint:all,-path -Werror -cp "$$(scripts/jdbc-bin):$$(scripts/hikari-bin)" -d bin/classes internal/drivers/java/*.java
 
 dist: release-binary
 	scripts/dist bin/release/zoneproof bin/dist
@@ -45,7 +45,7 @@ release-binary:
 
 # A tool that is missing fails only the tests that need it.
 test-setup:
-	@for tool in registry promtool chromium python node javac jdbc; do scripts/$$tool-bin >/dev/null || echo "No $$tool: its tests will fail." >&2; done
+	@for tool in registry promtool chromium python node javac jdbc hikari; do scripts/$$tool-bin >/dev/null || echo "No $$tool: its tests will fail." >&2; done
 	@[ -e .git ] || echo "No git history: the test that opens each release's data will be skipped." >&2
 
 clean:
