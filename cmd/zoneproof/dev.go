@@ -90,10 +90,7 @@ On an existing folder, restart that cluster with its data. Flags that are left o
 		if _, err := postgres.FindBin(); err != nil {
 			return err
 		}
-		_, err := dev.FindHAProxy()
-		if options.FrontDoor = err == nil; err != nil {
-			cmd.PrintErrf("Serving with no front door, so a client of a frozen router will wait for it: %v\n", err)
-		}
+		options = options.WithFrontDoor(cmd.ErrOrStderr())
 		stopProgress := showProgress(cmd, func(ctx context.Context) string { return bootProgress(ctx, dir) })
 		defer stopProgress()
 		announce := func(c *dev.Cluster, notReady error) {

@@ -7,7 +7,7 @@
 //	curl -X PUT -c cookies localhost:8080/events/7/orders/ann-1
 //	curl -b cookies localhost:8080/events/7/orders/ann-1
 //
-// List a router of each zone in the URL, as in postgres://app@a,b,c/zoneproof.
+// Give it the front door's URL, which "zoneproof dev up" prints first.
 package main
 
 import (

@@ -12,12 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-const (
-	// attemptLimit is above the 10 s within which a router answers. One that takes
-	// longer may be in a zone that has gone silent.
-	attemptLimit = 12 * time.Second
-	requestLimit = 30 * time.Second
-)
+// An attempt needs no limit of its own, since the front door ends the connections of a lost router.
+const requestLimit = 30 * time.Second
 
 // retry runs work until it has an answer. The work must be safe to repeat, since
 // an attempt whose outcome is unknown may have committed, or may yet.
@@ -38,8 +34,6 @@ func retry(ctx context.Context, pool *pgxpool.Pool, work func(context.Context, *
 }
 
 func attempt(ctx context.Context, pool *pgxpool.Pool, work func(context.Context, *pgx.Conn) error) (again bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
-	defer cancel()
 	conn, err := pool.Acquire(ctx)
 	if err != nil {
 		return !hasCode(err, "28000", "28P01", "3D000"), err // unless the URL is wrong, a router will be back

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,25 +16,17 @@ import (
 	"zoneproof/internal/dev/devtest"
 )
 
-// everyRouter lists the routers with that of a zone first.
-func everyRouter(t *testing.T, cluster *devtest.Cluster, zone string) string {
-	var hosts []string
-	var address *url.URL
-	for i := range 3 {
-		var err error
-		address, err = url.Parse(cluster.URL((strings.Index("abc", zone) + i) % 3))
-		require.NoError(t, err)
-		hosts = append(hosts, address.Host)
+func TestSellsEachSeatOnceThroughTheLossOfAZone(t *testing.T) {
+	for _, fault := range []dev.Action{dev.Kill, dev.Pause} {
+		t.Run(string(fault), func(t *testing.T) { sellThrough(t, fault) })
 	}
-	address.Host = strings.Join(hosts, ",")
-	return address.String()
 }
 
-func TestSellsEachSeatOnceThroughTheLossOfAZone(t *testing.T) {
+func sellThrough(t *testing.T, fault dev.Action) {
 	const buyers, ordersEach, seats = 8, 40, 300
-	cluster := devtest.Start(t, dev.Options{RTT: time.Millisecond})
+	cluster := devtest.Start(t, dev.Options{RTT: time.Millisecond, FrontDoor: true})
 	doomed := cluster.Primary(0).Zone
-	s, err := openShop(t.Context(), everyRouter(t, cluster, doomed))
+	s, err := openShop(t.Context(), cluster.FrontDoorURL())
 	require.NoError(t, err)
 	defer s.primaries.Close()
 	defer s.replicas.Close()
@@ -57,7 +47,7 @@ func TestSellsEachSeatOnceThroughTheLossOfAZone(t *testing.T) {
 		all.Go(func() {
 			for n := range ordersEach {
 				if orders.Add(1) == seats/3 {
-					all.Go(func() { cluster.Kill("zone:" + doomed) })
+					all.Go(func() { cluster.Do(dev.Request{Action: fault, Targets: []string{"zone:" + doomed}}) })
 				}
 				path := fmt.Sprintf("/events/7/orders/%d-%d", buyer, n)
 				bought := ask("PUT", path)

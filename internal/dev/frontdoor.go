@@ -3,6 +3,7 @@ package dev
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/netip"
 	"net/url"
 	"os"
@@ -33,6 +34,15 @@ func FindHAProxy() (string, error) {
 		return path, nil
 	}
 	return "", fmt.Errorf("found no HAProxy: install the package haproxy, or set %s to the program", haproxyVariable)
+}
+
+// WithFrontDoor adds one if there is an HAProxy, and otherwise tells the user what is missing.
+func (o Options) WithFrontDoor(warnings io.Writer) Options {
+	_, err := FindHAProxy()
+	if o.FrontDoor = err == nil; err != nil {
+		fmt.Fprintf(warnings, "Serving with no front door, so a client of a frozen router will wait for it: %v\n", err)
+	}
+	return o
 }
 
 // frontDoorAddress has a host that the routers' certificates name.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -25,6 +26,8 @@ const (
 	asideTime = 5 * time.Second
 )
 
+var errFading = errors.New("this router has just stopped hearing from the other zones")
+
 // readiness says whether clients should be on this router. A slow one steps aside
 // only for ready routers in both other zones that are clearly quicker. So when all
 // are slow or busy alike, or a zone is lost already, all stay.
@@ -38,6 +41,10 @@ type readiness struct {
 func (r *readiness) ready() error {
 	if err := context.Cause(r.nodes.Contact()); err != nil {
 		return err
+	}
+	// A front door takes a while to act. It should have, by the time that this router refuses clients.
+	if r.nodes.Fading() {
+		return errFading
 	}
 	if why := r.aside.Load(); why != nil {
 		return *why

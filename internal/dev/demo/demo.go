@@ -48,7 +48,7 @@ func DefaultConfig() Config {
 // Run tells the story to out, and returns an error unless the sale passed and
 // the zone rejoined. It keeps the cluster's folder only if that needs looking into.
 func Run(ctx context.Context, binary string, config Config, out io.Writer) error {
-	options := dev.Options{Shards: config.Shards, Routers: 3, RTT: time.Millisecond}
+	options := dev.Options{Shards: config.Shards, Routers: 3, RTT: time.Millisecond}.WithFrontDoor(out)
 	if err := errors.Join(config.validate(), options.Validate()); err != nil {
 		return err
 	}
@@ -92,7 +92,8 @@ func (d demo) run(ctx context.Context) error {
 	var report *onsale.Report
 	group.Go(func() (err error) {
 		report, err = onsale.Run(ctx, onsale.Config{
-			URLs: d.cluster.URLs(), Rate: d.Rate, Duration: d.Duration, Connections: max(d.Rate/requestsPerConnection, fewestConnections),
+			URLs: d.cluster.ApplicationURLs(), Ordinary: true, Lookups: onsale.UsualLookups,
+			Rate: d.Rate, Duration: d.Duration, Connections: max(d.Rate/requestsPerConnection, fewestConnections),
 			Started: func(sale onsale.Sale) { group.Go(func() error { return d.loseZone(ctx, sale) }) },
 		})
 		return err

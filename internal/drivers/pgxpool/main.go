@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,23 +19,12 @@ import (
 const buyers, pause = 8, 25 * time.Millisecond
 
 func main() {
-	shop, urls := os.Args[1], os.Args[2:]
-	config, err := pgxpool.ParseConfig(urls[0])
-	if err != nil {
-		log.Fatal(err)
-	}
-	limit := time.Hour
-	if len(urls) > 1 { // there is no front door
+	shop, url, limit := os.Args[1], os.Args[2], time.Hour
+	pool, err := pgxpool.New(context.Background(), url)
+	if strings.Contains(url, "load_balance_hosts") { // there is no front door
 		limit = 2 * time.Second
-		config.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error {
-			chosen, err := pgx.ParseConfig(urls[rand.N(len(urls))])
-			if err == nil {
-				*c = *chosen
-			}
-			return err
-		}
+		pool, err = pgxpool.New2(context.Background(), url, pgxpool.Options{})
 	}
-	pool, err := pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		log.Fatal(err)
 	}

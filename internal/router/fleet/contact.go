@@ -31,6 +31,8 @@ var ErrCutOff = errors.New("this router is cut off from the other zones")
 type contact struct {
 	heard atomic.Bool
 	spell atomic.Pointer[spell]
+	// fading is set from widenChecks on.
+	fading atomic.Bool
 }
 
 // spell is a time in contact with another zone.
@@ -60,6 +62,9 @@ func (c *contact) hear() {
 // Contact returns a context that ends, with the cause ErrCutOff, when the router
 // is cut off. It has ended already if the router is cut off now, as it is at first.
 func (f *Fleet) Contact() context.Context { return f.contact.spell.Load().ctx }
+
+// Fading says that the other zones have gone quiet, so that the router may soon be cut off.
+func (f *Fleet) Fading() bool { return f.contact.fading.Load() }
 
 // probes holds the links that are being pinged, with the bytes that each had
 // received at the last check.
@@ -93,6 +98,7 @@ func (f *Fleet) watchContact(ctx context.Context) {
 			clear(pinged)
 			f.loseContact()
 		}
+		f.contact.fading.Store(quiet >= widenChecks)
 		if answered != nil {
 			pinged[answered] = answered.Received()
 		}
