@@ -45,7 +45,7 @@ func (s *Server) codeOf(catalog uint64) (inert.Code, *inert.Judge) {
 
 func shapesPlans(code inert.Code, name string) bool {
 	if strings.Contains(name, ".") {
-		return code.Folded
+		return code.Folded && !strings.HasPrefix(name, "zoneproof.")
 	}
 	return name != "application_name" && !strings.HasSuffix(name, "_timeout")
 }

@@ -70,6 +70,7 @@ type Dealer struct {
 	shardOf func([]byte) (int, bool)
 	prefix  *prefix
 	keys    *keySource
+	watcher *watcher
 	// unread is the start of a piece whose end has not come.
 	unread []byte
 	// header is the preamble, and headerLines what it counts for.
@@ -141,6 +142,7 @@ func (d *Dealer) dealUnread(last bool) error {
 }
 
 func (d *Dealer) dealPiece(data []byte, p piece) error {
+	seen := p.kind == row && d.watcher.sees(bytes.TrimRight(data, "\r\n"))
 	switch data, err := d.complete(data, &p); {
 	case err != nil:
 		return err
@@ -149,7 +151,10 @@ func (d *Dealer) dealPiece(data []byte, p piece) error {
 	case p.kind == preamble:
 		d.header, d.headerLines = bytes.Clone(data), p.lines
 	default:
-		d.handFor(p.key).add(data, d.lines, p)
+		shard := d.shardFor(p.key)
+		if d.hand(shard).add(data, d.lines, p); seen {
+			return d.watcher.found(shard)
+		}
 	}
 	return nil
 }
@@ -164,11 +169,11 @@ func (d *Dealer) keep(rest []byte) error {
 	return nil
 }
 
-func (d *Dealer) handFor(key []byte) *Hand {
+func (d *Dealer) shardFor(key []byte) int {
 	if shard, ok := d.shardOf(key); ok {
-		return d.hand(shard)
+		return shard
 	}
-	return d.hand(d.Lead)
+	return d.Lead
 }
 
 func (d *Dealer) hand(shard int) *Hand {

@@ -119,5 +119,7 @@ func testOneTime(t *testing.T, s servers) {
 	w.same("UPDATE touched SET k = k WHERE k = 2 RETURNING at = now()")
 	const after = "UPDATE touched SET k = k WHERE k = 2; SELECT k FROM touched WHERE at = now()"
 	assert.Equal(t, w.stock.do(request{sql: after}), w.cluster.do(request{sql: after}))
-	w.cluster.refused("UPDATE touched SET k = k", "SELECT now() FROM touched; UPDATE touched SET k = k WHERE k = 1", "UPDATE stamped SET at = DEFAULT")
+	w.sameInOrder("UPDATE touched SET k = k; SELECT count(*) FROM touched WHERE at = now()",
+		"SELECT now() IS NULL FROM touched; UPDATE touched SET k = k WHERE k = 1 RETURNING at = now()")
+	w.cluster.refused("UPDATE stamped SET at = DEFAULT")
 }

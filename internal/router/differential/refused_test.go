@@ -15,6 +15,8 @@ func TestWrittenStatements(t *testing.T) {
 		"corners": testCorners, "one shard's view": testOneShardsView, "handlers": testHandlers, "session state": testSessionState,
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
 		"sequences": testSequences, "alphabets": testAlphabets,
+		"triggers' clock": testTriggersClock, "times in DDL": testTimesInDDL, "times in COPY": testTimesInCopy,
+		"unread dynamic SQL": testUnreadDynamicSQL, "spooled through views": testSpooledThroughViews,
 		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })

@@ -120,14 +120,8 @@ func checkMergeable(node *pg.Node) (err error) {
 	return err
 }
 
-// treeVersion is what the deparser demands of a tree. Even an empty one has it.
-var treeVersion = func() int32 {
-	tree, _ := pg.Parse("")
-	return tree.GetVersion()
-}()
-
 func (c *compiler) deparse(node *pg.Node) (string, error) {
-	sql, err := pg.Deparse(&pg.ParseResult{Version: treeVersion, Stmts: []*pg.RawStmt{{Stmt: node}}})
+	sql, err := plan.Deparse(node)
 	if err != nil {
 		return "", errSyntax
 	}

@@ -38,7 +38,7 @@ func (a *analysis) noteAdvisoryLock(name string) {
 // statements on a session's locks do.
 func (a *analysis) checkSessionLock() {
 	p := a.plan
-	p.TransactionLock = a.advisory
+	p.TransactionLock = a.advisory || a.dynamic
 	if p.SessionLock && (p.Kind != Query || p.Opaque || p.UnknownRelation || a.home || a.dynamic || len(a.needs)+len(a.settings) > 0) {
 		a.refuse(errSessionLock)
 	}

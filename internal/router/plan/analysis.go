@@ -137,7 +137,7 @@ func (a *analysis) place(drivers []slot) {
 		a.refuse(errSetConfig)
 	}
 	a.plan.Dynamic, a.plan.Settings, a.plan.Fetches = a.dynamic, a.settings, a.fetches
-	a.plan.HiddenClock = a.clock || a.dynamic
+	a.plan.HiddenClock, a.plan.SharedClock = a.clock || a.dynamic, a.sharedClock
 	place := &a.plan.placement
 	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
 	confined := a.confined()

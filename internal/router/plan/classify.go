@@ -46,7 +46,11 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 		if plan := planSessionCommand(stmt); plan != nil {
 			return plan, nil
 		}
-		return planDefinition(n, stmt)
+		plan, err := planDefinition(n, stmt)
+		if function, ok := stmt.(*pg.CreateFunctionStmt); ok && err == nil {
+			plan.Definition = shareClock(s.SQL, function)
+		}
+		return plan, err
 	}
 }
 

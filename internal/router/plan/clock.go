@@ -2,7 +2,13 @@ package plan
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
 )
 
 // clockTypes are the functions that give the time at which the transaction, or
@@ -17,29 +23,118 @@ func isClockCall(name string) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "statement_timestamp"
 }
 
+// clockUse is a place in a text that reads the time.
+type clockUse struct {
+	Span
+	name string
+	// first is its first token, and cast makes its result of a timestamptz.
+	first int
+	cast  string
+}
+
+func (p phrase) clockUses() iter.Seq[clockUse] {
+	return func(yield func(clockUse) bool) {
+		for i := range p.tokens {
+			name, first, last, precision := p.word(i), i, i, ""
+			if unquoted := strings.Trim(name, `"`); isClockCall(unquoted) {
+				name, last = choose(p.word(i+1)+p.word(i+2) == "()", unquoted, ""), i+2
+				first -= choose(p.word(i-1) == "." && p.name(i-2) == systemSchema, 2, 0)
+			} else if p.word(i+1) == "(" && p.word(i+3) == ")" {
+				precision, last = "("+p.word(i+2)+")", i+3
+			}
+			if clockTypes[name] == "" || p.word(first-1) == "." || p.word(first-1) == "as" {
+				continue
+			}
+			cast := choose(clockTypes[name]+precision == "timestamptz", "", fmt.Sprintf("::pg_catalog.%q%s", clockTypes[name], precision))
+			if !yield(clockUse{Span{p.tokens[first].start, p.tokens[last].end}, name, first, cast}) {
+				return
+			}
+		}
+	}
+}
+
+// replaceClocks gives each use of the time the text that a function returns for it.
+func (p phrase) replaceClocks(replacement func(clockUse) string) string {
+	var text strings.Builder
+	copied := 0
+	for use := range p.clockUses() {
+		text.WriteString(p.body[copied:use.Start] + replacement(use))
+		copied = use.End
+	}
+	return text.String() + p.body[copied:]
+}
+
+// named makes a subquery of a value, which gives a column the name that the function would.
+func (use clockUse) named(value string) string {
+	return fmt.Sprintf("(SELECT %s AS %q)", value, use.name)
+}
+
 // PinClock rewrites a statement whose plan has Clock, so that it gives the same
 // times on any shard. Both are spelled as PostgreSQL reads a timestamptz.
 func PinClock(sql, transactionStart, statementStart string) string {
-	var pinned strings.Builder
-	p, copied := tokenize(sql), 0
-	for i := range p.tokens {
-		name, first, last, precision := p.word(i), i, i, ""
-		if unquoted := strings.Trim(name, `"`); isClockCall(unquoted) {
-			name, last = choose(p.word(i+1)+p.word(i+2) == "()", unquoted, ""), i+2
-			first -= choose(p.word(i-1) == "." && p.name(i-2) == systemSchema, 2, 0)
-		} else if p.word(i+1) == "(" && p.word(i+3) == ")" {
-			precision, last = "("+p.word(i+2)+")", i+3
-		}
-		if clockTypes[name] == "" || p.word(first-1) == "." || p.word(first-1) == "as" {
-			continue
-		}
-		value := fmt.Sprintf(`'%s'::pg_catalog.timestamptz::pg_catalog.%q%s`,
-			choose(name == "statement_timestamp", statementStart, transactionStart), clockTypes[name], precision)
-		if p.word(0) != "call" { // which takes no subquery. One gives its column's name to the result.
-			value = fmt.Sprintf("SELECT %s AS %q", value, name)
-		}
-		pinned.WriteString(sql[copied:p.tokens[first].start] + "(" + value + ")")
-		copied = p.tokens[last].end
+	p := tokenize(sql)
+	return p.replaceClocks(func(use clockUse) string {
+		value := "'" + choose(use.name == "statement_timestamp", statementStart, transactionStart) + "'::pg_catalog.timestamptz" + use.cast
+		return choose(p.word(0) == "call", "("+value+")", use.named(value)) // CALL takes no subquery
+	})
+}
+
+// A statement can't pass its time to the triggers that it fires, except in a setting. So a trigger's
+// function is stored in a form that prefers that setting to now(). On any other PostgreSQL, as after a
+// dump, the setting is absent and the function does what its author wrote.
+
+// SharedClockSetting holds the transaction's time on the shards whose own time is another.
+const SharedClockSetting = ownSchema + ".now"
+
+const sharedClockPrefix = "coalesce(nullif(pg_catalog.current_setting('" + SharedClockSetting + "', true), '')::pg_catalog.timestamptz, "
+
+// shareClock returns a CREATE FUNCTION in that form, or "" if it needs no change.
+func shareClock(sql string, stmt *pg.CreateFunctionStmt) string {
+	options := map[string]*pg.Node{}
+	for _, option := range stmt.GetOptions() {
+		options[option.GetDefElem().GetDefname()] = option.GetDefElem().GetArg()
 	}
-	return pinned.String() + sql[copied:]
+	bodies := options["as"].GetList().GetItems()
+	_, rest := tokenize(sql).cut("as")
+	if nameOf(stmt.GetReturnType().GetNames()).builtin() != "trigger" || lowerASCII(options["language"].GetString_().GetSval()) != "plpgsql" ||
+		len(bodies) != 1 || !isString(rest.word(0)) || isString(rest.word(1)) || rest.word(1) == "uescape" {
+		return ""
+	}
+	p := tokenize(bodies[0].GetString_().GetSval())
+	body := p.replaceClocks(func(use clockUse) string {
+		if use.name == "statement_timestamp" || strings.HasSuffix(p.body[:use.Start], sharedClockPrefix) {
+			return p.body[use.Start:use.End]
+		}
+		value := sharedClockPrefix + "pg_catalog.now())" + use.cast
+		return choose(p.inQuery(use.first), use.named(value), value)
+	})
+	if body == p.body {
+		return ""
+	}
+	literal, quoted := rest.tokens[0], pgsql.Literal(body)
+	if tag := sql[literal.start:literal.end]; tag[0] == '$' { // which keeps the positions of errors
+		tag = tag[:(len(tag)-len(p.body))/2]
+		quoted = tag + body + tag
+	}
+	return sql[:literal.start] + quoted + sql[literal.end:]
+}
+
+// inQuery reports whether a token may be among a query's columns, where its name matters. Elsewhere
+// a subquery would only keep PL/pgSQL from its fast path.
+func (p phrase) inQuery(token int) bool {
+	for ; token >= 0 && p.word(token) != ";"; token-- {
+		if word := p.word(token); word == "select" || word == "returning" {
+			return true
+		}
+	}
+	return false
+}
+
+// isSharedClock recognizes what shareClock writes.
+func isSharedClock(node *pg.CoalesceExpr) bool {
+	if len(node.GetArgs()) != 2 || nameOf(node.GetArgs()[1].GetFuncCall().GetFuncname()).builtin() != "now" {
+		return false
+	}
+	call := node.GetArgs()[0].GetTypeCast().GetArg().GetAExpr().GetLexpr().GetFuncCall()
+	return slices.ContainsFunc(call.GetArgs(), func(arg *pg.Node) bool { return textOf(arg.GetAConst()) == SharedClockSetting })
 }

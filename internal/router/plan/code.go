@@ -42,8 +42,9 @@ type effects struct {
 	// oneShard is set by anything that rules out running on several shards.
 	oneShard bool
 	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
-	clock    bool
-	settings []SettingChange
+	// sharedClock is set if it asks that as [shareClock] has written it.
+	clock, sharedClock bool
+	settings           []SettingChange
 	// refusal holds if the cluster has several shards, and err in any.
 	refusal, err error
 }
@@ -67,6 +68,7 @@ func (e *effects) add(other *effects) {
 	e.recalls, e.advances = e.recalls || other.recalls, e.advances || other.advances
 	e.irregular, e.draws, e.fetches = e.irregular || other.irregular, e.draws || other.draws, e.fetches || other.fetches
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
+	e.sharedClock = e.sharedClock || other.sharedClock
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -86,7 +88,7 @@ func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
-		e.draws, e.fetches, e.recalls, e.advances, e.refusal != nil, e.err != nil,
+		e.sharedClock, e.draws, e.fetches, e.recalls, e.advances, e.refusal != nil, e.err != nil,
 	} {
 		size += choose(set, 1, 0)
 	}
@@ -162,9 +164,6 @@ func (a *analysis) runFunction(n *namespace, f *catalog.Function, args []*pg.Nod
 		return
 	}
 	e := a.reader.effectsOf(a.names.codeKey(f, nil), func() *effects { return a.functionFrame(f).read(f.Body) })
-	if e.dynamic && a.frame != nil && slices.ContainsFunc(args, hasSessionSQL) {
-		a.refuse(errSessionSQL)
-	}
 	a.run(e, fmt.Sprintf("function %q", f.Name), func(param constant) operand {
 		arg := argumentFor(f, param.index, args)
 		if param.array {

@@ -117,6 +117,10 @@ func planSelect(n names, s *Statement, node *pg.Node) (*Plan, error) {
 
 // noteCopiedDefaults lists the defaults that a COPY can be given as one value for all rows.
 func (a *analysis) noteCopiedDefaults(stmt *pg.CopyStmt, c *Copy) {
+	a.plan.SharedClock = a.sharedClock
+	if name := stmt.GetRelation(); new(Copy).readOptions(stmt.GetOptions()) == nil {
+		a.plan.Into = slices.DeleteFunc([]string{name.GetSchemaname(), name.GetRelname()}, func(part string) bool { return part == "" })
+	}
 	marksDefaults := slices.ContainsFunc(stmt.GetOptions(), func(o *pg.Node) bool { return o.GetDefElem().GetDefname() == "default" })
 	for _, table := range a.names.meanings(stmt.GetRelation()) {
 		for _, d := range table.Defaults {

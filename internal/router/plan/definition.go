@@ -73,9 +73,11 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 		return &Plan{Kind: Maintenance, placement: placement{everywhere: true}}, nil
 	}
 	plan := ddlPlan()
-	plan.placement.refusal = choose(storesTimeWord(stmt), ErrTimeWord, checkCodeOfDefinition(n, stmt))
+	plan.placement.refusal = checkCodeOfDefinition(n, stmt)
 	if alter, ok := stmt.(*pg.AlterTableStmt); ok {
-		plan.foreignKeyAcross = addsForeignKeyAcross(n, alter)
+		var refusal error
+		plan.Additions, refusal = planAdditions(n, alter)
+		plan.foreignKeyAcross, plan.placement.refusal = addsForeignKeyAcross(n, alter), cmp.Or(plan.placement.refusal, refusal)
 	}
 	return plan, nil
 }
@@ -124,7 +126,8 @@ func (a *analysis) alter(stmt *pg.AlterTableStmt) {
 			a.walk(n, node)
 		case pg.AlterTableType_AT_AlterColumnType:
 			a.plan.Clock = false
-			if a.walk(n, node); a.plan.Clock && table.Key != "" {
+			using := command.GetDef().GetColumnDef()
+			if a.walk(n, node); (a.plan.Clock || isTimeType(using.GetTypeName()) && mentionsTimeWord(using.GetRawDefault())) && table.Key != "" {
 				a.refuseIfSharded(unsupported("USING the current time on a sharded table", "Each shard has its own. Write the time as a literal."))
 			}
 		default:

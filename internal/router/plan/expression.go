@@ -24,6 +24,11 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		}
 	case *pg.TypeCast:
 		a.noteTimeCast(node)
+	case *pg.CoalesceExpr:
+		if isSharedClock(node) {
+			a.sharedClock = true
+			return
+		}
 	case *pg.ParamRef:
 		a.noteParam(node)
 		return
@@ -122,7 +127,6 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 
 func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.noteAdvisoryLock(name)
-	a.plan.ReadsSettings = a.plan.ReadsSettings || name == "current_setting"
 	a.plan.asksType = a.plan.asksType || name == "pg_typeof" && !slices.ContainsFunc(args, isTotal)
 	a.recalls, a.advances = a.recalls || name == "currval" || name == "lastval", a.advances || name == "nextval"
 	switch inCode := a.frame != nil; {

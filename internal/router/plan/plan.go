@@ -10,6 +10,8 @@
 // statement when its turn comes, since an earlier one may change the Scope.
 package plan
 
+import "github.com/jackc/pgx/v5"
+
 // Kind says how a router must run a statement.
 type Kind uint8
 
@@ -107,12 +109,20 @@ type Plan struct {
 	Clock bool
 	// HiddenClock is set if code that it runs may ask that, and DefaultClock if an INSERT's defaults do.
 	HiddenClock, DefaultClock bool
+	// SharedClock is set if it fires a trigger that takes the time from [SharedClockSetting].
+	SharedClock bool
+	// Definition, if set, is the text that several shards must run for DDL.
+	Definition string
+	// Additions is set if DDL adds columns whose defaults read the time.
+	Additions *Additions
+	// Into is the table of a COPY FROM, as the client named it. It is nil if no router could split the data.
+	Into pgx.Identifier
 	// MayFill is set if package merge may find it a route, or one time, by writing values out.
 	MayFill bool
 	// Settings are those that a Query or Call may change. Its route never has several shards.
 	Settings []SettingChange
-	// ReadsSettings is set if it calls current_setting, and Fetches if its code may use the client's cursors.
-	ReadsSettings, Fetches bool
+	// Fetches is set if its code may use the client's cursors.
+	Fetches bool
 	// UnknownRelation is set if it names a relation that the catalog lacks.
 	// That counts as unsharded, so the catalog had better be current.
 	UnknownRelation bool

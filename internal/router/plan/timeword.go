@@ -36,6 +36,9 @@ func nextTimeWord[T string | []byte](text T) int {
 	return 0
 }
 
+// HasTimeWord reports whether a text has such a word anywhere.
+func HasTimeWord(text []byte) bool { return nextTimeWord(text) > 0 }
+
 // MayReadClock reports whether a value would read the clock if it had a time type, or were
 // an array, range or row of one.
 func MayReadClock[T string | []byte](value T) bool {
@@ -133,26 +136,9 @@ func Describable(sql string) string {
 	return strings.Repeat(" ", utf8.RuneCountInString(sql[:p.tokens[2].start])) + query.String()
 }
 
-// storesTimeWord reports whether DDL would have each shard store its own time in the schema.
-func storesTimeWord(message proto.Message) (found bool) {
-	switch node := message.(type) {
-	case *pg.TypeCast:
-		found = isTimeType(node.GetTypeName()) && hasTimeWord(node.GetArg())
-	case *pg.ColumnDef:
-		found = isTimeType(node.GetTypeName()) && slices.ContainsFunc(node.GetConstraints(), hasTimeDefault)
-	case *pg.CreateDomainStmt:
-		found = isTimeType(node.GetTypeName()) && slices.ContainsFunc(node.GetConstraints(), hasTimeDefault)
-	case *pg.FunctionParameter:
-		found = isTimeType(node.GetArgType()) && hasTimeWord(node.GetDefexpr())
-	case *pg.AlterTableCmd: // the column's type doesn't show
-		found = node.GetSubtype() == pg.AlterTableType_AT_ColumnDefault && strings.EqualFold(node.GetDef().GetAConst().GetSval().GetSval(), "now")
-	case *pg.PartitionBoundSpec:
-		found = slices.ContainsFunc(slices.Concat(node.GetLowerdatums(), node.GetUpperdatums()), hasTimeWord)
-	}
-	eachChild(message, func(child proto.Message) { found = found || storesTimeWord(child) })
+func mentionsTimeWord(message proto.Message) bool {
+	node, _ := message.(*pg.Node)
+	found := hasTimeWord(node)
+	eachChild(message, func(child proto.Message) { found = found || mentionsTimeWord(child) })
 	return found
-}
-
-func hasTimeDefault(constraint *pg.Node) bool {
-	return hasTimeWord(constraint.GetConstraint().GetRawExpr())
 }

@@ -35,7 +35,7 @@ var (
 	}
 	// Each kind is on another backend, so a session would wait for itself.
 	errLocksOfBothKinds = unsupported("holding advisory locks of the session and of a transaction at once is not supported",
-		"Use one kind, or use two connections.")
+		"Use one kind, or use two connections. Dynamic SQL counts as a transaction's lock, since it might take one.")
 	// That backend can't see what the transaction has defined.
 	errLockAfterDDL = unsupported("a session's advisory lock whose statement reads the catalogs is not supported after DDL in the same transaction",
 		"Read the value first, and pass it as a literal or a parameter.")

@@ -15,7 +15,12 @@ func (s *session) compareBranches(ddl *plan.Plan) error {
 	if !ddl.IsBlock() {
 		return nil
 	}
-	steps := []wire.Step{quietStep("SELECT zoneproof.branches_taken()")}
+	return s.agree("SELECT zoneproof.branches_taken()", errBranches)
+}
+
+// agree returns a refusal unless a query gives one value on all the transaction's parts.
+func (s *session) agree(sql string, refusal error) error {
+	steps := []wire.Step{quietStep(sql)}
 	var taken []*answers
 	err := s.onEach(s.tx.parts, func(p *part) *exchange {
 		taken = append(taken, new(answers))
@@ -23,7 +28,7 @@ func (s *session) compareBranches(ddl *plan.Plan) error {
 	})
 	for _, other := range taken {
 		if err == nil && !bytes.Equal(other.first(), taken[0].first()) {
-			err = errBranches
+			err = refusal
 		}
 	}
 	return err

@@ -1,17 +1,21 @@
 package session
 
 import (
+	"slices"
 	"strings"
 	"time"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
 const timestampLayout = "2006-01-02 15:04:05.000000Z07:00"
 
-var errOwnClock = unsupported("a trigger, function, view or default that reads now() is not supported on this transaction's second shard",
-	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself.")
+var errOwnClock = unsupported("a function, view or default that reads now() is not supported on this transaction's second shard",
+	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself. "+
+		"A trigger's own function may read now(); if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")
 
 // clock gives a transaction one now(), though each of its parts began at its own time.
 type clock struct {
@@ -40,7 +44,7 @@ func (c *clock) take(at *place) bool {
 func (s *session) onOneClock(p *plan.Plan, at *place, sql string) (string, error) {
 	c := &s.tx.clock
 	switch hidden := p.HiddenClock || p.DefaultClock; {
-	case !p.Clock && !hidden:
+	case !p.Clock && !p.SharedClock && !hidden:
 		return sql, nil
 	case c.take(at):
 		return sql, nil
@@ -53,7 +57,24 @@ func (s *session) onOneClock(p *plan.Plan, at *place, sql string) (string, error
 			return "", err
 		}
 	}
+	if p.SharedClock {
+		if err := s.shareClock(); err != nil {
+			return "", err
+		}
+	}
 	return plan.PinClock(sql, c.pinned, now), nil
+}
+
+// shareClock gives the pinned time to triggers on every shard, again if a rollback to a savepoint has undone that.
+func (s *session) shareClock() error {
+	sql := "SET LOCAL " + setting.Identifier(plan.SharedClockSetting) + " TO " + pgsql.Literal(s.tx.clock.pinned)
+	if slices.ContainsFunc(s.tx.setup, func(step wire.Step) bool { return step.SQL == sql }) {
+		return nil
+	}
+	if err := s.flush(wire.Stay); err != nil {
+		return err
+	}
+	return s.broadcast(sql)
 }
 
 // pinClock chooses the time that the client may have seen already, or else now.

@@ -7,10 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
@@ -97,32 +95,33 @@ func (c *copyIn) probe() (message, error) {
 	return output[i], nil // an error after it is about the lack of data
 }
 
+// newDealer reads the rows of an unsharded table only if the transaction may use another shard's clock.
 func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
 	s, spec, topology := c.s, c.plan.Copy(), c.s.fleet.Topology()
-	if spec.Table == nil || len(topology.Shards) == 1 {
+	if len(topology.Shards) == 1 || spec.Table == nil && (!s.tx.inBlock() || c.plan.Into == nil) {
 		return copyrows.NewPassThrough(), nil
 	}
-	column, err := c.keyColumn(columns)
-	key := copyrows.Key{Column: column, Columns: columns, Shard: func(value []byte) (int, bool) { return spec.ShardOf(topology, value) }}
-	return copyrows.NewDealer(spec.Format, key, len(topology.Shards), s.anyShard()), err
-}
-
-// keyColumn must ask a shard if the table has generated columns, which COPY leaves out.
-func (c *copyIn) keyColumn(columns int) (int, error) {
-	spec := c.plan.Copy()
-	if spec.Columns != nil {
-		return slices.Index(spec.Columns, spec.Table.Key), nil
+	names, timed, err := c.copiedColumns()
+	if spec.Format.Binary {
+		timed = nil
 	}
-	if len(spec.Table.Columns) == columns {
-		return slices.Index(spec.Table.Columns, spec.Table.Key), nil
+	var dealer *copyrows.Dealer
+	switch {
+	case spec.Table != nil:
+		key := copyrows.Key{
+			Column: slices.Index(names, spec.Table.Key), Columns: columns,
+			Shard: func(value []byte) (int, bool) { return spec.ShardOf(topology, value) },
+		}
+		dealer = copyrows.NewDealer(spec.Format, key, len(topology.Shards), s.anyShard())
+	case timed == nil:
+		return copyrows.NewPassThrough(), err
+	default:
+		dealer = copyrows.NewDealer(spec.Format, copyrows.Key{Columns: columns, Shard: func([]byte) (int, bool) { return 0, true }}, 1, 0)
 	}
-	if spec.Table.Columns == nil {
-		return 0, unsupported("this table name has several meanings in search_path", "Write it with its schema, or list the columns.")
+	if timed != nil {
+		dealer.Watch(spec.Format, timed, plan.HasTimeWord, c.takeClock)
 	}
-	rows, err := c.s.lookUp(c.plan, `SELECT attname FROM pg_catalog.pg_attribute
-		WHERE attrelid OPERATOR(pg_catalog.=) `+pgsql.Literal(pgx.Identifier{spec.Table.Schema, spec.Table.Name}.Sanitize())+`::pg_catalog.regclass
-		AND attnum OPERATOR(pg_catalog.>) 0 AND NOT attisdropped AND attgenerated OPERATOR(pg_catalog.=) '' ORDER BY attnum`)
-	return slices.IndexFunc(rows, func(row [][]byte) bool { return string(row[0]) == spec.Table.Key }), err
+	return dealer, err
 }
 
 // lookUp queries the system catalogs as the transaction sees them.
@@ -135,7 +134,6 @@ func (s *session) lookUp(about *plan.Plan, sql string) ([][][]byte, error) {
 	return output.rows(), err
 }
 
-// literal relies on standard_conforming_strings, which no session can turn off.
 // transfer runs the COPY on its shards, and leaves no request outstanding.
 func (c *copyIn) transfer() error {
 	err := c.receive()
@@ -178,7 +176,7 @@ func (c *copyIn) explain(err error) error {
 }
 
 func (c *copyIn) atLine(e *pgconn.PgError) error {
-	e.Where = fmt.Sprintf("COPY %s, line %d", c.plan.Copy().Table.Name, c.dealer.Line())
+	e.Where = fmt.Sprintf("COPY %s, line %d", c.plan.Into[len(c.plan.Into)-1], c.dealer.Line())
 	return e
 }
 

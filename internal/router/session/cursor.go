@@ -17,9 +17,9 @@ type cursor struct {
 	// row is its RowDescription, and settings are those that its rows were spelled under.
 	row      message
 	settings *setting.Values
-	// readsSettings says that PostgreSQL would still compute rows, and that those may depend on any setting.
-	// outdated says that one had changed by then.
-	readsSettings, outdated bool
+	// unfinished says that PostgreSQL would still compute rows, which may depend on any setting or
+	// name. outdated says that the transaction had changed one by then.
+	unfinished, outdated bool
 	// version is that of the catalog under which its reg* values were named.
 	version uint64
 
@@ -60,7 +60,7 @@ func (s *session) declare(c call) error {
 	s.state()
 	s.sweepCursors()
 	cur := &cursor{Cursor: c.plan.Cursor, name: name, settings: s.settings.current, rows: spool{shared: &s.spooledExtents}}
-	cur.readsSettings, cur.version = s.tx.inBlock() && (c.plan.ReadsSettings || c.plan.Opaque), s.catalog().Version
+	cur.unfinished, cur.version = s.tx.inBlock(), s.catalog().Version
 	body, offset := plan.Body(c.sql)
 	params, _ := cutResultFormats(c.values)
 	err := s.runNested(&statement{sql: body, types: c.description.params}, append(params, 0, 0), cur.take)
@@ -136,7 +136,7 @@ func (s *session) endPortals(committed bool) {
 	for _, c := range s.kept.cursors {
 		if committed && c.Hold {
 			c.portal.serial = 0 // older than any transaction
-			c.readsSettings = false
+			c.unfinished = false
 		}
 	}
 	s.names.dropPortals(0)

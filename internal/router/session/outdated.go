@@ -30,8 +30,17 @@ func (s *session) noteOutdated() {
 	}
 }
 
+// outdateCursors follows DDL, which may rename or redefine what the rows still to come would show.
+func (s *session) outdateCursors() {
+	if s.kept != nil {
+		for _, c := range s.kept.cursors {
+			c.outdated = c.outdated || c.unfinished
+		}
+	}
+}
+
 func (s *session) isOutdated(c *cursor) bool {
-	return c.outdated || c.readsSettings && !slices.Equal(c.settings.List, s.settings.current.List)
+	return c.outdated || c.unfinished && !slices.Equal(c.settings.List, s.settings.current.List)
 }
 
 // checkOutdated refuses rows that PostgreSQL would have computed, or written, after something changed.

@@ -107,7 +107,11 @@ func (s *session) run() {
 		if s.skipping && !c.endsTransaction() {
 			continue
 		}
+		kind := c.kind
 		err := s.dispatch(c)
+		if err == nil && s.tx.dynamic.ran && (kind == msgExecute || kind == simpleStatement) {
+			err = s.checkDynamic()
+		}
 		if err == nil && (s.at == len(s.commands)-1 || len(s.batch.local) > maxRoundBytes) {
 			err = s.flush(wire.Stay)
 		}

@@ -100,6 +100,10 @@ func (s *session) set(name, value string, local bool) error {
 
 // readBack makes the session's own what the last statement has done to settings on one shard.
 func (s *session) readBack(shard int, changes []plan.SettingChange) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	step, known := s.batch.steps[len(s.batch.steps)-1], len(s.settings.customs)
 	for _, change := range changes {
 		if err := s.flush(wire.Stay); err != nil {
 			return err
@@ -109,11 +113,6 @@ func (s *session) readBack(shard int, changes []plan.SettingChange) error {
 			return err
 		}
 		value := output.first()
-		if value == nil { // its branch was not taken, but the backend is spent already
-			if err := s.define(change.Name); err != nil {
-				return err
-			}
-		}
 		if value == nil || slices.Contains(s.settings.current.List, wire.Setting{Name: change.Name, Value: string(value)}) {
 			continue
 		}
@@ -123,6 +122,12 @@ func (s *session) readBack(shard int, changes []plan.SettingChange) error {
 		if err := s.set(change.Name, string(value), change.Local); err != nil {
 			return err
 		}
+	}
+	// If no branch that sets a new name was taken, the backend can serve other sessions after all.
+	if step.Flags&wire.Defines != 0 && step.MaxRows == 0 && len(s.settings.customs) == known {
+		spare, p := quietStep("SHOW server_encoding"), s.tx.part(shard)
+		spare.Flags |= wire.DefinedNothing
+		p.owed = append(p.owed, spare)
 	}
 	return nil
 }

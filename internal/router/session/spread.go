@@ -50,13 +50,19 @@ func (s *session) spread(p *plan.Plan, at *place, steps []wire.Step) error {
 	if p.Bulk() {
 		return s.runBulk(p, at, steps)
 	}
+	sql := steps[0].SQL
+	steps, err := s.withOneTime(p, at, steps)
+	if err != nil {
+		return err
+	}
 	sp := s.newSpread(p, at, steps)
 	if err := sp.run(); err != nil {
 		return p.Reword(err)
 	}
 	if p.Kind == plan.DDL {
 		s.tx.ddl, s.tx.version = true, at.catalog.Version
-		if err := s.compareBranches(p); err != nil {
+		s.outdateCursors()
+		if err := cmp.Or(s.compareBranches(p), s.compareStoredTimes(sql)); err != nil {
 			return err
 		}
 		if !s.lastStatement() {

@@ -31,9 +31,7 @@ var textTypes = []uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pg
 // checkValues refuses a placed statement for what its literals or parameters say.
 func (s *session) checkValues(st *statement, at *place, params plan.Params) error {
 	if st.plan.Dynamic {
-		if err := st.plan.CheckDynamicArguments(st.sql, params.Values); err != nil {
-			return err
-		}
+		s.tx.dynamic.mention(st.sql, params.Values)
 	}
 	timed, err := s.readsTimeWord(st, params)
 	if timed && !s.tx.clock.take(at) {

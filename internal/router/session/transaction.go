@@ -53,6 +53,7 @@ type transaction struct {
 	tied bool
 	// advisory says that it may hold advisory locks of its own.
 	advisory bool
+	dynamic  dynamicState
 
 	// ddl says that it has changed the schema of this version, and catalog is the result.
 	ddl     bool
@@ -86,6 +87,7 @@ func (tx *transaction) part(shard int) *part {
 func (tx *transaction) use(at *place) {
 	tx.started, tx.last = true, at.only()
 	tx.keyed, tx.tied = tx.keyed || at.scope == wire.OneKey, tx.tied || at.ties
+	tx.dynamic.ran = tx.dynamic.ran || at.flags&wire.Unkeyed != 0
 	if !at.takesSnapshot() {
 		return
 	}
@@ -191,6 +193,7 @@ func (s *session) modes() plan.Modes {
 // the error that the client should get.
 func (s *session) fail(e *pgconn.PgError) *pgconn.PgError {
 	tx := &s.tx
+	tx.dynamic.ran = false
 	over := tx.ending || !tx.explicit
 	lost := slices.ContainsFunc(tx.parts, func(p *part) bool { return p.stream == nil })
 	switch {
