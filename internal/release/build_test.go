@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -43,8 +44,12 @@ func run(t *testing.T, program string, args ...string) string {
 	return strings.TrimSpace(string(output))
 }
 
+var building sync.Mutex
+
 // binaryOf builds a commit, unless an earlier run has.
 func binaryOf(t *testing.T, commit string) string {
+	building.Lock()
+	defer building.Unlock()
 	commit = run(t, "git", "rev-parse", "--verify", commit+"^{commit}")
 	binary, err := filepath.Abs(filepath.Join(root, "bin", "test", "zoneproof-"+commit))
 	require.NoError(t, err)

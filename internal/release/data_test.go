@@ -179,6 +179,8 @@ func (c *cluster) requireCarriesOn(before contents) {
 	require.Empty(c.t, c.query("SELECT id FROM seats GROUP BY id HAVING count(*) > 1"))
 	c.query("INSERT INTO events (name) SELECT 'later' FROM generate_series(1, 20)")
 	require.Equal(c.t, []string{"1", "2"}, append(c.query("SELECT nextval('cached')"), c.query("SELECT nextval('cached')")...))
+	c.query("ALTER SEQUENCE events_id_seq INCREMENT 1 RESTART 1000")
+	require.ElementsMatch(c.t, []string{"1000", "1001"}, c.query("INSERT INTO events (name) VALUES ('dense'), ('dense') RETURNING id"))
 
 	// The old index knows no Greek letter, so none is learned until it is built anew.
 	c.query("SET enable_seqscan = off")

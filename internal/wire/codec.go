@@ -133,7 +133,7 @@ func (c *coder) skip(n int) {
 	c.data = c.data[n:]
 }
 
-func number[T ~uint8 | ~uint32 | ~uint64 | ~int64](c *coder, value *T) {
+func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int64](c *coder, value *T) {
 	if !c.reading {
 		c.data = binary.AppendUvarint(c.data, uint64(*value))
 		return

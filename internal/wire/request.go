@@ -153,7 +153,7 @@ const (
 
 // StepFlags is what the router's parser knows of a statement. None of it is
 // trusted for durability.
-type StepFlags uint8
+type StepFlags uint16
 
 const (
 	// Writes marks a statement that is expected to write or lock rows.
@@ -178,6 +178,9 @@ const (
 	Defines
 	// DefinedNothing takes back one earlier Defines, once the router has looked.
 	DefinedNothing
+	// Draws marks a statement that may take a value from a sequence. Whatever could
+	// show that value passes the gate, or the next primary might give it again.
+	Draws
 )
 
 // End says what follows a request's steps.

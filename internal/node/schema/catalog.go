@@ -33,6 +33,16 @@ func ReadVersion(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 	return strconv.ParseUint(string(row[0]), 10, 64)
 }
 
+// NamedSince returns the version of the catalog in which a client's role got its name.
+// It takes a client's backend that nobody has used yet.
+func NamedSince(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+	row, err := queryRow(ctx, conn, "SELECT zoneproof.named_since()")
+	if err != nil {
+		return 0, fmt.Errorf("ask since when the role has had its name: %w", err)
+	}
+	return strconv.ParseUint(string(row[0]), 10, 64)
+}
+
 // DDLPending reports whether a transaction that has done DDL is open or prepared.
 func DDLPending(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 	row, err := queryRow(ctx, conn, `SELECT EXISTS (SELECT FROM pg_locks WHERE relation = 'zoneproof.ddl'::regclass AND mode = 'ExclusiveLock')`)

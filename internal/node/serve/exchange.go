@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
@@ -79,10 +80,15 @@ func (j *job) show(message backend.Message) {
 		j.output = make([]byte, 0, outputBytes)
 	}
 	j.output = append(j.output, message.Bytes...)
+	j.showsValues = j.showsValues || strings.IndexByte("DdNS", message.Type()) >= 0
 	if message.Label != guardedPart {
 		j.settled = len(j.output)
 	}
 }
+
+// isProvisional says whether the output may skip the gate (rule 1). Rows are undone
+// with their transaction, but a client may keep a sequence's value in any case.
+func (j *job) isProvisional() bool { return j.wrote && (!j.drew || !j.showsValues) }
 
 // flush sends the output so far, without an outcome.
 func (j *job) flush() {
@@ -92,7 +98,7 @@ func (j *job) flush() {
 	}
 	j.spend(len(j.output))
 	p := j.parcel(j.output, wire.More)
-	p.provisional = j.wrote && !j.mayEnd // or it could hold the result of a commit
+	p.provisional = j.isProvisional() && !j.mayEnd // or it could hold the result of a commit
 	j.release(p)
 	if len(j.output) > backend.LargeBytes {
 		j.spend(0) // it keeps its room until the client has it

@@ -207,3 +207,21 @@ func TestDrain(t *testing.T) {
 	x.expect(wire.Done)
 	require.Empty(t, within(t, drained).Error)
 }
+
+func TestASequencesValueIsNeverProvisional(t *testing.T) {
+	n := startNode(t, 2)
+	n.ddl("CREATE SEQUENCE numbers", "CREATE TABLE numbered (id serial)")
+	n.seat.shutGate()
+	drawing, inserting := n.begin(block), n.begin(block)
+	drawing.send(wire.Stay, flagged(wire.Draws, query("SELECT nextval('numbers')")))
+	require.True(t, inserting.do(wire.Stay, flagged(wire.Draws, query("INSERT INTO numbered DEFAULT VALUES"))).Wrote, "it shows no value")
+	inserting.send(wire.Stay, query("TABLE numbered"))
+	n.awaitAtGate(2)
+	requireSilence(t, drawing.inbox, inserting.inbox)
+	n.seat.openGate()
+	drawing.expect(wire.Done)
+	inserting.expect(wire.Done)
+
+	n.seat.shutGate()
+	require.Len(t, inserting.do(wire.Stay, query("TABLE numbered")).rows, 1, "the value is durable by now")
+}

@@ -36,6 +36,8 @@ type job struct {
 type progress struct {
 	inert  bool // see package inert
 	output []byte
+	// showsValues says that the output has had rows, notices or settings.
+	showsValues bool
 	// settled is how much of output no guard can take back.
 	settled  int
 	streamed bool // some output has left
@@ -84,6 +86,7 @@ func (j *job) refuseUnserved() {
 }
 
 func (j *job) run() {
+	j.drew = j.drew || flagsOf(j.Steps)&(wire.Draws|wire.Unkeyed) != 0
 	switch {
 	case !j.ok():
 	case j.first:
@@ -123,6 +126,10 @@ func (j *job) runFirst() {
 func (j *job) start(fresh bool) bool {
 	if err := j.takeBackend(j.Catalog, fresh); err != nil {
 		j.cannotConnect(err)
+		return false
+	}
+	if len(j.Steps) > 0 && j.server.roles.renamedAfter(j.Catalog) {
+		j.refuseCatalog()
 		return false
 	}
 	if !j.takePath() {
@@ -293,7 +300,8 @@ func (j *job) reply() *parcel {
 	case j.failure != nil:
 		p.Data, p.Outcome = appendError(p.Data, j.failure), wire.Failed
 	case j.End == wire.Stay:
-		p.provisional = j.wrote
+		p.provisional = j.isProvisional()
+		j.drew = j.drew && p.provisional
 	case j.ended && (j.wrote || j.End == wire.Prepare):
 		p.fallback = wire.InDoubt
 	}

@@ -1,11 +1,18 @@
 package serve
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/backend"
 )
 
 const (
@@ -18,6 +25,13 @@ type roles struct {
 	mu sync.Mutex
 	// recent says until when each one's statements are not to be cached.
 	recent *simplelru.LRU[string, time.Time]
+	// named is the latest catalog version in which the role of a backend got its name.
+	named atomic.Pointer[naming]
+}
+
+type naming struct {
+	run     context.Context
+	version uint64
 }
 
 func newRoles() *roles {
@@ -50,4 +64,33 @@ func (r *roles) latest() []string {
 	names := r.recent.Keys()
 	slices.Reverse(names)
 	return names
+}
+
+// connect opens clients' backends, and notes since when their roles have had their names.
+func (r *roles) connect(config Config) backend.Connect {
+	return func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error) {
+		now, _ := config.Seat.Current()
+		conn, err := config.Postgres.Connect(ctx, role, params)
+		if err != nil {
+			return nil, err
+		}
+		version, err := schema.NamedSince(ctx, conn)
+		if err != nil {
+			hangUp(conn)
+			return nil, err
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if known := r.named.Load(); known == nil || known.run.Err() != nil || known.version < version {
+			r.named.Store(&naming{cmp.Or(now.Postgres, ctx), version})
+		}
+		return conn, nil
+	}
+}
+
+// renamedAfter reports whether a name in a request that this catalog routed may now be
+// another role's. The check that follows the steps would come after their first rows had left.
+func (r *roles) renamedAfter(catalog uint64) bool {
+	known := r.named.Load()
+	return known != nil && known.version > catalog && known.run.Err() == nil
 }

@@ -89,14 +89,15 @@ type Server struct {
 func New(config Config) *Server {
 	current, _ := config.Topology.Current()
 	limits := config.limitsFor(firstConnections)
+	roles := newRoles()
 	s := &Server{
 		config:  config,
 		hashes:  current.RangeOf(config.Shard),
 		door:    admission.New(limits, config.throttle),
-		pool:    backend.NewPool(config.Postgres.Connect, limits.Most()),
+		pool:    backend.NewPool(roles.connect(config), limits.Most()),
 		size:    size{limits: limits},
 		own:     newOwnPool(config.Postgres),
-		roles:   newRoles(),
+		roles:   roles,
 		batches: newBatches(),
 		kicked:  make(chan struct{}, 1),
 		peers:   map[*peer]struct{}{},

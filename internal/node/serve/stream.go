@@ -36,6 +36,8 @@ type stream struct {
 	// supply has the backend that came with the place, until the session starts.
 	supply *supply
 	turn   uint64 // the last that it took
+	// drew says that a sequence may have moved since a reply last passed the gate.
+	drew bool
 	session
 
 	mu       sync.Mutex

@@ -78,6 +78,17 @@ BEGIN
     END IF;
 END $$;
 
+-- Release 0.1.0 interleaved the sequences of keys too. No shard knows how far the others
+-- have got, so it takes the owner's INCREMENT and RESTART to bring one back to shard 0.
+CREATE OR REPLACE FUNCTION zoneproof.gather(s zoneproof.sequences) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    DELETE FROM zoneproof.interleaved WHERE relid = s.relid;
+    EXECUTE format('GRANT UPDATE ON SEQUENCE %s TO %s', s.name, s.relowner::regrole);
+    PERFORM zoneproof.exhaust(s) WHERE zoneproof.this_shard() <> 0;
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.gather FROM PUBLIC;
+
 -- PostgreSQL refuses a range that leaves out a sequence's last value, as nearly any
 -- leaves out an exhausted one's. So this comes before a statement that may alter it,
 -- and moves it to the start that it is about to have. end_ddl exhausts it again.
@@ -120,7 +131,9 @@ BEGIN
     PERFORM zoneproof.uncache_sequences();
     DELETE FROM zoneproof.interleaved WHERE relid NOT IN (SELECT seqrelid FROM pg_sequence);
     FOR s IN SELECT * FROM zoneproof.sequences WHERE zoneproof.shard_count() > 1 LOOP
-        IF s.start IS NOT NULL THEN
+        IF s.numbers_keys AND s.seqincrement <> s.increment AND s.last IS NULL THEN
+            PERFORM zoneproof.gather(s);
+        ELSIF s.start IS NOT NULL THEN
             PERFORM zoneproof.verify_interleaved(s);
             PERFORM zoneproof.forbid_setval(s);
         ELSIF s.feeds_sharded AND NOT s.numbers_keys THEN
