@@ -19,9 +19,9 @@ func loadCommand() *cobra.Command {
 		Short: "Load what pg_dump wrote, and shard its tables",
 		Long: `Load a dump in pg_dump's plain format, from FILE or standard input.
 
-Each table named by --shard is sharded before its rows come, and the others live on
-shard 0. A load carries on through failovers. If it stops, the same command on the
-same dump goes on where it did.`,
+Each table named by --shard is sharded before its rows come. So is each that was
+sharded when "zoneproof dump" wrote it. The others live on shard 0. A load carries on
+through failovers. If it stops, the same command on the same dump goes on where it did.`,
 		Example: `  pg_dump --no-owner --no-privileges --file shop.sql shop
   zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id --check shop.sql
   zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id shop.sql`,
@@ -63,13 +63,14 @@ same dump goes on where it did.`,
 func dumpCommand() *cobra.Command {
 	var dump move.Dump
 	cmd := &cobra.Command{
-		Use:   "dump --url URL [--live]",
-		Short: "Write the database as a script for a single PostgreSQL",
-		Long: `Write the schema, rows and sequences to standard output, in pg_dump's plain format.
+		Use:   "dump --url URL [--live] [--no-roles]",
+		Short: "Write the database as a script for a cluster or a single PostgreSQL",
+		Long: `Write the roles, schema, rows, sequences and grants to standard output, in pg_dump's
+plain format. Shard keys are in comments that "zoneproof load" reads and psql skips.
+The dump holds the roles' password hashes, so keep it private.
 
-Writes to the cluster wait until the dump has ended, so that it is of one moment.
-It leaves out owners and privileges, and all that only a cluster needs. It runs
-PostgreSQL 18's pg_dump, which it finds through ZONEPROOF_PG_BIN as a node would.`,
+Writes to the cluster wait until the dump has ended, so that it is of one moment. It
+runs PostgreSQL 18's pg_dump, which it finds through ZONEPROOF_PG_BIN as a node would.`,
 		Example: `  zoneproof dump --url "$ROUTER0" | psql --set ON_ERROR_STOP=on --single-transaction shop`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -78,7 +79,8 @@ PostgreSQL 18's pg_dump, which it finds through ZONEPROOF_PG_BIN as a node would
 		},
 	}
 	cmd.Flags().StringVar(&dump.URL, "url", "", urlUsage)
-	cmd.Flags().BoolVar(&dump.Live, "live", false, "let writes go on; each table of each shard is then of its own moment")
+	cmd.Flags().BoolVar(&dump.Live, "live", false, "let writes go on; each shard is then of its own moment")
+	cmd.Flags().BoolVar(&dump.NoRoles, "no-roles", false, "leave out roles, owners and grants")
 	requireFlags(cmd, "url")
 	return cmd
 }

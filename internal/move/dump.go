@@ -19,21 +19,20 @@ import (
 const dumpSettings = `SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;
 	SET row_security = off; SET zoneproof.read_from = 'primary'; SET zoneproof.idle_lock_timeout = 0;`
 
-// tablesSQL lists the tables that hold users' rows, with the columns that COPY takes.
-const tablesSQL = `
-	SELECT format('%I.%I', nspname, relname), (
-		SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')' FROM pg_attribute
-		WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
-	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-	WHERE relkind = 'r' AND c.oid >= 16384 AND nspname NOT IN ('zoneproof', 'zoneproof_load')
-		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
-	ORDER BY 1`
+const factsSQL = `SELECT zoneproof.layout()::jsonb ->> 'version', pg_get_userbyid(datdba) FROM pg_database WHERE datname = current_database()`
+
+// declarationsSQL restores what withoutGuards takes from a function.
+const declarationsSQL = `
+	SELECT format('ALTER ROUTINE %s SET zoneproof.keeps_to_shard TO %L;', oid::regprocedure, split_part(setting, '=', 2))
+	FROM pg_proc, unnest(proconfig) AS setting WHERE starts_with(setting, 'zoneproof.keeps_to_shard=') ORDER BY 1`
 
 // Dump describes the dumping of a cluster.
 type Dump struct {
 	URL string
 	// Live lets writes go on meanwhile.
 	Live bool
+	// NoRoles leaves out roles, owners and grants.
+	NoRoles bool
 	// Progress gets a line for each table.
 	Progress io.Writer
 }
@@ -42,8 +41,11 @@ type Dump struct {
 type dumper struct {
 	Dump
 	*client
-	out    *bufio.Writer
-	tables [][]string
+	out *bufio.Writer
+	// version is the catalog's when the dump began.
+	version  string
+	tables   []table
+	handover handover
 	// increments has every sequence, by its quoted name.
 	increments map[string]string
 }
@@ -59,62 +61,94 @@ func (d Dump) Run(ctx context.Context, out io.Writer) error {
 	if err := c.insist(ctx, func() error { return w.begin(ctx) }); err != nil {
 		return fmt.Errorf("begin the dump: %w", err)
 	}
-	for _, part := range []func(context.Context) error{w.section("pre-data"), w.copyRows, w.setSequences, w.section("post-data")} {
+	for _, part := range []func(context.Context) error{
+		w.createRoles, w.section("pre-data"), w.shardTables, w.copyRows, w.setSequences, w.section("post-data"), w.handOver, w.end,
+	} {
 		if err := part(ctx); err != nil {
 			return fmt.Errorf("%w\nThe dump is incomplete", err)
 		}
-	}
-	// This fails if a failover has let go of any lock.
-	if err := c.exec(ctx, "COMMIT"); err != nil {
-		return fmt.Errorf("%w\nThe dump may not be of one moment", err)
 	}
 	fmt.Fprintln(w.out, endOfDump)
 	return w.out.Flush()
 }
 
-func (w *dumper) begin(ctx context.Context) (err error) {
-	if w.tables, err = w.rows(ctx, tablesSQL); err != nil {
+func (w *dumper) begin(ctx context.Context) error {
+	facts, err := w.rows(ctx, factsSQL)
+	if err != nil {
+		return err
+	}
+	w.version, w.handover = facts[0][0], handover{owner: facts[0][1], others: map[string]bool{}}
+	if err := w.listTables(ctx); err != nil {
 		return err
 	}
 	if err := w.listSequences(ctx); err != nil || w.Live {
 		return err
 	}
 	var locks strings.Builder
-	for _, table := range w.tables {
-		locks.WriteString("; LOCK ONLY " + table[0] + " IN SHARE MODE")
+	for _, t := range w.tables {
+		if t.holdsRows {
+			locks.WriteString("; LOCK ONLY " + t.name + " IN SHARE MODE")
+		}
 	}
 	return w.exec(ctx, "BEGIN"+locks.String())
 }
 
-func (w *dumper) copyRows(ctx context.Context) error {
-	for _, table := range w.tables {
-		target := "COPY " + table[0] + table[1]
-		fmt.Fprintf(w.out, "%s FROM stdin;\n", target)
-		tag, err := w.conn.CopyTo(ctx, w.out, target+" TO STDOUT")
-		if err != nil {
-			return fmt.Errorf("copy %s: %w", table[0], err)
-		}
-		fmt.Fprintf(w.out, "%s\n\n", endOfRows)
-		fmt.Fprintf(w.Progress, "%s: %d rows\n", table[0], tag.RowsAffected())
+// end checks that the parts belong together.
+func (w *dumper) end(ctx context.Context) error {
+	facts, err := w.rows(ctx, factsSQL)
+	switch {
+	case err != nil:
+		return err
+	case facts[0][0] != w.version:
+		return errors.New("the schema changed during the dump")
+	case w.Live:
+		return nil
 	}
-	return nil
+	return w.exec(ctx, "COMMIT") // fails if a failover has let go of any lock
+}
+
+// write leaves its error to Flush.
+func (w *dumper) write(statement string) { fmt.Fprintf(w.out, "%s\n\n", statement) }
+
+func (w *dumper) shardTables(ctx context.Context) error {
+	for _, t := range w.tables {
+		if t.key != "" && !t.isChild {
+			w.write(forClusters(Key{Table: t.name, Column: t.key}.statement().sql + ";"))
+		}
+	}
+	declarations, err := w.rows(ctx, declarationsSQL)
+	for _, declaration := range declarations {
+		w.write(forClusters(declaration[0]))
+	}
+	return err
 }
 
 // section has pg_dump read a part of the schema from shard 0's catalogs.
 func (w *dumper) section(name string) func(context.Context) error {
 	return func(ctx context.Context) error {
-		text, err := w.pgDump(ctx, "--section="+name, "--no-owner", "--no-privileges", "--no-publications",
-			"--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load")
+		args := []string{"--section=" + name, "--no-publications", "--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load"}
+		if w.NoRoles {
+			args = append(args, "--no-owner", "--no-privileges")
+		}
+		text, err := w.pgDump(ctx, args...)
 		for schema := newScript(bytes.NewReader(text), 0); err == nil; {
 			var st *statement
 			if st, err = schema.next(); err == nil && !st.isClusters() {
-				fmt.Fprintf(w.out, "%s\n\n", w.undeal(st.withoutGuards()))
+				err = w.define(st)
 			} else if errors.Is(err, io.EOF) {
 				return nil
 			}
 		}
 		return err
 	}
+}
+
+func (w *dumper) define(st *statement) error {
+	sql, err := w.handover.take(st)
+	if sql != "" {
+		w.write(w.undeal(sql))
+	}
+	return err
 }
 
 func (w *dumper) pgDump(ctx context.Context, args ...string) ([]byte, error) {

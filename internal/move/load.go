@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -35,8 +36,11 @@ func ParseKey(text string) (Key, error) {
 }
 
 func (k Key) statement() *statement {
-	return &statement{sql: fmt.Sprintf("SELECT zoneproof.shard_table(%s, %s)", pgsql.Literal(k.Table), pgsql.Literal(k.Column))}
+	return &statement{sql: k.call() + pgsql.Literal(k.Column) + ")"}
 }
+
+// call is how a statement that shards this table begins, by any column.
+func (k Key) call() string { return shardTable + pgsql.Literal(k.Table) + ", " }
 
 // Load describes the loading of one dump.
 type Load struct {
@@ -44,6 +48,7 @@ type Load struct {
 	// Dump is in the plain format, and Size is its length if that is known.
 	Dump io.Reader
 	Size int64
+	// Keys take the place of any that the dump has for the same tables.
 	Keys []Key
 	// Progress gets a line each second, and a summary.
 	Progress io.Writer
@@ -76,6 +81,9 @@ func (l Load) Run(ctx context.Context) error {
 			return fmt.Errorf("all is loaded, but ANALYZE and %s are still to be run: %w", dropLedger, err)
 		}
 		fmt.Fprintln(l.Progress, w.progress.summary())
+		if !steps.sharded {
+			fmt.Fprintln(l.Progress, "No table was sharded, so all rows are on shard 0: the dump has no shard keys, and no --shard gave any.")
+		}
 		return nil
 	})
 }
@@ -167,6 +175,9 @@ func (w *loader) read(yield func(*statement) bool) error {
 		for ; len(keys) > 0 && (st == nil || st.followsTables()); keys = keys[1:] {
 			yield(keys[0].statement())
 		}
+		if st != nil && slices.ContainsFunc(w.Keys, func(k Key) bool { return strings.HasPrefix(st.sql, k.call()) }) {
+			continue
+		}
 		if st == nil || !yield(st) {
 			return nil
 		}
@@ -197,7 +208,7 @@ func explain(st *statement, err error) error {
 func advice(st *statement, e *pgconn.PgError) string {
 	const undefinedObject, noPrivilege = "42704", "42501"
 	if (e.Code == undefinedObject || e.Code == noPrivilege) && strings.Contains(e.Message, "role") && st.rows == nil {
-		return "Create the role first, or give pg_dump --no-owner and --no-privileges."
+		return "Create the role first, or give pg_dump --no-owner and --no-privileges, or zoneproof dump --no-roles."
 	}
 	return ""
 }

@@ -3,7 +3,6 @@ package move_test
 import (
 	"bytes"
 	"io"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -67,9 +66,8 @@ func (do interlude) Read([]byte) (int, error) {
 }
 
 func TestRoundTrip(t *testing.T) {
-	shop, err := os.ReadFile("testdata/shop.sql")
-	require.NoError(t, err)
-	dump := pgDump(t, single(t, string(shop)))
+	t.Parallel()
+	dump := pgDump(t, single(t, testdata(t, "shop.sql")))
 	cluster := devtest.Start(t, dev.Options{Shards: 3, Routers: 1})
 	url := cluster.URL(0)
 	var said strings.Builder

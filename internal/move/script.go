@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -19,7 +21,30 @@ import (
 const (
 	endOfRows = `\.`
 	endOfDump = "-- PostgreSQL database dump complete"
+	// clusterMark begins a comment that holds a statement for a cluster alone.
+	clusterMark = "-- zoneproof: "
+	shardTable  = "SELECT zoneproof.shard_table("
 )
+
+// forClusters hides a statement from a single PostgreSQL. It is quoted if a name has a line break.
+func forClusters(sql string) string {
+	if strings.ContainsAny(sql, "\r\n") {
+		sql = strconv.Quote(sql)
+	}
+	return clusterMark + sql
+}
+
+// unmark reads what forClusters wrote.
+func (st *statement) unmark(line []byte) error {
+	sql := string(line[len(clusterMark):])
+	if unquoted, err := strconv.Unquote(sql); err == nil {
+		sql = unquoted
+	}
+	if !strings.HasSuffix(sql, ";") || !st.parse(sql) {
+		return fmt.Errorf("line %d begins with %q, but no whole statement follows", st.line, clusterMark)
+	}
+	return nil
+}
 
 // statement is one of a script's. A COPY with many rows comes as several, each with some.
 type statement struct {
@@ -92,6 +117,8 @@ func (s *script) readStatement() (*statement, error) {
 			}
 		}
 		switch trimmed := bytes.TrimSpace(text); {
+		case bytes.HasPrefix(trimmed, []byte(clusterMark)) && st.line == s.lines:
+			return st, st.unmark(trimmed)
 		case isAside(trimmed) && st.line == s.lines:
 			s.complete = s.complete || string(trimmed) == endOfDump
 			text, st.line = text[:0], s.lines+1
@@ -154,16 +181,17 @@ func (st *statement) isData() bool {
 }
 
 // followsTables is true of the statements that pg_dump writes only once every table is defined.
-func (st *statement) followsTables() bool { return st.isData() || st.buildsIndex() }
+func (st *statement) followsTables() bool {
+	return st.isData() || st.buildsIndex() || strings.HasPrefix(st.sql, shardTable)
+}
 
 // buildsIndex is true of any constraint too, since that reads the whole table.
 func (st *statement) buildsIndex() bool {
-	for _, command := range st.tree.GetAlterTableStmt().GetCmds() {
-		if command.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_AddConstraint {
-			return true
-		}
-	}
-	return st.tree.GetIndexStmt() != nil
+	return st.altersTable(pg.AlterTableType_AT_AddConstraint) || st.tree.GetIndexStmt() != nil
+}
+
+func (st *statement) altersTable(how pg.AlterTableType) bool {
+	return slices.ContainsFunc(st.tree.GetAlterTableStmt().GetCmds(), func(command *pg.Node) bool { return command.GetAlterTableCmd().GetSubtype() == how })
 }
 
 // title is its first line, for people.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,6 +35,8 @@ type steps struct {
 	// bare says that the dump made the tables, which then have no foreign keys or triggers
 	// until their rows are in. Only then may several batches run at once.
 	bare bool
+	// sharded says that some table has been.
+	sharded bool
 	// spare has a place for each copier, which holds its session once it has one.
 	spare   chan *client
 	copying *errgroup.Group
@@ -65,6 +68,7 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 		return explain(st, err)
 	}
 	s.count++
+	s.sharded = s.sharded || strings.HasPrefix(st.sql, shardTable)
 	s.bare = st.tree.GetCreateStmt() != nil || s.bare && !st.buildsIndex()
 	return s.take(ctx, s.client, st, s.count, func() error { return nil })
 }

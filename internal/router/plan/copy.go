@@ -35,6 +35,9 @@ type Copy struct {
 	RejectLimit uint64
 	// Query is set if a route with several shards calls for it.
 	Query *CopyQuery
+	// shard is set if pinned says that the query asks for the rows of one.
+	shard  int
+	pinned bool
 }
 
 // Copy returns nil for any other statement.
@@ -62,6 +65,7 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic, false
 	case stmt.GetQuery() != nil:
 		a.place(a.query(stmt.GetQuery(), nil).drivers)
+		c.shard, c.pinned = askedShard(stmt.GetQuery().GetSelectStmt())
 		if !a.plan.Writes && !a.plan.Scatters() && refusal == nil && c.Format.Charset == nil {
 			c.Query = newCopyQuery(s.SQL, stmt.GetOptions())
 		}

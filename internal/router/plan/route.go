@@ -122,6 +122,8 @@ func (p *Plan) route(empty keySet) (Route, error) {
 		return Route{Target: AllShards}, nil
 	case !place.scatters:
 		return Route{}, refusal
+	case place.copy != nil && place.copy.pinned && place.copy.shard >= 0 && place.copy.shard < len(empty.topology.Shards):
+		return Route{Shard: place.copy.shard}, nil
 	}
 	if keys = empty; len(place.scatterKeys) == 0 || !keys.addGroups(place.scatterKeys) {
 		return Route{Target: AllShards}, nil

@@ -1,0 +1,12 @@
+-- A role's password as it is stored, for a dump. The database's owner could replace it anyway.
+CREATE OR REPLACE FUNCTION zoneproof.verifier(role oid) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_database WHERE datname = current_database() AND pg_get_userbyid(datdba) = session_user)
+        OR NOT pg_has_role(session_user, role, 'MEMBER WITH ADMIN OPTION')
+    THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied to read the password of role %s', role::regrole),
+            HINT = 'Only the database''s owner may, for the roles that it administers.';
+    END IF;
+    RETURN (SELECT rolpassword FROM pg_authid WHERE oid = role AND NOT rolsuper);
+END $$;
