@@ -52,7 +52,7 @@ func TestARestoreGivesTheSameCluster(t *testing.T) {
 	dump := dumped(t, move.Dump{URL: old, Live: true})
 
 	// The file has been through an editor on Windows.
-	saved := "\ufeff" + strings.Replace(dump, "event_id');\n", "event_id');\r\n", 1)
+	saved := "\ufeff" + strings.ReplaceAll(dump, "\n", "\r\n")
 	require.NoError(t, move.Load{URL: restored, Dump: strings.NewReader(saved), Progress: io.Discard}.Run(t.Context()))
 	require.Equal(t, describe(old), describe(restored))
 	clerk, err := url.Parse(restored)

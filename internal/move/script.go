@@ -124,11 +124,20 @@ func (s *script) readStatement() (*statement, error) {
 			text, st.line = text[:0], s.lines+1
 		case trimmed[0] == '\\':
 			return nil, fmt.Errorf("line %d is a command for psql: dump one database, without --create", st.line)
-		case trimmed[len(trimmed)-1] == ';' && st.parse(string(trimmed)):
+		case trimmed[len(trimmed)-1] == ';' && st.parse(withOwnLineEnds(text)):
 			return st, nil
 		}
 	}
 	return nil, fmt.Errorf("the statement at line %d is longer than %d MiB", st.line, plan.MaxBytes>>20)
+}
+
+// withOwnLineEnds undoes a conversion to Windows' line ends, which would change the
+// strings and bodies that span lines. A statement's last line end is in none, and tells.
+func withOwnLineEnds(text []byte) string {
+	if bytes.HasSuffix(text, []byte("\r\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
+	}
+	return string(bytes.TrimSpace(text))
 }
 
 func isArchive(start []byte) bool {
@@ -162,7 +171,10 @@ func (s *script) readRows() (_ *statement, err error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if line := batch.rows[start:]; line[0] == '\\' && string(bytes.TrimRight(line, "\r\n")) == endOfRows {
+		if line := batch.rows[start:]; line[0] == '\\' && string(bytes.TrimSpace(line)) == endOfRows {
+			if string(bytes.TrimRight(line, "\r\n")) != endOfRows {
+				return nil, fmt.Errorf("line %d has spaces at its end, and so may the rows before it: load the file as pg_dump wrote it", s.lines)
+			}
 			batch.rows, s.copying = batch.rows[:start], nil
 			break
 		}
