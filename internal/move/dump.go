@@ -59,17 +59,24 @@ func (d Dump) Run(ctx context.Context, out io.Writer) error {
 	defer c.close()
 	w := &dumper{Dump: d, client: c, out: bufio.NewWriterSize(out, 1<<20)}
 	if err := c.insist(ctx, func() error { return w.begin(ctx) }); err != nil {
-		return fmt.Errorf("begin the dump: %w", err)
+		return fmt.Errorf("begin the dump: %w%s", err, accessAdvice(err))
 	}
 	for _, part := range []func(context.Context) error{
 		w.createRoles, w.section("pre-data"), w.shardTables, w.copyRows, w.setSequences, w.section("post-data"), w.handOver, w.end,
 	} {
 		if err := part(ctx); err != nil {
-			return fmt.Errorf("%w\nThe dump is incomplete", err)
+			return fmt.Errorf("%w%s\nThe dump is incomplete", err, accessAdvice(err))
 		}
 	}
 	fmt.Fprintln(w.out, endOfDump)
 	return w.out.Flush()
+}
+
+func accessAdvice(err error) string {
+	if !strings.Contains(err.Error(), "permission denied") { // pg_dump gives no code
+		return ""
+	}
+	return "\nConnect as the database's owner. If another role owns the object, first run GRANT that_role TO CURRENT_USER."
 }
 
 func (w *dumper) begin(ctx context.Context) error {

@@ -9,7 +9,7 @@ func askedShard(query *pg.SelectStmt) (shard int, ok bool) {
 	function, operator := condition.GetLexpr().GetFuncCall().GetFuncname(), condition.GetName()
 	number := condition.GetRexpr().GetAConst().GetIval()
 	return int(number.GetIval()), number != nil && condition.GetKind() == pg.A_Expr_Kind_AEXPR_OP &&
-		len(query.GetFromClause()) == 1 && query.GetFromClause()[0].GetRangeVar() != nil &&
+		query.GetWithClause() == nil && len(query.GetFromClause()) == 1 && query.GetFromClause()[0].GetRangeVar() != nil &&
 		len(operator) == 1 && operator[0].GetString_().GetSval() == "=" &&
 		len(function) == 2 && function[0].GetString_().GetSval() == ownSchema && function[1].GetString_().GetSval() == "this_shard"
 }
