@@ -37,6 +37,8 @@ type effects struct {
 	draws bool
 	// recalls is set if it calls currval or lastval, and advances if it inserts or calls nextval.
 	recalls, advances bool
+	// numbers is set if it may take a value from any sequence, by nextval or by a default.
+	numbers bool
 	// fetches is set if it uses a cursor that it has not opened.
 	fetches bool
 	// oneShard is set by anything that rules out running on several shards.
@@ -65,7 +67,7 @@ func (e *effects) useKey(use keyUse) {
 func (e *effects) add(other *effects) {
 	e.sharded, e.dynamic = e.sharded || other.sharded, e.dynamic || other.dynamic
 	e.home, e.prefersHome, e.oneShard = e.home || other.home, e.prefersHome || other.prefersHome, e.oneShard || other.oneShard
-	e.recalls, e.advances = e.recalls || other.recalls, e.advances || other.advances
+	e.recalls, e.advances, e.numbers = e.recalls || other.recalls, e.advances || other.advances, e.numbers || other.numbers
 	e.irregular, e.draws, e.fetches = e.irregular || other.irregular, e.draws || other.draws, e.fetches || other.fetches
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.sharedClock = e.sharedClock || other.sharedClock
@@ -88,7 +90,7 @@ func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
-		e.sharedClock, e.draws, e.fetches, e.recalls, e.advances, e.refusal != nil, e.err != nil,
+		e.sharedClock, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
 	} {
 		size += choose(set, 1, 0)
 	}

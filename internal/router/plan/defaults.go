@@ -34,13 +34,22 @@ func takesDefault(table *catalog.Relation, stmt *pg.InsertStmt, given []column, 
 // router can write such defaults out, but only in a client's own statement.
 func (a *analysis) noteDefaults(stmt *pg.InsertStmt, given []column, outermost bool) {
 	a.advances = true
-	timed := a.hasTimedDefault(stmt.GetRelation(), func(table *catalog.Relation, name string) bool { return takesDefault(table, stmt, given, name) })
+	used := func(table *catalog.Relation, name string) bool { return takesDefault(table, stmt, given, name) }
+	a.noteNumbered(stmt.GetRelation(), used)
+	timed := a.hasTimedDefault(stmt.GetRelation(), used)
 	// The defaults of the table under a view are unknown.
 	a.clock = a.clock || slices.ContainsFunc(a.names.meanings(stmt.GetRelation()), func(r *catalog.Relation) bool { return r.Kind == catalog.View })
 	if outermost && a.frame == nil && a.plan.Tag == "INSERT" {
 		a.plan.DefaultClock, a.plan.MayFill = timed, true
 	} else {
 		a.clock = a.clock || timed
+	}
+}
+
+// noteNumbered finds out whether a used default draws from a sequence. Those under a view are unknown.
+func (a *analysis) noteNumbered(name *pg.RangeVar, used func(table *catalog.Relation, column string) bool) {
+	for _, table := range a.names.meanings(name) {
+		a.numbers = a.numbers || table.Kind == catalog.View || slices.ContainsFunc(table.Numbered, func(column string) bool { return used(table, column) })
 	}
 }
 
@@ -69,8 +78,9 @@ func (a *analysis) noteAssignedDefaults(table *pg.RangeVar, assignments []*pg.No
 			return node.GetResTarget().GetName() == name && slices.ContainsFunc(values, func(v *pg.Node) bool { return v.GetSetToDefault() != nil })
 		})
 	}
-	if len(assignments) > 0 && a.hasTimedDefault(table, assigned) {
-		a.clock = true
+	if len(assignments) > 0 {
+		a.noteNumbered(table, assigned)
+		a.clock = a.clock || a.hasTimedDefault(table, assigned)
 	}
 }
 

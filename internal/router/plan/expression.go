@@ -106,7 +106,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	}
 	switch a.names.own(name) {
 	case "next_identity":
-		a.home, a.plan.Writes = true, true
+		a.home, a.plan.Writes, a.numbers = true, true, true
 	case "setval":
 		a.plan.Writes = true
 	}
@@ -129,6 +129,7 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.noteAdvisoryLock(name)
 	a.plan.asksType = a.plan.asksType || name == "pg_typeof" && !slices.ContainsFunc(args, isTotal)
 	a.recalls, a.advances = a.recalls || name == "currval" || name == "lastval", a.advances || name == "nextval"
+	a.numbers = a.numbers || name == "nextval"
 	switch inCode := a.frame != nil; {
 	case name == "set_config" && len(args) == 3:
 		a.setConfig(args)

@@ -105,6 +105,8 @@ type Plan struct {
 	// Dynamic is set if it may run SQL that is unknown. The shard must then
 	// refuse it if it has touched a sharded table.
 	Dynamic bool
+	// Draws is set if it may take a value from a sequence.
+	Draws bool
 	// Clock is set if its text asks when the transaction began. See [PinClock].
 	Clock bool
 	// HiddenClock is set if code that it runs may ask that, and DefaultClock if an INSERT's defaults do.

@@ -82,6 +82,9 @@ func stepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Dynamic {
 		flags |= wire.Unkeyed
 	}
+	if p.Draws || (p.Tag == "COPY" && p.Writes) {
+		flags |= wire.Draws
+	}
 	if p.NoSnapshot {
 		flags |= wire.NoSnapshot
 	}
@@ -103,7 +106,7 @@ func (s *session) locateCursor(at place, name string) (place, error) {
 	case cursor.deferred != nil:
 		return at, unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:
-		at.shard, at.flags = cursor.place.shard, at.flags|cursor.place.flags&wire.Unkeyed
+		at.shard, at.flags = cursor.place.shard, at.flags|cursor.place.flags&(wire.Unkeyed|wire.Draws)
 	}
 	return at, nil
 }

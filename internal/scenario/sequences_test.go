@@ -1,0 +1,48 @@
+package scenario
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/dev"
+)
+
+// Each client draws inside a transaction, from a primary whose WAL reaches no replica.
+func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	draws := []string{
+		"SELECT nextval('plain')",
+		"SELECT draw()",
+		"INSERT INTO serials DEFAULT VALUES RETURNING id",
+		"INSERT INTO identities DEFAULT VALUES; SELECT max(id) FROM identities",
+		"UPDATE renewed SET id = DEFAULT RETURNING id",
+		"DECLARE c CURSOR FOR SELECT nextval('fetched'); FETCH c",
+	}
+	s.near(s.p, `CREATE SEQUENCE plain; CREATE SEQUENCE called; CREATE SEQUENCE fetched;
+		CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('called')$$;
+		CREATE TABLE serials (id serial); CREATE TABLE identities (id int GENERATED ALWAYS AS IDENTITY);
+		CREATE TABLE renewed (id serial); INSERT INTO renewed VALUES (0)`)
+	var clients []*client
+	for i := range draws {
+		clients = append(clients, s.near(s.p, "BEGIN", fmt.Sprintf("UPDATE t SET n = 1 WHERE k = %d", i+1)))
+	}
+	s.Pause(s.b.Name)
+	s.CutLink(s.p.Name, s.a.Name)
+	s.CutLink(s.p.Name, s.b.Name)
+	var first []<-chan answer
+	for i, sql := range draws {
+		first = append(first, clients[i].send(sql))
+	}
+	s.awaitBeneath(s.p, "SELECT count(last_value) FROM pg_sequences WHERE sequencename <> 'fetched'", "5")
+	time.Sleep(100 * time.Millisecond) // for answers that don't wait
+	s.failOver()
+	for i, sql := range draws {
+		again := s.near(s.a, "BEGIN").must(sql)
+		if got := <-first[i]; got.err == nil {
+			require.NotEqual(t, got.value, again, sql)
+		}
+	}
+}
