@@ -98,7 +98,7 @@ func TestAZonesFrontDoorPrefersItsOwnRoutersWhileTheyHaveRoom(t *testing.T) {
 		require.Eventually(t, func() bool { return reached() == want }, patience, often, "routers %s", want)
 	}
 	await("03")
-	mocks[0].weight.Store(5)
+	mocks[0].weight.Store(40)
 	await("3")
 	mocks[3].status.Store(503)
 	await("012") // a router with no room still takes a few

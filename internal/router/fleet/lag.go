@@ -28,7 +28,7 @@ const (
 func (f *Fleet) Lag() time.Duration { return time.Duration(f.lag.Load()) }
 
 // ClearlySlower says that a lag is too far above another for chance, and enough to matter.
-func ClearlySlower(lag, other time.Duration) bool { return lag > 3*other+5*time.Millisecond }
+func ClearlySlower(lag, other time.Duration) bool { return lag > 2*other+3*time.Millisecond }
 
 // zoneLag measures the way to one zone.
 type zoneLag struct {

@@ -27,8 +27,9 @@ const (
 	loadByte      = 'l'  // "load\n", from HAProxy's agent-check
 
 	proxyHeaderBytes = 16
-	// leastWeight is in percent, for a router that has no room but can still serve.
-	leastWeight = 5
+	// leastWeight is in percent, for a router that has no room but can still serve. A
+	// connection outlasts the load that placed it, so a busy moment must not count for much.
+	leastWeight = 40
 )
 
 var errCheck = errors.New("it was a balancer's check")
