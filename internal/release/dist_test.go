@@ -33,14 +33,15 @@ func TestPackagesHoldTheProgramItsUnitsAndCompletion(t *testing.T) {
 	for _, prefix := range []string{tarball, filepath.Join(debian, "usr")} {
 		assert.Equal(t, "zoneproof version "+version, run(t, filepath.Join(prefix, "bin/zoneproof"), "--version"))
 		for path, text := range map[string]string{
-			"lib/systemd/system/zoneproof-host.service":      "ExecStart=zoneproof host ",
-			"lib/systemd/system/zoneproof-control@.service":  "ExecStart=zoneproof control ",
-			"lib/systemd/system/zoneproof-metadata@.service": "ExecStart=etcd",
-			"share/bash-completion/completions/zoneproof":    "__start_zoneproof",
-			"share/fish/vendor_completions.d/zoneproof.fish": "complete -c zoneproof",
-			"share/zsh/*/_zoneproof":                         "#compdef zoneproof",
-			"share/doc/zoneproof/docs/operations.md":         "# Operations",
-			"share/doc/zoneproof/packaging/alerts.yml":       "alert:",
+			"lib/systemd/system/zoneproof-front-door.service": "ExecStart=haproxy ",
+			"lib/systemd/system/zoneproof-host.service":       "ExecStart=zoneproof host ",
+			"lib/systemd/system/zoneproof-control@.service":   "ExecStart=zoneproof control ",
+			"lib/systemd/system/zoneproof-metadata@.service":  "ExecStart=etcd",
+			"share/bash-completion/completions/zoneproof":     "__start_zoneproof",
+			"share/fish/vendor_completions.d/zoneproof.fish":  "complete -c zoneproof",
+			"share/zsh/*/_zoneproof":                          "#compdef zoneproof",
+			"share/doc/zoneproof/docs/operations.md":          "# Operations",
+			"share/doc/zoneproof/packaging/alerts.yml":        "alert:",
 		} {
 			found, _ := filepath.Glob(filepath.Join(prefix, path)) // the patterns are valid
 			require.Len(t, found, 1, path)
