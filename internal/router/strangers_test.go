@@ -47,7 +47,7 @@ func testCachedPlans(t *testing.T, f fixture, stock func(*testing.T) *client) {
 		"SET app.tenant = 'a'\nSELECT whose()"+onB, "SET app.tenant = 'b'\nSELECT whose()"+onB,
 		"BEGIN; SET LOCAL app.tenant = 'c'; SELECT whose()"+onB, "BEGIN; SET LOCAL app.tenant = 'd'; SELECT whose()"+onB)
 
-	define(`DROP TRIGGER stamp ON t; CREATE FUNCTION moment() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'; END $$`)
+	define(`DROP TRIGGER stamp ON t; CREATE FUNCTION moment() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$`)
 	same("SELECT moment() = now()"+onB, "SELECT moment() = now()"+onB)
 
 	define(`DROP FUNCTION moment; CREATE SCHEMA one; CREATE SCHEMA two; CREATE DOMAIN one.price AS numeric(9, 0); CREATE DOMAIN two.price AS numeric(9, 2);

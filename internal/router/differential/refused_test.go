@@ -16,7 +16,7 @@ func TestWrittenStatements(t *testing.T) {
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
 		"sequences": testSequences, "alphabets": testAlphabets,
 		"triggers' clock": testTriggersClock, "times in DDL": testTimesInDDL, "times in COPY": testTimesInCopy,
-		"unread dynamic SQL": testUnreadDynamicSQL, "spooled through views": testSpooledThroughViews,
+		"unread dynamic SQL": testUnreadDynamicSQL, "spooled through views": testSpooledThroughViews, "own views": testOwnViews,
 		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })

@@ -129,3 +129,16 @@ func testSpooledThroughViews(t *testing.T, s servers) {
 		declare+"SELECT setting FROM pg_settings WHERE name = 'work_mem'; SET work_mem = 999; FETCH c",
 		declare+"SELECT 'renamed'::regclass::text; ALTER TABLE renamed RENAME TO other; FETCH c")
 }
+
+func testOwnViews(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE scanned (k int)", "scanned")
+	const cursors, locks = "SELECT name FROM pg_cursors WHERE name = 'c'", "SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND objid = 9"
+	keys := keysApart(w.cluster)
+	w.sameInOrder(keys.Replace("BEGIN; DECLARE c CURSOR FOR SELECT FROM scanned WHERE k = KA; " + cursors + "; COMMIT"))
+	w.cluster.refused("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; "+cursors,
+		keys.Replace("BEGIN; DECLARE c CURSOR FOR SELECT FROM scanned WHERE k = KB; "+cursors))
+	w.sameInOrder("SELECT pg_advisory_lock(9)", locks)
+	w.cluster.refused(locks + " AND pid = pg_backend_pid()")
+	w.must("SELECT pg_advisory_unlock(9)")
+}

@@ -76,3 +76,14 @@ func tokenize(text string) phrase {
 	}
 	return p
 }
+
+// Mentions reports whether a text has an identifier, outside its strings and comments.
+func Mentions(sql, name string) bool {
+	p := tokenize(sql)
+	for i := range p.tokens {
+		if word := p.word(i); word == name || word == `"`+name+`"` {
+			return true
+		}
+	}
+	return false
+}

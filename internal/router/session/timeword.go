@@ -30,6 +30,9 @@ var textTypes = []uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pg
 
 // checkValues refuses a placed statement for what its literals or parameters say.
 func (s *session) checkValues(st *statement, at *place, params plan.Params) error {
+	if err := s.checkOwnViews(st.sql, at); err != nil {
+		return err
+	}
 	if st.plan.Dynamic {
 		s.tx.dynamic.mention(st.sql, params.Values)
 	}
@@ -48,7 +51,7 @@ func (s *session) checkSimple(scope plan.Scope, p *plan.Plan, at *place, sql str
 		st.timeStrings = plan.TimeStrings(sql)
 	}
 	if !p.Dynamic && st.timeStrings == nil {
-		return nil
+		return s.checkOwnViews(sql, at)
 	}
 	return s.checkValues(new(st), at, plan.Params{})
 }
