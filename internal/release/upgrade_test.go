@@ -5,14 +5,17 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 	"zoneproof/internal/onsale"
+	"zoneproof/internal/wire"
 )
 
 // The release's own supervisor runs the cluster throughout. It starts each process
@@ -31,7 +34,7 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 		u.query("INSERT INTO tallies SELECT k, 0 FROM generate_series(1, 20) k")
 
 		report := controltest.DuringSale(t, u.urls, func(onsale.Sale) {
-			u.replace("a", current, "b")
+			u.obstruct(current)
 			u.exercise("the release's primaries lead shards that a new replica has migrated")
 			u.lead(0, "a")
 			u.exercise("one primary of each build")
@@ -70,9 +73,13 @@ func (u *upgrade) install(binary string) {
 }
 
 func (u *upgrade) awaitWhole() {
+	u.await(func(found [shards]dev.Shard) bool { return found[0].Whole() && found[1].Whole() })
+}
+
+func (u *upgrade) await(condition func([shards]dev.Shard) bool) {
 	for deadline := time.Now().Add(controltest.Patience); ; time.Sleep(50 * time.Millisecond) {
 		found := u.shards()
-		if found[0].Whole() && found[1].Whole() {
+		if condition(found) {
 			return
 		}
 		require.True(u.t, time.Now().Before(deadline), "%+v", found)
@@ -91,10 +98,38 @@ func (u *upgrade) replace(zone, binary, refuge string) {
 	for shard := range shards {
 		u.lead(shard, refuge)
 	}
+	u.restart(zone, binary)
+	u.awaitWhole()
+}
+
+func (u *upgrade) restart(zone, binary string) {
 	u.awaitWhole()
 	u.install(binary)
 	u.dev("kill", "zone:"+zone)
 	u.dev("start", "zone:"+zone)
+}
+
+// obstruct upgrades zone a while a transaction holds a lock that shard 0's migration
+// needs. It then kills that shard's primary, between or amid the attempts.
+func (u *upgrade) obstruct(binary string) {
+	for shard := range shards {
+		u.lead(shard, "b")
+	}
+	u.connect(2)
+	u.query("BEGIN")
+	u.query("SELECT zoneproof.layout() FROM pg_class LIMIT 1")
+	u.restart("a", binary)
+	u.await(func(found [shards]dev.Shard) bool {
+		return strings.Contains(found[0][0].Why, "not yet migrated") && found[1].Whole()
+	})
+	require.False(u.t, u.shards()[0][0].CaughtUp, "an upgrade must not go on")
+	u.connect(0)
+	u.requireTally()
+	u.dev("kill", "node:0b")
+	u.await(func(found [shards]dev.Shard) bool { return found[0][0].Role == wire.Primary || found[0][0].CaughtUp })
+	u.install(u.binary)
+	u.dev("start", "node:0b")
+	u.install(binary)
 	u.awaitWhole()
 }
 
@@ -110,10 +145,13 @@ func (u *upgrade) exercise(when string) {
 		u.query("UPDATE tallies SET n = n + 1")
 		u.query("INSERT INTO seats (event_id) VALUES ($1)", 100+u.tally)
 		u.query("COMMIT")
-		for _, from := range []string{"primary", "replica"} {
-			u.query("SET zoneproof.read_from = $1", from)
-			require.Equal(u.t, []string{strconv.Itoa(20 * u.tally)}, u.query("SELECT sum(n) FROM tallies"), "%s: router %d, %s", when, router, from)
-		}
-		u.query("RESET zoneproof.read_from")
+		u.requireTally()
+	}
+}
+
+func (u *upgrade) requireTally() {
+	for _, from := range []string{"replica", "primary"} {
+		u.query("SET zoneproof.read_from = $1", from)
+		require.Equal(u.t, []string{strconv.Itoa(20 * u.tally)}, u.query("SELECT sum(n) FROM tallies"), from)
 	}
 }

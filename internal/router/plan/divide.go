@@ -70,6 +70,9 @@ func (a *analysis) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *p
 		d.listed, d.numbered = true, len(stmt.GetReturningList()) > 0 && (maySkip || stmt.GetOnConflictClause() != nil)
 		return choose(place.refusal == nil && isBareList(source) && len(place.groups[0].values) == len(rows), d, nil)
 	}
+	if targets := source.GetTargetList(); source.GetLarg() == nil && d.key >= len(targets) && !slices.ContainsFunc(targets, isStarTarget) {
+		return nil // the key is left to its default
+	}
 	d.numbered = len(stmt.GetReturningList()) > 0
 	if !a.sameEverywhere(source, d.key) || !d.findUntyped(source) {
 		return nil

@@ -16,4 +16,5 @@ END $$;
 -- What DDL derives from the users' objects, by functions that may just have changed.
 SELECT zoneproof.watch_unsharded(), zoneproof.deparse();
 SELECT zoneproof.record_role_names(0), zoneproof.uncache_sequences(), zoneproof.learn_alphabets();
-UPDATE zoneproof.ddl SET fingerprint = zoneproof.fingerprint() WHERE fingerprint IS DISTINCT FROM zoneproof.fingerprint();
+-- This also fails the DDL of any transaction whose snapshot is older than the migration.
+UPDATE zoneproof.ddl SET fingerprint = zoneproof.fingerprint();
