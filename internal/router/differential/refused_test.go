@@ -17,6 +17,7 @@ func TestWrittenStatements(t *testing.T) {
 		"sequences": testSequences, "alphabets": testAlphabets,
 		"triggers' clock": testTriggersClock, "times in DDL": testTimesInDDL, "times in COPY": testTimesInCopy,
 		"unread dynamic SQL": testUnreadDynamicSQL, "spooled through views": testSpooledThroughViews, "own views": testOwnViews,
+		"words that reach casts": testWordsThatReachCasts, "extensions' settings": testExtensionsSettings,
 		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })

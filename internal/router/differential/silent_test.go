@@ -142,3 +142,23 @@ func testOwnViews(t *testing.T, s servers) {
 	w.cluster.refused(locks + " AND pid = pg_backend_pid()")
 	w.must("SELECT pg_advisory_unlock(9)")
 }
+
+func testWordsThatReachCasts(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE spoken (k int, s text, at timestamptz);
+		CREATE FUNCTION say(key int, word text) RETURNS void LANGUAGE sql AS 'UPDATE spoken SET at = word::timestamptz WHERE k = key'`, "spoken")
+	keys := keysApart(w.cluster)
+	w.must(keys.Replace("INSERT INTO spoken VALUES (KA, '2027-01-01'), (KB, NULL)"))
+	w.cluster.refused("UPDATE spoken SET at = coalesce(s, 'now')::timestamptz", keys.Replace("BEGIN; SELECT say(KA, 'now'); SELECT say(KB, 'now')"))
+	assert.Equal(t, "0A000", w.cluster.do(bound("UPDATE spoken SET at = coalesce(s, $1)::timestamptz", "'today'")).Code)
+	w.sameInOrder("UPDATE spoken SET at = s::timestamptz WHERE s <> 'see you tomorrow'", keys.Replace("SELECT say(KB, 'now'); SELECT at = now() FROM spoken WHERE k = KB"))
+}
+
+func testExtensionsSettings(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE TABLE bands (k int, name text)", "bands")
+	w.must("INSERT INTO bands SELECT g, 'the long winters' FROM generate_series(1, 9) g")
+	const search = "SELECT count(*) FROM bands WHERE name % 'long' AND k > 0"
+	w.sameInOrder(search, "SELECT set_limit(0.1)", search, "SELECT show_limit()")
+	s.twins(t, "public").sameInOrder(search)
+}

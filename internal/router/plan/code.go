@@ -46,7 +46,9 @@ type effects struct {
 	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
 	// sharedClock is set if it asks that as [shareClock] has written it.
 	clock, sharedClock bool
-	settings           []SettingChange
+	// castsToTime is set if it casts a value to a time type that no text shows.
+	castsToTime bool
+	settings    []SettingChange
 	// refusal holds if the cluster has several shards, and err in any.
 	refusal, err error
 }
@@ -70,7 +72,7 @@ func (e *effects) add(other *effects) {
 	e.recalls, e.advances, e.numbers = e.recalls || other.recalls, e.advances || other.advances, e.numbers || other.numbers
 	e.irregular, e.draws, e.fetches = e.irregular || other.irregular, e.draws || other.draws, e.fetches || other.fetches
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
-	e.sharedClock = e.sharedClock || other.sharedClock
+	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -90,7 +92,7 @@ func (e *effects) size() int {
 	size := len(e.keys) + len(e.settings)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
-		e.sharedClock, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
+		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
 	} {
 		size += choose(set, 1, 0)
 	}
@@ -234,7 +236,7 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 	e.oneShard = e.oneShard || hook.PerStatement // each shard would fire it
 	// It may run after the shard's last check, and after the router has read settings back.
 	if hook.Deferrable && e.dynamic {
-		e.refusal = errDynamic
+		e.err = errDynamic
 	}
 	if hook.Deferrable && (e.defines || slices.ContainsFunc(e.settings, func(c SettingChange) bool { return !c.Local })) {
 		e.err = unsupported("DDL or SET in a deferrable trigger", "Send it as a statement of its own.")

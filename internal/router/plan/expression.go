@@ -118,6 +118,9 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 	for _, f := range a.names.candidates(name) {
 		aggregate, volatile, a.plan.Opaque = aggregate || f.Aggregate, volatile || f.Volatile, a.plan.Opaque || f.Opaque
 		a.plan.UserTypes, a.plan.Volatile = true, a.plan.Volatile || volatile
+		if changed := settingFunctions[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
+			a.changeSetting(changed, false)
+		}
 		if mayTake(f, len(args)) {
 			a.runFunction(n, f, args)
 		}

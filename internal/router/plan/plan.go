@@ -167,6 +167,8 @@ type Plan struct {
 	asksType bool
 	// timeParams are the indexes of the parameters that it casts to a time type.
 	timeParams []int
+	// castsToTime is set if it, or its code, casts a column, a variable or an expression to one.
+	castsToTime bool
 	// loose is for Generalize.
 	loose []int
 	// foreignKeyAcross is for Reword.

@@ -94,8 +94,11 @@ func hasTimeWord(node *pg.Node) bool { return nextTimeWord(node.GetAConst().GetS
 
 // noteTimeString is for a literal in users' code, whose type no shard can be asked for.
 func (a *analysis) noteTimeString(node *pg.Node) {
-	text := lowerASCII(strings.TrimSpace(node.GetAConst().GetSval().GetSval()))
-	a.clock = a.clock || a.frame != nil && a.frame.written && slices.Contains(timeWords, text)
+	a.clock = a.clock || a.frame != nil && a.frame.written && isTimeWord(node.GetAConst().GetSval().GetSval())
+}
+
+func isTimeWord(text string) bool {
+	return slices.Contains(timeWords, lowerASCII(strings.TrimSpace(text)))
 }
 
 // noteTimeCast finds what no shard would reject when it is shown the statement misspelled:
@@ -108,6 +111,7 @@ func (a *analysis) noteTimeCast(cast *pg.TypeCast) {
 	for value.GetTypeCast() != nil {
 		value = value.GetTypeCast().GetArg()
 	}
+	a.castsToTime = a.castsToTime || value.GetAConst() == nil && (value.GetParamRef() == nil || a.frame != nil)
 	switch {
 	case a.frame != nil || a.views > 0:
 		a.clock = a.clock || hasTimeWord(value)
@@ -118,8 +122,13 @@ func (a *analysis) noteTimeCast(cast *pg.TypeCast) {
 	}
 }
 
-// CastsTimeWord reports whether the statement casts a parameter that has a time word to a time type.
-func (p *Plan) CastsTimeWord(params Params) bool {
+// CastsTimeWord reports whether the statement casts a parameter that has a time word to a time type,
+// or is given such a word as text, which might reach a cast. Literals are its [TimeStrings].
+func (p *Plan) CastsTimeWord(sql string, literals []Span, params Params) bool {
+	if p.castsToTime && (slices.ContainsFunc(params.Values, func(value []byte) bool { return MayReadClock(value) && isTimeWord(string(value)) }) ||
+		slices.ContainsFunc(literals, func(s Span) bool { return isTimeWord(strings.Trim(sql[s.Start:s.End], "'$")) })) {
+		return true
+	}
 	return slices.ContainsFunc(p.timeParams, func(i int) bool {
 		return 0 <= i && i < len(params.Values) && MayReadClock(params.Values[i]) && utf8.Valid(params.Values[i])
 	})

@@ -60,7 +60,7 @@ func (s *session) readsTimeWord(st *statement, params plan.Params) (bool, error)
 	if kind := st.plan.Kind; kind != plan.Query && kind != plan.Call && kind != plan.Declare {
 		return false, nil
 	}
-	if st.plan.CastsTimeWord(params) {
+	if st.plan.CastsTimeWord(st.sql, st.timeStrings, params) {
 		return true, nil
 	}
 	for i, value := range params.Values {
