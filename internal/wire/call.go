@@ -71,6 +71,8 @@ const (
 type Decision struct {
 	GID    string
 	Commit bool
+	// Stamp, for a Finish, is the highest that the parts proposed. Only the coordinator knows it.
+	Stamp Stamp `cbor:",omitempty"`
 }
 
 // Switchover asks a primary to hand its shard over. It is answered once the

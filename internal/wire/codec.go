@@ -28,11 +28,7 @@ type coder struct {
 
 func (r *Request) code(c *coder) {
 	number(c, &r.Stream)
-	opens := r.Open != nil
-	if c.flag(&opens); opens {
-		if c.reading {
-			r.Open = new(Open)
-		}
+	if optional(c, &r.Open) {
 		r.Open.code(c)
 	}
 	number(c, &r.Catalog)
@@ -45,6 +41,11 @@ func (r *Request) code(c *coder) {
 		c.fixed(r.Tag[:])
 	}
 	c.text(&r.GID)
+	if c.version >= 2 {
+		if codeFootprint(c, &r.Footprint); optional(c, &r.Cut) {
+			r.Cut.code(c)
+		}
+	}
 }
 
 func (o *Open) code(c *coder) {
@@ -86,6 +87,9 @@ func (r *Reply) code(c *coder) {
 	c.flag(&r.Wrote)
 	number(c, &r.Durable)
 	c.text(&r.Reason)
+	if c.version >= 2 && optional(c, &r.Standing) {
+		r.Standing.code(c)
+	}
 }
 
 // Encode appends the fields that a link of this version carries.

@@ -13,6 +13,7 @@ package wire
 import (
 	"time"
 
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/link"
 	"zoneproof/internal/wal"
 )
@@ -28,6 +29,7 @@ const (
 	KindCall                         // to the node
 	KindAnswer                       // to the router
 	KindFeed                         // to the node
+	KindResume                       // to the node
 )
 
 const (
@@ -72,6 +74,11 @@ type Request struct {
 	Tag Tag
 	// GID names the transaction for Prepare.
 	GID string
+	// Footprint has the rows that the request may read. A primary first waits for the prepared
+	// transactions that may have changed any (rule 19).
+	Footprint footprint.Footprint
+	// Cut asks for a Standing in the reply.
+	Cut *Cut
 }
 
 // Open says how a stream's transaction must run.
@@ -208,6 +215,8 @@ type Reply struct {
 	Durable wal.LSN
 	// Reason explains an Outcome from Aborted onward to the client.
 	Reason string
+	// Standing answers a Cut or a Prepare.
+	Standing *Standing
 }
 
 // Outcome ends a request.

@@ -98,29 +98,14 @@ func Finish(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) error {
 	}
 }
 
-// Pending is a prepared transaction.
-type Pending struct {
-	GID string
-	// Age is by the wall clock, which after a failover is another machine's. It
-	// may say when to look into a transaction, never what became of it.
-	Age time.Duration
-}
-
-// ListPrepared lists the prepared transactions, oldest first.
-func ListPrepared(ctx context.Context, conn *pgconn.PgConn) ([]Pending, error) {
-	rows, err := query(ctx, conn, `
-		SELECT gid, EXTRACT(epoch FROM pg_catalog.now() OPERATOR(pg_catalog.-) prepared)
-		FROM pg_catalog.pg_prepared_xacts ORDER BY prepared`)
+// ListPrepared lists the GIDs of the prepared transactions, oldest first.
+func ListPrepared(ctx context.Context, conn *pgconn.PgConn) (gids []string, err error) {
+	rows, err := query(ctx, conn, "SELECT gid FROM pg_catalog.pg_prepared_xacts ORDER BY prepared")
 	if err != nil {
 		return nil, fmt.Errorf("list prepared transactions: %w", err)
 	}
-	pending := make([]Pending, len(rows))
-	for i, row := range rows {
-		age, err := time.ParseDuration(string(row[1]) + "s")
-		if err != nil {
-			return nil, fmt.Errorf("list prepared transactions: %w", err)
-		}
-		pending[i] = Pending{GID: string(row[0]), Age: age}
+	for _, row := range rows {
+		gids = append(gids, string(row[0]))
 	}
-	return pending, nil
+	return gids, nil
 }

@@ -37,9 +37,7 @@ func TestRivalsAgreeOnOneOutcome(t *testing.T) {
 			"PREPARE TRANSACTION '"+strings.ReplaceAll(gid, "'", "''")+"'")
 		prepared, err := schema.ListPrepared(t.Context(), b.node)
 		require.NoError(t, err)
-		require.Len(t, prepared, 1)
-		require.Equal(t, gid, prepared[0].GID)
-		require.Positive(t, prepared[0].Age)
+		require.Equal(t, []string{gid}, prepared)
 
 		commits := make([]bool, len(conns))
 		race(t, conns, func(i int, conn *pgconn.PgConn) (err error) {

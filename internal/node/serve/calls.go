@@ -141,10 +141,18 @@ func (s *Server) decide(ctx context.Context, d *duty.Duty, decision wire.Decisio
 
 // finish also publishes the catalog version, which a finished DDL has raised.
 func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decision) (wal.LSN, error) {
+	order, err := s.orderOf(d)
+	if err == nil && decision.Commit {
+		err = order.Committing(ctx, decision.GID, decision.Stamp)
+	}
+	if err != nil {
+		return 0, err
+	}
 	version, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 		if err := schema.Finish(ctx, conn, decision); err != nil {
 			return 0, err
 		}
+		order.Finished(decision.GID)
 		return schema.ReadVersion(ctx, conn)
 	})
 	if err != nil {

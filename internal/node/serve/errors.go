@@ -21,6 +21,7 @@ const (
 	serializationFailure = "40001"
 	deadlockDetected     = "40P01"
 	noPrivilege          = "42501"
+	outOfMemory          = "53200"
 	tooManyConnections   = "53300"
 	programLimitExceeded = "54000"
 	wrongState           = "55000"
@@ -96,6 +97,8 @@ func (j *job) takeError(message backend.Message) {
 		j.replaceBackend("the columns of a prepared statement have changed")
 	case e.Code == schema.WrongCatalog && (label == checkPart || label == readPart || label == guardPart):
 		j.refuseCatalog()
+	case e.Code == outOfMemory && label == endPart && j.End == wire.Prepare:
+		j.refuse(wire.Aborted, "too many transactions across shards are committing on a shard at once")
 	case e.Code == noPrivilege && label == readPart:
 		j.server.config.Log.Error("a read that was judged inert has written; please report this", "role", j.open.Role)
 		j.replaceBackend("a read turned out to write")

@@ -111,7 +111,11 @@ func (j *job) takeNotice(message backend.Message) {
 	case ownPart, checkPart, readPart, guardPart, beginPart, afterPart:
 		return
 	}
-	if notice := decodeError(message); isShutdown(notice.Code) {
+	switch notice := decodeError(message); {
+	case isShutdown(notice.Code):
+		return
+	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause && j.standing == nil:
+		j.pause()
 		return
 	}
 	j.show(message)

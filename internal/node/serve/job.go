@@ -51,6 +51,9 @@ type progress struct {
 	// mayEnd says that PostgreSQL may have run the commit or prepare, and ended
 	// that it has.
 	mayEnd, ended bool
+	// standing is for the reply, and resumed says that a paused statement was told to go on.
+	standing *wire.Standing
+	resumed  bool
 }
 
 type refusal struct {
@@ -92,7 +95,7 @@ func (j *job) run() {
 	case j.first:
 		j.runFirst()
 	case j.backend != nil:
-		j.execute()
+		j.latched(j.execute)
 	case j.End != wire.Rollback || len(j.Steps) > 0:
 		j.fail(failedTransactionError)
 	}
@@ -109,9 +112,9 @@ func (j *job) runFirst() {
 			j.read()
 		default:
 			j.queueBegin()
-			j.execute()
+			j.latched(j.execute)
 		}
-		if !j.retry || j.streamed || attempt == maxAttempts || j.abortReason() != "" {
+		if !j.retry || j.streamed || j.standing != nil || attempt == maxAttempts || j.abortReason() != "" {
 			break
 		}
 		j.returnBackend()
@@ -280,6 +283,9 @@ func (j *job) refuseCatalog() {
 
 // noteEnd tells the server's upkeep what the stream has left behind.
 func (j *job) noteEnd() {
+	if j.End == wire.Prepare && j.ended && j.order != nil {
+		j.standing = &wire.Standing{Stamp: j.order.Prepared(j.GID)}
+	}
 	if j.End == wire.Prepare && !j.ended {
 		if j.server.prepared.finish(j.GID); j.mayEnd {
 			j.server.kick()
@@ -294,13 +300,13 @@ func (j *job) noteEnd() {
 // reply is the job's last.
 func (j *job) reply() *parcel {
 	p := j.parcel(j.output, wire.Done)
-	switch {
+	switch p.Standing = j.standing; {
 	case j.refusal != nil:
 		p.Data, p.Outcome, p.Reason = nil, j.refusal.outcome, j.refusal.reason
 	case j.failure != nil:
 		p.Data, p.Outcome = appendError(p.Data, j.failure), wire.Failed
 	case j.End == wire.Stay:
-		p.provisional = j.isProvisional()
+		p.provisional = j.isProvisional() || j.Cut != nil && j.Cut.Hold > 0 // which asks PostgreSQL nothing
 		j.drew = j.drew && p.provisional
 	case j.ended && (j.wrote || j.End == wire.Prepare):
 		p.fallback = wire.InDoubt

@@ -20,8 +20,9 @@ func (s *Server) preparedPatience() time.Duration {
 	return time.Second + time.Duration(len(t.Shards))*10*time.Millisecond
 }
 
-// inheritedPatience is how long it has to find a new primary.
-const inheritedPatience = 500 * time.Millisecond
+// inheritedPatience is how long it has to find a new primary, and awaitedPatience
+// how long if its transaction holds up a request.
+const inheritedPatience, awaitedPatience = 500 * time.Millisecond, 100 * time.Millisecond
 
 // decisionPatience is how long it has to drop its decision. Nothing is lost if it is late.
 const decisionPatience = 5 * time.Second
@@ -74,6 +75,13 @@ func (ps *preparations) finish(gid string) (wasHeld bool) {
 	return ps.release(func(held preparation) bool { return held.gid == gid })
 }
 
+// any reports whether one matches.
+func (ps *preparations) any(match func(preparation) bool) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(ps.held)), match)
+}
+
 func (ps *preparations) list() []string {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -85,12 +93,21 @@ func (s *Server) findOrphans(d *duty.Duty) error {
 	s.prepared.release(func(held preparation) bool { return time.Since(held.since) > s.preparedPatience() })
 	if d.Primary != s.prepared.primary {
 		s.prepared.primary, s.prepared.promoted = d.Primary, time.Now()
-		time.AfterFunc(inheritedPatience, s.kick)
 	}
-	if d.Primary == nil || time.Since(s.prepared.promoted) < inheritedPatience {
+	if d.Primary == nil {
 		s.setOrphans(nil)
 		s.setLeftovers(nil)
 		return nil
+	}
+	order, err := s.orderOf(d)
+	if err != nil {
+		return err
+	}
+	// The order may know of one that PostgreSQL finished unseen.
+	known := order.Parts()
+	led := time.Since(s.prepared.promoted)
+	if led < inheritedPatience && len(known) > 0 {
+		time.AfterFunc(awaitedPatience, s.kick)
 	}
 	held := s.prepared.list() // before and after, for those that finish or start meanwhile
 	prepared, err := withOwn(s.own, d, schema.ListPrepared)
@@ -99,12 +116,16 @@ func (s *Server) findOrphans(d *duty.Duty) error {
 	}
 	held = append(held, s.prepared.list()...)
 	var orphans []string
-	for _, pending := range prepared {
-		if !slices.Contains(held, pending.GID) {
-			orphans = append(orphans, pending.GID)
+	for _, gid := range slices.Concat(prepared, known) {
+		overdue := led >= inheritedPatience || led >= awaitedPatience && order.Awaited(gid)
+		if overdue && !slices.Contains(held, gid) && !slices.Contains(orphans, gid) {
+			orphans = append(orphans, gid)
 		}
 	}
-	s.setOrphans(orphans)
+	if s.setOrphans(orphans); led < inheritedPatience {
+		s.setLeftovers(nil)
+		return nil
+	}
 	return s.findLeftovers(d)
 }
 

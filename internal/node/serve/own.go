@@ -55,7 +55,7 @@ func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn
 		conn := o.take(d.Postgres)
 		reused := conn != nil
 		if !reused {
-			if conn, err = o.postgres.Connect(ctx, postgres.Superuser, nil); err != nil {
+			if conn, err = o.connect(ctx); err != nil {
 				return result, err
 			}
 		}
@@ -72,6 +72,18 @@ func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn
 			return result, err
 		}
 	}
+}
+
+func (o *ownPool) connect(ctx context.Context) (*pgconn.PgConn, error) {
+	return o.postgres.Connect(ctx, postgres.Superuser, nil)
+}
+
+// giveBack ends a borrow.
+func (o *ownPool) giveBack(conn ownConn) {
+	if conn.since = time.Now(); !conn.IsClosed() {
+		o.put(conn)
+	}
+	<-o.places
 }
 
 func (o *ownPool) take(run context.Context) *pgconn.PgConn {

@@ -127,6 +127,8 @@ func (p *peer) receive(life lifetimes) error {
 			err = dispatch(frame, p.onCredit)
 		case wire.KindFeed:
 			err = dispatch(frame, p.onFeed)
+		case wire.KindResume:
+			err = dispatch(frame, p.onResume)
 		case wire.KindCancel:
 			err = dispatch(frame, p.onCancel)
 		case wire.KindCall:

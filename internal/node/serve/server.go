@@ -74,6 +74,8 @@ type Server struct {
 	revision atomic.Pointer[revision]
 	tags     tagIndex
 	prepared preparations
+	orders   orders
+	latches  latches
 	waits    lockWaits
 	kicked   chan struct{}
 

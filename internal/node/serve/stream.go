@@ -10,6 +10,7 @@ import (
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/node/serve/commits"
 	"zoneproof/internal/wire"
 )
 
@@ -39,6 +40,11 @@ type stream struct {
 	// drew says that a sequence may have moved since a reply last passed the gate.
 	drew bool
 	session
+	// order is nil but on a primary.
+	order *commits.Order
+	hold  *commits.Hold
+	// locksSession says that it holds a session's advisory locks.
+	locksSession bool
 
 	mu       sync.Mutex
 	next     *wire.Request
@@ -50,6 +56,7 @@ type stream struct {
 	idle     idleness
 	feeds    chan *wire.Feed // set while a COPY takes them
 	waiter   wire.Waiter     // its transaction, when that last waited
+	resume   *wire.Resume
 	outbox
 }
 
@@ -75,6 +82,7 @@ func (st *stream) run(request *wire.Request) {
 	}
 	for {
 		st.runInTurn(j)
+		j.noteSnapshot()
 		if j.End != wire.Stay || j.refusal != nil {
 			break
 		}
@@ -87,7 +95,10 @@ func (st *stream) run(request *wire.Request) {
 		}
 		j = &job{stream: st, Request: request}
 		j.awaitCatalog()
+		j.awaitCommits()
 	}
+	st.releaseHold()
+	st.outlastCommits()
 	st.returnBackend()
 	j.noteEnd()
 	st.release(j.reply())
@@ -105,7 +116,9 @@ func (st *stream) admit(j *job) {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the session's token")
 		return
 	}
-	j.enter()
+	if j.awaitCommits() {
+		j.enter()
+	}
 }
 
 // qualify checks that this node may start the stream now.

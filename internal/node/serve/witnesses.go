@@ -41,12 +41,19 @@ func (s *Server) peersIn(zone topology.Zone) (peers []*peer) {
 func (s *Server) Evict(zone topology.Zone) {
 	go func() {
 		peers := s.peersIn(zone)
-		if s.blockOthers(peers) {
+		if s.delayOthers(peers) || s.blockOthers(peers) {
 			for _, p := range peers {
 				p.conn.Fail(errZoneLost)
 			}
 		}
 	}()
+}
+
+// delayOthers reports whether a request waits for a transaction that one of the peers has prepared.
+func (s *Server) delayOthers(peers []*peer) bool {
+	now, _ := s.config.Seat.Current()
+	order := s.orders.loaded(now)
+	return order != nil && s.prepared.any(func(held preparation) bool { return slices.Contains(peers, held.owner) && order.Awaited(held.gid) })
 }
 
 func (s *Server) blockOthers(peers []*peer) bool {

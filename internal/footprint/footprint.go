@@ -1,0 +1,91 @@
+// Package footprint says which rows a statement or a transaction may use, so that
+// only those that share a key wait for each other (rules 19 and 20).
+package footprint
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"slices"
+)
+
+// Footprint lists a mark for each key, and ends at its first zero. One that would
+// need more room becomes Everything, so a footprint errs only by being too large.
+// The zero value has no rows.
+type Footprint [16]uint32
+
+// The marks that no key has.
+const (
+	unsharded uint32 = iota + 1
+	sessionLocks
+	everything = math.MaxUint32
+)
+
+var (
+	// Everything overlaps all but an empty footprint.
+	Everything = Footprint{everything}
+	// Unsharded stands for the unsharded tables, large objects and system catalogs.
+	Unsharded = Footprint{unsharded}
+	// SessionLocks stands for the advisory locks of all sessions.
+	SessionLocks = Footprint{sessionLocks}
+)
+
+// AddKey adds the rows, in every table, of the key that has a hash.
+func (f *Footprint) AddKey(hash uint64) {
+	f.add(min(max(uint32(hash), sessionLocks+1), everything-1)) // the high bits choose the shard
+}
+
+// Add adds all of another's rows.
+func (f *Footprint) Add(other *Footprint) {
+	for _, mark := range other.marks() {
+		f.add(mark)
+	}
+}
+
+func (f *Footprint) add(mark uint32) {
+	switch marks := f.marks(); {
+	case f[0] == everything || slices.Contains(marks, mark):
+	case mark == everything || len(marks) == len(f):
+		*f = Everything
+	default:
+		f[len(marks)] = mark
+	}
+}
+
+// Empty reports whether it has no rows.
+func (f *Footprint) Empty() bool { return f[0] == 0 }
+
+// Overlaps reports whether two footprints may share a row.
+func (f *Footprint) Overlaps(other *Footprint) bool {
+	if f[0] == everything || other[0] == everything {
+		return !f.Empty() && !other.Empty()
+	}
+	theirs := other.marks()
+	return slices.ContainsFunc(f.marks(), func(mark uint32) bool { return slices.Contains(theirs, mark) })
+}
+
+func (f *Footprint) marks() []uint32 {
+	if end := slices.Index(f[:], 0); end >= 0 {
+		return f[:end]
+	}
+	return f[:]
+}
+
+// Text has up to 128 hexadecimal digits.
+func (f *Footprint) Text() string {
+	data, _ := binary.Append(nil, binary.BigEndian, f.marks()) // numbers always encode
+	return hex.EncodeToString(data)
+}
+
+// Parse undoes Text. It takes what it can't read for Everything.
+func Parse(text string) (f Footprint) {
+	const markBytes = 4
+	data, err := hex.DecodeString(text)
+	if err != nil || len(data)%markBytes != 0 {
+		return Everything
+	}
+	for mark := range slices.Chunk(data, markBytes) {
+		f.add(binary.BigEndian.Uint32(mark))
+	}
+	return f
+}

@@ -1,0 +1,38 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Paused is the SQLSTATE of the notice that zoneproof.pause sends before it waits.
+const Paused = "ZP010"
+
+// Latch is a step by which the node controls zoneproof.pause in one backend. All the
+// steps of one pause must run on the same connection.
+type Latch string
+
+// Shut comes before the statement, Open or Skip ends its wait, and Clear follows it.
+// Clear fails unless the statement was free to run all along.
+const (
+	Shut  Latch = "shut"
+	Open  Latch = "open"
+	Skip  Latch = "skip"
+	Clear Latch = "clear"
+)
+
+// Set takes the step for the backend that has a process id.
+func (l Latch) Set(ctx context.Context, conn *pgconn.PgConn, pid int) error {
+	row, err := queryRow(ctx, conn, "SELECT zoneproof.latch($1, $2)", string(l), strconv.Itoa(pid))
+	if err == nil && string(row[0]) != "t" {
+		err = errors.New("its lock is not the node's")
+	}
+	if err != nil {
+		return fmt.Errorf("%s a statement's latch: %w", l, err)
+	}
+	return nil
+}

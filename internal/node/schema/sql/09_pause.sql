@@ -1,0 +1,31 @@
+-- A statement that writes on several shards calls pause before it looks at any row. By then
+-- it has its snapshot. It waits for the node's first lock, and goes on to its rows only if
+-- the node still holds the second. Both are named after the backend.
+
+CREATE OR REPLACE FUNCTION zoneproof.pause() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'ZP010' USING MESSAGE = 'paused';
+    PERFORM pg_advisory_lock_shared(0x7A700001, pg_backend_pid());
+    PERFORM pg_advisory_unlock_shared(0x7A700001, pg_backend_pid());
+    IF pg_try_advisory_lock_shared(0x7A700002, pg_backend_pid()) THEN
+        RETURN NOT pg_advisory_unlock_shared(0x7A700002, pg_backend_pid()); -- false
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.latch(step text, backend integer) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+DECLARE
+    runs boolean := true;
+BEGIN
+    IF step = 'shut' THEN
+        RETURN pg_try_advisory_lock(0x7A700001, backend) AND pg_try_advisory_lock(0x7A700002, backend);
+    END IF;
+    IF step <> 'open' THEN
+        runs := pg_advisory_unlock(0x7A700002, backend);
+    END IF;
+    RETURN (pg_advisory_unlock(0x7A700001, backend) OR step = 'clear') AND runs;
+END $$;
+
+REVOKE ALL ON FUNCTION zoneproof.latch FROM PUBLIC;

@@ -1,0 +1,171 @@
+// Package commits orders a primary's share of the commits across shards against the
+// requests that could see them (rules 19 and 20). It does no I/O.
+package commits
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// Order knows the prepared parts on one primary, for one epoch.
+type Order struct {
+	// pending is len(parts), so that a request takes no lock while there are none.
+	pending atomic.Int64
+
+	mu sync.Mutex
+	// clock is the highest stamp that the primary has given or heard.
+	clock   wire.Stamp
+	commits wire.Commits
+	parts   map[string]*part
+	holds   map[*Hold]struct{}
+}
+
+// part is a prepared transaction.
+type part struct {
+	changes footprint.Footprint
+	// proposed is the least stamp that it can get. It is zero if an earlier primary prepared it.
+	proposed wire.Stamp
+	stamp    wire.Stamp
+	// stamped is closed once it has its stamp or is finished.
+	stamped, finished chan struct{}
+	awaited           bool
+}
+
+// New starts with the parts that earlier primaries left prepared.
+func New(epoch wal.Epoch, inherited []string) *Order {
+	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*Hold]struct{}{}}
+	for _, gid := range inherited {
+		o.add(gid, 0)
+	}
+	return o
+}
+
+func (o *Order) add(gid string, proposed wire.Stamp) {
+	if o.parts[gid] == nil {
+		o.parts[gid] = &part{changes: wire.FootprintOf(gid), proposed: proposed, stamped: make(chan struct{}), finished: make(chan struct{})}
+		o.pending.Add(1)
+	}
+}
+
+// Prepared must come before the router hears that a part is. It proposes a stamp.
+func (o *Order) Prepared(gid string) wire.Stamp {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.clock++
+	o.add(gid, o.clock)
+	return o.clock
+}
+
+// Committing must come before a part is committed. It waits for the statements that
+// are to have their snapshots first, and fails only when ctx ends.
+func (o *Order) Committing(ctx context.Context, gid string, stamp wire.Stamp) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p := o.parts[gid]
+	if p == nil { // it is finished
+		return nil
+	}
+	if stamp == 0 {
+		o.commits.Unstamped++
+	} else if !chans.Closed(p.stamped) {
+		p.stamp, o.clock = stamp, max(o.clock, stamp)
+		close(p.stamped)
+	}
+	for h := o.holdBefore(p, stamp); h != nil; h = o.holdBefore(p, stamp) {
+		moved := h.moved
+		o.mu.Unlock()
+		chans.SleepUnless(ctx, time.Until(h.deadline), moved)
+		if o.mu.Lock(); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	o.commits.All++
+	return nil
+}
+
+// holdBefore breaks the holds that are out of time, and returns another that a commit must wait for.
+func (o *Order) holdBefore(p *part, stamp wire.Stamp) *Hold {
+	for h := range o.holds {
+		switch {
+		case h.stamp >= stamp || !h.reads.Overlaps(&p.changes):
+		case time.Now().Before(h.deadline):
+			return h
+		default:
+			h.end()
+		}
+	}
+	return nil
+}
+
+// Finished says that a part has been committed or rolled back.
+func (o *Order) Finished(gid string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p := o.parts[gid]; p != nil {
+		if !chans.Closed(p.stamped) {
+			close(p.stamped)
+		}
+		close(p.finished)
+		delete(o.parts, gid)
+		o.pending.Add(-1)
+	}
+}
+
+// Wait returns what to wait for before it is called again, or nil at the end.
+type Wait func() <-chan struct{}
+
+// Arrive returns the wait for the parts that are prepared by now and that a request
+// might see, or nil if there are none.
+func (o *Order) Arrive(uses *footprint.Footprint) Wait {
+	if o.pending.Load() == 0 || uses.Empty() {
+		return nil
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var ahead []*part
+	for _, p := range o.parts {
+		if p.changes.Overlaps(uses) {
+			p.awaited, ahead = true, append(ahead, p)
+		}
+	}
+	if ahead == nil {
+		return nil
+	}
+	return func() <-chan struct{} {
+		if i := slices.IndexFunc(ahead, func(p *part) bool { return !chans.Closed(p.finished) }); i >= 0 {
+			return ahead[i].finished
+		}
+		return nil
+	}
+}
+
+// Commits returns the counts so far.
+func (o *Order) Commits() wire.Commits {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.commits
+}
+
+// Parts lists the prepared parts.
+func (o *Order) Parts() []string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Collect(maps.Keys(o.parts))
+}
+
+// Awaited reports whether a part is prepared, and has held up a request.
+func (o *Order) Awaited(gid string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p := o.parts[gid]
+	return p != nil && p.awaited
+}

@@ -1,0 +1,81 @@
+package commits
+
+import (
+	"time"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/wire"
+)
+
+// Hold keeps back the commits with stamps above its own, until a statement has its snapshot.
+//
+// A hold waits only for commits with stamps up to its own, and a commit only for holds
+// with lower ones. So no cycle of waits can form, on one primary or across several.
+type Hold struct {
+	order *Order
+	reads footprint.Footprint
+	// A commit that still waits at the deadline breaks the hold.
+	deadline time.Time
+
+	// These are guarded by order.mu. Moved is closed when the stamp rises or the hold ends.
+	stamp wire.Stamp
+	moved chan struct{}
+}
+
+// Hold starts one, and proposes its stamp.
+func (o *Order) Hold(reads *footprint.Footprint, patience time.Duration) (*Hold, wire.Stamp) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	h := &Hold{order: o, reads: *reads, deadline: time.Now().Add(patience), stamp: o.clock, moved: make(chan struct{})}
+	o.holds[h] = struct{}{}
+	return h, h.stamp
+}
+
+// Fix gives the hold the stamp that all shards use, and returns the wait for the commits up to it.
+func (h *Hold) Fix(stamp wire.Stamp) Wait {
+	o := h.order
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.clock, h.stamp = max(o.clock, stamp), stamp
+	if h.intact() {
+		close(h.moved)
+		h.moved = make(chan struct{})
+	}
+	return h.next
+}
+
+func (h *Hold) next() <-chan struct{} {
+	h.order.mu.Lock()
+	defer h.order.mu.Unlock()
+	for _, p := range h.order.parts {
+		switch {
+		case max(p.proposed, p.stamp) > h.stamp || !p.changes.Overlaps(&h.reads):
+		case p.stamp == 0:
+			p.awaited = true
+			return p.stamped
+		default:
+			return p.finished
+		}
+	}
+	return nil
+}
+
+// Release ends the hold, and reports whether it had lasted until now.
+func (h *Hold) Release() (intact bool) {
+	h.order.mu.Lock()
+	defer h.order.mu.Unlock()
+	if intact = h.intact(); intact {
+		h.end()
+	}
+	return intact
+}
+
+func (h *Hold) intact() bool {
+	_, held := h.order.holds[h]
+	return held
+}
+
+func (h *Hold) end() {
+	delete(h.order.holds, h)
+	close(h.moved)
+}

@@ -1,0 +1,128 @@
+package serve
+
+import (
+	"context"
+	"sync"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wire"
+)
+
+// A statement that writes takes its snapshot only as it runs. On several shards, all
+// must take theirs together (rule 20), but lock their rows in the order of the shards.
+// So each calls zoneproof.pause first, which waits for a lock that the node holds.
+
+const reasonUnpaused = "the statement lost its turn on a shard"
+
+// latches holds the locks of all paused statements, on one of the node's own connections.
+type latches struct {
+	mu sync.Mutex
+	// users counts those statements. The connection is kept only while there are any.
+	users int
+	conn  ownConn
+}
+
+// set runs one step of a statement's pause, and changes the count of users.
+func (l *latches) set(own *ownPool, d *duty.Duty, step schema.Latch, pid, users int) (err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ctx, cancel := context.WithTimeout(d.Postgres, ownTimeout)
+	defer cancel()
+	if l.conn.PgConn != nil && (l.conn.IsClosed() || l.conn.run.Err() != nil) {
+		own.giveBack(l.conn)
+		l.conn = ownConn{}
+	}
+	if l.conn.PgConn == nil {
+		l.conn, err = own.borrow(ctx, d)
+	}
+	if err == nil {
+		err = step.Set(ctx, l.conn.PgConn, pid)
+	}
+	if l.users += users; l.users == 0 && l.conn.PgConn != nil {
+		own.giveBack(l.conn)
+		l.conn = ownConn{}
+	}
+	return err
+}
+
+// borrow is for work that outlasts a call of withOwn. GiveBack must follow.
+func (o *ownPool) borrow(ctx context.Context, d *duty.Duty) (ownConn, error) {
+	select {
+	case o.places <- struct{}{}:
+	case <-ctx.Done():
+		return ownConn{}, ctx.Err()
+	}
+	var conn *pgconn.PgConn
+	var err error
+	if conn = o.take(d.Postgres); conn == nil {
+		if conn, err = o.connect(ctx); err != nil {
+			<-o.places
+			return ownConn{}, err
+		}
+	}
+	return ownConn{PgConn: conn, run: d.Postgres}, nil
+}
+
+// latched runs steps, which pause if the request says so.
+func (j *job) latched(steps func()) {
+	if j.Cut == nil || !j.Cut.Pause {
+		steps()
+		return
+	}
+	s, pid := j.server, j.backend.PID()
+	if s.latches.set(s.own, j.duty, schema.Shut, pid, 1) != nil {
+		j.refuse(wire.Aborted, reasonUnpaused)
+	} else {
+		steps()
+	}
+	// A statement whose locks were lost has skipped its rows.
+	if s.latches.set(s.own, j.duty, schema.Clear, pid, -1) != nil && j.resumed {
+		j.refuse(wire.Aborted, reasonUnpaused)
+	}
+}
+
+// pause follows the notice by which a statement says that it has its snapshot.
+func (j *job) pause() {
+	j.noteSnapshot()
+	standing := *j.standing
+	standing.Paused = true
+	p := j.parcel(nil, wire.More)
+	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
+	j.release(p)
+
+	j.mu.Lock()
+	for j.aborted == "" && !j.canceled && j.resume == nil {
+		j.mu.Unlock()
+		<-j.wake
+		j.mu.Lock()
+	}
+	step := schema.Skip
+	if j.resumed = j.resume != nil && !j.resume.Skip; j.resumed {
+		step = schema.Open
+	}
+	if j.canceled { // or a skip might be taken for the statement's result
+		j.fail(canceledError)
+	}
+	j.resume = nil
+	j.mu.Unlock()
+	if j.server.latches.set(j.server.own, j.duty, step, j.backend.PID(), 0) != nil {
+		j.abort(reasonUnpaused)
+	}
+	if reason := j.abortReason(); reason != "" {
+		j.refuse(wire.Aborted, reason)
+	}
+}
+
+func (p *peer) onResume(resume *wire.Resume) error {
+	if st := p.stream(resume.Stream); st != nil {
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.resume = resume
+		chans.Signal(st.wake)
+	}
+	return nil
+}

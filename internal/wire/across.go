@@ -1,0 +1,123 @@
+package wire
+
+import (
+	"crypto/rand"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/wal"
+)
+
+// A GID is this prefix, which carries its version, and then the deciding shard, a
+// random name and the footprint, with colons between them. So PostgreSQL keeps the
+// footprint through a failover.
+const gidPrefix = "zoneproof/1:"
+
+// NewGID names a transaction across shards.
+func NewGID(decider int, changes *footprint.Footprint) string {
+	return gidPrefix + strconv.Itoa(decider) + ":" + rand.Text() + ":" + changes.Text()
+}
+
+// DeciderOf returns the shard that decides a transaction.
+func DeciderOf(gid string, shards int) (int, error) {
+	rest, ours := strings.CutPrefix(gid, gidPrefix)
+	number, _, _ := strings.Cut(rest, ":")
+	decider, err := strconv.Atoi(number)
+	if !ours || err != nil || decider < 0 || decider >= shards {
+		return 0, fmt.Errorf("%q was not named by a router of this release", gid)
+	}
+	return decider, nil
+}
+
+// FootprintOf returns what a transaction may have changed. Routers of 0.1.0 don't say.
+func FootprintOf(gid string) footprint.Footprint {
+	const place = 3
+	if fields := strings.Split(gid, ":"); len(fields) > place {
+		return footprint.Parse(fields[place])
+	}
+	return footprint.Everything
+}
+
+// Stamp places a commit across shards, or a statement's snapshots, in one order that
+// all primaries share (rule 20). It counts events, not time. Zero is no stamp.
+type Stamp uint64
+
+// Cut is a request's share in taking snapshots on several primaries that each commit
+// across shards is wholly before or wholly after (rule 20).
+type Cut struct {
+	// Hold, in a request with no steps, asks for a Stamp. Commits with later ones then wait
+	// until the stream's next request has its snapshot, but for no longer than this.
+	Hold time.Duration
+	// Stamp, in that next request, is the highest that any of the shards gave.
+	Stamp Stamp
+	// Pause says that the request's statement calls zoneproof.pause once it has its snapshot.
+	// The node then sends a Reply that says Paused, and the statement waits for a Resume.
+	Pause bool
+}
+
+// Standing is a primary's answer to a Cut or a Prepare.
+type Standing struct {
+	// Stamp is proposed for a Hold or a Prepare.
+	Stamp Stamp
+	// Commits were counted after the request took its snapshots.
+	Commits Commits
+	// Broken says that the hold did not last until then.
+	Broken bool
+	Paused bool
+}
+
+// Commits counts the commits across shards that a primary has begun to make visible.
+type Commits struct {
+	Epoch wal.Epoch
+	// Unstamped are those of All that came with no Stamp, such as the ones of lost routers.
+	All, Unstamped uint64
+}
+
+// Resume ends a stream's pause.
+type Resume struct {
+	Stream StreamID
+	// Skip makes the statement find no rows.
+	Skip bool
+}
+
+func (cut *Cut) code(c *coder) {
+	number(c, &cut.Hold)
+	number(c, &cut.Stamp)
+	c.flag(&cut.Pause)
+}
+
+func (s *Standing) code(c *coder) {
+	number(c, &s.Stamp)
+	number(c, &s.Commits.Epoch)
+	number(c, &s.Commits.All)
+	number(c, &s.Commits.Unstamped)
+	c.flag(&s.Broken)
+	c.flag(&s.Paused)
+}
+
+// optional reports whether a value follows, and makes room for one that is read.
+func optional[T any](c *coder, value **T) bool {
+	present := *value != nil
+	if c.flag(&present); present && c.reading {
+		*value = new(T)
+	}
+	return present
+}
+
+// codeFootprint leaves out the zeros at the end.
+func codeFootprint(c *coder, f *footprint.Footprint) {
+	count := uint64(len(f))
+	for count > 0 && f[count-1] == 0 {
+		count--
+	}
+	if number(c, &count); count > uint64(len(f)) {
+		c.skip(-1)
+		return
+	}
+	for i := range count {
+		number(c, &f[i])
+	}
+}
