@@ -118,8 +118,8 @@ func TestAdmission(t *testing.T) {
 	for age := range 6 {
 		x := n.begin(key(1), func(o *wire.Open) { o.Waited = time.Duration(age) * time.Minute })
 		hot = append(hot, x.send(wire.Commit, increment(1)))
-		n.awaitLockWaiters(1)
 	}
+	n.awaitLockWaiters(2)
 	n.begin(key(2)).do(wire.Commit, increment(2))
 	n.begin(key(1)).do(wire.Commit, query("SELECT n FROM t"))
 	n.begin(key(1), func(o *wire.Open) { o.Patience = moment }).send(wire.Commit, increment(1)).expect(wire.Overloaded)

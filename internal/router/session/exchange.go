@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/share"
 	"zoneproof/internal/wire"
 )
 
@@ -31,6 +32,7 @@ type part struct {
 	owed []wire.Step
 	// wrote says that it has written or locked, so its results are provisional.
 	wrote bool
+	visit share.Visit
 }
 
 func (p *part) close() {
@@ -38,6 +40,7 @@ func (p *part) close() {
 		p.stream.Close()
 		p.stream = nil
 	}
+	p.visit.Leave(time.Now())
 }
 
 // sink takes the output of an exchange's steps.
@@ -70,6 +73,8 @@ type exchange struct {
 	owed, done int
 	// mark is where the client's output stood before this request's.
 	mark int
+	// started is when the last attempt did.
+	started time.Time
 	// unsent is why the last attempt never left, and failure its ErrorResponse.
 	unsent, failure error
 }
@@ -109,7 +114,7 @@ func (x *exchange) start() {
 		s.out.flushIfDue()
 	}
 	s.interrupt.watch()
-	x.done, x.failure = 0, nil
+	x.done, x.failure, x.started = 0, nil, time.Now()
 	if x.unsent = context.Cause(x.ctx); x.unsent != nil {
 		return
 	}
@@ -122,10 +127,13 @@ func (x *exchange) start() {
 		return
 	}
 	if x.opens {
+		if x.unsent = x.visit(); x.unsent != nil {
+			return
+		}
 		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
 			return
 		}
-		p.open.After, p.open.Patience, p.open.Joins = s.token.After(p.shard), 0, s.tx.joins(p)
+		p.open.After = s.token.After(p.shard)
 		x.request.Open = &p.open
 	}
 	x.unsent = p.stream.Send(&x.request)
@@ -186,6 +194,7 @@ func (x *exchange) attempt() (again bool, err error) {
 		return x.lose(errors.Is(x.unsent, fleet.ErrNotSent), x.unsent)
 	}
 	reply, err := x.receive()
+	x.noteWait(&reply)
 	switch {
 	case err != nil:
 		return x.inDoubt(err)

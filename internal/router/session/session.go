@@ -21,6 +21,7 @@ import (
 	"zoneproof/internal/router/frontend"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/share"
 	"zoneproof/internal/router/token"
 )
 
@@ -34,6 +35,7 @@ type Server struct {
 	tokens       *token.Codec
 	descriptions *descriptionCache
 	askers       askers
+	referee      *share.Referee
 	spellings    *spellingCache
 	merges       *mergeCache
 	fills        *fillCache
@@ -50,6 +52,7 @@ type Server struct {
 func NewServer(f *fleet.Fleet) *Server {
 	return &Server{
 		fleet:        f,
+		referee:      share.New(len(f.Topology().Shards)),
 		feeds:        feed.NewServer(f),
 		planner:      plan.New(planCacheBytes),
 		tokens:       token.NewCodec(f.Topology(), f.Settled),
@@ -65,7 +68,8 @@ type session struct {
 	*Server
 	client    *frontend.Client
 	interrupt interrupter
-	timeouts  timeouts
+	origin
+	timeouts timeouts
 
 	settings settingState
 	token    tokenState
@@ -86,8 +90,9 @@ type session struct {
 
 // Serve runs a session until the client leaves or ctx ends.
 func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
-	s := &session{Server: srv, client: client, names: namespace{shared: &srv.nameBytes}}
+	s := &session{Server: srv, client: client, origin: originOf(client), names: namespace{shared: &srv.nameBytes}}
 	defer s.names.resize(0)
+	defer srv.referee.Close(&s.pooled)
 	s.interrupt.start(ctx, client)
 	defer s.interrupt.stop()
 	defer s.disarm()

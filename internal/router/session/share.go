@@ -1,8 +1,12 @@
 package session
 
 import (
+	"net/netip"
 	"slices"
+	"time"
 
+	"zoneproof/internal/router/frontend"
+	"zoneproof/internal/router/share"
 	"zoneproof/internal/wire"
 )
 
@@ -12,4 +16,57 @@ func (tx *transaction) joins(p *part) bool {
 	return slices.ContainsFunc(tx.parts, func(other *part) bool {
 		return other != p && other.stream != nil && (other.wrote || p.open.Scope != wire.ManyShards)
 	})
+}
+
+// visit asks whether a part may open, given what it would do to its client's pool. It also
+// sets the one deadline that travels with the request, if that is to be shorter than usual.
+func (x *exchange) visit() (err error) {
+	s, p := x.s, x.part
+	p.open.Joins, p.open.Patience = s.tx.joins(p), 0
+	if s.tx.part(p.shard) != p || x.has(wire.DDL) {
+		return nil
+	}
+	request := share.Request{
+		Pool:  share.PoolID{Host: s.host, Role: p.open.Role, Application: s.application, Replicas: s.settings.current.Replica},
+		Shard: p.shard, Kind: share.Read, Key: p.open.Key, FanOut: p.open.Scope == wire.ManyShards, Joins: p.open.Joins,
+	}
+	if p.replica {
+		request.Kind = share.ReplicaRead
+	} else if p.open.Begin != "" || x.has(wire.Writes) {
+		request.Kind = share.Write
+	}
+	if shard := s.fleet.Shard(p.shard); shard.Admitting {
+		request.Epoch = shard.Epoch
+	}
+	p.visit.Leave(x.started)
+	p.visit, err = s.referee.Enter(x.started, &s.pooled, request)
+	p.open.Patience = p.visit.Patience
+	return err
+}
+
+func (x *exchange) has(flag wire.StepFlags) bool {
+	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.Flags&flag != 0 })
+}
+
+// noteWait takes a request's last reply. Its whole wait for the shard ends here.
+func (x *exchange) noteWait(reply *wire.Reply) {
+	x.part.visit.Waited += time.Since(x.started)
+	x.part.visit.Overloaded = reply.Outcome == wire.Overloaded
+}
+
+// origin is what a connection shares with the others of its pool.
+type origin struct {
+	host        netip.Addr
+	application string
+	pooled      share.Connection
+}
+
+func originOf(client *frontend.Client) (o origin) {
+	o.host = client.Host()
+	for _, given := range client.Settings {
+		if given.Name == "application_name" {
+			o.application = given.Value
+		}
+	}
+	return o
 }

@@ -103,7 +103,7 @@ func (c *class) due() time.Time {
 	if !c.mayWrite {
 		delay++
 	}
-	return c.ready.first().at.Add(min(time.Duration(delay)*slowAfter, longestDelay))
+	return c.ready.first().at.Add(time.Duration(delay) * slowAfter)
 }
 
 // before says which of two classes is served first.

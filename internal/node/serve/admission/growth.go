@@ -39,7 +39,7 @@ func (s *scheduler) opened(now time.Time, st *stream, took time.Duration, err er
 	if err == nil && (s.quickest == 0 || took < s.quickest) {
 		s.quickest = took
 	}
-	s.rested = now.Add(min(restFactor*(took-s.quickest), longestDelay))
+	s.rested = now.Add(min(restFactor*(took-s.quickest), time.Second))
 	if err != nil && st.state == queued {
 		s.refuse(st, err)
 	}

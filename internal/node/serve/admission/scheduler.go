@@ -9,8 +9,6 @@ const (
 	// A stream that waits this long for one thing is slow. It isn't using a core, or
 	// else it is one that quick work should not queue behind.
 	slowAfter = 25 * time.Millisecond
-	// longestDelay is how much younger than a slow class's waiter another may be, and still go first.
-	longestDelay = time.Second
 
 	slotsPerCore   = 4
 	reserveDivisor = 8

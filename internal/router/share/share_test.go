@@ -1,0 +1,234 @@
+package share
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/wal"
+)
+
+const (
+	ms     = time.Millisecond
+	shards = 4
+	// A request's trip takes this long, and a refused one's.
+	trip, refusalTrip = 4 * ms, ms
+)
+
+// sale is applications with first-come pools in front of shards, a millisecond at a time.
+type sale struct {
+	*Referee
+	random  *rand.Rand
+	elapsed time.Duration
+	later   map[time.Duration][]func()
+	// A shard, and a key, serves one request at a time. These say how long each takes, and until when it is busy.
+	cost, busy map[any]time.Duration
+	epochs     [shards]wal.Epoch
+}
+
+type application struct {
+	id      PoolID
+	idle    []*Connection
+	waiting []func(*Connection)
+}
+
+type buyers struct {
+	waits   []time.Duration
+	refused int
+}
+
+func newSale() *sale {
+	return &sale{
+		Referee: New(shards), random: rand.New(rand.NewPCG(1, 2)), later: map[time.Duration][]func(){},
+		cost: map[any]time.Duration{}, busy: map[any]time.Duration{}, epochs: [shards]wal.Epoch{1, 1, 1, 1},
+	}
+}
+
+func newApplication(size int) *application {
+	a := new(application)
+	for range size {
+		a.idle = append(a.idle, new(Connection))
+	}
+	return a
+}
+
+func (s *sale) now() time.Time { return time.Unix(1e9, 0).Add(s.elapsed) }
+
+func (s *sale) after(d time.Duration, do func()) {
+	at := (s.elapsed + d + ms).Truncate(ms)
+	s.later[at] = append(s.later[at], do)
+}
+
+func (s *sale) run(span time.Duration, eachMillisecond func()) {
+	for end := s.elapsed + span; s.elapsed < end; s.elapsed += ms {
+		for _, do := range s.later[s.elapsed] {
+			do()
+		}
+		delete(s.later, s.elapsed)
+		eachMillisecond()
+	}
+}
+
+// acquire gives out the connection that was used last, as pgxpool does.
+func (a *application) acquire(use func(*Connection)) {
+	if last := len(a.idle) - 1; last >= 0 {
+		c := a.idle[last]
+		a.idle = a.idle[:last]
+		use(c)
+	} else {
+		a.waiting = append(a.waiting, use)
+	}
+}
+
+func (a *application) release(c *Connection) {
+	if a.idle = append(a.idle, c); len(a.waiting) > 0 {
+		use := a.waiting[0]
+		a.waiting = a.waiting[1:]
+		a.acquire(use)
+	}
+}
+
+// buy makes one request, with three tries.
+func (s *sale) buy(a *application, b *buyers, key uint64) {
+	due, shard, tries := s.elapsed, int(key%shards), 0
+	var try func(*Connection)
+	try = func(c *Connection) {
+		visit, err := s.Enter(s.now(), c, Request{Pool: a.id, Shard: shard, Key: key, Epoch: s.epochs[shard]})
+		if tries++; err != nil {
+			b.refused++
+			s.after(refusalTrip, func() { a.release(c) })
+			if tries < 3 {
+				s.after(10*ms, func() { a.acquire(try) })
+			}
+			return
+		}
+		visit.Waited = trip + max(s.serve(shard), s.serve(key), s.serve(machine))
+		s.after(visit.Waited, func() {
+			visit.Leave(s.now())
+			b.waits = append(b.waits, s.elapsed-due)
+			a.release(c)
+		})
+	}
+	a.acquire(try)
+}
+
+func (s *sale) serve(by any) time.Duration {
+	s.busy[by] = max(s.busy[by], s.elapsed) + s.cost[by]
+	return s.busy[by] - s.elapsed
+}
+
+// keyOn is a key that is seldom drawn twice.
+func (s *sale) keyOn(choices ...uint64) uint64 {
+	return (1+s.random.Uint64N(1e6))*shards + choices[s.random.IntN(len(choices))]
+}
+
+const hotKey, machine = uint64(shards), "that all shards share"
+
+// warm gets past the time in which the shards count as recovering.
+func (s *sale) warm(a *application) {
+	s.run(2*recovery, func() { s.buy(a, new(buyers), s.keyOn(0, 1, 2, 3)) })
+}
+
+func TestAHotKeyLeavesThePoolToTheOthers(t *testing.T) {
+	s, a := newSale(), newApplication(64)
+	s.warm(a)
+	s.cost[hotKey] = 2 * ms
+	var hot, others buyers
+	s.run(10*time.Second, func() {
+		s.buy(a, &hot, hotKey)
+		s.buy(a, &others, s.keyOn(0, 1, 2, 3))
+	})
+	require.Less(t, slices.Max(others.waits), 250*ms)
+	require.Zero(t, others.refused, "not even on its own shard")
+	require.Greater(t, len(hot.waits), 4900)
+}
+
+func TestASlowShardLeavesThePoolToTheOthers(t *testing.T) {
+	s, a := newSale(), newApplication(64)
+	s.warm(a)
+	s.cost[0] = 2 * ms
+	var slow, others buyers
+	s.run(10*time.Second, func() {
+		s.buy(a, &slow, s.keyOn(0))
+		s.buy(a, &others, s.keyOn(1, 2, 3))
+	})
+	require.Less(t, slices.Max(others.waits), 250*ms)
+	require.Less(t, slices.Max(others.waits[1000:]), 2*trip)
+	require.Zero(t, others.refused)
+	require.Greater(t, len(slow.waits), 4900)
+
+	s.cost[0] = 0
+	s.run(200*ms, func() { s.buy(a, &slow, s.keyOn(0, 1)) })
+	slow.refused = 0
+	s.run(time.Second, func() {
+		for range 20 { // more than the pool can carry
+			s.buy(a, &slow, s.keyOn(0, 1))
+		}
+	})
+	require.Zero(t, slow.refused, "once it has recovered")
+}
+
+func TestNothingIsRefusedIfThatHelpsNobody(t *testing.T) {
+	for name, scene := range map[string]func(s *sale, a *application, b *buyers) func(){
+		"every shard is slow": func(s *sale, a *application, b *buyers) func() {
+			s.cost[machine] = 2 * ms
+			return func() { s.buy(a, b, s.keyOn(0, 1, 2, 3)) }
+		},
+		"the hot key has connections of its own": func(s *sale, a *application, b *buyers) func() {
+			s.cost[hotKey] = 2 * ms
+			own := newApplication(500)
+			return func() {
+				s.buy(own, b, hotKey)
+				s.buy(a, b, s.keyOn(0, 1, 2, 3))
+			}
+		},
+		"the pool has room": func(s *sale, a *application, b *buyers) func() {
+			s.cost[0] = 150 * ms
+			return func() {
+				if s.buy(a, b, s.keyOn(1, 2, 3)); s.elapsed%(140*ms) == 0 {
+					s.buy(a, b, s.keyOn(0))
+				}
+			}
+		},
+		"a new primary has a backlog": func(s *sale, a *application, b *buyers) func() {
+			s.cost[0] = 2 * ms
+			return func() {
+				s.epochs[0] = 2 + wal.Epoch(s.elapsed/(recovery-100*ms))
+				s.buy(a, b, s.keyOn(0))
+				s.buy(a, b, s.keyOn(1, 2, 3))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, a := newSale(), newApplication(64)
+			s.warm(a)
+			var b buyers
+			s.run(5*time.Second, scene(s, a, &b))
+			require.Zero(t, b.refused)
+			require.Greater(t, slices.Max(b.waits), 100*ms)
+		})
+	}
+}
+
+func TestAStoppedKeysWaitersGetAShortDeadline(t *testing.T) {
+	s, a := newSale(), newApplication(16)
+	s.warm(a)
+	s.run(time.Second, func() {})
+	var visits []Visit
+	for _, c := range a.idle {
+		visit, err := s.Enter(s.now(), c, Request{Key: hotKey, Epoch: 1})
+		require.NoError(t, err)
+		visits = append(visits, visit)
+	}
+	require.Zero(t, visits[0].Patience)
+	require.Equal(t, crowdedPatience, visits[15].Patience)
+	for i, c := range a.idle {
+		visits[i].Leave(s.now())
+		s.Close(c)
+	}
+	require.Empty(t, s.keys)
+	require.Empty(t, s.pools)
+}
