@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +14,7 @@ import (
 )
 
 func devBenchCommand() *cobra.Command {
-	config, asJSON := bench.DefaultConfig(), false
+	config, asJSON, binary := bench.DefaultConfig(), false, ""
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Time zoneproof beside stock PostgreSQL and PgBouncer, on the same cores",
@@ -26,7 +27,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
   zoneproof dev bench --only calm --duration 30m --repeats 1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			binary, err := os.Executable()
+			own, err := os.Executable()
 			if err != nil {
 				return err
 			}
@@ -34,7 +35,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 			if asJSON {
 				progress = cmd.ErrOrStderr()
 			}
-			summary, err := bench.Run(cmd.Context(), binary, config, progress)
+			summary, err := bench.Run(cmd.Context(), cmp.Or(binary, own), config, progress)
 			if summary == nil || len(summary.Results) == 0 {
 				return err
 			}
@@ -51,6 +52,9 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.IntVar(&config.Rate, "rate", 0, "requests a second for the stalls, neighbours and calm, in place of a search for the capacity")
 	flags.Float64Var(&config.Load, "load", 0, "share of the capacity for those (default 0.6, or 0.8 for calm)")
 	flags.StringVar((*string)(&config.Style), "style", string(config.Style), fmt.Sprint("how the mixed sale sends checkouts: one of ", onsale.Styles()))
+	flags.BoolVar(&config.Expert, "expert", false, "sell with a client that knows the shards and checks its routers' health")
+	flags.Float64Var(&config.Lookups, "lookups", config.Lookups, "share of ordinary buyers who look for their orders on all shards")
+	flags.StringVar(&binary, "binary", "", "run routers and nodes from this `file`, to time another release")
 	flags.IntVar(&config.BallastMB, "ballast", 0, "`megabytes` of data on shard 0 during switchovers, and in cold")
 	flags.StringToStringVar(&config.Settings, "pg-set", nil, "a PostgreSQL setting for both sides, as `name=value`")
 	flags.BoolVar(&asJSON, "json", false, "print the summary as JSON, and all else on standard error")

@@ -51,6 +51,10 @@ type Config struct {
 	// Load is the share of capacity at which faults and neighbours are measured. Zero means each experiment's own.
 	Load  float64      `json:"load,omitempty"`
 	Style onsale.Style `json:"style"`
+	// Expert has sales made by a client that knows the shards and checks its routers' health.
+	Expert bool `json:"expert,omitempty"`
+	// Lookups is the share of an ordinary sale's buyers who look for their orders on all shards.
+	Lookups float64 `json:"lookups,omitempty"`
 	// BallastMB is how much data shard 0 holds during planned failovers, and in "cold".
 	BallastMB int `json:"ballast_mb,omitempty"`
 	// Settings are PostgreSQL's, for both sides.
@@ -59,7 +63,7 @@ type Config struct {
 
 // DefaultConfig is that of a plain "dev bench".
 func DefaultConfig() Config {
-	return Config{Duration: 5 * time.Second, Repeats: 3, Style: onsale.Interactive}
+	return Config{Duration: 5 * time.Second, Repeats: 3, Style: onsale.Interactive, Lookups: onsale.UsualLookups}
 }
 
 func (c Config) validate() error {
@@ -149,8 +153,9 @@ type trial struct {
 	system     system
 	// ours is the system again, if that is zoneproof.
 	ours *cluster
-	// stocked has the first URL of each database that a sale has made its tables in.
+	// stocked has each database that a sale has made its tables in.
 	stocked map[string]bool
+	till    till
 }
 
 func (b *bench) try(ctx context.Context, e experiment, side Side) (err error) {

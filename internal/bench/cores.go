@@ -64,13 +64,12 @@ func (c *cores) claim() error {
 }
 
 // pin moves every server process to the servers' cores. What they start later inherits those.
-func (t *trial) pin(ctx context.Context) error {
-	return pin(&t.cores.servers, func() (pids []int, err error) {
+func (t *trial) pin(ctx context.Context) error { return t.pinTo(ctx, &t.cores.servers) }
+
+func (t *trial) pinTo(ctx context.Context, set *unix.CPUSet) error {
+	return pin(set, func() ([]int, error) {
 		processes, err := t.processes(ctx)
-		for _, p := range processes {
-			pids = append(pids, p.pid)
-		}
-		return pids, err
+		return pidsOf(processes), err
 	})
 }
 

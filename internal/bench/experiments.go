@@ -33,6 +33,7 @@ func (e experiment) shardsFor(cores int) int {
 const (
 	costs  = "costs"
 	stalls = "stalls"
+	queues = "queues"
 	others = "others"
 )
 
@@ -50,6 +51,15 @@ var experiments = []experiment{
 	{name: "zone-kill", group: stalls, oursOnly: true, run: zoneLoss(zoneKilled, dev.Kill, dev.Restart)},
 	{name: "crash", group: stalls, oursOnly: true, run: (*trial).crashes},
 	{name: "switchover", group: stalls, oursOnly: true, run: (*trial).switchovers},
+	{name: "hot-key", group: queues, shards: 2, oursOnly: true, run: withApplication(sharedPool, (*trial).hotKey)},
+	{name: "slow-shard", group: queues, shards: 3, oursOnly: true, run: withApplication(sharedPool, (*trial).slowShard)},
+	{name: "seats", group: queues, shards: 1, run: (*trial).seats},
+	{name: "bystanders", group: queues, shards: 2, oursOnly: true, run: withApplication(sharedPool, (*trial).bystanders)},
+	{name: "transfers", group: queues, shards: 2, oursOnly: true, run: withApplication(600, (*trial).transfers)},
+	{name: "overload", group: queues, shards: 2, oursOnly: true, run: withApplication(saturatingClients, (*trial).overload)},
+	{name: "ddl", group: queues, oursOnly: true, run: (*trial).ddl},
+	{name: "start", group: queues, oursOnly: true, run: (*trial).coldStart},
+	{name: "median", group: queues, oursOnly: true, run: (*trial).underLoad},
 	{name: "connect", group: others, shards: 1, readOnly: true, run: withItems(connecting)},
 	{name: "simple-read", group: others, shards: 1, readOnly: true, run: withItems(simpleReads)},
 	{name: "simple-write", group: others, shards: 1, run: withItems(simpleWrites)},
@@ -63,7 +73,7 @@ var experiments = []experiment{
 
 // Names lists what Config.Only may hold.
 func Names() []string {
-	names := []string{costs, stalls, others}
+	names := []string{costs, stalls, queues, others}
 	for _, e := range experiments {
 		names = append(names, e.name)
 	}

@@ -15,6 +15,9 @@ import (
 // warmUp lets every connection prepare its statements.
 const warmUp = 1500 * time.Millisecond
 
+// unlimited is longer than any sale.
+const unlimited = 24 * time.Hour
+
 // sale is an on-sale that runs until it is finished.
 type sale struct {
 	onsale.Sale
@@ -27,11 +30,15 @@ type sale struct {
 
 // prepareSale returns a sale that is set up, and must be finished.
 func (t *trial) prepareSale(ctx context.Context, config onsale.Config) (*sale, error) {
-	const unlimited = 24 * time.Hour
 	s := &sale{trial: t}
 	step, stop, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	config.Duration, config.Seed, config.Stop = unlimited, rand.Uint64(), stop
-	config.TablesExist, t.stocked[config.URLs[0]] = t.stocked[config.URLs[0]], true
+	config = t.asOrdinary(config)
+	var database string // all of zoneproof's routers lead to one
+	if t.side == Peer {
+		database = config.URLs[0]
+	}
+	config.TablesExist, t.stocked[database] = t.stocked[database], true
 	config.Prepared = func() {
 		step <- struct{}{}
 		<-step
@@ -59,6 +66,15 @@ func (t *trial) prepareSale(ctx context.Context, config onsale.Config) (*sale, e
 	case <-done:
 		return nil, s.err
 	}
+}
+
+// asOrdinary puts the connections that an expert would have to each router into one pool.
+func (t *trial) asOrdinary(config onsale.Config) onsale.Config {
+	if !t.Expert {
+		config.Ordinary, config.Connections = true, config.Connections*len(config.URLs)
+		config.Lookups = t.Lookups
+	}
+	return config
 }
 
 // during runs script while a sale is on, and checks the sale even if script fails.

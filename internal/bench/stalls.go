@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"zoneproof/internal/dev"
@@ -34,11 +35,13 @@ func (e episode) beforeFault() *onsale.Report {
 type fault func(*sale) (undo func() error, _ error)
 
 // endure runs a sale that is healthy for a while, has a fault for a while, and lasts until the cluster is whole.
-func (t *trial) endure(ctx context.Context, prepare func(*sale) error, strike fault) (e episode, _ error) {
+// Its buyers use all the routers but those given.
+func (t *trial) endure(ctx context.Context, prepare func(*sale) error, strike fault, avoided ...string) (e episode, _ error) {
 	config, err := t.loaded(ctx, usualLoad)
 	if err != nil {
 		return e, err
 	}
+	config.URLs = slices.DeleteFunc(slices.Clone(config.URLs), func(url string) bool { return slices.Contains(avoided, url) })
 	e.sale, err = t.during(ctx, config, func(s *sale) error {
 		if err := prepare(s); err != nil {
 			return err
@@ -106,13 +109,20 @@ func (t *trial) stall(what string, e episode, r *row) *onsale.Report {
 // zoneLoss loses each zone in turn, after moving the hottest event's primary into it.
 func zoneLoss(r *row, do, undo dev.Action) func(*trial, context.Context) error {
 	return func(t *trial, ctx context.Context) error {
-		for _, zone := range []string{"a", "b", "c"} {
+		for i, zone := range []string{"a", "b", "c"} {
+			// Only a front door takes an ordinary application off a silent router.
+			var avoided []string
+			if !t.Expert {
+				avoided = t.ours.urls[i : i+1]
+			}
 			move := func(s *sale) error { return t.switchover(ctx, fmt.Sprintf("%d, '%s'", s.HottestShard, zone)) }
-			e, err := t.endure(ctx, move, t.inflict(ctx, do, undo, func(*sale) string { return "zone:" + zone }))
+			e, err := t.endure(ctx, move, t.inflict(ctx, do, undo, func(*sale) string { return "zone:" + zone }), avoided...)
 			if err != nil {
 				return err
 			}
-			t.note(lostRouter, millis(t.stall("zone "+zone, e, r).Stall.Lost.Wait))
+			if report := t.stall("zone "+zone, e, r); t.Expert {
+				t.note(lostRouter, millis(report.Stall.Lost.Wait))
+			}
 			healthy := millis(e.beforeFault().All.P99)
 			down, rejoining := millis(e.due(e.struck+settling, e.undone).All.P99), millis(e.due(e.undone, e.whole).All.P99)
 			t.say("zone %s: p99 %.1f ms healthy, %.1f ms down, %.1f ms rejoining", zone, healthy, down, rejoining)

@@ -45,6 +45,22 @@ func (t *trial) processes(ctx context.Context) ([]server, error) {
 	if err != nil {
 		return nil, err
 	}
+	return descend(all)
+}
+
+func withDescendants(s server) ([]int, error) {
+	all, err := descend([]server{s})
+	return pidsOf(all), err
+}
+
+func pidsOf(servers []server) (pids []int) {
+	for _, s := range servers {
+		pids = append(pids, s.pid)
+	}
+	return pids
+}
+
+func descend(all []server) ([]server, error) {
 	for generation := all; len(generation) > 0; {
 		parents, below := make([]proctree.ID, len(generation)), map[int]part{}
 		for i, s := range generation {
