@@ -27,6 +27,7 @@ type effects struct {
 	// its SQL is unknown.
 	sharded, dynamic  bool
 	home, prefersHome bool
+	reach             reach
 	// defines is set if it has DDL, which the shard refuses unless [planDo] allows it.
 	defines bool
 	// irregular is set if it has a command that not every shard could run as DDL.
@@ -73,6 +74,7 @@ func (e *effects) add(other *effects) {
 	e.irregular, e.draws, e.fetches = e.irregular || other.irregular, e.draws || other.draws, e.fetches || other.fetches
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
+	e.reach |= other.reach
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -89,7 +91,7 @@ func (e *effects) addSetting(c SettingChange) {
 
 // size rises whenever effects are added.
 func (e *effects) size() int {
-	size := len(e.keys) + len(e.settings)
+	size := len(e.keys) + len(e.settings) + int(e.reach)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
@@ -235,6 +237,9 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 	e := f.read(body)
 	e.oneShard = e.oneShard || hook.PerStatement // each shard would fire it
 	// It may run after the shard's last check, and after the router has read settings back.
+	if hook.Deferrable {
+		e.reach |= reachesCommit
+	}
 	if hook.Deferrable && e.dynamic {
 		e.err = errDynamic
 	}

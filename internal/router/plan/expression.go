@@ -130,6 +130,9 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 
 func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.noteAdvisoryLock(name)
+	if (homeWriters[name] || homeReaders[name]) && strings.HasPrefix(name, "lo") { // a large object
+		a.reach |= reachesUnsharded
+	}
 	a.plan.asksType = a.plan.asksType || name == "pg_typeof" && !slices.ContainsFunc(args, isTotal)
 	a.recalls, a.advances = a.recalls || name == "currval" || name == "lastval", a.advances || name == "nextval"
 	a.numbers = a.numbers || name == "nextval"

@@ -114,6 +114,7 @@ func (f *frame) read(body string) *effects {
 	}
 	if f.declared {
 		f.dynamic, f.refusal = false, nil
+		f.reach |= reachesCallersKey
 	}
 	if f.catchesRefusals && f.sharded {
 		f.refusal = cmp.Or(f.refusal, errCatchesRefusals)
@@ -131,7 +132,11 @@ func (f *frame) traceKeys() {
 	for _, key := range f.pending {
 		values, traced := f.trace(key.values, key.table.KeyType, map[reference]bool{})
 		// The table's guard refuses to store a row on the wrong shard.
-		if guarded := key.stored && len(key.table.Hooks) == 0; (!traced || key.values == nil) && !guarded {
+		switch guarded := key.stored && len(key.table.Hooks) == 0; {
+		case traced && key.values != nil:
+		case guarded:
+			f.reach |= reachesAnyKey
+		default:
 			f.refusal = cmp.Or(f.refusal, errUntraced(cmp.Or(key.code, f.what), key.table))
 		}
 		for _, value := range values {

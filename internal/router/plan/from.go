@@ -75,8 +75,10 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	switch {
 	case r == nil && isSystemRelation(v):
 		a.prefersHome, a.oneShard = true, true
+		a.reach |= reachesUnsharded
 	case r == nil:
 		a.home, a.plan.UnknownRelation = true, true
+		a.reach |= reachesUnsharded
 	case r.ReadsSharded && events == catalog.Select:
 		return scan{rowSource: a.inline(r).aliased(v.GetRelname(), v.GetAlias())}
 	case r.ReadsSharded:
@@ -85,6 +87,7 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 		a.readSequence(r)
 	case r.Key == "":
 		a.home = true
+		a.reach |= reachesUnsharded
 	default:
 		s.relation, s.key = r, a.require(r, events == catalog.Insert)
 		s.drivers = []slot{s.key}

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/topology"
 )
 
@@ -25,6 +26,7 @@ type keySet struct {
 	hash   uint64 // of the first key
 	shard  int    // of the first key
 	others []int  // of the keys elsewhere
+	rows   footprint.Footprint
 }
 
 // encoding says how the bytes of a value are to be read.
@@ -130,6 +132,7 @@ func (k *keySet) addValue(value []byte, e encoding, array bool) bool {
 }
 
 func (k *keySet) addHash(hash uint64) {
+	k.rows.AddKey(hash)
 	switch shard := k.topology.ShardOf(hash); {
 	case !k.found:
 		k.found, k.hash, k.shard = true, hash, shard

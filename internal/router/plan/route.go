@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/topology"
 )
 
@@ -38,6 +39,8 @@ type Route struct {
 	Shards []int
 	// Rows has the shard of each row of a VALUES list that is Divided.
 	Rows []int
+	// Footprint has the rows that it may use. It is set even if there is no route.
+	Footprint footprint.Footprint
 }
 
 // Params are the parameters of a Bind message.
@@ -78,6 +81,9 @@ type placement struct {
 	scatterKeys []keyGroup
 	// forShape is set if the plan holds for any values of the literals.
 	forShape bool
+	reach    reach
+	// locks is set if its code may lock a table, or is unknown.
+	locks bool
 
 	copy       *Copy
 	division   *division
@@ -103,12 +109,21 @@ func (place *placement) constants(yield func(*constant) bool) {
 func (p *Plan) route(empty keySet) (Route, error) {
 	place := &p.placement
 	if place.copy != nil && place.copy.From {
-		return p.routeCopyFrom(empty)
+		route, err := p.routeCopyFrom(empty)
+		route.Footprint = footprint.Everything
+		return route, err
 	}
 	keys, refusal := empty, place.refusal
 	if refusal == nil {
 		refusal = place.collect(&keys)
 	}
+	route, err := p.routeCollected(empty, keys, refusal)
+	route.Footprint = p.footprint(&keys, refusal)
+	return route, err
+}
+
+func (p *Plan) routeCollected(empty, keys keySet, refusal error) (Route, error) {
+	place := &p.placement
 	switch {
 	case len(empty.topology.Shards) == 1:
 		return Route{Keyed: keys.found, Hash: keys.hash}, nil

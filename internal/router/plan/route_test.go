@@ -282,7 +282,9 @@ func TestEverySpellingHashesAlike(t *testing.T) {
 		for _, condition := range conditions {
 			route, err := routeSimple(p, testScope, four, "SELECT count(*) FROM "+condition)
 			require.NoError(t, err, condition)
-			assert.Equal(t, Route{Shard: four.ShardOf(hash), Keyed: true, Hash: hash}, route, condition)
+			want := Route{Shard: four.ShardOf(hash), Keyed: true, Hash: hash}
+			want.Footprint.AddKey(hash)
+			assert.Equal(t, want, route, condition)
 		}
 	}
 }

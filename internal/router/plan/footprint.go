@@ -1,0 +1,45 @@
+package plan
+
+import (
+	"errors"
+
+	"zoneproof/internal/footprint"
+)
+
+// reach is what a statement or its code uses besides the rows of its keys.
+type reach uint8
+
+const (
+	reachesUnsharded reach = 1 << iota
+	// reachesAnyKey is for code that stores a row under a key that it computes.
+	reachesAnyKey
+	// reachesCallersKey is for code that is declared to keep to that.
+	reachesCallersKey
+	// reachesCommit is for a trigger that may run as late as that.
+	reachesCommit
+)
+
+// MayLock reports whether a statement may take an advisory or a table lock on purpose.
+// A transaction that has only those on a shard has written nothing there.
+func (p *Plan) MayLock() bool { return p.Kind == Lock || p.TransactionLock || p.placement.locks }
+
+// Defers reports whether a statement may leave a trigger to run at the commit.
+func (p *Plan) Defers() bool { return p.placement.reach&reachesCommit != 0 }
+
+// footprint is given the keys that were collected, and why one shard won't do for them.
+func (p *Plan) footprint(keys *keySet, refusal error) footprint.Footprint {
+	place, rows := &p.placement, keys.rows
+	switch {
+	case p.Kind == DDL: // on sharded tables, its locks and the catalog's version keep the order
+		return footprint.Unsharded
+	case p.Kind == Lock || p.Kind == Maintenance:
+		return footprint.Footprint{}
+	case refusal != nil && !errors.Is(refusal, errKeysApart) && !errors.Is(refusal, errKeyAwayFromHome),
+		p.Dynamic || place.everywhere || place.reach&reachesAnyKey != 0,
+		place.reach&reachesCallersKey != 0 && !keys.found:
+		return footprint.Everything
+	case place.reach&reachesUnsharded != 0:
+		rows.Add(&footprint.Unsharded)
+	}
+	return rows
+}

@@ -1,0 +1,74 @@
+package plan
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/topology"
+)
+
+func rowsOf(rows footprint.Footprint, keys ...int64) footprint.Footprint {
+	for _, key := range keys {
+		rows.AddKey(topology.HashInteger(key))
+	}
+	return rows
+}
+
+func TestFootprints(t *testing.T) {
+	var none footprint.Footprint
+	check := func(scope Scope, sql string, want footprint.Footprint) {
+		route, _ := routeSimple(New(1<<20), scope, shards(4), sql) // one that is merged has no route
+		assert.Equal(t, want, route.Footprint, sql)
+	}
+	for sql, want := range map[string]footprint.Footprint{
+		"SELECT 1":                                          none,
+		"SELECT pg_advisory_xact_lock(1)":                   none,
+		"UPDATE t SET v = 1 WHERE k = 7":                    rowsOf(none, 7),
+		"SELECT sum(v) FROM t WHERE k IN (1, 2, 3)":         rowsOf(none, 1, 2, 3),
+		"INSERT INTO t VALUES (1), (2), (3)":                rowsOf(none, 1, 2, 3),
+		"SELECT * FROM plain":                               footprint.Unsharded,
+		"SELECT lo_get(1)":                                  footprint.Unsharded,
+		"SELECT * FROM t":                                   footprint.Everything,
+		"SELECT * FROM t, u WHERE t.k = 1":                  footprint.Everything,
+		"INSERT INTO t SELECT generate_series(1, 3)":        footprint.Everything,
+		"SELECT * FROM t WHERE k IN (1" + manyKeys + ", 0)": footprint.Everything,
+	} {
+		check(testScope, sql, want)
+	}
+	const call = "SELECT f(7, ARRAY[8], 'x')"
+	check(withFunction("BEGIN DELETE FROM t WHERE k = key; END"), call, rowsOf(none, 7))
+	check(withFunction("BEGIN DELETE FROM plain; END"), call, footprint.Unsharded)
+	check(withFunction("BEGIN DELETE FROM t WHERE k = key; INSERT INTO u (k) VALUES (key * 1); END"), call, footprint.Everything)
+}
+
+const manyKeys = ", 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16"
+
+func TestPause(t *testing.T) {
+	for sql, want := range map[string]string{
+		"DELETE FROM t;":                                               "DELETE FROM t WHERE ? ;",
+		"UPDATE t SET v = 1 -- all":                                    "UPDATE t SET v = 1 WHERE ?  -- all",
+		"DELETE FROM t WHERE a OR b RETURNING v AS where":              "DELETE FROM t WHERE ? AND ( a OR b)  RETURNING v AS where",
+		"UPDATE t SET v = (SELECT 1 WHERE a) RETURNING t.for":          "UPDATE t SET v = (SELECT 1 WHERE a) WHERE ?  RETURNING t.for",
+		"WITH w AS (SELECT 1 LIMIT 1) DELETE FROM t WHERE a":           "WITH w AS (SELECT 1 LIMIT 1) DELETE FROM t WHERE ? AND ( a) ",
+		"SELECT a IS DISTINCT FROM b FROM t FOR UPDATE OF t":           "SELECT a IS DISTINCT FROM b FROM t WHERE ?  FOR UPDATE OF t",
+		"INSERT INTO t SELECT k FROM u GROUP BY k":                     "INSERT INTO t SELECT k FROM u WHERE ?  GROUP BY k",
+		"INSERT INTO t SELECT k FROM u ON CONFLICT DO NOTHING":         "INSERT INTO t SELECT k FROM u WHERE ?  ON CONFLICT DO NOTHING",
+		"INSERT INTO t VALUES (1) ON CONFLICT (k) DO UPDATE SET v = 1": "",
+	} {
+		if p := Pause(sql); want == "" {
+			assert.Nil(t, p, sql)
+		} else {
+			require.NotNil(t, p, sql)
+			assert.Equal(t, want, strings.Replace(p.SQL, pauseCondition, "?", 1))
+		}
+	}
+	const sql = "DELETE FROM t WHERE a RETURNING z"
+	p := Pause(sql)
+	for _, word := range []string{"t ", " a", "NG z"} {
+		assert.EqualValues(t, strings.Index(sql, word)+2, p.Position(int32(strings.Index(p.SQL, word)+2)), word)
+	}
+}

@@ -1,0 +1,81 @@
+package plan
+
+import (
+	"slices"
+	"unicode/utf8"
+)
+
+// PostgreSQL evaluates such a condition once, before it reads any row.
+const pauseCondition = "(SELECT zoneproof.pause())"
+
+// Pausing is a statement that calls zoneproof.pause as soon as it has its snapshot.
+type Pausing struct {
+	SQL string
+	// added has the place and the length of each addition to the text, in characters.
+	added [][2]int
+}
+
+// Pause rewrites a plain statement that writes or locks rows. It returns nil for one that reads none.
+func Pause(sql string) *Pausing {
+	l := insertLayout{phrase: tokenize(sql)}
+	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
+	reads, where, end := false, 0, len(l.tokens)
+	for i := range l.outside(0, len(l.tokens)) {
+		word := l.word(i)
+		if l.word(i-1) == "as" {
+			continue
+		}
+		if reads && l.endsCondition(i) {
+			end = i
+			break
+		}
+		switch {
+		case word == "where":
+			where = i
+		case word == "from" && l.word(i-1) != "distinct", word == "update" && l.word(i-1) != "do" && l.word(i-1) != "for" && l.word(i-1) != "key":
+			reads = true
+		}
+	}
+	if !reads {
+		return nil
+	}
+	p, last := &Pausing{SQL: sql}, l.tokens[end-1].end
+	if where == 0 {
+		p.add(last, " WHERE "+pauseCondition+" ")
+	} else {
+		p.add(last, ") ")
+		p.add(l.tokens[where].end, " "+pauseCondition+" AND (")
+	}
+	return p
+}
+
+// endsCondition reports whether a token begins a clause that comes after WHERE.
+func (l insertLayout) endsCondition(i int) bool {
+	switch l.word(i) {
+	case "returning", "having", "window", "order", "limit", "offset", "fetch":
+		return true
+	case "group":
+		return l.word(i+1) == "by"
+	case "for":
+		return l.word(i-1) != "collation"
+	case "on":
+		return l.word(i+1) == "conflict" && slices.Contains([]string{"(", "on", "do"}, l.word(i+2))
+	}
+	return false
+}
+
+// add must be called from the text's end to its start.
+func (p *Pausing) add(at int, text string) {
+	p.added = slices.Insert(p.added, 0, [2]int{utf8.RuneCountInString(p.SQL[:at]), len(text)})
+	p.SQL = p.SQL[:at] + text + p.SQL[at:]
+}
+
+// Position moves the position of an error to the client's text.
+func (p *Pausing) Position(position int32) int32 {
+	for _, added := range p.added {
+		if at := int32(added[0]); position > at {
+			position = max(position-int32(added[1]), at+1)
+		}
+	}
+	return position
+}
