@@ -62,7 +62,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	defer func() { err = errors.Join(err, stream.Close()) }()
 	server := serve.New(serve.Config{
 		Seat: reporter{own, stream}, Postgres: instance, Topology: process.Topology, Shard: process.Index,
-		Log: process.Log, RestartChanges: stream.Restart, ConnectLeader: own.ConnectLeader,
+		Log: process.Log, RestartChanges: stream.Restart, Oversized: stream.Oversized, ConnectLeader: own.ConnectLeader,
 	})
 	own.Consult(server)
 	stream.Yield = server.AwaitBacklog

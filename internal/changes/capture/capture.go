@@ -56,7 +56,8 @@ type Capture struct {
 	halt      atomic.Pointer[halt]
 	snapshots chan struct{} // a semaphore
 	// waiting counts the snapshots that wait for open writes.
-	waiting atomic.Int32
+	waiting   atomic.Int32
+	oversized oversized
 }
 
 // Open finds the seat's log.

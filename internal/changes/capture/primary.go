@@ -7,7 +7,6 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
-	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
 
@@ -106,26 +105,4 @@ func (t *term) pauseFor(ctx context.Context, durable, limit wal.LSN) (time.Durat
 func brakeFor(lag, limit wal.LSN) time.Duration {
 	excess := max(float64(lag)*brakeFraction/float64(limit)-1, 0)
 	return time.Duration(min(excess*excess*float64(brakeStep), float64(hardestBrake)))
-}
-
-// enforceLimit returns how much WAL the slot holds, and max_slot_wal_keep_size, or
-// zero for no limit. At three quarters of that it ends the oldest transaction that
-// has written: no pause at the gate slows a single one, nor frees the WAL that it pins.
-func (t *term) enforceLimit(ctx context.Context) (held, limit wal.LSN, _ error) {
-	row, err := t.session.row(ctx, `SELECT held, greatest(most, 0), CASE WHEN most > 0 AND held > most * 0.75 THEN (
-			SELECT pg_terminate_backend(pid) FROM (
-				SELECT pid FROM pg_stat_activity
-				WHERE backend_xid IS NOT NULL AND usename <> current_user AND xact_start < now() - interval '1 second'
-				ORDER BY age(backend_xid) DESC LIMIT 1) AS oldest) END
-		FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) AS most, (
-			SELECT greatest(max(pg_current_wal_lsn() - restart_lsn), 0) AS held
-			FROM pg_replication_slots WHERE slot_name = '`+postgres.Slot+`') AS slot`)
-	if err != nil {
-		return 0, 0, err
-	}
-	if row[2] == "t" {
-		t.Log.Warn("ended the oldest write transaction, since the change stream's slot holds nearly max_slot_wal_keep_size")
-	}
-	_, err = fmt.Sscan(row[0]+" "+row[1], &held, &limit)
-	return held, limit, err
 }

@@ -146,8 +146,13 @@ func (j *job) lose(err error, reached backend.Label) {
 	if reason == "" {
 		reason = "the connection to the shard's PostgreSQL was lost"
 	}
-	switch {
+	switch oversized := j.server.config.Oversized; {
 	case j.ended:
+	case (!j.mayEnd || errors.Is(err, backend.ErrNotSent)) && oversized != nil && oversized(j.backend.PID()):
+		j.mayEnd = false
+		j.fail(newError(programLimitExceeded, "the transaction wrote more WAL than a shard keeps for its change stream",
+			"Split it into smaller transactions, or raise max_slot_wal_keep_size."))
+		j.dropBackend()
 	case errors.Is(err, backend.ErrNotSent):
 		j.mayEnd, j.retry = false, true
 		j.refuse(wire.Aborted, reason)

@@ -53,6 +53,8 @@ type Config struct {
 	ConnectLeader func(context.Context) (*pgconn.PgConn, error)
 	// RestartChanges answers the call of that name.
 	RestartChanges func(context.Context) error
+	// Oversized, if set, reports whether a backend was ended for the size of its transaction.
+	Oversized func(pid int) bool
 }
 
 // Server serves the links of all routers.
