@@ -15,6 +15,8 @@ PL/pgSQL reads `'2027-01-01'::timestamptz` once for each backend, so a client in
 | A pool for each set of settings | An application that sets a tenant in each transaction would need a backend for each tenant. |
 | Drop the plans when code is about to run under other settings than last time (chosen) | Clients that agree pay nothing, nor does a database with no functions. |
 
+On a busy machine, one client that changed its time zone before each update with a trigger took about 0.6 ms longer for each.
+
 We first thought that this covered `search_path`, since PostgreSQL plans again when that changes. But a variable's type is looked
 up when the function is compiled, and nothing undoes that. So where a function declares a variable of a type that two schemas
 have, a backend serves one `search_path` and is then replaced.
@@ -39,7 +41,8 @@ to statements and blocks that may write.
 
 Three patterns searched a statement's literals and arguments for `SET` and locks, and missed any text that was read from a table.
 Now the backend is asked afterwards what it holds, and ends with its transaction. That costs a round trip and a new backend, which
-only code with unreadable SQL pays. PostgreSQL can't list custom settings, so it is asked for those whose names the session, the
+only code with unreadable SQL pays: one such call took 16 ms, against 0.85 ms before (pgbench, one client, on a busy machine).
+PostgreSQL can't list custom settings, so it is asked for those whose names the session, the
 statement or any code mentions. Watching the size of its memory for settings would find the rest, but loading any extension changes
 that too.
 

@@ -1,10 +1,13 @@
 package router_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 const cachedCodeSQL = `
@@ -46,6 +49,16 @@ func testCachedPlans(t *testing.T, f fixture, stock func(*testing.T) *client) {
 		"SET datestyle = 'ISO, DMY'\nSELECT month()"+onB, "SET datestyle = 'ISO, MDY'\nSELECT month()"+onB,
 		"SET app.tenant = 'a'\nSELECT whose()"+onB, "SET app.tenant = 'b'\nSELECT whose()"+onB,
 		"BEGIN; SET LOCAL app.tenant = 'c'; SELECT whose()"+onB, "BEGIN; SET LOCAL app.tenant = 'd'; SELECT whose()"+onB)
+
+	define(`CREATE FUNCTION loud() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'planned'; RETURN 1; END $$;
+		CREATE FUNCTION quiet() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN loud(); END $$`)
+	agreeing := []*client{f.session(t, 0, "application_name=a"), f.session(t, 0, "application_name=b")}
+	for i, unplanned, deadline := 0, 0, time.Now().Add(patience); unplanned < 10; i++ {
+		require.True(t, time.Now().Before(deadline), "clients whose settings agree keep losing their plans")
+		if unplanned++; slices.Contains(agreeing[i%2].do(query("SELECT quiet()"+onB)), "NOTICE 00000 planned") {
+			unplanned = 0
+		}
+	}
 
 	define(`DROP TRIGGER stamp ON t; CREATE FUNCTION moment() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$`)
 	same("SELECT moment() = now()"+onB, "SELECT moment() = now()"+onB)
