@@ -2,7 +2,6 @@ package release
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,6 +18,7 @@ import (
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/dev/proctree"
 )
 
 const shards, routers = 2, 3
@@ -76,8 +76,13 @@ func (c *cluster) up() {
 	cmd.Stderr, cmd.SysProcAttr = c.t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	urls, err := cmd.StdoutPipe()
 	require.NoError(c.t, err)
-	require.NoError(c.t, cmd.Start())
-	c.down = sync.OnceFunc(func() { assert.NoError(c.t, errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())) })
+	wait, err := proctree.Start(cmd, nil)
+	require.NoError(c.t, err)
+	c.down = sync.OnceFunc(func() {
+		assert.NoError(c.t, cmd.Process.Signal(syscall.SIGTERM))
+		wait()
+		assert.True(c.t, cmd.ProcessState.Success(), cmd.ProcessState)
+	})
 	c.t.Cleanup(c.down)
 	c.urls = make([]string, routers)
 	for i := range c.urls {
