@@ -61,6 +61,12 @@ func testTimesInDDL(t *testing.T, s servers) {
 		"SELECT attname, pg_get_expr(adbin, adrelid) FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = 'grown'::regclass ORDER BY 1",
 		"INSERT INTO grown VALUES (21) RETURNING created = now(), day",
 		"ALTER TABLE grown ADD CHECK (s IN ('now', 'today')), ALTER s SET DEFAULT 'now'")
+	w.create("CREATE TABLE split (k int) PARTITION BY HASH (k); CREATE TABLE split_0 PARTITION OF split FOR VALUES WITH (MODULUS 1, REMAINDER 0)", "split")
+	w.sameInOrder("INSERT INTO split SELECT generate_series(1, 20)",
+		`BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE split ADD n int; ALTER TABLE split ADD "At" timestamptz DEFAULT now(); COMMIT`,
+		`SELECT count(DISTINCT "At"), count("At") FROM split`, `INSERT INTO split_0 VALUES (21) RETURNING "At" = now()`,
+		`SET timezone = 'Asia/Kolkata'; SET datestyle = 'SQL, DMY'; ALTER TABLE split ADD zoned timestamptz DEFAULT now();
+		SELECT count(*) FROM split WHERE zoned = now(); RESET timezone; RESET datestyle`)
 	w.sameRequests(bound("ALTER TABLE grown ADD seen timestamp DEFAULT now()"))
 	w.sameInOrder("SELECT count(DISTINCT seen), count(seen) FROM grown")
 	w.cluster.refused(lines(`

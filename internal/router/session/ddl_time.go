@@ -3,6 +3,7 @@ package session
 import (
 	"slices"
 
+	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
 )
@@ -43,7 +44,7 @@ func (s *session) withOneTime(p *plan.Plan, at *place, steps []wire.Step) ([]wir
 	}
 	values, err := s.askNested(&statement{sql: p.Additions.Ask}, bindValues(nil, nil))
 	if err != nil {
-		return nil, err
+		return nil, merge.Unplaced(err)
 	}
 	if steps[0].SQL, err = p.Additions.With(values); err != nil || p.Additions.Then == "" {
 		return steps, err
