@@ -2,23 +2,17 @@ package fleet
 
 import (
 	"context"
-	"crypto/rand"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
 const (
-	// A GID is this prefix, which carries its version, then the deciding shard,
-	// a colon and a random name.
-	gidPrefix = "zoneproof/1:"
 	// abortWait is how long Abort waits for locks to be freed before it returns.
 	abortWait = 250 * time.Millisecond
 	// refusalLimit is the longest wait before a refused step is tried again.
@@ -33,6 +27,8 @@ const (
 type Transaction struct {
 	// GID is for each participant's Prepare.
 	GID string
+	// Stamp must be the highest that they proposed, by the time of Commit.
+	Stamp wire.Stamp
 
 	fleet        *Fleet
 	participants []int
@@ -40,9 +36,9 @@ type Transaction struct {
 
 // Across begins a two-phase commit on some shards, the first of which decides.
 // Once any Prepare has been sent, the caller must call Commit or Abort.
-func (f *Fleet) Across(shards []int) *Transaction {
+func (f *Fleet) Across(shards []int, changes *footprint.Footprint) *Transaction {
 	return &Transaction{
-		GID:          gidPrefix + strconv.Itoa(shards[0]) + ":" + rand.Text(),
+		GID:          wire.NewGID(shards[0], changes),
 		fleet:        f,
 		participants: slices.Clone(shards),
 	}
@@ -71,7 +67,7 @@ func (tx *Transaction) complete(ctx context.Context, aborted chan<- wire.Fate, a
 	decider := tx.fleet.shards[tx.participants[0]]
 	proposals := 0
 	answer, err := decider.insistCounting(ctx, wire.Call{Decide: &wire.Decision{GID: tx.GID, Commit: true}}, &proposals)
-	decision := wire.Decision{GID: tx.GID, Commit: answer.Fate == wire.Applied}
+	decision := wire.Decision{GID: tx.GID, Commit: answer.Fate == wire.Applied, Stamp: tx.Stamp}
 	switch {
 	case err != nil:
 		return
@@ -166,7 +162,7 @@ func (f *Fleet) adopt(o orphan) {
 }
 
 func (f *Fleet) settle(ctx context.Context, o orphan) error {
-	decider, err := deciderOf(o.gid, len(f.shards))
+	decider, err := wire.DeciderOf(o.gid, len(f.shards))
 	if err != nil {
 		return err
 	}
@@ -198,14 +194,4 @@ func (f *Fleet) forget(ctx context.Context, decider *shard, decision wire.Decisi
 	}
 	_, err := decider.insist(ctx, wire.Call{Forget: &decision})
 	return err
-}
-
-func deciderOf(gid string, shards int) (int, error) {
-	rest, ours := strings.CutPrefix(gid, gidPrefix)
-	number, _, _ := strings.Cut(rest, ":")
-	decider, err := strconv.Atoi(number)
-	if !ours || err != nil || decider < 0 || decider >= shards {
-		return 0, fmt.Errorf("%q was not named by a router of this release", gid)
-	}
-	return decider, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -71,7 +72,7 @@ func orphaned(gids ...string) wire.Status {
 func TestCommitDecidesThenFinishesThenForgets(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, cl *cluster) {
 		l := newLedger(cl)
-		fate, durable := cl.Across([]int{2, 0}).Commit(t.Context(), ticket())
+		fate, durable := cl.Across([]int{2, 0}, &footprint.Everything).Commit(t.Context(), ticket())
 		require.Equal(t, wire.Applied, fate)
 		require.Equal(t, []wal.LSN{102, 100}, durable)
 		steps := l.take()
@@ -85,7 +86,7 @@ func TestCommitOutlastsItsClient(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, cl *cluster) {
 		l, held := newLedger(cl), ticket()
 		cl.nodes[1][b].kill()
-		fate, _ := cl.Across([]int{0, 1}).Commit(t.Context(), held)
+		fate, _ := cl.Across([]int{0, 1}, &footprint.Everything).Commit(t.Context(), held)
 		require.Equal(t, wire.Unknown, fate, "success waits for every participant")
 		require.Less(t, time.Since(held.Arrived), 10*time.Second)
 		time.Sleep(5 * time.Minute)
@@ -98,7 +99,7 @@ func TestCommitOutlastsItsClient(t *testing.T) {
 
 func TestPausedCoordinatorFindsTheAbortThatSettledItsOrphan(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, cl *cluster) {
-		l, tx := newLedger(cl), cl.Across([]int{0, 1})
+		l, tx := newLedger(cl), cl.Across([]int{0, 1}, &footprint.Everything)
 		cl.nodes[1][b].become(orphaned(tx.GID))
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, []string{"decide 0", "abort 1"}, l.take())
@@ -113,7 +114,7 @@ func TestOrphanFollowsARecordedCommit(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, cl *cluster) {
 		l, committed := newLedger(cl), true
 		l.recorded = &committed
-		cl.nodes[0][b].become(orphaned("a stranger's", "zoneproof/1:2:X", "zoneproof/1:-1:X", cl.Across([]int{1, 0}).GID))
+		cl.nodes[0][b].become(orphaned("a stranger's", "zoneproof/1:2:X", "zoneproof/1:-1:X", cl.Across([]int{1, 0}, &footprint.Everything).GID))
 		require.Equal(t, []string{"decide 1", "commit 0"}, l.take())
 	})
 }
@@ -122,7 +123,7 @@ func TestRefusedDecisionIsNotTakenForAnAbort(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, cl *cluster) {
 		l := newLedger(cl)
 		cl.nodes[0][b].answerWith(func(wire.Call) *wire.Answer { return &wire.Answer{Error: "the disk is full"} })
-		fate, _ := cl.Across([]int{0, 1}).Commit(t.Context(), ticket())
+		fate, _ := cl.Across([]int{0, 1}, &footprint.Everything).Commit(t.Context(), ticket())
 		require.Equal(t, wire.Unknown, fate)
 		require.Empty(t, l.take())
 	})
@@ -132,7 +133,7 @@ func TestAbortNeedsNoDecidingShard(t *testing.T) {
 	simulate(t, 2, func(t *testing.T, cl *cluster) {
 		l := newLedger(cl)
 		cl.nodes[0][b].kill()
-		cl.Across([]int{0, 1}).Abort(t.Context())
+		cl.Across([]int{0, 1}, &footprint.Everything).Abort(t.Context())
 		require.Equal(t, []string{"abort 1"}, l.take())
 		cl.nodes[0][a].become(primary(3))
 		require.Equal(t, []string{"abort 0"}, l.take())

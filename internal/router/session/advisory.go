@@ -6,6 +6,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
@@ -86,7 +87,9 @@ func (s *session) tryOnLocks(c call, given *setting.Values) error {
 		}
 	}
 	var result answers
-	failure := s.newExchange(holder, steps, wire.Stay, &result).run()
+	x := s.newExchange(holder, steps, wire.Stay, &result)
+	x.request.Footprint = footprint.SessionLocks
+	failure := x.run()
 	s.kept.locks = holder
 	if err := s.countLocks(); err != nil {
 		if s.freeLocks(); had {

@@ -61,6 +61,7 @@ func (s *session) enqueue(at *place, step wire.Step, offset int) error {
 	}
 	b.reads, b.opaque = b.reads && at.reads, b.opaque || at.opaque
 	b.bytes += size
+	b.place.footprint.Add(&at.footprint)
 	b.steps = append(b.steps, step)
 	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: len(b.undo), embedding: at.embedding})
 	s.tx.use(at)
@@ -87,6 +88,7 @@ func (s *session) flush(end wire.End) error {
 	x, p := &b.exchange, s.join(&b.place, b.reads && end == wire.Commit)
 	s.prepareExchange(x, p, b.steps, end, b)
 	x.request.Catalog = b.place.catalog.Version
+	x.request.Footprint.Add(&b.place.footprint)
 	if b.reads && !b.opaque {
 		x.readsUnder = b.place.catalog
 	}

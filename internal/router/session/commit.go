@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/wire"
 )
@@ -30,7 +31,7 @@ func (s *session) commit() error {
 	end := wire.Stay
 	// A failed statement must leave the savepoints standing, so it can't share a
 	// request with the commit then.
-	if len(tx.savepoints) == 0 && !slices.ContainsFunc(tx.parts, func(p *part) bool { return p.wrote && p.shard != b.place.shard }) {
+	if len(tx.savepoints) == 0 && !slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.joinsCommit(p) && p.shard != b.place.shard }) {
 		end = wire.Commit
 	}
 	together := b.pending() && end == wire.Commit
@@ -43,7 +44,6 @@ func (s *session) commit() error {
 			return err
 		}
 	}
-	// Parts that only read end last, since they may hold advisory locks.
 	for _, p := range tx.parts {
 		p.wrote = false
 	}
@@ -71,14 +71,12 @@ func (tx *transaction) checkParts() error {
 }
 
 func (s *session) commitParts() error {
-	var writers []*part
-	for _, p := range s.tx.parts {
-		if p.wrote {
-			writers = append(writers, p)
-		}
+	writers := slices.DeleteFunc(slices.Clone(s.tx.parts), func(p *part) bool { return !s.tx.joinsCommit(p) })
+	if !slices.ContainsFunc(writers, func(p *part) bool { return p.wrote }) {
+		writers = nil // its locks protect nothing
 	}
 	switch {
-	case len(writers) > 1:
+	case len(writers) > 1 || len(writers) == 1 && s.holdsLocks():
 		return s.commitAcross(writers)
 	case len(writers) == 1:
 		return s.newExchange(writers[0], nil, wire.Commit, nil).run()
@@ -96,13 +94,11 @@ func (s *session) commitAcross(writers []*part) error {
 		shards[i] = p.shard
 	}
 	ticket := fleet.Ticket{Arrived: time.Now()}
-	across := s.fleet.Across(shards)
-	err := s.onEach(writers, func(p *part) *exchange {
-		x := s.newExchange(p, nil, wire.Prepare, nil)
-		x.request.GID = across.GID
-		return x
-	})
-	if err != nil {
+	if s.holdsLocks() {
+		s.tx.stake.changes.Add(&footprint.SessionLocks)
+	}
+	across := s.fleet.Across(shards, &s.tx.stake.changes)
+	if err := s.prepareParts(writers, across); err != nil {
 		across.Abort(s.interrupt.life)
 		return err
 	}
@@ -115,6 +111,39 @@ func (s *session) commitAcross(writers []*part) error {
 	}
 	for i, shard := range shards {
 		s.token.cover(shard, durable[i])
+	}
+	return nil
+}
+
+// prepareParts returns nil if the transaction may commit.
+func (s *session) prepareParts(parts []*part, across *fleet.Transaction) error {
+	// A Prepare can't wait for other prepared parts, since two would wait for each other.
+	// So the wait that a deferred trigger needs comes first.
+	if s.tx.stake.defers {
+		if err := s.onEach(parts, func(p *part) *exchange {
+			x := s.newExchange(p, nil, wire.Stay, nil)
+			x.request.Footprint = s.tx.stake.changes
+			return x
+		}); err != nil {
+			return err
+		}
+	}
+	var prepares []*exchange
+	if err := s.onEach(parts, func(p *part) *exchange {
+		x := s.newExchange(p, nil, wire.Prepare, nil)
+		x.request.GID, prepares = across.GID, append(prepares, x)
+		return x
+	}); err != nil {
+		return err
+	}
+	for _, x := range prepares {
+		if x.standing != nil {
+			across.Stamp = max(across.Stamp, x.standing.Stamp)
+		}
+	}
+	// Whoever gets one of the session's locks after this finds the parts prepared (rule 19).
+	if s.holdsLocks() {
+		return s.confirmLocks()
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func (c *copyIn) shareOf(shard int) *copyShare {
 
 // join starts a shard's share, if the statement and the transaction may use that shard.
 func (c *copyIn) join(shard int) (*copyShare, *part, error) {
-	s, at := c.s, place{shard: shard, flags: c.place.flags}
+	s, at := c.s, place{shard: shard, flags: c.place.flags, reach: c.place.reach}
 	if c.plan.Copy().OneShard && len(c.shares) > 0 {
 		return nil, nil, unsupported("a COPY into several shards of a table with a statement-level trigger is not supported",
 			"Each shard would fire it. Copy the rows of one key at a time.")
@@ -54,6 +54,7 @@ func (c *copyIn) join(shard int) (*copyShare, *part, error) {
 
 func (sh *copyShare) request(p *part, op wire.Op, data []byte) *exchange {
 	x := sh.s.newExchange(p, []wire.Step{sh.bind, {Op: op, Values: data, Flags: sh.place.flags}}, wire.Stay, sh)
+	x.request.Footprint = sh.place.footprint
 	x.request.Catalog = sh.place.catalog.Version
 	return x
 }

@@ -77,6 +77,9 @@ type exchange struct {
 	started time.Time
 	// unsent is why the last attempt never left, and failure its ErrorResponse.
 	unsent, failure error
+	// standing is the last that a primary gave, and paused says that its statement waits for resume.
+	standing *wire.Standing
+	paused   bool
 }
 
 // prepareExchange sets up a request for the steps that a part owes, and then these.
@@ -85,6 +88,9 @@ func (s *session) prepareExchange(x *exchange, p *part, steps []wire.Step, end w
 		s: s, part: p, sink: to, ctx: s.interrupt.ctx, opens: p.stream == nil, owed: len(p.owed),
 		request: wire.Request{Catalog: s.catalog().Version, Steps: steps, End: end},
 		ticket:  fleet.Ticket{Arrived: s.arrival()},
+	}
+	if end == wire.Commit && s.tx.stake.defers {
+		x.request.Footprint = s.tx.stake.changes
 	}
 	if len(p.owed) > 0 {
 		x.request.Steps, p.owed = slices.Concat(p.owed, steps), nil
@@ -198,6 +204,8 @@ func (x *exchange) attempt() (again bool, err error) {
 	switch {
 	case err != nil:
 		return x.inDoubt(err)
+	case x.paused:
+		return false, errPaused
 	case reply.Outcome == wire.Done:
 		if x.request.End == wire.Commit && x.part.wrote {
 			x.s.token.cover(x.part.shard, reply.Durable)
@@ -310,7 +318,10 @@ func (x *exchange) receive() (wire.Reply, error) {
 			return reply, err
 		}
 		x.part.wrote = x.part.wrote || reply.Wrote
-		if reply.Outcome >= wire.Aborted {
+		if reply.Standing != nil {
+			x.standing, x.paused = reply.Standing, reply.Standing.Paused
+		}
+		if reply.Outcome >= wire.Aborted || x.paused {
 			return reply, nil
 		}
 		x.coverSeen(&reply)

@@ -158,7 +158,7 @@ func (s *session) askApart(st *statement, values []byte) ([][]byte, error) {
 	}
 	var rows answers
 	x := s.newExchange(s.outsider(route.Shard), []wire.Step{bind, {Op: wire.Execute, Flags: bind.Flags}}, wire.Rollback, &rows)
-	x.request.Catalog = st.scope.Catalog.Version
+	x.request.Catalog, x.request.Footprint = st.scope.Catalog.Version, route.Footprint
 	err = x.run()
 	for _, m := range rows {
 		if m.kind() == msgNotice {

@@ -45,6 +45,10 @@ type merging struct {
 	failed bool
 	// final is that of the statement that is open on shards.
 	final bool
+	// cut says that it has set out to take one, and uncut that its steps need no other.
+	cut, uncut bool
+	pins       pins
+	trial      *trial
 	// rows is nil once it is over, and held is its share of maxMergeBytes.
 	rows *merge.Rows
 	held int
@@ -58,7 +62,7 @@ func (s *session) locateOrMerge(scope plan.Scope, p *plan.Plan, route plan.Route
 	if !p.MayMerge() {
 		return place{}, refusal
 	}
-	at, err := s.locate(scope, p, plan.Route{Target: plan.AllShards})
+	at, err := s.locate(scope, p, plan.Route{Target: plan.AllShards, Footprint: route.Footprint})
 	at.merged = true
 	return at, err
 }
@@ -96,14 +100,20 @@ func (s *session) mergeSimple(scope plan.Scope, p *plan.Plan, at place, simple *
 func (s *session) startMerge(name string, d *deferred, at place, staysOpen bool, read func(*merging) error) error {
 	s.out.flushIfDue()
 	mark, fresh := s.out.position(), len(s.tx.parts) == 0
-	m := &merging{s: s, place: at, portal: name, alone: fresh && s.lastStatement() && !s.tx.inBlock()}
-	err := m.start(d, staysOpen)
-	if err == nil {
-		d.merging = m
-		err = read(m)
-	}
-	if m.failed = err != nil; m.failed {
-		m.release()
+	var err error
+	for restarts := 0; ; restarts++ {
+		m := &merging{s: s, place: at, portal: name, alone: fresh && s.lastStatement() && !s.tx.inBlock()}
+		if err = m.start(d, staysOpen); err == nil {
+			d.merging = m
+			err = read(m)
+		}
+		if m.failed = err != nil; m.failed {
+			m.release()
+		}
+		if !m.cut || !fresh || !s.lostToFailover(err, restarts) || !s.out.rewind(mark) {
+			break
+		}
+		s.tx.leaveAll()
 	}
 	if !isStale(err) {
 		s.retries = 0
@@ -112,9 +122,7 @@ func (s *session) startMerge(name string, d *deferred, at place, staysOpen bool,
 	if d.merging = nil; !fresh || !s.out.rewind(mark) {
 		return errSchemaChanged
 	}
-	for len(s.tx.parts) > 0 {
-		s.tx.leave(s.tx.parts[0].shard)
-	}
+	s.tx.leaveAll()
 	return err
 }
 
@@ -138,6 +146,9 @@ func (m *merging) start(d *deferred, staysOpen bool) error {
 		return err
 	}
 	query, err := s.mergedQuery(st, x)
+	if err == nil {
+		err = m.pinScans(query, x)
+	}
 	if err == nil {
 		m.rows, err = query.Run(x)
 	}
@@ -203,6 +214,7 @@ var errMergesBusy = errors.New("the router is merging too many large results")
 func (m *merging) release() {
 	m.s.mergeBytes.Add(int64(-m.held))
 	m.rows, m.held = nil, 0
+	m.pins.close()
 	m.s.merged = slices.DeleteFunc(m.s.merged, func(other *merging) bool { return other == m })
 }
 

@@ -74,20 +74,32 @@ func (m *merging) Describe(sql string) ([]merge.Field, error) {
 
 func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
 	bind := m.bindStep(st)
-	return m.request(shards, st.Final, func(p *part) ([]wire.Step, wire.End) {
-		if m.alone && p.stream == nil {
-			return []wire.Step{bind, {Op: wire.Execute, MaxRows: uint32(rows)}}, wire.Commit
-		}
-		bind := bind
-		bind.Portal = mergePortal
-		return []wire.Step{bind, {Op: wire.Execute, Portal: mergePortal, MaxRows: uint32(rows)}, closeStep(mergePortal)}, wire.Stay
+	named := bind
+	named.Portal = mergePortal
+	rest := []wire.Step{{Op: wire.Execute, Portal: mergePortal, MaxRows: uint32(rows)}, closeStep(mergePortal)}
+	return m.onCut(shards, named, func() ([]merge.Page, error) {
+		return m.request(shards, st.Final, func(p *part) ([]wire.Step, wire.End) {
+			if m.alone && p.stream == nil {
+				return []wire.Step{bind, {Op: wire.Execute, MaxRows: uint32(rows)}}, wire.Commit
+			}
+			return append([]wire.Step{named}, rest...), wire.Stay
+		})
+	}, func() ([]merge.Page, error) {
+		return m.request(shards, st.Final, func(*part) ([]wire.Step, wire.End) {
+			if m.alone {
+				return rest[:1], wire.Commit
+			}
+			return rest, wire.Stay
+		})
 	})
 }
 
 func (m *merging) Open(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
 	bind := m.bindStep(st)
 	bind.Portal, m.final = m.portal, st.Final
-	return m.page(shards, rows, closeStep(m.portal), bind)
+	return m.onCut(shards, bind,
+		func() ([]merge.Page, error) { return m.page(shards, rows, closeStep(m.portal), bind) },
+		func() ([]merge.Page, error) { return m.page(shards, rows) })
 }
 
 func (m *merging) Fetch(shards []int, rows int) ([]merge.Page, error) { return m.page(shards, rows) }
@@ -119,7 +131,7 @@ func (m *merging) bindStep(st merge.Statement) wire.Step {
 
 // request sends each shard some steps, and returns their rows. With no shards, it picks one.
 func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.Step, wire.End)) ([]merge.Page, error) {
-	s, scope, tally := m.s, wire.ManyShards, new(pageTally)
+	s, scope, tally, reads := m.s, wire.ManyShards, new(pageTally), shards != nil && !m.cut
 	if shards == nil {
 		shards, scope = []int{m.anyShard()}, wire.NoKey
 	}
@@ -130,7 +142,10 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 			return nil, err
 		}
 		at := &place{shard: shard, scope: scope}
-		p := s.join(at, m.alone)
+		p, err := s.partFor(m.pins, at, m.alone)
+		if err != nil {
+			return nil, err
+		}
 		s.tx.use(at)
 		own, end := steps(p)
 		for i := range own {
@@ -140,6 +155,9 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 		}
 		x := s.newExchange(p, own, end, &pageSink{Page: merge.Page{Shard: shard}, m: m, part: p, final: final, pageTally: tally})
 		x.request.Catalog, x.readsUnder = m.place.catalog.Version, m.place.catalog
+		if m.trial.add(x); reads && slices.ContainsFunc(own, func(step wire.Step) bool { return step.Op == wire.Bind }) {
+			x.request.Footprint = m.place.footprint
+		}
 		return x, nil
 	}, func(x *exchange) error {
 		err := x.finish()
@@ -159,6 +177,9 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 
 // anyShard prefers one on which the transaction has a backend.
 func (m *merging) anyShard() int {
+	for shard := range m.pins {
+		return shard
+	}
 	if parts := m.s.tx.parts; len(parts) > 0 {
 		return parts[rand.N(len(parts))].shard
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
 )
@@ -30,6 +31,7 @@ type place struct {
 	merged bool
 	// embedding has the types of the result's columns that need translateRow, or is nil.
 	embedding []uint32
+	reach
 }
 
 // runsOnShards reports whether PostgreSQL runs a statement, not the router.
@@ -52,6 +54,7 @@ func (s *session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (plac
 		ties:  p.Opaque || p.Writes || p.Clock || p.HiddenClock || len(p.Settings) > 0,
 		reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
+	at.reach = reachOf(p, &route)
 	if s.mayDefine(p) {
 		at.flags |= wire.Defines
 	}
@@ -102,11 +105,12 @@ func stepFlags(p *plan.Plan) (flags wire.StepFlags) {
 func (s *session) locateCursor(at place, name string) (place, error) {
 	switch cursor := s.names.portals[name]; {
 	case cursor == nil:
-		at.shard = s.anyShard()
+		at.shard, at.footprint = s.anyShard(), footprint.Everything
 	case cursor.deferred != nil:
 		return at, unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:
 		at.shard, at.flags = cursor.place.shard, at.flags|cursor.place.flags&(wire.Unkeyed|wire.Draws)
+		at.reach = cursor.place.reach
 	}
 	return at, nil
 }

@@ -46,6 +46,7 @@ type Server struct {
 
 	spooledExtents atomic.Int64
 	mergeBytes     atomic.Int64
+	commits        commitCounts
 }
 
 // NewServer returns a Server whose sessions use the fleet.

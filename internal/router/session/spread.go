@@ -23,6 +23,9 @@ type spread struct {
 	// If they are set, stepsOn gives each shard steps of its own, and sink takes the output.
 	stepsOn func(shard int) []wire.Step
 	sink    sink
+	// cut says that it has set out to take one, and pins are the parts that keep it, if any.
+	cut  bool
+	pins pins
 
 	// shard is the one whose output is at hand, and first says that it is the first.
 	shard int
@@ -83,7 +86,16 @@ func (sp *spread) run() error {
 	mark := s.out.position()
 	fresh := !slices.ContainsFunc(sp.place.shards, func(shard int) bool { return s.tx.part(shard) != nil })
 	s.tx.use(sp.place)
-	err := s.fanOut(sp.place.shards, sp.width, sp.exchangeFor, sp.finish)
+	start := *sp
+	err := sp.runOnCut()
+	for restarts := 0; sp.cut && fresh && s.lostToFailover(err, restarts) && s.out.rewind(mark); restarts++ {
+		for _, shard := range sp.place.shards {
+			s.tx.leave(shard)
+		}
+		*sp = start
+		s.tx.use(sp.place)
+		err = sp.runOnCut()
+	}
 	if !isStale(err) {
 		s.retries = 0
 		return err
@@ -102,12 +114,14 @@ func (sp *spread) finish(x *exchange) error {
 	if err := x.finish(); err != nil {
 		return err
 	}
-	sp.total, sp.count, sp.first = sp.total+sp.count, 0, false
-	if sp.alone && !x.part.wrote {
+	if sp.addUp(); sp.alone && !x.part.wrote {
 		sp.s.tx.leave(x.part.shard)
 	}
 	return nil
 }
+
+// addUp follows the output of each shard.
+func (sp *spread) addUp() { sp.total, sp.count, sp.first = sp.total+sp.count, 0, false }
 
 // width is how many shards may work at once now. Statements that lock take the
 // shards in order, so that they can't deadlock with each other. DDL needs that
@@ -131,20 +145,22 @@ func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 	if sp.plan.Kind == plan.Maintenance && !s.tx.inBlock() {
 		p, end = s.outsider(shard), wire.Commit
 		p.open.Scope, steps[0].Flags = wire.ManyShards, wire.Maintenance
-	} else {
-		p = s.join(&place{shard: shard, scope: wire.ManyShards}, sp.place.reads && sp.alone)
+	} else if p, err = s.partFor(sp.pins, &place{shard: shard, scope: wire.ManyShards}, sp.place.reads && sp.alone); err != nil {
+		return nil, err
 	}
 	if sp.alone && !sp.place.reads {
 		p.open.IdleLockTimeout = 0 // it is idle only while other shards work
 	}
 	x := s.newExchange(p, steps, end, cmp.Or[sink](sp.sink, sp))
-	x.request.Catalog = sp.place.catalog.Version
+	if x.request.Catalog = sp.place.catalog.Version; !sp.cut {
+		x.request.Footprint = sp.place.footprint
+	}
 	return x, nil
 }
 
 func (sp *spread) take(m message, _ bool) {
 	switch m.kind() {
-	case msgBindComplete:
+	case msgBindComplete, msgCloseComplete:
 	case msgCommandComplete:
 		sp.tag = string(bytes.TrimSuffix(m.body(), []byte{0}))
 		sp.takeCount()

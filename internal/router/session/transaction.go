@@ -53,6 +53,7 @@ type transaction struct {
 	tied bool
 	// advisory says that it may hold advisory locks of its own.
 	advisory bool
+	stake    stake
 	dynamic  dynamicState
 
 	// ddl says that it has changed the schema of this version, and catalog is the result.
@@ -85,6 +86,7 @@ func (tx *transaction) part(shard int) *part {
 
 // use notes where a statement goes.
 func (tx *transaction) use(at *place) {
+	tx.stake.add(at)
 	tx.started, tx.last = true, at.only()
 	tx.keyed, tx.tied = tx.keyed || at.scope == wire.OneKey, tx.tied || at.ties
 	tx.dynamic.ran = tx.dynamic.ran || at.flags&wire.Unkeyed != 0

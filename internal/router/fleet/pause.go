@@ -1,0 +1,24 @@
+package fleet
+
+import (
+	"slices"
+
+	"zoneproof/internal/wire"
+)
+
+// CanPause reports whether no primary of these shards is known to be of 0.1.0, which can't.
+func (f *Fleet) CanPause(shards []int) bool {
+	return !slices.ContainsFunc(shards, func(shard int) bool {
+		primary := f.shards[shard].view.Load().primary
+		return primary != nil && !primary.conn.Speaks(2)
+	})
+}
+
+// Resume ends the pause of the outstanding request's statement.
+func (s *Stream) Resume(skip bool) {
+	s.link.mu.Lock()
+	defer s.link.mu.Unlock()
+	if s.outstanding {
+		s.link.conn.Send(wire.KindResume, wire.Resume{Stream: s.id, Skip: skip})
+	}
+}

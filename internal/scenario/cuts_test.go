@@ -1,0 +1,201 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/dev"
+)
+
+// bank keeps six writers committing transactions whose changes add up to zero.
+type bank struct {
+	*stage
+	committed atomic.Int64
+}
+
+func newBank(t *testing.T) *bank {
+	b := &bank{stage: newStage(t, dev.Options{Shards: 3})}
+	for _, table := range []string{"entries", "spent", "owed"} {
+		b.must("CREATE TABLE IF NOT EXISTS " + table + " (k bigint, n bigint, seen bool DEFAULT false)")
+		b.must("SELECT zoneproof.shard_table('" + table + "', 'k')")
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	t.Cleanup(func() { stop(); writers.Wait() })
+	for i := range 6 {
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				b.transfer(ctx, b.URL(i%3))
+			}
+		})
+	}
+	return b
+}
+
+// transfer runs transfers until its connection fails.
+func (b *bank) transfer(ctx context.Context, url string) {
+	conn, err := pgconn.Connect(ctx, url)
+	if err != nil {
+		time.Sleep(tick)
+		return
+	}
+	defer hangUp(conn)
+	for !conn.IsClosed() && ctx.Err() == nil {
+		from, to := 1+rand.N(counters), 1+rand.N(counters)
+		sql := fmt.Sprintf("INSERT INTO entries VALUES (%d, -7); INSERT INTO entries VALUES (%d, 7)", from, to)
+		switch rand.N(3) {
+		case 0:
+			sql = fmt.Sprintf("UPDATE t SET n = n - 7 WHERE k = %d; UPDATE t SET n = n + 7 WHERE k = %d", min(from, to), max(from, to))
+		case 1:
+			sql = fmt.Sprintf("INSERT INTO spent VALUES (%d, 7); INSERT INTO owed VALUES (%d, -7)", from, to)
+		}
+		if ask(ctx, conn, sql).err == nil {
+			b.committed.Add(1)
+		}
+	}
+}
+
+// A reading adds up the numbers that one statement gives.
+type reading func(ctx context.Context, conn *pgconn.PgConn) (sum int, err error)
+
+func addUp(rows [][][]byte) (sum int) {
+	for _, row := range rows {
+		n, _ := strconv.Atoi(string(row[0])) // NULL counts as zero
+		sum += n
+	}
+	return sum
+}
+
+// simply takes the rows of all the statements of a simple query.
+func simply(sql string) reading {
+	return func(ctx context.Context, conn *pgconn.PgConn) (sum int, err error) {
+		results, err := conn.Exec(ctx, sql).ReadAll()
+		for _, result := range results {
+			sum += addUp(result.Rows)
+		}
+		return sum, err
+	}
+}
+
+func bound(sql string) reading {
+	return func(ctx context.Context, conn *pgconn.PgConn) (int, error) {
+		result := conn.ExecParams(ctx, sql, [][]byte{[]byte("0")}, nil, nil, nil).Read()
+		return addUp(result.Rows), result.Err
+	}
+}
+
+func copied(before, sql, after string) reading {
+	return func(ctx context.Context, conn *pgconn.PgConn) (sum int, err error) {
+		var data strings.Builder
+		if err = ask(ctx, conn, before+"SELECT 1").err; err == nil {
+			_, err = conn.CopyTo(ctx, &data, sql)
+		}
+		for line := range strings.FieldsSeq(data.String()) {
+			sum += addUp([][][]byte{{[]byte(line)}})
+		}
+		if err == nil {
+			err = ask(ctx, conn, after+"SELECT 1").err
+		}
+		return sum, err
+	}
+}
+
+const (
+	twoTablesSQL = "SELECT (SELECT sum(n) FROM spent) + (SELECT sum(n) FROM owed)"
+	// A transaction that has written on every shard must read through its own backends.
+	writtenSQL = "BEGIN; INSERT INTO entries SELECT generate_series(1, 20), 0; "
+)
+
+var readings = map[string]reading{
+	"a sum":                 simply("SELECT sum(n) FROM t"),
+	"a sum with parameters": bound("SELECT sum(n) FROM t WHERE k > $1"),
+	"a sum after a write":   simply(writtenSQL + "SELECT sum(n) FROM t; ROLLBACK"),
+	"rows":                  simply("SELECT n FROM t"),
+	"rows with parameters":  bound("SELECT n FROM t WHERE k > $1"),
+	"rows in a block":       simply("BEGIN; SELECT n FROM t; COMMIT"),
+	"sorted rows":           simply("SELECT n FROM t ORDER BY n"),
+	"a cursor":              simply("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t; FETCH ALL c; COMMIT"),
+	"two steps":             simply(twoTablesSQL),
+	"two steps in a block":  simply("BEGIN; " + readSQL(0) + "; " + twoTablesSQL + "; COMMIT"),
+	"a gathered join":       simply("SELECT a.n + b.n FROM t a JOIN t b ON a.k = 101 - b.k"),
+	"a COPY":                copied("", "COPY t (n) TO STDOUT", ""),
+	"a COPY in a block":     copied("BEGIN;", "COPY (SELECT n FROM t) TO STDOUT", "COMMIT;"),
+	"an UPDATE":             simply("UPDATE entries SET seen = true WHERE NOT seen RETURNING n"),
+	"a DELETE":              bound("DELETE FROM entries WHERE k > $1 RETURNING n"),
+	"locked rows":           simply("SELECT n FROM entries FOR KEY SHARE"),
+}
+
+func TestAStatementSeesAllOfATransferOrNone(t *testing.T) {
+	b := newBank(t)
+	conn := b.Connect(0).PgConn()
+	for name, read := range readings {
+		wrong, runs := 0, 0
+		for until := b.committed.Load() + 60; runs < 25 || b.committed.Load() < until; runs++ {
+			sum, err := read(t.Context(), conn)
+			require.NoError(t, err, name)
+			if sum != 0 {
+				wrong++
+			}
+		}
+		assert.Zero(t, wrong, "%s: of %d", name, runs)
+	}
+}
+
+func TestStatementsSeeWholeTransfersThroughFaults(t *testing.T) {
+	b := newBank(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	var answered atomic.Int64
+	for router := range 3 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				b.readUntilFailure(ctx, b.URL(router), &answered)
+			}
+		})
+	}
+	progress := func() {
+		read, written := answered.Load()+30, b.committed.Load()+100
+		b.await("readers and writers go on", func() bool { return answered.Load() > read && b.committed.Load() > written })
+	}
+	for shard := range 3 {
+		for _, targets := range [][]string{{fmt.Sprint("router:", shard)}, {fmt.Sprint("router:", shard), b.Primary(shard).Name}} {
+			progress()
+			b.Kill(targets...)
+			progress()
+			b.Start(targets...)
+		}
+	}
+}
+
+func (b *bank) readUntilFailure(ctx context.Context, url string, answered *atomic.Int64) {
+	conn, err := pgconn.Connect(ctx, url)
+	if err != nil {
+		time.Sleep(tick)
+		return
+	}
+	defer hangUp(conn)
+	for name, read := range readings {
+		sum, err := read(ctx, conn)
+		if err != nil {
+			if ctx.Err() == nil {
+				assert.Contains(b.t, faultCodes, answer{err: err}.code(), "%s: %v", name, err)
+			}
+			return
+		}
+		assert.Zero(b.t, sum, name)
+		answered.Add(1)
+	}
+}

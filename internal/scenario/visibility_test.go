@@ -1,0 +1,149 @@
+package scenario
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/dev"
+)
+
+// lag delays one router's link to the primary of shard 1, so that its commits land there last.
+func (s *stage) lag(router string) {
+	s.Do(dev.Request{Action: dev.Slow, Targets: []string{router}, Peers: []string{s.Primary(1).Name}, Delay: 15 * time.Millisecond})
+}
+
+// Each client takes a lock on shard 0, and then adds to a counter on shard 1 by reading and writing it.
+func TestALockProtectsARowOnAnotherShard(t *testing.T) {
+	const clients, rounds = 6, 8
+	s := newStage(t, dev.Options{Shards: 2})
+	guard, counter := s.keyOn(0), s.keyOn(1)
+	s.must("CREATE TABLE IF NOT EXISTS guard ()")
+	s.lag("router:0")
+	for name, lock := range map[string]string{
+		"a locked row":     readSQL(guard) + " FOR UPDATE",
+		"a changed row":    addSQL(guard),
+		"a table":          "LOCK guard; " + addSQL(guard),
+		"an advisory lock": "SELECT pg_advisory_xact_lock(1); " + addSQL(guard),
+	} {
+		s.must("UPDATE t SET n = 0")
+		var running sync.WaitGroup
+		for i := range clients {
+			c := &client{t, s.Connect(i % 3).PgConn()}
+			running.Go(func() {
+				for range rounds {
+					assert.NoError(t, c.do("BEGIN; "+lock).err)
+					n, _ := strconv.Atoi(c.do(readSQL(counter)).value)
+					assert.NoError(t, c.do(fmt.Sprintf("UPDATE t SET n = %d WHERE k = %d; COMMIT", n+1, counter)).err)
+				}
+			})
+		}
+		running.Wait()
+		assert.Equal(t, fmt.Sprint(clients*rounds), s.must(readSQL(counter)), name)
+	}
+}
+
+func TestWhoSeesPartOfACommitSeesTheRest(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	first, second := s.keyOn(0), s.keyOn(1)
+	s.lag("router:0")
+	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
+	for n := 1; n <= 20; n++ {
+		committed := writer.send(addSQL(first) + ";" + addSQL(second))
+		for reader.must(readSQL(first)) != fmt.Sprint(n) {
+			require.NoError(t, t.Context().Err())
+		}
+		require.Equal(t, fmt.Sprint(n), reader.must(readSQL(second)))
+		require.NoError(t, (<-committed).err)
+	}
+}
+
+// Shard 0 has committed. The router is gone, and shard 1's new primary has only the prepared part.
+func TestANewPrimaryHidesNoPartOfACommit(t *testing.T) {
+	h := holdCommit(t)
+	reader := h.near(h.b)
+	participant := h.decide()
+	h.awaitBeneath(h.p, readSQL(h.keys[0]), "1")
+	h.Kill(h.router, participant)
+	require.Equal(t, "1", reader.must(readSQL(h.keys[0])))
+	require.Equal(t, "1", h.must(readSQL(h.keys[1])))
+}
+
+// Nobody can settle the commit, since its decision waits for a lock.
+func TestAnUnsettledCommitHoldsUpOnlyItsKeys(t *testing.T) {
+	h := holdCommit(t)
+	epoch := h.Primary(1).Epoch
+	h.Kill(h.router, h.Primary(1).Name)
+	h.PrimaryAfter(1, epoch)
+	waiting := h.near(h.b).send(readSQL(h.keys[1]))
+	others := h.near(h.b)
+	for key := 1; key <= counters; key++ {
+		if key != h.keys[0] && key != h.keys[1] {
+			others.must(addSQL(key))
+			others.must(readSQL(key))
+		}
+	}
+	require.Empty(t, waiting, "a reader of the commit's own key did not wait")
+	h.lock.must("ROLLBACK")
+	h.requireSettled(<-h.answer)
+}
+
+// The holder's commit is on its way to shard 1 when shard 0 gives up on its router, and frees its lock.
+func TestNoCommitOutlivesItsLock(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	counter := s.keyOn(1)
+	s.must("CREATE TABLE IF NOT EXISTS guard ()")
+	// The trigger keeps the holder's commit waiting, once it has reached shard 1.
+	s.must(`CREATE OR REPLACE FUNCTION stall() RETURNS trigger LANGUAGE plpgsql AS
+		$$ BEGIN PERFORM FROM t WHERE k = NEW.k FOR SHARE; RETURN NULL; END $$`)
+	s.must("CREATE TABLE IF NOT EXISTS sold (k bigint, seat int)")
+	s.must("SELECT zoneproof.shard_table('sold', 'k')")
+	s.must("CREATE CONSTRAINT TRIGGER stall AFTER INSERT ON sold DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION stall()")
+	for seat, lock := range []string{"BEGIN; LOCK guard", "BEGIN; SELECT pg_advisory_xact_lock(1)", "SELECT pg_advisory_lock(1); BEGIN"} {
+		count := fmt.Sprintf("SELECT count(*) FROM sold WHERE k = %d AND seat = %d", counter, seat)
+		sell := fmt.Sprintf("INSERT INTO sold VALUES (%d, %d)", counter, seat)
+		holder, next := s.near(s.a, lock, sell), s.near(s.b)
+		stall := s.beneath(s.Primary(1))
+		stall.must("BEGIN;" + readSQL(counter) + " FOR UPDATE")
+		committed := holder.send("COMMIT")
+		s.awaitBeneath(s.Primary(1), "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'transactionid'", "1")
+		s.CutLink(routerName(s.a.Zone), s.p.Name)
+		next.must(lock)
+		seen := next.must(count)
+		next.must("COMMIT; SELECT pg_advisory_unlock_all()")
+		stall.must("ROLLBACK")
+		s.Heal(routerName(s.a.Zone))
+		<-committed
+		assert.Equal(t, seen, s.must(count), "%s: a sale appeared after the next holder had looked", lock)
+		s.WaitWhole()
+	}
+}
+
+// More transactions prepare at once than PostgreSQL has room for.
+func TestTooManyPreparedTransactionsAreToldToRetry(t *testing.T) {
+	const writers = 140
+	s := newStage(t, dev.Options{Shards: 2})
+	lock := s.beneath(s.p)
+	lock.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")
+	var running sync.WaitGroup
+	var refused atomic.Int64
+	for i := range writers {
+		c := &client{t, s.Connect(i % 3).PgConn()}
+		running.Go(func() {
+			got := c.do(fmt.Sprintf("INSERT INTO t SELECT generate_series(%d, %[1]d + 29)", 1000+30*i))
+			if got.err != nil {
+				refused.Add(1)
+				assert.Contains(t, faultCodes, got.code(), got.err)
+			}
+		})
+	}
+	s.await("a writer is refused", func() bool { return refused.Load() > 0 })
+	lock.must("ROLLBACK")
+	running.Wait()
+}
