@@ -75,7 +75,7 @@ func (e *Endpoint) Dial(ctx context.Context, address, name string, purpose Purpo
 	}
 	config := e.tls.Clone()
 	config.ServerName, config.NextProtos = creds.ServerName(name), purpose.versions()
-	conn := abrupt{tls.Client(socket.Wrap(raw), config)}
+	conn := abrupt{tls.Client(socket.WrapLink(raw), config)}
 	if err := conn.handshake(ctx); err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", name, err)
 	}
@@ -96,7 +96,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handlers ma
 		}
 	}
 	Accept(ctx, listener, log, func(raw net.Conn) {
-		conn := abrupt{tls.Server(socket.Wrap(raw), config)}
+		conn := abrupt{tls.Server(socket.WrapLink(raw), config)}
 		if err := conn.handshake(ctx); err != nil {
 			log.Debug("handshake failed", "from", raw.RemoteAddr(), "err", err)
 			return

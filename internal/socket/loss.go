@@ -1,0 +1,41 @@
+package socket
+
+import (
+	"net"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Linux waits at least 200 ms before it sends a lost packet again, unless later
+// ones show the gap. Between zones that is hundreds of round trips, and every
+// stream on the link waits too, many with rows locked. The receiver's delayed
+// acknowledgement must come sooner than the sender's timer.
+const resendAfter, acknowledgeWithin = 20 * time.Millisecond, 8 * time.Millisecond
+
+// ResendSoon shortens a TCP socket's wait for a lost packet. Linux before 6.15
+// refuses, and keeps its own timers.
+func ResendSoon(fd int) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(resendAfter.Microseconds()))
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, int(acknowledgeWithin.Microseconds()))
+}
+
+// WrapLink is Wrap for a TCP connection between two of the cluster's processes.
+func WrapLink(conn net.Conn) *Conn {
+	c := Wrap(conn)
+	_ = c.raw.Control(func(fd uintptr) { ResendSoon(int(fd)) }) // its first use reports a closed one
+	return c
+}
+
+// Packets counts the packets of data that a TCP connection has sent, and those
+// that it sent again and the peer did not already have. A closed one gives zeros.
+func (c *Conn) Packets() (sent, lost uint32) {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_ = c.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	return info.Data_segs_out, info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)
+}
