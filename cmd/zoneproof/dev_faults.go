@@ -23,8 +23,9 @@ func devFaultCommands() []*cobra.Command {
 		devFaultCommand(dev.Pause, "Send SIGSTOP", "primary:3"),
 		devFaultCommand(dev.Resume, "Undo pause", "primary:3"),
 		devFaultCommand(dev.Cut, "Silently drop traffic between each target and the rest of the cluster", "zone:b"),
-		devFaultCommand(dev.Slow, "Delay traffic between each target and the rest of the cluster, each way", "--delay 200ms node:3b"),
-		devFaultCommand(dev.Heal, "Undo cut and slow", "zone:b"),
+		devFaultCommand(dev.Slow, "Delay or drop packets between each target and the rest of the cluster, each way", "--delay 200ms node:3b"),
+		devFaultCommand(dev.Starve, "Confine the targets to a few cores, and fill those with busy loops", "zone:b"),
+		devFaultCommand(dev.Heal, "Undo cut, slow and starve", "zone:b"),
 		devFaultCommand(dev.Wipe, "Empty the disks of killed targets", "node:3b"),
 		devFaultCommand(dev.LoseMark, "Make killed nodes forget their high-water marks, as a reboot does", "node:3b"),
 		devFaultCommand(dev.KillPostgres, "Send SIGKILL to PostgreSQL, but not to its node", "primary:3"),
@@ -51,8 +52,8 @@ func devFaultCommand(action dev.Action, short, example string) *cobra.Command {
 		cmd.Flags().BoolVar(&request.OneWay, "one-way", false, "affect only what is sent to the --to targets")
 	}
 	if action == dev.Slow {
-		cmd.Flags().DurationVar(&request.Delay, "delay", 0, "delay to add each way, such as 200ms (required)")
-		requireFlags(cmd, "delay")
+		cmd.Flags().DurationVar(&request.Delay, "delay", 0, "delay to add each way, such as 200ms")
+		cmd.Flags().Float64Var(&request.Loss, "loss", 0, "`percent` of packets to drop each way, such as 3")
 	}
 	return onCluster(cmd, func(c *dev.Cluster, targets []string) error {
 		request.Targets = targets

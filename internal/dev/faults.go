@@ -21,13 +21,17 @@ const (
 	Pause         Action = "pause"          // SIGSTOP, until Resume
 	Resume        Action = "resume"         // also ends PausePostgres
 	Cut           Action = "cut"            // silence, until Heal
-	Slow          Action = "slow"           // Delay each way, until Heal
-	Heal          Action = "heal"           // ends each Cut and Slow that named the targets
+	Slow          Action = "slow"           // Delay and Loss each way, until Heal
+	Starve        Action = "starve"         // a few cores, shared with busy loops, until Heal
+	Heal          Action = "heal"           // ends each Cut, Slow and Starve that named the targets
 	Wipe          Action = "wipe"           // empties the disks of killed targets
 	LoseMark      Action = "lose-mark"      // does to killed nodes' run folders what a reboot does
 	KillPostgres  Action = "kill-postgres"  // leaves the nodes running
 	PausePostgres Action = "pause-postgres" // leaves the nodes running
 )
+
+// Beyond maxLoss percent TCP gets nothing through, which is what Cut is for.
+const maxLoss = 50
 
 // Request is an action on some targets, such as "zone:a", "node:3b",
 // "primary:3" or "router:0". It strikes them all at once.
@@ -35,6 +39,8 @@ type Request struct {
 	Action  Action        `json:"action"`
 	Targets []string      `json:"targets"`
 	Delay   time.Duration `json:"delay_ns,omitempty"`
+	// Loss is the percentage of packets that a Slow drops.
+	Loss float64 `json:"loss_percent,omitempty"`
 	// Peers narrows a Cut or Slow to the links between Targets and these.
 	// Without them, each target is set apart from the rest of the cluster.
 	Peers []string `json:"peers,omitempty"`
@@ -49,8 +55,8 @@ func (r Request) validate(direct bool) error {
 		return fmt.Errorf("%s needs a target, such as zone:a", r.Action)
 	case onLinks && direct:
 		return fmt.Errorf("%s needs a proxy between the processes: start the cluster with --direct=false", r.Action)
-	case (r.Action == Slow) != (r.Delay > 0) || r.Delay > maxDelay:
-		return fmt.Errorf("slow, and only slow, takes a --delay above 0 and up to %s", maxDelay)
+	case (r.Action == Slow) != (r.Delay > 0 || r.Loss > 0) || r.Delay < 0 || r.Delay > maxDelay || !(r.Loss >= 0 && r.Loss <= maxLoss):
+		return fmt.Errorf("slow, and only slow, takes a --delay above 0 and up to %s, a --loss of up to %d percent, or both", maxDelay, maxLoss)
 	case (len(r.Peers) > 0 && !onLinks) || (r.OneWay && len(r.Peers) == 0):
 		return errors.New("only cut and slow take --to, and --one-way needs it")
 	}
@@ -104,7 +110,9 @@ func (s *Supervisor) act(action Action, children []*child) error {
 		markPostgres(children, false)
 		return proctree.Resume(ids(children))
 	case Heal:
-		return s.enforce(s.rules.Heal(hosts(children)))
+		return errors.Join(s.enforce(s.rules.Heal(hosts(children))), s.relieve(children))
+	case Starve:
+		return s.starve(children)
 	case Wipe:
 		return s.whileDown(children, func(m member) error { return empty(m.home.Data()) })
 	case LoseMark:
@@ -119,7 +127,7 @@ func (s *Supervisor) act(action Action, children []*child) error {
 }
 
 func impair(rules network.Rules, r Request, groups []group, peers []*child) network.Rules {
-	fault := network.Fault{Cut: r.Action == Cut, Delay: r.Delay}
+	fault := network.Fault{Cut: r.Action == Cut, Delay: r.Delay, Loss: r.Loss / 100}
 	if len(peers) == 0 {
 		for _, g := range groups {
 			rules = rules.Isolate(hosts(g.children), fault)

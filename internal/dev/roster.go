@@ -30,9 +30,11 @@ type roster struct {
 type record struct {
 	proctree.ID
 	// Exit says how the process ended, if no command ended it.
-	Exit  string        `json:"exit,omitempty"`
-	Cut   bool          `json:"cut,omitempty"`
-	Delay time.Duration `json:"delay_ns,omitempty"`
+	Exit    string        `json:"exit,omitempty"`
+	Cut     bool          `json:"cut,omitempty"`
+	Delay   time.Duration `json:"delay_ns,omitempty"`
+	Loss    float64       `json:"loss_percent,omitempty"`
+	Starved bool          `json:"starved,omitempty"`
 }
 
 func thisBoot() string {

@@ -34,6 +34,7 @@ type Supervisor struct {
 	children []*child        // in the order of members
 	proxies  []network.Proxy // none if the cluster is direct
 	rules    network.Rules
+	famines  []*famine
 }
 
 // Start takes over the cluster in dir, or creates one there. Boot then starts
@@ -97,7 +98,7 @@ func (s *Supervisor) record() error {
 	records := map[string]record{}
 	for _, c := range s.children {
 		fault := s.rules.On(c.host)
-		records[c.Name] = record{ID: c.id, Exit: c.exit, Cut: fault.Cut, Delay: fault.Delay}
+		records[c.Name] = record{ID: c.id, Exit: c.exit, Cut: fault.Cut, Delay: fault.Delay, Loss: fault.Loss * 100, Starved: s.isStarved(c)}
 	}
 	return s.writeRoster(records)
 }

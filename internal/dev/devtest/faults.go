@@ -36,7 +36,7 @@ func (c *Cluster) Resume(targets ...string) []string { return c.do(dev.Resume, t
 // Cut silently holds the traffic between each target and the rest of the cluster.
 func (c *Cluster) Cut(targets ...string) []string { return c.do(dev.Cut, targets) }
 
-// Heal undoes every cut and delay that named the targets.
+// Heal undoes every cut, delay, loss and starvation that named the targets.
 func (c *Cluster) Heal(targets ...string) []string { return c.do(dev.Heal, targets) }
 
 // Wipe empties the disks of killed targets.
@@ -55,6 +55,14 @@ func (c *Cluster) PausePostgres(targets ...string) []string { return c.do(dev.Pa
 func (c *Cluster) Slow(delay time.Duration, targets ...string) []string {
 	return c.Do(dev.Request{Action: dev.Slow, Targets: targets, Delay: delay})
 }
+
+// Lose drops a percentage of the packets between each target and the rest of the cluster, each way.
+func (c *Cluster) Lose(percent float64, targets ...string) []string {
+	return c.Do(dev.Request{Action: dev.Slow, Targets: targets, Loss: percent})
+}
+
+// Starve makes the targets share a few cores with busy loops.
+func (c *Cluster) Starve(targets ...string) []string { return c.do(dev.Starve, targets) }
 
 // CutLink cuts only the links between two targets.
 func (c *Cluster) CutLink(a, b string) {

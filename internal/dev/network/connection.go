@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"golang.org/x/sys/unix"
+
+	tcp "zoneproof/internal/socket"
 )
 
 // connection joins a caller to a callee. It belongs to its loop's goroutine.
@@ -38,7 +40,8 @@ func (l *loop) carry(fd, from, to int) {
 
 func (c *connection) adopt(s *socket, fd int) error {
 	s.fd, c.loop.sockets[int32(fd)] = fd, s
-	return c.loop.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP)
+	tcp.ResendSoon(fd) // as the process that it stands for would
+	return errors.Join(s.reader.applyLoss(), c.loop.watch(fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP))
 }
 
 // dial starts to reach the callee. A refusal comes back like any other reset.

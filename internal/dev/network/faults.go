@@ -11,6 +11,8 @@ type Fault struct {
 	// Cut holds all bytes and closes until the pair is healed.
 	Cut   bool
 	Delay time.Duration
+	// Loss is the share of packets that are dropped, from 0 to 1.
+	Loss float64
 }
 
 // Rules are the faults in force. They are kept apart, not merged into pairs, so
@@ -46,9 +48,9 @@ func (s set) without(hosts []int) set {
 }
 
 // Isolate applies a fault, both ways, between a group and all other hosts. A
-// delay replaces any that those hosts were isolated with before.
+// delay or a loss replaces any that those hosts were isolated with before.
 func (rs Rules) Isolate(group []int, fault Fault) Rules {
-	replaced := func(r rule) bool { return fault.Delay > 0 && r.Around && !r.Cut }
+	replaced := func(r rule) bool { return !fault.Cut && r.Around && !r.Cut }
 	members := newSet(group)
 	return append(rs.release(group, replaced), rule{Fault: fault, From: members, To: members, Around: true})
 }
@@ -94,6 +96,7 @@ func (rs Rules) sum(applies func(rule) bool) (total Fault) {
 		if applies(r) {
 			total.Cut = total.Cut || r.Cut
 			total.Delay += r.Delay
+			total.Loss += r.Loss * (1 - total.Loss)
 		}
 	}
 	return total

@@ -39,6 +39,7 @@ type flow struct {
 	*connection
 	from, to     int
 	source, sink *socket
+	loss         float64 // that the source's filter brings about
 
 	queue  []segment
 	queued int       // bytes

@@ -1,5 +1,5 @@
 // Package network stands between processes on one machine as a TCP proxy, and
-// delays or silently holds their traffic, without root. Each host has an IP
+// delays, drops or silently holds their traffic, without root. Each host has an IP
 // address of its own and dials from it, so the proxy knows both ends.
 package network
 
@@ -118,7 +118,7 @@ func (n *Network) Enforce(rules Rules) error {
 	for _, l := range n.loops {
 		l.post(l.retryHeld)
 	}
-	return nil
+	return n.awaitLosses()
 }
 
 // Close drops every connection.
