@@ -39,7 +39,7 @@ func (m *meter) share() float64 {
 	defer m.mu.Unlock()
 	if time.Since(m.sampled) >= sampleInterval {
 		m.sampled = time.Now()
-		if idle, total := sample(); total > m.total {
+		if idle, total, _ := sample(); total > m.total {
 			m.busy = (m.busy + 1 - (idle-m.idle)/(total-m.total)) / 2
 			m.idle, m.total = idle, total
 		}
@@ -48,18 +48,19 @@ func (m *meter) share() float64 {
 }
 
 // sample returns zeros if /proc can't be read, so the machine counts as idle.
-func sample() (idle, total float64) {
+func sample() (idle, total, cores float64) {
 	var allowed unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	stat, _ := proc.Stat()
 	for core, spent := range stat.CPU {
 		if allowed.IsSet(int(core)) {
+			cores++
 			idle += spent.Idle + spent.Iowait
 			total += spent.Idle + spent.Iowait + spent.User + spent.Nice + spent.System + spent.IRQ + spent.SoftIRQ + spent.Steal
 		}
 	}
-	return idle, total
+	return idle, total, cores
 }

@@ -23,7 +23,7 @@ func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
 		m := meter{busy: busy, sampled: time.Now().Add(time.Hour)}
 		require.InDelta(t, want, m.pressure(), 0.01)
 	}
-	idle, total := sample()
+	idle, total, _ := sample()
 	require.Positive(t, idle)
 	require.Greater(t, total, idle)
 }

@@ -85,6 +85,10 @@ type Machine struct {
 	vouched   bool
 	overruled bool
 	target    wal.Position // reaching it proves this disk; zero until a leader sets it
+
+	gauges  gauges
+	fitness Fitness
+	verdict verdict
 }
 
 // New starts a machine. Its first task is to settle.
@@ -259,6 +263,7 @@ func (m *Machine) Ended(task Task, result Result) {
 func (m *Machine) Resigned(task Task, successor Seat) {
 	if task == m.task && m.phase == Leading {
 		m.warm = false
+		m.noteYield()
 		m.enter(Searching, successor)
 		m.advance()
 	}
@@ -288,7 +293,7 @@ func (m *Machine) Message() Message {
 func (m *Machine) view() Message {
 	view := Message{
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
-		Phase: m.phase, For: m.subject, Position: m.claim(),
+		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.fitness,
 	}
 	if m.task.Kind == Lead {
 		view.History = m.history

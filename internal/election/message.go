@@ -66,6 +66,8 @@ type Message struct {
 	// Position is the copy's, or the floor if that is higher.
 	Position wal.Position
 	Flags    Flags
+
+	Fitness Fitness
 }
 
 // Flags qualify a Message.

@@ -192,7 +192,7 @@ func (m *Machine) considerCampaign() {
 }
 
 // compareCandidates prefers the named successor, then a running PostgreSQL,
-// then more WAL, then the shard's order.
+// then health, then more WAL, then room on the machine.
 func (m *Machine) compareCandidates(a, b *Message, searching []*Message) int {
 	merit := func(candidate *Message) int {
 		points := 0
@@ -204,10 +204,10 @@ func (m *Machine) compareCandidates(a, b *Message, searching []*Message) int {
 		}
 		return points
 	}
-	order := m.config.Order[:]
 	return cmp.Or(
 		cmp.Compare(merit(a), merit(b)),
+		compareHealth(a, b),
 		a.Position.Compare(b.Position),
-		cmp.Compare(slices.Index(order, b.From), slices.Index(order, a.From)),
+		m.compareRoom(a, b, searching),
 	)
 }

@@ -41,11 +41,14 @@ type Receiver struct {
 	// Replayed is told how far PostgreSQL has replayed, whenever it has flushed
 	// WAL or run out of it.
 	Replayed func(end wal.LSN)
+	// Timed is told, as a flush ends, when it could have begun and how much it wrote.
+	Timed func(began time.Time, bytes wal.LSN)
 
 	remote *pipe
 
 	mu        sync.Mutex
 	unflushed []wal.LSN // ends of records, in order
+	since     time.Time // when the first of those came, or the last flush ended
 	probe     uint64
 	solicited bool // the walsender waits for a status message
 }
@@ -104,6 +107,9 @@ func (r *Receiver) note(records *tracker, m message) error {
 	defer r.mu.Unlock()
 	if m[0] == typeCopyBoth {
 		r.unflushed = r.unflushed[:0]
+	}
+	if len(r.unflushed) == 0 {
+		r.since = time.Now()
 	}
 	r.solicited = r.solicited || (m.isCopy(copyKeepalive, replyAt+1) && m[headerBytes+replyAt] != 0)
 	_, err := records.take(m, func(end wal.LSN) { r.unflushed = append(r.unflushed, end) })
@@ -175,7 +181,9 @@ func (r *Receiver) acknowledge(flush wal.LSN, probe uint64) error {
 	r.mu.Lock()
 	whole, _ := slices.BinarySearch(r.unflushed, flush+1)
 	if whole > 0 {
-		r.Held = max(r.Held, r.unflushed[whole-1])
+		held := max(r.Held, r.unflushed[whole-1])
+		r.Timed(r.since, held-r.Held)
+		r.Held, r.since = held, time.Now()
 		r.unflushed = slices.Delete(r.unflushed, 0, whole)
 	}
 	r.probe = max(r.probe, probe)

@@ -56,7 +56,7 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, fl
 		if err != nil {
 			return errors.Join(err, primary.Close())
 		}
-		receiver := &relay.Receiver{Held: held, Flushed: flushed, Replayed: replayed}
+		receiver := &relay.Receiver{Held: held, Flushed: flushed, Replayed: replayed, Timed: s.instruments.disk.add}
 		err = receiver.Run(ctx, primary, walreceiver)
 		switch held = receiver.Held; {
 		case errors.Is(err, relay.ErrLingering):

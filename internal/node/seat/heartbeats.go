@@ -39,6 +39,8 @@ type heartbeat struct {
 	// Rest says that a primary rests, or that a replica can.
 	Rest      bool
 	Condition *condition
+	// Held is how long ago each echoed message came, which is no part of the round trip.
+	Held [election.Seats]time.Duration
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -80,6 +82,9 @@ func (s *Seat) sendHeartbeat() {
 		beat.Staleness, beat.Rest = s.replica.staleness()
 	}
 	beat.Condition = &s.conditions.own
+	for _, peer := range s.self.Peers() {
+		beat.Held[peer] = time.Since(h.heard[peer].at)
+	}
 	entry := &h.sent[beat.Stamp.Sequence%uint64(len(h.sent))]
 	entry.stamp, entry.at, h.due = beat.Stamp, now(), false
 	for _, conn := range h.listeners {
@@ -99,6 +104,9 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 			h.heard[beat.From].staleness, h.heard[beat.From].canRest = beat.Staleness, beat.Rest
 		}
 		asked := h.sent[echo.Sequence%uint64(len(h.sent))]
+		if held := beat.Held[s.self]; held > 0 && echo.Run != 0 && asked.stamp == echo {
+			s.instruments.roundTrips[beat.From] = max(asked.at.age()-held, 1)
+		}
 		if beat.Phase != election.Leading || s.replica == nil || s.replica.epoch != beat.Epoch {
 			return
 		}

@@ -122,12 +122,18 @@ func (s *Seat) runGate(ctx context.Context, p *primary) error {
 			s.change(func() { p.established, p.admitting = true, true })
 		}
 	})
+	var last wal.LSN
 	return p.gate.Run(ctx, func() (wal.LSN, bool, error) {
 		barriers, err := connect()
 		if err != nil {
 			return 0, false, err
 		}
+		began := time.Now()
 		reach, barrier, err := barriers.Measure()
+		if barrier {
+			s.instruments.disk.add(began, reach-last)
+		}
+		last = reach
 		// A replica may hold this WAL from a copy, which raised no mark here.
 		if err == nil && !s.flushed(p.task, reach) {
 			err = duty.ErrEnded

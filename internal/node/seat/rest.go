@@ -76,6 +76,7 @@ func (s *Seat) tick(late time.Duration) {
 		s.machine.Tick()
 		s.inquire()
 	}
+	s.examine(late)
 	s.heartbeats.due = true
 	skipped := 0 // PostgreSQL is checked as often in a rest
 	if s.rest.resting {
@@ -85,6 +86,7 @@ func (s *Seat) tick(late time.Duration) {
 	case s.primary != nil:
 		s.primary.quiet += skipped
 		s.primary.tick(s.replicaLags())
+		s.considerYielding()
 		s.rest.lead(&s.primary.vitals, s.replicasCanRest())
 	case s.replica != nil && s.accepting != nil:
 		s.replica.quiet += skipped

@@ -65,23 +65,23 @@ func (s *Seat) startPostgres(ctx context.Context, start func(context.Context) (*
 	r.helpers.Go(func() {
 		if r.Ready(r.ctx) == nil {
 			s.offerLimits(r.Limits())
-			s.setAccepting(r.ctx)
+			s.setAccepting(r.ctx, server)
 		}
 		select {
 		case <-r.Done():
 		case <-r.ctx.Done():
 		}
 		r.cancel()
-		s.setAccepting(nil) //nolint:staticcheck // nil is how a duty says that there is no PostgreSQL
+		s.setAccepting(nil, nil) //nolint:staticcheck // nil is how a duty says that there is no PostgreSQL
 		_ = listener.Close()
 	})
 	s.run = r
 	return nil
 }
 
-func (s *Seat) setAccepting(ctx context.Context) {
+func (s *Seat) setAccepting(ctx context.Context, server *postgres.Server) {
 	s.change(func() {
-		s.accepting = ctx
+		s.accepting, s.instruments.server = ctx, server
 		s.machine.SetWarm(ctx != nil)
 	})
 }

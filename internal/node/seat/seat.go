@@ -58,6 +58,9 @@ type Seat struct {
 	accepting  context.Context // Duty.Postgres
 	primary    *primary
 	replica    *replica
+
+	instruments instruments
+	sickness    error
 }
 
 // Open reads what the seat kept on disk, and its mark from runDir.
@@ -106,6 +109,7 @@ func (s *Seat) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.saveStates(ctx) })
 	loops.Go(func() { s.runTasks(ctx) })
+	loops.Go(func() { s.watchLoad(ctx) })
 	for _, peer := range s.self.Peers() {
 		loops.Go(func() { s.listenTo(ctx, peer) })
 	}

@@ -36,6 +36,8 @@ type handoverError struct {
 	successor election.Seat
 	// allowance is how long PostgreSQL's last checkpoint may keep the shard waiting.
 	allowance time.Duration
+	// patience is how long the successor may take to get the last of the WAL.
+	patience time.Duration
 }
 
 func (handoverError) Error() string { return "handing the shard over" }
@@ -90,7 +92,7 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.S
 		return errors.New("a transaction is still open")
 	}
 	defer resume()
-	p.giveWay(handoverError{successor, allowance})
+	p.giveWay(handoverError{successor, allowance, handoverPatience})
 	// The hold may be lifted only when the server has seen the epoch end.
 	for current, changed := s.Current(); current.Primary == p; current, changed = s.Current() {
 		<-changed
@@ -133,7 +135,7 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[handover.successor])
 	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, handover.successor) }) }
 	defer resign()
-	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handoverPatience)
+	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handover.patience)
 	defer kill()
 	feeding, fed := context.WithCancel(stopping)
 	// A walsender exits once its replica has the checkpoint, well before PostgreSQL does.

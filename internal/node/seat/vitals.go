@@ -7,7 +7,6 @@ const (
 	blockedTicks = 12 // the gate passes nothing: refuse new work
 	expiryTicks  = 80 // still nothing: fail its waiters (rule 13)
 	stalledTicks = 40 // PostgreSQL holds up the gate: give way
-	slowTicks    = 3  // one round has taken PostgreSQL too long
 	idleTicks    = 10 // nothing asks the gate: check on PostgreSQL
 )
 
@@ -17,9 +16,6 @@ type vitals struct {
 	// Ticks in a row for which a round has waited to pass, PostgreSQL has been
 	// measuring the same one, and there has been none.
 	blocked, measuring, quiet int
-	// limping rises while slow rounds wait for PostgreSQL alone, and falls
-	// otherwise. Replicas that are as slow would make no better primary.
-	limping int
 }
 
 func (v *vitals) tick(is gate.Progress) {
@@ -28,11 +24,6 @@ func (v *vitals) tick(is gate.Progress) {
 	count(&v.blocked, is.Passed == was.Passed && is.Passed < was.Begun)
 	count(&v.measuring, is.Begun == was.Begun && is.Measuring)
 	count(&v.quiet, is.Begun == was.Begun && is.Passed == is.Begun)
-	if v.measuring >= slowTicks && is.Passed == is.Begun-1 {
-		v.limping += 3
-	} else {
-		v.limping = max(v.limping-1, 0)
-	}
 }
 
 // count keeps the number of ticks in a row for which something has been so.
@@ -42,5 +33,6 @@ func count(ticks *int, so bool) {
 	}
 }
 
-// stalled says that PostgreSQL or its disk has stopped, or has been crawling for seconds.
-func (v *vitals) stalled() bool { return v.measuring >= stalledTicks || v.limping >= 3*stalledTicks }
+// stalled says that PostgreSQL or its disk has stopped. One that only crawls
+// is for the election to judge, against the other seats'.
+func (v *vitals) stalled() bool { return v.measuring >= stalledTicks }

@@ -1,0 +1,178 @@
+package election
+
+import (
+	"slices"
+	"time"
+)
+
+// This file is the one measure of a seat: how long a checkout would wait, beyond
+// its own work, if that seat led. Safety depends on none of it.
+
+const (
+	// A checkout waits for the network and for a core once for each of its
+	// statements, with rows locked, and for the disks only once.
+	statements = 4
+	// lossCost is the round trip that is as bad as losing every packet: 1% counts as 10 ms.
+	lossCost = time.Second
+	// lossMemory forgets lost packets in about a second. Until fewPackets have
+	// been sent, one that is lost says little.
+	lossMemory, fewPackets = 0.95, 50
+	// doubtfulLoss is worth measuring more closely than heartbeats can.
+	doubtfulLoss = 0.005
+	// A checkout's turns on a core take coreTime on an idle machine. As in any
+	// queue they take 1/(1-busy) times as long on a busy one, up to fullMachine.
+	coreTime, fullMachine = 2500 * time.Microsecond, 0.98
+	// unreachable is the round trip to a silent peer.
+	unreachable = time.Minute
+	// freshEnough is how far behind a successor may be, beyond a round trip.
+	freshEnough = time.Second
+)
+
+// Readings are what the driver has measured of its seat since the last tick.
+type Readings struct {
+	Links [Seats]LinkReadings
+	// Flush is how long the disk now takes over WAL.
+	Flush time.Duration
+	// Late is how long the node waited to run, once its tick was due.
+	Late time.Duration
+	// Staleness is a replica's.
+	Staleness time.Duration
+	Load      Load
+}
+
+// LinkReadings are of the link to one peer.
+type LinkReadings struct {
+	// RoundTrip is the last that was measured, or zero if none has been.
+	RoundTrip time.Duration
+	// Lost may be negative, when packets that were given up for lost turn up.
+	Sent, Lost int
+}
+
+// Load is how a seat's machine is used, in cores.
+type Load struct {
+	Cores float32 `cbor:"1,keyasint,omitempty"`
+	Busy  float32 `cbor:"2,keyasint,omitempty"`
+	// Own is the part of Busy that is this seat's. It goes wherever the lead goes.
+	Own float32 `cbor:"3,keyasint,omitempty"`
+}
+
+// share is how busy the machine would be if its seat used so many cores, or more.
+func (l Load) share(own float32) float64 {
+	if l.Cores == 0 {
+		return 0
+	}
+	return float64((l.Busy + max(own-l.Own, 0)) / l.Cores)
+}
+
+// Fitness is a seat's account of how well it could lead. One of release 0.1.0
+// gives none, and so is neither left nor chosen for its speed.
+type Fitness struct {
+	// Links are round trips, with the cost of lost packets. Zero is unknown.
+	Links [Seats]time.Duration `cbor:"1,keyasint,omitzero"`
+	Flush time.Duration        `cbor:"2,keyasint,omitempty"`
+	Late  time.Duration        `cbor:"3,keyasint,omitempty"`
+	Load  Load                 `cbor:"4,keyasint,omitzero"`
+	// Record is the wait for its own disk and cores that last made it hand over.
+	// It may look well again only because the load has left it.
+	Record time.Duration `cbor:"5,keyasint,omitempty"`
+	// Behind says that it has too much to replay to take over at once.
+	Behind bool `cbor:"6,keyasint,omitempty"`
+	// Slow says that another seat would serve clearly better.
+	Slow bool `cbor:"7,keyasint,omitempty"`
+	// Sick says that it can't serve properly at any speed.
+	Sick bool `cbor:"8,keyasint,omitempty"`
+	// Lossy asks all three seats to send more packets, so that losses can be counted.
+	Lossy bool `cbor:"9,keyasint,omitempty"`
+}
+
+func (f *Fitness) known() bool { return f.Links != [Seats]time.Duration{} }
+
+// ownWait is the part of a seat's delay that may not show until it leads.
+func (f *Fitness) ownWait() time.Duration { return f.Flush + statements*f.Late }
+
+// gauges smooth a seat's readings.
+type gauges struct {
+	links [Seats]struct {
+		roundTrips window
+		sent, lost float64
+	}
+	late window
+}
+
+// window holds the last few readings, in no order.
+type window struct {
+	readings [5]time.Duration
+	next     int
+}
+
+// add returns the readings from least to most.
+func (w *window) add(reading time.Duration) [5]time.Duration {
+	w.readings[w.next], w.next = reading, (w.next+1)%len(w.readings)
+	sorted := w.readings
+	slices.Sort(sorted[:])
+	return sorted
+}
+
+// Examine takes the driver's readings. Call it for every tick of the clock, even
+// one that doesn't count as a Tick.
+func (m *Machine) Examine(r Readings) {
+	f := Fitness{Flush: r.Flush, Load: r.Load, Record: m.verdict.record, Sick: m.fitness.Sick}
+	late := m.gauges.late.add(r.Late)
+	f.Late = late[len(late)/2]
+	for _, seat := range m.config.Self.Peers() {
+		g, link := &m.gauges.links[seat], r.Links[seat]
+		g.sent, g.lost = g.sent*lossMemory+float64(link.Sent), max(g.lost*lossMemory+float64(link.Lost), 0)
+		loss := g.lost / (g.sent + fewPackets)
+		// Distance adds to every round trip, and a queue for the CPU only to some.
+		if least := g.roundTrips.add(link.RoundTrip)[0]; !m.peers[seat].alive() {
+			f.Links[seat] = unreachable
+		} else if least > 0 {
+			f.Links[seat], f.Lossy = least+time.Duration(loss*float64(lossCost)), f.Lossy || loss > doubtfulLoss
+		}
+	}
+	f.Behind = m.phase == Following && r.Staleness > freshEnough+f.Links[m.subject]
+	if m.phase != Leading && m.phase != Following {
+		// Candidates rank each other by their fitness, so it holds still for an election.
+		m.verdict.against = [Seats]time.Duration{}
+		return
+	}
+	m.fitness = f
+	m.weigh()
+}
+
+// SetSick says whether the seat can't serve properly, as with a full disk.
+func (m *Machine) SetSick(sick bool) { m.fitness.Sick = sick }
+
+// Lossy says that the driver should send many more packets to both peers.
+func (m *Machine) Lossy() bool {
+	peers := m.config.Self.Peers()
+	return m.fitness.Lossy || slices.ContainsFunc(peers[:], func(seat Seat) bool { return m.peers[seat].alive() && m.fitnessOf(seat).Lossy })
+}
+
+func (m *Machine) fitnessOf(seat Seat) *Fitness {
+	if seat == m.config.Self {
+		return &m.fitness
+	}
+	return &m.peers[seat].last.Fitness
+}
+
+// delay is how long a checkout would wait with one seat as the primary.
+type delay struct{ network, machine time.Duration }
+
+func (d delay) total() time.Duration { return d.network + d.machine }
+
+// delayOf takes this seat's own use of the CPU along. So a shard that fills a
+// machine by itself finds every other as full.
+func (m *Machine) delayOf(seat Seat) delay {
+	f := m.fitnessOf(seat)
+	// A commit needs only the better replica.
+	roundTrip, flush := unreachable, unreachable
+	for _, peer := range seat.Peers() {
+		other := m.fitnessOf(peer)
+		if link := max(f.Links[peer], other.Links[seat]); statements*link+other.Flush < statements*roundTrip+flush {
+			roundTrip, flush = link, other.Flush
+		}
+	}
+	queue := time.Duration(float64(coreTime) / (1 - min(f.Load.share(m.fitness.Load.Own), fullMachine)))
+	return delay{network: statements*roundTrip + flush, machine: f.ownWait() + queue}
+}

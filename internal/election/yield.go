@@ -1,0 +1,158 @@
+package election
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file decides when a seat is slow, and to whom a slow or sick leader yields.
+
+const (
+	// Another seat is clearly better if this one takes twice as long, and margin more.
+	margin = 50 * time.Millisecond
+	// Each tick adds the excess over that to the evidence, or takes the shortfall
+	// away. So a gross difference convicts in half a second and a slight one in
+	// several, and no single hiccup does.
+	mostPerTick, conviction = 100 * time.Millisecond, time.Second
+	// probationTicks is how long a seat must be well before the lead returns to it.
+	// It doubles with each strike, and strikes lapse after forgivenTicks.
+	probationTicks = int(30 * time.Second / TickInterval)
+	forgivenTicks  = int(time.Hour / TickInterval)
+	maxStrikes     = 6
+	// crowdedBy is how much busier a machine must be than another to lose its turn.
+	crowdedBy = 0.15
+)
+
+// verdict is what a seat has concluded of itself.
+type verdict struct {
+	// against is the evidence that each peer would serve clearly better.
+	against [Seats]time.Duration
+	slow    bool
+	distant bool // it is slow for its links, and not for its machine
+	record  time.Duration
+	// strikes counts the times that it has yielded lately, and since the ticks after the last.
+	strikes, since int
+}
+
+// weigh follows each reading.
+func (m *Machine) weigh() {
+	v, own := &m.verdict, m.delayOf(m.config.Self)
+	if v.since++; v.since > probationTicks<<v.strikes/2 {
+		v.record = 0
+	}
+	if v.since > forgivenTicks {
+		v.strikes = 0
+	}
+	needed := m.evidenceNeeded()
+	for _, seat := range m.config.Self.Peers() {
+		excess := -mostPerTick
+		if other := m.delayOf(seat); m.comparable() {
+			if m.phase == Leading {
+				other.machine = max(other.machine, m.fitnessOf(seat).Record)
+			}
+			excess = min(max(own.total()-2*other.total()-margin, -mostPerTick), mostPerTick)
+		}
+		v.against[seat] = min(max(v.against[seat]+excess, 0), 2*needed)
+	}
+	switch most := slices.Max(v.against[:]); {
+	case most >= needed:
+		v.slow, v.distant = true, own.network > own.machine
+	case most == 0:
+		v.slow = false
+	}
+	m.fitness.Slow = v.slow
+}
+
+// evidenceNeeded grows with the time that the peers take to see the same trouble
+// and say so. Otherwise trouble that comes to all three would look like the leader's.
+func (m *Machine) evidenceNeeded() time.Duration {
+	peers := m.config.Self.Peers()
+	lag := min(m.fitness.Links[peers[0]], m.fitness.Links[peers[1]])/2 + m.fitness.Flush
+	return conviction + min(lag, time.Second)/TickInterval*mostPerTick
+}
+
+// comparable says that all three seats are at work and measured. With two, every
+// commit needs both, whichever leads.
+func (m *Machine) comparable() bool {
+	for _, seat := range m.config.Self.Peers() {
+		p := &m.peers[seat]
+		if !p.alive() || p.last.Epoch != m.state.Epoch || !p.last.is(Proven|Warm) || !p.last.Fitness.known() || m.fitness.Links[seat] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// Slow says that another seat would serve clearly better, and for which reason.
+func (m *Machine) Slow() (machine, links bool) {
+	v := &m.verdict
+	return v.slow && !v.distant, v.slow && v.distant
+}
+
+// Successor returns the seat to which a slow or sick leader should yield now,
+// whatever is under way, or Nobody.
+func (m *Machine) Successor() Seat {
+	needed := m.evidenceNeeded()
+	if m.phase != Leading || (!m.fitness.Sick && slices.Max(m.verdict.against[:]) < needed) {
+		return Nobody
+	}
+	return m.bestFollower(func(seat Seat) bool { return m.fitness.Sick || m.verdict.against[seat] >= needed/2 })
+}
+
+// bestFollower chooses among the wanted seats that could take over at once.
+func (m *Machine) bestFollower(wanted func(Seat) bool) Seat {
+	var able []*Message
+	for _, seat := range m.config.Self.Peers() {
+		p := &m.peers[seat]
+		if last := &p.last; p.alive() && last.Phase == Following && last.Position.Epoch == m.state.Epoch && last.is(Proven|Warm) &&
+			!last.Fitness.Behind && !last.Fitness.Sick && wanted(seat) {
+			able = append(able, last)
+		}
+	}
+	if len(able) == 0 {
+		return Nobody
+	}
+	return slices.MaxFunc(able, func(a, b *Message) int { return cmp.Or(compareHealth(a, b), m.compareRoom(a, b, able)) }).From
+}
+
+// noteYield follows a handover. If slowness follows the shard wherever it goes,
+// the records stop it once it has tried each seat.
+func (m *Machine) noteYield() {
+	if v := &m.verdict; v.slow {
+		v.record, v.strikes, v.since = m.fitness.ownWait(), min(v.strikes+1, maxStrikes), 0
+		m.fitness.Record = v.record
+	}
+}
+
+// compareHealth prefers a seat that isn't sick, and then one that isn't slow.
+func compareHealth(a, b *Message) int {
+	if !a.Fitness.known() || !b.Fitness.known() {
+		return 0 // one of release 0.1.0 must come to the same ranking
+	}
+	return cmp.Or(compareFlaws(a.Fitness.Sick, b.Fitness.Sick), compareFlaws(a.Fitness.Slow, b.Fitness.Slow))
+}
+
+// compareRoom prefers a seat whose machine isn't much busier than the idlest
+// rival's, and then the shard's order.
+func (m *Machine) compareRoom(a, b *Message, rivals []*Message) int {
+	crowded := func(seat *Message) bool {
+		return !slices.ContainsFunc(rivals, func(rival *Message) bool { return !rival.Fitness.known() }) &&
+			slices.ContainsFunc(rivals, func(rival *Message) bool {
+				return seat.Fitness.Load.share(0) > rival.Fitness.Load.share(0)+crowdedBy
+			})
+	}
+	order := m.config.Order[:]
+	return cmp.Or(compareFlaws(crowded(a), crowded(b)), cmp.Compare(slices.Index(order, b.From), slices.Index(order, a.From)))
+}
+
+// compareFlaws prefers the seat without the flaw.
+func compareFlaws(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return 1
+	}
+	return -1
+}

@@ -1,0 +1,34 @@
+package seat
+
+import (
+	"time"
+
+	"zoneproof/internal/election"
+)
+
+// yieldPatience is how long a slow primary tries to give its successor the last of its WAL.
+const yieldPatience = 300 * time.Millisecond
+
+// SetSick says why the seat can't serve properly, or is given nil once it can. A
+// sick primary yields to any well replica, and a sick seat stands last in elections.
+func (s *Seat) SetSick(reason error) {
+	s.change(func() {
+		s.sickness = reason
+		s.machine.SetSick(reason != nil)
+	})
+}
+
+// considerYielding follows a primary's tick. It neither checkpoints nor waits for
+// open transactions, since all that a slow seat does is slow. The caller holds mu.
+func (s *Seat) considerYielding() {
+	p, successor := s.primary, s.machine.Successor()
+	if successor == election.Nobody || p.serving.Err() != nil {
+		return
+	}
+	if s.sickness != nil {
+		s.log.Warn("giving up the lead", "why", s.sickness)
+	} else {
+		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Delays(s.names))
+	}
+	p.giveWay(handoverError{successor: successor, allowance: slowAllowance, patience: yieldPatience})
+}
