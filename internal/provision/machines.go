@@ -24,7 +24,7 @@ const MachinesDir = "machines"
 type Fleet struct {
 	Shards int
 	// These hold entries such as "a=10.0.1.1,10.0.1.2": a zone and some of its
-	// machines. A zone's seats go to its Nodes machines in turn, each of the
+	// machines. A zone's seats are spread over its Nodes machines, each of the
 	// Routers machines gets a router, Spares wait for seats to replace, and each
 	// of the Controls machines gets the control plane and a member of etcd.
 	Nodes, Routers, Spares, Controls []string
@@ -91,10 +91,12 @@ func (f Fleet) Topology() (*topology.Topology, error) {
 		machines = f.addMachines(machines, zone, slices.Concat(nodeHosts[name], spareHosts[name]), room)
 		machines = f.addMachines(machines, zone, routerHosts[name], 0)
 	}
-	hostOf := func(shard int, zone topology.Zone) string {
-		hosts := nodeHosts[sites.zones[zone]]
-		return hosts[shard%len(hosts)]
+	var counts [topology.Zones]int
+	for zone, name := range sites.zones {
+		counts[zone] = len(nodeHosts[name])
 	}
+	placed := place(min(f.Shards, topology.MaxShards), counts)
+	hostOf := func(shard int, zone topology.Zone) string { return nodeHosts[sites.zones[zone]][placed[shard][zone]] }
 	t, err := newTopology([topology.Zones]string(sites.zones), f.Shards, routers, func(shard int, zone topology.Zone) topology.Seat {
 		return topology.Seat{Address: nodePorts.next(hostOf(shard, zone)), Incarnation: 1, Machine: MachineName(hostOf(shard, zone))}
 	})

@@ -31,7 +31,7 @@ func TestFleetSpreadsSeatsOverMachines(t *testing.T) {
 		addresses[p.Name] = p.Address
 	}
 	require.Equal(t, map[string]string{
-		"node:0east": "e1.test:7400", "node:1east": "e2.test:7400", "node:2east": "e1.test:7401",
+		"node:0east": "e1.test:7400", "node:1east": "e2.test:7400", "node:2east": "e2.test:7401",
 		"node:0west": "w1.test:7400", "node:1west": "w1.test:7401", "node:2west": "w1.test:7402",
 		"node:0north": "[::1]:7400", "node:1north": "[::1]:7401", "node:2north": "[::1]:7402",
 		"router:0": "e1.test:6432", "router:1": "w1.test:6432",
