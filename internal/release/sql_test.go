@@ -38,9 +38,11 @@ func foundedBy(t *testing.T, commit string) *pgtest.Primary {
 	sql := `UPDATE pg_database SET datctype = 'C'; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL founding.format = 1; SET LOCAL founding.prefix = 'zoneproof.tag.1';
 		SET LOCAL founding.shard = 0; SET LOCAL founding.starts = '{"\\x0000000000000000"}'; SET LOCAL founding.owner = shop;
 		SET LOCAL founding.verifier = '` + verifier + "';\n"
-	for _, name := range strings.Fields(run(t, "git", "-C", root, "ls-tree", "--name-only", commit, "internal/node/schema/sql/")) {
-		sql += run(t, "git", "show", commit+":"+name) + "\n"
+	show := []string{"show"}
+	for name := range strings.FieldsSeq(run(t, "git", "-C", root, "ls-tree", "--name-only", commit, "internal/node/schema/sql/")) {
+		show = append(show, commit+":"+name)
 	}
+	sql += run(t, "git", show...)
 	return pgtest.Start(t, pgtest.Options{Setup: func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, sql).Close() }})
 }
 

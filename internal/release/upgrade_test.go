@@ -1,9 +1,11 @@
 package release
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
@@ -36,6 +39,8 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 		report := controltest.DuringSale(t, u.urls, func(onsale.Sale) {
 			u.obstruct(current)
 			u.exercise("the release's primaries lead shards that a new replica has migrated")
+			u.dev("kill", "control")
+			u.dev("start", "control")
 			u.lead(0, "a")
 			u.exercise("one primary of each build")
 			u.dev("kill", "node:0a")
@@ -47,6 +52,7 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 			u.replace("a", released, "b")
 			u.lead(1, "a")
 			u.exercise("a zone is rolled back, and leads a shard")
+			require.Eventually(t, u.controlSeesAll, controltest.Patience, 100*time.Millisecond)
 		})
 		t.Logf("the longest stall, with routers and a primary killed: %v", report.Stall.Longest())
 		u.replace("a", current, "b")
@@ -82,7 +88,12 @@ func (u *upgrade) await(condition func([shards]dev.Shard) bool) {
 		if condition(found) {
 			return
 		}
-		require.True(u.t, time.Now().Before(deadline), "%+v", found)
+		if time.Now().After(deadline) {
+			for _, p := range slices.Concat(found[:]...) {
+				u.t.Logf("the end of %s's log:\n%s", p.Name, dev.LogTail(p.Log, 30))
+			}
+			require.FailNow(u.t, "the shards stay as they are", "%v", found)
+		}
 	}
 }
 
@@ -131,6 +142,13 @@ func (u *upgrade) obstruct(binary string) {
 	u.dev("start", "node:0b")
 	u.install(binary)
 	u.awaitWhole()
+}
+
+// controlSeesAll reports whether the control plane hears from every seat that all is well.
+func (u *upgrade) controlSeesAll() bool {
+	printed, err := controltest.Operate(u.installed, filepath.Join(u.dir, "operator"), "control", "status", "--json")
+	var status api.Status
+	return err == nil && json.Unmarshal([]byte(printed), &status) == nil && controltest.Whole(&status)
 }
 
 // exercise does through each router what the sale doesn't: DDL, writes and reads
