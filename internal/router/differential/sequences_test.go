@@ -62,7 +62,7 @@ func testSequences(t *testing.T, s servers) {
 
 func testAlphabets(t *testing.T, s servers) {
 	w := s.twins(t, "public")
-	w.create("CREATE EXTENSION pg_trgm; CREATE EXTENSION ltree; CREATE TABLE places (k int, name text)", "places")
+	w.create("CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE EXTENSION ltree; CREATE TABLE places (k int, name text)", "places")
 	w.each("CREATE INDEX ON places USING gin (name gin_trgm_ops)",
 		"INSERT INTO places VALUES (1, 'Ελλάδα'), (2, 'Москва'), (3, 'Zürich'), (4, '東京都'), (5, 'zebra'), (6, 'Élysée'), (7, 'Ελλάς')")
 	assert.Equal(t, [][]string{{"1"}}, w.cluster.must("SELECT similarity('Ελλάδα', 'Ελλάδα')"))
