@@ -39,7 +39,7 @@ type Move struct {
 }
 
 // Policy is what operators have asked of the control plane. It is kept here so
-// that it outlives the metadata store. Nodes and routers ignore it.
+// that it outlives the metadata store. Nodes heed it in the moves that they make unasked.
 type Policy struct {
 	// Paused stops planned failovers, except those that a drain needs.
 	Paused bool `json:"paused,omitempty"`
@@ -59,6 +59,17 @@ func (t *Topology) Machine(name string) *Machine {
 		return &t.Machines[i]
 	}
 	return nil
+}
+
+// MayLead says that no drain keeps a seat from being the primary.
+func (t *Topology) MayLead(shard int, zone Zone) bool {
+	m := t.Machine(t.Shards[shard].Seats[zone].Machine)
+	return !t.Policy.Drained[zone] && (m == nil || (!m.Drained && !m.Retiring))
+}
+
+// Upgrading says that the machines are not all to run the same image.
+func (t *Topology) Upgrading() bool {
+	return slices.ContainsFunc(t.Machines, func(m Machine) bool { return m.Image != t.Machines[0].Image })
 }
 
 // ShardsOn lists the shards that have a seat on a machine.

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,12 @@ func newWorld(t require.TestingT, shards int) *World {
 		Routers: []string{"c=c2"}, NodePort: 7400, RouterPort: 6432,
 	}.Topology()
 	require.NoError(t, err)
+	for i := range top.Shards { // in turn, so that the tests can tell where each is
+		for zone, name := range top.Zones {
+			machine := fmt.Sprint(name, 1+i%2)
+			top.Shards[i].Seats[zone] = topology.Seat{Address: fmt.Sprint(machine, ":", 7400+i/2), Incarnation: 1, Machine: machine}
+		}
+	}
 	w := &World{Now: time.Unix(1e9, 0), Topology: top, Shards: make([]Shard, shards), Hosts: map[string]bool{}}
 	for i := range w.Shards {
 		w.Shards[i].Primary = topology.Zone(i % topology.Zones)
@@ -119,6 +126,35 @@ func TestAZoneThatReturnsGetsItsShareAndAnOperatorsChoiceStands(t *testing.T) {
 		w.Shards[i].Primary = c
 	}
 	require.Empty(t, w.run(p, 30*time.Minute, time.Second, ""))
+}
+
+func TestPrimariesThatTheSeatsHaveSpreadAreLeftAlone(t *testing.T) {
+	w := newWorld(t, 30)
+	p := NewPlanner(time.Hour, Rota{}, w.Now)
+	w.lose("a1", "a2", "a3")
+	w.run(p, time.Minute, time.Second, "")
+	w.lose()
+	for i := range w.Shards { // all go home but two, which would make a machine too busy
+		if i != 0 && i != 3 {
+			w.Shards[i].Primary = topology.Zone(i % topology.Zones)
+		}
+	}
+	require.Empty(t, w.run(p, 30*time.Minute, time.Second, ""))
+}
+
+func TestAMachineGetsItsShareBackAfterADrain(t *testing.T) {
+	w := newWorld(t, 36)
+	p := NewPlanner(time.Hour, Rota{}, w.Now)
+	spread := func() int {
+		led := slices.Collect(maps.Values(w.primariesByPlace()))
+		return slices.Max(led) - slices.Min(led)
+	}
+	w.Topology.Machine("a1").Drained = true
+	w.run(p, time.Minute, time.Second, "")
+	require.Equal(t, 9, slices.Max(slices.Collect(maps.Values(w.primariesByPlace()))))
+	w.Topology.Machine("a1").Drained = false
+	w.run(p, 2*time.Minute, time.Second, "")
+	require.Zero(t, spread())
 }
 
 func TestDrainsGoOnWhenAllElseIsOff(t *testing.T) {

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,6 +50,8 @@ type Planner struct {
 	// and every switchover of an operator's.
 	disturbed time.Time
 	drained   string
+	// evening says that the evening out has begun.
+	evening bool
 }
 
 // NewPlanner continues a rota, which may be empty.
@@ -66,10 +69,10 @@ func NewPlanner(every time.Duration, rota Rota, now time.Time) *Planner {
 func (p *Planner) Next(w World, job string) (_ *Failover, hold string) {
 	down := w.ZoneDown()
 	if drained := drainedNow(w.Topology); down != "" || job != "" || drained != p.drained {
-		p.disturbed, p.drained = w.Now, drained
+		p.disturbed, p.drained, p.evening = w.Now, drained, false
 	}
 	ready := slices.DeleteFunc(p.longestUnmoved(w), func(shard int) bool { return w.Now.Sub(p.postponed[shard]) < retryAfter })
-	if f := w.first(ready, api.Draining, func(f Failover) bool { return !w.MayLead(f.Shard, w.Shards[f.Shard].Primary) }); f != nil {
+	if f := w.first(ready, api.Draining, func(f Failover) bool { return !w.Topology.MayLead(f.Shard, w.Shards[f.Shard].Primary) }); f != nil {
 		return f, ""
 	}
 	switch {
@@ -90,12 +93,20 @@ func (p *Planner) Next(w World, job string) (_ *Failover, hold string) {
 	return w.first(ready, api.Drill, func(Failover) bool { return true }), ""
 }
 
+// balance refills a place that was emptied on purpose, as by a drain or an upgrade.
+// After a fault the seats go home by themselves, and they know their load. So a
+// place that has half of its share by now is left to them.
 func (p *Planner) balance(w World, ready []int) *Failover {
-	if p.disturbed.IsZero() {
+	if p.evening = !p.disturbed.IsZero() && (p.evening || w.hasIdlePlace()); !p.evening {
+		p.disturbed = time.Time{}
 		return nil
 	}
-	led := w.primaries()
-	evens := func(f Failover) bool { return led[w.Shards[f.Shard].Primary] > led[f.To]+1 }
+	led, at := w.primaries(), w.primariesByPlace()
+	evens := func(f Failover) bool {
+		from := w.Shards[f.Shard].Primary
+		gap := at[w.place(f.Shard, from)] - at[w.place(f.Shard, f.To)]
+		return gap > 1 || (gap == 1 && led[from] > led[f.To]+1)
+	}
 	// The fullest zone gives first, so that no primary has to move twice.
 	f := w.first(ready, api.Balance, func(f Failover) bool { return evens(f) && led[w.Shards[f.Shard].Primary] == slices.Max(led[:]) })
 	if f == nil {
@@ -143,16 +154,10 @@ func (w World) Evacuate(zone topology.Zone, reason api.Reason) (next *Failover, 
 	return w.first(w.whole(), reason, func(f Failover) bool { return w.Shards[f.Shard].Primary == zone }), left
 }
 
-// MayLead says that no drain keeps a seat from being the primary.
-func (w World) MayLead(shard int, zone topology.Zone) bool {
-	m := w.Topology.Machine(w.Topology.Shards[shard].Seats[zone].Machine)
-	return !w.Topology.Policy.Drained[zone] && (m == nil || (!m.Drained && !m.Retiring))
-}
-
 // Undrained lists the shards that are led from a drained zone or machine.
 func (w World) Undrained() (shards []int) {
 	for i, shard := range w.Shards {
-		if shard.Led && !w.MayLead(i, shard.Primary) {
+		if shard.Led && !w.Topology.MayLead(i, shard.Primary) {
 			shards = append(shards, i)
 		}
 	}
@@ -177,15 +182,46 @@ func (w World) primaries() (led [topology.Zones]int) {
 	return led
 }
 
-// first returns the first wanted failover of some shards. Each would go to the
-// zone that has the fewest primaries, and on a tie to the next in turn.
+// place is a seat's machine, or its zone if it is on no listed machine.
+type place struct {
+	zone    topology.Zone
+	machine string
+}
+
+func (w World) place(shard int, zone topology.Zone) place {
+	return place{zone, w.Topology.Shards[shard].Seats[zone].Machine}
+}
+
+// primariesByPlace has every place with a seat that may lead.
+func (w World) primariesByPlace() map[place]int {
+	led := map[place]int{}
+	for i, shard := range w.Shards {
+		for zone := range topology.Zone(topology.Zones) {
+			if at := w.place(i, zone); shard.Led && shard.Primary == zone {
+				led[at]++
+			} else if _, listed := led[at]; !listed && w.Topology.MayLead(i, zone) {
+				led[at] = 0
+			}
+		}
+	}
+	return led
+}
+
+// hasIdlePlace says that one leads under half of its share of the shards.
+func (w World) hasIdlePlace() bool {
+	led := slices.Collect(maps.Values(w.primariesByPlace()))
+	return len(led) > 0 && 2*slices.Min(led)*len(led) < len(w.Shards)
+}
+
+// first returns the first wanted failover of some shards. Each would go to the machine
+// that has the fewest primaries, then to such a zone, and on a tie to the next in turn.
 func (w World) first(shards []int, reason api.Reason, wanted func(Failover) bool) *Failover {
-	led := w.primaries()
+	led, at := w.primaries(), w.primariesByPlace()
 	for _, shard := range shards {
 		var best *Failover
 		for step := topology.Zone(1); step < topology.Zones; step++ {
 			to := (w.Shards[shard].Primary + step) % topology.Zones
-			if w.MayLead(shard, to) && (best == nil || led[to] < led[best.To]) {
+			if w.Topology.MayLead(shard, to) && (best == nil || cmp.Or(at[w.place(shard, to)]-at[w.place(shard, best.To)], led[to]-led[best.To]) < 0) {
 				best = &Failover{Shard: shard, To: to, Reason: reason}
 			}
 		}
