@@ -12,16 +12,17 @@ const (
 	// A checkout waits for the network and for a core once for each of its
 	// statements, with rows locked, and for the disks only once.
 	statements = 4
-	// lossCost is the round trip that is as bad as losing every packet: 1% counts as 10 ms.
-	lossCost = time.Second
-	// lossMemory forgets lost packets in about a second. Until fewPackets have
-	// been sent, one that is lost says little.
-	lossMemory, fewPackets = 0.95, 50
-	// doubtfulLoss is worth measuring more closely than heartbeats can.
-	doubtfulLoss = 0.005
+	// lossCost is the round trip that is as bad as losing every packet: 1% counts as 15 ms.
+	lossCost = 1500 * time.Millisecond
+	// Losses are counted over lossTicks at a time, so that one burst spoils few counts.
+	lossTicks = 6
+	// doubtfulLoss, the cost of 0.5%, is worth measuring more closely than heartbeats can.
+	doubtfulLoss = lossCost / 200
 	// A checkout's turns on a core take coreTime on an idle machine. As in any
 	// queue they take 1/(1-busy) times as long on a busy one, up to fullMachine.
 	coreTime, fullMachine = 2500 * time.Microsecond, 0.98
+	// usualMemory smooths a machine's load over about a second.
+	usualMemory = 0.95
 	// unreachable is the round trip to a silent peer.
 	unreachable = time.Minute
 	// freshEnough is how far behind a successor may be, beyond a round trip.
@@ -30,7 +31,9 @@ const (
 
 // Readings are what the driver has measured of its seat since the last tick.
 type Readings struct {
-	Links [Seats]LinkReadings
+	// Elapsed is the tick's length, which is greater in a rest.
+	Elapsed time.Duration
+	Links   [Seats]LinkReadings
 	// Flush is how long the disk now takes over WAL.
 	Flush time.Duration
 	// Late is how long the node waited to run, once its tick was due.
@@ -64,6 +67,13 @@ func (l Load) share(own float32) float64 {
 	return float64((l.Busy + max(own-l.Own, 0)) / l.Cores)
 }
 
+func (l Load) toward(now Load) Load {
+	if l.Cores != now.Cores {
+		return now
+	}
+	return Load{Cores: now.Cores, Busy: now.Busy + (l.Busy-now.Busy)*usualMemory, Own: now.Own + (l.Own-now.Own)*usualMemory}
+}
+
 // Fitness is a seat's account of how well it could lead. One of release 0.1.0
 // gives none, and so is neither left nor chosen for its speed.
 type Fitness struct {
@@ -72,6 +82,8 @@ type Fitness struct {
 	Flush time.Duration        `cbor:"2,keyasint,omitempty"`
 	Late  time.Duration        `cbor:"3,keyasint,omitempty"`
 	Load  Load                 `cbor:"4,keyasint,omitzero"`
+	// Usual is the Load, smoothed.
+	Usual Load `cbor:"10,keyasint,omitzero"`
 	// Record is the wait for its own disk and cores that last made it hand over.
 	// It may look well again only because the load has left it.
 	Record time.Duration `cbor:"5,keyasint,omitempty"`
@@ -92,52 +104,72 @@ func (f *Fitness) ownWait() time.Duration { return f.Flush + statements*f.Late }
 
 // gauges smooth a seat's readings.
 type gauges struct {
-	links [Seats]struct {
-		roundTrips window
-		sent, lost float64
+	links [Seats]linkGauge
+	late  window
+}
+
+type linkGauge struct {
+	roundTrips, losses window
+	ticks, sent, lost  int // of the count that is under way
+}
+
+func (g *linkGauge) add(r LinkReadings) {
+	g.roundTrips.add(r.RoundTrip)
+	if g.ticks, g.sent, g.lost = g.ticks+1, g.sent+r.Sent, g.lost+r.Lost; g.ticks == lossTicks {
+		g.losses.add(lossCost * time.Duration(min(max(g.lost, 0), g.sent)) / time.Duration(max(g.sent, 1)))
+		g.ticks, g.sent, g.lost = 0, 0, 0
 	}
-	late window
 }
 
-// window holds the last few readings, in no order.
-type window struct {
-	readings [5]time.Duration
-	next     int
+// window holds the last few readings, the newest first.
+type window [5]time.Duration
+
+func (w *window) add(reading time.Duration) {
+	copy(w[1:], w[:])
+	w[0] = reading
 }
 
-// add returns the readings from least to most.
-func (w *window) add(reading time.Duration) [5]time.Duration {
-	w.readings[w.next], w.next = reading, (w.next+1)%len(w.readings)
-	sorted := w.readings
+func (w *window) least() time.Duration { return slices.Min(w[:]) }
+
+func (w *window) median() time.Duration {
+	sorted := *w
 	slices.Sort(sorted[:])
-	return sorted
+	return sorted[len(w)/2]
+}
+
+func (w *window) mean() (mean time.Duration) {
+	for _, reading := range w {
+		mean += reading / time.Duration(len(w))
+	}
+	return mean
 }
 
 // Examine takes the driver's readings. Call it for every tick of the clock, even
 // one that doesn't count as a Tick.
 func (m *Machine) Examine(r Readings) {
-	f := Fitness{Flush: r.Flush, Load: r.Load, Record: m.verdict.record, Sick: m.fitness.Sick}
-	late := m.gauges.late.add(r.Late)
-	f.Late = late[len(late)/2]
+	f := Fitness{Flush: r.Flush, Load: r.Load, Usual: m.fitness.Usual.toward(r.Load), Record: m.verdict.record, Sick: m.fitness.Sick}
+	m.gauges.late.add(r.Late)
+	f.Late = m.gauges.late.median()
 	for _, seat := range m.config.Self.Peers() {
-		g, link := &m.gauges.links[seat], r.Links[seat]
-		g.sent, g.lost = g.sent*lossMemory+float64(link.Sent), max(g.lost*lossMemory+float64(link.Lost), 0)
-		loss := g.lost / (g.sent + fewPackets)
+		g := &m.gauges.links[seat]
+		g.add(r.Links[seat])
 		// Distance adds to every round trip, and a queue for the CPU only to some.
-		if least := g.roundTrips.add(link.RoundTrip)[0]; !m.peers[seat].alive() {
+		if least := g.roundTrips.least(); !m.peers[seat].alive() {
 			f.Links[seat] = unreachable
 		} else if least > 0 {
-			f.Links[seat], f.Lossy = least+time.Duration(loss*float64(lossCost)), f.Lossy || loss > doubtfulLoss
+			f.Links[seat] = least + g.losses.median()
+			f.Lossy = f.Lossy || g.losses.mean() > doubtfulLoss
 		}
 	}
 	f.Behind = m.phase == Following && r.Staleness > freshEnough+f.Links[m.subject]
 	if m.phase != Leading && m.phase != Following {
 		// Candidates rank each other by their fitness, so it holds still for an election.
-		m.verdict.against = [Seats]time.Duration{}
+		m.verdict.against, m.settlement.homesick, m.settlement.cramped = [Seats]time.Duration{}, 0, 0
 		return
 	}
 	m.fitness = f
-	m.weigh()
+	m.weigh(r.Elapsed)
+	m.settle(r.Elapsed)
 }
 
 // SetSick says whether the seat can't serve properly, as with a full disk.

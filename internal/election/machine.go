@@ -86,9 +86,10 @@ type Machine struct {
 	overruled bool
 	target    wal.Position // reaching it proves this disk; zero until a leader sets it
 
-	gauges  gauges
-	fitness Fitness
-	verdict verdict
+	gauges     gauges
+	fitness    Fitness
+	verdict    verdict
+	settlement settlement
 }
 
 // New starts a machine. Its first task is to settle.
@@ -152,6 +153,7 @@ func (m *Machine) Receive(message Message) {
 		m.benched = max(m.benched, courtesyTicks)
 	}
 	p.last, p.silence = message, 0
+	m.settlement.learn(message.Home)
 	if message.Epoch > m.highest {
 		// After a cut or a pause, the other peer's pre-vote may be from before this
 		// epoch, with the rest of its backlog still to come.
@@ -293,7 +295,7 @@ func (m *Machine) Message() Message {
 func (m *Machine) view() Message {
 	view := Message{
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
-		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.fitness,
+		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.fitness, Home: m.settlement.home,
 	}
 	if m.task.Kind == Lead {
 		view.History = m.history

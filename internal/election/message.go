@@ -68,6 +68,7 @@ type Message struct {
 	Flags    Flags
 
 	Fitness Fitness
+	Home    Home `cbor:",omitzero"`
 }
 
 // Flags qualify a Message.

@@ -15,6 +15,7 @@ var faults = []func(*host){
 	func(h *host) { h.restartAfter(h.crash, h.outage()) },
 	func(h *host) { h.restartAfter(h.powerOff, h.outage()) },
 	(*host).restoreDisk, (*host).restoreUnderNode, (*host).move, (*host).vouch, (*host).switchOver,
+	(*host).slowDown, (*host).sicken,
 }
 
 // storm strikes for a while, and returns when the last fault is over. Each run
@@ -53,7 +54,10 @@ func (w *world) heal() {
 	var last millis
 	for _, h := range w.hosts {
 		last = max(last, h.pausedUntil, h.stalledUntil)
-		h.cutUntil = [election.Seats]millis{}
+		if h.handicap != (handicap{}) {
+			late = true
+		}
+		h.cutUntil, h.handicap = [election.Seats]millis{}, handicap{}
 		if w.seats[h.seat] == h {
 			w.after(1, h.start)
 		}
@@ -215,6 +219,8 @@ func (h *host) vouch() {
 
 func (h *host) switchOver() {
 	if p := h.leader(); p != nil && h.now >= p.pausedUntil {
-		p.handOver(p.peer().seat)
+		successor := p.peer().seat
+		p.machine.Chose(successor, true)
+		p.handOver(successor)
 	}
 }

@@ -29,6 +29,7 @@ type host struct {
 
 	cutUntil                  [election.Seats]millis // what it sends is lost
 	pausedUntil, stalledUntil millis
+	handicap
 	// amnesic is the truth that the seat can't see: it has lost data, and has not
 	// been proven since.
 	amnesic bool
@@ -130,6 +131,7 @@ type node struct {
 	saving  bool
 	due     bool
 	sent    [64]question
+	meters  meters
 
 	task      *task
 	settledAt wal.Position
@@ -143,6 +145,7 @@ type node struct {
 type heartbeat struct {
 	election.Message
 	durable wal.LSN
+	held    [election.Seats]millis
 }
 
 // question is a heartbeat as rule 3 sees it.
@@ -168,7 +171,7 @@ func (n *node) do(step func()) {
 
 // onDisk runs a step that needs the disk.
 func (n *node) onDisk(most millis, step func()) {
-	n.later(n.about(most), func() {
+	n.later(n.about(most)+n.flushTime(), func() {
 		if n.now < n.stalledUntil {
 			n.later(min(n.stalledUntil-n.now, horizon/2), func() { n.onDisk(1, step) })
 			return
@@ -179,9 +182,11 @@ func (n *node) onDisk(most millis, step func()) {
 
 func (n *node) tick() {
 	n.machine.Tick()
+	n.examine()
 	n.due = true
 	if n.primary != nil {
 		n.primary.tick()
+		n.primary.heed()
 	}
 	n.step()
 	n.later(tick, n.tick)
@@ -247,7 +252,7 @@ func (n *node) flushed(t *task, end wal.LSN) bool {
 }
 
 func (n *node) sendHeartbeat(news bool) {
-	beat := &heartbeat{Message: n.machine.Message()}
+	beat := &heartbeat{Message: n.machine.Message(), held: n.meters.held(n.now)}
 	if n.primary != nil && n.primary.Epoch == beat.Epoch {
 		_, beat.durable = n.primary.ledger.Passed()
 	}
@@ -271,6 +276,7 @@ func (n *node) takeHeartbeat(beat *heartbeat) {
 	n.machine.Receive(beat.Message)
 	echo := beat.Echo[n.seat]
 	asked := n.sent[echo.Sequence%uint64(len(n.sent))]
+	n.meters.take(n, beat, asked)
 	answers := beat.Phase == election.Leading && beat.durable != 0 && echo.Run != 0 && asked.stamp == echo
 	if answers && n.replica != nil && n.replica.Epoch == beat.Epoch {
 		n.replica.expect(asked, beat.durable)

@@ -43,6 +43,8 @@ type world struct {
 	seats [election.Seats]*host
 	hosts []*host
 
+	// demand is the cores that the shard takes wherever it is led.
+	demand  float32
 	weather weather
 	oracle  oracle
 	counts  counts
@@ -57,7 +59,7 @@ type weather struct {
 
 // counts says how much a run has exercised.
 type counts struct {
-	Events, Faults, Elections, Rewinds, Copies, Moves, LostDisks, Writes, Reads, ReplicaReads int
+	Events, Faults, Elections, Rewinds, Copies, Moves, Yields, LostDisks, Writes, Reads, ReplicaReads int
 }
 
 // newWorld starts three chartered seats.
@@ -132,7 +134,7 @@ func (w *world) datagram(from, to *host, deliver func()) {
 		w.after(w.between(1, 2000), deliver)
 		return
 	}
-	w.after(w.between(1, 3), deliver)
+	w.after(w.between(1, 3)+w.transit(from, to), deliver)
 	if w.chance(w.weather.repeat) {
 		w.after(w.between(1, 2000), deliver)
 	}
@@ -145,7 +147,7 @@ func (w *world) segment(from, to *host, deliver func()) {
 		w.after(min(from.cutUntil[to.seat]-w.now, 2*tick), func() { w.segment(from, to, deliver) })
 		return
 	}
-	w.after(w.about(3), deliver)
+	w.after(w.about(3)+w.transit(from, to), deliver)
 }
 
 func (w *world) isCut(from, to *host) bool { return w.now < from.cutUntil[to.seat] }

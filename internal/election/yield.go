@@ -15,11 +15,8 @@ const (
 	// away. So a gross difference convicts in half a second and a slight one in
 	// several, and no single hiccup does.
 	mostPerTick, conviction = 100 * time.Millisecond, time.Second
-	// probationTicks is how long a seat must be well before the lead returns to it.
-	// It doubles with each strike, and strikes lapse after forgivenTicks.
-	probationTicks = int(30 * time.Second / TickInterval)
-	forgivenTicks  = int(time.Hour / TickInterval)
-	maxStrikes     = 6
+	// A seat's record stands for probation, doubled for each earlier strike.
+	probation, strikesLapse, maxStrikes = 30 * time.Second, time.Hour, 6
 	// crowdedBy is how much busier a machine must be than another to lose its turn.
 	crowdedBy = 0.15
 )
@@ -31,17 +28,18 @@ type verdict struct {
 	slow    bool
 	distant bool // it is slow for its links, and not for its machine
 	record  time.Duration
-	// strikes counts the times that it has yielded lately, and since the ticks after the last.
-	strikes, since int
+	// strikes counts the times that it has yielded lately.
+	strikes int
+	since   time.Duration // the last of those
 }
 
 // weigh follows each reading.
-func (m *Machine) weigh() {
+func (m *Machine) weigh(elapsed time.Duration) {
 	v, own := &m.verdict, m.delayOf(m.config.Self)
-	if v.since++; v.since > probationTicks<<v.strikes/2 {
+	if v.since += elapsed; v.since > probation<<max(v.strikes-1, 0) {
 		v.record = 0
 	}
-	if v.since > forgivenTicks {
+	if v.since > strikesLapse {
 		v.strikes = 0
 	}
 	needed := m.evidenceNeeded()
@@ -104,16 +102,20 @@ func (m *Machine) Successor() Seat {
 func (m *Machine) bestFollower(wanted func(Seat) bool) Seat {
 	var able []*Message
 	for _, seat := range m.config.Self.Peers() {
-		p := &m.peers[seat]
-		if last := &p.last; p.alive() && last.Phase == Following && last.Position.Epoch == m.state.Epoch && last.is(Proven|Warm) &&
-			!last.Fitness.Behind && !last.Fitness.Sick && wanted(seat) {
-			able = append(able, last)
+		if m.canTakeOver(seat) && wanted(seat) {
+			able = append(able, &m.peers[seat].last)
 		}
 	}
 	if len(able) == 0 {
 		return Nobody
 	}
 	return slices.MaxFunc(able, func(a, b *Message) int { return cmp.Or(compareHealth(a, b), m.compareRoom(a, b, able)) }).From
+}
+
+func (m *Machine) canTakeOver(seat Seat) bool {
+	p := &m.peers[seat]
+	return p.alive() && p.last.Phase == Following && p.last.Position.Epoch == m.state.Epoch && p.last.is(Proven|Warm) &&
+		!p.last.Fitness.Behind && !p.last.Fitness.Sick
 }
 
 // noteYield follows a handover. If slowness follows the shard wherever it goes,
@@ -139,7 +141,7 @@ func (m *Machine) compareRoom(a, b *Message, rivals []*Message) int {
 	crowded := func(seat *Message) bool {
 		return !slices.ContainsFunc(rivals, func(rival *Message) bool { return !rival.Fitness.known() }) &&
 			slices.ContainsFunc(rivals, func(rival *Message) bool {
-				return seat.Fitness.Load.share(0) > rival.Fitness.Load.share(0)+crowdedBy
+				return seat.Fitness.Usual.share(0) > rival.Fitness.Usual.share(0)+crowdedBy
 			})
 	}
 	order := m.config.Order[:]

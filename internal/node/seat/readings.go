@@ -57,7 +57,10 @@ func (p *packets) since(conn *link.Conn) (sent, lost int) {
 // examine gives the machine a tick's readings. The caller holds mu.
 func (s *Seat) examine(late time.Duration) {
 	in := &s.instruments
-	r := election.Readings{Flush: in.disk.reading(time.Now()), Late: max(late, 0), Load: in.load, Staleness: never}
+	r := election.Readings{
+		Elapsed: election.TickInterval + s.rest.slack(), Flush: in.disk.reading(time.Now()), Late: max(late, 0),
+		Load: in.load, Staleness: never,
+	}
 	if s.replica != nil {
 		r.Staleness, _ = s.replica.staleness()
 	}

@@ -1,0 +1,161 @@
+package election
+
+import "time"
+
+// This file decides where a shard is best led from when nothing is wrong. Its moves
+// are planned failovers, which wait for their moment.
+
+const (
+	// A leader waits so long before it goes home, or leaves a busy machine. The waits
+	// are staggered, so that each shard sees what the last one's move has done.
+	returnAfter, balanceAfter, stagger = 30 * time.Second, 10 * time.Second, 15 * time.Second
+	// For this long, load doesn't overrule an operator or the control plane, and
+	// each of the seats' own moves doubles the wait before the next.
+	homeMemory = 15 * time.Minute
+
+	// A machine is left once it is busierBy times as busy as the other seats', and
+	// over worthBalancing. With a seat away a handover stalls for longer, so it takes more.
+	busierBy, worthBalancing, worthBalancingTwo = 1.2, 0.4, 0.6
+	// A move must gain leastGain, and leave the other machine under mostWelcome.
+	leastGain, mostWelcome = 0.05, 0.85
+	// A shard's processes don't account for all the work that it makes for the kernel.
+	kernelsPart = 1.5
+)
+
+// Home is the seat that was last chosen for a shard on purpose. Seats pass it on,
+// and keep it only in memory. With none chosen, it is the first in the shard's order.
+type Home struct {
+	Seat Seat `cbor:"1,keyasint,omitempty"`
+	// Choice counts the choices, and the highest holds.
+	Choice uint64 `cbor:"2,keyasint,omitempty"`
+	// Moves counts the seats' own moves in a row. It is zero for a choice from outside.
+	Moves int `cbor:"3,keyasint,omitempty"`
+}
+
+// settlement is a seat's knowledge of its shard's home.
+type settlement struct {
+	home Home
+	age  time.Duration // of that choice
+	// barred seats are given no lead by this file.
+	barred [Seats]bool
+	// How long the leader has had cause to go home, and to leave its machine.
+	homesick, cramped time.Duration
+}
+
+func (s *settlement) learn(home Home) {
+	if home.Seat.valid() && (home.Choice > s.home.Choice || (home.Choice == s.home.Choice && home.Seat > s.home.Seat)) {
+		s.home, s.age = home, 0
+	}
+}
+
+func (s *settlement) recentMoves() int {
+	if s.age > homeMemory {
+		return 0
+	}
+	return s.home.Moves
+}
+
+func (m *Machine) home() Seat {
+	if home := m.settlement.home; home.Choice > 0 {
+		return home.Seat
+	}
+	return m.config.Order[0]
+}
+
+// Bar names the seats that must not be given the lead without need, such as drained ones.
+func (m *Machine) Bar(barred [Seats]bool) { m.settlement.barred = barred }
+
+// Chose says that a planned failover to the successor is about to happen. One that
+// was asked for makes that seat the shard's home.
+func (m *Machine) Chose(successor Seat, asked bool) {
+	s := &m.settlement
+	next := Home{Seat: successor, Choice: s.home.Choice + 1}
+	if !asked {
+		next.Moves = s.recentMoves() + 1
+		if m.home() != m.config.Self || !m.comparable() {
+			next.Seat = m.home() // only a choice among all three replaces it
+		}
+	}
+	s.learn(next)
+}
+
+// settle follows each reading.
+func (m *Machine) settle(elapsed time.Duration) {
+	s := &m.settlement
+	s.age += elapsed
+	if s.homesick += elapsed; !m.mayGoHome() {
+		s.homesick = 0
+	}
+	if m.roomierSeat() == Nobody {
+		elapsed *= -2
+	}
+	s.cramped = max(s.cramped+elapsed, 0)
+}
+
+// Move returns the seat to which the leader should now make a planned failover, or
+// Nobody. If that is postponed, the wait starts afresh.
+func (m *Machine) Move() (to Seat, goesHome bool) {
+	s := &m.settlement
+	const golden = 0x9e3779b97f4a7c15 // spreads the epochs over the stagger
+	turn := time.Duration((m.config.Run + uint64(m.state.Epoch)*golden) % uint64(stagger))
+	due := func(waited, least time.Duration) bool {
+		return waited >= least<<min(s.recentMoves(), maxDoublings)+turn
+	}
+	switch {
+	case due(s.homesick, returnAfter) && m.mayGoHome():
+		to, goesHome = m.home(), true
+	case due(s.cramped, balanceAfter):
+		to = m.roomierSeat()
+	default:
+		return Nobody, false
+	}
+	if to != Nobody {
+		s.homesick, s.cramped = 0, 0
+	}
+	return to, goesHome
+}
+
+// welcomes says that a follower is well, and may be given the lead.
+func (m *Machine) welcomes(seat Seat) bool {
+	f := m.fitnessOf(seat)
+	return m.phase == Leading && m.canTakeOver(seat) && f.known() && !f.Slow && f.Record == 0 && !m.settlement.barred[seat]
+}
+
+// loadWith is how busy a follower's machine would be with the lead.
+func (m *Machine) loadWith(seat Seat) float64 {
+	theirs := m.fitnessOf(seat).Usual
+	return theirs.share(theirs.Own + kernelsPart*(m.fitness.Usual.Own-theirs.Own))
+}
+
+func (m *Machine) mayGoHome() bool {
+	home := m.home()
+	return home != m.config.Self && m.comparable() && m.welcomes(home) &&
+		m.loadWith(home) < max(mostWelcome, m.fitness.Usual.share(0)+crowdedBy)
+}
+
+// roomierSeat returns a follower whose machine, with this shard's load, would be
+// less busy than this one is now. So a shard that is hot by itself stays put.
+func (m *Machine) roomierSeat() Seat {
+	s, own := &m.settlement, m.fitness.Usual
+	if m.phase != Leading || (s.home.Choice > 0 && s.home.Moves == 0 && s.age < homeMemory) {
+		return Nobody
+	}
+	here, best, others, present := own.share(0), Nobody, 0.0, 0.0
+	for _, seat := range m.config.Self.Peers() {
+		if !m.peers[seat].alive() {
+			continue
+		}
+		theirs := m.fitnessOf(seat).Usual
+		others, present = others+theirs.share(0), present+1
+		if m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
+			m.loadWith(seat) < min(here-leastGain, mostWelcome) && (best == Nobody || m.loadWith(seat) < m.loadWith(best)) {
+			best = seat
+		}
+	}
+	// A seat that is on its way back is worth waiting for.
+	worth := (m.comparable() && here > worthBalancing) || (present == 1 && here > worthBalancingTwo)
+	if !worth || here*present < busierBy*others {
+		return Nobody
+	}
+	return best
+}

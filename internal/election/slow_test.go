@@ -1,0 +1,235 @@
+package election_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/election"
+)
+
+const minute millis = 60_000
+
+// slowness has the faults for which a leader must yield, and the time that it may take.
+var slowness = map[string]struct {
+	handicap
+	within millis
+}{
+	"40 ms away":       {handicap{distance: 20}, 1200},
+	"400 ms away":      {handicap{distance: 200}, 2500},
+	"3% of loss":       {handicap{loss: 30}, 5000},
+	"10% of loss":      {handicap{loss: 100}, 3000},
+	"starved":          {handicap{others: 2 * machineCores}, 1700},
+	"a disk of 150 ms": {handicap{flush: 150}, 1500},
+	"a disk of 300 ms": {handicap{flush: 300}, 2000},
+}
+
+func (s *scene) all() []*host { return []*host{s.p, s.a, s.b} }
+
+// busy gives the shard, and each machine, some cores of work.
+func (s *scene) busy(shard, others float32) {
+	s.demand = shard
+	for _, h := range s.all() {
+		h.others = others
+	}
+	s.run(2000)
+}
+
+func eachSlowness(t *testing.T, script func(s *scene, h handicap, within millis)) {
+	for name, fault := range slowness {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, func(s *scene) {
+				s.busy(1, 2)
+				fault := fault
+				fault.others = max(fault.others, 2)
+				script(s, fault.handicap, fault.within)
+			})
+		})
+	}
+}
+
+func TestASlowLeaderYieldsOnceAndReturnsWhenItIsWell(t *testing.T) {
+	eachSlowness(t, func(s *scene, slow handicap, within millis) {
+		s.p.handicap = slow
+		s.expectLeader(s.a, within)
+		s.run(2 * minute)
+		s.expectElections(1)
+		s.p.handicap = s.a.handicap
+		s.run(25_000)
+		s.expectElections(1)
+		s.expectLeader(s.p, 25_000)
+		s.expectElections(2)
+		s.expectRebuilds(0, 0)
+	})
+}
+
+func TestNothingMovesWhenAllThreeAreAsSlow(t *testing.T) {
+	eachSlowness(t, func(s *scene, slow handicap, _ millis) {
+		well := s.p.handicap
+		for _, h := range s.all() {
+			h.handicap = slow
+		}
+		s.run(minute)
+		for _, h := range s.all() {
+			h.handicap = well
+		}
+		s.run(5000)
+		s.expectElections(0)
+	})
+}
+
+func TestASlowReplicaSaysSoAndDoesNotTakeOver(t *testing.T) {
+	eachSlowness(t, func(s *scene, slow handicap, within millis) {
+		s.a.handicap = slow
+		s.run(within)
+		machine, links := s.a.node.machine.Slow()
+		require.Equal(s.t, slow.distance+millis(slow.loss) > 0, links)
+		require.NotEqual(s.t, links, machine)
+		s.run(10_000)
+		s.expectElections(0)
+		s.p.sick = true
+		s.expectLeader(s.b, 2000)
+	})
+}
+
+func TestBusyShardsStayPut(t *testing.T) {
+	for name, load := range map[string][2]float32{
+		"80% of capacity":                   {2, 4.5},
+		"overloaded":                        {6, 6},
+		"a hot key that fills its machine":  {12, 0.5},
+		"a hot key that nearly fills it":    {7, 0.5},
+		"a hot key on a machine of its own": {4, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, func(s *scene) {
+				for _, h := range s.all() {
+					h.jitter = 10
+				}
+				s.p.jitter = 60
+				s.busy(load[0], load[1])
+				s.run(3 * minute)
+				s.expectElections(0)
+			})
+		})
+	}
+}
+
+func TestHiccupsMoveNothing(t *testing.T) {
+	play(t, func(s *scene) {
+		for range 30 {
+			s.p.handicap = pick(s.world, []handicap{{distance: 100}, {loss: 500}, {flush: 200}, {others: 100}})
+			s.run(s.between(1, 300))
+			s.p.handicap = handicap{}
+			s.run(3000)
+		}
+		s.expectElections(0)
+	})
+}
+
+// A load that makes any disk slow looks like a slow disk, until each has been tried.
+func TestSlownessThatFollowsTheShardIsChasedEverLess(t *testing.T) {
+	play(t, func(s *scene) {
+		for _, h := range s.all() {
+			h.ledFlush = 150
+		}
+		s.run(25_000)
+		s.expectElections(2)
+		s.run(10 * minute)
+		early := s.highestEpoch()
+		s.run(10 * minute)
+		require.LessOrEqual(s.t, int(s.highestEpoch()-early), 4)
+	})
+}
+
+func TestAZoneThatIsSlowOnAndOffGetsTheLeadEverLater(t *testing.T) {
+	play(t, func(s *scene) {
+		for range 10 {
+			s.p.distance = 20
+			s.run(10_000)
+			s.p.distance = 0
+			s.run(50_000)
+		}
+		s.expectElections(3) // away, back once, and away
+	})
+}
+
+func TestWithOneSeatAwayOnlySicknessMovesTheLead(t *testing.T) {
+	play(t, func(s *scene) {
+		s.b.powerOff()
+		s.p.distance, s.p.flush = 20, 100
+		s.run(10_000)
+		s.expectElections(0)
+		s.a.sick = true
+		s.run(3 * tick)
+		s.p.sick = true
+		s.run(5000)
+		s.expectElections(0)
+		s.a.sick = false
+		s.expectLeader(s.a, 3000)
+	})
+}
+
+func TestAnElectionPassesOverABusyMachine(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(1, 2)
+		s.a.others = 5
+		s.run(3000)
+		s.p.powerOff()
+		s.expectLeader(s.b, 10*tick)
+		s.expectElections(1)
+	})
+}
+
+func TestAShardLeavesAMachineThatAnotherMakesBusyAndStaysAway(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(2, 2)
+		s.p.others, s.b.others = 4.5, 1
+		s.expectLeader(s.b, 30_000)
+		s.run(3 * minute)
+		s.expectElections(1)
+	})
+}
+
+func TestLoadIsEvenedOutOnTwoZonesAndHomeIsNotForgotten(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(2, 2)
+		s.p.powerOff()
+		s.expectLeader(s.a, 10*tick)
+		s.a.others = 4.5
+		s.expectLeader(s.b, 30_000)
+		s.p.start()
+		s.expectLeader(s.p, 80_000)
+		s.expectElections(3)
+		s.expectRebuilds(s.counts.Rewinds-s.before.Rewinds, 0)
+	})
+}
+
+func TestASwitchoverStandsAndIsReturnedTo(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(2, 1)
+		s.b.others = 3.5
+		s.p.node.machine.Chose(s.b.seat, true)
+		s.leader().handOver(s.b.seat)
+		s.run(2 * minute)
+		s.expectElections(1)
+		s.b.restartAfter(s.b.crash, 1000)
+		s.run(5000)
+		s.expectLeader(s.b, 50_000)
+		s.expectElections(3)
+	})
+}
+
+func TestTheLeadDoesNotReturnToABarredSeat(t *testing.T) {
+	play(t, func(s *scene) {
+		var barred [election.Seats]bool
+		barred[s.p.seat] = true
+		s.a.node.machine.Bar(barred)
+		s.p.restartAfter(s.p.crash, 1000)
+		s.run(2 * minute)
+		s.expectElections(1)
+		s.a.node.machine.Bar([election.Seats]bool{})
+		s.expectLeader(s.p, 50_000)
+	})
+}
