@@ -46,9 +46,11 @@ type Process struct {
 	DataDir string `json:"data_dir"`
 	Log     string `json:"log"`
 	// State is "running", "paused" or "down".
-	State string        `json:"state"`
-	Cut   bool          `json:"cut,omitempty"`
-	Delay time.Duration `json:"delay_ns,omitempty"`
+	State   string        `json:"state"`
+	Cut     bool          `json:"cut,omitempty"`
+	Delay   time.Duration `json:"delay_ns,omitempty"`
+	Loss    float64       `json:"loss_percent,omitempty"`
+	Starved bool          `json:"starved,omitempty"`
 	// Exit says how the process ended, if no command ended it.
 	Exit string `json:"exit,omitempty"`
 	// Why says what a node is waiting for.
@@ -150,7 +152,7 @@ func (c *Cluster) describeOne(ctx context.Context, m member, r record) Process {
 	state := r.State()
 	p := Process{
 		Name: m.Name, Kind: m.Kind, Zone: m.zoneName(), Address: m.Address, DataDir: m.home.Data(), Log: m.logPath(),
-		State: stateNames[state], Cut: r.Cut, Delay: r.Delay, Exit: r.Exit,
+		State: stateNames[state], Cut: r.Cut, Delay: r.Delay, Loss: r.Loss, Starved: r.Starved, Exit: r.Exit,
 	}
 	if state != proctree.Gone {
 		p.PID = r.PID
@@ -201,6 +203,12 @@ func (p Process) notes() string {
 	}
 	if p.Delay > 0 {
 		notes = append(notes, "slowed by "+p.Delay.String())
+	}
+	if p.Loss > 0 {
+		notes = append(notes, fmt.Sprintf("losing %.3g%% of packets", p.Loss))
+	}
+	if p.Starved {
+		notes = append(notes, "starved")
 	}
 	if p.Exit != "" {
 		notes = append(notes, fmt.Sprintf("%s, see %s", p.Exit, p.Log))

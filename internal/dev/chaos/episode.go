@@ -109,6 +109,9 @@ func (e *episode) impair(request dev.Request) (heal func()) {
 	if request.Delay > 0 {
 		what += " by " + request.Delay.String()
 	}
+	if request.Loss > 0 {
+		what += fmt.Sprintf(", losing %.1f%%", request.Loss)
+	}
 	e.count("%s", what)
 	return func() {
 		e.do(request.Targets, dev.Heal)

@@ -12,6 +12,7 @@ import (
 const (
 	seats        = topology.Zones
 	longestDelay = 600 * time.Millisecond
+	mostLoss     = 10 // percent
 	longestFlap  = 700 * time.Millisecond
 )
 
@@ -29,6 +30,7 @@ var (
 	kill          = blow{[]dev.Action{dev.Kill}, dev.Restart}
 	pause         = blow{[]dev.Action{dev.Pause}, dev.Resume}
 	cut           = blow{[]dev.Action{dev.Cut}, dev.Heal}
+	starve        = blow{[]dev.Action{dev.Starve}, dev.Heal}
 	reboot        = blow{[]dev.Action{dev.Kill, dev.LoseMark}, dev.Restart}
 	crashPostgres = blow{[]dev.Action{dev.KillPostgres}, ""}
 	pausePostgres = blow{[]dev.Action{dev.PausePostgres}, dev.Resume}
@@ -62,6 +64,8 @@ func kinds() []kind {
 		{name: "router-link", script: routerLink},
 		{name: "flapping-link", script: flappingLink},
 		{name: "slow-replica", script: slowReplica},
+		{name: "slow-node", script: func(e *episode) { e.slowDown(e.victim()) }},
+		{name: "starved-node", script: onNode(starve)},
 		{name: "switchover", script: switchover},
 		{name: "two-seats", script: twoSeats},
 		{name: "whole-shard", script: wholeShard},
@@ -72,6 +76,8 @@ func kinds() []kind {
 		{name: "kill-zone", script: onZone(kill, reboot), wide: true},
 		{name: "pause-zone", script: onZone(pause), wide: true},
 		{name: "cut-zone", script: onZone(cut), wide: true},
+		{name: "slow-zone", script: func(e *episode) { e.slowDown("zone:" + e.nodes()[0].Zone) }, wide: true},
+		{name: "starved-zone", script: onZone(starve), wide: true},
 		{name: "zone-link", script: zoneLink, wide: true},
 		{name: "mid-ddl", script: midSchemaChange, wide: true},
 		{name: "lost-router", script: lostRouter, wide: true},
@@ -145,6 +151,14 @@ func flappingLink(e *episode) {
 func slowReplica(e *episode) {
 	slowed := names(e.nodes())[1 : 2+e.random.IntN(2)]
 	e.endure(e.impair(dev.Request{Action: dev.Slow, Targets: slowed, Delay: time.Millisecond + e.upTo(longestDelay)}))
+}
+
+// slowDown delays a target's packets, or loses some, or both.
+func (e *episode) slowDown(target string) {
+	delay, loss := time.Millisecond+e.upTo(longestDelay/4), 1+e.random.Float64()*(mostLoss-1)
+	request := oneOf(e, dev.Request{Delay: delay}, dev.Request{Loss: loss}, dev.Request{Delay: delay, Loss: loss})
+	request.Action, request.Targets = dev.Slow, []string{target}
+	e.endure(e.impair(request))
 }
 
 // switchover counts only one that happened. One may be postponed, which is no failure.
