@@ -6,11 +6,14 @@ import "time"
 type Probe struct {
 	conn *Conn
 	sent time.Duration
+	// The link's Packets before it.
+	packets, lost uint32
 }
 
 // Probe sends a ping.
 func (c *Conn) Probe() Probe {
-	p := Probe{c, time.Since(processStart)}
+	p := Probe{conn: c, sent: time.Since(processStart)}
+	p.packets, p.lost = c.Packets()
 	c.Ping()
 	return p
 }
@@ -22,4 +25,14 @@ func (p Probe) Took() (took time.Duration, answered bool) {
 		return p.conn.RoundTrip(), true
 	}
 	return time.Since(processStart) - p.sent, false
+}
+
+// Packets counts those that the link has sent since the probe, and those of them that were lost.
+func (p Probe) Packets() (sent, lost int) {
+	allSent, allLost := p.conn.Packets()
+	if p.conn.Err() != nil {
+		return 0, 0
+	}
+	// A packet that was given up for lost may turn up, so that can be negative.
+	return int(allSent - p.packets), int(int32(allLost - p.lost))
 }

@@ -36,6 +36,7 @@ func Run(ctx context.Context, p *config.Process) error {
 	defer closeLinks()
 
 	readiness := &readiness{nodes: nodes, endpoint: p.Endpoint, log: p.Log}
+	links.Go(func() { nodes.MeasureLag(linksCtx) })
 	links.Go(func() { readiness.run(linksCtx) })
 
 	// A router that has been replaced leaves the metrics' port to its successor too.

@@ -85,7 +85,6 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.followCatalog)
 	f.spawn(f.keepCatalog)
 	f.spawn(f.watchContact)
-	f.spawn(f.measureLag)
 	f.spawn(f.ageDurable)
 	f.spawn(f.watchOutages)
 	f.spawn(f.verifyAwaited)

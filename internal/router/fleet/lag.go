@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -8,7 +9,6 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
-	"zoneproof/internal/pulse"
 	"zoneproof/internal/topology"
 )
 
@@ -16,14 +16,17 @@ const (
 	lagInterval = 50 * time.Millisecond
 	// Lag is a mean over lagTicks without the worst few, so that one pause counts for nothing.
 	lagTicks, forgivenTicks = 20, 2
-	// longestProbe is a little more than TCP takes to repeat a lost packet.
-	longestProbe = 250 * time.Millisecond
+	longestProbe            = 250 * time.Millisecond
+	// A link soon repeats a lost packet, but a client's connection takes 200 ms, with rows
+	// locked. So 1% of loss counts as 10 ms, once there are enough packets to tell.
+	lossCost                    = time.Second
+	forgivenPackets, fewPackets = 1, 50
 	// It takes many probes to tell a network that loses a few packets from one that lost one.
 	calmProbes, doubtfulProbes = 1, 8
 )
 
 // Lag is how long a ping has lately taken to the quicker of the other zones, or
-// zero if that is unknown. A ping suffers what a request does: distance, lost
+// zero if that is unknown. It grows with all that requests suffer: distance, lost
 // packets, and the wait for this router's CPU. One slow zone elsewhere adds nothing.
 func (f *Fleet) Lag() time.Duration { return time.Duration(f.lag.Load()) }
 
@@ -32,16 +35,30 @@ func ClearlySlower(lag, other time.Duration) bool { return lag > 2*other+3*time.
 
 // zoneLag measures the way to one zone.
 type zoneLag struct {
-	waiting []link.Probe
-	// means has one entry for each of the last ticks in which probes ended.
-	means []time.Duration
+	// conn is the only link that is probed while there is no doubt, so that other nodes may rest.
+	conn    *link.Conn
+	waiting []probe
+	// ticks are the last in which probes ended.
+	ticks []lagTick
 	// doubt is the number of ticks left with more probes.
 	doubt int
 }
 
-func (f *Fleet) measureLag(ctx context.Context) {
+type probe struct {
+	link.Probe
+	conn *link.Conn
+}
+
+// lagTick sums up the probes that ended in one tick: their mean wait, and their links' packets.
+type lagTick struct {
+	wait       time.Duration
+	sent, lost int
+}
+
+// MeasureLag keeps Lag current until ctx ends. Only a router needs that.
+func (f *Fleet) MeasureLag(ctx context.Context) {
 	var zones [topology.Zones]zoneLag
-	for ticker := pulse.NewTicker(ctx, lagInterval); chans.Await(ctx, ticker.C); {
+	for chans.Sleep(ctx, lagInterval) {
 		var least time.Duration
 		for zone := range topology.Zone(topology.Zones) {
 			if zone == f.config.Zone {
@@ -75,49 +92,56 @@ func (z *zoneLag) probe(anyLink func() *link.Conn) {
 		z.doubt, count = z.doubt-1, doubtfulProbes
 	}
 	for range count {
-		conn := anyLink()
-		if conn == nil {
+		if z.doubt > 0 || z.conn == nil || z.conn.Err() != nil {
+			z.conn = anyLink()
+		}
+		if z.conn == nil {
 			*z = zoneLag{}
 			return
 		}
-		z.waiting = append(z.waiting, conn.Probe())
+		z.waiting = append(z.waiting, probe{z.conn.Probe(), z.conn})
 	}
 }
 
 func (z *zoneLag) collect() {
-	var ended []time.Duration
-	z.waiting = slices.DeleteFunc(z.waiting, func(p link.Probe) bool {
+	var t lagTick
+	var ended time.Duration
+	counted := map[*link.Conn]bool{}
+	z.waiting = slices.DeleteFunc(z.waiting, func(p probe) bool {
 		took, answered := p.Took()
-		over := answered || took >= longestProbe
-		if over {
-			ended = append(ended, min(took, longestProbe))
+		if !answered && took < longestProbe {
+			return false
 		}
-		return over
+		ended++
+		t.wait += min(took, longestProbe)
+		if !counted[p.conn] {
+			sent, lost := p.Packets()
+			t.sent, t.lost, counted[p.conn] = t.sent+sent, t.lost+lost, true
+		}
+		return true
 	})
-	z.note(ended)
+	if ended > 0 {
+		t.wait /= ended
+		z.note(t)
+	}
 }
 
-// note takes the times of the probes that ended in one tick.
-func (z *zoneLag) note(ended []time.Duration) {
-	if len(ended) == 0 {
-		return
-	}
-	if ClearlySlower(slices.Max(ended), z.lag()) {
+func (z *zoneLag) note(t lagTick) {
+	if t.lost > 0 || ClearlySlower(t.wait, z.lag()) {
 		z.doubt = 2 * lagTicks
 	}
-	z.means = append(z.means[max(len(z.means)+1-lagTicks, 0):], mean(ended))
+	z.ticks = append(z.ticks[max(len(z.ticks)+1-lagTicks, 0):], t)
 }
 
 func (z *zoneLag) lag() time.Duration {
-	if len(z.means) < lagTicks {
+	if len(z.ticks) < lagTicks {
 		return 0
 	}
-	return mean(slices.Sorted(slices.Values(z.means))[:lagTicks-forgivenTicks])
-}
-
-func mean(times []time.Duration) (sum time.Duration) {
-	for _, t := range times {
-		sum += t
+	var all lagTick
+	for i, t := range slices.SortedFunc(slices.Values(z.ticks), func(a, b lagTick) int { return cmp.Compare(a.wait, b.wait) }) {
+		if all.sent, all.lost = all.sent+t.sent, all.lost+t.lost; i < lagTicks-forgivenTicks {
+			all.wait += t.wait
+		}
 	}
-	return sum / time.Duration(len(times))
+	return all.wait/(lagTicks-forgivenTicks) + lossCost*time.Duration(max(all.lost-forgivenPackets, 0))/time.Duration(all.sent+fewPackets)
 }
