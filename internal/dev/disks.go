@@ -13,15 +13,16 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// The actions on disks and seats. The first three need Options.DiskFaults, and
+// The actions on disks and seats. The first four need Options.DiskFaults, and
 // the others killed targets.
 const (
-	StallDisk Action = "stall-disk" // writes and syncs hang, until MendDisk or Kill
-	FillDisk  Action = "fill-disk"  // they fail with ENOSPC, until MendDisk or Kill
-	MendDisk  Action = "mend-disk"
-	SaveDisk  Action = "save-disk" // keeps a copy of the disk, for one RollBack
-	RollBack  Action = "roll-back"
-	Move      Action = "move" // gives the seat a new incarnation, an empty disk and no mark
+	StallDisk   Action = "stall-disk"   // writes and syncs hang, until MendDisk or Kill
+	FillDisk    Action = "fill-disk"    // they fail with ENOSPC, until MendDisk or Kill
+	ExhaustDisk Action = "exhaust-disk" // only writes that need a new block do
+	MendDisk    Action = "mend-disk"
+	SaveDisk    Action = "save-disk" // keeps a copy of the disk, for one RollBack
+	RollBack    Action = "roll-back"
+	Move        Action = "move" // gives the seat a new incarnation, an empty disk and no mark
 )
 
 func (s *Supervisor) actOnDisks(action Action, children []*child) error {
@@ -30,6 +31,8 @@ func (s *Supervisor) actOnDisks(action Action, children []*child) error {
 		return s.setDisks(children, faultydisk.Stalled)
 	case FillDisk:
 		return s.setDisks(children, faultydisk.Full)
+	case ExhaustDisk:
+		return s.setDisks(children, faultydisk.Exhausted)
 	case MendDisk:
 		return s.setDisks(children, faultydisk.Sound)
 	case SaveDisk:

@@ -9,7 +9,10 @@ func (c *Cluster) StallDisk(targets ...string) []string { return c.do(dev.StallD
 // FillDisk is like StallDisk, but they fail with ENOSPC.
 func (c *Cluster) FillDisk(targets ...string) []string { return c.do(dev.FillDisk, targets) }
 
-// MendDisk undoes StallDisk and FillDisk.
+// ExhaustDisk is like FillDisk, but overwrites and syncs succeed, as on a full ext4 or XFS.
+func (c *Cluster) ExhaustDisk(targets ...string) []string { return c.do(dev.ExhaustDisk, targets) }
+
+// MendDisk undoes StallDisk, FillDisk and ExhaustDisk.
 func (c *Cluster) MendDisk(targets ...string) []string { return c.do(dev.MendDisk, targets) }
 
 // SaveDisk keeps a copy of killed targets' disks.

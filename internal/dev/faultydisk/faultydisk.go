@@ -24,6 +24,8 @@ const (
 	Sound   Condition = ""
 	Stalled Condition = "stalled" // they hang
 	Full    Condition = "full"    // they fail with ENOSPC
+	// Exhausted fails only the writes that need a new block, as most file systems do when full.
+	Exhausted Condition = "exhausted"
 )
 
 // Disk is one folder, as one process tree sees it.
@@ -34,7 +36,7 @@ type Disk struct {
 	mu        sync.Mutex
 	listener  int // -1 once closed
 	condition Condition
-	held      []uint64
+	held      []notification
 }
 
 // Start starts a command whose disk is the given folder, named without links.
@@ -85,8 +87,8 @@ func (d *Disk) Set(condition Condition) {
 	defer d.mu.Unlock()
 	held := d.held
 	d.condition, d.held = condition, nil
-	for _, id := range held {
-		d.treat(id, condition)
+	for _, call := range held {
+		d.treat(call, condition)
 	}
 }
 
@@ -109,22 +111,22 @@ func (d *Disk) decide(call notification) {
 	defer d.mu.Unlock()
 	condition := d.condition
 	if condition != Sound {
-		path, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", call.thread, call.args[0])) // the caller may be gone
+		path, _ := os.Readlink(call.file()) // the caller may be gone
 		if !strings.HasPrefix(path+"/", d.folder) {
 			condition = Sound
 		}
 	}
-	d.treat(call.id, condition)
+	d.treat(call, condition)
 }
 
 // treat answers a call, or holds it. The caller holds mu.
-func (d *Disk) treat(id uint64, condition Condition) {
-	switch condition {
-	case Stalled:
-		d.held = append(d.held, id)
-	case Full:
-		respond(d.listener, response{id: id, errno: -int32(unix.ENOSPC)})
-	case Sound:
-		respond(d.listener, response{id: id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+func (d *Disk) treat(call notification, condition Condition) {
+	switch {
+	case condition == Stalled:
+		d.held = append(d.held, call)
+	case condition == Full, condition == Exhausted && call.needsBlock():
+		respond(d.listener, response{id: call.id, errno: -int32(unix.ENOSPC)})
+	default:
+		respond(d.listener, response{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
 	}
 }

@@ -21,7 +21,7 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	for paths := bufio.NewScanner(os.Stdin); paths.Scan(); {
-		file, err := os.Create(paths.Text())
+		file, err := os.OpenFile(paths.Text(), os.O_WRONLY|os.O_CREATE, 0o600)
 		if err == nil {
 			_, err = file.WriteAt([]byte("x"), 0)
 		}
@@ -60,6 +60,10 @@ func TestOnlyTheFolderStallsAndFills(t *testing.T) {
 	disk.Set(Full)
 	require.Contains(t, <-write(inside), "no space left on device")
 	require.Equal(t, "<nil>", <-write(outside))
+
+	disk.Set(Exhausted)
+	require.Equal(t, "<nil>", <-write(inside), "an overwrite needs no block")
+	require.Contains(t, <-write(filepath.Join(folder, "new")), "no space left on device")
 
 	disk.Set(Stalled)
 	require.Equal(t, "<nil>", <-write(outside))

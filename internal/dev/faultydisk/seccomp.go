@@ -1,6 +1,7 @@
 package faultydisk
 
 import (
+	"fmt"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,9 +18,30 @@ var referred = []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_PWRITE64, u
 type notification struct {
 	id     uint64
 	thread uint32
-	_      [3]uint32 // flags, call, architecture
-	_      uint64    // instruction pointer
+	_      uint32 // flags
+	number uint32
+	_      uint32 // architecture
+	_      uint64 // instruction pointer
 	args   [6]uint64
+}
+
+func (call *notification) file() string {
+	return fmt.Sprintf("/proc/%d/fd/%d", call.thread, call.args[0])
+}
+
+// needsBlock reports whether a call reaches past the last block of its file. It takes
+// the file to have no holes, and a vectored write to be of one byte.
+func (call *notification) needsBlock() bool {
+	const blockBytes = 4096
+	var end uint64
+	switch call.number {
+	case unix.SYS_PWRITE64, unix.SYS_FALLOCATE:
+		end = call.args[2] + call.args[3]
+	case unix.SYS_PWRITEV:
+		end = call.args[3] + 1
+	}
+	var stat unix.Stat_t
+	return unix.Stat(call.file(), &stat) == nil && int64(end) > (stat.Size+blockBytes-1)/blockBytes*blockBytes
 }
 
 // response is the kernel's struct seccomp_notif_resp.
