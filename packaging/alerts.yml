@@ -83,6 +83,18 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The disk of {{ $labels.process }} is over 85% full."
+      - alert: ZoneproofNodeSick
+        expr: zoneproof_node_sick == 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.process }} has a full disk or a corrupt page. zoneproof status says which."
+      - alert: ZoneproofVacuumBehind
+        expr: max by (cluster, shard) (zoneproof_node_unfrozen_ids) > 1e9
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has used half of the ids that it may before a vacuum. Without one it will refuse writes."
       - alert: ZoneproofCertificateExpiring
         expr: min by (cluster, certificate) (zoneproof_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
         labels: {severity: ticket}

@@ -139,3 +139,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, certificate: own}
             exp_annotations: {summary: A certificate (own) expires within 60 days.}
+
+  - name: a node that mends itself, or ids that vacuum keeps up with, wake nobody
+    interval: 1m
+    input_series:
+      - {series: 'zoneproof_node_sick{process="node:0a"}', values: 0 1x2 0x20}
+      - {series: 'zoneproof_node_sick{process="node:1a"}', values: 1x25}
+      - {series: 'zoneproof_node_unfrozen_ids{shard="0", ids="multixact"}', values: 420000000x25}
+      - {series: 'zoneproof_node_unfrozen_ids{shard="1", ids="transaction"}', values: 1100000000x25}
+    alert_rule_test:
+      - {alertname: ZoneproofNodeSick, eval_time: 3m}
+      - alertname: ZoneproofNodeSick
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: page, process: "node:1a"}
+            exp_annotations: {summary: "node:1a has a full disk or a corrupt page. zoneproof status says which."}
+      - alertname: ZoneproofVacuumBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: page, shard: "1"}
+            exp_annotations: {summary: Shard 1 has used half of the ids that it may before a vacuum. Without one it will refuse writes.}

@@ -29,6 +29,12 @@ func (r reporter) collect(s observe.Scrape) {
 	s.Gauge("node_wal_position_bytes", "The end of the node's flushed WAL.", float64(report.Position.LSN))
 	s.Flag("node_shard_whole", "Whether the node is a primary with two caught-up replicas.", report.Whole)
 	s.Flag("node_changes_halted", "Whether the node is a primary whose change stream no seat in reach can continue.", r.changes.Halted())
+	s.Flag("node_sick", "Whether the node's disk is full, or a page of its data is corrupt.", r.Sick())
+	if ages, err := r.Ages(); err == nil { // a seat may have no data yet
+		const help = "Ids given out since the oldest that no vacuum has frozen, as of the last checkpoint."
+		s.With("ids", "transaction").Gauge("node_unfrozen_ids", help, float64(ages.Transactions))
+		s.With("ids", "multixact").Gauge("node_unfrozen_ids", help, float64(ages.Multixacts))
+	}
 	if report.Role == wire.Replica {
 		s.Gauge("node_replica_lag_seconds", "How stale a read from this replica may be.", report.Staleness.Seconds())
 	}

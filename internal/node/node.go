@@ -42,7 +42,7 @@ func (r reporter) Report() wire.Report { return r.changes.Amend(r.Seat.Report())
 // Run runs a node until ctx ends.
 func Run(ctx context.Context, process *config.Process, options Options) (err error) {
 	instance, err := postgres.Open(postgres.Config{
-		Dir: filepath.Join(process.Data, "postgres"), Settings: sizedSettings(options.Settings), Log: process.Log,
+		Dir: filepath.Join(process.Data, "postgres"), Settings: options.Settings, Connections: fittingConnections(), Log: process.Log,
 	})
 	if err != nil {
 		return err

@@ -1,11 +1,6 @@
 package node
 
-import (
-	"strconv"
-	"strings"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 const (
 	// A backend costs memory only while it is open, and then up to about this much.
@@ -14,15 +9,9 @@ const (
 	fewestConnections, mostConnections = 120, 400
 )
 
-// sizedSettings adds to an operator's settings a max_connections that fits the machine.
-// The pool of backends follows that.
-func sizedSettings(given map[string]string) map[string]string {
+// fittingConnections is a max_connections that fits the machine. The pool of backends follows that.
+func fittingConnections() int {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // it fails only for a bad pointer
-	connections := min(max(machine.Totalram*uint64(machine.Unit)/backendBytes, fewestConnections), mostConnections)
-	settings := map[string]string{"max_connections": strconv.FormatUint(connections, 10)}
-	for name, value := range given {
-		settings[strings.ToLower(name)] = value
-	}
-	return settings
+	return int(min(max(machine.Totalram*uint64(machine.Unit)/backendBytes, fewestConnections), mostConnections))
 }

@@ -77,7 +77,7 @@ func (i *Instance) build(name string, fill func() error) error {
 // furnish is the only time that PostgreSQL starts as a primary. Nothing is
 // synced until build publishes the result.
 func (i *Instance) furnish(ctx context.Context, setup func(context.Context, *pgconn.PgConn) error) error {
-	server, err := i.launch(buildingDir, i.configured, "--fsync=off")
+	server, err := i.launch(buildingDir, i.most, "--fsync=off")
 	if err != nil {
 		return err
 	}

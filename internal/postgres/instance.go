@@ -52,6 +52,9 @@ type Config struct {
 	Dir string
 	// Settings override the default settings of PostgreSQL.
 	Settings map[string]string
+	// Connections is the max_connections of a new shard, if Settings has none. It never
+	// raises an existing shard's, since release 0.1.0 could then no longer start on its data.
+	Connections int
 	// Log gets PostgreSQL's log, at debug level.
 	Log *slog.Logger
 }
@@ -63,7 +66,9 @@ type Instance struct {
 	settings map[string]string
 	server   *Server // the last one started
 
-	configured, wanted Limits
+	// A limit stays as the data has it, if that lies between least and most.
+	least, most Limits
+	wanted      Limits
 }
 
 // Open takes charge of a folder. It ends any PostgreSQL left from the last run
@@ -75,9 +80,9 @@ func Open(config Config) (*Instance, error) {
 	}
 	i := &Instance{ws: ws}
 	if i.settings, err = ws.settings(config.Settings); err == nil {
-		i.configured, err = parseLimits(i.settings)
+		err = i.configureLimits(config)
 	}
-	if i.wanted = i.configured; err == nil {
+	if err == nil {
 		err = i.tidy()
 	}
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -40,19 +42,30 @@ func (l Limits) assignments(prefix string) (all []string) {
 	return all
 }
 
-func parseLimits(settings map[string]string) (limits Limits, _ error) {
-	for i, name := range limitNames {
-		value, err := strconv.ParseUint(strings.TrimSpace(settings[name]), 0, 31)
+func (i *Instance) configureLimits(config Config) error {
+	for index, name := range limitNames {
+		value, err := strconv.ParseUint(strings.TrimSpace(i.settings[name]), 0, 31)
 		if err != nil {
-			return limits, fmt.Errorf("PostgreSQL's setting %s must be a whole number, not %q", name, settings[name])
+			return fmt.Errorf("PostgreSQL's setting %s must be a whole number, not %q", name, i.settings[name])
 		}
-		limits[i] = int(value)
+		i.least[index] = int(value)
 	}
-	return limits, nil
+	i.most, i.wanted = i.least, i.least
+	isConnections := func(name string) bool { return strings.EqualFold(name, limitNames[0]) }
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(config.Settings)), isConnections) {
+		i.most[0] = max(i.most[0], config.Connections)
+	}
+	return nil
 }
 
-// ConfiguredLimits are those of Config.Settings. It may be called at any time.
-func (i *Instance) ConfiguredLimits() Limits { return i.configured }
+// ConfiguredLimits are those that Config asks for. It may be called at any time.
+func (i *Instance) ConfiguredLimits() Limits {
+	limits, _ := i.RequiredLimits() // zero if there is no data
+	for index := range limits {
+		limits[index] = min(max(limits[index], i.least[index]), i.most[index])
+	}
+	return limits
+}
 
 // RequiredLimits are those of the primary whose WAL was replayed last. It may be
 // called at any time.

@@ -19,14 +19,24 @@ import (
 // Source opens a raw connection to the primary's PostgreSQL.
 type Source func(context.Context) (net.Conn, error)
 
+// ErrDamagedSource says that a Copy met a corrupt page. The primary may not know of it.
+var ErrDamagedSource = errors.New("a page of the primary's data is corrupt")
+
 // Copy takes a base backup, with the WAL that makes it consistent and the primary's
 // slots, and keeps it beside the current data until Adopt or the next Open.
 // PostgreSQL may be running.
-func (i *Instance) Copy(ctx context.Context, source Source) error {
+func (i *Instance) Copy(ctx context.Context, source Source) error { return i.copy(ctx, source) }
+
+// CopyDamaged is Copy from a primary that has corrupt pages. They stay corrupt in the copy.
+func (i *Instance) CopyDamaged(ctx context.Context, source Source) error {
+	return i.copy(ctx, source, "--no-verify-checksums")
+}
+
+func (i *Instance) copy(ctx context.Context, source Source, options ...string) error {
 	err := i.remove(replacedDir, copyDir)
 	if err == nil {
 		err = i.build(copyDir, func() error {
-			return i.withSlots(ctx, source, buildingDir, func() error { return i.backUp(ctx, source) })
+			return i.withSlots(ctx, source, buildingDir, func() error { return i.backUp(ctx, source, options) })
 		})
 	}
 	if err != nil {
@@ -35,10 +45,13 @@ func (i *Instance) Copy(ctx context.Context, source Source) error {
 	return nil
 }
 
-func (i *Instance) backUp(ctx context.Context, source Source) error {
-	_, err := i.runAgainst(ctx, i.trickle(source, buildingDir), "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
+func (i *Instance) backUp(ctx context.Context, source Source, options []string) error {
+	output, err := i.runAgainst(ctx, i.trickle(source, buildingDir), "pg_basebackup", append(options, "--dbname", i.ws.conninfo(sourcePort),
 		"--pgdata", i.ws.ProgramPath(buildingDir),
-		"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")
+		"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")...)
+	if err != nil && strings.Contains(output, "error: checksum error occurred") {
+		return errors.Join(ErrDamagedSource, err)
+	}
 	return err
 }
 

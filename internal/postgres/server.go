@@ -153,12 +153,6 @@ func (s *Server) Kill() {
 	<-s.done
 }
 
-// CancelVacuums interrupts autovacuum's workers. Others start within a minute.
-func (s *Server) CancelVacuums(ctx context.Context) error {
-	return execute(ctx, s.instance.Dial, Database,
-		"SELECT pg_catalog.pg_cancel_backend(pid) FROM pg_catalog.pg_stat_activity WHERE backend_type = 'autovacuum worker'")
-}
-
 // Checkpoint runs a checkpoint, or on a standby a restartpoint.
 func (s *Server) Checkpoint(ctx context.Context) error {
 	return execute(ctx, s.instance.Dial, Database, "CHECKPOINT")

@@ -46,6 +46,7 @@ func TestLimitsRiseAndFallZoneByZone(t *testing.T) {
 
 	// One zone is enough to raise them, even if it leads before the others have restarted.
 	s.restartWith(highLimits, s.a.Name)
+	s.awaitBeneath(s.a, limitsSQL, high)
 	s.switchover(0, s.a.Zone)
 	s.awaitLimits(high)
 	s.WaitWhole()

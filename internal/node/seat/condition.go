@@ -13,26 +13,31 @@ type condition struct {
 	// Limits are the configured ones, once PostgreSQL has started with as much. So a
 	// value that is too high to start with stops one seat only.
 	Limits postgres.Limits
+	// Damaged says that its data has a corrupt page.
+	Damaged bool
+	// DamageIn is an epoch in whose primary its copy met one.
+	DamageIn wal.Epoch
 }
 
 // conditions is guarded by Seat.mu.
 type conditions struct {
 	own   condition
 	peers [election.Seats]peerCondition
+	full  error // of this seat's disk
 }
 
 type peerCondition struct {
 	condition
 	heard time.Time
-	// mute marks a peer whose release tells no condition.
-	mute bool
+	// told is false for a peer that has not been heard, or whose release sends no condition.
+	told bool
 	// freshIn is the epoch in which it is a fresh replica, or zero.
 	freshIn wal.Epoch
 }
 
 func (c *conditions) take(beat *heartbeat) {
-	peer := peerCondition{heard: time.Now(), mute: beat.Condition == nil}
-	if !peer.mute {
+	peer := peerCondition{heard: time.Now(), told: beat.Condition != nil}
+	if peer.told {
 		peer.condition = *beat.Condition
 	}
 	if beat.Staleness <= freshLimit {

@@ -40,6 +40,8 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	case errors.Is(cause, errNewLimits):
 		s.stopStandby(lasting)
 		return cause
+	case errors.Is(cause, errDamaged):
+		return errors.Join(cause, errNeedsCopy)
 	}
 	return err
 }

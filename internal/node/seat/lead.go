@@ -47,6 +47,11 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 		s.primary = p
 		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])
 	})
+	var vacuuming sync.WaitGroup
+	defer vacuuming.Wait()
+	if len(history) > 1 { // the founding leaves autovacuum nothing to forget
+		vacuuming.Go(func() { s.catchUpVacuum(serving, p.server) })
+	}
 	err = s.runGate(serving, p)
 	stopServing(err)
 	s.change(func() { s.primary = nil })

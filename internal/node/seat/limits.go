@@ -3,7 +3,11 @@ package seat
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
+	"zoneproof/internal/chans"
+	"zoneproof/internal/election"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
@@ -15,20 +19,36 @@ import (
 var errNewLimits = errors.New("PostgreSQL must restart with other limits, to match the shard's seats")
 
 // wantedLimits are those that the shard's next primary should have. They stay as they
-// are while a peer's release would not follow a change.
+// are until both peers are known to be of a release that follows a change.
 func (s *Seat) wantedLimits() postgres.Limits {
-	wanted, mute := s.postgres.ConfiguredLimits(), false
+	wanted, agreed := s.postgres.ConfiguredLimits(), true
 	s.mu.Lock()
-	for _, peer := range s.conditions.peers {
-		wanted, mute = wanted.Max(peer.Limits), mute || peer.mute
+	for _, seat := range s.self.Peers() {
+		peer := &s.conditions.peers[seat]
+		wanted, agreed = wanted.Max(peer.Limits), agreed && peer.told
 	}
 	s.mu.Unlock()
-	if mute {
-		if required, err := s.postgres.RequiredLimits(); err == nil {
-			return required
-		}
+	if !agreed {
+		wanted, _ = s.postgres.RequiredLimits() // after an error, a start finds them for itself
 	}
 	return wanted
+}
+
+// startingLimits gives peers that have not been heard a moment, which may spare a restart.
+func (s *Seat) startingLimits(ctx context.Context) postgres.Limits {
+	const patience, poll = 300 * time.Millisecond, 5 * time.Millisecond
+	unheard := func(peer election.Seat) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.conditions.peers[peer].heard.IsZero()
+	}
+	if required, _ := s.postgres.RequiredLimits(); required != s.postgres.ConfiguredLimits() {
+		peers := s.self.Peers()
+		for waited := time.Duration(0); waited < patience && slices.ContainsFunc(peers[:], unheard); waited += poll {
+			chans.Sleep(ctx, poll)
+		}
+	}
+	return s.wantedLimits()
 }
 
 // offerLimits is told the limits of a PostgreSQL that has started.
@@ -55,7 +75,7 @@ func (s *Seat) dueRefit(epoch wal.Epoch, running *run) (_ refit, due bool) {
 // mayLowerLimits says whether a winner should take the time to restart. It doesn't
 // when a seat is missing, since clients have then waited already.
 func (s *Seat) mayLowerLimits() bool {
-	if s.wantedLimits().Covers(s.run.Limits()) {
+	if wanted := s.wantedLimits(); wanted == (postgres.Limits{}) || wanted.Covers(s.run.Limits()) {
 		return false
 	}
 	s.mu.Lock()

@@ -17,6 +17,10 @@ import (
 // rewind works in place, so the machine asks for it only under rule 9. The data
 // is consistent only once it has taken some more WAL.
 func (s *Seat) rewind(ctx context.Context, task election.Task) error {
+	if err := s.awaitRoom(ctx); err != nil {
+		return err
+	}
+	s.holdWAL(ctx, task)
 	s.stopStandby(ctx)
 	if err := s.postgres.Rewind(ctx, s.source(task)); err != nil {
 		return errors.Join(err, errNeedsCopy)
@@ -47,11 +51,27 @@ func (s *Seat) copy(ctx context.Context, task election.Task) error {
 	if !chans.Sleep(ctx, s.countCopy()) {
 		return ctx.Err()
 	}
-	if err := s.postgres.Copy(ctx, s.source(task)); err != nil {
+	if err := s.awaitRoom(ctx); err != nil {
+		return err
+	}
+	s.holdWAL(ctx, task)
+	// A damaged seat leads only if no other can. One bad page is then better than no replica.
+	take, damaged := s.postgres.Copy, s.isDamaged(task.Leader)
+	if damaged {
+		take = s.postgres.CopyDamaged
+	}
+	if err := take(ctx, s.source(task)); err != nil {
+		if errors.Is(err, postgres.ErrDamagedSource) {
+			s.change(func() { s.conditions.own.DamageIn = task.Epoch })
+		}
 		return err
 	}
 	s.killPostgres()
-	return s.postgres.Adopt()
+	if err := s.postgres.Adopt(); err != nil {
+		return err
+	}
+	s.setDamaged(damaged)
+	return nil
 }
 
 // countCopy returns the pause before a copy. Each costs the primary a checkpoint and

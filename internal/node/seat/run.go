@@ -54,7 +54,7 @@ func (s *Seat) startPostgres(ctx context.Context, start func(context.Context) (*
 	if err != nil {
 		return err
 	}
-	s.postgres.WantLimits(s.wantedLimits())
+	s.postgres.WantLimits(s.startingLimits(ctx))
 	server, err := start(ctx)
 	if err != nil {
 		return errors.Join(err, listener.Close())
@@ -66,6 +66,7 @@ func (s *Seat) startPostgres(ctx context.Context, start func(context.Context) (*
 		if r.Ready(r.ctx) == nil {
 			s.offerLimits(r.Limits())
 			s.setAccepting(r.ctx, server)
+			r.helpers.Go(func() { s.watchPages(r) })
 		}
 		select {
 		case <-r.Done():
@@ -118,7 +119,7 @@ func (r *run) within(ctx context.Context) (context.Context, context.CancelCauseF
 func (s *Seat) postgresExit() error {
 	r := s.run
 	s.killPostgres()
-	if s.earlyExits++; time.Since(r.started) > earlyExit || r.Outgrown() {
+	if s.earlyExits++; time.Since(r.started) > earlyExit || r.Outgrown() || s.checkRoom(leastRoom) != nil {
 		s.earlyExits = 0
 	}
 	err := fmt.Errorf("%w: %w", postgres.ErrExited, r.Err())

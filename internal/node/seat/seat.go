@@ -38,6 +38,7 @@ type Seat struct {
 	settledAt        wal.Position
 	earlyExits       int
 	failedPromotions int
+	hold             *hold // tend has this and the next during a Follow task
 	lastRefit        refit
 
 	// mu is held only for work that never waits, so that heartbeats flow
@@ -109,6 +110,7 @@ func (s *Seat) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.saveStates(ctx) })
 	loops.Go(func() { s.runTasks(ctx) })
+	loops.Go(func() { s.watchRoom(ctx) })
 	loops.Go(func() { s.watchLoad(ctx) })
 	for _, peer := range s.self.Peers() {
 		loops.Go(func() { s.listenTo(ctx, peer) })

@@ -76,7 +76,10 @@ func (s *Seat) Report() wire.Report {
 	default:
 		report.Why = cmp.Or(report.Why, "catching up with the primary, or being promoted")
 	}
-	if s.setback != nil {
+	if s.sickness != nil {
+		report.Whole, report.CaughtUp = false, false
+		report.Why = strings.TrimSuffix(s.sickness.Error()+"; "+report.Why, "; ")
+	} else if s.setback != nil {
 		report.Why += "; its last try failed: " + gist(s.setback)
 	}
 	return report

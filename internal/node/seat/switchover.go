@@ -61,8 +61,9 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 	}
 	p.handover.Lock()
 	defer p.handover.Unlock()
+	prepare := p.prepareOnce(drain)
 	for deadline := time.Now().Add(switchoverPatience); ; {
-		err := s.tryHandover(ctx, p, successor, drain)
+		err := s.tryHandover(ctx, p, successor, drain, prepare)
 		switch {
 		case err == nil:
 			return nil
@@ -74,22 +75,20 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 	}
 }
 
-func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.Seat, drain duty.Drain) error {
+func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.Seat, drain duty.Drain, prepare preparation) error {
 	if err := s.requireWhole(); err != nil {
 		return err
 	}
-	allowance, err := p.prepareShutdown(ctx)
+	allowance, err := prepare(ctx)
 	if err != nil {
 		return err
 	}
 	if err := s.requireWhole(); err != nil {
 		return err
 	}
-	draining, cancel := context.WithTimeout(ctx, drainLimit)
-	defer cancel()
-	resume, err := drain(draining)
+	resume, err := drainBriefly(ctx, drain)
 	if err != nil {
-		return errors.New("a transaction is still open")
+		return err
 	}
 	defer resume()
 	p.giveWay(handoverError{successor, allowance, handoverPatience})
@@ -98,6 +97,36 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.S
 		<-changed
 	}
 	return nil
+}
+
+func drainBriefly(ctx context.Context, drain duty.Drain) (resume func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, drainLimit)
+	defer cancel()
+	if resume, err = drain(ctx); err != nil {
+		return nil, errors.New("a transaction is still open")
+	}
+	return resume, nil
+}
+
+// preparation comes before each try of one switchover, and returns the allowance.
+type preparation func(context.Context) (time.Duration, error)
+
+// prepareOnce spares vacuums and the disk while a switchover is postponed. Only the first
+// try prepares the shutdown, and only if a trial shows that the open transactions end in time.
+func (p *primary) prepareOnce(drain duty.Drain) preparation {
+	tried := false
+	return func(ctx context.Context) (time.Duration, error) {
+		if tried {
+			return slowAllowance, nil
+		}
+		tried = true
+		resume, err := drainBriefly(ctx, drain)
+		if err != nil {
+			return 0, err
+		}
+		resume()
+		return p.prepareShutdown(ctx)
+	}
 }
 
 // prepareShutdown leaves the last checkpoint little to write, and returns its allowance.

@@ -30,6 +30,7 @@ const (
 // still add to the WAL, except a promoted PostgreSQL, which Settle kills.
 func (s *Seat) runTasks(ctx context.Context) {
 	defer s.shutDown(ctx)
+	defer s.releaseWAL()
 	var last election.Task
 	for {
 		select {
@@ -54,6 +55,9 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 	var err error
 	if task.Kind != election.Settle {
 		s.log.Info("starting to "+task.Kind.String(), "epoch", task.Epoch, "leader", s.names[task.Leader])
+		if s.hold != nil && s.hold.epoch != task.Epoch {
+			s.releaseWAL()
+		}
 	}
 	switch task.Kind {
 	case election.Settle:
@@ -66,6 +70,9 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 		err = s.copy(ctx, task)
 	case election.Lead:
 		err = s.lead(ctx, task)
+	}
+	if err != nil {
+		s.releaseWAL()
 	}
 	if ctx.Err() != nil {
 		return

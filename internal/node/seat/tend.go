@@ -32,13 +32,23 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 		}
 	})
 	var covered, stopped int
+	joined := false
 	for chans.Sleep(ctx, tendInterval) {
-		if _, known := r.staleness(); known {
+		if staleness, _ := r.staleness(); staleness <= freshLimit {
+			joined = true
+			s.releaseWAL()
 			forgetEpochs()
+		} else if !joined {
+			s.holdWAL(ctx, task)
 		}
 		next, due := s.dueRefit(task.Epoch, running)
 		count(&stopped, running.Outgrown())
-		count(&covered, (due || stopped > 0) && s.isFresh(third, task))
+		curable := s.isDamaged(s.self) && !s.isDamaged(task.Leader)
+		count(&covered, (due || curable || stopped > 0) && s.isFresh(third, task))
+		if curable && covered >= turn {
+			r.giveUp(errDamaged)
+			return
+		}
 		if covered >= turn || stopped >= stoppedTurn || (stopped > 0 && first) {
 			s.lastRefit = next
 			r.giveUp(errNewLimits)

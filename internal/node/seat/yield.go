@@ -9,15 +9,6 @@ import (
 // yieldPatience is how long a slow primary tries to give its successor the last of its WAL.
 const yieldPatience = 300 * time.Millisecond
 
-// SetSick says why the seat can't serve properly, or is given nil once it can. A
-// sick primary yields to any well replica, and a sick seat stands last in elections.
-func (s *Seat) SetSick(reason error) {
-	s.change(func() {
-		s.sickness = reason
-		s.machine.SetSick(reason != nil)
-	})
-}
-
 // considerYielding follows a primary's tick. It neither checkpoints nor waits for
 // open transactions, since all that a slow seat does is slow. The caller holds mu.
 func (s *Seat) considerYielding() {

@@ -1,0 +1,129 @@
+package seat
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/election"
+)
+
+// A primary with a full disk or a corrupt page still passes its gate, while clients'
+// statements fail. So each seat looks for both, and calls itself sick.
+
+const (
+	healthInterval = 500 * time.Millisecond
+	// A shard at rest writes nothing, and reads only on its replicas.
+	restingHealthRounds = 20
+	// leastRoom is enough for the WAL of a handover. A full disk has to regain twice as much.
+	leastRoom = 16 << 20
+)
+
+var errDamaged = errors.New("a page of its data is corrupt; it copies afresh once both other seats are well")
+
+// diagnose tells the election of the seat's health. A sick primary yields to any well
+// replica, and a sick seat stands last. The caller holds mu.
+func (s *Seat) diagnose() {
+	sickness := s.conditions.full
+	if s.conditions.own.Damaged {
+		sickness = cmp.Or(sickness, errDamaged)
+	}
+	if sickness != nil {
+		s.log.Error("this seat is sick", "why", sickness)
+	} else if s.sickness != nil {
+		s.log.Info("this seat is well again")
+	}
+	s.sickness = sickness
+	s.machine.SetSick(sickness != nil)
+}
+
+// Sick reports whether the seat's disk is full, or its data corrupt.
+func (s *Seat) Sick() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sickness != nil
+}
+
+// checkRegularly calls check regularly until ctx ends.
+func (s *Seat) checkRegularly(ctx context.Context, check func()) {
+	for round := 1; chans.Sleep(ctx, healthInterval); round++ {
+		s.mu.Lock()
+		due := !s.rest.resting || round%restingHealthRounds == 0
+		s.mu.Unlock()
+		if due {
+			check()
+		}
+	}
+}
+
+// watchRoom believes a full disk the second time, since a query's temporary files go as it fails.
+func (s *Seat) watchRoom(ctx context.Context) {
+	const believed = 2
+	failures := 0
+	s.checkRegularly(ctx, func() {
+		needed, was := uint64(leastRoom), failures >= believed
+		if was {
+			needed *= 2
+		}
+		full := s.checkRoom(needed)
+		count(&failures, full != nil)
+		if was != (failures >= believed) {
+			s.change(func() {
+				s.conditions.full = full
+				s.diagnose()
+			})
+		}
+	})
+}
+
+func (s *Seat) checkRoom(needed uint64) error {
+	if err := s.postgres.CheckFree(needed); err != nil {
+		return err
+	}
+	return s.postgres.CheckWritable()
+}
+
+// awaitRoom keeps a rewind from losing the data, and a copy from loading the primary in vain.
+func (s *Seat) awaitRoom(ctx context.Context) error {
+	for s.checkRoom(leastRoom) != nil {
+		if !chans.Sleep(ctx, healthInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// watchPages runs for as long as its PostgreSQL. What it finds holds until the next copy.
+func (s *Seat) watchPages(r *run) {
+	s.checkRegularly(r.ctx, func() {
+		if damaged, _ := r.Damaged(r.ctx); (damaged || s.copyMetDamage()) && !s.isDamaged(s.self) { // a failed query proves nothing
+			s.setDamaged(true)
+		}
+	})
+}
+
+// copyMetDamage reports whether a peer has found a corrupt page in this primary.
+func (s *Seat) copyMetDamage() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.primary != nil && slices.ContainsFunc(s.conditions.peers[:], func(p peerCondition) bool { return p.DamageIn == s.primary.epoch })
+}
+
+func (s *Seat) setDamaged(damaged bool) {
+	s.change(func() {
+		s.conditions.own.Damaged = damaged
+		s.diagnose()
+	})
+}
+
+func (s *Seat) isDamaged(seat election.Seat) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seat == s.self {
+		return s.conditions.own.Damaged
+	}
+	return s.conditions.peers[seat].Damaged
+}

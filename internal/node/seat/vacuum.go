@@ -1,0 +1,34 @@
+package seat
+
+import (
+	"context"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/postgres"
+)
+
+// vacuumDelay leaves the machine to a failover's backlog.
+const vacuumDelay = 5 * time.Second
+
+// Ages say how far vacuum is behind with freezing.
+func (s *Seat) Ages() (postgres.Ages, error) { return s.postgres.Ages() }
+
+// catchUpVacuum makes up for what autovacuum forgot in the failover. A shard that has
+// lost a zone has other needs, so there it waits for as long as autovacuum would.
+func (s *Seat) catchUpVacuum(ctx context.Context, server *postgres.Server) {
+	for waited := time.Second; chans.Sleep(ctx, time.Second); waited += time.Second {
+		naptime, err := server.Naptime(ctx)
+		if err == nil && waited < naptime && (waited < vacuumDelay || !s.Report().Whole) {
+			continue
+		}
+		if err == nil {
+			err = server.VacuumAll(ctx)
+		}
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		s.log.Warn("cannot vacuum after the failover; trying again", "err", err)
+		chans.Sleep(ctx, vacuumDelay)
+	}
+}
