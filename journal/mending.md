@@ -20,6 +20,13 @@ standby that can run out of locks under a primary that has more. A standby with 
 with a logical slot. So the winner of a planned failover restarts into a targeted recovery, which has neither rule, and ends it on the
 epoch's timeline. That failover is slower, once.
 
+Rule 8 said that PostgreSQL always starts as a standby, and now says that it starts in recovery. Its purpose is kept. Only a `Lead` task
+starts a targeted recovery, after the same proof and at the same position as a promotion, and the fork is checked in the same way. Every other
+start first removes `recovery.signal` and writes `standby.signal`, so a crash halfway leaves a standby.
+
+At first a peer that had not been heard counted as willing. An upgraded seat that won an election within a second of its start then led
+with limits that its peers of 0.1.0 lacked. Now both must have been heard.
+
 An election costs an epoch, and each epoch a file in `pg_wal`, which a failover lists several times. After a leap to epoch 100,000,
 five switchovers took 600 to 1,124 ms on 0.1.0. With only the last 256 files kept they took 81 to 144 ms. The leap itself took
 114 s to mend on both, since a lagging replica fetches the files one by one; failed promotions now grow rarer, so that none should occur.
