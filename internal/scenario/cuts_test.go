@@ -118,29 +118,31 @@ const (
 )
 
 var readings = map[string]reading{
-	"a sum":                 simply("SELECT sum(n) FROM t"),
-	"a sum with parameters": bound("SELECT sum(n) FROM t WHERE k > $1"),
-	"a sum after a write":   simply(writtenSQL + "SELECT sum(n) FROM t; ROLLBACK"),
-	"rows":                  simply("SELECT n FROM t"),
-	"rows with parameters":  bound("SELECT n FROM t WHERE k > $1"),
-	"rows in a block":       simply("BEGIN; SELECT n FROM t; COMMIT"),
-	"sorted rows":           simply("SELECT n FROM t ORDER BY n"),
-	"a cursor":              simply("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t; FETCH ALL c; COMMIT"),
-	"two steps":             simply(twoTablesSQL),
-	"two steps in a block":  simply("BEGIN; " + readSQL(0) + "; " + twoTablesSQL + "; COMMIT"),
-	"a gathered join":       simply("SELECT a.n + b.n FROM t a JOIN t b ON a.k = 101 - b.k"),
-	"a COPY":                copied("", "COPY t (n) TO STDOUT", ""),
-	"a COPY in a block":     copied("BEGIN;", "COPY (SELECT n FROM t) TO STDOUT", "COMMIT;"),
-	"an UPDATE":             simply("UPDATE entries SET seen = true WHERE NOT seen RETURNING n"),
-	"a DELETE":              bound("DELETE FROM entries WHERE k > $1 RETURNING n"),
-	"locked rows":           simply("SELECT n FROM entries FOR KEY SHARE"),
+	"a sum":                   simply("SELECT sum(n) FROM t"),
+	"a sum with parameters":   bound("SELECT sum(n) FROM t WHERE k > $1"),
+	"a sum after a write":     simply(writtenSQL + "SELECT sum(n) FROM t; ROLLBACK"),
+	"rows":                    simply("SELECT n FROM t"),
+	"rows with parameters":    bound("SELECT n FROM t WHERE k > $1"),
+	"rows in a block":         simply("BEGIN; SELECT n FROM t; COMMIT"),
+	"sorted rows":             simply("SELECT n FROM t ORDER BY n"),
+	"a cursor":                simply("BEGIN; DECLARE c CURSOR FOR SELECT n FROM t; FETCH ALL c; COMMIT"),
+	"two steps":               simply(twoTablesSQL),
+	"two steps in a block":    simply("BEGIN; " + readSQL(0) + "; " + twoTablesSQL + "; COMMIT"),
+	"two steps after a write": simply(writtenSQL + twoTablesSQL + "; ROLLBACK"),
+	"a COPY after a write":    copied(writtenSQL, "COPY t (n) TO STDOUT", "ROLLBACK;"),
+	"a gathered join":         simply("SELECT a.n + b.n FROM t a JOIN t b ON a.k = 101 - b.k"),
+	"a COPY":                  copied("", "COPY t (n) TO STDOUT", ""),
+	"a COPY in a block":       copied("BEGIN;", "COPY (SELECT n FROM t) TO STDOUT", "COMMIT;"),
+	"an UPDATE":               simply("UPDATE entries SET seen = true WHERE NOT seen RETURNING n"),
+	"a DELETE":                bound("DELETE FROM entries WHERE k > $1 RETURNING n"),
+	"locked rows":             simply("SELECT n FROM entries FOR KEY SHARE"),
 }
 
 func TestAStatementSeesAllOfATransferOrNone(t *testing.T) {
 	b := newBank(t)
 	conn := b.Connect(0).PgConn()
 	for name, read := range readings {
-		wrong, runs := 0, 0
+		wrong, runs, began := 0, 0, time.Now()
 		for until := b.committed.Load() + 60; runs < 25 || b.committed.Load() < until; runs++ {
 			sum, err := read(t.Context(), conn)
 			require.NoError(t, err, name)
@@ -148,6 +150,7 @@ func TestAStatementSeesAllOfATransferOrNone(t *testing.T) {
 				wrong++
 			}
 		}
+		t.Logf("%s: %d runs of %s", name, runs, time.Since(began)/time.Duration(runs))
 		assert.Zero(t, wrong, "%s: of %d", name, runs)
 	}
 }

@@ -55,6 +55,9 @@ func (j *job) take(message backend.Message) {
 		j.backend.Terminate()
 		j.mayEnd = false
 		j.fail(copyError)
+	case kind == 'H' && j.Cut != nil && j.Cut.Pause: // a COPY says this once it has its snapshot
+		j.pause()
+		j.show(message)
 	case kind == 'N':
 		j.takeNotice(message)
 	case kind == 'S' && label == stepPart && !bytes.HasPrefix(message.Body(), promotion):
@@ -114,7 +117,7 @@ func (j *job) takeNotice(message backend.Message) {
 	switch notice := decodeError(message); {
 	case isShutdown(notice.Code):
 		return
-	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause && j.standing == nil:
+	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause:
 		j.pause()
 		return
 	}

@@ -85,8 +85,11 @@ func (j *job) latched(steps func()) {
 	}
 }
 
-// pause follows the notice by which a statement says that it has its snapshot.
+// pause follows each message by which a statement says that it has its snapshot.
 func (j *job) pause() {
+	if j.standing != nil {
+		return
+	}
 	j.noteSnapshot()
 	standing := *j.standing
 	standing.Paused = true

@@ -49,6 +49,9 @@ const manyKeys = ", 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16"
 
 func TestPause(t *testing.T) {
 	for sql, want := range map[string]string{
+		"COPY t TO STDOUT": "COPY t TO STDOUT",
+		"COPY (SELECT * FROM t) TO STDOUT (FORMAT csv)":                "COPY (SELECT * FROM t WHERE ? ) TO STDOUT (FORMAT csv)",
+		"INSERT INTO t TABLE u":                                        "INSERT INTO t SELECT * FROM (TABLE u) AS zoneproof_source WHERE ? ",
 		"DELETE FROM t;":                                               "DELETE FROM t WHERE ? ;",
 		"UPDATE t SET v = 1 -- all":                                    "UPDATE t SET v = 1 WHERE ?  -- all",
 		"DELETE FROM t WHERE a OR b RETURNING v AS where":              "DELETE FROM t WHERE ? AND ( a OR b)  RETURNING v AS where",

@@ -15,12 +15,22 @@ type Pausing struct {
 	added [][2]int
 }
 
-// Pause rewrites a plain statement that writes or locks rows. It returns nil for one that reads none.
+// Pause rewrites a plain statement that writes, or a COPY TO. It returns nil for one that reads no rows.
 func Pause(sql string) *Pausing {
 	l := insertLayout{phrase: tokenize(sql)}
 	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
-	reads, where, end := false, 0, len(l.tokens)
-	for i := range l.outside(0, len(l.tokens)) {
+	first, end := 0, len(l.tokens)
+	if l.word(0) == "copy" {
+		if l.word(1) != "(" { // its node pauses it at its first output, which comes at once
+			return &Pausing{SQL: sql}
+		}
+		for to := range l.outside(1, end) {
+			first, end = 2, to-1
+			break
+		}
+	}
+	reads, where, table := false, 0, 0
+	for i := range l.outside(first, end) {
 		word := l.word(i)
 		if l.word(i-1) == "as" {
 			continue
@@ -32,7 +42,9 @@ func Pause(sql string) *Pausing {
 		switch {
 		case word == "where":
 			where = i
-		case word == "from" && l.word(i-1) != "distinct", word == "update" && l.word(i-1) != "do" && l.word(i-1) != "for" && l.word(i-1) != "key":
+		case word == "table":
+			reads, table = true, i
+		case word == "from" && l.word(i-1) != "distinct", word == "update" && l.word(i-1) != "do":
 			reads = true
 		}
 	}
@@ -40,9 +52,13 @@ func Pause(sql string) *Pausing {
 		return nil
 	}
 	p, last := &Pausing{SQL: sql}, l.tokens[end-1].end
-	if where == 0 {
+	switch {
+	case table > 0:
+		p.add(last, ") AS zoneproof_source WHERE "+pauseCondition+" ")
+		p.add(l.tokens[table].start, "SELECT * FROM (")
+	case where == 0:
 		p.add(last, " WHERE "+pauseCondition+" ")
-	} else {
+	default:
 		p.add(last, ") ")
 		p.add(l.tokens[where].end, " "+pauseCondition+" AND (")
 	}

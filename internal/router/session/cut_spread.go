@@ -24,19 +24,9 @@ func (sp *spread) runOnCut() error {
 	case len(sp.place.shards) < 2 || p.Kind != plan.Query || p.Tag == "EXPLAIN" || sp.stepsOn != nil,
 		!p.Writes && s.readsReplicas(sp.alone):
 		return sp.runInOrder()
-	case p.Writes:
+	case p.Tag != "SELECT":
 		return sp.runPaused()
-	case p.Tag == "COPY":
-		var err error
-		sp.cut = true
-		sp.pins, err = s.pin(sp.place, sp.place.shards)
-		defer sp.pins.close()
-		if err != nil {
-			return err
-		}
-		return sp.runInOrder()
-	}
-	if len(sp.steps) > 1 || sp.steps[0].Op == wire.Query {
+	case !p.Writes && (len(sp.steps) > 1 || sp.steps[0].Op == wire.Query):
 		if passed, err := sp.try(); passed || err != nil {
 			return err
 		}
@@ -133,7 +123,7 @@ func (s *session) bindOnCut(at *place, shards []int, bind wire.Step, whole bool)
 	return err
 }
 
-// runPaused runs a statement that writes or locks. All shards take their snapshots and
+// runPaused runs a statement that has no snapshot until it runs. All shards take theirs and
 // pause, and then go on one after another.
 func (sp *spread) runPaused() error {
 	s, pausing := sp.s, plan.Pause(sp.steps[0].SQL)
@@ -191,16 +181,16 @@ func (x *exchange) resume(skip bool) {
 	x.part.stream.Resume(skip)
 }
 
-// skipPaused ends the statements that have paused, before they have done anything.
+// skipPaused ends the statements that have paused, with no effect.
 func skipPaused(round []*exchange) (first error) {
 	paused := slices.DeleteFunc(slices.Clone(round), func(x *exchange) bool { return !x.paused })
 	for _, x := range paused {
-		x.sink = new(answers)
+		x.sink = new(rowsChanged)
 		x.resume(true)
 	}
 	for _, x := range paused {
 		first = cmp.Or(first, x.finish())
-		if slices.ContainsFunc(*x.sink.(*answers), countsRows) {
+		if *x.sink.(*rowsChanged) && x.request.Steps[x.owed].Flags&wire.Writes != 0 {
 			x.part.close()
 			first = cmp.Or(first, errRanUnpaused)
 		}
@@ -208,6 +198,13 @@ func skipPaused(round []*exchange) (first error) {
 	return first
 }
 
-func countsRows(m message) bool {
-	return m.kind() == msgCommandComplete && !bytes.HasSuffix(m.body(), []byte(" 0\x00"))
+// rowsChanged drops a statement's output, and notes whether its tag counts any rows.
+type rowsChanged bool
+
+func (r *rowsChanged) restart() {}
+
+func (r *rowsChanged) take(m message, _ bool) {
+	if m.kind() == msgCommandComplete && !bytes.HasSuffix(m.body(), []byte(" 0\x00")) {
+		*r = true
+	}
 }

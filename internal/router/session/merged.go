@@ -47,8 +47,10 @@ type merging struct {
 	final bool
 	// cut says that it has set out to take one, and uncut that its steps need no other.
 	cut, uncut bool
-	pins       pins
 	trial      *trial
+	// pinned says that its shards keep one snapshot for all steps, and pin names the portal that does, if any.
+	pinned bool
+	pin    string
 	// rows is nil once it is over, and held is its share of maxMergeBytes.
 	rows *merge.Rows
 	held int
@@ -214,7 +216,6 @@ var errMergesBusy = errors.New("the router is merging too many large results")
 func (m *merging) release() {
 	m.s.mergeBytes.Add(int64(-m.held))
 	m.rows, m.held = nil, 0
-	m.pins.close()
 	m.s.merged = slices.DeleteFunc(m.s.merged, func(other *merging) bool { return other == m })
 }
 

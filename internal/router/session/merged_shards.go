@@ -73,7 +73,10 @@ func (m *merging) Describe(sql string) ([]merge.Field, error) {
 }
 
 func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
-	bind := m.bindStep(st)
+	bind, err := m.underPin(shards, m.bindStep(st))
+	if err != nil {
+		return nil, err
+	}
 	named := bind
 	named.Portal = mergePortal
 	rest := []wire.Step{{Op: wire.Execute, Portal: mergePortal, MaxRows: uint32(rows)}, closeStep(mergePortal)}
@@ -95,7 +98,10 @@ func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page,
 }
 
 func (m *merging) Open(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
-	bind := m.bindStep(st)
+	bind, err := m.underPin(shards, m.bindStep(st))
+	if err != nil {
+		return nil, err
+	}
 	bind.Portal, m.final = m.portal, st.Final
 	return m.onCut(shards, bind,
 		func() ([]merge.Page, error) { return m.page(shards, rows, closeStep(m.portal), bind) },
@@ -109,7 +115,7 @@ func (m *merging) page(shards []int, rows int, before ...wire.Step) ([]merge.Pag
 		return append(slices.Clone(before), wire.Step{Op: wire.Execute, Portal: m.portal, MaxRows: uint32(rows)}), wire.Stay
 	})
 	for _, page := range pages {
-		if m.alone && !page.More {
+		if m.alone && !m.pinned && !page.More {
 			m.s.tx.leave(page.Shard)
 		}
 	}
@@ -142,14 +148,11 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 			return nil, err
 		}
 		at := &place{shard: shard, scope: scope}
-		p, err := s.partFor(m.pins, at, m.alone)
-		if err != nil {
-			return nil, err
-		}
+		p := s.join(at, m.alone)
 		s.tx.use(at)
 		own, end := steps(p)
 		for i := range own {
-			if own[i].Op == wire.Bind {
+			if own[i].Op == wire.Bind && (m.pin == "" || scope == wire.NoKey) { // a FETCH has no parameters
 				own[i].ParamTypes = types
 			}
 		}
@@ -177,9 +180,6 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 
 // anyShard prefers one on which the transaction has a backend.
 func (m *merging) anyShard() int {
-	for shard := range m.pins {
-		return shard
-	}
 	if parts := m.s.tx.parts; len(parts) > 0 {
 		return parts[rand.N(len(parts))].shard
 	}

@@ -44,11 +44,6 @@ func (tx *transaction) joinsCommit(p *part) bool {
 	return p.wrote || slices.Contains(tx.stake.locked, p.shard) && p.stream != nil && !p.stream.OnReplica()
 }
 
-func (tx *transaction) hasChanged(shard int) bool {
-	p := tx.part(shard)
-	return p != nil && tx.joinsCommit(p)
-}
-
 // leaveAll ends parts that have left no trace.
 func (tx *transaction) leaveAll() {
 	for len(tx.parts) > 0 {

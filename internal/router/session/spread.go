@@ -23,9 +23,8 @@ type spread struct {
 	// If they are set, stepsOn gives each shard steps of its own, and sink takes the output.
 	stepsOn func(shard int) []wire.Step
 	sink    sink
-	// cut says that it has set out to take one, and pins are the parts that keep it, if any.
-	cut  bool
-	pins pins
+	// cut says that it has set out to take one.
+	cut bool
 
 	// shard is the one whose output is at hand, and first says that it is the first.
 	shard int
@@ -145,8 +144,8 @@ func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 	if sp.plan.Kind == plan.Maintenance && !s.tx.inBlock() {
 		p, end = s.outsider(shard), wire.Commit
 		p.open.Scope, steps[0].Flags = wire.ManyShards, wire.Maintenance
-	} else if p, err = s.partFor(sp.pins, &place{shard: shard, scope: wire.ManyShards}, sp.place.reads && sp.alone); err != nil {
-		return nil, err
+	} else {
+		p = s.join(&place{shard: shard, scope: wire.ManyShards}, sp.place.reads && sp.alone)
 	}
 	if sp.alone && !sp.place.reads {
 		p.open.IdleLockTimeout = 0 // it is idle only while other shards work
