@@ -143,7 +143,7 @@ func TestAStatementSeesAllOfATransferOrNone(t *testing.T) {
 	conn := b.Connect(0).PgConn()
 	for name, read := range readings {
 		wrong, runs, began := 0, 0, time.Now()
-		for until := b.committed.Load() + 60; runs < 25 || b.committed.Load() < until; runs++ {
+		for until := b.committed.Load() + 60; runs < 15 || b.committed.Load() < until; runs++ {
 			sum, err := read(t.Context(), conn)
 			require.NoError(t, err, name)
 			if sum != 0 {

@@ -56,6 +56,8 @@ type Cut struct {
 	// Pause says that the request's statement calls zoneproof.pause once it has its snapshot.
 	// The node then sends a Reply that says Paused, and the statement waits for a Resume.
 	Pause bool
+	// Quiet says that only an error is wanted. Any other reply has no Data, and so needs no gate.
+	Quiet bool
 }
 
 // Standing is a primary's answer to a Cut or a Prepare.
@@ -87,6 +89,7 @@ func (cut *Cut) code(c *coder) {
 	number(c, &cut.Hold)
 	number(c, &cut.Stamp)
 	c.flag(&cut.Pause)
+	c.flag(&cut.Quiet)
 }
 
 func (s *Standing) code(c *coder) {

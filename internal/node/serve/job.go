@@ -305,8 +305,10 @@ func (j *job) reply() *parcel {
 		p.Data, p.Outcome, p.Reason = nil, j.refusal.outcome, j.refusal.reason
 	case j.failure != nil:
 		p.Data, p.Outcome = appendError(p.Data, j.failure), wire.Failed
+	case j.End == wire.Stay && j.Cut != nil && j.Cut.Quiet:
+		p.Data, p.provisional = nil, true
 	case j.End == wire.Stay:
-		p.provisional = j.isProvisional() || j.Cut != nil && j.Cut.Hold > 0 // which asks PostgreSQL nothing
+		p.provisional = j.isProvisional()
 		j.drew = j.drew && p.provisional
 	case j.ended && (j.wrote || j.End == wire.Prepare):
 		p.fallback = wire.InDoubt

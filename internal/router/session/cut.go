@@ -130,7 +130,7 @@ func (c *cutting) take() (round []*exchange, err error) {
 	var known map[int]wire.Commits
 	ordered, patience := false, minHold
 	for attempt, deadline := 0, time.Now().Add(fleet.MaxWait); ; attempt++ {
-		began, cut := time.Now(), wire.Cut{Pause: c.pauses}
+		began, cut := time.Now(), wire.Cut{Pause: c.pauses, Quiet: !c.pauses}
 		if !ordered {
 			known = s.commits.of(c.shards)
 		} else if cut.Stamp, err = c.hold(round, patience); err != nil {
@@ -162,7 +162,7 @@ func (c *cutting) hold(round []*exchange, patience time.Duration) (stamp wire.St
 	holds := make([]*exchange, len(round))
 	for i, earlier := range round {
 		x := c.s.newExchange(earlier.part, nil, wire.Stay, nil)
-		x.request.Cut, x.request.Footprint, holds[i] = &wire.Cut{Hold: patience}, *c.rows, x
+		x.request.Cut, x.request.Footprint, holds[i] = &wire.Cut{Hold: patience, Quiet: true}, *c.rows, x
 		x.start()
 	}
 	for _, x := range holds {
