@@ -27,8 +27,13 @@ func newTable(number int) []string {
 	}
 }
 
-// ddl adds tables during a sale: first to a database that has few, and again when it has 500.
 func (t *trial) ddl(ctx context.Context) error {
+	_, err := t.addTables(ctx, 0)
+	return err
+}
+
+// manyTables adds tables during a sale: first to a database that has few, and again when it has 500.
+func (t *trial) manyTables(ctx context.Context) error {
 	const many, atOnce = 500, 20
 	first, err := t.addTables(ctx, 0)
 	for from := tablesInASale; from < many && err == nil; from += atOnce {

@@ -66,6 +66,7 @@ var experiments = []experiment{
 	{name: "large", group: others, shards: 1, run: (*trial).large},
 	{name: "all-shards", group: others, shards: 4, readOnly: true, run: withItems(totalling, ranking)},
 	{name: "copy", group: others, shards: 4, run: withItems(copying)},
+	{name: "many-tables", oursOnly: true, run: (*trial).manyTables},
 	{name: "cold", shards: 1, run: (*trial).cold},
 	{name: "rebuild", shards: 1, oursOnly: true, run: (*trial).rebuilds},
 	{name: "calm", oursOnly: true, run: (*trial).calm},

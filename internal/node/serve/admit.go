@@ -88,7 +88,7 @@ func (s *supply) Open() error {
 
 func (st *stream) specFor(catalog uint64) backend.Spec {
 	return backend.Spec{
-		Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog,
+		Postgres: st.duty.Postgres, Role: st.open.Role, Catalog: catalog, Oldest: st.server.oldestFor(st.duty, catalog),
 		Settings: identify(st.open.Settings), Customs: identifyCustoms(st.open.Settings),
 	}
 }

@@ -153,7 +153,7 @@ func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decisio
 			return 0, err
 		}
 		order.Finished(decision.GID)
-		return schema.ReadVersion(ctx, conn)
+		return s.readLineage(ctx, conn, d)
 	})
 	if err != nil {
 		return 0, err

@@ -17,13 +17,17 @@ const (
 func (st *stream) joinsBlock() bool { return st.open.Scope == wire.ManyShards && st.open.Begin != "" }
 
 // awaitCatalog holds a request that was routed by a catalog which other shards have
-// committed, and this one is about to.
+// committed, and this one is about to. Run too soon, it would cost a backend.
 func (j *job) awaitCatalog() {
 	if len(j.Steps) == 0 || j.Catalog <= max(j.catalog, j.server.version.Load()) {
 		return
 	}
 	j.server.kick() // a replica learns of it only by asking
-	for deadline := time.Now().Add(catchUpPatience); j.Catalog > j.server.version.Load() && time.Now().Before(deadline); {
+	patience := catchUpPatience
+	if j.first && j.onReplica() && !j.joinsBlock() {
+		patience = replayPatience // the primary can have it
+	}
+	for deadline := time.Now().Add(patience); j.Catalog > j.server.version.Load() && time.Now().Before(deadline); {
 		if j.abortReason() != "" {
 			return
 		}

@@ -135,5 +135,5 @@ func (s *Server) loadKey(d *duty.Duty) (*schema.Key, error) {
 
 // readVersion returns the catalog version that PostgreSQL has, durable or not.
 func (s *Server) readVersion(d *duty.Duty) (uint64, error) {
-	return withOwn(s.own, d, schema.ReadVersion)
+	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) { return s.readLineage(ctx, conn, d) })
 }

@@ -71,6 +71,7 @@ type Server struct {
 	key      atomic.Pointer[schema.Key]
 	version  atomic.Uint64 // of the newest catalog known to be durable
 	catalog  atomic.Pointer[catalog.Catalog]
+	lineage  atomic.Pointer[lineage]
 	judge    atomic.Pointer[judge]
 	steady   steadiness
 	revision atomic.Pointer[revision]

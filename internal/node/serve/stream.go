@@ -106,14 +106,16 @@ func (st *stream) run(request *wire.Request) {
 
 // admit finds the right under which the stream runs and a place for it, or ends the job.
 func (st *stream) admit(j *job) {
-	if st.joinsBlock() {
-		j.awaitCatalog()
-	}
+	j.awaitCatalog()
 	if !st.qualify(j) {
 		return
 	}
 	if st.open.Epoch == 0 && st.open.After != 0 && !st.awaitReplay() {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the session's token")
+		return
+	}
+	if st.onReplica() && !st.joinsBlock() && len(j.Steps) > 0 && j.Catalog > st.server.version.Load() {
+		j.refuse(wire.NeedsPrimary, "the replica is behind the router's catalog")
 		return
 	}
 	if j.awaitCommits() {

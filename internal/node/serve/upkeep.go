@@ -73,6 +73,7 @@ func (s *Server) pollVersion(ctx context.Context, d *duty.Duty) error {
 func (s *Server) sizePools(ctx context.Context, d *duty.Duty, warm int) error {
 	s.own.trim(idleLifetime, keptOwn)
 	spec := backend.Spec{Postgres: d.Postgres, Catalog: s.version.Load()}
+	spec.Oldest = s.oldestFor(d, spec.Catalog)
 	keep := min(warm, s.size.limits.Backends)
 	open := s.pool.Trim(spec, idleLifetime, keep)
 	if d.Replica == nil || open >= keep {

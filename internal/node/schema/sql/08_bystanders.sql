@@ -22,6 +22,7 @@ RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLA
     UNION ALL SELECT (oid, xmin)::text FROM pg_namespace
     UNION ALL SELECT (oid, xmin)::text FROM pg_authid
     UNION ALL SELECT (oid, xmin)::text FROM pg_auth_members
+    UNION ALL SELECT (datdba, datacl)::text FROM pg_database WHERE datname = current_database()
     UNION ALL SELECT (relname, array_agg((nspname, relid) ORDER BY relid))::text FROM zoneproof.relations GROUP BY relname HAVING count(*) > 1
 ) AS facts (fact));
 

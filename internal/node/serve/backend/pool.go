@@ -23,9 +23,9 @@ type Spec struct {
 	// Postgres ends with the run of PostgreSQL.
 	Postgres context.Context
 	Role     string
-	// Catalog is a version that the backend must not predate, since it keeps
-	// its role's defaults and its statements' types from when it first saw them.
-	Catalog uint64
+	// A backend keeps its statements' types from when it first saw them, so one that predates
+	// this version of the catalog forgets its statements. One that predates Oldest is replaced.
+	Catalog, Oldest uint64
 	// Settings is preferred, not required.
 	Settings uint64
 	// Customs identifies the custom settings that exist, since none can be removed.
@@ -79,7 +79,10 @@ func (p *Pool) Take(spec Spec) *Conn {
 	}
 	c := p.idle[best]
 	p.idle = slices.Delete(p.idle, best, best+1)
-	p.lent++
+	if p.lent++; c.spec.Catalog < spec.Catalog {
+		c.spec.Catalog = spec.Catalog
+		c.statements.Purge()
+	}
 	return c
 }
 
@@ -91,7 +94,7 @@ func (c *Conn) suits(spec Spec) bool {
 func (c *Conn) Dedicate(customs uint64) { c.spec.Customs, c.dedicated = customs, true }
 
 func (c *Conn) outdated(spec Spec) bool {
-	return c.spec.Postgres != spec.Postgres || c.spec.Catalog < spec.Catalog
+	return c.spec.Postgres != spec.Postgres || c.spec.Catalog < spec.Oldest
 }
 
 // Open lends a new backend.
