@@ -13,10 +13,11 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// The actions on disks and seats. The first four need Options.DiskFaults, and
+// The actions on disks and seats. The first five need Options.DiskFaults, and
 // the others killed targets.
 const (
 	StallDisk   Action = "stall-disk"   // writes and syncs hang, until MendDisk or Kill
+	SlowDisk    Action = "slow-disk"    // each sync takes 200 ms, until MendDisk or Kill
 	FillDisk    Action = "fill-disk"    // they fail with ENOSPC, until MendDisk or Kill
 	ExhaustDisk Action = "exhaust-disk" // only writes that need a new block do
 	MendDisk    Action = "mend-disk"
@@ -29,6 +30,8 @@ func (s *Supervisor) actOnDisks(action Action, children []*child) error {
 	switch action {
 	case StallDisk:
 		return s.setDisks(children, faultydisk.Stalled)
+	case SlowDisk:
+		return s.setDisks(children, faultydisk.Slow)
 	case FillDisk:
 		return s.setDisks(children, faultydisk.Full)
 	case ExhaustDisk:

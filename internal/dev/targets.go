@@ -98,5 +98,6 @@ func (s *Supervisor) remember(groups []group) {
 
 // faulty says that a fault is in force on a child. The caller holds mu.
 func (s *Supervisor) faulty(c *child) bool {
-	return c.id.State() != proctree.Running || c.postgresPaused || c.disk.Condition() != faultydisk.Sound || s.rules.On(c.host) != network.Fault{}
+	return c.id.State() != proctree.Running || c.postgresPaused || c.disk.Condition() != faultydisk.Sound || s.rules.On(c.host) != network.Fault{} ||
+		s.isStarved(c)
 }

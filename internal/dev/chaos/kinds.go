@@ -35,6 +35,7 @@ var (
 	crashPostgres = blow{[]dev.Action{dev.KillPostgres}, ""}
 	pausePostgres = blow{[]dev.Action{dev.PausePostgres}, dev.Resume}
 	stallDisk     = blow{[]dev.Action{dev.StallDisk}, dev.MendDisk}
+	slowDisk      = blow{[]dev.Action{dev.SlowDisk}, dev.MendDisk}
 	fillDisk      = blow{[]dev.Action{dev.FillDisk}, dev.MendDisk}
 	wipe          = blow{[]dev.Action{dev.Kill, dev.Wipe}, dev.Restart}
 	wipeAndReboot = blow{[]dev.Action{dev.Kill, dev.Wipe, dev.LoseMark}, dev.Restart}
@@ -55,6 +56,7 @@ func kinds() []kind {
 		{name: "crash-postgres", script: onNode(crashPostgres)},
 		{name: "pause-postgres", script: onNode(pausePostgres)},
 		{name: "stalled-disk", script: onNode(stallDisk)},
+		{name: "slow-disk", script: onNode(slowDisk)},
 		{name: "full-disk", script: onNode(fillDisk)},
 		{name: "wiped-disk", script: onNode(wipe, wipeAndReboot), destroys: true},
 		{name: "old-disk", script: oldDisk, destroys: true},

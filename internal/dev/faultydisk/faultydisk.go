@@ -1,4 +1,4 @@
-// Package faultydisk stalls or fills the disk of one process tree. The tree runs
+// Package faultydisk slows, stalls or fills the disk of one process tree. The tree runs
 // under a seccomp filter that refers its positioned writes and its syncs to this
 // process, which lets them through, holds them or fails them. That needs no
 // privilege and no mount, and touches nothing else on the file system.
@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,10 +24,13 @@ type Condition string
 const (
 	Sound   Condition = ""
 	Stalled Condition = "stalled" // they hang
+	Slow    Condition = "slow"    // each sync takes slowSync
 	Full    Condition = "full"    // they fail with ENOSPC
 	// Exhausted fails only the writes that need a new block, as most file systems do when full.
 	Exhausted Condition = "exhausted"
 )
+
+const slowSync = 200 * time.Millisecond
 
 // Disk is one folder, as one process tree sees it.
 type Disk struct {
@@ -124,6 +128,12 @@ func (d *Disk) treat(call notification, condition Condition) {
 	switch {
 	case condition == Stalled:
 		d.held = append(d.held, call)
+	case condition == Slow && (call.number == unix.SYS_FSYNC || call.number == unix.SYS_FDATASYNC):
+		time.AfterFunc(slowSync, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.treat(call, Sound)
+		})
 	case condition == Full, condition == Exhausted && call.needsBlock():
 		respond(d.listener, response{id: call.id, errno: -int32(unix.ENOSPC)})
 	default:
