@@ -38,10 +38,12 @@ func (s *Seat) publish() {
 	if r := s.replica; r != nil && s.output.Proven && s.accepting != nil {
 		if staleness, known := r.staleness(); known {
 			next.Replica, now.Role, now.Epoch, now.Fresh = r, wire.Replica, r.epoch, staleness <= freshLimit
+			now.Slow, now.Distant = s.machine.Slow()
 		}
 	}
 	if next.Postgres == old.duty.Postgres && next.Primary == old.duty.Primary && next.Replica == old.duty.Replica &&
-		now.Role == was.Role && now.Admitting == was.Admitting && now.Fresh == was.Fresh && now.Durable == was.Durable {
+		now.Role == was.Role && now.Admitting == was.Admitting && now.Fresh == was.Fresh && now.Durable == was.Durable &&
+		now.Slow == was.Slow && now.Distant == was.Distant {
 		return
 	}
 	if now.Role != wire.Joining {

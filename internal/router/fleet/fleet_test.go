@@ -48,7 +48,17 @@ func TestReplicaChoice(t *testing.T) {
 
 		near.become(wire.Status{Role: wire.Replica, Epoch: 2})
 		requireZone(c, ticket(), "a stale one is avoided")
+		near.become(wire.Status{Role: wire.Replica, Epoch: 2, Fresh: true, Slow: true})
+		requireZone(c, ticket(), "so is one that says that it is slow")
+		distant := wire.Status{Role: wire.Replica, Epoch: 2, Fresh: true, Distant: true}
+		near.become(distant)
+		cl.nodes[0][c].become(distant)
+		held = ticket()
+		requireZone(a, held, "one that is far from the others serves its own zone")
+		require.Nil(t, cl.Replica(0, held), "and no other")
 		near.become(replica(2))
+		cl.nodes[0][c].become(replica(2))
+		time.Sleep(time.Second)
 
 		near.delay.Store(int64(120 * time.Millisecond))
 		open := cl.Replica(0, ticket())

@@ -20,6 +20,8 @@ const (
 	// measured again every remeasureInterval.
 	slowRoundTrip     = 100 * time.Millisecond
 	remeasureInterval = 250 * time.Millisecond
+	// One that is far from the other seats is used only from this near, in its own zone.
+	nearRoundTrip = 5 * time.Millisecond
 )
 
 var (
@@ -176,13 +178,19 @@ func (l *nodeLink) checkPlace(t *topology.Topology) {
 }
 
 // slow also keeps the measure current, since an avoided link carries nothing.
-func (l *nodeLink) slow() bool {
-	if l.conn.RoundTrip() <= slowRoundTrip {
+func (l *nodeLink) slow(status *wire.Status) bool {
+	limit := slowRoundTrip
+	switch {
+	case status.Slow, status.Distant && l.zone != l.shard.fleet.config.Zone:
+		return true
+	case status.Distant:
+		limit = nearRoundTrip
+	case l.conn.RoundTrip() <= limit:
 		return false
 	}
 	now, last := time.Now().UnixNano(), l.remeasured.Load()
 	if time.Duration(now-last).Abs() > remeasureInterval && l.remeasured.CompareAndSwap(last, now) {
 		l.conn.Ping()
 	}
-	return true
+	return l.conn.RoundTrip() > limit
 }

@@ -168,7 +168,7 @@ func (f *Fleet) Replica(shard int, t *Ticket) *Stream {
 	for i := range topology.Zone(topology.Zones) {
 		zone := (f.config.Zone + i*stride) % topology.Zones
 		status, l := &v.statuses[zone], v.links[zone]
-		if l != nil && l != t.replicas[zone] && status.Role == wire.Replica && status.Fresh && !l.slow() {
+		if l != nil && l != t.replicas[zone] && status.Role == wire.Replica && status.Fresh && !l.slow(status) {
 			t.replicas[zone] = l
 			return newStream(l, 0, t)
 		}
