@@ -18,3 +18,9 @@ func (m *Machine) Fork() (fork wal.Position) {
 	}
 	return fork
 }
+
+// HearsBoth says that neither peer is suspected.
+func (m *Machine) HearsBoth() bool {
+	peers := m.config.Self.Peers()
+	return m.peers[peers[0]].alive() && m.peers[peers[1]].alive()
+}

@@ -8,7 +8,7 @@ import "time"
 const (
 	// A leader waits so long before it goes home, or leaves a busy machine. The waits
 	// are staggered, so that each shard sees what the last one's move has done.
-	returnAfter, balanceAfter, stagger = 30 * time.Second, 10 * time.Second, 15 * time.Second
+	returnAfter, balanceAfter, stagger = 20 * time.Second, 10 * time.Second, 10 * time.Second
 	// For this long, load doesn't overrule an operator or the control plane, and
 	// each of the seats' own moves doubles the wait before the next.
 	homeMemory = 15 * time.Minute
@@ -102,7 +102,7 @@ func (m *Machine) Move() (to Seat, goesHome bool) {
 		return waited >= least<<min(s.recentMoves(), maxDoublings)+turn
 	}
 	switch {
-	case due(s.homesick, returnAfter) && m.mayGoHome():
+	case due(s.homesick, returnAfter) && m.mayGoHome() && m.fitnessOf(m.home()).Record == 0:
 		to, goesHome = m.home(), true
 	case due(s.cramped, balanceAfter):
 		to = m.roomierSeat()
@@ -118,7 +118,7 @@ func (m *Machine) Move() (to Seat, goesHome bool) {
 // welcomes says that a follower is well, and may be given the lead.
 func (m *Machine) welcomes(seat Seat) bool {
 	f := m.fitnessOf(seat)
-	return m.phase == Leading && m.canTakeOver(seat) && f.known() && !f.Slow && f.Record == 0 && !m.settlement.barred[seat]
+	return m.phase == Leading && m.canTakeOver(seat) && f.known() && !f.Slow && !m.settlement.barred[seat]
 }
 
 // loadWith is how busy a follower's machine would be with the lead.

@@ -56,9 +56,9 @@ func TestASlowLeaderYieldsOnceAndReturnsWhenItIsWell(t *testing.T) {
 		s.run(2 * minute)
 		s.expectElections(1)
 		s.p.handicap = s.a.handicap
-		s.run(25_000)
+		s.run(19_000)
 		s.expectElections(1)
-		s.expectLeader(s.p, 25_000)
+		s.expectLeader(s.p, 16_000)
 		s.expectElections(2)
 		s.expectRebuilds(0, 0)
 	})
@@ -134,7 +134,7 @@ func TestSlownessThatFollowsTheShardIsChasedEverLess(t *testing.T) {
 		for _, h := range s.all() {
 			h.ledFlush = 150
 		}
-		s.run(25_000)
+		s.run(19_000)
 		s.expectElections(2)
 		s.run(10 * minute)
 		early := s.highestEpoch()
@@ -149,7 +149,7 @@ func TestAZoneThatIsSlowOnAndOffGetsTheLeadEverLater(t *testing.T) {
 			s.p.distance = 20
 			s.run(10_000)
 			s.p.distance = 0
-			s.run(50_000)
+			s.run(38_000)
 		}
 		s.expectElections(3) // away, back once, and away
 	})

@@ -16,7 +16,7 @@ const (
 	// several, and no single hiccup does.
 	mostPerTick, conviction = 100 * time.Millisecond, time.Second
 	// A seat's record stands for probation, doubled for each earlier strike.
-	probation, strikesLapse, maxStrikes = 30 * time.Second, time.Hour, 6
+	probation, strikesLapse, maxStrikes = 20 * time.Second, time.Hour, 6
 	// crowdedBy is how much busier a machine must be than another to lose its turn.
 	crowdedBy = 0.15
 )

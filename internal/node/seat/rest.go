@@ -87,6 +87,7 @@ func (s *Seat) tick(late time.Duration) {
 		s.primary.quiet += skipped
 		s.primary.tick(s.replicaLags())
 		s.considerYielding()
+		s.considerMoving()
 		s.rest.lead(&s.primary.vitals, s.replicasCanRest())
 	case s.replica != nil && s.accepting != nil:
 		s.replica.quiet += skipped

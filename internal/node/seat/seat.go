@@ -121,7 +121,8 @@ func (s *Seat) Run(ctx context.Context) error {
 }
 
 func (s *Seat) keepTime(ctx context.Context) {
-	_, reassigned := s.process.Topology.Current()
+	t, reassigned := s.process.Topology.Current()
+	s.step(func(m *election.Machine) { m.Bar(barred(t, s.process.Index)) })
 	for {
 		select {
 		case <-s.rest.clock.C:
@@ -133,9 +134,11 @@ func (s *Seat) keepTime(ctx context.Context) {
 				s.tick(late)
 			})
 		case <-reassigned:
-			var t *topology.Topology
 			t, reassigned = s.process.Topology.Current()
-			s.step(func(m *election.Machine) { m.Assign(s.incarnations(t)) })
+			s.step(func(m *election.Machine) {
+				m.Assign(s.incarnations(t))
+				m.Bar(barred(t, s.process.Index))
+			})
 		case <-ctx.Done():
 			return
 		}

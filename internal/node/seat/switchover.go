@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -59,11 +60,15 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 	if successor == s.self {
 		return nil
 	}
+	return s.carryOut(ctx, p, plan{successor: successor, asked: true}, drain)
+}
+
+func (s *Seat) carryOut(ctx context.Context, p *primary, plan plan, drain duty.Drain) error {
 	p.handover.Lock()
 	defer p.handover.Unlock()
 	prepare := p.prepareOnce(drain)
 	for deadline := time.Now().Add(switchoverPatience); ; {
-		err := s.tryHandover(ctx, p, successor, drain, prepare)
+		err := s.tryHandover(ctx, p, plan, drain, prepare)
 		switch {
 		case err == nil:
 			return nil
@@ -75,15 +80,18 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 	}
 }
 
-func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.Seat, drain duty.Drain, prepare preparation) error {
-	if err := s.requireWhole(); err != nil {
+func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain duty.Drain, prepare preparation) error {
+	if err := s.requireReplicas(plan); err != nil {
 		return err
 	}
 	allowance, err := prepare(ctx)
+	if err == nil {
+		allowance, err = plan.allow(allowance)
+	}
 	if err != nil {
 		return err
 	}
-	if err := s.requireWhole(); err != nil {
+	if err := s.requireReplicas(plan); err != nil {
 		return err
 	}
 	resume, err := drainBriefly(ctx, drain)
@@ -91,7 +99,8 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, successor election.S
 		return err
 	}
 	defer resume()
-	p.giveWay(handoverError{successor, allowance, handoverPatience})
+	s.step(func(m *election.Machine) { m.Chose(plan.successor, plan.asked) })
+	p.giveWay(handoverError{plan.successor, allowance, handoverPatience})
 	// The hold may be lifted only when the server has seen the epoch end.
 	for current, changed := s.Current(); current.Primary == p; current, changed = s.Current() {
 		<-changed
@@ -147,10 +156,10 @@ func (p *primary) prepareShutdown(ctx context.Context) (time.Duration, error) {
 	return slowAllowance, nil
 }
 
-func (s *Seat) requireWhole() error {
+func (s *Seat) requireReplicas(plan plan) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if lagging := s.lagging(); len(lagging) > 0 {
+	if lagging := s.lagging(); len(lagging) > 0 && (!plan.twoZones || slices.Contains(lagging, s.names[plan.successor])) {
 		return fmt.Errorf("the shard is degraded, since %v is down or behind", lagging)
 	}
 	return nil

@@ -1,6 +1,8 @@
 package seat
 
 import (
+	"context"
+
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 )
@@ -12,11 +14,13 @@ const (
 	verdictTicks = 4 // none has answered: the zone is lost
 )
 
-// Routers is what a seat needs of the routers that are linked to its node. Neither method may block.
+// Routers is what a seat needs of the routers that are linked to its node. Only Drain may block.
 type Routers interface {
 	LinksFrom(topology.Zone) []*link.Conn
 	// Evict frees the locks that a lost zone's transactions keep from others.
 	Evict(topology.Zone)
+	// Drain is a duty.Drain.
+	Drain(context.Context) (resume func(), err error)
 }
 
 // Consult gives the seat its witnesses. Call it before Run.
