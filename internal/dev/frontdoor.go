@@ -15,11 +15,10 @@ import (
 	"zoneproof/internal/provision"
 )
 
-const (
-	// frontDoor is the kind and the name of the last member, which is in no zone.
-	frontDoor       config.Kind = "front-door"
-	haproxyVariable             = "ZONEPROOF_HAPROXY"
-)
+// frontDoor is the kind and the name of the last member, which is in no zone.
+const frontDoor config.Kind = "front-door"
+
+const haproxyVariable = "ZONEPROOF_HAPROXY"
 
 // FindHAProxy returns $ZONEPROOF_HAPROXY, else the system's, else the copy that "make build" unpacks.
 func FindHAProxy() (string, error) {

@@ -91,6 +91,7 @@ func TestFrontDoor(t *testing.T) {
 		{"a frozen router loses its sessions", leavesFrozen},
 		{"routers that are equally slow stay ready", staysWhenAllAreSlow},
 		{"a slow zone's router loses its sessions", leavesSlow},
+		{"so does one whose zone loses packets", leavesLossy},
 	} {
 		t.Log(step.name)
 		step.run(door{cluster, t})
@@ -179,5 +180,11 @@ func leavesSlow(d door) {
 	require.Contains(d.t, d.readiness(2), "slow or overloaded")
 	d.requireAlive(sessions[0], sessions[1], connect(d.t, d.URL(2)))
 	d.Heal("zone:c")
-	d.sessions()
+}
+
+func leavesLossy(d door) {
+	sessions := d.sessions()
+	d.Lose(3, "zone:a")
+	d.awaitEnd(sessions[0])
+	d.requireAlive(sessions[1], sessions[2])
 }

@@ -57,7 +57,7 @@ func (r *readiness) lag() time.Duration {
 	if r.ready() != nil {
 		return 0
 	}
-	return r.nodes.Lag()
+	return r.nodes.LagAtWorst()
 }
 
 func (r *readiness) run(ctx context.Context) {

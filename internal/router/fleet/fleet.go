@@ -49,8 +49,8 @@ type Fleet struct {
 	failovers failovers
 	// turns numbers the spells in which a primary admits streams, over all shards.
 	turns atomic.Uint64
-	// lag is a time.Duration.
-	lag atomic.Int64
+	// Each is a time.Duration.
+	lag, lagAtWorst atomic.Int64
 	// settling holds the orphans that are being settled.
 	settling sync.Map
 

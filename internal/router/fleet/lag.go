@@ -19,8 +19,8 @@ const (
 	longestProbe            = 250 * time.Millisecond
 	// A link soon repeats a lost packet, but a client's connection takes 200 ms, with rows
 	// locked. So 1% of loss counts as 10 ms, once there are enough packets to tell.
-	lossCost                    = time.Second
-	forgivenPackets, fewPackets = 1, 50
+	lossCost                          = time.Second
+	forgivenPackets, fewPackets, luck = 2, 50, 3
 	// It takes many probes to tell a network that loses a few packets from one that lost one.
 	calmProbes, doubtfulProbes = 1, 8
 )
@@ -29,6 +29,10 @@ const (
 // zero if that is unknown. It grows with all that requests suffer: distance, lost
 // packets, and the wait for this router's CPU. One slow zone elsewhere adds nothing.
 func (f *Fleet) Lag() time.Duration { return time.Duration(f.lag.Load()) }
+
+// LagAtWorst is Lag if the packets lost so far were few only by luck. Routers that lose
+// as many count very differently within a second, so one compares its Lag with this of others.
+func (f *Fleet) LagAtWorst() time.Duration { return time.Duration(f.lagAtWorst.Load()) }
 
 // ClearlySlower says that a lag is too far above another for chance, and enough to matter.
 func ClearlySlower(lag, other time.Duration) bool { return lag > 2*other+3*time.Millisecond }
@@ -58,20 +62,29 @@ type lagTick struct {
 // MeasureLag keeps Lag current until ctx ends. Only a router needs that.
 func (f *Fleet) MeasureLag(ctx context.Context) {
 	var zones [topology.Zones]zoneLag
-	for chans.Sleep(ctx, lagInterval) {
-		var least time.Duration
-		for zone := range topology.Zone(topology.Zones) {
-			if zone == f.config.Zone {
-				continue
+	for ctx.Err() == nil {
+		rounds := calmProbes
+		if slices.ContainsFunc(zones[:], func(z zoneLag) bool { return z.doubt > 0 }) {
+			rounds = doubtfulProbes
+		}
+		// Probes that left together would share a packet.
+		for round := range rounds {
+			for zone := range topology.Zone(topology.Zones) {
+				if z := &zones[zone]; zone != f.config.Zone && (round == 0 || z.doubt > 0) {
+					z.probe(func() *link.Conn { return f.anyLink(zone) })
+				}
 			}
-			z := &zones[zone]
-			z.collect()
-			z.probe(func() *link.Conn { return f.anyLink(zone) })
-			if lag := z.lag(); lag > 0 && (least == 0 || lag < least) {
-				least = lag
+			chans.Sleep(ctx, lagInterval/time.Duration(rounds))
+		}
+		var least, leastAtWorst time.Duration
+		for i := range zones {
+			zones[i].collect()
+			if lag, atWorst := zones[i].lag(); lag > 0 {
+				least, leastAtWorst = min(cmp.Or(least, lag), lag), min(cmp.Or(leastAtWorst, atWorst), atWorst)
 			}
 		}
 		f.lag.Store(int64(least))
+		f.lagAtWorst.Store(int64(leastAtWorst))
 	}
 }
 
@@ -87,20 +100,14 @@ func (f *Fleet) anyLink(zone topology.Zone) *link.Conn {
 
 // probe forgets a zone that has no links, so that it starts afresh when it returns.
 func (z *zoneLag) probe(anyLink func() *link.Conn) {
-	count := calmProbes
-	if z.doubt > 0 {
-		z.doubt, count = z.doubt-1, doubtfulProbes
+	if z.doubt > 0 || z.conn == nil || z.conn.Err() != nil {
+		z.conn = anyLink()
 	}
-	for range count {
-		if z.doubt > 0 || z.conn == nil || z.conn.Err() != nil {
-			z.conn = anyLink()
-		}
-		if z.conn == nil {
-			*z = zoneLag{}
-			return
-		}
-		z.waiting = append(z.waiting, probe{z.conn.Probe(), z.conn})
+	if z.conn == nil {
+		*z = zoneLag{}
+		return
 	}
+	z.waiting = append(z.waiting, probe{z.conn.Probe(), z.conn})
 }
 
 func (z *zoneLag) collect() {
@@ -127,15 +134,16 @@ func (z *zoneLag) collect() {
 }
 
 func (z *zoneLag) note(t lagTick) {
-	if t.lost > 0 || ClearlySlower(t.wait, z.lag()) {
+	z.doubt = max(z.doubt-1, 0)
+	if lag, _ := z.lag(); t.lost > 0 || ClearlySlower(t.wait, lag) {
 		z.doubt = 2 * lagTicks
 	}
 	z.ticks = append(z.ticks[max(len(z.ticks)+1-lagTicks, 0):], t)
 }
 
-func (z *zoneLag) lag() time.Duration {
+func (z *zoneLag) lag() (lag, atWorst time.Duration) {
 	if len(z.ticks) < lagTicks {
-		return 0
+		return 0, 0
 	}
 	var all lagTick
 	for i, t := range slices.SortedFunc(slices.Values(z.ticks), func(a, b lagTick) int { return cmp.Compare(a.wait, b.wait) }) {
@@ -143,5 +151,8 @@ func (z *zoneLag) lag() time.Duration {
 			all.wait += t.wait
 		}
 	}
-	return all.wait/(lagTicks-forgivenTicks) + lossCost*time.Duration(max(all.lost-forgivenPackets, 0))/time.Duration(all.sent+fewPackets)
+	with := func(lost int) time.Duration {
+		return all.wait/(lagTicks-forgivenTicks) + lossCost*time.Duration(max(lost, 0))/time.Duration(all.sent+fewPackets)
+	}
+	return with(all.lost - forgivenPackets), with(all.lost * luck)
 }

@@ -22,18 +22,34 @@ func TestLagShowsWhatLastsAndNotWhatPasses(t *testing.T) {
 		"3% of the packets": {lossy, 5, true},
 	} {
 		var z zoneLag
+		lag := func() time.Duration {
+			lag, _ := z.lag()
+			return lag
+		}
 		for range lagTicks {
-			require.Zero(t, z.lag(), "it is unknown at first")
+			require.Zero(t, lag(), "it is unknown at first")
 			z.note(healthy)
 		}
-		before := z.lag()
+		before := lag()
 		for range c.ticks {
 			z.note(c.odd)
 		}
-		require.Equal(t, c.slower, ClearlySlower(z.lag(), before), name)
+		require.Equal(t, c.slower, ClearlySlower(lag(), before), name)
 		for range lagTicks {
 			z.note(healthy)
 		}
-		require.Equal(t, before, z.lag(), name)
+		require.Equal(t, before, lag(), name)
 	}
+}
+
+func TestLuckMakesNoRouterLookQuickerWhenAllLosePackets(t *testing.T) {
+	var lucky, unlucky zoneLag
+	for i := range lagTicks {
+		lucky.note(lagTick{wait: time.Millisecond, sent: doubtfulProbes, lost: i / (lagTicks - 1)})
+		unlucky.note(lagTick{wait: time.Millisecond, sent: doubtfulProbes, lost: i % 3 / 2})
+	}
+	own, _ := unlucky.lag()
+	other, otherAtWorst := lucky.lag()
+	require.True(t, ClearlySlower(own, other))
+	require.False(t, ClearlySlower(own, otherAtWorst))
 }
