@@ -202,3 +202,23 @@ func (b *bank) readUntilFailure(ctx context.Context, url string, answered *atomi
 		answered.Add(1)
 	}
 }
+
+// Each statement keeps a backend on every shard while it takes its cut, and there are too few for all.
+func TestACrowdOfCutsDoesNotDeadlock(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 3, Settings: map[string]string{"max_connections": "48"}})
+	const sql = "SELECT (SELECT sum(n) FROM t) + (SELECT max(k) FROM t)"
+	var clients []*client
+	for i := range 60 {
+		clients = append(clients, &client{t, s.Connect(i % 2).PgConn()})
+		clients[i].must(sql)
+	}
+	// Each router's statements fill one shard before they reach the other.
+	for router := range 2 {
+		s.Do(dev.Request{Action: dev.Slow, Targets: []string{fmt.Sprint("router:", router)}, Peers: []string{s.Primary(1 + router).Name}, Delay: 60 * time.Millisecond})
+	}
+	var crowd sync.WaitGroup
+	for _, c := range clients {
+		crowd.Go(func() { assert.NoError(t, c.do(sql).err) })
+	}
+	crowd.Wait()
+}

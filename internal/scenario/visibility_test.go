@@ -147,3 +147,24 @@ func TestTooManyPreparedTransactionsAreToldToRetry(t *testing.T) {
 	lock.must("ROLLBACK")
 	running.Wait()
 }
+
+// Its one snapshot is taken by a statement that has nothing to do with the commit.
+func TestARepeatableReadSeesTheRestOfACommit(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	first, second, other := s.keyOn(0), s.keyOn(1), counters
+	for s.must(fmt.Sprintf("SELECT zoneproof.shard_of(%d::bigint)", other)) != "1" {
+		other--
+	}
+	s.lag("router:0")
+	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
+	for n := 1; n <= 20; n++ {
+		committed := writer.send(addSQL(first) + ";" + addSQL(second))
+		for reader.must(readSQL(first)) != fmt.Sprint(n) {
+			require.NoError(t, t.Context().Err())
+		}
+		reader.must("BEGIN ISOLATION LEVEL REPEATABLE READ;" + readSQL(other))
+		require.Equal(t, fmt.Sprint(n), reader.must(readSQL(second)))
+		reader.must("COMMIT")
+		require.NoError(t, (<-committed).err)
+	}
+}

@@ -32,13 +32,14 @@ func DeciderOf(gid string, shards int) (int, error) {
 	return decider, nil
 }
 
-// FootprintOf returns what a transaction may have changed. Routers of 0.1.0 don't say.
-func FootprintOf(gid string) footprint.Footprint {
+// FootprintOf returns what a transaction may have changed, and whether its router said.
+// Those of 0.1.0 don't.
+func FootprintOf(gid string) (changes footprint.Footprint, said bool) {
 	const place = 3
 	if fields := strings.Split(gid, ":"); len(fields) > place {
-		return footprint.Parse(fields[place])
+		return footprint.Parse(fields[place]), true
 	}
-	return footprint.Everything
+	return footprint.Everything, false
 }
 
 // Stamp places a commit across shards, or a statement's snapshots, in one order that

@@ -89,7 +89,7 @@ func (j *job) awaitCommits() bool {
 		j.releaseHold()
 		j.standing = &wire.Standing{}
 		j.hold, j.standing.Stamp = j.order.Hold(&j.Footprint, j.Cut.Hold)
-	case j.Cut != nil && j.hold != nil:
+	case j.Cut != nil && j.Cut.Stamp != 0 && j.hold != nil:
 		wait = j.hold.Fix(j.Cut.Stamp)
 	default:
 		j.releaseHold()

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/wire"
@@ -22,8 +24,8 @@ const (
 	minHold, maxHold = 50 * time.Millisecond, time.Second
 	// raceMemory is how long a router that has met a commit expects to meet more.
 	raceMemory = 10 * time.Second
-	// maxRestarts bounds how often a statement starts over for a lost part.
-	maxRestarts = 3
+	// These bound how often, and for how long, a statement starts over for a lost part.
+	maxRestarts, restartWindow = 3, 2 * time.Second
 )
 
 var (
@@ -173,15 +175,22 @@ func (c *cutting) hold(round []*exchange, patience time.Duration) (stamp wire.St
 	return stamp, err
 }
 
-// snapshots asks all shards at once, since their answers are small.
+// snapshots asks all shards at once, since their answers are small. But a statement that has
+// no backend yet gets that of its lowest shard first. Otherwise two crowds could each fill
+// one shard, and wait for the other's.
 func (c *cutting) snapshots(cut wire.Cut) (round []*exchange, err error) {
-	err = c.s.fanOut(c.shards, func() int { return len(c.shards) }, func(shard int) (*exchange, error) {
+	width := len(c.shards)
+	if p := c.s.tx.part(c.shards[0]); p == nil || p.stream == nil {
+		width = 1
+	}
+	err = c.s.fanOut(c.shards, func() int { return width }, func(shard int) (*exchange, error) {
 		x, err := c.snapshot(shard)
 		if err == nil {
 			x.request.Cut, x.request.Footprint, round = &cut, *c.rows, append(round, x)
 		}
 		return x, err
 	}, func(x *exchange) error {
+		width = len(c.shards)
 		if err := x.finish(); !errors.Is(err, errPaused) {
 			return err
 		}
@@ -193,9 +202,17 @@ func (c *cutting) snapshots(cut wire.Cut) (round []*exchange, err error) {
 	return round, err
 }
 
-// lostToFailover reports whether an error is a part's loss, after which a statement
-// that has left no trace may start over, as it would if it had made only one request.
-func (s *session) lostToFailover(err error, restarts int) bool {
-	return err != nil && asPgError(err) != err && !isStale(err) && !errors.Is(err, errMergesBusy) && //nolint:errorlint // it asks whether it has a SQLSTATE
-		s.interrupt.ctx.Err() == nil && !s.out.broken && restarts < maxRestarts
+// restarts lets a statement that has left no trace start over if it loses a part during its
+// cut, as it would if it had made only one request.
+type restarts struct {
+	began time.Time
+	count int
+}
+
+func (r *restarts) allow(s *session, err error) bool {
+	if _, hasCode := errors.AsType[*pgconn.PgError](err); err == nil || hasCode || isStale(err) || errors.Is(err, errMergesBusy) {
+		return false
+	}
+	r.count++
+	return s.interrupt.ctx.Err() == nil && !s.out.broken && r.count <= maxRestarts && time.Since(r.began) < restartWindow
 }

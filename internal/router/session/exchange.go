@@ -32,7 +32,9 @@ type part struct {
 	owed []wire.Step
 	// wrote says that it has written or locked, so its results are provisional.
 	wrote bool
-	visit share.Visit
+	// hasSnapshot says that a statement has taken one.
+	hasSnapshot bool
+	visit       share.Visit
 }
 
 func (p *part) close() {
@@ -89,9 +91,7 @@ func (s *session) prepareExchange(x *exchange, p *part, steps []wire.Step, end w
 		request: wire.Request{Catalog: s.catalog().Version, Steps: steps, End: end},
 		ticket:  fleet.Ticket{Arrived: s.arrival()},
 	}
-	if end == wire.Commit && s.tx.stake.defers {
-		x.request.Footprint = s.tx.stake.changes
-	}
+	x.lookAhead()
 	if len(p.owed) > 0 {
 		x.request.Steps, p.owed = slices.Concat(p.owed, steps), nil
 	}
@@ -207,6 +207,7 @@ func (x *exchange) attempt() (again bool, err error) {
 	case x.paused:
 		return false, errPaused
 	case reply.Outcome == wire.Done:
+		x.part.hasSnapshot = x.part.hasSnapshot || x.takesSnapshot()
 		if x.request.End == wire.Commit && x.part.wrote {
 			x.s.token.cover(x.part.shard, reply.Durable)
 		}

@@ -103,7 +103,7 @@ func (s *session) startMerge(name string, d *deferred, at place, staysOpen bool,
 	s.out.flushIfDue()
 	mark, fresh := s.out.position(), len(s.tx.parts) == 0
 	var err error
-	for restarts := 0; ; restarts++ {
+	for again := (restarts{began: time.Now()}); ; {
 		m := &merging{s: s, place: at, portal: name, alone: fresh && s.lastStatement() && !s.tx.inBlock()}
 		if err = m.start(d, staysOpen); err == nil {
 			d.merging = m
@@ -112,7 +112,7 @@ func (s *session) startMerge(name string, d *deferred, at place, staysOpen bool,
 		if m.failed = err != nil; m.failed {
 			m.release()
 		}
-		if !m.cut || !fresh || !s.lostToFailover(err, restarts) || !s.out.rewind(mark) {
+		if !m.cut || !fresh || !again.allow(s, err) || !s.out.rewind(mark) {
 			break
 		}
 		s.tx.leaveAll()

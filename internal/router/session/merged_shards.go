@@ -159,7 +159,7 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 		x := s.newExchange(p, own, end, &pageSink{Page: merge.Page{Shard: shard}, m: m, part: p, final: final, pageTally: tally})
 		x.request.Catalog, x.readsUnder = m.place.catalog.Version, m.place.catalog
 		if m.trial.add(x); reads && slices.ContainsFunc(own, func(step wire.Step) bool { return step.Op == wire.Bind }) {
-			x.request.Footprint = m.place.footprint
+			x.request.Footprint.Add(&m.place.footprint)
 		}
 		return x, nil
 	}, func(x *exchange) error {

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
 )
 
 // reach is what a statement means for the order of commits across shards (rule 19).
@@ -49,4 +50,21 @@ func (tx *transaction) leaveAll() {
 	for len(tx.parts) > 0 {
 		tx.leave(tx.parts[0].shard)
 	}
+}
+
+// lookAhead gives a request the footprint of what it reads beyond its own statements.
+func (x *exchange) lookAhead() {
+	switch s, end := x.s, x.request.End; {
+	case end == wire.Commit && s.tx.stake.defers:
+		x.request.Footprint = s.tx.stake.changes
+	case end == wire.Stay && !x.part.hasSnapshot && x.takesSnapshot():
+		// All of such a transaction's statements use this snapshot, and their keys are not known yet.
+		if level := s.modes().Isolation; level == repeatableRead || level == serializable {
+			x.request.Footprint = footprint.Everything
+		}
+	}
+}
+
+func (x *exchange) takesSnapshot() bool {
+	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.SQL != "" && step.Flags&wire.NoSnapshot == 0 })
 }

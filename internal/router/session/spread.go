@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
@@ -85,9 +86,9 @@ func (sp *spread) run() error {
 	mark := s.out.position()
 	fresh := !slices.ContainsFunc(sp.place.shards, func(shard int) bool { return s.tx.part(shard) != nil })
 	s.tx.use(sp.place)
-	start := *sp
+	start, again := *sp, restarts{began: time.Now()}
 	err := sp.runOnCut()
-	for restarts := 0; sp.cut && fresh && s.lostToFailover(err, restarts) && s.out.rewind(mark); restarts++ {
+	for sp.cut && fresh && again.allow(s, err) && s.out.rewind(mark) {
 		for _, shard := range sp.place.shards {
 			s.tx.leave(shard)
 		}
@@ -152,7 +153,7 @@ func (sp *spread) exchangeFor(shard int) (_ *exchange, err error) {
 	}
 	x := s.newExchange(p, steps, end, cmp.Or[sink](sp.sink, sp))
 	if x.request.Catalog = sp.place.catalog.Version; !sp.cut {
-		x.request.Footprint = sp.place.footprint
+		x.request.Footprint.Add(&sp.place.footprint)
 	}
 	return x, nil
 }

@@ -32,6 +32,9 @@ type Order struct {
 // part is a prepared transaction.
 type part struct {
 	changes footprint.Footprint
+	// counts is false if a router of 0.1.0 prepared it. Those never give a stamp, so during
+	// an upgrade no statement could take a cut if their commits counted.
+	counts bool
 	// proposed is the least stamp that it can get. It is zero if an earlier primary prepared it.
 	proposed wire.Stamp
 	stamp    wire.Stamp
@@ -51,7 +54,9 @@ func New(epoch wal.Epoch, inherited []string) *Order {
 
 func (o *Order) add(gid string, proposed wire.Stamp) {
 	if o.parts[gid] == nil {
-		o.parts[gid] = &part{changes: wire.FootprintOf(gid), proposed: proposed, stamped: make(chan struct{}), finished: make(chan struct{})}
+		p := &part{proposed: proposed, stamped: make(chan struct{}), finished: make(chan struct{})}
+		p.changes, p.counts = wire.FootprintOf(gid)
+		o.parts[gid] = p
 		o.pending.Add(1)
 	}
 }
@@ -71,7 +76,7 @@ func (o *Order) Committing(ctx context.Context, gid string, stamp wire.Stamp) er
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	p := o.parts[gid]
-	if p == nil { // it is finished
+	if p == nil || !p.counts {
 		return nil
 	}
 	if stamp == 0 {

@@ -125,5 +125,7 @@ func TestARequestWaitsOnlyForEarlierPartsOfItsKeys(t *testing.T) {
 	require.NoError(t, o.Committing(t.Context(), ofOldRouter, 0))
 	o.Finished(ofOldRouter)
 	require.Nil(t, wait())
+	require.Equal(t, wire.Commits{Epoch: 1}, o.Commits())
+	require.NoError(t, o.Committing(t.Context(), o.Parts()[0], 0))
 	require.Equal(t, wire.Commits{Epoch: 1, All: 1, Unstamped: 1}, o.Commits())
 }
