@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/batch"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/wal"
@@ -14,11 +15,8 @@ import (
 // Measure returns a Round's Reach and Barrier, once that much is flushed here.
 type Measure func() (reach wal.LSN, barrier bool, err error)
 
-// Pace is what the gate's owner says of the time to leave between rounds.
-type Pace interface {
-	// Pressure, from 0 to 1, is how short of CPU the machine is. Rounds grow with it.
-	Pressure() float64
-}
+// Commits wait for a round, so a small crowd is served as fast as the disk allows.
+const smallCrowd, fullRound = 8, 48
 
 type waiter struct {
 	round   uint64
@@ -28,7 +26,6 @@ type waiter struct {
 // Gate belongs to one epoch and one run of PostgreSQL.
 type Gate struct {
 	probe func(round uint64)
-	pace  Pace
 	full  chan struct{}
 	wake  chan struct{}
 
@@ -36,13 +33,16 @@ type Gate struct {
 	releasing sync.Mutex
 	due       []waiter
 
-	mu        sync.Mutex
-	ledger    Ledger
-	waiters   []waiter
-	begun     uint64 // rounds
-	gathered  int    // waiters for the next round
-	quorum    int    // and how many of them end the gathering
-	crowd     crowd
+	mu       sync.Mutex
+	ledger   Ledger
+	waiters  []waiter
+	begun    uint64 // rounds
+	gathered int    // waiters for the next round
+	quorum   int    // and how many of them end the gathering
+	crowd    batch.Crowd
+	// timed is a round that began at timedAt and has not passed, or zero.
+	timed     uint64
+	timedAt   time.Time
 	measuring bool
 	expired   uint64 // waiters of rounds up to this one have waited too long
 	ended     bool
@@ -50,8 +50,8 @@ type Gate struct {
 
 // New makes a gate, through which nothing passes until Run. Probe asks the
 // replicas to confirm the epoch, and must not block.
-func New(probe func(round uint64), pace Pace) *Gate {
-	return &Gate{probe: probe, pace: pace, wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
+func New(probe func(round uint64)) *Gate {
+	return &Gate{probe: probe, crowd: batch.Crowd{Few: smallCrowd, Full: fullRound}, wake: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 }
 
 // Pass implements duty.Primary.
@@ -63,7 +63,7 @@ func (g *Gate) Pass(release func(durable wal.LSN, err error)) {
 		return
 	}
 	g.waiters = append(g.waiters, waiter{round: g.begun + 1, release: release})
-	g.crowd.see(len(g.waiters))
+	g.crowd.See(len(g.waiters))
 	// Neither blocks, since Run empties both before it begins the next round.
 	switch g.gathered++; g.gathered {
 	case 1:
@@ -98,8 +98,8 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			g.measuring = false
 			g.ledger.Add(round)
 		})
-		if next.quorum > 1 {
-			timer.Reset(next.patience)
+		if next.Quorum > 1 {
+			timer.Reset(next.Patience)
 			select {
 			case <-timer.C:
 			case <-g.full:
@@ -108,16 +108,18 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 	}
 }
 
-func (g *Gate) begin() (Round, gathering) {
+func (g *Gate) begin() (Round, batch.Gathering) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	select {
 	case <-g.full:
 	default:
 	}
-	next := g.crowd.next(g.pace)
-	g.begun++
-	g.gathered, g.quorum, g.measuring = 0, next.quorum, true
+	next := g.crowd.Next()
+	if g.begun++; g.timed == 0 {
+		g.timed, g.timedAt = g.begun, time.Now()
+	}
+	g.gathered, g.quorum, g.measuring = 0, next.Quorum, true
 	return Round{Number: g.begun}, next
 }
 
@@ -139,6 +141,10 @@ func (g *Gate) update(change func()) {
 	g.mu.Lock()
 	change()
 	passed, durable := g.ledger.Passed()
+	if g.timed != 0 && passed >= g.timed {
+		g.timed = 0
+		g.crowd.Took(time.Since(g.timedAt))
+	}
 	if g.ended {
 		g.expired = g.begun + 1
 	}

@@ -55,7 +55,7 @@ func TestWaiterNeedsARoundThatBeganAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithCancel(t.Context())
 		reaches := make(chan wal.LSN)
-		g := gate.New(func(uint64) {}, pressure(0))
+		g := gate.New(func(uint64) {})
 		go func() { _ = g.Run(ctx, func() (wal.LSN, bool, error) { return <-reaches, true, nil }) }()
 		verdicts := make(chan verdict, 8)
 		wait := func(name string) {
@@ -109,7 +109,7 @@ func TestBarrierFlushesAnAsynchronousCommit(t *testing.T) {
 
 func TestGateGoesOnAfterItsWaitersExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := gate.New(func(uint64) {}, pressure(0))
+		g := gate.New(func(uint64) {})
 		go func() { _ = g.Run(t.Context(), func() (wal.LSN, bool, error) { return 100, false, nil }) }()
 		verdicts := make(chan error, 2)
 		wait := func() {
@@ -127,23 +127,18 @@ func TestGateGoesOnAfterItsWaitersExpire(t *testing.T) {
 	})
 }
 
-// pressure is the pace of a machine that is this short of CPU.
-type pressure float64
-
-func (p pressure) Pressure() float64 { return float64(p) }
-
 // A paced gate takes flushTime for each round, and hears from a replica tripTime later.
 const flushTime, tripTime = 500 * time.Microsecond, 2 * time.Millisecond
 
 // paced runs a gate under clients for a second of fake time, and counts its rounds and waiters.
-func paced(t *testing.T, pace gate.Pace, clients func(pass func() bool)) (rounds, passed int) {
+func paced(t *testing.T, clients func(pass func() bool)) (rounds, passed int) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, end := context.WithTimeout(t.Context(), time.Second)
 		defer end()
 		var g *gate.Gate
 		g = gate.New(func(round uint64) {
 			time.AfterFunc(tripTime, func() { g.Acknowledge(1, gate.Ack{Probe: round}) })
-		}, pace)
+		})
 		var count atomic.Int64
 		go clients(func() bool {
 			verdict := make(chan error, 1)
@@ -182,20 +177,16 @@ func arriving(perSecond int) func(func() bool) {
 
 func TestRoundsAreSizedByTheCrowd(t *testing.T) {
 	const unhindered = int(time.Second / (flushTime + tripTime + time.Millisecond))
-	_, passed := paced(t, pressure(1), inTurn(1))
+	_, passed := paced(t, inTurn(1))
 	require.InDelta(t, unhindered, passed, 1, "a lone client never waits for others")
 	for _, clients := range []int{4, 12, 32} {
-		_, passed = paced(t, pressure(0), inTurn(clients))
+		_, passed = paced(t, inTurn(clients))
 		require.Greater(t, passed, clients*unhindered*3/4, "%d clients that take turns lose little", clients)
 	}
-	_, passed = paced(t, pressure(1), inTurn(12))
-	require.Greater(t, passed, 12*unhindered*3/4, "a round doesn't wait for more clients than there are")
-	rounds, passed := paced(t, pressure(0), arriving(500))
+	rounds, passed := paced(t, arriving(500))
 	require.InDelta(t, passed, rounds, 3, "a trickle is served at once")
-	rounds, passed = paced(t, pressure(0), arriving(4000))
+	rounds, passed = paced(t, arriving(4000))
 	require.Greater(t, passed, 8*rounds, "a crowd shares rounds")
-	rounds, passed = paced(t, pressure(1), arriving(1000))
-	require.Greater(t, passed, 8*rounds, "so do fewer, on a busy machine")
-	rounds, passed = paced(t, pressure(1), arriving(20000))
+	rounds, passed = paced(t, arriving(20000))
 	require.Less(t, passed, 50*rounds, "a full round goes at once")
 }

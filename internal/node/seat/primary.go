@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zoneproof/internal/cpu"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/gate"
 	"zoneproof/internal/postgres"
@@ -24,7 +23,7 @@ const (
 
 var errStalled = errors.New("PostgreSQL or its disk has stalled")
 
-// primary implements duty.Primary and gate.Pace for one Lead task.
+// primary implements duty.Primary for one Lead task.
 type primary struct {
 	task   election.Task
 	epoch  wal.Epoch
@@ -47,7 +46,7 @@ type primary struct {
 
 func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server) *primary {
 	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server}
-	p.gate = gate.New(p.probe, p)
+	p.gate = gate.New(p.probe)
 	return p
 }
 
@@ -61,7 +60,6 @@ func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string,
 }
 
 func (p *primary) Throttle() time.Duration { return time.Duration(p.throttle.Load()) }
-func (p *primary) Pressure() float64       { return cpu.Pressure() }
 
 func (p *primary) probe(round uint64) {
 	for i := range p.feeds {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"zoneproof/internal/batch"
 	"zoneproof/internal/chans"
-	"zoneproof/internal/cpu"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -35,8 +35,7 @@ const (
 	// batchBytes leaves room for results that have grown, since a batch can't stream.
 	batchBytes = partBytes / 2
 	// batchPatience bounds how long one slow read holds up the others.
-	batchPatience = 150 * time.Millisecond
-	maxGather     = 4 * time.Millisecond
+	batchPatience = 75 * time.Millisecond
 	maxWorkers    = 8
 	maxQueued     = maxWorkers * maxBatch * 8
 )
@@ -63,20 +62,25 @@ type lane struct {
 	// running counts the workers that have a batch, of which the last began at began.
 	running int
 	began   time.Time
-	// full ends a worker's wait for more reads.
-	full chan struct{}
+	// underWay counts the reads that are queued or running.
+	underWay int
+	// full ends a worker's wait for more reads, once a quorum is queued.
+	quorum int
+	full   chan struct{}
 }
 
 type batches struct {
 	mu    sync.Mutex
 	lanes map[laneKey]*lane
+	// crowd outlasts the lanes, which come and go with their reads.
+	crowd batch.Crowd
 	// quick has the size of each shape's result, when it last ran alone.
 	quick *simplelru.LRU[uint64, int]
 }
 
 func newBatches() *batches {
 	quick, _ := simplelru.NewLRU[uint64, int](quickEntries, nil) // fails only for size 0
-	return &batches{lanes: map[laneKey]*lane{}, quick: quick}
+	return &batches{lanes: map[laneKey]*lane{}, crowd: batch.Crowd{Few: batch.FewReads, Full: fullBatch}, quick: quick}
 }
 
 // soleStatement returns the shape of a keyed request that runs one statement to its end.
@@ -143,7 +147,8 @@ func (b *batches) offer(st *stream, request *wire.Request) bool {
 		b.lanes[key] = l
 	}
 	l.queued = append(l.queued, member{stream: st, request: request, bytes: size})
-	if len(l.queued) == fullBatch {
+	l.underWay++
+	if b.crowd.See(l.underWay); len(l.queued) == l.quorum {
 		chans.Signal(l.full)
 	}
 	if l.workers < maxWorkers && (len(l.queued) > l.workers*maxBatch || l.heldUp()) {
@@ -157,8 +162,7 @@ func (l *lane) heldUp() bool {
 	return l.running == l.workers && len(l.queued) >= fullBatch/2 && time.Since(l.began) > slowBatch
 }
 
-// work runs a lane's batches until it is empty. On a busy machine it lets the
-// next one gather, unless the lane has a lone client.
+// work runs a lane's batches until it is empty, and lets each next one gather.
 func (b *batches) work(key laneKey, l *lane) {
 	var members []member
 	for {
@@ -166,21 +170,28 @@ func (b *batches) work(key laneKey, l *lane) {
 		if members, more = b.take(key, l, members[:0]); len(members) == 0 {
 			return
 		}
+		began := time.Now()
 		if !runBatch(members) {
 			b.disband(members)
 		}
-		if queued := b.finish(l); !more && queued < fullBatch && len(members)+queued > 1 {
-			chans.SleepUnless(context.Background(), cpu.Linger(maxGather), l.full)
+		if patience := b.finish(l, len(members), time.Since(began)); !more && patience > 0 {
+			chans.SleepUnless(context.Background(), patience, l.full)
 		}
 	}
 }
 
-// finish ends a batch, and counts the reads that wait for the next.
-func (b *batches) finish(l *lane) (queued int) {
+// finish ends a batch, and says how long the next may gather.
+func (b *batches) finish(l *lane, members int, took time.Duration) (patience time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l.running--
-	return len(l.queued)
+	b.crowd.See(l.underWay)
+	b.crowd.Took(took)
+	next := b.crowd.Next()
+	l.running, l.underWay, l.quorum = l.running-1, l.underWay-members, next.Quorum
+	if len(l.queued) >= next.Quorum {
+		return 0
+	}
+	return next.Patience
 }
 
 // take moves the next batch into members, and says whether it was full.

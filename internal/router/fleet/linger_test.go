@@ -8,27 +8,32 @@ import (
 )
 
 func TestReadsLingerOnlyWhileThatFillsAPacket(t *testing.T) {
-	// packets sends 1,200 reads on a busy machine, and returns their longest wait too.
-	packets := func(gap time.Duration) (count int, longest time.Duration) {
+	// packets sends 1,200 reads that are each answered a trip after they leave, and returns their longest wait too.
+	packets := func(gap, trip time.Duration) (count int, longest time.Duration) {
 		var l lingering
-		var leaves time.Time
-		for i, now := -100, time.Now(); i < 1200; i, now = i+1, now.Add(gap) {
-			wait := l.wait(now, func(most time.Duration) time.Duration { return most })
+		var leaves []time.Time // of those under way
+		var last time.Time
+		for i, now := -1000, time.Now(); i < 1200; i, now = i+1, now.Add(gap) {
+			for ; len(leaves) > 0 && leaves[0].Add(trip).Before(now); leaves = leaves[1:] {
+				l.end(trip)
+			}
+			wait := l.wait(now)
 			if i >= 0 {
-				longest = max(longest, wait)
-				if now.After(leaves) {
+				if longest = max(longest, wait); now.After(last) {
 					count++
 				}
 			}
-			leaves = now.Add(wait)
+			last = now.Add(wait)
+			leaves = append(leaves, last)
 		}
 		return count, longest
 	}
-	_, longest := packets(10 * time.Millisecond)
+	const ms = time.Millisecond
+	_, longest := packets(10*ms, ms)
 	require.Zero(t, longest, "a sparse link")
-	count, longest := packets(800 * time.Microsecond)
-	require.Equal(t, maxLinger, longest)
-	require.Equal(t, 300, count)
-	count, _ = packets(10 * time.Microsecond)
-	require.Equal(t, 1200/fullPacket, count, "a full packet leaves at once")
+	count, longest := packets(ms, 4*ms)
+	require.Less(t, count, 600, "reads that overlap share packets")
+	require.LessOrEqual(t, longest, 12*ms)
+	count, _ = packets(ms/100, ms)
+	require.InDelta(t, 1200/fullPacket, count, 1, "a full packet leaves at once")
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
-	"zoneproof/internal/cpu"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -51,8 +50,10 @@ type Stream struct {
 	// its outcome will end the stream.
 	outstanding, last bool
 	over              error
-	replies           []wire.Reply
-	firstReply        [1]wire.Reply // spares most requests an allocation
+	// leaves is when a read that may linger is due to be sent.
+	leaves     time.Time
+	replies    []wire.Reply
+	firstReply [1]wire.Reply // spares most requests an allocation
 }
 
 func newStream(l *nodeLink, epoch wal.Epoch, t *Ticket) *Stream {
@@ -92,7 +93,7 @@ func (s *Stream) Send(r *wire.Request) error {
 	s.committing = r.End == wire.Commit && !s.OnReplica()
 	s.outstanding, s.last, r.Stream = true, r.End != wire.Stay, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
-	l.conn.SendWithin(l.lingerFor(r), wire.KindRequest, r)
+	l.conn.SendWithin(s.lingerFor(r), wire.KindRequest, r)
 	return nil
 }
 
@@ -116,16 +117,16 @@ func writes(r *wire.Request) bool {
 	return slices.ContainsFunc(r.Steps, func(step wire.Step) bool { return step.Flags&wire.Writes != 0 })
 }
 
-// lingerFor lets a read on a busy machine wait to share a packet. It holds no
-// lock meanwhile, unlike a transaction's statement. The caller holds l.mu.
-func (l *nodeLink) lingerFor(r *wire.Request) time.Duration {
+// lingerFor lets a read wait to share a packet. It holds no lock meanwhile, unlike a
+// transaction's statement. The caller holds link.mu.
+func (s *Stream) lingerFor(r *wire.Request) time.Duration {
 	if r.Open == nil || r.End == wire.Stay || writes(r) {
 		return 0
 	}
-	if wait := l.lingering.wait(time.Now(), cpu.Linger); len(l.streams) > 1 {
-		return wait
-	}
-	return 0
+	now := time.Now()
+	wait := s.link.lingering.wait(now)
+	s.leaves = now.Add(wait)
+	return wait
 }
 
 func (s *Stream) register() {
@@ -215,6 +216,9 @@ func (s *Stream) push(reply *wire.Reply) {
 func (s *Stream) finish(reason error) {
 	l := s.link
 	s.over, s.outstanding = reason, false
+	if !s.leaves.IsZero() {
+		l.lingering.end(time.Since(s.leaves))
+	}
 	delete(l.streams, s.id)
 	if len(l.streams) == 0 {
 		l.conn.Unwatch()
