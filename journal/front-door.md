@@ -19,6 +19,10 @@ the first and the second freeze.
 | HikariCP | 4.1 s, 4.1 s | 0.69 s, 0.54 s |
 | node-postgres | 2.1 s, 2.0 s | 0.67 s, 0.52 s |
 
+Those were the URLs' best runs. Others gave up to 18 s for pgxpool, 14 s for HikariCP and 5.3 s for node-postgres.
+At a load of 110, the front door's column was 0.7 to 1.7 s. So was that of direct clients that had no connection to the frozen
+router, which points to the slower failover of a starved machine.
+
 Timeouts also bound every honest statement, and libpq has none for a server that acknowledges but doesn't answer.
 
 ## When every check fails
