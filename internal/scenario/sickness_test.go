@@ -36,6 +36,8 @@ func TestPrimaryWithNoFreeBlockHandsOver(t *testing.T) {
 	s.awaitStatus(admin.Degraded, s.p.Name+": its disk is full")
 
 	epoch := s.Primary(0).Epoch
+	_, err := s.operator().Switchover(t.Context(), 0, s.p.Zone)
+	require.ErrorContains(t, err, "has a full disk")
 	time.Sleep(several)
 	s.MendDisk(s.p.Name)
 	s.requireRecovery()

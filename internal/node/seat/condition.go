@@ -31,12 +31,13 @@ type peerCondition struct {
 	heard time.Time
 	// told is false for a peer that has not been heard, or whose release sends no condition.
 	told bool
+	sick bool
 	// freshIn is the epoch in which it is a fresh replica, or zero.
 	freshIn wal.Epoch
 }
 
 func (c *conditions) take(beat *heartbeat) {
-	peer := peerCondition{heard: time.Now(), told: beat.Condition != nil}
+	peer := peerCondition{heard: time.Now(), told: beat.Condition != nil, sick: beat.Fitness.Sick}
 	if peer.told {
 		peer.condition = *beat.Condition
 	}

@@ -47,6 +47,12 @@ func (s *Seat) Sick() bool {
 	return s.sickness != nil
 }
 
+func (s *Seat) isSicker(peer election.Seat) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conditions.peers[peer].sick && s.sickness == nil
+}
+
 // checkRegularly calls check regularly until ctx ends.
 func (s *Seat) checkRegularly(ctx context.Context, check func()) {
 	for round := 1; chans.Sleep(ctx, healthInterval); round++ {

@@ -60,6 +60,9 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 	if successor == s.self {
 		return nil
 	}
+	if s.isSicker(successor) {
+		return fmt.Errorf("%s has a full disk or a corrupt page, and would hand the shard straight back", s.names[successor])
+	}
 	return s.carryOut(ctx, p, plan{successor: successor, asked: true}, drain)
 }
 
