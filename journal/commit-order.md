@@ -90,7 +90,18 @@ as overloaded. So a statement gets its lowest shard's backend before it asks for
 Mean milliseconds for one client on four shards. Both releases ran at the same time, once, on a machine that other work kept at a load of about 50,
 where each pass through the gate took several milliseconds. Differences of a fifth are noise.
 
-BENCH
+| Statement | 0.1.0, alone | Now, alone | 0.1.0, beside six writers | Now, beside six writers |
+|---|---|---|---|---|
+| Read one key | 2.4 | 2.5 | 9.4 | 10.2 |
+| Write one key | 4.0 | 4.1 | 9.7 | 10.3 |
+| Transfer between two keys | 13.5 | 13.4 | 48 | 38 |
+| Sum of all shards | 2.7 | 3.2 | 17 | 70 |
+| Rows of all shards | 4.0 | 4.8 | 18 | 82 |
+| Query of two steps | 7.4 | 13.0 | 49 | 139 |
+| `UPDATE` on all shards | 7.3 | 12.4 | 36 | 126 |
+
+Beside the sums, the writers committed 157 transfers a second in 0.1.0, and 178 now. A statement that races with transfers takes about as long as two of them, since it
+waits once for rule 19 and once under its hold.
 
 In four cuts of a zone whose router was committing across three shards, the longest read of that commit's own keys took 0.35 to 0.45 s, and the longest write
 of other keys 0.04 to 0.37 s. In 0.1.0 the latter took 0.06 to 0.79 s. Both include the failovers of that zone's primaries.
