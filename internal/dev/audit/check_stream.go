@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+func (c *checker) checkStreams() {
+	var rebuilt []Row
+	counters := map[int64][]Row{}
+	for shard, deliveries := range c.Deliveries {
+		lines := c.mergeDeliveries(shard, deliveries)
+		c.checkCommitOrder(shard, lines)
+		for _, line := range lines {
+			row := line.Row
+			if row.Writer != 0 {
+				c.applied[row.Writer] = append(c.applied[row.Writer], row)
+			}
+			if isReceipt := row.Version == 0 && row.Writer != 0; isReceipt {
+				rebuilt = append(rebuilt, row)
+			} else {
+				counters[row.Key] = append(counters[row.Key], row)
+			}
+		}
+	}
+	for key, rows := range counters {
+		rebuilt = append(rebuilt, rows[len(rows)-1])
+		if c.consecutive(key, rows) {
+			c.versions[key] = rows
+		}
+	}
+	surplus := map[Row]int{}
+	for _, row := range rebuilt {
+		surplus[row]++
+	}
+	for _, row := range c.Stored {
+		surplus[row]--
+	}
+	for row, n := range surplus {
+		if n != 0 {
+			c.broken(StreamWhole, "the stream leaves %+d copies of %+v, compared with the tables", n, row)
+		}
+	}
+}
+
+// mergeDeliveries returns a shard's lines by position. Each delivery must be a stretch of them, with no gap.
+func (c *checker) mergeDeliveries(shard int, deliveries []Delivery) []Line {
+	byPosition := map[string]Line{}
+	for _, d := range deliveries {
+		for _, line := range d.Lines {
+			byPosition[line.Position] = line
+		}
+	}
+	lines := slices.SortedFunc(maps.Values(byPosition), func(a, b Line) int { return strings.Compare(a.Position, b.Position) })
+	for _, d := range deliveries {
+		first, repeated := slices.BinarySearchFunc(lines, d.After, func(l Line, after string) int { return strings.Compare(l.Position, after) })
+		if repeated {
+			first++
+		}
+		for i, line := range d.Lines {
+			if first+i >= len(lines) || lines[first+i] != line {
+				c.broken(StreamStable, "on shard %d, line %d after %q was %+v, which differs from another delivery or is out of order", shard, i, d.After, line)
+				break
+			}
+		}
+	}
+	return lines
+}
+
+// checkCommitOrder requires each transaction's lines to be together, and to follow those
+// of every transaction that was acknowledged before it began.
+func (c *checker) checkCommitOrder(shard int, lines []Line) {
+	var startedLast *Request
+	ended := map[int64]bool{}
+	for i, line := range lines {
+		r := c.requests[line.Row.Writer]
+		if r == nil {
+			continue
+		}
+		goesOn := i+1 < len(lines) && lines[i+1].Row.Writer == r.ID
+		if ended[r.ID] || line.Last == goesOn {
+			c.broken(StreamOrder, "on shard %d, the lines of %v are apart, or %s is wrongly marked as last or not", shard, r, line.Position)
+		}
+		ended[r.ID] = !goesOn
+		if startedLast == nil || r.Start > startedLast.Start {
+			startedLast = r
+		} else if r.Outcome == Committed && r.End < startedLast.Start {
+			c.broken(StreamOrder, "on shard %d, %v follows %v", shard, r, startedLast)
+		}
+	}
+}
+
+func (c *checker) consecutive(key int64, rows []Row) bool {
+	good, before := true, Row{Version: -1}
+	for _, row := range rows {
+		if row.Version != before.Version+1 {
+			good = false
+			promise := Linearizable
+			if row.Version > before.Version {
+				promise = StreamWhole
+			} else if c.Guards[key] != "" {
+				promise = Exclusive
+			}
+			c.broken(promise, "on key %d, %v wrote version %d over version %d of %v", key,
+				c.requests[row.Writer], row.Version, before.Version, c.requests[before.Writer])
+		}
+		before = row
+	}
+	return good
+}

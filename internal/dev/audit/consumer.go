@@ -1,0 +1,105 @@
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// consumer reads one shard's change stream, and keeps the lines of the round's tables.
+type consumer struct {
+	routers routers
+	schema  string
+	shard   int
+	// after is where the next call starts.
+	after string
+	// marker is the highest that has arrived.
+	marker     int64
+	deliveries []Delivery
+}
+
+// callsPerConnection is how often, on average, a consumer moves to another router and goes back a little.
+const callsPerConnection = 200
+
+// readUntil reads on, through any faults, until done says to stop.
+func (c *consumer) readUntil(ctx context.Context, done func() bool) error {
+	for !done() {
+		err := c.routers.persist(ctx, func(ctx context.Context, conn *pgx.Conn) error {
+			c.goBack()
+			for calls := rand.IntN(2 * callsPerConnection); calls >= 0 && !done(); calls-- {
+				if err := c.call(ctx, conn); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("read the changes of shard %d after %q: %w", c.shard, c.after, err)
+		}
+	}
+	return nil
+}
+
+// goBack starts a delivery a few lines before the end of the last, as after a consumer's crash.
+func (c *consumer) goBack() {
+	if len(c.deliveries) > 0 {
+		if lines := c.deliveries[len(c.deliveries)-1].Lines; len(lines) > 0 {
+			c.after = lines[max(0, len(lines)-1-rand.IntN(20))].Position
+		}
+	}
+	c.deliveries = append(c.deliveries, Delivery{After: c.after})
+}
+
+func (c *consumer) call(ctx context.Context, conn *pgx.Conn) error {
+	var next, lines string
+	if err := conn.QueryRow(ctx, "SELECT * FROM zoneproof.changes($1, $2)", c.shard, c.after).Scan(&next, &lines); err != nil {
+		return err
+	}
+	delivery := &c.deliveries[len(c.deliveries)-1]
+	for text := range strings.Lines(lines) {
+		if err := c.take(delivery, text); err != nil {
+			return err
+		}
+	}
+	c.after = next
+	return nil
+}
+
+func (c *consumer) take(delivery *Delivery, text string) error {
+	if !strings.Contains(text, c.schema) {
+		return nil
+	}
+	var change struct {
+		Shard               int
+		Position, Table, Op string
+		Last                bool
+		After               struct {
+			Row
+			ID int64
+		}
+	}
+	if err := json.Unmarshal([]byte(text), &change); err != nil || change.Shard != c.shard {
+		return wrongAnswer("the stream has the line %q", text)
+	}
+	switch table := strings.TrimPrefix(change.Table, c.schema+"."); {
+	case table == "markers":
+		c.marker = max(c.marker, change.After.ID)
+	case change.Op != "schema" && slices.Contains(recorded, table):
+		hash := fnv.New64a()
+		_, _ = hash.Write([]byte(text)) // never fails
+		delivery.Lines = append(delivery.Lines, Line{change.Position, change.After.Row, change.Last, hash.Sum64()})
+	}
+	return nil
+}
+
+func (c *consumer) readToMarker(ctx context.Context, marker int64) error {
+	ctx, cancel := context.WithTimeout(ctx, persistence)
+	defer cancel()
+	return c.readUntil(ctx, func() bool { return c.marker >= marker })
+}

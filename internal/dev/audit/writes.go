@@ -1,0 +1,163 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const addToBalance = "UPDATE accounts SET v = v + 1, writer = $2, balance = balance + $3 WHERE k = $1 RETURNING " + columns
+
+var increments = []work{
+	{"increment", increment},
+	{"increment in a function", func(a *attempt) error {
+		keys := a.someAccounts(1)
+		return a.write(keys, "SELECT * FROM touch($1, $2)", keys[0], a.ID)
+	}},
+	{"increment with no result", func(a *attempt) error {
+		a.Writes = a.someAccounts(1)
+		return a.exec("UPDATE accounts SET v = v + 1, writer = $2 WHERE k = $1", a.Writes[0], a.ID)
+	}},
+	{"serializable increment", func(a *attempt) error {
+		return a.block("BEGIN ISOLATION LEVEL SERIALIZABLE", func() error { return a.readAndWrite("accounts", a.someAccounts(1)[0]) })
+	}},
+}
+
+var transfers = []work{
+	{"transfer", func(a *attempt) error { return a.block("BEGIN", a.transfer) }},
+	{"transfer in one statement", transferInOneStatement},
+	{"transfer in a pipeline", transferInPipeline},
+	{"transfer and sum", func(a *attempt) error {
+		return a.block("BEGIN", func() error { return inOrder(a.transfer, func() error { return a.sum(plainSum) }) })
+	}},
+	{"transfer rolled back", func(a *attempt) error {
+		return a.block("BEGIN", func() error { return inOrder(a.transfer, func() error { return errRollBack }) })
+	}},
+	{"transfer after a savepoint", func(a *attempt) error {
+		undone := func() error { return a.exec(addToBalance, a.someAccounts(1)[0], a.ID, 1000) }
+		return a.block("BEGIN; SAVEPOINT s", func() error {
+			return inOrder(undone, func() error { return a.exec("ROLLBACK TO s") }, a.transfer)
+		})
+	}},
+	{"transfer with a cancel", transferWithCancel},
+}
+
+var inserts = []work{
+	// Receipts have no unique key, so nothing would stop a second copy.
+	{"receipt", func(a *attempt) error {
+		a.Prompt, a.Writes = true, []int64{pick(a.random, a.anchors)}
+		return a.draw("receipts", "INSERT INTO receipts VALUES ($1, 0, $2, 0) RETURNING number", a.Writes[0], a.ID)
+	}},
+	{"receipts on every shard", func(a *attempt) error {
+		a.Writes = a.anchors
+		return a.draw("receipts", "INSERT INTO receipts SELECT k, 0, $2::bigint, 0 FROM unnest($1::bigint[]) k RETURNING number", a.anchors, a.ID)
+	}},
+	{"receipts by COPY", func(a *attempt) error {
+		a.Writes = a.anchors
+		rows := pgx.CopyFromSlice(len(a.anchors), func(i int) ([]any, error) { return []any{a.anchors[i], 0, a.ID, 0}, nil })
+		_, err := a.conn.CopyFrom(a.ctx, pgx.Identifier{"receipts"}, []string{"k", "v", "writer", "balance"}, rows)
+		return err
+	}},
+	{"serial key", func(a *attempt) error { return a.draw("orders", "INSERT INTO orders DEFAULT VALUES RETURNING k") }},
+	{"nextval", func(a *attempt) error { return a.draw("tickets", "SELECT nextval('tickets')") }},
+	{"nextval after a write", func(a *attempt) error {
+		a.Writes = a.anchors[:1]
+		return a.block("BEGIN", func() error {
+			return inOrder(
+				func() error {
+					return a.draw("receipts", "INSERT INTO receipts VALUES ($1, 0, $2, 0) RETURNING number", a.anchors[0], a.ID)
+				},
+				func() error { return a.draw("tickets", "SELECT nextval('tickets') FROM generate_series(1, 40)") })
+		})
+	}},
+}
+
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func increment(a *attempt) error {
+	keys := a.someAccounts(1)
+	return a.write(keys, addToBalance, keys[0], a.ID, 0)
+}
+
+// readAndWrite computes the next version in the client, which is right only if nobody else writes in between.
+func (a *attempt) readAndWrite(table string, key int64) error {
+	keys := []int64{key}
+	if err := a.read(keys, "SELECT "+columns+" FROM "+table+" WHERE k = $1", key); err != nil {
+		return err
+	}
+	next := a.Results[len(a.Results)-1].Rows[0].Version + 1
+	return a.write(keys, "UPDATE "+table+" SET v = $2, writer = $3 WHERE k = $1 RETURNING "+columns, key, next, a.ID)
+}
+
+// planTransfer picks two or three accounts, and amounts that add up to nothing.
+func (a *attempt) planTransfer() (keys, amounts []int64) {
+	x, y := 1+a.random.Int64N(99), 1+a.random.Int64N(99)
+	amounts = pick(a.random, [][]int64{{x, -x}, {x, y, -x - y}})
+	return a.someAccounts(len(amounts)), amounts
+}
+
+func (a *attempt) transfer() error {
+	a.Expects = append(a.Expects, codeDeadlock) // with a statement that locks in another order
+	keys, amounts := a.planTransfer()
+	for i, key := range keys {
+		if err := a.write(keys[i:i+1], addToBalance, key, a.ID, amounts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func transferInOneStatement(a *attempt) error {
+	a.Expects = append(a.Expects, codeDeadlock)
+	keys := a.someAccounts(2)
+	return a.write(keys, `UPDATE accounts SET v = v + 1, writer = $3, balance = balance + CASE k WHEN $1 THEN 7 ELSE -7 END
+		WHERE k IN ($1, $2) RETURNING `+columns, keys[0], keys[1], a.ID)
+}
+
+func transferInPipeline(a *attempt) error {
+	a.Expects = append(a.Expects, codeDeadlock)
+	keys, amounts := a.planTransfer()
+	a.Writes = keys
+	var batch pgx.Batch
+	for i, key := range keys {
+		batch.Queue(addToBalance, key, a.ID, amounts[i]).Query(func(rows pgx.Rows) error {
+			got, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Row])
+			a.record(Result{Span: Span{Start: a.Start}, Rows: got})
+			return err
+		})
+	}
+	return a.conn.SendBatch(a.ctx, &batch).Close()
+}
+
+// transferWithCancel sends a cancel at about the time of the commit. The connection is
+// not used again, since a late cancel may strike the next statement, as in PostgreSQL.
+func transferWithCancel(a *attempt) error {
+	a.Expects = []string{codeCanceled}
+	delay, sent := time.Duration(a.random.Int64N(int64(5*time.Millisecond))), make(chan struct{})
+	go func() {
+		defer close(sent)
+		sleep(a.ctx, delay)
+		_ = a.conn.PgConn().CancelRequest(a.ctx) // whether it arrives makes no difference to the check
+	}()
+	err := transferInOneStatement(a)
+	<-sent
+	hangUp(a.conn)
+	return err
+}
+
+// draw records the values that a statement returns as coming from this sequence.
+func (a *attempt) draw(sequence, sql string, args ...any) error {
+	rows, _ := a.conn.Query(a.ctx, sql, args...)
+	values, err := pgx.CollectRows(rows, pgx.RowTo[int64])
+	for _, value := range values {
+		a.Draws = append(a.Draws, Draw{sequence, value})
+	}
+	return err
+}
