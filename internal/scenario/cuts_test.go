@@ -222,3 +222,48 @@ func TestACrowdOfCutsDoesNotDeadlock(t *testing.T) {
 	}
 	crowd.Wait()
 }
+
+// The UPDATE waits for a row on shard 0, while shard 1 has its snapshot and is paused.
+func TestAPausedStatement(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	first, second := s.keyOn(0), s.keyOn(1)
+	const all, sum = "UPDATE t SET n = n + 1", "SELECT sum(n) FROM t"
+	c, other := s.near(s.a, "BEGIN; SAVEPOINT before"), s.near(s.b)
+	pause := func(sql string) (holder *client, got <-chan answer) {
+		holder = s.near(s.b, "BEGIN", readSQL(first)+" FOR UPDATE")
+		got = c.send(sql)
+		s.awaitLockWaiters(1)
+		s.awaitBeneath(s.Primary(1), "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory'", "1")
+		return holder, got
+	}
+
+	holder, got := pause(all)
+	require.NoError(t, c.conn.CancelRequest(t.Context()))
+	require.Equal(t, canceled, (<-got).code())
+	holder.must("ROLLBACK")
+	require.Equal(t, "0", c.must("ROLLBACK TO before;"+sum))
+	require.Equal(t, "22012", c.do(fmt.Sprintf("UPDATE t SET n = 1 / (k - %d)", first)).code())
+	require.Equal(t, "0", c.must("ROLLBACK TO before;"+sum))
+
+	// It holds up nobody meanwhile, and doesn't see what commits after its snapshot.
+	holder, got = pause(all)
+	other.must(fmt.Sprintf("INSERT INTO t SELECT generate_series(%d, %d); %s", counters+1, counters+20, addSQL(second)))
+	holder.must("ROLLBACK")
+	require.Equal(t, fmt.Sprint("UPDATE ", counters), (<-got).tag)
+	require.Equal(t, fmt.Sprint(counters+1), c.must("COMMIT;"+sum))
+
+	// A node that loses the locks of the pause must not let the statement pass over its rows.
+	holder, got = pause(all)
+	s.beneath(s.Primary(1)).must("SELECT pg_terminate_backend(pid) FROM pg_locks WHERE locktype = 'advisory' AND granted")
+	holder.must("ROLLBACK")
+	added := map[string]int{succeeded: counters + 20, notApplied: 0}
+	outcome := (<-got).code()
+	require.Contains(t, added, outcome)
+	require.Equal(t, fmt.Sprint(counters+1+added[outcome]), c.must(sum))
+}
+
+func TestAResultTooLargeToHoldIsReadOnACut(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	c := s.near(s.a, "SELECT n FROM t")
+	require.Equal(t, fmt.Sprint("SELECT ", counters), c.do("SELECT repeat('x', 50000) FROM t").tag)
+}

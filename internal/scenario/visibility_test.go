@@ -168,3 +168,22 @@ func TestARepeatableReadSeesTheRestOfACommit(t *testing.T) {
 		require.NoError(t, (<-committed).err)
 	}
 }
+
+// The next holder's request is already at shard 0, waiting for the lock, when the session's router dies.
+func TestASessionsLockOutlastsItsCommit(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	key, decisions := s.keyOn(0), s.beneath(s.p)
+	holder := s.near(s.a, "SELECT pg_advisory_lock(1)", "BEGIN", addSQL(key))
+	next := s.near(s.b, "BEGIN").send("SELECT pg_advisory_xact_lock(1);" + readSQL(key))
+	s.awaitBeneath(s.p, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory'", "1")
+	decisions.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")
+	holder.send("COMMIT")
+	s.awaitBeneath(s.p, "SELECT count(*) > 0"+deciders, "t")
+	s.Kill(routerName(s.a.Zone))
+	time.Sleep(moment)
+	require.Empty(t, next, "the lock was freed before the commit was settled")
+	decisions.must("ROLLBACK")
+	got := <-next
+	require.NoError(t, got.err)
+	require.Equal(t, s.must(readSQL(key)), got.value)
+}

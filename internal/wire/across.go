@@ -33,9 +33,12 @@ func DeciderOf(gid string, shards int) (int, error) {
 }
 
 // FootprintOf returns what a transaction may have changed, and whether its router said.
-// Those of 0.1.0 don't.
+// Those of 0.1.0 don't. One that was prepared by hand is on one shard, so nobody need wait for it.
 func FootprintOf(gid string) (changes footprint.Footprint, said bool) {
 	const place = 3
+	if !strings.HasPrefix(gid, gidPrefix) {
+		return changes, false
+	}
 	if fields := strings.Split(gid, ":"); len(fields) > place {
 		return footprint.Parse(fields[place]), true
 	}
