@@ -267,3 +267,13 @@ func TestAResultTooLargeToHoldIsReadOnACut(t *testing.T) {
 	c := s.near(s.a, "SELECT n FROM t")
 	require.Equal(t, fmt.Sprint("SELECT ", counters), c.do("SELECT repeat('x', 50000) FROM t").tag)
 }
+
+func TestAQueryOfSeveralStepsInABlock(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	c := s.near(s.a, "BEGIN", addSQL(1), addSQL(2))
+	result := c.conn.ExecParams(t.Context(), "SELECT count(*) FROM t WHERE n > (SELECT avg(n) FROM t) AND $1 = 'it''s 100% $2'",
+		[][]byte{[]byte("it's 100% $2")}, nil, nil, nil).Read()
+	require.NoError(t, result.Err)
+	require.Equal(t, 2, addUp(result.Rows))
+	c.must("ALTER TABLE t ADD later int; COMMIT")
+}

@@ -11,7 +11,7 @@ import (
 	"zoneproof/internal/topology"
 )
 
-func rowsOf(rows footprint.Footprint, keys ...int64) footprint.Footprint {
+func rowsOf(keys ...int64) (rows footprint.Footprint) {
 	for _, key := range keys {
 		rows.AddKey(topology.HashInteger(key))
 	}
@@ -27,9 +27,9 @@ func TestFootprints(t *testing.T) {
 	for sql, want := range map[string]footprint.Footprint{
 		"SELECT 1":                                          none,
 		"SELECT pg_advisory_xact_lock(1)":                   none,
-		"UPDATE t SET v = 1 WHERE k = 7":                    rowsOf(none, 7),
-		"SELECT sum(v) FROM t WHERE k IN (1, 2, 3)":         rowsOf(none, 1, 2, 3),
-		"INSERT INTO t VALUES (1), (2), (3)":                rowsOf(none, 1, 2, 3),
+		"UPDATE t SET v = 1 WHERE k = 7":                    rowsOf(7),
+		"SELECT sum(v) FROM t WHERE k IN (1, 2, 3)":         rowsOf(1, 2, 3),
+		"INSERT INTO t VALUES (1), (2), (3)":                rowsOf(1, 2, 3),
 		"SELECT * FROM plain":                               footprint.Unsharded,
 		"SELECT lo_get(1)":                                  footprint.Unsharded,
 		"SELECT * FROM t":                                   footprint.Everything,
@@ -40,7 +40,7 @@ func TestFootprints(t *testing.T) {
 		check(testScope, sql, want)
 	}
 	const call = "SELECT f(7, ARRAY[8], 'x')"
-	check(withFunction("BEGIN DELETE FROM t WHERE k = key; END"), call, rowsOf(none, 7))
+	check(withFunction("BEGIN DELETE FROM t WHERE k = key; END"), call, rowsOf(7))
 	check(withFunction("BEGIN DELETE FROM plain; END"), call, footprint.Unsharded)
 	check(withFunction("BEGIN DELETE FROM t WHERE k = key; INSERT INTO u (k) VALUES (key * 1); END"), call, footprint.Everything)
 }

@@ -152,7 +152,11 @@ func (m *merging) request(shards []int, final bool, steps func(*part) ([]wire.St
 		s.tx.use(at)
 		own, end := steps(p)
 		for i := range own {
-			if own[i].Op == wire.Bind && (m.pin == "" || scope == wire.NoKey) { // a FETCH has no parameters
+			switch {
+			case own[i].Op != wire.Bind:
+			case m.pin != "" && scope != wire.NoKey: // a FETCH, whose cursor would keep DDL from its tables
+				own = append(own, closeStep(stepPortal))
+			default:
 				own[i].ParamTypes = types
 			}
 		}
