@@ -18,6 +18,7 @@ import (
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/dev/proctree"
 )
 
@@ -115,7 +116,12 @@ func (c *cluster) write(script string) contents {
 	statements, err := os.ReadFile(script)
 	require.NoError(c.t, err)
 	for statement := range strings.Lines(string(statements)) {
-		c.query(statement)
+		// A starved machine may fail a shard over, and 40001 says that nothing was applied.
+		_, err := c.conn.Exec(c.t.Context(), statement)
+		for deadline := time.Now().Add(time.Minute); pgsql.State(err) == "40001" && time.Now().Before(deadline); {
+			_, err = c.conn.Exec(c.t.Context(), statement)
+		}
+		require.NoError(c.t, err, statement)
 	}
 	c.operate("drills", "pause")
 	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "0")

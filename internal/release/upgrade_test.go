@@ -48,6 +48,7 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 			u.dev("start", "node:0a")
 			u.replace("b", current, "a")
 			u.replace("c", current, "b")
+			u.lead(0, "c") // a failover puts in force what waited for all three seats
 			u.exercise("the upgrade is done")
 			u.replace("a", released, "b")
 			u.lead(1, "a")

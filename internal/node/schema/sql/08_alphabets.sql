@@ -14,16 +14,22 @@ WHERE indexrelid >= 16384 AND (
         WHERE oid >= 16384 OR proname ~ '^ts_|tsvector|tsquery'));
 GRANT SELECT ON zoneproof.letter_indexes TO PUBLIC;
 
--- A backend keeps the LC_CTYPE that it started with, and DDL replaces them all. So
--- one that still has C decides for the next, and takes the change back if it has
--- since built such an index itself.
+-- Follows each statement of DDL. A backend keeps the LC_CTYPE that it started with, so a
+-- change counts as one of the outline, and nodes replace their backends. Until then, none
+-- may build such an index: the transaction that made the change takes it back, and any
+-- other is tried again on a new backend.
 CREATE OR REPLACE FUNCTION zoneproof.learn_alphabets() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lc_monetary = 'C.UTF-8' AS $$ -- which fails on a machine without that locale
+DECLARE
+    wanted text;
 BEGIN
-    IF (SELECT count(*) FROM ts_parse('default', concat('a', chr(8212), 'b'))) = 1 THEN -- C takes a dash for part of a word
-        UPDATE pg_database SET datctype = wanted
-        FROM (SELECT CASE WHEN EXISTS (TABLE zoneproof.letter_indexes) THEN 'C' ELSE 'C.UTF-8' END) AS w (wanted)
-        WHERE datname = current_database() AND datctype <> wanted;
+    IF (SELECT count(*) FROM ts_parse('default', concat('a', chr(8212), 'b'))) > 1 THEN
+        RETURN; -- C would take the dash for part of a word
     END IF;
+    wanted := CASE WHEN EXISTS (TABLE zoneproof.letter_indexes) THEN 'C' ELSE 'C.UTF-8' END;
+    IF wanted = 'C' AND (SELECT datctype <> 'C' AND age(xmin) > 0 FROM pg_database WHERE datname = current_database()) THEN
+        RAISE SQLSTATE 'ZP001' USING MESSAGE = 'the backend is older than the database''s LC_CTYPE';
+    END IF;
+    UPDATE pg_database SET datctype = wanted WHERE datname = current_database() AND datctype <> wanted;
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.learn_alphabets FROM PUBLIC;

@@ -9,7 +9,7 @@
 --   catches     whether a user's function might undo a subtransaction, and so free its locks
 --   deferring   the tables with a user's trigger that can be put off until the commit
 
--- Code, types, schemas and roles, and the names that a search path chooses among.
+-- Code, types, schemas, roles and letters, and the names that a search path chooses among.
 CREATE OR REPLACE FUNCTION zoneproof.outline() RETURNS text
 STABLE SET TimeZone = 'UTC' SET DateStyle = 'ISO'
 RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C"), 'UTF8')), 'hex') FROM (
@@ -20,6 +20,7 @@ RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLA
     UNION ALL SELECT (t.oid, t.xmin)::text FROM pg_type t LEFT JOIN pg_class c ON c.oid = typrelid
         WHERE t.oid >= 16384 AND typcategory <> 'A' AND coalesce(relkind, 'c') = 'c'
     UNION ALL SELECT (oid, xmin)::text FROM pg_namespace
+    UNION ALL SELECT datctype FROM pg_database
     UNION ALL SELECT (oid, xmin)::text FROM pg_authid
     UNION ALL SELECT (oid, xmin)::text FROM pg_auth_members
     UNION ALL SELECT (datdba, datacl)::text FROM pg_database WHERE datname = current_database()
