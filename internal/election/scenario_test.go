@@ -1,6 +1,7 @@
 package election_test
 
 import (
+	"flag"
 	"strings"
 	"testing"
 
@@ -8,6 +9,8 @@ import (
 
 	"zoneproof/internal/election"
 )
+
+var timings = flag.Uint64("timings", 24, "how many seeds each scenario runs")
 
 const forever millis = 1 << 30
 
@@ -22,7 +25,7 @@ type scene struct {
 
 // play runs a script on each order of seats, with several timings.
 func play(t *testing.T, script func(*scene)) {
-	for seed := range uint64(24) {
+	for seed := range *timings {
 		var trace strings.Builder
 		w := newWorld(seed, int(seed%6), &trace)
 		s := &scene{world: w, t: t, p: w.seats[w.order[0]], a: w.seats[w.order[1]], b: w.seats[w.order[2]]}
