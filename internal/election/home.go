@@ -15,11 +15,11 @@ const (
 
 	// A machine is left once it is busierBy times as busy as the other seats', and
 	// over worthBalancing. With a seat away a handover stalls for longer, so it takes more.
-	busierBy, worthBalancing, worthBalancingTwo = 1.2, 0.4, 0.6
+	busierBy, worthBalancing, worthBalancingTwo = 1.15, 0.4, 0.5
 	// A move must gain leastGain, and leave the other machine under mostWelcome.
-	leastGain, mostWelcome = 0.05, 0.85
+	leastGain, mostWelcome = 0.03, 0.85
 	// A shard's processes don't account for all the work that it makes for the kernel.
-	kernelsPart = 1.5
+	kernelsPart = 1.1
 )
 
 // Home is the seat that was last chosen for a shard on purpose. Seats pass it on,
@@ -38,6 +38,8 @@ type settlement struct {
 	age  time.Duration // of that choice
 	// barred seats are given no lead by this file.
 	barred [Seats]bool
+	// back is how long each peer has been in touch, and not slow.
+	back [Seats]time.Duration
 	// How long the leader has had cause to go home, and to leave its machine.
 	homesick, cramped time.Duration
 }
@@ -83,6 +85,11 @@ func (m *Machine) Chose(successor Seat, asked bool) {
 func (m *Machine) settle(elapsed time.Duration) {
 	s := &m.settlement
 	s.age += elapsed
+	for _, seat := range m.config.Self.Peers() {
+		if s.back[seat] += elapsed; !m.peers[seat].alive() || m.fitnessOf(seat).Slow {
+			s.back[seat] = 0
+		}
+	}
 	if s.homesick += elapsed; !m.mayGoHome() {
 		s.homesick = 0
 	}
@@ -147,7 +154,9 @@ func (m *Machine) roomierSeat() Seat {
 		}
 		theirs := m.fitnessOf(seat).Usual
 		others, present = others+theirs.share(0), present+1
-		if m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
+		// A machine that has just returned only looks idle until its own shards have.
+		settled := seat == m.home() || s.back[seat] > returnAfter+stagger
+		if settled && m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
 			m.loadWith(seat) < min(here-leastGain, mostWelcome) && (best == Nobody || m.loadWith(seat) < m.loadWith(best)) {
 			best = seat
 		}

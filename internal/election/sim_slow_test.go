@@ -13,7 +13,7 @@ const (
 	// resend is how long TCP takes over a lost packet.
 	resend millis = 20
 	// probesPerTick is how many packets a node adds while it counts losses.
-	probesPerTick = 16
+	probesPerTick = 30
 )
 
 // handicap is what slows a host down.

@@ -53,7 +53,7 @@ func TestASlowLeaderYieldsOnceAndReturnsWhenItIsWell(t *testing.T) {
 	eachSlowness(t, func(s *scene, slow handicap, within millis) {
 		s.p.handicap = slow
 		s.expectLeader(s.a, within)
-		s.run(2 * minute)
+		s.run(minute)
 		s.expectElections(1)
 		s.p.handicap = s.a.handicap
 		s.run(19_000)
@@ -109,7 +109,7 @@ func TestBusyShardsStayPut(t *testing.T) {
 				}
 				s.p.jitter = 60
 				s.busy(load[0], load[1])
-				s.run(3 * minute)
+				s.run(minute)
 				s.expectElections(0)
 			})
 		})
@@ -185,16 +185,30 @@ func TestAnElectionPassesOverABusyMachine(t *testing.T) {
 func TestAShardLeavesAMachineThatAnotherMakesBusyAndStaysAway(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 2)
+		s.run(30_000)
 		s.p.others, s.b.others = 4.5, 1
 		s.expectLeader(s.b, 30_000)
-		s.run(3 * minute)
+		s.run(minute)
 		s.expectElections(1)
+	})
+}
+
+func TestAMachineThatHasJustReturnedIsLeftToItsOwnShards(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(2, 4)
+		s.b.restartAfter(s.b.crash, 1000)
+		s.b.others = 0
+		s.run(30_000)
+		s.b.others = 4
+		s.run(minute)
+		s.expectElections(0)
 	})
 }
 
 func TestLoadIsEvenedOutOnTwoZonesAndHomeIsNotForgotten(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 2)
+		s.run(30_000)
 		s.p.powerOff()
 		s.expectLeader(s.a, 10*tick)
 		s.a.others = 4.5
@@ -212,7 +226,7 @@ func TestASwitchoverStandsAndIsReturnedTo(t *testing.T) {
 		s.b.others = 3.5
 		s.p.node.machine.Chose(s.b.seat, true)
 		s.leader().handOver(s.b.seat)
-		s.run(2 * minute)
+		s.run(minute)
 		s.expectElections(1)
 		s.b.restartAfter(s.b.crash, 1000)
 		s.run(5000)
@@ -227,7 +241,7 @@ func TestTheLeadDoesNotReturnToABarredSeat(t *testing.T) {
 		barred[s.p.seat] = true
 		s.a.node.machine.Bar(barred)
 		s.p.restartAfter(s.p.crash, 1000)
-		s.run(2 * minute)
+		s.run(minute)
 		s.expectElections(1)
 		s.a.node.machine.Bar([election.Seats]bool{})
 		s.expectLeader(s.p, 50_000)

@@ -88,6 +88,9 @@ func (m *Machine) Slow() (machine, links bool) {
 	return v.slow && !v.distant, v.slow && v.distant
 }
 
+// IsSlow says that a peer has found itself slow.
+func (m *Machine) IsSlow(peer Seat) bool { return m.fitnessOf(peer).Slow }
+
 // Successor returns the seat to which a slow or sick leader should yield now,
 // whatever is under way, or Nobody.
 func (m *Machine) Successor() Seat {

@@ -185,6 +185,7 @@ func (s *Seat) listen(ctx context.Context, peer election.Seat) (connected bool, 
 	}
 	conn := link.New(raw)
 	defer link.CloseWith(ctx, conn)()
+	s.step(func(*election.Machine) { s.instruments.dialed[peer] = conn })
 	for address == s.address(peer) {
 		if err := raw.SetReadDeadline(time.Now().Add(redialAfter)); err != nil {
 			return connected, err

@@ -29,11 +29,13 @@ const (
 // instruments take the machine's election.Readings. All but disk are guarded by Seat.mu.
 type instruments struct {
 	roundTrips [election.Seats]time.Duration
-	packets    [election.Seats]packets
-	load       election.Load
-	server     *postgres.Server // nil while none accepts connections
-	probing    bool
-	disk       flushTimer
+	// A link is two connections: the one that the peer listens on, and the one dialed from here.
+	packets [election.Seats][2]packets
+	dialed  [election.Seats]*link.Conn
+	load    election.Load
+	server  *postgres.Server // nil while none accepts connections
+	probing bool
+	disk    flushTimer
 }
 
 // packets are a connection's counts at the last tick.
@@ -65,9 +67,9 @@ func (s *Seat) examine(late time.Duration) {
 		r.Staleness, _ = s.replica.staleness()
 	}
 	for _, peer := range s.self.Peers() {
-		link := &r.Links[peer]
-		link.RoundTrip = in.roundTrips[peer]
-		link.Sent, link.Lost = in.packets[peer].since(s.heartbeats.listeners[peer])
+		sent, lost := in.packets[peer][0].since(s.heartbeats.listeners[peer])
+		pongs, lostPongs := in.packets[peer][1].since(in.dialed[peer])
+		r.Links[peer] = election.LinkReadings{RoundTrip: in.roundTrips[peer], Sent: sent + pongs, Lost: lost + lostPongs}
 	}
 	s.machine.Examine(r)
 	if s.machine.Lossy() && !in.probing {

@@ -165,6 +165,9 @@ func (s *Seat) requireReplicas(plan plan) error {
 	if lagging := s.lagging(); len(lagging) > 0 && (!plan.twoZones || slices.Contains(lagging, s.names[plan.successor])) {
 		return fmt.Errorf("the shard is degraded, since %v is down or behind", lagging)
 	}
+	if s.machine.IsSlow(plan.successor) {
+		return fmt.Errorf("%s is slow, and would only hand the shard back", s.names[plan.successor])
+	}
 	return nil
 }
 
