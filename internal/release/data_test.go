@@ -18,8 +18,8 @@ import (
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
-	"zoneproof/internal/pgsql"
 	"zoneproof/internal/dev/proctree"
+	"zoneproof/internal/pgsql"
 )
 
 const shards, routers = 2, 3
