@@ -96,8 +96,8 @@ func (t *trial) inflict(ctx context.Context, do, undo dev.Action, target func(*s
 func (t *trial) stall(what string, e episode, r *row) *onsale.Report {
 	report := e.history.Measure(func(r *onsale.Request) bool { return r.End() >= e.struck })
 	worst := report.Stall.Surviving
-	t.say("%s, %d offered: stall %.0f ms at %+.2f s, on a lost router %.0f ms; healthy: longest %.0f ms; undone at %+.1f s, whole at %+.1f s; errors %v",
-		what, e.Rate, millis(worst.Wait), (worst.Due - e.struck).Seconds(), millis(report.Stall.Lost.Wait),
+	t.say("%s, %d offered: stall %.0f ms at %+.2f s (%.0f in the database, tries %d), on a lost router %.0f ms; healthy: longest %.0f ms; undone at %+.1f s, whole at %+.1f s; errors %v",
+		what, e.Rate, millis(worst.Wait), (worst.Due - e.struck).Seconds(), millis(worst.InDatabase), worst.Attempts, millis(report.Stall.Lost.Wait),
 		millis(e.beforeFault().Checkouts.Max),
 		(e.undone - e.struck).Seconds(), (e.whole - e.struck).Seconds(), report.Errors)
 	if r != nil {

@@ -36,6 +36,8 @@ const (
 	batchBytes = partBytes / 2
 	// batchPatience bounds how long one slow read holds up the others.
 	batchPatience = 75 * time.Millisecond
+	// batchQueueing bounds its wait for a backend, during which no member can be canceled.
+	batchQueueing = 500 * time.Millisecond
 	maxWorkers    = 8
 	maxQueued     = maxWorkers * maxBatch * 8
 )
@@ -131,7 +133,7 @@ func (b *batches) learn(j *job, took time.Duration) {
 // offer takes a stream's first request if it can run in a batch. It never blocks.
 func (b *batches) offer(st *stream, request *wire.Request) bool {
 	shape, ok := soleStatement(request)
-	if !ok || !st.server.isInert(request) || !st.ownsKey() || !chans.Closed(st.peer.ready) || !st.server.mayRunAtOnce(request) {
+	if !ok || !st.server.isInert(request) || !st.ownsKey() || !chans.Closed(st.peer.ready) {
 		return false
 	}
 	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings)}
@@ -171,10 +173,11 @@ func (b *batches) work(key laneKey, l *lane) {
 			return
 		}
 		began := time.Now()
-		if !runBatch(members) {
-			b.disband(members)
+		taken := len(members)
+		if members = sendOffWaiters(members); len(members) > 0 {
+			b.run(members)
 		}
-		if patience := b.finish(l, len(members), time.Since(began)); !more && patience > 0 {
+		if patience := b.finish(l, taken, time.Since(began)); !more && patience > 0 {
 			chans.SleepUnless(context.Background(), patience, l.full)
 		}
 	}
@@ -216,28 +219,48 @@ func (b *batches) take(key laneKey, l *lane, members []member) (_ []member, full
 	return members, len(l.queued) > 0
 }
 
-// disband runs each read alone, and has its statement prove itself again.
-func (b *batches) disband(members []member) {
+// sendOffWaiters runs alone the reads that must first wait for a commit across shards. It is
+// not done as they arrive, since a new primary has yet to learn of those when its backlog comes.
+func sendOffWaiters(members []member) []member {
+	s := members[0].server
+	if now, _ := s.config.Seat.Current(); now.Primary != nil {
+		_, _ = s.orderOf(now) // without it, each goes alone and meets the error itself
+	}
+	return slices.DeleteFunc(members, func(m member) bool {
+		waits := !s.mayRunAtOnce(m.request)
+		if waits {
+			go m.run(m.request)
+		}
+		return waits
+	})
+}
+
+// disband runs each read alone. If one may be to blame, their statements must prove themselves again.
+func (b *batches) disband(members []member, j *job) {
+	blameless := j.place == nil || chans.Closed(endOf(j.duty)) || j.Catalog != j.server.version.Load()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, m := range members {
-		b.quick.Remove(shapeOf(&m.request.Steps[0]))
+		if !blameless {
+			b.quick.Remove(shapeOf(&m.request.Steps[0]))
+		}
 		go m.run(m.request)
 	}
 }
 
-// runBatch answers every member, or none.
-func runBatch(members []member) bool {
+// run answers every member, or disbands them.
+func (b *batches) run(members []member) {
 	j := merge(members)
-	defer time.AfterFunc(batchPatience, func() { j.abort("the batch is slow") }).Stop()
 	j.admit(j)
 	if j.place != nil {
 		defer j.leave()
 	}
+	defer time.AfterFunc(batchPatience, func() { j.abort("the batch is slow") }).Stop()
 	j.run()
 	j.returnBackend()
 	if !j.ok() {
-		return false
+		b.disband(members, j)
+		return
 	}
 	results := splitResults(j.output)
 	for _, m := range members {
@@ -245,7 +268,6 @@ func runBatch(members []member) bool {
 		m.release(m.parcel(results[m.answer], wire.Done))
 		m.peer.forget(m.stream)
 	}
-	return true
 }
 
 // merge makes one job of the members, on a stream with no peer. Reads that are
@@ -255,7 +277,7 @@ func merge(members []member) *job {
 	first := members[0]
 	open := *first.open
 	// It goes before transactions, each of which holds its backend far longer for one client.
-	open.Scope, open.Waited, open.Patience = wire.NoKey, time.Minute, batchPatience
+	open.Scope, open.Waited, open.Patience = wire.NoKey, time.Minute, batchQueueing
 	request := &wire.Request{Open: &open, Catalog: first.request.Catalog, End: wire.Rollback}
 	request.Steps = make([]wire.Step, 0, len(members)*len(first.request.Steps))
 	answers := 0
