@@ -1,10 +1,10 @@
 // Package batch has the one rule by which work waits to be done together: reads that
 // share a packet in a router or a pipeline in a node, and answers that share a round of the gate.
 //
-// A batch waits for most of those that were lately under way at once, but no longer than
-// a few batches take. Clients that each wait for an answer before they ask again lose little,
-// since it never waits for more of them than there are. When CPU runs short, for whatever
-// reason, work takes longer and more is under way, so batches grow. Nothing measures the CPU.
+// A batch waits for half of the most that were lately under way at once, but no longer than
+// a few batches take. Clients that each wait for an answer before they ask again then form two
+// groups that take turns, and lose little. When CPU runs short, for whatever reason, work takes
+// longer and more is under way, so batches grow. Nothing measures the CPU.
 package batch
 
 import (
@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// A batch doesn't wait for the last few of a crowd, nor for over half of a small one.
-	stragglers = 8
-	// It waits at most for this many times as long as one takes.
+	// A batch waits at most for this many times as long as one takes.
 	patienceFactor = 3
 	// longestWait is for batches that are slow for a reason that no larger one would mend.
 	longestWait = 16 * time.Millisecond
@@ -63,6 +61,6 @@ func (c *Crowd) Next() (none Gathering) {
 	if c.lately = max(float64(most), c.lately*decay); c.lately < float64(c.Few) {
 		return none
 	}
-	quorum := int(math.Round(max(c.lately/2, c.lately-stragglers)))
+	quorum := int(math.Round(c.lately / 2))
 	return Gathering{Quorum: min(quorum, c.Full), Patience: min(patienceFactor*c.took, longestWait)}
 }

@@ -21,7 +21,7 @@ func TestAGatheringFollowsTheCrowdAndTheWork(t *testing.T) {
 	const ms = time.Millisecond
 	require.Zero(t, settle(3, ms), "a small crowd")
 	require.Equal(t, Gathering{5, 3 * ms}, settle(10, ms))
-	require.Equal(t, Gathering{32, 6 * ms}, settle(40, 2*ms))
+	require.Equal(t, Gathering{20, 6 * ms}, settle(40, 2*ms))
 	require.Equal(t, Gathering{48, longestWait}, settle(1000, time.Second))
 	c.See(1)
 	require.Zero(t, c.Next(), "a lone client, however large the crowd was before")

@@ -150,7 +150,7 @@ func (t *trial) overload(ctx context.Context, a *application, keys [][]int) erro
 	a.patience = time.Second
 	from := a.now()
 	eased := from + 6*t.Duration
-	until := eased + t.Duration
+	until := eased + max(t.Duration, 2*settling)
 	a.offer(ctx, d, 2*capacity, from, eased)
 	a.offer(ctx, d, usualLoad*capacity, eased, until)
 	a.requests.Wait()
