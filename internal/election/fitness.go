@@ -20,7 +20,7 @@ const (
 	doubtfulLoss = lossCost / 200
 	// A checkout's turns on a core take coreTime on an idle machine. As in any
 	// queue they take 1/(1-busy) times as long on a busy one, up to fullMachine.
-	coreTime, fullMachine = 2500 * time.Microsecond, 0.98
+	coreTime, fullMachine = 2200 * time.Microsecond, 0.98
 	// usualMemory smooths a machine's load over about a second.
 	usualMemory = 0.95
 	// unreachable is the round trip to a silent peer.
@@ -129,7 +129,8 @@ func (w *window) add(reading time.Duration) {
 	w[0] = reading
 }
 
-func (w *window) least() time.Duration { return slices.Min(w[:]) }
+// least is that of the newest three.
+func (w *window) least() time.Duration { return slices.Min(w[:3]) }
 
 func (w *window) median() time.Duration {
 	sorted := *w

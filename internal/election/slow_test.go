@@ -15,11 +15,11 @@ var slowness = map[string]struct {
 	handicap
 	within millis
 }{
-	"40 ms away":       {handicap{distance: 20}, 1200},
+	"40 ms away":       {handicap{distance: 20}, 900},
 	"400 ms away":      {handicap{distance: 200}, 2500},
-	"3% of loss":       {handicap{loss: 30}, 5000},
+	"3% of loss":       {handicap{loss: 30}, 8000}, // with no WAL to send, the first loss may take seconds
 	"10% of loss":      {handicap{loss: 100}, 3000},
-	"starved":          {handicap{others: 2 * machineCores}, 1700},
+	"starved":          {handicap{others: 2 * machineCores}, 2500},
 	"a disk of 150 ms": {handicap{flush: 150}, 1500},
 	"a disk of 300 ms": {handicap{flush: 300}, 2000},
 }

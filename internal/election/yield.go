@@ -11,10 +11,10 @@ import (
 const (
 	// Another seat is clearly better if this one takes twice as long, and margin more.
 	margin = 50 * time.Millisecond
-	// Each tick adds the excess over that to the evidence, or takes the shortfall
-	// away. So a gross difference convicts in half a second and a slight one in
-	// several, and no single hiccup does.
-	mostPerTick, conviction = 100 * time.Millisecond, time.Second
+	// Each tick adds to the evidence by the square of the excess over that, or takes
+	// the shortfall away. So a gross difference convicts about as soon as silence
+	// would, a slight one takes seconds, and no single hiccup does.
+	mostPerTick, conviction = 100 * time.Millisecond, 600 * time.Millisecond
 	// A seat's record stands for probation, doubled for each earlier strike.
 	probation, strikesLapse, maxStrikes = 20 * time.Second, time.Hour, 6
 	// crowdedBy is how much busier a machine must be than another to lose its turn.
@@ -51,6 +51,9 @@ func (m *Machine) weigh(elapsed time.Duration) {
 			}
 			excess = min(max(own.total()-2*other.total()-margin, -mostPerTick), mostPerTick)
 		}
+		if excess > 0 {
+			excess = excess * excess / mostPerTick
+		}
 		v.against[seat] = min(max(v.against[seat]+excess, 0), 2*needed)
 	}
 	switch most := slices.Max(v.against[:]); {
@@ -67,6 +70,9 @@ func (m *Machine) weigh(elapsed time.Duration) {
 func (m *Machine) evidenceNeeded() time.Duration {
 	peers := m.config.Self.Peers()
 	lag := min(m.fitness.Links[peers[0]], m.fitness.Links[peers[1]])/2 + m.fitness.Flush
+	if m.fitness.Lossy {
+		lag += lossTicks * TickInterval
+	}
 	return conviction + min(lag, time.Second)/TickInterval*mostPerTick
 }
 

@@ -30,6 +30,8 @@ func (r reporter) collect(s observe.Scrape) {
 	s.Flag("node_shard_whole", "Whether the node is a primary with two caught-up replicas.", report.Whole)
 	s.Flag("node_changes_halted", "Whether the node is a primary whose change stream no seat in reach can continue.", r.changes.Halted())
 	s.Flag("node_sick", "Whether the node's disk is full, or a page of its data is corrupt.", r.Sick())
+	current, _ := r.Current()
+	s.Flag("node_slow", "Whether the node is a replica that is clearly slower than another seat.", current.Status.Slow || current.Status.Distant)
 	if ages, err := r.Ages(); err == nil { // a seat may have no data yet
 		const help = "Ids given out since the oldest that no vacuum has frozen, as of the last checkpoint."
 		s.With("ids", "transaction").Gauge("node_unfrozen_ids", help, float64(ages.Transactions))

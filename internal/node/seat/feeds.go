@@ -98,6 +98,7 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 				p.gate.Acknowledge(peer, ack)
 			}
 		}
+		s.instruments.packets[peer][walOut] = packets{conn: conn}
 		if old := p.feeds[peer].Swap(f); old != nil {
 			old.cancel()
 		}

@@ -135,6 +135,7 @@ func (s *Seat) ServeHeartbeats(_ context.Context, raw net.Conn, name string) err
 			_ = old.Close()
 		}
 		s.heartbeats.listeners[peer] = conn
+		s.instruments.packets[peer][heartbeatsOut] = packets{conn: raw}
 	})
 	_, err = conn.Receive() // a listener says nothing, so this waits for it to leave
 	return err
@@ -185,7 +186,7 @@ func (s *Seat) listen(ctx context.Context, peer election.Seat) (connected bool, 
 	}
 	conn := link.New(raw)
 	defer link.CloseWith(ctx, conn)()
-	s.step(func(*election.Machine) { s.instruments.dialed[peer] = conn })
+	s.step(func(*election.Machine) { s.instruments.packets[peer][heartbeatsIn] = packets{conn: raw} })
 	for address == s.address(peer) {
 		if err := raw.SetReadDeadline(time.Now().Add(redialAfter)); err != nil {
 			return connected, err

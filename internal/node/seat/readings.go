@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"net"
 	"os"
 	"sync"
 	"time"
@@ -29,31 +30,37 @@ const (
 // instruments take the machine's election.Readings. All but disk are guarded by Seat.mu.
 type instruments struct {
 	roundTrips [election.Seats]time.Duration
-	// A link is two connections: the one that the peer listens on, and the one dialed from here.
-	packets [election.Seats][2]packets
-	dialed  [election.Seats]*link.Conn
-	load    election.Load
-	server  *postgres.Server // nil while none accepts connections
-	probing bool
-	disk    flushTimer
+	packets    [election.Seats][connections]packets
+	load       election.Load
+	server     *postgres.Server // nil while none accepts connections
+	probing    bool
+	disk       flushTimer
 }
+
+// The connections to a peer whose packets are counted.
+const (
+	heartbeatsOut = iota
+	heartbeatsIn
+	walOut
+	connections
+)
 
 // packets are a connection's counts at the last tick.
 type packets struct {
-	conn       *link.Conn
+	conn       net.Conn
 	sent, lost uint32
 }
 
-func (p *packets) since(conn *link.Conn) (sent, lost int) {
-	if conn == nil || conn.Err() != nil {
-		return 0, 0
+func (p *packets) addTo(r *election.LinkReadings) {
+	if p.conn == nil {
+		return
 	}
-	was := *p
-	p.conn = conn
-	if p.sent, p.lost = conn.Packets(); was.conn != conn || p.sent < was.sent {
-		return 0, 0
+	sent, lost := link.Packets(p.conn)
+	if sent < p.sent { // it has closed, or its count has wrapped
+		p.sent, p.lost = sent, lost
 	}
-	return int(p.sent - was.sent), int(p.lost) - int(was.lost)
+	r.Sent, r.Lost = r.Sent+int(sent-p.sent), r.Lost+int(lost)-int(p.lost)
+	p.sent, p.lost = sent, lost
 }
 
 // examine gives the machine a tick's readings. The caller holds mu.
@@ -67,9 +74,10 @@ func (s *Seat) examine(late time.Duration) {
 		r.Staleness, _ = s.replica.staleness()
 	}
 	for _, peer := range s.self.Peers() {
-		sent, lost := in.packets[peer][0].since(s.heartbeats.listeners[peer])
-		pongs, lostPongs := in.packets[peer][1].since(in.dialed[peer])
-		r.Links[peer] = election.LinkReadings{RoundTrip: in.roundTrips[peer], Sent: sent + pongs, Lost: lost + lostPongs}
+		r.Links[peer].RoundTrip = in.roundTrips[peer]
+		for i := range connections {
+			in.packets[peer][i].addTo(&r.Links[peer])
+		}
 	}
 	s.machine.Examine(r)
 	if s.machine.Lossy() && !in.probing {

@@ -52,7 +52,7 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 	case call.Vouch != nil:
 		return verdict(seat.Vouch(life.node))
 	case call.Switchover != nil: // once begun, it doesn't depend on who asked
-		return verdict(seat.Switchover(life.node, *call.Switchover, s.drain))
+		return verdict(seat.Switchover(life.node, *call.Switchover, s.Drain))
 	case call.Catalog != nil:
 		answer.Catalog, err = s.currentCatalog(life.link, now)
 	case now.Primary == nil:

@@ -175,8 +175,8 @@ func (s *Server) streams() []*stream {
 	return all
 }
 
-// drain is the duty.Drain of a planned failover.
-func (s *Server) drain(ctx context.Context) (func(), error) {
+// Drain is the duty.Drain of a planned failover.
+func (s *Server) Drain(ctx context.Context) (func(), error) {
 	lift := s.door.Hold()
 	s.publish()
 	resume := func() {

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"context"
 	"errors"
 	"slices"
 
@@ -36,9 +35,6 @@ func (s *Server) peersIn(zone topology.Zone) (peers []*peer) {
 	}
 	return peers
 }
-
-// Drain serves the planned failovers that the seat makes unasked.
-func (s *Server) Drain(ctx context.Context) (func(), error) { return s.drain(ctx) }
 
 // Evict ends the links from a silent zone if a transaction of theirs blocks another.
 // Otherwise nobody waits for them, and each gets its full time to answer.
