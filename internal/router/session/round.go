@@ -2,10 +2,11 @@ package session
 
 import (
 	"sync"
-	"time"
 
+	"zoneproof/internal/router/execute"
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/wire"
+	"zoneproof/internal/router/txn"
 )
 
 const (
@@ -32,44 +33,37 @@ type command struct {
 	err error
 }
 
-func (c *command) endsTransaction() bool { return c.kind == msgSync || c.kind == endOfQuery }
+func (c *command) endsTransaction() bool { return c.kind == pgmsg.Sync || c.kind == endOfQuery }
 
 // round is the memory of a session at work. It keeps the commands until they
 // have run, so that they can run again if a stale catalog routed them.
 type round struct {
-	commands []command
-	bodies   []byte
-	// at is the command that is running.
-	at int
-	// stale is when the round first met a stale catalog, and retries how often.
-	stale   time.Time
-	retries int
-	waiting waiting
+	commands   []command
+	bodies     []byte
+	statements []plan.Statement
 
-	batch batch
-	out   output
-
-	statements    []plan.Statement
-	params        plan.Params
-	resultFormats []int16
+	work    txn.Work
+	scratch execute.Scratch
 }
 
 var rounds = sync.Pool{New: func() any { return new(round) }}
 
 func (s *session) takeRound() {
 	s.round = rounds.Get().(*round)
-	s.waiting = waiting{}
-	s.out = output{client: s.client, buffer: s.out.buffer[:0]}
+	s.Work = &s.work
+	s.Reset(s.client)
+	s.exec.Use(&s.scratch)
 }
 
 func (s *session) dropRound() {
-	s.interrupt.unwatch()
-	small := cap(s.commands) <= maxPooledCommands && max(cap(s.bodies), cap(s.out.buffer), cap(s.batch.local)) <= maxPooledBytes
+	s.Interrupt.Unwatch()
+	small := cap(s.commands) <= maxPooledCommands && max(cap(s.bodies), s.Bytes()) <= maxPooledBytes
 	if small && len(s.commands) == 0 {
-		s.out.client = nil
+		s.Out.Client = nil
 		rounds.Put(s.round)
 	}
-	s.round = nil
+	s.round, s.Work = nil, nil
+	s.exec.Use(nil)
 }
 
 func (r *round) add(c command) { r.commands = append(r.commands, c) }
@@ -90,41 +84,45 @@ func (r *round) full() bool {
 }
 
 // next is the kind of the command after the running one, or zero.
-func (r *round) next() byte {
-	if r.at+1 < len(r.commands) {
-		return r.commands[r.at+1].kind
+func (s *session) next() byte {
+	if s.Command+1 < len(s.commands) {
+		return s.commands[s.Command+1].kind
 	}
 	return 0
 }
+
+// SyncsNext reports whether the next command would end an implicit transaction.
+func (s *session) SyncsNext() bool { return s.next() == pgmsg.Sync || s.next() == endOfQuery }
 
 // run runs the round's commands, and leaves no batch behind.
 func (s *session) run() {
 	if len(s.commands) == 0 {
 		return
 	}
-	for s.at = 0; s.at < len(s.commands) && !s.out.broken; s.at++ {
-		c := &s.commands[s.at]
+	for s.Command = 0; s.Command < len(s.commands) && !s.Out.Broken; s.Command++ {
+		c := &s.commands[s.Command]
 		if s.skipping && !c.endsTransaction() {
 			continue
 		}
 		kind := c.kind
 		err := s.dispatch(c)
-		if err == nil && s.tx.dynamic.ran && (kind == msgExecute || kind == simpleStatement) {
-			err = s.checkDynamic()
+		if err == nil && s.Tx.Dynamic.Ran && (kind == pgmsg.Execute || kind == simpleStatement) {
+			err = s.co.CheckDynamic()
 		}
-		if err == nil && (s.at == len(s.commands)-1 || len(s.batch.local) > maxRoundBytes) {
-			err = s.flush(wire.Stay)
+		if err == nil && (s.Command == len(s.commands)-1 || s.BatchFull()) {
+			err = s.co.Flush()
 		}
 		if err != nil {
 			s.recoverFrom(err)
 		}
-		s.out.spill()
+		s.Out.Spill()
 	}
-	s.batch.clear()
+	s.DropBatch()
 	clear(s.commands)
 	clear(s.statements)
-	clear(s.params.Values)
-	s.commands, s.bodies, s.retries = s.commands[:0], s.bodies[:0], 0
+	s.scratch.Clear()
+	s.Progressed()
+	s.commands, s.bodies = s.commands[:0], s.bodies[:0]
 }
 
 func (s *session) dispatch(c *command) error {
@@ -136,22 +134,23 @@ func (s *session) dispatch(c *command) error {
 	}
 	switch c.kind {
 	case simpleStatement:
-		return s.runSimple(&c.statement)
-	case msgParse:
+		s.Tx.Block = s.Tx.Block || len(s.statements) > 1
+		return s.exec.Query(&c.statement)
+	case pgmsg.Parse:
 		return s.parse(c.body)
-	case msgBind:
+	case pgmsg.Bind:
 		return s.bind(c.body)
-	case msgDescribe:
+	case pgmsg.Describe:
 		return s.describe(c.body)
-	case msgExecute:
+	case pgmsg.Execute:
 		return s.execute(c.body)
-	case msgClose:
+	case pgmsg.Close:
 		return s.close(c.body)
-	case msgCopyData, msgCopyDone, msgCopyFail: // no COPY has taken it
+	case pgmsg.CopyData, pgmsg.CopyDone, pgmsg.CopyFail: // no COPY has taken it
 		return nil
-	case msgFlush:
-		err := s.flush(wire.Stay)
-		s.out.due = true
+	case pgmsg.Flush:
+		err := s.co.Flush()
+		s.Out.Due = true
 		return err
 	}
 	return s.sync(c.kind == endOfQuery)
@@ -160,54 +159,55 @@ func (s *session) dispatch(c *command) error {
 // sync commits an implicit transaction, and tells the client that it is its turn.
 func (s *session) sync(simple bool) error {
 	var err error
-	if s.tx.explicit {
-		err = s.flush(wire.Stay)
+	if s.Tx.Explicit {
+		err = s.co.Flush()
 	} else {
-		err = s.commit()
+		err = s.co.Commit()
 	}
 	if err != nil {
-		if simple && s.tx.ending {
-			s.out.retractTag() // PostgreSQL commits before it sends a query's last tag
+		if simple && s.Tx.Ending {
+			s.Out.RetractTag() // PostgreSQL commits before it sends a query's last tag
 		}
 		return err
 	}
 	s.skipping = false
-	s.interrupt.forgetCancel()
+	s.Interrupt.ForgetCancel()
 	s.ready()
 	return nil
 }
 
 func (s *session) ready() {
-	s.waiting, s.timeouts.ready = waiting{}, true
-	s.reportParameters()
-	s.out.message(msgReadyForQuery, s.tx.status())
-	s.out.due = true
+	s.timeouts.ready = true
+	s.ResetWait()
+	s.co.ReportParameters()
+	s.Out.Message(pgmsg.ReadyForQuery, s.Tx.Status())
+	s.Out.Due = true
 }
 
 // recoverFrom deals with a command's error, and leaves s.at just before the
 // command that should run next.
 func (s *session) recoverFrom(err error) {
-	if !isStale(err) && s.batch.pending() {
+	if !txn.IsStale(err) && s.Batching() {
 		// What the client sent earlier runs first, and its error comes first.
-		if earlier := s.flush(wire.Stay); earlier != nil {
+		if earlier := s.co.Flush(); earlier != nil {
 			err = earlier
 		}
 	}
-	if stale, ok := asStale(err); ok {
-		if err = s.awaitCatalog(stale); err == nil {
-			s.at = stale.command - 1
+	if stale, ok := txn.AsStale(err); ok {
+		if err = s.co.AwaitCatalog(stale); err == nil {
+			s.Command = stale.Command - 1
 			return
 		}
 	}
-	s.batch.clear()
-	e := s.blame(asPgError(err))
+	s.DropBatch()
+	e := s.blame(pgmsg.AsPgError(err))
 	if e == errTransactionTimeout {
-		s.terminate(e)
+		s.Out.Terminate(e)
 		return
 	}
-	s.out.report(s.fail(e))
-	s.out.due, s.skipping = true, true
-	if s.commands[s.at].endsTransaction() {
-		s.at--
+	s.Out.Report(s.co.Fail(e))
+	s.Out.Due, s.skipping = true, true
+	if s.commands[s.Command].endsTransaction() {
+		s.Command--
 	}
 }

@@ -1,28 +1,24 @@
-// Package session runs a client's session once it has logged in. It gives the
-// client the behaviour of one PostgreSQL backend, out of transactions that
-// borrow backends on any of the shards.
+// Package session speaks PostgreSQL's protocol to a client that has logged in.
 //
 // One goroutine does all of a session's work, in rounds. A round is what the
-// client sends before it may expect an answer. Its statements for one shard
-// gather in a [batch], and travel as one request. A statement for several
-// shards is a [spread]. Either reaches a node through an [exchange], which is
-// where a request is sent again, or given up, after a failover.
+// client sends before it may expect an answer. This package reads it, keeps the
+// session's timeouts, and decides what is skipped or run again after an error.
+// Package execute runs each command, and package txn the transaction around it.
 package session
 
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"zoneproof/internal/router/feed"
+	"zoneproof/internal/router/execute"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
-	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/router/share"
-	"zoneproof/internal/router/token"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
 )
 
 const planCacheBytes = 64 << 20
@@ -30,58 +26,60 @@ const planCacheBytes = 64 << 20
 // Server holds what the sessions of one router share.
 type Server struct {
 	fleet        *fleet.Fleet
-	feeds        *feed.Server
 	planner      *plan.Planner
-	tokens       *token.Codec
-	descriptions *descriptionCache
-	askers       askers
-	referee      *share.Referee
-	spellings    *spellingCache
-	merges       *mergeCache
-	fills        *fillCache
-	facts        *factCache
-	types        typeMap
-	nameBytes    atomic.Int64
-	defaults     atomic.Pointer[parameters]
-
-	spooledExtents atomic.Int64
-	mergeBytes     atomic.Int64
-	commits        commitCounts
+	transactions *txn.Shared
+	executions   *execute.Server
 }
 
 // NewServer returns a Server whose sessions use the fleet.
 func NewServer(f *fleet.Fleet) *Server {
-	return &Server{
-		fleet:        f,
-		referee:      share.New(len(f.Topology().Shards)),
-		feeds:        feed.NewServer(f),
-		planner:      plan.New(planCacheBytes),
-		tokens:       token.NewCodec(f.Topology(), f.Settled),
-		descriptions: newCache[descriptionKey, *description](maxDescriptions),
-		merges:       newCache[descriptionKey, *merge.Query](maxMergedQueries),
-		fills:        newCache[descriptionKey, *merge.Filled](maxMergedQueries),
-		facts:        newCache[descriptionKey, string](maxMergedQueries),
-		spellings:    newCache[spellingKey, string](maxSpellings),
-	}
+	planner := plan.New(planCacheBytes)
+	return &Server{fleet: f, planner: planner, transactions: txn.NewShared(txn.OnFleet(f)), executions: execute.NewServer(f, planner)}
+}
+
+// connection is a [frontend.Client].
+type connection interface {
+	pgmsg.Peer
+	Read() (kind byte, body []byte, err error)
+	Buffered() bool
+	StopReading()
+}
+
+type countedClient struct{ *frontend.Client }
+
+func (c countedClient) CountError(code string) { c.Counts.CountError(code) }
+
+// execution is an [execute.Session].
+type execution interface {
+	Use(*execute.Scratch)
+	ForgetUnnamed()
+	Query(q *plan.Statement) error
+	Parse(name, sql string, types []uint32, bindsNext bool) error
+	Bind(name string, prepared, values []byte) error
+	Describe(isPortal bool, name []byte) error
+	Execute(name []byte, maxRows uint32) error
+	Close(isPortal bool, name string) error
+}
+
+// transactions is a [txn.Coordinator].
+type transactions interface {
+	Start(startup []wire.Setting, adminOnly bool) error
+	Flush() error
+	Commit() error
+	Fail(e *pgconn.PgError) *pgconn.PgError
+	AwaitCatalog(stale *txn.StaleCatalog) error
+	CheckDynamic() error
+	ReportParameters()
 }
 
 type session struct {
-	*Server
-	client    *frontend.Client
-	interrupt interrupter
-	origin
-	timeouts timeouts
+	*txn.State
+	client  connection
+	planner *plan.Planner
+	exec    execution
+	co      transactions
 
-	settings settingState
-	token    tokenState
-	reported reportState
-	tx       transaction
-	names    namespace
-	kept     *keptState
-	// merged are the merges that have rows left.
-	merged []*merging
-	// feed is nil until the session asks for changes.
-	feed *feed.Feed
+	timeouts timeouts
 	// skipping is set from an error until the next Sync.
 	skipping bool
 
@@ -91,18 +89,23 @@ type session struct {
 
 // Serve runs a session until the client leaves or ctx ends.
 func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
-	s := &session{Server: srv, client: client, origin: originOf(client), names: namespace{shared: &srv.nameBytes}}
-	defer s.names.resize(0)
-	defer srv.referee.Close(&s.pooled)
-	s.interrupt.start(ctx, client)
-	defer s.interrupt.stop()
-	defer s.disarm()
-	defer s.abandonKept()
-	defer s.releaseMerges()
-	defer s.tx.abandon()
-	defer func() { s.feed.Close() }()
+	s := &session{State: txn.NewState(ctx, srv.fleet, client.Role, client.Gone), client: countedClient{client}, planner: srv.planner}
+	defer s.Interrupt.Stop()
+	client.OnCancel(func() { s.Interrupt.CancelFor(pgmsg.ErrCanceled) })
+	var co *txn.Coordinator
+	exec := srv.executions.NewSession(s.State, s, client.AdminOnly, func(portals txn.Portals) execute.Tx {
+		co = srv.transactions.NewCoordinator(s.State, portals, client.Host())
+		return co
+	})
+	defer exec.Release()
+	defer co.Close()
+	s.exec, s.co = exec, co
+	s.serve(client.Settings, client.AdminOnly)
+}
 
-	if !s.greet() {
+func (s *session) serve(startup []wire.Setting, adminOnly bool) {
+	defer s.disarm()
+	if !s.greet(startup, adminOnly) {
 		return
 	}
 	for s.serveRounds() {
@@ -110,21 +113,21 @@ func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 }
 
 // greet applies the client's startup settings, and ends the start of the connection.
-func (s *session) greet() bool {
+func (s *session) greet(startup []wire.Setting, adminOnly bool) bool {
 	s.takeRound()
 	defer s.dropRound()
-	if err := s.startSettings(); err != nil {
-		fatal := *asPgError(err)
+	if err := s.co.Start(startup, adminOnly); err != nil {
+		fatal := *pgmsg.AsPgError(err)
 		fatal.Severity = "FATAL"
-		if fatal.Code == codeRetry {
-			fatal.Code = codeCannotConnect
+		if fatal.Code == pgmsg.CodeRetry {
+			fatal.Code = pgmsg.CodeCannotConnect
 		}
-		s.out.report(&fatal)
-		s.out.flush()
+		s.Out.Report(&fatal)
+		s.Out.Flush()
 		return false
 	}
 	s.ready()
-	return s.out.flush()
+	return s.Out.Flush()
 }
 
 // serveRounds waits for the client, and serves it until it has nothing more to
@@ -134,19 +137,19 @@ func (s *session) serveRounds() bool {
 	s.takeRound()
 	defer s.dropRound()
 	if timeout := s.timeouts.struck; timeout != nil {
-		s.terminate(timeout)
+		s.Out.Terminate(timeout)
 		return false
 	}
-	s.interrupt.forgetCancel()
+	s.Interrupt.ForgetCancel()
 	for {
 		if !s.accept(kind, body, err) {
-			s.out.flush()
+			s.Out.Flush()
 			return false
 		}
 		if !s.client.Buffered() {
-			s.out.flushIfDue()
-			if len(s.commands) == 0 && !s.batch.pending() {
-				return s.out.flush()
+			s.Out.FlushIfDue()
+			if len(s.commands) == 0 && !s.Batching() {
+				return s.Out.Flush()
 			}
 		}
 		kind, body, err = s.client.Read()
@@ -160,38 +163,38 @@ func (s *session) accept(kind byte, body []byte, err error) bool {
 		return false
 	}
 	switch kind {
-	case msgTerminate:
+	case pgmsg.Terminate:
 		s.run()
 		return false
-	case msgQuery:
+	case pgmsg.Query:
 		s.run()
 		if !s.skipping {
 			s.addQuery(body, err)
 			s.run()
 		}
-	case msgSync, msgFlush:
+	case pgmsg.Sync, pgmsg.Flush:
 		s.add(command{kind: kind})
 		s.run()
-	case msgParse, msgBind, msgDescribe, msgExecute, msgClose:
+	case pgmsg.Parse, pgmsg.Bind, pgmsg.Describe, pgmsg.Execute, pgmsg.Close:
 		if s.add(command{kind: kind, body: s.keep(body), err: err}); s.full() {
 			s.run()
 		}
-	case msgFunctionCall:
+	case pgmsg.FunctionCall:
 		s.run()
-		s.add(command{kind: kind, err: unsupported("the fast-path function call is not supported", "Call the function with SELECT.")})
+		s.add(command{kind: kind, err: pgmsg.Unsupported("the fast-path function call is not supported", "Call the function with SELECT.")})
 		s.add(command{kind: endOfQuery})
 		s.run()
-	case msgCopyData, msgCopyDone, msgCopyFail:
+	case pgmsg.CopyData, pgmsg.CopyDone, pgmsg.CopyFail:
 		// They may follow an Execute that has yet to run. After a COPY has failed, they are ignored.
 		if len(s.commands) > 0 {
 			s.add(command{kind: kind, body: s.keep(body), err: err})
 			s.run()
 		}
 	default:
-		violation := newError(codeProtocol, "invalid frontend message type %d", kind)
+		violation := pgmsg.NewError(pgmsg.CodeProtocol, "invalid frontend message type %d", kind)
 		violation.Severity = "FATAL"
-		s.out.report(violation)
+		s.Out.Report(violation)
 		return false
 	}
-	return !s.out.broken
+	return !s.Out.Broken
 }

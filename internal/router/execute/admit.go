@@ -1,0 +1,53 @@
+package execute
+
+import (
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+)
+
+// admit takes the planner's result, and refuses what the session's state doesn't allow.
+func (s *Session) admit(p *plan.Plan, err error) error {
+	const syntaxError = "42601"
+	switch {
+	case err != nil && (!s.Tx.Failed || pgmsg.AsPgError(err).Code == syntaxError):
+		return err
+	case err != nil:
+		return pgmsg.ErrFailed
+	}
+	switch p.Kind {
+	case plan.Empty, plan.Commit, plan.Rollback, plan.RollbackTo:
+		return nil
+	case plan.Status, plan.Switchover, plan.Vouch, plan.RestartChanges:
+	default:
+		if s.adminOnly {
+			return pgmsg.NewError(pgmsg.CodeCannotConnect, "this connection is only for status, switchover, vouch and restart_changes")
+		}
+	}
+	if s.Tx.Failed {
+		return pgmsg.ErrFailed
+	}
+	return s.CheckRole()
+}
+
+// checkBlock refuses what PostgreSQL would refuse outside a block. A node can't,
+// since it may run any transaction in a block of its own.
+func (s *Session) checkBlock(p *plan.Plan) error {
+	if p.Fetches && s.hasSpooled() {
+		return errFetchInCode
+	}
+	if p.TransactionLock {
+		if s.HoldsLocks() {
+			return txn.ErrLocksOfBothKinds
+		}
+		s.Tx.Advisory = true
+	}
+	switch {
+	case s.Tx.InBlock():
+	case p.Kind == plan.Lock:
+		return pgmsg.NeedsBlock("LOCK TABLE")
+	case p.Kind == plan.Declare && !p.Cursor.Hold:
+		return pgmsg.NeedsBlock("DECLARE CURSOR")
+	}
+	return nil
+}

@@ -1,0 +1,218 @@
+package execute
+
+import (
+	"slices"
+
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+const (
+	codeDuplicateRelation = "42P07"
+	codeUndefinedObject   = "42704"
+	// maxResumes bounds how often one statement starts over for shards that fail over.
+	maxResumes = 3
+)
+
+// indexing is CREATE INDEX or DROP INDEX CONCURRENTLY. No transaction can hold either,
+// so each does only what the shards' catalogs show to be left, and can be resumed.
+// Shard 0, whose catalogs clients read, has a valid index only while all shards do.
+type indexing struct {
+	s    *Session
+	plan *plan.Plan
+	at   *txn.Place
+	sql  string
+	// condition picks the index from pg_class c.
+	condition string
+}
+
+// indexState is what a shard has under the index's name. The zero value is nothing.
+type indexState struct {
+	name, definition string
+	// leftover is set for an index of the right table, and valid unless it is an unfinished index.
+	leftover, valid bool
+}
+
+func (s *Session) runConcurrently(p *plan.Plan, at *txn.Place, steps []wire.Step) (err error) {
+	x, work, tag := &indexing{s: s, plan: p, at: at, sql: steps[0].SQL}, (*indexing).create, "CREATE INDEX"
+	if p.Concurrent().Drop {
+		work, tag = (*indexing).drop, "DROP INDEX"
+	}
+	if s.Tx.InBlock() {
+		return pgmsg.NewError(pgmsg.CodeActiveTransaction, "%s CONCURRENTLY cannot run inside a transaction block", tag)
+	}
+	// A request that was sent again may find the work of its first attempt.
+	for range maxResumes {
+		if err = work(x); err == nil {
+			s.Out.Tag(tag)
+			return nil
+		}
+		if code := pgmsg.AsPgError(err).Code; code != codeDuplicateRelation && code != codeUndefinedObject {
+			break
+		}
+	}
+	return err
+}
+
+func (x *indexing) drop() error {
+	x.condition = "c.oid OPERATOR(pg_catalog.=) " + x.relation()
+	states, err := x.survey(x.at.Shards)
+	if err != nil {
+		return err
+	}
+	having := where(x.at.Shards, func(shard int) bool { return states[shard].name != "" })
+	if len(having) == 0 {
+		having = []int{0} // which words the error or the notice
+	}
+	if err := x.run(having[:1], x.sql, nil); err != nil {
+		return err
+	}
+	return x.run(having[1:], x.sql, nil)
+}
+
+func (x *indexing) create() error {
+	sql, taken, err := x.chooseName()
+	if err != nil {
+		return err
+	}
+	if taken {
+		return x.run([]int{0}, sql, nil) // for its error or its notice
+	}
+	if err = x.buildOthers(sql); err == nil {
+		err = x.rebuild([]int{0}, sql)
+	}
+	switch {
+	case err == nil && x.plan.Concurrent().Watched:
+		x.announce()
+	case err != nil && isIndexsFault(err):
+		_ = x.clear(x.at.Shards) // the next attempt clears what this one can't
+	}
+	return err
+}
+
+// isIndexsFault is true of the errors that would only come again if the build were resumed.
+func isIndexsFault(err error) bool {
+	class := pgmsg.AsPgError(err).Code[:2]
+	return class == "22" || class == "23" || class == "54" || class == "P0"
+}
+
+// chooseName returns the statement with a name, and whether that belongs to something finished.
+func (x *indexing) chooseName() (sql string, taken bool, err error) {
+	spec := x.plan.Concurrent()
+	for tried := 0; ; tried++ {
+		name, sql := spec.Name, x.sql
+		if spec.Name == "" {
+			name, sql = spec.Named(x.sql, tried)
+		}
+		x.condition = "c.relname OPERATOR(pg_catalog.=) " + pgsql.Literal(name) + ` AND c.relnamespace OPERATOR(pg_catalog.=)
+			(SELECT relnamespace FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ` + x.relation() + ")"
+		states, err := x.survey([]int{0})
+		taken = states[0].name != "" && (states[0].valid || !states[0].leftover)
+		if err != nil || !taken || spec.Name != "" {
+			return sql, taken, err
+		}
+	}
+}
+
+// buildOthers keeps what an earlier attempt finished, if it is the same index. To know
+// that, it builds one at least.
+func (x *indexing) buildOthers(sql string) error {
+	others := x.at.Shards[1:]
+	states, err := x.survey(others)
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	missing := where(others, func(shard int) bool { return !states[shard].valid || !states[shard].leftover })
+	if len(missing) == 0 {
+		missing = others[:1]
+	}
+	if err := x.rebuild(missing, sql); err != nil {
+		return err
+	}
+	if states, err = x.survey(others); err != nil {
+		return err
+	}
+	return x.rebuild(where(others, func(shard int) bool { return states[shard] != states[missing[0]] }), sql)
+}
+
+func (x *indexing) rebuild(shards []int, sql string) error {
+	if err := x.clear(shards); err != nil {
+		return err
+	}
+	if err := x.run(shards, sql, nil); err != nil {
+		return err
+	}
+	states, err := x.survey(shards)
+	if err == nil && slices.ContainsFunc(shards, func(shard int) bool { return !states[shard].valid || !states[shard].leftover }) {
+		return pgmsg.NewError(codeDuplicateRelation, "a shard has an unfinished index of this name: run the statement again") // IF NOT EXISTS passed over it
+	}
+	return err
+}
+
+// clear drops what this statement or an earlier attempt has built on some shards.
+func (x *indexing) clear(shards []int) error {
+	states, err := x.survey(shards)
+	having := where(shards, func(shard int) bool { return states[shard].leftover })
+	if err != nil || len(having) == 0 {
+		return err
+	}
+	return x.run(having, "DROP INDEX CONCURRENTLY IF EXISTS "+states[having[0]].name, new(pgmsg.Answers))
+}
+
+// announce raises the catalog's version. If it can't, the next DDL has the same effect.
+func (x *indexing) announce() {
+	s, at := x.s, *x.at
+	p, sql := plan.NoDDL()
+	sp := s.newSpread(p, &at, []wire.Step{{Op: wire.Query, SQL: sql, Flags: stepFlags(p)}})
+	sp.sink, s.Tx.DDL, s.Tx.Version = new(pgmsg.Answers), true, at.Catalog.Version
+	s.co.Settle(sp.run() == nil)
+}
+
+func (x *indexing) relation() string {
+	return "pg_catalog.to_regclass(" + pgsql.Literal(x.plan.Concurrent().Relation) + ")"
+}
+
+// run passes on the first shard's notices, unless it is given a sink.
+func (x *indexing) run(shards []int, sql string, to txn.Sink) error {
+	sp := x.spread(shards, sql)
+	if sp.sink = to; len(shards) == 0 {
+		return nil
+	}
+	return sp.run()
+}
+
+func (x *indexing) spread(shards []int, sql string) *spread {
+	at := *x.at
+	at.Shards = shards
+	return x.s.newSpread(x.plan, &at, []wire.Step{{Op: wire.Query, SQL: sql}})
+}
+
+// indexSurvey is the sink that collects each shard's state.
+type indexSurvey struct {
+	*spread
+	states map[int]indexState
+}
+
+func (x *indexing) survey(shards []int) (map[int]indexState, error) {
+	if len(shards) == 0 {
+		return nil, nil
+	}
+	v := &indexSurvey{states: map[int]indexState{}, spread: x.spread(shards, `
+		SELECT c.oid::pg_catalog.regclass, pg_catalog.pg_get_indexdef(c.oid), i.indrelid OPERATOR(pg_catalog.=) `+x.relation()+`, i.indisvalid
+		FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid WHERE `+x.condition)}
+	v.sink = v
+	return v.states, v.run()
+}
+
+func (v *indexSurvey) Take(m pgmsg.Message, _ bool) {
+	for _, row := range (pgmsg.Answers{m}).Rows() {
+		v.states[v.shard] = indexState{name: string(row[0]), definition: string(row[1]), leftover: string(row[2]) == "t", valid: string(row[3]) != "f"}
+	}
+}
+
+func where(shards []int, keep func(shard int) bool) []int {
+	return slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return !keep(shard) })
+}

@@ -1,0 +1,148 @@
+package execute
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// A COPY of up to smallCopyBytes is held until its end. It then waits out a
+	// failover like any statement, and holds no backend while its client is slow.
+	smallCopyBytes = 1 << 20
+	// A shard is sent its rows once it has sendBytes, and every sendInterval while data
+	// comes, so that it doesn't take the transaction for idle.
+	sendBytes    = 64 << 10
+	sendInterval = 500 * time.Millisecond
+)
+
+// copyIn is a COPY FROM STDIN. Each shard that gets rows runs the client's statement once.
+type copyIn struct {
+	s     *Session
+	plan  *plan.Plan
+	place *txn.Place
+	bind  wire.Step
+
+	dealer *copyrows.Dealer
+	// shares are those of the shards that have started, in that order.
+	shares   []*copyShare
+	received int
+	sent     time.Time
+	// malformed says that the data could not be split to its end.
+	malformed bool
+	// failure is the error for the client, and line the client's line that it is about, or zero.
+	failure error
+	line    uint64
+}
+
+func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
+	at.Flags &^= wire.NoSnapshot
+	c := &copyIn{s: s, plan: p, place: at, bind: wire.Step{Op: wire.Bind, SQL: steps[0].SQL, Values: pgmsg.BindValues(nil, nil), Flags: at.Flags}}
+	// Which shards must run it for real is not known until rows come.
+	invitation, err := s.co.ProbeCopy(at.Catalog, c.bind)
+	if err != nil {
+		return err
+	}
+	if c.dealer, err = c.newDealer((&pgmsg.Fields{Rest: invitation.Body()[1:]}).Count()); err != nil {
+		return err
+	}
+	if err := c.prependTimes(); err != nil {
+		return err
+	}
+	c.generateKeys()
+	s.Out.Pass(invitation)
+	s.Out.Flush()
+	s.Progressed()
+
+	if err := c.transfer(); txn.IsStale(err) { // the data can't be read again
+		return txn.ErrSchemaChanged
+	} else if err != nil {
+		return err
+	}
+	return c.complete()
+}
+
+// newDealer reads the rows of an unsharded table only if the transaction may use another shard's clock.
+func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
+	s, spec, topology := c.s, c.plan.Copy(), c.s.View.Topology()
+	if len(topology.Shards) == 1 || spec.Table == nil && (!s.Tx.InBlock() || c.plan.Into == nil) {
+		return copyrows.NewPassThrough(), nil
+	}
+	names, timed, err := c.copiedColumns()
+	if spec.Format.Binary {
+		timed = nil
+	}
+	var dealer *copyrows.Dealer
+	switch {
+	case spec.Table != nil:
+		key := copyrows.Key{
+			Column: slices.Index(names, spec.Table.Key), Columns: columns,
+			Shard: func(value []byte) (int, bool) { return spec.ShardOf(topology, value) },
+		}
+		dealer = copyrows.NewDealer(spec.Format, key, len(topology.Shards), s.AnyShard())
+	case timed == nil:
+		return copyrows.NewPassThrough(), err
+	default:
+		dealer = copyrows.NewDealer(spec.Format, copyrows.Key{Columns: columns, Shard: func([]byte) (int, bool) { return 0, true }}, 1, 0)
+	}
+	if timed != nil {
+		dealer.Watch(spec.Format, timed, plan.HasTimeWord, c.takeClock)
+	}
+	return dealer, err
+}
+
+// transfer runs the COPY on its shards, and leaves no request outstanding.
+func (c *copyIn) transfer() error {
+	err := c.receive()
+	if c.malformed = errors.Is(err, copyrows.ErrMalformed); err != nil && !c.malformed && !errors.Is(err, errShareEnded) {
+		c.fail(err, 0)
+	}
+	switch c.finish(err != nil); {
+	case c.failure != nil:
+		return c.failure
+	case c.malformed:
+		return c.atLine(pgmsg.NewError("22P04", "%s", c.dealer.Complaint))
+	}
+	return err
+}
+
+// receive deals the client's data, and sends it to the shards once there is too much to hold.
+func (c *copyIn) receive() error {
+	for {
+		data, err := c.s.client.ReadCopyData()
+		if errors.Is(err, io.EOF) {
+			return c.explain(c.dealer.Close())
+		}
+		if err == nil {
+			err = c.explain(c.dealer.Deal(data))
+		}
+		if c.received += len(data); err == nil && c.received > smallCopyBytes {
+			err = c.sendDue()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *copyIn) explain(err error) error {
+	if errors.Is(err, copyrows.ErrTooLarge) {
+		return c.atLine(pgmsg.PastLimit("bytes in a row of COPY", copyrows.MaxRowBytes, "Check the data for a quote that is never closed."))
+	}
+	return err
+}
+
+func (c *copyIn) atLine(e *pgconn.PgError) error {
+	e.Where = fmt.Sprintf("COPY %s, line %d", c.plan.Into[len(c.plan.Into)-1], c.dealer.Line())
+	return e
+}

@@ -1,0 +1,65 @@
+package execute
+
+import (
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+)
+
+// A COPY asks for twice as many keys each time, so that it wastes few and waits seldom.
+const (
+	firstKeyBatch = 4
+	maxKeyBatch   = 8192
+)
+
+// keySupply computes the default of a key that a COPY leaves out.
+type keySupply struct {
+	*copyIn
+	sql   string
+	batch int
+	keys  [][]byte
+}
+
+func (c *copyIn) generateKeys() {
+	if spec := c.plan.Copy(); spec.KeyDefault != nil && len(c.dealer.Hands) > 1 {
+		supply := &keySupply{copyIn: c, batch: firstKeyBatch}
+		c.bind.SQL, supply.sql = spec.WithKey(c.bind.SQL)
+		c.dealer.Generate(spec.Format, spec.Table.Key, supply.next)
+	}
+}
+
+func (k *keySupply) next() (key []byte, err error) {
+	if len(k.keys) == 0 {
+		if k.keys, err = k.ask(); err != nil {
+			return nil, merge.Unplaced(err)
+		}
+		k.batch = min(2*k.batch, maxKeyBatch)
+	}
+	if key, k.keys = k.keys[0], k.keys[1:]; key == nil {
+		return nil, k.atLine(pgmsg.NewError("23502", "null value in column %q violates not-null constraint", k.plan.Copy().Table.Key))
+	}
+	return key, nil
+}
+
+// ask must go outside the transaction once its parts are busy with the COPY.
+func (k *keySupply) ask() ([][]byte, error) {
+	var formats []int16
+	if k.plan.Copy().Format.Binary {
+		formats = []int16{pgtype.BinaryFormatCode}
+	}
+	s, st := k.s, &statement{sql: k.sql}
+	values := pgmsg.BindValues([][]byte{[]byte(strconv.Itoa(k.batch))}, formats)
+	switch err := s.refresh(st); {
+	case err != nil:
+		return nil, err
+	case !s.Tx.DDL:
+		return s.askApart(st, values)
+	case len(k.shares) == 0:
+		return s.askNested(st, values)
+	}
+	return nil, pgmsg.Unsupported("a COPY of over 1 MiB that leaves out the key is not supported in a transaction that has changed the schema",
+		"Commit the change first, or include the key.")
+}

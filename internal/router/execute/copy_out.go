@@ -1,0 +1,74 @@
+package execute
+
+import (
+	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// copyOut joins the shards' output of a COPY TO STDOUT, so that it has one header and one end.
+type copyOut struct {
+	*spread
+	format copyrows.Format
+	// begun says that the shard at hand has sent data.
+	begun bool
+}
+
+func (s *Session) copyOut(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
+	c := &copyOut{spread: s.newSpread(p, at, steps), format: p.Copy().Format}
+	c.sink = c
+	if err := c.run(); err != nil {
+		return err
+	}
+	endCopyOut(&s.Out, c.format)
+	c.complete()
+	return nil
+}
+
+func endCopyOut(client *pgmsg.Output, f copyrows.Format) {
+	if f.Binary {
+		client.Message(pgmsg.CopyData, []byte(copyrows.BinaryTrailer)...)
+	}
+	client.Message(pgmsg.CopyDone)
+}
+
+func (c *copyOut) Take(m pgmsg.Message, last bool) {
+	switch m.Kind() {
+	case pgmsg.CopyOutResponse:
+		if c.begun = false; c.first {
+			c.s.Out.Pass(m)
+		}
+	case pgmsg.CopyData:
+		if data := c.trim(m.Body()); len(data) > 0 {
+			c.s.Out.Message(pgmsg.CopyData, data...)
+		}
+		c.begun = true
+	case pgmsg.CopyDone:
+	default:
+		c.spread.Take(m, last)
+	}
+}
+
+// trim relies on PostgreSQL sending a message for each row. The binary header
+// shares that of the first row, or else the trailer's.
+func (c *copyOut) trim(data []byte) []byte {
+	if !c.format.Binary {
+		if c.format.Header && !c.begun && !c.first {
+			return nil
+		}
+		return data
+	}
+	header := 0
+	if !c.begun {
+		header = len(copyrows.BinaryHeader)
+	}
+	if string(data[header:]) == copyrows.BinaryTrailer {
+		data = data[:header]
+	}
+	if c.first {
+		return data
+	}
+	return data[header:]
+}

@@ -1,0 +1,83 @@
+package execute
+
+import (
+	"strconv"
+
+	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// copyWriter turns the rows of a query into the data of a COPY TO STDOUT.
+type copyWriter struct {
+	format copyrows.Format
+	quoted []bool
+	// empty is what a shard sends for the same COPY of no rows.
+	empty  pgmsg.Answers
+	count  uint64
+	values [][]byte
+	line   []byte
+}
+
+func (s *Session) copyQuery(p *plan.Plan, _ *txn.Place, _ []wire.Step) error {
+	q, w := p.Copy().Query, &copyWriter{format: p.Copy().Format}
+	st := &statement{sql: q.SQL}
+	if err := s.refresh(st); err != nil {
+		return pgmsg.Shifted(err, q.Offset)
+	}
+	if err := s.describeStatement(st); err != nil {
+		return pgmsg.Shifted(err, q.Offset)
+	}
+	var names []string
+	for name := range pgmsg.Columns(st.description.row) {
+		names = append(names, string(name))
+	}
+	var err error
+	if w.empty, err = s.query(q.Empty(names)); err != nil {
+		unplaced := *pgmsg.AsPgError(err)
+		unplaced.Position = 0
+		return &unplaced
+	}
+	w.quoted = q.Quoted(names)
+	var formats []int16
+	if w.format.Binary {
+		formats = []int16{1}
+	}
+	if err := s.runNested(st, pgmsg.BindValues(nil, formats), w.take); err != nil {
+		return pgmsg.Shifted(err, q.Offset)
+	}
+	endCopyOut(&s.Out, w.format)
+	s.Out.Tag("COPY " + strconv.FormatUint(w.count, 10))
+	return nil
+}
+
+func (w *copyWriter) take(client *pgmsg.Output, m pgmsg.Message) error {
+	switch m.Kind() {
+	case pgmsg.RowDescription:
+		w.begin(client)
+	case pgmsg.Notice:
+		client.Pass(m)
+	case pgmsg.DataRow:
+		if w.count++; w.format.Binary { // whose rows are laid out alike
+			client.Message(pgmsg.CopyData, m.Body()...)
+			return nil
+		}
+		w.values = (&pgmsg.Fields{Rest: m.Body()}).Values(w.values[:0])
+		w.line = w.format.AppendLine(w.line[:0], w.values, w.quoted)
+		client.Message(pgmsg.CopyData, w.line...)
+	}
+	return nil
+}
+
+func (w *copyWriter) begin(client *pgmsg.Output) {
+	for _, m := range w.empty {
+		if m.Kind() == pgmsg.CopyOutResponse || m.Kind() == pgmsg.CopyData && !w.format.Binary {
+			client.Pass(m)
+		}
+	}
+	if w.format.Binary {
+		client.Message(pgmsg.CopyData, []byte(copyrows.BinaryHeader)...)
+	}
+}

@@ -1,0 +1,114 @@
+package execute
+
+import (
+	"slices"
+	"strconv"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// A merged query that reads tables in several steps needs each shard to keep its snapshot.
+// If the query is all of its transaction, that runs as REPEATABLE READ. Otherwise a portal,
+// the pin, keeps the snapshot, and each step is a cursor that zoneproof.open_step opens under it.
+
+const (
+	sourcePortal = "zoneproof source"
+	stepPortal   = "zoneproof step"
+	pinSQL       = "SELECT zoneproof.open_step('" + sourcePortal + "', '" + stepPortal + "') FROM (SELECT pg_catalog.generate_series(1, 1000000000)) AS steps"
+)
+
+// pinScans takes a cut for such a query.
+func (m *merging) pinScans(query *merge.Query, x *merge.Execution) error {
+	s := m.s
+	if m.uncut = m.explains || s.ReadsReplicas(m.alone); m.uncut {
+		return nil
+	}
+	count, shards, err := query.Scans(x)
+	if err != nil || count < 2 || !s.View.CanPause(shards) {
+		return err
+	}
+	m.uncut, m.cut, m.pinned = true, true, true
+	if m.alone {
+		return m.repeatReads(shards)
+	}
+	if s.writesLossyText() {
+		return pgmsg.Unsupported("in a transaction block, this query across shards is not supported with these settings", "RESET DateStyle and extra_float_digits.")
+	}
+	// A pin stays until its transaction ends, or another query takes its name.
+	for i := 0; m.pin == ""; i++ {
+		if name := "zoneproof pin " + strconv.Itoa(i); !slices.ContainsFunc(s.merged, func(other *merging) bool { return other.pin == name }) {
+			m.pin = name
+		}
+	}
+	return s.bindOnCut(&m.place, shards, wire.Step{Op: wire.Bind, SQL: pinSQL, Portal: m.pin, Values: pgmsg.BindValues(nil, nil)}, false)
+}
+
+func (m *merging) repeatReads(shards []int) error {
+	return m.s.co.Cut(shards, &m.place.Footprint, func(shard int) txn.Request {
+		begin := "ROLLBACK AND CHAIN"
+		if !m.s.Tx.IsOpen(shard) {
+			begin = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+		}
+		return txn.Request{Steps: []wire.Step{txn.QuietStep(begin), {Op: wire.Query, SQL: "SELECT"}}, Catalog: m.place.Catalog, Scope: wire.ManyShards, Whole: true}
+	})
+}
+
+// underPin opens a step's cursor on its shards, and returns the Bind that reads it.
+func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
+	if m.pin == "" || shards == nil {
+		return bind, nil
+	}
+	params, formats := pgmsg.CutResultFormats(bind.Values)
+	// Only the step's own text gives the types of the parameters that the router has added.
+	described := map[int]*pgmsg.Answers{}
+	err := m.onEach(shards, func(shard int) txn.Request {
+		described[shard] = new(pgmsg.Answers)
+		return txn.Request{Steps: []wire.Step{{Op: wire.Describe, SQL: bind.SQL, ParamTypes: m.types}}, Sink: described[shard]}
+	})
+	if err != nil {
+		return bind, err
+	}
+	source := wire.Step{Op: wire.Bind, SQL: plan.Inline(bind.SQL), Portal: sourcePortal, Values: pgmsg.AppendFormats(params, nil)}
+	err = m.onEach(shards, func(shard int) txn.Request {
+		for _, answer := range *described[shard] {
+			if answer.Kind() == pgmsg.ParameterDescription {
+				source.ParamTypes = (&pgmsg.Fields{Rest: answer.Body()}).OIDs()
+			}
+		}
+		return txn.Request{Steps: []wire.Step{closeStep(stepPortal), source, {Op: wire.Execute, Portal: m.pin, MaxRows: 1}, closeStep(sourcePortal)}, OwnTypes: true}
+	})
+	return wire.Step{Op: wire.Bind, SQL: `FETCH ALL FROM "` + stepPortal + `"`, Values: pgmsg.BindValues(nil, formats)}, err
+}
+
+func (m *merging) onEach(shards []int, request func(shard int) txn.Request) error {
+	return m.s.co.Run(txn.Fan{Shards: shards, Width: func() int { return len(shards) }, Request: func(shard int) txn.Request {
+		r := request(shard)
+		r.Catalog = m.place.Catalog
+		return r
+	}})
+}
+
+// onCut runs the step of a query that has one only which reads tables. First sends all its
+// requests, and rest those that follow its Bind.
+func (m *merging) onCut(shards []int, bind wire.Step, first, rest func() ([]merge.Page, error)) ([]merge.Page, error) {
+	if m.uncut || len(shards) < 2 {
+		return first()
+	}
+	var pages []merge.Page
+	passed, err := m.s.co.Trial(shards, func() (err error) {
+		pages, err = first()
+		return err
+	})
+	if passed || err != nil {
+		return pages, err
+	}
+	m.cut = true
+	if err := m.s.bindOnCut(&m.place, shards, bind, m.alone); err != nil {
+		return nil, err
+	}
+	return rest()
+}

@@ -1,0 +1,128 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// maxTrialBytes bounds the output that is held until a trial has passed.
+const maxTrialBytes = 1 << 20
+
+// runOnCut runs the steps so that they see all of each commit or none.
+func (sp *spread) runOnCut() error {
+	s, p := sp.s, sp.plan
+	switch {
+	case len(sp.place.Shards) < 2 || p.Kind != plan.Query || p.Tag == "EXPLAIN" || sp.stepsOn != nil,
+		!p.Writes && s.ReadsReplicas(sp.alone):
+		return sp.runInOrder()
+	case p.Tag != "SELECT":
+		return sp.runPaused()
+	case !p.Writes && (len(sp.steps) > 1 || sp.steps[0].Op == wire.Query):
+		if passed, err := sp.try(); passed || err != nil {
+			return err
+		}
+	}
+	return sp.bindFirst()
+}
+
+func (sp *spread) runInOrder() error {
+	return sp.s.co.Run(sp.fan())
+}
+
+// heldOutput is one shard's output during a trial.
+type heldOutput struct {
+	pgmsg.Answers
+	bytes *int
+}
+
+func (h *heldOutput) Take(m pgmsg.Message, last bool) {
+	if *h.bytes += len(m); *h.bytes <= maxTrialBytes {
+		h.Answers.Take(m, last)
+	}
+}
+
+// try runs a SELECT to its end, and passes on its rows if its snapshots were a cut.
+func (sp *spread) try() (passed bool, err error) {
+	// One that turns out too large ends its parts, so it must be all that they have done.
+	if !sp.alone {
+		return false, nil
+	}
+	s, shards, size := sp.s, sp.place.Shards, 0
+	held, full := make([]heldOutput, 0, len(shards)), func() bool { return size > maxTrialBytes }
+	passed, err = s.co.Trial(shards, func() error {
+		return s.co.Run(txn.Fan{Shards: shards, Width: sp.width, Request: func(shard int) txn.Request {
+			r := sp.request(shard)
+			held = append(held, heldOutput{bytes: &size})
+			r.Sink, r.Full = &held[len(held)-1], full
+			return r
+		}, After: func(shard int) error {
+			s.Tx.Leave(shard)
+			return nil
+		}})
+	})
+	if full() {
+		s.Tx.LeaveAll()
+		return false, nil
+	}
+	if !passed {
+		return false, err
+	}
+	for i, shard := range shards {
+		sp.shard = shard
+		for _, m := range held[i].Answers {
+			sp.Take(m, false)
+		}
+		sp.addUp()
+	}
+	return true, nil
+}
+
+// bindFirst takes a cut with the Bind of a SELECT, and then runs the rest of the steps.
+func (sp *spread) bindFirst() error {
+	bind, rest := sp.steps[0], sp.steps[1:]
+	if bind.Op == wire.Query {
+		bind.Op, bind.Values = wire.Bind, pgmsg.BindValues(nil, nil)
+		rest = []wire.Step{{Op: wire.DescribePortal}, {Op: wire.Execute, Flags: bind.Flags}}
+	}
+	sp.cut = true
+	if err := sp.s.bindOnCut(sp.place, sp.place.Shards, bind, sp.place.Reads && sp.alone); err != nil || len(rest) == 0 {
+		return err
+	}
+	sp.steps = rest
+	return sp.runInOrder()
+}
+
+// bindOnCut opens a portal on each shard. That of a SELECT keeps the snapshot of its Bind.
+func (s *Session) bindOnCut(at *txn.Place, shards []int, bind wire.Step, whole bool) error {
+	return s.co.Cut(shards, &at.Footprint, func(int) txn.Request {
+		return txn.Request{Steps: []wire.Step{closeStep(bind.Portal), bind}, Catalog: at.Catalog, Scope: wire.ManyShards, Whole: whole}
+	})
+}
+
+// runPaused runs a statement that has no snapshot until it runs. All shards take theirs and
+// pause, and then go on one after another.
+func (sp *spread) runPaused() error {
+	s, pausing := sp.s, plan.Pause(sp.steps[0].SQL)
+	if pausing == nil || !s.View.CanPause(sp.place.Shards) {
+		return sp.runInOrder()
+	}
+	sp.cut, sp.steps = true, slices.Clone(sp.steps)
+	sp.steps[0].SQL = pausing.SQL
+	if sp.steps[0].Op == wire.Bind { // an earlier round may have left it
+		sp.steps = append(sp.steps, closeStep(sp.steps[0].Portal))
+	}
+	err := s.co.RunPaused(sp.fan(), &sp.place.Footprint)
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Position != 0 {
+		moved := *e
+		moved.Position = pausing.Position(e.Position)
+		return &moved
+	}
+	return err
+}

@@ -1,0 +1,143 @@
+package execute
+
+import (
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+)
+
+// executor runs one kind of portal, and writes its rows and its tag to the client.
+type executor interface {
+	// run gives up to maxRows more rows, or all for zero. No batch is pending, except for oneShard and local.
+	run(s *Session, p *portal, maxRows uint32) error
+}
+
+// pager is an executor that can take its snapshot before it is run, and give its rows in parts.
+type pager interface {
+	executor
+	open(s *Session, p *portal) error
+	opened() bool
+}
+
+// once is an executor that runs its portal to the end at the first Execute.
+type once func(s *Session, p *portal, maxRows uint32) error
+
+func (f once) run(s *Session, p *portal, maxRows uint32) error {
+	err := f(s, p, maxRows)
+	p.finished = err == nil
+	return err
+}
+
+// choose plans a portal's statement for its values, and gives it its place and its executor.
+// It is the one way from a statement to an executor, in both protocols.
+func (s *Session) choose(p *portal) error {
+	st := p.statement
+	if err := s.refresh(st); err != nil {
+		return err
+	}
+	p.plan = st.plan
+	switch {
+	case p.plan.ConcernsSession() && s.keeps(p):
+		return s.chooseKept(p)
+	case !runsOnShards(p.plan):
+		if p.executor = (local{}); p.plan.Kind == plan.Changes {
+			p.executor = once((*Session).runChanges)
+		}
+		return s.checkParams(p)
+	}
+	err := s.route(p)
+	if !st.filled && s.needsFilling(p.plan, &p.place, err) {
+		return s.chooseFilled(p, err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.checkValues(p); err != nil {
+		return err
+	}
+	return s.checkParamTypes(st, &p.place)
+}
+
+// route places a portal that shards run, and picks the executor for that place.
+func (s *Session) route(p *portal) (err error) {
+	st, topology := p.statement, s.View.Topology()
+	var route plan.Route
+	var refusal error
+	if p.simple() {
+		route, refusal = st.simple.Route(p.plan, topology)
+	} else if err := s.checkParams(p); err != nil {
+		return err
+	} else {
+		route, refusal = p.plan.Route(topology, s.params)
+	}
+	if refusal != nil {
+		if !p.plan.MayMerge() {
+			return refusal
+		}
+		route = plan.Route{Target: plan.AllShards, Footprint: route.Footprint}
+	}
+	if p.place, err = s.locate(st.scope, p.plan, route); err != nil {
+		return err
+	}
+	switch {
+	case refusal != nil:
+		p.executor = new(merged)
+	case p.place.Shards != nil:
+		p.executor = acrossShards(p.plan)
+	default:
+		p.executor = oneShard{}
+	}
+	return s.findEmbedding(p)
+}
+
+// acrossShards returns the executor of a statement that each of its shards can run alone.
+func acrossShards(p *plan.Plan) executor {
+	switch {
+	case p.Divided():
+		return bulk((*Session).insertAcross)
+	case p.Concurrent() != nil:
+		return bulk((*Session).runConcurrently)
+	case p.Copy() == nil:
+		return new(scatter)
+	case p.Copy().From:
+		return bulk((*Session).copyIn)
+	case p.Copy().Query != nil:
+		return bulk((*Session).copyQuery)
+	}
+	return bulk((*Session).copyOut)
+}
+
+// reroute places a portal for several shards again as it starts, since the catalog may have changed since its Bind.
+func (s *Session) reroute(p *portal) error {
+	if x, pages := p.executor.(pager); p.place.Shards == nil || p.simple() || pages && x.opened() {
+		return nil
+	}
+	if err := s.refresh(p.statement); err != nil {
+		return err
+	}
+	again := *p
+	again.plan = p.statement.plan
+	if err := s.route(&again); err != nil {
+		return err
+	}
+	if *p = again; p.onShard() { // which has had no Bind
+		p.place.Shards, p.executor = []int{p.place.Shard}, acrossShards(p.plan)
+	}
+	return nil
+}
+
+// substitute gives a portal another statement in the place of the client's. A simple query
+// can't carry values to a shard, so it runs that as a portal of its own.
+func (s *Session) substitute(p *portal, st *statement, values []byte, reword func(error) error) error {
+	if !p.simple() {
+		p.statement, p.values, p.place = st, values, txn.Place{}
+		return s.choose(p)
+	}
+	p.executor = once(func(s *Session, _ *portal, _ uint32) error {
+		return reword(s.runNested(st, values, func(client *pgmsg.Output, m pgmsg.Message) error {
+			client.Pass(m)
+			return nil
+		}))
+	})
+	return nil
+}

@@ -1,0 +1,150 @@
+package execute
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+type fillCache = lru.Cache[descriptionKey, *merge.Filled]
+
+// needsFilling reports whether a statement can run only with some of its values written out.
+func (s *Session) needsFilling(p *plan.Plan, at *txn.Place, refusal error) bool {
+	if !p.MayFill {
+		return false
+	}
+	if refusal != nil {
+		return !txn.IsStale(refusal) && pgmsg.AsPgError(refusal).Code == pgmsg.CodeUnsupported
+	}
+	return p.DefaultClock && !s.Tx.Clock.IsShards(at)
+}
+
+// chooseFilled gives a portal its statement's filled form.
+func (s *Session) chooseFilled(p *portal, refusal error) error {
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	filled, values, err := s.fill(p.statement, p.values, refusal)
+	if err != nil {
+		return p.statement.inQuery(err)
+	}
+	return s.substitute(p, filled, values, merge.Unplaced)
+}
+
+// fill returns what to bind in the place of a statement.
+func (s *Session) fill(st *statement, values []byte, refusal error) (*statement, []byte, error) {
+	if err := s.describeBindable(st); err != nil {
+		return nil, nil, err
+	}
+	m := &merging{s: s, place: txn.Place{Catalog: st.scope.Catalog}}
+	x, err := m.execution(st, values)
+	if err != nil {
+		return nil, nil, err
+	}
+	form, err := s.filledForm(st, x)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case form == nil && refusal != nil:
+		return nil, nil, refusal
+	case form == nil:
+		return nil, nil, txn.ErrOwnClock
+	}
+	var asked [][]byte
+	if form.Ask != "" {
+		if asked, err = s.askValues(form, m); err != nil {
+			return nil, nil, merge.Unplaced(err)
+		}
+	}
+	filled := &statement{sql: form.SQL, types: m.types, filled: true}
+	return filled, m.bindValues(asked, 0, x.Formats), nil
+}
+
+func (s *Session) filledForm(st *statement, x *merge.Execution) (*merge.Filled, error) {
+	key := st.key()
+	if form, ok := s.fills.Get(key); ok && !s.Tx.DDL {
+		return form, nil
+	}
+	form, err := merge.Fill(x)
+	if form != nil && !s.Tx.DDL && len(key.sql)+len(key.searchPath)+len(form.Ask)+len(form.SQL) <= maxDescriptionBytes {
+		s.fills.Add(key, form)
+	}
+	return form, err
+}
+
+// askValues returns every value of a filled statement's first query.
+func (s *Session) askValues(form *merge.Filled, m *merging) ([][]byte, error) {
+	st, values := &statement{sql: form.Ask, types: m.types}, m.bindValues(nil, 0, nil)
+	if err := s.refresh(st); err != nil {
+		return nil, err
+	}
+	timed, err := s.readsTimeWord(st, m.params)
+	if err != nil {
+		return nil, err
+	}
+	if p := st.plan; form.Apart && !timed && !p.HiddenClock && !s.Tx.DDL && !p.Opaque && !p.Clock && !p.TransactionLock && p.Settings == nil {
+		return s.askApart(st, values)
+	}
+	return s.askNested(st, values)
+}
+
+// askNested returns the values of a query that runs in the client's transaction.
+func (s *Session) askNested(st *statement, values []byte) ([][]byte, error) {
+	defer func(block bool) { s.Tx.Block = block }(s.Tx.Block)
+	s.Tx.Block = true // the transaction goes on after it
+	var rows pgmsg.Answers
+	err := s.runNested(st, values, func(client *pgmsg.Output, m pgmsg.Message) error {
+		if m.Kind() == pgmsg.Notice {
+			client.Pass(m)
+		}
+		rows = append(rows, slices.Clone(m))
+		return nil
+	})
+	return slices.Concat(rows.Rows()...), err
+}
+
+// askApart keeps nextval, which no rollback undoes, out of the transaction. That
+// then needs no second shard. A sequence's values come from shard 0, so that they rise.
+func (s *Session) askApart(st *statement, values []byte) ([][]byte, error) {
+	route, err := st.plan.Route(s.View.Topology(), plan.Params{})
+	if err != nil {
+		return nil, err
+	}
+	if route.Target == plan.AnyShard {
+		route.Shard = s.AvailableShard(rand.N(len(s.View.Topology().Shards)))
+	}
+	bind := wire.Step{Op: wire.Bind, SQL: st.sql, ParamTypes: st.types, Values: values, Flags: stepFlags(st.plan)}
+	var rows pgmsg.Answers
+	err = s.runOn(route.Shard, txn.Request{
+		Steps: []wire.Step{bind, {Op: wire.Execute, Flags: bind.Flags}}, End: wire.Rollback, Outside: true,
+		Sink: &rows, Catalog: st.scope.Catalog, Footprint: &route.Footprint,
+	})
+	for _, m := range rows {
+		if m.Kind() == pgmsg.Notice {
+			s.Out.Pass(m)
+		}
+	}
+	return slices.Concat(rows.Rows()...), err
+}
+
+// bindValues returns the end of a Bind message that has further parameters, in one format, after the client's.
+func (m *merging) bindValues(further [][]byte, format int16, results []int16) []byte {
+	params := slices.Concat(m.params.Values, further)
+	values := binary.BigEndian.AppendUint16(nil, uint16(len(params)))
+	for i := range m.params.Values {
+		values = binary.BigEndian.AppendUint16(values, uint16(merge.FormatAt(m.params.Formats, i)))
+	}
+	for range further {
+		values = binary.BigEndian.AppendUint16(values, uint16(format))
+	}
+	const noFormats = 2
+	return append(values, pgmsg.BindValues(params, results)[noFormats:]...)
+}

@@ -1,0 +1,135 @@
+package execute
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// maxReturnedBytes bounds the rows that are held to be put in order.
+const maxReturnedBytes = 64 << 20
+
+// insertion is an INSERT whose rows belong to several shards. Each runs its share, in
+// the order of the shards, and what they return is then put in the order of the rows.
+type insertion struct {
+	*spread
+	shares   map[int]*plan.Share
+	returned []returnedRow
+	bytes    int
+	// own is where the rows of the shard at hand start in returned.
+	own int
+}
+
+type returnedRow struct {
+	place int
+	row   pgmsg.Message
+}
+
+func (s *Session) insertAcross(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
+	in := &insertion{spread: s.newSpread(p, at, steps), shares: p.Divide(steps[0].SQL, at.Shards, at.Rows)}
+	in.sink, in.stepsOn = in, in.shareSteps
+	if err := in.run(); err != nil {
+		return in.locate(err)
+	}
+	if in.bytes > maxReturnedBytes {
+		return pgmsg.PastLimit("bytes that an INSERT on several shards returns", maxReturnedBytes, "Insert fewer rows at a time, or return fewer columns.")
+	}
+	slices.SortFunc(in.returned, func(a, b returnedRow) int { return cmp.Compare(a.place, b.place) })
+	for _, r := range in.returned {
+		s.Out.Pass(r.row)
+		s.Out.Spill()
+	}
+	in.complete()
+	return nil
+}
+
+func (in *insertion) shareSteps(shard int) []wire.Step {
+	steps, share := slices.Clone(in.steps), in.shares[shard]
+	if in.own = len(in.returned); steps[0].Op == wire.Bind {
+		steps[0].ParamTypes, steps[0].Values = in.shareParams(share)
+	}
+	steps[0].SQL = share.SQL
+	return steps
+}
+
+// shareParams picks a share's from the parameters that have just routed the statement.
+func (in *insertion) shareParams(share *plan.Share) (types []uint32, values []byte) {
+	all, results := &in.s.params, in.s.resultFormats
+	formats := all.Formats
+	if len(formats) > 1 {
+		formats = nil
+		for _, i := range share.Params {
+			formats = append(formats, all.Formats[i])
+		}
+	}
+	values = binary.BigEndian.AppendUint16(pgmsg.AppendFormats(nil, formats), uint16(len(share.Params)))
+	for _, i := range share.Params {
+		size := int32(len(all.Values[i]))
+		if all.Values[i] == nil {
+			size = -1
+		}
+		types, values = append(types, all.OIDs[i]), append(binary.BigEndian.AppendUint32(values, uint32(size)), all.Values[i]...)
+	}
+	if share.Numbered && len(results) > 1 {
+		results = append(slices.Clone(results), 0)
+	}
+	return types, pgmsg.AppendFormats(values, results)
+}
+
+func (in *insertion) Take(m pgmsg.Message, last bool) {
+	switch share := in.shares[in.shard]; {
+	case m.Kind() == pgmsg.DataRow:
+		if in.bytes += len(m); in.bytes <= maxReturnedBytes {
+			in.returned = append(in.returned, in.placed(share, m))
+		}
+	case m.Kind() == pgmsg.RowDescription && share.Numbered:
+		const name = "current_setting\x00"
+		in.spread.Take(withoutLast(m, len(name)+pgmsg.ColumnBytes), last)
+	default:
+		in.spread.Take(m, last)
+	}
+}
+
+func (in *insertion) placed(share *plan.Share, m pgmsg.Message) returnedRow {
+	if !share.Numbered {
+		return returnedRow{share.Rows[min(len(in.returned)-in.own, len(share.Rows)-1)], bytes.Clone(m)}
+	}
+	const lengthBytes = 4
+	values := (&pgmsg.Fields{Rest: m.Body()}).Values(nil)
+	number := values[len(values)-1]
+	place, _ := strconv.Atoi(string(number)) // the share's own text set it
+	return returnedRow{place, withoutLast(m, lengthBytes+len(number))}
+}
+
+// withoutLast copies a DataRow or RowDescription but for its last column, whose size it is given.
+func withoutLast(m pgmsg.Message, size int) pgmsg.Message {
+	m = pgmsg.AppendMessage(nil, m.Kind(), m[pgmsg.HeaderBytes:len(m)-size]...)
+	binary.BigEndian.PutUint16(m.Body(), binary.BigEndian.Uint16(m.Body())-1)
+	return m
+}
+
+func (in *insertion) Restart() {
+	in.spread.Restart()
+	in.returned = in.returned[:in.own]
+}
+
+// locate gives a shard's error its position in the client's text.
+func (in *insertion) locate(err error) error {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || e.Position == 0 {
+		return err
+	}
+	moved := *e
+	moved.Position = in.shares[in.shard].Position(e.Position)
+	return &moved
+}

@@ -1,0 +1,69 @@
+package execute
+
+import (
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// One PostgreSQL would keep prepared statements, cursors, settings and advisory locks in the
+// session's backend. A session has no backend of its own, so the router keeps them.
+
+// keeps reports whether the router runs a statement on that state. Otherwise it is routed as any other.
+func (s *Session) keeps(p *portal) bool {
+	switch p.plan.Kind {
+	case plan.Declare:
+		if p.plan.Cursor.Hold {
+			return true
+		}
+		trial := *p
+		err := s.route(&trial)
+		return err != nil && pgmsg.AsPgError(err).Code == pgmsg.CodeUnsupported && !p.plan.Writes
+	case plan.Fetch, plan.Close:
+		return s.spooled(p.plan.Name) != nil
+	}
+	return true
+}
+
+func (s *Session) chooseKept(p *portal) (err error) {
+	var formats []int16
+	if !p.simple() {
+		if err := s.describeStatement(p.statement); err != nil {
+			return err
+		}
+		if _, err := s.readParams(p.statement, p.values); err != nil {
+			return err
+		}
+		formats = s.resultFormats
+	}
+	switch kind := p.plan.Kind; {
+	case kind == plan.Execute:
+		return s.chooseExecuted(p, formats)
+	case kind == plan.Prepare:
+		p.executor = once((*Session).prepare)
+	case kind == plan.Declare:
+		p.executor = once((*Session).declare)
+	case kind == plan.Fetch:
+		p.executor = once((*Session).fetch)
+	case kind == plan.Close:
+		p.executor = once((*Session).closeCursor)
+	case p.plan.Configures:
+		p.executor = once((*Session).configure)
+	default:
+		p.executor = once((*Session).runOnLocks)
+	}
+	return nil
+}
+
+// runOnLocks runs a statement that takes or frees the session's advisory locks.
+func (s *Session) runOnLocks(p *portal, _ uint32) error {
+	st := p.statement
+	if p.simple() {
+		return s.co.RunOnLocks(p.plan, []wire.Step{txn.QuietStep(st.sql)})
+	}
+	return s.co.RunOnLocks(p.plan, []wire.Step{
+		{Op: wire.Bind, SQL: st.sql, ParamTypes: st.types, Values: p.values, Flags: wire.NoSnapshot},
+		{Op: wire.Execute, Flags: wire.NoSnapshot},
+	})
+}

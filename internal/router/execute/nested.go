@@ -1,0 +1,53 @@
+package execute
+
+import (
+	"strconv"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/txn"
+)
+
+// runNested runs a statement in the client's transaction as if the client had
+// sent it, but gives its output to take, which may write to the client's. No
+// batch may be pending.
+func (s *Session) runNested(st *statement, values []byte, take func(client *pgmsg.Output, m pgmsg.Message) error) error {
+	s.Out.FlushIfDue()
+	client := s.Out
+	var refused error
+	s.Out = pgmsg.Output{Client: client.Client, Divert: func(data []byte) bool {
+		for m := range pgmsg.Messages(data) {
+			if kind := m.Kind(); refused == nil && kind != pgmsg.BindComplete && kind != pgmsg.NoData {
+				refused = take(&client, m)
+			}
+		}
+		client.Spill()
+		return refused == nil && !client.Broken
+	}}
+	err := s.runPortal("zoneproof "+strconv.FormatUint(s.names.serial, 10), st, values)
+	if !txn.IsStale(err) {
+		s.Out.Flush()
+	}
+	client.Broken = client.Broken || s.Out.Broken && refused == nil // the statement has ended the session
+	if s.Out = client; refused != nil {
+		return refused
+	}
+	return err
+}
+
+func (s *Session) runPortal(name string, st *statement, values []byte) error {
+	p, err := s.bind(name, st, values)
+	if err != nil {
+		return err
+	}
+	defer s.setPortal(name, nil)
+	if err = s.describePortal(p); err == nil {
+		err = s.execute(p, 0)
+	}
+	if earlier := s.co.Flush(); earlier != nil {
+		return earlier
+	}
+	if err != nil || s.lastStatement() {
+		return err
+	}
+	return s.closeLater(p)
+}

@@ -1,0 +1,61 @@
+package execute
+
+import (
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// oneShard is the executor of a portal that one shard holds. Its steps join the batch.
+type oneShard struct{}
+
+// cursorPlan is for an Execute message that names a cursor.
+var cursorPlan = &plan.Plan{Kind: plan.Query}
+
+func (s *Session) enqueueBind(p *portal) error {
+	step, err := s.firstStep(p)
+	if err != nil {
+		return err
+	}
+	p.statement, p.values = nil, nil
+	return s.co.Enqueue(&p.place, step, 0)
+}
+
+func (oneShard) run(s *Session, p *portal, maxRows uint32) (err error) {
+	step, offset := wire.Step{Op: wire.Execute, Portal: p.name, MaxRows: maxRows, Flags: p.place.Flags}, 0
+	if p.simple() {
+		step, err = s.firstStep(p)
+		offset = p.statement.simple.Offset
+	} else {
+		s.again(p)
+	}
+	cursor := p.plan.Name
+	if err == nil && p.plan.Kind == plan.Declare {
+		err = s.names.admitPortal(cursor, len(cursor))
+	}
+	if err == nil {
+		err = s.co.Enqueue(&p.place, step, offset)
+	}
+	if err != nil {
+		return err
+	}
+	switch p.plan.Kind {
+	case plan.Declare:
+		s.setPortal(cursor, &portal{name: cursor, plan: cursorPlan, place: p.place, executor: oneShard{}})
+	case plan.Close:
+		s.setPortal(cursor, nil)
+	}
+	if len(p.plan.Settings) == 0 {
+		return nil
+	}
+	return s.co.ReadBack(p.place.Shard, p.plan.Settings)
+}
+
+// again is the place for a further step on a portal. One that has reached its
+// shard holds its locks, so no later change of the catalog concerns it.
+func (s *Session) again(p *portal) *txn.Place {
+	if p.place.Catalog = s.BatchOn(p.place.Shard); p.place.Catalog == nil {
+		p.place.Catalog = s.Catalog()
+	}
+	return &p.place
+}

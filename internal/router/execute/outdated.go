@@ -1,0 +1,58 @@
+package execute
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/router/txn"
+)
+
+var (
+	// regTypes are written as the name that an object has now, under the search_path of now.
+	regTypes = []uint32{24, 2202, 2203, 2204, 2205, 2206, 3734, 3769, 4089, 4096, 4191}
+
+	errOutdated = pgmsg.Unsupported("fetching from this cursor after a change of a setting or a name that its rows may show is not supported",
+		"Make the change before DECLARE, or declare the cursor again.")
+	errFetchInCode = pgmsg.Unsupported("code that uses a cursor which it has not opened is not supported while one is held or on several shards",
+		"Send FETCH as a statement of its own, or close that cursor first.")
+)
+
+func (s *Session) hasSpooled() bool {
+	return slices.ContainsFunc(s.cursors, func(c *cursor) bool { return s.spooled(c.name) == c })
+}
+
+// noteOutdated comes before a commit, at which PostgreSQL computes the rest of a held cursor's rows.
+func (s *Session) noteOutdated() {
+	for _, c := range s.cursors {
+		c.outdated = s.isOutdated(c)
+	}
+}
+
+// outdateCursors follows DDL, which may rename or redefine what the rows still to come would show.
+func (s *Session) outdateCursors() {
+	for _, c := range s.cursors {
+		c.outdated = c.outdated || c.unfinished
+	}
+}
+
+func (s *Session) isOutdated(c *cursor) bool {
+	return c.outdated || c.unfinished && !slices.Equal(c.settings.List, s.Settings().List)
+}
+
+// checkOutdated refuses rows that PostgreSQL would have computed, or written, after something changed.
+func (s *Session) checkOutdated(c *cursor) error {
+	if s.isOutdated(c) {
+		return errOutdated
+	}
+	if c.version == s.Catalog().Version && s.Parameter(setting.SearchPath) == txn.ParameterIn(c.settings, setting.SearchPath) {
+		return nil
+	}
+	for _, column := range pgmsg.Columns(c.row) {
+		if slices.Contains(regTypes, binary.BigEndian.Uint32(column.TypeOID())) {
+			return errOutdated
+		}
+	}
+	return nil
+}

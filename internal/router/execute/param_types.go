@@ -1,0 +1,54 @@
+package execute
+
+import (
+	"fmt"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+const typeNameSQL = `SELECT pg_catalog.format('%%s.%%I', typnamespace::pg_catalog.regnamespace, typname)
+	FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.=) '%d'`
+
+// checkParamTypes reads the code of the types that were given for parameters, which the text need not name.
+func (s *Session) checkParamTypes(st *statement, at *txn.Place) error {
+	for _, oid := range st.types {
+		if oid < txn.FirstUserOID || len(st.scope.Catalog.Functions) == 0 {
+			continue
+		}
+		name, err := s.typeName(st.scope, oid)
+		if err != nil {
+			return err
+		}
+		if name != "" && !s.typeSuits(st, at, name) {
+			return pgmsg.Unsupported("a parameter of type "+name+", whose check or cast uses other shards or the session, is not supported here",
+				"Give the parameter its base type, and cast it in the statement.")
+		}
+	}
+	return nil
+}
+
+func (s *Session) typeSuits(st *statement, at *txn.Place, name string) bool {
+	p, err := s.planner.Prepare(st.scope, "SELECT NULL::"+name)
+	if err != nil || p.Dynamic && !st.plan.Dynamic || len(p.Settings) > len(st.plan.Settings) {
+		return false
+	}
+	route, err := p.Route(s.View.Topology(), plan.Params{})
+	anywhere := route.Target == plan.AnyShard || route.Target == plan.CurrentShard
+	here := route.Target == plan.OneShard && len(at.Shards) < 2 && route.Shard == at.Only()
+	return err == nil && (anywhere || here) && (!p.HiddenClock || s.Tx.Clock.Take(at))
+}
+
+// typeName is empty if shard 0 has no such type.
+func (s *Session) typeName(scope plan.Scope, oid uint32) (string, error) {
+	sql := fmt.Sprintf(typeNameSQL, oid)
+	return s.fact(descriptionKey{version: scope.Catalog.Version, sql: sql}, func() (string, error) {
+		if err := s.co.Flush(); err != nil {
+			return "", err
+		}
+		output, err := s.co.Ask(txn.Question{Step: wire.Step{SQL: sql}, Exactly: true})
+		return string(output.First()), err
+	})
+}

@@ -1,0 +1,61 @@
+package execute
+
+import (
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+)
+
+// readParams checks a Bind's values. The result lasts until the next call.
+func (s *Session) readParams(st *statement, values []byte) (plan.Params, error) {
+	f, p := pgmsg.Fields{Rest: values}, &s.params
+	p.Formats, p.Values, p.OIDs = f.Formats(p.Formats[:0]), f.Values(p.Values[:0]), nil
+	s.resultFormats = f.Formats(s.resultFormats[:0])
+	if err := f.End(); err != nil {
+		return *p, err
+	}
+	if len(p.Formats) > 1 && len(p.Formats) != len(p.Values) {
+		return *p, pgmsg.NewError(pgmsg.CodeProtocol, "bind message has %d parameter formats but %d parameters", len(p.Formats), len(p.Values))
+	}
+	if st.description != nil {
+		if p.OIDs = st.description.params; len(p.Values) != len(p.OIDs) {
+			return *p, pgmsg.NewError(pgmsg.CodeProtocol, "bind message supplies %d parameters, but the prepared statement requires %d", len(p.Values), len(p.OIDs))
+		}
+	}
+	return *p, nil
+}
+
+// checkParams reads a portal's values into s.params, with their types if the router needs those.
+func (s *Session) checkParams(p *portal) error {
+	if p.simple() {
+		return nil
+	}
+	if p.plan.KeyParams || !runsOnShards(p.plan) {
+		if err := s.describeStatement(p.statement); err != nil {
+			return err
+		}
+	}
+	_, err := s.readParams(p.statement, p.values)
+	return err
+}
+
+// findEmbedding notes which of a placed portal's columns hold OIDs that must become those of shard 0.
+func (s *Session) findEmbedding(p *portal) error {
+	st, at := p.statement, &p.place
+	if p.simple() || at.Shard == 0 && at.Shards == nil || !st.mayEmbedOIDs(s.resultFormats) {
+		return nil
+	}
+	err := s.describeStatement(st)
+	if err == nil {
+		at.Embedding = st.description.embeddingColumns(s.resultFormats)
+	}
+	return err
+}
+
+// describeBindable describes a statement that the router will bind, though the client may have sent it as a simple query.
+func (s *Session) describeBindable(st *statement) error {
+	err := s.describeStatement(st)
+	if err == nil && st.simple != nil && len(st.description.params) > len(st.types) {
+		return pgmsg.NewError("42P02", "there is no parameter $1")
+	}
+	return err
+}

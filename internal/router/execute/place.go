@@ -1,0 +1,90 @@
+package execute
+
+import (
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// runsOnShards reports whether PostgreSQL runs a statement, not the router.
+func runsOnShards(p *plan.Plan) bool {
+	switch p.Kind {
+	case plan.Query, plan.Call, plan.Lock, plan.Declare, plan.Fetch, plan.DDL, plan.Maintenance:
+		return true
+	case plan.Close:
+		return p.Name != ""
+	case plan.Show:
+		return ownColumn(p) == ""
+	}
+	return false
+}
+
+// locate settles what a route leaves to the session.
+func (s *Session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (txn.Place, error) {
+	at := txn.Place{
+		Shard: route.Shard, Catalog: scope.Catalog, Flags: stepFlags(p), Opaque: p.Opaque,
+		Ties:  p.Opaque || p.Writes || p.Clock || p.HiddenClock || len(p.Settings) > 0,
+		Reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
+	}
+	at.Reach = txn.ReachOf(p, &route)
+	if s.MayDefine(p) {
+		at.Flags |= wire.Defines
+	}
+	switch {
+	case p.Kind == plan.DDL || p.Kind == plan.Maintenance || route.Target == plan.AllShards:
+		at.Scope, at.Shards = wire.ManyShards, s.AllShards()
+	case p.Kind == plan.Fetch || p.Kind == plan.Close:
+		return s.locateCursor(at, p.Name)
+	case route.Target == plan.SomeShards:
+		at.Scope, at.Shards, at.Rows = wire.ManyShards, route.Shards, route.Rows
+	case route.Target == plan.AnyShard:
+		at.Shard = s.AnyShard()
+	case route.Keyed:
+		at.Scope, at.Key = wire.OneKey, route.Hash
+	case route.Target == plan.CurrentShard:
+		at.Shard = s.Tx.KeyedShard()
+	}
+	if p.Tag == "EXPLAIN" && at.Shards == nil && len(p.Settings) == 0 { // a spread tells the route
+		at.Shards = []int{at.Shard}
+	}
+	return at, s.CheckIsolation(p, &at)
+}
+
+func stepFlags(p *plan.Plan) (flags wire.StepFlags) {
+	if p.Writes {
+		flags |= wire.Writes
+	}
+	if p.Dynamic {
+		flags |= wire.Unkeyed
+	}
+	if p.Draws || (p.Tag == "COPY" && p.Writes) {
+		flags |= wire.Draws
+	}
+	if p.NoSnapshot {
+		flags |= wire.NoSnapshot
+	}
+	if p.Kind == plan.Call {
+		flags |= wire.NeedsBlock
+	}
+	if p.Kind == plan.DDL {
+		flags |= wire.DDL | wire.Writes
+	}
+	return flags
+}
+
+// locateCursor finds a cursor's shard. One that the router doesn't know may have
+// been opened by a function, in the statement before.
+func (s *Session) locateCursor(at txn.Place, name string) (txn.Place, error) {
+	switch cursor := s.names.portals[name]; {
+	case cursor == nil:
+		at.Shard, at.Footprint = s.AnyShard(), footprint.Everything
+	case !cursor.onShard():
+		return at, pgmsg.Unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
+	default:
+		at.Shard, at.Flags = cursor.place.Shard, at.Flags|cursor.place.Flags&(wire.Unkeyed|wire.Draws)
+		at.Reach = cursor.place.Reach
+	}
+	return at, nil
+}

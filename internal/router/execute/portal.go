@@ -1,0 +1,176 @@
+package execute
+
+import (
+	"bytes"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// portal is a bound statement, or a cursor.
+type portal struct {
+	name   string
+	serial uint64
+	plan   *plan.Plan
+	// statement is nil for a cursor, and once a shard has the portal. Values is its Bind message after the names.
+	statement *statement
+	values    []byte
+	// place is set if shards run it.
+	place    txn.Place
+	executor executor
+	// finished says that the router has run it to its end.
+	finished bool
+}
+
+// simple reports whether it is a simple query's. That has no Bind or Describe, so its
+// executor must send the RowDescription too.
+func (p *portal) simple() bool { return p.statement != nil && p.statement.simple != nil }
+
+// onShard reports whether one shard holds the portal, and not the router.
+func (p *portal) onShard() bool {
+	_, is := p.executor.(oneShard)
+	return is
+}
+
+func (p *portal) size() int {
+	if c, ok := p.executor.(*cursor); ok {
+		return c.bytes
+	}
+	if p.onShard() {
+		return 0
+	}
+	return len(p.values) + p.statement.size()
+}
+
+func (p *portal) closing() wire.Step {
+	return wire.Step{Op: wire.ClosePortal, Portal: p.name, Flags: wire.NoSnapshot}
+}
+
+func (s *Session) bind(name string, st *statement, values []byte) (*portal, error) {
+	p := &portal{name: name, statement: st, values: values}
+	if err := s.choose(p); err != nil {
+		return nil, err
+	}
+	if err := s.names.admitPortal(name, len(name)+p.size()); err != nil {
+		return nil, err
+	}
+	if p.onShard() {
+		if err := s.enqueueBind(p); err != nil {
+			return nil, err
+		}
+	} else {
+		p.values = bytes.Clone(p.values)
+		s.Answer(pgmsg.BindComplete)
+	}
+	s.setPortal(name, p)
+	return p, nil
+}
+
+// firstStep is the one that brings a portal's text to a shard: all of a simple query, or else a Bind.
+func (s *Session) firstStep(p *portal) (step wire.Step, err error) {
+	st, at := p.statement, &p.place
+	step = wire.Step{Op: wire.Query, Flags: at.Flags}
+	if step.SQL, err = s.co.OnOneClock(p.plan, at, st.sql); p.simple() {
+		return step, err
+	}
+	if at.Timed && st.timeStrings != nil {
+		step.SQL = unshared(step.SQL)
+	}
+	step.Op, step.ParamTypes, step.Portal, step.Values = wire.Bind, st.types, p.name, p.values
+	return step, err
+}
+
+func (s *Session) describePortal(p *portal) error {
+	if err := s.admit(p.plan, nil); err != nil {
+		return err
+	}
+	switch x := p.executor.(type) {
+	case oneShard:
+		return s.co.Enqueue(s.again(p), wire.Step{Op: wire.DescribePortal, Portal: p.name, Flags: wire.NoSnapshot}, 0)
+	case *cursor:
+		s.Answer(pgmsg.RowDescription, x.description().Body()...)
+		return nil
+	}
+	if err := s.refreshAndDescribe(p.statement); err != nil {
+		return err
+	}
+	p.statement.fixed = true
+	row := pgmsg.WithFormats(p.statement.description.row, p.values)
+	s.Answer(row.Kind(), row.Body()...)
+	return nil
+}
+
+// execute runs a portal that an earlier command has bound.
+func (s *Session) execute(p *portal, maxRows uint32) error {
+	if err := s.admit(p.plan, nil); err != nil {
+		return err
+	}
+	err := s.run(p, maxRows)
+	// In a pipeline, the statements after a transaction's first are in a block.
+	if err == nil && p.plan.Kind != plan.Commit && p.plan.Kind != plan.Rollback && p.plan.Kind != plan.Maintenance {
+		s.Tx.Block = true
+	}
+	return err
+}
+
+// run hands a portal to its executor.
+func (s *Session) run(p *portal, maxRows uint32) error {
+	if err := s.checkBlock(p.plan); err != nil {
+		return err
+	}
+	if p.finished {
+		return s.runFinished(p)
+	}
+	switch p.executor.(type) {
+	case oneShard, local: // these may join the batch, which places their errors
+		return p.executor.run(s, p, maxRows)
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	if err := s.reroute(p); err != nil {
+		return err
+	}
+	return p.statement.inQuery(p.executor.run(s, p, maxRows))
+}
+
+func (s *Session) runFinished(p *portal) error {
+	switch {
+	case p.plan.Kind == plan.Empty:
+		s.Answer(pgmsg.EmptyQuery)
+	case p.plan.Tag == "SELECT":
+		s.Answer(pgmsg.CommandComplete, []byte("SELECT 0\x00")...)
+	default:
+		return pgmsg.NewError(pgmsg.CodePortalState, "portal %q cannot be run", p.name)
+	}
+	return nil
+}
+
+// closeLater closes a portal before its shards' next statements.
+func (s *Session) closeLater(p *portal) error {
+	if p == nil || !p.onShard() && p.place.Shards == nil {
+		return nil
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	return s.co.Owe(p.closing())
+}
+
+// takeSnapshot starts a query on several shards at its Bind, if other statements may
+// come before its Execute. PostgreSQL's portal would not see what those change.
+func (s *Session) takeSnapshot(p *portal) error {
+	if p.place.Shards == nil || p.plan.Kind != plan.Query || p.plan.Tag != "SELECT" || p.plan.Writes {
+		return nil
+	}
+	x, pages := p.executor.(pager)
+	if !pages || !s.client.OthersMayPrecede(p.name) {
+		return nil
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	return x.open(s, p)
+}

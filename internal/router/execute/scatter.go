@@ -1,0 +1,106 @@
+package execute
+
+import (
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// scatter is the executor of a statement whose shards' rows and counts add up to its own.
+type scatter struct {
+	// unread lists the shards that still have rows, once it has started in parts.
+	unread  []int
+	started bool
+}
+
+func (x *scatter) opened() bool { return x.started }
+
+func (x *scatter) run(s *Session, p *portal, maxRows uint32) error {
+	if !x.started {
+		limited, err := s.limits(p.statement, maxRows)
+		switch {
+		case err != nil:
+			return err
+		case !limited:
+			return bulk((*Session).spread).run(s, p, 0)
+		}
+		if err := x.open(s, p); err != nil {
+			return err
+		}
+	}
+	return x.resume(s, p, maxRows)
+}
+
+// open makes each shard take its snapshot now, though its rows are read later.
+func (x *scatter) open(s *Session, p *portal) error {
+	bind, err := s.firstStep(p)
+	if err != nil {
+		return err
+	}
+	sp := s.newSpread(p.plan, &p.place, []wire.Step{bind})
+	sp.alone = false
+	if err := sp.run(); err != nil {
+		return err
+	}
+	x.started, x.unread = true, p.place.Shards
+	return nil
+}
+
+// resume reads up to maxRows more rows of a portal that is open on several shards.
+func (x *scatter) resume(s *Session, p *portal, maxRows uint32) error {
+	sp := s.newSpread(p.plan, &p.place, nil)
+	for sp.tag = "SELECT "; len(x.unread) > 0; x.unread = x.unread[1:] {
+		step := wire.Step{Op: wire.Execute, Portal: p.name, Flags: p.place.Flags}
+		if maxRows > 0 {
+			step.MaxRows = maxRows - uint32(sp.total)
+		}
+		sp.shard = x.unread[0]
+		if err := s.runOn(sp.shard, txn.Request{Steps: []wire.Step{step}, Sink: sp, Embedding: p.place.Embedding}); err != nil {
+			return err
+		}
+		// A shard suspends the portal whenever it has reached the limit.
+		if sp.total, sp.count = sp.total+sp.count, 0; sp.suspended {
+			s.Out.Message(pgmsg.PortalSuspended)
+			return nil
+		}
+	}
+	sp.complete()
+	return nil
+}
+
+// bulk is an executor that runs a portal's steps to their end on several shards.
+type bulk func(s *Session, p *plan.Plan, at *txn.Place, steps []wire.Step) error
+
+func (f bulk) run(s *Session, p *portal, maxRows uint32) (err error) {
+	steps := []wire.Step{{Op: wire.Query, SQL: p.statement.sql, Flags: p.place.Flags}}
+	if p.plan.Kind != plan.Maintenance {
+		if steps[0], err = s.firstStep(p); err != nil {
+			return err
+		}
+	}
+	if steps[0].Op == wire.Bind {
+		steps = append(steps, wire.Step{Op: wire.Execute, Portal: p.name, Flags: p.place.Flags})
+	}
+	if _, err = s.limits(p.statement, maxRows); err == nil {
+		err = f(s, p.plan, &p.place, steps)
+	}
+	p.finished = err == nil
+	return err
+}
+
+// limits reports whether an Execute's row limit applies. Drivers give one to
+// statements that return no rows, where it means nothing.
+func (s *Session) limits(st *statement, maxRows uint32) (bool, error) {
+	if maxRows == 0 || st.plan.Kind != plan.Query {
+		return false, nil
+	}
+	if err := s.describeStatement(st); err != nil || st.description.row.Kind() == pgmsg.NoData {
+		return false, err
+	}
+	if st.plan.Writes {
+		return false, pgmsg.Unsupported("a statement that writes or locks on several shards cannot return its rows in parts",
+			"Execute it with no row limit.")
+	}
+	return true, nil
+}

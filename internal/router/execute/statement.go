@@ -1,0 +1,118 @@
+package execute
+
+import (
+	"bytes"
+	"slices"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+)
+
+// statement is a prepared statement. No backend belongs to it: a node prepares
+// the text again wherever it runs.
+type statement struct {
+	sql string
+	// simple is set for a statement of a simple query, which is planned with its literals lifted out.
+	simple *plan.Statement
+	// types are those that the client gave, or that an earlier description fixed.
+	types []uint32
+	// scope is what plan and description hold for.
+	scope plan.Scope
+	plan  *plan.Plan
+	// description is nil until it is needed.
+	description *description
+	// fixed says that the client may rely on the description.
+	fixed bool
+	// filled marks one that the router wrote in the place of the client's.
+	filled bool
+	// timeStrings are its literals that would read the clock if they had a time type.
+	timeStrings []plan.Span
+	// bytes is what it held when it was prepared.
+	bytes int
+}
+
+func (st *statement) size() int { return st.bytes }
+
+// inQuery moves an error's position from the statement to the simple query that holds it, if one does.
+func (st *statement) inQuery(err error) error {
+	if err == nil || st == nil || st.simple == nil {
+		return err
+	}
+	return pgmsg.Shifted(err, st.simple.Offset)
+}
+
+// weigh counts a plan or a description only if it may be too large for the shared caches.
+func (st *statement) weigh() {
+	const overhead = 128
+	st.bytes = overhead + len(st.sql) + 4*len(st.types)
+	own := st.plan.Size()
+	if d := st.description; d != nil {
+		own += len(d.row) + 4*len(d.params)
+	}
+	if own > maxDescriptionBytes {
+		st.bytes += own
+	}
+}
+
+// refresh plans a statement again if its names may have changed their meaning.
+func (s *Session) refresh(st *statement) error {
+	scope := s.Scope()
+	if scope == st.scope {
+		return s.admit(st.plan, nil)
+	}
+	if st.simple != nil {
+		p, err := s.planner.Plan(scope, st.simple)
+		st.scope, st.plan, st.description = scope, p, nil
+		return s.admit(p, err)
+	}
+	p, err := s.planner.Prepare(scope, st.sql)
+	if err = s.admit(p, err); err != nil {
+		return err
+	}
+	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, bytes: st.bytes}
+	next.timeStrings = plan.TimeStrings(st.sql)
+	if old := st.description; old != nil && st.fixed {
+		next.types = pinned(st.types, old.params)
+		if err := s.describeStatement(&next); err != nil {
+			return err
+		}
+		if p.Kind != plan.Fetch && p.Kind != plan.Execute && !sameShape(old.row, next.description.row) {
+			changed := pgmsg.Unsupported("cached plan must not change result type", "Prepare the statement again.")
+			changed.Routine = "RevalidateCachedQuery" // drivers look for it, and then do so
+			return changed
+		}
+	}
+	*st = next
+	return nil
+}
+
+// pinned keeps the types that PostgreSQL chose for parameters, as PostgreSQL does
+// when the schema changes. A user's type may have been dropped since.
+func pinned(given, described []uint32) []uint32 {
+	types := make([]uint32, len(described))
+	copy(types, given)
+	for i, oid := range described {
+		if oid < txn.FirstUserOID {
+			types[i] = oid
+		}
+	}
+	return types
+}
+
+func sameShape(a, b pgmsg.Message) bool {
+	shape := func(row pgmsg.Message) (shape []byte) {
+		for name, c := range pgmsg.Columns(row) {
+			shape = slices.Concat(shape, name, []byte{0}, c.Shape())
+		}
+		return shape
+	}
+	return bytes.Equal(shape(a), shape(b))
+}
+
+func (s *Session) refreshAndDescribe(st *statement) error {
+	if err := s.refresh(st); err != nil {
+		return err
+	}
+	return s.describeStatement(st)
+}

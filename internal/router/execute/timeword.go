@@ -1,0 +1,123 @@
+package execute
+
+import (
+	"crypto/rand"
+	"slices"
+	"strconv"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// A string such as 'now' reads its shard's clock if it has a time type, and only PostgreSQL
+// knows its type. So a shard is shown the string misspelled: a time type rejects that.
+
+const (
+	codeBadTime = "22007"
+	// maxTimeTrials bounds the literals that some other type, such as an enum, may reject.
+	maxTimeTrials = 256
+)
+
+type factCache = lru.Cache[descriptionKey, string]
+
+var textTypes = []uint32{pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID, pgtype.JSONOID, pgtype.JSONBOID, pgtype.TextArrayOID}
+
+// checkValues refuses a placed statement for what its literals or parameters say.
+func (s *Session) checkValues(p *portal) error {
+	st, at, params := p.statement, &p.place, s.params
+	if p.simple() {
+		params = plan.Params{}
+		if !s.lastStatement() || !s.Tx.Clock.IsShards(at) { // or else nothing could see a second clock
+			st.timeStrings = plan.TimeStrings(st.sql)
+		}
+	}
+	if err := s.checkOwnViews(st.sql, at); err != nil {
+		return err
+	}
+	if st.plan.Dynamic {
+		s.Tx.Dynamic.Mention(st.sql, params.Values)
+	}
+	timed, err := s.readsTimeWord(st, params)
+	if timed && !s.Tx.Clock.Take(at) {
+		return plan.ErrTimeWord
+	}
+	at.Ties, at.Timed = at.Ties || timed, timed
+	return err
+}
+
+func (s *Session) readsTimeWord(st *statement, params plan.Params) (bool, error) {
+	if kind := st.plan.Kind; kind != plan.Query && kind != plan.Call && kind != plan.Declare {
+		return false, nil
+	}
+	if st.plan.CastsTimeWord(st.sql, st.timeStrings, params) {
+		return true, nil
+	}
+	for i, value := range params.Values {
+		if merge.FormatAt(params.Formats, i) == pgtype.TextFormatCode && plan.MayReadClock(value) {
+			if timed, err := s.isTimeParam(st, i, string(value)); timed || err != nil {
+				return timed, err
+			}
+		}
+	}
+	if st.timeStrings == nil {
+		return false, nil
+	}
+	answer, err := s.fact(st.key(), func() (string, error) {
+		timed, err := s.hasTimeLiteral(st)
+		return strconv.FormatBool(timed), err
+	})
+	return answer == "true", err
+}
+
+func (s *Session) isTimeParam(st *statement, index int, value string) (bool, error) {
+	if err := s.describeStatement(st); err != nil || index >= len(st.description.params) {
+		return false, err
+	}
+	oid := st.description.params[index]
+	if slices.Contains(textTypes, oid) || !plan.UsesParam(st.sql, "$"+strconv.Itoa(index+1)) {
+		return false, nil
+	}
+	values := pgmsg.BindValues([][]byte{[]byte(plan.Misspell(value))}, nil)
+	rejection, err := s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Bind, SQL: "SELECT $1", Portal: "zoneproof trial", ParamTypes: []uint32{oid}, Values: values})
+	return rejection != nil && rejection.Code == codeBadTime, err
+}
+
+func (s *Session) hasTimeLiteral(st *statement) (bool, error) {
+	spans := slices.Clone(st.timeStrings)
+	for range maxTimeTrials {
+		sql := []byte(st.sql)
+		for _, span := range spans {
+			copy(sql[span.Start:], plan.Misspell(st.sql[span.Start:span.End]))
+		}
+		rejection, err := s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: plan.Describable(string(sql)), ParamTypes: st.types})
+		if rejection == nil {
+			return false, err
+		}
+		i := slices.IndexFunc(spans, func(span plan.Span) bool { return span.Has(st.sql, rejection.Position) })
+		if i < 0 || rejection.Code == codeBadTime { // if it is none of those, the statement itself is wrong
+			return i >= 0, nil
+		}
+		spans = slices.Delete(spans, i, i+1)
+	}
+	return true, nil
+}
+
+// fact caches what a shard has said of a text or a type, for one version of the catalog.
+func (s *Session) fact(key descriptionKey, ask func() (string, error)) (string, error) {
+	if known, ok := s.facts.Get(key); ok && !s.Tx.DDL {
+		return known, nil
+	}
+	answer, err := ask()
+	if err == nil && !s.Tx.DDL && len(key.sql)+len(key.searchPath)+len(key.types) <= maxDescriptionBytes {
+		s.facts.Add(key, answer)
+	}
+	return answer, err
+}
+
+// unshared gives a text that no backend has prepared. One that had would keep the time at which it read the literal.
+func unshared(sql string) string { return sql + "\n-- " + rand.Text() }

@@ -1,0 +1,131 @@
+package pgmsg
+
+import (
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// heldBytes is how much output is held back before the client has asked for it.
+// A request can be sent again unseen only while all its output is still held.
+const heldBytes = 64 << 10
+
+// Peer is the connection that output goes to.
+type Peer interface {
+	Write(data []byte)
+	Flush() error
+	CountError(code string)
+}
+
+// Output is what the session has for its client.
+type Output struct {
+	Client Peer
+	// divert, if set, takes the output instead, and reports whether it wants more.
+	Divert func([]byte) bool
+	Buffer []byte
+	// sent counts the bytes before the buffer. Positions count from the same start.
+	sent int
+	// Due says that the client may be waiting for something in the buffer.
+	Due bool
+	// Broken says that the client can't be written to.
+	Broken bool
+	// tagStart and tagEnd are the positions of the last CommandComplete.
+	tagStart, tagEnd int
+}
+
+func (o *Output) Position() int { return o.sent + len(o.Buffer) }
+
+// Rewind takes back all that follows a position, unless the client has some of it.
+func (o *Output) Rewind(position int) bool {
+	if position < o.sent {
+		return false
+	}
+	o.Buffer = o.Buffer[:position-o.sent]
+	return true
+}
+
+func (o *Output) Message(kind byte, body ...byte) {
+	o.Buffer = AppendMessage(o.Buffer, kind, body...)
+}
+
+func (o *Output) Pass(m Message) {
+	if m.Kind() == CommandComplete {
+		o.tagStart, o.tagEnd = o.Position(), o.Position()+len(m)
+	}
+	o.Buffer = append(o.Buffer, m...)
+}
+
+func (o *Output) Tag(tag string) {
+	o.tagStart = o.Position()
+	o.Message(CommandComplete, append([]byte(tag), 0)...)
+	o.tagEnd = o.Position()
+}
+
+// RetractTag takes back a CommandComplete, if that is how the output ends.
+func (o *Output) RetractTag() {
+	if o.tagEnd == o.Position() {
+		o.Rewind(o.tagStart)
+	}
+}
+
+func (o *Output) Send(m pgproto3.BackendMessage) { o.Buffer = Encode(o.Buffer, m) }
+
+func (o *Output) Report(e *pgconn.PgError) {
+	o.Client.CountError(e.Code)
+	o.Send(Response(e, "ERROR"))
+}
+
+func (o *Output) Warn(e *pgconn.PgError) {
+	o.Send((*pgproto3.NoticeResponse)(Response(e, "WARNING")))
+}
+
+// Spill flushes once too much is held. It blocks while the client doesn't read.
+func (o *Output) Spill() {
+	if len(o.Buffer) >= heldBytes {
+		o.Flush()
+	}
+}
+
+func (o *Output) FlushIfDue() {
+	if o.Due {
+		o.Flush()
+	}
+}
+
+// Flush reports whether the client can still be written to.
+func (o *Output) Flush() bool {
+	switch {
+	case len(o.Buffer) == 0 || o.Broken:
+	case o.Divert != nil:
+		o.Broken = !o.Divert(o.Buffer)
+	default:
+		o.Client.Write(o.Buffer)
+		o.Broken = o.Client.Flush() != nil
+	}
+	o.sent, o.Buffer, o.Due = o.Position(), o.Buffer[:0], false
+	return !o.Broken
+}
+
+func Encode(dst []byte, m pgproto3.BackendMessage) []byte {
+	dst, err := m.Encode(dst)
+	if err != nil {
+		panic(err) // only a message far past wire.MaxMessageBytes has none
+	}
+	return dst
+}
+
+// TextColumns describes the result of a statement that the router answers itself.
+func TextColumns(names ...string) Message {
+	var row pgproto3.RowDescription
+	for _, name := range names {
+		row.Fields = append(row.Fields, pgproto3.FieldDescription{Name: []byte(name), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1})
+	}
+	return Encode(nil, &row)
+}
+
+// Terminate ends the session with a FATAL error.
+func (o *Output) Terminate(e *pgconn.PgError) {
+	o.Report(e)
+	o.Flush()
+	o.Broken = true
+}

@@ -1,0 +1,158 @@
+package txn
+
+import (
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// A longer pipeline takes several requests, in the same transaction.
+	maxBatchBytes = 1 << 20
+	maxBatchSteps = 4096
+)
+
+// batch holds the steps that will be one shard's next request. While it is
+// pending, the session runs ahead as if they had succeeded. It may then only
+// add to the batch, queue answers behind it, and change its namespace, all of
+// which can be taken back. Any other command flushes the batch first.
+type batch struct {
+	// place is the first statement's, and command the one that added it.
+	place   Place
+	command int
+	// reads holds for all its statements, and opaque for any.
+	reads, opaque bool
+	bytes         int
+
+	steps []wire.Step
+	slots []slot
+	// local holds the router's own answers that come between the steps' output.
+	local []byte
+
+	// out and done are for relaying the output.
+	out  *pgmsg.Output
+	done int
+	// The exchange is kept here to spare an allocation.
+	exchange exchange
+}
+
+// slot is what the router remembers of a step.
+type slot struct {
+	// offset is where the statement starts in a simple query.
+	offset int
+	// local is the length of that list, and undo the count of the portals' Changes, when the step was added.
+	local, undo int
+	// embedding is that of the step's place.
+	embedding []uint32
+}
+
+func (b *batch) pending() bool { return len(b.steps) > 0 }
+
+func (b *batch) clear() {
+	clear(b.steps)
+	*b = batch{steps: b.steps[:0], slots: b.slots[:0], local: b.local[:0]}
+}
+
+// Enqueue adds a step to the batch, after it has flushed one that the step can't join.
+func (co *Coordinator) Enqueue(at *Place, step wire.Step, offset int) (err error) {
+	if step.ParamTypes, err = co.typesFor(at.Shard, step.ParamTypes); err != nil {
+		return err
+	}
+	b, size := &co.batch, stepBytes(&step)
+	if b.pending() && (b.place.Shard != at.Shard || b.place.Catalog != at.Catalog || b.bytes+size > maxBatchBytes ||
+		len(b.steps) >= maxBatchSteps) {
+		if err := co.flush(wire.Stay); err != nil {
+			return err
+		}
+	}
+	if !b.pending() {
+		b.place, b.command, b.reads = *at, co.Command, true
+	}
+	b.reads, b.opaque = b.reads && at.Reads, b.opaque || at.Opaque
+	b.bytes += size
+	b.place.Footprint.Add(&at.Footprint)
+	b.steps = append(b.steps, step)
+	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: co.portals.Changes(), embedding: at.Embedding})
+	co.Tx.Use(at)
+	return nil
+}
+
+// Answer gives the client a message of the router's own, in its turn.
+func (s *State) Answer(kind byte, body ...byte) {
+	if b := &s.batch; b.pending() {
+		b.local = pgmsg.AppendMessage(b.local, kind, body...)
+	} else {
+		s.Out.Message(kind, body...)
+	}
+}
+
+// Flush sends the batch, if there is one, and relays its output.
+func (co *Coordinator) Flush() error { return co.flush(wire.Stay) }
+
+func (co *Coordinator) flush(end wire.End) error {
+	b := &co.batch
+	if !b.pending() {
+		return nil
+	}
+	defer b.clear()
+	b.out = &co.Out
+	x, p := &b.exchange, co.join(&b.place, b.reads && end == wire.Commit)
+	co.prepareExchange(x, p, b.steps, end, b)
+	x.request.Catalog = b.place.Catalog.Version
+	x.request.Footprint.Add(&b.place.Footprint)
+	if b.reads && !b.opaque {
+		x.readsUnder = b.place.Catalog
+	}
+	err := x.run()
+	if err == nil {
+		co.retries = 0
+		return nil
+	}
+
+	failure := pgmsg.AsPgError(err)
+	if failure.Code == pgmsg.CodeUnknownOutcome {
+		x.restart()
+	}
+	co.Tx.Ending = end == wire.Commit && (b.done == len(b.steps) || failure.Code == pgmsg.CodeUnknownOutcome)
+	if b.done < len(b.steps) {
+		co.portals.Revert(b.slots[b.done].undo)
+		err = pgmsg.Shifted(err, b.slots[b.done].offset)
+	}
+	if stale, ok := AsStale(err); ok {
+		stale.Command = b.command
+		co.Tx.Leave(p.shard)
+	}
+	return err
+}
+
+func (b *batch) Take(m pgmsg.Message, last bool) {
+	b.exchange.co.translateRow(b.place.Shard, m, b.slots[min(b.done, len(b.slots)-1)].embedding)
+	b.out.Pass(m)
+	if !last {
+		return
+	}
+	start, end := b.slots[b.done].local, len(b.local)
+	if b.done++; b.done < len(b.slots) {
+		end = b.slots[b.done].local
+	}
+	b.out.Buffer = append(b.out.Buffer, b.local[start:end]...)
+}
+
+func (b *batch) Restart() { b.done = 0 }
+
+// Batching reports whether a batch is pending.
+func (w *Work) Batching() bool { return w.batch.pending() }
+
+// BatchOn returns the catalog that routed the pending batch, or nil unless that is for a shard.
+func (w *Work) BatchOn(shard int) *catalog.Catalog {
+	if b := &w.batch; b.pending() && b.place.Shard == shard {
+		return b.place.Catalog
+	}
+	return nil
+}
+
+// BatchFull reports whether the batch holds back so many of the router's answers that it must be flushed.
+func (w *Work) BatchFull() bool { return len(w.batch.local) > maxBatchBytes }
+
+// DropBatch forgets the steps that were not sent.
+func (w *Work) DropBatch() { w.batch.clear() }

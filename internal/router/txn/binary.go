@@ -1,0 +1,73 @@
+package txn
+
+import (
+	"encoding/binary"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/router/pgmsg"
+)
+
+// layout says how the binary form of a user's type embeds OIDs. A domain has
+// that of its base.
+type layout struct {
+	array, composite bool
+	base             uint32
+}
+
+func MayEmbedOIDs(oid uint32) bool {
+	return oid >= FirstUserOID || oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID
+}
+
+// translateRow changes a shard's OIDs inside binary values to those of shard 0.
+// Parameters need no such care, since PostgreSQL ignores users' OIDs in them.
+func (co *Coordinator) translateRow(shard int, m pgmsg.Message, types []uint32) {
+	if types == nil || shard == 0 || m.Kind() != pgmsg.DataRow {
+		return
+	}
+	f := pgmsg.Fields{Rest: m.Body()}
+	for _, oid := range types[:min(len(types), f.Count())] {
+		co.translateValue(shard, oid, f.Value())
+	}
+}
+
+// translateValue takes the type's OID on shard 0.
+func (co *Coordinator) translateValue(shard int, oid uint32, value []byte) {
+	const word = 4
+	if value == nil || !MayEmbedOIDs(oid) {
+		return
+	}
+	f := pgmsg.Fields{Rest: value}
+	nextType := func() uint32 {
+		embedded := f.Bytes(word)
+		if f.Bad {
+			return 0
+		}
+		// A type that only this transaction knows keeps its OID.
+		if paired, _ := co.pairType(direction{shard, 0}, binary.BigEndian.Uint32(embedded)); paired != 0 {
+			binary.BigEndian.PutUint32(embedded, paired)
+		}
+		return binary.BigEndian.Uint32(embedded)
+	}
+	switch form := co.layoutOf(shard, oid); {
+	case form.base != 0:
+		co.translateValue(shard, form.base, value)
+	case form.array:
+		dimensions, _, element := f.Number(word), f.Number(word), nextType()
+		for f.Bytes(2 * word * int(dimensions)); len(f.Rest) > 0; {
+			co.translateValue(shard, element, f.Value())
+		}
+	case form.composite:
+		for f.Number(word); len(f.Rest) > 0; {
+			co.translateValue(shard, nextType(), f.Value())
+		}
+	}
+}
+
+func (co *Coordinator) layoutOf(shard int, oid uint32) layout {
+	if oid < FirstUserOID {
+		return layout{array: oid == pgtype.RecordArrayOID, composite: oid == pgtype.RecordOID}
+	}
+	_, _ = co.pairType(direction{0, shard}, oid) // loads the layouts, unless shard 0 can't be asked
+	return co.types.layout(oid)
+}

@@ -1,0 +1,86 @@
+package txn
+
+import (
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// maxOwed is how far a part may fall behind the statements that the router answers.
+	maxOwed = 64
+	// maxSetup and maxSetupBytes bound the savepoints and SETs that a transaction remembers.
+	maxSetup      = 1 << 16
+	maxSetupBytes = 4 << 20
+)
+
+func QuietStep(sql string) wire.Step {
+	return wire.Step{Op: wire.Query, SQL: sql, Flags: wire.NoSnapshot}
+}
+
+// broadcast runs a statement that can't fail on every part, present or future,
+// before that part's next statement.
+func (co *Coordinator) broadcast(sql string) error {
+	if err := co.Tx.remember(sql); err != nil {
+		return err
+	}
+	return co.owe(QuietStep(sql), maxOwed)
+}
+
+// broadcastNow is broadcast for a statement that may fail. It runs on one part at least.
+func (co *Coordinator) broadcastNow(sql string) error {
+	if len(co.Tx.parts) == 0 {
+		co.join(&Place{Shard: co.AnyShard()}, false)
+	}
+	steps := []wire.Step{QuietStep(sql)}
+	err := co.onEach(co.Tx.parts, func(p *part) *exchange { return co.newExchange(p, steps, wire.Stay, nil) })
+	if IsStale(err) {
+		co.Tx.abandon() // only the part above can have been new
+	}
+	if err != nil {
+		return err
+	}
+	return co.Tx.remember(sql)
+}
+
+func (tx *transaction) remember(sql string) error {
+	const hint = "Release savepoints, or use shorter transactions."
+	switch {
+	case len(tx.setup) >= maxSetup:
+		return pgmsg.PastLimit("savepoints and SET statements in a transaction", maxSetup, hint)
+	case tx.setupBytes+len(sql) > maxSetupBytes:
+		return pgmsg.PastLimit("bytes of SET statements in a transaction", maxSetupBytes, hint)
+	}
+	tx.setup, tx.setupBytes = append(tx.setup, QuietStep(sql)), tx.setupBytes+len(sql)
+	return nil
+}
+
+// forget drops some of the setup from a place onward.
+func (tx *transaction) forget(from int, drops func(wire.Step) bool) {
+	kept := tx.setup[:from]
+	for _, step := range tx.setup[from:] {
+		if drops(step) {
+			tx.setupBytes -= len(step.SQL)
+		} else {
+			kept = append(kept, step)
+		}
+	}
+	tx.setup = kept
+}
+
+// owe gives every part a step, and settles with those that then owe more than limit.
+func (co *Coordinator) owe(step wire.Step, limit int) error {
+	var behind []*part
+	for _, p := range co.Tx.parts {
+		if p.owed = append(p.owed, step); len(p.owed) > limit {
+			behind = append(behind, p)
+		}
+	}
+	return co.onEach(behind, func(p *part) *exchange {
+		x := co.newExchange(p, nil, wire.Stay, nil)
+		x.ctx = co.Interrupt.life // an interrupted step would void the transaction
+		return x
+	})
+}
+
+// Owe runs a step that can't fail on each present part, before that part's next statement.
+func (co *Coordinator) Owe(step wire.Step) error { return co.owe(step, maxOwed) }

@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
+)
+
+const maxCatalogPause = 50 * time.Millisecond
+
+var ErrSchemaChanged = errors.New("the schema changed while it ran")
+
+// StaleCatalog says that a shard's catalog is not the one that routed a request,
+// and that nothing has happened since a command, which can therefore run again.
+type StaleCatalog struct { //nolint:errname // it is a signal, and never reaches a client
+	shard   int
+	version uint64
+	Command int
+}
+
+func (*StaleCatalog) Error() string { return ErrSchemaChanged.Error() }
+
+func AsStale(err error) (*StaleCatalog, bool) { return errors.AsType[*StaleCatalog](err) }
+
+func IsStale(err error) bool {
+	_, ok := AsStale(err)
+	return ok
+}
+
+// Catalog is the one that gives the session's names their meaning now.
+func (s *State) Catalog() *catalog.Catalog {
+	if s.Tx.catalog != nil {
+		return s.Tx.catalog
+	}
+	return s.View.Catalog()
+}
+
+// Scope is for planning a statement. It fixes the catalog that the statement's
+// requests name, since the fleet's may change at any moment.
+func (s *State) Scope() plan.Scope {
+	c := s.Tx.catalog
+	if c == nil {
+		c = s.View.LatestCatalog(s.Interrupt.Ctx)
+		s.followRename(c)
+	}
+	return plan.Scope{Catalog: c, SearchPath: s.Parameter(setting.SearchPath), Role: s.Role.Name}
+}
+
+// arrival is when a request that is about to be sent began to wait (rule 13).
+func (co *Coordinator) arrival() time.Time {
+	if co.retries > 0 {
+		return co.stale
+	}
+	return co.Waiting.arrival()
+}
+
+// AwaitCatalog returns when it is worth planning again. The shard may be the one
+// that is behind, while a change of schema is being committed everywhere.
+func (co *Coordinator) AwaitCatalog(stale *StaleCatalog) error {
+	co.stale = co.arrival()
+	co.retries++
+	if time.Since(co.stale) > fleet.MaxWait {
+		return ErrSchemaChanged
+	}
+	ctx, cancel := context.WithDeadline(co.Interrupt.Ctx, co.stale.Add(fleet.MaxWait))
+	defer cancel()
+	if co.fleet.CatalogAfter(ctx, stale.shard, stale.version).Version == stale.version {
+		select {
+		case <-time.After(min(time.Duration(co.retries)*time.Millisecond, maxCatalogPause)):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(co.Interrupt.Ctx)
+}
+
+// loadOwnCatalog reads the catalog as the transaction's own DDL has left it. Its
+// version stays the old one until the commit.
+func (co *Coordinator) loadOwnCatalog(version uint64) error {
+	rows, err := co.query(co.Tx.part(0), "SELECT zoneproof.layout()")
+	if err != nil {
+		return err
+	}
+	own := new(catalog.Catalog)
+	if err := json.Unmarshal(rows.First(), own); err != nil {
+		return fmt.Errorf("decode its catalog: %w", err)
+	}
+	own.Version, co.Tx.catalog = version, own
+	return nil
+}

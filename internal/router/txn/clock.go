@@ -1,0 +1,96 @@
+package txn
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/wire"
+)
+
+const TimestampLayout = "2006-01-02 15:04:05.000000Z07:00"
+
+var ErrOwnClock = pgmsg.Unsupported("a function, view or default that reads now() is not supported on this transaction's second shard",
+	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself. "+
+		"A trigger's own function may read now(); if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")
+
+// clock gives a transaction one now(), though each of its parts began at its own time.
+type clock struct {
+	// read says that a statement has asked the shard for the time, which is then the transaction's.
+	read  bool
+	shard int
+	// Pinned is the time that statements get instead, once a second shard needs it.
+	Pinned string
+}
+
+// IsShards reports whether the transaction's time is, or can become, that of a statement's one shard.
+func (c *clock) IsShards(at *Place) bool {
+	return len(at.Shards) < 2 && (c.read && c.shard == at.Only() || !c.read && c.Pinned == "")
+}
+
+// Take makes it so, if it can.
+func (c *clock) Take(at *Place) bool {
+	if !c.IsShards(at) {
+		return false
+	}
+	c.read, c.shard = true, at.Only()
+	return true
+}
+
+// OnOneClock returns the text that a statement must run with.
+func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, error) {
+	c := &co.Tx.Clock
+	switch hidden := p.HiddenClock || p.DefaultClock; {
+	case !p.Clock && !p.SharedClock && !hidden:
+		return sql, nil
+	case c.Take(at):
+		return sql, nil
+	case hidden:
+		return "", ErrOwnClock
+	}
+	now := time.Now().UTC().Format(TimestampLayout)
+	if c.Pinned == "" {
+		if err := co.pinClock(now); err != nil {
+			return "", err
+		}
+	}
+	if p.SharedClock {
+		if err := co.shareClock(); err != nil {
+			return "", err
+		}
+	}
+	return plan.PinClock(sql, c.Pinned, now), nil
+}
+
+// shareClock gives the pinned time to triggers on every shard, again if a rollback to a savepoint has undone that.
+func (co *Coordinator) shareClock() error {
+	sql := "SET LOCAL " + setting.Identifier(plan.SharedClockSetting) + " TO " + pgsql.Literal(co.Tx.Clock.Pinned)
+	if slices.ContainsFunc(co.Tx.setup, func(step wire.Step) bool { return step.SQL == sql }) {
+		return nil
+	}
+	if err := co.flush(wire.Stay); err != nil {
+		return err
+	}
+	return co.broadcast(sql)
+}
+
+// pinClock chooses the time that the client may have seen already, or else now.
+func (co *Coordinator) pinClock(now string) error {
+	if err := co.flush(wire.Stay); err != nil {
+		return err
+	}
+	c := &co.Tx.Clock
+	if p := co.Tx.part(c.shard); c.read && p != nil {
+		output, err := co.query(p, "SELECT pg_catalog.to_json(pg_catalog.now())") // in ISO style, whatever the settings
+		if err != nil {
+			return err
+		}
+		now = strings.Trim(string(output.First()), `"`)
+	}
+	c.Pinned = now
+	return nil
+}

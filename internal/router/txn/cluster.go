@@ -1,0 +1,87 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+// Cluster is what transactions need of a [fleet.Fleet].
+type Cluster interface {
+	View
+	CatalogAfter(ctx context.Context, shard int, stale uint64) *catalog.Catalog
+	Settled(shard int) wal.LSN
+	Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error)
+	// Replica returns nil if none will do.
+	Replica(shard int, t *fleet.Ticket) Stream
+	Shun(shard int)
+	Shunned(shard int) bool
+	Across(shards []int, changes *footprint.Footprint) (gid string, _ Decider)
+	AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) bool
+}
+
+// Stream is a [fleet.Stream].
+type Stream interface {
+	Send(r *wire.Request) error
+	Receive(ctx context.Context) (wire.Reply, error)
+	AnswersWithin(patience time.Duration) bool
+	Resolve(ctx context.Context, t *fleet.Ticket) wire.Answer
+	Resume(skip bool)
+	Upload(data []byte, end wire.FeedEnd)
+	ReceiveMore(ctx context.Context) (data []byte, ok bool)
+	OnReplica() bool
+	Err() error
+	Cancel()
+	Close()
+}
+
+// Decider settles a commit across shards, as a [fleet.Transaction] does.
+type Decider interface {
+	Commit(ctx context.Context, t *fleet.Ticket, stamp wire.Stamp) (wire.Fate, []wal.LSN)
+	Abort(ctx context.Context)
+}
+
+// OnFleet returns the Cluster that a fleet reaches.
+func OnFleet(f *fleet.Fleet) Cluster { return onFleet{f} }
+
+type onFleet struct{ *fleet.Fleet }
+
+func (f onFleet) Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error) {
+	stream, err := f.Fleet.Primary(ctx, shard, t)
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (f onFleet) Replica(shard int, t *fleet.Ticket) Stream {
+	if stream := f.Fleet.Replica(shard, t); stream != nil {
+		return stream
+	}
+	return nil
+}
+
+func (f onFleet) AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) bool {
+	streams := make([]*fleet.Stream, len(parts))
+	for i, p := range parts {
+		streams[i] = p.(*fleet.Stream)
+	}
+	return f.Fleet.AwaitDeadlock(ctx, streams, interval)
+}
+
+func (f onFleet) Across(shards []int, changes *footprint.Footprint) (string, Decider) {
+	across := f.Fleet.Across(shards, changes)
+	return across.GID, fleetDecider{across}
+}
+
+type fleetDecider struct{ *fleet.Transaction }
+
+func (d fleetDecider) Commit(ctx context.Context, t *fleet.Ticket, stamp wire.Stamp) (wire.Fate, []wal.LSN) {
+	d.Stamp = stamp
+	return d.Transaction.Commit(ctx, t)
+}

@@ -1,0 +1,197 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
+)
+
+var errAbortedAcross = errors.New("a shard rolled it back while its router was out of reach")
+
+// Commit commits the transaction, together with its last batch if it can.
+func (co *Coordinator) Commit() error {
+	co.portals.Committing()
+	tx, b := &co.Tx, &co.batch
+	if co.HoldsLocks() {
+		if err := co.confirmLocks(); err != nil {
+			return err
+		}
+	}
+	if err := tx.checkParts(); err != nil {
+		if tx.Ending = !b.pending(); b.pending() {
+			co.portals.Revert(b.slots[0].undo)
+		}
+		b.clear()
+		return err
+	}
+	end := wire.Stay
+	// A failed statement must leave the savepoints standing, so it can't share a
+	// request with the commit then.
+	if len(tx.savepoints) == 0 && !slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.joinsCommit(p) && p.shard != b.place.Shard }) {
+		end = wire.Commit
+	}
+	together := b.pending() && end == wire.Commit
+	if err := co.flush(end); err != nil {
+		return err
+	}
+	tx.Ending = true
+	if !together {
+		if err := co.commitParts(); err != nil {
+			return err
+		}
+	}
+	for _, p := range tx.parts {
+		p.wrote = false
+	}
+	_ = co.rollBackParts() // it fails only for a part that wrote
+	if tx.DDL {
+		co.fleet.CatalogAfter(co.Interrupt.life, 0, tx.Version)
+	}
+	co.endTransaction(true)
+	return nil
+}
+
+// checkParts fails if a part is known to be lost. Even one that only read may have
+// held an advisory lock that the others counted on, unless it was on a replica.
+func (tx *transaction) checkParts() error {
+	for _, p := range tx.parts {
+		if p.stream == nil {
+			return errNeverCommitted
+		}
+		if err := p.stream.Err(); err != nil && !p.stream.OnReplica() {
+			p.close()
+			return err
+		}
+	}
+	return nil
+}
+
+func (co *Coordinator) commitParts() error {
+	writers := slices.DeleteFunc(slices.Clone(co.Tx.parts), func(p *part) bool { return !co.Tx.joinsCommit(p) })
+	if !slices.ContainsFunc(writers, func(p *part) bool { return p.wrote }) {
+		writers = nil // its locks protect nothing
+	}
+	switch {
+	case len(writers) > 1 || len(writers) == 1 && co.HoldsLocks():
+		return co.commitAcross(writers)
+	case len(writers) == 1:
+		return co.newExchange(writers[0], nil, wire.Commit, nil).run()
+	case len(co.Tx.parts) == 1:
+		return co.newExchange(co.Tx.parts[0], nil, wire.Commit, nil).run()
+	}
+	return nil
+}
+
+// commitAcross is a two-phase commit (rule 16).
+func (co *Coordinator) commitAcross(writers []*part) error {
+	slices.SortFunc(writers, func(a, b *part) int { return cmp.Compare(a.shard, b.shard) })
+	shards := make([]int, len(writers))
+	for i, p := range writers {
+		shards[i] = p.shard
+	}
+	ticket := fleet.Ticket{Arrived: time.Now()}
+	if co.HoldsLocks() {
+		co.Tx.stake.changes.Add(&footprint.SessionLocks)
+	}
+	gid, across := co.fleet.Across(shards, &co.Tx.stake.changes)
+	stamp, err := co.prepareParts(writers, gid)
+	if err != nil {
+		across.Abort(co.Interrupt.life)
+		return err
+	}
+	fate, durable := across.Commit(co.Interrupt.life, &ticket, stamp)
+	switch fate {
+	case wire.NotApplied:
+		return errAbortedAcross
+	case wire.Unknown:
+		return pgmsg.ErrUnknownOutcome
+	}
+	for i, shard := range shards {
+		co.token.cover(shard, durable[i])
+	}
+	return nil
+}
+
+// prepareParts returns the highest stamp that the parts proposed, if the transaction may commit.
+func (co *Coordinator) prepareParts(parts []*part, gid string) (stamp wire.Stamp, err error) {
+	// A Prepare can't wait for other prepared parts, since two would wait for each other.
+	// So the wait that a deferred trigger needs comes first.
+	if co.Tx.stake.defers {
+		if err := co.onEach(parts, func(p *part) *exchange {
+			x := co.newExchange(p, nil, wire.Stay, nil)
+			x.request.Footprint = co.Tx.stake.changes
+			return x
+		}); err != nil {
+			return 0, err
+		}
+	}
+	var prepares []*exchange
+	if err := co.onEach(parts, func(p *part) *exchange {
+		x := co.newExchange(p, nil, wire.Prepare, nil)
+		x.request.GID, prepares = gid, append(prepares, x)
+		return x
+	}); err != nil {
+		return 0, err
+	}
+	for _, x := range prepares {
+		if x.standing != nil {
+			stamp = max(stamp, x.standing.Stamp)
+		}
+	}
+	// Whoever gets one of the session's locks after this finds the parts prepared (rule 19).
+	if co.HoldsLocks() {
+		return stamp, co.confirmLocks()
+	}
+	return stamp, nil
+}
+
+// rollBackParts ends the parts that are still open. It fails if one that wrote
+// was lost, since its provisional results have then never passed the gate.
+func (co *Coordinator) rollBackParts() error {
+	var exchanges []*exchange
+	for _, p := range co.Tx.parts {
+		if p.stream != nil {
+			p.owed = nil
+			x := co.newExchange(p, nil, wire.Rollback, nil)
+			x.ctx = co.Interrupt.life
+			x.start()
+			exchanges = append(exchanges, x)
+		}
+	}
+	var first error
+	for _, x := range exchanges {
+		if err := x.finish(); first == nil && x.part.wrote {
+			first = err
+		}
+	}
+	co.Tx.abandon()
+	return first
+}
+
+// onEach runs a request on several open parts at once, and returns the first error.
+func (co *Coordinator) onEach(parts []*part, request func(*part) *exchange) (first error) {
+	exchanges := make([]*exchange, len(parts))
+	for i, p := range parts {
+		exchanges[i] = request(p)
+		exchanges[i].start()
+	}
+	for _, x := range exchanges {
+		if err := x.finish(); first == nil {
+			first = err
+		}
+	}
+	return first
+}
+
+// Settle ends a transaction that the router began for itself, and reports nothing.
+func (co *Coordinator) Settle(commit bool) {
+	if !commit || co.Commit() != nil {
+		co.endTransaction(false)
+	}
+}

@@ -1,0 +1,72 @@
+package txn
+
+import (
+	"net/netip"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"zoneproof/internal/router/share"
+	"zoneproof/internal/router/token"
+	"zoneproof/internal/wire"
+)
+
+// Shared holds what the transactions of one router share.
+type Shared struct {
+	fleet     Cluster
+	codec     *token.Codec
+	referee   *share.Referee
+	spellings *spellingCache
+	types     typeMap
+	defaults  atomic.Pointer[parameters]
+	inCode    atomic.Pointer[namesInCode]
+	commits   commitCounts
+}
+
+// NewShared returns that of a router whose transactions run on a cluster.
+func NewShared(c Cluster) *Shared {
+	spellings, _ := lru.New[spellingKey, string](maxSpellings) // it fails only for a size below 1
+	return &Shared{fleet: c, codec: token.NewCodec(c.Topology(), c.Settled), referee: share.New(len(c.Topology().Shards)), spellings: spellings}
+}
+
+// Portals are the client's. They are made and dropped by the layer above, but last only as long as
+// the transaction or the savepoint in which they were made.
+type Portals interface {
+	// Serial counts the portals ever made, and DropAfter drops those made since it had a value.
+	Serial() uint64
+	DropAfter(serial uint64)
+	// Changes counts the changes of names made while a batch was pending, and Revert takes back all but the first few.
+	Changes() int
+	Revert(keep int)
+	// Movable reports whether no portal would be missed if the next steps ran on another backend.
+	Movable(next []wire.Step) bool
+	// Committing comes before a commit, and Ended after any transaction.
+	Committing()
+	Ended(committed bool)
+}
+
+// Coordinator runs one client's transactions, one after another.
+type Coordinator struct {
+	*Shared
+	*State
+	portals Portals
+	origin
+	reported reportState
+	// trial takes the requests of Run while Trial is under way.
+	trial *trial
+}
+
+// NewCoordinator returns one for a client. Start must come before its other methods.
+func (sh *Shared) NewCoordinator(of *State, portals Portals, host netip.Addr) *Coordinator {
+	of.tokens = sh.codec
+	return &Coordinator{Shared: sh, State: of, portals: portals, origin: origin{host: host}}
+}
+
+// Close ends all that the client has on shards, and waits for nothing.
+func (co *Coordinator) Close() {
+	co.Tx.abandon()
+	if co.locks != nil {
+		co.locks.close()
+	}
+	co.referee.Close(&co.pooled)
+}

@@ -1,0 +1,218 @@
+package txn
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/wire"
+)
+
+// A statement on several primaries needs a cut: a snapshot on each, such that every
+// Commit across shards is in all of them or in none (rule 20). Any snapshots are one
+// if no such commit has begun on those primaries since before the statement was sent.
+// Otherwise the primaries hold commits back while they take the snapshots again.
+
+const (
+	// A shard that doesn't answer holds up commits on the others, so the first hold is short.
+	minHold, maxHold = 50 * time.Millisecond, time.Second
+	// raceMemory is how long a router that has met a commit expects to meet more.
+	raceMemory = 10 * time.Second
+)
+
+var (
+	errNoCut = errors.New("the shards could not take their snapshots together in time")
+	// errPaused ends the first call of finish, for a request whose statement has paused.
+	errPaused = errors.New("the statement has paused")
+)
+
+// commitCounts has what each primary last told the router of its commits across shards.
+type commitCounts struct {
+	mu     sync.Mutex
+	counts map[int]wire.Commits
+	// raced is when a statement last met such a commit.
+	raced time.Time
+}
+
+func (c *commitCounts) of(shards []int) map[int]wire.Commits {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	known := make(map[int]wire.Commits, len(shards))
+	for _, shard := range shards {
+		known[shard] = c.counts[shard]
+	}
+	return known
+}
+
+// compare records the counts that some requests got. Calm says that all are the ones
+// known before, and ordered that every commit since then had a stamp.
+func (c *commitCounts) compare(known map[int]wire.Commits, round []*exchange) (calm, ordered bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.counts == nil {
+		c.counts = map[int]wire.Commits{}
+	}
+	calm, ordered = true, true
+	for _, x := range round {
+		if x.standing == nil { // a node of 0.1.0 counts nothing
+			continue
+		}
+		before, now := known[x.part.shard], x.standing.Commits
+		calm = calm && now == before
+		ordered = ordered && now.Epoch == before.Epoch && now.Unstamped == before.Unstamped
+		if c.counts[x.part.shard] = now; now.Epoch == before.Epoch && now != before {
+			c.raced = time.Now()
+		}
+	}
+	return calm, ordered
+}
+
+// trial is the first attempt of a statement that runs to its end at once, in the
+// hope that its snapshots are a cut. Its output is of no use if they aren't.
+type trial struct {
+	counts *commitCounts
+	known  map[int]wire.Commits
+	round  []*exchange
+}
+
+// Trial calls run, and reports whether the requests that it made with Run took a cut.
+// If that is unlikely, it calls nothing.
+func (co *Coordinator) Trial(shards []int, run func() error) (passed bool, err error) {
+	if co.trial = co.newTrial(shards); co.trial == nil {
+		return false, nil
+	}
+	defer func() { co.trial = nil }()
+	err = run()
+	return err == nil && co.trial.passed(), err
+}
+
+// newTrial returns nil if one would likely fail.
+func (co *Coordinator) newTrial(shards []int) *trial {
+	co.commits.mu.Lock()
+	racing := time.Since(co.commits.raced) < raceMemory
+	co.commits.mu.Unlock()
+	if racing {
+		return nil
+	}
+	return &trial{counts: &co.commits, known: co.commits.of(shards)}
+}
+
+// add comes before a request is started. It does nothing without a trial.
+func (t *trial) add(x *exchange) {
+	if t != nil {
+		x.request.Cut, t.round = new(wire.Cut), append(t.round, x)
+	}
+}
+
+func (t *trial) passed() bool {
+	calm, _ := t.counts.compare(t.known, t.round)
+	return calm
+}
+
+// ReadsReplicas reports whether a statement that only reads may go to replicas, which make no cut.
+func (s *State) ReadsReplicas(alone bool) bool {
+	return s.settings.current.Replica && (alone || s.modes().ReadOnly == "on")
+}
+
+// Cut has shards take their snapshots, with requests that it may make several times. Each
+// must replace the snapshot of the one before, and each shard must get another request afterwards.
+func (co *Coordinator) Cut(shards []int, rows *footprint.Footprint, snapshot func(shard int) Request) error {
+	c := cutting{co: co, shards: shards, rows: rows, snapshot: func(shard int) (*exchange, error) { return co.exchangeFor(shard, snapshot(shard)) }}
+	_, err := c.take()
+	return err
+}
+
+// cutting takes a cut.
+type cutting struct {
+	co     *Coordinator
+	shards []int
+	rows   *footprint.Footprint
+	// snapshot returns a request that takes a shard's snapshot, in the place of any earlier
+	// one. Each shard must get another request after the cut, which shows that it still had
+	// its primary when the last snapshot was taken.
+	snapshot func(shard int) (*exchange, error)
+	// pauses says that those requests stop at errPaused.
+	pauses bool
+}
+
+// take returns the requests that took the cut.
+func (c *cutting) take() (round []*exchange, err error) {
+	co := c.co
+	// known is from before the last round that had no hold. That round has waited for all
+	// that was partly committed by then, which may have had no stamp, or one that is forgotten.
+	var known map[int]wire.Commits
+	ordered, patience := false, minHold
+	for attempt, deadline := 0, time.Now().Add(fleet.MaxWait); ; attempt++ {
+		began, cut := time.Now(), wire.Cut{Pause: c.pauses, Quiet: !c.pauses}
+		if !ordered {
+			known = co.commits.of(c.shards)
+		} else if cut.Stamp, err = c.hold(round, patience); err != nil {
+			return nil, err
+		}
+		if round, err = c.snapshots(cut); err != nil {
+			return nil, err
+		}
+		var calm bool
+		calm, ordered = co.commits.compare(known, round)
+		broken := slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Broken })
+		if calm || cut.Stamp != 0 && ordered && !broken {
+			return round, nil
+		}
+		if err := skipPaused(round); err != nil {
+			return nil, err
+		}
+		if broken {
+			patience = min(2*max(patience, time.Since(began)), maxHold)
+		}
+		if attempt > 1 && time.Now().After(deadline) {
+			return nil, errNoCut
+		}
+	}
+}
+
+// hold has the parts of a round hold commits back, and returns the stamp for all.
+func (c *cutting) hold(round []*exchange, patience time.Duration) (stamp wire.Stamp, err error) {
+	holds := make([]*exchange, len(round))
+	for i, earlier := range round {
+		x := c.co.newExchange(earlier.part, nil, wire.Stay, nil)
+		x.request.Cut, x.request.Footprint, holds[i] = &wire.Cut{Hold: patience, Quiet: true}, *c.rows, x
+		x.start()
+	}
+	for _, x := range holds {
+		if err = cmp.Or(err, x.finish()); x.standing != nil {
+			stamp = max(stamp, x.standing.Stamp)
+		}
+	}
+	return stamp, err
+}
+
+// snapshots asks all shards at once, since their answers are small. But a statement that has
+// no backend yet gets that of its lowest shard first. Otherwise two crowds could each fill
+// one shard, and wait for the other's.
+func (c *cutting) snapshots(cut wire.Cut) (round []*exchange, err error) {
+	width := len(c.shards)
+	if p := c.co.Tx.part(c.shards[0]); p == nil || p.stream == nil {
+		width = 1
+	}
+	err = c.co.fanOut(c.shards, func() int { return width }, func(shard int) (*exchange, error) {
+		x, err := c.snapshot(shard)
+		if err == nil {
+			x.request.Cut, x.request.Footprint, round = &cut, *c.rows, append(round, x)
+		}
+		return x, err
+	}, func(x *exchange) error {
+		width = len(c.shards)
+		if err := x.finish(); !errors.Is(err, errPaused) {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		_ = skipPaused(round) // the client gets the first error
+	}
+	return round, err
+}

@@ -1,0 +1,70 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+var errBranches = pgmsg.Unsupported("a DO block that runs other DDL on one shard than on another is not supported",
+	"Let its conditions depend only on which objects exist, or send the DDL as statements of their own.")
+
+// compareBranches follows DDL that every shard has run, in case it was a DO block.
+func (co *Coordinator) compareBranches(ddl *plan.Plan) error {
+	if !ddl.IsBlock() {
+		return nil
+	}
+	return co.agree("SELECT zoneproof.branches_taken()", errBranches)
+}
+
+// agree returns a refusal unless a query gives one value on all the transaction's parts.
+func (co *Coordinator) agree(sql string, refusal error) error {
+	steps := []wire.Step{QuietStep(sql)}
+	var taken []*pgmsg.Answers
+	err := co.onEach(co.Tx.parts, func(p *part) *exchange {
+		taken = append(taken, new(pgmsg.Answers))
+		return co.newExchange(p, steps, wire.Stay, taken[len(taken)-1])
+	})
+	for _, other := range taken {
+		if err == nil && !bytes.Equal(other.First(), taken[0].First()) {
+			err = refusal
+		}
+	}
+	return err
+}
+
+// storedTimesSQL digests the constants of time types, and of their arrays and ranges, in all that this transaction has defined.
+const storedTimesSQL = `SELECT pg_catalog.md5(pg_catalog.string_agg(found[1], '' ORDER BY found[1])) FROM (
+	SELECT xmin, conbin::pg_catalog.text FROM pg_catalog.pg_constraint
+	UNION ALL SELECT xmin, adbin::pg_catalog.text FROM pg_catalog.pg_attrdef
+	UNION ALL SELECT xmin, ev_action::pg_catalog.text FROM pg_catalog.pg_rewrite
+	UNION ALL SELECT xmin, pg_catalog.concat(polqual, polwithcheck) FROM pg_catalog.pg_policy
+	UNION ALL SELECT xmin, pg_catalog.concat(indexprs, indpred) FROM pg_catalog.pg_index
+	UNION ALL SELECT xmin, tgqual::pg_catalog.text FROM pg_catalog.pg_trigger
+	UNION ALL SELECT xmin, pg_catalog.concat(prosqlbody, proargdefaults) FROM pg_catalog.pg_proc
+	UNION ALL SELECT xmin, relpartbound::pg_catalog.text FROM pg_catalog.pg_class
+	UNION ALL SELECT xmin, partexprs::pg_catalog.text FROM pg_catalog.pg_partitioned_table
+	UNION ALL SELECT xmin, typdefaultbin::pg_catalog.text FROM pg_catalog.pg_type
+) AS defined (author, tree), pg_catalog.regexp_matches(tree,
+	':consttype (?:108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[345]|615[235]) [^[{}]*(\[[^]]*\])', 'g') AS found
+WHERE pg_catalog.age(author) OPERATOR(pg_catalog.<=) 0`
+
+// compareStoredTimes follows DDL that every shard has run. A literal such as 'now' becomes a
+// constant in the schema, and only PostgreSQL knows whether it was read as a time.
+func (co *Coordinator) compareStoredTimes(sql string) error {
+	if len(co.Tx.parts) < 2 || plan.TimeStrings(sql) == nil {
+		return nil
+	}
+	return co.agree(storedTimesSQL, plan.ErrTimeWord)
+}
+
+// Defined follows DDL that every shard has run. More says that the transaction goes on.
+func (co *Coordinator) Defined(ddl *plan.Plan, sql string, more bool) error {
+	if err := cmp.Or(co.compareBranches(ddl), co.compareStoredTimes(sql)); err != nil || !more {
+		return err
+	}
+	return co.loadOwnCatalog(co.Tx.Version)
+}

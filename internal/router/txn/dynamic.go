@@ -1,0 +1,148 @@
+package txn
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/wire"
+)
+
+// No router can read dynamic SQL, and the backend that ran it ends with the transaction. So
+// afterwards that backend is asked whether it holds anything that the session would lose.
+
+// givenSQL lists the settings that were given. PostgreSQL lists no custom ones, so it is asked for them by name.
+const givenSQL = `SELECT pg_catalog.lower(name), pg_catalog.current_setting(name, true) FROM (
+	SELECT name FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
+	UNION (SELECT pg_catalog.unnest($names::pg_catalog.text[]) EXCEPT SELECT name FROM pg_catalog.pg_settings)) AS given`
+
+var (
+	namedCustom = regexp.MustCompile(`(?i)(?:^|'|\b(?:set|reset|show|local|session)\s+)([a-z_][\w$]*(?:\.[a-z_][\w$]*)+)`)
+	// notGiven are those that a BEGIN sets.
+	notGiven = []string{"transaction_isolation", "transaction_read_only", "transaction_deferrable"}
+
+	errDynamicLock = pgmsg.Unsupported("a session's advisory lock in dynamic SQL is not supported",
+		"Take the lock in a SELECT of its own, or use pg_advisory_xact_lock.")
+)
+
+func errDynamicSet(name string) error {
+	return pgmsg.Unsupported("changing "+name+" in dynamic SQL is not supported, unless its text starts with a literal SET of that name",
+		"Use set_config with a literal name, or send SET as a statement of its own.")
+}
+
+// dynamicState is what a transaction remembers of dynamic SQL.
+type dynamicState struct {
+	// Ran says that some has run since the last check.
+	Ran bool
+	// names are the custom settings that its statements and their values have mentioned.
+	names []string
+}
+
+func appendCustomNames(names []string, text string) []string {
+	for _, match := range namedCustom.FindAllStringSubmatch(text, -1) {
+		if name := strings.ToLower(match[1]); placeholder(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (d *dynamicState) Mention(sql string, params [][]byte) {
+	d.names = appendCustomNames(d.names, sql)
+	for _, param := range params {
+		d.names = appendCustomNames(d.names, string(param))
+	}
+	slices.Sort(d.names)
+	d.names = slices.Compact(d.names)
+}
+
+// namesInCode are the custom settings that a catalog's code may read or set.
+type namesInCode struct {
+	of    *catalog.Catalog
+	names []string
+}
+
+func customNamesIn(c *catalog.Catalog) []string {
+	var names []string
+	for _, f := range c.Functions {
+		names = appendCustomNames(names, f.Body)
+	}
+	for _, r := range c.Relations {
+		names = appendCustomNames(names, r.Definition)
+		for _, hook := range r.Hooks {
+			names = appendCustomNames(names, hook.SQL)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// CheckDynamic follows a statement that has run dynamic SQL, which only shard 0 does.
+func (co *Coordinator) CheckDynamic() error {
+	co.Tx.Dynamic.Ran = false
+	if err := co.flush(wire.Stay); err != nil {
+		return err
+	}
+	p := co.Tx.part(0)
+	if p == nil || p.stream == nil {
+		return nil
+	}
+	inCode := co.inCode.Load()
+	if c := co.Catalog(); inCode == nil || inCode.of != c {
+		inCode = &namesInCode{c, customNamesIn(c)}
+		co.inCode.Store(inCode)
+	}
+	names := slices.Concat([]string{"role"}, co.settings.customs, co.Tx.Dynamic.names, inCode.names)
+	// Only a session's locks are freed here, so the counts differ if it took one.
+	steps := []wire.Step{
+		QuietStep(countLocksSQL), QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), QuietStep(countLocksSQL),
+		QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
+	}
+	var output pgmsg.Answers
+	err := co.newExchange(p, steps, wire.Stay, &output).run()
+	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {
+		err = errDynamicLock
+	} else if err == nil {
+		err = co.compareSettings(p, rows[3:])
+	}
+	if err != nil {
+		co.Out.RetractTag()
+	}
+	return err
+}
+
+// compareSettings refuses a backend's settings, as names and values, unless they are the session's.
+func (co *Coordinator) compareSettings(p *part, rows [][][]byte) error {
+	wanted := map[string]string{"role": "none"}
+	for _, given := range co.settings.withCustoms(co.settings.current) {
+		wanted[given.Name] = given.Value
+	}
+	for _, row := range rows {
+		name, found := string(row[0]), row[1]
+		value, given := wanted[name]
+		if found == nil || slices.Contains(notGiven, name) {
+			continue
+		}
+		if delete(wanted, name); given && value != string(found) { // perhaps only in its spelling
+			spelled, err := co.query(p, setting.ConfigSQL(name, value))
+			if err != nil {
+				return err
+			}
+			value = string(spelled.First())
+		}
+		if !given || value != string(found) {
+			return errDynamicSet(name)
+		}
+	}
+	for name, value := range wanted {
+		if value != "" {
+			return errDynamicSet(name) // it was reset
+		}
+	}
+	return nil
+}

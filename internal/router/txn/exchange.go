@@ -1,0 +1,405 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/share"
+	"zoneproof/internal/wire"
+)
+
+// stopGrace is how long a stopping router waits for a commit that it has sent.
+const stopGrace = 300 * time.Millisecond
+
+var errNeverCommitted = errors.New("its primary was lost before the commit")
+
+// part is a transaction's share on one shard.
+type part struct {
+	shard int
+	open  wire.Open
+	// replica says that a replica should run it, if one can.
+	replica bool
+	// stream is nil before the first request, and once the part is over.
+	stream Stream
+	// owed are steps that must come before the client's next, such as a
+	// SAVEPOINT that the router answered itself. Their output is dropped.
+	owed []wire.Step
+	// wrote says that it has written or locked, so its results are provisional.
+	wrote bool
+	// hasSnapshot says that a statement has taken one.
+	hasSnapshot bool
+	visit       share.Visit
+}
+
+func (p *part) close() {
+	if p.stream != nil {
+		p.stream.Close()
+		p.stream = nil
+	}
+	p.visit.Leave(time.Now())
+}
+
+// Sink takes the output of an exchange's steps.
+type Sink interface {
+	// Take gets each message but an error. Last marks the one that ends a step.
+	Take(m pgmsg.Message, last bool)
+	// Restart forgets what was taken. What it passed to the client is gone already.
+	Restart()
+}
+
+// exchange is one request on a part, through all its attempts (rule 12).
+type exchange struct {
+	co      *Coordinator
+	part    *part
+	request wire.Request
+	ticket  fleet.Ticket
+	// sink is nil if the output is not wanted.
+	sink Sink
+	// embedding, full and last are those of its Request.
+	embedding []uint32
+	full      func() bool
+	last      bool
+	// readsUnder is the catalog that planned the steps, if their text only reads.
+	readsUnder *catalog.Catalog
+	// ctx interrupts the request, which then still gets its true outcome.
+	ctx context.Context
+
+	// opens says that this is the part's first request. No other can be sent
+	// again, since the client has seen results of the lost transaction.
+	opens bool
+	// reopens says that the part had begun on a replica, so its caller can't start over.
+	reopens bool
+	// owed counts the steps before the caller's, and done those that have succeeded.
+	owed, done int
+	// mark is where the client's output stood before this request's.
+	mark int
+	// started is when the last attempt did.
+	started time.Time
+	// unsent is why the last attempt never left, and failure its ErrorResponse.
+	unsent, failure error
+	// standing is the last that a primary gave, and paused says that its statement waits for resume.
+	standing *wire.Standing
+	paused   bool
+}
+
+// prepareExchange sets up a request for the steps that a part owes, and then these.
+func (co *Coordinator) prepareExchange(x *exchange, p *part, steps []wire.Step, end wire.End, to Sink) {
+	*x = exchange{
+		co: co, part: p, sink: to, ctx: co.Interrupt.Ctx, opens: p.stream == nil, owed: len(p.owed),
+		request: wire.Request{Catalog: co.Catalog().Version, Steps: steps, End: end},
+		ticket:  fleet.Ticket{Arrived: co.arrival()},
+	}
+	x.lookAhead()
+	if len(p.owed) > 0 {
+		x.request.Steps, p.owed = slices.Concat(p.owed, steps), nil
+	}
+	for i := range steps {
+		x.ticket.Bytes += stepBytes(&steps[i])
+	}
+}
+
+func (co *Coordinator) newExchange(p *part, steps []wire.Step, end wire.End, to Sink) *exchange {
+	x := new(exchange)
+	co.prepareExchange(x, p, steps, end, to)
+	return x
+}
+
+func stepBytes(step *wire.Step) int { return len(step.SQL) + len(step.Values) + 4*len(step.ParamTypes) }
+
+func (x *exchange) run() error {
+	x.start()
+	return x.finish()
+}
+
+// start sends the request. It waits only if the shard has no primary.
+func (x *exchange) start() {
+	co, p := x.co, x.part
+	if !x.opens || !p.replica { // see holdAnswers
+		co.Out.FlushIfDue()
+	}
+	co.Interrupt.Watch()
+	x.done, x.failure, x.started = 0, nil, time.Now()
+	if x.unsent = context.Cause(x.ctx); x.unsent != nil {
+		return
+	}
+	if x.ticket.Bytes > wire.MaxMessageBytes {
+		x.unsent = pgmsg.PastLimit("bytes for a statement and its values", wire.MaxMessageBytes, "Send the data in smaller statements.")
+		return
+	}
+	if x.outgrewReplica() {
+		x.unsent = errReplicaOutgrown
+		return
+	}
+	if x.opens {
+		if x.unsent = x.visit(); x.unsent != nil {
+			return
+		}
+		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
+			return
+		}
+		p.open.After = co.token.After(p.shard)
+		x.request.Open = &p.open
+	}
+	x.unsent = p.stream.Send(&x.request)
+}
+
+func (x *exchange) openStream() (Stream, error) {
+	if x.part.replica {
+		if stream := x.co.fleet.Replica(x.part.shard, &x.ticket); stream != nil {
+			return stream, nil
+		}
+	}
+	x.co.Out.FlushIfDue()
+	defer x.co.Waiting.End(x.co.Waiting.Begin())
+	return x.co.fleet.Primary(x.ctx, x.part.shard, &x.ticket)
+}
+
+// finish passes on the request's output, and returns the error that the client
+// should get. If that leaves the part over before its End, the transaction is void.
+func (x *exchange) finish() error {
+	x.mark = x.co.Out.Position()
+	for {
+		onReplica := x.part.replica && x.part.stream != nil && x.part.stream.OnReplica()
+		again, err := x.attempt()
+		if again && onReplica && !x.opens {
+			again, err = x.leaveReplica(err)
+		}
+		if again && x.opens && x.restart() {
+			x.part.close()
+			x.start()
+			continue
+		}
+		if x.request.End != wire.Stay {
+			x.part.close()
+		}
+		return err
+	}
+}
+
+// restart takes back the request's output, unless the client has some of it.
+func (x *exchange) restart() bool {
+	if !x.co.Out.Rewind(x.mark) {
+		return false
+	}
+	if x.done = 0; x.sink != nil {
+		x.sink.Restart()
+	}
+	return true
+}
+
+// attempt waits for the outcome of one attempt. Again says that it provably was
+// not applied, and that another might succeed.
+func (x *exchange) attempt() (again bool, err error) {
+	if _, refused := errors.AsType[*pgconn.PgError](x.unsent); refused { // canceled, or too large
+		x.withdraw()
+		return false, x.unsent
+	}
+	if x.unsent != nil {
+		return x.lose(errors.Is(x.unsent, fleet.ErrNotSent), x.unsent)
+	}
+	reply, err := x.receive()
+	x.noteWait(&reply)
+	switch {
+	case err != nil:
+		return x.inDoubt(err)
+	case x.paused:
+		return false, errPaused
+	case reply.Outcome == wire.Done:
+		x.part.hasSnapshot = x.part.hasSnapshot || x.takesSnapshot()
+		if x.request.End == wire.Commit && x.part.wrote {
+			x.co.token.cover(x.part.shard, reply.Durable)
+		}
+		return false, nil
+	case reply.Outcome == wire.Failed && x.failure != nil:
+		if x.done < x.owed {
+			x.part.close() // it lacks a savepoint that the client has
+		}
+		return false, x.failure
+	case reply.Outcome == wire.InDoubt:
+		return x.inDoubt(refusal(&reply))
+	case reply.Outcome == wire.WrongCatalog:
+		if _, err = x.lose(false, ErrSchemaChanged); x.opens && !x.reopens && x.restart() {
+			err = &StaleCatalog{shard: x.part.shard, version: x.request.Catalog, Command: x.co.Command}
+		}
+		return false, err
+	case reply.Outcome == wire.NeedsPrimary:
+		x.part.replica = false
+	}
+	return x.lose(reply.Outcome != wire.Overloaded, refusal(&reply))
+}
+
+// withdraw leaves the part as it was before a request that never left, so that a
+// savepoint can still rescue the transaction.
+func (x *exchange) withdraw() {
+	p, tx := x.part, &x.co.Tx
+	p.owed = slices.Clone(x.request.Steps[:x.owed])
+	if x.opens && tx.part(p.shard) == p {
+		tx.Leave(p.shard)
+	}
+}
+
+func (x *exchange) lose(again bool, reason error) (bool, error) {
+	x.part.close()
+	x.part.wrote = x.part.wrote && !x.opens
+	return again, reason
+}
+
+func refusal(reply *wire.Reply) error {
+	switch {
+	case reply.Reason != "":
+		return errors.New(reply.Reason)
+	case reply.Outcome == wire.Overloaded:
+		return errors.New("the shard is overloaded")
+	}
+	return errors.New("the shard ended it")
+}
+
+// inDoubt deals with a request whose outcome never came.
+func (x *exchange) inDoubt(reason error) (again bool, err error) {
+	co, p := x.co, x.part
+	alive := co.Interrupt.life.Err() == nil && !co.Out.Broken
+	if !x.mayHaveCommitted() {
+		return x.lose(alive, reason)
+	}
+	if !alive {
+		return false, pgmsg.ErrUnknownOutcome
+	}
+	answer := p.stream.Resolve(co.Interrupt.life, &x.ticket)
+	switch answer.Fate {
+	case wire.NotApplied:
+		return x.lose(true, errNeverCommitted)
+	case wire.Unknown:
+		return false, pgmsg.ErrUnknownOutcome
+	}
+	co.token.cover(p.shard, answer.Durable)
+	if !x.answered() && len(answer.Output) > 0 && x.restart() {
+		x.deliver(answer.Output)
+	}
+	if !x.answered() {
+		return false, pgmsg.ErrResultLost
+	}
+	return false, nil
+}
+
+func (x *exchange) mayHaveCommitted() bool {
+	steps := x.request.Steps
+	maintenance := len(steps) == 1 && steps[0].Flags&wire.Maintenance != 0
+	return x.request.End == wire.Commit && !x.part.stream.OnReplica() && !maintenance && !x.cannotWrite()
+}
+
+// cannotWrite is a proof that spares a lost SELECT its Resolve, and the client
+// 08007. It needs a database with no function that a view or policy could call.
+func (x *exchange) cannotWrite() bool {
+	return x.readsUnder != nil && !x.part.wrote &&
+		!slices.ContainsFunc(x.readsUnder.Functions, func(f catalog.Function) bool { return f.Opaque && f.Schema != "zoneproof" })
+}
+
+// answered reports whether all the caller's steps have given their output.
+func (x *exchange) answered() bool {
+	return x.done == len(x.request.Steps) || x.owed == len(x.request.Steps)
+}
+
+// receive delivers replies until the last, which it returns.
+func (x *exchange) receive() (wire.Reply, error) {
+	co, stream := x.co, x.part.stream
+	x.holdAnswers()
+	for ctx := x.ctx; ; {
+		reply, err := co.listen(ctx, stream)
+		if err != nil && !errors.Is(err, fleet.ErrLost) {
+			if co.Interrupt.life.Err() == nil {
+				stream.Cancel()
+				ctx = co.Interrupt.life
+				continue
+			}
+			reply, err = x.hurryCommit(err)
+		}
+		if err != nil {
+			return reply, err
+		}
+		x.part.wrote = x.part.wrote || reply.Wrote
+		if reply.Standing != nil {
+			x.standing, x.paused = reply.Standing, reply.Standing.Paused
+		}
+		if reply.Outcome >= wire.Aborted || x.paused {
+			return reply, nil
+		}
+		x.coverSeen(&reply)
+		// Spilling first keeps the last reply back, and a tag in it from the
+		// client, until the commit has succeeded.
+		if co.Out.Spill(); co.Out.Broken {
+			return reply, ErrClientGone
+		}
+		if x.deliver(reply.Data); reply.Outcome != wire.More {
+			return reply, nil
+		}
+		if x.full != nil && x.full() {
+			stream.Cancel()
+		}
+	}
+}
+
+// holdAnswers lets earlier answers share a packet with that of a replica read, if
+// it is quick. Such a read often comes in one pipeline with the SET of a token.
+func (x *exchange) holdAnswers() {
+	const patience = 20 * time.Millisecond
+	if x.co.Out.Due && !x.part.stream.AnswersWithin(patience) {
+		x.co.Out.Flush()
+	}
+}
+
+// hurryCommit brings a commit to its outcome when the router stops, to spare the client 08007.
+func (x *exchange) hurryCommit(cause error) (wire.Reply, error) {
+	if errors.Is(cause, ErrClientGone) || errors.Is(cause, fleet.ErrCutOff) || !x.mayHaveCommitted() {
+		return wire.Reply{}, cause
+	}
+	ctx, cancel := context.WithTimeoutCause(context.Background(), stopGrace, cause)
+	defer cancel()
+	x.part.stream.Cancel()
+	reply, err := x.part.stream.Receive(ctx)
+	switch {
+	case err == nil && reply.Outcome == wire.More:
+		err = cause
+	case reply.Outcome == wire.Failed: // the client didn't ask for the cancel
+		reply = wire.Reply{Outcome: wire.Aborted, Reason: cause.Error()}
+	}
+	return reply, err
+}
+
+func (x *exchange) deliver(data []byte) {
+	steps := x.request.Steps
+	for m := range pgmsg.Messages(data) {
+		switch m.Kind() {
+		case pgmsg.ErrorResponse:
+			x.failure = pgmsg.DecodeError(m)
+			return
+		case pgmsg.ParameterStatus:
+			continue // it is the backend's, not the session's
+		}
+		last := x.done < len(steps) && endsStep(steps[x.done].Op, m.Kind())
+		if x.sink != nil && x.done >= x.owed {
+			x.co.translate(x.part.shard, m)
+			x.co.translateRow(x.part.shard, m, x.embedding)
+			x.sink.Take(m, last)
+		}
+		if last {
+			x.done++
+		}
+	}
+}
+
+func endsStep(op wire.Op, kind byte) bool {
+	switch kind {
+	case pgmsg.CommandComplete, pgmsg.EmptyQuery, pgmsg.PortalSuspended, pgmsg.BindComplete, pgmsg.CloseComplete:
+		return true
+	case pgmsg.RowDescription, pgmsg.NoData:
+		return op == wire.Describe || op == wire.DescribePortal
+	}
+	return false
+}

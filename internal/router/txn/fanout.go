@@ -1,0 +1,43 @@
+package txn
+
+// MaxFanOut is how many shards work on one statement at a time. Each of them
+// may have wire.WindowBytes waiting in the router.
+const MaxFanOut = 16
+
+// fanOut starts an exchange on each shard, as many at a time as width allows, and
+// finishes them in order. It returns the first error.
+func (co *Coordinator) fanOut(waiting []int, width func() int, prepare func(shard int) (*exchange, error), finish func(*exchange) error) error {
+	var running []*exchange
+	for len(waiting)+len(running) > 0 {
+		for ; len(waiting) > 0 && len(running) < width(); waiting = waiting[1:] {
+			x, err := prepare(waiting[0])
+			if err != nil {
+				co.drain(running)
+				return err
+			}
+			x.start()
+			running = append(running, x)
+		}
+		x := running[0]
+		running = running[1:]
+		if err := finish(x); err != nil {
+			co.drain(running)
+			return err
+		}
+	}
+	return nil
+}
+
+// drain ends the requests that are still running after another has failed.
+func (co *Coordinator) drain(running []*exchange) {
+	for _, x := range running {
+		// With a savepoint, a cancel might hit the step that makes it on this part.
+		if x.part.stream != nil && len(co.Tx.savepoints) == 0 {
+			x.part.stream.Cancel()
+		}
+	}
+	for _, x := range running {
+		x.sink, x.opens = nil, false
+		_ = x.finish() // the client gets the first error, and a lost part voids the transaction
+	}
+}

@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"math/rand/v2"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// Place is where and how one execution of a statement runs.
+type Place struct {
+	// Shard is set for a statement that joins a batch, and shards for a spread.
+	Shard  int
+	Shards []int
+	// Rows are the Route's.
+	Rows []int
+	// Catalog is the one that routed it.
+	Catalog *catalog.Catalog
+	Scope   wire.Scope
+	Key     uint64
+	Flags   wire.StepFlags
+	// Reads says that a replica may be asked to run it, and opaque that it runs users' code.
+	Reads, Opaque bool
+	// Ties says that it may leave a lock, a cursor or a setting on its backend, or read its clock.
+	Ties bool
+	// Timed says that it has a string such as 'now' as a time.
+	Timed bool
+	// Embedding has the types of the result's columns that need translateRow, or is nil.
+	Embedding []uint32
+	Reach
+}
+
+// CheckIsolation refuses a second shard to a transaction that was promised one
+// snapshot. DDL reads no rows, so it doesn't count.
+func (s *State) CheckIsolation(p *plan.Plan, at *Place) error {
+	level := s.modes().Isolation
+	if level != repeatableRead && level != serializable || !at.takesSnapshot() || p.Kind == plan.Maintenance {
+		return nil
+	}
+	if len(at.Shards) > 1 || len(s.Tx.shards) > 0 && s.Tx.shards[0] != at.Only() {
+		return pgmsg.Unsupported("a "+level+" transaction cannot use more than one shard",
+			"Give every statement in it the same shard key, the first included, or use READ COMMITTED.")
+	}
+	return nil
+}
+
+func (at *Place) takesSnapshot() bool { return at.Flags&(wire.NoSnapshot|wire.DDL) == 0 }
+
+// Only is the shard of a place that has just one.
+func (at *Place) Only() int {
+	if at.Shards != nil {
+		return at.Shards[0]
+	}
+	return at.Shard
+}
+
+func (s *State) AllShards() []int {
+	shards := make([]int, len(s.View.Topology().Shards))
+	for i := range shards {
+		shards[i] = i
+	}
+	return shards
+}
+
+// AnyShard picks a shard for a statement that uses no table.
+func (s *State) AnyShard() int {
+	switch {
+	case s.Tx.started:
+		return s.Tx.last
+	case s.Tx.Explicit:
+		return s.AvailableShard(0) // the one that holds the unsharded tables
+	}
+	return s.AvailableShard(rand.N(len(s.View.Topology().Shards)))
+}
+
+// AvailableShard returns the first shard from the given one on that admits
+// requests now, or the given one if none does.
+func (s *State) AvailableShard(preferred int) int {
+	count := len(s.View.Topology().Shards)
+	for i := range count {
+		if shard := (preferred + i) % count; s.View.Shard(shard).Admitting {
+			return shard
+		}
+	}
+	return preferred
+}
+
+// NearbyShard is anyShard, but prefers one on which the transaction has a backend.
+func (s *State) NearbyShard() int {
+	if parts := s.Tx.parts; len(parts) > 0 {
+		return parts[rand.N(len(parts))].shard
+	}
+	return s.AnyShard()
+}
+
+// KeyedShard returns the transaction's one shard, if a key chose it, and else shard 0.
+func (tx *transaction) KeyedShard() int {
+	if tx.keyed && len(tx.shards) == 1 {
+		return tx.shards[0]
+	}
+	return 0
+}

@@ -1,0 +1,70 @@
+package txn
+
+import (
+	"slices"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// Reach is what a statement means for the order of commits across shards (rule 19).
+type Reach struct {
+	// Footprint has the rows that it may use, and changes says that it may write them.
+	Footprint footprint.Footprint
+	changes   bool
+	// locks and defers are as its plan says.
+	locks, defers bool
+}
+
+func ReachOf(p *plan.Plan, route *plan.Route) Reach {
+	return Reach{Footprint: route.Footprint, changes: p.Writes || p.Opaque || p.Dynamic || p.Kind == plan.DDL, locks: p.MayLock(), defers: p.Defers()}
+}
+
+// stake is what a transaction's statements have put at stake in its commit.
+type stake struct {
+	changes footprint.Footprint
+	// locked are the shards where it may hold a lock that protects rows elsewhere.
+	locked []int
+	defers bool
+}
+
+func (k *stake) add(at *Place) {
+	if k.defers = k.defers || at.defers; at.changes {
+		k.changes.Add(&at.Footprint)
+	}
+	if at.locks {
+		k.locked = slices.Concat(k.locked, at.Shards, []int{at.Only()})
+		slices.Sort(k.locked)
+		k.locked = slices.Compact(k.locked)
+	}
+}
+
+// joinsCommit reports whether a part has written, or holds a lock that must last as long as the commit does.
+func (tx *transaction) joinsCommit(p *part) bool {
+	return p.wrote || slices.Contains(tx.stake.locked, p.shard) && p.stream != nil && !p.stream.OnReplica()
+}
+
+// LeaveAll ends parts that have left no trace.
+func (tx *transaction) LeaveAll() {
+	for len(tx.parts) > 0 {
+		tx.Leave(tx.parts[0].shard)
+	}
+}
+
+// lookAhead gives a request the footprint of what it reads beyond its own statements.
+func (x *exchange) lookAhead() {
+	switch co, end := x.co, x.request.End; {
+	case end == wire.Commit && co.Tx.stake.defers:
+		x.request.Footprint = co.Tx.stake.changes
+	case end == wire.Stay && !x.part.hasSnapshot && x.takesSnapshot():
+		// All of such a transaction's statements use this snapshot, and their keys are not known yet.
+		if level := co.modes().Isolation; level == repeatableRead || level == serializable {
+			x.request.Footprint = footprint.Everything
+		}
+	}
+}
+
+func (x *exchange) takesSnapshot() bool {
+	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.SQL != "" && step.Flags&wire.NoSnapshot == 0 })
+}

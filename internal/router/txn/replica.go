@@ -1,0 +1,51 @@
+package txn
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
+)
+
+// A replica never holds up its replay, so it ends a block whose snapshot is in the
+// way. On a busy table that takes only milliseconds.
+
+var errReplicaLost = &pgconn.PgError{
+	Code:    pgmsg.CodeRetry,
+	Message: "the transaction was not applied: its replica removed rows that it might need, or is no longer current",
+	Hint:    "Retry the transaction. This router will send it to the primary.",
+}
+
+// leaveReplica deals with a later request of a block that its replica has ended.
+// It reports whether the request is ready to open the block again on the primary.
+func (x *exchange) leaveReplica(reason error) (again bool, err error) {
+	co, p := x.co, x.part
+	own := x.request.Steps[x.owed:]
+	switch {
+	case p.wrote || co.Tx.part(p.shard) != p || errors.Is(reason, ErrSchemaChanged):
+		return false, reason
+	case len(own) == 0 && x.request.End != wire.Stay:
+		return false, nil // each of its answers was sound when it was given
+	case !co.mayStartAnew(own) || !x.restart():
+		co.fleet.Shun(p.shard)
+		return false, errReplicaLost
+	}
+	p.replica, p.open.Settings = false, co.settings.withCustoms(co.settings.committed)
+	x.opens, x.reopens, x.owed, x.request.Steps = true, true, len(co.Tx.setup), slices.Concat(co.Tx.setup, own)
+	return true, reason
+}
+
+// mayStartAnew reports whether the next steps would see no difference on another
+// backend. Under READ COMMITTED each statement takes a snapshot of its own.
+func (co *Coordinator) mayStartAnew(next []wire.Step) bool {
+	if co.Tx.tied || co.modes().Isolation == repeatableRead {
+		return false
+	}
+	if len(next) > 0 && (next[0].Op == wire.Execute || next[0].Op == wire.DescribePortal) {
+		return false
+	}
+	return co.portals.Movable(next)
+}

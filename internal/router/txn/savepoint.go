@@ -1,0 +1,101 @@
+package txn
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/wire"
+)
+
+// savepoint is the router's state when a savepoint was made.
+type savepoint struct {
+	name string
+	// setup is the place of its own step in the transaction's setup.
+	setup            int
+	modes            plan.Modes
+	session, current *setting.Values
+	catalog          *catalog.Catalog
+	portals          uint64
+}
+
+func (co *Coordinator) savepoint(name string) error {
+	tx := &co.Tx
+	if !tx.Explicit {
+		return pgmsg.NeedsBlock("SAVEPOINT")
+	}
+	point := savepoint{
+		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog,
+		session: co.settings.session, current: co.settings.current, portals: co.portals.Serial(),
+	}
+	if err := co.broadcast(savepointPrefix + setting.Identifier(name)); err != nil {
+		return err
+	}
+	tx.savepoints = append(tx.savepoints, point)
+	return nil
+}
+
+const (
+	savepointPrefix = "SAVEPOINT "
+	modesPrefix     = "SET TRANSACTION"
+)
+
+// lastSavepoint is the state that an error returns to.
+func (co *Coordinator) lastSavepoint() savepoint {
+	if n := len(co.Tx.savepoints); n > 0 {
+		return co.Tx.savepoints[n-1]
+	}
+	return savepoint{modes: co.Tx.chained, session: co.settings.committed, current: co.settings.committed}
+}
+
+func (co *Coordinator) restore(point savepoint) {
+	co.Tx.modes, co.Tx.catalog = point.modes, point.catalog
+	co.settings.session, co.settings.current = point.session, point.current
+}
+
+func (tx *transaction) findSavepoint(statement, name string) (int, error) {
+	if !tx.Explicit {
+		return 0, pgmsg.NeedsBlock(statement)
+	}
+	for i, point := range slices.Backward(tx.savepoints) {
+		if point.name == name {
+			return i, nil
+		}
+	}
+	return 0, pgmsg.NewError(pgmsg.CodeNoSavepoint, "savepoint %q does not exist", name)
+}
+
+func (co *Coordinator) release(name string) error {
+	tx := &co.Tx
+	i, err := tx.findSavepoint("RELEASE SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	// Settings that were made since stay, but READ ONLY ends with its savepoint.
+	tx.forget(tx.savepoints[i].setup, func(step wire.Step) bool {
+		return strings.HasPrefix(step.SQL, savepointPrefix) || strings.HasPrefix(step.SQL, modesPrefix)
+	})
+	tx.modes, tx.savepoints = tx.savepoints[i].modes, tx.savepoints[:i]
+	return co.owe(QuietStep("RELEASE SAVEPOINT "+setting.Identifier(name)), maxOwed)
+}
+
+func (co *Coordinator) rollBackTo(name string) error {
+	tx := &co.Tx
+	i, err := tx.findSavepoint("ROLLBACK TO SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	if tx.void {
+		return errors.New("it was lost as a whole, so only ROLLBACK can end it")
+	}
+	point := tx.savepoints[i]
+	tx.forget(point.setup+1, func(wire.Step) bool { return true })
+	tx.savepoints, tx.Failed = tx.savepoints[:i+1], false
+	co.restore(point)
+	co.portals.DropAfter(point.portals)
+	return co.owe(QuietStep("ROLLBACK TO SAVEPOINT "+setting.Identifier(name)), 0)
+}

@@ -1,0 +1,61 @@
+package txn
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"zoneproof/internal/router/share"
+	"zoneproof/internal/wire"
+)
+
+// joins reports whether a new part's transaction keeps others waiting on another shard
+// meanwhile. The parts of one read of many shards hold nothing that matters.
+func (tx *transaction) joins(p *part) bool {
+	return slices.ContainsFunc(tx.parts, func(other *part) bool {
+		return other != p && other.stream != nil && (other.wrote || p.open.Scope != wire.ManyShards)
+	})
+}
+
+// visit asks whether a part may open, given what it would do to its client's pool. It also
+// sets the one deadline that travels with the request, if that is to be shorter than usual.
+func (x *exchange) visit() (err error) {
+	co, p := x.co, x.part
+	p.open.Joins, p.open.Patience = co.Tx.joins(p), 0
+	if co.Tx.part(p.shard) != p || x.has(wire.DDL) {
+		return nil
+	}
+	request := share.Request{
+		Pool:  share.PoolID{Host: co.host, Role: p.open.Role, Application: co.application, Replicas: co.settings.current.Replica},
+		Shard: p.shard, Kind: share.Read, Key: p.open.Key, FanOut: p.open.Scope == wire.ManyShards, Joins: p.open.Joins,
+	}
+	if p.replica {
+		request.Kind = share.ReplicaRead
+	} else if p.open.Begin != "" || x.has(wire.Writes) {
+		request.Kind = share.Write
+	}
+	if shard := co.fleet.Shard(p.shard); shard.Admitting {
+		request.Epoch = shard.Epoch
+	}
+	p.visit.Leave(x.started)
+	p.visit, err = co.referee.Enter(x.started, &co.pooled, request)
+	p.open.Patience = p.visit.Patience
+	return err
+}
+
+func (x *exchange) has(flag wire.StepFlags) bool {
+	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.Flags&flag != 0 })
+}
+
+// noteWait takes a request's last reply. Its whole wait for the shard ends here.
+func (x *exchange) noteWait(reply *wire.Reply) {
+	x.part.visit.Waited += time.Since(x.started)
+	x.part.visit.Overloaded = reply.Outcome == wire.Overloaded
+}
+
+// origin is what a connection shares with the others of its pool.
+type origin struct {
+	host        netip.Addr
+	application string
+	pooled      share.Connection
+}

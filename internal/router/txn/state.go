@@ -1,0 +1,76 @@
+package txn
+
+import (
+	"context"
+	"time"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/router/token"
+	"zoneproof/internal/topology"
+)
+
+// View is what a session knows of the cluster without a request.
+type View interface {
+	Topology() *topology.Topology
+	Catalog() *catalog.Catalog
+	LatestCatalog(ctx context.Context) *catalog.Catalog
+	Shard(index int) fleet.Shard
+	CanPause(shards []int) bool
+}
+
+// State is what one PostgreSQL backend would know of its client. Its methods send nothing to a shard.
+type State struct {
+	View View
+	// Role is the client's, under the name that it has now.
+	Role      catalog.Role
+	tokens    *token.Codec
+	Interrupt interrupter
+	settings  settingState
+	token     tokenState
+	Tx        transaction
+	// locks is the part that holds the session's advisory locks, or nil.
+	locks *part
+
+	// Work is nil while the session is idle, so that it stays small.
+	*Work
+}
+
+// NewState returns that of a client which has just logged in. Gone says whether it has hung up.
+func NewState(ctx context.Context, view View, role catalog.Role, gone func() bool) *State {
+	s := &State{View: view, Role: role, settings: settingState{committed: setting.Defaults}}
+	s.settings.end(false)
+	s.Interrupt.start(ctx, gone)
+	return s
+}
+
+// Work is the memory that a session needs only while it has commands to run.
+type Work struct {
+	Out pgmsg.Output
+	// Command is the place of the running command among those that can run again for a stale catalog.
+	Command int
+	Waiting waiting
+	// stale is when those first met a stale catalog, and retries how often.
+	stale   time.Time
+	retries int
+	batch   batch
+}
+
+// Reset makes it ready for a client, and keeps its buffers.
+func (w *Work) Reset(client pgmsg.Peer) {
+	w.Waiting, w.Out = waiting{}, pgmsg.Output{Client: client, Buffer: w.Out.Buffer[:0]}
+}
+
+// Bytes is the size of its largest buffer.
+func (w *Work) Bytes() int { return max(cap(w.Out.Buffer), cap(w.batch.local)) }
+
+// Progressed says that the catalog at hand was good enough for a request.
+func (w *Work) Progressed() { w.retries = 0 }
+
+// ResetWait gives the next commands their own time to wait for a primary.
+func (w *Work) ResetWait() { w.Waiting = waiting{} }
+
+// Settings are those in force.
+func (s *State) Settings() *setting.Values { return s.settings.current }

@@ -1,0 +1,242 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/wire"
+)
+
+const (
+	repeatableRead = "repeatable read"
+	serializable   = "serializable"
+)
+
+// transaction is the client's current one, explicit or implicit. The zero value
+// is an implicit one in which nothing has happened.
+type transaction struct {
+	Explicit bool
+	// Block says that an implicit transaction has several statements.
+	Block bool
+	// Failed is PostgreSQL's aborted state. If void is set too, a part was lost,
+	// and no savepoint can bring the transaction back.
+	Failed, void bool
+	// Ending says that the last error came from the commit itself.
+	Ending bool
+
+	// opening is what each part begins with. Modes include later changes, and
+	// chained is what AND CHAIN passed on from the transaction before.
+	opening, modes, chained plan.Modes
+	// setup brings a new part up to date: it makes the savepoints that exist, and
+	// the settings that were changed.
+	setup      []wire.Step
+	setupBytes int
+	savepoints []savepoint
+	parts      []*part
+
+	// started says that a statement has gone, or is going, to the shard last.
+	started bool
+	last    int
+	// shards are those whose rows it has used, and keyed says that a key chose one.
+	shards []int
+	keyed  bool
+	Clock  clock
+	// Deadline is that of transaction_timeout.
+	Deadline Deadline
+	// tied says that a statement may have left something on its backend that later ones need.
+	tied bool
+	// Advisory says that it may hold advisory locks of its own.
+	Advisory bool
+	stake    stake
+	Dynamic  dynamicState
+
+	// DDL says that it has changed the schema of this version, and catalog is the result.
+	DDL     bool
+	Version uint64
+	catalog *catalog.Catalog
+}
+
+func (tx *transaction) Status() byte {
+	switch {
+	case tx.Failed:
+		return 'E'
+	case tx.Explicit:
+		return 'T'
+	}
+	return 'I'
+}
+
+func (tx *transaction) InBlock() bool { return tx.Explicit || tx.Block }
+
+// part returns the transaction's part on a shard, or nil.
+func (tx *transaction) part(shard int) *part {
+	for _, p := range tx.parts {
+		if p.shard == shard {
+			return p
+		}
+	}
+	return nil
+}
+
+// Use notes where a statement goes.
+func (tx *transaction) Use(at *Place) {
+	tx.stake.add(at)
+	tx.started, tx.last = true, at.Only()
+	tx.keyed, tx.tied = tx.keyed || at.Scope == wire.OneKey, tx.tied || at.Ties
+	tx.Dynamic.Ran = tx.Dynamic.Ran || at.Flags&wire.Unkeyed != 0
+	if !at.takesSnapshot() {
+		return
+	}
+	if len(at.Shards) > 1 {
+		tx.shards = append(tx.shards[:0], at.Shards...) // only whether there are several matters
+	} else if !slices.Contains(tx.shards, tx.last) {
+		tx.shards = append(tx.shards, tx.last)
+	}
+}
+
+// Leave ends a part that has left no trace.
+func (tx *transaction) Leave(shard int) {
+	if p := tx.part(shard); p != nil {
+		p.close()
+	}
+	tx.parts = slices.DeleteFunc(tx.parts, func(p *part) bool { return p.shard == shard })
+	tx.shards = slices.DeleteFunc(tx.shards, func(used int) bool { return used == shard })
+	if tx.started = len(tx.parts) > 0; tx.started {
+		tx.last = tx.parts[0].shard
+	}
+}
+
+// abandon ends every part, and waits for nothing.
+func (tx *transaction) abandon() {
+	for _, p := range tx.parts {
+		p.close()
+	}
+	clear(tx.parts)
+	tx.parts = tx.parts[:0]
+}
+
+// join returns the transaction's part on a shard, which it adds if need be. Whole
+// says that the statements at hand only read, and are all that it will do there.
+func (co *Coordinator) join(at *Place, whole bool) *part {
+	if p := co.Tx.part(at.Shard); p != nil {
+		return p
+	}
+	p := co.newPart(at.Shard, co.settings.committed)
+	p.open.Begin, p.open.Scope, p.open.Key = co.Tx.begin(), at.Scope, at.Key
+	p.owed = slices.Clone(co.Tx.setup)
+	if co.settings.current.Replica {
+		modes := co.modes()
+		lone := whole && !co.Tx.Explicit
+		// A merge reads in pages, so a replica can fail it as it fails a block.
+		shunned := (!lone || at.Scope == wire.ManyShards) && co.fleet.Shunned(at.Shard)
+		p.replica = modes.Isolation != serializable && (lone || modes.ReadOnly == "on") && !shunned
+	}
+	co.Tx.parts = append(co.Tx.parts, p)
+	return p
+}
+
+func (co *Coordinator) newPart(shard int, settings *setting.Values) *part {
+	return &part{shard: shard, open: wire.Open{
+		Role: co.Role.Name, Settings: co.settings.withCustoms(settings), IdleLockTimeout: co.settings.current.IdleLockTimeout,
+	}}
+}
+
+func (tx *transaction) begin() string {
+	if tx.opening == (plan.Modes{}) && !tx.Explicit {
+		return ""
+	}
+	return "BEGIN" + spellModes(tx.opening)
+}
+
+func spellModes(m plan.Modes) (sql string) {
+	if m.Isolation != "" {
+		sql += " ISOLATION LEVEL " + strings.ToUpper(m.Isolation)
+	}
+	switch m.ReadOnly {
+	case "on":
+		sql += " READ ONLY"
+	case "off":
+		sql += " READ WRITE"
+	}
+	switch m.Deferrable {
+	case "on":
+		sql += " DEFERRABLE"
+	case "off":
+		sql += " NOT DEFERRABLE"
+	}
+	return sql
+}
+
+func overlay(base, change plan.Modes) plan.Modes {
+	return plan.Modes{
+		Isolation:  cmp.Or(change.Isolation, base.Isolation),
+		ReadOnly:   cmp.Or(change.ReadOnly, base.ReadOnly),
+		Deferrable: cmp.Or(change.Deferrable, base.Deferrable),
+	}
+}
+
+// modes are the transaction's, with the session's defaults filled in.
+func (s *State) modes() plan.Modes {
+	given := s.settings.committed
+	return overlay(plan.Modes{
+		Isolation:  given.Get(setting.DefaultIsolation, "read committed"),
+		ReadOnly:   given.Get(setting.DefaultReadOnly, "off"),
+		Deferrable: given.Get(setting.DefaultDeferrable, "off"),
+	}, s.Tx.modes)
+}
+
+// Fail puts the transaction into the state that follows an error, and returns
+// the error that the client should get.
+func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
+	tx := &co.Tx
+	tx.Dynamic.Ran = false
+	over := tx.Ending || !tx.Explicit
+	lost := slices.ContainsFunc(tx.parts, func(p *part) bool { return p.stream == nil })
+	switch {
+	case e.Code == pgmsg.CodeUnknownOutcome || e.Code == pgmsg.CodeRetry && lost:
+		tx.abandon()
+	case over || lost || len(tx.savepoints) == 0:
+		// PostgreSQL frees the locks now, not at the client's ROLLBACK.
+		if err := co.rollBackParts(); err != nil {
+			e = pgmsg.AsPgError(err)
+		}
+	}
+	if over {
+		co.endTransaction(false)
+	} else {
+		tx.Failed, tx.void = true, tx.void || lost
+		co.restore(co.lastSavepoint())
+	}
+	return e
+}
+
+// endTransaction starts the next transaction, once this one's parts are over.
+func (co *Coordinator) endTransaction(committed bool) {
+	co.Tx.abandon()
+	co.Tx = transaction{parts: co.Tx.parts, shards: co.Tx.shards[:0]}
+	co.settings.end(committed)
+	co.token.end(committed)
+	co.portals.Ended(committed)
+}
+
+// IsOpen reports whether the transaction has a backend on a shard.
+func (tx *transaction) IsOpen(shard int) bool {
+	p := tx.part(shard)
+	return p != nil && p.stream != nil
+}
+
+// HasPart reports whether the transaction has gone to a shard, and not left it.
+func (tx *transaction) HasPart(shard int) bool { return tx.part(shard) != nil }
+
+// Untouched reports whether the transaction has no part at all.
+func (tx *transaction) Untouched() bool { return len(tx.parts) == 0 }
+
+// Rescuable reports whether the transaction has a savepoint.
+func (tx *transaction) Rescuable() bool { return len(tx.savepoints) > 0 }
