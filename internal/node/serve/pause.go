@@ -69,7 +69,7 @@ func (o *ownPool) borrow(ctx context.Context, d *duty.Duty) (ownConn, error) {
 
 // latched runs steps, which pause if the request says so.
 func (j *job) latched(steps func()) {
-	if j.Cut == nil || !j.Cut.Pause {
+	if j.Cut == nil || !j.Cut.Pause || j.order == nil {
 		steps()
 		return
 	}
@@ -87,7 +87,7 @@ func (j *job) latched(steps func()) {
 
 // pause follows each message by which a statement says that it has its snapshot.
 func (j *job) pause() {
-	if j.standing != nil {
+	if j.standing != nil || j.order == nil {
 		return
 	}
 	j.noteSnapshot()

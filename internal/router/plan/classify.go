@@ -96,6 +96,9 @@ func planExplain(n names, s *Statement, stmt *pg.ExplainStmt) (*Plan, error) {
 	}
 	plan.Tag = "EXPLAIN"
 	plan.HiddenClock, plan.DefaultClock, plan.MayFill = plan.HiddenClock || plan.DefaultClock, false, false
+	if plan.Writes {
+		plan.placement.reach |= writesIfAnalyzed
+	}
 	plan.Writes, plan.Explain.Text = false, true // only ANALYZE writes, and the shard finds that out
 	for _, node := range stmt.GetOptions() {
 		switch option, value := node.GetDefElem(), node.GetDefElem().GetArg(); option.GetDefname() {

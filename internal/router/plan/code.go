@@ -236,6 +236,9 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 	f.seeRows(r, hook.Rows)
 	e := f.read(body)
 	e.oneShard = e.oneShard || hook.PerStatement // each shard would fire it
+	if f.mayChangeKey() {
+		e.reach |= reachesAnyKey
+	}
 	// It may run after the shard's last check, and after the router has read settings back.
 	if hook.Deferrable {
 		e.reach |= reachesCommit

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"slices"
 
 	"zoneproof/internal/footprint"
 )
@@ -17,7 +18,29 @@ const (
 	reachesCallersKey
 	// reachesCommit is for a trigger that may run as late as that.
 	reachesCommit
+	// writesIfAnalyzed is for the EXPLAIN of a statement that writes or locks.
+	writesIfAnalyzed
 )
+
+func (f *frame) noteReturned(value phrase) {
+	f.returnsOther = f.returnsOther || !value.without("new", "old", "null", "coalesce", "(", ",", ")").empty()
+}
+
+// mayChangeKey reports whether a trigger may give its row a key that the statement doesn't name.
+func (f *frame) mayChangeKey() bool {
+	if f.table.Key == "" || !f.shadowsColumns {
+		return false
+	}
+	return f.returnsOther || slices.ContainsFunc([]string{"new", "old"}, func(row string) bool {
+		keys, traced := f.trace(f.refer(reference{f.variables[row], f.table.Key}), f.table.KeyType, map[reference]bool{})
+		return !traced || slices.ContainsFunc(keys, func(key constant) bool { return key.origin != fromRow })
+	})
+}
+
+// AnalyzesWrite reports whether a statement is the EXPLAIN ANALYZE of one that writes or locks.
+func (p *Plan) AnalyzesWrite() bool {
+	return p.Explain.Analyze && p.placement.reach&writesIfAnalyzed != 0
+}
 
 // MayLock reports whether a statement may take an advisory or a table lock on purpose.
 // A transaction that has only those on a shard has written nothing there.

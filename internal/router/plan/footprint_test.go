@@ -1,12 +1,14 @@
 package plan
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/topology"
 )
@@ -43,6 +45,26 @@ func TestFootprints(t *testing.T) {
 	check(withFunction("BEGIN DELETE FROM t WHERE k = key; END"), call, rowsOf(7))
 	check(withFunction("BEGIN DELETE FROM plain; END"), call, footprint.Unsharded)
 	check(withFunction("BEGIN DELETE FROM t WHERE k = key; INSERT INTO u (k) VALUES (key * 1); END"), call, footprint.Everything)
+}
+
+func TestATriggerThatMayChangeTheKeyReachesAny(t *testing.T) {
+	for body, want := range map[string]footprint.Footprint{
+		"BEGIN NEW.v = 1; RETURN NEW; END":                   rowsOf(7),
+		"BEGIN RETURN COALESCE(NEW, OLD); END":               rowsOf(7),
+		"BEGIN NEW.k = 8; RETURN NEW; END":                   footprint.Everything,
+		"BEGIN SELECT NEW.k + 1 INTO NEW.k; RETURN NEW; END": footprint.Everything,
+		"BEGIN NEW = ROW(8, 1, 1); RETURN NEW; END":          footprint.Everything,
+		"DECLARE r t; BEGIN r.k = 8; RETURN r; END":          footprint.Everything,
+	} {
+		c, scope := *testScope.Catalog, testScope
+		c.Relations = slices.Clone(c.Relations)
+		c.Relations[0].Hooks = []catalog.Hook{{On: catalog.Insert, Trigger: catalog.Name{Schema: "public", Name: "f"}}}
+		c.Functions = []catalog.Function{{Schema: "public", Name: "f", Opaque: true, Language: "plpgsql", Body: body}}
+		scope.Catalog = &c
+		route, err := routeSimple(New(1<<20), scope, shards(4), "INSERT INTO t VALUES (7)")
+		require.NoError(t, err, body)
+		assert.Equal(t, want, route.Footprint, body)
+	}
 }
 
 const manyKeys = ", 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16"

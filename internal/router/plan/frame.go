@@ -32,6 +32,8 @@ type frame struct {
 	// written is set for a body as its author wrote it, where a literal's type doesn't show.
 	written                 bool
 	opensCursor, usesCursor bool
+	// returnsOther is set if it may return something that is neither NEW nor OLD.
+	returnsOther bool
 	// executed has the texts of dynamic SQL, and assigned the expressions that each variable gets.
 	executed []phrase
 	assigned map[*variable][]string

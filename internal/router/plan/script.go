@@ -141,6 +141,7 @@ func (f *frame) command(p phrase) {
 	case "raise", "assert":
 		f.expressions(rest.without("debug", "log", "info", "notice", "warning", "exception"), ",", "using")
 	case "return":
+		f.noteReturned(rest)
 		if rest.word(0) == "query" && len(rest.tokens) > 1 {
 			f.query(rest.from(1))
 		} else {
