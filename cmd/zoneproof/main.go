@@ -46,7 +46,7 @@ ZONEPROOF_LOG_FORMAT is text or json.`,
 	}
 	addGroup(root, "Try it", setupCommand(), devCommand(), onsaleCommand())
 	addGroup(root, "Run a cluster", initCommand(), hostCommand(), controlCommand(), nodeCommand(), routerCommand(), frontDoorCommand())
-	addGroup(root, "Operate it", statusCommand(), switchoverCommand(), vouchCommand(), drainCommand(), drillsCommand(),
+	addGroup(root, "Operate it", statusCommand(), topCommand(), switchoverCommand(), vouchCommand(), drainCommand(), drillsCommand(),
 		machineCommand(), reissueCommand(), imageCommand(), upgradeCommand())
 	addGroup(root, "Move data", loadCommand(), dumpCommand(), changesCommand())
 	addBuiltIns(root)

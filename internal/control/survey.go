@@ -8,6 +8,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/control/decide"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/router/top"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -41,6 +42,9 @@ func (p *Plane) keepSurveying(ctx context.Context) {
 
 // Survey asks every node now.
 func (p *Plane) Survey(ctx context.Context) *admin.Cluster { return p.survey(ctx).cluster }
+
+// Top watches the cluster's requests for a moment.
+func (p *Plane) Top(ctx context.Context) *top.Report { return top.Gather(ctx, p.fleet) }
 
 // survey returns one that began after the call.
 func (p *Plane) survey(ctx context.Context) *survey {

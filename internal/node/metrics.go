@@ -5,11 +5,16 @@ import (
 	"errors"
 
 	"zoneproof/internal/observe"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
-func (r reporter) source(shard int) observe.Source {
-	return observe.Source{Ready: r.ready, Collect: func(s observe.Scrape) { r.collect(s.With("shard", shard)) }}
+func (r reporter) source(shard int, read func() waits.Readings) observe.Source {
+	return observe.Source{Ready: r.ready, Collect: func(s observe.Scrape) {
+		s = s.With("shard", shard)
+		r.collect(s)
+		s.Waits("node_wait_seconds", "How long the node's requests waited, by what they waited for.", read())
+	}}
 }
 
 func (r reporter) ready() error {

@@ -73,7 +73,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	defer cancel()
 	parts.Go(func() { server.Run(ctx) })
 	parts.Go(func() { stream.Run(ctx) })
-	parts.Go(func() { observe.Serve(ctx, process, reporter{own, stream}.source(process.Index)) })
+	parts.Go(func() { observe.Serve(ctx, process, reporter{own, stream}.source(process.Index, server.Waits)) })
 	parts.Go(func() {
 		process.Endpoint.Serve(ctx, process.Listener, map[link.Purpose]link.Handler{
 			link.Queries:    server.Handle,

@@ -64,6 +64,7 @@ func handler(p *config.Process, source Source) http.Handler {
 		t, _ := p.Topology.Current()
 		writeTargets(w, t)
 	})
+	addProfiles(mux)
 	return mux
 }
 

@@ -5,6 +5,8 @@ import (
 	"maps"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"zoneproof/internal/waits"
 )
 
 const prefix = "zoneproof_"
@@ -39,6 +41,22 @@ func (s Scrape) Flag(name, help string, set bool) {
 // Counter reports how often something has happened since the process started.
 func (s Scrape) Counter(name, help string, count uint64) {
 	s.report(name, help, prometheus.CounterValue, float64(count))
+}
+
+// Waits reports a histogram for each kind of wait. It gives every second bucket, since a
+// router has them for each shard.
+func (s Scrape) Waits(name, help string, readings waits.Readings) {
+	desc := prometheus.NewDesc(prefix+name, help, []string{"wait"}, s.labels)
+	for kind, reading := range readings {
+		buckets := map[float64]uint64{}
+		var count uint64
+		for i, n := range reading.Counts[:waits.Buckets-1] {
+			if count += n; i%2 == 1 {
+				buckets[waits.Bound(i).Seconds()] = count
+			}
+		}
+		s.out <- prometheus.MustNewConstHistogram(desc, reading.Count(), reading.Sum.Seconds(), buckets, string(kind))
+	}
 }
 
 func (s Scrape) report(name, help string, kind prometheus.ValueType, value float64) {

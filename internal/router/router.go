@@ -14,7 +14,9 @@ import (
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
+	"zoneproof/internal/router/question"
 	"zoneproof/internal/router/session"
+	"zoneproof/internal/router/top"
 )
 
 var errStopping = errors.New("this router is stopping")
@@ -50,11 +52,14 @@ func Run(ctx context.Context, p *config.Process) error {
 	clients := frontend.Config{
 		Identity: p.Identity, Cluster: nodes, Index: p.Index, Ready: readiness.ready, FrontDoors: p.FrontDoors, Counts: &metrics.clients, Log: p.Log,
 	}
+	desk := question.Desk{}
+	top.Answer(desk, len(nodes.Topology().Shards), nodes.Waits)
 	clients.Colleagues = &frontend.Colleagues{
-		TLS: p.Endpoint.ServerTLS(admin.AccountPurpose, frontend.CancelPurpose),
+		TLS: p.Endpoint.ServerTLS(admin.AccountPurpose, frontend.CancelPurpose, question.Purpose),
 		Answer: func(w io.Writer) error {
 			return admin.WriteAccount(w, nodes, metrics.clients.Clients(), readiness.lag())
 		},
+		Questions:  func(conn io.ReadWriter) error { return desk.Serve(clientsCtx, conn) },
 		PassCancel: func(ctx context.Context, router int, request []byte) { passCancel(ctx, p, router, request) },
 	}
 	if p.Shared {

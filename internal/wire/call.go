@@ -22,6 +22,7 @@ type Call struct {
 	Vouch      *Vouch      `cbor:",omitempty"` // any node
 
 	RestartChanges *RestartChanges `cbor:",omitempty"`
+	Watch          *Watch          `cbor:",omitempty"` // any node; its answer has not passed the gate
 	Waiting        *Waiting        `cbor:",omitempty"`
 	Blocks         *GetBlocks      `cbor:",omitempty"` // its answer has not passed the gate
 }
@@ -37,10 +38,11 @@ type Answer struct {
 	Catalog *catalog.Catalog `cbor:",omitempty"`
 	Fate    Fate             `cbor:",omitempty"` // for Resolve and Decide
 	// Output is the Data of a committed request, if it was kept with its tag.
-	Output  []byte  `cbor:",omitempty"`
-	Durable wal.LSN `cbor:",omitempty"` // covers what Resolve found or Finish did
-	Report  *Report `cbor:",omitempty"`
-	Blocks  []Block `cbor:",omitempty"`
+	Output  []byte   `cbor:",omitempty"`
+	Durable wal.LSN  `cbor:",omitempty"` // covers what Resolve found or Finish did
+	Report  *Report  `cbor:",omitempty"`
+	Watched *Watched `cbor:",omitempty"`
+	Blocks  []Block  `cbor:",omitempty"`
 	// Ended says that Decide found the deciding shard's own part no longer prepared.
 	Ended bool `cbor:",omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/router/top"
 )
 
 // PortOffset is how far above the control plane's port its dashboard is: after etcd's two.
@@ -30,6 +31,8 @@ type Facts struct {
 	*api.Status
 	// Routers are in the topology's order. One that did not answer is nil.
 	Routers []*admin.Account
+	// Top is nil until the cluster has been watched.
+	Top *top.Report
 }
 
 // Handler serves pages of the facts, to anyone: see Access.

@@ -45,8 +45,9 @@ func Extension(options Options) control.Extension {
 
 // source asks the routers only while somebody is looking.
 type source struct {
-	life  context.Context
-	plane *control.Plane
+	life    context.Context
+	plane   *control.Plane
+	watcher watcher
 
 	mu       sync.Mutex
 	asked    time.Time
@@ -68,5 +69,5 @@ func (s *source) gather() Facts {
 		asking.Wait()
 		s.asked, s.accounts = time.Now(), accounts
 	}
-	return Facts{Status: status, Routers: s.accounts}
+	return Facts{Status: status, Routers: s.accounts, Top: s.watcher.latest(s.life, s.plane.Top)}
 }

@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/router/top"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -21,6 +22,7 @@ const (
 	blockShards = 32
 	// The most rows in a table, unless all are asked for.
 	shardRows, failoverRows = 10, 15
+	topRows                 = 5
 )
 
 // selection is what the page's address asks for.
@@ -54,6 +56,7 @@ type view struct {
 	Routers []router
 	Notes   []string
 	Blocks  [][]shard
+	Top     []top.Table
 	// Shards and Failovers are the tables' rows. The counts are of those left out.
 	Shards                    []shard
 	Failovers                 []failover
@@ -97,6 +100,9 @@ func newView(facts Facts, asked selection) *view {
 	v.Blocks = slices.Collect(slices.Chunk(shards, blockShards))
 	v.listShards(shards)
 	v.listFailovers(facts.Routers)
+	if facts.Top != nil {
+		v.Top = facts.Top.Tables(topRows)
+	}
 	return v
 }
 

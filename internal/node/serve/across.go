@@ -119,6 +119,8 @@ func (j *job) awaitCommits() bool {
 
 // sitOut reports whether a wait came to its end in time, and before an abort or a cancel.
 func (st *stream) sitOut(wait commits.Wait, patience time.Duration) bool {
+	meter := &st.server.meters.commits
+	defer meter.End(meter.Begin())
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for next := wait(); next != nil; next = wait() {

@@ -98,7 +98,7 @@ func (st *stream) specFor(catalog uint64) backend.Spec {
 func (j *job) enter() {
 	j.supply = &supply{pool: j.server.pool, spec: j.specFor(j.Catalog)}
 	var err error
-	j.place, err = j.server.door.Enter(j.ticket(), j.wake)
+	j.timed(&j.server.meters.backend, func() { j.place, err = j.server.door.Enter(j.ticket(), j.wake) })
 	switch {
 	case err == nil:
 		j.qualify(j) // again, since it may have waited long

@@ -256,7 +256,7 @@ func (b *batches) run(members []member) {
 		defer j.leave()
 	}
 	defer time.AfterFunc(batchPatience, func() { j.abort("the batch is slow") }).Stop()
-	j.run()
+	j.runTimed()
 	j.returnBackend()
 	if !j.ok() {
 		b.disband(members, j)
@@ -265,6 +265,7 @@ func (b *batches) run(members []member) {
 	results := splitResults(j.output)
 	for _, m := range members {
 		m.duty = j.duty
+		m.countBatch()
 		m.release(m.parcel(results[m.answer], wire.Done))
 		m.peer.forget(m.stream)
 	}

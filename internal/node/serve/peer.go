@@ -163,6 +163,7 @@ func (p *peer) onRequest(request *wire.Request) error {
 		return nil
 	}
 	st = newStream(p.server, p, request)
+	st.beginRequest(request)
 	p.mu.Lock()
 	p.streams[st.id] = st
 	p.mu.Unlock()

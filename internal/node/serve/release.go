@@ -35,7 +35,9 @@ func (st *stream) release(p *parcel) {
 		p.Durable = st.duty.Primary.Durable()
 		st.send(p, true)
 	default:
+		began := st.server.meters.gate.Begin()
 		st.duty.Primary.Pass(func(durable wal.LSN, err error) {
+			st.server.meters.gate.End(began)
 			p.Durable = durable
 			st.mu.Lock()
 			defer st.mu.Unlock()
@@ -78,7 +80,9 @@ func (st *stream) sendLocked(p *parcel, allowed bool) {
 		}
 		p.Reply = wire.Reply{Stream: st.id, Outcome: p.fallback, Wrote: p.Wrote, Reason: reason}
 	}
-	st.over = p.Outcome >= wire.Aborted
+	if st.over = p.Outcome >= wire.Aborted; p.Outcome != wire.More {
+		st.endRequest()
+	}
 	st.peer.conn.Send(wire.KindReply, &p.Reply)
 }
 

@@ -80,6 +80,7 @@ type Server struct {
 	orders   orders
 	latches  latches
 	waits    lockWaits
+	meters   meters
 	kicked   chan struct{}
 
 	mu                 sync.Mutex
@@ -117,6 +118,7 @@ func (s *Server) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { s.keepUp(ctx) })
 	loops.Go(func() { s.watchIdlers(ctx) })
+	loops.Go(func() { s.sampleLocks(ctx) })
 	loops.Go(func() { s.keepMigrated(ctx) })
 	s.follow(ctx)
 	loops.Wait()

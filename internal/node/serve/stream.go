@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
 
@@ -58,6 +59,7 @@ type stream struct {
 	waiter   wire.Waiter     // its transaction, when that last waited
 	resume   *wire.Resume
 	outbox
+	timing
 }
 
 // idleness describes a wait for the client by a stream that holds a backend.
@@ -203,6 +205,7 @@ func (st *stream) enqueue(request *wire.Request) error {
 		return fmt.Errorf("stream %d is in use", st.id)
 	}
 	st.next, st.canceled, st.unacked = request, false, 0
+	st.beginRequest(request)
 	chans.Signal(st.wake)
 	return nil
 }
@@ -227,7 +230,7 @@ func (st *stream) startRunning() bool {
 	if st.aborted != "" {
 		return false
 	}
-	st.running = st.backend
+	st.running, st.sent = st.backend, waits.Now()
 	st.keepCanceling()
 	return true
 }
@@ -236,4 +239,5 @@ func (st *stream) stopRunning() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.running = nil
+	st.countLock()
 }

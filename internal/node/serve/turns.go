@@ -13,11 +13,11 @@ func (st *stream) runInTurn(j *job) {
 	case st.place == nil:
 	case id != 0 && id != st.turn && st.mayWait():
 		st.turn = id // it holds those rows from now on
-		st.place.Run(id, st.wake)
+		st.timed(&st.server.meters.turn, func() { st.place.Run(id, st.wake) })
 	case !j.first:
 		st.place.Run(0, nil)
 	}
-	j.run()
+	j.runTimed()
 }
 
 func turnOf(j *job) uint64 {

@@ -112,6 +112,7 @@ func (s *shard) hold(ctx context.Context, v *view, t *Ticket) (*view, error) {
 	}
 	s.buffered.Add(1)
 	defer s.buffered.Add(-1)
+	defer s.meters.failover.End(s.meters.failover.Begin())
 	defer s.fleet.buffer.bytes.Add(-size)
 
 	for {

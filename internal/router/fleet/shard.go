@@ -20,6 +20,7 @@ type shard struct {
 	durable, settled atomic.Uint64
 	buffered         atomic.Int64
 	streams          atomic.Uint64
+	meters           meters
 	shunned          atomic.Pointer[time.Time]
 
 	// view is replaced under mu, and read without it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/waits"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -49,6 +50,7 @@ type Stream struct {
 	// outstanding says that the last request has no outcome yet, and last that
 	// its outcome will end the stream.
 	outstanding, last bool
+	sent              waits.Moment
 	over              error
 	// leaves is when a read that may linger is due to be sent.
 	leaves     time.Time
@@ -91,7 +93,8 @@ func (s *Stream) Send(r *wire.Request) error {
 		return fmt.Errorf("%w to %s: %w", ErrNotSent, l.name, s.over)
 	}
 	s.committing = r.End == wire.Commit && !s.OnReplica()
-	s.outstanding, s.last, r.Stream = true, r.End != wire.Stay, s.id
+	s.setOutstanding(true)
+	s.last, r.Stream = r.End != wire.Stay, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
 	l.conn.SendWithin(s.lingerFor(r), wire.KindRequest, r)
 	return nil
@@ -200,7 +203,7 @@ func (s *Stream) push(reply *wire.Reply) {
 			s.replies = s.firstReply[:0]
 		}
 		s.replies = append(s.replies, *reply)
-		s.outstanding = reply.Outcome == wire.More
+		s.setOutstanding(reply.Outcome == wire.More)
 	}
 	switch {
 	case reply.Outcome >= wire.Aborted && reply.Reason != "":
@@ -215,7 +218,8 @@ func (s *Stream) push(reply *wire.Reply) {
 // finish takes a registered stream off its link.
 func (s *Stream) finish(reason error) {
 	l := s.link
-	s.over, s.outstanding = reason, false
+	s.over = reason
+	s.setOutstanding(false)
 	if !s.leaves.IsZero() {
 		l.lingering.end(time.Since(s.leaves))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/router/question"
 )
 
 const (
@@ -19,9 +20,11 @@ const (
 
 // Colleagues are the cluster's own processes, which open with TLS and name another protocol.
 type Colleagues struct {
-	// TLS verifies them, and names CancelPurpose and the protocol that Answer speaks.
+	// TLS verifies them, and names the protocols that they may speak.
 	TLS    *tls.Config
 	Answer func(io.Writer) error
+	// Questions answers those of question.Purpose.
+	Questions func(io.ReadWriter) error
 	// PassCancel gives a request to the router with that index.
 	PassCancel func(ctx context.Context, router int, request []byte)
 }
@@ -35,6 +38,9 @@ func (s *server) colleagueTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 }
 
 func (s *server) answerColleague(c *Client, purpose link.Purpose) error {
+	if purpose == question.Purpose {
+		return s.Colleagues.Questions(c.conn)
+	}
 	if purpose != CancelPurpose {
 		return s.Colleagues.Answer(c.conn)
 	}

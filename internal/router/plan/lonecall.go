@@ -14,6 +14,7 @@ var routerFunctions = map[string]string{
 	"changes":     "SELECT * FROM zoneproof.changes(3, 'position'), where $1 and $2 work too",
 	"streams":     "SELECT zoneproof.streams()",
 	"status":      "SELECT zoneproof.status()",
+	"top":         "SELECT zoneproof.top()",
 	"switchover":  "SELECT zoneproof.switchover(3) or SELECT zoneproof.switchover(3, 'b')",
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
 
@@ -72,6 +73,9 @@ func planAdminCall(name string, args []*pg.Node) (*Plan, error) {
 	switch {
 	case name == "status" && len(args) == 0:
 		plan.Kind = Status
+		return plan, nil
+	case name == "top" && len(args) == 0:
+		plan.Kind = Top
 		return plan, nil
 	case name == "switchover" && (len(args) == 1 || len(args) == 2):
 		plan.Kind = Switchover

@@ -75,6 +75,8 @@ const (
 
 	// Status is SELECT zoneproof.status().
 	Status
+	// Top is SELECT zoneproof.top().
+	Top
 	// Switchover is SELECT zoneproof.switchover(Shard[, Zone]).
 	Switchover
 	// Vouch is SELECT zoneproof.vouch(Shard, Zone).

@@ -1,0 +1,122 @@
+package serve
+
+import (
+	"time"
+
+	"zoneproof/internal/node/serve/watch"
+	"zoneproof/internal/waits"
+	"zoneproof/internal/wire"
+)
+
+// meters measure the waits of all of a node's requests.
+type meters struct {
+	request, commits, backend, turn, postgres, lock, batch, gate waits.Meter
+
+	watches watch.Watches
+}
+
+// Waits returns the totals since the node started.
+func (s *Server) Waits() waits.Readings {
+	m := &s.meters
+	return waits.Readings{
+		waits.Request: m.request.Read(), waits.Commits: m.commits.Read(), waits.Backend: m.backend.Read(), waits.Turn: m.turn.Read(),
+		waits.Postgres: m.postgres.Read(), waits.Lock: m.lock.Read(), waits.Batch: m.batch.Read(), waits.Gate: m.gate.Read(),
+	}
+}
+
+// timing is what a stream's request has been waiting for. The stream's mu guards it.
+type timing struct {
+	// keyed is the stream's first statement, which names its key.
+	keyed *wire.Step
+	// current is nil between requests.
+	current *wire.Request
+	arrived waits.Moment
+	// sent is when the backend was given what it is running.
+	sent waits.Moment
+	// locked is when a wait for a lock began, if a sample has seen one since sent.
+	locked waits.Moment
+}
+
+var noStep, commitStep, rollbackStep = &wire.Step{}, &wire.Step{SQL: "COMMIT"}, &wire.Step{SQL: "ROLLBACK"}
+
+// beginRequest and endRequest are called with mu, or before the stream is shared.
+func (st *stream) beginRequest(request *wire.Request) {
+	if st.endRequest(); st.over {
+		return
+	}
+	st.current, st.arrived = request, st.server.meters.request.Begin()
+	if st.keyed == nil {
+		st.keyed = noStep
+		for i := range request.Steps {
+			if step := &request.Steps[i]; step.SQL != "" && step.Flags&wire.NoSnapshot == 0 {
+				st.keyed = step
+				break
+			}
+		}
+	}
+}
+
+func (st *stream) endRequest() {
+	if st.current == nil {
+		return
+	}
+	m := &st.server.meters
+	if m.request.End(st.arrived); m.watches.Any() {
+		m.watches.Each(st.chargeKey)
+	}
+	st.current = nil
+}
+
+func (st *stream) chargeKey(w *watch.Watch) {
+	if st.open.Scope == wire.OneKey {
+		w.Key(st.open.Key, st.keyed, w.Since(st.arrived))
+	}
+}
+
+// timed runs a wait. A batch's own are not counted, since its members count all of it.
+func (st *stream) timed(meter *waits.Meter, wait func()) {
+	if st.peer != nil {
+		defer meter.End(meter.Begin())
+	}
+	wait()
+}
+
+// runTimed runs a job, and counts that as time in PostgreSQL.
+func (j *job) runTimed() {
+	if !j.ok() {
+		j.run()
+		return
+	}
+	m, began := &j.server.meters, waits.Now()
+	if j.timed(&m.postgres, j.run); m.watches.Any() {
+		m.watches.Each(func(w *watch.Watch) { chargeStatements(w, j.Request, began) })
+	}
+}
+
+// chargeStatements shares a request's time in PostgreSQL equally among its statements.
+func chargeStatements(w *watch.Watch, request *wire.Request, began waits.Moment) {
+	var steps []*wire.Step
+	for i := range request.Steps {
+		if request.Steps[i].SQL != "" {
+			steps = append(steps, &request.Steps[i])
+		}
+	}
+	switch {
+	case len(request.Steps) > 0:
+	case request.End == wire.Rollback:
+		steps = append(steps, rollbackStep)
+	case request.End != wire.Stay:
+		steps = append(steps, commitStep)
+	}
+	spent := w.Since(began)
+	for _, step := range steps {
+		w.Statement(shapeOf(step), step, spent/time.Duration(len(steps)))
+	}
+}
+
+// countBatch ends a member's wait for its batch, which covers running that.
+func (st *stream) countBatch() {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.server.meters.batch.Add(time.Duration(waits.Now()-st.arrived), 1)
+}

@@ -1,0 +1,35 @@
+package fleet
+
+import (
+	"context"
+	"net"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/topology"
+	"zoneproof/internal/waits"
+)
+
+// meters measure the router's waits for one shard.
+type meters struct{ failover, shard waits.Meter }
+
+// Waits returns the totals of a shard since the router started.
+func (f *Fleet) Waits(shard int) waits.Readings {
+	m := &f.shards[shard].meters
+	return waits.Readings{waits.Failover: m.failover.Read(), waits.Shard: m.shard.Read()}
+}
+
+// setOutstanding times each request from when it is sent. The caller holds link.mu.
+func (s *Stream) setOutstanding(outstanding bool) {
+	switch meter := &s.link.shard.meters.shard; {
+	case outstanding && !s.outstanding:
+		s.sent = meter.Begin()
+	case !outstanding && s.outstanding:
+		meter.End(s.sent)
+	}
+	s.outstanding = outstanding
+}
+
+// DialRouter connects to a router's port for clients, as its colleague.
+func (f *Fleet) DialRouter(ctx context.Context, router int, purpose link.Purpose) (net.Conn, error) {
+	return f.config.Dial(ctx, f.Topology().Routers[router].Address, topology.RouterName(router), purpose)
+}
