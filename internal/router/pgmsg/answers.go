@@ -3,8 +3,10 @@ package pgmsg
 // Answers is the output of a request that the router made for itself.
 type Answers []Message
 
+// Take keeps a message.
 func (a *Answers) Take(m Message, _ bool) { *a = append(*a, m) }
 
+// Restart forgets all that was taken.
 func (a *Answers) Restart() { *a = nil }
 
 // Rows returns the values of each DataRow.

@@ -27,6 +27,7 @@ func CutResultFormats(values []byte) (params []byte, formats []int16) {
 	return values[:end:end], f.Formats(nil)
 }
 
+// AppendFormats appends a list of format codes, as a Bind has it.
 func AppendFormats(dst []byte, formats []int16) []byte {
 	dst = binary.BigEndian.AppendUint16(dst, uint16(len(formats)))
 	for _, format := range formats {

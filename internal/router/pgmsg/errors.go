@@ -46,14 +46,17 @@ var (
 	}
 )
 
+// NewError returns an error with a SQLSTATE.
 func NewError(code, format string, args ...any) *pgconn.PgError {
 	return &pgconn.PgError{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+// Unsupported returns a refusal, with a hint at what works.
 func Unsupported(message, hint string) *pgconn.PgError {
 	return &pgconn.PgError{Code: CodeUnsupported, Message: message, Hint: hint}
 }
 
+// PastLimit returns the error for too many of something.
 func PastLimit(what string, limit int, hint string) *pgconn.PgError {
 	return &pgconn.PgError{Code: CodeLimit, Message: fmt.Sprintf("past the limit of %d %s", limit, what), Hint: hint}
 }
@@ -82,6 +85,7 @@ func Shifted(err error, offset int) error {
 	return &moved
 }
 
+// DecodeError reads an ErrorResponse.
 func DecodeError(m Message) error {
 	var r pgproto3.ErrorResponse
 	if err := r.Decode(m.Body()); err != nil {
@@ -90,6 +94,7 @@ func DecodeError(m Message) error {
 	return pgconn.ErrorResponseToPgError(&r)
 }
 
+// Response is the message for an error, with a severity unless the error has its own.
 func Response(e *pgconn.PgError, severity string) *pgproto3.ErrorResponse {
 	severity = cmp.Or(e.Severity, severity)
 	return &pgproto3.ErrorResponse{
@@ -102,6 +107,7 @@ func Response(e *pgconn.PgError, severity string) *pgproto3.ErrorResponse {
 	}
 }
 
+// NeedsBlock is the error for a statement outside a transaction block.
 func NeedsBlock(statement string) error {
 	return NewError(CodeNoTransaction, "%s can only be used in transaction blocks", statement)
 }

@@ -41,14 +41,19 @@ const (
 	RowDescription       = 'T'
 )
 
+// HeaderBytes is the size of a message's kind and length.
 const HeaderBytes = 5
 
 // Message is one whole message for a client: its kind, length and body.
 type Message []byte
 
-func (m Message) Kind() byte   { return m[0] }
+// Kind is one of the kinds above.
+func (m Message) Kind() byte { return m[0] }
+
+// Body follows the header.
 func (m Message) Body() []byte { return m[HeaderBytes:] }
 
+// AppendMessage frames a body.
 func AppendMessage(dst []byte, kind byte, body ...byte) []byte {
 	dst = binary.BigEndian.AppendUint32(append(dst, kind), uint32(4+len(body)))
 	return append(dst, body...)
@@ -74,6 +79,7 @@ type Fields struct {
 	Bad  bool
 }
 
+// Bytes reads n bytes.
 func (f *Fields) Bytes(n int) []byte {
 	if n < 0 || n > len(f.Rest) {
 		f.Rest, f.Bad = nil, true
@@ -84,12 +90,14 @@ func (f *Fields) Bytes(n int) []byte {
 	return taken
 }
 
+// Text reads up to a NUL.
 func (f *Fields) Text() []byte {
 	text := f.Bytes(bytes.IndexByte(f.Rest, 0))
 	f.Bytes(1)
 	return text
 }
 
+// Number reads an integer of so many bytes.
 func (f *Fields) Number(size int) (n uint32) {
 	for _, b := range f.Bytes(size) {
 		n = n<<8 | uint32(b)
@@ -97,6 +105,7 @@ func (f *Fields) Number(size int) (n uint32) {
 	return n
 }
 
+// Count reads the length of a list.
 func (f *Fields) Count() int { return int(f.Number(2)) }
 
 // Value reads a parameter or a column, which is nil for NULL.
@@ -107,6 +116,7 @@ func (f *Fields) Value() []byte {
 	return nil
 }
 
+// OIDs reads a list of them.
 func (f *Fields) OIDs() (oids []uint32) {
 	for n := f.Count(); n > 0 && !f.Bad; n-- {
 		oids = append(oids, f.Number(4))
@@ -114,6 +124,7 @@ func (f *Fields) OIDs() (oids []uint32) {
 	return oids
 }
 
+// Formats appends a list of format codes to dst.
 func (f *Fields) Formats(dst []int16) []int16 {
 	for n := f.Count(); n > 0 && !f.Bad; n-- {
 		dst = append(dst, int16(f.Number(2)))
@@ -121,6 +132,7 @@ func (f *Fields) Formats(dst []int16) []int16 {
 	return dst
 }
 
+// Values appends a list of values to dst.
 func (f *Fields) Values(dst [][]byte) [][]byte {
 	for n := f.Count(); n > 0 && !f.Bad; n-- {
 		dst = append(dst, f.Value())
@@ -128,6 +140,7 @@ func (f *Fields) Values(dst [][]byte) [][]byte {
 	return dst
 }
 
+// End fails unless the fields were all there, and nothing else.
 func (f *Fields) End() error {
 	if f.Bad || len(f.Rest) > 0 {
 		return NewError(CodeProtocol, "invalid message format")
@@ -138,6 +151,7 @@ func (f *Fields) End() error {
 // column is what follows a name in a RowDescription. It can be changed in place.
 type column []byte
 
+// ColumnBytes is the size of a column's description after its name.
 const ColumnBytes = 18
 
 func (c column) Origin() []byte         { return c[:6] } // the table's OID, and the number in it

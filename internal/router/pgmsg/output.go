@@ -33,6 +33,7 @@ type Output struct {
 	tagStart, tagEnd int
 }
 
+// Position counts all the output so far.
 func (o *Output) Position() int { return o.sent + len(o.Buffer) }
 
 // Rewind takes back all that follows a position, unless the client has some of it.
@@ -44,10 +45,12 @@ func (o *Output) Rewind(position int) bool {
 	return true
 }
 
+// Message adds one with a body.
 func (o *Output) Message(kind byte, body ...byte) {
 	o.Buffer = AppendMessage(o.Buffer, kind, body...)
 }
 
+// Pass adds a whole message.
 func (o *Output) Pass(m Message) {
 	if m.Kind() == CommandComplete {
 		o.tagStart, o.tagEnd = o.Position(), o.Position()+len(m)
@@ -55,6 +58,7 @@ func (o *Output) Pass(m Message) {
 	o.Buffer = append(o.Buffer, m...)
 }
 
+// Tag adds a CommandComplete.
 func (o *Output) Tag(tag string) {
 	o.tagStart = o.Position()
 	o.Message(CommandComplete, append([]byte(tag), 0)...)
@@ -68,13 +72,16 @@ func (o *Output) RetractTag() {
 	}
 }
 
+// Send encodes a message and adds it.
 func (o *Output) Send(m pgproto3.BackendMessage) { o.Buffer = Encode(o.Buffer, m) }
 
+// Report adds an error, and counts it.
 func (o *Output) Report(e *pgconn.PgError) {
 	o.Client.CountError(e.Code)
 	o.Send(Response(e, "ERROR"))
 }
 
+// Warn adds a warning.
 func (o *Output) Warn(e *pgconn.PgError) {
 	o.Send((*pgproto3.NoticeResponse)(Response(e, "WARNING")))
 }
@@ -86,6 +93,7 @@ func (o *Output) Spill() {
 	}
 }
 
+// FlushIfDue flushes if the client may be waiting.
 func (o *Output) FlushIfDue() {
 	if o.Due {
 		o.Flush()
@@ -106,6 +114,7 @@ func (o *Output) Flush() bool {
 	return !o.Broken
 }
 
+// Encode appends a message to dst.
 func Encode(dst []byte, m pgproto3.BackendMessage) []byte {
 	dst, err := m.Encode(dst)
 	if err != nil {

@@ -15,6 +15,7 @@ type layout struct {
 	base             uint32
 }
 
+// MayEmbedOIDs reports whether a type's binary form may have OIDs that differ between shards.
 func MayEmbedOIDs(oid uint32) bool {
 	return oid >= FirstUserOID || oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID
 }

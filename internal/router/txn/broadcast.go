@@ -13,6 +13,7 @@ const (
 	maxSetupBytes = 4 << 20
 )
 
+// QuietStep is a statement that takes no snapshot.
 func QuietStep(sql string) wire.Step {
 	return wire.Step{Op: wire.Query, SQL: sql, Flags: wire.NoSnapshot}
 }

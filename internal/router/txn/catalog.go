@@ -15,6 +15,7 @@ import (
 
 const maxCatalogPause = 50 * time.Millisecond
 
+// ErrSchemaChanged ends a statement that met a stale catalog too late to run again.
 var ErrSchemaChanged = errors.New("the schema changed while it ran")
 
 // StaleCatalog says that a shard's catalog is not the one that routed a request,
@@ -27,8 +28,10 @@ type StaleCatalog struct { //nolint:errname // it is a signal, and never reaches
 
 func (*StaleCatalog) Error() string { return ErrSchemaChanged.Error() }
 
+// AsStale finds a StaleCatalog in an error.
 func AsStale(err error) (*StaleCatalog, bool) { return errors.AsType[*StaleCatalog](err) }
 
+// IsStale reports whether an error is a StaleCatalog.
 func IsStale(err error) bool {
 	_, ok := AsStale(err)
 	return ok

@@ -12,8 +12,10 @@ import (
 	"zoneproof/internal/wire"
 )
 
+// TimestampLayout writes a time that PostgreSQL reads alike under any settings.
 const TimestampLayout = "2006-01-02 15:04:05.000000Z07:00"
 
+// ErrOwnClock refuses code that would read a second shard's clock.
 var ErrOwnClock = pgmsg.Unsupported("a function, view or default that reads now() is not supported on this transaction's second shard",
 	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself. "+
 		"A trigger's own function may read now(); if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")

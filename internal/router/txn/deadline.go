@@ -12,6 +12,7 @@ type Deadline struct {
 	Cause *pgconn.PgError
 }
 
+// After returns the deadline of a limit that starts now. A limit of zero has none.
 func After(limit time.Duration, cause *pgconn.PgError) Deadline {
 	if limit == 0 {
 		return Deadline{}
@@ -19,8 +20,10 @@ func After(limit time.Duration, cause *pgconn.PgError) Deadline {
 	return Deadline{time.Now().Add(limit), cause}
 }
 
+// Passed reports whether it has struck.
 func (d Deadline) Passed() bool { return d.Cause != nil && !time.Now().Before(d.At) }
 
+// Earlier returns the one that strikes first.
 func Earlier(a, b Deadline) Deadline {
 	if a.Cause == nil || b.Cause != nil && b.At.Before(a.At) {
 		return b

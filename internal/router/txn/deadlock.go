@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// CodeDeadlock is the SQLSTATE of a deadlock's victim.
 	CodeDeadlock = "40P01"
 	// A waiting transaction looks for a deadlock after each lockInterval, or sooner
 	// if its parts would otherwise be taken for idle.

@@ -11,6 +11,7 @@ import (
 // client is still there. Most requests end before the first check.
 const watchInterval = 100 * time.Millisecond
 
+// ErrClientGone ends the work of a session whose client has hung up.
 var ErrClientGone = errors.New("the client has gone")
 
 // interrupter ends a session's waits from outside its goroutine.

@@ -56,6 +56,7 @@ func (at *Place) Only() int {
 	return at.Shard
 }
 
+// AllShards lists them in order.
 func (s *State) AllShards() []int {
 	shards := make([]int, len(s.View.Topology().Shards))
 	for i := range shards {

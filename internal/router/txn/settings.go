@@ -204,6 +204,7 @@ func (co *Coordinator) setCharacteristics(modes plan.Modes) error {
 	return nil
 }
 
+// Show returns the value of a setting that the router keeps.
 func (s *State) Show(name string) string {
 	switch {
 	case name == setting.Token:
