@@ -96,6 +96,9 @@ func (c *checker) checkResults() {
 		if r.Outcome != Committed {
 			continue
 		}
+		if r.Repeats && !slices.Equal(r.Results[0].Rows, r.Results[1].Rows) {
+			c.broken(Exclusive, "%v read %+v, and then %+v", r, r.Results[0].Rows, r.Results[1].Rows)
+		}
 		for _, result := range r.Results {
 			c.checkOneMoment(r, result, together)
 			for _, row := range result.Rows {

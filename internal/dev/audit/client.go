@@ -82,6 +82,10 @@ func (c *client) send(ctx context.Context, via *connection, w work) *Request {
 		a.Kind, a.Expects = "connect", []string{codeFull, codeRefusing}
 	}
 	a.End = c.now()
+	// A transfer in one statement locks in its own order, and any writer that waits meanwhile may be the victim.
+	if len(a.Writes) > 0 && slices.Contains(c.accounts, a.Writes[0]) || a.undoes {
+		a.Expects = append(a.Expects, codeDeadlock)
+	}
 	if err != nil {
 		a.fail(err)
 		a.recover(via)
@@ -112,6 +116,8 @@ type attempt struct {
 	inBlock bool
 	// holdsLock means that the session may have an advisory lock.
 	holdsLock bool
+	// undoes means that it locks an account which it doesn't mean to change.
+	undoes bool
 }
 
 func (a *attempt) fail(err error) {

@@ -59,6 +59,8 @@ type Request struct {
 	Results []Result `json:",omitempty"`
 	// Draws has the values of sequences that it was shown, whatever its outcome.
 	Draws []Draw `json:",omitempty"`
+	// Repeats means that it read one row twice, under a lock that keeps writers out.
+	Repeats bool `json:",omitempty"`
 	// Prompt means that it waits for no lock, so only a failover can delay it.
 	Prompt bool `json:",omitempty"`
 }

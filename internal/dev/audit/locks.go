@@ -11,6 +11,8 @@ type lockKind struct {
 	onShardZero bool
 	// hold runs the work, and commits it, under the lock of this key.
 	hold func(a *attempt, key int64, work func() error) error
+	// share is the same for the lock's shared mode, if it has one.
+	share func(a *attempt, key int64, work func() error) error
 }
 
 // guardedCounter is protected by nothing but a lock on another shard.
@@ -20,28 +22,33 @@ type guardedCounter struct {
 }
 
 var lockKinds = []lockKind{
-	{"under FOR UPDATE", false, holdBy("SELECT FROM guards WHERE k = $1 FOR UPDATE")},
-	{"under FOR NO KEY UPDATE", false, holdBy("SELECT FROM guards WHERE k = $1 FOR NO KEY UPDATE")},
+	{"under FOR UPDATE", false, holdBy("SELECT FROM guards WHERE k = $1 FOR UPDATE"), holdBy("SELECT FROM guards WHERE k = $1 FOR KEY SHARE")},
+	{"under FOR NO KEY UPDATE", false, holdBy("SELECT FROM guards WHERE k = $1 FOR NO KEY UPDATE"), holdBy("SELECT FROM guards WHERE k = $1 FOR SHARE")},
 	{"under an UPDATE", false, func(a *attempt, key int64, work func() error) error {
 		lock := func() error {
 			return a.write([]int64{key}, "UPDATE guards SET v = v + 1, writer = $2 WHERE k = $1 RETURNING "+columns, key, a.ID)
 		}
 		return a.block("BEGIN", func() error { return inOrder(lock, work) })
-	}},
+	}, nil},
 	{"under a unique key", false, func(a *attempt, key int64, work func() error) error {
 		release := func() error { return a.exec("DELETE FROM claims WHERE k = $1", key) }
 		return holdBy("INSERT INTO claims VALUES ($1)")(a, key, func() error { return inOrder(work, release) })
-	}},
-	{"under LOCK TABLE", true, func(a *attempt, _ int64, work func() error) error {
-		return a.block("BEGIN; LOCK TABLE turnstile IN EXCLUSIVE MODE", work)
-	}},
-	{"under a transaction's advisory lock", true, holdBy("SELECT pg_advisory_xact_lock($1::bigint)")},
-	{"under a session's advisory lock", true, holdForSession},
+	}, nil},
+	{"under LOCK TABLE", true, holdTable("EXCLUSIVE"), holdTable("SHARE")},
+	{"under a transaction's advisory lock", true,
+		holdBy("SELECT pg_advisory_xact_lock($1::bigint)"), holdBy("SELECT pg_advisory_xact_lock_shared($1::bigint)")},
+	{"under a session's advisory lock", true, holdForSession, nil},
 }
 
 func holdBy(sql string) func(*attempt, int64, func() error) error {
 	return func(a *attempt, key int64, work func() error) error {
 		return a.block("BEGIN", func() error { return inOrder(func() error { return a.exec(sql, key) }, work) })
+	}
+}
+
+func holdTable(mode string) func(*attempt, int64, func() error) error {
+	return func(a *attempt, _ int64, work func() error) error {
+		return a.block("BEGIN; LOCK TABLE turnstile IN "+mode+" MODE", work)
 	}
 }
 
@@ -62,8 +69,16 @@ func holdForSession(a *attempt, key int64, work func() error) error {
 // lockTurn is how long all clients keep to one kind of lock, so that they queue for it.
 const lockTurn = 150 * time.Millisecond
 
-func guardedWrite(ctx context.Context, c *client) {
+func underLock(ctx context.Context, c *client) {
 	lock := c.locks[int(c.now()/lockTurn)%len(c.locks)]
+	if lock.share != nil && c.random.IntN(4) == 0 {
+		c.send(ctx, c.primary(), work{"shared, " + lock.name, func(a *attempt) error {
+			a.Repeats = true
+			read := func() error { return a.readRow("guarded", lock.counter) }
+			return lock.share(a, lock.guard, func() error { return inOrder(read, read) })
+		}})
+		return
+	}
 	c.send(ctx, c.primary(), work{lock.name, func(a *attempt) error {
 		return lock.hold(a, lock.guard, func() error { return a.readAndWrite("guarded", lock.counter) })
 	}})

@@ -59,9 +59,10 @@ var replicaReads = []work{
 	{"replica reads in a block", func(a *attempt) error { return a.block("BEGIN READ ONLY", a.readSeveral) }},
 }
 
-func readOne(a *attempt) error {
-	keys := a.someAccounts(1)
-	return a.read(keys, oneAccount, keys[0])
+func readOne(a *attempt) error { return a.readRow("accounts", a.someAccounts(1)[0]) }
+
+func (a *attempt) readRow(table string, key int64) error {
+	return a.read([]int64{key}, "SELECT "+columns+" FROM "+table+" WHERE k = $1", key)
 }
 
 func (a *attempt) readSeveral() error {
@@ -125,7 +126,7 @@ func tokenReads(wrote *Request, token string) []work {
 		{"read with a token", readWritten},
 		{"read with a token set in a block", func(a *attempt) error {
 			return a.block("BEGIN READ ONLY", func() error {
-				return inOrder(func() error { return a.read(wrote.Writes[:1], oneAccount, wrote.Writes[0]) }, func() error { return readWritten(a) })
+				return inOrder(func() error { return a.readRow("accounts", wrote.Writes[0]) }, func() error { return readWritten(a) })
 			})
 		}},
 	}

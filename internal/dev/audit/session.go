@@ -16,6 +16,7 @@ const (
 	codeRetry    = "40001"
 	codeUnknown  = "08007"
 	codeCanceled = "57014"
+	codeTimedOut = "25P04"
 	codeDeadlock = "40P01"
 	codeFull     = "53300"
 	codeRefusing = "57P03"

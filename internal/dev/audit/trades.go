@@ -9,7 +9,7 @@ import (
 // wait for a lock during a fault don't keep the others from looking meanwhile.
 var trades = []func(context.Context, *client){
 	anyOf(increments, 0), anyOf(transfers, 0), anyOf(reads, 0), anyOf(wideReads, 0),
-	guardedWrite, guardedWrite, anyOf(inserts, 5*time.Millisecond), writeThenReadReplica,
+	underLock, underLock, anyOf(inserts, 5*time.Millisecond), writeThenReadReplica,
 	anyOf(transfers, 0), anyOf(reads, 0), readReplica,
 }
 
@@ -30,6 +30,9 @@ func kinds() []string {
 	}
 	for _, lock := range lockKinds {
 		names = append(names, lock.name)
+		if lock.share != nil {
+			names = append(names, "shared, "+lock.name)
+		}
 	}
 	return names
 }

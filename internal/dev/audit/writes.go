@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -34,12 +35,15 @@ var transfers = []work{
 		return a.block("BEGIN", func() error { return inOrder(a.transfer, func() error { return errRollBack }) })
 	}},
 	{"transfer after a savepoint", func(a *attempt) error {
+		a.undoes = true
 		undone := func() error { return a.exec(addToBalance, a.someAccounts(1)[0], a.ID, 1000) }
 		return a.block("BEGIN; SAVEPOINT s", func() error {
 			return inOrder(undone, func() error { return a.exec("ROLLBACK TO s") }, a.transfer)
 		})
 	}},
 	{"transfer with a cancel", transferWithCancel},
+	{"transfer with a statement timeout", transferWithTimeout("statement_timeout", codeCanceled)},
+	{"transfer with a transaction timeout", transferWithTimeout("transaction_timeout", codeTimedOut)},
 }
 
 var inserts = []work{
@@ -88,12 +92,11 @@ func increment(a *attempt) error {
 
 // readAndWrite computes the next version in the client, which is right only if nobody else writes in between.
 func (a *attempt) readAndWrite(table string, key int64) error {
-	keys := []int64{key}
-	if err := a.read(keys, "SELECT "+columns+" FROM "+table+" WHERE k = $1", key); err != nil {
+	if err := a.readRow(table, key); err != nil {
 		return err
 	}
 	next := a.Results[len(a.Results)-1].Rows[0].Version + 1
-	return a.write(keys, "UPDATE "+table+" SET v = $2, writer = $3 WHERE k = $1 RETURNING "+columns, key, next, a.ID)
+	return a.write([]int64{key}, "UPDATE "+table+" SET v = $2, writer = $3 WHERE k = $1 RETURNING "+columns, key, next, a.ID)
 }
 
 // planTransfer picks two or three accounts, and amounts that add up to nothing.
@@ -104,7 +107,6 @@ func (a *attempt) planTransfer() (keys, amounts []int64) {
 }
 
 func (a *attempt) transfer() error {
-	a.Expects = append(a.Expects, codeDeadlock) // with a statement that locks in another order
 	keys, amounts := a.planTransfer()
 	for i, key := range keys {
 		if err := a.write(keys[i:i+1], addToBalance, key, a.ID, amounts[i]); err != nil {
@@ -115,14 +117,12 @@ func (a *attempt) transfer() error {
 }
 
 func transferInOneStatement(a *attempt) error {
-	a.Expects = append(a.Expects, codeDeadlock)
 	keys := a.someAccounts(2)
 	return a.write(keys, `UPDATE accounts SET v = v + 1, writer = $3, balance = balance + CASE k WHEN $1 THEN 7 ELSE -7 END
 		WHERE k IN ($1, $2) RETURNING `+columns, keys[0], keys[1], a.ID)
 }
 
 func transferInPipeline(a *attempt) error {
-	a.Expects = append(a.Expects, codeDeadlock)
 	keys, amounts := a.planTransfer()
 	a.Writes = keys
 	var batch pgx.Batch
@@ -150,6 +150,18 @@ func transferWithCancel(a *attempt) error {
 	<-sent
 	hangUp(a.conn)
 	return err
+}
+
+// transferWithTimeout draws limits that end before, during and after the commit.
+func transferWithTimeout(setting, code string) func(*attempt) error {
+	return func(a *attempt) error {
+		defer hangUp(a.conn) // rather than reset the setting under its own limit
+		a.Expects = []string{code}
+		if err := a.exec(fmt.Sprintf("SET %s = %d", setting, 1+a.random.IntN(4<<a.random.IntN(8)))); err != nil {
+			return err
+		}
+		return transferInOneStatement(a)
+	}
 }
 
 // draw records the values that a statement returns as coming from this sequence.

@@ -1,0 +1,182 @@
+package audit
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var lies = []struct {
+	name   string
+	breaks Promise
+	plant  func(forger)
+}{
+	{"an acknowledged receipt is gone", Durable, func(f forger) { f.erase(f.committed("receipt").ID, -1) }},
+	{"a receipt is there twice", AtMostOnce, func(f forger) {
+		r := f.committed("receipt")
+		r.Outcome, r.Code = Unknown, codeUnknown
+		f.rewrite(func(l Line) []Line {
+			if again := l; l.Row.Writer == r.ID {
+				again.Position += "+"
+				return []Line{l, again}
+			}
+			return []Line{l}
+		})
+	}},
+	{"a write that got 40001 is there", Aborted, func(f forger) {
+		r := f.committed("increment")
+		r.Outcome, r.Code = NotApplied, codeRetry
+	}},
+	{"a write with an unknown outcome is on one shard only", Atomic, func(f forger) {
+		r := f.committed("receipts on every shard")
+		r.Outcome = Unknown
+		f.erase(r.ID, r.Writes[0])
+	}},
+	{"a read shows a write that was rolled back", TrueRows, func(f forger) { f.committed("read").Results[0].Rows[0].Writer = -1 }},
+	{"a read shows a later write", TrueRows, func(f forger) {
+		f.addRead("read", f.committed("increment"), -time.Second, 0)
+	}},
+	{"a read misses an acknowledged write", Linearizable, func(f forger) {
+		f.addRead("read", f.alone("increment"), time.Microsecond, -1)
+	}},
+	{"a read misses a write that only another read had seen", Linearizable, func(f forger) {
+		w := f.alone("increment")
+		f.addRead("read", w, time.Microsecond, 0)
+		f.addRead("read", w, time.Millisecond, -1)
+		w.Outcome = Unknown
+	}},
+	{"a read misses the other half of a transfer", SeenWhole, func(f forger) {
+		w := f.alone("transfer")
+		f.addRead("read", w, time.Microsecond, 0)
+		w.Results = w.Results[1:]
+		f.addRead("read", w, time.Millisecond, -1)
+		w.Outcome = Unknown
+	}},
+	{"a sum is off", OneMoment, func(f forger) { *f.committed("sum", "sum of groups", "sum of subqueries").Results[0].Sum++ }},
+	{"a statement shows half a transfer", OneMoment, func(f forger) {
+		w := f.committed("transfer")
+		f.committed("read").Results[0].Rows = []Row{w.Results[0].Rows[0], f.earlier(w.Results[1].Rows[0], -1)}
+	}},
+	{"a guarded update is lost", Exclusive, func(f forger) {
+		f.rewrite(func(l Line) []Line {
+			if f.Guards[l.Row.Key] != "" && l.Row.Version > 1 {
+				l.Row.Version--
+			}
+			return []Line{l}
+		})
+	}},
+	{"a row changes under a shared lock", Exclusive, func(f forger) {
+		r := f.committed("read")
+		r.Repeats, r.Results = true, append(r.Results, Result{Rows: []Row{{Version: -1}}})
+	}},
+	{"a replica is over 5 s behind", Fresh, func(f forger) {
+		f.addRead("replica read", f.committed("increment"), stalenessLimit+time.Millisecond, -1)
+	}},
+	{"a token is ignored", Token, func(f forger) {
+		r := f.committed("read with a token")
+		for _, w := range f.Requests {
+			if w.ID == r.Results[0].TokenOf {
+				r.Results[0].Rows[0] = f.earlier(w.Results[0].Rows[0], -1)
+			}
+		}
+	}},
+	{"a failed transaction's number is given again", Sequences, func(f forger) {
+		f.Requests = append(f.Requests, &Request{ID: -1, Outcome: NotApplied, Draws: f.committed("receipt").Draws})
+	}},
+	{"a failover's own error gets through", Errors, func(f forger) { f.committed("read").Code = "57P01" }},
+	{"a write takes 12 s", InTime, func(f forger) {
+		r := f.committed("receipt")
+		r.End, f.Silences[r.Router] = r.Start+12*time.Second, nil
+	}},
+	{"a line differs when it is delivered again", StreamStable, func(f forger) { f.longest().Lines[0].Hash++ }},
+	{"a delivery has a gap", StreamStable, func(f forger) { d := f.longest(); d.Lines = slices.Delete(d.Lines, 1, 2) }},
+	{"a commit precedes one that ended before it began", StreamOrder, func(f forger) {
+		r := f.committed("receipt")
+		r.Start, r.End = time.Hour, time.Hour
+	}},
+	{"no line is marked as last", StreamOrder, func(f forger) {
+		f.rewrite(func(l Line) []Line { l.Last = false; return []Line{l} })
+	}},
+	{"the tables have a row that the stream lacks", StreamWhole, func(f forger) { f.Stored = append(f.Stored, Row{Key: 1, Writer: -1}) }},
+	{"the stream skips a version", StreamWhole, func(f forger) {
+		f.rewrite(func(l Line) []Line {
+			return slices.DeleteFunc([]Line{l}, func(l Line) bool { return l.Row.Version == 1 })
+		})
+	}},
+}
+
+// forger alters a true history.
+type forger struct {
+	t *testing.T
+	*History
+}
+
+func (f forger) committed(kinds ...string) *Request {
+	i := slices.IndexFunc(f.Requests, func(r *Request) bool { return slices.Contains(kinds, r.Kind) && r.Outcome == Committed })
+	require.NotEqual(f.t, -1, i, "the run had no request of the kinds %q", kinds)
+	return f.Requests[i]
+}
+
+// alone voids all answers but that of one write, so that only what is planted can reveal a lie.
+func (f forger) alone(kind string) *Request {
+	w := f.committed(kind)
+	for _, r := range f.Requests {
+		if r != w {
+			r.Outcome = Unknown
+		}
+	}
+	return w
+}
+
+// addRead adds a read of the first row that a write returned, some time after that write, and some versions from it.
+func (f forger) addRead(kind string, w *Request, after time.Duration, versions int64) {
+	at := w.End + after
+	if after < 0 {
+		at = w.Start + after
+	}
+	result := Result{Span: Span{at, at}, Rows: []Row{f.earlier(w.Results[0].Rows[0], versions)}, Replica: kind != "read"}
+	f.Requests = append(f.Requests, &Request{ID: -int64(len(f.Requests)), Kind: kind, Span: result.Span, Outcome: Committed, Results: []Result{result}})
+}
+
+// earlier returns another true version of a row.
+func (f forger) earlier(row Row, by int64) (found Row) {
+	f.rewrite(func(l Line) []Line {
+		if l.Row.Key == row.Key && l.Row.Version == row.Version+by {
+			found = l.Row
+		}
+		return []Line{l}
+	})
+	require.Equal(f.t, row.Key, found.Key)
+	return found
+}
+
+// rewrite replaces each line, alike in all deliveries.
+func (f forger) rewrite(replace func(Line) []Line) {
+	for _, deliveries := range f.Deliveries {
+		for i, d := range deliveries {
+			deliveries[i].Lines = nil
+			for _, line := range d.Lines {
+				deliveries[i].Lines = append(deliveries[i].Lines, replace(line)...)
+			}
+		}
+	}
+}
+
+// erase takes a request's receipts out of the stream and the tables: that of one key, or with -1 all.
+func (f forger) erase(writer, key int64) {
+	gone := func(row Row) bool { return row.Writer == writer && (key == -1 || row.Key == key) }
+	f.Stored = slices.DeleteFunc(f.Stored, gone)
+	f.rewrite(func(l Line) []Line { return slices.DeleteFunc([]Line{l}, func(l Line) bool { return gone(l.Row) }) })
+}
+
+func (f forger) longest() *Delivery {
+	longest := &f.Deliveries[0][0]
+	for i, d := range f.Deliveries[0] {
+		if len(d.Lines) > len(longest.Lines) {
+			longest = &f.Deliveries[0][i]
+		}
+	}
+	return longest
+}
