@@ -20,6 +20,8 @@ func ownColumn(p *plan.Plan) string {
 		return "set_config"
 	case p.Kind == plan.Status:
 		return "status"
+	case p.Kind == plan.Top:
+		return "top"
 	case p.Kind == plan.Switchover:
 		return "switchover"
 	case p.Kind == plan.Vouch:
@@ -123,6 +125,8 @@ func (s *Session) ownValue(p *plan.Plan) (string, error) {
 	s.Interrupt.Watch()
 	ctx, role := s.Interrupt.Ctx, s.Role
 	switch p.Kind {
+	case plan.Top:
+		return admin.Top(ctx, s.fleet, role)
 	case plan.Switchover:
 		return admin.Switchover(ctx, s.fleet, role, p.Shard, p.Zone)
 	case plan.RestartChanges:
