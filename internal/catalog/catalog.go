@@ -68,6 +68,17 @@ type Relation struct {
 	Numbered []string `json:"numbered,omitempty"`
 	// Stride is the increment of a sequence whose values are dealt out among the shards.
 	Stride int64 `json:"stride,omitempty"`
+	// Indexes are the global ones.
+	Indexes []Index `json:"indexes,omitempty"`
+}
+
+// Index is a global index.
+type Index struct {
+	ID     uint32  `json:"id"`
+	Column string  `json:"column"`
+	Type   KeyType `json:"type"`
+	// Ready is not set while it is being built. Writes keep it then, but no query can use it.
+	Ready bool `json:"ready,omitempty"`
 }
 
 // Default is the expression that a column gets if an INSERT gives it none.

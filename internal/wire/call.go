@@ -23,8 +23,14 @@ type Call struct {
 
 	RestartChanges *RestartChanges `cbor:",omitempty"`
 	Watch          *Watch          `cbor:",omitempty"` // any node; its answer has not passed the gate
-	Waiting        *Waiting        `cbor:",omitempty"`
-	Blocks         *GetBlocks      `cbor:",omitempty"` // its answer has not passed the gate
+
+	AddEntries   *AddEntries   `cbor:",omitempty"`
+	FindEntries  *FindEntries  `cbor:",omitempty"`
+	RaiseFloor   *RaiseFloor   `cbor:",omitempty"`
+	ScanValues   *ScanValues   `cbor:",omitempty"`
+	PruneEntries *PruneEntries `cbor:",omitempty"`
+	Waiting      *Waiting      `cbor:",omitempty"`
+	Blocks       *GetBlocks    `cbor:",omitempty"` // its answer has not passed the gate
 }
 
 // Answer ends a call.
@@ -45,6 +51,10 @@ type Answer struct {
 	Blocks  []Block  `cbor:",omitempty"`
 	// Ended says that Decide found the deciding shard's own part no longer prepared.
 	Ended bool `cbor:",omitempty"`
+
+	Found   *Found   `cbor:",omitempty"`
+	Floor   Date     `cbor:",omitempty"`
+	Scanned *Scanned `cbor:",omitempty"`
 }
 
 // GetCatalog asks for the shard's catalog.

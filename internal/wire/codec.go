@@ -45,6 +45,7 @@ func (r *Request) code(c *coder) {
 		if codeFootprint(c, &r.Footprint); optional(c, &r.Cut) {
 			r.Cut.code(c)
 		}
+		codeEntries(c, &r.Entries)
 	}
 }
 
@@ -87,8 +88,11 @@ func (r *Reply) code(c *coder) {
 	c.flag(&r.Wrote)
 	number(c, &r.Durable)
 	c.text(&r.Reason)
-	if c.version >= 2 && optional(c, &r.Standing) {
-		r.Standing.code(c)
+	if c.version >= 2 {
+		if optional(c, &r.Standing) {
+			r.Standing.code(c)
+		}
+		codeEntries(c, &r.Entries)
 	}
 }
 

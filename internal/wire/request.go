@@ -79,6 +79,8 @@ type Request struct {
 	Footprint footprint.Footprint
 	// Cut asks for a Standing in the reply.
 	Cut *Cut
+	// Entries, with a Commit or a Prepare, point to this shard and are durable (rule 21).
+	Entries []Entry
 }
 
 // Open says how a stream's transaction must run.
@@ -217,6 +219,9 @@ type Reply struct {
 	Reason string
 	// Standing answers a Cut or a Prepare.
 	Standing *Standing
+	// Entries are needed before the transaction can end. With the outcome More, the node waits for
+	// a Resume to say that they are durable. With any other they are only some, told early.
+	Entries []Entry
 }
 
 // Outcome ends a request.

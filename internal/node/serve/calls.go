@@ -57,6 +57,8 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		return verdict(seat.Switchover(life.node, *call.Switchover, s.Drain))
 	case call.Catalog != nil:
 		answer.Catalog, err = s.currentCatalog(life.link, now)
+	case isIndexCall(call):
+		answer, err = s.answerIndexCall(life.link, now, call)
 	case now.Primary == nil:
 		err = duty.ErrEnded
 	case call.RestartChanges != nil:

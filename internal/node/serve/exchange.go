@@ -110,11 +110,18 @@ func (j *job) flush() {
 }
 
 func (j *job) takeNotice(message backend.Message) {
+	notice := decodeError(message)
+	if notice.Code == schema.NeedsEntry {
+		if entry, ok := schema.ParseEntry(notice.Message); ok {
+			j.takeEntry(entry)
+			return
+		}
+	}
 	switch message.Label {
 	case ownPart, checkPart, readPart, guardPart, beginPart, afterPart:
 		return
 	}
-	switch notice := decodeError(message); {
+	switch {
 	case isShutdown(notice.Code):
 		return
 	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause:

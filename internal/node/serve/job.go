@@ -54,6 +54,8 @@ type progress struct {
 	// standing is for the reply, and resumed says that a paused statement was told to go on.
 	standing *wire.Standing
 	resumed  bool
+	// hinted are some of the entries that the steps need.
+	hinted []wire.Entry
 }
 
 type refusal struct {
@@ -203,12 +205,13 @@ func (j *job) execute() {
 			j.retire = true
 			j.refuse(wire.InDoubt, "a statement ended the transaction")
 		}
-	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached:
+	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached && !j.indexing().Exists && len(j.needs.entries) == 0:
 		j.end(nil, j.wrote)
 	default:
 		// The steps go alone if their output is to be kept with the tag, or if
 		// it matters whether they changed a setting: the seal would hide that.
-		if j.exchange(stepPart); j.ok() {
+		// Or they may need entries.
+		if j.finishWrites(); j.ok() && j.secureEntries() {
 			j.end(j.keepable(), j.wrote || flags&wire.Writes != 0)
 		}
 	}
@@ -308,7 +311,7 @@ func (j *job) reply() *parcel {
 	case j.End == wire.Stay && j.Cut != nil && j.Cut.Quiet:
 		p.Data, p.provisional = nil, true
 	case j.End == wire.Stay:
-		p.provisional = j.isProvisional()
+		p.Entries, p.provisional = j.hinted, j.isProvisional()
 		j.drew = j.drew && p.provisional
 	case j.ended && (j.wrote || j.End == wire.Prepare):
 		p.fallback = wire.InDoubt

@@ -19,8 +19,9 @@ const checkReadSQL = "SELECT zoneproof.refuse_stranger() WHERE zoneproof.check_r
 // judge is an inert.Judge with the catalog version that it knows.
 type judge struct {
 	*inert.Judge
-	code    inert.Code
-	catalog uint64
+	code     inert.Code
+	indexing schema.Indexing
+	catalog  uint64
 }
 
 // loadJudge brings the judge up to the durable catalog. Until then, reads take
@@ -44,9 +45,13 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 		if err != nil {
 			return struct{}{}, err
 		}
+		indexing, err := schema.ReadIndexing(ctx, conn)
+		if err != nil {
+			return struct{}{}, err
+		}
 		after, err := schema.ReadVersion(ctx, conn)
 		if err == nil && after == durable {
-			s.judge.Store(&judge{loaded, code, durable})
+			s.judge.Store(&judge{loaded, code, indexing, durable})
 		}
 		return struct{}{}, err
 	})

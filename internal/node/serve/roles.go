@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,7 +71,9 @@ func (r *roles) latest() []string {
 func (r *roles) connect(config Config) backend.Connect {
 	return func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error) {
 		now, _ := config.Seat.Current()
-		conn, err := config.Postgres.Connect(ctx, role, params)
+		own := map[string]string{schema.TakesEntries: "on"}
+		maps.Copy(own, params)
+		conn, err := config.Postgres.Connect(ctx, role, own)
 		if err != nil {
 			return nil, err
 		}

@@ -79,6 +79,7 @@ type Server struct {
 	prepared preparations
 	orders   orders
 	latches  latches
+	keeper   keeper
 	waits    lockWaits
 	meters   meters
 	kicked   chan struct{}

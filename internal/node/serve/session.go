@@ -63,6 +63,7 @@ type session struct {
 	maintenance bool
 	snapshot    bool // a statement has taken one
 	wrote       bool
+	needs       needs
 	changedDDL  bool
 	// portals has the flags of those that need guards when they are executed.
 	portals map[string]wire.StepFlags

@@ -88,6 +88,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.ageDurable)
 	f.spawn(f.watchOutages)
 	f.spawn(f.verifyAwaited)
+	f.spawn(f.keepSwept)
 	<-ctx.Done()
 	f.tasksMu.Lock()
 	f.end()

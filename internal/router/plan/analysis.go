@@ -44,6 +44,8 @@ type analysis struct {
 	inserted slot
 	// onlySetting is the name that a query of pg_settings asks for.
 	onlySetting string
+	// indexed are the columns with a global index that it reads, and stored the values that it puts into any.
+	indexed, stored []indexedSlot
 }
 
 // need is a slot that must be confined: the key of rows read, or of rows stored.
@@ -161,12 +163,14 @@ func (a *analysis) place(drivers []slot) {
 	if place.refusal != nil && a.plan.Tag == "SELECT" && a.plan.namesUsersType() {
 		place.refusal = errTypeOf
 	}
-	if driver := a.driver(drivers); driver != noSlot {
+	driver := a.driver(drivers)
+	if driver != noSlot {
 		place.scatters = true
 		if s := confined[driver]; s != nil {
 			place.scatterKeys = []keyGroup{{a.slots[driver].keyType, s.values}}
 		}
 	}
+	a.placeIndexes(confined, driver)
 	a.noteOrigins()
 }
 

@@ -61,7 +61,7 @@ func (a *analysis) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *p
 	if len(stmt.GetOnConflictClause().GetTargetList()) > 0 {
 		events += catalog.Update
 	}
-	d := &division{key: keyPosition(scan{relation: table}, stmt.GetCols(), stmt.GetOverride()), keyType: table.KeyType}
+	d := &division{key: position(scan{relation: table}, table.Key, stmt.GetCols(), stmt.GetOverride()), keyType: table.KeyType}
 	if d.key < 0 || firesOnce(table, events) {
 		return nil
 	}

@@ -92,7 +92,9 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 		s.relation, s.key = r, a.require(r, events == catalog.Insert)
 		s.drivers = []slot{s.key}
 	}
-	s.columns = a.columnsOf(r, s.key)
+	if s.columns = a.columnsOf(r, s.key); s.relation != nil {
+		a.addIndexed(&s, events)
+	}
 	s.rowSource = s.aliased(v.GetRelname(), v.GetAlias())
 	return s
 }

@@ -36,6 +36,8 @@ func (s span) has(x slot) bool { return x != noSlot && s.first <= x && x < s.end
 type slotInfo struct {
 	keyType catalog.KeyType // empty for a column of constants
 	edges   []slot
+	// changes is set if the statement may give the column a new value. Then it confines no other.
+	changes bool
 }
 
 type seed struct {
@@ -70,14 +72,14 @@ func (g *graph) confine(target slot, to operand) {
 	case keyType == "":
 	case to.values != nil:
 		g.seeds = append(g.seeds, seed{target, to.values})
-	case to.slot != noSlot && (sourceType == keyType || sourceType == ""):
+	case to.slot != noSlot && !g.slots[to.slot].changes && (sourceType == keyType || sourceType == ""):
 		g.slots[to.slot].edges = append(g.slots[to.slot].edges, target)
 	}
 }
 
 // derive makes the slot of a column whose values are those of an operand.
 func (g *graph) derive(from operand) slot {
-	if from.slot == noSlot && from.values == nil {
+	if from.slot == noSlot && from.values == nil || g.slots[from.slot].changes {
 		return noSlot
 	}
 	derived := g.newSlot(g.slots[from.slot].keyType)

@@ -10,6 +10,7 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
 )
 
 // keySet reads the keys of one execution, and collects their shards.
@@ -27,6 +28,10 @@ type keySet struct {
 	shard  int    // of the first key
 	others []int  // of the keys elsewhere
 	rows   footprint.Footprint
+
+	// If index is set, the keys are that one's values, and are only listed.
+	index  wire.IndexID
+	values []wire.Value
 }
 
 // encoding says how the bytes of a value are to be read.
@@ -132,6 +137,10 @@ func (k *keySet) addValue(value []byte, e encoding, array bool) bool {
 }
 
 func (k *keySet) addHash(hash uint64) {
+	if k.index != 0 {
+		k.values = append(k.values, wire.Value{Index: k.index, Hash: hash})
+		return
+	}
 	k.rows.AddKey(hash)
 	switch shard := k.topology.ShardOf(hash); {
 	case !k.found:

@@ -19,6 +19,12 @@ var routerFunctions = map[string]string{
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
 
 	"restart_changes": "SELECT zoneproof.restart_changes(3)",
+
+	"global_index":         "SELECT zoneproof.global_index('table', 'column')",
+	"start_global_index":   "SELECT zoneproof.global_index('table', 'column')",
+	"open_global_index":    "SELECT zoneproof.global_index('table', 'column')",
+	"drop_global_index":    "SELECT zoneproof.drop_global_index('table', 'column')",
+	"sweep_global_indexes": "SELECT zoneproof.sweep_global_indexes()",
 }
 
 func misusedRouterFunction(name string) error {
@@ -31,8 +37,12 @@ func planLoneCall(n names, s *Statement, stmt *pg.SelectStmt) (*Plan, error) {
 	call := loneCall(stmt)
 	name, args := nameOf(call.GetFuncname()), call.GetArgs()
 	switch own := n.own(name); {
-	case own == "shard_table":
+	case own == "shard_table" || own == "drop_global_index":
 		return ddlPlan(), nil
+	case own == "global_index":
+		return planGlobalIndex(call)
+	case own == "sweep_global_indexes" && len(args) == 0:
+		return &Plan{Kind: SweepIndexes, Tag: "SELECT"}, nil
 	case own == "changes":
 		return planChanges(s, args)
 	case own == "streams" && len(args) == 0:

@@ -17,8 +17,11 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 	a.noteDefaults(stmt, source.columns, outer == nil)
 	a.noteAssignedDefaults(stmt.GetRelation(), stmt.GetOnConflictClause().GetTargetList())
 	if target.relation != nil {
-		position := keyPosition(target, stmt.GetCols(), stmt.GetOverride())
-		a.confine(target.key, operand{slot: slotAt(source.columns, position)})
+		value := func(column string) operand {
+			return operand{slot: slotAt(source.columns, position(target, column, stmt.GetCols(), stmt.GetOverride()))}
+		}
+		a.confine(target.key, value(target.relation.Key))
+		a.noteStored(target, value)
 	}
 	moved := false
 	if conflict := stmt.GetOnConflictClause(); conflict != nil {
@@ -38,15 +41,15 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 	return result
 }
 
-// keyPosition says which of an INSERT's values is the key, or -1.
-func keyPosition(target scan, names []*pg.Node, override pg.OverridingKind) int {
-	switch key := target.relation.Key; {
+// position says which of an INSERT's values is for a column, or -1.
+func position(target scan, column string, names []*pg.Node, override pg.OverridingKind) int {
+	switch {
 	case override == pg.OverridingKind_OVERRIDING_USER_VALUE:
 		return -1
 	case len(names) == 0:
-		return slices.Index(target.relation.Columns, key)
+		return slices.Index(target.relation.Columns, column)
 	default:
-		return slices.IndexFunc(names, func(name *pg.Node) bool { return name.GetResTarget().GetName() == key })
+		return slices.IndexFunc(names, func(name *pg.Node) bool { return name.GetResTarget().GetName() == column })
 	}
 }
 
@@ -87,6 +90,12 @@ func (a *analysis) assign(n *namespace, target scan, assignments []*pg.Node) (mo
 		} else {
 			a.walk(n, node)
 		}
+		a.noteStored(target, func(column string) operand {
+			if column != node.GetResTarget().GetName() {
+				return operand{}
+			}
+			return operand{values: a.statement.constants(value, false)}
+		})
 		if target.relation == nil || node.GetResTarget().GetName() != target.relation.Key {
 			continue
 		}
@@ -152,7 +161,7 @@ func (a *analysis) mergeAction(n *namespace, target scan, when *pg.MergeWhenClau
 		return
 	}
 	key := a.require(target.relation, true)
-	if i := keyPosition(target, when.GetTargetList(), when.GetOverride()); i >= 0 && i < len(values) && !slices.ContainsFunc(values, isStar) {
+	if i := position(target, target.relation.Key, when.GetTargetList(), when.GetOverride()); i >= 0 && i < len(values) && !slices.ContainsFunc(values, isStar) {
 		a.confine(key, a.operand(n, values[i]))
 	}
 }

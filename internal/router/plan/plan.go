@@ -83,6 +83,8 @@ const (
 	Vouch
 	// RestartChanges is SELECT zoneproof.restart_changes(Shard).
 	RestartChanges
+	// SweepIndexes is SELECT zoneproof.sweep_global_indexes().
+	SweepIndexes
 	// Streams is SELECT zoneproof.streams().
 	Streams
 	// Changes is SELECT * FROM zoneproof.changes(shard, after). See [Plan.Stream].
@@ -117,6 +119,9 @@ type Plan struct {
 	SharedClock bool
 	// Definition, if set, is the text that several shards must run for DDL.
 	Definition string
+	// StartIndex is set for zoneproof.global_index. It is the statement that begins to build one
+	// on a table with rows, and takes the same parameters.
+	StartIndex string
 	// Additions is set if DDL adds columns whose defaults read the time.
 	Additions *Additions
 	// Into is the table of a COPY FROM, as the client named it. It is nil if no router could split the data.

@@ -6,6 +6,7 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
 )
 
 // Target says which shards a statement needs.
@@ -41,6 +42,10 @@ type Route struct {
 	Rows []int
 	// Footprint has the rows that it may use. It is set even if there is no route.
 	Footprint footprint.Footprint
+	// Lookup may be set for AllShards. Only the shards that have a row with one of these values matter.
+	Lookup []wire.Value
+	// Stores may be set for OneShard. The statement is likely to need entries for these values.
+	Stores []wire.Value
 }
 
 // Params are the parameters of a Bind message.
@@ -55,7 +60,7 @@ type Params struct {
 
 // Route places a Query, Call, Lock or Declare; DDL and Maintenance get
 // AllShards, and other kinds AnyShard. If the cluster has a single shard, the
-// target is always OneShard. Only SomeShards allocates.
+// target is always OneShard. Only SomeShards and global indexes allocate.
 func (p *Plan) Route(t *topology.Topology, params Params) (Route, error) {
 	return p.route(keySet{topology: t, params: params})
 }
@@ -79,6 +84,8 @@ type placement struct {
 	// only the shards of scatterKeys have any, or all if that is empty.
 	scatters    bool
 	scatterKeys []keyGroup
+	// lookup and stores give a Route those fields.
+	lookup, stores []indexGroup
 	// forShape is set if the plan holds for any values of the literals.
 	forShape bool
 	reach    reach
@@ -97,7 +104,11 @@ type keyGroup struct {
 }
 
 func (place *placement) constants(yield func(*constant) bool) {
-	for _, group := range place.groups {
+	groups := slices.Clip(place.groups)
+	for _, group := range slices.Concat(place.lookup, place.stores) {
+		groups = append(groups, group.keyGroup)
+	}
+	for _, group := range groups {
 		for i := range group.values {
 			if !yield(&group.values[i]) {
 				return
@@ -118,7 +129,9 @@ func (p *Plan) route(empty keySet) (Route, error) {
 		refusal = place.collect(&keys)
 	}
 	route, err := p.routeCollected(empty, keys, refusal)
-	route.Footprint = p.footprint(&keys, refusal)
+	if route.Footprint = p.footprint(&keys, refusal); route.Target == OneShard && p.Writes {
+		route.Stores, _ = valuesOf(empty, place.stores)
+	}
 	return route, err
 }
 
@@ -141,7 +154,7 @@ func (p *Plan) routeCollected(empty, keys keySet, refusal error) (Route, error) 
 		return Route{Shard: place.copy.shard}, nil
 	}
 	if keys = empty; len(place.scatterKeys) == 0 || !keys.addGroups(place.scatterKeys) {
-		return Route{Target: AllShards}, nil
+		return p.routeAll(empty), nil
 	}
 	return p.routeTo(&keys), nil
 }

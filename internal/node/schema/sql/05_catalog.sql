@@ -34,6 +34,9 @@ SELECT json_build_object(
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
                 WHERE attrelid = r.relid AND (attidentity <> '' OR y.typdefault ~ 'nextval'
                     OR (attrelid, attnum) IN (SELECT relid, attnum FROM zoneproof.sequence_uses))),
+            'indexes', (
+                SELECT json_agg(json_build_object('id', id, 'column', attname, 'type', x.key_type, 'ready', ready) ORDER BY id)
+                FROM zoneproof.indexed_columns x WHERE x.relid = r.relid),
             'stride', (SELECT increment FROM zoneproof.interleaved WHERE relid = r.relid),
             'hooks', CASE WHEN r.relkind <> 'v' OR r.relid NOT IN (TABLE readers) THEN h.hooks END
         ) ORDER BY r.nspname, r.relname)

@@ -94,6 +94,7 @@ BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.table_violations;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.constraint_violations;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.default_violations;
+    PERFORM zoneproof.keep_indexes();
     UPDATE zoneproof.placements p SET columns = c.relnatts
     FROM pg_class c WHERE c.oid = p.relid AND p.columns IS DISTINCT FROM c.relnatts;
 END $$;

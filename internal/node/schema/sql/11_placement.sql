@@ -80,10 +80,9 @@ BEGIN
     END LOOP;
 END $$;
 
--- Records a table's key, and that of its partitions and children. Returns false
--- if it has that key already.
-CREATE OR REPLACE FUNCTION zoneproof.assign_key(target regclass, key_column text) RETURNS boolean
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- The table that a statement of DDL names, if the session's role owns it and it has the column.
+CREATE OR REPLACE FUNCTION zoneproof.table_to_place(target regclass, target_column text) RETURNS zoneproof.tables
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     t zoneproof.tables;
 BEGIN
@@ -93,9 +92,22 @@ BEGIN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a table that can be sharded', target);
     ELSIF NOT pg_has_role(session_user, t.relowner, 'MEMBER') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of table %s', t.name);
-    ELSIF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = key_column AND attnum > 0) THEN
-        RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', key_column, t.name);
-    ELSIF t.key_name = key_column THEN
+    ELSIF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = target_column AND attnum > 0) THEN
+        RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', target_column, t.name);
+    END IF;
+    RETURN t;
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.table_to_place FROM PUBLIC;
+
+-- Records a table's key, and that of its partitions and children. Returns false
+-- if it has that key already.
+CREATE OR REPLACE FUNCTION zoneproof.assign_key(target regclass, key_column text) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    t zoneproof.tables := zoneproof.table_to_place(target, key_column);
+BEGIN
+    IF t.key_name = key_column THEN
         RETURN false;
     ELSIF t.key IS NOT NULL THEN
         PERFORM zoneproof.refuse(format('%s is already sharded by %I', t.name, t.key_name),

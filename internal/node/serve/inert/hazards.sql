@@ -23,6 +23,7 @@ WITH functions AS (
 ), hooked (relation) AS (
     -- A write to these runs code that it doesn't name. Zero stands for any table.
     SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.refuse_oversized')
+        AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.never_called')
     UNION ALL
     SELECT ev_class FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'
     UNION ALL

@@ -1,0 +1,152 @@
+package schema
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// NeedsEntry is the SQLSTATE of the notice by which a write reports an entry (rule 21).
+	NeedsEntry = "ZP021"
+	// TakesEntries must be on in a client's backend, or no indexed value can be written.
+	TakesEntries = "zoneproof.takes_entries"
+)
+
+// ParseEntry reads the message of such a notice.
+func ParseEntry(message string) (e wire.Entry, ok bool) {
+	index, rest, _ := strings.Cut(message, " ")
+	hash, floor, _ := strings.Cut(rest, " ")
+	id, idErr := strconv.ParseUint(index, 10, 31)
+	sum, hashErr := strconv.ParseUint(hash, 16, 64)
+	date, dateErr := strconv.ParseInt(floor, 10, 64)
+	e.Value.Index, e.Value.Hash, e.Date = wire.IndexID(id), sum, wire.Date(date)
+	return e, idErr == nil && hashErr == nil && dateErr == nil
+}
+
+// RunDeferred runs the triggers that would run at the commit, so that the entries
+// which they need are known before it. Nothing can be written after these.
+func RunDeferred() []Call {
+	return []Call{{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}, {SQL: "SET TRANSACTION READ ONLY"}}
+}
+
+// Indexing is what a node must know of global indexes before it commits.
+type Indexing struct {
+	// Exists says that there is one, and Deferred that a user's trigger can also run at a commit.
+	Exists, Deferred bool
+}
+
+// ReadIndexing works on a standby too.
+func ReadIndexing(ctx context.Context, conn *pgconn.PgConn) (Indexing, error) {
+	row, err := queryRow(ctx, conn, "SELECT EXISTS (TABLE zoneproof.indexed_columns), EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal)")
+	if err != nil {
+		return Indexing{}, fmt.Errorf("look for global indexes: %w", err)
+	}
+	exists := string(row[0]) == "t"
+	return Indexing{Exists: exists, Deferred: exists && string(row[1]) == "t"}, nil
+}
+
+// array is the text of one.
+type array []byte
+
+func (a *array) add(element []byte) { *a = append(append(*a, ','), element...) }
+func (a *array) addInt(n int64)     { *a = strconv.AppendInt(append(*a, ','), n, 10) }
+func (a *array) addHash(h uint64)   { a.add(fmt.Appendf(nil, `"\\x%016x"`, h)) }
+func (a *array) text() string       { return "{" + strings.TrimPrefix(string(*a), ",") + "}" }
+
+// AddEntries commits them all. Two calls at once could deadlock.
+func AddEntries(ctx context.Context, conn *pgconn.PgConn, additions []*wire.AddEntries) error {
+	var indexes, hashes, shards, dates array
+	for _, addition := range additions {
+		for _, e := range addition.Entries {
+			indexes.addInt(int64(e.Value.Index))
+			hashes.addHash(e.Value.Hash)
+			shards.addInt(int64(addition.Shard))
+			dates.addInt(int64(e.Date))
+		}
+	}
+	if _, err := query(ctx, conn, "SELECT zoneproof.add_entries($1, $2, $3, $4)", indexes.text(), hashes.text(), shards.text(), dates.text()); err != nil {
+		return fmt.Errorf("add entries: %w", err)
+	}
+	return nil
+}
+
+// FindEntries answers each search, on a standby too. An answer may name a shard twice.
+func FindEntries(ctx context.Context, conn *pgconn.PgConn, searches []*wire.FindEntries) ([]wire.Found, error) {
+	var indexes, hashes array
+	var askers []*wire.Found
+	answers := make([]wire.Found, len(searches))
+	for i, search := range searches {
+		for _, value := range search.Values {
+			indexes.addInt(int64(value.Index))
+			hashes.addHash(value.Hash)
+			askers = append(askers, &answers[i])
+		}
+	}
+	rows, err := query(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2)", indexes.text(), hashes.text())
+	if err != nil {
+		return nil, fmt.Errorf("find entries: %w", err)
+	}
+	for _, row := range rows {
+		place, _ := strconv.Atoi(string(row[0])) // it is an integer
+		if shard, err := strconv.Atoi(string(row[1])); err == nil {
+			askers[place].Shards = append(askers[place].Shards, shard)
+		} else {
+			askers[place].Unknown = true
+		}
+	}
+	return answers, nil
+}
+
+// RaiseFloor returns the new floor, once every transaction that read an older one is over.
+func RaiseFloor(ctx context.Context, conn *pgconn.PgConn, to wire.Date) (wire.Date, error) {
+	const poll = 20 * time.Millisecond
+	raised, err := queryRow(ctx, conn, "SELECT * FROM zoneproof.raise_entry_floor($1)", fmt.Sprint(to))
+	for err == nil {
+		var over [][][]byte
+		if over, err = query(ctx, conn, "SELECT WHERE pg_snapshot_xmin(pg_current_snapshot()) > $1", string(raised[1])); len(over) > 0 {
+			floor, err := strconv.ParseInt(string(raised[0]), 10, 64)
+			return wire.Date(floor), err
+		}
+		if !chans.Sleep(ctx, poll) {
+			err = ctx.Err()
+		}
+	}
+	return 0, fmt.Errorf("wait for the transactions that are older than a sweep: %w", err)
+}
+
+// PruneEntries carries out the call of that name.
+func PruneEntries(ctx context.Context, conn *pgconn.PgConn, p *wire.PruneEntries) error {
+	var live array
+	for _, hash := range p.Live {
+		live.addHash(hash)
+	}
+	return removeEntries(ctx, conn, "shard = $1 AND index = $2 AND hash BETWEEN $3 AND $4 AND date < $5 AND hash <> ALL ($6)",
+		fmt.Sprint(p.Shard), fmt.Sprint(p.Index), fmt.Sprintf(`\x%016x`, p.Range.First), fmt.Sprintf(`\x%016x`, p.Range.Last), fmt.Sprint(p.Floor), live.text())
+}
+
+// PruneDropped removes the entries of the indexes that were dropped.
+func PruneDropped(ctx context.Context, conn *pgconn.PgConn) error {
+	return removeEntries(ctx, conn, "index = ANY (ARRAY(SELECT id FROM zoneproof.global_indexes WHERE relid IS NULL))")
+}
+
+// removeEntries takes a few at a time and waits for none, so it can't hold up AddEntries for long.
+func removeEntries(ctx context.Context, conn *pgconn.PgConn, condition string, args ...string) error {
+	sql := fmt.Sprintf(`DELETE FROM zoneproof.entries WHERE ctid = ANY (ARRAY(
+		SELECT ctid FROM zoneproof.entries WHERE %s LIMIT %d FOR UPDATE SKIP LOCKED)) RETURNING 1`, condition, wire.MaxEntries)
+	for {
+		switch removed, err := query(ctx, conn, sql, args...); {
+		case err != nil:
+			return fmt.Errorf("remove entries: %w", err)
+		case len(removed) < wire.MaxEntries:
+			return nil
+		}
+	}
+}

@@ -1,0 +1,67 @@
+-- Global indexes: how a write tells the node which entries it needs (rule 21).
+
+CREATE OR REPLACE VIEW zoneproof.indexed_columns AS
+SELECT i.id, i.relid, i.ready, a.attname, zoneproof.key_type(a.atttypid) AS key_type,
+    a.attgenerated = '' AND c.collisdeterministic IS NOT false AS plain
+FROM zoneproof.global_indexes i
+JOIN pg_attribute a ON a.attrelid = i.relid AND a.attnum = i.attnum AND NOT a.attisdropped
+LEFT JOIN pg_collation c ON c.oid = a.attcollation;
+
+-- This is a trigger's condition, and is never true. So it sees each row as it was stored,
+-- follows a column that is renamed, and queues no event. No setting holds back an INFO.
+CREATE OR REPLACE FUNCTION zoneproof.report_entry(index integer, key anyelement, was anyelement DEFAULT NULL) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF key IS NULL OR key OPERATOR(pg_catalog.=) was THEN
+        RETURN false;
+    ELSIF pg_catalog.current_setting('zoneproof.takes_entries', true) OPERATOR(pg_catalog.=) 'on' THEN
+        RAISE INFO SQLSTATE 'ZP021' USING MESSAGE = pg_catalog.concat(index, ' ',
+            pg_catalog.encode(pg_catalog.substr(zoneproof.hash(key), 1, 8), 'hex'), ' ',
+            pg_catalog.pg_sequence_last_value('zoneproof.entry_floor'));
+        RETURN false;
+    END IF;
+    RETURN zoneproof.refuse('this shard''s primary runs a release that cannot keep a global index',
+        'Finish the upgrade, or drop the index with zoneproof.drop_global_index.');
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.never_called() RETURNS trigger
+LANGUAGE plpgsql AS $$ BEGIN RETURN NULL; END $$;
+
+CREATE OR REPLACE VIEW zoneproof.index_triggers (relid, name, definition) AS
+SELECT relid, name, format('TRIGGER %s AFTER %s ON %s FOR EACH ROW WHEN (zoneproof.report_entry(%s, new.%I%s)) EXECUTE FUNCTION zoneproof.never_called()',
+    name, upper(event), relid::regclass, id, attname, CASE WHEN event = 'update' THEN format(', old.%I', attname) END)
+FROM zoneproof.indexed_columns, unnest('{insert,update}'::text[]) AS event, format('zoneproof_index_%s_%s', id, event) AS name;
+
+-- ATTACH PARTITION, INHERIT and SET EXPRESSION would bring values that no trigger has seen.
+CREATE OR REPLACE VIEW zoneproof.index_violations (message, hint) AS
+SELECT format('column %I of %s cannot have a global index', attname, relid::regclass),
+    'The column must be an integer, a uuid, or text with a deterministic collation, and must not be generated.'
+FROM zoneproof.indexed_columns WHERE key_type IS NULL OR NOT plain
+UNION ALL
+SELECT format('%s cannot have both a global index and partitions or children', relid::regclass), 'Use a plain table.'
+FROM zoneproof.indexed_columns JOIN pg_class c ON c.oid = relid
+WHERE relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = relid);
+
+-- Follows each piece of DDL, so a trigger that was dropped or disabled is back before
+-- anything is written. Creating one waits for the table's writers, and evaluates nothing.
+CREATE OR REPLACE FUNCTION zoneproof.keep_indexes() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+    repair text;
+BEGIN
+    UPDATE zoneproof.global_indexes SET relid = NULL, ready = false
+    WHERE relid IS NOT NULL AND id NOT IN (SELECT id FROM zoneproof.indexed_columns);
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.index_violations;
+    FOR repair IN
+        SELECT CASE WHEN wanted.name IS NULL THEN format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid::regclass)
+            ELSE 'CREATE OR REPLACE ' || wanted.definition END
+        FROM zoneproof.index_triggers wanted
+        FULL JOIN (SELECT * FROM pg_trigger WHERE tgfoid = 'zoneproof.never_called'::regproc AND tgparentid = 0) t
+            ON t.tgrelid = wanted.relid AND t.tgname::text = wanted.name
+        WHERE (t.tgenabled = 'O' AND pg_get_triggerdef(t.oid) = 'CREATE ' || wanted.definition) IS NOT true
+    LOOP
+        EXECUTE repair;
+    END LOOP;
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.keep_indexes FROM PUBLIC;

@@ -1,0 +1,32 @@
+-- What a node does with the entries of global indexes, on its own connections (rule 21).
+-- They are functions so that their plans are kept.
+
+CREATE OR REPLACE FUNCTION zoneproof.add_entries(indexes integer[], hashes bytea[], shards integer[], dates bigint[]) RETURNS void
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    INSERT INTO zoneproof.entries AS e
+    SELECT index, hash, shard, max(date) FROM unnest(indexes, hashes, shards, dates) AS given (index, hash, shard, date) GROUP BY 1, 2, 3
+    ON CONFLICT (index, hash, shard) DO UPDATE SET date = excluded.date WHERE e.date < excluded.date;
+END $$;
+
+-- Gives a row for each entry, and one with no shard for each hash whose index is not open.
+CREATE OR REPLACE FUNCTION zoneproof.find_entries(indexes integer[], hashes bytea[]) RETURNS TABLE (place integer, shard integer)
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
+BEGIN
+    RETURN QUERY SELECT asked.number::integer - 1, unnest(CASE
+        WHEN (SELECT ready FROM zoneproof.global_indexes WHERE id = asked.index)
+        THEN ARRAY(SELECT e.shard FROM zoneproof.entries e WHERE e.index = asked.index AND e.hash = asked.hash)
+        ELSE '{NULL}' END)
+    FROM unnest(indexes, hashes) WITH ORDINALITY AS asked (index, hash, number);
+END $$;
+
+-- Returns the new floor, and an id above that of every transaction that read an older one.
+CREATE OR REPLACE FUNCTION zoneproof.raise_entry_floor(wanted bigint, OUT floor bigint, OUT after xid8)
+LANGUAGE plpgsql AS $$
+BEGIN
+    LOCK zoneproof.global_indexes IN SHARE UPDATE EXCLUSIVE MODE;
+    floor := setval('zoneproof.entry_floor', greatest(wanted, pg_sequence_last_value('zoneproof.entry_floor') + 1));
+    after := pg_current_xact_id();
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.add_entries, zoneproof.find_entries, zoneproof.raise_entry_floor FROM PUBLIC;

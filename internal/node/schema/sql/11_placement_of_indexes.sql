@@ -1,0 +1,71 @@
+-- How global indexes are made and dropped.
+
+-- The number of a column that the session's role may index.
+CREATE OR REPLACE FUNCTION zoneproof.indexable(target regclass, target_column text) RETURNS smallint
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    t zoneproof.tables := zoneproof.table_to_place(target, target_column);
+BEGIN
+    IF t.key IS NULL THEN
+        PERFORM zoneproof.refuse(format('%s is not sharded, so it needs no global index', t.name), 'Use CREATE INDEX.');
+    ELSIF t.key_name = target_column THEN
+        PERFORM zoneproof.refuse(format('%I is the shard key of %s, so it needs no global index', t.key_name, t.name), 'Use CREATE INDEX.');
+    END IF;
+    RETURN (SELECT attnum FROM pg_attribute WHERE attrelid = target AND attname = target_column);
+END $$;
+
+-- A router runs this as DDL, writes the entries of the rows that exist, and then
+-- runs open_global_index. This returns the index's id, or null if it is open already.
+CREATE OR REPLACE FUNCTION zoneproof.start_global_index("table" regclass, "column" text) RETURNS integer
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    number smallint := zoneproof.indexable("table", "column");
+BEGIN
+    INSERT INTO zoneproof.global_indexes (id, relid, attnum)
+    SELECT coalesce(max(id), 0) + 1, "table", number FROM zoneproof.global_indexes
+    ON CONFLICT (relid, attnum) DO NOTHING;
+    RETURN (SELECT id FROM zoneproof.global_indexes WHERE relid = "table" AND attnum = number AND NOT ready);
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.open_global_index(index integer) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.indexable(relid, attname) FROM zoneproof.indexed_columns WHERE id = index;
+    IF NOT FOUND THEN
+        RAISE undefined_object USING MESSAGE = 'the global index was dropped while it was being built';
+    END IF;
+    UPDATE zoneproof.global_indexes SET ready = true WHERE id = index;
+END $$;
+
+-- This runs only in a transaction block. Outside one, a router takes the steps above.
+CREATE OR REPLACE FUNCTION zoneproof.global_index("table" regclass, "column" text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    started integer := zoneproof.start_global_index("table", "column");
+BEGIN
+    IF started IS NOT NULL THEN
+        PERFORM zoneproof.keep_indexes();
+        PERFORM zoneproof.refuse(format('%s has had rows, so its global index cannot be built inside a transaction block', "table"),
+            'Call zoneproof.global_index as a statement of its own.')
+        WHERE pg_relation_size("table") > 0;
+        PERFORM zoneproof.open_global_index(started);
+    END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.drop_global_index("table" regclass, "column" text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    number smallint := zoneproof.indexable("table", "column");
+BEGIN
+    UPDATE zoneproof.global_indexes SET relid = NULL, ready = false WHERE relid = "table" AND attnum = number;
+    IF NOT FOUND THEN
+        RAISE undefined_object USING MESSAGE = format('column %I of %s has no global index', "column", "table");
+    END IF;
+END $$;
+
+-- For users to read.
+CREATE OR REPLACE VIEW zoneproof.indexes AS
+SELECT relid::regclass AS "table", attname AS "column", ready FROM zoneproof.indexed_columns;
+GRANT SELECT ON zoneproof.indexes TO PUBLIC;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.indexable FROM PUBLIC;

@@ -1,0 +1,125 @@
+package serve
+
+import (
+	"fmt"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wire"
+)
+
+// A transaction commits or prepares only once every indexed value that it has stored has a
+// durable entry (rule 21). PostgreSQL reports the values, and the router writes the entries.
+
+const (
+	// maxNeeded bounds the entries that one transaction may need, at some 40 bytes each.
+	maxNeeded = 4 << 20
+	// maxHinted is how many of them a reply tells of before the commit.
+	maxHinted = 64
+	// maxAsked is how many a pause asks for.
+	maxAsked = 16 * wire.MaxEntries
+)
+
+var (
+	oldRouterError = newError(featureNotSupported, "this router runs a release that cannot keep a global index",
+		"Write through a router that has been upgraded.")
+	tooManyEntriesError = newError(programLimitExceeded, fmt.Sprintf("a transaction can store at most %d indexed values on one shard", maxNeeded),
+		"Split it into smaller transactions, or create the global index after loading the rows.")
+)
+
+// needs has the least date of each entry that a transaction needs. A rollback to a savepoint
+// takes none back, since an entry too many does no harm.
+type needs struct {
+	entries  map[wire.Value]wire.Date
+	overflow bool
+}
+
+// takeEntry notes what a notice reports.
+func (j *job) takeEntry(e wire.Entry) {
+	n := &j.needs
+	if n.overflow = n.overflow || len(n.entries) >= maxNeeded; n.overflow || j.ended {
+		return
+	}
+	if n.entries == nil {
+		n.entries = map[wire.Value]wire.Date{}
+	}
+	if n.entries[e.Value] = max(n.entries[e.Value], e.Date); len(j.hinted) < maxHinted {
+		j.hinted = append(j.hinted, e)
+	}
+}
+
+// indexing errs towards there being indexes, while the node has not read the request's catalog.
+func (j *job) indexing() schema.Indexing {
+	if j.onReplica() {
+		return schema.Indexing{}
+	}
+	if judge := j.server.judge.Load(); judge != nil && judge.catalog == j.Catalog && j.catalog == j.Catalog && !j.changedDDL {
+		return judge.indexing
+	}
+	return schema.Indexing{Exists: true, Deferred: true}
+}
+
+// finishWrites runs the steps that are queued, and whatever else could need an entry.
+func (j *job) finishWrites() {
+	if j.untamed && j.indexing().Deferred {
+		if j.backend.Pending() { // the client's errors must keep their order, and the steps their own Sync
+			if j.exchange(stepPart); !j.ok() {
+				return
+			}
+		}
+		j.queueOwn(guardPart, "", schema.FenceDeferred(j.catalog))
+		for _, call := range schema.RunDeferred() {
+			j.queueOwn(quietPart, "", call)
+		}
+	}
+	if j.backend.Pending() {
+		j.exchange(stepPart)
+	}
+}
+
+// secureEntries has the router write the entries that it has not vouched for. It reports
+// whether the transaction may commit.
+func (j *job) secureEntries() bool {
+	needed := j.needs.entries
+	for _, e := range j.Entries {
+		if e.Date >= needed[e.Value] {
+			delete(needed, e.Value)
+		}
+	}
+	switch {
+	case j.needs.overflow:
+		j.fail(tooManyEntriesError)
+	case len(needed) > 0 && !j.peer.conn.Speaks(2):
+		j.fail(oldRouterError)
+	}
+	for len(needed) > 0 && j.ok() {
+		p := j.parcel(nil, wire.More)
+		for value, date := range needed {
+			delete(needed, value)
+			if p.Entries = append(p.Entries, wire.Entry{Value: value, Date: date}); len(p.Entries) == maxAsked {
+				break
+			}
+		}
+		p.provisional = true // no client sees it
+		j.ask(p)
+	}
+	return j.ok()
+}
+
+// ask sends a reply that lists entries, and waits until they are durable.
+func (j *job) ask(p *parcel) {
+	j.mu.Lock()
+	j.resume = nil // it would be for a pause that was canceled
+	j.mu.Unlock()
+	j.release(p)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.waitForClient(false, func() bool { return j.resume != nil || j.canceled })
+	switch {
+	case j.aborted != "":
+		j.refuse(wire.Aborted, j.aborted)
+	case j.canceled:
+		j.fail(canceledError)
+	case j.resume.Skip:
+		j.refuse(wire.Aborted, "a shard that keeps part of a global index does not answer")
+	}
+}

@@ -1,0 +1,126 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wire"
+)
+
+const (
+	// maxScanned bounds the hashes in one answer. A scan holds twice as many.
+	maxScanned = 2 << 20
+	// floorPatience is how long a sweep waits for older transactions.
+	floorPatience = time.Minute
+)
+
+// keeper answers the calls about the entries that a shard keeps, and the values that it has.
+type keeper struct {
+	additions convoy[*wire.AddEntries, struct{}]
+	searches  convoy[*wire.FindEntries, wire.Found]
+	// sweeping is held by the one long call that may have a connection.
+	sweeping sync.Mutex
+}
+
+// convoy does as one statement all the work that arrived during the one before.
+type convoy[In, Out any] struct {
+	running sync.Mutex
+	mu      sync.Mutex
+	next    *trip[In, Out]
+}
+
+type trip[In, Out any] struct {
+	duty *duty.Duty
+	in   []In
+	out  []Out
+	err  error
+	done chan struct{}
+}
+
+// join runs work for in, with that of others who have the same duty.
+func (c *convoy[In, Out]) join(own *ownPool, d *duty.Duty, in In, work func(context.Context, *pgconn.PgConn, []In) ([]Out, error)) (out Out, err error) {
+	c.mu.Lock()
+	leads := c.next == nil || c.next.duty != d
+	if leads {
+		c.next = &trip[In, Out]{duty: d, done: make(chan struct{})}
+	}
+	t, place := c.next, len(c.next.in)
+	t.in = append(t.in, in)
+	c.mu.Unlock()
+	if leads {
+		c.running.Lock()
+		if c.mu.Lock(); c.next == t {
+			c.next = nil
+		}
+		c.mu.Unlock()
+		t.out, t.err = withOwn(own, d, func(ctx context.Context, conn *pgconn.PgConn) ([]Out, error) { return work(ctx, conn, t.in) })
+		c.running.Unlock()
+		close(t.done)
+	}
+	if <-t.done; t.err != nil {
+		return out, t.err
+	}
+	return t.out[place], nil
+}
+
+func isIndexCall(call *wire.Call) bool {
+	return call.AddEntries != nil || call.FindEntries != nil || call.RaiseFloor != nil || call.ScanValues != nil || call.PruneEntries != nil
+}
+
+func (s *Server) answerIndexCall(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
+	switch search := call.FindEntries; {
+	case endOf(d) == nil || !s.migrated(d) || d.Primary == nil && (search == nil || search.Primary):
+		err = duty.ErrEnded
+	case search != nil:
+		if d.Primary == nil && !d.Replica.Readable() {
+			return answer, duty.ErrEnded
+		}
+		answer.Found = new(wire.Found)
+		*answer.Found, err = s.keeper.searches.join(s.own, d, search, schema.FindEntries)
+	case call.AddEntries != nil:
+		_, err = s.keeper.additions.join(s.own, d, call.AddEntries, func(ctx context.Context, conn *pgconn.PgConn, all []*wire.AddEntries) ([]struct{}, error) {
+			return make([]struct{}, len(all)), schema.AddEntries(ctx, conn, all)
+		})
+	case call.PruneEntries != nil:
+		_, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
+			return struct{}{}, schema.PruneEntries(ctx, conn, call.PruneEntries)
+		})
+	default:
+		answer, err = s.sweep(ctx, d, call)
+	}
+	if err == nil {
+		answer.Durable, err = vet(ctx, d)
+	}
+	return answer, err
+}
+
+// sweep answers the calls that take as long as a table is large, on a connection of their own.
+func (s *Server) sweep(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
+	s.keeper.sweeping.Lock()
+	defer s.keeper.sweeping.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(d.Postgres, cancel)()
+	conn, err := s.own.connect(ctx)
+	if err != nil {
+		return answer, err
+	}
+	defer hangUp(conn)
+	if call.ScanValues != nil {
+		answer.Scanned, err = schema.ScanValues(ctx, conn, call.ScanValues, maxScanned)
+	} else if err = schema.PruneDropped(ctx, conn); err == nil {
+		patient, giveUp := context.WithTimeout(ctx, floorPatience)
+		defer giveUp()
+		answer.Floor, err = schema.RaiseFloor(patient, conn, call.RaiseFloor.To)
+	}
+	if errors.Is(err, schema.ErrNoIndex) || errors.Is(err, context.DeadlineExceeded) {
+		return wire.Answer{Error: err.Error()}, nil
+	}
+	return answer, err
+}

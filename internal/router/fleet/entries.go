@@ -1,0 +1,128 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
+)
+
+// maxCallsAtOnce bounds the calls that one piece of work on a global index has under way.
+const maxCallsAtOnce = 64
+
+// Today is the date that an entry gets if it is written now.
+func Today() wire.Date { return wire.Date(time.Now().UnixMilli()) }
+
+// AddEntries returns once entries that point to a shard are durable (rule 21). Like a
+// request, it waits for a primary only until the ticket's deadline.
+func (f *Fleet) AddEntries(ctx context.Context, shard int, entries []wire.Entry, t Ticket) error {
+	var calls []addressed
+	for owner, own := range byOwner(f.Topology(), entries, func(e wire.Entry) uint64 { return e.Value.Hash }) {
+		if s := f.shards[owner]; s.hopeless(s.view.Load(), &t) {
+			return ErrNoPrimary
+		}
+		for some := range slices.Chunk(own, wire.MaxEntries) {
+			calls = append(calls, addressed{owner, wire.Call{AddEntries: &wire.AddEntries{Shard: shard, Entries: some}}})
+		}
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, t.Deadline(), ErrNoPrimary)
+	defer cancel()
+	return f.askAll(ctx, calls)
+}
+
+// FindShards returns, in order, the shards that may have rows with some values. It asks
+// fresh replicas first if it may. It fails if it can't tell, and then any shard may have some.
+func (f *Fleet) FindShards(ctx context.Context, values []wire.Value, replica bool, t Ticket) ([]int, error) {
+	var calls []addressed
+	for owner, own := range byOwner(f.Topology(), values, func(v wire.Value) uint64 { return v.Hash }) {
+		calls = append(calls, addressed{owner, wire.Call{FindEntries: &wire.FindEntries{Values: own, Primary: !replica}}})
+	}
+	found := make([][]int, len(calls))
+	err := inParallel(len(calls), func(i int) error {
+		answer, err := f.find(ctx, calls[i], t)
+		if err == nil && (answer.Found == nil || answer.Found.Unknown) {
+			return errNotOpen
+		} else if err == nil {
+			found[i] = answer.Found.Shards
+		}
+		return err
+	})
+	shards := slices.Concat(found...)
+	slices.Sort(shards)
+	return slices.Compact(shards), err
+}
+
+var errNotOpen = errors.New("the shard does not have the global index")
+
+func (f *Fleet) find(ctx context.Context, c addressed, t Ticket) (wire.Answer, error) {
+	for !c.call.FindEntries.Primary {
+		replica := f.Replica(c.shard, &t)
+		if replica == nil {
+			break
+		}
+		l := replica.link
+		// A replica that has not replayed the whole build doesn't know the index.
+		answer, err := l.call(ctx, c.call, func(now *view) bool { return now.links[l.zone] != l || !now.statuses[l.zone].Fresh })
+		if ctx.Err() != nil || err == nil && answer.Found != nil && !answer.Found.Unknown {
+			return answer, err
+		}
+	}
+	s := f.shards[c.shard]
+	if s.hopeless(s.view.Load(), &t) {
+		return wire.Answer{}, ErrNoPrimary
+	}
+	ctx, cancel := context.WithDeadlineCause(ctx, t.Deadline(), ErrNoPrimary)
+	defer cancel()
+	return f.Ask(ctx, c.shard, c.call)
+}
+
+// Ask repeats a call until the shard's primary answers it, or ctx ends. A refusal is an error.
+func (f *Fleet) Ask(ctx context.Context, shard int, call wire.Call) (wire.Answer, error) {
+	answer, err := f.shards[shard].askPrimary(ctx, call)
+	if err == nil && answer.Error != "" {
+		err = fmt.Errorf("shard %d: %s", shard, answer.Error)
+	}
+	return answer, err
+}
+
+// addressed is a call for a shard's primary.
+type addressed struct {
+	shard int
+	call  wire.Call
+}
+
+func (f *Fleet) askAll(ctx context.Context, calls []addressed) error {
+	return inParallel(len(calls), func(i int) error {
+		_, err := f.Ask(ctx, calls[i].shard, calls[i].call)
+		return err
+	})
+}
+
+// byOwner groups items by the shards that own their hashes.
+func byOwner[T any](t *topology.Topology, items []T, hash func(T) uint64) map[int][]T {
+	groups := map[int][]T{}
+	for _, item := range items {
+		owner := t.ShardOf(hash(item))
+		groups[owner] = append(groups[owner], item)
+	}
+	return groups
+}
+
+// inParallel runs work for each number below count, and returns the first error.
+func inParallel(count int, work func(int) error) error {
+	if count == 1 {
+		return work(0)
+	}
+	var group errgroup.Group
+	group.SetLimit(maxCallsAtOnce)
+	for i := range count {
+		group.Go(func() error { return work(i) })
+	}
+	return group.Wait()
+}

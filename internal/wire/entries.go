@@ -1,0 +1,85 @@
+package wire
+
+import "zoneproof/internal/topology"
+
+// IndexID names a global index. It is the same on every shard, and is never used again.
+type IndexID uint32
+
+// Date orders the writes of an entry against the sweeps of its rows' shard (rule 21). Routers
+// take it from their clocks, in milliseconds. A wrong one costs time, never an entry.
+type Date int64
+
+// Value stands for a value of an indexed column. The shard that owns its hash keeps its entries.
+type Value struct {
+	_     struct{} `cbor:",toarray"`
+	Index IndexID
+	Hash  uint64
+}
+
+// Entry says that some shard may have a row with a value. From a node it is one that a
+// transaction needs, and has the least date that will do.
+type Entry struct {
+	_     struct{} `cbor:",toarray"`
+	Value Value
+	Date  Date
+}
+
+// MaxEntries bounds those in one message. A node writes that many in a few milliseconds.
+const MaxEntries = 1024
+
+// AddEntries stores entries that point to a shard. Each keeps the latest date that it was given.
+type AddEntries struct {
+	Shard   int
+	Entries []Entry
+}
+
+// FindEntries asks which shards may have rows with some values. A fresh replica answers it too.
+type FindEntries struct {
+	Values []Value
+	// Primary forbids that.
+	Primary bool `cbor:",omitempty"`
+}
+
+// Found answers FindEntries.
+type Found struct {
+	Shards []int `cbor:",omitempty"`
+	// Unknown says that an index is not open here, so any shard may have such rows.
+	Unknown bool `cbor:",omitempty"`
+}
+
+// RaiseFloor begins a sweep of the entries that point to a shard. Once that shard has answered,
+// a row that it doesn't have yet will get an entry with Answer.Floor for a date, or a later one.
+// It also removes the entries that it keeps for indexes that were dropped.
+type RaiseFloor struct{ To Date }
+
+// ScanValues asks for the hashes, from First on, of the values that a shard's rows have.
+type ScanValues struct {
+	Index IndexID
+	First uint64
+}
+
+// Scanned answers ScanValues.
+type Scanned struct {
+	// Hashes has all up to Last, in rising order and 8 big-endian bytes each.
+	Hashes []byte
+	Last   uint64
+}
+
+// PruneEntries removes the entries in a range that point to a shard, are dated before
+// Floor, and are not among Live.
+type PruneEntries struct {
+	Index IndexID
+	Shard int
+	Range topology.Range
+	Floor Date
+	Live  []uint64
+}
+
+func codeEntries(c *coder, entries *[]Entry) {
+	for i := range length(c, entries) {
+		e := &(*entries)[i]
+		number(c, &e.Value.Index)
+		number(c, &e.Value.Hash)
+		number(c, &e.Date)
+	}
+}
