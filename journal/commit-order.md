@@ -21,6 +21,7 @@ A transaction on one shard must pay nothing for the cure, and a lost router's pr
 The keys are in the prepared transaction's name, so PostgreSQL carries them through a failover with no table and no further write.
 Up to 16 keys have 32 bits each, and more count as every key. All unsharded tables count as one key. DDL counts as that key alone, since its
 table locks and the catalog's version already order it, and it would otherwise hold up every checkout.
+A trigger that may change its row's key, and code that computes one, count as every key.
 
 **Proof.** Say that a client has seen an effect of T, or holds a lock that T held until its commit. Then T was decided, so each of its parts was
 prepared, and was entered in its primary's order before the router heard so. A new primary enters all prepared parts before it runs any request.
@@ -31,6 +32,7 @@ Four cases need more.
 
 - **A part that only holds a lock** would lose it with its router or its primary, while the commit was still on its way elsewhere. So a part with an
   advisory or table lock is prepared like one that wrote. PostgreSQL keeps a prepared transaction's locks through a failover.
+  If nothing was written, the lock has protected only reads, and it is enough that the part's end passes the gate.
 - **A session's lock** is on another backend, and can't be prepared. So such a session always commits in two phases, and confirms its locks between them. Whoever
   gets one later finds the parts prepared. A request that was already waiting for the lock on shard 0 has not waited for them, so that
   node frees a session's locks only once the parts there are finished.

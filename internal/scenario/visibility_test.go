@@ -187,3 +187,46 @@ func TestASessionsLockOutlastsItsCommit(t *testing.T) {
 	require.NoError(t, got.err)
 	require.Equal(t, s.must(readSQL(key)), got.value)
 }
+
+// The commit is decided when shard 0 is lost, and with it the session's lock.
+func TestACommitStandsThoughItsSessionsLockIsThenLost(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	key, decider := s.keyOn(1), s.Primary(1)
+	decisions, holder := s.beneath(decider), s.near(s.a, "SELECT pg_advisory_lock(1)", "BEGIN", addSQL(key))
+	decisions.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")
+	committed := holder.send("COMMIT")
+	s.awaitBeneath(decider, "SELECT count(*) > 0"+deciders, "t")
+	s.Kill(s.p.Name)
+	decisions.must("ROLLBACK")
+	s.requireTrue(key, <-committed)
+}
+
+// The reader holds a lock on shard 0, reads on shard 1, and writes nothing.
+func TestAReaderThatLostItsLockDoesNotCommit(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	key := s.keyOn(1)
+	reader := s.near(s.p, "BEGIN", "SELECT pg_advisory_xact_lock_shared(1)", readSQL(key))
+	// Its router keeps its link to the old primary, and hears of no other.
+	s.CutLink(s.p.Name, s.a.Name)
+	s.CutLink(s.p.Name, s.b.Name)
+	s.CutLink(routerName(s.p.Zone), s.a.Name)
+	s.CutLink(routerName(s.p.Zone), s.b.Name)
+	s.PrimaryAfter(0, s.p.Epoch)
+	s.near(s.a).must("SELECT pg_advisory_xact_lock(1);" + addSQL(key))
+	s.requireFailure(reader.do(readSQL(key) + "; COMMIT"))
+}
+
+func TestAnExplainedWriteIsSeenWhole(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	first, second := s.keyOn(0), s.keyOn(1)
+	s.lag("router:0")
+	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
+	for n := 1; n <= 10; n++ {
+		committed := writer.send(fmt.Sprintf("EXPLAIN ANALYZE UPDATE t SET n = n + 1 WHERE k IN (%d, %d)", first, second))
+		for reader.must(readSQL(first)) != fmt.Sprint(n) {
+			require.NoError(t, t.Context().Err())
+		}
+		require.Equal(t, fmt.Sprint(n), reader.must(readSQL(second)))
+		require.NoError(t, (<-committed).err)
+	}
+}

@@ -19,8 +19,11 @@ const maxTrialBytes = 1 << 20
 func (sp *spread) runOnCut() error {
 	s, p := sp.s, sp.plan
 	switch {
-	case len(sp.place.Shards) < 2 || p.Kind != plan.Query || p.Tag == "EXPLAIN" || sp.stepsOn != nil,
-		!p.Writes && s.ReadsReplicas(sp.alone):
+	case len(sp.place.Shards) < 2 || p.Kind != plan.Query || sp.stepsOn != nil:
+		return sp.runInOrder()
+	case p.AnalyzesWrite():
+		return sp.runPaused()
+	case p.Tag == "EXPLAIN", !p.Writes && s.ReadsReplicas(sp.alone):
 		return sp.runInOrder()
 	case p.Tag != "SELECT":
 		return sp.runPaused()

@@ -26,7 +26,7 @@ func (s *Session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (txn.
 	at := txn.Place{
 		Shard: route.Shard, Catalog: scope.Catalog, Flags: stepFlags(p), Opaque: p.Opaque,
 		Ties:  p.Opaque || p.Writes || p.Clock || p.HiddenClock || len(p.Settings) > 0,
-		Reads: !p.Writes && (p.Kind == plan.Query || p.Kind == plan.Show),
+		Reads: !p.Writes && !p.AnalyzesWrite() && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
 	at.Reach = txn.ReachOf(p, &route)
 	if s.MayDefine(p) {

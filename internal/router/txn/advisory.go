@@ -142,6 +142,7 @@ func (co *Coordinator) confirmLocks() error {
 		return err
 	}
 	if co.countLocks() != nil {
+		co.Out.RetractTag()
 		return co.loseLocks()
 	}
 	return nil
@@ -151,7 +152,6 @@ func (co *Coordinator) confirmLocks() error {
 // merely retried its transaction would go on without its locks.
 func (co *Coordinator) loseLocks() error {
 	co.freeLocks()
-	co.Out.RetractTag()
 	co.Out.Terminate(errLocksLost)
 	return errLocksLost
 }

@@ -18,7 +18,8 @@ var errAbortedAcross = errors.New("a shard rolled it back while its router was o
 func (co *Coordinator) Commit() error {
 	co.portals.Committing()
 	tx, b := &co.Tx, &co.batch
-	if co.HoldsLocks() {
+	// An empty transaction follows each COMMIT, and its error would be taken for that one's.
+	if co.HoldsLocks() && tx.stake.used {
 		if err := co.confirmLocks(); err != nil {
 			return err
 		}
@@ -46,10 +47,14 @@ func (co *Coordinator) Commit() error {
 			return err
 		}
 	}
+	// A part that still holds a lock has protected only reads. Its end passes the gate,
+	// which shows that the lock has lasted.
 	for _, p := range tx.parts {
-		p.wrote = false
+		p.wrote = tx.joinsCommit(p)
 	}
-	_ = co.rollBackParts() // it fails only for a part that wrote
+	if err := co.rollBackParts(); err != nil {
+		return err
+	}
 	if tx.DDL {
 		co.fleet.CatalogAfter(co.Interrupt.life, 0, tx.Version)
 	}
@@ -75,7 +80,7 @@ func (tx *transaction) checkParts() error {
 func (co *Coordinator) commitParts() error {
 	writers := slices.DeleteFunc(slices.Clone(co.Tx.parts), func(p *part) bool { return !co.Tx.joinsCommit(p) })
 	if !slices.ContainsFunc(writers, func(p *part) bool { return p.wrote }) {
-		writers = nil // its locks protect nothing
+		writers = nil // there is nothing to commit
 	}
 	switch {
 	case len(writers) > 1 || len(writers) == 1 && co.HoldsLocks():

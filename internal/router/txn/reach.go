@@ -18,11 +18,14 @@ type Reach struct {
 }
 
 func ReachOf(p *plan.Plan, route *plan.Route) Reach {
-	return Reach{Footprint: route.Footprint, changes: p.Writes || p.Opaque || p.Dynamic || p.Kind == plan.DDL, locks: p.MayLock(), defers: p.Defers()}
+	changes := p.Writes || p.AnalyzesWrite() || p.Opaque || p.Dynamic || p.Kind == plan.DDL
+	return Reach{Footprint: route.Footprint, changes: changes, locks: p.MayLock(), defers: p.Defers()}
 }
 
 // stake is what a transaction's statements have put at stake in its commit.
 type stake struct {
+	// used says that there has been one.
+	used    bool
 	changes footprint.Footprint
 	// locked are the shards where it may hold a lock that protects rows elsewhere.
 	locked []int
@@ -30,6 +33,7 @@ type stake struct {
 }
 
 func (k *stake) add(at *Place) {
+	k.used = true
 	if k.defers = k.defers || at.defers; at.changes {
 		k.changes.Add(&at.Footprint)
 	}
