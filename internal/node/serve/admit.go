@@ -116,10 +116,10 @@ func (j *job) enter() {
 }
 
 func (j *job) ticket() admission.Ticket {
-	open := j.open
+	open, spent := j.open, time.Since(j.came)
 	ticket := admission.Ticket{
 		Role: open.Role, Kind: j.kind(), Joins: open.Joins, MayWrite: j.mayWrite(),
-		Waited: open.Waited, Patience: open.Patience, Bytes: sizeOf(j.Steps), Supply: j.supply,
+		Waited: open.Waited + spent, Patience: open.Patience - spent, Bytes: sizeOf(j.Steps), Supply: j.supply,
 	}
 	if open.Scope == wire.OneKey {
 		ticket.Key = open.Key

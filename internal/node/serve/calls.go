@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -110,6 +111,12 @@ func (s *Server) currentCatalog(ctx context.Context, d *duty.Duty) (*catalog.Cat
 	if endOf(d) == nil {
 		return nil, duty.ErrEnded
 	}
+	// After DDL all routers ask at once. One reading serves them, and leaves the cores to the clients.
+	if err := s.readingCatalog.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	done := sync.OnceFunc(func() { s.readingCatalog.Release(1) })
+	defer done()
 	version, err := s.readVersion(d)
 	if err != nil {
 		return nil, err
@@ -120,6 +127,8 @@ func (s *Server) currentCatalog(ctx context.Context, d *duty.Duty) (*catalog.Cat
 		if current, err = withOwn(s.own, d, schema.ReadCatalog); err != nil {
 			return nil, err
 		}
+	} else {
+		done()
 	}
 	if _, err := vet(ctx, d); err != nil {
 		return nil, err

@@ -36,7 +36,6 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 		if err != nil || before != durable {
 			return struct{}{}, err
 		}
-		defer hangUp(conn) // or its backend would keep 6 MB of catalogs
 		loaded, err := inert.Load(ctx, conn)
 		if err != nil {
 			return struct{}{}, err

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
@@ -84,6 +85,8 @@ type Server struct {
 	meters   meters
 	kicked   chan struct{}
 
+	readingCatalog *semaphore.Weighted
+
 	mu                 sync.Mutex
 	peers              map[*peer]struct{}
 	newest             map[uint64]*peer               // by Hello.Run
@@ -110,6 +113,7 @@ func New(config Config) *Server {
 		peers:   map[*peer]struct{}{},
 		newest:  map[uint64]*peer{},
 	}
+	s.readingCatalog = semaphore.NewWeighted(1)
 	s.attempts, _ = simplelru.NewLRU[uint64, uint64](rememberedRuns, nil) // fails only for size 0
 	return s
 }

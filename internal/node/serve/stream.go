@@ -29,6 +29,8 @@ type stream struct {
 	server *Server
 	id     wire.StreamID
 	open   *wire.Open
+	// came is when its Waited and Patience were true.
+	came time.Time
 	// wake says that something below mu has changed.
 	wake chan struct{}
 
@@ -71,7 +73,7 @@ type idleness struct {
 }
 
 func newStream(s *Server, p *peer, first *wire.Request) *stream {
-	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, wake: make(chan struct{}, 1)}
+	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, came: time.Now(), wake: make(chan struct{}, 1)}
 }
 
 func (st *stream) run(request *wire.Request) {
