@@ -34,16 +34,16 @@ func (t *trial) ddl(ctx context.Context) error {
 
 // manyTables adds tables during a sale: first to a database that has few, and again when it has 500.
 func (t *trial) manyTables(ctx context.Context) error {
-	const many, atOnce = 500, 20
+	const many = 500
 	first, err := t.addTables(ctx, 0)
-	for from := tablesInASale; from < many && err == nil; from += atOnce {
-		var statements []string
-		for number := from; number < from+atOnce; number++ {
-			statements = append(statements, newTable(number)...)
-		}
-		err = execute(ctx, t.ours.urls[0], "BEGIN", strings.Join(statements, ";"), "COMMIT")
-	}
 	if err != nil {
+		return err
+	}
+	var block strings.Builder
+	for number := tablesInASale; number < many; number++ {
+		fmt.Fprintf(&block, "CREATE TABLE extra_%d (LIKE extra_0 INCLUDING ALL);", number)
+	}
+	if err := execute(ctx, t.ours.urls[0], "DO $$ BEGIN "+block.String()+" END $$"); err != nil {
 		return err
 	}
 	later, err := t.addTables(ctx, 2*many)

@@ -63,7 +63,7 @@ func (t *trial) beside(ctx context.Context, a *application, others, load *demand
 	healthy, during, served = a.waits(others, start+warmUp, from), a.waits(others, from, until), load.rate(from, until)
 	t.say("%.0f a second offered, %.0f served: %s", rate, served, a.waits(load, from, until))
 	t.say("the others before: %s", healthy)
-	t.say("the others meanwhile: %s", during)
+	t.say("the others meanwhile: %s; p99 after the first second %.1f ms", during, a.waits(others, from+time.Second, until).percentile(99))
 	return healthy, during, served
 }
 

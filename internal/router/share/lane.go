@@ -49,7 +49,7 @@ func (l *lane) observe(now time.Time, v *Visit, usual time.Duration) {
 	switch {
 	case l.visits < crowd || l.wait <= max(slowFactor*usual, slowFloor):
 		l.above = time.Time{}
-	case v.Overloaded || !l.above.IsZero() && now.Sub(l.above) >= standing*max(clearlySlow/l.wait, 1):
+	case v.Overloaded || !l.above.IsZero() && now.Sub(l.above).Seconds() >= standing.Seconds()*max(clearlySlow.Seconds()/l.wait.Seconds(), 1):
 		l.suspected = now
 	case l.above.IsZero():
 		l.above = now
