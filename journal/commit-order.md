@@ -23,6 +23,9 @@ Up to 16 keys have 32 bits each, and more count as every key. All unsharded tabl
 table locks and the catalog's version already order it, and it would otherwise hold up every checkout.
 A trigger that may change its row's key, and code that computes one, count as every key.
 
+The price of counting every key shows if the deciding shard has no quorum: the transaction's other shards then refuse every request that uses a table, where 0.1.0
+locked only its rows. They refuse at once, so that pools don't fill. Adding tables to the footprint would narrow that, and has not been built.
+
 **Proof.** Say that a client has seen an effect of T, or holds a lock that T held until its commit. Then T was decided, so each of its parts was
 prepared, and was entered in its primary's order before the router heard so. A new primary enters all prepared parts before it runs any request.
 So a request that the client sends afterwards finds T's part on its shard either finished or entered. If it can touch a row that T

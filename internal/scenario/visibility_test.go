@@ -14,9 +14,9 @@ import (
 	"zoneproof/internal/dev"
 )
 
-// lag delays one router's link to the primary of shard 1, so that its commits land there last.
-func (s *stage) lag(router string) {
-	s.Do(dev.Request{Action: dev.Slow, Targets: []string{router}, Peers: []string{s.Primary(1).Name}, Delay: 15 * time.Millisecond})
+// lag delays router 0's link to the primary of shard 1, so that its commits land there last.
+func (s *stage) lag() {
+	s.Do(dev.Request{Action: dev.Slow, Targets: []string{"router:0"}, Peers: []string{s.Primary(1).Name}, Delay: 15 * time.Millisecond})
 }
 
 // Each client takes a lock on shard 0, and then adds to a counter on shard 1 by reading and writing it.
@@ -25,7 +25,7 @@ func TestALockProtectsARowOnAnotherShard(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 2})
 	guard, counter := s.keyOn(0), s.keyOn(1)
 	s.must("CREATE TABLE IF NOT EXISTS guard ()")
-	s.lag("router:0")
+	s.lag()
 	for name, lock := range map[string]string{
 		"a locked row":     readSQL(guard) + " FOR UPDATE",
 		"a changed row":    addSQL(guard),
@@ -52,7 +52,7 @@ func TestALockProtectsARowOnAnotherShard(t *testing.T) {
 func TestWhoSeesPartOfACommitSeesTheRest(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 2})
 	first, second := s.keyOn(0), s.keyOn(1)
-	s.lag("router:0")
+	s.lag()
 	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
 	for n := 1; n <= 20; n++ {
 		committed := writer.send(addSQL(first) + ";" + addSQL(second))
@@ -89,7 +89,7 @@ func TestAnUnsettledCommitHoldsUpOnlyItsKeys(t *testing.T) {
 			others.must(readSQL(key))
 		}
 	}
-	require.Empty(t, waiting, "a reader of the commit's own key did not wait")
+	require.Equal(t, notApplied, (<-waiting).code(), "a reader of the commit's own key")
 	h.lock.must("ROLLBACK")
 	h.requireSettled(<-h.answer)
 }
@@ -155,7 +155,7 @@ func TestARepeatableReadSeesTheRestOfACommit(t *testing.T) {
 	for s.must(fmt.Sprintf("SELECT zoneproof.shard_of(%d::bigint)", other)) != "1" {
 		other--
 	}
-	s.lag("router:0")
+	s.lag()
 	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
 	for n := 1; n <= 20; n++ {
 		committed := writer.send(addSQL(first) + ";" + addSQL(second))
@@ -219,7 +219,7 @@ func TestAReaderThatLostItsLockDoesNotCommit(t *testing.T) {
 func TestAnExplainedWriteIsSeenWhole(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 2})
 	first, second := s.keyOn(0), s.keyOn(1)
-	s.lag("router:0")
+	s.lag()
 	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
 	for n := 1; n <= 10; n++ {
 		committed := writer.send(fmt.Sprintf("EXPLAIN ANALYZE UPDATE t SET n = n + 1 WHERE k IN (%d, %d)", first, second))

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	// commitPatience bounds the wait of a request that its router gave no patience.
+	// settlingTime is ample for a router to settle an orphan.
+	settlingTime = time.Second
+	// commitPatience bounds how long the end of a session's locks keeps its router waiting.
 	commitPatience = 9 * time.Second
 
 	reasonUnsettled = "a transaction across shards that concerns the same rows has not been settled"
@@ -98,9 +100,10 @@ func (j *job) awaitCommits() bool {
 	if wait == nil {
 		return true
 	}
-	patience := commitPatience
+	// A part that no router can settle has lost its deciding shard. Waits for it would fill applications' pools.
+	patience := j.server.preparedPatience() + settlingTime - j.order.Age(&j.Footprint)
 	if j.first && j.open.Patience > 0 {
-		patience = j.open.Patience
+		patience = min(patience, j.open.Patience)
 	}
 	switch over := j.sitOut(wait, patience); {
 	case over:

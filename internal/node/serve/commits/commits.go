@@ -41,6 +41,7 @@ type part struct {
 	// stamped is closed once it has its stamp or is finished.
 	stamped, finished chan struct{}
 	awaited           bool
+	since             time.Time
 }
 
 // New starts with the parts that earlier primaries left prepared.
@@ -54,7 +55,7 @@ func New(epoch wal.Epoch, inherited []string) *Order {
 
 func (o *Order) add(gid string, proposed wire.Stamp) {
 	if o.parts[gid] == nil {
-		p := &part{proposed: proposed, stamped: make(chan struct{}), finished: make(chan struct{})}
+		p := &part{proposed: proposed, since: time.Now(), stamped: make(chan struct{}), finished: make(chan struct{})}
 		p.changes, p.counts = wire.FootprintOf(gid)
 		o.parts[gid] = p
 		o.pending.Add(1)
@@ -151,6 +152,18 @@ func (o *Order) Arrive(uses *footprint.Footprint) Wait {
 		}
 		return nil
 	}
+}
+
+// Age says for how long the oldest part that overlaps a footprint has been known.
+func (o *Order) Age(uses *footprint.Footprint) (age time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range o.parts {
+		if p.changes.Overlaps(uses) {
+			age = max(age, time.Since(p.since))
+		}
+	}
+	return age
 }
 
 // Commits returns the counts so far.
