@@ -35,6 +35,16 @@ var timeoutScripts = map[string]struct {
 	"a transaction that works": {"25P04", []string{
 		"SET transaction_timeout = '1s'", "BEGIN; SELECT pg_sleep(0.7) FROM t WHERE k = KA", "SELECT pg_sleep(0.7) FROM t WHERE k = KB",
 	}},
+	"a limit that is lifted": {"", []string{
+		"SET transaction_timeout = '1s'", "BEGIN; SELECT FROM t WHERE k = KB", "SET LOCAL transaction_timeout = 0",
+		"SELECT pg_sleep(1.5) FROM t WHERE k = KA", "SELECT FROM t WHERE k = KB",
+	}},
+	"a limit that is reset": {"", []string{
+		"SET transaction_timeout = '1s'", "BEGIN; SELECT FROM t WHERE k = KB", "RESET ALL", pause, "SELECT FROM t WHERE k = KB",
+	}},
+	"a limit that is rolled back": {"", []string{
+		"BEGIN; SAVEPOINT s; SET transaction_timeout = '1s'", "SELECT FROM t WHERE k = KB", "ROLLBACK TO s", pause, "SELECT FROM t WHERE k = KB",
+	}},
 	"a transaction that waits": {"25P04", []string{"BEGIN; SET LOCAL transaction_timeout = '1s'; INSERT INTO late VALUES (KB, 3)", pause, "COMMIT"}},
 	"a statement on two shards": {"57014", []string{
 		"SET statement_timeout = '1s'", "SELECT pg_sleep(0.7) FROM t FOR KEY SHARE",

@@ -79,7 +79,7 @@ func stepFlags(p *plan.Plan) (flags wire.StepFlags) {
 func (s *Session) locateCursor(at txn.Place, name string) (txn.Place, error) {
 	switch cursor := s.names.portals[name]; {
 	case cursor == nil:
-		at.Shard, at.Footprint = s.AnyShard(), footprint.Everything
+		at.Shard, at.Footprint, at.Flags = s.AnyShard(), footprint.Everything, at.Flags|wire.Draws
 	case !cursor.onShard():
 		return at, pgmsg.Unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:

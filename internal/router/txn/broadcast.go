@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"strings"
+
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
@@ -24,7 +26,11 @@ func (co *Coordinator) broadcast(sql string) error {
 	if err := co.Tx.remember(sql); err != nil {
 		return err
 	}
-	return co.owe(QuietStep(sql), maxOwed)
+	limit := maxOwed
+	if co.Tx.Deadline.Cause != nil && strings.Contains(sql, "transaction_timeout") {
+		limit = 0 // an idle backend's own timer would go on counting
+	}
+	return co.owe(QuietStep(sql), limit)
 }
 
 // broadcastNow is broadcast for a statement that may fail. It runs on one part at least.

@@ -145,6 +145,19 @@ BEGIN
     END LOOP;
 END $$;
 
+-- The functions below act for the session's user. Users' code may be running as another
+-- role, which a function with privilege cannot see, so only a statement may call them.
+CREATE OR REPLACE FUNCTION zoneproof.require_direct_call() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stack text;
+BEGIN
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    IF stack ~ '\n(PL/pgSQL|SQL) function (?!zoneproof[.])' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only a router may call this function';
+    END IF;
+END $$;
+
 -- setval for every shard, each of which goes on with its own values. Routers call it.
 CREATE OR REPLACE FUNCTION zoneproof.setval(sequence regclass, value bigint, called boolean) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -152,6 +165,7 @@ DECLARE
     s zoneproof.sequences;
     steps numeric;
 BEGIN
+    PERFORM zoneproof.require_direct_call();
     SELECT * INTO s FROM zoneproof.sequences WHERE relid = sequence;
     IF NOT FOUND THEN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a sequence', sequence);
@@ -177,6 +191,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.next_identity("table" regclass, "column" text) RETURNS bigint
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM zoneproof.require_direct_call();
     IF NOT has_any_column_privilege(session_user, "table", 'INSERT')
         OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = "table" AND attname = "column" AND attidentity <> '')
     THEN

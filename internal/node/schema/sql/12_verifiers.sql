@@ -10,3 +10,7 @@ BEGIN
     END IF;
     RETURN (SELECT rolpassword FROM pg_authid WHERE oid = role AND NOT rolsuper);
 END $$;
+
+-- Or another role's code could ask, whenever the owner's session ran it.
+REVOKE EXECUTE ON FUNCTION zoneproof.verifier FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION zoneproof.verifier TO pg_database_owner;
