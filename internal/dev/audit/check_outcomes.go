@@ -19,7 +19,7 @@ func (c *checker) checkOutcomes() {
 		if !slices.Contains([]string{"", codeRetry, codeUnknown}, r.Code) && !slices.Contains(r.Expects, r.Code) {
 			c.broken(Errors, "%v got %s", r, r.Error)
 		}
-		if waited := r.End - r.Start; r.Prompt && waited > answerLimit && waited-c.silence(r) > answerLimit {
+		if waited := r.length(); r.Prompt && waited > answerLimit && waited-c.silence(r) > answerLimit {
 			c.broken(InTime, "%v took %.1f s, though its router was answering", r, waited.Seconds())
 		}
 	}

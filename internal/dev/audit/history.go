@@ -23,6 +23,8 @@ type History struct {
 // Span is an interval of time.
 type Span struct{ Start, End time.Duration }
 
+func (s Span) length() time.Duration { return s.End - s.Start }
+
 // Row is a counter or a receipt. Each write of a counter adds one to Version and
 // puts its request's ID in Writer, so a row says exactly which writes it reflects.
 // A receipt is only ever inserted, and has Version 0. No two tables share a key.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 )
 
 // examples is how many violations of each promise are printed for a round.
@@ -30,12 +29,16 @@ func newReport(out io.Writer, dir string) *report {
 
 func (r *report) add(h *History) error {
 	r.rounds++
-	codes, slowest := map[string]int{}, time.Duration(0)
+	codes, slowest := map[string]int{}, new(Request)
 	for _, request := range h.Requests {
-		slowest = max(slowest, request.End-request.Start)
+		if request.length() > slowest.length() {
+			slowest = request
+		}
 		switch {
 		case request.Error == "":
 			r.finished[request.Kind]++
+		case request.Code == "" && request.length() >= patience:
+			codes["no answer to "+request.Kind]++
 		case request.Code == "":
 			codes["no connection"]++
 		default:
@@ -43,8 +46,8 @@ func (r *report) add(h *History) error {
 		}
 	}
 	found := Check(h)
-	fmt.Fprintf(r.out, "round %d: %d requests, the slowest %.1f s; errors: %s; %d violations\n",
-		r.rounds, len(h.Requests), slowest.Seconds(), listCounts(codes), len(found))
+	fmt.Fprintf(r.out, "round %d: %d requests, the slowest %.1f s (%s); errors: %s; %d violations\n",
+		r.rounds, len(h.Requests), slowest.length().Seconds(), slowest.Kind, listCounts(codes), len(found))
 	if len(found) == 0 {
 		return nil
 	}
