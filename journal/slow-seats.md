@@ -1,0 +1,93 @@
+# Slow seats, and where primaries go
+
+## Problem
+
+0.1.0 replaced a primary only when it fell silent, or when its disk took over 150 ms for seconds on end. On 16 shards on separate
+machines, a zone 40 ms away stalled checkouts for 11 to 26 s, a starved machine for 8 s, and 3% of packet loss for 2.6 s. No primary moved.
+Three of nine machines held every primary, and after a loss they went back only if the control plane was up.
+
+Figures below are from one 32-core virtual machine that was busy with other work, unless they say otherwise. The nodes had six cores to
+themselves, two for each zone.
+
+## One measure
+
+Each seat estimates what a checkout would wait with itself as primary, and the three compare. A rule for each fault would need its own
+answer to "are the others any better?". With one measure, that question is the rule, and the old rule for slow disks is gone.
+
+The round trip and the wait for a core count four times, and a flush once: the first two are paid for each statement, with rows locked.
+Round trips come from heartbeats that were sent anyway, so an idle shard sends nothing more.
+
+### The CPU
+
+The first guess was that a starved machine shows in scheduling latency. It doesn't. From `/proc/PID/schedstat`, for one primary's processes:
+
+| | Wait for each turn on a core | Wait ÷ run | Its cores were busy |
+|---|---|---|---|
+| Healthy, 5,000 requests a second | 45 to 49 µs | 1.4 | 51% |
+| Two busy loops for each core | 132 to 138 µs | 4.7 to 5.2 | 100% |
+| Overloaded by its own clients | 142 to 163 µs | 2.6 to 3.4 | 90% |
+
+Any limit on latency that catches the loops catches overload too, and would chase a hot shard from seat to seat. So the measure asks how busy
+each machine would be *with this shard's own use added*, and turns that into a wait as for any queue. A shard that fills one machine fills the
+others too. The node's measured lateness is added, for starvation that a machine's counters don't show.
+
+Slowness that a shard causes in a way that this can't see, such as on its disk, is bounded otherwise. A seat that yields keeps its bad reading
+on record, for twice as long each time. The shard tries each seat once, and then ever more rarely.
+
+### Lost packets
+
+Heartbeats' round trips can't show 3% of loss in time. A link has about four late ones in 3 s, and a busy machine makes as many. TCP's count of
+packets sent again, less those that the peer already had, ignores the CPU. But the link between the two replicas carries only 40 packets a second,
+and it takes seconds to tell that it is clean. So once any seat sees a loss, all three ping until the losses stop.
+
+| Tried, in the simulation | What went wrong |
+|---|---|
+| A moving average of losses | One burst of 300 ms convicted a seat. |
+| The same, counting at most one loss a tick | It still did, more rarely. |
+| The median of five counts of 100 packets | With 3% lost everywhere, one run in 65 moved a primary. |
+| Five counts of 200 packets, and the time of one count allowed for the peers to catch up | Nothing, in 500 runs each of 3% and 10%. |
+
+A lost packet costs what TCP waits before it sends it again, so links also lower that wait from 200 ms to 20.
+Both were built; [slow-seats-usual-timers.patch](slow-seats-usual-timers.patch) is the loser. One run each, at 5,000 requests a second through the front door:
+
+| 3% lost | p99 from 3 s on, with 200 ms; with 20 ms | Longest checkout |
+|---|---|---|
+| On one zone's links | 856; 28 ms | 3.8; 0.3 s |
+| Between all zones | 188; 36 ms | 0.6; 0.1 s |
+
+Another run of the last case with 20 ms fell behind after 4 s, and one checkout waited 11 s. Nothing failed over, the machine was very busy, and the
+cause was not found.
+
+### How soon
+
+At first any gross difference took 0.75 s to convict. On separate machines at 60,000 requests a second, a zone 40 ms away then still made one checkout
+wait 2.0 s, nearly all of it in the pool behind the backlog. Evidence now grows with the square of the difference, so that case takes 0.5 s,
+and slight ones longer than before. A first CPU model was quicker too, and moved four primaries when a zone's return filled two one-core machines.
+
+A slow primary doesn't drain or checkpoint, since whatever it does is slow. It kills PostgreSQL once the successor has its WAL, and sometimes has
+to rewind for that.
+
+## Load
+
+An election alone can't even out load: the seat with more WAL must win, and after a silent cut that is a matter of one packet. So primaries make
+planned failovers afterwards. They know only their own three machines, and stagger their moves at random. Of 120 cases in simulated fleets, which began
+42% above their mean in the median:
+
+| Busier than the others by | Least gain | Allowance for the kernel's work | Left over 25% above the mean | Moves in the 30 s after settling |
+|---|---|---|---|---|
+| 20% | 5% | 50% | 48 | 0 |
+| 20% | 5% | 20% | 28 | 3 |
+| 10% | 3% | 20% | 18 | 5 |
+| **15%** | **3%** | **10%** | **6** | **6** |
+| 10% | 2% | none | 7 | 13 |
+
+A returning zone's machines look idle until their own shards are back, and at first drew other shards. They are now left alone for that long.
+
+The control plane's balance could have been removed outright. But a drain or an upgrade empties a place on purpose, and seats can't tell that
+from an operator's wish. So it stays, counts machines, and begins only where a place has under half of its share.
+
+## Not done
+
+Clients that stay on a slow router, or that are slow themselves, hold a hot row for a slow round trip each. With a third of them connected directly
+to a router 80 ms away, the longest checkout was 11.5 s, against 1.4 s through the front door. Serving quick clients first at such a row would spare
+those, but the slow ones would wait longer still.
