@@ -73,8 +73,8 @@ type supply struct {
 	lent *backend.Conn
 }
 
-func (s *supply) Lend() bool {
-	s.lent = s.pool.Take(s.spec)
+func (s *supply) Lend(spare int) bool {
+	s.lent = s.pool.Take(s.spec, spare)
 	return s.lent != nil
 }
 

@@ -16,8 +16,8 @@ import (
 // endless always has a backend, unless it has an error.
 type endless struct{ err error }
 
-func (e endless) Lend() bool  { return e.err == nil }
-func (e endless) Open() error { return e.err }
+func (e endless) Lend(int) bool { return e.err == nil }
+func (e endless) Open() error   { return e.err }
 
 func noPause() time.Duration { return 0 }
 

@@ -47,8 +47,10 @@ type class struct {
 	// ready has the flows that have a waiter and room for it, by that waiter's age.
 	ready queue[*flow]
 	// crowded has flows that were taken off it for holding too many backends.
-	crowded      []*flow
-	queued, slow int
+	crowded            []*flow
+	queued, held, slow int
+	// ended is when one of its streams last did.
+	ended time.Time
 	// skipped is the last dispatch in which its first waiter could not go.
 	skipped uint64
 }

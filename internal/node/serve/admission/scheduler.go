@@ -86,7 +86,7 @@ func (s *scheduler) rest(now time.Time, st *stream) {
 func (s *scheduler) leave(now time.Time, st *stream) {
 	s.leaveRow(now, st)
 	s.remove(st)
-	s.returned = now
+	s.returned, st.flow.class.ended = now, now
 	s.step(now)
 }
 
@@ -166,7 +166,7 @@ func (s *scheduler) dispatch(now time.Time) {
 		}
 		f := best.ready.first().value
 		st := f.waiters.first().value
-		if !st.Supply.Lend() {
+		if !st.Supply.Lend(s.spareFor(now, best)) {
 			best.skipped = s.dispatches
 			s.grow(now, st)
 			continue
@@ -194,6 +194,16 @@ func (s *scheduler) mayAdmit(now time.Time, c *class) bool {
 		c.ready.drop(c.ready.first())
 	}
 	return len(c.ready) > 0
+}
+
+// spareFor is how many idle backends a class must leave. One that only takes them has new
+// ones opened for it, so that those who give them back never wait for an opening.
+func (s *scheduler) spareFor(now time.Time, c *class) int {
+	const spare = 4
+	if c.joins || c.held < spare || now.Sub(c.ended) < slowAfter {
+		return 0
+	}
+	return min(spare, (s.limitFor(c)-s.held)/spare)
 }
 
 func (s *scheduler) limitFor(c *class) int {
@@ -274,7 +284,7 @@ func (s *scheduler) count(st *stream, n int) {
 	case parked:
 		s.parked += n
 	}
-	s.held, f.held = s.held+n, f.held+n
+	s.held, c.held, f.held = s.held+n, c.held+n, f.held+n
 	if st.slow {
 		c.slow += n
 	}

@@ -84,6 +84,18 @@ func TestBystandersPassThoseThatAreStuck(t *testing.T) {
 	}
 }
 
+func TestBystandersDoNotDependOnAnOpening(t *testing.T) {
+	w := newWorld(t, machine, 1)
+	bystanders := checkouts(1, 1000, ms)
+	w.burst(bystanders, 100)
+	w.runUntil(time.Second)
+	bystanders.waits, w.openDelay = nil, 300*ms
+	w.offer(bystanders, 200, 5*time.Second)
+	w.burst(checkouts(2, 1000, time.Hour), 200)
+	w.runUntil(6 * time.Second)
+	require.Less(t, bystanders.longestWait(), 2*slowAfter)
+}
+
 func TestATransactionThatHoldsAnotherShardAlwaysFindsABackend(t *testing.T) {
 	w := newWorld(t, Limits{Backends: 64, Cores: 4}, 1)
 	w.burst(&load{statements: 2, trip: time.Hour}, 600)

@@ -32,6 +32,7 @@ type world struct {
 	locks     map[string][]func() // those that wait for each lock that is held
 	idle      map[string]int      // backends, by role
 	backends  int
+	openDelay time.Duration // as for a slow disk
 	streams   map[*stream]bool
 
 	mostHeld, mostBackends, mostLockWaiters int
@@ -137,8 +138,10 @@ func (w *world) openBackend(st *stream) {
 		}
 	}
 	w.compute(openCost, func() {
-		w.idle[st.Role]++
-		w.opened(w.now, st, w.now.Sub(began), nil)
+		w.after(w.openDelay, func() {
+			w.idle[st.Role]++
+			w.opened(w.now, st, w.now.Sub(began), nil)
+		})
 	})
 }
 
@@ -149,8 +152,8 @@ type simulatedSupply struct {
 
 func (s simulatedSupply) Open() error { panic("only a Door calls it") }
 
-func (s simulatedSupply) Lend() bool {
-	if s.idle[s.role] == 0 {
+func (s simulatedSupply) Lend(spare int) bool {
+	if s.idle[s.role] <= spare {
 		return false
 	}
 	s.idle[s.role]--

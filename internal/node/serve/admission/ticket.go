@@ -37,8 +37,8 @@ const (
 
 // Supply finds backends for one stream.
 type Supply interface {
-	// Lend gives the stream an idle backend, if one suits it. It must not block.
-	Lend() bool
+	// Lend gives the stream an idle backend, if one suits it and so many more are left. It must not block.
+	Lend(spare int) bool
 	// Open adds an idle backend that would suit it. It may be called concurrently,
 	// and may outlast the stream.
 	Open() error

@@ -59,22 +59,23 @@ func (p *Pool) Resize(limit int) {
 	p.limit = limit
 }
 
-// Take lends an idle backend, or returns nil.
-func (p *Pool) Take(spec Spec) *Conn {
+// Take lends an idle backend if so many more would do as well. Otherwise it returns nil.
+func (p *Pool) Take(spec Spec, spare int) *Conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	best := -1
+	best, matches := -1, false
 	for i, c := range slices.Backward(p.idle) {
 		if !c.suits(spec) {
 			continue
 		}
-		if c.Settings == spec.Settings {
-			best = i
+		if !matches && (best < 0 || c.Settings == spec.Settings) {
+			best, matches = i, c.Settings == spec.Settings
+		}
+		if spare--; matches && spare < 0 {
 			break
 		}
-		best = max(best, i)
 	}
-	if best < 0 {
+	if spare >= 0 {
 		return nil
 	}
 	c := p.idle[best]
