@@ -20,14 +20,17 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 		"INSERT INTO identities DEFAULT VALUES; SELECT max(id) FROM identities",
 		"UPDATE renewed SET id = DEFAULT RETURNING id",
 		"DECLARE c CURSOR FOR SELECT nextval('fetched'); FETCH c",
+		"FETCH opened",
 	}
-	s.near(s.p, `CREATE SEQUENCE plain; CREATE SEQUENCE called; CREATE SEQUENCE fetched;
+	s.near(s.p, `CREATE SEQUENCE plain; CREATE SEQUENCE called; CREATE SEQUENCE fetched; CREATE SEQUENCE referred;
 		CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$SELECT nextval('called')$$;
+		CREATE FUNCTION open() RETURNS refcursor LANGUAGE plpgsql AS $$
+			DECLARE c refcursor := 'opened'; BEGIN OPEN c FOR SELECT nextval('referred'); RETURN c; END$$;
 		CREATE TABLE serials (id serial); CREATE TABLE identities (id int GENERATED ALWAYS AS IDENTITY);
 		CREATE TABLE renewed (id serial); INSERT INTO renewed VALUES (0)`)
 	var clients []*client
 	for i := range draws {
-		clients = append(clients, s.near(s.p, "BEGIN", fmt.Sprintf("UPDATE t SET n = 1 WHERE k = %d", i+1)))
+		clients = append(clients, s.near(s.p, "BEGIN", "SELECT open()", fmt.Sprintf("UPDATE t SET n = 1 WHERE k = %d", i+1)))
 	}
 	s.Pause(s.b.Name)
 	s.CutLink(s.p.Name, s.a.Name)
@@ -36,11 +39,11 @@ func TestASequenceGivesNoValueTwiceAcrossAFailover(t *testing.T) {
 	for i, sql := range draws {
 		first = append(first, clients[i].send(sql))
 	}
-	s.awaitBeneath(s.p, "SELECT count(last_value) FROM pg_sequences WHERE sequencename <> 'fetched'", "5")
+	s.awaitBeneath(s.p, "SELECT count(*) FROM pg_sequences WHERE schemaname = 'public' AND sequencename <> 'fetched' AND last_value IS NULL", "0")
 	time.Sleep(100 * time.Millisecond) // for answers that don't wait
 	s.failOver()
 	for i, sql := range draws {
-		again := s.near(s.a, "BEGIN").must(sql)
+		again := s.near(s.a, "BEGIN", "SELECT open()").must(sql)
 		if got := <-first[i]; got.err == nil {
 			require.NotEqual(t, got.value, again, sql)
 		}
