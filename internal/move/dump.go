@@ -26,6 +26,9 @@ const declarationsSQL = `
 	SELECT format('ALTER ROUTINE %s SET zoneproof.keeps_to_shard TO %L;', oid::regprocedure, split_part(setting, '=', 2))
 	FROM pg_proc, unnest(proconfig) AS setting WHERE starts_with(setting, 'zoneproof.keeps_to_shard=') ORDER BY 1`
 
+// indexesSQL makes the global indexes. That comes before the rows, since each step of a load is a transaction.
+const indexesSQL = `SELECT format('SELECT zoneproof.global_index(%L, %L);', "table", "column") FROM zoneproof.indexes ORDER BY 1`
+
 // Dump describes the dumping of a cluster.
 type Dump struct {
 	URL string
@@ -62,7 +65,8 @@ func (d Dump) Run(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("begin the dump: %w%s", err, accessAdvice(err))
 	}
 	for _, part := range []func(context.Context) error{
-		w.createRoles, w.section("pre-data"), w.shardTables, w.copyRows, w.setSequences, w.section("post-data"), w.handOver, w.end,
+		w.createRoles, w.section("pre-data"), w.shardTables, w.makeIndexes,
+		w.copyRows, w.setSequences, w.section("post-data"), w.handOver, w.end,
 	} {
 		if err := part(ctx); err != nil {
 			return fmt.Errorf("%w%s\nThe dump is incomplete", err, accessAdvice(err))
@@ -123,9 +127,21 @@ func (w *dumper) shardTables(ctx context.Context) error {
 			w.write(forClusters(Key{Table: t.name, Column: t.key}.statement().sql + ";"))
 		}
 	}
-	declarations, err := w.rows(ctx, declarationsSQL)
-	for _, declaration := range declarations {
-		w.write(forClusters(declaration[0]))
+	return w.writeForClusters(ctx, declarationsSQL)
+}
+
+func (w *dumper) makeIndexes(ctx context.Context) error {
+	if views, err := w.rows(ctx, "SELECT FROM pg_views WHERE (schemaname, viewname) = ('zoneproof', 'indexes')"); len(views) == 0 {
+		return err // release 0.1.0 has none
+	}
+	return w.writeForClusters(ctx, indexesSQL)
+}
+
+// writeForClusters writes the statements that a query gives.
+func (w *dumper) writeForClusters(ctx context.Context, query string) error {
+	statements, err := w.rows(ctx, query)
+	for _, statement := range statements {
+		w.write(forClusters(statement[0]))
 	}
 	return err
 }
@@ -180,14 +196,15 @@ func (w *dumper) pgDump(ctx context.Context, args ...string) ([]byte, error) {
 
 // isClusters is true of the statements for what a shard adds to a database by itself.
 func (st *statement) isClusters() bool {
-	return st.tree.GetCreateEventTrigStmt() != nil || st.tree.GetCreateTrigStmt().GetTrigname() == "zoneproof_row_size" ||
+	return st.tree.GetCreateEventTrigStmt() != nil || ownTrigger.MatchString(st.tree.GetCreateTrigStmt().GetTrigname()) ||
 		st.tree.GetAlterTableStmt() != nil && strings.HasSuffix(st.sql, " REPLICA IDENTITY FULL;")
 }
 
 var (
-	guard     = regexp.MustCompile(`(?m)\n    CONSTRAINT zoneproof_(guard|awaits_key) CHECK \(.*\)(,?)$`)
-	lastComma = regexp.MustCompile(`(?m),\n\)(;|$)`)
-	keeps     = regexp.MustCompile(`\n    SET "?zoneproof\.keeps_to_shard"? TO '\w+'`)
+	guard      = regexp.MustCompile(`(?m)\n    CONSTRAINT zoneproof_(guard|awaits_key) CHECK \(.*\)(,?)$`)
+	ownTrigger = regexp.MustCompile(`^zoneproof_(row_size|index_\d+_(insert|update))$`)
+	lastComma  = regexp.MustCompile(`(?m),\n\)(;|$)`)
+	keeps      = regexp.MustCompile(`\n    SET "?zoneproof\.keeps_to_shard"? TO '\w+'`)
 )
 
 // withoutGuards relies on pg_dump giving each constraint and each setting a line.

@@ -18,6 +18,7 @@ var tables = []struct{ name, columns string }{
 var (
 	findSchema  = &statement{"find_schema", `SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = 'zoneproof'`}
 	findBuyers  = &statement{"find_buyers", `SELECT 1 FROM pg_catalog.pg_attribute WHERE attrelid = 'onsale_orders'::regclass AND attname = 'buyer'`}
+	findGlobal  = &statement{"find_global", `SELECT 1 FROM pg_catalog.pg_proc WHERE proname = 'global_index' AND pronamespace::regnamespace::text = 'zoneproof'`}
 	findShard   = &statement{"find_shard", `SELECT zoneproof.shard_of($1::bigint)`}
 	insertEvent = &statement{"insert_event", `INSERT INTO onsale_events (event_id, capacity, remaining)
 		VALUES ($1, $2, $2) ON CONFLICT DO NOTHING`}
@@ -56,16 +57,22 @@ func (s *seller) createTables(c *conn, _ int) error {
 	return s.prepareBuyers(c)
 }
 
-// prepareBuyers adds the column of buyers to a table that an earlier release made, and its index if the sale needs it.
+// prepareBuyers adds the column of buyers to a table that an earlier release made, and its indexes if the sale needs it.
 func (s *seller) prepareBuyers(c *conn) error {
 	found, err := c.query(findBuyers)
 	if err == nil && len(found) == 0 {
 		err = c.command("ALTER TABLE onsale_orders ADD COLUMN IF NOT EXISTS buyer bigint")
 	}
-	if err == nil && s.cfg.Lookups > 0 {
-		err = c.command("CREATE INDEX IF NOT EXISTS onsale_orders_buyer ON onsale_orders (buyer)")
+	if err != nil || s.cfg.Lookups == 0 {
+		return err
 	}
-	return err
+	if err := c.command("CREATE INDEX IF NOT EXISTS onsale_orders_buyer ON onsale_orders (buyer)"); err != nil {
+		return err
+	}
+	if found, err = c.query(findGlobal); err != nil || len(found) == 0 { // release 0.1.0 and PostgreSQL have none
+		return err
+	}
+	return c.command("SELECT zoneproof.global_index('onsale_orders', 'buyer')")
 }
 
 func (s *seller) createEvent(c *conn, rank int) error {

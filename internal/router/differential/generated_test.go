@@ -55,6 +55,8 @@ func (w twins) define(schema string) {
 	for table, key := range shardKeys {
 		w.cluster.must(fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s')", table, key))
 	}
+	w.cluster.must(`SELECT zoneproof.global_index('orders', 'id'); SELECT zoneproof.global_index('orders', 'status');
+		SELECT zoneproof.global_index('customers', 'name'); SELECT zoneproof.global_index('t', 'id'); SELECT zoneproof.global_index('u', 'id')`)
 }
 
 // restore gives both servers the first rows again. The stock server computes them.

@@ -95,7 +95,7 @@ func (m *merging) onEach(shards []int, request func(shard int) txn.Request) erro
 // onCut runs the step of a query that has one only which reads tables. First sends all its
 // requests, and rest those that follow its Bind.
 func (m *merging) onCut(shards []int, bind wire.Step, first, rest func() ([]merge.Page, error)) ([]merge.Page, error) {
-	if m.uncut || len(shards) < 2 {
+	if m.uncut || !m.s.needsCut(shards) {
 		return first()
 	}
 	var pages []merge.Page

@@ -19,7 +19,7 @@ const maxTrialBytes = 1 << 20
 func (sp *spread) runOnCut() error {
 	s, p := sp.s, sp.plan
 	switch {
-	case len(sp.place.Shards) < 2 || p.Kind != plan.Query || sp.stepsOn != nil:
+	case !s.needsCut(sp.place.Shards) || p.Kind != plan.Query || sp.stepsOn != nil:
 		return sp.runInOrder()
 	case p.AnalyzesWrite():
 		return sp.runPaused()
@@ -33,6 +33,11 @@ func (sp *spread) runOnCut() error {
 		}
 	}
 	return sp.bindFirst()
+}
+
+// needsCut reports whether a statement that reads some primaries could see part of a commit.
+func (s *Session) needsCut(shards []int) bool {
+	return len(shards) > 1 || len(shards) == 1 && s.co.Narrowed()
 }
 
 func (sp *spread) runInOrder() error {

@@ -79,9 +79,11 @@ func (s *Session) route(p *portal) (err error) {
 	if p.place, err = s.locate(st.scope, p.plan, route); err != nil {
 		return err
 	}
-	switch {
+	switch p.place.Stores = route.Stores; {
 	case refusal != nil:
 		p.executor = new(merged)
+	case route.Lookup != nil && p.plan.Kind == plan.Query && !p.plan.Divided():
+		p.executor = &lookup{values: route.Lookup}
 	case p.place.Shards != nil:
 		p.executor = acrossShards(p.plan)
 	default:
@@ -95,6 +97,8 @@ func acrossShards(p *plan.Plan) executor {
 	switch {
 	case p.Divided():
 		return bulk((*Session).insertAcross)
+	case p.StartIndex != "":
+		return bulk((*Session).buildIndex)
 	case p.Concurrent() != nil:
 		return bulk((*Session).runConcurrently)
 	case p.Copy() == nil:

@@ -173,3 +173,6 @@ func TestFailedTransactionAdmitsOnlyItsEnd(t *testing.T) {
 	require.Equal(t, pgmsg.ErrFailed, s.Query(&split(t, s, f, "SELECT v FROM t")[0]))
 	require.Empty(t, f.log)
 }
+
+func (f *fakeTx) WithLookups(_ bool, start func() error) error { return start() }
+func (f *fakeTx) Narrowed() bool                               { return false }

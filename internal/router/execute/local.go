@@ -28,6 +28,8 @@ func ownColumn(p *plan.Plan) string {
 		return "vouch"
 	case p.Kind == plan.RestartChanges:
 		return "restart_changes"
+	case p.Kind == plan.SweepIndexes:
+		return "sweep_global_indexes"
 	case p.Kind == plan.Streams:
 		return "streams"
 	}
@@ -131,6 +133,8 @@ func (s *Session) ownValue(p *plan.Plan) (string, error) {
 		return admin.Switchover(ctx, s.fleet, role, p.Shard, p.Zone)
 	case plan.RestartChanges:
 		return admin.RestartChanges(ctx, s.fleet, role, p.Shard)
+	case plan.SweepIndexes:
+		return admin.SweepIndexes(ctx, s.fleet, role)
 	case plan.Vouch:
 		return admin.Vouch(ctx, s.fleet, role, p.Shard, p.Zone)
 	}

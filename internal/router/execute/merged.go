@@ -95,14 +95,20 @@ func (x *merged) start(s *Session, p *portal, staysOpen bool, read func(*merging
 	mark, fresh := s.Out.Position(), s.Tx.Untouched()
 	var err error
 	for again := (restarts{began: time.Now()}); ; {
-		m := &merging{s: s, place: p.place, portal: p.name, alone: fresh && s.lastStatement() && !s.Tx.InBlock()}
-		if err = m.start(p, staysOpen); err == nil {
-			x.merging = m
-			err = read(m)
-		}
-		if m.failed = err != nil; m.failed {
-			m.release()
-		}
+		var m *merging
+		alone := fresh && s.lastStatement() && !s.Tx.InBlock()
+		err = s.co.WithLookups(s.ReadsReplicas(alone), func() error {
+			m = &merging{s: s, place: p.place, portal: p.name, alone: alone}
+			err := m.start(p, staysOpen)
+			if err == nil {
+				x.merging = m
+				err = read(m)
+			}
+			if m.failed = err != nil; m.failed {
+				m.release()
+			}
+			return err
+		})
 		if !m.cut || !fresh || !again.allow(s, err) || !s.Out.Rewind(mark) {
 			break
 		}

@@ -15,6 +15,7 @@ import (
 
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
 )
 
 // Shards runs SQL in the client's transaction, with the client's parameters.
@@ -28,6 +29,8 @@ type Shards interface {
 	Open(shards []int, st Statement, rows int) ([]Page, error)
 	// Fetch returns further rows of that statement.
 	Fetch(shards []int, rows int) ([]Page, error)
+	// Find returns the shards that may have a row with one of some indexed values.
+	Find(values []wire.Value) ([]int, error)
 	// Hold fails if the router can't spare so many bytes for rows that are kept.
 	Hold(bytes int) error
 }

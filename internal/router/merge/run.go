@@ -66,6 +66,9 @@ func (r *run) shardsOf(st *step) ([]int, error) {
 	route, err := st.route.Route(r.Topology, r.Params)
 	switch route.Target {
 	case plan.AllShards:
+		if route.Lookup != nil {
+			return r.Shards.Find(route.Lookup)
+		}
 		for shard := range r.Topology.Shards {
 			route.Shards = append(route.Shards, shard)
 		}

@@ -86,6 +86,16 @@ func NewCodec(t *topology.Topology, settled func(shard int) wal.LSN) *Codec {
 	return &Codec{cluster: crc32.ChecksumIEEE([]byte(t.Cluster)), shards: len(t.Shards), settled: settled}
 }
 
+// Unsettled lists the shards on which a fresh replica may lack something that the token covers.
+func (c *Codec) Unsettled(t *Token) (shards []int) {
+	for _, e := range t.entries {
+		if e.position > c.settled(e.shard) {
+			shards = append(shards, e.shard)
+		}
+	}
+	return shards
+}
+
 // Encode drops the token's settled entries, and returns its text.
 func (c *Codec) Encode(t *Token) string {
 	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return e.position <= c.settled(e.shard) })

@@ -74,6 +74,7 @@ func (co *Coordinator) Enqueue(at *Place, step wire.Step, offset int) (err error
 	b.steps = append(b.steps, step)
 	b.slots = append(b.slots, slot{offset: offset, local: len(b.local), undo: co.portals.Changes(), embedding: at.Embedding})
 	co.Tx.Use(at)
+	co.expectValues(at.Shard, at.Stores)
 	return nil
 }
 

@@ -19,6 +19,8 @@ type Cluster interface {
 	Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error)
 	// Replica returns nil if none will do.
 	Replica(shard int, t *fleet.Ticket) Stream
+	AddEntries(ctx context.Context, shard int, entries []wire.Entry, t fleet.Ticket) error
+	FindShards(ctx context.Context, values []wire.Value, replica bool, t fleet.Ticket) ([]int, error)
 	Shun(shard int)
 	Shunned(shard int) bool
 	Across(shards []int, changes *footprint.Footprint) (gid string, _ Decider)

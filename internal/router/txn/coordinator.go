@@ -53,7 +53,8 @@ type Coordinator struct {
 	origin
 	reported reportState
 	// trial takes the requests of Run while Trial is under way.
-	trial *trial
+	trial   *trial
+	lookups lookups
 }
 
 // NewCoordinator returns one for a client. Start must come before its other methods.

@@ -36,6 +36,22 @@ type commitCounts struct {
 	counts map[int]wire.Commits
 	// raced is when a statement last met such a commit.
 	raced time.Time
+	// ticks counts the changes of counts, and moved has the tick of each shard's last.
+	ticks uint64
+	moved map[int]uint64
+}
+
+func (c *commitCounts) now() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ticks
+}
+
+// movedSince reports whether some shard's count was not known at a tick.
+func (c *commitCounts) movedSince(tick uint64, shards []int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(shards, func(shard int) bool { return c.moved[shard] == 0 || c.moved[shard] > tick })
 }
 
 func (c *commitCounts) of(shards []int) map[int]wire.Commits {
@@ -54,7 +70,7 @@ func (c *commitCounts) compare(known map[int]wire.Commits, round []*exchange) (c
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.counts == nil {
-		c.counts = map[int]wire.Commits{}
+		c.counts, c.moved = map[int]wire.Commits{}, map[int]uint64{}
 	}
 	calm, ordered = true, true
 	for _, x := range round {
@@ -64,6 +80,10 @@ func (c *commitCounts) compare(known map[int]wire.Commits, round []*exchange) (c
 		before, now := known[x.part.shard], x.standing.Commits
 		calm = calm && now == before
 		ordered = ordered && now.Epoch == before.Epoch && now.Unstamped == before.Unstamped
+		if c.counts[x.part.shard] != now {
+			c.ticks++
+			c.moved[x.part.shard] = c.ticks
+		}
 		if c.counts[x.part.shard] = now; now.Epoch == before.Epoch && now != before {
 			c.raced = time.Now()
 		}
@@ -86,8 +106,11 @@ func (co *Coordinator) Trial(shards []int, run func() error) (passed bool, err e
 		return false, nil
 	}
 	defer func() { co.trial = nil }()
-	err = run()
-	return err == nil && co.trial.passed(), err
+	if err = run(); err != nil || !co.trial.passed() {
+		return false, err
+	}
+	err = co.confirmLookups(shards)
+	return err == nil, err
 }
 
 // newTrial returns nil if one would likely fail.
@@ -160,6 +183,12 @@ func (c *cutting) take() (round []*exchange, err error) {
 		calm, ordered = co.commits.compare(known, round)
 		broken := slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Broken })
 		if calm || cut.Stamp != 0 && ordered && !broken {
+			if err := co.confirmLookups(c.shards); err != nil {
+				if unskipped := skipPaused(round); unskipped != nil {
+					co.lookups.grew, err = false, unskipped
+				}
+				return nil, err
+			}
 			return round, nil
 		}
 		if err := skipPaused(round); err != nil {

@@ -87,6 +87,8 @@ type exchange struct {
 	// standing is the last that a primary gave, and paused says that its statement waits for resume.
 	standing *wire.Standing
 	paused   bool
+	// unvouched is why an entry that the node asked for could not be written.
+	unvouched error
 }
 
 // prepareExchange sets up a request for the steps that a part owes, and then these.
@@ -131,6 +133,9 @@ func (x *exchange) start() {
 	}
 	if x.ticket.Bytes > wire.MaxMessageBytes {
 		x.unsent = pgmsg.PastLimit("bytes for a statement and its values", wire.MaxMessageBytes, "Send the data in smaller statements.")
+		return
+	}
+	if x.unsent = x.vouch(); x.unsent != nil {
 		return
 	}
 	if x.outgrewReplica() {
@@ -229,6 +234,8 @@ func (x *exchange) attempt() (again bool, err error) {
 			err = &StaleCatalog{shard: x.part.shard, version: x.request.Catalog, Command: x.co.Command}
 		}
 		return false, err
+	case x.unvouched != nil:
+		return x.lose(false, x.unvouched)
 	case reply.Outcome == wire.NeedsPrimary:
 		x.part.replica = false
 	}
@@ -331,6 +338,7 @@ func (x *exchange) receive() (wire.Reply, error) {
 			return reply, nil
 		}
 		x.coverSeen(&reply)
+		x.takeEntries(&reply)
 		// Spilling first keeps the last reply back, and a tag in it from the
 		// client, until the commit has succeeded.
 		if co.Out.Spill(); co.Out.Broken {

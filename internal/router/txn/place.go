@@ -16,6 +16,8 @@ type Place struct {
 	Shards []int
 	// Rows are the Route's.
 	Rows []int
+	// Stores are the Route's.
+	Stores []wire.Value
 	// Catalog is the one that routed it.
 	Catalog *catalog.Catalog
 	Scope   wire.Scope

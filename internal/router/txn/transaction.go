@@ -54,6 +54,7 @@ type transaction struct {
 	tied bool
 	// Advisory says that it may hold advisory locks of its own.
 	Advisory bool
+	entries  earlyEntries
 	stake    stake
 	Dynamic  dynamicState
 
