@@ -60,7 +60,7 @@ func (j *job) indexing() schema.Indexing {
 
 // finishWrites runs the steps that are queued, and whatever else could need an entry.
 func (j *job) finishWrites() {
-	if j.untamed && j.indexing().Deferred {
+	if j.needsReset && j.indexing().Deferred {
 		if j.backend.Pending() { // the client's errors must keep their order, and the steps their own Sync
 			if j.exchange(stepPart); !j.ok() {
 				return

@@ -188,7 +188,7 @@ func (j *job) execute() {
 	}
 	cached := j.cached
 	tame := j.server.isTame(j.Request)
-	j.untamed = j.untamed || !tame
+	j.needsReset = j.needsReset || !tame
 	checkable := j.queueSteps()
 	// A client's own BEGIN on a replica might turn out writable after a promotion.
 	commits := j.End == wire.Prepare || (j.End == wire.Commit && !j.maintenance && (!j.onReplica() || j.open.Begin == ""))
@@ -231,7 +231,7 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 		version = schema.AnyVersion
 	}
 	j.mayEnd = true
-	if j.End == wire.Commit && !j.untamed {
+	if j.End == wire.Commit && !j.needsReset {
 		if len(j.Steps) > 0 || !j.wrote || j.tagged != j.Tag {
 			j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
 		}
@@ -240,7 +240,7 @@ func (j *job) end(kept []byte, likelyWrote bool) {
 		j.clean = j.ended
 		return
 	}
-	if j.untamed && !j.onReplica() {
+	if j.needsReset && !j.onReplica() {
 		j.queueOwn(guardPart, "", schema.FenceDeferred(j.catalog))
 	}
 	if j.End == wire.Prepare {

@@ -60,7 +60,7 @@ func chain(id uint64, text string) uint64 {
 
 // guardPlans comes before each statement of a client's.
 func (j *job) guardPlans(step *wire.Step) {
-	if !j.untamed {
+	if !j.needsReset {
 		return
 	}
 	code, judge := j.server.codeOf(j.Catalog)

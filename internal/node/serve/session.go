@@ -55,8 +55,8 @@ type session struct {
 	mayDefine int
 	planning
 
-	// untamed says that a statement may have left something in the session.
-	untamed bool
+	// needsReset says that a statement may have left something in the session.
+	needsReset bool
 	// tagged is in the WAL already. Only a savepoint, which is not tame, could undo that.
 	tagged wire.Tag
 

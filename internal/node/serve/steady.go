@@ -86,7 +86,7 @@ func (j *job) exchangeSteps(tame bool) {
 	}
 	// A tag costs a third as much here, after a write, as it does in a backend that
 	// has slept until the commit. And then it would be holding the row.
-	check, tags := schema.Check(j.Catalog), !j.untamed && !j.wrote && j.Tag != wire.Tag{}
+	check, tags := schema.Check(j.Catalog), !j.needsReset && !j.wrote && j.Tag != wire.Tag{}
 	if tags {
 		check = j.key.SealTame(j.Catalog, j.Tag, nil)
 	}

@@ -57,7 +57,7 @@ func (j *job) queueExtraChecks() {
 		j.queueOwn(guardPart, portal, schema.CheckExact(j.Catalog))
 	}
 	// A portal that an earlier version routed calls its functions as it is read.
-	if j.untamed && j.Catalog != j.catalog {
+	if j.needsReset && j.Catalog != j.catalog {
 		j.queueOwn(guardPart, portal, schema.Check(j.catalog))
 	}
 }

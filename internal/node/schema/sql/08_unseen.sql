@@ -65,14 +65,14 @@ BEGIN
         LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
     WHERE key IS NULL AND zoneproof.this_shard() <> 0
         AND EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled);
-    EXECUTE 'CREATE OR REPLACE FUNCTION zoneproof.may_have_strayed() RETURNS boolean RETURN ' || CASE
+    EXECUTE 'CREATE OR REPLACE FUNCTION zoneproof.may_have_scanned_unsharded() RETURNS boolean RETURN ' || CASE
         WHEN counters IS NULL THEN 'false'
         WHEN cardinality(counters) > most THEN 'true'
         ELSE '0 < ' || array_to_string(counters, ' + ')
     END;
 END $$;
 
-CREATE OR REPLACE FUNCTION zoneproof.require_no_stray() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.refuse_unsharded_scans() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_stat_force_next_flush();

@@ -30,7 +30,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.check_request(routed bigint) RETURNS boolean
 RETURN CASE
     WHEN routed <> zoneproof.catalog_version() AND NOT zoneproof.require_routing(routed) THEN NULL
-    WHEN zoneproof.may_have_strayed() AND NOT zoneproof.require_no_stray() THEN NULL
+    WHEN zoneproof.may_have_scanned_unsharded() AND NOT zoneproof.refuse_unsharded_scans() THEN NULL
     ELSE pg_current_xact_id_if_assigned() IS NOT NULL
 END;
 
