@@ -29,6 +29,7 @@ type Call struct {
 	RaiseFloor   *RaiseFloor   `cbor:",omitempty"`
 	ScanValues   *ScanValues   `cbor:",omitempty"`
 	PruneEntries *PruneEntries `cbor:",omitempty"`
+	Statistics   *Statistics   `cbor:",omitempty"`
 	Waiting      *Waiting      `cbor:",omitempty"`
 	Blocks       *GetBlocks    `cbor:",omitempty"` // its answer has not passed the gate
 }
@@ -43,7 +44,7 @@ type Answer struct {
 
 	Catalog *catalog.Catalog `cbor:",omitempty"`
 	Fate    Fate             `cbor:",omitempty"` // for Resolve and Decide
-	// Output is the Data of a committed request, if it was kept with its tag.
+	// Output is the Data of a committed request, if it was kept with its tag, or the rows of Statistics.
 	Output  []byte   `cbor:",omitempty"`
 	Durable wal.LSN  `cbor:",omitempty"` // covers what Resolve found or Finish did
 	Report  *Report  `cbor:",omitempty"`

@@ -66,6 +66,7 @@ func (o *Open) code(c *coder) {
 	number(c, &o.IdleLockTimeout)
 	if c.version >= 2 {
 		c.flag(&o.Joins)
+		number(c, &o.Session)
 	}
 }
 

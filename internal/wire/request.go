@@ -108,6 +108,8 @@ type Open struct {
 	IdleLockTimeout time.Duration
 	// Joins says that the transaction has a backend on another shard. It goes first.
 	Joins bool
+	// Session is the pid that the client knows its session by, or zero.
+	Session uint32
 }
 
 // Scope says which of a node's budgets a stream draws on.
