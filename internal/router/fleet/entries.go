@@ -16,6 +16,16 @@ import (
 // maxCallsAtOnce bounds the calls that one piece of work on a global index has under way.
 const maxCallsAtOnce = 64
 
+// ErrRefused says that a primary has turned down a call, and would again.
+var ErrRefused = errors.New("refused")
+
+// KeepsIndexes reports whether no node that the router reaches is too old for global indexes.
+func (f *Fleet) KeepsIndexes() bool {
+	return !slices.ContainsFunc(f.shards, func(s *shard) bool {
+		return slices.ContainsFunc(s.view.Load().links[:], func(l *nodeLink) bool { return l != nil && !l.conn.Speaks(2) })
+	})
+}
+
 // Today is the date that an entry gets if it is written now.
 func Today() wire.Date { return wire.Date(time.Now().UnixMilli()) }
 
@@ -33,7 +43,10 @@ func (f *Fleet) AddEntries(ctx context.Context, shard int, entries []wire.Entry,
 	}
 	ctx, cancel := context.WithDeadlineCause(ctx, t.Deadline(), ErrNoPrimary)
 	defer cancel()
-	return f.askAll(ctx, calls)
+	return inParallel(len(calls), func(i int) error {
+		_, err := f.Ask(ctx, calls[i].shard, calls[i].call)
+		return err
+	})
 }
 
 // FindShards returns, in order, the shards that may have rows with some values. It asks
@@ -86,7 +99,7 @@ func (f *Fleet) find(ctx context.Context, c addressed, t Ticket) (wire.Answer, e
 func (f *Fleet) Ask(ctx context.Context, shard int, call wire.Call) (wire.Answer, error) {
 	answer, err := f.shards[shard].askPrimary(ctx, call)
 	if err == nil && answer.Error != "" {
-		err = fmt.Errorf("shard %d: %s", shard, answer.Error)
+		err = fmt.Errorf("shard %d %w: %s", shard, ErrRefused, answer.Error)
 	}
 	return answer, err
 }
@@ -95,13 +108,6 @@ func (f *Fleet) Ask(ctx context.Context, shard int, call wire.Call) (wire.Answer
 type addressed struct {
 	shard int
 	call  wire.Call
-}
-
-func (f *Fleet) askAll(ctx context.Context, calls []addressed) error {
-	return inParallel(len(calls), func(i int) error {
-		_, err := f.Ask(ctx, calls[i].shard, calls[i].call)
-		return err
-	})
 }
 
 // byOwner groups items by the shards that own their hashes.

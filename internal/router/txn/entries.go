@@ -2,12 +2,14 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
 
@@ -79,7 +81,10 @@ func dated(entries []wire.Entry) []wire.Entry {
 
 func (sh *Shared) addEntries(ctx context.Context, shard int, entries []wire.Entry, t fleet.Ticket) error {
 	err := sh.fleet.AddEntries(ctx, shard, entries, t)
-	if err != nil && ctx.Err() == nil {
+	switch {
+	case errors.Is(err, fleet.ErrRefused):
+		return pgmsg.Unsupported("a global index cannot be kept, because "+err.Error(), "Finish the upgrade, or drop the index with zoneproof.drop_global_index.")
+	case err != nil && ctx.Err() == nil:
 		return fmt.Errorf("an entry of a global index could not be written: %w", err)
 	}
 	return err
