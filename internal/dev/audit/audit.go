@@ -34,7 +34,7 @@ type Config struct {
 
 // DefaultConfig is a run of a few minutes on a local cluster.
 func DefaultConfig() Config {
-	return Config{Shards: 3, Seed: 1, Clients: 33, Duration: 3 * time.Minute, Round: time.Minute}
+	return Config{Shards: 3, Seed: 1, Clients: 3 * len(trades), Duration: 3 * time.Minute, Round: time.Minute}
 }
 
 // Run audits a cluster, and returns an error if a promise was broken or could not be

@@ -54,6 +54,7 @@ func Check(h *History) []Violation {
 	c.checkOutcomes()
 	c.checkSequences()
 	c.checkResults()
+	c.checkLookups()
 	return c.found
 }
 

@@ -103,7 +103,7 @@ func (c *checker) checkResults() {
 			c.checkOneMoment(r, result, together)
 			for _, row := range result.Rows {
 				switch writer := c.requests[row.Writer]; {
-				case c.versions[row.Key] == nil: // already reported
+				case c.versions[row.Key] == nil: // a parcel, or already reported
 				case !c.isTrue(row) || writer != nil && writer.Start > result.End:
 					c.broken(TrueRows, "%v was shown %+v, which had not been committed", r, row)
 				case result.Replica:

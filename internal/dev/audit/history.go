@@ -27,7 +27,7 @@ func (s Span) length() time.Duration { return s.End - s.Start }
 
 // Row is a counter or a receipt. Each write of a counter adds one to Version and
 // puts its request's ID in Writer, so a row says exactly which writes it reflects.
-// A receipt is only ever inserted, and has Version 0. No two tables share a key.
+// A receipt is only ever inserted, and has Version 0. No two counters share a key.
 type Row struct {
 	Key     int64 `json:"k"`
 	Version int64 `json:"v"`
@@ -78,6 +78,8 @@ type Result struct {
 	Rows []Row `json:",omitempty"`
 	// Sum is the total of all balances, if the statement asked for that.
 	Sum *int64 `json:",omitempty"`
+	// ParcelsOf is the request whose parcels the statement looked up, if it did.
+	ParcelsOf int64 `json:",omitempty"`
 	// Replica means that the session allowed a replica to answer.
 	Replica bool `json:",omitempty"`
 	// TokenOf is the request whose token the session had been given.

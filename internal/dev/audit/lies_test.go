@@ -82,6 +82,14 @@ var lies = []struct {
 			}
 		}
 	}},
+	{"a lookup finds half of a commit", OneMoment, func(f forger) { f.addLookup(Result{}, 1) }},
+	{"a lookup misses an acknowledged commit", Linearizable, func(f forger) { f.addLookup(Result{}, 0) }},
+	{"a replica's lookup misses an old commit", Fresh, func(f forger) { f.addLookup(Result{Replica: true}, 0) }},
+	{"a lookup ignores its token", Token, func(f forger) { f.committed("lookup with a token").Results[0].Rows = nil }},
+	{"a lookup finds a row twice", TrueRows, func(f forger) {
+		result := &f.committed("lookup with a token").Results[0]
+		result.Rows = append(result.Rows, result.Rows[0])
+	}},
 	{"a failed transaction's number is given again", Sequences, func(f forger) {
 		f.Requests = append(f.Requests, &Request{ID: -1, Outcome: NotApplied, Draws: f.committed("receipt").Draws})
 	}},
@@ -138,6 +146,13 @@ func (f forger) addRead(kind string, w *Request, after time.Duration, versions i
 	}
 	result := Result{Span: Span{at, at}, Rows: []Row{f.earlier(w.Results[0].Rows[0], versions)}, Replica: kind != "read"}
 	f.Requests = append(f.Requests, &Request{ID: -int64(len(f.Requests)), Kind: kind, Span: result.Span, Outcome: Committed, Results: []Result{result}})
+}
+
+// addLookup adds one, long after a commit of two parcels, that finds only some.
+func (f forger) addLookup(result Result, found int) {
+	w := f.committed("parcels in a block")
+	result.Span, result.ParcelsOf, result.Rows = Span{time.Hour, time.Hour}, w.ID, []Row{{Key: w.Writes[0], Writer: w.ID}}[:found]
+	f.Requests = append(f.Requests, &Request{ID: -1, Span: result.Span, Outcome: Committed, Results: []Result{result}})
 }
 
 // earlier returns another true version of a row.

@@ -110,16 +110,22 @@ func writeThenReadReplica(ctx context.Context, c *client) {
 	via := c.primary()
 	wrote := c.send(ctx, via, pick(c.random, []work{increments[0], transfers[0]}))
 	if wrote.Outcome == Committed {
-		c.send(ctx, &c.replica, pick(c.random, tokenReads(wrote, via.conn.PgConn().ParameterStatus("zoneproof.token"))))
+		c.send(ctx, &c.replica, pick(c.random, tokenReads(wrote, tokenOf(via))))
 	}
+}
+
+func tokenOf(via *connection) string { return via.conn.PgConn().ParameterStatus("zoneproof.token") }
+
+func (a *attempt) setToken(wrote *Request, token string) error {
+	a.tokenOf = wrote.ID
+	return a.exec("SET zoneproof.token = '" + strings.ReplaceAll(token, "'", "''") + "'")
 }
 
 func tokenReads(wrote *Request, token string) []work {
 	readWritten := func(a *attempt) error {
-		if err := a.exec("SET zoneproof.token = '" + strings.ReplaceAll(token, "'", "''") + "'"); err != nil {
+		if err := a.setToken(wrote, token); err != nil {
 			return err
 		}
-		a.tokenOf = wrote.ID
 		return a.read(wrote.Writes, allAccounts+" WHERE k = ANY ($1)", wrote.Writes)
 	}
 	return []work{

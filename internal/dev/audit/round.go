@@ -21,6 +21,7 @@ type round struct {
 	seed      uint64
 	started   time.Time
 	lastID    atomic.Int64
+	sent      sentParcels
 	consumers []*consumer
 }
 

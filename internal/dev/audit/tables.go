@@ -17,13 +17,15 @@ const (
 )
 
 // recorded are the tables whose rows the history accounts for.
-var recorded = []string{"accounts", "guards", "guarded", "receipts"}
+var recorded = []string{"accounts", "guards", "guarded", "receipts", "parcels"}
 
 const definitions = `
 CREATE TABLE accounts (k bigint PRIMARY KEY, v bigint NOT NULL, writer bigint NOT NULL, balance bigint NOT NULL);
 CREATE TABLE guards (LIKE accounts INCLUDING ALL);
 CREATE TABLE guarded (LIKE accounts INCLUDING ALL);
 CREATE TABLE receipts (LIKE accounts, number bigserial);
+CREATE TABLE parcels (LIKE accounts);
+CREATE INDEX ON parcels (writer);
 CREATE TABLE claims (k bigint PRIMARY KEY);
 CREATE TABLE markers (k bigint, id bigint);
 CREATE TABLE orders (k bigserial PRIMARY KEY);
@@ -113,7 +115,7 @@ func (t *tables) create(ctx context.Context, conn *pgx.Conn) error {
 			return fmt.Errorf("%.40q: %w", sql, err)
 		}
 	}
-	return nil
+	return indexParcels(ctx, conn)
 }
 
 // readStored returns the rows of the recorded tables, in an order that depends only on their content.

@@ -10,7 +10,7 @@ import (
 var trades = []func(context.Context, *client){
 	anyOf(increments, 0), anyOf(transfers, 0), anyOf(reads, 0), anyOf(wideReads, 0),
 	underLock, underLock, anyOf(inserts, 5*time.Millisecond), writeThenReadReplica,
-	anyOf(transfers, 0), anyOf(reads, 0), readReplica,
+	anyOf(transfers, 0), anyOf(reads, 0), readReplica, sendParcels, anyOf(lookups, 0),
 }
 
 func anyOf(works []work, rest time.Duration) func(context.Context, *client) {
@@ -23,7 +23,10 @@ func anyOf(works []work, rest time.Duration) func(context.Context, *client) {
 // kinds names every kind of request. A run in which one never succeeds has not checked it.
 func kinds() []string {
 	var names []string
-	for _, works := range [][]work{increments, transfers, inserts, reads, wideReads, replicaReads, tokenReads(nil, "")} {
+	for _, works := range [][]work{
+		increments, transfers, inserts, reads, wideReads, replicaReads, tokenReads(nil, ""),
+		parcelWrites, lookups, {replicaLookup, tokenLookup(nil, "")},
+	} {
 		for _, w := range works {
 			names = append(names, w.kind)
 		}
