@@ -59,6 +59,8 @@ func (r Request) validate(direct bool) error {
 		return fmt.Errorf("slow, and only slow, takes a --delay above 0 and up to %s, a --loss of up to %d percent, or both", maxDelay, maxLoss)
 	case (len(r.Peers) > 0 && !onLinks) || (r.OneWay && len(r.Peers) == 0):
 		return errors.New("only cut and slow take --to, and --one-way needs it")
+	case r.Loss > 0:
+		return network.CanDrop()
 	}
 	return nil
 }

@@ -52,7 +52,7 @@ func (m *Machine) weigh(elapsed time.Duration) {
 			excess = min(max(own.total()-2*other.total()-margin, -mostPerTick), mostPerTick)
 		}
 		if excess > 0 {
-			excess = excess * excess / mostPerTick
+			excess = time.Duration(float64(excess) * float64(excess) / float64(mostPerTick))
 		}
 		v.against[seat] = min(max(v.against[seat]+excess, 0), 2*needed)
 	}
@@ -73,7 +73,8 @@ func (m *Machine) evidenceNeeded() time.Duration {
 	if m.fitness.Lossy {
 		lag += lossTicks * TickInterval
 	}
-	return conviction + min(lag, time.Second)/TickInterval*mostPerTick
+	ticks := int(min(lag, time.Second) / TickInterval)
+	return conviction + time.Duration(ticks)*mostPerTick
 }
 
 // comparable says that all three seats are at work and measured. With two, every

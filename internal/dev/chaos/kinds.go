@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zoneproof/internal/dev"
+	"zoneproof/internal/dev/network"
 	"zoneproof/internal/topology"
 )
 
@@ -159,6 +160,10 @@ func slowReplica(e *episode) {
 func (e *episode) slowDown(target string) {
 	delay, loss := time.Millisecond+e.upTo(longestDelay/4), 1+e.random.Float64()*(mostLoss-1)
 	request := oneOf(e, dev.Request{Delay: delay}, dev.Request{Loss: loss}, dev.Request{Delay: delay, Loss: loss})
+	if err := network.CanDrop(); request.Loss > 0 && err != nil {
+		e.note("a delay instead of loss: %v", err)
+		request = dev.Request{Delay: delay}
+	}
 	request.Action, request.Targets = dev.Slow, []string{target}
 	e.endure(e.impair(request))
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev"
+	"zoneproof/internal/dev/network"
 )
 
 // Do applies any request, and returns the names of the processes that it chose.
@@ -57,7 +58,11 @@ func (c *Cluster) Slow(delay time.Duration, targets ...string) []string {
 }
 
 // Lose drops a percentage of the packets between each target and the rest of the cluster, each way.
+// It skips the test if this user may not drop any.
 func (c *Cluster) Lose(percent float64, targets ...string) []string {
+	if err := network.CanDrop(); err != nil {
+		c.t.Skip(err)
+	}
 	return c.Do(dev.Request{Action: dev.Slow, Targets: targets, Loss: percent})
 }
 

@@ -18,6 +18,19 @@ func (f *flow) applyLoss() error {
 	if f.loss = loss; loss == 0 {
 		return unix.SetsockoptInt(f.source.fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
 	}
+	return dropShare(f.source.fd, loss)
+}
+
+// CanDrop says why this process may not drop packets, or gives nil.
+func CanDrop() error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dropShare(fd, 1), unix.Close(fd))
+}
+
+func dropShare(fd int, loss float64) error {
 	const random = 1<<32 - 0x1000 + 56 // SKF_AD_OFF + SKF_AD_RANDOM
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: random},
@@ -26,9 +39,8 @@ func (f *flow) applyLoss() error {
 		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32},
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if err := unix.SetsockoptSockFprog(f.source.fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program); err != nil {
-		f.loss = 0
-		return fmt.Errorf("drop packets with a socket filter: %w", err)
+	if err := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program); err != nil {
+		return fmt.Errorf("dropping packets takes a socket filter, which recent kernels allow only with CAP_NET_ADMIN: %w", err)
 	}
 	return nil
 }
