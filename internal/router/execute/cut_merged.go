@@ -21,17 +21,33 @@ const (
 	pinSQL       = "SELECT zoneproof.open_step('" + sourcePortal + "', '" + stepPortal + "') FROM (SELECT pg_catalog.generate_series(1, 1000000000)) AS steps"
 )
 
-// pinScans takes a cut for such a query.
-func (m *merging) pinScans(query *merge.Query, x *merge.Execution) error {
-	s := m.s
-	if m.uncut = m.explains || s.ReadsReplicas(m.alone); m.uncut {
-		return nil
+const repeatableReadSQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+
+// run starts a query, on one cut if it is such a one.
+func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, error) {
+	if m.uncut = m.explains || m.s.ReadsReplicas(m.alone); m.uncut {
+		return query.Run(x)
 	}
 	count, shards, err := query.Scans(x)
-	if err != nil || count < 2 || !s.View.CanPause(shards) {
-		return err
+	switch {
+	case err != nil:
+		return nil, err
+	case count < 2 || !m.s.View.CanPause(shards):
+		return query.Run(x)
 	}
-	m.uncut, m.cut, m.pinned = true, true, true
+	if m.uncut = true; query.JoinsByKey() {
+		return m.runByKey(query, x, shards)
+	}
+	if err := m.pinShards(shards); err != nil {
+		return nil, err
+	}
+	return query.Run(x)
+}
+
+// pinShards takes a cut, whose snapshots all later steps use.
+func (m *merging) pinShards(shards []int) error {
+	s := m.s
+	m.cut, m.pinned, m.pinnedOn = true, true, shards
 	if m.alone {
 		return m.repeatReads(shards)
 	}
@@ -51,7 +67,7 @@ func (m *merging) repeatReads(shards []int) error {
 	return m.s.co.Cut(shards, &m.place.Footprint, func(shard int) txn.Request {
 		begin := "ROLLBACK AND CHAIN"
 		if !m.s.Tx.IsOpen(shard) {
-			begin = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
+			begin = repeatableReadSQL
 		}
 		return txn.Request{Steps: []wire.Step{txn.QuietStep(begin), {Op: wire.Query, SQL: "SELECT"}}, Catalog: m.place.Catalog, Scope: wire.ManyShards, Whole: true}
 	})
@@ -59,8 +75,8 @@ func (m *merging) repeatReads(shards []int) error {
 
 // underPin opens a step's cursor on its shards, and returns the Bind that reads it.
 func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
-	if m.pin == "" || shards == nil {
-		return bind, nil
+	if err := m.reach(shards); err != nil || m.pin == "" || shards == nil {
+		return bind, err
 	}
 	params, formats := pgmsg.CutResultFormats(bind.Values)
 	// Only the step's own text gives the types of the parameters that the router has added.

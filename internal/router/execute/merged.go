@@ -51,6 +51,9 @@ type merging struct {
 	// pinned says that its shards keep one snapshot for all steps, and pin names the portal that does, if any.
 	pinned bool
 	pin    string
+	// pinnedOn lists those shards, and pinsOnArrival says that each takes its snapshot at its first step.
+	pinnedOn      []int
+	pinsOnArrival bool
 	// rows is nil once it is over, and held is its share of maxMergeBytes.
 	rows *merge.Rows
 	held int
@@ -109,7 +112,7 @@ func (x *merged) start(s *Session, p *portal, staysOpen bool, read func(*merging
 			}
 			return err
 		})
-		if !m.cut || !fresh || !again.allow(s, err) || !s.Out.Rewind(mark) {
+		if !m.cut && !m.pinned || !fresh || !again.allow(s, err) || !s.Out.Rewind(mark) {
 			break
 		}
 		s.Tx.LeaveAll()
@@ -146,10 +149,7 @@ func (m *merging) start(p *portal, staysOpen bool) error {
 	}
 	query, err := s.mergedQuery(st, x)
 	if err == nil {
-		err = m.pinScans(query, x)
-	}
-	if err == nil {
-		m.rows, err = query.Run(x)
+		m.rows, err = m.run(query, x)
 	}
 	return err
 }
@@ -249,7 +249,9 @@ func (m *merging) execute(maxRows uint32) error {
 			return err
 		}
 		if body == nil {
-			m.release()
+			if m.release(); m.alone && m.pinned {
+				s.Tx.LeaveAll() // which spares the client the wait for their rollbacks
+			}
 			break
 		}
 		s.Out.Message(pgmsg.DataRow, body...)

@@ -79,7 +79,7 @@ func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page,
 	rest := []wire.Step{{Op: wire.Execute, Portal: mergePortal, MaxRows: uint32(rows)}, closeStep(mergePortal)}
 	return m.onCut(shards, named, func() ([]merge.Page, error) {
 		return m.request(shards, st.Final, func(shard int) ([]wire.Step, wire.End) {
-			if m.alone && !m.s.Tx.IsOpen(shard) {
+			if m.alone && !m.pinned && !m.s.Tx.IsOpen(shard) {
 				return []wire.Step{bind, {Op: wire.Execute, MaxRows: uint32(rows)}}, wire.Commit
 			}
 			return append([]wire.Step{named}, rest...), wire.Stay
@@ -137,6 +137,8 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 	s, scope, tally, reads := m.s, wire.ManyShards, new(pageTally), shards != nil && !m.cut
 	if shards == nil {
 		shards, scope = []int{s.NearbyShard()}, wire.NoKey
+	} else if m.pinsOnArrival && !s.Tx.Untouched() {
+		scope = wire.NoKey // it holds backends while it waits for these, so it must go first, as a transaction does
 	}
 	sinks := make([]pageSink, 0, len(shards))
 	err := s.co.Run(txn.Fan{Shards: shards, Request: func(shard int) txn.Request {
@@ -149,6 +151,9 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 		binds := slices.ContainsFunc(r.Steps, func(step wire.Step) bool { return step.Op == wire.Bind })
 		if binds && m.pin != "" && scope != wire.NoKey { // a FETCH, whose cursor would keep DDL from its tables
 			r.Steps = append(r.Steps, closeStep(stepPortal))
+		}
+		if m.pinsOnArrival && !s.Tx.IsOpen(shard) {
+			r.Steps = slices.Insert(r.Steps, 0, txn.QuietStep(repeatableReadSQL))
 		}
 		if binds && reads {
 			r.Footprint = &m.place.Footprint

@@ -38,6 +38,10 @@ type step struct {
 	inOrder bool
 	// totals says that it only adds up the columns of its one input, and counts that its own results add up.
 	totals, counts bool
+	// unjoined is set for a step that gives only the rows of a table that match its one input. It gives
+	// them all, in case that input is too large to send. Keys is set if the input names their shards.
+	unjoined *step
+	keys     *keySource
 	// wasSmall says that each shard's rows last fitted in a page.
 	wasSmall atomic.Bool
 }
@@ -72,6 +76,7 @@ func Compile(x *Execution) (*Query, error) {
 	if (len(find[*pg.SelectStmt](node))+len(find[*pg.RangeVar](node)))*len(c.SQL) > maxTriedBytes { // each may be searched or copied whole
 		return nil, errTooComplex
 	}
+	c.dropSchemas(node)
 	if err := c.joinSequences(node); err != nil {
 		return nil, err
 	}

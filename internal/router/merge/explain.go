@@ -51,15 +51,26 @@ func (e *explainer) step(st *step) error {
 		}
 		notes = append(notes, fmt.Sprint("with the rows of step ", 1+slices.Index(e.steps, in.step)))
 	}
-	shards, err := e.shardsOf(st)
+	shardsOf := e.shardsOf
+	if e.Plan.Explain.Analyze {
+		shardsOf = e.shardsWithKeys
+	}
+	shards, err := shardsOf(st)
 	if err != nil {
 		return err
+	}
+	route := Route(shards, len(e.Topology.Shards))
+	if st.keys != nil {
+		route = fmt.Sprint("the shards of the keys from step ", 1+slices.Index(e.steps, st.keys.input.step))
 	}
 	if st.order != nil && len(shards) > 1 {
 		notes = append(notes, "merged in order")
 	}
 	e.steps = append(e.steps, st)
-	e.say("Step %d: %s%s", len(e.steps), Route(shards, len(e.Topology.Shards)), strings.Join(notes, ", "))
+	e.say("Step %d: %s%s", len(e.steps), route, strings.Join(notes, ", "))
+	if st.keys != nil && len(shards) == 0 {
+		return nil
+	}
 	w, err := e.window(st.bounds)
 	if err != nil {
 		return err
@@ -75,7 +86,7 @@ func (e *explainer) step(st *step) error {
 	}
 	pages, err := e.Shards.Run(shards, statement, 0)
 	for _, page := range pages {
-		if len(shards) > 1 {
+		if len(shards) > 1 || st.keys != nil {
 			e.say("Shard %d:", page.Shard)
 		}
 		e.rows = appendRows(e.rows, page.Rows, 1)

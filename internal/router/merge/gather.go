@@ -5,8 +5,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
-
-	"zoneproof/internal/router/plan"
 )
 
 // reach says what to read beforehand, as inputs. Each includes the subqueries.
@@ -25,8 +23,8 @@ func (c *compiler) gather(stmt *pg.SelectStmt, reach reach, ctes []string) (chan
 	if reach == nothing {
 		return false, nil
 	}
-	g := gatherer{compiler: c, reach: reach, whole: proto.CloneOf(stmt)}
-	g.level(stmt, ctes)
+	g := gatherer{compiler: c, reach: reach, whole: proto.CloneOf(stmt), names: countNames(stmt), subqueries: map[*pg.SelectStmt]*input{}}
+	g.level(stmt, ctes, nil)
 	return g.changed, g.err
 }
 
@@ -34,12 +32,16 @@ type gatherer struct {
 	*compiler
 	reach reach
 	// whole is the query as it was.
-	whole   *pg.SelectStmt
-	changed bool
-	err     error
+	whole *pg.SelectStmt
+	// names is its countNames, and subqueries has those that have become inputs.
+	names      map[string]int
+	subqueries map[*pg.SelectStmt]*input
+	changed    bool
+	err        error
 }
 
-func (g *gatherer) level(stmt *pg.SelectStmt, ctes []string) {
+// level gathers for one query. Outer are the members of those around it that it can name without doubt.
+func (g *gatherer) level(stmt *pg.SelectStmt, ctes []string, outer []*member) {
 	ctes = slices.Concat(ctes, withNames(stmt))
 	var inner []*pg.SelectStmt
 	walk(stmt, func(node proto.Message) bool {
@@ -54,17 +56,21 @@ func (g *gatherer) level(stmt *pg.SelectStmt, ctes []string) {
 		}
 		return !ok || sub == stmt
 	})
-	if g.reach > subqueries {
-		for _, item := range stmt.GetFromClause() {
-			g.fromItem(item, stmt, ctes)
-		}
-	}
+	var dependent []*pg.SelectStmt
 	for _, sub := range inner {
 		if standsAlone(sub, ctes) {
 			g.subquery(sub)
 		} else {
-			g.level(sub, ctes)
+			dependent = append(dependent, sub)
 		}
+	}
+	if g.reach > subqueries {
+		members := g.membersOf(stmt, ctes)
+		g.tables(members, outer, stmt)
+		outer = slices.Concat(outer, slices.DeleteFunc(members, func(m *member) bool { return m.input == nil || g.names[m.alias] != 1 }))
+	}
+	for _, sub := range dependent {
+		g.level(sub, ctes, outer)
 	}
 }
 
@@ -74,7 +80,8 @@ func standsAlone(sub *pg.SelectStmt, ctes []string) bool {
 
 func (g *gatherer) subquery(sub *pg.SelectStmt) {
 	c, query := g.compiler, proto.CloneOf(sub)
-	rows := c.newInput(&input{early: true, compile: func() (*step, []column, error) { return c.asInput(query, c.query) }})
+	g.subqueries[sub] = &input{early: true, compile: func() (*step, []column, error) { return c.asInput(query, c.query) }}
+	rows := c.newInput(g.subqueries[sub])
 	proto.Reset(sub)
 	proto.Merge(sub, newSelect([]*pg.Node{star()}, rows))
 	g.changed = g.changed || g.reach == subqueries
@@ -106,58 +113,52 @@ func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []F
 	return st, columns, err
 }
 
-// fromItem replaces the tables in an item of FROM. Level is the query whose WHERE
-// may filter them first, if any.
-func (g *gatherer) fromItem(item *pg.Node, level *pg.SelectStmt, ctes []string) {
-	if join := item.GetJoinExpr(); join != nil {
-		left, right, kind := level, level, join.GetJointype()
-		if join.GetAlias() != nil || kind == pg.JoinType_JOIN_FULL || kind == pg.JoinType_JOIN_RIGHT {
-			left = nil
+// tables replaces those of a query's members that are within reach, or are the source of a join.
+func (g *gatherer) tables(members, outer []*member, level *pg.SelectStmt) {
+	if g.reach == shardedTables {
+		members = planJoins(members, outer, level)
+	}
+	c, whole, sources := g.compiler, g.whole, map[*member]bool{}
+	for _, m := range slices.Backward(members) {
+		if m.sharded != (g.reach == shardedTables) && !sources[m] {
+			continue
 		}
-		if join.GetAlias() != nil || kind == pg.JoinType_JOIN_FULL || kind == pg.JoinType_JOIN_LEFT {
-			right = nil
+		if m.join != nil {
+			sources[m.join.source] = true
 		}
-		g.fromItem(join.GetLarg(), left, ctes)
-		g.fromItem(join.GetRarg(), right, ctes)
+		m.input = &input{early: true, compile: func() (*step, []column, error) { return c.table(m, whole) }}
+		m.rows = c.newInput(m.input)
+		m.item.Node = subquery(newSelect([]*pg.Node{star()}, m.rows), m.alias).GetNode()
+		g.changed = true
 	}
-	table := item.GetRangeVar()
-	if table == nil || mentions(table, ctes) || g.err != nil {
-		return
-	}
-	var route *plan.Plan
-	if route, g.err = g.routeOf(newSelect(nil, item)); route == nil || route.Scatters() != (g.reach == shardedTables) {
-		return
-	}
-	c, whole, level := g.compiler, g.whole, proto.CloneOf(level)
-	rows := c.newInput(&input{early: true, compile: func() (*step, []column, error) { return c.table(table, level, whole) }})
-	item.Node = subquery(newSelect([]*pg.Node{star()}, rows), aliasOf(table)).GetNode()
-	g.changed = true
 }
 
 // table compiles a scan of the rows and columns that a query can need of a table.
-func (c *compiler) table(table *pg.RangeVar, level, whole *pg.SelectStmt) (*step, []column, error) {
-	from := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: table}}
-	fields, err := c.describe(newSelect([]*pg.Node{star()}, from))
-	if err != nil {
-		return nil, nil, err
-	}
-	used, all := usedNames(whole, aliasOf(table), fields)
-	var values, filters []*pg.Node
-	for _, field := range fields {
+func (c *compiler) table(m *member, whole *pg.SelectStmt) (*step, []column, error) {
+	used, all := usedNames(whole, m.alias, m.fields)
+	var values []*pg.Node
+	for _, field := range m.fields {
 		if all || used[field.Name] {
 			values = append(values, columnRef(field.Name))
 		}
 	}
-	for _, condition := range conjuncts(level.GetWhereClause()) {
-		if concernsOnly(condition, aliasOf(table), fields, level) {
-			filters = append(filters, condition)
+	scan := func(filters []*pg.Node) *pg.SelectStmt {
+		stmt := newSelect(values, &pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.table}})
+		if len(filters) > 0 {
+			stmt.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, filters, 0)
 		}
+		return stmt
 	}
-	scan := newSelect(values, from)
-	if len(filters) > 0 {
-		scan.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, filters, 0)
+	unjoined, columns, err := c.asInput(scan(m.filters), func(*pg.SelectStmt, []Field) (*step, error) { return nil, c.refusal })
+	if m.join == nil || err != nil {
+		return unjoined, columns, err
 	}
-	return c.asInput(scan, func(*pg.SelectStmt, []Field) (*step, error) { return nil, c.refusal })
+	text, err := c.render(scan(append(slices.Clone(m.filters), m.join.filter())))
+	if err != nil {
+		return nil, nil, err
+	}
+	c.bytes += len(text.sql)
+	return &step{text: text, route: unjoined.route, width: unjoined.width, keys: m.join.keys(m), unjoined: unjoined}, columns, nil
 }
 
 // usedNames returns the names in a query, or says that it may use every column of a table.
@@ -194,15 +195,4 @@ func conjuncts(condition *pg.Node) (all []*pg.Node) {
 		all = append(all, conjuncts(arg)...)
 	}
 	return all
-}
-
-// concernsOnly reports whether a condition depends on nothing but one table's row.
-// A bare name may be that of a column that a join merged.
-func concernsOnly(condition *pg.Node, alias string, fields []Field, level *pg.SelectStmt) bool {
-	merges := slices.ContainsFunc(find[*pg.JoinExpr](level), func(j *pg.JoinExpr) bool { return j.GetIsNatural() || len(j.GetUsingClause()) > 0 })
-	foreign := func(ref *pg.ColumnRef) bool {
-		qualifier, name := lastTwo(ref.GetFields())
-		return qualifier != alias && (qualifier != "" || merges) || !hasField(fields, name)
-	}
-	return !has[*pg.FuncCall](condition) && !has[*pg.SubLink](condition) && !slices.ContainsFunc(find[*pg.ColumnRef](condition), foreign)
 }

@@ -136,9 +136,9 @@ func (r *run) onShards(st *step, statement Statement, w window) (stream, error) 
 
 // scan gathers a step's inputs, and starts it on its shards.
 func (r *run) scan(st *step, statement Statement, w window) (*merger, error) {
-	shards, err := r.shardsOf(st)
-	if err != nil {
-		return nil, err
+	shards, err := r.shardsWithKeys(st)
+	if err != nil || st.keys != nil && len(shards) == 0 {
+		return r.newMerger(st, nil), err
 	}
 	inputs, err := r.inputsOf(st)
 	if err != nil {
@@ -149,7 +149,11 @@ func (r *run) scan(st *step, statement Statement, w window) (*merger, error) {
 		size += len(param)
 	}
 	if size*len(shards) > maxSentBytes {
-		return nil, ErrTooLarge
+		if st.unjoined == nil {
+			return nil, ErrTooLarge
+		}
+		statement.SQL = st.unjoined.sql
+		return r.scan(st.unjoined, statement, w)
 	}
 	statement.Params = slices.Concat(inputs, statement.Params)
 	few := !w.ties && w.count <= int64(fewRows/max(len(shards), 1))
@@ -176,14 +180,20 @@ func (r *run) firstPages(st *step, shards []int, statement Statement, few bool) 
 
 func (r *run) inputsOf(st *step) (params [][]byte, err error) {
 	for _, in := range st.inputs {
-		if r.gathered[in] == nil {
-			if r.gathered[in], err = r.gather(in); err != nil {
-				return nil, in.explain(err)
-			}
+		own, err := r.paramsOf(in)
+		if err != nil {
+			return nil, err
 		}
-		params = append(params, r.gathered[in]...)
+		params = append(params, own...)
 	}
 	return params, nil
+}
+
+func (r *run) paramsOf(in *input) (_ [][]byte, err error) {
+	if r.gathered[in] == nil {
+		r.gathered[in], err = r.gather(in)
+	}
+	return r.gathered[in], in.explain(err)
 }
 
 // explain disowns an error in data that one PostgreSQL might never have evaluated.
