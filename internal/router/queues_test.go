@@ -16,7 +16,6 @@ import (
 
 func TestQueues(t *testing.T) {
 	f := newFixture(t, dev.Options{Routers: 1, Settings: map[string]string{"max_connections": "400"}})
-	f.session(t, 0).must(addToA) // a shard's first second counts as the end of a failover
 
 	t.Run("idle transactions leave backends to others", func(t *testing.T) {
 		for range 200 {
@@ -35,7 +34,6 @@ func TestQueues(t *testing.T) {
 			require.NoError(t, err)
 			t.Cleanup(func() { _ = pool[i].Close(context.Background()) })
 		}
-		time.Sleep(time.Second)
 		for _, conn := range pool {
 			_, err := conn.Exec(t.Context(), f.Replace(addToB))
 			require.NoError(t, err)

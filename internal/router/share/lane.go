@@ -14,7 +14,7 @@ const (
 	slowFactor  = 3
 	slowFloor   = 10 * time.Millisecond
 	clearlySlow = 50 * time.Millisecond
-	standing    = 150 * time.Millisecond
+	standing    = 250 * time.Millisecond
 )
 
 // Kind separates requests whose times can't be compared.
@@ -62,21 +62,22 @@ func (l *lane) slow(now time.Time, usual time.Duration) bool {
 
 type shard struct {
 	lanes [kinds]lane
-	// epoch is the last that a request saw, and changed when that was new.
+	// epoch is the highest that a request saw, and changed when one last saw a failover.
 	epoch   wal.Epoch
 	changed time.Time
 }
 
 // recovering reports whether a shard has no primary, or has only just got one.
 func (s *shard) recovering(now time.Time, epoch wal.Epoch) bool {
-	if epoch == 0 || epoch != s.epoch {
-		s.epoch, s.changed = epoch, now
+	if epoch == 0 || s.epoch != 0 && epoch != s.epoch {
+		s.changed = now
 	}
+	s.epoch = max(s.epoch, epoch)
 	return now.Sub(s.changed) < recovery
 }
 
 // recovery is how long a new primary may take over its backlog.
-const recovery = time.Second
+const recovery = 2 * time.Second
 
 type lanes struct {
 	shards []shard

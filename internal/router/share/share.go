@@ -8,7 +8,7 @@
 //
 //   - Its shard or key has for a while been much slower than the others. When all are
 //     slow, the best place to wait is the application's own queue.
-//   - Such requests hold more of its pool than is left free.
+//   - Such requests hold at least half of its pool, and little of the rest is free.
 //   - The pool is also used for other shards or keys.
 //
 // The package has no I/O and no clock of its own.
@@ -54,6 +54,12 @@ type pool struct {
 	varied, mixed time.Time
 }
 
+// filledBy leaves a lane up to two thirds of a pool that nothing else wants, and half of any.
+func (p *pool) filledBy(connections int) bool {
+	free := p.size - p.busy - 1
+	return 2*connections >= p.size && connections > 2*free
+}
+
 // Connection is one client's. The zero value is ready.
 type Connection struct {
 	pool          *pool
@@ -69,8 +75,9 @@ type Request struct {
 	Pool  PoolID
 	Shard int
 	Kind  Kind
-	// Key is zero for none.
-	Key uint64
+	// Key is zero for none. Statement tells apart transactions that begin differently, since
+	// they may well want different rows of the key.
+	Key, Statement uint64
 	// FanOut marks a part of a statement that also waits for other shards.
 	FanOut bool
 	// Joins says that the transaction has work on another shard to lose. It is never refused.
@@ -116,16 +123,16 @@ func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, e
 	defer r.mu.Unlock()
 	p, s := r.poolOf(c, request.Pool), &r.shards[request.Shard]
 	v := Visit{referee: r, connection: c, shard: &s.lanes[request.Kind], kind: request.Kind}
-	if request.Kind == Write {
-		v.key, v.keyID = r.keys[request.Key], request.Key
+	if request.Kind == Write && request.Key != 0 {
+		v.keyID = request.Key + request.Statement
+		v.key = r.keys[v.keyID]
 	}
 	slow, refusal := r.slowLane(now, &v)
 	c.note(now, request, slow != nil)
 
 	// A failover's backlog is held, however long it is (rule 13).
 	refusable := !s.recovering(now, request.Epoch) && !request.Joins
-	free := p.size - p.busy - 1
-	if refusable && slow != nil && slow.visits >= crowd && p.stuck > free && 4*p.stuck >= p.size && now.Sub(p.mixed) < memory {
+	if refusable && slow != nil && slow.visits >= crowd && p.filledBy(p.stuck) && now.Sub(p.mixed) < memory {
 		slow.suspected = now
 		return Visit{}, refusal
 	}
@@ -135,7 +142,7 @@ func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, e
 	}
 	if v.key != nil {
 		v.key.visits++
-		if refusable && v.key.visits > max(crowd, free) && now.Sub(p.varied) < memory {
+		if refusable && v.key.visits > crowd && p.filledBy(v.key.visits) && now.Sub(p.varied) < memory {
 			v.Patience = crowdedPatience
 		}
 	}

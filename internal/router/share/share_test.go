@@ -127,9 +127,9 @@ func (s *sale) keyOn(choices ...uint64) uint64 {
 
 const hotKey, machine = uint64(shards), "that all shards share"
 
-// warm gets past the time in which the shards count as recovering.
+// warm shows the referee what is usual.
 func (s *sale) warm(a *application) {
-	s.run(2*recovery, func() { s.buy(a, new(buyers), s.keyOn(0, 1, 2, 3)) })
+	s.run(time.Second, func() { s.buy(a, new(buyers), s.keyOn(0, 1, 2, 3)) })
 }
 
 func TestAHotKeyLeavesThePoolToTheOthers(t *testing.T) {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"hash/maphash"
 	"net/netip"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"zoneproof/internal/router/share"
 	"zoneproof/internal/wire"
 )
+
+var statementSeed = maphash.MakeSeed()
 
 // joins reports whether a new part's transaction keeps others waiting on another shard
 // meanwhile. The parts of one read of many shards hold nothing that matters.
@@ -33,6 +36,10 @@ func (x *exchange) visit() (err error) {
 		request.Kind = share.ReplicaRead
 	} else if p.open.Begin != "" || x.has(wire.Writes) {
 		request.Kind = share.Write
+	}
+	// The text of a simple query has its values in it, so it would tell every one apart.
+	if i := slices.IndexFunc(x.request.Steps, func(step wire.Step) bool { return step.Op == wire.Bind }); i >= 0 && request.Kind == share.Write {
+		request.Statement = maphash.String(statementSeed, x.request.Steps[i].SQL)
 	}
 	if shard := co.fleet.Shard(p.shard); shard.Admitting {
 		request.Epoch = shard.Epoch
