@@ -149,7 +149,8 @@ func (w *dumper) writeForClusters(ctx context.Context, query string) error {
 // section has pg_dump read a part of the schema from shard 0's catalogs.
 func (w *dumper) section(name string) func(context.Context) error {
 	return func(ctx context.Context) error {
-		args := []string{"--section=" + name, "--no-publications", "--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load"}
+		args := []string{"--section=" + name, "--no-publications", "--exclude-extension=pg_stat_statements",
+			"--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load"}
 		if w.NoRoles {
 			args = append(args, "--no-owner", "--no-privileges")
 		}

@@ -59,6 +59,13 @@ var defaultSettings = map[string]string{
 	"log_min_error_statement": "panic",
 	"log_checkpoints":         "off",
 	"log_line_prefix":         "[%p] ",
+	// If an operator has statements logged, the node's secret is among their parameters.
+	"log_parameter_max_length": "0",
+
+	// Statements other than queries are not counted, since their text may have a password.
+	"shared_preload_libraries":         "pg_stat_statements",
+	"pg_stat_statements.max":           "1000",
+	"pg_stat_statements.track_utility": "off",
 
 	"timezone":                   "UTC",
 	"log_timezone":               "UTC",

@@ -33,8 +33,8 @@ func TestClientsOfABusyPool(t *testing.T) {
 		f.crowd(t, 1)
 		reader, writer := f.session(t, 0), f.session(t, 0)
 		reader.must("SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY")
-		backend := reader.must("SELECT pg_backend_pid() FROM t WHERE k = KA")
-		assert.Equal(t, backend, writer.must("INSERT INTO t (k) VALUES (KC) RETURNING pg_backend_pid()"))
+		backend := reader.must("SELECT zoneproof.backend_pid() FROM t WHERE k = KA")
+		assert.Equal(t, backend, writer.must("INSERT INTO t (k) VALUES (KC) RETURNING zoneproof.backend_pid()"))
 		reader.expect("DELETE FROM t WHERE k = KC", "error 25006", "ready I")
 	})
 
@@ -55,7 +55,7 @@ func TestClientsOfABusyPool(t *testing.T) {
 	t.Run("a statement is prepared on one backend and run on another", func(t *testing.T) {
 		c, rival := f.session(t, 0), f.session(t, 1)
 		backends := map[string]bool{}
-		c.do(synced(parse("s", "SELECT pg_backend_pid() FROM t WHERE k = $1"), describe('S', "s")))
+		c.do(synced(parse("s", "SELECT zoneproof.backend_pid() FROM t WHERE k = $1"), describe('S', "s")))
 		for _, sql := range []string{"", "BEGIN; SELECT FROM plain"} {
 			rival.do(query(sql))
 			got := c.do(synced(bind("", "s", "KA"), execute("", 0)))

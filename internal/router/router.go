@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/observe"
+	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
@@ -54,6 +55,8 @@ func Run(ctx context.Context, p *config.Process) error {
 	}
 	desk := question.Desk{}
 	top.Answer(desk, len(nodes.Topology().Shards), nodes.Waits)
+	sessions := new(activity.Registry)
+	sessions.Answer(desk, nodes.Catalog)
 	clients.Colleagues = &frontend.Colleagues{
 		TLS: p.Endpoint.ServerTLS(admin.AccountPurpose, frontend.CancelPurpose, question.Purpose),
 		Answer: func(w io.Writer) error {
@@ -66,7 +69,7 @@ func Run(ctx context.Context, p *config.Process) error {
 		clients.SharedDir = p.Data
 	}
 	awaitContact(ctx, nodes)
-	frontend.Serve(clientsCtx, watchedListener{p.Listener, replaced}, clients, session.NewServer(nodes).Serve)
+	frontend.Serve(clientsCtx, watchedListener{p.Listener, replaced}, clients, session.NewServer(nodes, sessions).Serve)
 	return nil
 }
 

@@ -33,7 +33,8 @@ const forbidden = `
 	SELECT pg_logical_emit_message(true, 'zoneproof.tag.1', 'forged')
 	SELECT pg_create_physical_replication_slot('hold', true)
 	SELECT pg_switch_wal()
-	SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = pg_backend_pid()
+	SELECT (zoneproof.backend_pid()).pg_terminate_backend
+	SELECT (zoneproof.backend_pid()).pg_cancel_backend
 	SELECT FROM pg_prepared_xacts
 	PREPARE TRANSACTION 'mine'
 	SET session_replication_role = replica

@@ -112,7 +112,7 @@ func (s *stage) readOn(replica dev.Process, settings ...string) *client {
 	s.t.Helper()
 	reader := s.near(replica, append(settings, fromReplica)...)
 	s.await("a read goes to "+replica.Name, func() bool {
-		pid := reader.must("BEGIN READ ONLY; SELECT pg_backend_pid() FROM t WHERE k = 1")
+		pid := reader.must("BEGIN READ ONLY; SELECT zoneproof.backend_pid() FROM t WHERE k = 1")
 		if s.peek(replica, "SELECT count(*) FROM pg_stat_activity WHERE pid = "+pid).value == "1" {
 			return true
 		}

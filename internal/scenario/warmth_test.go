@@ -24,7 +24,7 @@ func TestAReplicasBackendServesOnAfterItsPromotion(t *testing.T) {
 		require.NoError(t, result.Err)
 		return string(result.Rows[0][0])
 	}
-	first, err := strconv.Atoi(ask("UPDATE t SET n = n + 1 WHERE k = 1 RETURNING pg_backend_pid()"))
+	first, err := strconv.Atoi(ask("UPDATE t SET n = n + 1 WHERE k = 1 RETURNING zoneproof.backend_pid()"))
 	require.NoError(t, err)
-	require.Equal(t, "1", ask("SELECT count(*) FROM pg_stat_activity WHERE pid = "+strconv.Itoa(first)))
+	require.Equal(t, "1", ask("SELECT count(*) FROM zoneproof.shards(), pg_stat_activity WHERE pid = "+strconv.Itoa(first)))
 }

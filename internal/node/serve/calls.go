@@ -52,6 +52,8 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		return wire.Answer{Report: s.report()}
 	case call.Watch != nil:
 		return wire.Answer{Watched: s.watch(life.link, call.Watch.For)}
+	case call.Statistics != nil:
+		return s.statistics(life.link, now, call.Statistics.Topic)
 	case call.Vouch != nil:
 		return verdict(seat.Vouch(life.node))
 	case call.Switchover != nil: // once begun, it doesn't depend on who asked

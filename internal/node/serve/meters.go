@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"sync"
 	"time"
 
 	"zoneproof/internal/node/serve/watch"
@@ -13,6 +14,9 @@ type meters struct {
 	request, commits, backend, turn, postgres, lock, batch, gate waits.Meter
 
 	watches watch.Watches
+	slow    slowLog
+	// reading is held while statistics are read.
+	reading sync.Mutex
 }
 
 // Waits returns the totals since the node started.
@@ -91,11 +95,20 @@ func (j *job) runTimed() {
 	if j.timed(&m.postgres, j.run); m.watches.Any() {
 		m.watches.Each(func(w *watch.Watch) { chargeStatements(w, j.Request, began) })
 	}
+	if took := time.Duration(waits.Now() - began); took >= slowStatement {
+		j.logSlow(took)
+	}
 }
 
 // chargeStatements shares a request's time in PostgreSQL equally among its statements.
 func chargeStatements(w *watch.Watch, request *wire.Request, began waits.Moment) {
-	var steps []*wire.Step
+	steps, spent := statementsOf(request), w.Since(began)
+	for _, step := range steps {
+		w.Statement(shapeOf(step), step, spent/time.Duration(len(steps)))
+	}
+}
+
+func statementsOf(request *wire.Request) (steps []*wire.Step) {
 	for i := range request.Steps {
 		if request.Steps[i].SQL != "" {
 			steps = append(steps, &request.Steps[i])
@@ -108,10 +121,7 @@ func chargeStatements(w *watch.Watch, request *wire.Request, began waits.Moment)
 	case request.End != wire.Stay:
 		steps = append(steps, commitStep)
 	}
-	spent := w.Since(began)
-	for _, step := range steps {
-		w.Statement(shapeOf(step), step, spent/time.Duration(len(steps)))
-	}
+	return steps
 }
 
 // countBatch ends a member's wait for its batch, which covers running that.

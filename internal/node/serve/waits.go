@@ -57,11 +57,7 @@ func (s *Server) namedBackends() map[int]wire.Waiter {
 	named := map[int]wire.Waiter{}
 	for _, st := range s.streams() {
 		st.mu.Lock()
-		pid := st.idle.pid
-		if st.running != nil {
-			pid = st.running.PID()
-		}
-		if pid != 0 && st.waiter.Name != 0 {
+		if pid := st.backendPID(); pid != 0 && st.waiter.Name != 0 {
 			named[pid] = st.waiter
 		}
 		st.mu.Unlock()

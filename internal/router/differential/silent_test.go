@@ -118,7 +118,7 @@ func testUnreadDynamicSQL(t *testing.T, s servers) {
 
 	const maybe = "SELECT current_setting('app.maybe', true), count(*) FROM scripts"
 	other.sameInOrder("SELECT maybe_set(false)", maybe)
-	const backend = "SELECT pg_backend_pid(), maybe_set(false) FROM scripts WHERE id = 1"
+	const backend = "SELECT zoneproof.backend_pid(), maybe_set(false) FROM scripts WHERE id = 1"
 	backends := map[string]bool{}
 	for range 100 {
 		backends[other.cluster.must(backend)[0][0]] = true
@@ -145,7 +145,7 @@ func testOwnViews(t *testing.T, s servers) {
 	w.cluster.refused("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; "+cursors,
 		keys.Replace("BEGIN; DECLARE c CURSOR FOR SELECT FROM scanned WHERE k = KB; "+cursors))
 	w.sameInOrder("SELECT pg_advisory_lock(9)", locks)
-	w.cluster.refused(locks + " AND pid = pg_backend_pid()")
+	w.sameInOrder(locks + " AND pid = pg_backend_pid()")
 	w.must("SELECT pg_advisory_unlock(9)")
 }
 

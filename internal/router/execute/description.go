@@ -130,7 +130,7 @@ func (s *Session) cachedDescription(st *statement) (*description, error) {
 }
 
 func (s *Session) askDescription(st *statement) (*description, error) {
-	q := txn.Question{Step: wire.Step{Op: wire.Describe, SQL: st.sql, ParamTypes: st.types, Flags: stepFlags(st.plan) & wire.NoSnapshot}, Catalog: st.scope.Catalog}
+	q := txn.Question{Step: wire.Step{Op: wire.Describe, SQL: describable(st), ParamTypes: st.types, Flags: stepFlags(st.plan) & wire.NoSnapshot}, Catalog: st.scope.Catalog}
 	if st.plan.Kind == plan.Fetch {
 		if err := s.co.Flush(); err != nil {
 			return nil, err

@@ -72,7 +72,10 @@ func (s *Session) bind(name string, st *statement, values []byte) (*portal, erro
 func (s *Session) firstStep(p *portal) (step wire.Step, err error) {
 	st, at := p.statement, &p.place
 	step = wire.Step{Op: wire.Query, Flags: at.Flags}
-	if step.SQL, err = s.co.OnOneClock(p.plan, at, st.sql); p.simple() {
+	if step.SQL, err = s.withStatistics(p.plan, st.sql); err != nil {
+		return step, err
+	}
+	if step.SQL, err = s.co.OnOneClock(p.plan, at, step.SQL); p.simple() {
 		return step, err
 	}
 	if at.Timed && st.timeStrings != nil {

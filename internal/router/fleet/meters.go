@@ -7,6 +7,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/waits"
+	"zoneproof/internal/wire"
 )
 
 // meters measure the router's waits for one shard.
@@ -27,6 +28,11 @@ func (s *Stream) setOutstanding(outstanding bool) {
 		meter.End(s.sent)
 	}
 	s.outstanding = outstanding
+}
+
+// AskPrimary repeats a call until a shard's primary answers it, or ctx ends.
+func (f *Fleet) AskPrimary(ctx context.Context, shard int, call wire.Call) (wire.Answer, error) {
+	return f.shards[shard].askPrimary(ctx, call)
 }
 
 // DialRouter connects to a router's port for clients, as its colleague.

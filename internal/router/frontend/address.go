@@ -2,5 +2,8 @@ package frontend
 
 import "net/netip"
 
+// Address is Host with the client's port.
+func (c *Client) Address() netip.AddrPort { return c.address }
+
 // Host is the client's own address, also behind a front door.
 func (c *Client) Host() netip.Addr { return c.address.Addr() }

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"zoneproof/internal/router/activity"
 )
 
 // The lengths of a cancel key's secret in protocols 3.0 and 3.2.
@@ -18,7 +20,7 @@ const shortSecretBytes, longSecretBytes = 4, 32
 const processBytes = 4
 
 // A process ID, modulo routerSlots, is the index of its router.
-const routerSlots = 1 << 12
+const routerSlots = activity.RouterSlots
 
 // cancelKeys finds a session by the process ID that it was given.
 type cancelKeys struct{ sessions sync.Map }
@@ -38,6 +40,7 @@ func (k *cancelKeys) register(c *Client, router int) (revoke func()) {
 	for {
 		process := (1+mathrand.Uint32N(math.MaxInt32/routerSlots))*routerSlots + uint32(router%routerSlots)
 		if _, taken := k.sessions.LoadOrStore(process, key); !taken {
+			c.PID = process
 			c.Send(&pgproto3.BackendKeyData{ProcessID: process, SecretKey: key.secret})
 			return func() { k.sessions.Delete(process) }
 		}

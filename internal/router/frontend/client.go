@@ -25,6 +25,8 @@ type Client struct {
 	// AdminOnly says that the client gave AdminSetting. It may have been let in
 	// while the router is full or cut off, so it must run admin functions only.
 	AdminOnly bool
+	// PID is the one in its cancel key.
+	PID uint32
 	// Counts are the router's.
 	Counts *Counts
 
@@ -77,8 +79,8 @@ func (c *Client) StopReading() {
 	_ = c.raw.SetReadDeadline(time.Now()) // it fails only on a closed connection
 }
 
-// interrupt ends a read at once, and a write soon.
-func (c *Client) interrupt() {
+// Interrupt ends a read at once, and a write soon. It may be called from any goroutine.
+func (c *Client) Interrupt() {
 	c.StopReading()
 	_ = c.raw.SetWriteDeadline(time.Now().Add(lastWords))
 }

@@ -150,7 +150,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	defer context.AfterFunc(contact, func() { end(context.Cause(contact)) })()
-	defer context.AfterFunc(ctx, client.interrupt)()
+	defer context.AfterFunc(ctx, client.Interrupt)()
 	s.session(ctx, client)
 }
 

@@ -129,6 +129,7 @@ func (a *analysis) require(table *catalog.Relation, stored bool) slot {
 func (a *analysis) place(drivers []slot) {
 	a.checkShadows()
 	a.checkSessionLock()
+	a.checkStatistics()
 	if a.dynamic && (a.sharded || len(a.needs) > 0) {
 		a.refuseIfSharded(errDynamic)
 	}

@@ -69,8 +69,6 @@ func refusedFunction(name string) error {
 		return unsupported(name, "Use the result of nextval, or INSERT ... RETURNING.")
 	case "setseed":
 		return errSeed
-	case "pg_cancel_backend", "pg_terminate_backend":
-		return unsupported(name, "Cancel the statement through its own client.")
 	}
 	return nil
 }

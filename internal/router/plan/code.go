@@ -50,6 +50,8 @@ type effects struct {
 	// castsToTime is set if it casts a value to a time type that no text shows.
 	castsToTime bool
 	settings    []SettingChange
+	// ungathered names statistics that it would read from one shard alone.
+	ungathered string
 	// refusal holds if the cluster has several shards, and err in any.
 	refusal, err error
 }
@@ -75,6 +77,7 @@ func (e *effects) add(other *effects) {
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
 	e.reach |= other.reach
+	e.ungathered = cmp.Or(e.ungathered, other.ungathered)
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -95,6 +98,7 @@ func (e *effects) size() int {
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
+		e.ungathered != "",
 	} {
 		size += choose(set, 1, 0)
 	}

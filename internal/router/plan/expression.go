@@ -101,6 +101,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	} else if node != nil || builtin != "set_config" {
 		a.callBuiltin(builtin, node.GetArgs())
 	}
+	a.noteStatisticsCall(builtin, node)
 	if builtin == "setval" {
 		a.checkSetval(node.GetArgs())
 	}

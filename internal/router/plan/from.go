@@ -73,6 +73,7 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	a.fire(v, events)
 	a.plan.UserTypes = a.plan.UserTypes || slices.ContainsFunc(a.names.meanings(v), func(r *catalog.Relation) bool { return r.UserTypes })
 	switch {
+	case r == nil && a.noteStatisticsView(v):
 	case r == nil && isSystemRelation(v):
 		a.prefersHome, a.oneShard = true, true
 		a.reach |= reachesUnsharded

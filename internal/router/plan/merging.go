@@ -14,6 +14,7 @@ import (
 // MayMerge reports whether a statement that Route refuses may run in several steps instead.
 func (p *Plan) MayMerge() bool {
 	return (p.Tag == "SELECT" || p.Tag == "EXPLAIN") && p.Kind == Query &&
+		!p.statistical && !p.Gathers() &&
 		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && !p.addressesRows && len(p.Settings) == 0 && !p.namesUsersType()
 }
 

@@ -176,6 +176,9 @@ type Plan struct {
 	timeParams []int
 	// castsToTime is set if it, or its code, casts a column, a variable or an expression to one.
 	castsToTime bool
+	// gathered has the places that WithGathered rewrites, and statistical is set if it reads any view of statistics.
+	gathered    []gatheredUse
+	statistical bool
 	// loose is for Generalize.
 	loose []int
 	// foreignKeyAcross is for Reword.

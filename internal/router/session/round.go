@@ -126,6 +126,9 @@ func (s *session) run() {
 }
 
 func (s *session) dispatch(c *command) error {
+	if s.terminated.Load() {
+		return errTerminated
+	}
 	if c.err != nil {
 		return c.err
 	}
@@ -179,6 +182,7 @@ func (s *session) sync(simple bool) error {
 func (s *session) ready() {
 	s.timeouts.ready = true
 	s.ResetWait()
+	s.Rest()
 	s.co.ReportParameters()
 	s.Out.Message(pgmsg.ReadyForQuery, s.Tx.Status())
 	s.Out.Due = true
@@ -201,6 +205,11 @@ func (s *session) recoverFrom(err error) {
 	}
 	s.DropBatch()
 	e := s.blame(pgmsg.AsPgError(err))
+	if s.terminated.Load() && e.Code != pgmsg.CodeUnknownOutcome {
+		s.Out.Flush()
+		s.Out.Broken = true // see sayIfTerminated
+		return
+	}
 	if e == errTransactionTimeout {
 		s.Out.Terminate(e)
 		return

@@ -9,9 +9,11 @@ package session
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/execute"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
@@ -26,15 +28,16 @@ const planCacheBytes = 64 << 20
 // Server holds what the sessions of one router share.
 type Server struct {
 	fleet        *fleet.Fleet
+	sessions     *activity.Registry
 	planner      *plan.Planner
 	transactions *txn.Shared
 	executions   *execute.Server
 }
 
 // NewServer returns a Server whose sessions use the fleet.
-func NewServer(f *fleet.Fleet) *Server {
+func NewServer(f *fleet.Fleet, sessions *activity.Registry) *Server {
 	planner := plan.New(planCacheBytes)
-	return &Server{fleet: f, planner: planner, transactions: txn.NewShared(txn.OnFleet(f)), executions: execute.NewServer(f, planner)}
+	return &Server{fleet: f, sessions: sessions, planner: planner, transactions: txn.NewShared(txn.OnFleet(f)), executions: execute.NewServer(f, planner)}
 }
 
 // connection is a [frontend.Client].
@@ -79,7 +82,8 @@ type session struct {
 	exec    execution
 	co      transactions
 
-	timeouts timeouts
+	timeouts   timeouts
+	terminated atomic.Bool
 	// skipping is set from an error until the next Sync.
 	skipping bool
 
@@ -91,7 +95,7 @@ type session struct {
 func (srv *Server) Serve(ctx context.Context, client *frontend.Client) {
 	s := &session{State: txn.NewState(ctx, srv.fleet, client.Role, client.Gone), client: countedClient{client}, planner: srv.planner}
 	defer s.Interrupt.Stop()
-	client.OnCancel(func() { s.Interrupt.CancelFor(pgmsg.ErrCanceled) })
+	defer s.enlist(srv.sessions, client)()
 	var co *txn.Coordinator
 	exec := srv.executions.NewSession(s.State, s, client.AdminOnly, func(portals txn.Portals) execute.Tx {
 		co = srv.transactions.NewCoordinator(s.State, portals, client.Host())
@@ -110,6 +114,7 @@ func (s *session) serve(startup []wire.Setting, adminOnly bool) {
 	}
 	for s.serveRounds() {
 	}
+	s.sayIfTerminated()
 }
 
 // greet applies the client's startup settings, and ends the start of the connection.

@@ -40,7 +40,7 @@ func TestTopFindsAStuckRowFromAnotherRouter(t *testing.T) {
 	}
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
-	defer holder.Close(context.Background())
+	defer func() { _ = holder.Close(context.Background()) }()
 	waiting.Go(func() {
 		_, err := waiter.Exec(t.Context(), "UPDATE t SET v = 'secret' WHERE k = $1", 42)
 		assert.NoError(t, err)
@@ -61,6 +61,6 @@ func TestTopFindsAStuckRowFromAnotherRouter(t *testing.T) {
 	silent := c.Replicas(1 - shard)[0].Name
 	c.Pause("router:2", silent)
 	text := string(run(t, "top"))
-	assert.Contains(t, text, "No answer from 2 processes, among them router:2, "+silent)
+	assert.Contains(t, text, "No answer from router:2, "+silent+" (2 in all)")
 	assert.Contains(t, text, "UPDATE t SET v = ? WHERE k = $1")
 }

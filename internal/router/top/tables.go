@@ -92,7 +92,7 @@ func (r *Report) WriteTables(w io.Writer, rows int) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(out, "Watched for %s.\n", r.Span)
 	if silent := r.Silent[:min(len(r.Silent), rows)]; len(silent) > 0 {
-		fmt.Fprintf(out, "No answer from %d processes, among them %s.\n", len(r.Silent), strings.Join(silent, ", "))
+		fmt.Fprintf(out, "No answer from %s (%d in all).\n", strings.Join(silent, ", "), len(r.Silent))
 	}
 	for _, t := range r.Tables(rows) {
 		fmt.Fprintf(out, "\n%s\n%s\n", t.Title, strings.ToUpper(strings.Join(t.Columns, "\t")))

@@ -150,6 +150,7 @@ func (x *exchange) start() {
 			return
 		}
 		p.open.After = co.token.After(p.shard)
+		p.open.Session = co.PID()
 		x.request.Open = &p.open
 	}
 	x.unsent = p.stream.Send(&x.request)
@@ -389,6 +390,10 @@ func (x *exchange) deliver(data []byte) {
 			return
 		case pgmsg.ParameterStatus:
 			continue // it is the backend's, not the session's
+		case pgmsg.Notice:
+			if x.co.heed(m) {
+				continue
+			}
 		}
 		last := x.done < len(steps) && endsStep(steps[x.done].Op, m.Kind())
 		if x.sink != nil && x.done >= x.owed {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/setting"
@@ -33,6 +34,11 @@ type State struct {
 	Tx        transaction
 	// locks is the part that holds the session's advisory locks, or nil.
 	locks *part
+
+	// Activity is the session's row of pg_stat_activity, or nil.
+	Activity *activity.Session
+	// Told, if set, takes what the transaction's statements ask of the router.
+	Told func(notice string)
 
 	// Work is nil while the session is idle, so that it stays small.
 	*Work

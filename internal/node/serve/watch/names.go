@@ -16,9 +16,9 @@ import (
 
 const maxName = 300
 
-// mask takes the constants and comments out of a statement, and puts it on one line.
-func mask(sql string) string {
-	sql = strings.ToValidUTF8(sql, "")
+// Mask takes the constants and comments out of a statement, and puts it on one line.
+func Mask(sql string) string {
+	sql = strings.ToValidUTF8(sql[:min(len(sql), maxBytes)], "")
 	scanned, err := pg.Scan(sql)
 	if err != nil { // it was cut inside a string or a comment
 		plain := strings.IndexAny(sql+"'", `'"$/`)

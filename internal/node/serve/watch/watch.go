@@ -96,7 +96,7 @@ func (w *Watch) Costliest() (keys, statements []wire.Cost) {
 		keys = append(keys, wire.Cost{Name: nameKey(e.id, &e.example), Requests: e.requests, Spent: e.spent})
 	}
 	for _, e := range w.statements.first(reported) {
-		statements = append(statements, wire.Cost{Name: mask(e.example.SQL), Requests: e.requests, Spent: e.spent})
+		statements = append(statements, wire.Cost{Name: Mask(e.example.SQL), Requests: e.requests, Spent: e.spent})
 	}
 	return keys, statements
 }

@@ -20,9 +20,9 @@ func TestStatementsLoseTheirConstants(t *testing.T) {
 		"SELECT 1.5, x'1f', 'cut in the sec":                                 "SELECT ?, x",
 		"SELECT 1, $a$cut in the sec":                                        "SELECT ?,",
 	} {
-		assert.Equal(t, want, mask(sql))
+		assert.Equal(t, want, Mask(sql))
 	}
-	assert.LessOrEqual(t, len(mask(strings.Repeat("é,", 1000))), maxName+len("…"))
+	assert.LessOrEqual(t, len(Mask(strings.Repeat("é,", 1000))), maxName+len("…"))
 }
 
 func TestKeysAreNamedFromTheirStatement(t *testing.T) {

@@ -1,0 +1,99 @@
+-- A router puts these in the place of PostgreSQL's views and functions that would describe
+-- one shard. Their first argument has what it has gathered from all. None has any privilege.
+
+-- OIDs differ between shards, so relations are known by this.
+CREATE OR REPLACE FUNCTION zoneproof.relation_key(relid oid) RETURNS text STABLE
+RETURN (SELECT to_json(ARRAY[n.nspname, c.relname])::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = relid);
+
+CREATE OR REPLACE FUNCTION zoneproof.database_oid() RETURNS oid STABLE
+RETURN (SELECT oid FROM pg_database WHERE datname = current_database());
+
+CREATE OR REPLACE FUNCTION zoneproof.activity_rows(gathered jsonb) RETURNS SETOF pg_stat_activity STABLE
+BEGIN ATOMIC
+    SELECT r.* FROM jsonb_array_elements(gathered) AS e
+    LEFT JOIN pg_roles u ON u.rolname = e ->> 'usename',
+    jsonb_populate_record(NULL::pg_stat_activity,
+        e || jsonb_build_object('usesysid', u.oid, 'datid', zoneproof.database_oid(), 'datname', current_database())) AS r;
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.statement_rows(gathered jsonb) RETURNS SETOF zoneproof.pg_stat_statements STABLE
+BEGIN ATOMIC
+    SELECT r.* FROM jsonb_array_elements(gathered) AS e
+    LEFT JOIN pg_roles u ON u.rolname = e ->> 'usename',
+    jsonb_populate_record(NULL::zoneproof.pg_stat_statements, e || jsonb_build_object('userid', u.oid, 'dbid', zoneproof.database_oid())) AS r;
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.lock_rows(gathered jsonb) RETURNS SETOF pg_locks STABLE
+BEGIN ATOMIC
+    SELECT r.* FROM jsonb_array_elements(gathered) AS e
+    LEFT JOIN pg_namespace n ON n.nspname = e ->> 'schema'
+    LEFT JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = e ->> 'name',
+    jsonb_populate_record(NULL::pg_locks, e || jsonb_strip_nulls(jsonb_build_object('relation', c.oid,
+        'database', CASE WHEN e ->> 'database' <> '0' THEN zoneproof.database_oid() END))) AS r;
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_backend_pid(gathered jsonb) RETURNS integer STABLE RETURN gathered::integer;
+
+-- The process that really runs the statement, as PostgreSQL's log names it.
+CREATE OR REPLACE FUNCTION zoneproof.backend_pid() RETURNS integer STABLE RETURN pg_backend_pid();
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_blocking_pids(gathered jsonb, pid integer) RETURNS integer[] STABLE STRICT
+RETURN ARRAY(SELECT jsonb_array_elements(gathered -> pid::text)::integer);
+
+-- The router that reads this notice acts on it, and checks the client's rights for itself.
+CREATE OR REPLACE FUNCTION zoneproof.tell_router(action text, pid integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RAISE INFO USING ERRCODE = 'ZP0S1', MESSAGE = action || ' ' || pid;
+END $$;
+
+-- For each session, gathered says "own", "allowed" or "denied".
+CREATE OR REPLACE FUNCTION zoneproof.signal(gathered jsonb, pid integer, action text) RETURNS boolean
+LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    standing text := gathered ->> pid::text;
+BEGIN
+    IF standing IS NULL THEN
+        RAISE WARNING 'PID % is not a PostgreSQL backend process', pid;
+        RETURN false;
+    ELSIF standing = 'denied' THEN
+        RAISE insufficient_privilege USING
+            MESSAGE = 'permission denied to ' || CASE action WHEN 'cancel' THEN 'cancel query' ELSE 'terminate process' END,
+            DETAIL = 'Only the session''s own role, or an operator, may do that.';
+    END IF;
+    PERFORM zoneproof.tell_router(action, pid);
+    IF standing = 'own' THEN -- or it could commit before the router has acted
+        RAISE query_canceled USING MESSAGE = 'canceling statement due to user request';
+    END IF;
+    RETURN true;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_cancel_backend(gathered jsonb, pid integer) RETURNS boolean
+RETURN zoneproof.signal(gathered, pid, 'cancel');
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_terminate_backend(gathered jsonb, pid integer, timeout bigint DEFAULT 0) RETURNS boolean STRICT
+RETURN zoneproof.signal(gathered, pid, 'terminate');
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_stat_statements_reset(gathered jsonb) RETURNS timestamptz
+RETURN (SELECT clock_timestamp() FROM zoneproof.tell_router('reset', 0));
+
+CREATE OR REPLACE FUNCTION zoneproof.gathered_size(gathered jsonb, relation regclass, part text) RETURNS bigint STABLE
+RETURN (gathered -> zoneproof.relation_key(relation) -> part)::bigint;
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_relation_size(gathered jsonb, relation regclass, fork text DEFAULT 'main') RETURNS bigint
+RETURN coalesce(zoneproof.gathered_size(gathered, relation, CASE WHEN fork IN ('main', 'fsm', 'vm') THEN fork END), pg_relation_size(relation, fork));
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_table_size(gathered jsonb, relation regclass) RETURNS bigint
+RETURN coalesce(zoneproof.gathered_size(gathered, relation, 'table'), pg_table_size(relation));
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_indexes_size(gathered jsonb, relation regclass) RETURNS bigint
+RETURN coalesce(zoneproof.gathered_size(gathered, relation, 'indexes'), pg_indexes_size(relation));
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_total_relation_size(gathered jsonb, relation regclass) RETURNS bigint
+RETURN zoneproof.pg_table_size(gathered, relation) + zoneproof.pg_indexes_size(gathered, relation);
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_database_size(gathered jsonb, database name) RETURNS bigint
+RETURN CASE WHEN database = current_database() THEN (gathered -> '' -> 'database')::bigint ELSE pg_database_size(database) END;
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_database_size(gathered jsonb, database oid) RETURNS bigint
+RETURN CASE WHEN database = zoneproof.database_oid() THEN (gathered -> '' -> 'database')::bigint ELSE pg_database_size(database) END;

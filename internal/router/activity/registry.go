@@ -1,0 +1,101 @@
+package activity
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/chans"
+	"zoneproof/internal/router/question"
+	"zoneproof/internal/topology"
+)
+
+// RouterSlots is what a session's PID is divided by, to leave the index of its router.
+const RouterSlots = 1 << 12
+
+// terminateInterval is how often a session is told to end, until it has.
+const terminateInterval = 10 * time.Millisecond
+
+const (
+	listing    question.Topic[Viewer, []Row] = "sessions"
+	signalling question.Topic[signal, bool]  = "signal"
+)
+
+type signal struct {
+	Viewer          Viewer
+	PID             uint32
+	Terminate, Wait bool
+}
+
+// Registry has the sessions of one router. The zero Registry is empty.
+type Registry struct{ sessions sync.Map }
+
+// Add lists a session until remove is called.
+func (r *Registry) Add(s *Session) (remove func()) {
+	s.connected = time.Now()
+	r.sessions.Store(s.PID, s)
+	return func() { r.sessions.CompareAndDelete(s.PID, s) }
+}
+
+func (r *Registry) find(pid uint32) *Session {
+	found, _ := r.sessions.Load(pid)
+	s, _ := found.(*Session)
+	return s
+}
+
+// Answer lets other routers ask. The catalog gives each role's present name.
+func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
+	listing.Handle(desk, func(_ context.Context, viewer Viewer) (rows []Row) {
+		for _, found := range r.sessions.Range {
+			if s, ok := found.(*Session); ok {
+				rows = append(rows, s.row(current().NameOf(s.Login), viewer))
+			}
+		}
+		return rows
+	})
+	signalling.Handle(desk, func(ctx context.Context, asked signal) bool {
+		s := r.find(asked.PID)
+		switch {
+		case s == nil || !asked.Viewer.Commands(current().NameOf(s.Login)):
+			return false
+		case !asked.Terminate:
+			s.Cancel()
+			return true
+		}
+		ctx, cancel := context.WithTimeout(ctx, question.Patience/2)
+		defer cancel()
+		for s.Terminate(); asked.Wait && r.find(s.PID) == s && chans.Sleep(ctx, terminateInterval); {
+			s.Terminate()
+		}
+		return true
+	})
+}
+
+// List returns the sessions of every router that answers in time, and the names of the others.
+func List(ctx context.Context, routers question.Routers, viewer Viewer) (rows []Row, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, question.Patience)
+	defer cancel()
+	rows = []Row{}
+	for i, answer := range listing.AskAll(ctx, routers, viewer) {
+		if answer == nil {
+			silent = append(silent, topology.RouterName(i))
+		} else {
+			rows = append(rows, *answer...)
+		}
+	}
+	return rows, silent
+}
+
+// Signal cancels a session's statement, or ends the session, if the viewer may. Unless that is
+// the session which asks, it waits a little for it to be gone.
+func Signal(ctx context.Context, routers question.Routers, viewer Viewer, own, pid uint32, terminate bool) error {
+	router := int(pid % RouterSlots)
+	if router >= len(routers.Topology().Routers) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, question.Patience)
+	defer cancel()
+	_, err := signalling.Ask(ctx, routers, router, signal{Viewer: viewer, PID: pid, Terminate: terminate, Wait: pid != own})
+	return err
+}

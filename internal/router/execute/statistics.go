@@ -1,0 +1,56 @@
+package execute
+
+import (
+	"zoneproof/internal/router/activity"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/stats"
+)
+
+var errSizesInDDL = pgmsg.Unsupported("reading sizes after DDL in the same transaction is not supported",
+	"Commit first, or ask each shard by adding zoneproof.shards() to FROM.")
+
+// withStatistics returns a statement's text with the cluster's statistics written into it.
+func (s *Session) withStatistics(p *plan.Plan, sql string) (string, error) {
+	if !p.Gathers() {
+		return sql, nil
+	}
+	role := s.Catalog().Current(s.Role)
+	asker := &stats.Asker{Fleet: s.fleet, Viewer: activity.Viewer{Role: s.Role.Name, Operator: role.Operator}, PID: s.PID(), Out: &s.Out}
+	return p.WithGathered(sql, func(source plan.Source) ([]byte, error) {
+		switch {
+		case source == plan.OwnPID:
+			return asker.Gather(s.Interrupt.Ctx, source)
+		case !source.OfSessions() && len(s.View.Topology().Shards) == 1:
+			return nil, nil
+		case source == plan.Sizes && s.Tx.DDL:
+			return nil, errSizesInDDL
+		}
+		if err := s.co.Flush(); err != nil { // what came before it may take locks or write
+			return nil, err
+		}
+		if source == plan.Signals || source == plan.ResetStatements {
+			s.Told = func(notice string) {
+				asker.Out = &s.Out // the portal may run in a later round
+				asker.Act(s.Interrupt.Ctx, notice)
+			}
+		}
+		s.Out.FlushIfDue()
+		s.Interrupt.Watch()
+		return asker.Gather(s.Interrupt.Ctx, source)
+	})
+}
+
+// describable returns a text with the statement's parameters and columns.
+func describable(st *statement) string {
+	if !st.plan.Gathers() {
+		return st.sql
+	}
+	sql, _ := st.plan.WithGathered(st.sql, func(source plan.Source) ([]byte, error) { // nothing fails
+		if source == plan.Statements || source == plan.ResetStatements { // no shard has these on its path
+			return []byte("null"), nil
+		}
+		return nil, nil
+	})
+	return sql
+}

@@ -1,0 +1,205 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
+)
+
+// PostgreSQL's statistics, sizes, sessions and locks are those of one server. So a router
+// gathers the cluster's, and writes them into the text of the statement that asks for them.
+
+// Source names what a router must gather for a view or a function. Those that are not
+// listed here are named after the view whose counters the shards add up.
+type Source string
+
+// The sources that a router must treat specially.
+const (
+	OwnPID          Source = "own pid"
+	Sessions        Source = "sessions"
+	Signals         Source = "signals"
+	Blockers        Source = "blockers"
+	Locks           Source = "pg_locks"
+	Statements      Source = "pg_stat_statements"
+	ResetStatements Source = "reset statements"
+	Sizes           Source = "sizes"
+	estimates       Source = "pg_class"
+)
+
+var gatheredFunctions = map[string]Source{
+	"pg_backend_pid": OwnPID, "pg_cancel_backend": Signals, "pg_terminate_backend": Signals, "pg_blocking_pids": Blockers,
+	"pg_relation_size": Sizes, "pg_table_size": Sizes, "pg_indexes_size": Sizes, "pg_total_relation_size": Sizes, "pg_database_size": Sizes,
+	"pg_stat_statements_reset": ResetStatements,
+}
+
+// gatheredView has a query of the same columns, in which %s stands for what was gathered.
+type gatheredView struct {
+	source Source
+	query  string
+}
+
+var gatheredViews = func() map[string]gatheredView {
+	views := map[string]gatheredView{
+		"pg_stat_activity":   {Sessions, "SELECT * FROM zoneproof.activity_rows(%s)"},
+		"pg_locks":           {Locks, "SELECT * FROM zoneproof.lock_rows(%s)"},
+		"pg_stat_statements": {Statements, "SELECT * FROM zoneproof.statement_rows(%s)"},
+	}
+	// The shard's own rows, with the cluster's counters in the place of theirs.
+	overlay := func(name string, source Source, key string) {
+		views[name] = gatheredView{source, "SELECT r.* FROM pg_catalog." + name + " v, " +
+			"pg_catalog.jsonb_populate_record(v, COALESCE(%s OPERATOR(pg_catalog.->) " + key + ", '{}')) r"}
+	}
+	overlay("pg_class", estimates, "zoneproof.relation_key(v.oid)")
+	overlay("pg_stat_database", "pg_stat_database", "v.datname::pg_catalog.text")
+	for _, family := range []string{"pg_stat_", "pg_statio_"} {
+		for _, scope := range []string{"user", "all"} {
+			overlay(family+scope+"_tables", Source(family+"user_tables"), "zoneproof.relation_key(v.relid)")
+			overlay(family+scope+"_indexes", Source(family+"user_indexes"), "zoneproof.relation_key(v.indexrelid)")
+		}
+	}
+	return views
+}()
+
+// OfSessions reports whether a source differs from a shard's own even if there is one shard.
+func (s Source) OfSessions() bool {
+	return slices.Contains([]Source{OwnPID, Sessions, Signals, Blockers, Locks, Statements, ResetStatements}, s)
+}
+
+// gatheredUse is a place in a statement's text that names such a view or function.
+type gatheredUse struct {
+	at            int
+	name          string
+	source        Source
+	call, aliased bool
+}
+
+func describesOneShard(name string) bool {
+	return strings.HasPrefix(name, "pg_stat_") || strings.HasPrefix(name, "pg_statio_") || strings.HasPrefix(name+"_", "pg_stats_")
+}
+
+// noteStatisticsView takes a relation that is not a user's, and reports whether it has statistics.
+func (a *analysis) noteStatisticsView(v *pg.RangeVar) bool {
+	name := v.GetRelname()
+	switch view, gathered := gatheredViews[name]; {
+	case !isSystemRelation(v) && (name != string(Statements) || v.GetSchemaname() != "public"):
+		return false
+	case view.source == estimates && (!a.inStatement() || !wantsEstimates(a.statement.SQL)):
+		return false
+	case gathered:
+		a.noteGathered(gatheredUse{at: int(v.GetLocation()), name: name, source: view.source, aliased: v.GetAlias() != nil})
+	case describesOneShard(name):
+		a.ungathered = name
+	default:
+		return false
+	}
+	a.prefersHome, a.plan.statistical = true, true
+	a.oneShard = a.oneShard || !a.inStatement()
+	a.reach |= reachesUnsharded
+	return true
+}
+
+// wantsEstimates leaves pg_class alone in a statement that needs it to be a real table, such as pg_dump's.
+func wantsEstimates(sql string) bool {
+	mentions := func(name string) bool { return Mentions(sql, name) }
+	return slices.ContainsFunc([]string{"reltuples", "relpages"}, mentions) &&
+		!slices.ContainsFunc([]string{"tableoid", "xmin", rowAddress, "group"}, mentions)
+}
+
+func (a *analysis) noteStatisticsCall(name string, call *pg.FuncCall) {
+	switch source := gatheredFunctions[name]; {
+	case call == nil:
+	case source != "":
+		a.noteGathered(gatheredUse{at: int(call.GetLocation()), name: name, source: source, call: true})
+	case strings.HasPrefix(name, "pg_stat_get_"):
+		a.ungathered = name
+	}
+}
+
+func (a *analysis) inStatement() bool { return a.frame == nil && a.views == 0 }
+
+// noteGathered can't help users' code, whose text no router can rewrite. That keeps the
+// backend's own pid and locks, which agree with each other.
+func (a *analysis) noteGathered(use gatheredUse) {
+	switch {
+	case a.inStatement() && !slices.Contains(a.plan.gathered, use):
+		a.plan.gathered, a.exact = append(a.plan.gathered, use), true
+	case a.inStatement(), use.source == OwnPID, use.source == Locks:
+	case use.source.OfSessions():
+		a.refuse(unsupported(use.name+" in a function or a view", "It would not see the cluster's sessions. Use it in the statement itself."))
+	default:
+		a.ungathered = use.name
+	}
+}
+
+// checkStatistics comes once a statement has been walked.
+func (a *analysis) checkStatistics() {
+	p := a.plan
+	if a.perShard { // each shard is asked about itself
+		p.gathered = slices.DeleteFunc(p.gathered, func(use gatheredUse) bool { return !use.call || !use.source.OfSessions() })
+		a.oneShard = a.oneShard || p.Gathers()
+		return
+	}
+	if a.ungathered != "" {
+		p.statistical = true
+		a.refuseIfSharded(unsupported(a.ungathered+", which would describe one shard alone here,",
+			"Ask each shard, by adding zoneproof.shards() to FROM. Sizes and the counters of tables and indexes "+
+				"are the cluster's in a statement's own text."))
+	}
+	if p.SessionLock && slices.ContainsFunc(p.gathered, func(use gatheredUse) bool { return use.source != Locks }) {
+		a.refuse(errLockApart)
+	}
+	a.oneShard = a.oneShard || p.statistical || p.Gathers()
+}
+
+// Gathers reports whether the statement's text must pass through [Plan.WithGathered].
+func (p *Plan) Gathers() bool { return len(p.gathered) > 0 }
+
+// WithGathered rewrites the statement. Gather gives a source as JSON, or nil if the shard's own will do.
+func (p *Plan) WithGathered(sql string, gather func(Source) ([]byte, error)) (string, error) {
+	var text strings.Builder
+	words, literals, copied := tokenize(sql), map[Source]string{}, 0
+	for i, t := range words.tokens {
+		found := slices.IndexFunc(p.gathered, func(use gatheredUse) bool { return use.at == t.start })
+		if found < 0 {
+			continue
+		}
+		use := p.gathered[found]
+		if _, asked := literals[use.source]; !asked {
+			data, err := gather(use.source)
+			if err != nil {
+				return "", err
+			}
+			literals[use.source] = choose(data == nil, "", pgsql.Literal(string(data))+"::pg_catalog.jsonb")
+		}
+		if literal := literals[use.source]; literal != "" {
+			replaced, replacement := use.rewrite(words, i, literal)
+			text.WriteString(sql[copied:replaced.Start] + replacement)
+			copied = replaced.End
+		}
+	}
+	return text.String() + sql[copied:], nil
+}
+
+// rewrite takes the index of the use's first token.
+func (use gatheredUse) rewrite(words phrase, first int, literal string) (Span, string) {
+	last := first
+	for words.word(last+1) == "." {
+		last += 2
+	}
+	if use.call {
+		return Span{words.tokens[first].start, words.tokens[last+1].end},
+			ownSchema + "." + use.name + "(" + literal + choose(words.word(last+2) == ")", "", ", ")
+	}
+	query := "(" + fmt.Sprintf(gatheredViews[use.name].query, literal) + ")" + choose(use.aliased, "", " "+use.name)
+	if words.word(first-1) == "only" {
+		first--
+	}
+	if words.word(first-1) == "table" {
+		first, query = first-1, "SELECT * FROM "+query
+	}
+	return Span{words.tokens[first].start, words.tokens[last].end}, " " + query
+}

@@ -1,0 +1,35 @@
+package txn
+
+import "zoneproof/internal/router/pgmsg"
+
+// codeTold marks the notice of zoneproof.tell_router.
+const codeTold = "ZP0S1"
+
+// PID is the session's, as pg_backend_pid() gives it.
+func (s *State) PID() uint32 {
+	if s.Activity == nil {
+		return 0
+	}
+	return s.Activity.PID
+}
+
+// Rest comes with each ReadyForQuery.
+func (s *State) Rest() {
+	if !s.Tx.Explicit {
+		s.Told = nil
+	}
+	s.Activity.Rest(s.Tx.Status(), s.Settings().Get("application_name", ""))
+}
+
+// heed reports whether a notice was meant for the router. Only a transaction that has
+// asked to signal a session is listened to.
+func (s *State) heed(m pgmsg.Message) bool {
+	if s.Told == nil {
+		return false
+	}
+	notice := pgmsg.AsPgError(pgmsg.DecodeError(m))
+	if notice.Code == codeTold {
+		s.Told(notice.Message)
+	}
+	return notice.Code == codeTold
+}
