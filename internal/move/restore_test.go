@@ -33,7 +33,7 @@ func testdata(t *testing.T, name string) string {
 
 // describeSQL reads from the catalogs what a restore must keep, without the help of dump.
 const describeSQL = `
-	SELECT r ->> 'name', r ->> 'key' FROM jsonb_array_elements(zoneproof.layout()::jsonb -> 'relations') r ORDER BY 1;
+	SELECT r ->> 'name', r ->> 'key', r -> 'indexes' FROM jsonb_array_elements(zoneproof.layout()::jsonb -> 'relations') r ORDER BY 1;
 	SELECT rolname, rolcanlogin, rolinherit, rolcreaterole, shobj_description(oid, 'pg_authid') FROM pg_roles ORDER BY 1;
 	SELECT roleid::regrole::text, member::regrole::text, admin_option, inherit_option, set_option FROM pg_auth_members ORDER BY 1, 2, 3;
 	SELECT item::text FROM pg_database, unnest(datacl) item WHERE datname = current_database() ORDER BY 1;
@@ -49,12 +49,16 @@ func TestARestoreGivesTheSameCluster(t *testing.T) {
 	shop := pgDump(t, single(t, testdata(t, "shop.sql")))
 	require.NoError(t, move.Load{URL: old, Dump: strings.NewReader(shop), Keys: keys, Progress: io.Discard}.Run(t.Context()))
 	psql(t, old, testdata(t, "roles.sql"))
+	psql(t, old, `SELECT zoneproof.global_index('orders', 'seat_id'); SELECT zoneproof.global_index('billing."Payments"', 'id')`)
 	dump := dumped(t, move.Dump{URL: old, Live: true})
 
 	// The file has been through an editor on Windows.
 	saved := "\ufeff" + strings.ReplaceAll(dump, "\n", "\r\n")
 	require.NoError(t, move.Load{URL: restored, Dump: strings.NewReader(saved), Progress: io.Discard}.Run(t.Context()))
 	require.Equal(t, describe(old), describe(restored))
+	const lookup = "EXPLAIN (COSTS off) SELECT FROM orders WHERE seat_id = -1"
+	require.Contains(t, psql(t, restored, lookup), "Route: shard ")
+	require.Equal(t, psql(t, old, "SELECT count(*) FROM orders WHERE seat_id + 0 = 1"), psql(t, restored, "SELECT count(*) FROM orders WHERE seat_id = 1"))
 	clerk, err := url.Parse(restored)
 	require.NoError(t, err)
 	clerk.User = url.UserPassword("clerk", "it's secret")

@@ -19,13 +19,14 @@ import (
 // ErrNoIndex says that a global index has been dropped.
 var ErrNoIndex = errors.New("the global index was dropped")
 
-// ScanValues reads an indexed column in one snapshot, and returns no more than most hashes.
-// A row may move between two snapshots, but its hash changes only with a new entry. So a
-// large table is split by hash, not by place. It leaves the connection in a transaction.
+// ScanValues reads an indexed column, and returns no more than most hashes. A row may move within
+// its table between two snapshots, but it gets another hash or partition only with a new entry.
+// So a large table is split by hash, not by place. It leaves the connection in a transaction.
 func ScanValues(ctx context.Context, conn *pgconn.PgConn, scan *wire.ScanValues, most int) (*wire.Scanned, error) {
 	// The planner would run users' code, in an index's expression (rule 18). COPY has no plan.
-	const describe = `SELECT format('LOCK %s IN ACCESS SHARE MODE', relid::regclass),
-		format('COPY %s (%I) TO STDOUT (FORMAT binary)', relid::regclass, attname), key_type FROM zoneproof.indexed_columns WHERE id = $1`
+	const describe = `SELECT format('LOCK %s IN ACCESS SHARE MODE', relid::regclass), key_type,
+		(SELECT string_agg(format('COPY %s (%I) TO STDOUT (FORMAT binary)', leaf::regclass, attname), ';') FROM unnest(leaves) AS leaf)
+		FROM zoneproof.indexed_columns WHERE id = $1`
 	var rows [][][]byte
 	// Only once the table is locked do its names hold.
 	for sql, locked := "BEGIN", ""; sql != locked; sql = string(rows[0][0]) {
@@ -39,8 +40,8 @@ func ScanValues(ctx context.Context, conn *pgconn.PgConn, scan *wire.ScanValues,
 			return nil, ErrNoIndex
 		}
 	}
-	c := collector{integers: catalog.KeyType(rows[0][2]) == catalog.IntegerKey, wanted: topology.Range{First: scan.First, Last: math.MaxUint64}, most: most}
-	if _, err := conn.CopyTo(ctx, &c, string(rows[0][1])); err != nil {
+	c := collector{integers: catalog.KeyType(rows[0][1]) == catalog.IntegerKey, wanted: topology.Range{First: scan.First, Last: math.MaxUint64}, most: most}
+	if _, err := conn.CopyTo(ctx, &c, string(rows[0][2])); err != nil {
 		return nil, fmt.Errorf("read an indexed column: %w", err)
 	}
 	c.trim()

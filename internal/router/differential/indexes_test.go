@@ -74,6 +74,31 @@ func testWritesKeepIndexes(t *testing.T, s servers) {
 	}
 }
 
+func testIndexedPartitions(t *testing.T, s servers) {
+	w := s.twins(t, "indexed_partitions")
+	keys := keysApart(w.cluster)
+	w.create(`CREATE SCHEMA indexed_partitions; CREATE TABLE sold (k int, year int, buyer int) PARTITION BY LIST (year);
+		CREATE TABLE first PARTITION OF sold FOR VALUES IN (1); CREATE TABLE second PARTITION OF sold FOR VALUES IN (2);
+		CREATE TABLE outside (buyer int, year int, k int)`, "sold", "outside")
+	w.must(keys.Replace("INSERT INTO sold VALUES (KA, 1, 1), (KB, 2, 1); INSERT INTO outside VALUES (9, 4, KB)"))
+	w.cluster.must("SELECT zoneproof.global_index('sold', 'buyer')")
+	w.cluster.refused("ALTER TABLE sold ATTACH PARTITION outside FOR VALUES IN (4)")
+	w.must(keys.Replace(`TRUNCATE outside; ALTER TABLE sold ATTACH PARTITION outside FOR VALUES IN (4);
+		CREATE TABLE third PARTITION OF sold FOR VALUES IN (3); ALTER TABLE second DISABLE TRIGGER USER`))
+	w.must(keys.Replace(`INSERT INTO third VALUES (KA, 3, 2); INSERT INTO second VALUES (KB, 2, 2);
+		INSERT INTO outside VALUES (3, 4, KA); INSERT INTO sold VALUES (KB, 1, 0); UPDATE sold SET year = 3, buyer = buyer + 3 WHERE buyer = 0`))
+	for range 2 {
+		for buyer := 1; buyer <= 3; buyer++ {
+			lookup := fmt.Sprint("SELECT * FROM sold WHERE buyer = ", buyer)
+			assert.Equal(t, []string{"Route: shards 0, 1"}, w.cluster.route(lookup), lookup)
+			w.same(lookup + " ORDER BY k")
+		}
+		w.cluster.must("SELECT zoneproof.sweep_global_indexes()")
+	}
+	w.must("ALTER TABLE sold DETACH PARTITION first")
+	w.cluster.refused("ALTER TABLE sold ATTACH PARTITION first FOR VALUES IN (1)")
+}
+
 func testLookups(t *testing.T, s servers) {
 	w := s.twins(t, "lookups")
 	keys := keysApart(w.cluster)

@@ -19,7 +19,7 @@ func TestWrittenStatements(t *testing.T) {
 		"unread dynamic SQL": testUnreadDynamicSQL, "spooled through views": testSpooledThroughViews, "own views": testOwnViews,
 		"words that reach casts": testWordsThatReachCasts, "extensions' settings": testExtensionsSettings,
 		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
-		"writes keep indexes": testWritesKeepIndexes, "lookups": testLookups,
+		"writes keep indexes": testWritesKeepIndexes, "lookups": testLookups, "indexed partitions": testIndexedPartitions,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

@@ -2,7 +2,9 @@
 
 CREATE OR REPLACE VIEW zoneproof.indexed_columns AS
 SELECT i.id, i.relid, i.ready, a.attname, zoneproof.key_type(a.atttypid) AS key_type,
-    a.attgenerated = '' AND c.collisdeterministic IS NOT false AS plain
+    c.collisdeterministic IS NOT false AS deterministic, i.leaves AS known, (
+        WITH RECURSIVE family (member) AS (SELECT i.relid UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member)
+        SELECT coalesce(array_agg(member ORDER BY member), '{}') FROM family JOIN pg_class ON oid = member WHERE relkind = 'r') AS leaves
 FROM zoneproof.global_indexes i
 JOIN pg_attribute a ON a.attrelid = i.relid AND a.attnum = i.attnum AND NOT a.attisdropped
 LEFT JOIN pg_collation c ON c.oid = a.attcollation;
@@ -36,11 +38,16 @@ FROM zoneproof.indexed_columns, unnest('{insert,update}'::text[]) AS event, form
 CREATE OR REPLACE VIEW zoneproof.index_violations (message, hint) AS
 SELECT format('column %I of %s cannot have a global index', attname, relid::regclass),
     'The column must be an integer, a uuid, or text with a deterministic collation, and must not be generated.'
-FROM zoneproof.indexed_columns WHERE key_type IS NULL OR NOT plain
+FROM zoneproof.indexed_columns x
+WHERE key_type IS NULL OR NOT deterministic
+    OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (leaves || relid) AND attname = x.attname AND attgenerated <> '')
 UNION ALL
-SELECT format('%s cannot have both a global index and partitions or children', relid::regclass), 'Use a plain table.'
-FROM zoneproof.indexed_columns JOIN pg_class c ON c.oid = relid
-WHERE relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = relid);
+SELECT format('%s cannot have both a global index and tables that inherit from it', relid::regclass), 'Use partitions instead.'
+FROM zoneproof.indexed_columns WHERE relid = ANY (leaves) AND cardinality(leaves) > 1
+UNION ALL
+SELECT format('%s has had rows, which the global index on %s lacks', leaf::regclass, relid::regclass),
+    'Attach an empty table and then fill it, or drop the global index and make it again afterwards.'
+FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE CASE WHEN leaf <> ALL (known) AND known IS NOT NULL THEN pg_relation_size(leaf) > 0 END;
 
 -- Follows each piece of DDL, so a trigger that was dropped or disabled is back before
 -- anything is written. Creating one waits for the table's writers, and evaluates nothing.
@@ -52,13 +59,15 @@ BEGIN
     UPDATE zoneproof.global_indexes SET relid = NULL, ready = false
     WHERE relid IS NOT NULL AND id NOT IN (SELECT id FROM zoneproof.indexed_columns);
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.index_violations;
+    UPDATE zoneproof.global_indexes i SET leaves = x.leaves FROM zoneproof.indexed_columns x WHERE x.id = i.id AND known IS DISTINCT FROM x.leaves;
     FOR repair IN
         SELECT CASE WHEN wanted.name IS NULL THEN format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid::regclass)
             ELSE 'CREATE OR REPLACE ' || wanted.definition END
         FROM zoneproof.index_triggers wanted
         FULL JOIN (SELECT * FROM pg_trigger WHERE tgfoid = 'zoneproof.never_called'::regproc AND tgparentid = 0) t
             ON t.tgrelid = wanted.relid AND t.tgname::text = wanted.name
-        WHERE (t.tgenabled = 'O' AND pg_get_triggerdef(t.oid) = 'CREATE ' || wanted.definition) IS NOT true
+        WHERE pg_get_triggerdef(t.oid) = 'CREATE ' || wanted.definition IS NOT true
+            OR EXISTS (SELECT FROM pg_trigger WHERE tgname = t.tgname AND tgfoid = t.tgfoid AND tgenabled <> 'O') -- or a partition's copy
     LOOP
         EXECUTE repair;
     END LOOP;

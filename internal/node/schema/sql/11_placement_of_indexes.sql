@@ -47,7 +47,7 @@ BEGIN
         PERFORM zoneproof.keep_indexes();
         PERFORM zoneproof.refuse(format('%s has had rows, so its global index cannot be built inside a transaction block', "table"),
             'Call zoneproof.global_index as a statement of its own.')
-        WHERE pg_relation_size("table") > 0;
+        FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE id = started AND pg_relation_size(leaf) > 0;
         PERFORM zoneproof.open_global_index(started);
     END IF;
 END $$;

@@ -6,6 +6,8 @@ CREATE TABLE zoneproof.global_indexes (
     attnum smallint NOT NULL,
     -- Whether the rows that are older than the index have their entries.
     ready boolean NOT NULL DEFAULT false,
+    -- The tables that hold its rows: the table itself, or its partitions.
+    leaves oid[],
     UNIQUE (relid, attnum)
 );
 
