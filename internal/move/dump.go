@@ -27,7 +27,7 @@ const declarationsSQL = `
 	FROM pg_proc, unnest(proconfig) AS setting WHERE starts_with(setting, 'zoneproof.keeps_to_shard=') ORDER BY 1`
 
 // indexesSQL makes the global indexes. That comes before the rows, since each step of a load is a transaction.
-const indexesSQL = `SELECT format('SELECT zoneproof.global_index(%L, %L);', "table", "column") FROM zoneproof.indexes ORDER BY 1`
+const indexesSQL = `SELECT format('SELECT zoneproof.global_index(%L, %L);', "table", "column") FROM zoneproof.indexes`
 
 // Dump describes the dumping of a cluster.
 type Dump struct {

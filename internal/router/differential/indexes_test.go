@@ -136,6 +136,8 @@ func testLookups(t *testing.T, s servers) {
 			w.same(sql)
 		}
 	}
+	w.same("SELECT o.id, s.name FROM sold o JOIN seats s ON s.k = o.id AND s.id = o.k WHERE buyer = 2 ORDER BY 1",
+		keys.Replace("SELECT o.id, s.name FROM sold o JOIN seats s ON s.k = o.buyer - 2 + KB AND s.id = o.id WHERE buyer = 2 ORDER BY 1"))
 	w.sameRequests(bound("SELECT id FROM sold WHERE buyer = $1", "-1"), bound("SELECT count(*) FROM sold WHERE buyer = $1", "99"),
 		bound("SELECT id FROM sold WHERE mail = ANY ($1) ORDER BY 1", "{b@x,B@x}"), bound("UPDATE sold SET buyer = $1 WHERE buyer = $2", "5", "2"),
 		bound("SELECT id FROM sold WHERE buyer = $1 ORDER BY 1", "5"), bound("DELETE FROM sold WHERE buyer = $1", "5"))

@@ -47,11 +47,11 @@ func (c *commitCounts) now() uint64 {
 	return c.ticks
 }
 
-// movedSince reports whether some shard's count was not known at a tick.
-func (c *commitCounts) movedSince(tick uint64, shards []int) bool {
+// movedSince reports whether the count of some shard of a round was not known at a tick.
+func (c *commitCounts) movedSince(tick uint64, round []*exchange) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(shards, func(shard int) bool { return c.moved[shard] == 0 || c.moved[shard] > tick })
+	return slices.ContainsFunc(round, func(x *exchange) bool { return c.moved[x.part.shard] == 0 || c.moved[x.part.shard] > tick })
 }
 
 func (c *commitCounts) of(shards []int) map[int]wire.Commits {
@@ -109,7 +109,7 @@ func (co *Coordinator) Trial(shards []int, run func() error) (passed bool, err e
 	if err = run(); err != nil || !co.trial.passed() {
 		return false, err
 	}
-	err = co.confirmLookups(shards)
+	err = co.confirmLookups(co.trial.round)
 	return err == nil, err
 }
 
@@ -183,7 +183,7 @@ func (c *cutting) take() (round []*exchange, err error) {
 		calm, ordered = co.commits.compare(known, round)
 		broken := slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Broken })
 		if calm || cut.Stamp != 0 && ordered && !broken {
-			if err := co.confirmLookups(c.shards); err != nil {
+			if err := co.confirmLookups(round); err != nil {
 				if unskipped := skipPaused(round); unskipped != nil {
 					co.lookups.grew, err = false, unskipped
 				}

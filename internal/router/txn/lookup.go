@@ -109,8 +109,8 @@ func (co *Coordinator) findShards(values []wire.Value, replica bool) ([]int, err
 }
 
 // confirmLookups follows the snapshots of a cut, once their counts are recorded.
-func (co *Coordinator) confirmLookups(shards []int) error {
-	if !co.Narrowed() || !co.commits.movedSince(co.lookups.since, shards) {
+func (co *Coordinator) confirmLookups(round []*exchange) error {
+	if !co.Narrowed() || !co.commits.movedSince(co.lookups.since, round) {
 		return nil
 	}
 	for _, made := range co.lookups.made {

@@ -63,9 +63,9 @@ BEGIN
     END IF;
 END $$;
 
--- For users to read.
+-- For users to read, the oldest first.
 CREATE OR REPLACE VIEW zoneproof.indexes AS
-SELECT relid::regclass AS "table", attname AS "column", ready FROM zoneproof.indexed_columns;
+SELECT relid::regclass AS "table", attname AS "column", ready FROM zoneproof.indexed_columns ORDER BY id;
 GRANT SELECT ON zoneproof.indexes TO PUBLIC;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.indexable FROM PUBLIC;
