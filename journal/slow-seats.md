@@ -62,7 +62,7 @@ cause was not found.
 
 At first any gross difference took 0.75 s to convict. On separate machines at 60,000 requests a second, a zone 40 ms away then still made one checkout
 wait 2.0 s, nearly all of it in the pool behind the backlog. Evidence now grows with the square of the difference, so that case takes 0.5 s,
-and slight ones longer than before. A first CPU model was quicker too, and moved four primaries when a zone's return filled two one-core machines.
+and slight ones longer than before. With 50 or 100 ms less, a hiccup of 300 ms moved a primary in the simulation. A first CPU model was quicker too, and moved four primaries when a zone's return filled two one-core machines.
 
 A slow primary doesn't drain or checkpoint, since whatever it does is slow. It kills PostgreSQL once the successor has its WAL, and sometimes has
 to rewind for that.
@@ -81,7 +81,8 @@ planned failovers afterwards. They know only their own three machines, and stagg
 | **15%** | **3%** | **10%** | **6** | **6** |
 | 10% | 2% | none | 7 | 13 |
 
-A returning zone's machines look idle until their own shards are back, and at first drew other shards. They are now left alone for that long.
+A returning zone's machines look idle until their own shards are back, and at first drew other shards. The machines that sheltered
+them also lost shards of their own. Load now moves nothing for that long.
 
 The control plane's balance could have been removed outright. But a drain or an upgrade empties a place on purpose, and seats can't tell that
 from an operator's wish. So it stays, counts machines, and begins only where a place has under half of its share.

@@ -1,6 +1,9 @@
 package election
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file decides where a shard is best led from when nothing is wrong. Its moves
 // are planned failovers, which wait for their moment.
@@ -116,9 +119,11 @@ func (m *Machine) Move() (to Seat, goesHome bool) {
 	default:
 		return Nobody, false
 	}
-	if to != Nobody {
-		s.homesick, s.cramped = 0, 0
+	// The usual load is slow to show a machine that has just filled up.
+	if to == Nobody || m.fitnessOf(to).Load.share(0) > max(mostWelcome, m.fitness.Load.share(0)+crowdedBy) {
+		return Nobody, false
 	}
+	s.homesick, s.cramped = 0, 0
 	return to, goesHome
 }
 
@@ -147,6 +152,10 @@ func (m *Machine) roomierSeat() Seat {
 	if m.phase != Leading || (s.home.Choice > 0 && s.home.Moves == 0 && s.age < homeMemory) {
 		return Nobody
 	}
+	// When a seat has just returned, its machine is idle and the others busy only
+	// until its zone's shards have gone home.
+	peers := m.config.Self.Peers()
+	settled := !slices.ContainsFunc(peers[:], func(seat Seat) bool { return m.peers[seat].alive() && s.back[seat] < returnAfter+stagger })
 	here, best, others, present := own.share(0), Nobody, 0.0, 0.0
 	for _, seat := range m.config.Self.Peers() {
 		if !m.peers[seat].alive() {
@@ -154,9 +163,7 @@ func (m *Machine) roomierSeat() Seat {
 		}
 		theirs := m.fitnessOf(seat).Usual
 		others, present = others+theirs.share(0), present+1
-		// A machine that has just returned only looks idle until its own shards have.
-		settled := seat == m.home() || s.back[seat] > returnAfter+stagger
-		if settled && m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
+		if (settled || seat == m.home()) && m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
 			m.loadWith(seat) < min(here-leastGain, mostWelcome) && (best == Nobody || m.loadWith(seat) < m.loadWith(best)) {
 			best = seat
 		}

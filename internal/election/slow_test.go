@@ -205,6 +205,20 @@ func TestAMachineThatHasJustReturnedIsLeftToItsOwnShards(t *testing.T) {
 	})
 }
 
+func TestAShardStaysHomeWhileItsMachineSheltersAnotherZonesShards(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(1, 2)
+		s.run(30_000)
+		s.b.distance, s.p.others = 20, 5
+		s.run(15_000)
+		s.b.distance = 0
+		s.run(28_000)
+		s.p.others = 2
+		s.run(minute)
+		s.expectElections(0)
+	})
+}
+
 func TestLoadIsEvenedOutOnTwoZonesAndHomeIsNotForgotten(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 2)
