@@ -75,6 +75,7 @@ func TestEveryProcessServesWhatTheRulesAndDocsName(t *testing.T) {
 	for _, address := range addresses(targets) {
 		await(t, address+"/healthz", http.StatusOK, "ok")
 		await(t, address+"/readyz", http.StatusOK, "ok")
+		await(t, address+"/debug/pprof/goroutine?debug=1", http.StatusOK, "observe.Listener")
 		metrics := await(t, address+"/metrics", http.StatusOK, "zoneproof_ready 1")
 		promtool(t, metrics, "check", "metrics")
 		all.WriteString(metrics)

@@ -66,6 +66,7 @@ func TestThePageFollowsARealCluster(t *testing.T) {
 	awaitText(t, page, "#verdict", "Every shard is whole")
 	awaitText(t, page, "#routers", `router:0\s+a\s+serving\s+1\s`)
 	awaitText(t, page, "#failovers", `planned: drill\s+\d+ ms\s+\d+ ms`)
+	awaitText(t, page, "main", `(?s)Slowest shards.*Hottest keys.*Busiest machines.*\d+%.*Costliest statements`)
 
 	_, err := controltest.Operate(devtest.Binary(t), c.OperatorDir(), "drills", "pause")
 	require.NoError(t, err)

@@ -28,18 +28,21 @@ func decode[Row any](answer wire.Answer, err error) (rows []Row, _ error) {
 	return rows, err
 }
 
-// fromPrimaries returns the rows of those that answer, and an error unless all do.
-func fromPrimaries[Row any](ctx context.Context, f Fleet, topic wire.Topic, limit time.Duration) ([]Row, error) {
+// fromPrimaries gives take the rows of each that answers, and returns an error unless all do.
+func fromPrimaries[Row any](ctx context.Context, f Fleet, topic wire.Topic, limit time.Duration, take func([]Row)) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	shards := len(f.Topology().Shards)
-	rows, failures := make([][]Row, shards), make([]error, shards)
+	failures := make([]error, shards)
+	var mu sync.Mutex // also keeps to one the answers that are decoded at a time
 	var asking sync.WaitGroup
 	for shard := range shards {
 		asking.Go(func() {
-			var err error
-			rows[shard], err = decode[Row](f.AskPrimary(ctx, shard, wire.Call{Statistics: &wire.Statistics{Topic: topic}}))
-			if err != nil {
+			answer, err := f.AskPrimary(ctx, shard, wire.Call{Statistics: &wire.Statistics{Topic: topic}})
+			mu.Lock()
+			defer mu.Unlock()
+			rows, err := decode[Row](answer, err)
+			if take(rows); err != nil {
 				failure := pgmsg.NewError(codeNotReady, "shard %d did not give its statistics: %v", shard, err)
 				failure.Hint = "Run zoneproof status to see the shard's state."
 				failures[shard] = failure
@@ -47,23 +50,36 @@ func fromPrimaries[Row any](ctx context.Context, f Fleet, topic wire.Topic, limi
 		})
 	}
 	asking.Wait()
-	return append([]Row{}, slices.Concat(rows...)...), cmp.Or(failures...)
+	return cmp.Or(failures...)
 }
 
-// fromSeats returns the rows of the nodes that answer, and the names of the others.
-func fromSeats(ctx context.Context, f Fleet, topic wire.Topic) (rows []row, silent []string) {
-	ctx, cancel := context.WithTimeout(ctx, 2*question.Patience)
-	defer cancel()
-	t := f.Topology()
+// listFromPrimaries returns the rows as they came.
+func listFromPrimaries[Row any](ctx context.Context, f Fleet, topic wire.Topic, limit time.Duration) ([]Row, error) {
+	all := []Row{}
+	err := fromPrimaries(ctx, f, topic, limit, func(rows []Row) { all = append(all, rows...) })
+	return all, err
+}
+
+// fromSeats adds up the rows of the nodes that answer, and returns the names of the others.
+// Each may have a megabyte to tell, so only some are asked at a time.
+func fromSeats(ctx context.Context, f Fleet, topic wire.Topic) (total sums, silent []string) {
+	const atOnce = 48
+	t, total := f.Topology(), sums{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
+	places := make(chan struct{}, atOnce)
 	for shard := range t.Shards {
 		for zone := range topology.Zone(topology.Zones) {
+			places <- struct{}{}
 			asking.Go(func() {
-				told, err := decode[row](f.Call(ctx, shard, zone, wire.Call{Statistics: &wire.Statistics{Topic: topic}}))
+				defer func() { <-places }()
+				ctx, cancel := context.WithTimeout(ctx, 2*question.Patience)
+				defer cancel()
+				answer, err := f.Call(ctx, shard, zone, wire.Call{Statistics: &wire.Statistics{Topic: topic}})
 				mu.Lock()
 				defer mu.Unlock()
-				if rows = append(rows, told...); err != nil {
+				rows, err := decode[row](answer, err)
+				if total.add(rows); err != nil {
 					silent = append(silent, t.NodeName(shard, zone))
 				}
 			})
@@ -71,5 +87,5 @@ func fromSeats(ctx context.Context, f Fleet, topic wire.Topic) (rows []row, sile
 	}
 	asking.Wait()
 	slices.Sort(silent)
-	return rows, silent
+	return total, silent
 }

@@ -64,7 +64,7 @@ func (a *Asker) gather(ctx context.Context, source plan.Source) (any, error) {
 	case plan.Blockers:
 		return a.blockers(ctx)
 	case plan.Locks:
-		return fromPrimaries[json.RawMessage](ctx, a.Fleet, wire.Locks, patience)
+		return listFromPrimaries[json.RawMessage](ctx, a.Fleet, wire.Locks, patience)
 	case plan.Statements:
 		return a.statements(ctx), nil
 	case plan.ResetStatements:
@@ -73,8 +73,8 @@ func (a *Asker) gather(ctx context.Context, source plan.Source) (any, error) {
 		}
 		return nil, nil
 	}
-	rows, err := fromPrimaries[row](ctx, a.Fleet, wire.Topic(source), patience)
-	return addUp(rows), err
+	total := sums{}
+	return total, fromPrimaries(ctx, a.Fleet, wire.Topic(source), patience, total.add)
 }
 
 // Act does what a statement's notice asks for: see zoneproof.tell_router.
@@ -121,7 +121,7 @@ type backend struct {
 func (a *Asker) activity(ctx context.Context) []activity.Row {
 	told := make(chan []backend, 1)
 	go func() {
-		backends, _ := fromPrimaries[backend](ctx, a.Fleet, wire.Backends, question.Patience)
+		backends, _ := listFromPrimaries[backend](ctx, a.Fleet, wire.Backends, question.Patience)
 		told <- backends
 	}()
 	rows := slices.Clone(a.listSessions(ctx))
@@ -158,7 +158,7 @@ func (a *Asker) standings(ctx context.Context) map[uint32]string {
 }
 
 func (a *Asker) blockers(ctx context.Context) (map[uint32][]uint32, error) {
-	backends, err := fromPrimaries[backend](ctx, a.Fleet, wire.Backends, patience)
+	backends, err := listFromPrimaries[backend](ctx, a.Fleet, wire.Backends, patience)
 	blockers := map[uint32][]uint32{}
 	for _, b := range backends {
 		if len(b.Blockers) > 0 {

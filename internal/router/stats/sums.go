@@ -26,13 +26,15 @@ func (r row) number(column string) float64 {
 	return number
 }
 
-// addUp sums each number but the extremes, and keeps the latest of each time.
-func addUp(parts []row) map[string]row {
-	sums := map[string]row{}
+// sums has a view's rows by their key.
+type sums map[string]row
+
+// add sums each number but the extremes, and keeps the latest of each time.
+func (s sums) add(parts []row) {
 	for _, part := range parts {
-		sum := sums[part.text("key")]
+		sum := s[part.text("key")]
 		if sum == nil {
-			sums[part.text("key")] = part
+			s[part.text("key")] = part
 			continue
 		}
 		for column, value := range part {
@@ -51,14 +53,13 @@ func addUp(parts []row) map[string]row {
 			}
 		}
 	}
-	return sums
 }
 
 // statements adds up those with the same role and text, on primaries and replicas.
 func (a *Asker) statements(ctx context.Context) []row {
-	parts, silent := fromSeats(ctx, a.Fleet, wire.Statements)
+	total, silent := fromSeats(ctx, a.Fleet, wire.Statements)
 	a.warn(silent, "whose statements are not counted")
-	rows := append([]row{}, slices.Collect(maps.Values(addUp(parts)))...)
+	rows := append([]row{}, slices.Collect(maps.Values(total))...)
 	for _, r := range rows {
 		calls := max(r.number("calls"), 1)
 		mean := r.number("total_exec_time") / calls
