@@ -150,6 +150,7 @@ func (t *tail) String() string {
 
 // drain logs each line until every writer has closed the pipe.
 func (t *tail) drain(pipe *os.File, log *slog.Logger) {
+	level := slog.LevelDebug
 	for reader := bufio.NewReaderSize(pipe, tailBytes); ; {
 		piece, _, err := reader.ReadLine()
 		if err != nil {
@@ -160,7 +161,10 @@ func (t *tail) drain(pipe *os.File, log *slog.Logger) {
 		t.text += line + "\n"
 		t.text = t.text[max(0, len(t.text)-tailBytes):]
 		t.mu.Unlock()
-		log.Log(context.Background(), levelOf(line), line)
+		if !strings.HasPrefix(line, "\t") { // which continues a message
+			level = levelOf(line)
+		}
+		log.Log(context.Background(), level, line)
 	}
 }
 
@@ -173,6 +177,9 @@ func levelOf(line string) slog.Level {
 	// The panic that follows this one speaks only of a missing file.
 	if strings.Contains(line, `LOG:  could not fsync file "pg_wal/`) {
 		return slog.LevelWarn
+	}
+	if strings.Contains(line, "LOG:  duration: ") { // an operator has asked for slow statements
+		return slog.LevelInfo
 	}
 	return slog.LevelDebug
 }

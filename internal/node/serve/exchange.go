@@ -122,7 +122,7 @@ func (j *job) takeNotice(message backend.Message) {
 		return
 	}
 	switch {
-	case isShutdown(notice.Code):
+	case isShutdown(notice.Code), j.backend.Mentions(notice.Message): // as LOG and DEBUG lines may
 		return
 	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause:
 		j.pause()

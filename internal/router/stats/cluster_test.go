@@ -86,8 +86,18 @@ func (c *client) start(sql string) <-chan string {
 
 func (c *client) pid() uint32 { return c.PgConn().PID() }
 
+func nodesLogs(c *devtest.Cluster) string {
+	logs, _ := filepath.Glob(filepath.Join(c.Dir(), "node-*", "log"))
+	var all strings.Builder
+	for _, name := range logs {
+		text, _ := os.ReadFile(name)
+		all.Write(text)
+	}
+	return all.String()
+}
+
 func TestStatisticsAreTheClusters(t *testing.T) {
-	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 3})
+	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 3, Settings: map[string]string{"log_min_duration_statement": "1500ms"}})
 	owner := connect(t, c, 0, "")
 	owner.must("CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE bob LOGIN PASSWORD 'pw'")
 	owner.must("CREATE TABLE t (k bigint PRIMARY KEY, v text); CREATE TABLE home (v text); GRANT ALL ON t TO ann, bob")
@@ -157,14 +167,16 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 		},
 		"slow statements": func(t *testing.T, _, ann, _ *client) {
 			ann.must("SELECT pg_sleep(1), 'private' FROM t WHERE k = " + away)
-			logs, _ := filepath.Glob(filepath.Join(c.Dir(), "node-*", "log"))
-			var all strings.Builder
-			for _, name := range logs {
-				text, _ := os.ReadFile(name)
-				all.Write(text)
-			}
-			assert.Regexp(t, fmt.Sprintf(`slow statement.* role=ann pid=%d sql="\[SELECT pg_sleep\(\?\), \? FROM t WHERE k = \?\]"`, ann.pid()), all.String())
-			assert.NotContains(t, all.String(), "private")
+			assert.Regexp(t, fmt.Sprintf(`slow statement.* role=ann pid=%d sql="\[SELECT pg_sleep\(\?\), \? FROM t WHERE k = \?\]"`, ann.pid()), nodesLogs(c))
+			assert.NotRegexp(t, "slow statement.*private", nodesLogs(c))
+
+			ann.must("SET client_min_messages = debug2")
+			ann.must("SELECT pg_sleep(1.5),\n$1::text AS second_line", "a parameter")
+			assert.EventuallyWithT(t, func(t *assert.CollectT) {
+				assert.Regexp(t, `duration: .*pg_sleep\(1.5\).*\n(.*\n)*.*AS second_line`, nodesLogs(c))
+			}, 30*time.Second, 20*time.Millisecond)
+			assert.NotContains(t, nodesLogs(c), "a parameter")
+			assert.NotRegexp(t, "[A-Z2-7]{26}", strings.Join(ann.notices, " "), "the names of the node's statements stay secret")
 		},
 		"tables": func(t *testing.T, owner, ann, _ *client) {
 			owner.must("VACUUM ANALYZE")
