@@ -1,5 +1,7 @@
 # When a round begins
 
+The machine's load no longer has a say: see [queues.md](queues.md#batching).
+
 ## Problem
 
 A round of the gate costs about a millisecond of CPU, however few share it: three flushes, and a wake-up of the barrier's backend,

@@ -68,10 +68,11 @@ Twice the capacity, on 2 shards and 4 cores. Clients retry after 2 ms, then 4, a
 |---|---|---|
 | After 9 s | 9.0 s | 1,362 |
 | At once, when the queue has stood for 2 s and holds over 1 s of work | 0.27 s | 368 |
-| **After 1 s in such a queue** | [performance.md](../docs/performance.md#queues) | |
+| **After 1 s in such a queue** | 1.05 s | 1,507 |
 
 Refusing at once was the obvious design, and collapsed: 825,000 refusals in 30 s took the routers' CPU, and every open transaction's
 round trips slowed with them. A refusal that takes a second bounds the retries by the number of connections.
+[queues.md](queues.md) has the rule that replaced this one.
 
 ## What did not help
 
