@@ -45,9 +45,12 @@ func TestJoinsByKey(t *testing.T) {
 	for _, key := range []string{"buyer", "id"} {
 		w.must("DROP TABLE IF EXISTS buyers, shows, seats, purchases; DROP COLLATION IF EXISTS caseless")
 		w.fillTickets(10_000, key)
+		if key == "id" {
+			w.cluster.must("SELECT zoneproof.global_index('purchases', 'buyer')")
+		}
 		for _, sql := range lines(joinsSQL) {
 			require.Equal(t, strings.Contains(sql, "= -1"), len(w.stock.must(sql)) == 0, "a query with no rows proves little: %s", sql)
-			w.same(sql, sql) // once a router knows the shards' counts of commits, its trial passes
+			w.same(sql)
 		}
 	}
 

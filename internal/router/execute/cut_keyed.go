@@ -32,6 +32,9 @@ func (m *merging) runByKey(query *merge.Query, x *merge.Execution, most []int) (
 			return nil, err
 		}
 	}
+	if len(m.pinnedOn) == 0 { // it found no key, but may yet
+		m.pinnedOn = most[:1]
+	}
 	for missed := 0; ; missed++ {
 		if missed > 1 {
 			m.pinnedOn = most

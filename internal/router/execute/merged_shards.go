@@ -154,6 +154,7 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 		}
 		if m.pinsOnArrival && !s.Tx.IsOpen(shard) {
 			r.Steps = slices.Insert(r.Steps, 0, txn.QuietStep(repeatableReadSQL))
+			r.Footprint = &m.place.Footprint // even if this step reads no table, later ones have its snapshot
 		}
 		if binds && reads {
 			r.Footprint = &m.place.Footprint

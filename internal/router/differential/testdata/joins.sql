@@ -24,3 +24,4 @@ SELECT public.purchases.id, public.seats.price FROM public.purchases JOIN public
 SELECT public.purchases.*, public.buyers.email FROM purchases JOIN buyers ON public.buyers.id = public.purchases.buyer WHERE public.purchases.id < 9
 SELECT public.buyers.email, count(public.purchases.id) FROM public.purchases JOIN public.buyers ON buyers.id = purchases.buyer GROUP BY public.buyers.email
 SELECT public.purchases.id FROM public.purchases WHERE public.purchases.buyer IN (SELECT public.purchases.buyer FROM public.purchases WHERE public.purchases.id = 5)
+SELECT p.id FROM purchases p JOIN seats s ON s.event = p.event JOIN shows e ON e.code = s.code WHERE p.id = NULL::int AND p.buyer = NULL::int AND p.seat = -1
