@@ -19,8 +19,5 @@ func (m *Machine) Fork() (fork wal.Position) {
 	return fork
 }
 
-// HearsBoth says that neither peer is suspected.
-func (m *Machine) HearsBoth() bool {
-	peers := m.config.Self.Peers()
-	return m.peers[peers[0]].alive() && m.peers[peers[1]].alive()
-}
+// Suspects says that a peer is silent, or does not hear this seat.
+func (m *Machine) Suspects(peer Seat) bool { return !m.peers[peer].alive() }

@@ -1,12 +1,9 @@
 package election
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // This file decides where a shard is best led from when nothing is wrong. Its moves
-// are planned failovers, which wait for their moment.
+// are planned failovers, which wait for their moment, and for all three seats.
 
 const (
 	// A leader waits so long before it goes home, or leaves a busy machine. The waits
@@ -17,8 +14,8 @@ const (
 	homeMemory = 15 * time.Minute
 
 	// A machine is left once it is busierBy times as busy as the other seats', and
-	// over worthBalancing. With a seat away a handover stalls for longer, so it takes more.
-	busierBy, worthBalancing, worthBalancingTwo = 1.15, 0.4, 0.5
+	// over worthBalancing.
+	busierBy, worthBalancing = 1.15, 0.4
 	// A move must gain leastGain, and leave the other machine under mostWelcome.
 	leastGain, mostWelcome = 0.03, 0.85
 	// A shard's processes don't account for all the work that it makes for the kernel.
@@ -77,8 +74,8 @@ func (m *Machine) Chose(successor Seat, asked bool) {
 	next := Home{Seat: successor, Choice: s.home.Choice + 1}
 	if !asked {
 		next.Moves = s.recentMoves() + 1
-		if m.home() != m.config.Self || !m.comparable() {
-			next.Seat = m.home() // only a choice among all three replaces it
+		if m.home() != m.config.Self {
+			next.Seat = m.home() // a shard that a fault has displaced keeps it
 		}
 	}
 	s.learn(next)
@@ -114,13 +111,13 @@ func (m *Machine) Move() (to Seat, goesHome bool) {
 	switch {
 	case due(s.homesick, returnAfter) && m.mayGoHome() && m.fitnessOf(m.home()).Record == 0:
 		to, goesHome = m.home(), true
-	case due(s.cramped, balanceAfter):
+	case due(s.cramped-returnAfter, balanceAfter): // by then, shards that were only sheltered here have left
 		to = m.roomierSeat()
 	default:
 		return Nobody, false
 	}
 	// The usual load is slow to show a machine that has just filled up.
-	if to == Nobody || m.fitnessOf(to).Load.share(0) > max(mostWelcome, m.fitness.Load.share(0)+crowdedBy) {
+	if to == Nobody || m.fitnessOf(to).Load.share(0) > max(mostWelcome, m.fitness.Load.share(0)+loadBand) {
 		return Nobody, false
 	}
 	s.homesick, s.cramped = 0, 0
@@ -142,35 +139,31 @@ func (m *Machine) loadWith(seat Seat) float64 {
 func (m *Machine) mayGoHome() bool {
 	home := m.home()
 	return home != m.config.Self && m.comparable() && m.welcomes(home) &&
-		m.loadWith(home) < max(mostWelcome, m.fitness.Usual.share(0)+crowdedBy)
+		m.loadWith(home) < max(mostWelcome, m.fitness.Usual.share(0)+loadBand)
 }
 
 // roomierSeat returns a follower whose machine, with this shard's load, would be
 // less busy than this one is now. So a shard that is hot by itself stays put.
 func (m *Machine) roomierSeat() Seat {
 	s, own := &m.settlement, m.fitness.Usual
-	if m.phase != Leading || (s.home.Choice > 0 && s.home.Moves == 0 && s.age < homeMemory) {
+	if m.phase != Leading || !m.comparable() || (s.home.Choice > 0 && s.home.Moves == 0 && s.age < homeMemory) {
 		return Nobody
 	}
-	// When a seat has just returned, its machine is idle and the others busy only
-	// until its zone's shards have gone home.
-	peers := m.config.Self.Peers()
-	settled := !slices.ContainsFunc(peers[:], func(seat Seat) bool { return m.peers[seat].alive() && s.back[seat] < returnAfter+stagger })
-	here, best, others, present := own.share(0), Nobody, 0.0, 0.0
+	here, best, others := own.share(0), Nobody, 0.0
 	for _, seat := range m.config.Self.Peers() {
-		if !m.peers[seat].alive() {
-			continue
+		// When a seat has just returned, its machine is idle and the others busy only
+		// until its zone's shards have gone home.
+		if s.back[seat] < returnAfter+stagger {
+			return Nobody
 		}
 		theirs := m.fitnessOf(seat).Usual
-		others, present = others+theirs.share(0), present+1
-		if (settled || seat == m.home()) && m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
+		others += theirs.share(0) / 2
+		if m.welcomes(seat) && float64(own.Own-theirs.Own) > leastGain/2*float64(own.Cores) &&
 			m.loadWith(seat) < min(here-leastGain, mostWelcome) && (best == Nobody || m.loadWith(seat) < m.loadWith(best)) {
 			best = seat
 		}
 	}
-	// A seat that is on its way back is worth waiting for.
-	worth := (m.comparable() && here > worthBalancing) || (present == 1 && here > worthBalancingTwo)
-	if !worth || here*present < busierBy*others {
+	if here < max(worthBalancing, busierBy*others) {
 		return Nobody
 	}
 	return best

@@ -187,7 +187,7 @@ func TestAShardLeavesAMachineThatAnotherMakesBusyAndStaysAway(t *testing.T) {
 		s.busy(2, 2)
 		s.run(30_000)
 		s.p.others, s.b.others = 4.5, 1
-		s.expectLeader(s.b, 30_000)
+		s.expectLeader(s.b, 45_000)
 		s.run(minute)
 		s.expectElections(1)
 	})
@@ -219,18 +219,15 @@ func TestAShardStaysHomeWhileItsMachineSheltersAnotherZonesShards(t *testing.T) 
 	})
 }
 
-func TestLoadIsEvenedOutOnTwoZonesAndHomeIsNotForgotten(t *testing.T) {
+func TestLoadMovesNothingWhileASeatIsAway(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 2)
 		s.run(30_000)
-		s.p.powerOff()
-		s.expectLeader(s.a, 10*tick)
-		s.a.others = 4.5
-		s.expectLeader(s.b, 30_000)
-		s.p.start()
-		s.expectLeader(s.p, 80_000)
-		s.expectElections(3)
-		s.expectRebuilds(s.counts.Rewinds-s.before.Rewinds, 0)
+		s.p.others = 4.5
+		s.run(29_000) // it is about to move
+		s.b.powerOff()
+		s.run(minute)
+		s.expectElections(0)
 	})
 }
 

@@ -92,16 +92,16 @@ func (f *fleet) excess() float32 {
 }
 
 // A shard can only move to its own seats, and a machine has few, so not every fleet can be evened out.
-func TestLoadStaysEvenThroughAZonesLossAndReturn(t *testing.T) {
+func TestLoadIsEvenBeforeAZonesLossAndAfterItsReturn(t *testing.T) {
 	t.Parallel()
-	var before, after []float32
+	var before, after, onTwo []float32
 	lateMoves := 0
 	for seed := range *timings / 6 {
 		for _, size := range [][2]int{{16, 3}, {36, 6}} {
 			f, zone := newFleet(t, seed, size[0], size[1], 0.45), seed%election.Seats
 			settle := func() {
 				before = append(before, f.excess())
-				f.run(90_000)
+				f.run(150_000)
 				after = append(after, f.excess())
 				lateMoves += f.run(30_000)
 			}
@@ -111,7 +111,8 @@ func TestLoadStaysEvenThroughAZonesLossAndReturn(t *testing.T) {
 				w.seats[zone].powerOff()
 			}
 			f.run(2000)
-			settle()
+			require.Zero(t, f.run(40_000), "no primary moves while a zone is down")
+			onTwo = append(onTwo, f.excess())
 			for _, w := range f.shards {
 				w.seats[zone].start()
 			}
@@ -120,6 +121,8 @@ func TestLoadStaysEvenThroughAZonesLossAndReturn(t *testing.T) {
 	}
 	slices.Sort(before)
 	slices.Sort(after)
+	slices.Sort(onTwo)
+	t.Logf("on two zones the excess was %.2f in the median, and %.2f at worst", onTwo[len(onTwo)/2], slices.Max(onTwo))
 	middle, most := len(after)/2, len(after)*9/10
 	t.Logf("the busiest machine's excess over the mean went from %.2f to %.2f in the median, and was %.2f at worst", before[middle], after[middle], slices.Max(after))
 	require.Greater(t, before[middle], float32(0.25))

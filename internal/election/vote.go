@@ -208,6 +208,6 @@ func (m *Machine) compareCandidates(a, b *Message, searching []*Message) int {
 		cmp.Compare(merit(a), merit(b)),
 		compareHealth(a, b),
 		a.Position.Compare(b.Position),
-		m.compareRoom(a, b, searching),
+		m.compareRoom(a, b),
 	)
 }

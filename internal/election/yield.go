@@ -17,8 +17,8 @@ const (
 	mostPerTick, conviction = 100 * time.Millisecond, 600 * time.Millisecond
 	// A seat's record stands for probation, doubled for each earlier strike.
 	probation, strikesLapse, maxStrikes = 20 * time.Second, time.Hour, 6
-	// crowdedBy is how much busier a machine must be than another to lose its turn.
-	crowdedBy = 0.15
+	// loadBand is the width of a band of load. The lowest two count as one.
+	loadBand = 0.2
 )
 
 // verdict is what a seat has concluded of itself.
@@ -119,7 +119,7 @@ func (m *Machine) bestFollower(wanted func(Seat) bool) Seat {
 	if len(able) == 0 {
 		return Nobody
 	}
-	return slices.MaxFunc(able, func(a, b *Message) int { return cmp.Or(compareHealth(a, b), m.compareRoom(a, b, able)) }).From
+	return slices.MaxFunc(able, func(a, b *Message) int { return cmp.Or(compareHealth(a, b), m.compareRoom(a, b)) }).From
 }
 
 func (m *Machine) canTakeOver(seat Seat) bool {
@@ -145,17 +145,15 @@ func compareHealth(a, b *Message) int {
 	return cmp.Or(compareFlaws(a.Fitness.Sick, b.Fitness.Sick), compareFlaws(a.Fitness.Slow, b.Fitness.Slow))
 }
 
-// compareRoom prefers a seat whose machine isn't much busier than the idlest
-// rival's, and then the shard's order.
-func (m *Machine) compareRoom(a, b *Message, rivals []*Message) int {
-	crowded := func(seat *Message) bool {
-		return !slices.ContainsFunc(rivals, func(rival *Message) bool { return !rival.Fitness.known() }) &&
-			slices.ContainsFunc(rivals, func(rival *Message) bool {
-				return seat.Fitness.Usual.share(0) > rival.Fitness.Usual.share(0)+crowdedBy
-			})
+// compareRoom prefers a seat whose machine is in a lower band of load, and then the
+// shard's order. Bands are fixed, so that seats which hear different rivals still agree.
+func (m *Machine) compareRoom(a, b *Message) int {
+	band := func(seat *Message) int { return max(int(seat.Fitness.Usual.share(0)/loadBand), 1) }
+	if a.Fitness.known() && b.Fitness.known() && band(a) != band(b) {
+		return cmp.Compare(band(b), band(a))
 	}
 	order := m.config.Order[:]
-	return cmp.Or(compareFlaws(crowded(a), crowded(b)), cmp.Compare(slices.Index(order, b.From), slices.Index(order, a.From)))
+	return cmp.Compare(slices.Index(order, b.From), slices.Index(order, a.From))
 }
 
 // compareFlaws prefers the seat without the flaw.

@@ -1,9 +1,6 @@
 package seat
 
 import (
-	"errors"
-	"time"
-
 	"zoneproof/internal/election"
 	"zoneproof/internal/topology"
 )
@@ -13,22 +10,6 @@ type plan struct {
 	successor election.Seat
 	// asked says that an operator or the control plane wants it.
 	asked bool
-	// twoZones says that it goes ahead although the third seat is away.
-	twoZones bool
-}
-
-var errSlowRestart = errors.New("a seat is away, and this one would be slow to return as the only replica")
-
-// allow fits the last checkpoint's allowance to the plan. On two zones the shard waits
-// until this seat is a replica, so PostgreSQL must stop cleanly, and have little to write.
-func (p plan) allow(allowance time.Duration) (time.Duration, error) {
-	switch {
-	case !p.twoZones:
-		return allowance, nil
-	case allowance == slowAllowance:
-		return 0, errSlowRestart
-	}
-	return handoverPatience, nil
 }
 
 // considerMoving follows a primary's tick. The caller holds mu.
@@ -42,10 +23,9 @@ func (s *Seat) considerMoving() {
 	if goesHome {
 		why = "the shard's home is well again"
 	}
-	move := plan{successor: successor, twoZones: !s.machine.HearsBoth()}
 	s.log.Info("moving the lead", "to", s.names[successor], "why", why)
 	go func() {
-		if err := s.carryOut(p.serving, p, move, s.routers.Drain); err != nil {
+		if err := s.carryOut(p.serving, p, plan{successor: successor}, s.routers.Drain); err != nil {
 			s.log.Info("the lead stays for now", "err", err)
 		}
 	}()

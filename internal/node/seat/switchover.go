@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -88,9 +87,6 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 		return err
 	}
 	allowance, err := prepare(ctx)
-	if err == nil {
-		allowance, err = plan.allow(allowance)
-	}
 	if err != nil {
 		return err
 	}
@@ -162,7 +158,7 @@ func (p *primary) prepareShutdown(ctx context.Context) (time.Duration, error) {
 func (s *Seat) requireReplicas(plan plan) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if lagging := s.lagging(); len(lagging) > 0 && (!plan.twoZones || slices.Contains(lagging, s.names[plan.successor])) {
+	if lagging := s.lagging(); len(lagging) > 0 {
 		return fmt.Errorf("the shard is degraded, since %v is down or behind", lagging)
 	}
 	if s.machine.IsSlow(plan.successor) {
@@ -182,6 +178,11 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handover.patience)
 	defer kill()
 	feeding, fed := context.WithCancel(stopping)
+	go func() {
+		for s.dropSilent(p); chans.Sleep(feeding, election.TickInterval); {
+			s.dropSilent(p)
+		}
+	}()
 	// A walsender exits once its replica has the checkpoint, well before PostgreSQL does.
 	go func() {
 		p.awaitFeeds()
