@@ -38,7 +38,7 @@ var (
 		Message: "the session's advisory locks were lost with the primary of shard 0, and the transaction was not applied",
 		Hint:    "Connect again, and take the locks again.",
 	}
-	// Each kind is on another backend, so a session would wait for itself.
+	// ErrLocksOfBothKinds spares a session a wait for itself, since each kind is on another backend.
 	ErrLocksOfBothKinds = pgmsg.Unsupported("holding advisory locks of the session and of a transaction at once is not supported",
 		"Use one kind, or use two connections. Dynamic SQL counts as a transaction's lock, since it might take one.")
 	// That backend can't see what the transaction has defined.
@@ -46,6 +46,7 @@ var (
 		"Read the value first, and pass it as a literal or a parameter.")
 )
 
+// HoldsLocks reports whether the session has advisory locks of its own.
 func (s *State) HoldsLocks() bool { return s.locks != nil }
 
 // RunOnLocks runs a statement that takes or frees the session's locks.

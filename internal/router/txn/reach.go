@@ -17,6 +17,7 @@ type Reach struct {
 	locks, defers bool
 }
 
+// ReachOf returns that of a routed statement.
 func ReachOf(p *plan.Plan, route *plan.Route) Reach {
 	changes := p.Writes || p.AnalyzesWrite() || p.Opaque || p.Dynamic || p.Kind == plan.DDL
 	return Reach{Footprint: route.Footprint, changes: changes, locks: p.MayLock(), defers: p.Defers()}
