@@ -55,9 +55,11 @@ type Relation struct {
 	// partitions. It is empty for a relation that lives on shard 0.
 	Key     string  `json:"key,omitempty"`
 	KeyType KeyType `json:"key_type,omitempty"`
+	// Reference marks a table of which every shard has a copy. It has no Key.
+	Reference bool `json:"reference,omitempty"`
 	// UserTypes says that a column has a type that PostgreSQL doesn't ship.
 	UserTypes bool `json:"user_types,omitempty"`
-	// ReadsSharded marks a view that depends, at any depth, on a sharded table.
+	// ReadsSharded marks a view that depends, at any depth, on a sharded or a reference table.
 	ReadsSharded bool `json:"reads_sharded,omitempty"`
 	// Definition is the query of such a view.
 	Definition string `json:"definition,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"strings"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres"
 )
 
@@ -125,6 +126,8 @@ func (w *dumper) shardTables(ctx context.Context) error {
 	for _, t := range w.tables {
 		if t.key != "" && !t.isChild {
 			w.write(forClusters(Key{Table: t.name, Column: t.key}.statement().sql + ";"))
+		} else if t.isReference {
+			w.write(forClusters("SELECT zoneproof.reference_table(" + pgsql.Literal(t.name) + ");"))
 		}
 	}
 	return w.writeForClusters(ctx, declarationsSQL)
@@ -203,7 +206,7 @@ func (st *statement) isClusters() bool {
 
 var (
 	guard      = regexp.MustCompile(`(?m)\n    CONSTRAINT zoneproof_(guard|awaits_key) CHECK \(.*\)(,?)$`)
-	ownTrigger = regexp.MustCompile(`^zoneproof_(row_size|index_\d+_(insert|update))$`)
+	ownTrigger = regexp.MustCompile(`^(0_)?zoneproof_(copy|row_size|index_\d+_(insert|update))$`)
 	lastComma  = regexp.MustCompile(`(?m),\n\)(;|$)`)
 	keeps      = regexp.MustCompile(`\n    SET "?zoneproof\.keeps_to_shard"? TO '\w+'`)
 )

@@ -11,9 +11,9 @@ const tablesSQL = `
 	SELECT format('%I.%I', nspname, relname), (
 			SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
 			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
-		placed ->> 'key', relkind = 'r', c.oid IN (SELECT inhrelid FROM pg_inherits)
+		placed ->> 'key', relkind = 'r', c.oid IN (SELECT inhrelid FROM pg_inherits), placed ->> 'reference'
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-	LEFT JOIN jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.key != null)')) AS placed
+	LEFT JOIN jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.key != null || @.reference == true)')) AS placed
 		ON (placed ->> 'schema', placed ->> 'name') = (nspname, relname)
 	WHERE relkind IN ('r', 'p') AND c.oid >= 16384 AND nspname NOT IN ('zoneproof', 'zoneproof_load')
 		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
@@ -23,14 +23,16 @@ type table struct {
 	// The name and the columns that COPY takes are quoted. The key is empty unless it is sharded.
 	name, columns, key string
 	// A partitioned table holds no rows, and a child is placed as its parent is.
-	holdsRows, isChild bool
+	holdsRows, isChild, isReference bool
 }
 
 func (w *dumper) listTables(ctx context.Context) error {
 	rows, err := w.rows(ctx, tablesSQL)
 	w.tables = nil
 	for _, row := range rows {
-		w.tables = append(w.tables, table{name: row[0], columns: row[1], key: row[2], holdsRows: row[3] == "t", isChild: row[4] == "t"})
+		w.tables = append(w.tables, table{
+			name: row[0], columns: row[1], key: row[2], holdsRows: row[3] == "t", isChild: row[4] == "t", isReference: row[5] == "true",
+		})
 	}
 	return err
 }

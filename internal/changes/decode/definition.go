@@ -24,7 +24,9 @@ type definition struct {
 	Key     []string
 	// Deferrable says that rows may share a Key until their transaction ends.
 	Deferrable bool
-	Shapes     shapes
+	// Copy marks a reference table on any shard but 0, whose stream alone has its rows.
+	Copy   bool
+	Shapes shapes
 	// Leaves hold the rows: its partitions, or the table itself.
 	Leaves []uint32
 }

@@ -131,7 +131,7 @@ func (t *translator) change(c *cursor, op changes.Op) error {
 		return errMalformed
 	}
 	if r.layout == nil {
-		if r.root = t.definitions.rootOf(relid); r.root != nil {
+		if r.root = t.definitions.rootOf(relid); r.root != nil && !r.root.Copy {
 			r.layout = r.root.layout(r.fields)
 		} else if !r.isDefinitions || op != changes.Insert {
 			return nil

@@ -80,7 +80,7 @@ func (s *Snapshot) Emit(ctx context.Context, shard int, emit func(changes.Block)
 }
 
 func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) error {
-	if err := out.schema(d.Name, d.public(news{})); err != nil {
+	if err := out.schema(d.Name, d.public(news{})); err != nil || d.Copy {
 		return err
 	}
 	fields := make([]field, len(d.Columns))

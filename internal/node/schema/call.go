@@ -96,6 +96,11 @@ func (k Key) EndDDL() Call {
 	return Call{SQL: "SELECT zoneproof.end_ddl($1)", Params: [][]byte{k.secret}}
 }
 
+// ClaimEdits comes before a step flagged wire.TakesEdits, and lets it take them.
+func (k Key) ClaimEdits() Call {
+	return Call{SQL: "SELECT zoneproof.claim_edits($1)", Params: [][]byte{k.secret}}
+}
+
 // WatchUnkeyed comes before a statement flagged wire.Unkeyed is planned.
 func WatchUnkeyed() Call { return Call{SQL: "SELECT zoneproof.watch_unkeyed()"} }
 

@@ -83,6 +83,9 @@ func (j *job) prepare(step *wire.Step) string {
 	if step.Flags&wire.Unkeyed != 0 {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.WatchUnkeyed())
 	}
+	if step.Flags&wire.TakesEdits != 0 {
+		j.queueOwn(guardPart, j.backend.OwnPortal(), j.key.ClaimEdits())
+	}
 	j.guardPlans(step)
 	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{

@@ -69,6 +69,9 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	} else if err != nil {
 		return err
 	}
+	if err := s.updateCopies(p); err != nil {
+		return err
+	}
 	return c.complete()
 }
 

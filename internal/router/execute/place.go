@@ -46,7 +46,7 @@ func (s *Session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (txn.
 	case route.Target == plan.CurrentShard:
 		at.Shard = s.Tx.KeyedShard()
 	}
-	if p.Tag == "EXPLAIN" && at.Shards == nil && len(p.Settings) == 0 { // a spread tells the route
+	if (p.Tag == "EXPLAIN" || p.WritesCopies) && at.Shards == nil && len(p.Settings) == 0 { // a spread tells the route, and updates copies
 		at.Shards = []int{at.Shard}
 	}
 	return at, s.CheckIsolation(p, &at)

@@ -53,6 +53,9 @@ func (s *Session) spread(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if err := sp.run(); err != nil {
 		return p.Reword(err)
 	}
+	if err := s.updateCopies(p); err != nil {
+		return err
+	}
 	if p.Kind == plan.DDL {
 		s.Tx.DDL, s.Tx.Version = true, at.Catalog.Version
 		s.outdateCursors()

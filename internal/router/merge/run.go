@@ -74,6 +74,10 @@ func (r *run) shardsOf(st *step) ([]int, error) {
 		}
 	case plan.OneShard:
 		route.Shards = []int{route.Shard}
+	case plan.AnyShard:
+		if !route.Footprint.Empty() { // it reads reference tables, so its shard must be in the cut
+			route.Shards = []int{0}
+		}
 	default:
 	}
 	return route.Shards, err

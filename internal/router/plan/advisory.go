@@ -39,7 +39,7 @@ func (a *analysis) noteAdvisoryLock(name string) {
 func (a *analysis) checkSessionLock() {
 	p := a.plan
 	p.TransactionLock = a.advisory || a.dynamic
-	if p.SessionLock && (p.Kind != Query || p.Opaque || p.UnknownRelation || a.home || a.dynamic || len(a.needs)+len(a.settings) > 0) {
+	if p.SessionLock && (p.Kind != Query || p.Opaque || p.UnknownRelation || a.home || a.dynamic || a.copyScans+len(a.needs)+len(a.settings) > 0) {
 		a.refuse(errSessionLock)
 	}
 }

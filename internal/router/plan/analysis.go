@@ -40,6 +40,8 @@ type analysis struct {
 	exact bool
 	// perShard is set once it has met zoneproof.shards().
 	perShard bool
+	// copyScans counts its own mentions of reference tables.
+	copyScans int
 	// inserted is the key of the rows that the statement itself inserts, if it is an INSERT.
 	inserted slot
 	// onlySetting is the name that a query of pg_settings asks for.
@@ -129,6 +131,7 @@ func (a *analysis) require(table *catalog.Relation, stored bool) slot {
 func (a *analysis) place(drivers []slot) {
 	a.checkShadows()
 	a.checkSessionLock()
+	a.placeCopies()
 	a.checkStatistics()
 	if a.dynamic && (a.sharded || len(a.needs) > 0) {
 		a.refuseIfSharded(errDynamic)

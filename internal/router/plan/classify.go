@@ -117,7 +117,7 @@ func planLock(n names, stmt *pg.LockStmt) *Plan {
 		switch r, err := n.relation(table.GetRangeVar()); {
 		case r == nil:
 			plan.UnknownRelation = true
-		case err != nil || r.Key != "" || r.ReadsSharded:
+		case err != nil || r.Key != "" || r.Reference || r.ReadsSharded:
 			plan.placement.everywhere = true
 		}
 	}

@@ -131,7 +131,7 @@ func withColumns(sql string, columns ...string) string {
 
 // strays refuses to store rows on several shards if the statement uses any others.
 func (a *analysis) strays(table *catalog.Relation) error {
-	if len(a.needs) == 1 && !a.home && !a.dynamic && len(a.settings) == 0 {
+	if len(a.needs) == 1 && a.copyScans == 0 && !a.home && !a.dynamic && len(a.settings) == 0 {
 		return nil
 	}
 	return unsupported(fmt.Sprintf("storing rows of %q on several shards in a statement that also uses other keys or unsharded data", table.Name),

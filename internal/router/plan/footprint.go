@@ -20,6 +20,9 @@ const (
 	reachesCommit
 	// writesIfAnalyzed is for the EXPLAIN of a statement that writes or locks.
 	writesIfAnalyzed
+	// readsCopies and writesCopies are for reference tables.
+	readsCopies
+	writesCopies
 )
 
 func (f *frame) noteReturned(value phrase) {
@@ -58,10 +61,11 @@ func (p *Plan) footprint(keys *keySet, refusal error) footprint.Footprint {
 	case p.Kind == Lock || p.Kind == Maintenance:
 		return footprint.Footprint{}
 	case refusal != nil && !errors.Is(refusal, errKeysApart) && !errors.Is(refusal, errKeyAwayFromHome),
-		p.Dynamic || place.everywhere || place.reach&reachesAnyKey != 0,
+		p.Dynamic || place.everywhere || place.reach&(reachesAnyKey|writesCopies) != 0,
 		place.reach&reachesCallersKey != 0 && !keys.found:
 		return footprint.Everything
-	case place.reach&reachesUnsharded != 0:
+	case place.reach&reachesUnsharded != 0,
+		place.reach&readsCopies != 0 && rows.Empty(): // any mark overlaps their writers'
 		rows.Add(&footprint.Unsharded)
 	}
 	return rows

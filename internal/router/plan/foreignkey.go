@@ -15,7 +15,7 @@ func addsForeignKeyAcross(n names, stmt *pg.AlterTableStmt) (across bool) {
 	var visit func(proto.Message)
 	visit = func(node proto.Message) {
 		if key, ok := node.(*pg.Constraint); ok && key.GetPktable() != nil {
-			if parent, _ := n.relation(key.GetPktable()); parent != nil && child != nil && parent.Key+child.Key != "" {
+			if parent, _ := n.relation(key.GetPktable()); parent != nil && child != nil && !parent.Reference && (parent.Key+child.Key != "" || child.Reference) {
 				own := slices.IndexFunc(key.GetFkAttrs(), func(name *pg.Node) bool { return name.GetString_().GetSval() == child.Key })
 				other := key.GetPkAttrs()
 				across = across || own < 0 || parent.Key == "" || own < len(other) && other[own].GetString_().GetSval() != parent.Key

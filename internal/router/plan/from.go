@@ -86,6 +86,8 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 		a.refuseView(r)
 	case r.Stride != 0:
 		a.readSequence(r)
+	case r.Reference:
+		a.useCopies(events)
 	case r.Key == "":
 		a.home = true
 		a.reach |= reachesUnsharded

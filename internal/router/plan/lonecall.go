@@ -18,6 +18,7 @@ var routerFunctions = map[string]string{
 	"switchover":  "SELECT zoneproof.switchover(3) or SELECT zoneproof.switchover(3, 'b')",
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
 
+	"reference_table": "SELECT zoneproof.reference_table('table')",
 	"restart_changes": "SELECT zoneproof.restart_changes(3)",
 
 	"global_index":         "SELECT zoneproof.global_index('table', 'column')",
@@ -39,6 +40,10 @@ func planLoneCall(n names, s *Statement, stmt *pg.SelectStmt) (*Plan, error) {
 	switch own := n.own(name); {
 	case own == "shard_table" || own == "drop_global_index":
 		return ddlPlan(), nil
+	case own == "reference_table":
+		plan := ddlPlan()
+		plan.WritesCopies = true
+		return plan, nil
 	case own == "global_index":
 		return planGlobalIndex(call)
 	case own == "sweep_global_indexes" && len(args) == 0:

@@ -118,8 +118,9 @@ func (n names) relation(v *pg.RangeVar) (*catalog.Relation, error) {
 	for _, schema := range n.path {
 		switch r := n.relations[qualifiedName{schema, v.GetRelname()}]; {
 		case r == nil:
-		case r.Key != "" && isSystemRelation(v),
-			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.ReadsSharded != found.ReadsSharded || r.Definition != found.Definition):
+		case (r.Key != "" || r.Reference) && isSystemRelation(v),
+			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.Reference != found.Reference ||
+				r.ReadsSharded != found.ReadsSharded || r.Definition != found.Definition):
 			return r, unsupported("a table name that is sharded differently in two schemas of search_path",
 				"Write "+r.Name+" with its schema.")
 		case found == nil:

@@ -109,6 +109,8 @@ type Plan struct {
 	// Dynamic is set if it may run SQL that is unknown. The shard must then
 	// refuse it if it has touched a sharded table.
 	Dynamic bool
+	// WritesCopies is set if it may write reference tables. Shard 0 runs it, and the others then repeat the edits.
+	WritesCopies bool
 	// Draws is set if it may take a value from a sequence.
 	Draws bool
 	// Clock is set if its text asks when the transaction began. See [PinClock].

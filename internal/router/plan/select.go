@@ -21,8 +21,11 @@ func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 	n := a.with(stmt.GetWithClause(), outer)
 	defer a.endWith(stmt.GetWithClause(), n)
 
-	first := a.nextSlot()
+	first, copyScans := a.nextSlot(), a.copyScans
 	n = n.seeing(a.from(n, rowSource{}, stmt.GetFromClause()))
+	if a.copyScans > copyScans {
+		a.lockCopies(stmt)
+	}
 	own := a.since(first)
 	a.filter(n, stmt.GetWhereClause(), own)
 	a.walk(n, slices.Concat(stmt.GetTargetList(), stmt.GetDistinctClause(), stmt.GetGroupClause(),

@@ -58,6 +58,9 @@ BEGIN
         'Write it in a statement of its own, or shard it with zoneproof.shard_table.');
 END $$;
 
+-- The guard of a reference table, whose rows belong on any shard.
+CREATE OR REPLACE FUNCTION zoneproof.on_every_shard() RETURNS boolean RETURN true;
+
 -- Keeps a table empty between CREATE TABLE ... REFERENCES and shard_table.
 CREATE OR REPLACE FUNCTION zoneproof.awaits_key() RETURNS boolean
 LANGUAGE plpgsql AS $$

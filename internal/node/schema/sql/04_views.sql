@@ -26,13 +26,13 @@ CREATE OR REPLACE FUNCTION zoneproof.guard_for(key name) RETURNS text
 STABLE SET quote_all_identifiers = off
 RETURN coalesce('CHECK (zoneproof.holds(' || quote_ident(key) || '))', 'CHECK (zoneproof.on_shard_zero())');
 
--- Both kinds of guard have one name, so PostgreSQL itself refuses to join
+-- All kinds of guard have one name, so PostgreSQL itself refuses to join
 -- tables that are placed differently, as partitions or by inheritance.
 CREATE OR REPLACE VIEW zoneproof.tables AS
 SELECT r.*, p.key, p.columns, p.columns IS NOT NULL AS settled,
     a.attname AS key_name, a.atttypid AS key_type, a.attnotnull AS key_not_null,
     zoneproof.definition(r.relid, 'zoneproof_guard') AS guard,
-    zoneproof.guard_for(a.attname) AS wanted_guard
+    CASE WHEN p.copied THEN 'CHECK (zoneproof.on_every_shard())' ELSE zoneproof.guard_for(a.attname) END AS wanted_guard, p.copied
 FROM zoneproof.relations r
 JOIN zoneproof.placements p USING (relid)
 LEFT JOIN pg_attribute a ON a.attrelid = p.relid AND a.attnum = p.key;
@@ -40,8 +40,8 @@ LEFT JOIN pg_attribute a ON a.attrelid = p.relid AND a.attnum = p.key;
 -- A foreign key is local if a row and the row it refers to always share a shard.
 CREATE OR REPLACE VIEW zoneproof.foreign_keys AS
 SELECT c.conname, c.conrelid AS relid,
-    child.key IS NULL AND parent.key IS NOT NULL AS awaits_key,
-    (child.key IS NULL AND parent.key IS NULL) OR EXISTS (
+    child.key IS NULL AND parent.key IS NOT NULL AND NOT child.copied AS awaits_key,
+    parent.copied IS true OR (child.key IS NULL AND parent.key IS NULL AND NOT child.copied) OR EXISTS (
         SELECT FROM unnest(c.conkey, c.confkey) AS pair (own, other)
         WHERE pair.own = child.key AND pair.other = parent.key) AS local
 FROM pg_constraint c
@@ -51,7 +51,7 @@ WHERE c.contype = 'f' AND c.conparentid = 0;
 
 -- The tables that this transaction has used.
 CREATE OR REPLACE VIEW zoneproof.locked AS
-SELECT p.relid, p.relid::regclass AS name, p.key IS NOT NULL AS sharded, l.mode
+SELECT p.relid, p.relid::regclass AS name, p.key IS NOT NULL AS sharded, l.mode, p.copied
 FROM pg_locks l
 JOIN zoneproof.placements p ON p.relid = l.relation
 WHERE l.locktype = 'relation' AND l.pid = pg_backend_pid();

@@ -131,7 +131,8 @@ WITH RECURSIVE triggers AS (
     SELECT t.*, t.tableoid AS classid, concat(
         CASE WHEN tgtype & 4 > 0 THEN 'i' END, CASE WHEN tgtype & 16 > 0 THEN 'u' END,
         CASE WHEN tgtype & 8 > 0 THEN 'd' END, CASE WHEN tgtype & 32 > 0 THEN 't' END) AS events
-    FROM pg_trigger t WHERE NOT tgisinternal AND tgenabled IN ('O', 'A')
+    FROM pg_trigger t WHERE NOT tgisinternal AND (tgenabled IN ('O', 'A')
+        OR tgenabled = 'R' AND tgrelid IN (SELECT relid FROM zoneproof.placements WHERE copied)) -- see keep_copies
 ), own (relid, document) AS (
     SELECT tgrelid, jsonb_build_object(
         'on', events, 'trigger', jsonb_build_object('schema', nspname, 'name', proname),

@@ -2,7 +2,7 @@
 
 CREATE OR REPLACE VIEW zoneproof.catalog AS
 WITH RECURSIVE readers (relid) AS (
-    SELECT relid FROM zoneproof.placements WHERE key IS NOT NULL
+    SELECT relid FROM zoneproof.placements WHERE key IS NOT NULL OR copied
     UNION
     SELECT w.ev_class
     FROM readers
@@ -23,7 +23,7 @@ SELECT json_build_object(
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = r.relid AND attnum > 0 AND NOT attisdropped),
             'user_types', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.relid AND atttypid >= 16384),
-            'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type),
+            'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type), 'reference', t.copied,
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
             'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND r.relkind = 'v' AND relid IN (TABLE readers)),
             'defaults', (
@@ -42,7 +42,7 @@ SELECT json_build_object(
         ) ORDER BY r.nspname, r.relname)
         FROM zoneproof.relations r
         LEFT JOIN (SELECT relid, jsonb_agg(document ORDER BY document) AS hooks FROM zoneproof.hooks GROUP BY relid) h USING (relid)
-        LEFT JOIN (SELECT relid, key_name, key_type FROM zoneproof.tables) t USING (relid)),
+        LEFT JOIN (SELECT relid, key_name, key_type, copied FROM zoneproof.tables) t USING (relid)),
     'functions', (
         SELECT json_agg(jsonb_build_object('schema', nspname, 'name', name) || document ORDER BY nspname, name, document)
         FROM zoneproof.routines),

@@ -43,7 +43,7 @@ WHERE t.key IS NOT NULL AND NOT EXISTS (
         AND c.collisdeterministic IS NOT false AND coalesce(o.oprname, '=') = '=')
 UNION ALL
 SELECT format('foreign key %I of %s could refer to a row on another shard', conname, relid::regclass),
-    'Shard the table that it refers to first, and let the foreign key pair the two shard keys.'
+    'Shard the table that it refers to first, and let the foreign key pair the two shard keys. Or make that one a reference table first.'
 FROM zoneproof.foreign_keys WHERE NOT local AND NOT awaits_key;
 
 -- Whether an expression may give each shard another value. PostgreSQL has no
@@ -63,7 +63,7 @@ FROM zoneproof.tables t
 JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum > t.columns AND a.atthasmissing
 JOIN pg_type y ON y.oid = a.atttypid
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
-WHERE t.key IS NOT NULL AND zoneproof.shard_count() > 1
+WHERE (t.key IS NOT NULL OR t.copied) AND zoneproof.shard_count() > 1
     AND zoneproof.is_mutable(coalesce(d.adbin, y.typdefaultbin)) AND pg_relation_size(a.attrelid) > 0;
 
 -- Routers authenticate clients and nodes pool backends, so PostgreSQL could not
@@ -91,6 +91,7 @@ CREATE OR REPLACE FUNCTION zoneproof.verify_tables() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.key_violations;
+    PERFORM zoneproof.keep_copies();
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.table_violations;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.constraint_violations;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.default_violations;

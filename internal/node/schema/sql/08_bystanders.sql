@@ -46,7 +46,8 @@ BEGIN
         'catches', EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE p.oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND lanname NOT IN ('c', 'internal')
                 AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '\mexception\s*(when\M|--|/\*)|\mexecute\M')),
-        'deferring', (SELECT jsonb_object_agg(tgrelid, true) FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal),
+        'deferring', (SELECT jsonb_object_agg(tgrelid, true) FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid
+            WHERE tgdeferrable AND NOT tgisinternal),
         'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
     FROM (
         SELECT relid, max(version) AS version FROM (

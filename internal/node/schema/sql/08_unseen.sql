@@ -46,7 +46,7 @@ BEGIN
         PERFORM zoneproof.refuse(format('%s was truncated on one shard alone', l.name),
             'Send TRUNCATE as a statement of its own, not from a function.')
         FROM zoneproof.locked l JOIN pg_class c ON c.oid = l.relid
-        WHERE l.sharded AND l.mode = 'AccessExclusiveLock' AND age(c.xmin) <= 0;
+        WHERE (l.sharded OR l.copied) AND l.mode = 'AccessExclusiveLock' AND age(c.xmin) <= 0;
     END IF;
 END $$;
 
@@ -63,7 +63,7 @@ BEGIN
     SELECT array_agg(format('pg_stat_get_xact_numscans(%s::oid)', scanned)) INTO counters
     FROM zoneproof.placements,
         LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
-    WHERE key IS NULL AND zoneproof.this_shard() <> 0
+    WHERE key IS NULL AND NOT copied AND zoneproof.this_shard() <> 0
         AND EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled);
     EXECUTE 'CREATE OR REPLACE FUNCTION zoneproof.may_have_scanned_unsharded() RETURNS boolean RETURN ' || CASE
         WHEN counters IS NULL THEN 'false'
@@ -79,7 +79,7 @@ BEGIN
     PERFORM zoneproof.refuse(
         format('%s lives on shard 0, but was used on shard %s', name, zoneproof.this_shard()),
         'Use it in a statement of its own, not from a function or trigger, or shard it by the same key.')
-    FROM zoneproof.locked WHERE NOT sharded AND NOT zoneproof.is_author();
+    FROM zoneproof.locked WHERE NOT sharded AND NOT copied AND NOT zoneproof.is_author();
     RETURN true;
 END $$;
 

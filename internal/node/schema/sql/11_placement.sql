@@ -80,7 +80,7 @@ BEGIN
     END LOOP;
 END $$;
 
--- The table that a statement of DDL names, if the session's role owns it and it has the column.
+-- The table that a statement of DDL names, if the session's role owns it and it has the column, if any.
 CREATE OR REPLACE FUNCTION zoneproof.table_to_place(target regclass, target_column text) RETURNS zoneproof.tables
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -92,7 +92,7 @@ BEGIN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a table that can be sharded', target);
     ELSIF NOT pg_has_role(session_user, t.relowner, 'MEMBER') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of table %s', t.name);
-    ELSIF NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = target AND attname = target_column AND attnum > 0) THEN
+    ELSIF target_column NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0) THEN
         RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', target_column, t.name);
     END IF;
     RETURN t;
@@ -112,6 +112,8 @@ BEGIN
     ELSIF t.key IS NOT NULL THEN
         PERFORM zoneproof.refuse(format('%s is already sharded by %I', t.name, t.key_name),
             'To place rows differently, copy them into a new table.');
+    ELSIF t.copied THEN
+        PERFORM zoneproof.refuse(format('%s is a reference table', t.name), 'To place rows differently, copy them into a new table.');
     ELSIF EXISTS (SELECT FROM pg_inherits WHERE inhrelid = target) THEN
         PERFORM zoneproof.refuse(format('%s is placed as its parent is', t.name), 'Shard the parent.');
     END IF;

@@ -59,6 +59,8 @@ BEGIN
             WHERE leaf.relispartition AND leaf.relkind = 'r' AND pg_partition_root(leaf.oid) = relid ORDER BY 1) END)
         || coalesce((SELECT '{"deferrable": true}'::jsonb FROM pg_constraint, zoneproof.decoders
             WHERE conrelid = relid AND contype = 'p' AND condeferrable AND hold_rows), '{}')
+        || coalesce((SELECT '{"copy": true}'::jsonb FROM zoneproof.placements p
+            WHERE p.relid = c.oid AND copied AND zoneproof.this_shard() <> 0), '{}')
     END
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = relid);
 END $$;

@@ -1,0 +1,168 @@
+-- Reference tables (rule 22). A write runs on shard 0 alone, with its defaults and triggers.
+-- Every copy records the rows that change in it, and cannot commit until a router has taken
+-- that record. The router has the other shards repeat shard 0's, and compares theirs with it.
+
+-- Rows are compared as text, so all that shapes it is pinned.
+CREATE OR REPLACE FUNCTION zoneproof.spell(whole record) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET TimeZone = 'UTC'
+SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 SET bytea_output = hex AS $$
+BEGIN
+    RETURN concat(whole);
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.record_edit() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SET CONSTRAINTS zoneproof.require_taken DEFERRED; -- the client may have made all immediate
+    INSERT INTO zoneproof.edits (relid, was, becomes) VALUES (tg_relid,
+        CASE WHEN tg_op <> 'INSERT' THEN zoneproof.spell(OLD) END, CASE WHEN tg_op <> 'DELETE' THEN zoneproof.spell(NEW) END);
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.require_taken() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.refuse(format('a write to the reference table %s would reach only one of its copies', relid::regclass),
+        'Write it by name, not through dynamic SQL or a deferred trigger, and not through a router of release 0.1.0.')
+    FROM zoneproof.edits WHERE number = NEW.number;
+    RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.claim_edits(secret bytea) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.require_node(secret);
+    UPDATE zoneproof.edits SET claimed = true;
+END $$;
+
+-- Returns the edits on shard 0, their digest on any other, and null if there are none.
+CREATE OR REPLACE FUNCTION zoneproof.take_edits() RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+    edits text;
+BEGIN
+    PERFORM zoneproof.refuse('this shard''s primary runs a release that cannot write a reference table', 'Finish the upgrade.')
+    FROM zoneproof.edits WHERE NOT claimed;
+    WITH taken AS (DELETE FROM zoneproof.edits RETURNING *)
+    SELECT json_agg(json_build_array(relid::regclass, was, becomes) ORDER BY number) INTO edits FROM taken;
+    IF octet_length(edits) > 32 * 1024 * 1024 THEN
+        RAISE program_limit_exceeded USING MESSAGE = 'a statement may write up to 32 MB of rows to reference tables',
+            HINT = 'Write fewer rows at a time, or shard the table.';
+    END IF;
+    RETURN CASE WHEN zoneproof.this_shard() = 0 THEN edits ELSE encode(sha256(convert_to(edits, 'UTF8')), 'hex') END;
+END $$;
+
+-- The statements that turn the row $1 into the row $2.
+CREATE OR REPLACE FUNCTION zoneproof.edit_statements(target regclass, OUT inserts text, OUT updates text, OUT deletes text)
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
+    SELECT format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s', target, stored, becomes),
+        format('UPDATE %s AS t SET (%s) = (SELECT %2$s FROM %s) FROM %s WHERE %s', target, assignable, becomes, was, same_key),
+        format('DELETE FROM %s AS t USING %s WHERE %s', target, was, same_key)
+    FROM pg_class c, format('pg_catalog.unnest(ARRAY[$1::%s]) AS was', reltype::regtype) AS was,
+        format('pg_catalog.unnest(ARRAY[$2::%s]) AS becomes', reltype::regtype) AS becomes, LATERAL (
+        SELECT string_agg(quote_ident(attname), ', '), string_agg(quote_ident(attname), ', ') FILTER (WHERE attidentity <> 'a')
+        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') AS columns (stored, assignable), LATERAL (
+        SELECT coalesce(string_agg(format('t.%I = was.%1$I', attname), ' AND '),
+            format('t.ctid = (SELECT ctid FROM %s AS u WHERE zoneproof.spell(u.*) = $1 LIMIT 1)', target))
+        FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+        WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable) AS key (same_key)
+    WHERE c.oid = target;
+END;
+
+-- This evaluates the table's checks, so it has no privilege (rule 18).
+CREATE OR REPLACE FUNCTION zoneproof.repeat_edits(edits pg_catalog.json) RETURNS void
+LANGUAGE plpgsql SET array_nulls = on SET xmloption = content AS $$
+DECLARE
+    edit pg_catalog.text[];
+    target pg_catalog.text := '';
+    statements record;
+BEGIN
+    FOR edit IN SELECT ARRAY(SELECT pg_catalog.json_array_elements_text(e)) FROM pg_catalog.json_array_elements(edits) AS e LOOP
+        IF edit[1] OPERATOR(pg_catalog.<>) target THEN
+            target := edit[1];
+            statements := zoneproof.edit_statements(target::pg_catalog.regclass);
+        END IF;
+        EXECUTE CASE WHEN edit[2] IS NULL THEN statements.inserts WHEN edit[3] IS NULL THEN statements.deletes ELSE statements.updates END
+        USING edit[2], edit[3];
+    END LOOP;
+END $$;
+
+CREATE OR REPLACE VIEW zoneproof.copy_violations (message, hint) AS
+SELECT format('the reference table %s cannot have partitions, children or a parent', relid::regclass), 'Use a plain table.'
+FROM zoneproof.placements JOIN pg_class c ON c.oid = relid
+WHERE copied AND (relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE relid IN (inhparent, inhrelid)))
+UNION ALL
+SELECT format('each shard would compute its own values for the rows of the reference table %s', relid::regclass),
+    'Add a column with no default or a constant one, and fill it with UPDATE.'
+FROM zoneproof.placements JOIN zoneproof.rewritten USING (relid)
+WHERE copied AND zoneproof.shard_count() > 1 AND pg_relation_size(relid) > 0;
+
+-- Follows each piece of DDL. Shard 0 has run the table's triggers and cascades already, so
+-- other shards mute all but those that guard their own sharded rows. Our trigger's name
+-- sorts before the usual ones, so that it records a row before they can change it again.
+CREATE OR REPLACE FUNCTION zoneproof.keep_copies() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+    repair text;
+BEGIN
+    PERFORM zoneproof.refuse(message, hint) FROM zoneproof.copy_violations;
+    FOR repair IN
+        SELECT 'CREATE OR REPLACE ' || wanted FROM zoneproof.placements
+        LEFT JOIN pg_trigger t ON tgrelid = relid AND tgname = '0_zoneproof_copy' AND tgenabled = 'O',
+        format('TRIGGER "0_zoneproof_copy" AFTER INSERT OR DELETE OR UPDATE ON %s FOR EACH ROW EXECUTE FUNCTION zoneproof.record_edit()',
+            relid::regclass) AS wanted
+        WHERE copied AND zoneproof.shard_count() > 1 AND pg_get_triggerdef(t.oid) IS DISTINCT FROM 'CREATE ' || wanted
+        UNION ALL
+        SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass)
+        FROM pg_trigger WHERE tgfoid = 'zoneproof.record_edit'::regproc AND tgname <> '0_zoneproof_copy'
+        UNION ALL
+        SELECT format('ALTER TABLE %s ENABLE %s TRIGGER %I', tgrelid::regclass, CASE WHEN muted THEN 'REPLICA' END, tgname)
+        FROM zoneproof.placements own JOIN pg_trigger ON tgrelid = own.relid JOIN pg_proc f ON f.oid = tgfoid
+        LEFT JOIN zoneproof.placements other ON other.relid = tgconstrrelid AND tgisinternal,
+        LATERAL (SELECT other.key IS NULL) AS wanted (muted)
+        WHERE own.copied AND zoneproof.this_shard() <> 0 AND tgenabled <> 'D' AND muted <> (tgenabled = 'R')
+            AND pronamespace <> 'zoneproof'::regnamespace
+    LOOP
+        EXECUTE repair;
+    END LOOP;
+END $$;
+
+-- Makes a table a reference table, unless it is one, and records its rows as inserted.
+CREATE OR REPLACE FUNCTION zoneproof.assign_copies(target regclass, rows text[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    t zoneproof.tables := zoneproof.table_to_place(target, NULL);
+BEGIN
+    PERFORM zoneproof.require_direct_call();
+    IF t.copied THEN
+        RETURN;
+    ELSIF t.key IS NOT NULL THEN
+        PERFORM zoneproof.refuse(format('%s is already sharded by %I', t.name, t.key_name),
+            'To place rows differently, copy them into a new table.');
+    ELSIF NOT (SELECT hold_rows FROM zoneproof.decoders) THEN
+        PERFORM zoneproof.refuse('a reference table needs every node to be past release 0.1.0', 'Finish the upgrade.');
+    ELSIF current_setting('transaction_isolation') <> 'read committed' THEN
+        PERFORM zoneproof.refuse('reference_table could miss rows under this isolation level', 'Use READ COMMITTED.');
+    END IF;
+    UPDATE zoneproof.placements SET copied = true, columns = NULL WHERE relid = target;
+    SET CONSTRAINTS zoneproof.require_taken DEFERRED;
+    INSERT INTO zoneproof.edits (relid, becomes) SELECT target, unnest(rows) WHERE zoneproof.shard_count() > 1;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.reference_table("table" regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+DECLARE
+    rows text[];
+BEGIN
+    IF "table" IS NULL THEN
+        RAISE null_value_not_allowed USING MESSAGE = 'reference_table needs a table';
+    END IF;
+    EXECUTE format('LOCK %s', "table");
+    IF zoneproof.definition("table", 'zoneproof_guard') = zoneproof.guard_for(NULL) THEN
+        EXECUTE format('SELECT ARRAY(SELECT zoneproof.spell(t.*) FROM ONLY %s AS t)', "table") INTO rows;
+    END IF;
+    PERFORM zoneproof.assign_copies("table", rows);
+    PERFORM zoneproof.repair_tables();
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.record_edit, zoneproof.require_taken, zoneproof.keep_copies FROM PUBLIC;

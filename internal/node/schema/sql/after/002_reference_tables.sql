@@ -1,0 +1,2 @@
+CREATE CONSTRAINT TRIGGER require_taken AFTER INSERT ON zoneproof.edits INITIALLY DEFERRED
+FOR EACH ROW EXECUTE FUNCTION zoneproof.require_taken();
