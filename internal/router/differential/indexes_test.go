@@ -107,11 +107,12 @@ func testLookups(t *testing.T, s servers) {
 	w.cluster.must("BEGIN; SELECT zoneproof.global_index('sold', 'code'); COMMIT")
 	w.must(keys.Replace(`INSERT INTO sold VALUES (KB, 1, -1, 'é@x', md5('1')::uuid), (KA, 2, 2, 'b@x', NULL), (KB, 3, 2, 'B@x', NULL), (KA, 4, 4, '', NULL);
 		INSERT INTO seats VALUES (KB, 1, 'one'), (KA, 2, 'two'), (KB, 3, 'three')`))
-	w.cluster.refused("BEGIN; SELECT zoneproof.global_index('sold', 'buyer')", "SELECT zoneproof.global_index('sold', 'k')",
+	w.cluster.refused("BEGIN; SELECT zoneproof.global_index('sold', 'buyer')",
 		"SELECT zoneproof.open_global_index(1)", "CREATE TABLE child () INHERITS (sold)", "SELECT zoneproof.global_index('sold', 'buyer'), 1")
 	assert.Equal(t, "0A000", w.cluster.do(request{sql: "ALTER TABLE sold ALTER code TYPE text"}).Code)
 	w.cluster.must("SELECT zoneproof.global_index('sold', 'buyer')")
 	w.cluster.must("SELECT zoneproof.global_index('sold', 'buyer')")
+	w.cluster.must("SELECT zoneproof.global_index('sold', 'k')")
 	require.Empty(t, w.cluster.do(request{sql: "SELECT zoneproof.global_index($1, $2)", params: []string{"sold", "mail"}, extended: true, binary: true}).Code)
 
 	for sql, want := range map[string]string{

@@ -1,6 +1,6 @@
 -- How global indexes are made and dropped.
 
--- The number of a column that the session's role may index.
+-- The number of a column that the session's role may index, or null for the shard key, which needs none.
 CREATE OR REPLACE FUNCTION zoneproof.indexable(target regclass, target_column text) RETURNS smallint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -8,21 +8,19 @@ DECLARE
 BEGIN
     IF t.key IS NULL THEN
         PERFORM zoneproof.refuse(format('%s is not sharded, so it needs no global index', t.name), 'Use CREATE INDEX.');
-    ELSIF t.key_name = target_column THEN
-        PERFORM zoneproof.refuse(format('%I is the shard key of %s, so it needs no global index', t.key_name, t.name), 'Use CREATE INDEX.');
     END IF;
-    RETURN (SELECT attnum FROM pg_attribute WHERE attrelid = target AND attname = target_column);
+    RETURN (SELECT attnum FROM pg_attribute WHERE attrelid = target AND attname = target_column AND attnum <> t.key);
 END $$;
 
 -- A router runs this as DDL, writes the entries of the rows that exist, and then
--- runs open_global_index. This returns the index's id, or null if it is open already.
+-- runs open_global_index. This returns the index's id, or null if there is nothing to do.
 CREATE OR REPLACE FUNCTION zoneproof.start_global_index("table" regclass, "column" text) RETURNS integer
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     number smallint := zoneproof.indexable("table", "column");
 BEGIN
     INSERT INTO zoneproof.global_indexes (id, relid, attnum)
-    SELECT coalesce(max(id), 0) + 1, "table", number FROM zoneproof.global_indexes
+    SELECT coalesce(max(id), 0) + 1, "table", number FROM zoneproof.global_indexes HAVING number IS NOT NULL
     ON CONFLICT (relid, attnum) DO NOTHING;
     RETURN (SELECT id FROM zoneproof.global_indexes WHERE relid = "table" AND attnum = number AND NOT ready);
 END $$;
