@@ -45,6 +45,22 @@ type Found struct {
 	Shards []int `cbor:",omitempty"`
 	// Unknown says that an index is not open here, so any shard may have such rows.
 	Unknown bool `cbor:",omitempty"`
+	// Before counts the prunes that had ended before the search, and After those that had begun by its end.
+	Before, After Prunes
+}
+
+// Prunes counts a primary's calls of PruneEntries. Both numbers only rise, so sums over
+// several shards are equal only if each shard's are.
+type Prunes struct {
+	_             struct{} `cbor:",toarray"`
+	Epochs, Calls uint64
+}
+
+// Add includes the answer of another shard.
+func (f *Found) Add(other *Found) {
+	f.Shards, f.Unknown = append(f.Shards, other.Shards...), f.Unknown || other.Unknown
+	f.Before.Epochs, f.Before.Calls = f.Before.Epochs+other.Before.Epochs, f.Before.Calls+other.Before.Calls
+	f.After.Epochs, f.After.Calls = f.After.Epochs+other.After.Epochs, f.After.Calls+other.After.Calls
 }
 
 // RaiseFloor begins a sweep of the entries that point to a shard. Once that shard has answered,

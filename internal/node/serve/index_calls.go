@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -24,6 +25,8 @@ const (
 type keeper struct {
 	additions convoy[*wire.AddEntries, struct{}]
 	searches  convoy[*wire.FindEntries, wire.Found]
+	// prunesBegun and prunesEnded let a lookup tell that no entry has come and gone between two searches.
+	prunesBegun, prunesEnded atomic.Uint64
 	// sweeping is held by the one long call that may have a connection.
 	sweeping sync.Mutex
 }
@@ -78,16 +81,14 @@ func (s *Server) answerIndexCall(ctx context.Context, d *duty.Duty, call *wire.C
 	case endOf(d) == nil || !s.migrated(d) || d.Primary == nil && (search == nil || search.Primary):
 		err = duty.ErrEnded
 	case search != nil:
-		if d.Primary == nil && !d.Replica.Readable() {
-			return answer, duty.ErrEnded
-		}
-		answer.Found = new(wire.Found)
-		*answer.Found, err = s.keeper.searches.join(s.own, d, search, schema.FindEntries)
+		answer.Found, err = s.search(d, search)
 	case call.AddEntries != nil:
 		_, err = s.keeper.additions.join(s.own, d, call.AddEntries, func(ctx context.Context, conn *pgconn.PgConn, all []*wire.AddEntries) ([]struct{}, error) {
 			return make([]struct{}, len(all)), schema.AddEntries(ctx, conn, all)
 		})
 	case call.PruneEntries != nil:
+		s.keeper.prunesBegun.Add(1)
+		defer s.keeper.prunesEnded.Add(1)
 		_, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
 			return struct{}{}, schema.PruneEntries(ctx, conn, call.PruneEntries)
 		})
@@ -98,6 +99,19 @@ func (s *Server) answerIndexCall(ctx context.Context, d *duty.Duty, call *wire.C
 		answer.Durable, err = vet(ctx, d)
 	}
 	return answer, err
+}
+
+func (s *Server) search(d *duty.Duty, search *wire.FindEntries) (*wire.Found, error) {
+	if d.Primary == nil && !d.Replica.Readable() {
+		return nil, duty.ErrEnded
+	}
+	ended := s.keeper.prunesEnded.Load()
+	found, err := s.keeper.searches.join(s.own, d, search, schema.FindEntries)
+	if d.Primary != nil {
+		epoch := uint64(d.Primary.Epoch())
+		found.Before, found.After = wire.Prunes{Epochs: epoch, Calls: ended}, wire.Prunes{Epochs: epoch, Calls: s.keeper.prunesBegun.Load()}
+	}
+	return &found, err
 }
 
 // sweep answers the calls that take as long as a table is large, on a connection of their own.

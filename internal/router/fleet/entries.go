@@ -49,29 +49,25 @@ func (f *Fleet) AddEntries(ctx context.Context, shard int, entries []wire.Entry,
 	})
 }
 
-// FindShards returns, in order, the shards that may have rows with some values. It asks
-// fresh replicas first if it may. It fails if it can't tell, and then any shard may have some.
-func (f *Fleet) FindShards(ctx context.Context, values []wire.Value, replica bool, t Ticket) ([]int, error) {
+// FindShards tells which shards may have rows with some values. It asks fresh replicas
+// first if it may. The answer is Unknown if it gets none in time.
+func (f *Fleet) FindShards(ctx context.Context, values []wire.Value, replica bool, t Ticket) (all wire.Found) {
 	var calls []addressed
 	for owner, own := range byOwner(f.Topology(), values, func(v wire.Value) uint64 { return v.Hash }) {
 		calls = append(calls, addressed{owner, wire.Call{FindEntries: &wire.FindEntries{Values: own, Primary: !replica}}})
 	}
-	found := make([][]int, len(calls))
-	err := inParallel(len(calls), func(i int) error {
-		answer, err := f.find(ctx, calls[i], t)
-		if err == nil && (answer.Found == nil || answer.Found.Unknown) {
-			return errNotOpen
-		} else if err == nil {
-			found[i] = answer.Found.Shards
-		}
+	answers := make([]wire.Answer, len(calls))
+	if inParallel(len(calls), func(i int) (err error) {
+		answers[i], err = f.find(ctx, calls[i], t)
 		return err
-	})
-	shards := slices.Concat(found...)
-	slices.Sort(shards)
-	return slices.Compact(shards), err
+	}) != nil {
+		return wire.Found{Unknown: true}
+	}
+	for i := range answers {
+		all.Add(answers[i].Found)
+	}
+	return all
 }
-
-var errNotOpen = errors.New("the shard does not have the global index")
 
 func (f *Fleet) find(ctx context.Context, c addressed, t Ticket) (wire.Answer, error) {
 	for !c.call.FindEntries.Primary {
@@ -82,8 +78,8 @@ func (f *Fleet) find(ctx context.Context, c addressed, t Ticket) (wire.Answer, e
 		l := replica.link
 		// A replica that has not replayed the whole build doesn't know the index.
 		answer, err := l.call(ctx, c.call, func(now *view) bool { return now.links[l.zone] != l || !now.statuses[l.zone].Fresh })
-		if ctx.Err() != nil || err == nil && answer.Found != nil && !answer.Found.Unknown {
-			return answer, err
+		if err == nil && answer.Found != nil && !answer.Found.Unknown {
+			return answer, nil
 		}
 	}
 	s := f.shards[c.shard]

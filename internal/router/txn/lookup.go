@@ -12,7 +12,7 @@ import (
 // A lookup reads a global index, and then the shards that it names (rule 21). A commit across
 // shards that comes in between could be seen on those, and missed on a shard that it has just
 // added. So if any of them has begun such a commit since before the index was read, the index
-// is read again once they have their snapshots.
+// is read again once they have their snapshots. No sweep may have removed anything in between.
 
 const (
 	// maxLookups is how often a statement tries the index before it asks every shard.
@@ -37,6 +37,7 @@ type lookups struct {
 type lookup struct {
 	values []wire.Value
 	shards []int
+	prunes wire.Prunes
 }
 
 // WithLookups calls start, which may call Find. It calls it again if what that found has proved
@@ -79,7 +80,7 @@ func (co *Coordinator) Find(values []wire.Value) ([]int, error) {
 	if !replica {
 		own = nil
 	}
-	shards, err := co.findShards(values, replica)
+	found, err := co.findShards(values, replica)
 	if err != nil {
 		return nil, err
 	}
@@ -88,24 +89,23 @@ func (co *Coordinator) Find(values []wire.Value) ([]int, error) {
 			own = append(own, p.shard)
 		}
 	}
-	if shards = append(shards, own...); len(shards) == 0 { // one must still give the columns, or the count
+	shards := slices.Concat(found.Shards, own)
+	if found.Unknown {
+		shards = co.AllShards()
+	} else if len(shards) == 0 { // one must still give the columns, or the count
 		shards = []int{co.AvailableShard(co.View.Topology().ShardOf(values[0].Hash))}
 	}
 	slices.Sort(shards)
-	l.made = append(l.made, lookup{values, slices.Compact(shards)})
+	l.made = append(l.made, lookup{values, slices.Compact(shards), found.Before})
 	return l.made[len(l.made)-1].shards, nil
 }
 
-// findShards gives every shard if the index can't be read.
-func (co *Coordinator) findShards(values []wire.Value, replica bool) ([]int, error) {
+func (co *Coordinator) findShards(values []wire.Value, replica bool) (wire.Found, error) {
 	co.Interrupt.Watch()
 	ticket := fleet.Ticket{Arrived: co.arrival()}
 	defer co.Waiting.End(co.Waiting.Begin())
-	shards, err := co.fleet.FindShards(co.Interrupt.Ctx, values, replica, ticket)
-	if err != nil {
-		return co.AllShards(), context.Cause(co.Interrupt.Ctx)
-	}
-	return shards, nil
+	found := co.fleet.FindShards(co.Interrupt.Ctx, values, replica, ticket)
+	return found, context.Cause(co.Interrupt.Ctx)
 }
 
 // confirmLookups follows the snapshots of a cut, once their counts are recorded.
@@ -114,11 +114,14 @@ func (co *Coordinator) confirmLookups(round []*exchange) error {
 		return nil
 	}
 	for _, made := range co.lookups.made {
+		if len(made.shards) == len(co.View.Topology().Shards) {
+			continue
+		}
 		now, err := co.findShards(made.values, false)
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(now, func(shard int) bool { return !slices.Contains(made.shards, shard) }) {
+		if now.Unknown || now.After != made.prunes || slices.ContainsFunc(now.Shards, func(shard int) bool { return !slices.Contains(made.shards, shard) }) {
 			co.lookups.grew = true
 			return errIndexGrew
 		}
