@@ -33,6 +33,12 @@ configuration checks twice: `checks` asks the routers, and `verdicts` asks HAPro
 another passed. Only a verdict ends sessions. Freezing all routers, or HAProxy, for 1.5 s ends none. Nor did 25 s at
 nearly twice the capacity of two cores, with six busy loops on them.
 
+At first a verdict took about 430 ms. On 16 shards on separate machines, the primaries of a cut zone had been replaced after 230 to 330 ms,
+and the lost routers' connections then still held a third of each pool. Their retries queue behind the backlog, so each millisecond counts
+twice. With a verdict after about 300 ms, the longest checkout at a cut went from 1,263 to 1,139 ms, in one run each, though the second had more load.
+But on 64 shards, single front doors then dropped single healthy routers about 15 times in four minutes, mostly while their own machines were busy.
+So the quick verdict is now for a zone of which half the routers fail together, and a lone router gets the longer `doubts` as well.
+
 Checks use the clients' port. The metrics port is on loopback by default, and opening it would have been one more step to forget.
 
 ## What makes a router slow

@@ -34,6 +34,15 @@ type router struct {
 	Near                bool
 }
 
+// zoneChecks is the routers of one zone, and the name of HAProxy's backend that checks them.
+type zoneChecks struct {
+	Checks  string
+	Routers []router
+}
+
+// Half is how many of the routers pass, at most, when at least half fail.
+func (z zoneChecks) Half() int { return len(z.Routers) / 2 }
+
 // Write writes the configuration of a front door in the named zone, or in none if that is empty.
 func Write(w io.Writer, t *topology.Topology, zone string) error {
 	if zone != "" {
@@ -42,6 +51,10 @@ func Write(w io.Writer, t *topology.Topology, zone string) error {
 		}
 	}
 	var routers []router
+	zones := make([]zoneChecks, len(t.Zones))
+	for i := range zones {
+		zones[i].Checks = fmt.Sprint("checks-", i)
+	}
 	for _, p := range t.Processes() {
 		if p.Kind != topology.RouterKind {
 			continue
@@ -50,9 +63,10 @@ func Write(w io.Writer, t *topology.Topology, zone string) error {
 			return fmt.Errorf("%s has the address %q, which is no host and port", p.Name, p.Address)
 		}
 		_, port, _ := net.SplitHostPort(p.Address) // the topology is valid
-		routers = append(routers, router{Name: fmt.Sprint("router-", p.Index), Address: p.Address, Port: port, Near: t.Zones[p.Zone] == zone})
+		r := router{Name: fmt.Sprint("router-", p.Index), Address: p.Address, Port: port, Near: t.Zones[p.Zone] == zone}
+		routers, zones[p.Zone].Routers = append(routers, r), append(zones[p.Zone].Routers, r)
 	}
 	return configuration.Execute(w, map[string]any{
-		"Zone": zone, "Routers": routers, "Address": "${" + AddressVariable + "-" + DefaultAddress + "}",
+		"Zone": zone, "Routers": routers, "Zones": zones, "Address": "${" + AddressVariable + "-" + DefaultAddress + "}",
 	})
 }

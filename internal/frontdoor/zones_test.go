@@ -53,8 +53,8 @@ func listen(t *testing.T) net.Listener {
 	return listener
 }
 
-func TestAZonesFrontDoorPrefersItsOwnRoutersWhileTheyHaveRoom(t *testing.T) {
-	var mocks [4]mockRouter
+// frontMocks runs zone a's front door before the mocks, which go to the zones in turn.
+func frontMocks(t *testing.T, mocks []mockRouter) (reached func() string, await func(string)) {
 	var routers []topology.Router
 	for i := range mocks {
 		m := &mocks[i]
@@ -81,7 +81,7 @@ func TestAZonesFrontDoorPrefersItsOwnRoutersWhileTheyHaveRoom(t *testing.T) {
 	t.Cleanup(func() { _ = cmd.Wait() })
 
 	// reached lists the routers that a hundred clients get, with a "!" if any got none.
-	reached := func() string {
+	reached = func() string {
 		var indexes []string
 		for range 100 {
 			var answer []byte
@@ -94,9 +94,24 @@ func TestAZonesFrontDoorPrefersItsOwnRoutersWhileTheyHaveRoom(t *testing.T) {
 		slices.Sort(indexes)
 		return strings.Join(slices.Compact(indexes), "")
 	}
-	await := func(want string) {
+	return reached, func(want string) {
 		require.Eventually(t, func() bool { return reached() == want }, patience, often, "routers %s", want)
 	}
+}
+
+func TestOneRouterOfSeveralInAZoneIsGivenUpAndTakenBack(t *testing.T) {
+	var mocks [7]mockRouter
+	_, await := frontMocks(t, mocks[:])
+	await("036")
+	mocks[3].status.Store(503)
+	await("06")
+	mocks[3].status.Store(200)
+	await("036")
+}
+
+func TestAZonesFrontDoorPrefersItsOwnRoutersWhileTheyHaveRoom(t *testing.T) {
+	var mocks [4]mockRouter
+	reached, await := frontMocks(t, mocks[:])
 	await("03")
 	mocks[0].weight.Store(40)
 	await("3")
