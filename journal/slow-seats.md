@@ -71,7 +71,7 @@ to rewind for that.
 
 An election alone can't even out load: the seat with more WAL must win, and after a silent cut that is a matter of one packet. So primaries make
 planned failovers afterwards. They know only their own three machines, and stagger their moves at random. Of 120 cases in simulated fleets, which began
-42% above their mean in the median:
+42% above their mean in the median, a third of them with a zone down (see below):
 
 | Busier than the others by | Least gain | Allowance for the kernel's work | Left over 25% above the mean | Moves in the 30 s after settling |
 |---|---|---|---|---|
@@ -83,6 +83,11 @@ planned failovers afterwards. They know only their own three machines, and stagg
 
 A returning zone's machines look idle until their own shards are back, and at first drew other shards. The machines that sheltered
 them also lost shards of their own. Load now moves nothing for that long.
+
+Moves for load at first went on with a zone down, and evened out two zones as well as three. With the zone killed, one took 0.3 s. But PostgreSQL had
+to stop cleanly, to be back soon as the only replica, and with the zone *silent* it waited 2 s for that zone's walsender. Checkouts on separate machines
+stalled for 5 s, just after a fault. No such move is worth that risk, so two zones are only as even as their elections leave them. Each move also costs
+checkouts 0.2 to 0.5 s under load, so the wait before one went from 10 s to 30.
 
 The control plane's balance could have been removed outright. But a drain or an upgrade empties a place on purpose, and seats can't tell that
 from an operator's wish. So it stays, counts machines, and begins only where a place has under half of its share.

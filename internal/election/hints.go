@@ -18,6 +18,3 @@ func (m *Machine) Fork() (fork wal.Position) {
 	}
 	return fork
 }
-
-// Suspects says that a peer is silent, or does not hear this seat.
-func (m *Machine) Suspects(peer Seat) bool { return !m.peers[peer].alive() }

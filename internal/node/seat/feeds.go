@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zoneproof/internal/chans"
 	"zoneproof/internal/cpu"
 	"zoneproof/internal/election"
 	"zoneproof/internal/link"
@@ -44,18 +43,6 @@ type feed struct {
 func (p *primary) dropMoved(incarnations [election.Seats]uint32) {
 	for i := range p.feeds {
 		if f := p.feeds[i].Load(); f != nil && f.incarnation < incarnations[i] {
-			f.cancel()
-		}
-	}
-}
-
-// dropSilent stops feeding suspected peers, whose walsenders would hold up a shutdown.
-func (s *Seat) dropSilent(p *primary) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, peer := range s.self.Peers() {
-		if f := p.feeds[peer].Load(); f != nil && s.machine.Suspects(peer) && !chans.Closed(f.done) {
-			s.log.Info("not waiting for a silent replica", "peer", s.names[peer])
 			f.cancel()
 		}
 	}

@@ -178,11 +178,6 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 	stopping, kill := context.WithTimeout(context.WithoutCancel(ctx), handover.patience)
 	defer kill()
 	feeding, fed := context.WithCancel(stopping)
-	go func() {
-		for s.dropSilent(p); chans.Sleep(feeding, election.TickInterval); {
-			s.dropSilent(p)
-		}
-	}()
 	// A walsender exits once its replica has the checkpoint, well before PostgreSQL does.
 	go func() {
 		p.awaitFeeds()
