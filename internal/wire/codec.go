@@ -94,6 +94,7 @@ func (r *Reply) code(c *coder) {
 			r.Standing.code(c)
 		}
 		codeEntries(c, &r.Entries)
+		c.flag(&r.Sharable)
 	}
 }
 

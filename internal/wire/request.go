@@ -224,6 +224,8 @@ type Reply struct {
 	// Entries are needed before the transaction can end. With the outcome More, the node waits for
 	// a Resume to say that they are durable. With any other they are only some, told early.
 	Entries []Entry
+	// Sharable, from a replica, says that this is the whole answer of a read that had no effect and read no clock.
+	Sharable bool
 }
 
 // Outcome ends a request.
