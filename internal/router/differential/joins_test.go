@@ -47,12 +47,15 @@ func TestJoinsByKey(t *testing.T) {
 		w.fillTickets(10_000, key)
 		if key == "id" {
 			w.cluster.must("SELECT zoneproof.global_index('purchases', 'buyer')")
+			w.cluster.must("SELECT zoneproof.reference_table('buyers')")
 		}
 		for _, sql := range lines(joinsSQL) {
 			require.Equal(t, strings.Contains(sql, "= -1"), len(w.stock.must(sql)) == 0, "a query with no rows proves little: %s", sql)
 			w.same(sql)
 		}
 	}
+
+	w.same("UPDATE public.seats SET price = 1 WHERE public.seats.event = 3 AND public.seats.seat IN (SELECT public.seats.seat FROM public.seats WHERE public.seats.event = 3)")
 
 	t.Run("only matching rows move", func(t *testing.T) {
 		w := s.twins(t, "public")

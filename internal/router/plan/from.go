@@ -98,7 +98,9 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	if s.columns = a.columnsOf(r, s.key); s.relation != nil {
 		a.addIndexed(&s, events)
 	}
-	s.rowSource = s.aliased(v.GetRelname(), v.GetAlias())
+	if s.rowSource = s.aliased(v.GetRelname(), v.GetAlias()); r != nil && v.GetAlias() == nil {
+		s.tables[0].schema = r.Schema
+	}
 	return s
 }
 
@@ -146,7 +148,7 @@ func (a *analysis) join(n *namespace, join *pg.JoinExpr) rowSource {
 	} else if len(names) > 0 {
 		rows.columns = a.joinUsing(names, left.columns, right.columns, filtered)
 		if alias := join.GetJoinUsingAlias(); alias != nil {
-			rows.tables = append(rows.tables, table{alias.GetAliasname(), rows.columns[:len(names)]})
+			rows.tables = append(rows.tables, table{name: alias.GetAliasname(), columns: rows.columns[:len(names)]})
 		}
 	}
 	if join.GetAlias() != nil {

@@ -44,6 +44,8 @@ func renamed(columns []column, aliases []*pg.Node) []column {
 type table struct {
 	name    string
 	columns []column
+	// schema is set for a relation that has no alias.
+	schema string
 }
 
 // rowSource is a query, or some items of a FROM clause.
@@ -60,7 +62,7 @@ func (r rowSource) aliased(name string, alias *pg.Alias) rowSource {
 	if alias != nil {
 		name, r.columns = alias.GetAliasname(), renamed(r.columns, alias.GetColnames())
 	}
-	r.tables = []table{{name, r.columns}}
+	r.tables = []table{{name: name, columns: r.columns}}
 	return r
 }
 
@@ -134,7 +136,7 @@ func (a *analysis) resolve(n *namespace, ref *pg.ColumnRef) (slot, *namespace) {
 }
 
 // qualifier finds the columns of the t in t.k or schema.t.k. The latter skips
-// aliases and other schemas' tables, so it is trusted only if one t is in sight.
+// aliases and other schemas' tables, so it is trusted only if the nearest t is that table, or the only t.
 func (a *analysis) qualifier(n *namespace, ref *pg.ColumnRef) (columns []column, owner *namespace) {
 	fields := ref.GetFields()
 	name := nameOf(fields).schema
@@ -143,7 +145,7 @@ func (a *analysis) qualifier(n *namespace, ref *pg.ColumnRef) (columns []column,
 			switch {
 			case t.name == name && owner != nil:
 				return unknownColumns(), nil
-			case t.name == name && len(fields) == 2:
+			case t.name == name && (len(fields) == 2 || t.schema == fields[len(fields)-3].GetString_().GetSval()):
 				return t.columns, n
 			case t.name == name:
 				columns, owner = t.columns, n
