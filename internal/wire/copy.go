@@ -1,25 +1,25 @@
 package wire
 
-// FeedWindow is how many Feeds a router may send ahead of their replies. A Feed
+// UploadWindow is how many Uploads a router may send ahead of their replies. An Upload
 // that ends the data needs no room.
-const FeedWindow = 8
+const UploadWindow = 8
 
-// Feed brings data to a CopyStream step, once its CopyInResponse has come. Unless
+// Upload brings data to a CopyStream step, once its CopyInResponse has come. Unless
 // it ends the data, a Reply with no Data and the outcome More says that PostgreSQL
-// has taken it. A Feed that comes after the step has failed is dropped.
-type Feed struct {
+// has taken it. An Upload that comes after the step has failed is dropped.
+type Upload struct {
 	_      struct{} `cbor:",toarray"`
 	Stream StreamID
 	Data   []byte
-	End    FeedEnd
+	End    UploadEnd
 }
 
-// FeedEnd says what follows a Feed's data.
-type FeedEnd uint8
+// UploadEnd says what follows an Upload's data.
+type UploadEnd uint8
 
-// The ends of a Feed, which are those of PostgreSQL's protocol.
+// The ends of an Upload, which are those of PostgreSQL's protocol.
 const (
-	CopyMore FeedEnd = iota
+	CopyMore UploadEnd = iota
 	CopyDone
 	CopyFail
 )

@@ -28,7 +28,7 @@ const (
 	KindCancel                       // to the node
 	KindCall                         // to the node
 	KindAnswer                       // to the router
-	KindFeed                         // to the node
+	KindUpload                       // to the node
 	KindResume                       // to the node
 )
 
@@ -157,7 +157,7 @@ const (
 	Execute                  // DataRow..., then CommandComplete, EmptyQueryResponse or PortalSuspended
 	ClosePortal              // CloseComplete
 	// These execute the unnamed portal, which is a COPY FROM STDIN, and end a request that
-	// has no Commit. The data is all in Values, or for CopyStream comes in Feeds.
+	// has no Commit. The data is all in Values, or for CopyStream comes in Uploads.
 	Copy // CopyInResponse, then CommandComplete
 	CopyStream
 )

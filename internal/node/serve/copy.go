@@ -37,12 +37,12 @@ func (j *job) streamCopy() {
 		return
 	}
 	defer j.stopRunning()
-	feeds, over := make(chan *wire.Feed, wire.FeedWindow+1), make(chan struct{})
-	j.expectFeeds(feeds)
-	defer j.expectFeeds(nil)
+	uploads, over := make(chan *wire.Upload, wire.UploadWindow+1), make(chan struct{})
+	j.expectUploads(uploads)
+	defer j.expectUploads(nil)
 
 	var feeding sync.WaitGroup
-	start := sync.OnceFunc(func() { feeding.Go(func() { j.feed(b, feeds, over) }) })
+	start := sync.OnceFunc(func() { feeding.Go(func() { j.upload(b, uploads, over) }) })
 	stop := sync.OnceFunc(func() { close(over) })
 	err := b.SendUnsynced(stepPart)
 	var message backend.Message
@@ -67,14 +67,14 @@ func (j *job) streamCopy() {
 	}
 }
 
-// feed passes the router's data to PostgreSQL. Its replies hold nothing that PostgreSQL
+// upload passes the router's data to PostgreSQL. Its replies hold nothing that PostgreSQL
 // said, so they need no gate.
-func (st *stream) feed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan struct{}) {
+func (st *stream) upload(b *backend.Conn, uploads <-chan *wire.Upload, over <-chan struct{}) {
 	pace := copyPace{primary: st.duty.Primary}
 	for {
-		next := st.awaitFeed(b, feeds, over)
+		next := st.awaitUpload(b, uploads, over)
 		if len(next.Data) > 0 {
-			b.Feed(next.Data)
+			b.Upload(next.Data)
 		}
 		switch next.End {
 		case wire.CopyMore:
@@ -91,7 +91,7 @@ func (st *stream) feed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan str
 }
 
 // paceBytes is how much data a COPY takes for each pass through the gate. Waiting there
-// for every feed would leave PostgreSQL idle for most of the time.
+// for every upload would leave PostgreSQL idle for most of the time.
 const paceBytes = 4 << 20
 
 // copyPace keeps a COPY from going faster than a replica and the change stream can follow.
@@ -117,14 +117,14 @@ func (p *copyPace) keep(bytes int, over <-chan struct{}) {
 	p.primary.Pass(func(wal.LSN, error) { close(passed) })
 }
 
-func (st *stream) awaitFeed(b *backend.Conn, feeds <-chan *wire.Feed, over <-chan struct{}) *wire.Feed {
+func (st *stream) awaitUpload(b *backend.Conn, uploads <-chan *wire.Upload, over <-chan struct{}) *wire.Upload {
 	st.setIdle(idleness{since: time.Now(), pid: b.PID()})
 	defer st.setIdle(idleness{})
 	select {
-	case next := <-feeds:
+	case next := <-uploads:
 		return next
 	case <-over:
-		return &wire.Feed{End: wire.CopyFail}
+		return &wire.Upload{End: wire.CopyFail}
 	}
 }
 
@@ -134,24 +134,24 @@ func (st *stream) setIdle(idle idleness) {
 	st.idle = idle
 }
 
-func (st *stream) expectFeeds(feeds chan *wire.Feed) {
+func (st *stream) expectUploads(uploads chan *wire.Upload) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.feeds = feeds
+	st.uploads = uploads
 }
 
-func (p *peer) onFeed(feed *wire.Feed) error {
-	st := p.stream(feed.Stream)
+func (p *peer) onUpload(upload *wire.Upload) error {
+	st := p.stream(upload.Stream)
 	if st == nil {
 		return nil
 	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.feeds == nil {
+	if st.uploads == nil {
 		return nil
 	}
 	select {
-	case st.feeds <- feed:
+	case st.uploads <- upload:
 		return nil
 	default:
 		return fmt.Errorf("stream %d was fed past its window", st.id)

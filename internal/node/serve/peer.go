@@ -125,8 +125,8 @@ func (p *peer) receive(life lifetimes) error {
 			err = dispatch(frame, p.onRequest)
 		case wire.KindCredit:
 			err = dispatch(frame, p.onCredit)
-		case wire.KindFeed:
-			err = dispatch(frame, p.onFeed)
+		case wire.KindUpload:
+			err = dispatch(frame, p.onUpload)
 		case wire.KindResume:
 			err = dispatch(frame, p.onResume)
 		case wire.KindCancel:

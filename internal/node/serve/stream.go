@@ -57,8 +57,8 @@ type stream struct {
 	running  *backend.Conn // set while a signal would interrupt the client's work
 	unacked  int           // bytes of this request for which no credit has come
 	idle     idleness
-	feeds    chan *wire.Feed // set while a COPY takes them
-	waiter   wire.Waiter     // its transaction, when that last waited
+	uploads  chan *wire.Upload // set while a COPY takes them
+	waiter   wire.Waiter       // its transaction, when that last waited
 	resume   *wire.Resume
 	outbox
 	timing

@@ -45,11 +45,11 @@ func (f *fakeTx) Apply(p *plan.Plan, _ string) error {
 
 func (f *fakeTx) answer(shard int, steps ...wire.Step) []byte {
 	names := map[wire.Op]string{wire.Query: "Q", wire.Bind: "B", wire.DescribePortal: "D", wire.Execute: "E", wire.ClosePortal: "C"}
-	line := strconv.Itoa(shard) + ":"
+	line := []byte(strconv.Itoa(shard) + ":")
 	for _, step := range steps {
-		line += names[step.Op]
+		line = append(line, names[step.Op]...)
 	}
-	f.log = append(f.log, line)
+	f.log = append(f.log, string(line))
 	return txntest.Answer(steps)
 }
 

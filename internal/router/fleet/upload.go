@@ -8,11 +8,11 @@ import (
 
 // Upload sends data to the outstanding request's CopyStream step, unless that has
 // ended. It never blocks, and keeps nothing of data.
-func (s *Stream) Upload(data []byte, end wire.FeedEnd) {
+func (s *Stream) Upload(data []byte, end wire.UploadEnd) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
 	if s.outstanding {
-		s.link.conn.Send(wire.KindFeed, &wire.Feed{Stream: s.id, Data: data, End: end})
+		s.link.conn.Send(wire.KindUpload, &wire.Upload{Stream: s.id, Data: data, End: end})
 	}
 }
 

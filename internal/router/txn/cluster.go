@@ -34,7 +34,7 @@ type Stream interface {
 	AnswersWithin(patience time.Duration) bool
 	Resolve(ctx context.Context, t *fleet.Ticket) wire.Answer
 	Resume(skip bool)
-	Upload(data []byte, end wire.FeedEnd)
+	Upload(data []byte, end wire.UploadEnd)
 	ReceiveMore(ctx context.Context) (data []byte, ok bool)
 	OnReplica() bool
 	Err() error

@@ -86,7 +86,7 @@ func (u *upload) Await(ready func() bool) bool {
 }
 
 func (u *upload) Send(data []byte) bool {
-	if !u.Await(func() bool { return u.ahead < wire.FeedWindow }) {
+	if !u.Await(func() bool { return u.ahead < wire.UploadWindow }) {
 		return false
 	}
 	u.part.stream.Upload(data, wire.CopyMore)

@@ -27,9 +27,9 @@ func (c *Conn) SendUnsynced(label Label) error {
 	return c.Send()
 }
 
-// Feed writes some data of the COPY. It blocks, and like EndCopy may run beside
+// Upload writes some data of the COPY. It blocks, and like EndCopy may run beside
 // Next, which meets any failure too.
-func (c *Conn) Feed(data []byte) {
+func (c *Conn) Upload(data []byte) {
 	c.writing.Wait()
 	_, _ = (&net.Buffers{copyDataHeader(data), data}).WriteTo(c.raw)
 }
