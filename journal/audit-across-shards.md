@@ -25,6 +25,7 @@ All are on one busy 32-core machine, with 1 ms between zones.
 | f96a5d7 to d9d0fd0, four runs | 17 min | 887,486 | 274 | 8, all finding 1 |
 | 16ca772, with findings 1 to 7 mended | 10 min | 264,803 | 139 | None |
 | 301f0af, with global indexes | 8 min | 200,967 | 106 | 2, both finding 11 |
+| 731a727 and e79d99a | 7 min | 135,403 | 92 | None |
 
 ## Findings
 
@@ -42,5 +43,5 @@ router's link to one shard was slow, which holds a commit half done for as long 
 | 7 | An idle backend kept counting a `transaction_timeout` that the session had lifted | Mended |
 | 8 | A commit of over 16 keys, whose deciding shard has no quorum, makes its other shards refuse every request | They now refuse quickly, but still refuse |
 | 9 | A prepared transaction holds up the migration, and `dev up` starts the routers that would settle it only after two minutes | Open when this was written |
-| 10 | Beside a manual sweep, a lookup by a global index can miss a row that leaves a shard and returns | Open when this was written |
+| 10 | Beside a manual sweep, a lookup by a global index can miss a row that leaves a shard and returns | Mended |
 | 11 | A client with no `statement_timeout` can get 57014, it seems because its backend is reset under the last client's. Release 0.1.0 does this too | Open when this was written |
