@@ -28,7 +28,7 @@ router decides, since it sees the connections. The others are [queues-never-refu
 | Beside a hot row: the others' p99, ms | 3,770 | 64 | 77 to 120 |
 | Their median, ms | 1,942 | 26 | 6 to 7 |
 | The row, % of its best | 97 | 53 | 90 to 101 |
-| Twice the capacity, % of it served | Not run | 93 | 97, 117 |
+| Twice the capacity, % of it served | Not run | 93 | 78 to 117 |
 
 Under the hot row each request was tried about nine times, and each try is three round trips to the router. So a refusal pays only where others gain a
 connection by it. With the whole cluster overloaded, the queue was in the application, and neither design refused much.
@@ -52,8 +52,8 @@ all be in debt together.
 
 | | **Oldest first** | Newest first |
 |---|---|---|
-| Twice the capacity, % of it served | 97, 117 | 101 |
-| Healthy again after, s | 1.35, and over 2 | 1.58 |
+| Twice the capacity, % of it served | 78 to 117 | 101 |
+| Healthy again after, s | 1.35 to over 4 | 1.58 |
 | A frozen zone's longest checkout, ms | 412 to 483 in one set of three; 474 to 822 in another | 447 to 498 |
 
 We could not tell them apart. With a fixed pool the long queue is in the application, and the node orders only a few dozen milliseconds of it. We had expected
