@@ -89,6 +89,9 @@ to stop cleanly, to be back soon as the only replica, and with the zone *silent*
 stalled for 5 s, just after a fault. No such move is worth that risk, so two zones are only as even as their elections leave them. Each move also costs
 checkouts 0.2 to 0.5 s under load, so the wait before one went from 10 s to 30.
 
+The table's fleets also left any machine over 40% busy. On 64 shards on separate machines that made 47 moves in 3 minutes, while the busiest was at 70%,
+and they were the main source of stalls. Evenness is only a means, so a machine is now left only when it is over 80% busy.
+
 The control plane's balance could have been removed outright. But a drain or an upgrade empties a place on purpose, and seats can't tell that
 from an operator's wish. So it stays, counts machines, and begins only where a place has under half of its share.
 

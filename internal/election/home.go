@@ -14,8 +14,8 @@ const (
 	homeMemory = 15 * time.Minute
 
 	// A machine is left once it is busierBy times as busy as the other seats', and
-	// over worthBalancing.
-	busierBy, worthBalancing = 1.15, 0.4
+	// over worthBalancing. A move stalls the shard, which only a want of cores is worth.
+	busierBy, worthBalancing = 1.15, 0.8
 	// A move must gain leastGain, and leave the other machine under mostWelcome.
 	leastGain, mostWelcome = 0.03, 0.85
 	// A shard's processes don't account for all the work that it makes for the kernel.

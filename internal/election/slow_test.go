@@ -186,7 +186,7 @@ func TestAShardLeavesAMachineThatAnotherMakesBusyAndStaysAway(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 2)
 		s.run(30_000)
-		s.p.others, s.b.others = 4.5, 1
+		s.p.others, s.b.others = 5, 1
 		s.expectLeader(s.b, 45_000)
 		s.run(minute)
 		s.expectElections(1)
@@ -195,11 +195,11 @@ func TestAShardLeavesAMachineThatAnotherMakesBusyAndStaysAway(t *testing.T) {
 
 func TestAMachineThatHasJustReturnedIsLeftToItsOwnShards(t *testing.T) {
 	play(t, func(s *scene) {
-		s.busy(2, 4)
+		s.busy(2, 5)
 		s.b.restartAfter(s.b.crash, 1000)
 		s.b.others = 0
 		s.run(30_000)
-		s.b.others = 4
+		s.b.others = 5
 		s.run(minute)
 		s.expectElections(0)
 	})
@@ -209,7 +209,7 @@ func TestAShardStaysHomeWhileItsMachineSheltersAnotherZonesShards(t *testing.T) 
 	play(t, func(s *scene) {
 		s.busy(1, 2)
 		s.run(30_000)
-		s.b.distance, s.p.others = 20, 5
+		s.b.distance, s.p.others = 20, 6
 		s.run(15_000)
 		s.b.distance = 0
 		s.run(28_000)
@@ -219,11 +219,20 @@ func TestAShardStaysHomeWhileItsMachineSheltersAnotherZonesShards(t *testing.T) 
 	})
 }
 
+func TestAMachineWithCoresToSpareKeepsItsShards(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(2, 0.5)
+		s.p.others = 3.8
+		s.run(2 * minute)
+		s.expectElections(0)
+	})
+}
+
 func TestLoadMovesNothingWhileASeatIsAway(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 2)
 		s.run(30_000)
-		s.p.others = 4.5
+		s.p.others = 5
 		s.run(29_000) // it is about to move
 		s.b.powerOff()
 		s.run(minute)
@@ -234,11 +243,12 @@ func TestLoadMovesNothingWhileASeatIsAway(t *testing.T) {
 func TestASwitchoverStandsAndIsReturnedTo(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(2, 1)
-		s.b.others = 3.5
+		s.b.others = 5
 		s.p.node.machine.Chose(s.b.seat, true)
 		s.leader().handOver(s.b.seat)
 		s.run(minute)
 		s.expectElections(1)
+		s.b.others = 1
 		s.b.restartAfter(s.b.crash, 1000)
 		s.run(5000)
 		s.expectLeader(s.b, 50_000)
