@@ -96,6 +96,8 @@ slowed six clients on a hot row by a third or more. At 12,000 a second, waiting 
 
 - That a stuck kind of statement should fall behind by a second at most. Opening 200 backends takes longer, so the idle clients then went first again.
 - That order was enough for bystanders. Once idle clients had every backend, each bystander waited for an opening. Those who only take backends now leave four.
+- That a busy machine should always open backends slowly. On 64 shards, with clients 20 ms away, a new primary had 558 waiting for a backend, for seconds.
+  It now stops resting once a stream has waited 100 ms behind backends that mostly wait for clients. In the simulation the longest wait fell from 1,384 ms to 181.
 - That a new primary's reads were batched. They ran one by one, hundreds of them, since it had yet to learn of its commits across shards.
 
 ## What is left

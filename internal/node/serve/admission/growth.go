@@ -6,7 +6,7 @@ import "time"
 // served sooner by those already running. While they keep coming back, one is opened at
 // a time. A rest follows, of restFactor times as long as that opening had to wait for
 // the machine, which is what it took beyond the quickest. Once none has come back for
-// slowAfter, maxOpening are opened at a time.
+// slowAfter, or they come back too slowly for want of their clients, maxOpening are opened at a time.
 const (
 	maxOpening = 3
 	restFactor = 4
@@ -22,7 +22,7 @@ type growth struct {
 // grow is for a stream that could go but for a backend.
 func (s *scheduler) grow(now time.Time, st *stream) {
 	c, most := st.flow.class, maxOpening
-	if now.Sub(s.returned) < slowAfter {
+	if now.Sub(s.returned) < slowAfter && !s.starved(now, st) {
 		if most = 1; now.Before(s.rested) {
 			return
 		}
@@ -31,6 +31,13 @@ func (s *scheduler) grow(now time.Time, st *stream) {
 		s.opening++
 		s.open(st)
 	}
+}
+
+// starved reports whether a stream has been queued for long behind backends that mostly
+// wait for their clients. Those won't come back any sooner, however the machine is spared.
+func (s *scheduler) starved(now time.Time, st *stream) bool {
+	queuedFor := st.Patience - st.alarm.at.Sub(now)
+	return queuedFor >= 4*slowAfter && 2*s.slots < s.held
 }
 
 // opened takes the end of an opening. Its backend goes to whoever is best by now.

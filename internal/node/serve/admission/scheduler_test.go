@@ -58,6 +58,17 @@ func TestOneKeysDistantClientsGetManyBackends(t *testing.T) {
 	require.LessOrEqual(t, w.mostHeld, machine.Backends/2+1)
 }
 
+func TestABusyMachineStillOpensBackendsForDistantClients(t *testing.T) {
+	w := newWorld(t, machine, 1)
+	buyers := checkouts(1, 1000, 20*ms)
+	w.offer(buyers, 300, time.Second)
+	w.runUntil(time.Second)
+	w.openDelay = 40 * ms
+	w.offer(buyers, 1000, 5*time.Second)
+	w.runUntil(time.Minute)
+	require.Less(t, buyers.longestWait(), 400*ms)
+}
+
 func TestBystandersPassThoseThatAreStuck(t *testing.T) {
 	for name, start := range map[string]func(*world){
 		"200 idle in a transaction": func(w *world) { w.burst(checkouts(2, 1000, time.Hour), 200) },
