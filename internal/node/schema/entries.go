@@ -61,6 +61,18 @@ func (a *array) addInt(n int64)     { *a = strconv.AppendInt(append(*a, ','), n,
 func (a *array) addHash(h uint64)   { a.add(fmt.Appendf(nil, `"\\x%016x"`, h)) }
 func (a *array) text() string       { return "{" + strings.TrimPrefix(string(*a), ",") + "}" }
 
+// queryOften is query for a statement that is worth preparing on each connection. Its text is its name.
+func queryOften(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
+	if conn.CustomData()[sql] == nil {
+		if _, err := conn.Prepare(ctx, sql, sql, nil); err != nil {
+			return nil, err
+		}
+		conn.CustomData()[sql] = true
+	}
+	result := conn.ExecPrepared(ctx, sql, textParams(args), nil, nil).Read()
+	return result.Rows, result.Err
+}
+
 // AddEntries commits them all. Two calls at once could deadlock.
 func AddEntries(ctx context.Context, conn *pgconn.PgConn, additions []*wire.AddEntries) error {
 	var indexes, hashes, shards, dates array
@@ -72,7 +84,7 @@ func AddEntries(ctx context.Context, conn *pgconn.PgConn, additions []*wire.AddE
 			dates.addInt(int64(e.Date))
 		}
 	}
-	if _, err := query(ctx, conn, "SELECT zoneproof.add_entries($1, $2, $3, $4)", indexes.text(), hashes.text(), shards.text(), dates.text()); err != nil {
+	if _, err := queryOften(ctx, conn, "SELECT zoneproof.add_entries($1, $2, $3, $4)", indexes.text(), hashes.text(), shards.text(), dates.text()); err != nil {
 		return fmt.Errorf("add entries: %w", err)
 	}
 	return nil
@@ -90,7 +102,7 @@ func FindEntries(ctx context.Context, conn *pgconn.PgConn, searches []*wire.Find
 			askers = append(askers, &answers[i])
 		}
 	}
-	rows, err := query(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2)", indexes.text(), hashes.text())
+	rows, err := queryOften(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2)", indexes.text(), hashes.text())
 	if err != nil {
 		return nil, fmt.Errorf("find entries: %w", err)
 	}

@@ -96,12 +96,16 @@ func rangeStarts(t *topology.Topology) string {
 
 // query runs one statement whose parameters and results are text.
 func query(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
+	result := conn.ExecParams(ctx, sql, textParams(args), nil, nil, nil).Read()
+	return result.Rows, result.Err
+}
+
+func textParams(args []string) [][]byte {
 	params := make([][]byte, len(args))
 	for i, arg := range args {
 		params[i] = []byte(arg)
 	}
-	result := conn.ExecParams(ctx, sql, params, nil, nil, nil).Read()
-	return result.Rows, result.Err
+	return params
 }
 
 // queryRow is query for a statement that returns exactly one row.

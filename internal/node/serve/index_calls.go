@@ -9,6 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/batch"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/wire"
@@ -31,11 +33,17 @@ type keeper struct {
 	sweeping sync.Mutex
 }
 
-// convoy does as one statement all the work that arrived during the one before.
+// fullConvoy is enough calls to make their statement's cost a small part of each one's.
+const fullConvoy = 24
+
+// convoy does as one statement the calls that arrived during the one before, or while it gathered.
 type convoy[In, Out any] struct {
 	running sync.Mutex
 	mu      sync.Mutex
 	next    *trip[In, Out]
+	crowd   batch.Crowd
+	// underWay counts the calls that have joined, and have no result yet.
+	underWay int
 }
 
 type trip[In, Out any] struct {
@@ -43,7 +51,9 @@ type trip[In, Out any] struct {
 	in   []In
 	out  []Out
 	err  error
-	done chan struct{}
+	// full is signaled once it has a quorum.
+	quorum     int
+	full, done chan struct{}
 }
 
 // join runs work for in, with that of others who have the same duty.
@@ -51,18 +61,24 @@ func (c *convoy[In, Out]) join(own *ownPool, d *duty.Duty, in In, work func(cont
 	c.mu.Lock()
 	leads := c.next == nil || c.next.duty != d
 	if leads {
-		c.next = &trip[In, Out]{duty: d, done: make(chan struct{})}
+		c.next = &trip[In, Out]{duty: d, full: make(chan struct{}, 1), done: make(chan struct{})}
 	}
 	t, place := c.next, len(c.next.in)
 	t.in = append(t.in, in)
+	c.underWay++
+	if c.crowd.See(c.underWay); len(t.in) == t.quorum {
+		chans.Signal(t.full)
+	}
 	c.mu.Unlock()
 	if leads {
 		c.running.Lock()
-		if c.mu.Lock(); c.next == t {
-			c.next = nil
-		}
-		c.mu.Unlock()
+		c.gather(t)
+		began := time.Now()
 		t.out, t.err = withOwn(own, d, func(ctx context.Context, conn *pgconn.PgConn) ([]Out, error) { return work(ctx, conn, t.in) })
+		c.mu.Lock()
+		c.underWay -= len(t.in)
+		c.crowd.Took(time.Since(began))
+		c.mu.Unlock()
 		c.running.Unlock()
 		close(t.done)
 	}
@@ -70,6 +86,23 @@ func (c *convoy[In, Out]) join(own *ownPool, d *duty.Duty, in In, work func(cont
 		return out, t.err
 	}
 	return t.out[place], nil
+}
+
+// gather returns once nobody else can join a trip.
+func (c *convoy[In, Out]) gather(t *trip[In, Out]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.crowd.Few, c.crowd.Full = batch.FewReads, fullConvoy
+	c.crowd.See(c.underWay)
+	if next := c.crowd.Next(); len(t.in) < next.Quorum {
+		t.quorum = next.Quorum
+		c.mu.Unlock()
+		chans.SleepUnless(context.Background(), next.Patience, t.full)
+		c.mu.Lock()
+	}
+	if c.next == t {
+		c.next = nil
+	}
 }
 
 func isIndexCall(call *wire.Call) bool {

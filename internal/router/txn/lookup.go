@@ -61,6 +61,16 @@ func (co *Coordinator) WithLookups(replica bool, start func() error) error {
 // then take a cut on primaries, even on one.
 func (co *Coordinator) Narrowed() bool { return len(co.lookups.made) > 0 }
 
+// placeOf lets a lookup that reads a shard in one request count there as a read by key, which
+// the node can batch. The value stands for the key, so a popular one is capped as a hot key is.
+func (co *Coordinator) placeOf(shard int, r *Request) *Place {
+	if !co.Narrowed() || !r.Whole || r.End != wire.Commit || r.Scope != wire.ManyShards {
+		return &Place{Shard: shard, Scope: r.Scope}
+	}
+	owned, hash := co.View.Topology().RangeOf(shard), co.lookups.made[0].values[0].Hash
+	return &Place{Shard: shard, Scope: wire.OneKey, Key: owned.First + hash%max(owned.Last-owned.First, 1)}
+}
+
 // Find returns, in order, at least one shard, and all on which the statement could see a row with one
 // of some values. It gives one statement the same answer each time.
 func (co *Coordinator) Find(values []wire.Value) ([]int, error) {

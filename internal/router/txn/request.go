@@ -100,7 +100,7 @@ func (co *Coordinator) exchangeFor(shard int, r Request) (_ *exchange, err error
 		p = co.outsider(shard)
 		p.open.Scope = r.Scope
 	} else {
-		p = co.join(&Place{Shard: shard, Scope: r.Scope}, r.Whole)
+		p = co.join(co.placeOf(shard, &r), r.Whole)
 	}
 	if r.NeverIdle {
 		p.open.IdleLockTimeout = 0
