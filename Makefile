@@ -7,22 +7,28 @@ TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 TEST_TIMEOUT ?= $(shell [ $$(nproc) -ge 16 ] && echo 7m || echo 30m)
 PACKAGES ?= ./...
 PREFIX ?= $(shell [ $$(id -u) -eq 0 ] && echo /usr/local || echo "$$HOME/.local")
+BINARY ?= bin/zoneproof
+# What --version prints after the release. It is empty outside a git checkout.
+COMMIT ?= $(shell [ -e .git ] && git rev-parse --short=12 HEAD)
+STAMP = -X main.commit=$(COMMIT)
 
-.PHONY: build test demo bench lint dist install release-binary test-setup clean
+.PHONY: binary build test demo bench lint dist install release-binary test-setup clean
 
-build:
-	go build -o bin/zoneproof ./cmd/zoneproof
-	@bin/zoneproof setup
+build: binary
+	@$(BINARY) setup
 	@scripts/haproxy-bin >/dev/null || echo "No HAProxy: clusters will have no front door, and its tests will fail." >&2
+
+binary:
+	go build -ldflags='$(STAMP)' -o $(BINARY) ./cmd/zoneproof
 
 test: build test-setup
 	go test -count=1 -p $(TEST_JOBS) -timeout $(TEST_TIMEOUT) $(TEST_FLAGS) $(PACKAGES)
 
 demo: build
-	bin/zoneproof dev demo
+	$(BINARY) dev demo
 
 bench: build
-	bin/zoneproof dev bench $(BENCH_FLAGS)
+	$(BINARY) dev bench $(BENCH_FLAGS)
 
 # A cache that checkouts share would report on the files of another.
 lint: export GOLANGCI_LINT_CACHE = $(CURDIR)/bin/lint-cache
@@ -41,7 +47,7 @@ install: release-binary
 	scripts/install bin/release/zoneproof "$(DESTDIR)$(PREFIX)"
 
 release-binary:
-	go build -trimpath -ldflags=-s -o bin/release/zoneproof ./cmd/zoneproof
+	go build -trimpath -ldflags='-s $(STAMP)' -o bin/release/zoneproof ./cmd/zoneproof
 
 # A tool that is missing fails only the tests that need it.
 test-setup:

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -17,6 +16,10 @@ import (
 
 // release is the newest heading of CHANGELOG.md.
 const release = "0.1.0"
+
+// commit is set by the Makefile. Go's own stamp is missing from builds in a linked
+// worktree, and wherever GOFLAGS turns it off.
+var commit string
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -55,14 +58,10 @@ ZONEPROOF_LOG_FORMAT is text or json.`,
 
 // version adds the commit to the release's number, if the build knew it.
 func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok {
-		for _, setting := range build.Settings {
-			if setting.Key == "vcs.revision" {
-				return fmt.Sprintf("%s (commit %.12s)", release, setting.Value)
-			}
-		}
+	if commit == "" {
+		return release
 	}
-	return release
+	return fmt.Sprintf("%s (commit %s)", release, commit)
 }
 
 func setUpLogs() error {

@@ -32,6 +32,7 @@ func TestPackagesHoldTheProgramItsUnitsAndCompletion(t *testing.T) {
 
 	for _, prefix := range []string{tarball, filepath.Join(debian, "usr")} {
 		assert.Equal(t, "zoneproof version "+version, run(t, filepath.Join(prefix, "bin/zoneproof"), "--version"))
+		checkLinks(t, os.DirFS(filepath.Join(prefix, "share/doc/zoneproof")))
 		for path, text := range map[string]string{
 			"lib/systemd/system/zoneproof-front-door.service": "ExecStart=haproxy ",
 			"lib/systemd/system/zoneproof-host.service":       "ExecStart=zoneproof host ",
@@ -50,4 +51,14 @@ func TestPackagesHoldTheProgramItsUnitsAndCompletion(t *testing.T) {
 			assert.Contains(t, string(content), text, path)
 		}
 	}
+}
+
+func TestVersionNamesTheCommit(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat(root + "/.git"); err != nil {
+		t.Skip("not a git checkout")
+	}
+	binary := filepath.Join(t.TempDir(), "zoneproof")
+	run(t, "make", "-C", root, "binary", "BINARY="+binary)
+	assert.Contains(t, run(t, binary, "--version"), "(commit "+run(t, "git", "-C", root, "rev-parse", "HEAD")[:12])
 }

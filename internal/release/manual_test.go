@@ -15,8 +15,8 @@ import (
 
 var tree = os.DirFS(root)
 
-// texts returns the files that match the patterns, by their paths in the repository.
-func texts(t *testing.T, patterns ...string) map[string]string {
+// texts returns the files that match the patterns, by their paths in the tree.
+func texts(t *testing.T, tree fs.FS, patterns ...string) map[string]string {
 	found := map[string]string{}
 	for _, pattern := range patterns {
 		names, err := fs.Glob(tree, pattern)
@@ -47,8 +47,10 @@ func anchors(page string) (found []string) {
 	return found
 }
 
-func TestEveryLinkLeadsSomewhere(t *testing.T) {
-	pages := texts(t, "*.md", "docs/*.md", "journal/*.md")
+func TestEveryLinkLeadsSomewhere(t *testing.T) { checkLinks(t, tree) }
+
+func checkLinks(t *testing.T, tree fs.FS) {
+	pages := texts(t, tree, "*.md", "docs/*.md", "journal/*.md")
 	for name, page := range pages {
 		for _, link := range captures(`\]\(([^):]+)\)`, page) {
 			file, anchor, _ := strings.Cut(link, "#")
@@ -66,10 +68,10 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 
 func TestTheManualNamesOnlyTestsThatExist(t *testing.T) {
 	var tests []string
-	for _, source := range texts(t, "cmd/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go") {
+	for _, source := range texts(t, tree, "cmd/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go") {
 		tests = append(tests, captures(`(?m)^func (Test\w+)`, source)...)
 	}
-	for name, page := range texts(t, "docs/*.md") {
+	for name, page := range texts(t, tree, "docs/*.md") {
 		for _, test := range captures("`(Test[A-Z]\\w+)`", page) {
 			assert.True(t, slices.Contains(tests, test), "%s names %s", name, test)
 		}
