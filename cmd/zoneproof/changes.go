@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/changes/consumer"
 	"zoneproof/internal/router/admin"
-	"zoneproof/internal/router/feed"
 )
 
 func changesCommand() *cobra.Command {
@@ -40,7 +40,7 @@ retained is an error. The role must be a member of zoneproof_consumer.`,
 				}
 			}
 			if snapshot {
-				config.After = feed.Snapshot
+				config.After = calls.Snapshot
 			}
 			config.Log = slog.Default()
 			return consumer.Print(cmd.Context(), config, cmd.OutOrStdout())

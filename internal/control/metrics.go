@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/observe"
-	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
 )
 
@@ -37,7 +37,7 @@ func (p *Plane) collect(s observe.Scrape) {
 	if status.Cluster == nil {
 		return
 	}
-	counts := map[admin.State]int{admin.Whole: 0, admin.Degraded: 0, admin.Refusing: 0}
+	counts := map[health.State]int{health.Whole: 0, health.Degraded: 0, health.Refusing: 0}
 	for _, shard := range status.Cluster.Shards {
 		counts[shard.State]++
 	}

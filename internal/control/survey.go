@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/control/decide"
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/top"
 	"zoneproof/internal/topology"
@@ -25,7 +26,7 @@ const (
 // survey is one round of questions to every node and host. It never changes.
 type survey struct {
 	decide.World
-	cluster  *admin.Cluster // nil before the first
+	cluster  *health.Cluster // nil before the first
 	silence  decide.Silence
 	replaced chan struct{}
 }
@@ -41,7 +42,7 @@ func (p *Plane) keepSurveying(ctx context.Context) {
 }
 
 // Survey asks every node now.
-func (p *Plane) Survey(ctx context.Context) *admin.Cluster { return p.survey(ctx).cluster }
+func (p *Plane) Survey(ctx context.Context) *health.Cluster { return p.survey(ctx).cluster }
 
 // Top watches the cluster's requests for a moment.
 func (p *Plane) Top(ctx context.Context) *top.Report { return top.Gather(ctx, p.fleet) }
@@ -75,11 +76,11 @@ func (p *Plane) survey(ctx context.Context) *survey {
 }
 
 // Shards reduces a cluster's status to what decisions rest on.
-func Shards(cluster *admin.Cluster) []decide.Shard {
+func Shards(cluster *health.Cluster) []decide.Shard {
 	shards := make([]decide.Shard, len(cluster.Shards))
 	for i, reported := range cluster.Shards {
 		shard := &shards[i]
-		shard.Whole = reported.State == admin.Whole
+		shard.Whole = reported.State == health.Whole
 		for zone, seat := range reported.Seats {
 			leads := seat.Zone == reported.Primary && seat.Role == wire.Primary
 			if leads {

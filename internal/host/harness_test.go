@@ -20,6 +20,7 @@ import (
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 	"zoneproof/internal/dev/proctree"
+	"zoneproof/internal/health"
 	"zoneproof/internal/host"
 	"zoneproof/internal/link"
 	"zoneproof/internal/onsale"
@@ -197,7 +198,7 @@ func (f *fleet) awaitWhole() {
 			if err != nil {
 				return err
 			}
-			return unless(!slices.ContainsFunc(cluster.Shards, func(s admin.Shard) bool { return s.State != admin.Whole }), "%+v", cluster.Shards)
+			return unless(!slices.ContainsFunc(cluster.Shards, func(s health.Shard) bool { return s.State != health.Whole }), "%+v", cluster.Shards)
 		})
 	}
 }

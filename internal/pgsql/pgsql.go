@@ -3,6 +3,7 @@ package pgsql
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,3 +19,11 @@ func State(err error) string {
 
 // Literal quotes text for a session that has standard_conforming_strings on.
 func Literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+// WithHint adds the hint of a router's error to its text.
+func WithHint(err error) error {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Hint != "" {
+		return fmt.Errorf("%w\n%s", err, refusal.Hint)
+	}
+	return err
+}

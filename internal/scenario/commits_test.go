@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev"
-	"zoneproof/internal/router/admin"
+	"zoneproof/internal/health"
 )
 
 // PostgreSQL's own synchronous commit reports success when it is canceled, and
@@ -155,7 +155,7 @@ func TestF2SlowReplicasNeverMakeCommitsAsynchronous(t *testing.T) {
 
 	// One slow replica is left behind.
 	s.Slow(4*delay, s.b.Name)
-	s.awaitStatus(admin.Degraded, s.b.Name)
+	s.awaitStatus(health.Degraded, s.b.Name)
 	l.progress()
 
 	// With no quick replica, a commit waits for a slow one, whatever the client asks for.
@@ -170,7 +170,7 @@ func TestF2SlowReplicasNeverMakeCommitsAsynchronous(t *testing.T) {
 	// With none at all, no commit is acknowledged, for longer than any request may wait.
 	s.Pause(s.a.Name, s.b.Name)
 	from := time.Now()
-	s.awaitStatus(admin.Refusing)
+	s.awaitStatus(health.Refusing)
 	time.Sleep(answerLimit)
 	until := time.Now()
 

@@ -14,8 +14,8 @@ import (
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 	"zoneproof/internal/dev/proctree"
+	"zoneproof/internal/health"
 	"zoneproof/internal/provision"
-	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -118,7 +118,7 @@ func TestSeatMovesByANewTopologyVersion(t *testing.T) {
 
 	s.await("the routers use the new version", func() bool {
 		status, err := s.operator().Status(t.Context())
-		return err == nil && status.Topology == next.Version && status.Shards[0].State == admin.Whole
+		return err == nil && status.Topology == next.Version && status.Shards[0].State == health.Whole
 	})
 	s.await("the old node has retired", func() bool {
 		return s.Process(s.b.Name).Why == "this seat has moved to another machine; stop this node"
@@ -166,7 +166,7 @@ func TestFullDiskHandsOverToAStandby(t *testing.T) {
 	s.FillDisk(s.p.Name)
 	require.NotEqual(t, s.p.Name, s.PrimaryAfter(0, s.p.Epoch).Name)
 	l.progress()
-	s.awaitStatus(admin.Degraded, s.p.Name)
+	s.awaitStatus(health.Degraded, s.p.Name)
 
 	s.MendDisk(s.p.Name)
 	l.finish()

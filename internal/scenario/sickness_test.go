@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev"
-	"zoneproof/internal/router/admin"
+	"zoneproof/internal/health"
 )
 
 const (
@@ -33,7 +33,7 @@ func TestPrimaryWithNoFreeBlockHandsOver(t *testing.T) {
 		return got.err == nil
 	})
 	require.NotEqual(t, s.p.Name, s.Primary(0).Name)
-	s.awaitStatus(admin.Degraded, s.p.Name+": its disk is full")
+	s.awaitStatus(health.Degraded, s.p.Name+": its disk is full")
 
 	epoch := s.Primary(0).Epoch
 	_, err := s.operator().Switchover(t.Context(), 0, s.p.Zone)
@@ -81,7 +81,7 @@ func TestCorruptPageIsMendedFromAPeer(t *testing.T) {
 		s.corrupt(s.p)
 		l := s.write(writersIn(3, s.a.Zone)...)
 		require.Equal(t, dataCorrupted, s.near(s.p).do(readCold).code())
-		s.awaitStatus(admin.Degraded, s.p.Name+": a page of its data is corrupt")
+		s.awaitStatus(health.Degraded, s.p.Name+": a page of its data is corrupt")
 		s.awaitBeneath(s.p, readCold, "1000")
 		l.finish()
 		s.requireColdRows()
@@ -111,7 +111,7 @@ func TestCorruptPageOnTheOnlyCopyStopsNoOtherTable(t *testing.T) {
 	s.Wipe(s.a.Name, s.b.Name)
 	s.Start(s.a.Name, s.b.Name)
 	s.insert(1)
-	s.awaitStatus(admin.Degraded, s.p.Name+": a page", s.a.Name+": a page", s.b.Name+": a page")
+	s.awaitStatus(health.Degraded, s.p.Name+": a page", s.a.Name+": a page", s.b.Name+": a page")
 	s.requireRows()
 	require.Equal(t, dataCorrupted, s.near(s.p).do(readCold).code())
 }
@@ -124,6 +124,6 @@ func TestClientCannotFeignSickness(t *testing.T) {
 			require.Equal(t, code, once(t.Context(), s.URL(0), "SELECT feign('"+code+"')").code())
 		}
 	}
-	s.awaitStatus(admin.Whole)
+	s.awaitStatus(health.Whole)
 	require.Equal(t, s.p.Epoch, s.Primary(0).Epoch)
 }

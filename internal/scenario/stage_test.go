@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/wire"
 )
@@ -142,7 +143,7 @@ func (s *stage) switchover(shard int, zone string) {
 
 // awaitStatus waits until "zoneproof status" gives shard 0 a state, and a reason
 // or remedy with each of the phrases.
-func (s *stage) awaitStatus(state admin.State, phrases ...string) {
+func (s *stage) awaitStatus(state health.State, phrases ...string) {
 	s.t.Helper()
 	require.EventuallyWithT(s.t, func(t *assert.CollectT) {
 		status, err := s.operator().Status(s.t.Context())
@@ -159,7 +160,7 @@ func (s *stage) awaitStatus(state admin.State, phrases ...string) {
 // status explains it.
 func (s *stage) requireRefusal(phrases ...string) {
 	s.t.Helper()
-	s.awaitStatus(admin.Refusing, phrases...)
+	s.awaitStatus(health.Refusing, phrases...)
 	for end := time.Now().Add(several); time.Now().Before(end); time.Sleep(10 * tick) {
 		nodes, err := s.Shard(s.t.Context(), 0)
 		require.NoError(s.t, err)

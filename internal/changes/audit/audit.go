@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/changes/consumer"
-	"zoneproof/internal/router/feed"
 )
 
 // maxLife is the longest that a consumer lives, once it has its snapshot.
@@ -71,7 +71,7 @@ func (a *Audit) start(ctx context.Context, maxLife time.Duration, judgeOf func(s
 	ctx, a.stop = context.WithCancel(ctx)
 	for index := range routers.Shards {
 		if judge := judgeOf(index); judge != nil {
-			s := &shard{judge: judge, saved: feed.Snapshot, maxLife: maxLife}
+			s := &shard{judge: judge, saved: calls.Snapshot, maxLife: maxLife}
 			a.shards = append(a.shards, s)
 			a.running.Go(func() { s.run(ctx, routers) })
 		}
@@ -147,7 +147,7 @@ type shard struct {
 }
 
 func (s *shard) hasSnapshot() error {
-	if s.saved == feed.Snapshot {
+	if s.saved == calls.Snapshot {
 		return fmt.Errorf("shard %d has given no whole snapshot", s.judge.shard)
 	}
 	return nil
@@ -182,11 +182,11 @@ func (s *shard) consume(ctx context.Context, routers *consumer.Routers) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err := s.judge.take(changes.Batch{Text: lines, Through: positionOf(resume)}); err != nil || resume == feed.Snapshot {
+		if err := s.judge.take(changes.Batch{Text: lines, Through: positionOf(resume)}); err != nil || resume == calls.Snapshot {
 			return err
 		}
 		switch age := time.Since(born); {
-		case s.saved == feed.Snapshot:
+		case s.saved == calls.Snapshot:
 			s.saved = resume
 			s.snapshots++
 		case age < life-min(life, maxLife)/2:
@@ -199,7 +199,7 @@ func (s *shard) consume(ctx context.Context, routers *consumer.Routers) error {
 	})
 }
 
-// positionOf is zero for feed.Snapshot.
+// positionOf is zero for calls.Snapshot.
 func positionOf(resume string) changes.Position {
 	position, _ := changes.ParsePosition(resume)
 	return position

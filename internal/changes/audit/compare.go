@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"zoneproof/internal/router/feed"
+	"zoneproof/internal/changes/calls"
 )
 
 const (
@@ -43,7 +43,7 @@ func (a *Audit) Check(ctx context.Context, patience time.Duration, keep func(Row
 			return err
 		}
 		_ = a.each(func(s *shard) error {
-			s.saved = feed.Snapshot
+			s.saved = calls.Snapshot
 			s.kill()
 			return nil
 		})

@@ -13,14 +13,14 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"zoneproof/internal/router/admin"
-	"zoneproof/internal/router/feed"
+	"zoneproof/internal/changes/calls"
+	"zoneproof/internal/pgsql"
 )
 
 const (
-	// A router answers within feed.Wait, so one that takes minPatience is taken
+	// A router answers within calls.Wait, so one that takes minPatience is taken
 	// for lost. Patience grows for a slow network or a large row.
-	minPatience = 4 * feed.Wait
+	minPatience = 4 * calls.Wait
 	maxPatience = 2 * time.Minute
 	// Leaving a router costs a snapshot all its progress.
 	snapshotPatience = 10 * time.Second
@@ -44,7 +44,7 @@ type client struct {
 
 func (r *Routers) newClient() *client { return &client{Routers: r, log: r.log, patience: minPatience} }
 
-func (c *client) connect(ctx context.Context) (streams feed.Streams, err error) {
+func (c *client) connect(ctx context.Context) (streams calls.Streams, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
 	if c.conn, err = pgconn.ConnectConfig(ctx, c.configs[c.turn]); err != nil {
@@ -108,7 +108,7 @@ func (c *client) moveOn(ctx context.Context, err error) error {
 		return ctx.Err()
 	}
 	if final(err) {
-		return admin.WithHint(err)
+		return pgsql.WithHint(err)
 	}
 	// One silent zone is no sign of a slow network.
 	if errors.Is(err, context.DeadlineExceeded) && (c.failures+1)%min(zones, len(c.configs)) == 0 {
@@ -157,7 +157,7 @@ func Code(err error) string {
 // final reports whether every router would give the error again.
 func final(err error) bool {
 	switch Code(err) {
-	case "", feed.CodeRetry, "53300", "57014", "57P03":
+	case "", calls.CodeRetry, "53300", "57014", "57P03":
 		return errors.Is(err, ErrNotRouter) || errors.Is(err, errMixed)
 	}
 	return true

@@ -24,7 +24,7 @@ type Config struct {
 	URLs  []string
 	Shard int
 	// After is where a shard starts if the state has no position for it: a
-	// position, feed.Snapshot, or empty for the oldest change retained.
+	// position, calls.Snapshot, or empty for the oldest change retained.
 	After string
 	// StatePath, if set, names the file that keeps the positions.
 	StatePath string

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/router/feed"
+	"zoneproof/internal/changes/calls"
 )
 
 // startLimit is how long no router may answer before the URLs count as wrong.
@@ -24,7 +24,7 @@ var ErrNotRouter = errors.New("the server is not a zoneproof router: check --url
 
 // Routers are the ways into one cluster, the preferred first.
 type Routers struct {
-	feed.Streams
+	calls.Streams
 	configs []*pgconn.Config
 	log     *slog.Logger
 }
@@ -67,7 +67,7 @@ func (r *Routers) Rotated(by int) *Routers {
 }
 
 // Deliver takes whole lines, or none, and the position to resume after once they
-// are handled. Inside a snapshot that is feed.Snapshot.
+// are handled. Inside a snapshot that is calls.Snapshot.
 type Deliver func(lines []byte, resume string) error
 
 // Follow delivers what follows a position, through any failure that another
@@ -82,7 +82,7 @@ func (r *Routers) Follow(ctx context.Context, shard int, after string, deliver D
 			if resume != after {
 				c.log.Warn("the snapshot starts again", "err", err)
 				after = resume
-				if Code(err) == feed.CodeSnapshotLost {
+				if Code(err) == calls.CodeSnapshotLost {
 					continue
 				}
 			}

@@ -3,7 +3,7 @@ package api
 import (
 	"time"
 
-	"zoneproof/internal/router/admin"
+	"zoneproof/internal/health"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 )
@@ -33,8 +33,8 @@ type Status struct {
 	Metadata string             `json:"metadata,omitempty"`
 	Topology *topology.Topology `json:"topology"`
 	// Cluster is nil until the first survey, and Surveyed is when the last began.
-	Cluster  *admin.Cluster `json:"cluster"`
-	Surveyed time.Time      `json:"surveyed"`
+	Cluster  *health.Cluster `json:"cluster"`
+	Surveyed time.Time       `json:"surveyed"`
 	// Silent gives, for each machine that has fallen wholly silent, since when.
 	Silent map[string]time.Time `json:"silent,omitempty"`
 	// Holds say what the active instance would do and cannot, and why.

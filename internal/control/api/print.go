@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"zoneproof/internal/router/admin"
+	"zoneproof/internal/health"
 	"zoneproof/internal/topology"
 )
 
@@ -29,7 +29,7 @@ func (s *Status) Primaries(target string) (shards []int) {
 func (s *Status) Print(w io.Writer) error {
 	t, whole := s.Topology, 0
 	for _, shard := range s.Cluster.Shards {
-		if shard.State == admin.Whole {
+		if shard.State == health.Whole {
 			whole++
 		}
 	}

@@ -25,8 +25,8 @@ import (
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 	"zoneproof/internal/dev/proctree"
+	"zoneproof/internal/health"
 	"zoneproof/internal/provision"
-	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
 )
 
@@ -262,7 +262,7 @@ func (s *Site) Await(what string, condition func(*api.Status) bool) (status *api
 
 // Whole says that every shard is whole, and no seat is moving.
 func Whole(status *api.Status) bool {
-	return !slices.ContainsFunc(status.Cluster.Shards, func(shard admin.Shard) bool {
-		return shard.State != admin.Whole || status.Topology.Shards[shard.Shard].Move != topology.Move{}
+	return !slices.ContainsFunc(status.Cluster.Shards, func(shard health.Shard) bool {
+		return shard.State != health.Whole || status.Topology.Shards[shard.Shard].Move != topology.Move{}
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"zoneproof/internal/control/dashboard"
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
@@ -91,15 +92,15 @@ const markup = `<img src=x onerror="document.title='ran'"><script>document.title
 func troubledFleet() dashboard.Facts {
 	zones := [topology.Zones]string{"a", "b", "c"}
 	top := &topology.Topology{Cluster: "tickets", Version: 9, Zones: zones, Shards: make([]topology.Shard, 256), Routers: []topology.Router{{}, {Zone: 1}, {Zone: 2}}}
-	status := &api.Status{Instance: "control:0", Active: true, Topology: top, Cluster: &admin.Cluster{}, Surveyed: time.Now(), Holds: []string{markup}}
+	status := &api.Status{Instance: "control:0", Active: true, Topology: top, Cluster: &health.Cluster{}, Surveyed: time.Now(), Holds: []string{markup}}
 	for i := range top.Shards {
-		shard := admin.Shard{Shard: i, State: admin.Whole, Epoch: 7, Primary: zones[i%3]}
+		shard := health.Shard{Shard: i, State: health.Whole, Epoch: 7, Primary: zones[i%3]}
 		for zone, name := range zones {
-			shard.Seats[zone] = admin.Seat{Name: top.NodeName(i, topology.Zone(zone)), Zone: name, Address: `">` + markup,
+			shard.Seats[zone] = health.Seat{Name: top.NodeName(i, topology.Zone(zone)), Zone: name, Address: `">` + markup,
 				Report: wire.Report{Role: wire.Replica, CaughtUp: true, Staleness: 40 * time.Millisecond}}
 		}
 		if i%16 == 8 {
-			shard.State, shard.Primary, shard.Why, shard.Remedy = admin.Degraded, "a", shard.Seats[2].Name+" is down", "start it"
+			shard.State, shard.Primary, shard.Why, shard.Remedy = health.Degraded, "a", shard.Seats[2].Name+" is down", "start it"
 			shard.Seats[2].Report = wire.Report{Role: wire.Down}
 		}
 		shard.Seats[strings.Index("abc", shard.Primary)].Report = wire.Report{Role: wire.Primary}
@@ -109,8 +110,8 @@ func troubledFleet() dashboard.Facts {
 		})
 	}
 	lagging, refusing := &status.Cluster.Shards[70], &status.Cluster.Shards[200]
-	lagging.State, lagging.Seats[0].CaughtUp, lagging.Seats[0].Staleness = admin.Degraded, false, 12*time.Second
-	refusing.State, refusing.Primary, refusing.Why, refusing.Seats[0].Role = admin.Refusing, "", markup, wire.Joining
+	lagging.State, lagging.Seats[0].CaughtUp, lagging.Seats[0].Staleness = health.Degraded, false, 12*time.Second
+	refusing.State, refusing.Primary, refusing.Why, refusing.Seats[0].Role = health.Refusing, "", markup, wire.Joining
 	account := &admin.Account{Clients: 5000, Buffered: make([]int, len(top.Shards))}
 	account.Buffered[200] = 150
 	return dashboard.Facts{Status: status, Routers: []*admin.Account{account, account, nil}}

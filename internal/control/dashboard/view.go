@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/top"
 	"zoneproof/internal/topology"
@@ -76,7 +77,7 @@ type router struct {
 }
 
 type shard struct {
-	admin.Shard
+	health.Shard
 	// Tone is "good", "warn" or "bad".
 	Tone  string
 	Cells [topology.Zones]cell
@@ -113,11 +114,11 @@ func (v *view) addShards() (shards []shard) {
 	for _, reported := range v.Cluster.Shards {
 		s := shard{Shard: reported}
 		switch s.State {
-		case admin.Whole:
+		case health.Whole:
 			s.Tone, v.Whole = "good", v.Whole+1
-		case admin.Degraded:
+		case health.Degraded:
 			s.Tone, v.Degraded = "warn", v.Degraded+1
-		case admin.Refusing:
+		case health.Refusing:
 			s.Tone, v.Refusing = "bad", v.Refusing+1
 		}
 		for i, seat := range s.Seats {
@@ -129,7 +130,7 @@ func (v *view) addShards() (shards []shard) {
 	return shards
 }
 
-func (z *zone) count(seat admin.Seat, leads bool) cell {
+func (z *zone) count(seat health.Seat, leads bool) cell {
 	switch {
 	case seat.Role == wire.Down:
 		z.Down++
@@ -196,7 +197,7 @@ func (v *view) listShards(shards []shard) {
 	case v.Asked.All || len(shards) <= shardRows:
 		v.Shards = shards
 	default:
-		rank := map[admin.State]int{admin.Refusing: 2, admin.Degraded: 1}
+		rank := map[health.State]int{health.Refusing: 2, health.Degraded: 1}
 		worst := slices.SortedStableFunc(slices.Values(shards), func(a, b shard) int {
 			return cmp.Or(rank[b.State]-rank[a.State], b.Buffered-a.Buffered, cmp.Compare(b.Lag().Truncate(time.Second), a.Lag().Truncate(time.Second)))
 		})

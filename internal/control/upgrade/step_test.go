@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/host"
 	"zoneproof/internal/provision"
-	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -61,7 +61,7 @@ func (w *world) request(request Request) {
 }
 
 func (w *world) view() view {
-	v := view{Topology: w.Topology, hosts: map[string]*host.Status{}, cluster: &admin.Cluster{Shards: []admin.Shard{{Primary: w.Zones[w.primary]}}}}
+	v := view{Topology: w.Topology, hosts: map[string]*host.Status{}, cluster: &health.Cluster{Shards: []health.Shard{{Primary: w.Zones[w.primary]}}}}
 	for zone := range topology.Zone(topology.Zones) {
 		status := new(host.Status)
 		for _, image := range w.Staged {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/host"
-	"zoneproof/internal/router/admin"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -17,7 +17,7 @@ const maxFailures = 2
 // view is the fleet at one time. Each of its checks lists what fails it.
 type view struct {
 	*topology.Topology
-	cluster *admin.Cluster
+	cluster *health.Cluster
 	// hosts has the status of each machine whose host answered.
 	hosts map[string]*host.Status
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
@@ -105,7 +106,7 @@ func TestStatusSaysWhyAndWhatWouldEndIt(t *testing.T) {
 
 		text, err := admin.Status(t.Context(), f, owner)
 		require.NoError(t, err)
-		var cluster admin.Cluster
+		var cluster health.Cluster
 		require.NoError(t, json.Unmarshal([]byte(text), &cluster))
 		var table strings.Builder
 		require.NoError(t, cluster.WriteTable(&table, false))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/frontend"
 )
@@ -21,15 +22,15 @@ const connectTimeout = 5 * time.Second
 type Remote string
 
 // Status returns what zoneproof.status() does.
-func (r Remote) Status(ctx context.Context) (*Cluster, error) {
+func (r Remote) Status(ctx context.Context) (*health.Cluster, error) {
 	text, err := r.call(ctx, "SELECT zoneproof.status()")
 	if err != nil {
 		return nil, err
 	}
-	var cluster Cluster
+	var cluster health.Cluster
 	err = json.Unmarshal([]byte(text), &cluster)
-	if cluster.Format != Format {
-		return nil, fmt.Errorf("the router's status has format %d, and this release reads format %d: use the router's release", cluster.Format, Format)
+	if cluster.Format != health.Format {
+		return nil, fmt.Errorf("the router's status has format %d, and this release reads format %d: use the router's release", cluster.Format, health.Format)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the router's status: %w", err)
@@ -59,23 +60,15 @@ func (r Remote) call(ctx context.Context, sql string) (string, error) {
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
-		return "", WithHint(err)
+		return "", pgsql.WithHint(err)
 	}
 	defer func() { _ = conn.Close(ctx) }() // the answer is in hand by then
 	results, err := conn.Exec(ctx, sql).ReadAll()
 	if err != nil {
-		return "", WithHint(err)
+		return "", pgsql.WithHint(err)
 	}
 	if len(results) != 1 || len(results[0].Rows) != 1 || len(results[0].Rows[0]) != 1 {
 		return "", errors.New("the server's answer is not a router's: check --url")
 	}
 	return string(results[0].Rows[0][0]), nil
-}
-
-// WithHint adds the hint of a router's error to its text.
-func WithHint(err error) error {
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Hint != "" {
-		return fmt.Errorf("%w\n%s", err, refusal.Hint)
-	}
-	return err
 }

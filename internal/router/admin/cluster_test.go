@@ -12,7 +12,7 @@ import (
 
 	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
-	"zoneproof/internal/router/admin"
+	"zoneproof/internal/health"
 )
 
 func TestCommandsOnARealCluster(t *testing.T) {
@@ -22,7 +22,7 @@ func TestCommandsOnARealCluster(t *testing.T) {
 		require.NoError(t, err, "%s", out)
 		return out
 	}
-	status := func(t require.TestingT) (cluster admin.Cluster) {
+	status := func(t require.TestingT) (cluster health.Cluster) {
 		require.NoError(t, json.Unmarshal(run(t, "status", "--json"), &cluster))
 		return cluster
 	}

@@ -10,41 +10,24 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/link"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 )
 
-// Snapshot is the position that asks for the stored rows first. The empty
-// position asks for the oldest change retained.
-const Snapshot = "snapshot"
-
-// The SQLSTATEs that a consumer must tell apart.
 const (
-	// CodeGone says that what follows the position is no longer retained.
-	CodeGone = "72000"
-	// CodeSnapshotLost says that a snapshot cannot go on, and must start again.
-	CodeSnapshotLost = "55000"
-	// CodeRetry says to ask again after the same position, on any router.
-	CodeRetry = "40001"
-
 	codeBadArgument = "22023"
 	codeLimit       = "54000"
 )
 
-const (
-	// Wait is the longest that a call waits for a change. Being short, it lets a
-	// consumer tell a quiet shard from a lost router.
-	Wait = 250 * time.Millisecond
-	// maxReaders bounds a router's memory for consumers, with batchBytes.
-	maxReaders = 2048
-)
+// maxReaders bounds a router's memory for consumers, with batchBytes.
+const maxReaders = 2048
 
 // Fleet is the part of a *fleet.Fleet that a feed uses.
 type Fleet interface {
@@ -62,17 +45,10 @@ type Server struct {
 // NewServer returns a Server that reads from the fleet's nodes.
 func NewServer(f Fleet) *Server { return &Server{fleet: f, readers: semaphore.NewWeighted(maxReaders)} }
 
-// Streams is what zoneproof.streams() returns, as JSON.
-type Streams struct {
-	// Cluster names the cluster, outside which a position means nothing.
-	Cluster string `json:"cluster"`
-	Shards  int    `json:"shards"`
-}
-
 // Streams answers zoneproof.streams().
 func (s *Server) Streams() (string, error) {
 	t := s.fleet.Topology()
-	text, err := json.Marshal(Streams{Cluster: t.Cluster, Shards: len(t.Shards)})
+	text, err := json.Marshal(calls.Streams{Cluster: t.Cluster, Shards: len(t.Shards)})
 	return string(text), err
 }
 
@@ -128,15 +104,15 @@ func (f *Feed) start(shard int, after string) (*reader, error) {
 	}
 	f.drop(shard)
 	if !f.server.readers.TryAcquire(1) {
-		return nil, failure(CodeRetry, hintRetry, "this router serves %d change streams already", maxReaders)
+		return nil, failure(calls.CodeRetry, hintRetry, "this router serves %d change streams already", maxReaders)
 	}
 	f.readers[shard] = startReader(f.server, shard, after, request)
 	return f.readers[shard], nil
 }
 
 func requestAfter(after string) (changes.Request, error) {
-	if after == "" || after == Snapshot {
-		return changes.Request{Snapshot: after == Snapshot}, nil
+	if after == "" || after == calls.Snapshot {
+		return changes.Request{Snapshot: after == calls.Snapshot}, nil
 	}
 	position, err := changes.ParsePosition(after)
 	if err != nil {
@@ -161,13 +137,13 @@ func explain(shard int, after string, err error) error {
 	}
 	switch {
 	case errors.Is(err, errSnapshotLost):
-		return failure(CodeSnapshotLost, hintSnapshot, "shard %d: %v", shard, err)
+		return failure(calls.CodeSnapshotLost, hintSnapshot, "shard %d: %v", shard, err)
 	case errors.Is(err, changes.ErrGone):
-		return failure(CodeGone, hintSnapshot, "shard %d, after %q: %v", shard, after, err)
+		return failure(calls.CodeGone, hintSnapshot, "shard %d, after %q: %v", shard, after, err)
 	case errors.Is(err, changes.ErrRefused):
 		return failure(codeBadArgument, "", "shard %d, after %q: %v", shard, after, err)
 	}
-	return failure(CodeRetry, hintRetry, "shard %d: %v", shard, err)
+	return failure(calls.CodeRetry, hintRetry, "shard %d: %v", shard, err)
 }
 
 func failure(code, hint, format string, args ...any) error {

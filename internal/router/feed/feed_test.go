@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/link"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
@@ -190,9 +191,9 @@ func TestAPositionIsGoneOnlyIfNoSeatHasIt(t *testing.T) {
 		s.change(func() { s.seat[0].refusal, s.seat[1].refusal = changes.KindGone, changes.KindGone })
 		read(t, f, 1, 3)
 		s.change(func() { s.seat[2].refusal = changes.KindGone })
-		require.Equal(t, CodeGone, code(t, f, 0, at(1).String()))
+		require.Equal(t, calls.CodeGone, code(t, f, 0, at(1).String()))
 		s.change(func() { s.seat[1].refusal = changes.KindElsewhere })
-		require.Equal(t, CodeRetry, code(t, f, 0, at(1).String()), "the primary may yet have it")
+		require.Equal(t, calls.CodeRetry, code(t, f, 0, at(1).String()), "the primary may yet have it")
 	})
 }
 
@@ -208,11 +209,11 @@ func TestReplicasThatOnlyBeatDoNotHideThePrimary(t *testing.T) {
 
 func TestASnapshotNeverMoves(t *testing.T) {
 	serve(t, 4*batchBytes/lineBytes, func(t *testing.T, s *seats, f *Feed) {
-		_, after, err := f.Next(t.Context(), 0, Snapshot)
+		_, after, err := f.Next(t.Context(), 0, calls.Snapshot)
 		require.NoError(t, err)
-		require.Equal(t, CodeSnapshotLost, code(t, f.server.Open(), 0, after))
+		require.Equal(t, calls.CodeSnapshotLost, code(t, f.server.Open(), 0, after))
 		s.change(func() { s.seat[1].silent = true })
-		require.Equal(t, CodeSnapshotLost, code(t, f, 0, after))
+		require.Equal(t, calls.CodeSnapshotLost, code(t, f, 0, after))
 		require.Equal(t, []topology.Zone{1}, s.zonesAsked())
 	})
 }
@@ -223,6 +224,6 @@ func TestBadArgumentsAndTooManyReaders(t *testing.T) {
 		require.Equal(t, codeBadArgument, code(t, f, -1, ""))
 		require.Equal(t, codeBadArgument, code(t, f, 0, "yesterday"))
 		require.True(t, f.server.readers.TryAcquire(maxReaders))
-		require.Equal(t, CodeRetry, code(t, f, 0, ""))
+		require.Equal(t, calls.CodeRetry, code(t, f, 0, ""))
 	})
 }

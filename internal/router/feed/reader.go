@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/chans"
 )
 
@@ -109,7 +110,7 @@ func (r *reader) take() changes.Batch {
 func (r *reader) next(ctx context.Context) (lines []byte, position string, err error) {
 	r.idle.Stop()
 	defer r.idle.Reset(idleLimit)
-	patience := time.NewTimer(Wait)
+	patience := time.NewTimer(calls.Wait)
 	defer patience.Stop()
 	select {
 	case <-r.filled:

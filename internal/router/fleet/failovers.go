@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 )
@@ -12,24 +13,8 @@ import (
 // keptFailovers has room for the loss of a zone that leads every one of 256 shards.
 const keptFailovers = 256
 
-// Failover is one change of a shard's epoch, as one router saw it.
-type Failover struct {
-	// At is when the router learned that the old primary admits no more.
-	At    time.Time `json:"at"`
-	Shard int       `json:"shard"`
-	From  string    `json:"from"`
-	To    string    `json:"to"`
-	// Ended is the old primary's epoch, and Epoch the new one's.
-	Ended wal.Epoch `json:"ended"`
-	Epoch wal.Epoch `json:"epoch"`
-	// Planned says that the old primary was handing over.
-	Planned bool `json:"planned"`
-	// Stall lasts from At until the new primary admits. So it leaves out the time
-	// that it took to notice a primary that fell silent.
-	Stall time.Duration `json:"stall_ns"`
-	// CutOff says that the router was, for some of that time. The shard may have served sooner.
-	CutOff bool `json:"cut_off,omitempty"`
-}
+// Failover is one change of a shard's epoch, as this router saw it.
+type Failover = health.Failover
 
 // tenure is a primary that has admitted streams.
 type tenure struct {

@@ -1,4 +1,4 @@
-package admin
+package health
 
 import (
 	"encoding/json"
@@ -9,7 +9,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -101,7 +100,7 @@ func writeRows(out *strings.Builder, shards []Shard) {
 	_ = table.Flush() // a strings.Builder never fails
 }
 
-func writeFailovers(out *strings.Builder, failovers []fleet.Failover) {
+func writeFailovers(out *strings.Builder, failovers []Failover) {
 	if len(failovers) == 0 {
 		return
 	}
