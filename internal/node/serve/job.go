@@ -141,16 +141,28 @@ func (j *job) start(fresh bool) bool {
 		j.replaceBackend("its functions were compiled under another search_path")
 		return false
 	}
-	if j.backend.Settings != j.settingsID {
-		// Apart from the steps, so that its ParameterStatus can't be taken for theirs.
-		j.queueOwn(ownPart, "", schema.Reset())
-		j.queueSettings(ownPart)
-		if j.exchange(ownPart); !j.ok() {
-			j.settings, j.settingsID = nil, 0
-			return false
-		}
+	return j.backend.Settings == j.settingsID || j.switchSettings()
+}
+
+// switchSettings goes apart from the steps, so that its ParameterStatus can't be taken for theirs.
+//
+// It begins under the last client's settings. So it chooses its own transaction modes,
+// and an error, such as that client's timeout, counts only if a fresh backend gives it too.
+func (j *job) switchSettings() bool {
+	inherited := j.backend.Settings != 0
+	j.queueOwn(ownPart, "", schema.Call{SQL: "BEGIN ISOLATION LEVEL READ COMMITTED"})
+	j.queueOwn(ownPart, "", schema.Reset())
+	j.queueSettings(ownPart)
+	j.queueOwn(ownPart, "", schema.Call{SQL: "COMMIT"})
+	if j.exchange(ownPart); j.ok() {
+		return true
 	}
-	return true
+	j.settings, j.settingsID = nil, 0
+	if j.failure != nil {
+		j.retry = inherited && j.mayWait()
+		j.returnBackend()
+	}
+	return false
 }
 
 // queueBegin opens a block, within which no statement can commit by itself or
