@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,6 +14,7 @@ import (
 
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -60,10 +62,19 @@ func (s *Supervisor) bootShards(ctx context.Context) error {
 			if err := s.startChildren(ctx, s.children[shard*topology.Zones:][:topology.Zones]); err != nil {
 				return err
 			}
-			return s.AwaitShard(ctx, shard, Shard.Whole)
+			return s.AwaitShard(ctx, shard, Shard.started)
 		})
 	}
 	return group.Wait()
+}
+
+// started says that a shard's nodes have taken their roles. It may need routers to become
+// whole: its migration waits for the prepared transactions that only they can settle.
+func (s Shard) started() bool {
+	primary, found := s.Primary()
+	return found && !slices.ContainsFunc(s, func(p Process) bool {
+		return p.Name != primary.Name && (p.Role != wire.Replica || p.Epoch != primary.Epoch)
+	})
 }
 
 // startChildren starts those that are not running, and waits until all listen.

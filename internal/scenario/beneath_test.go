@@ -1,18 +1,15 @@
 package scenario
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/dev"
-	"zoneproof/internal/postgres"
+	"zoneproof/internal/dev/devtest"
 )
 
 // Lines of a node's log.
@@ -22,26 +19,10 @@ const (
 	crashed   = "PostgreSQL exited"
 )
 
-func connectBeneath(ctx context.Context, node dev.Process) (*pgconn.PgConn, error) {
-	folder, err := os.Open(filepath.Join(node.DataDir, "postgres", "run"))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = folder.Close() }()
-	// The socket's own path is too long for the kernel.
-	short := fmt.Sprint("/proc/self/fd/", folder.Fd())
-	config, err := pgconn.ParseConfig(fmt.Sprintf("host=%s port=5432 user=%s dbname=%s search_path=public", short, postgres.Superuser, postgres.Database))
-	if err != nil {
-		return nil, err
-	}
-	config.DialFunc = new(net.Dialer).DialContext
-	return pgconn.ConnectConfig(ctx, config)
-}
-
 // beneath is the superuser's session on a node's PostgreSQL.
 func (s *stage) beneath(node dev.Process) *client {
 	s.t.Helper()
-	conn, err := connectBeneath(s.t.Context(), node)
+	conn, err := devtest.ConnectBeneath(s.t.Context(), node)
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { hangUp(conn) })
 	return &client{s.t, conn}
@@ -49,7 +30,7 @@ func (s *stage) beneath(node dev.Process) *client {
 
 // peek asks a node's PostgreSQL, which may be down.
 func (s *stage) peek(node dev.Process, sql string) answer {
-	conn, err := connectBeneath(s.t.Context(), node)
+	conn, err := devtest.ConnectBeneath(s.t.Context(), node)
 	if err != nil {
 		return answer{err: err}
 	}
