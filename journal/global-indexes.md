@@ -33,13 +33,17 @@ The reads show how busy the machine was in each run. Against them, a checkout of
 One that is sent whole takes 1.1, 1.1 and 2.0. The longest stall varies far more between runs than between designs. That is as expected, since the two shards
 that a checkout needs fail over at the same time. But five checkouts in nine then wait for a failover, not three.
 
-On 16 shards and 19 machines, at 60,000 requests a second, entries first took the median checkout from 30 to 43 ms, and the nodes from 45% to 65% busy. **That misses
+With zones 1 ms apart, 600 requests a second and a load of 30 to 50, entries first took the median from 10.0, 10.8 and 11.4 ms to 12.0, 12.3 and 14.5, which is at the limit.
+On 16 shards and 19 machines, at 60,000 requests a second, it took the median checkout from 30 to 43 ms, and the nodes from 45% to 65% busy. **That misses
 the aim**, as does a checkout that is sent whole. Under load a round of the gate takes longer than the two statements that hide it, and each entry is nearly a
 transaction of its own, which three seats replay and decode.
 
 Entries first was chosen all the same. Reads go to primaries by default, so with the log an ordinary application would gain nothing: its query would still ask every shard.
 No index that is fed later can mend that. A linearizable lookup must hear from somewhere that each acknowledged write has been, so either the write visits
 the entry's shard, or the lookup visits all.
+
+A lookup of one row costs 2.5 to 3.4 reads by key on replicas, and 3.4 to 4.4 on primaries, where its read of the rows asks for the count of commits and so joins no batch.
+It was 3.7 to 4.6 on replicas until searches of the index gathered as reads do, and its read of the rows counted as one by key.
 
 ## What was considered and not built
 
