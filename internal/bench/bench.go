@@ -51,6 +51,8 @@ type Config struct {
 	// Load is the share of capacity at which faults and neighbours are measured. Zero means each experiment's own.
 	Load  float64      `json:"load,omitempty"`
 	Style onsale.Style `json:"style"`
+	// Workload is that of the experiments that don't have their own.
+	Workload onsale.Workload `json:"workload"`
 	// Expert has sales made by a client that knows the shards and checks its routers' health.
 	Expert bool `json:"expert,omitempty"`
 	// Lookups is the share of an ordinary sale's buyers who look for their orders on all shards.
@@ -63,7 +65,7 @@ type Config struct {
 
 // DefaultConfig is that of a plain "dev bench".
 func DefaultConfig() Config {
-	return Config{Duration: 5 * time.Second, Repeats: 3, Style: onsale.Interactive, Lookups: onsale.UsualLookups}
+	return Config{Duration: 5 * time.Second, Repeats: 3, Style: onsale.Interactive, Workload: onsale.Mixed, Lookups: onsale.UsualLookups}
 }
 
 func (c Config) validate() error {
@@ -76,6 +78,8 @@ func (c Config) validate() error {
 		return errors.New("--shards, --cores, --rate and --ballast must not be negative")
 	case !(c.Load >= 0 && c.Load <= 1):
 		return fmt.Errorf("--load is %v: use a share of capacity, such as 0.6", c.Load)
+	case !c.Workload.IsSale():
+		return fmt.Errorf("--workload is %q: use %s or %s", c.Workload, onsale.Mixed, onsale.Browsing)
 	case !slices.Contains(onsale.Styles(), c.Style):
 		return fmt.Errorf("--style is %q: use one of %v", c.Style, onsale.Styles())
 	}

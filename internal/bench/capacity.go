@@ -49,13 +49,13 @@ func (t *trial) perCore(ctx context.Context) error {
 // searchCapacity starts from what a closed loop achieves. best is nil if no rate held.
 func (t *trial) searchCapacity(ctx context.Context, what string) (capacity int, best *measurement, _ error) {
 	step := min(t.Duration, longestStep)
-	guess, err := t.measure(ctx, step/2, t.saturating(onsale.Mixed, guessClients))
+	guess, err := t.measure(ctx, step/2, t.saturating(t.Workload, guessClients))
 	if err != nil {
 		return 0, nil, err
 	}
 	steps := []string{fmt.Sprintf("closed loop %.0f", guess.rate())}
 	capacity, err = search(int(0.9*guess.rate()), func(rate int) (bool, error) {
-		config := t.steady(0, onsale.Mixed)
+		config := t.steady(0, t.Workload)
 		config.Rate = rate
 		for range 2 {
 			m, err := t.measure(ctx, step, config)
@@ -111,7 +111,7 @@ func search(rate int, holds func(rate int) (bool, error)) (int, error) {
 // loaded describes a sale at --rate, or else at a share of this side's capacity.
 func (t *trial) loaded(ctx context.Context, share float64) (config onsale.Config, err error) {
 	config = t.system.sale(0)
-	config.Style, config.Rate = t.Style, t.Rate
+	config.Workload, config.Style, config.Rate = t.Workload, t.Style, t.Rate
 	if config.Rate > 0 {
 		return config, nil
 	}

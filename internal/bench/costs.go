@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,15 +23,16 @@ const (
 )
 
 // peak runs one sale for each shard. The peer's shards get one each; zoneproof spreads them all.
+// With --rate they share that, so that any numbers of shards can be compared.
 func (t *trial) peak(ctx context.Context) error {
-	configs := make([]onsale.Config, t.shards)
+	configs, rate := make([]onsale.Config, t.shards), cmp.Or(t.Rate/t.shards, peakRate)
 	for shard := range configs {
-		configs[shard] = t.steady(shard, onsale.Mixed)
-		configs[shard].Rate, configs[shard].Connections = peakRate, poolSize/4
+		configs[shard] = t.steady(shard, t.Workload)
+		configs[shard].Rate, configs[shard].Connections = rate, poolSize/4
 	}
 	m, err := t.measure(ctx, peakSpans*t.Duration, configs...)
 	if err == nil {
-		t.report(fmt.Sprintf("%d × %d offered", t.shards, peakRate), m)
+		t.report(fmt.Sprintf("%d × %d offered", t.shards, rate), m)
 		t.note(cpuAtPeak, m.cpu())
 		t.note(p99AtPeak, millis(m.p99))
 	}

@@ -9,10 +9,12 @@ import (
 // Workload is what the buyers ask for.
 type Workload string
 
-// The workloads. All but Mixed isolate one cost.
+// The workloads. All but the first two isolate one cost.
 const (
 	// Mixed is skewed, with five reads to a checkout.
 	Mixed Workload = "mixed"
+	// Browsing is Mixed with twenty reads to a checkout.
+	Browsing Workload = "browsing"
 	// HotRow buys admissions to one event.
 	HotRow Workload = "hot-row"
 	// PointReads reads single seats from primaries, all equally often.
@@ -22,12 +24,24 @@ const (
 )
 
 // Workloads lists every workload.
-func Workloads() []Workload { return []Workload{Mixed, HotRow, PointReads, Commits} }
+func Workloads() []Workload { return []Workload{Mixed, Browsing, HotRow, PointReads, Commits} }
+
+// readsPerCheckout is zero for a workload that isolates one cost. One of the reads is that of the
+// order, which follows its checkout. So this is also the number of arrivals for each checkout.
+func (w Workload) readsPerCheckout() int {
+	switch w {
+	case Mixed:
+		return 5
+	case Browsing:
+		return 20
+	}
+	return 0
+}
+
+// IsSale reports whether the workload has both reads and checkouts.
+func (w Workload) IsSale() bool { return w.readsPerCheckout() > 0 }
 
 const (
-	// Of six requests, five arrive: a checkout and four reads. The sixth reads the order back.
-	arrivalsPerCheckout = 5
-	requestsPerCheckout = 6
 	// skew is the Zipf exponent. Of 200 events, the hottest three draw 21%, 10% and 6% of requests.
 	skew = 1.1
 	// One buyer of a seat in rivalOdds first tries one of the last rivalReach that others were offered.
@@ -68,8 +82,8 @@ func newSchedule(sale Sale, share share) *schedule {
 		demand:  rand.NewZipf(random, skew, float64(max(sale.Headliners, 1)), uint64(sale.Events-1)),
 		meanGap: float64(time.Second) / float64(max(share.part(sale.Rate), 1)),
 	}
-	if s.workload == Mixed {
-		s.meanGap = s.meanGap * requestsPerCheckout / arrivalsPerCheckout
+	if reads := float64(s.workload.readsPerCheckout()); reads > 0 {
+		s.meanGap = s.meanGap * (reads + 1) / reads
 	}
 	return s
 }
@@ -79,7 +93,7 @@ func (s *schedule) next() *arrival {
 	a := &arrival{turn: s.random.Uint32()}
 	a.Due = s.ramped(s.due)
 	switch s.workload {
-	case Mixed:
+	case Mixed, Browsing:
 		s.mix(a)
 	case HotRow:
 		a.Kind = BuyAdmission
@@ -105,7 +119,7 @@ func (s *schedule) ramped(due float64) time.Duration {
 
 func (s *schedule) mix(a *arrival) {
 	a.rank = int(s.demand.Uint64())
-	if s.random.IntN(arrivalsPerCheckout) > 0 {
+	if s.random.IntN(s.workload.readsPerCheckout()) > 0 {
 		a.Kind, a.Replica = s.either(ReadSeats, ReadCounter), s.random.IntN(2) == 0
 		return
 	}

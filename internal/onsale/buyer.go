@@ -33,7 +33,7 @@ func (s *seller) serve(ctx context.Context, a *arrival) {
 		b.offer = b.event.offer(a.behind)
 	}
 	b.pursue(ctx)
-	if done := a.last(); s.cfg.Workload == Mixed && a.Kind.isCheckout() && done.Outcome.served() {
+	if done := a.last(); s.cfg.Workload.IsSale() && a.Kind.isCheckout() && done.Outcome.served() {
 		// Only a token makes a replica safe to ask. Stock PostgreSQL has none, and a session's token
 		// doesn't cover a write that it learned of from a duplicate key.
 		replica := s.sale.Zoneproof && done.Outcome == OK

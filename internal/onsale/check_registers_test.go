@@ -72,6 +72,7 @@ func drawCounterHistory(t *rapid.T) (*History, []porcupine.Operation) {
 
 // BenchmarkCheck checks a million requests on one counter, which is the case with no parallelism.
 func BenchmarkCheck(b *testing.B) {
+	const requestsPerCheckout = 6
 	var (
 		requests []Request
 		orders   []Order

@@ -130,7 +130,7 @@ func (s *seller) connect(ctx context.Context) {
 }
 
 // routersChooseReplicas reports whether replica reads need a pool of their own to the writers.
-func (s *seller) routersChooseReplicas() bool { return s.sale.Zoneproof && s.cfg.Workload == Mixed }
+func (s *seller) routersChooseReplicas() bool { return s.sale.Zoneproof && s.cfg.Workload.IsSale() }
 
 func (s *seller) now() time.Duration { return time.Since(s.sale.Start) }
 

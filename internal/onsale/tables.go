@@ -19,6 +19,7 @@ var (
 	findSchema  = &statement{"find_schema", `SELECT 1 FROM pg_catalog.pg_namespace WHERE nspname = 'zoneproof'`}
 	findBuyers  = &statement{"find_buyers", `SELECT 1 FROM pg_catalog.pg_attribute WHERE attrelid = 'onsale_orders'::regclass AND attname = 'buyer'`}
 	findGlobal  = &statement{"find_global", `SELECT 1 FROM pg_catalog.pg_proc WHERE proname = 'global_index' AND pronamespace::regnamespace::text = 'zoneproof'`}
+	listShards  = &statement{"list_shards", `SELECT 1 FROM zoneproof.shards()`}
 	findShard   = &statement{"find_shard", `SELECT zoneproof.shard_of($1::bigint)`}
 	insertEvent = &statement{"insert_event", `INSERT INTO onsale_events (event_id, capacity, remaining)
 		VALUES ($1, $2, $2) ON CONFLICT DO NOTHING`}
@@ -70,6 +71,9 @@ func (s *seller) prepareBuyers(c *conn) error {
 		return err
 	}
 	if found, err = c.query(findGlobal); err != nil || len(found) == 0 { // release 0.1.0 and PostgreSQL have none
+		return err
+	}
+	if found, err = c.query(listShards); err != nil || len(found) == 1 { // it could only name that shard
 		return err
 	}
 	return c.command("SELECT zoneproof.global_index('onsale_orders', 'buyer')")
