@@ -44,6 +44,7 @@ func (m *metrics) source(nodes *fleet.Fleet, ready func() error) observe.Source 
 				s.Flag("router_shard_writable", "Whether the router reaches a primary that admits requests.", shard.Admitting)
 				s.Gauge("router_buffered_requests", "Requests that wait for a primary.", float64(shard.Buffered))
 				s.Counter("router_transactions_total", "Transactions begun on a shard, retries and replica reads included.", shard.Streams)
+				s.Counter("router_shared_reads_total", "Replica reads that joined an identical one in flight.", shard.Joined)
 				s.Waits("router_wait_seconds", "How long requests waited for a primary, and for the shard to answer.", nodes.Waits(i))
 			}
 		},

@@ -266,7 +266,9 @@ func (b *batches) run(members []member) {
 	for _, m := range members {
 		m.duty = j.duty
 		m.countBatch()
-		m.release(m.parcel(results[m.answer], wire.Done))
+		p := m.parcel(results[m.answer], wire.Done)
+		p.Sharable = m.onReplica() && m.server.isTimeless(m.request)
+		m.release(p)
 		m.peer.forget(m.stream)
 	}
 }

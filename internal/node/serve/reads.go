@@ -63,6 +63,11 @@ func (s *Server) isInert(r *wire.Request) bool {
 	return whole && flagsOf(r.Steps) == 0 && s.allSteps(r, (*inert.Judge).Inert)
 }
 
+// isTimeless reports whether the one statement of an inert request reads no clock.
+func (s *Server) isTimeless(r *wire.Request) bool {
+	return s.allSteps(r, func(j *inert.Judge, sql string) bool { return j.Timeless(sql, r.Steps[0].Values) })
+}
+
 // isTame reports whether a request can leave nothing in its session.
 func (s *Server) isTame(r *wire.Request) bool {
 	return len(r.Steps) == 0 || (flagsOf(r.Steps)&^(wire.Writes|wire.NoSnapshot) == 0 && s.allSteps(r, (*inert.Judge).Tame))

@@ -41,6 +41,8 @@ type Ticket struct {
 	Arrived time.Time
 	// Bytes is the memory that the request holds while it waits.
 	Bytes int
+	// Heard is no earlier than the last answer that the request's session had from the shard.
+	Heard time.Time
 
 	// turn is the one in which the request was last given a primary, and
 	// repeats counts how often it has come back within a turn.

@@ -47,6 +47,7 @@ type Fleet struct {
 	contact   contact
 	dials     dialQueues
 	failovers failovers
+	vouched   vouched
 	// turns numbers the spells in which a primary admits streams, over all shards.
 	turns atomic.Uint64
 	// Each is a time.Duration.

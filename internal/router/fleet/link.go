@@ -51,6 +51,7 @@ type nodeLink struct {
 	calls   map[uint64]chan<- wire.Answer
 
 	lingering lingering
+	flights   flights
 }
 
 // read hands out what the node sends, without blocking, until the link ends.

@@ -19,7 +19,7 @@ type shard struct {
 	// what that was 5 s ago.
 	durable, settled atomic.Uint64
 	buffered         atomic.Int64
-	streams          atomic.Uint64
+	streams, joined  atomic.Uint64
 	meters           meters
 	shunned          atomic.Pointer[time.Time]
 
@@ -191,6 +191,8 @@ type Shard struct {
 	Buffered int
 	// Streams counts those that the router has opened to its nodes.
 	Streams uint64
+	// Joined counts those that joined an identical read.
+	Joined uint64
 	// Changed is closed when any of this but the counts may have changed.
 	Changed <-chan struct{}
 }
@@ -199,7 +201,8 @@ type Shard struct {
 func (f *Fleet) Shard(index int) Shard {
 	s := f.shards[index]
 	v := s.view.Load()
-	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Streams: s.streams.Load(), Changed: v.changed}
+	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
+	described.Streams, described.Joined = s.streams.Load(), s.joined.Load()
 	if v.primary != nil {
 		described.Led, described.Primary = true, v.primary.zone
 	}

@@ -56,11 +56,12 @@ type Stream struct {
 	leaves     time.Time
 	replies    []wire.Reply
 	firstReply [1]wire.Reply // spares most requests an allocation
+	sharing
 }
 
 func newStream(l *nodeLink, epoch wal.Epoch, t *Ticket) *Stream {
 	l.shard.streams.Add(1)
-	return &Stream{link: l, epoch: epoch, arrived: t.Arrived, wake: make(chan struct{}, 1)}
+	return &Stream{link: l, epoch: epoch, arrived: t.Arrived, wake: make(chan struct{}, 1), sharing: sharing{heard: t.Heard}}
 }
 
 // Shard is the stream's shard.
@@ -71,14 +72,12 @@ func (s *Stream) OnReplica() bool { return s.epoch == 0 }
 
 // Send sends the stream's next request, or fails with ErrNotSent. It never blocks,
 // and keeps nothing of r. It fills in r's Stream and Tag, and the Epoch and Waited
-// of its Open. It limits Patience to the ticket's deadline, which is also what
+// of its Open, whose After it may raise. It limits Patience to the ticket's deadline, which is also what
 // zero stands for.
 func (s *Stream) Send(r *wire.Request) error {
 	if r.Open != nil {
-		r.Open.Epoch, r.Open.Waited = s.epoch, time.Since(s.arrived)
-		if left := max(MaxWait-r.Open.Waited, minPatience); r.Open.Patience == 0 || r.Open.Patience > left {
-			r.Open.Patience = left
-		}
+		r.Open.Epoch = s.epoch
+		s.limitPatience(r.Open)
 	}
 	s.tag(r)
 	s.owed = 0
@@ -96,8 +95,17 @@ func (s *Stream) Send(r *wire.Request) error {
 	s.setOutstanding(true)
 	s.last, r.Stream = r.End != wire.Stay, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
-	l.conn.SendWithin(s.lingerFor(r), wire.KindRequest, r)
+	if !s.board(r) {
+		l.conn.SendWithin(s.lingerFor(r), wire.KindRequest, r)
+	}
 	return nil
+}
+
+func (s *Stream) limitPatience(open *wire.Open) {
+	open.Waited = time.Since(s.arrived)
+	if left := max(MaxWait-open.Waited, minPatience); open.Patience == 0 || open.Patience > left {
+		open.Patience = left
+	}
 }
 
 // tag gives one to a commit, and to the writes before it, which can emit it more
@@ -199,6 +207,7 @@ func (s *Stream) pop() (reply wire.Reply, ok bool, err error) {
 
 func (s *Stream) push(reply *wire.Reply) {
 	if s.outstanding {
+		s.land(reply)
 		if len(s.replies) == 0 {
 			s.replies = s.firstReply[:0]
 		}
@@ -219,6 +228,7 @@ func (s *Stream) push(reply *wire.Reply) {
 func (s *Stream) finish(reason error) {
 	l := s.link
 	s.over = reason
+	s.disband()
 	s.setOutstanding(false)
 	if !s.leaves.IsZero() {
 		l.lingering.end(time.Since(s.leaves))
@@ -249,6 +259,7 @@ func (s *Stream) Cancel() {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
 	if s.outstanding {
+		s.goAlone()
 		s.link.conn.Send(wire.KindCancel, wire.Cancel{Stream: s.id})
 	}
 }

@@ -52,6 +52,7 @@ type Coordinator struct {
 	portals Portals
 	origin
 	reported reportState
+	heard    heard
 	// trial takes the requests of Run while Trial is under way.
 	trial   *trial
 	lookups lookups

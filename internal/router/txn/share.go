@@ -25,6 +25,7 @@ func (tx *transaction) joins(p *part) bool {
 func (x *exchange) visit() (err error) {
 	co, p := x.co, x.part
 	p.open.Joins, p.open.Patience = co.Tx.joins(p), 0
+	x.ticket.Heard = co.heard.from(p.shard)
 	if co.Tx.part(p.shard) != p || x.has(wire.DDL) {
 		return nil
 	}
@@ -56,7 +57,9 @@ func (x *exchange) has(flag wire.StepFlags) bool {
 
 // noteWait takes a request's last reply. Its whole wait for the shard ends here.
 func (x *exchange) noteWait(reply *wire.Reply) {
-	x.part.visit.Waited += time.Since(x.started)
+	now := time.Now()
+	x.co.heard.note(x.part.shard, now)
+	x.part.visit.Waited += now.Sub(x.started)
 	x.part.visit.Overloaded = reply.Outcome == wire.Overloaded
 }
 

@@ -53,4 +53,11 @@ WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (
     oid IN (TABLE hooked) OR 0 IN (TABLE hooked)
     OR (oid IN (TABLE linked) AND EXISTS (TABLE hooked INTERSECT TABLE linked)))
 UNION
+-- These may read text as a time, or tell one.
+SELECT 'clock', typname::text FROM pg_type WHERE oid >= 16384 AND typtype IN ('d', 'r', 'm')
+UNION
+SELECT 'clock', proname::text FROM pg_proc WHERE provolatile = 's' AND proname ~ '^pg_|populate_record|_(in|recv)$'
+UNION
+SELECT 'clock', relname::text FROM pg_class WHERE relkind = 'v' AND relname ~ '^pg_'
+UNION
 SELECT 'unnamed', '' FROM unnamed JOIN functions ON oid = function WHERE effects

@@ -37,6 +37,7 @@ const (
 	anywhere
 	writeKeyword
 	whenWritten
+	readsClock
 )
 
 // Judge knows one version of a database's schema.
@@ -55,6 +56,9 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 	for _, keyword := range []string{"insert", "update", "delete", "merge", "into", "share"} {
 		hazards[keyword] = writeKeyword
 	}
+	for _, word := range clockWords {
+		hazards[word] = readsClock
+	}
 	for _, row := range result.Rows {
 		kind, name := string(row[0]), string(row[1])
 		found := false
@@ -64,10 +68,12 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 				level = whenCalled
 			} else if kind == "written" {
 				level = whenWritten
+			} else if kind == "clock" {
+				level = readsClock
 			}
 			hazards[word], found = hazards[word]|level, true
 		}
-		if !found {
+		if !found && kind != "clock" {
 			return &Judge{}, nil
 		}
 	}
@@ -75,11 +81,11 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 }
 
 // Inert reports whether one statement is sure to have no effect.
-func (j *Judge) Inert(sql string) bool { return j.hazardsOf(sql)&^whenWritten == 0 }
+func (j *Judge) Inert(sql string) bool { return j.hazardsOf(sql)&^(whenWritten|readsClock) == 0 }
 
 // Tame reports whether one statement is sure to have no effect but on rows.
 func (j *Judge) Tame(sql string) bool {
-	found := j.hazardsOf(sql)
+	found := j.hazardsOf(sql) &^ readsClock
 	return found&anywhere == 0 && found != writeKeyword|whenWritten
 }
 
