@@ -62,6 +62,7 @@ var experiments = []experiment{
 	{name: "median", group: queues, oursOnly: true, run: (*trial).underLoad},
 	{name: "connect", group: others, shards: 1, readOnly: true, run: withItems(connecting)},
 	{name: "simple-read", group: others, shards: 1, readOnly: true, run: withItems(simpleReads)},
+	{name: "hot-read", group: others, shards: 1, oursOnly: true, run: withItems(crowding)},
 	{name: "simple-write", group: others, shards: 1, run: withItems(simpleWrites)},
 	{name: "large", group: others, shards: 1, run: (*trial).large},
 	{name: "all-shards", group: others, shards: 4, readOnly: true, run: withItems(totalling, ranking)},

@@ -73,6 +73,14 @@ var (
 	simpleReads = drill{"simple read", manyClients, func(ctx context.Context, c *client) error {
 		return readLiteral(ctx, c.PgConn)
 	}}
+	crowding = drill{"one row from replicas", saturatingClients, func(ctx context.Context, c *client) error {
+		if len(c.made) == 0 {
+			if err := expect(ctx, c.PgConn, "SET zoneproof.read_from = replica", "SET"); err != nil {
+				return err
+			}
+		}
+		return expect(ctx, c.PgConn, "SELECT body FROM items WHERE key = 1 AND id = 1", "SELECT 1", itemText(1, 1, smallWidth))
+	}}
 	simpleWrites = drill{"simple write", manyClients, func(ctx context.Context, c *client) error {
 		return expect(ctx, c.PgConn, fmt.Sprintf("UPDATE items SET sold = sold + 1 WHERE key = %d AND id = %d", pick(smallKeys), pick(smallRows)), "UPDATE 1")
 	}}
