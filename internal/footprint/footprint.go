@@ -9,10 +9,12 @@ import (
 	"slices"
 )
 
-// Footprint lists a mark for each key, and ends at its first zero. One that would
-// need more room becomes Everything, so a footprint errs only by being too large.
-// The zero value has no rows.
-type Footprint [16]uint32
+// Footprint errs only by being too large. The zero value has no rows.
+type Footprint struct {
+	// Keys has a mark for each, and ends at its first zero. More count as every key.
+	Keys   [16]uint32
+	Tables Tables
+}
 
 // The marks that no key has.
 const (
@@ -23,20 +25,25 @@ const (
 
 var (
 	// Everything overlaps all but an empty footprint.
-	Everything = Footprint{everything}
+	Everything = Footprint{Keys: [16]uint32{everything}}
 	// Unsharded stands for the unsharded tables, large objects and system catalogs.
-	Unsharded = Footprint{unsharded}
+	Unsharded = Footprint{Keys: [16]uint32{unsharded}}
 	// SessionLocks stands for the advisory locks of all sessions.
-	SessionLocks = Footprint{sessionLocks}
+	SessionLocks = Footprint{Keys: [16]uint32{sessionLocks}}
 )
 
-// AddKey adds the rows, in every table, of the key that has a hash.
+// AddKey adds the rows of the key that has a hash.
 func (f *Footprint) AddKey(hash uint64) {
 	f.add(min(max(uint32(hash), sessionLocks+1), everything-1)) // the high bits choose the shard
 }
 
 // Add adds all of another's rows.
 func (f *Footprint) Add(other *Footprint) {
+	if f.Empty() {
+		f.Tables = other.Tables
+	} else if !other.Empty() {
+		f.Tables.add(&other.Tables)
+	}
 	for _, mark := range other.marks() {
 		f.add(mark)
 	}
@@ -44,34 +51,36 @@ func (f *Footprint) Add(other *Footprint) {
 
 func (f *Footprint) add(mark uint32) {
 	switch marks := f.marks(); {
-	case f[0] == everything || slices.Contains(marks, mark):
-	case mark == everything || len(marks) == len(f):
-		*f = Everything
+	case f.Keys[0] == everything || slices.Contains(marks, mark):
+	case mark == everything || len(marks) == len(f.Keys):
+		f.Keys = Everything.Keys
 	default:
-		f[len(marks)] = mark
+		f.Keys[len(marks)] = mark
 	}
 }
 
 // Empty reports whether it has no rows.
-func (f *Footprint) Empty() bool { return f[0] == 0 }
+func (f *Footprint) Empty() bool { return f.Keys[0] == 0 }
 
-// Overlaps reports whether two footprints may share a row.
+// Overlaps reports whether two footprints may share a key.
 func (f *Footprint) Overlaps(other *Footprint) bool {
-	if f[0] == everything || other[0] == everything {
+	if f.Keys[0] == everything || other.Keys[0] == everything {
 		return !f.Empty() && !other.Empty()
 	}
 	theirs := other.marks()
 	return slices.ContainsFunc(f.marks(), func(mark uint32) bool { return slices.Contains(theirs, mark) })
 }
 
-func (f *Footprint) marks() []uint32 {
-	if end := slices.Index(f[:], 0); end >= 0 {
-		return f[:end]
+func (f *Footprint) marks() []uint32 { return beforeZero(f.Keys[:]) }
+
+func beforeZero(marks []uint32) []uint32 {
+	if end := slices.Index(marks, 0); end >= 0 {
+		return marks[:end]
 	}
-	return f[:]
+	return marks
 }
 
-// Text has up to 128 hexadecimal digits.
+// Text has the keys, in up to 128 hexadecimal digits.
 func (f *Footprint) Text() string {
 	data, _ := binary.Append(nil, binary.BigEndian, f.marks()) // numbers always encode
 	return hex.EncodeToString(data)

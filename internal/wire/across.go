@@ -114,17 +114,23 @@ func optional[T any](c *coder, value **T) bool {
 	return present
 }
 
-// codeFootprint leaves out the zeros at the end.
 func codeFootprint(c *coder, f *footprint.Footprint) {
-	count := uint64(len(f))
-	for count > 0 && f[count-1] == 0 {
+	codeMarks(c, f.Keys[:])
+	codeMarks(c, f.Tables.Marks[:])
+	number(c, &f.Tables.Catalog)
+}
+
+// codeMarks leaves out the zeros at the end.
+func codeMarks(c *coder, marks []uint32) {
+	count := uint64(len(marks))
+	for count > 0 && marks[count-1] == 0 {
 		count--
 	}
-	if number(c, &count); count > uint64(len(f)) {
+	if number(c, &count); count > uint64(len(marks)) {
 		c.skip(-1)
 		return
 	}
 	for i := range count {
-		number(c, &f[i])
+		number(c, &marks[i])
 	}
 }

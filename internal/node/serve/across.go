@@ -25,6 +25,8 @@ const (
 type orders struct {
 	current atomic.Pointer[epochOrder]
 	loading sync.Mutex
+	// examining lets one request look up parts' tables for all that wait.
+	examining sync.Mutex
 }
 
 type epochOrder struct {
@@ -97,7 +99,7 @@ func (j *job) awaitCommits() bool {
 		j.releaseHold()
 		wait = j.order.Arrive(&j.Footprint)
 	}
-	if wait == nil {
+	if wait == nil || j.sitOutUsual(wait) {
 		return true
 	}
 	// A part that no router can settle has lost its deciding shard. Waits for it would fill applications' pools.

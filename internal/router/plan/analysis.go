@@ -148,7 +148,7 @@ func (a *analysis) place(drivers []slot) {
 	a.plan.castsToTime = a.castsToTime
 	place := &a.plan.placement
 	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
-	place.reach, place.locks = a.reach, a.irregular || a.dynamic
+	place.reach, place.tables, place.locks = a.reach, a.knownTables(), a.irregular || a.dynamic
 	confined := a.confined()
 	type reading struct {
 		seed    *seed

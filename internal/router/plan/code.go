@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/footprint"
 )
 
 // Users' code runs on one shard and sees only its rows. That is right if every
@@ -23,6 +24,8 @@ const keepsToShard = "zoneproof.keeps_to_shard"
 // effects is what a piece of code needs of the statement that runs it.
 type effects struct {
 	keys []keyUse
+	// tables has the marks of the relations that it uses.
+	tables []uint32
 	// sharded is set if it uses a sharded table at all, and dynamic if some of
 	// its SQL is unknown.
 	sharded, dynamic  bool
@@ -77,6 +80,7 @@ func (e *effects) add(other *effects) {
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
 	e.reach |= other.reach
+	e.useTables(other.tables...)
 	e.ungathered = cmp.Or(e.ungathered, other.ungathered)
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
@@ -94,7 +98,7 @@ func (e *effects) addSetting(c SettingChange) {
 
 // size rises whenever effects are added.
 func (e *effects) size() int {
-	size := len(e.keys) + len(e.settings) + int(e.reach)
+	size := len(e.keys) + len(e.tables) + len(e.settings) + int(e.reach)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
@@ -209,9 +213,10 @@ func mayTake(f *catalog.Function, args int) bool {
 	return len(f.Params) == 0 || args <= len(f.Params) || slices.ContainsFunc(f.Params, func(p catalog.Param) bool { return p.Mode == "v" })
 }
 
-// fire analyzes the hooks of the relations that a name may mean.
+// fire notes the relations that a name may mean, and analyzes their hooks.
 func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) {
 	for _, r := range a.names.meanings(v) {
+		a.useTables(footprint.TableMark(r.Schema, r.Name))
 		a.fireHooks(r, events)
 	}
 }

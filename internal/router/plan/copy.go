@@ -99,6 +99,7 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 	}
 	a.checkShadows()
 	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))
+	a.plan.placement.tables = a.knownTables()
 }
 
 // findKeyDefault accepts a default that may be computed ahead, and more often than it is used.

@@ -40,6 +40,23 @@ func (f *frame) mayChangeKey() bool {
 	})
 }
 
+// useTables stops adding once there are too many for a footprint.
+func (e *effects) useTables(marks ...uint32) {
+	for _, mark := range marks {
+		if len(e.tables) <= footprint.MaxTables && !slices.Contains(e.tables, mark) {
+			e.tables = append(e.tables, mark)
+		}
+	}
+}
+
+// knownTables stands for any table unless all of the statement's code and views have been followed.
+func (a *analysis) knownTables() footprint.Tables {
+	if a.dynamic || a.perShard || a.refusal != nil || a.reach&(reachesUnsharded|reachesCallersKey|writesCopies) != 0 {
+		return footprint.Tables{}
+	}
+	return footprint.TablesOf(a.names.version, a.tables)
+}
+
 // AnalyzesWrite reports whether a statement is the EXPLAIN ANALYZE of one that writes or locks.
 func (p *Plan) AnalyzesWrite() bool {
 	return p.Explain.Analyze && p.placement.reach&writesIfAnalyzed != 0
@@ -63,10 +80,11 @@ func (p *Plan) footprint(keys *keySet, refusal error) footprint.Footprint {
 	case refusal != nil && !errors.Is(refusal, errKeysApart) && !errors.Is(refusal, errKeyAwayFromHome),
 		p.Dynamic || place.everywhere || place.reach&(reachesAnyKey|writesCopies) != 0,
 		place.reach&reachesCallersKey != 0 && !keys.found:
-		return footprint.Everything
+		rows = footprint.Everything
 	case place.reach&reachesUnsharded != 0,
 		place.reach&readsCopies != 0 && rows.Empty(): // any mark overlaps their writers'
 		rows.Add(&footprint.Unsharded)
 	}
+	rows.Tables = place.tables
 	return rows
 }

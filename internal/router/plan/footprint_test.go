@@ -24,7 +24,7 @@ func TestFootprints(t *testing.T) {
 	var none footprint.Footprint
 	check := func(scope Scope, sql string, want footprint.Footprint) {
 		route, _ := routeSimple(New(1<<20), scope, shards(4), sql) // one that is merged has no route
-		assert.Equal(t, want, route.Footprint, sql)
+		assert.Equal(t, want.Keys, route.Footprint.Keys, sql)
 	}
 	for sql, want := range map[string]footprint.Footprint{
 		"SELECT 1":                                          none,
@@ -63,7 +63,35 @@ func TestATriggerThatMayChangeTheKeyReachesAny(t *testing.T) {
 		scope.Catalog = &c
 		route, err := routeSimple(New(1<<20), scope, shards(4), "INSERT INTO t VALUES (7)")
 		require.NoError(t, err, body)
-		assert.Equal(t, want, route.Footprint, body)
+		assert.Equal(t, want.Keys, route.Footprint.Keys, body)
+	}
+}
+
+func tablesOf(names ...string) footprint.Tables {
+	var marks []uint32
+	for _, name := range names {
+		marks = append(marks, footprint.TableMark("public", name))
+	}
+	return footprint.TablesOf(testScope.Catalog.Version, marks)
+}
+
+func TestAFootprintNamesTablesOnlyIfItKnowsAll(t *testing.T) {
+	const call = "SELECT f(7, ARRAY[8], 'x')"
+	for _, c := range []struct {
+		scope Scope
+		sql   string
+		want  []string
+	}{
+		{testScope, "UPDATE t SET v = 1", []string{"t"}},
+		{testScope, "COPY t FROM STDIN", []string{"t"}},
+		{testScope, "SELECT sum(v) FROM t WHERE EXISTS (SELECT FROM u)", []string{"t", "u"}},
+		{testScope, "SELECT * FROM t, plain", nil},
+		{testScope, "SELECT * FROM t, missing", nil},
+		{withFunction("BEGIN DELETE FROM t WHERE k = key; DELETE FROM u WHERE k = key; END"), call, []string{"t", "u"}},
+		{withFunction("BEGIN DELETE FROM t WHERE k = key; EXECUTE 'TABLE ' || key; END"), call, nil},
+	} {
+		route, _ := routeSimple(New(1<<20), c.scope, shards(4), c.sql)
+		assert.Equal(t, tablesOf(c.want...).Marks, route.Footprint.Tables.Marks, c.sql)
 	}
 }
 

@@ -20,6 +20,7 @@ const (
 // index is a catalog arranged for look-up.
 type index struct {
 	id        uint64
+	version   uint64
 	relations map[qualifiedName]*catalog.Relation
 	functions map[string][]*catalog.Function
 	shadows   []catalog.Name
@@ -32,6 +33,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 	if source == nil {
 		return x
 	}
+	x.version = source.Version
 	for i := range source.Relations {
 		r := &source.Relations[i]
 		x.relations[qualifiedName{r.Schema, r.Name}] = r

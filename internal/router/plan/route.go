@@ -89,6 +89,7 @@ type placement struct {
 	// forShape is set if the plan holds for any values of the literals.
 	forShape bool
 	reach    reach
+	tables   footprint.Tables
 	// locks is set if its code may lock a table, or is unknown.
 	locks bool
 
@@ -121,7 +122,7 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	place := &p.placement
 	if place.copy != nil && place.copy.From {
 		route, err := p.routeCopyFrom(empty)
-		route.Footprint = footprint.Everything
+		route.Footprint = footprint.Footprint{Keys: footprint.Everything.Keys, Tables: place.tables}
 		return route, err
 	}
 	keys, refusal := empty, place.refusal

@@ -284,6 +284,7 @@ func TestEverySpellingHashesAlike(t *testing.T) {
 			require.NoError(t, err, condition)
 			want := Route{Shard: four.ShardOf(hash), Keyed: true, Hash: hash}
 			want.Footprint.AddKey(hash)
+			want.Footprint.Tables = tablesOf(strings.Fields(condition)[0])
 			assert.Equal(t, want, route, condition)
 		}
 	}

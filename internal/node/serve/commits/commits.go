@@ -32,6 +32,8 @@ type Order struct {
 // part is a prepared transaction.
 type part struct {
 	changes footprint.Footprint
+	// affects is looked up only once the part holds up a request.
+	affects footprint.Affected
 	// counts is false if a router of 0.1.0 prepared it. Those never give a stamp, so during
 	// an upgrade no statement could take a cut if their commits counted.
 	counts bool
@@ -42,6 +44,11 @@ type part struct {
 	stamped, finished chan struct{}
 	awaited           bool
 	since             time.Time
+}
+
+// concerns reports whether a request could see some of what the part changes.
+func (p *part) concerns(uses *footprint.Footprint) bool {
+	return p.changes.Overlaps(uses) && p.affects.Includes(&uses.Tables)
 }
 
 // New starts with the parts that earlier primaries left prepared.
@@ -102,7 +109,7 @@ func (o *Order) Committing(ctx context.Context, gid string, stamp wire.Stamp) er
 func (o *Order) holdBefore(p *part, stamp wire.Stamp) *Hold {
 	for h := range o.holds {
 		switch {
-		case h.stamp >= stamp || !h.reads.Overlaps(&p.changes):
+		case h.stamp >= stamp || !p.concerns(&h.reads):
 		case time.Now().Before(h.deadline):
 			return h
 		default:
@@ -139,7 +146,7 @@ func (o *Order) Arrive(uses *footprint.Footprint) Wait {
 	defer o.mu.Unlock()
 	var ahead []*part
 	for _, p := range o.parts {
-		if p.changes.Overlaps(uses) {
+		if p.concerns(uses) {
 			p.awaited, ahead = true, append(ahead, p)
 		}
 	}
@@ -147,23 +154,46 @@ func (o *Order) Arrive(uses *footprint.Footprint) Wait {
 		return nil
 	}
 	return func() <-chan struct{} {
-		if i := slices.IndexFunc(ahead, func(p *part) bool { return !chans.Closed(p.finished) }); i >= 0 {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		if i := slices.IndexFunc(ahead, func(p *part) bool { return !chans.Closed(p.finished) && p.concerns(uses) }); i >= 0 {
 			return ahead[i].finished
 		}
 		return nil
 	}
 }
 
-// Age says for how long the oldest part that overlaps a footprint has been known.
+// Age says for how long the oldest part that concerns a footprint has been known.
 func (o *Order) Age(uses *footprint.Footprint) (age time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, p := range o.parts {
-		if p.changes.Overlaps(uses) {
+		if p.concerns(uses) {
 			age = max(age, time.Since(p.since))
 		}
 	}
 	return age
+}
+
+// Unexamined lists the parts that share a key with a request, and whose tables are not known under its catalog.
+func (o *Order) Unexamined(uses *footprint.Footprint) (gids []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for gid, p := range o.parts {
+		if p.affects.Catalog < uses.Tables.Catalog && p.changes.Overlaps(uses) {
+			gids = append(gids, gid)
+		}
+	}
+	return gids
+}
+
+// Narrow says which tables a part affects. A Wait heeds that when it is next called.
+func (o *Order) Narrow(gid string, affects footprint.Affected) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p := o.parts[gid]; p != nil {
+		p.affects = affects
+	}
 }
 
 // Commits returns the counts so far.

@@ -49,7 +49,7 @@ func (h *Hold) next() <-chan struct{} {
 	defer h.order.mu.Unlock()
 	for _, p := range h.order.parts {
 		switch {
-		case max(p.proposed, p.stamp) > h.stamp || !p.changes.Overlaps(&h.reads):
+		case max(p.proposed, p.stamp) > h.stamp || !p.concerns(&h.reads):
 		case p.stamp == 0:
 			p.awaited = true
 			return p.stamped
