@@ -1,10 +1,12 @@
 package release
 
 import (
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/dev"
 	"zoneproof/internal/dev/devtest"
 )
 
@@ -24,5 +26,32 @@ func TestThisBuildOpensAClusterThatWasStoppedAmidACommit(t *testing.T) {
 		c.binary = devtest.Binary(t)
 		c.up()
 		c.query("CREATE TABLE afterwards ()")
+	})
+}
+
+// An open transaction puts off the migration of shard 0 alone.
+func TestDDLIsToldToRetryWhileOnlySomeShardsAreMigrated(t *testing.T) {
+	t.Parallel()
+	eachRelease(t, func(t *testing.T, commit, _ string) {
+		u := &upgrade{cluster: &cluster{t: t, binary: filepath.Join(t.TempDir(), "zoneproof"), dir: t.TempDir()}}
+		u.installed = u.binary
+		u.install(binaryOf(t, commit))
+		u.up()
+		u.binary = binaryOf(t, commit)
+		for shard := range shards {
+			u.lead(shard, "b")
+		}
+		u.connect(2)
+		obstacle := u.conn
+		u.query("BEGIN")
+		u.query("SELECT zoneproof.layout() FROM pg_class LIMIT 1")
+		u.restart("a", devtest.Binary(t))
+		u.await(func(found [shards]dev.Shard) bool { return found[1].Whole() })
+		u.connect(0)
+		_, err := u.conn.Exec(t.Context(), "CREATE TABLE early ()")
+		require.ErrorContains(t, err, "migrated only some shards (SQLSTATE 40001)")
+		require.NoError(t, obstacle.Close(t.Context()))
+		u.awaitWhole()
+		u.query("CREATE TABLE early ()")
 	})
 }

@@ -61,6 +61,7 @@ var scripts = sync.OnceValues(func() (all []script, digest string) {
 	}
 	digest = fmt.Sprintf("%x", hash.Sum(nil))
 	record := fmt.Sprintf("INSERT INTO zoneproof.revisions VALUES (%d, '%s') ON CONFLICT (number) DO UPDATE SET digest = excluded.digest", Revision, digest)
+	record += fmt.Sprintf("; COMMENT ON SCHEMA zoneproof IS 'revision %d'", Revision) // which any role can read, in any release
 	return append(all, script{"the record", record}), digest
 })
 

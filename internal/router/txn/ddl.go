@@ -20,6 +20,17 @@ func (co *Coordinator) compareBranches(ddl *plan.Plan) error {
 	return co.agree("SELECT zoneproof.branches_taken()", errBranches)
 }
 
+var errMigrating = pgmsg.NewError(pgmsg.CodeRetry, "the schema cannot be changed while an upgrade has migrated only some shards")
+
+// compareRevisions follows DDL that every shard has run, each by its own revision's rules.
+// DDL holds a lock that keeps migrations out until it has committed.
+func (co *Coordinator) compareRevisions() error {
+	if len(co.Tx.parts) < 2 {
+		return nil
+	}
+	return co.agree("SELECT pg_catalog.obj_description('zoneproof'::pg_catalog.regnamespace, 'pg_namespace')", errMigrating)
+}
+
 // agree returns a refusal unless a query gives one value on all the transaction's parts.
 func (co *Coordinator) agree(sql string, refusal error) error {
 	steps := []wire.Step{QuietStep(sql)}
@@ -63,7 +74,7 @@ func (co *Coordinator) compareStoredTimes(sql string) error {
 
 // Defined follows DDL that every shard has run. More says that the transaction goes on.
 func (co *Coordinator) Defined(ddl *plan.Plan, sql string, more bool) error {
-	if err := cmp.Or(co.compareBranches(ddl), co.compareStoredTimes(sql)); err != nil || !more {
+	if err := cmp.Or(co.compareRevisions(), co.compareBranches(ddl), co.compareStoredTimes(sql)); err != nil || !more {
 		return err
 	}
 	return co.loadOwnCatalog(co.Tx.Version)
