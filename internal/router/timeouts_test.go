@@ -49,6 +49,9 @@ var timeoutScripts = map[string]struct {
 	"a statement on two shards": {"57014", []string{
 		"SET statement_timeout = '1s'", "SELECT pg_sleep(0.7) FROM t FOR KEY SHARE",
 	}},
+	"a deferred trigger":            {"", []string{"SET statement_timeout = '1s'", "INSERT INTO deferring VALUES (KB)"}},
+	"a deferred trigger in a block": {"", []string{"SET statement_timeout = '1s'", "BEGIN; INSERT INTO deferring VALUES (KB); COMMIT"}},
+	"before a deferred trigger":     {"57014", []string{"SET statement_timeout = '1s'", "INSERT INTO deferring VALUES (KB) RETURNING pg_sleep(5)"}},
 	"each statement has its own time": {"", []string{
 		"SET statement_timeout = '2s'",
 		"SELECT pg_sleep(0.8) FROM t WHERE k = KA; SELECT pg_sleep(0.8) FROM t WHERE k = KA; SELECT pg_sleep(0.8) FROM t WHERE k = KA; SELECT 1 FROM t",
@@ -108,6 +111,11 @@ func TestSessionsAreTheClients(t *testing.T) {
 	stock := stockTwin(t, f)
 
 	t.Run("timeouts", func(t *testing.T) {
+		for _, c := range []*client{stock(t), f.session(t, 0)} {
+			c.must(`CREATE TABLE deferring (k bigint);
+				CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_sleep(1.5); RETURN NULL; END $$;
+				CREATE CONSTRAINT TRIGGER linger AFTER INSERT ON deferring INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION linger()`)
+		}
 		results := map[string][2]chan string{}
 		for name, script := range timeoutScripts {
 			codes := [2]chan string{make(chan string, 1), make(chan string, 1)}

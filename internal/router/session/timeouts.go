@@ -120,6 +120,12 @@ func (s *session) timeCommand(c *command) error {
 	if c.endsTransaction() {
 		t.running = false
 	}
+	// Deferred triggers are not timed, so a commit that has any can't share a timed request.
+	if !t.running && t.statement.Cause != nil && s.Tx.Defers() {
+		if err := s.co.Flush(); err != nil {
+			return err
+		}
+	}
 	if !t.running && !s.Batching() {
 		s.UntimeStatement()
 	}

@@ -50,6 +50,9 @@ func (tx *transaction) joinsCommit(p *part) bool {
 	return p.wrote || slices.Contains(tx.stake.locked, p.shard) && p.stream != nil && !p.stream.OnReplica()
 }
 
+// Defers reports whether a trigger may run at the commit.
+func (tx *transaction) Defers() bool { return tx.stake.defers }
+
 // LeaveAll ends parts that have left no trace.
 func (tx *transaction) LeaveAll() {
 	for len(tx.parts) > 0 {
