@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"strconv"
 	"strings"
 	"time"
@@ -127,11 +128,28 @@ func (j *job) ticket() admission.Ticket {
 	for i := range j.Steps {
 		// A SET or a SAVEPOINT says nothing of what follows, nor does one read of a batch.
 		if step := &j.Steps[i]; j.peer != nil && step.SQL != "" && step.Flags&wire.NoSnapshot == 0 {
-			ticket.Statement = shapeOf(step)
+			ticket.Statement = shapeOf(step) ^ lockTimeoutOf(open, j.Steps[:i])
 			break
 		}
 	}
 	return ticket
+}
+
+// lockTimeoutOf identifies a stream's lock_timeout, which only PostgreSQL can apply. So a stream
+// must not queue for a key behind others that would wait there for longer.
+func lockTimeoutOf(open *wire.Open, setup []wire.Step) (id uint64) {
+	const name = "lock_timeout"
+	for _, setting := range open.Settings {
+		if setting.Name == name {
+			id = maphash.String(hashSeed, setting.Value)
+		}
+	}
+	for i := range setup {
+		if sql := setup[i].SQL; strings.Contains(strings.ToLower(sql), name) {
+			id = maphash.String(hashSeed, sql)
+		}
+	}
+	return id
 }
 
 func (j *job) kind() admission.Kind {

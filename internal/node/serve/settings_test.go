@@ -32,3 +32,21 @@ func TestTheLastClientsTransactionModesDoNotHoldUpTheNext(t *testing.T) {
 	require.NoError(t, n.admin.Exec(t.Context(), "BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM public.t").Close())
 	require.Equal(t, []string{"1"}, n.must(increment(1)).rows)
 }
+
+func TestLockTimeoutStrikesBehindAKeysQueue(t *testing.T) {
+	n := startNode(t, 8)
+	key := func(o *wire.Open) { o.Scope, o.Key = wire.OneKey, 1 }
+	holder := n.begin(block, key)
+	holder.do(wire.Stay, increment(1))
+	var patient []*txn
+	for range 20 {
+		patient = append(patient, n.begin(key).send(wire.Commit, increment(1)))
+	}
+	n.awaitLockWaiters(4)
+	n.begin(key, settings("lock_timeout", "50ms")).send(wire.Commit, increment(1)).expectError("55P03")
+	n.begin(key).send(wire.Commit, flagged(wire.NoSnapshot, query("SET LOCAL lock_timeout = 50")), increment(1)).expectError("55P03")
+	holder.do(wire.Commit)
+	for _, x := range patient {
+		x.expect(wire.Done)
+	}
+}
