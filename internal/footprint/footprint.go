@@ -33,8 +33,10 @@ var (
 )
 
 // AddKey adds the rows of the key that has a hash.
-func (f *Footprint) AddKey(hash uint64) {
-	f.add(min(max(uint32(hash), sessionLocks+1), everything-1)) // the high bits choose the shard
+func (f *Footprint) AddKey(hash uint64) { f.add(markOf(hash)) }
+
+func markOf(hash uint64) uint32 {
+	return min(max(uint32(hash), sessionLocks+1), everything-1) // the high bits choose the shard
 }
 
 // Add adds all of another's rows.
@@ -51,7 +53,7 @@ func (f *Footprint) Add(other *Footprint) {
 
 func (f *Footprint) add(mark uint32) {
 	switch marks := f.marks(); {
-	case f.Keys[0] == everything || slices.Contains(marks, mark):
+	case f.EveryKey() || slices.Contains(marks, mark):
 	case mark == everything || len(marks) == len(f.Keys):
 		f.Keys = Everything.Keys
 	default:
@@ -62,9 +64,12 @@ func (f *Footprint) add(mark uint32) {
 // Empty reports whether it has no rows.
 func (f *Footprint) Empty() bool { return f.Keys[0] == 0 }
 
+// EveryKey reports whether it has no list of keys, and so counts as using all.
+func (f *Footprint) EveryKey() bool { return f.Keys[0] == everything }
+
 // Overlaps reports whether two footprints may share a key.
 func (f *Footprint) Overlaps(other *Footprint) bool {
-	if f.Keys[0] == everything || other.Keys[0] == everything {
+	if f.EveryKey() || other.EveryKey() {
 		return !f.Empty() && !other.Empty()
 	}
 	theirs := other.marks()

@@ -35,3 +35,22 @@ func TestOtherKeysDoNotOverlap(t *testing.T) {
 	require.True(t, Everything.Overlaps(&Unsharded))
 	require.Equal(t, Everything, Parse("not hex"))
 }
+
+func TestAShareHasEveryKeyOfItsShard(t *testing.T) {
+	shardOf := func(hash uint64) int { return int(hash >> 62) }
+	rapid.Check(t, func(t *rapid.T) {
+		keys := rapid.SliceOfN(rapid.Uint64(), 1, 20)
+		listed, named := keys.Draw(t, "listed"), keys.Draw(t, "named")
+		var list List
+		list.Add(new(of(named)), named[0])
+		list.AddKeys(listed...)
+		for _, hash := range slices.Concat(listed, named) {
+			require.True(t, list.Shares(shardOf)[shardOf(hash)].Overlaps(new(of([]uint64{hash}))))
+		}
+	})
+	var list List
+	list.AddKeys(100, 1<<62+101)
+	require.False(t, list.Shares(shardOf)[0].Overlaps(new(of([]uint64{101}))))
+	list.AddKeys(make([]uint64, maxListed)...)
+	require.Empty(t, list.Shares(shardOf))
+}

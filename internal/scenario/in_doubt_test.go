@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -49,6 +50,40 @@ func TestAnUnsettledImportHoldsUpOnlyItsTables(t *testing.T) {
 	s.Kill(participant.Name)
 	s.PrimaryAfter(1, participant.Epoch)
 	check("after a failover")
+	lock.must("ROLLBACK")
+	<-committed
+}
+
+func TestAnUnsettledImportHoldsUpOnlyItsKeys(t *testing.T) {
+	const perWay = 40
+	s := newStage(t, dev.Options{Shards: 2})
+	// The keys are on shard 1. Three ways of writing them get a run each, and the last run is left alone.
+	keys := strings.Fields(s.must(fmt.Sprintf(`SELECT string_agg(k::text, ' ') FROM (SELECT k FROM generate_series(1000, 2000) k
+		WHERE zoneproof.shard_of(k::bigint) = 1 LIMIT %d) AS found`, 4*perWay)))
+	writer, lock := s.near(s.a, "BEGIN", addSQL(s.keyOn(0))), s.beneath(s.p)
+	for _, key := range keys[:perWay] {
+		writer.must("INSERT INTO t VALUES (" + key + ")")
+	}
+	writer.must("INSERT INTO t VALUES (" + strings.Join(keys[perWay:2*perWay], "), (") + ")")
+	_, err := writer.conn.CopyFrom(t.Context(), strings.NewReader(strings.Join(keys[2*perWay:3*perWay], "\n")), "COPY t (k) FROM STDIN")
+	require.NoError(t, err)
+	lock.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")
+	committed := writer.send("COMMIT")
+	s.awaitBeneath(s.p, "SELECT count(*) > 0"+deciders, "t")
+
+	require.Equal(t, notApplied, s.near(s.b).do("SELECT count(*) FROM t").code())
+	reader := s.near(s.b)
+	for i, key := range keys {
+		if i%(perWay/2) != 0 {
+			continue
+		}
+		got := reader.do("SELECT count(*) FROM t WHERE k = " + key)
+		if i >= 3*perWay {
+			require.NoError(t, got.err)
+		} else {
+			require.Equal(t, notApplied, got.code())
+		}
+	}
 	lock.must("ROLLBACK")
 	<-committed
 }

@@ -46,6 +46,9 @@ func (r *Request) code(c *coder) {
 			r.Cut.code(c)
 		}
 		codeEntries(c, &r.Entries)
+		for i := range length(c, (*[]uint32)(&r.Share)) {
+			number(c, &r.Share[i])
+		}
 	}
 }
 

@@ -74,6 +74,8 @@ type Request struct {
 	Tag Tag
 	// GID names the transaction for Prepare.
 	GID string
+	// Share, with Prepare, has the part's keys if they are too many for the GID.
+	Share footprint.Share
 	// Footprint has the rows that the request may read. A primary first waits for the prepared
 	// transactions that may have changed any (rule 19).
 	Footprint footprint.Footprint

@@ -300,6 +300,7 @@ func (j *job) refuseCatalog() {
 func (j *job) noteEnd() {
 	if j.End == wire.Prepare && j.ended && j.order != nil {
 		j.standing = &wire.Standing{Stamp: j.order.Prepared(j.GID)}
+		j.order.Confine(j.GID, j.Share)
 	}
 	if j.End == wire.Prepare && !j.ended {
 		if j.server.prepared.finish(j.GID); j.mayEnd {

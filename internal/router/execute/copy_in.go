@@ -90,7 +90,11 @@ func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
 	case spec.Table != nil:
 		key := copyrows.Key{
 			Column: slices.Index(names, spec.Table.Key), Columns: columns,
-			Shard: func(value []byte) (int, bool) { return spec.ShardOf(topology, value) },
+			Shard: func(value []byte) (int, bool) {
+				shard, hash, ok := spec.ShardOf(topology, value)
+				s.Tx.ChangesKey(hash)
+				return shard, ok
+			},
 		}
 		dealer = copyrows.NewDealer(spec.Format, key, len(topology.Shards), s.AnyShard())
 	case timed == nil:

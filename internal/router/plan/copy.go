@@ -44,10 +44,10 @@ type Copy struct {
 func (p *Plan) Copy() *Copy { return p.placement.copy }
 
 // ShardOf is for [copyrows.Key].
-func (c *Copy) ShardOf(t *topology.Topology, value []byte) (shard int, ok bool) {
+func (c *Copy) ShardOf(t *topology.Topology, value []byte) (shard int, hash uint64, ok bool) {
 	keys := keySet{topology: t}
 	keys.addValue(value, encoding{key: c.Table.KeyType, binary: c.Format.Binary}, false)
-	return keys.shard, keys.found
+	return keys.shard, keys.hash, keys.found
 }
 
 func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
@@ -99,7 +99,7 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 	}
 	a.checkShadows()
 	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))
-	a.plan.placement.tables = a.knownTables()
+	a.plan.placement.reach, a.plan.placement.tables = a.reach, a.knownTables()
 }
 
 // findKeyDefault accepts a default that may be computed ahead, and more often than it is used.

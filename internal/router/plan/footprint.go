@@ -77,9 +77,7 @@ func (p *Plan) footprint(keys *keySet, refusal error) footprint.Footprint {
 		return footprint.Unsharded
 	case p.Kind == Lock || p.Kind == Maintenance:
 		return footprint.Footprint{}
-	case refusal != nil && !errors.Is(refusal, errKeysApart) && !errors.Is(refusal, errKeyAwayFromHome),
-		p.Dynamic || place.everywhere || place.reach&(reachesAnyKey|writesCopies) != 0,
-		place.reach&reachesCallersKey != 0 && !keys.found:
+	case p.usesAnyKey(keys, refusal):
 		rows = footprint.Everything
 	case place.reach&reachesUnsharded != 0,
 		place.reach&readsCopies != 0 && rows.Empty(): // any mark overlaps their writers'
@@ -87,4 +85,12 @@ func (p *Plan) footprint(keys *keySet, refusal error) footprint.Footprint {
 	}
 	rows.Tables = place.tables
 	return rows
+}
+
+// usesAnyKey reports whether a statement may use keys that were not collected.
+func (p *Plan) usesAnyKey(keys *keySet, refusal error) bool {
+	place := &p.placement
+	return refusal != nil && !errors.Is(refusal, errKeysApart) && !errors.Is(refusal, errKeyAwayFromHome) ||
+		p.Dynamic || place.everywhere || place.reach&(reachesAnyKey|writesCopies) != 0 ||
+		place.reach&reachesCallersKey != 0 && !keys.found
 }

@@ -28,6 +28,8 @@ type keySet struct {
 	shard  int    // of the first key
 	others []int  // of the keys elsewhere
 	rows   footprint.Footprint
+	// hashes gets every key's, unless it is nil.
+	hashes []uint64
 
 	// If index is set, the keys are that one's values, and are only listed.
 	index  wire.IndexID
@@ -141,7 +143,9 @@ func (k *keySet) addHash(hash uint64) {
 		k.values = append(k.values, wire.Value{Index: k.index, Hash: hash})
 		return
 	}
-	k.rows.AddKey(hash)
+	if k.rows.AddKey(hash); k.hashes != nil {
+		k.hashes = append(k.hashes, hash)
+	}
 	switch shard := k.topology.ShardOf(hash); {
 	case !k.found:
 		k.found, k.hash, k.shard = true, hash, shard

@@ -42,6 +42,10 @@ type Route struct {
 	Rows []int
 	// Footprint has the rows that it may use. It is set even if there is no route.
 	Footprint footprint.Footprint
+	// Listed says that it changes only the keys with these Hashes, which are too many
+	// for its Footprint. Those of a COPY are in its data instead.
+	Listed bool
+	Hashes []uint64
 	// Lookup may be set for AllShards. Only the shards that have a row with one of these values matter.
 	Lookup []wire.Value
 	// Stores may be set for OneShard. The statement is likely to need entries for these values.
@@ -123,6 +127,7 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	if place.copy != nil && place.copy.From {
 		route, err := p.routeCopyFrom(empty)
 		route.Footprint = footprint.Footprint{Keys: footprint.Everything.Keys, Tables: place.tables}
+		route.Listed = place.copy.Table != nil && len(empty.topology.Shards) > 1 && place.reach&^reachesCommit == 0
 		return route, err
 	}
 	keys, refusal := empty, place.refusal
@@ -132,6 +137,11 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	route, err := p.routeCollected(empty, keys, refusal)
 	if route.Footprint = p.footprint(&keys, refusal); route.Target == OneShard && p.Writes {
 		route.Stores, _ = valuesOf(empty, place.stores)
+	}
+	if p.Writes && keys.rows.EveryKey() && !p.usesAnyKey(&keys, refusal) && place.reach&reachesUnsharded == 0 {
+		empty.hashes = []uint64{}
+		route.Listed = empty.addGroups(place.groups)
+		route.Hashes = empty.hashes
 	}
 	return route, err
 }

@@ -102,7 +102,7 @@ func (co *Coordinator) commitAcross(writers []*part) error {
 	}
 	ticket := fleet.Ticket{Arrived: time.Now()}
 	if co.HoldsLocks() {
-		co.Tx.stake.changes.Add(&footprint.SessionLocks)
+		co.Tx.stake.change(&Reach{Footprint: footprint.SessionLocks}, 0)
 	}
 	gid, across := co.fleet.Across(shards, &co.Tx.stake.changes)
 	stamp, err := co.prepareParts(writers, gid)
@@ -137,9 +137,10 @@ func (co *Coordinator) prepareParts(parts []*part, gid string) (stamp wire.Stamp
 		}
 	}
 	var prepares []*exchange
+	shares := co.shares()
 	if err := co.onEach(parts, func(p *part) *exchange {
 		x := co.newExchange(p, nil, wire.Prepare, nil)
-		x.request.GID, prepares = gid, append(prepares, x)
+		x.request.GID, x.request.Share, prepares = gid, shares[p.shard], append(prepares, x)
 		return x
 	}); err != nil {
 		return 0, err

@@ -13,6 +13,9 @@ type Reach struct {
 	// Footprint has the rows that it may use, and changes says that it may write them.
 	Footprint footprint.Footprint
 	changes   bool
+	// listed and hashes are as its route says.
+	listed bool
+	hashes []uint64
 	// locks and defers are as its plan says.
 	locks, defers bool
 }
@@ -20,7 +23,7 @@ type Reach struct {
 // ReachOf returns that of a routed statement.
 func ReachOf(p *plan.Plan, route *plan.Route) Reach {
 	changes := p.Writes || p.AnalyzesWrite() || p.Opaque || p.Dynamic || p.Kind == plan.DDL
-	return Reach{Footprint: route.Footprint, changes: changes, locks: p.MayLock(), defers: p.Defers()}
+	return Reach{Footprint: route.Footprint, changes: changes, listed: route.Listed, hashes: route.Hashes, locks: p.MayLock(), defers: p.Defers()}
 }
 
 // stake is what a transaction's statements have put at stake in its commit.
@@ -28,6 +31,8 @@ type stake struct {
 	// used says that there has been one.
 	used    bool
 	changes footprint.Footprint
+	// keys has those of changes once they are too many for it.
+	keys footprint.List
 	// locked are the shards where it may hold a lock that protects rows elsewhere.
 	locked []int
 	defers bool
@@ -36,13 +41,40 @@ type stake struct {
 func (k *stake) add(at *Place) {
 	k.used = true
 	if k.defers = k.defers || at.defers; at.changes {
-		k.changes.Add(&at.Footprint)
+		k.change(&at.Reach, at.Key)
 	}
 	if at.locks {
 		k.locked = slices.Concat(k.locked, at.Shards, []int{at.Only()})
 		slices.Sort(k.locked)
 		k.locked = slices.Compact(k.locked)
 	}
+}
+
+// change takes the hash of the statement's first key, if that chose its shard.
+func (k *stake) change(r *Reach, hash uint64) {
+	before := k.changes
+	if k.changes.Add(&r.Footprint); !k.changes.EveryKey() {
+		return
+	}
+	if !before.EveryKey() {
+		k.keys.Add(&before, 0)
+	}
+	if r.listed {
+		k.keys.AddKeys(r.hashes...)
+	} else {
+		k.keys.Add(&r.Footprint, hash)
+	}
+}
+
+// ChangesKey notes the key of a row that a COPY stores.
+func (tx *transaction) ChangesKey(hash uint64) { tx.stake.keys.AddKeys(hash) }
+
+// shares returns each shard's keys, if the transaction's name has no room for them.
+func (co *Coordinator) shares() map[int]footprint.Share {
+	if !co.Tx.stake.changes.EveryKey() {
+		return nil
+	}
+	return co.Tx.stake.keys.Shares(co.View.Topology().ShardOf)
 }
 
 // joinsCommit reports whether a part has written, or holds a lock that must last as long as the commit does.

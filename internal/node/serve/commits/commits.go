@@ -32,6 +32,8 @@ type Order struct {
 // part is a prepared transaction.
 type part struct {
 	changes footprint.Footprint
+	// share is known only to the primary that prepared it.
+	share footprint.Share
 	// affects is looked up only once the part holds up a request.
 	affects footprint.Affected
 	// counts is false if a router of 0.1.0 prepared it. Those never give a stamp, so during
@@ -48,7 +50,7 @@ type part struct {
 
 // concerns reports whether a request could see some of what the part changes.
 func (p *part) concerns(uses *footprint.Footprint) bool {
-	return p.changes.Overlaps(uses) && p.affects.Includes(&uses.Tables)
+	return p.changes.Overlaps(uses) && p.share.Overlaps(uses) && p.affects.Includes(&uses.Tables)
 }
 
 // New starts with the parts that earlier primaries left prepared.
@@ -173,6 +175,15 @@ func (o *Order) Age(uses *footprint.Footprint) (age time.Duration) {
 		}
 	}
 	return age
+}
+
+// Confine says which of its transaction's keys a part has.
+func (o *Order) Confine(gid string, share footprint.Share) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p := o.parts[gid]; p != nil {
+		p.share = share
+	}
 }
 
 // Unexamined lists the parts that share a key with a request, and whose tables are not known under its catalog.
