@@ -227,7 +227,11 @@ func sendOffWaiters(members []member) []member {
 		_, _ = s.orderOf(now) // without it, each goes alone and meets the error itself
 	}
 	return slices.DeleteFunc(members, func(m member) bool {
-		waits := !s.mayRunAtOnce(m.request)
+		request := *m.request
+		if request.Cut != nil && *request.Cut == (wire.Cut{}) { // it asks only for the counts, which a batch gives too
+			request.Cut = nil
+		}
+		waits := !s.mayRunAtOnce(&request)
 		if waits {
 			go m.run(m.request)
 		}
@@ -262,12 +266,15 @@ func (b *batches) run(members []member) {
 		b.disband(members, j)
 		return
 	}
-	results := splitResults(j.output)
+	results, order := splitResults(j.output), j.server.orders.loaded(j.duty)
 	for _, m := range members {
 		m.duty = j.duty
 		m.countBatch()
 		p := m.parcel(results[m.answer], wire.Done)
 		p.Sharable = m.onReplica() && m.server.isTimeless(m.request)
+		if m.request.Cut != nil && order != nil { // a primary that has lost its order has lost its gate
+			p.Standing = &wire.Standing{Commits: order.Commits()}
+		}
 		m.release(p)
 		m.peer.forget(m.stream)
 	}
