@@ -42,7 +42,7 @@ Entries first was chosen all the same. Reads go to primaries by default, so with
 No index that is fed later can mend that. A linearizable lookup must hear from somewhere that each acknowledged write has been, so either the write visits
 the entry's shard, or the lookup visits all.
 
-A lookup of one row costs 2.5 to 3.4 reads by key on replicas, and 3.4 to 4.4 on primaries, where its read of the rows asks for the count of commits and so joins no batch.
+A lookup of one row costs 2.5 to 3.4 reads by key on replicas, in four runs on 4 and 16 shards. On primaries it costs 3.2 and 4.5, which misses the aim: it passes two gates.
 It was 3.7 to 4.6 on replicas until searches of the index gathered as reads do, and its read of the rows counted as one by key.
 
 ## What was considered and not built
