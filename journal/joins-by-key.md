@@ -43,6 +43,10 @@ figure several times too high, so compare each with the read by key beside it. T
 | The same, beside commits across shards | 6.8 | 36.8 | 54.0 | 58.4 |
 | The same, from replicas | 2.5 | 7.2 | 11.5 | |
 
+The first two rows began within seconds of loading the tables, when the router still expected commits across shards, so they
+include some cuts. On 8 shards at rest, with the same delay and 2,000,000 seats, three runs gave 11.3 to 14.6 ms by buyer and 14.7 to 23.9 with
+the index, where a read by key took 4.1 to 4.4.
+
 On four shards with no delay and 2,000,000 seats, `pgbench` had a median of 6.4 ms and a best of 1.3 ms, where a read by key had 1.4
-and 0.2. So the size of the table doesn't matter. But the target of 10 ms needs a read by key of under 2 ms, or about
-1 ms beside commits across shards. Joining on the seats' shards would spare one round of the three, and is the next thing to try.
+and 0.2. So the size of the table doesn't matter. But the target of 10 ms needs a read by key of about 3 ms or less, and
+under 2 ms beside commits across shards. Joining on the seats' shards would spare one round of the three, and is the next thing to try.
