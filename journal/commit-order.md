@@ -23,8 +23,16 @@ Up to 16 keys have 32 bits each, and more count as every key. All unsharded tabl
 table locks and the catalog's version already order it, and it would otherwise hold up every checkout.
 A trigger that may change its row's key, and code that computes one, count as every key.
 
-The price of counting every key shows if the deciding shard has no quorum: the transaction's other shards then refuse every request that uses a table, where 0.1.0
-locked only its rows. They refuse at once, so that pools don't fill. Adding tables to the footprint would narrow that, and has not been built.
+The price of counting every key shows if the deciding shard has no quorum. At first the transaction's other shards then refused every request, where 0.1.0
+locked only its rows. Two things now narrow a part's footprint, and each errs only by leaving it too large.
+
+- **Its own keys.** Past 16, the router lists up to 262,144, and sends each shard its share with the request to prepare. A name has no room for them, so a new primary counts every key again.
+- **Its tables.** The router could have put them in the name, but it knows no foreign key that only checks, and nothing of dynamic SQL. PostgreSQL keeps a part's locks through a failover, and
+  no row changes without a lock on its table. So the primary reads them, once a part is 50 ms old and holds up a request. It adds the tables through which a statement reads those
+  without naming them: partitions, parents, and the other end of a foreign key. A request names the tables that the router reached through its views, triggers, policies, cascades and functions. It
+  counts as using all if the router could not follow something, or found more than eight. Names are compared only within one version of the catalog, and a part with DDL is not narrowed.
+
+Requests that still overlap an unsettled part are refused at once, so that pools don't fill.
 
 **Proof.** Say that a client has seen an effect of T, or holds a lock that T held until its commit. Then T was decided, so each of its parts was
 prepared, and was entered in its primary's order before the router heard so. A new primary enters all prepared parts before it runs any request.

@@ -38,5 +38,5 @@ row is one run, on a machine with a load of over 30 on 32 cores:
 - A transaction whose snapshot was older than the migration could do DDL, and would see the new tables empty. A migration now always
   updates the row that DDL updates, so that one fails with 40001.
 
-DDL during the seconds in which only some shards are migrated is placed by each shard's own rules. Nothing prevents it, since the old
-release's routers and primaries run it, so the manual says to wait.
+DDL during the seconds in which only some shards are migrated would be placed by each shard's own rules. So a router compares the shards' revisions under the DDL's
+lock, and refuses with 40001 if they differ. Routers of 0.1.0 don't, and a shard can't tell their DDL from that after a rollback, so the manual still says to wait.

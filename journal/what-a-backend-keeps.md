@@ -29,6 +29,10 @@ have, a backend serves one `search_path` and is then replaced.
 | Ping idle backends | It takes a timer for each, and loses a race under short limits. |
 | Send a `Flush` behind each `Sync`, and keep the time in the router (chosen) | PostgreSQL starts its idle timers at `ReadyForQuery`, and stops them at any message. The five bytes share the pipeline's write. |
 
+An idle backend keeps its last client's settings, since the next usually wants the same. The reset for a client that doesn't ran under those: 1 in 2,111 statements with
+no timeout got 57014 beside clients with one of 1 to 3 ms, and a deferrable default made the reset wait for serializable writers. Resetting every backend as it returns would cost each
+request a statement for each setting. So the reset chooses its own isolation level, and if it fails the request takes a fresh backend.
+
 A timeout cancels the statement, as a client would, so a commit that wins the race is still reported as one.
 
 ## Tokens
