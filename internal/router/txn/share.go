@@ -29,9 +29,11 @@ func (x *exchange) visit() (err error) {
 	if co.Tx.part(p.shard) != p || x.has(wire.DDL) {
 		return nil
 	}
+	// Away from shard 0, work with no key is a step of a merge, which any shard could have taken.
+	fanOut := p.open.Scope == wire.ManyShards || p.open.Scope == wire.NoKey && p.shard != 0
 	request := share.Request{
 		Pool:  share.PoolID{Host: co.host, Role: p.open.Role, Application: co.application, Replicas: co.settings.current.Replica},
-		Shard: p.shard, Kind: share.Read, Key: p.open.Key, FanOut: p.open.Scope == wire.ManyShards, Joins: p.open.Joins,
+		Shard: p.shard, Kind: share.Read, Key: p.open.Key, FanOut: fanOut, Joins: p.open.Joins,
 	}
 	if p.replica {
 		request.Kind = share.ReplicaRead
