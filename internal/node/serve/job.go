@@ -217,12 +217,16 @@ func (j *job) execute() {
 			j.retire = true
 			j.refuse(wire.InDoubt, "a statement ended the transaction")
 		}
-	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached && !j.indexing().Exists && len(j.needs.entries) == 0:
-		j.end(nil, j.wrote)
+	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached:
+		if j.indexing().Exists { // the steps may need entries, and then must go alone
+			j.finishWrites()
+		}
+		if j.ok() && j.secureEntries() {
+			j.end(nil, j.wrote)
+		}
 	default:
 		// The steps go alone if their output is to be kept with the tag, or if
 		// it matters whether they changed a setting: the seal would hide that.
-		// Or they may need entries.
 		if j.finishWrites(); j.ok() && j.secureEntries() {
 			j.end(j.keepable(), j.wrote || flags&wire.Writes != 0)
 		}
