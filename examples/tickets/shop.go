@@ -2,23 +2,18 @@ package main
 
 import (
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"log"
 	"net/http"
-	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// Both tables are sharded by the event, so a sale stays on one shard. The buyer
-// names the order, and that unique key is what makes a sale safe to repeat.
-const schema = `
-	CREATE TABLE orders (event bigint, id text, seat int, PRIMARY KEY (event, id));
-	CREATE TABLE seats (event bigint, id int, sold boolean NOT NULL DEFAULT false, PRIMARY KEY (event, id));
-	SELECT zoneproof.shard_table('orders', 'event');
-	SELECT zoneproof.shard_table('seats', 'event')`
+//go:embed schema.sql
+var schema string
 
 const token = "zoneproof.token"
 
@@ -49,88 +44,46 @@ func openShop(ctx context.Context, url string) (*shop, error) {
 
 func (s *shop) handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("PUT /events/{event}", page(s.open))
-	mux.Handle("PUT /events/{event}/orders/{order}", page(s.buy))
-	mux.Handle("GET /events/{event}/orders/{order}", page(s.show))
+	mux.Handle("PUT /venues/{venue}", page{s.primaries, nameVenue})
+	mux.Handle("PUT /users/{user}", page{s.primaries, nameUser})
+	mux.Handle("PUT /events/{event}", page{s.primaries, openEvent})
+	mux.Handle("PUT /events/{event}/orders/{order}", page{s.primaries, buy})
+	mux.Handle("GET /events/{event}/orders/{order}", page{s.replicas, showOrder})
+	mux.Handle("GET /users/{user}/tickets", page{s.replicas, showTickets})
 	return mux
 }
 
-// page answers a request about an event with a number.
-type page func(w http.ResponseWriter, r *http.Request, event int64) (int, error)
+// page answers a request with some text. Its work must be safe to repeat.
+type page struct {
+	pool *pgxpool.Pool
+	work func(ctx context.Context, conn *pgx.Conn, r *http.Request) (string, error)
+}
 
+// ServeHTTP keeps the visitor's token in a cookie. With it, a replica has all that they have written.
 func (p page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	event, err := strconv.ParseInt(r.PathValue("event"), 10, 64)
-	number := 0
-	if err == nil {
-		number, err = p(w, r, event)
-	}
-	const malformedToken = "22023"
-	switch _, badNumber := errors.AsType[*strconv.NumError](err); {
-	case err == nil:
-		fmt.Fprintln(w, number)
-	case badNumber || hasCode(err, malformedToken):
-		http.Error(w, err.Error(), http.StatusBadRequest)
-	case errors.Is(err, pgx.ErrNoRows):
-		http.Error(w, "no seat", http.StatusNotFound)
-	default:
-		log.Print(err)
-		http.Error(w, "no answer yet: send the same request again", http.StatusServiceUnavailable)
-	}
-}
-
-// open puts an event's seats on sale.
-func (s *shop) open(_ http.ResponseWriter, r *http.Request, event int64) (int, error) {
-	seats, err := strconv.ParseUint(r.FormValue("seats"), 10, 16)
-	if err != nil {
-		return 0, err
-	}
-	return int(seats), retry(r.Context(), s.primaries, func(ctx context.Context, conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, "INSERT INTO seats (event, id) SELECT $1, generate_series(1, $2::int) ON CONFLICT DO NOTHING", event, seats)
-		return err
-	})
-}
-
-// buy gives an order a seat, and the buyer a token that covers the sale.
-func (s *shop) buy(w http.ResponseWriter, r *http.Request, event int64) (seat int, err error) {
-	err = retry(r.Context(), s.primaries, func(ctx context.Context, conn *pgx.Conn) error {
-		err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) (err error) {
-			seat, err = sell(ctx, tx, event, r.PathValue("order"))
-			return err
-		})
-		if err == nil {
-			http.SetCookie(w, &http.Cookie{Name: token, Value: conn.PgConn().ParameterStatus(token), Path: "/", HttpOnly: true})
-		}
-		return err
-	})
-	return seat, err
-}
-
-// sell starts with the order's unique key. If an earlier attempt is still on its
-// way, this waits for its fate, and if it committed, gives its seat. The update
-// makes even a repeat a write, so that the session's token covers the order.
-func sell(ctx context.Context, tx pgx.Tx, event int64, order string) (seat int, err error) {
-	err = tx.QueryRow(ctx, `INSERT INTO orders VALUES ($1, $2) ON CONFLICT (event, id) DO UPDATE SET seat = orders.seat
-		RETURNING coalesce(seat, 0)`, event, order).Scan(&seat)
-	if err != nil || seat != 0 {
-		return seat, err
-	}
-	err = tx.QueryRow(ctx, `UPDATE seats SET sold = true WHERE event = $1 AND id = (
-		SELECT id FROM seats WHERE event = $1 AND NOT sold ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id`, event).Scan(&seat)
-	if err == nil {
-		_, err = tx.Exec(ctx, "UPDATE orders SET seat = $3 WHERE event = $1 AND id = $2", event, order, seat)
-	}
-	return seat, err
-}
-
-// show reads an order from a replica. With the buyer's token, that has the sale.
-func (s *shop) show(_ http.ResponseWriter, r *http.Request, event int64) (seat int, err error) {
-	err = retry(r.Context(), s.replicas, func(ctx context.Context, conn *pgx.Conn) error {
+	var text, covered string
+	err := retry(r.Context(), p.pool, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		for _, cookie := range r.CookiesNamed(token) {
 			if _, err := conn.Exec(ctx, "SELECT set_config('zoneproof.token', $1, false)", cookie.Value); err != nil {
 				return err
 			}
 		}
-		return conn.QueryRow(ctx, "SELECT seat FROM orders WHERE event = $1 AND id = $2", event, r.PathValue("order")).Scan(&seat)
+		text, err = p.work(ctx, conn, r)
+		covered = conn.PgConn().ParameterStatus(token)
+		return err
 	})
-	return seat, err
+	const malformedToken, notANumber, outOfRange, notUTF8, noSuchVenue = "22023", "22P02", "22003", "22021", "23503"
+	switch {
+	case err == nil:
+		http.SetCookie(w, &http.Cookie{Name: token, Value: covered, Path: "/", HttpOnly: true})
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		fmt.Fprintln(w, text)
+	case hasCode(err, malformedToken, notANumber, outOfRange, notUTF8):
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	case errors.Is(err, pgx.ErrNoRows) || hasCode(err, noSuchVenue):
+		http.Error(w, "no such venue, user, order or free seat", http.StatusNotFound)
+	default:
+		log.Print(err)
+		http.Error(w, "no answer yet: send the same request again", http.StatusServiceUnavailable)
+	}
 }
