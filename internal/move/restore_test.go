@@ -33,10 +33,11 @@ func testdata(t *testing.T, name string) string {
 
 // describeSQL reads from the catalogs what a restore must keep, without the help of dump.
 const describeSQL = `
-	SELECT r ->> 'name', r ->> 'key', r -> 'indexes' FROM jsonb_array_elements(zoneproof.layout()::jsonb -> 'relations') r ORDER BY 1;
+	SELECT r ->> 'name', r ->> 'key', r -> 'indexes', r -> 'reference' FROM jsonb_array_elements(zoneproof.layout()::jsonb -> 'relations') r ORDER BY 1;
 	SELECT rolname, rolcanlogin, rolinherit, rolcreaterole, shobj_description(oid, 'pg_authid') FROM pg_roles ORDER BY 1;
 	SELECT roleid::regrole::text, member::regrole::text, admin_option, inherit_option, set_option FROM pg_auth_members ORDER BY 1, 2, 3;
 	SELECT item::text FROM pg_database, unnest(datacl) item WHERE datname = current_database() ORDER BY 1;
+	SELECT shards, id, name, plan FROM venues, zoneproof.shards();
 	SELECT shard, count(*) FROM (SELECT zoneproof.this_shard() AS shard FROM seats) s GROUP BY 1 ORDER BY 1;`
 
 func TestARestoreGivesTheSameCluster(t *testing.T) {
@@ -50,6 +51,7 @@ func TestARestoreGivesTheSameCluster(t *testing.T) {
 	require.NoError(t, move.Load{URL: old, Dump: strings.NewReader(shop), Keys: keys, Progress: io.Discard}.Run(t.Context()))
 	psql(t, old, testdata(t, "roles.sql"))
 	psql(t, old, `SELECT zoneproof.global_index('orders', 'seat_id'); SELECT zoneproof.global_index('billing."Payments"', 'id')`)
+	psql(t, old, "SELECT zoneproof.reference_table('venues'); ALTER TABLE events ADD venue int DEFAULT 2 REFERENCES venues")
 	dump := dumped(t, move.Dump{URL: old, Live: true})
 
 	// The file has been through an editor on Windows.

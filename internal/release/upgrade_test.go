@@ -52,10 +52,12 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 			u.lead(0, "c") // a failover puts in force what waited for all three seats
 			u.exercise("the upgrade is done")
 			u.makeIndex()
+			u.makeReferenceTable()
 			u.replace("a", released, "b")
 			u.lead(1, "a")
 			u.exercise("a zone is rolled back, and leads a shard")
 			u.requireIndexHolds()
+			u.requireCopiesHold()
 			require.Eventually(t, u.controlSeesAll, controltest.Patience, 100*time.Millisecond)
 		})
 		t.Logf("the longest stall, with routers and a primary killed: %v", report.Stall.Longest())
