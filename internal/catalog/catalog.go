@@ -61,8 +61,9 @@ type Relation struct {
 	UserTypes bool `json:"user_types,omitempty"`
 	// ReadsSharded marks a view that depends, at any depth, on a sharded or a reference table.
 	ReadsSharded bool `json:"reads_sharded,omitempty"`
-	// Definition is the query of such a view.
+	// Definition is the query of such a view, and Owner the role that owns it.
 	Definition string `json:"definition,omitempty"`
+	Owner      string `json:"owner,omitempty"`
 	Hooks      []Hook `json:"hooks,omitempty"`
 	// Defaults are those of the key, and those that read the time.
 	Defaults []Default `json:"defaults,omitempty"`

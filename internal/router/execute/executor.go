@@ -49,6 +49,9 @@ func (s *Session) choose(p *portal) error {
 	if !st.filled && s.needsFilling(p.plan, &p.place, err) {
 		return s.chooseFilled(p, err)
 	}
+	if !st.filled && isRefusal(err) && p.plan.MayBatch() {
+		return s.chooseBatch(p, err)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,9 +22,13 @@ func (s *Session) needsFilling(p *plan.Plan, at *txn.Place, refusal error) bool 
 		return false
 	}
 	if refusal != nil {
-		return !txn.IsStale(refusal) && pgmsg.AsPgError(refusal).Code == pgmsg.CodeUnsupported
+		return isRefusal(refusal)
 	}
 	return p.DefaultClock && !s.Tx.Clock.IsShards(at)
+}
+
+func isRefusal(err error) bool {
+	return err != nil && !txn.IsStale(err) && pgmsg.AsPgError(err).Code == pgmsg.CodeUnsupported
 }
 
 // chooseFilled gives a portal its statement's filled form.
@@ -98,6 +102,11 @@ func (s *Session) askValues(form *merge.Filled, m *merging) ([][]byte, error) {
 
 // askNested returns the values of a query that runs in the client's transaction.
 func (s *Session) askNested(st *statement, values []byte) ([][]byte, error) {
+	rows, err := s.rowsNested(st, values)
+	return slices.Concat(rows...), err
+}
+
+func (s *Session) rowsNested(st *statement, values []byte) ([][][]byte, error) {
 	defer func(block bool) { s.Tx.Block = block }(s.Tx.Block)
 	s.Tx.Block = true // the transaction goes on after it
 	var rows pgmsg.Answers
@@ -108,7 +117,7 @@ func (s *Session) askNested(st *statement, values []byte) ([][]byte, error) {
 		rows = append(rows, slices.Clone(m))
 		return nil
 	})
-	return slices.Concat(rows.Rows()...), err
+	return rows.Rows(), err
 }
 
 // askApart keeps nextval, which no rollback undoes, out of the transaction. That

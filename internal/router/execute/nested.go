@@ -23,6 +23,7 @@ func (s *Session) runNested(st *statement, values []byte, take func(client *pgms
 		client.Spill()
 		return refused == nil && !client.Broken
 	}}
+	s.names.serial++ // binding it may run another
 	err := s.runPortal("zoneproof "+strconv.FormatUint(s.names.serial, 10), st, values)
 	if !txn.IsStale(err) {
 		s.Out.Flush()

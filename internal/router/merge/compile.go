@@ -77,6 +77,9 @@ func Compile(x *Execution) (*Query, error) {
 		return nil, errTooComplex
 	}
 	c.dropSchemas(node)
+	if err := c.expandViews(node); err != nil {
+		return nil, err
+	}
 	if err := c.joinSequences(node); err != nil {
 		return nil, err
 	}

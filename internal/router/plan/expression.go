@@ -43,6 +43,9 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 			a.call(n, qualifiedName{name: field.GetString_().GetSval()}, nil)
 		}
 	case *pg.FuncCall:
+		if takesAddress(node) {
+			return
+		}
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
 		a.runFunctions(n, nameOf(node.GetName()), nil)

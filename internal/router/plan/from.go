@@ -75,6 +75,7 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	switch {
 	case r == nil && a.noteStatisticsView(v):
 	case r == nil && isSystemRelation(v):
+		a.hideOwn(v)
 		a.prefersHome, a.oneShard = true, true
 		a.reach |= reachesUnsharded
 	case r == nil:

@@ -28,6 +28,8 @@ const (
 	ResetStatements Source = "reset statements"
 	Sizes           Source = "sizes"
 	estimates       Source = "pg_class"
+	// nothing is for the catalogs of withoutOwn.
+	nothing Source = "nothing"
 )
 
 var gatheredFunctions = map[string]Source{
@@ -105,8 +107,7 @@ func (a *analysis) noteStatisticsView(v *pg.RangeVar) bool {
 // wantsEstimates leaves pg_class alone in a statement that needs it to be a real table, such as pg_dump's.
 func wantsEstimates(sql string) bool {
 	mentions := func(name string) bool { return Mentions(sql, name) }
-	return slices.ContainsFunc([]string{"reltuples", "relpages"}, mentions) &&
-		!slices.ContainsFunc([]string{"tableoid", "xmin", rowAddress, "group"}, mentions)
+	return slices.ContainsFunc([]string{"reltuples", "relpages"}, mentions) && !needsRealTable(sql)
 }
 
 func (a *analysis) noteStatisticsCall(name string, call *pg.FuncCall) {
@@ -168,14 +169,14 @@ func (p *Plan) WithGathered(sql string, gather func(Source) ([]byte, error)) (st
 			continue
 		}
 		use := p.gathered[found]
-		if _, asked := literals[use.source]; !asked {
+		if _, asked := literals[use.source]; !asked && use.source != nothing {
 			data, err := gather(use.source)
 			if err != nil {
 				return "", err
 			}
 			literals[use.source] = choose(data == nil, "", pgsql.Literal(string(data))+"::pg_catalog.jsonb")
 		}
-		if literal := literals[use.source]; literal != "" {
+		if literal := literals[use.source]; literal != "" || use.source == nothing {
 			replaced, replacement := use.rewrite(words, i, literal)
 			text.WriteString(sql[copied:replaced.Start] + replacement)
 			copied = replaced.End
@@ -194,7 +195,11 @@ func (use gatheredUse) rewrite(words phrase, first int, literal string) (Span, s
 		return Span{words.tokens[first].start, words.tokens[last+1].end},
 			ownSchema + "." + use.name + "(" + literal + choose(words.word(last+2) == ")", "", ", ")
 	}
-	query := "(" + fmt.Sprintf(gatheredViews[use.name].query, literal) + ")" + choose(use.aliased, "", " "+use.name)
+	query := withoutOwn[use.name]
+	if use.source != nothing {
+		query = fmt.Sprintf(gatheredViews[use.name].query, literal)
+	}
+	query = "(" + query + ")" + choose(use.aliased, "", " "+use.name)
 	if words.word(first-1) == "only" {
 		first--
 	}

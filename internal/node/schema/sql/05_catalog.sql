@@ -26,6 +26,7 @@ SELECT json_build_object(
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type), 'reference', t.copied,
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
             'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND r.relkind = 'v' AND relid IN (TABLE readers)),
+            'owner', CASE WHEN r.relkind = 'v' AND r.relid IN (TABLE readers) THEN pg_get_userbyid(r.relowner) END,
             'defaults', (
                 SELECT json_agg(json_build_object(
                     'column', attname, 'sql', sql, 'type', format_type(atttypid, -1), 'clock', zoneproof.reads_clock(sql)) ORDER BY attname)
