@@ -64,11 +64,12 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 		found := false
 		for start, end := range words(name) {
 			word, level := string(fold(nil, name[start:end])), anywhere
-			if kind == "function" && end-start == len(name) {
+			switch {
+			case kind == "function" && end-start == len(name):
 				level = whenCalled
-			} else if kind == "written" {
+			case kind == "written":
 				level = whenWritten
-			} else if kind == "clock" {
+			case kind == "clock":
 				level = readsClock
 			}
 			hazards[word], found = hazards[word]|level, true
