@@ -66,12 +66,11 @@ func testPromises(t *testing.T, s servers) {
 		INSERT INTO copied VALUES (KA)
 		SELECT parents()
 		SELECT parents() FROM parent WHERE k = KA
-		SELECT * FROM total
-		SELECT * FROM crossed WHERE k = KA
 		CREATE MATERIALIZED VIEW kept AS TABLE parent
 		ALTER TABLE child ADD FOREIGN KEY (other) REFERENCES parent
 		ALTER TABLE child ADD FOREIGN KEY (other) REFERENCES lookup
 		BEGIN; ALTER TABLE lookup ADD FOREIGN KEY (id) REFERENCES parent; INSERT INTO lookup VALUES (KA)`))...)
+	w.same("SELECT * FROM total", keys.Replace("SELECT * FROM crossed WHERE k = KA"))
 	w.same("TABLE parent", "TABLE child", "TABLE moved", "TABLE copied", "SELECT 'a' -- it's one\n'b'")
 
 	// A key that is cut to fit is stored where its cut value belongs, or not at all.
