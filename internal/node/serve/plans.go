@@ -96,7 +96,9 @@ func (j *job) usePlans(code inert.Code) {
 	b := j.backend
 	if b.Plans != 0 && b.Plans != wanted {
 		j.queueOwn(ownPart, b.OwnPortal(), schema.Call{SQL: "DISCARD PLANS"})
-		j.discards = true
+		if j.discards = true; j.maintenance { // which can share no pipeline, since that would be a block
+			j.exchange(ownPart)
+		}
 	}
 	b.Plans, j.ranCode = wanted, true
 }
