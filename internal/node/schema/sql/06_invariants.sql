@@ -19,7 +19,8 @@ FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_
 UNION ALL
 SELECT format('%s must keep its constraint zoneproof_guard and its shard key', name),
     'To place rows differently, copy them into a new table.'
-FROM zoneproof.tables WHERE guard IS DISTINCT FROM wanted_guard
+FROM zoneproof.tables -- A guard is slow to put into words, and nothing changes one without locking its table.
+WHERE CASE WHEN NOT settled OR relid IN (SELECT relid FROM zoneproof.locked) THEN guard IS DISTINCT FROM wanted_guard END
 UNION ALL
 SELECT format('the shard key of %s must be NOT NULL', name), 'A row with no key has no shard.'
 FROM zoneproof.tables WHERE NOT key_not_null
@@ -38,9 +39,8 @@ WHERE t.key IS NOT NULL AND NOT EXISTS (
     SELECT FROM generate_series(0, i.indnkeyatts - 1) AS n
     JOIN pg_opclass class ON class.oid = i.indclass[n]
     LEFT JOIN pg_collation c ON c.oid = i.indcollation[n]
-    LEFT JOIN pg_operator o ON o.oid = x.conexclop[n + 1]
     WHERE i.indkey[n] = t.key AND zoneproof.key_type(class.opcintype) IS NOT NULL
-        AND c.collisdeterministic IS NOT false AND coalesce(o.oprname, '=') = '=')
+        AND c.collisdeterministic IS NOT false AND coalesce((SELECT oprname FROM pg_operator WHERE oid = x.conexclop[n + 1]), '=') = '=')
 UNION ALL
 SELECT format('foreign key %I of %s could refer to a row on another shard', conname, relid::regclass),
     'Shard the table that it refers to first, and let the foreign key pair the two shard keys. Or make that one a reference table first.'

@@ -9,12 +9,12 @@ BEGIN
     ON CONFLICT (relid) DO UPDATE SET measured = false;
 END $$;
 
--- How to_jsonb takes apart each type that a table's rows hold, however deep.
-CREATE OR REPLACE FUNCTION zoneproof.shapes(relid oid) RETURNS jsonb
+-- How to_jsonb takes apart these types, and each that they hold, however deep.
+CREATE OR REPLACE FUNCTION zoneproof.shapes_of(types oid[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (WITH RECURSIVE used (oid) AS (
-        SELECT atttypid FROM pg_attribute WHERE attrelid = relid AND attnum > 0
+        SELECT unnest(types)
         UNION
         SELECT part FROM used JOIN pg_type t USING (oid), LATERAL (
             VALUES (t.typbasetype), (t.typelem)
@@ -37,33 +37,41 @@ BEGIN
     END FROM pg_type t WHERE t.oid = used.oid) AS s (shape));
 END $$;
 
-CREATE OR REPLACE FUNCTION zoneproof.facts(relid oid) RETURNS jsonb
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    RETURN (SELECT CASE WHEN c.relispartition THEN jsonb_build_object('root', pg_partition_root(relid)::oid::bigint)
+CREATE OR REPLACE FUNCTION zoneproof.shapes(relid oid) RETURNS jsonb
+STABLE RETURN zoneproof.shapes_of(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = relid AND attnum > 0));
+
+-- Renaming a type, a function or a schema changes the facts of tables that the statement
+-- never touches, so all are described. Each type is taken apart only once.
+CREATE OR REPLACE VIEW zoneproof.table_facts (relid, facts) AS
+WITH known (shapes) AS MATERIALIZED (
+    SELECT jsonb_object_agg(atttypid, zoneproof.shapes_of(ARRAY[atttypid]))
+    FROM (SELECT DISTINCT atttypid FROM zoneproof.placements JOIN pg_attribute ON attrelid = relid AND attnum > 0) AS used
+)
+SELECT relid, (SELECT CASE WHEN c.relispartition THEN jsonb_build_object('root', pg_partition_root(relid)::oid::bigint)
     ELSE jsonb_build_object(
-        'name', n.nspname || '.' || c.relname,
+        'name', (SELECT nspname FROM pg_namespace WHERE oid = c.relnamespace) || '.' || c.relname,
         'columns', ARRAY(
             SELECT jsonb_build_object('number', attnum, 'name', attname, 'oid', atttypid::bigint,
                 'type', format_type(atttypid, atttypmod), 'not_null', attnotnull, 'generated', attgenerated <> '',
-                'default', CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, adrelid) END)
-            FROM pg_attribute LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-            WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+                'default', CASE WHEN atthasdef AND attgenerated = '' THEN (
+                    SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) END)
+            FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
         'key', ARRAY(
             SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
             WHERE conrelid = relid AND contype = 'p' ORDER BY array_position(conkey, attnum)),
-        'shapes', zoneproof.shapes(relid),
+        'shapes', (
+            SELECT coalesce(jsonb_object_agg(shape.key, shape.value), '{}')
+            FROM pg_attribute, jsonb_each((SELECT shapes FROM known) -> atttypid::text) AS shape WHERE attrelid = relid AND attnum > 0),
         -- Unlike pg_partition_tree, this locks no partition.
         'leaves', CASE WHEN c.relkind = 'r' THEN ARRAY[relid::bigint] ELSE ARRAY(
             SELECT leaf.oid::bigint FROM pg_class leaf
             WHERE leaf.relispartition AND leaf.relkind = 'r' AND pg_partition_root(leaf.oid) = relid ORDER BY 1) END)
         || coalesce((SELECT '{"deferrable": true}'::jsonb FROM pg_constraint, zoneproof.decoders
             WHERE conrelid = relid AND contype = 'p' AND condeferrable AND hold_rows), '{}')
-        || coalesce((SELECT '{"copy": true}'::jsonb FROM zoneproof.placements p
-            WHERE p.relid = c.oid AND copied AND zoneproof.this_shard() <> 0), '{}')
+        || CASE WHEN copied AND zoneproof.this_shard() <> 0 THEN '{"copy": true}'::jsonb ELSE '{}' END
     END
-    FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE c.oid = relid);
-END $$;
+    FROM pg_class c WHERE c.oid = relid)
+FROM zoneproof.placements;
 
 -- The facts on which the JSON of a stored row depends. Facts that contain the old
 -- ones, as they do after a label is added to an enum, give the same JSON.
@@ -174,7 +182,7 @@ BEGIN
     PERFORM zoneproof.bound_rows();
 
     WITH fresh AS MATERIALIZED (
-        SELECT relid, zoneproof.facts(relid) AS facts FROM zoneproof.placements
+        TABLE zoneproof.table_facts
     ), changed AS (
         SELECT relid, last.number AS replaced, last.facts AS was, fresh.facts
         FROM fresh FULL JOIN (SELECT * FROM zoneproof.definitions WHERE superseded IS NULL) AS last USING (relid)
