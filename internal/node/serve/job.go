@@ -202,34 +202,38 @@ func (j *job) execute() {
 	tame := j.server.isTame(j.Request)
 	j.needsReset = j.needsReset || !tame
 	checkable := j.queueSteps()
-	// A client's own BEGIN on a replica might turn out writable after a promotion.
-	commits := j.End == wire.Prepare || (j.End == wire.Commit && !j.maintenance && (!j.onReplica() || j.open.Begin == ""))
-	flags := flagsOf(j.Steps)
-	switch {
-	case !commits && !b.Pending():
-	case !commits:
-		if checkable {
-			j.exchangeSteps(tame)
-		} else {
-			j.exchange(stepPart)
-		}
-		if j.ok() && !j.maintenance && !b.InTransaction() {
-			j.retire = true
-			j.refuse(wire.InDoubt, "a statement ended the transaction")
-		}
-	case flags&(wire.Writes|wire.NoSnapshot) == 0 && j.cached == cached:
-		if j.indexing().Exists { // the steps may need entries, and then must go alone
-			j.finishWrites()
-		}
+	request := queued{
+		end: j.End, flags: flagsOf(j.Steps), maintenance: j.maintenance, ownBegin: j.open.Begin != "", onReplica: j.onReplica(),
+		pending: b.Pending(), checkable: checkable, newlyCached: j.cached != cached,
+		mayNeedEntries: j.indexing().Exists,
+	}
+	switch request.sending() {
+	case sendNothing:
+	case sendSteps:
+		j.exchange(stepPart)
+		j.requireBlock()
+	case sendCheckedSteps:
+		j.exchangeSteps(tame)
+		j.requireBlock()
+	case sendApartForEntries:
+		j.finishWrites()
+		fallthrough
+	case sendTogether:
 		if j.ok() && j.secureEntries() {
-			j.end(nil, j.wrote)
+			j.end(nil, request.flags)
 		}
-	default:
-		// The steps go alone if their output is to be kept with the tag, or if
-		// it matters whether they changed a setting: the seal would hide that.
+	case sendApart:
 		if j.finishWrites(); j.ok() && j.secureEntries() {
-			j.end(j.keepable(), j.wrote || flags&wire.Writes != 0)
+			j.end(j.keepable(), request.flags)
 		}
+	}
+}
+
+// requireBlock follows steps that should have left the transaction open.
+func (j *job) requireBlock() {
+	if j.ok() && !j.maintenance && !j.backend.InTransaction() {
+		j.retire = true
+		j.refuse(wire.InDoubt, "a statement ended the transaction")
 	}
 }
 
@@ -241,40 +245,42 @@ func (j *job) keepable() []byte {
 }
 
 // end seals the transaction and commits or prepares it.
-func (j *job) end(kept []byte, likelyWrote bool) {
+func (j *job) end(kept []byte, flags wire.StepFlags) {
 	version := j.Catalog
 	if len(j.Steps) == 0 { // nothing was routed, so a newer version is no reason to fail
 		version = schema.AnyVersion
 	}
+	plan := ending{
+		prepares: j.End == wire.Prepare, onReplica: j.onReplica(), needsReset: j.needsReset, hasSteps: len(j.Steps) > 0,
+		wrote: j.wrote, writes: flags&wire.Writes != 0, tagged: j.tagged == j.Tag,
+	}.sealing()
 	j.mayEnd = true
-	if j.End == wire.Commit && !j.needsReset {
-		if len(j.Steps) > 0 || !j.wrote || j.tagged != j.Tag {
-			j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
-		}
-		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
-		j.exchange(afterPart)
-		j.clean = j.ended
-		return
-	}
-	if j.needsReset && !j.onReplica() {
+	if plan.fence {
 		j.queueOwn(guardPart, "", schema.FenceDeferred(j.catalog))
 	}
-	if j.End == wire.Prepare {
+	switch plan.seal {
+	case noSeal:
+	case tameSeal:
+		j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
+	case fullSeal:
+		j.queueOwn(checkPart, "", j.key.Seal(version, j.Tag, kept))
+	case untaggedSeal:
 		j.queueOwn(checkPart, "", j.key.Seal(version, wire.Tag{}, nil))
+	}
+	if j.End == wire.Prepare {
 		j.queueStatement(endPart, "", backend.Statement{SQL: "PREPARE TRANSACTION '" + j.GID + "'"}, nil)
 		j.server.prepared.hold(j.GID, j.peer)
 	} else {
-		j.queueOwn(checkPart, "", j.key.Seal(version, j.Tag, kept))
 		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
 	}
-	// The seal has reset the session only if the transaction never wrote.
-	resets := likelyWrote || j.End == wire.Prepare
-	if resets {
+	if plan.reset {
 		j.queueOwn(afterPart, "", schema.Reset())
 	}
-	j.queueSettings(afterPart)
+	if plan.restore {
+		j.queueSettings(afterPart)
+	}
 	j.exchange(afterPart)
-	j.clean = j.ended && (resets || !j.wrote)
+	j.clean = j.ended && plan.leavesClean(j.wrote)
 }
 
 // blameCatalog replaces an error that a stale route or a stale replica could
