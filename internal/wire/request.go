@@ -194,6 +194,9 @@ const (
 	// Draws marks a statement that may take a value from a sequence. Whatever could
 	// show that value passes the gate, or the next primary might give it again.
 	Draws
+	// TakesEdits marks the router's own query for what the transaction has done to
+	// reference tables. PostgreSQL commits no such write until that has run (rule 22).
+	TakesEdits
 )
 
 // End says what follows a request's steps.

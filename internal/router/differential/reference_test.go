@@ -32,7 +32,7 @@ func TestReferenceTables(t *testing.T) {
 	testReadsOfCopies(t, w)
 	testWritesOfCopies(t, w)
 	testStrayWritesOfCopies(t, w)
-	testOddCopies(t, w)
+	testOddCopies(w)
 	testCopiesChangeTogether(t, s)
 }
 
@@ -139,7 +139,7 @@ func testStrayWritesOfCopies(t *testing.T, w twins) {
 	assert.Len(t, w.cluster.must("TABLE cities"), len(before))
 }
 
-func testOddCopies(t *testing.T, w twins) {
+func testOddCopies(w twins) {
 	w.cluster.must(`CREATE TYPE mood AS ENUM ('x'); CREATE TABLE "line" (t int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, was float, becomes interval,
 		"a b" date, bytes bytea, list text[], doc json, m mood, parent int REFERENCES public.line); SELECT zoneproof.reference_table('line');
 		SET extra_float_digits = -5; SET DateStyle = 'SQL, DMY'; SET IntervalStyle = sql_standard; SET bytea_output = escape;

@@ -35,6 +35,7 @@ func (s *Session) updateCopies(p *plan.Plan) error {
 
 func (s *Session) repeatEdits(p *plan.Plan, edits []byte) error {
 	all := txn.Place{Shards: s.AllShards(), Scope: wire.ManyShards, Ties: true}
+	all.Reach = txn.ReachOf(p, &plan.Route{Footprint: footprint.Everything})
 	if p.Kind != plan.DDL {
 		if err := s.CheckIsolation(p, &all); err != nil {
 			return err
