@@ -223,6 +223,29 @@ func TestACrowdOfCutsDoesNotDeadlock(t *testing.T) {
 	crowd.Wait()
 }
 
+// Router 0's statements start on shard 0 and fill shard 2. Router 1's start on shard 1, and fill that.
+func TestCutsOfDifferentShardsDoNotDeadlock(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 3, Settings: map[string]string{"max_connections": "48"}})
+	keys := []string{fmt.Sprint(s.keyOn(0)), fmt.Sprint(s.keyOn(1)), fmt.Sprint(s.keyOn(2))}
+	var clients []*client
+	for i := range 60 {
+		clients = append(clients, &client{t, s.Connect(i % 2).PgConn()})
+	}
+	for router := range 2 {
+		s.Do(dev.Request{Action: dev.Slow, Targets: []string{fmt.Sprint("router:", router)}, Peers: []string{s.Primary(1 + router).Name}, Delay: 60 * time.Millisecond})
+	}
+	for _, sql := range []string{
+		"SELECT (SELECT sum(n) FROM t WHERE k IN (%s)) + (SELECT max(k) FROM t WHERE k IN (%[1]s))",
+		"DELETE FROM t WHERE k IN (%s) AND n < 0",
+	} {
+		var crowd sync.WaitGroup
+		for i, c := range clients {
+			crowd.Go(func() { assert.NoError(t, c.do(fmt.Sprintf(sql, strings.Join(keys[i%2:], ", "))).err, sql) })
+		}
+		crowd.Wait()
+	}
+}
+
 // The UPDATE waits for a row on shard 0, while shard 1 has its snapshot and is paused.
 func TestAPausedStatement(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 2})

@@ -219,23 +219,47 @@ func (c *cutting) hold(round []*exchange, patience time.Duration) (stamp wire.St
 	return stamp, err
 }
 
-// snapshots asks all shards at once, since their answers are small. But a statement that has
-// no backend yet gets that of its lowest shard first. Otherwise two crowds could each fill
-// one shard, and wait for the other's.
-func (c *cutting) snapshots(cut wire.Cut) (round []*exchange, err error) {
-	width := len(c.shards)
-	if p := c.co.Tx.part(c.shards[0]); p == nil || p.stream == nil {
-		width = 1
+// crowdPatience is how long a statement waits for a backend while it may hold those of higher shards.
+const crowdPatience = 500 * time.Millisecond
+
+// snapshots asks all shards at once, since their answers are small. But two crowds could each
+// fill one shard, and wait for the other's. So a statement gets its lowest shard's backend first.
+// If another shard then has none, it gives back the rest, and takes them in rising order.
+func (c *cutting) snapshots(cut wire.Cut) ([]*exchange, error) {
+	round, err := c.ask(cut, true)
+	if err != nil || !slices.ContainsFunc(round, func(x *exchange) bool { return x.crowdedOut }) {
+		return round, err
+	}
+	if err := skipPaused(round); err != nil {
+		return nil, err
+	}
+	for _, x := range round {
+		if x.outOfOrder {
+			c.co.Tx.drop(x.part.shard)
+		}
+	}
+	return c.ask(cut, false)
+}
+
+// ask sends one round of requests.
+func (c *cutting) ask(cut wire.Cut, atOnce bool) (round []*exchange, err error) {
+	width, most := 1, 1
+	if atOnce {
+		most = len(c.shards)
+	}
+	if p := c.co.Tx.part(c.shards[0]); p != nil && p.stream != nil {
+		width = most
 	}
 	err = c.co.fanOut(c.shards, func() int { return width }, func(shard int) (*exchange, error) {
 		x, err := c.snapshot(shard)
 		if err == nil {
+			x.outOfOrder = x.opens && width > 1
 			x.request.Cut, x.request.Footprint, round = &cut, *c.rows, append(round, x)
 		}
 		return x, err
 	}, func(x *exchange) error {
-		width = len(c.shards)
-		if err := x.finish(); !errors.Is(err, errPaused) {
+		width = most
+		if err := x.finish(); !errors.Is(err, errPaused) && !x.crowdedOut {
 			return err
 		}
 		return nil

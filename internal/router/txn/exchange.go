@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -76,6 +77,9 @@ type exchange struct {
 	opens bool
 	// reopens says that the part had begun on a replica, so its caller can't start over.
 	reopens bool
+	// outOfOrder says that it opens its part while the statement may hold backends of higher shards.
+	// It waits only briefly for one, and crowdedOut says that none came.
+	outOfOrder, crowdedOut bool
 	// owed counts the steps before the caller's, and done those that have succeeded.
 	owed, done int
 	// mark is where the client's output stood before this request's.
@@ -146,6 +150,9 @@ func (x *exchange) start() {
 		if x.unsent = x.visit(); x.unsent != nil {
 			return
 		}
+		if x.outOfOrder {
+			p.open.Patience = min(cmp.Or(p.open.Patience, crowdPatience), crowdPatience)
+		}
 		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
 			return
 		}
@@ -212,6 +219,9 @@ func (x *exchange) attempt() (again bool, err error) {
 	}
 	reply, err := x.receive()
 	x.noteWait(&reply)
+	if x.crowdedOut = x.outOfOrder && reply.Outcome == wire.Overloaded; x.crowdedOut {
+		x.part.visit.Overloaded = false // its real wait is still to come
+	}
 	switch {
 	case err != nil:
 		return x.inDoubt(err)

@@ -104,14 +104,19 @@ func (tx *transaction) Use(at *Place) {
 
 // Leave ends a part that has left no trace.
 func (tx *transaction) Leave(shard int) {
-	if p := tx.part(shard); p != nil {
-		p.close()
-	}
-	tx.parts = slices.DeleteFunc(tx.parts, func(p *part) bool { return p.shard == shard })
+	tx.drop(shard)
 	tx.shards = slices.DeleteFunc(tx.shards, func(used int) bool { return used == shard })
 	if tx.started = len(tx.parts) > 0; tx.started {
 		tx.last = tx.parts[0].shard
 	}
+}
+
+// drop ends a part that has left no trace, so that a later request opens it afresh.
+func (tx *transaction) drop(shard int) {
+	if p := tx.part(shard); p != nil {
+		p.close()
+	}
+	tx.parts = slices.DeleteFunc(tx.parts, func(p *part) bool { return p.shard == shard })
 }
 
 // abandon ends every part, and waits for nothing.
