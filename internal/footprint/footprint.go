@@ -67,6 +67,9 @@ func (f *Footprint) Empty() bool { return f.Keys[0] == 0 }
 // EveryKey reports whether it has no list of keys, and so counts as using all.
 func (f *Footprint) EveryKey() bool { return f.Keys[0] == everything }
 
+// SeveralKeys reports whether it has more than one.
+func (f *Footprint) SeveralKeys() bool { return f.EveryKey() || f.Keys[1] != 0 }
+
 // Overlaps reports whether two footprints may share a key.
 func (f *Footprint) Overlaps(other *Footprint) bool {
 	if f.EveryKey() || other.EveryKey() {

@@ -125,6 +125,10 @@ func (st *stream) admit(j *job) {
 	if j.awaitCommits() {
 		j.enter()
 	}
+	// A commit that was prepared during that wait may have led to others, under another of the request's keys.
+	if j.ok() && j.Cut == nil && j.Footprint.SeveralKeys() {
+		j.awaitCommits()
+	}
 }
 
 // qualify checks that this node may start the stream now.
