@@ -51,9 +51,9 @@ Four cases need more.
   overlooked, and a test then missed a commit in its first round. Failing a later statement with 40001 would spare the wait, but one with no known key could then fail for ever.
 - **A deferred trigger** reads during `PREPARE`. That can't wait for prepared parts, or two transactions that prepare on the same shards would wait for each other. So an empty request waits first.
 
-A request waits once, as it arrives. So one that names several keys, and is already running, can see a transaction that followed from T under one
-key and miss T under another. It has seen nothing of T itself, and the next request sees all. To close that, every commit on one shard would have to wait
-for unrelated prepared parts. Nor are the table locks that every read takes prepared: a transaction that only read a second shard would pay for two phases.
+A request waits as it arrives, and one with several keys again once it has a backend. So only such a request that is already in PostgreSQL, and is slow to take a snapshot, can see a transaction that followed from T under one
+key and miss T under another. It has seen nothing of T itself, and the next request sees all. To close that, commits on one shard would have to wait
+for unrelated prepared parts, at least while any query with no key runs on their table. Nor are the table locks that every read takes prepared: a transaction that only read a second shard would pay for two phases.
 
 ## One statement (rule 20)
 
@@ -94,7 +94,9 @@ A commit breaks a hold that has lasted 50 ms, so a silent shard stalls no other 
 | The same in a block | A second backend was built first, but can't see the transaction's own writes. So each step is a cursor that a stable function opens, which gives it the snapshot of the portal that calls that function |
 
 A cut needs a backend on every shard at once. Sixty such statements, from two routers that each reached another shard first, filled both shards and all failed
-as overloaded. So a statement gets its lowest shard's backend before it asks for the others.
+as overloaded. So a statement gets its lowest shard's backend before it asks for the others. That left statements that begin on different shards: all sixty
+failed again. Taking every backend in order would cost a round trip for each shard. So a statement that has waited half a second for one gives back the others, and only then goes in order.
+It then never waits while it holds a higher shard's, unless earlier statements of its transaction do.
 
 ## Cost
 
