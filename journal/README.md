@@ -24,6 +24,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 | [Queries across shards](merge.md) | Where are the shards' rows merged? |
 | [Joins by key](joins-by-key.md) | How does a join reach rows on other shards? |
 | [Writes across shards](writes-across-shards.md) | How are inserts, copies and indexes split? |
+| [Batches](batches.md) | How does one statement lock or change the first rows of a sharded table? |
 | [The order of commits](commit-order.md) | How is a commit across shards seen whole? It has the proofs of rules 19 and 20. |
 | [Global indexes](global-indexes.md) | Should entries be written with the row, or from the change log? |
 | [Reference tables](reference-tables.md) | How do the copies stay identical? |
