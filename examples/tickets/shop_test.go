@@ -77,6 +77,14 @@ func sellThrough(t *testing.T, fault dev.Action) {
 		owner.must(t, "PUT", "/events/%d?venue=%d&seats=%d&cents=%d", event, event%2, seatsEach, 100+event)
 	}
 
+	var route []string
+	require.NoError(t, retry(t.Context(), s.primaries, func(ctx context.Context, conn *pgx.Conn) (err error) {
+		rows, _ := conn.Query(ctx, "EXPLAIN "+ticketsSQL, 0) // CollectRows gives its error
+		route, err = pgx.CollectRows(rows, pgx.RowTo[string])
+		return err
+	}))
+	assert.NotRegexp(t, `all \d+ shards`, strings.Join(route, "\n"), "the page of tickets doesn't ask every shard")
+
 	var all sync.WaitGroup
 	sale := &sale{shop: s}
 	sale.strike = func() {
