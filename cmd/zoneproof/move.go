@@ -12,10 +12,10 @@ const urlUsage = "a router's `URL`, for the database's owner; PGPASSWORD may hol
 
 func loadCommand() *cobra.Command {
 	var load move.Load
-	var keys []string
+	var keys, references []string
 	var check bool
 	cmd := &cobra.Command{
-		Use:   "load --url URL [--shard TABLE=COLUMN]... [--check] [FILE]",
+		Use:   "load --url URL [--shard TABLE=COLUMN]... [--reference TABLE]... [--check] [FILE]",
 		Short: "Load what pg_dump wrote, and shard its tables",
 		Long: `Load a dump in pg_dump's plain format, from FILE or standard input.
 
@@ -33,6 +33,9 @@ through failovers. If it stops, the same command on the same dump goes on where 
 					return err
 				}
 				load.Keys = append(load.Keys, key)
+			}
+			for _, table := range references {
+				load.Keys = append(load.Keys, move.NewKey(table, ""))
 			}
 			load.Dump, load.Progress = cmd.InOrStdin(), cmd.ErrOrStderr()
 			if len(args) == 1 && args[0] != "-" {
@@ -55,6 +58,7 @@ through failovers. If it stops, the same command on the same dump goes on where 
 	}
 	cmd.Flags().StringVar(&load.URL, "url", "", urlUsage)
 	cmd.Flags().StringArrayVar(&keys, "shard", nil, "shard a table by a column, given as `TABLE=COLUMN`; repeat for others")
+	cmd.Flags().StringArrayVar(&references, "reference", nil, "keep a copy of a small `TABLE` on every shard; repeat for others")
 	cmd.Flags().BoolVar(&check, "check", false, "change nothing, and list the schema's statements that would fail")
 	requireFlags(cmd, "url")
 	return cmd

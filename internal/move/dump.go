@@ -13,7 +13,6 @@ import (
 	"regexp"
 	"strings"
 
-	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres"
 )
 
@@ -124,10 +123,8 @@ func (w *dumper) write(statement string) { fmt.Fprintf(w.out, "%s\n\n", statemen
 
 func (w *dumper) shardTables(ctx context.Context) error {
 	for _, t := range w.tables {
-		if t.key != "" && !t.isChild {
+		if t.key != "" && !t.isChild || t.isReference {
 			w.write(forClusters(Key{Table: t.name, Column: t.key}.statement().sql + ";"))
-		} else if t.isReference {
-			w.write(forClusters("SELECT zoneproof.reference_table(" + pgsql.Literal(t.name) + ");"))
 		}
 	}
 	return w.writeForClusters(ctx, declarationsSQL)

@@ -20,7 +20,7 @@ import (
 // defaultBatchBytes is how much of a table one transaction loads.
 const defaultBatchBytes = 16 << 20
 
-// Key names the column by which a table is to be sharded.
+// Key names the column by which a table is to be sharded. With no column, it is to be a reference table.
 type Key struct{ Table, Column string }
 
 // ParseKey reads TABLE=COLUMN. A table with no schema is in public.
@@ -29,18 +29,31 @@ func ParseKey(text string) (Key, error) {
 	if table == "" || column == "" {
 		return Key{}, fmt.Errorf("--shard is %q: write TABLE=COLUMN, such as seats=event_id", text)
 	}
+	return NewKey(table, column), nil
+}
+
+// NewKey puts a table with no schema in public.
+func NewKey(table, column string) Key {
 	if !strings.Contains(table, ".") {
 		table = "public." + table
 	}
-	return Key{table, column}, nil
+	return Key{table, column}
 }
 
 func (k Key) statement() *statement {
+	if k.Column == "" {
+		return &statement{sql: "SELECT zoneproof.reference_table(" + pgsql.Literal(k.Table) + ")"}
+	}
 	return &statement{sql: k.call() + pgsql.Literal(k.Column) + ")"}
 }
 
 // call is how a statement that shards this table begins, by any column.
 func (k Key) call() string { return shardTable + pgsql.Literal(k.Table) + ", " }
+
+// replaces reports whether a dump's statement places the same table.
+func (k Key) replaces(st *statement) bool {
+	return strings.HasPrefix(st.sql, k.call()) || strings.HasPrefix(st.sql, Key{Table: k.Table}.statement().sql)
+}
 
 // Load describes the loading of one dump.
 type Load struct {
@@ -175,7 +188,7 @@ func (w *loader) read(yield func(*statement) bool) error {
 		for ; len(keys) > 0 && (st == nil || st.followsTables()); keys = keys[1:] {
 			yield(keys[0].statement())
 		}
-		if st != nil && slices.ContainsFunc(w.Keys, func(k Key) bool { return strings.HasPrefix(st.sql, k.call()) }) {
+		if st != nil && slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
 		}
 		if st == nil || !yield(st) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -48,10 +49,10 @@ func TestARestoreGivesTheSameCluster(t *testing.T) {
 	}
 	old, restored := start(), start()
 	shop := pgDump(t, single(t, testdata(t, "shop.sql")))
-	require.NoError(t, move.Load{URL: old, Dump: strings.NewReader(shop), Keys: keys, Progress: io.Discard}.Run(t.Context()))
+	require.NoError(t, move.Load{URL: old, Dump: strings.NewReader(shop), Keys: append(slices.Clip(keys), move.NewKey("venues", "")), Progress: io.Discard}.Run(t.Context()))
 	psql(t, old, testdata(t, "roles.sql"))
 	psql(t, old, `SELECT zoneproof.global_index('orders', 'seat_id'); SELECT zoneproof.global_index('billing."Payments"', 'id')`)
-	psql(t, old, "SELECT zoneproof.reference_table('venues'); ALTER TABLE events ADD venue int DEFAULT 2 REFERENCES venues")
+	psql(t, old, "ALTER TABLE events ADD venue int DEFAULT 2 REFERENCES venues")
 	dump := dumped(t, move.Dump{URL: old, Live: true})
 
 	// The file has been through an editor on Windows.
