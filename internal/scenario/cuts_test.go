@@ -227,20 +227,23 @@ func TestACrowdOfCutsDoesNotDeadlock(t *testing.T) {
 func TestCutsOfDifferentShardsDoNotDeadlock(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 3, Settings: map[string]string{"max_connections": "48"}})
 	keys := []string{fmt.Sprint(s.keyOn(0)), fmt.Sprint(s.keyOn(1)), fmt.Sprint(s.keyOn(2))}
+	shapes := []string{
+		"SELECT (SELECT sum(n) FROM t WHERE k IN (%s)) + (SELECT max(k) FROM t WHERE k IN (%[1]s))",
+		"DELETE FROM t WHERE k IN (%s) AND n < 0",
+	}
+	fill := func(shape string, i int) string { return fmt.Sprintf(shape, strings.Join(keys[i%2:], ", ")) }
 	var clients []*client
 	for i := range 60 {
 		clients = append(clients, &client{t, s.Connect(i % 2).PgConn()})
+		clients[i].must(fill(shapes[0], i))
 	}
 	for router := range 2 {
 		s.Do(dev.Request{Action: dev.Slow, Targets: []string{fmt.Sprint("router:", router)}, Peers: []string{s.Primary(1 + router).Name}, Delay: 60 * time.Millisecond})
 	}
-	for _, sql := range []string{
-		"SELECT (SELECT sum(n) FROM t WHERE k IN (%s)) + (SELECT max(k) FROM t WHERE k IN (%[1]s))",
-		"DELETE FROM t WHERE k IN (%s) AND n < 0",
-	} {
+	for _, shape := range shapes {
 		var crowd sync.WaitGroup
 		for i, c := range clients {
-			crowd.Go(func() { assert.NoError(t, c.do(fmt.Sprintf(sql, strings.Join(keys[i%2:], ", "))).err, sql) })
+			crowd.Go(func() { assert.NoError(t, c.do(fill(shape, i)).err, shape) })
 		}
 		crowd.Wait()
 	}
