@@ -3,6 +3,7 @@ package schema_test
 import (
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -60,4 +61,33 @@ func pipeline(b *testing.B, conn *pgconn.PgConn, calls []schema.Call) {
 		require.NoError(b, p.Close())
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*depth), "µs/request")
+}
+
+// BenchmarkDDL makes and shards a table, beside few tables and beside many.
+func BenchmarkDDL(b *testing.B) {
+	for _, tables := range []int{5, 500} {
+		b.Run(strconv.Itoa(tables), func(b *testing.B) {
+			s := startShard(b, 1, 8)
+			c := s.backend(b, owner)
+			made := 0
+			add := func() {
+				c.commit(ddl(fmt.Sprintf("CREATE TABLE t%d (k bigint, id bigint, body text, PRIMARY KEY (k, id))", made)))
+				c.commit(ddl(fmt.Sprintf("SELECT zoneproof.shard_table('t%d', 'k')", made)))
+				made++
+			}
+			add()
+			// The superuser's DDL is not checked statement by statement, so this is quick.
+			var copies strings.Builder
+			for i := range tables {
+				fmt.Fprintf(&copies, `CREATE TABLE public.copy%d (LIKE public.t0 INCLUDING ALL);
+					ALTER TABLE public.copy%[1]d REPLICA IDENTITY FULL, OWNER TO pg_database_owner;`, i)
+			}
+			pgtest.Query(b, s.node, copies.String()+"UPDATE zoneproof.ddl SET fingerprint = zoneproof.fingerprint()")
+			add()
+			pgtest.Query(b, s.node, "ANALYZE")
+			for b.Loop() {
+				add()
+			}
+		})
+	}
 }

@@ -55,3 +55,9 @@ SELECT p.relid, p.relid::regclass AS name, p.key IS NOT NULL AS sharded, l.mode,
 FROM pg_locks l
 JOIN zoneproof.placements p ON p.relid = l.relation
 WHERE l.locktype = 'relation' AND l.pid = pg_backend_pid();
+
+-- The tables that this transaction may have changed, since nothing changes a table's own
+-- columns or constraints without locking it. What held of any other table still holds.
+CREATE OR REPLACE VIEW zoneproof.changed_tables AS
+SELECT * FROM zoneproof.tables
+WHERE relid = ANY (ARRAY(SELECT relid FROM zoneproof.locked UNION SELECT relid FROM zoneproof.placements WHERE columns IS NULL));

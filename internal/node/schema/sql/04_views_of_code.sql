@@ -141,7 +141,7 @@ WITH RECURSIVE triggers AS (
     UNION ALL
     SELECT tgrelid, jsonb_build_object('on', events, 'sql', zoneproof.calls(ARRAY[refobjid])) -- its WHEN
     FROM triggers t JOIN pg_depend d ON d.classid = t.classid AND objid = t.oid AND refclassid = 'pg_proc'::regclass
-    WHERE refobjid <> tgfoid AND zoneproof.calls(ARRAY[refobjid]) IS NOT NULL
+    WHERE refobjid <> tgfoid AND refobjid IN (SELECT oid FROM zoneproof.functions WHERE NOT compiled)
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
     FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL

@@ -4,7 +4,7 @@
 CREATE OR REPLACE VIEW zoneproof.key_violations (message, hint) AS
 SELECT format('column %I of %s cannot be a shard key', t.key_name, t.name),
     'A key is an integer, a uuid, or text with a deterministic collation, and is not a generated column.'
-FROM zoneproof.tables t
+FROM zoneproof.changed_tables t
 JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum = t.key AND NOT a.attisdropped
 LEFT JOIN pg_collation c ON c.oid = a.attcollation
 WHERE zoneproof.key_type(a.atttypid) IS NULL OR a.attgenerated <> '' OR NOT c.collisdeterministic;
@@ -19,16 +19,17 @@ FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_
 UNION ALL
 SELECT format('%s must keep its constraint zoneproof_guard and its shard key', name),
     'To place rows differently, copy them into a new table.'
-FROM zoneproof.tables -- A guard is slow to put into words, and nothing changes one without locking its table.
-WHERE CASE WHEN NOT settled OR relid IN (SELECT relid FROM zoneproof.locked) THEN guard IS DISTINCT FROM wanted_guard END
+FROM zoneproof.changed_tables WHERE guard IS DISTINCT FROM wanted_guard
 UNION ALL
 SELECT format('the shard key of %s must be NOT NULL', name), 'A row with no key has no shard.'
-FROM zoneproof.tables WHERE NOT key_not_null
+FROM zoneproof.changed_tables WHERE NOT key_not_null
 UNION ALL
 SELECT format('%s must keep REPLICA IDENTITY FULL', name), 'Logical decoding needs whole rows.'
-FROM zoneproof.tables WHERE relreplident <> 'f';
+FROM zoneproof.changed_tables WHERE relreplident <> 'f';
 
 -- A shard can enforce a constraint alone only if rows that conflict have equal keys.
+-- An index can be built outside any transaction, so this looks at every table. The lookups
+-- are subqueries, since a join would scan their catalogs once for each index.
 CREATE OR REPLACE VIEW zoneproof.constraint_violations (message, hint) AS
 SELECT format('%s must compare the shard key %I of %s for equality', i.indexrelid::regclass, t.key_name, t.name),
     'Include the key in every primary key, unique index and exclusion constraint of a sharded table.'
@@ -37,10 +38,9 @@ JOIN pg_index i ON i.indrelid = t.relid AND (i.indisunique OR i.indisexclusion)
 LEFT JOIN pg_constraint x ON x.conindid = i.indexrelid AND x.conrelid = t.relid AND x.conexclop IS NOT NULL
 WHERE t.key IS NOT NULL AND NOT EXISTS (
     SELECT FROM generate_series(0, i.indnkeyatts - 1) AS n
-    JOIN pg_opclass class ON class.oid = i.indclass[n]
-    LEFT JOIN pg_collation c ON c.oid = i.indcollation[n]
-    WHERE i.indkey[n] = t.key AND zoneproof.key_type(class.opcintype) IS NOT NULL
-        AND c.collisdeterministic IS NOT false AND coalesce((SELECT oprname FROM pg_operator WHERE oid = x.conexclop[n + 1]), '=') = '=')
+    WHERE i.indkey[n] = t.key AND (SELECT zoneproof.key_type(opcintype) FROM pg_opclass WHERE oid = i.indclass[n]) IS NOT NULL
+        AND (SELECT collisdeterministic FROM pg_collation WHERE oid = i.indcollation[n]) IS NOT false
+        AND coalesce((SELECT oprname FROM pg_operator WHERE oid = x.conexclop[n + 1]), '=') = '=')
 UNION ALL
 SELECT format('foreign key %I of %s could refer to a row on another shard', conname, relid::regclass),
     'Shard the table that it refers to first, and let the foreign key pair the two shard keys. Or make that one a reference table first.'
@@ -59,7 +59,7 @@ STABLE RETURN expression::text LIKE '%{SQLVALUEFUNCTION %' OR EXISTS (
 CREATE OR REPLACE VIEW zoneproof.default_violations (message, hint) AS
 SELECT format('each shard would compute its own default for the existing rows of %s', t.name),
     format('Add column %I with a constant default, then use ALTER COLUMN SET DEFAULT.', a.attname)
-FROM zoneproof.tables t
+FROM zoneproof.changed_tables t
 JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum > t.columns AND a.atthasmissing
 JOIN pg_type y ON y.oid = a.atttypid
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum

@@ -161,6 +161,7 @@ BEGIN
             THEN '((pg_column_size(new.*) > 32768) OR (octet_length(concat(new.*)) > 32768))'
             ELSE '(pg_column_size(new.*) > 32768)' END) AS wanted
         WHERE pg_get_triggerdef(t.oid) IS DISTINCT FROM 'CREATE ' || wanted
+            AND (b.relid IN (SELECT relid FROM zoneproof.changed_tables) OR NOT zoneproof.is_author()) -- a migration bounds all
     LOOP
         EXECUTE 'CREATE OR REPLACE ' || unbounded;
     END LOOP;
