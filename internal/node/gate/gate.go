@@ -46,6 +46,7 @@ type Gate struct {
 	measuring bool
 	expired   uint64 // waiters of rounds up to this one have waited too long
 	ended     bool
+	hurried   bool
 }
 
 // New makes a gate, through which nothing passes until Run. Probe asks the
@@ -103,6 +104,8 @@ func (g *Gate) Run(ctx context.Context, measure Measure) error {
 			select {
 			case <-timer.C:
 			case <-g.full:
+			case <-ctx.Done():
+				return ctx.Err()
 			}
 		}
 	}
@@ -116,6 +119,9 @@ func (g *Gate) begin() (Round, batch.Gathering) {
 	default:
 	}
 	next := g.crowd.Next()
+	if g.hurried {
+		next = batch.Gathering{}
+	}
 	if g.begun++; g.timed == 0 {
 		g.timed, g.timedAt = g.begun, time.Now()
 	}
@@ -130,6 +136,13 @@ func (g *Gate) Acknowledge(from election.Seat, ack Ack) {
 			g.ledger.Acknowledge(from, ack)
 		}
 	})
+}
+
+// Hurry stops rounds from waiting for a crowd, or lets them again. None will come while transactions are held.
+func (g *Gate) Hurry(hurried bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hurried = hurried
 }
 
 // Expire fails the waiters of every round that has begun. The gate goes on.

@@ -18,24 +18,25 @@ const (
 	// drainLimit bounds the hold on new transactions while open ones finish.
 	drainLimit = 80 * time.Millisecond
 	retryPause = 250 * time.Millisecond
-	// After a checkpoint this quick, the one at shutdown has little left to write.
-	quickCheckpoint = 50 * time.Millisecond
-	maxCheckpoints  = 3
+	// watchLimit is longer, since transactions take longer while new ones keep coming.
+	watchLimit = 250 * time.Millisecond
 	// After more WAL than this, a checkpoint at full speed could keep commits from
 	// the disk for seconds. The old primary replays that WAL instead, off duty.
 	mostToCheckpoint = 128 << 20
-	// The allowances after a quick checkpoint and a slow one. Each is far from the
-	// time that the last is expected to take, since a kill at its very end costs a rewind.
-	quickAllowance, slowAllowance = 120 * time.Millisecond, 20 * time.Millisecond
+	// allowance is how long a shutdown may keep the shard waiting. Whatever still writes
+	// ends in that time, and a kill amid its writing would cost a rewind.
+	allowance = 20 * time.Millisecond
 	// A replica that freezes would hold up the shutdown for ever.
 	handoverPatience = 2 * time.Second
 )
 
+var errStillOpen = errors.New("a transaction is still open")
+
 // handoverError is the cause with which a switchover ends a primary's serving.
 type handoverError struct {
 	successor election.Seat
-	// allowance is how long PostgreSQL's last checkpoint may keep the shard waiting.
-	allowance time.Duration
+	// still says that nothing writes any more: transactions have ended, and vacuums too.
+	still bool
 	// patience is how long the successor may take to get the last of the WAL.
 	patience time.Duration
 }
@@ -68,7 +69,7 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 func (s *Seat) carryOut(ctx context.Context, p *primary, plan plan, drain duty.Drain) error {
 	p.handover.Lock()
 	defer p.handover.Unlock()
-	prepare := p.prepareOnce(drain)
+	prepare := p.prepareOnce(s.routers)
 	for deadline := time.Now().Add(switchoverPatience); ; {
 		err := s.tryHandover(ctx, p, plan, drain, prepare)
 		switch {
@@ -86,20 +87,22 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 	if err := s.requireReplicas(plan); err != nil {
 		return err
 	}
-	allowance, err := prepare(ctx)
+	prepared, err := prepare(ctx)
 	if err != nil {
 		return err
 	}
 	if err := s.requireReplicas(plan); err != nil {
 		return err
 	}
+	p.gate.Hurry(true)
+	defer p.gate.Hurry(false)
 	resume, err := drainBriefly(ctx, drain)
 	if err != nil {
 		return err
 	}
 	defer resume()
 	s.step(func(m *election.Machine) { m.Chose(plan.successor, plan.asked) })
-	p.giveWay(handoverError{plan.successor, allowance, handoverPatience})
+	p.giveWay(handoverError{plan.successor, prepared, handoverPatience})
 	// The hold may be lifted only when the server has seen the epoch end.
 	for current, changed := s.Current(); current.Primary == p; current, changed = s.Current() {
 		<-changed
@@ -111,48 +114,40 @@ func drainBriefly(ctx context.Context, drain duty.Drain) (resume func(), err err
 	ctx, cancel := context.WithTimeout(ctx, drainLimit)
 	defer cancel()
 	if resume, err = drain(ctx); err != nil {
-		return nil, errors.New("a transaction is still open")
+		return nil, errStillOpen
 	}
 	return resume, nil
 }
 
-// preparation comes before each try of one switchover, and returns the allowance.
-type preparation func(context.Context) (time.Duration, error)
+// preparation comes before each try of one switchover, and reports whether it prepared this one.
+type preparation func(context.Context) (bool, error)
 
-// prepareOnce spares vacuums and the disk while a switchover is postponed. Only the first
-// try prepares the shutdown, and only if a trial shows that the open transactions end in time.
-func (p *primary) prepareOnce(drain duty.Drain) preparation {
+// prepareOnce spares vacuums and the disk while a switchover is postponed. Only the first try
+// prepares the shutdown, and only once it has seen the open transactions end. That holds up nobody.
+func (p *primary) prepareOnce(routers Routers) preparation {
 	tried := false
-	return func(ctx context.Context) (time.Duration, error) {
+	return func(ctx context.Context) (bool, error) {
 		if tried {
-			return slowAllowance, nil
+			return false, nil
 		}
 		tried = true
-		resume, err := drainBriefly(ctx, drain)
-		if err != nil {
-			return 0, err
+		watching, cancel := context.WithTimeout(ctx, watchLimit)
+		defer cancel()
+		if routers.Outlast(watching) != nil {
+			return false, errStillOpen
 		}
-		resume()
-		return p.prepareShutdown(ctx)
+		return true, p.prepareShutdown(ctx)
 	}
 }
 
-// prepareShutdown leaves the last checkpoint little to write, and returns its allowance.
-func (p *primary) prepareShutdown(ctx context.Context) (time.Duration, error) {
-	// The shutdown would end a vacuum anyway, and until then it dirties pages.
-	if err := p.server.CancelVacuums(ctx); err != nil {
-		return 0, err
-	}
-	if redo, err := p.server.Redo(); err == nil && p.Durable() > redo+mostToCheckpoint {
-		return slowAllowance, nil
-	}
-	for range maxCheckpoints {
-		started := time.Now()
-		if err := p.server.Checkpoint(ctx); err != nil || time.Since(started) < quickCheckpoint {
-			return quickAllowance, err
+// prepareShutdown leaves PostgreSQL little to replay when it returns as a replica, and no vacuum to write WAL.
+func (p *primary) prepareShutdown(ctx context.Context) error {
+	if redo, err := p.server.Redo(); err != nil || p.Durable() <= redo+mostToCheckpoint {
+		if err := p.server.Checkpoint(ctx); err != nil {
+			return err
 		}
 	}
-	return slowAllowance, nil
+	return p.server.CancelVacuums(ctx)
 }
 
 func (s *Seat) requireReplicas(plan plan) error {
@@ -167,10 +162,10 @@ func (s *Seat) requireReplicas(plan plan) error {
 	return nil
 }
 
-// handOver stops PostgreSQL so that both replicas hold its last record, and it can
-// follow its successor without a rewind. That record is a checkpoint, if it comes in
-// time. Otherwise PostgreSQL is killed before it writes one, provided that the
-// successor has all the rest: it could not win against a longer log.
+// handOver stops PostgreSQL so that the successor holds its last record, and it can
+// follow without a rewind. If it is still, it is killed at once. Otherwise it is asked to
+// shut down, and killed if its last checkpoint doesn't come in time. Either kill waits
+// until the successor has all the WAL: it could not win against a longer log.
 func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError) error {
 	s.log.Info("handing over", "epoch", p.epoch, "successor", s.names[handover.successor])
 	resign := func() { s.step(func(m *election.Machine) { m.Resigned(p.task, handover.successor) }) }
@@ -184,15 +179,33 @@ func (s *Seat) handOver(ctx context.Context, p *primary, handover handoverError)
 		fed()
 		resign()
 	}()
+	if handover.still {
+		brief, cancel := context.WithTimeout(feeding, allowance)
+		defer cancel()
+		if s.awaitSuccessor(brief, p, handover.successor) {
+			resign()
+			s.killPostgres()
+			return nil
+		}
+	}
 	go func() {
-		const poll = 5 * time.Millisecond
-		for wait := handover.allowance; chans.Sleep(feeding, wait); wait = poll {
-			if f := p.feeds[handover.successor].Load(); f != nil && f.flushed.Load() >= uint64(s.Report().Position.LSN) {
-				s.log.Info("not waiting for the last checkpoint")
-				kill()
-				resign()
-			}
+		if chans.Sleep(feeding, allowance) && s.awaitSuccessor(feeding, p, handover.successor) {
+			s.log.Info("not waiting for the last checkpoint")
+			kill()
+			resign()
 		}
 	}()
 	return s.stopPostgres(stopping)
+}
+
+// awaitSuccessor reports whether it came to hold all of this seat's WAL before ctx ended.
+func (s *Seat) awaitSuccessor(ctx context.Context, p *primary, successor election.Seat) bool {
+	for {
+		if f := p.feeds[successor].Load(); f != nil && f.flushed.Load() >= uint64(s.Report().Position.LSN) {
+			return true
+		}
+		if !chans.Sleep(ctx, time.Millisecond) {
+			return false
+		}
+	}
 }

@@ -14,13 +14,15 @@ const (
 	verdictTicks = 4 // none has answered: the zone is lost
 )
 
-// Routers is what a seat needs of the routers that are linked to its node. Only Drain may block.
+// Routers is what a seat needs of the routers that are linked to its node. Only Drain and Outlast may block.
 type Routers interface {
 	LinksFrom(topology.Zone) []*link.Conn
 	// Evict frees the locks that a lost zone's transactions keep from others.
 	Evict(topology.Zone)
 	// Drain is a duty.Drain.
 	Drain(context.Context) (resume func(), err error)
+	// Outlast waits until the transactions that are open now have ended. It holds up no others.
+	Outlast(context.Context) error
 }
 
 // Consult gives the seat its witnesses. Call it before Run.

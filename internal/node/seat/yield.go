@@ -21,5 +21,5 @@ func (s *Seat) considerYielding() {
 	} else {
 		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Delays(s.names))
 	}
-	p.giveWay(handoverError{successor: successor, allowance: slowAllowance, patience: yieldPatience})
+	p.giveWay(handoverError{successor: successor, patience: yieldPatience})
 }

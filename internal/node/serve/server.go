@@ -198,15 +198,23 @@ func (s *Server) Drain(ctx context.Context) (func(), error) {
 	return resume, nil
 }
 
-// A stream joins the gate's queue before it gives up its place, so one more
-// pass through the gate is behind every reply.
-func (s *Server) awaitDrained(ctx context.Context) error {
-	for s.door.Admitted() > 0 {
+// Outlast waits until the streams that have a place now have left it.
+func (s *Server) Outlast(ctx context.Context) error {
+	for left := s.door.Watch(); left() > 0; {
 		select {
 		case <-time.After(drainPoll):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+// A stream joins the gate's queue before it gives up its place, so one more
+// pass through the gate is behind every reply.
+func (s *Server) awaitDrained(ctx context.Context) error {
+	if err := s.Outlast(ctx); err != nil {
+		return err
 	}
 	now, _ := s.config.Seat.Current()
 	if now.Primary == nil {

@@ -144,6 +144,19 @@ func (d *Door) Hold() (resume func()) {
 	})
 }
 
+// Watch notes the places that are taken now, and left counts those of them that
+// still are. It replaces any earlier watch.
+func (d *Door) Watch() (left func() int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.core.watch()
+	return func() int {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.core.watched
+	}
+}
+
 // Held reports whether a Hold is in force.
 func (d *Door) Held() bool {
 	d.mu.Lock()

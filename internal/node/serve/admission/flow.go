@@ -21,6 +21,8 @@ type stream struct {
 	// slow says that it has been in its state for slowAfter, and slotted that it takes a slot.
 	slow, slotted bool
 	row           *row
+	// admitted is the dispatch that gave it a backend.
+	admitted uint64
 	// inFlow orders it by age while it is queued. alarm is its deadline then, and later
 	// the time at which it turns slow.
 	inFlow, alarm entry[*stream]

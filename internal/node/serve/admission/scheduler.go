@@ -47,6 +47,9 @@ type scheduler struct {
 	queued, queuedBytes, parked int
 	held, slots                 int
 	dispatches                  uint64
+	// watched counts the streams that are left of those admitted up to the dispatch watchedTo.
+	watched   int
+	watchedTo uint64
 }
 
 func newScheduler(limits Limits, open func(*stream)) *scheduler {
@@ -86,6 +89,9 @@ func (s *scheduler) rest(now time.Time, st *stream) {
 func (s *scheduler) leave(now time.Time, st *stream) {
 	s.leaveRow(now, st)
 	s.remove(st)
+	if st.admitted <= s.watchedTo {
+		s.watched--
+	}
 	s.returned, st.flow.class.ended = now, now
 	s.step(now)
 }
@@ -109,6 +115,9 @@ func (s *scheduler) hold() {
 		}
 	}
 }
+
+// watch starts to count down the streams that hold a backend now.
+func (s *scheduler) watch() { s.watched, s.watchedTo = s.held, s.dispatches }
 
 // tick must come every tickInterval while a stream is queued or parked.
 func (s *scheduler) tick(now time.Time) {
@@ -175,6 +184,7 @@ func (s *scheduler) dispatch(now time.Time) {
 			s.pulseRoom--
 		}
 		f.notePace(now)
+		st.admitted = s.dispatches
 		s.start(now, st, true)
 	}
 }

@@ -69,6 +69,20 @@ func TestABusyMachineStillOpensBackendsForDistantClients(t *testing.T) {
 	require.Less(t, buyers.longestWait(), 400*ms)
 }
 
+func TestAWatchCountsOnlyThoseThatWereOpen(t *testing.T) {
+	w := newWorld(t, machine, 1)
+	w.offer(checkouts(1, 1000, 5*ms), 1000, 5*time.Second)
+	w.burst(checkouts(2, 1000, time.Second), 1)
+	w.runUntil(time.Second)
+	w.watch()
+	require.Greater(t, w.watched, 5)
+	w.runUntil(2 * time.Second)
+	require.Equal(t, 1, w.watched)
+	w.runUntil(4 * time.Second)
+	require.Zero(t, w.watched)
+	require.NotZero(t, w.held)
+}
+
 func TestBystandersPassThoseThatAreStuck(t *testing.T) {
 	for name, start := range map[string]func(*world){
 		"200 idle in a transaction": func(w *world) { w.burst(checkouts(2, 1000, time.Hour), 200) },
