@@ -83,6 +83,7 @@ var keptToTheirKeys = queries(
 	"INSERT INTO secrets VALUES (KB, 'b')", "INSERT INTO secrets VALUES (KA, 'a')", "TABLE secrets", "TABLE tally",
 	"SELECT ask('SELECT count(*) FROM plain')", "SELECT vouched(k) FROM t WHERE k = KB", "SELECT * FROM spied",
 	"ALTER TABLE audit ADD CHECK (n_of(k) < 1000), ALTER note SET DEFAULT now()", "TRUNCATE tally",
+	"SELECT * FROM ranked WHERE k = KA", "SELECT * FROM ranked WHERE k = KB",
 	"DELETE FROM t WHERE k = KA", "SELECT * FROM audit", "UNLISTEN *",
 	"SELECT tenant('x') FROM t WHERE k = KB", "SELECT current_setting('app.tenant')", "BEGIN; SELECT tenant('y'); ROLLBACK", "SHOW app.tenant",
 	"BEGIN; DO $$ BEGIN SET LOCAL timezone = 'Asia/Tokyo'; END $$; SELECT current_setting('timezone') FROM t WHERE k = KB; COMMIT",
@@ -100,7 +101,6 @@ const strays = `
 	SELECT n ### 1 FROM t WHERE k = KA
 	SELECT n::small FROM t WHERE k = KA
 	SELECT * FROM hidden
-	SELECT * FROM ranked WHERE k = KA
 	SELECT ask('SELECT count(*) FROM t')
 	SELECT ask('SELECT count(*) FROM t') FROM t WHERE k = KB
 	SELECT query_to_xml('TABLE t', true, true, '') FROM t WHERE k = KB
