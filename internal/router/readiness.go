@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,9 @@ const (
 	recompare = time.Second
 	// asideTime outlasts the relief that a router feels as soon as its clients have gone.
 	asideTime = 5 * time.Second
+	// sampled is how many routers of a zone are asked. A large fleet always has a few idle ones, such as
+	// those that have just come back, and beside one of those any router that is in use looks slow.
+	sampled = 4
 )
 
 var errFading = errors.New("this router has just stopped hearing from the other zones")
@@ -85,8 +89,8 @@ func (r *readiness) run(ctx context.Context) {
 	}
 }
 
-// othersLag asks a router in each other zone, and returns the greater lag. That is
-// zero unless each of them is ready.
+// othersLag asks a few routers in each other zone, and returns the greatest lag. That is
+// zero unless one of them is ready in each zone.
 func (r *readiness) othersLag(ctx context.Context) (most time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, recompare)
 	defer cancel()
@@ -96,20 +100,21 @@ func (r *readiness) othersLag(ctx context.Context) (most time.Duration) {
 			inZone[p.Zone] = append(inZone[p.Zone], p)
 		}
 	}
-	var lags [topology.Zones]time.Duration
+	var lags [topology.Zones][sampled]time.Duration
 	var asking sync.WaitGroup
 	for zone, routers := range inZone {
-		if len(routers) > 0 {
+		for i, drawn := range rand.Perm(len(routers))[:min(len(routers), sampled)] {
 			asking.Go(func() {
-				p := routers[rand.IntN(len(routers))]
+				p := routers[drawn]
 				if account, err := admin.AskAccount(ctx, r.endpoint, p.Address, p.Name); err == nil {
-					lags[zone] = account.Lag
+					lags[zone][i] = account.Lag
 				}
 			})
 		}
 	}
 	asking.Wait()
-	for zone, lag := range lags {
+	for zone := range lags {
+		lag := slices.Max(lags[zone][:])
 		if lag == 0 && len(inZone[zone]) > 0 {
 			return 0
 		}
