@@ -92,6 +92,23 @@ At light load a checkout takes 7.3 ms in each. So batching was a half or more of
 slowed six clients on a hot row by a third or more. At 12,000 a second, waiting for all but eight gave 20.2 ms at 268 µs, half gave 15.4 ms at 282 µs, and 0.1.0
 19.5 ms at 259 µs. Half was chosen because a fixed pool drains a backlog at a rate set by latency.
 
+## DDL among many tables
+
+With 500 tables, `pg_stat_statements` put 70% of DDL's time in describing each table for the change stream, mostly in taking its types apart.
+Next came putting every guard into words, and a plan that scanned a catalog for each unique index. Each type is now taken apart once, and keys,
+guards and row bounds are checked only on tables that the transaction has locked.
+
+| Making and sharding a table, ms | Few tables | 500 |
+|---|---|---|
+| In one PostgreSQL (`BenchmarkDDL`), before | 79, 119 | 1,641, 2,523 |
+| After | 74, 103 | 175, 255 |
+| On 2 shards, in a sale of 1,000 a second, before | 588 | 3,051 |
+| After | 693 | 1,107 |
+
+The longest checkout at 500 tables did not improve: it was 165 ms before and 233 after, in one run each.
+
+Describing only the locked tables would save more, but be wrong. Renaming a type or a schema changes a table's description without locking it.
+
 ## Wrong guesses
 
 - That a stuck kind of statement should fall behind by a second at most. Opening 200 backends takes longer, so the idle clients then went first again.
@@ -102,7 +119,9 @@ slowed six clients on a hot row by a third or more. At 12,000 a second, waiting 
 
 ## What is left
 
-- Each statement of DDL checks every table. While 60 tables were made, about 40% of its time went to describing all of them for the change stream.
+- Each statement of DDL still describes every table, and checks every unique index.
+- DDL at 6,000 requests a second once stalled checkouts for 138 to 219 ms. Later builds gave 781 ms, and 5.7 to 9.4 s with the sale's global
+  index, both before and after the change above. The machine was busy, and the cause is not known.
 - Routers hold new statements while they fetch a new catalog, which takes longer with more tables.
 - Requests that wait inside PostgreSQL for a table's lock can still fill a pool that they share. Nothing ends, so no lane looks slow.
 - An application's pool that is spread over so many routers that none sees eight requests for the slow shard gets no protection.
