@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"zoneproof/internal/cpu"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/network"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/network"
 	"zoneproof/internal/postgres"
 )
 

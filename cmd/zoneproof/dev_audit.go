@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/dev/audit"
+	"zoneproof/internal/lab/dev/audit"
 )
 
 func devAuditCommand() *cobra.Command {

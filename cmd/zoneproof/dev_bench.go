@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/bench"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/bench"
+	"zoneproof/internal/lab/onsale"
 )
 
 func devBenchCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/dev/chaos"
+	"zoneproof/internal/lab/dev/chaos"
 )
 
 func devChaosCommand() *cobra.Command {

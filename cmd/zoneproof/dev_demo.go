@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/dev/demo"
+	"zoneproof/internal/lab/dev/demo"
 	"zoneproof/internal/postgres"
 )
 

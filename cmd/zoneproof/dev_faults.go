@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 const targetHelp = `A target is one of:

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/dev/registry"
+	"zoneproof/internal/lab/dev/registry"
 )
 
 func devRegistryCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )

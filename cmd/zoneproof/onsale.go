@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/changes/audit"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/changes/audit"
+	"zoneproof/internal/lab/onsale"
 )
 
 func onsaleCommand() *cobra.Command {

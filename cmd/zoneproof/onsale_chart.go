@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zoneproof/internal/onsale"
-	"zoneproof/internal/onsale/chart"
+	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/lab/onsale/chart"
 )
 
 func onsaleChartCommand() *cobra.Command {

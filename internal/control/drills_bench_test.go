@@ -15,9 +15,9 @@ import (
 
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/controltest"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/onsale"
 )
 
 // BenchmarkThousandDrills prints what each fifth of 1,000 planned failovers cost.

@@ -12,7 +12,7 @@ import (
 
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/controltest"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/onsale"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )

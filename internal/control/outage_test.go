@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/control/controltest"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/onsale"
 )
 
 // followChanges runs a consumer of shard 0, and returns what waits for it to get more.

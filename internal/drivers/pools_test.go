@@ -24,8 +24,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 const buyers = 8

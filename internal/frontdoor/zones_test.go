@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
 	"zoneproof/internal/frontdoor"
+	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/control/controltest"
-	"zoneproof/internal/dev/proctree"
 	"zoneproof/internal/host"
+	"zoneproof/internal/lab/dev/proctree"
 	"zoneproof/internal/topology"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/move"
 )
 

@@ -17,8 +17,8 @@ import (
 
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/creds"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/link"
 	"zoneproof/internal/observe"
 	"zoneproof/internal/router/admin"

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestPackagesHoldTheProgramItsUnitsAndCompletion(t *testing.T) {

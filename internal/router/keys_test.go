@@ -7,7 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // keys replaces KA and KC with keys of shard 0, and KB and KD with keys of shard 1.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 // nodeBackends is how many transactions a node runs at once, with max_connections at 96.

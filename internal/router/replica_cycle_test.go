@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestACycleThroughAReplicaIsBroken(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 // inBinary is an unnamed statement whose rows come in the given formats.

@@ -11,8 +11,8 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/creds"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
 )

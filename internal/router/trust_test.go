@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 // forbidden is what no client may do, by any route (rule 17).

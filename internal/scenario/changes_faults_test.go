@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/changes/audit"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/changes/audit"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/onsale"
 )
 
 // backUp writes more of a new table's rows than all the buffers between a node

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 func TestStreamHasEachChangeOfAReferenceTableOnce(t *testing.T) {

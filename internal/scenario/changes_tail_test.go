@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/changes/audit"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/changes/audit"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // tail is a running consumer. It stalls whenever the test doesn't read.

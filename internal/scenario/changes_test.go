@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/changes/audit"
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/changes/audit"
+	"zoneproof/internal/lab/dev"
 )
 
 var bigRows = flag.Int("big-rows", 200_000, "rows in the large transaction that is streamed")

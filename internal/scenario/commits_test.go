@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
 	"zoneproof/internal/health"
+	"zoneproof/internal/lab/dev"
 )
 
 // PostgreSQL's own synchronous commit reports success when it is canceled, and

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
-	"zoneproof/internal/dev/proctree"
 	"zoneproof/internal/health"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/dev/proctree"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"

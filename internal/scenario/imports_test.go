@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,8 +24,17 @@ func list(t *testing.T, field string, packages ...string) []string {
 
 func TestServingImportsNothingThatMayBeDown(t *testing.T) {
 	for _, path := range list(t, "Deps", "zoneproof/internal/node", "zoneproof/internal/router") {
-		assert.NotRegexp(t, `^zoneproof/internal/(dev|control|host|onsale)(/|$)|etcd|containerregistry|oras|containerd|docker`, path,
+		assert.NotRegexp(t, `^zoneproof/internal/(lab|control|host)(/|$)|etcd|containerregistry|oras|containerd|docker`, path,
 			"nodes and routers must serve without the control plane, its store and the registry, and hold no fault injection")
+	}
+}
+
+func TestTheProductImportsNothingFromTheLab(t *testing.T) {
+	output, err := exec.Command("go", "list", "zoneproof/internal/...").Output()
+	require.NoError(t, err)
+	notProduct := regexp.MustCompile(`^zoneproof/internal/lab/|test$`)
+	for _, path := range list(t, "Deps", slices.DeleteFunc(strings.Fields(string(output)), notProduct.MatchString)...) {
+		assert.NotContains(t, path, "zoneproof/internal/lab/", "the lab makes faults and loads, and only commands and tests may use it")
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 const limitsSQL = `SELECT string_agg(setting, ' ' ORDER BY name) FROM pg_settings WHERE name IN (

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/onsale"
 )
 
 // style is a way to add 1 to a counter.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
 	"zoneproof/internal/health"
+	"zoneproof/internal/lab/dev"
 )
 
 const (

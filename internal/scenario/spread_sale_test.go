@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"zoneproof/internal/changes/audit"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/changes/audit"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/onsale"
 )
 
 // spreadSale sells from two load machines, and calls started on the first.

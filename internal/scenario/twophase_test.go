@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev"
+	"zoneproof/internal/lab/dev"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"zoneproof/internal/dev"
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/onsale"
 )
 
 var (

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/wire"

@@ -18,8 +18,8 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/consumer"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/router/admin"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/onsale"
+	"zoneproof/internal/lab/onsale"
 )
 
 // DuringSale runs events under a light on-sale, whose checker must find nothing

@@ -22,10 +22,10 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
-	"zoneproof/internal/dev"
-	"zoneproof/internal/dev/devtest"
-	"zoneproof/internal/dev/proctree"
 	"zoneproof/internal/health"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/dev/proctree"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )

@@ -27,7 +27,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/dev/registry"
+	"zoneproof/internal/lab/dev/registry"
 )
 
 // serve runs the registry of dev up, and returns a repository in it.

@@ -1,0 +1,97 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/lab/dev"
+)
+
+// experiment fills some rows of the summary.
+type experiment struct {
+	name  string
+	group string
+	run   func(*trial, context.Context) error
+	// shards is zoneproof's number, or 0 for one to every two cores. The peer has one, unless shardsPeer.
+	shards     int
+	shardsPeer bool
+	oursOnly   bool
+	// readOnly lets the peer do with a small pool, which costs it less.
+	readOnly bool
+}
+
+func (e experiment) shardsFor(cores int) int {
+	if e.shards == 0 {
+		return max(cores/2, 1)
+	}
+	return e.shards
+}
+
+// The groups. Experiments in none run only when they are named.
+const (
+	costs  = "costs"
+	stalls = "stalls"
+	queues = "queues"
+	others = "others"
+)
+
+var experiments = []experiment{
+	{name: "capacity", group: costs, shards: 1, run: (*trial).perCore},
+	{name: "peak", group: costs, shardsPeer: true, run: (*trial).peak},
+	{name: "hot-row", group: costs, shards: 1, run: (*trial).hotRow},
+	{name: "point-read", group: costs, shards: 1, readOnly: true, run: (*trial).pointRead},
+	{name: "commit", group: costs, shards: 1, run: (*trial).commit},
+	{name: "latency", group: costs, shards: 1, run: (*trial).latency},
+	{name: "neighbours", group: costs, shards: 1, run: (*trial).neighbours},
+	{name: "idle", group: costs, shards: 1, run: (*trial).idle},
+	{name: "zone-pause", group: stalls, oursOnly: true, run: zoneLoss(zonePaused, dev.Pause, dev.Resume)},
+	{name: "zone-cut", group: stalls, oursOnly: true, run: zoneLoss(zoneCut, dev.Cut, dev.Heal)},
+	{name: "zone-kill", group: stalls, oursOnly: true, run: zoneLoss(zoneKilled, dev.Kill, dev.Restart)},
+	{name: "crash", group: stalls, oursOnly: true, run: (*trial).crashes},
+	{name: "switchover", group: stalls, oursOnly: true, run: (*trial).switchovers},
+	{name: "hot-key", group: queues, shards: 2, oursOnly: true, run: withApplication(sharedPool, (*trial).hotKey)},
+	{name: "slow-shard", group: queues, shards: 3, oursOnly: true, run: withApplication(sharedPool, (*trial).slowShard)},
+	{name: "seats", group: queues, shards: 1, run: (*trial).seats},
+	{name: "bystanders", group: queues, shards: 2, oursOnly: true, run: withApplication(sharedPool, (*trial).bystanders)},
+	{name: "transfers", group: queues, shards: 2, oursOnly: true, run: withApplication(600, (*trial).transfers)},
+	{name: "overload", group: queues, shards: 2, oursOnly: true, run: withApplication(saturatingClients, (*trial).overload)},
+	{name: "ddl", group: queues, oursOnly: true, run: (*trial).ddl},
+	{name: "start", group: queues, oursOnly: true, run: (*trial).coldStart},
+	{name: "median", group: queues, oursOnly: true, run: (*trial).underLoad},
+	{name: "connect", group: others, shards: 1, readOnly: true, run: withItems(connecting)},
+	{name: "simple-read", group: others, shards: 1, readOnly: true, run: withItems(simpleReads)},
+	{name: "hot-read", group: others, shards: 1, oursOnly: true, run: withItems(crowding)},
+	{name: "simple-write", group: others, shards: 1, run: withItems(simpleWrites)},
+	{name: "large", group: others, shards: 1, run: (*trial).large},
+	{name: "all-shards", group: others, shards: 4, readOnly: true, run: withItems(totalling, ranking)},
+	{name: "copy", group: others, shards: 4, run: withItems(copying)},
+	{name: "many-tables", oursOnly: true, run: (*trial).manyTables},
+	{name: "cold", shards: 1, run: (*trial).cold},
+	{name: "rebuild", shards: 1, oursOnly: true, run: (*trial).rebuilds},
+	{name: "calm", oursOnly: true, run: (*trial).calm},
+}
+
+// Names lists what Config.Only may hold.
+func Names() []string {
+	names := []string{costs, stalls, queues, others}
+	for _, e := range experiments {
+		names = append(names, e.name)
+	}
+	return names
+}
+
+func choose(only []string) ([]experiment, error) {
+	if len(only) == 0 {
+		only = []string{costs, stalls}
+	}
+	for _, name := range only {
+		if !slices.Contains(Names(), name) {
+			return nil, fmt.Errorf("--only has %q: choose from %s", name, strings.Join(Names(), ", "))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(experiments), func(e experiment) bool {
+		return !slices.Contains(only, e.name) && !slices.Contains(only, e.group)
+	}), nil
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/lab/dev/proctree"
+)
+
+// part is what some CPU time is charged to.
+type part int
+
+const (
+	front part = iota // routers, or PgBouncer
+	primaryNode
+	replicaNode
+	primaryPostgres
+	replicaPostgres
+	parts
+)
+
+var partNames = map[Side][parts]string{
+	Ours: {"routers", "primary nodes", "replica nodes", "primary PG", "replica PG"},
+	Peer: {front: "PgBouncer", primaryPostgres: "primary PG", replicaPostgres: "replica PG"},
+}
+
+// server is a process, with the parts that it and its descendants belong to.
+type server struct {
+	pid        int
+	own, below part
+	// first says that it is in zone a, whose clients use the first URL.
+	first bool
+}
+
+// processes lists the servers and all their descendants, parents first.
+func (t *trial) processes(ctx context.Context) ([]server, error) {
+	all, err := t.system.servers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return descend(all)
+}
+
+func withDescendants(s server) ([]int, error) {
+	all, err := descend([]server{s})
+	return pidsOf(all), err
+}
+
+func pidsOf(servers []server) (pids []int) {
+	for _, s := range servers {
+		pids = append(pids, s.pid)
+	}
+	return pids
+}
+
+func descend(all []server) ([]server, error) {
+	for generation := all; len(generation) > 0; {
+		parents, below := make([]proctree.ID, len(generation)), map[int]part{}
+		for i, s := range generation {
+			parents[i], below[s.pid] = proctree.Identify(s.pid), s.below
+		}
+		children, err := proctree.Children(parents)
+		if err != nil {
+			return nil, err
+		}
+		generation = nil
+		for _, child := range children {
+			p := below[int(readStat(child.PID)[parentField])]
+			generation = append(generation, server{pid: child.PID, own: p, below: p})
+		}
+		all = append(all, generation...)
+	}
+	return all, nil
+}
+
+// Fields of /proc/PID/stat, counted from 1.
+const (
+	parentField         = 4
+	childrenUserField   = 16
+	childrenSystemField = 17
+	residentField       = 24
+
+	tick = 10 * time.Millisecond // USER_HZ is 100 on every Linux
+)
+
+// readStat returns zeros for a process that has ended.
+func readStat(pid int) (fields [residentField + 1]int64) {
+	const afterName = 3
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	for i, field := range strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:])) {
+		if i+afterName < len(fields) {
+			fields[i+afterName], _ = strconv.ParseInt(field, 10, 64)
+		}
+	}
+	return fields
+}
+
+// ownCPU reads a process's CPU clock, as clock_getcpuclockid names it. /proc only has ticks.
+func ownCPU(pid int) time.Duration {
+	const scheduler = 2
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|scheduler), &used) // one that has ended is in its parent's account
+	return time.Duration(used.Nano())
+}
+
+// usage is the CPU time that had been used at one moment.
+type usage struct {
+	at        time.Time
+	servers   [parts]time.Duration
+	generator time.Duration
+}
+
+func (t *trial) usage(ctx context.Context) (usage, error) {
+	processes, err := t.processes(ctx)
+	u := usage{at: time.Now(), generator: ownCPU(os.Getpid())}
+	for _, p := range processes {
+		stat := readStat(p.pid)
+		u.servers[p.own] += ownCPU(p.pid)
+		u.servers[p.below] += time.Duration(stat[childrenUserField]+stat[childrenSystemField]) * tick
+	}
+	return u, err
+}
+
+// frontMemory is the resident bytes of what answers at the first URL.
+func (t *trial) frontMemory(ctx context.Context) (total int64, err error) {
+	servers, err := t.system.servers(ctx)
+	for _, s := range servers {
+		if s.own == front && s.first {
+			total += readStat(s.pid)[residentField] * int64(os.Getpagesize())
+		}
+	}
+	return total, err
+}

@@ -1,0 +1,126 @@
+package chaos
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+)
+
+func TestShortRunPassesAndCleansUp(t *testing.T) {
+	binary, scratch := devtest.Binary(t), t.TempDir()
+	t.Setenv("TMPDIR", scratch)
+	config := Config{Seed: 1, Duration: 25 * time.Second, Shards: 2, Rate: 150, Sale: 13 * time.Second, Hold: 1500 * time.Millisecond}
+	var story strings.Builder
+	require.NoError(t, Run(t.Context(), binary, config, &story), story.String())
+	t.Log(story.String())
+	require.Contains(t, story.String(), "fault 1 ")
+	require.Contains(t, story.String(), "Verdict: PASS")
+	left, err := os.ReadDir(scratch)
+	require.NoError(t, err)
+	require.Empty(t, left)
+}
+
+func TestTheSeedFixesTheDeal(t *testing.T) {
+	deal := func(seed uint64) (dealt []string, seen map[string]bool) {
+		d, err := newDeck(nil, rand.New(rand.NewPCG(seed, 0)))
+		require.NoError(t, err)
+		for seen = map[string]bool{}; len(dealt) < len(Kinds()); {
+			round, shards := d.deal(3), map[int]bool{}
+			for _, e := range round {
+				require.False(t, e.kind.wide && len(round) > 1, "a wide fault has its round to itself")
+				require.False(t, shards[e.shard], "a shard has one episode in a round")
+				shards[e.shard], seen[e.kind.name] = true, true
+				dealt = append(dealt, fmt.Sprint(e.kind.name, e.shard, e.upTo(time.Second)))
+			}
+		}
+		return dealt, seen
+	}
+	first, seen := deal(1)
+	again, _ := deal(1)
+	other, _ := deal(2)
+	require.Equal(t, first, again)
+	require.NotEqual(t, first, other)
+	require.Len(t, seen, len(Kinds()))
+
+	_, err := newDeck([]string{"flood"}, nil)
+	require.ErrorContains(t, err, "the kinds are kill, ")
+}
+
+func TestTheCopyAuditCanFail(t *testing.T) {
+	c := devtest.Start(t, dev.Options{Routers: 1})
+	ctx := t.Context()
+	require.NoError(t, createBundles(ctx, c.URL(0)))
+	_, err := ask(ctx, c.URL(0), "INSERT INTO chaos_bundles VALUES (1, 1)")
+	require.NoError(t, err)
+	var audit copyAudit
+	require.NoError(t, audit.check(ctx, c.Cluster))
+
+	beneath := func(node dev.Process, statements ...string) {
+		conn, err := connectBeneath(ctx, node)
+		require.NoError(t, err)
+		_, err = execute(ctx, conn, statements...)
+		require.NoError(t, err)
+		require.NoError(t, conn.Close(ctx))
+	}
+	replica := c.Replicas(0)[0]
+	beneath(replica, "SELECT pg_wal_replay_pause()")
+	_, err = ask(ctx, c.URL(0), "UPDATE chaos_bundles SET id = 2 WHERE event_id = 1")
+	require.NoError(t, err)
+	_, err = agree(ctx, c.Cluster, 0)
+	require.ErrorContains(t, err, "differ: public.chaos_bundles (1)")
+	beneath(replica, "SELECT pg_wal_replay_resume()")
+	require.ErrorContains(t, audit.check(ctx, c.Cluster), "an earlier sale's rows have changed")
+
+	primary := c.Primary(0)
+	beneath(primary, "BEGIN", "PREPARE TRANSACTION 'forgotten'")
+	_, err = digest(ctx, primary)
+	require.ErrorContains(t, err, "forgotten")
+}
+
+func TestTheLogAuditFindsCrashes(t *testing.T) {
+	const (
+		refused = `msg="[7] LOG:  could not fsync file \"pg_wal/xlogtemp.7\": ` + excuse + `"` + "\n"
+		missing = `PANIC:  could not open file \"pg_wal/000000C0000000000000014F\": No such file or directory"`
+	)
+	for line, crashed := range map[string]bool{
+		refused + `msg="[7] ` + missing:                         false,
+		refused + `msg="[8] ` + missing:                         true,
+		`msg="[7] ` + missing:                                   true,
+		refused + `msg="[7] PANIC:  invalid max offset number"`: true,
+
+		"panic: runtime error: index out of range":                                                 true,
+		`level=ERROR msg="a session has crashed; please report this"`:                              true,
+		"fatal error: concurrent map writes":                                                       true,
+		`level=ERROR msg="[7] PANIC:  invalid max offset number"`:                                  true,
+		`level=WARN err="(PID 7) was terminated by signal 11: SIGSEGV"`:                            true,
+		`[7] PANIC:  could not write: ` + excuse + `\n(PID 7) was terminated by signal 6: Aborted`: false,
+		`[7] PANIC:  could not write: ` + excuse + `\n(PID 8) was terminated by signal 6: Aborted`: true,
+		`level=ERROR msg="[7] PANIC:  could not write: ` + excuse + `"`:                            false,
+		`level=WARN err="(PID 7) was terminated by signal 9: Killed"`:                              false,
+	} {
+		log := filepath.Join(t.TempDir(), "log")
+		require.NoError(t, os.WriteFile(log, []byte("first\n"+line+"\n"), 0o600))
+		require.Equal(t, crashed, new(logAudit).read(log) != nil, line)
+	}
+}
+
+func TestBundlesAreJudged(t *testing.T) {
+	require.NoError(t, judge("bundle", []told{sold, refused, inDoubt, inDoubt}, map[string]int{"0": 2, "2": 2}, 2))
+	require.ErrorContains(t, judge("bundle", []told{inDoubt}, map[string]int{"0": 1}, 2), "torn")
+	require.ErrorContains(t, judge("bundle", []told{sold}, nil, 2), "lost")
+	require.ErrorContains(t, judge("bundle", []told{refused}, map[string]int{"0": 2}, 2), "yet applied")
+
+	row := func(key, amount string) [][]byte { return [][]byte{[]byte(key), []byte(amount)} }
+	transfers := [][][]byte{row("1", "-5"), row("2", "5"), row("1", "2"), row("2", "-2")}
+	require.NoError(t, judgeAccounts(transfers, [][][]byte{row("1", "-3"), row("2", "3")}))
+	require.ErrorContains(t, judgeAccounts(transfers, [][][]byte{row("1", "-3")}), "account 2 differs by -3")
+}

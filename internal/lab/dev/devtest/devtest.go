@@ -1,0 +1,165 @@
+// Package devtest starts a real cluster for a test, and applies faults to it.
+//
+//	c := devtest.Start(t, dev.Options{Shards: 2})
+//	conn := c.Connect(0)
+//	c.Kill("primary:0")
+//
+// Whatever goes wrong fails the test, so call its methods from the test's goroutine.
+package devtest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
+)
+
+const (
+	dumpedLines = 40
+	// keepVariable names a folder that gets the whole logs of each failed test.
+	keepVariable = "DEVTEST_LOGS"
+)
+
+// Cluster is a running cluster that stops when its test ends.
+type Cluster struct {
+	*dev.Supervisor
+	t      testing.TB
+	binary string
+}
+
+// Start returns once the cluster is whole. Shards is 1 unless set, and Routers
+// is 3, which puts router 0 in zone a, 1 in b and 2 in c. There is no control
+// plane, and so no drill, without Services.
+func Start(t testing.TB, options dev.Options) *Cluster {
+	t.Helper()
+	options.Shards, options.Routers = cmp.Or(options.Shards, 1), cmp.Or(options.Routers, 3)
+	if options.Services {
+		_, err := dev.FindEtcd()
+		require.NoError(t, err)
+	}
+	c := &Cluster{t: t}
+	c.up(t.TempDir(), Binary(t), options)
+	return c
+}
+
+func (c *Cluster) up(dir, binary string, options dev.Options) {
+	c.t.Helper()
+	s, err := dev.Start(dir, binary, options, slog.New(slog.NewTextHandler(c.t.Output(), nil)))
+	require.NoError(c.t, err)
+	if c.Supervisor == nil {
+		c.t.Cleanup(c.cleanUp)
+	}
+	c.Supervisor, c.binary = s, binary
+	require.NoError(c.t, s.Boot(c.t.Context()))
+}
+
+// DownAndUp stops the cluster, whatever faults are in force, and starts it with its data.
+func (c *Cluster) DownAndUp() {
+	c.t.Helper()
+	require.NoError(c.t, c.Close())
+	c.up(c.Dir(), c.binary, c.Options())
+}
+
+// cleanUp also fails the test if a process ended by itself.
+func (c *Cluster) cleanUp() {
+	status, err := c.Status(context.Background())
+	for _, p := range status.Processes {
+		if p.Exit != "" {
+			c.t.Errorf("%s %s", p.Name, p.Exit)
+		}
+	}
+	if err != nil {
+		c.t.Error(err)
+	}
+	if c.t.Failed() {
+		c.dump(status)
+	}
+	require.NoError(c.t, c.Close())
+}
+
+func (c *Cluster) dump(status dev.Status) {
+	require.NoError(c.t, status.Print(c.t.Output()))
+	for _, p := range status.Processes {
+		c.t.Logf("the end of %s's log:\n%s", p.Name, dev.LogTail(p.Log, dumpedLines))
+		if keep := os.Getenv(keepVariable); keep != "" {
+			log, err := os.ReadFile(p.Log)
+			path := filepath.Join(keep, c.t.Name(), p.Name+".log")
+			if err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, log, 0o600)); err != nil {
+				c.t.Log(err)
+			}
+		}
+	}
+}
+
+// URL is one router's.
+func (c *Cluster) URL(router int) string { return c.URLs()[router] }
+
+// Connect opens a connection to a router as the owner, until the test ends.
+func (c *Cluster) Connect(router int) *pgx.Conn {
+	c.t.Helper()
+	conn, err := pgx.Connect(c.t.Context(), c.URL(router))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = conn.PgConn().Conn().Close() }) // a goodbye could wait on a paused router
+	return conn
+}
+
+// Process is the state of a node or a router, by its name.
+func (c *Cluster) Process(name string) dev.Process {
+	c.t.Helper()
+	status, err := c.Status(c.t.Context())
+	require.NoError(c.t, err)
+	i := slices.IndexFunc(status.Processes, func(p dev.Process) bool { return p.Name == name })
+	require.GreaterOrEqual(c.t, i, 0, "no process %s", name)
+	return status.Processes[i]
+}
+
+// Primary waits until the shard has a primary, and returns it.
+func (c *Cluster) Primary(shard int) dev.Process {
+	c.t.Helper()
+	return c.PrimaryAfter(shard, 0)
+}
+
+// PrimaryAfter waits until the shard has a primary in a later epoch, and returns it.
+func (c *Cluster) PrimaryAfter(shard int, epoch wal.Epoch) dev.Process {
+	c.t.Helper()
+	primary, err := c.AwaitPrimary(c.t.Context(), shard, epoch)
+	require.NoError(c.t, err)
+	return primary
+}
+
+// Replicas waits until the shard is whole, and returns its two replicas.
+func (c *Cluster) Replicas(shard int) (replicas []dev.Process) {
+	c.t.Helper()
+	require.NoError(c.t, c.AwaitShard(c.t.Context(), shard, func(nodes dev.Shard) bool {
+		replicas = slices.DeleteFunc(slices.Clone(nodes), func(p dev.Process) bool { return p.Role != wire.Replica })
+		return nodes.Whole()
+	}))
+	return replicas
+}
+
+// Control waits until the control plane is active, with a status that meets a condition.
+func (c *Cluster) Control(condition func(*api.Status) bool) *api.Status {
+	c.t.Helper()
+	status, err := c.AwaitControl(c.t.Context(), condition)
+	require.NoError(c.t, err)
+	return status
+}
+
+// WaitWhole waits until every shard has a primary and two caught-up replicas,
+// and every router answers.
+func (c *Cluster) WaitWhole() {
+	c.t.Helper()
+	require.NoError(c.t, c.AwaitWhole(c.t.Context()))
+}
