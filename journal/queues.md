@@ -121,7 +121,7 @@ Describing only the locked tables would save more, but be wrong. Renaming a type
 
 - Each statement of DDL still describes every table, and checks every unique index.
 - DDL at 6,000 requests a second once stalled checkouts for 138 to 219 ms. Later builds gave 781 ms, and 5.7 to 9.4 s with the sale's global
-  index, both before and after the change above. The machine was busy, and the cause is not known.
+  index, both before and after the change above. 0.1.0 then gave 7.4 s too, so the busy machine may be the cause.
 - Routers hold new statements while they fetch a new catalog, which takes longer with more tables.
 - Requests that wait inside PostgreSQL for a table's lock can still fill a pool that they share. Nothing ends, so no lane looks slow.
 - An application's pool that is spread over so many routers that none sees eight requests for the slow shard gets no protection.
