@@ -39,6 +39,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 |---|---|
 | [The baseline](baseline.md) | Which commit do measurements compare with? |
 | [Stalls](stalls.md) | Where does a failover's time go? |
+| [Planned failovers](planned-failovers.md) | Why is the old primary killed, and not shut down? |
 | [The front door](front-door.md) | How does an ordinary pool leave a lost router? |
 | [Slow seats](slow-seats.md) | When should a primary move? |
 | [Queues](queues.md) | Who waits, and who is refused, under overload? |

@@ -190,3 +190,40 @@ func TestRoundsAreSizedByTheCrowd(t *testing.T) {
 	rounds, passed = paced(t, arriving(20000))
 	require.Less(t, passed, 50*rounds, "a full round goes at once")
 }
+
+func TestNobodyWaitsForACrowdThatCannotCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, end := context.WithCancel(t.Context())
+		var g *gate.Gate
+		g = gate.New(func(round uint64) {
+			time.AfterFunc(tripTime, func() { g.Acknowledge(1, gate.Ack{Probe: round}) })
+		})
+		ended := make(chan error)
+		go func() { ended <- g.Run(ctx, func() (wal.LSN, bool, error) { return 0, false, nil }) }()
+		pass := func(waiters int) time.Duration {
+			began, passed := time.Now(), make(chan error, waiters)
+			for range waiters {
+				g.Pass(func(_ wal.LSN, err error) { passed <- err })
+			}
+			for range waiters {
+				require.NoError(t, <-passed)
+			}
+			return time.Since(began)
+		}
+		for range 50 {
+			pass(40)
+		}
+		require.Greater(t, pass(2), tripTime, "a few wait for the crowd")
+
+		g.Hurry(true)
+		pass(2)
+		require.Equal(t, tripTime, pass(2))
+
+		g.Hurry(false)
+		pass(40)
+		began := time.Now()
+		end()
+		require.Error(t, <-ended)
+		require.Zero(t, time.Since(began))
+	})
+}
