@@ -38,8 +38,12 @@ type shard struct {
 }
 
 func startShard(t *testing.T, settings map[string]string) *shard {
+	return startShardWith(t, dev.Options{Routers: 1, Settings: settings})
+}
+
+func startShardWith(t *testing.T, options dev.Options) *shard {
 	t.Parallel()
-	s := &shard{t: t, Cluster: devtest.Start(t, dev.Options{Routers: 1, Settings: settings})}
+	s := &shard{t: t, Cluster: devtest.Start(t, options)}
 	s.client = s.Connect(0)
 	s.exec("CREATE TABLE t (k int PRIMARY KEY, pad text)")
 	return s
@@ -302,8 +306,10 @@ func TestSlotsAreMadeAndMovedUnderAHotRow(t *testing.T) {
 }
 
 func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
-	s := startShard(t, nil)
+	s := startShardWith(t, dev.Options{Routers: 3})
 	old, replicas := s.Primary(0), s.Replicas(0)
+	// Two nodes are down at times, and the third zone's router is then cut off. Only this one never is.
+	s.client = s.Connect(strings.Index("abc", replicas[1].Zone))
 	release := s.pin()
 	s.loseSlot(replicas[0].Name)
 	s.Kill(replicas[1].Name)
