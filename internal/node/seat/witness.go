@@ -14,7 +14,7 @@ const (
 	verdictTicks = 4 // none has answered: the zone is lost
 )
 
-// Routers is what a seat needs of the routers that are linked to its node. Only Drain and Outlast may block.
+// Routers is what a seat needs of the routers that are linked to its node. All but LinksFrom may block.
 type Routers interface {
 	LinksFrom(topology.Zone) []*link.Conn
 	// Evict frees the locks that a lost zone's transactions keep from others.
@@ -46,7 +46,7 @@ func (s *Seat) inquire() {
 		if leads {
 			s.machine.Disconnected(peer)
 		} else {
-			s.routers.Evict(zone)
+			go s.routers.Evict(zone)
 		}
 	}
 }

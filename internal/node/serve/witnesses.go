@@ -39,14 +39,12 @@ func (s *Server) peersIn(zone topology.Zone) (peers []*peer) {
 // Evict ends the links from a silent zone if a transaction of theirs blocks another.
 // Otherwise nobody waits for them, and each gets its full time to answer.
 func (s *Server) Evict(zone topology.Zone) {
-	go func() {
-		peers := s.peersIn(zone)
-		if s.delayOthers(peers) || s.blockOthers(peers) {
-			for _, p := range peers {
-				p.conn.Fail(errZoneLost)
-			}
+	peers := s.peersIn(zone)
+	if s.delayOthers(peers) || s.blockOthers(peers) {
+		for _, p := range peers {
+			p.conn.Fail(errZoneLost)
 		}
-	}()
+	}
 }
 
 // delayOthers reports whether a request waits for a transaction that one of the peers has prepared.
