@@ -101,11 +101,16 @@ func testCanceledCopy(t *testing.T, f fixture) {
 
 	// A shard that waits for a lock holds up the client, which can still cancel.
 	holder.must("BEGIN; INSERT INTO t (k) VALUES (1001)")
-	reached := false
-	timer := time.AfterFunc(2*settle, cancel)
-	defer timer.Stop()
-	require.ErrorContains(t, c.copyAround(manyCopied, func() { reached = timer.Stop() }), "57014")
-	require.False(t, reached, "the router took half of the data though a shard took none")
+	halfWay, ended := make(chan struct{}), make(chan error, 1)
+	go func() { ended <- c.copyAround(manyCopied, func() { close(halfWay) }) }()
+	f.session(t, 2).eventually("SELECT count(*) FROM pg_locks WHERE NOT granted", "1") // a cancel before the COPY would be ignored
+	select {
+	case <-halfWay:
+		require.FailNow(t, "the router took half of the data though a shard took none")
+	case <-time.After(2 * settle):
+	}
+	cancel()
+	require.ErrorContains(t, <-ended, "57014")
 	holder.must("ROLLBACK")
 	c.expectCopied(0)
 
