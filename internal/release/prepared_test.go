@@ -41,10 +41,8 @@ func TestDDLIsToldToRetryWhileOnlySomeShardsAreMigrated(t *testing.T) {
 		for shard := range shards {
 			u.lead(shard, "b")
 		}
-		u.connect(2)
+		u.blockMigration()
 		obstacle := u.conn
-		u.query("BEGIN")
-		u.query("SELECT zoneproof.layout() FROM pg_class LIMIT 1")
 		u.restart("a", devtest.Binary(t))
 		u.await(func(found [shards]dev.Shard) bool { return found[1].Whole() })
 		u.connect(0)

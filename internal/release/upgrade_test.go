@@ -126,15 +126,22 @@ func (u *upgrade) restart(zone, binary string) {
 	u.dev("start", "zone:"+zone)
 }
 
+// blockMigration leaves u.conn in a transaction with a lock that shard 0's migration needs.
+// By default the shard would roll that back once it had been idle for a while.
+func (u *upgrade) blockMigration() {
+	u.connect(2)
+	u.query("SET zoneproof.idle_lock_timeout = 0")
+	u.query("BEGIN")
+	u.query("SELECT zoneproof.layout() FROM pg_class LIMIT 1")
+}
+
 // obstruct upgrades zone a while a transaction holds a lock that shard 0's migration
 // needs. It then kills that shard's primary, between or amid the attempts.
 func (u *upgrade) obstruct(binary string) {
 	for shard := range shards {
 		u.lead(shard, "b")
 	}
-	u.connect(2)
-	u.query("BEGIN")
-	u.query("SELECT zoneproof.layout() FROM pg_class LIMIT 1")
+	u.blockMigration()
 	u.restart("a", binary)
 	u.await(func(found [shards]dev.Shard) bool {
 		return strings.Contains(found[0][0].Why, "not yet migrated") && found[1].Whole()
