@@ -3,15 +3,20 @@
 -- the node still holds the second. Both are named after the backend.
 
 CREATE OR REPLACE FUNCTION zoneproof.pause() RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 SET exit_on_error = off AS $$
+DECLARE
+    runs boolean;
 BEGIN
     RAISE INFO SQLSTATE 'ZP010' USING MESSAGE = 'paused';
-    PERFORM pg_advisory_lock_shared(0x7A700001, pg_backend_pid());
-    PERFORM pg_advisory_unlock_shared(0x7A700001, pg_backend_pid());
-    IF pg_try_advisory_lock_shared(0x7A700002, pg_backend_pid()) THEN
-        RETURN NOT pg_advisory_unlock_shared(0x7A700002, pg_backend_pid()); -- false
-    END IF;
-    RETURN true;
+    -- Rolling this block back frees its locks. A session's lock would outlive a cancel, and
+    -- the node could not pause the backend's next statement.
+    BEGIN
+        PERFORM pg_advisory_xact_lock_shared(0x7A700001, pg_backend_pid());
+        runs := NOT pg_try_advisory_xact_lock_shared(0x7A700002, pg_backend_pid());
+        RAISE SQLSTATE 'ZP011';
+    EXCEPTION WHEN SQLSTATE 'ZP011' THEN
+        RETURN runs;
+    END;
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.latch(step text, backend integer) RETURNS boolean
