@@ -40,8 +40,8 @@ func TestReadCatalog(t *testing.T) {
 		Relations: []catalog.Relation{
 			{Schema: "app", Name: "part", Kind: catalog.Table, Columns: name, Key: "name", KeyType: catalog.TextKey},
 			{Schema: "app", Name: "users", Kind: catalog.PartitionedTable, Columns: name, Key: "name", KeyType: catalog.TextKey},
-			{Schema: "public", Name: "far", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.near;"},
-			{Schema: "public", Name: "near", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.seats;"},
+			{Schema: "public", Name: "far", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.near;", Owner: `Own"er's`},
+			{Schema: "public", Name: "near", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.seats;", Owner: `Own"er's`},
 			{Schema: "public", Name: "plain", Kind: catalog.View, Columns: id, Hooks: []catalog.Hook{{On: "siud", SQL: " SELECT id\n   FROM public.venues;"}}},
 			{Schema: "public", Name: "seats", Kind: catalog.Table, Columns: []string{"event", "id", "state"}, Key: "event", KeyType: catalog.IntegerKey},
 			{Schema: "public", Name: "venues", Kind: catalog.Table, Columns: id},
