@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
@@ -52,11 +53,19 @@ func (f *Fleet) onEachShard(ctx context.Context, work func(context.Context, int)
 }
 
 // keepSwept takes the shards in turn, from a random one, so that routers need no agreement.
+// It asks nothing until it has seen an index, and goes on after that is dropped, to clear its entries.
 func (f *Fleet) keepSwept(ctx context.Context) {
+	indexed := false
 	for shard := rand.N(len(f.shards)); ; shard = (shard + 1) % len(f.shards) {
 		routers := max(len(f.Topology().Routers), 1)
 		if !chans.Sleep(ctx, rand.N(2*sweepPeriod*time.Duration(routers)/time.Duration(len(f.shards)))) {
 			return
+		}
+		if c := f.Catalog(); c != nil && !indexed {
+			indexed = slices.ContainsFunc(c.Relations, func(r catalog.Relation) bool { return len(r.Indexes) > 0 })
+		}
+		if !indexed {
+			continue
 		}
 		if err := f.sweep(ctx, shard, Today()-wire.Date(sweepMargin.Milliseconds())); err != nil && ctx.Err() == nil {
 			f.config.Log.Info("a sweep of the global indexes was put off", "shard", shard, "err", err)
