@@ -88,6 +88,71 @@ No leg stands out, so no one priority helps. Not built:
 - Sending a new transaction's first statement behind another's `COMMIT`, on the same backend. By the figures above it would save
   about 7%, and a cancel could then reach a stranger's statement.
 
+## The third round
+
+This round set out to reach twice the peer with an ordinary client, and **did not**: [docs/performance.md](../docs/performance.md#cost) has the result.
+Only [shared reads](sharing.md#in-the-router) were kept. The other variants are in [cost-variants.patch](cost-variants.patch), which applies to `e18267a` and
+is switched by letters in `ZPX`. They ran four at a time on a 32-core virtual machine, three times each. The figures are medians and ranges.
+
+### One shard
+
+At 7,000 requests a second on 4 cores. Each row after the second adds one change to the second.
+
+| Variant | CPU per request, µs | Migrations per request | Preemptions per request |
+|---|---|---|---|
+| As it was | 433 (428-449) | 0.94 | 0.56 |
+| A link's writer yields before it writes (`y`) | 441 (418-445) | 0.82 | 0.52 |
+| A second thread at 90% of a core, not 60% (`t`) | 419 (418-459) | 0.91 | 0.55 |
+| `SCHED_BATCH` for PostgreSQL (`b`) | 426 (421-454) | 0.94 | 0.19 |
+| No `pg_stat_statements` (`o`) | 437 (430-439) | 0.85 | 0.52 |
+| Go and PostgreSQL on separate cores (`p`) | 406 (398-410) | 0.34 | 0.54 |
+| With a global index on the buyer | 474 (467-500) | 0.79 | 0.77 |
+
+**Why separate cores help.** They save about 7%, and there were two candidates: a backend that preempts the process that woke it, and cold caches.
+`SCHED_BATCH` removed two thirds of the preemptions and saved nothing that could be measured. Separate cores left the preemptions, and removed
+60% of the migrations. That points to warm caches, though cache misses were not counted. It is not a default, since a fixed split caps
+whichever side is busier, and no published figure uses it.
+
+**The interactive checkout.** A profile, on a busy machine, has nothing large left to remove:
+
+| Share of | Router, % | Nodes, with 8 shards, % |
+|---|---|---|
+| Sending, which on loopback includes delivery and the wake-up | 20 | 14 |
+| Go's scheduler and poller | 13 | 15 |
+| Receiving, empty tries included | 4 | 6 |
+| The runtime's monitor | 5 | 8 |
+| Allocation | 3 | 6 |
+| Copying | 1.3 | 0.9 |
+| Sampling the machine's load | | 5 |
+
+A router is about 30% of a request, so removing every copy and every empty `recv` would save about 1%. Neither was built. In PostgreSQL the dearest
+functions are look-ups in hash tables and the catalog cache, as one expects of processes that run briefly after a sleep.
+
+### Many shards
+
+Four shards on 5 cores, at 3,500 requests a second in all, with `y` and no global index:
+
+| Variant | CPU per request, µs | Median request, ms |
+|---|---|---|
+| As it was | 1,102 (1,100-1,109) | 4.9 (4.4-5.6) |
+| The gate gathers from a crowd of 3, not 8 (`g`) | 1,023 (990-1,067) | 5.2 (4.9-6.4) |
+| A round waits for the last one's ack (`a`) | 1,052 (1,046-1,099) | 5.8 (5.3-6.1) |
+| One replica gets its WAL every 15 ms (`l`) | 1,067 (1,053-1,116) | 7.5 (6.3-8.4) |
+
+A request takes 12 context switches there, against 3 on one shard at twice the load. Each round of a gate wakes a backend, the walsenders, all three nodes, and both
+replicas' walreceivers and startup processes, and shards can't share any of those. Every variant buys a few percent with waiting. For a
+fixed pool that lengthens stalls, so none was kept. One link from a router to a machine was not built: a router's writes to nodes are 7% of its CPU.
+
+### What stops it
+
+- **Wake-ups.** Cost follows their number, and only waiting lowers that. On a busy machine, 0.1.0's replicas woke a third as often for WAL as today's, whose
+  batches wait less. In two series today's build served 7 to 13% less per core with a zone down, and answered sooner.
+- **The floor of a checkout.** With a zone down, both sides spend about 100 µs of a request in front of PostgreSQL. Ours then spends 70 in nodes, which uses up
+  what batching saves in PostgreSQL. Twice the peer would be under 150 µs in all.
+- **A cold start on a full machine.** With 8 shards on 5 cores at 4,000 requests a second, 11 runs of 12 fell seconds behind, and some moved
+  primaries. In the rest, primaries' PostgreSQL took about 510 µs a request, against 233 in the run that kept up. The likely cause is that pools open cold
+  backends just when CPU is short. That is not proved, and not mended.
+
 ## WAL segments
 
 A change of timeline copies one segment, and a replica streams it twice. 18 switchovers on each of two machines, from the end of
