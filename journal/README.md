@@ -55,4 +55,4 @@ Each entry records one decision: the problem, the options with their numbers, wh
 | [Full size](full-size.md) | The bottlenecks on the way to 256 shards on separate machines |
 | [4,096 shards](4096-shards.md) | What would break first, by arithmetic |
 | [Audits from outside](audit.md), [the audit that stays](audit-across-shards.md) | What independent checks of the promises found |
-| [Runs of 0.1.0](runs.md) | Thousands of drills, upgrades, the operations guide and chaos |
+| [Runs of 0.1.0](runs.md) | Thousands of drills, upgrades, the operations guide, chaos and 256 shards |

@@ -54,6 +54,8 @@ that of a ready router in each other zone. The quickest can never be clearly slo
 | Eight probes are eight packets. | On an idle link they shared one, and a router with 3% of loss stayed ready for a minute. | They are spread over the tick. |
 | Weights should follow idle CPU closely. | At 20 to 1, a busy moment put 59 of 64 connections on one router for good. | They range from 100% to 40%. |
 
+On 84 routers, one random router of each other zone was too few to compare with: [busy ones kept stepping aside](full-size.md#6-the-ordinary-client-through-the-front-door). A router now asks four in each.
+
 A router that shares its core with 24 busy loops stepped aside in 0.9 s. With 4 its lag was 5.3 ms against 2.1 ms, and it stayed.
 
 ## Evening out after a zone returns

@@ -81,3 +81,25 @@ taking over its socket`). Whether it struck is not known. No statement went unan
 
 Left to try, in this order: hosts that withhold no CPU; waits by shard in the report; a quicker refill; and counting the time that
 a node waits for a core when it fits its threads, since one that is starved looks idle and keeps a single thread.
+
+## 6. The ordinary client, through the front door
+
+The next release was run with the ordinary client and interactive checkouts. Each figure is one run, and each fleet was on other hosts.
+Sections 1 to 5 are of 0.1.0, whose results are in [the runs](runs.md#256-shards-on-252-machines).
+
+| Fleet and build | Seen | Cause | Change |
+|---|---|---|---|
+| 16 shards, e4ae23f | With 3% loss in a zone, the p99 stayed at 233 ms after its primaries had left | Its routers stayed ready, and their clients waited 200 ms for each lost packet | Lost packets count in a router's lag |
+| 16 shards, d3acc52 | A cut cost 1.3 s, though shards had primaries after 0.3 s | The front door held lost routers' connections for 0.45 s, and each retry then joined the back of its pool's queue | [A quicker verdict](front-door.md) |
+| 16 shards, 6297869 | 5.1 s, while a zone was cut off | A move for load waited 2 s for PostgreSQL to stop, with a silent standby | No optional move unless all three seats are up |
+| 64 shards, 731a727 | Stalls of 0.55 to 1 s with no fault | 47 moves for load in three minutes, with the busiest machine at 70% | A machine sheds load only above 80%, after half a minute |
+| The same | At 240,000 a second, a cut cost 2.4 s, and a distant zone 4.7 s | A new primary had 558 requests waiting for backends, with clients 20 ms away | The pool grows faster when backends wait for clients. Not measured again at 64 shards |
+| The same | One counter queued for 2.7 s | It was offered about 38 sales a second, and each held it for a round trip of 25 ms | None |
+| 256 shards, 155cf1a | One front door saw routers turn unready 260 times in 143 s, of which the slow zone explains 28. Connections broke only while three zones were up | Each compared itself with one random router of each other zone, again every second, and sooner or later drew two idle ones | It asks four in each zone, and takes the slowest. Not measured again |
+| The same | 3,700 requests a second for each machine, against 10,300 at 64 shards | Not established. The network was over half of each request's time, and system calls 25% of a router's profile and 43% of a node's | None |
+
+A wrong guess: that a stall is the time without a primary. For an ordinary pool it is about twice that, plus the time to work off the backlog.
+On slow hosts at 60,000 a second, pools of 256 had no room left on two zones, and the backlog grew for three minutes, to 31 s, with 2,711 checkouts
+given up. With pools of 512, nothing was given up.
+
+Left to try: one link from a router to a machine, which [0.1.0 also left](#3-the-routers-network); backends on a successor that have prepared the writes; and a front door whose checks cost less.

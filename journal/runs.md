@@ -1,6 +1,6 @@
 # Runs of release 0.1.0's operations
 
-These runs checked the control plane, upgrades, the operations guide and the chaos command before the first release. They have not been repeated since.
+These runs checked the control plane, upgrades, the operations guide, the chaos command and 256 shards before the first release. They have not been repeated since.
 
 ## Thousands of planned failovers
 
@@ -73,3 +73,100 @@ These ran on AMD EPYC virtual machines.
 | `--seed 91 --duration 10m --sale 30s --hold 1s` | Passed: 664 faults and 315 elections. The longest recovery took 2.9 s. The command held 360 MB by the end, and the folder 750 MB. |
 | `--sale 60s --hold 2s --rate 200`, seeds 801 to 803 for 10 to 12 minutes each, on a busy machine | All passed: 1,429 faults, and 52,536 transfers between shards. The longest recovery took 4.6 s. |
 | `--seed 81 --duration 4m --sale 45s --hold 2s --shards 2 --rate 300`, on two cores, not as root | Passed: 111 faults and 48 elections. |
+
+## 256 shards on 252 machines
+
+The client was the expert one, which checks each router and limits each shard's share of its pools.
+
+| Job | Machines | Cores each | Holds |
+|---|---|---|---|
+| Nodes | 41 in each zone | 8 | 6 or 7 seats, with `shared_buffers=512MB` |
+| Routers | 29 in each zone | 4 | One router |
+| Load | 42, in no zone | 5 | `onsale`, and a share of the 256 change streams |
+
+All were AMD EPYC virtual machines with 4 GiB a core, on hosts that others used too, with 1 ms between zones. Their traffic went
+through a tunnel that took their own CPU, on one thread each. That is why there were 87 routers: 30 with 8 cores
+[could pass only 470,000 interactive requests a second](full-size.md#3-the-routers-network). The control plane and etcd
+were killed before the sales, and there was no registry. Each figure is from one run.
+
+Checkouts were pipelined. Of 20,480 events, the hottest drew 0.05% of requests, 11 times its even share, and the hottest shard
+0.6%, 1.5 times its share. That is far flatter than `onsale`'s default, which [one row can't carry](full-size.md#1-the-hottest-row-at-16-shards)
+at this rate. The data was small: 12 GB in all the shards together at the end, with 73 million orders. No shard near 47 GB, its
+share of 12 TB, was tested.
+
+### Every fault, at 720,000 requests a second
+
+The verdict was `PASS`, on 332 million requests, 55 million commits and 138 million lines of the change streams. No answer was an
+error: attempts failed only when a connection did, or when a client left a router that ignored it for 500 ms. 48,708 commits were
+in doubt, and 55,766 requests were given up.
+
+| Time | Requests a second | p50, ms | p99, ms | Longest checkout on surviving routers; on lost ones, s |
+|---|---|---|---|---|
+| No fault, from 356 to 371 s | 720,000 | 25 | 122 | 0.5 |
+| Zone b is cut off silently, for 12 s | 710,000 | 61 | 2,219 | 33; 51 |
+| Zone c is | 711,000 | 56 | 4,839 | 52; 54 |
+| Zone a is | 721,000 | 58 | 1,502 | 43; 46 |
+| Zone b loses power and its unsynced writes, for 10 s | 707,000 | 58 | 5,511 | 58; 63 |
+| Zone c does | 715,000 | 51 | 1,378 | 35; 17 |
+| Zone a does | 714,000 | 56 | 893 | 20; 2 |
+| From each return to the next fault | 721,000 to 722,000 | 26 to 33 | 223 to 7,147 | up to 79; 84 |
+| 256 replicas have disks of 20 operations a second, for 12 s | 720,000 | 30 | 145 | 0.8 |
+| A machine with 3 primaries is paused for 20 s | 720,000 | 23 | 139 | 1.0 |
+| It wakes | 720,000 | 25 | 188 | 1.4 |
+| All 256 shards are switched over, in 8 s | 717,000 | 27 | 188 | 1.4; 0.7 |
+
+| Aim | Measured | Met |
+|---|---|---|
+| No violation | None | Yes |
+| A silent zone stalls a checkout for under 1 s, plus the client's timeout on a lost router | Throughput was below 90% for 0.5 to 1 s in each of the six losses, but the slowest checkouts are above. | **No** |
+| Buffers are empty within 1 s more | On the routers that were sampled, one in ten, 1.1 to 2.8 s after the fault was ordered. That includes the time that the fault took to land, which is not known. | Not shown |
+| The p99 on two zones, and during a rejoin, is at most twice the healthy one | Up to 45 times on two zones, and 94 times during a rejoin | **No** |
+| Planned failovers have no errors, and take under 250 ms | By one router, 155 ms in the median, 242 of 256 under 250 ms, and 701 ms at most. 78 attempts failed meanwhile, none with an SQLSTATE. | **No** |
+| No failover without a fault | The faults and switchovers account for 1,458 of the 1,460 new epochs in both sales. The power cuts took the logs that would explain the other two. | Not shown |
+
+A returning zone was whole again in 6 to 11 s. The survivors split its primaries about evenly four times. Once the split was 54 to 32,
+and once all 85 went to one zone, for a reason that is not known.
+
+**What limited it.** No statement went unanswered for 10 s, so the long waits were spent mostly in the load machines' queues, for
+connections that slow requests held. The hosts withheld 109 cores from the nodes while these used 396, and from some machines
+almost as much as they used. On two zones a few shards and a few load machines fell behind, and then took up to a minute or more to
+catch up. Starved machines are the likely cause, but the slow shards were not traced to them. The load machines also took 20 to 45 s to
+refill their pools to a returning zone, so its routers' relief came late.
+
+### At 1,080,000 requests a second
+
+One sale of 109 s, with `--connections 64`, and the same verdict on 108 million requests.
+
+| Time | Requests a second | Commits a second | p50, ms | p99, s |
+|---|---|---|---|---|
+| No fault, for 32 s | 1,077,000 | 179,000 | 90 | 2.9 |
+| Zone a is cut off, for 15 s | 1,027,000 | 171,000 | 196 | 16 |
+| It rejoins, for 15 s | 1,001,000 | 166,000 | 214 | 17 |
+
+One load machine fell behind before the fault, and the others after it. The backlog grew to 2 million requests, 845,000 were given
+up or shed, and the longest took 98 s. So these machines carry that load on three zones, and not on two.
+
+### Sizing
+
+These are the fleets that were measured, each at 4,220 pipelined requests a second for a shard, one in six a commit, with the streams
+consumed. CPU is all that the machines used with every zone up, the kernel and the tunnel included. None was run to its limit.
+
+| | 16 shards | 64 shards | 256 shards |
+|---|---|---|---|
+| Requests a second | 67,500 | 270,000 | 1,077,000 |
+| Machines for nodes, with 8 cores | 9 | 33 | 123 |
+| Machines for routers, with 4 cores | 6 | 24 | 87 |
+| Busy cores, of nodes; of routers | 25; 11 | 106; 48 | 424; 221 |
+| CPU for a request, in nodes; in routers, µs | 372; 162 | 391; 177 | 394; 206 |
+| **Requests a second for each busy core** | 1,870 | 1,760 | 1,670, or 89% of that at 16 |
+| Cores that the hosts withheld | 15 | 55 | 113 |
+| p50; p99, ms | 19; 61 | 33; 410 | 90; 2,877 |
+| Longest checkout when a zone is cut off, on surviving routers; on lost ones | 1.1; 1.2 s | 32; 13 s | 74; 75 s |
+| Orders stored | 0.7 million | 2.6 million | 18 million |
+
+The run with 64 shards had a somewhat earlier build. All three passed.
+
+- Treat these fleets as too small for a zone's loss on shared hosts. Only the smallest came near the aims.
+- Size routers by packets as well as by CPU. With many shards, nearly every message to a node is a packet of its own.
+- CPU doesn't fall in step with load, since batches shrink. At 720,000 requests a second the nodes still used 396 cores.
+- Interactive checkouts cost more, and drain a backlog more slowly. [The journal](full-size.md) has those runs.
