@@ -119,6 +119,8 @@ func testMergedViews(t *testing.T, s servers) {
 		SELECT count(*) FROM buyers
 		WITH spent AS (SELECT count(*) FROM sales) SELECT * FROM spent`)...)
 
+	w.cluster.refused("DELETE FROM sales WHERE EXISTS (SELECT FROM sales WHERE cents = 3 LIMIT 1)")
+
 	// Another role has the view's privileges, which its query alone would not give.
 	w.cluster.must("CREATE ROLE viewer LOGIN PASSWORD 'secret'; GRANT USAGE ON SCHEMA viewed TO viewer; GRANT SELECT ON ALL TABLES IN SCHEMA viewed TO viewer")
 	viewer, err := url.Parse(s.URL(0))

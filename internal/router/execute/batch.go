@@ -113,6 +113,9 @@ func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if len(fields) == 0 { // no array could carry its rows
+		return nil, nil, b.refusal
+	}
 	arrays, err := b.Describe(c.Arrays(len(fields)))
 	if err != nil {
 		return nil, nil, err
