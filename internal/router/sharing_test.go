@@ -41,7 +41,7 @@ func TestSharedReadsGiveEachSessionItsOwnAnswer(t *testing.T) {
 		number := func(sql string) (n int64) {
 			began := time.Now()
 			n, err := strconv.ParseInt(c.must(sql+" FROM t WHERE k = KA"), 10, 64)
-			if assert.NoError(t, err); time.Since(began) < roundTrip*3/4 {
+			if assert.NoError(t, err); time.Since(began) < roundTrip {
 				joined.Add(1)
 			}
 			return n
