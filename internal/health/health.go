@@ -123,7 +123,10 @@ func (s *Shard) Judge(primary *Seat, admitting, cutOff bool) {
 		s.State = Whole
 		return
 	}
-	s.Why, s.Remedy = cmp.Or(strings.Join(reasons, "; "), "a replica is lagging"), s.remedy(down, cutOff)
+	if len(reasons) == 0 {
+		reasons = []string{cmp.Or(strings.Join(primary.Lagging, " or "), "a replica") + " is lagging"}
+	}
+	s.Why, s.Remedy = strings.Join(reasons, "; "), s.remedy(down, cutOff)
 }
 
 // problem is what to say after the seat's name, or empty if the seat is well.

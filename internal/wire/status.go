@@ -59,6 +59,8 @@ type Report struct {
 	CaughtUp bool `json:"caught_up"`
 	// Whole says that a primary has two such replicas, neither lagging.
 	Whole bool `json:"whole"`
+	// Lagging names the replicas that a primary has left behind. One may still be fresh enough to read from.
+	Lagging []string `json:"lagging,omitempty"`
 	// Why says what the node is waiting for, and what would end the wait.
 	Why string `json:"why,omitempty"`
 }

@@ -67,9 +67,9 @@ func (s *Seat) Report() wire.Report {
 	}
 	switch {
 	case current.Primary != nil:
-		lagging := s.lagging()
-		if report.Whole = len(lagging) == 0; !s.primary.admitting {
-			report.Why = cmp.Or(report.Why, fmt.Sprintf("no replica is acknowledging writes: check %v", lagging))
+		report.Lagging = s.lagging()
+		if report.Whole = len(report.Lagging) == 0; !s.primary.admitting {
+			report.Why = cmp.Or(report.Why, fmt.Sprintf("no replica is acknowledging writes: check %v", report.Lagging))
 		}
 	case current.Replica != nil:
 		report.Staleness, _ = s.replica.staleness()
