@@ -1,6 +1,6 @@
 # Runs of release 0.1.0's operations
 
-These runs checked the control plane, upgrades, the operations guide, the chaos command and 256 shards before the first release. They have not been repeated since.
+These runs checked the control plane, upgrades, the operations guide, the chaos command, stalls and 256 shards before the first release. Unless a section says so, they have not been repeated since.
 
 ## Thousands of planned failovers
 
@@ -73,6 +73,56 @@ These ran on AMD EPYC virtual machines.
 | `--seed 91 --duration 10m --sale 30s --hold 1s` | Passed: 664 faults and 315 elections. The longest recovery took 2.9 s. The command held 360 MB by the end, and the folder 750 MB. |
 | `--sale 60s --hold 2s --rate 200`, seeds 801 to 803 for 10 to 12 minutes each, on a busy machine | All passed: 1,429 faults, and 52,536 transfers between shards. The longest recovery took 4.6 s. |
 | `--seed 81 --duration 4m --sale 45s --hold 2s --shards 2 --rate 300`, on two cores, not as root | Passed: 111 faults and 48 elections. |
+
+## Stalls on one machine
+
+These are of 0.1.0 with the expert client, which today takes `--expert`. [Performance](../docs/performance.md#stalls) has the current figures.
+
+The longest wait of any checkout, from its intended start, retries included. 8 shards, 3 routers, 1 ms between zones and 5,000
+requests a second, on a 32-core AMD EPYC virtual machine that ran nothing else. The hottest event's primary is in the lost zone.
+With no fault, the longest checkout took 26 to 47 ms, and the p99 of all requests was 13 to 18 ms.
+
+    zoneproof dev bench --only stalls --side zoneproof --shards 8 --rate 5000 --cores 24 --repeats 1 --duration 2s
+
+| Fault | Times | On surviving routers, ms | On the lost router, ms | p99 while down, ms | p99 while it rejoins, ms |
+|---|---|---|---|---|---|
+| A zone is frozen | 9 | 250 to 368 | 376 to 450 | 13 to 17 | 21 to 33, and once 95 |
+| A zone is cut off | 6 | 244 to 300 | 598 to 700 | 13 to 17 | 21 to 25 |
+| A zone is killed | 6 | 139 to 186 | 120 to 179 | 15 to 16 | 32 to 81 |
+| A primary's node is killed | 3 | 116 to 124 | | | |
+| Its PostgreSQL alone is killed | 3 | 93 to 111 | | | |
+| Every shard is switched over, with no error | 3 | 112 to 135 | | | |
+
+Only the client's own timeout, 300 ms here, moves a checkout off a frozen router. A primary that goes silent while a router of its
+zone still answers is suspected 150 ms later than a lost zone.
+
+A killed zone's return more than doubles the p99. Here its processes start on the cores of the load generator and the delay
+proxy, and share the survivors' disk.
+
+### With few cores to spare
+
+That load leaves most of the cores idle. The backlog of a failover is served only by the capacity that is left over, and a checkout
+that is retried joins its back, so stalls grow with the load. **At 60% of capacity on four cores, they miss the
+[targets](../docs/bench.md#experiments).** An 8-core virtual machine on a shared host, whose speed varied by a third from one minute to the next:
+
+    zoneproof dev bench --only stalls --side zoneproof --shards 2 --cores 4 --repeats 1 --duration 2s
+
+| Longest stall on surviving routers, ms | First run, 7,627 a second | Second run, 7,798 |
+|---|---|---|
+| Zone a, b, c frozen | 933, 1,170, 438 | 420, 383, 363 |
+| Zone a, b, c cut off | 730, 802, 822 | 1,545, 399, 373 |
+| Zone a, b, c killed | 1,524, 312, 327 | 169, 217, 329 |
+| A primary's node killed; its PostgreSQL alone | 259; 354 | 183; 189 |
+| Every shard switched over | 341 | 364 |
+| Worst p99 while a zone rejoins, times the healthy one | 12 | 6.0 |
+
+After 0.1.0, stalls were timed again at 7,000 requests a second, on 4 cores of a 32-core machine whose other cores and disk were kept full. That was before
+[planned failovers](planned-failovers.md) were shortened.
+
+| | 0.1.0 | The later build | Target |
+|---|---|---|---|
+| Longest checkout when a zone freezes, at 7,000 a second, ms | 402 to 438 | 322 to 561 in 17 runs, and 674 to 1,585 in 11, most of those when the machine was busiest | 600: **missed** |
+| The same for a crash; for a planned failover | 161 to 500; 327, 460 | 162 to 302; 434 to 493 | 200; 250: **missed** |
 
 ## 256 shards on 252 machines
 
