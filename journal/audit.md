@@ -129,3 +129,33 @@ and the schema tests' use of `Unmask`. None is looser. With the catalogs' first 
 `TestNoSessionEverSeesPastTheHorizon` failed; the test of a rebuilt primary failed only with it 100,000 transactions further on.
 The chaos log audit excuses a panic over a missing WAL segment if a process with that id ever failed to sync one on a full disk.
 It never forgets the id, so a later panic of that one kind could pass.
+
+## The audit of the release after 0.1.0
+
+These runs used [`dev audit`](../docs/audit.md) and [`dev chaos`](../docs/chaos.md), which are kept in the repository. Each had three shards
+and all kinds of fault, on a busy shared machine, and passed at its first attempt.
+
+| Commit | Checker | Seed | Minutes | Requests | Faults | Violations |
+|---|---|---|---|---|---|---|
+| 6226bde | Audit | 12798 | 3 | 141,540 | 44 | None |
+| 6226bde | Audit | 7466 | 3 | 152,884 | 46 | None |
+| 7f0bc54 | Audit | 6152 | 3 | 153,634 | 46 | None |
+| c5b232f | Audit | 30543 | 3 | 135,048 | 48 | None |
+| 57288bb | Audit | 6917 | 3 | 98,131 | 46 | None |
+| d928268 | Audit | 4565 | 12 | 458,752 | 173 | None |
+| d928268 | Chaos | 762 | 8 | 38,629 checkouts and 193,725 reads | 180 | None; 14 checkouts were given up |
+| 0a8e1dc | Audit | 4913 | 3 | 125,279 | 39 | None |
+| 0a8e1dc | Chaos | 4913 | 2 | 9,963 checkouts and 49,970 reads | 50 | None |
+
+0a8e1dc differs from d928268 only in how `status` names a lagging replica. Separate clients, which are not kept, probed 6226bde where those checkers don't reach:
+
+| What | Result |
+|---|---|
+| Shared replica reads with different roles, settings and tokens, and with clocks, through switchovers and kills | No wrong answer. The router counted 13,810 reads that joined another |
+| A queue with `SKIP LOCKED`, batch deletes and a reference table, through 13 faults | 454 claims, 3,437 deleted rows and 876 writes were each applied once, and the copies agreed. All 3 switchovers that were tried under this load before the faults failed; the reason was not kept, and may be finding 14 |
+| 65 ways to write or read a row while its part is prepared, such as through partitions, views, policies and cascades | 63 saw the whole commit, and 2 were refused with 0A000 |
+| 132 switchovers under short transactions, and 25 faults amid them | Nothing was lost or repeated. One request in 23,822 got 40001 |
+| 26 shapes of batch statement, on plain and partitioned tables, beside unsharded twins | One got 42601, for a subquery with no columns. d928268 refuses it with 0A000 |
+
+Of the tests that changed from adef6ad to 0a8e1dc, one is looser. When moves for load became rarer on purpose (e873c23), the simulation of even load
+came to require its bound of three fleets in four, where it had been nine in ten, and on busier machines. It checks balance, not safety.
