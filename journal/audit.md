@@ -159,3 +159,6 @@ and all kinds of fault, on a busy shared machine, and passed at its first attemp
 
 Of the tests that changed from adef6ad to 0a8e1dc, one is looser. When moves for load became rarer on purpose (e873c23), the simulation of even load
 came to require its bound of three fleets in four, where it had been nine in ten, and on busier machines. It checks balance, not safety.
+
+The same checker ran for four minutes on 16 shards on separate machines, at d928268, with no control plane. Each zone lost power in turn, and once every node did.
+Clocks jumped by minutes, and zones were cut off both ways and one way, frozen, and slowed. It found no violation in 273,201 requests.
