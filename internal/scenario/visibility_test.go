@@ -56,8 +56,10 @@ func TestWhoSeesPartOfACommitSeesTheRest(t *testing.T) {
 	writer, reader := &client{t, s.Connect(0).PgConn()}, &client{t, s.Connect(1).PgConn()}
 	for n := 1; n <= 20; n++ {
 		committed := writer.send(addSQL(first) + ";" + addSQL(second))
-		for reader.must(readSQL(first)) != fmt.Sprint(n) {
-			require.NoError(t, t.Context().Err())
+		for began := time.Now(); reader.must(readSQL(first)) != fmt.Sprint(n); {
+			if time.Since(began) > patience {
+				require.FailNow(t, "the commit was never seen", "its writer was told %v", (<-committed).err)
+			}
 		}
 		require.Equal(t, fmt.Sprint(n), reader.must(readSQL(second)))
 		require.NoError(t, (<-committed).err)
