@@ -10,9 +10,9 @@ import (
 // Version is the number that ends a Purpose.
 type Version int
 
-// previous has what the last release calls a purpose, where that differs. An
-// upgrade runs both releases side by side, so an endpoint speaks both versions.
-var previous = map[Purpose]Purpose{Queries: "zoneproof-queries/1"}
+// previous has what earlier releases call a purpose, newest first. An upgrade
+// runs two releases side by side, so an endpoint speaks all these versions.
+var previous = map[Purpose][]string{Queries: {"zoneproof-queries/2", "zoneproof-queries/1"}}
 
 // Version returns the number that ends p.
 func (p Purpose) Version() Version {
@@ -22,10 +22,7 @@ func (p Purpose) Version() Version {
 
 // versions lists what a handshake offers for p, with the preferred one first.
 func (p Purpose) versions() []string {
-	if old, ok := previous[p]; ok {
-		return []string{string(p), string(old)}
-	}
-	return []string{string(p)}
+	return append([]string{string(p)}, previous[p]...)
 }
 
 // versionOf asks the handshake. A connection that had none stays within one

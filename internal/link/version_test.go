@@ -26,11 +26,15 @@ func (s *stamp) Decode(data []byte, version link.Version) error {
 func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 	authority, err := creds.NewAuthority("ours")
 	require.NoError(t, err)
-	const old link.Purpose = "zoneproof-queries/1"
+	const first, second link.Purpose = "zoneproof-queries/1", "zoneproof-queries/2"
 	for _, c := range []struct {
 		dials, serves link.Purpose
 		want          link.Version
-	}{{link.Queries, link.Queries, 2}, {old, link.Queries, 1}, {link.Queries, old, 1}} {
+	}{
+		{link.Queries, link.Queries, 3},
+		{second, link.Queries, 2}, {link.Queries, second, 2},
+		{first, link.Queries, 1}, {link.Queries, first, 1},
+	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		ctx, stop := context.WithCancel(t.Context())
@@ -53,7 +57,7 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 		var got stamp
 		require.NoError(t, frame.Decode(&got))
 		require.Equal(t, stamp{c.want, c.want}, got)
-		require.Equal(t, c.want == 2, conn.Speaks(2))
+		require.Equal(t, c.want >= 2, conn.Speaks(2))
 		require.NoError(t, conn.Close())
 		stop()
 		serving.Wait()
