@@ -41,6 +41,7 @@ const (
 
 const (
 	headerBytes = 5
+	statusBytes = 34
 	// A walsender sends 128 kB at a time; a history file grows by a line for each epoch.
 	maxMessageBytes = 64 << 20
 	bufferBytes     = 32 << 10
@@ -58,6 +59,9 @@ func newMessage(kind byte, values ...uint64) message {
 	}
 	return m
 }
+
+// blankStatus is a replica's status that claims no position, and asks for no reply.
+var blankStatus = message(append(append(order.AppendUint32([]byte{typeCopyData}, 4+statusBytes), copyStatus), make([]byte, statusBytes-1)...))
 
 // is says that the message has a type, and a body of at least some size.
 func (m message) is(kind byte, size int) bool { return m[0] == kind && len(m) >= headerBytes+size }

@@ -117,7 +117,7 @@ func (r *Receiver) note(records *tracker, m message) error {
 }
 
 func (r *Receiver) takeStatus(local *pipe) error {
-	const flushedAt, replayedAt, statusBytes = 9, 17, 34
+	const flushedAt, replayedAt = 9, 17
 	startup, err := local.readStartup()
 	if err != nil {
 		return errors.Join(ErrRestarted, err)
@@ -134,7 +134,7 @@ func (r *Receiver) takeStatus(local *pipe) error {
 		if m.isCopy(copyStatus, statusBytes) {
 			err = r.acknowledge(wal.LSN(m.uint64At(flushedAt)), 0)
 			r.Replayed(wal.LSN(m.uint64At(replayedAt)))
-			// A walsender needs a status only to shut down, and each one wakes it.
+			// Each status would wake the walsender. It needs one to shut down, and else only a Sender.Prod.
 			if !r.takeSolicitation() {
 				continue
 			}

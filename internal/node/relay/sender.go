@@ -28,16 +28,27 @@ type Sender struct {
 
 	probe atomic.Uint64
 	wake  chan struct{}
+	prod  chan struct{}
+	// streaming says that the walsender has begun a stream, and so takes statuses.
+	streaming atomic.Bool
 }
 
 // NewSender makes a sender. Set its functions before Run.
-func NewSender() *Sender { return &Sender{wake: make(chan struct{}, 1)} }
+func NewSender() *Sender {
+	return &Sender{wake: make(chan struct{}, 1), prod: make(chan struct{}, 1)}
+}
 
 // Probe asks the replica to confirm the epoch. It never blocks.
 func (s *Sender) Probe(round uint64) {
 	s.probe.Store(round)
 	chans.Signal(s.wake)
 }
+
+// Prod makes the walsender look for WAL again. It never blocks.
+//
+// A walsender misses a flush that comes between its last look and its sleep, and then sleeps for 10 s.
+// A replica's next status would usually wake it, but receivers hold those back.
+func (s *Sender) Prod() { chans.Signal(s.prod) }
 
 // Run relays until either connection or ctx ends, and closes both. The replica
 // gets all that PostgreSQL sent before it closed its end.
@@ -56,6 +67,7 @@ func (s *Sender) Run(ctx context.Context, replica, postgres net.Conn) error {
 	group.Go(func() error { return s.sendWAL(local, remote) })
 	group.Go(func() error { return s.takeAcks(remote, local) })
 	group.Go(func() error { return s.sendProbes(ctx, remote) })
+	group.Go(func() error { return s.sendProds(ctx, local) })
 	return group.Wait()
 }
 
@@ -69,6 +81,9 @@ func (s *Sender) sendWAL(local, remote *pipe) error {
 		end, err := records.take(m, nil)
 		if err != nil {
 			return err
+		}
+		if m[0] == typeCopyBoth {
+			s.streaming.Store(true)
 		}
 		if end != 0 && !s.Sending(end) {
 			return errors.New("the epoch is over")
@@ -126,6 +141,20 @@ func (s *Sender) sendProbes(ctx context.Context, remote *pipe) error {
 		}
 		if err := remote.write(newMessage(typeProbe, s.probe.Load())); err != nil {
 			return err
+		}
+	}
+}
+
+// sendProds sends the walsender a status, which PostgreSQL ignores between two streams.
+func (s *Sender) sendProds(ctx context.Context, local *pipe) error {
+	for {
+		select {
+		case <-s.prod:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if s.streaming.Load() {
+			_ = local.write(blankStatus) // a walsender that has gone is sendWAL's to report
 		}
 	}
 }

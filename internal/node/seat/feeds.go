@@ -48,6 +48,15 @@ func (p *primary) dropMoved(incarnations [election.Seats]uint32) {
 	}
 }
 
+// prodFeeds wakes the walsenders that may have slept through a flush.
+func (p *primary) prodFeeds(is gate.Progress) {
+	for i := range p.feeds {
+		if f := p.feeds[i].Load(); f != nil && (is.Passed < is.Begun || f.flushed.Load() < uint64(is.Durable)) {
+			f.Prod()
+		}
+	}
+}
+
 // awaitFeeds waits until the relays that run now have ended.
 func (p *primary) awaitFeeds() {
 	for i := range p.feeds {

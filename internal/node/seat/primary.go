@@ -72,6 +72,7 @@ func (p *primary) probe(round uint64) {
 // tick watches the gate and the replicas' lags. The caller holds Seat.mu.
 func (p *primary) tick(lags [2]time.Duration) {
 	p.vitals.tick(p.gate.Progress())
+	p.prodFeeds(p.last)
 	p.admitting = p.established && p.blocked < blockedTicks
 	if p.established && p.blocked >= expiryTicks && p.blocked%idleTicks == 0 {
 		go p.gate.Expire() // waiters must not be called under Seat.mu

@@ -69,7 +69,8 @@ func (s *Seat) Report() wire.Report {
 	case current.Primary != nil:
 		report.Lagging = s.lagging()
 		if report.Whole = len(report.Lagging) == 0; !s.primary.admitting {
-			report.Why = cmp.Or(report.Why, fmt.Sprintf("no replica is acknowledging writes: check %v", report.Lagging))
+			peers := s.self.Peers()
+			report.Why = cmp.Or(report.Why, fmt.Sprintf("no replica is acknowledging writes: check [%s %s]", s.names[peers[0]], s.names[peers[1]]))
 		}
 	case current.Replica != nil:
 		report.Staleness, _ = s.replica.staleness()
