@@ -19,16 +19,27 @@ const root = "../.."
 
 var writtenBy = flag.String("written-by", "", "a `commit` that stands in for each release")
 
-// releases has the commit of each. Its script in testdata writes the data that later builds must open.
-var releases = map[string]string{"0.1.0": "472ba6f83238022faf801acb9f013adbfe3a2533"}
+// release is a commit that users have run. Its script in testdata writes the data that later builds must open.
+type release struct {
+	name, commit string
+	revision     int // of its shards' SQL
+}
+
+var releases = []release{
+	{"0.1.0", "472ba6f83238022faf801acb9f013adbfe3a2533", 1},
+	{"0167ef1", "0167ef17fa0f5ffabd20af761815176a981ec989", 2},
+}
+
+func (r release) script() string { return filepath.Join("testdata", r.name+".sql") }
 
 // eachRelease runs a subtest for each release.
-func eachRelease(t *testing.T, test func(t *testing.T, commit, script string)) {
+func eachRelease(t *testing.T, test func(*testing.T, release)) {
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
 		t.Skip("releases are built from git's history, which this copy lacks")
 	}
-	for name, commit := range releases {
-		t.Run(name, func(t *testing.T) { test(t, cmp.Or(*writtenBy, commit), filepath.Join("testdata", name+".sql")) })
+	for _, r := range releases {
+		r.commit = cmp.Or(*writtenBy, r.commit)
+		t.Run(r.name, func(t *testing.T) { test(t, r) })
 	}
 }
 

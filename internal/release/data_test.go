@@ -27,14 +27,14 @@ const shards, routers = 2, 3
 // Each release is built from its own commit, and writes a cluster that this build must then open.
 func TestThisBuildOpensTheDataOfEachRelease(t *testing.T) {
 	t.Parallel()
-	eachRelease(t, func(t *testing.T, commit, script string) {
-		c := &cluster{t: t, binary: binaryOf(t, commit), dir: t.TempDir()}
-		before := c.write(script)
+	eachRelease(t, func(t *testing.T, r release) {
+		c := &cluster{t: t, binary: binaryOf(t, r.commit), dir: t.TempDir()}
+		before := c.write(r.script())
 		c.down()
 		c.binary = devtest.Binary(t)
 		c.up()
 		c.requireHolds(before)
-		c.requireCarriesOn(before)
+		c.requireCarriesOn(r, before)
 	})
 }
 
@@ -56,10 +56,13 @@ type contents struct {
 	token    string
 }
 
-func (c *cluster) shards() (found [shards]dev.Shard) {
-	var status dev.Status
+func (c *cluster) status() (status dev.Status) {
 	require.NoError(c.t, json.Unmarshal([]byte(run(c.t, c.binary, "dev", "status", "--dir", c.dir, "--json")), &status))
-	for _, p := range status.Processes {
+	return status
+}
+
+func (c *cluster) shards() (found [shards]dev.Shard) {
+	for _, p := range c.status().Processes {
 		if p.Seat != nil {
 			found[p.Shard] = append(found[p.Shard], p)
 		}
@@ -85,11 +88,9 @@ func (c *cluster) up() {
 		assert.True(c.t, cmd.ProcessState.Success(), cmd.ProcessState)
 	})
 	c.t.Cleanup(c.down)
-	c.urls = make([]string, routers)
-	for i := range c.urls {
-		_, err = fmt.Fscanln(urls, &c.urls[i])
-		require.NoError(c.t, err)
-	}
+	_, err = fmt.Fscanln(urls, new(string)) // they are printed once it is ready
+	require.NoError(c.t, err)
+	c.urls = c.status().URLs
 	for _, shard := range c.shards() {
 		require.True(c.t, shard.Whole(), shard)
 	}
@@ -182,7 +183,7 @@ func (c *cluster) requireHolds(before contents) {
 }
 
 // requireCarriesOn uses the old release's SQL schema, sequences and slots.
-func (c *cluster) requireCarriesOn(before contents) {
+func (c *cluster) requireCarriesOn(r release, before contents) {
 	c.query("CREATE TABLE later (k int PRIMARY KEY)")
 	c.query("SELECT zoneproof.shard_table('later', 'k')")
 	c.query("INSERT INTO seats (event_id) SELECT n FROM generate_series(1, 20) n")
@@ -193,6 +194,20 @@ func (c *cluster) requireCarriesOn(before contents) {
 	c.query("ALTER SEQUENCE events_id_seq INCREMENT 1 RESTART 1000")
 	require.ElementsMatch(c.t, []string{"1000", "1001"}, c.query("INSERT INTO events (name) VALUES ('dense'), ('dense') RETURNING id"))
 
+	if r.revision == 1 {
+		c.requireLetters()
+	} else {
+		c.requireIndexAndCopiesCarryOn()
+	}
+
+	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "1")
+	c.query("UPDATE seats SET price = 102")
+	for shard := range shards {
+		require.True(c.t, strings.HasPrefix(c.stream(shard, 102), before.streams[shard]), "shard %d's stream has lost its start", shard)
+	}
+}
+
+func (c *cluster) requireLetters() {
 	// The old index knows no Greek letter, so none is learned until it is built anew.
 	c.query("SET enable_seqscan = off")
 	const greek = "SELECT id FROM events WHERE name LIKE '%λλάδ%'"
@@ -202,10 +217,14 @@ func (c *cluster) requireCarriesOn(before contents) {
 	c.query("CREATE INDEX by_name ON events USING gin (name gin_trgm_ops)")
 	require.Len(c.t, c.query(greek), 20)
 	require.Len(c.t, c.query("SELECT id FROM events WHERE name % 'Ελλάδα'"), 20)
+}
 
-	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "1")
-	c.query("UPDATE seats SET price = 102")
-	for shard := range shards {
-		require.True(c.t, strings.HasPrefix(c.stream(shard, 102), before.streams[shard]), "shard %d's stream has lost its start", shard)
-	}
+// requireIndexAndCopiesCarryOn uses the global index and the reference table that a release made.
+func (c *cluster) requireIndexAndCopiesCarryOn() {
+	c.query("INSERT INTO towns VALUES (3, 'Lund')")
+	c.query("INSERT INTO orders SELECT n, 7, 3 FROM generate_series(21, 40) n")
+	require.Equal(c.t, []string{"21"}, c.query("SELECT count(*) FROM orders WHERE buyer = 7"))
+	c.query("DELETE FROM towns WHERE id = 3")
+	require.Equal(c.t, []string{"1"}, c.query("SELECT count(*) FROM orders WHERE buyer = 7"))
+	require.Equal(c.t, []string{"4"}, c.query("SELECT count(*) FROM towns, zoneproof.shards()"))
 }

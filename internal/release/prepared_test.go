@@ -13,8 +13,8 @@ import (
 // The part holds a lock that the migration needs, and only a router can settle it.
 func TestThisBuildOpensAClusterThatWasStoppedAmidACommit(t *testing.T) {
 	t.Parallel()
-	eachRelease(t, func(t *testing.T, commit, _ string) {
-		c := &cluster{t: t, binary: binaryOf(t, commit), dir: t.TempDir()}
+	eachRelease(t, func(t *testing.T, r release) {
+		c := &cluster{t: t, binary: binaryOf(t, r.commit), dir: t.TempDir()}
 		c.up()
 		run(t, c.binary, "dev", "kill", "--dir", c.dir, "router:0", "router:1", "router:2")
 		primary, _ := c.shards()[1].Primary()
@@ -32,12 +32,12 @@ func TestThisBuildOpensAClusterThatWasStoppedAmidACommit(t *testing.T) {
 // An open transaction puts off the migration of shard 0 alone.
 func TestDDLIsToldToRetryWhileOnlySomeShardsAreMigrated(t *testing.T) {
 	t.Parallel()
-	eachRelease(t, func(t *testing.T, commit, _ string) {
+	eachRelease(t, func(t *testing.T, r release) {
 		u := &upgrade{cluster: &cluster{t: t, binary: filepath.Join(t.TempDir(), "zoneproof"), dir: t.TempDir()}}
 		u.installed = u.binary
-		u.install(binaryOf(t, commit))
+		u.install(binaryOf(t, r.commit))
 		u.up()
-		u.binary = binaryOf(t, commit)
+		u.binary = binaryOf(t, r.commit)
 		for shard := range shards {
 			u.lead(shard, "b")
 		}

@@ -2,6 +2,8 @@ package release
 
 import (
 	"context"
+	"fmt"
+	"path"
 	"strings"
 	"testing"
 
@@ -33,16 +35,31 @@ const ownObjects = `
 	UNION ALL SELECT datctype FROM pg_database
 	ORDER BY 1`
 
-// foundedBy runs the SQL of a release that had no migrations, as its nodes did.
-func foundedBy(t *testing.T, commit string) *pgtest.Primary {
-	sql := `UPDATE pg_database SET datctype = 'C'; SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL founding.format = 1; SET LOCAL founding.prefix = 'zoneproof.tag.1';
+// foundedBy runs the SQL of a release, as its nodes did.
+func foundedBy(t *testing.T, r release) *pgtest.Primary {
+	sql := "CREATE SCHEMA zoneproof; SET LOCAL event_triggers = off; "
+	if r.revision == 1 {
+		sql = "UPDATE pg_database SET datctype = 'C'; "
+	}
+	sql += `SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL founding.format = 1; SET LOCAL founding.prefix = 'zoneproof.tag.1';
 		SET LOCAL founding.shard = 0; SET LOCAL founding.starts = '{"\\x0000000000000000"}'; SET LOCAL founding.owner = shop;
 		SET LOCAL founding.verifier = '` + verifier + "';\n"
-	show := []string{"show"}
-	for name := range strings.FieldsSeq(run(t, "git", "-C", root, "ls-tree", "--name-only", commit, "internal/node/schema/sql/")) {
-		show = append(show, commit+":"+name)
+	folder := r.commit + ":internal/node/schema/sql"
+	names := strings.Fields(run(t, "git", "-C", root, "ls-tree", "-r", "--name-only", folder))
+	for _, pattern := range []string{"begin.sql", "before/*", "[0-9]*", "after/*", "end.sql"} {
+		for _, name := range names {
+			if matches, _ := path.Match(pattern, name); !matches {
+				continue
+			}
+			if strings.Contains(name, "/") && !strings.Contains(name, "/001_") {
+				sql += "INSERT INTO zoneproof.steps VALUES (" + pgsql.Literal(name) + ");\n"
+			}
+			sql += run(t, "git", "show", folder+"/"+name) + "\n;\n"
+		}
 	}
-	sql += run(t, "git", show...)
+	if r.revision > 1 {
+		sql += fmt.Sprintf("INSERT INTO zoneproof.revisions VALUES (%d, 'of the release')", r.revision)
+	}
 	return pgtest.Start(t, pgtest.Options{Setup: func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, sql).Close() }})
 }
 
@@ -52,8 +69,8 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 		one := &topology.Topology{Shards: make([]topology.Shard, 1)}
 		return schema.Install(ctx, conn, schema.Founding{Topology: one, Owner: "shop", Verifier: verifier})
 	}}).Conn(t, postgres.Superuser)
-	eachRelease(t, func(t *testing.T, commit, _ string) {
-		shard := foundedBy(t, commit)
+	eachRelease(t, func(t *testing.T, r release) {
+		shard := foundedBy(t, r)
 		conn := shard.Conn(t, postgres.Superuser)
 		migrated := func() bool {
 			done, err := schema.Migrated(t.Context(), conn)
@@ -78,7 +95,7 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 		require.NoError(t, schema.Migrate(t.Context(), conn), "the code can run again, and the steps don't")
 		require.Empty(t, cmp.Diff(pgtest.Query(t, fresh, ownObjects), pgtest.Query(t, conn, ownObjects)))
 
-		pgtest.Query(t, conn, "UPDATE zoneproof.revisions SET number = number + 1, digest = 'of a later release'")
+		pgtest.Query(t, conn, "UPDATE zoneproof.revisions SET number = number + 10, digest = 'of a later release'")
 		require.True(t, migrated(), "a rollback leaves a later release's SQL alone")
 	})
 }

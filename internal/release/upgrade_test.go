@@ -25,13 +25,14 @@ import (
 // from its own path, where the test puts one build or the other.
 func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 	t.Parallel()
-	eachRelease(t, func(t *testing.T, commit, script string) {
-		released, current := binaryOf(t, commit), devtest.Binary(t)
+	eachRelease(t, func(t *testing.T, r release) {
+		released, current := binaryOf(t, r.commit), devtest.Binary(t)
 		u := &upgrade{cluster: &cluster{t: t, binary: filepath.Join(t.TempDir(), "zoneproof"), dir: t.TempDir()}}
 		u.installed = u.binary
 		u.install(released)
-		before := u.write(script)
+		before := u.write(r.script())
 		u.binary = released
+		u.wakeWalsendersOf(released)
 		u.query("CREATE TABLE tallies (k int PRIMARY KEY, n int)")
 		u.query("SELECT zoneproof.shard_table('tallies', 'k')")
 		u.query("INSERT INTO tallies SELECT k, 0 FROM generate_series(1, 20) k")
@@ -43,7 +44,11 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 			u.dev("start", "control")
 			u.lead(0, "a")
 			u.exercise("one primary of each build")
-			u.refuses(0, "SELECT zoneproof.global_index('tallies', 'n')")
+			if r.revision == 1 {
+				u.refuses(0, "SELECT zoneproof.global_index('tallies', 'n')")
+			} else {
+				u.writeIndexAndCopies()
+			}
 			u.dev("kill", "node:0a")
 			u.exercise("the release has taken over from a new primary that died")
 			u.dev("start", "node:0a")
@@ -56,15 +61,19 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 			u.replace("a", released, "b")
 			u.lead(1, "a")
 			u.exercise("a zone is rolled back, and leads a shard")
-			u.requireIndexHolds()
-			u.requireCopiesHold()
+			if r.revision == 1 {
+				u.requireIndexHolds()
+				u.requireCopiesHold()
+			} else {
+				u.writeIndexAndCopies()
+			}
 			require.Eventually(t, u.controlSeesAll, controltest.Patience, 100*time.Millisecond)
 		})
 		t.Logf("the longest stall, with routers and a primary killed: %v", report.Stall.Longest())
 		u.replace("a", current, "b")
 		u.binary = current
 		u.connect(0)
-		u.requireCarriesOn(before)
+		u.requireCarriesOn(r, before)
 	})
 }
 
@@ -177,6 +186,14 @@ func (u *upgrade) exercise(when string) {
 		u.query("INSERT INTO seats (event_id) VALUES ($1)", 100+u.tally)
 		u.query("COMMIT")
 		u.requireTally()
+	}
+}
+
+// writeIndexAndCopies is for a release that has both, through each router.
+func (u *upgrade) writeIndexAndCopies() {
+	for router := range routers {
+		u.connect(router)
+		u.requireIndexAndCopiesCarryOn()
 	}
 }
 
