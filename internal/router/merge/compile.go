@@ -58,7 +58,7 @@ type compiler struct {
 // Compile cuts a SELECT, or the EXPLAIN of one, into steps that suit the execution's keys.
 func Compile(x *Execution) (*Query, error) {
 	c, q := &compiler{Execution: x}, &Query{}
-	node, err := c.parseFaithfully()
+	node, err := c.parse()
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func Compile(x *Execution) (*Query, error) {
 		return nil, errTooComplex
 	}
 	c.dropSchemas(node)
-	if err := c.expandViews(node); err != nil {
+	if err := c.expandViews(node, 0); err != nil {
 		return nil, err
 	}
 	if err := c.joinSequences(node); err != nil {
@@ -90,21 +90,16 @@ func Compile(x *Execution) (*Query, error) {
 	return q, nil
 }
 
-// parseFaithfully makes sure that the statement survives being written out again.
-func (c *compiler) parseFaithfully() (*pg.Node, error) {
+// parse fails at once for a statement that could not be written out again.
+func (c *compiler) parse() (*pg.Node, error) {
 	node, err := c.Planner.Parse(c.SQL)
 	if err != nil {
 		return nil, err
 	}
-	forgetLocations(node)
-	sql, err := c.deparse(node)
-	if err != nil {
+	if _, err := c.deparse(node); err != nil {
 		return nil, err
 	}
-	again, err := c.Planner.Parse(sql)
-	if forgetLocations(again); err != nil || !proto.Equal(node, again) {
-		return nil, errSyntax
-	}
+	forgetLocations(node)
 	return node, nil
 }
 
@@ -131,12 +126,17 @@ func checkMergeable(node *pg.Node) (err error) {
 func (c *compiler) deparse(node *pg.Node) (string, error) {
 	sql, err := plan.Deparse(node)
 	if err != nil {
-		return "", errSyntax
+		return "", err
 	}
-	if c.tried += max(len(sql), minTextBytes); c.tried > maxTriedBytes {
-		return "", errTooComplex
+	return sql, c.spend(max(len(sql), minTextBytes))
+}
+
+// spend counts work against the budget of one statement, as so many bytes of text.
+func (c *compiler) spend(bytes int) error {
+	if c.tried += bytes; c.tried > maxTriedBytes {
+		return errTooComplex
 	}
-	return sql, nil
+	return nil
 }
 
 // routeOf returns the plan of a query whose shards' rows add up to its own, or nil.

@@ -25,7 +25,7 @@ type Filled struct {
 // Fill rewrites a statement whose plan has MayFill. It returns nil if that can't help.
 func Fill(x *Execution) (*Filled, error) {
 	f := &filler{compiler: compiler{Execution: x}}
-	node, err := f.parseFaithfully()
+	node, err := f.parse()
 	if err != nil {
 		return nil, err
 	}

@@ -35,10 +35,7 @@ func countNames(query proto.Message) map[string]int {
 // is gathered becomes a subquery, which has no schema.
 func (c *compiler) dropSchemas(query *pg.Node) {
 	others, tables := countNames(query), map[string]*catalog.Relation{}
-	var ctes []string
-	for _, stmt := range find[*pg.SelectStmt](query) {
-		ctes = append(ctes, withNames(stmt)...)
-	}
+	ctes := allWithNames(query)
 	for _, table := range find[*pg.RangeVar](query) {
 		name, relation := table.GetRelname(), c.Planner.Table(c.Scope, table)
 		if table.GetAlias() == nil && relation != nil && !mentions(table, ctes) && cmp.Or(tables[name], relation) == relation {

@@ -14,10 +14,7 @@ const furthestSQL = `SELECT s.last_value, s.log_cnt, s.is_called FROM zoneproof.
 
 // joinSequences makes a query read each interleaved sequence as one.
 func (c *compiler) joinSequences(query *pg.Node) (err error) {
-	var ctes []string
-	for _, stmt := range find[*pg.SelectStmt](query) {
-		ctes = append(ctes, withNames(stmt)...)
-	}
+	ctes := allWithNames(query)
 	walk(query, func(m proto.Message) bool {
 		item, _ := m.(*pg.Node)
 		name := item.GetRangeVar()

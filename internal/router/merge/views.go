@@ -5,25 +5,41 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/router/plan"
 )
 
 // expandViews puts its query in the place of each view whose shards' rows don't add up to its own.
 // A view reads its tables with its owner's privileges and policies, so this is only for the owner.
-func (c *compiler) expandViews(query *pg.Node) (err error) {
-	var ctes []string
-	for _, stmt := range find[*pg.SelectStmt](query) {
-		ctes = append(ctes, withNames(stmt)...)
-	}
-	walk(query, func(m proto.Message) bool {
-		if item, ok := m.(*pg.Node); ok && err == nil && item.GetRangeVar() != nil && !mentions(item, ctes) {
-			err = c.expandView(item)
+// Depth is that of the query in the whole statement.
+func (c *compiler) expandViews(query *pg.Node, depth int) (err error) {
+	ctes := allWithNames(query)
+	var visit func(m proto.Message, depth int)
+	visit = func(m proto.Message, depth int) {
+		switch item, _ := m.(*pg.Node); {
+		case err != nil:
+		case depth > plan.MaxTreeDepth:
+			err = errTooComplex
+		case item.GetRangeVar() == nil:
+			plan.EachChild(m, func(child proto.Message) { visit(child, depth+1) })
+		case !mentions(item, ctes):
+			err = c.expandView(item, depth)
 		}
-		return err == nil
-	})
+	}
+	visit(query, depth)
 	return err
 }
 
-func (c *compiler) expandView(item *pg.Node) error {
+// allWithNames lists the WITH queries at every level of a tree.
+func allWithNames(tree proto.Message) (names []string) {
+	for _, stmt := range find[*pg.SelectStmt](tree) {
+		names = append(names, withNames(stmt)...)
+	}
+	return names
+}
+
+// A definition names each relation with its schema, so no WITH query around it can take one's place.
+func (c *compiler) expandView(item *pg.Node, depth int) error {
 	name := item.GetRangeVar()
 	view := c.Planner.Table(c.Scope, name)
 	if view == nil || view.Definition == "" || view.Owner != c.Scope.Role {
@@ -32,13 +48,19 @@ func (c *compiler) expandView(item *pg.Node) error {
 	if plain, err := c.routeOf(newSelect(nil, item)); plain != nil || err != nil {
 		return err
 	}
+	if err := c.spend(len(view.Definition)); err != nil {
+		return err
+	}
 	definition, err := c.Planner.Parse(view.Definition)
 	if err != nil {
 		return errSyntax
+	}
+	if err := checkMergeable(definition); err != nil {
+		return err
 	}
 	forgetLocations(definition)
 	renamed := name.GetAlias().GetColnames()
 	columns := slices.Concat(renamed, dotted(view.Columns[min(len(renamed), len(view.Columns)):]...))
 	item.Node = subquery(definition.GetSelectStmt(), aliasOf(name), columns...).GetNode()
-	return nil
+	return c.expandViews(definition, depth+2)
 }

@@ -52,7 +52,7 @@ func planAdditions(n names, stmt *pg.AlterTableStmt) (_ *Additions, refusal erro
 		}
 		x.commands = append(x.commands, i)
 		// With its length, a cast would cut what an assignment refuses.
-		cast := &pg.TypeCast{Arg: value, TypeName: &pg.TypeName{Names: column.GetTypeName().GetNames(), ArrayBounds: column.GetTypeName().GetArrayBounds()}}
+		cast := &pg.TypeCast{Arg: value, TypeName: &pg.TypeName{Names: column.GetTypeName().GetNames(), ArrayBounds: column.GetTypeName().GetArrayBounds(), Typemod: -1}}
 		if name := nameOf(cast.GetTypeName().GetNames()).builtin(); name == "bpchar" {
 			cast.TypeName.Names = []*pg.Node{pg.MakeStrNode(systemSchema), pg.MakeStrNode("text")}
 		}

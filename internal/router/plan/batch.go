@@ -111,6 +111,7 @@ func (b *batcher) claim(stmt *pg.SelectStmt, params int) *Claim {
 	find.TargetList, find.LimitCount, find.LockingClause = append(find.TargetList, others.GetTargetList()...), others.GetLimitCount(), nil
 	lock.TargetList, lock.SortClause, lock.LimitCount = others.GetTargetList()[:1], nil, nil
 	read.WhereClause, read.LockingClause, read.LimitCount = chosen.GetWhereClause(), nil, nil
+	lock.LimitOption, read.LimitOption = pg.LimitOption_LIMIT_OPTION_DEFAULT, pg.LimitOption_LIMIT_OPTION_DEFAULT
 	find.WhereClause, lock.WhereClause = both(stmt.GetWhereClause(), others.GetWhereClause()), both(stmt.GetWhereClause(), chosen.GetWhereClause())
 	return &Claim{Limit: b.deparse(limit), Find: b.deparse(find), Lock: b.deparse(lock), Read: b.deparse(read)}
 }

@@ -1,0 +1,63 @@
+package differential
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// These statements reach the shards in words that the router has written.
+func TestRewrittenStatements(t *testing.T) {
+	s := startServers(t, 3)
+	for name, test := range map[string]func(*testing.T, servers){
+		"brackets":      testBrackets,
+		"deep views":    testDeepViews,
+		"WITH in views": testWithInViews,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, s) })
+	}
+}
+
+func testBrackets(t *testing.T, s servers) {
+	w := s.twins(t, "brackets")
+	w.create("CREATE SCHEMA brackets; CREATE TABLE jobs (k bigint PRIMARY KEY, a bool, b bool, at timestamp, prefs jsonb)", "jobs")
+	w.must(`INSERT INTO jobs SELECT g, (ARRAY[true, false, NULL])[g % 3 + 1], (ARRAY[true, false, NULL])[g / 3 % 3 + 1], '2030-01-01', '{"tz": "Asia/Tokyo"}'
+		FROM generate_series(1, 36) g;
+		CREATE VIEW undecided AS SELECT count(*) FROM jobs WHERE (a OR b) IS NULL`)
+	w.sameInOrder(lines(`
+		TABLE undecided
+		SELECT count(*) FROM jobs WHERE (a AND b) IS NOT DISTINCT FROM (a OR b)
+		SELECT k FROM jobs WHERE (a AND b) = ANY ('{false}') ORDER BY k LIMIT 4 FOR UPDATE
+		SELECT k FROM jobs WHERE at AT TIME ZONE (prefs ->> 'tz') > '2020-01-01' ORDER BY k LIMIT 2 FOR UPDATE SKIP LOCKED
+		DELETE FROM jobs WHERE k IN (SELECT k FROM jobs WHERE (a OR b) IS NULL ORDER BY k LIMIT 4) RETURNING k
+		ALTER TABLE jobs ADD made date DEFAULT current_date, ADD CONSTRAINT known CHECK ((k > 0 OR b) IS NOT NULL)
+		SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'known'`)...)
+}
+
+// Each view is shallow enough, but together they would overflow the deparser's stack.
+func testDeepViews(t *testing.T, s servers) {
+	c, source := connect(t, s.URL(0)), "bottom"
+	c.must("CREATE SCHEMA deep; SET search_path = deep; CREATE TABLE bottom (k int); SELECT zoneproof.shard_table('bottom', 'k')")
+	var views strings.Builder
+	for i := range 14 {
+		fmt.Fprintf(&views, "CREATE VIEW v%d AS SELECT (SELECT max(k) FROM %s)%s AS k;", i, source, strings.Repeat(" + 1", 450))
+		source = fmt.Sprint("v", i)
+	}
+	c.must(views.String())
+	assert.Equal(t, "54001", c.do(request{sql: "TABLE " + source}).Code)
+	c.must("DROP SCHEMA deep CASCADE")
+}
+
+func testWithInViews(t *testing.T, s servers) {
+	w := s.twins(t, "withs")
+	w.create("CREATE SCHEMA withs; CREATE TABLE sales (k bigint PRIMARY KEY, shop int, price int)", "sales")
+	w.must(`INSERT INTO sales SELECT g, g % 3, g FROM generate_series(1, 12) g;
+		CREATE VIEW totals AS SELECT shop, sum(price) FROM sales GROUP BY shop;
+		CREATE VIEW large AS WITH totals AS (SELECT shop, sum(price) FROM sales WHERE price > 6 GROUP BY shop) SELECT * FROM totals;
+		CREATE VIEW both_totals AS WITH totals AS (SELECT shop, sum * 2 AS sum FROM totals) TABLE totals UNION ALL TABLE withs.totals;
+		CREATE VIEW stacked AS TABLE totals;
+		CREATE RECURSIVE VIEW steps (n) AS SELECT min(k) FROM sales UNION ALL SELECT n + 1 FROM steps WHERE n < 3`)
+	w.same("TABLE large", "TABLE both_totals", "TABLE steps", "WITH totals AS (SELECT 1), sales AS (SELECT 2) TABLE stacked")
+}
