@@ -44,6 +44,7 @@ func (j *job) streamCopy() {
 	var feeding sync.WaitGroup
 	start := sync.OnceFunc(func() { feeding.Go(func() { j.upload(b, uploads, over) }) })
 	stop := sync.OnceFunc(func() { close(over) })
+	defer stop()
 	err := b.SendUnsynced(stepPart)
 	var message backend.Message
 	for err == nil && b.Pending() {
@@ -61,6 +62,7 @@ func (j *job) streamCopy() {
 	}
 	if stop(); err != nil {
 		b.Terminate()
+		b.StopWriting()
 	}
 	if feeding.Wait(); err != nil {
 		j.lose(err, message.Label)

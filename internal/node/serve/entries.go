@@ -100,26 +100,9 @@ func (j *job) secureEntries() bool {
 			}
 		}
 		p.provisional = true // no client sees it
-		j.ask(p)
+		if !j.ask(p, true) && j.ok() {
+			j.refuse(wire.Aborted, "a shard that keeps part of a global index does not answer")
+		}
 	}
 	return j.ok()
-}
-
-// ask sends a reply that lists entries, and waits until they are durable.
-func (j *job) ask(p *parcel) {
-	j.mu.Lock()
-	j.resume = nil // it would be for a pause that was canceled
-	j.mu.Unlock()
-	j.release(p)
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.waitForClient(false, func() bool { return j.resume != nil || j.canceled })
-	switch {
-	case j.aborted != "":
-		j.refuse(wire.Aborted, j.aborted)
-	case j.canceled:
-		j.fail(canceledError)
-	case j.resume.Skip:
-		j.refuse(wire.Aborted, "a shard that keeps part of a global index does not answer")
-	}
 }

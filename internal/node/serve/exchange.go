@@ -65,16 +65,19 @@ func (j *job) take(message backend.Message) {
 	case kind == 'Z' || kind == 'S' || kind == 'A' || !j.ok():
 	case label == stepPart || label == guardedPart || (label == columnsPart && kind == 'T'):
 		j.show(message)
-		// Only after a row, so that a guard can still take back a step's end.
-		if (kind == 'D' || kind == 'd') && len(j.output) >= partBytes {
-			j.flush()
-		}
 	case label == guardPart && kind == 'C':
 		j.settled = len(j.output)
 	case label == checkPart && kind == 'D':
 		j.wrote = schema.Wrote(message.Body()[firstValue:])
+	case label == endPart && kind == 'C' && bytes.HasPrefix(message.Body(), []byte("ROLLBACK")):
+		j.mayEnd = false
+		j.fail(failedTransactionError)
 	case label == endPart && kind == 'C':
 		j.ended = true
+	}
+	// Never after a step's end, which a guard or a failed commit may take back.
+	if len(j.output) >= partBytes && j.ok() && !j.endsInTag {
+		j.flush()
 	}
 }
 
@@ -83,6 +86,7 @@ func (j *job) show(message backend.Message) {
 		j.output = make([]byte, 0, outputBytes)
 	}
 	j.output = append(j.output, message.Bytes...)
+	j.endsInTag = strings.IndexByte("CIs", message.Type()) >= 0
 	j.showsValues = j.showsValues || strings.IndexByte("DdNS", message.Type()) >= 0
 	if message.Label != guardedPart {
 		j.settled = len(j.output)
@@ -130,7 +134,7 @@ func (j *job) takeNotice(message backend.Message) {
 	}
 	j.show(message)
 	// The statement may run for long yet, and a notice is often its progress.
-	if !j.backend.Buffered() || len(j.output) >= partBytes {
+	if !j.backend.Buffered() {
 		j.flush()
 	}
 }
@@ -156,36 +160,30 @@ func (j *job) lose(err error, reached backend.Label) {
 	if reason == "" {
 		reason = "the connection to the shard's PostgreSQL was lost"
 	}
+	if j.mayEnd && !j.ended && reached < endPart && j.backend.DiedWriting() {
+		j.mayEnd = false
+	}
 	switch oversized := j.server.config.Oversized; {
 	case j.ended:
 	case (!j.mayEnd || errors.Is(err, backend.ErrNotSent)) && oversized != nil && oversized(j.backend.PID()):
 		j.mayEnd = false
 		j.fail(newError(programLimitExceeded, "the transaction wrote more WAL than a shard keeps for its change stream",
 			"Split it into smaller transactions, or raise max_slot_wal_keep_size."))
-		j.dropBackend()
+		j.dropsBackend = true
 	case errors.Is(err, backend.ErrNotSent):
 		j.mayEnd, j.retry = false, true
 		j.refuse(wire.Aborted, reason)
-	case errors.Is(err, backend.ErrTooLarge) && reached < endPart:
-		// PostgreSQL is blocked on this message, and dies before it goes on.
-		j.mayEnd = false
-		j.fail(newError(programLimitExceeded, fmt.Sprintf("a row or message is larger than %d MiB", wire.MaxMessageBytes>>20),
-			"Read a large value in pieces, with substring()."))
-		j.dropBackend()
-	case errors.Is(err, backend.ErrNoRoom) && reached < endPart:
-		j.mayEnd = false
-		j.refuse(wire.Aborted, err.Error())
 	case j.mayEnd && !j.onReplica():
 		j.refuse(wire.InDoubt, reason)
+	case errors.Is(err, backend.ErrTooLarge):
+		j.fail(newError(programLimitExceeded, fmt.Sprintf("a row or message is larger than %d MiB", wire.MaxMessageBytes>>20),
+			"Read a large value in pieces, with substring()."))
+		j.dropsBackend = true
+	case errors.Is(err, backend.ErrNoRoom):
+		j.refuse(wire.Aborted, err.Error())
 	case j.failure == copyError:
-		j.dropBackend()
+		j.dropsBackend = true
 	default:
 		j.refuse(wire.Aborted, reason)
 	}
-}
-
-// dropBackend leaves the transaction failed for good, savepoints and all.
-func (j *job) dropBackend() {
-	j.stopRunning()
-	j.returnBackend()
 }

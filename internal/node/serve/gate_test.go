@@ -117,14 +117,17 @@ func TestTheEndOfAnEpoch(t *testing.T) {
 }
 
 func TestACrashIsNotTheApplicationsError(t *testing.T) {
-	n := startNode(t, 4)
+	n := startNode(t, 8)
+	n.awaitJudge()
 	holder := n.begin(block)
 	holder.do(wire.Stay, query("LOCK t"))
 	staying := n.begin(block).send(wire.Stay, increment(1))
 	committing := n.begin().send(wire.Commit, query("UPDATE t SET n = 5"))
-	n.awaitLockWaiters(2)
+	apart := n.begin().send(wire.Commit, increment(1)) // the commit of a declared write waits for its steps
+	n.awaitLockWaiters(3)
 	n.pg.Server.Kill()
 	require.Empty(t, staying.expect(wire.Aborted).Data)
+	require.Empty(t, apart.expect(wire.Aborted).Data)
 	require.Empty(t, committing.expect(wire.InDoubt).Data)
 	holder.send(wire.Commit).expect(wire.Aborted)
 	n.begin().send(wire.Commit, increment(1)).expect(wire.Unavailable)

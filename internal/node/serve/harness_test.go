@@ -63,7 +63,7 @@ func twoShards() *topology.Topology {
 	return layout
 }
 
-func startNode(t testing.TB, maxBackends int) *node {
+func startNode(t testing.TB, maxBackends int, options ...func(*serve.Config)) *node {
 	t.Helper()
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
@@ -78,7 +78,11 @@ func startNode(t testing.TB, maxBackends int) *node {
 	}})
 	n.admin = n.pg.Conn(t, postgres.Superuser)
 	n.seat = newSeat(t, n.pg)
-	n.server = serve.New(serve.Config{Seat: n.seat, Postgres: n.pg, Topology: store, MaxBackends: maxBackends, Log: pgtest.Logger(t)})
+	config := serve.Config{Seat: n.seat, Postgres: n.pg, Topology: store, MaxBackends: maxBackends, Log: pgtest.Logger(t)}
+	for _, option := range options {
+		option(&config)
+	}
+	n.server = serve.New(config)
 	ctx, stop := context.WithCancel(context.Background())
 	n.ctx = ctx
 	n.work.Go(func() { n.server.Run(ctx) })
@@ -104,6 +108,12 @@ func (n *node) awaitValue(want, sql string) {
 	for deadline := time.Now().Add(patience); n.value(sql) != want; time.Sleep(5 * time.Millisecond) {
 		require.True(n.t, time.Now().Before(deadline), "%s never gave %s", sql, want)
 	}
+}
+
+// awaitJudge returns once the node sends a commit together with steps that don't declare a write.
+func (n *node) awaitJudge() {
+	n.t.Helper()
+	require.Eventually(n.t, func() bool { return n.server.HasJudged(n.currentStatus().Catalog) }, patience, time.Millisecond)
 }
 
 func (n *node) awaitLockWaiters(count int) {

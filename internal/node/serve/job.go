@@ -39,13 +39,17 @@ type progress struct {
 	// showsValues says that the output has had rows, notices or settings.
 	showsValues bool
 	// settled is how much of output no guard can take back.
-	settled  int
-	streamed bool // some output has left
+	settled int
+	// endsInTag says that the output's last message ends a statement.
+	endsInTag bool
+	streamed  bool // some output has left
 	// failure is the application's error, and refusal an end that is not its fault.
 	failure *pgproto3.ErrorResponse
 	refusal *refusal
 	// retry says that the refusal is due to this backend alone.
 	retry bool
+	// dropsBackend leaves the transaction failed for good, savepoints and all.
+	dropsBackend bool
 	// discards says that the request drops the backend's plans, unless an error comes first.
 	discards bool
 	// mayEnd says that PostgreSQL may have run the commit or prepare, and ended
@@ -91,6 +95,7 @@ func (j *job) refuseUnserved() {
 }
 
 func (j *job) run() {
+	defer j.survive()
 	j.drew = j.drew || flagsOf(j.Steps)&(wire.Draws|wire.Unkeyed) != 0
 	switch {
 	case !j.ok():
@@ -100,6 +105,9 @@ func (j *job) run() {
 		j.latched(j.execute)
 	case j.End != wire.Rollback || len(j.Steps) > 0:
 		j.fail(failedTransactionError)
+	}
+	if j.dropsBackend {
+		j.returnBackend()
 	}
 	if j.failure != nil && j.refusal == nil {
 		j.blameCatalog()
@@ -202,6 +210,9 @@ func (j *job) execute() {
 	tame := j.server.isTame(j.Request)
 	j.needsReset = j.needsReset || !tame
 	checkable := j.queueSteps()
+	if !j.ok() { // a streamed COPY has run already
+		return
+	}
 	request := queued{
 		end: j.End, flags: flagsOf(j.Steps), maintenance: j.maintenance, ownBegin: j.open.Begin != "", onReplica: j.onReplica(),
 		pending: b.Pending(), checkable: checkable, newlyCached: j.cached != cached,
@@ -327,6 +338,11 @@ func (j *job) noteEnd() {
 func (j *job) reply() *parcel {
 	p := j.parcel(j.output, wire.Done)
 	switch p.Standing = j.standing; {
+	case j.mayEnd && !j.ok() && !j.onReplica(): // whatever went wrong, only proof clears mayEnd
+		p.Data, p.Outcome, p.Reason = nil, wire.InDoubt, "the shard lost track of its commit"
+		if j.refusal != nil {
+			p.Reason = j.refusal.reason
+		}
 	case j.refusal != nil:
 		p.Data, p.Outcome, p.Reason = nil, j.refusal.outcome, j.refusal.reason
 	case j.failure != nil:

@@ -74,14 +74,16 @@ func (j *job) latched(steps func()) {
 		return
 	}
 	s, pid := j.server, j.backend.PID()
+	defer func() {
+		// A statement whose locks were lost has skipped its rows.
+		if s.latches.set(s.own, j.duty, schema.Clear, pid, -1) != nil && j.resumed {
+			j.refuse(wire.Aborted, reasonUnpaused)
+		}
+	}()
 	if s.latches.set(s.own, j.duty, schema.Shut, pid, 1) != nil {
 		j.refuse(wire.Aborted, reasonUnpaused)
 	} else {
 		steps()
-	}
-	// A statement whose locks were lost has skipped its rows.
-	if s.latches.set(s.own, j.duty, schema.Clear, pid, -1) != nil && j.resumed {
-		j.refuse(wire.Aborted, reasonUnpaused)
 	}
 }
 
@@ -95,29 +97,45 @@ func (j *job) pause() {
 	standing.Paused = true
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
-	j.release(p)
-
-	j.mu.Lock()
-	for j.aborted == "" && !j.canceled && j.resume == nil {
-		j.mu.Unlock()
-		<-j.wake
-		j.mu.Lock()
-	}
 	step := schema.Skip
-	if j.resumed = j.resume != nil && !j.resume.Skip; j.resumed {
+	if j.resumed = j.ask(p, false); j.resumed {
 		step = schema.Open
 	}
-	if j.canceled { // or a skip might be taken for the statement's result
-		j.fail(canceledError)
-	}
-	j.resume = nil
-	j.mu.Unlock()
 	if j.server.latches.set(j.server.own, j.duty, step, j.backend.PID(), 0) != nil {
 		j.abort(reasonUnpaused)
 	}
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)
 	}
+}
+
+// ask sends a reply that a Resume answers, and reports whether that said to go on. If none
+// does, the job has failed or is refused. Idle says that the wait counts as the client's.
+func (j *job) ask(p *parcel, idle bool) (goOn bool) {
+	j.mu.Lock()
+	j.resume = nil // links keep their order, so it came too late for an earlier question
+	j.mu.Unlock()
+	j.release(p)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	answered := func() bool { return j.resume != nil || j.canceled }
+	if idle {
+		j.waitForClient(false, answered)
+	}
+	for j.aborted == "" && !answered() {
+		j.mu.Unlock()
+		<-j.wake
+		j.mu.Lock()
+	}
+	switch {
+	case j.aborted != "":
+		j.refuse(wire.Aborted, j.aborted)
+	case j.canceled:
+		j.fail(canceledError)
+	default:
+		return !j.resume.Skip
+	}
+	return false
 }
 
 func (p *peer) onResume(resume *wire.Resume) error {

@@ -14,11 +14,12 @@ func (f *Fleet) CanPause(shards []int) bool {
 	})
 }
 
-// Resume ends the pause of the outstanding request's statement.
+// Resume ends the pause of the outstanding request's statement. A Cancel has done that
+// already, and a node of an earlier release would keep a late Resume for the next pause.
 func (s *Stream) Resume(skip bool) {
 	s.link.mu.Lock()
 	defer s.link.mu.Unlock()
-	if s.outstanding {
+	if s.outstanding && !s.canceled {
 		s.link.conn.Send(wire.KindResume, wire.Resume{Stream: s.id, Skip: skip})
 	}
 }

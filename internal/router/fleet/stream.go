@@ -50,6 +50,7 @@ type Stream struct {
 	// outstanding says that the last request has no outcome yet, and last that
 	// its outcome will end the stream.
 	outstanding, last bool
+	canceled          bool // the last request was
 	sent              waits.Moment
 	over              error
 	// leaves is when a read that may linger is due to be sent.
@@ -93,7 +94,7 @@ func (s *Stream) Send(r *wire.Request) error {
 	}
 	s.committing = r.End == wire.Commit && !s.OnReplica()
 	s.setOutstanding(true)
-	s.last, r.Stream = r.End != wire.Stay, s.id
+	s.last, s.canceled, r.Stream = r.End != wire.Stay, false, s.id
 	// Sending under the lock keeps streams in order, and a Cancel behind its request.
 	if !s.board(r) {
 		l.conn.SendWithin(s.lingerFor(r), wire.KindRequest, r)
@@ -260,6 +261,7 @@ func (s *Stream) Cancel() {
 	defer s.link.mu.Unlock()
 	if s.outstanding {
 		s.goAlone()
+		s.canceled = true
 		s.link.conn.Send(wire.KindCancel, wire.Cancel{Stream: s.id})
 	}
 }

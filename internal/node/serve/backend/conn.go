@@ -58,6 +58,7 @@ type Conn struct {
 	status    byte
 	idleSince time.Time
 	share     share
+	unread    unread
 
 	pipeline
 }
@@ -152,9 +153,11 @@ func (c *Conn) read() ([]byte, error) {
 	case size < headerBytes:
 		return nil, fmt.Errorf("a message of %d bytes is malformed", size)
 	case size > wire.MaxMessageBytes:
+		c.unread = unread{header[0], size}
 		return nil, ErrTooLarge
 	case size > readBytes:
 		if err := c.share.reserve(c.spec.Postgres, size); err != nil {
+			c.unread = unread{header[0], size}
 			return nil, err
 		}
 		bytes := make([]byte, size)

@@ -3,6 +3,7 @@ package backend
 import (
 	"encoding/binary"
 	"net"
+	"time"
 )
 
 // The messages that end the data of a COPY FROM STDIN.
@@ -39,3 +40,6 @@ func (c *Conn) EndCopy(end string) {
 	c.writing.Wait()
 	_, _ = c.raw.Write([]byte(end + "S\x00\x00\x00\x04" + stayAwake))
 }
+
+// StopWriting fails every write from now on. A backend whose output nobody reads takes no more input.
+func (c *Conn) StopWriting() { _ = c.raw.SetWriteDeadline(time.Now()) } // it fails only once writes do

@@ -12,7 +12,7 @@ import (
 
 const (
 	// LargeBytes is the size past which a message needs room. It has that until
-	// the next one is read. No socket holds so much, so PostgreSQL waits meanwhile.
+	// the next one is read.
 	LargeBytes = 1 << 20
 	roomBytes  = 2 * wire.MaxMessageBytes
 	roomWait   = 2 * time.Second

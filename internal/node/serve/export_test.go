@@ -1,0 +1,7 @@
+package serve
+
+// HasJudged reports whether the node has read a version of the catalog. Until then it takes its slowest paths.
+func (s *Server) HasJudged(catalog uint64) bool {
+	judge := s.judge.Load()
+	return judge != nil && judge.catalog == catalog
+}
