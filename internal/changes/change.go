@@ -105,6 +105,17 @@ func (b Batch) Lines() iter.Seq[Line] {
 	}
 }
 
+// Has reports whether a line has this position.
+func (b Batch) Has(position Position) bool {
+	text := position.Append(nil)
+	for line := range b.Lines() {
+		if bytes.Equal(line.PositionText(), text) {
+			return true
+		}
+	}
+	return false
+}
+
 // After drops the lines at or before a position.
 func (b Batch) After(position Position) Batch {
 	text := position.Append(nil)

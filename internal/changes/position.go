@@ -33,6 +33,35 @@ func (p Position) Resume() wal.LSN { return p.Commit + p.Commit%2 }
 // InSnapshot says that p is inside a snapshot, which cannot be resumed.
 func (p Position) InSnapshot() bool { return p.Commit%2 == 1 && p.Ordinal != math.MaxUint32 }
 
+// Records start only at multiples of alignment. So just before one there is a second way to write
+// a position that is Reached, and its Ordinal is free to name a shard. Release 0.1.0 reads it as the same place.
+const (
+	alignment  = 8
+	firstShard = 0xFFFF0000
+)
+
+// IsLine says that p has the form of a line's position, outside a snapshot.
+func (p Position) IsLine() bool { return p.Commit%alignment == 0 && p != Position{} }
+
+// Of returns the same place with its shard's number, if it has such a form.
+func (p Position) Of(shard int) Position {
+	if p.Commit%alignment != alignment-1 || p.InSnapshot() {
+		return p
+	}
+	return Position{Commit: p.Commit - 1, Ordinal: firstShard + uint32(shard)}
+}
+
+// On undoes Of. It fails for a position that names another shard.
+func (p Position) On(shard int) (Position, error) {
+	if p.Commit%alignment != alignment-2 || p.Ordinal < firstShard {
+		return p, nil
+	}
+	if named := int(p.Ordinal - firstShard); named != shard {
+		return Position{}, fmt.Errorf("%w: that is a position of shard %d", ErrRefused, named)
+	}
+	return Reached(p.Commit + 2), nil
+}
+
 // Compare orders positions as their texts sort.
 func (p Position) Compare(q Position) int {
 	return cmp.Or(cmp.Compare(p.Commit, q.Commit), cmp.Compare(p.Ordinal, q.Ordinal))

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/changes"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/postgres"
 )
@@ -135,4 +136,33 @@ func TestStreamSnapshotStartsAgainIfItsPrimaryIsLost(t *testing.T) {
 	}
 	s.insert(1)
 	require.False(t, stream.next().Snapshot)
+}
+
+func TestStreamRefusesAnotherShardsPosition(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	after := func(shard int, position string) answer {
+		return once(t.Context(), s.URL(0), fmt.Sprintf("SELECT * FROM zoneproof.changes(%d, '%s')", shard, position))
+	}
+	insert := func(shard, n int) changes.Position {
+		s.must(fmt.Sprintf("INSERT INTO t VALUES (%d, %d) ON CONFLICT (k) DO UPDATE SET n = excluded.n", s.keyOn(shard), n))
+		stream := s.command("--url", s.URL(0), "--shard", fmt.Sprint(shard))
+		for {
+			if line := stream.next(); strings.Contains(string(line.After), fmt.Sprintf(`"n":%d`, n)) {
+				return line.Position
+			}
+		}
+	}
+	line := insert(0, 1)
+	between := after(0, line.String())
+	for between.value == line.String() {
+		between = after(0, line.String())
+	}
+	// Shard 1 gets further, so that neither position is past its end.
+	for n := 2; insert(1, n).String() < between.value; n++ {
+		s.must(fmt.Sprintf("DO 'BEGIN FOR i IN 1..2000 LOOP UPDATE t SET n = 0 WHERE k = %d; END LOOP; END'", s.keyOn(1)))
+	}
+	for _, position := range []string{line.String(), between.value} {
+		require.NoError(t, after(0, position).err)
+		require.Equal(t, "22023", after(1, position).code(), position)
+	}
 }

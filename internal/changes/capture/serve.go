@@ -49,7 +49,7 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		if err != nil {
 			return err
 		}
-		return c.sendLog(ctx, out, after, c.awaitLines(ctx, after))
+		return c.sendLog(ctx, out, after, true, c.awaitLines(ctx, after))
 	})
 }
 
@@ -70,12 +70,14 @@ func (c *Capture) vet(ctx context.Context, after changes.Position) error {
 }
 
 // sendLog sends all that follows a position, and calls wait at the end of the log.
-func (c *Capture) sendLog(ctx context.Context, out *outlet, after changes.Position, wait func(grown <-chan struct{}) error) error {
+// With checks it refuses the position of a line that the log lacks.
+func (c *Capture) sendLog(ctx context.Context, out *outlet, after changes.Position, checks bool, wait func(grown <-chan struct{}) error) error {
 	reader, err := c.log.Read(after)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = reader.Close() }()
+	reader.Checks = checks
 	for err == nil && ctx.Err() == nil {
 		block, grown, readErr := reader.Next()
 		if errors.Is(readErr, changes.ErrDamaged) {

@@ -19,8 +19,9 @@ import (
 
 const (
 	// An advance reads the WAL again from the start of the oldest open transaction.
-	// The pause after it is this many times what it took.
-	advanceRest = 20
+	// The pause after it is this many times what it took. But the next must read what
+	// is written meanwhile, so with no limit each would be longer than the last.
+	advanceRest, longestRest = 20, 5 * time.Second
 	// What a slot lags, the seat must read again when it takes over. Each advance
 	// also reads a few megabytes twice, from the landmark before the last.
 	advanceBytes = 16 << 20
@@ -127,7 +128,11 @@ func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
 	started := time.Now()
 	err := decode.AdvanceSlot(ctx, t.Postgres.Connect, target)
 	t.advanced = time.Now()
-	return max(syncEvery/2, advanceRest*time.Since(started)), errors.Join(err, t.reinspect(ctx))
+	return restAfter(time.Since(started)), errors.Join(err, t.reinspect(ctx))
+}
+
+func restAfter(advance time.Duration) time.Duration {
+	return min(max(syncEvery/2, advanceRest*advance), longestRest)
 }
 
 // worthAdvancing is for a slot that is not being read, where an advance takes a

@@ -56,8 +56,8 @@ func Print(ctx context.Context, config Config, out io.Writer) error {
 		})
 	}
 	group.Go(func() error { return p.keepSaving(running) })
-	if err = group.Wait(); ctx.Err() != nil && errors.Is(err, ctx.Err()) {
-		err = nil
+	if err = group.Wait(); ctx.Err() != nil && errors.Is(err, ctx.Err()) || errors.Is(err, p.unsynced) {
+		err = nil // the last save reports a failed sync
 	}
 	return errors.Join(err, p.save())
 }
@@ -67,6 +67,9 @@ type printer struct {
 	mu    sync.Mutex // guards out
 	out   io.Writer
 	state *state
+	// unsynced is the first failure to sync the output. Linux reports one only once,
+	// and then drops those pages, so a later sync that succeeds proves nothing.
+	unsynced error
 }
 
 func (p *printer) print(shard int, lines []byte, resume string) error {
@@ -97,11 +100,24 @@ func (p *printer) keepSaving(ctx context.Context) error {
 	return nil
 }
 
-func (p *printer) save() error { return p.state.save(p.syncOutput) }
+func (p *printer) save() error {
+	return p.state.save(func() error {
+		if p.unsynced == nil {
+			p.unsynced = p.syncOutput()
+		}
+		return p.unsynced
+	})
+}
+
+// syncedFile is what syncOutput needs of an os.File.
+type syncedFile interface {
+	Stat() (os.FileInfo, error)
+	Sync() error
+}
 
 // syncOutput makes what was printed durable, if it went to a file.
 func (p *printer) syncOutput() error {
-	file, ok := p.out.(*os.File)
+	file, ok := p.out.(syncedFile)
 	if !ok {
 		return nil
 	}

@@ -5,8 +5,10 @@ package decode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -21,8 +23,12 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// progressEvery paces the blocks that only say how far decoding has come.
-const progressEvery = 100 * time.Millisecond
+const (
+	// progressEvery paces the blocks that only say how far decoding has come.
+	progressEvery = 100 * time.Millisecond
+	// longestRest bounds the time for which a walsender that has slept through a flush goes unnoticed.
+	longestRest = time.Second
+)
 
 // Connect opens a session, as postgres.Instance does.
 type Connect func(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error)
@@ -82,6 +88,11 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 	}
 	if len(results[0].Rows) == 0 {
 		return nil, fmt.Errorf("the slot is gone, or past %s", start)
+	}
+	// A commit is decoded before queries see it, and a replica may have copied lines that it has yet to replay.
+	if rows, err := query(ctx, conn, fmt.Sprintf(
+		"SELECT FROM zoneproof.definitions HAVING coalesce(max(number), 0) < %d", config.From.Definitions)); err != nil || len(rows) > 0 {
+		return nil, errors.Join(fmt.Errorf("definition %d of the tables cannot be read yet", config.From.Definitions), err)
 	}
 	d := &Decoder{config: config, emitted: config.From.Through}
 	d.translator = translator{
@@ -177,8 +188,11 @@ func (d *Decoder) fail(ctx context.Context, body []byte) error {
 }
 
 // rest hands over all that it can, and waits for the walsender.
+//
+// A walsender misses a flush that comes between its last look and its sleep, and sleeps until the next.
+// So one that is silent while it is behind is sent a status, which wakes it and confirms nothing.
 func (d *Decoder) rest() error {
-	var timeout time.Duration
+	timeout := longestRest
 	if !d.inTransaction() {
 		if err := d.flushIfOlder(0); err != nil {
 			return err
@@ -187,7 +201,14 @@ func (d *Decoder) rest() error {
 			timeout = progressEvery
 		}
 	}
-	return d.feed.wait(timeout)
+	err := d.feed.wait(timeout)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	if !d.inTransaction() && d.passed < d.config.Durable() {
+		_ = d.Confirm(0) // either it has statuses to read already, or the next read fails too
+	}
+	return nil
 }
 
 // flushIfOlder emits a block if the last one is older than the pace. No line of

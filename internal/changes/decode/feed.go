@@ -150,7 +150,7 @@ func (f *feed) fill(pace time.Duration) (bool, error) {
 	return true, nil
 }
 
-// wait returns when there is more to read, or after the timeout unless that is zero.
+// wait returns when there is more to read, or with os.ErrDeadlineExceeded after the timeout.
 // To block in the kernel instead would stop a node that runs on one thread.
 func (f *feed) wait(timeout time.Duration) error {
 	polled, err := duplicate(f.raw, true)
@@ -159,7 +159,7 @@ func (f *feed) wait(timeout time.Duration) error {
 	}
 	defer func() { _ = polled.Close() }()
 	raw, err := polled.SyscallConn()
-	if err == nil && timeout > 0 {
+	if err == nil {
 		err = polled.SetReadDeadline(time.Now().Add(timeout))
 	}
 	if err == nil {
@@ -167,9 +167,6 @@ func (f *feed) wait(timeout time.Duration) error {
 			_, err := receive(fd, make([]byte, 1), unix.MSG_PEEK)
 			return !errors.Is(err, unix.EAGAIN)
 		})
-	}
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		return nil
 	}
 	return err
 }

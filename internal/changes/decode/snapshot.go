@@ -9,11 +9,13 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/chans"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
 
@@ -21,6 +23,8 @@ import (
 type Snapshot struct {
 	Through changes.Position
 	conn    *pgconn.PgConn
+	// present is an ordinary session, which sees what has happened since.
+	present *pgconn.PgConn
 }
 
 // TakeSnapshot waits for the transactions that have written to end. Only a new
@@ -30,21 +34,58 @@ func TakeSnapshot(ctx context.Context, connect Connect) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Snapshot{conn: conn}
-	slot := fmt.Sprint("zoneproof_snapshot_", conn.PID())
-	_, err = s.query(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-	created, createErr := s.query(ctx, "CREATE_REPLICATION_SLOT "+slot+" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')")
-	_, dropErr := s.query(ctx, "DROP_REPLICATION_SLOT "+slot)
-	if err := errors.Join(err, createErr, dropErr); err != nil {
+	present, err := connect(ctx, postgres.Superuser, nil)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	s := &Snapshot{conn: conn, present: present}
+	if err := s.begin(ctx); err != nil {
 		return nil, errors.Join(fmt.Errorf("take a snapshot: %w", err), s.Close())
 	}
-	consistent, err := wal.ParseLSN(string(created[0][1]))
-	s.Through = changes.Reached(consistent)
-	return s, err
+	return s, nil
 }
 
-func (s *Snapshot) query(ctx context.Context, sql string) ([][][]byte, error) {
-	results, err := s.conn.Exec(ctx, sql).ReadAll()
+func (s *Snapshot) begin(ctx context.Context) error {
+	slot := fmt.Sprint("zoneproof_snapshot_", s.PID())
+	_, err := query(ctx, s.conn, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+	created, createErr := query(ctx, s.conn, "CREATE_REPLICATION_SLOT "+slot+" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')")
+	_, dropErr := query(ctx, s.conn, "DROP_REPLICATION_SLOT "+slot)
+	if err := errors.Join(err, createErr, dropErr); err != nil {
+		return err
+	}
+	consistent, err := wal.ParseLSN(string(created[0][1]))
+	if err != nil {
+		return err
+	}
+	s.Through = changes.Reached(consistent)
+	return s.awaitCommits(ctx)
+}
+
+// awaitCommits comes before any row is read. A slot's snapshot counts a transaction once
+// its commit is in the WAL, which is before pg_xact has it. A scan that found such a
+// row would take its transaction for aborted, and mark that in the page for good.
+func (s *Snapshot) awaitCommits(ctx context.Context) error {
+	seen, err := query(ctx, s.conn, "SELECT pg_current_snapshot()")
+	if err != nil {
+		return err
+	}
+	// A transaction that runs is either listed, or past the last one that has ended.
+	unfinished := fmt.Sprintf(`SELECT FROM CAST('%s' AS pg_snapshot) AS seen, pg_current_snapshot() AS now
+		WHERE pg_snapshot_xmax(now) < pg_snapshot_xmax(seen)
+			OR EXISTS (SELECT FROM pg_snapshot_xip(now) AS running WHERE pg_visible_in_snapshot(running, seen))`, seen[0][0])
+	for {
+		if rows, err := query(ctx, s.present, unfinished); err != nil || len(rows) == 0 {
+			return err
+		}
+		if !chans.Sleep(ctx, time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+// query returns the rows of the last statement.
+func query(ctx context.Context, conn *pgconn.PgConn, sql string) ([][][]byte, error) {
+	results, err := conn.Exec(ctx, sql).ReadAll()
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +96,9 @@ func (s *Snapshot) query(ctx context.Context, sql string) ([][][]byte, error) {
 func (s *Snapshot) PID() uint32 { return s.conn.PID() }
 
 // Close ends the transaction.
-func (s *Snapshot) Close() error { return s.conn.Close(context.Background()) }
+func (s *Snapshot) Close() error {
+	return errors.Join(s.conn.Close(context.Background()), s.present.Close(context.Background()))
+}
 
 // Emit gives every table's definition and rows. The last line has the position Through.
 func (s *Snapshot) Emit(ctx context.Context, shard int, emit func(changes.Block) error) error {
@@ -89,17 +132,7 @@ func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) err
 	}
 	rows := &copyRows{out: out, layout: d.layout(fields)}
 	for _, leaf := range d.Leaves {
-		command, err := s.copyCommand(ctx, d, leaf)
-		if err != nil {
-			return err
-		}
-		if _, err := s.conn.CopyTo(ctx, rows, command); err != nil {
-			if e, ok := errors.AsType[*pgconn.PgError](err); ok && isRowsFault(e) {
-				return unfit(err)
-			}
-			return err
-		}
-		if _, err := s.query(ctx, "ROLLBACK TO unlocked"); err != nil {
+		if err := s.copyLeaf(ctx, d, leaf, rows); err != nil {
 			return err
 		}
 	}
@@ -109,40 +142,6 @@ func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) err
 // unfit keeps a consumer from starting a snapshot again and again.
 func unfit(err error) error {
 	return fmt.Errorf("%w: %w; update or delete that row to take a snapshot", changes.ErrRefused, err)
-}
-
-// The planner evaluates parts of the expressions of a table's indexes and
-// statistics. This finds those that use anything of the users'.
-const plansUsersCode = `EXISTS (
-	SELECT FROM pg_depend d WHERE d.refobjid >= 16384
-	AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
-	AND (d.classid, d.objid) IN (
-		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = c.oid
-		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = c.oid))`
-
-// copyCommand avoids the planner where it can, since that may run users' code
-// with privilege (rule 18). But only a query can read a generated column.
-func (s *Snapshot) copyCommand(ctx context.Context, d *definition, leaf uint32) (string, error) {
-	rows, err := s.query(ctx, fmt.Sprintf(`SAVEPOINT unlocked; SET LOCAL constraint_exclusion = off;
-		SELECT c.oid::regclass, %s FROM pg_class c WHERE c.oid = %d`, plansUsersCode, leaf))
-	if err != nil || len(rows) == 0 {
-		return "", errors.Join(errors.New("find the table"), err)
-	}
-	table, names := string(rows[0][0]), make([]string, len(d.Columns))
-	for i, c := range d.Columns {
-		names[i] = pgx.Identifier{c.Name}.Sanitize()
-	}
-	list := strings.Join(names, ", ")
-	switch generated := slices.ContainsFunc(d.Columns, func(c definedColumn) bool { return c.Generated }); {
-	case len(names) == 0:
-		return fmt.Sprintf("COPY %s TO STDOUT", table), nil
-	case !generated:
-		return fmt.Sprintf("COPY %s (%s) TO STDOUT", table, list), nil
-	case string(rows[0][1]) == "t":
-		return "", fmt.Errorf("%w: %s has a generated column, and an index or statistics whose expression uses a "+
-			"function or type that is not built in; drop one of the two to take a snapshot", changes.ErrRefused, table)
-	}
-	return fmt.Sprintf("COPY (SELECT %s FROM ONLY %s) TO STDOUT", list, table), nil
 }
 
 // copyRows takes the text format of COPY, one row in each Write.

@@ -242,3 +242,26 @@ func TestDamageIsNeverServed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, between(at(14, 3), 30), positions)
 }
+
+func TestNoReaderCrossesAHole(t *testing.T) {
+	for name, damage := range map[string]func(path string) error{
+		"missing":            os.Remove,
+		"empty":              func(path string) error { return os.Truncate(path, 0) },
+		"cut between blocks": func(path string) error { return os.Truncate(path, int64(changes.HeaderBytes+len(transaction(8)))) },
+	} {
+		for _, after := range []changes.Position{{}, origin.Through, at(10, 1)} {
+			dir := t.TempDir()
+			require.NoError(t, filled(t, dir, 30).Close())
+			paths, _ := segments(t, dir)
+			require.NoError(t, damage(paths[1]))
+			log := open(t, dir)
+
+			positions, err := read(log, after)
+			require.Error(t, err, name)
+			require.Equal(t, between(after, len(positions)/3), positions, name)
+			positions, err = read(log, changes.Position{})
+			require.NoError(t, err)
+			require.Equal(t, between(at(14, 3), 30), positions, name)
+		}
+	}
+}

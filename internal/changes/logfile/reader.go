@@ -17,6 +17,9 @@ var ErrNotBegun = errors.New("this seat has no change log yet")
 // Reader follows a log. It holds nothing back: one that falls behind the limits
 // gets changes.ErrGone.
 type Reader struct {
+	// Checks makes Next fail on passing the position of a line that the log doesn't have.
+	Checks bool
+
 	log   *Log
 	after changes.Position
 
@@ -27,6 +30,8 @@ type Reader struct {
 	block   changes.Block
 	// through is the tip of the last block, whether or not that was returned.
 	through changes.Position
+	// continues says that the next block opens a segment, and must repeat that tip.
+	continues bool
 }
 
 // Read starts after a position, or at the oldest line for the zero position. The
@@ -41,8 +46,9 @@ func (l *Log) Read(after changes.Position) (*Reader, error) {
 	if next == 0 && after != (changes.Position{}) {
 		return nil, l.gone()
 	}
-	r := &Reader{log: l, after: after, buffer: bufio.NewReaderSize(nil, 32<<10)}
-	return r, r.open(l.segments[max(next-1, 0)])
+	first := l.segments[max(next-1, 0)]
+	r := &Reader{log: l, after: after, through: first.floor, buffer: bufio.NewReaderSize(nil, 32<<10)}
+	return r, r.open(first)
 }
 
 // gone needs mu.
@@ -91,6 +97,14 @@ func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
 			return nil, nil, errors.Join(fmt.Errorf("%s at byte %d: %w", r.file.Name(), r.offset, err), r.log.condemn(r.segment.number))
 		}
 		tip := r.block.Tip()
+		if r.continues && tip.Through != r.through {
+			gap := fmt.Errorf("%w: the log lacks what lies between %s and %s", changes.ErrGone, r.through, tip.Through)
+			return nil, nil, errors.Join(gap, r.log.condemn(r.segment.number-1))
+		}
+		r.continues = false
+		if r.Checks && r.after.IsLine() && r.startsInside() && !r.block.Batch().Has(r.after) {
+			return nil, nil, fmt.Errorf("%w: no line has the position %s; is it another shard's?", changes.ErrRefused, r.after)
+		}
 		r.offset, r.through = r.offset+int64(r.block.Size()), tip.Through
 		if !r.after.Before(tip.Through) {
 			continue
@@ -103,12 +117,15 @@ func (r *Reader) Next() (changes.Block, <-chan struct{}, error) {
 	}
 }
 
+func (r *Reader) startsInside() bool {
+	return r.through.Before(r.after) && r.after.Before(r.block.Tip().Through)
+}
+
 func (r *Reader) readBlock() (err error) {
 	if r.block, err = changes.ReadHeader(r.buffer, r.block); err != nil {
 		return err
 	}
-	startsInside := r.through.Before(r.after) && r.after.Before(r.block.Tip().Through)
-	if r.block.Size() > changes.SmallBytes && !startsInside {
+	if r.block.Size() > changes.SmallBytes && !r.startsInside() {
 		return r.block.SkipBody(r.buffer)
 	}
 	r.block, err = r.block.ReadBody(r.buffer)
@@ -140,6 +157,7 @@ func (r *Reader) advance() (<-chan struct{}, error) {
 		r.extend(l.segments[i])
 		return nil, nil
 	case i+1 < len(l.segments):
+		r.continues = true
 		return nil, r.open(l.segments[i+1])
 	}
 	return l.changed, nil

@@ -98,7 +98,7 @@ func (f *Feed) start(shard int, after string) (*reader, error) {
 	if shards := len(f.server.fleet.Topology().Shards); shard < 0 || shard >= shards {
 		return nil, failure(codeBadArgument, "", "no shard %d: the shards are 0 to %d", shard, shards-1)
 	}
-	request, err := requestAfter(after)
+	request, err := requestAfter(shard, after)
 	if err != nil {
 		return nil, explain(shard, after, err)
 	}
@@ -110,7 +110,7 @@ func (f *Feed) start(shard int, after string) (*reader, error) {
 	return f.readers[shard], nil
 }
 
-func requestAfter(after string) (changes.Request, error) {
+func requestAfter(shard int, after string) (changes.Request, error) {
 	if after == "" || after == calls.Snapshot {
 		return changes.Request{Snapshot: after == calls.Snapshot}, nil
 	}
@@ -121,7 +121,8 @@ func requestAfter(after string) (changes.Request, error) {
 	if position.InSnapshot() {
 		return changes.Request{}, fmt.Errorf("%w: it goes on only in the session that began it, within %s", errSnapshotLost, idleLimit)
 	}
-	return changes.Request{After: position}, nil
+	position, err = position.On(shard)
+	return changes.Request{After: position}, err
 }
 
 const (

@@ -25,6 +25,7 @@ var errIdle = errors.New("the consumer has stopped asking")
 
 // reader holds what a follower has fetched, until the consumer asks for it.
 type reader struct {
+	shard int
 	// given is the last position that the consumer was given. It is the session's.
 	given string
 	idle  *time.Timer
@@ -39,7 +40,7 @@ type reader struct {
 }
 
 func startReader(s *Server, shard int, after string, request changes.Request) *reader {
-	r := &reader{given: after, done: make(chan struct{}), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
+	r := &reader{shard: shard, given: after, done: make(chan struct{}), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	r.idle = time.AfterFunc(idleLimit, func() {
 		r.stop(errIdle)
@@ -122,6 +123,10 @@ func (r *reader) next(ctx context.Context) (lines []byte, position string, err e
 	}
 	batch := r.take()
 	if batch.Through != (changes.Position{}) {
+		// It must not sort before the last line of a snapshot, which has the plain form.
+		if marked := batch.Through.Of(r.shard); marked != batch.Through && !batch.Has(batch.Through) {
+			batch.Through = marked
+		}
 		r.given, err = batch.Through.String(), nil
 	}
 	return batch.Text, r.given, err

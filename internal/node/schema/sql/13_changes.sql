@@ -9,6 +9,26 @@ BEGIN
     ON CONFLICT (relid) DO UPDATE SET measured = false;
 END $$;
 
+-- A value of a type such as regclass is stored as a number, and read as the present name of
+-- an object. This gives those names for the objects that can change, and null for other types.
+CREATE OR REPLACE FUNCTION zoneproof.names_in(type_name name) RETURNS jsonb
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+DECLARE
+    catalog regclass := '{"regclass": "pg_class", "regtype": "pg_type", "regproc": "pg_proc", "regprocedure": "pg_proc",
+        "regoper": "pg_operator", "regoperator": "pg_operator", "regrole": "pg_authid", "aclitem": "pg_authid",
+        "regnamespace": "pg_namespace", "regconfig": "pg_ts_config", "regdictionary": "pg_ts_dict",
+        "regcollation": "pg_collation"}'::jsonb ->> type_name;
+    names jsonb;
+BEGIN
+    IF catalog IS NOT NULL THEN
+        EXECUTE format($q$ SELECT jsonb_build_object('names', coalesce(jsonb_object_agg(o.oid, id.identity), '{}'))
+            FROM %s o, pg_identify_object(o.tableoid, o.oid, 0) AS id
+            WHERE (o.oid >= 16384 OR o.oid = 2200) AND coalesce(id.schema, '') !~ '^(pg_toast|pg_temp_[0-9]+|zoneproof)$' $q$,
+            catalog) INTO names; -- 2200 is the schema public
+    END IF;
+    RETURN names;
+END $$;
+
 -- How to_jsonb takes apart these types, and each that they hold, however deep.
 CREATE OR REPLACE FUNCTION zoneproof.shapes_of(types oid[]) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -28,12 +48,13 @@ BEGIN
             'delimiter', CASE WHEN t.typname IN ('int2vector', 'oidvector') THEN ' ' ELSE t.typdelim::text END)
         WHEN t.typtype = 'c' THEN (
             SELECT jsonb_build_object('width', count(*), 'fields',
-                coalesce(jsonb_agg(jsonb_build_object('name', attname, 'type', atttypid::bigint) ORDER BY attnum), '[]'))
+                coalesce(jsonb_agg(jsonb_build_object('number', attnum, 'name', attname, 'type', atttypid::bigint) ORDER BY attnum), '[]'))
             FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped)
         WHEN t.typtype = 'e' THEN (
             SELECT jsonb_build_object('labels', coalesce(jsonb_object_agg(e.oid, enumlabel), '{}'))
             FROM pg_enum e WHERE enumtypid = t.oid)
         WHEN t.typtype = 'b' AND t.typname = 'hstore' THEN '{"hstore": true}'
+        WHEN t.oid < 16384 AND t.typname ~ '^(reg|aclitem)' THEN zoneproof.names_in(t.typname)
     END FROM pg_type t WHERE t.oid = used.oid) AS s (shape));
 END $$;
 
@@ -79,11 +100,14 @@ CREATE OR REPLACE FUNCTION zoneproof.looks(facts jsonb) RETURNS jsonb
 IMMUTABLE RETURN jsonb_build_array(facts -> 'shapes', jsonb_array_length(facts -> 'columns'), ARRAY(
     SELECT c - '{type,not_null,generated,default}'::text[] FROM jsonb_array_elements(facts -> 'columns') AS c));
 
--- What a statement did to a table's stored rows.
+-- What a statement did to a table's stored rows. DDL on a type locks no table, so even
+-- an empty one may be getting a row that was written under the type's old shape.
 CREATE OR REPLACE FUNCTION zoneproof.news(was jsonb, facts jsonb) RETURNS jsonb
 STABLE RETURN (
     SELECT jsonb_build_object(
-        'rows_changed', NOT facts -> 'leaves' @> coalesce(was -> 'leaves', '[]') OR coalesce(bool_or(
+        'rows_changed', NOT facts -> 'leaves' @> coalesce(was -> 'leaves', '[]')
+            OR EXISTS (SELECT FROM jsonb_each(was -> 'shapes') AS old WHERE NOT (facts -> 'shapes' -> old.key) @> old.value)
+            OR coalesce(bool_or(
             pg_relation_size(leaf) > 0 AND (leaf IN (SELECT relid FROM zoneproof.rewritten)
                 OR NOT coalesce(was -> 'leaves' @> id AND zoneproof.looks(facts) @> zoneproof.looks(was), false))), false),
         -- For a type that is not built in, to_jsonb would look for a user's cast.
@@ -173,6 +197,18 @@ BEGIN
     END IF;
 END $$;
 
+-- No slot lives for 30 days. The last row keeps the count. The first shows that there has been
+-- a table, and loses its facts, which would otherwise outlast the row that says it was dropped.
+CREATE OR REPLACE FUNCTION zoneproof.prune_definitions() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    long_ago constant timestamptz := now() - interval '30 days';
+BEGIN
+    UPDATE zoneproof.definitions SET facts = NULL WHERE number = 1 AND superseded < long_ago AND facts IS NOT NULL;
+    DELETE FROM zoneproof.definitions
+    WHERE superseded < long_ago AND number > 1 AND number < (SELECT max(number) FROM zoneproof.definitions);
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.record_definitions() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = hex AS $$
@@ -202,9 +238,7 @@ BEGIN
     FROM changed ORDER BY number; -- a dropped table comes first, since another may have its name
 
     DELETE FROM zoneproof.rewritten;
-    -- No slot lives this long. The first row shows that there has been a table, and the last keeps the count.
-    DELETE FROM zoneproof.definitions
-    WHERE superseded < now() - interval '30 days' AND number > 1 AND number < (SELECT max(number) FROM zoneproof.definitions);
+    PERFORM zoneproof.prune_definitions();
     RETURN NULL;
 END $$;
 
@@ -222,4 +256,4 @@ BEGIN
 END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.note_rewrite, zoneproof.note_reshaped, zoneproof.note_filled, zoneproof.bound_rows,
-    zoneproof.record_definitions, zoneproof.record_definitions_now FROM PUBLIC;
+    zoneproof.prune_definitions, zoneproof.record_definitions, zoneproof.record_definitions_now FROM PUBLIC;

@@ -1,0 +1,116 @@
+package decode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/changes"
+)
+
+// ErrOutdated says that a table no longer holds what the snapshot saw of it. A new snapshot can succeed.
+var ErrOutdated = errors.New("DDL has changed the table since the snapshot began")
+
+// A snapshot's queries see the rows of its own moment, but PostgreSQL finds the table,
+// its file and its columns as they are now. So a table is locked, and then compared.
+
+// storageSQL gives what decides which values a COPY of a table reads.
+const storageSQL = `SELECT relfilenode, attnum, attname, atttypid FROM pg_class c
+	LEFT JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped WHERE c.oid = %d ORDER BY attnum`
+
+// lockedSQL says whether a backend has locked one table, and no other of the users'.
+const lockedSQL = `SELECT array_agg(DISTINCT c.oid) = '{%d}' FROM pg_locks JOIN pg_class c ON c.oid = relation
+	WHERE pid = %d AND relkind <> ALL ('{i,I,t}') AND c.oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace`
+
+// The planner evaluates parts of the expressions of a table's indexes and
+// statistics. This finds those that use anything of the users'.
+const plansUsersCodeSQL = `SELECT FROM pg_depend d WHERE d.refobjid >= 16384
+	AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+	AND (d.classid, d.objid) IN (
+		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = %[1]d
+		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = %[1]d)`
+
+// copyLeaf holds the table's lock only meanwhile.
+func (s *Snapshot) copyLeaf(ctx context.Context, d *definition, leaf uint32, rows *copyRows) error {
+	table, err := s.lock(ctx, leaf)
+	if err != nil {
+		return err
+	}
+	command, err := s.copyCommand(ctx, d, leaf, table)
+	if err != nil {
+		return err
+	}
+	if _, err := s.conn.CopyTo(ctx, rows, command); err != nil {
+		if e, ok := errors.AsType[*pgconn.PgError](err); ok && isRowsFault(e) {
+			return unfit(err)
+		}
+		return err
+	}
+	// No lock keeps a schema from being renamed, so the name may have led elsewhere after all.
+	if err := s.requireLocked(ctx, leaf); err != nil {
+		return err
+	}
+	_, err = query(ctx, s.conn, "ROLLBACK TO unlocked; RELEASE unlocked")
+	return err
+}
+
+// lock returns the present name of a table that is stored as the snapshot saw it.
+func (s *Snapshot) lock(ctx context.Context, leaf uint32) (string, error) {
+	names, err := query(ctx, s.present, fmt.Sprintf("SELECT format('%%s.%%I', relnamespace::regnamespace, relname) FROM pg_class WHERE oid = %d", leaf))
+	if err != nil {
+		return "", err
+	}
+	if len(names) == 0 {
+		return "", ErrOutdated
+	}
+	table, storage := string(names[0][0]), fmt.Sprintf(storageSQL, leaf)
+	was, err := query(ctx, s.conn, `SAVEPOINT unlocked; SET LOCAL constraint_exclusion = off;
+		SET LOCAL restrict_nonsystem_relation_kind = 'view, foreign-table'; LOCK ONLY `+table+" IN ACCESS SHARE MODE; "+storage)
+	if err != nil {
+		return "", err
+	}
+	if err := s.requireLocked(ctx, leaf); err != nil {
+		return "", err
+	}
+	is, err := query(ctx, s.present, storage)
+	if err == nil && !reflect.DeepEqual(was, is) {
+		err = ErrOutdated
+	}
+	return table, err
+}
+
+func (s *Snapshot) requireLocked(ctx context.Context, leaf uint32) error {
+	rows, err := query(ctx, s.present, fmt.Sprintf(lockedSQL, leaf, s.PID()))
+	if err == nil && string(rows[0][0]) != "t" {
+		return ErrOutdated
+	}
+	return err
+}
+
+// copyCommand avoids the planner where it can, since that may run users' code
+// with privilege (rule 18). But only a query can read a generated column.
+func (s *Snapshot) copyCommand(ctx context.Context, d *definition, leaf uint32, table string) (string, error) {
+	names := make([]string, len(d.Columns))
+	for i, c := range d.Columns {
+		names[i] = pgx.Identifier{c.Name}.Sanitize()
+	}
+	list := strings.Join(names, ", ")
+	switch {
+	case len(names) == 0:
+		return fmt.Sprintf("COPY %s TO STDOUT", table), nil
+	case !slices.ContainsFunc(d.Columns, func(c definedColumn) bool { return c.Generated }):
+		return fmt.Sprintf("COPY %s (%s) TO STDOUT", table, list), nil
+	}
+	code, err := query(ctx, s.present, fmt.Sprintf(plansUsersCodeSQL, leaf))
+	if len(code) > 0 {
+		err = fmt.Errorf("%w: %s has a generated column, and an index or statistics whose expression uses a "+
+			"function or type that is not built in; drop one of the two to take a snapshot", changes.ErrRefused, table)
+	}
+	return fmt.Sprintf("COPY (SELECT %s FROM ONLY %s) TO STDOUT", list, table), err
+}

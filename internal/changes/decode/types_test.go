@@ -1,0 +1,36 @@
+package decode_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEachChangeOfHowRowsReadAsksForASnapshot(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl("CREATE TYPE pair AS (a text, b text)"), ddl("CREATE TYPE state AS ENUM ('open')"), ddl("CREATE TABLE named ()"),
+		ddl("CREATE ROLE clerk"), ddl("CREATE TABLE pairs (v pair)"), ddl("CREATE TABLE empty (v state)"),
+		ddl("CREATE TABLE tables (v regclass[])"), ddl("CREATE TABLE roles (v regrole)"),
+		"INSERT INTO pairs VALUES ('(x,y)')", "INSERT INTO tables VALUES ('{named}')", "INSERT INTO roles VALUES ('clerk')")
+	for _, step := range []struct{ sql, want string }{
+		{"ALTER TYPE pair DROP ATTRIBUTE b, ADD ATTRIBUTE b text", "public.pairs"},
+		{`DO $$ BEGIN ALTER TYPE pair RENAME ATTRIBUTE a TO c; ALTER TYPE pair RENAME ATTRIBUTE b TO a;
+			ALTER TYPE pair RENAME ATTRIBUTE c TO b; END $$`, "public.pairs"},
+		{"ALTER TYPE state RENAME VALUE 'open' TO 'new'", "public.empty"}, // its first row may be on its way
+		{"ALTER TYPE state ADD VALUE 'sold'", ""},
+		{"ALTER TABLE empty DROP v", ""},
+		{"CREATE TABLE later ()", ""},
+		{"ALTER TABLE later RENAME TO latest", "public.tables"},
+		{"DROP TABLE named", "public.tables"},
+		{"ALTER ROLE clerk RENAME TO usher", "public.roles"},
+	} {
+		var stale []string
+		for _, line := range s.commit(ddl(step.sql)) {
+			if line.Definition.RowsChanged {
+				stale = append(stale, line.Table)
+			}
+		}
+		require.Equal(t, step.want, strings.Join(stale, " "), step.sql)
+	}
+}
