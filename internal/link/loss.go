@@ -7,9 +7,12 @@ import (
 )
 
 // Packets counts those that this end of an Endpoint's connection has sent, and
-// those of them that were lost.
+// those of them that were lost. A connection within one process has none.
 func Packets(conn net.Conn) (sent, lost uint32) {
-	return conn.(abrupt).NetConn().(*socket.Conn).Packets()
+	if secured, ok := conn.(abrupt); ok {
+		return secured.NetConn().(*socket.Conn).Packets()
+	}
+	return 0, 0
 }
 
 // Packets is that of the link's connection.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,7 +33,8 @@ var errFading = errors.New("this router has just stopped hearing from the other 
 
 // readiness says whether clients should be on this router. A slow one steps aside
 // only for ready routers in both other zones that are clearly quicker. So when all
-// are slow or busy alike, or a zone is lost already, all stay.
+// are slow or busy alike, or a zone is lost already, all stay. One that can't reach a
+// live primary steps aside for a ready router that reaches more, so one always stays.
 type readiness struct {
 	nodes    *fleet.Fleet
 	endpoint *link.Endpoint
@@ -56,42 +56,53 @@ func (r *readiness) ready() error {
 	return nil
 }
 
-// lag is this router's as others may count on it, or zero.
-func (r *readiness) lag() time.Duration {
+// fitness is this router's as others may count on it.
+func (r *readiness) fitness() admin.Fitness {
 	if r.ready() != nil {
-		return 0
+		return admin.Fitness{}
 	}
-	return r.nodes.LagAtWorst()
+	primaries, _ := r.nodes.Reach()
+	return admin.Fitness{Lag: r.nodes.LagAtWorst(), Primaries: primaries}
 }
 
 func (r *readiness) run(ctx context.Context) {
-	var others time.Duration
-	var compared, slower time.Time
+	var others admin.Fitness
+	var compared, worse time.Time
 	for ticker := pulse.NewTicker(ctx, compareInterval); chans.Await(ctx, ticker.C); {
-		if time.Since(slower) > asideTime && r.aside.Swap(nil) != nil {
+		if time.Since(worse) > asideTime && r.aside.Swap(nil) != nil {
 			r.log.Info("ready again")
 		}
 		own, stale := r.nodes.Lag(), time.Since(compared) > recompare
-		news := r.aside.Load() == nil && others > 0 && fleet.ClearlySlower(own, others)
-		if !fleet.ClearlySlower(own, 0) || (!stale && !news) {
+		_, stranded := r.nodes.Reach()
+		news := r.aside.Load() == nil && others.Lag > 0 && fleet.ClearlySlower(own, others.Lag)
+		if !stranded && !fleet.ClearlySlower(own, 0) || !stale && !news {
 			continue
 		}
-		others, compared = r.othersLag(ctx), time.Now()
-		// Lag that rises or falls everywhere at once must not look like a difference.
-		if own = min(own, r.nodes.Lag()); others == 0 || !fleet.ClearlySlower(own, others) {
-			continue
-		}
-		why := fmt.Errorf("this router is slow or overloaded: its pings to other zones take %s, and those of routers there %s",
-			own.Round(time.Millisecond), others.Round(10*time.Microsecond))
-		if slower = time.Now(); r.aside.Swap(&why) == nil {
-			r.log.Warn("not ready", "why", why)
+		others, compared = r.askOthers(ctx), time.Now()
+		if why := r.compare(own, others); why != nil {
+			if worse = time.Now(); r.aside.Swap(&why) == nil {
+				r.log.Warn("not ready", "why", why)
+			}
 		}
 	}
 }
 
-// othersLag asks a few routers in each other zone, and returns the greatest lag. That is
-// zero unless one of them is ready in each zone.
-func (r *readiness) othersLag(ctx context.Context) (most time.Duration) {
+// compare says why the other routers would serve better, if they would. Own is this one's lag from before they were asked.
+func (r *readiness) compare(own time.Duration, others admin.Fitness) error {
+	if primaries, stranded := r.nodes.Reach(); stranded && others.Primaries > primaries {
+		return fmt.Errorf("this router reaches %d primaries, and one in another zone reaches %d", primaries, others.Primaries)
+	}
+	// Lag that rises or falls everywhere at once must not look like a difference.
+	if own = min(own, r.nodes.Lag()); others.Lag == 0 || !fleet.ClearlySlower(own, others.Lag) {
+		return nil
+	}
+	return fmt.Errorf("this router is slow or overloaded: its pings to other zones take %s, and those of routers there %s",
+		own.Round(time.Millisecond), others.Lag.Round(10*time.Microsecond))
+}
+
+// askOthers asks a few routers in each other zone. It returns the most primaries that one reaches,
+// and the greatest lag, which is zero unless one of them is ready in each zone.
+func (r *readiness) askOthers(ctx context.Context) (most admin.Fitness) {
 	ctx, cancel := context.WithTimeout(ctx, recompare)
 	defer cancel()
 	var inZone [topology.Zones][]topology.Process
@@ -100,25 +111,29 @@ func (r *readiness) othersLag(ctx context.Context) (most time.Duration) {
 			inZone[p.Zone] = append(inZone[p.Zone], p)
 		}
 	}
-	var lags [topology.Zones][sampled]time.Duration
+	var answers [topology.Zones][sampled]admin.Fitness
 	var asking sync.WaitGroup
 	for zone, routers := range inZone {
 		for i, drawn := range rand.Perm(len(routers))[:min(len(routers), sampled)] {
 			asking.Go(func() {
 				p := routers[drawn]
 				if account, err := admin.AskAccount(ctx, r.endpoint, p.Address, p.Name); err == nil {
-					lags[zone][i] = account.Lag
+					answers[zone][i] = account.Fitness
 				}
 			})
 		}
 	}
 	asking.Wait()
-	for zone := range lags {
-		lag := slices.Max(lags[zone][:])
-		if lag == 0 && len(inZone[zone]) > 0 {
-			return 0
+	everywhere := true
+	for zone := range answers {
+		var lag time.Duration
+		for _, answer := range answers[zone] {
+			lag, most.Primaries = max(lag, answer.Lag), max(most.Primaries, answer.Primaries)
 		}
-		most = max(most, lag)
+		most.Lag, everywhere = max(most.Lag, lag), everywhere && (lag > 0 || len(inZone[zone]) == 0)
+	}
+	if !everywhere {
+		most.Lag = 0
 	}
 	return most
 }

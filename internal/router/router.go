@@ -60,7 +60,7 @@ func Run(ctx context.Context, p *config.Process) error {
 	clients.Colleagues = &frontend.Colleagues{
 		TLS: p.Endpoint.ServerTLS(admin.AccountPurpose, frontend.CancelPurpose, question.Purpose),
 		Answer: func(w io.Writer) error {
-			return admin.WriteAccount(w, nodes, metrics.clients.Clients(), readiness.lag())
+			return admin.WriteAccount(w, nodes, metrics.clients.Clients(), readiness.fitness())
 		},
 		Questions:  func(conn io.ReadWriter) error { return desk.Serve(clientsCtx, conn) },
 		PassCancel: func(ctx context.Context, router int, request []byte) { passCancel(ctx, p, router, request) },

@@ -15,9 +15,10 @@ import (
 const (
 	// switchoverPatience is how long a switchover waits for its moment.
 	switchoverPatience = 10 * time.Second
-	// drainLimit bounds the hold on new transactions while open ones finish.
-	drainLimit = 80 * time.Millisecond
-	retryPause = 250 * time.Millisecond
+	// New transactions are held while open ones finish, at first for firstHold. The
+	// longest hold leaves a request most of rule 13's ten seconds.
+	firstHold, longestHold = 80 * time.Millisecond, 2 * time.Second
+	retryPause             = 250 * time.Millisecond
 	// watchLimit is longer, since transactions take longer while new ones keep coming.
 	watchLimit = 250 * time.Millisecond
 	// After more WAL than this, a checkpoint at full speed could keep commits from
@@ -70,8 +71,11 @@ func (s *Seat) carryOut(ctx context.Context, p *primary, plan plan, drain duty.D
 	p.handover.Lock()
 	defer p.handover.Unlock()
 	prepare := p.prepareOnce(s.routers)
-	for deadline := time.Now().Add(switchoverPatience); ; {
-		err := s.tryHandover(ctx, p, plan, drain, prepare)
+	for hold, deadline := firstHold, time.Now().Add(switchoverPatience); ; {
+		err := s.tryHandover(ctx, p, plan, within(hold, drain), prepare)
+		if plan.asked && errors.Is(err, errStillOpen) {
+			hold = nextHold(ctx, hold, s.routers)
+		}
 		switch {
 		case err == nil:
 			return nil
@@ -96,7 +100,7 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 	}
 	p.gate.Hurry(true)
 	defer p.gate.Hurry(false)
-	resume, err := drainBriefly(ctx, drain)
+	resume, err := drain(ctx)
 	if err != nil {
 		return err
 	}
@@ -110,13 +114,29 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 	return nil
 }
 
-func drainBriefly(ctx context.Context, drain duty.Drain) (resume func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, drainLimit)
-	defer cancel()
-	if resume, err = drain(ctx); err != nil {
-		return nil, errStillOpen
+// within limits the hold of a drain.
+func within(hold time.Duration, drain duty.Drain) duty.Drain {
+	return func(ctx context.Context) (resume func(), err error) {
+		ctx, cancel := context.WithTimeout(ctx, hold)
+		defer cancel()
+		if resume, err = drain(ctx); err != nil {
+			return nil, errStillOpen
+		}
+		return resume, nil
 	}
-	return resume, nil
+}
+
+// nextHold follows one that was too short. It first watches how long the open transactions
+// take, which holds up nobody, so that nobody is held for long in vain.
+func nextHold(ctx context.Context, last time.Duration, routers Routers) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, longestHold)
+	defer cancel()
+	began := time.Now()
+	if routers.Outlast(ctx) != nil {
+		return firstHold
+	}
+	// Transactions that hold another shard may join meanwhile, and then take as long again.
+	return min(2*max(last, time.Since(began)), longestHold)
 }
 
 // preparation comes before each try of one switchover, and reports whether it prepared this one.

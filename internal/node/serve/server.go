@@ -216,6 +216,10 @@ func (s *Server) awaitDrained(ctx context.Context) error {
 	if err := s.Outlast(ctx); err != nil {
 		return err
 	}
+	s.door.Seal()
+	if err := s.Outlast(ctx); err != nil { // those that have joined meanwhile
+		return err
+	}
 	now, _ := s.config.Seat.Current()
 	if now.Primary == nil {
 		return duty.ErrEnded

@@ -21,16 +21,23 @@ const (
 type Account struct {
 	CutOff  bool `json:"cut_off"`
 	Clients int  `json:"clients"`
-	// Lag is the fleet's while the router is ready, and otherwise zero.
-	Lag time.Duration `json:"lag_ns,omitempty"`
+	Fitness
 	// Buffered counts the requests that wait for each shard.
 	Buffered  []int            `json:"buffered"`
 	Failovers []fleet.Failover `json:"failovers"`
 }
 
+// Fitness is what another router weighs before it steps aside. It is zero unless this one is ready.
+type Fitness struct {
+	// Lag is the fleet's.
+	Lag time.Duration `json:"lag_ns,omitempty"`
+	// Primaries counts those that the router is linked to.
+	Primaries int `json:"primaries,omitempty"`
+}
+
 // WriteAccount answers AskAccount.
-func WriteAccount(w io.Writer, f Fleet, clients int, lag time.Duration) error {
-	account := Account{CutOff: f.Contact().Err() != nil, Clients: clients, Lag: lag, Failovers: f.Failovers()}
+func WriteAccount(w io.Writer, f Fleet, clients int, fitness Fitness) error {
+	account := Account{CutOff: f.Contact().Err() != nil, Clients: clients, Fitness: fitness, Failovers: f.Failovers()}
 	for i := range f.Topology().Shards {
 		account.Buffered = append(account.Buffered, f.Shard(i).Buffered)
 	}

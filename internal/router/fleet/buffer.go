@@ -43,7 +43,11 @@ type Ticket struct {
 	Bytes int
 	// Heard is no earlier than the last answer that the request's session had from the shard.
 	Heard time.Time
+	// Joins says that the request's transaction holds another shard.
+	Joins bool
 
+	// held is the start of the last planned failover's hold in which the request was sent.
+	held time.Time
 	// turn is the one in which the request was last given a primary, and
 	// repeats counts how often it has come back within a turn.
 	turn    uint64
@@ -93,6 +97,10 @@ func (f *Fleet) BufferUsed() float64 { return float64(f.buffer.bytes.Load()) / B
 func (f *Fleet) Primary(ctx context.Context, shard int, t *Ticket) (*Stream, error) {
 	s := f.shards[shard]
 	v := s.view.Load()
+	if t.Joins && v.turn == 0 && !v.outage() && !t.held.Equal(v.heldAt) {
+		t.held = v.heldAt // the node may still let it in, to end what waits for it
+		return newStream(v.primary, v.epoch, t), nil
+	}
 	if v.turn == 0 || v.turn == t.turn {
 		var err error
 		if v, err = s.hold(ctx, v, t); err != nil {

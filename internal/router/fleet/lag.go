@@ -23,11 +23,13 @@ const (
 	forgivenPackets, fewPackets, luck = 2, 50, 3
 	// It takes many probes to tell a network that loses a few packets from one that lost one.
 	calmProbes, doubtfulProbes = 1, 8
+	// The shards are split into halves, each measured apart, so that one slow shard leaves a true measure.
+	halves = 2
 )
 
 // Lag is how long a ping has lately taken to the quicker of the other zones, or
 // zero if that is unknown. It grows with all that requests suffer: distance, lost
-// packets, and the wait for this router's CPU. One slow zone elsewhere adds nothing.
+// packets, and the wait for this router's CPU. One slow zone elsewhere adds nothing, nor does one slow shard.
 func (f *Fleet) Lag() time.Duration { return time.Duration(f.lag.Load()) }
 
 // LagAtWorst is Lag if the packets lost so far were few only by luck. Routers that lose
@@ -37,7 +39,7 @@ func (f *Fleet) LagAtWorst() time.Duration { return time.Duration(f.lagAtWorst.L
 // ClearlySlower says that a lag is too far above another for chance, and enough to matter.
 func ClearlySlower(lag, other time.Duration) bool { return lag > 2*other+3*time.Millisecond }
 
-// zoneLag measures the way to one zone.
+// zoneLag measures the way to one zone's nodes, of one half of the shards.
 type zoneLag struct {
 	// conn is the only link that is probed while there is no doubt, so that other nodes may rest.
 	conn    *link.Conn
@@ -61,17 +63,17 @@ type lagTick struct {
 
 // MeasureLag keeps Lag current until ctx ends. Only a router needs that.
 func (f *Fleet) MeasureLag(ctx context.Context) {
-	var zones [topology.Zones]zoneLag
+	var zones [halves * topology.Zones]zoneLag
 	for ctx.Err() == nil {
 		rounds := calmProbes
 		if slices.ContainsFunc(zones[:], func(z zoneLag) bool { return z.doubt > 0 }) {
 			rounds = doubtfulProbes
 		}
 		// Probes that left together would share a packet.
-		for round := range rounds {
-			for zone := range topology.Zone(topology.Zones) {
-				if z := &zones[zone]; zone != f.config.Zone && (round == 0 || z.doubt > 0) {
-					z.probe(func() *link.Conn { return f.anyLink(zone) })
+		for range rounds {
+			for i := range zones {
+				if zone := topology.Zone(i / halves); zone != f.config.Zone {
+					zones[i].probe(func() *link.Conn { return f.anyLink(zone, i%halves) })
 				}
 			}
 			chans.Sleep(ctx, lagInterval/time.Duration(rounds))
@@ -88,10 +90,11 @@ func (f *Fleet) MeasureLag(ctx context.Context) {
 	}
 }
 
-// anyLink returns a link to the zone, at random, or nil.
-func (f *Fleet) anyLink(zone topology.Zone) *link.Conn {
+// anyLink returns a link to the zone and that half of the shards, at random, or nil.
+func (f *Fleet) anyLink(zone topology.Zone, half int) *link.Conn {
 	for i, first := 0, rand.IntN(len(f.shards)); i < len(f.shards); i++ {
-		if l := f.shards[(first+i)%len(f.shards)].view.Load().links[zone]; l != nil {
+		s := f.shards[(first+i)%len(f.shards)]
+		if l := s.view.Load().links[zone]; l != nil && s.index%halves == half {
 			return l.conn
 		}
 	}

@@ -177,6 +177,23 @@ func (f *Fleet) Replica(shard int, t *Ticket) *Stream {
 	return nil
 }
 
+// Reach counts the shards whose primary the router is linked to. Stranded says that it has long
+// had no link to one which a fresh replica shows to be alive.
+func (f *Fleet) Reach() (primaries int, stranded bool) {
+	const lasting = 1500 * time.Millisecond // a replica stays fresh for a second after its primary is lost
+	for _, s := range f.shards {
+		v := s.view.Load()
+		if v.primary != nil {
+			primaries++
+			continue
+		}
+		for zone, status := range v.statuses {
+			stranded = stranded || v.links[zone] != nil && status.Fresh && time.Since(v.lostAt) > lasting
+		}
+	}
+	return primaries, stranded
+}
+
 // Shard is what a router knows of a shard.
 type Shard struct {
 	// Epoch is the highest that the router has heard of.

@@ -8,7 +8,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/catalog"
@@ -43,8 +42,9 @@ type Client struct {
 	onCancel atomic.Pointer[func()]
 }
 
-func newClient(raw net.Conn, large *semaphore.Weighted) *Client {
+func newClient(raw net.Conn, large *room) *Client {
 	c := &Client{raw: raw, address: addressOf(raw.RemoteAddr()), Reader: Reader{large: large}}
+	c.stop = c.StopReading
 	c.use(raw)
 	return c
 }

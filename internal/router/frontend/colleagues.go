@@ -29,12 +29,12 @@ type Colleagues struct {
 	PassCancel func(ctx context.Context, router int, request []byte)
 }
 
-// colleagueTLS returns nil for a client, which leaves it the usual configuration.
-func (s *server) colleagueTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+// colleagueTLS returns nil for a client.
+func (s *server) colleagueTLS(hello *tls.ClientHelloInfo) *tls.Config {
 	if s.Colleagues != nil && len(hello.SupportedProtos) == 1 && slices.Contains(s.Colleagues.TLS.NextProtos, hello.SupportedProtos[0]) {
-		return s.Colleagues.TLS, nil
+		return s.Colleagues.TLS
 	}
-	return nil, nil
+	return nil
 }
 
 func (s *server) answerColleague(c *Client, purpose link.Purpose) error {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 	"pgregory.net/rapid"
 
 	"zoneproof/internal/catalog"
@@ -56,7 +55,7 @@ func TestReaderReturnsWhatTheWriterWrote(t *testing.T) {
 		}
 		require.NoError(t, w.Flush())
 
-		r := Reader{source: iotest.DataErrReader(&stream), large: semaphore.NewWeighted(2 * largeBytes)}
+		r := Reader{source: iotest.DataErrReader(&stream), large: newRoom(2 * largeBytes)}
 		if rapid.Bool().Draw(t, "whole") {
 			r.source = &stream
 		}
@@ -74,7 +73,7 @@ func TestReaderReturnsWhatTheWriterWrote(t *testing.T) {
 }
 
 func TestLargeMessagesShareABudget(t *testing.T) {
-	budget, large := semaphore.NewWeighted(3*largeBytes), message('Q', make([]byte, 2*largeBytes))
+	budget, large := newRoom(3*largeBytes), message('Q', make([]byte, 2*largeBytes))
 	first := Reader{source: bytes.NewReader(large), large: budget}
 	second := Reader{source: bytes.NewReader(bytes.Repeat(large, 2)), large: budget}
 	_, _, err := first.Read()
@@ -90,7 +89,7 @@ func FuzzReader(f *testing.F) {
 	f.Add(append(message('P', []byte("body")), message('S', nil)...))
 	f.Add([]byte{'Q', 0x03, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		r := Reader{source: bytes.NewReader(input), large: semaphore.NewWeighted(largeMessagesBytes)}
+		r := Reader{source: bytes.NewReader(input), large: newRoom(largeMessagesBytes)}
 		for rest := input; ; {
 			buffered := r.Buffered()
 			kind, body, err := r.Read()

@@ -18,7 +18,7 @@ const (
 
 type limits struct {
 	clients int64
-	// connections also counts those in their handshake. Any more are refused unread.
+	// connections also counts those in their handshake. For any more, the oldest of those gives way.
 	connections int64
 }
 

@@ -3,7 +3,6 @@ package frontend
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -72,18 +71,16 @@ func (s *server) answerEncryption(c *Client, code uint32) error {
 	if err := c.Flush(); err != nil {
 		return err
 	}
-	secured := tls.Server(c.raw, s.tls)
-	c.use(secured)
-	return secured.Handshake()
+	_, err := s.secure(c, c.raw)
+	return err
 }
 
 func (s *server) acceptDirectTLS(c *Client) error {
 	if err := c.fill(1); err != nil || c.Reader.buffer[c.start] != tlsHandshakeRecord {
 		return err
 	}
-	secured := tls.Server(replayed{c.raw, c.rest()}, s.tls)
-	c.use(secured)
-	if err := secured.Handshake(); err != nil {
+	secured, err := s.secure(c, replayed{c.raw, c.rest()})
+	if err != nil {
 		return err
 	}
 	state := secured.ConnectionState()

@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/wire"
 )
@@ -42,7 +41,9 @@ type Reader struct {
 	buffer []byte
 	start  int
 
-	large *semaphore.Weighted
+	large *room
+	// stop makes a read of source fail, from any goroutine.
+	stop func()
 	// reserved is what the last message took of large.
 	reserved int64
 }
@@ -61,10 +62,11 @@ func (r *Reader) Read() (kind byte, body []byte, err error) {
 		return kind, nil, r.skip(size, errTooLarge)
 	}
 	if size > largeBytes {
-		if !r.large.TryAcquire(int64(size)) {
+		if !r.large.reserve(int64(size)) {
 			return kind, nil, r.skip(size, errNoRoom)
 		}
 		r.reserved = int64(size)
+		defer r.large.receiving(r)()
 	}
 	body, err = r.take(size)
 	return kind, body, err
@@ -91,7 +93,7 @@ func (r *Reader) header() (kind byte, size int, err error) {
 // release gives up the memory of a large message.
 func (r *Reader) release() {
 	if r.reserved > 0 {
-		r.large.Release(r.reserved)
+		r.large.bytes.Release(r.reserved)
 		r.reserved = 0
 	}
 	if cap(r.buffer) > busyBytes {
@@ -129,6 +131,9 @@ func (r *Reader) fill(n int) error {
 		}
 		got, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 		r.buffer = r.buffer[:len(r.buffer)+got]
+		if r.reserved > 0 {
+			r.large.received(r, got)
+		}
 		if err != nil && len(r.buffer) < n {
 			return err
 		}

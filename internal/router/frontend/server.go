@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
@@ -78,7 +77,8 @@ type server struct {
 	cancels cancelKeys
 	// siblings is nil unless the address is shared.
 	siblings *siblings
-	large    *semaphore.Weighted
+	large    *room
+	lobby    lobby
 
 	connections atomic.Int64
 	// Each session holds closing for reading, and Serve takes it to wait for them.
@@ -92,7 +92,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 	config.Counts = cmp.Or(config.Counts, new(Counts))
 	s := &server{
 		Config: config, session: session, auth: newAuthenticator(config.Identity),
-		limits: limitsFor(wanted, fileLimit()), large: semaphore.NewWeighted(largeMessagesBytes),
+		limits: limitsFor(wanted, fileLimit()), large: newRoom(largeMessagesBytes),
 		tls: &tls.Config{
 			MinVersion:   tls.VersionTLS12,
 			Certificates: []tls.Certificate{config.Identity.Certificate},
@@ -101,7 +101,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 			SessionTicketsDisabled: true,
 		},
 	}
-	s.tls.GetConfigForClient = s.colleagueTLS
 	if s.limits.clients < wanted {
 		s.Log.Info("the limit on open files caps the number of clients", "clients", s.limits.clients)
 	}
@@ -118,21 +117,18 @@ func Serve(ctx context.Context, listener net.Listener, config Config, session Se
 }
 
 func (s *server) serve(ctx context.Context, conn net.Conn) {
-	// A client would repeat whatever set off a bug, on one router after another.
-	defer func() {
-		if cause := recover(); cause != nil {
-			s.Log.Error("a session has crashed; please report this", "cause", cause, "stack", string(debug.Stack()))
-		}
-	}()
+	defer s.survive()
 	client := newClient(conn, s.large)
 	client.Counts = s.Counts
 	defer s.connections.Add(-1)
-	if s.connections.Add(1) > s.limits.connections {
+	if s.connections.Add(1) > s.limits.connections && !s.lobby.evict() {
 		s.Counts.CountError(errFull.Code)
 		client.SendError(errFull)
 		_ = client.Flush() // it is going anyway
 		return
 	}
+	leaveLobby := s.lobby.enter(conn)
+	defer leaveLobby()
 	contact, err := s.greet(ctx, client)
 	if err != nil {
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
@@ -143,6 +139,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 		s.Log.Log(ctx, levelOf(err), "no session for a connection", "from", client.address, "err", err)
 		return
 	}
+	leaveLobby()
 	defer s.leave()
 	defer client.hangUp()
 	defer s.cancels.register(client, s.Index)()
@@ -152,6 +149,14 @@ func (s *server) serve(ctx context.Context, conn net.Conn) {
 	defer context.AfterFunc(contact, func() { end(context.Cause(contact)) })()
 	defer context.AfterFunc(ctx, client.Interrupt)()
 	s.session(ctx, client)
+}
+
+// survive is deferred by each goroutine that reads a client's bytes. The client
+// would repeat whatever set off a bug, on one router after another.
+func (s *server) survive() {
+	if cause := recover(); cause != nil {
+		s.Log.Error("a session has crashed; please report this", "cause", cause, "stack", string(debug.Stack()))
+	}
 }
 
 // levelOf shows an operator the logins that failed, as PostgreSQL does.
@@ -170,7 +175,11 @@ func (s *server) greet(ctx context.Context, client *Client) (contact context.Con
 	}
 	// TLS grows a stack that an idle session would otherwise keep.
 	var handshake sync.WaitGroup
-	handshake.Go(func() { err = s.handshake(ctx, client) })
+	handshake.Go(func() {
+		defer s.survive()
+		err = errCrashed
+		err = s.handshake(ctx, client)
+	})
 	handshake.Wait()
 	if err == nil {
 		err = client.raw.SetDeadline(time.Time{})
@@ -217,6 +226,7 @@ const hintAnotherRouter = "Use another router."
 
 var (
 	errFull     = fatal("53300", "this router has too many clients already", hintAnotherRouter)
+	errCrashed  = fatal("XX000", "the router failed in this connection's handshake", "Its log has the details.")
 	errStopping = fatal("57P03", "this router is stopping", hintAnotherRouter)
 )
 

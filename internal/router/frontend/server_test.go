@@ -91,7 +91,7 @@ func startRouter(t testing.TB, maxClients int) *router {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(t.Context())
 	var serving sync.WaitGroup
-	config := Config{Identity: id, Cluster: r, MaxClients: maxClients, Log: slog.New(slog.DiscardHandler)}
+	config := Config{Identity: id, Cluster: r, MaxClients: maxClients, Ready: func() error { return nil }, Log: slog.New(slog.DiscardHandler)}
 	serving.Go(func() { Serve(ctx, r, config, r.session) })
 	t.Cleanup(serving.Wait)
 	return r

@@ -10,12 +10,14 @@
 //     slow, the best place to wait is the application's own queue.
 //   - Such requests hold at least half of its pool, and little of the rest is free.
 //   - The pool is also used for other shards or keys.
+//   - It is a pool. Clients that connect for each piece of work wait for no connection.
 //
 // The package has no I/O and no clock of its own.
 package share
 
 import (
 	"errors"
+	"math"
 	"net/netip"
 	"sync"
 	"time"
@@ -31,6 +33,8 @@ const (
 	// A key that a lock has stopped ends no requests, so nothing shows that it is slow. Those
 	// that would fill a pool therefore wait for a backend only this long.
 	crowdedPatience = 500 * time.Millisecond
+	// No pool closes a connection this soon as a rule.
+	youth = 10 * time.Second
 )
 
 // The refusals.
@@ -52,7 +56,17 @@ type pool struct {
 	size, busy, stuck int
 	// When a connection last went from one key to another, and from a slow lane to a quick one.
 	varied, mixed time.Time
+	// churn counts the connections that closed in their youth, as of churned. It fades over that time.
+	churn   float64
+	churned time.Time
 }
+
+func (p *pool) churnAt(now time.Time) float64 {
+	return p.churn * math.Exp(-now.Sub(p.churned).Seconds()/youth.Seconds())
+}
+
+// keeps reports whether the connections are kept for reuse, as a real pool's are.
+func (p *pool) keeps(now time.Time) bool { return 2*p.churnAt(now) < float64(p.size) }
 
 // filledBy leaves a lane up to two thirds of a pool that nothing else wants, and half of any.
 func (p *pool) filledBy(connections int) bool {
@@ -64,6 +78,9 @@ func (p *pool) filledBy(connections int) bool {
 type Connection struct {
 	pool          *pool
 	visits, stuck int
+	since         time.Time
+	// Some pools close a connection after any error, so one that may have been refused shows no churn.
+	refused bool
 	// These describe its last request.
 	shard   int
 	key     uint64
@@ -121,7 +138,7 @@ func New(shards int) *Referee {
 func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	p, s := r.poolOf(c, request.Pool), &r.shards[request.Shard]
+	p, s := r.poolOf(now, c, request.Pool), &r.shards[request.Shard]
 	v := Visit{referee: r, connection: c, shard: &s.lanes[request.Kind], kind: request.Kind}
 	if request.Kind == Write && request.Key != 0 {
 		v.keyID = request.Key + request.Statement
@@ -132,8 +149,8 @@ func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, e
 
 	// A failover's backlog is held, however long it is (rule 13).
 	refusable := !s.recovering(now, request.Epoch) && !request.Joins
-	if refusable && slow != nil && slow.visits >= crowd && p.filledBy(p.stuck) && now.Sub(p.mixed) < memory {
-		slow.suspected = now
+	if refusable && slow != nil && slow.visits >= crowd && p.filledBy(p.stuck) && now.Sub(p.mixed) < memory && p.keeps(now) {
+		slow.suspected, c.refused = now, true
 		return Visit{}, refusal
 	}
 	if v.key == nil && v.keyID != 0 {
@@ -142,7 +159,7 @@ func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, e
 	}
 	if v.key != nil {
 		v.key.visits++
-		if refusable && v.key.visits > crowd && p.filledBy(v.key.visits) && now.Sub(p.varied) < memory {
+		if refusable && v.key.visits > crowd && p.filledBy(v.key.visits) && now.Sub(p.varied) < memory && p.keeps(now) {
 			v.Patience = crowdedPatience
 		}
 	}
@@ -197,6 +214,7 @@ func (v *Visit) Leave(now time.Time) {
 			delete(r.keys, v.keyID)
 		}
 	}
+	v.connection.refused = v.Overloaded
 	v.count(-1)
 	*v = Visit{}
 }
@@ -214,7 +232,7 @@ func (v *Visit) count(n int) {
 }
 
 // poolOf moves a connection only between transactions.
-func (r *Referee) poolOf(c *Connection, id PoolID) *pool {
+func (r *Referee) poolOf(now time.Time, c *Connection, id PoolID) *pool {
 	if c.pool != nil && (c.pool.id == id || c.visits > 0) {
 		return c.pool
 	}
@@ -225,14 +243,17 @@ func (r *Referee) poolOf(c *Connection, id PoolID) *pool {
 		r.pools[id] = p
 	}
 	p.size++
-	*c = Connection{pool: p, shard: -1}
+	*c = Connection{pool: p, shard: -1, since: now}
 	return p
 }
 
 // Close forgets a connection, whose visits must have ended.
-func (r *Referee) Close(c *Connection) {
+func (r *Referee) Close(now time.Time, c *Connection) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if p := c.pool; p != nil && !c.refused && now.Sub(c.since) < youth {
+		p.churn, p.churned = p.churnAt(now)+1, now
+	}
 	r.unpool(c)
 }
 

@@ -227,8 +227,42 @@ func TestAStoppedKeysWaitersGetAShortDeadline(t *testing.T) {
 	require.Equal(t, crowdedPatience, visits[15].Patience)
 	for i, c := range a.idle {
 		visits[i].Leave(s.now())
-		s.Close(c)
+		s.Close(s.now(), c)
 	}
 	require.Empty(t, s.keys)
 	require.Empty(t, s.pools)
+}
+
+// Sixteen workers each make a slow request and then a quick one. Only as a pool do they keep each other waiting.
+func TestClientsWithNoPoolAreNeverRefused(t *testing.T) {
+	for _, pooled := range []bool{true, false} {
+		s, refused := newSale(), 0
+		var work func(c *Connection)
+		request := func(c *Connection, shard int, wait time.Duration, then func()) {
+			visit, err := s.Enter(s.now(), c, Request{Shard: shard, Kind: Read, Epoch: 1})
+			if visit.Waited = wait; err != nil {
+				refused++
+			}
+			s.after(wait, func() {
+				visit.Leave(s.now())
+				then()
+			})
+		}
+		work = func(c *Connection) {
+			request(c, 0, 200*ms, func() {
+				request(c, 1+s.random.IntN(shards-1), ms, func() {
+					if !pooled {
+						s.Close(s.now(), c)
+						c = new(Connection)
+					}
+					work(c)
+				})
+			})
+		}
+		for i := range 16 {
+			s.after(time.Duration(i)*12*ms, func() { work(new(Connection)) })
+		}
+		s.run(10*time.Second, func() {})
+		require.Equal(t, pooled, refused > 0, "%d were refused", refused)
+	}
 }

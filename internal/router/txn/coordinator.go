@@ -3,6 +3,7 @@ package txn
 import (
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -70,5 +71,5 @@ func (co *Coordinator) Close() {
 	if co.locks != nil {
 		co.locks.close()
 	}
-	co.referee.Close(&co.pooled)
+	co.referee.Close(time.Now(), &co.pooled)
 }

@@ -25,7 +25,7 @@ func (tx *transaction) joins(p *part) bool {
 func (x *exchange) visit() (err error) {
 	co, p := x.co, x.part
 	p.open.Joins, p.open.Patience = co.Tx.joins(p), 0
-	x.ticket.Heard = co.heard.from(p.shard)
+	x.ticket.Heard, x.ticket.Joins = co.heard.from(p.shard), p.open.Joins
 	if co.Tx.part(p.shard) != p || x.has(wire.DDL) {
 		return nil
 	}

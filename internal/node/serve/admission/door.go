@@ -132,7 +132,8 @@ func (d *Door) Resize(limits Limits) {
 	d.core.limits = limits
 }
 
-// Hold turns away all that wait, and all that come until resume is called.
+// Hold turns away new transactions, waiting or coming, until resume is called. Streams that join
+// one from another shard still enter, since a transaction that is open here may wait for them there.
 func (d *Door) Hold() (resume func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -142,6 +143,13 @@ func (d *Door) Hold() (resume func()) {
 		defer d.mu.Unlock()
 		d.core.holds--
 	})
+}
+
+// Seal makes the present Hold turn away every stream.
+func (d *Door) Seal() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.core.seal()
 }
 
 // Watch notes the places that are taken now, and left counts those of them that

@@ -53,6 +53,26 @@ func TestWaitsEnd(t *testing.T) {
 	})
 }
 
+func TestAHoldLetsTransactionsJoinUntilItIsSealed(t *testing.T) {
+	d := New(Limits{Backends: 8}, noPause)
+	enter := func(joins bool) error {
+		place, err := d.Enter(Ticket{Joins: joins, Patience: time.Hour, Supply: endless{}}, nil)
+		if err == nil {
+			place.Leave()
+		}
+		return err
+	}
+	for range 2 {
+		resume := d.Hold()
+		require.ErrorIs(t, enter(false), ErrHeld)
+		require.NoError(t, enter(true))
+		d.Seal()
+		require.ErrorIs(t, enter(true), ErrHeld)
+		resume()
+		require.NoError(t, enter(true))
+	}
+}
+
 func TestTheLimitHoldsAmongGoroutines(t *testing.T) {
 	const backends = 24
 	d := New(Limits{Backends: backends}, noPause)

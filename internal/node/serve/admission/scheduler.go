@@ -32,7 +32,9 @@ type scheduler struct {
 	pause     time.Duration
 	pulsed    time.Time
 	pulseRoom int
-	holds     int
+	// While there are holds, only streams that join are let in, and none once sealed is set.
+	holds  int
+	sealed bool
 	// open starts to add a backend for a stream. The step opened reports the end.
 	open func(*stream)
 
@@ -58,7 +60,7 @@ func newScheduler(limits Limits, open func(*stream)) *scheduler {
 
 // arrive queues a stream. Its wait ends with a backend, or with an error.
 func (s *scheduler) arrive(now time.Time, st *stream) {
-	if s.holds > 0 {
+	if s.bars(st) {
 		st.decide(ErrHeld)
 		return
 	}
@@ -106,11 +108,24 @@ func (s *scheduler) interrupt(now time.Time, st *stream) {
 	}
 }
 
-// hold turns away all that are queued, and all that arrive until holds is lowered again.
+// hold turns away new transactions, queued or arriving, until holds is lowered again.
 func (s *scheduler) hold() {
+	s.sealed = s.sealed && s.holds > 0
 	s.holds++
+	s.refuseBarred()
+}
+
+// seal extends a hold to streams that join a transaction.
+func (s *scheduler) seal() {
+	s.sealed = true
+	s.refuseBarred()
+}
+
+func (s *scheduler) bars(st *stream) bool { return s.holds > 0 && (s.sealed || !st.Joins) }
+
+func (s *scheduler) refuseBarred() {
 	for _, e := range slices.Clone(s.alarms) {
-		if e.value.state == queued {
+		if e.value.state == queued && s.bars(e.value) {
 			s.refuse(e.value, ErrHeld)
 		}
 	}

@@ -227,6 +227,7 @@ func (w *world) disturb() {
 	switch w.random.IntN(30) {
 	case 0:
 		w.hold()
+		w.seal()
 		require.Zero(w, w.queued)
 		w.after(10*ms, func() { w.holds-- })
 	case 1:
