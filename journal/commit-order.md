@@ -51,9 +51,8 @@ Four cases need more.
   overlooked, and a test then missed a commit in its first round. Failing a later statement with 40001 would spare the wait, but one with no known key could then fail for ever.
 - **A deferred trigger** reads during `PREPARE`. That can't wait for prepared parts, or two transactions that prepare on the same shards would wait for each other. So an empty request waits first.
 
-A request waits as it arrives, and one with several keys again once it has a backend. So only such a request that is already in PostgreSQL, and is slow to take a snapshot, can see a transaction that followed from T under one
-key and miss T under another. It has seen nothing of T itself, and the next request sees all. To close that, commits on one shard would have to wait
-for unrelated prepared parts, at least while any query with no key runs on their table. Nor are the table locks that every read takes prepared: a transaction that only read a second shard would pay for two phases.
+A request waits as it arrives, and one with several keys again once it has a backend. [Later commits wait](bug-request-overtaken-by-a-commit.md) for the parts that overtake it after that, if it names its keys.
+The table locks that every read takes are not prepared: a transaction that only read a second shard would pay for two phases.
 
 ## One statement (rule 20)
 

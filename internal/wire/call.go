@@ -31,6 +31,7 @@ type Call struct {
 	PruneEntries *PruneEntries `cbor:",omitempty"`
 	Statistics   *Statistics   `cbor:",omitempty"`
 	Waiting      *Waiting      `cbor:",omitempty"`
+	Aside        *Aside        `cbor:",omitempty"` // its answer has not passed the gate
 	Blocks       *GetBlocks    `cbor:",omitempty"` // its answer has not passed the gate
 }
 
@@ -49,6 +50,7 @@ type Answer struct {
 	Durable wal.LSN  `cbor:",omitempty"` // covers what Resolve found or Finish did
 	Report  *Report  `cbor:",omitempty"`
 	Watched *Watched `cbor:",omitempty"`
+	Stamp   Stamp    `cbor:",omitempty"` // proposed for a part that is back
 	Blocks  []Block  `cbor:",omitempty"`
 	// Ended says that Decide found the deciding shard's own part no longer prepared.
 	Ended bool `cbor:",omitempty"`

@@ -1,6 +1,7 @@
 package wire
 
 // Waiting tells a node that a stream's transaction waits for a shard, and so is not idle.
+// If the stream has prepared its part, that is no orphan for a while yet. A zero Waiter takes this back.
 type Waiting struct {
 	Stream StreamID
 	Waiter Waiter
@@ -21,4 +22,11 @@ type GetBlocks struct{}
 type Block struct {
 	Blocked uint64
 	By      Waiter
+}
+
+// Aside tells a primary that no request need wait for the part that a stream has prepared, since
+// its transaction is undecided. Back withdraws that for good, and must come before a decision to commit.
+type Aside struct {
+	Stream StreamID
+	Back   bool
 }

@@ -44,16 +44,32 @@ func Decide(ctx context.Context, conn *pgconn.PgConn, d wire.Decision) (commit, 
 	return string(row[0]) == "t", string(row[1]) == "t", nil
 }
 
-// Sweep drops the old decisions to abort that predate every running or prepared
-// transaction. This shard's part is over then, so Decide would refuse to commit. It
-// returns some of the old decisions to commit, which must stay until all parts have.
-func Sweep(ctx context.Context, conn *pgconn.PgConn, age time.Duration) (leftovers []string, err error) {
-	rows, err := query(ctx, conn, `
-		WITH old AS (SELECT gid, commit FROM zoneproof.decisions
-			WHERE pg_catalog.now() OPERATOR(pg_catalog.-) decided OPERATOR(pg_catalog.>) $1::pg_catalog.interval),
-		dropped AS (DELETE FROM zoneproof.decisions d USING old WHERE d.gid OPERATOR(pg_catalog.=) old.gid AND NOT d.commit
-			AND pg_catalog.age(d.xmin) OPERATOR(pg_catalog.>) pg_catalog.age(pg_catalog.xid(pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()))))
-		SELECT gid FROM old WHERE commit ORDER BY gid LIMIT 64`, strconv.FormatInt(age.Milliseconds(), 10)+" ms")
+// Sweeper drops the decisions to abort that nobody can need. The zero value is ready.
+//
+// A decision's own part on this shard began before any part was prepared, and so before the
+// decision. It may have no transaction id until it is prepared, but it has a virtual one. So once all
+// the transactions that ran after a decision have ended, its part is prepared or never will be.
+type Sweeper struct {
+	// aborts were decided before the transactions in running were listed. Both are arrays as text.
+	aborts, running string
+}
+
+// Sweep drops old decisions to abort whose parts on this shard are over, so that Decide would refuse
+// to commit. It returns some of the old decisions to commit, which must stay until all parts have.
+func (s *Sweeper) Sweep(ctx context.Context, conn *pgconn.PgConn, age time.Duration) (leftovers []string, err error) {
+	const old = "pg_catalog.now() OPERATOR(pg_catalog.-) decided OPERATOR(pg_catalog.>) $1::pg_catalog.interval"
+	interval := strconv.FormatInt(age.Milliseconds(), 10) + " ms"
+	rows, err := query(ctx, conn, "SELECT gid FROM zoneproof.decisions WHERE commit AND "+old+" ORDER BY gid LIMIT 64", interval)
+	if err == nil && s.aborts == "" {
+		var row [][]byte // the locks are read after the snapshot is taken
+		if row, err = queryRow(ctx, conn, "SELECT pg_catalog.array_agg(gid), CASE WHEN pg_catalog.count(*) OPERATOR(pg_catalog.>) 0 THEN ARRAY("+runningSQL+") END"+
+			" FROM zoneproof.decisions WHERE NOT commit AND "+old, interval); err == nil {
+			s.aborts, s.running = string(row[0]), string(row[1])
+		}
+	}
+	if err == nil && s.aborts != "" {
+		err = s.dropAborts(ctx, conn)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("sweep old decisions: %w", err)
 	}
@@ -61,6 +77,24 @@ func Sweep(ctx context.Context, conn *pgconn.PgConn, age time.Duration) (leftove
 		leftovers = append(leftovers, string(row[0]))
 	}
 	return leftovers, nil
+}
+
+// runningSQL lists the other transactions of clients' backends.
+const runningSQL = `SELECT virtualxid FROM pg_catalog.pg_locks JOIN pg_catalog.pg_stat_activity USING (pid)
+	WHERE virtualxid IS NOT NULL AND backend_type OPERATOR(pg_catalog.=) 'client backend' AND pid OPERATOR(pg_catalog.<>) pg_catalog.pg_backend_pid()`
+
+// dropAborts looks for prepared parts last, since a part is listed as one before it stops running.
+func (s *Sweeper) dropAborts(ctx context.Context, conn *pgconn.PgConn) error {
+	running, err := query(ctx, conn, runningSQL+" AND virtualxid OPERATOR(pg_catalog.=) ANY ($1)", s.running)
+	if err != nil || len(running) > 0 {
+		return err
+	}
+	_, err = query(ctx, conn, `DELETE FROM zoneproof.decisions d WHERE NOT commit AND gid OPERATOR(pg_catalog.=) ANY ($1)
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_prepared_xacts WHERE gid OPERATOR(pg_catalog.=) d.gid)`, s.aborts)
+	if err == nil {
+		*s = Sweeper{}
+	}
+	return err
 }
 
 // Forget drops a decision, if there is one.
@@ -108,4 +142,27 @@ func ListPrepared(ctx context.Context, conn *pgconn.PgConn) (gids []string, err 
 		gids = append(gids, string(row[0]))
 	}
 	return gids, nil
+}
+
+// ListPreparedBlockers has, for each backend that waits for a prepared transaction, the
+// GIDs of those that hold the lock. It doesn't ask which of them hold it in a harmless mode.
+func ListPreparedBlockers(ctx context.Context, conn *pgconn.PgConn) (map[int][]string, error) {
+	rows, err := query(ctx, conn, `
+		WITH locks AS MATERIALIZED (
+			SELECT *, ROW(locktype, database, relation, page, tuple, virtualxid, transactionid, classid, objid, objsubid)::text AS target
+			FROM pg_catalog.pg_locks)
+		SELECT DISTINCT wanted.pid, part.gid
+		FROM locks wanted JOIN locks held USING (target)
+			JOIN locks own ON own.virtualtransaction = held.virtualtransaction
+			JOIN pg_catalog.pg_prepared_xacts part ON part.transaction = own.transactionid
+		WHERE NOT wanted.granted AND held.pid IS NULL AND own.pid IS NULL AND 0 = ANY (pg_catalog.pg_blocking_pids(wanted.pid))`)
+	if err != nil {
+		return nil, fmt.Errorf("list the waits for prepared transactions: %w", err)
+	}
+	blockers := map[int][]string{}
+	for _, row := range rows {
+		pid, _ := strconv.Atoi(string(row[0])) // PostgreSQL printed it
+		blockers[pid] = append(blockers[pid], string(row[1]))
+	}
+	return blockers, nil
 }

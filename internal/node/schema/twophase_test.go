@@ -63,8 +63,9 @@ func TestADroppedAbortStillStands(t *testing.T) {
 		require.NoError(t, err)
 		return [2]bool{recorded, ended}
 	}
+	var sweeper schema.Sweeper
 	sweep := func() (leftovers []string, kept string) {
-		leftovers, err := schema.Sweep(t.Context(), b.node, 0)
+		leftovers, err := sweeper.Sweep(t.Context(), b.node, 0)
 		require.NoError(t, err)
 		return leftovers, pgtest.Value(t, b.node, "SELECT string_agg(gid, ' ' ORDER BY gid) FROM zoneproof.decisions")
 	}
@@ -72,10 +73,10 @@ func TestADroppedAbortStillStands(t *testing.T) {
 	require.Equal(t, [2]bool{true, false}, decide("won", true))
 	require.NoError(t, schema.Finish(t.Context(), b.node, wire.Decision{GID: "won", Commit: true}))
 
-	// Another shard's part was settled while this one's had yet to be prepared.
-	b.must("BEGIN", "INSERT INTO venues VALUES (2)")
+	// Another shard's part was settled while this one's had yet to be prepared. It has no transaction id until then.
+	b.must("BEGIN", "SELECT pg_advisory_xact_lock(1)")
 	require.Equal(t, [2]bool{false, true}, decide("lost", false))
-	for _, step := range []string{"SELECT 1", "PREPARE TRANSACTION 'lost'"} {
+	for _, step := range []string{"SELECT 1", "INSERT INTO venues VALUES (2)", "PREPARE TRANSACTION 'lost'"} {
 		b.must(step)
 		_, kept := sweep()
 		require.Equal(t, "lost won", kept)

@@ -70,7 +70,27 @@ func (s *Server) mayRunAtOnce(first *wire.Request) bool {
 		return true
 	}
 	current := s.orders.current.Load()
-	return current != nil && current.primary.Epoch() == first.Open.Epoch && first.Cut == nil && current.Arrive(&first.Footprint) == nil
+	return current != nil && current.primary.Epoch() == first.Open.Epoch && first.Cut == nil && !namesSeveralKeys(first) &&
+		current.Arrive(&first.Footprint) == nil
+}
+
+// namesSeveralKeys is false of a request that may use any. Every commit would have to follow the parts that overtake it.
+func namesSeveralKeys(r *wire.Request) bool {
+	return r.Footprint.SeveralKeys() && !r.Footprint.EveryKey()
+}
+
+// arrive returns the wait of a request that has no hold.
+func (j *job) arrive() commits.Wait {
+	var followed commits.Wait
+	if j.used.Add(&j.Footprint); j.End == wire.Commit {
+		if followed = j.order.Follow(&j.used); followed != nil && !j.wrote && !j.mayWrite() {
+			followed = nil
+		}
+	}
+	if j.place != nil && len(j.Steps) > 0 && namesSeveralKeys(j.Request) {
+		j.exposed = j.order.Run(&j.Footprint, func() { j.abort(reasonUnsettled) })
+	}
+	return j.order.Arrive(&j.Footprint).Then(followed)
 }
 
 // awaitCommits holds a request until the commits across shards that it must see are
@@ -97,7 +117,7 @@ func (j *job) awaitCommits() bool {
 		wait = j.hold.Fix(j.Cut.Stamp)
 	default:
 		j.releaseHold()
-		wait = j.order.Arrive(&j.Footprint)
+		wait = j.arrive()
 	}
 	if wait == nil || j.sitOutUsual(wait) {
 		return true
@@ -148,8 +168,10 @@ func (st *stream) releaseHold() (intact bool) {
 	return intact
 }
 
-// noteSnapshot follows the steps of a request with a Cut, or those up to its pause.
+// noteSnapshot follows the steps of a request, or those up to its pause.
 func (j *job) noteSnapshot() {
+	j.exposed.End()
+	j.exposed = nil
 	if j.Cut == nil || j.order == nil || j.standing != nil {
 		return
 	}

@@ -32,9 +32,12 @@ func (p *peer) onCall(life lifetimes, call *wire.Call) {
 		defer p.calls.Add(-1)
 		<-p.ready
 		var answer wire.Answer
-		if call.Waiting != nil {
+		switch {
+		case call.Waiting != nil:
 			p.noteWaiting(call.Waiting)
-		} else {
+		case call.Aside != nil:
+			answer = p.place(call.Aside)
+		default:
 			answer = p.server.answer(life, call)
 		}
 		answer.ID = call.ID

@@ -280,7 +280,7 @@ func (j *job) end(kept []byte, flags wire.StepFlags) {
 	}
 	if j.End == wire.Prepare {
 		j.queueStatement(endPart, "", backend.Statement{SQL: "PREPARE TRANSACTION '" + j.GID + "'"}, nil)
-		j.server.prepared.hold(j.GID, j.peer)
+		j.server.prepared.hold(j.GID, j.peer, j.id)
 	} else {
 		j.queueOwn(endPart, "", schema.Call{SQL: "COMMIT"})
 	}

@@ -11,10 +11,13 @@ import (
 
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wire"
 )
 
-// preparedPatience is how long a live router has to finish what it prepared. DDL
-// waits for the slowest of all shards.
+// wordPatience is how long a part waits for word from a router that speaks for its parts until they are finished.
+const wordPatience = 3 * time.Second
+
+// preparedPatience is how long a router whose link is up has to finish a part that it doesn't speak for.
 func (s *Server) preparedPatience() time.Duration {
 	t, _ := s.config.Topology.Current()
 	return time.Second + time.Duration(len(t.Shards))*10*time.Millisecond
@@ -37,24 +40,71 @@ type preparations struct {
 	primary  duty.Primary
 	promoted time.Time
 	swept    time.Time
+	sweeper  schema.Sweeper
 }
 
 type preparation struct {
-	gid   string
-	owner *peer
-	since time.Time
+	gid    string
+	owner  *peer
+	stream wire.StreamID
+	since  time.Time
+	// heard is when its router last spoke for it, and waiter is what it said. Both are zero if it does not.
+	heard  time.Time
+	waiter wire.Waiter
+	// back says that it can no longer be set aside.
+	back bool
 }
 
-func (ps *preparations) hold(gid string, owner *peer) {
+// hold takes a part as it is prepared.
+func (ps *preparations) hold(gid string, owner *peer, stream wire.StreamID) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.held == nil {
 		ps.held = map[string]preparation{}
 	}
 	if _, ok := ps.held[gid]; !ok {
-		ps.held[gid] = preparation{gid, owner, time.Now()}
+		held := preparation{gid: gid, owner: owner, stream: stream, since: time.Now()}
+		if owner.conn.Speaks(3) {
+			held.heard = held.since
+		}
+		ps.held[gid] = held
 		owner.conn.Watch()
 	}
+}
+
+// renew takes a router's word for the part that one of its streams prepared.
+func (ps *preparations) renew(owner *peer, waits *wire.Waiting) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if held, ok := ps.of(owner, waits.Stream); ok {
+		if held.heard, held.waiter = time.Now(), waits.Waiter; waits.Waiter.Name == 0 {
+			held.heard = time.Time{}
+		}
+		ps.held[held.gid] = held
+	}
+}
+
+// of finds a stream's. The caller holds mu.
+func (ps *preparations) of(owner *peer, stream wire.StreamID) (_ preparation, found bool) {
+	for _, held := range ps.held {
+		if held.owner == owner && held.stream == stream {
+			return held, true
+		}
+	}
+	return preparation{}, false
+}
+
+// waiters has those whose transactions are waiting, by GID.
+func (ps *preparations) waiters() map[string]wire.Waiter {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	waiters := map[string]wire.Waiter{}
+	for gid, held := range ps.held {
+		if held.waiter.Name != 0 {
+			waiters[gid] = held.waiter
+		}
+	}
+	return waiters
 }
 
 // release drops those that match, and reports whether any did.
@@ -90,7 +140,9 @@ func (ps *preparations) list() []string {
 
 // findOrphans needs no gate: all that a router does with one passes it.
 func (s *Server) findOrphans(d *duty.Duty) error {
-	s.prepared.release(func(held preparation) bool { return time.Since(held.since) > s.preparedPatience() })
+	s.prepared.release(func(held preparation) bool {
+		return time.Since(held.since) > s.preparedPatience() && time.Since(held.heard) > wordPatience
+	})
 	if d.Primary != s.prepared.primary {
 		s.prepared.primary, s.prepared.promoted = d.Primary, time.Now()
 	}
@@ -135,7 +187,7 @@ func (s *Server) findLeftovers(d *duty.Duty) error {
 		return nil
 	}
 	leftovers, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) ([]string, error) {
-		return schema.Sweep(ctx, conn, decisionPatience)
+		return s.prepared.sweeper.Sweep(ctx, conn, decisionPatience)
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/admission"
@@ -46,6 +47,9 @@ type stream struct {
 	// order is nil but on a primary.
 	order *commits.Order
 	hold  *commits.Hold
+	// exposed is set while a request that names several keys runs, and used has the keys of all so far.
+	exposed *commits.Run
+	used    footprint.Footprint
 	// locksSession says that it holds a session's advisory locks.
 	locksSession bool
 

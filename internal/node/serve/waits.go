@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
 	"zoneproof/internal/wire"
 )
 
@@ -21,6 +24,7 @@ type lockWaits struct {
 
 // noteWaiting marks a stream as a part of a transaction that is waiting, here or elsewhere.
 func (p *peer) noteWaiting(waits *wire.Waiting) {
+	p.server.prepared.renew(p, waits)
 	st := p.stream(waits.Stream)
 	if st == nil {
 		return
@@ -36,10 +40,17 @@ func (p *peer) noteWaiting(waits *wire.Waiting) {
 // from it is a rollback.
 func (s *Server) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
 	blockers, err := s.readBlockers(d)
+	if err != nil {
+		return nil, err
+	}
+	prepared, err := s.preparedBlockers(d, blockers)
 	named := s.namedBackends()
 	for pid, waiter := range named {
 		seen := map[int]bool{pid: true}
 		for pending := []int{pid}; len(pending) > 0; pending = pending[1:] {
+			for _, by := range prepared[pending[0]] {
+				blocks = append(blocks, wire.Block{Blocked: waiter.Name, By: by})
+			}
 			for _, blocker := range blockers[pending[0]] {
 				if by, ok := named[blocker]; ok && !seen[blocker] {
 					blocks = append(blocks, wire.Block{Blocked: waiter.Name, By: by})
@@ -51,6 +62,25 @@ func (s *Server) blocks(d *duty.Duty) (blocks []wire.Block, err error) {
 		}
 	}
 	return blocks, err
+}
+
+// preparedBlockers has the waiting transactions whose prepared parts block each backend.
+func (s *Server) preparedBlockers(d *duty.Duty, blockers map[int][]int) (map[int][]wire.Waiter, error) {
+	const preparedPID = 0 // as pg_blocking_pids gives it
+	waiters := s.prepared.waiters()
+	if len(waiters) == 0 || !slices.Contains(slices.Concat(slices.Collect(maps.Values(blockers))...), preparedPID) {
+		return nil, nil
+	}
+	parts, err := withOwn(s.own, d, schema.ListPreparedBlockers)
+	found := map[int][]wire.Waiter{}
+	for pid, gids := range parts {
+		for _, gid := range gids {
+			if waiter, ok := waiters[gid]; ok {
+				found[pid] = append(found[pid], waiter)
+			}
+		}
+	}
+	return found, err
 }
 
 func (s *Server) namedBackends() map[int]wire.Waiter {

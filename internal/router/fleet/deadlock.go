@@ -36,6 +36,13 @@ type search struct {
 // ends. At each interval it also tells the parts' nodes that the transaction is not idle.
 func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval time.Duration) bool {
 	name := rand.Uint64() | 1
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go func() { // a search can outlast the nodes' patience
+		for chans.Sleep(ctx, interval) {
+			announce(ctx, parts, name, interval)
+		}
+	}()
 	for {
 		// Shards answer at different times. Waits that are seen twice held together in between.
 		if cycle := f.findCycle(ctx, parts, name, interval); cycle != nil && slices.Equal(cycle, f.findCycle(ctx, parts, name, interval)) {
@@ -49,8 +56,7 @@ func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval tim
 
 // findCycle leaves a cycle within one shard to its PostgreSQL.
 func (f *Fleet) findCycle(ctx context.Context, parts []*Stream, name uint64, patience time.Duration) []blockedOn {
-	s := &search{fleet: f, self: wire.Waiter{Name: name}, known: map[int][]wire.Block{}, seen: map[uint64]bool{}}
-	s.announce(ctx, parts, patience)
+	s := &search{fleet: f, self: announce(ctx, parts, name, patience), known: map[int][]wire.Block{}, seen: map[uint64]bool{}}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	cycle := s.follow(ctx, s.self)
@@ -60,24 +66,33 @@ func (f *Fleet) findCycle(ctx context.Context, parts []*Stream, name uint64, pat
 	return cycle
 }
 
-func (s *search) announce(ctx context.Context, parts []*Stream, patience time.Duration) {
+// announce tells the parts' nodes where the transaction waits. Once a part is out of reach, it
+// gives up those that are prepared, so that other routers may settle them.
+func announce(ctx context.Context, parts []*Stream, name uint64, patience time.Duration) wire.Waiter {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	self, lost := wire.Waiter{Name: name}, false
 	ids := make([]wire.StreamID, len(parts))
 	for i, part := range parts {
 		part.link.mu.Lock()
+		lost = lost || part.link.ended || part.epoch < part.link.shard.view.Load().epoch
 		if ids[i] = part.id; part.outstanding {
-			s.self.Shards = append(s.self.Shards, part.Shard())
+			self.Shards = append(self.Shards, part.Shard())
 		}
 		part.link.mu.Unlock()
 	}
 	var calls sync.WaitGroup
 	for i, part := range parts {
+		waits := wire.Waiting{Stream: ids[i], Waiter: self}
+		if lost && part.Err() != nil {
+			waits.Waiter = wire.Waiter{}
+		}
 		calls.Go(func() { // a part that can't be reached is lost, and ends the wait
-			_, _ = part.link.call(ctx, wire.Call{Waiting: &wire.Waiting{Stream: ids[i], Waiter: s.self}}, nil)
+			_, _ = part.link.call(ctx, wire.Call{Waiting: &waits}, nil)
 		})
 	}
 	calls.Wait()
+	return self
 }
 
 // follow returns a path from a waiter to the searcher through lower names, last wait first.

@@ -25,6 +25,7 @@ type Cluster interface {
 	Shunned(shard int) bool
 	Across(shards []int, changes *footprint.Footprint) (gid string, _ Decider)
 	AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) bool
+	SetAside(ctx context.Context, parts []Stream) (bringBack func() (wire.Stamp, error))
 }
 
 // Stream is a [fleet.Stream].
@@ -69,11 +70,19 @@ func (f onFleet) Replica(shard int, t *fleet.Ticket) Stream {
 }
 
 func (f onFleet) AwaitDeadlock(ctx context.Context, parts []Stream, interval time.Duration) bool {
+	return f.Fleet.AwaitDeadlock(ctx, fleetStreams(parts), interval)
+}
+
+func (f onFleet) SetAside(ctx context.Context, parts []Stream) func() (wire.Stamp, error) {
+	return f.Fleet.SetAside(ctx, fleetStreams(parts))
+}
+
+func fleetStreams(parts []Stream) []*fleet.Stream {
 	streams := make([]*fleet.Stream, len(parts))
 	for i, p := range parts {
 		streams[i] = p.(*fleet.Stream)
 	}
-	return f.Fleet.AwaitDeadlock(ctx, streams, interval)
+	return streams
 }
 
 func (f onFleet) Across(shards []int, changes *footprint.Footprint) (string, Decider) {

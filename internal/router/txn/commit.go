@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/fleet"
@@ -100,7 +99,7 @@ func (co *Coordinator) commitAcross(writers []*part) error {
 	for i, p := range writers {
 		shards[i] = p.shard
 	}
-	ticket := fleet.Ticket{Arrived: time.Now()}
+	defer co.watchPrepares()()
 	if co.HoldsLocks() {
 		co.Tx.stake.change(&Reach{Footprint: footprint.SessionLocks}, 0)
 	}
@@ -110,6 +109,7 @@ func (co *Coordinator) commitAcross(writers []*part) error {
 		across.Abort(co.Interrupt.life)
 		return err
 	}
+	ticket := fleet.Ticket{Arrived: co.arrival()} // the prepares ran users' code, and waited for no primary
 	fate, durable := across.Commit(co.Interrupt.life, &ticket, stamp)
 	switch fate {
 	case wire.NotApplied:
@@ -137,12 +137,18 @@ func (co *Coordinator) prepareParts(parts []*part, gid string) (stamp wire.Stamp
 		}
 	}
 	var prepares []*exchange
-	shares := co.shares()
-	if err := co.onEach(parts, func(p *part) *exchange {
+	shares, streams := co.shares(), make([]Stream, len(parts))
+	for i, p := range parts {
+		streams[i] = p.stream
+	}
+	bringBack := co.fleet.SetAside(co.Interrupt.life, streams)
+	err = co.onEach(parts, func(p *part) *exchange {
 		x := co.newExchange(p, nil, wire.Prepare, nil)
 		x.request.GID, x.request.Share, prepares = gid, shares[p.shard], append(prepares, x)
 		return x
-	}); err != nil {
+	})
+	stamp, lost := bringBack()
+	if err = cmp.Or(err, lost); err != nil {
 		return 0, err
 	}
 	for _, x := range prepares {

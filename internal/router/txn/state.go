@@ -62,6 +62,8 @@ type Work struct {
 	stale   time.Time
 	retries int
 	batch   batch
+	// preparing says that watchPrepares is under way.
+	preparing bool
 }
 
 // Reset makes it ready for a client, and keeps its buffers.

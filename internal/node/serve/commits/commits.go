@@ -23,10 +23,14 @@ type Order struct {
 
 	mu sync.Mutex
 	// clock is the highest stamp that the primary has given or heard.
-	clock   wire.Stamp
-	commits wire.Commits
-	parts   map[string]*part
-	holds   map[*Hold]struct{}
+	clock       wire.Stamp
+	commits     wire.Commits
+	parts       map[string]*part
+	holds       map[*Hold]struct{}
+	runs        map[*Run]struct{}
+	overtakings []overtaking
+	// aside has the shares of the parts that are out of the order for now.
+	aside map[string]footprint.Share
 }
 
 // part is a prepared transaction.
@@ -46,6 +50,8 @@ type part struct {
 	stamped, finished chan struct{}
 	awaited           bool
 	since             time.Time
+	// follows has what it must outlast. It never changes.
+	follows []overtaking
 }
 
 // concerns reports whether a request could see some of what the part changes.
@@ -55,7 +61,7 @@ func (p *part) concerns(uses *footprint.Footprint) bool {
 
 // New starts with the parts that earlier primaries left prepared.
 func New(epoch wal.Epoch, inherited []string) *Order {
-	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*Hold]struct{}{}}
+	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*Hold]struct{}{}, runs: map[*Run]struct{}{}, aside: map[string]footprint.Share{}}
 	for _, gid := range inherited {
 		o.add(gid, 0)
 	}
@@ -64,10 +70,11 @@ func New(epoch wal.Epoch, inherited []string) *Order {
 
 func (o *Order) add(gid string, proposed wire.Stamp) {
 	if o.parts[gid] == nil {
-		p := &part{proposed: proposed, since: time.Now(), stamped: make(chan struct{}), finished: make(chan struct{})}
+		p := &part{share: o.aside[gid], proposed: proposed, since: time.Now(), stamped: make(chan struct{}), finished: make(chan struct{})}
 		p.changes, p.counts = wire.FootprintOf(gid)
 		o.parts[gid] = p
 		o.pending.Add(1)
+		o.overtake(p)
 	}
 }
 
@@ -94,6 +101,9 @@ func (o *Order) Committing(ctx context.Context, gid string, stamp wire.Stamp) er
 	} else if !chans.Closed(p.stamped) {
 		p.stamp, o.clock = stamp, max(o.clock, stamp)
 		close(p.stamped)
+	}
+	if err := o.outlast(ctx, p); err != nil {
+		return err
 	}
 	for h := o.holdBefore(p, stamp); h != nil; h = o.holdBefore(p, stamp) {
 		moved := h.moved
@@ -125,11 +135,27 @@ func (o *Order) holdBefore(p *part, stamp wire.Stamp) *Hold {
 func (o *Order) Finished(gid string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	delete(o.aside, gid)
+	o.remove(gid)
+}
+
+// SetAside lets requests pass a part until it is Prepared again.
+func (o *Order) SetAside(gid string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p := o.parts[gid]; p != nil {
+		o.aside[gid] = p.share
+		o.remove(gid)
+	}
+}
+
+func (o *Order) remove(gid string) {
 	if p := o.parts[gid]; p != nil {
 		if !chans.Closed(p.stamped) {
 			close(p.stamped)
 		}
 		close(p.finished)
+		o.endOvertakings(func(v overtaking) bool { return v.part == p })
 		delete(o.parts, gid)
 		o.pending.Add(-1)
 	}

@@ -1,0 +1,132 @@
+package commits
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/footprint"
+)
+
+// Run is a request with several keys, while it is in PostgreSQL. It may take a snapshot at any time,
+// and has not waited for the parts that overtake it. So it would miss such a part under one key, and could
+// yet see, under another, a commit by someone who had seen that part's transaction on another shard.
+type Run struct {
+	order *Order
+	uses  footprint.Footprint
+	abort func()
+}
+
+// followPatience is how long a decided commit waits for a Run, whose own wait may be part of a cycle.
+const followPatience = time.Second
+
+// overtaking lasts until its part is finished or its run has ended.
+type overtaking struct {
+	part *part
+	run  *Run
+	over chan struct{}
+}
+
+// Run starts one. It must come before the request's Arrive.
+func (o *Order) Run(uses *footprint.Footprint, abort func()) *Run {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	r := &Run{order: o, uses: *uses, abort: abort}
+	o.runs[r] = struct{}{}
+	return r
+}
+
+// End does nothing to nil.
+func (r *Run) End() {
+	if r != nil {
+		r.order.mu.Lock()
+		defer r.order.mu.Unlock()
+		delete(r.order.runs, r)
+		r.order.endOvertakings(func(v overtaking) bool { return v.run == r })
+	}
+}
+
+// overtake takes a part that has just been prepared.
+func (o *Order) overtake(p *part) {
+	p.follows = o.ahead(&p.changes)
+	for r := range o.runs {
+		if p.concerns(&r.uses) {
+			o.overtakings = append(o.overtakings, overtaking{p, r, make(chan struct{})})
+		}
+	}
+}
+
+func (o *Order) endOvertakings(match func(overtaking) bool) {
+	o.overtakings = slices.DeleteFunc(o.overtakings, func(v overtaking) bool {
+		if !match(v) {
+			return false
+		}
+		close(v.over)
+		return true
+	})
+}
+
+// ahead lists the overtakings of the runs that share a key with a commit.
+func (o *Order) ahead(used *footprint.Footprint) (ahead []overtaking) {
+	for _, v := range o.overtakings {
+		if v.run.uses.Overlaps(used) && v.part.concerns(&v.run.uses) {
+			v.part.awaited, ahead = true, append(ahead, v)
+		}
+	}
+	return ahead
+}
+
+// outlast is Follow for a part. That waits as it is finished, since two could wait for each other as they prepare.
+func (o *Order) outlast(ctx context.Context, p *part) error {
+	if len(p.follows) == 0 {
+		return nil
+	}
+	o.mu.Unlock()
+	defer o.mu.Lock()
+	deadline := time.Now().Add(followPatience)
+	for _, v := range p.follows {
+		if !chans.SleepUnless(ctx, time.Until(deadline), v.over) {
+			return ctx.Err()
+		}
+		if !chans.Closed(v.over) {
+			v.run.abort()
+		}
+	}
+	return nil
+}
+
+// Follow returns the wait of a commit on this shard alone for what is ahead of it, or nil if nothing is.
+func (o *Order) Follow(used *footprint.Footprint) Wait {
+	if o.pending.Load() == 0 {
+		return nil
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	ahead := o.ahead(used)
+	if ahead == nil {
+		return nil
+	}
+	return func() <-chan struct{} {
+		if ahead = slices.DeleteFunc(ahead, func(v overtaking) bool { return chans.Closed(v.over) }); len(ahead) > 0 {
+			return ahead[0].over
+		}
+		return nil
+	}
+}
+
+// Then returns the wait for both. Either may be nil.
+func (w Wait) Then(other Wait) Wait {
+	switch {
+	case w == nil:
+		return other
+	case other == nil:
+		return w
+	}
+	return func() <-chan struct{} {
+		if next := w(); next != nil {
+			return next
+		}
+		return other()
+	}
+}

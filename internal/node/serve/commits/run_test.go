@@ -1,0 +1,32 @@
+package commits_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/wire"
+)
+
+func TestAPartCommitsOnlyOnceNoRunCouldSeeItWithoutAnEarlierOne(t *testing.T) {
+	var first, second footprint.Footprint
+	first.AddKey(100)
+	second.AddKey(200)
+	both := first
+	both.Add(&second)
+	for _, settled := range []bool{true, false} {
+		o, aborted := commits.New(1, nil), false
+		o.Run(&both, func() { aborted = true })
+		earlier, later := wire.NewGID(0, &first), wire.NewGID(0, &second)
+		o.Prepared(earlier)
+		stamp := o.Prepared(later)
+		if settled {
+			require.NoError(t, o.Committing(t.Context(), earlier, stamp))
+			o.Finished(earlier)
+		}
+		require.NoError(t, o.Committing(t.Context(), later, stamp))
+		require.Equal(t, !settled, aborted)
+	}
+}
