@@ -10,11 +10,8 @@ Outbox pollers and clean-up jobs lock or delete the first rows of a table, with 
 | Take shards in turn until the `LIMIT` is reached | Ignores `ORDER BY`, so old rows on a late shard starve |
 | Find candidates with no lock, lock those, and repeat | Chosen, and the only one built. It locks what one PostgreSQL would, at the price of a round for each batch that it skips |
 
-A candidate is named by its shard, table and `ctid`, since a table may have no primary key. A row that changes between the two steps gets a new `ctid`, so it
-is not returned under the old one, and the next round finds it again if it still matches.
-
-An `UPDATE` or `DELETE` runs after its subquery, on a later snapshot. A row could meanwhile be deleted and its id used again, and the statement would change a row that
-never matched. So the subquery always locks, and only a subquery on the changed table is accepted.
+A candidate is named by its shard, table, `ctid` and `xmin`, since a table may have no primary key. [Batches that changed other rows](bug-batch-changes-other-rows.md) says why
+the `ctid` alone was not enough, and how the steps keep to one snapshot's answer.
 
 ## The guard and schema tools
 

@@ -41,6 +41,9 @@ func testBatches(t *testing.T, s servers) {
 		DELETE FROM outbox USING (SELECT * FROM (VALUES (1)) v) v WHERE note IN (SELECT note FROM outbox ORDER BY note NULLS FIRST LIMIT 3) RETURNING id
 		UPDATE outbox SET sent = true WHERE id = (SELECT id FROM outbox WHERE NOT sent ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id
 		WITH next AS (SELECT k, id FROM outbox WHERE NOT sent ORDER BY id LIMIT 9 FOR UPDATE) UPDATE outbox o SET sent = true FROM next WHERE o.k = next.k AND o.id = next.id RETURNING next.id
+		UPDATE outbox SET tags = ARRAY[id % 40, NULL]
+		DELETE FROM outbox WHERE (tags, id) IN (SELECT tags, id FROM outbox ORDER BY id LIMIT 2 FOR UPDATE) RETURNING id
+		DELETE FROM outbox WHERE tags IN (SELECT tags FROM outbox WHERE id = 100 LIMIT 2) RETURNING id
 		TABLE outbox`)...)
 	w.sameRequests(bound("SELECT id FROM outbox WHERE id > $1 ORDER BY id LIMIT $2 FOR UPDATE SKIP LOCKED", "100", "3"),
 		bound("UPDATE outbox SET note = $1 WHERE id IN (SELECT id FROM outbox WHERE id > $2 ORDER BY id LIMIT $3) RETURNING id, note", "x", "100", "3"))
@@ -48,7 +51,7 @@ func testBatches(t *testing.T, s servers) {
 		SELECT id FROM outbox ORDER BY id LIMIT 1 OFFSET 1 FOR UPDATE
 		DELETE FROM outbox o WHERE id IN (SELECT id FROM outbox WHERE note = o.note LIMIT 1)
 		DELETE FROM outbox WHERE id IN (SELECT max(id) FROM outbox LIMIT 1)
-		DELETE FROM outbox WHERE tags IN (SELECT tags FROM outbox LIMIT 1)
+		DELETE FROM outbox WHERE tags IN (SELECT tags FROM outbox ORDER BY id LIMIT 2 FOR UPDATE)
 		DELETE FROM outbox WHERE (ctid, id) IN (SELECT ctid, id FROM outbox LIMIT 1)`)...)
 
 	// Two pollers get the rows that they would from one PostgreSQL, since neither locks any other.
@@ -119,7 +122,7 @@ func testMergedViews(t *testing.T, s servers) {
 		SELECT count(*) FROM buyers
 		WITH spent AS (SELECT count(*) FROM sales) SELECT * FROM spent`)...)
 
-	w.cluster.refused("DELETE FROM sales WHERE EXISTS (SELECT FROM sales WHERE cents = 3 LIMIT 1)")
+	w.rolledBack("DELETE FROM sales WHERE EXISTS (SELECT FROM sales WHERE cents = 3 LIMIT 1)")
 
 	// Another role has the view's privileges, which its query alone would not give.
 	w.cluster.must("CREATE ROLE viewer LOGIN PASSWORD 'secret'; GRANT USAGE ON SCHEMA viewed TO viewer; GRANT SELECT ON ALL TABLES IN SCHEMA viewed TO viewer")

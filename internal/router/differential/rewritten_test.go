@@ -12,9 +12,13 @@ import (
 func TestRewrittenStatements(t *testing.T) {
 	s := startServers(t, 3)
 	for name, test := range map[string]func(*testing.T, servers){
-		"brackets":      testBrackets,
-		"deep views":    testDeepViews,
-		"WITH in views": testWithInViews,
+		"brackets":               testBrackets,
+		"deep views":             testDeepViews,
+		"batches under policies": testBatchesUnderPolicies,
+		"batches' locks":         testBatchesLocks,
+		"batches beside commits": testBatchesBesideCommits,
+		"batch of a busy row":    testBatchOfABusyRow,
+		"WITH in views":          testWithInViews,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

@@ -1,21 +1,20 @@
 package execute
 
 import (
-	"math"
+	"encoding/json"
+	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
 )
-
-// maxBatchRows bounds the rows that a statement tries to lock, whose addresses the router holds.
-const maxBatchRows = 100_000
 
 // batching is a statement that locks or changes the first rows of a table, on whichever shards they are.
 type batching struct {
@@ -44,7 +43,7 @@ func (s *Session) lockBatch(st *statement, values []byte, refusal error) (_ *sta
 	if b.x, err = b.execution(st, values); err != nil {
 		return nil, nil, err
 	}
-	switch claim, change, err := s.planner.Batch(st.scope, st.sql, len(b.types)); {
+	switch claim, change, err := s.planner.Batch(st.scope, st.sql, len(b.types), b.table); {
 	case err != nil:
 		return nil, nil, err
 	case claim != nil:
@@ -55,6 +54,28 @@ func (s *Session) lockBatch(st *statement, values []byte, refusal error) (_ *sta
 		return st, values, merge.Unplaced(err)
 	}
 	return nil, nil, refusal
+}
+
+const batchTableSQL = `SELECT pg_catalog.json_build_object(
+	'lockable', pg_catalog.has_any_column_privilege(t, 'UPDATE') AND NOT pg_catalog.row_security_active(t),
+	'partial', pg_catalog.has_any_column_privilege(t, 'SELECT') AND NOT pg_catalog.has_table_privilege(t, 'SELECT'),
+	'identity', (
+		SELECT (SELECT pg_catalog.json_agg(attname ORDER BY attnum) FROM pg_catalog.pg_attribute
+			WHERE attrelid OPERATOR(pg_catalog.=) t AND attnum OPERATOR(pg_catalog.=) ANY (indkey[:indnkeyatts OPERATOR(pg_catalog.-) 1]))
+		FROM pg_catalog.pg_index WHERE indrelid OPERATOR(pg_catalog.=) t AND indisunique AND indexprs IS NULL AND indpred IS NULL
+		ORDER BY indisprimary DESC, indexrelid LIMIT 1))
+FROM CAST(CAST(%s AS pg_catalog.regclass) AS pg_catalog.oid) AS t`
+
+func (b *batching) table(name string) (table plan.BatchTable, err error) {
+	question := statement{sql: fmt.Sprintf(batchTableSQL, pgsql.Literal(name)), scope: b.x.Scope}
+	answer, err := b.s.fact(question.key(), func() (string, error) {
+		output, err := b.s.co.Ask(txn.Question{Step: wire.Step{Op: wire.Query, SQL: question.sql}, Catalog: b.x.Scope.Catalog})
+		return string(output.First()), err
+	})
+	if err != nil {
+		return table, err
+	}
+	return table, json.Unmarshal([]byte(answer), &table)
 }
 
 // columns runs a query in the client's transaction, and returns its last columns.
@@ -70,42 +91,9 @@ func (b *batching) columns(count int, st *statement, further ...[]byte) ([][][]b
 	return columns, err
 }
 
-// claim locks candidates in their order until it has enough, and no other row.
-func (b *batching) claim(c *plan.Claim) (*statement, []byte, error) {
-	limit, err := b.columns(1, &statement{sql: c.Limit})
-	if err != nil {
-		return nil, nil, err
-	}
-	wanted, err := strconv.Atoi(string(limit[0][0]))
-	if err != nil { // LIMIT NULL
-		wanted = math.MaxInt
-	}
-	find, lock := &statement{sql: c.Find, filled: true}, &statement{sql: c.Lock, filled: true}
-	var tried, keys, locked [][]byte
-	for len(locked) != wanted {
-		found, err := b.columns(2, find, arrayOf(tried), strconv.AppendInt(nil, int64(min(wanted-len(locked), maxBatchRows+1)), 10))
-		if err != nil {
-			return nil, nil, err
-		}
-		if len(found[0]) == 0 {
-			break
-		}
-		if tried, keys = append(tried, found[0]...), append(keys, found[1]...); len(tried) > maxBatchRows {
-			return nil, nil, pgmsg.PastLimit("rows that one statement locks or skips on several shards under a LIMIT", maxBatchRows, "Use a lower LIMIT.")
-		}
-		got, err := b.columns(1, lock, arrayOf(found[0]), arrayOf(found[1]))
-		if err != nil {
-			return nil, nil, err
-		}
-		locked = append(locked, got[0]...)
-	}
-	return &statement{sql: c.Read, types: b.types, filled: true},
-		b.bindValues([][]byte{arrayOf(locked), arrayOf(keys)}, pgtype.TextFormatCode, b.x.Formats), nil
-}
-
 // pick runs the subquery of a change, and passes its columns on as arrays.
 func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
-	fields, err := b.Describe(c.Pick)
+	_, err := b.Describe(c.Pick)
 	const undefinedColumn, undefinedTable = "42703", "42P01"
 	if err != nil && slices.Contains([]string{undefinedColumn, undefinedTable}, pgmsg.AsPgError(err).Code) { // it names the outer row
 		err = b.refusal
@@ -113,30 +101,57 @@ func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(fields) == 0 { // no array could carry its rows
-		return nil, nil, b.refusal
-	}
-	arrays, err := b.Describe(c.Arrays(len(fields)))
+	names, casts, err := b.carried(c.Values)
 	if err != nil {
 		return nil, nil, err
 	}
-	st, names := &statement{types: slices.Clone(b.types), filled: true}, make([]string, len(fields))
-	for i, field := range fields {
-		if arrays[i].Type == field.Type || field.Type == pgtype.TIDOID || b.x.LossyText { // the value would not survive the trip
-			return nil, nil, b.refusal
-		}
-		st.types, names[i] = append(st.types, arrays[i].Type), field.Name
-	}
-	columns, err := b.columns(len(fields), &statement{sql: c.Pick})
+	columns, err := b.columns(len(names)+2, &statement{sql: c.Pick})
 	if err != nil {
 		return nil, nil, err
 	}
 	var further [][]byte
-	for _, column := range columns {
+	for _, column := range columns[:len(names)] {
 		further = append(further, arrayOf(column))
 	}
-	st.sql, err = c.With(names, len(b.types))
+	versions, identities := columns[len(names)], columns[len(names)+1]
+	further = append(further, arrayOf(identities), arrayOf(versions), addressesOf(versions))
+	st := &statement{types: slices.Concat(b.types, slices.Repeat([]uint32{pgtype.TextArrayOID}, len(further))), filled: true}
+	st.sql, err = c.With(names, casts, len(b.types))
 	return st, b.bindValues(further, pgtype.TextFormatCode, b.x.Formats), err
+}
+
+// localTypes have values that mean something on their own shard alone.
+var localTypes = []uint32{pgtype.TIDOID, pgtype.XIDOID, pgtype.CIDOID}
+
+// carried returns the names of a query's columns, and the casts that get their values back from text.
+func (b *batching) carried(query string) (names, casts []string, err error) {
+	if query == "" {
+		return nil, nil, nil
+	}
+	fields, err := b.Describe(query)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, field := range fields {
+		if names = append(names, field.Name); slices.Contains(localTypes, field.Type) || b.x.LossyText { // the value would not survive the trip
+			return nil, nil, b.refusal
+		}
+	}
+	const separator = "\x00"
+	question := statement{sql: "casts of " + query, types: b.types, scope: b.x.Scope}
+	joined, err := b.s.fact(question.key(), func() (string, error) {
+		casts, err := b.x.Casts(query, len(fields))
+		return strings.Join(casts, separator), err
+	})
+	return names, strings.Split(joined, separator), err
+}
+
+func addressesOf(versions [][]byte) []byte {
+	addresses := make([][]byte, len(versions))
+	for i, version := range versions {
+		addresses[i] = []byte(plan.AddressOf(string(version)))
+	}
+	return arrayOf(addresses)
 }
 
 var arrayEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`)

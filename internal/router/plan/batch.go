@@ -12,29 +12,19 @@ import (
 )
 
 // A batch is the first rows of one sharded table, which a statement locks or changes. No shard
-// knows which those are. So a merged query finds candidates, their shards lock those that still
-// match, and that goes on until there are enough. A row is named by its address meanwhile.
+// knows which those are. So one merged query finds them, and later statements name them.
+//
+// A row is named by its version: its address, and the transaction that wrote it. An address alone
+// soon comes to mean another row. A row that is still that version is as the search saw it.
 
-// Claim has the queries that lock the batch of a SELECT. After the client's parameters,
-// each takes an array of addresses, and then one more.
-type Claim struct {
-	// Limit gives the size of the batch. It takes only the client's parameters.
-	Limit string
-	// Find gives candidates at other addresses, up to a count. Its last two columns are the address and the key.
-	Find string
-	// Lock gives the addresses of those that it has locked, and Read the statement's result for
-	// them. Both take an array of their keys, which narrows the route.
-	Lock, Read string
-}
-
-// Change is an UPDATE or DELETE that picks a batch of its own table with a subquery.
-type Change struct {
-	// Pick is the subquery, made to lock its rows.
-	Pick string
-	stmt *pg.Node
-	// batch is the subquery within stmt, and test the comparison of ctid with it, if that is its use.
-	batch *pg.SelectStmt
-	test  *pg.Node
+// BatchTable is what a shard says of a batch's table, for the session's role.
+type BatchTable struct {
+	// Identity lists columns that tell its rows apart through their updates, if any do. No result depends on it.
+	Identity []string `json:"identity"`
+	// Lockable says that a lock needs no privilege that the role lacks, and brings in no policy.
+	Lockable bool `json:"lockable"`
+	// Partial says that the role may read only some columns, and so no address.
+	Partial bool `json:"partial"`
 }
 
 // MayBatch reports whether [Planner.Batch] may help a statement that has no route.
@@ -44,21 +34,39 @@ func (p *Plan) MayBatch() bool {
 }
 
 // Batch rewrites a statement that has so many parameters. Both results are nil if it has no batch.
-func (p *Planner) Batch(scope Scope, sql string, params int) (*Claim, *Change, error) {
+// Ask is given the table's name as the statement has it.
+func (p *Planner) Batch(scope Scope, sql string, params int, ask func(name string) (BatchTable, error)) (*Claim, *Change, error) {
 	node, err := p.Parse(sql)
 	if err != nil {
 		return nil, nil, err
 	}
-	b := batcher{names: newNames(p.cache.indexOf(scope.Catalog), scope)}
+	b := batcher{names: newNames(p.cache.indexOf(scope.Catalog), scope), ask: ask}
 	if stmt := node.GetSelectStmt(); stmt != nil {
-		return b.claim(stmt, params), nil, b.err
+		claim := b.claim(stmt, params)
+		return claim, nil, b.err
 	}
-	return nil, b.change(node), b.err
+	change := b.change(node)
+	return nil, change, b.err
 }
+
+var (
+	errBatchBeside = unsupported("reading another table beside the rows that a LIMIT picks from several shards",
+		"That could see part of a commit. Pick the rows with FOR UPDATE SKIP LOCKED, or select their keys first.")
+	errBatchColumns = unsupported("picking rows of several shards under a LIMIT, with the SELECT privilege on only some columns,",
+		"Grant SELECT on the whole table, or select the rows' keys first.")
+)
 
 type batcher struct {
 	names names
+	ask   func(name string) (BatchTable, error)
+	table BatchTable
 	err   error
+}
+
+func (b *batcher) learn(table *pg.RangeVar) {
+	name := slices.DeleteFunc(pgx.Identifier{table.GetSchemaname(), table.GetRelname()}, func(part string) bool { return part == "" })
+	facts, err := b.ask(name.Sanitize())
+	b.table, b.err = facts, cmp.Or(b.err, err, choose(facts.Partial, errBatchColumns, nil))
 }
 
 func (b *batcher) deparse(stmt *pg.SelectStmt) string {
@@ -80,7 +88,7 @@ func (b *batcher) fragment(format string, args ...any) *pg.SelectStmt {
 func (b *batcher) batchTable(stmt *pg.SelectStmt) *pg.RangeVar {
 	from := stmt.GetFromClause()
 	if len(from) != 1 || stmt.GetLimitCount() == nil || stmt.GetLimitOption() != pg.LimitOption_LIMIT_OPTION_COUNT ||
-		stmt.GetLimitOffset() != nil || stmt.GetWithClause() != nil ||
+		stmt.GetLimitOffset() != nil || stmt.GetWithClause() != nil || len(from[0].GetRangeVar().GetAlias().GetColnames()) > 0 ||
 		slices.ContainsFunc(stmt.GetTargetList(), func(target *pg.Node) bool { return b.names.returnsSet(target) }) {
 		return nil
 	}
@@ -92,125 +100,57 @@ func rowOf(table *pg.RangeVar) string {
 	return pgx.Identifier{cmp.Or(table.GetAlias().GetAliasname(), table.GetRelname())}.Sanitize()
 }
 
-func (b *batcher) claim(stmt *pg.SelectStmt, params int) *Claim {
-	from := b.batchTable(stmt)
-	if from == nil || len(stmt.GetLockingClause()) == 0 {
-		return nil
-	}
-	table, _ := b.names.relation(from)
-	row, key := rowOf(from), pgx.Identifier{table.Key}.Sanitize()
-	others := b.fragment(`SELECT zoneproof.address(%[1]s.tableoid, %[1]s.ctid) AS zoneproof_address, %[1]s.%[2]s AS zoneproof_key
-		WHERE zoneproof.address(%[1]s.tableoid, %[1]s.ctid) <> ALL ($%[3]d) LIMIT $%[4]d`, row, key, params+1, params+2)
-	chosen := b.fragment("SELECT WHERE zoneproof.is_at(%[1]s.tableoid, %[1]s.ctid, $%[3]d) AND %[1]s.%[2]s = ANY ($%[4]d)", row, key, params+1, params+2)
-	limit := b.fragment("SELECT NULL::pg_catalog.int8")
-	if b.err != nil {
-		return nil
-	}
-	limit.GetTargetList()[0].GetResTarget().GetVal().GetTypeCast().Arg = stmt.GetLimitCount()
-	find, lock, read := proto.CloneOf(stmt), proto.CloneOf(stmt), proto.CloneOf(stmt)
-	find.TargetList, find.LimitCount, find.LockingClause = append(find.TargetList, others.GetTargetList()...), others.GetLimitCount(), nil
-	lock.TargetList, lock.SortClause, lock.LimitCount = others.GetTargetList()[:1], nil, nil
-	read.WhereClause, read.LockingClause, read.LimitCount = chosen.GetWhereClause(), nil, nil
-	lock.LimitOption, read.LimitOption = pg.LimitOption_LIMIT_OPTION_DEFAULT, pg.LimitOption_LIMIT_OPTION_DEFAULT
-	find.WhereClause, lock.WhereClause = both(stmt.GetWhereClause(), others.GetWhereClause()), both(stmt.GetWhereClause(), chosen.GetWhereClause())
-	return &Claim{Limit: b.deparse(limit), Find: b.deparse(find), Lock: b.deparse(lock), Read: b.deparse(read)}
+func versionOf(row string) string {
+	return fmt.Sprintf("pg_catalog.concat(zoneproof.address(%[1]s.tableoid, %[1]s.ctid), ' ', %[1]s.xmin)", row)
 }
 
-func both(optional, condition *pg.Node) *pg.Node {
-	if optional == nil {
-		return condition
-	}
-	return pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{optional, condition}, 0)
+// AddressOf returns the address in a version.
+func AddressOf(version string) string { return version[:strings.LastIndexByte(version, ' ')] }
+
+// isVersion is a condition on two parameters: versions, and then their addresses, which let PostgreSQL scan by ctid.
+func isVersion(row string, param int) string {
+	return fmt.Sprintf("zoneproof.is_at(%[1]s.tableoid, %[1]s.ctid, $%d) AND %s", row, param+1, among(versionOf(row), param))
 }
 
-func (b *batcher) change(node *pg.Node) *Change {
-	stmt, ok := unwrap(node).(changeStmt)
-	if !ok {
-		return nil
-	}
-	target, _ := b.names.relation(stmt.GetRelation())
-	c := &Change{stmt: node}
-	var visit func(proto.Message)
-	visit = func(m proto.Message) {
-		if sub, ok := m.(*pg.SelectStmt); ok && c.batch == nil && b.picksFrom(sub, stmt) {
-			if table, _ := b.names.relation(sub.GetFromClause()[0].GetRangeVar()); table == target {
-				c.batch = sub
-			}
-		}
-		eachChild(m, visit)
-		if test, ok := m.(*pg.Node); ok && c.batch != nil && addressTest(test, c.batch) != nil {
-			c.test = test
-		}
-	}
-	if visit(node); c.batch == nil {
-		return nil
-	}
-	pick := proto.CloneOf(c.batch)
-	// The change takes a later snapshot, so the rows must stay as they were picked.
-	if len(pick.GetLockingClause()) == 0 {
-		pick.LockingClause = b.fragment("SELECT FOR %s", choose(node.GetDeleteStmt() != nil, "UPDATE", "NO KEY UPDATE")).GetLockingClause()
-	}
-	if c.test != nil {
-		pick.TargetList = b.fragment("SELECT zoneproof.address(%[1]s.tableoid, %[1]s.ctid)", rowOf(pick.GetFromClause()[0].GetRangeVar())).GetTargetList()
-	}
-	c.Pick = b.deparse(pick)
-	return c
+func among(value string, param int) string {
+	return fmt.Sprintf("%s OPERATOR(pg_catalog.=) ANY ($%d)", value, param)
 }
 
-// picksFrom reports whether a subquery could lock a batch if it stood alone.
-func (b *batcher) picksFrom(sub *pg.SelectStmt, outer changeStmt) bool {
-	if b.batchTable(sub) == nil || len(sub.GetDistinctClause())+len(sub.GetGroupClause()) > 0 {
-		return false
+func (b *batcher) identityOf(row string) string {
+	if len(b.table.Identity) == 0 {
+		return "NULL::pg_catalog.text"
 	}
-	sql, a := b.deparse(sub), newAnalysis(new(reader), b.names, &Statement{}, Plan{})
-	n := newLevel(nil)
-	a.walk(n, slices.Concat(sub.GetTargetList(), sub.GetSortClause())...)
-	return !n.aggregates && len(n.windows) == 0 && !slices.ContainsFunc(outer.GetWithClause().GetCtes(), func(cte *pg.Node) bool {
-		return Mentions(sql, cte.GetCommonTableExpr().GetCtename())
-	})
+	var columns []string
+	for _, name := range b.table.Identity {
+		columns = append(columns, row+"."+pgx.Identifier{name}.Sanitize())
+	}
+	return "ROW(" + strings.Join(columns, ", ") + ")::pg_catalog.text"
 }
 
-// addressTest returns the left side of ctid IN (SELECT ctid ...) or ctid = ANY (ARRAY(SELECT ctid ...)), or nil.
-func addressTest(test *pg.Node, batch *pg.SelectStmt) *pg.ColumnRef {
-	link, left, operator := test.GetSubLink(), test.GetSubLink().GetTestexpr(), test.GetSubLink().GetOperName()
-	kind := pg.SubLinkType_ANY_SUBLINK
-	if e := test.GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP_ANY {
-		link, left, operator, kind = e.GetRexpr().GetSubLink(), e.GetLexpr(), e.GetName(), pg.SubLinkType_ARRAY_SUBLINK
-	}
-	isAddress := func(node *pg.Node) bool { return nameOf(node.GetColumnRef().GetFields()).name == rowAddress }
-	targets := batch.GetTargetList()
-	return choose(link.GetSubselect().GetSelectStmt() == batch && link.GetSubLinkType() == kind && cmp.Or(nameOf(operator).name, "=") == "=" &&
-		len(targets) == 1 && isAddress(targets[0].GetResTarget().GetVal()) && isAddress(left), left.GetColumnRef(), nil)
+// naming returns two outputs: a row's version, and its identity.
+func (b *batcher) naming(row string) []*pg.Node {
+	return b.fragment("SELECT %s AS zoneproof_version, %s AS zoneproof_identity", versionOf(row), b.identityOf(row)).GetTargetList()
 }
 
-// Arrays returns a query whose columns have the types of arrays of Pick's.
-func (c *Change) Arrays(columns int) string {
-	var arrays, names []string
-	for i := range columns {
-		arrays, names = append(arrays, fmt.Sprintf("ARRAY[c%d]", i)), append(names, fmt.Sprint("c", i))
+// locking returns the strongest lock of a query, and whether it skips locked rows.
+func locking(stmt *pg.SelectStmt) (strength pg.LockClauseStrength, skips bool) {
+	var wait pg.LockWaitPolicy
+	for _, node := range stmt.GetLockingClause() {
+		strength, wait = max(strength, node.GetLockingClause().GetStrength()), max(wait, node.GetLockingClause().GetWaitPolicy())
 	}
-	return fmt.Sprintf("SELECT %s FROM (%s) AS batch (%s)", strings.Join(arrays, ", "), c.Pick, strings.Join(names, ", "))
+	return strength, wait == pg.LockWaitPolicy_LockWaitSkip
 }
 
-// With returns the statement as it takes each of Pick's columns as an array, after so many parameters. It can be called once.
-func (c *Change) With(columns []string, params int) (string, error) {
-	var b batcher
-	if c.test != nil {
-		row := ""
-		if table := nameOf(addressTest(c.test, c.batch).GetFields()).schema; table != "" {
-			row = pgx.Identifier{table}.Sanitize() + "."
-		}
-		c.test.Node = b.fragment("SELECT WHERE zoneproof.is_at(%[1]stableoid, %[1]sctid, $%d)", row, params+1).GetWhereClause().GetNode()
-	} else {
-		var outputs []string
-		for i, name := range columns {
-			outputs = append(outputs, fmt.Sprintf("pg_catalog.unnest($%d) AS %s", params+1+i, pgx.Identifier{name}.Sanitize()))
-		}
-		proto.Reset(c.batch)
-		proto.Merge(c.batch, b.fragment("SELECT %s", strings.Join(outputs, ", ")))
+// checkBeside refuses a tree that names a table outside some of its branches. A later step would read that table, and so
+// could see a commit of which the search has seen nothing. Under SKIP LOCKED, any rows that it missed might have been locked.
+func (b *batcher) checkBeside(batch *pg.SelectStmt, tree proto.Message, branches ...proto.Message) {
+	if _, skips := locking(batch); skips || slices.Contains(branches, tree) {
+		return
 	}
-	sql, err := Deparse(c.stmt)
-	return sql, cmp.Or(b.err, err)
+	if name, ok := tree.(*pg.RangeVar); ok && len(b.names.meanings(name)) > 0 {
+		b.err = cmp.Or(b.err, errBatchBeside)
+	}
+	eachChild(tree, func(child proto.Message) { b.checkBeside(batch, child, branches...) })
 }
 
 // takesAddress reports whether a call makes a ctid mean the same on every shard.

@@ -10,3 +10,10 @@ STABLE PARALLEL SAFE RETURN ARRAY(
 
 CREATE OR REPLACE FUNCTION zoneproof.is_at(relid oid, place tid, addresses text[]) RETURNS boolean
 STABLE PARALLEL SAFE RETURN place = ANY (zoneproof.places(addresses)) AND zoneproof.address(relid, place) = ANY (addresses);
+
+-- For a row that has changed since it was picked with no lock, and so may no longer belong to the batch.
+CREATE OR REPLACE FUNCTION zoneproof.retry_batch() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE serialization_failure USING MESSAGE = 'a row that a LIMIT had picked was changed meanwhile', HINT = 'Retry the transaction.';
+END $$;

@@ -1,0 +1,164 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+)
+
+const (
+	// maxBatchRows bounds the rows that a statement tries to lock, whose versions the router holds.
+	maxBatchRows = 100_000
+	// maxBatchSearches bounds how often a statement starts over.
+	maxBatchSearches = 1000
+	// spareCandidates is the least that a search adds to the LIMIT, once rows may be passed over.
+	spareCandidates = 32
+)
+
+var errBatchMoves = errors.New("the first rows kept changing before they could be locked")
+
+// candidate is a row as a search saw it.
+type candidate struct{ version, identity, key []byte }
+
+// claiming locks a batch. All its rows come from one search, and are still the versions that the search
+// saw. So they are what one PostgreSQL would have locked under that search's snapshot.
+type claiming struct {
+	*batching
+	*plan.Claim
+	wanted int
+	// passed has the versions that PostgreSQL would pass over too: another has locked them, or a policy forbids the lock.
+	passed map[string]bool
+	// moved has the identities of the rows that have changed between a search and its lock.
+	moved map[string]bool
+}
+
+func (b *batching) claim(queries *plan.Claim) (*statement, []byte, error) {
+	limit, err := b.columns(1, &statement{sql: queries.Limit})
+	if err != nil {
+		return nil, nil, err
+	}
+	c := claiming{batching: b, Claim: queries, wanted: maxBatchRows + 1, passed: map[string]bool{}, moved: map[string]bool{}}
+	if size, err := strconv.Atoi(string(limit[0][0])); err == nil { // or else it is NULL
+		c.wanted = min(size, c.wanted)
+	}
+	batch, err := c.lockBatch()
+	return &statement{sql: c.Read, types: b.types, filled: true}, b.bindValues(naming(batch), pgtype.TextFormatCode, b.x.Formats), err
+}
+
+func (c *claiming) lockBatch() ([]candidate, error) {
+	count := c.wanted
+	if c.Skips && count > 0 {
+		count = 2*count + spareCandidates
+	}
+	for range maxBatchSearches {
+		count = min(count, maxBatchRows+1)
+		found, err := c.search(count)
+		if err != nil {
+			return nil, err
+		}
+		batch, current, err := c.lockFirst(found)
+		switch {
+		case err != nil:
+			return nil, err
+		case !current:
+		case len(batch) == c.wanted || len(found) < count:
+			return batch, nil
+		default:
+			count = 4*count + spareCandidates
+		}
+	}
+	return nil, errBatchMoves
+}
+
+func (c *claiming) search(count int) ([]candidate, error) {
+	columns, err := c.columns(3, &statement{sql: c.Find, filled: true}, strconv.AppendInt(nil, int64(count), 10))
+	found := make([]candidate, len(columns[0]))
+	for i := range found {
+		found[i] = candidate{columns[0][i], columns[1][i], columns[2][i]}
+	}
+	return found, err
+}
+
+// lockFirst locks candidates in their order until it has enough. It stops if it finds that the search is not current.
+func (c *claiming) lockFirst(found []candidate) (batch []candidate, current bool, err error) {
+	for next := 0; len(batch) < c.wanted && next < len(found); {
+		var tried []candidate
+		for ; len(batch)+len(tried) < c.wanted && next < len(found); next++ {
+			if !c.passed[string(found[next].version)] {
+				tried = append(tried, found[next])
+			}
+		}
+		if max(next, len(c.passed)+len(c.moved)) > maxBatchRows {
+			return nil, false, pgmsg.PastLimit("rows that one statement locks or skips on several shards under a LIMIT", maxBatchRows, "Use a lower LIMIT.")
+		}
+		locked, missed, err := c.sift(c.Lock, tried)
+		if err != nil {
+			return nil, false, err
+		}
+		batch = append(batch, locked...)
+		// Whoever has changed a row had it locked, so SKIP LOCKED may pass over that too.
+		var changed []candidate
+		if !c.Skips {
+			if missed, changed, err = c.sift(c.Check, missed); err != nil {
+				return nil, false, err
+			}
+		}
+		for _, row := range missed {
+			c.passed[string(row.version)] = true
+		}
+		if len(changed) > 0 {
+			return nil, false, c.holdRestless(changed)
+		}
+	}
+	return batch, true, nil
+}
+
+// sift divides rows into those whose versions a query gives, and the rest.
+func (c *claiming) sift(sql string, rows []candidate) (given, rest []candidate, err error) {
+	if len(rows) == 0 {
+		return nil, nil, nil
+	}
+	columns, err := c.columns(1, &statement{sql: sql, filled: true}, naming(rows)...)
+	versions := map[string]bool{}
+	for _, version := range columns[0] {
+		versions[string(version)] = true
+	}
+	for _, row := range rows {
+		if versions[string(row.version)] {
+			given = append(given, row)
+		} else {
+			rest = append(rest, row)
+		}
+	}
+	return given, rest, err
+}
+
+// holdRestless locks the rows that have got away before, so that the next search finds them at rest.
+func (c *claiming) holdRestless(changed []candidate) error {
+	var keys, identities [][]byte
+	for _, row := range slices.DeleteFunc(changed, func(row candidate) bool { return row.identity == nil }) {
+		if c.moved[string(row.identity)] {
+			keys, identities = append(keys, row.key), append(identities, row.identity)
+		}
+		c.moved[string(row.identity)] = true
+	}
+	if keys == nil {
+		return nil
+	}
+	_, err := c.columns(1, &statement{sql: c.Hold, filled: true}, arrayOf(keys), arrayOf(identities))
+	return err
+}
+
+// naming returns the parameters by which a claim's queries name rows.
+func naming(rows []candidate) [][]byte {
+	var keys, versions [][]byte
+	for _, row := range rows {
+		keys, versions = append(keys, row.key), append(versions, row.version)
+	}
+	return [][]byte{arrayOf(keys), arrayOf(versions), addressesOf(versions)}
+}

@@ -1,0 +1,171 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// Change is an UPDATE or DELETE that picks a batch of its own table with a subquery. The change takes
+// a later snapshot than the pick, in which other rows may match. So it fails if it reaches any such row.
+type Change struct {
+	// Values has the columns that the change needs of the batch, and is empty if it needs none.
+	Values string
+	// Pick gives those, and then each row's version and identity.
+	Pick string
+
+	batcher *batcher
+	stmt    *pg.Node
+	// batch is the subquery within stmt. Test is a condition that only says whether a row of tested is in the batch, if there is one.
+	batch        *pg.SelectStmt
+	test         *pg.Node
+	tested       string
+	picksNoLocks bool
+}
+
+func (b *batcher) change(node *pg.Node) *Change {
+	stmt, ok := unwrap(node).(changeStmt)
+	if !ok {
+		return nil
+	}
+	c := &Change{batcher: b, stmt: node}
+	if c.findBatch(node, stmt); c.batch == nil {
+		return nil
+	}
+	b.learn(stmt.GetRelation())
+	pick, lock := proto.CloneOf(c.batch), b.fragment("SELECT LIMIT ALL FOR %s", choose(node.GetDeleteStmt() != nil, "UPDATE", "NO KEY UPDATE"))
+	switch {
+	case len(pick.GetLockingClause()) > 0, c.test != nil: // as in PostgreSQL, a test of ctid misses a row that has changed
+	case (b.table.Lockable || node.GetUpdateStmt() != nil) && c.onlyFilters(stmt):
+		// The search can find the very rows to change, so it locks no others. An UPDATE has the policies of a lock.
+		pick, c.test, c.tested = lock, stmt.GetWhereClause(), rowOf(stmt.GetRelation())
+		pick.FromClause, pick.WhereClause = []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: stmt.GetRelation()}}}, c.test
+	case b.table.Lockable:
+		pick.LockingClause = lock.GetLockingClause()
+	}
+	b.checkBeside(c.batch, node, c.batch, c.test, stmt.GetRelation())
+	if c.picksNoLocks = len(pick.GetLockingClause()) == 0; c.test != nil {
+		pick.TargetList = nil
+	} else if len(pick.GetTargetList()) > 0 {
+		values := proto.CloneOf(pick)
+		values.LockingClause = nil
+		c.Values = b.deparse(values)
+	} else { // no array could carry its rows
+		return nil
+	}
+	pick.TargetList = append(pick.TargetList, b.naming(rowOf(pick.GetFromClause()[0].GetRangeVar()))...)
+	c.Pick = b.deparse(pick)
+	return c
+}
+
+func (c *Change) findBatch(tree proto.Message, stmt changeStmt) {
+	b := c.batcher
+	if sub, ok := tree.(*pg.SelectStmt); ok && c.batch == nil && b.picksFrom(sub, c.stmt) {
+		target, _ := b.names.relation(stmt.GetRelation())
+		if table, _ := b.names.relation(sub.GetFromClause()[0].GetRangeVar()); table == target {
+			c.batch = sub
+		}
+	}
+	eachChild(tree, func(child proto.Message) { c.findBatch(child, stmt) })
+	if test, ok := tree.(*pg.Node); ok && c.batch != nil {
+		if left := addressTest(test, c.batch); left != nil {
+			c.test, c.tested = test, rowOf(stmt.GetRelation())
+			if table := nameOf(left.GetFields()).schema; table != "" {
+				c.tested = pgx.Identifier{table}.Sanitize()
+			}
+		}
+	}
+}
+
+// onlyFilters reports whether the batch is in the WHERE of a change that joins nothing.
+func (c *Change) onlyFilters(stmt changeStmt) bool {
+	return stmt.GetWithClause() == nil && len(c.stmt.GetUpdateStmt().GetFromClause())+len(c.stmt.GetDeleteStmt().GetUsingClause()) == 0 &&
+		stmt.GetWhereClause() != nil && holds(stmt.GetWhereClause(), func(m proto.Message) bool { return m == c.batch })
+}
+
+func holds(tree proto.Message, match func(proto.Message) bool) bool {
+	found := match(tree)
+	eachChild(tree, func(child proto.Message) { found = found || holds(child, match) })
+	return found
+}
+
+// picksFrom reports whether a subquery could lock a batch if it stood alone.
+func (b *batcher) picksFrom(sub *pg.SelectStmt, outer *pg.Node) bool {
+	if b.batchTable(sub) == nil || len(sub.GetDistinctClause())+len(sub.GetGroupClause()) > 0 || sub.GetHavingClause() != nil {
+		return false
+	}
+	sql, a := b.deparse(sub), newAnalysis(new(reader), b.names, &Statement{}, Plan{})
+	n := newLevel(nil)
+	a.walk(n, slices.Concat(sub.GetTargetList(), sub.GetSortClause())...)
+	return !n.aggregates && len(n.windows) == 0 && !holds(outer, func(m proto.Message) bool {
+		cte, ok := m.(*pg.CommonTableExpr)
+		return ok && Mentions(sql, cte.GetCtename())
+	})
+}
+
+// addressTest returns the left side of ctid IN (SELECT ctid ...) or ctid = ANY (ARRAY(SELECT ctid ...)), or nil.
+func addressTest(test *pg.Node, batch *pg.SelectStmt) *pg.ColumnRef {
+	link, left, operator := test.GetSubLink(), test.GetSubLink().GetTestexpr(), test.GetSubLink().GetOperName()
+	kind := pg.SubLinkType_ANY_SUBLINK
+	if e := test.GetAExpr(); e.GetKind() == pg.A_Expr_Kind_AEXPR_OP_ANY {
+		link, left, operator, kind = e.GetRexpr().GetSubLink(), e.GetLexpr(), e.GetName(), pg.SubLinkType_ARRAY_SUBLINK
+	}
+	isAddress := func(node *pg.Node) bool { return nameOf(node.GetColumnRef().GetFields()).name == rowAddress }
+	targets := batch.GetTargetList()
+	namesOutput := func(item *pg.Node) bool {
+		by := item.GetSortBy().GetNode()
+		return by.GetAConst() != nil || by.GetColumnRef() != nil && nameOf(by.GetColumnRef().GetFields()).name == targets[0].GetResTarget().GetName()
+	}
+	return choose(link.GetSubselect().GetSelectStmt() == batch && link.GetSubLinkType() == kind && cmp.Or(nameOf(operator).name, "=") == "=" &&
+		len(targets) == 1 && !slices.ContainsFunc(batch.GetSortClause(), namesOutput) && isAddress(targets[0].GetResTarget().GetVal()) && isAddress(left), left.GetColumnRef(), nil)
+}
+
+// With returns the statement as it takes arrays of texts after so many parameters: one for each of Values' columns, and then
+// identities, versions and addresses. Each column has a name, and a cast that restores it. It can be called once.
+func (c *Change) With(columns, casts []string, params int) (string, error) {
+	b, identities := c.batcher, params+len(columns)+1
+	if c.test != nil {
+		c.test.Node = b.fragment("SELECT WHERE %s", isVersion(c.tested, identities+1)).GetWhereClause().GetNode()
+	} else {
+		var outputs []string
+		for i, name := range columns {
+			outputs = append(outputs, fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", params+1+i, casts[i], pgx.Identifier{name}.Sanitize()))
+		}
+		proto.Reset(c.batch)
+		proto.Merge(c.batch, b.fragment("SELECT %s", strings.Join(outputs, ", ")))
+	}
+	if c.confine(identities); b.err != nil {
+		return "", b.err
+	}
+	return Deparse(c.stmt)
+}
+
+// confine makes the change fail if it reaches a version that was not picked. PostgreSQL
+// tests conditions in any order, so the test repeats the statement's own.
+func (c *Change) confine(identities int) {
+	b, stmt := c.batcher, unwrap(c.stmt).(changeStmt)
+	row, changed := rowOf(stmt.GetRelation()), ""
+	if c.picksNoLocks {
+		changed = "WHEN " + among(b.identityOf(row), identities) + " THEN zoneproof.retry_batch()"
+	}
+	test := b.fragment(`SELECT WHERE CASE WHEN %s THEN true WHEN true IS NOT TRUE THEN false %s
+		ELSE zoneproof.refuse('changing other rows than those that a LIMIT picks from several shards is not supported',
+			'Pick the rows by their primary key, or select the values first.') END`, among(versionOf(row), identities+1), changed).GetWhereClause()
+	if b.err != nil {
+		return
+	}
+	if own := stmt.GetWhereClause(); own != nil {
+		test.GetCaseExpr().GetArgs()[1].GetCaseWhen().GetExpr().GetBooleanTest().Arg = own
+		test = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{own, test}, 0)
+	}
+	if update := c.stmt.GetUpdateStmt(); update != nil {
+		update.WhereClause = test
+	} else {
+		c.stmt.GetDeleteStmt().WhereClause = test
+	}
+}
