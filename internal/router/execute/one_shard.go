@@ -21,7 +21,30 @@ func (s *Session) enqueueBind(p *portal) error {
 	return s.co.Enqueue(&p.place, step, 0)
 }
 
-func (oneShard) run(s *Session, p *portal, maxRows uint32) (err error) {
+func (x oneShard) run(s *Session, p *portal, maxRows uint32) error {
+	if p.place.Shard != 0 || !s.mayLockCopies(p.plan) {
+		return x.enqueue(s, p, maxRows)
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	mark := s.Out.Position()
+	if err := x.enqueue(s, p, maxRows); err != nil {
+		return err
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	// The statement's end is held back, since it has not succeeded until the other copies are locked.
+	end := s.Out.TakeLast(mark)
+	if err := s.updateCopies(p.plan); err != nil {
+		return err
+	}
+	s.Out.Buffer = append(s.Out.Buffer, end...)
+	return nil
+}
+
+func (oneShard) enqueue(s *Session, p *portal, maxRows uint32) (err error) {
 	step, offset := wire.Step{Op: wire.Execute, Portal: p.name, MaxRows: maxRows, Flags: p.place.Flags}, 0
 	if p.simple() {
 		step, err = s.firstStep(p)

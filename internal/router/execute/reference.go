@@ -3,7 +3,14 @@ package execute
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strconv"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -11,21 +18,35 @@ import (
 	"zoneproof/internal/wire"
 )
 
-var errCopiesDiffer = pgmsg.Unsupported("this write would leave the copies of a reference table different",
-	"The role must be able to see and write the changed rows itself, and one statement's triggers may not change a row that it has yet to finish.")
+var (
+	errCopiesDiffer = pgmsg.Unsupported("this write would leave the copies of a reference table different",
+		"The role must be able to see and write the changed rows itself, and one statement's triggers may not change a row that it has yet to finish.")
+	errRowByRow = pgmsg.Unsupported("changing several rows of a reference table at once is not supported where a sharded table's trigger or foreign key would see it half done",
+		"Change one row in each statement, or make the foreign key DEFERRABLE INITIALLY DEFERRED.")
+	errCheckOfCopies = pgmsg.Unsupported("a check of a reference table gives different answers on different shards",
+		"A check may use only its own row. To compare it with other tables, use a trigger.")
+	errPrivilegeOfCopies = pgmsg.Unsupported("the role cannot repeat this write of a reference table on the other shards",
+		"It must be able to read and write all of the table's columns itself, also where a function or a foreign key does the write.")
+	errSkipOfCopies = pgmsg.Unsupported("SKIP LOCKED cannot skip a row of a reference table that a foreign key has locked on another shard",
+		"Use FOR NO KEY UPDATE SKIP LOCKED.")
+)
 
-var takeEdits = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.take_edits()", Flags: wire.TakesEdits}
+var (
+	takeEdits = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.take_edits()", Flags: wire.TakesEdits}
+	listLocks = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.list_locks()"}
+)
 
 // updateCopies follows a statement that shard 0 has run. The other shards repeat what it did
 // to reference tables, and must each report that they did exactly that (rule 22).
-func (s *Session) updateCopies(p *plan.Plan) error {
-	if !p.WritesCopies || len(s.View.Topology().Shards) == 1 || !s.Tx.IsOpen(0) {
+func (s *Session) updateCopies(p *plan.Plan) (err error) {
+	if len(s.View.Topology().Shards) == 1 || !s.Tx.IsOpen(0) {
 		return nil
 	}
-	var taken pgmsg.Answers
-	err := s.runOn(0, txn.Request{Steps: []wire.Step{takeEdits}, Sink: &taken})
-	if err == nil && len(taken.First()) > 0 {
-		err = s.repeatEdits(p, taken.First())
+	if p.WritesCopies {
+		err = s.passOn(takeEdits, func(edits []byte) error { return s.repeatEdits(p, edits) })
+	}
+	if err == nil && s.mayLockCopies(p) {
+		err = s.passOn(listLocks, func(rows []byte) error { return s.repeatLocks(p, rows) })
 	}
 	if txn.IsStale(err) { // the statement can't start over
 		return txn.ErrSchemaChanged
@@ -33,35 +54,111 @@ func (s *Session) updateCopies(p *plan.Plan) error {
 	return err
 }
 
+// mayLockCopies also counts what the router can't read, dynamic SQL and cursors, if the locks would outlast it.
+func (s *Session) mayLockCopies(p *plan.Plan) bool {
+	if len(s.View.Topology().Shards) == 1 {
+		return false
+	}
+	unread := p.Dynamic || p.Fetches || p.Kind == plan.Fetch || p == cursorPlan
+	return p.CopyLocks().Taken || unread && !s.lastStatement() &&
+		slices.ContainsFunc(s.Catalog().Relations, func(r catalog.Relation) bool { return r.Reference })
+}
+
+// passOn asks shard 0 for some edits, and has them repeated if there are any.
+func (s *Session) passOn(question wire.Step, repeat func(edits []byte) error) error {
+	var taken pgmsg.Answers
+	if err := s.runOn(0, txn.Request{Steps: []wire.Step{question}, Sink: &taken}); err != nil || len(taken.First()) == 0 {
+		return err
+	}
+	return repeat(taken.First())
+}
+
+// edit has the table, the old row and the new.
+type edit [3]*string
+
+// repeatEdits refuses what could tell that the other shards change one row at a time.
 func (s *Session) repeatEdits(p *plan.Plan, edits []byte) error {
+	var rows []edit
+	if err := json.Unmarshal(edits, &rows); err != nil {
+		return err
+	}
+	if len(rows) > 1 && p.WatchesCopies() {
+		return errRowByRow
+	}
+	outputs, err := s.onCopies(p, "SELECT zoneproof.repeat_edits($1)", edits, takeEdits)
+	if err != nil {
+		return s.blameRepeat(err, rows)
+	}
+	sum := sha256.Sum256(edits)
+	for _, output := range outputs {
+		if rows := output.Rows(); string(rows[len(rows)-1][0]) != hex.EncodeToString(sum[:]) {
+			return errCopiesDiffer
+		}
+	}
+	if p.CopyLocks().Taken { // shard 0 no longer shows the lock of a row that has since been changed
+		return s.repeatLocks(p, edits)
+	}
+	return nil
+}
+
+// blameRepeat makes a refusal of an error that one PostgreSQL might not have given.
+func (s *Session) blameRepeat(err error, rows []edit) error {
+	const foreignKeyViolation, checkViolation, noPrivilege = "23503", "23514", "42501"
+	cause, ok := errors.AsType[*pgconn.PgError](err)
+	var refusal pgconn.PgError
+	switch {
+	case !ok:
+		return err
+	case cause.Code == foreignKeyViolation && slices.ContainsFunc(rows[1:], func(row edit) bool { return row[2] != nil }):
+		refusal = *errRowByRow // a later row may have been about to take over the value that a sharded row refers to
+	case cause.Code == noPrivilege:
+		refusal = *errPrivilegeOfCopies
+	case cause.Code == checkViolation && slices.ContainsFunc(s.Catalog().Relations, func(r catalog.Relation) bool {
+		return r.Reference && r.Schema == cause.SchemaName && r.Name == cause.TableName || cause.DataTypeName != ""
+	}):
+		refusal = *errCheckOfCopies // shard 0 has accepted the row
+	default:
+		return err
+	}
+	refusal.Detail = cause.Message
+	return &refusal
+}
+
+func (s *Session) repeatLocks(p *plan.Plan, rows []byte) error {
+	const lockNotAvailable = "55P03"
+	locks := p.CopyLocks()
+	_, err := s.onCopies(p, "SELECT zoneproof.repeat_locks($1, "+strconv.FormatBool(locks.AtOnce)+")", rows)
+	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && locks.Skips && cause.Code == lockNotAvailable {
+		return errSkipOfCopies
+	}
+	return err
+}
+
+// onCopies runs a query of some edits, and further steps, on every shard but 0. The client may not be
+// allowed to read those rows, so it gets none of the output, and none of an error's context, which can quote them.
+func (s *Session) onCopies(p *plan.Plan, sql string, edits []byte, then ...wire.Step) ([]pgmsg.Answers, error) {
 	all := txn.Place{Shards: s.AllShards(), Scope: wire.ManyShards, Ties: true}
 	all.Reach = txn.ReachOf(p, &plan.Route{Footprint: footprint.Everything})
 	if p.Kind != plan.DDL {
 		if err := s.CheckIsolation(p, &all); err != nil {
-			return err
+			return nil, err
 		}
 		s.Tx.Use(&all)
 	}
 	// A foreign key may cascade to sharded rows, and fire their triggers.
 	if _, err := s.co.OnOneClock(&plan.Plan{SharedClock: p.SharedClock}, &all, ""); err != nil {
-		return err
+		return nil, err
 	}
-	steps := []wire.Step{
-		{Op: wire.Bind, SQL: "SELECT zoneproof.repeat_edits($1)", Values: pgmsg.BindValues([][]byte{edits}, nil), Flags: wire.Writes},
+	steps := append([]wire.Step{
+		{Op: wire.Bind, SQL: sql, Values: pgmsg.BindValues([][]byte{edits}, nil), Flags: wire.Writes},
 		{Op: wire.Execute, Flags: wire.Writes},
-		takeEdits,
+	}, then...)
+	outputs := make([]pgmsg.Answers, len(all.Shards))
+	err := s.co.Run(txn.Fan{Shards: all.Shards[1:], Request: func(shard int) txn.Request {
+		return txn.Request{Steps: steps, Sink: &outputs[shard], Scope: wire.ManyShards, Footprint: &footprint.Everything, NeverIdle: s.lastStatement()}
+	}})
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && (failure.Where != "" || failure.InternalQuery != "") {
+		failure.Where, failure.InternalQuery, failure.InternalPosition = "", "", 0
 	}
-	sum, outputs := sha256.Sum256(edits), make([]pgmsg.Answers, len(all.Shards))
-	return s.co.Run(txn.Fan{
-		Shards: all.Shards[1:],
-		Request: func(shard int) txn.Request {
-			return txn.Request{Steps: steps, Sink: &outputs[shard], Scope: wire.ManyShards, Footprint: &footprint.Everything, NeverIdle: s.lastStatement()}
-		},
-		After: func(shard int) error {
-			if rows := outputs[shard].Rows(); string(rows[len(rows)-1][0]) != hex.EncodeToString(sum[:]) {
-				return errCopiesDiffer
-			}
-			return nil
-		},
-	})
+	return outputs[1:], err
 }

@@ -7,8 +7,11 @@ import (
 	"zoneproof/internal/router/stats"
 )
 
-var errSizesInDDL = pgmsg.Unsupported("reading sizes after DDL in the same transaction is not supported",
+var errSizesInDDL = pgmsg.Unsupported("reading sizes or sequences' values after DDL in the same transaction is not supported",
 	"Commit first, or ask each shard by adding zoneproof.shards() to FROM.")
+
+var errSeveralIDs = pgmsg.Unsupported("a transaction on several shards has no one id or snapshot",
+	"Keep it to one shard key, or identify it by a value of your own, such as a uuid.")
 
 // withStatistics returns a statement's text with the cluster's statistics written into it.
 func (s *Session) withStatistics(p *plan.Plan, sql string) (string, error) {
@@ -17,17 +20,23 @@ func (s *Session) withStatistics(p *plan.Plan, sql string) (string, error) {
 	}
 	role := s.Catalog().Current(s.Role)
 	asker := &stats.Asker{Fleet: s.fleet, Viewer: activity.Viewer{Role: s.Role.Name, Operator: role.Operator}, PID: s.PID(), Out: &s.Out}
+	if s.Activity != nil {
+		asker.Address = s.Activity.Address
+	}
 	return p.WithGathered(sql, func(source plan.Source) ([]byte, error) {
 		switch {
-		case source == plan.OwnPID:
+		case source == plan.OwnPID || source == plan.OwnAddress:
 			return asker.Gather(s.Interrupt.Ctx, source)
 		case !source.OfSessions() && len(s.View.Topology().Shards) == 1:
 			return nil, nil
-		case source == plan.Sizes && s.Tx.DDL:
+		case (source == plan.Sizes || source == plan.Sequences) && s.Tx.DDL:
 			return nil, errSizesInDDL
 		}
 		if err := s.co.Flush(); err != nil { // what came before it may take locks or write
 			return nil, err
+		}
+		if source == plan.Sequences {
+			return s.lastValues()
 		}
 		if source == plan.Signals || source == plan.ResetStatements {
 			s.Told = func(notice string) {

@@ -39,7 +39,13 @@ func (s *Session) checkValues(p *portal) error {
 	if err := s.checkOwnViews(st.sql, at); err != nil {
 		return err
 	}
+	if st.plan.NamesTransaction && s.Tx.UsesOtherThan(at.Only()) {
+		return errSeveralIDs
+	}
 	if st.plan.Dynamic {
+		if err := st.plan.CheckUnreadStatistics(st.sql, params, len(s.View.Topology().Shards)); err != nil {
+			return err
+		}
 		s.Tx.Dynamic.Mention(st.sql, params.Values)
 	}
 	timed, err := s.readsTimeWord(st, params)

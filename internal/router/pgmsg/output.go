@@ -1,6 +1,8 @@
 package pgmsg
 
 import (
+	"slices"
+
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -43,6 +45,14 @@ func (o *Output) Rewind(position int) bool {
 	}
 	o.Buffer = o.Buffer[:position-o.sent]
 	return true
+}
+
+// TakeLast removes and returns all that follows a position and has not been sent.
+func (o *Output) TakeLast(position int) []byte {
+	from := max(position-o.sent, 0)
+	taken := slices.Clone(o.Buffer[from:])
+	o.Buffer = o.Buffer[:from]
+	return taken
 }
 
 // Message adds one with a body.

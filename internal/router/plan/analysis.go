@@ -40,8 +40,16 @@ type analysis struct {
 	exact bool
 	// perShard is set once it has met zoneproof.shards().
 	perShard bool
+	// shardsColumns are those of its system relations that would describe one shard.
+	shardsColumns []shardsColumn
+	// serverFact names a function that tells of one server. A statement gets shard 0's answer.
+	serverFact string
 	// copyScans counts its own mentions of reference tables.
 	copyScans int
+	// physical is set if it reads how a row is stored, of a table that may be a copy.
+	physical bool
+	// tableOIDs counts its mentions of tableoid that may give a number, and catalogs those of system relations.
+	tableOIDs, catalogs int
 	// inserted is the key of the rows that the statement itself inserts, if it is an INSERT.
 	inserted slot
 	// onlySetting is the name that a query of pg_settings asks for.
@@ -132,6 +140,7 @@ func (a *analysis) place(drivers []slot) {
 	a.checkShadows()
 	a.checkSessionLock()
 	a.placeCopies()
+	a.placeTableOIDs()
 	a.checkStatistics()
 	if a.dynamic && (a.sharded || len(a.needs) > 0) {
 		a.refuseIfSharded(errDynamic)

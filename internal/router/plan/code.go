@@ -55,6 +55,10 @@ type effects struct {
 	settings    []SettingChange
 	// ungathered names statistics that it would read from one shard alone.
 	ungathered string
+	// namedStatistics has a name of statistics that its text has anywhere, which dynamic SQL might use.
+	namedStatistics string
+	// listsSequences is set if it reads pg_sequences.
+	listsSequences bool
 	// refusal holds if the cluster has several shards, and err in any.
 	refusal, err error
 }
@@ -81,7 +85,8 @@ func (e *effects) add(other *effects) {
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
 	e.reach |= other.reach
 	e.useTables(other.tables...)
-	e.ungathered = cmp.Or(e.ungathered, other.ungathered)
+	e.ungathered, e.namedStatistics = cmp.Or(e.ungathered, other.ungathered), cmp.Or(e.namedStatistics, other.namedStatistics)
+	e.listsSequences = e.listsSequences || other.listsSequences
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -102,7 +107,7 @@ func (e *effects) size() int {
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
-		e.ungathered != "",
+		e.ungathered != "", e.namedStatistics != "", e.listsSequences,
 	} {
 		size += choose(set, 1, 0)
 	}
@@ -233,7 +238,11 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 	if hook.Relation != (catalog.Name{}) {
 		// One event can become another: an update may move a row, and a delete set nulls.
 		passed := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
-		passed.fire(&pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}, hook.On)
+		target := &pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}
+		passed.fire(target, hook.On)
+		if table, _ := a.names.relation(target); r.Reference && table != nil && table.Key != "" && passed.reach&readsCopies != 0 {
+			passed.reach |= watchesCopies
+		}
 		return newFrame(a, "").conclude(passed)
 	}
 	f, body := newFrame(a, fmt.Sprintf("a policy, default, check or query of %q", r.Name)), hook.SQL

@@ -64,6 +64,7 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 		return nil, errTemporary
 	}
 	if plan, err := planConcurrent(n, stmt); plan != nil {
+		plan.placement.refusal = checkCodeOfDefinition(n, stmt)
 		return plan, err
 	}
 	if err := cmp.Or(checkDefinition(stmt), checkStoredCalls(stmt)); err != nil {
@@ -97,10 +98,13 @@ func checkCodeOfDefinition(n names, stmt proto.Message) error {
 	case *pg.IndexStmt:
 		if table, _ := n.relation(stmt.GetRelation()); table != nil {
 			a.walk(a.seeingRowOf(table), append(stmt.GetIndexParams(), stmt.GetWhereClause())...)
-			a.home = a.home && table.Key != ""
+			a.home = a.home && (table.Key != "" || table.Reference)
 		}
 	case *pg.AlterDomainStmt:
 		a.walk(newLevel(nil), stmt.GetDef())
+	}
+	if a.reach&writesCopies != 0 {
+		return errCopiesApart
 	}
 	if e := a.frame.conclude(a); e.refusal != nil || e.dynamic || e.home || len(e.keys) > 0 {
 		return cmp.Or(e.refusal, unsupported("DDL that runs code which may use other rows than the one at hand",
@@ -133,7 +137,7 @@ func (a *analysis) alter(stmt *pg.AlterTableStmt) {
 		default:
 		}
 	}
-	a.home = a.home && table.Key != "" // or else only shard 0 has rows to evaluate it for
+	a.home = a.home && (table.Key != "" || table.Reference) // or else only shard 0 has rows to evaluate it for
 }
 
 func ddlPlan() *Plan { return &Plan{Kind: DDL, Writes: true, placement: placement{everywhere: true}} }

@@ -24,6 +24,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		}
 	case *pg.TypeCast:
 		a.noteTimeCast(node)
+		a.noteTableName(node)
 	case *pg.CoalesceExpr:
 		if isSharedClock(node) {
 			a.sharedClock = true
@@ -48,6 +49,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		}
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
+		a.noteTableTest(node)
 		a.runFunctions(n, nameOf(node.GetName()), nil)
 	case *pg.SubLink:
 		a.runFunctions(n, nameOf(node.GetOperName()), nil)
@@ -71,14 +73,12 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 	eachChild(message, func(child proto.Message) { a.visit(n, child) })
 }
 
-// rowAddress has the same values on each shard, for different rows.
-const rowAddress = "ctid"
-
 func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 	name := nameOf(ref.GetFields())
-	if name.name == rowAddress {
-		a.oneShard, a.plan.addressesRows = true, true
+	if systemColumns[name.name] {
+		a.noteSystemColumn(n, name)
 	}
+	a.readShardsColumn(name.name)
 	if _, owner := a.resolve(n, ref); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
 		return
 	}
@@ -154,8 +154,12 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 		a.home = true
 	case isClockCall(name):
 		a.readClock()
+	case fateFunctions[name]:
+		a.refuseIfSharded(unsupported(name, "Each shard numbers its own transactions. To learn whether one committed, look for a row that it wrote."))
+	case name == "pg_backend_pid":
+		a.oneShard, a.prefersHome = true, true
 	case backendFunctions[name]:
-		a.oneShard, a.prefersHome = true, a.prefersHome || readsCatalog(name)
+		a.oneShard, a.plan.NamesTransaction = true, true
 	case readsCatalog(name):
 		a.prefersHome = true
 	}

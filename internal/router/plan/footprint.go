@@ -8,7 +8,7 @@ import (
 )
 
 // reach is what a statement or its code uses besides the rows of its keys.
-type reach uint8
+type reach uint16
 
 const (
 	reachesUnsharded reach = 1 << iota
@@ -23,6 +23,12 @@ const (
 	// readsCopies and writesCopies are for reference tables.
 	readsCopies
 	writesCopies
+	// watchesCopies is for the code of sharded rows to which their writes cascade, if it reads one.
+	watchesCopies
+	// locksCopies is for their FOR UPDATE. The next two add NOWAIT and SKIP LOCKED.
+	locksCopies
+	locksCopiesAtOnce
+	skipsLockedCopies
 )
 
 func (f *frame) noteReturned(value phrase) {

@@ -107,6 +107,7 @@ func (f *frame) read(body string) *effects {
 	}
 	f.traceKeys()
 	f.readExecuted()
+	f.namedStatistics = cmp.Or(statisticsIn(body), f.namedStatistics)
 	f.fetches = f.fetches || f.usesCursor && !f.opensCursor
 	if f.dynamic && f.catches { // rolling back would drop the locks that show what it read
 		f.refusal = cmp.Or(f.refusal, errDynamic)

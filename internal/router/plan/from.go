@@ -28,7 +28,9 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	case *pg.Node_RangeTableSample:
 		sample := item.RangeTableSample
 		a.walk(n, append(sample.GetArgs(), sample.GetRepeatable())...)
-		return a.fromItem(n, sample.GetRelation())
+		rows := a.fromItem(n, sample.GetRelation())
+		a.noteSample(sample, rows)
+		return rows
 	case *pg.Node_RangeSubselect:
 		sub := item.RangeSubselect
 		rows := a.query(sub.GetSubquery(), choose(sub.GetLateral(), n, n.seeing(rowSource{})))
@@ -76,6 +78,8 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	case r == nil && a.noteStatisticsView(v):
 	case r == nil && isSystemRelation(v):
 		a.hideOwn(v)
+		a.noteShardsColumns(v)
+		a.catalogs++
 		a.prefersHome, a.oneShard = true, true
 		a.reach |= reachesUnsharded
 	case r == nil:
@@ -102,6 +106,7 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	if s.rowSource = s.aliased(v.GetRelname(), v.GetAlias()); r != nil && v.GetAlias() == nil {
 		s.tables[0].schema = r.Schema
 	}
+	s.tables[0].sharded = s.relation != nil
 	return s
 }
 

@@ -26,6 +26,8 @@ type index struct {
 	shadows   []catalog.Name
 	// numbersSharded is set if some sequence feeds a sharded table.
 	numbersSharded bool
+	// interleaves is set if some sequence is dealt out among the shards.
+	interleaves bool
 }
 
 func newIndex(id uint64, source *catalog.Catalog) *index {
@@ -37,6 +39,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 	for i := range source.Relations {
 		r := &source.Relations[i]
 		x.relations[qualifiedName{r.Schema, r.Name}] = r
+		x.interleaves = x.interleaves || r.Stride != 0
 		x.numbersSharded = x.numbersSharded || r.Stride != 0 || (r.Key != "" && len(r.Numbered) > 0)
 	}
 	for i := range source.Functions {

@@ -46,6 +46,8 @@ type table struct {
 	columns []column
 	// schema is set for a relation that has no alias.
 	schema string
+	// sharded is set for a sharded table itself.
+	sharded bool
 }
 
 // rowSource is a query, or some items of a FROM clause.

@@ -111,6 +111,8 @@ type Plan struct {
 	Dynamic bool
 	// WritesCopies is set if it may write reference tables. Shard 0 runs it, and the others then repeat the edits.
 	WritesCopies bool
+	// NamesTransaction is set if its text asks for the transaction's id or snapshot.
+	NamesTransaction bool
 	// Draws is set if it may take a value from a sequence.
 	Draws bool
 	// Clock is set if its text asks when the transaction began. See [PinClock].
@@ -170,7 +172,7 @@ type Plan struct {
 	arguments []constant
 	executed  []argument
 	placement placement
-	// addressesRows is set if it uses ctid.
+	// addressesRows is set if it uses ctid, or anything else that has meaning only within one shard.
 	addressesRows bool
 	// asksType is set if it calls pg_typeof.
 	asksType bool
@@ -181,6 +183,8 @@ type Plan struct {
 	// gathered has the places that WithGathered rewrites, and statistical is set if it reads any view of statistics.
 	gathered    []gatheredUse
 	statistical bool
+	// namedStatistics is for CheckUnreadStatistics.
+	namedStatistics string
 	// loose is for Generalize.
 	loose []int
 	// foreignKeyAcross is for Reword.

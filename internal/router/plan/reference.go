@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -11,23 +12,50 @@ import (
 var errCopiesAndKeys = unsupported("writing a reference table in a statement that also uses a sharded table",
 	"Write the reference table in a statement of its own, in the same transaction.")
 
+var errCopiesApart = unsupported("writing a reference table from a cursor or DDL, or in a statement that also changes a setting,",
+	"Write it in a statement of its own, in the same transaction.")
+
 // useCopies notes a mention of a reference table. Any shard can read one, but writes start on shard 0.
 func (a *analysis) useCopies(events catalog.Events) {
 	a.copyScans++
+	a.home = a.home || a.physical
 	if a.reach |= readsCopies; events != catalog.Select {
 		a.home, a.reach = true, a.reach|writesCopies
 	}
 }
 
 // lockCopies follows the FROM of a query that has a reference table there. Row locks
-// must all be taken on one copy, or they would not conflict.
+// must all begin on one copy, or they would not conflict. Only FOR UPDATE also conflicts
+// with the checks of foreign keys, which lock their own shard's copy.
 func (a *analysis) lockCopies(stmt *pg.SelectStmt) {
 	for _, clause := range stmt.GetLockingClause() {
 		named := clause.GetLockingClause().GetLockedRels()
-		a.home = a.home || len(named) == 0 || slices.ContainsFunc(named, func(name *pg.Node) bool {
+		if len(named) > 0 && !slices.ContainsFunc(named, func(name *pg.Node) bool {
 			return !a.namesSharded(stmt.GetFromClause(), name.GetRangeVar().GetRelname())
-		})
+		}) {
+			continue
+		}
+		if a.home = true; clause.GetLockingClause().GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE {
+			a.reach |= locksCopies | waitPolicies[clause.GetLockingClause().GetWaitPolicy()]
+		}
 	}
+}
+
+var waitPolicies = map[pg.LockWaitPolicy]reach{
+	pg.LockWaitPolicy_LockWaitError: locksCopiesAtOnce,
+	pg.LockWaitPolicy_LockWaitSkip:  locksCopiesAtOnce | skipsLockedCopies,
+}
+
+// CopyLocks says how a statement's FOR UPDATE locks the rows of reference tables.
+type CopyLocks struct {
+	// Taken is set if it has one, AtOnce if that doesn't wait, and Skips if it then leaves the row out.
+	Taken, AtOnce, Skips bool
+}
+
+// CopyLocks covers the statement's code too.
+func (p *Plan) CopyLocks() CopyLocks {
+	r := p.placement.reach
+	return CopyLocks{r&locksCopies != 0, r&locksCopiesAtOnce != 0, r&skipsLockedCopies != 0}
 }
 
 // namesSharded reports whether a name in a FROM clause is that of a sharded table.
@@ -42,15 +70,32 @@ func (a *analysis) namesSharded(from []*pg.Node, name string) bool {
 	})
 }
 
+// cursorQuery reads the query of a cursor, whose rows may be fetched after the statement has ended.
+func (f *frame) cursorQuery(query phrase) {
+	before := f.reach
+	f.reach = 0
+	if f.query(query); f.reach&writesCopies != 0 {
+		f.refusal = cmp.Or(f.refusal, errCopiesApart)
+	}
+	f.reach |= before
+}
+
+// WatchesCopies reports whether a write of reference tables may cascade to sharded rows whose code reads one.
+func (p *Plan) WatchesCopies() bool { return p.placement.reach&watchesCopies != 0 }
+
 // placeCopies comes once the whole statement has been analyzed.
 func (a *analysis) placeCopies() {
+	if a.plan.Kind == Declare && a.copyScans > 0 { // WHERE CURRENT OF will look there
+		a.prefersHome = true
+	}
 	if a.reach&writesCopies == 0 {
 		return
 	}
 	if len(a.needs) > 0 {
 		a.refuseIfSharded(errCopiesAndKeys)
 	}
-	// The shard refuses to commit what any other kind of statement writes.
-	a.plan.WritesCopies = (a.plan.Kind == Query || a.plan.Kind == Call) && len(a.settings) == 0
+	if a.plan.WritesCopies = (a.plan.Kind == Query || a.plan.Kind == Call) && len(a.settings) == 0; !a.plan.WritesCopies {
+		a.refuseIfSharded(errCopiesApart)
+	}
 	a.plan.Writes = true
 }

@@ -193,7 +193,7 @@ func (p *Plan) routeTo(keys *keySet) Route {
 		return Route{Shard: keys.shard, Keyed: true, Hash: keys.hash}
 	case p.placement.home || p.placement.prefersHome:
 		return Route{}
-	case p.Opaque:
+	case p.Opaque || p.NamesTransaction:
 		return Route{Target: CurrentShard}
 	}
 	return Route{Target: AnyShard}

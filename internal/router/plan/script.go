@@ -151,7 +151,7 @@ func (f *frame) command(p phrase) {
 		cursor, query := rest.cut("for")
 		f.opensCursor = true
 		f.cursorArguments(cursor)
-		f.query(query)
+		f.cursorQuery(query)
 	case "get":
 		for i := range rest.tokens {
 			f.lookup([]string{rest.name(i)}).assign(nil)
@@ -277,7 +277,7 @@ func (f *frame) declaration(name string, p phrase, outermost bool) {
 			}
 		}
 		f.declare(name, variable{})
-		f.query(query)
+		f.cursorQuery(query)
 	default:
 		end := 0
 		for end < len(p.tokens) && p.word(end) != "default" && p.word(end) != ":=" && p.word(end)[0] != '=' {

@@ -67,6 +67,7 @@ func (a *analysis) outputs(n *namespace, targets []*pg.Node, pushable span) []co
 			name := choose(target.GetName() != "", target.GetName(), nameOf(value.GetColumnRef().GetFields()).name)
 			add(column{name: name}, a.operand(n, value))
 		} else if expanded := a.expandStar(n, value); a.spend(len(expanded)) {
+			a.readShardsColumn("")
 			for _, c := range expanded {
 				add(c, operand{slot: c.slot})
 			}

@@ -20,6 +20,16 @@ func (a *analysis) checkSetval(args []*pg.Node) {
 	}
 }
 
+// mayBeInterleaved reports whether a call's sequence may have values on other shards than 0.
+func (a *analysis) mayBeInterleaved(args []*pg.Node) bool {
+	if !a.names.interleaves || len(args) == 0 {
+		return false
+	}
+	a.exact = true
+	sequence := a.sequenceOf(args[0])
+	return sequence == nil || sequence.Stride != 0
+}
+
 // isInterleaved reports whether a call's sequence surely has values on every shard.
 func (a *analysis) isInterleaved(args []*pg.Node) bool {
 	if len(args) == 0 {

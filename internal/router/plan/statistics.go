@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,6 +22,8 @@ type Source string
 // The sources that a router must treat specially.
 const (
 	OwnPID          Source = "own pid"
+	OwnAddress      Source = "own address"
+	Sequences       Source = "sequences"
 	Sessions        Source = "sessions"
 	Signals         Source = "signals"
 	Blockers        Source = "blockers"
@@ -31,6 +35,8 @@ const (
 	// nothing is for the catalogs of withoutOwn.
 	nothing Source = "nothing"
 )
+
+const sequencesView = "pg_sequences"
 
 var gatheredFunctions = map[string]Source{
 	"pg_backend_pid": OwnPID, "pg_cancel_backend": Signals, "pg_terminate_backend": Signals, "pg_blocking_pids": Blockers,
@@ -55,6 +61,7 @@ var gatheredViews = func() map[string]gatheredView {
 		views[name] = gatheredView{source, "SELECT r.* FROM pg_catalog." + name + " v, " +
 			"pg_catalog.jsonb_populate_record(v, COALESCE(%s OPERATOR(pg_catalog.->) " + key + ", '{}')) r"}
 	}
+	views[sequencesView] = gatheredView{Sequences, "SELECT * FROM zoneproof.sequence_rows(%s)"}
 	overlay("pg_class", estimates, "zoneproof.relation_key(v.oid)")
 	overlay("pg_stat_database", "pg_stat_database", "v.datname::pg_catalog.text")
 	for _, family := range []string{"pg_stat_", "pg_statio_"} {
@@ -68,7 +75,7 @@ var gatheredViews = func() map[string]gatheredView {
 
 // OfSessions reports whether a source differs from a shard's own even if there is one shard.
 func (s Source) OfSessions() bool {
-	return slices.Contains([]Source{OwnPID, Sessions, Signals, Blockers, Locks, Statements, ResetStatements}, s)
+	return slices.Contains([]Source{OwnPID, OwnAddress, Sessions, Signals, Blockers, Locks, Statements, ResetStatements}, s)
 }
 
 // gatheredUse is a place in a statement's text that names such a view or function.
@@ -77,6 +84,10 @@ type gatheredUse struct {
 	name          string
 	source        Source
 	call, aliased bool
+}
+
+func readsSequence(function string) bool {
+	return function == "pg_get_sequence_data" || function == "pg_sequence_last_value"
 }
 
 func describesOneShard(name string) bool {
@@ -89,7 +100,7 @@ func (a *analysis) noteStatisticsView(v *pg.RangeVar) bool {
 	switch view, gathered := gatheredViews[name]; {
 	case !isSystemRelation(v) && (name != string(Statements) || v.GetSchemaname() != "public"):
 		return false
-	case view.source == estimates && (!a.inStatement() || !wantsEstimates(a.statement.SQL)):
+	case view.source == Sequences, view.source == estimates && (!a.inStatement() || !wantsEstimates(a.statement.SQL)):
 		return false
 	case gathered:
 		a.noteGathered(gatheredUse{at: int(v.GetLocation()), name: name, source: view.source, aliased: v.GetAlias() != nil})
@@ -115,6 +126,16 @@ func (a *analysis) noteStatisticsCall(name string, call *pg.FuncCall) {
 	case call == nil:
 	case source != "":
 		a.noteGathered(gatheredUse{at: int(call.GetLocation()), name: name, source: source, call: true})
+	case readsSequence(name):
+		if a.mayBeInterleaved(call.GetArgs()) {
+			a.noteGathered(gatheredUse{at: int(call.GetLocation()), name: name, source: Sequences, call: true})
+		}
+	case name == "inet_client_addr" || name == "inet_client_port":
+		if a.inStatement() { // triggers that audit call these, and take a null as a Unix socket's
+			a.noteGathered(gatheredUse{at: int(call.GetLocation()), name: name, source: OwnAddress, call: true})
+		}
+	case name == "pg_postmaster_start_time" || name == "pg_conf_load_time":
+		a.serverFact, a.home = name, a.home || a.frame != nil
 	case strings.HasPrefix(name, "pg_stat_get_"):
 		a.ungathered = name
 	}
@@ -122,18 +143,103 @@ func (a *analysis) noteStatisticsCall(name string, call *pg.FuncCall) {
 
 func (a *analysis) inStatement() bool { return a.frame == nil && a.views == 0 }
 
-// noteGathered can't help users' code, whose text no router can rewrite. That keeps the
-// backend's own pid and locks, which agree with each other.
+// noteGathered can't help users' code, whose text no router can rewrite.
 func (a *analysis) noteGathered(use gatheredUse) {
 	switch {
 	case a.inStatement() && !slices.Contains(a.plan.gathered, use):
 		a.plan.gathered, a.exact = append(a.plan.gathered, use), true
-	case a.inStatement(), use.source == OwnPID, use.source == Locks:
+	case a.inStatement():
 	case use.source.OfSessions():
-		a.refuse(unsupported(use.name+" in a function or a view", "It would not see the cluster's sessions. Use it in the statement itself."))
+		a.refuse(errSessionsInCode(use.name))
 	default:
 		a.ungathered = use.name
 	}
+}
+
+func errSessionsInCode(name string) error {
+	return unsupported(name+" in a function, a view or a default", "It would not see the cluster's sessions. Use it in the statement itself, "+
+		"and pass its value on. zoneproof.backend_pid() gives the process that runs the code.")
+}
+
+func errUngathered(name string) error {
+	return unsupported(name+", which would describe one shard alone here,",
+		"Ask each shard, by adding zoneproof.shards() to FROM. Sizes and the counters of tables and indexes "+
+			"are the cluster's in a statement's own text.")
+}
+
+// shardsColumn is a column of a system relation that would describe one shard. It has a use if
+// the cluster's can be gathered. Its name is empty for a star, or the relation's for a whole row.
+type shardsColumn struct {
+	name, label string
+	use         *gatheredUse
+}
+
+// noteShardsColumns follows a system relation for which nothing is gathered yet. Most of its columns are
+// the same on every shard, so only a query that reads one of the others needs more. pg_dump may name reltuples.
+func (a *analysis) noteShardsColumns(v *pg.RangeVar) {
+	switch relation := v.GetRelname(); {
+	case relation == string(estimates) && !Mentions(a.statement.SQL, tableOID):
+		a.shardsColumns = append(a.shardsColumns, shardsColumn{name: "reltuples", label: "reltuples"}, shardsColumn{name: "relpages", label: "relpages"})
+	case relation == sequencesView && a.names.interleaves:
+		use := choose(a.inStatement(), &gatheredUse{at: int(v.GetLocation()), name: relation, source: Sequences, aliased: v.GetAlias() != nil}, nil)
+		for _, name := range []string{"last_value", "", cmp.Or(v.GetAlias().GetAliasname(), relation)} {
+			a.shardsColumns = append(a.shardsColumns, shardsColumn{name, "last_value", use})
+		}
+	}
+	a.listsSequences = a.listsSequences || v.GetRelname() == sequencesView
+}
+
+// readShardsColumn takes the name of any column that a query reads.
+func (a *analysis) readShardsColumn(name string) {
+	for _, c := range a.shardsColumns {
+		switch {
+		case c.name != name:
+		case c.use != nil:
+			a.noteGathered(*c.use)
+		default:
+			a.ungathered = c.label
+		}
+	}
+}
+
+var statisticsName = regexp.MustCompile(`\b(pg_[a-z_]+|reltuples|relpages)\b`)
+
+// statisticsIn returns a name of statistics that a text has anywhere, and prefers one of sessions.
+func statisticsIn(text string) (found string) {
+	for _, name := range statisticsName.FindAllString(lowerASCII(text), -1) {
+		if isOfSessions(name) {
+			return name
+		}
+		if gatheredFunctions[name] != "" || describesOneShard(name) || !strings.HasPrefix(name, "pg_") || readsSequence(name) ||
+			name == sequencesView && (strings.Contains(lowerASCII(text), "last_value") || strings.Contains(text, "* ")) {
+			found = name
+		}
+	}
+	return found
+}
+
+func isOfSessions(name string) bool {
+	return gatheredFunctions[name].OfSessions() || gatheredViews[name].source.OfSessions()
+}
+
+// CheckUnreadStatistics refuses a Dynamic statement if its code, its literals or its parameters name any.
+func (p *Plan) CheckUnreadStatistics(sql string, params Params, shards int) error {
+	texts := []string{p.namedStatistics}
+	for _, t := range tokenize(sql).tokens {
+		if text := sql[t.start:t.end]; isString(text) {
+			texts = append(texts, text)
+		}
+	}
+	for _, value := range params.Values {
+		texts = append(texts, string(value))
+	}
+	switch name := statisticsIn(strings.Join(texts, " ")); {
+	case isOfSessions(name):
+		return errSessionsInCode(name)
+	case name != "" && shards > 1:
+		return errUngathered(name)
+	}
+	return nil
 }
 
 // checkStatistics comes once a statement has been walked.
@@ -144,12 +250,14 @@ func (a *analysis) checkStatistics() {
 		a.oneShard = a.oneShard || p.Gathers()
 		return
 	}
-	if a.ungathered != "" {
-		p.statistical = true
-		a.refuseIfSharded(unsupported(a.ungathered+", which would describe one shard alone here,",
-			"Ask each shard, by adding zoneproof.shards() to FROM. Sizes and the counters of tables and indexes "+
-				"are the cluster's in a statement's own text."))
+	if a.serverFact != "" && len(a.needs) > 0 {
+		a.ungathered = a.serverFact
 	}
+	if a.home = a.home || a.serverFact != ""; a.ungathered != "" {
+		p.statistical = true
+		a.refuseIfSharded(errUngathered(a.ungathered))
+	}
+	p.namedStatistics, a.home = a.namedStatistics, a.home || a.listsSequences // other shards keep theirs exhausted
 	if p.SessionLock && slices.ContainsFunc(p.gathered, func(use gatheredUse) bool { return use.source != Locks }) {
 		a.refuse(errLockApart)
 	}
@@ -166,6 +274,10 @@ func (p *Plan) WithGathered(sql string, gather func(Source) ([]byte, error)) (st
 	for i, t := range words.tokens {
 		found := slices.IndexFunc(p.gathered, func(use gatheredUse) bool { return use.at == t.start })
 		if found < 0 {
+			if p.qualifiesGathered(words, i) { // a subquery has no schema
+				text.WriteString(sql[copied:t.start])
+				copied = words.tokens[i+2].start
+			}
 			continue
 		}
 		use := p.gathered[found]
@@ -183,6 +295,13 @@ func (p *Plan) WithGathered(sql string, gather func(Source) ([]byte, error)) (st
 		}
 	}
 	return text.String() + sql[copied:], nil
+}
+
+// qualifiesGathered reports whether a token is the schema in a column's name such as pg_catalog.pg_class.reltuples.
+func (p *Plan) qualifiesGathered(words phrase, i int) bool {
+	schema := words.name(i)
+	return (schema == systemSchema || schema == "information_schema") && words.word(i-1) != "." && words.word(i+1) == "." && words.word(i+3) == "." &&
+		slices.ContainsFunc(p.gathered, func(use gatheredUse) bool { return !use.call && !use.aliased && use.name == words.name(i+2) })
 }
 
 // rewrite takes the index of the use's first token.

@@ -24,6 +24,9 @@ func checkStoredCalls(message proto.Message) (err error) {
 		if strings.HasPrefix(name, "pg_") && strings.Contains(name, "_advisory_") || name == "set_config" || name == "setseed" {
 			return unsupported(name+" in a default, a check or a trigger's condition", "Call it in a statement of its own.")
 		}
+		if isOfSessions(name) {
+			return errSessionsInCode(name)
+		}
 	}
 	eachChild(message, func(child proto.Message) { err = cmp.Or(err, checkStoredCalls(child)) })
 	return err

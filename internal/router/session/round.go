@@ -214,7 +214,7 @@ func (s *session) recoverFrom(err error) {
 		s.Out.Terminate(e)
 		return
 	}
-	s.Out.Report(s.co.Fail(e))
+	s.Out.Report(s.co.Fail(s.ExplainShare(e)))
 	s.Out.Due, s.skipping = true, true
 	if s.commands[s.Command].endsTransaction() {
 		s.Command--

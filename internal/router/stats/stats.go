@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -33,10 +34,11 @@ type Fleet interface {
 // Asker gathers for one statement of a session. What it returns goes into that statement's
 // text, which the client can read. So it never has what the viewer may not see.
 type Asker struct {
-	Fleet  Fleet
-	Viewer activity.Viewer
-	PID    uint32
-	Out    *pgmsg.Output
+	Fleet   Fleet
+	Viewer  activity.Viewer
+	PID     uint32
+	Address netip.AddrPort
+	Out     *pgmsg.Output
 
 	sessions []activity.Row
 }
@@ -57,6 +59,8 @@ func (a *Asker) gather(ctx context.Context, source plan.Source) (any, error) {
 	switch source {
 	case plan.OwnPID:
 		return a.PID, nil
+	case plan.OwnAddress:
+		return []any{a.Address.Addr().Unmap().WithZone(""), a.Address.Port()}, nil
 	case plan.Sessions:
 		return a.activity(ctx), nil
 	case plan.Signals:

@@ -1,8 +1,8 @@
 package txn
 
 import (
-	"bytes"
 	"cmp"
+	"slices"
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -33,18 +33,26 @@ func (co *Coordinator) compareRevisions() error {
 
 // agree returns a refusal unless a query gives one value on all the transaction's parts.
 func (co *Coordinator) agree(sql string, refusal error) error {
+	values, err := co.askParts(sql)
+	if err == nil && len(slices.Compact(values)) > 1 {
+		return refusal
+	}
+	return err
+}
+
+// askParts returns the value of a query on each of the transaction's parts.
+func (co *Coordinator) askParts(sql string) ([]string, error) {
 	steps := []wire.Step{QuietStep(sql)}
 	var taken []*pgmsg.Answers
 	err := co.onEach(co.Tx.parts, func(p *part) *exchange {
 		taken = append(taken, new(pgmsg.Answers))
 		return co.newExchange(p, steps, wire.Stay, taken[len(taken)-1])
 	})
-	for _, other := range taken {
-		if err == nil && !bytes.Equal(other.First(), taken[0].First()) {
-			err = refusal
-		}
+	values := make([]string, len(taken))
+	for i, answers := range taken {
+		values[i] = string(answers.First())
 	}
-	return err
+	return values, err
 }
 
 // storedTimesSQL digests the constants of time types, and of their arrays and ranges, in all that this transaction has defined.
@@ -74,7 +82,7 @@ func (co *Coordinator) compareStoredTimes(sql string) error {
 
 // Defined follows DDL that every shard has run. More says that the transaction goes on.
 func (co *Coordinator) Defined(ddl *plan.Plan, sql string, more bool) error {
-	if err := cmp.Or(co.compareRevisions(), co.compareBranches(ddl), co.compareStoredTimes(sql)); err != nil || !more {
+	if err := cmp.Or(co.compareRevisions(), co.compareBranches(ddl), co.compareStoredTimes(sql), co.compareAddedColumns(sql)); err != nil || !more {
 		return err
 	}
 	return co.loadOwnCatalog(co.Tx.Version)

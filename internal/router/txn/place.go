@@ -2,6 +2,7 @@ package txn
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
@@ -104,4 +105,9 @@ func (tx *transaction) KeyedShard() int {
 		return tx.shards[0]
 	}
 	return 0
+}
+
+// UsesOtherThan reports whether the transaction has used the rows of another shard than this.
+func (tx *transaction) UsesOtherThan(shard int) bool {
+	return slices.ContainsFunc(tx.shards, func(used int) bool { return used != shard })
 }

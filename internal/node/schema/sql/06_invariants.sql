@@ -66,6 +66,20 @@ LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
 WHERE (t.key IS NOT NULL OR t.copied) AND zoneproof.shard_count() > 1
     AND zoneproof.is_mutable(coalesce(d.adbin, y.typdefaultbin)) AND pg_relation_size(a.attrelid) > 0;
 
+-- Whatever gave a new column its value for those rows, the router compares that on all shards.
+CREATE OR REPLACE FUNCTION zoneproof.note_added_columns() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 SET DateStyle = 'ISO' AS $$
+BEGIN
+    PERFORM set_config('zoneproof.added_columns', concat(current_setting('zoneproof.added_columns', true), ' ', string_agg(
+        concat_ws(' ', a.attnum, encode(sha256(convert_to(concat(a.attmissingval), 'UTF8')), 'hex'), pg_relation_size(a.attrelid) > 0),
+        ' ' ORDER BY t.name, a.attnum)), true)
+    FROM zoneproof.changed_tables t JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum > t.columns
+    WHERE (t.key IS NOT NULL OR t.copied) AND zoneproof.shard_count() > 1
+    HAVING count(*) > 0;
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.note_added_columns FROM PUBLIC;
+
 -- Routers authenticate clients and nodes pool backends, so PostgreSQL could not
 -- honour these.
 CREATE OR REPLACE VIEW zoneproof.role_violations (message, hint) AS
@@ -95,6 +109,7 @@ BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.table_violations;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.constraint_violations;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.default_violations;
+    PERFORM zoneproof.note_added_columns();
     PERFORM zoneproof.keep_indexes();
     UPDATE zoneproof.placements p SET columns = c.relnatts
     FROM pg_class c WHERE c.oid = p.relid AND p.columns IS DISTINCT FROM c.relnatts;

@@ -10,8 +10,9 @@ BEGIN
     RETURN concat(whole);
 END $$;
 
+-- The client may not be allowed to read the rows, which PostgreSQL's debugging output would quote.
 CREATE OR REPLACE FUNCTION zoneproof.record_edit() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
     SET CONSTRAINTS zoneproof.require_taken DEFERRED; -- the client may have made all immediate
     INSERT INTO zoneproof.edits (relid, was, becomes) VALUES (tg_relid,
@@ -52,21 +53,35 @@ BEGIN
     RETURN CASE WHEN zoneproof.this_shard() = 0 THEN edits ELSE encode(sha256(convert_to(edits, 'UTF8')), 'hex') END;
 END $$;
 
+-- An item of FROM that has the row whose text is a parameter.
+CREATE OR REPLACE FUNCTION zoneproof.spelled_row(target regclass, parameter integer, alias text) RETURNS text
+STABLE SET search_path = pg_catalog, pg_temp
+RETURN (SELECT format('pg_catalog.unnest(ARRAY[$%s::%s]) AS %s', parameter, reltype::regtype, alias) FROM pg_class WHERE oid = target);
+
+-- The condition that t is the row "was", which is also $1. It runs under the client's
+-- search_path, so it names each operator's schema: the client's own would see the rows.
+CREATE OR REPLACE FUNCTION zoneproof.same_row(target regclass) RETURNS text
+STABLE SET search_path = pg_catalog, pg_temp
+RETURN (SELECT coalesce(string_agg(format('t.%I OPERATOR(%s.%s) was.%1$I', attname, oprnamespace::regnamespace, oprname), ' AND '),
+        format('t.ctid OPERATOR(pg_catalog.=) (SELECT ctid FROM %s AS u WHERE zoneproof.spell(u.*) OPERATOR(pg_catalog.=) $1 LIMIT 1)', target))
+    FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) AS n
+    JOIN pg_attribute ON attrelid = i.indrelid AND attnum = i.indkey[n]
+    JOIN pg_opclass c ON c.oid = i.indclass[n]
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (c.opcfamily, c.opcintype, c.opcintype, 3)
+    JOIN pg_operator o ON o.oid = amopopr
+    WHERE i.indrelid = target AND i.indisprimary AND i.indimmediate);
+
 -- The statements that turn the row $1 into the row $2.
 CREATE OR REPLACE FUNCTION zoneproof.edit_statements(target regclass, OUT inserts text, OUT updates text, OUT deletes text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
     SELECT format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM %s', target, stored, becomes),
-        format('UPDATE %s AS t SET (%s) = (SELECT %2$s FROM %s) FROM %s WHERE %s', target, assignable, becomes, was, same_key),
+        CASE WHEN assignable IS NULL THEN 'SELECT' -- and the router finds that the copies would differ
+            ELSE format('UPDATE %s AS t SET (%s) = (SELECT %2$s FROM %s) FROM %s WHERE %s', target, assignable, becomes, was, same_key) END,
         format('DELETE FROM %s AS t USING %s WHERE %s', target, was, same_key)
-    FROM pg_class c, format('pg_catalog.unnest(ARRAY[$1::%s]) AS was', reltype::regtype) AS was,
-        format('pg_catalog.unnest(ARRAY[$2::%s]) AS becomes', reltype::regtype) AS becomes, LATERAL (
+    FROM zoneproof.spelled_row(target, 1, 'was') AS was, zoneproof.spelled_row(target, 2, 'becomes') AS becomes,
+        zoneproof.same_row(target) AS same_key, (
         SELECT string_agg(quote_ident(attname), ', '), string_agg(quote_ident(attname), ', ') FILTER (WHERE attidentity <> 'a')
-        FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '') AS columns (stored, assignable), LATERAL (
-        SELECT coalesce(string_agg(format('t.%I = was.%1$I', attname), ' AND '),
-            format('t.ctid = (SELECT ctid FROM %s AS u WHERE zoneproof.spell(u.*) = $1 LIMIT 1)', target))
-        FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
-        WHERE conrelid = c.oid AND contype = 'p' AND NOT condeferrable) AS key (same_key)
-    WHERE c.oid = target;
+        FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND attgenerated = '') AS columns (stored, assignable);
 END;
 
 -- This evaluates the table's checks, so it has no privilege (rule 18).
@@ -92,6 +107,10 @@ SELECT format('the reference table %s cannot have partitions, children or a pare
 FROM zoneproof.placements JOIN pg_class c ON c.oid = relid
 WHERE copied AND (relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE relid IN (inhparent, inhrelid)))
 UNION ALL
+SELECT format('the reference table %s needs a column that is not generated', relid::regclass), 'Add one first.'
+FROM zoneproof.changed_tables
+WHERE copied AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+UNION ALL
 SELECT format('each shard would compute its own values for the rows of the reference table %s', relid::regclass),
     'Add a column with no default or a constant one, and fill it with UPDATE.'
 FROM zoneproof.placements JOIN zoneproof.rewritten USING (relid)
@@ -106,6 +125,11 @@ DECLARE
     repair text;
 BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.copy_violations;
+    -- Rows travel as text, and that of an xml value may lack its declaration.
+    PERFORM zoneproof.refuse(format('the reference table %s cannot have values of type xml', relid::regclass), 'Store them as text.')
+    FROM zoneproof.changed_tables JOIN pg_attribute ON attrelid = relid AND attnum > 0
+    WHERE CASE WHEN copied THEN atttypid = 'xml'::regtype OR jsonb_path_exists(zoneproof.shapes_of(ARRAY[atttypid]),
+        '$.** ? (@.base == $xml || @.element == $xml || @.type == $xml)', jsonb_build_object('xml', 'xml'::regtype::oid::bigint)) END;
     FOR repair IN
         SELECT 'CREATE OR REPLACE ' || wanted FROM zoneproof.placements
         LEFT JOIN pg_trigger t ON tgrelid = relid AND tgname = '0_zoneproof_copy' AND tgenabled = 'O',

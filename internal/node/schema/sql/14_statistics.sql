@@ -97,3 +97,28 @@ RETURN CASE WHEN database = current_database() THEN (gathered -> '' -> 'database
 
 CREATE OR REPLACE FUNCTION zoneproof.pg_database_size(gathered jsonb, database oid) RETURNS bigint
 RETURN CASE WHEN database = zoneproof.database_oid() THEN (gathered -> '' -> 'database')::bigint ELSE pg_database_size(database) END;
+
+CREATE OR REPLACE FUNCTION zoneproof.inet_client_addr(gathered jsonb) RETURNS inet STABLE RETURN nullif(gathered ->> 0, '')::inet;
+
+CREATE OR REPLACE FUNCTION zoneproof.inet_client_port(gathered jsonb) RETURNS integer STABLE RETURN nullif((gathered -> 1)::integer, 0);
+
+-- Gathered has each shard's last value of the interleaved sequences. This is null for any other.
+CREATE OR REPLACE FUNCTION zoneproof.furthest_value(gathered jsonb, sequence regclass) RETURNS bigint STABLE
+RETURN (SELECT CASE WHEN bool_and(seqincrement > 0) THEN max(part::bigint) ELSE min(part::bigint) END
+    FROM pg_sequence, jsonb_array_elements(gathered -> zoneproof.relation_key(sequence)) AS part WHERE seqrelid = sequence);
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_sequence_last_value(gathered jsonb, sequence regclass) RETURNS bigint
+RETURN coalesce(zoneproof.furthest_value(gathered, sequence), pg_sequence_last_value(sequence));
+
+CREATE OR REPLACE FUNCTION zoneproof.pg_get_sequence_data(gathered jsonb, sequence regclass, OUT last_value bigint, OUT is_called boolean)
+BEGIN ATOMIC
+    SELECT CASE WHEN own.last_value IS NOT NULL THEN coalesce(furthest, own.last_value) END,
+        CASE WHEN own.last_value IS NOT NULL THEN own.is_called OR furthest IS NOT NULL END
+    FROM pg_get_sequence_data(sequence) AS own, zoneproof.furthest_value(gathered, sequence) AS furthest;
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.sequence_rows(gathered jsonb) RETURNS SETOF pg_sequences
+BEGIN ATOMIC
+    SELECT r.* FROM pg_sequences v JOIN pg_namespace n ON n.nspname = v.schemaname JOIN pg_class c ON (c.relnamespace, c.relname) = (n.oid, v.sequencename),
+    jsonb_populate_record(v, jsonb_strip_nulls(jsonb_build_object('last_value', zoneproof.furthest_value(gathered, c.oid)))) AS r;
+END;

@@ -1,0 +1,77 @@
+-- FOR UPDATE of a reference table. A foreign key's check locks its own shard's copy, so
+-- the other shards lock the rows that the statement has locked on shard 0 (rule 22).
+
+-- PostgreSQL's own reader of row locks. It runs none of the users' code, as a query of their table might.
+CREATE OR REPLACE FUNCTION zoneproof.row_locks(relname text, OUT locked_row tid, OUT locker xid, OUT multi boolean,
+    OUT xids xid[], OUT modes text[], OUT pids integer[]) RETURNS SETOF record
+LANGUAGE c STRICT AS '$libdir/pgrowlocks', 'pgrowlocks';
+
+REVOKE EXECUTE ON FUNCTION zoneproof.row_locks FROM PUBLIC;
+
+-- Whether a table is a reference table that a sharded table refers to.
+CREATE OR REPLACE FUNCTION zoneproof.is_referred(target regclass) RETURNS boolean
+STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN EXISTS (
+    SELECT FROM pg_constraint JOIN zoneproof.placements child ON child.relid = conrelid
+    JOIN zoneproof.placements parent ON parent.relid = confrelid
+    WHERE confrelid = target AND parent.copied AND child.key IS NOT NULL);
+
+-- The rows of such tables that this transaction may hold FOR UPDATE. No pid is known for a subtransaction.
+CREATE OR REPLACE FUNCTION zoneproof.rows_for_update() RETURNS TABLE (target text, addresses tid[])
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
+    WITH used AS MATERIALIZED (
+        SELECT DISTINCT name::text FROM zoneproof.locked WHERE copied AND mode = 'RowShareLock' AND zoneproof.is_referred(relid))
+    SELECT name, array_agg(DISTINCT locked_row) FROM used, zoneproof.row_locks(name), unnest(modes, pids) AS holder (mode, pid)
+    WHERE mode = 'For Update' AND pid IN (0, pg_backend_pid()) GROUP BY name;
+END;
+
+-- Returns those that it does hold, each as the edit that inserts it, or null. The functions from here on
+-- query the table, so they have no privilege (rule 18), and its policies see the client's search_path.
+CREATE OR REPLACE FUNCTION zoneproof.list_locks() RETURNS pg_catalog.text
+LANGUAGE plpgsql AS $$
+DECLARE
+    target pg_catalog.text;
+    addresses pg_catalog.tid[];
+    held pg_catalog.json[];
+    more pg_catalog.json[];
+    hidden boolean;
+BEGIN
+    FOR target, addresses IN SELECT * FROM zoneproof.rows_for_update() LOOP
+        BEGIN
+            EXECUTE pg_catalog.format('SELECT pg_catalog.row_security_active($2) AND pg_catalog.count(*) OPERATOR(pg_catalog.<) pg_catalog.cardinality($1),
+                    pg_catalog.array_agg(edit) FROM (SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*))
+                    FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED) AS held (edit)', target)
+            INTO hidden, more USING addresses, target;
+        EXCEPTION WHEN insufficient_privilege THEN
+            hidden := true;
+        END;
+        IF hidden THEN
+            PERFORM zoneproof.refuse(pg_catalog.format('the role cannot lock these rows of %s on the other shards', target),
+                'It must be able to read the whole rows and to lock them itself. Or use FOR NO KEY UPDATE.');
+        END IF;
+        held := pg_catalog.array_cat(held, more);
+    END LOOP;
+    RETURN pg_catalog.array_to_json(held);
+END $$;
+
+-- Locks the rows that some edits have left.
+CREATE OR REPLACE FUNCTION zoneproof.repeat_locks(edits pg_catalog.json, at_once boolean) RETURNS void
+LANGUAGE plpgsql SET array_nulls = on AS $$
+DECLARE
+    target pg_catalog.regclass;
+    spellings pg_catalog.text[];
+    spelling pg_catalog.text;
+    locks pg_catalog.text;
+BEGIN
+    FOR target, spellings IN
+        SELECT e OPERATOR(pg_catalog.->>) 0, pg_catalog.array_agg(e OPERATOR(pg_catalog.->>) 2) FROM pg_catalog.json_array_elements(edits) AS e
+        WHERE e OPERATOR(pg_catalog.->>) 2 IS NOT NULL GROUP BY 1
+    LOOP
+        CONTINUE WHEN NOT zoneproof.is_referred(target);
+        locks := pg_catalog.format('SELECT FROM %s AS t, %s WHERE %s FOR UPDATE OF t %s',
+            target, zoneproof.spelled_row(target, 1, 'was'), zoneproof.same_row(target), CASE WHEN at_once THEN 'NOWAIT' END);
+        FOREACH spelling IN ARRAY spellings LOOP
+            EXECUTE locks USING spelling;
+        END LOOP;
+    END LOOP;
+END $$;

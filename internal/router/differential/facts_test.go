@@ -1,0 +1,163 @@
+package differential
+
+import (
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// In each of these, one shard or one copy could take its part for the whole.
+func TestPartsOfTheWhole(t *testing.T) {
+	t.Parallel()
+	s := startServers(t, 3)
+	for name, test := range map[string]func(*testing.T, servers){
+		"servers' facts": testServersFacts, "statistics in code": testStatisticsInCode, "spent shares": testSpentShares,
+		"catalogs' wording": testWordingOfCatalogs, "transactions' ids": testTransactionIDs, "system columns": testSystemColumns,
+		"odd reference tables": testOddReferenceTables, "copies half changed": testCopiesHalfChanged, "locked copies": testLockedCopies,
+		"hidden copies": testHiddenCopies, "added columns": testAddedColumns,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, s) })
+	}
+}
+
+// urlOf is that of a role whose password is 'secret'.
+func (s servers) urlOf(t *testing.T, role string) string {
+	other, err := url.Parse(s.URL(0))
+	require.NoError(t, err)
+	other.User = url.UserPassword(role, "secret")
+	return other.String()
+}
+
+func testServersFacts(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE TABLE drawn (k int, line serial); SELECT zoneproof.shard_table('drawn', 'k');
+		CREATE FUNCTION drawn_so_far() RETURNS SETOF pg_sequences LANGUAGE sql AS 'SELECT * FROM pg_sequences';
+		CREATE ROLE onlooker LOGIN PASSWORD 'secret'`)
+	onlooker := connect(t, s.urlOf(t, "onlooker"))
+	assert.Empty(t, c.must("SELECT FROM pg_sequences WHERE sequencename = 'drawn_line_seq' AND last_value IS NOT NULL"))
+	c.must(keys.Replace("INSERT INTO drawn SELECT KB FROM generate_series(1, 500)"))
+	furthest := c.must("SELECT max(line) FROM drawn")[0][0]
+	for _, sql := range lines(`
+		SELECT * FROM pg_sequences WHERE sequencename = 'drawn_line_seq'
+		SELECT last_value FROM pg_catalog.pg_sequences s WHERE sequencename = 'drawn_line_seq'
+		SELECT to_jsonb(s) -> 'last_value' FROM pg_sequences s WHERE sequencename = 'drawn_line_seq'
+		SELECT is_called, last_value FROM pg_sequence, pg_catalog.pg_get_sequence_data(seqrelid) WHERE seqrelid = 'drawn_line_seq'::regclass`) {
+		assert.Contains(t, c.must(sql)[0], furthest, sql)
+		assert.NotContains(t, onlooker.must(sql)[0], furthest, sql)
+	}
+	assert.Equal(t, furthest, c.must("SELECT pg_sequence_last_value('drawn_line_seq')")[0][0])
+
+	assert.Equal(t, [][]string{{c.conn.Conn().LocalAddr().String()}}, c.must("SELECT host(inet_client_addr()) || ':' || inet_client_port()"))
+	started := c.must("SELECT pg_postmaster_start_time()")
+	assert.Equal(t, started, c.must(keys.Replace("BEGIN; UPDATE drawn SET line = 0 WHERE k = KB AND false; SELECT pg_postmaster_start_time()")))
+	c.must("COMMIT")
+	c.refused(lines(keys.Replace(`
+		SELECT * FROM drawn_so_far()
+		SELECT pg_postmaster_start_time() FROM drawn
+		SELECT pg_postmaster_start_time() FROM drawn WHERE k = KB`))...)
+}
+
+func testStatisticsInCode(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE measured (k int, line serial); CREATE SEQUENCE unshared;
+		CREATE FUNCTION own_pid() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN pg_backend_pid(); END';
+		CREATE VIEW held AS SELECT count(*) FROM pg_locks;
+		CREATE FUNCTION estimate(regclass) RETURNS real LANGUAGE sql AS 'SELECT reltuples FROM pg_class WHERE oid = $1';
+		CREATE FUNCTION kind(regclass) RETURNS text LANGUAGE sql AS 'SELECT relkind::text FROM pg_class WHERE oid = $1';
+		CREATE FUNCTION answer(sql text) RETURNS text LANGUAGE plpgsql AS 'DECLARE r text; BEGIN EXECUTE sql INTO r; RETURN r; END';
+		CREATE FUNCTION size(name text) RETURNS text LANGUAGE sql AS $$ SELECT answer(format('SELECT pg_table_size(%L)', name)) $$`, "measured")
+	w.must("INSERT INTO measured SELECT generate_series(1, 30); SELECT nextval('unshared')")
+	w.cluster.refused(lines(keysApart(w.cluster).Replace(`
+		SELECT own_pid()
+		TABLE held
+		CREATE TABLE signed (pid int DEFAULT pg_backend_pid())
+		SELECT estimate('measured')
+		SELECT size('measured')
+		SELECT answer('SELECT count(*) FROM pg_stat_activity')
+		SELECT relname, reltuples FROM pg_class c GROUP BY c.oid
+		SELECT answer('SELECT last_value FROM pg_sequences')
+		SELECT s.* FROM pg_sequences s, measured WHERE k = KB`))...)
+	assert.Equal(t, "0A000", w.cluster.do(bound("SELECT answer($1)", "'SELECT pg_backend_pid()'")).Code)
+	w.sameInOrder("SELECT kind('measured'), answer('SELECT 1'), pg_backend_pid() > 0", "SELECT pg_sequence_last_value('unshared')",
+		"SELECT max_value FROM pg_sequences WHERE sequencename = 'unshared'")
+}
+
+func testSpentShares(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE spent (k int, line smallserial)", "spent")
+	inserts := lines(keysApart(w.cluster).Replace(`
+		INSERT INTO spent SELECT KA FROM generate_series(1, 9)
+		INSERT INTO spent SELECT KB FROM generate_series(1, 9)`))
+	w.cluster.must("ALTER SEQUENCE spent_line_seq RESTART WITH 32749")
+	for _, sql := range inserts {
+		got := w.cluster.do(request{sql: sql})
+		require.Equal(t, "0A000", got.Code)
+		assert.Contains(t, got.err.Hint, "bigint")
+	}
+	w.cluster.must("ALTER TABLE spent ALTER line TYPE bigint; ALTER SEQUENCE spent_line_seq AS bigint NO MAXVALUE")
+	w.cluster.must(inserts[0] + ";" + inserts[1])
+	assert.Equal(t, [][]string{{"18"}}, w.cluster.must("SELECT count(DISTINCT line) FROM spent"))
+}
+
+func testWordingOfCatalogs(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE worded (k int PRIMARY KEY, n int CHECK (n > 0))", "worded")
+	w.must("INSERT INTO worded SELECT generate_series(1, 100); ANALYZE worded")
+	w.same(lines(`
+		SELECT relname, sum(reltuples) FROM pg_class WHERE relname = 'worded' GROUP BY relname
+		SELECT sum(reltuples) FROM pg_class WHERE oid = 'worded'::regclass GROUP BY relnamespace
+		SELECT pg_catalog.pg_class.reltuples FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'worded'
+		SELECT contype, count(*) FROM pg_constraint WHERE conrelid = 'worded'::regclass GROUP BY 1
+		SELECT conname FROM pg_constraint c WHERE conrelid = 'worded'::regclass AND contype = 'p' GROUP BY c.oid
+		SELECT constraint_name FROM information_schema.table_constraints WHERE information_schema.table_constraints.table_name = 'worded'
+		SELECT constraint_name, check_clause FROM information_schema.constraint_column_usage u JOIN information_schema.check_constraints USING (constraint_name) WHERE u.table_name = 'worded'`)...)
+	w.cluster.refused("SELECT oid, relname, reltuples FROM pg_class GROUP BY 1")
+}
+
+func testTransactionIDs(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	w.create("CREATE TABLE numbered (k int)", "numbered")
+	w.sameInOrder(keys.Replace("BEGIN; INSERT INTO numbered VALUES (KB)"), "SELECT pg_current_xact_id_if_assigned() IS NOT NULL", "ROLLBACK")
+	w.cluster.refused(lines(keys.Replace(`
+		BEGIN; INSERT INTO numbered VALUES (KA), (KB); SELECT txid_current()
+		BEGIN; SELECT txid_current(); INSERT INTO numbered VALUES (KB); SELECT txid_current()
+		SELECT pg_xact_status('800')`))...)
+}
+
+func testSystemColumns(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	w.create("CREATE EXTENSION tsm_system_rows; CREATE TABLE versions (id int PRIMARY KEY, n int); CREATE TABLE stored (k int, id int)", "stored")
+	w.cluster.must("SELECT zoneproof.reference_table('versions'); CREATE TABLE ahead (); CREATE VIEW versioned AS SELECT xmin AS version FROM versions")
+	for range 30 { // so that shard 0's transactions have other ids
+		w.cluster.must("INSERT INTO ahead DEFAULT VALUES")
+	}
+	w.must("INSERT INTO versions VALUES (1, 0); INSERT INTO stored SELECT n, 1 FROM generate_series(1, 30) n")
+	onOther := keys.Replace("BEGIN; SELECT FROM stored WHERE k = KB")
+	for _, read := range []string{"SELECT xmin FROM versions", "TABLE versioned"} {
+		w.cluster.must(onOther)
+		version := w.cluster.must(read)[0][0]
+		assert.Len(t, w.cluster.must("UPDATE versions SET n = 1 WHERE xmin = '"+version+"' RETURNING 1"), 1, read)
+		w.cluster.must("ROLLBACK")
+	}
+	w.sameInOrder(onOther, "DECLARE c CURSOR FOR TABLE versions", "FETCH c", "UPDATE versions SET n = 2 WHERE CURRENT OF c", "COMMIT")
+	assert.Equal(t, "Route: shard 1", w.cluster.route(keys.Replace("SELECT s.xmin FROM stored s JOIN versions USING (id) WHERE k = KB"))[0])
+
+	w.same(lines(keys.Replace(`
+		SELECT tableoid::regclass::text, k FROM stored
+		SELECT count(*) FROM stored WHERE tableoid = 'stored'::regclass
+		SELECT relname FROM stored s JOIN pg_class c ON c.oid = s.tableoid WHERE k = KB
+		SELECT count(*) FROM stored TABLESAMPLE bernoulli (100)`))...)
+	w.cluster.refused(lines(keys.Replace(`
+		SELECT v.xmin FROM stored JOIN versions v USING (id) WHERE k = KB
+		SELECT count(DISTINCT tableoid) FROM stored
+		SELECT tableoid::regclass::text, count(*) FROM stored GROUP BY tableoid
+		SELECT tableoid FROM stored WHERE k = KB
+		SELECT tableoid::regclass::oid FROM stored
+		SELECT count(*) FROM stored TABLESAMPLE system_rows (10)
+		SELECT * FROM stored TABLESAMPLE system_rows (10)`))...)
+}

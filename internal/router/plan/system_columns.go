@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// System columns and samples tell how one PostgreSQL stores its rows. The copies of a
+// reference table differ in that, so only shard 0's, on which writes run, may answer.
+
+const (
+	// rowAddress has the same values on each shard, for different rows.
+	rowAddress = "ctid"
+	// tableOID has other values on each shard, for the same table.
+	tableOID = "tableoid"
+)
+
+// separableSamples choose each row or page by itself, so the shards' samples add up to one.
+var separableSamples = setOf(`system bernoulli`)
+
+var errSample = unsupported("this method of TABLESAMPLE on a sharded table", "Use SYSTEM or BERNOULLI, or ORDER BY random() with LIMIT.")
+
+func (a *analysis) noteSystemColumn(n *namespace, name qualifiedName) {
+	switch name.name {
+	case rowAddress:
+		a.keepToOneShard()
+	case tableOID:
+		a.tableOIDs++
+	}
+	if !surelySharded(n, name.schema) {
+		a.physical, a.home = true, a.home || a.copyScans > 0
+	}
+}
+
+// keepToOneShard rules out a merge too.
+func (a *analysis) keepToOneShard() { a.oneShard, a.plan.addressesRows = true, true }
+
+// surelySharded reports whether a system column with this qualifier, or with none, is a sharded table's.
+func surelySharded(n *namespace, qualifier string) bool {
+	for ; n != nil; n = n.outer {
+		named := slices.DeleteFunc(slices.Clone(n.tables), func(t table) bool { return qualifier != "" && t.name != "" && t.name != qualifier })
+		if len(named) > 0 {
+			return !slices.ContainsFunc(named, func(t table) bool { return !t.sharded })
+		}
+	}
+	return false
+}
+
+// noteTableName excuses tableoid::regclass, which every shard spells alike, unless it becomes a number again.
+func (a *analysis) noteTableName(cast *pg.TypeCast) {
+	switch inner := cast.GetArg().GetTypeCast(); {
+	case castsTo(cast, "regclass") && isTableOID(cast.GetArg()):
+		a.tableOIDs--
+	case castsTo(inner, "regclass") && isTableOID(inner.GetArg()) && !castsTo(cast, "text", "varchar", "name"):
+		a.tableOIDs++
+	}
+}
+
+// noteTableTest excuses tableoid = 'name'::regclass, where each shard finds its own number for the name.
+func (a *analysis) noteTableTest(test *pg.A_Expr) {
+	operator, other := nameOf(test.GetName()).builtin(), test.GetRexpr().GetTypeCast()
+	if (operator == "=" || operator == "<>") && isTableOID(test.GetLexpr()) && castsTo(other, "regclass") {
+		a.tableOIDs--
+	}
+}
+
+func isTableOID(node *pg.Node) bool { return nameOf(node.GetColumnRef().GetFields()).name == tableOID }
+
+func castsTo(cast *pg.TypeCast, types ...string) bool {
+	return slices.Contains(types, nameOf(cast.GetTypeName().GetNames()).builtin())
+}
+
+// placeTableOIDs comes once the whole statement has been analyzed. Clients know
+// shard 0's OIDs, so another's may only meet that shard's own catalogs.
+func (a *analysis) placeTableOIDs() {
+	if a.tableOIDs > 0 && !a.perShard {
+		a.keepToOneShard()
+		a.home = a.home || a.catalogs == 0
+	}
+}
+
+// noteSample follows the table that is sampled.
+func (a *analysis) noteSample(sample *pg.RangeTableSample, rows rowSource) {
+	switch {
+	case !slices.ContainsFunc(rows.tables, func(t table) bool { return t.sharded }):
+		a.home = true
+	case !separableSamples[nameOf(sample.GetMethod()).builtin()]:
+		a.keepToOneShard()
+		a.refuseIfSharded(errSample)
+	}
+}
