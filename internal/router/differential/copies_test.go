@@ -124,7 +124,7 @@ func testHiddenCopies(t *testing.T, s servers) {
 	all := strings.Join(strings.Fields(strings.Join(told, " ")), " ")
 	assert.True(t, strings.Contains(all, "PLANNEDSTMT"), "no plan was printed")
 	assert.False(t, strings.Contains(all, secret), "an error quotes the row")
-	assert.False(t, strings.Contains(all, strings.Trim(fmt.Sprint([]byte(secret)), "[]")), "a plan quotes the row")
+	assert.False(t, strings.Contains(all, strings.Trim(fmt.Sprintf("%d", []byte(secret)), "[]")), "a plan quotes the row")
 }
 
 func testAddedColumns(t *testing.T, s servers) {
