@@ -83,6 +83,10 @@ func (w *Workspace) fixedSettings() map[string]string {
 		"synchronous_standby_names": "",
 		"recovery_target_timeline":  "latest",
 
+		// It names no function. A shard's SQL needs some text that clients can read but not change, and
+		// they can change any custom setting. See require_node and vouch_for_clock.
+		"backtrace_functions": "zoneproof",
+
 		// The node decides when a peer is dead, and holds a walreceiver's
 		// connection until there is a primary.
 		"primary_conninfo":            w.conninfo(upstreamPort),

@@ -24,7 +24,7 @@ const verifier = "SCRAM-SHA-256$4096:c2FsdHNhbHRzYWx0c2FsdA==$" +
 // ownObjects describes all that is installed, but for the constants that differ between shards.
 const ownObjects = `
 	SELECT pg_get_functiondef(oid) || concat(proacl) FROM pg_proc
-	WHERE pronamespace = 'zoneproof'::regnamespace AND prokind <> 'a' AND proname NOT IN ('secret_digest', 'recent_ddl')
+	WHERE pronamespace = 'zoneproof'::regnamespace AND prokind <> 'a' AND proname NOT IN ('secret_digest', 'former_digest', 'recent_ddl')
 	UNION ALL SELECT concat(oid::regprocedure, proacl) FROM pg_proc WHERE proacl IS NOT NULL
 	UNION ALL SELECT concat_ws(' ', relname, relkind, relreplident, relacl, pg_get_viewdef(oid), pg_get_indexdef(oid),
 		ARRAY(SELECT (attname, atttypid::regtype, attnotnull) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))

@@ -27,10 +27,10 @@ const (
 // Call is one of the node's statements on a client's backend. It runs none of
 // the users' code, whatever the backend's settings, and takes a snapshot.
 //
-// SQL is one of a few constants. Prepare it with no parameter types, under a
-// name that cannot be guessed: a function could replace a statement whose name
-// it knew. A client's settings can make PostgreSQL quote parameters, so drop a
-// Call's notices and pass its errors through Redact.
+// SQL is one of a few constants. Prepare it with no parameter types, and under
+// no name where dynamic SQL may have run, which could replace a named statement.
+// A client's settings can make PostgreSQL quote parameters, so drop a Call's
+// notices and pass its errors through Redact.
 type Call struct {
 	SQL string
 	// Params are all in the binary format.
@@ -38,7 +38,7 @@ type Call struct {
 }
 
 // Key proves to PostgreSQL that a Call comes from the node. It is the same on
-// a shard's three seats, and never changes.
+// a shard's three seats, and only a migration changes it.
 type Key struct{ secret []byte }
 
 // LoadKey reads the shard's key, on a standby too, and checks the format of
@@ -101,6 +101,11 @@ func (k Key) ClaimEdits() Call {
 	return Call{SQL: "SELECT zoneproof.claim_edits($1)", Params: [][]byte{k.secret}}
 }
 
+// VouchForClock lets triggers believe one value of zoneproof.now, until the transaction or its savepoint ends.
+func (k Key) VouchForClock(moment string) Call {
+	return Call{SQL: "SELECT zoneproof.vouch_for_clock($1, $2)", Params: [][]byte{k.secret, []byte(moment)}}
+}
+
 // WatchUnkeyed comes before a statement flagged wire.Unkeyed is planned.
 func WatchUnkeyed() Call { return Call{SQL: "SELECT zoneproof.watch_unkeyed()"} }
 
@@ -129,11 +134,19 @@ func Redact(e *pgproto3.ErrorResponse) {
 	e.Where, e.InternalQuery, e.InternalPosition, e.Position = "", "", 0, 0
 }
 
-// Unmask gives 0A000 to a refusal that was raised so as to pass users' exception
-// handlers, and to their code's lack of a value that the session may have drawn on another backend.
+// withheld has a hint for each denial of something that PostgreSQL gives to every role.
+var withheld = map[string]string{
+	"permission denied for view pg_settings":               "Use SET or set_config.",
+	"permission denied for function pg_prepared_statement": "A session's prepared statements are kept by its router, and no view lists them.",
+}
+
+// Unmask gives 0A000 to a refusal that was raised so as to pass users' exception handlers, to their code's
+// lack of a value that the session may have drawn on another backend, and to the use of what is withheld.
 func Unmask(e *pgproto3.ErrorResponse) {
-	const assertFailure, wrongState = "P0004", "55000"
+	const assertFailure, wrongState, denied = "P0004", "55000", "42501"
 	switch {
+	case e.Code == denied && e.Routine == "aclcheck_error" && withheld[e.Message] != "":
+		e.Code, e.Hint = refused, withheld[e.Message]
 	case e.Code == assertFailure && e.SchemaName == "zoneproof":
 		e.Code, e.SchemaName = refused, ""
 	case e.Code == wrongState && e.Where != "" && (e.Routine == "currval_oid" || e.Routine == "lastval"):

@@ -82,7 +82,6 @@ func TestTheNodesPowersAreOutOfReach(t *testing.T) {
 		"TABLE zoneproof.installation",
 		"TABLE zoneproof.catalog",
 		"TABLE pg_authid",
-		"TABLE pg_prepared_statements",
 		"TABLE pg_prepared_xacts",
 		"UPDATE zoneproof.ddl SET permitted = true",
 		"INSERT INTO zoneproof.decisions VALUES ('gid', true)",

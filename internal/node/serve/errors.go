@@ -130,6 +130,7 @@ func (j *job) dueToRecovery(e *pgproto3.ErrorResponse) bool {
 // explain returns the application's error as the client should see it.
 func (j *job) explain(e *pgproto3.ErrorResponse, label backend.Label) *pgproto3.ErrorResponse {
 	schema.Unmask(e)
+	e.Message = j.backend.Unname(e.Message)
 	switch label {
 	case guardPart:
 		j.output = j.output[:j.settled]

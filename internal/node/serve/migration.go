@@ -25,6 +25,8 @@ const (
 type revision struct {
 	run      context.Context
 	migrated bool
+	// key is set once it is migrated, since a migration may change it.
+	key *schema.Key
 }
 
 // migrated reports whether streams may run. They may count on this release's SQL.
@@ -44,11 +46,27 @@ func (s *Server) awaitsMigration(d *duty.Duty) bool {
 
 func (s *Server) readRevision(d *duty.Duty) (bool, error) {
 	before := s.revision.Load()
-	migrated, err := withOwn(s.own, d, schema.Migrated)
-	if err == nil && s.revision.CompareAndSwap(before, &revision{d.Postgres, migrated}) {
+	read, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (revision, error) {
+		migrated, err := schema.Migrated(ctx, conn)
+		if err != nil || !migrated {
+			return revision{run: d.Postgres}, err
+		}
+		key, err := schema.LoadKey(ctx, conn)
+		return revision{d.Postgres, err == nil, &key}, err
+	})
+	if err == nil && s.revision.CompareAndSwap(before, &read) {
 		s.publish()
 	}
-	return migrated, err
+	return read.migrated, err
+}
+
+// loadKey returns the key of the duty's run of PostgreSQL.
+func (s *Server) loadKey(d *duty.Duty) (*schema.Key, error) {
+	if known := s.revision.Load(); known != nil && known.run == d.Postgres && known.migrated {
+		return known.key, nil
+	}
+	key, err := withOwn(s.own, d, schema.LoadKey)
+	return &key, err
 }
 
 // report keeps an upgrade from going on to the next zone before the migration is done.

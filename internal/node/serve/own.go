@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/node/duty"
-	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
 )
 
@@ -120,18 +119,6 @@ func (o *ownPool) close() { o.trim(0, 0) }
 
 // hangUp can't block: an idle socket has room for the goodbye.
 func hangUp(conn *pgconn.PgConn) { _ = conn.Close(context.Background()) }
-
-func (s *Server) loadKey(d *duty.Duty) (*schema.Key, error) {
-	if key := s.key.Load(); key != nil {
-		return key, nil
-	}
-	key, err := withOwn(s.own, d, schema.LoadKey)
-	if err != nil {
-		return nil, err
-	}
-	s.key.Store(&key)
-	return &key, nil
-}
 
 // readVersion returns the catalog version that PostgreSQL has, durable or not.
 func (s *Server) readVersion(d *duty.Duty) (uint64, error) {

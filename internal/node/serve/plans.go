@@ -25,6 +25,9 @@ const (
 // setStep matches the statements by which a router changes a setting, and has its name.
 var setStep = regexp.MustCompile(`^(?:SET LOCAL "|SELECT pg_catalog\.set_config\(E')([^"']+)`)
 
+// setsInside matches a statement that may change a setting as it runs, which nothing reports if it then fails.
+var setsInside = regexp.MustCompile(`(?is)set_config|set_limit|\bdo\b.*\b(set|reset)\b`)
+
 // planning is what a stream knows of its backend's plans.
 type planning struct {
 	// changes identifies what the transaction has done to the settings that matter.
@@ -40,7 +43,7 @@ func (s *Server) codeOf(catalog uint64) (inert.Code, *inert.Judge) {
 	if judge := s.judge.Load(); judge != nil && judge.catalog == catalog {
 		return judge.code, judge.Judge
 	}
-	return inert.Code{Exists: true, Folded: true, Timed: true}, new(inert.Judge)
+	return inert.Code{Exists: true, Folded: true, Timed: true, Declared: true}, new(inert.Judge)
 }
 
 func shapesPlans(code inert.Code, name string) bool {
@@ -76,7 +79,9 @@ func (j *job) guardPlans(step *wire.Step) {
 			j.backend.Path = mixed
 		}
 	case step.Flags&wire.NoSnapshot == 0 && !judge.Tame(step.SQL):
-		j.usePlans(code)
+		if j.usePlans(code); setsInside.MatchString(step.SQL) {
+			j.mixPlans()
+		}
 	}
 }
 
@@ -87,7 +92,7 @@ func (j *job) usePlans(code inert.Code) {
 			wanted += chain(chain(0, setting.Name), setting.Value)
 		}
 	}
-	if code.Timed {
+	if code.Timed || code.Sets || code.Declared {
 		if j.own == 0 {
 			j.own = rand.Uint64()
 		}

@@ -21,7 +21,6 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
-	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/topology"
@@ -69,7 +68,6 @@ type Server struct {
 	roles   *roles
 	batches *batches
 
-	key      atomic.Pointer[schema.Key]
 	version  atomic.Uint64 // of the newest catalog known to be durable
 	catalog  atomic.Pointer[catalog.Catalog]
 	lineage  atomic.Pointer[lineage]

@@ -51,6 +51,10 @@ type session struct {
 	distrusted bool
 	// dynamic says that SQL may have run which no router has read.
 	dynamic bool
+	// hidden says that such SQL may run unannounced, or may have for an earlier stream.
+	hidden bool
+	// clock is the time that the router has given to triggers.
+	clock string
 	// mayDefine counts the statements that may have made a custom setting, for all that the node knows.
 	mayDefine int
 	planning
@@ -98,9 +102,10 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 	if st.key, err = s.loadKey(st.duty); err != nil {
 		return err
 	}
+	code, _ := s.codeOf(catalog)
 	st.session = session{
 		settings: st.open.Settings, settingsID: identify(st.open.Settings),
-		catalog: catalog, distrusted: s.roles.use(st.open.Role),
+		catalog: catalog, distrusted: s.roles.use(st.open.Role), hidden: code.Declared,
 	}
 	if fresh {
 		st.backend, err = s.pool.Open(st.specFor(catalog))
@@ -162,8 +167,9 @@ func (s *session) queueSettings(label backend.Label) {
 
 // queueOwn adds one of the node's statements to the pipeline. The unnamed
 // portal is cheaper, but only free while the client can have no use for it.
+// Dynamic SQL can replace any named statement, and would then be handed the secret.
 func (s *session) queueOwn(label backend.Label, portal string, call schema.Call) {
-	s.queueStatement(label, portal, backend.Statement{SQL: call.SQL, Cache: !s.distrusted}, call.Params)
+	s.queueStatement(label, portal, backend.Statement{SQL: call.SQL, Cache: !s.distrusted && !s.dynamic && !s.hidden}, call.Params)
 }
 
 func (s *session) queueStatement(label backend.Label, portal string, statement backend.Statement, params [][]byte) {

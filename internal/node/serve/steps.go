@@ -86,11 +86,12 @@ func (j *job) prepare(step *wire.Step) string {
 	if step.Flags&wire.TakesEdits != 0 {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), j.key.ClaimEdits())
 	}
+	j.vouchForClock(step)
 	j.guardPlans(step)
 	parsed := j.backend.Parsed()
 	name := j.backend.Prepare(quietPart, backend.Statement{
 		SQL: step.SQL, ParamTypes: step.ParamTypes, Settings: j.settingsID,
-		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted,
+		Cache: step.Op != wire.Query && step.Flags&wire.DDL == 0 && !j.uncached && !j.distrusted && !j.dynamic,
 	})
 	j.cached += j.backend.Parsed() - parsed
 	if step.Flags&wire.Defines != 0 {

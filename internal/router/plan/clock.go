@@ -88,6 +88,9 @@ const SharedClockSetting = ownSchema + ".now"
 
 const sharedClockPrefix = "coalesce(nullif(pg_catalog.current_setting('" + SharedClockSetting + "', true), '')::pg_catalog.timestamptz, "
 
+// hardenedClockEnd is how that prefix ends once a shard has stored it, with a check that the router gave the time.
+const hardenedClockEnd = ")::int))::pg_catalog.timestamptz, "
+
 // shareClock returns a CREATE FUNCTION in that form, or "" if it needs no change.
 func shareClock(sql string, stmt *pg.CreateFunctionStmt) string {
 	options := map[string]*pg.Node{}
@@ -102,7 +105,8 @@ func shareClock(sql string, stmt *pg.CreateFunctionStmt) string {
 	}
 	p := tokenize(bodies[0].GetString_().GetSval())
 	body := p.replaceClocks(func(use clockUse) string {
-		if use.name == "statement_timestamp" || strings.HasSuffix(p.body[:use.Start], sharedClockPrefix) {
+		before := p.body[:use.Start]
+		if use.name == "statement_timestamp" || strings.HasSuffix(before, sharedClockPrefix) || strings.HasSuffix(before, hardenedClockEnd) {
 			return p.body[use.Start:use.End]
 		}
 		value := sharedClockPrefix + "pg_catalog.now())" + use.cast

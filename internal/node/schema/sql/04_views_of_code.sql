@@ -89,8 +89,8 @@ SELECT f.nspname, f.proname, jsonb_strip_nulls(jsonb_build_object(
         FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND refclassid = p.tableoid)
     WHEN compiled THEN '{}'
     ELSE jsonb_build_object(
-        'language', (SELECT lanname FROM pg_language WHERE oid = prolang),
-        'body', coalesce(d.sql, prosrc), 'settings', proconfig,
+        'language', CASE WHEN unsent THEN 'unsent' ELSE (SELECT lanname FROM pg_language WHERE oid = prolang) END,
+        'body', CASE WHEN unsent THEN 'SELECT' ELSE body END, 'settings', proconfig,
         'definer', CASE WHEN prosecdef THEN pg_get_userbyid(proowner) END,
         'params', (
             SELECT jsonb_agg(jsonb_build_object(
@@ -102,7 +102,10 @@ SELECT f.nspname, f.proname, jsonb_strip_nulls(jsonb_build_object(
     END)
 FROM zoneproof.functions f
 JOIN pg_proc p USING (oid)
-LEFT JOIN zoneproof.deparsed d ON d.function = p.oid
+LEFT JOIN zoneproof.deparsed d ON d.function = p.oid,
+coalesce(d.sql, prosrc) AS body,
+-- Earlier releases took more code than a link carries. Routers count what is left out as dynamic SQL.
+LATERAL (SELECT octet_length(body) > 65536 AND (SELECT sum(octet_length(prosrc)) FROM pg_proc WHERE oid >= 16384) > 48 * 1024 * 1024) AS large (unsent)
 UNION ALL
 SELECT nspname, name, jsonb_build_object('language', 'sql', 'body', sql)
 FROM (

@@ -49,27 +49,29 @@ SELECT format('%s has had rows, which the global index on %s lacks', leaf::regcl
     'Attach an empty table and then fill it, or drop the global index and make it again afterwards.'
 FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE CASE WHEN leaf <> ALL (known) AND known IS NOT NULL THEN pg_relation_size(leaf) > 0 END;
 
--- Follows each piece of DDL, so a trigger that was dropped or disabled is back before
--- anything is written. Creating one waits for the table's writers, and evaluates nothing.
+-- Creating a trigger evaluates a table's partition key, so the client's role runs these, as repairs (rule 18).
+CREATE OR REPLACE VIEW zoneproof.missing_index_triggers (relid, statement) AS
+SELECT relid, 'CREATE OR REPLACE ' || definition
+FROM zoneproof.index_triggers wanted LEFT JOIN pg_trigger t ON t.tgrelid = wanted.relid AND t.tgname::text = wanted.name
+WHERE pg_get_triggerdef(t.oid) IS DISTINCT FROM 'CREATE ' || definition
+    OR EXISTS (SELECT FROM pg_trigger WHERE tgname = t.tgname AND tgfoid = t.tgfoid AND tgenabled <> 'O'); -- or a partition's copy
+
+-- Follows each piece of DDL.
 CREATE OR REPLACE FUNCTION zoneproof.keep_indexes() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    repair text;
+    stray text;
 BEGIN
     UPDATE zoneproof.global_indexes SET relid = NULL, ready = false
     WHERE relid IS NOT NULL AND id NOT IN (SELECT id FROM zoneproof.indexed_columns);
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.index_violations;
     UPDATE zoneproof.global_indexes i SET leaves = x.leaves FROM zoneproof.indexed_columns x WHERE x.id = i.id AND known IS DISTINCT FROM x.leaves;
-    FOR repair IN
-        SELECT CASE WHEN wanted.name IS NULL THEN format('DROP TRIGGER %I ON %s', t.tgname, t.tgrelid::regclass)
-            ELSE 'CREATE OR REPLACE ' || wanted.definition END
-        FROM zoneproof.index_triggers wanted
-        FULL JOIN (SELECT * FROM pg_trigger WHERE tgfoid = 'zoneproof.never_called'::regproc AND tgparentid = 0) t
-            ON t.tgrelid = wanted.relid AND t.tgname::text = wanted.name
-        WHERE pg_get_triggerdef(t.oid) = 'CREATE ' || wanted.definition IS NOT true
-            OR EXISTS (SELECT FROM pg_trigger WHERE tgname = t.tgname AND tgfoid = t.tgfoid AND tgenabled <> 'O') -- or a partition's copy
+    FOR stray IN
+        SELECT format('DROP TRIGGER %I ON %s', tgname, tgrelid::regclass) FROM pg_trigger
+        WHERE tgfoid = 'zoneproof.never_called'::regproc AND tgparentid = 0
+            AND (tgrelid, tgname::text) NOT IN (SELECT relid, name FROM zoneproof.index_triggers)
     LOOP
-        EXECUTE repair;
+        EXECUTE stray;
     END LOOP;
 END $$;
 

@@ -25,7 +25,8 @@ SELECT json_build_object(
             'user_types', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.relid AND atttypid >= 16384),
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type), 'reference', t.copied,
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
-            'definition', (SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND r.relkind = 'v' AND relid IN (TABLE readers)),
+            'definition', (
+                SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND events = 'siud' AND r.relkind = 'v' AND relid IN (TABLE readers)),
             'owner', CASE WHEN r.relkind = 'v' AND r.relid IN (TABLE readers) THEN pg_get_userbyid(r.relowner) END,
             'defaults', (
                 SELECT json_agg(json_build_object(
@@ -68,3 +69,18 @@ FROM zoneproof.ddl;
 CREATE OR REPLACE FUNCTION zoneproof.layout() RETURNS text
 STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 RETURN (SELECT (document::jsonb - 'roles' - 'role_names')::text FROM zoneproof.catalog);
+
+-- Follows each statement of DDL. With a catalog that can't be built or sent, no router could run the DDL
+-- that would mend it. One that an earlier release let grow past the limit may stay as it is, or shrink.
+CREATE OR REPLACE FUNCTION zoneproof.weigh_catalog(most integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    bytes integer := (SELECT octet_length(document::text) FROM zoneproof.catalog);
+BEGIN
+    IF bytes > most AND bytes > (SELECT catalog_bytes FROM zoneproof.ddl) THEN
+        RAISE program_limit_exceeded USING MESSAGE = format('the schema would take over %s as routers read it', pg_size_pretty(most::bigint)),
+            HINT = 'Drop or shorten some functions, views or tables.';
+    END IF;
+    UPDATE zoneproof.ddl SET catalog_bytes = bytes;
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.weigh_catalog FROM PUBLIC;

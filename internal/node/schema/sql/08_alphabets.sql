@@ -27,9 +27,14 @@ BEGIN
         RETURN; -- C would take the dash for part of a word
     END IF;
     wanted := CASE WHEN EXISTS (TABLE zoneproof.letter_indexes) THEN 'C' ELSE 'C.UTF-8' END;
-    IF wanted = 'C' AND (SELECT datctype <> 'C' AND age(xmin) > 0 FROM pg_database WHERE datname = current_database()) THEN
+    IF wanted = 'C' AND (SELECT datctype <> 'C' FROM pg_database WHERE datname = current_database())
+        AND (SELECT alphabets_author IS DISTINCT FROM pg_current_xact_id() FROM zoneproof.ddl)
+    THEN
         RAISE SQLSTATE 'ZP001' USING MESSAGE = 'the backend is older than the database''s LC_CTYPE';
     END IF;
     UPDATE pg_database SET datctype = wanted WHERE datname = current_database() AND datctype <> wanted;
+    IF FOUND THEN
+        UPDATE zoneproof.ddl SET alphabets_author = pg_current_xact_id();
+    END IF;
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.learn_alphabets FROM PUBLIC;

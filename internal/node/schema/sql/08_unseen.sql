@@ -35,19 +35,14 @@ RETURN (SELECT sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE "C")
 ) AS facts (fact));
 
 CREATE OR REPLACE FUNCTION zoneproof.refuse_uncoordinated() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 BEGIN
     PERFORM pg_stat_force_next_flush();
     IF zoneproof.fingerprint() <> (SELECT fingerprint FROM zoneproof.ddl) THEN
         PERFORM zoneproof.refuse('the transaction changed roles, owners or tables on one shard alone',
             'Send DDL as a statement of its own, not from a function or EXPLAIN. Use bytea instead of large objects.');
     END IF;
-    IF zoneproof.shard_count() > 1 AND NOT zoneproof.is_author() THEN
-        PERFORM zoneproof.refuse(format('%s was truncated on one shard alone', l.name),
-            'Send TRUNCATE as a statement of its own, not from a function.')
-        FROM zoneproof.locked l JOIN pg_class c ON c.oid = l.relid
-        WHERE (l.sharded OR l.copied) AND l.mode = 'AccessExclusiveLock' AND age(c.xmin) <= 0;
-    END IF;
+    PERFORM zoneproof.refuse_lone_truncation(relid) FROM zoneproof.truncatable WHERE changed AND 'AccessExclusiveLock' = ANY (locks);
 END $$;
 
 -- A table that lives on shard 0 is empty on the others, so a function that read

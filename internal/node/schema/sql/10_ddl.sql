@@ -20,17 +20,22 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.end_ddl(secret bytea) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 BEGIN
     PERFORM zoneproof.require_node(secret);
     PERFORM zoneproof.register_tables();
     PERFORM zoneproof.verify_tables();
+    PERFORM zoneproof.guard_truncation();
+    PERFORM zoneproof.refuse(format('%s must keep the triggers of its global index', relid::regclass),
+        'Drop the index with zoneproof.drop_global_index.') FROM zoneproof.missing_index_triggers;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
     PERFORM zoneproof.record_role_names(version) FROM zoneproof.ddl;
     PERFORM zoneproof.place_sequences();
     PERFORM zoneproof.learn_alphabets();
     PERFORM zoneproof.watch_unsharded();
+    PERFORM zoneproof.harden_clocks();
     PERFORM zoneproof.deparse();
+    PERFORM zoneproof.weigh_catalog(32 * 1024 * 1024);
     PERFORM zoneproof.record_ddl();
     UPDATE zoneproof.ddl SET permitted = false, repair = NULL, fingerprint = zoneproof.fingerprint();
 END $$;

@@ -51,9 +51,10 @@ FROM zoneproof.rewritten JOIN zoneproof.row_bounds USING (relid) WHERE NOT measu
 
 -- Returns null once nothing is left to repair, and all invariants hold.
 CREATE OR REPLACE FUNCTION zoneproof.next_repair() RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
     chosen text;
+    previous text := (SELECT repair FROM zoneproof.ddl);
 BEGIN
     PERFORM zoneproof.require_permit('');
     PERFORM zoneproof.register_tables();
@@ -64,6 +65,12 @@ BEGIN
     UPDATE zoneproof.ddl SET repair = chosen;
     IF chosen IS NULL THEN
         PERFORM zoneproof.verify_tables();
+        PERFORM zoneproof.guard_truncation();
+        -- A trigger that was dropped or disabled is back before anything is written.
+        SELECT statement INTO chosen FROM zoneproof.missing_index_triggers ORDER BY statement LIMIT 1;
+        PERFORM zoneproof.refuse('the trigger of a global index cannot be put back', 'Drop the index with zoneproof.drop_global_index.')
+        WHERE chosen = previous;
+        UPDATE zoneproof.ddl SET repair = chosen WHERE chosen IS NOT NULL;
     END IF;
     RETURN chosen;
 END $$;
@@ -92,7 +99,7 @@ BEGIN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a table that can be sharded', target);
     ELSIF NOT pg_has_role(session_user, t.relowner, 'MEMBER') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of table %s', t.name);
-    ELSIF target_column NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0) THEN
+    ELSIF target_column IS NOT NULL AND target_column NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0) THEN
         RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', target_column, t.name);
     END IF;
     RETURN t;

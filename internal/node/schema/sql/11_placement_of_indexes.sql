@@ -12,9 +12,7 @@ BEGIN
     RETURN (SELECT attnum FROM pg_attribute WHERE attrelid = target AND attname = target_column AND attnum <> t.key);
 END $$;
 
--- A router runs this as DDL, writes the entries of the rows that exist, and then
--- runs open_global_index. This returns the index's id, or null if there is nothing to do.
-CREATE OR REPLACE FUNCTION zoneproof.start_global_index("table" regclass, "column" text) RETURNS integer
+CREATE OR REPLACE FUNCTION zoneproof.register_global_index("table" regclass, "column" text) RETURNS integer
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     number smallint := zoneproof.indexable("table", "column");
@@ -23,6 +21,18 @@ BEGIN
     SELECT coalesce(max(id), 0) + 1, "table", number FROM zoneproof.global_indexes HAVING number IS NOT NULL
     ON CONFLICT (relid, attnum) DO NOTHING;
     RETURN (SELECT id FROM zoneproof.global_indexes WHERE relid = "table" AND attnum = number AND NOT ready);
+END $$;
+
+-- A router runs this as DDL, writes the entries of the rows that exist, and then
+-- runs open_global_index. This returns the index's id, or null if there is nothing to do.
+-- Creating the triggers waits for the table's writers.
+CREATE OR REPLACE FUNCTION zoneproof.start_global_index("table" regclass, "column" text) RETURNS integer
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    started integer := zoneproof.register_global_index("table", "column");
+BEGIN
+    PERFORM zoneproof.repair_tables();
+    RETURN started;
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.open_global_index(index integer) RETURNS void
@@ -35,19 +45,20 @@ BEGIN
     UPDATE zoneproof.global_indexes SET ready = true WHERE id = index;
 END $$;
 
+CREATE OR REPLACE FUNCTION zoneproof.open_empty_index(index integer) RETURNS void
+LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.open_global_index(index);
+    PERFORM zoneproof.refuse(format('%s has had rows, so its global index cannot be built inside a transaction block', relid::regclass),
+        'Call zoneproof.global_index as a statement of its own.')
+    FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE id = index AND pg_relation_size(leaf) > 0;
+END $$;
+
 -- This runs only in a transaction block. Outside one, a router takes the steps above.
 CREATE OR REPLACE FUNCTION zoneproof.global_index("table" regclass, "column" text) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    started integer := zoneproof.start_global_index("table", "column");
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF started IS NOT NULL THEN
-        PERFORM zoneproof.keep_indexes();
-        PERFORM zoneproof.refuse(format('%s has had rows, so its global index cannot be built inside a transaction block', "table"),
-            'Call zoneproof.global_index as a statement of its own.')
-        FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE id = started AND pg_relation_size(leaf) > 0;
-        PERFORM zoneproof.open_global_index(started);
-    END IF;
+    PERFORM zoneproof.open_empty_index(zoneproof.start_global_index("table", "column"));
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.drop_global_index("table" regclass, "column" text) RETURNS void

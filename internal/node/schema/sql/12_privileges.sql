@@ -9,6 +9,9 @@ FROM PUBLIC;
 -- Clients that share a role are still strangers to each other.
 REVOKE EXECUTE ON FUNCTION pg_cancel_backend, pg_terminate_backend FROM PUBLIC;
 
+-- This is another way to write SET, which no router would see, least of all through a view.
+REVOKE UPDATE ON pg_settings FROM PUBLIC;
+
 -- Whoever knew a name could replace that statement, or finish that transaction.
 REVOKE EXECUTE ON FUNCTION pg_prepared_statement, pg_prepared_xact FROM PUBLIC;
 

@@ -91,6 +91,14 @@ func (p *pipeline) OwnPortal() string { return p.secret[:len(p.secret)/4] }
 // Mentions reports whether text names a statement of the cache.
 func (p *pipeline) Mentions(text string) bool { return strings.Contains(text, p.secret) }
 
+// Unname takes the names of the cache's statements out of a message for a client.
+func (p *pipeline) Unname(text string) string {
+	if !p.Mentions(text) {
+		return text
+	}
+	return regexp.MustCompile(p.secret+"[0-9a-z]*").ReplaceAllLiteralString(text, "")
+}
+
 // Prepare returns the statement's name, after a Parse if that is needed.
 func (p *pipeline) Prepare(label Label, statement Statement) string {
 	if statement.Cache && len(statement.SQL) <= maxCachedSQLBytes {

@@ -22,6 +22,10 @@ type Code struct {
 	Timed bool
 	// ByPath is set if the type of a variable in one depends on search_path.
 	ByPath bool
+	// Sets is set if one may call another under a setting of its own, which no client has.
+	Sets bool
+	// Declared is set if one has zoneproof.keeps_to_shard, so that no router announces its dynamic SQL.
+	Declared bool
 }
 
 // LoadCode reads the functions, on one of the node's own connections.
@@ -31,5 +35,5 @@ func LoadCode(ctx context.Context, conn *pgconn.PgConn) (Code, error) {
 		return Code{}, fmt.Errorf("read what functions depend on: %w", result.Err)
 	}
 	is := func(column int) bool { return string(result.Rows[0][column]) == "t" }
-	return Code{Exists: is(0), Folded: is(1), Timed: is(2), ByPath: is(3)}, nil
+	return Code{Exists: is(0), Folded: is(1), Timed: is(2), ByPath: is(3), Sets: is(4), Declared: is(5)}, nil
 }

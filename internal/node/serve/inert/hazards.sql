@@ -23,9 +23,9 @@ WITH functions AS (
 ), hooked (relation) AS (
     -- A write to these runs code that it doesn't name. Zero stands for any table.
     SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.refuse_oversized')
-        AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.never_called')
+        AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.never_called') AND tgfoid IS DISTINCT FROM to_regproc('zoneproof.before_truncate')
     UNION ALL
-    SELECT ev_class FROM pg_rewrite WHERE oid >= 16384 AND ev_type <> '1'
+    SELECT ev_class FROM pg_rewrite WHERE ev_type <> '1' -- pg_settings has such a rule too
     UNION ALL
     SELECT attrelid FROM pg_attribute WHERE attidentity <> ''
     UNION ALL
@@ -49,7 +49,7 @@ SELECT 'relation', relname::text FROM pg_class
 WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (relkind IN ('v', 'f') OR relrowsecurity)
 UNION
 SELECT 'written', relname::text FROM pg_class
-WHERE oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace AND (
+WHERE (oid >= 16384 OR relhasrules) AND relnamespace <> 'zoneproof'::regnamespace AND (
     oid IN (TABLE hooked) OR 0 IN (TABLE hooked)
     OR (oid IN (TABLE linked) AND EXISTS (TABLE hooked INTERSECT TABLE linked)))
 UNION

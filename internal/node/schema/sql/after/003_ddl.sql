@@ -1,0 +1,2 @@
+SELECT zoneproof.harden_clocks();
+SELECT zoneproof.weigh_catalog(NULL);
