@@ -77,6 +77,8 @@ type Conn struct {
 	body     bytes.Buffer
 	received atomic.Uint64
 	watch    watch
+	// intake belongs to the goroutine that receives.
+	intake intake
 
 	lingering atomic.Bool // linger is running, or about to be
 	linger    *time.Timer
@@ -237,6 +239,7 @@ type countingReader struct{ *Conn }
 func (r countingReader) Read(p []byte) (int, error) {
 	n, err := r.raw.Read(p)
 	r.received.Add(uint64(n))
+	r.reassure(n)
 	return n, err
 }
 

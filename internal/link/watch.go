@@ -22,6 +22,11 @@ const (
 	slowRoundTrip = 20 * time.Millisecond
 	remeasure     = time.Second
 	maxRoundTrip  = 5 * time.Second
+
+	// bulkBytes take less than SilenceLimit on any link that can serve.
+	bulkBytes = 32 << 10
+	// unmeasured marks a ping whose answer will wait behind bulk, and so says nothing of the network.
+	unmeasured time.Duration = -1
 )
 
 // ErrSilent ends a watched connection whose peer stopped answering.
@@ -126,6 +131,25 @@ func (w *watch) doubts(roundTrip time.Duration) bool {
 	return true
 }
 
+// intake is what has arrived since the link last looked at the time.
+type intake struct {
+	bytes     int
+	reassured time.Time
+}
+
+// reassure takes the size of each read. A peer that sends a lot has its pings stuck behind
+// that, so it is given signs of life unasked for as long as its bytes keep arriving.
+func (c *Conn) reassure(bytes int) {
+	in := &c.intake
+	if in.bytes += bytes; in.bytes < bulkBytes {
+		return
+	}
+	if in.bytes = 0; time.Since(in.reassured) >= checkInterval {
+		in.reassured = time.Now()
+		c.Send(kindPing, unmeasured)
+	}
+}
+
 // Ping makes the peer send something, and measures the round trip. Both ends
 // should ping a new link once, so that a slow network isn't taken for silence.
 func (c *Conn) Ping() { c.Send(kindPing, time.Since(processStart)) }
@@ -140,7 +164,7 @@ func (c *Conn) answer(frame Frame) error {
 	}
 	if frame.Kind == kindPing {
 		c.Send(kindPong, sent)
-	} else {
+	} else if sent != unmeasured {
 		c.watch.roundTrip.Store(int64(min(max(time.Since(processStart)-sent, 0), maxRoundTrip)))
 		c.watch.answered.Store(int64(sent))
 	}

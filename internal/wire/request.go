@@ -45,8 +45,8 @@ const (
 type Hello struct {
 	// Run is random for each start of the router, and Attempt counts its links
 	// to this node. A node answers nothing on a link until it has closed that
-	// Run's earlier links and their backends have ended, and it refuses a link
-	// that is older than one it has seen. So no request outlives its link.
+	// Run's earlier links, and no Resolve until the backend of that attempt has ended. It
+	// refuses a link that is older than one it has seen. So no commit follows its Resolve.
 	Run     uint64
 	Attempt uint64
 }
@@ -193,6 +193,7 @@ const (
 	DefinedNothing
 	// Draws marks a statement that may take a value from a sequence. Whatever could
 	// show that value passes the gate, or the next primary might give it again.
+	// A node assumes it of every statement that it can't prove not to draw.
 	Draws
 	// TakesEdits marks the router's own query for what the transaction has done to
 	// reference tables. PostgreSQL commits no such write until that has run (rule 22).

@@ -35,6 +35,8 @@ func (p *peer) onCall(life lifetimes, call *wire.Call) {
 		switch {
 		case call.Waiting != nil:
 			p.noteWaiting(call.Waiting)
+		case call.Resolve != nil && !p.outlastAttempt(life.link, call.Resolve.Tag):
+			answer.Unavailable = true
 		case call.Aside != nil:
 			answer = p.place(call.Aside)
 		default:

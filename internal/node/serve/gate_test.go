@@ -118,7 +118,6 @@ func TestTheEndOfAnEpoch(t *testing.T) {
 
 func TestACrashIsNotTheApplicationsError(t *testing.T) {
 	n := startNode(t, 8)
-	n.awaitJudge()
 	holder := n.begin(block)
 	holder.do(wire.Stay, query("LOCK t"))
 	staying := n.begin(block).send(wire.Stay, increment(1))
@@ -214,6 +213,7 @@ func TestDrain(t *testing.T) {
 func TestASequencesValueIsNeverProvisional(t *testing.T) {
 	n := startNode(t, 2)
 	n.ddl("CREATE SEQUENCE numbers", "CREATE TABLE numbered (id serial)")
+	n.awaitJudge()
 	n.seat.shutGate()
 	drawing, inserting := n.begin(block), n.begin(block)
 	drawing.send(wire.Stay, flagged(wire.Draws, query("SELECT nextval('numbers')")))

@@ -94,6 +94,7 @@ func startNode(t testing.TB, maxBackends int, options ...func(*serve.Config)) *n
 	n.awaitStatus(func(s wire.Status) bool { return s.Catalog > 0 })
 	n.ddl("CREATE TABLE t (k int PRIMARY KEY, n int NOT NULL)")
 	n.must(query("INSERT INTO t VALUES (1, 0), (2, 0)"))
+	n.awaitJudge()
 	return n
 }
 
@@ -110,7 +111,7 @@ func (n *node) awaitValue(want, sql string) {
 	}
 }
 
-// awaitJudge returns once the node sends a commit together with steps that don't declare a write.
+// awaitJudge returns once the node has read the catalog, and so takes its quicker paths.
 func (n *node) awaitJudge() {
 	n.t.Helper()
 	require.Eventually(n.t, func() bool { return n.server.HasJudged(n.currentStatus().Catalog) }, patience, time.Millisecond)

@@ -96,7 +96,7 @@ func (j *job) refuseUnserved() {
 
 func (j *job) run() {
 	defer j.survive()
-	j.drew = j.drew || flagsOf(j.Steps)&(wire.Draws|wire.Unkeyed) != 0
+	j.noteDraws()
 	switch {
 	case !j.ok():
 	case j.first:

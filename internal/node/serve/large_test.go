@@ -80,7 +80,6 @@ func TestACommitBehindARowWithNoRoomIsNotCalledAborted(t *testing.T) {
 	for range 2 { // these get no credit, so they keep all but 1 MiB of the room
 		within(t, n.begin().send(wire.Commit, repeated(wire.MaxMessageBytes-backend.LargeBytes/2)).inbox)
 	}
-	n.awaitJudge()
 	x := n.begin(block)
 	x.do(wire.Stay, increment(1))
 	x.send(wire.Commit, repeated(2*backend.LargeBytes)).expect(wire.InDoubt)

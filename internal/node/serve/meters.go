@@ -45,6 +45,7 @@ var noStep, commitStep, rollbackStep = &wire.Step{}, &wire.Step{SQL: "COMMIT"}, 
 
 // beginRequest and endRequest are called with mu, or before the stream is shared.
 func (st *stream) beginRequest(request *wire.Request) {
+	st.lastTag = request.Tag
 	if st.endRequest(); st.over {
 		return
 	}

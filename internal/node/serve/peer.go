@@ -23,9 +23,9 @@ type peer struct {
 	name   string
 	conn   *link.Conn
 	hello  wire.Hello
-	// ready is closed once the earlier links of the router's run have settled,
-	// and settled once no backend of this link or of those is running.
-	ready, settled chan struct{}
+	// ready is closed once the earlier links of the router's run are deaf. A link is deaf
+	// once it takes no more requests, and its streams have been told to end.
+	ready, deaf chan struct{}
 
 	streaming sync.WaitGroup
 	calling   sync.WaitGroup
@@ -39,7 +39,7 @@ type peer struct {
 func (s *Server) Handle(ctx context.Context, raw net.Conn, name string) error {
 	p := &peer{
 		server: s, name: name, conn: link.New(raw), streams: map[wire.StreamID]*stream{},
-		ready: make(chan struct{}), settled: make(chan struct{}),
+		ready: make(chan struct{}), deaf: make(chan struct{}),
 	}
 	defer link.CloseWith(ctx, p.conn)()
 	if err := p.readHello(); err != nil {
@@ -53,7 +53,7 @@ func (s *Server) Handle(ctx context.Context, raw net.Conn, name string) error {
 	p.streaming.Go(func() {
 		if previous != nil {
 			previous.conn.Fail(errSuperseded)
-			<-previous.settled
+			<-previous.deaf
 		}
 		s.greet(p)
 	})
@@ -63,6 +63,9 @@ func (s *Server) Handle(ctx context.Context, raw net.Conn, name string) error {
 	unlink()
 	open := p.appendStreams(nil)
 	abortAll(open, "the router's link ended")
+	<-p.ready
+	close(p.deaf)
+	s.disown(p)
 	if len(open) > 0 && ctx.Err() == nil {
 		s.config.Log.Warn("ended the transactions of a lost router", "router", name, "count", len(open), "err", p.conn.Err())
 	}
@@ -84,7 +87,7 @@ func (p *peer) readHello() error {
 	return frame.Decode(&p.hello)
 }
 
-// join returns the link that p replaces, if that has not settled.
+// join returns the link that p replaces, if that still has streams.
 func (s *Server) join(p *peer) (*peer, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -99,10 +102,15 @@ func (s *Server) join(p *peer) (*peer, error) {
 	return previous, nil
 }
 
-func (s *Server) leave(p *peer) {
+// disown makes orphans of the parts that a link has prepared so far.
+func (s *Server) disown(p *peer) {
 	if s.prepared.release(func(held preparation) bool { return held.owner == p }) {
 		s.kick()
 	}
+}
+
+func (s *Server) leave(p *peer) {
+	s.disown(p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.peers, p)
@@ -110,7 +118,6 @@ func (s *Server) leave(p *peer) {
 		delete(s.newest, p.hello.Run)
 		s.attempts.Add(p.hello.Run, p.hello.Attempt)
 	}
-	close(p.settled)
 }
 
 // receive never blocks between frames, since the link answers pings there.

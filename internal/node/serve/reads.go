@@ -21,6 +21,7 @@ type judge struct {
 	*inert.Judge
 	code     inert.Code
 	indexing schema.Indexing
+	drawing  inert.Drawing
 	catalog  uint64
 }
 
@@ -48,9 +49,13 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 		if err != nil {
 			return struct{}{}, err
 		}
+		drawing, err := inert.LoadDrawing(ctx, conn)
+		if err != nil {
+			return struct{}{}, err
+		}
 		after, err := schema.ReadVersion(ctx, conn)
 		if err == nil && after == durable {
-			s.judge.Store(&judge{loaded, code, indexing, durable})
+			s.judge.Store(&judge{loaded, code, indexing, drawing, durable})
 		}
 		return struct{}{}, err
 	})

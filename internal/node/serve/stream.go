@@ -43,6 +43,8 @@ type stream struct {
 	turn   uint64 // the last that it took
 	// drew says that a sequence may have moved since a reply last passed the gate.
 	drew bool
+	// openMayDraw says that reading on in a portal or a cursor may move one.
+	openMayDraw bool
 	session
 	// order is nil but on a primary.
 	order *commits.Order
@@ -64,6 +66,7 @@ type stream struct {
 	uploads  chan *wire.Upload // set while a COPY takes them
 	waiter   wire.Waiter       // its transaction, when that last waited
 	resume   *wire.Resume
+	lastTag  wire.Tag // its latest request's
 	outbox
 	timing
 }
