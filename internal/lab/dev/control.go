@@ -118,6 +118,6 @@ func (c *Cluster) Down(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(c.killLeftovers(c.members), c.storeMarks(), lock.Close())
+		return errors.Join(c.killLeftovers(c.members), c.storeMarks(), unlockFolder(lock))
 	})
 }

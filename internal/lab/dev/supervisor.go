@@ -51,7 +51,7 @@ func Start(dir, binary string, options Options, log *slog.Logger) (_ *Supervisor
 		return nil, err
 	}
 	if s.Cluster, err = openForStart(dir, options); err != nil {
-		return nil, errors.Join(err, s.lock.Close())
+		return nil, errors.Join(err, unlockFolder(s.lock))
 	}
 	for i, m := range s.members {
 		s.children = append(s.children, &child{member: m, host: i})
@@ -77,6 +77,11 @@ func lockFolder(dir string) (*os.File, error) {
 		return nil, errors.Join(err, folder.Close())
 	}
 	return folder, nil
+}
+
+// unlockFolder doesn't count on Close, since a child between fork and exec shares the lock.
+func unlockFolder(folder *os.File) error {
+	return errors.Join(unix.Flock(int(folder.Fd()), unix.LOCK_UN), folder.Close())
 }
 
 func openForStart(dir string, options Options) (*Cluster, error) {
@@ -115,5 +120,5 @@ func (s *Supervisor) shutDown() error {
 	err := errors.Join(s.terminate(s.children), s.stopProxies(), s.storeMarks(), s.record())
 	s.mu.Unlock()
 	s.working.Wait()
-	return errors.Join(err, s.lock.Close())
+	return errors.Join(err, unlockFolder(s.lock))
 }
