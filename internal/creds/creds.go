@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"zoneproof/internal/disk"
 )
 
 // The files in a folder of credentials.
@@ -94,22 +96,33 @@ func sign(template *x509.Certificate, authority *Identity) (*Identity, error) {
 // Name is the process that the identity was issued to.
 func (id *Identity) Name() string { return id.Certificate.Leaf.Subject.CommonName }
 
+// ValidAt fails if peers would refuse the identity at that time.
+func (id *Identity) ValidAt(now time.Time) error {
+	for _, c := range []*x509.Certificate{id.Certificate.Leaf, id.Authority} {
+		if now.Before(c.NotBefore) || now.After(c.NotAfter) {
+			return fmt.Errorf("the certificate of %s is valid only from %s to %s: reissue it, or mend the clock",
+				c.Subject.CommonName, c.NotBefore.Format(time.RFC3339), c.NotAfter.Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
 // ServerName is the name by which TLS verifies a process.
 func ServerName(name string) string {
 	return strings.ReplaceAll(name, ":", "-") + ".zoneproof.internal"
 }
 
-// Save writes the identity into a folder that only its owner can read.
+// Save durably writes the identity into a folder that only its owner can read.
 func (id *Identity) Save(dir string) error {
 	key, err := x509.MarshalPKCS8PrivateKey(id.Certificate.PrivateKey)
 	if err != nil {
 		return fmt.Errorf("encode key: %w", err)
 	}
 	write := func(file, kind string, der []byte) error {
-		return os.WriteFile(filepath.Join(dir, file), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), 0o600)
+		return disk.WriteFile(filepath.Join(dir, file), pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 	}
 	return errors.Join(
-		os.MkdirAll(dir, 0o700),
+		disk.MakeDir(dir),
 		write(AuthorityFile, "CERTIFICATE", id.Authority.Raw),
 		write(CertificateFile, "CERTIFICATE", id.Certificate.Leaf.Raw),
 		write(KeyFile, "PRIVATE KEY", key),

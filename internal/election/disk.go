@@ -33,6 +33,10 @@ func (m *Machine) startOver() {
 	}
 }
 
+// Doubt says that the data may be ahead of its log, and so must not follow or rewind in place.
+// Call it before each Settled for as long as that is so.
+func (m *Machine) Doubt() { m.needsCopy = true }
+
 // isAnswer says that a message was sent after this seat started, by a peer that
 // refuses the seat's former incarnations (rule 11).
 func (m *Machine) isAnswer(message *Message) bool {

@@ -5,6 +5,11 @@ import "zoneproof/internal/wal"
 // Follows reports whether a peer is this seat's leader.
 func (m *Machine) Follows(peer Seat) bool { return m.phase == Following && m.subject == peer }
 
+// CouldVote reports whether a peer's vote would count now.
+func (m *Machine) CouldVote(peer Seat) bool {
+	return m.peers[peer].alive() && m.peers[peer].last.is(Proven)
+}
+
 // Silence returns the ticks for which a peer has said nothing.
 func (m *Machine) Silence(peer Seat) int { return m.peers[peer].silence }
 

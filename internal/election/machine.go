@@ -21,6 +21,7 @@ const (
 	thirdTicks    = 20 // wait for the third seat, so as to rewind rather than copy
 	campaignTicks = 10 // doubled after each failure, for slow disks and networks
 	benchTicks    = 10 // after a failed promotion, so as not to race through epochs
+	unfitTicks    = 60 // after a leader fed nobody, although it has the most WAL
 	maxDoublings  = 4
 	// The bench doubles with each failed promotion, and most while PostgreSQL doesn't even start.
 	maxColdDoublings = 10
@@ -252,6 +253,8 @@ func (m *Machine) Ended(task Task, result Result) {
 		if m.history == nil {
 			m.benched = benchTicks << min(m.fumbles, maxColdDoublings)
 			m.fumbles++
+		} else if result == Unfit {
+			m.benched = unfitTicks
 		}
 		m.warm = false
 		m.enter(Searching, Nobody)

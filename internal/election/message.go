@@ -160,6 +160,8 @@ const (
 	Finished Result = iota
 	// NeedsCopy says that this copy can't be brought up to date in place.
 	NeedsCopy
+	// Unfit says that a leader could feed neither replica, so the other two should elect without it.
+	Unfit
 )
 
 // Output is what the driver must bring about, in this order: raise Mark, start

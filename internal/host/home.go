@@ -77,13 +77,13 @@ func (h home) save(held placement) error {
 // setAside keeps a moved seat's disk where no node will start from it.
 func (h home) setAside(incarnation uint32) error {
 	err := os.Rename(h.Data(), h.path(fmt.Sprint(movedPrefix, incarnation)))
+	if err == nil || errors.Is(err, fs.ErrNotExist) { // an earlier try may have failed after its rename
+		err = disk.SyncDir(string(h.Home))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	return disk.SyncDir(string(h.Home))
+	return err
 }
 
 func (h home) movedDisks() []string {

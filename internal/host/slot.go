@@ -39,6 +39,8 @@ type slot struct {
 	log   *slog.Logger
 
 	held placement
+	// unsaved says that the last save of held has failed.
+	unsaved bool
 	// image is the one that the process should run.
 	image   string
 	current *process
@@ -144,11 +146,12 @@ func (s *slot) assign(address string, incarnation uint32) error {
 		next.Images = slices.Compact(append([]string{p.image}, next.Images...))
 		next.Images = next.Images[:min(len(next.Images), 2)]
 	}
-	if next.Address == s.held.Address && next.Incarnation == s.held.Incarnation && slices.Equal(next.Images, s.held.Images) {
+	if !s.unsaved && next.Address == s.held.Address && next.Incarnation == s.held.Incarnation && slices.Equal(next.Images, s.held.Images) {
 		return nil
 	}
-	s.held = next
-	return s.home.save(next)
+	err := s.home.save(next)
+	s.held, s.unsaved = next, err != nil
+	return err
 }
 
 func (s *slot) listen() string {

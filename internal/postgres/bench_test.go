@@ -106,7 +106,7 @@ func BenchmarkRebuild(b *testing.B) {
 				watch.time("kill", former.server.Kill)
 				primary.promote(3)
 				watch.time("rewind", func() { require.NoError(b, former.Rewind(former.ctx, primary.Dial)) })
-				watch.time("copy", func() { require.NoError(b, former.Copy(former.ctx, primary.Dial)) })
+				watch.time("copy", func() { require.NoError(b, former.copy(former.ctx, primary.Dial)) })
 				watch.time("adopt", func() { require.NoError(b, former.Adopt()) })
 				primary.server.Kill()
 			}

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -12,6 +13,10 @@ import (
 
 // control is what matters here of pg_control.
 type control struct {
+	// system identifies the founding from which the data descends.
+	system uint64
+	// crashedAsPrimary says that a primary did not shut down, and that no standby has replayed all its WAL since.
+	crashedAsPrimary bool
 	// stoppedAsPrimary says that the WAL ends with a shutdown checkpoint of this data.
 	stoppedAsPrimary bool
 	// checkpoint is where the record of the last checkpoint or restartpoint starts.
@@ -20,11 +25,19 @@ type control struct {
 	redo wal.LSN
 	// minRecovery is how far replay must get before the data is consistent.
 	minRecovery wal.Position
-	// nextXID is as of that checkpoint.
+	// nextXID and nextOID are as of that checkpoint.
 	nextXID XID
+	nextOID uint32
 	ages    Ages
 	limits  Limits
 }
+
+// consistentAt says that a log which ends there has all that the data files are known to need.
+func (c *control) consistentAt(end wal.Position) bool {
+	return !end.Before(c.minRecovery.Max(c.checkpoint))
+}
+
+var errDamagedControl = errors.New("damaged, or not from PostgreSQL " + majorVersion)
 
 // Ages count the ids that have been given out since the oldest one that no vacuum
 // has frozen. PostgreSQL refuses writes when either nears 2^31.
@@ -42,24 +55,26 @@ func (s *Server) Redo() (wal.LSN, error) {
 	return control.redo, err
 }
 
-// readControl knows PostgreSQL 18's layout on 64-bit machines. The version and
+func (i *Instance) readControl() (control, error) { return i.readControlIn(dataDir) }
+
+// readControlIn knows PostgreSQL 18's layout on 64-bit machines. The version and
 // the checksum turn any other into an error.
-func (i *Instance) readControl() (control, error) {
+func (i *Instance) readControlIn(dir string) (control, error) {
 	const (
 		version, versionAt                   = 1800, 8
 		stateAt                              = 16
 		checkpointAt, checkpointTimelineAt   = 32, 48
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
 		redoAt                               = 40
-		nextXIDAt                            = 64
+		nextXIDAt, nextOIDAt                 = 64, 72
 		oldestXIDAt                          = 84
 		nextMultixactAt, oldestMultixactAt   = 76, 92
 		limitsAt                             = 180
 		checksumAt                           = 292
 
-		shutDown = 1
+		shutDown, shuttingDown, inCrashRecovery, inProduction = 1, 3, 4, 6
 	)
-	path := filepath.Join(i.ws.Path(dataDir), "global", "pg_control")
+	path := filepath.Join(i.ws.Path(dir), "global", "pg_control")
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return control{}, err
@@ -68,15 +83,19 @@ func (i *Instance) readControl() (control, error) {
 	lsn := func(at int) wal.LSN { return wal.LSN(binary.NativeEndian.Uint64(data[at:])) }
 	if len(data) < checksumAt+4 || field(versionAt) != version ||
 		field(checksumAt) != crc32.Checksum(data[:checksumAt], crc32.MakeTable(crc32.Castagnoli)) {
-		return control{}, fmt.Errorf("%s is damaged, or not from PostgreSQL %s", path, majorVersion)
+		return control{}, fmt.Errorf("%s is %w", path, errDamagedControl)
 	}
 	var limits Limits
 	for index := range limits {
 		limits[index] = int(field(limitsAt + 4*index))
 	}
 	nextXID := XID(binary.NativeEndian.Uint64(data[nextXIDAt:]))
+	state := field(stateAt)
 	return control{
-		stoppedAsPrimary: field(stateAt) == shutDown,
+		system:           binary.NativeEndian.Uint64(data),
+		crashedAsPrimary: state == shuttingDown || state == inCrashRecovery || state == inProduction,
+		stoppedAsPrimary: state == shutDown,
+		nextOID:          field(nextOIDAt),
 		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
 		redo:             lsn(redoAt),
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},

@@ -327,11 +327,11 @@ func TestPromoteNeverLeavesAForkBeforeThePosition(t *testing.T) {
 	p.promote(3)
 	p.overflowSubtransactions()
 	p.crashAndStart()
-	beyond = p.onDisk()
-	beyond.LSN += 8
+	at = p.onDisk()
+	beyond = wal.Position{Epoch: at.Epoch, LSN: at.LSN + 8}
 	_, err = p.server.Promote(p.ctx, 4, beyond)
 	require.ErrorContains(t, err, "lacks")
-	require.False(t, p.HasData())
+	require.Equal(t, at, p.onDisk())
 }
 
 // overflowSubtransactions leaves a checkpoint from which no standby accepts connections.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,12 +35,38 @@ func (i *Instance) CheckWritable() error {
 	return nil
 }
 
-// Damaged reports whether a page has failed its checksum in this run, for a client or a
-// vacuum. An error's code would not do, since a client can raise any.
+// NoteError reports whether an error says that the disk did not give back the data, and if
+// so makes this run Damaged. A client can raise any code, but not from these source files.
+func (i *Instance) NoteError(code, file, routine string) bool {
+	const ioError, dataCorrupted, indexCorrupted = "58030", "XX001", "XX002"
+	misread := file == "md.c" && (routine == "md_readv_report" || routine == "mdreadv") ||
+		code == ioError && (file == "md.c" || file == "slru.c") ||
+		code == dataCorrupted && file == "bufmgr.c" ||
+		code == indexCorrupted && routine == "_bt_checkpage"
+	if misread {
+		i.misread.Store(true)
+	}
+	return misread
+}
+
+func (i *Instance) noteFailure(err error) {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		i.NoteError(failure.Code, failure.File, failure.Routine)
+	}
+}
+
+// countersFile keeps PostgreSQL's counters over a clean stop. Without it they count for one run.
+const countersFile = dataDir + "/pg_stat/pgstat.stat"
+
+// Damaged reports whether a page could not be read in this run, or has failed its checksum.
 func (s *Server) Damaged(ctx context.Context) (bool, error) {
 	row, err := s.monitor.row(ctx, `SELECT greatest(
-		pg_stat_get_db_checksum_last_failure(0),
-		pg_stat_get_db_checksum_last_failure((SELECT oid FROM pg_database WHERE datname = current_database()))
-	) > pg_postmaster_start_time()`)
+		pg_stat_get_db_checksum_failures(0),
+		pg_stat_get_db_checksum_failures((SELECT oid FROM pg_database WHERE datname = current_database()))
+	) > 0`)
+	s.instance.noteFailure(err) // a bad page of the catalogs lets no session start
+	if s.instance.misread.Load() {
+		return true, nil
+	}
 	return err == nil && string(row[0]) == "t", err
 }

@@ -94,13 +94,13 @@ func (h *inheritance) pin(ctx context.Context) error {
 	if h.restart, err = wal.ParseLSN(restart); err != nil {
 		return err
 	}
-	if h.states[horizonSlot], err = h.read(ctx, statePath(horizonSlot)); err != nil {
+	if h.states[horizonSlot], err = readFile(ctx, h.conn, statePath(horizonSlot)); err != nil {
 		return err
 	}
 	// PostgreSQL moves a slot in memory, where the twin came from, just before it does on disk.
 	const attempts, pause = 200, 10 * time.Millisecond
 	for range attempts {
-		if h.states[Slot], err = h.read(ctx, statePath(Slot)); err != nil || h.covers(h.states[Slot]) {
+		if h.states[Slot], err = readFile(ctx, h.conn, statePath(Slot)); err != nil || h.covers(h.states[Slot]) {
 			return err
 		}
 		chans.Sleep(ctx, pause)
@@ -114,9 +114,9 @@ func (h *inheritance) covers(state slotState) bool {
 	return ok && int32(xmin-h.xmin) >= 0 && restart >= h.restart
 }
 
-// read returns a file of the primary's data, or nil if there is none.
-func (h *inheritance) read(ctx context.Context, path string) ([]byte, error) {
-	result := h.conn.ExecParams(ctx, "SELECT pg_read_binary_file($1, true)", [][]byte{[]byte(path)}, nil, nil, []int16{1}).Read()
+// readFile returns a file of the primary's data, or nil if there is none.
+func readFile(ctx context.Context, conn *pgconn.PgConn, path string) ([]byte, error) {
+	result := conn.ExecParams(ctx, "SELECT pg_read_binary_file($1, true)", [][]byte{[]byte(path)}, nil, nil, []int16{1}).Read()
 	if result.Err != nil {
 		return nil, result.Err
 	}
@@ -139,7 +139,7 @@ func (i *Instance) fetchWAL(ctx context.Context, h *inheritance, dir string) err
 		if i.exists(filepath.Join(dir, path)) {
 			continue
 		}
-		segment, err := h.read(ctx, path)
+		segment, err := readFile(ctx, h.conn, path)
 		if err != nil {
 			return err
 		}

@@ -72,7 +72,7 @@ func TestInheritedSlotOutlastsThePrimarysOwn(t *testing.T) {
 
 	replica := newSeat(t, nil)
 	var dials atomic.Int32
-	require.NoError(t, replica.Copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
+	require.NoError(t, replica.copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
 		if dials.Add(1) == 2 { // pg_basebackup's first connection
 			primary.value("SELECT pg_drop_replication_slot('" + postgres.Slot + "')")
 			primary.value("ALTER TABLE public.t DROP pad")
@@ -95,7 +95,7 @@ func TestCopyOutlastsItsTwin(t *testing.T) {
 	primary.makeSlot()
 	replica := newSeat(t, nil)
 	var dials atomic.Int32
-	require.NoError(t, replica.Copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
+	require.NoError(t, replica.copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
 		if dials.Add(1) == 2 { // pg_basebackup's first connection
 			for range 8 {
 				primary.insert(10)

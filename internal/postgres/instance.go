@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -28,7 +29,7 @@ const (
 	Slot = "zoneproof_changes"
 )
 
-// What lies under Config.Dir. Only dataDir outlasts an Open, and it only ever
+// What lies under Config.Dir. Of these only dataDir outlasts an Open, and it only ever
 // appears by a rename, whole and synced.
 const (
 	dataDir      = "data"
@@ -41,6 +42,8 @@ const (
 
 	walDir     = dataDir + "/pg_wal"
 	configFile = runDir + "/postgresql.conf"
+	// backupLabel lies in copied or rewound data, until PostgreSQL starts on it.
+	backupLabel = "backup_label"
 )
 
 // Config describes an Instance.
@@ -65,6 +68,10 @@ type Instance struct {
 	ws       *Workspace
 	settings map[string]string
 	server   *Server // the last one started
+	// misread says that this run has failed to read its data.
+	misread atomic.Bool
+	// corrupt are the bad pages of the finished Copy.
+	corrupt []place
 
 	// A limit stays as the data has it, if that lies between least and most.
 	least, most Limits
@@ -92,12 +99,10 @@ func Open(config Config) (*Instance, error) {
 }
 
 func (i *Instance) tidy() error {
-	if !i.HasData() && i.exists(replacedDir) && i.exists(copyDir) {
-		if err := i.rename(copyDir, dataDir); err != nil {
-			return err
-		}
+	if err := i.finishSwap(); err != nil {
+		return err
 	}
-	if err := i.remove(runDir, buildingDir, replacedDir, copyDir, rewindingDir, discardedDir); err != nil {
+	if err := i.remove(runDir, buildingDir, copyDir, rewindingDir, discardedDir); err != nil {
 		return err
 	}
 	if err := os.Mkdir(i.ws.Path(runDir), 0o700); err != nil {
@@ -120,19 +125,19 @@ func (i *Instance) HasData() bool { return i.exists(dataDir) }
 // WALDir is the data directory's pg_wal.
 func (i *Instance) WALDir() string { return i.ws.Path(walDir) }
 
-// Discard deletes the data, if any. PostgreSQL must be stopped.
+// Discard deletes data that never was a copy of the shard. PostgreSQL must be stopped.
 func (i *Instance) Discard() error {
 	if err := i.requireStopped(); err != nil {
 		return err
 	}
-	if err := i.setDataAside(discardedDir); err != nil {
+	if err := i.renameData(discardedDir); err != nil {
 		return err
 	}
 	return i.remove(discardedDir)
 }
 
-// setDataAside renames the data directory, if there is one.
-func (i *Instance) setDataAside(name string) error {
+// renameData renames the data directory, if there is one.
+func (i *Instance) renameData(name string) error {
 	if !i.HasData() {
 		return nil
 	}
@@ -174,7 +179,11 @@ func (i *Instance) rename(from, to string) error {
 	if err := os.Rename(i.ws.Path(from), i.ws.Path(to)); err != nil {
 		return err
 	}
-	return syncPath(i.ws.Path())
+	err := syncPath(i.ws.Path(filepath.Dir(to)))
+	if filepath.Dir(from) != filepath.Dir(to) {
+		err = errors.Join(err, syncPath(i.ws.Path(filepath.Dir(from))))
+	}
+	return err
 }
 
 // publish syncs a tree and then renames it. Syncing many files at once lets

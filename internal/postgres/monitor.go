@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -76,11 +77,23 @@ func (s *Server) Replayed(ctx context.Context) (wal.LSN, error) {
 	return wal.ParseLSN(string(row[0]))
 }
 
+// Blockers lists the sessions that run a statement while replay waits for a reader, or is empty.
+func (s *Server) Blockers(ctx context.Context) ([]string, error) {
+	row, err := s.monitor.row(ctx, `SELECT pg_catalog.string_agg(pid || '/' || extract(epoch FROM query_start), ' ')
+		FROM pg_catalog.pg_stat_activity WHERE backend_type = 'client backend' AND state = 'active' AND pid <> pg_catalog.pg_backend_pid()
+		AND EXISTS (SELECT FROM pg_catalog.pg_stat_activity WHERE backend_type = 'startup'
+			AND (wait_event IS NULL OR wait_event_type IN ('Lock', 'BufferPin', 'LWLock') OR wait_event LIKE 'RecoveryConflict%'))`)
+	if err != nil {
+		return nil, err
+	}
+	return strings.Fields(string(row[0])), nil
+}
+
 // UnblockReplay ends the sessions that may be holding up replay, if it is held
 // up. PostgreSQL cancels a conflicting reader by itself, but not one that is
 // stuck writing to a client that doesn't read. Call it while replay lags.
 func (s *Server) UnblockReplay(ctx context.Context) error {
-	if !s.accepting() {
+	if !s.Accepting() {
 		return nil
 	}
 	const stuck = "FROM pg_catalog.pg_stat_activity WHERE backend_type = 'client backend' AND wait_event = 'ClientWrite'"

@@ -11,9 +11,8 @@ import (
 // after a Rewind until the primary has sent the rest. Such data has no position.
 var ErrInconsistent = errors.New("the data is not consistent; it needs WAL from the primary")
 
-// Position reads the end of the last whole record from the files, and makes it
-// durable. Nothing may be writing WAL: PostgreSQL is stopped, or is a standby
-// whose last walreceiver has gone.
+// Position reads the end of the last whole record from the files. Nothing may be writing
+// WAL: PostgreSQL is stopped, or is a standby whose last walreceiver has gone.
 //
 // Asking PostgreSQL would not do. A standby that starts while its WAL shows an
 // open transaction with over 64 subtransactions refuses connections until a
@@ -23,23 +22,20 @@ func (i *Instance) Position() (wal.Position, error) {
 	if err != nil {
 		return wal.Position{}, fmt.Errorf("read the position: %w", err)
 	}
-	if end.Before(control.minRecovery.Max(control.checkpoint)) {
+	if !control.consistentAt(end) {
 		return wal.Position{}, ErrInconsistent
-	}
-	// PostgreSQL syncs a segment before it writes to the next.
-	last := i.ws.Path(walDir, wal.SegmentName(end.Epoch, end.LSN-1))
-	if err := errors.Join(syncPath(last), syncPath(i.WALDir())); err != nil {
-		return wal.Position{}, fmt.Errorf("sync the WAL: %w", err)
 	}
 	return end, nil
 }
 
-func (i *Instance) readDisk() (control, wal.Position, error) {
-	control, err := i.readControl()
+func (i *Instance) readDisk() (control, wal.Position, error) { return i.readDiskIn(dataDir) }
+
+func (i *Instance) readDiskIn(dir string) (control, wal.Position, error) {
+	control, err := i.readControlIn(dir)
 	if err != nil {
 		return control, wal.Position{}, err
 	}
-	end, err := wal.Dir(i.WALDir()).End()
+	end, err := wal.Dir(i.ws.Path(dir, "pg_wal")).End()
 	return control, end, err
 }
 

@@ -37,7 +37,7 @@ func (i *Instance) dropFuturePrepared() error {
 // recoveryXID is the next transaction as of the checkpoint from which recovery starts.
 func (i *Instance) recoveryXID() (XID, error) {
 	control, end, err := i.readDisk()
-	if err != nil || !i.exists(filepath.Join(dataDir, "backup_label")) {
+	if err != nil || !i.exists(filepath.Join(dataDir, backupLabel)) {
 		return control.nextXID, err
 	}
 	checkpoint, err := i.backupCheckpoint(dataDir)

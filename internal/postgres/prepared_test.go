@@ -53,7 +53,7 @@ func TestPreparedTransactionsOutliveARewind(t *testing.T) {
 func TestPreparedTransactionsOutliveACopy(t *testing.T) {
 	primary, replica := newShardWithPrepared(t), newSeat(t, nil)
 	var dials atomic.Int32
-	require.NoError(t, replica.Copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
+	require.NoError(t, replica.copy(replica.ctx, func(ctx context.Context) (net.Conn, error) {
 		if dials.Add(1) == 3 { // pg_basebackup's connection for WAL, once it has its checkpoint
 			primary.insert(1)
 			primary.prepare("new")

@@ -20,8 +20,8 @@ var ErrNeedsRestart = errors.New("PostgreSQL was cut off in a change of timeline
 // number, and returns its history once it accepts writes. at is the instance's
 // Position, and no primary may be relayed to it. It first replays its backlog.
 //
-// After an error, restart PostgreSQL. If it forked before at, which takes
-// damaged WAL, the data has been discarded: it would outrank seats that hold more.
+// After an error, restart PostgreSQL. If it forked before at all the same, the data
+// has been set aside: it would outrank seats that hold more.
 func (s *Server) Promote(ctx context.Context, epoch wal.Epoch, at wal.Position) (wal.History, error) {
 	history, err := s.promote(ctx, epoch, at)
 	if err != nil {
@@ -44,6 +44,9 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	if err := s.AwaitReplay(ctx, at.LSN); err != nil {
 		return nil, err
 	}
+	if err := s.requireReplayable(ctx, at); err != nil {
+		return nil, err
+	}
 	if err := s.leaveRecovery(ctx, at.Epoch, epoch); err != nil {
 		s.Kill()
 		return nil, err
@@ -51,11 +54,26 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	return s.checkFork(epoch, at)
 }
 
+// requireReplayable checks the files of a standby that can't say how far it has replayed.
+func (s *Server) requireReplayable(ctx context.Context, at wal.Position) error {
+	if s.Accepting() {
+		return s.AwaitReplay(ctx, at.LSN)
+	}
+	redo, err := s.Redo()
+	if err == nil {
+		err = wal.Dir(s.instance.WALDir()).Check(ctx, redo, at)
+	}
+	if err != nil {
+		return fmt.Errorf("its WAL lacks %s: %w", at, err)
+	}
+	return nil
+}
+
 func (s *Server) checkFork(epoch wal.Epoch, at wal.Position) (wal.History, error) {
 	history, err := wal.Dir(s.instance.WALDir()).History(epoch)
 	if err == nil && (len(history) == 0 || history[len(history)-1].Before(at)) {
 		s.Kill()
-		return nil, errors.Join(fmt.Errorf("PostgreSQL's history %v lacks %s", history, at), s.instance.Discard())
+		return nil, errors.Join(fmt.Errorf("PostgreSQL's history %v lacks %s", history, at), s.instance.setAside(dataDir))
 	}
 	return history, err
 }
@@ -68,7 +86,7 @@ func (s *Server) AwaitReplay(ctx context.Context, lsn wal.LSN) error {
 	const patience = 50 * time.Millisecond
 	var exhausted time.Time
 	return s.pollUnblocking(ctx, func() (bool, error) {
-		if s.accepting() {
+		if s.Accepting() {
 			replayed, err := s.Replayed(ctx)
 			return replayed >= lsn, err
 		}
@@ -90,7 +108,7 @@ func (s *Server) leaveRecovery(ctx context.Context, from, to wal.Epoch) error {
 		return err
 	}
 	return s.pollUnblocking(ctx, func() (bool, error) {
-		if !s.accepting() {
+		if !s.Accepting() {
 			return false, nil
 		}
 		row, err := s.monitor.row(ctx, "SELECT pg_catalog.pg_is_in_recovery()")

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -19,44 +20,53 @@ import (
 // Source opens a raw connection to the primary's PostgreSQL.
 type Source func(context.Context) (net.Conn, error)
 
-// ErrDamagedSource says that a Copy met a corrupt page. The primary may not know of it.
-var ErrDamagedSource = errors.New("a page of the primary's data is corrupt")
+// ErrDamagedSource says that a Copy met a corrupt or unreadable page. The primary may not know of it.
+var ErrDamagedSource = errors.New("a page of the primary's data is corrupt or unreadable")
+
+// unreadableSource matches what pg_basebackup says of a file that the primary can't read.
+var unreadableSource = regexp.MustCompile(`ERROR:  could not (read file "[^"]*"|open file "[^"]*": (Input/output error|Permission denied))`)
 
 // Copy takes a base backup, with the WAL that makes it consistent and the primary's
-// slots, and keeps it beside the current data until Adopt or the next Open.
-// PostgreSQL may be running.
-func (i *Instance) Copy(ctx context.Context, source Source) error { return i.copy(ctx, source) }
-
-// CopyDamaged is Copy from a primary that has corrupt pages. They stay corrupt in the copy.
-func (i *Instance) CopyDamaged(ctx context.Context, source Source) error {
-	return i.copy(ctx, source, "--no-verify-checksums")
-}
-
-func (i *Instance) copy(ctx context.Context, source Source, options ...string) error {
-	err := i.remove(replacedDir, copyDir)
-	if err == nil {
-		err = i.build(copyDir, func() error {
-			return i.withSlots(ctx, source, buildingDir, func() error { return i.backUp(ctx, source, options) })
-		})
-	}
-	if err != nil {
+// slots, and verifies it. Unless judge objects, it keeps that beside the current data
+// until Adopt or the next Open. PostgreSQL may be running.
+func (i *Instance) Copy(ctx context.Context, source Source, judge func(Verdict) error) error {
+	if err := i.copy(ctx, source, judge); err != nil {
 		return fmt.Errorf("copy from the primary: %w", err)
 	}
 	return nil
 }
 
-func (i *Instance) backUp(ctx context.Context, source Source, options []string) error {
-	output, err := i.runAgainst(ctx, i.trickle(source, buildingDir), "pg_basebackup", append(options, "--dbname", i.ws.conninfo(sourcePort),
+func (i *Instance) copy(ctx context.Context, source Source, judge func(Verdict) error) error {
+	if err := i.finishSwap(); err != nil {
+		return err
+	}
+	if err := i.remove(copyDir); err != nil {
+		return err
+	}
+	return i.build(copyDir, func() error {
+		if err := i.withSlots(ctx, source, buildingDir, func() error { return i.backUp(ctx, source) }); err != nil {
+			return err
+		}
+		verdict, corrupt, err := i.verify(ctx, source)
+		if i.corrupt = corrupt; err != nil {
+			return err
+		}
+		return judge(verdict)
+	})
+}
+
+func (i *Instance) backUp(ctx context.Context, source Source) error {
+	output, err := i.runAgainst(ctx, i.trickle(source, buildingDir), "pg_basebackup", "--dbname", i.ws.conninfo(sourcePort),
 		"--pgdata", i.ws.ProgramPath(buildingDir),
-		"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync")...)
-	if err != nil && strings.Contains(output, "error: checksum error occurred") {
+		"--wal-method=stream", "--checkpoint=fast", "--no-manifest", "--no-estimate-size", "--no-sync", "--no-verify-checksums")
+	if err != nil && unreadableSource.MatchString(output) {
 		return errors.Join(ErrDamagedSource, err)
 	}
 	return err
 }
 
-// Adopt replaces the data, if any, with the finished Copy. PostgreSQL must be
-// stopped. After a crash, Open finds either the old data or the new.
+// Adopt puts the finished Copy in the place of the data, if any, and sets that aside. PostgreSQL
+// must be stopped. After a crash or an error, Open or Survey finds either the old data or the new.
 func (i *Instance) Adopt() error {
 	if err := i.requireStopped(); err != nil {
 		return err
@@ -64,13 +74,16 @@ func (i *Instance) Adopt() error {
 	if !i.exists(copyDir) {
 		return errors.New("there is no finished copy to adopt")
 	}
-	if err := i.setDataAside(replacedDir); err != nil {
+	if err := i.noteCorrupt(i.corrupt); err != nil {
 		return err
 	}
-	if err := i.rename(copyDir, dataDir); err != nil {
+	if !i.HasData() {
+		return i.rename(copyDir, dataDir)
+	}
+	if err := i.rename(dataDir, replacedDir); err != nil {
 		return err
 	}
-	return i.remove(replacedDir)
+	return i.finishSwap()
 }
 
 // Rewind undoes, in place, what this PostgreSQL has and the primary lacks.
@@ -133,8 +146,10 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 
 // runRewind leaves its result in rewindingDir, or else puts back data that is untouched.
 func (i *Instance) runRewind(ctx context.Context, source Source) error {
-	if err := i.setDataAside(rewindingDir); err != nil {
+	if err := i.renameData(rewindingDir); err != nil && i.HasData() {
 		return err
+	} else if err != nil {
+		return errors.Join(err, i.rename(rewindingDir, dataDir))
 	}
 	output, err := i.runAgainst(ctx, i.trickle(source, rewindingDir), "pg_rewind", "--source-server", i.ws.conninfo(sourcePort),
 		"--target-pgdata", i.ws.ProgramPath(rewindingDir), "--no-ensure-shutdown", "--no-sync", "--progress")
@@ -158,13 +173,7 @@ func (i *Instance) requireReplayFrom(flushed wal.LSN) error {
 
 // backupCheckpoint is the checkpoint from which copied or rewound data replays.
 func (i *Instance) backupCheckpoint(dir string) (wal.LSN, error) {
-	label, err := os.ReadFile(i.ws.Path(dir, "backup_label"))
-	if err != nil {
-		return 0, err
-	}
-	_, rest, _ := strings.Cut(string(label), "CHECKPOINT LOCATION: ")
-	location, _, _ := strings.Cut(rest, "\n")
-	return wal.ParseLSN(location)
+	return i.backupLocation(dir, "CHECKPOINT LOCATION")
 }
 
 // dropSegmentsAfter removes the segments that the primary began while pg_rewind

@@ -190,11 +190,11 @@ func TestFailedCopyTouchesNothing(t *testing.T) {
 	former, primary := diverge(t)
 	former.start()
 	unreachable := errors.New("no route to the primary")
-	require.ErrorIs(t, former.Copy(former.ctx, func(context.Context) (net.Conn, error) { return nil, unreachable }), unreachable)
-	require.Error(t, former.Copy(former.ctx, breaking(primary, func() {})))
+	require.ErrorIs(t, former.copy(former.ctx, func(context.Context) (net.Conn, error) { return nil, unreachable }), unreachable)
+	require.Error(t, former.copy(former.ctx, breaking(primary, func() {})))
 	ctx, cancel := context.WithCancel(former.ctx)
 	defer cancel()
-	require.Error(t, former.Copy(ctx, breaking(primary, cancel)))
+	require.Error(t, former.copy(ctx, breaking(primary, cancel)))
 
 	former.requireRows(1010)
 	require.ErrorContains(t, former.Adopt(), "running")
@@ -214,10 +214,10 @@ func TestCrashAroundAdoptLeavesOldDataOrNew(t *testing.T) {
 		former.requireRows(wantRows)
 		former.server.Kill()
 	}
-	require.NoError(t, former.Copy(former.ctx, primary.Dial))
+	require.NoError(t, former.copy(former.ctx, primary.Dial))
 	reopen(1010)
 
-	require.NoError(t, former.Copy(former.ctx, primary.Dial))
+	require.NoError(t, former.copy(former.ctx, primary.Dial))
 	require.NoError(t, os.Rename(filepath.Join(former.config.Dir, "data"), filepath.Join(former.config.Dir, "replaced")))
 	reopen(30)
 
@@ -225,11 +225,14 @@ func TestCrashAroundAdoptLeavesOldDataOrNew(t *testing.T) {
 	require.False(t, former.HasData())
 }
 
+// entries leaves out what is set aside.
 func entries(t *testing.T, dir string) (names []string) {
 	list, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	for _, entry := range list {
-		names = append(names, entry.Name())
+		if entry.Name() != "aside" {
+			names = append(names, entry.Name())
+		}
 	}
 	return names
 }

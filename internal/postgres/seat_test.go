@@ -216,9 +216,19 @@ func (s *seat) promote(epoch wal.Epoch) wal.History {
 	return history
 }
 
+// copy accepts only a primary that has no bad page.
+func (s *seat) copy(ctx context.Context, source postgres.Source) error {
+	return s.Copy(ctx, source, func(verdict postgres.Verdict) error {
+		if verdict.Corrupt+verdict.Mended > 0 {
+			return postgres.ErrDamagedSource
+		}
+		return nil
+	})
+}
+
 func (s *seat) copyFrom(primary *seat) {
 	s.t.Helper()
-	require.NoError(s.t, s.Copy(s.ctx, primary.Dial))
+	require.NoError(s.t, s.copy(s.ctx, primary.Dial))
 	if s.server != nil {
 		s.server.Kill()
 	}

@@ -24,7 +24,7 @@ type Server struct {
 }
 
 // Start starts PostgreSQL, always as a standby (rule 8), and returns at once.
-// It first forgets every timeline of which the WAL holds no record.
+// It first sets aside what follows the last whole record, and forgets every timeline that has none.
 func (i *Instance) Start(ctx context.Context) (*Server, error) {
 	server, err := i.startStandby(ctx)
 	if err != nil {
@@ -50,13 +50,16 @@ func (i *Instance) prepareRecovery(ctx context.Context) error {
 	if err := errors.Join(ctx.Err(), i.requireStopped()); err != nil {
 		return err
 	}
+	if err := i.setTailAside(); err != nil {
+		return err
+	}
 	if err := i.repairTimelines(); err != nil {
 		return err
 	}
 	if err := i.pruneTimelines(ctx); err != nil {
 		i.ws.log.Warn("cannot free the files of old timelines", "err", err)
 	}
-	return errors.Join(i.dropFuturePrepared(), i.ensureHorizon(), i.remove(promoteFile, recoveryFile))
+	return errors.Join(i.dropFuturePrepared(), i.ensureHorizon(), i.remove(promoteFile, recoveryFile, countersFile))
 }
 
 func (i *Instance) launch(dir string, limits Limits, args ...string) (*Server, error) {
@@ -71,6 +74,7 @@ func (i *Instance) launch(dir string, limits Limits, args ...string) (*Server, e
 	if err != nil {
 		return nil, err
 	}
+	i.misread.Store(false)
 	i.server = &Server{
 		instance: i, process: process, pidFile: i.ws.Path(pidFile), limits: limits, monitor: newMonitor(i), done: make(chan struct{}),
 	}
@@ -119,10 +123,11 @@ func (s *Server) pidFileLine(index int) string {
 // Ready waits until PostgreSQL accepts connections. That may take WAL from
 // upstream (see Instance.Position), and doesn't mean that local WAL is replayed.
 func (s *Server) Ready(ctx context.Context) error {
-	return s.process.poll(ctx, func() (bool, error) { return s.accepting(), nil })
+	return s.process.poll(ctx, func() (bool, error) { return s.Accepting(), nil })
 }
 
-func (s *Server) accepting() bool { return s.pidFileLine(statusLine) == "ready" && s.Err() == nil }
+// Accepting reports whether PostgreSQL accepts connections now.
+func (s *Server) Accepting() bool { return s.pidFileLine(statusLine) == "ready" && s.Err() == nil }
 
 // Done is closed once every process of this run is gone.
 func (s *Server) Done() <-chan struct{} { return s.done }

@@ -34,7 +34,7 @@ func (d Dir) History(epoch Epoch) (History, error) {
 	}
 	history, err := ParseHistory(string(text))
 	if err != nil {
-		return nil, fmt.Errorf("damaged history of epoch %d: %w", epoch, err)
+		return nil, fmt.Errorf("%w: damaged history of epoch %d: %w", ErrInvalid, epoch, err)
 	}
 	return history, nil
 }
@@ -182,27 +182,16 @@ func (d Dir) read(name string, offset LSN, buffer []byte) ([]byte, error) {
 // after from and no later than to, in the log of the primary of an epoch. Both
 // are ends of records. It fails if any of that WAL is gone.
 func (d Dir) Messages(ctx context.Context, epoch Epoch, from, to LSN, prefix string, yield func(Message)) error {
-	if from >= to {
-		return nil
-	}
-	history, err := d.History(epoch)
-	if err != nil {
-		return err
-	}
 	var messages []Message
 	committed := map[uint32]bool{}
-	// The segment of a fork is whole only under the later timeline.
-	err = d.scan(from-from%pageBytes, func(at LSN) Epoch { return history.EpochAt(at, epoch) }, func(record *Record) bool {
-		if record.End > from && record.End <= to {
-			if content, ok := record.message(prefix); ok {
-				messages = append(messages, Message{XID: record.xid, Content: bytes.Clone(content)})
-			}
-			record.commits(func(xid uint32) { committed[xid] = true })
+	err := d.visit(ctx, from, Position{Epoch: epoch, LSN: to}, func(record *Record) {
+		if content, ok := record.message(prefix); ok {
+			messages = append(messages, Message{XID: record.xid, Content: bytes.Clone(content)})
 		}
-		return record.End < to && ctx.Err() == nil
+		record.commits(func(xid uint32) { committed[xid] = true })
 	})
-	if err = errors.Join(err, ctx.Err()); err != nil {
-		return fmt.Errorf("read WAL from %s to %s: %w", from, to, err)
+	if err != nil {
+		return err
 	}
 	for _, message := range messages {
 		message.Committed = committed[message.XID]

@@ -78,6 +78,19 @@ func (h History) EpochAt(lsn LSN, current Epoch) Epoch {
 	return current
 }
 
+// Shared returns where two logs part. Each history must end with its log's own position.
+func (h History) Shared(other History) (shared LSN) {
+	for i := range min(len(h), len(other)) {
+		if h[i].Epoch != other[i].Epoch {
+			break
+		}
+		if shared = min(h[i].LSN, other[i].LSN); h[i] != other[i] {
+			break
+		}
+	}
+	return shared
+}
+
 // Fork is where the primary's own epoch begins.
 func (h History) Fork() LSN {
 	if len(h) == 0 {

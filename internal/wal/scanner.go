@@ -21,12 +21,16 @@ const (
 
 	managerLog         = 0
 	managerTransaction = 1
+	managerStorage     = 2
 	managerMessage     = 21
 	operationSwitch    = 0x40
 )
 
 // keptMessageBytes is about where a logical message's content is cut off. One can be 1 GB.
 const keptMessageBytes = 1 << 20
+
+// keptHeaderBytes is enough for the most blocks that a record can name.
+const keptHeaderBytes = 1 << 10
 
 var (
 	native     = binary.NativeEndian
@@ -46,6 +50,7 @@ type Record struct {
 	Tail bool
 
 	xid           uint32
+	length        uint32 // of the body
 	info, manager byte
 	// body is kept for transactions' ends, checkpoints and logical messages.
 	body []byte
@@ -53,6 +58,9 @@ type Record struct {
 
 // Scanner finds the records in WAL that arrives in pieces of any size.
 type Scanner struct {
+	// keepsHeaders keeps the start of every body, which names the blocks that it changes.
+	keepsHeaders bool
+
 	at      LSN // the next byte
 	resume  LSN // padding runs up to here
 	started bool
@@ -116,8 +124,7 @@ func (s *Scanner) takePageHeader(piece []byte, size int) (int, error) {
 	}
 	page := s.page
 	s.page = s.page[:0]
-	// A recycled file still holds valid pages, of an earlier address.
-	if native.Uint16(page) != pageMagic || LSN(native.Uint64(page[8:])) != s.at-s.at%pageBytes {
+	if !isPageAt(page, s.at-s.at%pageBytes) {
 		return 0, errors.New("not this page's header")
 	}
 	continues := native.Uint16(page[2:])&pageContinues != 0
@@ -145,7 +152,7 @@ func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, erro
 	if length < recordHeaderBytes || (s.previous != 0 && s.previous != LSN(native.Uint64(s.header[8:]))) {
 		return 0, errors.New("no record")
 	}
-	s.remaining, s.checksum = length-recordHeaderBytes, 0
+	s.remaining, s.record.length, s.checksum = length-recordHeaderBytes, length-recordHeaderBytes, 0
 	s.record.xid, s.record.info, s.record.manager = native.Uint32(s.header[4:]), s.header[16], s.header[17]
 	if s.remaining == 0 {
 		return used, s.finish(s.at+LSN(used), visit)
@@ -156,7 +163,8 @@ func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, erro
 func (s *Scanner) takeBody(piece []byte, visit func(*Record)) (int, error) {
 	piece = piece[:min(len(piece), int(s.remaining))]
 	s.checksum = crc32.Update(s.checksum, castagnoli, piece)
-	if s.record.manager == managerTransaction || s.record.isCheckpoint() || (s.record.manager == managerMessage && len(s.record.body) < keptMessageBytes) {
+	if s.record.manager == managerTransaction || s.record.isCheckpoint() || (s.keepsHeaders && len(s.record.body) < keptHeaderBytes) ||
+		(s.record.manager == managerMessage && len(s.record.body) < keptMessageBytes) {
 		s.record.body = append(s.record.body, piece...)
 	}
 	if s.remaining -= uint32(len(piece)); s.remaining > 0 {

@@ -14,12 +14,12 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"zoneproof/internal/creds"
+	"zoneproof/internal/disk"
 	"zoneproof/internal/topology"
 )
 
@@ -131,9 +131,9 @@ func (c *Client) FetchCredentials(ctx context.Context, node, dir string) error {
 	if err := c.Call(ctx, CredentialsCommand, node, &files); err != nil {
 		return fmt.Errorf("fetch the credentials of %s: %w", node, err)
 	}
-	err := os.MkdirAll(dir, 0o700)
+	err := disk.MakeDir(dir)
 	for _, name := range CredentialFiles {
-		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), files[name], 0o600))
+		err = errors.Join(err, disk.WriteFile(filepath.Join(dir, name), files[name]))
 	}
 	return err
 }

@@ -77,6 +77,11 @@ func (m message) saysGone() bool {
 	return m[0] == typeError && bytes.Contains(m, []byte("\x00C58P01\x00"))
 }
 
+// saysUnreadable recognises a walsender's error for a segment that its disk doesn't give back.
+func (m message) saysUnreadable() bool {
+	return m[0] == typeError && (bytes.Contains(m, []byte("\x00C58030\x00")) || bytes.Contains(m, []byte("\x00CXX001\x00")))
+}
+
 // pipe is one connection. One goroutine reads it, and any may write.
 type pipe struct {
 	net.Conn

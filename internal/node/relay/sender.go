@@ -78,6 +78,9 @@ func (s *Sender) sendWAL(local, remote *pipe) error {
 		if err != nil {
 			return fmt.Errorf("read from the walsender: %w", err)
 		}
+		if m.saysUnreadable() {
+			return fmt.Errorf("%w: the walsender cannot read it", wal.ErrInvalid)
+		}
 		end, err := records.take(m, nil)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"errors"
 	"net"
 	"time"
 
@@ -17,6 +18,9 @@ func (s *Seat) Peers() [2]string {
 // DialPeer implements capture.Seat. Until ctx ends, a move of the peer closes the connection.
 func (s *Seat) DialPeer(ctx context.Context, peer int, purpose link.Purpose) (net.Conn, error) {
 	seat := s.self.Peers()[peer]
+	if s.isStranger(seat) {
+		return nil, errors.New("its data is another shard's")
+	}
 	_, changed := s.process.Topology.Current()
 	address := s.address(seat)
 	conn, err := s.dial(ctx, seat, purpose)

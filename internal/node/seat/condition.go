@@ -17,13 +17,21 @@ type condition struct {
 	Damaged bool
 	// DamageIn is an epoch in whose primary its copy met one.
 	DamageIn wal.Epoch
+	// UnfedIn is an epoch from whose leader it has failed, again and again, to get WAL.
+	UnfedIn wal.Epoch `cbor:",omitempty"`
+	// System is as in the label, or zero if any would do.
+	System uint64 `cbor:",omitempty"`
 }
 
 // conditions is guarded by Seat.mu.
 type conditions struct {
 	own   condition
 	peers [election.Seats]peerCondition
-	full  error // of this seat's disk
+	// foreign marks the peers whose last heartbeat was ignored for its System.
+	foreign [election.Seats]bool
+	full    error // of this seat's disk
+	lapsed  error // its certificate
+	doubted bool  // the cause of own.Damaged is its WAL
 }
 
 type peerCondition struct {

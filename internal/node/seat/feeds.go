@@ -96,9 +96,10 @@ func (s *Seat) admit(ctx context.Context, conn net.Conn, name string, admitted f
 func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) error {
 	f := &feed{Sender: relay.NewSender()}
 	var feeding context.Context
+	var misreads *atomic.Int32
 	walsender, err := s.admit(ctx, conn, name, func(p *primary, peer election.Seat, asked offer) {
 		feeding, f.cancel = context.WithCancel(p.feeding)
-		f.incarnation, f.done = asked.Incarnation, feeding.Done()
+		f.incarnation, f.done, misreads = asked.Incarnation, feeding.Done(), &p.misreads
 		f.Sending = func(end wal.LSN) bool { return s.flushed(p.task, end) }
 		f.Outrun = func() error { return s.beginSegment(feeding) }
 		f.Acknowledged = func(ack gate.Ack) {
@@ -117,7 +118,10 @@ func (s *Seat) ServeReplica(ctx context.Context, conn net.Conn, name string) err
 		return err
 	}
 	defer f.cancel()
-	return f.Run(feeding, conn, walsender)
+	if err = f.Run(feeding, conn, walsender); errors.Is(err, wal.ErrInvalid) && misreads.Add(1) == unfedTries {
+		s.setDamaged(true)
+	}
+	return err
 }
 
 // beginSegment moves the primary's flushed WAL into its next segment.

@@ -34,7 +34,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 		return s.postgresExit()
 	}
 	switch cause := context.Cause(ctx); {
-	case errors.Is(cause, errStalled):
+	case errors.Is(cause, errStalled), errors.Is(cause, errBlocked):
 		s.killPostgres()
 		return cause
 	case errors.Is(cause, errNewLimits):
@@ -42,6 +42,8 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 		return cause
 	case errors.Is(cause, errDamaged):
 		return errors.Join(cause, errNeedsCopy)
+	case lasting.Err() == nil && s.noteUnfed(task):
+		return errors.Join(err, errNeedsCopy)
 	}
 	return err
 }

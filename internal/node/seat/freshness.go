@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,8 +28,12 @@ const (
 	pollPause = 20 * time.Millisecond
 	// Replay that stands still this long may be held up by a reader.
 	blockedAfter = 100 * time.Millisecond
-	maxExpected  = 128
+	// A reader that holds it up for this long takes no signal, and only a restart ends it.
+	deafAfter   = 3 * time.Second
+	maxExpected = 128
 )
+
+var errBlocked = errors.New("a read that takes no signal holds up replay")
 
 // instant is a time on two clocks. Go's own stands still while a machine is
 // suspended, the wall clock can be set back, and the boot clock may not notice
@@ -58,7 +63,9 @@ type replica struct {
 	giveUp context.CancelCauseFunc
 
 	// answered says that PostgreSQL has answered since the last tick.
-	answered     atomic.Bool
+	answered atomic.Bool
+	// blocked says that one reader has held up replay for deafAfter.
+	blocked      atomic.Bool
 	quiet, stuck int     // ticks, guarded by Seat.mu
 	settled      wal.LSN // where the log ended when the task began
 
@@ -174,6 +181,7 @@ func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh
 	}
 	announce := sync.OnceFunc(becameFresh)
 	var last wal.LSN
+	var blockers suspects
 	for moved := time.Now(); ctx.Err() == nil; {
 		replayed, _ := server.Replayed(ctx) // a failed query shows as no progress
 		r.answered.Store(true)
@@ -184,10 +192,13 @@ func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh
 		var later <-chan time.Time
 		switch {
 		case replayed > last || !behind:
-			last, moved = max(last, replayed), time.Now()
+			last, moved, blockers = max(last, replayed), time.Now(), suspects{}
 		case time.Since(moved) > blockedAfter:
 			moved, _ = time.Now(), server.UnblockReplay(ctx)
+			running, _ := server.Blockers(ctx) // a failed query proves nothing
+			blockers.narrow(running, moved)
 		}
+		r.blocked.Store(blockers.lasted(moved) >= deafAfter)
 		if behind {
 			later = time.After(pollPause)
 		}
@@ -197,6 +208,26 @@ func (r *replica) poll(ctx context.Context, server *postgres.Server, becameFresh
 		case <-ctx.Done():
 		}
 	}
+}
+
+// suspects are the statements that have run each time that replay was seen to wait.
+type suspects struct {
+	statements []string
+	since      time.Time
+}
+
+func (s *suspects) narrow(running []string, now time.Time) {
+	s.statements = slices.DeleteFunc(s.statements, func(statement string) bool { return !slices.Contains(running, statement) })
+	if len(s.statements) == 0 {
+		s.statements, s.since = running, now
+	}
+}
+
+func (s *suspects) lasted(now time.Time) time.Duration {
+	if len(s.statements) == 0 {
+		return 0
+	}
+	return now.Sub(s.since)
 }
 
 // hear takes the walreceiver's report. Until PostgreSQL has answered a query, it

@@ -22,13 +22,17 @@ const (
 	leastRoom = 16 << 20
 )
 
-var errDamaged = errors.New("a page of its data is corrupt; it copies afresh once both other seats are well")
+var errDamaged = errors.New("a page of its data is corrupt or unreadable; it copies afresh once both other seats are well")
+
+var errDoubted = errors.New("its last WAL as a primary may be damaged; it copies afresh once another seat leads")
 
 // diagnose tells the election of the seat's health. A sick primary yields to any well
 // replica, and a sick seat stands last. The caller holds mu.
 func (s *Seat) diagnose() {
-	sickness := s.conditions.full
-	if s.conditions.own.Damaged {
+	sickness := cmp.Or(s.conditions.full, s.conditions.lapsed)
+	if s.conditions.doubted {
+		sickness = cmp.Or(sickness, errDoubted)
+	} else if s.conditions.own.Damaged {
 		sickness = cmp.Or(sickness, errDamaged)
 	}
 	if sickness != nil {
@@ -40,7 +44,7 @@ func (s *Seat) diagnose() {
 	s.machine.SetSick(sickness != nil)
 }
 
-// Sick reports whether the seat's disk is full, or its data corrupt.
+// Sick reports whether the seat's disk is full, its data corrupt, or its certificate not valid.
 func (s *Seat) Sick() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,6 +89,20 @@ func (s *Seat) watchRoom(ctx context.Context) {
 	})
 }
 
+// watchCertificate keeps the lead from a seat whose open links go on, while no new one can be made.
+func (s *Seat) watchCertificate(ctx context.Context) {
+	was := false
+	s.checkRegularly(ctx, func() {
+		if lapsed := s.process.Identity.ValidAt(time.Now()); was != (lapsed != nil) {
+			was = !was
+			s.change(func() {
+				s.conditions.lapsed = lapsed
+				s.diagnose()
+			})
+		}
+	})
+}
+
 func (s *Seat) checkRoom(needed uint64) error {
 	if err := s.postgres.CheckFree(needed); err != nil {
 		return err
@@ -120,7 +138,7 @@ func (s *Seat) copyMetDamage() bool {
 
 func (s *Seat) setDamaged(damaged bool) {
 	s.change(func() {
-		s.conditions.own.Damaged = damaged
+		s.conditions.own.Damaged, s.conditions.doubted = damaged, s.conditions.doubted && damaged
 		s.diagnose()
 	})
 }

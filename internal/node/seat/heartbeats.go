@@ -96,6 +96,10 @@ func (s *Seat) sendHeartbeat() {
 
 func (s *Seat) takeHeartbeat(beat *heartbeat) {
 	s.step(func(m *election.Machine) {
+		s.conditions.foreign[beat.From] = beat.Condition != nil && s.isForeign(beat.Condition.System)
+		if s.conditions.foreign[beat.From] {
+			return
+		}
 		m.Receive(beat.Message)
 		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]

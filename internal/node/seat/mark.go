@@ -22,9 +22,23 @@ type markPage struct {
 	format uint32
 	inUse  atomic.Uint32
 	slots  [2]election.Mark
+	// Earlier releases map only the fields above, and leave these zero.
+	system atomic.Uint64 // as in the label
+	boot   bootID
 }
 
-func openMark(runDir, cluster, name string) (*markPage, error) {
+// bootID differs for each start of the machine. It is zero if unknown.
+type bootID [36]byte
+
+func currentBoot() (id bootID) {
+	text, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	copy(id[:], text)
+	return id
+}
+
+// openMark forgets a mark from another boot. If the folder is on a disk, that mark
+// may lack what was written last, or be as old as the data beside it.
+func openMark(runDir, cluster, name string, boot bootID) (*markPage, error) {
 	path := filepath.Join(runDir, cluster+"."+creds.ServerName(name)+".mark")
 	mapped, err := mapFile(path, int(unsafe.Sizeof(markPage{})))
 	if err != nil {
@@ -34,7 +48,11 @@ func openMark(runDir, cluster, name string) (*markPage, error) {
 	if format := f.format; format != 0 && format != markFormat {
 		return nil, fmt.Errorf("%s has format %d: this release reads format %d", path, format, markFormat)
 	}
-	f.format = markFormat
+	if f.boot != boot && f.boot != (bootID{}) {
+		f.raise(election.Mark{})
+		f.system.Store(0)
+	}
+	f.format, f.boot = markFormat, boot
 	return f, nil
 }
 

@@ -37,6 +37,8 @@ type primary struct {
 	feeds    [election.Seats]atomic.Pointer[feed]
 	throttle atomic.Int64
 	handover sync.Mutex
+	// misreads counts the relays that have met damaged WAL.
+	misreads atomic.Int32
 
 	// Guarded by Seat.mu.
 	established, admitting bool

@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -45,8 +46,8 @@ func (s *Seat) rewind(ctx context.Context, task election.Task) error {
 	return nil
 }
 
-// copy keeps the old data until the new is whole and durable. The new copy holds
-// a checkpoint of the leader's epoch, so the position never falls.
+// copy sets the old data aside once the new is whole, verified and durable. The new copy
+// holds a checkpoint of the leader's epoch, so the position never falls.
 func (s *Seat) copy(ctx context.Context, task election.Task) error {
 	if !chans.Sleep(ctx, s.countCopy()) {
 		return ctx.Err()
@@ -55,22 +56,39 @@ func (s *Seat) copy(ctx context.Context, task election.Task) error {
 		return err
 	}
 	s.holdWAL(ctx, task)
-	// A damaged seat leads only if no other can. One bad page is then better than no replica.
-	take, damaged := s.postgres.Copy, s.isDamaged(task.Leader)
-	if damaged {
-		take = s.postgres.CopyDamaged
+	s.noteFed()
+	var verdict postgres.Verdict
+	err := s.postgres.Copy(ctx, s.source(task), func(found postgres.Verdict) error {
+		verdict = found
+		return s.judgeCopy(task, found)
+	})
+	if verdict.Corrupt+verdict.Mended > 0 || errors.Is(err, postgres.ErrDamagedSource) {
+		s.change(func() { s.conditions.own.DamageIn = task.Epoch })
 	}
-	if err := take(ctx, s.source(task)); err != nil {
-		if errors.Is(err, postgres.ErrDamagedSource) {
-			s.change(func() { s.conditions.own.DamageIn = task.Epoch })
-		}
+	if err != nil {
 		return err
 	}
 	s.killPostgres()
 	if err := s.postgres.Adopt(); err != nil {
 		return err
 	}
-	s.setDamaged(damaged)
+	s.setDamaged(verdict.Corrupt > 0)
+	return nil
+}
+
+// judgeCopy takes a bad page only if that is the way to give the shard a replica. A
+// damaged leader yields to a third seat that is well, which then has a better copy to give.
+func (s *Seat) judgeCopy(task election.Task, verdict postgres.Verdict) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	leader, third := &s.conditions.peers[task.Leader], &s.conditions.peers[election.Seats-s.self-task.Leader]
+	thirdIsWell := third.present() && third.freshIn == task.Epoch && !third.sick
+	switch {
+	case s.isForeign(verdict.System):
+		return fmt.Errorf("%s has the data of another shard", s.names[task.Leader])
+	case verdict.Corrupt > 0 && (!leader.Damaged || thirdIsWell):
+		return postgres.ErrDamagedSource
+	}
 	return nil
 }
 

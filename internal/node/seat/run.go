@@ -38,6 +38,10 @@ type run struct {
 func (s *Seat) readyStandby(ctx context.Context, position wal.Position) error {
 	if s.run != nil {
 		misled, err := s.postgres.NeedsRestart(position)
+		// Only a standby that answers queries can be seen to wait for the rest of a torn record.
+		if err == nil && !misled && !s.run.Accepting() {
+			misled, err = s.postgres.HasTail(position)
+		}
 		if err != nil {
 			return err
 		}

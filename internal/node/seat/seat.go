@@ -62,6 +62,8 @@ type Seat struct {
 
 	instruments instruments
 	sickness    error
+	label       label
+	hunger      hunger
 }
 
 // Open reads what the seat kept on disk, and its mark from runDir.
@@ -83,7 +85,10 @@ func Open(process *config.Process, instance *postgres.Instance, runDir string) (
 		return nil, err
 	}
 	chartered := err == nil
-	if s.mark, err = openMark(runDir, t.Cluster, s.names[s.self]); err != nil {
+	if s.mark, err = openMark(runDir, t.Cluster, s.names[s.self], currentBoot()); err != nil {
+		return nil, err
+	}
+	if err := s.claimFolder(t.Cluster, chartered); err != nil {
 		return nil, err
 	}
 	s.machine = election.New(election.Config{
@@ -111,7 +116,9 @@ func (s *Seat) Run(ctx context.Context) error {
 	loops.Go(func() { s.saveStates(ctx) })
 	loops.Go(func() { s.runTasks(ctx) })
 	loops.Go(func() { s.watchRoom(ctx) })
+	loops.Go(func() { s.watchCertificate(ctx) })
 	loops.Go(func() { s.watchLoad(ctx) })
+	loops.Go(func() { s.keepFolder(ctx) })
 	for _, peer := range s.self.Peers() {
 		loops.Go(func() { s.listenTo(ctx, peer) })
 	}

@@ -79,6 +79,9 @@ func (s *Seat) Report() wire.Report {
 	default:
 		report.Why = cmp.Or(report.Why, "catching up with the primary, or being promoted")
 	}
+	if strangers := s.strangers(); len(strangers) > 0 {
+		report.Why = fmt.Sprintf("its data is of another shard than that of %v: give the node that differs its own folder, or an empty one", strangers)
+	}
 	if s.sickness != nil {
 		report.Whole, report.CaughtUp = false, false
 		report.Why = strings.TrimSuffix(s.sickness.Error()+"; "+report.Why, "; ")

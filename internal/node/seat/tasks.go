@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"time"
@@ -80,20 +81,23 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 	if err != nil {
 		s.log.Warn("stopped trying to "+task.Kind.String(), "epoch", task.Epoch, "err", err)
 		s.noteSetback(task, err)
-		if task.Kind == election.Settle {
+		// A leader must give way before it touches its disk, which may never answer.
+		if task.Kind == election.Settle || task.Kind != election.Lead && s.checkRoom(leastRoom) != nil {
 			chans.Sleep(ctx, failurePause)
 		}
 	}
 	result := election.Finished
 	if errors.Is(err, errNeedsCopy) {
 		result = election.NeedsCopy
+	} else if errors.Is(err, errFeedsNobody) {
+		result = election.Unfit
 	}
 	s.step(func(m *election.Machine) { m.Ended(task, result) })
 }
 
 // noteSetback keeps, for the operator, a failure that may well recur.
 func (s *Seat) noteSetback(task election.Task, err error) {
-	if task.Kind == election.Copy || errors.Is(err, postgres.ErrExited) {
+	if task.Kind == election.Copy || task.Kind == election.Settle || errors.Is(err, postgres.ErrExited) {
 		s.change(func() { s.setback = err })
 	}
 }
@@ -104,12 +108,22 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 	if s.run != nil && (s.run.promoted || s.run.ctx.Err() != nil) {
 		s.killPostgres()
 	}
-	position, err := s.readPosition()
+	survey, err := s.survey(ctx)
 	if err != nil {
 		return err
 	}
+	position := survey.Position
 	s.settledAt = position
-	s.step(func(m *election.Machine) { m.Settled(task, position) })
+	s.step(func(m *election.Machine) {
+		if survey.Doubted {
+			m.Doubt()
+		}
+		if (survey.Doubted || survey.Corrupt) && !s.conditions.own.Damaged {
+			s.conditions.own.Damaged, s.conditions.doubted = true, survey.Doubted
+			s.diagnose()
+		}
+		m.Settled(task, position)
+	})
 	if position == (wal.Position{}) {
 		<-ctx.Done()
 		return nil
@@ -128,18 +142,40 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 	}
 }
 
-// readPosition discards data that never was a copy of the shard: a founding that
-// was not promoted, or a rewind that didn't finish, for which the floor answers.
-func (s *Seat) readPosition() (wal.Position, error) {
-	if !s.postgres.HasData() {
-		return wal.Position{}, nil
+// survey gives no position for data that is unusable, which a copy then sets aside. If that
+// comes of a rewind that didn't finish, the floor answers for it.
+func (s *Seat) survey(ctx context.Context) (postgres.Survey, error) {
+	if err := s.checkSystem(); err != nil {
+		return postgres.Survey{}, err
 	}
-	position, err := s.postgres.Position()
-	if errors.Is(err, postgres.ErrInconsistent) || (err == nil && position.Epoch == wal.FoundingEpoch) {
+	survey, err := s.postgres.Survey(ctx, s.markedPosition())
+	if errors.Is(err, postgres.ErrUnusable) && s.run != nil { // it may have been writing what was read
 		s.killPostgres()
-		return wal.Position{}, s.postgres.Discard()
+		survey, err = s.postgres.Survey(ctx, s.markedPosition())
 	}
-	return position, err
+	if err == nil && survey.Position.Epoch == wal.FoundingEpoch {
+		s.killPostgres()
+		if _, err := config.ReadCharter(s.process.Data); err == nil {
+			return postgres.Survey{}, s.postgres.Discard() // a founding that was not promoted
+		}
+		err = fmt.Errorf("%w: its WAL has no record of any epoch", postgres.ErrUnusable)
+	}
+	if errors.Is(err, postgres.ErrUnusable) {
+		s.log.Error("this seat counts as empty until it has a fresh copy", "why", err)
+		s.change(func() { s.setback = err })
+		return postgres.Survey{}, nil
+	}
+	return survey, err
+}
+
+// markedPosition is how far this seat has told anyone, since the machine started, that its WAL is durable.
+func (s *Seat) markedPosition() wal.Position {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if mark := s.mark.get(); mark.Incarnation == s.output.Mark.Incarnation {
+		return mark.Position
+	}
+	return wal.Position{}
 }
 
 // revokeCharter sees to it that a disk that has held data never founds a shard.

@@ -36,13 +36,15 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 	for chans.Sleep(ctx, tendInterval) {
 		if staleness, _ := r.staleness(); staleness <= freshLimit {
 			joined = true
+			s.noteFed()
 			s.releaseWAL()
 			forgetEpochs()
 		} else if !joined {
 			s.holdWAL(ctx, task)
 		}
 		next, due := s.dueRefit(task.Epoch, running)
-		count(&stopped, running.Outgrown())
+		blocked := r.blocked.Load()
+		count(&stopped, running.Outgrown() || blocked)
 		curable := s.isDamaged(s.self) && !s.isDamaged(task.Leader)
 		count(&covered, (due || curable || stopped > 0) && s.isFresh(third, task))
 		if curable && covered >= turn {
@@ -50,6 +52,10 @@ func (s *Seat) tend(ctx context.Context, task election.Task, r *replica, running
 			return
 		}
 		if covered >= turn || stopped >= stoppedTurn || (stopped > 0 && first) {
+			if blocked {
+				r.giveUp(errBlocked)
+				return
+			}
 			s.lastRefit = next
 			r.giveUp(errNewLimits)
 			return

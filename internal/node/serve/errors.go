@@ -79,6 +79,7 @@ func (j *job) takeError(message backend.Message) {
 	if j.discards {
 		j.mixPlans()
 	}
+	misread := j.server.config.Postgres.NoteError(e.Code, e.File, e.Routine)
 	switch {
 	case j.ended:
 		j.retire = true
@@ -102,6 +103,8 @@ func (j *job) takeError(message backend.Message) {
 	case e.Code == noPrivilege && label == readPart:
 		j.server.config.Log.Error("a read that was judged inert has written; please report this", "role", j.open.Role)
 		j.replaceBackend("a read turned out to write")
+	case misread && j.onReplica():
+		j.refuse(wire.NeedsPrimary, "the replica cannot read its disk")
 	case j.onReplica() && j.dueToRecovery(e):
 		j.refuse(wire.NeedsPrimary, "the statement writes, or the replica's replay removed rows that it needed")
 	default:

@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"zoneproof/internal/wal"
+)
+
+// ErrUnusable says that the data can't be a copy of the shard as it is. It has no position, and
+// is kept until a copy has taken its place and the shard is whole.
+var ErrUnusable = errors.New("its data is unusable")
+
+// doubtFile lies in data whose pages may know of WAL that its log has lost. No copy
+// brings along a file whose name begins like this.
+const doubtFile = "global/pgsql_tmp.doubted"
+
+// Survey is what a seat holds.
+type Survey struct {
+	// Position is zero if there is no data.
+	Position wal.Position
+	// Doubted says that the data must give way to a copy, and never follow in place.
+	Doubted bool
+	// Corrupt says that it was copied with bad pages, and still has one. It is read only while PostgreSQL is stopped.
+	Corrupt bool
+}
+
+// Survey is Position for a seat that is about to answer for it. known is how far the
+// seat has found its WAL durable since the machine started, or zero.
+func (i *Instance) Survey(ctx context.Context, known wal.Position) (survey Survey, err error) {
+	stopped := i.requireStopped() == nil
+	if stopped {
+		err = i.finishSwap()
+	}
+	if err != nil || !i.HasData() {
+		return Survey{}, err
+	}
+	control, end, err := i.readDisk()
+	switch {
+	case errors.Is(err, errDamagedControl), errors.Is(err, wal.ErrInvalid), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+		return Survey{}, fmt.Errorf("%w: %w", ErrUnusable, err)
+	case err != nil:
+		return Survey{}, fmt.Errorf("read the position: %w", err)
+	case !control.consistentAt(end):
+		return Survey{}, fmt.Errorf("%w: %w", ErrUnusable, ErrInconsistent)
+	}
+	if err := i.secure(known, end); err != nil {
+		return Survey{}, err
+	}
+	if stopped {
+		if survey.Corrupt, err = i.isStillCorrupt(); err == nil {
+			err = i.examineCrash(ctx, control, known, end)
+		}
+	}
+	if err != nil {
+		return Survey{}, err
+	}
+	survey.Position, survey.Doubted = end, i.exists(filepath.Join(dataDir, doubtFile))
+	return survey, nil
+}
+
+// secure makes the WAL durable from known to end. PostgreSQL's own sync of it may have failed.
+// Linux then takes the pages for clean, so a second sync would succeed and write nothing.
+func (i *Instance) secure(known, end wal.Position) error {
+	if known == end {
+		return nil
+	}
+	// PostgreSQL syncs a segment before it writes to the next.
+	name, start := wal.SegmentName(end.Epoch, end.LSN-1), (end.LSN-1)/wal.SegmentBytes*wal.SegmentBytes
+	from := start
+	if known.Epoch == end.Epoch && known.LSN < end.LSN {
+		from = max(from, known.LSN)
+	}
+	content, err := os.ReadFile(i.ws.Path(walDir, name))
+	if err == nil {
+		content = content[:min(len(content), int(end.LSN-start))]
+		err = overwrite(i.ws.Path(walDir, name), int64(from-start), content[min(len(content), int(from-start)):])
+	}
+	if err = errors.Join(err, syncPath(i.WALDir())); err != nil {
+		return fmt.Errorf("sync the WAL: %w", err)
+	}
+	// The kernel may have dropped those pages since the end was read.
+	if now, err := wal.Dir(i.WALDir()).End(); err != nil || now != end {
+		return errors.Join(fmt.Errorf("the WAL no longer ends at %s", end), err)
+	}
+	return nil
+}
+
+// examineCrash looks at the data of a primary that did not shut down. A standby's pg_control
+// says how much WAL its pages need, but nothing says that of a primary's.
+func (i *Instance) examineCrash(ctx context.Context, control control, known, end wal.Position) error {
+	if !control.crashedAsPrimary || i.exists(filepath.Join(dataDir, backupLabel)) || i.exists(filepath.Join(dataDir, doubtFile)) {
+		return nil
+	}
+	tail, err := wal.Dir(i.WALDir()).Tail(end)
+	if err != nil {
+		return err
+	}
+	fallen, rebooted := end.Before(known), known == wal.Position{}
+	if !fallen && !rebooted && tail == wal.Clean {
+		return i.setUnloggedFilesAside(control, end.LSN)
+	}
+	ahead, err := i.findPages(ctx, dataDir, func(at place, p page) bool { return p.lsn() > end.LSN && p.isSound(at) })
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	// A commit that the log has lost leaves only hints, so there may be cause for doubt with no page ahead.
+	if err != nil || len(ahead) == 0 && !fallen && (tail == wal.Clean || tail == wal.Ragged && !rebooted) {
+		return err
+	}
+	// The build of an index writes pages ahead of a sound log too.
+	if err := i.writeDurably(filepath.Join(dataDir, doubtFile), ""); err != nil || len(ahead) == 0 || !fallen && tail == wal.Clean {
+		return err
+	}
+	if err := i.setAside(dataDir); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: its WAL is damaged at %s, and %s has changes from beyond that", ErrUnusable, end, ahead[0].path)
+}
+
+// setUnloggedFilesAside removes the files of which a whole log knows no page.
+//
+// CLUSTER and CREATE INDEX write pages before their WAL, and a crash can lose even the
+// record that took the file's number. The next primary then gives that number to another
+// table, and replay would leave these pages in it.
+func (i *Instance) setUnloggedFilesAside(control control, end wal.LSN) error {
+	// A checkpoint counts the numbers that were reserved, which a shutdown gives back.
+	const reserved, window = 8192, 1 << 24
+	files, err := i.relationFiles(dataDir)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if file.part > 0 || file.number-(control.nextOID-reserved) >= window {
+			continue
+		}
+		unlogged := false
+		err := i.eachPage(dataDir, file, func(at place, p page) bool {
+			if wal.IsBlank(p) {
+				return true
+			}
+			unlogged = p.lsn() > end && p.isSound(at)
+			return unlogged
+		})
+		if err == nil && unlogged {
+			i.ws.log.Info("setting aside a file that no WAL covers", "file", file.path)
+			_, err = i.setFilesAside(filepath.Join(dataDir, filepath.Dir(file.path)), []string{filepath.Base(file.path)})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// System identifies the founding from which the data descends. It is zero if there is no data,
+// or none that can be read.
+func (i *Instance) System() uint64 {
+	control, _ := i.readControl()
+	return control.system
+}
