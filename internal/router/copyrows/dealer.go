@@ -6,8 +6,9 @@ import (
 	"errors"
 )
 
-// MaxRowBytes bounds a row, which is held whole until its end has come.
-const MaxRowBytes = 60 << 20
+// MaxRowBytes bounds a row, which is held whole until its end has come. A shard stores
+// rows of up to 128 MiB as text, and the escapes of COPY can double that.
+const MaxRowBytes = 257 << 20
 
 var (
 	// ErrMalformed says that no further row can be found. The rest of what was
@@ -73,6 +74,8 @@ type Dealer struct {
 	watcher *watcher
 	// unread is the start of a piece whose end has not come.
 	unread []byte
+	// reserved is what that has taken of room.
+	reserved int64
 	// header is the preamble, and headerLines what it counts for.
 	header      []byte
 	headerLines int
@@ -164,9 +167,12 @@ func (d *Dealer) keep(rest []byte) error {
 		return ErrTooLarge
 	}
 	if len(rest) < len(d.unread) {
+		if cap(d.unread) > freeBytes {
+			d.unread = nil
+		}
 		d.unread = append(d.unread[:0], rest...)
 	}
-	return nil
+	return d.reserve(len(rest))
 }
 
 func (d *Dealer) shardFor(key []byte) int {

@@ -79,10 +79,26 @@ func TestRecentLinesAreRemembered(t *testing.T) {
 
 func TestAQuoteThatIsNeverClosedIsBounded(t *testing.T) {
 	d := newDealer(formats[3])
+	defer d.Release()
 	err := d.Deal([]byte("a,1\n\""))
 	for sent := 0; err == nil && sent <= copyrows.MaxRowBytes; sent += 1 << 20 {
 		err = d.Deal(bytes.Repeat([]byte(strings.Repeat("x", 1023)+"\n"), 1<<10))
 	}
 	require.ErrorIs(t, err, copyrows.ErrTooLarge)
 	require.EqualValues(t, 2, d.Line())
+}
+
+func TestUnfinishedRowsShareABudget(t *testing.T) {
+	fill := func(d *copyrows.Dealer) (err error) {
+		for sent, piece := 0, bytes.Repeat([]byte("x"), 1<<20); err == nil && sent < copyrows.MaxRowBytes*2/3; sent += len(piece) {
+			err = d.Deal(piece)
+		}
+		return err
+	}
+	first, second, third := newDealer(formats[0]), newDealer(formats[0]), newDealer(formats[0])
+	require.NoError(t, fill(first))
+	require.ErrorIs(t, fill(second), copyrows.ErrNoRoom)
+	first.Release()
+	require.NoError(t, fill(third))
+	third.Release()
 }

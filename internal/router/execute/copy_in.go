@@ -56,6 +56,7 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if c.dealer, err = c.newDealer((&pgmsg.Fields{Rest: invitation.Body()[1:]}).Count()); err != nil {
 		return err
 	}
+	defer c.dealer.Release()
 	if err := c.prependTimes(); err != nil {
 		return err
 	}
@@ -145,6 +146,9 @@ func (c *copyIn) receive() error {
 func (c *copyIn) explain(err error) error {
 	if errors.Is(err, copyrows.ErrTooLarge) {
 		return c.atLine(pgmsg.PastLimit("bytes in a row of COPY", copyrows.MaxRowBytes, "Check the data for a quote that is never closed."))
+	}
+	if errors.Is(err, copyrows.ErrNoRoom) {
+		return pgmsg.NewError("40001", "%s", err)
 	}
 	return err
 }

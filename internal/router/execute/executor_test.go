@@ -38,6 +38,8 @@ func (f *fakeTx) Ask(txn.Question) (pgmsg.Answers, error) { return nil, nil }
 
 func (f *fakeTx) OnOneClock(_ *plan.Plan, _ *txn.Place, sql string) (string, error) { return sql, nil }
 
+func (f *fakeTx) Isolate(p *plan.Plan, at *txn.Place) error { return f.CheckIsolation(p, at) }
+
 func (f *fakeTx) Apply(p *plan.Plan, _ string) error {
 	f.log = append(f.log, p.Tag)
 	return nil

@@ -49,7 +49,7 @@ func (s *Session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (txn.
 	if (p.Tag == "EXPLAIN" || p.WritesCopies) && at.Shards == nil && len(p.Settings) == 0 { // a spread tells the route, and updates copies
 		at.Shards = []int{at.Shard}
 	}
-	return at, s.CheckIsolation(p, &at)
+	return at, s.co.Isolate(p, &at)
 }
 
 func stepFlags(p *plan.Plan) (flags wire.StepFlags) {

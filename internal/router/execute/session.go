@@ -41,6 +41,7 @@ type Tx interface {
 	ProbeCopy(under *catalog.Catalog, bind wire.Step) (pgmsg.Message, error)
 
 	// These keep the transaction's state the same on all its shards.
+	Isolate(p *plan.Plan, at *txn.Place) error
 	Apply(p *plan.Plan, sql string) error
 	Owe(step wire.Step) error
 	OnOneClock(p *plan.Plan, at *txn.Place, sql string) (string, error)

@@ -19,6 +19,7 @@ var routerFunctions = map[string]string{
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
 
 	"reference_table": "SELECT zoneproof.reference_table('table')",
+	beginDump:         "SELECT zoneproof.begin_dump()",
 	"restart_changes": "SELECT zoneproof.restart_changes(3)",
 
 	"global_index":         "SELECT zoneproof.global_index('table', 'column')",
@@ -50,6 +51,8 @@ func planLoneCall(n names, s *Statement, stmt *pg.SelectStmt) (*Plan, error) {
 		return &Plan{Kind: SweepIndexes, Tag: "SELECT"}, nil
 	case own == "changes":
 		return planChanges(s, args)
+	case own == beginDump && len(args) == 0:
+		return dumpPlan(), nil
 	case own == "streams" && len(args) == 0:
 		return &Plan{Kind: Streams, Tag: "SELECT"}, nil
 	case routerFunctions[own] != "":

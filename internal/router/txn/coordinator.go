@@ -57,6 +57,8 @@ type Coordinator struct {
 	// trial takes the requests of Run while Trial is under way.
 	trial   *trial
 	lookups lookups
+	// dumped is shard 0's part of the last cut that was taken for a dump.
+	dumped *part
 }
 
 // NewCoordinator returns one for a client. Start must come before its other methods.

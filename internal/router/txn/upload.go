@@ -85,7 +85,15 @@ func (u *upload) Await(ready func() bool) bool {
 	return u.unsent == nil
 }
 
+// maxUploadBytes keeps a large row within what a link carries at once.
+const maxUploadBytes = 4 << 20
+
 func (u *upload) Send(data []byte) bool {
+	for ; len(data) > maxUploadBytes; data = data[maxUploadBytes:] {
+		if !u.Send(data[:maxUploadBytes]) {
+			return false
+		}
+	}
 	if !u.Await(func() bool { return u.ahead < wire.UploadWindow }) {
 		return false
 	}
@@ -95,6 +103,9 @@ func (u *upload) Send(data []byte) bool {
 }
 
 func (u *upload) End(data []byte, complete bool) {
+	if len(data) > maxUploadBytes {
+		complete, data = u.Send(data) && complete, nil
+	}
 	switch {
 	case u.unsent != nil:
 	case complete:

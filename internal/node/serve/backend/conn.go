@@ -59,6 +59,8 @@ type Conn struct {
 	idleSince time.Time
 	share     share
 	unread    unread
+	// rowLeft is what readPiece has yet to read.
+	rowLeft int
 
 	pipeline
 }
@@ -144,6 +146,9 @@ func (c *Conn) Next() (Message, error) {
 
 func (c *Conn) read() ([]byte, error) {
 	c.share.release()
+	if c.rowLeft > 0 {
+		return c.readPiece()
+	}
 	header, err := c.reader.Peek(headerBytes)
 	if err != nil {
 		return nil, err
@@ -152,6 +157,10 @@ func (c *Conn) read() ([]byte, error) {
 	switch {
 	case size < headerBytes:
 		return nil, fmt.Errorf("a message of %d bytes is malformed", size)
+	case size > wire.MaxMessageBytes && header[0] == 'd':
+		c.rowLeft = size - headerBytes
+		_, _ = c.reader.Discard(headerBytes) // they have been peeked at
+		return c.readPiece()
 	case size > wire.MaxMessageBytes:
 		c.unread = unread{header[0], size}
 		return nil, ErrTooLarge

@@ -1,0 +1,13 @@
+-- Lets a dump read every row of the tables that its role owns. ALTER TABLE NO FORCE ROW LEVEL SECURITY
+-- would do, but locks readers out. This makes the same change with no lock, where only its own
+-- transaction sees it, and sees to it that the change is rolled back. A router runs it on every shard.
+CREATE OR REPLACE FUNCTION zoneproof.begin_dump() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    forced oid[] := ARRAY(SELECT oid FROM pg_class WHERE relforcerowsecurity AND pg_has_role(session_user, relowner, 'USAGE'));
+BEGIN
+    IF forced <> '{}' THEN
+        INSERT INTO zoneproof.doomed VALUES (pg_current_xact_id()), (pg_current_xact_id());
+        UPDATE pg_class SET relforcerowsecurity = false WHERE oid = ANY (forced);
+    END IF;
+END $$;

@@ -1,0 +1,17 @@
+package plan
+
+const beginDump = "begin_dump"
+
+// dumpPlan is that of SELECT zoneproof.begin_dump(), which every shard runs.
+func dumpPlan() *Plan {
+	return &Plan{Kind: Query, Tag: "SELECT", Name: beginDump, Opaque: true, placement: placement{everywhere: true}}
+}
+
+// BeginsDump is true of SELECT zoneproof.begin_dump().
+func (p *Plan) BeginsDump() bool { return p.Kind == Query && p.Name == beginDump }
+
+// CopiesTable is true of a COPY TO that the router merges no query for.
+func (p *Plan) CopiesTable() bool {
+	c := p.Copy()
+	return c != nil && !c.From && c.Query == nil && !p.Writes
+}

@@ -1,0 +1,43 @@
+package txn
+
+import (
+	"slices"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// Isolate comes before each statement, and is CheckIsolation but for a dump. That is a REPEATABLE READ block
+// whose first statement is zoneproof.begin_dump(). It takes a cut of all shards (rule 20), and may only copy
+// whole tables from it: a global index, for one, is swept with no regard for an old cut.
+func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
+	tx := &co.Tx
+	switch dumping := co.dumped != nil && co.dumped == tx.part(0); {
+	case dumping && p.CopiesTable() && !co.Narrowed():
+		return nil
+	case dumping:
+		return pgmsg.Unsupported("after zoneproof.begin_dump() a transaction can only copy tables out", "Use COPY table TO STDOUT, or end the transaction.")
+	case p.BeginsDump() && co.modes().Isolation == repeatableRead && tx.Explicit && tx.Untouched() && !co.batch.pending() &&
+		!co.settings.current.Replica && co.View.CanPause(co.AllShards()):
+		return co.cutAllShards(at)
+	}
+	return co.CheckIsolation(p, at)
+}
+
+func (co *Coordinator) cutAllShards(at *Place) error {
+	tx := &co.Tx
+	err := co.Cut(co.AllShards(), &footprint.Everything, func(shard int) Request {
+		steps := []wire.Step{{Op: wire.Query, SQL: "SELECT"}}
+		if tx.IsOpen(shard) {
+			steps = slices.Concat([]wire.Step{QuietStep("ROLLBACK AND CHAIN")}, tx.setup, steps)
+		}
+		return Request{Steps: steps, Catalog: at.Catalog, Scope: wire.ManyShards}
+	})
+	if err != nil {
+		tx.LeaveAll()
+	}
+	co.dumped = tx.part(0)
+	return err
+}
