@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,10 +23,13 @@ A failed run keeps its evidence in $TMPDIR.`,
   zoneproof dev audit --url "$ROUTER0" --url "$ROUTER1" --url "$ROUTER2"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if len(config.URLs) == 0 && config.Binary == "" {
-				if config.Binary, err = clusterBinary(); err != nil {
-					return err
-				}
+			if len(config.URLs) > 0 {
+				config.Binary, err = os.Executable()
+			} else if config.Binary == "" {
+				config.Binary, err = clusterBinary()
+			}
+			if err != nil {
+				return err
 			}
 			return audit.Run(cmd.Context(), config, cmd.OutOrStdout())
 		},
@@ -35,7 +39,8 @@ A failed run keeps its evidence in $TMPDIR.`,
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "fixes the faults, their targets and lengths, and the clients' choices")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "length of the load")
 	flags.DurationVar(&config.Round, "round", config.Round, "length of each round, after which all is checked; memory grows with it")
-	flags.IntVar(&config.Clients, "clients", config.Clients, "number of clients")
+	flags.IntVar(&config.Clients, "clients", config.Clients, "number of clients; 0 gives each family of requests a few")
+	flags.StringSliceVar(&config.Trades, "requests", nil, "only these `families`: "+strings.Join(audit.Trades(), ", "))
 	flags.IntVar(&config.Shards, "shards", config.Shards, "number of shards in the temporary cluster")
 	flags.StringVar(&config.Binary, "binary", "", "run the temporary cluster from this `file`, such as an earlier release")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "only these `faults`: "+strings.Join(audit.Faults(), ", "))

@@ -13,13 +13,14 @@ import (
 	"zoneproof/internal/topology"
 )
 
-// The actions on disks and seats. The first five need Options.DiskFaults, and
+// The actions on disks and seats. The first six need Options.DiskFaults, and
 // the others killed targets.
 const (
 	StallDisk   Action = "stall-disk"   // writes and syncs hang, until MendDisk or Kill
 	SlowDisk    Action = "slow-disk"    // each sync takes 200 ms, until MendDisk or Kill
 	FillDisk    Action = "fill-disk"    // they fail with ENOSPC, until MendDisk or Kill
 	ExhaustDisk Action = "exhaust-disk" // only writes that need a new block do
+	FailSyncs   Action = "fail-syncs"   // only syncs do, with EIO
 	MendDisk    Action = "mend-disk"
 	SaveDisk    Action = "save-disk" // keeps a copy of the disk, for one RollBack
 	RollBack    Action = "roll-back"
@@ -36,6 +37,8 @@ func (s *Supervisor) actOnDisks(action Action, children []*child) error {
 		return s.setDisks(children, faultydisk.Full)
 	case ExhaustDisk:
 		return s.setDisks(children, faultydisk.Exhausted)
+	case FailSyncs:
+		return s.setDisks(children, faultydisk.Failing)
 	case MendDisk:
 		return s.setDisks(children, faultydisk.Sound)
 	case SaveDisk:

@@ -1,12 +1,6 @@
 package audit
 
-import (
-	"slices"
-	"time"
-)
-
-// answerLimit is the promised 10 s, and a second for the request's own work on a busy machine.
-const answerLimit = 11 * time.Second
+import "slices"
 
 func (c *checker) checkOutcomes() {
 	for id, rows := range c.applied {
@@ -16,11 +10,11 @@ func (c *checker) checkOutcomes() {
 	}
 	for _, r := range c.Requests {
 		c.checkApplied(r)
-		if !slices.Contains([]string{"", codeRetry, codeUnknown}, r.Code) && !slices.Contains(r.Expects, r.Code) {
-			c.broken(Errors, "%v got %s", r, r.Error)
-		}
-		if waited := r.length(); r.Prompt && waited > answerLimit && waited-c.silence(r) > answerLimit {
-			c.broken(InTime, "%v took %.1f s, though its router was answering", r, waited.Seconds())
+		for _, o := range c.Outages {
+			if r.Outcome == Committed && r.Start > o.Start && r.End < o.End &&
+				slices.ContainsFunc(c.applied[r.ID], func(row Row) bool { return c.shardOf[row.Key] == o.Shard }) {
+				c.broken(TwoZones, "%v wrote on shard %d, while only one of its seats could flush", r, o.Shard)
+			}
 		}
 	}
 }
@@ -44,14 +38,6 @@ func (c *checker) checkApplied(r *Request) {
 	case !slices.Equal(keys, slices.Sorted(slices.Values(r.Writes))):
 		c.broken(Atomic, "%v wrote the keys %v, and not %v", r, keys, r.Writes)
 	}
-}
-
-// silence is how much of a request's time its router was frozen or out of reach.
-func (c *checker) silence(r *Request) (total time.Duration) {
-	for _, s := range c.Silences[r.Router] {
-		total += max(0, min(s.End, r.End)-max(s.Start, r.Start))
-	}
-	return total
 }
 
 func (c *checker) checkSequences() {

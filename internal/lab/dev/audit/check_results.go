@@ -101,6 +101,7 @@ func (c *checker) checkResults() {
 		}
 		for _, result := range r.Results {
 			c.checkOneMoment(r, result, together)
+			c.checkInOrder(r, result, acknowledged)
 			for _, row := range result.Rows {
 				switch writer := c.requests[row.Writer]; {
 				case c.versions[row.Key] == nil: // a parcel, or already reported
@@ -136,42 +137,6 @@ func (c *checker) checkReplicaRow(r *Request, result Result, row Row, acknowledg
 	for _, written := range c.applied[result.TokenOf] {
 		if written.Key == row.Key && written.Version > row.Version {
 			c.broken(Token, "%v was shown %+v, with the token of the write %+v", r, row, written)
-		}
-	}
-}
-
-// pairing lists the versions that single commits gave to two counters, in the order of the first's.
-type pairing map[[2]int64][][2]int64
-
-func (c *checker) writtenTogether() pairing {
-	p := pairing{}
-	for key, rows := range c.versions {
-		for _, row := range rows {
-			for _, other := range c.applied[row.Writer] {
-				if keys := [2]int64{key, other.Key}; other.Key != key {
-					p[keys] = append(p[keys], [2]int64{row.Version, other.Version})
-				}
-			}
-		}
-	}
-	return p
-}
-
-func (c *checker) checkOneMoment(r *Request, result Result, together pairing) {
-	if result.Replica {
-		return
-	}
-	if result.Sum != nil && *result.Sum != 0 {
-		c.broken(OneMoment, "%v found the balances off by %d", r, *result.Sum)
-	}
-	for _, row := range result.Rows {
-		for _, other := range result.Rows {
-			pairs := together[[2]int64{row.Key, other.Key}]
-			n := sort.Search(len(pairs), func(i int) bool { return pairs[i][0] > row.Version })
-			if n > 0 && other.Version < pairs[n-1][1] {
-				c.broken(OneMoment, "%v was shown %+v and %+v, though one commit wrote their versions %v", r, row, other, pairs[n-1])
-				return
-			}
 		}
 	}
 }

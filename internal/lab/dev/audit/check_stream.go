@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"slices"
+	"sort"
 	"strings"
 )
 
@@ -12,36 +13,78 @@ func (c *checker) checkStreams() {
 	for shard, deliveries := range c.Deliveries {
 		lines := c.mergeDeliveries(shard, deliveries)
 		c.checkCommitOrder(shard, lines)
+		c.checkSnapshots(shard, lines)
+		rebuilt = append(rebuilt, stateAfter(lines)...)
 		for _, line := range lines {
 			row := line.Row
+			if line.Deleted {
+				c.broken(Durable, "%+v was deleted, which %v had stored", row, c.requests[row.Writer])
+			}
+			if line.Deleted || line.Other {
+				continue
+			}
+			c.shardOf[row.Key] = shard
 			if row.Writer != 0 {
 				c.applied[row.Writer] = append(c.applied[row.Writer], row)
 			}
-			if isReceipt := row.Version == 0 && row.Writer != 0; isReceipt {
-				rebuilt = append(rebuilt, row)
-			} else {
+			if !row.isReceipt() {
 				counters[row.Key] = append(counters[row.Key], row)
 			}
 		}
 	}
 	for key, rows := range counters {
-		rebuilt = append(rebuilt, rows[len(rows)-1])
 		if c.consecutive(key, rows) {
 			c.versions[key] = rows
 		}
 	}
-	surplus := map[Row]int{}
-	for _, row := range rebuilt {
-		surplus[row]++
+	for row, n := range surplus(rebuilt, c.Stored) {
+		c.broken(StreamWhole, "the stream leaves %+d copies of %+v, compared with the tables", n, row)
 	}
-	for _, row := range c.Stored {
-		surplus[row]--
+}
+
+func (r Row) isReceipt() bool { return r.Version == 0 && r.Writer != 0 }
+
+// surplus says how many more copies of each row one list has than another, where they differ.
+func surplus(some, others []Row) map[Row]int {
+	more := map[Row]int{}
+	for _, row := range some {
+		more[row]++
 	}
-	for row, n := range surplus {
-		if n != 0 {
-			c.broken(StreamWhole, "the stream leaves %+d copies of %+v, compared with the tables", n, row)
+	for _, row := range others {
+		more[row]--
+	}
+	maps.DeleteFunc(more, func(_ Row, n int) bool { return n == 0 })
+	return more
+}
+
+func (c *checker) checkSnapshots(shard int, lines []Line) {
+	for _, s := range c.Snapshots {
+		if s.Shard != shard {
+			continue
+		}
+		upTo := sort.Search(len(lines), func(i int) bool { return lines[i].Position > s.Position })
+		for row, n := range surplus(s.Rows, stateAfter(lines[:upTo])) {
+			c.broken(SnapshotTrue, "shard %d's snapshot at %s has %+d copies of %+v, compared with the stream", shard, s.Position, n, row)
+			break
 		}
 	}
+}
+
+// stateAfter returns the rows that a shard's first lines leave.
+func stateAfter(lines []Line) (rows []Row) {
+	counters := map[int64]Row{}
+	for _, line := range lines {
+		switch {
+		case line.Other:
+		case line.Deleted:
+			rows = slices.DeleteFunc(rows, func(row Row) bool { return row == line.Row })
+		case line.Row.isReceipt():
+			rows = append(rows, line.Row)
+		default:
+			counters[line.Row.Key] = line.Row
+		}
+	}
+	return slices.AppendSeq(rows, maps.Values(counters))
 }
 
 // mergeDeliveries returns a shard's lines by position. Each delivery must be a stretch of them, with no gap.
@@ -75,11 +118,12 @@ func (c *checker) checkCommitOrder(shard int, lines []Line) {
 	ended := map[int64]bool{}
 	for i, line := range lines {
 		r := c.requests[line.Row.Writer]
-		if r == nil {
+		if r == nil || line.Deleted {
 			continue
 		}
 		goesOn := i+1 < len(lines) && lines[i+1].Row.Writer == r.ID
-		if ended[r.ID] || line.Last == goesOn {
+		endsUnrecorded := !line.Last && i+1 < len(lines) && lines[i+1].Other
+		if ended[r.ID] || line.Last == goesOn && !endsUnrecorded {
 			c.broken(StreamOrder, "on shard %d, the lines of %v are apart, or %s is wrongly marked as last or not", shard, r, line.Position)
 		}
 		ended[r.ID] = !goesOn

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -16,29 +17,49 @@ import (
 	"time"
 )
 
-// cluster is a local cluster, which is started and broken only by the documented commands.
+// cluster is a local cluster, which the audit starts and breaks.
 type cluster struct {
 	binary, dir string
 	out         io.Writer
 	shards      int
 	urls        []string
-	faults      []fault
-	random      *rand.Rand
+	// frontDoor is its URL, if HAProxy is installed.
+	frontDoor string
+	faults    []fault
+	random    *rand.Rand
 	// deck holds the faults that are still to come before any is repeated.
 	deck         []fault
 	servicesDown bool
 }
 
 type status struct {
+	URL       string
 	URLs      []string
-	Processes []struct {
-		Name, Kind, Role, Exit, Why string
-		Whole                       bool
+	Processes []process
+}
+
+type process struct {
+	Name, Kind, Zone, Role, Exit, Why string
+	Shard                             int
+	Whole                             bool
+	DataDir                           string `json:"data_dir"`
+}
+
+// seats returns a shard's nodes, with the primary first.
+func (s status) seats(shard int) (nodes []process) {
+	for _, p := range s.Processes {
+		if p.Kind == "node" && p.Shard == shard {
+			nodes = append(nodes, p)
+		}
 	}
+	if i := slices.IndexFunc(nodes, func(p process) bool { return p.Role == "primary" }); i > 0 {
+		nodes[0], nodes[i] = nodes[i], nodes[0]
+	}
+	return nodes
 }
 
 func newCluster(config Config, dir string, out io.Writer) (*cluster, error) {
-	c := &cluster{binary: config.Binary, dir: filepath.Join(dir, "cluster"), out: out, random: rand.New(rand.NewPCG(config.Seed, 2))}
+	c := &cluster{binary: config.Binary, dir: filepath.Join(dir, "cluster"), out: out, shards: config.Shards, random: rand.New(rand.NewPCG(config.Seed, 2))}
 	for _, name := range config.Faults {
 		i := slices.Index(Faults(), name)
 		if i < 0 {
@@ -52,10 +73,10 @@ func newCluster(config Config, dir string, out io.Writer) (*cluster, error) {
 	return c, os.Chmod(dir, 0o711) // under root, PostgreSQL runs as another user
 }
 
-func (c *cluster) command(ctx context.Context, args ...string) ([]byte, error) {
-	cmd := exec.CommandContext(ctx, c.binary, args...)
+func command(ctx context.Context, binary string, args ...string) ([]byte, error) {
+	cmd := exec.CommandContext(ctx, binary, args...)
 	var complaint bytes.Buffer
-	cmd.Stderr = &complaint
+	cmd.Stderr, cmd.WaitDelay = &complaint, time.Second
 	output, err := cmd.Output()
 	if err != nil {
 		return nil, fmt.Errorf("zoneproof %s %s: %w: %s", args[0], args[1], err, bytes.TrimSpace(complaint.Bytes()))
@@ -65,15 +86,19 @@ func (c *cluster) command(ctx context.Context, args ...string) ([]byte, error) {
 
 // dev runs a command such as "kill zone:a".
 func (c *cluster) dev(ctx context.Context, line string) ([]byte, error) {
-	return c.command(ctx, slices.Concat([]string{"dev"}, strings.Fields(line), []string{"--dir", c.dir})...)
+	return command(ctx, c.binary, slices.Concat([]string{"dev"}, strings.Fields(line), []string{"--dir", c.dir})...)
 }
 
-func (c *cluster) up(ctx context.Context, shards int) ([]string, error) {
-	if _, err := c.dev(ctx, "up --detach --rtt 1ms --drills 10s --shards "+strconv.Itoa(shards)); err != nil {
+func (c *cluster) up(ctx context.Context) ([]string, error) {
+	line := "up --detach --rtt 1ms --drills 10s --shards " + strconv.Itoa(c.shards)
+	if slices.ContainsFunc(c.faults, func(f fault) bool { return strings.Contains(f.script, "mend-disk") }) {
+		line += " --disk-faults"
+	}
+	if _, err := c.dev(ctx, line); err != nil {
 		return nil, err
 	}
 	s, err := c.status(ctx)
-	c.shards, c.urls = shards, s.URLs
+	c.urls, c.frontDoor = s.URLs, s.URL
 	return s.URLs, err
 }
 
@@ -90,30 +115,33 @@ func (c *cluster) status(ctx context.Context) (s status, err error) {
 	return s, json.Unmarshal(output, &s)
 }
 
-// waitWhole fails if a process has ended by itself, or a shard doesn't mend unaided.
-func (c *cluster) waitWhole(ctx context.Context) error {
-	for start := time.Now(); ; sleep(ctx, 200*time.Millisecond) {
-		s, err := c.status(ctx)
-		if err != nil {
+// waitWhole fails if a shard doesn't mend unaided. A process that has ended by itself is noted, and started again.
+func (c *cluster) waitWhole(ctx context.Context, r *round) (s status, err error) {
+	err = await(ctx, mendLimit, func() error {
+		if s, err = c.status(ctx); err != nil {
 			return err
 		}
 		whole, waits := 0, ""
 		for _, p := range s.Processes {
 			if p.Exit != "" && (p.Kind == "node" || p.Kind == "router") {
-				return fmt.Errorf("%s ended by itself: %s", p.Name, p.Exit)
+				r.incident(StaysUp, "%s had ended by itself: %s", p.Name, p.Exit)
+				_, err := c.dev(ctx, "start "+p.Name)
+				return errors.Join(fmt.Errorf("%s keeps ending", p.Name), err)
 			}
 			if p.Role == "primary" && p.Whole {
 				whole++
 			}
 			if p.Why != "" {
-				waits += fmt.Sprintf("\n%s: %s", p.Name, p.Why)
+				waits += fmt.Sprintf("; %s: %s", p.Name, p.Why)
 			}
 		}
-		if whole == c.shards {
-			return nil
+		if whole < c.shards {
+			return fmt.Errorf("only %d of %d shards were whole, %v after the last fault%s", whole, c.shards, mendLimit, waits)
 		}
-		if time.Since(start) > persistence {
-			return fmt.Errorf("only %d of %d shards are whole, %v after the last fault%s", whole, c.shards, persistence, waits)
-		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		r.incident(Mends, "%v", err)
 	}
+	return s, err
 }

@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -71,30 +72,56 @@ func (c *consumer) call(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
+// change is a line of a stream, as the contract describes it.
+type change struct {
+	Shard               int
+	Position, Table, Op string
+	Last, Snapshot      bool
+	Key                 Row
+	After               struct {
+		Row
+		ID int64
+	}
+}
+
+// parseChange leaves the name of one of this schema's tables bare.
+func parseChange(text, schema string, shard int) (c change, err error) {
+	// Another schema's rows may have columns of these names, and of other types.
+	var foreign *json.UnmarshalTypeError
+	if err := json.Unmarshal([]byte(text), &c); err != nil && !errors.As(err, &foreign) || c.Shard != shard {
+		return c, wrongAnswer("the stream has the line %.200q", text)
+	}
+	c.Table = strings.TrimPrefix(c.Table, schema+".")
+	return c, nil
+}
+
+func (c change) isRecorded() bool { return c.Op != "schema" && slices.Contains(recorded, c.Table) }
+
 func (c *consumer) take(delivery *Delivery, text string) error {
 	if !strings.Contains(text, c.schema) {
 		return nil
 	}
-	var change struct {
-		Shard               int
-		Position, Table, Op string
-		Last                bool
-		After               struct {
-			Row
-			ID int64
-		}
+	change, err := parseChange(text, c.schema, c.shard)
+	if err != nil {
+		return err
 	}
-	if err := json.Unmarshal([]byte(text), &change); err != nil || change.Shard != c.shard {
-		return wrongAnswer("the stream has the line %q", text)
-	}
-	switch table := strings.TrimPrefix(change.Table, c.schema+"."); {
-	case table == "markers":
+	if change.Table == "markers" {
 		c.marker = max(c.marker, change.After.ID)
-	case change.Op != "schema" && slices.Contains(recorded, table):
-		hash := fnv.New64a()
-		_, _ = hash.Write([]byte(text)) // never fails
-		delivery.Lines = append(delivery.Lines, Line{change.Position, change.After.Row, change.Last, hash.Sum64()})
 	}
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(text)) // never fails
+	line := Line{Position: change.Position, Last: change.Last, Hash: hash.Sum64()}
+	switch {
+	case change.isRecorded() && change.Op == "delete":
+		line.Row, line.Deleted = change.Key, true
+	case change.isRecorded():
+		line.Row = change.After.Row
+	case change.Last:
+		line.Other = true
+	default:
+		return nil
+	}
+	delivery.Lines = append(delivery.Lines, line)
 	return nil
 }
 

@@ -1,18 +1,16 @@
 package audit
 
-import (
-	"context"
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
-	"time"
-)
-
-// fault is a script of dev commands. In it, ZONE, NODE, PRIMARY and ROUTER stand for
-// targets that are drawn each time, and SEATS for the three nodes of PRIMARY's shard.
-// Three steps are no dev command: "hold" waits for a drawn time, "outlast" for longer
-// than any bound that is promised, and "switchover" moves the shard's primary.
+// fault is a script of dev commands, and of the audit's own steps. Each time it is played, a shard is
+// drawn, and these words stand for targets:
+//
+//	PRIMARY, SECOND, THIRD   that shard's nodes, by the roles that they had at the start
+//	SEATS                    all three
+//	NODE                     any one of them
+//	ZONE, FARZONE            NODE's zone, and another
+//	NEIGHBOUR                the primary of the next shard
+//	ROUTER                   any router
+//
+// No script takes data from more than one seat, and each leaves nothing in force.
 type fault struct{ name, script string }
 
 var faults = []fault{
@@ -37,7 +35,42 @@ var faults = []fault{
 	{"cut-then-kill-zone", "cut ZONE; hold; kill ZONE; heal ZONE; start ZONE"},
 	{"pause-shard", "pause SEATS; outlast; resume SEATS"},
 	{"switchover", "switchover; switchover; hold"},
+
+	// Faults that overlap.
+	{"kill-successor", "kill PRIMARY; moment; kill SECOND; hold; start PRIMARY; hold; start SECOND"},
+	{"pause-two-primaries", "pause PRIMARY; moment; pause NEIGHBOUR; hold; resume PRIMARY; moment; resume NEIGHBOUR"},
+	{"cut-zone-and-kill-primary", "cut ZONE; hold; kill PRIMARY ROUTER; hold; start PRIMARY ROUTER; moment; heal ZONE"},
+	{"slow-zone-and-pause-router", "slow --delay 30ms ZONE; hold; pause ROUTER; hold; resume ROUTER; heal ZONE"},
+	{"reboot-all", "kill zone:a zone:b zone:c; lose-mark zone:a zone:b zone:c; hold; start zone:a zone:b zone:c"},
+
+	// Faults that last.
+	{"stall-backend", "stall-backend"},
+	{"stall-lock-only-part", "stall-lock-only-part"},
+	{"slow-answers", "slow --delay 40ms PRIMARY --to ROUTER --one-way; hold; hold; hold; heal PRIMARY"},
+	{"cut-between-two-zones", "cut ZONE --to FARZONE; outlast; lull 5s; heal ZONE FARZONE"},
+	{"zone-down-for-long", "kill ZONE; outlast; lull 30s; start ZONE"},
+
+	// Kills in the middle of a request.
+	{"kill-in-large-write", "during large-writes: kill PRIMARY; hold; start PRIMARY"},
+	{"reboot-shard-in-large-write", "during large-writes: kill SEATS; lose-mark SEATS; start SEATS; whole; kill PRIMARY; hold; start PRIMARY"},
+	{"kill-primary-in-ddl", "during ddl: kill PRIMARY; hold; start PRIMARY"},
+	{"kill-routers-in-ddl", "during ddl: kill router:0 router:1; hold; start router:0 router:1"},
+
+	// Disks.
+	{"stall-disk", "stall-disk PRIMARY; hold; hold; mend-disk PRIMARY"},
+	{"full-disk", "allow " + codeDiskFull + "; fill-disk NODE; hold; mend-disk NODE; whole"},
+	{"failed-syncs", "allow " + codeDiskFull + "; pause THIRD; fail-syncs SECOND; one-zone; mend-disk SECOND; hold; kill PRIMARY; resume THIRD; hold; start PRIMARY; whole"},
+	{"stall-replicas-disks", "stall-disk SECOND THIRD; one-zone; mend-disk SECOND THIRD"},
+	{"damaged-page", "allow " + codeCorrupt + "; damage-page"},
+	{"damaged-wal", "damage-wal"},
+	{"damaged-control-file", "damage-control-file"},
+	// For a while, the two seats that are up both lack acknowledged writes.
+	{"old-disk", oldDisk + "start SECOND THIRD; hold; start PRIMARY"},
+	{"old-disk-and-lost-mark", oldDisk + "lose-mark SECOND; start SECOND THIRD; hold; start PRIMARY"},
+	{"vouch", "kill THIRD; hold; kill PRIMARY; lose-mark PRIMARY; start PRIMARY; vouch; hold; start THIRD"},
 }
+
+const oldDisk = "kill SECOND; save-disk SECOND; start SECOND; whole; kill THIRD; hold; kill PRIMARY SECOND; roll-back SECOND; "
 
 // Faults names the faults that the audit can make in its own cluster.
 func Faults() []string {
@@ -46,63 +79,4 @@ func Faults() []string {
 		names = append(names, f.name)
 	}
 	return names
-}
-
-const (
-	shortestHold, longestHold = 200 * time.Millisecond, 3 * time.Second
-	outlast                   = answerLimit + 2*time.Second
-	// faultsPerOutage is how many faults pass, on average, before the services are killed or started again.
-	faultsPerOutage = 4
-)
-
-// breakFor applies one fault after another for about this long, and leaves the cluster whole.
-func (c *cluster) breakFor(ctx context.Context, d time.Duration) error {
-	for start := time.Now(); time.Since(start) < d && sleep(ctx, shortestHold); {
-		if len(c.deck) == 0 {
-			c.deck = slices.Clone(c.faults)
-			c.random.Shuffle(len(c.deck), func(i, j int) { c.deck[i], c.deck[j] = c.deck[j], c.deck[i] })
-		}
-		script := c.deck[0].script
-		c.deck = c.deck[1:]
-		if c.random.IntN(faultsPerOutage) == 0 {
-			action := map[bool]string{false: "kill", true: "start"}[c.servicesDown]
-			script, c.servicesDown = action+" control metadata registry; "+script, !c.servicesDown
-		}
-		if err := c.play(ctx, script, time.Since(start)); err != nil {
-			return err
-		}
-		if err := c.waitWhole(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *cluster) play(ctx context.Context, script string, at time.Duration) error {
-	shard, zone := strconv.Itoa(c.random.IntN(c.shards)), pick(c.random, []string{"a", "b", "c"})
-	seats := []string{"node:" + shard + "a", "node:" + shard + "b", "node:" + shard + "c"}
-	router := c.random.IntN(len(c.urls))
-	script = strings.NewReplacer(
-		"--to SEATS", "--to "+strings.Join(seats, " --to "), "SEATS", strings.Join(seats, " "), "ZONE", "zone:"+zone,
-		"NODE", "node:"+shard+zone, "PRIMARY", "primary:"+shard, "ROUTER", "router:"+strconv.Itoa(router),
-	).Replace(script)
-	fmt.Fprintf(c.out, "%6.1f s  %s\n", at.Seconds(), script)
-	for step := range strings.SplitSeq(script, "; ") {
-		switch step {
-		case "hold":
-			sleep(ctx, shortestHold+time.Duration(c.random.Int64N(int64(longestHold-shortestHold))))
-		case "outlast":
-			sleep(ctx, outlast)
-		case "switchover":
-			// It may rightly be put off, as by a drill or by a session's lock.
-			if _, err := c.command(ctx, "switchover", "--shard", shard, "--url", c.urls[router]); err != nil {
-				fmt.Fprintf(c.out, "          %v\n", err)
-			}
-		default:
-			if _, err := c.dev(ctx, step); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

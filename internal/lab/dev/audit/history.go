@@ -18,12 +18,52 @@ type History struct {
 	Deliveries [][]Delivery
 	// Stored is the tables' content at the end.
 	Stored []Row
+	// Snapshots are those that consumers read to their end.
+	Snapshots []Snapshot
+	// Faults names the faults that were played to their end.
+	Faults []string
+	// Excuses lists the times at which the manual allows more than usual.
+	Excuses []Excuse
+	// Outages lists the times at which only one of a shard's seats could flush.
+	Outages []Outage
+	// Incidents are the violations that were seen on the cluster itself, such as a crash.
+	Incidents []Violation
+	// Inspected means that each seat's own copy was looked at afterwards.
+	Inspected bool
+	// Unread means that the tables and streams could not be read, so only the answers can be judged.
+	Unread bool
+}
+
+// Excuse allows something to the requests that overlap it.
+type Excuse struct {
+	Span
+	// Code is an error that they may get.
+	Code string `json:",omitempty"`
+	// Delays means that this time doesn't count against a limit.
+	Delays bool `json:",omitempty"`
+}
+
+// Outage is a time in which no write to a shard can be made durable.
+type Outage struct {
+	Span
+	Shard int
+}
+
+// Snapshot is one shard's rows, at a position of its stream.
+type Snapshot struct {
+	Shard    int
+	Position string
+	Rows     []Row
 }
 
 // Span is an interval of time.
 type Span struct{ Start, End time.Duration }
 
 func (s Span) length() time.Duration { return s.End - s.Start }
+
+func (s Span) overlap(other Span) time.Duration {
+	return max(0, min(s.End, other.End)-max(s.Start, other.Start))
+}
 
 // Row is a counter or a receipt. Each write of a counter adds one to Version and
 // puts its request's ID in Writer, so a row says exactly which writes it reflects.
@@ -47,9 +87,12 @@ const (
 
 // Request is one transaction.
 type Request struct {
-	ID     int64
-	Kind   string
-	Router int
+	ID int64
+	// Trade is the family of requests that Kind belongs to.
+	Trade, Kind string
+	Router      int
+	// Session is the same for the requests of one connection.
+	Session int64
 	Span
 	Outcome Outcome
 	// Code is the SQLSTATE of Error. It is empty if the connection broke.
@@ -65,6 +108,8 @@ type Request struct {
 	Repeats bool `json:",omitempty"`
 	// Prompt means that it waits for no lock, so only a failover can delay it.
 	Prompt bool `json:",omitempty"`
+	// Calm means that it waits for no lock, and that every failover was long over when it was sent.
+	Calm bool `json:",omitempty"`
 }
 
 func (r *Request) String() string {
@@ -78,6 +123,8 @@ type Result struct {
 	Rows []Row `json:",omitempty"`
 	// Sum is the total of all balances, if the statement asked for that.
 	Sum *int64 `json:",omitempty"`
+	// Local means that no commit moves an amount of that Sum between shards.
+	Local bool `json:",omitempty"`
 	// ParcelsOf is the request whose parcels the statement looked up, if it did.
 	ParcelsOf int64 `json:",omitempty"`
 	// Replica means that the session allowed a replica to answer.
@@ -103,6 +150,10 @@ type Line struct {
 	Position string
 	Row      Row
 	Last     bool
+	// Deleted means that Row is gone. No client deletes a recorded row.
+	Deleted bool `json:",omitempty"`
+	// Other means that the line has no recorded row, and is kept only because it ends a transaction.
+	Other bool `json:",omitempty"`
 	// Hash covers the line's bytes.
 	Hash uint64
 }

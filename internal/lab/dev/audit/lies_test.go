@@ -14,6 +14,9 @@ var lies = []struct {
 	plant  func(forger)
 }{
 	{"an acknowledged receipt is gone", Durable, func(f forger) { f.erase(f.committed("receipt").ID, -1) }},
+	{"a write is acknowledged with one disk", TwoZones, func(f forger) {
+		f.Outages = []Outage{{Span: Span{0, time.Hour}, Shard: f.shardOf(f.committed("receipt").Writes[0])}}
+	}},
 	{"a receipt is there twice", AtMostOnce, func(f forger) {
 		r := f.committed("receipt")
 		r.Outcome, r.Code = Unknown, codeUnknown
@@ -98,6 +101,52 @@ var lies = []struct {
 		r := f.committed("receipt")
 		r.End, f.Silences[r.Router] = r.Start+12*time.Second, nil
 	}},
+	{"an error outlasts its excuse", Errors, func(f forger) {
+		r := f.committed("read")
+		r.Code, f.Excuses = codeCorrupt, []Excuse{{Span: Span{r.End, r.End + time.Second}, Code: codeCorrupt}, {Span: r.Span, Code: codeDiskFull}}
+	}},
+	{"a client saw that its answer was wrong", RightAnswer, func(f forger) { f.committed("read").Code = codeWrong }},
+	{"a write stalls long after a failover", Steady, func(f forger) {
+		r := f.committed("receipt")
+		r.Calm, r.End, f.Excuses = true, r.Start+calmLimit+ms, nil
+	}},
+	{"a write is refused long after a failover", Steady, func(f forger) {
+		f.Requests = append(f.Requests, &Request{ID: -1, Calm: true, Outcome: NotApplied, Code: codeRetry})
+	}},
+	{"a process had crashed", StaysUp, func(f forger) { f.Incidents, f.Unread = []Violation{{Promise: StaysUp}}, true }},
+	{"a cascade takes an acknowledged row", Durable, func(f forger) {
+		r := f.committed("receipt")
+		f.Stored = slices.DeleteFunc(f.Stored, func(row Row) bool { return row.Writer == r.ID })
+		f.rewrite(func(l Line) []Line {
+			if l.Row.Writer == r.ID {
+				return []Line{l, {Position: l.Position + "+", Row: l.Row, Last: true, Deleted: true}}
+			}
+			return []Line{l}
+		})
+	}},
+	{"a replica's sum is off within a shard", ShardWhole, func(f forger) {
+		result := &f.committed("replica read of all").Results[0]
+		result.Sum, result.Local = new(int64(1)), true
+	}},
+	{"a replica shows half of a transfer within a shard", ShardWhole, func(f forger) {
+		w := f.find("transfer within a shard", func(r *Request) bool {
+			return r.Kind == "transfer" && f.shardOf(r.Writes[0]) == f.shardOf(r.Writes[1])
+		})
+		f.committed("replica read").Results[0].Rows = []Row{w.Results[0].Rows[0], f.earlier(w.Results[1].Rows[0], -1)}
+	}},
+	{"a statement shows a write, and not one that ended before it began", InOrder, func(f forger) {
+		first := f.committed("increment")
+		second := f.find("later increment", func(r *Request) bool {
+			return r.Kind == "increment" && r.Start > first.End && r.Writes[0] != first.Writes[0]
+		})
+		f.onlyResults(Result{Span: Span{0, time.Hour}, Rows: []Row{f.earlier(first.Results[0].Rows[0], -1), second.Results[0].Rows[0]}})
+	}},
+	{"a session goes back in time", Forward, func(f forger) {
+		row, always := f.committed("increment").Results[0].Rows[0], Span{0, time.Hour}
+		f.onlyResults(Result{Span: always, Replica: true, Rows: []Row{row}}, Result{Span: always, Replica: true, Rows: []Row{f.earlier(row, -1)}})
+	}},
+	{"a snapshot lacks a row", SnapshotTrue, func(f forger) { f.Snapshots[0].Rows = f.Snapshots[0].Rows[1:] }},
+	{"a snapshot is of another position", SnapshotTrue, func(f forger) { f.Snapshots[0].Position = "0" }},
 	{"a line differs when it is delivered again", StreamStable, func(f forger) { f.longest().Lines[0].Hash++ }},
 	{"a delivery has a gap", StreamStable, func(f forger) { d := f.longest(); d.Lines = slices.Delete(d.Lines, 1, 2) }},
 	{"a commit precedes one that ended before it began", StreamOrder, func(f forger) {
@@ -122,9 +171,29 @@ type forger struct {
 }
 
 func (f forger) committed(kinds ...string) *Request {
-	i := slices.IndexFunc(f.Requests, func(r *Request) bool { return slices.Contains(kinds, r.Kind) && r.Outcome == Committed })
-	require.NotEqual(f.t, -1, i, "the run had no request of the kinds %q", kinds)
+	return f.find(kinds[0], func(r *Request) bool { return slices.Contains(kinds, r.Kind) })
+}
+
+func (f forger) find(what string, fits func(*Request) bool) *Request {
+	i := slices.IndexFunc(f.Requests, func(r *Request) bool { return r.Outcome == Committed && fits(r) })
+	require.NotEqual(f.t, -1, i, "the run committed no %s", what)
 	return f.Requests[i]
+}
+
+func (f forger) shardOf(key int64) int {
+	return slices.IndexFunc(f.Deliveries, func(deliveries []Delivery) bool {
+		return slices.ContainsFunc(deliveries, func(d Delivery) bool {
+			return slices.ContainsFunc(d.Lines, func(l Line) bool { return l.Row.Key == key })
+		})
+	})
+}
+
+// onlyResults replaces all results by these, of one new session.
+func (f forger) onlyResults(results ...Result) {
+	for _, r := range f.Requests {
+		r.Results, r.Repeats = nil, false
+	}
+	f.Requests = append(f.Requests, &Request{ID: -1, Session: -1, Outcome: Committed, Results: results})
 }
 
 // alone voids all answers but that of one write, so that only what is planted can reveal a lie.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -53,7 +54,7 @@ func holdTable(mode string) func(*attempt, int64, func() error) error {
 }
 
 func holdForSession(a *attempt, key int64, work func() error) error {
-	a.holdsLock, a.inBlock = true, true
+	a.holdsState, a.inBlock = true, true
 	if err := a.exec("SELECT pg_advisory_lock($1::bigint)", key); err != nil {
 		return err
 	}
@@ -70,16 +71,27 @@ func holdForSession(a *attempt, key int64, work func() error) error {
 const lockTurn = 150 * time.Millisecond
 
 func underLock(ctx context.Context, c *client) {
-	lock := c.locks[int(c.now()/lockTurn)%len(c.locks)]
-	if lock.share != nil && c.random.IntN(4) == 0 {
-		c.send(ctx, c.primary(), work{"shared, " + lock.name, func(a *attempt) error {
-			a.Repeats = true
-			read := func() error { return a.readRow("guarded", lock.counter) }
-			return lock.share(a, lock.guard, func() error { return inOrder(read, read) })
-		}})
-		return
-	}
-	c.send(ctx, c.primary(), work{lock.name, func(a *attempt) error {
+	c.send(ctx, c.primary(), pick(c.random, c.locks[int(c.now()/lockTurn)%len(c.locks)].works()))
+}
+
+// works has three turns of the lock's exclusive mode, for one of its shared mode.
+func (lock guardedCounter) works() []work {
+	works := slices.Repeat([]work{{lock.name, func(a *attempt) error {
 		return lock.hold(a, lock.guard, func() error { return a.readAndWrite("guarded", lock.counter) })
+	}}}, 3)
+	if lock.share == nil {
+		return works
+	}
+	return append(works, work{"shared, " + lock.name, func(a *attempt) error {
+		a.Repeats = true
+		read := func() error { return a.readRow("guarded", lock.counter) }
+		return lock.share(a, lock.guard, func() error { return inOrder(read, read) })
 	}})
+}
+
+func lockWorks() (works []work) {
+	for _, kind := range lockKinds {
+		works = append(works, guardedCounter{lockKind: kind}.works()...)
+	}
+	return works
 }

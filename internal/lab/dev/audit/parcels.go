@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 )
 
 // Parcels are like receipts, but are looked up by their writer, which has a global index.
@@ -94,13 +92,4 @@ func tokenLookup(wrote *Request, token string) work {
 	return work{"lookup with a token", func(a *attempt) error {
 		return inOrder(func() error { return a.setToken(wrote, token) }, func() error { return a.lookUp(wrote.ID, "") })
 	}}
-}
-
-// indexParcels does nothing on release 0.1.0, where a lookup asks every shard.
-func indexParcels(ctx context.Context, conn *pgx.Conn) error {
-	found, err := conn.Exec(ctx, "SELECT FROM pg_proc WHERE proname = 'global_index' AND pronamespace = 'zoneproof'::regnamespace")
-	if err == nil && found.RowsAffected() > 0 {
-		_, err = conn.Exec(ctx, "SELECT zoneproof.global_index('parcels', 'writer')")
-	}
-	return err
 }

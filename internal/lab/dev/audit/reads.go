@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 )
 
 const (
@@ -88,21 +87,23 @@ func copyOut(a *attempt) error {
 	if _, err := a.conn.PgConn().CopyTo(a.ctx, &text, "COPY accounts TO STDOUT"); err != nil {
 		return err
 	}
-	result := Result{Span: Span{Start: a.Start}}
-	for line := range strings.Lines(text.String()) {
-		var row Row
-		if _, err := fmt.Sscan(line, &row.Key, &row.Version, &row.Writer, &row.Balance); err != nil {
-			return wrongAnswer("COPY gave %q", line)
-		}
-		result.Rows = append(result.Rows, row)
+	rows, err := parseCopy(text.String())
+	if err != nil {
+		return err
 	}
-	a.record(result)
-	return a.expectKeys(result.Rows, a.accounts)
+	a.record(Result{Span: Span{Start: a.Start}, Rows: rows})
+	return a.expectKeys(rows, a.accounts)
 }
 
-func readReplica(ctx context.Context, c *client) {
-	c.send(ctx, &c.replica, pick(c.random, replicaReads))
-	sleep(ctx, 2*time.Millisecond)
+func parseCopy(text string) (rows []Row, err error) {
+	for line := range strings.Lines(text) {
+		var row Row
+		if _, err := fmt.Sscan(line, &row.Key, &row.Version, &row.Writer, &row.Balance); err != nil {
+			return nil, wrongAnswer("COPY gave %.200q", line)
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
 }
 
 // writeThenReadReplica carries a write's token to another session, as a cookie would.

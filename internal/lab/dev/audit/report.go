@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -11,20 +12,25 @@ import (
 	"strings"
 )
 
-// examples is how many violations of each promise are printed for a round.
-const examples = 3
+// examples is how many violations of each promise and trade are printed for a round.
+const examples = 2
 
 // report checks each round's history, and says what it found.
 type report struct {
 	out                io.Writer
 	dir                string
 	rounds, violations int
-	// finished counts the requests of each kind that had no error.
-	finished map[string]int
+	trades             []trade
+	// finished, played and inspected are of the rounds that were checked in full. The first has the kinds that had no error.
+	finished  map[string]bool
+	played    []string
+	inspected bool
+	// broken counts the violations of each claim.
+	broken map[string]int
 }
 
-func newReport(out io.Writer, dir string) *report {
-	return &report{out: out, dir: dir, finished: map[string]int{}}
+func newReport(out io.Writer, dir string, chosen []trade) *report {
+	return &report{out: out, dir: dir, trades: chosen, finished: map[string]bool{}, broken: map[string]int{}}
 }
 
 func (r *report) add(h *History) error {
@@ -36,7 +42,7 @@ func (r *report) add(h *History) error {
 		}
 		switch {
 		case request.Error == "":
-			r.finished[request.Kind]++
+			r.finished[request.Kind] = r.finished[request.Kind] || !h.Unread
 		case request.Code == "" && request.length() >= patience:
 			codes["no answer to "+request.Kind]++
 		case request.Code == "":
@@ -46,6 +52,7 @@ func (r *report) add(h *History) error {
 		}
 	}
 	found := Check(h)
+	r.count(h, found)
 	fmt.Fprintf(r.out, "round %d: %d requests, the slowest %.1f s (%s); errors: %s; %d violations\n",
 		r.rounds, len(h.Requests), slowest.length().Seconds(), slowest.Kind, listCounts(codes), len(found))
 	if len(found) == 0 {
@@ -54,8 +61,12 @@ func (r *report) add(h *History) error {
 	r.violations += len(found)
 	broken := map[string]int{}
 	for _, v := range found {
-		if broken[string(v.Promise)]++; broken[string(v.Promise)] <= examples {
-			fmt.Fprintf(r.out, "  %s: %s\n", v.Promise, v.Detail)
+		name := string(v.Promise)
+		if len(v.Trades) > 0 {
+			name += ", in " + v.Trades[0]
+		}
+		if broken[name]++; broken[name] <= examples {
+			fmt.Fprintf(r.out, "  %s: %.700s\n", v.Promise, v.Detail)
 		}
 	}
 	fmt.Fprintf(r.out, "  in all: %s\n", listCounts(broken))
@@ -77,17 +88,57 @@ func listCounts(counts map[string]int) string {
 	return strings.Join(parts, ", ")
 }
 
-func (r *report) finish() error {
-	if r.violations > 0 {
-		return fmt.Errorf("%d violations", r.violations)
+func (r *report) count(h *History, found []Violation) {
+	r.inspected = r.inspected || h.Inspected
+	if !h.Unread {
+		r.played = append(r.played, h.Faults...)
 	}
+	for _, c := range claims {
+		for _, v := range found {
+			if c.brokenBy(v, h.Faults) {
+				r.broken[c.id]++
+			}
+		}
+	}
+}
+
+// unchecked names the kinds of request that never succeeded.
+func (r *report) unchecked(some []trade) (kinds []string) {
+	for _, w := range worksOf(some) {
+		if !r.finished[w.kind] {
+			kinds = append(kinds, w.kind)
+		}
+	}
+	return slices.Compact(kinds)
+}
+
+func (r *report) verdict(c claim) string {
+	needed := slices.DeleteFunc(slices.Clone(trades), func(t trade) bool { return t.name != c.trade })
+	switch {
+	case r.broken[c.id] > 0:
+		return "broken"
+	case len(r.unchecked(needed)) > 0, !c.faultIn(r.played), c.inspected && !r.inspected:
+		return "not checked"
+	}
+	return "held"
+}
+
+func (r *report) finish() error {
 	if r.rounds == 0 {
 		return nil // the error that ended the run says why
 	}
-	unchecked := slices.DeleteFunc(kinds(), func(kind string) bool { return r.finished[kind] > 0 })
-	if len(unchecked) > 0 {
-		return fmt.Errorf("these kinds of request never succeeded, so they were not checked: %s", strings.Join(unchecked, "; "))
+	for _, c := range claims {
+		fmt.Fprintf(r.out, "%-4s %-12s %s\n", c.id, r.verdict(c), c.about)
 	}
-	fmt.Fprintf(r.out, "no violation in %d rounds, with %d kinds of request\n", r.rounds, len(r.finished))
-	return nil
+	var failures []error
+	if r.violations > 0 {
+		failures = append(failures, fmt.Errorf("%d violations", r.violations))
+	}
+	if kinds := r.unchecked(r.trades); len(kinds) > 0 {
+		failures = append(failures, fmt.Errorf("these kinds of request never succeeded, so they were not checked: %s", strings.Join(kinds, "; ")))
+	}
+	if failures == nil {
+		fmt.Fprintf(r.out, "no violation in %d rounds, with %d kinds of request\n", r.rounds, len(r.finished))
+	}
+	return errors.Join(failures...)
 }

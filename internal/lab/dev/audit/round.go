@@ -14,22 +14,67 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// plan is what all rounds of a run share.
+type plan struct {
+	binary string
+	trades []trade
+	// positions says where each shard's stream is read from.
+	positions map[int]string
+	// succeeded has each kind of request that has.
+	succeeded sync.Map
+}
+
+func (p *plan) unproven(works []work) []work {
+	return slices.DeleteFunc(slices.Clone(works), func(w work) bool {
+		_, found := p.succeeded.Load(w.kind)
+		return found
+	})
+}
+
 // round is one stretch of load on fresh tables, which gives one History.
 type round struct {
+	*plan
 	*tables
-	routers   routers
-	seed      uint64
-	started   time.Time
-	lastID    atomic.Int64
-	sent      sentParcels
-	consumers []*consumer
+	routers      routers
+	seed         uint64
+	started      time.Time
+	lastID       atomic.Int64
+	sent         sentParcels
+	lockedVenues chan int64
+	consumers    []*consumer
+	// hushed keeps the trades from sending.
+	hushed atomic.Bool
+
+	mu      sync.Mutex
+	clients []*client
+	history History
 }
 
 func (r *round) now() time.Duration { return time.Since(r.started) }
 
-// newRound creates the tables. Each shard's stream is read from the position given for it, if any.
-func newRound(ctx context.Context, rs routers, seed uint64, positions map[int]string) (*round, error) {
-	r := &round{seed: seed}
+func (r *round) note(change func(*History)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.history)
+}
+
+// excuse begins one, and returns what ends it.
+func (r *round) excuse(e Excuse) (end func()) {
+	e.Start = r.now()
+	return func() {
+		e.End = r.now()
+		r.note(func(h *History) { h.Excuses = append(h.Excuses, e) })
+	}
+}
+
+func (r *round) incident(promise Promise, format string, args ...any) {
+	v := Violation{Promise: promise, Detail: fmt.Sprintf("at %.1f s, ", r.now().Seconds()) + fmt.Sprintf(format, args...)}
+	r.note(func(h *History) { h.Incidents = append(h.Incidents, v) })
+}
+
+// newRound creates the tables.
+func newRound(ctx context.Context, p *plan, rs routers, seed uint64) (*round, error) {
+	r := &round{plan: p, seed: seed, lockedVenues: make(chan int64)}
 	err := rs.persist(ctx, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		// A new name for each attempt, since part of a failed one may yet be applied.
 		schema := fmt.Sprintf("audit_%012x", rand.Int64N(1<<48))
@@ -46,47 +91,57 @@ func newRound(ctx context.Context, rs routers, seed uint64, positions map[int]st
 	}
 	r.routers = rs.with("search_path", r.schema)
 	for shard := range r.anchors {
-		r.consumers = append(r.consumers, &consumer{routers: rs, schema: r.schema, shard: shard, after: positions[shard]})
+		r.consumers = append(r.consumers, &consumer{routers: rs, schema: r.schema, shard: shard, after: p.positions[shard]})
+	}
+	r.history = History{Guards: map[int64]string{}, Silences: make([][]Span, len(rs)), Unread: true}
+	for _, lock := range r.locks {
+		r.history.Guards[lock.counter] = lock.name
 	}
 	return r, nil
 }
 
-// run keeps the clients busy for as long as meanwhile runs.
-func (r *round) run(ctx context.Context, clients int, meanwhile func(context.Context) error) (*History, error) {
+// run keeps the clients busy for as long as meanwhile runs. Even if it fails, the history has their answers.
+func (r *round) run(ctx context.Context, clients int, meanwhile func(context.Context) error) error {
 	r.started = time.Now()
-	h := &History{Guards: map[int64]string{}, Silences: make([][]Span, len(r.routers))}
-	for _, lock := range r.locks {
-		h.Guards[lock.counter] = lock.name
-	}
 	var over atomic.Bool
-	others, othersCtx := errgroup.WithContext(ctx)
+	var others errgroup.Group
 	for _, c := range r.consumers {
-		others.Go(func() error { return c.readUntil(othersCtx, over.Load) })
+		others.Go(func() error { return c.readUntil(ctx, over.Load) })
 	}
 	for router := range r.routers {
 		others.Go(func() error {
-			h.Silences[router] = r.watch(ctx, router, over.Load)
+			r.history.Silences[router] = r.watch(ctx, router, over.Load)
 			return nil
 		})
 	}
-	load, stop := context.WithCancel(othersCtx)
+	load, stop := context.WithCancel(ctx)
 	var working sync.WaitGroup
-	all := make([]*client, clients)
-	for i := range all {
-		all[i] = r.newClient(i)
-		working.Go(func() { all[i].run(load, trades[i%len(trades)]) })
+	for i := range clients {
+		c := r.newClient(r.trades[i%len(r.trades)])
+		working.Go(func() { c.run(load) })
 	}
 	err := meanwhile(load)
 	stop()
 	working.Wait()
 	over.Store(true)
+	for _, c := range r.clients {
+		r.history.Requests = append(r.history.Requests, c.requests...)
+	}
 	if err := errors.Join(err, others.Wait()); err != nil {
-		return nil, err
+		return err
 	}
-	for _, c := range all {
-		h.Requests = append(h.Requests, c.requests...)
+	err = r.readBack(ctx, &r.history)
+	r.history.Unread = err != nil
+	return err
+}
+
+// awaitEveryKind gives the kinds of request that have yet to succeed more time, so that luck leaves none unchecked.
+func (r *round) awaitEveryKind(ctx context.Context) {
+	for start := time.Now(); len(r.unproven(worksOf(r.trades))) > 0 && time.Since(start) < mendLimit; {
+		if !sleep(ctx, retryPause) {
+			return
+		}
 	}
-	return h, r.readBack(ctx, h)
 }
 
 // watch returns the times during which a router was slow to answer a bare Sync, which needs no shard.
@@ -115,44 +170,6 @@ func (r *round) watch(ctx context.Context, router int, done func() bool) (silenc
 		answered = r.now()
 	}
 	return silences
-}
-
-// readBack adds the tables and the streams to the history. A commit whose outcome is
-// unknown may still arrive, so it goes on until the tables are the same before and after
-// the streams have been read up to a marker.
-func (r *round) readBack(ctx context.Context, h *History) error {
-	var marker int64
-	for {
-		var stored []Row
-		err := r.routers.persist(ctx, func(ctx context.Context, conn *pgx.Conn) (err error) {
-			if stored, err = readStored(ctx, conn); err != nil || slices.Equal(stored, h.Stored) {
-				return err
-			}
-			marker++
-			_, err = conn.Exec(ctx, "INSERT INTO markers SELECT k, $2::bigint FROM unnest($1::bigint[]) k", r.anchors, marker)
-			return err
-		})
-		if err != nil {
-			return fmt.Errorf("read the tables: %w", err)
-		}
-		if slices.Equal(stored, h.Stored) {
-			break
-		}
-		h.Stored = stored
-		for _, c := range r.consumers {
-			if err := c.readToMarker(ctx, marker); err != nil {
-				return err
-			}
-		}
-	}
-	for _, c := range r.consumers {
-		again := &consumer{routers: c.routers, schema: c.schema, shard: c.shard, after: c.deliveries[0].After}
-		if err := again.readToMarker(ctx, c.marker); err != nil {
-			return err
-		}
-		h.Deliveries = append(h.Deliveries, append(c.deliveries, again.deliveries...))
-	}
-	return nil
 }
 
 func (r *round) dropTables(ctx context.Context) error {

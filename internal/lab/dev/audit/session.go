@@ -20,6 +20,15 @@ const (
 	codeDeadlock = "40P01"
 	codeFull     = "53300"
 	codeRefusing = "57P03"
+	codeNoParent = "23503"
+	codeCheck    = "23514"
+	codeRaised   = "P0001"
+	codeRestart  = "55000"
+	codeDiskFull = "53100"
+	codeCorrupt  = "XX001"
+	// These two are the audit's own: an answer that can't be right, and a command that exited with an error.
+	codeWrong  = "wrong"
+	codeExited = "exited"
 )
 
 const (
@@ -28,21 +37,30 @@ const (
 	patience = 25 * time.Second
 	// persistence is how long the audit's own work is tried again, while faults may be in force.
 	persistence = 3 * time.Minute
-	retryPause  = 50 * time.Millisecond
+	// mendLimit is how long a cluster may take to become whole.
+	mendLimit  = 2 * time.Minute
+	retryPause = 50 * time.Millisecond
 )
 
 // routers are the ways into a cluster.
 type routers []*pgx.ConnConfig
 
-// findRouters fails at once if none of them answers.
-func findRouters(ctx context.Context, urls []string) (routers, error) {
-	var rs routers
+func parseRouters(urls []string) (rs routers, err error) {
 	for _, url := range urls {
 		router, err := pgx.ParseConfig(url)
 		if err != nil {
 			return nil, err
 		}
 		rs = append(rs, router)
+	}
+	return rs, nil
+}
+
+// findRouters fails at once if none of them answers.
+func findRouters(ctx context.Context, urls []string) (routers, error) {
+	rs, err := parseRouters(urls)
+	if err != nil {
+		return nil, err
 	}
 	var failures error
 	for router := range rs {
@@ -127,7 +145,16 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// await tries again until there is no error, and returns the last one if that takes too long.
+func await(ctx context.Context, limit time.Duration, try func() error) error {
+	for start := time.Now(); ; {
+		if err := try(); err == nil || time.Since(start) > limit || !sleep(ctx, 4*retryPause) {
+			return err
+		}
+	}
+}
+
 // wrongAnswer is an error with a code that no request expects, so the checker reports it.
 func wrongAnswer(format string, args ...any) error {
-	return &pgconn.PgError{Severity: "WRONG ANSWER", Code: "wrong", Message: fmt.Sprintf(format, args...)}
+	return &pgconn.PgError{Severity: "WRONG ANSWER", Code: codeWrong, Message: fmt.Sprintf(format, args...)}
 }

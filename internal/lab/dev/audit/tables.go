@@ -2,9 +2,12 @@ package audit
 
 import (
 	"context"
+	_ "embed"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -16,35 +19,36 @@ const (
 	columns          = "k, v, writer, balance"
 )
 
-// recorded are the tables whose rows the history accounts for.
-var recorded = []string{"accounts", "guards", "guarded", "receipts", "parcels"}
+var (
+	// recorded are the tables whose rows the history accounts for.
+	recorded = []string{
+		"accounts", "guards", "guarded", "pots", "wallets", "tills", "rates", "archive", "crates", "jobs", "forms",
+		"receipts", "parcels", "events",
+	}
+	references = []string{"rates", "venues"}
+	// rowsPerShard says how many counters a table has on each shard. A reference table has that many in all.
+	rowsPerShard = map[string]int{
+		"accounts": accountsPerShard, "pots": 4, "wallets": 1, "tills": 1, "rates": 1, "archive": 1, "crates": 1, "jobs": 2, "forms": 1,
+	}
+)
 
-const definitions = `
-CREATE TABLE accounts (k bigint PRIMARY KEY, v bigint NOT NULL, writer bigint NOT NULL, balance bigint NOT NULL);
-CREATE TABLE guards (LIKE accounts INCLUDING ALL);
-CREATE TABLE guarded (LIKE accounts INCLUDING ALL);
-CREATE TABLE receipts (LIKE accounts, number bigserial);
-CREATE TABLE parcels (LIKE accounts);
-CREATE INDEX ON parcels (writer);
-CREATE TABLE claims (k bigint PRIMARY KEY);
-CREATE TABLE markers (k bigint, id bigint);
-CREATE TABLE orders (k bigserial PRIMARY KEY);
-CREATE TABLE turnstile (k bigint);
-CREATE SEQUENCE tickets;
-CREATE FUNCTION touch(account bigint, who bigint) RETURNS SETOF accounts LANGUAGE plpgsql AS $$
-BEGIN
-    RETURN QUERY UPDATE accounts SET v = v + 1, writer = who WHERE k = account RETURNING *;
-END $$`
+//go:embed schema.sql
+var definitions string
 
 // tables says where a round's rows are. Each round has a schema of its own.
 type tables struct {
-	schema   string
+	schema string
+	// counters has the keys of each table of rowsPerShard, in rising order, and placed the same for each shard.
+	counters map[string][]int64
+	placed   map[string][][]int64
 	accounts []int64
 	// spare has, for each shard in use, keys that no row has yet.
 	spare [][]int64
 	// anchors has a key on each shard in use, for receipts and markers.
 	anchors []int64
 	locks   []guardedCounter
+	// token covers the rows that the round starts with.
+	token string
 }
 
 // chooseKeys asks the cluster where keys belong, and gives each of them one use.
@@ -58,7 +62,7 @@ func chooseKeys(ctx context.Context, conn *pgx.Conn, schema string) (*tables, er
 		return nil, wrongAnswer("zoneproof.streams() gave %q", text)
 	}
 	shards := min(cluster.Shards, mostShards)
-	t := &tables{schema: schema, spare: make([][]int64, shards)}
+	t := &tables{schema: schema, spare: make([][]int64, shards), counters: map[string][]int64{}, placed: map[string][][]int64{}}
 	rows, _ := conn.Query(ctx, "SELECT k, zoneproof.shard_of(k) FROM generate_series(1, $1::bigint) k", 200*cluster.Shards)
 	var key int64
 	var shard int
@@ -71,13 +75,25 @@ func chooseKeys(ctx context.Context, conn *pgx.Conn, schema string) (*tables, er
 	if err != nil {
 		return nil, err
 	}
+	t.deal()
+	return t, nil
+}
+
+func (t *tables) deal() {
+	shards := len(t.spare)
 	for shard := range shards {
 		t.anchors = append(t.anchors, t.take(shard))
-		for range accountsPerShard {
-			t.accounts = append(t.accounts, t.take(shard))
-		}
 	}
-	slices.Sort(t.accounts)
+	for _, table := range slices.Sorted(maps.Keys(rowsPerShard)) {
+		t.placed[table] = make([][]int64, shards)
+		for shard := range shards {
+			for range rowsPerShard[table] {
+				t.placed[table][shard] = append(t.placed[table][shard], t.take(shard))
+			}
+		}
+		t.counters[table] = slices.Sorted(slices.Values(slices.Concat(t.placed[table]...)))
+	}
+	t.accounts = t.counters["accounts"]
 	for i, kind := range lockKinds {
 		home := i % shards
 		if kind.onShardZero {
@@ -85,7 +101,6 @@ func chooseKeys(ctx context.Context, conn *pgx.Conn, schema string) (*tables, er
 		}
 		t.locks = append(t.locks, guardedCounter{kind, t.take(home), t.take((home + 1) % shards)})
 	}
-	return t, nil
 }
 
 func (t *tables) take(shard int) int64 {
@@ -97,25 +112,42 @@ func (t *tables) take(shard int) int64 {
 // create makes the tables, and every counter at version 0.
 func (t *tables) create(ctx context.Context, conn *pgx.Conn) error {
 	statements := []string{"CREATE SCHEMA " + t.schema, definitions}
-	for _, table := range slices.Concat(recorded, []string{"claims", "markers", "orders"}) {
-		statements = append(statements, fmt.Sprintf("SELECT zoneproof.shard_table('%s.%s', 'k')", t.schema, table))
+	for _, table := range slices.Concat(recorded, []string{"claims", "markers", "orders", "loads", "pledges"}) {
+		if !slices.Contains(references, table) {
+			statements = append(statements, fmt.Sprintf("SELECT zoneproof.shard_table('%s.%s', 'k')", t.schema, table))
+		}
 	}
-	counter := func(table string, key int64) {
-		statements = append(statements, fmt.Sprintf("INSERT INTO %s VALUES (%d, 0, 0, 0)", table, key))
+	// Release 0.1.0 has neither reference tables nor global indexes. There a lookup asks every shard.
+	found, err := conn.Exec(ctx, "SELECT FROM pg_proc WHERE proname = 'global_index' AND pronamespace = 'zoneproof'::regnamespace")
+	if err != nil {
+		return err
 	}
-	for _, key := range t.accounts {
-		counter("accounts", key)
+	if found.RowsAffected() > 0 {
+		for _, table := range references {
+			statements = append(statements, fmt.Sprintf("SELECT zoneproof.reference_table('%s')", table))
+		}
+		statements = append(statements,
+			"ALTER TABLE events ADD FOREIGN KEY (venue) REFERENCES venues ON DELETE CASCADE", "SELECT zoneproof.global_index('parcels', 'writer')")
 	}
+	counters := maps.Clone(t.counters)
 	for _, lock := range t.locks {
-		counter("guards", lock.guard)
-		counter("guarded", lock.counter)
+		counters["guards"], counters["guarded"] = append(counters["guards"], lock.guard), append(counters["guarded"], lock.counter)
+	}
+	for table, keys := range counters {
+		var values []string
+		for _, key := range keys {
+			values = append(values, fmt.Sprintf("(%d, 0, 0, 0)", key))
+		}
+		statements = append(statements, "INSERT INTO "+table+" VALUES "+strings.Join(values, ", "))
 	}
 	for _, sql := range statements {
 		if _, err := conn.Exec(ctx, sql); err != nil {
-			return fmt.Errorf("%.40q: %w", sql, err)
+			return fmt.Errorf("%.60q: %w", sql, err)
 		}
 	}
-	return indexParcels(ctx, conn)
+	err = t.copyLoad(ctx, conn, 0, 0)
+	t.token = conn.PgConn().ParameterStatus("zoneproof.token")
+	return err
 }
 
 // readStored returns the rows of the recorded tables, in an order that depends only on their content.

@@ -71,7 +71,7 @@ var inserts = []work{
 				func() error {
 					return a.draw("receipts", "INSERT INTO receipts VALUES ($1, 0, $2, 0) RETURNING number", a.anchors[0], a.ID)
 				},
-				func() error { return a.draw("tickets", "SELECT nextval('tickets') FROM generate_series(1, 40)") })
+				a.drawTickets)
 		})
 	}},
 }
@@ -95,7 +95,10 @@ func (a *attempt) readAndWrite(table string, key int64) error {
 	if err := a.readRow(table, key); err != nil {
 		return err
 	}
-	next := a.Results[len(a.Results)-1].Rows[0].Version + 1
+	return a.writeVersion(table, key, a.Results[len(a.Results)-1].Rows[0].Version+1)
+}
+
+func (a *attempt) writeVersion(table string, key, next int64) error {
 	return a.write([]int64{key}, "UPDATE "+table+" SET v = $2, writer = $3 WHERE k = $1 RETURNING "+columns, key, next, a.ID)
 }
 
@@ -139,17 +142,8 @@ func transferInPipeline(a *attempt) error {
 // transferWithCancel sends a cancel at about the time of the commit. The connection is
 // not used again, since a late cancel may strike the next statement, as in PostgreSQL.
 func transferWithCancel(a *attempt) error {
-	a.Expects = []string{codeCanceled}
-	delay, sent := time.Duration(a.random.Int64N(int64(5*time.Millisecond))), make(chan struct{})
-	go func() {
-		defer close(sent)
-		sleep(a.ctx, delay)
-		_ = a.conn.PgConn().CancelRequest(a.ctx) // whether it arrives makes no difference to the check
-	}()
-	err := transferInOneStatement(a)
-	<-sent
-	hangUp(a.conn)
-	return err
+	defer hangUp(a.conn)
+	return a.cancelAfter(a.upTo(5*time.Millisecond), func() error { return transferInOneStatement(a) })
 }
 
 // transferWithTimeout draws limits that end before, during and after the commit.

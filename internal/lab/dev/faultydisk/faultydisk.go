@@ -28,6 +28,8 @@ const (
 	Full    Condition = "full"    // they fail with ENOSPC
 	// Exhausted fails only the writes that need a new block, as most file systems do when full.
 	Exhausted Condition = "exhausted"
+	// Failing takes writes into the page cache, and fails each sync with EIO.
+	Failing Condition = "failing"
 )
 
 const slowSync = 200 * time.Millisecond
@@ -125,10 +127,12 @@ func (d *Disk) decide(call notification) {
 
 // treat answers a call, or holds it. The caller holds mu.
 func (d *Disk) treat(call notification, condition Condition) {
-	switch {
+	switch syncs := call.number == unix.SYS_FSYNC || call.number == unix.SYS_FDATASYNC; {
+	case condition == Failing && syncs:
+		respond(d.listener, response{id: call.id, errno: -int32(unix.EIO)})
 	case condition == Stalled:
 		d.held = append(d.held, call)
-	case condition == Slow && (call.number == unix.SYS_FSYNC || call.number == unix.SYS_FDATASYNC):
+	case condition == Slow && syncs:
 		time.AfterFunc(slowSync, func() {
 			d.mu.Lock()
 			defer d.mu.Unlock()

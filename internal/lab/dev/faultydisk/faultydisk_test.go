@@ -65,6 +65,9 @@ func TestOnlyTheFolderStallsAndFills(t *testing.T) {
 	require.Equal(t, "<nil>", <-write(inside), "an overwrite needs no block")
 	require.Contains(t, <-write(filepath.Join(folder, "new")), "no space left on device")
 
+	disk.Set(Failing)
+	require.Regexp(t, "^sync .*: input/output error", <-write(inside))
+
 	disk.Set(Stalled)
 	require.Equal(t, "<nil>", <-write(outside))
 	held := write(inside)
