@@ -22,9 +22,7 @@ func (j *job) queueSteps() (checkable bool) {
 		step := &j.Steps[i]
 		switch step.Op {
 		case wire.Query:
-			b.Bind(quietPart, "", j.prepare(step), backend.NoValues)
-			b.DescribePortal(columnsPart, "")
-			j.queueExecute("", 0, step.Flags)
+			j.queueQuery(step)
 		case wire.Describe:
 			b.Describe(stepPart, j.prepare(step))
 		case wire.Bind:
@@ -48,6 +46,18 @@ func (j *job) queueSteps() (checkable bool) {
 		j.queueExtraChecks()
 	}
 	return checkable
+}
+
+func (j *job) queueQuery(step *wire.Step) {
+	b, named := j.backend, step.Portal != ""
+	if named { // one that failed keeps its name until the rollback, which may be this step
+		b.ClosePortal(quietPart, step.Portal)
+	}
+	b.Bind(quietPart, step.Portal, j.prepare(step), backend.NoValues)
+	b.DescribePortal(columnsPart, step.Portal)
+	if j.queueExecute(step.Portal, 0, step.Flags); named {
+		b.ClosePortal(quietPart, step.Portal)
+	}
 }
 
 // queueExtraChecks covers what the check of the request's own version would miss.

@@ -71,8 +71,11 @@ func (s *Session) Bind(name string, prepared, values []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = s.takeSnapshot(p); txn.IsStale(err) { // it will be bound again
+	switch err = s.takeSnapshot(p); {
+	case txn.IsStale(err): // it will be bound again
 		s.setPortal(name, nil)
+	case err == nil && !p.onShard():
+		s.Answer(pgmsg.BindComplete)
 	}
 	return err
 }

@@ -25,7 +25,8 @@ const repeatableReadSQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
 
 // run starts a query, on one cut if it is such a one.
 func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, error) {
-	if m.uncut = m.explains || m.s.ReadsReplicas(m.alone); m.uncut {
+	replicas := m.s.ReadsReplicas(m.alone)
+	if m.uncut = m.explains || replicas; m.explains {
 		return query.Run(x)
 	}
 	count, shards, err := query.Scans(x)
@@ -35,7 +36,14 @@ func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, erro
 	case count < 2 || !m.s.View.CanPause(shards):
 		return query.Run(x)
 	}
-	if m.uncut = true; query.JoinsByKey() {
+	if m.uncut = true; replicas { // which make no cut, but each must still show all of a commit or none
+		m.pinsOnArrival = true
+		if err := m.keepSnapshots(); err != nil {
+			return nil, err
+		}
+		return query.Run(x)
+	}
+	if query.JoinsByKey() {
 		return m.runByKey(query, x, shards)
 	}
 	if err := m.pinShards(shards); err != nil {
@@ -46,10 +54,21 @@ func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, erro
 
 // pinShards takes a cut, whose snapshots all later steps use.
 func (m *merging) pinShards(shards []int) error {
-	s := m.s
-	m.cut, m.pinned, m.pinnedOn = true, true, shards
+	m.cut, m.pinnedOn = true, shards
+	if err := m.keepSnapshots(); err != nil {
+		return err
+	}
 	if m.alone {
 		return m.repeatReads(shards)
+	}
+	return m.s.bindOnCut(&m.place, shards, m.bindPin(), false)
+}
+
+// keepSnapshots comes before any shard takes the snapshot that all its steps will use.
+func (m *merging) keepSnapshots() error {
+	s := m.s
+	if m.pinned = true; m.alone {
+		return nil
 	}
 	if s.writesLossyText() {
 		return pgmsg.Unsupported("in a transaction block, this query across shards is not supported with these settings", "RESET DateStyle and extra_float_digits.")
@@ -60,7 +79,11 @@ func (m *merging) pinShards(shards []int) error {
 			m.pin = name
 		}
 	}
-	return s.bindOnCut(&m.place, shards, wire.Step{Op: wire.Bind, SQL: pinSQL, Portal: m.pin, Values: pgmsg.BindValues(nil, nil)}, false)
+	return nil
+}
+
+func (m *merging) bindPin() wire.Step {
+	return wire.Step{Op: wire.Bind, SQL: pinSQL, Portal: m.pin, Values: pgmsg.BindValues(nil, nil)}
 }
 
 func (m *merging) repeatReads(shards []int) error {
@@ -75,6 +98,7 @@ func (m *merging) repeatReads(shards []int) error {
 
 // underPin opens a step's cursor on its shards, and returns the Bind that reads it.
 func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
+	pinned := m.pinnedOn
 	if err := m.reach(shards); err != nil || m.pin == "" || shards == nil {
 		return bind, err
 	}
@@ -83,7 +107,11 @@ func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
 	described := map[int]*pgmsg.Answers{}
 	err := m.onEach(shards, func(shard int) txn.Request {
 		described[shard] = new(pgmsg.Answers)
-		return txn.Request{Steps: []wire.Step{{Op: wire.Describe, SQL: bind.SQL, ParamTypes: m.types}}, Sink: described[shard]}
+		r := txn.Request{Steps: []wire.Step{{Op: wire.Describe, SQL: bind.SQL, ParamTypes: m.types}}, Sink: described[shard]}
+		if !slices.Contains(pinned, shard) {
+			r.Steps, r.Scope, r.Footprint = append(r.Steps, closeStep(m.pin), m.bindPin()), wire.ManyShards, &m.place.Footprint
+		}
+		return r
 	})
 	if err != nil {
 		return bind, err
@@ -95,7 +123,7 @@ func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
 				source.ParamTypes = (&pgmsg.Fields{Rest: answer.Body()}).OIDs()
 			}
 		}
-		return txn.Request{Steps: []wire.Step{closeStep(stepPortal), source, {Op: wire.Execute, Portal: m.pin, MaxRows: 1}, closeStep(sourcePortal)}, OwnTypes: true}
+		return txn.Request{Steps: []wire.Step{closeStep(stepPortal), source, {Op: wire.Execute, Portal: m.pin, MaxRows: 1}, closeStep(sourcePortal)}}
 	})
 	return wire.Step{Op: wire.Bind, SQL: `FETCH ALL FROM "` + stepPortal + `"`, Values: pgmsg.BindValues(nil, formats)}, err
 }

@@ -19,13 +19,15 @@ const maxTrialBytes = 1 << 20
 func (sp *spread) runOnCut() error {
 	s, p := sp.s, sp.plan
 	switch {
-	case !s.needsCut(sp.place.Shards) || p.Kind != plan.Query || sp.stepsOn != nil:
+	case !s.needsCut(sp.place.Shards) || p.Kind != plan.Query, sp.stepsOn != nil && !p.SharesSnapshot():
 		return sp.runInOrder()
+	case sp.stepsOn != nil:
+		return sp.runHeld()
 	case p.AnalyzesWrite():
 		return sp.runPaused()
 	case p.Tag == "EXPLAIN", !p.Writes && s.ReadsReplicas(sp.alone):
 		return sp.runInOrder()
-	case p.Tag != "SELECT":
+	case p.Tag != "SELECT", p.Writes && plan.ModifiesInWith(sp.steps[0].SQL):
 		return sp.runPaused()
 	case !p.Writes && (len(sp.steps) > 1 || sp.steps[0].Op == wire.Query):
 		if passed, err := sp.try(); passed || err != nil {
@@ -114,12 +116,19 @@ func (s *Session) bindOnCut(at *txn.Place, shards []int, bind wire.Step, whole b
 	})
 }
 
+// runHeld runs a statement that has no snapshot until it runs, and no place to pause.
+func (sp *spread) runHeld() error {
+	f := sp.fan()
+	sp.cut, f.Held = true, &sp.place.Footprint
+	return sp.s.co.Run(f)
+}
+
 // runPaused runs a statement that has no snapshot until it runs. All shards take theirs and
 // pause, and then go on one after another.
 func (sp *spread) runPaused() error {
 	s, pausing := sp.s, plan.Pause(sp.steps[0].SQL)
 	if pausing == nil || !s.View.CanPause(sp.place.Shards) {
-		return sp.runInOrder()
+		return sp.runHeld()
 	}
 	sp.cut, sp.steps = true, slices.Clone(sp.steps)
 	sp.steps[0].SQL = pausing.SQL

@@ -55,6 +55,9 @@ func (s *Session) insertAcross(p *plan.Plan, at *txn.Place, steps []wire.Step) e
 
 func (in *insertion) shareSteps(shard int) []wire.Step {
 	steps, share := slices.Clone(in.steps), in.shares[shard]
+	if shard == in.place.Shards[0] { // the statement may be starting over
+		in.returned, in.bytes = nil, 0
+	}
 	if in.own = len(in.returned); steps[0].Op == wire.Bind {
 		steps[0].ParamTypes, steps[0].Values = in.shareParams(share)
 	}

@@ -112,9 +112,11 @@ func (x *merged) start(s *Session, p *portal, staysOpen bool, read func(*merging
 			}
 			return err
 		})
-		if !m.cut && !m.pinned || !fresh || !again.allow(s, err) || !s.Out.Rewind(mark) {
+		replicaLost := errors.Is(err, txn.ErrReplicaLost) && !s.Tx.OnPrimaries
+		if !fresh || !replicaLost && (!m.cut && !m.pinned || !again.allow(s, err)) || !s.Out.Rewind(mark) {
 			break
 		}
+		s.Tx.OnPrimaries = s.Tx.OnPrimaries || replicaLost
 		s.Tx.LeaveAll()
 	}
 	if !txn.IsStale(err) {

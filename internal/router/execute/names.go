@@ -85,6 +85,9 @@ func (s *Session) setPortal(name string, p *portal) {
 		s.names.serial++
 		p.serial = s.names.serial
 	}
+	if name == "" {
+		s.Tx.UnnamedOpen = p != nil && (p.onShard() || p.place.Shards != nil)
+	}
 	s.record(change{name: name, isPortal: true, portal: replace(&s.names, &s.names.portals, name, p)})
 }
 
@@ -192,9 +195,12 @@ func (v portals) Ended(committed bool) {
 }
 
 func (v portals) Movable(next []wire.Step) bool {
+	if slices.ContainsFunc(v.s.merged, func(m *merging) bool { return m.pinned }) { // its steps must share a snapshot
+		return false
+	}
 	for name, p := range v.s.names.portals {
 		boundNext := slices.ContainsFunc(next, func(step wire.Step) bool { return step.Op == wire.Bind && step.Portal == name })
-		if x, scatters := p.executor.(*scatter); name != "" && !boundNext && (p.onShard() || scatters && x.started) {
+		if name != "" && !boundNext && p.onShard() {
 			return false
 		}
 	}

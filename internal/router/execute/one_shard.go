@@ -62,6 +62,9 @@ func (oneShard) enqueue(s *Session, p *portal, maxRows uint32) (err error) {
 	if err != nil {
 		return err
 	}
+	if p.plan.Kind == plan.Fetch || p.plan.Kind == plan.Close {
+		s.Tx.UseCursor(p.place.Shard)
+	}
 	switch p.plan.Kind {
 	case plan.Declare:
 		s.setPortal(cursor, &portal{name: cursor, plan: cursorPlan, place: p.place, executor: oneShard{}})

@@ -35,6 +35,7 @@ func (s *Session) typeSuits(st *statement, at *txn.Place, name string) bool {
 	if err != nil || p.Dynamic && !st.plan.Dynamic || len(p.Settings) > len(st.plan.Settings) {
 		return false
 	}
+	s.Tx.Expect(p)
 	route, err := p.Route(s.View.Topology(), plan.Params{})
 	anywhere := route.Target == plan.AnyShard || route.Target == plan.CurrentShard
 	here := route.Target == plan.OneShard && len(at.Shards) < 2 && route.Shard == at.Only()

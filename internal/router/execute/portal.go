@@ -56,13 +56,13 @@ func (s *Session) bind(name string, st *statement, values []byte) (*portal, erro
 	if err := s.names.admitPortal(name, len(name)+p.size()); err != nil {
 		return nil, err
 	}
+	s.expect(p)
 	if p.onShard() {
 		if err := s.enqueueBind(p); err != nil {
 			return nil, err
 		}
 	} else {
 		p.values = bytes.Clone(p.values)
-		s.Answer(pgmsg.BindComplete)
 	}
 	s.setPortal(name, p)
 	return p, nil
@@ -126,6 +126,7 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if p.finished {
 		return s.runFinished(p)
 	}
+	s.expect(p)
 	switch p.executor.(type) {
 	case oneShard, local: // these may join the batch, which places their errors
 		return p.executor.run(s, p, maxRows)
@@ -136,7 +137,22 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if err := s.reroute(p); err != nil {
 		return err
 	}
+	s.expect(p)
+	if c := p.plan.Copy(); c != nil && c.From && p.name != "" && s.Tx.UnnamedOpen {
+		s.setPortal("", &portal{plan: cursorPlan, statement: new(statement), executor: once(refuseReplaced)})
+	}
 	return p.statement.inQuery(p.executor.run(s, p, maxRows))
+}
+
+func (s *Session) expect(p *portal) {
+	if runsOnShards(p.plan) {
+		s.Tx.Expect(p.plan)
+	}
+}
+
+// refuseReplaced stands in for the unnamed portal after a COPY FROM, which needs that name on its shards.
+func refuseReplaced(*Session, *portal, uint32) error {
+	return pgmsg.Unsupported("reading the unnamed portal after a COPY FROM in a named one is not supported", "Give the portal that stays open a name.")
 }
 
 func (s *Session) runFinished(p *portal) error {

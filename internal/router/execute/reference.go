@@ -73,6 +73,9 @@ func (s *Session) passOn(question wire.Step, repeat func(edits []byte) error) er
 	return repeat(taken.First())
 }
 
+// copiesPortal leaves the unnamed one to the client.
+const copiesPortal = "zoneproof copies"
+
 // edit has the table, the old row and the new.
 type edit [3]*string
 
@@ -150,8 +153,9 @@ func (s *Session) onCopies(p *plan.Plan, sql string, edits []byte, then ...wire.
 		return nil, err
 	}
 	steps := append([]wire.Step{
-		{Op: wire.Bind, SQL: sql, Values: pgmsg.BindValues([][]byte{edits}, nil), Flags: wire.Writes},
-		{Op: wire.Execute, Flags: wire.Writes},
+		{Op: wire.Bind, SQL: sql, Portal: copiesPortal, Values: pgmsg.BindValues([][]byte{edits}, nil), Flags: wire.Writes},
+		{Op: wire.Execute, Portal: copiesPortal, Flags: wire.Writes},
+		closeStep(copiesPortal),
 	}, then...)
 	outputs := make([]pgmsg.Answers, len(all.Shards))
 	err := s.co.Run(txn.Fan{Shards: all.Shards[1:], Request: func(shard int) txn.Request {

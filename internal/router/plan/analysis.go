@@ -151,6 +151,7 @@ func (a *analysis) place(drivers []slot) {
 	if a.plan.Kind == Declare && len(a.settings) > 0 {
 		a.refuse(errSetConfig)
 	}
+	a.noteEffects()
 	a.plan.Draws = a.numbers || a.fetches
 	a.plan.Dynamic, a.plan.Settings, a.plan.Fetches = a.dynamic, a.settings, a.fetches
 	a.plan.HiddenClock, a.plan.SharedClock = a.clock || a.dynamic, a.sharedClock

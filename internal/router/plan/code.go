@@ -43,6 +43,12 @@ type effects struct {
 	recalls, advances bool
 	// numbers is set if it may take a value from any sequence, by nextval or by a default.
 	numbers bool
+	// writes is set if its code writes or locks rows, and volatile if it reaches a user's function that is declared so.
+	writes, volatile bool
+	// needsPrimary is set if its code, which could catch the error, calls a function that a replica refuses.
+	needsPrimary bool
+	// sharesSnapshot is set if its code reads a table with the calling statement's snapshot.
+	sharesSnapshot bool
 	// fetches is set if it uses a cursor that it has not opened.
 	fetches bool
 	// oneShard is set by anything that rules out running on several shards.
@@ -83,6 +89,8 @@ func (e *effects) add(other *effects) {
 	e.irregular, e.draws, e.fetches = e.irregular || other.irregular, e.draws || other.draws, e.fetches || other.fetches
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
+	e.writes, e.volatile, e.needsPrimary = e.writes || other.writes, e.volatile || other.volatile, e.needsPrimary || other.needsPrimary
+	e.sharesSnapshot = e.sharesSnapshot || other.sharesSnapshot
 	e.reach |= other.reach
 	e.useTables(other.tables...)
 	e.ungathered, e.namedStatistics = cmp.Or(e.ungathered, other.ungathered), cmp.Or(e.namedStatistics, other.namedStatistics)
@@ -107,7 +115,7 @@ func (e *effects) size() int {
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
-		e.ungathered != "", e.namedStatistics != "", e.listsSequences,
+		e.ungathered != "", e.writes, e.volatile, e.needsPrimary, e.sharesSnapshot, e.namedStatistics != "", e.listsSequences,
 	} {
 		size += choose(set, 1, 0)
 	}

@@ -43,11 +43,11 @@ type Copy struct {
 // Copy returns nil for any other statement.
 func (p *Plan) Copy() *Copy { return p.placement.copy }
 
-// ShardOf is for [copyrows.Key].
+// ShardOf is for [copyrows.Key]. The hash is zero if the row may be stored under another key.
 func (c *Copy) ShardOf(t *topology.Topology, value []byte) (shard int, hash uint64, ok bool) {
 	keys := keySet{topology: t}
 	keys.addValue(value, encoding{key: c.Table.KeyType, binary: c.Format.Binary}, false)
-	return keys.shard, keys.hash, keys.found
+	return keys.shard, choose(keys.padded, 0, keys.hash), keys.found
 }
 
 func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
@@ -90,7 +90,7 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 		a.place(nil)
 		return
 	}
-	c.OneShard = firesOnce(c.Table, catalog.Insert)
+	c.OneShard, a.plan.sharesSnapshot = firesOnce(c.Table, catalog.Insert), a.sharesSnapshot
 	for _, name := range stmt.GetAttlist() {
 		c.Columns = append(c.Columns, name.GetString_().GetSval())
 	}

@@ -122,6 +122,7 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 	for _, f := range a.names.candidates(name) {
 		aggregate, volatile, a.plan.Opaque = aggregate || f.Aggregate, volatile || f.Volatile, a.plan.Opaque || f.Opaque
 		a.plan.UserTypes, a.plan.Volatile = true, a.plan.Volatile || volatile
+		a.volatile = a.volatile || f.Volatile
 		if changed := settingFunctions[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
 			a.changeSetting(changed, false)
 		}
@@ -134,6 +135,7 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 
 func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 	a.noteAdvisoryLock(name)
+	a.needsPrimary = a.needsPrimary || a.frame != nil && primaryFunctions[name]
 	if (homeWriters[name] || homeReaders[name]) && strings.HasPrefix(name, "lo") { // a large object
 		a.reach |= reachesUnsharded
 	}

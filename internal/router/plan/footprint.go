@@ -97,6 +97,6 @@ func (p *Plan) footprint(keys *keySet, refusal error) footprint.Footprint {
 func (p *Plan) usesAnyKey(keys *keySet, refusal error) bool {
 	place := &p.placement
 	return refusal != nil && !errors.Is(refusal, errKeysApart) && !errors.Is(refusal, errKeyAwayFromHome) ||
-		p.Dynamic || place.everywhere || place.reach&(reachesAnyKey|writesCopies) != 0 ||
+		keys.padded && p.MayWrite() || p.Dynamic || place.everywhere || place.reach&(reachesAnyKey|writesCopies) != 0 ||
 		place.reach&reachesCallersKey != 0 && !keys.found
 }

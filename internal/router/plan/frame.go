@@ -29,6 +29,8 @@ type frame struct {
 	catchesExhaustion bool
 	// catchesRefusals is set if a handler would catch a shard's refusal of a write.
 	catchesRefusals bool
+	// ownSnapshots is set if each of its queries takes one.
+	ownSnapshots bool
 	// written is set for a body as its author wrote it, where a literal's type doesn't show.
 	written                 bool
 	opensCursor, usesCursor bool
@@ -63,6 +65,7 @@ func (a *analysis) functionFrame(function *catalog.Function) *frame {
 	f := newFrame(a, fmt.Sprintf("function %q", function.Name))
 	f.label, f.shadowsColumns, f.written = function.Name, function.Language == "plpgsql", true
 	f.dynamic = function.Language != "" && function.Language != "sql" && !f.shadowsColumns
+	f.ownSnapshots, f.volatile = function.Volatile, function.Volatile
 	path, role := f.names.searchPath, cmp.Or(function.Definer, f.names.role)
 	for _, setting := range function.Settings {
 		switch name, value, _ := strings.Cut(setting, "="); lowerASCII(name) {
@@ -108,6 +111,7 @@ func (f *frame) read(body string) *effects {
 	f.traceKeys()
 	f.readExecuted()
 	f.namedStatistics = cmp.Or(statisticsIn(body), f.namedStatistics)
+	f.sharesSnapshot = f.sharesSnapshot && !f.ownSnapshots
 	f.fetches = f.fetches || f.usesCursor && !f.opensCursor
 	if f.dynamic && f.catches { // rolling back would drop the locks that show what it read
 		f.refusal = cmp.Or(f.refusal, errDynamic)
@@ -161,6 +165,8 @@ func (f *frame) absorb(a *analysis) (confined []*seed) {
 	confined = a.confined()
 	a.checkShadows()
 	f.add(&a.effects)
+	f.writes = f.writes || a.plan.Writes
+	f.sharesSnapshot = f.sharesSnapshot || a.copyScans+len(a.needs) > 0
 	for _, n := range a.needs {
 		key := pendingKey{need: n}
 		if s := confined[n.slot]; s != nil {

@@ -28,6 +28,8 @@ type keySet struct {
 	shard  int    // of the first key
 	others []int  // of the keys elsewhere
 	rows   footprint.Footprint
+	// padded says that a key ends in a space, which a column with a limit of length may drop as it stores it.
+	padded bool
 	// hashes gets every key's, unless it is nil.
 	hashes []uint64
 
@@ -133,6 +135,7 @@ func (k *keySet) addValue(value []byte, e encoding, array bool) bool {
 			k.addHash(topology.HashKey(key[:]))
 		}
 	default:
+		k.padded = k.padded || e.key == catalog.TextKey && bytes.HasSuffix(value, []byte(" "))
 		k.addHash(topology.HashKey(value))
 	}
 	return true

@@ -15,7 +15,7 @@ type Pausing struct {
 	added [][2]int
 }
 
-// Pause rewrites a plain statement that writes, or a COPY TO. It returns nil for one that reads no rows.
+// Pause rewrites a plain statement that writes, or a COPY TO. It returns nil if it finds no place for the call.
 func Pause(sql string) *Pausing {
 	l := insertLayout{phrase: tokenize(sql)}
 	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
@@ -29,6 +29,27 @@ func Pause(sql string) *Pausing {
 			break
 		}
 	}
+	if l.modifiesInWith() {
+		return nil
+	}
+	return l.pauseWithin(first, end)
+}
+
+// ModifiesInWith reports whether a statement has a WITH query that writes. That runs even
+// if the rest finds no rows, and gives a SELECT its snapshot only as it runs.
+func ModifiesInWith(sql string) bool { return insertLayout{phrase: tokenize(sql)}.modifiesInWith() }
+
+func (l insertLayout) modifiesInWith() bool {
+	for i := range l.tokens {
+		if l.word(i-1) == "(" && l.word(i-2) != "copy" && slices.Contains([]string{"insert", "update", "delete", "merge"}, l.word(i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// pauseWithin adds the call to the statement or the query that a range of tokens holds.
+func (l insertLayout) pauseWithin(first, end int) *Pausing {
 	reads, where, table := false, 0, 0
 	for i := range l.outside(first, end) {
 		word := l.word(i)
@@ -49,9 +70,12 @@ func Pause(sql string) *Pausing {
 		}
 	}
 	if !reads {
+		if first, end = l.bracketedQuery(first, end); first < end {
+			return l.pauseWithin(first, end)
+		}
 		return nil
 	}
-	p, last := &Pausing{SQL: sql}, l.tokens[end-1].end
+	p, last := &Pausing{SQL: l.body}, l.tokens[end-1].end
 	switch {
 	case table > 0:
 		p.add(last, ") AS zoneproof_source WHERE "+pauseCondition+" ")
@@ -63,6 +87,26 @@ func Pause(sql string) *Pausing {
 		p.add(l.tokens[where].end, " "+pauseCondition+" AND (")
 	}
 	return p
+}
+
+// bracketedQuery returns what is inside the brackets of the query that gives a statement its rows, or an empty range.
+func (l insertLayout) bracketedQuery(first, end int) (int, int) {
+	for i, depth, opened := first, 0, 0; i < end; i++ {
+		switch word := l.word(i); {
+		case word == "(":
+			if depth++; depth == 1 {
+				opened = i
+			}
+		case word == ")":
+			isQuery := slices.Contains([]string{"(", "select", "table", "with"}, l.word(opened+1))
+			if depth--; depth == 0 && isQuery && l.word(opened-1) != "as" && l.word(opened-1) != "materialized" {
+				return opened + 1, i
+			}
+		case depth == 0 && l.word(i-1) != "." && (word == "select" || word == "values" || l.endsCondition(i)):
+			return 0, 0
+		}
+	}
+	return 0, 0
 }
 
 // endsCondition reports whether a token begins a clause that comes after WHERE.

@@ -172,6 +172,8 @@ type Plan struct {
 	arguments []constant
 	executed  []argument
 	placement placement
+	// codeMayWrite, needsPrimary and sharesSnapshot are for the methods in effects.go.
+	codeMayWrite, needsPrimary, sharesSnapshot bool
 	// addressesRows is set if it uses ctid, or anything else that has meaning only within one shard.
 	addressesRows bool
 	// asksType is set if it calls pg_typeof.

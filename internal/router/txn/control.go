@@ -21,6 +21,9 @@ func (co *Coordinator) setModes(modes plan.Modes) error {
 	if modes == (plan.Modes{}) {
 		return nil
 	}
+	if len(tx.parts) > 0 && (modes.ReadOnly == "off" || modes.Isolation == serializable) {
+		tx.OnPrimaries = true
+	}
 	if len(tx.parts) == 0 && len(tx.savepoints) == 0 {
 		tx.opening = overlay(tx.opening, modes)
 	} else if err := co.broadcastNow(modesPrefix + spellModes(modes)); err != nil {

@@ -136,11 +136,6 @@ func (t *trial) passed() bool {
 	return calm
 }
 
-// ReadsReplicas reports whether a statement that only reads may go to replicas, which make no cut.
-func (s *State) ReadsReplicas(alone bool) bool {
-	return s.settings.current.Replica && (alone || s.modes().ReadOnly == "on")
-}
-
 // Cut has shards take their snapshots, with requests that it may make several times. Each
 // must replace the snapshot of the one before, and each shard must get another request afterwards.
 func (co *Coordinator) Cut(shards []int, rows *footprint.Footprint, snapshot func(shard int) Request) error {
@@ -181,7 +176,7 @@ func (c *cutting) take() (round []*exchange, err error) {
 		}
 		var calm bool
 		calm, ordered = co.commits.compare(known, round)
-		broken := slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Broken })
+		broken := anyBroken(round)
 		if calm || cut.Stamp != 0 && ordered && !broken {
 			if err := co.confirmLookups(round); err != nil {
 				if unskipped := skipPaused(round); unskipped != nil {
@@ -201,6 +196,10 @@ func (c *cutting) take() (round []*exchange, err error) {
 			return nil, errNoCut
 		}
 	}
+}
+
+func anyBroken(round []*exchange) bool {
+	return slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Broken })
 }
 
 // hold has the parts of a round hold commits back, and returns the stamp for all.

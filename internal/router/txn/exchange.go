@@ -36,7 +36,10 @@ type part struct {
 	wrote bool
 	// hasSnapshot says that a statement has taken one.
 	hasSnapshot bool
-	visit       share.Visit
+	// tied is what the transaction's was when the part last answered.
+	tied    bool
+	portals replicaPortals
+	visit   share.Visit
 }
 
 func (p *part) close() {
@@ -106,6 +109,7 @@ func (co *Coordinator) prepareExchange(x *exchange, p *part, steps []wire.Step, 
 	if len(p.owed) > 0 {
 		x.request.Steps, p.owed = slices.Concat(p.owed, steps), nil
 	}
+	x.spareUnnamed()
 	for i := range steps {
 		x.ticket.Bytes += stepBytes(&steps[i])
 	}
@@ -140,6 +144,9 @@ func (x *exchange) start() {
 		return
 	}
 	if x.unsent = x.vouch(); x.unsent != nil {
+		return
+	}
+	if x.unsent = x.notePortals(); x.unsent != nil {
 		return
 	}
 	if x.outgrewReplica() {
@@ -189,7 +196,7 @@ func (x *exchange) finish() error {
 			x.start()
 			continue
 		}
-		if x.request.End != wire.Stay {
+		if x.part.tied = x.co.Tx.tied; x.request.End != wire.Stay {
 			x.part.close()
 		}
 		return err
@@ -287,14 +294,14 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 		return x.lose(alive, reason)
 	}
 	if !alive {
-		return false, pgmsg.ErrUnknownOutcome
+		return x.unresolved(reason)
 	}
 	answer := p.stream.Resolve(co.Interrupt.life, &x.ticket)
 	switch answer.Fate {
 	case wire.NotApplied:
 		return x.lose(true, errNeverCommitted)
 	case wire.Unknown:
-		return false, pgmsg.ErrUnknownOutcome
+		return x.unresolved(reason)
 	}
 	co.token.cover(p.shard, answer.Durable)
 	if !x.answered() && len(answer.Output) > 0 && x.restart() {
@@ -304,6 +311,14 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 		return false, pgmsg.ErrResultLost
 	}
 	return false, nil
+}
+
+// unresolved ends a commit whose fate is not known. If the transaction can't have written, it has none.
+func (x *exchange) unresolved(reason error) (again bool, err error) {
+	if co := x.co; !x.part.wrote && !x.has(wire.Writes|wire.DDL) && (!co.Tx.mayWrite || co.readOnlyForGood()) {
+		return x.lose(false, reason)
+	}
+	return false, pgmsg.ErrUnknownOutcome
 }
 
 func (x *exchange) mayHaveCommitted() bool {

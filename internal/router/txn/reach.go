@@ -22,7 +22,7 @@ type Reach struct {
 
 // ReachOf returns that of a routed statement.
 func ReachOf(p *plan.Plan, route *plan.Route) Reach {
-	changes := p.Writes || p.AnalyzesWrite() || p.Opaque || p.Dynamic || p.Kind == plan.DDL
+	changes := p.Opaque || p.MayWrite() && p.Kind != plan.Maintenance
 	return Reach{Footprint: route.Footprint, changes: changes, listed: route.Listed, hashes: route.Hashes, locks: p.MayLock(), defers: p.Defers()}
 }
 
@@ -66,8 +66,14 @@ func (k *stake) change(r *Reach, hash uint64) {
 	}
 }
 
-// ChangesKey notes the key of a row that a COPY stores.
-func (tx *transaction) ChangesKey(hash uint64) { tx.stake.keys.AddKeys(hash) }
+// ChangesKey notes the key of a row that a COPY stores. Zero stands for any.
+func (tx *transaction) ChangesKey(hash uint64) {
+	if hash == 0 {
+		tx.stake.keys.Add(&footprint.Everything, 0)
+	} else {
+		tx.stake.keys.AddKeys(hash)
+	}
+}
 
 // shares returns each shard's keys, if the transaction's name has no room for them.
 func (co *Coordinator) shares() map[int]footprint.Share {

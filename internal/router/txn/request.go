@@ -10,9 +10,8 @@ import (
 
 // Request is some steps of a statement, for one shard.
 type Request struct {
-	// Steps have the types of shard 0, unless OwnTypes is set. They are not changed.
-	Steps    []wire.Step
-	OwnTypes bool
+	// Steps have the types of shard 0. They are not changed.
+	Steps []wire.Step
 	// End is Stay unless the part is to end with the request. Last ends it afterwards, unless it has written.
 	End  wire.End
 	Last bool
@@ -47,17 +46,27 @@ type Fan struct {
 	// After is left out if the request fails.
 	Before func(shard int)
 	After  func(shard int) error
+	// Held, if set, has the rows that the requests must read on one cut.
+	Held *footprint.Footprint
 }
 
 // Run makes a fan's requests, and returns the first error.
 func (co *Coordinator) Run(f Fan) error {
+	if f.Held != nil {
+		return co.runHeld(f, f.Held)
+	}
+	return co.run(f, co.trial.add)
+}
+
+// run shows each exchange to a function before it starts.
+func (co *Coordinator) run(f Fan, see func(*exchange)) error {
 	if f.Width == nil {
 		f.Width = func() int { return MaxFanOut }
 	}
 	return co.fanOut(f.Shards, f.Width, func(shard int) (*exchange, error) {
 		x, err := co.exchangeFor(shard, f.Request(shard))
 		if err == nil {
-			co.trial.add(x)
+			see(x)
 		}
 		return x, err
 	}, func(x *exchange) error {
@@ -90,10 +99,8 @@ func (f *Fan) finish(x *exchange) error {
 }
 
 func (co *Coordinator) exchangeFor(shard int, r Request) (_ *exchange, err error) {
-	if !r.OwnTypes {
-		if r.Steps, err = co.stepsFor(shard, r.Steps); err != nil {
-			return nil, err
-		}
+	if r.Steps, err = co.stepsFor(shard, r.Steps); err != nil {
+		return nil, err
 	}
 	var p *part
 	if r.Outside {

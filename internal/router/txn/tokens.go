@@ -63,9 +63,9 @@ func (x *exchange) mayWrite() bool {
 		slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.Flags&wire.Writes != 0 })
 }
 
-// outgrewReplica reports whether the session has been given a newer token, or has asked for
+// outgrewReplica reports whether the session has been given a newer token, or has come to need
 // the primary, since its block began on a replica. The block must then leave that replica.
 func (x *exchange) outgrewReplica() bool {
 	co, p := x.co, x.part
-	return !x.opens && p.replica && p.stream.OnReplica() && (co.token.After(p.shard) > p.open.After || !co.settings.current.Replica)
+	return !x.opens && p.replica && p.stream.OnReplica() && (co.token.After(p.shard) > p.open.After || !co.settings.current.Replica || co.Tx.OnPrimaries)
 }

@@ -52,6 +52,10 @@ type transaction struct {
 	Deadline Deadline
 	// tied says that a statement may have left something on its backend that later ones need.
 	tied bool
+	// mayWrite says that some statement was not proved only to read, and OnPrimaries that no replica will do from now on.
+	mayWrite, OnPrimaries bool
+	// UnnamedOpen says that the client may yet read its unnamed portal on a shard.
+	UnnamedOpen bool
 	// Advisory says that it may hold advisory locks of its own.
 	Advisory bool
 	entries  earlyEntries
@@ -137,12 +141,10 @@ func (co *Coordinator) join(at *Place, whole bool) *part {
 	p := co.newPart(at.Shard, co.settings.committed)
 	p.open.Begin, p.open.Scope, p.open.Key = co.Tx.begin(), at.Scope, at.Key
 	p.owed = slices.Clone(co.Tx.setup)
-	if co.settings.current.Replica {
-		modes := co.modes()
-		lone := whole && !co.Tx.Explicit
+	if lone := whole && !co.Tx.Explicit; co.ReadsReplicas(lone) {
 		// A merge reads in pages, so a replica can fail it as it fails a block.
 		shunned := (!lone || at.Scope == wire.ManyShards) && co.fleet.Shunned(at.Shard)
-		p.replica = modes.Isolation != serializable && (lone || modes.ReadOnly == "on") && !shunned
+		p.replica = !shunned
 	}
 	co.Tx.parts = append(co.Tx.parts, p)
 	return p
@@ -189,13 +191,15 @@ func overlay(base, change plan.Modes) plan.Modes {
 }
 
 // modes are the transaction's, with the session's defaults filled in.
-func (s *State) modes() plan.Modes {
+func (s *State) modes() plan.Modes { return s.withDefaults(s.Tx.modes) }
+
+func (s *State) withDefaults(modes plan.Modes) plan.Modes {
 	given := s.settings.committed
 	return overlay(plan.Modes{
 		Isolation:  given.Get(setting.DefaultIsolation, "read committed"),
 		ReadOnly:   given.Get(setting.DefaultReadOnly, "off"),
 		Deferrable: given.Get(setting.DefaultDeferrable, "off"),
-	}, s.Tx.modes)
+	}, modes)
 }
 
 // Fail puts the transaction into the state that follows an error, and returns
@@ -240,6 +244,11 @@ func (tx *transaction) IsOpen(shard int) bool {
 
 // HasPart reports whether the transaction has gone to a shard, and not left it.
 func (tx *transaction) HasPart(shard int) bool { return tx.part(shard) != nil }
+
+// Only reports whether no statement of the transaction has gone, or is going, to any shard but one.
+func (tx *transaction) Only(shard int) bool {
+	return (!tx.started || tx.last == shard) && !slices.ContainsFunc(tx.parts, func(p *part) bool { return p.shard != shard })
+}
 
 // Untouched reports whether the transaction has no part at all.
 func (tx *transaction) Untouched() bool { return len(tx.parts) == 0 }

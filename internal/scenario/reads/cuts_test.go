@@ -1,0 +1,92 @@
+package reads
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const transfer = "UPDATE wallets SET v = v - 1 WHERE k = K0; UPDATE wallets SET v = v + 1 WHERE k = K1"
+
+// across runs a statement that a table's lock holds up on shard 1, while others commit one after another.
+func (s *stage) across(table, sql string, meanwhile ...string) string {
+	s.t.Helper()
+	c, locker := s.connect(0), s.beneath(s.Primary(1))
+	_, err := c.conn.Prepare(s.t.Context(), "", s.keys.Replace(sql), nil) // so that the router needs no description later
+	require.NoError(s.t, err)
+	locker.do("BEGIN", "LOCK "+table)
+	answer := c.send(sql)
+	locker.awaitBlocked(table)
+	s.must(meanwhile...)
+	locker.do("COMMIT")
+	return <-answer
+}
+
+func TestAStatementSeesOneState(t *testing.T) {
+	s := newStage(t)
+	s.table("wallets", "tills")
+
+	s.table("copied")
+	s.must("CREATE TABLE rates (id int PRIMARY KEY, rate int)", "SELECT zoneproof.reference_table('rates')", "INSERT INTO rates VALUES (1, 0)",
+		"CREATE FUNCTION current_rate() RETURNS int STABLE LANGUAGE sql AS 'SELECT rate FROM rates'",
+		"CREATE TABLE entries (k bigint NOT NULL, rate int DEFAULT current_rate())", "SELECT zoneproof.shard_table('entries', 'k')")
+
+	s.scene("a query in brackets", func(s *stage) {
+		for _, sql := range []string{
+			"INSERT INTO copied (SELECT k, v FROM wallets)", "INSERT INTO copied (k, v) ((TABLE wallets)) ON CONFLICT (k) DO NOTHING",
+		} {
+			s.must("DELETE FROM copied")
+			require.Equal(s.t, "INSERT 0 3", s.across("copied", sql, transfer), sql)
+			require.Equal(s.t, "0", s.must("SELECT sum(v) FROM copied"), sql)
+		}
+	})
+
+	s.scene("a default that reads a reference table", func(s *stage) {
+		const insert = "INSERT INTO entries (k) VALUES (K0), (K1)"
+		s.must(insert)
+		if got := s.across("entries", insert, "UPDATE rates SET rate = rate + 1"); got != notApplied {
+			require.Equal(s.t, "INSERT 0 2", got)
+		}
+		require.Equal(s.t, "0", s.must("SELECT sum(CASE WHEN k = K0 THEN rate ELSE -rate END) FROM entries"))
+		_, err := s.connect(0).conn.CopyFrom(s.t.Context(), strings.NewReader(s.keys.Replace("K0\nK1\n")), "COPY entries (k) FROM STDIN")
+		require.ErrorContains(s.t, err, refused)
+	})
+
+	s.scene("the steps of a query on replicas", func(s *stage) {
+		for _, begin := range []string{"", "BEGIN READ ONLY"} {
+			s.sumAcrossCommit(begin, [2]string{"wallets", "tills"})
+			s.sumAcrossCommit(begin, [2]string{"tills", "wallets"})
+		}
+	})
+}
+
+// sumAcrossCommit has replicas add up two tables, while a transfer between them commits on shard 1.
+func (s *stage) sumAcrossCommit(begin string, tables [2]string) {
+	const total = "SELECT (SELECT sum(v) FROM wallets) + (SELECT sum(v) FROM tills)"
+	replica := s.Replicas(1)[0]
+	reader := s.onReplica(routerBeside(replica), "tills", 1, "")
+	reader.do(total)
+	// The lock reaches the replicas, where it holds up one step until the commit.
+	writer := s.beneath(s.Primary(1), "BEGIN", "UPDATE "+tables[0]+" SET v = v - 1", "LOCK "+tables[1], "UPDATE "+tables[1]+" SET v = v + 1",
+		"SELECT pg_logical_emit_message(false, 'test', '', true)")
+	s.beneath(replica).awaitAnswer("SELECT count(*) FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation = '"+tables[1]+"'::regclass", "1")
+	if begin != "" {
+		reader.do(begin)
+	}
+	answer := reader.send(total)
+	seats := []*client{s.beneath(replica), s.beneath(s.Replicas(1)[1]), writer}
+	s.await("a step to wait", func() bool {
+		for _, seat := range seats {
+			if seat.do("SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'relation'") != "0" {
+				return true
+			}
+		}
+		return false
+	})
+	writer.do("COMMIT", "SELECT pg_logical_emit_message(false, 'test', '', true)")
+	if got := <-answer; got != notApplied || begin == "" {
+		require.Equal(s.t, "0", got)
+	}
+	reader.hangUp()
+}

@@ -1,0 +1,63 @@
+package reads
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyWhatCannotWriteOrLockGoesToAReplica(t *testing.T) {
+	s := newStage(t)
+	s.table("seats")
+	s.must(
+		`CREATE FUNCTION try_buy(key bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+			BEGIN UPDATE seats SET v = v + 1 WHERE k = key; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END $$`,
+		"CREATE FUNCTION looks_stable(key bigint) RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN try_buy(key); END'",
+		"CREATE FUNCTION buy_first(int, int) RETURNS boolean LANGUAGE sql AS 'SELECT try_buy(K1)'",
+		"CREATE OPERATOR ### (leftarg = int, rightarg = int, function = buy_first)",
+		"CREATE VIEW buying AS SELECT try_buy(K0)",
+		"CREATE FUNCTION only_reads(key bigint) RETURNS boolean STABLE LANGUAGE sql AS 'SELECT pg_is_in_recovery() FROM seats WHERE k = key'",
+		"CREATE FUNCTION try_lock() RETURNS boolean STABLE LANGUAGE sql AS 'SELECT pg_try_advisory_xact_lock(1)'")
+
+	s.scene("code that catches the refusal", func(s *stage) {
+		for _, sql := range []string{"SELECT try_buy(K1)", "SELECT looks_stable(K1)", "SELECT 1 ### 1", "SELECT * FROM buying"} {
+			c := s.onReplica(0, "seats", 1, "")
+			c.awaitAnswer("SELECT only_reads(K1)", "t")
+			require.Equal(s.t, "t", c.ask(sql), sql)
+		}
+		require.Equal(s.t, "4", s.must("SELECT sum(v) FROM seats"))
+	})
+
+	s.scene("an advisory lock", func(s *stage) {
+		s.connect(0, "BEGIN", "SET LOCAL zoneproof.idle_lock_timeout = 0", "SELECT pg_advisory_xact_lock(1)")
+		require.Equal(s.t, "f", s.onReplica(1, "seats", 0, "").ask("SELECT try_lock()"))
+		require.Equal(s.t, "f", s.onReplica(1, "seats", 0, "").do("BEGIN READ ONLY", "SELECT pg_try_advisory_xact_lock(1)"))
+		require.Equal(s.t, "f", s.onReplica(1, "seats", 0, "BEGIN READ ONLY").ask("SELECT pg_try_advisory_xact_lock(1)"), "the block moves")
+	})
+
+	s.scene("READ ONLY that ends", func(s *stage) {
+		for _, end := range []string{"RELEASE report", "ROLLBACK TO report"} {
+			c := s.onReplica(0, "seats", 2, "")
+			c.do("BEGIN", "SAVEPOINT report", "SET TRANSACTION READ ONLY", "SELECT v FROM seats WHERE k = K2", end)
+			require.Equal(s.t, "UPDATE 1", c.ask("UPDATE seats SET v = v + 1 WHERE k = K2"))
+			c.do("COMMIT")
+		}
+		c := s.onReplica(0, "seats", 0, "")
+		c.do("BEGIN READ ONLY", "SHOW work_mem", "SET TRANSACTION READ WRITE", "UPDATE seats SET v = 1 WHERE k = K0", "COMMIT")
+	})
+
+	s.scene("a read has no outcome to be unknown", func(s *stage) {
+		replicas := s.Replicas(1)
+		var answers []<-chan string
+		reads := []string{"SELECT v FROM seats WHERE k = K1", "SELECT only_reads(K1)", "BEGIN READ ONLY; SELECT v FROM seats WHERE k = K1; COMMIT"}
+		clients := []*client{s.connect(0, reads[0]), s.connect(0, reads[1]), s.connect(0, reads[2])}
+		s.Pause(replicas[0].Name, replicas[1].Name)
+		defer s.Resume(replicas[0].Name, replicas[1].Name)
+		for i, c := range clients {
+			answers = append(answers, c.send(reads[i]))
+		}
+		for i, answer := range answers {
+			require.Equal(s.t, notApplied, <-answer, reads[i])
+		}
+	})
+}
