@@ -184,14 +184,29 @@ func testResumedIndex(t *testing.T, f fixture) {
 		require.Eventually(t, func() bool { return reader.indexOn(key, "resumed") == "false "+columns }, patience, 10*time.Millisecond)
 		reader.must("INSERT INTO t (k) VALUES (KC), (KD) ON CONFLICT DO NOTHING") // it blocks no writes
 	}
-	start("KA", "(n)")
-	require.NoError(t, c.conn.CancelRequest(t.Context()))
-	c.await("error 57014", "ready I")
-	writer.must("ROLLBACK")
-	require.Equal(t, "true (n)", reader.indexOn("KB", "resumed"))
+	interrupt := func() {
+		require.NoError(t, c.conn.CancelRequest(t.Context()))
+		c.await("error 57014", "ready I")
+		writer.must("ROLLBACK")
+		require.Equal(t, "false", reader.must("SELECT indisvalid::text FROM pg_index WHERE indexrelid = 'resumed'::regclass"), "as in PostgreSQL")
+	}
+	for _, key := range []string{"KA", "KB"} {
+		start(key, "(n)")
+		interrupt()
+		c.must("DROP INDEX CONCURRENTLY resumed")
+		c.expectIndex("resumed", "")
+	}
+	start("KB", "(n)")
+	interrupt()
 	c.expect("CREATE INDEX CONCURRENTLY resumed ON t (s)", "CREATE INDEX", "ready I")
 	c.expectIndex("resumed", "true (s)")
-	c.must("DROP INDEX resumed")
+
+	writer.must("BEGIN;" + addTo("KB"))
+	c.send(query("DROP INDEX CONCURRENTLY resumed"))
+	require.Eventually(t, func() bool { return reader.indexOn("KB", "resumed") == "false (s)" }, patience, 10*time.Millisecond)
+	interrupt()
+	c.must("DROP INDEX CONCURRENTLY resumed")
+	c.expectIndex("resumed", "")
 
 	start("KB", "(n, s)")
 	killed := f.Kill("primary:1")

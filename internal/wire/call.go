@@ -31,6 +31,7 @@ type Call struct {
 	PruneEntries *PruneEntries `cbor:",omitempty"`
 	Statistics   *Statistics   `cbor:",omitempty"`
 	Waiting      *Waiting      `cbor:",omitempty"`
+	Client       *Client       `cbor:",omitempty"`
 	Aside        *Aside        `cbor:",omitempty"` // its answer has not passed the gate
 	Blocks       *GetBlocks    `cbor:",omitempty"` // its answer has not passed the gate
 }

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Waiting tells a node that a stream's transaction waits for a shard, and so is not idle.
 // If the stream has prepared its part, that is no orphan for a while yet. A zero Waiter takes this back.
 type Waiting struct {
@@ -7,12 +9,14 @@ type Waiting struct {
 	Waiter Waiter
 }
 
-// Waiter is a transaction with several parts, during one wait.
+// Waiter is a session with several streams, during one wait.
 type Waiter struct {
 	// Name is random, and not zero.
 	Name uint64
 	// Shards are those where it has a request outstanding.
 	Shards []int
+	// Doubled says that its session has two backends on some shard, whose PostgreSQL takes them for strangers.
+	Doubled bool `cbor:",omitempty"`
 }
 
 // GetBlocks asks a primary which Waiters wait there for each other's locks.
@@ -29,4 +33,14 @@ type Block struct {
 type Aside struct {
 	Stream StreamID
 	Back   bool
+}
+
+// Client tells any node what a stream's client is doing. Idleness belongs to the client, and
+// a stream sees only its own part of the work.
+type Client struct {
+	Stream StreamID
+	// Idle is how long ago it last made progress.
+	Idle time.Duration
+	// Stalled says that it has not read for its limit. The stream then counts as idle even if it waits for other shards.
+	Stalled bool
 }

@@ -105,6 +105,8 @@ func (j *job) enter() {
 		j.qualify(j) // again, since it may have waited long
 	case errors.Is(err, admission.ErrOverloaded):
 		j.refuse(wire.Overloaded, "the shard is overloaded")
+	case errors.Is(err, admission.ErrLockTimeout):
+		j.fail(lockTimeoutError)
 	case errors.Is(err, admission.ErrHeld):
 		j.refuseUnserved()
 	case !errors.Is(err, admission.ErrInterrupted):
@@ -128,11 +130,19 @@ func (j *job) ticket() admission.Ticket {
 	for i := range j.Steps {
 		// A SET or a SAVEPOINT says nothing of what follows, nor does one read of a batch.
 		if step := &j.Steps[i]; j.peer != nil && step.SQL != "" && step.Flags&wire.NoSnapshot == 0 {
-			ticket.Statement = shapeOf(step) ^ lockTimeoutOf(open, j.Steps[:i])
+			timeout := lockTimeoutOf(open, j.Steps[:i])
+			ticket.Statement, ticket.Timed = shapeOf(step)^timeout, timeout != 0
 			break
 		}
 	}
 	return ticket
+}
+
+var lockTimeoutError = newError("55P03", "canceling statement due to lock timeout", "")
+
+// timedOut tells a lock_timeout from NOWAIT, which has the same SQLSTATE.
+func (j *job) timedOut() bool {
+	return j.failure != nil && j.failure.Code == lockTimeoutError.Code && j.failure.Routine == "ProcessInterrupts"
 }
 
 // lockTimeoutOf identifies a stream's lock_timeout, which only PostgreSQL can apply. So a stream
@@ -140,7 +150,7 @@ func (j *job) ticket() admission.Ticket {
 func lockTimeoutOf(open *wire.Open, setup []wire.Step) (id uint64) {
 	const name = "lock_timeout"
 	for _, setting := range open.Settings {
-		if setting.Name == name {
+		if setting.Name == name && setting.Value != "0" {
 			id = maphash.String(hashSeed, setting.Value)
 		}
 	}

@@ -37,6 +37,8 @@ func (p *peer) onCall(life lifetimes, call *wire.Call) {
 			p.noteWaiting(call.Waiting)
 		case call.Resolve != nil && !p.outlastAttempt(life.link, call.Resolve.Tag):
 			answer.Unavailable = true
+		case call.Client != nil:
+			p.noteClient(call.Client)
 		case call.Aside != nil:
 			answer = p.place(call.Aside)
 		default:

@@ -1,15 +1,46 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/pulse"
+	"zoneproof/internal/wire"
 )
 
 const idlerInterval = 200 * time.Millisecond
+
+// idleness describes a wait for the client by a stream that holds a backend.
+type idleness struct {
+	since time.Time
+	pid   int
+	// reading says that the client is to read, not to send, and paused that the stream waits for other shards.
+	reading, paused bool
+	// stalled is the router's word that the client has stopped reading.
+	stalled bool
+}
+
+func (i idleness) overdue(limit time.Duration) bool {
+	return i.pid != 0 && (i.stalled || !i.paused && limit > 0 && time.Since(i.since) >= limit)
+}
+
+func (p *peer) noteClient(client *wire.Client) {
+	st := p.stream(client.Stream)
+	if st == nil {
+		return
+	}
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.idle.pid == 0 {
+		return
+	}
+	if st.idle.stalled = client.Stalled; time.Since(st.idle.since) > client.Idle {
+		st.idle.since = time.Now().Add(-client.Idle)
+	}
+}
 
 // watchIdlers rolls back each transaction that waits too long for its client,
 // to send or to read, while it blocks another by a lock. One whose client has
@@ -27,7 +58,7 @@ func (s *Server) abortIdlers() error {
 	for _, st := range s.streams() {
 		st.mu.Lock()
 		st.abortIfDeposedLocked() // for a right that came and went unseen by follow
-		if limit := st.open.IdleLockTimeout; limit > 0 && st.idle.pid != 0 && time.Since(st.idle.since) >= limit {
+		if st.idle.overdue(st.open.IdleLockTimeout) {
 			overdue[st] = st.idle
 		}
 		st.mu.Unlock()
@@ -49,12 +80,13 @@ func (s *Server) abortIdlers() error {
 	waiting := s.door.Waiting()
 	for st, idle := range overdue {
 		st.mu.Lock()
-		if waiting > 0 && idle.reading && st.idle == idle {
+		if waiting > 0 && (idle.reading || idle.stalled) && st.idle == idle {
 			blocking[idle.pid] = true
 			waiting--
 		}
 		if blocking[idle.pid] && st.idle == idle {
-			st.abortLocked(fmt.Sprintf("the transaction was idle for %s while it blocked another (see zoneproof.idle_lock_timeout)", st.open.IdleLockTimeout))
+			st.abortLocked(fmt.Sprintf("the transaction was idle for %s while it blocked another (see zoneproof.idle_lock_timeout)",
+				cmp.Or(st.open.IdleLockTimeout, time.Since(idle.since).Round(time.Second))))
 		}
 		st.mu.Unlock()
 	}

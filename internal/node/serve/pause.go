@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -123,9 +124,11 @@ func (j *job) ask(p *parcel, idle bool) (goOn bool) {
 		j.waitForClient(false, answered)
 	}
 	for j.aborted == "" && !answered() {
+		j.idle = idleness{since: time.Now(), pid: j.backend.PID(), paused: true}
 		j.mu.Unlock()
 		<-j.wake
 		j.mu.Lock()
+		j.idle = idleness{}
 	}
 	switch {
 	case j.aborted != "":

@@ -71,14 +71,6 @@ type stream struct {
 	timing
 }
 
-// idleness describes a wait for the client by a stream that holds a backend.
-type idleness struct {
-	since time.Time
-	pid   int
-	// reading says that the client is to read, not to send.
-	reading bool
-}
-
 func newStream(s *Server, p *peer, first *wire.Request) *stream {
 	return &stream{peer: p, server: s, id: first.Stream, open: first.Open, came: time.Now(), wake: make(chan struct{}, 1)}
 }

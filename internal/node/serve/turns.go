@@ -17,7 +17,9 @@ func (st *stream) runInTurn(j *job) {
 	case !j.first:
 		st.place.Run(0, nil)
 	}
-	j.runTimed()
+	if j.runTimed(); j.first && st.place != nil && j.timedOut() {
+		st.place.TimedOut()
+	}
 }
 
 func turnOf(j *job) uint64 {

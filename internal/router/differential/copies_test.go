@@ -15,9 +15,9 @@ func testOddReferenceTables(t *testing.T, s servers) {
 	c.must(`CREATE TABLE allowed (id int); INSERT INTO allowed VALUES (1);
 		CREATE FUNCTION is_allowed(n int) RETURNS bool LANGUAGE sql AS 'SELECT n IN (SELECT id FROM public.allowed)';
 		CREATE TABLE checked (id int CHECK (is_allowed(id))); SELECT zoneproof.reference_table('checked');
-		CREATE TYPE page AS (body xml[]); CREATE TABLE pages (p page); CREATE TABLE papers (body xml)`)
+		CREATE TYPE page AS (body xml[]); CREATE TABLE pages (p page); CREATE TABLE papers (body xml); CREATE TABLE blank ()`)
 	c.refused("INSERT INTO checked VALUES (1)", "ALTER TABLE checked ADD body xml", "ALTER TABLE checked DROP id",
-		"SELECT zoneproof.reference_table('pages')", "SELECT zoneproof.reference_table('papers')")
+		"SELECT zoneproof.reference_table('pages')", "SELECT zoneproof.reference_table('papers')", "SELECT zoneproof.reference_table('blank')")
 	assert.Equal(t, "23514", c.do(request{sql: "INSERT INTO checked VALUES (2)"}).Code)
 
 	w := s.twins(t, "public")

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"slices"
 
 	"zoneproof/internal/pgsql"
@@ -13,13 +14,19 @@ import (
 const (
 	codeDuplicateRelation = "42P07"
 	codeUndefinedObject   = "42704"
+	// A statement that ends with unfinished leaves an invalid index behind: see zoneproof.leave_unfinished.
+	unfinished     = "\n-- zoneproof: unfinished"
+	codeUnfinished = "ZP0I1"
 	// maxResumes bounds how often one statement starts over for shards that fail over.
 	maxResumes = 3
 )
 
+var errUnfinishedIndex error = pgmsg.NewError(codeDuplicateRelation, "a shard has an unfinished index of this name: run the statement again")
+
 // indexing is CREATE INDEX or DROP INDEX CONCURRENTLY. No transaction can hold either,
 // so each does only what the shards' catalogs show to be left, and can be resumed.
-// Shard 0, whose catalogs clients read, has a valid index only while all shards do.
+// Shard 0, whose catalogs clients read, has a valid index only while all shards do, and an
+// invalid one while only some do. So an interruption leaves what it would in PostgreSQL.
 type indexing struct {
 	s    *Session
 	plan *plan.Plan
@@ -33,7 +40,8 @@ type indexing struct {
 type indexState struct {
 	name, definition string
 	// leftover is set for an index of the right table, and valid unless it is an unfinished index.
-	leftover, valid bool
+	// One that is built is valid, or waits only for the other shards.
+	leftover, valid, built bool
 }
 
 func (s *Session) runConcurrently(p *plan.Plan, at *txn.Place, steps []wire.Step) (err error) {
@@ -63,14 +71,23 @@ func (x *indexing) drop() error {
 	if err != nil {
 		return err
 	}
-	having := where(x.at.Shards, func(shard int) bool { return states[shard].name != "" })
-	if len(having) == 0 {
-		having = []int{0} // which words the error or the notice
+	others := where(x.at.Shards[1:], func(shard int) bool { return states[shard].name != "" })
+	if len(others) == 0 {
+		return x.run([]int{0}, x.sql, nil) // which also words the error or the notice
 	}
-	if err := x.run(having[:1], x.sql, nil); err != nil {
+	if states[0].name != "" {
+		err = x.run([]int{0}, x.sql+unfinished, nil)
+	}
+	if err == nil {
+		return x.run(others, x.sql, nil)
+	}
+	if pgmsg.AsPgError(err).Code != codeUnfinished {
 		return err
 	}
-	return x.run(having[1:], x.sql, nil)
+	if err := x.run(others, x.sql, nil); err != nil {
+		return err
+	}
+	return x.run([]int{0}, x.sql, nil)
 }
 
 func (x *indexing) create() error {
@@ -81,16 +98,41 @@ func (x *indexing) create() error {
 	if taken {
 		return x.run([]int{0}, sql, nil) // for its error or its notice
 	}
-	if err = x.buildOthers(sql); err == nil {
-		err = x.rebuild([]int{0}, sql)
-	}
-	switch {
+	switch err = x.build(sql); {
 	case err == nil && x.plan.Concurrent().Watched:
 		x.announce()
 	case err != nil && isIndexsFault(err):
-		_ = x.clear(x.at.Shards) // the next attempt clears what this one can't
+		_ = x.clearAll() // the next attempt clears what this one can't
 	}
 	return err
+}
+
+// build begins and ends on shard 0.
+func (x *indexing) build(sql string) error {
+	if len(x.at.Shards) == 1 {
+		return x.rebuild(x.at.Shards, sql)
+	}
+	states, err := x.survey([]int{0})
+	if err == nil && !states[0].built {
+		if err = x.clearAll(); err == nil {
+			err = x.rebuild([]int{0}, sql+unfinished)
+		}
+	}
+	if err == nil {
+		err = x.buildOthers(sql)
+	}
+	if err == nil {
+		states, err = x.survey(x.at.Shards[:2])
+	}
+	switch {
+	case err != nil:
+		return err
+	case states[0].definition != states[1].definition: // an earlier attempt was for another index
+		return cmp.Or(x.clearAll(), errUnfinishedIndex)
+	case states[0].valid:
+		return nil
+	}
+	return x.run([]int{0}, "SELECT zoneproof.finish_index("+pgsql.Literal(states[0].name)+")", new(pgmsg.Answers))
 }
 
 // isIndexsFault is true of the errors that would only come again if the build were resumed.
@@ -146,8 +188,8 @@ func (x *indexing) rebuild(shards []int, sql string) error {
 		return err
 	}
 	states, err := x.survey(shards)
-	if err == nil && slices.ContainsFunc(shards, func(shard int) bool { return !states[shard].valid || !states[shard].leftover }) {
-		return pgmsg.NewError(codeDuplicateRelation, "a shard has an unfinished index of this name: run the statement again") // IF NOT EXISTS passed over it
+	if err == nil && slices.ContainsFunc(shards, func(shard int) bool { return !states[shard].built || !states[shard].leftover }) {
+		return errUnfinishedIndex // IF NOT EXISTS passed over it
 	}
 	return err
 }
@@ -160,6 +202,13 @@ func (x *indexing) clear(shards []int) error {
 		return err
 	}
 	return x.run(having, "DROP INDEX CONCURRENTLY IF EXISTS "+states[having[0]].name, new(pgmsg.Answers))
+}
+
+func (x *indexing) clearAll() error {
+	if err := x.clear(x.at.Shards[1:]); err != nil {
+		return err
+	}
+	return x.clear([]int{0})
 }
 
 // announce raises the catalog's version. If it can't, the next DDL has the same effect.
@@ -201,7 +250,8 @@ func (x *indexing) survey(shards []int) (map[int]indexState, error) {
 		return nil, nil
 	}
 	v := &indexSurvey{states: map[int]indexState{}, spread: x.spread(shards, `
-		SELECT c.oid::pg_catalog.regclass, pg_catalog.pg_get_indexdef(c.oid), i.indrelid OPERATOR(pg_catalog.=) `+x.relation()+`, i.indisvalid
+		SELECT c.oid::pg_catalog.regclass, pg_catalog.pg_get_indexdef(c.oid), i.indrelid OPERATOR(pg_catalog.=) `+x.relation()+`,
+			i.indisvalid, i.indisvalid OR i.indisready AND i.indcheckxmin
 		FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid WHERE `+x.condition)}
 	v.sink = v
 	return v.states, v.run()
@@ -209,7 +259,10 @@ func (x *indexing) survey(shards []int) (map[int]indexState, error) {
 
 func (v *indexSurvey) Take(m pgmsg.Message, _ bool) {
 	for _, row := range (pgmsg.Answers{m}).Rows() {
-		v.states[v.shard] = indexState{name: string(row[0]), definition: string(row[1]), leftover: string(row[2]) == "t", valid: string(row[3]) != "f"}
+		v.states[v.shard] = indexState{
+			name: string(row[0]), definition: string(row[1]),
+			leftover: string(row[2]) == "t", valid: string(row[3]) != "f", built: string(row[4]) == "t",
+		}
 	}
 }
 

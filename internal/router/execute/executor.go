@@ -4,6 +4,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
 )
 
 // executor runs one kind of portal, and writes its rows and its tag to the client.
@@ -104,6 +105,10 @@ func acrossShards(p *plan.Plan) executor {
 		return bulk((*Session).buildIndex)
 	case p.Concurrent() != nil:
 		return bulk((*Session).runConcurrently)
+	case p.LocksOwnTables():
+		return bulk(func(s *Session, p *plan.Plan, at *txn.Place, steps []wire.Step) error {
+			return s.GivingWay(func() error { return s.spread(p, at, steps) })
+		})
 	case p.Copy() == nil:
 		return new(scatter)
 	case p.Copy().From:

@@ -82,7 +82,16 @@ func (s *Session) buildIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) err
 	if open[0].Op == wire.Bind {
 		open[0].Values = pgmsg.BindValues(nil, formats)
 	}
+	// Starting over would change the schema again, and so make another build start over too.
 	now := *at
-	now.Catalog = s.Catalog()
-	return s.spread(p, &now, open)
+	for now.Catalog = s.Catalog(); ; {
+		tried := now.Catalog.Version
+		err := s.spread(p, &now, open)
+		if !txn.IsStale(err) {
+			return err
+		}
+		if now.Catalog = s.fleet.CatalogAfter(s.Interrupt.Ctx, 0, tried); now.Catalog.Version == tried {
+			return err
+		}
+	}
 }

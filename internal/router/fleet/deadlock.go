@@ -12,8 +12,8 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// A deadlock across shards is a cycle that no one PostgreSQL can see. Each transaction
-// with several parts looks for one while it waits: it gives its parts a random name,
+// A deadlock across shards is a cycle that no one PostgreSQL can see. Each session
+// with several streams looks for one while it waits: it gives them a random name,
 // and follows those that block it from shard to shard. Of a cycle's members, only the
 // one with the highest name gives way, so routers need not agree on anything.
 
@@ -21,6 +21,7 @@ import (
 type blockedOn struct {
 	shard       int
 	blocked, by uint64
+	doubled     bool
 }
 
 // search is one transaction's look at the waits.
@@ -54,13 +55,13 @@ func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval tim
 	}
 }
 
-// findCycle leaves a cycle within one shard to its PostgreSQL.
+// findCycle leaves a cycle within one shard to its PostgreSQL, if that can see it.
 func (f *Fleet) findCycle(ctx context.Context, parts []*Stream, name uint64, patience time.Duration) []blockedOn {
 	s := &search{fleet: f, self: announce(ctx, parts, name, patience), known: map[int][]wire.Block{}, seen: map[uint64]bool{}}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	cycle := s.follow(ctx, s.self)
-	if !slices.ContainsFunc(cycle, func(b blockedOn) bool { return b.shard != cycle[0].shard }) {
+	if !slices.ContainsFunc(cycle, func(b blockedOn) bool { return b.shard != cycle[0].shard || b.doubled }) {
 		return nil
 	}
 	return cycle
@@ -74,6 +75,7 @@ func announce(ctx context.Context, parts []*Stream, name uint64, patience time.D
 	self, lost := wire.Waiter{Name: name}, false
 	ids := make([]wire.StreamID, len(parts))
 	for i, part := range parts {
+		self.Doubled = self.Doubled || slices.ContainsFunc(parts[:i], func(other *Stream) bool { return other.Shard() == part.Shard() })
 		part.link.mu.Lock()
 		lost = lost || part.link.ended || part.epoch < part.link.shard.view.Load().epoch
 		if ids[i] = part.id; part.outstanding {
@@ -100,7 +102,7 @@ func (s *search) follow(ctx context.Context, from wire.Waiter) []blockedOn {
 	s.seen[from.Name] = true
 	for _, shard := range from.Shards {
 		for _, block := range s.blocksOn(ctx, shard) {
-			step := blockedOn{shard, block.Blocked, block.By.Name}
+			step := blockedOn{shard, block.Blocked, block.By.Name, block.By.Doubled}
 			switch {
 			case step.blocked != from.Name:
 			case step.by == s.self.Name:

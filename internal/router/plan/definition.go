@@ -71,7 +71,7 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 		return nil, err
 	}
 	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
-		return &Plan{Kind: Maintenance, placement: placement{everywhere: true}}, nil
+		return &Plan{Kind: Maintenance, placement: placement{everywhere: true, ownTables: locksOwnTables(n, stmt)}}, nil
 	}
 	plan := ddlPlan()
 	plan.placement.refusal = checkCodeOfDefinition(n, stmt)

@@ -96,6 +96,8 @@ type placement struct {
 	tables   footprint.Tables
 	// locks is set if its code may lock a table, or is unknown.
 	locks bool
+	// ownTables is for LocksOwnTables.
+	ownTables bool
 
 	copy       *Copy
 	division   *division

@@ -59,7 +59,7 @@ func (s *session) dropRound() {
 	s.Interrupt.Unwatch()
 	small := cap(s.commands) <= maxPooledCommands && max(cap(s.bodies), s.Bytes()) <= maxPooledBytes
 	if small && len(s.commands) == 0 {
-		s.Out.Client = nil
+		s.Release()
 		rounds.Put(s.round)
 	}
 	s.round, s.Work = nil, nil

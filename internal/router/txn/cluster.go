@@ -38,6 +38,7 @@ type Stream interface {
 	Upload(data []byte, end wire.UploadEnd)
 	ReceiveMore(ctx context.Context) (data []byte, ok bool)
 	OnReplica() bool
+	TellOfClient(idle time.Duration, stalled bool)
 	Err() error
 	Cancel()
 	Close()

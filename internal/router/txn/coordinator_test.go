@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
@@ -67,6 +68,8 @@ type fakeStream struct {
 func (s *fakeStream) OnReplica() bool { return false }
 func (s *fakeStream) Err() error      { return nil }
 func (s *fakeStream) Close()          {}
+
+func (s *fakeStream) TellOfClient(time.Duration, bool) {}
 
 func (s *fakeStream) Send(r *wire.Request) error {
 	var words []string

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,47 +26,78 @@ var errDeadlock = &pgconn.PgError{
 	Detail: "Transactions waited for each other's locks on several shards.", Hint: "Retry the transaction.",
 }
 
-// listen is Receive on one of the transaction's streams. No search can follow a wait
+// listen is Receive on one of the session's streams. No search can follow a wait
 // on a replica, so during one the other parts count as idle, which breaks any cycle.
 func (co *Coordinator) listen(ctx context.Context, stream Stream) (wire.Reply, error) {
-	if len(co.Tx.parts) > 1 && !stream.OnReplica() {
-		defer co.watchLocks()()
+	defer co.noteProgress()
+	if !stream.OnReplica() {
+		defer co.watchWait(stream)()
 	}
 	return stream.Receive(ctx)
 }
 
-// watchLocks cancels the running statement if it must give way in a deadlock, until stop is called.
+// watchLocks surrounds a wait for one of the transaction's parts.
 func (co *Coordinator) watchLocks() (stop func()) {
+	end := co.watchWait(nil)
+	return func() {
+		end()
+		co.noteProgress()
+	}
+}
+
+// watchWait surrounds a wait for a stream, which need not be one of the transaction's.
+// It cancels the running statement if that must give way in a deadlock.
+func (co *Coordinator) watchWait(awaited Stream) (stop func()) {
 	if co.preparing {
 		return func() {}
 	}
-	return co.watchEvery(lockInterval)
+	return co.watchEvery(lockInterval, awaited)
 }
 
-// watchPrepares is one watchLocks for all the waits of a commit across shards. It goes on speaking for the
+// watchPrepares is one watchWait for all the waits of a commit across shards. It goes on speaking for the
 // parts that are prepared, so they are not taken for orphans, and a cycle through them is found.
 func (co *Coordinator) watchPrepares() (stop func()) {
 	co.preparing = true
-	end := co.watchEvery(preparingInterval)
+	end := co.watchEvery(preparingInterval, nil)
 	return func() {
 		co.preparing = false
 		end()
 	}
 }
 
-func (co *Coordinator) watchEvery(interval time.Duration) (stop func()) {
-	parts := make([]Stream, 0, len(co.Tx.parts))
-	for _, p := range co.Tx.parts {
-		if p.stream != nil && !p.stream.OnReplica() {
-			parts = append(parts, p.stream)
+// streamsBeside returns an awaited stream, if there is one, and all the session's others on primaries.
+func (co *Coordinator) streamsBeside(awaited Stream) (streams []Stream) {
+	add := func(p *part) {
+		if p != nil && p.stream != nil && p.stream != awaited && !p.stream.OnReplica() {
+			streams = append(streams, p.stream)
 		}
 	}
-	if len(parts) < 2 && !co.preparing {
+	for _, p := range co.Tx.parts {
+		add(p)
+	}
+	add(co.locks)
+	// Other sessions leave a cycle to its highest name, so a stream that may have one must go on searching.
+	if awaited != nil && (len(streams) > 0 || slices.Contains(co.watched, awaited)) {
+		streams = append(streams, awaited)
+	}
+	co.watched = streams
+	return streams
+}
+
+// intervalWithin shortens an interval until it fits several times into a limit of idleness.
+func intervalWithin(interval, limit time.Duration) time.Duration {
+	if limit > 0 {
+		return min(interval, max(limit/4, minLockInterval))
+	}
+	return interval
+}
+
+func (co *Coordinator) watchEvery(interval time.Duration, awaited Stream) (stop func()) {
+	parts := co.streamsBeside(awaited)
+	if len(parts) == 0 {
 		return func() {}
 	}
-	if limit := co.settings.current.IdleLockTimeout; limit > 0 {
-		interval = min(interval, max(limit/4, minLockInterval))
-	}
+	interval = intervalWithin(interval, co.settings.current.IdleLockTimeout)
 	ctx, end := context.WithCancel(context.Background())
 	cancel := co.Interrupt.cancel
 	timer := time.AfterFunc(interval, func() {

@@ -34,6 +34,10 @@ type State struct {
 	Tx        transaction
 	// locks is the part that holds the session's advisory locks, or nil.
 	locks *part
+	// presence is nil until it has had several parts.
+	presence *presence
+	// watched are the streams to which the last search for deadlocks may have given a name.
+	watched []Stream
 
 	// Activity is the session's row of pg_stat_activity, or nil.
 	Activity *activity.Session
@@ -64,12 +68,17 @@ type Work struct {
 	batch   batch
 	// preparing says that watchPrepares is under way.
 	preparing bool
+	peer      watchedPeer
 }
 
 // Reset makes it ready for a client, and keeps its buffers.
 func (w *Work) Reset(client pgmsg.Peer) {
-	w.Waiting, w.Out = waiting{}, pgmsg.Output{Client: client, Buffer: w.Out.Buffer[:0]}
+	w.peer = watchedPeer{Peer: client}
+	w.Waiting, w.Out = waiting{}, pgmsg.Output{Client: &w.peer, Buffer: w.Out.Buffer[:0]}
 }
+
+// Release lets go of the client, for a pool.
+func (w *Work) Release() { w.peer, w.Out.Client = watchedPeer{}, nil }
 
 // Bytes is the size of its largest buffer.
 func (w *Work) Bytes() int { return max(cap(w.Out.Buffer), cap(w.batch.local)) }

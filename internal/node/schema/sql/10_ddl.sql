@@ -99,8 +99,10 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
-    IF zoneproof.is_superuser() OR zoneproof.maintains_indexes(tg_tag, callers) THEN
+    IF zoneproof.is_superuser() THEN
         RETURN;
+    ELSIF zoneproof.maintains_indexes(tg_tag, callers) THEN
+        PERFORM zoneproof.leave_unfinished(tg_tag);
     ELSIF callers = '' OR zoneproof.note_block_ddl(callers) THEN
         PERFORM zoneproof.repair_tables();
     END IF;

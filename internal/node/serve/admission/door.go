@@ -64,6 +64,13 @@ func (p *Place) Rest() {
 	p.door.core.rest(p.door.lock(), &p.stream)
 }
 
+// TimedOut says that the stream's first request has failed for its lock_timeout.
+func (p *Place) TimedOut() {
+	p.door.lock()
+	defer p.door.unlock()
+	p.door.core.timedOut(&p.stream)
+}
+
 // Leave gives the place back, after the backend.
 func (p *Place) Leave() {
 	defer p.door.unlock()

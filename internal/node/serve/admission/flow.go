@@ -23,6 +23,8 @@ type stream struct {
 	row           *row
 	// admitted is the dispatch that gave it a backend.
 	admitted uint64
+	// started is when its last request went to PostgreSQL.
+	started time.Time
 	// inFlow orders it by age while it is queued. alarm is its deadline then, and later
 	// the time at which it turns slow.
 	inFlow, alarm entry[*stream]
@@ -69,11 +71,26 @@ type flow struct {
 	// pace is the usual time between admissions while it has waiters, and moved the last.
 	pace  time.Duration
 	moved time.Time
+	// flowed is when one of its requests last ended quickly. Stuck says that a Timed
+	// one has turned slow with no such end meanwhile.
+	flowed time.Time
+	stuck  bool
+}
+
+// noteEnd takes the end of a stream's request.
+func (f *flow) noteEnd(now time.Time, st *stream) {
+	if st.state == running && !st.slow {
+		f.flowed, f.stuck = now, false
+	}
 }
 
 // hasRoom limits a flow by what it has in PostgreSQL. Streams that wait for their
-// clients take no part in the fight for a row, so they don't count.
+// clients take no part in the fight for a row, so they don't count. A flow
+// that is stuck has no fight either, and its waiters' timeouts must start to run.
 func (f *flow) hasRoom() bool {
+	if f.stuck {
+		return true
+	}
 	switch f.class.kind {
 	case Unkeyed:
 		return true

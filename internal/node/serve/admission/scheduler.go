@@ -82,6 +82,7 @@ func (s *scheduler) arrive(now time.Time, st *stream) {
 
 // rest says that a stream has begun to wait for its client.
 func (s *scheduler) rest(now time.Time, st *stream) {
+	st.flow.noteEnd(now, st)
 	s.leaveRow(now, st)
 	s.move(st, resting, now.Add(slowAfter))
 	s.step(now)
@@ -89,6 +90,7 @@ func (s *scheduler) rest(now time.Time, st *stream) {
 
 // leave says that a stream is over, and has given back its backend.
 func (s *scheduler) leave(now time.Time, st *stream) {
+	st.flow.noteEnd(now, st)
 	s.leaveRow(now, st)
 	s.remove(st)
 	if st.admitted <= s.watchedTo {
@@ -96,6 +98,15 @@ func (s *scheduler) leave(now time.Time, st *stream) {
 	}
 	s.returned, st.flow.class.ended = now, now
 	s.step(now)
+}
+
+// timedOut says that a stream's first request has waited for a lock for its lock_timeout. Those that have
+// been queued behind it for all that time, for want of backends for its key, have used up theirs too.
+func (s *scheduler) timedOut(st *stream) {
+	f := st.flow
+	for f.stuck && f.class.kind != Unkeyed && f.class.kind != FanOut && len(f.waiters) > 0 && !f.waiters.first().at.After(st.started) {
+		s.refuse(f.waiters.first().value, ErrLockTimeout)
+	}
 }
 
 // interrupt ends a stream's wait, if it still has one.
@@ -171,6 +182,9 @@ func (s *scheduler) ring(now time.Time) {
 		st.slow, st.slotted = true, false
 		s.count(st, 1)
 		s.alarms.drop(&st.alarm)
+		if f := st.flow; st.Timed && st.state == running && !f.flowed.After(st.started) {
+			f.stuck = true
+		}
 		st.flow.file()
 	}
 }
@@ -253,7 +267,7 @@ func (s *scheduler) mayWrite(now time.Time) bool {
 func (s *scheduler) start(now time.Time, st *stream, slotted bool) {
 	s.count(st, -1)
 	st.state = outside
-	st.slotted = slotted
+	st.slotted, st.started = slotted, now
 	s.move(st, running, now.Add(slowAfter))
 	st.decide(nil)
 }

@@ -16,6 +16,7 @@ import (
 var (
 	ErrOverloaded  = errors.New("no backend came free in time")
 	ErrHeld        = errors.New("new transactions are being held")
+	ErrLockTimeout = errors.New("it queued for its lock_timeout behind streams that waited for a lock")
 	ErrInterrupted = errors.New("the wait for a backend was interrupted")
 )
 
@@ -55,6 +56,8 @@ type Ticket struct {
 	Joins bool
 	// MayWrite says that it is subject to the pause between writes.
 	MayWrite bool
+	// Timed says that it has a lock_timeout, which runs only in PostgreSQL.
+	Timed bool
 	// Waited is its age so far, and Patience how much longer it may wait.
 	Waited, Patience time.Duration
 	// Bytes is the memory that it holds meanwhile.

@@ -1,0 +1,33 @@
+-- Clients read shard 0's catalogs, so an index that only some shards have must show there, as invalid.
+
+-- Keeps an index on shard 0 invalid while a router builds or drops it on the others. This runs in
+-- the statement's last transaction. No concurrent build sets indcheckxmin, so that marks a whole one.
+CREATE OR REPLACE FUNCTION zoneproof.leave_unfinished(tag text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_query() !~ '\n-- zoneproof: unfinished$' OR zoneproof.is_author() THEN
+        RETURN;
+    ELSIF tag = 'DROP INDEX' THEN
+        RAISE SQLSTATE 'ZP0I1' USING MESSAGE = 'the index is left for a later DROP INDEX';
+    END IF;
+    UPDATE pg_index SET indisvalid = false, indcheckxmin = true
+    FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE INDEX' AND indexrelid = objid AND indisvalid;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.finish_index(target regclass) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    indexed regclass := (SELECT indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid
+        WHERE indexrelid = target AND pg_has_role(session_user, relowner, 'USAGE'));
+BEGIN
+    IF indexed IS NULL THEN
+        RAISE insufficient_privilege USING MESSAGE = format('must be owner of index %s', target);
+    END IF;
+    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
+    UPDATE pg_index SET indisvalid = true, indcheckxmin = indisvalid AND indcheckxmin
+    WHERE indexrelid = target AND indisready AND (indisvalid OR indcheckxmin);
+    IF NOT FOUND THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('index %s is not built', target);
+    END IF;
+    UPDATE pg_class SET relhasindex = true WHERE oid = indexed; -- so that its queries are planned again
+END $$;

@@ -1,0 +1,26 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// locksOwnTables reports whether maintenance may shut readers out of the system catalogs or a shard's own tables.
+func locksOwnTables(n names, stmt proto.Message) bool {
+	switch stmt := stmt.(type) {
+	case *pg.ReindexStmt:
+		return stmt.GetKind() != pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA
+	case *pg.VacuumStmt:
+		full := slices.ContainsFunc(stmt.GetOptions(), func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "full" })
+		return full && (len(stmt.GetRels()) == 0 || slices.ContainsFunc(stmt.GetRels(), func(rel *pg.Node) bool {
+			table, _ := n.relation(rel.GetVacuumRelation().GetRelation())
+			return table == nil
+		}))
+	}
+	return false
+}
+
+// LocksOwnTables reports whether Maintenance may shut a node's own statements out of the tables that they need.
+func (p *Plan) LocksOwnTables() bool { return p.placement.ownTables }

@@ -1,0 +1,93 @@
+package txn
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/router/pgmsg"
+)
+
+// presence tells the nodes of a transaction's parts what its client is doing. A node sees only
+// one part, which may have nothing to do while the client is busy with another, and which may
+// be exempt from idleness, for its turn to come, while the client has stopped reading.
+type presence struct {
+	mu      sync.Mutex
+	streams []Stream
+	limit   time.Duration
+	// progressed is when the client last got a shard's reply or took some output. Untold says that the nodes don't know.
+	progressed time.Time
+	untold     bool
+	// writing says that the router is waiting for the client to read.
+	writing bool
+	// ticking says that a tick is to come. They stop when the streams are over.
+	ticking bool
+}
+
+// noteProgress follows each reply from a shard.
+func (co *Coordinator) noteProgress() {
+	parts, limit := co.Tx.parts, co.settings.current.IdleLockTimeout
+	if limit == 0 || len(parts) == 0 || len(parts) == 1 && parts[0].open.IdleLockTimeout != 0 {
+		return
+	}
+	if co.presence == nil {
+		co.presence = new(presence)
+	}
+	pr := co.presence
+	co.peer.presence = pr
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	pr.streams = pr.streams[:0]
+	for _, p := range parts {
+		if p.stream != nil {
+			pr.streams = append(pr.streams, p.stream)
+		}
+	}
+	if pr.limit, pr.progressed, pr.untold = limit, time.Now(), true; !pr.ticking {
+		pr.ticking = true
+		time.AfterFunc(intervalWithin(lockInterval, limit), pr.tick)
+	}
+}
+
+func (pr *presence) tick() {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	pr.streams = slices.DeleteFunc(pr.streams, func(s Stream) bool { return s.Err() != nil })
+	idle := time.Since(pr.progressed)
+	if stalled := pr.writing && idle >= pr.limit; stalled || pr.untold {
+		for _, s := range pr.streams {
+			s.TellOfClient(idle, stalled)
+		}
+	}
+	if pr.untold, pr.ticking = false, len(pr.streams) > 0; pr.ticking {
+		time.AfterFunc(intervalWithin(lockInterval, pr.limit), pr.tick)
+	}
+}
+
+// noteWrite surrounds each write to the client.
+func (pr *presence) noteWrite(writing bool) {
+	if pr == nil {
+		return
+	}
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	pr.writing, pr.progressed, pr.untold = writing, time.Now(), true
+}
+
+// watchedPeer is a client whose presence, if it has one, hears of the writes to it.
+type watchedPeer struct {
+	pgmsg.Peer
+	presence *presence
+}
+
+func (w *watchedPeer) Write(data []byte) {
+	w.presence.noteWrite(true)
+	defer w.presence.noteWrite(false)
+	w.Peer.Write(data)
+}
+
+func (w *watchedPeer) Flush() error {
+	w.presence.noteWrite(true)
+	defer w.presence.noteWrite(false)
+	return w.Peer.Flush()
+}

@@ -1,0 +1,81 @@
+package waits
+
+import (
+	"fmt"
+
+	"github.com/stretchr/testify/assert"
+)
+
+const deadlock = "40P01"
+
+// The router draws a key on a backend outside the transaction.
+func testDefaultKeyAndMigration(s stage) {
+	app, migration, awaitBlocked := s.patient(), s.patient(), s.blockedOn(0)
+	app.must("BEGIN; UPDATE t SET v = 1 WHERE k IN (KA, KB)")
+	migration.must("BEGIN; ALTER SEQUENCE t_k_seq MAXVALUE 1000000")
+	migrated := migration.start("ALTER TABLE t ADD note text")
+	awaitBlocked(1)
+	inserted := app.start("INSERT INTO t (v) VALUES (2)")
+	assert.ElementsMatch(s, []string{deadlock, "ok"}, []string{<-migrated, <-inserted})
+}
+
+// On shard 0, one PostgreSQL has the whole cycle, but each session has two backends there.
+func testSessionLockAndRow(s stage) {
+	for shard, key := range []string{"KA", "KB"} {
+		writer, locker, awaitBlocked := s.patient(), s.patient(), s.blockedOn(shard)
+		locker.must("SELECT pg_advisory_lock(1)")
+		writer.must("BEGIN; UPDATE t SET v = 1 WHERE k = " + key)
+		wrote := locker.start("UPDATE t SET v = 2 WHERE k = " + key)
+		awaitBlocked(1)
+		locked := writer.start("SELECT pg_advisory_lock(1)")
+		first := <-wrote
+		locker.must("SELECT pg_advisory_unlock_all()")
+		assert.ElementsMatch(s, []string{deadlock, "ok"}, []string{first, <-locked}, key)
+		writer.must("SELECT pg_advisory_unlock_all()")
+	}
+}
+
+// An UPDATE gets a name while it is on two shards, and then has one left. Names are random, and only the highest of a
+// cycle gives way. So the cycle is closed by several such updates, each of which waits for the next.
+func testPartThatWasLeft(s stage) {
+	const updates = 8
+	rows := s.owner.must(fmt.Sprintf(`INSERT INTO t SELECT k FROM generate_series(1000, 1100) k;
+		SELECT k FROM t WHERE k >= 1000 AND zoneproof.shard_of(k) = 1 ORDER BY k LIMIT %d`, updates+1))
+	near, far, awaitBlocked := s.patient(), s.patient(), s.blockedOn(1)
+	near.must("BEGIN; UPDATE t SET v = 1 WHERE k = KA")
+	far.must("BEGIN; UPDATE t SET v = 1 WHERE k = " + rows[updates][0])
+	var outcomes []<-chan string
+	for i := updates - 1; i >= 0; i-- {
+		outcomes = append(outcomes, s.patient().start(fmt.Sprintf(
+			"UPDATE t SET v = 2 WHERE CASE WHEN k + 0 = KC THEN pg_sleep(0.6)::text <> '' ELSE k + 0 IN (%s, %s) END", rows[i][0], rows[i+1][0])))
+		awaitBlocked(updates - i)
+	}
+	outcomes = append(outcomes, near.start("UPDATE t SET v = 1 WHERE k = "+rows[0][0]), far.start("UPDATE t SET v = 1 WHERE k = KA"))
+	count := map[string]int{}
+	for _, outcome := range outcomes {
+		count[<-outcome]++
+	}
+	assert.Equal(s, map[string]int{deadlock: 1, "ok": updates + 1}, count)
+}
+
+func testVacuumFullAndDDL(s stage) {
+	migration, maintenance, awaitBlocked := s.patient(), s.connect(), s.blockedOn(0)
+	migration.must("BEGIN; ALTER TABLE t ADD note text")
+	vacuumed := maintenance.start("VACUUM FULL pg_proc")
+	awaitBlocked(1)
+	assert.Equal(s, "ok", <-migration.start("COMMIT"))
+	assert.Contains(s, []string{"ok", "40001"}, <-vacuumed)
+	assert.Equal(s, "ok", <-s.owner.start("UPDATE t SET note = 'x'"))
+}
+
+func testTwoGlobalIndexes(s stage) {
+	s.owner.must("CREATE TABLE u (k int, v int); SELECT zoneproof.shard_table('u', 'k')")
+	// Both queue for the lock of DDL, so that each one's first step comes before the other's last.
+	holder, awaitBlocked := s.patient(), s.blockedOn(0)
+	holder.must("BEGIN; COMMENT ON SCHEMA public IS 'held'")
+	first := s.connect().start("SELECT zoneproof.global_index('t', 'v')")
+	second := s.connect().start("SELECT zoneproof.global_index('u', 'v')")
+	awaitBlocked(2)
+	holder.must("ROLLBACK")
+	assert.Equal(s, []string{"ok", "ok"}, []string{<-first, <-second})
+}

@@ -1,0 +1,74 @@
+package waits
+
+import (
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
+)
+
+// fill gives t more text than any buffers hold.
+func (s stage) fill() {
+	s.owner.must("ALTER TABLE t ADD pad text DEFAULT repeat('x', 30000); INSERT INTO t SELECT generate_series(1000, 5000)")
+}
+
+func testStalledReader(s stage) {
+	s.fill()
+	for stalls, needs := range map[string]string{
+		"UPDATE t SET v = 1 RETURNING pad": "UPDATE t SET v = 2 WHERE k = KA",
+		"COPY t TO STDOUT":                 "ALTER TABLE t ADD note text",
+	} {
+		stalled := s.connect()
+		stalled.must("SET zoneproof.idle_lock_timeout = '300ms'")
+		stalled.conn.Frontend().Send(&pgproto3.Query{String: stalls})
+		require.NoError(s, stalled.conn.Frontend().Flush())
+		for range 2 { // the second is a row
+			_, err := stalled.conn.ReceiveMessage(s.Context())
+			require.NoError(s, err)
+		}
+		assert.Equal(s, "ok", <-s.connect().start(needs), stalls)
+		require.NoError(s, stalled.conn.Conn().Close())
+	}
+}
+
+// busyFor is longer than the default zoneproof.idle_lock_timeout, and the checks of it.
+const busyFor = 3 * time.Second
+
+func testBusyTransaction(s stage) {
+	busy, awaitBlocked := s.connect(), s.blockedOn(0)
+	busy.must("BEGIN; UPDATE t SET v = 1 WHERE k IN (KA, KB)")
+	waited := s.connect().start("UPDATE t SET v = 2 WHERE k = KA")
+	awaitBlocked(1)
+	for began := time.Now(); time.Since(began) < busyFor; {
+		busy.must("SELECT pg_sleep(0.01) FROM t WHERE k = KB")
+	}
+	assert.Equal(s, "ok", <-busy.start("COMMIT"))
+	assert.Equal(s, "ok", <-waited)
+}
+
+// Shard 1 has nothing to do while the client reads the rows of shard 0.
+func testSteadyReader(s stage) {
+	s.fill()
+	reader, awaitBlocked := s.connect(), s.blockedOn(1)
+	rows := reader.conn.ExecParams(s.Context(), "SELECT pad FROM t", nil, nil, nil, nil)
+	require.True(s, rows.NextRow())
+	// Through a router, this would wait on shard 0 first.
+	beneath, err := devtest.ConnectBeneath(s.Context(), s.cluster.Primary(1))
+	require.NoError(s, err)
+	s.Cleanup(func() { _ = beneath.Conn().Close() })
+	waited := client{&s, beneath}.start("BEGIN; LOCK t")
+	awaitBlocked(1)
+	count := 1
+	for began := time.Now(); rows.NextRow(); count++ {
+		if time.Since(began) < busyFor {
+			time.Sleep(2 * time.Millisecond)
+		}
+	}
+	_, err = rows.Close()
+	require.NoError(s, err)
+	assert.Equal(s, 4005, count)
+	assert.Equal(s, "ok", <-waited)
+}
