@@ -59,8 +59,30 @@ func TestPastALimitComesARefusal(t *testing.T) {
 		assert.Contains(t, c.do(limit.sent), "error "+limit.code, name)
 		assert.Equal(t, "1", c.must("SELECT 1"), name)
 	}
+	requireGatheringIsBounded(c, cluster.URL(0))
 	// The router leaves code that is too deep for it to PostgreSQL.
 	assert.Regexp(t, "^error (42601|54001)", c.do(query("DO $$BEGIN PERFORM " + nested + "; END$$"))[0])
+}
+
+// requireGatheringIsBounded tries what a router keeps for a statement or a transaction, beside its text.
+func requireGatheringIsBounded(c *client, url string) {
+	t := c.t
+	for range 20 {
+		dial(t, url).must("SELECT 1 -- " + strings.Repeat("x", 1000))
+	}
+	refusal := c.do(query("SELECT 1 WHERE true" + strings.Repeat(" AND EXISTS (TABLE pg_stat_activity)", 4000)))
+	assert.Equal(t, "error 54000", refusal[0])
+	require.Equal(t, "t", c.must("SELECT count(*) > 400 FROM pg_stat_activity a, pg_stat_activity b"))
+
+	assert.Equal(t, "error 54000", c.do(query("SELECT pg_advisory_lock(1) FROM generate_series(1, 1000000)"))[0])
+	c.must("SELECT pg_advisory_unlock_all()")
+
+	c.must("BEGIN")
+	for i := range 200 {
+		c.must(fmt.Sprintf("SET LOCAL app.s%d = 1", i))
+	}
+	require.Contains(t, c.do(query(strings.Repeat("SAVEPOINT s; SET LOCAL app.s0 = 2;", 2000))), "error 54000")
+	c.must("ROLLBACK")
 }
 
 // BenchmarkFlood has many clients press one limit at once, under the memory cap.

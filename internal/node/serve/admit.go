@@ -124,6 +124,7 @@ func (j *job) ticket() admission.Ticket {
 		Role: open.Role, Kind: j.kind(), Joins: open.Joins, MayWrite: j.mayWrite(),
 		Waited: open.Waited + spent, Patience: open.Patience - spent, Bytes: sizeOf(j.Steps), Supply: j.supply,
 	}
+	ticket.Brief = ticket.Kind == admission.Unkeyed && j.End != wire.Stay
 	if open.Scope == wire.OneKey {
 		ticket.Key = open.Key
 	}

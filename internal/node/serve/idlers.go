@@ -44,7 +44,8 @@ func (p *peer) noteClient(client *wire.Client) {
 
 // watchIdlers rolls back each transaction that waits too long for its client,
 // to send or to read, while it blocks another by a lock. One whose client has
-// stopped reading also gives up its backend to a stream that waits for one.
+// stopped reading also gives up its backend to a stream that waits for one,
+// or its room for a large row to a backend that waits for that.
 func (s *Server) watchIdlers(ctx context.Context) {
 	for ticks := pulse.NewTicker(ctx, idlerInterval).C; chans.Await(ctx, ticks); {
 		if err := s.abortIdlers(); err != nil {
@@ -84,7 +85,7 @@ func (s *Server) abortIdlers() error {
 			blocking[idle.pid] = true
 			waiting--
 		}
-		if blocking[idle.pid] && st.idle == idle {
+		if st.idle == idle && (blocking[idle.pid] || s.pool.RoomIsWanted() && st.backend.HoldsRoom()) {
 			st.abortLocked(fmt.Sprintf("the transaction was idle for %s while it blocked another (see zoneproof.idle_lock_timeout)",
 				cmp.Or(st.open.IdleLockTimeout, time.Since(idle.since).Round(time.Second))))
 		}

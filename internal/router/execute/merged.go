@@ -21,9 +21,6 @@ const (
 	maxMergedQueryBytes = 64 << 10
 	// maxOpenMerges bounds a session's suspended portals that hold rows of several shards.
 	maxOpenMerges = 8
-	// maxMergeBytes bounds what all of a router's merges hold, beyond freeMergeBytes each.
-	maxMergeBytes  = 512 << 20
-	freeMergeBytes = 64 << 10
 )
 
 type mergeCache = lru.Cache[descriptionKey, *merge.Query]
@@ -54,9 +51,9 @@ type merging struct {
 	// pinnedOn lists those shards, and pinsOnArrival says that each takes its snapshot at its first step.
 	pinnedOn      []int
 	pinsOnArrival bool
-	// rows is nil once it is over, and held is its share of maxMergeBytes.
+	// rows is nil once it is over.
 	rows *merge.Rows
-	held int
+	held holding
 }
 
 // merged is the executor of a query that has no route, and whose shards' rows package merge combines.
@@ -199,22 +196,11 @@ func (s *Session) mergedQuery(st *statement, x *merge.Execution) (*merge.Query, 
 }
 
 // Hold raises the statement's share of memory to so many bytes, unless the router has none left.
-func (m *merging) Hold(bytes int) error {
-	more := int64(bytes - freeMergeBytes - m.held)
-	if more <= 0 {
-		return nil
-	}
-	if m.held += int(more); m.s.mergeBytes.Add(more) > maxMergeBytes {
-		return errMergesBusy
-	}
-	return nil
-}
-
-var errMergesBusy = errors.New("the router is merging too many large results")
+func (m *merging) Hold(bytes int) error { return m.held.raise(&m.s.heldBytes, bytes) }
 
 func (m *merging) release() {
-	m.s.mergeBytes.Add(int64(-m.held))
-	m.rows, m.held = nil, 0
+	m.held.free()
+	m.rows = nil
 	m.s.merged = slices.DeleteFunc(m.s.merged, func(other *merging) bool { return other == m })
 }
 

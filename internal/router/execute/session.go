@@ -75,7 +75,7 @@ type Server struct {
 	fills        *fillCache
 	facts        *factCache
 
-	nameBytes, spooledExtents, mergeBytes atomic.Int64
+	nameBytes, spooledExtents, heldBytes atomic.Int64
 }
 
 // NewServer returns one that needs the fleet only for admin functions and the change stream.
@@ -132,6 +132,8 @@ type Scratch struct {
 	resultFormats []int16
 	// undo has the changes of names that were made behind a batch.
 	undo []change
+	// gathered is for the statistics that have been written into texts.
+	gathered holding
 	// A simple query's statement and portal are kept here to spare allocations.
 	queryStatement statement
 	queryPortal    portal
@@ -141,6 +143,7 @@ type Scratch struct {
 func (w *Scratch) Clear() {
 	clear(w.params.Values)
 	clear(w.undo)
+	w.gathered.free()
 	if w.undo = w.undo[:0]; w.queryStatement.simple != nil {
 		w.queryStatement, w.queryPortal = statement{}, portal{}
 	}

@@ -5,6 +5,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/stats"
+	"zoneproof/internal/wire"
 )
 
 var errSizesInDDL = pgmsg.Unsupported("reading sizes or sequences' values after DDL in the same transaction is not supported",
@@ -23,7 +24,14 @@ func (s *Session) withStatistics(p *plan.Plan, sql string) (string, error) {
 	if s.Activity != nil {
 		asker.Address = s.Activity.Address
 	}
-	return p.WithGathered(sql, func(source plan.Source) ([]byte, error) {
+	earlier := s.gathered.held
+	grow := func(bytes int) error {
+		if bytes > wire.MaxMessageBytes {
+			return pgmsg.PastLimit("bytes for a statement and the statistics that it reads", wire.MaxMessageBytes, "Name each view of statistics once, in a WITH query.")
+		}
+		return s.gathered.raise(&s.heldBytes, earlier+bytes)
+	}
+	return p.WithGathered(sql, grow, func(source plan.Source) ([]byte, error) {
 		switch {
 		case source == plan.OwnPID || source == plan.OwnAddress:
 			return asker.Gather(s.Interrupt.Ctx, source)
@@ -55,7 +63,7 @@ func describable(st *statement) string {
 	if !st.plan.Gathers() {
 		return st.sql
 	}
-	sql, _ := st.plan.WithGathered(st.sql, func(source plan.Source) ([]byte, error) { // nothing fails
+	sql, _ := st.plan.WithGathered(st.sql, func(int) error { return nil }, func(source plan.Source) ([]byte, error) { // nothing fails
 		if source == plan.Statements || source == plan.ResetStatements { // no shard has these on its path
 			return []byte("null"), nil
 		}

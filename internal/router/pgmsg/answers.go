@@ -3,8 +3,24 @@ package pgmsg
 // Answers is the output of a request that the router made for itself.
 type Answers []Message
 
-// Take keeps a message.
-func (a *Answers) Take(m Message, _ bool) { *a = append(*a, m) }
+// Take keeps a message. Users' code can raise any number of notices, so those are dropped once much is kept.
+func (a *Answers) Take(m Message, _ bool) {
+	if m.Kind() != Notice || a.isSmall() {
+		*a = append(*a, m)
+	}
+}
+
+func (a Answers) isSmall() bool {
+	const messages, bytes = 1 << 10, 1 << 20
+	if len(a) >= messages {
+		return false
+	}
+	size := 0
+	for _, m := range a {
+		size += len(m)
+	}
+	return size < bytes
+}
 
 // Restart forgets all that was taken.
 func (a *Answers) Restart() { *a = nil }

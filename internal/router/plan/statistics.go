@@ -268,7 +268,8 @@ func (a *analysis) checkStatistics() {
 func (p *Plan) Gathers() bool { return len(p.gathered) > 0 }
 
 // WithGathered rewrites the statement. Gather gives a source as JSON, or nil if the shard's own will do.
-func (p *Plan) WithGathered(sql string, gather func(Source) ([]byte, error)) (string, error) {
+// Grow is told the size that the text is about to reach, and may refuse it.
+func (p *Plan) WithGathered(sql string, grow func(bytes int) error, gather func(Source) ([]byte, error)) (string, error) {
 	var text strings.Builder
 	words, literals, copied := tokenize(sql), map[Source]string{}, 0
 	for i, t := range words.tokens {
@@ -290,6 +291,9 @@ func (p *Plan) WithGathered(sql string, gather func(Source) ([]byte, error)) (st
 		}
 		if literal := literals[use.source]; literal != "" || use.source == nothing {
 			replaced, replacement := use.rewrite(words, i, literal)
+			if err := grow(text.Len() + len(replacement)); err != nil {
+				return "", err
+			}
 			text.WriteString(sql[copied:replaced.Start] + replacement)
 			copied = replaced.End
 		}

@@ -19,6 +19,7 @@ import (
 
 const (
 	codeLockTimeout = "55P03"
+	maxLockOutput   = 1 << 20
 	// lockTurn is longer than PostgreSQL takes to look for a deadlock.
 	lockTurn      = "2s"
 	lockSavepoint = "SAVEPOINT locks"
@@ -45,6 +46,21 @@ var (
 	errLockAfterDDL = pgmsg.Unsupported("a session's advisory lock whose statement reads the catalogs is not supported after DDL in the same transaction",
 		"Read the value first, and pass it as a literal or a parameter.")
 )
+
+// lockOutput is held back until the locks are confirmed.
+type lockOutput struct {
+	pgmsg.Answers
+	bytes int
+}
+
+func (o *lockOutput) Take(m pgmsg.Message, last bool) {
+	if o.bytes += len(m); !o.full() {
+		o.Answers.Take(m, last)
+	}
+}
+
+func (o *lockOutput) Restart()   { *o = lockOutput{} }
+func (o *lockOutput) full() bool { return o.bytes > maxLockOutput }
 
 // HoldsLocks reports whether the session has advisory locks of its own.
 func (s *State) HoldsLocks() bool { return s.locks != nil }
@@ -84,10 +100,15 @@ func (co *Coordinator) tryOnLocks(steps []wire.Step, given *setting.Values) erro
 	for _, name := range lockSettings {
 		holder.owed = append(holder.owed, QuietStep(given.LocalSQL(name)))
 	}
-	var result pgmsg.Answers
-	x := co.newExchange(holder, steps, wire.Stay, &result)
-	x.request.Footprint = footprint.SessionLocks
+	var output lockOutput
+	x := co.newExchange(holder, steps, wire.Stay, &output)
+	x.request.Footprint, x.full = footprint.SessionLocks, output.full
 	failure := x.run()
+	result := output.Answers
+	if output.full() {
+		result, failure = nil, pgmsg.PastLimit("bytes of output from a statement with a session's advisory locks", maxLockOutput,
+			"The locks that it took are still held. Return fewer rows, as with count(*).")
+	}
 	co.locks = holder
 	if err := co.countLocks(); err != nil {
 		if co.freeLocks(); had {

@@ -21,7 +21,12 @@ type savepoint struct {
 	session, current *setting.Values
 	catalog          *catalog.Catalog
 	portals          uint64
+	// settings counts those that this savepoint and the earlier ones keep a copy of.
+	settings int
 }
+
+// maxSavedSettings bounds savepoint.settings, which take 40 bytes each.
+const maxSavedSettings = 1 << 18
 
 func (co *Coordinator) savepoint(name string) error {
 	tx := &co.Tx
@@ -31,6 +36,13 @@ func (co *Coordinator) savepoint(name string) error {
 	point := savepoint{
 		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog,
 		session: co.settings.session, current: co.settings.current, portals: co.portals.Serial(),
+	}
+	last := co.lastSavepoint()
+	if point.settings = last.settings; point.current != last.current || point.session != last.session {
+		point.settings += len(point.current.List) + len(point.session.List)
+	}
+	if point.settings > maxSavedSettings {
+		return pgmsg.PastLimit("settings that a transaction's savepoints remember", maxSavedSettings, "Release savepoints, or change no setting between them.")
 	}
 	if err := co.broadcast(savepointPrefix + setting.Identifier(name)); err != nil {
 		return err

@@ -102,3 +102,24 @@ func TestTheLimitHoldsAmongGoroutines(t *testing.T) {
 	require.Zero(t, d.Admitted())
 	require.Empty(t, d.core.classes)
 }
+
+func TestBlocksLeaveSomeBackendsToBriefStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limits := Limits{Backends: 64}
+		d, held := New(limits, noPause), 0
+		fill := func(ticket Ticket) (entered int) {
+			for ticket.Patience, ticket.Supply = time.Second, (endless{}); ; entered++ {
+				place, err := d.Enter(ticket, nil)
+				if err != nil {
+					held += entered
+					return entered
+				}
+				place.Rest()
+			}
+		}
+		require.Equal(t, limits.Backends, fill(Ticket{}))
+		require.Positive(t, fill(Ticket{Joins: true}))
+		require.Equal(t, 2, fill(Ticket{Brief: true}))
+		require.Equal(t, limits.Most(), held)
+	})
+}

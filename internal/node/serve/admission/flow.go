@@ -36,10 +36,10 @@ type stream struct {
 type role struct{ streams, slots int }
 
 type classID struct {
-	role            string
-	statement       uint64
-	kind            Kind
-	joins, mayWrite bool
+	role                   string
+	statement              uint64
+	kind                   Kind
+	joins, mayWrite, brief bool
 }
 
 // class is the streams that begin alike, whatever their keys. When a table is locked or a

@@ -47,7 +47,7 @@ type scheduler struct {
 	growth
 
 	queued, queuedBytes, parked int
-	held, slots                 int
+	held, brief, slots          int
 	dispatches                  uint64
 	// watched counts the streams that are left of those admitted up to the dispatch watchedTo.
 	watched   int
@@ -246,8 +246,11 @@ func (s *scheduler) spareFor(now time.Time, c *class) int {
 }
 
 func (s *scheduler) limitFor(c *class) int {
-	if c.joins {
-		return s.limits.Most()
+	switch kept := s.limits.forBrief(); {
+	case c.joins:
+		return s.limits.Most() - kept
+	case c.brief:
+		return max(s.limits.Backends, min(s.held+kept-s.brief, s.limits.Most()))
 	}
 	return s.limits.Backends
 }
@@ -324,6 +327,9 @@ func (s *scheduler) count(st *stream, n int) {
 		s.parked += n
 	}
 	s.held, c.held, f.held = s.held+n, c.held+n, f.held+n
+	if c.brief {
+		s.brief += n
+	}
 	if st.slow {
 		c.slow += n
 	}
@@ -338,7 +344,7 @@ func (s *scheduler) count(st *stream, n int) {
 }
 
 func (s *scheduler) flowOf(st *stream) *flow {
-	id := classID{st.Role, st.Statement, st.Kind, st.Joins, st.MayWrite}
+	id := classID{st.Role, st.Statement, st.Kind, st.Joins, st.MayWrite, st.Brief}
 	c := s.classes[id]
 	if c == nil {
 		if s.roles[st.Role] == nil {

@@ -54,6 +54,8 @@ type Ticket struct {
 	Key       uint64
 	// Joins says that its transaction holds a backend of another shard.
 	Joins bool
+	// Brief says that it names no key and will wait for no client's next statement, as an operator's query does.
+	Brief bool
 	// MayWrite says that it is subject to the pause between writes.
 	MayWrite bool
 	// Timed says that it has a lock_timeout, which runs only in PostgreSQL.
@@ -76,6 +78,10 @@ type Limits struct {
 // Most counts the further backends that are kept for streams that join a transaction.
 // Without them, two shards could fill up with transactions that each wait for the other.
 func (l Limits) Most() int { return l.Backends + l.Backends/reserveDivisor }
+
+// forBrief is how many of those further backends only brief streams get, so that
+// an operator can still find and end transactions that have taken all the rest.
+func (l Limits) forBrief() int { return min(l.Backends/32, 2) }
 
 // Within lowers the limits until Most is no more than connections.
 func (l Limits) Within(connections int) Limits {

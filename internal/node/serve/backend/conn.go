@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/wire"
 )
@@ -65,7 +64,7 @@ type Conn struct {
 	pipeline
 }
 
-func newConn(ctx context.Context, spec Spec, session *pgconn.PgConn, room *semaphore.Weighted) (*Conn, error) {
+func newConn(ctx context.Context, spec Spec, session *pgconn.PgConn, room *room) (*Conn, error) {
 	// After a slow write, pgconn leaves a reader running that would take our first answer.
 	if err := session.SyncConn(ctx); err != nil {
 		return nil, errors.Join(err, session.Close(ctx))

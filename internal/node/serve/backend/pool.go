@@ -38,7 +38,7 @@ const openTimeout = 3 * time.Second
 // Pool keeps idle backends of all roles. It makes nobody wait, and callers keep to the limit themselves.
 type Pool struct {
 	connect Connect
-	room    *semaphore.Weighted
+	room    *room
 
 	mu     sync.Mutex
 	limit  int
@@ -49,7 +49,7 @@ type Pool struct {
 
 // NewPool makes a pool that closes idle backends to stay within limit.
 func NewPool(connect Connect, limit int) *Pool {
-	return &Pool{connect: connect, limit: limit, room: semaphore.NewWeighted(roomBytes)}
+	return &Pool{connect: connect, limit: limit, room: &room{bytes: semaphore.NewWeighted(roomBytes)}}
 }
 
 // Resize changes the limit.

@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,10 +22,22 @@ const (
 // ErrNoRoom says that PostgreSQL began a large message while too many others were on their way.
 var ErrNoRoom = errors.New("the shard is sending too many large rows")
 
+// room is a pool's memory for large messages.
+type room struct {
+	bytes   *semaphore.Weighted
+	waiters atomic.Int64
+}
+
+// RoomIsWanted reports whether a backend waits for room for a large message.
+func (p *Pool) RoomIsWanted() bool { return p.room.waiters.Load() > 0 }
+
+// HoldsRoom reports whether the last message read was large. Any goroutine may call it.
+func (c *Conn) HoldsRoom() bool { return c.share.bytes.Load() > 0 }
+
 // share is one backend's part of the room that a pool has for large messages.
 type share struct {
-	room  *semaphore.Weighted
-	bytes int64
+	room  *room
+	bytes atomic.Int64
 }
 
 func (s *share) reserve(ctx context.Context, size int) error {
@@ -33,16 +46,17 @@ func (s *share) reserve(ctx context.Context, size int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, roomWait)
 	defer cancel()
-	if s.room.Acquire(ctx, int64(size)) != nil {
+	s.room.waiters.Add(1)
+	defer s.room.waiters.Add(-1)
+	if s.room.bytes.Acquire(ctx, int64(size)) != nil {
 		return ErrNoRoom
 	}
-	s.bytes = int64(size)
+	s.bytes.Store(int64(size))
 	return nil
 }
 
 func (s *share) release() {
-	if s.bytes > 0 {
-		s.room.Release(s.bytes)
-		s.bytes = 0
+	if s.bytes.Load() > 0 {
+		s.room.bytes.Release(s.bytes.Swap(0))
 	}
 }
