@@ -34,7 +34,7 @@ func ParseEntry(message string) (e wire.Entry, ok bool) {
 // RunDeferred runs the triggers that would run at the commit, so that the entries
 // which they need are known before it. Nothing can be written after these.
 func RunDeferred() []Call {
-	return []Call{{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}, {SQL: "SET TRANSACTION READ ONLY"}}
+	return []Call{{SQL: "SELECT zoneproof.run_deferred()"}, {SQL: "SET CONSTRAINTS ALL IMMEDIATE"}, {SQL: "SET TRANSACTION READ ONLY"}}
 }
 
 // Indexing is what a node must know of global indexes before it commits.

@@ -16,7 +16,7 @@ func TestPartsOfTheWhole(t *testing.T) {
 		"servers' facts": testServersFacts, "statistics in code": testStatisticsInCode, "spent shares": testSpentShares,
 		"catalogs' wording": testWordingOfCatalogs, "transactions' ids": testTransactionIDs, "system columns": testSystemColumns,
 		"odd reference tables": testOddReferenceTables, "copies half changed": testCopiesHalfChanged, "locked copies": testLockedCopies,
-		"hidden copies": testHiddenCopies, "added columns": testAddedColumns,
+		"hidden copies": testHiddenCopies, "added columns": testAddedColumns, "deferred triggers": testDeferredBesideAnIndex,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

@@ -34,6 +34,8 @@ type indexing struct {
 	sql  string
 	// condition picks the index from pg_class c.
 	condition string
+	// found says that the index to drop existed when the statement began.
+	found bool
 }
 
 // indexState is what a shard has under the index's name. The zero value is nothing.
@@ -72,7 +74,10 @@ func (x *indexing) drop() error {
 		return err
 	}
 	others := where(x.at.Shards[1:], func(shard int) bool { return states[shard].name != "" })
-	if len(others) == 0 {
+	if x.found && len(states) == 0 {
+		return nil
+	}
+	if x.found = len(states) > 0; len(others) == 0 {
 		return x.run([]int{0}, x.sql, nil) // which also words the error or the notice
 	}
 	if states[0].name != "" {
@@ -107,13 +112,12 @@ func (x *indexing) create() error {
 	return err
 }
 
-// build begins and ends on shard 0.
+// build begins and ends on shard 0. The index is valid only after a last step that can be
+// repeated, so an attempt never takes an earlier one's work for an index that already existed.
 func (x *indexing) build(sql string) error {
-	if len(x.at.Shards) == 1 {
-		return x.rebuild(x.at.Shards, sql)
-	}
+	last := len(x.at.Shards) - 1
 	states, err := x.survey([]int{0})
-	if err == nil && !states[0].built {
+	if err == nil && (!states[0].built || last == 0) { // only another shard could show that it is the same index
 		if err = x.clearAll(); err == nil {
 			err = x.rebuild([]int{0}, sql+unfinished)
 		}
@@ -122,12 +126,12 @@ func (x *indexing) build(sql string) error {
 		err = x.buildOthers(sql)
 	}
 	if err == nil {
-		states, err = x.survey(x.at.Shards[:2])
+		states, err = x.survey(x.at.Shards)
 	}
 	switch {
 	case err != nil:
 		return err
-	case states[0].definition != states[1].definition: // an earlier attempt was for another index
+	case states[0].definition != states[last].definition: // an earlier attempt was for another index
 		return cmp.Or(x.clearAll(), errUnfinishedIndex)
 	case states[0].valid:
 		return nil

@@ -6,8 +6,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/dev/devtest"
 )
 
 // fill gives t more text than any buffers hold.
@@ -56,10 +54,7 @@ func testSteadyReader(s stage) {
 	rows := reader.conn.ExecParams(s.Context(), "SELECT pad FROM t", nil, nil, nil, nil)
 	require.True(s, rows.NextRow())
 	// Through a router, this would wait on shard 0 first.
-	beneath, err := devtest.ConnectBeneath(s.Context(), s.cluster.Primary(1))
-	require.NoError(s, err)
-	s.Cleanup(func() { _ = beneath.Conn().Close() })
-	waited := client{&s, beneath}.start("BEGIN; LOCK t")
+	waited := s.beneath(s.cluster.Primary(1)).start("BEGIN; LOCK t")
 	awaitBlocked(1)
 	count := 1
 	for began := time.Now(); rows.NextRow(); count++ {
@@ -67,7 +62,7 @@ func testSteadyReader(s stage) {
 			time.Sleep(2 * time.Millisecond)
 		}
 	}
-	_, err = rows.Close()
+	_, err := rows.Close()
 	require.NoError(s, err)
 	assert.Equal(s, 4005, count)
 	assert.Equal(s, "ok", <-waited)

@@ -42,7 +42,8 @@ func newStage(t *testing.T, cluster *devtest.Cluster) stage {
 	s := stage{T: t, cluster: cluster, keys: strings.NewReplacer()}
 	var pairs []string
 	for shard, names := range [][]string{{"KA", "KC"}, {"KB", "KD"}} {
-		for i, row := range s.connect().must(fmt.Sprintf("SELECT k FROM generate_series(1, 99) k WHERE zoneproof.shard_of(k) = %d LIMIT 2", shard)) {
+		const keys = "SELECT k FROM generate_series(1, 99) k WHERE zoneproof.shard_of(k) = %d LIMIT 2 OFFSET %d"
+		for i, row := range s.connect().must(fmt.Sprintf(keys, shard%cluster.Options().Shards, 2*shard)) {
 			pairs = append(pairs, names[i], row[0])
 		}
 	}
@@ -60,6 +61,14 @@ type client struct {
 
 func (s stage) connect() client {
 	conn, err := pgconn.Connect(s.Context(), s.cluster.URL(0))
+	require.NoError(s, err)
+	s.Cleanup(func() { _ = conn.Conn().Close() })
+	return client{&s, conn}
+}
+
+// beneath connects to a node's PostgreSQL itself.
+func (s stage) beneath(node dev.Process) client {
+	conn, err := devtest.ConnectBeneath(s.Context(), node)
 	require.NoError(s, err)
 	s.Cleanup(func() { _ = conn.Conn().Close() })
 	return client{&s, conn}
@@ -100,11 +109,9 @@ func (c client) start(sql string) <-chan string {
 // blockedOn gives a function that returns once so many backends of a shard wait for a lock. It looks beneath the
 // node, on a connection that is ready before anything is blocked.
 func (s stage) blockedOn(shard int) (awaitBlocked func(count int)) {
-	conn, err := devtest.ConnectBeneath(s.Context(), s.cluster.Primary(shard))
-	require.NoError(s, err)
-	s.Cleanup(func() { _ = conn.Close(context.Background()) })
+	conn := s.beneath(s.cluster.Primary(shard)).conn
 	const sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype <> 'advisory'" // a paused statement waits for one of those
-	_, err = conn.Prepare(s.Context(), "waits", sql, nil)
+	_, err := conn.Prepare(s.Context(), "waits", sql, nil)
 	require.NoError(s, err)
 	read := func() string {
 		result := conn.ExecPrepared(s.Context(), "waits", nil, nil, nil).Read()
