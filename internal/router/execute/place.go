@@ -26,9 +26,10 @@ func (s *Session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (txn.
 	at := txn.Place{
 		Shard: route.Shard, Catalog: scope.Catalog, Flags: stepFlags(p), Opaque: p.Opaque,
 		Ties:  p.Opaque || p.Writes || p.Clock || p.HiddenClock || len(p.Settings) > 0,
-		Reads: !p.Writes && !p.AnalyzesWrite() && (p.Kind == plan.Query || p.Kind == plan.Show),
+		Reads: !p.MayWrite() && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
 	at.Reach = txn.ReachOf(p, &route)
+	s.Tx.Expect(p)
 	if s.MayDefine(p) {
 		at.Flags |= wire.Defines
 	}
@@ -48,6 +49,9 @@ func (s *Session) locate(scope plan.Scope, p *plan.Plan, route plan.Route) (txn.
 	}
 	if (p.Tag == "EXPLAIN" || p.WritesCopies) && at.Shards == nil && len(p.Settings) == 0 { // a spread tells the route, and updates copies
 		at.Shards = []int{at.Shard}
+	}
+	if err := s.checkFetchesInCode(p, &at); err != nil {
+		return at, err
 	}
 	return at, s.co.Isolate(p, &at)
 }
@@ -74,17 +78,17 @@ func stepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	return flags
 }
 
-// locateCursor finds a cursor's shard. One that the router doesn't know may have
-// been opened by a function, in the statement before.
-func (s *Session) locateCursor(at txn.Place, name string) (txn.Place, error) {
+// locateCursor finds a cursor's shard. One that the router doesn't know may have been opened by a function.
+func (s *Session) locateCursor(at txn.Place, name string) (_ txn.Place, err error) {
 	switch cursor := s.names.portals[name]; {
 	case cursor == nil:
-		at.Shard, at.Footprint, at.Flags = s.AnyShard(), footprint.Everything, at.Flags|wire.Draws
+		at.Footprint, at.Flags = footprint.Everything, at.Flags|wire.Draws
+		at.Shard, err = s.findFunctionsCursor(name)
 	case !cursor.onShard():
 		return at, pgmsg.Unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:
 		at.Shard, at.Flags = cursor.place.Shard, at.Flags|cursor.place.Flags&(wire.Unkeyed|wire.Draws)
 		at.Reach = cursor.place.Reach
 	}
-	return at, nil
+	return at, err
 }

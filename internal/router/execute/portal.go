@@ -56,7 +56,6 @@ func (s *Session) bind(name string, st *statement, values []byte) (*portal, erro
 	if err := s.names.admitPortal(name, len(name)+p.size()); err != nil {
 		return nil, err
 	}
-	s.expect(p)
 	if p.onShard() {
 		if err := s.enqueueBind(p); err != nil {
 			return nil, err
@@ -126,7 +125,6 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if p.finished {
 		return s.runFinished(p)
 	}
-	s.expect(p)
 	switch p.executor.(type) {
 	case oneShard, local: // these may join the batch, which places their errors
 		return p.executor.run(s, p, maxRows)
@@ -137,17 +135,10 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if err := s.reroute(p); err != nil {
 		return err
 	}
-	s.expect(p)
 	if c := p.plan.Copy(); c != nil && c.From && p.name != "" && s.Tx.UnnamedOpen {
 		s.setPortal("", &portal{plan: cursorPlan, statement: new(statement), executor: once(refuseReplaced)})
 	}
 	return p.statement.inQuery(p.executor.run(s, p, maxRows))
-}
-
-func (s *Session) expect(p *portal) {
-	if runsOnShards(p.plan) {
-		s.Tx.Expect(p.plan)
-	}
 }
 
 // refuseReplaced stands in for the unnamed portal after a COPY FROM, which needs that name on its shards.

@@ -45,6 +45,14 @@ func TestAPortalGivesAllItsRowsOrFails(t *testing.T) {
 		require.Equal(s.t, "5990", c.rows(execute("", 0)))
 	})
 
+	s.scene("a function's cursor", func(s *stage) {
+		c := s.connect(0, "BEGIN", "SELECT rows_of(K1, 'first')", "SELECT rows_of(K2, 'second')")
+		require.Equal(s.t, s.keys.Replace("K1"), c.ask("FETCH ALL FROM first"))
+		require.Equal(s.t, s.keys.Replace("K2"), c.ask("FETCH ALL FROM second"))
+		c.do("CLOSE first", "SELECT rows_of(K0, 'second')")
+		require.Equal(s.t, refused, c.ask("FETCH ALL FROM second"), "each shard numbers its unnamed cursors alike")
+	})
+
 	s.scene("a Bind that meets DDL is answered once", func(s *stage) {
 		c := s.connect(1)
 		require.Equal(s.t, "0", c.rows([]pgproto3.FrontendMessage{&pgproto3.Parse{Name: "sorted", Query: "SELECT k FROM seats ORDER BY k"}}))

@@ -1,0 +1,64 @@
+package execute
+
+import (
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// A function may open a cursor on any shard where it runs, and each shard numbers its unnamed cursors alike.
+
+var (
+	errCursorTwice = pgmsg.Unsupported("using a cursor whose name functions have opened on several shards is not supported",
+		"Pass each function a cursor name of its own, or close one cursor before you open the next.")
+	errCursorElsewhere = pgmsg.Unsupported("code that uses a cursor which it has not opened is not supported while a function's unnamed cursor is open on another shard",
+		"Send FETCH as a statement of its own, or give the cursors names.")
+)
+
+// findFunctionsCursor returns the one shard that has a cursor, or any if none does.
+func (s *Session) findFunctionsCursor(name string) (int, error) {
+	last := s.AnyShard()
+	if s.Tx.Only(last) {
+		return last, nil
+	}
+	having, err := s.shardsWithCursor("OPERATOR(pg_catalog.=) " + pgsql.Literal(name))
+	switch {
+	case len(having) > 1:
+		return 0, errCursorTwice
+	case len(having) == 1:
+		return having[0], err
+	}
+	return last, err
+}
+
+// checkFetchesInCode refuses code that could take its own shard's cursor for the one that it was given.
+func (s *Session) checkFetchesInCode(p *plan.Plan, at *txn.Place) error {
+	if !p.Fetches || s.Tx.Only(at.Only()) {
+		return nil
+	}
+	having, err := s.shardsWithCursor("OPERATOR(pg_catalog.^@) '<unnamed portal '")
+	if len(where(having, func(shard int) bool { return shard != at.Only() })) > 0 {
+		return errCursorElsewhere
+	}
+	return err
+}
+
+// shardsWithCursor asks the transaction's shards whether they have one whose name meets a condition.
+func (s *Session) shardsWithCursor(condition string) (having []int, err error) {
+	if err := s.co.Flush(); err != nil {
+		return nil, err
+	}
+	step := wire.Step{SQL: "SELECT FROM pg_catalog.pg_cursors WHERE name " + condition}
+	for _, shard := range where(s.AllShards(), s.Tx.IsOpen) {
+		output, err := s.co.Ask(txn.Question{Step: step, Shard: shard})
+		if err != nil {
+			return nil, err
+		}
+		if len(output.Rows()) > 0 {
+			having = append(having, shard)
+		}
+	}
+	return having, nil
+}
