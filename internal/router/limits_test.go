@@ -67,10 +67,10 @@ func TestPastALimitComesARefusal(t *testing.T) {
 // requireGatheringIsBounded tries what a router keeps for a statement or a transaction, beside its text.
 func requireGatheringIsBounded(c *client, url string) {
 	t := c.t
-	for range 20 {
+	for range 200 { // unbounded, the text below would pass the memory cap
 		dial(t, url).must("SELECT 1 -- " + strings.Repeat("x", 1000))
 	}
-	refusal := c.do(query("SELECT 1 WHERE true" + strings.Repeat(" AND EXISTS (TABLE pg_stat_activity)", 4000)))
+	refusal := c.do(query("SELECT 1 WHERE true" + strings.Repeat(" AND EXISTS (TABLE pg_stat_activity)", 8000)))
 	assert.Equal(t, "error 54000", refusal[0])
 	require.Equal(t, "t", c.must("SELECT count(*) > 400 FROM pg_stat_activity a, pg_stat_activity b"))
 

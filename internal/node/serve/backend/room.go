@@ -28,6 +28,14 @@ type room struct {
 	waiters atomic.Int64
 }
 
+func (r *room) await(ctx context.Context, bytes int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, roomWait)
+	defer cancel()
+	r.waiters.Add(1)
+	defer r.waiters.Add(-1)
+	return r.bytes.Acquire(ctx, bytes) == nil
+}
+
 // RoomIsWanted reports whether a backend waits for room for a large message.
 func (p *Pool) RoomIsWanted() bool { return p.room.waiters.Load() > 0 }
 
@@ -44,11 +52,7 @@ func (s *share) reserve(ctx context.Context, size int) error {
 	if size <= LargeBytes {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, roomWait)
-	defer cancel()
-	s.room.waiters.Add(1)
-	defer s.room.waiters.Add(-1)
-	if s.room.bytes.Acquire(ctx, int64(size)) != nil {
+	if !s.room.bytes.TryAcquire(int64(size)) && !s.room.await(ctx, int64(size)) {
 		return ErrNoRoom
 	}
 	s.bytes.Store(int64(size))
