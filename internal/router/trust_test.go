@@ -142,7 +142,8 @@ func testHostileOwner(t *testing.T, f fixture) {
 		c.must("CREATE FUNCTION " + function + " LANGUAGE plpgsql AS $$ BEGIN RAISE 'ran as %', current_user; END $$")
 	}
 	c.must(`SET search_path = public, pg_catalog; SET synchronous_commit = off; SET client_min_messages = debug5;
-		SET debug_print_plan = on; SET log_parameter_max_length_on_error = -1; SET exit_on_error = on`)
+		SET debug_print_plan = on; SET log_parameter_max_length_on_error = -1`)
+	assert.Contains(t, c.do(query("SET exit_on_error = on")), "error 0A000")
 	f.session(t, 0, "idle_session_timeout=500").must("UPDATE t SET n = 0") // which its backends keep in the pool
 	time.Sleep(2 * settle)
 	for i := range 10 {

@@ -141,12 +141,19 @@ var withheld = map[string]string{
 }
 
 // Unmask gives 0A000 to a refusal that was raised so as to pass users' exception handlers, to their code's
-// lack of a value that the session may have drawn on another backend, and to the use of what is withheld.
+// lack of a value that the session may have drawn on another backend, to the use of what is withheld,
+// and to a time word that a router's domain has caught.
 func Unmask(e *pgproto3.ErrorResponse) {
 	const assertFailure, wrongState, denied = "P0004", "55000", "42501"
 	switch {
 	case e.Code == denied && e.Routine == "aclcheck_error" && withheld[e.Message] != "":
 		e.Code, e.Hint = refused, withheld[e.Message]
+	case e.DataTypeName == "timeless" && e.SchemaName == "zoneproof":
+		*e = pgproto3.ErrorResponse{
+			Severity: e.Severity, SeverityUnlocalized: e.SeverityUnlocalized, Code: refused,
+			Message: "casting the text now, today, tomorrow or yesterday to a time is not supported on several shards, or on a transaction's second",
+			Hint:    "Each shard would read its own clock. Use CASE to put now() or current_date in its place.",
+		}
 	case e.Code == assertFailure && e.SchemaName == "zoneproof":
 		e.Code, e.SchemaName = refused, ""
 	case e.Code == wrongState && e.Where != "" && (e.Routine == "currval_oid" || e.Routine == "lastval"):

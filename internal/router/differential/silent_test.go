@@ -113,7 +113,7 @@ func testUnreadDynamicSQL(t *testing.T, s servers) {
 	w.sameInOrder("SELECT run_script(6)", "BEGIN ISOLATION LEVEL SERIALIZABLE; SET LOCAL work_mem = 999; SELECT run_script(1); COMMIT")
 
 	other := s.twins(t, "public")
-	s.twins(t, "public").must("SELECT run_script(7)")
+	s.twins(t, "public").cluster.refused("SELECT run_script(7)")
 	other.sameInOrder("SELECT current_setting('app.unheard', true), count(*) FROM scripts")
 
 	const maybe = "SELECT current_setting('app.maybe', true), count(*) FROM scripts"

@@ -1,16 +1,33 @@
 package differential
 
 import (
+	"fmt"
+	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/postgres/pgtest"
 )
 
 func TestWhatCodeMayDoAndSee(t *testing.T) {
 	t.Parallel()
 	s := startServers(t, 3)
 	for name, test := range map[string]func(*testing.T, servers){
-		"a forged time": testForgedTime,
+		"a forged time":         testForgedTime,
+		"old rows":              testOldRowsAreNotNewTimes,
+		"an untrue declaration": testUntrueDeclaration,
+		"reads that write":      testReadsThatWrite,
+		"other clocks":          testOtherClocks,
+		"a word in code":        testWordCastInCode,
+		"unlisted settings":     testUnlistedSettings,
+		"casts of text":         testCastsOfText,
+		"privileges":            testNoNeedlessPrivileges,
+		"settings and casts":    testWhatNoSessionCanKeep,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -32,4 +49,190 @@ func testForgedTime(t *testing.T, s servers) {
 		keys.Replace("INSERT INTO bids VALUES (KA), (KB); SELECT forge(); INSERT INTO bids VALUES (KA) RETURNING at > '2002-01-01'"),
 		"SELECT forge(); INSERT INTO home_bids DEFAULT VALUES RETURNING at = now()")
 	w.cluster.must("DROP FUNCTION forge")
+}
+
+func testUnlistedSettings(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.must(`CREATE EXTENSION IF NOT EXISTS pg_trgm; CREATE TABLE orders_given (id int, sql text);
+		INSERT INTO orders_given VALUES (1, 'SET app.hidden = 1'), (2, 'SELECT set_config(''app.'' || ''pieced'', '''', false)'),
+			(3, 'SELECT similarity(''a'', ''b''), believed()');
+		CREATE FUNCTION believed() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END';
+		CREATE FUNCTION obey(n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE (SELECT sql FROM orders_given WHERE id = n); END';
+		CREATE FUNCTION obey_as(who text, n int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			EXECUTE format('SET app.obeyer = %L', who); PERFORM set_config('app.also', who, true), obey(n); END $$`)
+	w.cluster.must("ALTER FUNCTION believed SET zoneproof.keeps_to_shard = on")
+	w.cluster.refused("SELECT obey(1)", "SELECT obey(2)")
+	// Each of these touches a backend's settings, and leaves none behind.
+	w.must(`CREATE FUNCTION tuned() RETURNS int LANGUAGE sql SET work_mem = '9MB' SET timezone_abbreviations = 'India' AS 'SELECT 1';
+		INSERT INTO orders_given VALUES (4, 'SELECT tuned(), to_tsvector(''english'', ''running''), convert_to(''a'', ''LATIN1'')'), (5, 'DO $$BEGIN END$$')`)
+	s.twins(t, "public").sameInOrder("SELECT obey(4)", "SELECT obey(5)", "BEGIN; SET LOCAL app.a = 1; SELECT obey(4); SET LOCAL app.b = 1; SELECT obey(4); COMMIT")
+	for _, length := range []int{1, 200, 3000, 12000} {
+		w, who := s.twins(t, "public"), strings.Repeat("x", length)
+		s.twins(t, "public").cluster.refused("SELECT obey_as('"+who+"', 1)", "SELECT obey_as('"+who+"', 2)")
+		w.sameInOrder("SELECT obey(3)", "BEGIN", "SELECT obey_as('"+who+"', 3)", "SELECT obey_as('b', 3)", "SELECT obey_as('"+who+"', 3)", "COMMIT", "SHOW app.obeyer")
+		w.cluster.refused("SELECT obey_as('b', 1)", "BEGIN; SELECT obey_as('"+who+"', 3); SELECT obey(1)")
+	}
+	w.must("DROP FUNCTION believed")
+}
+
+func testCastsOfText(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE said (k int, word varchar(20), iso text, at timestamptz, doc jsonb)", "said")
+	w.must(`INSERT INTO said SELECT g, 'now', '2027-01-0' || g, '2027-01-01', '{"at": "2027-01-01"}' FROM generate_series(1, 9) g`)
+	keys := keysApart(w.cluster)
+	for _, value := range []string{
+		"word::timestamptz", "CAST(word || '' AS timestamp with time zone)", "timestamptz(word::text)", "('n' || 'ow')::pg_catalog.timestamptz",
+		"timestamptz(text 'now')", `E'n\157w'::timestamptz`, `U&'n!006fw' UESCAPE '!'::timestamptz`, "'n'\n'ow'::timestamptz",
+	} {
+		equal := "SELECT at::date, " + value + " = now() FROM said WHERE k = "
+		w.cluster.refused(keys.Replace("BEGIN; "+equal+"KA; "+equal+"KB"), "SELECT count(DISTINCT "+value+") FROM said", "UPDATE said SET at = "+value)
+		assert.Equal(t, "0A000", w.cluster.do(bound("SELECT "+value+" FROM said WHERE k > $1", "0")).Code, value)
+		w.same(keys.Replace(equal + "KB"))
+	}
+	w.same(lines(`
+		SELECT at::date, iso::date, (doc ->> 'at')::timestamptz, CAST(iso AS timestamp(0)), date(iso), date(at), NULL::date, '2027-01-01'::date FROM said
+		SELECT iso::date, count(*) FROM said GROUP BY iso::date ORDER BY iso::date DESC LIMIT 3
+		WITH date (iso) AS (SELECT iso::date FROM said) SELECT max(iso) FROM date
+		UPDATE said SET at = iso::date + time '12:00' RETURNING k, at
+		INSERT INTO said (k, at) VALUES (20, ('2027-' || '01-01')::date), (21, NULL), (22, NULL), (23, NULL) RETURNING at
+		SELECT nothing::date FROM said
+		SELECT (iso || 'x')::date FROM said`)...)
+	w.sameRequests(request{sql: "SELECT iso::date FROM said WHERE k > $1 ORDER BY 1", params: []string{"2"}, extended: true, pageRows: 2})
+	w.cluster.refused("ALTER TABLE said ALTER word TYPE timestamptz USING word::timestamptz", `ALTER TABLE said ADD seen timestamptz DEFAULT E'n\157w'`)
+	w.sameInOrder("ALTER TABLE said ALTER at TYPE date USING at::date, ALTER iso TYPE date USING iso::date", "SELECT at, iso FROM said ORDER BY k, at")
+}
+
+func testNoNeedlessPrivileges(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE ROLE clerk LOGIN PASSWORD 'pw'; CREATE SCHEMA clerks; GRANT ALL ON SCHEMA clerks TO clerk; CREATE TYPE standing AS ENUM ('new');
+		CREATE TABLE ledger (k int, n bigserial, note text, s standing); CREATE TABLE members (k int, best int, note text);
+		GRANT SELECT ON ledger TO clerk; GRANT SELECT (k, best) ON members TO clerk`, "ledger", "members")
+	w.must(`GRANT ALL ON ledger_n_seq TO clerk; INSERT INTO ledger (k, note) SELECT g, g FROM generate_series(1, 9) g;
+		INSERT INTO members SELECT g, 10 - g FROM generate_series(1, 9) g`)
+	as := func(address string) client {
+		parsed, err := url.Parse(address)
+		require.NoError(t, err)
+		parsed.User = url.UserPassword("clerk", "pw")
+		return connect(t, parsed.String())
+	}
+	clerk := twins{as(s.URL(0)), as(s.stockURL)}
+	clerk.same("SELECT ledger.note FROM ledger JOIN members ON members.best = ledger.k", "SELECT members.note FROM ledger JOIN members ON members.best = ledger.k")
+	clerk.cluster.refused("SELECT setval('ledger_n_seq', 100)")
+
+	clerk.must(`CREATE TYPE clerks.word AS (w text);
+		CREATE FUNCTION clerks.standing(x clerks.word) RETURNS standing LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT ' || quote_literal(x.w); RETURN 'new'; END $$;
+		CREATE FUNCTION clerks.word(x standing) RETURNS clerks.word LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT ' || quote_literal(x); RETURN ROW(''); END $$;
+		CREATE CAST (clerks.word AS standing) WITH FUNCTION clerks.standing; CREATE CAST (standing AS clerks.word) WITH FUNCTION clerks.word`)
+	w.same("SELECT k, s FROM ledger", "UPDATE ledger SET s = 'new'")
+	clerk.cluster.refused("SELECT s::clerks.word FROM ledger")
+	clerk.must("DROP TYPE clerks.word CASCADE")
+}
+
+func testWhatNoSessionCanKeep(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.refused(lines(`
+		SET exit_on_error = on
+		DO $$ BEGIN SET LOCAL exit_on_error = on; END $$
+		CREATE FUNCTION leaves() RETURNS int SET exit_on_error = on RETURN 1
+		UPDATE pg_settings SET setting = 'Asia/Tokyo' WHERE name = 'TimeZone'
+		TABLE pg_prepared_statements
+		CREATE TYPE tone AS ENUM (); CREATE FUNCTION toned(tone) RETURNS json RETURN '1'::json; CREATE CAST (tone AS json) WITH FUNCTION toned`)...)
+	c.must("SET exit_on_error = off")
+}
+
+func testReadsThatWrite(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE patients (k int); CREATE TABLE wards (k int); CREATE TABLE looks (k int);
+		SELECT zoneproof.shard_table('patients', 'k'); SELECT zoneproof.shard_table('wards', 'k'); SELECT zoneproof.shard_table('looks', 'k');
+		INSERT INTO patients SELECT generate_series(1, 12); INSERT INTO wards SELECT generate_series(1, 12);
+		CREATE FUNCTION logged(key int) RETURNS bool LANGUAGE sql AS 'INSERT INTO looks VALUES (key) RETURNING true';
+		CREATE FUNCTION feigned(key int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN logged(key); END';
+		CREATE VIEW watched AS SELECT k FROM wards WHERE logged(k);
+		ALTER TABLE patients ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY logged ON patients USING (logged(k))`)
+	c.refused(lines(`
+		SELECT k FROM patients ORDER BY k
+		TABLE patients
+		COPY patients TO STDOUT
+		SELECT count(*) FROM watched
+		SELECT k FROM wards WHERE feigned(k) ORDER BY k
+		DELETE FROM wards WHERE k IN (SELECT k FROM patients ORDER BY k LIMIT 2)`)...)
+	assert.Equal(t, [][]string{{"0"}}, c.must("SELECT count(*) FROM looks"))
+	c.must("SELECT k FROM patients WHERE k = 3")
+	assert.Contains(t, c.must("SELECT DISTINCT k FROM looks"), []string{"3"})
+}
+
+func testOtherClocks(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE DOMAIN past AS timestamptz CHECK (VALUE <= CURRENT_TIMESTAMP); CREATE TABLE visits (k int, at timestamptz CHECK (at <= now()));
+		CREATE TABLE births (k int, at past); CREATE TABLE shows (k int, at timestamptz, soon bool);
+		CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN SELECT t = now() INTO NEW.soon FROM now() t; RETURN NEW; END';
+		CREATE TRIGGER mark BEFORE UPDATE ON shows FOR EACH ROW EXECUTE FUNCTION mark();
+		CREATE TRIGGER soon BEFORE INSERT ON shows FOR EACH ROW WHEN (NEW.at >= now()) EXECUTE FUNCTION suppress_redundant_updates_trigger();
+		CREATE FUNCTION moment(n int, at timestamptz DEFAULT now()) RETURNS timestamptz IMMUTABLE RETURN at;
+		CREATE FUNCTION visit(key int) RETURNS void LANGUAGE sql AS 'INSERT INTO visits VALUES (key + 0)'`, "visits", "births", "shows")
+	keys := keysApart(w.cluster)
+	const first = "BEGIN; SELECT now() FROM visits WHERE k = KA; "
+	w.sameInOrder(lines(keys.Replace(`
+		INSERT INTO visits SELECT generate_series(1, 9), '2020-01-01'; INSERT INTO births VALUES (KA, '2020-01-01'), (KB, NULL); UPDATE visits SET at = NULL
+		UPDATE visits SET at = now() WHERE k = KB; UPDATE births SET at = now() WHERE k = KB; SELECT count(*) FROM visits WHERE at = now()
+		INSERT INTO shows VALUES (KB); UPDATE shows SET at = NULL WHERE k = KB RETURNING soon; SELECT visit(KB) FROM shows WHERE k = KB
+		SELECT k, today = current_date, moment(k) = now() FROM visits, current_date AS today WHERE k = KB`))...)
+	w.must(keys.Replace(first + "SELECT moment(k, '2020-01-01') FROM visits WHERE k = KB; COMMIT"))
+	w.cluster.refused(lines(keys.Replace(first + `UPDATE visits SET at = now() WHERE k = KB
+		` + first + `UPDATE births SET at = '2020-01-01' WHERE k = KB
+		` + first + `SELECT moment(k) FROM visits WHERE k = KB
+		BEGIN; UPDATE visits SET at = NULL; SELECT now()
+		INSERT INTO visits VALUES (KA, now()), (KB, now())
+		INSERT INTO shows VALUES (KA, now()), (KB, now())
+		SELECT k FROM visits CROSS JOIN now() AS moment WHERE at < moment
+		SELECT k, today::text FROM visits, current_date AS today`))...)
+
+	w.must(`CREATE SCHEMA frozen; CREATE FUNCTION frozen.now() RETURNS timestamptz IMMUTABLE RETURN timestamptz '2001-01-01';
+		SET search_path = public, frozen, pg_catalog;
+		CREATE OR REPLACE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := now(); RETURN NEW; END'`)
+	w.cluster.refused("SELECT now() FROM visits")
+	w.sameInOrder(keys.Replace("UPDATE shows SET soon = NULL WHERE k = KB RETURNING at, now()"))
+	w.must("DROP SCHEMA frozen CASCADE")
+}
+
+func testWordCastInCode(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(keys.Replace(`CREATE TABLE heard (k int, word text); SELECT zoneproof.shard_table('heard', 'k'); INSERT INTO heard VALUES (KB, 'now');
+		CREATE VIEW understood AS SELECT k, word::timestamptz AS at FROM heard`))
+	c.must(keys.Replace("BEGIN; SELECT now() FROM heard WHERE k = KA"))
+	got := c.do(request{sql: keys.Replace("SELECT at = now() FROM understood WHERE k = KB")})
+	knownbug.Expect(t, "bug-stored-time-word", unlessRefused(t, got, ` "t"`))
+}
+
+// To age(), the rows of a later transaction look as frozen ones do whose ids have come round again.
+func testOldRowsAreNotNewTimes(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE priced (n int, day date DEFAULT '2020-01-01')")
+	shard, err := devtest.ConnectBeneath(t.Context(), s.Primary(0))
+	require.NoError(t, err)
+	defer func() { _ = shard.Close(t.Context()) }()
+	c.must("BEGIN; CREATE TABLE begun ()")
+	pgtest.Query(t, shard, "UPDATE pg_attrdef SET adnum = adnum WHERE adrelid = 'priced'::regclass")
+	c.must("COMMENT ON COLUMN priced.n IS 'in cents for now'; COMMIT")
+}
+
+func testUntrueDeclaration(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE counted (k int); SELECT zoneproof.shard_table('counted', 'k'); INSERT INTO counted SELECT generate_series(1, 30);
+		CREATE FUNCTION total() RETURNS bigint LANGUAGE sql SET zoneproof.keeps_to_shard = on AS 'SELECT count(*) FROM counted'`)
+	got := c.do(request{sql: "SELECT total() FROM counted WHERE k = 1"})
+	c.must("DROP FUNCTION total")
+	knownbug.Expect(t, "bug-untrue-declaration", unlessRefused(t, got, ` "30"`))
+}
+
+// unlessRefused returns an error if an answer is another row than the one wanted.
+func unlessRefused(t *testing.T, got answer, want string) error {
+	if got.Code == "0A000" {
+		return nil
+	}
+	if require.Nil(t, got.err); got.Rows[0] != want {
+		return fmt.Errorf("got %s, not %s", got.Rows[0], want)
+	}
+	return nil
 }

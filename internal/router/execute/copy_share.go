@@ -45,7 +45,7 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 	if err := s.CheckIsolation(c.plan, &at); err != nil {
 		return nil, err
 	}
-	if c.plan.Copy().HiddenClock && !s.Tx.Clock.Take(&at) {
+	if spec := c.plan.Copy(); spec.HiddenClock && !s.Tx.Clock.Take(&at) || spec.ChecksClock && !s.Tx.Clock.Check(&at) {
 		return nil, txn.ErrOwnClock
 	}
 	if len(c.dealer.Hands) > 1 {

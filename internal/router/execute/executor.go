@@ -56,6 +56,9 @@ func (s *Session) choose(p *portal) error {
 	if err != nil {
 		return err
 	}
+	if replaced, err := s.guardTextCasts(p); replaced || err != nil {
+		return err
+	}
 	if err := s.checkValues(p); err != nil {
 		return err
 	}

@@ -46,7 +46,7 @@ func (s *Session) checkValues(p *portal) error {
 		if err := st.plan.CheckUnreadStatistics(st.sql, params, len(s.View.Topology().Shards)); err != nil {
 			return err
 		}
-		s.Tx.Dynamic.Mention(st.sql, params.Values)
+		s.ExpectDynamic(st.plan, st.sql, params.Values)
 	}
 	timed, err := s.readsTimeWord(st, params)
 	if timed && !s.Tx.Clock.Take(at) {
@@ -95,6 +95,9 @@ func (s *Session) isTimeParam(st *statement, index int, value string) (bool, err
 
 func (s *Session) hasTimeLiteral(st *statement) (bool, error) {
 	spans := slices.Clone(st.timeStrings)
+	if slices.ContainsFunc(spans, func(span plan.Span) bool { return plan.HidesTimeWord(st.sql[span.Start:span.End]) }) {
+		return true, nil // it can't be misspelled
+	}
 	for range maxTimeTrials {
 		sql := []byte(st.sql)
 		for _, span := range spans {

@@ -172,6 +172,8 @@ func usedNames(query *pg.SelectStmt, alias string, fields []Field) (used map[str
 			qualifier, name := lastTwo(node.GetFields())
 			isCall := qualifier == alias && !hasField(fields, name) // t.f means f(t), and t.* is no field either
 			all = all || name == alias || name == "" && qualifier == "" || isCall
+			// The role may lack the privilege on this table's column of that name.
+			return qualifier == "" || qualifier == alias
 		case *pg.JoinExpr:
 			all = all || node.GetIsNatural() || node.GetAlias() != nil
 		}

@@ -48,7 +48,7 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 		}
 		plan, err := planDefinition(n, stmt)
 		if function, ok := stmt.(*pg.CreateFunctionStmt); ok && err == nil {
-			plan.Definition = shareClock(s.SQL, function)
+			plan.Definition = shareClock(n, s.SQL, function)
 		}
 		return plan, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 )
 
@@ -21,6 +22,30 @@ var clockTypes = map[string]string{
 
 func isClockCall(name string) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "statement_timestamp"
+}
+
+// checksClock is the function that stands in the catalog for a constraint that reads the time.
+const checksClock = "checks_clock"
+
+// runsCode is false of a hook that only says so.
+func runsCode(hook catalog.Hook) bool { return hook.SQL != "SELECT "+ownSchema+"."+checksClock+"()" }
+
+// noteTimeCall finds what [PinClock] would take for the clock, though it may be a user's function, and casts in the form of a call.
+func (a *analysis) noteTimeCall(name qualifiedName, call *pg.FuncCall) {
+	a.clock = a.clock || isClockCall(name.builtin()) && len(call.GetArgs()) == 0 && a.names.candidates(name) != nil
+	a.castsToTime = a.castsToTime || timeTypes[name.builtin()] && len(call.GetArgs()) == 1
+}
+
+// noteClockInFrom finds a use of the time as a table, which no subquery could stand for.
+func (a *analysis) noteClockInFrom(item *pg.RangeFunction) {
+	for _, function := range item.GetFunctions() {
+		call := function.GetList().GetItems()[0]
+		a.clock = a.clock || isClockCall(nameOf(call.GetFuncCall().GetFuncname()).builtin()) || isClockValue(call.GetSqlvalueFunction())
+	}
+}
+
+func isClockValue(node *pg.SQLValueFunction) bool {
+	return strings.Contains(node.GetOp().String(), "TIME") || node.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE
 }
 
 // clockUse is a place in a text that reads the time.
@@ -92,7 +117,7 @@ const sharedClockPrefix = "coalesce(nullif(pg_catalog.current_setting('" + Share
 const hardenedClockEnd = ")::int))::pg_catalog.timestamptz, "
 
 // shareClock returns a CREATE FUNCTION in that form, or "" if it needs no change.
-func shareClock(sql string, stmt *pg.CreateFunctionStmt) string {
+func shareClock(n names, sql string, stmt *pg.CreateFunctionStmt) string {
 	options := map[string]*pg.Node{}
 	for _, option := range stmt.GetOptions() {
 		options[option.GetDefElem().GetDefname()] = option.GetDefElem().GetArg()
@@ -106,7 +131,9 @@ func shareClock(sql string, stmt *pg.CreateFunctionStmt) string {
 	p := tokenize(bodies[0].GetString_().GetSval())
 	body := p.replaceClocks(func(use clockUse) string {
 		before := p.body[:use.Start]
-		if use.name == "statement_timestamp" || strings.HasSuffix(before, sharedClockPrefix) || strings.HasSuffix(before, hardenedClockEnd) {
+		shared := strings.HasSuffix(before, sharedClockPrefix) || strings.HasSuffix(before, hardenedClockEnd)
+		mayBeUsers := p.word(use.first+1) == "(" && n.functions[use.name] != nil
+		if use.name == "statement_timestamp" || shared || mayBeUsers || p.mayBeTable(use.first) {
 			return p.body[use.Start:use.End]
 		}
 		value := sharedClockPrefix + "pg_catalog.now())" + use.cast
@@ -129,6 +156,28 @@ func (p phrase) inQuery(token int) bool {
 	for ; token >= 0 && p.word(token) != ";"; token-- {
 		if word := p.word(token); word == "select" || word == "returning" {
 			return true
+		}
+	}
+	return false
+}
+
+// mayBeTable reports whether a token may begin an item of FROM.
+func (p phrase) mayBeTable(token int) bool {
+	if !slices.Contains([]string{"from", "join", "lateral", "using", ","}, p.word(token-1)) || p.word(token-2) == "distinct" {
+		return false
+	}
+	listed := false
+	for depth, i := 0, token-1; i >= 0 && depth >= 0 && p.word(i) != ";"; i-- {
+		switch word := p.word(i); {
+		case word == ")" || word == "(":
+			depth += choose(word == ")", 1, -1)
+		case depth > 0:
+		case word == "from" || word == "using":
+			listed = true
+		case word == "select" || word == "perform" || word == "update" || word == "delete" || word == "merge":
+			return listed
+		case word == "returning" || word == "by":
+			return false
 		}
 	}
 	return false

@@ -56,6 +56,8 @@ type effects struct {
 	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
 	// sharedClock is set if it asks that as [shareClock] has written it.
 	clock, sharedClock bool
+	// checksClock is set if a constraint asks that, so that the time decides only whether it fails.
+	checksClock bool
 	// castsToTime is set if it casts a value to a time type that no text shows.
 	castsToTime bool
 	settings    []SettingChange
@@ -90,7 +92,7 @@ func (e *effects) add(other *effects) {
 	e.defines, e.advisory, e.clock = e.defines || other.defines, e.advisory || other.advisory, e.clock || other.clock
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
 	e.writes, e.volatile, e.needsPrimary = e.writes || other.writes, e.volatile || other.volatile, e.needsPrimary || other.needsPrimary
-	e.sharesSnapshot = e.sharesSnapshot || other.sharesSnapshot
+	e.sharesSnapshot, e.checksClock = e.sharesSnapshot || other.sharesSnapshot, e.checksClock || other.checksClock
 	e.reach |= other.reach
 	e.useTables(other.tables...)
 	e.ungathered, e.namedStatistics = cmp.Or(e.ungathered, other.ungathered), cmp.Or(e.namedStatistics, other.namedStatistics)
@@ -116,6 +118,7 @@ func (e *effects) size() int {
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
 		e.ungathered != "", e.writes, e.volatile, e.needsPrimary, e.sharesSnapshot, e.namedStatistics != "", e.listsSequences,
+		e.checksClock,
 	} {
 		size += choose(set, 1, 0)
 	}
@@ -191,6 +194,7 @@ func (a *analysis) runFunction(n *namespace, f *catalog.Function, args []*pg.Nod
 		return
 	}
 	e := a.reader.effectsOf(a.names.codeKey(f, nil), func() *effects { return a.functionFrame(f).read(f.Body) })
+	a.plan.Opaque = a.plan.Opaque || e.writes // though it is IMMUTABLE, it may call one that isn't
 	a.run(e, fmt.Sprintf("function %q", f.Name), func(param constant) operand {
 		arg := argumentFor(f, param.index, args)
 		if param.array {
@@ -237,7 +241,10 @@ func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) {
 func (a *analysis) fireHooks(r *catalog.Relation, events catalog.Events) {
 	for i := range r.Hooks {
 		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) {
-			a.run(a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) }), "", nil)
+			e := a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) })
+			// A router may repeat a read of several shards, or roll it back.
+			a.plan.Opaque = a.plan.Opaque || events == catalog.Select && (e.writes || e.numbers)
+			a.run(e, "", nil)
 		}
 	}
 }

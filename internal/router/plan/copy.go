@@ -29,6 +29,8 @@ type Copy struct {
 	// stands for that of the plan.
 	Times       []catalog.Default
 	HiddenClock bool
+	// ChecksClock says that a constraint does.
+	ChecksClock bool
 	// KeyDefault is set if it leaves out the key.
 	KeyDefault *catalog.Default
 	// RejectLimit is that option's value, or zero.
@@ -62,7 +64,8 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 	case c.From:
 		a.copyFrom(stmt, c, refusal)
 		a.noteCopiedDefaults(stmt, c)
-		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic, false
+		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic || a.checksClock && (a.sharedClock || c.Times != nil), false
+		c.ChecksClock, a.plan.ChecksClock = a.checksClock, false
 	case stmt.GetQuery() != nil:
 		a.place(a.query(stmt.GetQuery(), nil).drivers)
 		c.shard, c.pinned = askedShard(stmt.GetQuery().GetSelectStmt())

@@ -54,9 +54,11 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 	case *pg.SubLink:
 		a.runFunctions(n, nameOf(node.GetOperName()), nil)
 	case *pg.SQLValueFunction:
-		if strings.Contains(node.GetOp().String(), "TIME") || node.GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE {
+		if isClockValue(node) {
 			a.readClock()
 		}
+	case *pg.RangeFunction:
+		a.noteClockInFrom(node)
 	case *pg.WindowDef:
 		n.windows = append(n.windows, node)
 	case *pg.JsonAggConstructor, *pg.GroupingFunc:
@@ -105,6 +107,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 		a.callBuiltin(builtin, node.GetArgs())
 	}
 	a.noteStatisticsCall(builtin, node)
+	a.noteTimeCall(name, node)
 	if builtin == "setval" {
 		a.checkSetval(node.GetArgs())
 	}
@@ -113,6 +116,8 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 		a.home, a.plan.Writes, a.numbers = true, true, true
 	case "setval":
 		a.plan.Writes = true
+	case checksClock:
+		a.checksClock = true
 	}
 	a.dynamic = a.dynamic || queryFunctions[name.name]
 }

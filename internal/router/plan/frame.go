@@ -120,6 +120,7 @@ func (f *frame) read(body string) *effects {
 		f.home = true
 	}
 	if f.declared {
+		f.writes = f.writes || f.dynamic
 		f.dynamic, f.refusal = false, nil
 		f.reach |= reachesCallersKey
 	}
@@ -139,7 +140,7 @@ func (f *frame) traceKeys() {
 	for _, key := range f.pending {
 		values, traced := f.trace(key.values, key.table.KeyType, map[reference]bool{})
 		// The table's guard refuses to store a row on the wrong shard.
-		switch guarded := key.stored && len(key.table.Hooks) == 0; {
+		switch guarded := key.stored && !slices.ContainsFunc(key.table.Hooks, runsCode); {
 		case traced && key.values != nil:
 		case guarded:
 			f.reach |= reachesAnyKey

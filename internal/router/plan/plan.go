@@ -119,6 +119,8 @@ type Plan struct {
 	Clock bool
 	// HiddenClock is set if code that it runs may ask that, and DefaultClock if an INSERT's defaults do.
 	HiddenClock, DefaultClock bool
+	// ChecksClock is set if a constraint that it may have to meet asks that.
+	ChecksClock bool
 	// SharedClock is set if it fires a trigger that takes the time from [SharedClockSetting].
 	SharedClock bool
 	// Definition, if set, is the text that several shards must run for DDL.

@@ -25,6 +25,9 @@ var (
 	encodingJunk = regexp.MustCompile(`[^a-z0-9]`)
 )
 
+// exitOnError would make each error look like the loss of a backend.
+const exitOnError = "exit_on_error"
+
 // CheckSetting refuses a value under which statements could not be routed. The
 // Planner applies it to SET; a router must apply it to a client's start-up options.
 func CheckSetting(name, value string) error {
@@ -42,6 +45,10 @@ func CheckSetting(name, value string) error {
 	case "transform_null_equals":
 		if onOff(value) == "on" {
 			return unsupported("transform_null_equals = on", "Write IS NULL.")
+		}
+	case exitOnError:
+		if onOff(value) != "off" {
+			return unsupported("exit_on_error = on", "Close the connection when a statement fails. In psql, set ON_ERROR_STOP.")
 		}
 	case "client_encoding":
 		if !utf8Names[encodingJunk.ReplaceAllString(lowerASCII(value), "")] {

@@ -9,7 +9,8 @@ import (
 )
 
 // checkStoredCalls refuses a call that works on the session, in an expression that routers
-// read only if it calls users' code: a default, a check, or a trigger's WHEN.
+// read only if it calls users' code: a default, a check, or a trigger's WHEN. It also
+// refuses a function that to_jsonb would call, and a SET clause that no session could keep.
 func checkStoredCalls(message proto.Message) (err error) {
 	switch node := message.(type) {
 	case *pg.ViewStmt, *pg.CreatePolicyStmt, *pg.AlterPolicyStmt:
@@ -18,7 +19,18 @@ func checkStoredCalls(message proto.Message) (err error) {
 		for _, param := range node.GetParameters() {
 			err = cmp.Or(err, checkStoredCalls(param))
 		}
+		for _, option := range node.GetOptions() {
+			err = cmp.Or(err, checkStoredCalls(option))
+		}
 		return err
+	case *pg.VariableSetStmt:
+		if lowerASCII(node.GetName()) == exitOnError && len(node.GetArgs()) > 0 {
+			return CheckSetting(exitOnError, textOf(node.GetArgs()[0].GetAConst()))
+		}
+	case *pg.CreateCastStmt:
+		if target := node.GetTargettype(); nameOf(target.GetNames()).builtin() == "json" && len(target.GetArrayBounds()) == 0 && node.GetFunc() != nil {
+			return unsupported("a cast to json, which to_jsonb would apply but the change stream cannot,", "Call its function by name.")
+		}
 	case *pg.FuncCall:
 		name := nameOf(node.GetFuncname()).builtin()
 		if strings.HasPrefix(name, "pg_") && strings.Contains(name, "_advisory_") || name == "set_config" || name == "setseed" {

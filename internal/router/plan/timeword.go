@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -67,15 +68,38 @@ func (s Span) Has(text string, position int32) bool {
 
 // TimeStrings finds the string literals that have a time word.
 func TimeStrings(sql string) (found []Span) {
-	if nextTimeWord(sql) == 0 {
+	if nextTimeWord(sql) == 0 && !mayHideLetters(sql) {
 		return nil
 	}
-	for _, t := range tokenize(sql).tokens {
-		if text := sql[t.start:t.end]; isString(text) && nextTimeWord(text) > 0 {
+	p := tokenize(sql)
+	for i, t := range p.tokens {
+		if !isString(p.word(i)) {
+			continue
+		}
+		if p.word(i+1) == "uescape" && i+2 < len(p.tokens) {
+			t.end = p.tokens[i+2].end
+		}
+		if text := sql[t.start:t.end]; nextTimeWord(text) > 0 || HidesTimeWord(text) {
 			found = append(found, Span{t.start, t.end})
 		}
 	}
 	return found
+}
+
+// continued matches where a string may go on in the next line.
+var continued = regexp.MustCompile(`'\s*([\n\r]\s*'|--)`)
+
+func mayHideLetters(sql string) bool {
+	return strings.Contains(sql, `\`) || strings.Contains(sql, "&'") || strings.ContainsAny(sql, "\n\r") && continued.MatchString(sql)
+}
+
+// HidesTimeWord reports whether a string literal spells a time word with an escape, or in pieces.
+func HidesTimeWord(literal string) bool {
+	if literal[0] == '$' || !mayHideLetters(literal) || literal[0] == '\'' && !continued.MatchString(literal) {
+		return false
+	}
+	plain, err := parse("SELECT " + Misspell(literal))
+	return err == nil && MayReadClock(textOf(plain[0].GetStmt().GetSelectStmt().GetTargetList()[0].GetResTarget().GetVal().GetAConst()))
 }
 
 // isString reports whether a token is a string literal, in any spelling.

@@ -16,7 +16,7 @@ import (
 const TimestampLayout = "2006-01-02 15:04:05.000000Z07:00"
 
 // ErrOwnClock refuses code that would read a second shard's clock.
-var ErrOwnClock = pgmsg.Unsupported("a function, view or default that reads now() is not supported on this transaction's second shard",
+var ErrOwnClock = pgmsg.Unsupported("a function, view, default, constraint or item of FROM that reads now() is not supported on this transaction's second shard",
 	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself. "+
 		"A trigger's own function may read now(); if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")
 
@@ -27,11 +27,13 @@ type clock struct {
 	shard int
 	// Pinned is the time that statements get instead, once a second shard needs it.
 	Pinned string
+	// onlyChecked says that nothing but constraints has read it, and torn that they did on several shards.
+	onlyChecked, torn bool
 }
 
 // IsShards reports whether the transaction's time is, or can become, that of a statement's one shard.
 func (c *clock) IsShards(at *Place) bool {
-	return len(at.Shards) < 2 && (c.read && c.shard == at.Only() || !c.read && c.Pinned == "")
+	return !c.torn && len(at.Shards) < 2 && (c.read && c.shard == at.Only() || !c.read && c.Pinned == "")
 }
 
 // Take makes it so, if it can.
@@ -39,7 +41,17 @@ func (c *clock) Take(at *Place) bool {
 	if !c.IsShards(at) {
 		return false
 	}
-	c.read, c.shard = true, at.Only()
+	c.read, c.shard, c.onlyChecked = true, at.Only(), false
+	return true
+}
+
+// Check is Take for a statement in which only constraints read the time. Those of several
+// shards may each use their own, as long as nothing in the transaction ever shows one.
+func (c *clock) Check(at *Place) bool {
+	if !c.onlyChecked && (c.read || c.Pinned != "") {
+		return c.Take(at)
+	}
+	c.torn, c.onlyChecked = !c.Take(at), true
 	return true
 }
 
@@ -48,10 +60,13 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 	c := &co.Tx.Clock
 	switch hidden := p.HiddenClock || p.DefaultClock; {
 	case !p.Clock && !p.SharedClock && !hidden:
+		if p.ChecksClock && !c.Check(at) {
+			return "", ErrOwnClock
+		}
 		return sql, nil
 	case c.Take(at):
 		return sql, nil
-	case hidden:
+	case hidden || p.ChecksClock || c.torn:
 		return "", ErrOwnClock
 	}
 	now := time.Now().UTC().Format(TimestampLayout)
@@ -93,6 +108,6 @@ func (co *Coordinator) pinClock(now string) error {
 		}
 		now = strings.Trim(string(output.First()), `"`)
 	}
-	c.Pinned = now
+	c.Pinned, c.onlyChecked = now, false
 	return nil
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"zoneproof/internal/router/pgmsg"
@@ -55,7 +56,7 @@ func (co *Coordinator) askParts(sql string) ([]string, error) {
 	return values, err
 }
 
-// storedTimesSQL digests the constants of time types, and of their arrays and ranges, in all that this transaction has defined.
+// storedTimesSQL digests the constants of time types, and of their arrays and ranges, in the whole schema.
 const storedTimesSQL = `SELECT pg_catalog.md5(pg_catalog.string_agg(found[1], '' ORDER BY found[1])) FROM (
 	SELECT xmin, conbin::pg_catalog.text FROM pg_catalog.pg_constraint
 	UNION ALL SELECT xmin, adbin::pg_catalog.text FROM pg_catalog.pg_attrdef
@@ -68,14 +69,21 @@ const storedTimesSQL = `SELECT pg_catalog.md5(pg_catalog.string_agg(found[1], ''
 	UNION ALL SELECT xmin, partexprs::pg_catalog.text FROM pg_catalog.pg_partitioned_table
 	UNION ALL SELECT xmin, typdefaultbin::pg_catalog.text FROM pg_catalog.pg_type
 ) AS defined (author, tree), pg_catalog.regexp_matches(tree,
-	':consttype (?:108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[345]|615[235]) [^[{}]*(\[[^]]*\])', 'g') AS found
-WHERE pg_catalog.age(author) OPERATOR(pg_catalog.<=) 0`
+	':consttype (?:108[23]|111[45]|118[2-5]|1266|1270|390[89]|391[0-3]|453[345]|615[235]) [^[{}]*(\[[^]]*\])', 'g') AS found`
+
+// recentlyDefined is true of what this transaction has defined. It is also true of a frozen row whose id has come round again.
+const recentlyDefined = " WHERE pg_catalog.age(author) OPERATOR(pg_catalog.<=) 0"
 
 // compareStoredTimes follows DDL that every shard has run. A literal such as 'now' becomes a
 // constant in the schema, and only PostgreSQL knows whether it was read as a time.
 func (co *Coordinator) compareStoredTimes(sql string) error {
 	if len(co.Tx.parts) < 2 || plan.TimeStrings(sql) == nil {
 		return nil
+	}
+	// Both queries cover all that is new, so it is enough that one agrees. The first may have old rows on
+	// only some shards, and the second may have times that release 0.1.0 let differ.
+	if err := co.agree(storedTimesSQL+recentlyDefined, plan.ErrTimeWord); !errors.Is(err, plan.ErrTimeWord) {
+		return err
 	}
 	return co.agree(storedTimesSQL, plan.ErrTimeWord)
 }

@@ -2,13 +2,16 @@ package txn
 
 import (
 	"bytes"
+	"math/bits"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
@@ -41,6 +44,8 @@ type dynamicState struct {
 	Ran bool
 	// names are the custom settings that its statements and their values have mentioned.
 	names []string
+	// declared has the settings that they openly change, and whether each is a custom one that is new to the session.
+	declared map[string]bool
 }
 
 func appendCustomNames(names []string, text string) []string {
@@ -52,13 +57,42 @@ func appendCustomNames(names []string, text string) []string {
 	return names
 }
 
-func (d *dynamicState) Mention(sql string, params [][]byte) {
+// ExpectDynamic comes before a statement that may run dynamic SQL.
+func (s *State) ExpectDynamic(p *plan.Plan, sql string, params [][]byte) {
+	d := &s.Tx.Dynamic
+	if d.declared == nil {
+		d.declared = map[string]bool{}
+	}
+	for _, change := range p.Settings {
+		d.declared[change.Name] = s.isNewCustom(change.Name)
+	}
 	d.names = appendCustomNames(d.names, sql)
 	for _, param := range params {
 		d.names = appendCustomNames(d.names, string(param))
 	}
 	slices.Sort(d.names)
 	d.names = slices.Compact(d.names)
+}
+
+// hidesCustom reports whether a backend's memory for settings has grown by a custom one more
+// than the declared changes explain. Given has their values.
+func (d *dynamicState) hidesCustom(growth []byte, given [][][]byte) bool {
+	const customBytes = 256 // what PostgreSQL allocates for one, beside its name and value
+	allocated := func(n int) int {
+		if n >= 8<<10 { // which gets a block of its own
+			return n + 64
+		}
+		return 1<<bits.Len(uint(n)) + 8
+	}
+	unexplained, _ := strconv.Atoi(string(growth)) // a shard of an earlier release gives none
+	for _, row := range given {
+		if isNew, declared := d.declared[string(row[0])]; declared && row[1] != nil {
+			if unexplained -= allocated(len(row[1])); isNew {
+				unexplained -= customBytes + allocated(len(row[0]))
+			}
+		}
+	}
+	return unexplained >= customBytes
 }
 
 // namesInCode are the custom settings that a catalog's code may read or set.
@@ -101,15 +135,23 @@ func (co *Coordinator) CheckDynamic() error {
 	// Only a session's locks are freed here, so the counts differ if it took one.
 	steps := []wire.Step{
 		QuietStep(countLocksSQL), QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), QuietStep(countLocksSQL),
+		QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true)"),
 		QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
+	}
+	// The commit would refuse a write of one copy too, but the transaction could read the others before.
+	if slices.ContainsFunc(co.Catalog().Relations, func(r catalog.Relation) bool { return r.Reference }) {
+		steps = append(steps, QuietStep("SET CONSTRAINTS zoneproof.require_taken IMMEDIATE"))
 	}
 	var output pgmsg.Answers
 	err := co.newExchange(p, steps, wire.Stay, &output).run()
 	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {
 		err = errDynamicLock
 	} else if err == nil {
-		err = co.compareSettings(p, rows[3:])
+		if err = co.compareSettings(p, rows[4:]); err == nil && co.Tx.Dynamic.hidesCustom(rows[3][0], rows[4:]) {
+			err = errDynamicSet("a custom setting")
+		}
 	}
+	clear(co.Tx.Dynamic.declared)
 	if err != nil {
 		co.Out.RetractTag()
 	}

@@ -12,6 +12,15 @@ CREATE OR REPLACE FUNCTION zoneproof.reads_clock(sql text) RETURNS boolean
 IMMUTABLE RETURN sql ~ '(now|(transaction|statement)_timestamp)"?[(][)]|CURRENT_(DATE|TIME)|LOCALTIME'
     OR sql ~* '''(now|today|tomorrow|yesterday)[^'']*''::text[)]::(date|time)';
 
+-- The same for a stored expression, which this doesn't deparse. The functions are now,
+-- transaction_timestamp, statement_timestamp and age. The last pattern is a cast of constant text to a time.
+CREATE OR REPLACE FUNCTION zoneproof.tree_reads_clock(tree pg_node_tree) RETURNS boolean
+IMMUTABLE RETURN tree::text ~ ('[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|2648|1386|2059) '
+    '|[{]COERCEVIAIO :arg [{]CONST [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
+
+-- Nothing calls this. Routers find it in the place of a constraint that reads the time.
+CREATE OR REPLACE FUNCTION zoneproof.checks_clock() RETURNS boolean IMMUTABLE RETURN true;
+
 CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 AS $$
@@ -57,7 +66,9 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.calls(called oid[]) RETURNS text
 STABLE RETURN (
     SELECT 'SELECT ' || string_agg(format('%I.%I()', nspname, proname), ', ' ORDER BY nspname, proname)
-    FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled);
+    FROM (
+        SELECT nspname, proname FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled
+        UNION ALL SELECT 'zoneproof', 'checks_clock' WHERE 'zoneproof.checks_clock'::regproc = ANY (called)) AS named);
 
 -- The functions that run when a value takes a type, or leaves it. A cast may run when the value is only read.
 CREATE OR REPLACE VIEW zoneproof.type_code (type, sql, casts) AS
@@ -72,8 +83,14 @@ WITH RECURSIVE members (type, member) AS (
     JOIN pg_depend ON classid = c.tableoid AND objid = c.oid AND refclassid = 'pg_proc'::regclass
     WHERE contypid >= 16384
     UNION
-    SELECT type, castfunc, true FROM pg_cast, LATERAL (VALUES (castsource), (casttarget)) AS v (type)
-    WHERE oid >= 16384 AND type >= 16384
+    SELECT contypid, 'zoneproof.checks_clock'::regproc::oid, false FROM pg_constraint WHERE contypid >= 16384 AND zoneproof.tree_reads_clock(conbin)
+    UNION
+    -- A cast runs only where both its types occur, so listing it under one is enough. It is left
+    -- out for a type whose owner has no part in it.
+    SELECT own.oid, castfunc, true FROM pg_cast c JOIN pg_proc f ON f.oid = castfunc,
+        LATERAL (VALUES (castsource, casttarget), (casttarget, castsource)) AS v (type, other_type)
+    JOIN pg_type own ON own.oid = type JOIN pg_type other ON other.oid = other_type
+    WHERE c.oid >= 16384 AND type >= 16384 AND (own.typowner = proowner OR other.typowner <> proowner OR other_type < 16384)
     UNION
     SELECT m.type, function, casts FROM uses JOIN members m ON member = uses.type
 )
@@ -123,7 +140,12 @@ FROM (
     FROM pg_proc WHERE oid >= 16384 AND proargdefaults IS NOT NULL
 ) AS indirect (namespace, name, sql)
 JOIN pg_namespace n ON n.oid = namespace
-WHERE sql IS NOT NULL;
+WHERE sql IS NOT NULL
+UNION ALL
+-- With one parameter fewer than the function, this is meant only by a call that leaves one to its default.
+SELECT nspname, p.proname, jsonb_build_object('language', 'sql', 'body', 'SELECT pg_catalog.now()',
+    'params', (SELECT coalesce(jsonb_agg('{"mode": "i"}'::jsonb), '[]') FROM generate_series(2, coalesce(cardinality(proargmodes), pronargs))))
+FROM zoneproof.functions JOIN pg_proc p USING (oid) WHERE zoneproof.tree_reads_clock(proargdefaults);
 
 CREATE OR REPLACE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
 STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FROM zoneproof.relations WHERE relid = relation);
@@ -145,6 +167,11 @@ WITH RECURSIVE triggers AS (
     SELECT tgrelid, jsonb_build_object('on', events, 'sql', zoneproof.calls(ARRAY[refobjid])) -- its WHEN
     FROM triggers t JOIN pg_depend d ON d.classid = t.classid AND objid = t.oid AND refclassid = 'pg_proc'::regclass
     WHERE refobjid <> tgfoid AND refobjid IN (SELECT oid FROM zoneproof.functions WHERE NOT compiled)
+    UNION ALL
+    SELECT tgrelid, jsonb_build_object('on', events, 'sql', 'SELECT pg_catalog.now()') FROM triggers WHERE zoneproof.tree_reads_clock(tgqual)
+    UNION ALL
+    SELECT DISTINCT conrelid, jsonb_build_object('on', 'iu', 'sql', 'SELECT zoneproof.checks_clock()')
+    FROM pg_constraint WHERE conrelid >= 16384 AND zoneproof.tree_reads_clock(conbin)
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
     FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL

@@ -170,6 +170,9 @@ BEGIN
     IF NOT FOUND THEN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a sequence', sequence);
     ELSIF NOT (has_sequence_privilege(session_user, sequence, 'UPDATE') OR pg_has_role(session_user, s.relowner, 'USAGE')) THEN
+        -- Whether it was granted UPDATE is lost: see forbid_setval.
+        PERFORM zoneproof.refuse(format('only its owner can set the sequence %s, which is interleaved among the shards', s.name), 'Call setval as that role.')
+        WHERE s.start IS NOT NULL AND has_sequence_privilege(session_user, sequence, 'USAGE');
         RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', s.name);
     ELSIF s.start IS NULL THEN
         RETURN CASE WHEN zoneproof.this_shard() = 0 THEN pg_catalog.setval(sequence, value, called) ELSE value END;

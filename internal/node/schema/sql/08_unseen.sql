@@ -86,16 +86,38 @@ RETURN (SELECT coalesce(sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xac
         LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
     WHERE key IS NOT NULL);
 
+-- PostgreSQL can't list custom settings, but each takes memory. This leaves in a setting
+-- how much all of them have gained since the last call, for the router to account for.
+CREATE OR REPLACE FUNCTION zoneproof.weigh_settings() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    bytes bigint := (SELECT used_bytes FROM pg_get_backend_memory_contexts() WHERE name = 'GUCMemoryContext');
+BEGIN
+    PERFORM set_config('zoneproof.settings_growth', (bytes - nullif(current_setting('zoneproof.settings_bytes', true), '')::bigint)::text, true),
+        set_config('zoneproof.settings_bytes', bytes::text, true);
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.weigh_settings FROM PUBLIC;
+
 CREATE OR REPLACE FUNCTION zoneproof.watch_unkeyed() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    library text;
 BEGIN
-    PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true)
-    WHERE coalesce(current_setting('zoneproof.sharded_reads', true), '') = '';
+    IF coalesce(current_setting('zoneproof.sharded_reads', true), '') = '' THEN
+        PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true);
+        -- Whatever else would bring a setting does so before they are weighed.
+        PERFORM set_config('zoneproof.keeps_to_shard', NULL, true), zoneproof.weigh_settings();
+        FOR library IN SELECT DISTINCT probin FROM zoneproof.functions JOIN pg_proc USING (oid) WHERE probin IS NOT NULL LOOP
+            EXECUTE format('LOAD %L', library);
+        END LOOP;
+    END IF;
+    PERFORM zoneproof.weigh_settings();
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.check_unkeyed() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    PERFORM zoneproof.weigh_settings();
     IF zoneproof.shard_count() > 1 THEN
         PERFORM zoneproof.refuse(
             format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),

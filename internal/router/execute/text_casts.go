@@ -1,0 +1,66 @@
+package execute
+
+import (
+	"errors"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// timelessRevision is the first whose shards have the domain that rejects time words.
+const timelessRevision = 3
+
+// guardTextCasts gives a placed portal another statement, if its own could read a second clock by casting text to a time.
+func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
+	st, at := p.statement, &p.place
+	if len(s.View.Topology().Shards) == 1 || st.scope.Catalog.Revision < timelessRevision {
+		return false, nil
+	}
+	casts := st.plan.TimeCasts(st.sql)
+	if casts == nil || s.lastStatement() && s.Tx.Clock.IsShards(at) {
+		return false, nil
+	}
+	ofText, err := s.castsOfText(st, casts)
+	if err != nil || ofText == "" {
+		return false, err
+	}
+	if s.Tx.Clock.Take(at) {
+		at.Ties = true
+		return false, nil
+	}
+	if err := s.co.Flush(); err != nil {
+		return false, err
+	}
+	values := p.values
+	if p.simple() {
+		values = pgmsg.BindValues(nil, nil)
+	}
+	return true, s.substitute(p, &statement{sql: casts.Guarded(ofText), types: st.types, filled: st.filled}, values, merge.Unplaced)
+}
+
+// errInvalid keeps what was found of an invalid statement from the others of its shape.
+var errInvalid = errors.New("the statement is invalid")
+
+func (s *Session) castsOfText(st *statement, casts *plan.TimeCasts) (string, error) {
+	key := st.key()
+	key.sql = "\x00" + casts.Shape() // as no statement begins
+	ofText, err := s.fact(key, func() (string, error) {
+		found, sure, err := casts.OfText(func(sql string) (int32, error) {
+			rejection, err := s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: sql, ParamTypes: st.types})
+			if rejection == nil {
+				return -1, err
+			}
+			return rejection.Position, nil
+		})
+		if !sure {
+			return "", errInvalid
+		}
+		return found, err
+	})
+	if errors.Is(err, errInvalid) { // running it will say why
+		return "", nil
+	}
+	return ofText, err
+}

@@ -1,0 +1,180 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// Text that is cast to a time as a statement runs may be a time word, which would read its own shard's
+// clock. So where that is not the transaction's, the text first takes a domain that rejects such words.
+// Only PostgreSQL knows which casts are of text. It is shown each operand with a collation, which no other type takes.
+
+const (
+	timeless = "timeless"
+	guard    = "::" + ownSchema + "." + timeless
+	collated = ` COLLATE pg_catalog."C"`
+)
+
+// TimeCasts are a statement's casts to a time type, but for those of a literal or a parameter.
+type TimeCasts struct {
+	text  phrase
+	casts []timeCast
+	// usings are the conversions of an ALTER TABLE, which are all that it evaluates, and table is its table.
+	usings []Span
+	table  string
+}
+
+// timeCast has the end of an operand, and its start if it needs brackets.
+type timeCast struct {
+	Span
+	// called is set for the form date(x), which might also be an alias with its columns.
+	called bool
+}
+
+// TimeCasts returns nil if the statement has none.
+func (p *Plan) TimeCasts(sql string) *TimeCasts {
+	if p.Kind != DDL && (!p.castsToTime || p.Kind != Query && p.Kind != Call) {
+		return nil
+	}
+	c := &TimeCasts{text: tokenize(sql)}
+	if p.Kind != DDL {
+		c.find(c.text)
+	} else if c.text.word(0) == "alter" && c.text.word(1) == "table" {
+		c.findInConversions(c.text.from(2).without("if", "exists", "only"))
+	}
+	return choose(c.casts != nil, c, nil)
+}
+
+func (c *TimeCasts) findInConversions(altered phrase) {
+	_, commands := altered.dotted()
+	c.table = altered.upTo(len(altered.tokens) - len(commands.tokens)).String()
+	for !commands.empty() {
+		var command phrase
+		command, commands = commands.cut(",", ";")
+		if _, using := command.cut("using"); command.without("*").word(0) == "alter" && !using.empty() {
+			c.usings = append(c.usings, using.span())
+			c.find(using)
+		}
+	}
+}
+
+func (p phrase) span() Span { return Span{p.tokens[0].start, p.tokens[len(p.tokens)-1].end} }
+
+func (c *TimeCasts) find(p phrase) {
+	isTime := func(at int) bool {
+		return timeTypes[p.name(at)] && p.word(at+1) != "." || p.name(at) == systemSchema && timeTypes[p.name(at+2)]
+	}
+	add := func(operand phrase, called bool) {
+		if count := len(operand.tokens); (count > 1 || !isPlainValue(operand.word(0))) && operand.word(count-1) != timeless {
+			c.casts = append(c.casts, timeCast{operand.span(), called})
+		}
+	}
+	for i, t := range p.tokens {
+		switch word := p.word(i); {
+		case strings.HasPrefix(p.body[t.start:], "::"):
+			if isTime(i+3-len(word)) && !isPlainValue(p.word(i-1)) && p.word(i-1) != timeless {
+				c.casts = append(c.casts, timeCast{Span: Span{-1, t.start}})
+			}
+		case p.word(i+1) != "(":
+		case word == "cast":
+			if operand, _ := p.from(i + 2).cut("as"); isTime(i + 3 + len(operand.tokens)) {
+				add(operand, false)
+			}
+		case timeTypes[p.name(i)] && word != "time" && word != "timestamp":
+			if operand, _ := p.from(i+2).cut(")", ","); p.word(i+2+len(operand.tokens)) == ")" {
+				add(operand, true)
+			}
+		}
+	}
+}
+
+func isPlainValue(word string) bool {
+	return word == "" || word == "null" || isString(word) || word[0] == '$' || isDigit(word[0])
+}
+
+// Shape is the same for statements that differ only in their values, and so have text in the same casts.
+func (c *TimeCasts) Shape() string {
+	var shape strings.Builder
+	for i := range c.text.tokens {
+		word := c.text.word(i)
+		shape.WriteString(choose(isString(word) || isDigit(word[0]), "?", word) + " ")
+	}
+	return shape.String()
+}
+
+// OfText returns a byte for each cast, which is 't' if its operand is text. Describe returns the position
+// of PostgreSQL's objection to a statement, or a negative number for none. If that objection is to something
+// else, the result is not sure.
+func (c *TimeCasts) OfText(describe func(sql string) (int32, error)) (found string, sure bool, err error) {
+	kept := []byte(strings.Repeat("t", len(c.casts)))
+	for slices.Contains(kept, 't') {
+		trial, marks := c.trial(string(kept))
+		position, err := describe(trial)
+		if err != nil || position < 0 {
+			return string(kept), true, err
+		}
+		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, position) })
+		for i := len(kept) - 1; i >= 0 && blamed < 0; i-- {
+			blamed = choose(kept[i] == 't' && c.casts[i].called && c.isAlias(i), i, -1)
+		}
+		if blamed < 0 {
+			return "", false, nil
+		}
+		kept[blamed] = '-'
+	}
+	return "", true, nil
+}
+
+// isAlias reports whether what looks like a call has only a name in its brackets.
+func (c *TimeCasts) isAlias(i int) bool {
+	return len(tokenize(c.text.body[c.casts[i].Start:c.casts[i].End]).tokens) <= 2 // as in AS date (d date)
+}
+
+// trial returns a query with a collation on each kept cast, and where those are.
+func (c *TimeCasts) trial(kept string) (string, []Span) {
+	var text strings.Builder
+	marks := make([]Span, len(c.casts))
+	if c.usings == nil {
+		c.write(&text, Span{0, len(c.text.body)}, kept, collated, marks)
+		return Describable(text.String()), marks
+	}
+	for i, using := range c.usings {
+		text.WriteString(choose(i == 0, "SELECT ", ", "))
+		c.write(&text, using, kept, collated, marks)
+	}
+	return text.String() + " FROM " + c.table, marks
+}
+
+// Guarded returns the statement with the domain in each cast that [TimeCasts.OfText] found.
+func (c *TimeCasts) Guarded(kept string) string {
+	var text strings.Builder
+	c.write(&text, Span{0, len(c.text.body)}, kept, guard, make([]Span, len(c.casts)))
+	return text.String()
+}
+
+// write copies part of the statement with a suffix on the kept operands, and notes where it put each.
+func (c *TimeCasts) write(text *strings.Builder, part Span, kept, suffix string, marks []Span) {
+	type insertion struct {
+		at, cast int
+		text     string
+	}
+	var insertions []insertion
+	for i, cast := range c.casts {
+		switch {
+		case kept[i] != 't' || cast.End <= part.Start || cast.End > part.End:
+		case cast.Start < 0:
+			insertions = append(insertions, insertion{cast.End, i, suffix})
+		default:
+			insertions = append(insertions, insertion{cast.Start, i, "("}, insertion{cast.End, i, ")" + suffix})
+		}
+	}
+	slices.SortStableFunc(insertions, func(a, b insertion) int { return cmp.Compare(a.at, b.at) })
+	copied := part.Start
+	for _, next := range insertions {
+		text.WriteString(c.text.body[copied:next.at])
+		marks[next.cast], copied = Span{text.Len(), text.Len() + len(next.text)}, next.at
+		text.WriteString(next.text)
+	}
+	text.WriteString(c.text.body[copied:part.End])
+}
