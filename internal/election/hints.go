@@ -5,6 +5,9 @@ import "zoneproof/internal/wal"
 // Follows reports whether a peer is this seat's leader.
 func (m *Machine) Follows(peer Seat) bool { return m.phase == Following && m.subject == peer }
 
+// Suspects reports whether a peer is silent, or does not hear this seat.
+func (m *Machine) Suspects(peer Seat) bool { return !m.peers[peer].alive() }
+
 // CouldVote reports whether a peer's vote would count now.
 func (m *Machine) CouldVote(peer Seat) bool {
 	return m.peers[peer].alive() && m.peers[peer].last.is(Proven)

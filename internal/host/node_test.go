@@ -52,3 +52,13 @@ func TestAFullLogIsRotatedUnderItsWriter(t *testing.T) {
 		assert.Equal(t, size, info.Size())
 	}
 }
+
+func TestAPlacementIsSavedAgainAfterAFailure(t *testing.T) {
+	s := &slot{home: homeOf(t.TempDir(), "node:0a")}
+	require.NoError(t, os.MkdirAll(s.home.path(placementFile), 0o700)) // in the way
+	require.Error(t, s.assign("10.0.0.1:7400", 2))
+	require.NoError(t, os.Remove(s.home.path(placementFile)))
+	require.NoError(t, s.assign("10.0.0.1:7400", 2))
+	held, _ := s.home.placement("node:0a", "10.0.0.1")
+	require.EqualValues(t, 2, held.Incarnation)
+}

@@ -42,14 +42,16 @@ func (i *Instance) NoteError(code, file, routine string) bool {
 	misread := file == "md.c" && (routine == "md_readv_report" || routine == "mdreadv") ||
 		code == ioError && (file == "md.c" || file == "slru.c") ||
 		code == dataCorrupted && file == "bufmgr.c" ||
-		code == indexCorrupted && routine == "_bt_checkpage"
+		code == indexCorrupted && routine == "_bt_checkpage" ||
+		routine == "XLogSendLogical" // a record that it cannot read
 	if misread {
 		i.misread.Store(true)
 	}
 	return misread
 }
 
-func (i *Instance) noteFailure(err error) {
+// NoteFailure is NoteError for a session's error.
+func (i *Instance) NoteFailure(err error) {
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		i.NoteError(failure.Code, failure.File, failure.Routine)
 	}
@@ -64,7 +66,7 @@ func (s *Server) Damaged(ctx context.Context) (bool, error) {
 		pg_stat_get_db_checksum_failures(0),
 		pg_stat_get_db_checksum_failures((SELECT oid FROM pg_database WHERE datname = current_database()))
 	) > 0`)
-	s.instance.noteFailure(err) // a bad page of the catalogs lets no session start
+	s.instance.NoteFailure(err) // a bad page of the catalogs lets no session start
 	if s.instance.misread.Load() {
 		return true, nil
 	}

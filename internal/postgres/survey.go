@@ -42,7 +42,7 @@ func (i *Instance) Survey(ctx context.Context, known wal.Position) (survey Surve
 	}
 	control, end, err := i.readDisk()
 	switch {
-	case errors.Is(err, errDamagedControl), errors.Is(err, wal.ErrInvalid), errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.EIO):
+	case errors.Is(err, errDamagedControl), errors.Is(err, wal.ErrInvalid), errors.Is(err, fs.ErrNotExist), isMisread(err):
 		return Survey{}, fmt.Errorf("%w: %w", ErrUnusable, err)
 	case err != nil:
 		return Survey{}, fmt.Errorf("read the position: %w", err)
@@ -56,6 +56,9 @@ func (i *Instance) Survey(ctx context.Context, known wal.Position) (survey Surve
 		if survey.Corrupt, err = i.isStillCorrupt(); err == nil {
 			err = i.examineCrash(ctx, control, known, end)
 		}
+		if isMisread(err) { // its log still counts
+			err = i.doubt()
+		}
 	}
 	if err != nil {
 		return Survey{}, err
@@ -63,6 +66,14 @@ func (i *Instance) Survey(ctx context.Context, known wal.Position) (survey Surve
 	survey.Position, survey.Doubted = end, i.exists(filepath.Join(dataDir, doubtFile))
 	return survey, nil
 }
+
+// isMisread says that the disk did not give back what a file holds.
+func isMisread(err error) bool {
+	failure, ok := errors.AsType[*fs.PathError](err)
+	return ok && (failure.Op == "read" || failure.Op == "open") && errors.Is(err, syscall.EIO)
+}
+
+func (i *Instance) doubt() error { return i.writeDurably(filepath.Join(dataDir, doubtFile), "") }
 
 // secure makes the WAL durable from known to end. PostgreSQL's own sync of it may have failed.
 // Linux then takes the pages for clean, so a second sync would succeed and write nothing.
@@ -77,7 +88,9 @@ func (i *Instance) secure(known, end wal.Position) error {
 		from = max(from, known.LSN)
 	}
 	content, err := os.ReadFile(i.ws.Path(walDir, name))
-	if err == nil {
+	if isMisread(err) {
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
+	} else if err == nil {
 		content = content[:min(len(content), int(end.LSN-start))]
 		err = overwrite(i.ws.Path(walDir, name), int64(from-start), content[min(len(content), int(from-start)):])
 	}
@@ -106,15 +119,12 @@ func (i *Instance) examineCrash(ctx context.Context, control control, known, end
 		return i.setUnloggedFilesAside(control, end.LSN)
 	}
 	ahead, err := i.findPages(ctx, dataDir, func(at place, p page) bool { return p.lsn() > end.LSN && p.isSound(at) })
-	if errors.Is(err, syscall.EIO) {
-		return fmt.Errorf("%w: %w", ErrUnusable, err)
-	}
 	// A commit that the log has lost leaves only hints, so there may be cause for doubt with no page ahead.
 	if err != nil || len(ahead) == 0 && !fallen && (tail == wal.Clean || tail == wal.Ragged && !rebooted) {
 		return err
 	}
 	// The build of an index writes pages ahead of a sound log too.
-	if err := i.writeDurably(filepath.Join(dataDir, doubtFile), ""); err != nil || len(ahead) == 0 || !fallen && tail == wal.Clean {
+	if err := i.doubt(); err != nil || len(ahead) == 0 || !fallen && tail == wal.Clean {
 		return err
 	}
 	if err := i.setAside(dataDir); err != nil {

@@ -89,7 +89,7 @@ func (s *Server) vacuumTables(ctx context.Context, conn *pgconn.PgConn) error {
 		if err == nil && len(sized[0].Rows) > 0 {
 			err = conn.Exec(ctx, next.command+next.table).Close()
 		}
-		s.instance.noteFailure(err)
+		s.instance.NoteFailure(err)
 		switch {
 		case conn.IsClosed() || ctx.Err() != nil:
 			return errors.Join(err, ctx.Err())

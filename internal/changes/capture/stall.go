@@ -32,6 +32,7 @@ func (t *term) decodeOrStall(ctx context.Context) error {
 	case t.stall.at != tip.Through:
 		t.stall = stall{at: tip.Through, since: time.Now()}
 	case time.Since(t.stall.since) > stallAfter:
+		t.Postgres.NoteFailure(err) // if its WAL is damaged, another seat can go on
 		return t.awaitProgress(ctx, err)
 	}
 	return err

@@ -53,6 +53,7 @@ type segment struct {
 type Log struct {
 	dir    string
 	limits Limits
+	syncer syncer
 
 	// writing is held over I/O, and mu only over memory. To change what mu
 	// guards takes both.
@@ -72,7 +73,7 @@ func Open(dir string, limits Limits) (*Log, error) {
 	if err := limits.validate(); err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, limits: limits, changed: make(chan struct{})}
+	l := &Log{dir: dir, limits: limits, syncer: syncer{sync: (*os.File).Sync}, changed: make(chan struct{})}
 	if err := errors.Join(os.MkdirAll(dir, 0o700), l.list(), l.recover()); err != nil {
 		return nil, fmt.Errorf("open the change log: %w; without %s the node fetches it from a peer", err, dir)
 	}
@@ -200,10 +201,10 @@ func (l *Log) Sync() (changes.Position, error) {
 		return changes.Position{}, nil
 	}
 	err := l.trim(time.Now())
-	file, through := l.file, l.tip.Through
+	file, size, through := l.file, l.segments[len(l.segments)-1].size, l.tip.Through
 	l.writing.Unlock()
 	if err == nil {
-		err = file.Sync()
+		err = l.syncer.secure(file, size)
 	}
 	if errors.Is(err, os.ErrClosed) {
 		return l.Sync()

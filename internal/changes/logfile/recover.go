@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"zoneproof/internal/changes"
 )
 
@@ -39,6 +41,8 @@ func (l *Log) recover() (err error) {
 		if l.file, err = os.OpenFile(l.path(*last), os.O_RDWR, 0); err != nil {
 			return err
 		}
+		// If the last run's sync failed, only the kernel's cache has those blocks. They must not be read from there.
+		_ = unix.Fadvise(int(l.file.Fd()), 0, 0, unix.FADV_DONTNEED)
 		last.size, l.lastLine = 0, last.floor
 		reader := bufio.NewReader(l.file)
 		block, err := changes.ReadBlock(reader, nil)

@@ -12,7 +12,7 @@ func (l *Log) trim(now time.Time) error {
 	last := l.segments[len(l.segments)-1]
 	full := last.size >= min(l.limits.Bytes/parts, maxSegmentBytes)
 	if !last.first.IsZero() && (full || now.Sub(last.first) > l.limits.Age/parts) {
-		if err := l.file.Sync(); err != nil {
+		if err := l.syncer.secure(l.file, last.size); err != nil {
 			return err
 		}
 		if err := l.begin(l.tip); err != nil {

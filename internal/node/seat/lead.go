@@ -124,7 +124,7 @@ func (s *Seat) runGate(ctx context.Context, p *primary) error {
 	})
 	p.gate.Pass(func(_ wal.LSN, err error) {
 		if err == nil {
-			s.change(func() { p.established, p.admitting = true, true })
+			s.change(func() { p.established, p.admitting, s.abdications = true, true, 0 })
 		}
 	})
 	var last wal.LSN

@@ -64,6 +64,7 @@ type Seat struct {
 	sickness    error
 	label       label
 	hunger      hunger
+	abdications int // since it last established an epoch
 }
 
 // Open reads what the seat kept on disk, and its mark from runDir.

@@ -52,13 +52,25 @@ func (s *Seat) noteFed() {
 	s.hunger, s.conditions.own.UnfedIn = hunger{}, 0
 }
 
-// feedsNobody says that the other two seats would do better without this leader. One that
-// is copying or replaying doesn't count, since it would need as long under any. The caller holds mu.
+// feedsNobody says that the other two seats may do better without this leader. One that is copying
+// or replaying doesn't count, since it would need as long under any. The caller holds mu.
 func (s *Seat) feedsNobody() bool {
+	unfed := 0
 	for _, peer := range s.self.Peers() {
-		if s.conditions.peers[peer].UnfedIn != s.primary.epoch || !s.machine.CouldVote(peer) {
+		switch {
+		case s.machine.Suspects(peer) && !s.conditions.own.Damaged: // it may be well, and only unable to connect
+		case s.conditions.peers[peer].UnfedIn == s.primary.epoch && s.machine.CouldVote(peer):
+			unfed++
+		default:
 			return false
 		}
 	}
-	return s.primary.blocked >= unfedTicks
+	return unfed > 0 && s.primary.blocked >= unfedTicks<<s.abdications
+}
+
+// abdicate waits twice as long each time, in case the other two can't elect. The caller holds mu.
+func (s *Seat) abdicate() {
+	const most = 10
+	s.abdications = min(s.abdications+1, most)
+	s.primary.giveWay(errFeedsNobody)
 }

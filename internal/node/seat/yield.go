@@ -13,8 +13,8 @@ const yieldPatience = 300 * time.Millisecond
 // open transactions, since all that a slow seat does is slow. The caller holds mu.
 func (s *Seat) considerYielding() {
 	p, successor := s.primary, s.machine.Successor()
-	if successor == election.Nobody && s.feedsNobody() {
-		p.giveWay(errFeedsNobody)
+	if successor == election.Nobody && p.serving.Err() == nil && s.feedsNobody() {
+		s.abdicate()
 	}
 	if successor == election.Nobody || p.serving.Err() != nil {
 		return

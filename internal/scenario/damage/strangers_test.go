@@ -1,0 +1,66 @@
+package damage
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/provision"
+)
+
+func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
+	s := newShard(t, dev.Options{Shards: 2})
+	for s.Primary(1).Epoch <= s.Primary(0).Epoch+1 { // its disks would win any election
+		s.WaitWhole()
+		_, _ = s.operator().Switchover(t.Context(), 1, "") // a busy machine may postpone it
+	}
+	s.WaitWhole()
+	s.cast()
+	stranger := s.Process("node:1" + s.a.Zone)
+	for _, node := range []dev.Process{s.a, stranger} {
+		s.await(node.Name+" has labelled its folder", func() bool {
+			label, _ := os.ReadFile(filepath.Join(node.DataDir, "label.json"))
+			return bytes.Contains(label, []byte(`"system"`))
+		})
+	}
+	s.Kill(s.a.Name, stranger.Name)
+	s.SaveDisk(s.a.Name)
+	replace := func(name string) {
+		require.NoError(t, os.RemoveAll(filepath.Join(s.a.DataDir, name)))
+		require.NoError(t, exec.Command("cp", "-a", filepath.Join(stranger.DataDir, name), filepath.Join(s.a.DataDir, name)).Run())
+	}
+	requireRefusal := func(why string) {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		output, err := exec.CommandContext(ctx, devtest.Binary(t), "node", "--config", provision.Home(filepath.Dir(s.a.DataDir)).Config(),
+			"--data", s.a.DataDir, "--run", t.TempDir(), "--listen", "127.0.0.1:0").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), why)
+	}
+	replace("postgres")
+	requireRefusal("holds the data of another shard")
+	replace("")
+	requireRefusal("is the folder of " + stranger.Name)
+
+	t.Log("an earlier release's folder has no label, and a reboot leaves no mark")
+	require.NoError(t, os.Remove(filepath.Join(s.a.DataDir, "label.json")))
+	s.LoseMark(s.a.Name)
+	s.Start(s.a.Name, stranger.Name)
+	s.awaitWhy(s.a, "its data is of another shard")
+	s.Kill(s.p.Name)
+	s.Start(s.p.Name)
+	require.Equal(t, coldRows, s.must(readCold))
+	require.NotEqual(t, s.a.Name, s.Primary(0).Name)
+
+	s.Kill(s.a.Name)
+	s.RollBack(s.a.Name)
+	s.Start(s.a.Name)
+	s.requireMended()
+}
