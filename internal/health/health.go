@@ -129,6 +129,13 @@ func (s *Shard) Judge(primary *Seat, admitting, cutOff bool) {
 	s.Why, s.Remedy = strings.Join(reasons, "; "), s.remedy(down, cutOff)
 }
 
+// LacksDDL overrules Judge for a shard whose catalog has stayed behind the cluster's.
+func (s *Shard) LacksDDL(has, wants uint64) {
+	s.State = Refusing
+	s.Why = fmt.Sprintf("it lacks DDL that others have: its catalog is version %d, not %d", has, wants)
+	s.Remedy = "if a vouch lost that DDL, repeat it on this shard as the manual says; otherwise shard 0 must serve, to settle it"
+}
+
 // problem is what to say after the seat's name, or empty if the seat is well.
 func (s *Seat) problem(leads bool) string {
 	switch {

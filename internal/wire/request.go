@@ -198,6 +198,9 @@ const (
 	// TakesEdits marks the router's own query for what the transaction has done to
 	// reference tables. PostgreSQL commits no such write until that has run (rule 22).
 	TakesEdits
+	// Owed marks the last of the leading steps that the client was told have succeeded, such as
+	// a SAVEPOINT. No Cancel interrupts those, since its transaction could not do without them.
+	Owed
 )
 
 // End says what follows a request's steps.

@@ -73,7 +73,7 @@ func (st *stream) cancel() {
 
 // keepCanceling signals under mu, so no signal is sent once the request is over.
 func (st *stream) keepCanceling() {
-	if !st.canceled || st.running == nil {
+	if !st.canceled || st.running == nil || st.shielded {
 		return
 	}
 	st.running.Cancel()

@@ -73,6 +73,8 @@ func (s *Server) answer(life lifetimes, call *wire.Call) wire.Answer {
 		err = duty.ErrEnded
 	case call.RestartChanges != nil:
 		return verdict(s.config.RestartChanges(life.node))
+	case call.SkipVersions != nil:
+		err = s.skipVersions(life.link, now, *call.SkipVersions)
 	case call.Blocks != nil:
 		answer.Blocks, err = s.blocks(now)
 	case call.Resolve != nil:

@@ -65,6 +65,8 @@ func (j *job) take(message backend.Message) {
 	case kind == 'Z' || kind == 'S' || kind == 'A' || !j.ok():
 	case label == stepPart || label == guardedPart || (label == columnsPart && kind == 'T'):
 		j.show(message)
+	case label == owedPart:
+		j.unshield()
 	case label == guardPart && kind == 'C':
 		j.settled = len(j.output)
 	case label == checkPart && kind == 'D':

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxKeptBytes bounds the output that is written to the WAL with a tag.
-	maxKeptBytes = 2 << 10
 	// maxAttempts bounds the backends that a stream's first request may try.
 	maxAttempts = 3
 
@@ -99,6 +97,7 @@ func (j *job) run() {
 	j.noteDraws()
 	switch {
 	case !j.ok():
+		j.runOwed()
 	case j.first:
 		j.runFirst()
 	case j.backend != nil:
@@ -178,6 +177,7 @@ func (j *job) switchSettings() bool {
 func (j *job) queueBegin() {
 	switch j.maintenance = flagsOf(j.Steps)&wire.Maintenance != 0; {
 	case j.maintenance:
+		j.confineMaintenance()
 	case j.open.Begin != "":
 		j.queueOwn(beginPart, "", schema.Call{SQL: j.open.Begin})
 	case j.onReplica(): // which may be promoted before this arrives
@@ -248,10 +248,18 @@ func (j *job) requireBlock() {
 	}
 }
 
+// keepable is the output to write to the WAL with the tag: all that has not left, which is less than
+// a part. That completes the result once the router has the rest. An earlier release would take it for the whole.
 func (j *job) keepable() []byte {
-	if j.streamed || len(j.output) > maxKeptBytes {
+	if !j.streamed {
+		return j.output
+	}
+	if j.End != wire.Commit || !j.peer.conn.Speaks(3) || !j.wrote && flagsOf(j.Steps)&wire.Writes == 0 {
 		return nil
 	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.waitForClient(true, func() bool { return j.unacked == 0 }) // if it is aborted instead, no commit is sent
 	return j.output
 }
 

@@ -21,6 +21,7 @@ const (
 	guardPart                        // the node's, and its error replaces the result of a guardedPart
 	beginPart                        // BEGIN
 	quietPart                        // preparing a client's statement, which shows only notices
+	owedPart                         // follows the steps that no cancel may interrupt
 	columnsPart                      // describing a Query, which doesn't show NoData
 	stepPart                         // shown whole
 	guardedPart                      // shown whole unless the next guardPart fails

@@ -17,7 +17,7 @@ var keepsSettings = regexp.MustCompile(`(?i)^\s*(savepoint|release|rollback|lock
 // transaction can be checked afterwards, which takes a snapshot and fails in a
 // failed transaction.
 func (j *job) queueSteps() (checkable bool) {
-	b := j.backend
+	b, owed := j.backend, countOwed(j.Steps)
 	for i := range j.Steps {
 		step := &j.Steps[i]
 		switch step.Op {
@@ -39,6 +39,9 @@ func (j *job) queueSteps() (checkable bool) {
 		case wire.ClosePortal:
 			b.ClosePortal(stepPart, step.Portal)
 			j.notePortal(step.Portal, 0)
+		}
+		if i == owed-1 {
+			j.shield()
 		}
 		checkable = checkable || !b.Failed() || step.Op == wire.Query || step.Op == wire.Execute
 	}

@@ -60,6 +60,7 @@ type stream struct {
 	ends     <-chan struct{} // the end of the right under which it runs
 	aborted  string          // why, if it was
 	canceled bool
+	shielded bool          // from cancels, for now
 	running  *backend.Conn // set while a signal would interrupt the client's work
 	unacked  int           // bytes of this request for which no credit has come
 	idle     idleness
@@ -243,6 +244,6 @@ func (st *stream) startRunning() bool {
 func (st *stream) stopRunning() {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	st.running = nil
+	st.running, st.shielded = nil, false
 	st.countLock()
 }

@@ -46,6 +46,9 @@ func Survey(ctx context.Context, f Fleet) *health.Cluster {
 			shard.Primary = primary.Zone
 		}
 		shard.Judge(primary, seen.Admitting, cluster.Router.CutOff)
+		if seen.OldCatalog != 0 && shard.State != health.Refusing {
+			shard.LacksDDL(seen.OldCatalog, cluster.Catalog)
+		}
 		cluster.Router.Buffered += seen.Buffered
 	}
 	return cluster

@@ -63,7 +63,7 @@ func (l *nodeLink) takeCall(id uint64) chan<- wire.Answer {
 }
 
 func (l *nodeLink) answer(answer wire.Answer) {
-	raise(&l.shard.durable, uint64(answer.Durable))
+	l.history.Load().note(answer.Durable)
 	if answered := l.takeCall(answer.ID); answered != nil {
 		answered <- answer
 	}

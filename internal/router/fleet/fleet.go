@@ -16,7 +16,6 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
 	"zoneproof/internal/topology"
-	"zoneproof/internal/wal"
 )
 
 // Config is what a fleet takes from its router.
@@ -87,6 +86,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.keepCatalog)
 	f.spawn(f.watchContact)
 	f.spawn(f.ageDurable)
+	f.spawn(f.watchVersions)
 	f.spawn(f.watchOutages)
 	f.spawn(f.verifyAwaited)
 	f.spawn(f.keepSwept)
@@ -139,25 +139,6 @@ func (f *Fleet) followTopology(ctx context.Context) {
 		}
 		if !chans.SleepUnless(ctx, surveyInterval, changed) {
 			return
-		}
-	}
-}
-
-// settleSeconds is how long a durable position takes to reach every replica
-// that still answers (rules 3 and 4).
-const settleSeconds = 5
-
-// Settled returns a position of the shard that this router has known to be
-// durable for 5 s. A token needs no entry at or below it.
-func (f *Fleet) Settled(shard int) wal.LSN { return wal.LSN(f.shards[shard].settled.Load()) }
-
-func (f *Fleet) ageDurable(ctx context.Context) {
-	samples := make([][settleSeconds]uint64, len(f.shards))
-	// Unlike a ticker's, these intervals are never short.
-	for slot := 0; chans.Sleep(ctx, time.Second); slot = (slot + 1) % settleSeconds {
-		for i, s := range f.shards {
-			s.settled.Store(samples[i][slot])
-			samples[i][slot] = s.durable.Load()
 		}
 	}
 }

@@ -42,6 +42,8 @@ type nodeLink struct {
 	greeted    bool         // belongs to the reader
 	awaited    bool         // guarded by shard.mu
 	remeasured atomic.Int64 // in Unix nanoseconds
+	// history is that of the last epoch that the node has led.
+	history atomic.Pointer[history]
 
 	// mu also guards the state of the link's streams.
 	mu      sync.Mutex
@@ -104,7 +106,7 @@ func (l *nodeLink) dispatch(frame link.Frame, reply *wire.Reply) (err error) {
 }
 
 func (l *nodeLink) deliver(reply *wire.Reply) {
-	raise(&l.shard.durable, uint64(reply.Durable))
+	l.history.Load().note(reply.Durable)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s := l.streams[reply.Stream]; s != nil {

@@ -12,16 +12,14 @@ import (
 )
 
 type shard struct {
-	fleet *Fleet
-	index int
-	seats [topology.Zones]*seat
-	// durable is the highest position known to be in two zones, and settled is
-	// what that was 5 s ago.
-	durable, settled atomic.Uint64
-	buffered         atomic.Int64
-	streams, joined  atomic.Uint64
-	meters           meters
-	shunned          atomic.Pointer[time.Time]
+	fleet           *Fleet
+	index           int
+	seats           [topology.Zones]*seat
+	lack            atomic.Pointer[lack]
+	buffered        atomic.Int64
+	streams, joined atomic.Uint64
+	meters          meters
+	shunned         atomic.Pointer[time.Time]
 
 	// view is replaced under mu, and read without it.
 	view atomic.Pointer[view]
@@ -61,9 +59,7 @@ func newShard(f *Fleet, index int) *shard {
 
 // heard takes in a status, and lost the end of a link.
 func (s *shard) heard(l *nodeLink, status wire.Status) {
-	if status.Role != wire.Joining {
-		raise(&s.durable, uint64(status.Durable))
-	}
+	l.noteHistory(&status)
 	s.update(func(v *view) { v.links[l.zone], v.statuses[l.zone] = l, status })
 	s.fleet.catalogs.announce(&status)
 	for _, gid := range status.Orphans {
@@ -210,6 +206,8 @@ type Shard struct {
 	Streams uint64
 	// Joined counts those that joined an identical read.
 	Joined uint64
+	// OldCatalog is the version of its primary's catalog, if that has long been behind the others.
+	OldCatalog uint64
 	// Changed is closed when any of this but the counts may have changed.
 	Changed <-chan struct{}
 }
@@ -220,6 +218,7 @@ func (f *Fleet) Shard(index int) Shard {
 	v := s.view.Load()
 	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
 	described.Streams, described.Joined = s.streams.Load(), s.joined.Load()
+	described.OldCatalog = s.oldCatalog()
 	if v.primary != nil {
 		described.Led, described.Primary = true, v.primary.zone
 	}

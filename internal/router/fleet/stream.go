@@ -120,7 +120,7 @@ func (s *Stream) tag(r *wire.Request) {
 	}
 	if s.tagged.IsZero() || commits && (len(r.Steps) > 0 || time.Since(s.tagged) > tagLifetime) {
 		_, _ = rand.Read(s.commit.Tag[:]) // it never fails
-		s.commit.Since, s.tagged = wal.LSN(s.link.shard.durable.Load()), time.Now()
+		s.commit.Since, s.tagged = wal.LSN(s.link.history.Load().durable.Load()), time.Now()
 	}
 	r.Tag = s.commit.Tag
 }

@@ -136,7 +136,26 @@ func (x *exchange) takeEntries(reply *wire.Reply) {
 	case reply.Outcome != wire.More:
 		co.expectEntries(x.part.shard, reply.Entries)
 	default:
-		x.unvouched = co.addEntries(x.ctx, x.part.shard, dated(reply.Entries), fleet.Ticket{Arrived: time.Now()})
+		ticket := fleet.Ticket{Arrived: co.arrival()}
+		before, served := co.keepers(reply.Entries)
+		x.unvouched = co.addEntries(x.ctx, x.part.shard, dated(reply.Entries), ticket)
+		// A large transaction may take long over its entries, and only the time of a failover counts as waiting.
+		if after, _ := co.keepers(reply.Entries); !served || after != before || x.unvouched != nil {
+			co.Waiting.cover(ticket.Arrived)
+		}
 		x.part.stream.Resume(x.unvouched != nil)
 	}
+}
+
+// keepers adds up the epochs of the shards that keep some entries, and says whether all of those admit requests.
+func (co *Coordinator) keepers(entries []wire.Entry) (epochs uint64, served bool) {
+	t, seen := co.View.Topology(), map[int]bool{}
+	served = true
+	for _, e := range entries {
+		if index := t.ShardOf(e.Value.Hash); !seen[index] {
+			shard := co.View.Shard(index)
+			seen[index], epochs, served = true, epochs+uint64(shard.Epoch), served && shard.Admitting
+		}
+	}
+	return epochs, served
 }

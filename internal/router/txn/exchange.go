@@ -167,6 +167,7 @@ func (x *exchange) start() {
 		p.open.Session = co.PID()
 		x.request.Open = &p.open
 	}
+	x.shieldOwed()
 	x.unsent = p.stream.Send(&x.request)
 }
 
@@ -192,7 +193,9 @@ func (x *exchange) finish() error {
 			again, err = x.leaveReplica(err)
 		}
 		if again && x.opens && x.restart() {
-			x.part.close()
+			if x.part.close(); !onReplica {
+				x.co.Waiting.cover(x.ticket.Arrived)
+			}
 			x.start()
 			continue
 		}
@@ -242,7 +245,7 @@ func (x *exchange) attempt() (again bool, err error) {
 		return false, nil
 	case reply.Outcome == wire.Failed && x.failure != nil:
 		if x.done < x.owed {
-			x.part.close() // it lacks a savepoint that the client has
+			x.defaultOnOwed()
 		}
 		return false, x.failure
 	case reply.Outcome == wire.InDoubt:
@@ -297,6 +300,7 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 		return x.unresolved(reason)
 	}
 	answer := p.stream.Resolve(co.Interrupt.life, &x.ticket)
+	co.Waiting.cover(x.ticket.Arrived)
 	switch answer.Fate {
 	case wire.NotApplied:
 		return x.lose(true, errNeverCommitted)
@@ -304,7 +308,7 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 		return x.unresolved(reason)
 	}
 	co.token.cover(p.shard, answer.Durable)
-	if !x.answered() && len(answer.Output) > 0 && x.restart() {
+	if !x.answered() { // the node kept what follows the output that it knew to be here
 		x.deliver(answer.Output)
 	}
 	if !x.answered() {

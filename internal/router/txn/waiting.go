@@ -24,6 +24,13 @@ func (w *waiting) Begin() (outermost bool) {
 	return outermost
 }
 
+// cover counts all the time since a request arrived, for one that has lost its primary. It may have waited there unseen.
+func (w *waiting) cover(arrived time.Time) {
+	if w.since.IsZero() {
+		w.spent = max(w.spent, time.Since(arrived))
+	}
+}
+
 func (w *waiting) End(outermost bool) {
 	if outermost {
 		*w = waiting{spent: time.Since(w.since)}

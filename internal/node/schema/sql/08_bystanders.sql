@@ -8,6 +8,7 @@
 --   outline     a digest of what a statement may depend on without locking it
 --   catches     whether a user's function might undo a subtransaction, and so free its locks
 --   deferring   the tables with a user's trigger that can be put off until the commit
+--   defers_code whether any trigger that is put off might reach a user's function
 
 -- Code, types, schemas, roles and letters, and the names that a search path chooses among.
 CREATE OR REPLACE FUNCTION zoneproof.outline() RETURNS text
@@ -48,6 +49,8 @@ BEGIN
                 AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '\mexception\s*(when\M|--|/\*)|\mexecute\M')),
         'deferring', (SELECT jsonb_object_agg(tgrelid, true) FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid
             WHERE tgdeferrable AND NOT tgisinternal),
+        'defers_code', EXISTS (SELECT FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid WHERE tgdeferrable)
+            AND EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled),
         'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
     FROM (
         SELECT relid, max(version) AS version FROM (

@@ -52,6 +52,9 @@ BEGIN
     IF zoneproof.require_node(secret) AND zoneproof.may_have_changed_catalogs() THEN
         PERFORM zoneproof.refuse_uncoordinated();
     END IF;
+    IF zoneproof.may_defer_code() AND NOT pg_catalog.current_setting('transaction_read_only')::boolean THEN
+        PERFORM zoneproof.queue_last_check(NULL);
+    END IF;
     RETURN message IS NULL OR zoneproof.tag(secret, message);
 END $$;
 
@@ -61,6 +64,9 @@ CREATE OR REPLACE FUNCTION zoneproof.seal(routed bigint, secret bytea, message b
 LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE 'CLOSE ALL';
+    IF zoneproof.may_defer_code() AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN
+        PERFORM zoneproof.fire_if_read_only();
+    END IF;
     IF zoneproof.check_request(routed) THEN
         RETURN zoneproof.seal_writes(secret, message);
     END IF;

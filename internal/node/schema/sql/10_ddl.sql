@@ -9,6 +9,7 @@ BEGIN
     -- Waits for other DDL. Unlike a row lock, it then takes in invalidations.
     LOCK zoneproof.ddl IN EXCLUSIVE MODE;
     PERFORM zoneproof.require_catalog(routed);
+    PERFORM zoneproof.undo_strays() WHERE pg_current_xact_id_if_assigned() IS NULL;
     PERFORM zoneproof.refuse_uncoordinated() WHERE zoneproof.may_have_changed_catalogs();
     IF NOT zoneproof.is_author() THEN
         -- Fails with 40001 if the snapshot is older than the last DDL, and would

@@ -172,6 +172,9 @@ func (p *pipeline) ClosePortal(label Label, portal string) {
 // ReadyForQuery to the next message, so after this no idle timeout of a client's can end it.
 const stayAwake = "H\x00\x00\x00\x04"
 
+// Flush has PostgreSQL send the answers so far, without waiting for the rest.
+func (p *pipeline) Flush() { p.out = append(p.out, stayAwake...) }
+
 // Sync ends the pipeline.
 func (p *pipeline) Sync(label Label) {
 	p.end(p.begin(part{label: label, sync: true}, 'S'))

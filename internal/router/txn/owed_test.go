@@ -1,0 +1,37 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn/txntest"
+	"zoneproof/internal/wire"
+)
+
+func (noPortals) DropAfter(uint64) {}
+
+func TestACancelOfAPartsFirstRequestLeavesTheSavepointStanding(t *testing.T) {
+	co, c := onScript(t, replying(wire.Reply{Outcome: wire.Failed, Data: pgmsg.Encode(nil, &pgproto3.ErrorResponse{Code: "57014"})}))
+	require.NoError(t, co.Apply(&plan.Plan{Kind: plan.Begin}, ""))
+	require.NoError(t, co.Apply(&plan.Plan{Kind: plan.Savepoint, Name: "p"}, ""))
+	write(t, co, 1, "a")
+	require.Equal(t, "57014", co.Fail(pgmsg.AsPgError(co.Flush())).Code)
+	require.NoError(t, co.Apply(&plan.Plan{Kind: plan.RollbackTo, Name: "p"}, ""))
+	write(t, co, 1, "b")
+	require.NoError(t, co.Flush())
+	require.Equal(t, `1: BEGIN, SAVEPOINT "p", b, stay`, c.log[len(c.log)-1])
+}
+
+func TestAKeptResultCompletesThePartThatCame(t *testing.T) {
+	steps := []wire.Step{{Op: wire.Query, SQL: "a"}}
+	whole, tag := txntest.Answer(steps), pgmsg.Encode(nil, &pgproto3.CommandComplete{CommandTag: []byte("SELECT 1")})
+	co, c := onScript(t, replying(wire.Reply{Data: whole[:len(whole)-len(tag)]}), lostAfter(0))
+	c.fate, c.kept = wire.Applied, tag
+	write(t, co, 0, "a")
+	require.NoError(t, co.Commit())
+	require.Equal(t, "T D C:SELECT 1", txntest.Brief(co.Out.Buffer))
+}

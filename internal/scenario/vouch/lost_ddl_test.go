@@ -1,0 +1,112 @@
+package vouch
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/health"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/admin"
+)
+
+const (
+	patience, tick = 90 * time.Second, 100 * time.Millisecond
+
+	lostDDL = "ALTER TABLE t ADD IF NOT EXISTS note text"
+)
+
+// cluster has a sharded table t, and its shard 0 has lost lostDDL.
+type cluster struct {
+	*devtest.Cluster
+	t        *testing.T
+	operator admin.Remote
+}
+
+func vouchPastDDL(t *testing.T, shards int) *cluster {
+	c := &cluster{Cluster: devtest.Start(t, dev.Options{Shards: shards}), t: t}
+	c.operator = admin.Remote(c.URL(0))
+	c.await("CREATE TABLE IF NOT EXISTS t (k bigint PRIMARY KEY)")
+	c.await("SELECT zoneproof.shard_table('t', 'k')")
+	replicas := c.Replicas(0)
+	old, others := replicas[0], []string{c.Primary(0).Name, replicas[1].Name}
+	c.eventually(func() error {
+		return c.beneath(old, "SELECT 1 / count(*) FROM zoneproof.placements WHERE key IS NOT NULL")
+	})
+	c.Kill(old.Name)
+	c.SaveDisk(old.Name)
+	c.await(lostDDL)
+	c.Kill(others...)
+	c.Wipe(others...)
+	c.RollBack(old.Name)
+	c.Start(append(others, old.Name)...)
+	c.eventually(func() error {
+		_, _ = c.operator.Vouch(t.Context(), 0, old.Zone) // it counts only once the node has heard from both peers
+		return c.beneath(old, "SELECT pg_current_wal_lsn()")
+	})
+	return c
+}
+
+func (c *cluster) eventually(try func() error) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) { assert.NoError(t, try()) }, patience, tick)
+}
+
+func (c *cluster) run(sql string, connect func(context.Context) (*pgconn.PgConn, error)) error {
+	conn, err := connect(c.t.Context())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(c.t.Context()) }()
+	return conn.Exec(c.t.Context(), sql).Close()
+}
+
+func (c *cluster) beneath(node dev.Process, sql string) error {
+	return c.run(sql, func(ctx context.Context) (*pgconn.PgConn, error) { return devtest.ConnectBeneath(ctx, node) })
+}
+
+func (c *cluster) ask(sql string) error {
+	return c.run(sql, func(ctx context.Context) (*pgconn.PgConn, error) { return pgconn.Connect(ctx, c.URL(0)) })
+}
+
+// await repeats a statement until it succeeds.
+func (c *cluster) await(sql string) {
+	c.t.Helper()
+	c.eventually(func() error { return c.ask(sql) })
+}
+
+func TestAClusterThatLostDDLServes(t *testing.T) {
+	c := vouchPastDDL(t, 1)
+	c.await("SELECT count(*) FROM t")
+	c.await("ALTER TABLE t ADD IF NOT EXISTS other text")
+	c.await("UPDATE t SET other = 'x'")
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, "42703", pgsql.State(c.ask("SELECT note FROM t"))) }, patience, tick)
+}
+
+// The remedy is that of docs/operations.md.
+func TestAShardThatAloneLostDDLIsNamedAndCanBeMended(t *testing.T) {
+	c := vouchPastDDL(t, 2)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status, err := c.operator.Status(c.t.Context())
+		require.NoError(t, err)
+		require.Equal(t, health.Refusing, status.Shards[0].State)
+		require.Contains(t, status.Shards[0].Why, "it lacks DDL")
+	}, patience, tick)
+	config, err := pgconn.ParseConfig(c.URL(0))
+	require.NoError(t, err)
+	c.eventually(func() error {
+		return c.beneath(c.Primary(0), `BEGIN;
+			SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;
+			SET ROLE `+config.User+`; `+lostDDL+`; RESET ROLE;
+			SELECT zoneproof.end_ddl(convert_to(secret, 'UTF8')) FROM zoneproof.installation;
+			COMMIT`)
+	})
+	c.await("UPDATE t SET note = 'x'")
+	c.await("ALTER TABLE t ADD IF NOT EXISTS other text")
+}

@@ -1,0 +1,5 @@
+package wire
+
+// SkipVersions gives a primary's catalog a higher version, and changes nothing in it. It
+// does so only if the version is From, and no DDL is open or prepared.
+type SkipVersions struct{ From, To uint64 }

@@ -1,0 +1,20 @@
+# An ordinary role's code ran after the last check, and could block everyone's DDL
+
+**How it showed.** A deferred trigger, or an index's function under `ANALYZE`, committed `ALTER ROLE SET` on one shard. From then on all DDL failed, `NOLOGIN` included. A deferred `TRUNCATE` emptied one copy of a reference table.
+
+**Cause.** Deferred triggers run inside `COMMIT`, after the seal. Maintenance commits by itself, with no seal. And DDL refused a violation that it had not made.
+
+**Fix.**
+
+- The seal queues a deferred trigger of its own, which queues itself again until a round of triggers has written nothing, and then repeats the checks (`sql/09_last_check.sql`). `SET CONSTRAINTS ALL IMMEDIATE` before the seal
+  was rejected: a trigger could then not insert a child before its parent, and could itself defer more.
+- A client's `VACUUM`, `ANALYZE`, `CLUSTER` and `REINDEX` run in read-only transactions, where an index's function can change nothing.
+- DDL that is its transaction's first write takes back any role's settings, limits and MD5 password, and accepts whatever else it finds (`sql/10_strays.sql`). The migration does so too.
+
+**What is left.** Automatic analyzes and concurrent builds still run an index's functions with no check. They can block nothing now, but can do on one shard what the table's owner may: change its password, or truncate a table that an
+earlier release made and that no DDL has changed since. A read-only default for the whole server would stop autovacuum's share. It would also bind each session that an operator opens on PostgreSQL itself, and setting it for the
+superuser's role would stop an earlier release after a rollback.
+
+**Cost.** In a database with both a deferrable constraint or trigger and a user's function, a commit that is not tame writes and deletes three small rows more.
+
+**Tests.** `TestNoDeferredCodeEscapesTheChecks` and `TestWhatWasCommittedUncheckedBlocksNoDDL` in `node/schema`, and `TestAnIndexsFunctionChangesNothingUnderMaintenance` in `node/serve`.
