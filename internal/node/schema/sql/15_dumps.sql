@@ -7,7 +7,14 @@ DECLARE
     forced oid[] := ARRAY(SELECT oid FROM pg_class WHERE relforcerowsecurity AND pg_has_role(session_user, relowner, 'USAGE'));
 BEGIN
     IF forced <> '{}' THEN
-        INSERT INTO zoneproof.doomed VALUES (pg_current_xact_id()), (pg_current_xact_id());
+        INSERT INTO zoneproof.doomed DEFAULT VALUES;
         UPDATE pg_class SET relforcerowsecurity = false WHERE oid = ANY (forced);
     END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.refuse_doomed() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.refuse('a transaction cannot commit after zoneproof.begin_dump() has lifted row security', 'Roll it back.');
+    RETURN NULL;
 END $$;

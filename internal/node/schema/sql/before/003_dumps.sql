@@ -1,2 +1,2 @@
--- Always empty. A transaction that inserts one value twice cannot commit.
-CREATE TABLE zoneproof.doomed (author xid8 PRIMARY KEY DEFERRABLE INITIALLY DEFERRED);
+-- Always empty, since a transaction that inserts a row cannot commit.
+CREATE TABLE zoneproof.doomed ();
