@@ -32,7 +32,6 @@ const ownObjects = `
 	UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger
 	UNION ALL SELECT concat(evtname, evtevent, evtfoid::regproc) FROM pg_event_trigger
 	UNION ALL SELECT rolname::text FROM pg_authid
-	UNION ALL SELECT datctype FROM pg_database
 	ORDER BY 1`
 
 // foundedBy runs the SQL of a release, as its nodes did.
@@ -77,7 +76,8 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 			require.NoError(t, err)
 			return done
 		}
-		before := pgtest.Query(t, conn, ownObjects)
+		const lettersSQL = "SELECT datctype FROM pg_database"
+		before, letters := pgtest.Query(t, conn, ownObjects), pgtest.Value(t, conn, lettersSQL)
 
 		reader := shard.Conn(t, postgres.Superuser)
 		pgtest.Query(t, reader, "BEGIN; TABLE zoneproof.repairs")
@@ -88,6 +88,7 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 
 		require.NoError(t, schema.Migrate(t.Context(), conn))
 		require.True(t, migrated())
+		require.Equal(t, letters, pgtest.Value(t, conn, lettersSQL), "searches of stored words would lose rows")
 		require.Empty(t, cmp.Diff(pgtest.Query(t, fresh, ownObjects), pgtest.Query(t, conn, ownObjects)))
 
 		pgtest.Query(t, conn, "UPDATE zoneproof.revisions SET digest = 'of another build'")

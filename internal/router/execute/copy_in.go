@@ -128,16 +128,16 @@ func (c *copyIn) transfer() error {
 func (c *copyIn) receive() error {
 	for {
 		data, err := c.s.client.ReadCopyData()
-		if errors.Is(err, io.EOF) {
-			return c.explain(c.dealer.Close())
-		}
-		if err == nil {
+		over := errors.Is(err, io.EOF)
+		if over {
+			err = c.explain(c.dealer.Close()) // which may deal a last row that only an upload can carry
+		} else if err == nil {
 			err = c.explain(c.dealer.Deal(data))
 		}
 		if c.received += len(data); err == nil && c.received > smallCopyBytes {
 			err = c.sendDue()
 		}
-		if err != nil {
+		if err != nil || over {
 			return err
 		}
 	}

@@ -18,9 +18,10 @@ var routerFunctions = map[string]string{
 	"switchover":  "SELECT zoneproof.switchover(3) or SELECT zoneproof.switchover(3, 'b')",
 	"vouch":       "SELECT zoneproof.vouch(3, 'b')",
 
-	"reference_table": "SELECT zoneproof.reference_table('table')",
-	beginDump:         "SELECT zoneproof.begin_dump()",
-	"restart_changes": "SELECT zoneproof.restart_changes(3)",
+	"reference_table":   "SELECT zoneproof.reference_table('table')",
+	beginDump:           "SELECT zoneproof.begin_dump()",
+	"use_all_alphabets": "SELECT zoneproof.use_all_alphabets()",
+	"restart_changes":   "SELECT zoneproof.restart_changes(3)",
 
 	"global_index":         "SELECT zoneproof.global_index('table', 'column')",
 	"start_global_index":   "SELECT zoneproof.global_index('table', 'column')",
@@ -39,7 +40,7 @@ func planLoneCall(n names, s *Statement, stmt *pg.SelectStmt) (*Plan, error) {
 	call := loneCall(stmt)
 	name, args := nameOf(call.GetFuncname()), call.GetArgs()
 	switch own := n.own(name); {
-	case own == "shard_table" || own == "drop_global_index":
+	case own == "shard_table" || own == "drop_global_index" || own == "use_all_alphabets":
 		return ddlPlan(), nil
 	case own == "reference_table":
 		plan := ddlPlan()

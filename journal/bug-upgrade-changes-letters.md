@@ -1,0 +1,13 @@
+# The upgrade from 0.1.0 made searches lose rows
+
+**How it showed.** After the upgrade, a search of a stored `tsvector` no longer found "Rock—Live", and a rollback didn't mend that.
+
+**Cause.** The migration, and any later DDL, changed `LC_CTYPE` from `C` as soon as no index depended on it. Queries were then split into other words than the stored rows.
+
+**Fix.** Nothing changes it unasked. Counting `tsvector` columns as dependents would not have been enough: words can be stored as text, and `similarity` gives other answers
+with nothing stored at all. The owner asks with `zoneproof.use_all_alphabets()`, so that the manual's way to the other alphabets still exists.
+
+**What remains.** Where 0167ef1 has made the change already, rows of both kinds may be stored, and nothing tells which is which. Changing back would lose the newer ones. The changelog says to
+compute them again.
+
+**Tests.** `TestAMigratedShardHasTheSQLOfANewOne` had required the change, and now forbids it. `TestNoIndexIsBuiltWithOtherLettersThanItIsReadWith` has the rest.
