@@ -78,13 +78,17 @@ func hostStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			i := slices.IndexFunc(t.Machines, func(m topology.Machine) bool {
+			endpoint, wanted := link.NewEndpoint(identity, nil), func(m topology.Machine) bool {
 				return m.Name == machine || (machine == "" && topology.HostName(m.Name) == identity.Name())
-			})
-			if i < 0 {
-				return fmt.Errorf("the topology in %s has no machine %q: name one with --machine", dir, machine)
 			}
-			status, err := host.Ask(cmd.Context(), link.NewEndpoint(identity, nil), t.Machines[i])
+			if machine != "" && !slices.ContainsFunc(t.Machines, wanted) {
+				t = config.NewestTopology(cmd.Context(), endpoint, t)
+			}
+			i := slices.IndexFunc(t.Machines, wanted)
+			if i < 0 {
+				return fmt.Errorf("the cluster has no machine %q: name one with --machine", machine)
+			}
+			status, err := host.Ask(cmd.Context(), endpoint, t.Machines[i])
 			if err != nil {
 				return fmt.Errorf("the host does not answer, though its processes may well be running: %w", err)
 			}

@@ -99,6 +99,7 @@ func TestALiveMachineIsRetiredForANewOne(t *testing.T) {
 		s.Await("the old one is forgotten", func(status *api.Status) bool {
 			return status.Topology.Machine(old) == nil && seatsOn(status, added) == 2 && controltest.Whole(status)
 		})
+		require.Contains(t, s.Operator("host", "status", "--machine", added), "node:0b", "the operator's own topology lacks it")
 	})
 	require.Empty(t, report.Errors)
 }

@@ -99,6 +99,9 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	if err != nil || state == last {
 		return state, err
 	}
+	if _, err := l.Publish(ctx, state.stage); err != nil {
+		return nil, err
+	}
 	return state, save(ctx, l, state)
 }
 
@@ -112,8 +115,15 @@ func (r *runner) halt(ctx context.Context, l *control.Leader, _ any) (any, error
 	if !state.Running() {
 		return state, nil
 	}
+	running := *state
 	state.Stage, state.Progress = Halted, "by an operator, at "+state.Progress
-	return state, save(ctx, l, state)
+	if err := save(ctx, l, state); err != nil {
+		return nil, err
+	}
+	if _, err := l.Publish(ctx, running.unlessSuperseded(state.stage)); err != nil {
+		l.Process.Log.Warn("the upgrade is halted, but only etcd knows", "err", err)
+	}
+	return state, nil
 }
 
 func (r *runner) lead(ctx context.Context, l *control.Leader) {
@@ -148,6 +158,11 @@ func (r *runner) advance(ctx context.Context, l *control.Leader, s *stepper) err
 	}
 	if *stored != s.State {
 		*s = stepper{State: *stored}
+		// A new instance may hold an older topology than the nodes, and would judge the record by it.
+		if _, err := l.Publish(ctx, func(*topology.Topology) error { return nil }); err != nil {
+			*s = stepper{}
+			return err
+		}
 	}
 	next := s.step(look(ctx, l), time.Now())
 	if s.State != *stored {
@@ -157,7 +172,7 @@ func (r *runner) advance(ctx context.Context, l *control.Leader, s *stepper) err
 	}
 	switch {
 	case next.publish != nil:
-		_, err = l.Publish(ctx, next.publish)
+		_, err = l.Publish(ctx, stored.unlessSuperseded(next.publish))
 	case next.evacuate:
 		slice, cancel := context.WithTimeout(ctx, evacuationSlice)
 		defer cancel()

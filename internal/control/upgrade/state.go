@@ -100,6 +100,14 @@ func begin(request Request, last *State, t *topology.Topology) (*State, error) {
 		return nil, err
 	}
 	next := &State{Format: stateFormat, Request: request, Stage: Fetching, Progress: "starting"}
+	if last == nil || !last.concerns(t) { // etcd is empty or old
+		if last = recovered(t); request.Rollback || last != nil && last.Image != request.Image && last.reached(t) {
+			last = nil
+		}
+	} else if last.Running() && last.superseded(t) {
+		halted := *last
+		halted.Stage, last = Halted, &halted
+	}
 	switch {
 	case last == nil && request.Rollback:
 		return nil, fmt.Errorf("no upgrade is recorded: go back with --image; the hosts keep %q", t.Staged)

@@ -29,6 +29,9 @@ func (s *stepper) step(v view, now time.Time) action {
 	}
 	trouble := s.trouble(v)
 	switch fatal := s.fatal(v); {
+	case s.superseded(v.Topology):
+		s.Stage, s.Progress = Halted, "the metadata store's record of it is older than the cluster, which has had another command since"
+		return action{}
 	case len(fatal) > 0:
 		s.halt(v, summary(fatal))
 	case lasts(&s.troubled, len(trouble) > 0, now, s.Pace.Grace):
@@ -42,6 +45,9 @@ func (s *stepper) step(v view, now time.Time) action {
 		return s.fetch(v, now)
 	default:
 		return s.roll(v, now)
+	}
+	if s.Stage == Halted {
+		return action{publish: s.stage}
 	}
 	return action{}
 }
@@ -77,9 +83,9 @@ func (s *stepper) fatal(v view) (problems []string) {
 func (s *stepper) trouble(v view) (problems []string) {
 	switch {
 	case s.Rollback:
-	case s.Stage == Fetching && slices.Equal(v.Staged, s.images()):
+	case s.Stage == Fetching:
 		_, problems = v.unfetched(s.Image)
-	case s.Stage != Fetching:
+	default:
 		for zone := range topology.Zone(topology.Zones) {
 			if zone != s.Zone {
 				problems = append(problems, v.unwell(zone)...)
@@ -93,12 +99,6 @@ func (s *stepper) fetch(v view, now time.Time) action {
 	if s.Rollback { // each host has kept its image, and restarts nothing without it
 		s.nextZone(v, now)
 		return action{}
-	}
-	if staged := s.images(); !slices.Equal(v.Staged, staged) {
-		return action{publish: func(next *topology.Topology) error {
-			next.Staged = staged
-			return nil
-		}}
 	}
 	if waiting, _ := v.unfetched(s.Image); len(waiting) > 0 {
 		s.wait(v, waiting)

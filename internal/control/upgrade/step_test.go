@@ -51,6 +51,7 @@ func newWorld(t *testing.T) *world {
 	state, err := begin(forward, nil, first)
 	require.NoError(t, err)
 	w.State = *state
+	require.NoError(t, state.stage(first))
 	return w
 }
 
@@ -58,6 +59,7 @@ func (w *world) request(request Request) {
 	state, err := begin(request, &w.State, w.Topology)
 	require.NoError(w.t, err)
 	w.stepper = stepper{State: *state}
+	require.NoError(w.t, state.stage(w.Topology))
 }
 
 func (w *world) view() view {

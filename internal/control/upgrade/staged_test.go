@@ -1,0 +1,75 @@
+package upgrade
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/topology"
+)
+
+func TestARollbackAfterEtcdIsLostTakesEveryZoneBack(t *testing.T) {
+	for _, before := range []string{oldImage, ""} {
+		for zones := range topology.Zones + 1 {
+			w := newWorld(t)
+			for i := range w.Machines {
+				w.Machines[i].Image = before
+			}
+			w.running = [topology.Zones]string{before, before, before}
+			w.Before = w.running
+			require.NoError(t, w.stage(w.Topology))
+			w.runUntil(func() bool { return len(w.order) == zones })
+
+			state, err := begin(forward, nil, w.Topology)
+			require.NoError(t, err)
+			w.stepper = stepper{State: *state}
+			w.request(backward)
+			w.finish()
+			require.Equal(t, Done, w.Stage, w.Progress)
+			require.Equal(t, [topology.Zones]string{before, before, before}, w.running, "after %d zones", zones)
+		}
+	}
+}
+
+func TestAnOldEtcdRestartsNothing(t *testing.T) {
+	third := Request{Image: "registry.test/zoneproof@sha256:" + strings.Repeat("3", 64), Pace: DefaultPace}
+	for since, meanwhile := range map[string]func(*world){
+		"a rollback": func(w *world) { w.request(backward) },
+		"a halt":     func(w *world) { w.Policy.Paused = true },
+		"a later upgrade": func(w *world) {
+			w.finish()
+			w.request(third)
+		},
+	} {
+		for _, stage := range []Stage{Fetching, Evacuating, Soaking} {
+			w := newWorld(t)
+			w.runUntil(func() bool { return w.Stage == stage })
+			old := w.State
+			meanwhile(w)
+			w.finish()
+			running, version := w.running, w.Version
+
+			w.stepper, w.Policy.Paused = stepper{State: old}, false
+			w.finish()
+			require.Equal(t, Halted, w.Stage, since)
+			require.Equal(t, running, w.running, since)
+			require.Equal(t, version, w.Version, since)
+
+			// The operator can still ask for it.
+			w.request(forward)
+			w.finish()
+			require.Equal(t, [topology.Zones]string{newImage, newImage, newImage}, w.running, since)
+		}
+	}
+}
+
+func TestAnOldRecordIsNotRolledBack(t *testing.T) {
+	w := newWorld(t)
+	w.finish()
+	old := w.State
+	w.request(Request{Image: "registry.test/zoneproof@sha256:" + strings.Repeat("3", 64), Pace: DefaultPace})
+	w.finish()
+	_, err := begin(backward, &old, w.Topology)
+	require.ErrorContains(t, err, "no upgrade is recorded")
+}
