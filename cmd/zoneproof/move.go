@@ -83,7 +83,7 @@ runs PostgreSQL 18's pg_dump, which it finds through ZONEPROOF_PG_BIN as a node 
 		},
 	}
 	cmd.Flags().StringVar(&dump.URL, "url", "", urlUsage)
-	cmd.Flags().BoolVar(&dump.Live, "live", false, "let writes go on; each shard is then of its own moment")
+	cmd.Flags().BoolVar(&dump.Live, "live", false, "let writes go on; all shards are then read in one snapshot")
 	cmd.Flags().BoolVar(&dump.NoRoles, "no-roles", false, "leave out roles, owners and grants")
 	requireFlags(cmd, "url")
 	return cmd

@@ -7,19 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
-	"os/exec"
-	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
-
-	"zoneproof/internal/postgres"
 )
 
 const dumpSettings = `SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;
+	SET bytea_output = hex; SET client_encoding = 'UTF8'; SET statement_timeout = 0; SET lock_timeout = 0;
 	SET row_security = off; SET zoneproof.read_from = 'primary'; SET zoneproof.idle_lock_timeout = 0;`
 
-const factsSQL = `SELECT zoneproof.layout()::jsonb ->> 'version', pg_get_userbyid(datdba) FROM pg_database WHERE datname = current_database()`
+// factsSQL gives the database's owner, and then what all DDL changes. Indexes are built and dropped
+// CONCURRENTLY with no new version, and shard 0 has a valid one only while all shards do.
+const factsSQL = `SELECT pg_get_userbyid(datdba), zoneproof.layout()::jsonb ->> 'version',
+		ARRAY(SELECT indexrelid FROM pg_index WHERE indisvalid ORDER BY 1)
+	FROM pg_database WHERE datname = current_database()`
 
 // declarationsSQL restores what withoutGuards takes from a function.
 const declarationsSQL = `
@@ -44,9 +44,13 @@ type Dump struct {
 type dumper struct {
 	Dump
 	*client
-	out *bufio.Writer
-	// version is the catalog's when the dump began.
-	version  string
+	// out is where the part at hand goes. Its errors are left to the last Flush.
+	out io.Writer
+	// head and tail are what comes before and after the data, and end closes the transaction that reads that.
+	head, tail bytes.Buffer
+	end        string
+	// facts are those of factsSQL when the dump began.
+	facts    []string
 	tables   []table
 	handover handover
 	// increments has every sequence, by its quoted name.
@@ -60,20 +64,28 @@ func (d Dump) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	defer c.close()
-	w := &dumper{Dump: d, client: c, out: bufio.NewWriterSize(out, 1<<20)}
+	w := &dumper{Dump: d, client: c}
 	if err := c.insist(ctx, func() error { return w.begin(ctx) }); err != nil {
 		return fmt.Errorf("begin the dump: %w%s", err, accessAdvice(err))
 	}
-	for _, part := range []func(context.Context) error{
-		w.createRoles, w.section("pre-data"), w.shardTables, w.makeIndexes,
-		w.copyRows, w.setSequences, w.section("post-data"), w.handOver, w.end,
-	} {
+	buffered := bufio.NewWriterSize(out, 1<<20)
+	_, _ = w.head.WriteTo(buffered)
+	if err := w.writeTo(ctx, buffered, w.copyRows, w.finish); err != nil {
+		return fmt.Errorf("%w%s\nThe dump is incomplete", err, accessAdvice(err))
+	}
+	_, _ = w.tail.WriteTo(buffered)
+	fmt.Fprintln(buffered, endOfDump)
+	return buffered.Flush()
+}
+
+func (w *dumper) writeTo(ctx context.Context, out io.Writer, parts ...func(context.Context) error) error {
+	w.out = out
+	for _, part := range parts {
 		if err := part(ctx); err != nil {
-			return fmt.Errorf("%w%s\nThe dump is incomplete", err, accessAdvice(err))
+			return err
 		}
 	}
-	fmt.Fprintln(w.out, endOfDump)
-	return w.out.Flush()
+	return nil
 }
 
 func accessAdvice(err error) string {
@@ -83,42 +95,44 @@ func accessAdvice(err error) string {
 	return "\nConnect as the database's owner. If another role owns the object, first run GRANT that_role TO CURRENT_USER."
 }
 
+// begin reads the whole schema before it takes any lock. Later, pg_dump could wait
+// behind DDL that waits for the dump, and no search for deadlocks would see that.
 func (w *dumper) begin(ctx context.Context) error {
 	facts, err := w.rows(ctx, factsSQL)
 	if err != nil {
 		return err
 	}
-	w.version, w.handover = facts[0][0], handover{owner: facts[0][1], others: map[string]bool{}}
-	if err := w.listTables(ctx); err != nil {
-		return err
+	w.facts, w.handover = facts[0], handover{owner: facts[0][0], others: map[string]bool{}}
+	w.head.Reset()
+	w.tail.Reset()
+	err = w.writeTo(ctx, &w.head, w.listTables, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.makeIndexes)
+	if err == nil {
+		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.handOver)
 	}
-	if err := w.listSequences(ctx); err != nil || w.Live {
-		return err
+	if err == nil {
+		w.end, err = w.holdStill(ctx)
 	}
-	var locks strings.Builder
-	for _, t := range w.tables {
-		if t.holdsRows {
-			locks.WriteString("; LOCK ONLY " + t.name + " IN SHARE MODE")
-		}
-	}
-	return w.exec(ctx, "BEGIN"+locks.String())
+	return err
 }
 
-// end checks that the parts belong together.
-func (w *dumper) end(ctx context.Context) error {
+// finish reads the sequences, and checks that the parts belong together. A snapshot
+// would hide DDL, so it ends first. Locks end last, since DDL may be waiting for them.
+func (w *dumper) finish(ctx context.Context) error {
+	end := func(ctx context.Context) error { return w.exec(ctx, w.end) }
+	if w.end == endSnapshot {
+		return w.writeTo(ctx, w.out, end, w.setSequences, w.requireSameSchema)
+	}
+	return w.writeTo(ctx, w.out, w.setSequences, w.requireSameSchema, end)
+}
+
+func (w *dumper) requireSameSchema(ctx context.Context) error {
 	facts, err := w.rows(ctx, factsSQL)
-	switch {
-	case err != nil:
-		return err
-	case facts[0][0] != w.version:
+	if err == nil && !slices.Equal(facts[0], w.facts) {
 		return errors.New("the schema changed during the dump")
-	case w.Live:
-		return nil
 	}
-	return w.exec(ctx, "COMMIT") // fails if a failover has let go of any lock
+	return err
 }
 
-// write leaves its error to Flush.
 func (w *dumper) write(statement string) { fmt.Fprintf(w.out, "%s\n\n", statement) }
 
 func (w *dumper) shardTables(ctx context.Context) error {
@@ -144,77 +158,4 @@ func (w *dumper) writeForClusters(ctx context.Context, query string) error {
 		w.write(forClusters(statement[0]))
 	}
 	return err
-}
-
-// section has pg_dump read a part of the schema from shard 0's catalogs.
-func (w *dumper) section(name string) func(context.Context) error {
-	return func(ctx context.Context) error {
-		args := []string{"--section=" + name, "--no-publications", "--exclude-extension=pg_stat_statements",
-			"--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load"}
-		if w.NoRoles {
-			args = append(args, "--no-owner", "--no-privileges")
-		}
-		text, err := w.pgDump(ctx, args...)
-		for schema := newScript(bytes.NewReader(text), 0); err == nil; {
-			var st *statement
-			if st, err = schema.next(); err == nil && !st.isClusters() {
-				err = w.define(st)
-			} else if errors.Is(err, io.EOF) {
-				return nil
-			}
-		}
-		return err
-	}
-}
-
-func (w *dumper) define(st *statement) error {
-	sql, err := w.handover.take(st)
-	if sql != "" {
-		w.write(w.undeal(sql))
-	}
-	return err
-}
-
-func (w *dumper) pgDump(ctx context.Context, args ...string) ([]byte, error) {
-	bin, err := postgres.FindBin()
-	if err != nil {
-		return nil, err
-	}
-	target := w.URL
-	if parsed, err := url.Parse(w.URL); err == nil && parsed.User != nil { // other users can read a command line
-		parsed.User = url.User(parsed.User.Username())
-		target = parsed.String()
-	}
-	var complaints bytes.Buffer
-	cmd := exec.CommandContext(ctx, filepath.Join(bin, "pg_dump"), append(args, "--no-password", "--dbname", target)...)
-	cmd.Env, cmd.Stderr = append(cmd.Environ(), "PGPASSWORD="+w.config.Password), &complaints
-	text, err := cmd.Output()
-	if err != nil {
-		return nil, fmt.Errorf("pg_dump: %w: %s", err, bytes.TrimSpace(complaints.Bytes()))
-	}
-	return text, nil
-}
-
-// isClusters is true of the statements for what a shard adds to a database by itself.
-func (st *statement) isClusters() bool {
-	return st.tree.GetCreateEventTrigStmt() != nil || ownTrigger.MatchString(st.tree.GetCreateTrigStmt().GetTrigname()) ||
-		st.tree.GetAlterTableStmt() != nil && strings.HasSuffix(st.sql, " REPLICA IDENTITY FULL;")
-}
-
-var (
-	guard      = regexp.MustCompile(`(?m)\n    CONSTRAINT zoneproof_(guard|awaits_key) CHECK \(.*\)(,?)$`)
-	ownTrigger = regexp.MustCompile(`^(0_)?zoneproof_(copy|row_size|index_\d+_(insert|update))$`)
-	lastComma  = regexp.MustCompile(`(?m),\n\)(;|$)`)
-	keeps      = regexp.MustCompile(`\n    SET "?zoneproof\.keeps_to_shard"? TO '\w+'`)
-)
-
-// withoutGuards relies on pg_dump giving each constraint and each setting a line.
-func (st *statement) withoutGuards() string {
-	switch {
-	case st.tree.GetCreateStmt() != nil:
-		return lastComma.ReplaceAllString(guard.ReplaceAllString(st.sql, ""), "\n)$1")
-	case st.tree.GetCreateFunctionStmt() != nil:
-		return keeps.ReplaceAllString(st.sql, "")
-	}
-	return st.sql
 }

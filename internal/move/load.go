@@ -177,6 +177,7 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 
 func (w *loader) read(yield func(*statement) bool) error {
 	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
+	ordered := &parentsFirst{yield: yield, parents: map[relation][]relation{}}
 	for {
 		st, err := dump.next()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -186,12 +187,16 @@ func (w *loader) read(yield func(*statement) bool) error {
 			return errors.New("the dump is empty, or lacks the line with which pg_dump ends: is it cut short?")
 		}
 		for ; len(keys) > 0 && (st == nil || st.followsTables()); keys = keys[1:] {
-			yield(keys[0].statement())
+			ordered.take(keys[0].statement())
 		}
-		if st != nil && slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
+		if st == nil {
+			ordered.flush()
+			return nil
+		}
+		if st.isStatistics() || slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
 		}
-		if st == nil || !yield(st) {
+		if !ordered.take(inRoutersGrammar(st)) {
 			return nil
 		}
 	}
@@ -204,7 +209,8 @@ func explain(st *statement, err error) error {
 	if err == nil {
 		return nil
 	}
-	line, text := st.line, err.Error()
+	later, _ := errors.AsType[laterRows](err)
+	line, text := st.line+later.skipped, err.Error()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if found := copyLine.FindStringSubmatch(e.Where); found != nil {
 			row, _ := strconv.Atoi(found[1])

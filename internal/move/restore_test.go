@@ -77,7 +77,14 @@ func TestARestoreGivesTheSameCluster(t *testing.T) {
 	require.Equal(t, "20000|t|accountant\n1\n", psql(t, stock, `
 		SELECT count(*), has_table_privilege('clerk', 'seats', 'SELECT'), (SELECT tableowner FROM pg_tables WHERE tablename = 'gates') FROM seats;
 		SET ROLE mover; SELECT setval('orders_id_seq', 1)`))
-	require.NotContains(t, dumped(t, move.Dump{URL: old, NoRoles: true}), "accountant")
+
+	// No load could make these in the clerk's name.
+	for _, grant := range []string{"INSERT ON venues", "accountant"} {
+		psql(t, clerk.String(), "GRANT "+grant+" TO staff")
+		require.ErrorContains(t, move.Dump{URL: restored, Live: true, Progress: io.Discard}.Run(t.Context(), io.Discard), "passed on: clerk ")
+		require.NotContains(t, dumped(t, move.Dump{URL: restored, NoRoles: true}), "accountant")
+		psql(t, clerk.String(), "REVOKE "+grant+" FROM staff")
+	}
 }
 
 type writerFunc func(text string)
@@ -87,7 +94,7 @@ func (do writerFunc) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-func TestALiveDumpTearsNoTransactionOfOneShard(t *testing.T) {
+func TestALiveDumpTearsNoTransaction(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1})
 	url := cluster.URL(0)
@@ -96,23 +103,23 @@ func TestALiveDumpTearsNoTransactionOfOneShard(t *testing.T) {
 		CREATE TABLE audit (id int); CREATE TABLE totals (id int)`)
 	var last atomic.Int32
 	conn := cluster.Connect(0)
-	// Sales on both shards commit after each table that the dump reads.
+	// Sales on both shards commit after each table that the dump reads. Each is also noted on shard 0.
 	sell := writerFunc(func(string) {
 		for range 10 {
-			_, err := conn.Exec(t.Context(), fmt.Sprintf("BEGIN; INSERT INTO orders VALUES (%d); INSERT INTO payments VALUES (%[1]d); COMMIT;"+
-				"BEGIN; INSERT INTO audit VALUES (%[1]d); INSERT INTO totals VALUES (%[1]d); COMMIT", last.Add(1)))
+			_, err := conn.Exec(t.Context(), fmt.Sprintf("BEGIN; INSERT INTO orders VALUES (%d); INSERT INTO payments VALUES (%[1]d);"+
+				"INSERT INTO audit VALUES (%[1]d); INSERT INTO totals VALUES (%[1]d); COMMIT", last.Add(1)))
 			require.NoError(t, err)
 		}
 	})
 	sell("")
 	var dump strings.Builder
 	require.NoError(t, move.Dump{URL: url, Live: true, Progress: sell}.Run(t.Context(), &dump))
-	require.Equal(t, "t|0|10|10\n", psql(t, single(t, dump.String()), `SELECT count(*) > 10, count(*) - (SELECT count(*) FROM payments),
+	require.Equal(t, "10|0|10|10\n", psql(t, single(t, dump.String()), `SELECT count(*), count(*) - (SELECT count(*) FROM payments),
 		(SELECT count(*) FROM audit), (SELECT count(*) FROM totals) FROM orders`))
 
 	// The schema is read apart from the rows, so it must not change between the two.
 	alter := writerFunc(func(progress string) {
-		if strings.HasPrefix(progress, "public.payments on shard 1") {
+		if strings.HasPrefix(progress, "public.audit") {
 			psql(t, url, "ALTER TABLE totals ADD late int")
 		}
 	})

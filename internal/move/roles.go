@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -54,6 +53,20 @@ const rightsSQL = usersRoles + `
 	WHERE has_database_privilege('public', current_database(), privilege) <> usual
 	ORDER BY 1`
 
+// passedOnSQL lists the grants of roles, and on the database, that neither its owner nor the superuser made.
+const passedOnSQL = usersRoles + `
+	SELECT grantor::regrole, roleid::regrole::text, member::regrole FROM pg_auth_members WHERE grantor IN (SELECT oid FROM roles)
+	UNION ALL
+	SELECT grantor::regrole, privilege_type || ' on the database', grantee::regrole
+	FROM pg_database, aclexplode(datacl) WHERE datname = current_database() AND grantor IN (SELECT oid FROM roles)`
+
+// errPassedOn refuses a grant that a load would have to make in another's name. Made by the
+// owner instead, it would outlast a REVOKE ... CASCADE from the role that passed it on.
+func errPassedOn(grant string) error {
+	return fmt.Errorf("a load could not keep the grantor of a privilege that was passed on: %s\n"+
+		"Revoke it and grant it as the owner, or leave out all roles and grants with --no-roles", grant)
+}
+
 const schemasSQL = `SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname) FROM pg_namespace
 	WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('information_schema', 'zoneproof', 'zoneproof_load')`
 
@@ -66,6 +79,13 @@ func (w *dumper) createRoles(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the roles, which --no-roles leaves out: %w", err)
 	}
+	passedOn, err := w.rows(ctx, passedOnSQL)
+	if err != nil {
+		return err
+	}
+	if len(passedOn) > 0 {
+		return errPassedOn(fmt.Sprintf("%s granted %s to %s", passedOn[0][0], passedOn[0][1], passedOn[0][2]))
+	}
 	for _, role := range roles {
 		w.write("DO " + pgsql.Literal("BEGIN "+role[0]+"; EXCEPTION WHEN duplicate_object THEN NULL; END") + ";")
 	}
@@ -77,12 +97,17 @@ type handover struct {
 	// owner is the database's, and others are the roles that own anything, quoted.
 	owner  string
 	others map[string]bool
+	// grantor is the role in whose name pg_dump makes its next grant, if that is not the object's owner.
+	grantor string
 
 	objects, schemas, grants []string
 }
 
-// builtIn matches what a shard revokes by itself, and its revocation of setval from a sequence's owner.
-var builtIn = regexp.MustCompile(`\A(?:(?:GRANT|REVOKE) [^"]*? ON \w+ pg_catalog\.|REVOKE ALL ON SEQUENCE )`)
+// isBuiltIn is true of what a shard revokes by itself, and of its revocation of setval from a sequence's owner.
+func (st *statement) isBuiltIn() bool {
+	return st.tree.GetGrantStmt() != nil &&
+		(st.tokens.from("ON").begin("ON", "", "pg_catalog", ".") || st.tokens.begin("REVOKE", "ALL", "ON", "SEQUENCE"))
+}
 
 // take returns the statement, if it need not wait.
 func (h *handover) take(st *statement) (now string, _ error) {
@@ -91,8 +116,16 @@ func (h *handover) take(st *statement) (now string, _ error) {
 	switch {
 	case err != nil:
 		return "", err
-	case st.tree.GetVariableSetStmt().GetName() == "session_authorization", builtIn.MatchString(st.sql):
-		return "", nil // only a superuser could grant in another's name
+	case st.tree.GetVariableSetStmt().GetName() == "session_authorization":
+		h.grantor = ""
+		for _, role := range st.tree.GetVariableSetStmt().GetArgs() {
+			h.grantor = role.GetAConst().GetSval().GetSval()
+		}
+		return "", nil
+	case st.isBuiltIn():
+		return "", nil
+	case h.grantor != "":
+		return "", errPassedOn(h.grantor + " ran " + st.sql)
 	case st.tree.GetGrantStmt() != nil:
 		h.grants = append(h.grants, sql)
 		return "", nil
@@ -118,29 +151,21 @@ func (h *handover) reassign(st *statement) (sql string, others []string, err err
 	if st.tree == nil {
 		return st.sql, nil, nil
 	}
-	tree, err := pg.Parse(st.sql)
-	if err != nil {
-		return "", nil, err
-	}
-	named := false
-	err = protorange.Range(tree.ProtoReflect(), func(path protopath.Values) error {
+	var edits []edit
+	err = protorange.Range(st.tree.ProtoReflect(), func(path protopath.Values) error {
 		message, ok := path.Index(-1).Value.Interface().(protoreflect.Message)
 		if !ok {
 			return nil
 		}
 		switch role, _ := message.Interface().(*pg.RoleSpec); {
 		case role.GetRolename() == h.owner:
-			named, role.Roletype, role.Rolename = true, pg.RoleSpecType_ROLESPEC_CURRENT_USER, ""
+			edits = append(edits, st.tokens.at(role.GetLocation())[:1].replace("CURRENT_USER"))
 		case role.GetRolename() != "":
 			others = append(others, role.GetRolename())
 		}
 		return nil
 	})
-	if err != nil || !named {
-		return st.withoutGuards(), others, err
-	}
-	sql, err = pg.Deparse(tree)
-	return sql + ";", others, err
+	return splice(st.sql, edits...), others, err
 }
 
 // handOver needs the loader to be a member of each new owner, and that one to be

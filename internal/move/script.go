@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	endOfRows = `\.`
-	endOfDump = "-- PostgreSQL database dump complete"
+	endOfRows   = `\.`
+	startOfDump = "-- PostgreSQL database dump"
+	endOfDump   = "-- PostgreSQL database dump complete"
 	// clusterMark begins a comment that holds a statement for a cluster alone.
 	clusterMark = "-- zoneproof: "
 	shardTable  = "SELECT zoneproof.shard_table("
@@ -50,7 +51,8 @@ func (st *statement) unmark(line []byte) error {
 type statement struct {
 	sql string
 	// tree is nil for syntax that the parser doesn't know, which a router will refuse.
-	tree *pg.Node
+	tree   *pg.Node
+	tokens tokens
 	// line is where it starts, or else where its rows do.
 	line int
 	rows []byte
@@ -64,8 +66,8 @@ type script struct {
 	lines      int
 	// copying is the COPY whose rows come next, if any do.
 	copying *statement
-	// complete says that the comment with which pg_dump ends has come. A pg_dump that
-	// fails may stop between two statements.
+	// complete says that the comment with which pg_dump ends has come, and no statement or
+	// other dump since. A pg_dump that fails may stop between two statements.
 	complete bool
 }
 
@@ -77,7 +79,7 @@ func newScript(source io.Reader, batchBytes int) *script {
 func (s *script) next() (*statement, error) {
 	if s.copying == nil {
 		st, err := s.readStatement()
-		if err != nil || !st.tree.GetCopyStmt().GetIsFrom() {
+		if s.complete = s.complete && err != nil; err != nil || !st.tree.GetCopyStmt().GetIsFrom() {
 			return st, err
 		}
 		s.copying = st
@@ -120,7 +122,7 @@ func (s *script) readStatement() (*statement, error) {
 		case bytes.HasPrefix(trimmed, []byte(clusterMark)) && st.line == s.lines:
 			return st, st.unmark(trimmed)
 		case isAside(trimmed) && st.line == s.lines:
-			s.complete = s.complete || string(trimmed) == endOfDump
+			s.complete = s.complete && string(trimmed) != startOfDump || string(trimmed) == endOfDump
 			text, st.line = text[:0], s.lines+1
 		case trimmed[0] == '\\':
 			return nil, fmt.Errorf("line %d is a command for psql: dump one database, without --create", st.line)
@@ -152,11 +154,19 @@ func isAside(line []byte) bool {
 
 // parse reports whether a text that ends in a semicolon is a whole statement.
 func (st *statement) parse(sql string) bool {
-	tree, err := pg.Parse(sql)
-	if err != nil && (strings.HasPrefix(err.Error(), "unterminated") || strings.HasSuffix(err.Error(), "at end of input")) {
+	all, err := scan(sql)
+	if err != nil && strings.HasPrefix(err.Error(), "unterminated") {
 		return false
 	}
-	if st.sql = sql; len(tree.GetStmts()) > 0 {
+	// The semicolon may be in a comment, or among the actions of a rule or the statements of a body.
+	if err == nil && (len(all) == 0 || all[len(all)-1].text != ";" || all[len(all)-1].depth > 0) {
+		return false
+	}
+	tree, err := pg.Parse(sql)
+	if err != nil && strings.HasSuffix(err.Error(), "at end of input") {
+		return false
+	}
+	if st.sql, st.tokens = sql, all; len(tree.GetStmts()) > 0 {
 		st.tree = tree.GetStmts()[0].GetStmt()
 	}
 	return true

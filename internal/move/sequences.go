@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 
 	"zoneproof/internal/pgsql"
@@ -36,14 +35,22 @@ func (w *dumper) setSequences(ctx context.Context) error {
 	return nil
 }
 
-var definition = regexp.MustCompile(`\A((?:CREATE SEQUENCE|ALTER TABLE .* AS IDENTITY \(\n    SEQUENCE NAME) (.+)\n(?:.*\n)*?    INCREMENT BY )-?\d+`)
-
-// undeal gives a sequence's definition the increment that it had before its values
-// were dealt out among the shards. It leaves any other statement as it is.
-func (w *dumper) undeal(sql string) string {
-	found := definition.FindStringSubmatch(sql)
-	if found == nil || w.increments[found[2]] == "" {
-		return sql
+// undeal returns a sequence's definition with the increment that it had before its
+// values were dealt out among the shards. For any other statement it returns nothing.
+func (w *dumper) undeal(st *statement) string {
+	var rest tokens
+	if st.tree.GetCreateSeqStmt() != nil {
+		rest = st.tokens[2:]
+	} else if identity := st.tokens.from("AS", "IDENTITY", "(", "SEQUENCE", "NAME", ""); len(identity) > 0 && st.tree.GetAlterTableStmt() != nil {
+		rest = identity[5:]
 	}
-	return found[1] + w.increments[found[2]] + sql[len(found[0]):]
+	clause := rest.from("INCREMENT", "BY", "", "")
+	if len(clause) == 0 || w.increments[rest.name().String()] == "" {
+		return ""
+	}
+	number := clause[2:3]
+	if number.begin("-") {
+		number = clause[2:4]
+	}
+	return splice(st.sql, number.replace(w.increments[rest.name().String()]))
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/pgsql"
 )
 
 // Each step of a load commits together with its number. So one whose outcome was
@@ -26,6 +27,9 @@ const (
 
 	// copiers is how many batches of rows go at once, so that the shards work while one commits.
 	copiers = 4
+
+	pastLimit      = "54000"
+	leastCopyBytes = 1 << 10
 )
 
 // steps applies a dump's statements.
@@ -37,6 +41,8 @@ type steps struct {
 	bare bool
 	// sharded says that some table has been.
 	sharded bool
+	// entrances has what entranceSQL gave for each table that has had rows.
+	entrances map[string]string
 	// spare has a place for each copier, which holds its session once it has one.
 	spare   chan *client
 	copying *errgroup.Group
@@ -47,7 +53,7 @@ type steps struct {
 }
 
 func newSteps(w *loader) *steps {
-	s := &steps{loader: w, spare: make(chan *client, copiers)}
+	s := &steps{loader: w, entrances: map[string]string{}, spare: make(chan *client, copiers)}
 	for range copiers {
 		s.spare <- nil
 	}
@@ -55,6 +61,13 @@ func newSteps(w *loader) *steps {
 }
 
 func (s *steps) apply(ctx context.Context, st *statement) error {
+	if st.rows != nil {
+		sql, err := s.enter(ctx, st)
+		if err != nil {
+			return explain(st, err)
+		}
+		st.sql = sql
+	}
 	if st.rows != nil && s.bare {
 		return s.startBatch(ctx, st)
 	}
@@ -126,13 +139,21 @@ func (s *steps) finishBatches() error {
 
 func (s *steps) take(ctx context.Context, c *client, st *statement, number int, awaitTurn func() error) error {
 	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
-	err := c.insist(ctx, func() error { return c.step(ctx, st, number, checksum, awaitTurn) })
+	var err error
+	// A statement may write only so much to a reference table, by a measure that the rows' text doesn't tell.
+	for copyBytes := len(st.rows); ; copyBytes /= 4 {
+		err = c.insist(ctx, func() error { return c.step(ctx, st, number, checksum, copyBytes, awaitTurn) })
+		if pgsql.State(err) != pastLimit || copyBytes < leastCopyBytes {
+			break
+		}
+		c.close()
+	}
 	s.progress.end(st)
 	return explain(st, err)
 }
 
 // step does nothing if it has been done.
-func (c *client) step(ctx context.Context, st *statement, number int, checksum string, awaitTurn func() error) error {
+func (c *client) step(ctx context.Context, st *statement, number int, checksum string, copyBytes int, awaitTurn func() error) error {
 	if err := c.exec(ctx, "BEGIN"); err != nil {
 		return err
 	}
@@ -146,7 +167,7 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 	case row[0][0] != "":
 		err = fmt.Errorf("an unfinished load had something else here. Give it the same dump and --shard flags, or drop what it made, and run %s", dropLedger)
 	case st.rows != nil:
-		_, err = c.conn.CopyFrom(ctx, bytes.NewReader(st.rows), st.sql)
+		err = c.copyRows(ctx, st, copyBytes)
 	case st.buildsIndex():
 		err = c.exec(ctx, firstDDL+"; "+st.sql)
 	default:
@@ -160,3 +181,27 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 	}
 	return c.exec(ctx, "COMMIT")
 }
+
+// copyRows gives each COPY at most so many bytes, or one row.
+func (c *client) copyRows(ctx context.Context, st *statement, most int) error {
+	for rows := st.rows; ; {
+		size := len(rows)
+		if size > most {
+			size = 1 + max(bytes.LastIndexByte(rows[:most], '\n'), bytes.IndexByte(rows, '\n'))
+		}
+		if _, err := c.conn.CopyFrom(ctx, bytes.NewReader(rows[:size]), st.sql); err != nil {
+			return laterRows{err, bytes.Count(st.rows[:len(st.rows)-len(rows)], []byte("\n"))}
+		}
+		if rows = rows[size:]; len(rows) == 0 {
+			return nil
+		}
+	}
+}
+
+// laterRows is the error of a COPY that began after some of a statement's rows.
+type laterRows struct {
+	error
+	skipped int
+}
+
+func (e laterRows) Unwrap() error { return e.error }

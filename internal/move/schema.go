@@ -1,0 +1,101 @@
+package move
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os/exec"
+	"path/filepath"
+	"strings"
+
+	"zoneproof/internal/postgres"
+)
+
+// section has pg_dump read a part of the schema from shard 0's catalogs.
+func (w *dumper) section(name string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		args := []string{"--section=" + name, "--no-publications", "--exclude-extension=pg_stat_statements",
+			"--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load"}
+		if w.NoRoles {
+			args = append(args, "--no-owner", "--no-privileges")
+		}
+		text, err := w.pgDump(ctx, args...)
+		if err == nil {
+			text, err = w.quoteNotNulls(ctx, text)
+		}
+		for schema := newScript(strings.NewReader(text), 0); err == nil; {
+			var st *statement
+			if st, err = schema.next(); err == nil && !st.isClusters() {
+				err = w.define(st)
+			} else if errors.Is(err, io.EOF) {
+				return nil
+			}
+		}
+		return err
+	}
+}
+
+func (w *dumper) define(st *statement) error {
+	if plain := cmp.Or(w.undeal(st), st.withoutGuards()); plain != st.sql {
+		if st = new(statement); !st.parse(plain) {
+			return fmt.Errorf("taking the cluster's own parts out of a statement has left half of one: %s", plain)
+		}
+	}
+	sql, err := w.handover.take(st)
+	if sql != "" {
+		w.write(sql)
+	}
+	return err
+}
+
+func (w *dumper) pgDump(ctx context.Context, args ...string) (string, error) {
+	bin, err := postgres.FindBin()
+	if err != nil {
+		return "", err
+	}
+	target := w.URL
+	if parsed, err := url.Parse(w.URL); err == nil && parsed.User != nil { // other users can read a command line
+		parsed.User = url.User(parsed.User.Username())
+		target = parsed.String()
+	}
+	var complaints bytes.Buffer
+	cmd := exec.CommandContext(ctx, filepath.Join(bin, "pg_dump"), append(args, "--no-password", "--dbname", target)...)
+	cmd.Env, cmd.Stderr = append(cmd.Environ(), "PGPASSWORD="+w.config.Password), &complaints
+	text, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("pg_dump: %w: %s", err, bytes.TrimSpace(complaints.Bytes()))
+	}
+	return string(text), nil
+}
+
+// isClusters is true of the statements for what a shard adds to a database by itself.
+func (st *statement) isClusters() bool {
+	function := st.tree.GetCreateTrigStmt().GetFuncname()
+	altered := st.tree.GetAlterTableStmt().GetCmds()
+	return st.tree.GetCreateEventTrigStmt() != nil || len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof" ||
+		len(altered) == 1 && (altered[0].GetAlterTableCmd().GetDef().GetReplicaIdentityStmt() != nil ||
+			isGuard(altered[0].GetAlterTableCmd().GetDef().GetConstraint().GetConname()))
+}
+
+func isGuard(constraint string) bool {
+	return constraint == "zoneproof_guard" || constraint == "zoneproof_awaits_key"
+}
+
+// withoutGuards takes the cluster's constraints out of a table, and its setting out of a function.
+func (st *statement) withoutGuards() string {
+	for _, option := range st.tree.GetCreateFunctionStmt().GetOptions() {
+		if strings.EqualFold(option.GetDefElem().GetArg().GetVariableSetStmt().GetName(), "zoneproof.keeps_to_shard") {
+			setting := st.tokens.at(option.GetDefElem().GetLocation())
+			value := setting.from("TO", "")
+			return splice(st.sql, edit{len(strings.TrimSpace(st.sql[:setting[0].start])), value[1].end, ""})
+		}
+	}
+	sql, _ := withoutElements(st.sql, st.tokens, func(element tokens) bool {
+		return element.begin("CONSTRAINT", "", "CHECK") && isGuard(element[1].text)
+	})
+	return sql
+}

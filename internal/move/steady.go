@@ -1,0 +1,84 @@
+package move
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"zoneproof/internal/pgsql"
+)
+
+const (
+	// beginDump lets a REPEATABLE READ block that starts with it copy from every shard, in one cut. At any
+	// level it lifts FORCE ROW LEVEL SECURITY from the caller's own tables, and must then be rolled back.
+	beginDump = "SELECT zoneproof.begin_dump()"
+
+	endSnapshot = "ROLLBACK"
+	// endLocks fails if a failover has let go of any.
+	endLocks = "ROLLBACK TO locked; COMMIT"
+
+	// lockPatience is under deadlock_timeout, so that it is the dump which gives way to a writer.
+	lockPatience     = "SET LOCAL lock_timeout = '300ms'"
+	lockRounds       = 16
+	lockNotAvailable = "55P03"
+	deadlockDetected = "40P01"
+)
+
+// holdStill opens the transaction in which the rows are read, and returns the statements that end it.
+func (w *dumper) holdStill(ctx context.Context) (end string, _ error) {
+	if !w.Live {
+		if locked, err := w.lockTables(ctx); err != nil {
+			return "", err
+		} else if locked {
+			return endLocks, w.liftForce(ctx)
+		}
+		fmt.Fprintln(w.Progress, "Writers take the tables in no one order, so they can't be made to wait. The dump reads one snapshot, as with --live.")
+	}
+	err := w.exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; "+beginDump)
+	if err != nil {
+		err = fmt.Errorf("take one snapshot of all shards, which needs every router and node on this release: %w", err)
+	}
+	return endSnapshot, err
+}
+
+// liftForce spares a cluster of an earlier release a function that it lacks.
+func (w *dumper) liftForce(ctx context.Context) error {
+	if err := w.exec(ctx, "SAVEPOINT locked"); err != nil || !slices.ContainsFunc(w.tables, func(t table) bool { return t.forced }) {
+		return err
+	}
+	return w.exec(ctx, beginDump)
+}
+
+// lockTables learns the writers' order. A writer that holds the next table may be waiting for one that
+// the dump has, so the dump lets go of all, and takes that table first in its next round.
+func (w *dumper) lockTables(ctx context.Context) (locked bool, _ error) {
+	order := slices.DeleteFunc(slices.Clone(w.tables), func(t table) bool { return !t.holdsRows })
+	for range lockRounds {
+		i, err := w.lockInOrder(ctx, order)
+		if code := pgsql.State(err); code != lockNotAvailable && code != deadlockDetected {
+			return err == nil, err
+		}
+		if err := w.exec(ctx, "ROLLBACK"); err != nil {
+			return false, err
+		}
+		order = slices.Concat(order[i:i+1], order[:i], order[i+1:])
+	}
+	return false, nil
+}
+
+// lockInOrder returns the index of the table that it fails on.
+func (w *dumper) lockInOrder(ctx context.Context, order []table) (int, error) {
+	if err := w.exec(ctx, "BEGIN ISOLATION LEVEL READ COMMITTED"); err != nil {
+		return 0, err
+	}
+	for i, t := range order {
+		sql := "LOCK ONLY " + t.name + " IN SHARE MODE"
+		if i == 0 { // which may wait, since nothing is held yet
+			sql += "; " + lockPatience
+		}
+		if err := w.exec(ctx, sql); err != nil {
+			return i, err
+		}
+	}
+	return 0, w.exec(ctx, "SET LOCAL lock_timeout = 0")
+}

@@ -1,0 +1,14 @@
+# `dump --live` succeeded, and could not be restored
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An event was there without its venue, and any commit across shards could be there in part | Each shard was read in a snapshot of its own | The router takes one cut (rule 20) for a block that begins with `zoneproof.begin_dump()` |
+| A duplicate row was there together with a unique index | Indexes were read after the rows, and `CONCURRENTLY` raises no version | The schema is read first, and the valid indexes must be the same at the end |
+
+Such a block may only copy tables out. Opening it to all queries would be a new feature, and a sweep of a global index doesn't wait for an old cut.
+
+A cut has each commit whole or not at all. It is not one instant: of two commits on different shards that only an application ordered, it may have just the later. A dump with locks has no such gap.
+
+**Cost.** A live dump holds a backend and a snapshot on every shard until it ends, and is refused until the router is upgraded.
+
+**Tests.** `TestALiveDumpTearsNoTransaction`, and the reference row and the index of `TestHardCases`.
