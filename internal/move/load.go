@@ -209,7 +209,7 @@ func explain(st *statement, err error) error {
 	if err == nil {
 		return nil
 	}
-	later, _ := errors.AsType[laterRows](err)
+	later, _ := errors.AsType[laterRowsError](err)
 	line, text := st.line+later.skipped, err.Error()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		if found := copyLine.FindStringSubmatch(e.Where); found != nil {

@@ -190,7 +190,7 @@ func (c *client) copyRows(ctx context.Context, st *statement, most int) error {
 			size = 1 + max(bytes.LastIndexByte(rows[:most], '\n'), bytes.IndexByte(rows, '\n'))
 		}
 		if _, err := c.conn.CopyFrom(ctx, bytes.NewReader(rows[:size]), st.sql); err != nil {
-			return laterRows{err, bytes.Count(st.rows[:len(st.rows)-len(rows)], []byte("\n"))}
+			return laterRowsError{err, bytes.Count(st.rows[:len(st.rows)-len(rows)], []byte("\n"))}
 		}
 		if rows = rows[size:]; len(rows) == 0 {
 			return nil
@@ -198,10 +198,10 @@ func (c *client) copyRows(ctx context.Context, st *statement, most int) error {
 	}
 }
 
-// laterRows is the error of a COPY that began after some of a statement's rows.
-type laterRows struct {
+// laterRowsError is the error of a COPY that began after some of a statement's rows.
+type laterRowsError struct {
 	error
 	skipped int
 }
 
-func (e laterRows) Unwrap() error { return e.error }
+func (e laterRowsError) Unwrap() error { return e.error }
