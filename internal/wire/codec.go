@@ -99,6 +99,9 @@ func (r *Reply) code(c *coder) {
 		codeEntries(c, &r.Entries)
 		c.flag(&r.Sharable)
 	}
+	if c.version >= 3 {
+		number(c, &r.Shown)
+	}
 }
 
 // Encode appends the fields that a link of this version carries.

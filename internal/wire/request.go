@@ -226,6 +226,8 @@ type Reply struct {
 	// Durable, from a primary, is a position that two zones hold. After a
 	// Commit it covers that commit.
 	Durable wal.LSN
+	// Shown, from a replica, covers all that the reply may show.
+	Shown wal.LSN
 	// Reason explains an Outcome from Aborted onward to the client.
 	Reason string
 	// Standing answers a Cut or a Prepare.

@@ -73,18 +73,26 @@ type Replica interface {
 	Readable() bool
 	// Durable is the last position that the primary said two zones hold.
 	Durable() wal.LSN
+	// Pass is like a primary's. It calls back once no fault can lose what PostgreSQL may have
+	// shown by now, with a position that covers that. Its error may also mean a slow disk.
+	Pass(release func(shown wal.LSN, err error))
 	// Await waits until the copy has replayed up to lsn.
 	Await(ctx context.Context, lsn wal.LSN) error
 }
 
-// Wait passes the gate and blocks until then.
-func Wait(ctx context.Context, primary Primary) (wal.LSN, error) {
+// Gate is that of a Primary or a Replica.
+type Gate interface {
+	Pass(release func(wal.LSN, error))
+}
+
+// Wait passes a gate and blocks until then.
+func Wait(ctx context.Context, gate Gate) (wal.LSN, error) {
 	type verdict struct {
 		durable wal.LSN
 		err     error
 	}
 	passed := make(chan verdict, 1)
-	primary.Pass(func(durable wal.LSN, err error) { passed <- verdict{durable, err} })
+	gate.Pass(func(durable wal.LSN, err error) { passed <- verdict{durable, err} })
 	select {
 	case v := <-passed:
 		return v.durable, v.err

@@ -35,6 +35,8 @@ type Receiver struct {
 	// Held is the end of the last record on disk. It starts at the settled
 	// position, since an idle primary may send nothing that would tell it.
 	Held wal.LSN
+	// Given, if set, is told the end of a record before PostgreSQL can have all of it.
+	Given func(end wal.LSN)
 	// Flushed is told the end of the last complete record on disk, before it is
 	// acknowledged. If it returns false, nothing is acknowledged or confirmed.
 	Flushed func(end wal.LSN) bool
@@ -112,7 +114,10 @@ func (r *Receiver) note(records *tracker, m message) error {
 		r.since = time.Now()
 	}
 	r.solicited = r.solicited || (m.isCopy(copyKeepalive, replyAt+1) && m[headerBytes+replyAt] != 0)
-	_, err := records.take(m, func(end wal.LSN) { r.unflushed = append(r.unflushed, end) })
+	last, err := records.take(m, func(end wal.LSN) { r.unflushed = append(r.unflushed, end) })
+	if last != 0 && r.Given != nil {
+		r.Given(last)
+	}
 	return err
 }
 

@@ -26,8 +26,16 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	polling.Go(func() { s.tend(ctx, task, r, running) })
 	s.change(func() { s.replica = r })
 
-	err := s.takeWAL(ctx, task, s.settledAt.LSN, func(end wal.LSN) bool { return s.flushed(task, end) }, r.hear)
+	flushed := func(end wal.LSN) bool {
+		marked := s.flushed(task, end)
+		if marked {
+			r.mark(end)
+		}
+		return marked
+	}
+	err := s.takeWAL(ctx, task, s.settledAt.LSN, r.give, flushed, r.hear)
 	cancel(nil)
+	r.end()
 	s.change(func() { s.replica = nil })
 	polling.Wait()
 	if s.run != nil && running.ctx.Err() != nil {
@@ -50,7 +58,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 
 // takeWAL relays the leader's WAL until ctx ends or the connection fails. When it
 // returns, PostgreSQL's WAL is flushed and can't grow.
-func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, flushed func(wal.LSN) bool, replayed func(wal.LSN)) error {
+func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, given func(wal.LSN), flushed func(wal.LSN) bool, replayed func(wal.LSN)) error {
 	for {
 		primary, err := s.dialLeader(ctx, task, link.Replicate)
 		if err != nil {
@@ -60,7 +68,7 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, fl
 		if err != nil {
 			return errors.Join(err, primary.Close())
 		}
-		receiver := &relay.Receiver{Held: held, Flushed: flushed, Replayed: replayed, Timed: s.instruments.disk.add}
+		receiver := &relay.Receiver{Held: held, Given: given, Flushed: flushed, Replayed: replayed, Timed: s.instruments.disk.add}
 		err = receiver.Run(ctx, primary, walreceiver)
 		switch held = receiver.Held; {
 		case errors.Is(err, relay.ErrLingering):

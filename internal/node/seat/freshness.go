@@ -61,6 +61,7 @@ type replica struct {
 	done   <-chan struct{}
 	wake   chan struct{}
 	giveUp context.CancelCauseFunc
+	shown
 
 	// answered says that PostgreSQL has answered since the last tick.
 	answered atomic.Bool
@@ -79,6 +80,7 @@ type replica struct {
 
 func newReplica(ctx context.Context, giveUp context.CancelCauseFunc, epoch wal.Epoch, settled wal.LSN) *replica {
 	return &replica{
+		shown: shown{given: settled, marked: settled},
 		epoch: epoch, settled: settled, done: ctx.Done(), giveUp: giveUp,
 		wake: make(chan struct{}, 1), advanced: make(chan struct{}),
 	}
@@ -163,8 +165,9 @@ func (r *replica) expect(asked instant, durable wal.LSN) {
 	}
 }
 
+// meet counts no copy as fresh before it has replayed all that an earlier run of PostgreSQL may have shown.
 func (r *replica) meet() {
-	for len(r.expected) > 0 && r.expected[0].durable <= r.replayed {
+	for len(r.expected) > 0 && max(r.expected[0].durable, r.settled) <= r.replayed {
 		if r.freshAt == (instant{}) {
 			chans.Signal(r.wake) // for poll to announce it
 		}

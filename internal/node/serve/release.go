@@ -1,6 +1,10 @@
 package serve
 
 import (
+	"context"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/node/duty"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -30,7 +34,7 @@ func (st *stream) release(p *parcel) {
 	case st.onReplica() && !st.mayRead():
 		st.send(p, false)
 	case st.duty.Primary == nil:
-		st.send(p, true)
+		st.releaseFromReplica(p)
 	case st.skipsGate(p):
 		p.Durable = st.duty.Primary.Durable()
 		st.send(p, true)
@@ -45,6 +49,25 @@ func (st *stream) release(p *parcel) {
 			st.sendLocked(p, err == nil)
 		})
 	}
+}
+
+// releaseFromReplica waits only for a block's answer, which the next right can vouch for if this one ends.
+func (st *stream) releaseFromReplica(p *parcel) {
+	replica, waits := st.duty.Replica, st.spansFailovers() && p.Outcome != wire.More
+	send := func(shown wal.LSN, err error) {
+		p.Shown = shown
+		st.send(p, err == nil && (replica.Readable() || chans.Closed(replica.Done())))
+	}
+	if !waits {
+		replica.Pass(send)
+		return
+	}
+	shown, err := duty.Wait(context.Background(), replica)
+	if err != nil && chans.Closed(replica.Done()) {
+		st.release(p)
+		return
+	}
+	send(shown, err)
 }
 
 // skipsGate counts the parcel as waiting unless it may go at once.

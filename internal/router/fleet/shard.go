@@ -40,6 +40,8 @@ type view struct {
 	turn uint64
 	// lostAt is when the last outage began, and heldAt when turn became zero.
 	lostAt, heldAt time.Time
+	// orphanedAt is when a view that listed orphans was last replaced.
+	orphanedAt time.Time
 	// served is the last primary that had a turn.
 	served tenure
 
@@ -79,6 +81,9 @@ func (s *shard) update(change func(*view)) {
 	defer s.mu.Unlock()
 	old := s.view.Load()
 	next := *old
+	if old.hasOrphans() {
+		next.orphanedAt = time.Now()
+	}
 	change(&next)
 	next.choosePrimary()
 	next.changed = make(chan struct{})

@@ -23,6 +23,8 @@ type Token struct {
 type entry struct {
 	shard    int
 	position wal.LSN
+	// met says that the session may have met a commit there whose other shards it doesn't know.
+	met bool
 }
 
 func (t *Token) find(shard int) (int, bool) {
@@ -37,7 +39,7 @@ func (t *Token) Add(shard int, position wal.LSN) bool {
 	if i, found := t.find(shard); found {
 		t.entries[i].position = position
 	} else {
-		t.entries = slices.Insert(t.entries, i, entry{shard, position})
+		t.entries = slices.Insert(t.entries, i, entry{shard: shard, position: position})
 	}
 	return true
 }
@@ -45,7 +47,16 @@ func (t *Token) Add(shard int, position wal.LSN) bool {
 // Include makes the token cover all that another does.
 func (t *Token) Include(other *Token) {
 	for _, e := range other.entries {
-		t.Add(e.shard, e.position)
+		if t.Add(e.shard, e.position); e.met {
+			t.Meet(e.shard)
+		}
+	}
+}
+
+// Meet makes the token cover, on every shard, the commits that it covers on this one.
+func (t *Token) Meet(shard int) {
+	if i, found := t.find(shard); found {
+		t.entries[i].met = true
 	}
 }
 
@@ -62,7 +73,8 @@ func (t *Token) Reset() { t.entries = nil }
 
 // A token's text is the unpadded URL-safe base64 of a version byte, a checksum of
 // the cluster's name, a shard and a position as varints for each entry, and a
-// checksum of all that. It needs no signature: a forged one can only send its own
+// checksum of all that. A position of zero follows an entry that is met, and
+// earlier releases pass over it. It needs no signature: a forged one can only send its own
 // session's reads to a primary.
 const (
 	version       = 1
@@ -78,6 +90,9 @@ type Codec struct {
 	cluster uint32
 	shards  int
 	settled func(shard int) wal.LSN
+	// Orphaned, if set, reports whether some commit across shards has lately lacked its router. Its
+	// parts may then have committed seconds apart.
+	Orphaned func() bool
 }
 
 // NewCodec makes a codec. For each shard, settled returns a position that the
@@ -96,13 +111,25 @@ func (c *Codec) Unsettled(t *Token) (shards []int) {
 	return shards
 }
 
+func (c *Codec) isSettled(e entry) bool {
+	return e.position <= c.settled(e.shard) && (!e.met || c.Orphaned == nil || !c.Orphaned())
+}
+
+// MetElsewhere reports whether a replica of a shard may need more than the token's position for it.
+func (c *Codec) MetElsewhere(t *Token, shard int) bool {
+	return slices.ContainsFunc(t.entries, func(e entry) bool { return e.met && e.shard != shard && !c.isSettled(e) })
+}
+
 // Encode drops the token's settled entries, and returns its text.
 func (c *Codec) Encode(t *Token) string {
-	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return e.position <= c.settled(e.shard) })
+	t.entries = slices.DeleteFunc(t.entries, c.isSettled)
 	raw := make([]byte, 0, headerBytes+len(t.entries)*maxEntryBytes+checksumBytes)
 	raw = binary.BigEndian.AppendUint32(append(raw, version), c.cluster)
 	for _, e := range t.entries {
 		raw = binary.AppendUvarint(binary.AppendUvarint(raw, uint64(e.shard)), uint64(e.position))
+		if e.met {
+			raw = append(binary.AppendUvarint(raw, uint64(e.shard)), 0)
+		}
 	}
 	return encoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
 }
@@ -124,7 +151,7 @@ func (c *Codec) Merge(t *Token, text string) error {
 		if n <= 0 || m <= 0 || shard >= uint64(c.shards) {
 			return invalid("is malformed")
 		}
-		entries, raw = append(entries, entry{int(shard), wal.LSN(position)}), raw[n+m:]
+		entries, raw = append(entries, entry{int(shard), wal.LSN(position), position == 0}), raw[n+m:]
 	}
 	t.Include(&Token{entries})
 	return nil

@@ -16,6 +16,7 @@ type Cluster interface {
 	View
 	CatalogAfter(ctx context.Context, shard int, stale uint64) *catalog.Catalog
 	Settled(shard int) wal.LSN
+	Orphaned() bool
 	Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error)
 	// Replica returns nil if none will do.
 	Replica(shard int, t *fleet.Ticket) Stream
@@ -38,6 +39,7 @@ type Stream interface {
 	Upload(data []byte, end wire.UploadEnd)
 	ReceiveMore(ctx context.Context) (data []byte, ok bool)
 	OnReplica() bool
+	Source() any
 	TellOfClient(idle time.Duration, stalled bool)
 	Err() error
 	Cancel()

@@ -27,7 +27,9 @@ type Shared struct {
 // NewShared returns that of a router whose transactions run on a cluster.
 func NewShared(c Cluster) *Shared {
 	spellings, _ := lru.New[spellingKey, string](maxSpellings) // it fails only for a size below 1
-	return &Shared{fleet: c, codec: token.NewCodec(c.Topology(), c.Settled), referee: share.New(len(c.Topology().Shards)), spellings: spellings}
+	codec := token.NewCodec(c.Topology(), c.Settled)
+	codec.Orphaned = c.Orphaned
+	return &Shared{fleet: c, codec: codec, referee: share.New(len(c.Topology().Shards)), spellings: spellings}
 }
 
 // Portals are the client's. They are made and dropped by the layer above, but last only as long as

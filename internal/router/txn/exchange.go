@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/share"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -94,6 +95,8 @@ type exchange struct {
 	// standing is the last that a primary gave, and paused says that its statement waits for resume.
 	standing *wire.Standing
 	paused   bool
+	// durable is that of the reply which ended it well.
+	durable wal.LSN
 	// unvouched is why an entry that the node asked for could not be written.
 	unvouched error
 }
@@ -163,7 +166,7 @@ func (x *exchange) start() {
 		if p.stream, x.unsent = x.openStream(); x.unsent != nil {
 			return
 		}
-		p.open.After = co.token.After(p.shard)
+		p.open.After = max(co.token.After(p.shard), co.token.sights.after(p.shard, p.stream))
 		p.open.Session = co.PID()
 		x.request.Open = &p.open
 	}
@@ -172,7 +175,7 @@ func (x *exchange) start() {
 }
 
 func (x *exchange) openStream() (Stream, error) {
-	if x.part.replica {
+	if x.part.replica && x.co.catchUp(x.part.shard) {
 		if stream := x.co.fleet.Replica(x.part.shard, &x.ticket); stream != nil {
 			return stream, nil
 		}
@@ -239,7 +242,7 @@ func (x *exchange) attempt() (again bool, err error) {
 		return false, errPaused
 	case reply.Outcome == wire.Done:
 		x.part.hasSnapshot = x.part.hasSnapshot || x.takesSnapshot()
-		if x.request.End == wire.Commit && x.part.wrote {
+		if x.durable = reply.Durable; x.request.End == wire.Commit && (x.part.wrote || x.has(wire.Maintenance)) {
 			x.co.token.cover(x.part.shard, reply.Durable)
 		}
 		return false, nil
@@ -368,6 +371,7 @@ func (x *exchange) receive() (wire.Reply, error) {
 			return reply, nil
 		}
 		x.coverSeen(&reply)
+		x.noteSight(&reply)
 		x.takeEntries(&reply)
 		// Spilling first keeps the last reply back, and a tag in it from the
 		// client, until the commit has succeeded.

@@ -84,9 +84,9 @@ func (co *Coordinator) Find(values []wire.Value) ([]int, error) {
 	if len(l.made) == 0 {
 		l.since = co.commits.now()
 	}
-	// A replica of the index may lack the entries of rows that the token covers.
-	own := co.tokens.Unsettled(&co.token.Token)
-	replica := l.replica && len(own) <= maxTokenShards
+	// A replica of the index may lack the entries of rows that the token covers, or that the session has seen.
+	own := co.unsettled()
+	replica := l.replica && len(own) <= maxTokenShards && !co.tokens.MetElsewhere(&co.token.Token, -1)
 	if !replica {
 		own = nil
 	}

@@ -1,0 +1,47 @@
+package seat
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/wal"
+)
+
+func TestAReplicaShowsOnlyWhatItsMarkCovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplica(t.Context(), func(error) {}, 1, 100)
+		var answers []wal.LSN // zero for one that failed
+		read := func() { r.Pass(func(shown wal.LSN, _ error) { answers = append(answers, shown) }) }
+
+		read()
+		r.give(200)
+		read()
+		r.give(300)
+		read()
+		r.mark(150)
+		require.Equal(t, []wal.LSN{100}, answers)
+		r.mark(200)
+		require.Equal(t, []wal.LSN{100, 200}, answers)
+
+		time.Sleep(freshLimit)
+		synctest.Wait()
+		require.Equal(t, []wal.LSN{100, 200, 0}, answers, "a stalled disk holds no read for ever")
+
+		read()
+		r.end()
+		require.Equal(t, []wal.LSN{100, 200, 0, 0}, answers)
+	})
+}
+
+func TestARestartedReplicaShowsNoLessThanBefore(t *testing.T) {
+	r := newReplica(context.Background(), func(error) {}, 1, 200)
+	r.expect(now(), 150)
+	r.record(150)
+	require.False(t, r.Readable())
+	r.record(200)
+	require.True(t, r.Readable())
+}
