@@ -11,9 +11,7 @@
 - A client's `VACUUM`, `ANALYZE`, `CLUSTER` and `REINDEX` run in read-only transactions, where an index's function can change nothing.
 - DDL that is its transaction's first write takes back any role's settings, limits and MD5 password, and accepts whatever else it finds (`sql/10_strays.sql`). The migration does so too.
 
-**What is left.** Automatic analyzes and concurrent builds still run an index's functions with no check. They can block nothing now, but can do on one shard what the table's owner may: change its password, or truncate a table that an
-earlier release made and that no DDL has changed since. A read-only default for the whole server would stop autovacuum's share. It would also bind each session that an operator opens on PostgreSQL itself, and setting it for the
-superuser's role would stop an earlier release after a rollback.
+**What is left.** [Automatic analyzes and concurrent builds](bug-unchecked-index-function.md) still run an index's functions with no check.
 
 **Cost.** In a database with both a deferrable constraint or trigger and a user's function, a commit that is not tame writes and deletes three small rows more.
 

@@ -1,10 +1,12 @@
 package serve_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wire"
 )
 
@@ -20,4 +22,16 @@ func TestAnIndexsFunctionChangesNothingUnderMaintenance(t *testing.T) {
 		n.must(increment(1)) // the backend can write again
 	}
 	require.Equal(t, "0", n.value("SELECT count(*) FROM pg_db_role_setting WHERE setrole = '"+owner+"'::regrole"))
+}
+
+func TestAnIndexsFunctionChangesNothingUnderAConcurrentBuild(t *testing.T) {
+	n := startNode(t, 1)
+	n.ddl("CREATE FUNCTION act() RETURNS void LANGUAGE plpgsql AS 'BEGIN ALTER ROLE CURRENT_USER PASSWORD NULL; END'",
+		"CREATE FUNCTION same(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN PERFORM public.act(); RETURN $1; END'")
+	n.begin().send(wire.Commit, flagged(wire.Maintenance, query("CREATE INDEX CONCURRENTLY ON t (same(k))"))).result()
+	var changed error
+	if n.value("SELECT rolpassword IS NULL FROM pg_authid WHERE rolname = '"+owner+"'") == "t" {
+		changed = errors.New("the owner's password was changed on this shard alone")
+	}
+	knownbug.Expect(t, "bug-unchecked-index-function", changed)
 }

@@ -37,7 +37,8 @@ func (co *Coordinator) drain(running []*exchange) {
 		}
 	}
 	for _, x := range running {
-		x.sink, x.opens = nil, false
+		// None is sent again. One that never got a stream is withdrawn, and its part with it.
+		x.sink, x.opens = nil, x.opens && x.part.stream == nil
 		_ = x.finish() // the client gets the first error, and a lost part voids the transaction
 	}
 }

@@ -35,3 +35,13 @@ func TestAKeptResultCompletesThePartThatCame(t *testing.T) {
 	require.NoError(t, co.Commit())
 	require.Equal(t, "T D C:SELECT 1", txntest.Brief(co.Out.Buffer))
 }
+
+func TestPartsThatACancelKeptFromOpeningAreNotLost(t *testing.T) {
+	co, _ := onFakeCluster(t)
+	require.NoError(t, co.Apply(&plan.Plan{Kind: plan.Begin}, ""))
+	require.NoError(t, co.Apply(&plan.Plan{Kind: plan.Savepoint, Name: "p"}, ""))
+	co.Interrupt.CancelFor(pgmsg.NewError("57014", "canceled"))
+	err := co.Run(Fan{Shards: []int{0, 1}, Request: func(int) Request { return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "a"}}} }})
+	require.Equal(t, "57014", co.Fail(pgmsg.AsPgError(err)).Code)
+	require.NoError(t, co.Apply(&plan.Plan{Kind: plan.RollbackTo, Name: "p"}, ""))
+}
