@@ -4,6 +4,7 @@
 
 **Fixed** for a statement's own casts, and for `ALTER TABLE ... USING`. The router learns which operands are text by having a shard describe the statement with a collation on each, and remembers that for its shape. Where the
 shard's time is not the transaction's, those operands pass through the domain `zoneproof.timeless`, which refuses the four words. Literals that spell a word with escapes, or in pieces, are decoded.
+Where the grammar takes no collation, as in `position(x::date::text IN y)`, the router can't ask, and refuses the cast unless it is in brackets.
 
 **Cost.** The first use of a shape takes a trial for each cast that is not of text, and one more.
 

@@ -7,6 +7,8 @@
 **Fix.** Sharded and reference tables have a trigger that admits only a permitted `TRUNCATE` with no code above it. A migration would have to lock every table to add it, so an older table gets it from the first
 DDL that changes it. Until then its file can't be new, and the check before the commit finds a `TRUNCATE`, whether or not there was DDL.
 
-**What remains.** On such an older table, a `TRUNCATE` by a function that a statement of DDL itself runs is taken for that statement's. Rows that the bug has left can't be told from any others.
+That check would take a `TRUNCATE` by a function that DDL itself runs for that DDL's, so the router refuses such DDL.
+
+**What remains.** Rows that the bug has left can't be told from any others.
 
 **Test.** `TestCodeTruncatesNoSharedTableWhateverDDLCameBefore`.

@@ -47,8 +47,7 @@ Three patterns searched a statement's literals and arguments for `SET` and locks
 Now the backend is asked afterwards what it holds, and ends with its transaction. That costs a round trip and a new backend, which
 only code with unreadable SQL pays: one such call took 16 ms, against 0.85 ms before (pgbench, one client, on a busy machine).
 PostgreSQL can't list custom settings, so it is asked for those whose names the session, the
-statement or any code mentions. Watching the size of its memory for settings would find the rest, but loading any extension changes
-that too.
+statement or any code mentions. The rest [show in the size of its memory for settings](bug-unlisted-setting-lost.md).
 
 ## One `now()` for triggers
 

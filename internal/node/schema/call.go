@@ -117,6 +117,9 @@ func CheckUnkeyed() Call { return Call{SQL: "SELECT zoneproof.check_unkeyed()"} 
 // Run it in a transaction of its own after any that Seal did not reset.
 func Reset() Call { return Key{}.Seal(AnyVersion, wire.Tag{}, nil) }
 
+// Scrub follows Reset where dynamic SQL may have run. It drops what PREPARE made, and the seed of random().
+func Scrub() Call { return Call{SQL: "SELECT zoneproof.scrub()"} }
+
 // Set applies one setting until the next reset. Those that choose how a
 // transaction starts take effect only in the next one.
 func Set(setting wire.Setting) Call {

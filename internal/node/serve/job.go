@@ -3,6 +3,7 @@ package serve
 import (
 	"errors"
 	"regexp"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -190,7 +191,10 @@ func (j *job) queueBegin() {
 func (j *job) cannotConnect(err error) {
 	refused, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case refused != nil && (refused.Code == invalidAuthorization || refused.Code == noPrivilege):
+	case refused != nil && (refused.Code == noPrivilege || strings.HasSuffix(refused.Message, "is not permitted to log in")):
+		j.fail(newError(featureNotSupported, "a session cannot go on once its role may not connect: "+refused.Message,
+			"Its transactions run on backends that log in as that role. Give the role LOGIN and CONNECT again, or connect as another."))
+	case refused != nil && refused.Code == invalidAuthorization:
 		j.fail(newError(refused.Code, refused.Message, ""))
 	case refused != nil && refused.Code == tooManyConnections:
 		j.refuse(wire.Overloaded, "no more backends are allowed for this role or database")

@@ -128,7 +128,7 @@ func (st *stream) returnBackend() {
 	}
 	// No reset undoes all that dynamic SQL can do, or removes a custom setting, which even failed DDL can make.
 	spent := st.retire || st.dynamic || st.changedDDL || st.mayDefine > 0
-	if !spent && !b.Pending() && (st.clean || st.cleanUp()) {
+	if !spent && !b.Pending() && (st.clean && !st.needsScrub() || st.cleanUp()) {
 		b.Settings = st.settingsID
 		st.server.pool.Put(b)
 	} else {
@@ -139,12 +139,18 @@ func (st *stream) returnBackend() {
 	}
 }
 
+// needsScrub reports whether unannounced dynamic SQL may have left what no reset clears.
+func (s *session) needsScrub() bool { return s.hidden && s.ranCode }
+
 func (s *session) cleanUp() bool {
 	b := s.backend
 	if b.InTransaction() {
 		s.queueOwn(ownPart, "", schema.Call{SQL: "ROLLBACK"})
 	}
 	s.queueOwn(ownPart, "", schema.Reset())
+	if s.needsScrub() {
+		s.queueOwn(ownPart, "", schema.Scrub())
+	}
 	s.queueSettings(ownPart)
 	b.Sync(ownPart)
 	timer := time.AfterFunc(cleanupTimeout, b.Terminate)

@@ -72,3 +72,24 @@ func TestAVariablesTypeFollowsEachClientsPath(t *testing.T) {
 		require.Equal(t, []string{want}, n.begin(settings("search_path", path)).do(wire.Commit, query("SELECT public.half()")).rows)
 	}
 }
+
+func TestADeclaredFunctionLeavesNothingForTheNextClient(t *testing.T) {
+	n := startNode(t, 1)
+	n.ddl(`CREATE FUNCTION litter() RETURNS void LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on AS $$ BEGIN
+		EXECUTE 'PREPARE left_behind AS SELECT 1'; EXECUTE 'SELECT setseed(0.5)'; END $$`)
+	n.awaitJudge()
+	drawn := map[string]bool{}
+	for range 3 {
+		n.must(query("SELECT litter()"))
+		drawn[n.must(query("SELECT random()")).rows[0]] = true
+	}
+	require.Len(t, drawn, 3)
+}
+
+func TestASessionIsToldWhyItsRoleCanRunNothing(t *testing.T) {
+	n := startNode(t, 1)
+	n.ddl("CREATE ROLE retired NOLOGIN", "CREATE ROLE barred LOGIN", "REVOKE CONNECT ON DATABASE zoneproof FROM PUBLIC")
+	for role, code := range map[string]string{"retired": "0A000", "barred": "0A000", "dropped": "28000"} {
+		n.begin(func(o *wire.Open) { o.Role = role }).send(wire.Commit, query("SELECT 1")).expectError(code)
+	}
+}

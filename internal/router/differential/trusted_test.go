@@ -1,11 +1,13 @@
 package differential
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -89,7 +91,29 @@ func testCastsOfText(t *testing.T, s servers) {
 		assert.Equal(t, "0A000", w.cluster.do(bound("SELECT "+value+" FROM said WHERE k > $1", "0")).Code, value)
 		w.same(keys.Replace(equal + "KB"))
 	}
+	const first = "BEGIN; SELECT now() FROM said WHERE k = KA; "
+	w.cluster.refused(lines(keys.Replace(`
+		SELECT k FROM said WHERE at BETWEEN word::timestamptz AND 'infinity'
+		SELECT date(word) FROM said, (SELECT 1) AS date (one)
+		SELECT position(word::timestamptz::text IN 'x') FROM said
+		COPY (SELECT word::timestamptz FROM said) TO STDOUT
+		PREPARE spoken AS SELECT word::timestamptz FROM said WHERE k > $1; EXECUTE spoken(0)
+		DELETE FROM said WHERE k IN (SELECT k FROM said WHERE word::timestamptz > at ORDER BY k LIMIT 2)
+		BEGIN; DECLARE c CURSOR FOR SELECT word::timestamptz FROM said; FETCH c
+		` + first + `DECLARE c CURSOR FOR SELECT word::timestamptz FROM said WHERE k = KB; FETCH c`))...)
+	w.must(keys.Replace(first))
+	w.each(lines(keys.Replace(`
+		DECLARE c CURSOR FOR SELECT iso::date FROM said WHERE k = KB
+		SELECT k FROM said WHERE k = KA
+		FETCH c
+		COPY (SELECT iso::date FROM said WHERE k = KB) TO STDOUT
+		PREPARE dated AS SELECT iso::date FROM said WHERE k > $1
+		EXECUTE dated(3)
+		UPDATE said SET at = iso::date WHERE k IN (SELECT k FROM said WHERE iso::date > at ORDER BY k LIMIT 2) RETURNING k
+		COMMIT`))...)
 	w.same(lines(`
+		SELECT k FROM said WHERE iso::date BETWEEN at::date + 1 AND '2027-01-05' AND at NOT BETWEEN SYMMETRIC iso::date AND 'infinity'
+		SELECT count(*) OVER (ORDER BY iso::date ROWS BETWEEN 1 PRECEDING AND CURRENT ROW) FROM said
 		SELECT at::date, iso::date, (doc ->> 'at')::timestamptz, CAST(iso AS timestamp(0)), date(iso), date(at), NULL::date, '2027-01-01'::date FROM said
 		SELECT iso::date, count(*) FROM said GROUP BY iso::date ORDER BY iso::date DESC LIMIT 3
 		WITH date (iso) AS (SELECT iso::date FROM said) SELECT max(iso) FROM date
@@ -157,6 +181,12 @@ func testReadsThatWrite(t *testing.T, s servers) {
 		SELECT k FROM wards WHERE feigned(k) ORDER BY k
 		DELETE FROM wards WHERE k IN (SELECT k FROM patients ORDER BY k LIMIT 2)`)...)
 	assert.Equal(t, [][]string{{"0"}}, c.must("SELECT count(*) FROM looks"))
+	// A table of an earlier release has no trigger to stop this.
+	for shard := range 3 {
+		pgtest.Query(t, beneath(t, s, shard), "DROP TRIGGER zoneproof_copy ON looks")
+	}
+	c.must("CREATE FUNCTION wiped() RETURNS int LANGUAGE plpgsql AS 'BEGIN TRUNCATE looks; RETURN 1; END'")
+	c.refused("ALTER TABLE wards ADD n int DEFAULT wiped()")
 	c.must("SELECT k FROM patients WHERE k = 3")
 	assert.Contains(t, c.must("SELECT DISTINCT k FROM looks"), []string{"3"})
 }
@@ -209,9 +239,7 @@ func testWordCastInCode(t *testing.T, s servers) {
 func testOldRowsAreNotNewTimes(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
 	c.must("CREATE TABLE priced (n int, day date DEFAULT '2020-01-01')")
-	shard, err := devtest.ConnectBeneath(t.Context(), s.Primary(0))
-	require.NoError(t, err)
-	defer func() { _ = shard.Close(t.Context()) }()
+	shard := beneath(t, s, 0)
 	c.must("BEGIN; CREATE TABLE begun ()")
 	pgtest.Query(t, shard, "UPDATE pg_attrdef SET adnum = adnum WHERE adrelid = 'priced'::regclass")
 	c.must("COMMENT ON COLUMN priced.n IS 'in cents for now'; COMMIT")
@@ -235,4 +263,12 @@ func unlessRefused(t *testing.T, got answer, want string) error {
 		return fmt.Errorf("got %s, not %s", got.Rows[0], want)
 	}
 	return nil
+}
+
+// beneath connects to a shard's PostgreSQL as its superuser.
+func beneath(t *testing.T, s servers, shard int) *pgconn.PgConn {
+	conn, err := devtest.ConnectBeneath(t.Context(), s.Primary(shard))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close(context.Background()) })
+	return conn
 }

@@ -3,6 +3,8 @@ package execute
 import (
 	"errors"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -23,12 +25,12 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 		return false, nil
 	}
 	ofText, err := s.castsOfText(st, casts)
-	if err != nil || ofText == "" {
-		return false, err
-	}
-	if s.Tx.Clock.Take(at) {
+	if (ofText != "" && err == nil || errors.Is(err, plan.ErrUnknownCast)) && s.Tx.Clock.Take(at) {
 		at.Ties = true
 		return false, nil
+	}
+	if err != nil || ofText == "" {
+		return false, err
 	}
 	if err := s.co.Flush(); err != nil {
 		return false, err
@@ -47,14 +49,10 @@ func (s *Session) castsOfText(st *statement, casts *plan.TimeCasts) (string, err
 	key := st.key()
 	key.sql = "\x00" + casts.Shape() // as no statement begins
 	ofText, err := s.fact(key, func() (string, error) {
-		found, sure, err := casts.OfText(func(sql string) (int32, error) {
-			rejection, err := s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: sql, ParamTypes: st.types})
-			if rejection == nil {
-				return -1, err
-			}
-			return rejection.Position, nil
+		found, invalid, err := casts.OfText(func(sql string) (*pgconn.PgError, error) {
+			return s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: sql, ParamTypes: st.types})
 		})
-		if !sure {
+		if invalid && err == nil {
 			return "", errInvalid
 		}
 		return found, err

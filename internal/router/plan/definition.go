@@ -106,7 +106,7 @@ func checkCodeOfDefinition(n names, stmt proto.Message) error {
 	if a.reach&writesCopies != 0 {
 		return errCopiesApart
 	}
-	if e := a.frame.conclude(a); e.refusal != nil || e.dynamic || e.home || len(e.keys) > 0 {
+	if e := a.frame.conclude(a); e.refusal != nil || e.dynamic || e.defines || e.home || len(e.keys) > 0 {
 		return cmp.Or(e.refusal, unsupported("DDL that runs code which may use other rows than the one at hand",
 			"Every shard would run it on its own rows. Change the schema first, and then the rows."))
 	}

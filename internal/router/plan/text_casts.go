@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // Text that is cast to a time as a statement runs may be a time word, which would read its own shard's
@@ -23,6 +25,8 @@ type TimeCasts struct {
 	// usings are the conversions of an ALTER TABLE, which are all that it evaluates, and table is its table.
 	usings []Span
 	table  string
+	// bounds are the lower bounds of BETWEEN, where a collation needs brackets.
+	bounds []Span
 }
 
 // timeCast has the end of an operand, and its start if it needs brackets.
@@ -34,7 +38,7 @@ type timeCast struct {
 
 // TimeCasts returns nil if the statement has none.
 func (p *Plan) TimeCasts(sql string) *TimeCasts {
-	if p.Kind != DDL && (!p.castsToTime || p.Kind != Query && p.Kind != Call) {
+	if p.Kind != DDL && (!p.castsToTime || p.Copy() != nil && p.Copy().From || p.Kind != Query && p.Kind != Call && p.Kind != Declare) {
 		return nil
 	}
 	c := &TimeCasts{text: tokenize(sql)}
@@ -76,6 +80,11 @@ func (c *TimeCasts) find(p phrase) {
 			if isTime(i+3-len(word)) && !isPlainValue(p.word(i-1)) && p.word(i-1) != timeless {
 				c.casts = append(c.casts, timeCast{Span: Span{-1, t.start}})
 			}
+		case word == "between":
+			if bound, rest := p.from(i+1).without("symmetric", "asymmetric").cut("and"); !bound.empty() && !rest.empty() && !Mentions(bound.String(), "case") &&
+				!slices.Contains([]string{"rows", "range", "groups"}, p.word(i-1)) {
+				c.bounds = append(c.bounds, bound.span())
+			}
 		case p.word(i+1) != "(":
 		case word == "cast":
 			if operand, _ := p.from(i + 2).cut("as"); isTime(i + 3 + len(operand.tokens)) {
@@ -103,32 +112,44 @@ func (c *TimeCasts) Shape() string {
 	return shape.String()
 }
 
-// OfText returns a byte for each cast, which is 't' if its operand is text. Describe returns the position
-// of PostgreSQL's objection to a statement, or a negative number for none. If that objection is to something
-// else, the result is not sure.
-func (c *TimeCasts) OfText(describe func(sql string) (int32, error)) (found string, sure bool, err error) {
+// ErrUnknownCast refuses a statement that is valid, but not with the collations.
+var ErrUnknownCast = unsupported("a cast to a time in this place, on several shards or on a transaction's second,",
+	"Put brackets around it, so that the router can ask whether it casts text.")
+
+// OfText returns a byte for each cast, which is 't' if its operand is text, or nothing if none is. Describe returns
+// PostgreSQL's objection to a statement, if any. Invalid says that the statement is wrong as it stands.
+func (c *TimeCasts) OfText(describe func(sql string) (*pgconn.PgError, error)) (found string, invalid bool, err error) {
 	kept := []byte(strings.Repeat("t", len(c.casts)))
 	for slices.Contains(kept, 't') {
 		trial, marks := c.trial(string(kept))
-		position, err := describe(trial)
-		if err != nil || position < 0 {
-			return string(kept), true, err
+		objection, err := describe(trial)
+		if objection == nil {
+			return string(kept), false, err
 		}
-		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, position) })
-		for i := len(kept) - 1; i >= 0 && blamed < 0; i-- {
-			blamed = choose(kept[i] == 't' && c.casts[i].called && c.isAlias(i), i, -1)
+		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, objection.Position) })
+		if objection.Code == codeSyntax {
+			blamed = c.aliasAt(trial, marks, objection.Position)
 		}
 		if blamed < 0 {
-			return "", false, nil
+			plain, _ := c.trial(strings.Repeat("-", len(kept)))
+			if objection, err = describe(plain); objection != nil || err != nil {
+				return "", true, err
+			}
+			return "", false, ErrUnknownCast
 		}
 		kept[blamed] = '-'
 	}
-	return "", true, nil
+	return "", false, nil
 }
 
-// isAlias reports whether what looks like a call has only a name in its brackets.
-func (c *TimeCasts) isAlias(i int) bool {
-	return len(tokenize(c.text.body[c.casts[i].Start:c.casts[i].End]).tokens) <= 2 // as in AS date (d date)
+// aliasAt returns the seeming call in whose brackets a trial has a syntax error, or -1.
+func (c *TimeCasts) aliasAt(trial string, marks []Span, position int32) int {
+	for i, cast := range c.casts {
+		if bracketed := (Span{marks[i].Start - (cast.End - cast.Start) - 1, marks[i].End}); cast.called && bracketed.Has(trial, position) {
+			return i
+		}
+	}
+	return -1
 }
 
 // trial returns a query with a collation on each kept cast, and where those are.
@@ -169,11 +190,18 @@ func (c *TimeCasts) write(text *strings.Builder, part Span, kept, suffix string,
 			insertions = append(insertions, insertion{cast.Start, i, "("}, insertion{cast.End, i, ")" + suffix})
 		}
 	}
+	for _, bound := range c.bounds {
+		if suffix == collated && part.Start <= bound.Start && bound.End <= part.End {
+			insertions = append(insertions, insertion{bound.Start, -1, "("}, insertion{bound.End, -1, ")"})
+		}
+	}
 	slices.SortStableFunc(insertions, func(a, b insertion) int { return cmp.Compare(a.at, b.at) })
 	copied := part.Start
 	for _, next := range insertions {
 		text.WriteString(c.text.body[copied:next.at])
-		marks[next.cast], copied = Span{text.Len(), text.Len() + len(next.text)}, next.at
+		if copied = next.at; next.cast >= 0 {
+			marks[next.cast] = Span{text.Len(), text.Len() + len(next.text)}
+		}
 		text.WriteString(next.text)
 	}
 	text.WriteString(c.text.body[copied:part.End])
