@@ -55,6 +55,8 @@ type Relation struct {
 	// partitions. It is empty for a relation that lives on shard 0.
 	Key     string  `json:"key,omitempty"`
 	KeyType KeyType `json:"key_type,omitempty"`
+	// KeyCuts says that the key is a varchar with a length, which cuts the trailing spaces of a longer value.
+	KeyCuts bool `json:"key_cuts,omitempty"`
 	// Reference marks a table of which every shard has a copy. It has no Key.
 	Reference bool `json:"reference,omitempty"`
 	// UserTypes says that a column has a type that PostgreSQL doesn't ship.

@@ -12,13 +12,20 @@ import (
 func TestRewrittenStatements(t *testing.T) {
 	s := startServers(t, 3)
 	for name, test := range map[string]func(*testing.T, servers){
-		"brackets":               testBrackets,
-		"deep views":             testDeepViews,
-		"batches under policies": testBatchesUnderPolicies,
-		"batches' locks":         testBatchesLocks,
-		"batches beside commits": testBatchesBesideCommits,
-		"batch of a busy row":    testBatchOfABusyRow,
-		"WITH in views":          testWithInViews,
+		"brackets":                testBrackets,
+		"deep views":              testDeepViews,
+		"batches under policies":  testBatchesUnderPolicies,
+		"batches' locks":          testBatchesLocks,
+		"batches beside commits":  testBatchesBesideCommits,
+		"batch of a busy row":     testBatchOfABusyRow,
+		"serials in order":        testSerialsInOrder,
+		"filled inserts":          testFilledInserts,
+		"rare names":              testRareNames,
+		"unusable schemas":        testUnusableSchemas,
+		"users' types in a block": testUsersTypesInBlock,
+		"long joins":              testLongJoins,
+		"shards' own objects":     testShardsOwnObjects,
+		"WITH in views":           testWithInViews,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -64,4 +71,25 @@ func testWithInViews(t *testing.T, s servers) {
 		CREATE VIEW stacked AS TABLE totals;
 		CREATE RECURSIVE VIEW steps (n) AS SELECT min(k) FROM sales UNION ALL SELECT n + 1 FROM steps WHERE n < 3`)
 	w.same("TABLE large", "TABLE both_totals", "TABLE steps", "WITH totals AS (SELECT 1), sales AS (SELECT 2) TABLE stacked")
+
+	// A function or operator that comes later, and fits better, is not the view's.
+	w.must(`CREATE VIEW rounded AS SELECT abs(sum(price)), count(*) * 2 AS twice FROM sales;
+		CREATE FUNCTION abs(bigint) RETURNS bigint IMMUTABLE RETURN 0; CREATE FUNCTION never(bigint, int) RETURNS bigint IMMUTABLE RETURN 0;
+		CREATE OPERATOR * (LEFTARG = bigint, RIGHTARG = int, FUNCTION = never); SET search_path = withs, pg_catalog`)
+	w.same("TABLE rounded")
+}
+
+func testShardsOwnObjects(t *testing.T, s servers) {
+	w := s.twins(t, "owned")
+	w.create(`CREATE SCHEMA owned; CREATE TABLE visits (k bigint NOT NULL, day int) PARTITION BY RANGE (day);
+		CREATE TABLE orders (k bigint PRIMARY KEY, buyer int, seller int); CREATE VIEW sellers AS SELECT seller FROM orders;
+		CREATE TABLE early (LIKE visits); CREATE TABLE loose (LIKE orders); CREATE TABLE stamped (at date)`, "visits", "orders")
+	w.cluster.must("SELECT zoneproof.global_index('orders', 'buyer'); SELECT zoneproof.global_index('orders', 'seller')")
+	w.cluster.refused(lines(`
+		ALTER TABLE visits ATTACH PARTITION early FOR VALUES FROM (0) TO (10)
+		ALTER TABLE loose INHERIT orders
+		CREATE TABLE both_kinds () INHERITS (orders, stamped)
+		ALTER TABLE orders DROP COLUMN buyer
+		ALTER TABLE orders ALTER buyer TYPE bigint`)...)
+	w.same("ALTER TABLE orders DROP COLUMN seller")
 }

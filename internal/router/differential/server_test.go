@@ -30,7 +30,20 @@ func startServers(t testing.TB, shards int) servers {
 	scratch.InitDB("stock")
 	url := scratch.Serve("stock", "fsync=off", "jit=off").URL
 	connect(t, url).must("CREATE DATABASE app TEMPLATE template0 LOCALE 'C' LC_CTYPE 'C.UTF-8' LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'")
-	return servers{devtest.Start(t, dev.Options{Shards: shards, Routers: 1, Direct: true}), strings.Replace(url, "/postgres?", "/app?", 1)}
+	s := servers{devtest.Start(t, dev.Options{Shards: shards, Routers: 1, Direct: true}), strings.Replace(url, "/postgres?", "/app?", 1)}
+	s.skewOIDs(t)
+	return s
+}
+
+// skewOIDs has each shard use up another number of OIDs, as any real cluster soon has. Each large value takes one.
+func (s servers) skewOIDs(t testing.TB) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE skew (k int, large text STORAGE EXTERNAL); SELECT zoneproof.shard_table('skew', 'k')")
+	c.must("INSERT INTO skew SELECT k, repeat('x', 3000) FROM generate_series(1, 40) k, generate_series(1, 1 + k % 7)")
+	c.must("DROP TABLE skew; CREATE TYPE skewed AS ENUM ()")
+	oids := slices.Concat(c.must("SELECT to_regtype('skewed')::oid FROM zoneproof.shards()")...)
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(oids))), len(oids), "the shards' OIDs must differ")
+	c.must("DROP TYPE skewed")
 }
 
 type client struct {

@@ -13,7 +13,6 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
-	"zoneproof/internal/wire"
 )
 
 // batching is a statement that locks or changes the first rows of a table, on whichever shards they are.
@@ -67,11 +66,7 @@ const batchTableSQL = `SELECT pg_catalog.json_build_object(
 FROM CAST(CAST(%s AS pg_catalog.regclass) AS pg_catalog.oid) AS t`
 
 func (b *batching) table(name string) (table plan.BatchTable, err error) {
-	question := statement{sql: fmt.Sprintf(batchTableSQL, pgsql.Literal(name)), scope: b.x.Scope}
-	answer, err := b.s.fact(question.key(), func() (string, error) {
-		output, err := b.s.co.Ask(txn.Question{Step: wire.Step{Op: wire.Query, SQL: question.sql}, Catalog: b.x.Scope.Catalog})
-		return string(output.First()), err
-	})
+	answer, err := b.s.askFact(statement{sql: fmt.Sprintf(batchTableSQL, pgsql.Literal(name)), scope: b.x.Scope})
 	if err != nil {
 		return table, err
 	}

@@ -71,7 +71,7 @@ func (m *merging) keepSnapshots() error {
 		return nil
 	}
 	if s.writesLossyText() {
-		return pgmsg.Unsupported("in a transaction block, this query across shards is not supported with these settings", "RESET DateStyle and extra_float_digits.")
+		return pgmsg.Unsupported("in a transaction block, this query across shards is not supported with these settings", merge.LossyTextHint)
 	}
 	// A pin stays until its transaction ends, or another query takes its name.
 	for i := 0; m.pin == ""; i++ {

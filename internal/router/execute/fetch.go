@@ -115,15 +115,15 @@ func (c *cursor) describeFetch(st *statement) *description {
 	return &description{params: st.types, row: c.row}
 }
 
-// writesLossyText reports whether floats or times may not read back as they were.
+// writesLossyText reports whether floats, times or arrays may not read back as they were.
 func (s *Session) writesLossyText() bool {
 	digits, _ := strconv.Atoi(s.Settings().Get("extra_float_digits", "1")) // a shard has checked it
-	return digits < 1 || !strings.HasPrefix(s.Parameter("datestyle"), "ISO")
+	return digits < 1 || !strings.HasPrefix(s.Parameter("datestyle"), "ISO") || s.Settings().Get("array_nulls", "on") != "on"
 }
 
 func (s *Session) sendRows(c *cursor, rows span, formats []int16) error {
 	if slices.Contains(formats, 1) && s.writesLossyText() {
-		return pgmsg.Unsupported("binary rows from this cursor are not supported with these settings", "RESET DateStyle and extra_float_digits, and declare it again.")
+		return pgmsg.Unsupported("binary rows from this cursor are not supported with these settings", "RESET DateStyle, extra_float_digits and array_nulls, and declare it again.")
 	}
 	for _, name := range txn.SpellingSettings {
 		if s.Parameter(name) != txn.ParameterIn(c.settings, name) {

@@ -2,11 +2,13 @@ package execute
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -77,11 +79,49 @@ func (s *Session) filledForm(st *statement, x *merge.Execution) (*merge.Filled, 
 	if form, ok := s.fills.Get(key); ok && !s.Tx.DDL {
 		return form, nil
 	}
-	form, err := merge.Fill(x)
+	form, err := merge.Fill(x, func(name string) (string, error) {
+		return s.askFact(statement{sql: fmt.Sprintf(schemaOfSQL, pgsql.Literal(name)), scope: st.scope})
+	})
+	if err == nil && form != nil && form.Defaulted != nil {
+		if err := s.checkRecalls(st.scope, form); err != nil {
+			return nil, err
+		}
+	}
 	if form != nil && !s.Tx.DDL && len(key.sql)+len(key.searchPath)+len(form.Ask)+len(form.SQL) <= maxDescriptionBytes {
 		s.fills.Add(key, form)
 	}
 	return form, err
+}
+
+const schemaOfSQL = `SELECT nspname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) relnamespace
+	WHERE c.oid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass`
+
+const recallsSQL = `SELECT attname FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute
+	ON attrelid OPERATOR(pg_catalog.=) adrelid AND attnum OPERATOR(pg_catalog.=) adnum
+	WHERE adrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass AND attname OPERATOR(pg_catalog.=) ANY (%s)
+	AND pg_catalog.pg_get_expr(adbin, adrelid) OPERATOR(pg_catalog.~) '\m(currval|lastval)\('`
+
+// checkRecalls refuses a default that may ask for the row's key, which another backend draws.
+func (s *Session) checkRecalls(scope plan.Scope, form *merge.Filled) error {
+	var names [][]byte
+	for _, name := range form.Defaulted {
+		names = append(names, []byte(name))
+	}
+	question := statement{sql: fmt.Sprintf(recallsSQL, pgsql.Literal(form.Table), pgsql.Literal(string(arrayOf(names)))), scope: scope}
+	column, err := s.askFact(question)
+	if column != "" {
+		return pgmsg.Unsupported(fmt.Sprintf("currval or lastval in the default of %q is not supported beside a shard key that is drawn from a sequence", column),
+			"Draw the key with nextval first, and give it for both columns.")
+	}
+	return err
+}
+
+// askFact returns the first value of a query about the schema.
+func (s *Session) askFact(question statement) (string, error) {
+	return s.fact(question.key(), func() (string, error) {
+		output, err := s.co.Ask(txn.Question{Step: wire.Step{Op: wire.Query, SQL: question.sql}, Catalog: question.scope.Catalog})
+		return string(output.First()), err
+	})
 }
 
 // askValues returns every value of a filled statement's first query.

@@ -36,8 +36,12 @@ type returnedRow struct {
 }
 
 func (s *Session) insertAcross(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
-	in := &insertion{spread: s.newSpread(p, at, steps), shares: p.Divide(steps[0].SQL, at.Shards, at.Rows)}
-	in.sink, in.stepsOn = in, in.shareSteps
+	in := &insertion{spread: s.newSpread(p, at, steps)}
+	drawn, err := in.drawSerials()
+	if err != nil {
+		return err
+	}
+	in.sink, in.stepsOn, in.shares = in, in.shareSteps, p.Divide(steps[0].SQL, at.Shards, at.Rows, drawn)
 	if err := in.run(); err != nil {
 		return in.locate(err)
 	}

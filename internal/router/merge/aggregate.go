@@ -20,28 +20,26 @@ var combiners = map[string]string{
 	"bit_and": "bit_and", "bit_or": "bit_or", "bit_xor": "bit_xor",
 }
 
-// usersOwn returns the users' functions that have a call's name, in any schema.
-func (s *splitter) usersOwn(call *pg.FuncCall) (found []catalog.Function) {
-	_, name := lastTwo(call.GetFuncname())
-	for _, f := range s.Scope.Catalog.Functions {
-		if f.Name == name {
-			found = append(found, f)
-		}
-	}
-	return found
+// usersOwn returns the users' functions that a call may mean.
+func (s *splitter) usersOwn(call *pg.FuncCall) []*catalog.Function {
+	return s.Planner.Functions(s.Scope, call)
 }
 
-// isAggregate may take another function for one. PostgreSQL then rejects the final
-// query, unless it makes no difference.
+// mayBeEither reports whether only the types of a call's arguments tell if it is of an aggregate.
+func (s *splitter) mayBeEither(call *pg.FuncCall) bool {
+	marked := call.GetAggStar() || call.GetAggDistinct() || len(call.GetAggOrder()) > 0 || call.GetAggFilter() != nil
+	return !marked && s.isAggregate(call) && slices.ContainsFunc(s.usersOwn(call), func(f *catalog.Function) bool { return !f.Aggregate })
+}
+
 func (s *splitter) isAggregate(call *pg.FuncCall) bool {
 	_, name := lastTwo(call.GetFuncname())
 	return call != nil && call.GetOver() == nil &&
-		(plan.IsBuiltinAggregate(name) || slices.ContainsFunc(s.usersOwn(call), func(f catalog.Function) bool { return f.Aggregate }))
+		(plan.IsBuiltinAggregate(name) || slices.ContainsFunc(s.usersOwn(call), func(f *catalog.Function) bool { return f.Aggregate }))
 }
 
 // combiner trusts an extension's compiled min or max, such as citext's, to be one.
 func (s *splitter) combiner(call *pg.FuncCall) string {
-	unknown := slices.ContainsFunc(s.usersOwn(call), func(f catalog.Function) bool { return !f.Aggregate || f.Body != "" })
+	unknown := slices.ContainsFunc(s.usersOwn(call), func(f *catalog.Function) bool { return !f.Aggregate || f.Body != "" })
 	if _, name := lastTwo(call.GetFuncname()); !call.GetAggDistinct() && len(call.GetAggOrder()) == 0 && !unknown {
 		return combiners[name]
 	}

@@ -6,17 +6,10 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/router/plan"
-)
-
-// Each text that is tried counts its length, and no less than minTextBytes.
-const (
-	maxTriedBytes = 16 << 20
-	minTextBytes  = 16 << 10
 )
 
 // step is one statement for some shards, and what the router does with its rows.
@@ -51,6 +44,8 @@ type compiler struct {
 	inputs []*input
 	tried  int
 	bytes  int
+	// expanded is the length of the views that it has written out.
+	expanded int
 	// refusal is why the planner last turned a text down.
 	refusal error
 }
@@ -73,11 +68,7 @@ func Compile(x *Execution) (*Query, error) {
 	if err := checkMergeable(node); err != nil {
 		return nil, err
 	}
-	if (len(find[*pg.SelectStmt](node))+len(find[*pg.RangeVar](node)))*len(c.SQL) > maxTriedBytes { // each may be searched or copied whole
-		return nil, errTooComplex
-	}
-	c.dropSchemas(node)
-	if err := c.expandViews(node, 0); err != nil {
+	if err := c.resolveNames(node); err != nil {
 		return nil, err
 	}
 	if err := c.joinSequences(node); err != nil {
@@ -88,6 +79,21 @@ func Compile(x *Execution) (*Query, error) {
 	}
 	q.Bytes = c.bytes
 	return q, nil
+}
+
+// resolveNames leaves a query whose names mean the same in each of its parts alone.
+func (c *compiler) resolveNames(query *pg.Node) error {
+	if err := checkSize(query, len(c.SQL)); err != nil {
+		return err
+	}
+	if err := c.checkWholeRows(query); err != nil {
+		return err
+	}
+	c.dropSchemas(query)
+	if err := c.expandViews(query, 0); err != nil {
+		return err
+	}
+	return checkSize(query, len(c.SQL)+c.expanded)
 }
 
 // parse fails at once for a statement that could not be written out again.
@@ -103,10 +109,7 @@ func (c *compiler) parse() (*pg.Node, error) {
 	return node, nil
 }
 
-var (
-	errSyntax     = cannotMerge("some of this query's syntax")
-	errTooComplex = &pgconn.PgError{Code: "54001", Message: "statement is too complex to merge", Hint: "Use fewer subqueries, and arrays for long lists."}
-)
+var errSyntax = cannotMerge("some of this query's syntax")
 
 func checkMergeable(node *pg.Node) (err error) {
 	walk(node, func(m proto.Message) bool {
@@ -129,14 +132,6 @@ func (c *compiler) deparse(node *pg.Node) (string, error) {
 		return "", err
 	}
 	return sql, c.spend(max(len(sql), minTextBytes))
-}
-
-// spend counts work against the budget of one statement, as so many bytes of text.
-func (c *compiler) spend(bytes int) error {
-	if c.tried += bytes; c.tried > maxTriedBytes {
-		return errTooComplex
-	}
-	return nil
 }
 
 // routeOf returns the plan of a query whose shards' rows add up to its own, or nil.

@@ -1,9 +1,11 @@
 package merge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -20,10 +22,14 @@ type Filled struct {
 	Apart bool
 	// SQL takes each value that Ask gave as a further parameter, in text format.
 	SQL string
+	// Table and Defaulted are set if Ask draws the keys from their default: the table's name, and its columns that take theirs.
+	Table     string
+	Defaulted []string
 }
 
 // Fill rewrites a statement whose plan has MayFill. It returns nil if that can't help.
-func Fill(x *Execution) (*Filled, error) {
+// SchemaOf is asked about a bare name that several schemas of the path have, since the role may not use them all.
+func Fill(x *Execution, schemaOf func(name string) (string, error)) (*Filled, error) {
 	f := &filler{compiler: compiler{Execution: x}}
 	node, err := f.parse()
 	if err != nil {
@@ -33,13 +39,23 @@ func Fill(x *Execution) (*Filled, error) {
 		return f.setval(node.GetSelectStmt(), call)
 	}
 	f.stmt = node.GetInsertStmt()
-	if f.table = x.Planner.Table(x.Scope, f.stmt.GetRelation()); f.table == nil || f.table.Columns == nil {
+	target := f.stmt.GetRelation()
+	ambiguous := len(x.Planner.Meanings(x.Scope, target)) > 1
+	if ambiguous {
+		if target.Schemaname, err = schemaOf(quoted(target.GetRelname())); err != nil {
+			return nil, err
+		}
+	}
+	if f.table = x.Planner.Table(x.Scope, target); f.table == nil || f.table.Columns == nil {
 		return nil, nil
 	}
-	if err := f.fill(); err != nil || !f.changed {
+	if err := cmp.Or(f.fill(), f.refusal); err != nil || !f.changed && !ambiguous {
 		return nil, ownError(err)
 	}
 	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask)}
+	if f.drawsKeys {
+		filled.Table, filled.Defaulted = pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize(), f.defaulted()
+	}
 	if f.ask != nil {
 		if filled.Ask, err = f.deparse(selectNode(f.ask)); err != nil {
 			return nil, err
@@ -53,11 +69,14 @@ func Fill(x *Execution) (*Filled, error) {
 func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall) (*Filled, error) {
 	args := append(call.GetArgs(), cast(pg.MakeAConstStrNode("true", 0), "bool"))
 	name := stmt.GetTargetList()[0].GetResTarget().GetName()
-	stmt.TargetList = newSelect([]*pg.Node{cast(cast(args[0], "regclass"), "text"), cast(args[1], "int8"), cast(args[2], "bool")}).GetTargetList()
-	query, err := f.deparse(selectNode(stmt))
 	if name == "" {
 		name = "setval"
 	}
+	if namesOutput(stmt, 0, name) {
+		return nil, nil
+	}
+	stmt.TargetList = newSelect([]*pg.Node{cast(cast(args[0], "regclass"), "text"), cast(args[1], "int8"), cast(args[2], "bool")}).GetTargetList()
+	query, err := f.deparse(selectNode(stmt))
 	first := len(f.Params.Values) + 1
 	return &Filled{
 		Ask: "SELECT pg_catalog.array_agg(s), pg_catalog.array_agg(v), pg_catalog.array_agg(c) FROM (" + query + ") AS q (s, v, c)",
@@ -77,6 +96,8 @@ type filler struct {
 
 	ask     *pg.SelectStmt
 	changed bool
+	// drawsKeys says that ask takes some key from a sequence, by its default.
+	drawsKeys bool
 }
 
 var keyTypes = map[catalog.KeyType]string{catalog.IntegerKey: "int8", catalog.TextKey: "text", catalog.UUIDKey: "uuid"}
@@ -118,6 +139,7 @@ func (f *filler) listColumns() error {
 			if width = len(fields); err != nil {
 				return err
 			}
+			f.changed = true // the planner can now tell whether it has the key
 		}
 		for _, name := range f.table.Columns[:width] {
 			f.stmt.Cols = append(f.stmt.Cols, pg.MakeResTargetNodeWithName(name, 0))
@@ -157,6 +179,13 @@ func (f *filler) cells(name string) (cells []*pg.Node) {
 	return cells
 }
 
+// defaulted lists the columns that take their default in some row.
+func (f *filler) defaulted() []string {
+	return slices.DeleteFunc(slices.Clone(f.table.Columns), func(name string) bool {
+		return slices.Contains(f.names, name) && !slices.ContainsFunc(f.cells(name), func(cell *pg.Node) bool { return cell.GetSetToDefault() != nil })
+	})
+}
+
 func (f *filler) addColumn(name string) {
 	f.names, f.stmt.Cols = append(f.names, name), append(f.stmt.Cols, pg.MakeResTargetNodeWithName(name, 0))
 }
@@ -164,11 +193,20 @@ func (f *filler) addColumn(name string) {
 // addOutput adds a column to a source that is a query.
 func (f *filler) addOutput(name string, value *pg.Node, wrapped bool) {
 	if wrapped {
-		f.source = newSelect([]*pg.Node{star()}, subquery(f.source, "zoneproof_rows"))
-		f.stmt.SelectStmt = selectNode(f.source)
+		f.wrap()
 	}
 	f.source.TargetList, f.changed = append(f.source.TargetList, pg.MakeResTargetNodeWithNameAndVal(columnName(len(f.names)), value, 0)), true
 	f.addColumn(name)
+}
+
+// wrap makes the source a subquery.
+func (f *filler) wrap() {
+	values, err := outputsOver(f.source, len(f.names))
+	if f.refusal = cmp.Or(f.refusal, err); values == nil {
+		values = []*pg.Node{star()}
+	}
+	f.source = newSelect(values, subquery(f.source, "zoneproof_rows", dotted(columnNames(len(f.names))...)...))
+	f.stmt.SelectStmt = selectNode(f.source)
 }
 
 func (f *filler) expression(d catalog.Default) (*pg.Node, error) {
@@ -235,7 +273,7 @@ func (f *filler) askListed() error {
 			switch {
 			case cell == keys[i] && computed:
 				if valueType = keyTypes[f.table.KeyType]; cell.GetSetToDefault() != nil {
-					value = byDefault
+					value, f.drawsKeys = byDefault, slices.Contains(f.table.Numbered, f.table.Key)
 				}
 			case function != "nextval":
 				continue
@@ -263,6 +301,7 @@ func (f *filler) askQueryKeys() error {
 		return err
 	}
 	keyType := keyTypes[f.table.KeyType]
+	f.drawsKeys = slices.Contains(f.table.Numbered, f.table.Key)
 	f.ask = newSelect([]*pg.Node{builtin("array_agg", cast(byDefault, keyType))}, subquery(proto.CloneOf(f.source), "zoneproof_rows"))
 	key, err := f.expression(catalog.Default{SQL: fmt.Sprintf("($%d::pg_catalog.%s[])[pg_catalog.row_number() OVER ()]", len(f.Params.Values)+1, keyType)})
 	f.addOutput(f.table.Key, key, true)

@@ -59,7 +59,7 @@ func (g *gatherer) level(stmt *pg.SelectStmt, ctes []string, outer []*member) {
 	var dependent []*pg.SelectStmt
 	for _, sub := range inner {
 		if standsAlone(sub, ctes) {
-			g.subquery(sub)
+			g.subquery(sub, sub == stmt.GetLarg() || sub == stmt.GetRarg())
 		} else {
 			dependent = append(dependent, sub)
 		}
@@ -78,13 +78,16 @@ func standsAlone(sub *pg.SelectStmt, ctes []string) bool {
 	return has[*pg.RangeVar](sub) && !isCorrelated(sub) && !mentions(sub, ctes)
 }
 
-func (g *gatherer) subquery(sub *pg.SelectStmt) {
+// subquery makes an input of one, which may be a branch of a set operation.
+func (g *gatherer) subquery(sub *pg.SelectStmt, branch bool) {
 	c, query := g.compiler, proto.CloneOf(sub)
 	g.subqueries[sub] = &input{early: true, compile: func() (*step, []column, error) { return c.asInput(query, c.query) }}
 	rows := c.newInput(g.subqueries[sub])
 	proto.Reset(sub)
 	proto.Merge(sub, newSelect([]*pg.Node{star()}, rows))
-	g.changed = g.changed || g.reach == subqueries
+	if g.changed = g.changed || g.reach == subqueries; branch && g.err == nil {
+		g.err = c.keepUntyped(query, sub)
+	}
 }
 
 // asInput compiles a query, if need be with divide, and finds its columns.

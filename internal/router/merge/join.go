@@ -55,19 +55,35 @@ func planJoins(members, outer []*member, level *pg.SelectStmt) (ordered []*membe
 			sources = append(sources, m)
 		}
 	}
-	j := joiner{outer: outer, bareNames: !mergesColumns(level)}
+	j := joiner{outer: outer, bareNames: !mergesColumns(level), equalities: map[*pg.Node][]joinedColumns{}}
+	joins, keyed := map[*member]map[*member]*join{}, map[*member]int{} // keyed counts the waiting tables whose shards one names
+	for _, m := range waiting {
+		joins[m] = j.joinsOf(m)
+		countKeyed(keyed, m, joins[m], 1)
+	}
 	for len(waiting) > 0 {
 		next, best := 0, -1
 		for i, m := range waiting {
-			m.join = j.bestJoin(m, sources)
-			if score := j.promise(m, waiting); score > best {
+			for _, source := range sources {
+				m.consider(joins[m][source])
+			}
+			if score := m.promise(keyed[m] > 0); score > best {
 				next, best = i, score
 			}
 		}
-		ordered, sources = append(ordered, waiting[next]), append(sources, waiting[next])
+		countKeyed(keyed, waiting[next], joins[waiting[next]], -1)
+		ordered, sources = append(ordered, waiting[next]), []*member{waiting[next]}
 		waiting = slices.Delete(waiting, next, next+1)
 	}
 	return ordered
+}
+
+func countKeyed(keyed map[*member]int, m *member, joins map[*member]*join, change int) {
+	for source, found := range joins {
+		if found.hasKey(m) {
+			keyed[source] += change
+		}
+	}
 }
 
 // narrow reports whether a member may give less than a whole table.
@@ -76,10 +92,18 @@ func (m *member) narrow() bool { return m.table == nil || len(m.filters) > 0 || 
 type joiner struct {
 	outer     []*member
 	bareNames bool
+	// equalities has those of each condition that has been read.
+	equalities map[*pg.Node][]joinedColumns
 }
 
-// promise is higher the sooner a table should be gathered.
-func (j joiner) promise(m *member, waiting []*member) (score int) {
+// joinedColumns are two members' columns that must be equal.
+type joinedColumns struct {
+	members [2]*member
+	names   [2]string
+}
+
+// promise is higher the sooner a table should be gathered. NamesShards says that it names another table's.
+func (m *member) promise(namesShards bool) (score int) {
 	for _, filter := range m.filters {
 		score = max(score, m.strength(filter.GetAExpr()))
 	}
@@ -88,8 +112,8 @@ func (j joiner) promise(m *member, waiting []*member) (score int) {
 		return score + joinedByKey
 	case m.join != nil:
 		return score + equalColumn
-	case slices.ContainsFunc(waiting, func(other *member) bool { return j.joinTo(other, m).hasKey(other) }):
-		return score + 1 // it names another table's shards
+	case namesShards:
+		return score + 1
 	}
 	return score
 }
@@ -107,36 +131,48 @@ func (m *member) strength(filter *pg.A_Expr) int {
 
 func (j *join) hasKey(m *member) bool { return j != nil && slices.Contains(j.own, m.key) }
 
-// bestJoin prefers one that has the table's shard key, and then the earliest source. A whole
+// consider prefers a join that has the table's shard key, and then the earliest source. A whole
 // table's values are not worth sending to every shard.
-func (j joiner) bestJoin(m *member, sources []*member) (best *join) {
-	for _, source := range sources {
-		if found := j.joinTo(m, source); best == nil && source.narrow() || found.hasKey(m) && !best.hasKey(m) {
-			best = found
-		}
+func (m *member) consider(found *join) {
+	if found != nil && (m.join == nil && found.source.narrow() || found.hasKey(m) && !m.join.hasKey(m)) {
+		m.join = found
 	}
-	return best
 }
 
-// joinTo returns nil unless some of a table's columns must equal a source's.
-func (j joiner) joinTo(m, source *member) *join {
-	found := &join{source: source}
+// joinsOf returns a join for each source whose columns some of a table's must equal.
+func (j joiner) joinsOf(m *member) map[*member]*join {
+	joins := map[*member]*join{}
 	for _, c := range m.conditions {
-		for left, right := range equalOperands(c.GetAExpr()) {
-			a, own := j.resolve(left, c.sight)
-			b, theirs := j.resolve(right, c.sight)
-			if b == m {
-				a, own, b, theirs = b, theirs, a, own
+		for _, e := range j.equalitiesOf(c) {
+			own := slices.Index(e.members[:], m)
+			if own < 0 {
+				continue
 			}
-			if a == m && b == source && a != b {
-				found.own, found.theirs = append(found.own, own), append(found.theirs, theirs)
+			source := e.members[1-own]
+			if joins[source] == nil {
+				joins[source] = &join{source: source}
 			}
+			found := joins[source]
+			found.own, found.theirs = append(found.own, e.names[own]), append(found.theirs, e.names[1-own])
 		}
 	}
-	if found.own == nil {
-		return nil
+	return joins
+}
+
+func (j joiner) equalitiesOf(c condition) []joinedColumns {
+	all, known := j.equalities[c.Node]
+	if known {
+		return all
 	}
-	return found
+	for left, right := range equalOperands(c.GetAExpr()) {
+		a, own := j.resolve(left, c.sight)
+		b, theirs := j.resolve(right, c.sight)
+		if a != nil && b != nil && a != b {
+			all = append(all, joinedColumns{[2]*member{a, b}, [2]string{own, theirs}})
+		}
+	}
+	j.equalities[c.Node] = all
+	return all
 }
 
 // equalOperands lists the pairs in a = b, or in (a, b) = (c, d).

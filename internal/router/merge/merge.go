@@ -33,6 +33,8 @@ type Shards interface {
 	Find(values []wire.Value) ([]int, error)
 	// Hold fails if the router can't spare so many bytes for rows that are kept.
 	Hold(bytes int) error
+	// Interrupted fails once the statement is canceled or has timed out, or its client has gone.
+	Interrupted() error
 }
 
 // Field is a column of a query.
@@ -74,7 +76,7 @@ type Execution struct {
 	// Fields are its columns, and Formats has the one that the client wants for each.
 	Fields  []Field
 	Formats []int16
-	// LossyText says that the session prints floats or times in a way that may not read back.
+	// LossyText says that the session prints floats, times or arrays in a way that may not read back.
 	LossyText bool
 }
 
@@ -87,6 +89,9 @@ type Query struct {
 	// Bytes is about how much memory it takes.
 	Bytes int
 }
+
+// LossyTextHint is for what is refused under [Execution.LossyText].
+const LossyTextHint = "RESET DateStyle, extra_float_digits and array_nulls."
 
 // MaxHeldBytes bounds the rows that one request to the shards may return.
 const MaxHeldBytes = 128 << 20

@@ -125,7 +125,7 @@ func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
 // formatsOf returns the formats in which values must travel to be read back.
 func (r *run) formatsOf(columns []column) ([]int16, error) {
 	if r.LossyText && slices.ContainsFunc(columns, func(c column) bool { return c.asText }) {
-		return nil, unsupported("merging arrays across shards is not supported with these settings", "RESET DateStyle and extra_float_digits.")
+		return nil, unsupported("merging arrays across shards is not supported with these settings", LossyTextHint)
 	}
 	return formatsOf(columns), nil
 }

@@ -89,7 +89,7 @@ func (s *splitter) survey(outputs *pg.SelectStmt) (windows bool) {
 		case *pg.JsonAggConstructor:
 			s.unfit = true
 		case *pg.FuncCall:
-			windows = windows || node.GetOver() != nil
+			windows, s.unfit = windows || node.GetOver() != nil, s.unfit || s.mayBeEither(node)
 			if s.isAggregate(node) {
 				s.grouped, s.raw = true, s.raw || s.combiner(node) == "" && !groupsItsInputs(node)
 			}
@@ -169,10 +169,11 @@ func (s *splitter) groupValue(item *pg.Node, values []*pg.Node) (*pg.Node, error
 
 // part has the shards give an expression, and returns its index.
 func (s *splitter) part(value *pg.Node) int {
-	if indexOf(s.parts, value) < 0 {
-		s.parts = append(s.parts, proto.CloneOf(value))
+	if i := s.search(s.parts, value); i >= 0 {
+		return i
 	}
-	return indexOf(s.parts, value)
+	s.parts = append(s.parts, proto.CloneOf(value))
+	return len(s.parts) - 1
 }
 
 // lift has the shards evaluate an expression for each row, and returns its column.
@@ -185,7 +186,7 @@ func (s *splitter) lift(value *pg.Node) *pg.Node {
 func (s *splitter) rewrite(final *pg.SelectStmt) *pg.SelectStmt {
 	final = proto.CloneOf(final)
 	for _, value := range valuesOf(final.GetTargetList()) {
-		if indexOf(s.parts[:s.keys], value) >= 0 {
+		if s.search(s.parts[:s.keys], value) >= 0 {
 			value.Node = s.lift(value).GetNode()
 		} else {
 			walk(value, s.rewriteNode)
@@ -205,7 +206,7 @@ func (s *splitter) rewriteNode(m proto.Message) bool {
 	case !ok:
 		return true
 	case node.GetSelectStmt() != nil || isConstant(node):
-	case indexOf(s.parts[:s.keys], node) >= 0:
+	case s.search(s.parts[:s.keys], node) >= 0:
 		node.Node = s.lift(node).GetNode()
 	case s.isAggregate(node.GetFuncCall()):
 		s.rewriteAggregate(node)

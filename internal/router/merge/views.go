@@ -48,6 +48,7 @@ func (c *compiler) expandView(item *pg.Node, depth int) error {
 	if plain, err := c.routeOf(newSelect(nil, item)); plain != nil || err != nil {
 		return err
 	}
+	c.expanded += len(view.Definition)
 	if err := c.spend(len(view.Definition)); err != nil {
 		return err
 	}
@@ -59,8 +60,28 @@ func (c *compiler) expandView(item *pg.Node, depth int) error {
 		return err
 	}
 	forgetLocations(definition)
+	c.keepBuiltins(definition)
 	renamed := name.GetAlias().GetColnames()
 	columns := slices.Concat(renamed, dotted(view.Columns[min(len(renamed), len(view.Columns)):]...))
 	item.Node = subquery(definition.GetSelectStmt(), aliasOf(name), columns...).GetNode()
 	return c.expandViews(definition, depth+2)
+}
+
+// keepBuiltins keeps the session's search_path from giving another meaning to a definition's
+// functions and operators. Those that it names with no schema are PostgreSQL's.
+func (c *compiler) keepBuiltins(definition *pg.Node) {
+	qualified := func(name []*pg.Node) []*pg.Node {
+		if len(name) != 1 || c.Planner.Functions(c.Scope, &pg.FuncCall{Funcname: name}) == nil {
+			return name
+		}
+		return append(dotted(systemSchema), name...)
+	}
+	for _, call := range find[*pg.FuncCall](definition) {
+		call.Funcname = qualified(call.GetFuncname())
+	}
+	for _, e := range find[*pg.A_Expr](definition) {
+		if kind := e.GetKind(); kind == pg.A_Expr_Kind_AEXPR_OP || kind == pg.A_Expr_Kind_AEXPR_OP_ANY || kind == pg.A_Expr_Kind_AEXPR_OP_ALL {
+			e.Name = qualified(e.GetName())
+		}
+	}
 }

@@ -64,8 +64,7 @@ type batcher struct {
 }
 
 func (b *batcher) learn(table *pg.RangeVar) {
-	name := slices.DeleteFunc(pgx.Identifier{table.GetSchemaname(), table.GetRelname()}, func(part string) bool { return part == "" })
-	facts, err := b.ask(name.Sanitize())
+	facts, err := b.ask(spelled(table))
 	b.table, b.err = facts, cmp.Or(b.err, err, choose(facts.Partial, errBatchColumns, nil))
 }
 

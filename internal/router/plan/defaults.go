@@ -113,13 +113,13 @@ func SetvalOf(stmt *pg.SelectStmt) *pg.FuncCall {
 		return nil
 	}
 	call := targets[0].GetResTarget().GetVal().GetFuncCall()
-	return choose(nameOf(call.GetFuncname()).builtin() == "setval", call, nil)
+	return choose(nameOf(call.GetFuncname()).builtin() == "setval" && len(call.GetArgs()) >= 2, call, nil)
 }
 
 // planSelect leaves a setval with no route if it may have to reach every shard.
 func planSelect(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	plan, err := analyze(n, s, Plan{Kind: Query, Tag: "SELECT"}, node)
-	if err == nil && n.numbersSharded && SetvalOf(node.GetSelectStmt()) != nil {
+	if call := SetvalOf(node.GetSelectStmt()); err == nil && n.numbersSharded && call != nil && n.candidates(nameOf(call.GetFuncname())) == nil {
 		plan.MayFill, plan.placement.refusal = true, unsupported("setval in this place", "Send SELECT setval(...) as a statement of its own.")
 	}
 	return plan, err

@@ -24,6 +24,7 @@ type division struct {
 	// untyped has an entry for each of a SELECT's outputs, if any is a bare string
 	// or NULL. Those take their type from the table, which a subquery would prevent.
 	untyped []bool
+	serials *Serials
 }
 
 // Divided reports whether a route with several shards calls for [Plan.Divide].
@@ -51,6 +52,7 @@ func planInsert(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	if place.division = a.divide(stmt, table, place); place.division != nil {
 		a.plan, a.exact = plan, !place.forShape
 		a.noteOrigins()
+		place.division.serials = a.serialsOf(stmt, table)
 		plan.KeyParams = true // a share's parameters keep the types that they have in the whole
 	}
 	return plan, nil
@@ -70,8 +72,9 @@ func (a *analysis) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *p
 		d.listed, d.numbered = true, len(stmt.GetReturningList()) > 0 && (maySkip || stmt.GetOnConflictClause() != nil)
 		return choose(place.refusal == nil && isBareList(source) && len(place.groups[0].values) == len(rows), d, nil)
 	}
-	if targets := source.GetTargetList(); source.GetLarg() == nil && d.key >= len(targets) && !slices.ContainsFunc(targets, isStarTarget) {
-		return nil // the key is left to its default
+	mayLack := len(stmt.GetCols()) == 0 && d.key > 0 && slices.ContainsFunc(table.Defaults, func(x catalog.Default) bool { return x.Column == table.Key })
+	if width, exact := widthOf(source); d.key >= width && (exact || mayLack) {
+		return nil // the key is left to its default, or only a shard can tell
 	}
 	d.numbered = len(stmt.GetReturningList()) > 0
 	if !a.sameEverywhere(source, d.key) || !d.findUntyped(source) {
@@ -144,14 +147,19 @@ func (d *division) findUntyped(source *pg.SelectStmt) bool {
 	targets := source.GetTargetList()
 	untyped := make([]bool, len(targets))
 	for i, target := range targets {
-		value := target.GetResTarget().GetVal().GetAConst()
-		untyped[i] = value.GetIsnull() || value.GetSval() != nil
+		untyped[i] = IsUntyped(target.GetResTarget().GetVal())
 	}
-	if !slices.Contains(untyped, true) || len(source.GetDistinctClause()) > 0 {
+	// DISTINCT makes them text, but DISTINCT ON doesn't.
+	if distinct := source.GetDistinctClause(); !slices.Contains(untyped, true) || len(distinct) > 0 && distinct[0].GetNode() == nil {
 		return true
 	}
 	d.untyped = untyped
 	return d.key < len(targets) && !slices.ContainsFunc(targets, isStarTarget)
+}
+
+// IsUntyped reports whether a value is a bare string or NULL.
+func IsUntyped(value *pg.Node) bool {
+	return value.GetAConst().GetIsnull() || value.GetAConst().GetSval() != nil
 }
 
 // mayExpand reports whether an output is a star over anything but the FROM clause.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -28,11 +29,16 @@ func addsForeignKeyAcross(n names, stmt *pg.AlterTableStmt) (across bool) {
 }
 
 // Reword turns the violation of such a foreign key into its refusal. A shard checks
-// its own rows, and misses the others', before its guards see the key.
+// its own rows, and misses the others', before its guards see the key. It also words
+// the errors about objects that the client never made.
 func (p *Plan) Reword(err error) error {
 	const foreignKeyViolation = "23503"
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Code == foreignKeyViolation && p.foreignKeyAcross {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || p.Kind != DDL {
+		return err
+	}
+	if e.Code == foreignKeyViolation && p.foreignKeyAcross {
 		return unsupported("a foreign key that could refer to a row on another shard", "Shard both tables, and let the foreign key pair the two shard keys.")
 	}
-	return err
+	return cmp.Or(ownObjectsRefusal(e), err)
 }

@@ -129,7 +129,8 @@ func (k *keySet) addValue(value []byte, e encoding, array bool) bool {
 		if valid {
 			k.addHash(topology.HashInteger(key))
 		}
-		return valid || !e.numeric
+		// In a list, a string takes the type of its neighbours, which may be numeric.
+		return valid || !e.numeric && len(bytes.Trim(trimSpace(value), "0123456789_.eE+-")) > 0
 	case e.key == catalog.UUIDKey && !e.binary:
 		if key, valid := decodeUUID(value); valid {
 			k.addHash(topology.HashKey(key[:]))

@@ -57,6 +57,16 @@ func IsSystemRelation(v *pg.RangeVar) bool { return isSystemRelation(v) }
 // IsBuiltinAggregate reports whether PostgreSQL has an aggregate or a window function of that name.
 func IsBuiltinAggregate(name string) bool { return aggregateFunctions[name] }
 
+// Functions returns the users' functions that a call may mean.
+func (p *Planner) Functions(scope Scope, call *pg.FuncCall) []*catalog.Function {
+	return newNames(p.cache.indexOf(scope.Catalog), scope).candidates(nameOf(call.GetFuncname()))
+}
+
+// Meanings returns all the users' relations that a name may mean.
+func (p *Planner) Meanings(scope Scope, name *pg.RangeVar) []*catalog.Relation {
+	return newNames(p.cache.indexOf(scope.Catalog), scope).meanings(name)
+}
+
 // ReturnsSet reports whether an output may give several rows for one.
 func (p *Planner) ReturnsSet(scope Scope, output *pg.Node) bool {
 	return p.cache.indexOf(scope.Catalog).returnsSet(output)

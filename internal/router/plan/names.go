@@ -114,7 +114,7 @@ func lowerASCII(s string) string {
 //
 // PostgreSQL skips the schemas that the role may not use, and the catalog
 // doesn't say which those are. So a name with several meanings is resolved only
-// if they are all routed alike, and then without its columns if those differ.
+// if they are all routed alike, and then to what is safe to assume of any of them.
 func (n names) relation(v *pg.RangeVar) (*catalog.Relation, error) {
 	if v.GetSchemaname() != "" {
 		return n.relations[qualifiedName{v.GetSchemaname(), v.GetRelname()}], nil
@@ -125,18 +125,26 @@ func (n names) relation(v *pg.RangeVar) (*catalog.Relation, error) {
 		case r == nil:
 		case (r.Key != "" || r.Reference) && isSystemRelation(v),
 			found != nil && (r.Key != found.Key || r.KeyType != found.KeyType || r.Reference != found.Reference ||
-				r.ReadsSharded != found.ReadsSharded || r.Definition != found.Definition):
+				r.ReadsSharded != found.ReadsSharded || r.Definition != found.Definition || r.Stride != found.Stride):
 			return r, unsupported("a table name that is sharded differently in two schemas of search_path",
 				"Write "+r.Name+" with its schema.")
 		case found == nil:
 			found = r
 		default:
-			blurred := *found
-			blurred.Columns = choose(slices.Equal(r.Columns, found.Columns), r.Columns, nil)
-			found = &blurred
+			found = blur(*found, r)
 		}
 	}
 	return found, nil
+}
+
+// blur keeps only what tells nothing false of either of two relations.
+func blur(r catalog.Relation, other *catalog.Relation) *catalog.Relation {
+	r.Columns = choose(slices.Equal(r.Columns, other.Columns), r.Columns, nil)
+	r.Defaults = choose(slices.Equal(r.Defaults, other.Defaults), r.Defaults, nil)
+	r.Owner, r.Indexes = choose(r.Owner == other.Owner, r.Owner, ""), nil
+	r.Hooks, r.Numbered = slices.Concat(r.Hooks, other.Hooks), slices.Concat(r.Numbered, other.Numbered)
+	r.UserTypes, r.KeyCuts = r.UserTypes || other.UserTypes, r.KeyCuts || other.KeyCuts
+	return &r
 }
 
 // meanings returns all the relations that a name may mean.

@@ -314,7 +314,7 @@ func (f *frame) variableOfType(p phrase) variable {
 	switch suffix := rest.word(0) + rest.word(1) + rest.word(2); {
 	case suffix == "%type" && last > 0:
 		if table := f.names.dottedRelation(parts[:last]); table != nil && table.Key == parts[last] {
-			return variable{keyType: table.KeyType}
+			return variable{keyType: table.KeyType, cutBy: choose(table.KeyCuts, table, nil)}
 		}
 	case suffix == "" && last == 0 && parts[0] == "record":
 		return variable{record: true}

@@ -48,12 +48,13 @@ func (s *Share) Position(position int32) int32 {
 
 // Divide makes a share for each shard of a route, whose Rows it is given. The text is the
 // statement's, after [PinClock] if need be.
-func (p *Plan) Divide(sql string, shards, rows []int) map[int]*Share {
+func (p *Plan) Divide(sql string, shards, rows []int, drawn Drawn) map[int]*Share {
 	d, layout := p.placement.division, layoutOfInsert(sql)
-	writers := make(map[int]*shareWriter, len(shards))
+	writers, serials := make(map[int]*shareWriter, len(shards)), newSerialWriter(d, layout, drawn)
 	for _, shard := range shards {
-		w := &shareWriter{insertLayout: layout, Share: Share{whole: sql, Numbered: d.numbered}, numbers: map[int]int{}}
-		w.copy(0, layout.source)
+		w := newShareWriter(layout, sql)
+		w.Numbered, w.serials = d.numbered, serials
+		w.addHead(d)
 		writers[shard] = w
 	}
 	if d.listed {
@@ -125,6 +126,16 @@ func (l insertLayout) outside(first, end int) func(yield func(int) bool) {
 	}
 }
 
+// afterBrackets returns the token that follows the brackets which open at some token.
+func (l insertLayout) afterBrackets(i int) int {
+	for depth := 0; i < len(l.tokens); i++ {
+		if depth += strings.Count("(", l.word(i)) - strings.Count(")", l.word(i)); depth == 0 {
+			break
+		}
+	}
+	return i + 1
+}
+
 // items cuts a range of tokens at its commas.
 func (l insertLayout) items(first, end int) (items [][2]int) {
 	for i := range l.outside(first, end) {
@@ -141,6 +152,11 @@ type shareWriter struct {
 	text strings.Builder
 	// numbers has the share's number for each of the whole's parameters that it uses.
 	numbers map[int]int
+	serials serialWriter
+}
+
+func newShareWriter(layout insertLayout, sql string) *shareWriter {
+	return &shareWriter{insertLayout: layout, Share: Share{whole: sql}, numbers: map[int]int{}}
 }
 
 func (w *shareWriter) add(text string) { w.text.WriteString(text) }
@@ -178,16 +194,23 @@ func (w *shareWriter) copyBytes(from, to int) {
 
 func (w *shareWriter) addRow(d *division, row [2]int, number int) {
 	w.add(choose(len(w.Rows) == 0, " VALUES", ","))
-	if w.Rows = append(w.Rows, number); !d.numbered {
+	if w.Rows = append(w.Rows, number); !d.numbered && w.serials.values == nil {
 		w.copy(row[0], row[1])
 		return
 	}
-	key := w.items(row[0]+1, row[1]-1)[d.key]
-	w.copy(row[0], key[0])
-	w.add(fmt.Sprintf(" CASE WHEN pg_catalog.set_config(%s, '%d', true) IS NOT NULL THEN CAST(", rowSetting, number))
-	w.copy(key[0], key[1])
-	w.add(" AS " + keyCasts[d.keyType] + ") END")
-	w.copy(key[1], row[1])
+	for i, cell := range w.items(row[0]+1, row[1]-1) {
+		if w.add(choose(i == 0, " (", ",")); i != d.key || !d.numbered {
+			w.addCell(cell, number, i)
+			continue
+		}
+		w.add(fmt.Sprintf(" CASE WHEN pg_catalog.set_config(%s, '%d', true) IS NOT NULL THEN CAST(", rowSetting, number))
+		w.copy(cell[0], cell[1])
+		w.add(" AS " + keyCasts[d.keyType] + ") END")
+	}
+	for _, name := range w.serials.added {
+		w.add(", " + strconv.FormatInt(w.serials.values[name][number], 10))
+	}
+	w.add(")")
 }
 
 // addQuery keeps the rows of one shard. The first shard gets those with no key, and rejects them.
@@ -197,11 +220,11 @@ func (w *shareWriter) addQuery(d *division, shard, first int) {
 		columns[i] = "zoneproof_" + strconv.Itoa(i)
 	}
 	w.addOutputs(d, columns)
-	w.add(" FROM (SELECT * FROM (")
+	w.add(w.serials.arrays + " FROM (SELECT * FROM (")
 	w.copy(w.source, w.clauses)
 	w.add(") AS zoneproof_source OFFSET 0) AS zoneproof_rows (" + strings.Join(columns, ", ") + ") WHERE ")
 	own := fmt.Sprintf("COALESCE(zoneproof.shard_of(CAST(%s AS %s)), %d) OPERATOR(pg_catalog.=) %d", columns[d.key], keyCasts[d.keyType], first, shard)
-	if d.numbered { // the subquery runs once, before the first row is counted
+	if d.numbered || w.serials.arrays != "" { // the subquery runs once, before the first row is counted
 		own = fmt.Sprintf(`CASE WHEN (SELECT pg_catalog.set_config(%[1]s, '0', true)) IS NULL THEN false
 			WHEN pg_catalog.set_config(%[1]s, CAST(CAST(pg_catalog.current_setting(%[1]s) AS pg_catalog.int8) OPERATOR(pg_catalog.+) 1 AS pg_catalog.text), true) IS NOT NULL
 			THEN %[2]s END`, rowSetting, own)
@@ -220,6 +243,9 @@ func (w *shareWriter) addOutputs(d *division, columns []string) {
 			first = i + choose(w.word(i+1) == "all", 2, 1)
 			break
 		}
+	}
+	if w.word(first) == "distinct" { // ON (...)
+		first = w.afterBrackets(first + 2)
 	}
 	outputs := w.items(first, w.clauses)
 	for i, untyped := range d.untyped {

@@ -14,6 +14,8 @@ type variable struct {
 	rowType *catalog.Relation
 	array   bool
 	record  bool
+	// cutBy is set if it has the type of that table's key, and that cuts trailing spaces.
+	cutBy *catalog.Relation
 	// outermost is set if the whole body sees it.
 	outermost bool
 
@@ -68,7 +70,7 @@ func (f *frame) declare(name string, v variable) {
 	switch old := f.variables[name]; {
 	case old == nil:
 		f.variables[name] = &v
-	case old.keyType != v.keyType || old.rowType != v.rowType || old.record != v.record || old.array != v.array:
+	case old.keyType != v.keyType || old.rowType != v.rowType || old.record != v.record || old.array != v.array || old.cutBy != v.cutBy:
 		*old = variable{}
 	}
 }
@@ -110,13 +112,33 @@ func (f *frame) traceReference(r reference, keyType catalog.KeyType, seen map[re
 	for _, a := range v.assigned {
 		if a.field == "" || a.field == r.field {
 			source := f.source(r, a)
-			if source == nil {
+			if source == nil || f.mayCut(r, a, source) {
 				return nil, false
 			}
 			values = append(values, source...)
 		}
 	}
 	return f.trace(values, keyType, seen)
+}
+
+// cutBy returns the table whose key's type a traced reference has, if that cuts trailing spaces.
+func (r reference) cutBy() *catalog.Relation {
+	if table := r.variable.rowType; r.field != "" && table != nil && table.KeyCuts {
+		return table
+	}
+	return r.variable.cutBy
+}
+
+// mayCut reports whether the type of a reference could make another key of the values that it is assigned.
+// It keeps a key that was read from a row, or that had the same type before.
+func (f *frame) mayCut(r reference, a assignment, values []constant) bool {
+	table := r.cutBy()
+	if table == nil || slices.ContainsFunc(a.row, func(c cell) bool { return c.name == table.Key }) {
+		return false
+	}
+	return slices.ContainsFunc(values, func(c constant) bool {
+		return c.origin != fromRow && (c.origin != fromVariable || f.references[c.index].cutBy() != table)
+	})
 }
 
 // source returns what an assignment gives to a reference, or nil if that is unknown.

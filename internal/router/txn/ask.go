@@ -8,6 +8,8 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -58,7 +60,14 @@ func (co *Coordinator) partToAsk(preferred int) (*part, error) {
 }
 
 // outsider returns a part for one request outside the client's transaction.
-func (co *Coordinator) outsider(shard int) *part { return co.newPart(shard, co.settings.current) }
+// It may write, as nextval does, just if that transaction may.
+func (co *Coordinator) outsider(shard int) *part {
+	p := co.newPart(shard, co.settings.current)
+	if readOnly := co.modes().ReadOnly; readOnly != co.settings.current.Get(setting.DefaultReadOnly, "off") {
+		p.open.Begin = "BEGIN" + spellModes(plan.Modes{ReadOnly: readOnly})
+	}
+	return p
+}
 
 // ask runs one step on an open part or an outsider, and returns its output.
 func (co *Coordinator) ask(p *part, version uint64, step wire.Step) (pgmsg.Answers, error) {

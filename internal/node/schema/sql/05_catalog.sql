@@ -24,6 +24,7 @@ SELECT json_build_object(
                 WHERE attrelid = r.relid AND attnum > 0 AND NOT attisdropped),
             'user_types', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.relid AND atttypid >= 16384),
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type), 'reference', t.copied,
+            'key_cuts', (SELECT true FROM pg_attribute WHERE attrelid = r.relid AND attname = t.key_name AND atttypmod >= 0),
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
             'definition', (
                 SELECT sql FROM zoneproof.deparsed WHERE relid = r.relid AND events = 'siud' AND r.relkind = 'v' AND relid IN (TABLE readers)),

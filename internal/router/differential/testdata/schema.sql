@@ -16,3 +16,5 @@ CREATE TABLE products (id int PRIMARY KEY, title text, price numeric);
 CREATE TABLE t (k int NOT NULL, id int, v int);
 CREATE TABLE u (id int, k bigint NOT NULL, w int);
 CREATE VIEW paid AS SELECT customer_id, id, total FROM orders WHERE status = 'paid';
+CREATE VIEW statuses AS SELECT status, count(*) FROM orders GROUP BY 1;
+CREATE VIEW gift_statuses AS WITH statuses AS (SELECT status, count(*) FROM orders WHERE gift GROUP BY 1) TABLE statuses;

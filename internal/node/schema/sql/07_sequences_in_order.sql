@@ -1,0 +1,43 @@
+-- The rows of one INSERT must get rising values, though each shard has its own part of an interleaved
+-- sequence. So a router draws from the shards beforehand, sorts the values, and writes them into the rows.
+
+-- Returns the step of a column's sequence on this shard, where it stood once it had
+-- caught up with the given value, and then so many further values.
+-- It is null unless the role could have that column draw from an interleaved sequence, and do nothing
+-- else. It is empty if giving the column a value would not be the same as drawing it.
+CREATE OR REPLACE FUNCTION zoneproof.draw("table" regclass, "column" text, beyond bigint, count integer) RETURNS bigint[]
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    source regclass;
+    step bigint;
+    reached numeric;
+    behind numeric;
+BEGIN
+    PERFORM zoneproof.require_direct_call();
+    SELECT u.sequence, i.increment INTO source, step
+    FROM pg_attribute a
+    JOIN pg_attribute defined ON defined.attname = a.attname
+        AND defined.attrelid = CASE WHEN a.attidentity = '' THEN a.attrelid ELSE coalesce(pg_partition_root(a.attrelid), a.attrelid) END
+    JOIN zoneproof.sequence_uses u ON (u.relid, u.attnum) = (defined.attrelid, defined.attnum)
+    JOIN zoneproof.interleaved i ON i.relid = u.sequence
+    LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
+    WHERE a.attrelid = "table" AND a.attname = "column" AND has_any_column_privilege(session_user, "table", 'INSERT')
+        AND (a.attidentity <> '' OR has_sequence_privilege(session_user, u.sequence, 'USAGE, UPDATE')
+            AND pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\(''([^'']|'''')*''::regclass\)$');
+    IF NOT FOUND THEN
+        RETURN NULL;
+    ELSIF NOT has_column_privilege(session_user, "table", "column", 'INSERT')
+        OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = "table" AND pg_get_expr(adbin, adrelid) ~ '\m(currval|lastval)\(')
+    THEN
+        RETURN '{}';
+    END IF;
+    -- setval would be quicker, but could go back behind a value that another session has just drawn.
+    LOOP
+        SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE step END INTO reached FROM pg_get_sequence_data(source);
+        behind := div(beyond - reached, step);
+        EXIT WHEN behind IS NULL OR behind <= 0;
+        PERFORM count(nextval(source)) FROM generate_series(1, least(behind, 10000)::integer);
+    END LOOP;
+    RETURN ARRAY[step, greatest(least(reached, 9223372036854775807), -9223372036854775808)::bigint]
+        || ARRAY(SELECT nextval(source) FROM generate_series(1, count));
+END $$;

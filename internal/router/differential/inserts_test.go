@@ -1,0 +1,71 @@
+package differential
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// ORMs pair the values that an INSERT has drawn with their objects by sorting them.
+func testSerialsInOrder(t *testing.T, s servers) {
+	w := s.twins(t, "drawn")
+	w.create(`CREATE SCHEMA drawn; CREATE TABLE rising (k int, n int, id serial);
+		CREATE TABLE falling (k int, n int, id bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -3), other int GENERATED ALWAYS AS IDENTITY) PARTITION BY HASH (n);
+		CREATE TABLE fallen PARTITION OF falling FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE TABLE keyed (k serial, n int, id bigserial)`, "rising", "falling", "keyed")
+	keys := keysApart(w.cluster)
+	for table, direction := range map[string]string{"rising": "ASC", "falling": "DESC", "fallen": "DESC"} {
+		words := strings.NewReplacer(" t ", " "+table+" ", "DIRECTION", direction)
+		for _, r := range []request{
+			{sql: "INSERT INTO t (k, n) VALUES (KA, 1), (KB, 2), (KA, 3), (KB, 4), (7, 5) RETURNING n"},
+			{sql: "INSERT INTO t VALUES (KB, 1), (KA, 2), (KB, 3)", inBlock: true},
+			{sql: "INSERT INTO t AS x (id, n, k) VALUES (DEFAULT, 1, KB), ((DEFAULT), 2, KA), (DEFAULT, 3, KB) ON CONFLICT DO NOTHING RETURNING n"},
+			{sql: "INSERT INTO t SELECT 30 - g, g FROM generate_series(1, 20) g"},
+			{sql: "INSERT INTO t SELECT * FROM unnest('{5,KB,3,KA,1}'::int[], '{1,2,3,4,5}'::int[]) RETURNING n"},
+			bound("INSERT INTO t (k, n) SELECT p0::int, p1::int FROM (VALUES ($1, 3, 2), (KB, 2, 1), (KA, $2, 0)) AS v (p0, p1, place) ORDER BY place RETURNING n", "9", "1"),
+		} {
+			w.must(words.Replace(keys.Replace("DELETE FROM t ; INSERT INTO t (k, n) SELECT KB, 0 FROM generate_series(1, 30)")))
+			r.sql = words.Replace(keys.Replace(r.sql))
+			w.sameRequests(r)
+			// Rows that come later, on any of its shards, come after them all.
+			w.must(words.Replace(keys.Replace("INSERT INTO t (k, n) VALUES (KA, 99); INSERT INTO t (k, n) VALUES (KB, 99)")))
+			w.sameInOrder(words.Replace("SELECT n FROM t ORDER BY id DIRECTION"), words.Replace("SELECT count(DISTINCT id) FROM t "))
+		}
+	}
+	w.sameInOrder("INSERT INTO keyed (n) SELECT generate_series(1, 20)", "SELECT n FROM keyed ORDER BY id",
+		"SELECT n FROM falling WHERE n < 99 ORDER BY other")
+	w.same("INSERT INTO falling (k, n, other) VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4)")
+	w.cluster.refused("INSERT INTO rising (k) SELECT generate_series(1, 250001) RETURNING id")
+}
+
+func testFilledInserts(t *testing.T, s servers) {
+	w := s.twins(t, "filled")
+	w.create(`CREATE SCHEMA filled; CREATE TYPE state AS ENUM ('free', 'sold');
+		CREATE TABLE seats (n int, k bigserial PRIMARY KEY, state state, day date, made timestamptz DEFAULT now());
+		CREATE TABLE posts (k bigserial PRIMARY KEY, root bigint DEFAULT currval('posts_k_seq'), body text);
+		CREATE SEQUENCE free; CREATE SCHEMA filled_own;
+		CREATE FUNCTION filled_own.setval(a int) RETURNS int RETURN a; CREATE FUNCTION filled_own.setval(a int, b int) RETURNS int RETURN a + b`, "seats", "posts")
+	w.sameInOrder(lines(`
+		INSERT INTO seats (n, state) SELECT g, 'free' FROM generate_series(1, 5) g
+		INSERT INTO seats (day, n, state) SELECT '2030-01-01', *, NULL FROM unnest(ARRAY[1, 2, 3]) g
+		INSERT INTO seats (n, state) SELECT DISTINCT ON (g % 2) g, 'sold' FROM generate_series(1, 5) g ORDER BY g % 2, g
+		INSERT INTO seats (k, state, made) SELECT DISTINCT ON (g, (g + 1)) g, 'free', NULL FROM generate_series(101, 109) g
+		INSERT INTO seats SELECT 1 UNION ALL SELECT 2
+		INSERT INTO seats SELECT * FROM generate_series(1, 5)
+		INSERT INTO seats SELECT * FROM unnest(ARRAY[1, 2, 3], ARRAY[201, 202, 203])
+		SELECT n, k, state, day FROM seats
+		SET default_transaction_read_only = on
+		BEGIN READ WRITE; INSERT INTO seats (n) VALUES (1); COMMIT
+		RESET default_transaction_read_only
+		INSERT INTO posts (root, body) VALUES (1, 'a')
+		SELECT setval('free', k) FROM seats ORDER BY k DESC LIMIT 1`)...)
+	w.cluster.refused("INSERT INTO posts (body) VALUES ('a')", "SELECT setval('free', 8) AS v ORDER BY v")
+
+	w.must("SET search_path = filled, filled_own")
+	for sql, want := range map[string]string{"SELECT setval(1)": ` "1"`, "SELECT setval(1, 2)": ` "3"`} {
+		if got := w.cluster.do(request{sql: sql}); got.Code != "0A000" {
+			assert.Equal(t, []string{want}, got.Rows, got.err)
+		}
+	}
+}

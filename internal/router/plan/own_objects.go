@@ -1,0 +1,29 @@
+package plan
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+var (
+	ownConstraint = regexp.MustCompile(`constraint (name )?"zoneproof_(guard|awaits_key)"`)
+	// indexDependents matches a list of dependent objects that has only global indexes' triggers.
+	indexDependents = regexp.MustCompile(`^(trigger zoneproof_index_.*\n)+$`)
+)
+
+// ownObjectsRefusal returns nil unless DDL has failed only on objects that a shard keeps for itself.
+func ownObjectsRefusal(e *pgconn.PgError) error {
+	const typeMismatch, duplicateObject, dependentObjects = "42804", "42710", "2BP01"
+	switch {
+	case (e.Code == typeMismatch || e.Code == duplicateObject) && ownConstraint.MatchString(e.Message) && !strings.Contains(e.Message, "already exists"):
+		return unsupported("a partition or child that is placed otherwise than its parent",
+			"Call zoneproof.shard_table on it first, with the parent's key. All of a table's parents must be sharded alike, or none.")
+	case e.Code == dependentObjects && indexDependents.MatchString(e.Detail+"\n"):
+		return unsupported("dropping a column that has a global index without CASCADE", "Add CASCADE, or call zoneproof.drop_global_index first.")
+	case e.Code == codeUnsupported && e.Hint == "" && indexDependents.MatchString(e.Detail+"\n"):
+		return unsupported("changing the type of a column that has a global index", "Call zoneproof.drop_global_index first, and make the index again afterwards.")
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+// Serials describes the columns of a divided INSERT that may draw from an interleaved sequence. PostgreSQL
+// would draw in the order of the source, and ORMs count on that to pair the values with their objects.
+type Serials struct {
+	// Table is its name, as the statement has it.
+	Table   string
+	Columns []string
+	// Unordered says that the rows can't be given their values beforehand. Returns is for RETURNING.
+	Unordered, Returns bool
+
+	// given are the columns that the statement lists. If positional is set it lists none, and they are the table's.
+	given      []string
+	positional bool
+}
+
+// Drawn has a value for each row of the source, in each of some of the Serials' columns.
+type Drawn struct {
+	Values map[string][]int64
+	// Width is the number of the source's columns, if it is a query.
+	Width int
+}
+
+// Serials returns nil unless the statement is Divided, and has such columns.
+func (p *Plan) Serials() *Serials { return p.placement.division.serials }
+
+func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Serials {
+	source, name := stmt.GetSelectStmt().GetSelectStmt(), stmt.GetRelation()
+	s := &Serials{Table: spelled(name), Returns: len(stmt.GetReturningList()) > 0, given: table.Columns, positional: len(stmt.GetCols()) == 0}
+	width, _ := widthOf(source)
+	for _, meaning := range a.names.meanings(name) {
+		for _, numbered := range meaning.Numbered {
+			if numbered != table.Key && !slices.Contains(s.Columns, numbered) && takesDefault(meaning, stmt, make([]column, width), numbered) {
+				s.Columns = append(s.Columns, numbered)
+			}
+		}
+	}
+	if !s.positional {
+		s.given = nil
+		for _, col := range stmt.GetCols() {
+			s.given = append(s.given, col.GetResTarget().GetName())
+		}
+	}
+	// currval would miss a value that was drawn beforehand. And each shard must count the same rows.
+	s.Unordered = a.recalls
+	for i, target := range source.GetTargetList() {
+		s.Unordered = s.Unordered || a.names.returnsSet(target) && !a.sameEverywhere(source, i)
+	}
+	return choose(s.Columns != nil, s, nil)
+}
+
+// widthOf returns the number of a query's columns, or the least that it can be.
+func widthOf(query *pg.SelectStmt) (width int, exact bool) {
+	for query.GetLarg() != nil {
+		query = query.GetLarg()
+	}
+	if rows := query.GetValuesLists(); len(rows) > 0 {
+		values := rows[0].GetList().GetItems()
+		return choose(slices.ContainsFunc(values, isStar), 0, len(values)), !slices.ContainsFunc(values, isStar)
+	}
+	stars := slices.ContainsFunc(query.GetTargetList(), isStarTarget)
+	return choose(stars, 0, len(query.GetTargetList())), !stars
+}
+
+// spelled writes a table's name as a statement has it.
+func spelled(table *pg.RangeVar) string {
+	return slices.DeleteFunc(pgx.Identifier{table.GetSchemaname(), table.GetRelname()}, func(part string) bool { return part == "" }).Sanitize()
+}
+
+// Gives reports whether a source that is a query of so many columns has one for a column.
+func (s *Serials) Gives(name string, width int) bool {
+	return slices.Contains(s.given[:min(width, len(s.given))], name)
+}
+
+// Counter returns a query whose one row has the number of the source's rows, and then a null for each
+// of its columns. It is nil for a VALUES list.
+func (p *Plan) Counter(sql string) *Share {
+	if p.placement.division.listed {
+		return nil
+	}
+	w := newShareWriter(layoutOfInsert(sql), sql)
+	w.add("SELECT * FROM (SELECT pg_catalog.count(*) FROM (")
+	w.copy(w.source, w.clauses)
+	w.add(") AS s) AS zoneproof_count LEFT JOIN (SELECT * FROM (")
+	w.copy(w.source, w.clauses)
+	w.add(") AS s LIMIT 0) AS zoneproof_columns ON true")
+	w.SQL = w.text.String()
+	return &w.Share
+}
+
+// serialWriter writes drawn values into a share.
+type serialWriter struct {
+	values map[string][]int64
+	// given are the columns of the source, and added those that it lacks and that have values.
+	given, added []string
+	// arrays has the SQL of each added column, for a source that is a query.
+	arrays string
+}
+
+// newSerialWriter returns one that writes nothing if no values were drawn.
+func newSerialWriter(d *division, layout insertLayout, drawn Drawn) (sw serialWriter) {
+	if len(drawn.Values) == 0 {
+		return sw
+	}
+	if d.listed {
+		row := layout.items(layout.source+1, layout.clauses)[0]
+		drawn.Width = len(layout.items(row[0]+1, row[1]-1))
+	}
+	sw.values, sw.given = drawn.Values, d.serials.given[:min(drawn.Width, len(d.serials.given))]
+	for _, name := range d.serials.Columns {
+		if drawn.Values[name] != nil && !slices.Contains(sw.given, name) {
+			sw.added = append(sw.added, name)
+		}
+	}
+	for _, name := range choose(d.listed, nil, sw.added) {
+		sw.arrays += fmt.Sprintf(", ('{%s}'::pg_catalog.int8[])[CAST(pg_catalog.current_setting(%s) AS pg_catalog.int4)]",
+			strings.ReplaceAll(strings.Trim(fmt.Sprint(drawn.Values[name]), "[]"), " ", ","), rowSetting)
+	}
+	return sw
+}
+
+// addHead writes all before the source. PostgreSQL has accepted the statement, so OVERRIDING allows nothing but these values.
+func (w *shareWriter) addHead(d *division) {
+	sw, end := &w.serials, w.source
+	if sw.values == nil {
+		w.copy(0, end)
+		return
+	}
+	if w.word(end-3) == "overriding" && w.word(end-1) == "value" {
+		end -= 3
+	}
+	var names []string
+	for _, name := range slices.Concat(choose(d.serials.positional, sw.given, nil), sw.added) {
+		names = append(names, pgx.Identifier{name}.Sanitize())
+	}
+	if d.serials.positional {
+		w.copy(0, end)
+		w.add(" (")
+	} else {
+		w.copy(0, end-1)
+		w.add(choose(names != nil, ", ", ""))
+	}
+	w.add(strings.Join(names, ", ") + ") OVERRIDING SYSTEM VALUE")
+}
+
+// addCell writes the cell of a VALUES list that is at some place in a row.
+func (w *shareWriter) addCell(cell [2]int, row, place int) {
+	first := cell[0]
+	for w.word(first) == "(" {
+		first++
+	}
+	if sw := &w.serials; place < len(sw.given) && sw.values[sw.given[place]] != nil && w.word(first) == "default" {
+		w.add(" " + strconv.FormatInt(sw.values[sw.given[place]][row], 10))
+	} else {
+		w.copy(cell[0], cell[1])
+	}
+}
