@@ -126,6 +126,8 @@ func TestCopyTakesNoPageThatMayDiffer(t *testing.T) {
 		t.Parallel()
 		var commit func(*seat)
 		former, primary := twoVersions(t, func(former *seat) {
+			// An older snapshot keeps the reader from pruning the page, which would be in the WAL.
+			pgtest.Query(t, former.session(postgres.Superuser), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 			open := former.session(postgres.Superuser)
 			pgtest.Query(t, open, "BEGIN;"+change)
 			commit = func(*seat) { pgtest.Query(t, open, "COMMIT; SELECT count(*) FROM public.t") }
