@@ -20,8 +20,8 @@ func (i *Instance) mend(ctx context.Context, source Source, bad []place) (left [
 	}
 	for _, dir := range append(i.dataAside(), dataDir) {
 		d, err := i.newDonor(ctx, dir, copied)
-		if err != nil {
-			continue // the reason that it was set aside, perhaps
+		if err != nil || len(bad) == 0 {
+			continue // an error may be the reason that it was set aside
 		}
 		if bad, err = i.mendFrom(ctx, source, d, bad); err != nil {
 			return nil, err

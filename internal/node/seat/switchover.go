@@ -62,7 +62,7 @@ func (s *Seat) Switchover(ctx context.Context, request wire.Switchover, drain du
 		return nil
 	}
 	if s.isSicker(successor) {
-		return fmt.Errorf("%s has a full disk or a corrupt page, and would hand the shard straight back", s.names[successor])
+		return fmt.Errorf("%s has a full disk, damaged data or a lapsed certificate, and would hand the shard straight back", s.names[successor])
 	}
 	return s.carryOut(ctx, p, plan{successor: successor, asked: true}, drain)
 }
