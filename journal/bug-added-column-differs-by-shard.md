@@ -4,7 +4,7 @@
 
 **Cause.** The guard judged the column's default as it stood after the statement, and not the value that the rows had got.
 
-**Fix.** Each shard notes a digest of that value for every new column. The router compares them before the DDL can commit, and refuses it if they differ and some shard has rows. A rewrite of a reference table was refused already.
+**Fix.** Each shard notes a digest of that value for every new column. The router compares them before the DDL can commit, and refuses it if they differ and some shard has rows. A rewrite of a reference table was refused already. One of a sharded table now is if a new column's default reads the shard's own `now()`.
 
 **Test.** `TestPartsOfTheWhole/added_columns` in `internal/router/differential`.
 

@@ -138,10 +138,12 @@ func testAddedColumns(t *testing.T, s servers) {
 		c.refused(lines(strings.ReplaceAll(`
 			ALTER TABLE @ ADD c int DEFAULT vat(), ALTER c SET DEFAULT 0
 			DO 'BEGIN ALTER TABLE @ ADD c timestamptz DEFAULT now(), ALTER c SET DEFAULT NULL; END'
+			DO 'BEGIN ALTER TABLE @ ADD c timestamptz DEFAULT now(), ADD r float DEFAULT random(); END'
 			ALTER TABLE @ ADD c int DEFAULT zoneproof.this_shard(), ALTER c SET DEFAULT 0`, "@", table))...)
 		c.must("ALTER TABLE " + table + " ADD c int DEFAULT 1, ADD d timestamptz DEFAULT now(), ADD e text")
 	}
 	c.sameCopies("grown")
+	c.must("ALTER TABLE widened ADD f timestamptz DEFAULT now(), ADD r float DEFAULT random()")
 	// Shards may differ in a value that no row has.
 	c.must("DO 'BEGIN ALTER TABLE vacant ADD c timestamptz DEFAULT now(); END'")
 	c.must("INSERT INTO vacant VALUES (1); ALTER TABLE vacant ALTER c SET NOT NULL, ADD d int DEFAULT 1")

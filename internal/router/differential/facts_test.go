@@ -110,6 +110,8 @@ func testWordingOfCatalogs(t *testing.T, s servers) {
 		SELECT relname, sum(reltuples) FROM pg_class WHERE relname = 'worded' GROUP BY relname
 		SELECT sum(reltuples) FROM pg_class WHERE oid = 'worded'::regclass GROUP BY relnamespace
 		SELECT pg_catalog.pg_class.reltuples FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'worded'
+		SELECT to_jsonb(c) -> 'reltuples' FROM pg_class c WHERE relname = 'worded'
+		SELECT to_jsonb(s) -> 'reltuples' FROM (SELECT * FROM pg_class) s WHERE relname = 'worded'
 		SELECT contype, count(*) FROM pg_constraint WHERE conrelid = 'worded'::regclass GROUP BY 1
 		SELECT conname FROM pg_constraint c WHERE conrelid = 'worded'::regclass AND contype = 'p' GROUP BY c.oid
 		SELECT constraint_name FROM information_schema.table_constraints WHERE information_schema.table_constraints.table_name = 'worded'
@@ -138,7 +140,7 @@ func testSystemColumns(t *testing.T, s servers) {
 	}
 	w.must("INSERT INTO versions VALUES (1, 0); INSERT INTO stored SELECT n, 1 FROM generate_series(1, 30) n")
 	onOther := keys.Replace("BEGIN; SELECT FROM stored WHERE k = KB")
-	for _, read := range []string{"SELECT xmin FROM versions", "TABLE versioned"} {
+	for _, read := range []string{"SELECT xmin FROM versions", "TABLE versioned", "SELECT xmin(v) FROM versions v"} {
 		w.cluster.must(onOther)
 		version := w.cluster.must(read)[0][0]
 		assert.Len(t, w.cluster.must("UPDATE versions SET n = 1 WHERE xmin = '"+version+"' RETURNING 1"), 1, read)
@@ -158,6 +160,7 @@ func testSystemColumns(t *testing.T, s servers) {
 		SELECT tableoid::regclass::text, count(*) FROM stored GROUP BY tableoid
 		SELECT tableoid FROM stored WHERE k = KB
 		SELECT tableoid::regclass::oid FROM stored
+		SELECT (stored).tableoid FROM stored
 		SELECT count(*) FROM stored TABLESAMPLE system_rows (10)
 		SELECT * FROM stored TABLESAMPLE system_rows (10)`))...)
 }

@@ -41,12 +41,14 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		return
 	case *pg.A_Indirection:
 		for _, field := range node.GetIndirection() {
+			a.noteSystemField(field.GetString_().GetSval())
 			a.call(n, qualifiedName{name: field.GetString_().GetSval()}, nil)
 		}
 	case *pg.FuncCall:
 		if takesAddress(node) {
 			return
 		}
+		a.noteSystemField(nameOf(node.GetFuncname()).name)
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
 		a.noteTableTest(node)

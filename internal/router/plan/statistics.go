@@ -180,13 +180,21 @@ func (a *analysis) noteShardsColumns(v *pg.RangeVar) {
 	switch relation := v.GetRelname(); {
 	case relation == string(estimates) && !Mentions(a.statement.SQL, tableOID):
 		a.shardsColumns = append(a.shardsColumns, shardsColumn{name: "reltuples", label: "reltuples"}, shardsColumn{name: "relpages", label: "relpages"})
-	case relation == sequencesView && a.names.interleaves:
-		use := choose(a.inStatement(), &gatheredUse{at: int(v.GetLocation()), name: relation, source: Sequences, aliased: v.GetAlias() != nil}, nil)
-		for _, name := range []string{"last_value", "", cmp.Or(v.GetAlias().GetAliasname(), relation)} {
-			a.shardsColumns = append(a.shardsColumns, shardsColumn{name, "last_value", use})
+		if a.inStatement() && !needsRealTable(a.statement.SQL) {
+			a.noteWholeRows(v, estimates, "reltuples")
 		}
+	case relation == sequencesView && a.names.interleaves:
+		a.noteWholeRows(v, Sequences, "last_value")
 	}
 	a.listsSequences = a.listsSequences || v.GetRelname() == sequencesView
+}
+
+// noteWholeRows makes a column need a source, and likewise a star or a whole row, which have it too.
+func (a *analysis) noteWholeRows(v *pg.RangeVar, source Source, column string) {
+	use := choose(a.inStatement(), &gatheredUse{at: int(v.GetLocation()), name: v.GetRelname(), source: source, aliased: v.GetAlias() != nil}, nil)
+	for _, name := range []string{column, "", cmp.Or(v.GetAlias().GetAliasname(), v.GetRelname())} {
+		a.shardsColumns = append(a.shardsColumns, shardsColumn{name, column, use})
+	}
 }
 
 // readShardsColumn takes the name of any column that a query reads.

@@ -33,6 +33,13 @@ func (a *analysis) noteSystemColumn(n *namespace, name qualifiedName) {
 	}
 }
 
+// noteSystemField takes the f of (t).f or f(t), either of which may mean t.f.
+func (a *analysis) noteSystemField(name string) {
+	if systemColumns[name] {
+		a.noteSystemColumn(nil, qualifiedName{name: name})
+	}
+}
+
 // keepToOneShard rules out a merge too.
 func (a *analysis) keepToOneShard() { a.oneShard, a.plan.addressesRows = true, true }
 

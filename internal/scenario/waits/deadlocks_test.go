@@ -62,7 +62,7 @@ func testVacuumFullAndDDL(s stage) {
 	migration, maintenance, awaitBlocked := s.patient(), s.connect(), s.blockedOn(0)
 	migration.must("BEGIN; ALTER TABLE t ADD note text")
 	vacuumed := maintenance.start("VACUUM FULL pg_proc")
-	awaitBlocked(1)
+	awaitBlocked(1, vacuumed) // it waits only so long
 	assert.Equal(s, "ok", <-migration.start("COMMIT"))
 	assert.Contains(s, []string{"ok", "40001"}, <-vacuumed)
 	assert.Equal(s, "ok", <-s.owner.start("UPDATE t SET note = 'x'"))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,9 +107,9 @@ func (c client) start(sql string) <-chan string {
 	return outcome
 }
 
-// blockedOn gives a function that returns once so many backends of a shard wait for a lock. It looks beneath the
-// node, on a connection that is ready before anything is blocked.
-func (s stage) blockedOn(shard int) (awaitBlocked func(count int)) {
+// blockedOn gives a function that returns once so many backends of a shard wait for a lock, or one of some
+// statements has ended. It looks beneath the node, on a connection that is ready before anything is blocked.
+func (s stage) blockedOn(shard int) (awaitBlocked func(count int, unless ...<-chan string)) {
 	conn := s.beneath(s.cluster.Primary(shard)).conn
 	const sql = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype <> 'advisory'" // a paused statement waits for one of those
 	_, err := conn.Prepare(s.Context(), "waits", sql, nil)
@@ -119,9 +120,10 @@ func (s stage) blockedOn(shard int) (awaitBlocked func(count int)) {
 		return string(result.Rows[0][0])
 	}
 	read()
-	return func(count int) {
+	return func(count int, unless ...<-chan string) {
 		s.Helper()
-		for began := time.Now(); read() != fmt.Sprint(count); time.Sleep(10 * time.Millisecond) {
+		ended := func(outcome <-chan string) bool { return len(outcome) > 0 }
+		for began := time.Now(); read() != fmt.Sprint(count) && !slices.ContainsFunc(unless, ended); time.Sleep(10 * time.Millisecond) {
 			require.Less(s, time.Since(began), patience, "shard %d never had %d waits for locks", shard, count)
 		}
 	}

@@ -55,16 +55,18 @@ STABLE RETURN expression::text LIKE '%{SQLVALUEFUNCTION %' OR EXISTS (
     WHERE provolatile <> 'i');
 
 -- ADD COLUMN evaluates a default that is not volatile once, and keeps it as the
--- value of the rows that exist.
+-- value of the rows that exist. If it rewrites the table, it stores the value in each of them instead.
 CREATE OR REPLACE VIEW zoneproof.default_violations (message, hint) AS
 SELECT format('each shard would compute its own default for the existing rows of %s', t.name),
     format('Add column %I with a constant default, then use ALTER COLUMN SET DEFAULT.', a.attname)
 FROM zoneproof.changed_tables t
-JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum > t.columns AND a.atthasmissing
+JOIN pg_attribute a ON a.attrelid = t.relid AND a.attnum > t.columns
 JOIN pg_type y ON y.oid = a.atttypid
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
 WHERE (t.key IS NOT NULL OR t.copied) AND zoneproof.shard_count() > 1
-    AND zoneproof.is_mutable(coalesce(d.adbin, y.typdefaultbin)) AND pg_relation_size(a.attrelid) > 0;
+    AND CASE WHEN a.atthasmissing THEN zoneproof.is_mutable(coalesce(d.adbin, y.typdefaultbin))
+        WHEN t.relid IN (SELECT relid FROM zoneproof.rewritten) THEN zoneproof.tree_reads_clock(coalesce(d.adbin, y.typdefaultbin)) END
+    AND pg_relation_size(a.attrelid) > 0;
 
 -- Whatever gave a new column its value for those rows, the router compares that on all shards.
 CREATE OR REPLACE FUNCTION zoneproof.note_added_columns() RETURNS void
