@@ -9,4 +9,6 @@ A part kept its name on the node when its transaction stopped searching, and the
 
 **Tests.** `TestWaitsEnd` in `internal/scenario/waits`: `a default key and a migration`, `a session's lock and a row` and `a part that was left`. Names are random, so without the fix the last fails in four runs of five. `TestASearchCoversEveryStreamThatMayHaveAName` in `internal/router/txn` checks its cause.
 
+**Wrong at first.** It also broke the cycle between a migration's concurrent index and a second migrator that awaits its advisory lock, which ends by itself. A session that waits only for itself now gives way after 5 s.
+
 **Cost.** One PostgreSQL lets the insert and the migration both finish. Here one gets 40P01.

@@ -136,7 +136,7 @@ func (x *indexing) build(sql string) error {
 	case states[0].valid:
 		return nil
 	}
-	return x.run([]int{0}, "SELECT zoneproof.finish_index("+pgsql.Literal(states[0].name)+")", new(pgmsg.Answers))
+	return x.run([]int{0}, "SELECT zoneproof.finish_index_concurrently("+pgsql.Literal(states[0].name)+")", new(pgmsg.Answers))
 }
 
 // isIndexsFault is true of the errors that would only come again if the build were resumed.

@@ -17,6 +17,10 @@ import (
 // and follows those that block it from shard to shard. Of a cycle's members, only the
 // one with the highest name gives way, so routers need not agree on anything.
 
+// selfPatience is how long a session may wait for itself. Such a cycle often passes through another
+// that awaits its advisory lock, and lets go every 2 s so that a concurrent index can be built.
+const selfPatience = 5 * time.Second
+
 // blockedOn is one wait of a cycle.
 type blockedOn struct {
 	shard       int
@@ -44,9 +48,13 @@ func (f *Fleet) AwaitDeadlock(ctx context.Context, parts []*Stream, interval tim
 			announce(ctx, parts, name, interval)
 		}
 	}()
-	for {
+	for began := time.Now(); ; {
+		cycle := f.findCycle(ctx, parts, name, interval)
+		if cycle == nil {
+			began = time.Now()
+		}
 		// Shards answer at different times. Waits that are seen twice held together in between.
-		if cycle := f.findCycle(ctx, parts, name, interval); cycle != nil && slices.Equal(cycle, f.findCycle(ctx, parts, name, interval)) {
+		if (len(cycle) > 1 || time.Since(began) > selfPatience) && cycle != nil && slices.Equal(cycle, f.findCycle(ctx, parts, name, interval)) {
 			return true
 		}
 		if !chans.Sleep(ctx, interval) {
