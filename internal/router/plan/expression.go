@@ -41,14 +41,12 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		return
 	case *pg.A_Indirection:
 		for _, field := range node.GetIndirection() {
-			a.noteSystemField(field.GetString_().GetSval())
 			a.call(n, qualifiedName{name: field.GetString_().GetSval()}, nil)
 		}
 	case *pg.FuncCall:
 		if takesAddress(node) {
 			return
 		}
-		a.noteSystemField(nameOf(node.GetFuncname()).name)
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
 		a.noteTableTest(node)
@@ -87,7 +85,8 @@ func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 		return
 	}
 	a.plan.UserTypes = true // it may be a whole row
-	if name.schema != "" {  // t.f means f(t) if t has no such column
+	// t.f means f(t) if t has no such column
+	if name.schema != "" && !systemColumns[name.name] {
 		a.call(n, qualifiedName{name: name.name}, nil)
 	}
 }
@@ -95,6 +94,7 @@ func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 // call notes what a function does. The node is nil for the notation x.f.
 func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	builtin := name.builtin()
+	a.noteSystemField(name.name)
 	aggregate, volatile := a.runFunctions(n, name, node.GetArgs())
 	if node.GetOver() == nil && (aggregate || aggregateFunctions[builtin] || node.GetAggStar() || node.GetAggDistinct()) {
 		a.aggregate(n, node)
