@@ -78,7 +78,7 @@ func (s *Server) abortIdlers() error {
 			blocking[pid] = true
 		}
 	}
-	waiting := s.door.Waiting()
+	waiting := s.door.ShortOfBackends()
 	for st, idle := range overdue {
 		st.mu.Lock()
 		if waiting > 0 && (idle.reading || idle.stalled) && st.idle == idle {

@@ -186,6 +186,17 @@ func (d *Door) Waiting() int {
 	return d.core.queued
 }
 
+// ShortOfBackends is Waiting, if one more backend could help. While over half of
+// them are free, streams wait only for their turn at a key or a core.
+func (d *Door) ShortOfBackends() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if 2*d.core.held < d.core.limits.Backends {
+		return 0
+	}
+	return d.core.queued
+}
+
 // Admitted counts the places that are taken.
 func (d *Door) Admitted() int {
 	d.mu.Lock()

@@ -33,3 +33,19 @@ func TestALockTimeoutCountsTheQueue(t *testing.T) {
 		}
 	})
 }
+
+// A reader that pauses must give up its backend only to a stream that has no other way to get one.
+func TestAQueueForAKeyIsNoShortageOfBackends(t *testing.T) {
+	for backends, short := range map[int]bool{flowWidth: true, 10 * flowWidth: false} {
+		synctest.Test(t, func(t *testing.T) {
+			d, interrupt := New(Limits{Backends: backends}, noPause), make(chan struct{})
+			defer close(interrupt)
+			for range 2 * flowWidth {
+				go func() { _, _ = d.Enter(Ticket{Kind: KeyWrite, Patience: time.Minute, Supply: endless{}}, interrupt) }()
+			}
+			time.Sleep(time.Second)
+			assert.Positive(t, d.Waiting())
+			assert.Equal(t, short, d.ShortOfBackends() > 0, backends)
+		})
+	}
+}
