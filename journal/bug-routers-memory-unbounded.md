@@ -10,11 +10,11 @@ for a many-row `pg_advisory_lock`, and for a queue's poll of wide rows. Many sav
 | What is gathered | Now |
 |---|---|
 | Statistics written into a text | Charged to the merges' budget as the text grows, and 54000 past 64 MiB |
-| Rows of the router's own queries in a client's transaction | Charged to the same budget |
+| Rows of the router's own queries in a client's transaction | Only the columns that it needs are kept, and they are charged to the same budget |
 | Notices of those queries | Passed on at once, or dropped past the first 1 MiB where they can't be |
 | Output of a statement with a session's advisory locks | 54000 past 1 MiB. It must be held until the locks are confirmed |
 | Copies of the settings in savepoints | 54000 past 262,144 settings |
 
-**Tests.** `TestPastALimitComesARefusal` and `TestAnswersKeepEveryRowButOnlyTheFirstNotices`.
+**Tests.** `TestPastALimitComesARefusal`, `TestAPollOfWideRowsHoldsOnlyTheirAddresses` and `TestAnswersKeepEveryRowButOnlyTheFirstNotices`.
 
 **Cost.** The three new limits. A client misses the later notices of a function that computes a key.

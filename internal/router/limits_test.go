@@ -146,7 +146,7 @@ func flood(b *testing.B, clients int, press func(*pgconn.PgConn) error) {
 	b.ReportMetric(peakMiB(b, pids[1]), "node-MiB")
 }
 
-func peakMiB(b *testing.B, pid int) float64 {
+func peakMiB(b testing.TB, pid int) float64 {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 	require.NoError(b, err)
 	kiB, err := strconv.ParseFloat(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindStringSubmatch(string(status))[1], 64)

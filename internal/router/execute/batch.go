@@ -76,10 +76,10 @@ func (b *batching) table(name string) (table plan.BatchTable, err error) {
 // columns runs a query in the client's transaction, and returns its last columns.
 func (b *batching) columns(count int, st *statement, further ...[]byte) ([][][]byte, error) {
 	st.types = b.types
-	rows, err := b.s.rowsNested(st, b.bindValues(further, pgtype.TextFormatCode, nil))
+	rows, err := b.s.rowsNested(st, b.bindValues(further, pgtype.TextFormatCode, nil), count)
 	columns := make([][][]byte, count)
 	for _, row := range rows {
-		for i, value := range row[len(row)-count:] {
+		for i, value := range row {
 			columns[i] = append(columns[i], value)
 		}
 	}

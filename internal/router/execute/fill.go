@@ -3,6 +3,7 @@ package execute
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -142,22 +143,8 @@ func (s *Session) askValues(form *merge.Filled, m *merging) ([][]byte, error) {
 
 // askNested returns the values of a query that runs in the client's transaction.
 func (s *Session) askNested(st *statement, values []byte) ([][]byte, error) {
-	rows, err := s.rowsNested(st, values)
+	rows, err := s.rowsNested(st, values, math.MaxInt)
 	return slices.Concat(rows...), err
-}
-
-func (s *Session) rowsNested(st *statement, values []byte) ([][][]byte, error) {
-	defer func(block bool) { s.Tx.Block = block }(s.Tx.Block)
-	s.Tx.Block = true // the transaction goes on after it
-	var rows pgmsg.Answers
-	err := s.runNested(st, values, func(client *pgmsg.Output, m pgmsg.Message) error {
-		if m.Kind() == pgmsg.Notice {
-			client.Pass(m)
-		}
-		rows = append(rows, slices.Clone(m))
-		return nil
-	})
-	return rows.Rows(), err
 }
 
 // askApart keeps nextval, which no rollback undoes, out of the transaction. That

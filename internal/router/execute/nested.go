@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 
 	"zoneproof/internal/router/pgmsg"
@@ -33,6 +35,31 @@ func (s *Session) runNested(st *statement, values []byte, take func(client *pgms
 		return refused
 	}
 	return err
+}
+
+// rowsNested is runNested for a query whose rows the router needs. It keeps only so many of their last columns.
+func (s *Session) rowsNested(st *statement, values []byte, last int) (rows [][][]byte, err error) {
+	const sliceBytes = 24
+	defer func(block bool) { s.Tx.Block = block }(s.Tx.Block)
+	s.Tx.Block = true // the transaction goes on after it
+	var held holding
+	defer held.free()
+	size := 0
+	err = s.runNested(st, values, func(client *pgmsg.Output, m pgmsg.Message) error {
+		switch m.Kind() {
+		case pgmsg.Notice:
+			client.Pass(m)
+		case pgmsg.DataRow:
+			row := (&pgmsg.Fields{Rest: m.Body()}).Values(nil)
+			row = slices.Clone(row[max(len(row)-last, 0):])
+			for i := range row {
+				row[i], size = bytes.Clone(row[i]), size+sliceBytes+len(row[i])
+			}
+			rows, size = append(rows, row), size+sliceBytes
+		}
+		return held.raise(&s.heldBytes, size)
+	})
+	return rows, err
 }
 
 func (s *Session) runPortal(name string, st *statement, values []byte) error {
