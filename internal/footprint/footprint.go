@@ -79,6 +79,12 @@ func (f *Footprint) Overlaps(other *Footprint) bool {
 	return slices.ContainsFunc(f.marks(), func(mark uint32) bool { return slices.Contains(theirs, mark) })
 }
 
+// Meets reports whether two footprints may share both a key and a table.
+func (f *Footprint) Meets(other *Footprint) bool {
+	tables := Affected{Catalog: other.Tables.Catalog, Marks: beforeZero(other.Tables.Marks[:])}
+	return f.Overlaps(other) && (other.Tables.Any() || tables.Includes(&f.Tables))
+}
+
 func (f *Footprint) marks() []uint32 { return beforeZero(f.Keys[:]) }
 
 func beforeZero(marks []uint32) []uint32 {

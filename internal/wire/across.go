@@ -57,12 +57,18 @@ type Cut struct {
 	Hold time.Duration
 	// Stamp, in that next request, is the highest that any of the shards gave.
 	Stamp Stamp
+	// Hush, in a request that takes a snapshot, keeps the primary from telling anyone of a commit that
+	// the snapshot lacks. That lasts until EndHush, but keeps nobody waiting past this time.
+	Hush time.Duration
 	// Pause says that the request's statement calls zoneproof.pause once it has its snapshot.
 	// The node then sends a Reply that says Paused, and the statement waits for a Resume.
 	Pause bool
 	// Quiet says that only an error is wanted. Any other reply has no Data, and so needs no gate.
 	Quiet bool
 }
+
+// EndHush ends that of a stream, whose request may be paused.
+type EndHush struct{ Stream StreamID }
 
 // Standing is a primary's answer to a Cut or a Prepare.
 type Standing struct {
@@ -80,6 +86,8 @@ type Commits struct {
 	Epoch wal.Epoch
 	// Unstamped are those of All that came with no Stamp, such as the ones of lost routers.
 	All, Unstamped uint64
+	// Changes moves with every commit, across shards or not.
+	Changes uint64
 }
 
 // Resume ends a stream's pause.
@@ -93,7 +101,9 @@ func (cut *Cut) code(c *coder) {
 	number(c, &cut.Hold)
 	number(c, &cut.Stamp)
 	c.flag(&cut.Pause)
-	c.flag(&cut.Quiet)
+	if c.flag(&cut.Quiet); c.version >= 3 {
+		number(c, &cut.Hush)
+	}
 }
 
 func (s *Standing) code(c *coder) {
@@ -102,7 +112,9 @@ func (s *Standing) code(c *coder) {
 	number(c, &s.Commits.All)
 	number(c, &s.Commits.Unstamped)
 	c.flag(&s.Broken)
-	c.flag(&s.Paused)
+	if c.flag(&s.Paused); c.version >= 3 {
+		number(c, &s.Commits.Changes)
+	}
 }
 
 // optional reports whether a value follows, and makes room for one that is read.

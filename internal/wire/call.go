@@ -34,6 +34,7 @@ type Call struct {
 	Waiting      *Waiting      `cbor:",omitempty"`
 	Client       *Client       `cbor:",omitempty"`
 	Aside        *Aside        `cbor:",omitempty"` // its answer has not passed the gate
+	EndHush      *EndHush      `cbor:",omitempty"` // its answer has not passed the gate
 	Blocks       *GetBlocks    `cbor:",omitempty"` // its answer has not passed the gate
 }
 
@@ -54,6 +55,8 @@ type Answer struct {
 	Watched *Watched `cbor:",omitempty"`
 	Stamp   Stamp    `cbor:",omitempty"` // proposed for a part that is back
 	Blocks  []Block  `cbor:",omitempty"`
+	// Intact says that the hush which EndHush ended had not been broken.
+	Intact bool `cbor:",omitempty"`
 	// Ended says that Decide found the deciding shard's own part no longer prepared.
 	Ended bool `cbor:",omitempty"`
 

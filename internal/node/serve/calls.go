@@ -41,11 +41,18 @@ func (p *peer) onCall(life lifetimes, call *wire.Call) {
 			p.noteClient(call.Client)
 		case call.Aside != nil:
 			answer = p.place(call.Aside)
+		case call.EndHush != nil:
+			answer = p.endHush(call.EndHush)
 		default:
 			answer = p.server.answer(life, call)
 		}
 		answer.ID = call.ID
-		p.conn.Send(wire.KindAnswer, answer)
+		send := func() { p.conn.Send(wire.KindAnswer, answer) }
+		if now, _ := p.server.config.Seat.Current(); call.Finish != nil || call.Resolve != nil { // which tell of a commit
+			p.server.unhushed(now, send)
+		} else {
+			send()
+		}
 	})
 }
 
@@ -173,6 +180,8 @@ func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decisio
 		return 0, err
 	}
 	version, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
+		changes, _ := wire.FootprintOf(decision.GID)
+		defer order.Hushes.Write(changes)()
 		if err := schema.Finish(ctx, conn, decision); err != nil {
 			return 0, err
 		}

@@ -22,6 +22,7 @@ type judge struct {
 	code     inert.Code
 	indexing schema.Indexing
 	drawing  inert.Drawing
+	linked   map[uint32]bool
 	catalog  uint64
 }
 
@@ -53,9 +54,13 @@ func (s *Server) loadJudge(d *duty.Duty) error {
 		if err != nil {
 			return struct{}{}, err
 		}
+		linked, err := schema.LinkedTables(ctx, conn)
+		if err != nil {
+			return struct{}{}, err
+		}
 		after, err := schema.ReadVersion(ctx, conn)
 		if err == nil && after == durable {
-			s.judge.Store(&judge{loaded, code, indexing, drawing, durable})
+			s.judge.Store(&judge{loaded, code, indexing, drawing, linked, durable})
 		}
 		return struct{}{}, err
 	})

@@ -39,16 +39,29 @@ func (st *stream) release(p *parcel) {
 		p.Durable = st.duty.Primary.Durable()
 		st.send(p, true)
 	default:
-		began := st.server.meters.gate.Begin()
-		st.duty.Primary.Pass(func(durable wal.LSN, err error) {
+		st.passGate(p)
+	}
+}
+
+// passGate also waits for hushes. Two kinds of reply don't, since the statements that
+// have those could be waiting for them: a Prepare's, and those of a statement's own cut.
+func (st *stream) passGate(p *parcel) {
+	d, began, prompt := st.duty, st.server.meters.gate.Begin(), st.prepares || st.hush.Load() != nil
+	d.Primary.Pass(func(durable wal.LSN, err error) {
+		send := func() {
 			st.server.meters.gate.End(began)
 			p.Durable = durable
 			st.mu.Lock()
 			defer st.mu.Unlock()
 			st.atGate--
 			st.sendLocked(p, err == nil)
-		})
-	}
+		}
+		if prompt {
+			send()
+		} else {
+			st.server.unhushed(d, send)
+		}
+	})
 }
 
 // releaseFromReplica waits only for a block's answer, which the next right can vouch for if this one ends.

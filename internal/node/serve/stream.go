@@ -3,6 +3,7 @@ package serve
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -52,6 +53,10 @@ type stream struct {
 	// exposed is set while a request that names several keys runs, and used has the keys of all so far.
 	exposed *commits.Run
 	used    footprint.Footprint
+	// hush is set from a snapshot for a cut until the router ends it. Any goroutine may take it.
+	hush atomic.Pointer[commits.Hush]
+	// prepares says that the request at hand does.
+	prepares bool
 	// locksSession says that it holds a session's advisory locks.
 	locksSession bool
 
@@ -102,6 +107,7 @@ func (st *stream) run(request *wire.Request) {
 		j.awaitCommits()
 	}
 	st.releaseHold()
+	st.hush.Swap(nil).End()
 	st.outlastCommits()
 	st.returnBackend()
 	j.noteEnd()

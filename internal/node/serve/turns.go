@@ -17,7 +17,7 @@ func (st *stream) runInTurn(j *job) {
 	case !j.first:
 		st.place.Run(0, nil)
 	}
-	if j.runTimed(); j.first && st.place != nil && j.timedOut() {
+	if j.hushed(j.runTimed); j.first && st.place != nil && j.timedOut() {
 		st.place.TimedOut()
 	}
 }

@@ -2,9 +2,11 @@ package txn
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/footprint"
@@ -16,6 +18,9 @@ import (
 // Commit across shards is in all of them or in none (rule 20). Any snapshots are one
 // if no such commit has begun on those primaries since before the statement was sent.
 // Otherwise the primaries hold commits back while they take the snapshots again.
+//
+// Nor may one snapshot have a commit that followed from one which another lacks. None can if there has
+// been no commit of any kind. Otherwise each primary keeps a hush until all have their snapshots.
 
 const (
 	// A shard that doesn't answer holds up commits on the others, so the first hold is short.
@@ -34,8 +39,8 @@ var (
 type commitCounts struct {
 	mu     sync.Mutex
 	counts map[int]wire.Commits
-	// raced is when a statement last met such a commit.
-	raced time.Time
+	// raced is when a statement last met such a commit, and changed when one last met any.
+	raced, changed time.Time
 	// ticks counts the changes of counts, and moved has the tick of each shard's last.
 	ticks uint64
 	moved map[int]uint64
@@ -64,8 +69,8 @@ func (c *commitCounts) of(shards []int) map[int]wire.Commits {
 	return known
 }
 
-// compare records the counts that some requests got. Calm says that all are the ones
-// known before, and ordered that every commit since then had a stamp.
+// compare records the counts that some requests got. Calm says that there has been no commit across
+// shards since the ones known before, and ordered that every such commit had a stamp.
 func (c *commitCounts) compare(known map[int]wire.Commits, round []*exchange) (calm, ordered bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -78,17 +83,44 @@ func (c *commitCounts) compare(known map[int]wire.Commits, round []*exchange) (c
 			continue
 		}
 		before, now := known[x.part.shard], x.standing.Commits
-		calm = calm && now == before
+		calm = calm && now.Epoch == before.Epoch && now.All == before.All && now.Unstamped == before.Unstamped
 		ordered = ordered && now.Epoch == before.Epoch && now.Unstamped == before.Unstamped
 		if c.counts[x.part.shard] != now {
 			c.ticks++
 			c.moved[x.part.shard] = c.ticks
 		}
 		if c.counts[x.part.shard] = now; now.Epoch == before.Epoch && now != before {
-			c.raced = time.Now()
+			if c.changed = time.Now(); now.All != before.All {
+				c.raced = c.changed
+			}
 		}
 	}
 	return calm, ordered
+}
+
+// still reports whether some requests went to one shard, or to shards with no commit at all since the counts known before.
+func still(known map[int]wire.Commits, round []*exchange) bool {
+	return !slices.ContainsFunc(round, func(x *exchange) bool { return x.part.shard != round[0].part.shard }) ||
+		!slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Commits != known[x.part.shard] })
+}
+
+// endHushes follows the last snapshot of a round, and reports whether all its hushes lasted until then.
+func (co *Coordinator) endHushes(round []*exchange) bool {
+	var broken atomic.Bool
+	var ending sync.WaitGroup
+	ctx, cancel := context.WithTimeout(co.Interrupt.Ctx, 2*maxHold) // later requests find out what became of a silent shard
+	defer cancel()
+	for _, x := range round {
+		if x.request.Cut.Hush > 0 && x.standing != nil {
+			ending.Go(func() {
+				if x.part.stream == nil || !x.part.stream.EndHush(ctx) {
+					broken.Store(true)
+				}
+			})
+		}
+	}
+	ending.Wait()
+	return !broken.Load()
 }
 
 // trial is the first attempt of a statement that runs to its end at once, in the
@@ -116,7 +148,7 @@ func (co *Coordinator) Trial(shards []int, run func() error) (passed bool, err e
 // newTrial returns nil if one would likely fail.
 func (co *Coordinator) newTrial(shards []int) *trial {
 	co.commits.mu.Lock()
-	racing := time.Since(co.commits.raced) < raceMemory
+	racing := time.Since(co.commits.raced) < raceMemory || len(shards) > 1 && time.Since(co.commits.changed) < raceMemory
 	co.commits.mu.Unlock()
 	if racing {
 		return nil
@@ -133,7 +165,7 @@ func (t *trial) add(x *exchange) {
 
 func (t *trial) passed() bool {
 	calm, _ := t.counts.compare(t.known, t.round)
-	return calm
+	return calm && still(t.known, t.round)
 }
 
 // Cut has shards take their snapshots, with requests that it may make several times. Each
@@ -171,20 +203,18 @@ func (c *cutting) take() (round []*exchange, err error) {
 		} else if cut.Stamp, err = c.hold(round, patience); err != nil {
 			return nil, err
 		}
+		if len(c.shards) > 1 {
+			cut.Hush = patience
+		}
 		if round, err = c.snapshots(cut); err != nil {
 			return nil, err
 		}
+		hushed := co.endHushes(round) || still(known, round)
 		var calm bool
 		calm, ordered = co.commits.compare(known, round)
-		broken := anyBroken(round)
-		if calm || cut.Stamp != 0 && ordered && !broken {
-			if err := co.confirmLookups(round); err != nil {
-				if unskipped := skipPaused(round); unskipped != nil {
-					co.lookups.grew, err = false, unskipped
-				}
-				return nil, err
-			}
-			return round, nil
+		broken := anyBroken(round) || !hushed
+		if hushed && calm || cut.Stamp != 0 && ordered && !broken {
+			return round, c.confirm(round)
 		}
 		if err := skipPaused(round); err != nil {
 			return nil, err
@@ -196,6 +226,18 @@ func (c *cutting) take() (round []*exchange, err error) {
 			return nil, errNoCut
 		}
 	}
+}
+
+// confirm follows a round that was a cut.
+func (c *cutting) confirm(round []*exchange) error {
+	err := c.co.confirmLookups(round)
+	if err == nil {
+		return nil
+	}
+	if unskipped := skipPaused(round); unskipped != nil {
+		c.co.lookups.grew, err = false, unskipped
+	}
+	return err
 }
 
 func anyBroken(round []*exchange) bool {

@@ -28,15 +28,18 @@ func (co *Coordinator) runHeld(f Fan, rows *footprint.Footprint) error {
 			return err
 		}
 	}
-	cut := new(wire.Cut)
+	cut := &wire.Cut{Hush: maxHold}
 	if cut.Stamp, err = c.hold(round, maxHold); err != nil {
 		return err
 	}
 	round = nil
-	if err := co.run(f, func(x *exchange) { x.request.Cut, x.request.Footprint, round = cut, *rows, append(round, x) }); err != nil {
+	if err := co.run(f, func(x *exchange) {
+		x.request.Cut, x.request.Footprint, x.last, round = cut, *rows, false, append(round, x)
+	}); err != nil {
 		return err
 	}
-	if calm, ordered := co.commits.compare(known, round); !calm && (!ordered || anyBroken(round)) {
+	hushed := co.endHushes(round) || still(known, round)
+	if calm, ordered := co.commits.compare(known, round); !hushed || !calm && (!ordered || anyBroken(round)) {
 		return errNoCut
 	}
 	return nil

@@ -53,6 +53,21 @@ func TestAStatementSeesOneState(t *testing.T) {
 		require.ErrorContains(s.t, err, refused)
 	})
 
+	s.scene("a commit that followed from another", func(s *stage) {
+		s.table("orders", "venues")
+		const both = " orders o LEFT JOIN venues USING (k) WHERE o.k IN (K0, K1)"
+		order, payment := "UPDATE orders SET v = v + 1 WHERE k = K0", "UPDATE orders SET v = v + 1 WHERE k = K1"
+		for _, sql := range []string{
+			"SELECT o.v FROM" + both, "SELECT o.v FROM" + both + " ORDER BY o.k", "SELECT min(o.v), max(o.v) FROM" + both,
+			"INSERT INTO copied SELECT o.k, o.v FROM" + both + " RETURNING v",
+		} {
+			s.must(sql, "DELETE FROM copied")
+			seen := strings.Fields(s.across("venues", sql, order, payment))
+			require.Len(s.t, seen, 2, sql)
+			require.Equal(s.t, seen[0], seen[1], sql)
+		}
+	})
+
 	s.scene("the steps of a query on replicas", func(s *stage) {
 		for _, begin := range []string{"", "BEGIN READ ONLY"} {
 			s.sumAcrossCommit(begin, [2]string{"wallets", "tills"})

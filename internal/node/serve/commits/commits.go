@@ -20,6 +20,7 @@ import (
 type Order struct {
 	// pending is len(parts), so that a request takes no lock while there are none.
 	pending atomic.Int64
+	Hushes  Hushes
 
 	mu sync.Mutex
 	// clock is the highest stamp that the primary has given or heard.
@@ -237,7 +238,9 @@ func (o *Order) Narrow(gid string, affects footprint.Affected) {
 func (o *Order) Commits() wire.Commits {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.commits
+	counts := o.commits
+	counts.Changes = o.Hushes.Changes()
+	return counts
 }
 
 // Parts lists the prepared parts.

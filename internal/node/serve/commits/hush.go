@@ -1,0 +1,128 @@
+package commits
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"zoneproof/internal/footprint"
+)
+
+// Hushes keeps a primary from telling anyone of a commit that a statement's snapshot lacks, until
+// the statement's other shards have theirs (rule 20). So nothing that they show can have followed from it.
+type Hushes struct {
+	mu sync.Mutex
+	// changes rises whenever a snapshot may differ from the one before.
+	changes uint64
+	writes  map[*footprint.Footprint]struct{}
+	// open and waiting are in the order of begun.
+	begun   uint64
+	open    []*Hush
+	waiting []answer
+}
+
+// Hush is one statement's.
+type Hush struct {
+	of       *Hushes
+	reads    footprint.Footprint
+	serial   uint64
+	deadline time.Time
+	// missed says that a commit which it might read has been under way since it began.
+	missed bool
+	timer  *time.Timer
+}
+
+// answer waits for the hushes that began before it was ready.
+type answer struct {
+	after uint64
+	send  func()
+}
+
+// Begin must come before the statement's snapshot. An answer that still waits when the patience is over breaks the hush.
+func (s *Hushes) Begin(reads *footprint.Footprint, patience time.Duration) *Hush {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.begun++
+	h := &Hush{of: s, reads: *reads, serial: s.begun, deadline: time.Now().Add(patience)}
+	for write := range s.writes {
+		h.missed = h.missed || h.reads.Meets(write)
+	}
+	h.timer = time.AfterFunc(patience, func() { s.update(func() {}) })
+	s.open = append(s.open, h)
+	return h
+}
+
+// End reports whether the hush had lasted until now. It does nothing to nil.
+func (h *Hush) End() (intact bool) {
+	if h != nil {
+		h.timer.Stop()
+		h.of.update(func() {
+			intact = slices.Contains(h.of.open, h)
+			h.of.remove(h)
+		})
+	}
+	return intact
+}
+
+func (s *Hushes) remove(h *Hush) {
+	s.open = slices.DeleteFunc(s.open, func(other *Hush) bool { return other == h })
+}
+
+// Write must come before PostgreSQL is sent what may commit changes, and done after it has answered.
+func (s *Hushes) Write(changes footprint.Footprint) (done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writes == nil {
+		s.writes = map[*footprint.Footprint]struct{}{}
+	}
+	s.writes[&changes] = struct{}{}
+	for _, h := range s.open {
+		h.missed = h.missed || h.reads.Meets(&changes)
+	}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.writes, &changes)
+		s.changes++
+	}
+}
+
+// Changes gives the same count twice only if no write was under way at any time from the first call to the second.
+func (s *Hushes) Changes() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.writes) > 0 {
+		s.changes++
+	}
+	return s.changes
+}
+
+// Answer calls send, which must not block, once no hush stands in its way. Answers keep their order.
+func (s *Hushes) Answer(send func()) {
+	s.update(func() { s.waiting = append(s.waiting, answer{s.begun, send}) })
+}
+
+func (s *Hushes) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	sent := 0
+	for ; sent < len(s.waiting) && !s.holds(s.waiting[sent]); sent++ {
+		s.waiting[sent].send()
+	}
+	s.waiting = slices.Delete(s.waiting, 0, sent)
+}
+
+// holds breaks the hushes that are out of time, and reports whether another keeps an answer back.
+func (s *Hushes) holds(a answer) bool {
+	for {
+		switch i := slices.IndexFunc(s.open, func(h *Hush) bool { return h.missed && h.serial <= a.after }); {
+		case i < 0:
+			return false
+		case time.Now().Before(s.open[i].deadline):
+			return true
+		default:
+			s.remove(s.open[i])
+		}
+	}
+}

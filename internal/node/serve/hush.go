@@ -1,0 +1,50 @@
+package serve
+
+import (
+	"slices"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/wire"
+)
+
+// hushed runs a job, which may begin a hush, or commit what other statements' hushes must hide (rule 20).
+func (j *job) hushed(run func()) {
+	j.hush.Swap(nil).End()
+	j.used.Add(&j.Footprint)
+	j.prepares = j.End == wire.Prepare
+	if j.order != nil && j.Cut != nil && j.Cut.Hush > 0 {
+		j.hush.Store(j.order.Hushes.Begin(&j.Footprint, j.Cut.Hush))
+	}
+	if j.order != nil && j.End == wire.Commit && (j.wrote || len(j.Steps) > 0 && j.mayWrite()) {
+		defer j.order.Hushes.Write(j.server.reachOf(j.used))()
+	}
+	run()
+}
+
+// reachOf returns the rows that a transaction may have changed, given those that it has named.
+func (s *Server) reachOf(used footprint.Footprint) footprint.Footprint {
+	if used.Empty() { // as from a router of 0.1.0
+		return footprint.Everything
+	}
+	judge := s.judge.Load()
+	if judge == nil || judge.catalog != used.Tables.Catalog || slices.ContainsFunc(used.Tables.Marks[:], func(mark uint32) bool { return judge.linked[mark] }) {
+		used.Tables = footprint.Tables{}
+	}
+	return used
+}
+
+// unhushed calls send once a primary may tell what it has just learnt from PostgreSQL.
+func (s *Server) unhushed(d *duty.Duty, send func()) {
+	if order := s.orders.loaded(d); order != nil {
+		order.Hushes.Answer(send)
+	} else {
+		send()
+	}
+}
+
+// endHush answers the call of that name.
+func (p *peer) endHush(call *wire.EndHush) wire.Answer {
+	st := p.stream(call.Stream)
+	return wire.Answer{Intact: st != nil && st.hush.Swap(nil).End()}
+}
