@@ -10,6 +10,7 @@ linters:
     - errname
     - errorlint
     - exptostd
+    - forbidigo
     - funlen
     - gocheckcompilerdirectives
     - gocognit
@@ -34,6 +35,12 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: \.Deparse(FromProtobuf)?$
+          pkg: pg_query_go
+          msg: It drops brackets and can overflow the stack. Use plan.Deparse.
     funlen:
       lines: 70
       statements: 50

@@ -60,10 +60,11 @@ func testBatchesUnderPolicies(t *testing.T, s servers) {
 
 func testBatchesLocks(t *testing.T, s servers) {
 	w := s.twins(t, "public")
-	w.create("CREATE TABLE kept (k int PRIMARY KEY, area box DEFAULT '(0,0),(1,1)', nick text COLLATE \"und-x-icu\" DEFAULT 'a')", "kept")
+	w.create("CREATE DOMAIN cents AS int; CREATE TABLE kept (k int PRIMARY KEY, cents cents, area box DEFAULT '(0,0),(1,1)', nick text COLLATE \"und-x-icu\" DEFAULT 'a')", "kept")
 	w.must("INSERT INTO kept SELECT generate_series(1, 12)")
 	other := s.twins(t, "public")
 	for _, sql := range lines(`
+		SELECT k FROM kept ORDER BY k LIMIT 2 FOR UPDATE OF kept
 		DELETE FROM kept WHERE k NOT IN (SELECT k FROM kept ORDER BY k DESC LIMIT 5)
 		DELETE FROM kept WHERE k % 2 = 0 AND k IN (SELECT k FROM kept ORDER BY k LIMIT 5)
 		DELETE FROM kept WHERE k % 2 = 0 AND ctid IN (SELECT ctid FROM kept ORDER BY k LIMIT 5)
@@ -75,6 +76,7 @@ func testBatchesLocks(t *testing.T, s servers) {
 	}
 	w.cluster.refused(lines(`
 		SELECT k FROM kept ORDER BY k LIMIT 2 FOR KEY SHARE
+		DELETE FROM kept USING (SELECT k, cents FROM kept ORDER BY k LIMIT 2) s WHERE s.k = kept.k RETURNING pg_typeof(s.cents)
 		SELECT id FROM kept AS j (id) ORDER BY id LIMIT 2 FOR UPDATE
 		SELECT (SELECT count(*) FROM kept b WHERE b.k = a.k) FROM kept a ORDER BY k LIMIT 2 FOR UPDATE`)...)
 

@@ -30,7 +30,7 @@ type BatchTable struct {
 // MayBatch reports whether [Planner.Batch] may help a statement that has no route.
 func (p *Plan) MayBatch() bool {
 	return p.Kind == Query && p.Writes && (p.Tag == "SELECT" || p.Tag == "UPDATE" || p.Tag == "DELETE") &&
-		!p.Opaque && !p.Dynamic && !p.placement.home && len(p.Settings) == 0
+		!p.Opaque && !p.Dynamic && !p.placement.home && len(p.Settings) == 0 && !p.namesUsersType()
 }
 
 // Batch rewrites a statement that has so many parameters. Both results are nil if it has no batch.
@@ -143,7 +143,8 @@ func locking(stmt *pg.SelectStmt) (strength pg.LockClauseStrength, skips bool) {
 // checkBeside refuses a tree that names a table outside some of its branches. A later step would read that table, and so
 // could see a commit of which the search has seen nothing. Under SKIP LOCKED, any rows that it missed might have been locked.
 func (b *batcher) checkBeside(batch *pg.SelectStmt, tree proto.Message, branches ...proto.Message) {
-	if _, skips := locking(batch); skips || slices.Contains(branches, tree) {
+	_, locks := tree.(*pg.LockingClause) // whose names are those of FROM
+	if _, skips := locking(batch); skips || locks || slices.Contains(branches, tree) {
 		return
 	}
 	if name, ok := tree.(*pg.RangeVar); ok && len(b.names.meanings(name)) > 0 {

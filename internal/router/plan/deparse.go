@@ -47,7 +47,7 @@ func Deparse(node *pg.Node) (string, error) {
 
 // writeOut reports whether the text of a tree parses as want.
 func writeOut(node, want *pg.Node) (string, bool) {
-	sql, err := pg.Deparse(&pg.ParseResult{Version: treeVersion, Stmts: []*pg.RawStmt{{Stmt: node}}})
+	sql, err := pg.Deparse(&pg.ParseResult{Version: treeVersion, Stmts: []*pg.RawStmt{{Stmt: node}}}) //nolint:forbidigo // its one caller
 	if err != nil {
 		return "", false
 	}
