@@ -34,6 +34,7 @@ func TestHardCases(t *testing.T) {
 	}{
 		{"dumps of earlier releases load", site.earlierDumps},
 		{"a second part that is cut short", site.cutSecondPart},
+		{"a comment on an added NOT NULL", site.commentedNotNull},
 		{"a large reference table", site.largeReferenceTable},
 		{"a row past a message's limit", site.largeRow},
 		{"forced row security", site.forcedRowSecurity},
@@ -108,6 +109,18 @@ func (s site) cutSecondPart() {
 	const first = "CREATE TABLE public.a (k int);\n-- PostgreSQL database dump complete\n"
 	require.ErrorContains(s, s.load(first+"--\n-- PostgreSQL database dump\n--\n"), "is it cut short?")
 	require.ErrorContains(s, s.load(first+"COPY public.a FROM stdin;\n1\n\\.\n"), "is it cut short?")
+}
+
+func (s site) commentedNotNull() {
+	s.do(`CREATE TABLE parent (k int); CREATE TABLE "Child" (PRIMARY KEY (k)) INHERITS (parent); ALTER TABLE "Child" RENAME TO child;
+		COMMENT ON CONSTRAINT "Child_k_not_null" ON child IS 'lost'; COMMENT ON CONSTRAINT "Child_pkey" ON child IS 'kept'`)
+	s.do("SELECT zoneproof.shard_table('parent', 'k'); COMMENT ON CONSTRAINT zoneproof_guard ON parent IS 'lost'")
+	dump, err := s.dump(true, idle)
+	require.NoError(s, err)
+	require.Contains(s, dump, `CONSTRAINT "Child_k_not_null" NOT NULL k`)
+	require.NotContains(s, dump, "zoneproof_guard")
+	s.restore(false, idle)
+	require.Equal(s, "kept", s.value("SELECT description FROM pg_description WHERE classoid = 'pg_catalog.pg_constraint'::regclass"))
 }
 
 func (s site) largeReferenceTable() {

@@ -177,7 +177,7 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 
 func (w *loader) read(yield func(*statement) bool) error {
 	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
-	ordered := &parentsFirst{yield: yield, parents: map[relation][]relation{}}
+	ordered, lost := &parentsFirst{yield: yield, parents: map[relation][]relation{}}, notNulls{}
 	for {
 		st, err := dump.next()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -193,10 +193,10 @@ func (w *loader) read(yield func(*statement) bool) error {
 			ordered.flush()
 			return nil
 		}
-		if st.isStatistics() || slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
+		if st.isStatistics() || lost.isCommentedBy(st) || slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
 		}
-		if !ordered.take(inRoutersGrammar(st)) {
+		if !ordered.take(lost.rewrite(st)) {
 			return nil
 		}
 	}

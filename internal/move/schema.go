@@ -18,7 +18,8 @@ import (
 // section has pg_dump read a part of the schema from shard 0's catalogs.
 func (w *dumper) section(name string) func(context.Context) error {
 	return func(ctx context.Context) error {
-		args := []string{"--section=" + name, "--no-publications", "--exclude-extension=pg_stat_statements",
+		args := []string{"--section=" + name, "--no-publications", "--restrict-key=unused", // a random one may not read as a token
+			"--exclude-extension=pg_stat_statements",
 			"--exclude-schema=zoneproof", "--exclude-schema=zoneproof_load"}
 		if w.NoRoles {
 			args = append(args, "--no-owner", "--no-privileges")
@@ -75,6 +76,9 @@ func (w *dumper) pgDump(ctx context.Context, args ...string) (string, error) {
 // isClusters is true of the statements for what a shard adds to a database by itself.
 func (st *statement) isClusters() bool {
 	function := st.tree.GetCreateTrigStmt().GetFuncname()
+	if on := st.tokens; on.begin("COMMENT", "ON", "CONSTRAINT", "") && isGuard(on[3].text) {
+		return true
+	}
 	altered := st.tree.GetAlterTableStmt().GetCmds()
 	return st.tree.GetCreateEventTrigStmt() != nil || len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof" ||
 		len(altered) == 1 && (altered[0].GetAlterTableCmd().GetDef().GetReplicaIdentityStmt() != nil ||

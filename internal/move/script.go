@@ -155,7 +155,7 @@ func isAside(line []byte) bool {
 // parse reports whether a text that ends in a semicolon is a whole statement.
 func (st *statement) parse(sql string) bool {
 	all, err := scan(sql)
-	if err != nil && strings.HasPrefix(err.Error(), "unterminated") {
+	if isUnterminated(err) {
 		return false
 	}
 	// The semicolon may be in a comment, or among the actions of a rule or the statements of a body.

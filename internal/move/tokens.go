@@ -40,6 +40,10 @@ func scan(sql string) (all tokens, _ error) {
 	return all, err
 }
 
+func isUnterminated(err error) bool {
+	return err != nil && strings.HasPrefix(err.Error(), "unterminated")
+}
+
 // begin reports whether they start with these words, of which "" stands for any.
 func (ts tokens) begin(words ...string) bool {
 	return len(ts) >= len(words) && slices.EqualFunc(ts[:len(words)], words, func(t token, word string) bool {

@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -26,7 +27,10 @@ func (w *dumper) quoteNotNulls(ctx context.Context, text string) (string, error)
 			if text[i] != '\n' || !slices.ContainsFunc(starts, func(start string) bool { return strings.HasPrefix(text[i+1:], start) }) {
 				continue
 			}
-			if _, err := scan(text[:i]); err == nil {
+			if _, unread := scan(text[:i]); unread != nil && !isUnterminated(unread) {
+				err = fmt.Errorf("read what pg_dump wrote: %w", unread)
+				return false
+			} else if unread == nil {
 				sound.WriteString(text[:i+1])
 				text = text[i+1:]
 				return true
@@ -47,5 +51,5 @@ func (w *dumper) quoteNotNulls(ctx context.Context, text string) (string, error)
 			}
 		}
 	}
-	return sound.String() + text, nil
+	return sound.String() + text, err
 }
