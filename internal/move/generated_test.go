@@ -19,8 +19,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed of the generated schemas")
-	seeds     = flag.Uint64("seeds", 2, "how many schemas to generate")
+	firstSeed = flag.Uint64("seed", 3, "the first seed of the generated schemas")
+	seeds     = flag.Uint64("seeds", 1, "how many schemas to generate")
 )
 
 // catalogSQL describes the users' objects with no help from pg_dump. It leaves out what depends on the

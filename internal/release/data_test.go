@@ -208,12 +208,13 @@ func (c *cluster) requireCarriesOn(r release, before contents) {
 }
 
 func (c *cluster) requireLetters() {
-	// The old index knows no Greek letter, so none is learned until it is built anew.
+	// The old index knows no Greek letter, so none is learned until it is dropped and the owner asks.
 	c.query("SET enable_seqscan = off")
 	const greek = "SELECT id FROM events WHERE name LIKE '%λλάδ%'"
 	require.Len(c.t, c.query(greek), 20)
 	require.Equal(c.t, []string{"by_name"}, c.query("SELECT name FROM zoneproof.letter_indexes"))
 	c.query("DROP INDEX by_name")
+	c.query("SELECT zoneproof.use_all_alphabets()")
 	c.query("CREATE INDEX by_name ON events USING gin (name gin_trgm_ops)")
 	require.Len(c.t, c.query(greek), 20)
 	require.Len(c.t, c.query("SELECT id FROM events WHERE name % 'Ελλάδα'"), 20)
