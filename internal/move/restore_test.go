@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -124,6 +125,19 @@ func TestALiveDumpTearsNoTransaction(t *testing.T) {
 		}
 	})
 	require.ErrorContains(t, move.Dump{URL: url, Live: true, Progress: alter}.Run(t.Context(), io.Discard), "the schema changed")
+
+	// A new primary has no snapshot of the cut, and no lock.
+	for _, live := range []bool{true, false} {
+		failOver := sync.OnceFunc(func() {
+			epoch := cluster.Primary(1).Epoch
+			killed := cluster.Kill("primary:1")
+			cluster.PrimaryAfter(1, epoch)
+			cluster.Start(killed...)
+			cluster.WaitWhole()
+		})
+		err := move.Dump{URL: url, Live: live, Progress: writerFunc(func(string) { failOver() })}.Run(t.Context(), io.Discard)
+		require.ErrorContains(t, err, "40001")
+	}
 
 	// A flag takes the place of the dump's key.
 	psql(t, url, "DROP TABLE orders, payments, audit, totals")
