@@ -17,7 +17,7 @@ func TestResolve(t *testing.T) {
 	resolve := func(x *txn) wire.Call { return wire.Call{Resolve: &wire.Resolve{Tag: x.tag, Since: since}} }
 	kept, hidden, failed, read := n.begin(), n.begin(), n.begin(), n.begin()
 	output := kept.do(wire.Commit, increment(1)).Data
-	hidden.do(wire.Commit, query("SELECT add()"))
+	hiddenOutput := hidden.do(wire.Commit, query("SELECT add()")).Data
 	failed.send(wire.Commit, query("INSERT INTO d VALUES (1), (1)")).expect(wire.Failed) // after its tag
 	read.do(wire.Commit, query("SELECT 1"))
 
@@ -26,7 +26,7 @@ func TestResolve(t *testing.T) {
 	require.Equal(t, output, answer.Output)
 	answer = n.call(resolve(hidden))
 	require.Equal(t, wire.Applied, answer.Fate)
-	require.Nil(t, answer.Output)
+	require.Equal(t, hiddenOutput, answer.Output)
 	require.Equal(t, wire.NotApplied, n.call(resolve(failed)).Fate)
 	require.Equal(t, wire.NotApplied, n.call(resolve(read)).Fate)
 

@@ -30,6 +30,8 @@ type queued struct {
 	onReplica             bool
 	// pending says that there is something to send, and checkable that a check may follow it.
 	pending, checkable bool
+	// hidesWrite says that steps which look like no write may yet commit one.
+	hidesWrite bool
 	// newlyCached says that a step's statement has just joined the backend's cache.
 	newlyCached bool
 	// mayNeedEntries says that there may be a global index.
@@ -46,7 +48,7 @@ func (q queued) sending() sending {
 		return sendCheckedSteps
 	case !commits:
 		return sendSteps
-	case q.flags&(wire.Writes|wire.NoSnapshot) != 0 || q.newlyCached:
+	case q.flags&(wire.Writes|wire.NoSnapshot) != 0 || q.hidesWrite || q.newlyCached:
 		// The steps go alone if their output is to be kept with the tag, or if
 		// it matters whether they changed a setting: the seal would hide that.
 		return sendApart

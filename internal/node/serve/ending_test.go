@@ -26,6 +26,7 @@ func TestHowARequestIsSent(t *testing.T) {
 		"a lone prepare":                 {queued{end: wire.Prepare, ownBegin: true}, sendTogether},
 		"a prepare is never left out":    {queued{end: wire.Prepare, onReplica: true, ownBegin: true, maintenance: true}, sendTogether},
 		"a write that commits":           {queued{end: wire.Commit, flags: wire.Writes, pending: true}, sendApart},
+		"a query that commits a write":   {queued{end: wire.Commit, hidesWrite: true, pending: true}, sendApart},
 		"a write that prepares":          {queued{end: wire.Prepare, flags: wire.Writes, pending: true}, sendApart},
 		"a step that takes no snapshot":  {queued{end: wire.Commit, flags: wire.NoSnapshot, pending: true}, sendApart},
 		"a statement's first use":        {queued{end: wire.Commit, newlyCached: true, pending: true}, sendApart},

@@ -220,7 +220,7 @@ func (j *job) execute() {
 	request := queued{
 		end: j.End, flags: flagsOf(j.Steps), maintenance: j.maintenance, ownBegin: j.open.Begin != "", onReplica: j.onReplica(),
 		pending: b.Pending(), checkable: checkable, newlyCached: j.cached != cached,
-		mayNeedEntries: j.indexing().Exists,
+		mayNeedEntries: j.indexing().Exists, hidesWrite: len(j.Steps) > 0 && !j.onReplica() && (j.wrote || !tame),
 	}
 	switch request.sending() {
 	case sendNothing:
@@ -239,7 +239,7 @@ func (j *job) execute() {
 		}
 	case sendApart:
 		if j.finishWrites(); j.ok() && j.secureEntries() {
-			j.end(j.keepable(), request.flags)
+			j.end(j.keepable(request), request.flags)
 		}
 	}
 }
@@ -254,11 +254,11 @@ func (j *job) requireBlock() {
 
 // keepable is the output to write to the WAL with the tag: all that has not left, which is less than
 // a part. That completes the result once the router has the rest. An earlier release would take it for the whole.
-func (j *job) keepable() []byte {
+func (j *job) keepable(request queued) []byte {
 	if !j.streamed {
 		return j.output
 	}
-	if j.End != wire.Commit || !j.peer.conn.Speaks(3) || !j.wrote && flagsOf(j.Steps)&wire.Writes == 0 {
+	if j.End != wire.Commit || !j.peer.conn.Speaks(3) || !request.hidesWrite && request.flags&wire.Writes == 0 {
 		return nil
 	}
 	j.mu.Lock()

@@ -28,3 +28,16 @@ func TestATagKeepsAllOfTheResultThatItsRouterMayLack(t *testing.T) {
 	require.Equal(t, "C", rest.kinds)
 	require.Equal(t, rest.Data, kept(x))
 }
+
+func TestATagKeepsTheResultOfAQueryThatCommitsAWrite(t *testing.T) {
+	n := startNode(t, 2)
+	n.ddl("CREATE FUNCTION sell() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 WHERE k = 1 RETURNING n'")
+	n.awaitJudge()
+	since := n.seat.Durable()
+	selling, reading := n.begin(), n.begin(block)
+	reading.do(wire.Stay, increment(2))
+	for x, sql := range map[*txn]string{selling: "SELECT sell()", reading: "SELECT n FROM t WHERE k = 2"} {
+		result := x.send(wire.Commit, query(sql)).expect(wire.Done)
+		require.Equal(t, result.Data, n.call(wire.Call{Resolve: &wire.Resolve{Tag: x.tag, Since: since}}).Output, sql)
+	}
+}

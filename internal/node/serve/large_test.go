@@ -80,9 +80,8 @@ func TestACommitBehindARowWithNoRoomIsNotCalledAborted(t *testing.T) {
 	for range 2 { // these get no credit, so they keep all but 1 MiB of the room
 		within(t, n.begin().send(wire.Commit, repeated(wire.MaxMessageBytes-backend.LargeBytes/2)).inbox)
 	}
-	x := n.begin(block)
-	x.do(wire.Stay, increment(1))
-	x.send(wire.Commit, repeated(2*backend.LargeBytes)).expect(wire.InDoubt)
+	undeclared := query(fmt.Sprintf("UPDATE t SET n = n + 1 WHERE k = 1 RETURNING repeat('x', %d)", 2*backend.LargeBytes))
+	n.begin().send(wire.Commit, undeclared).expect(wire.InDoubt) // only such a write goes together with its commit
 	require.Equal(t, "1", n.counter(1))
 }
 
