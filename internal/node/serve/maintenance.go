@@ -1,20 +1,31 @@
 package serve
 
 import (
-	"strings"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/node/schema"
 )
 
 // confineMaintenance comes before VACUUM and its like. They run the functions of indexes, and commit
 // with no seal. But they work in read-only transactions, where those functions can change nothing.
-// Only a concurrent build or drop of an index does not.
+// Only the creation or the drop of an index does not.
 func (j *job) confineMaintenance() {
 	for i := range j.Steps {
-		if strings.Contains(strings.ToLower(j.Steps[i].SQL), "concurrently") {
+		if definesIndex(j.Steps[i].SQL) {
 			return
 		}
 	}
 	j.queueOwn(ownPart, "", schema.Call{SQL: "SET default_transaction_read_only = on"})
 	j.exchange(ownPart) // the statement must begin its own transaction
+}
+
+// definesIndex knows such maintenance by its first keyword. A SELECT is one of the router's own steps of it.
+func definesIndex(sql string) bool {
+	scanned, _ := pg.Scan(sql) // it has no tokens if it fails
+	for _, token := range scanned.GetTokens() {
+		if kind := token.GetToken(); kind != pg.Token_SQL_COMMENT && kind != pg.Token_C_COMMENT {
+			return kind == pg.Token_CREATE || kind == pg.Token_DROP || kind == pg.Token_SELECT
+		}
+	}
+	return false
 }

@@ -14,7 +14,7 @@ BEGIN
     FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE INDEX' AND indexrelid = objid AND indisvalid;
 END $$;
 
--- The last step of a build. A node lets maintenance write only if its text says "concurrently".
+-- The last step of a build.
 CREATE OR REPLACE FUNCTION zoneproof.finish_index_concurrently(target regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
