@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"weak"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
@@ -62,7 +64,8 @@ type description struct {
 }
 
 type descriptionKey struct {
-	version                      uint64
+	// catalog is no number, since DDL that follows a vouch can take a version again.
+	catalog                      weak.Pointer[catalog.Catalog]
 	role, searchPath, sql, types string
 }
 
@@ -105,7 +108,7 @@ func (s *Session) describeStatement(st *statement) (err error) {
 func (st *statement) key() descriptionKey {
 	types, _ := binary.Append(nil, binary.BigEndian, st.types) // numbers always encode
 	return descriptionKey{
-		version: st.scope.Catalog.Version, role: st.scope.Role, searchPath: st.scope.SearchPath,
+		catalog: weak.Make(st.scope.Catalog), role: st.scope.Role, searchPath: st.scope.SearchPath,
 		sql: st.sql, types: string(types),
 	}
 }

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"fmt"
+	"weak"
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -45,7 +46,7 @@ func (s *Session) typeSuits(st *statement, at *txn.Place, name string) bool {
 // typeName is empty if shard 0 has no such type.
 func (s *Session) typeName(scope plan.Scope, oid uint32) (string, error) {
 	sql := fmt.Sprintf(typeNameSQL, oid)
-	return s.fact(descriptionKey{version: scope.Catalog.Version, sql: sql}, func() (string, error) {
+	return s.fact(descriptionKey{catalog: weak.Make(scope.Catalog), sql: sql}, func() (string, error) {
 		if err := s.co.Flush(); err != nil {
 			return "", err
 		}

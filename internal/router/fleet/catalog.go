@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ type catalogs struct {
 	due       atomic.Pointer[time.Time]
 	// revision is the highest in any status.
 	revision atomic.Uint64
+	// doubted says that the one held must be read again.
+	doubted atomic.Bool
 	// news wakes followCatalog.
 	news    chan struct{}
 	fetches singleflight.Group
@@ -71,11 +74,23 @@ func (c *catalogs) announce(status *wire.Status) {
 	}
 }
 
-// offer adopts a catalog if it is newer.
+// doubt follows each new primary of shard 0. A vouch may have lost the DDL that the
+// router holds, and later DDL may take its version before any router has had that skipped.
+func (c *catalogs) doubt() {
+	c.doubted.Store(true)
+	chans.Signal(c.news)
+}
+
+// contradicts reports whether a catalog of the same version and revision says something else.
+func (h *heldCatalog) contradicts(other *catalog.Catalog) bool {
+	return h.catalog != nil && h.catalog.Version == other.Version && h.catalog.Revision == other.Revision && !reflect.DeepEqual(h.catalog, other)
+}
+
+// offer adopts a catalog if it is newer, or gives the same version another meaning.
 func (c *catalogs) offer(offered *catalog.Catalog) {
 	for offered != nil {
 		old := c.held.Load()
-		if old.covers(offered.Version, offered.Revision) {
+		if old.covers(offered.Version, offered.Revision) && !old.contradicts(offered) {
 			return
 		}
 		if c.held.CompareAndSwap(old, &heldCatalog{catalog: offered, replaced: make(chan struct{})}) {
@@ -132,7 +147,7 @@ func (f *Fleet) CatalogAfter(ctx context.Context, shard int, stale uint64) *cata
 func (f *Fleet) followCatalog(ctx context.Context) {
 	c := &f.catalogs
 	for failures := 0; ctx.Err() == nil; {
-		if held := c.held.Load(); held.atLeast(c.announced.Load()) && uint64(held.catalog.Revision) >= c.revision.Load() {
+		if held := c.held.Load(); !c.doubted.Load() && held.atLeast(c.announced.Load()) && uint64(held.catalog.Revision) >= c.revision.Load() {
 			failures = 0
 			select {
 			case <-c.news:
@@ -144,24 +159,38 @@ func (f *Fleet) followCatalog(ctx context.Context) {
 			chans.SleepUnless(ctx, backoff(failures, retryLimit), c.news)
 		}
 		failures++
-		if l := f.catalogSource(); l != nil {
-			ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
-			answer, _ := l.call(ctx, wire.Call{Catalog: &wire.GetCatalog{}}, nil) // another node is tried next
-			cancel()
-			c.offer(answer.Catalog)
+		doubted := c.doubted.Swap(false)
+		if fetched := f.fetchCatalog(ctx, doubted); fetched != nil {
+			c.offer(fetched)
+		} else if doubted {
+			c.doubted.Store(true)
 		}
 	}
 }
 
-// catalogSource picks at random among the nodes that have a newer catalog and
-// serve reads, or returns nil.
-func (f *Fleet) catalogSource() *nodeLink {
+// fetchCatalog returns nil if its source doesn't answer. Another is tried next.
+func (f *Fleet) fetchCatalog(ctx context.Context, doubted bool) *catalog.Catalog {
+	l := f.catalogSource(doubted)
+	if l == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	answer, _ := l.call(ctx, wire.Call{Catalog: &wire.GetCatalog{}}, nil)
+	return answer.Catalog
+}
+
+// catalogSource picks at random among the nodes that serve reads and have a newer
+// catalog, or the same if that is doubted. It returns nil if there is none.
+func (f *Fleet) catalogSource(doubted bool) *nodeLink {
 	held := f.catalogs.held.Load()
 	var sources []*nodeLink
 	for _, s := range f.shards {
 		v := s.view.Load()
 		for zone, l := range v.links {
-			if status := &v.statuses[zone]; l != nil && (l == v.primary || status.Fresh) && !held.covers(status.Catalog, status.Revision) {
+			status := &v.statuses[zone]
+			wanted := !held.covers(status.Catalog, status.Revision) || doubted && !held.atLeast(status.Catalog+1)
+			if l != nil && (l == v.primary || status.Fresh) && wanted {
 				sources = append(sources, l)
 			}
 		}

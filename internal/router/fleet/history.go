@@ -32,15 +32,17 @@ func (h *history) note(durable wal.LSN) {
 	}
 }
 
-// noteHistory takes a status before the shard's view does.
-func (l *nodeLink) noteHistory(status *wire.Status) {
+// noteHistory takes a status before the shard's view does. It reports whether that begins a history.
+func (l *nodeLink) noteHistory(status *wire.Status) (begins bool) {
 	if status.Role != wire.Primary {
-		return
+		return false
 	}
-	if h := l.history.Load(); h == nil || h.epoch != status.Epoch {
+	h := l.history.Load()
+	if begins = h == nil || h.epoch != status.Epoch; begins {
 		l.history.Store(&history{epoch: status.Epoch})
 	}
 	l.history.Load().note(status.Durable)
+	return begins
 }
 
 // history is that of the shard's primary, or nil.

@@ -61,9 +61,12 @@ func newShard(f *Fleet, index int) *shard {
 
 // heard takes in a status, and lost the end of a link.
 func (s *shard) heard(l *nodeLink, status wire.Status) {
-	l.noteHistory(&status)
+	leadsAnew := l.noteHistory(&status)
 	s.update(func(v *view) { v.links[l.zone], v.statuses[l.zone] = l, status })
 	s.fleet.catalogs.announce(&status)
+	if leadsAnew && s.index == 0 {
+		s.fleet.catalogs.doubt()
+	}
 	for _, gid := range status.Orphans {
 		s.fleet.adopt(orphan{shard: s, gid: gid})
 	}
@@ -85,6 +88,7 @@ func (s *shard) update(change func(*view)) {
 		next.orphanedAt = time.Now()
 	}
 	change(&next)
+	next.forgetOutvoted()
 	next.choosePrimary()
 	next.changed = make(chan struct{})
 	s.advanceTurn(old, &next)
@@ -96,6 +100,21 @@ func (s *shard) update(change func(*view)) {
 	}
 }
 
+// forgetOutvoted drops the last status of a seat that is out of reach, if the other two serve in a
+// lower epoch. After a vouch they may never have heard of its epoch, which would hide their primary.
+func (v *view) forgetOutvoted() {
+	for zone, l := range v.links {
+		first, second := (zone+1)%topology.Zones, (zone+2)%topology.Zones
+		if l != nil || v.links[first] == nil || v.links[second] == nil {
+			continue
+		}
+		one, other := &v.statuses[first], &v.statuses[second]
+		if one.Epoch == other.Epoch && one.Epoch < v.statuses[zone].Epoch && (one.Admitting && other.Fresh || other.Admitting && one.Fresh) {
+			v.statuses[zone] = wire.Status{Role: wire.Joining}
+		}
+	}
+}
+
 func (v *view) choosePrimary() {
 	v.epoch, v.primary = 0, nil
 	for _, status := range v.statuses {
@@ -104,7 +123,7 @@ func (v *view) choosePrimary() {
 		}
 	}
 	for zone, status := range v.statuses {
-		if status.Role == wire.Primary && status.Epoch == v.epoch {
+		if status.Role == wire.Primary && status.Epoch == v.epoch && v.links[zone] != nil {
 			v.primary = v.links[zone]
 		}
 	}
