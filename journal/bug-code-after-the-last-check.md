@@ -8,7 +8,8 @@
 
 - The seal queues a deferred trigger of its own, which queues itself again until a round of triggers has written nothing, and then repeats the checks (`sql/09_last_check.sql`). `SET CONSTRAINTS ALL IMMEDIATE` before the seal
   was rejected: a trigger could then not insert a child before its parent, and could itself defer more.
-- A client's `VACUUM`, `ANALYZE`, `CLUSTER` and `REINDEX` run in read-only transactions, where an index's function can change nothing.
+- A client's `VACUUM`, `ANALYZE`, `CLUSTER` and `REINDEX` run in read-only transactions, where an index's function can change nothing. The node knows them by their first keyword.
+  It first looked for the word `concurrently`, which a comment or a name could supply.
 - DDL that is its transaction's first write takes back any role's settings, limits and MD5 password, and accepts whatever else it finds (`sql/10_strays.sql`). The migration does so too.
 
 **What is left.** [Automatic analyzes and concurrent builds](bug-unchecked-index-function.md) still run an index's functions with no check.

@@ -9,6 +9,7 @@ take the rest for the whole, so for one of those a result that came in parts is 
 
 **Cost.** Up to 32 KiB more WAL for a write that returns rows. One that returns more holds its locks for a further round trip to its router.
 
-**What is left.** A `SELECT` whose function writes is sent together with its commit, so its result is not kept, and it can still end as 08007.
+A `SELECT` whose function writes, or one that came with its block's `COMMIT`, was sent to PostgreSQL together with the commit, so nothing of its result was kept. The commit now waits for the steps of any request that is
+not tame, or whose transaction has written. That costs those one more exchange on the node's own socket, and as above if they return much.
 
-**Tests.** `TestATagKeepsAllOfTheResultThatItsRouterMayLack` in `node/serve`, and `TestAKeptResultCompletesThePartThatCame` in `router/txn`.
+**Tests.** `TestATagKeepsAllOfTheResultThatItsRouterMayLack` and `TestATagKeepsTheResultOfAQueryThatCommitsAWrite` in `node/serve`, and `TestAKeptResultCompletesThePartThatCame` in `router/txn`.
