@@ -22,7 +22,9 @@ func TestAPortalGivesAllItsRowsOrFails(t *testing.T) {
 		"INSERT INTO buyers SELECT K0, 'a' || g, repeat('x', 500) FROM generate_series(1, 6000) g",
 		"CREATE TABLE venues (id int PRIMARY KEY)", "SELECT zoneproof.reference_table('venues')",
 		`CREATE FUNCTION rows_of(key bigint, c refcursor) RETURNS refcursor LANGUAGE plpgsql AS
-			'BEGIN OPEN c FOR SELECT k FROM seats WHERE k = key; RETURN c; END'`)
+			'BEGIN OPEN c FOR SELECT k FROM seats WHERE k = key; RETURN c; END'`,
+		`CREATE FUNCTION next_of(key bigint, c refcursor) RETURNS bigint LANGUAGE plpgsql AS
+			'DECLARE found_key bigint; BEGIN PERFORM FROM seats WHERE k = key; FETCH c INTO found_key; RETURN found_key; END'`)
 
 	s.scene("the router's statements spare the unnamed portal", func(s *stage) {
 		for _, between := range []string{"INSERT INTO venues VALUES (1)", "SET LOCAL search_path = public", "SAVEPOINT step"} {
@@ -45,10 +47,20 @@ func TestAPortalGivesAllItsRowsOrFails(t *testing.T) {
 		require.Equal(s.t, "5990", c.rows(execute("", 0)))
 	})
 
+	s.scene("a COPY replaces the unnamed portal", func(s *stage) {
+		c := s.connect(0, "BEGIN")
+		require.Equal(s.t, "10", c.rows(s.bind("", "SELECT k FROM buyers"), execute("", 10)))
+		require.Equal(s.t, "0", c.rows(s.bind("other", "COPY buyers FROM STDIN"), execute("other", 0), []pgproto3.FrontendMessage{&pgproto3.CopyDone{}}))
+		require.Equal(s.t, refused, c.rows(execute("", 0)))
+	})
+
 	s.scene("a function's cursor", func(s *stage) {
 		c := s.connect(0, "BEGIN", "SELECT rows_of(K1, 'first')", "SELECT rows_of(K2, 'second')")
 		require.Equal(s.t, s.keys.Replace("K1"), c.ask("FETCH ALL FROM first"))
 		require.Equal(s.t, s.keys.Replace("K2"), c.ask("FETCH ALL FROM second"))
+		other := s.connect(0, "BEGIN")
+		name := other.do("SELECT rows_of(K1, NULL)")
+		require.Equal(s.t, refused, other.ask("SELECT next_of(K2, '"+name+"')"))
 		c.do("CLOSE first", "SELECT rows_of(K0, 'second')")
 		require.Equal(s.t, refused, c.ask("FETCH ALL FROM second"), "each shard numbers its unnamed cursors alike")
 	})
@@ -74,8 +86,11 @@ func TestAPortalGivesAllItsRowsOrFails(t *testing.T) {
 	// Each has a router of its own, since one that has lost a block avoids that shard's replicas for a while.
 	for router, portal := range []string{"", "report"} {
 		s.scene("a replica is lost under the portal named "+portal, func(s *stage) {
-			c := s.onReplica(router, "seats", 1, "BEGIN READ ONLY; SET LOCAL search_path = public")
-			require.Equal(s.t, "10", c.rows(s.bind(portal, "SELECT name, notes FROM buyers ORDER BY name"), execute(portal, 10)))
+			var c *client
+			s.await("the portal to open", func() bool { // replay may end the block by itself
+				c = s.onReplica(router, "seats", 1, "BEGIN READ ONLY; SET LOCAL search_path = public")
+				return c.rows(s.bind(portal, "SELECT name, notes FROM buyers ORDER BY name"), execute(portal, 10)) == "10"
+			})
 			s.endReplicasBlocks(1)
 			if answer := c.rows(s.bind("lookup", "SELECT v FROM seats WHERE k = K1"), execute("lookup", 0)); answer != notApplied {
 				require.Equal(s.t, "1", answer)
@@ -85,8 +100,11 @@ func TestAPortalGivesAllItsRowsOrFails(t *testing.T) {
 	}
 
 	s.scene("a replica is lost under a cursor", func(s *stage) {
-		c := s.onReplica(2, "seats", 1, "BEGIN READ ONLY")
-		c.do("DECLARE c CURSOR FOR SELECT k FROM seats WHERE k = K1", "FETCH ALL FROM c")
+		var c *client
+		s.await("the cursor to open on a replica", func() bool {
+			c = s.onReplica(2, "seats", 1, "BEGIN READ ONLY")
+			return c.ask("DECLARE c CURSOR FOR SELECT pg_is_in_recovery() FROM seats WHERE k = K1; FETCH ALL FROM c") == "t"
+		})
 		s.endReplicasBlocks(1)
 		require.Equal(s.t, notApplied, c.ask("CLOSE c"))
 	})
