@@ -8,6 +8,7 @@ try. Two sessions could hold one advisory lock, and a block that was `READ ONLY`
 **Fix.** The planner now follows all the code that a statement reaches, through views, policies, operators and types too. A lone statement goes to a replica only if none
 of that writes, locks, draws, is `VOLATILE` or is unread (`Plan.MayWrite`). In a `READ ONLY` block a write fails on a primary as well, so only locks and the functions that a
 standby refuses count there (`Plan.NeedsPrimary`). They move the whole block, since whoever gets a lock must see what its last holder wrote.
+For the same reason a session reads from primaries while it holds a lock of its own.
 
 **Test.** `TestOnlyWhatCannotWriteOrLockGoesToAReplica`.
 

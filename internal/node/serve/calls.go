@@ -120,7 +120,8 @@ func vet(ctx context.Context, d *duty.Duty) (wal.LSN, error) {
 	case d.Primary != nil:
 		return duty.Wait(ctx, d.Primary)
 	case d.Replica != nil && d.Replica.Readable():
-		return 0, nil
+		_, err := duty.Wait(ctx, d.Replica)
+		return 0, err
 	}
 	return 0, duty.ErrEnded
 }

@@ -54,10 +54,15 @@ func (co *Coordinator) mayStartAnew(next []wire.Step) bool {
 // ReadsReplicas reports whether new parts may open on replicas, which make no cut. Lone says that
 // their statement is all of its transaction.
 func (s *State) ReadsReplicas(lone bool) bool {
-	if !s.settings.current.Replica || s.Tx.OnPrimaries || s.modes().Isolation == serializable {
+	if s.needsPrimaries() || s.modes().Isolation == serializable {
 		return false
 	}
 	return lone && !s.Tx.mayWrite || s.readOnlyForGood()
+}
+
+// needsPrimaries is true while the session holds a lock too, since it must see what the last holder wrote.
+func (s *State) needsPrimaries() bool {
+	return !s.settings.current.Replica || s.Tx.OnPrimaries || s.HoldsLocks()
 }
 
 // readOnlyForGood reports whether the transaction is READ ONLY, and no savepoint's end can undo that.

@@ -127,5 +127,5 @@ func (x *exchange) mayWrite() bool {
 func (x *exchange) outgrewReplica() bool {
 	co, p := x.co, x.part
 	return !x.opens && p.replica && p.stream.OnReplica() &&
-		(co.token.After(p.shard) > p.open.After || co.mustCatchUp(p.shard) || !co.settings.current.Replica || co.Tx.OnPrimaries)
+		(co.token.After(p.shard) > p.open.After || co.mustCatchUp(p.shard) || co.needsPrimaries())
 }

@@ -35,6 +35,15 @@ func TestOnlyWhatCannotWriteOrLockGoesToAReplica(t *testing.T) {
 		require.Equal(s.t, "f", s.onReplica(1, "seats", 0, "BEGIN READ ONLY").ask("SELECT pg_try_advisory_xact_lock(1)"), "the block moves")
 	})
 
+	s.scene("the holder of a session's lock", func(s *stage) {
+		for _, begin := range []string{"", "BEGIN READ ONLY"} {
+			c := s.onReplica(2, "seats", 0, begin)
+			c.do("SELECT pg_advisory_lock(2)")
+			require.Equal(s.t, "f", c.do("SELECT pg_is_in_recovery() FROM seats WHERE k = K0"), "it must see what the last holder wrote")
+			c.do("SELECT pg_advisory_unlock(2)")
+		}
+	})
+
 	s.scene("READ ONLY that ends", func(s *stage) {
 		for _, end := range []string{"RELEASE report", "ROLLBACK TO report"} {
 			c := s.onReplica(0, "seats", 2, "")
