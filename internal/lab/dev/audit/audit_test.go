@@ -22,16 +22,20 @@ func TestAuditUnderFaults(t *testing.T) {
 	config := DefaultConfig()
 	config.Binary, config.Duration = devtest.Binary(t), 12*time.Second
 	config.Faults = []string{"slow-router-to-shard", "kill-router-and-primary", "cut-zone", "wipe-primary"}
-	chosen, err := chooseTrades([]string{ofTransfers, ofReads, ofLocks, ofInserts, ofReplicas, ofLookups, ofSnapshots})
+	chosen, err := chooseTrades([]string{
+		ofTransfers, ofReads, ofLocks, ofInserts, ofReplicas, ofLookups,
+		ofSavepoints, ofBatches, ofReferences, ofReplicaQueries, ofCursors, ofSequences, ofSnapshots,
+	})
 	require.NoError(t, err)
+	config.Clients = len(chosen)
 	var history *History
 	require.NoError(t, record(t.Context(), config, chosen, t.TempDir(), t.Output(), func(h *History) error {
 		history = h
 		return nil
 	}))
 	require.True(t, history.Inspected)
-	// The manual promises neither of these.
-	require.Empty(t, slices.DeleteFunc(Check(history), func(v Violation) bool { return v.Promise == InOrder || v.Promise == Forward }))
+	// A statement on some of the shards can still break InOrder, by luck: see journal/bug-order-seen-elsewhere.md.
+	require.Empty(t, slices.DeleteFunc(Check(history), func(v Violation) bool { return v.Promise == InOrder }))
 
 	saved, err := json.Marshal(history)
 	require.NoError(t, err)

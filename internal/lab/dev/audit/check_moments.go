@@ -52,7 +52,7 @@ func (c *checker) checkInOrder(r *Request, result Result, acknowledged knowledge
 			latest = w
 		}
 	}
-	if result.Replica || latest == nil || latest.Start <= result.Start {
+	if result.Replica || result.Unordered || latest == nil || latest.Start <= result.Start {
 		return
 	}
 	for _, row := range result.Rows {
@@ -69,7 +69,7 @@ func (c *checker) checkSessions() {
 	newest := map[[2]int64]int64{}
 	for _, r := range c.Requests {
 		for _, result := range r.Results {
-			if r.Outcome != Committed || r.Session == 0 || !result.Replica {
+			if r.Outcome != Committed || !result.Replica {
 				continue
 			}
 			for _, row := range result.Rows {

@@ -73,7 +73,7 @@ var claims = []claim{
 	{id: "J3", about: "every shard becomes whole again", by: by(Mends), faults: Faults()},
 	{id: "J4", about: "no process ends by itself", by: by(StaysUp), faults: Faults()},
 	{id: "J5", about: "a shard's copies come to be equal", by: by(SameCopies), inspected: true},
-	{id: "L6", about: "a dump is whole, as far as its kind promises", by: append(by(ShardWhole, InOrder), anyWrong...), trade: ofDumps, only: true},
+	{id: "L6", about: "a dump has each commit whole or not at all", by: append(by(InOrder), anyWrong...), trade: ofDumps, only: true},
 	{id: "W1", about: "a statement that sees a commit sees the earlier ones", by: by(InOrder), trade: ofReads},
 	{id: "W6", about: "a session's reads never go back", by: by(Forward), trade: ofReplicas},
 }

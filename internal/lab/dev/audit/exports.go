@@ -20,8 +20,11 @@ var dumps = []work{
 		return a.dump()
 	}},
 	{"live dump", func(a *attempt) error {
-		a.onReplica, a.Session = true, 0 // like replicas, it is whole on each shard only
-		return a.dump("--live")
+		err := a.dump("--live")
+		if err == nil {
+			a.Results[0].Unordered = true
+		}
+		return err
 	}},
 }
 

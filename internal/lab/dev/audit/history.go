@@ -125,6 +125,8 @@ type Result struct {
 	Sum *int64 `json:",omitempty"`
 	// Local means that no commit moves an amount of that Sum between shards.
 	Local bool `json:",omitempty"`
+	// Unordered means that of two commits on different shards, it may show only the later.
+	Unordered bool `json:",omitempty"`
 	// ParcelsOf is the request whose parcels the statement looked up, if it did.
 	ParcelsOf int64 `json:",omitempty"`
 	// Replica means that the session allowed a replica to answer.

@@ -129,16 +129,12 @@ var lies = []struct {
 		result.Sum, result.Local = new(int64(1)), true
 	}},
 	{"a replica shows half of a transfer within a shard", ShardWhole, func(f forger) {
-		w := f.find("transfer within a shard", func(r *Request) bool {
-			return r.Kind == "transfer" && f.shardOf(r.Writes[0]) == f.shardOf(r.Writes[1])
-		})
+		w := f.committed("payment")
 		f.committed("replica read").Results[0].Rows = []Row{w.Results[0].Rows[0], f.earlier(w.Results[1].Rows[0], -1)}
 	}},
 	{"a statement shows a write, and not one that ended before it began", InOrder, func(f forger) {
-		first := f.committed("increment")
-		second := f.find("later increment", func(r *Request) bool {
-			return r.Kind == "increment" && r.Start > first.End && r.Writes[0] != first.Writes[0]
-		})
+		first, second := f.committed("increment"), f.committed("payment")
+		second.Span = Span{time.Hour, time.Hour}
 		f.onlyResults(Result{Span: Span{0, time.Hour}, Rows: []Row{f.earlier(first.Results[0].Rows[0], -1), second.Results[0].Rows[0]}})
 	}},
 	{"a session goes back in time", Forward, func(f forger) {
@@ -171,12 +167,8 @@ type forger struct {
 }
 
 func (f forger) committed(kinds ...string) *Request {
-	return f.find(kinds[0], func(r *Request) bool { return slices.Contains(kinds, r.Kind) })
-}
-
-func (f forger) find(what string, fits func(*Request) bool) *Request {
-	i := slices.IndexFunc(f.Requests, func(r *Request) bool { return r.Outcome == Committed && fits(r) })
-	require.NotEqual(f.t, -1, i, "the run committed no %s", what)
+	i := slices.IndexFunc(f.Requests, func(r *Request) bool { return slices.Contains(kinds, r.Kind) && r.Outcome == Committed })
+	require.NotEqual(f.t, -1, i, "the run had no request of the kinds %q", kinds)
 	return f.Requests[i]
 }
 

@@ -115,7 +115,7 @@ func (e *episode) step(ctx context.Context, line string) (err error) {
 		e.note(func(h *History) { h.Outages = append(h.Outages, outage) })
 	case "fail-syncs":
 		if _, err = e.cluster.dev(ctx, line); err != nil {
-			e.say("failing writes too, as earlier releases can: %v", err)
+			e.say("this release can fail syncs only together with writes")
 			_, err = e.cluster.dev(ctx, "fill-disk "+rest)
 		}
 	case "whole":

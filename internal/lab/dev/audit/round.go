@@ -75,7 +75,8 @@ func (r *round) incident(promise Promise, format string, args ...any) {
 // newRound creates the tables.
 func newRound(ctx context.Context, p *plan, rs routers, seed uint64) (*round, error) {
 	r := &round{plan: p, seed: seed, lockedVenues: make(chan int64)}
-	err := rs.persist(ctx, func(ctx context.Context, conn *pgx.Conn) (err error) {
+	// So much DDL can outlast a request's patience on a busy machine.
+	err := rs.persistFor(ctx, mendLimit, func(ctx context.Context, conn *pgx.Conn) (err error) {
 		// A new name for each attempt, since part of a failed one may yet be applied.
 		schema := fmt.Sprintf("audit_%012x", rand.Int64N(1<<48))
 		if r.tables, err = chooseKeys(ctx, conn, schema); err != nil {

@@ -95,13 +95,18 @@ func (rs routers) connect(ctx context.Context, router int, mode pgx.QueryExecMod
 
 // persist runs work on one router after another, for as long as it fails in a way that a fault explains.
 func (rs routers) persist(ctx context.Context, work func(context.Context, *pgx.Conn) error) error {
+	return rs.persistFor(ctx, patience, work)
+}
+
+// persistFor gives each attempt this long.
+func (rs routers) persistFor(ctx context.Context, limit time.Duration, work func(context.Context, *pgx.Conn) error) error {
 	attempt := func() error {
 		conn, err := rs.connect(ctx, rand.IntN(len(rs)), pgx.QueryExecModeCacheStatement)
 		if err != nil {
 			return err
 		}
 		defer hangUp(conn)
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, limit)
 		defer cancel()
 		return work(ctx, conn)
 	}

@@ -111,12 +111,13 @@ func (t *tables) take(shard int) int64 {
 
 // create makes the tables, and every counter at version 0.
 func (t *tables) create(ctx context.Context, conn *pgx.Conn) error {
-	statements := []string{"CREATE SCHEMA " + t.schema, definitions}
+	statements := []string{"CREATE SCHEMA " + t.schema, "BEGIN", definitions}
 	for _, table := range slices.Concat(recorded, []string{"claims", "markers", "orders", "loads", "pledges"}) {
 		if !slices.Contains(references, table) {
 			statements = append(statements, fmt.Sprintf("SELECT zoneproof.shard_table('%s.%s', 'k')", t.schema, table))
 		}
 	}
+	statements = append(statements, "COMMIT")
 	// Release 0.1.0 has neither reference tables nor global indexes. There a lookup asks every shard.
 	found, err := conn.Exec(ctx, "SELECT FROM pg_proc WHERE proname = 'global_index' AND pronamespace = 'zoneproof'::regnamespace")
 	if err != nil {
