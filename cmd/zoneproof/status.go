@@ -1,8 +1,12 @@
 package main
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/router/admin"
 )
 
@@ -16,7 +20,10 @@ func statusCommand() *cobra.Command {
 
 A shard is whole, degraded or refusing writes. For the last two, status says why
 and what would end it. It works through a router that is cut off, and with every
-shard down.`,
+shard down.
+
+If every shard is whole, it then compares the copies of each reference table,
+unless --json is given.`,
 		Example: "  zoneproof status --url postgres://owner@router.example.com:5432/tickets",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -27,7 +34,13 @@ shard down.`,
 			case asJSON:
 				return cluster.WriteJSON(cmd.OutOrStdout())
 			}
-			return cluster.WriteTable(cmd.OutOrStdout(), all)
+			err = cluster.WriteTable(cmd.OutOrStdout(), all)
+			if err == nil && !slices.ContainsFunc(cluster.Shards, func(s health.Shard) bool { return s.State != health.Whole }) {
+				for _, finding := range router.CompareCopies(cmd.Context()) {
+					fmt.Fprintf(cmd.OutOrStdout(), "\n%s\n", finding)
+				}
+			}
+			return err
 		},
 	}
 	routerFlag(cmd, &router)

@@ -59,6 +59,10 @@ type Relation struct {
 	KeyCuts bool `json:"key_cuts,omitempty"`
 	// Reference marks a table of which every shard has a copy. It has no Key.
 	Reference bool `json:"reference,omitempty"`
+	// Unique lists such a table's columns that a foreign key could refer to. TriggersFirst says that
+	// it has a trigger before each row's update or delete, for which PostgreSQL locks the row.
+	Unique        []string `json:"unique,omitempty"`
+	TriggersFirst bool     `json:"triggers_first,omitempty"`
 	// UserTypes says that a column has a type that PostgreSQL doesn't ship.
 	UserTypes bool `json:"user_types,omitempty"`
 	// ReadsSharded marks a view that depends, at any depth, on a sharded or a reference table.

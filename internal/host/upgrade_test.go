@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -66,6 +67,19 @@ func TestUpgradeAndRollbackCauseNoError(t *testing.T) {
 	f.assertRunning(f.v1)
 	f.awaitWhole()
 	assert.NotEmpty(t, f.status(a).Process("router:0").Lingering)
+
+	t.Log("a list of sessions says that it lacks those of a replaced router")
+	config, err := pgconn.ParseConfig(f.URLs[a])
+	require.NoError(t, err)
+	var warnings string
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { warnings += n.Message }
+	lister, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	f.await("the warning", func() error {
+		require.NoError(t, lister.Exec(t.Context(), "SELECT FROM pg_stat_activity").Close())
+		return unless(strings.Contains(warnings, "the other process of router:0"), "%s", warnings)
+	})
+	require.NoError(t, lister.Close(t.Context()))
 
 	t.Log("a cancel request reaches a session on a router that was replaced twice")
 	canceled := make(chan error, 1)

@@ -24,12 +24,22 @@ func FindBin() (string, error) {
 		if err := checkVersion(bin); err != nil {
 			return "", fmt.Errorf("%w; point %s at the bin folder of PostgreSQL %s, or unset it", err, binVariable, majorVersion)
 		}
+		if err := checkLibraries(bin); err != nil {
+			return "", err
+		}
 		return filepath.Abs(bin)
 	}
+	var incomplete error
 	for _, bin := range []string{binOnPath(), installedBin(), debianBin} {
-		if bin != "" && checkVersion(bin) == nil {
+		if bin == "" || checkVersion(bin) != nil {
+			continue
+		}
+		if incomplete = checkLibraries(bin); incomplete == nil {
 			return bin, nil
 		}
+	}
+	if incomplete != nil {
+		return "", incomplete
 	}
 	return "", fmt.Errorf("found no PostgreSQL %s on PATH or in %s; run `zoneproof setup`, or set %s to its bin folder",
 		majorVersion, installedBin(), binVariable)
@@ -65,6 +75,24 @@ func checkVersion(bin string) error {
 	}
 	if version := strings.TrimSpace(string(out)); !strings.Contains(version, "(PostgreSQL) "+majorVersion+".") {
 		return fmt.Errorf("%s is %q", program, version)
+	}
+	return nil
+}
+
+// checkLibraries looks for those that some systems pack apart, or else a seat would learn of it only once it leads.
+// They lie beside PL/pgSQL's. It passes a layout that it doesn't know, since pg_config may be packed apart too.
+func checkLibraries(bin string) error {
+	for _, below := range []string{"lib", "lib/postgresql", "lib64", "lib64/pgsql"} {
+		folder := filepath.Join(bin, "..", below)
+		if _, err := os.Stat(filepath.Join(folder, "plpgsql.so")); err != nil {
+			continue
+		}
+		for _, library := range []string{"pg_stat_statements.so", "pgrowlocks.so"} {
+			if _, err := os.Stat(filepath.Join(folder, library)); err != nil {
+				return fmt.Errorf("the PostgreSQL in %s lacks a library: %w; install its contrib package", bin, err)
+			}
+		}
+		break
 	}
 	return nil
 }

@@ -67,6 +67,7 @@ func Run(ctx context.Context, p *config.Process) error {
 	}
 	if p.Shared {
 		clients.SharedDir = p.Data
+		sessions.HasSibling = func() bool { return frontend.HasSibling(p.Data) }
 	}
 	awaitContact(ctx, nodes)
 	frontend.Serve(clientsCtx, watchedListener{p.Listener, replaced}, clients, session.NewServer(nodes, sessions).Serve)

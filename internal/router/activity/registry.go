@@ -18,9 +18,15 @@ const RouterSlots = 1 << 12
 const terminateInterval = 10 * time.Millisecond
 
 const (
-	listing    question.Topic[Viewer, []Row] = "sessions"
+	listing    question.Topic[survey, []Row] = "sessions"
 	signalling question.Topic[signal, bool]  = "signal"
 )
+
+// survey asks for a router's sessions. With Gaps, a row with no PID says that another process of it has more.
+type survey struct {
+	Viewer
+	Gaps bool
+}
 
 type signal struct {
 	Viewer          Viewer
@@ -29,7 +35,11 @@ type signal struct {
 }
 
 // Registry has the sessions of one router. The zero Registry is empty.
-type Registry struct{ sessions sync.Map }
+type Registry struct {
+	// HasSibling, if set, reports whether another process serves some of the router's clients, as in an upgrade.
+	HasSibling func() bool
+	sessions   sync.Map
+}
 
 // Add lists a session until remove is called.
 func (r *Registry) Add(s *Session) (remove func()) {
@@ -46,10 +56,13 @@ func (r *Registry) find(pid uint32) *Session {
 
 // Answer lets other routers ask. The catalog gives each role's present name.
 func (r *Registry) Answer(desk question.Desk, current func() *catalog.Catalog) {
-	listing.Handle(desk, func(_ context.Context, viewer Viewer) (rows []Row) {
+	listing.Handle(desk, func(_ context.Context, asked survey) (rows []Row) {
+		if asked.Gaps && r.HasSibling != nil && r.HasSibling() {
+			rows = append(rows, Row{})
+		}
 		for _, found := range r.sessions.Range {
 			if s, ok := found.(*Session); ok {
-				rows = append(rows, s.row(current().NameOf(s.Login), viewer))
+				rows = append(rows, s.row(current().NameOf(s.Login), asked.Viewer))
 			}
 		}
 		return rows
@@ -77,10 +90,13 @@ func List(ctx context.Context, routers question.Routers, viewer Viewer) (rows []
 	ctx, cancel := context.WithTimeout(ctx, question.Patience)
 	defer cancel()
 	rows = []Row{}
-	for i, answer := range listing.AskAll(ctx, routers, viewer) {
-		if answer == nil {
+	for i, answer := range listing.AskAll(ctx, routers, survey{Viewer: viewer, Gaps: true}) {
+		switch {
+		case answer == nil:
 			silent = append(silent, topology.RouterName(i))
-		} else {
+		case len(*answer) > 0 && (*answer)[0].PID == 0:
+			silent, rows = append(silent, "the other process of "+topology.RouterName(i)), append(rows, (*answer)[1:]...)
+		default:
 			rows = append(rows, *answer...)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -51,16 +52,24 @@ func (r Remote) Vouch(ctx context.Context, shard int, zone string) (string, erro
 	return r.call(ctx, fmt.Sprintf("SELECT zoneproof.vouch(%d, %s)", shard, pgsql.Literal(zone)))
 }
 
-func (r Remote) call(ctx context.Context, sql string) (string, error) {
+func (r Remote) connect(ctx context.Context, settings map[string]string) (*pgconn.PgConn, error) {
 	config, err := pgconn.ParseConfig(string(r))
 	if err != nil {
-		return "", fmt.Errorf("--url: %w", err)
+		return nil, fmt.Errorf("--url: %w", err)
 	}
-	config.RuntimeParams[frontend.AdminSetting] = "on"
+	maps.Copy(config.RuntimeParams, settings)
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, connectTimeout)
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
-		return "", pgsql.WithHint(err)
+		return nil, pgsql.WithHint(err)
+	}
+	return conn, nil
+}
+
+func (r Remote) call(ctx context.Context, sql string) (string, error) {
+	conn, err := r.connect(ctx, map[string]string{frontend.AdminSetting: "on"})
+	if err != nil {
+		return "", err
 	}
 	defer func() { _ = conn.Close(ctx) }() // the answer is in hand by then
 	results, err := conn.Exec(ctx, sql).ReadAll()

@@ -78,17 +78,23 @@ func testLockedCopies(t *testing.T, s servers) {
 		DECLARE c CURSOR FOR SELECT FROM arenas ORDER BY id FOR UPDATE; FETCH c
 		SELECT hold_arena()
 		SELECT close_arena()
+		INSERT INTO arenas VALUES (1) ON CONFLICT (id) DO UPDATE SET id = excluded.id WHERE false
+		INSERT INTO arenas VALUES (1) ON CONFLICT (id) DO UPDATE SET id = excluded.id
 		SELECT lock_by('SELECT FROM arenas WHERE id = 1 FOR UPDATE')`) {
 		locks = append(locks, request{sql: sql})
 	}
-	for _, lock := range locks {
+	holdsUp := func(lock request) {
 		c.must("BEGIN")
 		require.Nil(t, c.do(lock).err, lock.sql)
 		assert.Equal(t, lockNotAvailable, refer(1), lock.sql)
 		assert.Empty(t, refer(2), lock.sql)
 		c.must("ROLLBACK")
 	}
-	c.must("BEGIN; SELECT FROM arenas FOR NO KEY UPDATE")
+	for _, lock := range locks {
+		holdsUp(lock)
+	}
+	c.must(`BEGIN; SELECT FROM arenas FOR NO KEY UPDATE; UPDATE arenas SET closed = true;
+		INSERT INTO arenas VALUES (1) ON CONFLICT (id) DO UPDATE SET closed = false`)
 	assert.Empty(t, refer(1))
 	c.must("ROLLBACK")
 
@@ -97,6 +103,21 @@ func testLockedCopies(t *testing.T, s servers) {
 	results, err := c.conn.Exec(t.Context(), "SELECT FROM arenas FOR UPDATE NOWAIT").ReadAll()
 	assert.ErrorContains(t, err, lockNotAvailable)
 	assert.Empty(t, results, "it has not succeeded first")
+	other.must("ROLLBACK")
+
+	c.must(`CREATE FUNCTION spare() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER spare BEFORE UPDATE OR DELETE ON arenas FOR EACH ROW EXECUTE FUNCTION spare()`)
+	holdsUp(request{sql: "DELETE FROM arenas WHERE id = 1"})
+	holdsUp(request{sql: "UPDATE arenas SET id = id WHERE id = 1"})
+
+	// Under row security, another's lock is no row that this role can't see.
+	c.must("ALTER TABLE arenas ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY any_row ON arenas USING (true)")
+	defer c.must("ROLLBACK; ALTER TABLE arenas DISABLE ROW LEVEL SECURITY")
+	const lockOne, lockTwo = "SELECT FROM arenas WHERE id = 1 FOR UPDATE", "BEGIN; SAVEPOINT a; SELECT FROM arenas WHERE id = 2 FOR UPDATE"
+	other.must(lockTwo + "; RELEASE a")
+	c.must("BEGIN; " + lockOne)
+	other.must("ROLLBACK; " + lockTwo)
+	c.must(lockOne + "; ROLLBACK")
 	other.must("ROLLBACK")
 }
 
@@ -139,6 +160,10 @@ func testAddedColumns(t *testing.T, s servers) {
 			ALTER TABLE @ ADD c int DEFAULT vat(), ALTER c SET DEFAULT 0
 			DO 'BEGIN ALTER TABLE @ ADD c timestamptz DEFAULT now(), ALTER c SET DEFAULT NULL; END'
 			DO 'BEGIN ALTER TABLE @ ADD c timestamptz DEFAULT now(), ADD r float DEFAULT random(); END'
+			ALTER TABLE @ ADD c bigint DEFAULT txid_current(), ADD r float DEFAULT random()
+			ALTER TABLE @ ADD c float DEFAULT txid_current() + random()
+			ALTER TABLE @ ADD c int DEFAULT zoneproof.this_shard(), ALTER c SET DEFAULT 0, ADD r float DEFAULT random()
+			ALTER TABLE @ ADD c int; ALTER TABLE @ ALTER c TYPE xid8 USING pg_current_xact_id()
 			ALTER TABLE @ ADD c int DEFAULT zoneproof.this_shard(), ALTER c SET DEFAULT 0`, "@", table))...)
 		c.must("ALTER TABLE " + table + " ADD c int DEFAULT 1, ADD d timestamptz DEFAULT now(), ADD e text")
 	}
@@ -146,5 +171,6 @@ func testAddedColumns(t *testing.T, s servers) {
 	c.must("ALTER TABLE widened ADD f timestamptz DEFAULT now(), ADD r float DEFAULT random()")
 	// Shards may differ in a value that no row has.
 	c.must("DO 'BEGIN ALTER TABLE vacant ADD c timestamptz DEFAULT now(); END'")
+	c.must("ALTER TABLE vacant ADD x xid8 DEFAULT pg_current_xact_id(), ADD r float DEFAULT random()")
 	c.must("INSERT INTO vacant VALUES (1); ALTER TABLE vacant ALTER c SET NOT NULL, ADD d int DEFAULT 1")
 }

@@ -1,7 +1,10 @@
 package differential
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/knownbug"
 )
@@ -25,6 +28,15 @@ func testDeferredBesideAnIndex(t *testing.T, s servers) {
 	defer w.cluster.must("DROP TABLE elders, births, postings, transfers, youngsters")
 	w.each("INSERT INTO births VALUES (1)", "INSERT INTO births SELECT generate_series(2, 9)", "INSERT INTO births VALUES (-1)", "SELECT k FROM elders WHERE n = 7")
 
+	t.Run("a foreign key that one mends", func(t *testing.T) {
+		const sql = "INSERT INTO youngsters VALUES (20); INSERT INTO births VALUES (20)"
+		require.Equal(t, "23503", w.stock.do(request{sql: sql}).Code)
+		var wrong error
+		if code := w.cluster.do(request{sql: sql}).Code; code != "23503" {
+			wrong = fmt.Errorf("it gave %q, not 23503", code)
+		}
+		knownbug.Expect(t, "bug-deferred-trigger-fires-early", wrong)
+	})
 	t.Run("a trigger that one fires", func(t *testing.T) {
 		const sql = "INSERT INTO transfers VALUES (1)"
 		w.stock.must(sql)

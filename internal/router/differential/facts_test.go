@@ -1,11 +1,15 @@
 package differential
 
 import (
+	"fmt"
 	"net/url"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 // In each of these, one shard or one copy could take its part for the whole.
@@ -17,6 +21,7 @@ func TestPartsOfTheWhole(t *testing.T) {
 		"catalogs' wording": testWordingOfCatalogs, "transactions' ids": testTransactionIDs, "system columns": testSystemColumns,
 		"odd reference tables": testOddReferenceTables, "copies half changed": testCopiesHalfChanged, "locked copies": testLockedCopies,
 		"hidden copies": testHiddenCopies, "added columns": testAddedColumns, "deferred triggers": testDeferredBesideAnIndex,
+		"copies that differ": testCopiesThatDiffer,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -83,6 +88,23 @@ func testStatisticsInCode(t *testing.T, s servers) {
 	assert.Equal(t, "0A000", w.cluster.do(bound("SELECT answer($1)", "'SELECT pg_backend_pid()'")).Code)
 	w.sameInOrder("SELECT kind('measured'), answer('SELECT 1'), pg_backend_pid() > 0", "SELECT pg_sequence_last_value('unshared')",
 		"SELECT max_value FROM pg_sequences WHERE sequencename = 'unshared'")
+
+	t.Run("named by a row", func(t *testing.T) {
+		w.must("ANALYZE measured; CREATE TABLE reports (sql text)")
+		w.must("INSERT INTO reports VALUES ('SELECT reltuples FROM pg_class WHERE relname = ''measured'' ')")
+		knownbug.Expect(t, "bug-code-tells-of-one-shard", w.cluster.neitherGivesNorRefuses("SELECT answer(sql) FROM reports", "30"))
+	})
+}
+
+// neitherGivesNorRefuses describes a wrong answer.
+func (c client) neitherGivesNorRefuses(sql, want string) error {
+	results, err := c.conn.Exec(c.t.Context(), sql).ReadAll()
+	if err != nil {
+		require.ErrorContains(c.t, err, "0A000")
+	} else if got := string(results[len(results)-1].Rows[0][0]); got != want {
+		return fmt.Errorf("%s gave %s, not %s", sql, got, want)
+	}
+	return nil
 }
 
 func testSpentShares(t *testing.T, s servers) {
@@ -109,6 +131,11 @@ func testWordingOfCatalogs(t *testing.T, s servers) {
 	w.same(lines(`
 		SELECT relname, sum(reltuples) FROM pg_class WHERE relname = 'worded' GROUP BY relname
 		SELECT sum(reltuples) FROM pg_class WHERE oid = 'worded'::regclass GROUP BY relnamespace
+		SELECT relname, sum(reltuples), bool_and(pg_table_is_visible(oid)) FROM pg_class WHERE oid IN ('worded'::regclass) GROUP BY 1
+		SELECT n.nspname, sum(reltuples) FROM pg_class c JOIN pg_namespace n ON relnamespace = n.oid WHERE relname = 'worded' GROUP BY n.oid
+		SELECT conname FROM (SELECT oid AS id, conname FROM pg_constraint WHERE conrelid = 'worded'::regclass AND contype = 'p' GROUP BY id) s
+		SELECT conname FROM (SELECT * FROM pg_constraint WHERE conrelid = 'worded'::regclass AND contype = 'p' GROUP BY 1) s
+		SELECT conname FROM pg_constraint WHERE conrelid = 'worded'::regclass AND contype = 'p' GROUP BY (contype, oid)
 		SELECT pg_catalog.pg_class.reltuples FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'worded'
 		SELECT to_jsonb(c) -> 'reltuples' FROM pg_class c WHERE relname = 'worded'
 		SELECT to_jsonb(s) -> 'reltuples' FROM (SELECT * FROM pg_class) s WHERE relname = 'worded'
@@ -117,6 +144,7 @@ func testWordingOfCatalogs(t *testing.T, s servers) {
 		SELECT constraint_name FROM information_schema.table_constraints WHERE information_schema.table_constraints.table_name = 'worded'
 		SELECT constraint_name, check_clause FROM information_schema.constraint_column_usage u JOIN information_schema.check_constraints USING (constraint_name) WHERE u.table_name = 'worded'`)...)
 	w.cluster.refused("SELECT oid, relname, reltuples FROM pg_class GROUP BY 1")
+	assert.Len(t, w.cluster.must("SELECT FROM pg_catalog.pg_constraint WHERE conrelid = 'worded'::regclass AND conname = 'zoneproof_guard'"), 1)
 }
 
 func testTransactionIDs(t *testing.T, s servers) {
@@ -128,6 +156,19 @@ func testTransactionIDs(t *testing.T, s servers) {
 		BEGIN; INSERT INTO numbered VALUES (KA), (KB); SELECT txid_current()
 		BEGIN; SELECT txid_current(); INSERT INTO numbered VALUES (KB); SELECT txid_current()
 		SELECT pg_xact_status('800')`))...)
+
+	t.Run("in a default", func(t *testing.T) {
+		w.create("CREATE TABLE audited (k int, id bigint DEFAULT txid_current())", "audited")
+		id := func(key string) int {
+			id, err := strconv.Atoi(w.cluster.must(keys.Replace("INSERT INTO audited VALUES (" + key + ") RETURNING id"))[0][0])
+			require.NoError(t, err)
+			return id
+		}
+		for far := id("KB") + 200; id("KA") < far; { // so that the shards' ids can't be equal by chance
+		}
+		knownbug.Expect(t, "bug-code-tells-of-one-shard", w.cluster.neitherGivesNorRefuses(
+			keys.Replace("DELETE FROM audited; INSERT INTO audited VALUES (KA), (KB); SELECT count(DISTINCT id) FROM audited"), "1"))
+	})
 }
 
 func testSystemColumns(t *testing.T, s servers) {

@@ -40,7 +40,9 @@ func TestReferenceTables(t *testing.T) {
 func (c client) sameCopies(tables ...string) {
 	c.t.Helper()
 	for _, table := range tables {
-		copies := c.must("SELECT (SELECT string_agg(t::text, ' ' ORDER BY t::text) FROM " + table + " t) FROM zoneproof.shards()")
+		sql := "SELECT (SELECT string_agg(r, ' ' ORDER BY r) FROM (SELECT t::text AS r FROM " + table + " t) s) FROM zoneproof.shards()"
+		require.Equal(c.t, "Route: all 3 shards", c.route(sql)[0], "a merge would read one copy for all")
+		copies := c.must(sql)
 		assert.Equal(c.t, [][]string{copies[0], copies[0], copies[0]}, copies, table)
 	}
 }

@@ -128,6 +128,7 @@ func (c *copyIn) transfer() error {
 func (c *copyIn) receive() error {
 	for {
 		data, err := c.s.client.ReadCopyData()
+		c.s.co.NoteInput()
 		over := errors.Is(err, io.EOF)
 		if over {
 			err = c.explain(c.dealer.Close()) // which may deal a last row that only an upload can carry

@@ -40,6 +40,9 @@ type Tx interface {
 	Rehearse(under *catalog.Catalog, step wire.Step) (*pgconn.PgError, error)
 	ProbeCopy(under *catalog.Catalog, bind wire.Step) (pgmsg.Message, error)
 
+	// NoteInput keeps the transaction from counting as idle while its client sends data.
+	NoteInput()
+
 	// These keep the transaction's state the same on all its shards.
 	Isolate(p *plan.Plan, at *txn.Place) error
 	Apply(p *plan.Plan, sql string) error

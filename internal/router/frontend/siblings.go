@@ -44,6 +44,28 @@ func (s *siblings) address(name string) *net.UnixAddr {
 	return &net.UnixAddr{Net: "unixgram", Name: fmt.Sprintf("/proc/self/fd/%d/%s", s.dir.Fd(), name)}
 }
 
+// HasSibling tells a router that shares this folder whether another process does too.
+func HasSibling(path string) bool {
+	dir, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = dir.Close() }() // it was only read
+	s, living := &siblings{dir: dir}, 0
+	for _, name := range s.names() {
+		if conn, err := net.DialUnix("unixgram", nil, s.address(name)); err == nil {
+			living++
+			_ = conn.Close() // nothing was sent
+		}
+	}
+	return living > 1
+}
+
+func (s *siblings) names() []string {
+	names, _ := fs.Glob(os.DirFS(s.dir.Name()), siblingPrefix+"*") // the pattern is valid
+	return names
+}
+
 // shareCancels takes the siblings' requests, and returns what leaves them.
 func (s *server) shareCancels() (leave func()) {
 	joined, err := joinSiblings(s.SharedDir)
@@ -71,8 +93,7 @@ func (s *server) shareCancels() (leave func()) {
 
 // forward offers a request to the others. As with any cancel, nobody hears of a failure.
 func (s *siblings) forward(request []byte) {
-	names, _ := fs.Glob(os.DirFS(s.dir.Name()), siblingPrefix+"*") // the pattern is valid
-	for _, name := range names {
+	for _, name := range s.names() {
 		if name == s.name {
 			continue
 		}

@@ -42,6 +42,8 @@ type analysis struct {
 	perShard bool
 	// shardsColumns are those of its system relations that would describe one shard.
 	shardsColumns []shardsColumn
+	// groupedByOID has the qualifier of each oid that a query may group by. An empty one may mean any table.
+	groupedByOID []string
 	// serverFact names a function that tells of one server. A statement gets shard 0's answer.
 	serverFact string
 	// copyScans counts its own mentions of reference tables.

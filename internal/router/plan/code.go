@@ -239,6 +239,9 @@ func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) {
 }
 
 func (a *analysis) fireHooks(r *catalog.Relation, events catalog.Events) {
+	if r.TriggersFirst && strings.Contains(string(events), string(catalog.Delete)) { // a trigger may spare the locked row
+		a.reach |= locksCopies
+	}
 	for i := range r.Hooks {
 		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) {
 			e := a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) })

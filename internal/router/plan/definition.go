@@ -129,10 +129,13 @@ func (a *analysis) alter(stmt *pg.AlterTableStmt) {
 		case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint:
 			a.walk(n, node)
 		case pg.AlterTableType_AT_AlterColumnType:
-			a.plan.Clock = false
+			a.plan.Clock, a.plan.NamesTransaction = false, false
 			using := command.GetDef().GetColumnDef()
 			if a.walk(n, node); (a.plan.Clock || isTimeType(using.GetTypeName()) && mentionsTimeWord(using.GetRawDefault())) && table.Key != "" {
 				a.refuseIfSharded(unsupported("USING the current time on a sharded table", "Each shard has its own. Write the time as a literal."))
+			}
+			if a.plan.NamesTransaction && table.Key != "" {
+				a.refuseIfSharded(unsupported("USING the transaction's id on a sharded table", "Each shard has its own. Write a literal."))
 			}
 		default:
 		}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ var withoutOwn = func() map[string]string {
 // hideOwn takes a system relation. A statement that asks for something of zoneproof's by name gets it.
 func (a *analysis) hideOwn(v *pg.RangeVar) {
 	name, sql := v.GetRelname(), a.statement.SQL
-	if withoutOwn[name] == "" || v.GetSchemaname() == systemSchema || !a.inStatement() || needsRealTable(sql) {
+	if withoutOwn[name] == "" || v.GetSchemaname() == systemSchema || !a.inStatement() || a.needsRealTable(v) {
 		return
 	}
 	a.exact = true // the literals decide
@@ -36,28 +37,34 @@ func (a *analysis) hideOwn(v *pg.RangeVar) {
 	a.noteGathered(gatheredUse{at: int(v.GetLocation()), name: name, source: nothing, aliased: v.GetAlias() != nil})
 }
 
-// needsRealTable reports whether a statement may use a system column, or group by a primary key. A subquery has neither.
-func needsRealTable(sql string) bool {
-	mentions := func(name string) bool { return Mentions(sql, name) }
-	return slices.ContainsFunc([]string{tableOID, "xmin", rowAddress}, mentions) || mayGroupByOID(tokenize(sql))
+// needsRealTable reports whether a statement may use a catalog's system column, or group by its primary key. A subquery has neither.
+func (a *analysis) needsRealTable(v *pg.RangeVar) bool {
+	mentions := func(name string) bool { return Mentions(a.statement.SQL, name) }
+	return slices.ContainsFunc([]string{tableOID, "xmin", rowAddress}, mentions) || slices.Contains(a.groupedByOID, "") ||
+		slices.Contains(a.groupedByOID, cmp.Or(v.GetAlias().GetAliasname(), v.GetRelname()))
 }
 
-// mayGroupByOID looks for oid, the primary key of the catalogs, in a GROUP BY. If the statement
-// selects it, a position or a bare alias may stand for it.
-func mayGroupByOID(p phrase) bool {
-	isOID := func(i int) bool { return p.word(i) == "oid" || p.word(i) == `"oid"` }
-	selected, grouping := false, false
-	for i := range p.tokens {
-		switch word, before, after := p.word(i), p.word(i-1), p.word(i+1); {
-		case word == "group" && after == "by":
-			grouping = true
-		case word == "having" || word == "order" || word == "select":
-			grouping = false
-		case !grouping:
-			selected = selected || (isOID(i) || word == "*" && before != "(") && after != "=" && before != "="
-		case isOID(i), selected && (before == "by" || before == "," || before == "(") && after != ".":
-			return true
+// noteGrouping looks for oid, the primary key of the catalogs, in a GROUP BY. It comes before the query's FROM.
+// A position stands for any output, so that statements which differ only in that can share a plan.
+func (a *analysis) noteGrouping(items, outputs []*pg.Node) {
+	note := func(item *pg.Node) {
+		if name := nameOf(item.GetColumnRef().GetFields()); name.name == "oid" || isStar(item) {
+			a.groupedByOID = append(a.groupedByOID, name.schema)
 		}
 	}
-	return false
+	byPosition, aliases := false, map[string]bool{}
+	for rest := slices.Clone(items); len(rest) > 0; {
+		item := rest[0]
+		rest = append(append(rest[1:], item.GetGroupingSet().GetContent()...), item.GetRowExpr().GetArgs()...)
+		note(item)
+		if fields := item.GetColumnRef().GetFields(); len(fields) == 1 {
+			aliases[nameOf(fields).name] = true
+		}
+		byPosition = byPosition || item.GetAConst() != nil
+	}
+	for _, output := range outputs {
+		if target := output.GetResTarget(); byPosition || aliases[target.GetName()] {
+			note(target.GetVal())
+		}
+	}
 }

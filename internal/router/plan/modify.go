@@ -31,6 +31,7 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *namespace) rowSource {
 		if len(conflict.GetTargetList()) > 0 {
 			a.fire(stmt.GetRelation(), catalog.Update)
 		}
+		a.lockAssigned(stmt.GetRelation(), conflict.GetTargetList(), true)
 		moved = a.assign(both, target, conflict.GetTargetList())
 	}
 	result := a.returning(n.seeing(target.rowSource), stmt.GetReturningList(), moved)
@@ -68,6 +69,7 @@ func (a *analysis) change(stmt changeStmt, from, assignments []*pg.Node, outer *
 	first := a.nextSlot()
 	target := a.open(stmt.GetRelation(), choose(assignments == nil, catalog.Delete, catalog.Update))
 	a.noteAssignedDefaults(stmt.GetRelation(), assignments)
+	a.lockAssigned(stmt.GetRelation(), assignments, false)
 	n = n.seeing(a.from(n, target.rowSource, from))
 	a.filter(n, stmt.GetWhereClause(), a.since(first))
 	if a.frame != nil && target.relation != nil && stmt.GetWhereClause().GetCurrentOfExpr() != nil {

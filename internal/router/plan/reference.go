@@ -41,6 +41,17 @@ func (a *analysis) lockCopies(stmt *pg.SelectStmt) {
 	}
 }
 
+// lockAssigned follows a SET list. An upsert or a trigger locks the row first, and as FOR UPDATE
+// does if the list names a unique column, though the row may then keep its key or stay as it is.
+func (a *analysis) lockAssigned(v *pg.RangeVar, assignments []*pg.Node, upsert bool) {
+	table, _ := a.names.relation(v)
+	if table != nil && (upsert || table.TriggersFirst) && slices.ContainsFunc(assignments, func(node *pg.Node) bool {
+		return slices.Contains(table.Unique, node.GetResTarget().GetName())
+	}) {
+		a.reach |= locksCopies
+	}
+}
+
 var waitPolicies = map[pg.LockWaitPolicy]reach{
 	pg.LockWaitPolicy_LockWaitError: locksCopiesAtOnce,
 	pg.LockWaitPolicy_LockWaitSkip:  locksCopiesAtOnce | skipsLockedCopies,

@@ -21,6 +21,7 @@ func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 	n := a.with(stmt.GetWithClause(), outer)
 	defer a.endWith(stmt.GetWithClause(), n)
 
+	a.noteGrouping(stmt.GetGroupClause(), stmt.GetTargetList())
 	first, copyScans := a.nextSlot(), a.copyScans
 	n = n.seeing(a.from(n, rowSource{}, stmt.GetFromClause()))
 	if a.copyScans > copyScans {

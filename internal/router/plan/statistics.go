@@ -100,7 +100,7 @@ func (a *analysis) noteStatisticsView(v *pg.RangeVar) bool {
 	switch view, gathered := gatheredViews[name]; {
 	case !isSystemRelation(v) && (name != string(Statements) || v.GetSchemaname() != "public"):
 		return false
-	case view.source == Sequences, view.source == estimates && (!a.inStatement() || !wantsEstimates(a.statement.SQL)):
+	case view.source == Sequences, view.source == estimates && (!a.inStatement() || !a.wantsEstimates(v)):
 		return false
 	case gathered:
 		a.noteGathered(gatheredUse{at: int(v.GetLocation()), name: name, source: view.source, aliased: v.GetAlias() != nil})
@@ -116,9 +116,9 @@ func (a *analysis) noteStatisticsView(v *pg.RangeVar) bool {
 }
 
 // wantsEstimates leaves pg_class alone in a statement that needs it to be a real table, such as pg_dump's.
-func wantsEstimates(sql string) bool {
-	mentions := func(name string) bool { return Mentions(sql, name) }
-	return slices.ContainsFunc([]string{"reltuples", "relpages"}, mentions) && !needsRealTable(sql)
+func (a *analysis) wantsEstimates(v *pg.RangeVar) bool {
+	mentions := func(name string) bool { return Mentions(a.statement.SQL, name) }
+	return slices.ContainsFunc([]string{"reltuples", "relpages"}, mentions) && !a.needsRealTable(v)
 }
 
 func (a *analysis) noteStatisticsCall(name string, call *pg.FuncCall) {
@@ -180,7 +180,7 @@ func (a *analysis) noteShardsColumns(v *pg.RangeVar) {
 	switch relation := v.GetRelname(); {
 	case relation == string(estimates) && !Mentions(a.statement.SQL, tableOID):
 		a.shardsColumns = append(a.shardsColumns, shardsColumn{name: "reltuples", label: "reltuples"}, shardsColumn{name: "relpages", label: "relpages"})
-		if a.inStatement() && !needsRealTable(a.statement.SQL) {
+		if a.inStatement() && !a.needsRealTable(v) {
 			a.noteWholeRows(v, estimates, "reltuples")
 		}
 	case relation == sequencesView && a.names.interleaves:

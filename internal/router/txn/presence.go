@@ -15,7 +15,7 @@ type presence struct {
 	mu      sync.Mutex
 	streams []Stream
 	limit   time.Duration
-	// progressed is when the client last got a shard's reply or took some output. Untold says that the nodes don't know.
+	// progressed is when the client last got a shard's reply, sent data or took output. Untold says that the nodes don't know.
 	progressed time.Time
 	untold     bool
 	// writing says that the router is waiting for the client to read.
@@ -26,8 +26,15 @@ type presence struct {
 
 // noteProgress follows each reply from a shard.
 func (co *Coordinator) noteProgress() {
+	if parts := co.Tx.parts; len(parts) != 1 || parts[0].open.IdleLockTimeout == 0 { // or else its node sees it all
+		co.NoteInput()
+	}
+}
+
+// NoteInput follows data from the client that no shard may get for a while.
+func (co *Coordinator) NoteInput() {
 	parts, limit := co.Tx.parts, co.settings.current.IdleLockTimeout
-	if limit == 0 || len(parts) == 0 || len(parts) == 1 && parts[0].open.IdleLockTimeout != 0 {
+	if limit == 0 || len(parts) == 0 {
 		return
 	}
 	if co.presence == nil {

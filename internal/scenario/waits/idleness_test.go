@@ -1,6 +1,9 @@
 package waits
 
 import (
+	"errors"
+	"fmt"
+	"io"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -44,6 +47,26 @@ func testBusyTransaction(s stage) {
 		busy.must("SELECT pg_sleep(0.01) FROM t WHERE k = KB")
 	}
 	assert.Equal(s, "ok", <-busy.start("COMMIT"))
+	assert.Equal(s, "ok", <-waited)
+}
+
+// The router holds back a COPY that is still small, so no shard hears from this client.
+func testSteadySender(s stage) {
+	sender, awaitBlocked := s.connect(), s.blockedOn(0)
+	sender.must("BEGIN; UPDATE t SET v = 1 WHERE k = KA")
+	waited := s.connect().start("UPDATE t SET v = 2 WHERE k = KA")
+	awaitBlocked(1)
+	rows, send := io.Pipe()
+	go func() {
+		for k, began := 1000, time.Now(); time.Since(began) < busyFor; k++ {
+			_, _ = fmt.Fprintln(send, k) // it fails only with the COPY
+			time.Sleep(10 * time.Millisecond)
+		}
+		_ = send.Close()
+	}()
+	_, err := sender.conn.CopyFrom(s.Context(), rows, "COPY t (k) FROM STDIN")
+	require.NoError(s, errors.Join(err, rows.Close()))
+	assert.Equal(s, "ok", <-sender.start("COMMIT"))
 	assert.Equal(s, "ok", <-waited)
 }
 

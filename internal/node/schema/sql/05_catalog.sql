@@ -24,6 +24,12 @@ SELECT json_build_object(
                 WHERE attrelid = r.relid AND attnum > 0 AND NOT attisdropped),
             'user_types', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.relid AND atttypid >= 16384),
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type), 'reference', t.copied,
+            'unique', (
+                SELECT json_agg(DISTINCT attname ORDER BY attname) FROM pg_index JOIN pg_attribute ON attrelid = indrelid
+                WHERE t.copied AND indrelid = r.relid AND indisunique AND indexprs IS NULL AND indpred IS NULL
+                    AND attnum = ANY (indkey[:indnkeyatts - 1])),
+            'triggers_first', CASE WHEN t.copied THEN -- its bits are 1 for a row, 2 before, 8 delete and 16 update
+                EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.relid AND tgtype & 3 = 3 AND tgtype & 24 <> 0) END,
             'key_cuts', (SELECT true FROM pg_attribute WHERE attrelid = r.relid AND attname = t.key_name AND atttypmod >= 0),
             'reads_sharded', r.relkind IN ('v', 'm') AND r.relid IN (TABLE readers),
             'definition', (

@@ -54,6 +54,12 @@ STABLE RETURN expression::text LIKE '%{SQLVALUEFUNCTION %' OR EXISTS (
     JOIN pg_proc ON oid = found[1]::oid
     WHERE provolatile <> 'i');
 
+CREATE OR REPLACE FUNCTION zoneproof.names_transaction(expression pg_node_tree) RETURNS boolean
+STABLE RETURN EXISTS (
+    SELECT FROM regexp_matches(expression::text, ':funcid ([0-9]+)', 'g') AS found
+    JOIN pg_proc ON oid = found[1]::oid
+    WHERE proname ~ '^(txid_current|pg_current_xact_id|pg_current_snapshot)' AND pronamespace = 'pg_catalog'::regnamespace);
+
 -- ADD COLUMN evaluates a default that is not volatile once, and keeps it as the
 -- value of the rows that exist. If it rewrites the table, it stores the value in each of them instead.
 CREATE OR REPLACE VIEW zoneproof.default_violations (message, hint) AS
@@ -65,7 +71,8 @@ JOIN pg_type y ON y.oid = a.atttypid
 LEFT JOIN pg_attrdef d ON d.adrelid = a.attrelid AND d.adnum = a.attnum
 WHERE (t.key IS NOT NULL OR t.copied) AND zoneproof.shard_count() > 1
     AND CASE WHEN a.atthasmissing THEN zoneproof.is_mutable(coalesce(d.adbin, y.typdefaultbin))
-        WHEN t.relid IN (SELECT relid FROM zoneproof.rewritten) THEN zoneproof.tree_reads_clock(coalesce(d.adbin, y.typdefaultbin)) END
+        WHEN t.relid IN (SELECT relid FROM zoneproof.rewritten) THEN zoneproof.tree_reads_clock(coalesce(d.adbin, y.typdefaultbin))
+            OR zoneproof.names_transaction(coalesce(d.adbin, y.typdefaultbin)) END
     AND pg_relation_size(a.attrelid) > 0;
 
 -- Whatever gave a new column its value for those rows, the router compares that on all shards.

@@ -17,12 +17,17 @@ RETURN EXISTS (
     WHERE confrelid = target AND parent.copied AND child.key IS NOT NULL);
 
 -- The rows of such tables that this transaction may hold FOR UPDATE. No pid is known for a subtransaction.
+-- Its own are younger than itself, and one that is still open holds a lock on its id.
 CREATE OR REPLACE FUNCTION zoneproof.rows_for_update() RETURNS TABLE (target text, addresses tid[])
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
     WITH used AS MATERIALIZED (
-        SELECT DISTINCT name::text FROM zoneproof.locked WHERE copied AND mode = 'RowShareLock' AND zoneproof.is_referred(relid))
-    SELECT name, array_agg(DISTINCT locked_row) FROM used, zoneproof.row_locks(name), unnest(modes, pids) AS holder (mode, pid)
-    WHERE mode = 'For Update' AND pid IN (0, pg_backend_pid()) GROUP BY name;
+        SELECT DISTINCT name::text FROM zoneproof.locked WHERE copied AND mode IN ('RowShareLock', 'RowExclusiveLock')
+            AND zoneproof.is_referred(relid))
+    SELECT name, array_agg(DISTINCT locked_row) FROM used, zoneproof.row_locks(name), unnest(modes, pids, xids) AS holder (mode, pid, id)
+    WHERE mode = 'For Update' AND (pid = pg_backend_pid() OR pid = 0 AND age(id) < age(pg_current_xact_id_if_assigned()::xid)
+        AND id NOT IN (SELECT transactionid FROM pg_locks l
+            WHERE locktype = 'transactionid' AND l.mode = 'ExclusiveLock' AND l.pid IS DISTINCT FROM pg_backend_pid()))
+    GROUP BY name;
 END;
 
 -- Returns those that it does hold, each as the edit that inserts it, or null. The functions from here on

@@ -7,6 +7,7 @@ BEGIN
     INSERT INTO zoneproof.rewritten SELECT pg_event_trigger_table_rewrite_oid()
     WHERE pg_event_trigger_table_rewrite_reason() & 6 <> 0 -- a default, or a type
     ON CONFLICT (relid) DO UPDATE SET measured = false;
+    PERFORM zoneproof.note_added_columns(); -- the rewrite takes their values out of the catalog
 END $$;
 
 -- A value of a type such as regclass is stored as a number, and read as the present name of
