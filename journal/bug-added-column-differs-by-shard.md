@@ -8,4 +8,6 @@
 
 **Test.** `TestPartsOfTheWhole/added_columns` in `internal/router/differential`.
 
-**Left behind.** A migration sees one shard, so it can't find copies that differ already. The changelog has the query that does.
+**Missed at first.** A rewrite takes the value out of the catalog, so the digest is now noted before it too. A default or a `USING` that names the transaction's id is refused.
+
+**Left behind.** A migration sees one shard, so it can't find copies that differ already. [`zoneproof status` does](bug-copies-were-never-compared.md).

@@ -9,6 +9,6 @@
 **Test.** `TestPartsOfTheWhole/deferred_triggers` in `internal/router/differential`.
 
 **Still open.** A deferred trigger that another one sets off runs at the end of that one's statement, and not after it has returned. The subtest `a trigger that one fires` shows it, and is expected to fail.
-And a foreign key that was violated before a deferred trigger mended it now passes, where PostgreSQL might have checked it first.
+And a foreign key that was violated before a deferred trigger mended it now passes, where PostgreSQL checks it first. What commits is then still valid. The subtest `a foreign key that one mends` shows that.
 
-PostgreSQL has no way to run the queued triggers but leave their mode alone. Running one name at a time would change their order, and so break other valid writes. The real cure is to get entries during the commit itself.
+PostgreSQL has no way to run the queued triggers but leave their mode alone. Running one name at a time would change their order, and so break other valid writes. A trigger of ours could defer them all again, but only if it were first in the queue, and it couldn't restore the modes that the client had set. The real cure is to get entries during the commit itself.

@@ -9,6 +9,9 @@ The list comes from PostgreSQL's `pgrowlocks` library, so it is right for functi
 
 **Test.** `TestPartsOfTheWhole/locked_copies` in `internal/router/differential`.
 
+**Missed at first.** PostgreSQL takes the same lock for an upsert that sets a unique column, and before a row's trigger, even if the row then stays as it is. The catalog now tells routers of those columns and triggers.
+Under row security, another transaction's lock from a savepoint was taken for a hidden row of this one, and the statement was refused. Only a younger transaction's released savepoint can still cause that refusal, since PostgreSQL doesn't tell whose it is.
+
 **Not chosen.** Refusing would break every ORM's lock of such a row. Locking the other copies' whole table would stop all sales. Running the statement on every shard fails for functions and for `LIMIT`.
 `xmax` tells neither the lock's mode nor whether it is a multixact.
 

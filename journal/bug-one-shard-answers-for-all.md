@@ -10,4 +10,6 @@ Only grouping by a catalog's `oid` needs the real table. A statement's question 
 
 **Tests.** `TestPartsOfTheWhole` in `internal/router/differential`: `servers' facts`, `statistics in code`, `spent shares`, `catalogs' wording` and `transactions' ids`.
 
-**Not changed.** A trigger's `txid_current()` is its own shard's, since audit triggers call it on every write. `pg_catalog.pg_constraint` shows the guards, which are real constraints, and `pg_dump` needs them.
+**Wrong at first.** A search of the text for `oid` near `GROUP BY` refused usual reports, such as the rows and sizes of each schema. The query's tree now decides.
+
+**Not changed.** [Some code still tells of one shard](bug-code-tells-of-one-shard.md). `pg_catalog.pg_constraint` shows the guards, which are real constraints, and `pg_dump` needs them.

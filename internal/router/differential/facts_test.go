@@ -164,7 +164,8 @@ func testTransactionIDs(t *testing.T, s servers) {
 			require.NoError(t, err)
 			return id
 		}
-		for far := id("KB") + 200; id("KA") < far; { // so that the shards' ids can't be equal by chance
+		for near, far := 0, id("KB")+200; near < far; { // so that the shards' ids can't be equal by chance
+			near = id("KA")
 		}
 		knownbug.Expect(t, "bug-code-tells-of-one-shard", w.cluster.neitherGivesNorRefuses(
 			keys.Replace("DELETE FROM audited; INSERT INTO audited VALUES (KA), (KB); SELECT count(DISTINCT id) FROM audited"), "1"))
