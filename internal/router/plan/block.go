@@ -14,7 +14,7 @@ var notInBlocks = setOf(`AlterRoleStmt CreateFunctionStmt DropOwnedStmt Reassign
 // planDo plans a block as DDL if it has some, and otherwise reads only the system catalogs.
 func planDo(n names, s *Statement, node *pg.Node) (*Plan, error) {
 	a := newAnalysis(new(reader), n, s, Plan{})
-	if a.do(node.GetDoStmt()); a.err == nil && a.refusal == nil && a.defines &&
+	if a.do(node.GetDoStmt()); grantsAsRole(n, node.GetDoStmt()) || a.err == nil && a.refusal == nil && a.defines &&
 		!a.irregular && !a.home && !a.sharded && !a.dynamic && len(a.settings) == 0 {
 		plan := ddlPlan()
 		plan.Tag = "DO"
