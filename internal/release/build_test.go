@@ -32,11 +32,15 @@ var releases = []release{
 
 func (r release) script() string { return filepath.Join("testdata", r.name+".sql") }
 
-// eachRelease runs a subtest for each release.
-func eachRelease(t *testing.T, test func(*testing.T, release)) {
+func requireHistory(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
 		t.Skip("releases are built from git's history, which this copy lacks")
 	}
+}
+
+// eachRelease runs a subtest for each release.
+func eachRelease(t *testing.T, test func(*testing.T, release)) {
+	requireHistory(t)
 	for _, r := range releases {
 		r.commit = cmp.Or(*writtenBy, r.commit)
 		t.Run(r.name, func(t *testing.T) { test(t, r) })

@@ -111,18 +111,22 @@ func (c *cluster) query(sql string, args ...any) []string {
 	return values
 }
 
+// insist repeats after 40001, which says that nothing was applied. A starved machine may fail a shard over.
+func (c *cluster) insist(statement string) {
+	_, err := c.conn.Exec(c.t.Context(), statement)
+	for deadline := time.Now().Add(time.Minute); pgsql.State(err) == "40001" && time.Now().Before(deadline); {
+		_, err = c.conn.Exec(c.t.Context(), statement)
+	}
+	require.NoError(c.t, err, statement)
+}
+
 // write leaves a second timeline and a second version of the topology, besides the script's data.
 func (c *cluster) write(script string) contents {
 	c.up()
 	statements, err := os.ReadFile(script)
 	require.NoError(c.t, err)
 	for statement := range strings.Lines(string(statements)) {
-		// A starved machine may fail a shard over, and 40001 says that nothing was applied.
-		_, err := c.conn.Exec(c.t.Context(), statement)
-		for deadline := time.Now().Add(time.Minute); pgsql.State(err) == "40001" && time.Now().Before(deadline); {
-			_, err = c.conn.Exec(c.t.Context(), statement)
-		}
-		require.NoError(c.t, err, statement)
+		c.insist(statement)
 	}
 	c.operate("drills", "pause")
 	run(c.t, c.binary, "switchover", "--url", c.urls[0], "--shard", "0")

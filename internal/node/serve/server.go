@@ -76,6 +76,7 @@ type Server struct {
 	judge    atomic.Pointer[judge]
 	steady   steadiness
 	revision atomic.Pointer[revision]
+	letters  atomic.Pointer[letters]
 	tags     tagIndex
 	prepared preparations
 	orders   orders

@@ -14,7 +14,7 @@ WHERE indexrelid >= 16384 AND (
         WHERE oid >= 16384 OR proname ~ '^ts_|tsvector|tsquery'));
 GRANT SELECT ON zoneproof.letter_indexes TO PUBLIC;
 
--- A statement of DDL, which learn_alphabets then carries out.
+-- A statement of DDL, which learn_alphabets then carries out. It also ends the notice of a change that nobody asked for.
 CREATE OR REPLACE FUNCTION zoneproof.use_all_alphabets() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lc_monetary = 'C.UTF-8' AS $$ -- which fails on a machine without that locale
 BEGIN
@@ -23,7 +23,7 @@ BEGIN
         RAISE insufficient_privilege USING MESSAGE = 'must be owner of the database';
     END IF;
     UPDATE zoneproof.ddl SET alphabets_author = pg_current_xact_id()
-    FROM pg_database WHERE datname = current_database() AND datctype = 'C';
+    FROM pg_database WHERE datname = current_database() AND (datctype = 'C' OR alphabets_author IS NULL);
 END $$;
 
 -- Follows each statement of DDL. A backend keeps the LC_CTYPE that it started with, so a
