@@ -19,7 +19,7 @@ func TestABlockTakesAnotherRoleOnlyForOneGrant(t *testing.T) {
 		grant + " SET LOCAL jit = off;":      false,
 		grant + " SET LOCAL ROLE 'None_of';": false,
 	} {
-		plan, err := New(1 << 20).Prepare(testScope, "DO $$BEGIN SET LOCAL ROLE a; "+steps+" END$$")
+		plan, err := New(1<<20).Prepare(testScope, "DO $$BEGIN SET LOCAL ROLE a; "+steps+" END$$")
 		require.Equal(t, allowed, err == nil && plan.IsBlock(), steps)
 	}
 }
