@@ -193,7 +193,8 @@ func (w *loader) read(yield func(*statement) bool) error {
 			ordered.flush()
 			return nil
 		}
-		if st.isStatistics() || lost.isCommentedBy(st) || slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
+		if st.isStatistics() || st.isClustersTrigger() || lost.isCommentedBy(st) ||
+			slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
 		}
 		if !ordered.take(lost.rewrite(st)) {

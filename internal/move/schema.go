@@ -75,14 +75,19 @@ func (w *dumper) pgDump(ctx context.Context, args ...string) (string, error) {
 
 // isClusters is true of the statements for what a shard adds to a database by itself.
 func (st *statement) isClusters() bool {
-	function := st.tree.GetCreateTrigStmt().GetFuncname()
 	if on := st.tokens; on.begin("COMMENT", "ON", "CONSTRAINT", "") && isGuard(on[3].text) {
 		return true
 	}
 	altered := st.tree.GetAlterTableStmt().GetCmds()
-	return st.tree.GetCreateEventTrigStmt() != nil || len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof" ||
+	return st.tree.GetCreateEventTrigStmt() != nil || st.isClustersTrigger() ||
 		len(altered) == 1 && (altered[0].GetAlterTableCmd().GetDef().GetReplicaIdentityStmt() != nil ||
 			isGuard(altered[0].GetAlterTableCmd().GetDef().GetConstraint().GetConname()))
+}
+
+// isClustersTrigger matters to a load too: after a rollback, release 0.1.0 dumps the triggers that it doesn't know.
+func (st *statement) isClustersTrigger() bool {
+	function := st.tree.GetCreateTrigStmt().GetFuncname()
+	return len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof"
 }
 
 func isGuard(constraint string) bool {

@@ -160,4 +160,6 @@ SET default_tablespace = '';
 ALTER TABLE ONLY public.sales_2026
     ADD CONSTRAINT sales_2026_pkey PRIMARY KEY (k, note);
 
+CREATE TRIGGER zoneproof_copy BEFORE TRUNCATE ON public.taxed FOR EACH STATEMENT EXECUTE FUNCTION zoneproof.before_truncate();
+
 -- PostgreSQL database dump complete

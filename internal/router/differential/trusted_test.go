@@ -28,6 +28,12 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"a word in code":        testWordCastInCode,
 		"unlisted settings":     testUnlistedSettings,
 		"casts of text":         testCastsOfText,
+		"ordinary casts":        testOrdinaryCasts,
+		"checks of the date":    testChecksOfTheDate,
+		"a check of the time":   testCheckOfTheTime,
+		"a word as a domain":    testWordCastToDomain,
+		"a setting in hiding":   testSettingHiddenByLongValue,
+		"a subquery's name":     testNameInSubqueryNeedsNoPrivilege,
 		"privileges":            testNoNeedlessPrivileges,
 		"settings and casts":    testWhatNoSessionCanKeep,
 	} {
@@ -133,14 +139,10 @@ func testNoNeedlessPrivileges(t *testing.T, s servers) {
 		GRANT SELECT ON ledger TO clerk; GRANT SELECT (k, best) ON members TO clerk`, "ledger", "members")
 	w.must(`GRANT ALL ON ledger_n_seq TO clerk; INSERT INTO ledger (k, note) SELECT g, g FROM generate_series(1, 9) g;
 		INSERT INTO members SELECT g, 10 - g FROM generate_series(1, 9) g`)
-	as := func(address string) client {
-		parsed, err := url.Parse(address)
-		require.NoError(t, err)
-		parsed.User = url.UserPassword("clerk", "pw")
-		return connect(t, parsed.String())
-	}
-	clerk := twins{as(s.URL(0)), as(s.stockURL)}
+	clerk := s.as(t, "clerk")
 	clerk.same("SELECT ledger.note FROM ledger JOIN members ON members.best = ledger.k", "SELECT members.note FROM ledger JOIN members ON members.best = ledger.k")
+	clerk.same("SELECT best FROM members JOIN ledger ON best = ledger.k WHERE EXISTS (SELECT * FROM ledger l WHERE l.k = members.best)",
+		"SELECT * FROM members JOIN ledger ON best = ledger.k")
 	clerk.cluster.refused("SELECT setval('ledger_n_seq', 100)")
 
 	clerk.must(`CREATE TYPE clerks.word AS (w text);
@@ -150,6 +152,44 @@ func testNoNeedlessPrivileges(t *testing.T, s servers) {
 	w.same("SELECT k, s FROM ledger", "UPDATE ledger SET s = 'new'")
 	clerk.cluster.refused("SELECT s::clerks.word FROM ledger")
 	clerk.must("DROP TYPE clerks.word CASCADE")
+}
+
+// as logs in to both servers as a role whose password is pw.
+func (s servers) as(t *testing.T, role string) twins {
+	login := func(address string) client {
+		parsed, err := url.Parse(address)
+		require.NoError(t, err)
+		parsed.User = url.UserPassword(role, "pw")
+		return connect(t, parsed.String())
+	}
+	return twins{login(s.URL(0)), login(s.stockURL)}
+}
+
+func testNameInSubqueryNeedsNoPrivilege(t *testing.T, s servers) {
+	s.twins(t, "public").create(`CREATE ROLE usher LOGIN PASSWORD 'pw'; CREATE TABLE doors (k int, note text); CREATE TABLE guests (k int, door int, note text);
+		GRANT SELECT ON doors TO usher; GRANT SELECT (k, door) ON guests TO usher`, "doors", "guests")
+	usher := s.as(t, "usher")
+	const sql = "SELECT guests.k FROM guests JOIN doors ON doors.k = door WHERE doors.k IN (SELECT d.k FROM doors d WHERE note = 'open')"
+	usher.stock.must(sql)
+	var denied error
+	if got := usher.cluster.do(request{sql: sql}); got.err != nil {
+		require.Equal(t, "42501", got.Code, got.err)
+		denied = got.err
+	}
+	knownbug.Expect(t, "bug-needless-privileges", denied)
+}
+
+func testSettingHiddenByLongValue(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE FUNCTION renew(stale bool) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		IF stale THEN SET app.token = ''; END IF; EXECUTE 'SELECT set_config(' || quote_literal('app.' || 'veiled') || ', 1::text, false)'; END $$`)
+	c.must("SET app.token = '" + strings.Repeat("x", 3000) + "'")
+	got := c.do(request{sql: "SELECT renew(false)"})
+	if got.err == nil {
+		got = c.do(request{sql: "SELECT coalesce(current_setting('app.veiled', true), 'lost')"})
+	}
+	c.must("DROP FUNCTION renew")
+	knownbug.Expect(t, "bug-unlisted-setting-lost", unlessRefused(t, got, ` "1"`))
 }
 
 func testWhatNoSessionCanKeep(t *testing.T, s servers) {

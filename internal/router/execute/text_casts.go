@@ -24,7 +24,14 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 	if casts == nil || s.lastStatement() && s.Tx.Clock.IsShards(at) {
 		return false, nil
 	}
-	ofText, err := s.castsOfText(st, casts)
+	types := st.types
+	if !p.simple() && len(s.params.Values) > 0 { // a collation or the domain would make text of one that has no type yet
+		if err := s.describeStatement(st); err != nil {
+			return false, err
+		}
+		types = st.description.params
+	}
+	ofText, err := s.castsOfText(st, types, casts)
 	if (ofText != "" && err == nil || errors.Is(err, plan.ErrUnknownCast)) && s.Tx.Clock.Take(at) {
 		at.Ties = true
 		return false, nil
@@ -39,18 +46,18 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 	if p.simple() {
 		values = pgmsg.BindValues(nil, nil)
 	}
-	return true, s.substitute(p, &statement{sql: casts.Guarded(ofText), types: st.types, filled: st.filled}, values, merge.Unplaced)
+	return true, s.substitute(p, &statement{sql: casts.Guarded(ofText), types: types, filled: st.filled}, values, merge.Unplaced)
 }
 
 // errInvalid keeps what was found of an invalid statement from the others of its shape.
 var errInvalid = errors.New("the statement is invalid")
 
-func (s *Session) castsOfText(st *statement, casts *plan.TimeCasts) (string, error) {
+func (s *Session) castsOfText(st *statement, types []uint32, casts *plan.TimeCasts) (string, error) {
 	key := st.key()
 	key.sql = "\x00" + casts.Shape() // as no statement begins
 	ofText, err := s.fact(key, func() (string, error) {
-		found, invalid, err := casts.OfText(func(sql string) (*pgconn.PgError, error) {
-			return s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: sql, ParamTypes: st.types})
+		found, invalid, err := casts.OfText(types, func(sql string) (*pgconn.PgError, error) {
+			return s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: sql, ParamTypes: types})
 		})
 		if invalid && err == nil {
 			return "", errInvalid

@@ -95,19 +95,13 @@ func (s *Session) isTimeParam(st *statement, index int, value string) (bool, err
 
 func (s *Session) hasTimeLiteral(st *statement) (bool, error) {
 	spans := slices.Clone(st.timeStrings)
-	if slices.ContainsFunc(spans, func(span plan.Span) bool { return plan.HidesTimeWord(st.sql[span.Start:span.End]) }) {
-		return true, nil // it can't be misspelled
-	}
 	for range maxTimeTrials {
-		sql := []byte(st.sql)
-		for _, span := range spans {
-			copy(sql[span.Start:], plan.Misspell(st.sql[span.Start:span.End]))
-		}
-		rejection, err := s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: plan.Describable(string(sql)), ParamTypes: st.types})
+		sql, moved := plan.MisspellStrings(st.sql, spans)
+		rejection, err := s.co.Rehearse(st.scope.Catalog, wire.Step{Op: wire.Describe, SQL: plan.Describable(sql), ParamTypes: st.types})
 		if rejection == nil {
 			return false, err
 		}
-		i := slices.IndexFunc(spans, func(span plan.Span) bool { return span.Has(st.sql, rejection.Position) })
+		i := slices.IndexFunc(moved, func(span plan.Span) bool { return span.Has(sql, rejection.Position) })
 		if i < 0 || rejection.Code == codeBadTime { // if it is none of those, the statement itself is wrong
 			return i >= 0, nil
 		}

@@ -174,15 +174,39 @@ func usedNames(query *pg.SelectStmt, alias string, fields []Field) (used map[str
 		case *pg.ColumnRef:
 			qualifier, name := lastTwo(node.GetFields())
 			isCall := qualifier == alias && !hasField(fields, name) // t.f means f(t), and t.* is no field either
-			all = all || name == alias || name == "" && qualifier == "" || isCall
+			all = all || name == alias || isCall
 			// The role may lack the privilege on this table's column of that name.
 			return qualifier == "" || qualifier == alias
 		case *pg.JoinExpr:
 			all = all || node.GetIsNatural() || node.GetAlias() != nil
+		case *pg.SelectStmt:
+			all = all || starCovers(node, alias)
 		}
 		return true
 	})
 	return used, all
+}
+
+// starCovers reports whether a query has a bare star that may stand for the columns of a table.
+func starCovers(query *pg.SelectStmt, alias string) (covers bool) {
+	if !slices.ContainsFunc(query.GetTargetList(), func(target *pg.Node) bool {
+		fields := target.GetResTarget().GetVal().GetColumnRef().GetFields()
+		return len(fields) == 1 && fields[0].GetAStar() != nil
+	}) {
+		return false
+	}
+	for _, item := range query.GetFromClause() {
+		walk(item, func(node proto.Message) bool {
+			switch node := node.(type) {
+			case *pg.RangeVar:
+				covers = covers || node.GetRelname() == alias
+			case *pg.Alias:
+				covers = covers || node.GetAliasname() == alias
+			}
+			return true
+		})
+	}
+	return covers
 }
 
 func hasField(fields []Field, name string) bool {

@@ -24,11 +24,15 @@ func isClockCall(name string) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "statement_timestamp"
 }
 
-// checksClock is the function that stands in the catalog for a constraint that reads the time.
-const checksClock = "checks_clock"
+// These functions stand in the catalog for a constraint that reads the time, or just the date.
+// A shard that is given the transaction's time makes sure that its own date is the same.
+const checksClock, checksDate = "checks_clock", "checks_date"
 
 // runsCode is false of a hook that only says so.
-func runsCode(hook catalog.Hook) bool { return hook.SQL != "SELECT "+ownSchema+"."+checksClock+"()" }
+func runsCode(hook catalog.Hook) bool {
+	called := strings.TrimPrefix(hook.SQL, "SELECT "+ownSchema+".")
+	return called != checksClock+"()" && called != checksDate+"()"
+}
 
 // noteTimeCall finds what [PinClock] would take for the clock, though it may be a user's function, and casts in the form of a call.
 func (a *analysis) noteTimeCall(name qualifiedName, call *pg.FuncCall) {

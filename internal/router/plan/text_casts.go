@@ -2,7 +2,9 @@ package plan
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -25,7 +27,7 @@ type TimeCasts struct {
 	// usings are the conversions of an ALTER TABLE, which are all that it evaluates, and table is its table.
 	usings []Span
 	table  string
-	// bounds are the lower bounds of BETWEEN, where a collation needs brackets.
+	// bounds are the lower bounds of BETWEEN and the arguments of position, where a collation needs brackets.
 	bounds []Span
 }
 
@@ -34,6 +36,10 @@ type timeCast struct {
 	Span
 	// called is set for the form date(x), which might also be an alias with its columns.
 	called bool
+	// token is the start of its ::, or of the word before its brackets.
+	token int
+	// class is the same for casts at the same place of like values of one VALUES. So is their type.
+	class string
 }
 
 // TimeCasts returns nil if the statement has none.
@@ -69,33 +75,53 @@ func (c *TimeCasts) find(p phrase) {
 	isTime := func(at int) bool {
 		return timeTypes[p.name(at)] && p.word(at+1) != "." || p.name(at) == systemSchema && timeTypes[p.name(at+2)]
 	}
-	add := func(operand phrase, called bool) {
-		if count := len(operand.tokens); (count > 1 || !isPlainValue(operand.word(0))) && operand.word(count-1) != timeless {
-			c.casts = append(c.casts, timeCast{operand.span(), called})
+	add := func(t token, operand phrase, called bool) {
+		if count := len(operand.tokens); (count > 1 || !isPlainValue(operand.word(0))) && !operand.endsHarmless(count) {
+			c.casts = append(c.casts, timeCast{Span: operand.span(), called: called, token: t.start})
 		}
 	}
 	for i, t := range p.tokens {
 		switch word := p.word(i); {
 		case strings.HasPrefix(p.body[t.start:], "::"):
-			if isTime(i+3-len(word)) && !isPlainValue(p.word(i-1)) && p.word(i-1) != timeless {
-				c.casts = append(c.casts, timeCast{Span: Span{-1, t.start}})
+			if isTime(i+3-len(word)) && !isPlainValue(p.word(i-1)) && !p.endsHarmless(i) {
+				c.casts = append(c.casts, timeCast{Span: Span{-1, t.start}, token: t.start})
 			}
-		case word == "between":
-			if bound, rest := p.from(i+1).without("symmetric", "asymmetric").cut("and"); !bound.empty() && !rest.empty() && !Mentions(bound.String(), "case") &&
-				!slices.Contains([]string{"rows", "range", "groups"}, p.word(i-1)) {
-				c.bounds = append(c.bounds, bound.span())
-			}
+		case word == "between" || word == "position" && p.word(i+1) == "(":
+			c.noteBounds(p, i)
 		case p.word(i+1) != "(":
 		case word == "cast":
 			if operand, _ := p.from(i + 2).cut("as"); isTime(i + 3 + len(operand.tokens)) {
-				add(operand, false)
+				add(t, operand, false)
 			}
 		case timeTypes[p.name(i)] && word != "time" && word != "timestamp":
 			if operand, _ := p.from(i+2).cut(")", ","); p.word(i+2+len(operand.tokens)) == ")" {
-				add(operand, true)
+				add(t, operand, true)
 			}
 		}
 	}
+}
+
+// noteBounds is for the word BETWEEN or position at a token.
+func (c *TimeCasts) noteBounds(p phrase, at int) {
+	if p.word(at) == "position" {
+		if sought, within := p.from(at + 2).upToClose().cut("in"); !sought.empty() && !within.empty() {
+			c.bounds = append(c.bounds, sought.span(), within.span())
+		}
+	} else if bound, rest := p.from(at+1).without("symmetric", "asymmetric").cut("and"); !bound.empty() && !rest.empty() && !Mentions(bound.String(), "case") &&
+		!slices.Contains([]string{"rows", "range", "groups"}, p.word(at-1)) {
+		c.bounds = append(c.bounds, bound.span())
+	}
+}
+
+// endsHarmless reports whether the operand that ends before a token has its guard, or is an empty array.
+func (p phrase) endsHarmless(end int) bool {
+	return p.word(end-1) == timeless || p.word(end-2) == "[" && p.word(end-1) == "]" && p.word(end-3) == "array"
+}
+
+// upToClose returns what precedes the end of the brackets in which the phrase begins.
+func (p phrase) upToClose() phrase {
+	inside, _ := p.cut(")")
+	return inside
 }
 
 func isPlainValue(word string) bool {
@@ -103,13 +129,47 @@ func isPlainValue(word string) bool {
 }
 
 // Shape is the same for statements that differ only in their values, and so have text in the same casts.
-func (c *TimeCasts) Shape() string {
+func (c *TimeCasts) Shape() string { return c.text.shape(nil) }
+
+// shape has the type in the place of each parameter whose type is given.
+func (p phrase) shape(types []uint32) string {
 	var shape strings.Builder
-	for i := range c.text.tokens {
-		word := c.text.word(i)
-		shape.WriteString(choose(isString(word) || isDigit(word[0]), "?", word) + " ")
+	for i := range p.tokens {
+		word := p.word(i)
+		switch number, _ := strconv.Atoi(word[1:]); {
+		case isString(word):
+			word = "''"
+		case isDigit(word[0]):
+			word = "0"
+		case word[0] == '$' && 0 < number && number <= len(types):
+			word = fmt.Sprint("$type", types[number-1])
+		}
+		shape.WriteString(word + " ")
 	}
 	return shape.String()
+}
+
+// classify lets one trial settle a column of VALUES, where one for each row would take quadratic time.
+func (c *TimeCasts) classify(types []uint32) {
+	casts := map[int]*timeCast{}
+	for i := range c.casts {
+		casts[c.casts[i].token] = &c.casts[i]
+	}
+	for list := range c.text.tokens {
+		for rows, before := c.text.from(list), "values"; rows.word(0) == before && rows.word(1) == "("; before = "," {
+			row := rows.from(2).upToClose()
+			for rows = rows.from(len(row.tokens) + 3); !row.empty(); {
+				var value phrase
+				value, row = row.cut(",")
+				shape := value.shape(types)
+				for place, t := range value.tokens {
+					if cast := casts[t.start]; cast != nil {
+						cast.class = fmt.Sprint(list, place, " ", shape)
+					}
+				}
+			}
+		}
+	}
 }
 
 // ErrUnknownCast refuses a statement that is valid, but not with the collations.
@@ -117,8 +177,9 @@ var ErrUnknownCast = unsupported("a cast to a time in this place, on several sha
 	"Put brackets around it, so that the router can ask whether it casts text.")
 
 // OfText returns a byte for each cast, which is 't' if its operand is text, or nothing if none is. Describe returns
-// PostgreSQL's objection to a statement, if any. Invalid says that the statement is wrong as it stands.
-func (c *TimeCasts) OfText(describe func(sql string) (*pgconn.PgError, error)) (found string, invalid bool, err error) {
+// PostgreSQL's objection to a statement with these types of parameters, if any. Invalid says that the statement is wrong as it stands.
+func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.PgError, error)) (found string, invalid bool, err error) {
+	c.classify(types)
 	kept := []byte(strings.Repeat("t", len(c.casts)))
 	for slices.Contains(kept, 't') {
 		trial, marks := c.trial(string(kept))
@@ -137,7 +198,11 @@ func (c *TimeCasts) OfText(describe func(sql string) (*pgconn.PgError, error)) (
 			}
 			return "", false, ErrUnknownCast
 		}
-		kept[blamed] = '-'
+		for i, cast := range c.casts {
+			if i == blamed || cast.class != "" && cast.class == c.casts[blamed].class {
+				kept[i] = '-'
+			}
+		}
 	}
 	return "", false, nil
 }

@@ -8,6 +8,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/pgsql"
 )
 
 // The input functions of the time types read these words from their own shard's clock.
@@ -79,7 +81,7 @@ func TimeStrings(sql string) (found []Span) {
 		if p.word(i+1) == "uescape" && i+2 < len(p.tokens) {
 			t.end = p.tokens[i+2].end
 		}
-		if text := sql[t.start:t.end]; nextTimeWord(text) > 0 || HidesTimeWord(text) {
+		if text := sql[t.start:t.end]; nextTimeWord(text) > 0 || hiddenTimeWord(text) != "" {
 			found = append(found, Span{t.start, t.end})
 		}
 	}
@@ -93,13 +95,34 @@ func mayHideLetters(sql string) bool {
 	return strings.Contains(sql, `\`) || strings.Contains(sql, "&'") || strings.ContainsAny(sql, "\n\r") && continued.MatchString(sql)
 }
 
-// HidesTimeWord reports whether a string literal spells a time word with an escape, or in pieces.
-func HidesTimeWord(literal string) bool {
+// hiddenTimeWord returns the value of a string literal that spells a time word with an escape, or in pieces.
+// Its other time words are misspelled.
+func hiddenTimeWord(literal string) string {
 	if literal[0] == '$' || !mayHideLetters(literal) || literal[0] == '\'' && !continued.MatchString(literal) {
-		return false
+		return ""
 	}
 	plain, err := parse("SELECT " + Misspell(literal))
-	return err == nil && MayReadClock(textOf(plain[0].GetStmt().GetSelectStmt().GetTargetList()[0].GetResTarget().GetVal().GetAConst()))
+	if err != nil {
+		return ""
+	}
+	value := textOf(plain[0].GetStmt().GetSelectStmt().GetTargetList()[0].GetResTarget().GetVal().GetAConst())
+	return choose(MayReadClock(value), value, "")
+}
+
+// MisspellStrings misspells some [TimeStrings] of a text, and says where they are then.
+func MisspellStrings(sql string, literals []Span) (string, []Span) {
+	var text strings.Builder
+	moved, copied := make([]Span, len(literals)), 0
+	for i, span := range literals {
+		literal := sql[span.Start:span.End]
+		if value := hiddenTimeWord(literal); value != "" {
+			literal = " " + pgsql.Literal(value) // apart from a type's name
+		}
+		text.WriteString(sql[copied:span.Start])
+		moved[i], copied = Span{text.Len(), text.Len() + len(literal)}, span.End
+		text.WriteString(Misspell(literal))
+	}
+	return text.String() + sql[copied:], moved
 }
 
 // isString reports whether a token is a string literal, in any spelling.

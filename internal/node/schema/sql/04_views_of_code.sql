@@ -14,12 +14,21 @@ IMMUTABLE RETURN sql ~ '(now|(transaction|statement)_timestamp)"?[(][)]|CURRENT_
 
 -- The same for a stored expression, which this doesn't deparse. The functions are now,
 -- transaction_timestamp, statement_timestamp and age. The last pattern is a cast of constant text to a time.
-CREATE OR REPLACE FUNCTION zoneproof.tree_reads_clock(tree pg_node_tree) RETURNS boolean
-IMMUTABLE RETURN tree::text ~ ('[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|2648|1386|2059) '
+CREATE OR REPLACE FUNCTION zoneproof.tree_reads_clock(tree text) RETURNS boolean
+IMMUTABLE RETURN tree ~ ('[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|2648|1386|2059) '
     '|[{]COERCEVIAIO :arg [{]CONST [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
 
--- Nothing calls this. Routers find it in the place of a constraint that reads the time.
+-- Nothing calls these. Routers find one in the place of a constraint that reads the time, or just the date.
 CREATE OR REPLACE FUNCTION zoneproof.checks_clock() RETURNS boolean IMMUTABLE RETURN true;
+CREATE OR REPLACE FUNCTION zoneproof.checks_date() RETURNS boolean IMMUTABLE RETURN true;
+
+-- The date is all that counts in CURRENT_DATE, in age, and in a now() that is cast to a date or compared with a column of dates.
+CREATE OR REPLACE VIEW zoneproof.timed_checks (relid, type, marker) AS
+SELECT conrelid, contypid, CASE
+    WHEN zoneproof.tree_reads_clock(regexp_replace(conbin::text COLLATE "C", '[{]SQLVALUEFUNCTION :op 0 |:funcid (1386|2059) '
+        '|(:funcid 1178 |:opfuncid 235[1-6] [^{}]*[{](VAR|COERCETODOMAINVALUE) [^{}]*[}])[^{}]*[{](FUNCEXPR :funcid 1299|SQLVALUEFUNCTION :op 3) ', '', 'g'))
+    THEN 'zoneproof.checks_clock'::regproc::oid ELSE 'zoneproof.checks_date'::regproc::oid END
+FROM pg_constraint WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin);
 
 CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
@@ -68,7 +77,8 @@ STABLE RETURN (
     SELECT 'SELECT ' || string_agg(format('%I.%I()', nspname, proname), ', ' ORDER BY nspname, proname)
     FROM (
         SELECT nspname, proname FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled
-        UNION ALL SELECT 'zoneproof', 'checks_clock' WHERE 'zoneproof.checks_clock'::regproc = ANY (called)) AS named);
+        UNION ALL SELECT 'zoneproof', 'checks_clock' WHERE 'zoneproof.checks_clock'::regproc = ANY (called)
+        UNION ALL SELECT 'zoneproof', 'checks_date' WHERE 'zoneproof.checks_date'::regproc = ANY (called)) AS named);
 
 -- The functions that run when a value takes a type, or leaves it. A cast may run when the value is only read.
 CREATE OR REPLACE VIEW zoneproof.type_code (type, sql, casts) AS
@@ -83,7 +93,7 @@ WITH RECURSIVE members (type, member) AS (
     JOIN pg_depend ON classid = c.tableoid AND objid = c.oid AND refclassid = 'pg_proc'::regclass
     WHERE contypid >= 16384
     UNION
-    SELECT contypid, 'zoneproof.checks_clock'::regproc::oid, false FROM pg_constraint WHERE contypid >= 16384 AND zoneproof.tree_reads_clock(conbin)
+    SELECT type, marker, false FROM zoneproof.timed_checks WHERE type <> 0
     UNION
     -- A cast runs only where both its types occur, so listing it under one is enough. It is left
     -- out for a type whose owner has no part in it.
@@ -144,7 +154,7 @@ WHERE sql IS NOT NULL
 UNION ALL
 -- With one parameter fewer than the function, this is meant only by a call that leaves one to its default.
 SELECT nspname, p.proname, jsonb_build_object('language', 'sql', 'body', 'SELECT pg_catalog.now()',
-    'params', (SELECT coalesce(jsonb_agg('{"mode": "i"}'::jsonb), '[]') FROM generate_series(2, coalesce(cardinality(proargmodes), pronargs))))
+    'params', (SELECT coalesce(jsonb_agg('{"mode": "i"}'::jsonb), '[]') FROM generate_series(2, greatest(pronargs, CASE prokind WHEN 'p' THEN cardinality(proargmodes) END))))
 FROM zoneproof.functions JOIN pg_proc p USING (oid) WHERE zoneproof.tree_reads_clock(proargdefaults);
 
 CREATE OR REPLACE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
@@ -170,8 +180,7 @@ WITH RECURSIVE triggers AS (
     UNION ALL
     SELECT tgrelid, jsonb_build_object('on', events, 'sql', 'SELECT pg_catalog.now()') FROM triggers WHERE zoneproof.tree_reads_clock(tgqual)
     UNION ALL
-    SELECT DISTINCT conrelid, jsonb_build_object('on', 'iu', 'sql', 'SELECT zoneproof.checks_clock()')
-    FROM pg_constraint WHERE conrelid >= 16384 AND zoneproof.tree_reads_clock(conbin)
+    SELECT DISTINCT relid, jsonb_build_object('on', 'iu', 'sql', zoneproof.calls(ARRAY[marker])) FROM zoneproof.timed_checks WHERE relid <> 0
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
     FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL

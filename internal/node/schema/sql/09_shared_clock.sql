@@ -6,6 +6,12 @@ CREATE OR REPLACE FUNCTION zoneproof.vouch_for_clock(secret bytea, moment text) 
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.require_node(secret);
+    -- A constraint reads this shard's own date, which is the transaction's unless midnight lies between the two.
+    IF moment::timestamptz::date <> CURRENT_DATE THEN
+        IF EXISTS (TABLE zoneproof.timed_checks) THEN
+            RAISE serialization_failure USING MESSAGE = 'the transaction began on another day than its part on this shard', HINT = 'Retry the transaction.';
+        END IF;
+    END IF;
     PERFORM set_config('backtrace_functions', md5(moment), true);
 END $$;
 

@@ -1,0 +1,87 @@
+package differential
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+)
+
+// The guards against time words must leave alone what has none.
+func testOrdinaryCasts(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE gigs (k int, iso text, at timestamptz, days date[], note text);
+		CREATE FUNCTION stamped(key int, at timestamptz DEFAULT now()) RETURNS TABLE (a int, b timestamptz) IMMUTABLE LANGUAGE sql AS 'SELECT key, at'`, "gigs")
+	w.must("INSERT INTO gigs SELECT g, '2027-01-0' || g, '2027-01-01' FROM generate_series(1, 9) g")
+	w.same(lines(`
+		SELECT coalesce(days, ARRAY[]::date[]), CAST(ARRAY[] AS timestamptz[]), iso::date FROM gigs
+		SELECT position('-' IN at::date::text), position(iso::date::text IN iso) FROM gigs
+		UPDATE gigs SET note = E'Doors open\ntoday at eight' RETURNING k, note, text E'for\tnow'
+		SELECT b FROM gigs, stamped(k, at)`)...)
+	w.cluster.refused(`UPDATE gigs SET note = E'open\ntoday', at = E'\ttoday'`, `SELECT date E'\ttoday' FROM gigs`, "SELECT b FROM gigs, stamped(k)")
+
+	// A driver asks for the types of parameters, and then sends their values in binary.
+	day, err := pgtype.NewMap().Encode(pgtype.DateOID, pgtype.BinaryFormatCode, time.Date(2027, 1, 3, 0, 0, 0, 0, time.UTC), nil)
+	require.NoError(t, err)
+	for _, condition := range []string{"iso::date = ($1)::date", "iso::date = ANY (ARRAY[$1]::date[])", "at::date + 2 = CAST(($1) AS date) AND k + 0 = 3"} {
+		got := w.cluster.conn.ExecParams(t.Context(), "SELECT k FROM gigs WHERE "+condition, [][]byte{day}, nil, []int16{pgtype.BinaryFormatCode}, nil).Read()
+		assert.NoError(t, got.Err, condition)
+		assert.Equal(t, [][][]byte{{[]byte("3")}}, got.Rows, condition)
+	}
+
+	// Like values share one trial, and the one that is of text must not be taken for them.
+	rows := strings.Repeat("(1, to_timestamp(0)::date), (2, to_timestamp(1)::date), (3, NULL), (4, CAST(to_timestamp(2) AS date)), ", 5)
+	w.same("INSERT INTO gigs (k, at) VALUES " + rows + "(5, ('2027-' || '01-01')::date) RETURNING k, at")
+	w.cluster.refused("INSERT INTO gigs (k, at) VALUES " + rows + "(5, ('n' || 'ow')::date)")
+}
+
+func testChecksOfTheDate(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE DOMAIN birthday AS date CHECK (VALUE < now() AND age(VALUE) < '200 years');
+		CREATE TABLE fans (k int, born birthday, joined date CHECK (joined <= current_date AND joined <= now()::date), made timestamptz DEFAULT now());
+		CREATE TABLE passes (k int, until timestamptz CHECK (until::date >= current_date AND until > now()))`, "fans", "passes")
+	keys := keysApart(w.cluster)
+	// Midnight is half a day away.
+	w.must(fmt.Sprintf("SET TIME ZONE %d", 12-time.Now().UTC().Hour()))
+	w.same(lines(keys.Replace(`
+		INSERT INTO fans (k, born, joined) VALUES (KA, '2000-01-01', current_date), (KB, '2000-01-01', current_date) RETURNING made = now()
+		UPDATE fans SET made = now() RETURNING k
+		UPDATE fans SET made = now() WHERE k = KA; UPDATE fans SET born = '2001-01-01' WHERE k = KB RETURNING born
+		UPDATE fans SET joined = current_date + 1, made = now()
+		UPDATE fans SET born = current_date + 1, made = now()`))...)
+	tag, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY fans (k) FROM STDIN")
+	require.NoError(t, err)
+	assert.EqualValues(t, 2, tag.RowsAffected())
+	w.cluster.refused("UPDATE passes SET until = now() + '1 hour'")
+}
+
+// No one time for the transaction lets a value pass a check on one shard and fail it on another.
+func testCheckOfTheTime(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must("CREATE TABLE scans (k int, at timestamptz CHECK (at <= now())); SELECT zoneproof.shard_table('scans', 'k')")
+	between := c.must(keys.Replace("BEGIN; INSERT INTO scans VALUES (KA) RETURNING clock_timestamp()"))[0][0]
+	var torn error
+	if c.do(request{sql: keys.Replace("INSERT INTO scans VALUES (KB, '" + between + "')")}).err == nil {
+		if got := c.do(request{sql: keys.Replace("INSERT INTO scans VALUES (KA, '" + between + "')")}); got.Code == "23514" {
+			torn = got.err
+		}
+	}
+	knownbug.Expect(t, "bug-check-reads-another-clock", torn)
+}
+
+func testWordCastToDomain(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(keys.Replace(`CREATE DOMAIN instant AS timestamptz; CREATE TABLE told (k int, word text); SELECT zoneproof.shard_table('told', 'k');
+		INSERT INTO told VALUES (KB, 'now')`))
+	c.must(keys.Replace("BEGIN; SELECT now() FROM told WHERE k = KA"))
+	got := c.do(request{sql: keys.Replace("SELECT word::instant = now() FROM told WHERE k = KB")})
+	knownbug.Expect(t, "bug-stored-time-word", unlessRefused(t, got, ` "t"`))
+}
