@@ -9,6 +9,9 @@ DDL that changes it. Until then its file can't be new, and the check before the 
 
 That check would take a `TRUNCATE` by a function that DDL itself runs for that DDL's, so the router refuses such DDL.
 
+After a rollback, 0.1.0's `dump` writes the trigger out: the one name that it skips is taken. So `load` skips it (`TestHardCases`). For `psql` or an earlier `load`, delete those lines. Marking it internal would
+hide it, but would make `DISABLE TRIGGER ALL` need a superuser.
+
 **What remains.** Rows that the bug has left can't be told from any others.
 
 **Test.** `TestCodeTruncatesNoSharedTableWhateverDDLCameBefore`.
