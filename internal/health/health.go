@@ -72,6 +72,9 @@ type Seat struct {
 	wire.Report
 }
 
+// NoAnswer is the Why of a seat that is down for no known reason.
+const NoAnswer = "it does not answer this router"
+
 // Failover is one change of a shard's epoch, as one router saw it.
 type Failover struct {
 	// At is when the router learned that the old primary admits no more.
@@ -139,6 +142,8 @@ func (s *Shard) LacksDDL(has, wants uint64) {
 // problem is what to say after the seat's name, or empty if the seat is well.
 func (s *Seat) problem(leads bool) string {
 	switch {
+	case s.Role == wire.Down && s.Why != "" && s.Why != NoAnswer:
+		return " is down: " + s.Why
 	case s.Role == wire.Down:
 		return " is down"
 	case leads && s.Whole, s.Role == wire.Replica && s.CaughtUp:

@@ -71,6 +71,21 @@ func (i *Instance) setAside(dir string) error {
 	return i.remove(earlier[min(1, len(earlier)):]...)
 }
 
+// abandonRewind keeps the data of a Rewind that didn't finish, marked so that no page is taken from it.
+func (i *Instance) abandonRewind() error {
+	if !i.exists(rewindingDir) {
+		return nil
+	}
+	err := i.writeDurably(filepath.Join(rewindingDir, doubtFile), "")
+	if err == nil {
+		err = i.setAside(rewindingDir)
+	}
+	if err != nil { // both other seats held the epoch, and this one may need the room
+		i.ws.log.Warn("cannot set half-rewound data aside", "err", err)
+	}
+	return i.remove(rewindingDir)
+}
+
 // setFilesAside moves files of one folder, in the order given, and returns where they are.
 func (i *Instance) setFilesAside(dir string, files []string) (string, error) {
 	name, err := i.nextAside(asideFiles)

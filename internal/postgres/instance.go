@@ -99,10 +99,10 @@ func Open(config Config) (*Instance, error) {
 }
 
 func (i *Instance) tidy() error {
-	if err := i.finishSwap(); err != nil {
+	if err := errors.Join(i.finishSwap(), i.abandonRewind()); err != nil {
 		return err
 	}
-	if err := i.remove(runDir, buildingDir, copyDir, rewindingDir, discardedDir); err != nil {
+	if err := i.remove(runDir, buildingDir, copyDir, discardedDir); err != nil {
 		return err
 	}
 	if err := os.Mkdir(i.ws.Path(runDir), 0o700); err != nil {

@@ -12,19 +12,29 @@ import (
 // A seat must sometimes copy a primary that has a corrupt page, or the shard would have no
 // replica. It then takes that page from its own data, if that is provably the same version.
 
-// mend repairs the copy in buildingDir, and returns the pages that it could not.
-func (i *Instance) mend(ctx context.Context, source Source, bad []place) (left []place, _ error) {
+// mend repairs the bad pages of the copy in buildingDir, and returns those that it could not. It
+// also fills the holes that should not be blank, and counts all that it has mended.
+func (i *Instance) mend(ctx context.Context, source Source, bad, holes []place) (left []place, mended int, _ error) {
 	copied, err := i.readLog(buildingDir)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	began, err := i.backupCheckpoint(buildingDir)
+	if err != nil {
+		return nil, 0, err
+	}
+	wanting := len(bad) + len(holes)
 	for _, dir := range append(i.dataAside(), dataDir) {
 		d, err := i.newDonor(ctx, dir, copied)
-		if err != nil || len(bad) == 0 {
-			continue // an error may be the reason that it was set aside
+		if err != nil {
+			continue // that may be the reason that it was set aside
 		}
-		if bad, err = i.mendFrom(ctx, source, d, bad); err != nil {
-			return nil, err
+		if bad, err = i.mendFrom(ctx, source, d, bad, began); err != nil {
+			return nil, 0, err
+		}
+		// A truncation during the copy may be what left a page blank.
+		if holes, err = i.mendFrom(ctx, source, d, holes, copied.end.LSN); err != nil {
+			return nil, 0, err
 		}
 	}
 	for _, at := range bad {
@@ -32,31 +42,48 @@ func (i *Instance) mend(ctx context.Context, source Source, bad []place) (left [
 		if at.fork != "_fsm" && at.fork != "_vm" {
 			left = append(left, at)
 		} else if err := overwrite(i.ws.Path(buildingDir, at.path), at.offset(), make(page, pageBytes)); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
-	return left, nil
+	return left, wanting - len(left) - len(holes), nil
 }
 
-func (i *Instance) mendFrom(ctx context.Context, source Source, d *donor, bad []place) (left []place, _ error) {
-	changed, unknown := i.changesSince(ctx, source, d.complete, bad)
+// mendFrom takes each page that the primary's WAL has not changed up to an LSN. The bad page's
+// own LSN proves nothing, since a disk that loses a write leaves the old header.
+func (i *Instance) mendFrom(ctx context.Context, source Source, d *donor, pages []place, until wal.LSN) (left []place, _ error) {
+	var offered []place
+	for _, at := range pages {
+		if i.offer(d, at) != nil {
+			offered = append(offered, at)
+		} else {
+			left = append(left, at)
+		}
+	}
+	if len(offered) == 0 {
+		return left, nil
+	}
+	changed, unknown := i.changesSince(ctx, source, d.complete, until, offered)
 	if unknown != nil {
 		i.ws.log.Info("cannot tell which pages have changed since this seat's data", "err", unknown)
+		return pages, ctx.Err()
 	}
-	for _, at := range bad {
-		theirs, err := i.readPage(buildingDir, at)
-		if err != nil {
-			return nil, err
-		}
-		ours, err := i.readPage(d.dir, at)
-		usable := err == nil && at.fork == "" && ours.isSound(at) && d.mayGive(ours)
-		if !usable || ours.lsn() != theirs.lsn() && (unknown != nil || changed[at] > ours.lsn()) {
+	for _, at := range offered {
+		if ours := i.offer(d, at); ours == nil || changed[at] > ours.lsn() {
 			left = append(left, at)
 		} else if err := overwrite(i.ws.Path(buildingDir, at.path), at.offset(), ours); err != nil {
 			return nil, err
 		}
 	}
 	return left, ctx.Err()
+}
+
+// offer returns the donor's version of a page, or nil if it has none to give.
+func (i *Instance) offer(d *donor, at place) page {
+	ours, err := i.readPage(d.dir, at)
+	if err != nil || at.fork != "" || !ours.isSound(at) || !d.mayGive(ours) {
+		return nil
+	}
+	return ours
 }
 
 // dataLog describes the WAL of a data directory.
@@ -117,14 +144,10 @@ func (d *donor) mayGive(p page) bool {
 	return true
 }
 
-// changesSince reads the primary's WAL from an LSN to where the copy begins to replay. For
-// each of some pages it returns the end of the last record that may have changed it.
-func (i *Instance) changesSince(ctx context.Context, source Source, from wal.LSN, pages []place) (map[place]wal.LSN, error) {
+// changesSince reads the primary's WAL between two LSNs. For each of some
+// pages it returns the end of the last record that may have changed it.
+func (i *Instance) changesSince(ctx context.Context, source Source, from, until wal.LSN, pages []place) (map[place]wal.LSN, error) {
 	copied, err := i.readLog(buildingDir)
-	if err != nil {
-		return nil, err
-	}
-	until, err := i.backupCheckpoint(buildingDir)
 	if err != nil {
 		return nil, err
 	}

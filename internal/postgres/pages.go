@@ -158,8 +158,15 @@ func (i *Instance) eachPage(dir string, file relationFile, visit func(place, pag
 }
 
 // findPages reads a whole data directory.
-func (i *Instance) findPages(ctx context.Context, dir string, wanted func(place, page) bool) (found []place, _ error) {
+func (i *Instance) findPages(ctx context.Context, dir string, wanted func(place, page) bool) ([]place, error) {
 	files, err := i.relationFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	return i.findPagesIn(ctx, dir, files, wanted)
+}
+
+func (i *Instance) findPagesIn(ctx context.Context, dir string, files []relationFile, wanted func(place, page) bool) (found []place, err error) {
 	for _, file := range files {
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			break

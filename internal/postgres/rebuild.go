@@ -89,7 +89,7 @@ func (i *Instance) Adopt() error {
 // Rewind undoes, in place, what this PostgreSQL has and the primary lacks.
 // PostgreSQL must be stopped. The result may be ErrInconsistent until it has
 // followed that primary for a moment. After any error, Copy instead: the data is
-// then either as it was, or gone (see HasData).
+// then either as it was, or set aside (see HasData).
 func (i *Instance) Rewind(ctx context.Context, source Source) error {
 	if err := i.rewind(ctx, source); err != nil {
 		return fmt.Errorf("rewind: %w", err)
@@ -124,11 +124,18 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err != nil {
 		return err
 	}
+	written, err := i.writeTimes(dataDir)
+	if err != nil {
+		return err
+	}
 	err = i.withSlots(ctx, source, rewindingDir, func() error {
 		return i.keeping(shared, source, func(source Source) error { return i.runRewind(ctx, source) })
 	})
 	if err == nil {
 		err = i.requireReplayFrom(control.checkpoint.LSN)
+	}
+	if err == nil {
+		err = i.verifyRewound(ctx, source, written)
 	}
 	if err == nil {
 		err = i.dropSegmentsAfter(openSegment)
@@ -141,7 +148,7 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err == nil {
 		err = i.publish(rewindingDir, dataDir)
 	}
-	return errors.Join(err, i.remove(rewindingDir))
+	return errors.Join(err, i.abandonRewind())
 }
 
 // runRewind leaves its result in rewindingDir, or else puts back data that is untouched.

@@ -181,14 +181,21 @@ func TestInterruptedRewindCountsAsNoData(t *testing.T) {
 	require.Error(t, former.Rewind(former.ctx, breaking(primary, func() { hadDataMeanwhile = former.HasData() })))
 	require.False(t, hadDataMeanwhile)
 	require.False(t, former.HasData())
+	require.FileExists(t, former.lastAside("global/pg_control"))
 	former.copyFrom(primary)
 	former.requireRows(30)
+
+	former.close()
+	require.NoError(t, os.Rename(former.dataPath(""), filepath.Join(former.config.Dir, "rewinding")))
+	former.open()
+	require.FileExists(t, former.lastAside("backup_label.old"), "a crash in a rewind leaves the data too")
 }
 
 func TestFailedCopyTouchesNothing(t *testing.T) {
 	t.Parallel()
 	former, primary := diverge(t)
 	former.start()
+	aside := former.Aside()
 	unreachable := errors.New("no route to the primary")
 	require.ErrorIs(t, former.copy(former.ctx, func(context.Context) (net.Conn, error) { return nil, unreachable }), unreachable)
 	require.Error(t, former.copy(former.ctx, breaking(primary, func() {})))
@@ -200,6 +207,7 @@ func TestFailedCopyTouchesNothing(t *testing.T) {
 	require.ErrorContains(t, former.Adopt(), "running")
 	former.server.Kill()
 	require.ErrorContains(t, former.Adopt(), "no finished copy")
+	require.Equal(t, aside, former.Aside())
 	require.ElementsMatch(t, []string{"data", "run"}, entries(t, former.config.Dir))
 }
 
@@ -216,10 +224,12 @@ func TestCrashAroundAdoptLeavesOldDataOrNew(t *testing.T) {
 	}
 	require.NoError(t, former.copy(former.ctx, primary.Dial))
 	reopen(1010)
+	require.NoError(t, former.Forget(former.Aside()))
 
 	require.NoError(t, former.copy(former.ctx, primary.Dial))
 	require.NoError(t, os.Rename(filepath.Join(former.config.Dir, "data"), filepath.Join(former.config.Dir, "replaced")))
 	reopen(30)
+	require.Equal(t, "aside/000001-data", former.Aside()[0])
 
 	require.NoError(t, former.Discard())
 	require.False(t, former.HasData())

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -32,23 +35,71 @@ func (i *Instance) verify(ctx context.Context, source Source) (verdict Verdict, 
 		return verdict, nil, errors.Join(ErrDamagedSource, err)
 	}
 	verdict.System = control.system
-	suspects, err := i.findPages(ctx, buildingDir, func(at place, p page) bool { return !p.isSound(at) })
-	if err != nil || len(suspects) == 0 {
+	// A hole is a blank page before a written one. PostgreSQL takes it for unused, as it may well be.
+	var holes, blank []place
+	suspects, err := i.findPages(ctx, buildingDir, func(at place, p page) bool {
+		if at.index == 0 {
+			blank = nil
+		}
+		if p.field(pageUpperAt) == 0 && wal.IsBlank(p) {
+			blank = append(blank, at)
+		} else {
+			holes, blank = append(holes, blank...), nil
+		}
+		return !p.isSound(at)
+	})
+	if err != nil {
 		return verdict, nil, err
 	}
-	bad, err := i.confirm(ctx, source, suspects)
-	if err == nil && len(bad) > 0 {
-		corrupt, err = i.mend(ctx, source, bad)
-		i.ws.log.Warn("the primary has corrupt pages", "count", len(bad), "mended", len(bad)-len(corrupt), "first", bad[0].path)
+	bad, err := i.confirm(ctx, source, buildingDir, suspects)
+	if err == nil && len(bad)+len(holes) > 0 {
+		corrupt, verdict.Mended, err = i.mend(ctx, source, bad, holes)
 	}
-	verdict.Corrupt, verdict.Mended = len(corrupt), len(bad)-len(corrupt)
+	if verdict.Corrupt = len(corrupt); verdict.Corrupt+verdict.Mended > 0 {
+		i.ws.log.Warn("the primary has corrupt pages", "mended", verdict.Mended, "left", verdict.Corrupt, "first", append(bad, holes...)[0].path)
+	}
 	return verdict, corrupt, err
+}
+
+// writeTimes says when each file of pages in a data directory was last written.
+func (i *Instance) writeTimes(dir string) (map[relationFile]time.Time, error) {
+	files, err := i.relationFiles(dir)
+	times := map[relationFile]time.Time{}
+	for _, file := range files {
+		info, err := os.Stat(i.ws.Path(dir, file.path))
+		if err != nil {
+			return nil, err
+		}
+		times[file] = info.ModTime()
+	}
+	return times, err
+}
+
+// verifyRewound checks the files that pg_rewind has written since their writeTimes. It fetches pages unseen.
+func (i *Instance) verifyRewound(ctx context.Context, source Source, before map[relationFile]time.Time) error {
+	after, err := i.writeTimes(rewindingDir)
+	if err != nil {
+		return err
+	}
+	maps.DeleteFunc(after, func(file relationFile, written time.Time) bool { return written.Equal(before[file]) })
+	suspects, err := i.findPagesIn(ctx, rewindingDir, slices.Collect(maps.Keys(after)), func(at place, p page) bool { return !p.isSound(at) })
+	if err != nil {
+		return err
+	}
+	bad, err := i.confirm(ctx, source, rewindingDir, suspects)
+	if err == nil && len(bad) > 0 {
+		err = fmt.Errorf("%w: in %s", ErrDamagedSource, bad[0].path)
+	}
+	return err
 }
 
 // confirm returns the suspects that are bad on the primary. The others were being
 // written as they were copied, and the WAL has each of those whole.
-func (i *Instance) confirm(ctx context.Context, source Source, suspects []place) (bad []place, _ error) {
-	began, err := i.backupLocation(buildingDir, "START WAL LOCATION")
+func (i *Instance) confirm(ctx context.Context, source Source, dir string, suspects []place) (bad []place, _ error) {
+	if len(suspects) == 0 {
+		return nil, nil
+	}
+	began, err := i.backupLocation(dir, "START WAL LOCATION")
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +117,7 @@ func (i *Instance) confirm(ctx context.Context, source Source, suspects []place)
 		case !theirs.isSound(at):
 			bad = append(bad, at)
 		case theirs.lsn() <= began: // the WAL lacks it, so it was misread
-			if err := overwrite(i.ws.Path(buildingDir, at.path), at.offset(), theirs); err != nil {
+			if err := overwrite(i.ws.Path(dir, at.path), at.offset(), theirs); err != nil {
 				return nil, err
 			}
 		}

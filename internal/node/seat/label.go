@@ -2,6 +2,7 @@ package seat
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,8 @@ import (
 
 	"zoneproof/internal/disk"
 	"zoneproof/internal/election"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/postgres"
 )
 
 // Epochs and positions mean something only within one shard. So a folder says whose it is, and
@@ -74,6 +77,29 @@ func (s *Seat) checkSystem() error {
 		s.conditions.own.System = found
 	}
 	return nil
+}
+
+// errAnotherShard is a winner's refusal to lead.
+var errAnotherShard = errors.New("give this node its own folder, or an empty one")
+
+// checkShard asks a winner's data whose it is, if no label says. Peers of an earlier release would copy it unasked.
+func (s *Seat) checkShard(ctx context.Context) error {
+	s.mu.Lock()
+	labelled := s.label.System != 0 || s.label.Founding
+	s.mu.Unlock()
+	if labelled {
+		return nil
+	}
+	conn, err := s.postgres.Connect(ctx, postgres.Superuser, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	shard, err := schema.Shard(ctx, conn)
+	if err == nil && shard != s.process.Index {
+		err = fmt.Errorf("%s holds the data of shard %d: %w", s.process.Data, shard, errAnotherShard)
+	}
+	return err
 }
 
 // pinSystem remembers whose data a seat on duty has.

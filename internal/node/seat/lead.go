@@ -34,6 +34,9 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	s.mu.Unlock()
 	s.logProof(proof)
 	history, err := s.promote(ctx, task.Epoch, proof.Position)
+	if err == nil {
+		err = s.checkShard(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -44,7 +47,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
 	p.feeding, p.serving, p.giveWay = feeding, serving, stopServing
 	s.change(func() {
-		s.primary = p
+		s.primary, p.withheld = p, s.conditions.doubted
 		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])
 	})
 	var vacuuming sync.WaitGroup

@@ -42,7 +42,10 @@ type primary struct {
 
 	// Guarded by Seat.mu.
 	established, admitting bool
-	restraint              time.Duration // the change log's throttle
+	// withheld keeps clients from doubted data, whose seat leads only to hand its WAL on.
+	withheld      bool
+	withheldTicks int
+	restraint     time.Duration // the change log's throttle
 	vitals
 }
 

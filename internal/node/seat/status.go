@@ -29,7 +29,7 @@ func (s *Seat) publish() {
 	was := &old.duty.Status
 	next := duty.Duty{Postgres: s.accepting, Status: wire.Status{Role: wire.Joining, Epoch: was.Epoch, Durable: was.Durable}}
 	now := &next.Status
-	if p := s.primary; p != nil && p.established {
+	if p := s.primary; p != nil && p.established && !p.withheld {
 		next.Primary, now.Role, now.Epoch, now.Admitting = p, wire.Primary, p.epoch, p.admitting
 		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep {
 			now.Durable = durable
@@ -74,6 +74,8 @@ func (s *Seat) Report() wire.Report {
 		}
 	case current.Replica != nil:
 		report.Staleness, _ = s.replica.staleness()
+	case s.primary != nil && s.primary.withheld:
+		report.Why = cmp.Or(report.Why, "elected, and waiting for a replica to take over")
 	case s.primary != nil:
 		report.Why = cmp.Or(report.Why, "elected, and waiting for a proven replica to flush the epoch's first record")
 	default:

@@ -97,7 +97,7 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 
 // noteSetback keeps, for the operator, a failure that may well recur.
 func (s *Seat) noteSetback(task election.Task, err error) {
-	if task.Kind == election.Copy || task.Kind == election.Settle || errors.Is(err, postgres.ErrExited) {
+	if task.Kind == election.Copy || task.Kind == election.Settle || errors.Is(err, postgres.ErrExited) || errors.Is(err, errAnotherShard) {
 		s.change(func() { s.setback = err })
 	}
 }
@@ -118,7 +118,7 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 		if survey.Doubted {
 			m.Doubt()
 		}
-		if (survey.Doubted || survey.Corrupt) && !s.conditions.own.Damaged {
+		if survey.Doubted && !s.conditions.doubted || survey.Corrupt && !s.conditions.own.Damaged {
 			s.conditions.own.Damaged, s.conditions.doubted = true, survey.Doubted
 			s.diagnose()
 		}

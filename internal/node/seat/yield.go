@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"slices"
 	"time"
 
 	"zoneproof/internal/election"
@@ -17,6 +18,7 @@ func (s *Seat) considerYielding() {
 		s.abdicate()
 	}
 	if successor == election.Nobody || p.serving.Err() != nil {
+		s.considerServing()
 		return
 	}
 	if s.sickness != nil {
@@ -25,4 +27,21 @@ func (s *Seat) considerYielding() {
 		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Delays(s.names))
 	}
 	p.giveWay(handoverError{successor: successor, patience: yieldPatience})
+}
+
+// considerServing lets clients at doubted data once no replica is likely to take over. One
+// may never be able to, until a router has settled a prepared transaction. The caller holds mu.
+func (s *Seat) considerServing() {
+	const goneTicks, patienceTicks = int(10 * time.Second / election.TickInterval), int(time.Minute / election.TickInterval)
+	p, peers := s.primary, s.self.Peers()
+	if !p.withheld || !p.established || p.serving.Err() != nil {
+		return
+	}
+	hopeful := slices.ContainsFunc(peers[:], func(seat election.Seat) bool {
+		return s.machine.Silence(seat) < goneTicks && !s.conditions.peers[seat].sick
+	})
+	if p.withheldTicks++; !hopeful || p.withheldTicks > patienceTicks {
+		s.log.Warn("serving from doubted data, since no replica can take over")
+		p.withheld = false
+	}
 }

@@ -3,7 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -75,9 +78,12 @@ func inspectAll(ctx context.Context, f Fleet, t *topology.Topology) []health.Sha
 
 func inspect(ctx context.Context, f Fleet, shard int, zone topology.Zone) wire.Report {
 	answer, err := f.Call(ctx, shard, zone, wire.Call{Inspect: &wire.Inspect{}})
-	switch {
+	switch invalid, refused := errors.AsType[x509.CertificateInvalidError](err); {
+	case refused:
+		why := fmt.Sprintf("the certificate of %s is not valid (%s): reissue it, or mend the clock", invalid.Cert.Subject.CommonName, cmp.Or(invalid.Detail, invalid.Error()))
+		return wire.Report{Role: wire.Down, Why: why}
 	case err != nil:
-		return wire.Report{Role: wire.Down, Why: "it does not answer this router"}
+		return wire.Report{Role: wire.Down, Why: health.NoAnswer}
 	case answer.Report == nil:
 		return wire.Report{Role: wire.Joining, Why: cmp.Or(answer.Error, "it is starting")}
 	}

@@ -18,6 +18,9 @@ var ErrUnreachable = errors.New("the router cannot reach it")
 func (f *Fleet) Call(ctx context.Context, shard int, zone topology.Zone, call wire.Call) (wire.Answer, error) {
 	l := f.shards[shard].view.Load().links[zone]
 	if l == nil {
+		if invalid := f.shards[shard].seats[zone].invalid.Load(); invalid != nil {
+			return wire.Answer{}, fmt.Errorf("%w: %w", ErrUnreachable, *invalid)
+		}
 		return wire.Answer{}, ErrUnreachable
 	}
 	return l.call(ctx, call, nil)

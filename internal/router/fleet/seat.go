@@ -2,6 +2,9 @@ package fleet
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -26,6 +29,8 @@ type seat struct {
 	// hurry cuts a wait between dials short.
 	hurry    chan struct{}
 	attempts uint64
+	// invalid is set while dials fail for the node's certificate.
+	invalid atomic.Pointer[x509.CertificateInvalidError]
 }
 
 func (s *seat) keepLinked(ctx context.Context) {
@@ -52,6 +57,11 @@ func (s *seat) serveLink(ctx context.Context) time.Duration {
 		l, err = s.dial(ctx)
 		return err
 	})
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok {
+		s.invalid.Store(&invalid)
+	} else {
+		s.invalid.Store(nil)
+	}
 	if err != nil {
 		f.config.Log.Debug("cannot reach a node", "err", err)
 		return 0

@@ -51,6 +51,17 @@ func (s *shard) expireAt(node dev.Process, end time.Time) (renew func()) {
 	return func() { require.NoError(s.t, lasting.Save(dir)) }
 }
 
+func TestStatusNamesTheCertificateOfANodeThatCanMakeNoLink(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.Kill(s.a.Name)
+	s.expireAt(s.a, time.Now().Add(-time.Second))
+	s.Start(s.a.Name)
+	s.await("status names the certificate", func() bool {
+		status, err := s.operator().Status(t.Context())
+		return err == nil && strings.Contains(status.Shards[0].Why, "the certificate of "+s.a.Name)
+	})
+}
+
 // Each relay starts again at the damaged segment, while the heartbeats flow.
 func TestPrimaryWithDamagedWALForBothReplicasGivesWay(t *testing.T) {
 	s := newShard(t, dev.Options{})

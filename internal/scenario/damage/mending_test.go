@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestReplicaWithADamagedFileCopiesAfresh(t *testing.T) {
@@ -100,10 +99,7 @@ func TestFormerPrimaryWithDamagedWALBringsBackNoDelete(t *testing.T) {
 	s.Pause(s.a.Name, s.b.Name)
 	s.CutLink(s.p.Name, s.a.Name)
 	s.CutLink(s.p.Name, s.b.Name)
-	doomed, err := devtest.ConnectBeneath(t.Context(), s.p)
-	require.NoError(t, err)
-	defer func() { _ = doomed.Conn().Close() }()
-	require.NoError(t, doomed.Exec(t.Context(), "BEGIN; DELETE FROM cold WHERE k <= 100").Close())
+	s.leaveOpen(s.p, "DELETE FROM cold WHERE k <= 100")
 	s.evict(s.p, "cold")
 	s.Kill(s.p.Name)
 	s.LoseMark(s.p.Name)

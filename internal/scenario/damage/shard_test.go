@@ -151,6 +151,14 @@ func (s *shard) beneath(node dev.Process, sql string) string {
 	return value
 }
 
+// leaveOpen runs a statement in a transaction that never commits.
+func (s *shard) leaveOpen(node dev.Process, sql string) {
+	conn, err := devtest.ConnectBeneath(s.t.Context(), node)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Conn().Close() })
+	require.NoError(s.t, conn.Exec(s.t.Context(), "BEGIN; "+sql).Close())
+}
+
 func (s *shard) awaitBeneath(node dev.Process, sql, want string) {
 	s.t.Helper()
 	s.await(fmt.Sprintf("%s gives %q on %s", sql, want, node.Name), func() bool {

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,7 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/wire"
 )
 
 func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
@@ -63,4 +66,26 @@ func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
 	s.RollBack(s.a.Name)
 	s.Start(s.a.Name)
 	s.requireMended()
+}
+
+// No peer can tell these folders from its own, just as one of an earlier release can't.
+func TestUnlabelledFolderOfAnotherShardNeverLeads(t *testing.T) {
+	s := newShard(t, dev.Options{Shards: 2})
+	for _, node := range s.seats() {
+		s.Kill(node.Name, "node:1"+node.Zone)
+	}
+	for _, node := range s.seats() {
+		require.NoError(t, os.RemoveAll(node.DataDir))
+		require.NoError(t, exec.Command("cp", "-a", s.Process("node:1"+node.Zone).DataDir, node.DataDir).Run())
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDir, "label.json")))
+		s.LoseMark(node.Name)
+	}
+	s.Start(s.p.Name, s.a.Name, s.b.Name)
+	s.await("a winner refuses to lead", func() bool {
+		return slices.ContainsFunc(s.seats(), func(node dev.Process) bool {
+			now := s.Process(node.Name)
+			require.NotEqual(t, wire.Primary, now.Role)
+			return strings.Contains(now.Why, "holds the data of shard 1")
+		})
+	})
 }

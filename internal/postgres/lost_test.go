@@ -1,0 +1,54 @@
+package postgres_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/postgres"
+)
+
+// The primary's disk loses the write of one sector, so the bad page has the LSN of the seat's older version.
+func TestCopyBelievesNothingThatABadPageSays(t *testing.T) {
+	t.Parallel()
+	nothing := func(*seat) {}
+	former, primary := twoVersions(t, nothing, nothing)
+	old := former.read(former.dataPath(primary.value("SELECT pg_relation_filepath('public.t')")))
+	primary.value("DELETE FROM public.t WHERE k = 1")
+	primary.overwrite(primary.evict("public.t"), 0, old[:512])
+	require.Equal(t, postgres.Verdict{Corrupt: 1}, former.adoptAnyCopy(primary))
+}
+
+func TestCopyTakesAZeroedPageFromTheSeatsOwnData(t *testing.T) {
+	t.Parallel()
+	nothing := func(*seat) {}
+	t.Run("that the primary's disk has lost", func(t *testing.T) {
+		t.Parallel()
+		former, primary := twoVersions(t, nothing, nothing)
+		primary.overwrite(primary.evict("public.t"), 0, make([]byte, 8192))
+		require.Equal(t, postgres.Verdict{Mended: 1}, former.adoptAnyCopy(primary))
+		former.start()
+		former.requireRows(1000)
+	})
+	t.Run("but not one that is blank since a truncation", func(t *testing.T) {
+		t.Parallel()
+		former, primary := twoVersions(t, nothing, nothing)
+		primary.value("DELETE FROM public.t")
+		primary.value("VACUUM public.t")
+		// A crash can leave a page that was added and never used.
+		path := primary.evict("public.t")
+		primary.overwrite(path, 0, make([]byte, 2*8192))
+		primary.insert(1)
+		require.Equal(t, "(1,1)", primary.value("SELECT ctid FROM public.t"))
+		require.Zero(t, former.adoptAnyCopy(primary))
+		former.start()
+		former.requireRows(1)
+	})
+}
+
+func TestRewindTakesNoBadPage(t *testing.T) {
+	t.Parallel()
+	former, primary := twoVersions(t, func(*seat) {}, func(former *seat) { former.value("DELETE FROM public.t WHERE k = 1") })
+	harms["a bad byte"](primary, primary.evict("public.t"))
+	require.ErrorIs(t, former.Rewind(former.ctx, primary.Dial), postgres.ErrDamagedSource)
+}

@@ -1,0 +1,116 @@
+package postgres_test
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/wal"
+)
+
+// checkRows is content with the right answer, or with any sign of damage.
+func (s *seat) checkRows(want string) error {
+	s.t.Helper()
+	results, err := s.session(postgres.Superuser).Exec(s.ctx, "SELECT count(*) FROM public.t").ReadAll()
+	if err != nil || s.isDamaged() || string(results[0].Rows[0][0]) == want {
+		return nil //nolint:nilerr // an error is no wrong answer
+	}
+	return fmt.Errorf("the table has %s rows, not %s, and the seat counts as well", results[0].Rows[0][0], want)
+}
+
+func TestDamageThatNoChecksumShowsIsFound(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(s *seat, table string, xid int){
+		"a zeroed page":    func(s *seat, table string, _ int) { s.overwrite(table, 0, make([]byte, 8192)) },
+		"a file cut short": func(s *seat, table string, _ int) { require.NoError(s.t, os.Truncate(table, 8192)) },
+		"a lost commit": func(s *seat, _ string, xid int) {
+			path := s.dataPath("pg_xact/0000")
+			s.overwrite(path, int64(xid/4), []byte{s.read(path)[xid/4] &^ (3 << (xid % 4 * 2))})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, _ := newShard(t, 0, quiet)
+			table := p.dataPath(p.value("SELECT pg_relation_filepath('public.t')"))
+			xid, err := strconv.Atoi(p.value("INSERT INTO public.t SELECT generate_series(1, 1000); SELECT pg_current_xact_id()"))
+			require.NoError(t, err)
+			require.NoError(t, p.server.Stop(p.ctx))
+			harm(p, table, xid)
+			require.Equal(t, postgres.Survey{Position: p.onDisk()}, p.survey(wal.Position{}))
+			p.start()
+			p.promote(3)
+			knownbug.Expect(t, "bug-damage-that-no-checksum-shows", p.checkRows("1000"))
+		})
+	}
+}
+
+// loseDelete returns a crashed primary whose pages have a DELETE that its log has lost, its replica, and where both logs end.
+func loseDelete(t *testing.T) (p, replica *seat, end wal.Position) {
+	p, replicas := newShard(t, 1, quiet)
+	replica = replicas[0]
+	p.insert(200)
+	p.value("VACUUM FREEZE public.t")
+	p.evict("public.t")
+	require.NoError(t, p.server.Checkpoint(p.ctx))
+	p.value("SELECT pg_switch_wal()")
+	replica.await(p)
+	replica.settle()
+	end = replica.onDisk()
+	pgtest.Query(t, p.session(postgres.Superuser), "BEGIN; DELETE FROM public.t WHERE k <= 10")
+	p.evict("public.t")
+	p.server.Kill()
+	p.loseWALAfter(end)
+	return p, replica, end
+}
+
+// takeItsID commits under the id of that DELETE.
+const takeItsID = "CREATE TABLE public.u AS SELECT generate_series(1, 1000)"
+
+func TestPagesAheadOfALostLogNeverReachClients(t *testing.T) {
+	t.Parallel()
+	const entry = "bug-pages-ahead-that-still-serve"
+	t.Run("with no other seat to take over", func(t *testing.T) {
+		t.Parallel()
+		p, empty, _ := loseDelete(t)
+		require.True(t, p.survey(wal.Position{}).Doubted)
+		p.start()
+		p.promote(3)
+		p.value(takeItsID)
+		require.Zero(t, empty.adoptAnyCopy(p))
+		empty.start()
+		knownbug.Expect(t, entry, empty.checkRows("200"))
+	})
+	t.Run("with no reboot and no sign in the log", func(t *testing.T) {
+		t.Parallel()
+		p, next, end := loseDelete(t)
+		require.Equal(t, postgres.Survey{Position: end}, p.survey(end))
+		next.promote(3)
+		next.value(takeItsID)
+		p.start()
+		p.catchUp(next)
+		knownbug.Expect(t, entry, p.checkRows("200"))
+	})
+}
+
+// The former primary follows in place with no Survey, as it did in earlier releases, and is then upgraded.
+func TestSeatThatAnEarlierReleaseLeftDifferentIsFound(t *testing.T) {
+	t.Parallel()
+	p, next, _ := loseDelete(t)
+	next.promote(3)
+	next.value(takeItsID)
+	p.start()
+	p.catchUp(next)
+	require.NoError(t, p.server.Stop(p.ctx))
+
+	require.Equal(t, postgres.Survey{Position: p.onDisk()}, p.survey(wal.Position{}))
+	p.start()
+	p.catchUp(next)
+	next.requireRows(200)
+	knownbug.Expect(t, "bug-seats-that-already-differ", p.checkRows("200"))
+}
