@@ -12,7 +12,7 @@ Data whose position can't be read counts as empty, and stays in place until a co
 
 **A slip.** At first a table that gave EIO made the check of a crashed primary's files fail for ever. Such data now keeps its position, and gives way to a copy.
 
-**Limits and costs.** A page that is zero throughout is valid to PostgreSQL, and so to this check. A copy is read once more.
+**Limits and costs.** [Some damage leaves every checksum valid](bug-damage-that-no-checksum-shows.md). A copy is read once more.
 
 **Tests.** `TestCopyFindsEveryKindOfBadPage`, `TestFailedChecksumCountsWhateverTheClockSays` and `TestOnlyTheDisksOwnErrorsCountAsDamage`, in `postgres`. `TestZeroedSectorIsMendedFromAPeer`,
 `TestUnreadablePageIsMendedFromAPeer` and `TestReplicaWithADamagedFileCopiesAfresh`, in `scenario/damage`.

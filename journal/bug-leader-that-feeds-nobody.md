@@ -10,6 +10,7 @@ If the gate stays shut meanwhile, and each peer says so or is silent, the leader
 **Failed attempts.** Giving way whenever the gate stays shut, beside two live peers, was dropped on paper: two seats that both need a long copy would depose each leader in turn. A copy that left out the leader's damaged WAL
 was tried. The one seat with that WAL intact then had to copy too, and the change stream got a gap. So the damage is copied, and found again if it matters.
 
-**Limit.** A node that starts with an expired certificate can make no link, so `status` calls it down. Its log says why.
+A node that starts with an expired certificate can make no link, so the router keeps the error of its last dial for `status`.
 
-**Tests.** `TestPrimaryWithDamagedWALKeepsNoReplicaOut`, `TestPrimaryWithDamagedWALForBothReplicasGivesWay` and `TestSeatWhoseCertificateExpiresDoesNotStopItsShard`, in `scenario/damage`.
+**Tests.** `TestPrimaryWithDamagedWALKeepsNoReplicaOut`, `TestPrimaryWithDamagedWALForBothReplicasGivesWay`, `TestPrimaryThatCannotDecodeItsWALCallsItselfSick`,
+`TestSeatWhoseCertificateExpiresDoesNotStopItsShard` and `TestStatusNamesTheCertificateOfANodeThatCanMakeNoLink`, in `scenario/damage`.

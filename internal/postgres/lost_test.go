@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/wal"
 )
 
 // The primary's disk loses the write of one sector, so the bad page has the LSN of the seat's older version.
@@ -51,4 +53,22 @@ func TestRewindTakesNoBadPage(t *testing.T) {
 	former, primary := twoVersions(t, func(*seat) {}, func(former *seat) { former.value("DELETE FROM public.t WHERE k = 1") })
 	harms["a bad byte"](primary, primary.evict("public.t"))
 	require.ErrorIs(t, former.Rewind(former.ctx, primary.Dial), postgres.ErrDamagedSource)
+}
+
+// The disk is sound. CLUSTER writes pages before their WAL, and the cut leaves only a scrap of that.
+func TestPowerCutInARewriteLeavesTheSeatItsPosition(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	p.value("CREATE INDEX i ON public.t (k)")
+	p.insert(1000)
+	p.value("VACUUM FREEZE public.t")
+	require.NoError(t, p.server.Checkpoint(p.ctx))
+	p.value("SELECT pg_switch_wal()")
+	p.value("SELECT pg_logical_emit_message(false, 'test', '', true)")
+	end := p.position()
+	pgtest.Query(t, p.session(postgres.Superuser), "BEGIN; CLUSTER public.t USING i")
+	p.server.Kill()
+	p.loseWALAfter(end)
+	p.overwriteWAL(wal.Position{Epoch: end.Epoch, LSN: end.LSN + 32}, []byte("scrap"))
+	require.Equal(t, postgres.Survey{Position: end, Doubted: true}, p.survey(wal.Position{}))
 }

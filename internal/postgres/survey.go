@@ -123,8 +123,9 @@ func (i *Instance) examineCrash(ctx context.Context, control control, known, end
 	if err != nil || len(ahead) == 0 && !fallen && (tail == wal.Clean || tail == wal.Ragged && !rebooted) {
 		return err
 	}
-	// The build of an index writes pages ahead of a sound log too.
-	if err := i.doubt(); err != nil || len(ahead) == 0 || !fallen && tail == wal.Clean {
+	// The build of an index writes pages ahead of a sound log too, and a power cut can leave any tail.
+	damaged := fallen || tail == wal.Holed && !rebooted
+	if err := i.doubt(); err != nil || len(ahead) == 0 || !damaged {
 		return err
 	}
 	if err := i.setAside(dataDir); err != nil {

@@ -39,7 +39,7 @@ func (s *seat) loseWALAfter(end wal.Position) {
 // The primary writes out a page with a DELETE that never commits, and then crashes.
 func TestPagesAheadOfAPrimarysLogNeverFollowInPlace(t *testing.T) {
 	t.Parallel()
-	const nothing, badByte, lostEnd = "nothing", "a bad byte", "a lost end"
+	const nothing, badByte, hole, lostEnd = "nothing", "a bad byte", "a bad byte before more pages", "a lost end"
 	for _, c := range []struct {
 		damage, known     string
 		unusable, doubted bool
@@ -47,8 +47,10 @@ func TestPagesAheadOfAPrimarysLogNeverFollowInPlace(t *testing.T) {
 		{damage: nothing, known: "all"},
 		{damage: nothing, known: "none"},
 		{damage: badByte, known: "all", unusable: true},
-		{damage: badByte, known: "what is left", unusable: true},
-		{damage: badByte, known: "none", unusable: true},
+		{damage: badByte, known: "what is left", doubted: true},
+		{damage: hole, known: "what is left", unusable: true},
+		{damage: badByte, known: "none", doubted: true},
+		{damage: hole, known: "none", doubted: true},
 		{damage: lostEnd, known: "all", unusable: true},
 		{damage: lostEnd, known: "none", doubted: true},
 	} {
@@ -63,11 +65,17 @@ func TestPagesAheadOfAPrimarysLogNeverFollowInPlace(t *testing.T) {
 			before := p.position()
 			pgtest.Query(t, p.session(postgres.Superuser), "BEGIN; DELETE FROM public.t")
 			p.evict("public.t")
+			if c.damage == hole {
+				p.value("SELECT pg_logical_emit_message(false, 'test', repeat('x', 30000), true)")
+			}
 			p.server.Kill()
 			end := p.onDisk()
 			switch c.damage {
-			case badByte:
+			case badByte, hole:
 				p.overwriteWAL(wal.Position{Epoch: before.Epoch, LSN: before.LSN + 8}, []byte("rot"))
+				if c.damage == badByte { // that page is the last
+					p.loseWALAfter(wal.Position{Epoch: before.Epoch, LSN: (before.LSN/8192 + 1) * 8192})
+				}
 			case lostEnd:
 				p.loseWALAfter(before)
 			}

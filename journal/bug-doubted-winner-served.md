@@ -1,0 +1,13 @@
+# A former primary served pages that were ahead of its log
+
+**How it showed.** Every zone lost power, and the primary's disk lost WAL that it had called durable. It still had the longest log, so it won. Until it yielded, clients missed 100 rows that an uncommitted `DELETE` had touched.
+
+**Cause.** [Doubted data](bug-pages-ahead-of-a-damaged-log.md) never followed in place, but it could lead.
+
+**Fix.** A doubted winner feeds its replicas and takes no client. Its WAL is sound as far as it goes, so the replica to which it yields has the right rows.
+
+**Option dropped.** Counting doubted data as empty. An ordinary power cut can leave a seat doubted, and one old disk among the other two would then lose acknowledged writes.
+
+**Cost.** After such a power cut, the shard serves only once a replica has replayed its WAL. If none can take over, [the winner serves after all](bug-pages-ahead-that-still-serve.md).
+
+**Test.** `TestWinnerWhosePagesMayBeAheadOnlyHandsOver`, in `scenario/damage`.
