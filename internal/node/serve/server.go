@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -199,9 +200,21 @@ func (s *Server) Drain(ctx context.Context) (func(), error) {
 	return resume, nil
 }
 
-// Outlast waits until the streams that have a place now have left it.
+// Outlast waits until the streams that have a place now have left it, and then for the parts that routers are
+// seeing to. The next primary would soon take such a part for an orphan, and so fail a slow commit.
 func (s *Server) Outlast(ctx context.Context) error {
-	for left := s.door.Watch(); left() > 0; {
+	left := s.door.Watch()
+	if err := pollWhile(ctx, func() bool { return left() > 0 }); err != nil {
+		return err
+	}
+	parts := s.prepared.list()
+	return pollWhile(ctx, func() bool {
+		return s.prepared.any(func(held preparation) bool { return slices.Contains(parts, held.gid) })
+	})
+}
+
+func pollWhile(ctx context.Context, holds func() bool) error {
+	for holds() {
 		select {
 		case <-time.After(drainPoll):
 		case <-ctx.Done():

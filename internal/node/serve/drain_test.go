@@ -1,0 +1,32 @@
+package serve_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/footprint"
+	"zoneproof/internal/wire"
+)
+
+// The next primary would take the part for an orphan, while its router still waited for another shard.
+func TestADrainWaitsForAPartThatItsRouterStillSpeaksFor(t *testing.T) {
+	n := startNode(t, 2)
+	writer := n.begin(block)
+	writer.gid = wire.NewGID(1, &footprint.Everything)
+	writer.do(wire.Prepare, increment(1))
+	drained := make(chan error, 1)
+	go func() {
+		_, err := n.server.Drain(t.Context())
+		drained <- err
+	}()
+	n.awaitStatus(func(s wire.Status) bool { return s.Handover })
+	for range 5 {
+		n.call(wire.Call{Waiting: &wire.Waiting{Stream: writer.id, Waiter: wire.Waiter{Name: 1}}})
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Empty(t, drained)
+	n.call(wire.Call{Finish: &wire.Decision{GID: writer.gid, Commit: true}})
+	require.NoError(t, within(t, drained))
+}
