@@ -1,6 +1,138 @@
 # The promises, checked on 0167ef1 and after its fixes
 
-`dev audit` and `dev chaos` both passed on 0167ef1, which had about a hundred known bugs. So the [audit](../docs/audit.md) was widened, by an author who wrote none of the fixes.
-The ids are those of [the list](../docs/promise-list.md).
+`dev audit` and `dev chaos` both passed on 0167ef1, which had over eighty known bugs. So the [audit](../docs/audit.md) was widened, by an author who wrote none of the fixes.
+The ids are those of [the list](../docs/promise-list.md). Every run had 3 shards, each node as its own process, on one 32-core machine that other work kept at a load of 20 to 110.
 
-On 0167ef1 it finds A1, C1, C6, C8, D6, D7, G7, H1, J1 and W1 broken.
+## Verdicts
+
+"Held" means that no run broke it, and that at least one had the requests and faults that it needs. These are runs of minutes, so a rare violation can have been missed.
+
+| Id | Promise | 0167ef1 | 86fb2af to 0f65ff7 |
+|---|---|---|---|
+| A1 | No acknowledged write is lost | **broken** | held |
+| A2 | Two zones flush a write first | held | held |
+| A3 | No replica is promoted without proof | held | held |
+| A4 | A refusing shard says why | held | held |
+| A5 | A reboot of every machine loses nothing | held | held |
+| A6 | An old disk catches up first | held | held |
+| A8 | Corrupt data is replaced from a peer | held | held |
+| B1 | A shard has one writer | held | held |
+| B2 | Primaries are linearizable | held | held |
+| B3 | A fenced primary's writes are never read | held | held |
+| B4 | No reader sees what is rolled back | held | held |
+| B5 | A finished transaction's results are true | held | held |
+| C1 | A commit reaches all of its shards or none | **broken** | held |
+| C2 | A lost router's commit is finished | held | held |
+| C3 | A statement sees all of a commit or none | held | held |
+| C4 | A commit that was seen in part is seen whole | held | held |
+| C5 | A lock guards rows on other shards | held | held |
+| C6 | Savepoints work across shards | **broken** | held |
+| C8 | A batch takes the right rows, for one holder | **broken** | held |
+| C12 | Deferred triggers commit with their transaction | not checked | held |
+| C13 | Large writes are stored and read whole | held | held |
+| C14 | Features mix in one transaction, with one now() | **broken** | held |
+| D1 | Replicas are at most 5 s stale | held | held |
+| D2 | A token shows its writes | held | held |
+| D6 | A replica session's writes reach the primary | **broken** | held |
+| D7 | A replica shows a commit's part whole | **broken** | held |
+| E1 | 40001 and 57014 mean not applied | held | held |
+| E2 | A commit gets its true result, or 08007 | held | held |
+| E3 | No write is applied twice | held | held |
+| E4 | A write ends within 10 s | held | held |
+| E7 | Only the contract's errors arrive | held | **broken** |
+| F1 | The stream misses no write | held | held |
+| F2 | The stream is in commit order | held | held |
+| F3 | Every delivery is the same | held | held |
+| F4 | The stream shows only commits | held | held |
+| F7 | A snapshot is of one position | held | held |
+| G1 | A global index changes no answer | held | held |
+| G7 | A reference table's copies are one | **broken** | held |
+| H1 | A statement gives PostgreSQL's answer | **broken** | held |
+| H7 | No sequence gives a value twice | held | held |
+| H8 | DDL is atomic, and seen at once | held | held |
+| I9 | A cursor's rows are one result | held | held |
+| J1 | Writes go on while a fault lasts | **broken** | held |
+| J2 | Failover needs no control plane | **broken** | held |
+| J3 | Every shard becomes whole again | **broken** | held |
+| J4 | No process ends by itself | held | held |
+| J5 | A shard's copies come to be equal | held | held |
+| L6 | A dump has each commit whole or not at all | not checked | held |
+| W1 | A statement that sees a commit sees the earlier ones | **broken** | held |
+| W6 | A session's reads never go back | held | held |
+
+Of W6, the audit checks only that a session never goes back, and under B4 that no replica shows a lost write. That row held on 0167ef1 by luck: it broke in runs soon after, before its fix.
+
+The audit gives no verdict on the other rows, so they are **not checked** here, on either commit. The list names the tests that cover them.
+
+- A7, A9, A10
+- B6, B7
+- C7, C9, C10, C11
+- D3, D4, D5, D8, D9, D10, D11
+- E5, E6, E8, E9, E10, E11, E12, E13, E14, E15, E16
+- F5, F6, F8, F9, F10, F11, F12, F13, F14, F15
+- G2, G3, G4, G5, G6, G8, G9, G10
+- H2, H3, H4, H5, H6, H9, H10, H11, H12
+- I1, I2, I3, I4, I5, I6, I7, I8
+- J6, J7, J8, J9, J10, J11, J12, J13, J14, J15
+- K1, K2, K3, K4, K5, K6, K7, K8, K9, K10, K11, K12, K13
+- L1, L2, L3, L4, L5, L7, L8, L9, L10, L11
+- W2, W3, W4, W5, W7, W8, W9, W10, W11, W12, W13, W14, W15, W16, W17, W18, W19, W20, W21, W22, W23, W24, W25, W26, W27, W28
+
+## What broke on 0167ef1
+
+| Id | What the clients saw | The bug |
+|---|---|---|
+| C6, C1, C14, A1 | After a cancel under a savepoint, a retried `UPDATE` committed on two shards of three, or one, or none | [A late resume](bug-late-resume-skips-a-shard.md) |
+| A1 | `COMMIT` succeeded and the row was gone, when the backend that had only a lock stalled | [An abort that was dropped](bug-abort-dropped-too-soon.md) |
+| C8, H1 | A batch returned no row, or changed other rows than the first | [Batches](bug-batch-changes-other-rows.md) |
+| D7 | A replica query showed half of one shard's payment | [Replicas' steps](bug-replica-steps-see-half-a-commit.md) |
+| D6, A1 | A function's write on a replica session succeeded, and stored nothing | [Writes on replicas](bug-writes-sent-to-replicas.md) |
+| G7, A1 | The delete of a locked reference row cascaded into an acknowledged row | [Reference locks](bug-lock-of-reference-row.md) |
+| H1 | One `INSERT`'s serial values did not rise | [Ids](bug-orm-objects-get-each-others-ids.md) |
+| W1 | A statement showed a write, and not one that was acknowledged before that began | [Order](bug-later-commit-without-earlier.md) |
+| J1 | With a zone long down, commits stalled for 9.5 s and got 08007 | [The walsender](bug-walsender-sleeps-past-a-flush.md) |
+| J1 | With two zones cut from each other, clients of the front door kept getting 40001 | [The cut](bug-cut-between-two-zones-strands-clients.md) |
+| J3, J2 | A seat with a damaged control file never came back, which ended that run. It counts against J2 only because the services were down then | |
+
+No slow deferred trigger across shards ever committed there, and in the listed runs no dump finished, so C12 and L6 could not be checked.
+
+## What the audit found while the fixes landed
+
+`CREATE INDEX CONCURRENTLY` with a new name got 42P07, which breaks E7. One cause was [a lost answer](bug-resent-concurrent-index.md). After that was fixed it came twice more in 18 minutes, each time with another session's
+`VACUUM FULL` of the same table inside the build. That probably makes shard 0's unfinished index valid, which would break H9 too. No later run has shown it fixed.
+
+## Runs
+
+The first three gave `--binary` a build of 0167ef1, and the first used a draft of the audit, with no check of A2. A seed fixes the faults, and not the timing.
+
+| Commit | Flags of `zoneproof dev audit` | Result |
+|---|---|---|
+| 0167ef1 | `--seed 1 --duration 5m --clients 16 --requests transfers,reads,locks,inserts,replicas,cursors,ddl,snapshots`, and 18 of the overlapping, lasting and disk faults | 663 violations |
+| 0167ef1 | `--seed 1` | 4,401 violations in 3 rounds, and then a shard did not mend |
+| 0167ef1 | `--seed 1 --duration 30s --clients 10 --requests transfers,reads,inserts,large-writes --faults stall-lock-only-part,damaged-page,kill-in-large-write` | 2 violations |
+| 86fb2af | `--seed 4` | 1 violation in 9 rounds: E7 |
+| 8aa4561 | `--seed 5 --duration 8m` | 1 violation in 7 rounds: E7 |
+| 0f65ff7 | `--seed 6 --duration 90s --round 90s --clients 18 --requests transfers,reads,inserts,replicas,references,large-writes,snapshots --faults damaged-page,damaged-wal,damaged-control-file,failed-syncs,full-disk,old-disk,old-disk-and-lost-mark,vouch,reboot-all,reboot-shard-in-large-write,wipe-primary,cut-primary` | No violation |
+
+## What the audit cannot see
+
+- A kill keeps the page cache. So it can't tell whether a sync that follows a failed one has stored anything, or what a power cut would leave.
+- It vouches only for intact disks, damages one seat at a time, and loads no dump.
+- It is one role, of one release, with no row security.
+- Its check of W1 can meet [a corner that is still open](bug-order-seen-elsewhere.md). So the test in CI leaves W1 out. It also sends no large writes, DDL, dumps, deferred triggers or mixes, to stay short.
+
+## What the manual of 0167ef1 allowed
+
+Part W of the list comes from the places where that manual promised less than the design's own words. These admitted a loss or a wrong answer.
+
+| Id | It allowed |
+|---|---|
+| W1, W17 | A statement that sees the later of two commits and misses the earlier; a snapshot for each step of a batch |
+| W2, W5 | Results that are provisional until the transaction ends; a block or a cursor that is older than 5 s |
+| W3, W25 | Lost writes after a restore of memory and disk, or a vouch for an old disk; a corrupt page on all three seats |
+| W6, W7 | Replicas that show a write that is then lost, another order, half a transaction, or an older state than before; a token that misses an 08007 |
+| W11 to W14 | Changes that are dropped, omitted or reordered; another shard's position; rows that differ from `to_jsonb` |
+| W15, W16, W26, W27 | One shard's answer for the whole; code that is believed, or runs after the last check; sessions that statistics leave out |
+| W18, W21, W23 | Locks that differ from PostgreSQL's; indexes left by a statement that failed; a live dump with part of a transaction |
+
+The rest allowed only a wait, a refusal or another error than the contract's.
