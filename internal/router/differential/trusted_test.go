@@ -24,6 +24,7 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"old rows":              testOldRowsAreNotNewTimes,
 		"an untrue declaration": testUntrueDeclaration,
 		"reads that write":      testReadsThatWrite,
+		"policies of locks":     testLocksMeetUpdatePolicies,
 		"other clocks":          testOtherClocks,
 		"a word in code":        testWordCastInCode,
 		"unlisted settings":     testUnlistedSettings,
@@ -229,6 +230,38 @@ func testReadsThatWrite(t *testing.T, s servers) {
 	c.refused("ALTER TABLE wards ADD n int DEFAULT wiped()")
 	c.must("SELECT k FROM patients WHERE k = 3")
 	assert.Contains(t, c.must("SELECT DISTINCT k FROM looks"), []string{"3"})
+}
+
+// PostgreSQL applies a table's policies for UPDATE to a read that locks its rows.
+func testLocksMeetUpdatePolicies(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE rooms (k int PRIMARY KEY, n int); CREATE TABLE keepers (k int, room int); CREATE TABLE halls (n int);
+		CREATE VIEW let_rooms AS TABLE rooms; CREATE VIEW let_halls AS TABLE halls`, "rooms", "keepers")
+	w.must(`INSERT INTO rooms SELECT g, g FROM generate_series(1, 9) g; INSERT INTO keepers SELECT g, 10 - g FROM generate_series(1, 9) g;
+		ALTER TABLE rooms ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY seen ON rooms FOR SELECT USING (true);
+		ALTER TABLE halls ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY seen ON halls FOR SELECT USING (true);
+		CREATE POLICY kept ON rooms FOR UPDATE USING (EXISTS (SELECT FROM keepers WHERE room = n));
+		CREATE POLICY kept ON halls FOR UPDATE USING (EXISTS (SELECT FROM keepers WHERE room = n));
+		CREATE FUNCTION take(key int) RETURNS int LANGUAGE sql AS 'SELECT n FROM rooms WHERE k = key FOR UPDATE';
+		CREATE ROLE keeper LOGIN PASSWORD 'pw'; GRANT ALL ON rooms, keepers, halls, let_rooms, let_halls TO keeper`)
+	keeper := s.as(t, "keeper")
+	keeper.cluster.refused(lines(`
+		SELECT k FROM rooms FOR UPDATE
+		SELECT k FROM rooms WHERE k = 1 FOR KEY SHARE
+		SELECT k FROM rooms ORDER BY k LIMIT 1 FOR UPDATE SKIP LOCKED
+		SELECT k FROM (TABLE let_rooms) r WHERE k = 1 FOR SHARE
+		SELECT n FROM let_halls FOR UPDATE
+		SELECT take(1)`)...)
+	keeper.same("TABLE rooms", "TABLE let_halls", "SELECT room FROM keepers WHERE k IN (SELECT k FROM rooms) FOR UPDATE")
+
+	w.must("ALTER POLICY kept ON rooms USING (EXISTS (SELECT FROM keepers WHERE keepers.k = rooms.k AND room > 3))")
+	keeper.same("SELECT k FROM rooms FOR UPDATE", "SELECT k FROM rooms ORDER BY k LIMIT 2 FOR UPDATE", "SELECT take(1)", "SELECT take(9)")
+
+	// A batch locks its rows before it changes them, and so would run the policy once more.
+	w.must(`CREATE FUNCTION noted(key int) RETURNS bool LANGUAGE sql AS 'INSERT INTO keepers VALUES (key) RETURNING true';
+		ALTER POLICY kept ON rooms USING (noted(k))`)
+	keeper.cluster.refused("UPDATE rooms SET n = 0 WHERE k IN (SELECT k FROM rooms ORDER BY k LIMIT 2)")
+	keeper.same("UPDATE rooms SET n = 0", "SELECT k FROM rooms WHERE k = 1 FOR UPDATE", "SELECT count(*) FROM keepers")
 }
 
 func testOtherClocks(t *testing.T, s servers) {

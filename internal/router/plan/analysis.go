@@ -33,6 +33,8 @@ type analysis struct {
 	// frame is the code that the query is in, if any, and views how many it is in.
 	frame *frame
 	views int
+	// locking is set within the FROM of a query that locks its rows.
+	locking bool
 
 	needs    []need
 	sublinks map[*pg.SelectStmt][]column

@@ -244,12 +244,34 @@ func (a *analysis) fireHooks(r *catalog.Relation, events catalog.Events) {
 	}
 	for i := range r.Hooks {
 		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) {
-			e := a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) })
-			// A router may repeat a read of several shards, or roll it back.
-			a.plan.Opaque = a.plan.Opaque || events == catalog.Select && (e.writes || e.numbers)
-			a.run(e, "", nil)
+			a.runHook(r, hook, events == catalog.Select)
 		}
 	}
+}
+
+// meetUpdatePolicies analyzes what PostgreSQL also applies to a read that locks rows, even through a view.
+func (a *analysis) meetUpdatePolicies(v *pg.RangeVar, met map[*catalog.Relation]bool) {
+	for _, r := range a.names.meanings(v) {
+		if met[r] {
+			continue
+		}
+		met[r] = true
+		for i := range r.Hooks {
+			switch hook := &r.Hooks[i]; {
+			case hook.On == catalog.Update && hook.SQL != "" && len(hook.Rows) > 0: // a trigger's WHEN sees none
+				a.runHook(r, hook, true)
+			case hook.Relation != (catalog.Name{}) && r.Key == "" && !r.Reference:
+				a.meetUpdatePolicies(&pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}, met)
+			}
+		}
+	}
+}
+
+func (a *analysis) runHook(r *catalog.Relation, hook *catalog.Hook, reading bool) {
+	e := a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) })
+	// A router may repeat a read of several shards, or roll it back.
+	a.plan.Opaque = a.plan.Opaque || reading && (e.writes || e.numbers)
+	a.run(e, "", nil)
 }
 
 func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {

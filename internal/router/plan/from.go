@@ -72,7 +72,9 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	var s scan
 	r, err := a.names.relation(v)
 	a.refuseIfSharded(err)
-	a.fire(v, events)
+	if a.fire(v, events); a.locking {
+		a.meetUpdatePolicies(v, map[*catalog.Relation]bool{})
+	}
 	a.plan.UserTypes = a.plan.UserTypes || slices.ContainsFunc(a.names.meanings(v), func(r *catalog.Relation) bool { return r.UserTypes })
 	switch {
 	case r == nil && a.noteStatisticsView(v):

@@ -22,8 +22,10 @@ func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 	defer a.endWith(stmt.GetWithClause(), n)
 
 	a.noteGrouping(stmt.GetGroupClause(), stmt.GetTargetList())
-	first, copyScans := a.nextSlot(), a.copyScans
+	first, copyScans, locking := a.nextSlot(), a.copyScans, a.locking
+	a.locking = locking || len(stmt.GetLockingClause()) > 0
 	n = n.seeing(a.from(n, rowSource{}, stmt.GetFromClause()))
+	a.locking = locking
 	if a.copyScans > copyScans {
 		a.lockCopies(stmt)
 	}
