@@ -225,6 +225,9 @@ func (x *indexing) announce() {
 }
 
 func (x *indexing) relation() string {
+	if x.plan.Concurrent() == nil { // a REINDEX is of no one table
+		return "0"
+	}
 	return "pg_catalog.to_regclass(" + pgsql.Literal(x.plan.Concurrent().Relation) + ")"
 }
 

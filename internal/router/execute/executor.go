@@ -110,8 +110,10 @@ func acrossShards(p *plan.Plan) executor {
 		return bulk((*Session).runConcurrently)
 	case p.LocksOwnTables():
 		return bulk(func(s *Session, p *plan.Plan, at *txn.Place, steps []wire.Step) error {
-			return s.GivingWay(func() error { return s.spread(p, at, steps) })
+			return s.GivingWay(func() error { return s.maintain(p, at, steps) })
 		})
+	case p.Revives() != "":
+		return bulk((*Session).maintain)
 	case p.Copy() == nil:
 		return new(scatter)
 	case p.Copy().From:

@@ -50,6 +50,16 @@ func (s *Session) spread(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 		return err
 	}
 	sp := s.newSpread(p, at, steps)
+	if other, differs := p.BeyondFirstShard(sql); differs {
+		beyond := slices.Clone(steps)
+		beyond[0].SQL = other
+		sp.stepsOn = func(shard int) []wire.Step {
+			if shard == 0 {
+				return steps
+			}
+			return beyond
+		}
+	}
 	if err := sp.run(); err != nil {
 		return p.Reword(err)
 	}

@@ -48,6 +48,7 @@ func planConcurrent(n names, node proto.Message) (*Plan, error) {
 		}
 	case *pg.ReindexStmt:
 		if slices.ContainsFunc(stmt.GetParams(), func(p *pg.Node) bool { return p.GetDefElem().GetDefname() == "concurrently" }) {
+			plan.placement.revives = revivedBy(stmt, true)
 			return plan, nil
 		}
 	}

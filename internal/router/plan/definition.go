@@ -71,10 +71,10 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 		return nil, err
 	}
 	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
-		return &Plan{Kind: Maintenance, placement: placement{everywhere: true, ownTables: locksOwnTables(n, stmt)}}, nil
+		return &Plan{Kind: Maintenance, placement: placement{everywhere: true, ownTables: locksOwnTables(n, stmt), revives: revivedBy(stmt, false)}}, nil
 	}
 	plan := ddlPlan()
-	plan.placement.refusal = checkCodeOfDefinition(n, stmt)
+	plan.placement.refusal, plan.placement.needsIndex = checkCodeOfDefinition(n, stmt), needsIndex(stmt)
 	if alter, ok := stmt.(*pg.AlterTableStmt); ok {
 		var refusal error
 		plan.Additions, refusal = planAdditions(n, alter)

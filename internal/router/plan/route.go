@@ -98,6 +98,9 @@ type placement struct {
 	locks bool
 	// ownTables is for LocksOwnTables.
 	ownTables bool
+	// revives is for Revives, and needsIndex for BeyondFirstShard.
+	revives    string
+	needsIndex bool
 
 	copy       *Copy
 	division   *division

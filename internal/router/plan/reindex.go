@@ -1,0 +1,46 @@
+package plan
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"zoneproof/internal/pgsql"
+)
+
+// An interrupted concurrent build leaves an invalid index on shard 0 that other shards may lack.
+// This file has the statements with which a client would drop or rebuild it.
+
+// revivedBy returns the condition for Revives.
+func revivedBy(node proto.Message, concurrently bool) string {
+	stmt, _ := node.(*pg.ReindexStmt)
+	switch kind := stmt.GetKind(); {
+	case kind == pg.ReindexObjectType_REINDEX_OBJECT_INDEX:
+		name := qualifiedName{stmt.GetRelation().GetSchemaname(), stmt.GetRelation().GetRelname()}
+		return "c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(" + pgsql.Literal(name.quoted()) + ")"
+	case concurrently:
+	case kind == pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
+		return "c.relnamespace OPERATOR(pg_catalog.=) pg_catalog.to_regnamespace(" + pgsql.Literal(qualifiedName{name: stmt.GetName()}.quoted()) + ")"
+	case kind == pg.ReindexObjectType_REINDEX_OBJECT_DATABASE:
+		return "true"
+	}
+	return ""
+}
+
+// Revives returns the condition on pg_class c under which a REINDEX that is Maintenance
+// makes an invalid index valid. It is empty for any other statement.
+func (p *Plan) Revives() string { return p.placement.revives }
+
+// needsIndex is true of a DROP INDEX that fails where there is none.
+func needsIndex(node proto.Message) bool {
+	stmt, _ := node.(*pg.DropStmt)
+	return stmt.GetRemoveType() == pg.ObjectType_OBJECT_INDEX && !stmt.GetMissingOk()
+}
+
+// BeyondFirstShard returns the text that the shards other than 0 must run, if it is another.
+func (p *Plan) BeyondFirstShard(sql string) (other string, differs bool) {
+	if !p.placement.needsIndex {
+		return sql, false
+	}
+	end := tokenize(sql).tokens[1].end
+	return sql[:end] + " IF EXISTS " + sql[end:], true
+}
