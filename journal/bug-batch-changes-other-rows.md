@@ -16,7 +16,7 @@
 **Not taken.** One snapshot for all steps: PostgreSQL locks no rows under a stable function's. Filtering newcomers out silently: with no lock, a newcomer can't be told from a picked row's next version.
 Locking by key and `LIMIT` on each shard: it locks rows that are not among the first, and invites deadlocks.
 
-**What remains.** A statement that searches again keeps its earlier locks. A batch that is joined, in `FROM`, `USING` or `WITH`, is locked whole even if the join drops some of its rows. Neither changes a result.
+**What remains.** Some batches [lock spare rows](bug-batch-locks-spare-rows.md). [Joined ones](bug-joined-backfill-refused.md) needed a second fix.
 
 **Tests.** The batches in `TestRewrittenStatements`.
 

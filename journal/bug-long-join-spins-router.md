@@ -7,4 +7,4 @@
 **Fix.** Each condition is read once, and each choice looks only at the table that was chosen last. The budget now also covers expanded views, and the search for a group's keys in each expression.
 Whenever the compiler spends from it, it also checks whether the statement was canceled.
 
-**Test.** `TestRewrittenStatements/long_joins`, which does not end without the fix.
+**Tests.** `TestRewrittenStatements/long_joins`, which does not end without the fix, and `TestCompilingStopsOnceCanceled`.

@@ -8,11 +8,10 @@
 any part that is behind past the last value, so that a shard's later rows still get later values. Where it can't do that, `RETURNING` is refused.
 
 **Not taken.** Drawing all values on shard 0, as for keys, was simpler. But a shard's next row could then get a lower id than its last, and every such `INSERT` would need shard 0.
-`setval` would level a part at once, but could move it back behind a value that another session has just drawn, so the function calls `nextval` until it has caught up.
+`setval` would level a part at once, but could move it back behind a value that another session has just drawn, so the function [uses values up](bug-sequence-catches-up-slowly.md) until it has caught up.
 
-**What remains.** An `INSERT` of over 250,000 rows with no `RETURNING`, a `COPY`, and a default that only contains a `nextval` still draw shard by shard. So do shards whose SQL is not yet migrated.
+**What remains.** Some statements [still draw shard by shard](bug-serials-out-of-order.md).
 
 **Test.** `TestRewrittenStatements/serials_in_order`.
 
 **Cost.** Three to five more rounds for such an `INSERT`, of which two or three wait for a second zone. Its source is run once more, to count it. Its text differs each time, so no backend can reuse its plan.
-The first one after shards have drifted apart makes one `nextval` for each value that a shard is behind.

@@ -13,5 +13,6 @@ Each of these silently gave another answer than PostgreSQL.
 | A table of one name in two schemas of the path, of which the role may not use the first | The router used the first one's global index and defaults | It assumes only what holds for both. Before it writes out a default, it asks a shard which table is meant |
 
 The last costs such tables their global indexes, unless a statement names the schema. Putting each role's usable schemas in the catalog would avoid that, but grows with roles times schemas.
+A `COPY` without its key was at first refused for such a name. It now asks too.
 
 **Tests.** `TestRewrittenStatements/rare_names` and `unusable_schemas`. The generator's rule `rewritten` has several of these forms.

@@ -68,6 +68,9 @@ func testBatchesLocks(t *testing.T, s servers) {
 		DELETE FROM kept WHERE k NOT IN (SELECT k FROM kept ORDER BY k DESC LIMIT 5)
 		DELETE FROM kept WHERE k % 2 = 0 AND k IN (SELECT k FROM kept ORDER BY k LIMIT 5)
 		DELETE FROM kept WHERE k % 2 = 0 AND ctid IN (SELECT ctid FROM kept ORDER BY k LIMIT 5)
+		SELECT (SELECT count(*) FROM kept b WHERE b.k = a.k) FROM kept a ORDER BY k LIMIT 2 FOR UPDATE
+		DELETE FROM kept USING (SELECT k FROM kept ORDER BY k LIMIT 5) s WHERE s.k = kept.k AND s.k % 2 = 0
+		DELETE FROM kept USING (SELECT k FROM kept ORDER BY k LIMIT 5 FOR UPDATE) s, kept b WHERE s.k = kept.k AND b.k = kept.k AND s.k + b.k > 6
 		DELETE FROM kept USING (SELECT k, area, nick FROM kept ORDER BY k LIMIT 2) s WHERE s.k = kept.k AND s.nick < 'B' RETURNING s.area`) {
 		w.must("BEGIN")
 		w.sameInOrder(sql)
@@ -78,7 +81,7 @@ func testBatchesLocks(t *testing.T, s servers) {
 		SELECT k FROM kept ORDER BY k LIMIT 2 FOR KEY SHARE
 		DELETE FROM kept USING (SELECT k, cents FROM kept ORDER BY k LIMIT 2) s WHERE s.k = kept.k RETURNING pg_typeof(s.cents)
 		SELECT id FROM kept AS j (id) ORDER BY id LIMIT 2 FOR UPDATE
-		SELECT (SELECT count(*) FROM kept b WHERE b.k = a.k) FROM kept a ORDER BY k LIMIT 2 FOR UPDATE`)...)
+		SELECT k FROM kept a ORDER BY (SELECT count(*) FROM kept b WHERE b.k = a.k) LIMIT 2 FOR UPDATE`)...)
 
 	w.cluster.must("CREATE ROLE purger LOGIN PASSWORD 'secret'; GRANT SELECT, DELETE ON kept TO purger")
 	purger, err := url.Parse(s.URL(0))

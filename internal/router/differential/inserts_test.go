@@ -1,10 +1,14 @@
 package differential
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 // ORMs pair the values that an INSERT has drawn with their objects by sorting them.
@@ -37,6 +41,29 @@ func testSerialsInOrder(t *testing.T, s servers) {
 		"SELECT n FROM falling WHERE n < 99 ORDER BY other")
 	w.same("INSERT INTO falling (k, n, other) VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4)")
 	w.cluster.refused("INSERT INTO rising (k) SELECT generate_series(1, 250001) RETURNING id")
+}
+
+// One shard has drawn far more values than another, which must catch up.
+func testSerialsFarApart(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE lopsided (k int, n int, id bigserial); SELECT zoneproof.shard_table('lopsided', 'k')")
+	keys := keysApart(c)
+	c.must(keys.Replace("INSERT INTO lopsided VALUES (KA, 0); INSERT INTO lopsided SELECT KB, 1 FROM generate_series(1, 20000)"))
+	c.must(keys.Replace("INSERT INTO lopsided VALUES (KA, 2), (KB, 3), (KA, 4); INSERT INTO lopsided VALUES (KA, 5)"))
+	assert.Equal(t, [][]string{{"2"}, {"3"}, {"4"}, {"5"}}, c.must("SELECT n FROM lopsided ORDER BY id OFFSET 20001"))
+	assert.Equal(t, [][]string{{"t"}}, c.must("SELECT count(DISTINCT id) = count(*) AND max(id) < 61000 FROM lopsided"))
+}
+
+func testSerialsOfCopy(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE copied (k int, n int, id serial); SELECT zoneproof.shard_table('copied', 'k')")
+	rows := keysApart(c).Replace("KA\t1\nKA\t2\nKA\t3\nKB\t4\n")
+	_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(rows), "COPY copied (k, n) FROM STDIN")
+	require.NoError(t, err)
+	if order := c.must("SELECT string_agg(n::text, '' ORDER BY id) FROM copied")[0][0]; order != "1234" {
+		err = fmt.Errorf("by their ids, the rows are in the order %s", order)
+	}
+	knownbug.Expect(t, "bug-serials-out-of-order", err)
 }
 
 func testFilledInserts(t *testing.T, s servers) {

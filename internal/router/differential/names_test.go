@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func testRareNames(t *testing.T, s servers) {
@@ -51,6 +52,11 @@ func testUnusableSchemas(t *testing.T, s servers) {
 	c.must("INSERT INTO orders (k) SELECT generate_series(21, 29)")
 	assert.Len(t, c.must("SELECT FROM orders WHERE buyer = 1"), 9)
 	assert.Equal(t, [][]string{{"18", "1", "0"}}, c.must("SELECT count(*), min(k), count(at) FROM two.orders"))
+
+	c.must("ALTER TABLE two.orders ALTER at SET DEFAULT now()")
+	_, err := c.conn.CopyFrom(t.Context(), strings.NewReader("2\n2\n"), "COPY orders (buyer) FROM STDIN")
+	require.NoError(t, err)
+	assert.Equal(t, [][]string{{"10"}, {"11"}}, c.must("SELECT k FROM two.orders WHERE buyer = 2 AND at IS NOT NULL ORDER BY k"))
 }
 
 func testUsersTypesInBlock(t *testing.T, s servers) {

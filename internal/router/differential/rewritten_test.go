@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // These statements reach the shards in words that the router has written.
@@ -18,6 +20,11 @@ func TestRewrittenStatements(t *testing.T) {
 		"batches' locks":          testBatchesLocks,
 		"batches beside commits":  testBatchesBesideCommits,
 		"batch of a busy row":     testBatchOfABusyRow,
+		"joined batches":          testJoinedBatches,
+		"batches' spare locks":    testBatchesSpareLocks,
+		"serials far apart":       testSerialsFarApart,
+		"serials of a COPY":       testSerialsOfCopy,
+		"Bind with no Execute":    testBindWithoutExecute,
 		"serials in order":        testSerialsInOrder,
 		"filled inserts":          testFilledInserts,
 		"rare names":              testRareNames,
@@ -39,6 +46,7 @@ func testBrackets(t *testing.T, s servers) {
 		CREATE VIEW undecided AS SELECT count(*) FROM jobs WHERE (a OR b) IS NULL`)
 	w.sameInOrder(lines(`
 		TABLE undecided
+		SELECT k, count(*) OVER "All", k::int::bit(4)::bit varying AS bits FROM jobs WHERE a = 't'::boolean WINDOW "All" AS () ORDER BY k
 		SELECT count(*) FROM jobs WHERE (a AND b) IS NOT DISTINCT FROM (a OR b)
 		SELECT k FROM jobs WHERE (a AND b) = ANY ('{false}') ORDER BY k LIMIT 4 FOR UPDATE
 		SELECT k FROM jobs WHERE at AT TIME ZONE (prefs ->> 'tz') > '2020-01-01' ORDER BY k LIMIT 2 FOR UPDATE SKIP LOCKED
@@ -77,6 +85,21 @@ func testWithInViews(t *testing.T, s servers) {
 		CREATE FUNCTION abs(bigint) RETURNS bigint IMMUTABLE RETURN 0; CREATE FUNCTION never(bigint, int) RETURNS bigint IMMUTABLE RETURN 0;
 		CREATE OPERATOR * (LEFTARG = bigint, RIGHTARG = int, FUNCTION = never); SET search_path = withs, pg_catalog`)
 	w.same("TABLE rounded")
+}
+
+// The router binds a statement on several shards itself, so no shard has seen it by then.
+func testBindWithoutExecute(t *testing.T, s servers) {
+	w := s.twins(t, "unbound")
+	w.create("CREATE SCHEMA unbound; CREATE TABLE seats (k int)", "seats")
+	for _, sql := range []string{"SELECT missing FROM seats", "SELECT sum(missing) FROM seats", "UPDATE seats SET missing = 1", "SELECT missing FROM seats WHERE k = 1"} {
+		for _, c := range []client{w.stock, w.cluster} {
+			for _, m := range []pgproto3.FrontendMessage{&pgproto3.Parse{Query: sql}, &pgproto3.Bind{}, &pgproto3.Sync{}} {
+				c.conn.Frontend().Send(m)
+			}
+			require.NoError(t, c.conn.Frontend().Flush())
+			assert.Equal(t, "42703", c.receive().Code, sql)
+		}
+	}
 }
 
 func testShardsOwnObjects(t *testing.T, s servers) {

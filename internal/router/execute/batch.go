@@ -96,6 +96,14 @@ func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if c.Joined != nil {
+		if st, values, err := b.join(c); !isRefusal(err) {
+			return st, values, err
+		}
+	}
+	if c.Refusal != nil {
+		return nil, nil, c.Refusal
+	}
 	names, casts, err := b.carried(c.Values)
 	if err != nil {
 		return nil, nil, err
@@ -113,6 +121,16 @@ func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
 	st := &statement{types: slices.Concat(b.types, slices.Repeat([]uint32{pgtype.TextArrayOID}, len(further))), filled: true}
 	st.sql, err = c.With(names, casts, len(b.types))
 	return st, b.bindValues(further, pgtype.TextFormatCode, b.x.Formats), err
+}
+
+// join has a change's search do all its reading.
+func (b *batching) join(c *plan.Change) (*statement, []byte, error) {
+	if c.Locks { // the subquery's own lock also covers the rows that the change leaves out
+		if _, err := b.columns(1, &statement{sql: c.Pick}); err != nil {
+			return nil, nil, err
+		}
+	}
+	return b.claim(c.Joined)
 }
 
 // localTypes have values that mean something on their own shard alone.

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -9,6 +10,7 @@ import (
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
 )
 
 const (
@@ -23,7 +25,10 @@ const (
 var errBatchMoves = errors.New("the first rows kept changing before they could be locked")
 
 // candidate is a row as a search saw it.
-type candidate struct{ version, identity, key []byte }
+type candidate struct {
+	version, identity, key []byte
+	values                 [][]byte
+}
 
 // claiming locks a batch. All its rows come from one search, and are still the versions that the search
 // saw. So they are what one PostgreSQL would have locked under that search's snapshot.
@@ -31,6 +36,8 @@ type claiming struct {
 	*batching
 	*plan.Claim
 	wanted int
+	// values is how many further columns the search keeps.
+	values int
 	// passed has the versions that PostgreSQL would pass over too: another has locked them, or a policy forbids the lock.
 	passed map[string]bool
 	// moved has the identities of the rows that have changed between a search and its lock.
@@ -42,12 +49,47 @@ func (b *batching) claim(queries *plan.Claim) (*statement, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c := claiming{batching: b, Claim: queries, wanted: maxBatchRows + 1, passed: map[string]bool{}, moved: map[string]bool{}}
+	names, casts, err := b.carried(queries.Values)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := b.addModifiers(queries.Values, casts); err != nil {
+		return nil, nil, err
+	}
+	c := claiming{batching: b, Claim: queries, wanted: maxBatchRows + 1, values: len(casts), passed: map[string]bool{}, moved: map[string]bool{}}
 	if size, err := strconv.Atoi(string(limit[0][0])); err == nil { // or else it is NULL
 		c.wanted = min(size, c.wanted)
 	}
 	batch, err := c.lockBatch()
-	return &statement{sql: c.Read, types: b.types, filled: true}, b.bindValues(naming(batch), pgtype.TextFormatCode, b.x.Formats), err
+	if err != nil {
+		return nil, nil, err
+	}
+	further := naming(batch)
+	for i := range casts {
+		column := make([][]byte, len(batch))
+		for j, row := range batch {
+			column[j] = row.values[i]
+		}
+		further = append(further, arrayOf(column))
+	}
+	sql, err := c.Last(names, casts)
+	return &statement{sql: sql, types: b.types, filled: true}, b.bindValues(further, pgtype.TextFormatCode, b.x.Formats), err
+}
+
+// addModifiers has the casts of a query's columns also restore lengths and precisions, which clients are told.
+func (b *batching) addModifiers(query string, casts []string) error {
+	if query == "" {
+		return nil
+	}
+	fields, err := b.Describe(query)
+	for i, field := range fields {
+		if err == nil && field.Modifier >= 0 && field.Type < txn.FirstUserOID {
+			var name string
+			name, err = b.s.askFact(statement{sql: fmt.Sprintf("SELECT pg_catalog.format_type(%d, %d)", field.Type, field.Modifier), scope: b.x.Scope})
+			casts[i] += "::" + name
+		}
+	}
+	return err
 }
 
 func (c *claiming) lockBatch() ([]candidate, error) {
@@ -76,10 +118,13 @@ func (c *claiming) lockBatch() ([]candidate, error) {
 }
 
 func (c *claiming) search(count int) ([]candidate, error) {
-	columns, err := c.columns(3, &statement{sql: c.Find, filled: true}, strconv.AppendInt(nil, int64(count), 10))
-	found := make([]candidate, len(columns[0]))
+	columns, err := c.columns(c.values+3, &statement{sql: c.Find, filled: true}, strconv.AppendInt(nil, int64(count), 10))
+	found, names := make([]candidate, len(columns[0])), columns[c.values:]
 	for i := range found {
-		found[i] = candidate{columns[0][i], columns[1][i], columns[2][i]}
+		found[i] = candidate{version: names[0][i], identity: names[1][i], key: names[2][i]}
+		for _, column := range columns[:c.values] {
+			found[i].values = append(found[i].values, column[i])
+		}
 	}
 	return found, err
 }

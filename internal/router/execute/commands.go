@@ -28,8 +28,8 @@ func (s *Session) Query(q *plan.Statement) error {
 	return s.run(p, 0)
 }
 
-// Parse prepares a statement. BindsNext says that a Bind follows at once.
-func (s *Session) Parse(name, sql string, types []uint32, bindsNext bool) error {
+// Parse prepares a statement. RunsNext says that its Bind and Execute follow at once.
+func (s *Session) Parse(name, sql string, types []uint32, runsNext bool) error {
 	st := &statement{sql: sql, types: types, fixed: name != ""}
 	if name == "" {
 		s.setStatement("", nil)
@@ -37,9 +37,9 @@ func (s *Session) Parse(name, sql string, types []uint32, bindsNext bool) error 
 	if err := s.refresh(st); err != nil {
 		return err
 	}
-	// The Bind that follows an unnamed statement finds its errors just as well,
+	// Running an unnamed statement finds its errors just as well,
 	// and spares a round trip if the text is new every time.
-	if name != "" || !bindsNext {
+	if name != "" || !runsNext {
 		if err := s.describeStatement(st); err != nil {
 			return err
 		}

@@ -60,7 +60,9 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if err := c.prependTimes(); err != nil {
 		return err
 	}
-	c.generateKeys()
+	if err := c.generateKeys(); err != nil {
+		return err
+	}
 	s.Out.Pass(invitation)
 	s.Out.Flush()
 	s.Progressed()

@@ -3,6 +3,7 @@ package execute
 import (
 	"strconv"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/router/merge"
@@ -23,12 +24,21 @@ type keySupply struct {
 	keys  [][]byte
 }
 
-func (c *copyIn) generateKeys() {
-	if spec := c.plan.Copy(); spec.KeyDefault != nil && len(c.dealer.Hands) > 1 {
-		supply := &keySupply{copyIn: c, batch: firstKeyBatch}
-		c.bind.SQL, supply.sql = spec.WithKey(c.bind.SQL)
-		c.dealer.Generate(spec.Format, spec.Table.Key, supply.next)
+func (c *copyIn) generateKeys() (err error) {
+	spec := c.plan.Copy()
+	if spec.KeyDefaults == nil || len(c.dealer.Hands) <= 1 {
+		return nil
 	}
+	schema := spec.Table.Schema
+	if len(spec.KeyDefaults) > 1 {
+		if schema, err = c.s.schemaOf(c.s.Scope(), pgx.Identifier{spec.Table.Name}.Sanitize()); err != nil {
+			return err
+		}
+	}
+	supply := &keySupply{copyIn: c, batch: firstKeyBatch}
+	c.bind.SQL, supply.sql = spec.WithKey(c.bind.SQL, schema)
+	c.dealer.Generate(spec.Format, spec.Table.Key, supply.next)
+	return nil
 }
 
 func (k *keySupply) next() (key []byte, err error) {

@@ -80,9 +80,7 @@ func (s *Session) filledForm(st *statement, x *merge.Execution) (*merge.Filled, 
 	if form, ok := s.fills.Get(key); ok && !s.Tx.DDL {
 		return form, nil
 	}
-	form, err := merge.Fill(x, func(name string) (string, error) {
-		return s.askFact(statement{sql: fmt.Sprintf(schemaOfSQL, pgsql.Literal(name)), scope: st.scope})
-	})
+	form, err := merge.Fill(x, func(name string) (string, error) { return s.schemaOf(st.scope, name) })
 	if err == nil && form != nil && form.Defaulted != nil {
 		if err := s.checkRecalls(st.scope, form); err != nil {
 			return nil, err
@@ -96,6 +94,11 @@ func (s *Session) filledForm(st *statement, x *merge.Execution) (*merge.Filled, 
 
 const schemaOfSQL = `SELECT nspname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid OPERATOR(pg_catalog.=) relnamespace
 	WHERE c.oid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass`
+
+// schemaOf asks which schema's table a quoted name means, since the role may not use all those of its path.
+func (s *Session) schemaOf(scope plan.Scope, name string) (string, error) {
+	return s.askFact(statement{sql: fmt.Sprintf(schemaOfSQL, pgsql.Literal(name)), scope: scope})
+}
 
 const recallsSQL = `SELECT attname FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute
 	ON attrelid OPERATOR(pg_catalog.=) adrelid AND attnum OPERATOR(pg_catalog.=) adnum

@@ -178,7 +178,7 @@ func (m *merging) execution(st *statement, values []byte) (*merge.Execution, err
 func fieldsOf(row pgmsg.Message) []merge.Field {
 	all := []merge.Field{}
 	for name, c := range pgmsg.Columns(row) {
-		all = append(all, merge.Field{Name: string(name), Type: binary.BigEndian.Uint32(c.TypeOID())})
+		all = append(all, merge.Field{Name: string(name), Type: binary.BigEndian.Uint32(c.TypeOID()), Modifier: c.Modifier()})
 	}
 	return all
 }

@@ -41,6 +41,8 @@ type Shards interface {
 type Field struct {
 	Name string
 	Type uint32
+	// Modifier is the type's, or -1.
+	Modifier int32
 }
 
 // Statement is SQL to run on shards.

@@ -157,6 +157,7 @@ const ColumnBytes = 18
 func (c column) Origin() []byte         { return c[:6] } // the table's OID, and the number in it
 func (c column) Shape() []byte          { return c[6:16] }
 func (c column) TypeOID() []byte        { return c[6:10] }
+func (c column) Modifier() int32        { return int32(binary.BigEndian.Uint32(c[12:])) }
 func (c column) setFormat(format int16) { binary.BigEndian.PutUint16(c[16:], uint16(format)) }
 
 // Columns lists the names and columns of a RowDescription, and none of a NoData.

@@ -45,13 +45,13 @@ func (p *Planner) Batch(scope Scope, sql string, params int, ask func(name strin
 		claim := b.claim(stmt, params)
 		return claim, nil, b.err
 	}
-	change := b.change(node)
+	change := b.change(node, params)
 	return nil, change, b.err
 }
 
 var (
 	errBatchBeside = unsupported("reading another table beside the rows that a LIMIT picks from several shards",
-		"That could see part of a commit. Pick the rows with FOR UPDATE SKIP LOCKED, or select their keys first.")
+		"In this form that could see part of a commit. Return only the table's own columns, pick the rows with FOR UPDATE SKIP LOCKED, or select their keys first.")
 	errBatchColumns = unsupported("picking rows of several shards under a LIMIT, with the SELECT privilege on only some columns,",
 		"Grant SELECT on the whole table, or select the rows' keys first.")
 )
@@ -99,6 +99,11 @@ func rowOf(table *pg.RangeVar) string {
 	return pgx.Identifier{cmp.Or(table.GetAlias().GetAliasname(), table.GetRelname())}.Sanitize()
 }
 
+func (b *batcher) keyOf(from *pg.RangeVar) string {
+	table, _ := b.names.relation(from)
+	return rowOf(from) + "." + pgx.Identifier{table.Key}.Sanitize()
+}
+
 func versionOf(row string) string {
 	return fmt.Sprintf("pg_catalog.concat(zoneproof.address(%[1]s.tableoid, %[1]s.ctid), ' ', %[1]s.xmin)", row)
 }
@@ -140,17 +145,17 @@ func locking(stmt *pg.SelectStmt) (strength pg.LockClauseStrength, skips bool) {
 	return strength, wait == pg.LockWaitPolicy_LockWaitSkip
 }
 
-// checkBeside refuses a tree that names a table outside some of its branches. A later step would read that table, and so
+// readsBeside reports whether a tree names a table outside some of its branches. A later step would read that table, and so
 // could see a commit of which the search has seen nothing. Under SKIP LOCKED, any rows that it missed might have been locked.
-func (b *batcher) checkBeside(batch *pg.SelectStmt, tree proto.Message, branches ...proto.Message) {
+func (b *batcher) readsBeside(batch *pg.SelectStmt, tree proto.Message, branches ...proto.Message) bool {
 	_, locks := tree.(*pg.LockingClause) // whose names are those of FROM
 	if _, skips := locking(batch); skips || locks || slices.Contains(branches, tree) {
-		return
+		return false
 	}
-	if name, ok := tree.(*pg.RangeVar); ok && len(b.names.meanings(name)) > 0 {
-		b.err = cmp.Or(b.err, errBatchBeside)
-	}
-	eachChild(tree, func(child proto.Message) { b.checkBeside(batch, child, branches...) })
+	name, ok := tree.(*pg.RangeVar)
+	reads := ok && len(b.names.meanings(name)) > 0
+	eachChild(tree, func(child proto.Message) { reads = reads || b.readsBeside(batch, child, branches...) })
+	return reads
 }
 
 // takesAddress reports whether a call makes a ctid mean the same on every shard.

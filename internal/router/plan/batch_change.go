@@ -18,6 +18,11 @@ type Change struct {
 	Values string
 	// Pick gives those, and then each row's version and identity.
 	Pick string
+	// Locks says that the client's subquery has a lock.
+	Locks bool
+	// Joined is to be tried first, if it is set. Refusal is set if there is no other way.
+	Joined  *Claim
+	Refusal error
 
 	batcher *batcher
 	stmt    *pg.Node
@@ -28,7 +33,7 @@ type Change struct {
 	picksNoLocks bool
 }
 
-func (b *batcher) change(node *pg.Node) *Change {
+func (b *batcher) change(node *pg.Node, params int) *Change {
 	stmt, ok := unwrap(node).(changeStmt)
 	if !ok {
 		return nil
@@ -38,17 +43,23 @@ func (b *batcher) change(node *pg.Node) *Change {
 		return nil
 	}
 	b.learn(stmt.GetRelation())
-	pick, lock := proto.CloneOf(c.batch), b.fragment("SELECT LIMIT ALL FOR %s", choose(node.GetDeleteStmt() != nil, "UPDATE", "NO KEY UPDATE"))
+	pick, lock := proto.CloneOf(c.batch), b.lockOf(node)
+	c.Locks = len(pick.GetLockingClause()) > 0
+	// An UPDATE has the policies of a lock, but its subquery has them only with its own.
+	mayLock := b.table.Lockable || node.GetUpdateStmt() != nil && !c.Locks
 	switch {
-	case len(pick.GetLockingClause()) > 0, c.test != nil: // as in PostgreSQL, a test of ctid misses a row that has changed
-	case (b.table.Lockable || node.GetUpdateStmt() != nil) && c.onlyFilters(stmt):
-		// The search can find the very rows to change, so it locks no others. An UPDATE has the policies of a lock.
+	case c.Locks, c.test != nil: // as in PostgreSQL, a test of ctid misses a row that has changed
+	case mayLock && c.onlyFilters(stmt):
+		// The search can find the very rows to change, so it locks no others.
 		pick, c.test, c.tested = lock, stmt.GetWhereClause(), rowOf(stmt.GetRelation())
 		pick.FromClause, pick.WhereClause = []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: stmt.GetRelation()}}}, c.test
 	case b.table.Lockable:
 		pick.LockingClause = lock.GetLockingClause()
 	}
-	b.checkBeside(c.batch, node, c.batch, c.test, stmt.GetRelation())
+	beside := b.readsBeside(c.batch, node, c.batch, c.test, stmt.GetRelation())
+	if c.Refusal = choose(beside, errBatchBeside, nil); mayLock && (beside || !c.Locks && c.test == nil) {
+		c.Joined = b.join(node, params)
+	}
 	if c.picksNoLocks = len(pick.GetLockingClause()) == 0; c.test != nil {
 		pick.TargetList = nil
 	} else if len(pick.GetTargetList()) > 0 {
@@ -61,6 +72,11 @@ func (b *batcher) change(node *pg.Node) *Change {
 	pick.TargetList = append(pick.TargetList, b.naming(rowOf(pick.GetFromClause()[0].GetRangeVar()))...)
 	c.Pick = b.deparse(pick)
 	return c
+}
+
+// lockOf returns a query with no table, which locks all its rows as a change would.
+func (b *batcher) lockOf(change *pg.Node) *pg.SelectStmt {
+	return b.fragment("SELECT LIMIT ALL FOR %s", choose(change.GetDeleteStmt() != nil, "UPDATE", "NO KEY UPDATE"))
 }
 
 func (c *Change) findBatch(tree proto.Message, stmt changeStmt) {

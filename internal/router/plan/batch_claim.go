@@ -1,24 +1,36 @@
 package plan
 
 import (
-	"github.com/jackc/pgx/v5"
+	"cmp"
+	"fmt"
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 )
 
-// Claim has the queries that lock the batch of a SELECT. Each takes the client's parameters first.
+// Claim has the queries that lock a batch. Each takes the client's parameters first.
 type Claim struct {
 	// Limit gives the size of the batch.
 	Limit string
-	// Find takes a count, and gives so many candidates. Its last three columns are the version, the identity and the key.
+	// Values has the expressions that read other rows, which the search must compute. It is empty if there are none.
+	Values string
+	// Find takes a count, and gives so many candidates. Its last columns are Values', the version, the identity and the key.
 	Find string
 	// These take arrays of keys, which narrow the route, of versions and of addresses. Lock gives the
-	// versions that it has locked, Check those that are current, and Read the statement's result.
-	Lock, Check, Read string
+	// versions that it has locked, and Check those that are current.
+	Lock, Check string
 	// Hold takes arrays of keys and of identities, and locks those rows, whichever their version.
 	Hold string
 	// Skips is for SKIP LOCKED.
 	Skips bool
+
+	batcher *batcher
+	from    *pg.RangeVar
+	params  int
+	// last is the statement for the locked rows, and found are its outputs or assignments that Values has.
+	last  *pg.Node
+	found []*pg.ResTarget
 }
 
 var errBatchKeyShare = unsupported("FOR KEY SHARE of the rows that a LIMIT picks from several shards",
@@ -33,12 +45,8 @@ func (b *batcher) claim(stmt *pg.SelectStmt, params int) *Claim {
 	if strength == pg.LockClauseStrength_LCS_FORKEYSHARE {
 		b.err = errBatchKeyShare
 	}
-	b.checkBeside(stmt, stmt, from, stmt.GetWhereClause())
 	b.learn(from)
-	table, _ := b.names.relation(from)
-	row := rowOf(from)
-	key := row + "." + pgx.Identifier{table.Key}.Sanitize()
-	search := b.fragment("SELECT %s AS zoneproof_key LIMIT $%d", key, params+1)
+	row, key := rowOf(from), b.keyOf(from)
 	check := b.fragment("SELECT %s WHERE %s = ANY ($%d) AND %s", versionOf(row), key, params+1, isVersion(row, params+2))
 	hold := b.fragment("SELECT NULL WHERE %s = ANY ($%d) AND %s", key, params+1, among(b.identityOf(row), params+2))
 	limit := b.fragment("SELECT NULL::pg_catalog.int8")
@@ -47,13 +55,54 @@ func (b *batcher) claim(stmt *pg.SelectStmt, params int) *Claim {
 	}
 	limit.GetTargetList()[0].GetResTarget().GetVal().GetTypeCast().Arg = stmt.GetLimitCount()
 	check.FromClause, hold.FromClause = stmt.GetFromClause(), stmt.GetFromClause()
-	find, lock, read := proto.CloneOf(stmt), proto.CloneOf(check), proto.CloneOf(stmt)
-	find.TargetList = append(append(find.TargetList, b.naming(row)...), search.GetTargetList()...)
-	find.LimitCount, find.LockingClause = search.GetLimitCount(), nil
+	lock, read := proto.CloneOf(check), proto.CloneOf(stmt)
 	lock.LockingClause, hold.LockingClause = stmt.GetLockingClause(), stmt.GetLockingClause()
 	read.WhereClause, read.LockingClause, read.LimitCount, read.LimitOption = check.GetWhereClause(), nil, nil, check.GetLimitOption()
-	return &Claim{
-		Limit: b.deparse(limit), Find: b.deparse(find), Lock: b.deparse(lock), Check: b.deparse(check), Read: b.deparse(read),
-		Hold: b.deparse(hold), Skips: skips,
+	c := &Claim{
+		Limit: b.deparse(limit), Lock: b.deparse(lock), Check: b.deparse(check), Hold: b.deparse(hold), Skips: skips,
+		batcher: b, from: from, params: params, last: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: read}},
 	}
+	later := []proto.Message{read.GetFromClause()[0]}
+	for _, output := range read.GetTargetList() {
+		if later = append(later, output); b.readsBeside(stmt, output) {
+			c.found = append(c.found, output.GetResTarget())
+		}
+	}
+	if b.readsBeside(stmt, read, later...) {
+		b.err = cmp.Or(b.err, errBatchBeside)
+	}
+	c.searchBy(stmt)
+	return c
+}
+
+// searchBy makes Find and Values of a query.
+func (c *Claim) searchBy(query *pg.SelectStmt) {
+	b, find, values := c.batcher, proto.CloneOf(query), &pg.SelectStmt{WithClause: query.GetWithClause(), FromClause: query.GetFromClause()}
+	for i, target := range c.found {
+		values.TargetList = append(values.TargetList, pg.MakeResTargetNodeWithNameAndVal(target.GetName(), target.GetVal(), 0))
+		find.TargetList = append(find.TargetList, pg.MakeResTargetNodeWithNameAndVal(fmt.Sprint("zoneproof_", i), target.GetVal(), 0))
+	}
+	if c.found != nil {
+		c.Values = b.deparse(values)
+	}
+	rest := b.fragment("SELECT %s AS zoneproof_key LIMIT $%d", b.keyOf(c.from), c.params+1)
+	find.TargetList = slices.Concat(find.GetTargetList(), b.naming(rowOf(c.from)), rest.GetTargetList())
+	find.LimitCount, find.LimitOption, find.LockingClause = rest.GetLimitCount(), rest.GetLimitOption(), nil
+	c.Find = b.deparse(find)
+}
+
+// Last returns the statement for the locked rows. It takes the arrays of Lock, and then one of texts for each of
+// Values' columns. Each of those has a name, and a cast that restores it. It can be called once.
+func (c *Claim) Last(names, casts []string) (string, error) {
+	const versions, values = 2, 4
+	b := c.batcher
+	for i, target := range c.found { // a join with the arrays could be planned as a loop within a loop
+		target.Name, target.Val = names[i], b.fragment(
+			"SELECT WHERE ((SELECT pg_catalog.jsonb_object($%d::pg_catalog.text[], $%d::pg_catalog.text[])) OPERATOR(pg_catalog.->>) %s)%s",
+			c.params+versions, c.params+values+i, versionOf(rowOf(c.from)), casts[i]).GetWhereClause()
+	}
+	if b.err != nil {
+		return "", b.err
+	}
+	return Deparse(c.last)
 }

@@ -31,8 +31,8 @@ type Copy struct {
 	HiddenClock bool
 	// ChecksClock says that a constraint does.
 	ChecksClock bool
-	// KeyDefault is set if it leaves out the key.
-	KeyDefault *catalog.Default
+	// KeyDefaults is set if it leaves out the key. It has one for each schema whose table the name may mean.
+	KeyDefaults map[string]catalog.Default
 	// RejectLimit is that option's value, or zero.
 	RejectLimit uint64
 	// Query is set if a route with several shards calls for it.
@@ -98,29 +98,36 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 		c.Columns = append(c.Columns, name.GetString_().GetSval())
 	}
 	if c.Columns != nil && !slices.Contains(c.Columns, c.Table.Key) {
-		a.findKeyDefault(c)
+		a.findKeyDefaults(c, stmt.GetRelation())
 	}
 	a.checkShadows()
 	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))
 	a.plan.placement.reach, a.plan.placement.tables = a.reach, a.knownTables()
 }
 
-// findKeyDefault accepts a default that may be computed ahead, and more often than it is used.
-func (a *analysis) findKeyDefault(c *Copy) {
-	if i := slices.IndexFunc(c.Table.Defaults, func(d catalog.Default) bool { return d.Column == c.Table.Key && !d.Clock }); i >= 0 {
+// findKeyDefaults accepts a default that may be computed ahead, and more often than it is used.
+func (a *analysis) findKeyDefaults(c *Copy, name *pg.RangeVar) {
+	c.KeyDefaults = map[string]catalog.Default{}
+	for _, table := range a.names.meanings(name) {
+		i := slices.IndexFunc(table.Defaults, func(d catalog.Default) bool { return d.Column == table.Key && !d.Clock })
 		alone := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
-		if alone.query(a.parseCode("SELECT "+c.Table.Defaults[i].SQL), nil); !alone.plan.Opaque && !alone.plan.TransactionLock {
-			c.KeyDefault = &c.Table.Defaults[i]
+		if i >= 0 {
+			alone.query(a.parseCode("SELECT "+table.Defaults[i].SQL), nil)
+		}
+		if i < 0 || alone.plan.Opaque || alone.plan.TransactionLock {
+			a.refuseIfSharded(unsupported(fmt.Sprintf("a COPY into %q without its key", table.Name),
+				fmt.Sprintf("Include the column %q, or give it a default that reads no clock and calls no user function.", table.Key)))
+			c.KeyDefaults = nil
 			return
 		}
+		c.KeyDefaults[table.Schema] = table.Defaults[i]
 	}
-	a.refuseIfSharded(unsupported(fmt.Sprintf("a COPY into %q without its key", c.Table.Name),
-		fmt.Sprintf("Include the column %q, or give it a default that reads no clock and calls no user function.", c.Table.Key)))
 }
 
-// WithKey returns the text of a COPY with the column of KeyDefault first, and a query for $1 of its values.
-func (c *Copy) WithKey(sql string) (copySQL, valuesSQL string) {
-	return withColumns(sql, c.Table.Key), fmt.Sprintf("SELECT (%s)::%s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4)", c.KeyDefault.SQL, c.KeyDefault.Type)
+// WithKey returns the text of a COPY with the key's column first, and a query for $1 of its values. It is given the table's schema.
+func (c *Copy) WithKey(sql, schema string) (copySQL, valuesSQL string) {
+	key := c.KeyDefaults[schema]
+	return withColumns(sql, c.Table.Key), fmt.Sprintf("SELECT (%s)::%s FROM pg_catalog.generate_series(1, $1::pg_catalog.int4)", key.SQL, key.Type)
 }
 
 // withColumns adds to the start of a COPY's list of columns.

@@ -132,13 +132,15 @@ func (a *analysis) noteCopiedDefaults(stmt *pg.CopyStmt, c *Copy) {
 		a.plan.Into = slices.DeleteFunc([]string{name.GetSchemaname(), name.GetRelname()}, func(part string) bool { return part == "" })
 	}
 	marksDefaults := slices.ContainsFunc(stmt.GetOptions(), func(o *pg.Node) bool { return o.GetDefElem().GetDefname() == "default" })
-	for _, table := range a.names.meanings(stmt.GetRelation()) {
+	meanings := a.names.meanings(stmt.GetRelation())
+	for _, table := range meanings {
 		for _, d := range table.Defaults {
+			shared := !slices.ContainsFunc(meanings, func(other *catalog.Relation) bool { return !slices.Contains(other.Defaults, d) })
 			listed := len(stmt.GetAttlist()) == 0 ||
 				slices.ContainsFunc(stmt.GetAttlist(), func(name *pg.Node) bool { return name.GetString_().GetSval() == d.Column })
 			switch {
-			case !d.Clock || listed && !marksDefaults:
-			case !listed && table == c.Table && a.sameEverywhere(a.parseCode("SELECT "+d.SQL).GetSelectStmt(), 0):
+			case !d.Clock || listed && !marksDefaults || slices.Contains(c.Times, d):
+			case !listed && c.Table != nil && shared && a.sameEverywhere(a.parseCode("SELECT "+d.SQL).GetSelectStmt(), 0):
 				c.Times = append(c.Times, d)
 			default:
 				a.clock = true

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -81,11 +82,25 @@ func flattenLogic(tree proto.Message) {
 // markOperands has every expression that a neighbouring operator could pull apart written in brackets.
 func markOperands(tree proto.Message) {
 	eachChild(tree, markOperands)
+	markNames(tree)
 	node, _ := tree.(*pg.Node)
 	if selected := node.GetAIndirection(); selected != nil && selected.GetArg().GetColumnRef() == nil {
 		mark(selected.GetArg())
 	} else if hasOperator(node) {
 		mark(node)
+	}
+}
+
+// markNames keeps the deparser from respelling a type, as it turns 't'::boolean into true, and quotes windows' names, which it doesn't.
+func markNames(tree proto.Message) {
+	quoted := func(name string) string { return choose(name == "", "", pgx.Identifier{name}.Sanitize()) }
+	switch m := tree.(type) {
+	case *pg.TypeName:
+		if names := m.GetNames(); len(names) == 2 && names[0].GetString_().GetSval() == "pg_catalog" {
+			names[1] = pg.MakeStrNode(bracketsMark + names[1].GetString_().GetSval())
+		}
+	case *pg.WindowDef:
+		m.Name = quoted(m.GetName())
 	}
 }
 

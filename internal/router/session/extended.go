@@ -1,6 +1,10 @@
 package session
 
-import "zoneproof/internal/router/pgmsg"
+import (
+	"bytes"
+
+	"zoneproof/internal/router/pgmsg"
+)
 
 func (s *session) parse(body []byte) error {
 	f := pgmsg.Fields{Rest: body}
@@ -8,7 +12,22 @@ func (s *session) parse(body []byte) error {
 	if err := f.End(); err != nil {
 		return err
 	}
-	return s.exec.Parse(name, sql, types, s.next() == pgmsg.Bind)
+	return s.exec.Parse(name, sql, types, s.executesUnnamed())
+}
+
+// executesUnnamed reports whether the next commands bind the unnamed statement, and execute that portal.
+func (s *session) executesUnnamed() bool {
+	if s.next() != pgmsg.Bind {
+		return false
+	}
+	bind := pgmsg.Fields{Rest: s.commands[s.Command+1].body}
+	portal, statement := bind.Text(), bind.Text()
+	for _, c := range s.commands[s.Command+2:] {
+		if c.kind != pgmsg.Describe {
+			return c.kind == pgmsg.Execute && len(statement) == 0 && bytes.Equal((&pgmsg.Fields{Rest: c.body}).Text(), portal)
+		}
+	}
+	return false
 }
 
 func (s *session) bind(body []byte) error {

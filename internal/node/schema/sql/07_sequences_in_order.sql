@@ -1,6 +1,22 @@
 -- The rows of one INSERT must get rising values, though each shard has its own part of an interleaved
 -- sequence. So a router draws from the shards beforehand, sorts the values, and writes them into the rows.
 
+-- Uses up so many values in one step. The backend claims them as its cache, under a
+-- setting that is rolled back before any other can see it, and then forgets them.
+CREATE OR REPLACE FUNCTION zoneproof.skip_values(source regclass, count integer) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    UPDATE pg_sequence SET seqcache = count WHERE seqrelid = source;
+    PERFORM nextval(source);
+    RAISE SQLSTATE 'ZP0SK';
+EXCEPTION WHEN query_canceled OR OTHERS THEN
+    DISCARD SEQUENCES;
+    IF SQLSTATE <> 'ZP0SK' THEN
+        RAISE;
+    END IF;
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.skip_values FROM PUBLIC;
+
 -- Returns the step of a column's sequence on this shard, where it stood once it had
 -- caught up with the given value, and then so many further values.
 -- It is null unless the role could have that column draw from an interleaved sequence, and do nothing
@@ -36,7 +52,11 @@ BEGIN
         SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE step END INTO reached FROM pg_get_sequence_data(source);
         behind := div(beyond - reached, step);
         EXIT WHEN behind IS NULL OR behind <= 0;
-        PERFORM count(nextval(source)) FROM generate_series(1, least(behind, 10000)::integer);
+        IF behind > 1000 THEN
+            PERFORM zoneproof.skip_values(source, least(behind, 10000000)::integer);
+        ELSE
+            PERFORM count(nextval(source)) FROM generate_series(1, behind::integer);
+        END IF;
     END LOOP;
     RETURN ARRAY[step, greatest(least(reached, 9223372036854775807), -9223372036854775808)::bigint]
         || ARRAY(SELECT nextval(source) FROM generate_series(1, count));

@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// join makes a claim of a change, whose search does all the reading. That finds the very rows to change, and the
+// values that they get from other rows, under one snapshot. It returns nil if the last step would have to read more.
+func (b *batcher) join(node *pg.Node, params int) *Claim {
+	c := &Change{batcher: b, stmt: proto.CloneOf(node)}
+	stmt := unwrap(c.stmt).(changeStmt)
+	c.findBatch(c.stmt, stmt)
+	row, others := rowOf(stmt.GetRelation()), slices.Concat(node.GetUpdateStmt().GetFromClause(), node.GetDeleteStmt().GetUsingClause())
+	readsMore := func(tree *pg.Node) bool { return b.readsMore(tree, stmt.GetRelation(), others != nil) }
+	writes := func(m proto.Message) bool {
+		cte, ok := m.(*pg.CommonTableExpr)
+		return ok && cte.GetCtequery().GetSelectStmt() == nil
+	}
+	if slices.ContainsFunc(stmt.GetReturningList(), readsMore) || holds(node, writes) || c.test != nil && c.tested != row {
+		return nil
+	}
+	var found []*pg.ResTarget
+	for _, item := range c.stmt.GetUpdateStmt().GetTargetList() {
+		switch set := item.GetResTarget(); {
+		case !readsMore(item):
+		case set.GetVal().GetMultiAssignRef() != nil || len(set.GetIndirection()) > 0:
+			return nil
+		default:
+			found = append(found, set)
+		}
+	}
+	if c.batch.LockingClause = nil; c.test != nil {
+		c.testVersions()
+	}
+	target, lock := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: stmt.GetRelation()}}, b.lockOf(node)
+	lock.FromClause = []*pg.Node{target}
+	find := b.fragment("SELECT")
+	find.WithClause, find.WhereClause = stmt.GetWithClause(), stmt.GetWhereClause()
+	find.FromClause = slices.Concat([]*pg.Node{target}, c.stmt.GetUpdateStmt().GetFromClause(), c.stmt.GetDeleteStmt().GetUsingClause())
+	claim := b.claim(lock, params)
+	if claim == nil {
+		return nil
+	}
+	named := claim.last.GetSelectStmt().GetWhereClause()
+	if update := c.stmt.GetUpdateStmt(); update != nil {
+		update.WithClause, update.FromClause, update.WhereClause = nil, nil, named
+	} else {
+		remove := c.stmt.GetDeleteStmt()
+		remove.WithClause, remove.UsingClause, remove.WhereClause = nil, nil, named
+	}
+	claim.last, claim.found = c.stmt, found
+	claim.searchBy(find)
+	return claim
+}
+
+// readsMore reports whether an expression of a change may use more than the row at hand.
+func (b *batcher) readsMore(tree *pg.Node, target *pg.RangeVar, joins bool) bool {
+	table, _ := b.names.relation(target)
+	return holds(tree, func(m proto.Message) bool {
+		switch m := m.(type) {
+		case *pg.SubLink:
+			return true
+		case *pg.ColumnRef:
+			fields := m.GetFields()
+			first := fields[0].GetString_().GetSval()
+			own := len(fields) == 1 && slices.Contains(table.Columns, first) || len(fields) == 2 && pgx.Identifier{first}.Sanitize() == rowOf(target)
+			return joins && !own
+		}
+		return false
+	})
+}
+
+// testVersions turns a test of ctid into one that means the same on every shard, and that an index can serve.
+func (c *Change) testVersions() {
+	b, from := c.batcher, c.batch.GetFromClause()[0].GetRangeVar()
+	test := b.fragment("SELECT WHERE (%s, %s) IN (SELECT %s, %s AS zoneproof_version)",
+		b.keyOf(unwrap(c.stmt).(changeStmt).GetRelation()), versionOf(c.tested), b.keyOf(from), versionOf(rowOf(from))).GetWhereClause()
+	if b.err == nil {
+		batch := test.GetSubLink().GetSubselect()
+		c.batch.TargetList = batch.GetSelectStmt().GetTargetList()
+		batch.Node, c.test.Node = &pg.Node_SelectStmt{SelectStmt: c.batch}, test.GetNode()
+	}
+}
