@@ -6,6 +6,7 @@
 of 257 MiB, which is the largest stored one with every byte escaped.
 
 A router held unfinished rows outside all its budgets, so each client could take 100 MB. They now share 257 MiB, past 1 MiB each, and the rest get 40001.
+At first one stalled client could keep all of that for good. So a row that has not gained 1 MiB in 4 s is dropped when another needs the room, and its `COPY` gets 40001.
 
 **Cost.** Such a row comes in several `CopyData` messages. A driver that expects one for each row sees pieces, where it got an error before.
 

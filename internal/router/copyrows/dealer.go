@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"sync"
+	"time"
 )
 
 // MaxRowBytes bounds a row, which is held whole until its end has come. A shard stores
@@ -72,10 +74,16 @@ type Dealer struct {
 	prefix  *prefix
 	keys    *keySource
 	watcher *watcher
+
+	// mu guards the next four, since another dealer may drop a row that has stalled.
+	mu sync.Mutex
 	// unread is the start of a piece whose end has not come.
 	unread []byte
-	// reserved is what that has taken of room.
+	// reserved is what that has taken of room, and grew is when it last gained freeBytes.
 	reserved int64
+	grew     time.Time
+	dropped  bool
+
 	// header is the preamble, and headerLines what it counts for.
 	header      []byte
 	headerLines int
@@ -106,13 +114,12 @@ func (d *Dealer) Deal(data []byte) error {
 	if d.over {
 		return nil
 	}
-	d.unread = append(d.unread, data...)
-	return d.dealUnread(false)
+	return d.dealUnread(data, false)
 }
 
 // Close takes the end of the data. The Lead then has a hand, even if it is empty.
 func (d *Dealer) Close() error {
-	err := d.dealUnread(true)
+	err := d.dealUnread(nil, true)
 	d.hand(d.Lead)
 	return err
 }
@@ -120,7 +127,13 @@ func (d *Dealer) Close() error {
 // Line is the number of the line that is being read.
 func (d *Dealer) Line() uint64 { return d.lines + 1 }
 
-func (d *Dealer) dealUnread(last bool) error {
+func (d *Dealer) dealUnread(data []byte, last bool) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.dropped {
+		return ErrNoRoom
+	}
+	d.unread = append(d.unread, data...)
 	rest := d.unread
 	for len(rest) > 0 && !d.over {
 		p := d.scanner.scan(rest, last)

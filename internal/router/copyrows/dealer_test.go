@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,7 +90,9 @@ func TestAQuoteThatIsNeverClosedIsBounded(t *testing.T) {
 	require.EqualValues(t, 2, d.Line())
 }
 
-func TestUnfinishedRowsShareABudget(t *testing.T) {
+func TestUnfinishedRowsShareABudget(t *testing.T) { synctest.Test(t, shareABudget) }
+
+func shareABudget(t *testing.T) {
 	fill := func(d *copyrows.Dealer) (err error) {
 		for sent, piece := 0, bytes.Repeat([]byte("x"), 1<<20); err == nil && sent < copyrows.MaxRowBytes*2/3; sent += len(piece) {
 			err = d.Deal(piece)
@@ -100,5 +104,15 @@ func TestUnfinishedRowsShareABudget(t *testing.T) {
 	require.ErrorIs(t, fill(second), copyrows.ErrNoRoom)
 	first.Release()
 	require.NoError(t, fill(third))
-	third.Release()
+
+	// A row that only trickles gives way, and its COPY fails.
+	for range 5 {
+		time.Sleep(time.Second)
+		require.NoError(t, third.Deal([]byte("x")))
+	}
+	fourth := newDealer(formats[0])
+	defer fourth.Release()
+	require.NoError(t, fill(fourth))
+	require.ErrorIs(t, third.Deal([]byte("\n")), copyrows.ErrNoRoom)
+	require.ErrorIs(t, third.Close(), copyrows.ErrNoRoom)
 }

@@ -2,15 +2,25 @@ package copyrows
 
 import (
 	"errors"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
 
-// freeBytes is how much of an unfinished row a COPY may hold without room.
-const freeBytes = 1 << 20
+const (
+	// freeBytes is how much of an unfinished row a COPY may hold without room.
+	freeBytes = 1 << 20
+	// A row has stalled once it has taken so long to grow by freeBytes. It is then dropped if another needs the room.
+	stallAfter = 4 * time.Second
+)
 
-// room is shared by all of a router's clients, and fits one row of the largest size.
-var room = semaphore.NewWeighted(MaxRowBytes)
+var (
+	// room is shared by all of a router's clients, and fits one row of the largest size.
+	room = semaphore.NewWeighted(MaxRowBytes)
+	// holders has each dealer that has some of it, as a key.
+	holders sync.Map
+)
 
 // ErrNoRoom says that others are sending large rows too.
 var ErrNoRoom = errors.New("this router holds too many large rows of COPY already")
@@ -18,21 +28,51 @@ var ErrNoRoom = errors.New("this router holds too many large rows of COPY alread
 // reserve fits the dealer's share of room to the length of its unfinished row.
 func (d *Dealer) reserve(length int) error {
 	wanted := int64(max(length-freeBytes, 0))
-	switch {
-	case wanted < d.reserved:
-		room.Release(d.reserved - wanted)
-	case wanted > d.reserved && !room.TryAcquire(wanted-d.reserved):
-		d.Release()
-		return ErrNoRoom
+	switch more := wanted - d.reserved; {
+	case more == 0:
+		return nil
+	case more < 0:
+		room.Release(-more)
+	case !room.TryAcquire(more):
+		if dropStalled(); !room.TryAcquire(more) {
+			d.drop()
+			return ErrNoRoom
+		}
+	}
+	if wanted == 0 {
+		holders.Delete(d)
+	} else if d.reserved == 0 || wanted/freeBytes != d.reserved/freeBytes {
+		d.grew = time.Now()
+		holders.Store(d, nil)
 	}
 	d.reserved = wanted
 	return nil
 }
 
-// Release drops an unfinished row, and gives back its room.
-func (d *Dealer) Release() {
-	if d.unread = nil; d.reserved > 0 {
+// dropStalled passes over the dealers that are at work, such as its caller.
+func dropStalled() {
+	for holder := range holders.Range {
+		if d := holder.(*Dealer); d.mu.TryLock() {
+			if d.reserved > 0 && time.Since(d.grew) > stallAfter {
+				d.drop()
+			}
+			d.mu.Unlock()
+		}
+	}
+}
+
+func (d *Dealer) drop() {
+	d.unread, d.dropped = nil, true
+	if d.reserved > 0 {
 		room.Release(d.reserved)
+		holders.Delete(d)
 		d.reserved = 0
 	}
+}
+
+// Release drops an unfinished row, and gives back its room.
+func (d *Dealer) Release() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.drop()
 }
