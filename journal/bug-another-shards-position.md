@@ -12,7 +12,7 @@
 log, but it can be written in several ways, since records start only at multiples of eight. Routers use one that has room for the shard, and that earlier releases read as
 the same place.
 
-**What remains.** Two shards can give the very same position to a line. A snapshot's last line can't be marked, since it must sort after that snapshot's other lines and
-begin as they do. And a position inside a snapshot can't be resumed elsewhere, because the snapshot lives in one backend: it gets 55000, never a gap.
+**Still open.** Two shards can give the very same position to a line. A snapshot's last line is not marked, since it must sort after that snapshot's other lines and
+begin as they do. A high ordinal could name the shard, but earlier releases would take it for the inside of a snapshot, so after a rollback their consumers could not resume. And a position inside a snapshot can't be resumed elsewhere, because the snapshot lives in one backend: it gets 55000, never a gap.
 
-**Test.** `TestStreamRefusesAnotherShardsPosition`.
+**Test.** `TestStreamRefusesAnotherShardsPosition`, whose last part shows what is open.

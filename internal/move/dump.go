@@ -50,9 +50,13 @@ type dumper struct {
 	head, tail bytes.Buffer
 	end        string
 	// facts are those of factsSQL when the dump began.
-	facts    []string
-	tables   []table
-	handover handover
+	facts []string
+	// files are those of filesSQL just before a snapshot was taken.
+	files [][]string
+	// namesIndexes says that a stored value may name an index.
+	namesIndexes bool
+	tables       []table
+	handover     handover
 	// increments has every sequence, by its quoted name.
 	increments map[string]string
 }
@@ -120,7 +124,7 @@ func (w *dumper) begin(ctx context.Context) error {
 func (w *dumper) finish(ctx context.Context) error {
 	end := func(ctx context.Context) error { return w.exec(ctx, w.end) }
 	if w.end == endSnapshot {
-		return w.writeTo(ctx, w.out, end, w.setSequences, w.requireSameSchema)
+		return w.writeTo(ctx, w.out, w.requireSameFiles, end, w.setSequences, w.requireSameSchema)
 	}
 	return w.writeTo(ctx, w.out, w.setSequences, w.requireSameSchema, end)
 }
@@ -133,7 +137,11 @@ func (w *dumper) requireSameSchema(ctx context.Context) error {
 	return err
 }
 
-func (w *dumper) write(statement string) { fmt.Fprintf(w.out, "%s\n\n", statement) }
+func (w *dumper) write(statements ...string) {
+	for _, sql := range statements {
+		fmt.Fprintf(w.out, "%s\n\n", sql)
+	}
+}
 
 func (w *dumper) shardTables(ctx context.Context) error {
 	for _, t := range w.tables {

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
 )
@@ -35,6 +37,10 @@ func TestHardCases(t *testing.T) {
 		{"dumps of earlier releases load", site.earlierDumps},
 		{"a second part that is cut short", site.cutSecondPart},
 		{"a comment on an added NOT NULL", site.commentedNotNull},
+		{"a NOT NULL that a parent has too", site.sharedNotNull},
+		{"a value that names an index", site.namedIndex},
+		{"privileges that were passed on", site.passedOnGrants},
+		{"a table that a function truncates meanwhile", site.lateTruncation},
 		{"a large reference table", site.largeReferenceTable},
 		{"a row past a message's limit", site.largeRow},
 		{"forced row security", site.forcedRowSecurity},
@@ -112,15 +118,59 @@ func (s site) cutSecondPart() {
 }
 
 func (s site) commentedNotNull() {
-	s.do(`CREATE TABLE parent (k int); CREATE TABLE "Child" (PRIMARY KEY (k)) INHERITS (parent); ALTER TABLE "Child" RENAME TO child;
-		COMMENT ON CONSTRAINT "Child_k_not_null" ON child IS 'lost'; COMMENT ON CONSTRAINT "Child_pkey" ON child IS 'kept'`)
+	s.do(`CREATE TABLE parent (k int, v int); CREATE TABLE "Child" (PRIMARY KEY (k, v)) INHERITS (parent); ALTER TABLE "Child" RENAME TO child;
+		COMMENT ON CONSTRAINT "Child_v_not_null" ON child IS 'also kept'; COMMENT ON CONSTRAINT "Child_pkey" ON child IS 'kept'`)
 	s.do("SELECT zoneproof.shard_table('parent', 'k'); COMMENT ON CONSTRAINT zoneproof_guard ON parent IS 'lost'")
 	dump, err := s.dump(true, idle)
 	require.NoError(s, err)
 	require.Contains(s, dump, `CONSTRAINT "Child_k_not_null" NOT NULL k`)
 	require.NotContains(s, dump, "zoneproof_guard")
 	s.restore(false, idle)
-	require.Equal(s, "kept", s.value("SELECT description FROM pg_description WHERE classoid = 'pg_catalog.pg_constraint'::regclass"))
+	require.Equal(s, "Child_pkey: kept Child_v_not_null: also kept", s.value(commentsSQL))
+}
+
+const commentsSQL = `SELECT conname || ': ' || description FROM pg_description JOIN pg_catalog.pg_constraint c ON c.oid = objoid
+	WHERE classoid = 'pg_catalog.pg_constraint'::regclass`
+
+func (s site) sharedNotNull() {
+	s.do(`CREATE TABLE parent (k int); CREATE TABLE child () INHERITS (parent); ALTER TABLE child ALTER k SET NOT NULL;
+		ALTER TABLE child RENAME CONSTRAINT child_k_not_null TO own; COMMENT ON CONSTRAINT own ON child IS 'kept'; ALTER TABLE parent ALTER k SET NOT NULL`)
+	s.restore(false, idle)
+	name, comment, _ := strings.Cut(s.value(commentsSQL), ": ")
+	require.Equal(s, "kept", comment)
+	var err error
+	if name != "own" {
+		err = fmt.Errorf("the constraint is now called %s", name)
+	}
+	knownbug.Expect(s.T, "bug-load-renames-a-not-null", err)
+}
+
+func (s site) namedIndex() {
+	s.shard("jobs", "k int PRIMARY KEY, targets regclass[]")
+	s.do("CREATE INDEX by_k ON jobs (k)", "INSERT INTO jobs VALUES (1, '{jobs_pkey,by_k}')")
+	s.restore(false, idle)
+	require.Equal(s, "{jobs_pkey,by_k}", s.value("SELECT targets::text FROM jobs"))
+}
+
+func (s site) lateTruncation() {
+	s.do(`CREATE TABLE archive (k int); CREATE TABLE queue (k int); INSERT INTO queue VALUES (1);
+		CREATE FUNCTION put_away() RETURNS void LANGUAGE sql AS 'INSERT INTO archive TABLE queue; TRUNCATE queue'`)
+	_, err := s.dump(true, func(line string) {
+		if strings.HasPrefix(line, "public.archive") {
+			s.do("SELECT put_away()")
+		}
+	})
+	require.ErrorContains(s, err, "public.queue was truncated", "the row is in neither table of the dump")
+
+	// One that comes after the table was read waits, and does no harm.
+	var truncated <-chan error
+	_, err = s.dump(true, func(line string) {
+		if strings.HasPrefix(line, "public.queue") {
+			truncated = s.later("SELECT put_away()")
+		}
+	})
+	require.NoError(s, err)
+	require.NoError(s, <-truncated)
 }
 
 func (s site) largeReferenceTable() {
@@ -228,6 +278,9 @@ func (s site) buy(orders ...[2]string) (stop func()) {
 	s.shard("seats", "k int")
 	ctx, cancel := context.WithCancel(s.Context())
 	var buyers, begun sync.WaitGroup
+	if len(orders) > 1 {
+		buyers.Go(s.relay(ctx))
+	}
 	for k := range 8 {
 		conn, tables := open(s.T, s.url), orders[k%len(orders)]
 		begun.Add(1)
@@ -241,6 +294,25 @@ func (s site) buy(orders ...[2]string) (stop func()) {
 	}
 	begun.Wait()
 	return sync.OnceFunc(func() { cancel(); buyers.Wait() })
+}
+
+// relay makes sure of what such buyers nearly always do: one table is let go only once the other is held.
+func (s site) relay(ctx context.Context) (run func()) {
+	conns, tables := [2]*pgx.Conn{open(s.T, s.url), open(s.T, s.url)}, [2]string{"orders", "seats"}
+	take := func(i int) string {
+		return "BEGIN; SET LOCAL zoneproof.idle_lock_timeout = 0; INSERT INTO " + tables[i] + " VALUES (1)"
+	}
+	must(s.T, conns[0], take(0))
+	return func() {
+		held := 0
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if conns[1-held].PgConn().Exec(s.Context(), take(1-held)).Close() == nil {
+				held = 1 - held
+			}
+			assert.NoError(s, conns[1-held].PgConn().Exec(s.Context(), "ROLLBACK").Close())
+		}
+		assert.NoError(s, conns[held].PgConn().Exec(s.Context(), "ROLLBACK").Close())
+	}
 }
 
 // sellDuringDump returns what the dump said.
@@ -259,5 +331,5 @@ func (s site) writersInOneOrder() {
 }
 
 func (s site) writersInNoOrder() {
-	s.sellDuringDump([2]string{"seats", "orders"}, [2]string{"orders", "seats"})
+	require.Contains(s, s.sellDuringDump([2]string{"seats", "orders"}, [2]string{"orders", "seats"}), "snapshot")
 }

@@ -177,7 +177,7 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 
 func (w *loader) read(yield func(*statement) bool) error {
 	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
-	ordered, lost := &parentsFirst{yield: yield, parents: map[relation][]relation{}}, notNulls{}
+	ordered, added := &parentsFirst{yield: yield, parents: map[relation][]relation{}}, notNulls{}
 	for {
 		st, err := dump.next()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -193,11 +193,11 @@ func (w *loader) read(yield func(*statement) bool) error {
 			ordered.flush()
 			return nil
 		}
-		if st.isStatistics() || st.isClustersTrigger() || lost.isCommentedBy(st) ||
+		if st.isStatistics() || st.isClustersTrigger() ||
 			slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
 		}
-		if !ordered.take(lost.rewrite(st)) {
+		if !ordered.take(added.rewrite(st)) {
 			return nil
 		}
 	}

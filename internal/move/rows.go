@@ -20,6 +20,14 @@ var tablesSQL = `
 		AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
 	ORDER BY 1`
 
+// namesIndexesSQL gives a row if a table may hold a regclass, at any depth.
+const namesIndexesSQL = `
+	SELECT FROM (
+		SELECT atttypid, relnamespace FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE c.oid >= 16384 AND relkind IN ('r', 'c')
+		UNION ALL SELECT coalesce(rngsubtype, typbasetype), typnamespace FROM pg_type t LEFT JOIN pg_range ON rngtypid = t.oid WHERE t.oid >= 16384
+	) AS uses (used, space)
+	WHERE used IN ('regclass'::regtype, 'regclass[]'::regtype) AND space::regnamespace::text <> 'zoneproof' LIMIT 1`
+
 type table struct {
 	// The name and the columns that COPY takes are quoted. The key is empty unless it is sharded.
 	name, columns, key string
@@ -32,8 +40,12 @@ type table struct {
 }
 
 func (w *dumper) listTables(ctx context.Context) error {
-	rows, err := w.rows(ctx, tablesSQL)
-	w.tables = nil
+	rows, err := w.rows(ctx, namesIndexesSQL)
+	if err != nil {
+		return err
+	}
+	w.namesIndexes, w.tables = len(rows) > 0, nil
+	rows, err = w.rows(ctx, tablesSQL)
 	for _, row := range rows {
 		w.tables = append(w.tables, table{
 			name: row[0], columns: row[1], key: row[2], holdsRows: row[3] == "t", isChild: row[4] == "t", isReference: row[5] == "true",

@@ -47,7 +47,9 @@ func (w *dumper) define(st *statement) error {
 		}
 	}
 	sql, err := w.handover.take(st)
-	if sql != "" {
+	if w.namesIndexes && st.makesIndex() {
+		fmt.Fprintf(&w.head, "%s\n\n", sql)
+	} else if sql != "" {
 		w.write(sql)
 	}
 	return err

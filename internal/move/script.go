@@ -56,6 +56,10 @@ type statement struct {
 	// line is where it starts, or else where its rows do.
 	line int
 	rows []byte
+	// heading is the last comment in which pg_dump named an object and its owner.
+	heading string
+	// notNulls are the constraints that it adds or comments on, whose names only the server can tell.
+	notNulls []notNull
 }
 
 // script reads the plain format of pg_dump.
@@ -69,6 +73,7 @@ type script struct {
 	// complete says that the comment with which pg_dump ends has come, and no statement or
 	// other dump since. A pg_dump that fails may stop between two statements.
 	complete bool
+	heading  string
 }
 
 func newScript(source io.Reader, batchBytes int) *script {
@@ -105,7 +110,7 @@ func (s *script) appendLine(text []byte, limit int) ([]byte, error) {
 
 // readStatement relies on pg_dump ending a line after each statement.
 func (s *script) readStatement() (*statement, error) {
-	st := &statement{line: s.lines + 1}
+	st := &statement{line: s.lines + 1, heading: s.heading}
 	for text := []byte(nil); len(text) <= plan.MaxBytes; {
 		var err error
 		if text, err = s.appendLine(text, plan.MaxBytes); errors.Is(err, io.EOF) && len(text) > 0 {
@@ -123,7 +128,10 @@ func (s *script) readStatement() (*statement, error) {
 			return st, st.unmark(trimmed)
 		case isAside(trimmed) && st.line == s.lines:
 			s.complete = s.complete && string(trimmed) != startOfDump || string(trimmed) == endOfDump
-			text, st.line = text[:0], s.lines+1
+			if bytes.HasPrefix(trimmed, []byte("-- Name: ")) {
+				s.heading = strings.TrimRight(string(text), "\r\n")
+			}
+			text, st.line, st.heading = text[:0], s.lines+1, s.heading
 		case trimmed[0] == '\\':
 			return nil, fmt.Errorf("line %d is a command for psql: dump one database, without --create", st.line)
 		case trimmed[len(trimmed)-1] == ';' && st.parse(withOwnLineEnds(text)):
@@ -210,6 +218,14 @@ func (st *statement) followsTables() bool {
 // buildsIndex is true of any constraint too, since that reads the whole table.
 func (st *statement) buildsIndex() bool {
 	return st.altersTable(pg.AlterTableType_AT_AddConstraint) || st.tree.GetIndexStmt() != nil
+}
+
+// makesIndex leaves out the constraints that have none.
+func (st *statement) makesIndex() bool {
+	return st.tree.GetIndexStmt() != nil || slices.ContainsFunc(st.tree.GetAlterTableStmt().GetCmds(), func(command *pg.Node) bool {
+		kind := command.GetAlterTableCmd().GetDef().GetConstraint().GetContype()
+		return kind == pg.ConstrType_CONSTR_PRIMARY || kind == pg.ConstrType_CONSTR_UNIQUE || kind == pg.ConstrType_CONSTR_EXCLUSION
+	})
 }
 
 func (st *statement) altersTable(how pg.AlterTableType) bool {

@@ -25,7 +25,7 @@ const (
 )
 
 // holdStill opens the transaction in which the rows are read, and returns the statements that end it.
-func (w *dumper) holdStill(ctx context.Context) (end string, _ error) {
+func (w *dumper) holdStill(ctx context.Context) (end string, err error) {
 	if !w.Live {
 		if locked, err := w.lockTables(ctx); err != nil {
 			return "", err
@@ -34,11 +34,35 @@ func (w *dumper) holdStill(ctx context.Context) (end string, _ error) {
 		}
 		fmt.Fprintln(w.Progress, "Writers take the tables in no one order, so they can't be made to wait. The dump reads one snapshot, as with --live.")
 	}
-	err := w.exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; "+beginDump)
-	if err != nil {
+	if w.files, err = w.rows(ctx, filesSQL); err != nil {
+		return "", err
+	}
+	if err = w.exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ; "+beginDump); err != nil {
 		err = fmt.Errorf("take one snapshot of all shards, which needs every router and node on this release: %w", err)
 	}
 	return endSnapshot, err
+}
+
+// filesSQL tells of a TRUNCATE that raised no version, as a function's of a table on shard 0 does.
+const filesSQL = `SELECT oid::regclass, relfilenode FROM pg_class
+	WHERE relkind = 'r' AND oid >= 16384 AND relnamespace::regnamespace::text NOT IN ('zoneproof', 'zoneproof_load') ORDER BY oid`
+
+// requireSameFiles finds a table that was truncated before it was read, which even an older snapshot sees empty.
+// It asks in another session while the dump has its locks, since a TRUNCATE that waits for them does no harm.
+func (w *dumper) requireSameFiles(ctx context.Context) error {
+	present := &client{config: w.config, settings: w.settings}
+	defer present.close()
+	var files [][]string
+	err := present.insist(ctx, func() (err error) {
+		files, err = present.rows(ctx, filesSQL)
+		return err
+	})
+	for i, file := range files[:min(len(files), len(w.files))] {
+		if file[0] == w.files[i][0] && file[1] != w.files[i][1] {
+			return fmt.Errorf("%s was truncated or rewritten during the dump", file[0])
+		}
+	}
+	return err
 }
 
 // liftForce spares a cluster of an earlier release a function that it lacks.

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres"
 )
 
@@ -157,12 +159,24 @@ func TestStreamRefusesAnotherShardsPosition(t *testing.T) {
 	for between.value == line.String() {
 		between = after(0, line.String())
 	}
-	// Shard 1 gets further, so that neither position is past its end.
-	for n := 2; insert(1, n).String() < between.value; n++ {
+	var last changes.Position
+	for snapshot := s.command("--url", s.URL(0), "--shard", "0", "--snapshot"); last.Ordinal != math.MaxUint32; {
+		last = snapshot.next().Position
+	}
+	// Shard 1 gets further, so that no position is past its end.
+	for n := 2; insert(1, n).String() < max(between.value, last.String()); n++ {
 		s.must(fmt.Sprintf("DO 'BEGIN FOR i IN 1..2000 LOOP UPDATE t SET n = 0 WHERE k = %d; END LOOP; END'", s.keyOn(1)))
 	}
 	for _, position := range []string{line.String(), between.value} {
 		require.NoError(t, after(0, position).err)
 		require.Equal(t, "22023", after(1, position).code(), position)
 	}
+	t.Run("a snapshot's last", func(t *testing.T) {
+		var taken error
+		if got := after(1, last.String()); got.code() != "22023" {
+			require.NoError(t, got.err)
+			taken = fmt.Errorf("shard 1 went on from shard 0's %s", last)
+		}
+		knownbug.Expect(t, "bug-another-shards-position", taken)
+	})
 }
