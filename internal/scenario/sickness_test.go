@@ -99,7 +99,14 @@ func TestCorruptPageIsMendedFromAPeer(t *testing.T) {
 		s.Kill(s.a.Name)
 		s.Wipe(s.a.Name)
 		s.Start(s.a.Name)
-		require.Equal(t, s.b.Name, s.PrimaryAfter(0, s.p.Epoch).Name)
+		// If P writes just as it is killed, only P can win beside the empty seat. It must then yield again.
+		next := s.PrimaryAfter(0, s.p.Epoch)
+		for range 3 {
+			if next.Name == s.p.Name {
+				next = s.PrimaryAfter(0, next.Epoch)
+			}
+		}
+		require.Equal(t, s.b.Name, next.Name)
 		s.requireColdRows()
 	})
 }
