@@ -99,7 +99,7 @@ No slow deferred trigger across shards ever committed there, and in the listed r
 ## What the audit found while the fixes landed
 
 `CREATE INDEX CONCURRENTLY` with a new name got 42P07, which breaks E7. One cause was [a lost answer](bug-resent-concurrent-index.md). After that was fixed it came twice more in 18 minutes, each time with another session's
-`VACUUM FULL` of the same table inside the build. That probably makes shard 0's unfinished index valid, which would break H9 too. No later run has shown it fixed.
+`VACUUM FULL` of the same table inside the build. That [made the unfinished index valid](bug-rewrite-inside-a-build.md).
 
 ## Runs
 

@@ -14,6 +14,7 @@ import (
 const (
 	codeDuplicateRelation = "42P07"
 	codeUndefinedObject   = "42704"
+	codeNotBuilt          = "55000"
 	// A statement that ends with unfinished leaves an invalid index behind: see zoneproof.leave_unfinished.
 	unfinished     = "\n-- zoneproof: unfinished"
 	codeUnfinished = "ZP0I1"
@@ -36,11 +37,15 @@ type indexing struct {
 	condition string
 	// found says that the index to drop existed when the statement began.
 	found bool
+	// claimed is the statement with its name, once shard 0 may have run it. An index of that name is then its own.
+	claimed string
 }
 
 // indexState is what a shard has under the index's name. The zero value is nothing.
 type indexState struct {
 	name, definition string
+	// version changes with its row of pg_index.
+	version string
 	// leftover is set for an index of the right table, and valid unless it is an unfinished index.
 	// One that is built is valid, or waits only for the other shards.
 	leftover, valid, built bool
@@ -60,7 +65,7 @@ func (s *Session) runConcurrently(p *plan.Plan, at *txn.Place, steps []wire.Step
 			s.Out.Tag(tag)
 			return nil
 		}
-		if code := pgmsg.AsPgError(err).Code; code != codeDuplicateRelation && code != codeUndefinedObject {
+		if code := pgmsg.AsPgError(err).Code; code != codeDuplicateRelation && code != codeUndefinedObject && code != codeNotBuilt {
 			break
 		}
 	}
@@ -117,9 +122,12 @@ func (x *indexing) create() error {
 func (x *indexing) build(sql string) error {
 	last := len(x.at.Shards) - 1
 	states, err := x.survey([]int{0})
+	if err == nil && states[0].valid && states[0].leftover { // by a rewrite of its table
+		err = x.withdraw(states[0])
+	}
 	if err == nil && (!states[0].built || last == 0) { // only another shard could show that it is the same index
 		if err = x.clearAll(); err == nil {
-			err = x.rebuild([]int{0}, sql+unfinished)
+			err = x.begin(sql)
 		}
 	}
 	if err == nil {
@@ -133,10 +141,42 @@ func (x *indexing) build(sql string) error {
 		return err
 	case states[0].definition != states[last].definition: // an earlier attempt was for another index
 		return cmp.Or(x.clearAll(), errUnfinishedIndex)
-	case states[0].valid:
-		return nil
 	}
 	return x.run([]int{0}, "SELECT zoneproof.finish_index_concurrently("+pgsql.Literal(states[0].name)+")", new(pgmsg.Answers))
+}
+
+// begin builds on shard 0.
+func (x *indexing) begin(sql string) error {
+	sink := &resends{spread: x.spread([]int{0}, sql+unfinished)}
+	sink.sink = sink
+	err := sink.run()
+	if err == nil || sink.resent {
+		x.claimed = sql
+	}
+	if err != nil {
+		return err
+	}
+	return x.checkBuilt([]int{0})
+}
+
+// resends is the sink that notes whether a request was sent again.
+type resends struct {
+	*spread
+	resent bool
+}
+
+func (r *resends) Restart() { r.resent = true }
+
+// withdraw makes shard 0's index invalid, unless it has changed since that state.
+func (x *indexing) withdraw(state indexState) error {
+	return x.run([]int{0}, "SELECT zoneproof.withdraw_index("+pgsql.Literal(state.name)+", "+pgsql.Literal(state.version)+")", new(pgmsg.Answers))
+}
+
+// isPartial reports whether an index that is valid on shard 0 is not so on some other.
+func (x *indexing) isPartial() (bool, error) {
+	others := x.at.Shards[1:]
+	states, err := x.survey(others)
+	return slices.ContainsFunc(others, func(shard int) bool { return !states[shard].valid }), err
 }
 
 // isIndexsFault is true of the errors that would only come again if the build were resumed.
@@ -147,6 +187,9 @@ func isIndexsFault(err error) bool {
 
 // chooseName returns the statement with a name, and whether that belongs to something finished.
 func (x *indexing) chooseName() (sql string, taken bool, err error) {
+	if x.claimed != "" {
+		return x.claimed, false, nil
+	}
 	spec := x.plan.Concurrent()
 	for tried := 0; ; tried++ {
 		name, sql := spec.Name, x.sql
@@ -157,6 +200,11 @@ func (x *indexing) chooseName() (sql string, taken bool, err error) {
 			(SELECT relnamespace FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) ` + x.relation() + ")"
 		states, err := x.survey([]int{0})
 		taken = states[0].name != "" && (states[0].valid || !states[0].leftover)
+		if taken && states[0].leftover && err == nil {
+			var partial bool
+			partial, err = x.isPartial()
+			taken = !partial
+		}
 		if err != nil || !taken || spec.Name != "" {
 			return sql, taken, err
 		}
@@ -181,7 +229,11 @@ func (x *indexing) buildOthers(sql string) error {
 	if states, err = x.survey(others); err != nil {
 		return err
 	}
-	return x.rebuild(where(others, func(shard int) bool { return states[shard] != states[missing[0]] }), sql)
+	return x.rebuild(where(others, func(shard int) bool {
+		state, want := states[shard], states[missing[0]]
+		state.version = want.version
+		return state != want
+	}), sql)
 }
 
 func (x *indexing) rebuild(shards []int, sql string) error {
@@ -191,6 +243,10 @@ func (x *indexing) rebuild(shards []int, sql string) error {
 	if err := x.run(shards, sql, nil); err != nil {
 		return err
 	}
+	return x.checkBuilt(shards)
+}
+
+func (x *indexing) checkBuilt(shards []int) error {
 	states, err := x.survey(shards)
 	if err == nil && slices.ContainsFunc(shards, func(shard int) bool { return !states[shard].built || !states[shard].leftover }) {
 		return errUnfinishedIndex // IF NOT EXISTS passed over it
@@ -225,7 +281,7 @@ func (x *indexing) announce() {
 }
 
 func (x *indexing) relation() string {
-	if x.plan.Concurrent() == nil { // a REINDEX is of no one table
+	if x.plan.Concurrent() == nil { // maintenance is of no one table
 		return "0"
 	}
 	return "pg_catalog.to_regclass(" + pgsql.Literal(x.plan.Concurrent().Relation) + ")"
@@ -258,7 +314,7 @@ func (x *indexing) survey(shards []int) (map[int]indexState, error) {
 	}
 	v := &indexSurvey{states: map[int]indexState{}, spread: x.spread(shards, `
 		SELECT c.oid::pg_catalog.regclass, pg_catalog.pg_get_indexdef(c.oid), i.indrelid OPERATOR(pg_catalog.=) `+x.relation()+`,
-			i.indisvalid, i.indisvalid OR i.indisready AND i.indcheckxmin
+			i.indisvalid, i.indisvalid OR i.indisready AND i.indcheckxmin, i.xmin
 		FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid WHERE `+x.condition)}
 	v.sink = v
 	return v.states, v.run()
@@ -267,7 +323,7 @@ func (x *indexing) survey(shards []int) (map[int]indexState, error) {
 func (v *indexSurvey) Take(m pgmsg.Message, _ bool) {
 	for _, row := range (pgmsg.Answers{m}).Rows() {
 		v.states[v.shard] = indexState{
-			name: string(row[0]), definition: string(row[1]),
+			name: string(row[0]), definition: string(row[1]), version: string(row[5]),
 			leftover: string(row[2]) == "t", valid: string(row[3]) != "f", built: string(row[4]) == "t",
 		}
 	}

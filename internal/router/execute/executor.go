@@ -112,7 +112,7 @@ func acrossShards(p *plan.Plan) executor {
 		return bulk(func(s *Session, p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 			return s.GivingWay(func() error { return s.maintain(p, at, steps) })
 		})
-	case p.Revives() != "":
+	case p.Revives() != "" || p.Rewrites():
 		return bulk((*Session).maintain)
 	case p.Copy() == nil:
 		return new(scatter)

@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"cmp"
+
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -8,13 +10,59 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// maintain runs what no transaction can hold. If that makes invalid indexes valid, every
-// shard must have them, and shard 0 comes last: it has a valid index only while all do.
+// maintain runs what no transaction need hold. If that makes invalid indexes
+// valid, shard 0 comes last: it has a valid index only while all shards do.
 func (s *Session) maintain(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
-	if p.Revives() == "" || s.Tx.InBlock() || len(at.Shards) == 1 {
-		return s.spread(p, at, steps)
+	x := &indexing{s: s, plan: p, at: at, sql: steps[0].SQL}
+	switch {
+	case len(at.Shards) > 1 && p.Rewrites():
+		return x.rewrite()
+	case len(at.Shards) > 1 && p.Revives() != "" && !s.Tx.InBlock():
+		return x.reindex(steps)
 	}
-	x, others := &indexing{s: s, plan: p, at: at, sql: steps[0].SQL}, at.Shards[1:]
+	return s.spread(p, at, steps)
+}
+
+// rewrite runs VACUUM FULL or CLUSTER. They make an invalid index valid unless it is unique, and no
+// event trigger sees them. So shard 0 afterwards takes back what the others don't bear out.
+func (x *indexing) rewrite() error {
+	var oldest, changed pgmsg.Answers
+	err := x.run([]int{0}, "SELECT pg_catalog.xid(pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()))", &oldest)
+	if err == nil {
+		err = x.run(x.at.Shards[1:], x.sql, new(pgmsg.Answers))
+	}
+	if err != nil {
+		return err
+	}
+	first := x.spread([]int{0}, x.sql)
+	failure := first.run() // which may have rewritten some tables
+	err = x.run([]int{0}, `SELECT c.oid::pg_catalog.regclass, i.xmin FROM pg_catalog.pg_class c
+		JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid WHERE i.indisvalid AND NOT i.indisunique
+		AND pg_catalog.age(i.xmin) OPERATOR(pg_catalog.<=) pg_catalog.age(`+pgsql.Literal(string(oldest.First()))+"::pg_catalog.xid)", &changed)
+	for _, row := range changed.Rows() {
+		err = cmp.Or(err, x.withdrawIfPartial(indexState{name: string(row[0]), version: string(row[1])}))
+	}
+	if err = cmp.Or(failure, err); err == nil {
+		first.complete()
+	}
+	return err
+}
+
+func (x *indexing) withdrawIfPartial(state indexState) error {
+	x.condition = named(state.name)
+	if partial, err := x.isPartial(); err != nil || !partial {
+		return err
+	}
+	return x.withdraw(state)
+}
+
+func named(index string) string {
+	return "c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(" + pgsql.Literal(index) + ")"
+}
+
+// reindex refuses to rebuild an invalid index unless every shard has it.
+func (x *indexing) reindex(steps []wire.Step) error {
+	s, p, at, others := x.s, x.plan, x.at, x.at.Shards[1:]
 	var invalid pgmsg.Answers
 	if err := x.run([]int{0}, `SELECT c.oid::pg_catalog.regclass FROM pg_catalog.pg_class c
 		JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid
@@ -25,7 +73,7 @@ func (s *Session) maintain(p *plan.Plan, at *txn.Place, steps []wire.Step) error
 		return s.spread(p, at, steps)
 	}
 	for _, row := range invalid.Rows() {
-		x.condition = "c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(" + pgsql.Literal(string(row[0])) + ")"
+		x.condition = named(string(row[0]))
 		switch states, err := x.survey(others); {
 		case err != nil:
 			return err

@@ -71,7 +71,9 @@ func planDefinition(n names, stmt proto.Message) (*Plan, error) {
 		return nil, err
 	}
 	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
-		return &Plan{Kind: Maintenance, placement: placement{everywhere: true, ownTables: locksOwnTables(n, stmt), revives: revivedBy(stmt, false)}}, nil
+		return &Plan{Kind: Maintenance, placement: placement{
+			everywhere: true, ownTables: locksOwnTables(n, stmt), rewrites: rewrites(stmt), revives: revivedBy(stmt, false),
+		}}, nil
 	}
 	plan := ddlPlan()
 	plan.placement.refusal, plan.placement.needsIndex = checkCodeOfDefinition(n, stmt), needsIndex(stmt)

@@ -13,8 +13,7 @@ func locksOwnTables(n names, stmt proto.Message) bool {
 	case *pg.ReindexStmt:
 		return stmt.GetKind() != pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA
 	case *pg.VacuumStmt:
-		full := slices.ContainsFunc(stmt.GetOptions(), func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "full" })
-		return full && (len(stmt.GetRels()) == 0 || slices.ContainsFunc(stmt.GetRels(), func(rel *pg.Node) bool {
+		return rewrites(stmt) && (len(stmt.GetRels()) == 0 || slices.ContainsFunc(stmt.GetRels(), func(rel *pg.Node) bool {
 			table, _ := n.relation(rel.GetVacuumRelation().GetRelation())
 			return table == nil
 		}))
@@ -24,3 +23,12 @@ func locksOwnTables(n names, stmt proto.Message) bool {
 
 // LocksOwnTables reports whether Maintenance may shut a node's own statements out of the tables that they need.
 func (p *Plan) LocksOwnTables() bool { return p.placement.ownTables }
+
+func rewrites(stmt proto.Message) bool {
+	vacuum, _ := stmt.(*pg.VacuumStmt)
+	_, cluster := stmt.(*pg.ClusterStmt)
+	return cluster || slices.ContainsFunc(vacuum.GetOptions(), func(option *pg.Node) bool { return option.GetDefElem().GetDefname() == "full" })
+}
+
+// Rewrites reports whether the statement is VACUUM FULL or CLUSTER.
+func (p *Plan) Rewrites() bool { return p.placement.rewrites }

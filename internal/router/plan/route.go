@@ -96,8 +96,8 @@ type placement struct {
 	tables   footprint.Tables
 	// locks is set if its code may lock a table, or is unknown.
 	locks bool
-	// ownTables is for LocksOwnTables.
-	ownTables bool
+	// ownTables is for LocksOwnTables, and rewrites for Rewrites.
+	ownTables, rewrites bool
 	// revives is for Revives, and needsIndex for BeyondFirstShard.
 	revives    string
 	needsIndex bool

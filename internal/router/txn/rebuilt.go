@@ -17,12 +17,13 @@ const rebuiltSQL = `SELECT COALESCE(pg_catalog.json_agg(c.oid::pg_catalog.regcla
 	WHERE l.pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND l.mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'
 		AND i.indisvalid AND ` + NotOfToast
 
-var mayRebuild = regexp.MustCompile(`(?i)reindex|alter|truncate`)
+// A new index with no name counts too, since a leftover may have its first choice on only some shards.
+var mayRebuild = regexp.MustCompile(`(?i)index|alter|truncate`)
 
 // PartialIndex refuses to make valid what an interrupted concurrent build has left on only some shards.
 func PartialIndex(name string) error {
-	refusal := pgmsg.NewError("55000", "the invalid index %s cannot be rebuilt, since only some shards have it", name)
-	refusal.Hint = "Run its CREATE INDEX CONCURRENTLY again, or drop it."
+	refusal := pgmsg.NewError("55000", "only some shards would have the index %s, since a concurrent build is unfinished", name)
+	refusal.Hint = "Run that CREATE INDEX CONCURRENTLY again, or drop its invalid index."
 	return refusal
 }
 

@@ -44,10 +44,41 @@ func testUnfinishedIndex(s stage) {
 	assert.Equal(s, "42704", <-s.owner.start("DROP INDEX partial"))
 
 	interrupt()
-	s.owner.must("VACUUM FULL t")
+	for _, sql := range []string{"VACUUM FULL t", "CLUSTER t USING t_pkey", "BEGIN; CLUSTER t; COMMIT", "CLUSTER"} {
+		s.owner.must(sql)
+		require.False(s, isValid(), sql)
+	}
+
+	// Shard 0 alone would find the name t_v_idx taken, so a later DROP INDEX of the leftover would drop the others' good index.
+	s.beneath(s.cluster.Primary(0)).must("ALTER INDEX public.partial RENAME TO t_v_idx")
+	assert.Equal(s, "55000", <-s.owner.start("CREATE INDEX ON t (v)"))
+	s.owner.must("DROP INDEX t_v_idx")
+
+	// The rewrite ends on shard 0, and still waits on shard 1.
+	interrupt()
+	awaitBlockedToo := s.blockedOn(1)
+	writer.must("BEGIN; UPDATE t SET v = 1 WHERE k = KB")
+	rewritten := s.connect().start("VACUUM FULL t")
+	awaitBlockedToo(1)
+	assert.False(s, isValid())
+	writer.must("ROLLBACK")
+	require.Equal(s, "ok", <-rewritten)
+
+	// This is all that a rewrite does if its router is lost before it can make the index invalid again.
+	s.beneath(s.cluster.Primary(0)).must("VACUUM FULL public.t")
 	var wrong error
-	if isValid() && s.beneath(s.cluster.Primary(1)).must("SELECT to_regclass('partial') IS NULL")[0][0] == "t" {
+	if isValid() && s.beneath(s.cluster.Primary(1)).must("SELECT to_regclass('public.partial') IS NULL")[0][0] == "t" {
 		wrong = errors.New("the index is valid, and shard 1 lacks it")
 	}
 	s.Run("vacuum full", func(t *testing.T) { knownbug.Expect(t, "bug-partial-index-made-valid", wrong) })
+	s.owner.must("CREATE INDEX CONCURRENTLY IF NOT EXISTS partial ON t (v)")
+	s.expectValid("partial")
+}
+
+func (s stage) expectValid(index string) {
+	s.Helper()
+	for shard := range s.cluster.Options().Shards {
+		valid := s.beneath(s.cluster.Primary(shard)).must("SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('public." + index + "')")
+		assert.Equal(s, [][]string{{"t"}}, valid, "on shard %d", shard)
+	}
 }

@@ -32,3 +32,19 @@ BEGIN
     END IF;
     UPDATE pg_class SET relhasindex = true WHERE oid = indexed; -- so that its queries are planned again
 END $$;
+
+-- A rewrite of its table has made an unfinished index valid. A build that has finished it since has changed seen.
+-- A rewrite sets indcheckxmin if old snapshots must not use the index, which must then be built again.
+CREATE OR REPLACE FUNCTION zoneproof.withdraw_index(target regclass, seen xid) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    indexed regclass := (SELECT indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid
+        WHERE indexrelid = target AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = target)
+            AND (pg_has_role(session_user, relowner, 'USAGE') OR NOT indisunique AND has_table_privilege(session_user, c.oid, 'MAINTAIN')));
+BEGIN
+    IF indexed IS NOT NULL THEN
+        EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
+        UPDATE pg_index SET indisvalid = false, indcheckxmin = NOT indcheckxmin WHERE indexrelid = target AND indisvalid AND xmin = seen;
+        UPDATE pg_class SET relhasindex = true WHERE oid = indexed AND FOUND; -- so that its queries are planned again
+    END IF;
+END $$;
