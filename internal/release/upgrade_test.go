@@ -36,9 +36,10 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 		u.query("CREATE TABLE tallies (k int PRIMARY KEY, n int)")
 		u.query("SELECT zoneproof.shard_table('tallies', 'k')")
 		u.query("INSERT INTO tallies SELECT k, 0 FROM generate_series(1, 20) k")
+		u.makeNumberedTable()
 
 		report := controltest.DuringSale(t, u.urls, func(onsale.Sale) {
-			u.obstruct(current)
+			u.obstruct(current, r)
 			u.exercise("the release's primaries lead shards that a new replica has migrated")
 			u.dev("kill", "control")
 			u.dev("start", "control")
@@ -146,7 +147,7 @@ func (u *upgrade) blockMigration() {
 
 // obstruct upgrades zone a while a transaction holds a lock that shard 0's migration
 // needs. It then kills that shard's primary, between or amid the attempts.
-func (u *upgrade) obstruct(binary string) {
+func (u *upgrade) obstruct(binary string, r release) {
 	for shard := range shards {
 		u.lead(shard, "b")
 	}
@@ -158,6 +159,9 @@ func (u *upgrade) obstruct(binary string) {
 	require.False(u.t, u.shards()[0][0].CaughtUp, "an upgrade must not go on")
 	u.connect(0)
 	u.requireTally()
+	if r.revision > 1 { // the first release had no batches
+		u.requireOwnFunctionsSpared()
+	}
 	u.dev("kill", "node:0b")
 	u.await(func(found [shards]dev.Shard) bool { return found[0][0].Role == wire.Primary || found[0][0].CaughtUp })
 	u.install(u.binary)

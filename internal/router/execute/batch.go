@@ -108,6 +108,11 @@ func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if c.Retries {
+		if c.Retries, err = b.s.haveHelpers(b.x.Scope.Catalog, b.s.AllShards()); err != nil {
+			return nil, nil, err
+		}
+	}
 	columns, err := b.columns(len(names)+2, &statement{sql: c.Pick})
 	if err != nil {
 		return nil, nil, err

@@ -19,12 +19,8 @@ import (
 // those shards' parts level, draws a share from each, and sorts the values. It then brings the parts past the
 // last one, so that a shard's later rows get later values.
 
-const (
-	// maxSerialRows bounds the values that the router writes into a statement.
-	maxSerialRows = 250_000
-	// drawRevision is the first of the shards' SQL that has zoneproof.draw.
-	drawRevision = 3
-)
+// maxSerialRows bounds the values that the router writes into a statement.
+const maxSerialRows = 250_000
 
 var errUnorderedSerials = pgmsg.Unsupported("RETURNING is not supported for this INSERT on several shards, whose serial values can't be drawn in the order of its rows",
 	"Insert at most 250,000 rows at a time, with the INSERT privilege on the serial column, and with no currval. Or insert the rows of one key at a time.")
@@ -38,8 +34,11 @@ type sequencePart struct {
 // drawSerials returns no values if the shards are to draw their own.
 func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	serials := in.plan.Serials()
-	if serials == nil || len(in.place.Shards) < 2 || in.place.Catalog.Revision < drawRevision {
+	if serials == nil || len(in.place.Shards) < 2 {
 		return drawn, nil
+	}
+	if can, err := in.s.haveHelpers(in.place.Catalog, in.place.Shards); !can {
+		return drawn, err
 	}
 	rows, width, err := in.measure()
 	if err != nil || rows < 2 {

@@ -108,6 +108,8 @@ type Session struct {
 	merged []*merging
 	// feed is nil until the session asks for changes.
 	feed *feed.Feed
+	// migrated are the shards that are known to have helpersRevision.
+	migrated []int
 
 	// Scratch is nil while the session is idle, so that it stays small.
 	*Scratch

@@ -11,13 +11,10 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// timelessRevision is the first whose shards have the domain that rejects time words.
-const timelessRevision = 3
-
 // guardTextCasts gives a placed portal another statement, if its own could read a second clock by casting text to a time.
 func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 	st, at := p.statement, &p.place
-	if len(s.View.Topology().Shards) == 1 || st.scope.Catalog.Revision < timelessRevision {
+	if len(s.View.Topology().Shards) == 1 || st.scope.Catalog.Revision < helpersRevision {
 		return false, nil
 	}
 	casts := st.plan.TimeCasts(st.sql)
@@ -40,6 +37,13 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 		return false, err
 	}
 	if err := s.co.Flush(); err != nil {
+		return false, err
+	}
+	shards := at.Shards
+	if shards == nil {
+		shards = []int{at.Shard}
+	}
+	if can, err := s.haveHelpers(st.scope.Catalog, shards); !can {
 		return false, err
 	}
 	values := p.values

@@ -20,6 +20,8 @@ type Change struct {
 	Pick string
 	// Locks says that the client's subquery has a lock.
 	Locks bool
+	// Retries says that Pick locks nothing, so that a row which changes meanwhile gives 40001. If it is then unset, that gives 0A000.
+	Retries bool
 	// Joined is to be tried first, if it is set. Refusal is set if there is no other way.
 	Joined  *Claim
 	Refusal error
@@ -27,10 +29,9 @@ type Change struct {
 	batcher *batcher
 	stmt    *pg.Node
 	// batch is the subquery within stmt. Test is a condition that only says whether a row of tested is in the batch, if there is one.
-	batch        *pg.SelectStmt
-	test         *pg.Node
-	tested       string
-	picksNoLocks bool
+	batch  *pg.SelectStmt
+	test   *pg.Node
+	tested string
 }
 
 func (b *batcher) change(node *pg.Node, params int) *Change {
@@ -60,7 +61,7 @@ func (b *batcher) change(node *pg.Node, params int) *Change {
 	if c.Refusal = choose(beside, errBatchBeside, nil); mayLock && (beside || !c.Locks && c.test == nil) {
 		c.Joined = b.join(node, params)
 	}
-	if c.picksNoLocks = len(pick.GetLockingClause()) == 0; c.test != nil {
+	if c.Retries = len(pick.GetLockingClause()) == 0; c.test != nil {
 		pick.TargetList = nil
 	} else if len(pick.GetTargetList()) > 0 {
 		values := proto.CloneOf(pick)
@@ -166,7 +167,7 @@ func (c *Change) With(columns, casts []string, params int) (string, error) {
 func (c *Change) confine(identities int) {
 	b, stmt := c.batcher, unwrap(c.stmt).(changeStmt)
 	row, changed := rowOf(stmt.GetRelation()), ""
-	if c.picksNoLocks {
+	if c.Retries {
 		changed = "WHEN " + among(b.identityOf(row), identities) + " THEN zoneproof.retry_batch()"
 	}
 	test := b.fragment(`SELECT WHERE CASE WHEN %s THEN true WHEN true IS NOT TRUE THEN false %s
