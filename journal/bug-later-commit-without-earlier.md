@@ -24,4 +24,4 @@ that a lone commit would free.
 **Cost.** On shards that are being written, a statement on several takes the slower path: one round to bind, one to end the hushes, and one to read. A commit on its tables, and the answers behind that, wait until its slowest shard has
 answered. That is usually two round trips, at first 50 ms at most, and up to a second when a distant router tries again.
 
-**What it doesn't order.** Word of X can also come from somewhere that keeps no hush: a replica, the change stream, or a shard of X's that the statement doesn't read. See [what remains](bug-order-seen-elsewhere.md).
+**Other ways to hear of X.** Word of it can also come from [another shard](bug-order-seen-elsewhere.md), or from [a replica](replica-order.md).

@@ -1,33 +1,33 @@
-# Open: the order of commits, where no primary keeps it
+# A statement missed a commit that had been seen on another shard
 
-These follow from reading the code. The first has been seen only in a unit test, and the others are the manual's limits on replicas.
+A statement reads shards A and B. While it takes its snapshots, transaction T commits on A and C. Before T is acknowledged, another client sees it on C, and then writes on B.
+The statement saw that write and missed T.
 
-## A commit that is first seen outside a statement's shards
+**Cause.** Only the statement's own shards kept a [hush](bug-later-commit-without-earlier.md). Even there, a part was judged by what it changed on that shard, though it tells of all that its transaction has written or read on the others.
 
-A statement reads shards A and B. While it takes its snapshots, transaction T commits on A and C. Before T is acknowledged, another client sees it on C, and then writes on B. The statement can see that write and miss T.
-The same holds if the client learns of an unacknowledged commit from a replica or the change stream. All of it must fit between the statement's first snapshot and its last. A statement on all shards has no C, and whatever followed from
-an acknowledgement is [ordered](bug-later-commit-without-earlier.md).
-
-| Considered | Why it was not built |
+| Option | Verdict |
 |---|---|
-| Hold back A's answer to T's `PREPARE` | B's snapshot may be waiting for T, by rule 19. Each such cycle would stall A's answers until the hush broke |
+| Hold back A's answer to T's `PREPARE` | B's snapshot may be waiting for T, by rule 19. Two statements can also wait for each other's parts, with the rows locked meanwhile |
+| Have T's router finish on C last | A router that settles an orphan would not know to |
 | Try again whenever a part was prepared under the hush | Never ends under steady transfers of the same keys |
-| Then hush every shard | A lookup of two shards would need a backend on all, and would fail with any |
+| Try again, with a hush on T's other shards | Chosen. It adds no wait that can be part of a cycle |
 
-The first two would do if they were kept to transactions that have a shard outside the statement. A part would have to know all its transaction's shards, through a failover too. That is the next thing to try.
+**Fix.** A `PREPARE` carries its transaction's *span*: its shards, and the keys and tables that it used on any. Holds and hushes judge a part by that. At its end a hush names the *tellers*: the shards of each such part that was prepared under it,
+or that was already prepared and concerns the statement. If one is outside the statement, that tries again with it as a *witness*, which reads nothing and keeps a hush from before the first request until after the last snapshot.
+After two such tries every shard is a witness. One that doesn't answer in time is left out, and matters only if it is a teller.
 
-`TestAHushAllowsForAPartThatIsPreparedUnderIt` is expected to fail.
+**Proof, which rule 20 adds to its own.** Say that B's snapshot has Y, that A's lacks X, and that Y began after a primary C told someone of X, or of a transaction that had read X. Call what it told of T. Y began before the last snapshot, so C told before any hush ended.
 
-## Replicas may show a commit on only some of its shards
+- T has no part on C unless C is A or T is across shards. If C is A, its hush held the answer.
+- Otherwise T was decided, so its part on A was prepared before A's hush ended. If that was finished before the hush began, the snapshot has T, and what T read. So the hush named C, or C is one of the statement's shards.
+- If C is one of those, T's stamp is above the statement's, since T is not in A's snapshot. Its span meets the statement, so C held it back until its own hush had begun, and that held the answer. Without stamps, C began no commit across shards before its snapshot.
+- If C is a witness, T was over there before its hush began, or the answer was held. Then T was prepared on A before the statement's round without a hold, which waited for it by rule 19.
 
-So a session can also see a reference row go back, if it joins it on one shard and then on another.
+A witness's last answer passes its gate, so no other primary of that shard can have told. A witness names tellers too, which covers a longer chain. If no shard of the statement committed anything, there is no Y.
+A replica or the change stream can also tell of an unacknowledged commit, but [neither is promised to be linearizable](replica-order.md).
 
-No replica can prevent this by itself. Say that A's replica has shown T, and that B's replica is a moment behind, so that the other one acknowledged T's `PREPARE`. It then holds exactly what it would hold had T never used B, and nothing on
-A's replica tells a reader which transactions it has seen. So before each read that follows one of another shard, the router would have to ask B's primary. That read would then wait for the primary, and fail without it, which is what
-`read_from = 'primary'` already offers. The router does it only for [a retry's token](bug-token-misses-what-a-retry-found.md).
+**Test.** `TestAStatementSeesOneState`, "a commit that is first seen on another shard", which gave the second write without the first before. `TestAHushNamesTheShardsThatCouldTellOfWhatItHides` and `TestAHoldJudgesAPartByItsWholeTransaction`.
 
-## A replica and its primary may order two concurrent commits differently
-
-PostgreSQL shows a commit when its backend leaves the list of running transactions, and replays commits in the order of their records. Nothing outside it lies between the two steps. A node could make them agree only by letting one commit
-run at a time on each shard. Neither reader sees a state that contradicts any acknowledgement, and one connection never sees a commit vanish, since its next read waits for all that the last could have shown.
-`TestReplicaReadsAgreeOnTheOrderOfCommitsOnlyWithinANode` shows it.
+**Cost.** A statement on some of the shards, whose keys and tables are being written across shards, may take its cut up to four times. The last needs a backend on every shard. A lookup by a global index counts as using every key, so it pays this whenever
+it finds several shards and its table has such writers. On six shards, beside four clients that kept moving money from two keys to other shards, a read of those two keys took 52 ms at the median, and the transfers fell from 130 to 116 a second.
+With a shard down that neither used, no read failed, and the longest write took 0.44 s. No larger cluster was measured. Routers and nodes of earlier releases send no span and keep no hush.

@@ -60,6 +60,9 @@ type Cut struct {
 	// Hush, in a request that takes a snapshot, keeps the primary from telling anyone of a commit that
 	// the snapshot lacks. That lasts until EndHush, but keeps nobody waiting past this time.
 	Hush time.Duration
+	// Lasting says that the hold or the hush lasts while the statement runs. So it lets pass
+	// the transactions that have only read its tables.
+	Lasting bool
 	// Pause says that the request's statement calls zoneproof.pause once it has its snapshot.
 	// The node then sends a Reply that says Paused, and the statement waits for a Resume.
 	Pause bool
@@ -69,6 +72,22 @@ type Cut struct {
 
 // EndHush ends that of a stream, whose request may be paused.
 type EndHush struct{ Stream StreamID }
+
+// Span is all that a transaction has used, to read or to write. A Commit needs only Written.
+type Span struct {
+	Rows   footprint.Footprint
+	Shards []int
+	// Written leaves out the tables that it has only read.
+	Written footprint.Tables
+}
+
+// Hushed answers EndHush.
+type Hushed struct {
+	// Intact says that the hush had not been broken.
+	Intact bool `cbor:",omitempty"`
+	// Tellers are the shards of the transactions that the snapshot may lack, or that may have seen what it lacks.
+	Tellers []int `cbor:",omitempty"`
+}
 
 // Standing is a primary's answer to a Cut or a Prepare.
 type Standing struct {
@@ -103,6 +122,18 @@ func (cut *Cut) code(c *coder) {
 	c.flag(&cut.Pause)
 	if c.flag(&cut.Quiet); c.version >= 3 {
 		number(c, &cut.Hush)
+		c.flag(&cut.Lasting)
+	}
+}
+
+func (s *Span) code(c *coder) {
+	codeFootprint(c, &s.Rows)
+	codeTables(c, &s.Written)
+	for i := range length(c, &s.Shards) {
+		shard := int64(s.Shards[i])
+		if number(c, &shard); c.reading {
+			s.Shards[i] = int(shard)
+		}
 	}
 }
 
@@ -128,8 +159,12 @@ func optional[T any](c *coder, value **T) bool {
 
 func codeFootprint(c *coder, f *footprint.Footprint) {
 	codeMarks(c, f.Keys[:])
-	codeMarks(c, f.Tables.Marks[:])
-	number(c, &f.Tables.Catalog)
+	codeTables(c, &f.Tables)
+}
+
+func codeTables(c *coder, t *footprint.Tables) {
+	codeMarks(c, t.Marks[:])
+	number(c, &t.Catalog)
 }
 
 // codeMarks leaves out the zeros at the end.

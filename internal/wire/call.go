@@ -55,8 +55,8 @@ type Answer struct {
 	Watched *Watched `cbor:",omitempty"`
 	Stamp   Stamp    `cbor:",omitempty"` // proposed for a part that is back
 	Blocks  []Block  `cbor:",omitempty"`
-	// Intact says that the hush which EndHush ended had not been broken.
-	Intact bool `cbor:",omitempty"`
+	// Hushed answers EndHush.
+	Hushed Hushed `cbor:",omitzero"`
 	// Ended says that Decide found the deciding shard's own part no longer prepared.
 	Ended bool `cbor:",omitempty"`
 

@@ -50,6 +50,9 @@ func (r *Request) code(c *coder) {
 			number(c, &r.Share[i])
 		}
 	}
+	if c.version >= 3 && optional(c, &r.Span) {
+		r.Span.code(c)
+	}
 }
 
 func (o *Open) code(c *coder) {

@@ -76,6 +76,8 @@ type Request struct {
 	GID string
 	// Share, with Prepare, has the part's keys if they are too many for the GID.
 	Share footprint.Share
+	// Span comes with Prepare, and may with Commit.
+	Span *Span
 	// Footprint has the rows that the request may read. A primary first waits for the prepared
 	// transactions that may have changed any (rule 19).
 	Footprint footprint.Footprint

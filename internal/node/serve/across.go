@@ -112,7 +112,9 @@ func (j *job) awaitCommits() bool {
 	case j.Cut != nil && j.Cut.Hold > 0:
 		j.releaseHold()
 		j.standing = &wire.Standing{}
-		j.hold, j.standing.Stamp = j.order.Hold(&j.Footprint, j.Cut.Hold)
+		if j.hold, j.standing.Stamp = j.order.Hold(&j.Footprint, j.Cut.Hold); j.Cut.Lasting {
+			j.hold.Last()
+		}
 	case j.Cut != nil && j.Cut.Stamp != 0 && j.hold != nil:
 		wait = j.hold.Fix(j.Cut.Stamp)
 	default:

@@ -181,8 +181,7 @@ func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decisio
 		return 0, err
 	}
 	version, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
-		changes, _ := wire.FootprintOf(decision.GID)
-		defer order.Hushes.Write(changes)()
+		defer order.Hushes.Write(order.SpanOf(decision.GID))()
 		if err := schema.Finish(ctx, conn, decision); err != nil {
 			return 0, err
 		}

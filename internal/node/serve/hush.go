@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/serve/commits"
 	"zoneproof/internal/wire"
 )
 
@@ -14,10 +15,14 @@ func (j *job) hushed(run func()) {
 	j.used.Add(&j.Footprint)
 	j.prepares = j.End == wire.Prepare
 	if j.order != nil && j.Cut != nil && j.Cut.Hush > 0 {
-		j.hush.Store(j.order.Hushes.Begin(&j.Footprint, j.Cut.Hush))
+		j.hush.Store(j.order.Hush(commits.Reads{Rows: j.Footprint, Lasting: j.Cut.Lasting}, j.Cut.Hush))
 	}
 	if j.order != nil && j.End == wire.Commit && (j.wrote || len(j.Steps) > 0 && j.mayWrite()) {
-		defer j.order.Hushes.Write(j.server.reachOf(j.used))()
+		span := wire.Span{Rows: j.server.reachOf(j.used)}
+		if j.Span != nil {
+			span.Written = j.Span.Written
+		}
+		defer j.order.Hushes.Write(span)()
 	}
 	run()
 }
@@ -45,6 +50,8 @@ func (s *Server) unhushed(d *duty.Duty, send func()) {
 
 // endHush answers the call of that name.
 func (p *peer) endHush(call *wire.EndHush) wire.Answer {
-	st := p.stream(call.Stream)
-	return wire.Answer{Intact: st != nil && st.hush.Swap(nil).End()}
+	if st := p.stream(call.Stream); st != nil {
+		return wire.Answer{Hushed: st.hush.Swap(nil).End()}
+	}
+	return wire.Answer{}
 }

@@ -332,6 +332,9 @@ func (j *job) refuseCatalog() {
 // noteEnd tells the server's upkeep what the stream has left behind.
 func (j *job) noteEnd() {
 	if j.End == wire.Prepare && j.ended && j.order != nil {
+		if j.Span != nil {
+			j.order.Spans(j.GID, wire.Span{Rows: j.server.reachOf(j.Span.Rows), Shards: j.Span.Shards, Written: j.Span.Written})
+		}
 		j.standing = &wire.Standing{Stamp: j.order.Prepared(j.GID)}
 		j.order.Confine(j.GID, j.Share)
 	}

@@ -119,7 +119,9 @@ func (s *Session) bindOnCut(at *txn.Place, shards []int, bind wire.Step, whole b
 // runHeld runs a statement that has no snapshot until it runs, and no place to pause.
 func (sp *spread) runHeld() error {
 	f := sp.fan()
-	sp.cut, f.Held = true, &sp.place.Footprint
+	if sp.cut, f.Held = true, &sp.place.Footprint; sp.stepsOn != nil {
+		f.Snapshot = sp.plan.SnapshotTables()
+	}
 	return sp.s.co.Run(f)
 }
 

@@ -8,10 +8,13 @@ import (
 
 // EndHush ends the one that the stream's last request began, and reports whether it had lasted.
 // Replicas and earlier releases keep none, and so break none.
-func (s *Stream) EndHush(ctx context.Context) (intact bool) {
+func (s *Stream) EndHush(ctx context.Context) wire.Hushed {
 	if s.OnReplica() || !s.link.conn.Speaks(3) {
-		return true
+		return wire.Hushed{Intact: true}
 	}
 	answer, err := s.link.call(ctx, wire.Call{EndHush: &wire.EndHush{Stream: s.id}}, func(v *view) bool { return v.epoch > s.epoch })
-	return err == nil && answer.Intact
+	if err != nil {
+		return wire.Hushed{}
+	}
+	return answer.Hushed
 }

@@ -163,6 +163,7 @@ func (a *analysis) place(drivers []slot) {
 	place := &a.plan.placement
 	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
 	place.reach, place.tables, place.locks = a.reach, a.knownTables(), a.irregular || a.dynamic
+	a.narrowTables(place)
 	confined := a.confined()
 	type reading struct {
 		seed    *seed

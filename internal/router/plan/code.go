@@ -26,6 +26,8 @@ type effects struct {
 	keys []keyUse
 	// tables has the marks of the relations that it uses.
 	tables []uint32
+	// writtenTables has those that it may change.
+	writtenTables []uint32
 	// sharded is set if it uses a sharded table at all, and dynamic if some of
 	// its SQL is unknown.
 	sharded, dynamic  bool
@@ -49,6 +51,7 @@ type effects struct {
 	needsPrimary bool
 	// sharesSnapshot is set if its code reads a table with the calling statement's snapshot.
 	sharesSnapshot bool
+	snapshotTables []uint32
 	// fetches is set if it uses a cursor that it has not opened.
 	fetches bool
 	// oneShard is set by anything that rules out running on several shards.
@@ -95,6 +98,7 @@ func (e *effects) add(other *effects) {
 	e.sharesSnapshot, e.checksClock = e.sharesSnapshot || other.sharesSnapshot, e.checksClock || other.checksClock
 	e.reach |= other.reach
 	e.useTables(other.tables...)
+	e.snapshotTables, e.writtenTables = withTables(e.snapshotTables, other.snapshotTables...), withTables(e.writtenTables, other.writtenTables...)
 	e.ungathered, e.namedStatistics = cmp.Or(e.ungathered, other.ungathered), cmp.Or(e.namedStatistics, other.namedStatistics)
 	e.listsSequences = e.listsSequences || other.listsSequences
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
@@ -113,7 +117,7 @@ func (e *effects) addSetting(c SettingChange) {
 
 // size rises whenever effects are added.
 func (e *effects) size() int {
-	size := len(e.keys) + len(e.tables) + len(e.settings) + int(e.reach)
+	size := len(e.keys) + len(e.tables) + len(e.snapshotTables) + len(e.writtenTables) + len(e.settings) + int(e.reach)
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
@@ -233,7 +237,10 @@ func mayTake(f *catalog.Function, args int) bool {
 // fire notes the relations that a name may mean, and analyzes their hooks.
 func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) {
 	for _, r := range a.names.meanings(v) {
-		a.useTables(footprint.TableMark(r.Schema, r.Name))
+		mark := footprint.TableMark(r.Schema, r.Name)
+		if a.useTables(mark); events != catalog.Select {
+			a.writtenTables = withTables(a.writtenTables, mark)
+		}
 		a.fireHooks(r, events)
 	}
 }

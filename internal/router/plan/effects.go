@@ -1,5 +1,7 @@
 package plan
 
+import "zoneproof/internal/footprint"
+
 // primaryFunctions fail on a replica, though a READ ONLY transaction may call them.
 var primaryFunctions = setOf(`
 	pg_current_wal_flush_lsn pg_current_wal_insert_lsn pg_current_wal_lsn pg_current_xact_id pg_logical_emit_message
@@ -14,6 +16,13 @@ func (a *analysis) noteEffects() {
 	p.sharesSnapshot = a.sharesSnapshot
 }
 
+// narrowTables comes once the placement has all the statement's tables.
+func (a *analysis) narrowTables(place *placement) {
+	if known := place.tables; !known.Any() {
+		place.snapshotTables, place.writtenTables = footprint.TablesOf(known.Catalog, a.snapshotTables), footprint.TablesOf(known.Catalog, a.writtenTables)
+	}
+}
+
 // MayWrite is false only of a statement that is proved neither to write nor to lock, whatever code it reaches.
 func (p *Plan) MayWrite() bool {
 	reads := p.Kind == Query || p.Kind == Show || p.Kind == Declare || p.Kind == Fetch || p.Kind == Close
@@ -26,3 +35,9 @@ func (p *Plan) NeedsPrimary() bool { return p.needsPrimary || p.MayLock() }
 
 // SharesSnapshot reports whether a statement's code, such as a policy or a STABLE function, reads tables as of the statement's start.
 func (p *Plan) SharesSnapshot() bool { return p.sharesSnapshot }
+
+// SnapshotTables returns the tables that it reads in that way.
+func (p *Plan) SnapshotTables() footprint.Tables { return p.placement.snapshotTables }
+
+// WrittenTables returns those that a statement may change. It stands for any if that is none, or is not known.
+func (p *Plan) WrittenTables() footprint.Tables { return p.placement.writtenTables }

@@ -50,9 +50,9 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
 		a.noteTableTest(node)
-		a.runFunctions(n, nameOf(node.GetName()), nil)
-	case *pg.SubLink:
-		a.runFunctions(n, nameOf(node.GetOperName()), nil)
+		a.runOperators(n, node)
+	case *pg.SubLink, *pg.CaseExpr:
+		a.runOperators(n, node)
 	case *pg.SQLValueFunction:
 		if isClockValue(node) {
 			a.readClock()

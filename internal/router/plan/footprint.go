@@ -46,13 +46,16 @@ func (f *frame) mayChangeKey() bool {
 	})
 }
 
-// useTables stops adding once there are too many for a footprint.
-func (e *effects) useTables(marks ...uint32) {
+func (e *effects) useTables(marks ...uint32) { e.tables = withTables(e.tables, marks...) }
+
+// withTables stops adding once there are too many for a footprint.
+func withTables(tables []uint32, marks ...uint32) []uint32 {
 	for _, mark := range marks {
-		if len(e.tables) <= footprint.MaxTables && !slices.Contains(e.tables, mark) {
-			e.tables = append(e.tables, mark)
+		if len(tables) <= footprint.MaxTables && !slices.Contains(tables, mark) {
+			tables = append(tables, mark)
 		}
 	}
+	return tables
 }
 
 // knownTables stands for any table unless all of the statement's code and views have been followed.

@@ -111,7 +111,9 @@ func (f *frame) read(body string) *effects {
 	f.traceKeys()
 	f.readExecuted()
 	f.namedStatistics = cmp.Or(statisticsIn(body), f.namedStatistics)
-	f.sharesSnapshot = f.sharesSnapshot && !f.ownSnapshots
+	if f.ownSnapshots {
+		f.sharesSnapshot, f.snapshotTables = false, nil
+	}
 	f.fetches = f.fetches || f.usesCursor && !f.opensCursor
 	if f.dynamic && f.catches { // rolling back would drop the locks that show what it read
 		f.refusal = cmp.Or(f.refusal, errDynamic)
@@ -167,7 +169,9 @@ func (f *frame) absorb(a *analysis) (confined []*seed) {
 	a.checkShadows()
 	f.add(&a.effects)
 	f.writes = f.writes || a.plan.Writes
-	f.sharesSnapshot = f.sharesSnapshot || a.copyScans+len(a.needs) > 0
+	if a.copyScans+len(a.needs) > 0 {
+		f.sharesSnapshot, f.snapshotTables = true, withTables(f.snapshotTables, a.tables...)
+	}
 	for _, n := range a.needs {
 		key := pendingKey{need: n}
 		if s := confined[n.slot]; s != nil {

@@ -150,6 +150,7 @@ func (a *analysis) join(n *namespace, join *pg.JoinExpr) rowSource {
 	}
 
 	rows := a.beside(left, right)
+	a.runOperators(n, join)
 	a.filter(n.seeing(rows), join.GetQuals(), filtered)
 	if names, known := a.usingNames(join, left.columns, right.columns); !known {
 		rows.columns = unknownColumns()

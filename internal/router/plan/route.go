@@ -94,6 +94,8 @@ type placement struct {
 	forShape bool
 	reach    reach
 	tables   footprint.Tables
+	// snapshotTables and writtenTables are some of those.
+	snapshotTables, writtenTables footprint.Tables
 	// locks is set if its code may lock a table, or is unknown.
 	locks bool
 	// ownTables is for LocksOwnTables, and rewrites for Rewrites.

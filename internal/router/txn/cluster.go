@@ -40,7 +40,7 @@ type Stream interface {
 	ReceiveMore(ctx context.Context) (data []byte, ok bool)
 	OnReplica() bool
 	Source() any
-	EndHush(ctx context.Context) (intact bool)
+	EndHush(ctx context.Context) wire.Hushed
 	TellOfClient(idle time.Duration, stalled bool)
 	Err() error
 	Cancel()

@@ -138,13 +138,15 @@ func (co *Coordinator) prepareParts(parts []*part, gid string) (stamp wire.Stamp
 	}
 	var prepares []*exchange
 	shares, streams := co.shares(), make([]Stream, len(parts))
+	span := wire.Span{Rows: co.Tx.stake.rows, Written: co.Tx.stake.written.Tables}
+	span.Rows.Add(&co.Tx.stake.changes)
 	for i, p := range parts {
-		streams[i] = p.stream
+		streams[i], span.Shards = p.stream, append(span.Shards, p.shard)
 	}
 	bringBack := co.fleet.SetAside(co.Interrupt.life, streams)
 	err = co.onEach(parts, func(p *part) *exchange {
 		x := co.newExchange(p, nil, wire.Prepare, nil)
-		x.request.GID, x.request.Share, prepares = gid, shares[p.shard], append(prepares, x)
+		x.request.GID, x.request.Share, x.request.Span, prepares = gid, shares[p.shard], &span, append(prepares, x)
 		return x
 	})
 	stamp, lost := bringBack()

@@ -61,6 +61,8 @@ type Coordinator struct {
 	lookups lookups
 	// dumped is shard 0's part of the last cut that was taken for a dump.
 	dumped *part
+	// heldWitnesses are for the next call of runHeld.
+	heldWitnesses witnesses
 }
 
 // NewCoordinator returns one for a client. Start must come before its other methods.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/footprint"
@@ -104,23 +103,34 @@ func still(known map[int]wire.Commits, round []*exchange) bool {
 		!slices.ContainsFunc(round, func(x *exchange) bool { return x.standing != nil && x.standing.Commits != known[x.part.shard] })
 }
 
-// endHushes follows the last snapshot of a round, and reports whether all its hushes lasted until then.
-func (co *Coordinator) endHushes(round []*exchange) bool {
-	var broken atomic.Bool
+// endHushes follows the last snapshot of a round. It reports whether all its hushes lasted until then, and
+// which shards could tell of a commit that they hid. Neither matters if no shard has committed anything.
+func (co *Coordinator) endHushes(known map[int]wire.Commits, round []*exchange) (lasted bool, tellers []int) {
+	lasted = true
+	for _, ended := range co.endEach(round) {
+		lasted, tellers = lasted && ended.Intact, append(tellers, ended.Tellers...)
+	}
+	if still(known, round) {
+		return true, nil
+	}
+	return lasted, tellers
+}
+
+func (co *Coordinator) endEach(round []*exchange) []wire.Hushed {
+	all := make([]wire.Hushed, len(round))
 	var ending sync.WaitGroup
 	ctx, cancel := context.WithTimeout(co.Interrupt.Ctx, 2*maxHold) // later requests find out what became of a silent shard
 	defer cancel()
-	for _, x := range round {
-		if x.request.Cut.Hush > 0 && x.standing != nil {
-			ending.Go(func() {
-				if x.part.stream == nil || !x.part.stream.EndHush(ctx) {
-					broken.Store(true)
-				}
-			})
+	for i, x := range round {
+		switch {
+		case x.request.Cut.Hush == 0 || x.standing == nil:
+			all[i].Intact = true
+		case x.part.stream != nil:
+			ending.Go(func() { all[i] = x.part.stream.EndHush(ctx) })
 		}
 	}
 	ending.Wait()
-	return !broken.Load()
+	return all
 }
 
 // trial is the first attempt of a statement that runs to its end at once, in the
@@ -187,43 +197,65 @@ type cutting struct {
 	snapshot func(shard int) (*exchange, error)
 	// pauses says that those requests stop at errPaused.
 	pauses bool
+	// lasting is as in wire.Cut.
+	lasting bool
 }
 
 // take returns the requests that took the cut.
 func (c *cutting) take() (round []*exchange, err error) {
+	var outside witnesses
+	for deadline := time.Now().Add(fleet.MaxWait); ; {
+		quiet, err := outside.attend(c.co, c.shards, c.rows, func() (tellers []int, err error) {
+			round, tellers, err = c.agree(deadline)
+			return tellers, err
+		})
+		if quiet {
+			return round, c.confirm(round)
+		}
+		if err = cmp.Or(err, skipPaused(round)); err != nil {
+			return nil, err
+		}
+		if outside.widened > maxWidenings+1 && time.Now().After(deadline) {
+			return nil, errNoCut
+		}
+	}
+}
+
+// agree takes snapshots that are a cut unless one of the tellers is outside it.
+func (c *cutting) agree(deadline time.Time) (round []*exchange, tellers []int, err error) {
 	co := c.co
 	// known is from before the last round that had no hold. That round has waited for all
 	// that was partly committed by then, which may have had no stamp, or one that is forgotten.
 	var known map[int]wire.Commits
 	ordered, patience := false, minHold
-	for attempt, deadline := 0, time.Now().Add(fleet.MaxWait); ; attempt++ {
+	for attempt := 0; ; attempt++ {
 		began, cut := time.Now(), wire.Cut{Pause: c.pauses, Quiet: !c.pauses}
 		if !ordered {
 			known = co.commits.of(c.shards)
 		} else if cut.Stamp, err = c.hold(round, patience); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if len(c.shards) > 1 {
 			cut.Hush = patience
 		}
 		if round, err = c.snapshots(cut); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		hushed := co.endHushes(round) || still(known, round)
+		hushed, tellers := co.endHushes(known, round)
 		var calm bool
 		calm, ordered = co.commits.compare(known, round)
 		broken := anyBroken(round) || !hushed
 		if hushed && calm || cut.Stamp != 0 && ordered && !broken {
-			return round, c.confirm(round)
+			return round, tellers, nil
 		}
 		if err := skipPaused(round); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if broken {
 			patience = min(2*max(patience, time.Since(began)), maxHold)
 		}
 		if attempt > 1 && time.Now().After(deadline) {
-			return nil, errNoCut
+			return nil, nil, errNoCut
 		}
 	}
 }
@@ -249,7 +281,7 @@ func (c *cutting) hold(round []*exchange, patience time.Duration) (stamp wire.St
 	holds := make([]*exchange, len(round))
 	for i, earlier := range round {
 		x := c.co.newExchange(earlier.part, nil, wire.Stay, nil)
-		x.request.Cut, x.request.Footprint, holds[i] = &wire.Cut{Hold: patience, Quiet: true}, *c.rows, x
+		x.request.Cut, x.request.Footprint, holds[i] = &wire.Cut{Hold: patience, Lasting: c.lasting, Quiet: true}, *c.rows, x
 		x.start()
 	}
 	for _, x := range holds {

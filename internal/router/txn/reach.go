@@ -13,6 +13,8 @@ type Reach struct {
 	// Footprint has the rows that it may use, and changes says that it may write them.
 	Footprint footprint.Footprint
 	changes   bool
+	// written narrows the tables of those changes, unless it stands for any.
+	written footprint.Tables
 	// listed and hashes are as its route says.
 	listed bool
 	hashes []uint64
@@ -23,7 +25,7 @@ type Reach struct {
 // ReachOf returns that of a routed statement.
 func ReachOf(p *plan.Plan, route *plan.Route) Reach {
 	changes := p.Opaque || p.MayWrite() && p.Kind != plan.Maintenance
-	return Reach{Footprint: route.Footprint, changes: changes, listed: route.Listed, hashes: route.Hashes, locks: p.MayLock(), defers: p.Defers()}
+	return Reach{Footprint: route.Footprint, changes: changes, written: p.WrittenTables(), listed: route.Listed, hashes: route.Hashes, locks: p.MayLock(), defers: p.Defers()}
 }
 
 // stake is what a transaction's statements have put at stake in its commit.
@@ -31,6 +33,8 @@ type stake struct {
 	// used says that there has been one.
 	used    bool
 	changes footprint.Footprint
+	// rows has those that were only read too, and written has changes without the tables that were.
+	rows, written footprint.Footprint
 	// keys has those of changes once they are too many for it.
 	keys footprint.List
 	// locked are the shards where it may hold a lock that protects rows elsewhere.
@@ -40,6 +44,7 @@ type stake struct {
 
 func (k *stake) add(at *Place) {
 	k.used = true
+	k.rows.Add(&at.Footprint)
 	if k.defers = k.defers || at.defers; at.changes {
 		k.change(&at.Reach, at.Key)
 	}
@@ -52,7 +57,11 @@ func (k *stake) add(at *Place) {
 
 // change takes the hash of the statement's first key, if that chose its shard.
 func (k *stake) change(r *Reach, hash uint64) {
-	before := k.changes
+	before, written := k.changes, r.Footprint
+	if !r.written.Any() && !written.Tables.Any() {
+		written.Tables = r.written
+	}
+	k.written.Add(&written)
 	if k.changes.Add(&r.Footprint); !k.changes.EveryKey() {
 		return
 	}
@@ -98,8 +107,11 @@ func (tx *transaction) LeaveAll() {
 	}
 }
 
-// lookAhead gives a request the footprint of what it reads beyond its own statements.
+// lookAhead gives a request the footprint of what it reads, or commits, beyond its own statements.
 func (x *exchange) lookAhead() {
+	if k := &x.co.Tx.stake; x.request.End == wire.Commit && x.co.Tx.part(x.part.shard) == x.part && !k.written.Tables.Any() && k.written.Tables != k.rows.Tables {
+		x.request.Span = &wire.Span{Written: k.written.Tables}
+	}
 	switch co, end := x.co, x.request.End; {
 	case end == wire.Commit && co.Tx.stake.defers:
 		x.request.Footprint = co.Tx.stake.changes

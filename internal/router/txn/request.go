@@ -48,12 +48,14 @@ type Fan struct {
 	After  func(shard int) error
 	// Held, if set, has the rows that the requests must read on one cut.
 	Held *footprint.Footprint
+	// Snapshot has those of its tables that they read with their snapshot.
+	Snapshot footprint.Tables
 }
 
 // Run makes a fan's requests, and returns the first error.
 func (co *Coordinator) Run(f Fan) error {
 	if f.Held != nil {
-		return co.runHeld(f, f.Held)
+		return co.runHeld(f)
 	}
 	return co.run(f, co.trial.add)
 }

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -53,6 +55,38 @@ func TestAStatementSeesOneState(t *testing.T) {
 		require.ErrorContains(s.t, err, refused)
 	})
 
+	s.scene("a long INSERT beside writes of what it doesn't read", func(s *stage) {
+		s.table("turnstile")
+		s.must("CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM FROM turnstile WHERE k = NEW.k; RETURN NEW; END'",
+			"CREATE TRIGGER pass BEFORE INSERT ON entries FOR EACH ROW WHEN (NEW.k = K1) EXECUTE FUNCTION pass()")
+		rows := []string{"(K0)", "(K1)"}
+		for key := range 20 {
+			rows = append(rows, fmt.Sprintf("(%d)", 1000+key))
+		}
+		insert := "INSERT INTO entries (k) VALUES " + strings.Join(rows, ", ")
+		c, locker := s.connect(0, insert), s.beneath(s.Primary(1))
+		s.await("it to succeed", func() bool { // until a node has read the new catalog, it takes a commit to be of any table
+			c.do("ROLLBACK", "BEGIN", "SELECT FROM entries WHERE k = K0") // so that it can't start over
+			locker.do("BEGIN", "LOCK turnstile")
+			answer := c.send(insert)
+			locker.awaitBlocked("turnstile")
+			s.must("INSERT INTO entries (k) VALUES (K0)", transfer)
+			locker.do("COMMIT")
+			return <-answer == "INSERT 0 22"
+		})
+	})
+
+	s.scene("a commit that is first seen on another shard", func(s *stage) {
+		s.table("parcels", "depots")
+		const both = " parcels p LEFT JOIN depots USING (k) WHERE p.k IN (K1, K2)"
+		for _, sql := range []string{
+			"SELECT p.v FROM" + both, "SELECT min(p.v), max(p.v) FROM" + both, "INSERT INTO copied SELECT p.k, p.v FROM" + both + " RETURNING v",
+		} {
+			s.must(sql, "DELETE FROM copied", "UPDATE parcels SET v = 0", "SELECT p.v FROM"+both)
+			require.Contains(s.t, []string{"1 1", "0 0", notApplied}, s.seenElsewhere(sql), sql)
+		}
+	})
+
 	s.scene("a commit that followed from another", func(s *stage) {
 		s.table("orders", "venues")
 		const both = " orders o LEFT JOIN venues USING (k) WHERE o.k IN (K0, K1)"
@@ -74,6 +108,37 @@ func TestAStatementSeesOneState(t *testing.T) {
 			s.sumAcrossCommit(begin, [2]string{"tills", "wallets"})
 		}
 	})
+}
+
+// seenElsewhere runs a statement on shards 1 and 2. Between its snapshots there, a transaction on shards 0 and 1
+// is seen on shard 0, and shard 2 is then written. Its router can't reach shard 1, which so has nothing to tell.
+func (s *stage) seenElsewhere(sql string) string {
+	c, primary := s.connect(0), s.Primary(1)
+	locker, decider := s.beneath(s.Primary(2)), s.beneath(s.Primary(0))
+	_, err := c.conn.Prepare(s.t.Context(), "", s.keys.Replace(sql), nil)
+	require.NoError(s.t, err)
+	router := routerBeside(primary)%2 + 1 // neither the reader's, nor in that primary's zone
+	writer := s.connect(router, "SET zoneproof.idle_lock_timeout = 0")
+	s.await("the transaction to begin", func() bool {
+		return writer.ask("ROLLBACK; BEGIN; UPDATE parcels SET v = 1 WHERE k = K0; UPDATE parcels SET v = 1 WHERE k = K1") == "UPDATE 1"
+	})
+	locker.do("BEGIN", "LOCK depots")
+	answer := c.send(sql)
+	locker.awaitBlocked("depots")
+	decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
+	committed := writer.send("COMMIT")
+	s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
+	decider.awaitBlocked("zoneproof.decisions")
+	s.CutLink("router:"+strconv.Itoa(router), primary.Name)
+	decider.do("COMMIT")
+	seen := s.must("SELECT v FROM parcels WHERE k = K0")
+	// This stands for a commit that came just before the statement reached shard 2, and so broke no hush.
+	s.must("UPDATE tills SET v = v WHERE k = K2")
+	locker.do("UPDATE parcels SET v = "+seen+" WHERE k = K2", "COMMIT")
+	got := <-answer
+	s.Heal("router:"+strconv.Itoa(router), primary.Name)
+	<-committed
+	return got
 }
 
 // sumAcrossCommit has replicas add up two tables, while a transfer between them commits on shard 1.

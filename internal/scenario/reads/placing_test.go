@@ -1,8 +1,10 @@
 package reads
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,6 +28,44 @@ func TestOnlyWhatCannotWriteOrLockGoesToAReplica(t *testing.T) {
 			require.Equal(s.t, "t", c.ask(sql), sql)
 		}
 		require.Equal(s.t, "4", s.must("SELECT sum(v) FROM seats"))
+	})
+
+	s.scene("an operator that the text doesn't spell", func(s *stage) {
+		s.must("CREATE SCHEMA ops", "CREATE FUNCTION ops.compare(int, text) RETURNS boolean LANGUAGE sql AS 'SELECT public.try_buy(K2)'",
+			"CREATE FUNCTION ops.differ(int, text) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN false; END'",
+			"CREATE OPERATOR ops.= (leftarg = int, rightarg = text, function = ops.compare)",
+			"CREATE OPERATOR ops.>= (leftarg = int, rightarg = text, function = ops.compare)",
+			"CREATE OPERATOR ops.<= (leftarg = int, rightarg = text, function = ops.compare)",
+			"CREATE OPERATOR ops.< (leftarg = int, rightarg = text, function = ops.compare)",
+			"CREATE OPERATOR ops.> (leftarg = int, rightarg = text, function = ops.compare)",
+			"CREATE OPERATOR ops.!# (leftarg = int, rightarg = text, function = ops.differ, negator = OPERATOR(ops.=))",
+			"CREATE TYPE ops.mood AS ENUM ('a')", "CREATE FUNCTION ops.compare(ops.mood, ops.mood) RETURNS boolean LANGUAGE sql AS 'SELECT public.try_buy(K2)'",
+			"CREATE OPERATOR ops.= (leftarg = ops.mood, rightarg = ops.mood, function = ops.compare)",
+			"SET search_path = public, ops",
+			"CREATE VIEW comparing AS SELECT CASE 1 WHEN 'a'::text THEN 1 END",
+			"CREATE VIEW comparing_seats AS SELECT CASE v::int WHEN 'a'::text THEN 1 END FROM seats WHERE k OPERATOR(pg_catalog.=) K0",
+			"CREATE FUNCTION compares() RETURNS int STABLE RETURN NULLIF(1, 'a'::text)")
+		const sides, withOps = "SELECT FROM (SELECT 'a'::mood AS x) a %s JOIN (SELECT 'a'::mood AS x) b %s", "public, ops"
+		for sql, path := range map[string]string{
+			"SELECT CASE 1 WHEN 'a'::text THEN 1 END":                withOps,
+			"SELECT 1 BETWEEN 'a'::text AND 'b'::text":               withOps,
+			"SELECT 1 NOT BETWEEN SYMMETRIC 'a'::text AND 'b'::text": withOps,
+			"SELECT 1 IN (SELECT 'a'::text)":                         withOps,
+			"SELECT NOT (pi()::int !# 'a'::text)":                    withOps,
+			fmt.Sprintf(sides, "", "USING (x)"):                      withOps,
+			fmt.Sprintf(sides, "NATURAL", ""):                        withOps,
+			"SELECT * FROM comparing":                                "public",
+			"SELECT * FROM comparing_seats":                          "public",
+			"SELECT compares()":                                      "public",
+		} {
+			before := s.must("SELECT sum(v) FROM seats")
+			c := s.onReplica(0, "seats", 0, "")
+			c.do("SET search_path = " + path)
+			if got := c.ask(sql); got != refused {
+				assert.NotEqual(s.t, before, s.must("SELECT sum(v) FROM seats"), "%s gave %s, and wrote nothing", sql, got)
+			}
+			c.hangUp()
+		}
 	})
 
 	s.scene("an advisory lock", func(s *stage) {

@@ -80,6 +80,20 @@ STABLE RETURN (
         UNION ALL SELECT 'zoneproof', 'checks_clock' WHERE 'zoneproof.checks_clock'::regproc = ANY (called)
         UNION ALL SELECT 'zoneproof', 'checks_date' WHERE 'zoneproof.checks_date'::regproc = ANY (called)) AS named);
 
+-- The same for an operator. The planner may put its commutator or its negator in its place, or one of theirs.
+CREATE OR REPLACE FUNCTION zoneproof.operator_calls(operator oid) RETURNS text
+STABLE RETURN zoneproof.calls(ARRAY(
+    WITH RECURSIVE kin (oid) AS (
+        SELECT operator
+        UNION
+        SELECT unnest(ARRAY[oprcom, oprnegate]) FROM kin JOIN pg_operator USING (oid))
+    SELECT oprcode::oid FROM kin JOIN pg_operator USING (oid)));
+
+-- The users' operators in stored expressions. The text of one doesn't give the schema of those in CASE, USING or NULLIF.
+CREATE OR REPLACE VIEW zoneproof.operator_uses (classid, objid, sql) AS
+SELECT classid, objid, sql FROM pg_depend, zoneproof.operator_calls(refobjid) AS sql
+WHERE refclassid = 'pg_operator'::regclass AND refobjid >= 16384 AND sql IS NOT NULL;
+
 -- The functions that run when a value takes a type, or leaves it. A cast may run when the value is only read.
 CREATE OR REPLACE VIEW zoneproof.type_code (type, sql, casts) AS
 WITH RECURSIVE members (type, member) AS (
@@ -136,7 +150,9 @@ LATERAL (SELECT octet_length(body) > 65536 AND (SELECT sum(octet_length(prosrc))
 UNION ALL
 SELECT nspname, name, jsonb_build_object('language', 'sql', 'body', sql)
 FROM (
-    SELECT oprnamespace, oprname, zoneproof.calls(ARRAY[oprcode::oid]) FROM pg_operator WHERE oid >= 16384
+    SELECT oprnamespace, oprname, zoneproof.operator_calls(oid) FROM pg_operator WHERE oid >= 16384
+    UNION ALL
+    SELECT pronamespace, proname, sql FROM zoneproof.operator_uses JOIN pg_proc p ON classid = p.tableoid AND objid = p.oid
     UNION ALL
     SELECT typnamespace, typname, sql FROM zoneproof.type_code JOIN pg_type ON oid = type
     UNION ALL
@@ -184,6 +200,15 @@ WITH RECURSIVE triggers AS (
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
     FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL
+    UNION ALL
+    SELECT DISTINCT relid, jsonb_build_object('on', events, 'sql', sql)
+    FROM zoneproof.operator_uses JOIN (
+        SELECT tableoid, oid, ev_class, 'siud' FROM pg_rewrite
+        UNION ALL SELECT tableoid, oid, polrelid, 'siud' FROM pg_policy
+        UNION ALL SELECT tableoid, oid, adrelid, 'iu' FROM pg_attrdef
+        UNION ALL SELECT tableoid, oid, conrelid, 'iu' FROM pg_constraint WHERE contype = 'c'
+        UNION ALL SELECT classid, oid, tgrelid, events FROM triggers
+    ) AS stored (classid, objid, relid, events) USING (classid, objid)
     UNION ALL
     SELECT attrelid, jsonb_build_object('on', CASE WHEN casts THEN 'siud' ELSE 'iu' END, 'sql', sql)
     FROM zoneproof.type_code JOIN pg_attribute ON atttypid = type WHERE sql IS NOT NULL

@@ -47,7 +47,9 @@ SELECT json_build_object(
                 SELECT json_agg(json_build_object('id', id, 'column', attname, 'type', x.key_type, 'ready', ready) ORDER BY id)
                 FROM zoneproof.indexed_columns x WHERE x.relid = r.relid),
             'stride', (SELECT increment FROM zoneproof.interleaved WHERE relid = r.relid),
-            'hooks', CASE WHEN r.relkind <> 'v' OR r.relid NOT IN (TABLE readers) THEN h.hooks END
+            'hooks', CASE WHEN r.relkind <> 'v' OR r.relid NOT IN (TABLE readers) THEN h.hooks ELSE (
+                SELECT jsonb_agg(jsonb_build_object('on', 's', 'sql', u.sql) ORDER BY u.sql)
+                FROM pg_rewrite w JOIN zoneproof.operator_uses u ON u.classid = w.tableoid AND u.objid = w.oid WHERE ev_class = r.relid) END
         ) ORDER BY r.nspname, r.relname)
         FROM zoneproof.relations r
         LEFT JOIN (SELECT relid, jsonb_agg(document ORDER BY document) AS hooks FROM zoneproof.hooks GROUP BY relid) h USING (relid)

@@ -32,11 +32,13 @@ type Order struct {
 	overtakings []overtaking
 	// aside has the shares of the parts that are out of the order for now.
 	aside map[string]footprint.Share
+	spans map[string]wire.Span
 }
 
 // part is a prepared transaction.
 type part struct {
 	changes footprint.Footprint
+	span    wire.Span
 	// share is known only to the primary that prepared it.
 	share footprint.Share
 	// affects is looked up only once the part holds up a request.
@@ -63,6 +65,7 @@ func (p *part) concerns(uses *footprint.Footprint) bool {
 // New starts with the parts that earlier primaries left prepared.
 func New(epoch wal.Epoch, inherited []string) *Order {
 	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*Hold]struct{}{}, runs: map[*Run]struct{}{}, aside: map[string]footprint.Share{}}
+	o.spans = map[string]wire.Span{}
 	for _, gid := range inherited {
 		o.add(gid, 0)
 	}
@@ -71,11 +74,12 @@ func New(epoch wal.Epoch, inherited []string) *Order {
 
 func (o *Order) add(gid string, proposed wire.Stamp) {
 	if o.parts[gid] == nil {
-		p := &part{share: o.aside[gid], proposed: proposed, since: time.Now(), stamped: make(chan struct{}), finished: make(chan struct{})}
+		p := &part{span: o.spanOf(gid), share: o.aside[gid], proposed: proposed, since: time.Now(), stamped: make(chan struct{}), finished: make(chan struct{})}
 		p.changes, p.counts = wire.FootprintOf(gid)
 		o.parts[gid] = p
 		o.pending.Add(1)
 		o.overtake(p)
+		o.Hushes.notePart(p, nil)
 	}
 }
 
@@ -122,7 +126,7 @@ func (o *Order) Committing(ctx context.Context, gid string, stamp wire.Stamp) er
 func (o *Order) holdBefore(p *part, stamp wire.Stamp) *Hold {
 	for h := range o.holds {
 		switch {
-		case h.stamp >= stamp || !p.concerns(&h.reads):
+		case h.stamp >= stamp || !h.reads.heeds(&p.span):
 		case time.Now().Before(h.deadline):
 			return h
 		default:
@@ -137,6 +141,7 @@ func (o *Order) Finished(gid string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	delete(o.aside, gid)
+	delete(o.spans, gid)
 	o.remove(gid)
 }
 

@@ -13,7 +13,7 @@ import (
 // with lower ones. So no cycle of waits can form, on one primary or across several.
 type Hold struct {
 	order *Order
-	reads footprint.Footprint
+	reads Reads
 	// A commit that still waits at the deadline breaks the hold.
 	deadline time.Time
 
@@ -26,9 +26,16 @@ type Hold struct {
 func (o *Order) Hold(reads *footprint.Footprint, patience time.Duration) (*Hold, wire.Stamp) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	h := &Hold{order: o, reads: *reads, deadline: time.Now().Add(patience), stamp: o.clock, moved: make(chan struct{})}
+	h := &Hold{order: o, reads: Reads{Rows: *reads}, deadline: time.Now().Add(patience), stamp: o.clock, moved: make(chan struct{})}
 	o.holds[h] = struct{}{}
 	return h, h.stamp
+}
+
+// Last makes it one for a statement that runs under it.
+func (h *Hold) Last() {
+	h.order.mu.Lock()
+	defer h.order.mu.Unlock()
+	h.reads.Lasting = true
 }
 
 // Fix gives the hold the stamp that all shards use, and returns the wait for the commits up to it.
@@ -49,7 +56,7 @@ func (h *Hold) next() <-chan struct{} {
 	defer h.order.mu.Unlock()
 	for _, p := range h.order.parts {
 		switch {
-		case max(p.proposed, p.stamp) > h.stamp || !p.concerns(&h.reads):
+		case max(p.proposed, p.stamp) > h.stamp || !p.concerns(&h.reads.Rows):
 		case p.stamp == 0:
 			p.awaited = true
 			return p.stamped

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"zoneproof/internal/footprint"
+	"zoneproof/internal/wire"
 )
 
 // Hushes keeps a primary from telling anyone of a commit that a statement's snapshot lacks, until
@@ -14,7 +14,7 @@ type Hushes struct {
 	mu sync.Mutex
 	// changes rises whenever a snapshot may differ from the one before.
 	changes uint64
-	writes  map[*footprint.Footprint]struct{}
+	writes  map[*wire.Span]struct{}
 	// open and waiting are in the order of begun.
 	begun   uint64
 	open    []*Hush
@@ -24,12 +24,15 @@ type Hushes struct {
 // Hush is one statement's.
 type Hush struct {
 	of       *Hushes
-	reads    footprint.Footprint
+	reads    Reads
 	serial   uint64
 	deadline time.Time
 	// missed says that a commit which it might read has been under way since it began.
 	missed bool
-	timer  *time.Timer
+	// tellers are as in wire.Hushed, and leaked says that there may be more.
+	tellers []int
+	leaked  bool
+	timer   *time.Timer
 }
 
 // answer waits for the hushes that began before it was ready.
@@ -39,13 +42,13 @@ type answer struct {
 }
 
 // Begin must come before the statement's snapshot. An answer that still waits when the patience is over breaks the hush.
-func (s *Hushes) Begin(reads *footprint.Footprint, patience time.Duration) *Hush {
+func (s *Hushes) Begin(reads Reads, patience time.Duration) *Hush {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.begun++
-	h := &Hush{of: s, reads: *reads, serial: s.begun, deadline: time.Now().Add(patience)}
+	h := &Hush{of: s, reads: reads, serial: s.begun, deadline: time.Now().Add(patience)}
 	for write := range s.writes {
-		h.missed = h.missed || h.reads.Meets(write)
+		h.missed = h.missed || h.reads.heeds(write)
 	}
 	h.timer = time.AfterFunc(patience, func() { s.update(func() {}) })
 	s.open = append(s.open, h)
@@ -53,15 +56,15 @@ func (s *Hushes) Begin(reads *footprint.Footprint, patience time.Duration) *Hush
 }
 
 // End reports whether the hush had lasted until now. It does nothing to nil.
-func (h *Hush) End() (intact bool) {
+func (h *Hush) End() (ended wire.Hushed) {
 	if h != nil {
 		h.timer.Stop()
 		h.of.update(func() {
-			intact = slices.Contains(h.of.open, h)
+			ended = wire.Hushed{Intact: slices.Contains(h.of.open, h) && !h.leaked, Tellers: h.tellers}
 			h.of.remove(h)
 		})
 	}
-	return intact
+	return ended
 }
 
 func (s *Hushes) remove(h *Hush) {
@@ -69,15 +72,15 @@ func (s *Hushes) remove(h *Hush) {
 }
 
 // Write must come before PostgreSQL is sent what may commit changes, and done after it has answered.
-func (s *Hushes) Write(changes footprint.Footprint) (done func()) {
+func (s *Hushes) Write(changes wire.Span) (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.writes == nil {
-		s.writes = map[*footprint.Footprint]struct{}{}
+		s.writes = map[*wire.Span]struct{}{}
 	}
 	s.writes[&changes] = struct{}{}
 	for _, h := range s.open {
-		h.missed = h.missed || h.reads.Meets(&changes)
+		h.missed = h.missed || h.reads.heeds(&changes)
 	}
 	return func() {
 		s.mu.Lock()

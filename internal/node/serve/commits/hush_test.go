@@ -1,7 +1,6 @@
 package commits_test
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/footprint"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/serve/commits"
 	"zoneproof/internal/wire"
 )
@@ -25,28 +23,28 @@ func TestAHushHidesOnlyACommitThatItsSnapshotMayLack(t *testing.T) {
 		answer := func(name string) { s.Answer(func() { sent = append(sent, name) }) }
 		orders := ofTable(1)
 
-		h := s.Begin(&orders, time.Second)
-		s.Write(ofTable(2))()
+		h := s.Begin(commits.Reads{Rows: orders}, time.Second)
+		s.Write(wire.Span{Rows: ofTable(2)})()
 		answer("after another table's commit")
 		require.Len(t, sent, 1)
 
-		s.Write(orders)()
+		s.Write(wire.Span{Rows: orders})()
 		answer("first")
 		answer("second")
-		later := s.Begin(&orders, time.Second)
-		done := s.Write(orders)
+		later := s.Begin(commits.Reads{Rows: orders}, time.Second)
+		done := s.Write(wire.Span{Rows: orders})
 		require.Len(t, sent, 1)
-		require.True(t, h.End())
+		require.True(t, h.End().Intact)
 		require.Equal(t, []string{"first", "second"}, sent[1:], "a later hush doesn't add to their wait")
-		require.True(t, later.End())
+		require.True(t, later.End().Intact)
 
-		h = s.Begin(&orders, time.Second)
+		h = s.Begin(commits.Reads{Rows: orders}, time.Second)
 		answer("beside a commit that began earlier")
 		require.Len(t, sent, 3)
 		time.Sleep(time.Second)
 		synctest.Wait()
 		require.Len(t, sent, 4)
-		require.False(t, h.End())
+		require.False(t, h.End().Intact)
 
 		require.NotEqual(t, s.Changes(), s.Changes(), "a commit under way may become visible at any time")
 		done()
@@ -54,16 +52,53 @@ func TestAHushHidesOnlyACommitThatItsSnapshotMayLack(t *testing.T) {
 	})
 }
 
-// Such a part's transaction can be decided, and be seen on a shard that keeps no hush.
-func TestAHushAllowsForAPartThatIsPreparedUnderIt(t *testing.T) {
+func TestAHushNamesTheShardsThatCouldTellOfWhatItHides(t *testing.T) {
 	o, orders := commits.New(1, nil), ofTable(1)
-	h := o.Hushes.Begin(&orders, time.Hour)
-	o.Prepared(wire.NewGID(0, &footprint.Everything))
-	told := false
-	o.Hushes.Answer(func() { told = true })
-	var err error
-	if told && h.End() {
-		err = errors.New("the part held no answer back, and broke no hush")
+	prepare := func(rows footprint.Footprint, shards ...int) string {
+		gid := wire.NewGID(0, &footprint.Everything)
+		o.Spans(gid, wire.Span{Rows: rows, Shards: shards})
+		o.Prepared(gid)
+		return gid
 	}
-	knownbug.Expect(t, "bug-order-seen-elsewhere", err)
+	o.Finished(prepare(orders, 0, 1))
+	prepare(orders, 0, 2)
+	aside := prepare(orders, 0, 3)
+	o.SetAside(aside)
+
+	h := o.Hush(commits.Reads{Rows: orders}, time.Hour)
+	o.Finished(prepare(orders, 0, 4))
+	prepare(ofTable(2), 0, 5)
+	o.Prepared(aside)
+	require.Equal(t, wire.Hushed{Intact: true, Tellers: []int{0, 2, 3, 4}}, h.End())
+}
+
+// Its part here may change nothing that the statement reads, and yet tell a client of the others.
+func TestAHoldJudgesAPartByItsWholeTransaction(t *testing.T) {
+	for table, held := range map[uint32]bool{1: true, 2: false} {
+		o, orders, gid := commits.New(1, nil), ofTable(1), wire.NewGID(0, &footprint.Everything)
+		hold, _ := o.Hold(&orders, 0)
+		o.Spans(gid, wire.Span{Rows: ofTable(table)})
+		stamp := o.Prepared(gid)
+		o.Narrow(gid, footprint.Affected{Catalog: 1, Marks: []uint32{3}})
+		require.NoError(t, o.Committing(t.Context(), gid, stamp))
+		require.Equal(t, held, !hold.Release(), "a commit that must wait breaks a hold with no patience")
+	}
+}
+
+func TestALastingHushLetsReadersPassUntilItHidesACommit(t *testing.T) {
+	rates, orders := ofTable(1), ofTable(2)
+	sale := wire.Span{Rows: rates, Written: orders.Tables}
+	sale.Rows.Add(&orders)
+	for _, hides := range []bool{false, true} {
+		o, gid, told := commits.New(1, nil), wire.NewGID(0, &footprint.Everything), false
+		h := o.Hush(commits.Reads{Rows: rates, Lasting: true}, time.Hour)
+		if o.Hushes.Write(sale)(); hides {
+			o.Hushes.Write(wire.Span{Rows: rates})()
+		}
+		o.Hushes.Answer(func() { told = true })
+		require.Equal(t, !hides, told)
+		o.Spans(gid, sale)
+		o.Prepared(gid)
+		require.Equal(t, !hides, h.End().Intact)
+	}
 }
