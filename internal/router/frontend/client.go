@@ -44,12 +44,12 @@ type Client struct {
 
 func newClient(raw net.Conn, large *room) *Client {
 	c := &Client{raw: raw, address: addressOf(raw.RemoteAddr()), Reader: Reader{large: large}}
-	c.stop = c.StopReading
+	c.stop = c.Interrupt
 	c.use(raw)
 	return c
 }
 
-func (c *Client) use(conn net.Conn) { c.conn, c.source, c.sink = conn, conn, conn }
+func (c *Client) use(conn net.Conn) { c.conn, c.source, c.sink = conn, conn, answers{c} }
 
 // OnCancel sets what a CancelRequest with this client's key does. It is called on
 // another goroutine, and must not block.

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -63,6 +64,17 @@ func TestStalledSendersGiveUpTheRoomForLargeMessages(t *testing.T) {
 	require.NoError(t, stalled[0].SetDeadline(time.Now().Add(time.Minute)))
 	_, err := io.Copy(io.Discard, stalled[0])
 	require.NoError(t, err, "the first to stall has lost its connection")
+}
+
+func TestClientsThatReadNoAnswerGiveUpTheRoomForLargeMessages(t *testing.T) {
+	r := startRouter(t, 0)
+	message := append(binary.BigEndian.AppendUint32([]byte{'Q'}, wire.MaxMessageBytes), bytes.Repeat([]byte{'!'}, wire.MaxMessageBytes-lengthBytes)...)
+	for range largeMessagesBytes / wire.MaxMessageBytes {
+		_, err := connect(t, r.url("sslmode=disable")).Conn().Write(message)
+		require.NoError(t, err)
+	}
+	other, large := connect(t, r.url("")), strings.Repeat("x", 2*largeBytes)
+	require.Eventually(t, func() bool { return <-run(t, other, large) == nil }, 30*time.Second, 100*time.Millisecond)
 }
 
 type crashingCluster struct{}

@@ -42,7 +42,7 @@ type Reader struct {
 	start  int
 
 	large *room
-	// stop makes a read of source fail, from any goroutine.
+	// stop ends the connection's reads and writes, from any goroutine.
 	stop func()
 	// reserved is what the last message took of large.
 	reserved int64

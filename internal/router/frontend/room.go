@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,16 +14,16 @@ const (
 	stallAfter          = 2 * time.Second
 	leastBytesPerSecond = 256 << 10
 	// evictionWait is how long a stalled client's session may take to give its room back.
-	evictionWait = time.Second
+	evictionWait = lastWords + time.Second
 )
 
 // room is the memory that all clients share for large messages. A client that
-// stalls in the middle of one loses its connection when another needs the room.
+// stalls in the middle of one, or of its answer, loses its connection when another needs the room.
 type room struct {
 	bytes *semaphore.Weighted
 
 	mu sync.Mutex
-	// due is when each reader that is receiving a message will have stalled.
+	// due is when each reader that is waited for will have stalled.
 	due map[*Reader]time.Time
 }
 
@@ -49,6 +50,7 @@ func (r *room) evictStalled() (found bool) {
 	for reader, due := range r.due {
 		if time.Now().After(due) {
 			reader.stop()
+			delete(r.due, reader) // or the next stop would put its end off
 			found = true
 		}
 	}
@@ -74,4 +76,23 @@ func (r *room) received(reader *Reader, bytes int) {
 	now := time.Now()
 	left := max(r.due[reader].Sub(now), 0) + time.Duration(bytes)*time.Second/leastBytesPerSecond
 	r.due[reader] = now.Add(min(left, stallAfter))
+}
+
+// answers is a client's connection as its Writer sees it. A message keeps its room until it is answered.
+type answers struct{ client *Client }
+
+func (a answers) Write(data []byte) (written int, err error) {
+	c := a.client
+	if c.reserved == 0 {
+		return c.conn.Write(data)
+	}
+	for piece := range slices.Chunk(data, leastBytesPerSecond) {
+		done := c.large.receiving(&c.Reader)
+		n, err := c.conn.Write(piece)
+		done()
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }

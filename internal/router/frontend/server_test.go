@@ -111,6 +111,9 @@ func (r *router) session(ctx context.Context, c *Client) {
 		if err != nil || kind != 'Q' {
 			return
 		}
+		for body[0] == '!' && c.Flush() == nil { // an answer with no end
+			c.Send(&pgproto3.DataRow{Values: [][]byte{body[:1<<20]}})
+		}
 		switch string(body) {
 		case "wait\x00":
 			r.waiting <- c
