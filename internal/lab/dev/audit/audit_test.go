@@ -27,7 +27,8 @@ func TestAuditUnderFaults(t *testing.T) {
 		ofSavepoints, ofBatches, ofReferences, ofReplicaQueries, ofCursors, ofSequences, ofSnapshots,
 	})
 	require.NoError(t, err)
-	config.Clients = len(chosen)
+	// The first trades get a second client, so that two contend in each.
+	config.Clients = len(chosen) + slices.IndexFunc(chosen, func(t trade) bool { return t.name == ofSavepoints })
 	var history *History
 	require.NoError(t, record(t.Context(), config, chosen, t.TempDir(), t.Output(), func(h *History) error {
 		history = h
