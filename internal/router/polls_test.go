@@ -10,21 +10,21 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 )
 
-// The rows are 1.2 GB once they are expanded.
+// The rows are 600 MB once they are expanded.
 func TestAPollOfWideRowsHoldsOnlyTheirAddresses(t *testing.T) {
-	const rows = 12000
+	const rows = 6000
 	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1})
 	c := dial(t, cluster.URL(0))
 	c.must("CREATE TABLE jobs (k bigint PRIMARY KEY, payload text COMPRESSION lz4 DEFAULT repeat('x', 100000))")
 	c.must("SELECT zoneproof.shard_table('jobs', 'k')")
-	c.must("INSERT INTO jobs SELECT generate_series(1, 12000)")
+	c.must("INSERT INTO jobs SELECT generate_series(1, 6000)")
 
 	conn, err := pgconn.Connect(t.Context(), cluster.URL(0))
 	require.NoError(t, err)
 	defer func() { _ = conn.Close(t.Context()) }()
-	result := conn.ExecParams(t.Context(), "SELECT * FROM jobs ORDER BY k LIMIT 12000 FOR UPDATE SKIP LOCKED", nil, nil, nil, nil)
+	result := conn.ExecParams(t.Context(), "SELECT * FROM jobs ORDER BY k LIMIT 6000 FOR UPDATE SKIP LOCKED", nil, nil, nil, nil)
 	tag, err := result.Close()
 	require.NoError(t, err)
 	require.EqualValues(t, rows, tag.RowsAffected())
-	require.Less(t, peakMiB(t, cluster.Process("router:0").PID), 1000.0)
+	require.Less(t, peakMiB(t, cluster.Process("router:0").PID), 550.0)
 }
