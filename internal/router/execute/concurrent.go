@@ -24,6 +24,8 @@ const (
 
 var errUnfinishedIndex error = pgmsg.NewError(codeDuplicateRelation, "a shard has an unfinished index of this name: run the statement again")
 
+var errOftenCutShort = pgmsg.NewError(pgmsg.CodeRetry, "the work on the index was cut short too often: run the statement again")
+
 // indexing is CREATE INDEX or DROP INDEX CONCURRENTLY. No transaction can hold either,
 // so each does only what the shards' catalogs show to be left, and can be resumed.
 // Shard 0, whose catalogs clients read, has a valid index only while all shards do, and an
@@ -39,6 +41,8 @@ type indexing struct {
 	found bool
 	// claimed is the statement with its name, once shard 0 may have run it. An index of that name is then its own.
 	claimed string
+	// resent says that a request of this attempt was sent again.
+	resent bool
 }
 
 // indexState is what a shard has under the index's name. The zero value is nothing.
@@ -61,13 +65,17 @@ func (s *Session) runConcurrently(p *plan.Plan, at *txn.Place, steps []wire.Step
 	}
 	// A request that was sent again may find the work of its first attempt.
 	for range maxResumes {
+		x.resent = false
 		if err = work(x); err == nil {
 			s.Out.Tag(tag)
 			return nil
 		}
 		if code := pgmsg.AsPgError(err).Code; code != codeDuplicateRelation && code != codeUndefinedObject && code != codeNotBuilt {
-			break
+			return err
 		}
+	}
+	if x.resent {
+		return errOftenCutShort
 	}
 	return err
 }
@@ -147,10 +155,8 @@ func (x *indexing) build(sql string) error {
 
 // begin builds on shard 0.
 func (x *indexing) begin(sql string) error {
-	sink := &resends{spread: x.spread([]int{0}, sql+unfinished)}
-	sink.sink = sink
-	err := sink.run()
-	if err == nil || sink.resent {
+	err := x.run([]int{0}, sql+unfinished, nil)
+	if err == nil || x.resent {
 		x.claimed = sql
 	}
 	if err != nil {
@@ -161,11 +167,14 @@ func (x *indexing) begin(sql string) error {
 
 // resends is the sink that notes whether a request was sent again.
 type resends struct {
-	*spread
-	resent bool
+	txn.Sink
+	resent *bool
 }
 
-func (r *resends) Restart() { r.resent = true }
+func (r resends) Restart() {
+	*r.resent = true
+	r.Sink.Restart()
+}
 
 // withdraw makes shard 0's index invalid, unless it has changed since that state.
 func (x *indexing) withdraw(state indexState) error {
@@ -290,7 +299,7 @@ func (x *indexing) relation() string {
 // run passes on the first shard's notices, unless it is given a sink.
 func (x *indexing) run(shards []int, sql string, to txn.Sink) error {
 	sp := x.spread(shards, sql)
-	if sp.sink = to; len(shards) == 0 {
+	if sp.sink = (resends{cmp.Or[txn.Sink](to, sp), &x.resent}); len(shards) == 0 {
 		return nil
 	}
 	return sp.run()

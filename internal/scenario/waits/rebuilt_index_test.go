@@ -46,3 +46,21 @@ func (s stage) awaitRow(node dev.Process, sql string) {
 		require.Less(s, time.Since(began), patience, sql)
 	}
 }
+
+// A build waits for an old snapshot, and loses its backend again and again. Each time, it finds its own leftover.
+func testBuildThatIsOftenCutShort(s stage) {
+	primary := s.cluster.Primary(0)
+	old, operator := s.beneath(primary), s.beneath(primary)
+	old.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+	outcome := s.connect().start("CREATE INDEX CONCURRENTLY often ON t (v)")
+	const building = " FROM pg_stat_activity WHERE query ~ '^CREATE INDEX' AND wait_event = 'virtualxid'"
+	for range 4 {
+		for began := time.Now(); len(outcome) == 0 && len(operator.must("SELECT pg_terminate_backend(pid, 30000)"+building)) == 0; time.Sleep(10 * time.Millisecond) {
+			require.Less(s, time.Since(began), patience)
+		}
+	}
+	old.must("ROLLBACK")
+	require.Equal(s, "40001", <-outcome)
+	s.owner.must("CREATE INDEX CONCURRENTLY often ON t (v)")
+	s.expectValid("often")
+}

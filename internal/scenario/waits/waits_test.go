@@ -26,7 +26,7 @@ func TestWaitsEnd(t *testing.T) {
 		"a default key and a migration": testDefaultKeyAndMigration, "a session's lock and a row": testSessionLockAndRow,
 		"a part that was left": testPartThatWasLeft, "vacuum full and DDL": testVacuumFullAndDDL, "two global indexes": testTwoGlobalIndexes,
 		"a stalled reader": testStalledReader, "a busy transaction": testBusyTransaction, "a steady reader": testSteadyReader,
-		"a steady sender": testSteadySender, "an unfinished index": testUnfinishedIndex,
+		"a steady sender": testSteadySender, "an unfinished index": testUnfinishedIndex, "a build that is often cut short": testBuildThatIsOftenCutShort,
 	} {
 		t.Run(name, func(t *testing.T) { test(newStage(t, cluster)) })
 	}
