@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -47,6 +48,22 @@ func testUnfinishedIndex(s stage) {
 	for _, sql := range []string{"VACUUM FULL t", "CLUSTER t USING t_pkey", "BEGIN; CLUSTER t; COMMIT", "CLUSTER"} {
 		s.owner.must(sql)
 		require.False(s, isValid(), sql)
+	}
+
+	// A role that may only maintain the table takes back what its rewrite did, and no finished index.
+	s.owner.must("CREATE ROLE keeper LOGIN PASSWORD 'secret'; GRANT MAINTAIN ON t TO keeper; CREATE INDEX plain ON t (v)")
+	s.owner.must("CREATE INDEX CONCURRENTLY finished ON t (v)")
+	config, err := pgconn.ParseConfig(s.cluster.URL(0))
+	require.NoError(s, err)
+	config.User, config.Password = "keeper", "secret"
+	keeper, err := pgconn.ConnectConfig(s.Context(), config)
+	require.NoError(s, err)
+	defer func() { _ = keeper.Conn().Close() }()
+	for _, sql := range []string{"VACUUM FULL t", "SELECT zoneproof.withdraw_index(indexrelid, xmin) FROM pg_index"} {
+		client{&s, keeper}.must(sql)
+		require.False(s, isValid())
+		s.expectValid("plain")
+		s.expectValid("finished")
 	}
 
 	// Shard 0 alone would find the name t_v_idx taken, so a later DROP INDEX of the leftover would drop the others' good index.

@@ -40,7 +40,10 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     indexed regclass := (SELECT indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid
         WHERE indexrelid = target AND NOT EXISTS (SELECT FROM pg_constraint WHERE conindid = target)
-            AND (pg_has_role(session_user, relowner, 'USAGE') OR NOT indisunique AND has_table_privilege(session_user, c.oid, 'MAINTAIN')));
+            AND (pg_has_role(session_user, relowner, 'USAGE') OR NOT indisunique AND has_table_privilege(session_user, c.oid, 'MAINTAIN')
+                -- Such a role gets only an index whose row a rebuild has changed.
+                AND seen = (SELECT xmin FROM pg_class WHERE oid = target)
+                AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = target AND xmin = seen)));
 BEGIN
     IF indexed IS NOT NULL THEN
         EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
