@@ -138,6 +138,9 @@ func TestResolveFollowsFailoversUntilOneAnswers(t *testing.T) {
 		var asked wire.Resolve
 		nodes[c].answerWith(func(wire.Call) *wire.Answer { return nil })
 		nodes[a].answerWith(func(call wire.Call) *wire.Answer {
+			if call.Catalog != nil { // a new primary of shard 0 makes the router ask any node for it
+				return serveCatalog(1)(call)
+			}
 			asked = *call.Resolve
 			return &wire.Answer{Fate: wire.Applied, Output: []byte("row"), Durable: 300}
 		})
