@@ -30,4 +30,6 @@ A replica or the change stream can also tell of an unacknowledged commit, but [n
 
 **Cost.** A statement on some of the shards, whose keys and tables are being written across shards, may take its cut up to four times. The last needs a backend on every shard. A lookup by a global index counts as using every key, so it pays this whenever
 it finds several shards and its table has such writers. On six shards, beside four clients that kept moving money from two keys to other shards, a read of those two keys took 52 ms at the median, and the transfers fell from 130 to 116 a second.
-With a shard down that neither used, no read failed, and the longest write took 0.44 s. No larger cluster was measured. Routers and nodes of earlier releases send no span and keep no hush.
+With a shard down that neither used, no read failed, and the longest write took 0.44 s. No larger cluster was measured.
+A witness holds its answers for about five of the reader's round trips, and a second at most. With 100 ms added to the reader's router, the read took 2.7 s, and some transfers waited that second. From further away it may get 40001.
+At first each try began again with the shortest patience, and that read took 10 s or failed. Routers and nodes of earlier releases send no span and keep no hush.

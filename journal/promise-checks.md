@@ -119,7 +119,7 @@ The first three gave `--binary` a build of 0167ef1, and the first used a draft o
 - A kill keeps the page cache. So it can't tell whether a sync that follows a failed one has stored anything, or what a power cut would leave.
 - It vouches only for intact disks, damages one seat at a time, and loads no dump.
 - It is one role, of one release, with no row security.
-- Its check of W1 can meet [a corner that is still open](bug-order-seen-elsewhere.md). So the test in CI leaves W1 out. It also sends no large writes, DDL, dumps, deferred triggers or mixes, to stay short.
+- The test in CI sends no large writes, DDL, dumps, deferred triggers or mixes, to stay short.
 
 ## What the manual of 0167ef1 allowed
 

@@ -199,14 +199,17 @@ type cutting struct {
 	pauses bool
 	// lasting is as in wire.Cut.
 	lasting bool
+	// patience is that of its next hold or hush.
+	patience time.Duration
 }
 
 // take returns the requests that took the cut.
 func (c *cutting) take() (round []*exchange, err error) {
 	var outside witnesses
+	c.patience = minHold
 	for deadline := time.Now().Add(fleet.MaxWait); ; {
 		quiet, err := outside.attend(c.co, c.shards, c.rows, func() (tellers []int, err error) {
-			round, tellers, err = c.agree(deadline)
+			round, tellers, err = c.agree(deadline, outside.widened > 0)
 			return tellers, err
 		})
 		if quiet {
@@ -221,22 +224,23 @@ func (c *cutting) take() (round []*exchange, err error) {
 	}
 }
 
-// agree takes snapshots that are a cut unless one of the tellers is outside it.
-func (c *cutting) agree(deadline time.Time) (round []*exchange, tellers []int, err error) {
+// agree takes snapshots that are a cut unless one of the tellers is outside it. While witnesses
+// hold answers back, it spends no time on a hush for the first round, which would likely fail.
+func (c *cutting) agree(deadline time.Time, witnessed bool) (round []*exchange, tellers []int, err error) {
 	co := c.co
 	// known is from before the last round that had no hold. That round has waited for all
 	// that was partly committed by then, which may have had no stamp, or one that is forgotten.
 	var known map[int]wire.Commits
-	ordered, patience := false, minHold
+	ordered := false
 	for attempt := 0; ; attempt++ {
 		began, cut := time.Now(), wire.Cut{Pause: c.pauses, Quiet: !c.pauses}
 		if !ordered {
 			known = co.commits.of(c.shards)
-		} else if cut.Stamp, err = c.hold(round, patience); err != nil {
+		} else if cut.Stamp, err = c.hold(round, c.patience); err != nil {
 			return nil, nil, err
 		}
-		if len(c.shards) > 1 {
-			cut.Hush = patience
+		if len(c.shards) > 1 && (ordered || !witnessed) {
+			cut.Hush = c.patience
 		}
 		if round, err = c.snapshots(cut); err != nil {
 			return nil, nil, err
@@ -245,14 +249,14 @@ func (c *cutting) agree(deadline time.Time) (round []*exchange, tellers []int, e
 		var calm bool
 		calm, ordered = co.commits.compare(known, round)
 		broken := anyBroken(round) || !hushed
-		if hushed && calm || cut.Stamp != 0 && ordered && !broken {
+		if hushed && calm && (cut.Hush > 0 || still(known, round)) || cut.Stamp != 0 && ordered && !broken {
 			return round, tellers, nil
 		}
 		if err := skipPaused(round); err != nil {
 			return nil, nil, err
 		}
 		if broken {
-			patience = min(2*max(patience, time.Since(began)), maxHold)
+			c.patience = min(2*max(c.patience, time.Since(began)), maxHold)
 		}
 		if attempt > 1 && time.Now().After(deadline) {
 			return nil, nil, errNoCut

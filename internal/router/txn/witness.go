@@ -28,7 +28,7 @@ const maxWidenings = 2
 // attend runs an attempt at a cut of some shards, which returns the shards that could tell of what its snapshots
 // lack. It reports whether they all kept a hush, and otherwise prepares for the next attempt.
 func (w *witnesses) attend(co *Coordinator, shards []int, rows *footprint.Footprint, attempt func() ([]int, error)) (quiet bool, err error) {
-	round := w.summon(co, shards, rows)
+	began, round := time.Now(), w.summon(co, shards, rows)
 	tellers, err := attempt()
 	hushed, further := dismiss(co, round)
 	if len(tellers) > 0 {
@@ -38,7 +38,7 @@ func (w *witnesses) attend(co *Coordinator, shards []int, rows *footprint.Footpr
 	if err != nil || len(tellers) == 0 {
 		return err == nil, err
 	}
-	w.patience = min(2*max(w.patience, minHold), maxHold)
+	w.patience = min(2*max(w.patience, minHold, time.Since(began)), maxHold)
 	if w.widened++; w.widened > maxWidenings {
 		tellers = co.AllShards()
 	}

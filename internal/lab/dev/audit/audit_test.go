@@ -35,8 +35,7 @@ func TestAuditUnderFaults(t *testing.T) {
 		return nil
 	}))
 	require.True(t, history.Inspected)
-	// A statement on some of the shards can still break InOrder, by luck: see journal/bug-order-seen-elsewhere.md.
-	require.Empty(t, slices.DeleteFunc(Check(history), func(v Violation) bool { return v.Promise == InOrder }))
+	require.Empty(t, Check(history))
 
 	saved, err := json.Marshal(history)
 	require.NoError(t, err)
