@@ -6,8 +6,11 @@
 
 **Fix.** A doubted winner feeds its replicas and takes no client. Its WAL is sound as far as it goes, so the replica to which it yields has the right rows.
 
+**What the first fix missed.** The vacuum that follows a failover still ran, after one `autovacuum_naptime`. Its `ANALYZE` committed under the id of the `DELETE`, and its `VACUUM` then removed the rows on every seat.
+It now waits until the seat serves.
+
 **Option dropped.** Counting doubted data as empty. An ordinary power cut can leave a seat doubted, and one old disk among the other two would then lose acknowledged writes.
 
 **Cost.** After such a power cut, the shard serves only once a replica has replayed its WAL. If none can take over, [the winner serves after all](bug-pages-ahead-that-still-serve.md).
 
-**Test.** `TestWinnerWhosePagesMayBeAheadOnlyHandsOver`, in `scenario/damage`.
+**Tests.** `TestWinnerWhosePagesMayBeAheadOnlyHandsOver` and `TestWinnerWhosePagesMayBeAheadVacuumsNothing`, in `scenario/damage`.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,21 +12,26 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// Every zone loses power. P's disk loses WAL that it had called durable, and keeps the
+// cutPower ends every node. P's disk loses WAL that it had called durable, and keeps the
 // page of a DELETE from there. P still has the longest log, so only it can win.
-func TestWinnerWhosePagesMayBeAheadOnlyHandsOver(t *testing.T) {
-	s := newShard(t, dev.Options{})
+func (s *shard) cutPower() {
 	s.lead(s.p)
 	epoch := s.Primary(0).Epoch
 	s.Kill(s.a.Name, s.b.Name)
 	s.beneath(s.p, "SELECT pg_switch_wal()")
+	s.beneath(s.p, "SELECT pg_logical_emit_message(true, 'test', 'a commit')")
 	kept, err := wal.ParseLSN(s.beneath(s.p, "SELECT pg_logical_emit_message(false, 'test', 'only on P', true)"))
-	require.NoError(t, err)
+	require.NoError(s.t, err)
 	s.leaveOpen(s.p, "DELETE FROM cold WHERE k <= 100")
 	s.evict(s.p, "cold")
 	s.Kill(s.p.Name)
 	at := int(kept % wal.SegmentBytes)
 	s.overwrite(dataPath(s.p, "pg_wal/"+wal.SegmentName(epoch, kept)), at, make([]byte, wal.SegmentBytes-at))
+}
+
+func TestWinnerWhosePagesMayBeAheadOnlyHandsOver(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.cutPower()
 	logPath := s.p.Log
 	before, err := os.ReadFile(logPath)
 	require.NoError(t, err)
@@ -42,4 +48,37 @@ func TestWinnerWhosePagesMayBeAheadOnlyHandsOver(t *testing.T) {
 	require.True(t, copied)
 	require.Contains(t, doubted, "elected")
 	require.NotRegexp(t, "role changed.*primary", doubted)
+}
+
+// alter changes a setting of some nodes' PostgreSQL.
+func (s *shard) alter(how string, nodes ...dev.Process) {
+	for _, node := range nodes {
+		for _, sql := range []string{"ALTER SYSTEM " + how, "SELECT pg_reload_conf()"} {
+			s.await(sql+" succeeds on "+node.Name, func() bool {
+				_, err := s.peek(node, sql)
+				return err == nil
+			})
+		}
+	}
+}
+
+// An ANALYZE would commit under the id of the DELETE, and a VACUUM would then remove its rows on every seat.
+func TestWinnerWhosePagesMayBeAheadVacuumsNothing(t *testing.T) {
+	s := newShard(t, dev.Options{Settings: map[string]string{ // autovacuum itself finds no work
+		"autovacuum_naptime": "1s", "autovacuum_vacuum_insert_threshold": "-1",
+		"autovacuum_vacuum_threshold": "1000000", "autovacuum_analyze_threshold": "1000000",
+	}})
+	s.lead(s.p)
+	// Neither replica can take over until it has replayed P's last commit.
+	s.beneath(s.a, "ALTER SYSTEM SET recovery_min_apply_delay = '1h'")
+	s.beneath(s.b, "ALTER SYSTEM SET recovery_min_apply_delay = '1h'")
+	s.cutPower()
+	s.LoseMark(s.p.Name, s.a.Name, s.b.Name)
+	s.Start(s.p.Name, s.a.Name, s.b.Name)
+	s.awaitWhy(s.p, "waiting for a replica to take over")
+	time.Sleep(4 * time.Second) // several naps
+	s.alter("RESET recovery_min_apply_delay", s.a, s.b)
+	s.must("INSERT INTO notes VALUES ('after')")
+	require.Equal(t, coldRows, s.must(readCold))
+	s.requireMended()
 }

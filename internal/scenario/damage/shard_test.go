@@ -43,7 +43,9 @@ func newShard(t *testing.T, options dev.Options) *shard {
 	t.Parallel()
 	places <- struct{}{}
 	t.Cleanup(func() { <-places })
-	options.Settings = map[string]string{"autovacuum": "off"}
+	if options.Settings == nil {
+		options.Settings = map[string]string{"autovacuum": "off"}
+	}
 	s := &shard{Cluster: devtest.Start(t, options), t: t}
 	s.must("CREATE TABLE IF NOT EXISTS notes (note text)")
 	s.must("CREATE TABLE IF NOT EXISTS cold (k int PRIMARY KEY)")
