@@ -1,9 +1,12 @@
 package schema_test
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/postgres/pgtest"
 )
 
 func TestSequenceCatchesUpInFewSteps(t *testing.T) {
@@ -22,5 +25,29 @@ func TestSequenceCatchesUpInFewSteps(t *testing.T) {
 	require.Equal(t, "3000006", b.value("SELECT nextval('t_id_seq')"))
 	require.Equal(t, "3000008", other.value("SELECT nextval('t_id_seq')"))
 	b.must("ROLLBACK")
-	requireState(t, denied, b.try("SELECT zoneproof.skip_values('t_id_seq', 5)"))
+	requireState(t, denied, b.try("SELECT zoneproof.skip_values('t_id_seq', 2, 5)"))
+}
+
+func TestSessionsCatchUpWithASequenceOnce(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, 1, 2)
+	holder := s.backend(t, owner)
+	holder.commit(ddl("CREATE TABLE t (k bigint, id serial)"), shardTable("t", "k"))
+
+	// All of them see the same gap, and then wait.
+	const sessions = 3
+	holder.must("BEGIN", ddl("ALTER SEQUENCE t_id_seq CACHE 2"))
+	ended := make(chan error, sessions)
+	for range sessions {
+		b := s.backend(t, owner)
+		go func() { ended <- b.run("SELECT zoneproof.draw('t', 'id', 3000001, 0)") }()
+	}
+	for pgtest.Value(t, s.node, "SELECT count(*) FROM pg_locks WHERE NOT granted") != strconv.Itoa(sessions) {
+		require.Empty(t, ended, "it did not wait")
+	}
+	holder.must("ROLLBACK")
+	for range sessions {
+		require.NoError(t, <-ended)
+	}
+	require.Equal(t, "3000002", holder.value("SELECT nextval('t_id_seq')"))
 }

@@ -1,13 +1,24 @@
 -- The rows of one INSERT must get rising values, though each shard has its own part of an interleaved
 -- sequence. So a router draws from the shards beforehand, sorts the values, and writes them into the rows.
 
--- Uses up so many values in one step. The backend claims them as its cache, under a
--- setting that is rolled back before any other can see it, and then forgets them.
-CREATE OR REPLACE FUNCTION zoneproof.skip_values(source regclass, count integer) RETURNS void
+-- Returns the value before a sequence's next one.
+CREATE OR REPLACE FUNCTION zoneproof.last_drawn(source regclass, step bigint) RETURNS numeric
+RETURN (SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE step END FROM pg_catalog.pg_get_sequence_data(source));
+
+-- Uses up the values as far as a given one, or ten million of them, in one step. The backend claims them as
+-- its cache, under a setting that is rolled back before any other can see it, and then forgets them.
+CREATE OR REPLACE FUNCTION zoneproof.skip_values(source regclass, step bigint, beyond bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    behind numeric;
 BEGIN
-    UPDATE pg_sequence SET seqcache = count WHERE seqrelid = source;
-    PERFORM nextval(source);
+    -- The gap is measured under this lock, or else each session that waits here would skip it again.
+    PERFORM FROM pg_sequence WHERE seqrelid = source FOR NO KEY UPDATE;
+    behind := div(beyond - zoneproof.last_drawn(source, step), step);
+    IF behind > 0 THEN
+        UPDATE pg_sequence SET seqcache = least(behind, 10000000) WHERE seqrelid = source;
+        PERFORM nextval(source);
+    END IF;
     RAISE SQLSTATE 'ZP0SK';
 EXCEPTION WHEN query_canceled OR OTHERS THEN
     DISCARD SEQUENCES;
@@ -49,11 +60,11 @@ BEGIN
     END IF;
     -- setval would be quicker, but could go back behind a value that another session has just drawn.
     LOOP
-        SELECT last_value::numeric - CASE WHEN is_called THEN 0 ELSE step END INTO reached FROM pg_get_sequence_data(source);
+        reached := zoneproof.last_drawn(source, step);
         behind := div(beyond - reached, step);
         EXIT WHEN behind IS NULL OR behind <= 0;
         IF behind > 1000 THEN
-            PERFORM zoneproof.skip_values(source, least(behind, 10000000)::integer);
+            PERFORM zoneproof.skip_values(source, step, beyond);
         ELSE
             PERFORM count(nextval(source)) FROM generate_series(1, behind::integer);
         END IF;
