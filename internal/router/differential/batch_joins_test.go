@@ -36,7 +36,9 @@ func testJoinedBatches(t *testing.T, s servers) {
 		"SELECT k, (SELECT note FROM details d WHERE d.k = o.k), EXISTS (SELECT FROM rates r WHERE r.coin = o.coin AND rate > 0) AS priced FROM orders o ORDER BY priced, k LIMIT 4 FOR UPDATE")
 	w.same("UPDATE orders o SET note = repeat('x', cents) FROM details d WHERE d.k = o.k AND o.k" + first)
 	w.sameRequests(bound("UPDATE orders o SET total = cents + $1 FROM details d WHERE d.k = o.k AND o.k IN (SELECT k FROM orders ORDER BY k LIMIT $2) RETURNING total", "1", "4"))
-	w.cluster.refused("UPDATE orders o SET total = 1 FROM details d WHERE d.k = o.k AND o.k" + first + " RETURNING cents")
+	w.cluster.refused("UPDATE orders o SET total = 1 FROM details d WHERE d.k = o.k AND o.k"+first+" RETURNING cents",
+		"UPDATE orders o SET note = ROW(cents, 1) FROM details d WHERE d.k = o.k AND o.k"+first,
+		"SELECT ((SELECT r FROM rates r WHERE r.coin = o.coin)).* FROM orders o ORDER BY k LIMIT 4 FOR UPDATE")
 
 	// One commit comes while it waits for its first lock. It must see all of that commit, or nothing.
 	const backfill = `UPDATE backfill.orders o SET total = cents FROM backfill.details d

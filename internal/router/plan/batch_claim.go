@@ -96,6 +96,9 @@ func (c *Claim) searchBy(query *pg.SelectStmt) {
 func (c *Claim) Last(names, casts []string) (string, error) {
 	const versions, values = 2, 4
 	b := c.batcher
+	if len(names) != len(c.found) { // an output is (...).*
+		return "", errBatchBeside
+	}
 	for i, target := range c.found { // a join with the arrays could be planned as a loop within a loop
 		target.Name, target.Val = names[i], b.fragment(
 			"SELECT WHERE ((SELECT pg_catalog.jsonb_object($%d::pg_catalog.text[], $%d::pg_catalog.text[])) OPERATOR(pg_catalog.->>) %s)%s",
