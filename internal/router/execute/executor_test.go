@@ -34,6 +34,8 @@ func (f *fakeTx) SyncsNext() bool              { return true }
 func (f *fakeTx) OthersMayPrecede(string) bool { return false }
 func (f *fakeTx) Flush() error                 { return nil }
 
+func (f *fakeTx) NoteInput() {}
+
 func (f *fakeTx) Ask(txn.Question) (pgmsg.Answers, error) { return nil, nil }
 
 func (f *fakeTx) OnOneClock(_ *plan.Plan, _ *txn.Place, sql string) (string, error) { return sql, nil }

@@ -51,8 +51,11 @@ func (s *Session) runLocal(own *portal) error {
 		if tag = s.Tx.EndingTag(p); !s.Batching() {
 			s.client.UntimeStatement() // as in PostgreSQL, a commit takes as long as it takes
 		}
-	} else if err := s.co.Flush(); err != nil {
-		return err
+	} else {
+		if err := s.co.Flush(); err != nil {
+			return err
+		}
+		s.co.NoteInput() // since no shard may hear of this statement
 	}
 	if column := ownColumn(p); column != "" {
 		return s.answerRow(p, column, own.simple())
