@@ -10,7 +10,8 @@ A reader gives up its backend only while at least half of them are taken.
 **Tests.** `TestWaitsEnd` in `internal/scenario/waits`: `a stalled reader`, `a busy transaction` and `a steady reader`. `TestAQueueForAKeyIsNoShortageOfBackends` in `internal/node/serve/admission`.
 
 **Missed at first.** The router holds a small `COPY` until its end, so a client that sent one steadily looked idle. Its data now counts as progress: see `a steady sender`.
+So does a statement that the router answers itself, such as `SET`, of which no shard heard: see `a steady setter`.
 
-**Limit.** Sockets' buffers hide a slow reader's progress. On loopback, one that took 1 MB a second was kept, and one that took 200 kB was rolled back.
+**Open.** [A slow reader](bug-slow-reader-taken-for-idle.md) is still taken for idle.
 
 **Cost.** Two small calls a second to each part of a transaction that is on several shards for over half a second. Nodes of earlier releases ignore them.

@@ -8,8 +8,8 @@
 
 Such a block may only copy tables out. Opening it to all queries would be a new feature, and a sweep of a global index doesn't wait for an old cut.
 
-A cut has each commit whole or not at all. It is not one instant: of two commits on different shards that only an application ordered, it may have just the later. A dump with locks has no such gap.
+A cut has each commit whole or not at all. At first it could have just the later of two commits that only an application ordered. [Hushes](bug-later-commit-without-earlier.md) ended that, since a dump takes the same cut as a statement.
 
 **Cost.** A live dump holds a backend and a snapshot on every shard until it ends, and is refused until the router is upgraded, and any primary of 0.1.0. A `VACUUM FULL` of a table that is still to be read ends it too.
 
-**Tests.** `TestALiveDumpTearsNoTransaction`, and the reference row, the index and the truncation of `TestHardCases`.
+**Tests.** `TestALiveDumpTearsNoTransaction`, and the reference row, the index and the truncation of `TestHardCases`. The live dump of `TestAStatementSeesOneState` shows the order, and fails without the hush.

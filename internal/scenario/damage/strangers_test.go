@@ -3,10 +3,11 @@ package damage
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -14,7 +15,9 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -71,21 +74,41 @@ func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
 // No peer can tell these folders from its own, just as one of an earlier release can't.
 func TestUnlabelledFolderOfAnotherShardNeverLeads(t *testing.T) {
 	s := newShard(t, dev.Options{Shards: 2})
+	led, why := s.startOnFoldersOf(s.Cluster, 1)
+	require.False(t, led)
+	require.Contains(t, why, "holds the data of shard 1")
+
+	other := devtest.Start(t, dev.Options{Routers: 1, Direct: true})
+	var wrong error
+	if led, _ := s.startOnFoldersOf(other, 0); led {
+		wrong = errors.New("a seat leads with another cluster's data")
+	}
+	t.Run("of another cluster", func(t *testing.T) { knownbug.Expect(t, "bug-another-clusters-folder", wrong) })
+}
+
+// startOnFoldersOf gives all seats unlabelled copies of some shard's folders, and waits until one leads, or says why it won't.
+func (s *shard) startOnFoldersOf(cluster *devtest.Cluster, index int) (led bool, why string) {
+	source := func(node dev.Process) dev.Process { return cluster.Process(fmt.Sprintf("node:%d%s", index, node.Zone)) }
 	for _, node := range s.seats() {
-		s.Kill(node.Name, "node:1"+node.Zone)
+		s.Kill(node.Name)
+		cluster.Kill(source(node).Name)
 	}
 	for _, node := range s.seats() {
-		require.NoError(t, os.RemoveAll(node.DataDir))
-		require.NoError(t, exec.Command("cp", "-a", s.Process("node:1"+node.Zone).DataDir, node.DataDir).Run())
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDir, "label.json")))
+		require.NoError(s.t, os.RemoveAll(node.DataDir))
+		require.NoError(s.t, exec.Command("cp", "-a", source(node).DataDir, node.DataDir).Run())
+		for _, name := range []string{"label.json", topology.File} { // with another cluster's topology, it would reach no peer
+			require.NoError(s.t, os.RemoveAll(filepath.Join(node.DataDir, name)))
+		}
 		s.LoseMark(node.Name)
 	}
 	s.Start(s.p.Name, s.a.Name, s.b.Name)
-	s.await("a winner refuses to lead", func() bool {
-		return slices.ContainsFunc(s.seats(), func(node dev.Process) bool {
+	s.await("a winner leads or refuses to", func() bool {
+		why = ""
+		for _, node := range s.seats() {
 			now := s.Process(node.Name)
-			require.NotEqual(t, wire.Primary, now.Role)
-			return strings.Contains(now.Why, "holds the data of shard 1")
-		})
+			led, why = led || now.Role == wire.Primary, why+now.Why+"\n"
+		}
+		return led || strings.Contains(why, "give this node its own folder")
 	})
+	return led, why
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 )
 
@@ -102,12 +103,41 @@ func TestAStatementSeesOneState(t *testing.T) {
 		}
 	})
 
+	s.scene("a live dump of a commit that followed from another", (*stage).dumpAcrossCommits)
+
 	s.scene("the steps of a query on replicas", func(s *stage) {
 		for _, begin := range []string{"", "BEGIN READ ONLY"} {
 			s.sumAcrossCommit(begin, [2]string{"wallets", "tills"})
 			s.sumAcrossCommit(begin, [2]string{"tills", "wallets"})
 		}
 	})
+}
+
+// dumpAcrossCommits begins a dump whose role has no backend on shard 1, where none can start until
+// there has been a commit on shard 0, and then one on shard 1.
+func (s *stage) dumpAcrossCommits() {
+	s.table("dumped")
+	s.must("CREATE ROLE dumper LOGIN PASSWORD 'secret'", "GRANT SELECT ON dumped TO dumper")
+	s.must("TABLE dumped") // so that the router knows of every commit across shards, and has no other reason to try again
+	config, err := pgconn.ParseConfig(s.URL(0))
+	require.NoError(s.t, err)
+	config.User, config.Password = "dumper", "secret"
+	conn, err := pgconn.ConnectConfig(s.t.Context(), config)
+	require.NoError(s.t, err)
+	dumper, locker := s.adopt(conn, nil), s.beneath(s.Primary(1))
+	later := s.connect(0, "BEGIN", "SELECT FROM dumped WHERE k = K1")
+	locker.do("BEGIN", "LOCK pg_db_role_setting")
+	begun := dumper.send("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT zoneproof.begin_dump()")
+	locker.awaitBlocked("pg_db_role_setting")
+	s.must("UPDATE dumped SET v = 1 WHERE k = K0")
+	later.do("UPDATE dumped SET v = 1 WHERE k = K1", "COMMIT")
+	locker.do("COMMIT")
+	<-begun
+	require.NoError(s.t, dumper.err)
+	var rows strings.Builder
+	_, err = conn.CopyTo(s.t.Context(), &rows, "COPY dumped TO STDOUT")
+	require.NoError(s.t, err)
+	require.Subset(s.t, strings.Split(rows.String(), "\n"), []string{s.keys.Replace("K0\t1"), s.keys.Replace("K1\t1")})
 }
 
 // seenElsewhere runs a statement on shards 1 and 2. Between its snapshots there, a transaction on shards 0 and 1

@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 // fill gives t more text than any buffers hold.
@@ -38,13 +40,20 @@ func testStalledReader(s stage) {
 // busyFor is longer than the default zoneproof.idle_lock_timeout, and the checks of it.
 const busyFor = 3 * time.Second
 
-func testBusyTransaction(s stage) {
+func testBusyTransaction(s stage) { s.staysBusy("SELECT pg_sleep(0.01) FROM t WHERE k = KB", "KA, KB") }
+
+// The router answers this itself, so no shard hears from the client.
+func testSteadySetter(s stage) { s.staysBusy("SET LOCAL zoneproof.idle_lock_timeout = '2s'", "KA") }
+
+// staysBusy repeats a statement in a transaction that has locked some keys, while another waits for KA.
+func (s stage) staysBusy(sql, keys string) {
 	busy, awaitBlocked := s.connect(), s.blockedOn(0)
-	busy.must("BEGIN; UPDATE t SET v = 1 WHERE k IN (KA, KB)")
+	busy.must("BEGIN; UPDATE t SET v = 1 WHERE k IN (" + keys + ")")
 	waited := s.connect().start("UPDATE t SET v = 2 WHERE k = KA")
 	awaitBlocked(1)
 	for began := time.Now(); time.Since(began) < busyFor; {
-		busy.must("SELECT pg_sleep(0.01) FROM t WHERE k = KB")
+		busy.must(sql)
+		time.Sleep(time.Millisecond)
 	}
 	assert.Equal(s, "ok", <-busy.start("COMMIT"))
 	assert.Equal(s, "ok", <-waited)
@@ -89,4 +98,27 @@ func testSteadyReader(s stage) {
 	require.NoError(s, err)
 	assert.Equal(s, 4005, count)
 	assert.Equal(s, "ok", <-waited)
+}
+
+// This client never stops reading, but takes too little for the sockets' buffers to make room.
+func testSlowReader(s stage) {
+	s.fill()
+	reader := s.connect()
+	reader.conn.Frontend().Send(&pgproto3.Query{String: "UPDATE t SET v = 1 RETURNING pad"})
+	require.NoError(s, reader.conn.Frontend().Flush())
+	for range 2 { // the second is a row
+		_, err := reader.conn.ReceiveMessage(s.Context())
+		require.NoError(s, err)
+	}
+	waited := s.connect().start("UPDATE t SET v = v + 2 WHERE k = KA")
+	for piece := make([]byte, 100); len(waited) == 0; time.Sleep(50 * time.Millisecond) {
+		_, err := reader.conn.Conn().Read(piece)
+		require.NoError(s, err)
+	}
+	require.NoError(s, reader.conn.Conn().Close())
+	var wrong error
+	if <-waited == "ok" && s.owner.must("SELECT v FROM t WHERE k = KA")[0][0] == "2" {
+		wrong = errors.New("the reader was rolled back while it read")
+	}
+	knownbug.Expect(s.T, "bug-slow-reader-taken-for-idle", wrong)
 }
