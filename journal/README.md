@@ -2,6 +2,7 @@
 
 Each entry records one decision: the problem, the options with their numbers, what failed, and why one won. Entries describe the code as it was when they were written.
 [The manual](../README.md#documentation) describes it as it is. A `.patch` file named after an entry holds an option that was built, measured and not kept.
+Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how it showed, its cause and its test.
 
 ## Keeping writes safe
 
@@ -16,6 +17,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 | [Migrations](migrations.md) | How does the SQL inside a running shard change? |
 | [The change stream](change-stream.md) | Should one seat decode, or all three? |
 | [Deferrable keys and unreadable rows](stream-keys-and-unreadable-rows.md) | What does the stream do with rows that a copy can't take? |
+| [The stream's limits](stream-limits.md) | Where does it fall short of every write in commit order, and why? |
 
 ## Giving one PostgreSQL's answers
 
@@ -26,6 +28,7 @@ Each entry records one decision: the problem, the options with their numbers, wh
 | [Writes across shards](writes-across-shards.md) | How are inserts, copies and indexes split? |
 | [Batches](batches.md) | How does one statement lock or change the first rows of a sharded table? |
 | [The order of commits](commit-order.md) | How is a commit across shards seen whole? It has the proofs of rules 19 and 20. |
+| [What replicas don't order](replica-order.md) | Why may replicas show a commit on only some shards? |
 | [Global indexes](global-indexes.md) | Should entries be written with the row, or from the change log? |
 | [Reference tables](reference-tables.md) | How do the copies stay identical? |
 | [Sessions](sessions.md) | Where do cursors, prepared statements and locks live? |
@@ -55,4 +58,151 @@ Each entry records one decision: the problem, the options with their numbers, wh
 | [Full size](full-size.md) | The bottlenecks on the way to 256 shards on separate machines |
 | [4,096 shards](4096-shards.md) | What would break first, by arithmetic |
 | [Audits from outside](audit.md), [the audit that stays](audit-across-shards.md) | What independent checks of the promises found |
+| [The promises, checked](promise-checks.md) | The wider audit's verdict on each promise, on 0167ef1 and after its fixes |
 | [Runs of 0.1.0](runs.md) | Thousands of drills, upgrades, the operations guide, chaos and 256 shards |
+| [Unreleased work](unreleased-work.md) | What was built and set aside, with its patch |
+
+## Open bugs
+
+These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
+
+- [Damage that no checksum shows](bug-damage-that-no-checksum-shows.md)
+- [Pages that are ahead of a lost log can still reach clients](bug-pages-ahead-that-still-serve.md)
+- [An upgrade doesn't find a seat that an earlier release left different](bug-seats-that-already-differ.md)
+- [DDL just after a vouch can take the version of DDL that the vouch lost](bug-version-given-twice-after-a-vouch.md)
+- [The stream accepted another shard's position, and skipped changes](bug-another-shards-position.md)
+- [An index's function can change one shard alone, under autovacuum or a concurrent build](bug-unchecked-index-function.md)
+- [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
+- [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
+- [Constraints, conditions and arguments' defaults read their own shard's time (partly open)](bug-check-reads-another-clock.md)
+- [Some code tells of one shard](bug-code-tells-of-one-shard.md)
+- [A custom setting that dynamic SQL made was silently lost (partly open)](bug-unlisted-setting-lost.md)
+- [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
+- [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
+- [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
+- [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
+- [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
+- [`load` gives a child's own `NOT NULL` its parent's name](bug-load-renames-a-not-null.md)
+- [An unlabelled folder of another cluster can lead](bug-another-clusters-folder.md)
+- [A client that reads slowly is rolled back as idle](bug-slow-reader-taken-for-idle.md)
+- [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
+
+## Fixed bugs
+
+- [A backfill that joined another table was refused](bug-joined-backfill-refused.md)
+- [A bad byte in a former primary's WAL brought back an uncommitted DELETE](bug-pages-ahead-of-a-damaged-log.md)
+- [A batch missed rows, or changed others](bug-batch-changes-other-rows.md)
+- [A Bind was answered twice after DDL](bug-bind-answered-twice.md)
+- [A cancel under a savepoint often lost the whole transaction](bug-cancel-voids-savepoint.md)
+- [A client was told COMMIT for a write that had been rolled back](bug-abort-dropped-too-soon.md)
+- [A commit across shards could never succeed if one part was slow to prepare](bug-slow-commit-taken-for-orphan.md)
+- [A commit that was proved applied got 08007 if its result was over 2 KiB](bug-large-result-turns-commit-unknown.md)
+- [A commit was applied, and its node said that it was not](bug-applied-commit-called-aborted.md)
+- [A commit's footprint could lack a key that it wrote](bug-footprint-misses-key.md)
+- [A consumer's snapshot erased a confirmed commit](bug-snapshot-erases-a-commit.md)
+- [A copy was mended with an old page, and a deleted row came back](bug-mended-with-an-old-page.md)
+- [A crash during CLUSTER put its rows in the next table](bug-crash-leaves-a-file-for-the-next-table.md)
+- [A cut between two zones stranded their clients](bug-cut-between-two-zones-strands-clients.md)
+- [A deep query crashed the router](bug-deep-query-crashes-router.md)
+- [A dump changed definitions, and turned a name into SQL](bug-dump-rewrites-sql.md)
+- [A dump hung behind DDL, and never began under checkouts](bug-dump-deadlocks.md)
+- [A former primary served pages that were ahead of its log](bug-doubted-winner-served.md)
+- [A full router lost its sessions](bug-full-router-loses-its-sessions.md)
+- [A function could write or lock on a replica](bug-writes-sent-to-replicas.md)
+- [A function's cursor was sought on the wrong shard](bug-functions-cursor-on-wrong-shard.md)
+- [A function's plan kept a time zone that another client's call had set](bug-plan-keeps-codes-own-setting.md)
+- [A join in a transaction failed on an enum](bug-join-in-transaction-fails-on-enum.md)
+- [A leader that could give no WAL kept the lead](bug-leader-that-feeds-nobody.md)
+- [A local cluster that had stopped was "running already"](bug-stopped-cluster-still-locked.md)
+- [A long INSERT stalled other writers, and never succeeded](bug-long-insert-stalls-writers.md)
+- [A partition key's function ran as the superuser](bug-partition-key-runs-as-superuser.md)
+- [A plain read was told that its outcome was unknown](bug-read-told-unknown.md)
+- [A planned failover failed slow commits across shards](bug-planned-failover-aborts-a-slow-commit.md)
+- [A portal could end early, with no error](bug-portals-lose-rows.md)
+- [A PostgreSQL without `pgrowlocks` was accepted](bug-missing-library.md)
+- [A power cut during CREATE INDEX made a sound seat count as empty](bug-power-cut-emptied-a-sound-seat.md)
+- [A quiet shard's last commit could wait for the next write to reach the stream](bug-quiet-shards-last-commit.md)
+- [A read that takes no signal stopped a replica's replay](bug-deaf-reader-stops-replay.md)
+- [A replica acknowledged WAL that it could never replay, or replayed past the fork](bug-wal-past-the-last-record.md)
+- [A replica could show a write that was later lost](bug-replica-shows-a-lost-write.md)
+- [A replica query saw half of one shard's commit](bug-replica-steps-see-half-a-commit.md)
+- [A replica's slot fell ever further behind under heavy writes](bug-replicas-slot-falls-behind.md)
+- [A request for several keys could see a commit without an earlier one](bug-request-overtaken-by-a-commit.md)
+- [A restore changed who had granted a privilege](bug-dump-changes-a-grantor.md)
+- [A retry's token missed the rest of its first attempt](bug-token-misses-what-a-retry-found.md)
+- [A rewind took a leader's bad pages, and a failed one deleted the seat's data](bug-rewind-took-bad-pages.md)
+- [A rewritten statement lost brackets](bug-rewritten-statement-loses-brackets.md)
+- [A role could choose `now()` in another role's trigger](bug-forged-trigger-time.md)
+- [A seat deleted good data for a corrupt copy, or deleted both](bug-good-copy-replaced-by-a-bad-one.md)
+- [A sequence gave the same value again after a failover](bug-sequence-value-given-twice.md)
+- [A session's reads could go back in time](bug-replica-reads-go-back.md)
+- [A shard stopped for up to 10 s with one replica down](bug-walsender-sleeps-past-a-flush.md)
+- [A slow shard cost a healthy router its sessions](bug-slow-shard-cuts-off-a-router.md)
+- [A small INSERT could take minutes to level a sequence](bug-sequence-catches-up-slowly.md)
+- [A snapshot gave a table another's rows, or none](bug-snapshot-reads-another-table.md)
+- [A statement missed a commit that had been seen on another shard](bug-order-seen-elsewhere.md)
+- [A statement saw a payment without the order before it](bug-later-commit-without-earlier.md)
+- [A user's operator ran unread](bug-unspelt-operators.md)
+- [A view's WITH query was taken for another view](bug-view-reads-other-view.md)
+- [A write got its 40001 after 15 s](bug-write-waits-past-ten-seconds.md)
+- [A write to a reference table showed rows that the role may not read](bug-reference-write-shows-hidden-rows.md)
+- [A write was confirmed after its sync had failed](bug-second-sync-proves-nothing.md)
+- [`ADD COLUMN` gave each shard's rows another value](bug-added-column-differs-by-shard.md)
+- [After a cancel, the next UPDATE skipped whole shards and committed](bug-late-resume-skips-a-shard.md)
+- [After a vouch that lost WAL, a write was applied twice, or the shard never served](bug-routers-remember-what-a-vouch-lost.md)
+- [After a vouch, a dead seat hid the new primary from running routers](bug-dead-seat-hides-a-primary.md)
+- [An empty or old etcd left a zone on the wrong image](bug-etcd-forgets-an-upgrade.md)
+- [An idle cluster refused clients that have no pool](bug-unpooled-clients-refused.md)
+- [An interrupted `CREATE INDEX CONCURRENTLY` left indexes that nobody could see](bug-invisible-unfinished-index.md)
+- [An invalid statement was parsed and bound with no error](bug-bind-hides-an-error.md)
+- [An ordinary role's code ran after the last check, and could block everyone's DDL](bug-code-after-the-last-check.md)
+- [An ORM's objects got each other's ids](bug-orm-objects-get-each-others-ids.md)
+- [Another shard's folder replaced the shard](bug-another-shards-folder.md)
+- [Any login could get the shard's secret, and skip the check before a commit](bug-client-replaces-the-seal.md)
+- [Busy clients were rolled back as idle, and stalled ones were not](bug-idleness-of-parts.md)
+- [`CREATE INDEX CONCURRENTLY` got 42P07 beside a `VACUUM FULL`](bug-rewrite-inside-a-build.md)
+- [`CREATE INDEX CONCURRENTLY` said that its own index already existed](bug-resent-concurrent-index.md)
+- [DDL on a type changed stored rows, and the stream didn't say so](bug-stream-misses-change-of-type.md)
+- [`dump --live` succeeded, and could not be restored](bug-live-dump-is-torn.md)
+- [Dumps succeeded and would not load, and a cut dump loaded](bug-dump-wont-load.md)
+- [During an upgrade, a router called functions that a shard didn't have yet](bug-router-calls-unmigrated-shard.md)
+- [Every snapshot failed a month after the first table was dropped](bug-first-table-returns.md)
+- [`exit_on_error` and casts to `json` were accepted, and could not work](bug-settings-and-casts-that-cannot-work.md)
+- [`FOR UPDATE` missed rows under a policy that the router never read](bug-lock-meets-unread-policy.md)
+- [`FOR UPDATE` of a reference row did not hold up new references](bug-lock-of-reference-row.md)
+- [`host status --machine` didn't know a machine that was added later](bug-host-status-of-a-later-machine.md)
+- [Leaked transactions locked operators out](bug-leaked-transactions-lock-operators-out.md)
+- [`lock_timeout` struck late in a queue](bug-lock-timeout-strikes-late.md)
+- [`NOLOGIN` failed open sessions with an error of logging in](bug-nologin-fails-open-sessions.md)
+- [Nothing compared the copies of a reference table](bug-copies-were-never-compared.md)
+- [One bad COPY ended the primary's node, or hung for good](bug-failed-copy-ends-the-node.md)
+- [One client could make a router hold any amount of memory](bug-routers-memory-unbounded.md)
+- [One client's large reply or message ended a link, and everyone's transactions on it](bug-large-message-ends-link.md)
+- [One large row meant no backup](bug-dump-fails-on-large-row.md)
+- [One query that took no signal shut all of a router's clients out of a shard](bug-slow-query-shuts-out-router.md)
+- [One shard answered questions about the whole database](bug-one-shard-answers-for-all.md)
+- [One statement of DDL could stop every router for good](bug-catalog-cannot-be-built.md)
+- [One table with forced row security meant no backup](bug-dump-under-forced-row-security.md)
+- [Past 2^31 transactions, old rows of the catalogs were taken for new ones](bug-old-rows-taken-for-new.md)
+- [`pg_stat_activity` silently lacked a replaced router's sessions](bug-replaced-routers-sessions.md)
+- [Planning a long join never ended](bug-long-join-spins-router.md)
+- [Rare forms gave wrong rows](bug-rare-forms-give-wrong-rows.md)
+- [Short transactions kept a planned failover from ever happening](bug-planned-failover-starves.md)
+- [Some bad pages were copied to every seat, and others never mended](bug-bad-pages-went-unnoticed.md)
+- [Some statements on several shards took no cut](bug-statements-with-no-cut.md)
+- [Statements failed on the router's own rewriting](bug-filled-inserts-fail.md)
+- [The guards against the word `now` broke statements that had no such time](bug-guards-refuse-ordinary-casts.md)
+- [The stream skipped a missing file of its log](bug-stream-skips-missing-file.md)
+- [The upgrade from 0.1.0 made searches lose rows](bug-upgrade-changes-letters.md)
+- [The upgrade test failed now and then](bug-upgrade-test-failed-now-and-then.md)
+- [Three kinds of deadlock were never found](bug-deadlocks-outside-the-transaction.md)
+- [Three stalled readers kept everyone from reading a large row](bug-stalled-readers-keep-the-room.md)
+- [`TRUNCATE` in code committed on one shard after any DDL](bug-truncate-in-code.md)
+- [Two builds of global indexes never finished](bug-global-indexes-restart-each-other.md)
+- [Two stalled senders kept everyone from sending a large message](bug-stalled-senders-keep-the-room.md)
+- [`UPDATE pg_settings` changed other clients' settings](bug-update-of-pg-settings.md)
+- [`VACUUM FULL` beside a migration stopped every shard](bug-vacuum-full-deadlocks-with-ddl.md)
+- [Valid writes to a reference table failed when they were repeated](bug-repeat-of-reference-write-fails.md)
+- [Writes by a policy's function were lost or doubled](bug-policy-writes-lost.md)
+- [`xmin`, `tableoid` and samples were one shard's](bug-system-columns-of-one-shard.md)
+- [`zoneproof changes` saved its place past output that it had failed to sync](bug-consumer-saves-after-failed-sync.md)
