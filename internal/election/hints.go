@@ -13,6 +13,15 @@ func (m *Machine) CouldVote(peer Seat) bool {
 	return m.peers[peer].alive() && m.peers[peer].last.is(Proven)
 }
 
+// ThirdCanFollow says that this seat has a leader, and that the third is well and has a part of that leader's WAL and no other.
+func (m *Machine) ThirdCanFollow() bool {
+	if m.phase != Following {
+		return false
+	}
+	leader, third := &m.peers[m.subject].last, m.third()
+	return third.alive() && !third.last.Fitness.Sick && third.last.Position != (wal.Position{}) && leader.History.Contains(third.last.Position, leader.Epoch)
+}
+
 // Silence returns the ticks for which a peer has said nothing.
 func (m *Machine) Silence(peer Seat) int { return m.peers[peer].silence }
 

@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 // rewind works in place, so the machine asks for it only under rule 9. The data
 // is consistent only once it has taken some more WAL.
 func (s *Seat) rewind(ctx context.Context, task election.Task) error {
-	if err := s.awaitRoom(ctx); err != nil {
+	if err := cmp.Or(s.awaitRoom(ctx), s.awaitSoundLeader(ctx, task)); err != nil {
 		return err
 	}
 	s.holdWAL(ctx, task)
@@ -52,7 +53,7 @@ func (s *Seat) copy(ctx context.Context, task election.Task) error {
 	if !chans.Sleep(ctx, s.countCopy()) {
 		return ctx.Err()
 	}
-	if err := s.awaitRoom(ctx); err != nil {
+	if err := cmp.Or(s.awaitRoom(ctx), s.awaitSoundLeader(ctx, task)); err != nil {
 		return err
 	}
 	s.holdWAL(ctx, task)
@@ -73,6 +74,22 @@ func (s *Seat) copy(ctx context.Context, task election.Task) error {
 		return err
 	}
 	s.setDamaged(verdict.Corrupt > 0)
+	return nil
+}
+
+// awaitSoundLeader lets a damaged leader yield to the third seat, which ends the task. No
+// checksum shows the pages that are ahead of a doubted leader's log, so this seat would keep those.
+func (s *Seat) awaitSoundLeader(ctx context.Context, task election.Task) error {
+	mayYield := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.conditions.peers[task.Leader].Damaged && s.machine.ThirdCanFollow()
+	}
+	for began := time.Now(); mayYield() && time.Since(began) < takeoverPatience; {
+		if !chans.Sleep(ctx, election.TickInterval) {
+			return ctx.Err()
+		}
+	}
 	return nil
 }
 

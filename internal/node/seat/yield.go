@@ -10,6 +10,9 @@ import (
 // yieldPatience is how long a slow primary tries to give its successor the last of its WAL.
 const yieldPatience = 300 * time.Millisecond
 
+// takeoverPatience is how long a replica gets to take over from a leader whose data is damaged or doubted.
+const takeoverPatience = time.Minute
+
 // considerYielding follows a primary's tick. It neither checkpoints nor waits for
 // open transactions, since all that a slow seat does is slow. The caller holds mu.
 func (s *Seat) considerYielding() {
@@ -32,7 +35,7 @@ func (s *Seat) considerYielding() {
 // considerServing lets clients at doubted data once no replica is likely to take over. One
 // may never be able to, until a router has settled a prepared transaction. The caller holds mu.
 func (s *Seat) considerServing() {
-	const goneTicks, patienceTicks = int(10 * time.Second / election.TickInterval), int(time.Minute / election.TickInterval)
+	const goneTicks, patienceTicks = int(10 * time.Second / election.TickInterval), int(takeoverPatience / election.TickInterval)
 	p, peers := s.primary, s.self.Peers()
 	if !p.withheld || !p.established || p.serving.Err() != nil {
 		return

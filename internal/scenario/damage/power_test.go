@@ -82,3 +82,20 @@ func TestWinnerWhosePagesMayBeAheadVacuumsNothing(t *testing.T) {
 	require.Equal(t, coldRows, s.must(readCold))
 	s.requireMended()
 }
+
+// B has lost its disk too, and could copy P long before A has replayed enough to take over.
+func TestWinnerWhosePagesMayBeAheadIsNotCopiedWhileAReplicaReplays(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.lead(s.p)
+	s.beneath(s.a, "ALTER SYSTEM SET recovery_min_apply_delay = '1h'")
+	s.cutPower()
+	s.LoseMark(s.p.Name, s.a.Name, s.b.Name)
+	s.Wipe(s.b.Name)
+	s.Start(s.p.Name, s.a.Name, s.b.Name)
+	s.awaitWhy(s.p, "waiting for a replica to take over")
+	time.Sleep(4 * time.Second) // enough for a copy
+	s.alter("RESET recovery_min_apply_delay", s.a)
+	s.must("INSERT INTO notes VALUES ('after')")
+	require.Equal(t, coldRows, s.must(readCold))
+	s.requireMended()
+}
