@@ -9,8 +9,12 @@
 **What the first fix missed.** The vacuum that follows a failover still ran, after one `autovacuum_naptime`. Its `ANALYZE` committed under the id of the `DELETE`, and its `VACUUM` then removed the rows on every seat.
 It now waits until the seat serves.
 
+And an empty seat could copy the winner while the third was still replaying. It kept those pages, counted as well, and could lead. A seat now waits up to a minute before it copies or rewinds from a damaged
+leader, if the third seat is well and has only WAL that the leader has. So if the third needs a copy too, because the WAL that it lacks is gone, the shard waits that minute in vain.
+
 **Option dropped.** Counting doubted data as empty. An ordinary power cut can leave a seat doubted, and one old disk among the other two would then lose acknowledged writes.
 
 **Cost.** After such a power cut, the shard serves only once a replica has replayed its WAL. If none can take over, [the winner serves after all](bug-pages-ahead-that-still-serve.md).
 
-**Tests.** `TestWinnerWhosePagesMayBeAheadOnlyHandsOver` and `TestWinnerWhosePagesMayBeAheadVacuumsNothing`, in `scenario/damage`.
+**Tests.** `TestWinnerWhosePagesMayBeAheadOnlyHandsOver`, `TestWinnerWhosePagesMayBeAheadVacuumsNothing` and `TestWinnerWhosePagesMayBeAheadIsNotCopiedWhileAReplicaReplays`,
+in `scenario/damage`.
