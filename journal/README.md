@@ -70,6 +70,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [Pages that are ahead of a lost log can still reach clients](bug-pages-ahead-that-still-serve.md)
 - [An upgrade doesn't find a seat that an earlier release left different](bug-seats-that-already-differ.md)
 - [DDL just after a vouch can take the version of DDL that the vouch lost](bug-version-given-twice-after-a-vouch.md)
+- [An unlabelled folder of another cluster can lead](bug-another-clusters-folder.md)
 - [The stream accepted another shard's position, and skipped changes](bug-another-shards-position.md)
 - [An index's function can change one shard alone, under autovacuum or a concurrent build](bug-unchecked-index-function.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
@@ -80,12 +81,11 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
 - [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
 - [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
+- [A client that reads slowly is rolled back as idle](bug-slow-reader-taken-for-idle.md)
+- [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
 - [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
 - [`load` gives a child's own `NOT NULL` its parent's name](bug-load-renames-a-not-null.md)
-- [An unlabelled folder of another cluster can lead](bug-another-clusters-folder.md)
-- [A client that reads slowly is rolled back as idle](bug-slow-reader-taken-for-idle.md)
-- [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
 
 ## Fixed bugs
 
