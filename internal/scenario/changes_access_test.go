@@ -154,6 +154,14 @@ func TestStreamRefusesAnotherShardsPosition(t *testing.T) {
 			}
 		}
 	}
+	// overtake moves a shard's WAL past the other's, and adds no line to its stream.
+	overtake := func(shard int) {
+		end := s.beneath(s.Primary(1 - shard)).must("SELECT pg_current_wal_insert_lsn()")
+		for node := s.beneath(s.Primary(shard)); node.must("SELECT pg_current_wal_lsn() > '"+end+"'") != "t"; {
+			node.must("SELECT pg_logical_emit_message(false, 'test', ''), pg_switch_wal()")
+		}
+	}
+	overtake(0) // or else a line of shard 1 could have the very same position by chance
 	line := insert(0, 1)
 	between := after(0, line.String())
 	for between.value == line.String() {
@@ -164,9 +172,8 @@ func TestStreamRefusesAnotherShardsPosition(t *testing.T) {
 		last = snapshot.next().Position
 	}
 	// Shard 1 gets further, so that no position is past its end.
-	for n := 2; insert(1, n).String() < max(between.value, last.String()); n++ {
-		s.must(fmt.Sprintf("DO 'BEGIN FOR i IN 1..2000 LOOP UPDATE t SET n = 0 WHERE k = %d; END LOOP; END'", s.keyOn(1)))
-	}
+	overtake(1)
+	require.Greater(t, insert(1, 2).String(), max(between.value, last.String()))
 	for _, position := range []string{line.String(), between.value} {
 		require.NoError(t, after(0, position).err)
 		require.Equal(t, "22023", after(1, position).code(), position)
