@@ -45,26 +45,64 @@ func TestPrimaryWithNoFreeBlockHandsOver(t *testing.T) {
 	require.LessOrEqual(t, logged(copying), 1)
 }
 
-// corrupt makes a table cold, of 1000 rows, and overwrites a part of its first page on some nodes.
-func (s *stage) corrupt(nodes ...dev.Process) {
-	s.must("CREATE TABLE cold (k int)")
-	s.must("INSERT INTO cold SELECT generate_series(1, 1000)")
-	s.beneath(s.p).must("VACUUM FREEZE ANALYZE cold")
-	s.beneath(s.p).must("CREATE EXTENSION pg_buffercache")
-	s.beneath(s.p).must("CHECKPOINT")
+// corrupt makes a table cold, of 1000 rows, and overwrites a part of its first page on a node, while P leads.
+func (s *stage) corrupt(node dev.Process) {
+	// Neither autovacuum nor a new primary's vacuum may read the page before the test does.
+	s.must("CREATE TABLE IF NOT EXISTS cold (k int) WITH (autovacuum_enabled = false)")
+	s.must("INSERT INTO cold SELECT generate_series(1, 1000) WHERE NOT EXISTS (SELECT FROM cold)")
+	for _, sql := range []string{"VACUUM FREEZE ANALYZE cold", "CREATE EXTENSION IF NOT EXISTS pg_buffercache", "CHECKPOINT"} {
+		s.await(sql+" succeeds", func() bool { return s.peek(s.Primary(0), sql).err == nil })
+	}
 	s.insert(1)
 	s.requireEqualCopies()
-	for _, node := range nodes {
-		session := s.beneath(node)
-		session.must("CHECKPOINT")
-		session.must("SELECT pg_buffercache_evict_relation('cold')")
-		path := filepath.Join(node.DataDir, "postgres", "data", s.peek(node, "SELECT pg_relation_filepath('cold')").value)
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		require.NoError(s.t, err)
-		_, err = file.WriteAt([]byte("rot"), 6000)
-		require.NoError(s.t, err)
-		require.NoError(s.t, file.Close())
-	}
+	s.rot(node)
+}
+
+// rot overwrites a part of cold's first page, where neither a buffer nor replay can restore it.
+func (s *stage) rot(node dev.Process) {
+	s.awaitBeneath(node, "CHECKPOINT; SELECT true", "t")
+	s.restoreLead()
+	s.awaitBeneath(node, "SELECT buffers_skipped FROM pg_buffercache_evict_relation('cold')", "0")
+	path := filepath.Join(node.DataDir, "postgres", "data", s.beneath(node).must("SELECT pg_relation_filepath('cold')"))
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(s.t, err)
+	_, err = file.WriteAt([]byte("rot"), 6000)
+	require.NoError(s.t, err)
+	require.NoError(s.t, file.Close())
+}
+
+// restoreLead gives the shard back to P, if a busy machine has moved it, and notes P's epoch.
+func (s *stage) restoreLead() {
+	s.await(s.p.Name+" leads a whole shard", func() bool {
+		s.WaitWhole()
+		primary := s.Primary(0)
+		if primary.Name != s.p.Name {
+			_, _ = s.operator().Switchover(s.t.Context(), 0, s.p.Zone) // it may be postponed
+			return false
+		}
+		s.p = primary
+		return true
+	})
+}
+
+// readColdOnP returns what a client gets for P's bad page. Only a new epoch excuses another
+// answer than the error, and P may have been mended by then, so the page is spoiled again.
+func (s *stage) readColdOnP() (got answer) {
+	s.await("P is asked for its bad page", func() bool {
+		got = s.near(s.p).do(readCold)
+		if got.code() == dataCorrupted || s.Primary(0).Epoch == s.p.Epoch {
+			return true
+		}
+		if got.err == nil {
+			require.Equal(s.t, "1000", got.value)
+		} else {
+			require.Contains(s.t, faultCodes, got.code(), got.err)
+		}
+		s.t.Log("the lead has moved, so the page is spoiled again")
+		s.rot(s.p)
+		return false
+	})
+	return got
 }
 
 func (s *stage) requireColdRows() {
@@ -80,7 +118,7 @@ func TestCorruptPageIsMendedFromAPeer(t *testing.T) {
 		s := newStage(t, dev.Options{})
 		s.corrupt(s.p)
 		l := s.write(writersIn(3, s.a.Zone)...)
-		require.Equal(t, dataCorrupted, s.near(s.p).do(readCold).code())
+		require.Equal(t, dataCorrupted, s.readColdOnP().code())
 		s.awaitStatus(health.Degraded, s.p.Name+": a page of its data is corrupt")
 		s.awaitBeneath(s.p, readCold, "1000")
 		l.finish()

@@ -54,6 +54,7 @@ func newShard(t *testing.T, options dev.Options) *shard {
 	s.beneath(s.p, "VACUUM FREEZE ANALYZE cold")
 	s.beneath(s.p, "CREATE EXTENSION pg_buffercache")
 	s.checkpoint()
+	s.cast() // on a busy machine, the checkpoints may have moved the lead
 	return s
 }
 
