@@ -1,13 +1,14 @@
 # The promises, checked on 0167ef1 and after its fixes
 
 `dev audit` and `dev chaos` both passed on 0167ef1, which had over eighty known bugs. So the [audit](../docs/audit.md) was widened, by an author who wrote none of the fixes.
-The ids are those of [the list](../docs/promise-list.md). Every run had 3 shards, each node as its own process, on one 32-core machine that other work kept at a load of 20 to 110.
+The ids are those of [the list](../docs/promise-list.md). Every run had each node as its own process, on one 32-core machine that other work kept at a load of 20 to 110. The audit's had 3 shards.
+The last runs were of 0dbc945, and were made by a model that wrote neither the product nor the audit.
 
 ## Verdicts
 
 "Held" means that no run broke it, and that at least one had the requests and faults that it needs. These are runs of minutes, so a rare violation can have been missed.
 
-| Id | Promise | 0167ef1 | 86fb2af to 0f65ff7 |
+| Id | Promise | 0167ef1 | 0dbc945 |
 |---|---|---|---|
 | A1 | No acknowledged write is lost | **broken** | held |
 | A2 | Two zones flush a write first | held | held |
@@ -96,10 +97,21 @@ The audit gives no verdict on the other rows, so they are **not checked** here, 
 
 No slow deferred trigger across shards ever committed there, and in the listed runs no dump finished, so C12 and L6 could not be checked.
 
-## What the audit found while the fixes landed
+## What is still broken on 0dbc945
 
-`CREATE INDEX CONCURRENTLY` with a new name got 42P07, which breaks E7. One cause was [a lost answer](bug-resent-concurrent-index.md). After that was fixed it came twice more in 18 minutes, each time with another session's
-`VACUUM FULL` of the same table inside the build. That [made the unfinished index valid](bug-rewrite-inside-a-build.md).
+`CREATE INDEX CONCURRENTLY` with a new name can get 42P07, which breaks E7. One cause was [a lost answer](bug-resent-concurrent-index.md). After that was fixed it came twice more in 18 minutes, each time with another session's
+`VACUUM FULL` of the same table inside the build. 309cf9f dealt with [the unfinished index that this makes valid](bug-rewrite-inside-a-build.md), and 4673e3a with a build that is cut short three times.
+
+Those two did not end it. On 0dbc945, which has both, it came once in 19 minutes of the audit's load, in round 8 of `--seed 4`:
+
+| Seconds into the round | What happened |
+|---|---|
+| 12.7 | A session began `CREATE INDEX CONCURRENTLY by_4953 ON loads (n)`. |
+| 13.2 | Another, on the same router, began `VACUUM FULL loads`. The fault `kill-primary-in-ddl` began then too, and killed shard 1's primary. |
+| 15.5 | The `VACUUM FULL` succeeded. |
+| 15.7 | The build got `relation "by_4953" already exists`. |
+
+The cause is not known, and nor is whether an index was left behind. No check of rows or of the stream failed.
 
 ## Runs
 
@@ -113,6 +125,12 @@ The first three gave `--binary` a build of 0167ef1, and the first used a draft o
 | 86fb2af | `--seed 4` | 1 violation in 9 rounds: E7 |
 | 8aa4561 | `--seed 5 --duration 8m` | 1 violation in 7 rounds: E7 |
 | 0f65ff7 | `--seed 6 --duration 90s --round 90s --clients 18 --requests transfers,reads,inserts,replicas,references,large-writes,snapshots --faults damaged-page,damaged-wal,damaged-control-file,failed-syncs,full-disk,old-disk,old-disk-and-lost-mark,vouch,reboot-all,reboot-shard-in-large-write,wipe-primary,cut-primary` | No violation |
+| 0dbc945 | `--seed 4` | 1 violation in 10 rounds: E7. 319,738 requests, and 86 faults of all 45 kinds |
+| 0dbc945 | `--requests ddl,large-writes,locks --faults stall-lock-only-part,switchover --duration 3m` | No violation in 3 rounds. 17,289 requests and 20 faults |
+| 0dbc945 | `--seed 5 --duration 6m` | No violation in 5 rounds. 179,717 requests, and 47 faults of all 45 kinds |
+
+Beside those three ran `zoneproof dev chaos --duration 12m --shards 2 --rate 200`, also of 0dbc945. It passed, with 281 faults, 138 elections, 23,511 checkouts, 116,726 reads and 19,336 transfers across shards.
+The longest recovery took 3.3 s. Each of the four was run once, and finished.
 
 ## What the audit cannot see
 
