@@ -82,6 +82,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
 - [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
 - [A client that reads slowly is rolled back as idle](bug-slow-reader-taken-for-idle.md)
+- [A concurrent build can still call a new name taken](bug-fresh-index-name-taken.md)
 - [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
 - [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
