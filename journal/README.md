@@ -90,6 +90,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [The test of hard dumps failed now and then](bug-large-row-test-failed-now-and-then.md)
 - [A backfill that joined another table was refused](bug-joined-backfill-refused.md)
 - [A bad byte in a former primary's WAL brought back an uncommitted DELETE](bug-pages-ahead-of-a-damaged-log.md)
 - [A batch missed rows, or changed others](bug-batch-changes-other-rows.md)
