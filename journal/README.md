@@ -196,6 +196,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [The guards against the word `now` broke statements that had no such time](bug-guards-refuse-ordinary-casts.md)
 - [The stream skipped a missing file of its log](bug-stream-skips-missing-file.md)
 - [The test of a corrupt page failed now and then](bug-corrupt-page-test-failed-now-and-then.md)
+- [The test of a kept result failed now and then](bug-kept-result-test-failed-now-and-then.md)
 - [The upgrade from 0.1.0 made searches lose rows](bug-upgrade-changes-letters.md)
 - [The upgrade test failed now and then](bug-upgrade-test-failed-now-and-then.md)
 - [Three kinds of deadlock were never found](bug-deadlocks-outside-the-transaction.md)

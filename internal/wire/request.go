@@ -70,7 +70,8 @@ type Request struct {
 	Steps   []Step
 	End     End
 	// Tag is in the WAL before a Commit that has written. If an earlier request
-	// of the stream has the same, it may have been written then.
+	// of the stream has the same, it may have been written then, and with no
+	// output. So a Commit with steps needs a new one.
 	Tag Tag
 	// GID names the transaction for Prepare.
 	GID string

@@ -34,10 +34,13 @@ func TestATagKeepsTheResultOfAQueryThatCommitsAWrite(t *testing.T) {
 	n.ddl("CREATE FUNCTION sell() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n + 1 WHERE k = 1 RETURNING n'")
 	n.awaitJudge()
 	since := n.seat.Durable()
-	selling, reading := n.begin(), n.begin(block)
-	reading.do(wire.Stay, increment(2))
-	for x, sql := range map[*txn]string{selling: "SELECT sell()", reading: "SELECT n FROM t WHERE k = 2"} {
+	requireKept := func(x *txn, sql string) {
 		result := x.send(wire.Commit, query(sql)).expect(wire.Done)
 		require.Equal(t, result.Data, n.call(wire.Call{Resolve: &wire.Resolve{Tag: x.tag, Since: since}}).Output, sql)
 	}
+	reading := n.begin(block)
+	reading.do(wire.Stay, increment(2))
+	reading.tag[0]++ // the write has emitted the first tag, so a router gives a commit with steps another
+	requireKept(reading, "SELECT n FROM t WHERE k = 2")
+	requireKept(n.begin(), "SELECT sell()")
 }
