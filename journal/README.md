@@ -90,6 +90,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)
 - [The test of hard dumps failed now and then](bug-large-row-test-failed-now-and-then.md)
 - [A backfill that joined another table was refused](bug-joined-backfill-refused.md)
 - [A bad byte in a former primary's WAL brought back an uncommitted DELETE](bug-pages-ahead-of-a-damaged-log.md)

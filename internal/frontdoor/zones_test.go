@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -53,8 +55,13 @@ func listen(t *testing.T) net.Listener {
 	return listener
 }
 
-// frontMocks runs zone a's front door before the mocks, which go to the zones in turn.
-func frontMocks(t *testing.T, mocks []mockRouter) (reached func() string, await func(string)) {
+// mockedDoor is zone a's front door, before mocks that go to the zones in turn.
+type mockedDoor struct {
+	t            *testing.T
+	address, log string
+}
+
+func frontMocks(t *testing.T, mocks []mockRouter) mockedDoor {
 	var routers []topology.Router
 	for i := range mocks {
 		m := &mocks[i]
@@ -72,57 +79,82 @@ func frontMocks(t *testing.T, mocks []mockRouter) (reached func() string, await 
 
 	haproxy, err := dev.FindHAProxy()
 	require.NoError(t, err)
-	free := listen(t)
-	require.NoError(t, free.Close())
-	address := free.Addr().String()
+	// The port stays taken on 127.0.0.1, so no other test gets it.
+	_, port, _ := net.SplitHostPort(listen(t).Addr().String())
+	d := mockedDoor{t, net.JoinHostPort("127.0.0.2", port), filepath.Join(dir, "log")}
+	log, err := os.Create(d.log)
+	require.NoError(t, err)
 	cmd := exec.CommandContext(t.Context(), haproxy, "-db", "-f", provision.FrontDoorFile(dir, "a"))
-	cmd.Env, cmd.Stderr = append(os.Environ(), frontdoor.AddressVariable+"="+address), t.Output()
+	cmd.Env, cmd.Stderr = append(os.Environ(), frontdoor.AddressVariable+"="+d.address), io.MultiWriter(log, t.Output())
 	require.NoError(t, cmd.Start())
-	t.Cleanup(func() { _ = cmd.Wait() })
+	t.Cleanup(func() { _, _ = cmd.Wait(), log.Close() })
+	return d
+}
 
-	// reached lists the routers that a hundred clients get, with a "!" if any got none.
-	reached = func() string {
-		var indexes []string
-		for range 100 {
-			var answer []byte
-			if conn, err := net.Dial("tcp", address); err == nil {
-				answer, _ = io.ReadAll(conn)
-				_ = conn.Close()
-			}
-			indexes = append(indexes, max(string(answer), "!"))
+// reached lists the routers that a hundred clients get, with a "!" if any got none.
+func (d mockedDoor) reached() string {
+	var indexes []string
+	for range 100 {
+		var answer []byte
+		if conn, err := net.Dial("tcp", d.address); err == nil {
+			answer, _ = io.ReadAll(conn)
+			_ = conn.Close()
 		}
-		slices.Sort(indexes)
-		return strings.Join(slices.Compact(indexes), "")
+		indexes = append(indexes, max(string(answer), "!"))
 	}
-	return reached, func(want string) {
-		require.Eventually(t, func() bool { return reached() == want }, patience, often, "routers %s", want)
-	}
+	slices.Sort(indexes)
+	return strings.Join(slices.Compact(indexes), "")
+}
+
+func (d mockedDoor) await(want string) {
+	require.Eventually(d.t, func() bool { return d.reached() == want }, patience, often, "routers %s", want)
+}
+
+// awaitGivenUp also checks that the server was first closed to new connections, since those that are being tried would end with its sessions.
+func (d mockedDoor) awaitGivenUp(server string) {
+	var states string
+	require.Eventually(d.t, func() bool {
+		log, _ := os.ReadFile(d.log)
+		states = ""
+		for _, match := range regexp.MustCompile(`clients/`+server+` is (\w+)`).FindAllSubmatch(log, -1) {
+			states += " " + string(match[1])
+		}
+		return strings.HasSuffix(states, "DOWN")
+	}, patience, often)
+	require.Regexp(d.t, "stopping DOWN$", states)
 }
 
 func TestOneRouterOfSeveralInAZoneIsGivenUpAndTakenBack(t *testing.T) {
 	var mocks [7]mockRouter
-	_, await := frontMocks(t, mocks[:])
-	await("036")
+	d := frontMocks(t, mocks[:])
+	d.await("036")
 	mocks[3].status.Store(503)
-	await("06")
+	d.awaitGivenUp("near-router-3")
+	d.await("06")
 	mocks[3].status.Store(200)
-	await("036")
+	d.await("036")
 }
 
 func TestAZonesFrontDoorPrefersItsOwnRoutersWhileTheyHaveRoom(t *testing.T) {
 	var mocks [4]mockRouter
-	reached, await := frontMocks(t, mocks[:])
-	await("03")
+	d := frontMocks(t, mocks[:])
+	d.await("03")
 	mocks[0].weight.Store(40)
-	await("3")
+	d.await("3")
 	mocks[3].status.Store(503)
-	await("012") // a router with no room still takes a few
+	d.await("012") // a router with no room still takes a few
 	mocks[1].weight.Store(0)
-	await("02")
+	d.await("02")
 
 	t.Log("a router's death fails no connection, even before it is noticed")
 	mocks[3].status.Store(200)
-	await("3")
+	d.await("3")
 	require.NoError(t, mocks[3].Close())
-	require.Contains(t, []string{"2", "02"}, reached())
+	require.Contains(t, []string{"0", "2", "02"}, d.reached())
+	d.awaitGivenUp("near-router-3")
+
+	t.Log("nor does a moment in which no router is open to new ones")
+	mocks[0].weight.Store(0)
+	mocks[2].weight.Store(0)
+	d.await("0")
 }
