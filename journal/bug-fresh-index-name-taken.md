@@ -1,11 +1,15 @@
-# A concurrent build can still call a new name taken (open)
+# A concurrent build called a new name taken, after other DDL
 
-**Symptom.** In the last [audit](promise-checks.md), one `CREATE INDEX CONCURRENTLY` with a name that had never been used got 42P07, in 320,000 requests. Another session's
-`VACUUM FULL` of the table ran inside the build, and a primary was lost meanwhile. No check of the data failed. Whether an index was left behind is not known.
+**Symptom.** In the [audit](promise-checks.md), one `CREATE INDEX CONCURRENTLY` with a name that had never been used got 42P07, in 320,000 requests. Another session's
+`VACUUM FULL` of the table ran inside the build, and a primary was lost meanwhile.
 
-**Cause.** Not known. Three causes of this symptom were staged and mended: a lost answer, [a rewrite that validates the unfinished index](bug-rewrite-inside-a-build.md), and
-a build that is cut short three times. Each was first taken for the last one. Reading `router/execute/concurrent.go` again showed no fourth.
+**Cause.** It took a third thing, which the audit does all the time: unrelated DDL during the build. The request that was sent again found its own index. The node saw an error under an outdated
+catalog, and blamed the catalog. So the session planned the statement anew, which forgot that it had claimed the name. The rewrite had made the index valid everywhere, so it looked like another's.
 
-**Not done.** Answering 40001 whenever the statement has claimed its name would hide the symptom. But without the cause, nothing shows that the build was not applied.
+**Fix.** Of the kind, since [a lost answer](bug-resent-concurrent-index.md), [a rewrite](bug-rewrite-inside-a-build.md) and a third interruption had each been mended alone. Once a build or a drop has begun, there is one way out
+of its loop for each error that could come from its own work, a stale catalog included: it resumes, or in the end gives 40001. So 42P07 can come only before any shard has run the statement.
+Taking over an earlier statement's leftover counts as beginning. And if a name that looked taken is free by the time that shard 0 words the error, the build goes on, where it used to leave the index on shard 0 alone.
 
-**Test.** None stages it, so none is marked as expected to fail. `zoneproof dev audit --seed 4` showed it on a busy machine.
+**Test.** `TestAConcurrentIndexSurvivesARewrite` in `internal/scenario/waits` now has that DDL, and got 42P07 without the fix. Nothing stages the last two cases.
+
+**Wrong guess.** That the cause was in `router/execute/concurrent.go`. The statement started over in its caller.

@@ -39,10 +39,10 @@ type indexing struct {
 	condition string
 	// found says that the index to drop existed when the statement began.
 	found bool
-	// claimed is the statement with its name, once shard 0 may have run it. An index of that name is then its own.
+	// claimed is the statement with its name, once shard 0 may have run it or it has taken over a leftover. An index of that name is then its own.
 	claimed string
-	// resent says that a request of this attempt was sent again.
-	resent bool
+	// restarts counts the requests that were sent again, or taken back for a stale catalog.
+	restarts int
 }
 
 // indexState is what a shard has under the index's name. The zero value is nothing.
@@ -63,21 +63,33 @@ func (s *Session) runConcurrently(p *plan.Plan, at *txn.Place, steps []wire.Step
 	if s.Tx.InBlock() {
 		return pgmsg.NewError(pgmsg.CodeActiveTransaction, "%s CONCURRENTLY cannot run inside a transaction block", tag)
 	}
-	// A request that was sent again may find the work of its first attempt.
+	// A request that was sent again may find the work of its first attempt. Only x can tell that from
+	// another statement's. So once it has begun, it passes on no such error, and is never planned anew.
 	for range maxResumes {
-		x.resent = false
-		if err = work(x); err == nil {
+		switch err = work(x); {
+		case err == nil:
 			s.Out.Tag(tag)
 			return nil
-		}
-		if code := pgmsg.AsPgError(err).Code; code != codeDuplicateRelation && code != codeUndefinedObject && code != codeNotBuilt {
+		case txn.IsStale(err) && x.begun():
+			later := *x.at
+			later.Catalog = s.fleet.CatalogAfter(s.Interrupt.Ctx, 0, later.Catalog.Version)
+			x.at = &later
+		case !mayBeOwnWork(err):
 			return err
 		}
 	}
-	if x.resent {
+	if x.begun() {
 		return errOftenCutShort
 	}
 	return err
+}
+
+// begun says whether some shard may have work of this statement.
+func (x *indexing) begun() bool { return x.found || x.claimed != "" }
+
+func mayBeOwnWork(err error) bool {
+	code := pgmsg.AsPgError(err).Code
+	return code == codeDuplicateRelation || code == codeUndefinedObject || code == codeNotBuilt
 }
 
 func (x *indexing) drop() error {
@@ -114,7 +126,7 @@ func (x *indexing) create() error {
 		return err
 	}
 	if taken {
-		return x.run([]int{0}, sql, nil) // for its error or its notice
+		return x.sayTaken(sql)
 	}
 	switch err = x.build(sql); {
 	case err == nil && x.plan.Concurrent().Watched:
@@ -123,6 +135,17 @@ func (x *indexing) create() error {
 		_ = x.clearAll() // the next attempt clears what this one can't
 	}
 	return err
+}
+
+// sayTaken has shard 0 word the error or the notice. If the name has just become free, that begins the build.
+func (x *indexing) sayTaken(sql string) error {
+	if err := x.run([]int{0}, sql+unfinished, nil); err != nil {
+		return err
+	}
+	if _, taken, err := x.chooseName(); err != nil || taken {
+		return err
+	}
+	return errUnfinishedIndex
 }
 
 // build begins and ends on shard 0. The index is valid only after a last step that can be
@@ -139,6 +162,7 @@ func (x *indexing) build(sql string) error {
 		}
 	}
 	if err == nil {
+		x.claimed = sql
 		err = x.buildOthers(sql)
 	}
 	if err == nil {
@@ -155,8 +179,12 @@ func (x *indexing) build(sql string) error {
 
 // begin builds on shard 0.
 func (x *indexing) begin(sql string) error {
+	x.restarts = 0
 	err := x.run([]int{0}, sql+unfinished, nil)
-	if err == nil || x.resent {
+	if txn.IsStale(err) {
+		x.restarts-- // the last was not sent again
+	}
+	if err == nil || x.restarts > 0 {
 		x.claimed = sql
 	}
 	if err != nil {
@@ -165,14 +193,14 @@ func (x *indexing) begin(sql string) error {
 	return x.checkBuilt([]int{0})
 }
 
-// resends is the sink that notes whether a request was sent again.
+// resends is the sink that counts restarts.
 type resends struct {
 	txn.Sink
-	resent *bool
+	count *int
 }
 
 func (r resends) Restart() {
-	*r.resent = true
+	*r.count++
 	r.Sink.Restart()
 }
 
@@ -299,7 +327,7 @@ func (x *indexing) relation() string {
 // run passes on the first shard's notices, unless it is given a sink.
 func (x *indexing) run(shards []int, sql string, to txn.Sink) error {
 	sp := x.spread(shards, sql)
-	if sp.sink = (resends{cmp.Or[txn.Sink](to, sp), &x.resent}); len(shards) == 0 {
+	if sp.sink = (resends{cmp.Or[txn.Sink](to, sp), &x.restarts}); len(shards) == 0 {
 		return nil
 	}
 	return sp.run()

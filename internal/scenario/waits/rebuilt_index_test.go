@@ -13,6 +13,7 @@ import (
 )
 
 // The last shard's answer to a build is lost, and the request is sent again. Meanwhile a rewrite has made its index valid on all of them.
+// Other DDL has outdated the statement's catalog too, so the shard blames that for its error.
 func TestAConcurrentIndexSurvivesARewrite(t *testing.T) {
 	for _, shards := range []int{1, 2} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
@@ -22,6 +23,7 @@ func TestAConcurrentIndexSurvivesARewrite(t *testing.T) {
 			writer.must("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
 			outcome := s.connect().start("CREATE INDEX CONCURRENTLY rewritten ON t (v)")
 			awaitBlocked(1)
+			s.owner.must("CREATE TABLE unrelated ()")
 			s.cluster.CutOneWay(last.Name, "router:0")
 			writer.must("ROLLBACK")
 			s.awaitRow(last, "SELECT WHERE NOT EXISTS (SELECT FROM pg_stat_activity WHERE query ~ '^CREATE INDEX' AND state = 'active')")
