@@ -93,10 +93,18 @@ func testLockedCopies(t *testing.T, s servers) {
 	for _, lock := range locks {
 		holdsUp(lock)
 	}
-	c.must(`BEGIN; SELECT FROM arenas FOR NO KEY UPDATE; UPDATE arenas SET closed = true;
-		INSERT INTO arenas VALUES (1) ON CONFLICT (id) DO UPDATE SET closed = false`)
-	assert.Empty(t, refer(1))
-	c.must("ROLLBACK")
+	leavesKeysFree := func() {
+		c.must(`BEGIN; SELECT FROM arenas FOR NO KEY UPDATE; UPDATE arenas SET closed = true;
+			INSERT INTO arenas VALUES (1) ON CONFLICT (id) DO UPDATE SET closed = false`)
+		assert.Empty(t, refer(1))
+		c.must("ROLLBACK")
+	}
+	leavesKeysFree()
+	c.must(`CREATE FUNCTION let_pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER let_pass BEFORE UPDATE ON arenas FOR EACH ROW EXECUTE FUNCTION let_pass()`)
+	leavesKeysFree()
+	holdsUp(request{sql: "UPDATE arenas SET id = 3, closed = true WHERE id = 1"})
+	holdsUp(request{sql: "UPDATE arenas SET id = id, closed = true WHERE id = 1"})
 
 	other.must(keys.Replace("BEGIN; INSERT INTO games VALUES (KB, 1)"))
 	c.refused("SELECT FROM arenas FOR UPDATE SKIP LOCKED")

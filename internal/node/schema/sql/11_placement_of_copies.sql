@@ -84,6 +84,23 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
         FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND attgenerated = '') AS columns (stored, assignable);
 END;
 
+-- The same for an update that leaves alone each column that a foreign key could refer to, or null if it gains nothing.
+-- Where a table has a BEFORE trigger, even a muted one, merely naming one locks the row against new references.
+CREATE OR REPLACE FUNCTION zoneproof.update_beside_keys(target regclass) RETURNS text
+STABLE SET search_path = pg_catalog, pg_temp
+RETURN (SELECT format('UPDATE %s AS t SET (%s) = (SELECT %2$s FROM %s) FROM %s WHERE %s'
+            ' AND pg_catalog.record_image_eq(ROW(%s), (SELECT ROW(%s) FROM %3$s))',
+        target, others, zoneproof.spelled_row(target, 2, 'becomes'), zoneproof.spelled_row(target, 1, 'was'), zoneproof.same_row(target),
+        old_keys, new_keys)
+    FROM (
+        SELECT string_agg(quote_ident(attname), ', ') FILTER (WHERE NOT is_key),
+            string_agg(format('t.%I', attname), ', ') FILTER (WHERE is_key), string_agg(format('becomes.%I', attname), ', ') FILTER (WHERE is_key)
+        FROM pg_attribute, LATERAL (SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = target AND indisunique
+            AND indexprs IS NULL AND indpred IS NULL AND attnum = ANY (indkey[0:indnkeyatts - 1]))) AS k (is_key)
+        WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND attgenerated = '' AND attidentity <> 'a') AS columns (others, old_keys, new_keys)
+    WHERE others IS NOT NULL AND old_keys IS NOT NULL
+        AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgtype & 19 = 19)); -- BEFORE UPDATE FOR EACH ROW
+
 -- This evaluates the table's checks, so it has no privilege (rule 18).
 CREATE OR REPLACE FUNCTION zoneproof.repeat_edits(edits pg_catalog.json) RETURNS void
 LANGUAGE plpgsql SET array_nulls = on SET xmloption = content AS $$
@@ -91,11 +108,19 @@ DECLARE
     edit pg_catalog.text[];
     target pg_catalog.text := '';
     statements record;
+    beside_keys pg_catalog.text;
+    updated pg_catalog.int8;
 BEGIN
     FOR edit IN SELECT ARRAY(SELECT pg_catalog.json_array_elements_text(e)) FROM pg_catalog.json_array_elements(edits) AS e LOOP
         IF edit[1] OPERATOR(pg_catalog.<>) target THEN
             target := edit[1];
             statements := zoneproof.edit_statements(target::pg_catalog.regclass);
+            beside_keys := zoneproof.update_beside_keys(target::pg_catalog.regclass);
+        END IF;
+        IF beside_keys IS NOT NULL AND edit[2] IS NOT NULL AND edit[3] IS NOT NULL THEN
+            EXECUTE beside_keys USING edit[2], edit[3];
+            GET DIAGNOSTICS updated = ROW_COUNT;
+            CONTINUE WHEN updated OPERATOR(pg_catalog.>) 0;
         END IF;
         EXECUTE CASE WHEN edit[2] IS NULL THEN statements.inserts WHEN edit[3] IS NULL THEN statements.deletes ELSE statements.updates END
         USING edit[2], edit[3];
