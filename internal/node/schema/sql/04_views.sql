@@ -54,7 +54,7 @@ CREATE OR REPLACE VIEW zoneproof.locked AS
 SELECT p.relid, p.relid::regclass AS name, p.key IS NOT NULL AS sharded, l.mode, p.copied
 FROM pg_locks l
 JOIN zoneproof.placements p ON p.relid = l.relation
-WHERE l.locktype = 'relation' AND l.pid = pg_backend_pid();
+WHERE l.locktype = 'relation' AND l.pid = zoneproof.backend_pid();
 
 -- The tables that this transaction may have changed, since nothing changes a table's own
 -- columns or constraints without locking it. What held of any other table still holds.

@@ -24,9 +24,9 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
         SELECT DISTINCT name::text FROM zoneproof.locked WHERE copied AND mode IN ('RowShareLock', 'RowExclusiveLock')
             AND zoneproof.is_referred(relid))
     SELECT name, array_agg(DISTINCT locked_row) FROM used, zoneproof.row_locks(name), unnest(modes, pids, xids) AS holder (mode, pid, id)
-    WHERE mode = 'For Update' AND (pid = pg_backend_pid() OR pid = 0 AND age(id) < age(pg_current_xact_id_if_assigned()::xid)
+    WHERE mode = 'For Update' AND (pid = zoneproof.backend_pid() OR pid = 0 AND age(id) < age(pg_current_xact_id_if_assigned()::xid)
         AND id NOT IN (SELECT transactionid FROM pg_locks l
-            WHERE locktype = 'transactionid' AND l.mode = 'ExclusiveLock' AND l.pid IS DISTINCT FROM pg_backend_pid()))
+            WHERE locktype = 'transactionid' AND l.mode = 'ExclusiveLock' AND l.pid IS DISTINCT FROM zoneproof.backend_pid()))
     GROUP BY name;
 END;
 

@@ -34,9 +34,6 @@ END;
 
 CREATE OR REPLACE FUNCTION zoneproof.pg_backend_pid(gathered jsonb) RETURNS integer STABLE RETURN gathered::integer;
 
--- The process that really runs the statement, as PostgreSQL's log names it.
-CREATE OR REPLACE FUNCTION zoneproof.backend_pid() RETURNS integer STABLE RETURN pg_backend_pid();
-
 CREATE OR REPLACE FUNCTION zoneproof.pg_blocking_pids(gathered jsonb, pid integer) RETURNS integer[] STABLE STRICT
 RETURN ARRAY(SELECT jsonb_array_elements(gathered -> pid::text)::integer);
 
