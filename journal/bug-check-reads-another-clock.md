@@ -4,21 +4,23 @@
 
 **Cause.** The catalog listed such expressions only if they called users' code, and the rewrite works on tokens.
 
-**Fix.** The catalog lists those that read the time, and they run only where the shard's time is the transaction's. So does `now()` in `FROM`, or where a user's function has that name. A trigger's stored text leaves those two alone.
+**Fix.** The catalog lists those that read the time, and all but constraints run only where the shard's time is the transaction's. So does `now()` in `FROM`, or where a user's function has that name.
 
-Refusing every write to a table with such a check on several shards would stop its bulk loads. A check only passes or fails, so shards may each use their own time while nothing in the transaction shows one. After that it can't ask for the time.
+A constraint reads the time that the router shares with triggers. After each DDL the shard wraps every reading of the time in the constraint's stored tree, in a node that PostgreSQL prints as one
+expression and evaluates as another. So `pg_get_constraintdef` and dumps show what was written, and an earlier release can still lead the shard. DDL begins by unwrapping those of tables,
+since PostgreSQL compares trees when it merges a child's constraint with its parent's. For `CURRENT_DATE` and `age`, the shard fails the statement with 40001 if its own date is another.
 
-That refused too much: a table with `CHECK (born <= current_date)` and a `DEFAULT now()` took no `INSERT` on two shards. Many checks read only the date, and shards agree on that. So those run anywhere. The shard is given the
-transaction's time, as for a trigger, and fails the statement with 40001 if its own date is another.
-
-**Open.** Under a check of the time of day, a row whose value lies between the moments at which two shards began is judged by its own shard's. The same value can pass on one and fail on the other.
+**Wrong at first.** The first fix refused a write that uses the time under a check of the time of day, on a second shard. That stopped `INSERT ... VALUES (k, now())` under `CHECK (at <= now())`, which
+0167ef1 took. It also let each shard judge by its own clock in a transaction that showed no time, so one value could pass on one shard and fail on another.
 
 | Option | Why not |
 |---|---|
-| Refuse these writes too | Such a table could not be loaded, nor updated without its key |
-| Store the check with the expression that triggers use | Tools that compare schemas would find every such check changed, and a new partition would no longer match an older parent |
-| Add a hidden second check with that expression | It stops a false pass, but the first check still fails a valid row |
+| Define `pg_catalog.now()` anew, so that the planner inlines it | Every query would pay for each row, and `CURRENT_TIMESTAMP` calls no function |
+| Store the check with the expression that triggers use | Tools that compare schemas would find every such check changed |
 
-**Cost.** A write that uses `now()` on a table with a check of the time of day is refused on a second shard, though the check would often have passed.
+**Open.** DDL that adds or validates a check judges the existing rows by each shard's own time. PostgreSQL does that inside the statement, before the tree can be wrapped.
+A check of `statement_timestamp()` also reads its shard's clock, and is still refused on a second shard if the transaction uses the time. Both matter only for a value that lies between the moments at which two shards began.
 
-**Tests.** `TestNoCheckReadsAnotherDateThanItsTransactions`, and in `TestWhatCodeMayDoAndSee`, `other_clocks` and `checks_of_the_date`. Its `a_check_of_the_time` is expected to fail.
+**Cost.** A write to such a table on a second shard shares the time, which may take one more round trip. Each DDL updates two rows of the catalogs twice for each such check.
+
+**Tests.** `TestNoCheckReadsAnotherDateThanItsTransactions`, and in `TestWhatCodeMayDoAndSee`, `other_clocks`, `checks_of_the_date` and `a_check_of_the_time`. Its `a_check_that_is_added` is expected to fail.

@@ -44,8 +44,7 @@ func testOrdinaryCasts(t *testing.T, s servers) {
 func testChecksOfTheDate(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE DOMAIN birthday AS date CHECK (VALUE < now() AND age(VALUE) < '200 years');
-		CREATE TABLE fans (k int, born birthday, joined date CHECK (joined <= current_date AND joined <= now()::date), made timestamptz DEFAULT now());
-		CREATE TABLE passes (k int, until timestamptz CHECK (until::date >= current_date AND until > now()))`, "fans", "passes")
+		CREATE TABLE fans (k int, born birthday, joined date CHECK (joined <= current_date AND joined <= now()::date), made timestamptz DEFAULT now())`, "fans")
 	keys := keysApart(w.cluster)
 	// Midnight is half a day away.
 	w.must(fmt.Sprintf("SET TIME ZONE %d", 12-time.Now().UTC().Hour()))
@@ -58,22 +57,37 @@ func testChecksOfTheDate(t *testing.T, s servers) {
 	tag, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY fans (k) FROM STDIN")
 	require.NoError(t, err)
 	assert.EqualValues(t, 2, tag.RowsAffected())
-	w.cluster.refused("UPDATE passes SET until = now() + '1 hour'")
 }
 
-// No one time for the transaction lets a value pass a check on one shard and fail it on another.
+// Each check holds only at the very time of the transaction.
 func testCheckOfTheTime(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	keys := keysApart(c)
-	c.must("CREATE TABLE scans (k int, at timestamptz CHECK (at <= now())); SELECT zoneproof.shard_table('scans', 'k')")
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	const exact = `CONSTRAINT exact CHECK (at = now() AND at = transaction_timestamp() AND at = CURRENT_TIMESTAMP AND at::timestamptz(3) = CURRENT_TIMESTAMP(3)
+		AND at::timestamp = LOCALTIMESTAMP AND at::timetz(0) = CURRENT_TIME(0) AND at::time = LOCALTIME AND JSON_ARRAY(now())::text = JSON_ARRAY(at)::text)`
+	w.create(`CREATE DOMAIN present AS timestamptz CHECK (VALUE = now()); CREATE TABLE scans (k int, at timestamptz CHECK (at <= now()));
+		CREATE TABLE beeps (k int, at timestamptz DEFAULT now(), again present, `+exact+`) PARTITION BY RANGE (k);
+		CREATE TABLE low_beeps PARTITION OF beeps (`+exact+`) FOR VALUES FROM (0) TO (1000)`, "scans", "beeps")
+	w.must(fmt.Sprintf("SET TIME ZONE %d", 12-time.Now().UTC().Hour())) // midnight is half a day away
+	w.must("CREATE TABLE high_beeps (LIKE beeps INCLUDING CONSTRAINTS)")
+	w.cluster.must("SELECT zoneproof.shard_table('high_beeps', 'k')")
+	w.must("ALTER TABLE beeps ATTACH PARTITION high_beeps DEFAULT")
+	w.same(lines(keys.Replace(`
+		SELECT pg_get_constraintdef(oid), pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conname IN ('exact', 'present_check')
+		INSERT INTO beeps (k) SELECT generate_series(990, 1010) RETURNING k
+		UPDATE beeps SET at = now(), again = now() RETURNING k
+		INSERT INTO beeps VALUES (KA, now()); INSERT INTO beeps VALUES (KB, now()) RETURNING k
+		INSERT INTO beeps VALUES (KA, now()); INSERT INTO beeps VALUES (KB, now() + '1 microsecond')
+		INSERT INTO scans VALUES (KA, now()), (KB, now()) RETURNING k`))...)
+	tag, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY beeps (k) FROM STDIN")
+	require.NoError(t, err)
+	assert.EqualValues(t, 2, tag.RowsAffected())
+
+	// This value lies between the moments at which two shards begin, in a transaction that shows no time.
+	c := w.cluster
 	between := c.must(keys.Replace("BEGIN; INSERT INTO scans VALUES (KA) RETURNING clock_timestamp()"))[0][0]
-	var torn error
-	if c.do(request{sql: keys.Replace("INSERT INTO scans VALUES (KB, '" + between + "')")}).err == nil {
-		if got := c.do(request{sql: keys.Replace("INSERT INTO scans VALUES (KA, '" + between + "')")}); got.Code == "23514" {
-			torn = got.err
-		}
-	}
-	knownbug.Expect(t, "bug-check-reads-another-clock", torn)
+	assert.Equal(t, "23514", c.do(request{sql: keys.Replace("INSERT INTO scans VALUES (KB, '" + between + "')")}).Code)
+	c.must("ROLLBACK")
 }
 
 func testWordCastToDomain(t *testing.T, s servers) {
@@ -84,4 +98,19 @@ func testWordCastToDomain(t *testing.T, s servers) {
 	c.must(keys.Replace("BEGIN; SELECT now() FROM told WHERE k = KA"))
 	got := c.do(request{sql: keys.Replace("SELECT word::instant = now() FROM told WHERE k = KB")})
 	knownbug.Expect(t, "bug-stored-time-word", unlessRefused(t, got, ` "t"`))
+}
+
+// DDL validates a new check before the shard can make it read the transaction's time.
+func testCheckAddedUnderAnotherClock(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must("CREATE TABLE entries (k int, at timestamptz); SELECT zoneproof.shard_table('entries', 'k')")
+	c.must(keys.Replace("BEGIN; INSERT INTO entries VALUES (KA, now()); INSERT INTO entries VALUES (KB, now())"))
+	var torn error
+	if got := c.do(request{sql: "ALTER TABLE entries ADD CHECK (at = now())"}); got.err != nil {
+		require.Equal(t, "23514", got.Code)
+		torn = got.err
+	}
+	c.must("ROLLBACK")
+	knownbug.Expect(t, "bug-check-reads-another-clock", torn)
 }

@@ -32,6 +32,7 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"ordinary casts":        testOrdinaryCasts,
 		"checks of the date":    testChecksOfTheDate,
 		"a check of the time":   testCheckOfTheTime,
+		"a check that is added": testCheckAddedUnderAnotherClock,
 		"a word as a domain":    testWordCastToDomain,
 		"a setting in hiding":   testSettingHiddenByLongValue,
 		"a subquery's name":     testNameInSubqueryNeedsNoPrivilege,
@@ -281,11 +282,9 @@ func testOtherClocks(t *testing.T, s servers) {
 		INSERT INTO shows VALUES (KB); UPDATE shows SET at = NULL WHERE k = KB RETURNING soon; SELECT visit(KB) FROM shows WHERE k = KB
 		SELECT k, today = current_date, moment(k) = now() FROM visits, current_date AS today WHERE k = KB`))...)
 	w.must(keys.Replace(first + "SELECT moment(k, '2020-01-01') FROM visits WHERE k = KB; COMMIT"))
-	w.cluster.refused(lines(keys.Replace(first + `UPDATE visits SET at = now() WHERE k = KB
-		` + first + `UPDATE births SET at = '2020-01-01' WHERE k = KB
-		` + first + `SELECT moment(k) FROM visits WHERE k = KB
-		BEGIN; UPDATE visits SET at = NULL; SELECT now()
-		INSERT INTO visits VALUES (KA, now()), (KB, now())
+	w.must(keys.Replace(first + "UPDATE visits SET at = now() WHERE k = KB; UPDATE births SET at = now() WHERE k = KB; COMMIT"))
+	w.must("BEGIN; UPDATE visits SET at = NULL; SELECT now(); COMMIT")
+	w.cluster.refused(lines(keys.Replace(first + `SELECT moment(k) FROM visits WHERE k = KB
 		INSERT INTO shows VALUES (KA, now()), (KB, now())
 		SELECT k FROM visits CROSS JOIN now() AS moment WHERE at < moment
 		SELECT k, today::text FROM visits, current_date AS today`))...)

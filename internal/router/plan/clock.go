@@ -24,14 +24,14 @@ func isClockCall(name string) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "statement_timestamp"
 }
 
-// These functions stand in the catalog for a constraint that reads the time, or just the date.
-// A shard that is given the transaction's time makes sure that its own date is the same.
-const checksClock, checksDate = "checks_clock", "checks_date"
+// These functions stand in the catalog for a constraint that reads its shard's own time, as
+// statement_timestamp does, or that goes by the one in [SharedClockSetting].
+const checksClock, checksSharedClock = "checks_clock", "checks_shared_clock"
 
 // runsCode is false of a hook that only says so.
 func runsCode(hook catalog.Hook) bool {
 	called := strings.TrimPrefix(hook.SQL, "SELECT "+ownSchema+".")
-	return called != checksClock+"()" && called != checksDate+"()"
+	return called != checksClock+"()" && called != checksSharedClock+"()"
 }
 
 // noteTimeCall finds what [PinClock] would take for the clock, though it may be a user's function, and casts in the form of a call.

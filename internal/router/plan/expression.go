@@ -120,7 +120,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 		a.plan.Writes = true
 	case checksClock:
 		a.checksClock = true
-	case checksDate:
+	case checksSharedClock:
 		a.sharedClock = true
 	}
 	a.dynamic = a.dynamic || queryFunctions[name.name]

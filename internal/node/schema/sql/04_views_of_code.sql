@@ -18,16 +18,15 @@ CREATE OR REPLACE FUNCTION zoneproof.tree_reads_clock(tree text) RETURNS boolean
 IMMUTABLE RETURN tree ~ ('[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|2648|1386|2059) '
     '|[{]COERCEVIAIO :arg [{]CONST [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
 
--- Nothing calls these. Routers find one in the place of a constraint that reads the time, or just the date.
+-- Nothing calls these. Routers find one in the place of a constraint that reads its shard's own time, or one that they can share.
 CREATE OR REPLACE FUNCTION zoneproof.checks_clock() RETURNS boolean IMMUTABLE RETURN true;
-CREATE OR REPLACE FUNCTION zoneproof.checks_date() RETURNS boolean IMMUTABLE RETURN true;
+CREATE OR REPLACE FUNCTION zoneproof.checks_shared_clock() RETURNS boolean IMMUTABLE RETURN true;
 
--- The date is all that counts in CURRENT_DATE, in age, and in a now() that is cast to a date or compared with a column of dates.
+-- Those that they can share are the date, which is all that CURRENT_DATE and age read, and what rewrite_checks wraps.
 CREATE OR REPLACE VIEW zoneproof.timed_checks (relid, type, marker) AS
 SELECT conrelid, contypid, CASE
-    WHEN zoneproof.tree_reads_clock(regexp_replace(conbin::text COLLATE "C", '[{]SQLVALUEFUNCTION :op 0 |:funcid (1386|2059) '
-        '|(:funcid 1178 |:opfuncid 235[1-6] [^{}]*[{](VAR|COERCETODOMAINVALUE) [^{}]*[}])[^{}]*[{](FUNCEXPR :funcid 1299|SQLVALUEFUNCTION :op 3) ', '', 'g'))
-    THEN 'zoneproof.checks_clock'::regproc::oid ELSE 'zoneproof.checks_date'::regproc::oid END
+    WHEN zoneproof.tree_reads_clock(regexp_replace(conbin::text COLLATE "C", '[{]SQLVALUEFUNCTION |:funcid (1299|2647|1386|2059) ', '', 'g'))
+    THEN 'zoneproof.checks_clock'::regproc::oid ELSE 'zoneproof.checks_shared_clock'::regproc::oid END
 FROM pg_constraint WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin);
 
 CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
@@ -78,7 +77,7 @@ STABLE RETURN (
     FROM (
         SELECT nspname, proname FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled
         UNION ALL SELECT 'zoneproof', 'checks_clock' WHERE 'zoneproof.checks_clock'::regproc = ANY (called)
-        UNION ALL SELECT 'zoneproof', 'checks_date' WHERE 'zoneproof.checks_date'::regproc = ANY (called)) AS named);
+        UNION ALL SELECT 'zoneproof', 'checks_shared_clock' WHERE 'zoneproof.checks_shared_clock'::regproc = ANY (called)) AS named);
 
 -- The same for an operator. The planner may put its commutator or its negator in its place, or one of theirs.
 CREATE OR REPLACE FUNCTION zoneproof.operator_calls(operator oid) RETURNS text
