@@ -86,7 +86,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
 - [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
-- [`load` gives a child's own `NOT NULL` its parent's name](bug-load-renames-a-not-null.md)
 
 ## Fixed bugs
 
@@ -168,6 +167,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [DDL on a type changed stored rows, and the stream didn't say so](bug-stream-misses-change-of-type.md)
 - [`dump --live` succeeded, and could not be restored](bug-live-dump-is-torn.md)
 - [Dumps succeeded and would not load, and a cut dump loaded](bug-dump-wont-load.md)
+- [A dump with a `NOT NULL` that children don't inherit would not load](bug-no-inherit-wont-load.md)
+- [`load` gave a child's own `NOT NULL` its parent's name](bug-load-renames-a-not-null.md)
 - [During an upgrade, a router called functions that a shard didn't have yet](bug-router-calls-unmigrated-shard.md)
 - [Every snapshot failed a month after the first table was dropped](bug-first-table-returns.md)
 - [`exit_on_error` and casts to `json` were accepted, and could not work](bug-settings-and-casts-that-cannot-work.md)

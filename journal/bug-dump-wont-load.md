@@ -1,10 +1,10 @@
 # Dumps succeeded and would not load, and a cut dump loaded
 
-All but the `regclass` are mended in `load`, so that the dumps of earlier releases load too.
+All but the `regclass` are mended on the way in, so that the dumps of earlier releases load too.
 
 | What | Cause | Fix |
 |---|---|---|
-| A child with its own `NOT NULL` on an inherited column | The router's parser lacks PostgreSQL 18's `NOT NULL k` | It becomes `SET NOT NULL`. It then gets its comment, and [where it can](bug-load-renames-a-not-null.md) its name |
+| A child with its own `NOT NULL` on an inherited column | The router's parser lacks PostgreSQL 18's `NOT NULL k` | The router [now reads it](bug-load-renames-a-not-null.md) |
 | A child of two sharded parents | Neither parent can be sharded alone once the child exists | The calls of `shard_table` move before that child |
 | Partitions by the hash of an enum | The hash depends on OIDs | Rows go in through the root. `dump` writes that too, for `psql` |
 | A large reference table | A batch passed the limit of one statement | After 54000 the step is tried again in smaller statements |

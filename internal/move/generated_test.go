@@ -24,7 +24,7 @@ var (
 )
 
 // catalogSQL describes the users' objects with no help from pg_dump. It leaves out what depends on the
-// number of shards, and the names of NOT NULL constraints.
+// number of shards.
 const catalogSQL = `
 	WITH spaces AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_|zoneproof$|information_schema$)'),
 	tables AS (SELECT * FROM pg_class WHERE relnamespace IN (TABLE spaces))
@@ -34,7 +34,7 @@ const catalogSQL = `
 	UNION ALL SELECT (attrelid::regclass, attname, format_type(atttypid, atttypmod), attnotnull, attislocal, attidentity, attgenerated,
 		pg_get_expr(adbin, adrelid), (SELECT array_agg((grantee::regrole, privilege_type)) FROM aclexplode(attacl)), col_description(attrelid, attnum))::text
 	FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid IN (SELECT oid FROM tables) AND attnum > 0
-	UNION ALL SELECT (conrelid::regclass, CASE WHEN contype <> 'n' THEN conname END, pg_get_constraintdef(oid))::text
+	UNION ALL SELECT (conrelid::regclass, conname, pg_get_constraintdef(oid))::text
 	FROM pg_catalog.pg_constraint WHERE connamespace IN (TABLE spaces) AND conname <> 'zoneproof_guard'
 	UNION ALL SELECT (polrelid::regclass, polname, cardinality(polroles), pg_get_expr(polqual, polrelid))::text FROM pg_policy
 	UNION ALL SELECT pg_get_triggerdef(t.oid) FROM pg_trigger t JOIN pg_proc f ON f.oid = tgfoid WHERE pronamespace IN (TABLE spaces)

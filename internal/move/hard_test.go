@@ -15,7 +15,6 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
 )
@@ -37,7 +36,7 @@ func TestHardCases(t *testing.T) {
 		{"dumps of earlier releases load", site.earlierDumps},
 		{"a second part that is cut short", site.cutSecondPart},
 		{"a comment on an added NOT NULL", site.commentedNotNull},
-		{"a NOT NULL that a parent has too", site.sharedNotNull},
+		{"NOT NULL among parents and children", site.notNulls},
 		{"a value that names an index", site.namedIndex},
 		{"privileges that were passed on", site.passedOnGrants},
 		{"a table that a function truncates meanwhile", site.lateTruncation},
@@ -132,19 +131,6 @@ func (s site) commentedNotNull() {
 
 const commentsSQL = `SELECT conname || ': ' || description FROM pg_description JOIN pg_catalog.pg_constraint c ON c.oid = objoid
 	WHERE classoid = 'pg_catalog.pg_constraint'::regclass`
-
-func (s site) sharedNotNull() {
-	s.do(`CREATE TABLE parent (k int); CREATE TABLE child () INHERITS (parent); ALTER TABLE child ALTER k SET NOT NULL;
-		ALTER TABLE child RENAME CONSTRAINT child_k_not_null TO own; COMMENT ON CONSTRAINT own ON child IS 'kept'; ALTER TABLE parent ALTER k SET NOT NULL`)
-	s.restore(false, idle)
-	name, comment, _ := strings.Cut(s.value(commentsSQL), ": ")
-	require.Equal(s, "kept", comment)
-	var err error
-	if name != "own" {
-		err = fmt.Errorf("the constraint is now called %s", name)
-	}
-	knownbug.Expect(s.T, "bug-load-renames-a-not-null", err)
-}
 
 func (s site) namedIndex() {
 	s.shard("jobs", "k int PRIMARY KEY, targets regclass[]")

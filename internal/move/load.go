@@ -177,7 +177,7 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 
 func (w *loader) read(yield func(*statement) bool) error {
 	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
-	ordered, added := &parentsFirst{yield: yield, parents: map[relation][]relation{}}, notNulls{}
+	ordered := &parentsFirst{yield: yield, parents: map[relation][]relation{}}
 	for {
 		st, err := dump.next()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -197,7 +197,7 @@ func (w *loader) read(yield func(*statement) bool) error {
 			slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
 		}
-		if !ordered.take(added.rewrite(st)) {
+		if !ordered.take(st) {
 			return nil
 		}
 	}

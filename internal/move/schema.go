@@ -92,6 +92,13 @@ func (st *statement) isClustersTrigger() bool {
 	return len(function) == 2 && function[0].GetString_().GetSval() == "zoneproof"
 }
 
+// isStatistics is true of the statements for pg_stat_statements, which each shard has already. Release
+// 0.1.0 dumps them once it has been upgraded and rolled back.
+func (st *statement) isStatistics() bool {
+	return st.tokens.begin("CREATE", "EXTENSION", "IF", "NOT", "EXISTS", "pg_stat_statements") ||
+		st.tokens.begin("COMMENT", "ON", "EXTENSION", "pg_stat_statements")
+}
+
 func isGuard(constraint string) bool {
 	return constraint == "zoneproof_guard" || constraint == "zoneproof_awaits_key"
 }
@@ -105,8 +112,7 @@ func (st *statement) withoutGuards() string {
 			return splice(st.sql, edit{len(strings.TrimSpace(st.sql[:setting[0].start])), value[1].end, ""})
 		}
 	}
-	sql, _ := withoutElements(st.sql, st.tokens, func(element tokens) bool {
+	return withoutElements(st.sql, st.tokens, func(element tokens) bool {
 		return element.begin("CONSTRAINT", "", "CHECK") && isGuard(element[1].text)
 	})
-	return sql
 }

@@ -58,8 +58,6 @@ type statement struct {
 	rows []byte
 	// heading is the last comment in which pg_dump named an object and its owner.
 	heading string
-	// notNulls are the constraints that it adds or comments on, whose names only the server can tell.
-	notNulls []notNull
 }
 
 // script reads the plain format of pg_dump.
@@ -171,6 +169,9 @@ func (st *statement) parse(sql string) bool {
 		return false
 	}
 	tree, err := pg.Parse(sql)
+	if err != nil {
+		tree, err = pg.Parse(plan.AsPostgreSQL17(sql))
+	}
 	if err != nil && strings.HasSuffix(err.Error(), "at end of input") {
 		return false
 	}

@@ -171,7 +171,7 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 	case st.buildsIndex():
 		err = c.exec(ctx, firstDDL+"; "+st.sql)
 	default:
-		err = c.define(ctx, st)
+		err = c.exec(ctx, st.sql)
 	}
 	if err != nil {
 		return err

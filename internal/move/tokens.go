@@ -108,11 +108,11 @@ func (ts tokens) createdTable() tokens {
 	return ts[2:].name()
 }
 
-// withoutElements takes some columns or constraints out of a CREATE TABLE, and returns them too.
-func withoutElements(sql string, ts tokens, unwanted func(tokens) bool) (_ string, taken []tokens) {
+// withoutElements takes some columns or constraints out of a CREATE TABLE.
+func withoutElements(sql string, ts tokens, unwanted func(tokens) bool) string {
 	name := ts.createdTable()
 	if name == nil {
-		return sql, nil
+		return sql
 	}
 	list := ts[2+len(name):]
 	typed := list.begin("OF", "", "")
@@ -120,15 +120,16 @@ func withoutElements(sql string, ts tokens, unwanted func(tokens) bool) (_ strin
 		list = list[1+len(list[1:].name()):]
 	}
 	if !list.begin("(") {
-		return sql, nil
+		return sql
 	}
 	var kept []string
+	taken := false
 	for first, i := 1, 1; i < len(list); i++ {
 		if list[i].depth > 1 || list[i].depth == 1 && list[i].text != "," {
 			continue
 		}
 		if element := list[first:i]; unwanted(element) {
-			taken = append(taken, element)
+			taken = true
 		} else if i > first {
 			kept = append(kept, "\n    "+sql[element[0].start:element[len(element)-1].end])
 		}
@@ -137,10 +138,10 @@ func withoutElements(sql string, ts tokens, unwanted func(tokens) bool) (_ strin
 		}
 	}
 	switch {
-	case taken == nil:
-		return sql, nil
+	case !taken:
+		return sql
 	case typed && kept == nil: // whose list may not be empty
-		return splice(sql, list.replace("")), taken
+		return splice(sql, list.replace(""))
 	}
-	return splice(sql, list.replace("("+strings.Join(kept, ",")+"\n)")), taken
+	return splice(sql, list.replace("("+strings.Join(kept, ",")+"\n)"))
 }

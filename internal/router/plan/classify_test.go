@@ -49,7 +49,8 @@ func TestKinds(t *testing.T) {
 		"REINDEX SCHEMA public":                              {Kind: Maintenance},
 		"CREATE ROLE r LOGIN PASSWORD 'p'":                   ddl,
 		"ALTER TEXT SEARCH DICTIONARY d (a = b)":             ddl,
-		"SELECT zoneproof.shard_table($1, $2)":               ddl,
+		`CREATE TABLE x (NOT NULL a, CONSTRAINT c NOT NULL"é" NO INHERIT, b int NOT NULL NO INHERIT) INHERITS (y)`: ddl,
+		"SELECT zoneproof.shard_table($1, $2)": ddl,
 	} {
 		plan, err := New(0).Prepare(testScope, sql)
 		require.NoError(t, err, sql)
@@ -108,6 +109,8 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 			CREATE TABLE x (a int, b tsrange, PRIMARY KEY (a, b WITHOUT OVERLAPS))
 			ALTER TABLE x ADD FOREIGN KEY (a, PERIOD b) REFERENCES y
 			ALTER TABLE x ADD CONSTRAINT c NOT NULL a
+			CREATE TABLE x (a int, CONSTRAINT c NOT NULL a NOT VALID)
+			CREATE TABLE pg_temp.x (a int, NOT NULL a)
 			VACUUM ONLY t`,
 		codeBadParameter: "SET work_mem = 1, 2\nSET transaction_isolation = 'none'",
 		codeSyntax:       "SELEC 1\nSELECT 'open\nSELECT 1 /* open\nSELECT 1; SELECT 2\nSET a.b = $1",
@@ -121,7 +124,7 @@ func TestRefusedWhateverTheShards(t *testing.T) {
 }
 
 func TestSyntaxErrorsArePlacedInTheWholeString(t *testing.T) {
-	for sql, position := range map[string]int32{"SELECT 'é'; SELECT 1 +;": 23, ";SELECT 1 +;": 12} {
+	for sql, position := range map[string]int32{"SELECT 'é'; SELECT 1 +;": 23, ";SELECT 1 +;": 12, "CREATE TABLE x (NOT NULL é); SELECT 1 +;": 40} {
 		_, err := routeSimple(New(1<<20), testScope, four, sql)
 		var reported *pgconn.PgError
 		require.ErrorAs(t, err, &reported)

@@ -18,6 +18,11 @@ const messagesPerLevel = 32
 func parse(sql string) ([]*pg.RawStmt, error) {
 	encoded, err := parser.ParseToProtobuf(withoutInnerComments(sql))
 	if err != nil {
+		if older := AsPostgreSQL17(sql); older != sql {
+			encoded, err = parser.ParseToProtobuf(withoutInnerComments(older))
+		}
+	}
+	if err != nil {
 		return nil, syntaxError(sql, err)
 	}
 	var tree pg.ParseResult
