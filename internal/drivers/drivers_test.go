@@ -102,7 +102,7 @@ func (p *program) await(want string) bool {
 
 func TestDriversWorkUnchangedThroughAFailover(t *testing.T) {
 	commands := programs(t)
-	cluster := devtest.Start(t, dev.Options{Shards: 2})
+	cluster := devtest.Start(t, dev.Options{Shards: 2}).Steady()
 	running := map[string]*program{}
 	for name, args := range commands {
 		running[name] = start(t, args, environment(t, cluster, len(running)%3))

@@ -89,6 +89,12 @@ func (m *Machine) comparable() bool {
 	return true
 }
 
+// Accused says that there is some evidence of this seat's slowness.
+func (m *Machine) Accused() bool { return m.verdict.against != [Seats]time.Duration{} }
+
+// Acquit drops that evidence.
+func (m *Machine) Acquit() { m.verdict.against = [Seats]time.Duration{} }
+
 // Slow says that another seat would serve clearly better, and for which reason.
 func (m *Machine) Slow() (machine, links bool) {
 	v := &m.verdict

@@ -110,7 +110,7 @@ func (c *Conn) check() {
 		limit = verifyLimit
 	}
 	switch {
-	case w.silence >= limit+roundTrip.Round(checkInterval):
+	case w.silence >= limit+roundTrip.Round(checkInterval) && !pulse.Steady():
 		c.Fail(ErrSilent)
 	case w.silence == checkInterval, w.silence == 0 && w.doubts(roundTrip):
 		c.Ping() // once: TCP repeats it if need be

@@ -68,7 +68,7 @@ func (do interlude) Read([]byte) (int, error) {
 func TestRoundTrip(t *testing.T) {
 	t.Parallel()
 	dump := pgDump(t, single(t, testdata(t, "shop.sql")))
-	cluster := devtest.Start(t, dev.Options{Shards: 3, Routers: 1})
+	cluster := devtest.Start(t, dev.Options{Shards: 3, Routers: 1}).Steady()
 	url := cluster.URL(0)
 	var said strings.Builder
 	load := func(keys []move.Key, dump ...io.Reader) move.Load {

@@ -43,7 +43,7 @@ const describeSQL = `
 
 func TestARestoreGivesTheSameCluster(t *testing.T) {
 	t.Parallel()
-	start := func() string { return devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).URL(0) }
+	start := func() string { return devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady().URL(0) }
 	describe := func(url string) []string {
 		return sortedLines(psql(t, url, describeSQL) + run(t, "", "pg_dump", "--schema-only", "--exclude-schema=zoneproof", "--restrict-key=same", url))
 	}
@@ -88,7 +88,7 @@ func (do writerFunc) Write(text []byte) (int, error) {
 
 func TestALiveDumpTearsNoTransaction(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1})
+	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady()
 	url := cluster.URL(0)
 	psql(t, url, `CREATE TABLE orders (id int PRIMARY KEY); SELECT zoneproof.shard_table('orders', 'id');
 		CREATE TABLE payments (id int REFERENCES orders, payer int DEFAULT 0); SELECT zoneproof.shard_table('payments', 'id');

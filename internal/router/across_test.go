@@ -130,13 +130,13 @@ func testCopyInFailover(t *testing.T, f fixture) {
 	require.ErrorContains(t, c.copyAround(manyCopied, kill), "40001")
 	c.expectCopied(0)
 	f.Start(killed...)
-	f.WaitWhole()
+	f.Steady()
 
 	// A small one is held whole, and so can wait for the next primary.
 	require.NoError(t, c.copyAround(100, kill))
 	c.expectCopied(100)
 	f.Start(killed...)
-	f.WaitWhole()
+	f.Steady()
 }
 
 // indexOn reads a shard's catalog, by naming one of its keys.
@@ -214,5 +214,5 @@ func testResumedIndex(t *testing.T, f fixture) {
 	c.expectIndex("resumed", "true (n, s)")
 	c.must("DROP INDEX resumed")
 	f.Start(killed...)
-	f.WaitWhole()
+	f.Steady()
 }

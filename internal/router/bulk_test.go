@@ -61,7 +61,7 @@ func TestBulkWrites(t *testing.T) {
 	scratch := pgtest.NewScratch(t)
 	scratch.InitDB("stock")
 	stockURL := scratch.Serve("stock", "timezone=UTC", "fsync=off").URL
-	cluster := devtest.Start(t, dev.Options{Shards: 3, Routers: 2})
+	cluster := devtest.Start(t, dev.Options{Shards: 3, Routers: 2}).Steady()
 	dial(t, stockURL).must(bulkTablesSQL)
 	owner := dial(t, cluster.URL(0))
 	owner.must(bulkTablesSQL)

@@ -28,7 +28,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, options dev.Options) fixture {
 	options.Shards = 2
-	cluster := devtest.Start(t, options)
+	cluster := devtest.Start(t, options).Steady()
 	return fixture{cluster, setUp(t, cluster)}
 }
 

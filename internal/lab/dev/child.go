@@ -15,6 +15,7 @@ import (
 	"zoneproof/internal/config"
 	"zoneproof/internal/lab/dev/faultydisk"
 	"zoneproof/internal/lab/dev/proctree"
+	"zoneproof/internal/pulse"
 )
 
 // stopGrace is how long a process gets between SIGTERM and SIGKILL.
@@ -78,7 +79,9 @@ func (s *Supervisor) command(m member) (*exec.Cmd, error) {
 	if m.isService() {
 		return s.serviceCommand(m)
 	}
-	return exec.Command(s.binary, s.arguments(m)...), nil
+	cmd := exec.Command(s.binary, s.arguments(m)...)
+	cmd.Env = append(os.Environ(), pulse.SteadyVariable+"="+s.steadyFile())
+	return cmd, nil
 }
 
 func (s *Supervisor) arguments(m member) []string {

@@ -81,6 +81,9 @@ func (s *Supervisor) Apply(ctx context.Context, r Request) ([]string, error) {
 	children := union(groups)
 	err = s.change(ctx, func() error {
 		defer s.remember(append(peers, groups...))
+		if err := s.endSteadiness(); err != nil {
+			return err
+		}
 		if r.Action == Cut || r.Action == Slow {
 			return s.enforce(impair(s.rules, r, groups, union(peers)))
 		}

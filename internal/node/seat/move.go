@@ -2,6 +2,7 @@ package seat
 
 import (
 	"zoneproof/internal/election"
+	"zoneproof/internal/pulse"
 	"zoneproof/internal/topology"
 )
 
@@ -16,7 +17,7 @@ type plan struct {
 func (s *Seat) considerMoving() {
 	p := s.primary
 	successor, goesHome := s.machine.Move()
-	if successor == election.Nobody || !p.established {
+	if successor == election.Nobody || !p.established || pulse.Steady() {
 		return
 	}
 	why := "its machine is much busier than that seat's"

@@ -80,6 +80,9 @@ func (s *Seat) examine(late time.Duration) {
 		}
 	}
 	s.machine.Examine(r)
+	if s.machine.Accused() && pulse.Steady() {
+		s.machine.Acquit()
+	}
 	if s.machine.Lossy() && !in.probing {
 		in.probing = true
 		go s.probeLinks(s.heartbeats.listeners)

@@ -72,7 +72,8 @@ func (r *rest) lead(v *vitals, whole bool) {
 
 // tick advances the seat's time, and makes a heartbeat due. The caller holds mu.
 func (s *Seat) tick(late time.Duration) {
-	if !s.strain.ExcusesIf(pulse.Starved(late) || (s.missesPeer() && pulse.Crowded())) {
+	excused := s.strain.ExcusesIf(pulse.Starved(late) || (s.missesPeer() && pulse.Crowded())) || (s.missesPeer() && pulse.Steady())
+	if !excused {
 		s.machine.Tick()
 		s.inquire()
 	}

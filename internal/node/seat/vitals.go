@@ -1,6 +1,9 @@
 package seat
 
-import "zoneproof/internal/node/gate"
+import (
+	"zoneproof/internal/node/gate"
+	"zoneproof/internal/pulse"
+)
 
 // Limits in ticks of the election's clock, which stands still while the node is paused.
 const (
@@ -24,6 +27,9 @@ func (v *vitals) tick(is gate.Progress) {
 	count(&v.blocked, is.Passed == was.Passed && is.Passed < was.Begun)
 	count(&v.measuring, is.Begun == was.Begun && is.Measuring)
 	count(&v.quiet, is.Begun == was.Begun && is.Passed == is.Begun)
+	if max(v.blocked, v.measuring) >= blockedTicks && pulse.Steady() {
+		v.blocked, v.measuring = min(v.blocked, 1), 0
+	}
 }
 
 // count keeps the number of ticks in a row for which something has been so.

@@ -30,7 +30,7 @@ func startServers(t testing.TB, shards int) servers {
 	scratch.InitDB("stock")
 	url := scratch.Serve("stock", "fsync=off", "jit=off").URL
 	connect(t, url).must("CREATE DATABASE app TEMPLATE template0 LOCALE 'C' LC_CTYPE 'C.UTF-8' LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'")
-	s := servers{devtest.Start(t, dev.Options{Shards: shards, Routers: 1, Direct: true}), strings.Replace(url, "/postgres?", "/app?", 1)}
+	s := servers{devtest.Start(t, dev.Options{Shards: shards, Routers: 1, Direct: true}).Steady(), strings.Replace(url, "/postgres?", "/app?", 1)}
 	s.skewOIDs(t)
 	return s
 }

@@ -91,7 +91,7 @@ func (f *Fleet) watchContact(ctx context.Context) {
 		if answered != nil || (busy && quiet >= widenChecks) {
 			clear(pinged)
 		}
-		if busy || answered != nil {
+		if busy || answered != nil || (quiet+1 == widenChecks && pulse.Steady()) {
 			quiet = 0
 			f.regainContact()
 		} else if quiet++; quiet == cutOffChecks {

@@ -97,7 +97,7 @@ func nodesLogs(c *devtest.Cluster) string {
 }
 
 func TestStatisticsAreTheClusters(t *testing.T) {
-	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 3, Settings: map[string]string{"log_min_duration_statement": "1500ms"}})
+	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 3, Settings: map[string]string{"log_min_duration_statement": "1500ms"}}).Steady()
 	owner := connect(t, c, 0, "")
 	owner.must("CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE bob LOGIN PASSWORD 'pw'")
 	owner.must("CREATE TABLE t (k bigint PRIMARY KEY, v text); CREATE TABLE home (v text); GRANT ALL ON t TO ann, bob")

@@ -35,8 +35,7 @@ type stage struct {
 
 func newStage(t *testing.T) *stage {
 	t.Parallel()
-	s := &stage{Cluster: devtest.Start(t, dev.Options{Shards: shards}), t: t, keys: strings.NewReplacer()}
-	s.WaitWhole()
+	s := &stage{Cluster: devtest.Start(t, dev.Options{Shards: shards}).Steady(), t: t, keys: strings.NewReplacer()}
 	var pairs []string
 	for shard := range shards {
 		key := s.must(fmt.Sprintf("SELECT min(k) FROM generate_series(1::bigint, 100) k WHERE zoneproof.shard_of(k) = %d", shard))
@@ -48,7 +47,7 @@ func newStage(t *testing.T) *stage {
 
 func (s *stage) scene(name string, play func(s *stage)) {
 	s.t.Run(name, func(t *testing.T) {
-		s.WaitWhole()
+		s.Steady()
 		play(&stage{s.Cluster, t, s.keys})
 	})
 }

@@ -14,7 +14,7 @@ import (
 
 // The answer to the statement's work is lost, so the request that is sent again finds that work done.
 func TestAConcurrentIndexSurvivesALostAnswer(t *testing.T) {
-	s := newStage(t, devtest.Start(t, dev.Options{Shards: 1, Routers: 1}))
+	s := newStage(t, devtest.Start(t, dev.Options{Shards: 1, Routers: 1}).Steady())
 	for _, step := range []struct{ sql, left string }{{"CREATE INDEX CONCURRENTLY resent ON t (v)", "1"}, {"DROP INDEX CONCURRENTLY resent", "0"}} {
 		primary, awaitBlocked := s.cluster.Primary(0), s.blockedOn(0)
 		beneath, replica := s.beneath(primary), s.beneath(s.cluster.Replicas(0)[0])
@@ -33,6 +33,6 @@ func TestAConcurrentIndexSurvivesALostAnswer(t *testing.T) {
 		assert.Equal(t, step.left, s.owner.must("SELECT count(*) FROM pg_index WHERE indexrelid = to_regclass('resent') AND indisvalid")[0][0])
 		s.cluster.Heal(primary.Name)
 		s.cluster.Start(primary.Name)
-		s.cluster.WaitWhole()
+		s.cluster.Steady()
 	}
 }

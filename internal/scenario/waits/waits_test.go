@@ -21,7 +21,7 @@ import (
 const patience = 40 * time.Second
 
 func TestWaitsEnd(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Direct: true})
+	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Direct: true}).Steady()
 	for name, test := range map[string]func(stage){
 		"a default key and a migration": testDefaultKeyAndMigration, "a session's lock and a row": testSessionLockAndRow,
 		"a part that was left": testPartThatWasLeft, "vacuum full and DDL": testVacuumFullAndDDL, "two global indexes": testTwoGlobalIndexes,

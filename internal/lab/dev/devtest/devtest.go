@@ -65,6 +65,15 @@ func (c *Cluster) up(dir, binary string, options dev.Options) {
 	require.NoError(c.t, s.Boot(c.t.Context()))
 }
 
+// Steady keeps a busy machine from causing a fault: no process acts on silence or slowness. The next
+// action, such as Kill or Cut, ends that before it strikes. It is not for a test of what load may cause.
+func (c *Cluster) Steady() *Cluster {
+	c.t.Helper()
+	require.NoError(c.t, c.BeSteady())
+	c.WaitWhole()
+	return c
+}
+
 // DownAndUp stops the cluster, whatever faults are in force, and starts it with its data.
 func (c *Cluster) DownAndUp() {
 	c.t.Helper()
