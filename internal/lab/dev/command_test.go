@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,6 +48,17 @@ func (sh shell) run(args ...string) string {
 	output, err := sh.try(args...)
 	require.NoError(sh.t, err, output)
 	return output
+}
+
+// up returns the addresses that the command prints, without the progress of a slow start.
+func (sh shell) up(args ...string) []string {
+	sh.t.Helper()
+	addresses := regexp.MustCompile(`\w+://\S+`).FindAllString(sh.run(append([]string{"up", "--detach"}, args...)...), -1)
+	require.NotEmpty(sh.t, addresses)
+	c, err := dev.Open(sh.dir)
+	require.NoError(sh.t, err)
+	require.NoError(sh.t, c.BeSteady())
+	return addresses
 }
 
 func (sh shell) refuse(want string, args ...string) {
@@ -90,14 +102,14 @@ func (sh shell) requireNoProcess() {
 
 func TestRestartKeepsData(t *testing.T) {
 	sh := newShell(t)
-	urls := sh.run("up", "--shards", "1", "--routers", "1", "--drills", "0", "--detach")
+	urls := sh.up("--shards", "1", "--routers", "1", "--drills", "0")
 	sh.query("CREATE TABLE kept (id int)")
 	sh.query("INSERT INTO kept VALUES (1)")
 	sh.refuse("running already", "up", "--detach")
 
 	t.Log("after every process was killed, but not the supervisor")
 	sh.run("kill", "zone:a", "zone:b", "zone:c")
-	require.Equal(t, urls, sh.run("up", "--detach"))
+	require.Equal(t, urls, sh.up())
 	sh.query("INSERT INTO kept VALUES (2)")
 
 	t.Log("after the supervisor was killed, with a node paused")
@@ -110,7 +122,7 @@ func TestRestartKeepsData(t *testing.T) {
 		return !slices.ContainsFunc(sh.status().Processes, func(p dev.Process) bool { return p.PID != 0 })
 	}, time.Minute, 10*time.Millisecond)
 	sh.refuse("not running", "start", "zone:a")
-	require.Equal(t, urls, sh.run("up", "--detach", "--direct"))
+	require.Equal(t, urls, sh.up("--direct"))
 	sh.refuse("needs a proxy", "cut", "zone:a")
 	sh.query("INSERT INTO kept VALUES (3)")
 
@@ -118,18 +130,18 @@ func TestRestartKeepsData(t *testing.T) {
 	sh.run("down")
 	sh.requireNoProcess()
 	sh.refuse("cannot change", "up", "--detach", "--shards", "2")
-	router, err := url.Parse(strings.Fields(urls)[0])
+	router, err := url.Parse(urls[0])
 	require.NoError(t, err)
 	squatter, err := net.Listen("tcp", router.Host)
 	require.NoError(t, err)
-	require.NotEqual(t, urls, sh.run("up", "--detach", "--rtt", "1ms"))
+	require.NotEqual(t, urls, sh.up("--rtt", "1ms"))
 	require.NoError(t, squatter.Close())
 	require.Equal(t, []int{1, 2, 3}, sh.query("SELECT id FROM kept ORDER BY id"))
 }
 
 func TestFaultCommands(t *testing.T) {
 	sh := newShell(t)
-	sh.run("up", "--shards", "1", "--drills", "0", "--detach")
+	sh.up("--shards", "1", "--drills", "0")
 	sh.refuse("node:0a to node:0c", "kill", "router:0", "node:1a")
 	sh.refuse("no shard 1", "kill", "primary:1")
 	sh.refuse("needs a target", "kill")
