@@ -77,7 +77,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Constraints, conditions and arguments' defaults read their own shard's time (partly open)](bug-check-reads-another-clock.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
-- [A custom setting that dynamic SQL made was silently lost (partly open)](bug-unlisted-setting-lost.md)
 - [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
 - [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
 - [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
@@ -89,6 +88,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A custom setting that dynamic SQL made was silently lost](bug-unlisted-setting-lost.md)
 - [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)
 - [The test of hard dumps failed now and then](bug-large-row-test-failed-now-and-then.md)
 - [A backfill that joined another table was refused](bug-joined-backfill-refused.md)

@@ -181,17 +181,28 @@ func testNameInSubqueryNeedsNoPrivilege(t *testing.T, s servers) {
 	knownbug.Expect(t, "bug-needless-privileges", denied)
 }
 
+// Memory that an open change takes or frees must neither hide another setting nor pass for one.
 func testSettingHiddenByLongValue(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must(`CREATE FUNCTION renew(stale bool) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-		IF stale THEN SET app.token = ''; END IF; EXECUTE 'SELECT set_config(' || quote_literal('app.' || 'veiled') || ', 1::text, false)'; END $$`)
-	c.must("SET app.token = '" + strings.Repeat("x", 3000) + "'")
-	got := c.do(request{sql: "SELECT renew(false)"})
-	if got.err == nil {
-		got = c.do(request{sql: "SELECT coalesce(current_setting('app.veiled', true), 'lost')"})
+	var many strings.Builder
+	for n := range 40 {
+		fmt.Fprintf(&many, "SET app.number%d = 1; ", n)
 	}
-	c.must("DROP FUNCTION renew")
-	knownbug.Expect(t, "bug-unlisted-setting-lost", unlessRefused(t, got, ` "1"`))
+	s.twins(t, "public").must(`CREATE FUNCTION renew(how text, token text, hides bool) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			IF how = 'set' THEN PERFORM set_config('app.token', token, false); ELSIF how = 'many' THEN ` + many.String() + `END IF;
+			EXECUTE CASE WHEN hides THEN 'SELECT set_config(' || quote_literal('app.' || 'veiled') || ', 1::text, false)' ELSE 'SELECT' END;
+		END $$`)
+	long, longer := strings.Repeat("x", 3000), strings.Repeat("y", 12000)
+	for _, before := range []string{"SET app.token = '" + long + "'", "BEGIN; SET app.token = '" + longer + "'; SAVEPOINT a; SET LOCAL app.token = '" + long + "'"} {
+		for _, arguments := range []string{"'leave', ''", "'set', ''", "'set', '" + long + "'", "'set', '" + longer + "'", "'many', ''"} {
+			w := s.twins(t, "public")
+			w.must(before)
+			w.sameInOrder("SELECT renew("+arguments+", false)", "SHOW app.token", "ROLLBACK")
+			w.must(before)
+			assert.Equal(t, "0A000", w.cluster.do(request{sql: "SELECT renew(" + arguments + ", true)"}).Code, "%.20s", arguments)
+			w.must("ROLLBACK")
+		}
+	}
+	s.twins(t, "public").must("DROP FUNCTION renew")
 }
 
 func testWhatNoSessionCanKeep(t *testing.T, s servers) {

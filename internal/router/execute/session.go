@@ -48,6 +48,7 @@ type Tx interface {
 	Apply(p *plan.Plan, sql string) error
 	Owe(step wire.Step) error
 	OnOneClock(p *plan.Plan, at *txn.Place, sql string) (string, error)
+	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	ReadBack(shard int, changes []plan.SettingChange) error
 	RunOnLocks(p *plan.Plan, steps []wire.Step) error
 	Defined(ddl *plan.Plan, sql string, more bool) error

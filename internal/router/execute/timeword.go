@@ -46,7 +46,9 @@ func (s *Session) checkValues(p *portal) error {
 		if err := st.plan.CheckUnreadStatistics(st.sql, params, len(s.View.Topology().Shards)); err != nil {
 			return err
 		}
-		s.ExpectDynamic(st.plan, st.sql, params.Values)
+		if err := s.co.ExpectDynamic(st.plan, st.sql, params.Values); err != nil {
+			return err
+		}
 	}
 	timed, err := s.readsTimeWord(st, params)
 	if timed && !s.Tx.Clock.Take(at) {

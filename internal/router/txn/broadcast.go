@@ -1,9 +1,12 @@
 package txn
 
 import (
+	"slices"
 	"strings"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -31,6 +34,19 @@ func (co *Coordinator) broadcast(sql string) error {
 		limit = 0 // an idle backend's own timer would go on counting
 	}
 	return co.owe(QuietStep(sql), limit)
+}
+
+// shareSetting gives every shard one of our own settings, again if a rollback to a savepoint has undone that.
+// A transaction never goes back to an earlier value.
+func (co *Coordinator) shareSetting(name, value string) error {
+	sql := "SET LOCAL " + setting.Identifier(name) + " TO " + pgsql.Literal(value)
+	if slices.ContainsFunc(co.Tx.setup, func(step wire.Step) bool { return step.SQL == sql }) {
+		return nil
+	}
+	if err := co.flush(wire.Stay); err != nil {
+		return err
+	}
+	return co.broadcast(sql)
 }
 
 // broadcastNow is broadcast for a statement that may fail. It runs on one part at least.

@@ -1,14 +1,11 @@
 package txn
 
 import (
-	"slices"
 	"strings"
 	"time"
 
-	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -76,23 +73,11 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 		}
 	}
 	if p.SharedClock {
-		if err := co.shareClock(); err != nil {
+		if err := co.shareSetting(plan.SharedClockSetting, c.Pinned); err != nil {
 			return "", err
 		}
 	}
 	return plan.PinClock(sql, c.Pinned, now), nil
-}
-
-// shareClock gives the pinned time to triggers on every shard, again if a rollback to a savepoint has undone that.
-func (co *Coordinator) shareClock() error {
-	sql := "SET LOCAL " + setting.Identifier(plan.SharedClockSetting) + " TO " + pgsql.Literal(co.Tx.Clock.Pinned)
-	if slices.ContainsFunc(co.Tx.setup, func(step wire.Step) bool { return step.SQL == sql }) {
-		return nil
-	}
-	if err := co.flush(wire.Stay); err != nil {
-		return err
-	}
-	return co.broadcast(sql)
 }
 
 // pinClock chooses the time that the client may have seen already, or else now.

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
@@ -44,8 +43,8 @@ type dynamicState struct {
 	Ran bool
 	// names are the custom settings that its statements and their values have mentioned.
 	names []string
-	// declared has the settings that they openly change, and whether each is a custom one that is new to the session.
-	declared map[string]bool
+	// declared are those that they openly change.
+	declared []string
 }
 
 func appendCustomNames(names []string, text string) []string {
@@ -58,13 +57,12 @@ func appendCustomNames(names []string, text string) []string {
 }
 
 // ExpectDynamic comes before a statement that may run dynamic SQL.
-func (s *State) ExpectDynamic(p *plan.Plan, sql string, params [][]byte) {
-	d := &s.Tx.Dynamic
-	if d.declared == nil {
-		d.declared = map[string]bool{}
-	}
+func (co *Coordinator) ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error {
+	d := &co.Tx.Dynamic
 	for _, change := range p.Settings {
-		d.declared[change.Name] = s.isNewCustom(change.Name)
+		if placeholder(change.Name) && !slices.Contains(d.declared, change.Name) {
+			d.declared = append(d.declared, change.Name)
+		}
 	}
 	d.names = appendCustomNames(d.names, sql)
 	for _, param := range params {
@@ -72,27 +70,18 @@ func (s *State) ExpectDynamic(p *plan.Plan, sql string, params [][]byte) {
 	}
 	slices.Sort(d.names)
 	d.names = slices.Compact(d.names)
+	known := slices.Compact(slices.Sorted(slices.Values(slices.Concat(co.settings.customs, d.declared))))
+	if len(known) == 0 {
+		return nil
+	}
+	return co.shareSetting("zoneproof.customs", strings.Join(known, ","))
 }
 
-// hidesCustom reports whether a backend's memory for settings has grown by a custom one more
-// than the declared changes explain. Given has their values.
-func (d *dynamicState) hidesCustom(growth []byte, given [][][]byte) bool {
-	const customBytes = 256 // what PostgreSQL allocates for one, beside its name and value
-	allocated := func(n int) int {
-		if n >= 8<<10 { // which gets a block of its own
-			return n + 64
-		}
-		return 1<<bits.Len(uint(n)) + 8
-	}
-	unexplained, _ := strconv.Atoi(string(growth)) // a shard of an earlier release gives none
-	for _, row := range given {
-		if isNew, declared := d.declared[string(row[0])]; declared && row[1] != nil {
-			if unexplained -= allocated(len(row[1])); isNew {
-				unexplained -= customBytes + allocated(len(row[0]))
-			}
-		}
-	}
-	return unexplained >= customBytes
+// hidesCustom reports whether a backend's memory for unknown settings has grown by enough for a custom one.
+func hidesCustom(growth []byte) bool {
+	const customBytes = 256                  // what PostgreSQL allocates for one, beside its name and value
+	grown, _ := strconv.Atoi(string(growth)) // a shard of an earlier release gives none
+	return grown >= customBytes
 }
 
 // namesInCode are the custom settings that a catalog's code may read or set.
@@ -131,7 +120,7 @@ func (co *Coordinator) CheckDynamic() error {
 		inCode = &namesInCode{c, customNamesIn(c)}
 		co.inCode.Store(inCode)
 	}
-	names := slices.Concat([]string{"role"}, co.settings.customs, co.Tx.Dynamic.names, inCode.names)
+	names := slices.Concat([]string{"role"}, co.settings.customs, co.Tx.Dynamic.declared, co.Tx.Dynamic.names, inCode.names)
 	// Only a session's locks are freed here, so the counts differ if it took one.
 	steps := []wire.Step{
 		QuietStep(countLocksSQL), QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), QuietStep(countLocksSQL),
@@ -147,11 +136,10 @@ func (co *Coordinator) CheckDynamic() error {
 	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {
 		err = errDynamicLock
 	} else if err == nil {
-		if err = co.compareSettings(p, rows[4:]); err == nil && co.Tx.Dynamic.hidesCustom(rows[3][0], rows[4:]) {
+		if err = co.compareSettings(p, rows[4:]); err == nil && hidesCustom(rows[3][0]) {
 			err = errDynamicSet("a custom setting")
 		}
 	}
-	clear(co.Tx.Dynamic.declared)
 	if err != nil {
 		co.Out.RetractTag()
 	}

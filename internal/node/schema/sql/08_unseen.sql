@@ -86,38 +86,55 @@ RETURN (SELECT coalesce(sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xac
         LATERAL (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)
     WHERE key IS NOT NULL);
 
--- PostgreSQL can't list custom settings, but each takes memory. This leaves in a setting
--- how much all of them have gained since the last call, for the router to account for.
-CREATE OR REPLACE FUNCTION zoneproof.weigh_settings() RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    bytes bigint := (SELECT used_bytes FROM pg_get_backend_memory_contexts() WHERE name = 'GUCMemoryContext');
-BEGIN
-    PERFORM set_config('zoneproof.settings_growth', (bytes - nullif(current_setting('zoneproof.settings_bytes', true), '')::bigint)::text, true),
-        set_config('zoneproof.settings_bytes', bytes::text, true);
-END $$;
-REVOKE EXECUTE ON FUNCTION zoneproof.weigh_settings FROM PUBLIC;
+-- The memory that PostgreSQL takes for a string, with its chunk's header. One past 8 KiB gets a block of its own.
+CREATE OR REPLACE FUNCTION zoneproof.allocated(string text) RETURNS bigint IMMUTABLE
+RETURN CASE WHEN octet_length(string) >= 8192 THEN octet_length(string) / 8 * 8 + 56
+    ELSE (SELECT 8 + min(1 << power) FROM generate_series(3, 13) AS power WHERE 1 << power > octet_length(string)) END;
 
-CREATE OR REPLACE FUNCTION zoneproof.watch_unkeyed() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- The settings whose values a router compares, with the memory that each takes beside its value. It lists the custom ones.
+CREATE OR REPLACE VIEW zoneproof.known_settings (name, overhead) AS
+WITH listed AS MATERIALIZED (SELECT name, source, vartype FROM pg_settings)
+SELECT name, 0::bigint FROM listed WHERE source = 'session' AND vartype = 'string'
+UNION ALL
+SELECT name, 264 + zoneproof.allocated(name)
+FROM unnest(string_to_array(current_setting('zoneproof.customs', true), ',') || 'zoneproof.customs'::text) AS name
+WHERE name NOT IN (SELECT lower(name) FROM listed) AND current_setting(name, true) IS NOT NULL;
+
+-- PostgreSQL can't list custom settings, but each takes memory. This leaves in a setting how much
+-- the unknown ones have gained since the last call.
+--
+-- A known one may hold a former value too, depending on how it was set. Once it is set again for the session,
+-- it holds just its value and those that a rollback would restore. That works only if no function on the stack has
+-- a SET clause. The backend ends with the transaction, so no local value outlasts that.
+CREATE OR REPLACE FUNCTION zoneproof.weigh_settings() RETURNS void
+BEGIN ATOMIC
+    WITH known AS MATERIALIZED (
+        SELECT coalesce(sum(overhead + zoneproof.allocated(set_config(name, current_setting(name), false))), 0) AS bytes FROM zoneproof.known_settings
+    ), unknown AS MATERIALIZED ( -- the reference to known makes it come second
+        SELECT (SELECT used_bytes - bytes FROM pg_get_backend_memory_contexts() WHERE name = 'GUCMemoryContext') AS bytes FROM known)
+    SELECT set_config('zoneproof.settings_growth', (bytes - nullif(current_setting('zoneproof.settings_bytes', true), '')::bigint)::text, true),
+        set_config('zoneproof.settings_bytes', bytes::text, true) FROM unknown;
+    SELECT NULL::void;
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.prepare_for_unkeyed() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     library text;
 BEGIN
     IF coalesce(current_setting('zoneproof.sharded_reads', true), '') = '' THEN
         PERFORM set_config('zoneproof.sharded_reads', zoneproof.sharded_reads(), true);
         -- Whatever else would bring a setting does so before they are weighed.
-        PERFORM set_config('zoneproof.keeps_to_shard', NULL, true), zoneproof.weigh_settings();
+        PERFORM set_config(name, NULL, true) FROM unnest('{zoneproof.keeps_to_shard,zoneproof.settings_growth,zoneproof.settings_bytes}'::text[]) AS name;
         FOR library IN SELECT DISTINCT probin FROM zoneproof.functions JOIN pg_proc USING (oid) WHERE probin IS NOT NULL LOOP
             EXECUTE format('LOAD %L', library);
         END LOOP;
     END IF;
-    PERFORM zoneproof.weigh_settings();
 END $$;
 
-CREATE OR REPLACE FUNCTION zoneproof.check_unkeyed() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE OR REPLACE FUNCTION zoneproof.refuse_sharded_use() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM zoneproof.weigh_settings();
     IF zoneproof.shard_count() > 1 THEN
         PERFORM zoneproof.refuse(
             format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),
@@ -128,6 +145,20 @@ BEGIN
         WHERE nullif(current_setting('zoneproof.sharded_reads', true), '') <> zoneproof.sharded_reads();
     END IF;
 END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.watch_unkeyed() RETURNS void SECURITY DEFINER
+BEGIN ATOMIC
+    SELECT zoneproof.prepare_for_unkeyed();
+    SELECT zoneproof.weigh_settings();
+END;
+
+CREATE OR REPLACE FUNCTION zoneproof.check_unkeyed() RETURNS void SECURITY DEFINER
+BEGIN ATOMIC
+    SELECT zoneproof.weigh_settings();
+    SELECT zoneproof.refuse_sharded_use();
+END;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.weigh_settings, zoneproof.prepare_for_unkeyed, zoneproof.refuse_sharded_use FROM PUBLIC;
 
 -- What is too slow for every reset.
 CREATE OR REPLACE FUNCTION zoneproof.scrub() RETURNS void
