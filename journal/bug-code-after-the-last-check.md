@@ -12,7 +12,7 @@
   It first looked for the word `concurrently`, which a comment or a name could supply.
 - DDL that is its transaction's first write takes back any role's settings, limits and MD5 password, and accepts whatever else it finds (`sql/10_strays.sql`). The migration does so too.
 
-**What is left.** [Automatic analyzes and concurrent builds](bug-unchecked-index-function.md) still run an index's functions with no check.
+[Automatic analyzes and concurrent builds](bug-unchecked-index-function.md) were confined later.
 
 **Cost.** In a database with both a deferrable constraint or trigger and a user's function, a commit that is not tame writes and deletes three small rows more.
 

@@ -56,7 +56,8 @@ func connect(ctx context.Context, dial Source, database, role string, params map
 		return nil, err
 	}
 	config.Database, config.User = database, role
-	config.RuntimeParams = map[string]string{}
+	// A shard's SQL makes Superuser read-only by default, for autovacuum's sake.
+	config.RuntimeParams = map[string]string{"default_transaction_read_only": "off"}
 	maps.Copy(config.RuntimeParams, params)
 	config.DialFunc = func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) }
 	return pgconn.ConnectConfig(ctx, config)

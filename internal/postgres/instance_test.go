@@ -87,7 +87,7 @@ func TestOwnerCannotChangeTheSuperusersSettings(t *testing.T) {
 	require.Equal(t, "f", p.value("SELECT pg_is_in_recovery()"))
 	require.Equal(t, "local", p.value("SHOW synchronous_commit"))
 	require.Equal(t, "{transaction_deferrable,transaction_isolation,transaction_read_only}",
-		p.value("SELECT array_agg(name ORDER BY name) FROM pg_settings WHERE context = 'user' AND source <> 'user'"))
+		p.value("SELECT array_agg(name ORDER BY name) FROM pg_settings WHERE context = 'user' AND source NOT IN ('user', 'client')"))
 }
 
 // tree returns a server's processes, the postmaster first.

@@ -46,7 +46,7 @@ func (s *Server) Naptime(ctx context.Context) (time.Duration, error) {
 }
 
 // VacuumAll analyzes every table, and then vacuums each. Like autovacuum it paces
-// itself, runs a table's code as its owner (rule 18), and yields to whoever wants a lock.
+// itself, runs a table's code read-only and as its owner (rule 18), and yields to whoever wants a lock.
 func (s *Server) VacuumAll(ctx context.Context) error {
 	conn, err := s.instance.Connect(ctx, Superuser, map[string]string{"application_name": vacuumApplication, "lock_timeout": "20ms"})
 	if err != nil {
@@ -72,7 +72,7 @@ func (s *Server) VacuumAll(ctx context.Context) error {
 }
 
 func (s *Server) vacuumTables(ctx context.Context, conn *pgconn.PgConn) error {
-	results, err := conn.Exec(ctx, pace+";"+listTables).ReadAll()
+	results, err := conn.Exec(ctx, pace+";"+listTables+"; SET default_transaction_read_only = on").ReadAll()
 	if err != nil {
 		return err
 	}

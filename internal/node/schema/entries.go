@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/wire"
@@ -16,6 +17,8 @@ import (
 const (
 	// NeedsEntry is the SQLSTATE of the notice by which a write reports an entry (rule 21).
 	NeedsEntry = "ZP021"
+	// WillAwaitEntries is that of the notice of PlanWaitForEntries.
+	WillAwaitEntries = "ZP022"
 	// TakesEntries must be on in a client's backend, or no indexed value can be written.
 	TakesEntries = "zoneproof.takes_entries"
 )
@@ -31,10 +34,18 @@ func ParseEntry(message string) (e wire.Entry, ok bool) {
 	return e, idErr == nil && hashErr == nil && dateErr == nil
 }
 
-// RunDeferred runs the triggers that would run at the commit, so that the entries
-// which they need are known before it. Nothing can be written after these.
-func RunDeferred() []Call {
-	return []Call{{SQL: "SELECT zoneproof.run_deferred()"}, {SQL: "SET CONSTRAINTS ALL IMMEDIATE"}, {SQL: "SET TRANSACTION READ ONLY"}}
+// PlanWaitForEntries comes before Seal. If a user's trigger may run at the commit, it sends the notice
+// WillAwaitEntries. The commit then stops after its last trigger, at the latch that CommitLatch names.
+func PlanWaitForEntries() Call { return Call{SQL: "SELECT zoneproof.plan_wait_for_entries()"} }
+
+// CommitLatch is what stands for a backend's process id in the steps of that Latch.
+func CommitLatch(pid int) int { return -pid }
+
+// AwaitsEntries reports whether a notice says that a commit has got there. Users' code can
+// raise any SQLSTATE, but not with that function as the whole context.
+func AwaitsEntries(notice *pgproto3.ErrorResponse) bool {
+	return notice.Code == "ZP023" && !strings.Contains(notice.Where, "\n") &&
+		strings.HasPrefix(notice.Where, "PL/pgSQL function zoneproof.check_after_triggers() line ")
 }
 
 // Indexing is what a node must know of global indexes before it commits.
@@ -45,7 +56,7 @@ type Indexing struct {
 
 // ReadIndexing works on a standby too.
 func ReadIndexing(ctx context.Context, conn *pgconn.PgConn) (Indexing, error) {
-	row, err := queryRow(ctx, conn, "SELECT EXISTS (TABLE zoneproof.indexed_columns), EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal)")
+	row, err := queryRow(ctx, conn, "SELECT EXISTS (TABLE zoneproof.indexed_columns), EXISTS (TABLE zoneproof.deferring_tables)")
 	if err != nil {
 		return Indexing{}, fmt.Errorf("look for global indexes: %w", err)
 	}

@@ -58,7 +58,7 @@ func (j *job) indexing() schema.Indexing {
 	return schema.Indexing{Exists: true, Deferred: true}
 }
 
-// finishWrites runs the steps that are queued, and whatever else could need an entry.
+// finishWrites runs the steps that are queued, and learns whether the commit itself could need an entry.
 func (j *job) finishWrites() {
 	if j.needsReset && j.indexing().Deferred {
 		if j.backend.Pending() { // the client's errors must keep their order, and the steps their own Sync
@@ -66,14 +66,27 @@ func (j *job) finishWrites() {
 				return
 			}
 		}
-		j.queueOwn(guardPart, "", schema.FenceDeferred(j.catalog))
-		for _, call := range schema.RunDeferred() {
-			j.queueOwn(quietPart, "", call)
-		}
+		j.queueOwn(guardPart, "", schema.PlanWaitForEntries())
 	}
 	if j.backend.Pending() {
 		j.exchange(stepPart)
 	}
+}
+
+// endWithEntries ends a transaction whose steps have run, once it has their entries.
+func (j *job) endWithEntries(end func()) {
+	switch {
+	case !j.ok() || !j.secureEntries():
+	case j.awaitsEntries:
+		j.behindLatch(schema.CommitLatch(j.backend.PID()), end)
+	default:
+		end()
+	}
+}
+
+// releaseCommit follows the notice by which a commit says that all its triggers have run.
+func (j *job) releaseCommit() {
+	j.openLatch(schema.CommitLatch(j.backend.PID()), j.secureEntries())
 }
 
 // secureEntries has the router write the entries that it has not vouched for. It reports

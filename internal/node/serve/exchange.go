@@ -60,7 +60,7 @@ func (j *job) take(message backend.Message) {
 		j.show(message)
 	case kind == 'N':
 		j.takeNotice(message)
-	case kind == 'S' && label == stepPart && !bytes.HasPrefix(message.Body(), promotion):
+	case kind == 'S' && label == stepPart && !j.maintenance && !bytes.HasPrefix(message.Body(), promotion):
 		j.takeSetting(message)
 	case kind == 'Z' || kind == 'S' || kind == 'A' || !j.ok():
 	case label == stepPart || label == guardedPart || (label == columnsPart && kind == 'T'):
@@ -123,6 +123,11 @@ func (j *job) takeNotice(message backend.Message) {
 			return
 		}
 	}
+	if j.awaitsEntries && message.Label == endPart && schema.AwaitsEntries(notice) {
+		j.releaseCommit()
+		return
+	}
+	j.awaitsEntries = j.awaitsEntries || message.Label == guardPart && notice.Code == schema.WillAwaitEntries
 	switch message.Label {
 	case ownPart, checkPart, readPart, guardPart, beginPart, afterPart:
 		return

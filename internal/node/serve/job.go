@@ -59,6 +59,8 @@ type progress struct {
 	resumed  bool
 	// hinted are some of the entries that the steps need.
 	hinted []wire.Entry
+	// awaitsEntries says that the commit will stop after its deferred triggers.
+	awaitsEntries bool
 }
 
 type refusal struct {
@@ -226,6 +228,7 @@ func (j *job) execute() {
 	case sendNothing:
 	case sendSteps:
 		j.exchange(stepPart)
+		j.finishBuild()
 		j.requireBlock()
 	case sendCheckedSteps:
 		j.exchangeSteps(tame)
@@ -234,13 +237,10 @@ func (j *job) execute() {
 		j.finishWrites()
 		fallthrough
 	case sendTogether:
-		if j.ok() && j.secureEntries() {
-			j.end(nil, request.flags)
-		}
+		j.endWithEntries(func() { j.end(nil, request.flags) })
 	case sendApart:
-		if j.finishWrites(); j.ok() && j.secureEntries() {
-			j.end(j.keepable(request), request.flags)
-		}
+		j.finishWrites()
+		j.endWithEntries(func() { j.end(j.keepable(request), request.flags) })
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 // confineMaintenance comes before VACUUM and its like. They run the functions of indexes, and commit
 // with no seal. But they work in read-only transactions, where those functions can change nothing.
-// Only the creation or the drop of an index does not.
+// Only the creation or the drop of an index does not, so a build confines itself once it has begun.
 func (j *job) confineMaintenance() {
 	for i := range j.Steps {
 		if definesIndex(j.Steps[i].SQL) {
@@ -17,6 +17,19 @@ func (j *job) confineMaintenance() {
 	}
 	j.queueOwn(ownPart, "", schema.Call{SQL: "SET default_transaction_read_only = on"})
 	j.exchange(ownPart) // the statement must begin its own transaction
+}
+
+// finishBuild writes what such a build could not. It uses the same backend, so no failover can come between.
+func (j *job) finishBuild() {
+	mark, due := j.key.MarkBuilt(j.failure)
+	if !due || !j.maintenance || j.refusal != nil {
+		return
+	}
+	j.failure = nil
+	for _, call := range []schema.Call{{SQL: "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"}, mark, {SQL: "COMMIT"}} {
+		j.queueOwn(ownPart, "", call)
+	}
+	j.exchange(ownPart)
 }
 
 // definesIndex knows such maintenance by its first keyword. A SELECT is one of the router's own steps of it.

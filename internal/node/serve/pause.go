@@ -74,17 +74,32 @@ func (j *job) latched(steps func()) {
 		steps()
 		return
 	}
-	s, pid := j.server, j.backend.PID()
-	defer func() {
-		// A statement whose locks were lost has skipped its rows.
-		if s.latches.set(s.own, j.duty, schema.Clear, pid, -1) != nil && j.resumed {
-			j.refuse(wire.Aborted, reasonUnpaused)
-		}
-	}()
-	if s.latches.set(s.own, j.duty, schema.Shut, pid, 1) != nil {
+	// A statement whose locks were lost has skipped its rows.
+	if !j.behindLatch(j.backend.PID(), steps) && j.resumed {
+		j.refuse(wire.Aborted, reasonUnpaused)
+	}
+}
+
+// behindLatch shuts a latch for the time of some work. It reports whether it kept its locks.
+func (j *job) behindLatch(latch int, work func()) (kept bool) {
+	s := j.server
+	defer func() { kept = s.latches.set(s.own, j.duty, schema.Clear, latch, -1) == nil }()
+	if s.latches.set(s.own, j.duty, schema.Shut, latch, 1) != nil {
 		j.refuse(wire.Aborted, reasonUnpaused)
 	} else {
-		steps()
+		work()
+	}
+	return kept
+}
+
+// openLatch ends the backend's wait, and tells it whether to go on.
+func (j *job) openLatch(latch int, goOn bool) {
+	step := schema.Skip
+	if goOn {
+		step = schema.Open
+	}
+	if j.server.latches.set(j.server.own, j.duty, step, latch, 0) != nil {
+		j.abort(reasonUnpaused)
 	}
 }
 
@@ -98,13 +113,8 @@ func (j *job) pause() {
 	standing.Paused = true
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
-	step := schema.Skip
-	if j.resumed = j.ask(p, false); j.resumed {
-		step = schema.Open
-	}
-	if j.server.latches.set(j.server.own, j.duty, step, j.backend.PID(), 0) != nil {
-		j.abort(reasonUnpaused)
-	}
+	j.resumed = j.ask(p, false)
+	j.openLatch(j.backend.PID(), j.resumed)
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)
 	}

@@ -1,15 +1,8 @@
 package differential
 
-import (
-	"fmt"
-	"testing"
+import "testing"
 
-	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
-)
-
-// A global index on any table makes a node run deferred triggers just before the commit.
+// With a global index on any table, a commit waits for entries after its deferred triggers.
 func testDeferredBesideAnIndex(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE elders (k int PRIMARY KEY, n int); CREATE TABLE births (k int); CREATE TABLE postings (k int, amount int); CREATE TABLE transfers (k int)`,
@@ -27,19 +20,9 @@ func testDeferredBesideAnIndex(t *testing.T, s servers) {
 	w.cluster.must("SELECT zoneproof.global_index('elders', 'n')")
 	defer w.cluster.must("DROP TABLE elders, births, postings, transfers, youngsters")
 	w.each("INSERT INTO births VALUES (1)", "INSERT INTO births SELECT generate_series(2, 9)", "INSERT INTO births VALUES (-1)", "SELECT k FROM elders WHERE n = 7")
-
-	t.Run("a foreign key that one mends", func(t *testing.T) {
-		const sql = "INSERT INTO youngsters VALUES (20); INSERT INTO births VALUES (20)"
-		require.Equal(t, "23503", w.stock.do(request{sql: sql}).Code)
-		var wrong error
-		if code := w.cluster.do(request{sql: sql}).Code; code != "23503" {
-			wrong = fmt.Errorf("it gave %q, not 23503", code)
-		}
-		knownbug.Expect(t, "bug-deferred-trigger-fires-early", wrong)
-	})
-	t.Run("a trigger that one fires", func(t *testing.T) {
-		const sql = "INSERT INTO transfers VALUES (1)"
-		w.stock.must(sql)
-		knownbug.Expect(t, "bug-deferred-trigger-fires-early", w.cluster.conn.Exec(t.Context(), sql).Close())
-	})
+	w.each(
+		"INSERT INTO youngsters VALUES (20); INSERT INTO births VALUES (20)", // the foreign key is checked before the trigger mends it
+		"INSERT INTO transfers VALUES (1)",                                   // one trigger sets off another
+		"SET CONSTRAINTS balanced IMMEDIATE; INSERT INTO transfers VALUES (2)",
+		"INSERT INTO transfers SELECT generate_series(3, 9)", "TABLE postings")
 }

@@ -32,6 +32,9 @@ RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLA
 CREATE OR REPLACE VIEW zoneproof.own_locks AS
 SELECT relation, mode FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND relation >= 16384;
 
+CREATE OR REPLACE VIEW zoneproof.deferring_tables (relid) AS
+SELECT relid FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid WHERE tgdeferrable AND NOT tgisinternal;
+
 -- Follows each statement of DDL. Whatever changes a relation takes a stronger lock than DML does.
 CREATE OR REPLACE FUNCTION zoneproof.record_ddl() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -47,9 +50,8 @@ BEGIN
         'catches', EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE p.oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND lanname NOT IN ('c', 'internal')
                 AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '\mexception\s*(when\M|--|/\*)|\mexecute\M')),
-        'deferring', (SELECT jsonb_object_agg(tgrelid, true) FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid
-            WHERE tgdeferrable AND NOT tgisinternal),
-        'defers_code', EXISTS (SELECT FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid WHERE tgdeferrable)
+        'deferring', (SELECT jsonb_object_agg(relid, true) FROM zoneproof.deferring_tables),
+        'defers_code', EXISTS (TABLE zoneproof.deferring_tables) OR EXISTS (SELECT FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid WHERE tgdeferrable)
             AND EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled),
         'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
     FROM (

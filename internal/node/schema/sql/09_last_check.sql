@@ -20,8 +20,10 @@ BEGIN
 END $$;
 
 -- Queues the trigger, unless nothing has written since the call that queued it last. Each statement
--- that writes takes a command id, and this function takes three.
-CREATE OR REPLACE FUNCTION zoneproof.queue_last_check(queued bigint) RETURNS boolean
+-- that writes takes a command id, and this function takes three. The seal reads the
+-- setting of plan_wait_for_entries, which then travels in the row, where no trigger can reset it.
+CREATE OR REPLACE FUNCTION zoneproof.queue_last_check(queued bigint,
+    awaits_entries boolean DEFAULT current_setting('zoneproof.awaits_entries', true) = 'on') RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET enable_tidscan = on AS $$
 DECLARE
     present bigint;
@@ -31,7 +33,7 @@ BEGIN
     INSERT INTO zoneproof.last_checks VALUES (NULL) RETURNING cmin::text::bigint, ctid INTO present, probe;
     IF present IS DISTINCT FROM queued + 3 THEN
         SET CONSTRAINTS zoneproof.last_check DEFERRED;
-        INSERT INTO zoneproof.last_checks VALUES (present) RETURNING ctid INTO event;
+        INSERT INTO zoneproof.last_checks VALUES (present, awaits_entries) RETURNING ctid INTO event;
     END IF;
     DELETE FROM zoneproof.last_checks WHERE ctid IN (probe, event);
     RETURN event IS NOT NULL;
@@ -40,8 +42,15 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.check_after_triggers() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT zoneproof.queue_last_check(new.command) THEN
-        PERFORM zoneproof.repeat_checks();
+    IF zoneproof.queue_last_check(new.command, new.awaits_entries) THEN
+        RETURN NULL;
+    END IF;
+    PERFORM zoneproof.repeat_checks();
+    IF new.awaits_entries THEN
+        RAISE INFO SQLSTATE 'ZP023' USING MESSAGE = 'the commit waits for entries';
+        IF NOT zoneproof.await_latch(-zoneproof.backend_pid()) THEN
+            RAISE serialization_failure USING MESSAGE = 'the entries of a global index could not be written';
+        END IF;
     END IF;
     RETURN NULL;
 END $$;

@@ -1,22 +1,29 @@
 -- A statement that writes on several shards calls pause before it looks at any row. By then
 -- it has its snapshot. It waits for the node's first lock, and goes on to its rows only if
 -- the node still holds the second. Both are named after the backend.
+-- A commit that waits for entries has a latch of its own, with the negative number.
 
-CREATE OR REPLACE FUNCTION zoneproof.pause() RETURNS boolean
+CREATE OR REPLACE FUNCTION zoneproof.await_latch(latch integer) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 SET exit_on_error = off AS $$
 DECLARE
     runs boolean;
 BEGIN
-    RAISE INFO SQLSTATE 'ZP010' USING MESSAGE = 'paused';
     -- Rolling this block back frees its locks. A session's lock would outlive a cancel, and
     -- the node could not pause the backend's next statement.
     BEGIN
-        PERFORM pg_advisory_xact_lock_shared(0x7A700001, pg_backend_pid());
-        runs := NOT pg_try_advisory_xact_lock_shared(0x7A700002, pg_backend_pid());
+        PERFORM pg_advisory_xact_lock_shared(0x7A700001, latch);
+        runs := NOT pg_try_advisory_xact_lock_shared(0x7A700002, latch);
         RAISE SQLSTATE 'ZP011';
     EXCEPTION WHEN SQLSTATE 'ZP011' THEN
         RETURN runs;
     END;
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.pause() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'ZP010' USING MESSAGE = 'paused';
+    RETURN zoneproof.await_latch(zoneproof.backend_pid());
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.latch(step text, backend integer) RETURNS boolean

@@ -1,5 +1,5 @@
--- Autovacuum and a concurrent build run an index's functions, and commit with no check. Such a function
--- can change its owner's role on one shard. That must not keep everyone's DDL from passing its checks.
+-- Under an earlier release, deferred triggers and an index's functions ran with no check. Such code
+-- could change its owner's role on one shard. That must not keep everyone's DDL from passing its checks.
 
 -- Takes back what no DDL could have done. Whatever else has changed is accepted, for DDL to deal with.
 -- Call it only in a transaction that has itself changed nothing.

@@ -4,14 +4,33 @@
 -- the statement's last transaction. No concurrent build sets indcheckxmin, so that marks a whole one.
 CREATE OR REPLACE FUNCTION zoneproof.leave_unfinished(tag text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    built oid;
 BEGIN
     IF current_query() !~ '\n-- zoneproof: unfinished$' OR zoneproof.is_author() THEN
         RETURN;
     ELSIF tag = 'DROP INDEX' THEN
         RAISE SQLSTATE 'ZP0I1' USING MESSAGE = 'the index is left for a later DROP INDEX';
     END IF;
-    UPDATE pg_index SET indisvalid = false, indcheckxmin = true
-    FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE INDEX' AND indexrelid = objid AND indisvalid;
+    SELECT objid INTO built FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE INDEX';
+    IF NOT FOUND THEN
+        RETURN;
+    ELSIF current_setting('transaction_read_only')::boolean THEN
+        RAISE SQLSTATE 'ZP0I2' USING MESSAGE = built;
+    END IF;
+    UPDATE pg_index SET indisvalid = false, indcheckxmin = true WHERE indexrelid = built AND indisvalid;
+END $$;
+
+-- A read-only build can't set that mark. It fails its last transaction instead, and the node calls this.
+CREATE OR REPLACE FUNCTION zoneproof.mark_built(secret bytea, built text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    indexed regclass := (SELECT indrelid FROM pg_index WHERE indexrelid = built::oid);
+BEGIN
+    IF zoneproof.require_node(secret) AND indexed IS NOT NULL THEN
+        EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', indexed);
+        UPDATE pg_index SET indcheckxmin = true WHERE indexrelid = built::oid AND indisready AND NOT indisvalid;
+    END IF;
 END $$;
 
 -- The last step of a build.

@@ -1,0 +1,22 @@
+-- Autovacuum and a concurrent build run an index's functions, and commit with no seal. So they
+-- work in read-only transactions, where those functions can change nothing.
+
+-- Autovacuum takes the superuser's settings, which make it read-only. It is alone in not logging in.
+CREATE OR REPLACE FUNCTION zoneproof.allow_writes() RETURNS event_trigger
+LANGUAGE plpgsql AS $$
+BEGIN
+    SET default_transaction_read_only = off;
+END $$;
+
+-- A build can't begin read-only, but it can go on so. An earlier release's node
+-- could then not take the last step, which is mark_built (see require_node).
+CREATE OR REPLACE FUNCTION zoneproof.confine_build() RETURNS event_trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    callers text := zoneproof.ddl_callers();
+BEGIN
+    IF zoneproof.maintains_indexes(tg_tag, callers) AND NOT zoneproof.is_superuser() AND current_setting('backtrace_functions') <> '' THEN
+        SET transaction_read_only = on;
+        SET default_transaction_read_only = on;
+    END IF;
+END $$;
