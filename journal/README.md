@@ -90,7 +90,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 - [A custom setting that dynamic SQL made was silently lost](bug-unlisted-setting-lost.md)
 - [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)
-- [The test of hard dumps failed now and then](bug-large-row-test-failed-now-and-then.md)
+- [One large row could fail a primary over](bug-large-row-silences-a-node.md)
 - [A backfill that joined another table was refused](bug-joined-backfill-refused.md)
 - [A bad byte in a former primary's WAL brought back an uncommitted DELETE](bug-pages-ahead-of-a-damaged-log.md)
 - [A batch missed rows, or changed others](bug-batch-changes-other-rows.md)

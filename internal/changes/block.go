@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wal"
 )
 
@@ -52,7 +53,7 @@ type Block []byte
 
 // NewBlock makes a block with a copy of the body.
 func NewBlock(kind Kind, tip Tip, body []byte) Block {
-	return append(make(Block, HeaderBytes, HeaderBytes+len(body)), body...).Seal(kind, tip)
+	return stepwise.Append(make(Block, HeaderBytes), body).Seal(kind, tip)
 }
 
 // Seal fills in the header, for which b has left room before its body.
@@ -62,7 +63,7 @@ func (b Block) Seal(kind Kind, tip Tip) Block {
 	binary.BigEndian.PutUint64(b[10:], uint64(tip.Through.Commit))
 	binary.BigEndian.PutUint32(b[18:], tip.Through.Ordinal)
 	binary.BigEndian.PutUint64(b[22:], tip.Definitions)
-	binary.BigEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	binary.BigEndian.PutUint32(b, b.checksum())
 	return b
 }
 
@@ -113,12 +114,12 @@ func (b Block) ReadBody(r io.Reader) (Block, error) {
 	const growth = 16
 	for have, size := len(b), b.Size(); have < size; have = len(b) {
 		more := min(size-have, max(SmallBytes, growth*have))
-		b = slices.Grow(b, more)[:have+more]
+		b = stepwise.Grow(b, more)[:have+more]
 		if _, err := io.ReadFull(r, b[have:]); err != nil {
 			return nil, cutShort(err)
 		}
 	}
-	if err := b.check(crc32.Checksum(b[4:], castagnoli)); err != nil {
+	if err := b.check(b.checksum()); err != nil {
 		return nil, err
 	}
 	return b, nil
@@ -132,6 +133,14 @@ func (b Block) SkipBody(r io.Reader) error {
 		return cutShort(err)
 	}
 	return b.check(sum.Sum32())
+}
+
+// checksum goes in steps, for the reason that package stepwise gives.
+func (b Block) checksum() (sum uint32) {
+	for step := range slices.Chunk(b[4:], SmallBytes) {
+		sum = crc32.Update(sum, castagnoli, step)
+	}
+	return sum
 }
 
 func cutShort(err error) error { return fmt.Errorf("a block of changes is cut short: %w", err) }

@@ -1,6 +1,7 @@
 package cpu
 
 import (
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -16,6 +17,8 @@ const (
 	mostGarbage = 32 << 20
 	// Go counts a smaller heap as this large.
 	leastHeap = 4 << 20
+	// quicklyFreed takes the kernel about 10 ms.
+	quicklyFreed = 2 * mostGarbage
 )
 
 // heapFit keeps an idle process's heap close to what it holds. Left alone, Go would
@@ -46,6 +49,16 @@ func (h *heapFit) fit(cores float64) {
 		debug.SetGCPercent(percent)
 	}
 	if h.idle && !wasIdle {
+		shrink()
+	}
+}
+
+// shrink leaves it to the runtime to give a large heap back, bit by bit. Nothing can interrupt
+// FreeOSMemory, and an idle node has no other thread for its heartbeats.
+func shrink() {
+	if readMetric("/memory/classes/heap/objects:bytes")+readMetric("/memory/classes/heap/free:bytes") > quicklyFreed {
+		runtime.GC()
+	} else {
 		debug.FreeOSMemory()
 	}
 }

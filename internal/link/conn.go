@@ -36,8 +36,9 @@ const (
 	readBytes      = 16 << 10
 	// A link gives up larger buffers after use, so that idle ones stay small.
 	keptBytes = 256 << 10
-	// Links share those that a few streams' windows fill.
-	sharedBytes = 4 << 20
+	// SharedBytes bounds the buffers that links share: those that a few streams' windows fill.
+	// No larger one is used again, so a message may keep a larger part of its frame.
+	SharedBytes = 4 << 20
 )
 
 // ErrBacklog ends a connection whose peer reads too slowly.
@@ -53,7 +54,7 @@ type Frame struct {
 	body    []byte
 }
 
-// Decode copies the message into v.
+// Decode copies the message into v, but for fields past SharedBytes.
 func (f Frame) Decode(v any) error {
 	var err error
 	if own, ok := v.(decodable); ok {
@@ -85,9 +86,12 @@ type Conn struct {
 	wake      chan struct{}
 	done      chan struct{}
 
-	mu     sync.Mutex
-	queued *bytes.Buffer
-	err    error
+	mu sync.Mutex
+	// sealed is to be written before queued. Nothing is added to its buffers, which would copy them.
+	sealed      [][]byte
+	sealedBytes int
+	queued      *bytes.Buffer
+	err         error
 }
 
 // New takes over a connection. Close releases it.
@@ -124,38 +128,44 @@ func (c *Conn) flush() {
 	chans.Signal(c.wake)
 }
 
+// enqueue holds mu for no large copy, since the answers to pings need it too.
 func (c *Conn) enqueue(kind Kind, message any) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.err != nil {
-		return nil
-	}
-	borrow(c.queued)
-	start := c.queued.Len()
-	if start > maxQueuedBytes {
-		return ErrBacklog
-	}
-	c.queued.Write([]byte{0, 0, 0, 0, byte(kind)})
-	err := encode(message, c.version, c.queued)
-	size := c.queued.Len() - start - headerBytes
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	frame, err := encode(append((*scratch)[:0], 0, 0, 0, 0, byte(kind)), message, c.version)
+	size := len(frame) - headerBytes
 	if err == nil && size > MaxFrameBytes {
 		err = errTooLarge(size)
 	}
 	if err != nil {
-		c.queued.Truncate(start)
 		return fmt.Errorf("encode message of kind %d: %w", kind, err)
 	}
-	binary.BigEndian.PutUint32(c.queued.Bytes()[start:], uint32(size))
+	binary.BigEndian.PutUint32(frame, uint32(size))
+	*scratch = frame
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.err != nil:
+	case c.sealedBytes+c.queued.Len() > maxQueuedBytes:
+		return ErrBacklog
+	case len(frame) > keptBytes || c.queued.Len() > SharedBytes:
+		c.sealed, c.sealedBytes = append(c.sealed, c.queued.Bytes(), frame), c.sealedBytes+c.queued.Len()+len(frame)
+		*c.queued, *scratch = bytes.Buffer{}, nil
+	default:
+		borrow(c.queued)
+		c.queued.Write(frame)
+	}
 	return nil
 }
 
-func encode(message any, version Version, to *bytes.Buffer) error {
-	own, ok := message.(encodable)
-	if !ok {
-		return cbor.MarshalToBuffer(message, to)
+func encode(to []byte, message any, version Version) ([]byte, error) {
+	if own, ok := message.(encodable); ok {
+		return own.Encode(to, version), nil
 	}
-	to.Write(own.Encode(to.AvailableBuffer(), version))
-	return nil
+	buffer := bytes.NewBuffer(to)
+	err := cbor.MarshalToBuffer(message, buffer)
+	return buffer.Bytes(), err
 }
 
 func errTooLarge(size int) error {
@@ -172,9 +182,14 @@ func (c *Conn) write() {
 			return
 		}
 		c.mu.Lock()
-		batch, c.queued = c.queued, batch
+		buffers := net.Buffers(c.sealed)
+		batch, c.queued, c.sealed, c.sealedBytes = c.queued, batch, nil, 0
 		c.mu.Unlock()
-		if _, err := batch.WriteTo(c.raw); err != nil {
+		_, err := buffers.WriteTo(c.raw)
+		if err == nil {
+			_, err = batch.WriteTo(c.raw)
+		}
+		if err != nil {
 			c.Fail(err)
 			return
 		}
@@ -185,6 +200,9 @@ func (c *Conn) write() {
 // Without spares, a large result would need a new buffer for each window.
 var spares = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
+// A frame is encoded in one of these.
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
+
 func borrow(buffer *bytes.Buffer) {
 	if buffer.Cap() == 0 {
 		*buffer = *spares.Get().(*bytes.Buffer)
@@ -193,7 +211,7 @@ func borrow(buffer *bytes.Buffer) {
 
 func recycle(buffer *bytes.Buffer) {
 	if buffer.Reset(); buffer.Cap() > keptBytes {
-		if buffer.Cap() <= sharedBytes {
+		if buffer.Cap() <= SharedBytes {
 			spares.Put(new(*buffer))
 		}
 		*buffer = bytes.Buffer{}
@@ -227,9 +245,14 @@ func (c *Conn) read() (Frame, error) {
 	if size > MaxFrameBytes {
 		return Frame{}, errTooLarge(size)
 	}
-	borrow(&c.body)
-	c.body.Grow(headerBytes + size)
-	whole := c.body.AvailableBuffer()[:headerBytes+size]
+	var whole []byte
+	if size > SharedBytes {
+		whole = make([]byte, headerBytes+size) // which Go can interrupt, unlike a buffer's growth
+	} else {
+		borrow(&c.body)
+		c.body.Grow(headerBytes + size)
+		whole = c.body.AvailableBuffer()[:headerBytes+size]
+	}
 	_, err = io.ReadFull(c.reader, whole)
 	return Frame{Kind: kind, version: c.version, body: whole[headerBytes:]}, err
 }

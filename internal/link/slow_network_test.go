@@ -46,3 +46,23 @@ func TestALinkThatIsFullIsNotSilent(t *testing.T) {
 		})
 	}
 }
+
+// laborious runs something in the middle of its encoding, which takes long for a large row.
+type laborious func()
+
+func (l laborious) Encode(data []byte, _ link.Version) []byte {
+	l()
+	return data
+}
+
+func TestPingsAreAnsweredWhileAMessageIsEncoded(t *testing.T) {
+	near, far := net.Pipe()
+	sender, watcher := link.New(near), link.New(far)
+	defer sender.Fail(net.ErrClosed)
+	go drain(sender)
+	go drain(watcher)
+	sender.Send(1, laborious(func() {
+		watcher.Ping()
+		assert.Eventually(t, func() bool { return watcher.Received() > 0 }, time.Minute, time.Millisecond)
+	}))
+}

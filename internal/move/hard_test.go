@@ -28,7 +28,7 @@ type site struct {
 
 func TestHardCases(t *testing.T) {
 	t.Parallel()
-	url := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).URL(0)
+	url := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady().URL(0)
 	for _, c := range []struct {
 		name string
 		test func(site)
@@ -41,6 +41,7 @@ func TestHardCases(t *testing.T) {
 		{"privileges that were passed on", site.passedOnGrants},
 		{"a table that a function truncates meanwhile", site.lateTruncation},
 		{"a large reference table", site.largeReferenceTable},
+		{"a row past a message's limit", site.largeRow},
 		{"forced row security", site.forcedRowSecurity},
 		{"a reference row that is added meanwhile", site.lateReferenceRow},
 		{"an index that is built meanwhile", site.lateIndex},
@@ -54,8 +55,6 @@ func TestHardCases(t *testing.T) {
 			c.test(s)
 		})
 	}
-	// It comes last, since a busy machine may fail a shard over while it handles that row.
-	t.Run("a row past a message's limit", func(t *testing.T) { site{t, url, open(t, url)}.largeRow() })
 }
 
 func (s site) empty() {
@@ -172,41 +171,11 @@ func (s site) largeReferenceTable() {
 
 func (s site) largeRow() {
 	s.shard("files", "k int PRIMARY KEY, body text")
-	exec := func(sql string) {
-		s.untilApplied(func() error { return s.conn.PgConn().Exec(s.Context(), sql).Close() })
-	}
-	digests := func() (all []string) {
-		s.untilApplied(func() (err error) {
-			rows, _ := s.conn.Query(s.Context(), "SELECT md5(body) FROM files ORDER BY k") // CollectRows returns the error
-			all, err = pgx.CollectRows(rows, pgx.RowTo[string])
-			return err
-		})
-		require.Len(s, all, 2)
-		return all
-	}
-	exec(`INSERT INTO files VALUES (1, repeat(E'\n', 41 << 20))`) // 82 MiB in a dump
-	exec("INSERT INTO files VALUES (2, 'small')")
-	before := digests()
-	var dump string
-	s.untilApplied(func() (err error) {
-		dump, err = s.dump(false, idle)
-		return err
-	})
-	exec("DROP SCHEMA public CASCADE")
-	if !strings.Contains(dump, "CREATE SCHEMA public") {
-		exec("CREATE SCHEMA public")
-	}
-	s.untilApplied(func() error { return s.load(dump) })
-	require.Equal(s, before, digests())
-}
-
-// untilApplied repeats a step after 40001, as the contract asks, but only a few times.
-func (s site) untilApplied(step func() error) {
-	err := step()
-	for tries := 1; tries < 4 && pgsql.State(err) == "40001"; tries++ {
-		err = step()
-	}
-	require.NoError(s, err)
+	s.do(`INSERT INTO files VALUES (1, repeat(E'\n', 41 << 20))`, "INSERT INTO files VALUES (2, 'small')") // 82 MiB in a dump
+	const digests = "SELECT md5(body) FROM files"
+	before := s.value(digests)
+	s.restore(false, idle)
+	require.Equal(s, before, s.value(digests))
 }
 
 func (s site) forcedRowSecurity() {

@@ -1,13 +1,14 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/stepwise"
 )
 
 // Every statement costs a Request and a Reply, and encoding those by reflection
@@ -195,18 +196,21 @@ func (c *coder) fixed(value []byte) {
 
 func (c *coder) bytes(value *[]byte) {
 	if !c.reading {
-		c.data = protowire.AppendBytes(c.data, *value)
+		c.data = stepwise.Append(binary.AppendUvarint(c.data, uint64(len(*value))), *value)
 		return
 	}
 	read, n := protowire.ConsumeBytes(c.data)
-	if c.skip(n); len(read) > 0 {
-		*value = bytes.Clone(read)
+	switch c.skip(n); {
+	case len(read) > link.SharedBytes: // the link answers no ping during a copy
+		*value = slices.Clip(read)
+	case len(read) > 0:
+		*value = slices.Clone(read)
 	}
 }
 
 func (c *coder) text(value *string) {
 	if !c.reading {
-		c.data = protowire.AppendString(c.data, *value)
+		c.data = stepwise.Append(binary.AppendUvarint(c.data, uint64(len(*value))), *value)
 		return
 	}
 	read, n := protowire.ConsumeString(c.data)

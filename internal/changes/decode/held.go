@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/stepwise"
 )
 
 // Under a deferrable primary key, a row may arrive at a key before the row that
@@ -42,7 +43,7 @@ type heldRows struct {
 
 func (h *heldRows) arrive(row []byte, dir string) (err error) {
 	h.present[digestOf(row)]++
-	if h.buffer = append(binary.BigEndian.AppendUint32(h.buffer, uint32(len(row))), row...); len(h.buffer) < heldMemory {
+	if h.buffer = stepwise.Append(binary.BigEndian.AppendUint32(h.buffer, uint32(len(row))), row); len(h.buffer) < heldMemory {
 		return nil
 	}
 	if h.file == nil {
@@ -84,7 +85,7 @@ func (h *heldRows) drain(yield func(row []byte) error) error {
 		var size uint32
 		err := binary.Read(source, binary.BigEndian, &size)
 		if err == nil {
-			row = slices.Grow(row[:0], int(size))[:size]
+			row = stepwise.Grow(row[:0], int(size))[:size]
 			_, err = io.ReadFull(source, row)
 		}
 		if err == nil && h.leave(row) {
@@ -133,7 +134,7 @@ func (t *translator) release(table *definition) (err error) {
 		}
 		name := renderString(nil, []byte(h.table.Name))
 		err = errors.Join(err, h.drain(func(row []byte) error {
-			return t.orOmit(h.table, t.add(name, changes.Insert, func(out []byte) []byte { return append(out, row...) }))
+			return t.orOmit(h.table, t.add(name, changes.Insert, func(out []byte) []byte { return stepwise.Append(out, row) }))
 		}))
 		return true
 	})

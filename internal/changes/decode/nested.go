@@ -3,6 +3,8 @@ package decode
 import (
 	"bytes"
 	"strings"
+
+	"zoneproof/internal/stepwise"
 )
 
 // shape says how a type is made of others. A type that has none is a scalar.
@@ -62,7 +64,7 @@ func item(text []byte, stops, null string) (value, rest []byte) {
 		} else if text[i] == '"' {
 			return value, text[i+1:]
 		}
-		value = append(value, text[i])
+		value = stepwise.Append(value, text[i:i+1])
 	}
 	return value, nil
 }

@@ -5,6 +5,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/stepwise"
 )
 
 // A renderer appends what to_jsonb gives for a value, from the text that
@@ -36,9 +38,9 @@ var scalars = map[uint32]renderer{
 // nullable is a renderer that also takes nil.
 func (r renderer) nullable(out, text []byte) []byte {
 	if text == nil {
-		return append(out, "null"...)
+		return stepwise.Append(out, "null")
 	}
-	return r(out, text)
+	return r(stepwise.Grow(out, len(text)), text)
 }
 
 func renderBool(out, text []byte) []byte { return strconv.AppendBool(out, string(text) == "t") }
@@ -93,7 +95,7 @@ func renderTimestamp(out, text []byte) []byte {
 // renderJSON keeps the value on one line. In JSON a raw line break can only be a space.
 func renderJSON(out, text []byte) []byte {
 	start := len(out)
-	out = append(out, text...)
+	out = stepwise.Append(out, text)
 	for i, c := range text {
 		if c == '\n' || c == '\r' {
 			out[start+i] = ' '
@@ -116,11 +118,11 @@ func renderString(out, text []byte) []byte {
 	plain := 0
 	for i, c := range text {
 		if escapes[c] != "" {
-			out = append(append(out, text[plain:i]...), escapes[c]...)
+			out = append(stepwise.Append(out, text[plain:i]), escapes[c]...)
 			plain = i + 1
 		}
 	}
-	return append(append(out, text[plain:]...), '"')
+	return append(stepwise.Append(out, text[plain:]), '"')
 }
 
 // label is a name as the key of an object, with its colon.

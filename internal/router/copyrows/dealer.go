@@ -6,6 +6,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"zoneproof/internal/stepwise"
 )
 
 // MaxRowBytes bounds a row, which is held whole until its end has come. A shard stores
@@ -108,7 +110,7 @@ func NewPassThrough() *Dealer { return &Dealer{Hands: []*Hand{{}}, dealt: true} 
 // Deal takes the next bytes, which may end anywhere. After an error it takes no more.
 func (d *Dealer) Deal(data []byte) error {
 	if d.scanner == nil {
-		d.Hands[0].Data = append(d.Hands[0].Data, data...)
+		d.Hands[0].Data = stepwise.Append(d.Hands[0].Data, data)
 		return nil
 	}
 	if d.over {
@@ -133,7 +135,7 @@ func (d *Dealer) dealUnread(data []byte, last bool) error {
 	if d.dropped {
 		return ErrNoRoom
 	}
-	d.unread = append(d.unread, data...)
+	d.unread = stepwise.Append(d.unread, data)
 	rest := d.unread
 	for len(rest) > 0 && !d.over {
 		p := d.scanner.scan(rest, last)

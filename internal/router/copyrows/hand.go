@@ -1,6 +1,10 @@
 package copyrows
 
-import "sort"
+import (
+	"sort"
+
+	"zoneproof/internal/stepwise"
+)
 
 // A shard reports on a line before it is further past it than its socket, its
 // buffers and its batch of 1,000 rows allow. A hand remembers at least this much.
@@ -36,7 +40,7 @@ func (h *Hand) add(data []byte, before uint64, p piece) {
 	}
 	h.newer.note(shift{h.lines, before})
 	h.newer.rows, h.newer.bytes = h.newer.rows+1, h.newer.bytes+len(data)
-	h.Data = append(h.Data, data...)
+	h.Data = stepwise.Append(h.Data, data)
 	if h.lines > 0 || p.fault == nil {
 		h.lines += uint64(p.lines)
 		return

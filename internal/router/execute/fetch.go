@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -14,6 +13,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/stepwise"
 )
 
 // These bound the values that one statement converts, but for those of one row.
@@ -165,7 +165,7 @@ type conversion struct {
 }
 
 func (c *conversion) add(description, row pgmsg.Message) (full bool) {
-	values := (&pgmsg.Fields{Rest: bytes.Clone(row.Body())}).Values(nil)
+	values := (&pgmsg.Fields{Rest: stepwise.Clone(row.Body())}).Values(nil)
 	opening := ",("
 	for _, column := range pgmsg.Columns(description) {
 		c.types = append(c.types, binary.BigEndian.Uint32(column.TypeOID()))

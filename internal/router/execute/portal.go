@@ -1,11 +1,10 @@
 package execute
 
 import (
-	"bytes"
-
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wire"
 )
 
@@ -61,7 +60,7 @@ func (s *Session) bind(name string, st *statement, values []byte) (*portal, erro
 			return nil, err
 		}
 	} else {
-		p.values = bytes.Clone(p.values)
+		p.values = stepwise.Clone(p.values)
 	}
 	s.setPortal(name, p)
 	return p, nil

@@ -1,12 +1,12 @@
 package fleet
 
 import (
-	"bytes"
 	"hash/maphash"
 	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -140,7 +140,7 @@ func (s *Stream) land(reply *wire.Reply) {
 	for _, joiner := range s.endFlight() {
 		joiner.joined, joiner.statement = nil, 0
 		own := *reply
-		own.Stream, own.Data = joiner.id, bytes.Clone(reply.Data)
+		own.Stream, own.Data = joiner.id, stepwise.Clone(reply.Data)
 		joiner.push(&own)
 	}
 }

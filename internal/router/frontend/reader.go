@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wire"
 )
 
@@ -107,7 +108,8 @@ func (r *Reader) resize(size int) {
 	if size != cap(r.buffer) {
 		r.buffer = make([]byte, 0, max(size, len(unread)))
 	}
-	r.buffer, r.start = append(r.buffer[:0], unread...), 0
+	r.buffer, r.start = r.buffer[:len(unread)], 0
+	stepwise.Copy(r.buffer, unread)
 }
 
 func (r *Reader) take(n int) ([]byte, error) {

@@ -1,11 +1,11 @@
 package pgmsg
 
 import (
-	"slices"
-
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/stepwise"
 )
 
 // heldBytes is how much output is held back before the client has asked for it.
@@ -50,7 +50,7 @@ func (o *Output) Rewind(position int) bool {
 // TakeLast removes and returns all that follows a position and has not been sent.
 func (o *Output) TakeLast(position int) []byte {
 	from := max(position-o.sent, 0)
-	taken := slices.Clone(o.Buffer[from:])
+	taken := stepwise.Clone(o.Buffer[from:])
 	o.Buffer = o.Buffer[:from]
 	return taken
 }
@@ -65,7 +65,7 @@ func (o *Output) Pass(m Message) {
 	if m.Kind() == CommandComplete {
 		o.tagStart, o.tagEnd = o.Position(), o.Position()+len(m)
 	}
-	o.Buffer = append(o.Buffer, m...)
+	o.Buffer = stepwise.Append(o.Buffer, m)
 }
 
 // Tag adds a CommandComplete.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"net"
 	"time"
+
+	"zoneproof/internal/stepwise"
 )
 
 // The messages that end the data of a COPY FROM STDIN.
@@ -18,7 +20,7 @@ func copyDataHeader(data []byte) []byte {
 
 // CopyData follows the Execute of a COPY FROM STDIN with all of its data.
 func (p *pipeline) CopyData(data []byte) {
-	p.out = append(append(append(p.out, copyDataHeader(data)...), data...), CopyDone...)
+	p.out = append(stepwise.Append(append(p.out, copyDataHeader(data)...), data), CopyDone...)
 }
 
 // SendUnsynced is Send for a pipeline that ends in the Execute of a COPY FROM STDIN.

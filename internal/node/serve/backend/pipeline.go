@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"zoneproof/internal/stepwise"
 )
 
 const (
@@ -141,7 +143,7 @@ func (p *pipeline) Bind(label Label, portal, statement string, values []byte) {
 	start := p.begin(part{label: label, cached: statement != ""}, 'B')
 	p.text(portal)
 	p.text(statement)
-	p.out = append(p.out, values...)
+	p.out = stepwise.Append(p.out, values)
 	p.end(start)
 }
 
@@ -194,7 +196,7 @@ func (p *pipeline) begin(part part, kind byte) (start int) {
 	return len(p.out) - 4
 }
 
-func (p *pipeline) text(s string) { p.out = append(append(p.out, s...), 0) }
+func (p *pipeline) text(s string) { p.out = append(stepwise.Append(p.out, s), 0) }
 
 func (p *pipeline) end(start int) {
 	binary.BigEndian.PutUint32(p.out[start:], uint32(len(p.out)-start))
