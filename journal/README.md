@@ -72,16 +72,13 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [DDL just after a vouch can take the version of DDL that the vouch lost](bug-version-given-twice-after-a-vouch.md)
 - [An unlabelled folder of another cluster can lead](bug-another-clusters-folder.md)
 - [The stream accepted another shard's position, and skipped changes](bug-another-shards-position.md)
-- [An index's function can change one shard alone, under autovacuum or a concurrent build](bug-unchecked-index-function.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Constraints, conditions and arguments' defaults read their own shard's time (partly open)](bug-check-reads-another-clock.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
-- [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
 - [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
 - [A client that reads slowly is rolled back as idle](bug-slow-reader-taken-for-idle.md)
-- [A concurrent build can still call a new name taken](bug-fresh-index-name-taken.md)
 - [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
 - [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
@@ -90,6 +87,10 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 - [A custom setting that dynamic SQL made was silently lost](bug-unlisted-setting-lost.md)
 - [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)
+- [A concurrent build called a new name taken, after other DDL](bug-fresh-index-name-taken.md)
+- [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
+- [An index's function could change one shard alone, under autovacuum or a concurrent build](bug-unchecked-index-function.md)
+- [An update of a reference table with a trigger held up foreign keys on other shards](bug-update-of-a-copy-blocks-references.md)
 - [One large row could fail a primary over](bug-large-row-silences-a-node.md)
 - [A backfill that joined another table was refused](bug-joined-backfill-refused.md)
 - [A bad byte in a former primary's WAL brought back an uncommitted DELETE](bug-pages-ahead-of-a-damaged-log.md)

@@ -11,4 +11,4 @@ That step changes the index's row, so [a rewrite that takes the index back](bug-
 
 **Wrong guess.** That a unique index could look finished in this way. `VACUUM FULL` and `CLUSTER` check no uniqueness, and so leave one invalid.
 
-**Not the last cause.** The audit [saw the symptom once more](bug-fresh-index-name-taken.md) after this fix.
+**Not the last cause.** The audit [saw the symptom once more](bug-fresh-index-name-taken.md) after this fix, for another reason.

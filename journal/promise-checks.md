@@ -111,6 +111,8 @@ Those two did not end it. On 0dbc945, which has both, it came once in 19 minutes
 | 15.5 | The `VACUUM FULL` succeeded. |
 | 15.7 | The build got `relation "by_4953" already exists`. |
 
+Its cause was [found and mended later](bug-fresh-index-name-taken.md).
+
 The cause is not known, and nor is whether an index was left behind. No check of rows or of the stream failed.
 
 ## Runs
