@@ -25,9 +25,8 @@ type control struct {
 	redo wal.LSN
 	// minRecovery is how far replay must get before the data is consistent.
 	minRecovery wal.Position
-	// nextXID and nextOID are as of that checkpoint.
+	// nextXID is as of that checkpoint.
 	nextXID XID
-	nextOID uint32
 	ages    Ages
 	limits  Limits
 }
@@ -66,7 +65,7 @@ func (i *Instance) readControlIn(dir string) (control, error) {
 		checkpointAt, checkpointTimelineAt   = 32, 48
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
 		redoAt                               = 40
-		nextXIDAt, nextOIDAt                 = 64, 72
+		nextXIDAt                            = 64
 		oldestXIDAt                          = 84
 		nextMultixactAt, oldestMultixactAt   = 76, 92
 		limitsAt                             = 180
@@ -95,7 +94,6 @@ func (i *Instance) readControlIn(dir string) (control, error) {
 		system:           binary.NativeEndian.Uint64(data),
 		crashedAsPrimary: state == shuttingDown || state == inCrashRecovery || state == inProduction,
 		stoppedAsPrimary: state == shutDown,
-		nextOID:          field(nextOIDAt),
 		checkpoint:       wal.Position{Epoch: wal.Epoch(field(checkpointTimelineAt)), LSN: lsn(checkpointAt)},
 		redo:             lsn(redoAt),
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,7 @@ type Server struct {
 	limits   Limits
 	monitor  monitor
 	done     chan struct{}
+	logged   atomic.Int64 // see NoteLogged
 }
 
 // Start starts PostgreSQL, always as a standby (rule 8), and returns at once.
@@ -42,6 +44,9 @@ func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, e
 	required, err := i.RequiredLimits()
 	if err = errors.Join(err, i.ws.WriteFile(standbyFile, "")); err != nil {
 		return nil, err
+	}
+	if i.exists(filepath.Join(dataDir, doubtFile)) {
+		args = slices.Concat(args, withoutVacuum)
 	}
 	return i.launch(dataDir, i.wanted.Max(required), args...)
 }

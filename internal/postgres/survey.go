@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"zoneproof/internal/wal"
 )
@@ -107,7 +108,7 @@ func (i *Instance) secure(known, end wal.Position) error {
 // examineCrash looks at the data of a primary that did not shut down. A standby's pg_control
 // says how much WAL its pages need, but nothing says that of a primary's.
 func (i *Instance) examineCrash(ctx context.Context, control control, known, end wal.Position) error {
-	if !control.crashedAsPrimary || i.exists(filepath.Join(dataDir, backupLabel)) || i.exists(filepath.Join(dataDir, doubtFile)) {
+	if !control.crashedAsPrimary || i.exists(filepath.Join(dataDir, backupLabel)) {
 		return nil
 	}
 	tail, err := wal.Dir(i.WALDir()).Tail(end)
@@ -115,58 +116,30 @@ func (i *Instance) examineCrash(ctx context.Context, control control, known, end
 		return err
 	}
 	fallen, rebooted := end.Before(known), known == wal.Position{}
-	if !fallen && !rebooted && tail == wal.Clean {
-		return i.setUnloggedFilesAside(control, end.LSN)
+	var since time.Time
+	if !fallen && !rebooted && tail != wal.Holed {
+		since = i.loggedBy()
 	}
-	ahead, err := i.findPages(ctx, dataDir, func(at place, p page) bool { return p.lsn() > end.LSN && p.isSound(at) })
-	// A commit that the log has lost leaves only hints, so there may be cause for doubt with no page ahead.
-	if err != nil || len(ahead) == 0 && !fallen && (tail == wal.Clean || tail == wal.Ragged && !rebooted) {
-		return err
-	}
-	// The build of an index writes pages ahead of a sound log too, and a power cut can leave any tail.
-	damaged := fallen || tail == wal.Holed && !rebooted
-	if err := i.doubt(); err != nil || len(ahead) == 0 || !damaged {
-		return err
-	}
-	if err := i.setAside(dataDir); err != nil {
-		return err
-	}
-	return fmt.Errorf("%w: its WAL is damaged at %s, and %s has changes from beyond that", ErrUnusable, end, ahead[0].path)
-}
-
-// setUnloggedFilesAside removes the files of which a whole log knows no page.
-//
-// CLUSTER and CREATE INDEX write pages before their WAL, and a crash can lose even the
-// record that took the file's number. The next primary then gives that number to another
-// table, and replay would leave these pages in it.
-func (i *Instance) setUnloggedFilesAside(control control, end wal.LSN) error {
-	// A checkpoint counts the numbers that were reserved, which a shutdown gives back.
-	const reserved, window = 8192, 1 << 24
-	files, err := i.relationFiles(dataDir)
+	ahead, misread, err := i.findAhead(ctx, end.LSN, since)
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
-		if file.part > 0 || file.number-(control.nextOID-reserved) >= window {
-			continue
-		}
-		unlogged := false
-		err := i.eachPage(dataDir, file, func(at place, p page) bool {
-			if wal.IsBlank(p) {
-				return true
-			}
-			unlogged = p.lsn() > end && p.isSound(at)
-			return unlogged
-		})
-		if err == nil && unlogged {
-			i.ws.log.Info("setting aside a file that no WAL covers", "file", file.path)
-			_, err = i.setFilesAside(filepath.Join(dataDir, filepath.Dir(file.path)), []string{filepath.Base(file.path)})
-		}
-		if err != nil {
+	// A power cut can leave any tail, and a kill a ragged one.
+	damaged := fallen || tail == wal.Holed && !rebooted
+	if damaged && len(ahead) > 0 {
+		if err := errors.Join(i.doubt(), i.setAside(dataDir)); err != nil {
 			return err
 		}
+		return fmt.Errorf("%w: its WAL is damaged at %s, and %s has changes from beyond that", ErrUnusable, end, ahead[0].path)
 	}
-	return nil
+	if ahead, err = i.setNewFilesAside(ahead); err != nil {
+		return err
+	}
+	// A commit that the log has lost leaves only hints, so there may be cause for doubt with no page ahead.
+	if ahead = append(ahead, misread...); len(ahead) == 0 && !damaged && (tail == wal.Clean || !rebooted) {
+		return nil
+	}
+	return errors.Join(i.doubt(), i.noteAhead(ahead))
 }
 
 // System identifies the founding from which the data descends. It is zero if there is no data,

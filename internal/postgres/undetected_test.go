@@ -72,32 +72,6 @@ func loseDelete(t *testing.T) (p, replica *seat, end wal.Position) {
 // takeItsID commits under the id of that DELETE.
 const takeItsID = "CREATE TABLE public.u AS SELECT generate_series(1, 1000)"
 
-func TestPagesAheadOfALostLogNeverReachClients(t *testing.T) {
-	t.Parallel()
-	const entry = "bug-pages-ahead-that-still-serve"
-	t.Run("with no other seat to take over", func(t *testing.T) {
-		t.Parallel()
-		p, empty, _ := loseDelete(t)
-		require.True(t, p.survey(wal.Position{}).Doubted)
-		p.start()
-		p.promote(3)
-		p.value(takeItsID)
-		require.Zero(t, empty.adoptAnyCopy(p))
-		empty.start()
-		knownbug.Expect(t, entry, empty.checkRows("200"))
-	})
-	t.Run("with no reboot and no sign in the log", func(t *testing.T) {
-		t.Parallel()
-		p, next, end := loseDelete(t)
-		require.Equal(t, postgres.Survey{Position: end}, p.survey(end))
-		next.promote(3)
-		next.value(takeItsID)
-		p.start()
-		p.catchUp(next)
-		knownbug.Expect(t, entry, p.checkRows("200"))
-	})
-}
-
 // The former primary follows in place with no Survey, as it did in earlier releases, and is then upgraded.
 func TestSeatThatAnEarlierReleaseLeftDifferentIsFound(t *testing.T) {
 	t.Parallel()

@@ -138,7 +138,11 @@ func (s *Seat) beginSegment(ctx context.Context) error {
 // mark here, since the mark covers each round of the gate before that can pass.
 func (s *Seat) ServeTunnel(ctx context.Context, conn net.Conn, name string) error {
 	var feeding context.Context
-	local, err := s.admit(ctx, conn, name, func(p *primary, _ election.Seat, _ offer) { feeding = p.feeding })
+	var ahead string
+	local, err := s.admit(ctx, conn, name, func(p *primary, _ election.Seat, _ offer) { feeding, ahead = p.feeding, p.ahead })
+	if err == nil && ahead != "" {
+		return errors.Join(fmt.Errorf("giving no copy, since %s is ahead of this seat's log", ahead), local.Close())
+	}
 	if err == nil {
 		link.Splice(feeding, conn, link.Paced(local, tunnelBytes, func() { time.Sleep(cpu.Linger(tunnelPause)) }))
 	}

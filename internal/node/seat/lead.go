@@ -37,6 +37,10 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	if err == nil {
 		err = s.checkShard(ctx)
 	}
+	var ahead string
+	if err == nil {
+		ahead, err = s.run.Ahead(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -47,7 +51,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
 	p.feeding, p.serving, p.giveWay = feeding, serving, stopServing
 	s.change(func() {
-		s.primary, p.withheld = p, s.conditions.doubted
+		s.primary, p.ahead, p.withheld = p, ahead, s.conditions.doubted && ahead == ""
 		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])
 	})
 	var vacuuming sync.WaitGroup
@@ -145,6 +149,9 @@ func (s *Seat) runGate(ctx context.Context, p *primary) error {
 		// A replica may hold this WAL from a copy, which raised no mark here.
 		if err == nil && !s.flushed(p.task, reach) {
 			err = duty.ErrEnded
+		}
+		if err == nil {
+			p.server.NoteLogged(began)
 		}
 		return reach, barrier, err
 	})

@@ -45,7 +45,9 @@ type primary struct {
 	// withheld keeps clients from doubted data, whose seat leads only to hand its WAL on.
 	withheld      bool
 	withheldTicks int
-	restraint     time.Duration // the change log's throttle
+	// ahead names a table that proves the doubt. Then nobody may use or copy the data, unless an operator vouches.
+	ahead     string
+	restraint time.Duration // the change log's throttle
 	vitals
 }
 

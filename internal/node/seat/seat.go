@@ -200,7 +200,11 @@ func (s *Seat) change(alter func()) {
 
 // Vouch implements duty.Seat.
 func (s *Seat) Vouch(context.Context) (err error) {
-	s.step(func(m *election.Machine) { err = m.Vouch() })
+	s.change(func() {
+		if err = s.machine.Vouch(); err == nil && s.primary != nil {
+			s.primary.ahead = ""
+		}
+	})
 	if err == nil {
 		s.log.Warn("an operator vouched for this disk")
 	}

@@ -29,7 +29,7 @@ func (s *Seat) publish() {
 	was := &old.duty.Status
 	next := duty.Duty{Postgres: s.accepting, Status: wire.Status{Role: wire.Joining, Epoch: was.Epoch, Durable: was.Durable}}
 	now := &next.Status
-	if p := s.primary; p != nil && p.established && !p.withheld {
+	if p := s.primary; p != nil && p.established && !p.withheld && p.ahead == "" {
 		next.Primary, now.Role, now.Epoch, now.Admitting = p, wire.Primary, p.epoch, p.admitting
 		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep {
 			now.Durable = durable
@@ -74,6 +74,9 @@ func (s *Seat) Report() wire.Report {
 		}
 	case current.Replica != nil:
 		report.Staleness, _ = s.replica.staleness()
+	case s.primary != nil && s.primary.ahead != "":
+		report.Why = fmt.Sprintf("elected, and waiting for a replica to take over, since %s may have changes that never committed: "+
+			"start a seat that has data of its own, or run zoneproof vouch to accept this one's", s.primary.ahead)
 	case s.primary != nil && s.primary.withheld:
 		report.Why = cmp.Or(report.Why, "elected, and waiting for a replica to take over")
 	case s.primary != nil:

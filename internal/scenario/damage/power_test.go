@@ -94,8 +94,38 @@ func TestWinnerWhosePagesMayBeAheadIsNotCopiedWhileAReplicaReplays(t *testing.T)
 	s.Start(s.p.Name, s.a.Name, s.b.Name)
 	s.awaitWhy(s.p, "waiting for a replica to take over")
 	time.Sleep(4 * time.Second) // enough for a copy
+	t.Log("nor is it copied once that replica has gone")
+	s.Kill(s.a.Name)
+	s.awaitBriefly(func() bool { return strings.Contains(s.Process(s.b.Name).Why, "its last try failed") })
+	require.NoDirExists(t, dataPath(s.b, ""))
+	s.Start(s.a.Name)
 	s.alter("RESET recovery_min_apply_delay", s.a)
 	s.must("INSERT INTO notes VALUES ('after')")
 	require.Equal(t, coldRows, s.must(readCold))
 	s.requireMended()
+}
+
+// The first vouch is for P's log, and says nothing of its pages.
+func TestLastSeatWhosePagesAreAheadServesOnlyAtAnOperatorsWord(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.cutPower()
+	s.LoseMark(s.p.Name)
+	s.Wipe(s.a.Name, s.b.Name)
+	s.Start(s.p.Name, s.a.Name, s.b.Name)
+	vouch := func() bool {
+		_, err := s.operator().Vouch(t.Context(), 0, s.p.Zone)
+		return err == nil
+	}
+	s.awaitWhy(s.p, "two seats have lost data")
+	s.await("P takes the first vouch", vouch)
+	s.awaitWhy(s.p, "cold may have changes that never committed")
+	s.awaitBriefly(func() bool { return strings.Contains(s.Process(s.a.Name).Why, "its last try failed") })
+	require.NoDirExists(t, dataPath(s.a, ""))
+	s.await("the shard serves", func() bool {
+		if strings.Contains(s.Process(s.p.Name).Why, "never committed") {
+			vouch()
+		}
+		_, err := s.once(0, "INSERT INTO notes VALUES ('after')")
+		return err == nil
+	})
 }
