@@ -31,7 +31,7 @@ func Reached(lsn wal.LSN) Position { return Position{Commit: lsn - 1, Ordinal: m
 func (p Position) Resume() wal.LSN { return p.Commit + p.Commit%2 }
 
 // InSnapshot says that p is inside a snapshot, which cannot be resumed.
-func (p Position) InSnapshot() bool { return p.Commit%2 == 1 && p.Ordinal != math.MaxUint32 }
+func (p Position) InSnapshot() bool { return p.Commit%2 == 1 && p.Ordinal <= MostLines }
 
 // Records start only at multiples of alignment. So just before one there is a second way to write
 // a position that is Reached, and its Ordinal is free to name a shard. Release 0.1.0 reads it as the same place.
@@ -39,6 +39,9 @@ const (
 	alignment  = 8
 	firstShard = 0xFFFF0000
 )
+
+// MostLines is the highest Ordinal that counts lines.
+const MostLines = firstShard - 1
 
 // IsLine says that p has the form of a line's position, outside a snapshot.
 func (p Position) IsLine() bool { return p.Commit%alignment == 0 && p != Position{} }
@@ -51,15 +54,22 @@ func (p Position) Of(shard int) Position {
 	return Position{Commit: p.Commit - 1, Ordinal: firstShard + uint32(shard)}
 }
 
-// On undoes Of. It fails for a position that names another shard.
+// LastOf is Of for the last line of a snapshot, which must have the Commit of the others.
+// An earlier release takes that form for the inside of a snapshot, and so refuses it.
+func (p Position) LastOf(shard int) Position {
+	return Position{Commit: p.Commit, Ordinal: firstShard + uint32(shard)}
+}
+
+// On undoes Of and LastOf. It fails for a position that names another shard.
 func (p Position) On(shard int) (Position, error) {
-	if p.Commit%alignment != alignment-2 || p.Ordinal < firstShard {
+	plain := Reached(p.Commit - p.Commit%alignment + alignment)
+	if p.Commit%alignment < alignment-2 || p.Ordinal < firstShard || p == plain {
 		return p, nil
 	}
 	if named := int(p.Ordinal - firstShard); named != shard {
 		return Position{}, fmt.Errorf("%w: that is a position of shard %d", ErrRefused, named)
 	}
-	return Reached(p.Commit + 2), nil
+	return plain, nil
 }
 
 // Compare orders positions as their texts sort.

@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"math"
 	"net/url"
 	"os"
 	"os/exec"
@@ -15,7 +14,6 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres"
 )
 
@@ -168,22 +166,14 @@ func TestStreamRefusesAnotherShardsPosition(t *testing.T) {
 		between = after(0, line.String())
 	}
 	var last changes.Position
-	for snapshot := s.command("--url", s.URL(0), "--shard", "0", "--snapshot"); last.Ordinal != math.MaxUint32; {
+	for snapshot := s.command("--url", s.URL(0), "--shard", "0", "--snapshot"); last.Ordinal <= changes.MostLines; {
 		last = snapshot.next().Position
 	}
 	// Shard 1 gets further, so that no position is past its end.
 	overtake(1)
 	require.Greater(t, insert(1, 2).String(), max(between.value, last.String()))
-	for _, position := range []string{line.String(), between.value} {
+	for _, position := range []string{line.String(), between.value, last.String()} {
 		require.NoError(t, after(0, position).err)
 		require.Equal(t, "22023", after(1, position).code(), position)
 	}
-	t.Run("a snapshot's last", func(t *testing.T) {
-		var taken error
-		if got := after(1, last.String()); got.code() != "22023" {
-			require.NoError(t, got.err)
-			taken = fmt.Errorf("shard 1 went on from shard 0's %s", last)
-		}
-		knownbug.Expect(t, "bug-another-shards-position", taken)
-	})
 }

@@ -78,6 +78,10 @@ func (r *Routers) Follow(ctx context.Context, shard int, after string, deliver D
 	c.log = r.log.With("shard", shard)
 	for resume := after; ; {
 		lines, next, err := c.fetch(ctx, shard, after)
+		if plain := unnamed(after, shard); Code(err) == calls.CodeSnapshotLost && plain != after {
+			after, resume = plain, plain // for a router of an earlier release
+			continue
+		}
 		if err != nil {
 			if resume != after {
 				c.log.Warn("the snapshot starts again", "err", err)
@@ -103,4 +107,14 @@ func (r *Routers) Follow(ctx context.Context, shard int, after string, deliver D
 func inSnapshot(after string) bool {
 	position, err := changes.ParsePosition(after)
 	return err == nil && position.InSnapshot()
+}
+
+// unnamed takes its own shard out of a position.
+func unnamed(after string, shard int) string {
+	if position, err := changes.ParsePosition(after); err == nil {
+		if plain, err := position.On(shard); err == nil {
+			return plain.String()
+		}
+	}
+	return after
 }

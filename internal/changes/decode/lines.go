@@ -3,7 +3,6 @@ package decode
 import (
 	"encoding/json"
 	"fmt"
-	"math"
 
 	"zoneproof/internal/changes"
 )
@@ -52,7 +51,7 @@ func (l *lines) flush() error {
 // add writes a line whose fields from the key's value on come from rest. After
 // errTooLarge, another line must take its place.
 func (l *lines) add(table []byte, op changes.Op, rest func(out []byte) []byte) error {
-	if l.at.Ordinal == math.MaxUint32-1 {
+	if l.at.Ordinal == changes.MostLines {
 		return fmt.Errorf("over %d lines at one position", l.at.Ordinal)
 	}
 	if l.at.Ordinal++; !l.tip.Through.Before(l.at) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -71,7 +72,7 @@ func (r *reader) put(ctx context.Context, batch changes.Batch) error {
 	if len(batch.Text) > maxBatchBytes {
 		return failure(codeLimit, hintSnapshot, "the change at %s is past the limit of 1 GiB as JSON", batch.Through)
 	}
-	for !r.add(batch) {
+	for batch = r.name(batch); !r.add(batch); {
 		select {
 		case <-r.emptied:
 		case <-ctx.Done():
@@ -79,6 +80,20 @@ func (r *reader) put(ctx context.Context, batch changes.Batch) error {
 		}
 	}
 	return nil
+}
+
+// name puts the shard into a position that is in no log, so that other shards can refuse it.
+func (r *reader) name(batch changes.Batch) changes.Batch {
+	plain := batch.Through
+	if batch.Through = plain.Of(r.shard); batch.Through == plain || len(batch.Text) == 0 {
+		return batch
+	}
+	last := changes.Line(batch.Text[bytes.LastIndexByte(batch.Text[:len(batch.Text)-1], '\n')+1:])
+	if text := last.PositionText(); string(text) == plain.String() { // only a snapshot ends so
+		batch.Through = plain.LastOf(r.shard)
+		batch.Through.Append(text[:0])
+	}
+	return batch
 }
 
 func (r *reader) add(batch changes.Batch) bool {
@@ -123,10 +138,6 @@ func (r *reader) next(ctx context.Context) (lines []byte, position string, err e
 	}
 	batch := r.take()
 	if batch.Through != (changes.Position{}) {
-		// It must not sort before the last line of a snapshot, which has the plain form.
-		if marked := batch.Through.Of(r.shard); marked != batch.Through && !batch.Has(batch.Through) {
-			batch.Through = marked
-		}
 		r.given, err = batch.Through.String(), nil
 	}
 	return batch.Text, r.given, err
