@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/cpu"
+	"zoneproof/internal/node/seat"
 )
 
 // Each of these lets one setting reach a host and all its processes.
@@ -38,6 +39,11 @@ func asProcess(cmd *cobra.Command, kind config.Kind, run func(*config.Process) e
 				if err := flag.Value.Set(preset); err != nil {
 					return fmt.Errorf("%s is %q: %w", variable, preset, err)
 				}
+			}
+		}
+		if kind == config.Node {
+			if err := seat.CheckCluster(paths); err != nil {
+				return err
 			}
 		}
 		process, err := config.Open(kind, paths, slog.Default())

@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
+	"zoneproof/internal/config"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/topology"
 )
 
 // Epochs and positions mean something only within one shard. So a folder says whose it is, and
@@ -31,6 +34,28 @@ type label struct {
 	Founding bool `json:"founding,omitempty"`
 	// System is PostgreSQL's identifier of the founding, once the seat has been on duty.
 	System uint64 `json:"system,omitempty,string"`
+}
+
+// CheckCluster refuses a folder of another cluster, and data that doesn't say whose it is. Earlier releases
+// wrote no label, but all keep a topology in the folder. Call it before config.Open, which writes one.
+func CheckCluster(paths config.Paths) error {
+	keptPath := filepath.Join(paths.Data, topology.File)
+	kept, unread := topology.Read(keptPath)
+	if unread == nil {
+		if given, err := topology.Read(filepath.Join(paths.Config, topology.File)); err == nil && given.Cluster != kept.Cluster {
+			return fmt.Errorf("%s is a folder of cluster %s, not of %s: %w", paths.Data, kept.Cluster, given.Cluster, errAnotherShard)
+		}
+		return nil
+	}
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(paths.Data, name))
+		return err == nil
+	}
+	if has(labelFile) || !has("postgres/data") {
+		return nil
+	}
+	return fmt.Errorf("nothing says which cluster the data in %s is of (%w): if it is this node's, copy %s there; otherwise %w",
+		paths.Data, unread, filepath.Join(paths.Config, topology.File), errAnotherShard)
 }
 
 // claimFolder refuses another seat's folder. One that an earlier release has filled gets its
@@ -79,7 +104,7 @@ func (s *Seat) checkSystem() error {
 	return nil
 }
 
-// errAnotherShard is a winner's refusal to lead.
+// errAnotherShard ends a refusal to start or to lead.
 var errAnotherShard = errors.New("give this node its own folder, or an empty one")
 
 // checkShard asks a winner's data whose it is, if no label says. Peers of an earlier release would copy it unasked.

@@ -3,7 +3,6 @@ package damage
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,11 +14,20 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
+
+// requireRefusal runs A's node, which must exit.
+func (s *shard) requireRefusal(why string) {
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, devtest.Binary(s.t), "node", "--config", provision.Home(filepath.Dir(s.a.DataDir)).Config(),
+		"--data", s.a.DataDir, "--run", s.t.TempDir(), "--listen", "127.0.0.1:0").CombinedOutput()
+	require.Error(s.t, err)
+	require.Contains(s.t, string(output), why)
+}
 
 func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
 	s := newShard(t, dev.Options{Shards: 2})
@@ -42,18 +50,10 @@ func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(s.a.DataDir, name)))
 		require.NoError(t, exec.Command("cp", "-a", filepath.Join(stranger.DataDir, name), filepath.Join(s.a.DataDir, name)).Run())
 	}
-	requireRefusal := func(why string) {
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		defer cancel()
-		output, err := exec.CommandContext(ctx, devtest.Binary(t), "node", "--config", provision.Home(filepath.Dir(s.a.DataDir)).Config(),
-			"--data", s.a.DataDir, "--run", t.TempDir(), "--listen", "127.0.0.1:0").CombinedOutput()
-		require.Error(t, err)
-		require.Contains(t, string(output), why)
-	}
 	replace("postgres")
-	requireRefusal("holds the data of another shard")
+	s.requireRefusal("holds the data of another shard")
 	replace("")
-	requireRefusal("is the folder of " + stranger.Name)
+	s.requireRefusal("is the folder of " + stranger.Name)
 
 	t.Log("an earlier release's folder has no label, and a reboot leaves no mark")
 	require.NoError(t, os.Remove(filepath.Join(s.a.DataDir, "label.json")))
@@ -74,20 +74,28 @@ func TestAnotherShardsFolderNeverReplacesTheShard(t *testing.T) {
 // No peer can tell these folders from its own, just as one of an earlier release can't.
 func TestUnlabelledFolderOfAnotherShardNeverLeads(t *testing.T) {
 	s := newShard(t, dev.Options{Shards: 2})
-	led, why := s.startOnFoldersOf(s.Cluster, 1)
-	require.False(t, led)
-	require.Contains(t, why, "holds the data of shard 1")
+	s.takeFoldersOf(s.Cluster, 1)
+	s.Start(s.p.Name, s.a.Name, s.b.Name)
+	s.await("a winner refuses to lead", func() bool {
+		refused := false
+		for _, node := range s.seats() {
+			now := s.Process(node.Name)
+			require.NotEqual(t, wire.Primary, now.Role)
+			refused = refused || strings.Contains(now.Why, "holds the data of shard 1")
+		}
+		return refused
+	})
 
-	other := devtest.Start(t, dev.Options{Routers: 1, Direct: true})
-	var wrong error
-	if led, _ := s.startOnFoldersOf(other, 0); led {
-		wrong = errors.New("a seat leads with another cluster's data")
+	s.takeFoldersOf(devtest.Start(t, dev.Options{Routers: 1, Direct: true}), 0)
+	s.requireRefusal("is a folder of cluster")
+	require.NoError(t, os.Remove(filepath.Join(s.a.DataDir, topology.File)))
+	for range 2 { // the first try must not make the folder look like this cluster's
+		s.requireRefusal("nothing says which cluster")
 	}
-	t.Run("of another cluster", func(t *testing.T) { knownbug.Expect(t, "bug-another-clusters-folder", wrong) })
 }
 
-// startOnFoldersOf gives all seats unlabelled copies of some shard's folders, and waits until one leads, or says why it won't.
-func (s *shard) startOnFoldersOf(cluster *devtest.Cluster, index int) (led bool, why string) {
+// takeFoldersOf kills all seats, and gives them unlabelled copies of some shard's folders.
+func (s *shard) takeFoldersOf(cluster *devtest.Cluster, index int) {
 	source := func(node dev.Process) dev.Process { return cluster.Process(fmt.Sprintf("node:%d%s", index, node.Zone)) }
 	for _, node := range s.seats() {
 		s.Kill(node.Name)
@@ -96,19 +104,7 @@ func (s *shard) startOnFoldersOf(cluster *devtest.Cluster, index int) (led bool,
 	for _, node := range s.seats() {
 		require.NoError(s.t, os.RemoveAll(node.DataDir))
 		require.NoError(s.t, exec.Command("cp", "-a", source(node).DataDir, node.DataDir).Run())
-		for _, name := range []string{"label.json", topology.File} { // with another cluster's topology, it would reach no peer
-			require.NoError(s.t, os.RemoveAll(filepath.Join(node.DataDir, name)))
-		}
+		require.NoError(s.t, os.RemoveAll(filepath.Join(node.DataDir, "label.json")))
 		s.LoseMark(node.Name)
 	}
-	s.Start(s.p.Name, s.a.Name, s.b.Name)
-	s.await("a winner leads or refuses to", func() bool {
-		why = ""
-		for _, node := range s.seats() {
-			now := s.Process(node.Name)
-			led, why = led || now.Role == wire.Primary, why+now.Why+"\n"
-		}
-		return led || strings.Contains(why, "give this node its own folder")
-	})
-	return led, why
 }
