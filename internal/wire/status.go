@@ -37,6 +37,8 @@ type Status struct {
 	Durable wal.LSN
 	// Catalog is the newest version that the node knows to be durable.
 	Catalog uint64
+	// LeastCatalog is set by a primary that has refused DDL until all shards skip past that version.
+	LeastCatalog uint64 `cbor:",omitempty"`
 	// Revision is that of the catalogs that the node hands out.
 	Revision int
 	// Topology is the version of the node's topology.

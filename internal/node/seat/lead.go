@@ -41,6 +41,9 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	if err == nil {
 		ahead, err = s.run.Ahead(ctx)
 	}
+	if err == nil {
+		err = s.retireVersions(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type markPage struct {
 	// Earlier releases map only the fields above, and leave these zero.
 	system atomic.Uint64 // as in the label
 	boot   bootID
+	// vouched says that an operator has vouched for the seat, which has not been on duty since.
+	vouched atomic.Bool
 }
 
 // bootID differs for each start of the machine. It is zero if unknown.
@@ -51,6 +53,7 @@ func openMark(runDir, cluster, name string, boot bootID) (*markPage, error) {
 	if f.boot != boot && f.boot != (bootID{}) {
 		f.raise(election.Mark{})
 		f.system.Store(0)
+		f.vouched.Store(false)
 	}
 	f.format, f.boot = markFormat, boot
 	return f, nil

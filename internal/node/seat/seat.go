@@ -198,17 +198,4 @@ func (s *Seat) change(alter func()) {
 	})
 }
 
-// Vouch implements duty.Seat.
-func (s *Seat) Vouch(context.Context) (err error) {
-	s.change(func() {
-		if err = s.machine.Vouch(); err == nil && s.primary != nil {
-			s.primary.ahead = ""
-		}
-	})
-	if err == nil {
-		s.log.Warn("an operator vouched for this disk")
-	}
-	return err
-}
-
 var _ duty.Seat = (*Seat)(nil)

@@ -49,6 +49,9 @@ func (s *Seat) publish() {
 	if now.Role != wire.Joining {
 		s.setback, s.copies = nil, 0
 	}
+	if now.Role == wire.Primary || now.Fresh {
+		s.mark.vouched.Store(false)
+	}
 	if now.Role != was.Role && was.Role != "" {
 		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)
 	}

@@ -74,6 +74,7 @@ type Server struct {
 	version  atomic.Uint64 // of the newest catalog known to be durable
 	catalog  atomic.Pointer[catalog.Catalog]
 	lineage  atomic.Pointer[lineage]
+	least    atomic.Pointer[leastVersion]
 	judge    atomic.Pointer[judge]
 	steady   steadiness
 	revision atomic.Pointer[revision]
@@ -94,6 +95,7 @@ type Server struct {
 	newest             map[uint64]*peer               // by Hello.Run
 	attempts           *simplelru.LRU[uint64, uint64] // the same, for runs with no link left
 	orphans, leftovers []string
+	leastAsked         uint64      // see wire.Status.LeastCatalog
 	status             wire.Status // as last sent
 }
 

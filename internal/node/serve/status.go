@@ -28,7 +28,7 @@ func (s *Server) publishLocked() {
 	}
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	if now.Primary != nil {
-		status.Orphans, status.Leftovers = s.orphans, s.leftovers
+		status.Orphans, status.Leftovers, status.LeastCatalog = s.orphans, s.leftovers, s.leastAsked
 	}
 	if reflect.DeepEqual(status, s.status) {
 		return

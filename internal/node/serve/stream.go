@@ -90,6 +90,7 @@ func (st *stream) run(request *wire.Request) {
 		defer st.leave()
 	}
 	for {
+		j.refuseRetired()
 		st.runInTurn(j)
 		j.noteSnapshot()
 		if j.End != wire.Stay || j.refusal != nil {

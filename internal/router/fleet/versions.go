@@ -11,10 +11,11 @@ import (
 // A vouch can lose DDL. Routers and nodes remember much by the catalog's version, so that must never
 // fall or mean two things. If every shard has lost the same DDL, they all skip to a version
 // past the lost ones. If only some have, nothing can serve them safely, and status says so.
+// A router that knows of the loss may be away, so after a vouch shard 0 asks for a skip before any DDL.
 
 const (
-	// skipStride leaves a version's remainder to count the DDL that its shard has.
-	skipStride = 1_000_000_000
+	// skippingRevision is the first whose nodes can skip.
+	skippingRevision = 3
 	// behindPatience is far longer than a shard takes to finish DDL that others have.
 	behindPatience = 5 * time.Second
 )
@@ -26,11 +27,17 @@ func (f *Fleet) watchVersions(ctx context.Context) {
 			highest = max(highest, held.Version)
 		}
 		versions := make([]uint64, len(f.shards))
+		least, allCanSkip := uint64(0), true
 		for i, s := range f.shards {
 			if v := s.view.Load(); v.primary != nil {
-				versions[i] = v.statuses[v.primary.zone].Catalog
+				status := &v.statuses[v.primary.zone]
+				versions[i], least = status.Catalog, max(least, status.LeastCatalog)
+				allCanSkip = allCanSkip && status.Revision >= skippingRevision
 			}
 			s.noteBehind(versions[i], highest)
+		}
+		if allCanSkip {
+			highest = max(highest, least)
 		}
 		if to := skipTarget(versions, highest); to != 0 {
 			f.skipVersions(ctx, versions, to)
@@ -40,16 +47,16 @@ func (f *Fleet) watchVersions(ctx context.Context) {
 
 // skipTarget returns the version that all shards must have, or zero unless they have the same DDL.
 func skipTarget(versions []uint64, highest uint64) uint64 {
-	count := versions[0] % skipStride
+	count := versions[0] % wire.SkipStride
 	for _, version := range versions {
-		if version == 0 || version%skipStride != count {
+		if version == 0 || version%wire.SkipStride != count {
 			return 0
 		}
 	}
-	if highest%skipStride == count {
+	if highest%wire.SkipStride == count {
 		return highest
 	}
-	return (highest/skipStride+1)*skipStride + count
+	return (highest/wire.SkipStride+1)*wire.SkipStride + count
 }
 
 // skipVersions may act on old news. A shard that has the DDL, if only prepared, refuses.

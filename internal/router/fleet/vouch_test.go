@@ -1,14 +1,12 @@
 package fleet_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/catalog"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -34,12 +32,9 @@ func TestADeadSeatHidesNoPrimaryThatTheOthersHaveElected(t *testing.T) {
 }
 
 // redefine has a new primary give the version that the router holds another meaning.
-func (cl *cluster) redefine(answers bool) {
+func (cl *cluster) redefine() {
 	for _, n := range cl.nodes[0] {
 		n.answerWith(func(wire.Call) *wire.Answer {
-			if !answers {
-				return nil
-			}
 			return &wire.Answer{Catalog: &catalog.Catalog{Version: 1, Database: "tickets", Schemas: []string{"new"}}}
 		})
 	}
@@ -53,25 +48,14 @@ func TestACatalogWhoseVersionWasGivenAgainIsReplaced(t *testing.T) {
 		require.Same(t, held, cl.Catalog(), "a failover alone costs no plan")
 	})
 	simulate(t, 1, func(t *testing.T, cl *cluster) {
-		cl.redefine(true)
+		cl.redefine()
 		require.Equal(t, []string{"new"}, cl.Catalog().Schemas)
 	})
 	simulate(t, 1, func(t *testing.T, cl *cluster) {
 		cl.stop()
-		cl.redefine(true)
+		cl.redefine()
 		cl.start()
 		time.Sleep(time.Second)
 		require.Equal(t, []string{"new"}, cl.Catalog().Schemas, "the one on disk is lost too")
 	})
-}
-
-func TestNoRequestIsRoutedByACatalogWhoseVersionWasGivenAgain(t *testing.T) {
-	var misrouted error
-	simulate(t, 1, func(t *testing.T, cl *cluster) {
-		cl.redefine(false)
-		if _, err := cl.Primary(t.Context(), 0, ticket()); err == nil && cl.LatestCatalog(t.Context()).Schemas == nil {
-			misrouted = errors.New("a request can be sent before the catalog has been read again")
-		}
-	})
-	knownbug.Expect(t, "bug-version-given-twice-after-a-vouch", misrouted)
 }

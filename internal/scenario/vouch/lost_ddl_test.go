@@ -2,6 +2,9 @@ package vouch
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -27,9 +31,12 @@ type cluster struct {
 	*devtest.Cluster
 	t        *testing.T
 	operator admin.Remote
+	// router is the one that is asked.
+	router int
 }
 
-func vouchPastDDL(t *testing.T, shards int) *cluster {
+// vouchPastDDL has lose commit the DDL, while the disk that will be vouched for is away.
+func vouchPastDDL(t *testing.T, shards int, lose func(*cluster)) *cluster {
 	c := &cluster{Cluster: devtest.Start(t, dev.Options{Shards: shards}), t: t}
 	c.operator = admin.Remote(c.URL(0))
 	c.await("CREATE TABLE IF NOT EXISTS t (k bigint PRIMARY KEY)")
@@ -41,7 +48,7 @@ func vouchPastDDL(t *testing.T, shards int) *cluster {
 	})
 	c.Kill(old.Name)
 	c.SaveDisk(old.Name)
-	c.await(lostDDL)
+	lose(c)
 	c.Kill(others...)
 	c.Wipe(others...)
 	c.RollBack(old.Name)
@@ -52,6 +59,8 @@ func vouchPastDDL(t *testing.T, shards int) *cluster {
 	})
 	return c
 }
+
+func openly(c *cluster) { c.await(lostDDL) }
 
 func (c *cluster) eventually(try func() error) {
 	c.t.Helper()
@@ -72,7 +81,7 @@ func (c *cluster) beneath(node dev.Process, sql string) error {
 }
 
 func (c *cluster) ask(sql string) error {
-	return c.run(sql, func(ctx context.Context) (*pgconn.PgConn, error) { return pgconn.Connect(ctx, c.URL(0)) })
+	return c.run(sql, func(ctx context.Context) (*pgconn.PgConn, error) { return pgconn.Connect(ctx, c.URL(c.router)) })
 }
 
 // await repeats a statement until it succeeds.
@@ -82,16 +91,40 @@ func (c *cluster) await(sql string) {
 }
 
 func TestAClusterThatLostDDLServes(t *testing.T) {
-	c := vouchPastDDL(t, 1)
+	c := vouchPastDDL(t, 1, openly)
 	c.await("SELECT count(*) FROM t")
 	c.await("ALTER TABLE t ADD IF NOT EXISTS other text")
 	c.await("UPDATE t SET other = 'x'")
 	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, "42703", pgsql.State(c.ask("SELECT note FROM t"))) }, patience, tick)
 }
 
+// Every router that knows of the lost DDL is down until more has been done.
+func TestDDLAfterAVouchTakesNoLostVersion(t *testing.T) {
+	c := vouchPastDDL(t, 1, func(c *cluster) {
+		c.eventually(func() error { // without it, that router could not admit the operator
+			_, err := os.Stat(filepath.Join(c.Process("router:0").DataDir, "catalog.json"))
+			return err
+		})
+		c.Kill("router:0", "router:2")
+		c.router = 1
+		c.await(lostDDL)
+		c.Kill("router:1")
+		c.Kill("node:0a", "node:0b", "node:0c")
+		c.Start("router:0")
+		c.router = 0
+	})
+	c.await("ALTER TABLE t ADD IF NOT EXISTS other text")
+	c.eventually(func() error {
+		return c.beneath(c.Primary(0), fmt.Sprint("SELECT 1 / count(*) FROM zoneproof.ddl WHERE version > ", wire.SkipStride))
+	})
+	c.Start("router:1")
+	c.router = 1
+	c.await("UPDATE t SET other = 'x'")
+}
+
 // The remedy is that of docs/operations.md.
 func TestAShardThatAloneLostDDLIsNamedAndCanBeMended(t *testing.T) {
-	c := vouchPastDDL(t, 2)
+	c := vouchPastDDL(t, 2, openly)
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		status, err := c.operator.Status(c.t.Context())
 		require.NoError(t, err)
