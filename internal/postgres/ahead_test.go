@@ -127,3 +127,41 @@ func TestDoubtedDataIsNotVacuumedToPreventAWraparound(t *testing.T) {
 	require.Equal(t, "0", p.value("SELECT sum(autovacuum_count) FROM pg_stat_all_tables"))
 	require.Equal(t, "0", p.value("SELECT count(*) FROM pg_stat_activity WHERE backend_type LIKE 'autovacuum%'"))
 }
+
+// The former primary follows in place with no Survey, as in an earlier release, and so keeps the pages of its CLUSTER.
+func TestCopyTakesNoPageThatAnEarlierReleaseLeftBehind(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	require.NoError(t, os.Remove(p.dataPath("zoneproof.tidy")))
+	p.value("CREATE INDEX i ON public.t (k)")
+	p.insert(1000)
+	p.value("CREATE EXTENSION pg_buffercache SCHEMA public")
+	require.NoError(t, p.server.Checkpoint(p.ctx))
+	p.server.Kill()
+	p.leadAndName(3) // its first file takes a new block of numbers
+	next := newSeat(t, quiet)
+	next.copyFrom(p)
+	p.value("SELECT pg_switch_wal()")
+	p.insert(1)
+	next.catchUp(p)
+	next.settle()
+	end := next.onDisk()
+	p.leaveOpen("CLUSTER public.t USING i")()
+	p.server.Kill()
+	p.loseWALAfter(end)
+
+	next.promote(4)
+	next.value("CREATE TABLE public.u (k int)")
+	next.overwrite(next.evict("public.u"), 0, make([]byte, 2*8192)) // a crash can leave pages that were added and never used
+	next.value("INSERT INTO public.u VALUES (-1)")
+	next.value("SELECT pg_switch_wal()")
+	require.NoError(t, next.server.Checkpoint(next.ctx))
+	p.start()
+	p.catchUp(next)
+	require.NoError(t, p.server.Checkpoint(p.ctx))
+	require.NotEqual(t, "1", p.value("SELECT count(*) FROM public.u"))
+
+	require.Zero(t, p.adoptAnyCopy(next))
+	p.start()
+	require.Equal(t, "1", p.value("SELECT count(*) FROM public.u"))
+}

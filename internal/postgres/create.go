@@ -54,7 +54,7 @@ func (i *Instance) Create(ctx context.Context, setup func(context.Context, *pgco
 		if err != nil {
 			return err
 		}
-		return i.furnish(ctx, setup)
+		return errors.Join(i.furnish(ctx, setup), i.ws.WriteFile(buildingDir+"/"+tidyFile, ""))
 	})
 	if err != nil {
 		return fmt.Errorf("create the database: %w", err)

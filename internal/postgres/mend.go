@@ -12,6 +12,13 @@ import (
 // A seat must sometimes copy a primary that has a corrupt page, or the shard would have no
 // replica. It then takes that page from its own data, if that is provably the same version.
 
+// tidyFile lies in data that has no page where the shard rightly has a blank one. An earlier release could leave
+// such pages (see setNewFilesAside), and no WAL shows that. A copy or a rewind brings the file along.
+const tidyFile = "zoneproof.tidy"
+
+// NoteTidy says that all three seats have the same pages. It may be called while PostgreSQL runs.
+func (i *Instance) NoteTidy() error { return i.writeDurably(filepath.Join(dataDir, tidyFile), "") }
+
 // mend repairs the bad pages of the copy in buildingDir, and returns those that it could not. It
 // also fills the holes that should not be blank, and counts all that it has mended.
 func (i *Instance) mend(ctx context.Context, source Source, bad, holes []place) (left []place, mended int, _ error) {
@@ -31,6 +38,9 @@ func (i *Instance) mend(ctx context.Context, source Source, bad, holes []place) 
 		}
 		if bad, err = i.mendFrom(ctx, source, d, bad, began); err != nil {
 			return nil, 0, err
+		}
+		if !i.exists(filepath.Join(dir, tidyFile)) {
+			continue
 		}
 		// A truncation during the copy may be what left a page blank.
 		if holes, err = i.mendFrom(ctx, source, d, holes, copied.end.LSN); err != nil {
