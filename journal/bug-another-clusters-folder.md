@@ -1,10 +1,12 @@
-# An unlabelled folder of another cluster can lead (open)
+# An unlabelled folder of another cluster led
 
-**Symptom.** A shard's three nodes are started on folders of the same shard of another cluster, with no `label.json`, as an earlier release leaves them, and no `topology.json`. One leads, with the other cluster's data.
+**How it showed.** A shard's three nodes were started on folders of the same shard of another cluster, with no `label.json`, as an earlier release leaves them, and no `topology.json`. One led, with the other cluster's data.
+With its own `topology.json`, such a node took itself for one of the other cluster, and only said that its peers were silent.
 
-**Cause.** [A winner with no label asks its SQL which shard it is](bug-another-shards-folder.md), but does not check which cluster.
+**Cause.** [A winner with no label asks its SQL which shard it is](bug-another-shards-folder.md), but the SQL doesn't know its cluster.
 
-**What protects a shard.** A label, which each folder gets once it has been on duty under this release. And the folder's own `topology.json`: with that, a node took itself for one of the other cluster, reached no peer, and never led.
-It then only says that its peers are silent, and logs that it refused a topology.
+**Fix.** Every release keeps a topology in the folder from its first start, so that names the cluster. Before a node writes one, it refuses a folder whose topology is another cluster's, and data that has neither a label nor a topology.
 
-**Test.** `TestUnlabelledFolderOfAnotherShardNeverLeads/of_another_cluster` in `internal/scenario/damage`, which is expected to fail.
+**Cost.** A folder of an earlier release that has lost its topology needs an operator to copy one there, as the error says.
+
+**Test.** `TestUnlabelledFolderOfAnotherShardNeverLeads`, in `scenario/damage`.

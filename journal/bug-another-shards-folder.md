@@ -9,7 +9,7 @@ differs from either. Heartbeats carry the identifier, a seat ignores a peer whos
 
 The identifier is not fixed sooner, because a shard may be founded anew if its first primary dies before it has a replica. An earlier release's folder gets its label only once it is on duty,
 or a mix-up would label it wrongly for good. Until then the heartbeats protect it among upgraded seats. And if it wins, it asks its SQL which shard it is before any peer may follow or copy it.
-That can't tell [the same shard of another cluster](bug-another-clusters-folder.md).
+Its topology tells [the same shard of another cluster](bug-another-clusters-folder.md).
 
 **Option dropped.** Counting such a folder as empty would, in the end, delete what may be another shard's last copy.
 

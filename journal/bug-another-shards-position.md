@@ -12,7 +12,12 @@
 log, but it can be written in several ways, since records start only at multiples of eight. Routers use one that has room for the shard, and that earlier releases read as
 the same place.
 
-**Still open.** Two shards can give the very same position to a line. A snapshot's last line is not marked, since it must sort after that snapshot's other lines and
-begin as they do. A high ordinal could name the shard, but earlier releases would take it for the inside of a snapshot, so after a rollback their consumers could not resume. And a position inside a snapshot can't be resumed elsewhere, because the snapshot lives in one backend: it gets 55000, never a gap.
+A snapshot's last line must sort after that snapshot's other lines and begin as they do, so there the router puts the shard in a high ordinal. A position inside a snapshot can't be resumed elsewhere,
+because the snapshot lives in one backend: it gets 55000, never a gap.
 
-**Test.** `TestStreamRefusesAnotherShardsPosition`, whose last part shows what is open.
+**Cost.** A router of an earlier release takes that last position for the inside of a snapshot, and gives 55000. `zoneproof changes` then asks again in the plain form. Another consumer takes a new snapshot,
+but only if it has saved no later position.
+
+**What no check can find.** Two shards can give the very same position to a line. It is then a true position of both, and to change either would change a stored line.
+
+**Test.** `TestStreamRefusesAnotherShardsPosition`.

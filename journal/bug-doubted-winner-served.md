@@ -14,7 +14,7 @@ leader, if the third seat is well and has only WAL that the leader has. So if th
 
 **Option dropped.** Counting doubted data as empty. An ordinary power cut can leave a seat doubted, and one old disk among the other two would then lose acknowledged writes.
 
-**Cost.** After such a power cut, the shard serves only once a replica has replayed its WAL. If none can take over, [the winner serves after all](bug-pages-ahead-that-still-serve.md).
+**Cost.** After such a power cut, the shard serves only once a replica has replayed its WAL. If none can take over, the winner serves after all, [unless its pages prove the loss](bug-pages-ahead-that-still-serve.md).
 
 **Tests.** `TestWinnerWhosePagesMayBeAheadOnlyHandsOver`, `TestWinnerWhosePagesMayBeAheadVacuumsNothing` and `TestWinnerWhosePagesMayBeAheadIsNotCopiedWhileAReplicaReplays`,
 in `scenario/damage`.

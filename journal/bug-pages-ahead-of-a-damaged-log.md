@@ -17,7 +17,7 @@ If it finds any, or has no mark, it reads every page.
 Doubted data keeps its position, so it can still save an acknowledged write. Its seat is sick, and copies afresh instead of following. A file in the data keeps the doubt over restarts.
 
 **Why rule 10 holds.** Data that counts as empty has position zero, so the seat is not proven and is known to have lost data, just as with a new disk. A doubt changes no position and no vote.
-It only chooses a copy over following or rewinding, which rule 9 always allows. A doubted seat that wins [hands over](bug-doubted-winner-served.md). [Two cases stay open](bug-pages-ahead-that-still-serve.md).
+It only chooses a copy over following or rewinding, which rule 9 always allows. A doubted seat that wins [hands over](bug-doubted-winner-served.md). [Two more cases were fixed later](bug-pages-ahead-that-still-serve.md).
 
 **Option dropped.** Copying whenever the position has fallen misses a reboot, and damage above the mark. A restart would also forget it.
 

@@ -7,6 +7,6 @@ So writes that only those two seats held would have been lost.
 
 **Fix.** Such data is only doubted, and keeps its position. So elections go as they would with no check, and [a doubted winner hands over](bug-doubted-winner-served.md).
 
-**Cost.** Real damage that looks the same is only doubted too, and [can reach clients](bug-pages-ahead-that-still-serve.md) if no other seat can take over.
+**Cost.** Real damage that looks the same is only doubted too, and needs [a check of its own](bug-pages-ahead-that-still-serve.md) if no other seat can take over.
 
 **Test.** `TestPowerCutInARewriteLeavesTheSeatItsPosition`, in `postgres`.
