@@ -67,11 +67,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
 - [Damage that no checksum shows](bug-damage-that-no-checksum-shows.md)
-- [Pages that are ahead of a lost log can still reach clients](bug-pages-ahead-that-still-serve.md)
 - [An upgrade doesn't find a seat that an earlier release left different](bug-seats-that-already-differ.md)
-- [DDL just after a vouch can take the version of DDL that the vouch lost](bug-version-given-twice-after-a-vouch.md)
-- [An unlabelled folder of another cluster can lead](bug-another-clusters-folder.md)
-- [The stream accepted another shard's position, and skipped changes](bug-another-shards-position.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Constraints, conditions and arguments' defaults read their own shard's time (partly open)](bug-check-reads-another-clock.md)
@@ -161,6 +157,12 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An ordinary role's code ran after the last check, and could block everyone's DDL](bug-code-after-the-last-check.md)
 - [An ORM's objects got each other's ids](bug-orm-objects-get-each-others-ids.md)
 - [Another shard's folder replaced the shard](bug-another-shards-folder.md)
+- [An unlabelled folder of another cluster led](bug-another-clusters-folder.md)
+- [Autovacuum ran on a doubted winner](bug-autovacuum-on-doubted-data.md)
+- [A copy took a stale page for one that was rightly blank](bug-stale-page-fills-a-blank-one.md)
+- [DDL just after a vouch took the version of DDL that the vouch had lost](bug-version-given-twice-after-a-vouch.md)
+- [Pages that were ahead of a lost log still reached clients](bug-pages-ahead-that-still-serve.md)
+- [The stream accepted another shard's position, and skipped changes](bug-another-shards-position.md)
 - [Any login could get the shard's secret, and skip the check before a commit](bug-client-replaces-the-seal.md)
 - [Busy clients were rolled back as idle, and stalled ones were not](bug-idleness-of-parts.md)
 - [`CREATE INDEX CONCURRENTLY` got 42P07 beside a `VACUUM FULL`](bug-rewrite-inside-a-build.md)
