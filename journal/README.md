@@ -81,6 +81,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [`pg_backend_pid()` in a function was refused](bug-pid-in-code-refused.md)
 - [A custom setting that dynamic SQL made was silently lost](bug-unlisted-setting-lost.md)
 - [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)
 - [A concurrent build called a new name taken, after other DDL](bug-fresh-index-name-taken.md)

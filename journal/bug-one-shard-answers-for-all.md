@@ -5,7 +5,7 @@ Our guard showed in `pg_constraint` under `GROUP BY`, and in `information_schema
 
 **Cause.** What the router could not gather, it let through.
 
-**Fix.** It gathers sequences' values and the client's address, and refuses the rest where it can't rewrite the text: in code, and in dynamic SQL whose text, literals or parameters name them.
+**Fix.** It gathers sequences' values and the client's address, [gives code the pid](bug-pid-in-code-refused.md), and refuses the rest where it can't rewrite the text: in code, and in dynamic SQL whose text, literals or parameters name them.
 Only grouping by a catalog's `oid` needs the real table. A statement's question for its transaction's id goes to the transaction's shard, and is refused if there are several. `pg_xact_status` is refused, since an id doesn't name its shard.
 
 **Tests.** `TestPartsOfTheWhole` in `internal/router/differential`: `servers' facts`, `statistics in code`, `spent shares`, `catalogs' wording` and `transactions' ids`.

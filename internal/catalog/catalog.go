@@ -10,6 +10,8 @@ type Catalog struct {
 	// Revision is that of the shard's own SQL. A later one may say more of the same
 	// Version. It is zero if the SQL, or the node that read it, is release 0.1.0's.
 	Revision int `json:"revision,omitempty"`
+	// StoresPID says that some default, check or trigger's condition calls pg_backend_pid.
+	StoresPID bool `json:"stores_pid,omitempty"`
 	// Schemas lists the users' schemas.
 	Schemas []string `json:"schemas"`
 	// Relations lists the users' tables, views and sequences.

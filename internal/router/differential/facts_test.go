@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,7 +22,7 @@ func TestPartsOfTheWhole(t *testing.T) {
 		"catalogs' wording": testWordingOfCatalogs, "transactions' ids": testTransactionIDs, "system columns": testSystemColumns,
 		"odd reference tables": testOddReferenceTables, "copies half changed": testCopiesHalfChanged, "locked copies": testLockedCopies,
 		"hidden copies": testHiddenCopies, "added columns": testAddedColumns, "deferred triggers": testDeferredBesideAnIndex,
-		"copies that differ": testCopiesThatDiffer,
+		"copies that differ": testCopiesThatDiffer, "pids in code": testPIDsInCode,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -68,7 +69,6 @@ func testServersFacts(t *testing.T, s servers) {
 func testStatisticsInCode(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE measured (k int, line serial); CREATE SEQUENCE unshared;
-		CREATE FUNCTION own_pid() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN pg_backend_pid(); END';
 		CREATE VIEW held AS SELECT count(*) FROM pg_locks;
 		CREATE FUNCTION estimate(regclass) RETURNS real LANGUAGE sql AS 'SELECT reltuples FROM pg_class WHERE oid = $1';
 		CREATE FUNCTION kind(regclass) RETURNS text LANGUAGE sql AS 'SELECT relkind::text FROM pg_class WHERE oid = $1';
@@ -76,16 +76,15 @@ func testStatisticsInCode(t *testing.T, s servers) {
 		CREATE FUNCTION size(name text) RETURNS text LANGUAGE sql AS $$ SELECT answer(format('SELECT pg_table_size(%L)', name)) $$`, "measured")
 	w.must("INSERT INTO measured SELECT generate_series(1, 30); SELECT nextval('unshared')")
 	w.cluster.refused(lines(keysApart(w.cluster).Replace(`
-		SELECT own_pid()
 		TABLE held
-		CREATE TABLE signed (pid int DEFAULT pg_backend_pid())
+		CREATE TABLE blocked (pids int[] DEFAULT pg_blocking_pids(1))
 		SELECT estimate('measured')
 		SELECT size('measured')
 		SELECT answer('SELECT count(*) FROM pg_stat_activity')
 		SELECT relname, reltuples FROM pg_class c GROUP BY c.oid
 		SELECT answer('SELECT last_value FROM pg_sequences')
 		SELECT s.* FROM pg_sequences s, measured WHERE k = KB`))...)
-	assert.Equal(t, "0A000", w.cluster.do(bound("SELECT answer($1)", "'SELECT pg_backend_pid()'")).Code)
+	assert.Equal(t, "0A000", w.cluster.do(bound("SELECT answer($1)", "'SELECT pg_blocking_pids(1)'")).Code)
 	w.sameInOrder("SELECT kind('measured'), answer('SELECT 1'), pg_backend_pid() > 0", "SELECT pg_sequence_last_value('unshared')",
 		"SELECT max_value FROM pg_sequences WHERE sequencename = 'unshared'")
 
@@ -94,6 +93,37 @@ func testStatisticsInCode(t *testing.T, s servers) {
 		w.must("INSERT INTO reports VALUES ('SELECT reltuples FROM pg_class WHERE relname = ''measured'' ')")
 		knownbug.Expect(t, "bug-code-tells-of-one-shard", w.cluster.neitherGivesNorRefuses("SELECT answer(sql) FROM reports", "30"))
 	})
+}
+
+func testPIDsInCode(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	w.create(`CREATE TABLE signed (k int, pid int); CREATE VIEW self AS SELECT pg_backend_pid() AS pid;
+		CREATE FUNCTION own_pid() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN pg_backend_pid(); END';
+		CREATE FUNCTION inlined_pid() RETURNS int STABLE RETURN (SELECT pid FROM pg_backend_pid() AS pid);
+		CREATE FUNCTION computed_pid() RETURNS int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN EXECUTE 'SELECT pg_backend' || '_pid()' INTO n; RETURN n; END $$;
+		CREATE FUNCTION sign_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.pid = pg_backend_pid(); RETURN NEW; END';
+		CREATE TRIGGER sign BEFORE INSERT ON signed FOR EACH ROW EXECUTE FUNCTION sign_row()`, "signed")
+	signs := func() {
+		_, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY signed (k) FROM STDIN")
+		require.NoError(t, err)
+		w.cluster.must(keys.Replace("INSERT INTO signed VALUES (KA), (KB)"))
+		pid := []string{fmt.Sprint(w.cluster.conn.PID())}
+		assert.Equal(t, [][]string{pid, pid, pid, pid}, w.cluster.must("DELETE FROM signed RETURNING pid"))
+	}
+	signs()
+	w.same(lines(keys.Replace(`
+		SELECT own_pid() = pg_backend_pid(), inlined_pid() = pg_backend_pid()
+		SELECT pid = pg_backend_pid() FROM self
+		SELECT computed_pid() = pg_backend_pid()
+		INSERT INTO signed VALUES (KB) RETURNING pid = pg_backend_pid(), pid = own_pid()`))...)
+	w.sameInOrder("BEGIN; SAVEPOINT a; SELECT own_pid() > 0; ROLLBACK TO a", "SELECT own_pid() = pg_backend_pid()", "TRUNCATE signed; COMMIT")
+	// Our own checks must still find the process's locks.
+	w.cluster.refused("DO $$ BEGIN EXECUTE 'SELECT pg_advisory' || '_lock(' || own_pid() || ')'; END $$")
+
+	w.must("DROP FUNCTION sign_row CASCADE; ALTER TABLE signed ALTER pid SET DEFAULT pg_backend_pid()")
+	signs()
+	w.must("DROP TABLE signed")
 }
 
 // neitherGivesNorRefuses describes a wrong answer.

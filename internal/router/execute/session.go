@@ -49,6 +49,7 @@ type Tx interface {
 	Owe(step wire.Step) error
 	OnOneClock(p *plan.Plan, at *txn.Place, sql string) (string, error)
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
+	SharePID() error
 	ReadBack(shard int, changes []plan.SettingChange) error
 	RunOnLocks(p *plan.Plan, steps []wire.Step) error
 	Defined(ddl *plan.Plan, sql string, more bool) error

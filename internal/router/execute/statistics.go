@@ -5,6 +5,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/stats"
+	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
 )
 
@@ -13,6 +14,20 @@ var errSizesInDDL = pgmsg.Unsupported("reading sizes or sequences' values after 
 
 var errSeveralIDs = pgmsg.Unsupported("a transaction on several shards has no one id or snapshot",
 	"Keep it to one shard key, or identify it by a value of your own, such as a uuid.")
+
+// sharePID gives the session's pid to a statement's shards, if its code may ask for that.
+func (s *Session) sharePID(st *statement, at *txn.Place) error {
+	if !st.plan.NeedsPID(st.sql, st.scope.Catalog) {
+		return nil
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	if can, err := s.haveHelpers(st.scope.Catalog, []int{at.Only()}); !can {
+		return err
+	}
+	return s.co.SharePID()
+}
 
 // withStatistics returns a statement's text with the cluster's statistics written into it.
 func (s *Session) withStatistics(p *plan.Plan, sql string) (string, error) {

@@ -42,6 +42,9 @@ func (s *Session) checkValues(p *portal) error {
 	if st.plan.NamesTransaction && s.Tx.UsesOtherThan(at.Only()) {
 		return errSeveralIDs
 	}
+	if err := s.sharePID(st, at); err != nil {
+		return err
+	}
 	if st.plan.Dynamic {
 		if err := st.plan.CheckUnreadStatistics(st.sql, params, len(s.View.Topology().Shards)); err != nil {
 			return err

@@ -159,7 +159,7 @@ func (a *analysis) place(drivers []slot) {
 	a.plan.Draws = a.numbers || a.fetches
 	a.plan.Dynamic, a.plan.Settings, a.plan.Fetches = a.dynamic, a.settings, a.fetches
 	a.plan.HiddenClock, a.plan.SharedClock = a.clock || a.dynamic, a.sharedClock
-	a.plan.castsToTime, a.plan.ChecksClock = a.castsToTime, a.checksClock
+	a.plan.castsToTime, a.plan.ChecksClock, a.plan.asksPID = a.castsToTime, a.checksClock, a.asksPID || a.dynamic
 	place := &a.plan.placement
 	*place = placement{home: a.home || a.dynamic, prefersHome: a.prefersHome, refusal: a.refusal}
 	place.reach, place.tables, place.locks = a.reach, a.knownTables(), a.irregular || a.dynamic

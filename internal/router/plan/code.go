@@ -68,6 +68,8 @@ type effects struct {
 	ungathered string
 	// namedStatistics has a name of statistics that its text has anywhere, which dynamic SQL might use.
 	namedStatistics string
+	// asksPID is set if it may call pg_backend_pid.
+	asksPID bool
 	// listsSequences is set if it reads pg_sequences.
 	listsSequences bool
 	// refusal holds if the cluster has several shards, and err in any.
@@ -100,7 +102,7 @@ func (e *effects) add(other *effects) {
 	e.useTables(other.tables...)
 	e.snapshotTables, e.writtenTables = withTables(e.snapshotTables, other.snapshotTables...), withTables(e.writtenTables, other.writtenTables...)
 	e.ungathered, e.namedStatistics = cmp.Or(e.ungathered, other.ungathered), cmp.Or(e.namedStatistics, other.namedStatistics)
-	e.listsSequences = e.listsSequences || other.listsSequences
+	e.listsSequences, e.asksPID = e.listsSequences || other.listsSequences, e.asksPID || other.asksPID
 	e.refusal, e.err = cmp.Or(e.refusal, other.refusal), cmp.Or(e.err, other.err)
 	for _, change := range other.settings {
 		e.addSetting(change)
@@ -122,7 +124,7 @@ func (e *effects) size() int {
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
 		e.ungathered != "", e.writes, e.volatile, e.needsPrimary, e.sharesSnapshot, e.namedStatistics != "", e.listsSequences,
-		e.checksClock,
+		e.checksClock, e.asksPID,
 	} {
 		size += choose(set, 1, 0)
 	}

@@ -127,7 +127,7 @@ func planSelect(n names, s *Statement, node *pg.Node) (*Plan, error) {
 
 // noteCopiedDefaults lists the defaults that a COPY can be given as one value for all rows.
 func (a *analysis) noteCopiedDefaults(stmt *pg.CopyStmt, c *Copy) {
-	a.plan.SharedClock = a.sharedClock
+	a.plan.SharedClock, a.plan.asksPID = a.sharedClock, a.asksPID || a.dynamic
 	if name := stmt.GetRelation(); new(Copy).readOptions(stmt.GetOptions()) == nil {
 		a.plan.Into = slices.DeleteFunc([]string{name.GetSchemaname(), name.GetRelname()}, func(part string) bool { return part == "" })
 	}

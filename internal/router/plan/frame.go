@@ -122,7 +122,7 @@ func (f *frame) read(body string) *effects {
 		f.home = true
 	}
 	if f.declared {
-		f.writes = f.writes || f.dynamic
+		f.writes, f.asksPID = f.writes || f.dynamic, f.asksPID || f.dynamic
 		f.dynamic, f.refusal = false, nil
 		f.reach |= reachesCallersKey
 	}

@@ -9,6 +9,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 )
 
@@ -36,10 +37,10 @@ const (
 	nothing Source = "nothing"
 )
 
-const sequencesView = "pg_sequences"
+const sequencesView, pidFunction = "pg_sequences", "pg_backend_pid"
 
 var gatheredFunctions = map[string]Source{
-	"pg_backend_pid": OwnPID, "pg_cancel_backend": Signals, "pg_terminate_backend": Signals, "pg_blocking_pids": Blockers,
+	pidFunction: OwnPID, "pg_cancel_backend": Signals, "pg_terminate_backend": Signals, "pg_blocking_pids": Blockers,
 	"pg_relation_size": Sizes, "pg_table_size": Sizes, "pg_indexes_size": Sizes, "pg_total_relation_size": Sizes, "pg_database_size": Sizes,
 	"pg_stat_statements_reset": ResetStatements,
 }
@@ -149,6 +150,8 @@ func (a *analysis) noteGathered(use gatheredUse) {
 	case a.inStatement() && !slices.Contains(a.plan.gathered, use):
 		a.plan.gathered, a.exact = append(a.plan.gathered, use), true
 	case a.inStatement():
+	case use.source == OwnPID:
+		a.asksPID = true
 	case use.source.OfSessions():
 		a.refuse(errSessionsInCode(use.name))
 	default:
@@ -157,8 +160,7 @@ func (a *analysis) noteGathered(use gatheredUse) {
 }
 
 func errSessionsInCode(name string) error {
-	return unsupported(name+" in a function, a view or a default", "It would not see the cluster's sessions. Use it in the statement itself, "+
-		"and pass its value on. zoneproof.backend_pid() gives the process that runs the code.")
+	return unsupported(name+" in a function, a view or a default", "It would not see the cluster's sessions. Use it in the statement itself, and pass its value on.")
 }
 
 func errUngathered(name string) error {
@@ -218,7 +220,7 @@ func statisticsIn(text string) (found string) {
 		if isOfSessions(name) {
 			return name
 		}
-		if gatheredFunctions[name] != "" || describesOneShard(name) || !strings.HasPrefix(name, "pg_") || readsSequence(name) ||
+		if gatheredFunctions[name] == Sizes || describesOneShard(name) || !strings.HasPrefix(name, "pg_") || readsSequence(name) ||
 			name == sequencesView && (strings.Contains(lowerASCII(text), "last_value") || strings.Contains(text, "* ")) {
 			found = name
 		}
@@ -226,8 +228,9 @@ func statisticsIn(text string) (found string) {
 	return found
 }
 
+// isOfSessions is true of what only a statement's own text can ask about sessions.
 func isOfSessions(name string) bool {
-	return gatheredFunctions[name].OfSessions() || gatheredViews[name].source.OfSessions()
+	return name != pidFunction && gatheredFunctions[name].OfSessions() || gatheredViews[name].source.OfSessions()
 }
 
 // CheckUnreadStatistics refuses a Dynamic statement if its code, its literals or its parameters name any.
@@ -248,6 +251,16 @@ func (p *Plan) CheckUnreadStatistics(sql string, params Params, shards int) erro
 		return errUngathered(name)
 	}
 	return nil
+}
+
+// NeedsPID reports whether a statement may ask for the session's pid where no router can write it in.
+func (p *Plan) NeedsPID(sql string, under *catalog.Catalog) bool {
+	if p.Kind == DDL {
+		names := func(text string) bool { return strings.Contains(lowerASCII(text), pidFunction) }
+		return p.Concurrent() == nil && p.StartIndex == "" &&
+			(under.StoresPID || names(sql) || slices.ContainsFunc(under.Functions, func(f catalog.Function) bool { return names(f.Body) }))
+	}
+	return p.asksPID || under.StoresPID && (p.Kind == Query || p.Kind == Call || p.Kind == Declare)
 }
 
 // checkStatistics comes once a statement has been walked.

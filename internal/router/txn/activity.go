@@ -1,6 +1,11 @@
 package txn
 
-import "zoneproof/internal/router/pgmsg"
+import (
+	"strconv"
+	"strings"
+
+	"zoneproof/internal/router/pgmsg"
+)
 
 // codeTold marks the notice of zoneproof.tell_router.
 const codeTold = "ZP0S1"
@@ -11,6 +16,21 @@ func (s *State) PID() uint32 {
 		return 0
 	}
 	return s.Activity.PID
+}
+
+// SharePID makes pg_backend_pid() give that in users' code too, for the rest of the transaction.
+func (co *Coordinator) SharePID() error {
+	co.Tx.sharesPID = true
+	return co.shareSetting("zoneproof.pid", strconv.FormatUint(uint64(co.PID()), 10))
+}
+
+// ofProcess returns one of our own queries, such that its pg_backend_pid() still means the process.
+// Release 0.1.0's shards have no other name for that.
+func (tx *transaction) ofProcess(sql string) string {
+	if !tx.sharesPID {
+		return sql
+	}
+	return strings.ReplaceAll(sql, "pg_catalog.pg_backend_pid()", "zoneproof.backend_pid()")
 }
 
 // Rest comes with each ReadyForQuery.

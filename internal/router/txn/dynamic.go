@@ -122,8 +122,9 @@ func (co *Coordinator) CheckDynamic() error {
 	}
 	names := slices.Concat([]string{"role"}, co.settings.customs, co.Tx.Dynamic.declared, co.Tx.Dynamic.names, inCode.names)
 	// Only a session's locks are freed here, so the counts differ if it took one.
+	count := QuietStep(co.Tx.ofProcess(countLocksSQL))
 	steps := []wire.Step{
-		QuietStep(countLocksSQL), QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), QuietStep(countLocksSQL),
+		count, QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), count,
 		QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true)"),
 		QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}

@@ -33,7 +33,7 @@ func (co *Coordinator) compareRebuilt(sql string) error {
 	if len(co.Tx.parts) < 2 || !mayRebuild.MatchString(sql) {
 		return nil
 	}
-	reports, err := co.askParts(rebuiltSQL)
+	reports, err := co.askParts(co.Tx.ofProcess(rebuiltSQL))
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,8 @@ type transaction struct {
 	shards []int
 	keyed  bool
 	Clock  clock
+	// sharesPID says that pg_backend_pid() may give the session's on its shards.
+	sharesPID bool
 	// Deadline is that of transaction_timeout.
 	Deadline Deadline
 	// tied says that a statement may have left something on its backend that later ones need.

@@ -13,6 +13,7 @@ SELECT json_build_object(
     'version', version,
     'revision', (SELECT max(number) FROM zoneproof.revisions),
     'database', current_database(),
+    'stores_pid', zoneproof.stores_pid(),
     'schemas', (
         SELECT json_agg(nspname ORDER BY nspname) FROM pg_namespace
         WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('information_schema', 'zoneproof')),

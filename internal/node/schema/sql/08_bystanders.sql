@@ -30,7 +30,7 @@ RETURN (SELECT encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLA
 
 -- A check that reads it must allow views, which pg_dump's session forbids.
 CREATE OR REPLACE VIEW zoneproof.own_locks AS
-SELECT relation, mode FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND relation >= 16384;
+SELECT relation, mode FROM pg_locks WHERE locktype = 'relation' AND pid = zoneproof.backend_pid() AND relation >= 16384;
 
 CREATE OR REPLACE VIEW zoneproof.deferring_tables (relid) AS
 SELECT relid FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid WHERE tgdeferrable AND NOT tgisinternal;
