@@ -53,6 +53,7 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.Float64Var(&config.Load, "load", 0, "share of the capacity for those (default 0.6, or 0.8 for calm)")
 	flags.StringVar((*string)(&config.Workload), "workload", string(config.Workload), "the sale: mixed has five reads to a checkout, and browsing twenty")
 	flags.StringVar((*string)(&config.Style), "style", string(config.Style), fmt.Sprint("how the mixed sale sends checkouts: one of ", onsale.Styles()))
+	// This is onsale's --expert, and is off for the same reason. Turn it on to compare with journal/runs.md.
 	flags.BoolVar(&config.Expert, "expert", false, "sell with a client that knows the shards and checks its routers' health")
 	flags.Float64Var(&config.Lookups, "lookups", config.Lookups, "share of ordinary buyers who look for their orders on all shards")
 	flags.StringVar(&binary, "binary", "", "run routers and nodes from this `file`, to time another release")

@@ -41,5 +41,7 @@ It needs no container engine. It logs in with what Docker's config.json holds fo
 }
 
 func insecureRegistryFlag(cmd *cobra.Command, insecure *bool) {
+	// On, a registry at a public address needs no certificate. It is off since the network could then read credentials, or
+	// change what a tag names. Turn it on only on a network that you trust. Nothing was measured, and it has no journal entry.
 	cmd.Flags().BoolVar(insecure, "insecure-registry", false, "allow plain HTTP to a registry that is not at a loopback or private IP address")
 }

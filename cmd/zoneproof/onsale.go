@@ -57,6 +57,8 @@ func onsaleCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	saleFlags(cmd, &cfg)
+	// On, the client leaves a frozen router by itself, in 376 to 450 ms (journal/runs.md). It is off since few applications
+	// do, so its figures flatter. Turn it on to test faults with no front door.
 	flags.BoolVar(&expert, "expert", false, "check each router's health, keep pools for each, and limit each shard's share of them")
 	flags.StringSliceVar(&spread.Machines, "machines", nil, "share the sale between these load machines, each a `HOST:PORT` that the others can reach")
 	flags.IntVar(&spread.Self, "machine", 0, "which of --machines this is, counting from 0")

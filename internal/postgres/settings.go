@@ -11,12 +11,16 @@ import (
 
 // defaultSettings are those that Config.Settings may override.
 var defaultSettings = map[string]string{
-	// The node's gate makes commits durable, in groups.
+	// On, a commit would wait for its own flush while it holds its locks. That gains nothing, since the node's gate makes
+	// commits durable, in groups, so leave it off. A hot row made 445 to 461 pipelined checkouts a second with PostgreSQL's
+	// synchronous commit to a replica, and 3,951 to 6,508 with the gate (journal/gate.md).
 	"synchronous_commit": "off",
 
 	// WAL is held only for a seat that is catching up. One that is away for longer copies afresh.
 	"wal_keep_size": "1GB",
-	// A promotion renames and syncs every recycled segment before it takes writes.
+	// On, WAL segments are reused and not zeroed, which halves the bytes written for WAL. The gain in time was not measured.
+	// It is off since a promotion renames and syncs every recycled segment before it takes writes. Turn it on if the disk's
+	// writes matter more than a failover's length (journal/cost.md).
 	"wal_recycle": "off",
 
 	// Left to the kernel, a bulk load's pages pile up, and whoever syncs them holds up the WAL.
@@ -27,8 +31,10 @@ var defaultSettings = map[string]string{
 	// Snapshots and rebuilds take temporary ones, which outlast a cut connection for a while.
 	"max_replication_slots": "20",
 
-	// Readers never hold up vacuum on the primary, and replay only for as long as a
-	// quick read takes. To cancel one of those usually ends its backend too.
+	// Readers never hold up vacuum on the primary, and replay only for as long as a quick read takes. To cancel one of those
+	// usually ends its backend too.
+	// On, feedback spares long reads on replicas from vacuum's cancels, which was not measured. It is off since a reader could
+	// then bloat a hot row. Turn it on if such reads matter and no row is hot (journal/sessions.md).
 	"hot_standby_feedback":        "off",
 	"max_standby_streaming_delay": "10ms",
 	"max_standby_archive_delay":   "0",
@@ -41,14 +47,22 @@ var defaultSettings = map[string]string{
 	"max_locks_per_transaction": "64",
 
 	// Hundreds of instances must idle on one machine.
-	"shared_buffers":                  "32MB",
-	"io_method":                       "sync",
-	"io_max_concurrency":              "1",
-	"jit":                             "off",
+	"shared_buffers":     "32MB",
+	"io_method":          "sync",
+	"io_max_concurrency": "1",
+	// On, this can speed up long analytic queries, which was not measured. It is off since it costs each backend memory, and
+	// short queries time. Turn it on for a session that runs reports. It has no journal entry of its own:
+	// journal/one-machine.md has the budget for memory.
+	"jit": "off",
+	// On, this speeds up access to large shared buffers. It is off since it needs pages that the kernel has reserved. Turn it
+	// on with gigabytes of shared_buffers. Its gain was not measured, and transparent huge pages made no difference
+	// (journal/cost.md).
 	"huge_pages":                      "off",
 	"bgwriter_delay":                  "1s",
 	"max_logical_replication_workers": "0",
-	"update_process_title":            "off",
+	// On, ps shows what each backend does. It is off to save a little work for each statement, which was not measured. Turn it
+	// on to debug a node. It has no journal entry.
+	"update_process_title": "off",
 
 	// Files in the data directory, unlike POSIX segments, don't leak on a kill.
 	"dynamic_shared_memory_type": "mmap",
@@ -57,14 +71,17 @@ var defaultSettings = map[string]string{
 	// Clients' errors and statements stay out of the log.
 	"log_min_messages":        "log",
 	"log_min_error_statement": "panic",
-	"log_checkpoints":         "off",
-	"log_line_prefix":         "[%p] ",
+	// On, each checkpoint is logged with its times. It is off to keep the log short. Turn it on to trace stalls of the disk.
+	// Nothing was measured, and it has no journal entry.
+	"log_checkpoints": "off",
+	"log_line_prefix": "[%p] ",
 	// If an operator has statements logged, the node's secret is among their parameters.
 	"log_parameter_max_length": "0",
 
-	// Statements other than queries are not counted, since their text may have a password.
-	"shared_preload_libraries":         "pg_stat_statements",
-	"pg_stat_statements.max":           "1000",
+	"shared_preload_libraries": "pg_stat_statements",
+	"pg_stat_statements.max":   "1000",
+	// On, statements other than queries are counted too. It is off since their text may have a password. Turn it on only where
+	// all who read statistics may see those. Nothing was measured, and it has no journal entry.
 	"pg_stat_statements.track_utility": "off",
 
 	"timezone":                   "UTC",

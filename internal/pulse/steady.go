@@ -2,7 +2,9 @@ package pulse
 
 import "os"
 
-// SteadyVariable names a file. Only a local cluster sets it.
+// SteadyVariable names a file that turns Steady on. A busy machine then causes no failover that a test didn't ask for. It
+// is off since a real failure would go unnoticed too. Only a local cluster sets it, for tests of other things than faults.
+// Its gain was not measured, and it has no journal entry.
 const SteadyVariable = "ZONEPROOF_STEADY_FILE"
 
 var steadyFile = os.Getenv(SteadyVariable)

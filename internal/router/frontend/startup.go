@@ -10,7 +10,9 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// AdminSetting asks for an admin-only session, when on in the startup packet.
+// AdminSetting asks for an admin-only session, when on in the startup packet. Such a session can start while the router is
+// full or no shard serves. It is off since the session may call only admin functions. Turn it on in operators' tools.
+// Nothing was measured, and it has no journal entry.
 const AdminSetting = "zoneproof.admin"
 
 const (

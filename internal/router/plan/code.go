@@ -18,7 +18,9 @@ import (
 // argument, or to the key of a row at hand. Constants and arguments then count
 // among the calling statement's keys. A row at hand is on the shard already.
 
-// keepsToShard is the setting by which a function's owner declares what cannot be traced.
+// keepsToShard is the setting by which a function's owner declares what cannot be traced. On, it lets a function run that
+// would be refused. It is off since nothing proves the claim, and an untrue one sees one shard's rows. Turn it on for a
+// function that uses only its caller's shard. Nothing was measured (journal/bug-untrue-declaration.md).
 const keepsToShard = "zoneproof.keeps_to_shard"
 
 // effects is what a piece of code needs of the statement that runs it.

@@ -16,7 +16,9 @@ type Values struct {
 	// List holds PostgreSQL's settings that were given, with names in lower case.
 	List []wire.Setting
 
-	// Replica is zoneproof.read_from = 'replica'.
+	// Replica is zoneproof.read_from = 'replica'. On, reads load no primary and skip its round trip to a replica, which made a
+	// median of 2.9 ms where stock PostgreSQL took 1.5 (journal/confirming.md). It is off since they may be 5 s stale, and see
+	// a commit on only some shards (journal/replica-order.md). Turn it on for browsing.
 	Replica bool
 	// IdleLockTimeout is zoneproof.idle_lock_timeout.
 	IdleLockTimeout time.Duration
