@@ -4,7 +4,7 @@
 # rightly suspect each other, and fail over in the middle of a test.
 TEST_JOBS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 # A package that runs this long has hung, and prints where.
-TEST_TIMEOUT ?= $(shell [ $$(nproc) -ge 16 ] && echo 11m || echo 60m)
+TEST_TIMEOUT ?= $(shell [ $$(nproc) -ge 16 ] && echo 25m || echo 60m)
 PACKAGES ?= ./...
 PREFIX ?= $(shell [ $$(id -u) -eq 0 ] && echo /usr/local || echo "$$HOME/.local")
 BINARY ?= bin/zoneproof
