@@ -22,6 +22,9 @@ func TestAPrimaryThatLostWALInheritsNoPosition(t *testing.T) {
 		require.Zero(t, cl.Settled(0), "a token for a new write must be kept")
 		var asked wire.Resolve
 		leader.answerWith(func(call wire.Call) *wire.Answer {
+			if call.Resolve == nil { // a new primary of shard 0 makes the router ask for the catalog
+				return serveCatalog(1)(call)
+			}
 			asked = *call.Resolve
 			return &wire.Answer{Fate: wire.Applied}
 		})
