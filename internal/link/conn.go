@@ -77,7 +77,9 @@ type Conn struct {
 	reader   *bufio.Reader
 	body     bytes.Buffer
 	received atomic.Uint64
-	watch    watch
+	// reading is set while the goroutine that receives waits for bytes.
+	reading atomic.Bool
+	watch   watch
 	// intake belongs to the goroutine that receives.
 	intake intake
 
@@ -260,8 +262,10 @@ func (c *Conn) read() (Frame, error) {
 type countingReader struct{ *Conn }
 
 func (r countingReader) Read(p []byte) (int, error) {
+	r.reading.Store(true)
 	n, err := r.raw.Read(p)
 	r.received.Add(uint64(n))
+	r.reading.Store(false)
 	r.reassure(n)
 	return n, err
 }

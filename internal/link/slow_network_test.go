@@ -66,3 +66,19 @@ func TestPingsAreAnsweredWhileAMessageIsEncoded(t *testing.T) {
 		assert.Eventually(t, func() bool { return watcher.Received() > 0 }, time.Minute, time.Millisecond)
 	}))
 }
+
+func TestAReceiverThatIsBusyForAWhileBlamesNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		busy, peer := link.New(near), link.New(far)
+		go drain(peer)
+		busy.Watch()
+		peer.Watch()
+		time.Sleep(3 * link.SilenceLimit)
+		assert.NoError(t, busy.Err())
+		assert.NoError(t, peer.Err())
+		time.Sleep(5 * time.Second)
+		assert.Error(t, busy.Err(), "by now it is stuck")
+		assert.NoError(t, peer.Close())
+	})
+}

@@ -16,6 +16,8 @@ const (
 	SilenceLimit = 300 * time.Millisecond
 	// verifyLimit is the same for a link that nothing depends on yet.
 	verifyLimit = time.Second
+	// longestDeafness is when a receiver counts as stuck, so that the link had better end.
+	longestDeafness = 2 * time.Second
 	// A round trip above this is measured again, so that one slow answer doesn't
 	// blunt the watch for long. If it stays slow the network may be full, and
 	// pings on every link would keep it so: they then come only every remeasure.
@@ -47,6 +49,8 @@ type watch struct {
 	checking bool
 	seen     uint64
 	silence  time.Duration
+	// deafness is the time for which this end has not listened, as while it takes in a large message.
+	deafness time.Duration
 	due      time.Time // of the next check
 	strain   pulse.Strain
 	// remeasured is when a slow round trip last caused a ping. A quick one clears it.
@@ -74,7 +78,7 @@ func (c *Conn) Verify() {
 
 func (c *Conn) startChecking() {
 	if w := &c.watch; !w.checking {
-		w.checking, w.seen, w.silence = true, c.Received(), 0
+		w.checking, w.seen, w.silence, w.deafness = true, c.Received(), 0, 0
 		c.checkLater()
 	}
 }
@@ -97,7 +101,10 @@ func (c *Conn) check() {
 	defer w.mu.Unlock()
 	excused := w.strain.Excuses(time.Since(w.due))
 	if received := c.Received(); received != w.seen {
-		w.seen, w.silence, w.owed = received, 0, false
+		w.seen, w.silence, w.deafness, w.owed = received, 0, 0, false
+	} else if !c.reading.Load() && w.deafness < longestDeafness {
+		w.deafness += checkInterval
+		c.Send(kindPing, unmeasured) // in place of the answers that it owes
 	} else if !excused || w.silence == 0 {
 		w.silence += checkInterval
 	}
