@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -58,6 +59,14 @@ func appendError(data []byte, e *pgproto3.ErrorResponse) []byte {
 
 func isShutdown(code string) bool { return strings.HasPrefix(code, "57P") }
 
+// isPromoted recognizes an ordinary error that ends its backend only because code has turned exit_on_error on.
+// A fault, or a timeout of the session, has one of a few classes.
+func isPromoted(e *pgproto3.ErrorResponse) bool {
+	ofFault := slices.ContainsFunc([]string{"08", "25P03", "25P04", serializationFailure, "53", "57P", "58", "F0", "XX"},
+		func(class string) bool { return strings.HasPrefix(e.Code, class) })
+	return e.SeverityUnlocalized == "FATAL" && (!ofFault || e.Routine == "exec_stmt_raise")
+}
+
 // dependsOnSchema says whether a statement could fail so on the wrong shard, or
 // under another version of the schema.
 func dependsOnSchema(code string) bool {
@@ -72,6 +81,9 @@ func dependsOnSchema(code string) bool {
 func (j *job) takeError(message backend.Message) {
 	e, label := decodeError(message), message.Label
 	fatal := e.SeverityUnlocalized != "ERROR"
+	if label < endPart && isPromoted(e) {
+		e.Severity, e.SeverityUnlocalized, fatal, j.exited = "ERROR", "ERROR", false, true
+	}
 	// PostgreSQL answers in order, and an ERROR from a commit means a rollback.
 	if label < endPart || (label == endPart && !fatal) {
 		j.mayEnd = false

@@ -9,6 +9,7 @@ import (
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (j *job) show(message backend.Message) {
 	if j.output == nil {
 		j.output = make([]byte, 0, outputBytes)
 	}
-	j.output = append(j.output, message.Bytes...)
+	j.output = stepwise.Append(j.output, message.Bytes)
 	j.endsInTag = strings.IndexByte("CIs", message.Type()) >= 0
 	j.showsValues = j.showsValues || strings.IndexByte("DdNS", message.Type()) >= 0
 	if message.Label != guardedPart {
@@ -188,7 +189,7 @@ func (j *job) lose(err error, reached backend.Label) {
 		j.dropsBackend = true
 	case errors.Is(err, backend.ErrNoRoom):
 		j.refuse(wire.Aborted, err.Error())
-	case j.failure == copyError:
+	case j.failure == copyError, j.exited:
 		j.dropsBackend = true
 	default:
 		j.refuse(wire.Aborted, reason)

@@ -49,6 +49,8 @@ type progress struct {
 	retry bool
 	// dropsBackend leaves the transaction failed for good, savepoints and all.
 	dropsBackend bool
+	// exited says that the backend ends with the failure, under exit_on_error.
+	exited bool
 	// discards says that the request drops the backend's plans, unless an error comes first.
 	discards bool
 	// mayEnd says that PostgreSQL may have run the commit or prepare, and ended
