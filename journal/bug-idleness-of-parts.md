@@ -12,6 +12,6 @@ A reader gives up its backend only while at least half of them are taken.
 **Missed at first.** The router holds a small `COPY` until its end, so a client that sent one steadily looked idle. Its data now counts as progress: see `a steady sender`.
 So does a statement that the router answers itself, such as `SET`, of which no shard heard: see `a steady setter`.
 
-**Open.** [A slow reader](bug-slow-reader-taken-for-idle.md) is still taken for idle.
+**Open.** [A very slow reader](bug-slow-reader-taken-for-idle.md) is still taken for idle.
 
 **Cost.** Two small calls a second to each part of a transaction that is on several shards for over half a second. Nodes of earlier releases ignore them.

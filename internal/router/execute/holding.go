@@ -1,39 +1,102 @@
 package execute
 
 import (
+	"cmp"
 	"errors"
-	"sync/atomic"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/txn"
 )
 
 const (
 	// maxHeldBytes bounds all that a router's statements gather, beyond freeHeldBytes each.
 	maxHeldBytes  = 512 << 20
 	freeHeldBytes = 64 << 10
+	// maxIdleBytes is how much of it idle clients may keep when it is full.
+	maxIdleBytes = maxHeldBytes / 4
 )
 
-var errMergesBusy = errors.New("the router is holding too many large results")
+var (
+	errMergesBusy = errors.New("the router is holding too many large results")
+	// It is no 40001, since the client may have a commit among the answers that it has not read.
+	errHeldIdly = &pgconn.PgError{
+		Severity: "FATAL", Code: "25P03",
+		Message: "terminating connection, which was idle while it held rows in memory that another needs (see zoneproof.idle_lock_timeout)",
+	}
+)
 
-// holding is one share of maxHeldBytes. The zero value has none.
-type holding struct {
-	total *atomic.Int64
-	held  int
+// heldRows is a router's account of maxHeldBytes.
+type heldRows struct {
+	mu     sync.Mutex
+	total  int
+	shares map[*holding]share
 }
 
-// raise lifts the share of a router's total to so many bytes, and fails if there were too few left.
-func (h *holding) raise(total *atomic.Int64, bytes int) error {
-	more := bytes - freeHeldBytes - h.held
-	if more <= 0 {
+type share struct {
+	bytes int
+	// The client is idle once its line has been still for patience, unless that is zero.
+	line     txn.Line
+	patience time.Duration
+}
+
+// holding is one share of maxHeldBytes. The zero value has none, and any other must not be copied.
+type holding struct {
+	of   *heldRows
+	held int
+}
+
+// hold raises a share to so many bytes, and fails if there were too few left. A retry then finds what idle clients had.
+func (s *Session) hold(h *holding, bytes int) error {
+	if bytes -= freeHeldBytes; bytes <= h.held {
 		return nil
 	}
-	if h.total, h.held = total, h.held+more; total.Add(int64(more)) > maxHeldBytes {
-		return errMergesBusy
+	h.of = &s.heldRows
+	if h.of.raise(h, share{bytes, s.Line, s.Settings().IdleLockTimeout}) {
+		return nil
 	}
-	return nil
+	h.of.endIdle()
+	return errMergesBusy
+}
+
+func (r *heldRows) raise(h *holding, to share) (fits bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.shares == nil {
+		r.shares = map[*holding]share{}
+	}
+	r.total += to.bytes - h.held
+	r.shares[h], h.held = to, to.bytes
+	return r.total <= maxHeldBytes
+}
+
+// endIdle ends the idle clients with the largest shares, until the others have no more than maxIdleBytes.
+func (r *heldRows) endIdle() {
+	r.mu.Lock()
+	shares := slices.Collect(maps.Values(r.shares))
+	r.mu.Unlock()
+	slices.SortFunc(shares, func(a, b share) int { return cmp.Compare(a.bytes, b.bytes) })
+	idle := 0
+	for _, s := range shares {
+		if s.line == nil || s.patience == 0 || s.line.Stillness() < s.patience {
+			continue
+		}
+		if idle += s.bytes; idle > maxIdleBytes {
+			s.line.End(errHeldIdly)
+		}
+	}
 }
 
 func (h *holding) free() {
-	if h.held > 0 {
-		h.total.Add(int64(-h.held))
+	if r := h.of; r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.total -= h.held
+		delete(r.shares, h)
 	}
 	*h = holding{}
 }

@@ -196,7 +196,7 @@ func (s *Session) mergedQuery(st *statement, x *merge.Execution) (*merge.Query, 
 }
 
 // Hold raises the statement's share of memory to so many bytes, unless the router has none left.
-func (m *merging) Hold(bytes int) error { return m.held.raise(&m.s.heldBytes, bytes) }
+func (m *merging) Hold(bytes int) error { return m.s.hold(&m.held, bytes) }
 
 func (m *merging) release() {
 	m.held.free()

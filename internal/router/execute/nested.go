@@ -57,7 +57,7 @@ func (s *Session) rowsNested(st *statement, values []byte, last int) (rows [][][
 			}
 			rows, size = append(rows, row), size+sliceBytes
 		}
-		return held.raise(&s.heldBytes, size)
+		return s.hold(&held, size)
 	})
 	return rows, err
 }

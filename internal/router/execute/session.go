@@ -80,7 +80,8 @@ type Server struct {
 	fills        *fillCache
 	facts        *factCache
 
-	nameBytes, spooledExtents, heldBytes atomic.Int64
+	nameBytes, spooledExtents atomic.Int64
+	heldRows                  heldRows
 }
 
 // NewServer returns one that needs the fleet only for admin functions and the change stream.

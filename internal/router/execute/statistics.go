@@ -44,7 +44,7 @@ func (s *Session) withStatistics(p *plan.Plan, sql string) (string, error) {
 		if bytes > wire.MaxMessageBytes {
 			return pgmsg.PastLimit("bytes for a statement and the statistics that it reads", wire.MaxMessageBytes, "Name each view of statistics once, in a WITH query.")
 		}
-		return s.gathered.raise(&s.heldBytes, earlier+bytes)
+		return s.hold(&s.gathered, earlier+bytes)
 	}
 	return p.WithGathered(sql, grow, func(source plan.Source) ([]byte, error) {
 		switch {

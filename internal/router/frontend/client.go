@@ -5,10 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/wire"
@@ -40,6 +37,8 @@ type Client struct {
 	// minor is the minor version of the protocol.
 	minor    uint16
 	onCancel atomic.Pointer[func()]
+	// awaited is when the present read or write began, since processStart, or zero between them.
+	awaited atomic.Int64
 }
 
 func newClient(raw net.Conn, large *room) *Client {
@@ -49,29 +48,26 @@ func newClient(raw net.Conn, large *room) *Client {
 	return c
 }
 
-func (c *Client) use(conn net.Conn) { c.conn, c.source, c.sink = conn, conn, answers{c} }
+func (c *Client) use(conn net.Conn) { c.conn, c.source, c.sink = conn, traffic{c}, traffic{c} }
+
+// traffic is a client's connection as its Reader and its Writer see it.
+type traffic struct{ client *Client }
+
+func (t traffic) Read(into []byte) (int, error) {
+	t.client.awaited.Store(int64(time.Since(processStart)))
+	defer t.client.awaited.Store(0)
+	return t.client.conn.Read(into)
+}
+
+func (t traffic) Write(data []byte) (int, error) {
+	t.client.awaited.Store(int64(time.Since(processStart)))
+	defer t.client.awaited.Store(0)
+	return t.client.answer(data)
+}
 
 // OnCancel sets what a CancelRequest with this client's key does. It is called on
 // another goroutine, and must not block.
 func (c *Client) OnCancel(cancel func()) { c.onCancel.Store(&cancel) }
-
-// Gone reports whether the client has closed its side of the connection. It
-// doesn't block, reads nothing, and may be called from any goroutine.
-func (c *Client) Gone() bool {
-	socket, ok := c.raw.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	polled := []unix.PollFd{{Events: unix.POLLRDHUP}}
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(fd uintptr) {
-			polled[0].Fd = int32(fd)
-			_, _ = unix.Poll(polled, 0) // a failed poll reports nothing, and the caller asks again
-		})
-	}
-	return err != nil || polled[0].Revents != 0
-}
 
 // StopReading makes the present Read fail, and every later one that must wait. It may be
 // called from any goroutine.

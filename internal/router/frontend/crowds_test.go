@@ -50,7 +50,7 @@ func TestAFullRouterAnswersChecksAndKeepsItsSessions(t *testing.T) {
 
 func TestStalledSendersGiveUpTheRoomForLargeMessages(t *testing.T) {
 	r := startRouter(t, 0)
-	large := strings.Repeat("x", 2*largeBytes)
+	large := strings.Repeat("x", 2*modestBytes)
 	var stalled []net.Conn
 	for range largeMessagesBytes / wire.MaxMessageBytes {
 		conn := connect(t, r.url("sslmode=disable")).Conn()
@@ -73,7 +73,7 @@ func TestClientsThatReadNoAnswerGiveUpTheRoomForLargeMessages(t *testing.T) {
 		_, err := connect(t, r.url("sslmode=disable")).Conn().Write(message)
 		require.NoError(t, err)
 	}
-	other, large := connect(t, r.url("")), strings.Repeat("x", 2*largeBytes)
+	other, large := connect(t, r.url("")), strings.Repeat("x", 2*modestBytes)
 	require.Eventually(t, func() bool { return <-run(t, other, large) == nil }, 30*time.Second, 100*time.Millisecond)
 }
 

@@ -85,6 +85,20 @@ func TestLargeMessagesShareABudget(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestTheLargestMessagesLeaveRoomForModestOnes(t *testing.T) {
+	budget := newRoom(largeMessagesBytes)
+	for range largeMessagesBytes / wire.MaxMessageBytes {
+		require.NotNil(t, budget.reserve(wire.MaxMessageBytes)) // as if they waited for a lock
+	}
+	require.Nil(t, budget.reserve(modestBytes+1))
+	const count = 20
+	modest := Reader{source: bytes.NewReader(bytes.Repeat(message('Q', make([]byte, modestBytes)), count)), large: budget}
+	for range count {
+		_, _, err := modest.Read()
+		require.NoError(t, err)
+	}
+}
+
 func FuzzReader(f *testing.F) {
 	f.Add(append(message('P', []byte("body")), message('S', nil)...))
 	f.Add([]byte{'Q', 0x03, 0xff, 0xff, 0xff, 1})

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/semaphore"
 
 	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wire"
@@ -45,8 +46,9 @@ type Reader struct {
 	large *room
 	// stop ends the connection's reads and writes, from any goroutine.
 	stop func()
-	// reserved is what the last message took of large.
+	// reserved is what the last message took of large, and part is where from.
 	reserved int64
+	part     *semaphore.Weighted
 }
 
 // Read returns the next message's type, and a body that is valid until the next
@@ -63,7 +65,7 @@ func (r *Reader) Read() (kind byte, body []byte, err error) {
 		return kind, nil, r.skip(size, errTooLarge)
 	}
 	if size > largeBytes {
-		if !r.large.reserve(int64(size)) {
+		if r.part = r.large.reserve(int64(size)); r.part == nil {
 			return kind, nil, r.skip(size, errNoRoom)
 		}
 		r.reserved = int64(size)
@@ -94,7 +96,7 @@ func (r *Reader) header() (kind byte, size int, err error) {
 // release gives up the memory of a large message.
 func (r *Reader) release() {
 	if r.reserved > 0 {
-		r.large.bytes.Release(r.reserved)
+		r.part.Release(r.reserved)
 		r.reserved = 0
 	}
 	if cap(r.buffer) > busyBytes {

@@ -13,6 +13,7 @@ const (
 	// A client has stalled once its large message is so far behind the least rate.
 	stallAfter          = 2 * time.Second
 	leastBytesPerSecond = 256 << 10
+	modestBytes         = 4 << 20
 	// evictionWait is how long a stalled client's session may take to give its room back.
 	evictionWait = lastWords + time.Second
 )
@@ -20,7 +21,9 @@ const (
 // room is the memory that all clients share for large messages. A client that
 // stalls in the middle of one, or of its answer, loses its connection when another needs the room.
 type room struct {
-	bytes *semaphore.Weighted
+	// A message of up to modestBytes may take from spare instead, since a few of the
+	// largest can fill bytes for as long as they wait for a lock.
+	bytes, spare *semaphore.Weighted
 
 	mu sync.Mutex
 	// due is when each reader that is waited for will have stalled.
@@ -28,20 +31,25 @@ type room struct {
 }
 
 func newRoom(bytes int64) *room {
-	return &room{bytes: semaphore.NewWeighted(bytes), due: map[*Reader]time.Time{}}
+	return &room{bytes: semaphore.NewWeighted(bytes), spare: semaphore.NewWeighted(bytes / 4), due: map[*Reader]time.Time{}}
 }
 
-// reserve reports whether there was room.
-func (r *room) reserve(size int64) bool {
-	if r.bytes.TryAcquire(size) {
-		return true
-	}
-	if !r.evictStalled() {
-		return false
+// reserve returns what the size is to be given back to, or nil if there was no room.
+func (r *room) reserve(size int64) *semaphore.Weighted {
+	switch {
+	case r.bytes.TryAcquire(size):
+		return r.bytes
+	case size <= modestBytes && r.spare.TryAcquire(size):
+		return r.spare
+	case !r.evictStalled():
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), evictionWait)
 	defer cancel()
-	return r.bytes.Acquire(ctx, size) == nil
+	if r.bytes.Acquire(ctx, size) != nil {
+		return nil
+	}
+	return r.bytes
 }
 
 func (r *room) evictStalled() (found bool) {
@@ -78,11 +86,8 @@ func (r *room) received(reader *Reader, bytes int) {
 	r.due[reader] = now.Add(min(left, stallAfter))
 }
 
-// answers is a client's connection as its Writer sees it. A message keeps its room until it is answered.
-type answers struct{ client *Client }
-
-func (a answers) Write(data []byte) (written int, err error) {
-	c := a.client
+// answer writes to the client. A message keeps its room until it is answered.
+func (c *Client) answer(data []byte) (written int, err error) {
 	if c.reserved == 0 {
 		return c.conn.Write(data)
 	}

@@ -126,8 +126,8 @@ func (s *session) run() {
 }
 
 func (s *session) dispatch(c *command) error {
-	if s.terminated.Load() {
-		return errTerminated
+	if cause := s.terminated.Load(); cause != nil {
+		return cause
 	}
 	if c.err != nil {
 		return c.err
@@ -205,7 +205,7 @@ func (s *session) recoverFrom(err error) {
 	}
 	s.DropBatch()
 	e := s.blame(pgmsg.AsPgError(err))
-	if s.terminated.Load() && e.Code != pgmsg.CodeUnknownOutcome {
+	if s.terminated.Load() != nil && e.Code != pgmsg.CodeUnknownOutcome {
 		s.Out.Flush()
 		s.Out.Broken = true // see sayIfTerminated
 		return

@@ -83,7 +83,7 @@ type session struct {
 	co      transactions
 
 	timeouts   timeouts
-	terminated atomic.Bool
+	terminated atomic.Pointer[pgconn.PgError]
 	// skipping is set from an error until the next Sync.
 	skipping bool
 

@@ -10,17 +10,27 @@ import (
 
 var errTerminated = &pgconn.PgError{Severity: "FATAL", Code: "57P01", Message: "terminating connection due to administrator command"}
 
+// clientLine is a [txn.Line].
+type clientLine struct {
+	*frontend.Client
+	session *session
+}
+
+func (l clientLine) End(cause *pgconn.PgError) {
+	l.session.Interrupt.CancelFor(cause) // a commit that wins the race stands
+	if l.session.terminated.CompareAndSwap(nil, cause) {
+		l.Interrupt()
+	}
+}
+
 // enlist shows the session in pg_stat_activity, and lets others cancel or end it.
 func (s *session) enlist(registry *activity.Registry, client *frontend.Client) (remove func()) {
+	line := clientLine{client, s}
+	s.Line = line
 	s.Activity = &activity.Session{
 		PID: client.PID, Login: client.Role, Address: client.Address(),
-		Cancel: func() { s.Interrupt.CancelFor(pgmsg.ErrCanceled) },
-		Terminate: func() {
-			s.Interrupt.CancelFor(errTerminated) // a commit that wins the race stands
-			if !s.terminated.Swap(true) {
-				client.Interrupt()
-			}
-		},
+		Cancel:    func() { s.Interrupt.CancelFor(pgmsg.ErrCanceled) },
+		Terminate: func() { line.End(errTerminated) },
 	}
 	client.OnCancel(s.Activity.Cancel)
 	return registry.Add(s.Activity)
@@ -28,9 +38,9 @@ func (s *session) enlist(registry *activity.Registry, client *frontend.Client) (
 
 // sayIfTerminated comes when the session has stopped serving.
 func (s *session) sayIfTerminated() {
-	if s.terminated.Load() {
+	if cause := s.terminated.Load(); cause != nil {
 		s.takeRound()
 		defer s.dropRound()
-		s.Out.Terminate(errTerminated)
+		s.Out.Terminate(cause)
 	}
 }

@@ -28,8 +28,8 @@ var errDeadlock = &pgconn.PgError{
 
 // listen is Receive on one of the session's streams. No search can follow a wait
 // on a replica, so during one the other parts count as idle, which breaks any cycle.
-func (co *Coordinator) listen(ctx context.Context, stream Stream) (wire.Reply, error) {
-	defer co.noteProgress()
+func (co *Coordinator) listen(ctx context.Context, stream Stream) (reply wire.Reply, _ error) {
+	defer func() { co.noteProgress(reply.Outcome == wire.More) }()
 	if !stream.OnReplica() {
 		defer co.watchWait(stream)()
 	}
@@ -41,7 +41,7 @@ func (co *Coordinator) watchLocks() (stop func()) {
 	end := co.watchWait(nil)
 	return func() {
 		end()
-		co.noteProgress()
+		co.noteProgress(false)
 	}
 }
 

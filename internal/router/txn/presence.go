@@ -5,8 +5,20 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"zoneproof/internal/router/pgmsg"
 )
+
+// Line is a client's connection, as any goroutine may use it.
+type Line interface {
+	// Taken counts the bytes that have reached the client's machine, and says how long ago the last went out.
+	Taken() (bytes uint64, ago time.Duration)
+	// Stillness is how long the session has waited for the client to send or take any.
+	Stillness() time.Duration
+	// End ends the session with a FATAL error.
+	End(cause *pgconn.PgError)
+}
 
 // presence tells the nodes of a transaction's parts what its client is doing. A node sees only
 // one part, which may have nothing to do while the client is busy with another, and which may
@@ -15,6 +27,9 @@ type presence struct {
 	mu      sync.Mutex
 	streams []Stream
 	limit   time.Duration
+	// taken is what line had at the last tick.
+	line  Line
+	taken uint64
 	// progressed is when the client last got a shard's reply, sent data or took output. Untold says that the nodes don't know.
 	progressed time.Time
 	untold     bool
@@ -24,9 +39,9 @@ type presence struct {
 	ticking bool
 }
 
-// noteProgress follows each reply from a shard.
-func (co *Coordinator) noteProgress() {
-	if parts := co.Tx.parts; len(parts) != 1 || parts[0].open.IdleLockTimeout == 0 { // or else its node sees it all
+// noteProgress follows each reply from a shard. Long says that more of its result is to come, which a client may take slowly.
+func (co *Coordinator) noteProgress(long bool) {
+	if parts := co.Tx.parts; long || len(parts) != 1 || parts[0].open.IdleLockTimeout == 0 { // or else its node sees it all
 		co.NoteInput()
 	}
 }
@@ -38,7 +53,7 @@ func (co *Coordinator) NoteInput() {
 		return
 	}
 	if co.presence == nil {
-		co.presence = new(presence)
+		co.presence = &presence{line: co.Line}
 	}
 	pr := co.presence
 	co.peer.presence = pr
@@ -60,6 +75,7 @@ func (pr *presence) tick() {
 	pr.mu.Lock()
 	defer pr.mu.Unlock()
 	pr.streams = slices.DeleteFunc(pr.streams, func(s Stream) bool { return s.Err() != nil })
+	pr.noteTaken()
 	idle := time.Since(pr.progressed)
 	if stalled := pr.writing && idle >= pr.limit; stalled || pr.untold {
 		for _, s := range pr.streams {
@@ -69,6 +85,18 @@ func (pr *presence) tick() {
 	if pr.untold, pr.ticking = false, len(pr.streams) > 0; pr.ticking {
 		time.AfterFunc(intervalWithin(lockInterval, pr.limit), pr.tick)
 	}
+}
+
+// noteTaken sees a slow reader's progress, of which one write may outlast many ticks.
+func (pr *presence) noteTaken() {
+	if pr.line == nil {
+		return
+	}
+	taken, ago := pr.line.Taken()
+	if taken != pr.taken && ago < time.Since(pr.progressed) {
+		pr.progressed, pr.untold = time.Now().Add(-ago), true
+	}
+	pr.taken = taken
 }
 
 // noteWrite surrounds each write to the client.

@@ -34,13 +34,15 @@ type State struct {
 	Tx        transaction
 	// locks is the part that holds the session's advisory locks, or nil.
 	locks *part
-	// presence is nil until it has had several parts.
+	// presence is nil until it has had several parts, or a long result.
 	presence *presence
 	// watched are the streams to which the last search for deadlocks may have given a name.
 	watched []Stream
 
 	// Activity is the session's row of pg_stat_activity, or nil.
 	Activity *activity.Session
+	// Line is nil for a session with no connection of its own.
+	Line Line
 	// Told, if set, takes what the transaction's statements ask of the router.
 	Told func(notice string)
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -100,8 +101,45 @@ func testSteadyReader(s stage) {
 	assert.Equal(s, "ok", <-waited)
 }
 
-// This client never stops reading, but takes too little for the sockets' buffers to make room.
+// readsSlowly sends a query, and from its first row on takes 256 KiB a second. It is too little for a write to return in time.
+func (s stage) readsSlowly(sql string) (hangUp func()) {
+	reader := s.connect()
+	reader.conn.Frontend().Send(&pgproto3.Query{String: s.keys.Replace(sql)})
+	require.NoError(s, reader.conn.Frontend().Flush())
+	for isRow := false; !isRow; {
+		message, err := reader.conn.ReceiveMessage(s.Context())
+		require.NoError(s, err)
+		require.IsNotType(s, &pgproto3.ErrorResponse{}, message)
+		_, isRow = message.(*pgproto3.DataRow)
+	}
+	go func() {
+		var err error
+		for due := time.Now(); err == nil; due = due.Add(time.Second / 16) {
+			time.Sleep(time.Until(due))
+			_, err = io.CopyN(io.Discard, reader.conn.Conn(), 16<<10)
+		}
+	}()
+	return func() { _ = reader.conn.Conn().Close() }
+}
+
 func testSlowReader(s stage) {
+	s.fill()
+	awaitBlocked := s.blockedOn(0)
+	hangUpOne := s.readsSlowly("BEGIN; UPDATE t SET v = 1 WHERE k = KC; SELECT pad FROM t, generate_series(1, 4000) WHERE k = KC")
+	hangUpSeveral := s.readsSlowly("UPDATE t SET v = 1 WHERE k <> KC RETURNING pad")
+	behindOnePart, behindSeveral := s.connect().start("SELECT FROM t WHERE k = KC FOR UPDATE"), s.connect().start("SELECT FROM t WHERE k = KA FOR UPDATE")
+	awaitBlocked(2, behindOnePart, behindSeveral)
+	time.Sleep(busyFor)
+	assert.Empty(s, behindOnePart)
+	assert.Empty(s, behindSeveral)
+	hangUpOne()
+	hangUpSeveral()
+	assert.Equal(s, "ok ok", <-behindOnePart+" "+<-behindSeveral)
+	s.Run("that crawls", func(t *testing.T) { testCrawlingReader(newStage(t, s.cluster)) })
+}
+
+// This client never stops reading, but takes too little for its own machine to tell of it.
+func testCrawlingReader(s stage) {
 	s.fill()
 	reader := s.connect()
 	reader.conn.Frontend().Send(&pgproto3.Query{String: "UPDATE t SET v = 1 RETURNING pad"})
