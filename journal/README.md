@@ -74,8 +74,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
 - [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
-- [A client that reads slowly is rolled back as idle](bug-slow-reader-taken-for-idle.md)
-- [`exit_on_error`, set by dynamic SQL, turns an error into a wait and 40001](bug-veiled-exit-on-error.md)
+- [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
 
@@ -88,6 +87,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A global index made deferred checks immediate inside deferred triggers](bug-deferred-trigger-fires-early.md)
 - [An index's function could change one shard alone, under autovacuum or a concurrent build](bug-unchecked-index-function.md)
 - [An update of a reference table with a trigger held up foreign keys on other shards](bug-update-of-a-copy-blocks-references.md)
+- [`exit_on_error`, set by dynamic SQL, turned an error into a wait and 40001](bug-veiled-exit-on-error.md)
+- [A few clients could keep a router's memory from everyone else](bug-idle-clients-keep-the-routers-memory.md)
 - [One large row could fail a primary over](bug-large-row-silences-a-node.md)
 - [A backfill that joined another table was refused](bug-joined-backfill-refused.md)
 - [A bad byte in a former primary's WAL brought back an uncommitted DELETE](bug-pages-ahead-of-a-damaged-log.md)
