@@ -69,7 +69,7 @@ func (s *stage) freeze(node dev.Process, sql string) int {
 func TestSwitchoverPastAStuckShutdownLosesNothing(t *testing.T) {
 	s := newStage(t, dev.Options{})
 	l := s.write(&writer{zone: "a", key: s.keyOn(0)})
-	s.freeze(s.p, "SELECT pg_backend_pid()")
+	s.freeze(s.p, "SELECT zoneproof.backend_pid()")
 	s.switchover(0, s.a.Zone)
 	l.progress()
 	require.Empty(t, l.finish())

@@ -17,7 +17,7 @@ func TestABackendThatHeedsNoSignalHoldsUpOnlyItsOwnResolve(t *testing.T) {
 	since, done := n.seat.Durable(), first.begin()
 	done.do(wire.Commit, increment(2))
 	stuck := first.begin(block)
-	pid, err := strconv.Atoi(stuck.do(wire.Stay, query("SELECT pg_backend_pid()"), increment(1)).rows[0])
+	pid, err := strconv.Atoi(stuck.do(wire.Stay, query("SELECT zoneproof.backend_pid()"), increment(1)).rows[0])
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
 	thaw := func() { _ = syscall.Kill(pid, syscall.SIGCONT) } // it may have exited
