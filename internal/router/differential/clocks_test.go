@@ -23,6 +23,9 @@ func testOrdinaryCasts(t *testing.T, s servers) {
 		SELECT coalesce(days, ARRAY[]::date[]), CAST(ARRAY[] AS timestamptz[]), iso::date FROM gigs
 		SELECT position('-' IN at::date::text), position(iso::date::text IN iso) FROM gigs
 		UPDATE gigs SET note = E'Doors open\ntoday at eight' RETURNING k, note, text E'for\tnow'
+		SELECT date(at), count(*) FROM gigs GROUP BY at::date HAVING date(at) > '2000-01-01'
+		SELECT iso::date + 1, count(*) FROM gigs GROUP BY date(iso) ORDER BY CAST(iso AS date)
+		SELECT date(at), at::date, count(*) FROM gigs GROUP BY GROUPING SETS (at::date, date(at))
 		SELECT b FROM gigs, stamped(k, at)`)...)
 	w.cluster.refused(`UPDATE gigs SET note = E'open\ntoday', at = E'\ttoday'`, `SELECT date E'\ttoday' FROM gigs`, "SELECT b FROM gigs, stamped(k)")
 

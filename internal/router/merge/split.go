@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -138,7 +139,7 @@ func (s *splitter) addGroup(items []*pg.Node, item *pg.Node, values []*pg.Node) 
 		inner = &row.Args
 	default:
 		value, err := s.groupValue(item, values)
-		return append(items, s.lift(value)), err
+		return append(items, s.lift(cmp.Or(s.keyLike(s.parts, value), value))), err
 	}
 	var rewritten []*pg.Node
 	for _, member := range *inner {
@@ -186,8 +187,8 @@ func (s *splitter) lift(value *pg.Node) *pg.Node {
 func (s *splitter) rewrite(final *pg.SelectStmt) *pg.SelectStmt {
 	final = proto.CloneOf(final)
 	for _, value := range valuesOf(final.GetTargetList()) {
-		if s.search(s.parts[:s.keys], value) >= 0 {
-			value.Node = s.lift(value).GetNode()
+		if key := s.keyLike(s.parts[:s.keys], value); key != nil {
+			value.Node = s.lift(key).GetNode()
 		} else {
 			walk(value, s.rewriteNode)
 		}
@@ -198,16 +199,43 @@ func (s *splitter) rewrite(final *pg.SelectStmt) *pg.SelectStmt {
 	return final
 }
 
+// keyLike returns the key that an expression repeats, or nil. To PostgreSQL, date(x) is x::date.
+func (s *splitter) keyLike(keys []*pg.Node, value *pg.Node) *pg.Node {
+	i := s.search(keys, value)
+	if operand := s.dateOperand(value); i < 0 && operand != nil {
+		i = slices.IndexFunc(keys, func(key *pg.Node) bool { return proto.Equal(s.dateOperand(key), operand) })
+	}
+	if i < 0 {
+		return nil
+	}
+	return keys[i]
+}
+
+// dateOperand returns the x of either form, or nil.
+func (s *splitter) dateOperand(value *pg.Node) *pg.Node {
+	isDate := func(parts []*pg.Node) bool {
+		schema, name := lastTwo(parts)
+		return schema == "" && name == "date" && len(s.usersOwn(&pg.FuncCall{Funcname: parts})) == 0
+	}
+	if call := value.GetFuncCall(); len(call.GetArgs()) == 1 && isDate(call.GetFuncname()) {
+		return call.GetArgs()[0]
+	}
+	if name := value.GetTypeCast().GetTypeName(); name.GetArrayBounds() == nil && isDate(name.GetNames()) {
+		return value.GetTypeCast().GetArg()
+	}
+	return nil
+}
+
 // rewriteNode leaves the shards as little as it can, since they would evaluate it
 // even for the groups that HAVING drops.
 func (s *splitter) rewriteNode(m proto.Message) bool {
 	node, ok := m.(*pg.Node)
-	switch {
-	case !ok:
-		return true
-	case node.GetSelectStmt() != nil || isConstant(node):
-	case s.search(s.parts[:s.keys], node) >= 0:
-		node.Node = s.lift(node).GetNode()
+	if !ok || node.GetSelectStmt() != nil || isConstant(node) {
+		return !ok
+	}
+	switch key := s.keyLike(s.parts[:s.keys], node); {
+	case key != nil:
+		node.Node = s.lift(key).GetNode()
 	case s.isAggregate(node.GetFuncCall()):
 		s.rewriteAggregate(node)
 	case node.GetColumnRef() != nil || node.GetSubLink() != nil && isCorrelated(node.GetSubLink().GetSubselect()):
