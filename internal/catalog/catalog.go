@@ -12,6 +12,8 @@ type Catalog struct {
 	Revision int `json:"revision,omitempty"`
 	// StoresPID says that some default, check or trigger's condition calls pg_backend_pid.
 	StoresPID bool `json:"stores_pid,omitempty"`
+	// ChecksTime says that some constraint reads the time.
+	ChecksTime bool `json:"checks_time,omitempty"`
 	// Schemas lists the users' schemas.
 	Schemas []string `json:"schemas"`
 	// Relations lists the users' tables, views and sequences.

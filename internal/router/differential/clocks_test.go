@@ -103,17 +103,52 @@ func testWordCastToDomain(t *testing.T, s servers) {
 	knownbug.Expect(t, "bug-stored-time-word", unlessRefused(t, got, ` "t"`))
 }
 
-// DDL validates a new check before the shard can make it read the transaction's time.
+// Each check holds only at the very time of the transaction.
 func testCheckAddedUnderAnotherClock(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	keys := keysApart(c)
-	c.must("CREATE TABLE entries (k int, at timestamptz); SELECT zoneproof.shard_table('entries', 'k')")
-	c.must(keys.Replace("BEGIN; INSERT INTO entries VALUES (KA, now()); INSERT INTO entries VALUES (KB, now())"))
-	var torn error
-	if got := c.do(request{sql: "ALTER TABLE entries ADD CHECK (at = now())"}); got.err != nil {
-		require.Equal(t, "23514", got.Code)
-		torn = got.err
-	}
-	c.must("ROLLBACK")
-	knownbug.Expect(t, "bug-check-reads-another-clock", torn)
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	w.create(`CREATE DOMAIN entered AS timestamptz; CREATE TABLE entries (k int, at timestamptz, again entered) PARTITION BY RANGE (k);
+		CREATE TABLE all_entries PARTITION OF entries DEFAULT; CREATE FUNCTION began() RETURNS timestamptz LANGUAGE sql AS 'SELECT now()'`, "entries")
+	w.must(fmt.Sprintf("SET TIME ZONE %d", 12-time.Now().UTC().Hour())) // midnight is half a day away
+	w.must(keys.Replace("INSERT INTO entries VALUES (KA), (KB)"))
+	const exact = `CHECK (at = now() AND at = CURRENT_TIMESTAMP AND at::timestamptz(3) = CURRENT_TIMESTAMP(3) AND at::timestamp = LOCALTIMESTAMP ` +
+		`AND at::timetz(0) = CURRENT_TIME(0) AND at::time = LOCALTIME AND JSON_ARRAY(now())::text = JSON_ARRAY(at)::text AND at <= statement_timestamp())`
+	w.sameInOrder(lines(`
+		ALTER TABLE entries ADD seen timestamptz DEFAULT now() CHECK (seen = pg_catalog.transaction_timestamp())
+		ALTER TABLE entries DROP seen
+		BEGIN; ALTER TABLE entries ADD n int; UPDATE entries SET at = now(), again = now()
+		ALTER TABLE all_entries ADD CONSTRAINT exact ` + exact + ` NOT VALID
+		ALTER TABLE all_entries VALIDATE CONSTRAINT exact
+		ALTER TABLE entries ADD CONSTRAINT exact ` + exact + `
+		ALTER TABLE entries ALTER at TYPE timestamptz USING at + '0'
+		DO $x$ BEGIN ALTER TABLE entries ADD CHECK (at = CURRENT_TIMESTAMP); CREATE POLICY p ON entries WITH CHECK (at = now()); END $x$
+		ALTER DOMAIN entered ADD CHECK (VALUE = now())
+		CREATE TABLE low_entries PARTITION OF entries (CONSTRAINT exact ` + exact + `) FOR VALUES FROM (-9) TO (-1)
+		SELECT conname, pg_get_constraintdef(oid), coninhcount FROM pg_constraint WHERE contype = 'c' AND concat(conrelid::regclass, conname) ~ 'entries|entered' ORDER BY 1, 3
+		SELECT pg_get_expr(polwithcheck, polrelid) FROM pg_policy WHERE polrelid = 'entries'::regclass
+		SELECT count(*) FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND refclassid = 'pg_proc'::regclass AND refobjid::regproc::text ~ 'stand_in'
+		SAVEPOINT s`)...)
+	assert.Equal(t, "23514", w.cluster.do(request{sql: "ALTER TABLE entries ADD CHECK (at <> now())"}).Code)
+	w.sameInOrder(lines(`
+		ROLLBACK TO s; ALTER TABLE entries ADD CHECK (at = now())
+		ROLLBACK
+		BEGIN; ALTER TABLE entries ADD CHECK (at = now()); SELECT began() = now()
+		ROLLBACK`)...)
+	w.cluster.refused("DO 'BEGIN ALTER TABLE entries ADD CHECK (at = now()); END'")
+
+	w.create(`CREATE TABLE punches (k int, at timestamptz CHECK (at <= statement_timestamp()));
+		CREATE TABLE worded_punches (k int, at timestamptz CHECK (at <= 'now'::text::timestamptz));
+		CREATE TABLE dated_punches (k int, at timestamptz CHECK (at > '2001-01-01'::text::timestamptz))`, "punches", "worded_punches", "dated_punches")
+	w.must("CREATE TABLE clocks (id int PRIMARY KEY, at timestamptz CHECK (at <= statement_timestamp()))")
+	w.cluster.must("SELECT zoneproof.reference_table('clocks')")
+	w.sameInOrder(lines(keys.Replace(`
+		INSERT INTO punches VALUES (KA, '2020-01-01'); INSERT INTO punches VALUES (KB, '2020-01-01'); SELECT now() > '2020-01-01'
+		INSERT INTO clocks VALUES (1, statement_timestamp())
+		INSERT INTO dated_punches VALUES (KA, now()), (KB, now())`))...)
+	w.cluster.refused(lines(keys.Replace(`
+		INSERT INTO punches VALUES (KA, '2020-01-01'), (KB, '2020-01-01')
+		UPDATE punches SET at = NULL
+		INSERT INTO worded_punches VALUES (KA); INSERT INTO worded_punches VALUES (KB)`))...)
+	_, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY punches (k) FROM STDIN")
+	assert.ErrorContains(t, err, "0A000")
 }

@@ -10,9 +10,32 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// withOneTime returns the steps of DDL, changed so that its triggers and new columns get one time on every shard.
+// withOneTime returns the steps of DDL, changed so that its triggers, new columns and checks get one time on every shard.
 func (s *Session) withOneTime(p *plan.Plan, at *txn.Place, steps []wire.Step) ([]wire.Step, error) {
-	if p.Additions == nil && p.Definition == "" || len(at.Shards) < 2 {
+	if len(at.Shards) < 2 {
+		return steps, nil
+	}
+	validates := p.MayValidateTimes(steps[0].SQL, at.Catalog)
+	steps, err := s.withTimesWritten(p, at, steps)
+	if err != nil || !validates {
+		return steps, err
+	}
+	if can, err := s.haveHelpers(at.Catalog, at.Shards); !can {
+		return steps, err
+	}
+	// Shard 0's time becomes the transaction's if it has none yet, so that later code can still read it there.
+	if !s.lastStatement() && s.Tx.Clock.Pinned == "" && s.Tx.Clock.IsShards(&txn.Place{Shard: 0}) {
+		if _, err := s.askNested(&statement{sql: "SELECT pg_catalog.now() FROM pg_catalog.pg_am LIMIT 1"}, pgmsg.BindValues(nil, nil)); err != nil {
+			return nil, merge.Unplaced(err)
+		}
+	}
+	steps = slices.Clone(steps)
+	steps[0].SQL = plan.MarkChecks(steps[0].SQL, at.Catalog)
+	return steps, s.co.ShareDDLStart(at)
+}
+
+func (s *Session) withTimesWritten(p *plan.Plan, at *txn.Place, steps []wire.Step) ([]wire.Step, error) {
+	if p.Additions == nil && p.Definition == "" {
 		return steps, nil
 	}
 	if steps = slices.Clone(steps); p.Definition != "" {

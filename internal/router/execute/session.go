@@ -50,6 +50,7 @@ type Tx interface {
 	OnOneClock(p *plan.Plan, at *txn.Place, sql string) (string, error)
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	SharePID() error
+	ShareDDLStart(at *txn.Place) error
 	ReadBack(shard int, changes []plan.SettingChange) error
 	RunOnLocks(p *plan.Plan, steps []wire.Step) error
 	Defined(ddl *plan.Plan, sql string, more bool) error

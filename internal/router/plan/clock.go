@@ -59,6 +59,8 @@ type clockUse struct {
 	// first is its first token, and cast makes its result of a timestamptz.
 	first int
 	cast  string
+	// precision has its brackets, if there is one.
+	precision string
 }
 
 func (p phrase) clockUses() iter.Seq[clockUse] {
@@ -75,7 +77,7 @@ func (p phrase) clockUses() iter.Seq[clockUse] {
 				continue
 			}
 			cast := choose(clockTypes[name]+precision == "timestamptz", "", fmt.Sprintf("::pg_catalog.%q%s", clockTypes[name], precision))
-			if !yield(clockUse{Span{p.tokens[first].start, p.tokens[last].end}, name, first, cast}) {
+			if !yield(clockUse{Span{p.tokens[first].start, p.tokens[last].end}, name, first, cast, precision}) {
 				return
 			}
 		}

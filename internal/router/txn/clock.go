@@ -17,6 +17,10 @@ var ErrOwnClock = pgmsg.Unsupported("a function, view, default, constraint or it
 	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself. "+
 		"A trigger's own function may read now(); if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")
 
+// ErrStatementClocks refuses a statement whose rows would be judged by several times.
+var ErrStatementClocks = pgmsg.Unsupported("a statement on several shards under a constraint that reads statement_timestamp() or casts the text 'now' is not supported",
+	"Each shard would judge by its own clock. Write now() in the constraint, or give the statement one key.")
+
 // clock gives a transaction one now(), though each of its parts began at its own time.
 type clock struct {
 	// read says that a statement has asked the shard for the time, which is then the transaction's.
@@ -24,13 +28,11 @@ type clock struct {
 	shard int
 	// Pinned is the time that statements get instead, once a second shard needs it.
 	Pinned string
-	// onlyChecked says that nothing but constraints has read it, and torn that they did on several shards.
-	onlyChecked, torn bool
 }
 
 // IsShards reports whether the transaction's time is, or can become, that of a statement's one shard.
 func (c *clock) IsShards(at *Place) bool {
-	return !c.torn && len(at.Shards) < 2 && (c.read && c.shard == at.Only() || !c.read && c.Pinned == "")
+	return len(at.Shards) < 2 && (c.read && c.shard == at.Only() || !c.read && c.Pinned == "")
 }
 
 // Take makes it so, if it can.
@@ -38,17 +40,7 @@ func (c *clock) Take(at *Place) bool {
 	if !c.IsShards(at) {
 		return false
 	}
-	c.read, c.shard, c.onlyChecked = true, at.Only(), false
-	return true
-}
-
-// Check is Take for a statement in which only constraints read the time. Those of several
-// shards may each use their own, as long as nothing in the transaction ever shows one.
-func (c *clock) Check(at *Place) bool {
-	if !c.onlyChecked && (c.read || c.Pinned != "") {
-		return c.Take(at)
-	}
-	c.torn, c.onlyChecked = !c.Take(at), true
+	c.read, c.shard = true, at.Only()
 	return true
 }
 
@@ -56,14 +48,11 @@ func (c *clock) Check(at *Place) bool {
 func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, error) {
 	c := &co.Tx.Clock
 	switch hidden := p.HiddenClock || p.DefaultClock; {
-	case !p.Clock && !p.SharedClock && !hidden:
-		if p.ChecksClock && !c.Check(at) {
-			return "", ErrOwnClock
-		}
+	case p.ChecksClock && len(at.Shards) > 1:
+		return "", ErrStatementClocks
+	case !p.Clock && !p.SharedClock && !hidden, c.Take(at):
 		return sql, nil
-	case c.Take(at):
-		return sql, nil
-	case hidden || p.ChecksClock || c.torn:
+	case hidden || p.ChecksClock:
 		return "", ErrOwnClock
 	}
 	now := time.Now().UTC().Format(TimestampLayout)
@@ -80,6 +69,14 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 	return plan.PinClock(sql, c.Pinned, now), nil
 }
 
+// ShareDDLStart gives every shard the times by which the next DDL validates constraints.
+func (co *Coordinator) ShareDDLStart(at *Place) error {
+	if _, err := co.OnOneClock(&plan.Plan{SharedClock: true}, at, ""); err != nil {
+		return err
+	}
+	return co.shareSetting(plan.DDLStartSetting, time.Now().UTC().Format(TimestampLayout))
+}
+
 // pinClock chooses the time that the client may have seen already, or else now.
 func (co *Coordinator) pinClock(now string) error {
 	if err := co.flush(wire.Stay); err != nil {
@@ -93,6 +90,6 @@ func (co *Coordinator) pinClock(now string) error {
 		}
 		now = strings.Trim(string(output.First()), `"`)
 	}
-	c.Pinned, c.onlyChecked = now, false
+	c.Pinned = now
 	return nil
 }

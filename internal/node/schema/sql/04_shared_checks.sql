@@ -1,63 +1,101 @@
--- A constraint must judge rows by their transaction's time, and a shard's own now() can't be set. So in its stored
--- tree, each reading of the time is wrapped in a JSONVALUEEXPR. PostgreSQL prints that node as its raw_expr, and
--- takes its value from its formatted_expr. Dumps and schema tools thus see the constraint as it was written.
+-- A constraint must judge rows by their transaction's time, and a shard's own now() can't be set. So each
+-- reading of the time in its stored tree takes one of three forms:
 --
--- Those trees name the functions below with no recorded dependency, so never drop one.
+--   bare     as it was written.
+--   marked   as the argument of a stand-in, which ignores it and gives the shared time. SQL can spell this
+--            form, so DDL that validates a constraint uses it.
+--   wrapped  in a JSONVALUEEXPR, which PostgreSQL prints as the bare form and evaluates as the marked one.
+--            Only this form is committed, so dumps and schema tools see the constraint as it was written.
+--
+-- Those trees name the stand-ins with no recorded dependency, so never drop one.
 
 -- See vouch_for_clock.
 CREATE OR REPLACE FUNCTION zoneproof.shared_now() RETURNS timestamptz STABLE PARALLEL SAFE
 RETURN CASE WHEN current_setting('zoneproof.now', true) <> '' AND current_setting('backtrace_functions') IN ('', md5(current_setting('zoneproof.now', true)))
     THEN current_setting('zoneproof.now', true)::timestamptz ELSE now() END;
 
--- One for each type. A constant of "char" is written alike in either byte order.
-CREATE OR REPLACE FUNCTION zoneproof.shared_as_timestamptz(digits "char") RETURNS timestamptz STABLE PARALLEL SAFE
-RETURN "timestamptz"(zoneproof.shared_now(), digits::integer);
-CREATE OR REPLACE FUNCTION zoneproof.shared_as_timestamp(digits "char") RETURNS timestamp STABLE PARALLEL SAFE
-RETURN "timestamp"(zoneproof.shared_now()::timestamp, digits::integer);
-CREATE OR REPLACE FUNCTION zoneproof.shared_as_timetz(digits "char") RETURNS timetz STABLE PARALLEL SAFE
-RETURN "timetz"(zoneproof.shared_now()::timetz, digits::integer);
-CREATE OR REPLACE FUNCTION zoneproof.shared_as_time(digits "char") RETURNS time STABLE PARALLEL SAFE
-RETURN "time"(zoneproof.shared_now()::time, digits::integer);
+-- A router sets this for one statement of DDL, in which it has marked the constraints.
+CREATE OR REPLACE FUNCTION zoneproof.ddl_start() RETURNS timestamptz STABLE PARALLEL SAFE
+RETURN nullif(current_setting('zoneproof.ddl_start', true), '')::timestamptz;
+
+-- The precision is in a stand-in's name, since a constant's tree depends on the machine.
+DO $$
+DECLARE
+    type text;
+BEGIN
+    FOREACH type IN ARRAY '{timestamptz,timestamp,timetz,time}'::text[] LOOP
+        FOR digits IN 0..6 LOOP
+            EXECUTE format('CREATE OR REPLACE FUNCTION zoneproof.stand_in_%1$s_%2$s(%1$s) RETURNS %1$s STABLE PARALLEL SAFE '
+                'RETURN zoneproof.shared_now()::%1$s(%2$s)', type, digits);
+        END LOOP;
+    END LOOP;
+END $$;
+
+-- This one is never wrapped: no role but a table's owner may choose the time that a check goes by.
+CREATE OR REPLACE FUNCTION zoneproof.stand_in_statement(timestamptz) RETURNS timestamptz STABLE PARALLEL SAFE
+RETURN coalesce(zoneproof.ddl_start(), $1);
 
 -- The type has no input function, but is stored as text.
 CREATE OR REPLACE FUNCTION zoneproof.as_tree(tree text, rest text DEFAULT '') RETURNS pg_node_tree LANGUAGE internal STRICT AS 'textcat';
 
-CREATE OR REPLACE FUNCTION zoneproof.shared_readings() RETURNS TABLE (reading text, wrapped text) STABLE
-BEGIN ATOMIC
-    SELECT format('([{]%s[^{}]*[}])', reading), format('{JSONVALUEEXPR :raw_expr \1 :formatted_expr {FUNCEXPR :funcid %s :funcresulttype %s '
-        ':funcretset false :funcvariadic false :funcformat 0 :funccollid 0 :inputcollid 0 :args %s :location -1} '
-        ':format {JSONFORMAT :format_type 0 :encoding 0 :location -1}}', oid, prorettype, args)
-    FROM pg_proc, LATERAL (
-        SELECT 'FUNCEXPR :funcid (?:1299|2647) ', '<>' WHERE proname = 'shared_now' -- now and transaction_timestamp
-        UNION ALL
-        SELECT format('SQLVALUEFUNCTION :op [1-8] :type %s :typmod (-?[0-9]) ', prorettype), '({CONST :consttype 18 :consttypmod -1 :constcollid 0 '
-            ':constlen 1 :constbyval true :constisnull false :location -1 :constvalue 1 [ \2 \2 \2 \2 \2 \2 \2 \2 ]})'
-        WHERE starts_with(proname, 'shared_as_')) AS forms (reading, args)
-    WHERE pronamespace = 'zoneproof'::regnamespace;
-END;
+-- For each stand-in, a pattern of the bare readings that it takes, and their replacement in the other forms.
+-- A tree without the clue has no such reading. The functions are statement_timestamp, now and transaction_timestamp.
+CREATE OR REPLACE VIEW zoneproof.stand_ins (function, clue, reading, marked, wrapped) AS
+SELECT oid, CASE WHEN right(proname, 1) < '6' THEN format(':type %s :typmod %s ', prorettype, right(proname, 1)) ELSE '' END,
+    format('([{](?:%s)[^{}]*[}])', reading), marked, CASE WHEN proname = 'stand_in_statement' THEN '\1'
+    ELSE format('{JSONVALUEEXPR :raw_expr \1 :formatted_expr %s :format {JSONFORMAT :format_type 0 :encoding 0 :location -1}}', marked) END
+FROM pg_proc,
+format('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 0 :funccollid 0 :inputcollid 0 '
+    ':args (\1) :location -1}', oid, prorettype) AS marked,
+LATERAL (SELECT CASE WHEN proname = 'stand_in_statement' THEN 'FUNCEXPR :funcid 2648 '
+    ELSE format('SQLVALUEFUNCTION :op [1-8] :type %s :typmod (?:%s) ', prorettype, replace(right(proname, 1), '6', '6|-1'))
+        || CASE proname WHEN 'stand_in_timestamptz_6' THEN '|FUNCEXPR :funcid (?:1299|2647) ' ELSE '' END END) AS bare (reading)
+WHERE pronamespace = 'zoneproof'::regnamespace AND starts_with(proname, 'stand_in_');
 
--- Wraps all readings, or unwraps those of tables. DDL needs them bare, to match a child's constraint with its parent's.
-CREATE OR REPLACE FUNCTION zoneproof.rewrite_checks(share boolean) RETURNS void
+-- Gives every reading one form. Those of domains are never left bare, since only tables' constraints are merged.
+CREATE OR REPLACE FUNCTION zoneproof.rewrite_checks(form text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on AS $$
 DECLARE
-    -- PostgreSQL's own such nodes format their value as JSON or text, and never as a time.
-    wrapper constant text := '[{]JSONVALUEEXPR :raw_expr ([{][^{}]*[}]) :formatted_expr [{]FUNCEXPR :funcid [0-9]+ '
-        ':funcresulttype (?:1083|1114|1184|1266) [^{}]*(?:[{]CONST [^{}]*[}][^{}]*)?[}] :format [{][^{}]*[}][}]';
+    marking text;
     stored record;
-    form record;
+    stand_in record;
     tree text;
 BEGIN
-    FOR stored IN SELECT oid, conrelid, conbin::text FROM pg_constraint WHERE oid >= 16384 AND (share OR conrelid <> 0) AND zoneproof.tree_reads_clock(conbin) LOOP
-        tree := regexp_replace(stored.conbin, wrapper, '\1', 'g');
-        FOR form IN SELECT * FROM zoneproof.shared_readings() WHERE share LOOP
-            tree := regexp_replace(tree, form.reading, form.wrapped, 'g');
+    FOR stored IN
+        SELECT oid, conname, conrelid, conbin::text FROM pg_constraint
+        WHERE oid >= 16384 AND (form <> 'bare' OR conrelid <> 0) AND zoneproof.tree_reads_clock(conbin)
+    LOOP
+        marking := coalesce(marking, (
+            SELECT format('[{]FUNCEXPR :funcid (?:%s) [^{}]*([{][^{}]*[}])[^{}]*[}]', string_agg(function::text, '|')) FROM zoneproof.stand_ins));
+        PERFORM zoneproof.refuse(format('constraint %I reads the time in a text that the router could not rewrite', stored.conname),
+            'Each shard would judge its rows by its own clock. Add it in a statement of its own, and write pg_catalog.now().')
+        WHERE form = 'wrapped' AND zoneproof.ddl_start() IS NOT NULL
+            AND EXISTS (SELECT FROM zoneproof.stand_ins
+                WHERE CASE WHEN strpos(stored.conbin, clue) > 0 THEN regexp_replace(stored.conbin, marking, '', 'g') ~ reading END);
+        tree := regexp_replace(stored.conbin, '[{]JSONVALUEEXPR :raw_expr [{][^{}]*[}] :formatted_expr ' || marking || ' :format [{][^{}]*[}][}]', '\1', 'g');
+        tree := regexp_replace(tree, marking, '\1', 'g');
+        FOR stand_in IN SELECT * FROM zoneproof.stand_ins WHERE form <> 'bare' AND strpos(stored.conbin, clue) > 0 LOOP
+            tree := regexp_replace(tree, stand_in.reading, CASE form WHEN 'marked' THEN stand_in.marked ELSE stand_in.wrapped END, 'g');
         END LOOP;
         IF tree <> stored.conbin THEN
             UPDATE pg_constraint SET conbin = zoneproof.as_tree(tree) WHERE oid = stored.oid;
+            DELETE FROM pg_depend WHERE classid = 'pg_constraint'::regclass AND objid = stored.oid
+                AND refclassid = 'pg_proc'::regclass AND refobjid IN (SELECT function FROM zoneproof.stand_ins);
             -- Backends then read the table's constraints again.
             UPDATE pg_attribute SET attnum = attnum WHERE attrelid = stored.conrelid AND attname = 'tableoid';
         END IF;
     END LOOP;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.as_tree, zoneproof.rewrite_checks FROM PUBLIC;
+-- During DDL, stored constraints have the form of those in its text, so that a child's can match its parent's.
+CREATE OR REPLACE FUNCTION zoneproof.unwrap_checks() RETURNS void
+RETURN zoneproof.rewrite_checks(CASE WHEN zoneproof.ddl_start() IS NULL THEN 'bare' ELSE 'marked' END);
+
+CREATE OR REPLACE FUNCTION zoneproof.wrap_checks() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.rewrite_checks('wrapped');
+    PERFORM set_config('zoneproof.ddl_start', '', true) WHERE zoneproof.ddl_start() IS NOT NULL;
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.as_tree, zoneproof.rewrite_checks, zoneproof.unwrap_checks, zoneproof.wrap_checks FROM PUBLIC;

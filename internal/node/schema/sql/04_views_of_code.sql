@@ -22,12 +22,15 @@ IMMUTABLE RETURN tree ~ ('[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|2648
 CREATE OR REPLACE FUNCTION zoneproof.checks_clock() RETURNS boolean IMMUTABLE RETURN true;
 CREATE OR REPLACE FUNCTION zoneproof.checks_shared_clock() RETURNS boolean IMMUTABLE RETURN true;
 
--- Those that they can share are the date, which is all that CURRENT_DATE and age read, and what rewrite_checks wraps.
+-- They can share the date, which is all that CURRENT_DATE and age read, and what rewrite_checks wraps. They can't share
+-- statement_timestamp. A constant that is cast to a time gets both markers, and so needs the shard whose time is the
+-- transaction's, if it has the first bytes of now, today, tomorrow or yesterday.
 CREATE OR REPLACE VIEW zoneproof.timed_checks (relid, type, marker) AS
-SELECT conrelid, contypid, CASE
-    WHEN zoneproof.tree_reads_clock(regexp_replace(conbin::text COLLATE "C", '[{]SQLVALUEFUNCTION |:funcid (1299|2647|1386|2059) ', '', 'g'))
-    THEN 'zoneproof.checks_clock'::regproc::oid ELSE 'zoneproof.checks_shared_clock'::regproc::oid END
-FROM pg_constraint WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin);
+SELECT conrelid, contypid, marker::regproc::oid FROM pg_constraint, LATERAL (VALUES
+    ('zoneproof.checks_clock', ':funcid 2648 '),
+    ('zoneproof.checks_shared_clock', '[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|1386|2059) ')) AS kinds (marker, pattern)
+WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin) AND conbin::text COLLATE "C" ~ (pattern
+    || '|[{]COERCEVIAIO :arg [{]CONST [^}]* ((110|78|116|84) (111|79)|(121|89) (101|69)) [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
 
 CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on

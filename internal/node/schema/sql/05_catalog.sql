@@ -14,6 +14,7 @@ SELECT json_build_object(
     'revision', (SELECT max(number) FROM zoneproof.revisions),
     'database', current_database(),
     'stores_pid', zoneproof.stores_pid(),
+    'checks_time', EXISTS (TABLE zoneproof.timed_checks),
     'schemas', (
         SELECT json_agg(nspname ORDER BY nspname) FROM pg_namespace
         WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('information_schema', 'zoneproof')),

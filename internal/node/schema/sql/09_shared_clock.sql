@@ -8,7 +8,7 @@ BEGIN
     PERFORM zoneproof.require_node(secret);
     -- A constraint reads this shard's own date, which is the transaction's unless midnight lies between the two.
     IF moment::timestamptz::date <> CURRENT_DATE THEN
-        IF EXISTS (TABLE zoneproof.timed_checks) THEN
+        IF zoneproof.ddl_start() IS NOT NULL OR EXISTS (TABLE zoneproof.timed_checks) THEN
             RAISE serialization_failure USING MESSAGE = 'the transaction began on another day than its part on this shard', HINT = 'Retry the transaction.';
         END IF;
     END IF;

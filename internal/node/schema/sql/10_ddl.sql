@@ -17,7 +17,7 @@ BEGIN
         UPDATE zoneproof.ddl SET version = version + 1, author = pg_current_xact_id() RETURNING version INTO raised;
         PERFORM zoneproof.define_constant('catalog_version', raised);
     END IF;
-    PERFORM zoneproof.rewrite_checks(share => false);
+    PERFORM zoneproof.unwrap_checks();
     UPDATE zoneproof.ddl SET permitted = true;
 END $$;
 
@@ -35,7 +35,7 @@ BEGIN
     PERFORM zoneproof.place_sequences();
     PERFORM zoneproof.learn_alphabets();
     PERFORM zoneproof.watch_unsharded();
-    PERFORM zoneproof.harden_clocks(), zoneproof.rewrite_checks(share => true);
+    PERFORM zoneproof.harden_clocks(), zoneproof.wrap_checks();
     PERFORM zoneproof.deparse();
     PERFORM zoneproof.weigh_catalog(32 * 1024 * 1024);
     PERFORM zoneproof.record_ddl();

@@ -1,2 +1,2 @@
-SELECT zoneproof.harden_clocks(), zoneproof.rewrite_checks(share => true);
+SELECT zoneproof.harden_clocks(), zoneproof.wrap_checks();
 SELECT zoneproof.weigh_catalog(NULL);
