@@ -70,7 +70,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An upgrade doesn't find a seat that an earlier release left different](bug-seats-that-already-differ.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
-- [Constraints, conditions and arguments' defaults read their own shard's time (partly open)](bug-check-reads-another-clock.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
 - [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
@@ -80,6 +79,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [Constraints, conditions and arguments' defaults read their own shard's time](bug-check-reads-another-clock.md)
+- [`date(x)` and `x::date` were taken for two keys of a group](bug-two-spellings-of-a-group.md)
 - [`pg_backend_pid()` in a function was refused](bug-pid-in-code-refused.md)
 - [A custom setting that dynamic SQL made was silently lost](bug-unlisted-setting-lost.md)
 - [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)

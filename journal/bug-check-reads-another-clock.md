@@ -1,4 +1,4 @@
-# Constraints, conditions and arguments' defaults read their own shard's time (partly open)
+# Constraints, conditions and arguments' defaults read their own shard's time
 
 **How it showed.** `SET at = now()` broke `CHECK (at <= now())`, and a trigger with `WHEN (NEW.at >= now())` didn't fire. The rewrite of `now()` also struck it in `FROM`, and a user's own `now()`.
 
@@ -10,17 +10,24 @@ A constraint reads the time that the router shares with triggers. After each DDL
 expression and evaluates as another. So `pg_get_constraintdef` and dumps show what was written, and an earlier release can still lead the shard. DDL begins by unwrapping those of tables,
 since PostgreSQL compares trees when it merges a child's constraint with its parent's. For `CURRENT_DATE` and `age`, the shard fails the statement with 40001 if its own date is another.
 
+PostgreSQL validates a new check inside the statement, before its tree can be wrapped. So for DDL that may validate one, the router shares the time and writes each reading as the argument of a stand-in function.
+The shard gives its stored checks that form too while the statement runs, which covers `VALIDATE CONSTRAINT`, `ALTER COLUMN ... TYPE` and merging. Afterwards it wraps them all, and refuses a reading that the router missed.
+
+A check of `statement_timestamp()` reads its shard's clock, which is right for a statement on one shard. A statement on several is refused. DDL shares that time as well.
+
 **Wrong at first.** The first fix refused a write that uses the time under a check of the time of day, on a second shard. That stopped `INSERT ... VALUES (k, now())` under `CHECK (at <= now())`, which
 0167ef1 took. It also let each shard judge by its own clock in a transaction that showed no time, so one value could pass on one shard and fail on another.
+The second left DDL out, so `ADD COLUMN seen timestamptz DEFAULT now() CHECK (seen = now())` got 23514. The developer found that by reading.
 
 | Option | Why not |
 |---|---|
 | Define `pg_catalog.now()` anew, so that the planner inlines it | Every query would pay for each row, and `CURRENT_TIMESTAMP` calls no function |
+| The same, only while DDL runs | It was built, and `CHECK (at = CURRENT_TIMESTAMP)` still failed |
 | Store the check with the expression that triggers use | Tools that compare schemas would find every such check changed |
-
-**Open.** DDL that adds or validates a check judges the existing rows by each shard's own time. PostgreSQL does that inside the statement, before the tree can be wrapped.
-A check of `statement_timestamp()` also reads its shard's clock, and is still refused on a second shard if the transaction uses the time. Both matter only for a value that lies between the moments at which two shards began.
+| Validate again once the check is wrapped | That would run a user's code as the superuser, and come too late for a row that fails only by its shard's clock |
+| Share each statement's time | Any role could then choose it, unless the node vouched for a second value in every statement |
 
 **Cost.** A write to such a table on a second shard shares the time, which may take one more round trip. Each DDL updates two rows of the catalogs twice for each such check.
+In a database that has one, `ALTER TABLE` takes up to three more round trips, and fixes the transaction's time. The position of an error after a reading in a new check is off by the stand-in's name.
 
-**Tests.** `TestNoCheckReadsAnotherDateThanItsTransactions`, and in `TestWhatCodeMayDoAndSee`, `other_clocks`, `checks_of_the_date` and `a_check_of_the_time`. Its `a_check_that_is_added` is expected to fail.
+**Tests.** `TestNoCheckReadsAnotherDateThanItsTransactions`, and in `TestWhatCodeMayDoAndSee`, `other_clocks`, `checks_of_the_date`, `a_check_of_the_time` and `a_check_that_is_added`.
