@@ -79,6 +79,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [One kill while a system catalog was locked stopped the shard for good](bug-lock-on-a-catalog-stops-every-promotion.md)
 - [Constraints, conditions and arguments' defaults read their own shard's time](bug-check-reads-another-clock.md)
 - [`date(x)` and `x::date` were taken for two keys of a group](bug-two-spellings-of-a-group.md)
 - [`pg_backend_pid()` in a function was refused](bug-pid-in-code-refused.md)

@@ -257,6 +257,31 @@ func TestStandbyThatRefusesConnectionsCanBeElected(t *testing.T) {
 	p.requireRows(10)
 }
 
+func TestStandbyThatReplayedALockOnACatalogCanBeElected(t *testing.T) {
+	t.Parallel()
+	p, replicas := newShard(t, 2, nil)
+	running, restarted := replicas[0], replicas[1]
+	p.insert(1)
+	_, err := p.session(postgres.Superuser).Exec(p.ctx, "BEGIN; LOCK pg_class, pg_proc, pg_authid, pg_database; SELECT pg_logical_emit_message(false, 'test', '', true)").ReadAll()
+	require.NoError(t, err)
+	end := p.onDisk()
+	for _, r := range replicas {
+		r.eventually(func() bool { return !r.onDisk().Before(end) })
+		r.settle() // which waits for replay
+	}
+	p.server.Kill()
+	restarted.crashAndStart()
+
+	for _, r := range []*seat{running, restarted} {
+		ctx, cancel := context.WithTimeout(r.ctx, 200*time.Millisecond)
+		_, err := r.Connect(ctx, postgres.Superuser, nil)
+		cancel()
+		require.Error(t, err, "the locks keep every session out")
+		r.promote(3)
+		r.requireRows(1)
+	}
+}
+
 func TestPlannedFailoverNeedsNoRewind(t *testing.T) {
 	t.Parallel()
 	p, replicas := newShard(t, 1, nil)

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/wal"
 )
 
@@ -41,9 +44,6 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	case stale:
 		return nil, ErrNeedsRestart
 	}
-	if err := s.AwaitReplay(ctx, at.LSN); err != nil {
-		return nil, err
-	}
 	if err := s.requireReplayable(ctx, at); err != nil {
 		return nil, err
 	}
@@ -54,10 +54,10 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	return s.checkFork(epoch, at)
 }
 
-// requireReplayable checks the files of a standby that can't say how far it has replayed.
+// requireReplayable waits for replay, and checks the files of a standby that can't say how far it got.
 func (s *Server) requireReplayable(ctx context.Context, at wal.Position) error {
-	if s.Accepting() {
-		return s.AwaitReplay(ctx, at.LSN)
+	if confirmed, err := s.awaitReplay(ctx, at.LSN); confirmed || err != nil {
+		return err
 	}
 	redo, err := s.Redo()
 	if err == nil {
@@ -78,23 +78,61 @@ func (s *Server) checkFork(epoch wal.Epoch, at wal.Position) (wal.History, error
 	return history, err
 }
 
-// AwaitReplay waits until replay reaches lsn, or until a standby that refuses
-// connections (see Instance.Position) has run out of WAL. Any sooner, it might
-// not have chosen its timeline yet, and would take an empty history file's.
+// AwaitReplay waits until replay reaches lsn, or until a standby that doesn't answer has run
+// out of WAL. Any sooner, it might not have chosen its timeline yet, and would take an empty history file's.
+//
+// A standby may refuse connections (see Instance.Position). It may also have replayed an exclusive
+// lock on a system catalog, for which every query waits, and which only a new primary releases.
 func (s *Server) AwaitReplay(ctx context.Context, lsn wal.LSN) error {
-	// A walreceiver may start a moment before connections are accepted.
-	const patience = 50 * time.Millisecond
-	var exhausted time.Time
-	return s.pollUnblocking(ctx, func() (bool, error) {
-		if s.Accepting() {
-			replayed, err := s.Replayed(ctx)
-			return replayed >= lsn, err
+	_, err := s.awaitReplay(ctx, lsn)
+	return err
+}
+
+var errSilent = errors.New("PostgreSQL has run out of WAL, and doesn't answer")
+
+func (s *Server) awaitReplay(ctx context.Context, lsn wal.LSN) (confirmed bool, err error) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var answered atomic.Bool
+	watching.Go(func() {
+		if s.awaitSilence(ctx, &answered) {
+			stop(errSilent)
 		}
-		if exhausted.IsZero() && slices.ContainsFunc(childrenOf(s.process.cmd.Process.Pid), isWalreceiver) {
-			exhausted = time.Now()
-		}
-		return !exhausted.IsZero() && time.Since(exhausted) > patience, nil
 	})
+	err = s.pollUnblocking(ctx, func() (bool, error) {
+		if !s.Accepting() {
+			return false, nil
+		}
+		replayed, err := s.Replayed(ctx)
+		answered.Store(true)
+		return replayed >= lsn, err
+	})
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// awaitSilence reports whether, before ctx ended, the standby asked for more WAL and then gave no answer for a while.
+func (s *Server) awaitSilence(ctx context.Context, answered *atomic.Bool) bool {
+	// A walreceiver may start a moment before connections are accepted, and a login takes longer.
+	const interval, refusing, accepting = 10 * time.Millisecond, 50 * time.Millisecond, 250 * time.Millisecond
+	var since time.Time
+	for chans.Sleep(ctx, interval) {
+		switch {
+		case since.IsZero():
+			if slices.ContainsFunc(childrenOf(s.process.cmd.Process.Pid), isWalreceiver) {
+				since = time.Now()
+			}
+		case answered.Swap(false):
+			since = time.Now()
+		case time.Since(since) > accepting || time.Since(since) > refusing && !s.Accepting():
+			return true
+		}
+	}
+	return false
 }
 
 func isWalreceiver(pid int) bool { return isProgramWith(pid, ": walreceiver") }
