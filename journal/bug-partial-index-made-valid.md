@@ -1,4 +1,4 @@
-# An index that only shard 0 had could be made valid (partly open)
+# An index that only shard 0 had could be made valid
 
 **Symptom.** After a canceled `CREATE UNIQUE INDEX CONCURRENTLY`, `REINDEX TABLE` succeeded and the catalogs showed a valid index. Only shard 0 had it, so the others took duplicates.
 `REINDEX SCHEMA`, `REINDEX INDEX CONCURRENTLY` and a rewriting `ALTER TABLE` did the same. And a plain `DROP INDEX` of it got 42704.
@@ -11,11 +11,14 @@ shard 0's invalid indexes, and then runs shard 0 last. Other shards run `DROP IN
 A build takes an index for finished only if it is valid on every shard, so running it again always mends one.
 A plain `CREATE INDEX` with no name is checked too. Shard 0 alone could find its first choice taken by a leftover, and dropping that then dropped the others' good index.
 
-**Test.** `TestWaitsEnd/an_unfinished_index` in `internal/scenario/waits`.
+**Second fix.** That left the index valid while a `VACUUM FULL` or `CLUSTER` ran, and for good if it was interrupted. A build that began during a `REINDEX SCHEMA` or `DATABASE` escaped the check too.
+PostgreSQL passes over a dead index. So shard 0's node first marks as dead each unfinished index that the statement would make valid. It keeps a lock on that backend, which a build needs in order to begin.
+A running build whose index was marked starts over. After a `REINDEX`, the router rebuilds by name those that all shards have.
+
+**Test.** `TestWaitsEnd/an_unfinished_index` and `TestWaitsEnd/an_interrupted_rebuild` in `internal/scenario/waits`.
+
+**Failed attempt.** Refusing those statements worked, but also failed them beside every running build.
 
 **Cost.** One more round for `ALTER`, `TRUNCATE`, `REINDEX` and `CREATE INDEX`. Beside a build that is still running, one that would rebuild its index gets 55000, where PostgreSQL waits.
-`VACUUM FULL` and `CLUSTER` take up to twice as long.
-
-**Still open.** From the rewrite of its table on shard 0 to the end of `VACUUM FULL` or `CLUSTER`, such an index shows as valid, and it stays so if the statement is interrupted then. Queries are slower on the shards that lack it,
-until its `CREATE INDEX CONCURRENTLY` is run again. The subtest `vacuum full` is expected to fail.
-Refusing them worked, but also failed them beside every running build. A build that starts during a `REINDEX SCHEMA` or `DATABASE`, and is then interrupted, can escape the check too.
+`VACUUM FULL` and `CLUSTER` take up to twice as long, and leave an unfinished index invalid. A build waits for them before it begins, as in PostgreSQL it would before it ends.
+If they come three times during one build of their table, it gets 40001. They wait for a table that has an unfinished index even under `SKIP_LOCKED`.

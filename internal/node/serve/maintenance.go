@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/node/schema"
@@ -14,6 +16,7 @@ func (j *job) confineMaintenance() {
 		if definesIndex(j.Steps[i].SQL) {
 			return
 		}
+		j.queueWrites(j.setAsideUnfinished(j.Steps[i].SQL)...)
 	}
 	j.queueOwn(ownPart, "", schema.Call{SQL: "SET default_transaction_read_only = on"})
 	j.exchange(ownPart) // the statement must begin its own transaction
@@ -26,10 +29,18 @@ func (j *job) finishBuild() {
 		return
 	}
 	j.failure = nil
-	for _, call := range []schema.Call{{SQL: "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"}, mark, {SQL: "COMMIT"}} {
+	j.queueWrites(mark)
+	j.exchange(ownPart)
+}
+
+// queueWrites gives calls a transaction of their own, whatever modes the client's would have.
+func (j *job) queueWrites(calls ...schema.Call) {
+	if len(calls) == 0 {
+		return
+	}
+	for _, call := range slices.Concat([]schema.Call{{SQL: "BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE"}}, calls, []schema.Call{{SQL: "COMMIT"}}) {
 		j.queueOwn(ownPart, "", call)
 	}
-	j.exchange(ownPart)
 }
 
 // definesIndex knows such maintenance by its first keyword. A SELECT is one of the router's own steps of it.

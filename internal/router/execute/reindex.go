@@ -24,7 +24,8 @@ func (s *Session) maintain(p *plan.Plan, at *txn.Place, steps []wire.Step) error
 }
 
 // rewrite runs VACUUM FULL or CLUSTER. They make an invalid index valid unless it is unique, and no
-// event trigger sees them. So shard 0 afterwards takes back what the others don't bear out.
+// event trigger sees them. Shard 0's node prevents that, but not in a block, nor if it is of an earlier
+// release. So shard 0 afterwards takes back what the others don't bear out.
 func (x *indexing) rewrite() error {
 	var oldest, changed pgmsg.Answers
 	err := x.run([]int{0}, "SELECT pg_catalog.xid(pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()))", &oldest)
@@ -84,7 +85,25 @@ func (x *indexing) reindex(steps []wire.Step) error {
 	if err := x.run(others, x.sql, new(pgmsg.Answers)); err != nil {
 		return err
 	}
-	first := *at
-	first.Shards = []int{0}
-	return s.spread(p, &first, steps)
+	first := x.spread([]int{0}, x.sql)
+	err := first.run()
+	for _, row := range invalid.Rows() {
+		if err == nil {
+			err = x.revive(string(row[0]))
+		}
+	}
+	if err == nil {
+		first.complete()
+	}
+	return err
+}
+
+// revive rebuilds an index on shard 0, if its node has set that aside.
+func (x *indexing) revive(index string) error {
+	x.condition = named(index)
+	states, err := x.survey([]int{0})
+	if err != nil || states[0].name == "" || states[0].valid {
+		return err
+	}
+	return x.run([]int{0}, "REINDEX INDEX "+index, new(pgmsg.Answers))
 }

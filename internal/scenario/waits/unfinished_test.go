@@ -1,14 +1,11 @@
 package waits
 
 import (
-	"errors"
-	"testing"
+	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 // A canceled build leaves an invalid index on shard 0 alone. PostgreSQL's manual says to drop or rebuild such an index.
@@ -45,12 +42,14 @@ func testUnfinishedIndex(s stage) {
 	assert.Equal(s, "42704", <-s.owner.start("DROP INDEX partial"))
 
 	interrupt()
-	for _, sql := range []string{"VACUUM FULL t", "CLUSTER t USING t_pkey", "BEGIN; CLUSTER t; COMMIT", "CLUSTER"} {
+	for _, sql := range []string{"BEGIN; CLUSTER t USING t_pkey; COMMIT", "VACUUM FULL t", "CLUSTER t", "CLUSTER"} {
 		s.owner.must(sql)
 		require.False(s, isValid(), sql)
 	}
 
 	// A role that may only maintain the table takes back what its rewrite did, and no finished index.
+	s.owner.must("DROP INDEX partial")
+	interrupt()
 	s.owner.must("CREATE ROLE keeper LOGIN PASSWORD 'secret'; GRANT MAINTAIN ON t TO keeper; CREATE INDEX plain ON t (v)")
 	s.owner.must("CREATE INDEX CONCURRENTLY finished ON t (v)")
 	config, err := pgconn.ParseConfig(s.cluster.URL(0))
@@ -59,7 +58,7 @@ func testUnfinishedIndex(s stage) {
 	keeper, err := pgconn.ConnectConfig(s.Context(), config)
 	require.NoError(s, err)
 	defer func() { _ = keeper.Conn().Close() }()
-	for _, sql := range []string{"VACUUM FULL t", "SELECT zoneproof.withdraw_index(indexrelid, xmin) FROM pg_index"} {
+	for _, sql := range []string{"BEGIN; CLUSTER t; COMMIT", "VACUUM FULL t", "SELECT zoneproof.withdraw_index(indexrelid, xmin) FROM pg_index"} {
 		client{&s, keeper}.must(sql)
 		require.False(s, isValid())
 		s.expectValid("plain")
@@ -80,15 +79,63 @@ func testUnfinishedIndex(s stage) {
 	assert.False(s, isValid())
 	writer.must("ROLLBACK")
 	require.Equal(s, "ok", <-rewritten)
-
-	// This is all that a rewrite does if its router is lost before it can make the index invalid again.
-	s.beneath(s.cluster.Primary(0)).must("VACUUM FULL public.t")
-	var wrong error
-	if isValid() && s.beneath(s.cluster.Primary(1)).must("SELECT to_regclass('public.partial') IS NULL")[0][0] == "t" {
-		wrong = errors.New("the index is valid, and shard 1 lacks it")
-	}
-	s.Run("vacuum full", func(t *testing.T) { knownbug.Expect(t, "bug-partial-index-made-valid", wrong) })
 	s.owner.must("CREATE INDEX CONCURRENTLY IF NOT EXISTS partial ON t (v)")
+	s.expectValid("partial")
+}
+
+// Each statement gets no further than the table held, on shard 0, and is canceled there.
+func testInterruptedRebuild(s stage) {
+	s.owner.must("CREATE TABLE held (k int PRIMARY KEY)")
+	defer s.owner.must("DROP TABLE held")
+	first, second, builder, rebuilder := s.cluster.Primary(0), s.cluster.Primary(1), s.connect(), s.connect()
+	holder, writer := s.beneath(first), s.beneath(second)
+	defer holder.must("ROLLBACK") // or after a failure the drop would wait for ever
+	const waits = "SELECT FROM pg_stat_activity WHERE query ~ '^%s' AND wait_event = '%s'"
+	cancel := func(c client, outcome <-chan string) {
+		require.NoError(s, c.conn.CancelRequest(s.Context()))
+		require.Equal(s, "57014", <-outcome)
+	}
+	hold := func(sql string) <-chan string {
+		holder.must("BEGIN; LOCK public.held IN ROW EXCLUSIVE MODE")
+		outcome := rebuilder.start(sql)
+		s.awaitRow(first, "SELECT FROM pg_locks WHERE relation = 'public.held'::regclass AND NOT granted")
+		return outcome
+	}
+	const build, valid = "CREATE INDEX CONCURRENTLY partial ON t (v)", "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass('public.partial')"
+	buildFirstShard := func() <-chan string {
+		writer.must("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
+		outcome := builder.start(build)
+		s.awaitRow(second, fmt.Sprintf(waits, "CREATE INDEX", "virtualxid"))
+		return outcome
+	}
+
+	// A build can't begin behind their backs.
+	for _, sql := range []string{"VACUUM FULL held, t", "REINDEX SCHEMA public"} {
+		rebuilt, built := hold(sql), builder.start(build)
+		s.awaitRow(first, fmt.Sprintf(waits, "CREATE INDEX", "advisory"))
+		cancel(builder, built)
+		cancel(rebuilder, rebuilt)
+		holder.must("ROLLBACK")
+		require.Empty(s, holder.must(valid), sql)
+	}
+
+	cancel(builder, buildFirstShard())
+	writer.must("ROLLBACK")
+	rewritten := hold("VACUUM FULL t, held")
+	assert.Equal(s, [][]string{{"f"}}, s.owner.must(valid))
+	cancel(rebuilder, rewritten)
+	holder.must("ROLLBACK")
+	assert.Equal(s, [][]string{{"f"}}, s.owner.must(valid))
+
+	// Every shard has the index, so this may finish it.
+	s.owner.must("REINDEX SCHEMA public")
+	s.expectValid("partial")
+	s.owner.must("DROP INDEX partial")
+
+	built := buildFirstShard()
+	s.owner.must("VACUUM (FULL, SKIP_LOCKED) t")
+	writer.must("ROLLBACK")
+	require.Equal(s, "ok", <-built)
 	s.expectValid("partial")
 }
 

@@ -16,6 +16,7 @@ DECLARE
     callers text := zoneproof.ddl_callers();
 BEGIN
     IF zoneproof.maintains_indexes(tg_tag, callers) AND NOT zoneproof.is_superuser() AND current_setting('backtrace_functions') <> '' THEN
+        PERFORM zoneproof.await_rebuilds();
         SET transaction_read_only = on;
         SET default_transaction_read_only = on;
     END IF;

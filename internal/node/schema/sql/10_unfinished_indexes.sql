@@ -1,5 +1,8 @@
 -- Clients read shard 0's catalogs, so an index that only some shards have must show there, as invalid.
 
+CREATE OR REPLACE FUNCTION zoneproof.stays_unfinished() RETURNS boolean
+RETURN current_query() ~ '\n-- zoneproof: unfinished$';
+
 -- Keeps an index on shard 0 invalid while a router builds or drops it on the others. This runs in
 -- the statement's last transaction. No concurrent build sets indcheckxmin, so that marks a whole one.
 CREATE OR REPLACE FUNCTION zoneproof.leave_unfinished(tag text) RETURNS void
@@ -7,7 +10,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     built oid;
 BEGIN
-    IF current_query() !~ '\n-- zoneproof: unfinished$' OR zoneproof.is_author() THEN
+    IF NOT zoneproof.stays_unfinished() OR zoneproof.is_author() THEN
         RETURN;
     ELSIF tag = 'DROP INDEX' THEN
         RAISE SQLSTATE 'ZP0I1' USING MESSAGE = 'the index is left for a later DROP INDEX';
@@ -52,7 +55,8 @@ BEGIN
     UPDATE pg_class SET relhasindex = true WHERE oid = indexed; -- so that its queries are planned again
 END $$;
 
--- A rewrite of its table has made an unfinished index valid. A build that has finished it since has changed seen.
+-- A rewrite in a transaction block, or on a primary of an earlier release, has made an unfinished index valid.
+-- A build that has finished it since has changed seen.
 -- A rewrite sets indcheckxmin if old snapshots must not use the index, which must then be built again.
 CREATE OR REPLACE FUNCTION zoneproof.withdraw_index(target regclass, seen xid) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -69,4 +73,44 @@ BEGIN
         UPDATE pg_index SET indisvalid = false, indcheckxmin = NOT indcheckxmin WHERE indexrelid = target AND indisvalid AND xmin = seen;
         UPDATE pg_class SET relhasindex = true WHERE oid = indexed AND FOUND; -- so that its queries are planned again
     END IF;
+END $$;
+
+-- The key of the lock that keeps builds from beginning on shard 0 during a rebuild.
+CREATE OR REPLACE FUNCTION zoneproof.rebuild_lock() RETURNS integer IMMUTABLE RETURN 0x7A700003;
+
+-- Comes before maintenance that rebuilds a table, a schema or the database, and commits by itself. That would make an unfinished
+-- index valid, but it passes over a dead one. A rewrite checks no uniqueness, and so leaves a unique one invalid anyway.
+CREATE OR REPLACE FUNCTION zoneproof.set_aside_unfinished(secret bytea, scope text, target oid) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    unfinished record;
+BEGIN
+    IF NOT zoneproof.require_node(secret) OR zoneproof.shard_count() = 1 THEN
+        RETURN;
+    END IF;
+    PERFORM pg_advisory_lock_shared(zoneproof.rebuild_lock(), 0); -- until the backend is reset
+    FOR unfinished IN
+        WITH RECURSIVE family (member) AS (SELECT target UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = member)
+        SELECT indexrelid, indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE indislive AND NOT indisvalid AND relkind = 'r' AND CASE scope
+                WHEN 'table' THEN NOT indisunique AND indrelid IN (TABLE family)
+                WHEN 'all tables' THEN NOT indisunique
+                WHEN 'schema' THEN relnamespace = target
+                ELSE true END
+            AND (has_table_privilege(session_user, c.oid, 'MAINTAIN') OR pg_has_role(session_user, 'pg_database_owner', 'USAGE')
+                OR scope = 'schema' AND pg_has_role(session_user, nspowner, 'USAGE')
+                OR scope = 'table' AND has_table_privilege(session_user, target, 'MAINTAIN'))
+        ORDER BY indrelid
+    LOOP
+        EXECUTE format('LOCK ONLY %s', unfinished.indrelid::regclass); -- a query may still use one whose drop was interrupted
+        UPDATE pg_index SET indislive = false, indisready = false WHERE indexrelid = unfinished.indexrelid AND NOT indisvalid;
+        UPDATE pg_class SET relhasindex = true WHERE oid = unfinished.indrelid; -- so that all backends list its indexes again
+    END LOOP;
+END $$;
+
+-- A build holds the lock for its first transaction, so a rebuild either sees its index or ends before there is one.
+CREATE OR REPLACE FUNCTION zoneproof.await_rebuilds() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(zoneproof.rebuild_lock(), 0) WHERE zoneproof.stays_unfinished();
 END $$;
