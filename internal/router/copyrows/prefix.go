@@ -62,6 +62,11 @@ func (f *Format) appendField(dst, value []byte) []byte {
 	return append(f.appendEscaped(dst, value), f.Delimiter)
 }
 
+// appendCount adds the number of columns that a binary row has with the prefix.
+func (p *prefix) appendCount(dst, row []byte) []byte {
+	return binary.BigEndian.AppendUint16(dst, binary.BigEndian.Uint16(row)+uint16(p.columns))
+}
+
 // to returns a piece with the prefix. The result lasts until the next call.
 func (p *prefix) to(data []byte, k kind) []byte {
 	switch {
@@ -70,7 +75,7 @@ func (p *prefix) to(data []byte, k kind) []byte {
 	case k == preamble:
 		p.scratch = append(p.scratch[:0], p.header...)
 	case p.binary:
-		p.scratch = append(binary.BigEndian.AppendUint16(p.scratch[:0], binary.BigEndian.Uint16(data)+uint16(p.columns)), p.row...)
+		p.scratch = append(p.appendCount(p.scratch[:0], data), p.row...)
 		data = data[countBytes:]
 	default:
 		p.scratch = append(p.scratch[:0], p.row...)

@@ -2,9 +2,12 @@ package differential
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -56,12 +59,76 @@ func testSerialsFarApart(t *testing.T, s servers) {
 
 func testSerialsOfCopy(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
-	c.must("CREATE TABLE copied (k int, n int, id serial); SELECT zoneproof.shard_table('copied', 'k')")
-	rows := keysApart(c).Replace("KA\t1\nKA\t2\nKA\t3\nKB\t4\n")
-	_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(rows), "COPY copied (k, n) FROM STDIN")
+	c.must(`CREATE TABLE copied (k int, n int, note text, id serial, down bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -2), twice int GENERATED ALWAYS AS (n * 2) STORED);
+		SELECT zoneproof.shard_table('copied', 'k')`)
+	keys := keysApart(c)
+	copyIn := func(options, data string) error {
+		_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(data), "COPY copied (k, n, note) FROM STDIN "+options)
+		return err
+	}
+	// rising also adds later rows, which must come after those of their shards, and empties the table.
+	rising := func(rows int) {
+		t.Helper()
+		assert.Equal(t, [][]string{{fmt.Sprint(rows), "t"}}, c.must(`SELECT count(DISTINCT id), array_agg(n ORDER BY id) = array_agg(n ORDER BY n)
+			AND array_agg(n ORDER BY down DESC) = array_agg(n ORDER BY n) FROM copied`))
+		c.must(keys.Replace("INSERT INTO copied VALUES (KA, 9999); INSERT INTO copied VALUES (KB, 9999)"))
+		assert.Empty(t, c.must("SELECT FROM copied a JOIN copied b USING (k) WHERE a.n = 9999 AND a.id < b.id"))
+		c.must("DELETE FROM copied")
+	}
+	require.NoError(t, copyIn("", keys.Replace("KA\t1\t\nKA\t2\t\nKA\t3\t\nKB\t4\t\n")))
+	rising(4)
+	c.must("BEGIN; COMMENT ON TABLE copied IS 'in a block with DDL'")
+	require.NoError(t, copyIn("(FORMAT csv, HEADER match)", keys.Replace("k,n,note\nKB,1,\nKB,2,\"a\nb\"\nKA,3,\nKB,4,")))
+	c.must("COMMIT")
+	rising(4)
+	var inBinary strings.Builder
+	_, err := c.conn.CopyTo(t.Context(), &inBinary, "COPY (SELECT g / 4, g, 'x'::text FROM generate_series(1, 40) g) TO STDOUT (FORMAT binary)")
 	require.NoError(t, err)
-	if order := c.must("SELECT string_agg(n::text, '' ORDER BY id) FROM copied")[0][0]; order != "1234" {
-		err = fmt.Errorf("by their ids, the rows are in the order %s", order)
+	require.NoError(t, copyIn("(FORMAT binary)", inBinary.String()))
+	rising(40)
+
+	// This one streams, at first to one shard alone, while its transaction keeps all others from the table.
+	var long strings.Builder
+	for n := range 900 {
+		key := "KA"
+		if n >= 400 && n%3 == 0 {
+			key = "KB"
+		}
+		fmt.Fprintf(&long, "%s\t%d\t%s\n", keys.Replace(key), n, strings.Repeat("x", 4000))
+	}
+	c.must("BEGIN; LOCK copied")
+	require.NoError(t, copyIn("(HEADER)", "k\tn\tnote\n"+long.String()))
+	c.must("COMMIT")
+	rising(900)
+	var failure *pgconn.PgError
+	require.ErrorAs(t, copyIn("", long.String()+"1\t1\tx\\.y\n"), &failure)
+	assert.Equal(t, "22P04: COPY copied, line 901", failure.Code+": "+failure.Where)
+
+	// Rows that still wait for their values when the client gives up must not reach a shard, which would complain of them.
+	given := io.MultiReader(strings.NewReader(long.String()), iotest.ErrReader(io.ErrClosedPipe))
+	_, err = c.conn.CopyFrom(t.Context(), given, "COPY copied (k, n, note) FROM STDIN")
+	require.ErrorAs(t, err, &failure)
+	assert.Equal(t, "57014", failure.Code)
+	assert.Empty(t, c.must("SELECT FROM copied"))
+
+	// The router also gives each of these rows its key and its time.
+	c.must(`CREATE TABLE filled (k bigserial, at timestamptz DEFAULT now(), id bigserial, n int, note text); SELECT zoneproof.shard_table('filled', 'k')`)
+	inBinary.Reset()
+	_, err = c.conn.CopyTo(t.Context(), &inBinary, "COPY (SELECT g, repeat(g::text, 1000) FROM generate_series(1, 900) g) TO STDOUT (FORMAT binary)")
+	require.NoError(t, err)
+	_, err = c.conn.CopyFrom(t.Context(), strings.NewReader(inBinary.String()), "COPY filled (n, note) FROM STDIN (FORMAT binary)")
+	require.NoError(t, err)
+	assert.Equal(t, [][]string{{"900", "1", "t"}}, c.must(`SELECT count(DISTINCT id), count(DISTINCT at), array_agg(n ORDER BY id) = array_agg(n ORDER BY n)
+		FROM filled WHERE k = n AND note = repeat(n::text, 1000)`))
+}
+
+func testSerialsInsideDefaults(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE SEQUENCE codes; CREATE TABLE coded (k int, n int, code text DEFAULT 'T' || nextval('codes')); SELECT zoneproof.shard_table('coded', 'k')")
+	c.must(keysApart(c).Replace("INSERT INTO coded VALUES (KA, 1), (KA, 2), (KA, 3), (KB, 4)"))
+	var err error
+	if order := c.must("SELECT string_agg(n::text, '' ORDER BY substr(code, 2)::int) FROM coded")[0][0]; order != "1234" {
+		err = fmt.Errorf("by the numbers in their default, the rows are in the order %s", order)
 	}
 	knownbug.Expect(t, "bug-serials-out-of-order", err)
 }

@@ -24,6 +24,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"batches' spare locks":    testBatchesSpareLocks,
 		"serials far apart":       testSerialsFarApart,
 		"serials of a COPY":       testSerialsOfCopy,
+		"serials inside defaults": testSerialsInsideDefaults,
 		"Bind with no Execute":    testBindWithoutExecute,
 		"serials in order":        testSerialsInOrder,
 		"filled inserts":          testFilledInserts,

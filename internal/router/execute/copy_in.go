@@ -34,6 +34,9 @@ type copyIn struct {
 	bind  wire.Step
 
 	dealer *copyrows.Dealer
+	// serials is set while rows wait for the values of sequences, and unread is then the rest of a large message.
+	serials *copySerials
+	unread  []byte
 	// shares are those of the shards that have started, in that order.
 	shares   []*copyShare
 	received int
@@ -63,6 +66,7 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if err := c.generateKeys(); err != nil {
 		return err
 	}
+	c.awaitSerials()
 	s.Out.Pass(invitation)
 	s.Out.Flush()
 	s.Progressed()
@@ -129,7 +133,7 @@ func (c *copyIn) transfer() error {
 // receive deals the client's data, and sends it to the shards once there is too much to hold.
 func (c *copyIn) receive() error {
 	for {
-		data, err := c.s.client.ReadCopyData()
+		data, err := c.read()
 		c.s.co.NoteInput()
 		over := errors.Is(err, io.EOF)
 		if over {
@@ -137,13 +141,34 @@ func (c *copyIn) receive() error {
 		} else if err == nil {
 			err = c.explain(c.dealer.Deal(data))
 		}
-		if c.received += len(data); err == nil && c.received > smallCopyBytes {
+		c.received += len(data)
+		// After malformed data the shards still get their rows, which must fit the statement that they run.
+		if c.serials != nil && (err == nil || errors.Is(err, copyrows.ErrMalformed) && c.serials.columns != nil) {
+			if err == nil && !over && !c.serials.due() {
+				continue
+			}
+			if failure := c.serials.give(over); failure != nil {
+				return failure
+			}
+		}
+		if err == nil && c.received > smallCopyBytes {
 			err = c.sendDue()
 		}
 		if err != nil || over {
 			return err
 		}
 	}
+}
+
+// read bounds the rows that may wait for serials, whatever the size of the client's messages.
+func (c *copyIn) read() (data []byte, err error) {
+	if data, c.unread = c.unread, nil; data == nil {
+		data, err = c.s.client.ReadCopyData()
+	}
+	if c.serials != nil && len(data) > smallCopyBytes {
+		data, c.unread = data[:smallCopyBytes], data[smallCopyBytes:]
+	}
+	return data, err
 }
 
 func (c *copyIn) explain(err error) error {

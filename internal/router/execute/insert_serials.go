@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
@@ -31,6 +32,17 @@ type sequencePart struct {
 	values        []int64
 }
 
+// drawer draws for the columns of a table from some shards.
+type drawer struct {
+	s       *Session
+	catalog *catalog.Catalog
+	table   string
+	shards  []int
+	// outside keeps it out of the client's transaction.
+	outside bool
+	scope   wire.Scope
+}
+
 // drawSerials returns no values if the shards are to draw their own.
 func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	serials := in.plan.Serials()
@@ -40,7 +52,12 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	if can, err := in.s.haveHelpers(in.place.Catalog, in.place.Shards); !can {
 		return drawn, err
 	}
-	rows, width, err := in.measure()
+	// A transaction that has done nothing stays so, and can still start over.
+	d := drawer{s: in.s, catalog: in.place.Catalog, table: serials.Table, shards: in.place.Shards, outside: in.s.Tx.Untouched(), scope: wire.ManyShards}
+	if !d.outside {
+		in.s.Tx.Use(in.place)
+	}
+	rows, width, err := in.measure(d)
 	if err != nil || rows < 2 {
 		return drawn, err
 	}
@@ -49,7 +66,7 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 		if serials.Gives(column, width) {
 			continue
 		}
-		parts, err := in.draw(column, in.place.Shards, "NULL", 0)
+		parts, err := d.draw(column, d.shards, "NULL", 0)
 		switch {
 		case err != nil:
 			return drawn, err
@@ -59,7 +76,7 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 				return drawn, errUnorderedSerials
 			}
 		default:
-			if drawn.Values[column], err = in.drawRising(column, parts, rows); err != nil {
+			if drawn.Values[column], err = d.drawRising(column, parts, rows); err != nil {
 				return drawn, err
 			}
 		}
@@ -68,11 +85,11 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 }
 
 // drawRising returns so many values, all beyond those that the parts have reached.
-func (in *insertion) drawRising(column string, parts []*sequencePart, count int) ([]int64, error) {
-	shards, direction := in.place.Shards, cmp.Compare(parts[0].step, 0)
+func (d drawer) drawRising(column string, parts []*sequencePart, count int) ([]int64, error) {
+	shards, direction := d.shards, cmp.Compare(parts[0].step, 0)
 	inOrder := func(a, b int64) int { return direction * cmp.Compare(a, b) }
 	furthest := slices.MaxFunc(parts, func(a, b *sequencePart) int { return inOrder(a.reached, b.reached) })
-	parts, err := in.draw(column, shards, strconv.FormatInt(furthest.reached, 10), (count+len(shards)-1)/len(shards))
+	parts, err := d.draw(column, shards, strconv.FormatInt(furthest.reached, 10), (count+len(shards)-1)/len(shards))
 	if err != nil {
 		return nil, err
 	}
@@ -89,14 +106,14 @@ func (in *insertion) drawRising(column string, parts []*sequencePart, count int)
 			behind = append(behind, shards[i])
 		}
 	}
-	_, err = in.draw(column, behind, strconv.FormatInt(last, 10), 0)
+	_, err = d.draw(column, behind, strconv.FormatInt(last, 10), 0)
 	return values, err
 }
 
 // draw calls zoneproof.draw on some shards. All answer alike, since they have one catalog.
-func (in *insertion) draw(column string, shards []int, beyond string, count int) ([]*sequencePart, error) {
-	sql := fmt.Sprintf("SELECT pg_catalog.to_json(zoneproof.draw(%s, %s, %s, %d))", pgsql.Literal(in.plan.Serials().Table), pgsql.Literal(column), beyond, count)
-	answers, err := in.ask(shards, wire.Step{Op: wire.Query, SQL: sql, Flags: wire.Writes | wire.Draws})
+func (d drawer) draw(column string, shards []int, beyond string, count int) ([]*sequencePart, error) {
+	sql := fmt.Sprintf("SELECT pg_catalog.to_json(zoneproof.draw(%s, %s, %s, %d))", pgsql.Literal(d.table), pgsql.Literal(column), beyond, count)
+	answers, err := d.ask(shards, wire.Step{Op: wire.Query, SQL: sql, Flags: wire.Writes | wire.Draws})
 	if err != nil {
 		return nil, err
 	}
@@ -117,9 +134,9 @@ func (in *insertion) draw(column string, shards []int, beyond string, count int)
 }
 
 // measure has PostgreSQL accept the statement, and counts the source's rows. If that is a query, it also counts its columns.
-func (in *insertion) measure() (rows, width int, err error) {
+func (in *insertion) measure(d drawer) (rows, width int, err error) {
 	whole, first := in.steps[0], in.place.Shards[:1]
-	_, err = in.ask(first, wire.Step{Op: wire.Describe, SQL: whole.SQL, ParamTypes: whole.ParamTypes})
+	_, err = d.ask(first, wire.Step{Op: wire.Describe, SQL: whole.SQL, ParamTypes: whole.ParamTypes})
 	counter := in.plan.Counter(whole.SQL)
 	if err != nil || counter == nil {
 		return len(in.place.Rows), 0, err
@@ -131,7 +148,7 @@ func (in *insertion) measure() (rows, width int, err error) {
 		bind := wire.Step{Op: wire.Bind, SQL: counter.SQL, ParamTypes: types, Values: pgmsg.AppendFormats(values, nil), Portal: mergePortal}
 		steps = []wire.Step{bind, {Op: wire.Execute, Portal: mergePortal}, closeStep(mergePortal)}
 	}
-	answers, err := in.ask(first, steps...)
+	answers, err := d.ask(first, steps...)
 	if err != nil {
 		return 0, 0, merge.Unplaced(err)
 	}
@@ -140,15 +157,12 @@ func (in *insertion) measure() (rows, width int, err error) {
 	return rows, len(row) - 1, err
 }
 
-// ask runs steps that no rollback undoes. They stay out of a transaction that has done nothing, so that it can still start over.
-func (in *insertion) ask(shards []int, steps ...wire.Step) ([]pgmsg.Answers, error) {
-	answers, outside := make([]pgmsg.Answers, len(shards)), in.s.Tx.Untouched()
-	if !outside {
-		in.s.Tx.Use(in.place)
-	}
-	return answers, in.s.co.Run(txn.Fan{Shards: shards, Request: func(shard int) txn.Request {
-		r := txn.Request{Steps: steps, Sink: &answers[slices.Index(shards, shard)], Catalog: in.place.Catalog, Scope: wire.ManyShards, Outside: outside}
-		if outside {
+// ask runs steps that no rollback undoes.
+func (d drawer) ask(shards []int, steps ...wire.Step) ([]pgmsg.Answers, error) {
+	answers := make([]pgmsg.Answers, len(shards))
+	return answers, d.s.co.Run(txn.Fan{Shards: shards, Request: func(shard int) txn.Request {
+		r := txn.Request{Steps: steps, Sink: &answers[slices.Index(shards, shard)], Catalog: d.catalog, Scope: d.scope, Outside: d.outside}
+		if d.outside {
 			r.End = wire.Rollback
 		}
 		return r

@@ -64,7 +64,7 @@ type batcher struct {
 }
 
 func (b *batcher) learn(table *pg.RangeVar) {
-	facts, err := b.ask(spelled(table))
+	facts, err := b.ask(Spelled(table))
 	b.table, b.err = facts, cmp.Or(b.err, err, choose(facts.Partial, errBatchColumns, nil))
 }
 

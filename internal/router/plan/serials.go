@@ -38,15 +38,11 @@ func (p *Plan) Serials() *Serials { return p.placement.division.serials }
 
 func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Serials {
 	source, name := stmt.GetSelectStmt().GetSelectStmt(), stmt.GetRelation()
-	s := &Serials{Table: spelled(name), Returns: len(stmt.GetReturningList()) > 0, given: table.Columns, positional: len(stmt.GetCols()) == 0}
+	s := &Serials{Table: Spelled(name), Returns: len(stmt.GetReturningList()) > 0, given: table.Columns, positional: len(stmt.GetCols()) == 0}
 	width, _ := widthOf(source)
-	for _, meaning := range a.names.meanings(name) {
-		for _, numbered := range meaning.Numbered {
-			if numbered != table.Key && !slices.Contains(s.Columns, numbered) && takesDefault(meaning, stmt, make([]column, width), numbered) {
-				s.Columns = append(s.Columns, numbered)
-			}
-		}
-	}
+	s.Columns = a.serialColumns(name, func(meaning *catalog.Relation, numbered string) bool {
+		return numbered != table.Key && takesDefault(meaning, stmt, make([]column, width), numbered)
+	})
 	if !s.positional {
 		s.given = nil
 		for _, col := range stmt.GetCols() {
@@ -59,6 +55,18 @@ func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 		s.Unordered = s.Unordered || a.names.returnsSet(target) && !a.sameEverywhere(source, i)
 	}
 	return choose(s.Columns != nil, s, nil)
+}
+
+// serialColumns lists some of the columns that draw from a sequence, in any table that a name may mean.
+func (a *analysis) serialColumns(name *pg.RangeVar, wanted func(table *catalog.Relation, column string) bool) (columns []string) {
+	for _, meaning := range a.names.meanings(name) {
+		for _, numbered := range meaning.Numbered {
+			if !slices.Contains(columns, numbered) && wanted(meaning, numbered) {
+				columns = append(columns, numbered)
+			}
+		}
+	}
+	return columns
 }
 
 // widthOf returns the number of a query's columns, or the least that it can be.
@@ -74,8 +82,8 @@ func widthOf(query *pg.SelectStmt) (width int, exact bool) {
 	return choose(stars, 0, len(query.GetTargetList())), !stars
 }
 
-// spelled writes a table's name as a statement has it.
-func spelled(table *pg.RangeVar) string {
+// Spelled writes a table's name as a statement has it.
+func Spelled(table *pg.RangeVar) string {
 	return slices.DeleteFunc(pgx.Identifier{table.GetSchemaname(), table.GetRelname()}, func(part string) bool { return part == "" }).Sanitize()
 }
 

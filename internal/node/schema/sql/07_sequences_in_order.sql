@@ -1,4 +1,4 @@
--- The rows of one INSERT must get rising values, though each shard has its own part of an interleaved
+-- The rows of one INSERT or COPY must get rising values, though each shard has its own part of an interleaved
 -- sequence. So a router draws from the shards beforehand, sorts the values, and writes them into the rows.
 
 -- Returns the value before a sequence's next one.
@@ -28,10 +28,16 @@ EXCEPTION WHEN query_canceled OR OTHERS THEN
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.skip_values FROM PUBLIC;
 
+-- A default names no column, so it can be written out with no lock on its table.
+CREATE OR REPLACE VIEW zoneproof.default_texts (relid, attnum, text) AS
+SELECT adrelid, adnum, CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, 0) END
+FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum);
+
 -- Returns the step of a column's sequence on this shard, where it stood once it had
 -- caught up with the given value, and then so many further values.
 -- It is null unless the role could have that column draw from an interleaved sequence, and do nothing
 -- else. It is empty if giving the column a value would not be the same as drawing it.
+-- It takes no lock on the table, since it may run beside a transaction that has one.
 CREATE OR REPLACE FUNCTION zoneproof.draw("table" regclass, "column" text, beyond bigint, count integer) RETURNS bigint[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -47,14 +53,14 @@ BEGIN
         AND defined.attrelid = CASE WHEN a.attidentity = '' THEN a.attrelid ELSE coalesce(pg_partition_root(a.attrelid), a.attrelid) END
     JOIN zoneproof.sequence_uses u ON (u.relid, u.attnum) = (defined.attrelid, defined.attnum)
     JOIN zoneproof.interleaved i ON i.relid = u.sequence
-    LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
+    LEFT JOIN zoneproof.default_texts d ON (d.relid, d.attnum) = (a.attrelid, a.attnum)
     WHERE a.attrelid = "table" AND a.attname = "column" AND has_any_column_privilege(session_user, "table", 'INSERT')
         AND (a.attidentity <> '' OR has_sequence_privilege(session_user, u.sequence, 'USAGE, UPDATE')
-            AND pg_get_expr(d.adbin, d.adrelid) ~ '^nextval\(''([^'']|'''')*''::regclass\)$');
+            AND d.text ~ '^nextval\(''([^'']|'''')*''::regclass\)$');
     IF NOT FOUND THEN
         RETURN NULL;
     ELSIF NOT has_column_privilege(session_user, "table", "column", 'INSERT')
-        OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = "table" AND pg_get_expr(adbin, adrelid) ~ '\m(currval|lastval)\(')
+        OR EXISTS (SELECT FROM zoneproof.default_texts d WHERE d.relid = "table" AND d.text ~ '\m(currval|lastval)\(')
     THEN
         RETURN '{}';
     END IF;
