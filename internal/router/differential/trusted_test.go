@@ -35,7 +35,7 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"a check that is added": testCheckAddedUnderAnotherClock,
 		"a word as a domain":    testWordCastToDomain,
 		"a setting in hiding":   testSettingHiddenByLongValue,
-		"a subquery's name":     testNameInSubqueryNeedsNoPrivilege,
+		"unread columns":        testNamesOfUnreadColumns,
 		"privileges":            testNoNeedlessPrivileges,
 		"settings and casts":    testWhatNoSessionCanKeep,
 	} {
@@ -165,20 +165,6 @@ func (s servers) as(t *testing.T, role string) twins {
 		return connect(t, parsed.String())
 	}
 	return twins{login(s.URL(0)), login(s.stockURL)}
-}
-
-func testNameInSubqueryNeedsNoPrivilege(t *testing.T, s servers) {
-	s.twins(t, "public").create(`CREATE ROLE usher LOGIN PASSWORD 'pw'; CREATE TABLE doors (k int, note text); CREATE TABLE guests (k int, door int, note text);
-		GRANT SELECT ON doors TO usher; GRANT SELECT (k, door) ON guests TO usher`, "doors", "guests")
-	usher := s.as(t, "usher")
-	const sql = "SELECT guests.k FROM guests JOIN doors ON doors.k = door WHERE doors.k IN (SELECT d.k FROM doors d WHERE note = 'open')"
-	usher.stock.must(sql)
-	var denied error
-	if got := usher.cluster.do(request{sql: sql}); got.err != nil {
-		require.Equal(t, "42501", got.Code, got.err)
-		denied = got.err
-	}
-	knownbug.Expect(t, "bug-needless-privileges", denied)
 }
 
 // Memory that an open change takes or frees must neither hide another setting nor pass for one.

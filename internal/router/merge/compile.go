@@ -48,6 +48,8 @@ type compiler struct {
 	expanded int
 	// refusal is why the planner last turned a text down.
 	refusal error
+	// permitted says that a shard has found the role to have the privileges for the client's statement.
+	permitted bool
 }
 
 // Compile cuts a SELECT, or the EXPLAIN of one, into steps that suit the execution's keys.
@@ -77,7 +79,7 @@ func Compile(x *Execution) (*Query, error) {
 	if q.root, err = c.query(node.GetSelectStmt(), fields); err != nil {
 		return nil, ownError(err)
 	}
-	q.Bytes = c.bytes
+	q.Bytes, q.once = c.bytes, c.permitted
 	return q, nil
 }
 
@@ -229,7 +231,7 @@ func (c *compiler) describe(stmt *pg.SelectStmt) ([]Field, error) {
 }
 
 // Suits reports whether a query that was compiled for other keys can run with these.
-func (q *Query) Suits(x *Execution) bool { return q.root.checkRoutes(x) == nil }
+func (q *Query) Suits(x *Execution) bool { return !q.once && q.root.checkRoutes(x) == nil }
 
 func (st *step) checkRoutes(x *Execution) error {
 	_, err := st.route.Route(x.Topology, x.Params)

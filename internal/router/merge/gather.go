@@ -139,15 +139,13 @@ func (g *gatherer) tables(members, outer []*member, level *pg.SelectStmt) {
 // table compiles a scan of the rows and columns that a query can need of a table.
 func (c *compiler) table(m *member, whole *pg.SelectStmt) (*step, []column, error) {
 	used, all := usedNames(whole, m.alias, m.fields)
-	var values []*pg.Node
-	for _, field := range m.fields {
-		if all || used[field.Name] {
-			values = append(values, columnRef(field.Name))
-		}
+	outputs, err := c.outputsOf(m, func(name string) bool { return all || used[name] })
+	if err != nil {
+		return nil, nil, err
 	}
 	scan := func(filters []*pg.Node) *pg.SelectStmt {
-		stmt := newSelect(values, &pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.table}})
-		if len(filters) > 0 {
+		stmt := newSelect(nil, &pg.Node{Node: &pg.Node_RangeVar{RangeVar: m.table}})
+		if stmt.TargetList = outputs; len(filters) > 0 {
 			stmt.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, filters, 0)
 		}
 		return stmt
@@ -175,7 +173,6 @@ func usedNames(query *pg.SelectStmt, alias string, fields []Field) (used map[str
 			qualifier, name := lastTwo(node.GetFields())
 			isCall := qualifier == alias && !hasField(fields, name) // t.f means f(t), and t.* is no field either
 			all = all || name == alias || isCall
-			// The role may lack the privilege on this table's column of that name.
 			return qualifier == "" || qualifier == alias
 		case *pg.JoinExpr:
 			all = all || node.GetIsNatural() || node.GetAlias() != nil

@@ -88,6 +88,8 @@ type Query struct {
 	root *step
 	// explain is the EXPLAIN before the query, with its options, if it has one.
 	explain string
+	// once says that it rests on a check of privileges, which skips what the parameters' values make needless.
+	once bool
 	// Bytes is about how much memory it takes.
 	Bytes int
 }
