@@ -1,15 +1,17 @@
-# A batch can lock rows that PostgreSQL would leave free
+# A batch can lock rows that PostgreSQL would leave free (partly open)
 
-**Open.** No result is wrong, but until the transaction ends others wait for those rows, or skip them.
+No result is wrong, but until the transaction ends others wait for those rows, or skip them.
 
-**How it shows.**
+**How it showed.** `DELETE FROM t USING (SELECT ... LIMIT 2) s WHERE ... RETURNING s.k` locked all the rows that the subquery picked, though the join then dropped some.
 
-- A joined batch with no lock of its own, whose `RETURNING` names the subquery's columns, locks all the rows that the subquery picks. The join may then drop some.
-- A batch that must search again keeps its earlier locks, even on a row that new rows have pushed out of the first places.
+**Cause.** Joined batches [lock only the rows to change](bug-joined-backfill-refused.md), and look other tables' values up by a row's version. `RETURNING` sees a new version, so such a statement took the way that locks all that is picked.
 
-**Cause.** The last step has a later snapshot than the search, so the router holds the picked rows still. PostgreSQL can't unlock one row.
+**Fix.** PostgreSQL 18's `old.ctid` gives `RETURNING` the row's former address, which is its own for as long as it is locked. An output of the form `s.column` is looked up by that.
 
-**Attempts.** Most joined batches now [lock only the rows to change](bug-joined-backfill-refused.md). That looks values up by a row's version, which `RETURNING` no longer has.
-Rolling back to a savepoint before each search would free the earlier locks, but it is those that let a batch of busy rows finish.
+**Open.**
 
-**Test.** `TestRewrittenStatements/batches'_spare_locks` shows the first, and is expected to fail.
+- Any other use of the subquery's columns in `RETURNING`, such as `*`, a bare name or an expression, still locks all the picked rows. The router can't tell which parts of it mean the changed row.
+- A batch that must search again keeps its earlier locks, even on a row that new rows have pushed out of the first places. PostgreSQL can't unlock one row.
+  Rolling back to a savepoint before each search would free the earlier locks, but it is those that let a batch of busy rows finish.
+
+**Tests.** `TestRewrittenStatements/batches'_spare_locks` and `/joined_batches`. `/an_earlier_search` shows the second open case, and is expected to fail.

@@ -10,7 +10,7 @@ and the last step looks those values up by version. That is PostgreSQL's answer 
 
 **Not taken.** Searching again after the change misses a row that came and went between the two. Checking the batch inside the last step would fail whenever a live table gets a new row.
 
-**Still refused.** `RETURNING` of another table's column, since the row has a new version by then. Assigning a list of columns, or part of one. A `ROW(...)` of another table's values, which can't be read back from text, and `(subquery).*`, which at first gave 08P01. A subquery in a locking `SELECT`'s `ORDER BY`, which the last step would run again. An explicit `JOIN` of the batch with another sharded table, which the merge would gather without its rows' versions.
+**Still refused.** `RETURNING` of another table's columns, other than [as `table.column`](bug-batch-locks-spare-rows.md). Assigning a list of columns, or part of one. A `ROW(...)` of another table's values, which can't be read back from text, and `(subquery).*`, which at first gave 08P01. A subquery in a locking `SELECT`'s `ORDER BY`, which the last step would run again. An explicit `JOIN` of the batch with another sharded table, which the merge would gather without its rows' versions.
 
 **Test.** `TestRewrittenStatements/joined_batches`.
 

@@ -2,9 +2,11 @@ package differential
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/knownbug"
 )
@@ -33,6 +35,9 @@ func testJoinedBatches(t *testing.T, s servers) {
 		"UPDATE orders SET total = (SELECT k FROM orders ORDER BY k DESC LIMIT 1) WHERE k < 4 RETURNING total",
 		"UPDATE orders o SET total = b.k + floor(random()) FROM (SELECT k FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k RETURNING total",
 		"UPDATE orders o SET total = 1 FROM (SELECT k FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k AND random() < 2 RETURNING o.k",
+		"UPDATE orders o SET total = cents, coin = 'z' FROM details d WHERE d.k = o.k AND o.k"+first+" RETURNING d.cents, coin, d.size, d.note AS said, d.tags, total",
+		"DELETE FROM orders o USING (SELECT k, k * 1.5 AS more FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k AND b.k > 2 RETURNING b.more, o.k, b.k",
+		"UPDATE orders o SET total = 2 FROM (SELECT k FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k RETURNING new.total, old.total, b.k, b.k + total, b.*",
 		"SELECT k, (SELECT note FROM details d WHERE d.k = o.k), EXISTS (SELECT FROM rates r WHERE r.coin = o.coin AND rate > 0) AS priced FROM orders o ORDER BY priced, k LIMIT 4 FOR UPDATE")
 	w.same("UPDATE orders o SET note = repeat('x', cents) FROM details d WHERE d.k = o.k AND o.k" + first)
 	w.sameRequests(bound("UPDATE orders o SET total = cents + $1 FROM details d WHERE d.k = o.k AND o.k IN (SELECT k FROM orders ORDER BY k LIMIT $2) RETURNING total", "1", "4"))
@@ -50,13 +55,26 @@ func testJoinedBatches(t *testing.T, s servers) {
 }
 
 func testBatchesSpareLocks(t *testing.T, s servers) {
-	w, other := s.twins(t, "public"), connect(t, s.URL(0))
-	w.cluster.must("CREATE TABLE spare (k int); SELECT zoneproof.shard_table('spare', 'k'); INSERT INTO spare VALUES (1), (2)")
-	w.cluster.must("BEGIN; DELETE FROM spare USING (SELECT k FROM spare LIMIT 2) s WHERE s.k = spare.k AND s.k = 1 RETURNING s.k")
-	var err error
-	if len(other.must("SELECT FROM spare WHERE k = 2 FOR UPDATE SKIP LOCKED")) == 0 {
-		err = errors.New("a row that the join left out is locked")
+	c, other := connect(t, s.URL(0)), connect(t, s.URL(0))
+	c.must(`CREATE TABLE spare (k int, v int) PARTITION BY LIST (v); CREATE TABLE spare_0 PARTITION OF spare FOR VALUES IN (0);
+		CREATE TABLE spare_1 PARTITION OF spare DEFAULT; SELECT zoneproof.shard_table('spare', 'k'); INSERT INTO spare VALUES (1, 0), (2, 0)`)
+	const free = "SELECT k FROM spare FOR UPDATE SKIP LOCKED"
+	for _, change := range []string{"DELETE FROM spare USING", "UPDATE spare SET v = 1 FROM"} {
+		c.must("BEGIN")
+		assert.Equal(t, [][]string{{"1"}}, c.must(change+" (SELECT k FROM spare LIMIT 2) s WHERE s.k = spare.k AND s.k = 1 RETURNING s.k"))
+		assert.Equal(t, [][]string{{"2"}}, other.must(free), change)
+		c.must("ROLLBACK")
 	}
-	w.cluster.must("ROLLBACK")
+}
+
+func testLocksOfAnEarlierSearch(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE pushed (k int, v int); SELECT zoneproof.shard_table('pushed', 'k'); INSERT INTO pushed VALUES (3), (4)")
+	got := s.behind(t, "UPDATE pushed SET v = 1 WHERE k = 4", "BEGIN; SELECT k FROM pushed ORDER BY k LIMIT 2 FOR UPDATE", "INSERT INTO pushed VALUES (1), (2)")
+	require.Empty(t, got.Code)
+	var err error
+	if !slices.Contains(got.Rows, ` "3"`) && len(c.must("SELECT FROM pushed WHERE k = 3 FOR UPDATE SKIP LOCKED")) == 0 {
+		err = errors.New("a row that new ones have pushed out of the batch is locked")
+	}
 	knownbug.Expect(t, "bug-batch-locks-spare-rows", err)
 }

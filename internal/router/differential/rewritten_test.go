@@ -22,6 +22,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"batch of a busy row":     testBatchOfABusyRow,
 		"joined batches":          testJoinedBatches,
 		"batches' spare locks":    testBatchesSpareLocks,
+		"an earlier search":       testLocksOfAnEarlierSearch,
 		"serials far apart":       testSerialsFarApart,
 		"serials of a COPY":       testSerialsOfCopy,
 		"serials inside defaults": testSerialsInsideDefaults,

@@ -31,6 +31,8 @@ type Claim struct {
 	// last is the statement for the locked rows, and found are its outputs or assignments that Values has.
 	last  *pg.Node
 	found []*pg.ResTarget
+	// returned counts the last of those, which are in RETURNING.
+	returned int
 }
 
 var errBatchKeyShare = unsupported("FOR KEY SHARE of the rows that a LIMIT picks from several shards",
@@ -94,15 +96,19 @@ func (c *Claim) searchBy(query *pg.SelectStmt) {
 // Last returns the statement for the locked rows. It takes the arrays of Lock, and then one of texts for each of
 // Values' columns. Each of those has a name, and a cast that restores it. It can be called once.
 func (c *Claim) Last(names, casts []string) (string, error) {
-	const versions, values = 2, 4
+	const versions, addresses, values = 2, 3, 4
 	b := c.batcher
 	if len(names) != len(c.found) { // an output is (...).*
 		return "", errBatchBeside
 	}
 	for i, target := range c.found { // a join with the arrays could be planned as a loop within a loop
+		keys, key := versions, versionOf(rowOf(c.from))
+		if i >= len(c.found)-c.returned { // by then the row has another version, but its lock has kept its old address for it
+			keys, key = addresses, "zoneproof.address(old.tableoid, old.ctid)"
+		}
 		target.Name, target.Val = names[i], b.fragment(
 			"SELECT WHERE ((SELECT pg_catalog.jsonb_object($%d::pg_catalog.text[], $%d::pg_catalog.text[])) OPERATOR(pg_catalog.->>) %s)%s",
-			c.params+versions, c.params+values+i, versionOf(rowOf(c.from)), casts[i]).GetWhereClause()
+			c.params+keys, c.params+values+i, key, casts[i]).GetWhereClause()
 	}
 	if b.err != nil {
 		return "", b.err

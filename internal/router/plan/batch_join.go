@@ -20,10 +20,19 @@ func (b *batcher) join(node *pg.Node, params int) *Claim {
 		cte, ok := m.(*pg.CommonTableExpr)
 		return ok && cte.GetCtequery().GetSelectStmt() == nil
 	}
-	if slices.ContainsFunc(stmt.GetReturningList(), readsMore) || holds(node, writes) || c.test != nil && c.tested != row {
+	if holds(node, writes) || c.test != nil && c.tested != row {
 		return nil
 	}
-	var found []*pg.ResTarget
+	var found, returned []*pg.ResTarget
+	for _, item := range stmt.GetReturningList() {
+		if !readsMore(item) {
+			continue
+		}
+		if !isJoinedColumn(item.GetResTarget().GetVal()) || row == `"old"` {
+			return nil
+		}
+		returned = append(returned, item.GetResTarget())
+	}
 	for _, item := range c.stmt.GetUpdateStmt().GetTargetList() {
 		switch set := item.GetResTarget(); {
 		case !readsMore(item):
@@ -52,9 +61,16 @@ func (b *batcher) join(node *pg.Node, params int) *Claim {
 		remove := c.stmt.GetDeleteStmt()
 		remove.WithClause, remove.UsingClause, remove.WhereClause = nil, nil, named
 	}
-	claim.last, claim.found = c.stmt, found
+	claim.last, claim.found, claim.returned = c.stmt, slices.Concat(found, returned), len(returned)
 	claim.searchBy(find)
 	return claim
+}
+
+// isJoinedColumn is given an output that reads more than the row at hand. Any other form might also read that row as it is changed.
+func isJoinedColumn(output *pg.Node) bool {
+	fields := output.GetColumnRef().GetFields()
+	name := nameOf(fields)
+	return len(fields) == 2 && name.name != "" && name.schema != "old" && name.schema != "new"
 }
 
 // readsMore reports whether an expression of a change may use more than the row at hand.
