@@ -71,15 +71,15 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
-- [Some statements' serial values don't rise in the order of their rows](bug-serials-out-of-order.md)
-- [An index that only shard 0 had could be made valid (partly open)](bug-partial-index-made-valid.md)
+- [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
-- [A batch can lock rows that PostgreSQL would leave free](bug-batch-locks-spare-rows.md)
-- [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table (partly open)](bug-needless-privileges.md)
+- [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 
 ## Fixed bugs
 
 - [One kill while a system catalog was locked stopped the shard for good](bug-lock-on-a-catalog-stops-every-promotion.md)
+- [An index that only shard 0 had could be made valid](bug-partial-index-made-valid.md)
+- [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table](bug-needless-privileges.md)
 - [Constraints, conditions and arguments' defaults read their own shard's time](bug-check-reads-another-clock.md)
 - [`date(x)` and `x::date` were taken for two keys of a group](bug-two-spellings-of-a-group.md)
 - [`pg_backend_pid()` in a function was refused](bug-pid-in-code-refused.md)
