@@ -15,4 +15,6 @@ A message that waits for a lock is at work, so it stays. But messages of up to 4
 
 **Tests.** `TestOnlyAnIdleClientGivesUpItsHeldRows` in `router/execute`. `TestAClientIsStillOnlyWhileItIsWaitedFor` and `TestTheLargestMessagesLeaveRoomForModestOnes` in `router/frontend`.
 
-**Not a bug.** A queue's poll of 30,000 rows of 100 kB takes over a minute on a busy machine. Its time grows as the rows do: the router used 2.4, 4.2 and 5.6 s of CPU for 2,000, 4,000 and 8,000 of them, and never over 310 MB.
+**Not a bug.** A queue's poll of 30,000 rows of 100 kB takes over a minute on a busy machine. Its time grows as the rows do: the router used 2.4, 4.2 and 5.6 s of CPU for 2,000, 4,000 and 8,000 of them, and never over 310 MB. The poll that the search for hangs used ended after 130 s at a load of 220 on 32 cores, with 268 MiB at most.
+
+**Checked on a cluster.** Sixteen clients stopped reading large merges. Three tries of another merge all got 40001 on 0167ef1, and all succeed now.
