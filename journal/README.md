@@ -77,6 +77,14 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A `SET` took the snapshot before a `LOCK`, and a seat was sold twice](bug-set-takes-a-snapshot.md)
+- [Beside a `SET LOCAL`, a function's setting for the session was lost or invented](bug-set-local-hides-a-session-setting.md)
+- [`SET CONSTRAINTS` in a function reached one shard](bug-set-constraints-in-code.md)
+- [A serializable reader was told COMMIT and rolled back](bug-serializable-reader-rolled-back.md)
+- [A default that `--pg-set` gave was unknown to routers](bug-node-defaults-unknown-to-routers.md)
+- [`LOCK` in a function locked one shard](bug-lock-in-code-takes-one-shard.md)
+- [One shard's error hid the loss of another's part](bug-error-hides-a-lost-part.md)
+- [Dynamic SQL was refused on a new backend](bug-dynamic-sql-refused-on-a-new-backend.md)
 - [One kill while a system catalog was locked stopped the shard for good](bug-lock-on-a-catalog-stops-every-promotion.md)
 - [An index that only shard 0 had could be made valid](bug-partial-index-made-valid.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table](bug-needless-privileges.md)

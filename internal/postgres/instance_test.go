@@ -53,10 +53,13 @@ func TestOpenRefusesBadConfiguration(t *testing.T) {
 	t.Parallel()
 	s := newSeat(t, nil)
 	for want, config := range map[string]postgres.Config{
-		"stop the node":       s.config,
-		"no folder":           {Bin: s.config.Bin},
-		"remove the override": {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"FSYNC": "off"}},
-		"not the name":        {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"a = 1\nfsync": "off"}},
+		"stop the node":                         s.config,
+		"no folder":                             {Bin: s.config.Bin},
+		"remove the override":                   {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"FSYNC": "off"}},
+		"setting search_path":                   {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"search_path": "shop"}},
+		"setting default_transaction_isolation": {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"default_transaction_isolation": "serializable"}},
+		"setting timezone":                      {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"TimeZone": "Asia/Tokyo"}},
+		"not the name":                          {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"a = 1\nfsync": "off"}},
 	} {
 		_, err := postgres.Open(config)
 		require.ErrorContains(t, err, want)

@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// defaultSettings are those that Config.Settings may override.
+// defaultSettings are those that Config.Settings may override, unless they are assumedSettings.
 var defaultSettings = map[string]string{
 	// On, a commit would wait for its own flush while it holds its locks. That gains nothing, since the node's gate makes
 	// commits durable, in groups, so leave it off. A hot row made 445 to 461 pipelined checkouts a second with PostgreSQL's
@@ -119,6 +119,14 @@ func (w *Workspace) fixedSettings() map[string]string {
 	}
 }
 
+// assumedSettings change what a statement means or what a shard's checks see. Routers know only the values that a
+// session has given, and otherwise assume the defaults. So these must be the same on every node, and at all times.
+var assumedSettings = strings.Fields(`array_nulls backslash_quote bytea_output client_encoding createrole_self_grant datestyle
+	default_table_access_method default_text_search_config default_transaction_deferrable default_transaction_isolation
+	default_transaction_read_only event_triggers exit_on_error extra_float_digits intervalstyle lc_messages lc_monetary lc_numeric lc_time
+	lo_compat_privileges quote_all_identifiers row_security search_path session_replication_role standard_conforming_strings
+	stats_fetch_consistency timezone timezone_abbreviations track_activities track_counts transform_null_equals xmlbinary xmloption`)
+
 var settingName = regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`)
 
 func (w *Workspace) settings(overrides map[string]string) (map[string]string, error) {
@@ -130,6 +138,9 @@ func (w *Workspace) settings(overrides map[string]string) (map[string]string, er
 		}
 		if _, ok := fixed[name]; ok {
 			return nil, fmt.Errorf("the node depends on PostgreSQL's setting %s; remove the override", name)
+		}
+		if slices.Contains(assumedSettings, name) {
+			return nil, fmt.Errorf("routers assume the default of PostgreSQL's setting %s; remove the override, and have sessions set it, as by options=-c in their URL", name)
 		}
 		settings[name] = value
 	}

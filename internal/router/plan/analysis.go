@@ -156,7 +156,7 @@ func (a *analysis) place(drivers []slot) {
 		a.refuse(errSetConfig)
 	}
 	a.noteEffects()
-	a.plan.Draws = a.numbers || a.fetches
+	a.plan.Draws, a.plan.SetsConstraints = a.numbers || a.fetches, a.setsConstraints
 	a.plan.Dynamic, a.plan.Settings, a.plan.Fetches = a.dynamic, a.settings, a.fetches
 	a.plan.HiddenClock, a.plan.SharedClock = a.clock || a.dynamic, a.sharedClock
 	a.plan.castsToTime, a.plan.ChecksClock, a.plan.asksPID = a.castsToTime, a.checksClock, a.asksPID || a.dynamic

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"regexp"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 )
@@ -26,8 +28,27 @@ func planDo(n names, s *Statement, node *pg.Node) (*Plan, error) {
 // IsBlock reports whether DDL is a DO block, which might take other branches on each shard.
 func (p *Plan) IsBlock() bool { return p.Kind == DDL && p.Tag == "DO" }
 
+var (
+	errLockInCode = unsupported("LOCK of a sharded or reference table inside a function or a DO block",
+		"Send LOCK as a statement of its own, or use pg_advisory_xact_lock.")
+	setConstraints = regexp.MustCompile(`(?i)\bset\s+constraints\b`)
+)
+
+// NamesSetConstraints reports whether dynamic SQL that is made from a text may be a SET CONSTRAINTS.
+func NamesSetConstraints(text string) bool { return setConstraints.MatchString(text) }
+
 // noteUtility notes a statement in code that is no query.
 func (a *analysis) noteUtility(stmt proto.Message) {
+	switch stmt := stmt.(type) {
+	case *pg.LockStmt:
+		if planLock(a.names, stmt).placement.everywhere {
+			a.refuseIfSharded(errLockInCode)
+		} else {
+			a.home, a.reach = true, a.reach|reachesUnsharded
+		}
+	case *pg.ConstraintsSetStmt:
+		a.setsConstraints = true
+	}
 	a.defines = definitions[typeName(stmt)]
 	if notInBlocks[typeName(stmt)] || a.frame.what != theBlock {
 		a.irregular = true

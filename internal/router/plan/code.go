@@ -70,6 +70,8 @@ type effects struct {
 	ungathered string
 	// namedStatistics has a name of statistics that its text has anywhere, which dynamic SQL might use.
 	namedStatistics string
+	// setsConstraints is set if it may run SET CONSTRAINTS.
+	setsConstraints bool
 	// asksPID is set if it may call pg_backend_pid.
 	asksPID bool
 	// listsSequences is set if it reads pg_sequences.
@@ -100,6 +102,7 @@ func (e *effects) add(other *effects) {
 	e.sharedClock, e.castsToTime = e.sharedClock || other.sharedClock, e.castsToTime || other.castsToTime
 	e.writes, e.volatile, e.needsPrimary = e.writes || other.writes, e.volatile || other.volatile, e.needsPrimary || other.needsPrimary
 	e.sharesSnapshot, e.checksClock = e.sharesSnapshot || other.sharesSnapshot, e.checksClock || other.checksClock
+	e.setsConstraints = e.setsConstraints || other.setsConstraints
 	e.reach |= other.reach
 	e.useTables(other.tables...)
 	e.snapshotTables, e.writtenTables = withTables(e.snapshotTables, other.snapshotTables...), withTables(e.writtenTables, other.writtenTables...)
@@ -126,7 +129,7 @@ func (e *effects) size() int {
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,
 		e.ungathered != "", e.writes, e.volatile, e.needsPrimary, e.sharesSnapshot, e.namedStatistics != "", e.listsSequences,
-		e.checksClock, e.asksPID,
+		e.checksClock, e.asksPID, e.setsConstraints,
 	} {
 		size += choose(set, 1, 0)
 	}

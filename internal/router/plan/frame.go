@@ -111,6 +111,7 @@ func (f *frame) read(body string) *effects {
 	f.traceKeys()
 	f.readExecuted()
 	f.namedStatistics = cmp.Or(statisticsIn(body), f.namedStatistics)
+	f.setsConstraints = f.setsConstraints || f.dynamic && NamesSetConstraints(body)
 	if f.ownSnapshots {
 		f.sharesSnapshot, f.snapshotTables = false, nil
 	}

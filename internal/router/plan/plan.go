@@ -113,6 +113,8 @@ type Plan struct {
 	WritesCopies bool
 	// NamesTransaction is set if its text asks for the transaction's id or snapshot.
 	NamesTransaction bool
+	// SetsConstraints is set if code that it runs may have SET CONSTRAINTS, of which no other shard would hear.
+	SetsConstraints bool
 	// asksPID is set if code that it runs may call pg_backend_pid.
 	asksPID bool
 	// Draws is set if it may take a value from a sequence.

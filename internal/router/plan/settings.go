@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/router/setting"
 )
 
 var (
@@ -152,6 +154,23 @@ func settingValue(name string, args []*pg.Node) (string, error) {
 		}
 	}
 	return strings.Join(items, ", "), nil
+}
+
+// SetList returns a SET LOCAL for a setting that is a list of names, or "" for any other. Exact says
+// that SHOW then spells the list as it is given, which holds for any that a SET has given.
+func SetList(name, list string) (sql string, exact bool) {
+	if !nameLists[name] {
+		return "", false
+	}
+	items := splitSearchPath(list)
+	if len(items) == 0 {
+		items = []string{""}
+	}
+	quoted := make([]string, len(items))
+	for i, item := range items {
+		quoted[i] = quoteName(item)
+	}
+	return setting.SetSQL(name, items...), strings.Join(quoted, ", ") == list
 }
 
 // zoneInterval spells the argument of SET TIME ZONE INTERVAL.

@@ -45,6 +45,14 @@ func (v *Values) Get(name, fallback string) string {
 	return fallback
 }
 
+// Has reports whether a setting of PostgreSQL's was given.
+func (v *Values) Has(name string) bool { return v.index(name) >= 0 }
+
+// Agrees reports whether such a setting is the same in other.
+func (v *Values) Agrees(name string, other *Values) bool {
+	return v.Has(name) == other.Has(name) && v.Get(name, "") == other.Get(name, "")
+}
+
 func (v *Values) index(name string) int {
 	return slices.IndexFunc(v.List, func(s wire.Setting) bool { return s.Name == name })
 }
@@ -95,7 +103,16 @@ func (v *Values) LocalSQL(name string) string {
 		// since it takes no snapshot.
 		return ConfigSQL(name, value)
 	}
-	return "SET LOCAL " + Identifier(name) + " TO " + literal(value)
+	return SetSQL(name, value)
+}
+
+// SetSQL returns a SET LOCAL with some items.
+func SetSQL(name string, items ...string) string {
+	literals := make([]string, len(items))
+	for i, item := range items {
+		literals[i] = literal(item)
+	}
+	return "SET LOCAL " + Identifier(name) + " TO " + strings.Join(literals, ", ")
 }
 
 // ConfigSQL returns a query that sets a setting until the end of the

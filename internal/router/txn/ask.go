@@ -69,14 +69,14 @@ func (co *Coordinator) outsider(shard int) *part {
 	return p
 }
 
-// ask runs one step on an open part or an outsider, and returns its output.
-func (co *Coordinator) ask(p *part, version uint64, step wire.Step) (pgmsg.Answers, error) {
+// ask runs steps on an open part or an outsider, and returns their output.
+func (co *Coordinator) ask(p *part, version uint64, steps ...wire.Step) (pgmsg.Answers, error) {
 	end := wire.Stay
 	if p.stream == nil {
 		end = wire.Rollback
 	}
 	var output pgmsg.Answers
-	x := co.newExchange(p, []wire.Step{step}, end, &output)
+	x := co.newExchange(p, steps, end, &output)
 	x.request.Catalog = version
 	err := x.run()
 	return output, err
@@ -84,8 +84,12 @@ func (co *Coordinator) ask(p *part, version uint64, step wire.Step) (pgmsg.Answe
 
 // query is ask for SQL whose meaning doesn't depend on the catalog.
 func (co *Coordinator) query(p *part, sql string) (pgmsg.Answers, error) {
+	return co.querySteps(p, wire.Step{Op: wire.Query, SQL: sql})
+}
+
+func (co *Coordinator) querySteps(p *part, steps ...wire.Step) (pgmsg.Answers, error) {
 	for {
-		output, err := co.ask(p, co.Catalog().Version, wire.Step{Op: wire.Query, SQL: sql})
+		output, err := co.ask(p, co.Catalog().Version, steps...)
 		stale, ok := AsStale(err)
 		if !ok {
 			return output, err

@@ -30,6 +30,9 @@ func (co *Coordinator) Commit() error {
 		b.clear()
 		return err
 	}
+	if p := co.serializablePart(); p != nil {
+		tx.stake.locked = append(tx.stake.locked, p.shard)
+	}
 	end := wire.Stay
 	// A failed statement must leave the savepoints standing, so it can't share a
 	// request with the commit then.
@@ -69,7 +72,7 @@ func (tx *transaction) checkParts() error {
 			return errNeverCommitted
 		}
 		if err := p.stream.Err(); err != nil && !p.stream.OnReplica() {
-			p.close()
+			p.lose(err)
 			return err
 		}
 	}
@@ -88,8 +91,19 @@ func (co *Coordinator) commitParts() error {
 		return co.newExchange(writers[0], nil, wire.Commit, nil).run()
 	case len(co.Tx.parts) == 1:
 		return co.newExchange(co.Tx.parts[0], nil, wire.Commit, nil).run()
+	case co.serializablePart() != nil:
+		return co.newExchange(co.serializablePart(), nil, wire.Commit, nil).run()
 	}
 	return nil
+}
+
+// serializablePart returns the part that has read rows under SERIALIZABLE, or nil. It must commit
+// even if it wrote nothing, since PostgreSQL forgets the reads of a transaction that rolls back.
+func (co *Coordinator) serializablePart() *part {
+	if len(co.Tx.shards) != 1 || co.modes().Isolation != serializable {
+		return nil
+	}
+	return co.Tx.part(co.Tx.shards[0])
 }
 
 // commitAcross is a two-phase commit (rule 16).
@@ -169,16 +183,14 @@ func (co *Coordinator) prepareParts(parts []*part, gid string) (stamp wire.Stamp
 // was lost, since its provisional results have then never passed the gate.
 func (co *Coordinator) rollBackParts() error {
 	var exchanges []*exchange
+	var first error
 	for _, p := range co.Tx.parts {
 		if p.stream != nil {
-			p.owed = nil
-			x := co.newExchange(p, nil, wire.Rollback, nil)
-			x.ctx = co.Interrupt.life
-			x.start()
-			exchanges = append(exchanges, x)
+			exchanges = append(exchanges, co.startRollback(p))
+		} else if p.wrote { // another shard's error may have hidden this
+			first = cmp.Or(first, p.lost)
 		}
 	}
-	var first error
 	for _, x := range exchanges {
 		if err := x.finish(); first == nil && x.part.wrote {
 			first = err
@@ -186,6 +198,14 @@ func (co *Coordinator) rollBackParts() error {
 	}
 	co.Tx.abandon()
 	return first
+}
+
+func (co *Coordinator) startRollback(p *part) *exchange {
+	p.owed = nil
+	x := co.newExchange(p, nil, wire.Rollback, nil)
+	x.ctx = co.Interrupt.life
+	x.start()
+	return x
 }
 
 // onEach runs a request on several open parts at once, and returns the first error.

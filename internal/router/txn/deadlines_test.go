@@ -46,6 +46,7 @@ func (c *scripted) AddEntries(_ context.Context, _ int, _ []wire.Entry, t fleet.
 }
 
 func (s scriptedStream) Resume(bool) {}
+func (s scriptedStream) Cancel()     {}
 
 func (s scriptedStream) Receive(ctx context.Context) (wire.Reply, error) {
 	if c := s.cluster; len(c.script) > 0 {

@@ -64,9 +64,12 @@ func (co *Coordinator) ExpectDynamic(p *plan.Plan, sql string, params [][]byte) 
 			d.declared = append(d.declared, change.Name)
 		}
 	}
-	d.names = appendCustomNames(d.names, sql)
-	for _, param := range params {
-		d.names = appendCustomNames(d.names, string(param))
+	for _, text := range append(slices.Clip(params), []byte(sql)) {
+		d.names = appendCustomNames(d.names, string(text))
+		co.Tx.confined = co.Tx.confined || plan.NamesSetConstraints(string(text))
+	}
+	if co.Tx.confined && co.Tx.UsesOtherThan(0) {
+		return errConfined
 	}
 	slices.Sort(d.names)
 	d.names = slices.Compact(d.names)

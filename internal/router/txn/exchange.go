@@ -35,12 +35,20 @@ type part struct {
 	owed []wire.Step
 	// wrote says that it has written or locked, so its results are provisional.
 	wrote bool
+	// lost is why it ended without passing the gate, if it did.
+	lost error
 	// hasSnapshot says that a statement has taken one.
 	hasSnapshot bool
 	// tied is what the transaction's was when the part last answered.
 	tied    bool
 	portals replicaPortals
 	visit   share.Visit
+}
+
+// lose closes a part whose results nothing can confirm any more.
+func (p *part) lose(reason error) {
+	p.close()
+	p.lost = reason
 }
 
 func (p *part) close() {
@@ -168,7 +176,7 @@ func (x *exchange) start() {
 		}
 		p.open.After = max(co.token.After(p.shard), co.token.sights.after(p.shard, p.stream))
 		p.open.Session = co.PID()
-		x.request.Open = &p.open
+		x.request.Open, p.lost = &p.open, nil
 	}
 	x.shieldOwed()
 	x.unsent = p.stream.Send(&x.request)
@@ -277,7 +285,7 @@ func (x *exchange) withdraw() {
 }
 
 func (x *exchange) lose(again bool, reason error) (bool, error) {
-	x.part.close()
+	x.part.lose(reason)
 	x.part.wrote = x.part.wrote && !x.opens
 	return again, reason
 }

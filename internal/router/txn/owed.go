@@ -14,6 +14,9 @@ func (x *exchange) shieldOwed() {
 // client has. If the part has only just been opened, nothing is lost with it.
 func (x *exchange) defaultOnOwed() {
 	p, tx := x.part, &x.co.Tx
+	if p.wrote && x.request.End == wire.Stay {
+		p.lost = x.co.startRollback(p).finish()
+	}
 	if p.close(); x.request.Open != nil && !x.reopens && tx.part(p.shard) == p {
 		tx.Leave(p.shard)
 	}

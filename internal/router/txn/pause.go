@@ -64,7 +64,7 @@ func skipPaused(round []*exchange) (first error) {
 	for _, x := range paused {
 		first = cmp.Or(first, x.finish())
 		if *x.sink.(*rowsChanged) && x.request.Steps[x.owed].Flags&wire.Writes != 0 {
-			x.part.close()
+			x.part.lose(errRanUnpaused)
 			first = cmp.Or(first, errRanUnpaused)
 		}
 	}

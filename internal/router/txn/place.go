@@ -35,17 +35,25 @@ type Place struct {
 	Reach
 }
 
+var errConfined = pgmsg.Unsupported("a transaction that runs SET CONSTRAINTS inside a function or a DO block cannot use more than one shard",
+	"Send SET CONSTRAINTS as a statement of its own.")
+
 // CheckIsolation refuses a second shard to a transaction that was promised one
-// snapshot. DDL reads no rows, so it doesn't count.
+// snapshot, or is confined. DDL reads no rows, so it doesn't count.
 func (s *State) CheckIsolation(p *plan.Plan, at *Place) error {
 	level := s.modes().Isolation
-	if level != repeatableRead && level != serializable || !at.takesSnapshot() || p.Kind == plan.Maintenance {
+	isolated, confined := level == repeatableRead || level == serializable, s.Tx.confined || p.SetsConstraints
+	if !isolated && !confined || !at.takesSnapshot() || p.Kind == plan.Maintenance {
 		return nil
 	}
-	if len(at.Shards) > 1 || len(s.Tx.shards) > 0 && s.Tx.shards[0] != at.Only() {
+	switch several := len(at.Shards) > 1 || s.Tx.UsesOtherThan(at.Only()); {
+	case several && isolated:
 		return pgmsg.Unsupported("a "+level+" transaction cannot use more than one shard",
 			"Give every statement in it the same shard key, the first included, or use READ COMMITTED.")
+	case several:
+		return errConfined
 	}
+	s.Tx.confined = confined
 	return nil
 }
 

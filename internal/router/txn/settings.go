@@ -6,6 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
@@ -99,6 +100,15 @@ func (co *Coordinator) set(name, value string, local bool) error {
 	return co.adopt(name, changed, local)
 }
 
+// hides reports whether a SET LOCAL may account for the value that a backend has after a statement, as may a change for the session.
+func (st *settingState) hides(change plan.SettingChange, value string) bool {
+	name := change.Name
+	if change.Local || st.session.Agrees(name, st.current) {
+		return false
+	}
+	return value == st.current.Get(name, "") || !st.current.Has(name) && !placeholder(name)
+}
+
 // ReadBack makes the session's own what the last statement has done to settings on one shard.
 func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 	step, known := co.batch.steps[len(co.batch.steps)-1], len(co.settings.customs)
@@ -111,7 +121,15 @@ func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 			return err
 		}
 		value := output.First()
-		if value == nil || slices.Contains(co.settings.current.List, wire.Setting{Name: change.Name, Value: string(value)}) {
+		if value == nil {
+			continue
+		}
+		if co.settings.hides(change, string(value)) {
+			co.Out.RetractTag()
+			return pgmsg.Unsupported("after SET LOCAL, the router cannot tell whether this statement has set "+change.Name+" for the session",
+				"Set it only locally in this transaction, or only for the session.")
+		}
+		if slices.Contains(co.settings.current.List, wire.Setting{Name: change.Name, Value: string(value)}) {
 			continue
 		}
 		if err := plan.CheckSetting(change.Name, string(value)); err != nil {
@@ -151,7 +169,7 @@ func (co *Coordinator) reset(name string, local bool) error {
 func (co *Coordinator) checkReset(name string) error {
 	p, err := co.partToAsk(0)
 	if err == nil {
-		_, err = co.query(p, setting.Defaults.LocalSQL(name))
+		_, err = co.querySteps(p, QuietStep(setting.Defaults.LocalSQL(name)))
 	}
 	return err
 }
@@ -184,6 +202,10 @@ func (co *Coordinator) adopt(name string, changed *setting.Values, local bool) e
 	}
 	if st.current = changed; setting.IsOwn(name) {
 		return nil
+	}
+	// A RESET takes no snapshot, however the startup message spelled the value.
+	if sql, exact := plan.SetList(name, changed.Get(name, "")); sql != "" && changed.Has(name) && (exact || st.startup.Agrees(name, changed)) {
+		return co.broadcast(sql)
 	}
 	return co.broadcast(changed.LocalSQL(name))
 }
@@ -228,7 +250,7 @@ func (co *Coordinator) spell(name, value string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	output, err := co.query(p, setting.ConfigSQL(name, value))
+	output, err := co.querySteps(p, spellingSteps(p, name, value)...)
 	if err != nil {
 		return "", err
 	}
@@ -237,6 +259,18 @@ func (co *Coordinator) spell(name, value string) (string, error) {
 		co.spellings.Add(key, spelled)
 	}
 	return spelled, nil
+}
+
+// spellingSteps take no snapshot on a transaction's own part, where a LOCK may be still to come.
+func spellingSteps(p *part, name, value string) []wire.Step {
+	sql, exact := plan.SetList(name, value)
+	if sql == "" {
+		sql, exact = setting.SetSQL(name, value), true
+	}
+	if p.stream == nil || !exact { // only set_config gives such a list, and that takes one too
+		return []wire.Step{{Op: wire.Query, SQL: setting.ConfigSQL(name, value)}}
+	}
+	return []wire.Step{QuietStep(sql), QuietStep("SHOW " + setting.Identifier(name))}
 }
 
 // plainName reports whether PostgreSQL keeps an application's name as it is.

@@ -47,7 +47,9 @@ type transaction struct {
 	// shards are those whose rows it has used, and keyed says that a key chose one.
 	shards []int
 	keyed  bool
-	Clock  clock
+	// confined says that code may have run SET CONSTRAINTS, so that it can use no second shard.
+	confined bool
+	Clock    clock
 	// sharesPID says that pg_backend_pid() may give the session's on its shards.
 	sharesPID bool
 	// Deadline is that of transaction_timeout.

@@ -92,7 +92,12 @@ type client struct {
 
 func (s *stage) connect(router int, statements ...string) *client {
 	s.t.Helper()
-	conn, err := pgconn.Connect(s.t.Context(), s.URL(router))
+	return s.connectTo(s.URL(router), statements...)
+}
+
+func (s *stage) connectTo(url string, statements ...string) *client {
+	s.t.Helper()
+	conn, err := pgconn.Connect(s.t.Context(), url)
 	require.NoError(s.t, err)
 	return s.adopt(conn, statements)
 }

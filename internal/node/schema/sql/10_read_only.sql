@@ -5,7 +5,10 @@
 CREATE OR REPLACE FUNCTION zoneproof.allow_writes() RETURNS event_trigger
 LANGUAGE plpgsql AS $$
 BEGIN
-    SET default_transaction_read_only = off;
+    -- For another role this would look like a change that its dynamic SQL had made.
+    IF pg_catalog.current_setting('is_superuser')::boolean THEN
+        SET default_transaction_read_only = off;
+    END IF;
 END $$;
 
 -- A build can't begin read-only, but it can go on so. An earlier release's node
