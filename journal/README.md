@@ -14,6 +14,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 | [Confirming the epoch](confirming.md) | Who proves that a primary still leads when it answers a read? |
 | [Replay](replay.md) | Why does an open transaction fail at a failover? |
 | [Mending](mending.md) | How does a shard get out of states that no failover ends? |
+| [Comparing the seats](comparing-seats.md) | How is a seat with other data found, and a sound one never accused? |
 | [Migrations](migrations.md) | How does the SQL inside a running shard change? |
 | [The change stream](change-stream.md) | Should one seat decode, or all three? |
 | [Deferrable keys and unreadable rows](stream-keys-and-unreadable-rows.md) | What does the stream do with rows that a copy can't take? |
@@ -66,8 +67,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
-- [Damage that no checksum shows](bug-damage-that-no-checksum-shows.md)
-- [An upgrade doesn't find a seat that an earlier release left different](bug-seats-that-already-differ.md)
+- [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
@@ -77,6 +77,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [An upgrade didn't find a seat that an earlier release had left different](bug-seats-that-already-differ.md)
 - [A `SET` took the snapshot before a `LOCK`, and a seat was sold twice](bug-set-takes-a-snapshot.md)
 - [Beside a `SET LOCAL`, a function's setting for the session was lost or invented](bug-set-local-hides-a-session-setting.md)
 - [`SET CONSTRAINTS` in a function reached one shard](bug-set-constraints-in-code.md)

@@ -9,6 +9,6 @@ covers, so they stay. This is done only when the mark shows that the log is whol
 
 **Option dropped.** Each winner could skip a block of numbers. PostgreSQL can only draw them one by one, which would be in every failover, and nothing bounds how many a lost WAL had taken.
 
-**Limit.** A file that an earlier release has left [is not found](bug-seats-that-already-differ.md).
+**Limit.** A file that an earlier release has left [is found only once a table has it](bug-seats-that-already-differ.md).
 
 **Test.** `TestFileThatNoWALCoversIsNotInTheNextTable`, in `postgres`.

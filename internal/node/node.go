@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/changes/logfile"
 	"zoneproof/internal/config"
 	"zoneproof/internal/link"
+	"zoneproof/internal/node/compare"
 	"zoneproof/internal/node/seat"
 	"zoneproof/internal/node/serve"
 	"zoneproof/internal/observe"
@@ -52,6 +53,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	if err != nil {
 		return err
 	}
+	comparer := own.NewComparer()
 	stream, err := capture.Open(capture.Config{
 		Dir: filepath.Join(process.Data, "changes"), Limits: options.Changes, Shard: process.Index,
 		Seat: own, Postgres: instance, Log: process.Log,
@@ -73,6 +75,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	defer cancel()
 	parts.Go(func() { server.Run(ctx) })
 	parts.Go(func() { stream.Run(ctx) })
+	parts.Go(func() { comparer.Run(ctx) })
 	parts.Go(func() { observe.Serve(ctx, process, reporter{own, stream}.source(process.Index, server.Waits)) })
 	parts.Go(func() {
 		process.Endpoint.Serve(ctx, process.Listener, map[link.Purpose]link.Handler{
@@ -83,6 +86,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 			link.Topology:   process.ExchangeTopology,
 			changes.Purpose: stream.ServeConsumer,
 			capture.Purpose: stream.ServePeer,
+			compare.Purpose: comparer.Serve,
 		}, process.Log)
 	})
 	return own.Run(ctx)

@@ -16,6 +16,9 @@ import (
 // such pages (see setNewFilesAside), and no WAL shows that. A copy or a rewind brings the file along.
 const tidyFile = "zoneproof.tidy"
 
+// Tidy may be called at any time.
+func (i *Instance) Tidy() bool { return i.exists(filepath.Join(dataDir, tidyFile)) }
+
 // NoteTidy says that all three seats have the same pages. It may be called while PostgreSQL runs.
 func (i *Instance) NoteTidy() error { return i.writeDurably(filepath.Join(dataDir, tidyFile), "") }
 

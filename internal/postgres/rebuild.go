@@ -106,6 +106,9 @@ const refuseIfCopyIsCheaper = `DO $$ BEGIN
 END $$`
 
 func (i *Instance) rewind(ctx context.Context, source Source) error {
+	if i.Standing() == Disputed {
+		return errDisputed
+	}
 	// Until its first checkpoint, a new primary's pg_control names the old timeline.
 	results, err := query(ctx, source, Database, refuseIfCopyIsCheaper, "CHECKPOINT",
 		"SELECT pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_flush_lsn())")

@@ -10,7 +10,6 @@ import (
 
 	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres"
-	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/wal"
 )
 
@@ -24,7 +23,8 @@ func (s *seat) checkRows(want string) error {
 	return fmt.Errorf("the table has %s rows, not %s, and the seat counts as well", results[0].Rows[0][0], want)
 }
 
-func TestDamageThatNoChecksumShowsIsFound(t *testing.T) {
+// No comparison of the seats comes between the damage and the query.
+func TestDamageThatNoChecksumShowsNeverReachesAQuery(t *testing.T) {
 	t.Parallel()
 	for name, harm := range map[string]func(s *seat, table string, xid int){
 		"a zeroed page":    func(s *seat, table string, _ int) { s.overwrite(table, 0, make([]byte, 8192)) },
@@ -48,43 +48,4 @@ func TestDamageThatNoChecksumShowsIsFound(t *testing.T) {
 			knownbug.Expect(t, "bug-damage-that-no-checksum-shows", p.checkRows("1000"))
 		})
 	}
-}
-
-// loseDelete returns a crashed primary whose pages have a DELETE that its log has lost, its replica, and where both logs end.
-func loseDelete(t *testing.T) (p, replica *seat, end wal.Position) {
-	p, replicas := newShard(t, 1, quiet)
-	replica = replicas[0]
-	p.insert(200)
-	p.value("VACUUM FREEZE public.t")
-	p.evict("public.t")
-	require.NoError(t, p.server.Checkpoint(p.ctx))
-	p.value("SELECT pg_switch_wal()")
-	replica.await(p)
-	replica.settle()
-	end = replica.onDisk()
-	pgtest.Query(t, p.session(postgres.Superuser), "BEGIN; DELETE FROM public.t WHERE k <= 10")
-	p.evict("public.t")
-	p.server.Kill()
-	p.loseWALAfter(end)
-	return p, replica, end
-}
-
-// takeItsID commits under the id of that DELETE.
-const takeItsID = "CREATE TABLE public.u AS SELECT generate_series(1, 1000)"
-
-// The former primary follows in place with no Survey, as it did in earlier releases, and is then upgraded.
-func TestSeatThatAnEarlierReleaseLeftDifferentIsFound(t *testing.T) {
-	t.Parallel()
-	p, next, _ := loseDelete(t)
-	next.promote(3)
-	next.value(takeItsID)
-	p.start()
-	p.catchUp(next)
-	require.NoError(t, p.server.Stop(p.ctx))
-
-	require.Equal(t, postgres.Survey{Position: p.onDisk()}, p.survey(wal.Position{}))
-	p.start()
-	p.catchUp(next)
-	next.requireRows(200)
-	knownbug.Expect(t, "bug-seats-that-already-differ", p.checkRows("200"))
 }

@@ -32,6 +32,10 @@ type conditions struct {
 	full    error // of this seat's disk
 	lapsed  error // its certificate
 	doubted bool  // the cause of own.Damaged is its WAL
+
+	standing postgres.Standing
+	// adoptions counts the copies that have replaced its data.
+	adoptions int
 }
 
 type peerCondition struct {

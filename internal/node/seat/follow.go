@@ -24,7 +24,10 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	var polling sync.WaitGroup
 	polling.Go(func() { r.poll(ctx, running.Server, func() { s.change(func() {}) }) })
 	polling.Go(func() { s.tend(ctx, task, r, running) })
-	s.change(func() { s.replica = r })
+	s.change(func() {
+		s.replica = r
+		r.muted.Store(s.contradicted())
+	})
 
 	flushed := func(end wal.LSN) bool {
 		marked := s.flushed(task, end)

@@ -63,6 +63,8 @@ type replica struct {
 	giveUp context.CancelCauseFunc
 	shown
 
+	// muted says that the data differs from the peers', and so may answer no client.
+	muted atomic.Bool
 	// answered says that PostgreSQL has answered since the last tick.
 	answered atomic.Bool
 	// blocked says that one reader has held up replay for deafAfter.
@@ -112,7 +114,7 @@ func (r *replica) Readable() bool {
 	case <-r.done:
 		return false
 	default:
-		return staleness < readableLimit
+		return staleness < readableLimit && !r.muted.Load()
 	}
 }
 

@@ -74,6 +74,7 @@ func (s *Seat) copy(ctx context.Context, task election.Task) error {
 		return err
 	}
 	s.setDamaged(verdict.Corrupt > 0)
+	s.noteAdoption()
 	return nil
 }
 

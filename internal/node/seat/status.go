@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/wire"
 )
 
@@ -90,9 +91,13 @@ func (s *Seat) Report() wire.Report {
 	if strangers := s.strangers(); len(strangers) > 0 {
 		report.Why = fmt.Sprintf("its data is of another shard than that of %v: give the node that differs its own folder, or an empty one", strangers)
 	}
-	if s.sickness != nil {
+	trouble := s.sickness
+	if s.conditions.standing == postgres.Undecided {
+		trouble = cmp.Or(trouble, errUndecided)
+	}
+	if trouble != nil {
 		report.Whole, report.CaughtUp = false, false
-		report.Why = strings.TrimSuffix(s.sickness.Error()+"; "+report.Why, "; ")
+		report.Why = strings.TrimSuffix(trouble.Error()+"; "+report.Why, "; ")
 	} else if s.setback != nil {
 		report.Why += "; its last try failed: " + gist(s.setback)
 	}

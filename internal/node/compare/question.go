@@ -1,0 +1,79 @@
+package compare
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wal"
+)
+
+// Purpose is that of a connection which carries questions and answers in turn. Earlier releases refuse it.
+const Purpose link.Purpose = "zoneproof-comparison/1"
+
+const (
+	kindQuestion, kindAnswer link.Kind = 1, 2
+	// patience allows for a large checkpoint.
+	patience = 30 * time.Minute
+)
+
+// Question is what one seat asks of another, or of itself.
+type Question struct {
+	// Epoch is the one in which the seat must be on duty.
+	Epoch wal.Epoch
+	// Flush asks for a checkpoint that reaches this far.
+	Flush *wal.LSN
+	Read  *postgres.Span
+	// Alert says that the seat seems to differ, and should begin a round of its own.
+	Alert bool
+}
+
+// Answer has the field that was asked for. A seat that can't answer hangs up.
+type Answer struct {
+	Flushed wal.LSN
+	Digests []postgres.Digest
+}
+
+// Answer does the part that concerns PostgreSQL.
+func (q Question) Answer(ctx context.Context, own *postgres.Instance) (answer Answer, err error) {
+	if q.Flush != nil {
+		answer.Flushed, err = own.Flush(ctx, *q.Flush)
+	} else if q.Read != nil {
+		answer.Digests, err = own.Digests(*q.Read)
+	}
+	return answer, err
+}
+
+// Ask puts the question to a peer, on a link that has no other under way.
+func (q Question) Ask(conn *link.Conn) (answer Answer, _ error) {
+	defer time.AfterFunc(patience, func() { conn.Fail(link.ErrSilent) }).Stop()
+	conn.Send(kindQuestion, &q)
+	frame, err := conn.Receive()
+	if err == nil {
+		err = frame.Decode(&answer)
+	}
+	return answer, err
+}
+
+// Serve answers a peer's questions until one fails. Neither end pings, so it may block between them.
+func Serve(ctx context.Context, raw net.Conn, answer func(context.Context, Question) (Answer, error)) error {
+	conn := link.New(raw)
+	defer func() { _ = conn.Close() }()
+	for {
+		var question Question
+		frame, err := conn.Receive()
+		if err == nil {
+			err = frame.Decode(&question)
+		}
+		if err != nil {
+			return err
+		}
+		answered, err := answer(ctx, question)
+		if err != nil {
+			return err
+		}
+		conn.Send(kindAnswer, &answered)
+	}
+}

@@ -1,0 +1,255 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/election"
+	"zoneproof/internal/node/compare"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
+)
+
+// trio is a shard whose first seat leads.
+type trio [election.Seats]*seat
+
+func newTrio(t *testing.T) trio {
+	p, replicas := newShard(t, 2, quiet)
+	return trio{p, replicas[0], replicas[1]}
+}
+
+func (seats trio) ask(ctx context.Context, seat election.Seat, question compare.Question) (compare.Answer, error) {
+	return question.Answer(ctx, seats[seat].Instance)
+}
+
+// compare makes the round of one seat.
+func (seats trio) compare(own election.Seat) compare.Finding {
+	return seats.compareBy(own, seats.ask)
+}
+
+func (seats trio) compareBy(own election.Seat, ask func(context.Context, election.Seat, compare.Question) (compare.Answer, error)) compare.Finding {
+	var round compare.Round
+	require.NoError(seats[0].t, round.Resume(seats[0].t.Context(), compare.Shard{Own: seats[own].Instance, Ask: ask}, func() {}))
+	return round.Finding
+}
+
+func (s *seat) fileOf(relation string) string {
+	return s.value(fmt.Sprintf("SELECT pg_relation_filepath('%s')", relation))
+}
+
+// Nothing writes here, so each harm stays on the disk until it is undone.
+func TestDamageThatNoChecksumShowsIsFound(t *testing.T) {
+	t.Parallel()
+	seats := newTrio(t)
+	p := seats[0]
+	p.value("CREATE INDEX tree ON public.t (k); CREATE INDEX hashed ON public.t USING hash (k)")
+	p.value("CREATE TABLE public.long (k int, pad text) WITH (fillfactor = 10)")
+	p.value("INSERT INTO public.long SELECT k, repeat('x', 500) FROM generate_series(1, 1100) k")
+	xid, err := strconv.Atoi(p.value("INSERT INTO public.t SELECT generate_series(1, 1000); SELECT pg_current_xact_id()"))
+	require.NoError(t, err)
+	table, long, tree, hashed := p.fileOf("public.t"), p.fileOf("public.long"), p.fileOf("public.tree"), p.fileOf("public.hashed")
+	const statuses = "pg_xact/0000"
+	require.Zero(t, seats.compare(0))
+
+	type harm struct {
+		seat election.Seat
+		file string
+		edit func([]byte) []byte
+	}
+	zero := func(page int) func([]byte) []byte {
+		return func(data []byte) []byte { clear(data[page*8192:][:8192]); return data }
+	}
+	cut := func(length int) func([]byte) []byte { return func(data []byte) []byte { return data[:length] } }
+	lose := func(xid int) func([]byte) []byte {
+		return func(data []byte) []byte { data[xid/4] &^= 3 << (xid % 4 * 2); return data }
+	}
+	loseCommit, firstStatuses := lose(xid), "page 0 of "+postgres.StatusFile
+	page := func(number int, file string) string { return fmt.Sprintf("page %d of %s", number, file) }
+	type odd = [election.Seats]string
+	for _, c := range []struct {
+		name     string
+		harms    []harm
+		want     compare.Finding
+		standing postgres.Standing // of each seat that differs
+	}{
+		{"a zeroed page", []harm{{0, table, zero(1)}}, compare.Finding{Odd: odd{0: page(1, table)}}, postgres.Outvoted},
+		{"a file cut short", []harm{{1, long, cut(1050*8192 + 512)}}, compare.Finding{Odd: odd{1: page(1050, long)}}, postgres.Outvoted},
+		{"a lost commit", []harm{{0, statuses, loseCommit}}, compare.Finding{Odd: odd{0: firstStatuses}}, postgres.Outvoted},
+		{"a zeroed page of a B-tree", []harm{{2, tree, zero(2)}}, compare.Finding{Odd: odd{2: page(2, tree)}}, postgres.Outvoted},
+		{"another index emptied", []harm{{2, hashed, cut(0)}}, compare.Finding{Odd: odd{2: page(0, hashed)}}, postgres.Outvoted},
+		{"a loss on each of two", []harm{{0, table, zero(1)}, {1, table, zero(2)}}, compare.Finding{Odd: odd{page(1, table), page(2, table)}}, postgres.Disputed},
+		{"the same page lost by two", []harm{{0, table, zero(1)}, {1, table, zero(1)}}, compare.Finding{Odd: odd{2: page(1, table)}, Richer: true}, postgres.Disputed},
+		{"the same commit lost by two", []harm{{0, statuses, loseCommit}, {1, statuses, loseCommit}}, compare.Finding{Odd: odd{2: firstStatuses}, Richer: true}, postgres.Disputed},
+		{"no majority", []harm{{0, statuses, loseCommit}, {1, statuses, lose(xid - 1)}}, compare.Finding{Odd: odd{firstStatuses, firstStatuses, firstStatuses}, Richer: true}, postgres.Undecided},
+		{"the same bad checksum on two", []harm{{0, table, rot}, {1, table, rot}}, compare.Finding{}, postgres.Agreed},
+	} {
+		sound := map[string][]byte{}
+		for _, h := range c.harms {
+			path := seats[h.seat].dataPath(h.file)
+			sound[path] = p.read(path)
+			require.NoError(t, os.WriteFile(path, h.edit(p.read(path)), 0))
+		}
+		found := seats.compare(2)
+		require.Equal(t, c.want, found, c.name)
+		for seat := range election.Seat(election.Seats) {
+			if found.Odd[seat] == "" {
+				require.Equal(t, postgres.Agreed, found.Standing(seat), c.name)
+			} else {
+				require.Equal(t, c.standing, found.Standing(seat), c.name)
+			}
+		}
+		for path, content := range sound {
+			require.NoError(t, os.WriteFile(path, content, 0))
+		}
+	}
+}
+
+func TestDisputedDataIsKeptUntilAnOperatorRemovesIt(t *testing.T) {
+	t.Parallel()
+	p, replicas := newShard(t, 1, quiet)
+	rich := replicas[0]
+	require.NoError(t, rich.NoteStanding(postgres.Disputed))
+	require.NoError(t, rich.server.Stop(t.Context()))
+	require.ErrorContains(t, rich.Rewind(t.Context(), p.Dial), "may be the only right one")
+
+	rich.adoptAnyCopy(p)
+	require.NoError(t, rich.NoteStanding(postgres.Agreed))
+	require.Equal(t, postgres.Disputed, rich.Standing())
+	require.NoError(t, rich.Forget(rich.Aside()))
+	require.NoError(t, rich.NoteStanding(postgres.Agreed))
+	require.Equal(t, postgres.Agreed, rich.Standing())
+}
+
+func TestDataOfAnEarlierReleaseIsTidyOnceNoPageIsLeftOver(t *testing.T) {
+	t.Parallel()
+	seats := newTrio(t)
+	p, own := seats[0], seats[2]
+	p.insert(1000)
+	p.value("CREATE TABLE public.empty (k int)")
+	require.Zero(t, seats.compare(2))
+	require.NoError(t, os.Remove(own.dataPath("zoneproof.tidy")))
+	rows, empty := own.read(own.dataPath(p.fileOf("public.t"))), own.dataPath(p.fileOf("public.empty"))
+
+	unused := filepath.Join(filepath.Dir(empty), "1000000")
+	for _, litter := range []struct {
+		name, file string
+		pages      []byte
+	}{
+		{"pages in a table", empty, rows},
+		{"pages ahead of the log", empty, postgres.WithLSN(rows, 1<<40)},
+		{"pages under a number that is yet to be given out", unused, rows},
+	} {
+		require.NoError(t, os.WriteFile(litter.file, litter.pages, 0o600))
+		seats.compare(2)
+		require.False(t, own.Tidy(), litter.name)
+		require.NoError(t, os.Truncate(litter.file, 0))
+	}
+	require.Zero(t, seats.compare(2))
+	require.True(t, own.Tidy())
+}
+
+func rot(data []byte) []byte { data[8000]++; return data }
+
+// The former primary follows in place with no Survey, as it did in earlier releases.
+func TestSeatThatAnEarlierReleaseLeftDifferentIsFound(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ name, shared, lost, rows string }{
+		{"a delete that never committed", "", "DELETE FROM public.t WHERE k <= 10", "190"},
+		{"a hint of a commit that was lost", "INSERT INTO public.t VALUES (0)", "COMMIT; SELECT pg_logical_emit_message(false, '', '', true); SELECT count(*) FROM public.t", "201"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			seats := newTrio(t)
+			former, next, third := seats[0], seats[1], seats[2]
+			former.insert(200)
+			former.value("VACUUM FREEZE public.t")
+			former.evict("public.t")
+			require.NoError(t, former.server.Checkpoint(former.ctx))
+			open := former.session(postgres.Superuser)
+			pgtest.Query(t, open, "BEGIN; "+c.shared)
+			former.evict("public.t")
+			require.NoError(t, former.server.Checkpoint(former.ctx))
+			former.value("SELECT pg_switch_wal()")
+			third.await(former)
+			third.settle()
+			next.await(former)
+			next.settle()
+			end := next.onDisk()
+			pgtest.Query(t, open, c.lost)
+			former.evict("public.t")
+			former.server.Kill()
+			former.loseWALAfter(end)
+
+			next.promote(3)
+			next.value("CREATE TABLE public.u AS SELECT generate_series(1, 1000)") // under the id of the DELETE
+			next.value("SELECT pg_log_standby_snapshot()")
+			former.start()
+			former.catchUp(next)
+			third.catchUp(next)
+			require.Equal(t, c.rows, former.value("SELECT count(*) FROM public.t"))
+			require.Equal(t, postgres.Outvoted, trio{next, third, former}.compare(2).Standing(2))
+		})
+	}
+}
+
+// Each step leaves sound seats with files that differ in some way.
+var divergences = []string{
+	`CREATE TABLE public.w (k int PRIMARY KEY, v int, p point, a int[], n serial, big text STORAGE EXTERNAL);
+	CREATE INDEX ON public.w USING gist (p); CREATE INDEX ON public.w USING spgist (p); CREATE INDEX ON public.w USING gin (a);
+	CREATE INDEX ON public.w USING brin (v); CREATE INDEX ON public.w USING hash (v); CREATE INDEX ON public.w (v);
+	INSERT INTO public.w (k, v, p, a) SELECT k, k % 50, point(k, k), ARRAY[k % 7, k] FROM generate_series(1, 3000) k`,
+	"CREATE UNLOGGED TABLE public.unlogged AS SELECT generate_series(1, 1000) k; CREATE INDEX ON public.unlogged (k)",
+	"CREATE TEMP TABLE temporary AS SELECT generate_series(1, 1000)",
+	"INSERT INTO public.w (k, v) SELECT generate_series(2900, 3100), 1 ON CONFLICT (k) DO UPDATE SET big = repeat('x', 3000)",
+	"BEGIN; SELECT FROM public.w WHERE k < 100 FOR SHARE; SAVEPOINT s; UPDATE public.w SET v = 0 WHERE k < 50; COMMIT",
+	"BEGIN; INSERT INTO public.w (k) SELECT generate_series(4000, 6000); DELETE FROM public.w WHERE k % 3 = 0; ROLLBACK",
+	"DELETE FROM public.w WHERE k BETWEEN 500 AND 2500",
+	"VACUUM public.w",
+	"UPDATE public.w SET k = -k WHERE k < 300",
+	"SET enable_seqscan = off; SET enable_bitmapscan = off; SELECT sum(v) FROM public.w WHERE k > 0; SELECT nextval('public.w_n_seq')",
+	"BEGIN; DELETE FROM public.w WHERE k > 3000; PREPARE TRANSACTION 'open'",
+}
+
+func TestSoundSeatsNeverDiffer(t *testing.T) {
+	t.Parallel()
+	seats := newTrio(t)
+	p := seats[0]
+	conn := p.session(postgres.Superuser)
+	for _, sql := range divergences {
+		pgtest.Query(t, conn, sql)
+	}
+	p.insert(3000)
+	// This kind of build writes its WAL only at the end.
+	require.ErrorContains(t, conn.Exec(p.ctx, "CREATE INDEX CONCURRENTLY ON public.t USING gist (point(k, 1 / (k - 2999))) WITH (buffering = on)").Close(), "division by zero")
+	for own := range election.Seat(election.Seats) {
+		require.Zero(t, seats.compare(own))
+	}
+
+	// The primary is read after a change, and the replicas before it.
+	for _, change := range []string{"VACUUM public.racing", "TRUNCATE public.racing", "VACUUM FULL public.racing", "DROP TABLE public.racing"} {
+		p.value("DROP TABLE IF EXISTS public.racing; CREATE TABLE public.racing AS SELECT generate_series(1, 3000) k; DELETE FROM public.racing WHERE k > 100")
+		file := p.fileOf("public.racing")
+		var replicas sync.WaitGroup
+		var raced [election.Seats]bool
+		replicas.Add(2)
+		require.Zero(t, seats.compareBy(0, func(ctx context.Context, seat election.Seat, question compare.Question) (compare.Answer, error) {
+			if question.Read == nil || question.Read.File != file || raced[seat] {
+				return seats.ask(ctx, seat, question)
+			}
+			if raced[seat] = true; seat != 0 {
+				defer replicas.Done()
+			} else if replicas.Wait(); conn.Exec(ctx, change).Close() != nil {
+				return compare.Answer{}, fmt.Errorf("%s failed", change)
+			}
+			return seats.ask(ctx, seat, question)
+		}), change)
+		require.True(t, raced[0])
+	}
+}

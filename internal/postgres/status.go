@@ -1,0 +1,64 @@
+package postgres
+
+import (
+	"fmt"
+	"hash/crc32"
+)
+
+// StatusFile stands for all of pg_xact, which says what became of each transaction. It sorts before any other file.
+const StatusFile = "(pg_xact)"
+
+const (
+	statusesPerPage    = 4 * pageBytes
+	statusPagesPerFile = 32
+)
+
+// statuses reads pg_xact from the disk, for the transactions of a Span.
+type statuses struct {
+	instance *Instance
+	span     Span
+	pages    map[XID]page
+	// err is the first failure, which voids every answer.
+	err error
+}
+
+// committed tells no abort from a crash, since only some seats may have marked one.
+func (s *statuses) committed(x XID) bool {
+	const committed = 1
+	number := x / statusesPerPage
+	p, read := s.pages[number]
+	if !read && s.err == nil {
+		wrapped := uint32(x) / statusesPerPage
+		file := relationFile{path: fmt.Sprintf("pg_xact/%04X", wrapped/statusPagesPerFile)}
+		p, s.err = s.instance.readPage(dataDir, place{file, wrapped % statusPagesPerFile})
+		s.pages[number] = p
+	}
+	return p != nil && p[x%statusesPerPage/4]>>(x%4*2)&3 == committed
+}
+
+// denies says that a transaction which is over did not commit.
+func (s *statuses) denies(short uint32) bool {
+	const reserved = 3
+	x := s.span.Ended.Widen(short)
+	return short >= reserved && s.span.Oldest <= x && x < s.span.Ended && !s.committed(x)
+}
+
+// digests counts its pages from the one with the oldest transaction.
+func (s *statuses) digests() (digests []Digest) {
+	first := s.span.Oldest/statusesPerPage + XID(s.span.First)
+	for number := first; number < first+SpanPages && number*statusesPerPage < s.span.Ended; number++ {
+		var digest Digest
+		var commits [statusesPerPage / 8]byte
+		for x := max(number*statusesPerPage, s.span.Oldest); x < min((number+1)*statusesPerPage, s.span.Ended); x++ {
+			if s.committed(x) {
+				commits[x%statusesPerPage/8] |= 1 << (x % 8)
+				digest.Worth++
+			}
+		}
+		if digest.Worth > 0 {
+			digest.Sum = crc32.ChecksumIEEE(commits[:])
+		}
+		digests = append(digests, digest)
+	}
+	return digests
+}

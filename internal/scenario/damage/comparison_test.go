@@ -1,0 +1,120 @@
+package damage
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/creds"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/link"
+	"zoneproof/internal/node/compare"
+)
+
+// alert has a node begin a round now, as a peer can. It may fail, as when the epoch has just ended.
+func (s *shard) alert(node, from dev.Process) {
+	identity, err := creds.Load(filepath.Join(filepath.Dir(from.DataDir), "config"))
+	require.NoError(s.t, err)
+	ctx, cancel := context.WithTimeout(s.t.Context(), patience)
+	defer cancel()
+	node = s.Process(node.Name)
+	if raw, err := link.NewEndpoint(identity, nil).Dial(ctx, node.Address, node.Name, compare.Purpose); err == nil {
+		conn := link.New(raw)
+		defer link.CloseWith(ctx, conn)()
+		_, _ = compare.Question{Epoch: node.Epoch, Alert: true}.Ask(conn)
+	}
+}
+
+// compareUntil keeps a node comparing until something has come of it.
+func (s *shard) compareUntil(node, from dev.Process, what string, condition func() bool) {
+	s.t.Helper()
+	var alerted time.Time
+	s.await(what, func() bool {
+		if time.Since(alerted) > time.Second {
+			s.alert(node, from)
+			alerted = time.Now()
+		}
+		return condition()
+	})
+}
+
+const countCold = "SET enable_indexonlyscan = off; " + readCold
+
+func (s *shard) hasAllCold(node dev.Process) bool {
+	rows, _ := s.peek(node, countCold)
+	return rows == coldRows
+}
+
+func (s *shard) says(node dev.Process, phrase string) bool {
+	return strings.Contains(s.Process(node.Name).Why, phrase)
+}
+
+// cutCold leaves one page of that table on a node.
+func (s *shard) cutCold(node dev.Process) {
+	require.NoError(s.t, os.Truncate(s.evict(node, "cold"), 8192))
+	require.False(s.t, s.hasAllCold(node))
+}
+
+// A finds that the primary differs, and tells it.
+func TestSeatThatDiffersFromBothOthersIsMended(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.cutCold(s.p)
+	s.compareUntil(s.a, s.b, "P has its rows back", func() bool { return s.hasAllCold(s.p) })
+	s.requireMended()
+}
+
+// Two seats have the same loss, as after a copy.
+func TestSeatThatHoldsMoreThanBothOthersKeepsIt(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.cutCold(s.p)
+	s.cutCold(s.a)
+	left := s.beneath(s.p, countCold)
+	const asks = "they may be wrong"
+	s.compareUntil(s.b, s.a, "B asks for a choice", func() bool { return s.says(s.b, asks) })
+	s.Kill(s.b.Name)
+	s.Start(s.b.Name)
+	s.await("B follows", func() bool { return s.Process(s.b.Name).Role == "replica" })
+	require.True(t, s.says(s.b, asks))
+	require.True(t, s.hasAllCold(s.b))
+	for range 9 {
+		require.Equal(t, left, s.must("SET zoneproof.read_from = 'replica'; "+countCold))
+	}
+
+	// The operator does as the manual says.
+	s.must("VACUUM FULL cold")
+	s.must("INSERT INTO cold SELECT generate_series(1, " + coldRows + ") ON CONFLICT DO NOTHING")
+	s.Kill(s.b.Name)
+	s.Start(s.b.Name)
+	s.requireMended()
+}
+
+func TestSeatsWithNoMajorityChangeNothingAndSaySo(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	var files [3]string
+	var pages [3][]byte
+	for index, node := range s.seats() {
+		files[index] = s.evict(node, "cold")
+		s.overwrite(files[index], index*8192, make([]byte, 8192))
+		pages[index], _ = os.ReadFile(files[index])
+	}
+	const undecided = "no two seats have the same data"
+	s.compareUntil(s.a, s.b, "each seat says so", func() bool {
+		return s.says(s.p, undecided) && s.says(s.a, undecided) && s.says(s.b, undecided)
+	})
+	status, err := s.operator().Status(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, status.Shards[0].Why, undecided)
+
+	s.must("INSERT INTO notes VALUES ('it still takes writes')")
+	for index, node := range s.seats() {
+		now, err := os.ReadFile(files[index])
+		require.NoError(t, err)
+		require.Equal(t, pages[index], now)
+		require.Empty(t, s.aside(node, "*"))
+	}
+}
