@@ -221,6 +221,14 @@ func TestSequencesNeverRepeatAcrossShards(t *testing.T) {
 		require.Equal(t, []string{"(1,-10)", "(2,-15)"}[index], b.value(insert))
 
 		if index == 0 {
+			feed := ddl("ALTER TABLE t ALTER a SET DEFAULT nextval('moved')")
+			b.commit(ddl("CREATE SEQUENCE moved"), ddl("ALTER SEQUENCE moved RESTART WITH 21"))
+			requireRefusal(t, "has been used or moved", b.try(feed))
+			b.commit("SELECT setval('moved', 31, false)")
+			requireRefusal(t, "has been used or moved", b.try(feed))
+			b.commit(ddl("ALTER SEQUENCE moved START WITH 31 RESTART"), feed)
+			require.Equal(t, "(31,-20)", b.value(insert))
+
 			require.Equal(t, "1", b.value("SELECT nextval('solo')"))
 			requireRefusal(t, "has been used", b.try(ddl("ALTER TABLE t ALTER a SET DEFAULT nextval('solo')")))
 			continue

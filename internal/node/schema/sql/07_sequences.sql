@@ -33,9 +33,12 @@ BEGIN
     IF NOT pg_has_role(session_user, s.relowner, 'SET') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of sequence %s', s.name);
     END IF;
-    IF s.seqcycle OR s.last <> s.final OR (s.last = s.final AND zoneproof.this_shard() = 0) THEN
-        PERFORM zoneproof.refuse(format('sequence %s cannot feed a sharded table, since it cycles or has been used', s.name),
-            'Use a new sequence or ALTER SEQUENCE RESTART, or a default of uuidv7().');
+    -- Only shard 0 knows where the sequence stands, and the others begin from its START.
+    IF s.seqcycle OR s.last <> s.final OR zoneproof.this_shard() = 0
+        AND (SELECT is_called OR last_value <> s.seqstart FROM pg_get_sequence_data(s.relid))
+    THEN
+        PERFORM zoneproof.refuse(format('sequence %s cannot feed a sharded table, since it cycles or has been used or moved', s.name),
+            format('First run ALTER SEQUENCE %s NO CYCLE START WITH n RESTART, where n is the next value that it should give.', s.name));
     END IF;
     EXECUTE format('ALTER SEQUENCE %s INCREMENT %s START %s RESTART', s.name, increment, start);
     INSERT INTO zoneproof.interleaved VALUES (s.relid, start, increment);
