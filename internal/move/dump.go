@@ -49,6 +49,8 @@ type dumper struct {
 	// head and tail are what comes before and after the data, and end closes the transaction that reads that.
 	head, tail bytes.Buffer
 	end        string
+	// values sets the sequences.
+	values bytes.Buffer
 	// facts are those of factsSQL when the dump began.
 	facts []string
 	// files are those of filesSQL just before a snapshot was taken.
@@ -77,6 +79,7 @@ func (d Dump) Run(ctx context.Context, out io.Writer) error {
 	if err := w.writeTo(ctx, buffered, w.copyRows, w.finish); err != nil {
 		return fmt.Errorf("%w%s\nThe dump is incomplete", err, accessAdvice(err))
 	}
+	_, _ = w.values.WriteTo(buffered)
 	_, _ = w.tail.WriteTo(buffered)
 	fmt.Fprintln(buffered, endOfDump)
 	return buffered.Flush()
@@ -108,6 +111,7 @@ func (w *dumper) begin(ctx context.Context) error {
 	}
 	w.facts, w.handover = facts[0], handover{owner: facts[0][0], others: map[string]bool{}}
 	w.head.Reset()
+	w.values.Reset()
 	w.tail.Reset()
 	err = w.writeTo(ctx, &w.head, w.listTables, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.makeIndexes)
 	if err == nil {
@@ -116,17 +120,20 @@ func (w *dumper) begin(ctx context.Context) error {
 	if err == nil {
 		w.end, err = w.holdStill(ctx)
 	}
+	if err == nil {
+		err = w.writeTo(ctx, &w.values, w.setSequences)
+	}
 	return err
 }
 
-// finish reads the sequences, and checks that the parts belong together. A snapshot
+// finish checks that the parts belong together. A snapshot
 // would hide DDL, so it ends first. Locks end last, since DDL may be waiting for them.
 func (w *dumper) finish(ctx context.Context) error {
 	end := func(ctx context.Context) error { return w.exec(ctx, w.end) }
 	if w.end == endSnapshot {
-		return w.writeTo(ctx, w.out, w.requireSameFiles, end, w.setSequences, w.requireSameSchema)
+		return w.writeTo(ctx, w.out, w.requireSameFiles, end, w.requireSameSchema)
 	}
-	return w.writeTo(ctx, w.out, w.setSequences, w.requireSameSchema, end)
+	return w.writeTo(ctx, w.out, w.requireSameSchema, end)
 }
 
 func (w *dumper) requireSameSchema(ctx context.Context) error {

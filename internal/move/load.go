@@ -193,9 +193,12 @@ func (w *loader) read(yield func(*statement) bool) error {
 			ordered.flush()
 			return nil
 		}
-		if st.isStatistics() || st.isClustersTrigger() ||
+		if st.isStatistics() || st.isClustersTrigger() || st.isBracket() ||
 			slices.ContainsFunc(w.Keys, func(k Key) bool { return k.replaces(st) }) {
 			continue
+		}
+		if st.controlsTransaction() { // it could end a step's, or a check's
+			return fmt.Errorf("line %d controls a transaction, which a load does itself: take that statement out", st.line)
 		}
 		if !ordered.take(st) {
 			return nil

@@ -51,7 +51,9 @@ func (st *statement) unmark(line []byte) error {
 type statement struct {
 	sql string
 	// tree is nil for syntax that the parser doesn't know, which a router will refuse.
-	tree   *pg.Node
+	tree *pg.Node
+	// others are those that follow it in the same text, which pg_dump never writes.
+	others []*pg.RawStmt
 	tokens tokens
 	// line is where it starts, or else where its rows do.
 	line int
@@ -176,7 +178,7 @@ func (st *statement) parse(sql string) bool {
 		return false
 	}
 	if st.sql, st.tokens = sql, all; len(tree.GetStmts()) > 0 {
-		st.tree = tree.GetStmts()[0].GetStmt()
+		st.tree, st.others = tree.GetStmts()[0].GetStmt(), tree.GetStmts()[1:]
 	}
 	return true
 }
@@ -208,7 +210,27 @@ func (st *statement) isSetting() bool {
 
 // isData is true of rows, and of a sequence's value.
 func (st *statement) isData() bool {
-	return st.rows != nil || st.tree.GetInsertStmt() != nil || strings.HasPrefix(st.sql, "SELECT pg_catalog.setval(")
+	return st.rows != nil || st.tree.GetInsertStmt() != nil || st.setsSequence()
+}
+
+// setsSequence is true of a call of setval, which no rollback undoes.
+func (st *statement) setsSequence() bool {
+	return st.has(func(tree *pg.Node) bool { return tree.GetSelectStmt() != nil }) && len(st.tokens.from("setval", "(")) > 0
+}
+
+func (st *statement) has(wanted func(*pg.Node) bool) bool {
+	return wanted(st.tree) || slices.ContainsFunc(st.others, func(other *pg.RawStmt) bool { return wanted(other.GetStmt()) })
+}
+
+func (st *statement) controlsTransaction() bool {
+	return st.has(func(tree *pg.Node) bool { return tree.GetTransactionStmt() != nil })
+}
+
+// isBracket is true of a lone BEGIN or COMMIT, as pg_restore puts around statements.
+func (st *statement) isBracket() bool {
+	kind := st.tree.GetTransactionStmt().GetKind()
+	return len(st.others) == 0 && (kind == pg.TransactionStmtKind_TRANS_STMT_BEGIN ||
+		kind == pg.TransactionStmtKind_TRANS_STMT_START || kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT)
 }
 
 // followsTables is true of the statements that pg_dump writes only once every table is defined.

@@ -14,6 +14,9 @@ const sequencesSQL = `
 	SELECT format('%I.%I', r ->> 'schema', r ->> 'name'), (r ->> 'stride')::bigint / zoneproof.shard_count()
 	FROM jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.kind == "S")')) r`
 
+// sequencePatience ends a wait behind DDL that waits for the dump's own transaction, which no search for deadlocks would see.
+const sequencePatience = "SET lock_timeout = '1min';"
+
 func (w *dumper) listSequences(ctx context.Context) error {
 	rows, err := w.rows(ctx, sequencesSQL)
 	w.increments = map[string]string{}
@@ -23,10 +26,18 @@ func (w *dumper) listSequences(ctx context.Context) error {
 	return err
 }
 
-// setSequences comes after the rows, so that each sequence is past all of them.
+// setSequences reads them as soon as the rows hold still. Each is then past all of those, and later it may be set back.
 func (w *dumper) setSequences(ctx context.Context) error {
+	reader := w.client
+	if w.end == endSnapshot { // in which tables can only be copied
+		reader = &client{config: w.config, settings: []string{dumpSettings, sequencePatience}}
+		defer reader.close()
+		if err := reader.reconnect(ctx); err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(w.increments)) {
-		rows, err := w.rows(ctx, "SELECT last_value, is_called FROM "+name)
+		rows, err := reader.rows(ctx, "SELECT last_value, is_called FROM "+name)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", name, err)
 		}

@@ -1,0 +1,26 @@
+package move_test
+
+import (
+	"testing"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+)
+
+func TestScriptsKeepTheData(t *testing.T) {
+	t.Parallel()
+	url := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady().URL(0)
+	for _, c := range []struct {
+		name string
+		test func(site)
+	}{
+		{"a script with transactions of its own", site.ownTransactions},
+		{"a sequence that is set back meanwhile", site.lateRewind},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := site{t, url, open(t, url)}
+			defer s.empty()
+			c.test(s)
+		})
+	}
+}

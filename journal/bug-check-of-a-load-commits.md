@@ -1,0 +1,12 @@
+# `load --check` committed, and could empty the live tables
+
+**How it showed.** A tester of the operator's tools checked what `pg_restore --clean --single-transaction -f -` wrote. A table of 100 rows was left empty.
+
+**Cause.** A check runs the script in one transaction and leaves out its rows. It ran the script's own `COMMIT` too, after `DROP TABLE` and `CREATE TABLE`.
+
+**Fix.** No statement of a script that controls a transaction reaches the server, in a check or a load. A lone `BEGIN` or `COMMIT` is skipped, and any other is an error, also as one of
+several on a line. Reading found one more lasting change: a check ran `setval` unless it was spelled as `pg_dump` spells it.
+
+**Cost.** A load of such a script that an earlier release began can't be resumed by this one, since the steps have other numbers. It says so.
+
+**Test.** `TestScriptsKeepTheData`, whose table was empty without the fix.
