@@ -88,8 +88,14 @@ func testStatisticsInCode(t *testing.T, s servers) {
 	w.sameInOrder("SELECT kind('measured'), answer('SELECT 1'), pg_backend_pid() > 0", "SELECT pg_sequence_last_value('unshared')",
 		"SELECT max_value FROM pg_sequences WHERE sequencename = 'unshared'")
 
+	w.must("CREATE TABLE reports (sql text); CREATE TABLE probes (n int, sql text)")
+	w.must("INSERT INTO probes VALUES (1, 'SELECT count(*) FROM pg_stat_activity'), (2, 'SELECT count(*) FROM pg_stats')")
+	w.cluster.refused("SELECT answer(sql) FROM probes WHERE n = 1", "SELECT answer(sql) FROM probes WHERE n = 2")
+	w.sameInOrder("SELECT answer('SELECT 1') FROM pg_stat_user_tables WHERE relname = 'probes'",
+		"SELECT count(*) > 0 FROM pg_stat_activity; SELECT answer('SELECT 1')")
+
 	t.Run("named by a row", func(t *testing.T) {
-		w.must("ANALYZE measured; CREATE TABLE reports (sql text)")
+		w.must("ANALYZE measured")
 		w.must("INSERT INTO reports VALUES ('SELECT reltuples FROM pg_class WHERE relname = ''measured'' ')")
 		knownbug.Expect(t, "bug-code-tells-of-one-shard", w.cluster.neitherGivesNorRefuses("SELECT answer(sql) FROM reports", "30"))
 	})

@@ -135,6 +135,11 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.refuse_sharded_use() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    -- A statement's own text locks the views of counters even if a router has gathered them, so those tell nothing.
+    PERFORM zoneproof.refuse(format('%s would describe one shard alone in a transaction with dynamic SQL', relname), 'Use it in a statement of its own.')
+    FROM pg_locks JOIN pg_class c ON c.oid = relation
+    WHERE pid = zoneproof.backend_pid() AND relnamespace = 'pg_catalog'::regnamespace AND relkind = 'v' AND (relname = 'pg_stat_activity'
+        OR zoneproof.shard_count() > 1 AND starts_with(relname, 'pg_stat') AND relname !~ '^pg_stat(io)?_((user|all)_(tables|indexes)|database)$');
     IF zoneproof.shard_count() > 1 THEN
         PERFORM zoneproof.refuse(
             format('a statement that names no key ran dynamic SQL in a transaction that used sharded table %s', name),
