@@ -9,8 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 // The guards against time words must leave alone what has none.
@@ -94,13 +92,27 @@ func testCheckOfTheTime(t *testing.T, s servers) {
 }
 
 func testWordCastToDomain(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	keys := keysApart(c)
-	c.must(keys.Replace(`CREATE DOMAIN instant AS timestamptz; CREATE TABLE told (k int, word text); SELECT zoneproof.shard_table('told', 'k');
-		INSERT INTO told VALUES (KB, 'now')`))
-	c.must(keys.Replace("BEGIN; SELECT now() FROM told WHERE k = KA"))
-	got := c.do(request{sql: keys.Replace("SELECT word::instant = now() FROM told WHERE k = KB")})
-	knownbug.Expect(t, "bug-stored-time-word", unlessRefused(t, got, ` "t"`))
+	w := s.twins(t, "public")
+	w.create(`CREATE DOMAIN instant AS timestamptz; CREATE DOMAIN "Later" AS instant; CREATE TYPE instants AS RANGE (subtype = instant);
+		CREATE TYPE telling AS (date date, word text); CREATE TYPE mood AS ENUM ('now');
+		CREATE TABLE told (k int, word text, iso text, words text[], tale telling, tales telling[], date date)`, "told")
+	w.must("INSERT INTO told SELECT g, 'now', '2027-01-01', '{now}', '(2027-01-01,now)', ARRAY['(2027-01-01,a)'::telling] FROM generate_series(1, 9) g")
+	keys := keysApart(w.cluster)
+	for _, value := range []string{
+		"word::instant", `CAST(word AS public."Later")`, "instant(word)", "(words::_timestamptz)[1]", "(words::instant[])[1]", "(word).timestamptz",
+		"words[1].instant", "(tale).word.timestamptz", "lower(('[' || word || ',)')::instants)", "(('(' || word || ',)')::telling).date",
+		"word::information_schema.time_stamp",
+	} {
+		query := "SELECT " + value + " > '2002-01-01' FROM told"
+		w.cluster.refused(query, keys.Replace("BEGIN; SELECT now() FROM told WHERE k = KA; "+query+" WHERE k = KB"))
+		w.same(keys.Replace(query + " WHERE k = KB"))
+	}
+	w.same(lines(`
+		SELECT iso::instant, (iso).date, (iso).instant::date, (tale).date, tales[1].date, told.date, (told).date, word::mood FROM told
+		SELECT (told::told).k, ROW(date, word)::telling, k FROM told WHERE (iso).date BETWEEN (iso).date AND (tale).date
+		SELECT (iso).date, count(*) FROM told GROUP BY (iso).date
+		UPDATE told SET tales[1].date = iso::date, tale.date = (iso).date RETURNING tales::text, tale
+		INSERT INTO told (k, tales[1].date) VALUES (20, ('2027-' || '01-01')::date), (21, NULL), (22, NULL), (23, NULL) RETURNING tales::text`)...)
 }
 
 // Each check holds only at the very time of the transaction.

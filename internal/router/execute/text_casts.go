@@ -17,7 +17,7 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 	if len(s.View.Topology().Shards) == 1 || st.scope.Catalog.Revision < helpersRevision {
 		return false, nil
 	}
-	casts := st.plan.TimeCasts(st.sql)
+	casts := st.plan.TimeCasts(st.sql, st.scope.Catalog)
 	if casts == nil || s.lastStatement() && s.Tx.Clock.IsShards(at) {
 		return false, nil
 	}

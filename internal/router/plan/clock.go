@@ -37,7 +37,7 @@ func runsCode(hook catalog.Hook) bool {
 // noteTimeCall finds what [PinClock] would take for the clock, though it may be a user's function, and casts in the form of a call.
 func (a *analysis) noteTimeCall(name qualifiedName, call *pg.FuncCall) {
 	a.clock = a.clock || isClockCall(name.builtin()) && len(call.GetArgs()) == 0 && a.names.candidates(name) != nil
-	a.castsToTime = a.castsToTime || timeTypes[name.builtin()] && len(call.GetArgs()) == 1
+	a.castsToTime = a.castsToTime || a.names.timeTypes.castsTo(name.name) && (call == nil || len(call.GetArgs()) == 1)
 }
 
 // noteClockInFrom finds a use of the time as a table, which no subquery could stand for.

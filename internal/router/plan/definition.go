@@ -133,7 +133,7 @@ func (a *analysis) alter(stmt *pg.AlterTableStmt) {
 		case pg.AlterTableType_AT_AlterColumnType:
 			a.plan.Clock, a.plan.NamesTransaction = false, false
 			using := command.GetDef().GetColumnDef()
-			if a.walk(n, node); (a.plan.Clock || isTimeType(using.GetTypeName()) && mentionsTimeWord(using.GetRawDefault())) && table.Key != "" {
+			if a.walk(n, node); (a.plan.Clock || a.isTimeType(using.GetTypeName()) && mentionsTimeWord(using.GetRawDefault())) && table.Key != "" {
 				a.refuseIfSharded(unsupported("USING the current time on a sharded table", "Each shard has its own. Write the time as a literal."))
 			}
 			if a.plan.NamesTransaction && table.Key != "" {

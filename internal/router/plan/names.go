@@ -24,6 +24,7 @@ type index struct {
 	relations map[qualifiedName]*catalog.Relation
 	functions map[string][]*catalog.Function
 	shadows   []catalog.Name
+	timeTypes timeTypes
 	// numbersSharded is set if some sequence feeds a sharded table.
 	numbersSharded bool
 	// interleaves is set if some sequence is dealt out among the shards.
@@ -47,7 +48,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 			x.functions[f.Name] = append(x.functions[f.Name], f)
 		}
 	}
-	x.shadows = source.Shadows
+	x.shadows, x.timeTypes = source.Shadows, source.TimeTypes
 	return x
 }
 

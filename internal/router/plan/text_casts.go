@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/catalog"
 )
 
 // Text that is cast to a time as a statement runs may be a time word, which would read its own shard's
@@ -23,6 +25,7 @@ const (
 // TimeCasts are a statement's casts to a time type, but for those of a literal or a parameter.
 type TimeCasts struct {
 	text  phrase
+	types timeTypes
 	casts []timeCast
 	// usings are the conversions of an ALTER TABLE, which are all that it evaluates, and table is its table.
 	usings []Span
@@ -36,6 +39,8 @@ type timeCast struct {
 	Span
 	// called is set for the form date(x), which might also be an alias with its columns.
 	called bool
+	// field is set too for (x).date and x[1].date, which might be the target of an assignment. Its guard needs brackets.
+	field bool
 	// token is the start of its ::, or of the word before its brackets.
 	token int
 	// class is the same for casts at the same place of like values of one VALUES. So is their type.
@@ -43,11 +48,11 @@ type timeCast struct {
 }
 
 // TimeCasts returns nil if the statement has none.
-func (p *Plan) TimeCasts(sql string) *TimeCasts {
+func (p *Plan) TimeCasts(sql string, under *catalog.Catalog) *TimeCasts {
 	if p.Kind != DDL && (!p.castsToTime || p.Copy() != nil && p.Copy().From || p.Kind != Query && p.Kind != Call && p.Kind != Declare) {
 		return nil
 	}
-	c := &TimeCasts{text: tokenize(sql)}
+	c := &TimeCasts{text: tokenize(sql), types: under.TimeTypes}
 	if p.Kind != DDL {
 		c.find(c.text)
 	} else if c.text.word(0) == "alter" && c.text.word(1) == "table" {
@@ -73,7 +78,8 @@ func (p phrase) span() Span { return Span{p.tokens[0].start, p.tokens[len(p.toke
 
 func (c *TimeCasts) find(p phrase) {
 	isTime := func(at int) bool {
-		return timeTypes[p.name(at)] && p.word(at+1) != "." || p.name(at) == systemSchema && timeTypes[p.name(at+2)]
+		parts, _ := p.from(at).dotted()
+		return c.types.has(parts[len(parts)-1])
 	}
 	add := func(t token, operand phrase, called bool) {
 		if count := len(operand.tokens); (count > 1 || !isPlainValue(operand.word(0))) && !operand.endsHarmless(count) {
@@ -89,16 +95,56 @@ func (c *TimeCasts) find(p phrase) {
 		case word == "between" || word == "position" && p.word(i+1) == "(":
 			c.noteBounds(p, i)
 		case p.word(i+1) != "(":
+			if start := p.selectedFrom(i); start >= 0 && c.types.castsTo(p.name(i)) && p.word(i-3) != timeless {
+				c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(start).span(), called: true, field: true, token: t.start})
+			}
 		case word == "cast":
 			if operand, _ := p.from(i + 2).cut("as"); isTime(i + 3 + len(operand.tokens)) {
 				add(t, operand, false)
 			}
-		case timeTypes[p.name(i)] && word != "time" && word != "timestamp":
+		case c.types.castsTo(p.name(i)) && word != "time" && word != "timestamp":
 			if operand, _ := p.from(i+2).cut(")", ","); p.word(i+2+len(operand.tokens)) == ")" {
 				add(t, operand, true)
 			}
 		}
 	}
+}
+
+// selectedFrom returns the first token of the value whose field a token names, or -1. A bare t.f is a column, or takes a row.
+func (p phrase) selectedFrom(field int) int {
+	if p.word(field-1) != "." {
+		return -1
+	}
+	at, subscripted := field-2, false
+	for ; p.word(at) == "]" || p.word(at-1) == "."; at-- {
+		if subscripted = subscripted || p.word(at) == "]"; p.word(at) == "]" {
+			at = p.opening(at)
+		} else {
+			at--
+		}
+	}
+	switch {
+	case p.word(at) == ")":
+		return p.opening(at)
+	case subscripted:
+		return at
+	}
+	return -1
+}
+
+// opening returns the bracket that a token closes.
+func (p phrase) opening(at int) int {
+	for depth := 0; at > 0; at-- {
+		switch p.word(at) {
+		case ")", "]":
+			depth++
+		case "(", "[":
+			if depth--; depth == 0 {
+				return at
+			}
+		}
+	}
+	return 0
 }
 
 // noteBounds is for the word BETWEEN or position at a token.
@@ -251,6 +297,8 @@ func (c *TimeCasts) write(text *strings.Builder, part Span, kept, suffix string,
 		case kept[i] != 't' || cast.End <= part.Start || cast.End > part.End:
 		case cast.Start < 0:
 			insertions = append(insertions, insertion{cast.End, i, suffix})
+		case cast.field:
+			insertions = append(insertions, insertion{cast.Start, -1, "("}, insertion{cast.End, i, suffix + ")"})
 		default:
 			insertions = append(insertions, insertion{cast.Start, i, "("}, insertion{cast.End, i, ")" + suffix})
 		}

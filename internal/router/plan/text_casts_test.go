@@ -9,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/catalog"
 )
 
 func TestOneTrialSettlesAColumnOfValues(t *testing.T) {
@@ -19,7 +21,7 @@ func TestOneTrialSettlesAColumnOfValues(t *testing.T) {
 		types = append(types, pgtype.Int4OID)
 	}
 	collation, trials := regexp.MustCompile(`\$(?:[2-9]|\d\d+)\) (COLLATE)`), 0
-	casts := (&Plan{Kind: Query, castsToTime: true}).TimeCasts(sql)
+	casts := (&Plan{Kind: Query, castsToTime: true}).TimeCasts(sql, new(catalog.Catalog))
 	ofText, _, err := casts.OfText(types, func(trial string) (*pgconn.PgError, error) {
 		trials++
 		if at := collation.FindStringSubmatchIndex(trial); at != nil {

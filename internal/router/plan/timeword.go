@@ -14,8 +14,8 @@ import (
 
 // The input functions of the time types read these words from their own shard's clock.
 var (
-	timeWords = []string{"now", "today", "tomorrow", "yesterday"}
-	timeTypes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange`)
+	timeWords    = []string{"now", "today", "tomorrow", "yesterday"}
+	builtinTimes = setOf(`date time timetz timestamp timestamptz daterange tsrange tstzrange datemultirange tsmultirange tstzmultirange time_stamp`)
 
 	// ErrTimeWord refuses such a word where shards would disagree about it.
 	ErrTimeWord = unsupported("'now', 'today', 'tomorrow' or 'yesterday' as a time, on several shards or on a transaction's second,",
@@ -135,7 +135,24 @@ func UsesParam(sql, param string) bool {
 	return slices.ContainsFunc(tokenize(sql).tokens, func(t token) bool { return sql[t.start:t.end] == param })
 }
 
-func isTimeType(name *pg.TypeName) bool { return timeTypes[nameOf(name.GetNames()).builtin()] }
+// timeTypes are a catalog's, beside the built-in ones. A name counts in any schema.
+type timeTypes map[string]bool
+
+// has is true of their arrays too.
+func (t timeTypes) has(name string) bool {
+	_, listed := t[name]
+	element, isArray := strings.CutPrefix(name, "_")
+	return listed || builtinTimes[name] || isArray && t.has(element)
+}
+
+// castsTo reports whether name(x) or (x).name may be a cast to one.
+func (t timeTypes) castsTo(name string) bool {
+	return t[name] || builtinTimes[name] || strings.HasPrefix(name, "_") && t.has(name[1:])
+}
+
+func (a *analysis) isTimeType(name *pg.TypeName) bool {
+	return a.names.timeTypes.has(nameOf(name.GetNames()).name)
+}
 
 func hasTimeWord(node *pg.Node) bool { return nextTimeWord(node.GetAConst().GetSval().GetSval()) > 0 }
 
@@ -151,7 +168,7 @@ func isTimeWord(text string) bool {
 // noteTimeCast finds what no shard would reject when it is shown the statement misspelled:
 // a literal in a view or in users' code, and text that becomes a time only as the statement runs.
 func (a *analysis) noteTimeCast(cast *pg.TypeCast) {
-	if !isTimeType(cast.GetTypeName()) {
+	if !a.isTimeType(cast.GetTypeName()) {
 		return
 	}
 	value := cast.GetArg()

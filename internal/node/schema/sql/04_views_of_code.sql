@@ -32,6 +32,22 @@ SELECT conrelid, contypid, marker::regproc::oid FROM pg_constraint, LATERAL (VAL
 WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin) AND conbin::text COLLATE "C" ~ (pattern
     || '|[{]COERCEVIAIO :arg [{]CONST [^}]* ((110|78|116|84) (111|79)|(121|89) (101|69)) [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
 
+-- The users' types whose text may have a time, but for arrays. A call can't cast to a row.
+CREATE OR REPLACE VIEW zoneproof.time_types (name, callable) AS
+WITH RECURSIVE members (type, member) AS MATERIALIZED (
+    SELECT oid, greatest(typbasetype, typelem) FROM pg_type WHERE typbasetype <> 0 OR typelem <> 0
+    UNION ALL
+    SELECT t.oid, atttypid FROM pg_type t JOIN pg_attribute ON attrelid = typrelid WHERE t.oid >= 16384 AND attnum > 0
+    UNION ALL
+    SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+), timed (type) AS (
+    SELECT unnest('{date,time,timetz,timestamp,timestamptz}'::regtype[])::oid
+    UNION
+    SELECT members.type FROM timed JOIN members ON member = timed.type
+)
+SELECT typname, bool_or(typtype <> 'c') FROM timed JOIN pg_type ON oid = type
+WHERE typtype <> 'b' AND oid >= 16384 AND typnamespace <> 'zoneproof'::regnamespace GROUP BY typname;
+
 CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 AS $$
