@@ -69,6 +69,14 @@ func (m *merging) Describe(sql string) ([]merge.Field, error) {
 	return fieldsOf(d.row), nil
 }
 
+func (m *merging) Objection(sql string) (string, error) {
+	rejection, err := m.s.co.Rehearse(m.place.Catalog, wire.Step{Op: wire.Describe, SQL: sql, ParamTypes: m.types})
+	if rejection == nil {
+		return "", err
+	}
+	return rejection.Code, err
+}
+
 func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page, error) {
 	bind, err := m.underPin(shards, m.bindStep(st))
 	if err != nil {

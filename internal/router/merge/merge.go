@@ -22,6 +22,8 @@ import (
 type Shards interface {
 	// Describe returns the columns of a query.
 	Describe(sql string) ([]Field, error)
+	// Objection returns the SQLSTATE with which PostgreSQL rejects a query, or "". The transaction goes on.
+	Objection(sql string) (string, error)
 	// Run returns up to so many rows of a statement, or all for zero, in a page for
 	// each shard. With no shards, it picks one.
 	Run(shards []int, st Statement, rows int) ([]Page, error)

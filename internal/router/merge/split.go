@@ -53,7 +53,11 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 		}
 	}
 	s.keys = len(s.parts)
-	s.unfit = s.groupingSets && !surelyDiffer(s.parts)
+	if s.groupingSets {
+		if differ, err := s.keysDiffer(); !differ {
+			return nil, err
+		}
+	}
 	final.HavingClause, final.WindowClause, final.GroupDistinct = body.GetHavingClause(), body.GetWindowClause(), body.GetGroupDistinct()
 	final = s.rewrite(final)
 	if s.unfit {
@@ -62,21 +66,29 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 	return s.steps(final, last, windows)
 }
 
-// surelyDiffer reports whether no key is another one spelled otherwise, or a constant.
-// A grouping set nulls all the spellings of a key, and only one place of a constant.
-func surelyDiffer(keys []*pg.Node) bool {
-	var seen []*pg.Node
-	for _, key := range keys {
-		bare := proto.CloneOf(key)
-		for _, ref := range find[*pg.ColumnRef](bare) {
-			ref.Fields = ref.GetFields()[len(ref.GetFields())-1:]
+// keysDiffer reports whether no key is another one spelled otherwise, or a constant. A grouping set nulls all the
+// spellings of a key, and only one place of a constant. Only PostgreSQL can compare keys that are more than a name.
+func (s *splitter) keysDiffer() (bool, error) {
+	const notAKey = "42803"
+	bare := true
+	for i, key := range s.parts {
+		if !has[*pg.ColumnRef](key) {
+			return false, nil
 		}
-		if !has[*pg.ColumnRef](bare) || indexOf(seen, bare) >= 0 {
-			return false
+		if bare = bare && bareName(key) != ""; bare || i == 0 {
+			continue
 		}
-		seen = append(seen, bare)
+		trial := s.rows(&pg.Node{Node: &pg.Node_GroupingFunc{GroupingFunc: &pg.GroupingFunc{Args: s.parts[i : i+1]}}})
+		trial.GroupClause = s.parts[:i]
+		text, err := s.render(trial)
+		if err != nil {
+			return false, err
+		}
+		if code, err := s.Shards.Objection(text.sql); code != notAKey {
+			return false, err
+		}
 	}
-	return true
+	return true, nil
 }
 
 // survey finds out how a query aggregates, and reports whether it has windows.

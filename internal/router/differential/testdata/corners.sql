@@ -74,4 +74,7 @@ SELECT id, unnest(ARRAY[5, 3, 4, 1, 2]), count(*) FROM orders GROUP BY id ORDER 
 SELECT c.to_jsonb FROM customers c JOIN orders o ON o.id = c.id ORDER BY c.id LIMIT 3
 SELECT status, o.status, count(*) FROM orders o GROUP BY GROUPING SETS ((status), (o.status))
 SELECT o.id / 2, count(*) FROM orders o GROUP BY ROLLUP (id / 2, o.id / 2)
+SELECT length(status), pg_catalog.length(status), count(*) FROM orders GROUP BY GROUPING SETS (length(status), pg_catalog.length(status))
+SELECT id / 2, id / '2', count(*) FROM orders GROUP BY ROLLUP (id / 2, id / '2')
+SELECT id / 4, id / 2, count(*) FROM orders GROUP BY ROLLUP (id / 4, id / 2)
 SELECT 5 AS five, 5, count(*) FROM orders GROUP BY ROLLUP (five)
