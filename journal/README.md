@@ -90,7 +90,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An index that only shard 0 had could be made valid](bug-partial-index-made-valid.md)
 - [A join and `setval` asked for privileges that PostgreSQL doesn't, and a stranger's cast blocked a table](bug-needless-privileges.md)
 - [Constraints, conditions and arguments' defaults read their own shard's time](bug-check-reads-another-clock.md)
-- [`date(x)` and `x::date` were taken for two keys of a group](bug-two-spellings-of-a-group.md)
+- [Two spellings of one expression were taken for two keys of a group](bug-two-spellings-of-a-group.md)
 - [`pg_backend_pid()` in a function was refused](bug-pid-in-code-refused.md)
 - [A custom setting that dynamic SQL made was silently lost](bug-unlisted-setting-lost.md)
 - [The front door dropped a new connection as it gave up a dead router](bug-verdict-ends-a-connection-being-tried.md)

@@ -4,17 +4,20 @@
 
 **Fixed** for a statement's own casts, and for `ALTER TABLE ... USING`. The router learns which operands are text by having a shard describe the statement with a collation on each, and remembers that for its shape. Where the
 shard's time is not the transaction's, those operands pass through the domain `zoneproof.timeless`, which refuses the four words. Literals that spell a word with escapes, or in pieces, are decoded.
+The catalog names the domains, ranges and rows that hold a time, so casts to those are guarded too, as are `_timestamptz` and the form `(word).timestamptz`.
 Where no collation fits, as on an array of mixed types, the router can't ask, and refuses the cast. [The first version refused more](bug-guards-refuse-ordinary-casts.md).
 
 **Cost.** The first use of a shape takes a trial for each cast that is not of text, and one more.
 
-**Open** for a cast in a function, a view or a policy, an assignment in PL/pgSQL, and `jsonb_to_record` and its like. No router can rewrite those. It also knows a time type only by its usual name, so it misses a cast to
-a domain or to `_timestamptz`, and the form `(word).timestamptz`.
+**Open** for a cast in stored code, an assignment in PL/pgSQL, and `jsonb_to_record` and its like. No router can rewrite those, or see the text. The last two call the type's input function directly,
+so only a change to that function, or to what it looks up, could reach them all. Stock PostgreSQL 18 allows no such change that leaves other statements right:
 
 | Option | Why not |
 |---|---|
-| Refuse all code that casts to a time on a second shard | `created_at::date` in a view is common, and the word almost never is |
+| Give the type an input function in SQL, which knows the shared time | Tried. It reached casts and `jsonb_to_record`. But SQL can't report a soft error, so `pg_input_is_valid` and `JSON_VALUE ... NULL ON ERROR` raised one. And 500,000 casts took 3.4 s instead of 0.25 s, on a busy machine |
+| Make a word the abbreviation of the session's time zone, which PostgreSQL looks up first | Tried. Under `TimeZone = 'NOW0'` the word `now` is rejected, but `today` is not, and `to_char` prints the zone as `NOW`. A zone in that form has two abbreviations at most |
+| List all four in `timezone_abbreviations`, or write the input function in C | Each takes a file inside PostgreSQL's own installation |
+| Refuse all code that casts to a time on a second shard | `created_at::date` in a view is common, and the word almost never is. An assignment shows no cast |
 | Define the casts anew on each shard | Every such cast would pay, and dumps would carry them. Assignments and `jsonb_to_record` use no cast |
-| Make the words abbreviations of time zones, which PostgreSQL looks up first | That takes a file inside PostgreSQL's own installation |
 
-**Tests.** `TestWhatCodeMayDoAndSee/casts_of_text`, and `/a_word_in_code` and `/a_word_as_a_domain`, which are expected to fail.
+**Tests.** `TestWhatCodeMayDoAndSee/casts_of_text` and `/a_word_as_a_domain`, and `/a_word_in_code`, which is expected to fail.

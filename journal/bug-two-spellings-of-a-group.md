@@ -1,11 +1,14 @@
-# `date(x)` and `x::date` were taken for two keys of a group
+# Two spellings of one expression were taken for two keys of a group
 
 **How it showed.** Across shards, `SELECT date(at) ... GROUP BY at::date` got 0A000, as it did in 0167ef1. While fixing that, the developer found that `GROUPING SETS (at::date, date(at))` gave nulls where PostgreSQL gives dates.
+So did `id` with `id::int`, and `length(x)` with `pg_catalog.length(x)`.
 
 **Cause.** PostgreSQL compares expressions once it has analyzed them. A router compares them as they were parsed.
 
-**Fix.** The router takes the two forms for one key.
+**Fix.** The router takes the two forms for one key. Under grouping sets it also asks a shard whether each key is an earlier one, by describing `GROUPING` of it. If so, the query is not split.
+
+**Cost.** Compiling such a query takes a trial for each key after the first, unless all are bare names.
 
 **Not changed.** An output that spells a key differently in another way, such as `g.at::date` for `at::date`, is still refused.
 
-**Test.** `TestWhatCodeMayDoAndSee/ordinary_casts`.
+**Tests.** `TestWhatCodeMayDoAndSee/ordinary_casts`, `TestWrittenStatements/corners`.
