@@ -12,6 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/pgsql"
 )
 
 var copies = flag.Int("copies", 250, "how many random files to copy into both servers")
@@ -52,6 +54,7 @@ func testCopyFrom(w twins) {
 			w.copyFrom(c[0], c[1], size)
 		}
 	}
+	w.quietRejections()
 	w.query("BEGIN")
 	w.copyFrom("numbers (k) FROM STDIN", "1\n2\n8\n", 100)
 	w.query("SAVEPOINT a")
@@ -60,6 +63,42 @@ func testCopyFrom(w twins) {
 	w.copyFrom("ids FROM STDIN CSV", uuids, 100)
 	w.query("COMMIT")
 	w.sameRows("numbers", "after a savepoint")
+}
+
+// quietRejections copies under settings that hold back the notice with which a shard counts its skipped rows.
+func (w twins) quietRejections() {
+	const rows = "1\tx\n4\ty\n6\tz\n2\t\\N\n"
+	for _, level := range []string{"warning", "error"} {
+		for _, local := range []bool{false, true} {
+			for _, limit := range []int{2, 3} {
+				w.empty("numbers")
+				if local {
+					w.query("BEGIN")
+					w.query("SET LOCAL client_min_messages = " + level)
+				} else {
+					w.query("SET client_min_messages = " + level)
+				}
+				w.same("a COPY under "+level, func(conn *pgx.Conn) (any, error) {
+					tag, err := conn.PgConn().CopyFrom(w.Context(), strings.NewReader(rows),
+						fmt.Sprintf("COPY numbers (k, d) FROM STDIN (ON_ERROR ignore, LOG_VERBOSITY verbose, REJECT_LIMIT %d)", limit))
+					if err != nil { // the router can't tell at which line the limit was passed
+						return pgsql.State(err), nil
+					}
+					return tag.String(), nil
+				})
+				if limit == 3 {
+					w.query("SELECT current_setting('client_min_messages') FROM numbers")
+				}
+				if local {
+					w.query("COMMIT")
+				}
+				w.query("SHOW client_min_messages")
+				w.query("RESET client_min_messages")
+				w.sameRows("numbers", level)
+			}
+		}
+	}
+	w.empty("numbers")
 }
 
 // randomCopy makes rows of three fields out of all that could be taken for framing.

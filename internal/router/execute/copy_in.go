@@ -41,6 +41,8 @@ type copyIn struct {
 	shares   []*copyShare
 	received int
 	sent     time.Time
+	// quietLevel is the client's client_min_messages while the shards have another.
+	quietLevel string
 	// malformed says that the data could not be split to its end.
 	malformed bool
 	// failure is the error for the client, and line the client's line that it is about, or zero.
@@ -67,6 +69,9 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 		return err
 	}
 	c.awaitSerials()
+	if err := c.hearNotices(); err != nil {
+		return err
+	}
 	s.Out.Pass(invitation)
 	s.Out.Flush()
 	s.Progressed()
@@ -74,6 +79,9 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if err := c.transfer(); txn.IsStale(err) { // the data can't be read again
 		return txn.ErrSchemaChanged
 	} else if err != nil {
+		return err
+	}
+	if err := c.restoreNotices(); err != nil {
 		return err
 	}
 	if err := s.updateCopies(p); err != nil {

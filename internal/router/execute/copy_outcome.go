@@ -47,7 +47,7 @@ func (sh *copyShare) Take(m pgmsg.Message, _ bool) {
 		}
 		notice.Message, _ = sh.renumber(skippedLine, notice.Message)
 		notice.Where, _ = sh.renumber(contextLine, notice.Where)
-		sh.s.Out.Send(&notice)
+		sh.tell(&notice)
 	}
 }
 
@@ -104,7 +104,7 @@ func (c *copyIn) complete() error {
 		if skipped == 1 {
 			rows = "1 row was"
 		}
-		c.s.Out.Send((*pgproto3.NoticeResponse)(pgmsg.Response(pgmsg.NewError("00000", "%s skipped due to data type incompatibility", rows), "NOTICE")))
+		c.tell((*pgproto3.NoticeResponse)(pgmsg.Response(pgmsg.NewError("00000", "%s skipped due to data type incompatibility", rows), "NOTICE")))
 	}
 	c.s.Out.Tag("COPY " + strconv.FormatUint(stored, 10))
 	return nil

@@ -51,6 +51,7 @@ type Tx interface {
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	SharePID() error
 	ShareDDLStart(at *txn.Place) error
+	SetLocal(name, value string) error
 	ReadBack(shard int, changes []plan.SettingChange) error
 	RunOnLocks(p *plan.Plan, steps []wire.Step) error
 	Defined(ddl *plan.Plan, sql string, more bool) error

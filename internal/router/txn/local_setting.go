@@ -1,0 +1,16 @@
+package txn
+
+import (
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/setting"
+	"zoneproof/internal/wire"
+)
+
+// SetLocal changes a setting on every part, present or future, and not in the client's session.
+// The value must be valid.
+func (co *Coordinator) SetLocal(name, value string) error {
+	if err := co.flush(wire.Stay); err != nil {
+		return err
+	}
+	return co.broadcast("SET LOCAL " + setting.Identifier(name) + " TO " + pgsql.Literal(value))
+}
