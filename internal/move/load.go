@@ -208,18 +208,26 @@ func (w *loader) read(yield func(*statement) bool) error {
 
 var copyLine = regexp.MustCompile(`(?m)^COPY .*?, line (\d+)`)
 
+// failedRow counts the rows that precede an error's COPY, and those within it that precede the one that it names.
+func failedRow(err error) (skipped, row int) {
+	later, _ := errors.AsType[laterRowsError](err)
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		if found := copyLine.FindStringSubmatch(e.Where); found != nil {
+			line, _ := strconv.Atoi(found[1])
+			row = line - 1
+		}
+	}
+	return later.skipped, row
+}
+
 // explain says where in the dump a statement failed, and all that the server said.
 func explain(st *statement, err error) error {
 	if err == nil {
 		return nil
 	}
-	later, _ := errors.AsType[laterRowsError](err)
-	line, text := st.line+later.skipped, err.Error()
+	skipped, row := failedRow(err)
+	line, text := st.line+skipped+row, err.Error()
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		if found := copyLine.FindStringSubmatch(e.Where); found != nil {
-			row, _ := strconv.Atoi(found[1])
-			line += row - 1
-		}
 		text = strings.Join(strings.FieldsFunc(text+"\n"+e.Detail+"\n"+e.Hint+"\n"+advice(st, e), func(r rune) bool { return r == '\n' }), "\n  ")
 	}
 	if line == 0 {

@@ -16,6 +16,8 @@ func TestScriptsKeepTheData(t *testing.T) {
 	}{
 		{"a script with transactions of its own", site.ownTransactions},
 		{"a sequence that is set back meanwhile", site.lateRewind},
+		{"a sequence that only a trigger draws from", site.sequenceOfATrigger},
+		{"rows that no COPY into several shards takes", site.rowsForOneShardAtATime},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			s := site{t, url, open(t, url)}

@@ -46,6 +46,35 @@ func (w *dumper) setSequences(ctx context.Context) error {
 	return nil
 }
 
+// usesSQL pairs each sequence with the tables whose defaults or identities draw from it.
+const usesSQL = `
+	SELECT objid::regclass, refobjid::regclass FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
+	UNION SELECT refobjid::regclass, adrelid::regclass FROM pg_attrdef a
+	JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid AND refclassid = 'pg_class'::regclass`
+
+// feederSQL is given a sequence's name, and a name for a table beside it, each as a literal, and the latter again.
+const feederSQL = "CREATE TABLE %[3]s (k bigint, n bigint DEFAULT pg_catalog.nextval(%[1]s)); SELECT zoneproof.shard_table(%[2]s, 'k'); DROP TABLE %[3]s;"
+
+// keepDealt is for the sequences that stay dealt out though they no longer feed a sharded table, since
+// code on any shard may draw from them. Each feeds one for a moment.
+func (w *dumper) keepDealt(ctx context.Context) error {
+	uses, err := w.rows(ctx, usesSQL)
+	feeding := map[string]bool{}
+	for _, use := range uses {
+		if w.increments[use[0]] != "" && slices.ContainsFunc(w.tables, func(t table) bool { return t.name == use[1] && t.key != "" }) {
+			feeding[use[0]] = true
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.increments)) {
+		if w.increments[name] != "" && !feeding[name] {
+			parts, _ := scan(name) // PostgreSQL quoted it
+			feeder := parts[0].text + ".zoneproof_feeder"
+			w.write(forClusters(fmt.Sprintf(feederSQL, pgsql.Literal(name), pgsql.Literal(feeder), feeder)))
+		}
+	}
+	return err
+}
+
 // undeal returns a sequence's definition with the increment that it had before its
 // values were dealt out among the shards. For any other statement it returns nothing.
 func (w *dumper) undeal(st *statement) string {

@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +24,21 @@ func (s site) lateRewind() {
 		require.Contains(s, dump, "setval('public.jobs_id_seq', 2, true)", rewind)
 		s.empty()
 	}
+}
+
+func (s site) sequenceOfATrigger() {
+	s.shard("orders", "k int, n bigserial")
+	s.do(`ALTER TABLE orders ALTER n DROP DEFAULT;
+		CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.n := nextval('orders_n_seq'); RETURN NEW; END$$;
+		CREATE TRIGGER number BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION number()`)
+	insert := func() {
+		for k := range 8 {
+			s.do(fmt.Sprintf("INSERT INTO orders VALUES (%d)", k))
+		}
+	}
+	insert()
+	s.restore(false, idle)
+	insert()
+	require.Equal(s, "16", s.value("SELECT count(DISTINCT n)::text FROM orders"))
+	require.Equal(s, "orders", s.value("SELECT tablename::text FROM pg_tables WHERE schemaname = 'public'"))
 }

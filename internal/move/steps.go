@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -31,6 +32,8 @@ const (
 	pastLimit      = "54000"
 	leastCopyBytes = 1 << 10
 )
+
+var errOtherDump = errors.New("an unfinished load had something else here. Give it the same dump and --shard flags, or drop what it made, and run " + dropLedger)
 
 // steps applies a dump's statements.
 type steps struct {
@@ -138,18 +141,25 @@ func (s *steps) finishBatches() error {
 }
 
 func (s *steps) take(ctx context.Context, c *client, st *statement, number int, awaitTurn func() error) error {
-	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
-	var err error
-	// A statement may write only so much to a reference table, by a measure that the rows' text doesn't tell.
-	for copyBytes := len(st.rows); ; copyBytes /= 4 {
-		err = c.insist(ctx, func() error { return c.step(ctx, st, number, checksum, copyBytes, awaitTurn) })
-		if pgsql.State(err) != pastLimit || copyBytes < leastCopyBytes {
-			break
-		}
-		c.close()
+	err := c.commit(ctx, st, number, awaitTurn)
+	if st.rows != nil && (pgsql.State(err) == notSupported || errors.Is(err, errInParts)) {
+		err = c.loadInParts(ctx, st, number, awaitTurn, err)
 	}
 	s.progress.end(st)
 	return explain(st, err)
+}
+
+// commit sees a step through failovers.
+func (c *client) commit(ctx context.Context, st *statement, number int, awaitTurn func() error) error {
+	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
+	// A statement may write only so much to a reference table, by a measure that the rows' text doesn't tell.
+	for copyBytes := len(st.rows); ; copyBytes /= 4 {
+		err := c.insist(ctx, func() error { return c.step(ctx, st, number, checksum, copyBytes, awaitTurn) })
+		if pgsql.State(err) != pastLimit || copyBytes < leastCopyBytes {
+			return err
+		}
+		c.close()
+	}
 }
 
 // step does nothing if it has been done.
@@ -164,8 +174,10 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 	case err != nil:
 	case row[0][0] == checksum:
 		return c.exec(ctx, "ROLLBACK")
+	case row[0][0] == inParts:
+		err = errInParts
 	case row[0][0] != "":
-		err = fmt.Errorf("an unfinished load had something else here. Give it the same dump and --shard flags, or drop what it made, and run %s", dropLedger)
+		err = errOtherDump
 	case st.rows != nil:
 		err = c.copyRows(ctx, st, copyBytes)
 	case st.buildsIndex():

@@ -1,0 +1,125 @@
+package move
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/copyrows"
+)
+
+// A router refuses some rows in a COPY into several shards that it takes for one, as when a check calls
+// a function that reads the time. Such a batch is loaded in parts, with a step for each shard.
+
+const (
+	notSupported = "0A000"
+	// inParts stands in the ledger for the checksum of such a batch.
+	inParts = "-1"
+	// partBits is the room for a shard in the number of a part, which is negative.
+	partBits   = 20
+	keysAtOnce = 1000
+)
+
+// errInParts says that an earlier attempt has begun to load a step in parts.
+var errInParts = fmt.Errorf("%w", errOtherDump)
+
+// keySQL gives the name and the type of a table's key, or no row.
+const keySQL = `
+	SELECT attname, atttypid::pg_catalog.regtype
+	FROM pg_catalog.jsonb_array_elements(zoneproof.layout()::jsonb -> 'relations') r, pg_catalog.pg_attribute
+	JOIN pg_catalog.pg_class c ON c.oid = attrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+	WHERE attrelid = pg_catalog.to_regclass(%s) AND (r ->> 'schema', r ->> 'name', r ->> 'key') = (nspname, relname, attname)`
+
+func partNumber(step, shard int) int { return -(step<<partBits + shard) }
+
+func shardIn(row []string) int {
+	shard, _ := strconv.Atoi(row[0]) // PostgreSQL printed it
+	return shard
+}
+
+// loadInParts returns the refusal if the rows can't be parted.
+func (c *client) loadInParts(ctx context.Context, st *statement, number int, awaitTurn func() error, refusal error) error {
+	rows := slices.Collect(bytes.Lines(st.rows))
+	var parts map[int][]int
+	var loaded [][]string
+	c.close()
+	err := c.insist(ctx, func() (err error) {
+		if parts, err = c.rowsByShard(ctx, st, len(rows)); err == nil {
+			loaded, err = c.rows(ctx, fmt.Sprintf("SELECT %d - number FROM zoneproof_load.steps WHERE number <= %[1]d AND number > %d", partNumber(number, 0), partNumber(number+1, 0)))
+		}
+		return err
+	})
+	if err != nil || len(parts) == 0 {
+		return errors.Join(refusal, err)
+	}
+	if slices.ContainsFunc(loaded, func(row []string) bool { return parts[shardIn(row)] == nil }) {
+		return errOtherDump
+	}
+	// The whole batch must never be tried again once a part may be in.
+	err = c.insist(ctx, func() error { return c.step(ctx, &statement{sql: "SELECT"}, number, inParts, 0, awaitTurn) })
+	if err != nil {
+		return err
+	}
+	for _, shard := range slices.Sorted(maps.Keys(parts)) {
+		part := &statement{sql: st.sql}
+		for _, i := range parts[shard] {
+			part.rows = append(part.rows, rows[i]...)
+		}
+		if err := c.commit(ctx, part, partNumber(number, shard), awaitTurn); err != nil {
+			skipped, row := failedRow(err)
+			return laterRowsError{err, parts[shard][min(skipped+row, len(parts[shard])-1)] - row}
+		}
+	}
+	return nil
+}
+
+// rowsByShard gives the places of each shard's rows, or nil unless the COPY gives keys as pg_dump does.
+func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map[int][]int, error) {
+	key, err := c.rows(ctx, fmt.Sprintf(keySQL, pgsql.Literal(st.tokens[1:].name().String())))
+	if len(key) == 0 {
+		return nil, err
+	}
+	keys := st.values(key[0][0])
+	if len(keys) != count {
+		return nil, nil
+	}
+	parts := map[int][]int{}
+	for first := 0; first < count; first += keysAtOnce {
+		shards, err := c.rows(ctx, fmt.Sprintf("SELECT zoneproof.shard_of(key::%s) FROM pg_catalog.unnest(ARRAY[%s]) WITH ORDINALITY AS keys (key, place) ORDER BY place",
+			key[0][1], strings.Join(keys[first:min(first+keysAtOnce, count)], ", ")))
+		if err != nil {
+			return nil, err
+		}
+		for i, row := range shards {
+			parts[shardIn(row)] = append(parts[shardIn(row)], first+i)
+		}
+	}
+	return parts, nil
+}
+
+// values returns a column of a COPY's rows as literals, or nothing if it can't read them.
+func (st *statement) values(column string) (literals []string) {
+	var columns []string
+	for _, name := range st.tree.GetCopyStmt().GetAttlist() {
+		columns = append(columns, name.GetString_().GetSval())
+	}
+	key := copyrows.Key{Column: slices.Index(columns, column), Columns: len(columns), Shard: func(value []byte) (int, bool) {
+		literals = append(literals, pgsql.Literal(string(value)))
+		return 0, true
+	}}
+	if key.Column < 0 || len(st.tree.GetCopyStmt().GetOptions()) > 0 {
+		return nil
+	}
+	dealer := copyrows.NewDealer(copyrows.Format{Delimiter: '\t', Null: `\N`}, key, 1, 0)
+	defer dealer.Release()
+	if dealer.Deal(st.rows) != nil || dealer.Close() != nil {
+		return nil
+	}
+	return literals
+}
