@@ -160,6 +160,31 @@ func PruneDropped(ctx context.Context, conn *pgconn.PgConn) error {
 	return removeEntries(ctx, conn, "index = ANY (ARRAY(SELECT id FROM zoneproof.global_indexes WHERE relid IS NULL))")
 }
 
+// MarkEntriesLost has this shard answer no more lookups in the indexes that exist. The mark is an entry
+// with an empty hash and no real shard, which only the dropping of its index removes.
+func MarkEntriesLost(ctx context.Context, conn *pgconn.PgConn) error {
+	err := conn.Exec(ctx, `DO $$ BEGIN
+		IF pg_catalog.to_regclass('zoneproof.entries') IS NOT NULL THEN -- release 0.1.0 has none
+			INSERT INTO zoneproof.entries SELECT id, '', -1, 0 FROM zoneproof.global_indexes WHERE relid IS NOT NULL ON CONFLICT DO NOTHING;
+		END IF;
+	END $$`).Close()
+	if err != nil {
+		return fmt.Errorf("mark the global indexes whose entries a vouch may have lost: %w", err)
+	}
+	return nil
+}
+
+// IndexesWithLostEntries lists the tables and columns of those with that mark, for people.
+func IndexesWithLostEntries(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+	row, err := queryRow(ctx, conn, `SELECT string_agg(format('%s.%I (%I)', relnamespace::regnamespace, relname, attname), ', ' ORDER BY id)
+		FROM zoneproof.global_indexes i JOIN pg_class c ON c.oid = relid JOIN pg_attribute a ON (attrelid, a.attnum) = (relid, i.attnum)
+		WHERE EXISTS (SELECT FROM zoneproof.entries WHERE index = id AND hash = '')`)
+	if err != nil {
+		return "", fmt.Errorf("list the global indexes that may lack entries: %w", err)
+	}
+	return string(row[0]), nil
+}
+
 // removeEntries takes a few at a time and waits for none, so it can't hold up AddEntries for long.
 func removeEntries(ctx context.Context, conn *pgconn.PgConn, condition string, args ...string) error {
 	sql := fmt.Sprintf(`DELETE FROM zoneproof.entries WHERE ctid = ANY (ARRAY(

@@ -42,7 +42,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 		ahead, err = s.run.Ahead(ctx)
 	}
 	if err == nil {
-		err = s.retireVersions(ctx)
+		err = s.allowForLosses(ctx)
 	}
 	if err != nil {
 		return err

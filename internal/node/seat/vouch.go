@@ -25,13 +25,13 @@ func (s *Seat) Vouch(context.Context) (err error) {
 	return err
 }
 
-// retireVersions follows an election that a vouch may have decided. It may have lost DDL that
-// routers remember. All DDL commits on shard 0, so that shard alone keeps its versions from being given again.
-func (s *Seat) retireVersions(ctx context.Context) error {
+// allowForLosses follows an election that a vouch may have decided. It may have lost the entries of other shards' rows, and DDL
+// that routers remember. All DDL commits on shard 0, so that shard alone keeps its versions from being given again.
+func (s *Seat) allowForLosses(ctx context.Context) error {
 	s.mu.Lock()
 	vouched := s.mark.vouched.Load() || slices.Contains(s.heartbeats.vouched[:], true)
 	s.mu.Unlock()
-	if !vouched || s.process.Index != 0 {
+	if !vouched {
 		return nil
 	}
 	conn, err := s.postgres.Connect(ctx, postgres.Superuser, nil)
@@ -39,5 +39,8 @@ func (s *Seat) retireVersions(ctx context.Context) error {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
+	if err := schema.MarkEntriesLost(ctx, conn); err != nil || s.process.Index != 0 {
+		return err
+	}
 	return schema.RetireVersions(ctx, conn, time.Now())
 }

@@ -75,8 +75,8 @@ func (s *Server) report() *wire.Report {
 	if now, _ := s.config.Seat.Current(); s.awaitsMigration(now) {
 		report.CaughtUp, report.Whole = false, false
 		report.Why = "the shard's SQL is not yet migrated to this release; if that lasts, the node's log says what is in the way"
-	} else if report.Why == "" && s.hasStaleWords(now) {
-		report.Why = staleWordsAdvice
+	} else if report.Why == "" {
+		report.Why = s.currentAdvice(now)
 	}
 	return &report
 }

@@ -78,7 +78,7 @@ type Server struct {
 	judge    atomic.Pointer[judge]
 	steady   steadiness
 	revision atomic.Pointer[revision]
-	letters  atomic.Pointer[letters]
+	advice   atomic.Pointer[advice]
 	tags     tagIndex
 	prepared preparations
 	orders   orders

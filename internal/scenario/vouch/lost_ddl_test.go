@@ -26,7 +26,7 @@ const (
 	lostDDL = "ALTER TABLE t ADD IF NOT EXISTS note text"
 )
 
-// cluster has a sharded table t, and its shard 0 has lost lostDDL.
+// cluster has a sharded table t, and its shard 0 is to lose writes.
 type cluster struct {
 	*devtest.Cluster
 	t        *testing.T
@@ -37,14 +37,25 @@ type cluster struct {
 
 // vouchPastDDL has lose commit the DDL, while the disk that will be vouched for is away.
 func vouchPastDDL(t *testing.T, shards int, lose func(*cluster)) *cluster {
+	c := startCluster(t, shards)
+	c.vouchPast("zoneproof.placements WHERE key IS NOT NULL", lose)
+	return c
+}
+
+func startCluster(t *testing.T, shards int) *cluster {
 	c := &cluster{Cluster: devtest.Start(t, dev.Options{Shards: shards}), t: t}
 	c.operator = admin.Remote(c.URL(0))
 	c.await("CREATE TABLE IF NOT EXISTS t (k bigint PRIMARY KEY)")
 	c.await("SELECT zoneproof.shard_table('t', 'k')")
+	return c
+}
+
+// vouchPast takes a disk of shard 0 away once it has some rows, and vouches for it after lose has run.
+func (c *cluster) vouchPast(rows string, lose func(*cluster)) {
 	replicas := c.Replicas(0)
 	old, others := replicas[0], []string{c.Primary(0).Name, replicas[1].Name}
 	c.eventually(func() error {
-		return c.beneath(old, "SELECT 1 / count(*) FROM zoneproof.placements WHERE key IS NOT NULL")
+		return c.beneath(old, "SELECT 1 / count(*) FROM "+rows)
 	})
 	c.Kill(old.Name)
 	c.SaveDisk(old.Name)
@@ -54,10 +65,9 @@ func vouchPastDDL(t *testing.T, shards int, lose func(*cluster)) *cluster {
 	c.RollBack(old.Name)
 	c.Start(append(others, old.Name)...)
 	c.eventually(func() error {
-		_, _ = c.operator.Vouch(t.Context(), 0, old.Zone) // it counts only once the node has heard from both peers
+		_, _ = c.operator.Vouch(c.t.Context(), 0, old.Zone) // it counts only once the node has heard from both peers
 		return c.beneath(old, "SELECT pg_current_wal_lsn()")
 	})
-	return c
 }
 
 func openly(c *cluster) { c.await(lostDDL) }

@@ -9,12 +9,13 @@ BEGIN
     ON CONFLICT (index, hash, shard) DO UPDATE SET date = excluded.date WHERE e.date < excluded.date;
 END $$;
 
--- Gives a row for each entry, and one with no shard for each hash whose index is not open.
+-- Gives a row for each entry, and one with no shard for each hash whose index is not open, or has the empty hash of MarkEntriesLost.
 CREATE OR REPLACE FUNCTION zoneproof.find_entries(indexes integer[], hashes bytea[]) RETURNS TABLE (place integer, shard integer)
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off AS $$
 BEGIN
     RETURN QUERY SELECT asked.number::integer - 1, unnest(CASE
         WHEN (SELECT ready FROM zoneproof.global_indexes WHERE id = asked.index)
+            AND NOT EXISTS (SELECT FROM zoneproof.entries e WHERE e.index = asked.index AND e.hash = '' OFFSET 0) -- one probe, not a hash of all
         THEN ARRAY(SELECT e.shard FROM zoneproof.entries e WHERE e.index = asked.index AND e.hash = asked.hash)
         ELSE '{NULL}' END)
     FROM unnest(indexes, hashes) WITH ORDINALITY AS asked (index, hash, number);

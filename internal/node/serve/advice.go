@@ -1,0 +1,62 @@
+package serve
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+)
+
+const (
+	staleWordsAdvice = "an earlier upgrade changed which letters text search knows, so searches may miss older rows: " +
+		"compute any stored tsvector again, and then end this notice with SELECT zoneproof.use_all_alphabets()"
+	lostEntriesAdvice = ", so some lookups ask every shard: run zoneproof.drop_global_index and then zoneproof.global_index"
+)
+
+// advice is what a primary has for the operator, at one version of the catalog, in one run of PostgreSQL.
+// It arises only before the primary serves, and only DDL ends it.
+type advice struct {
+	run     context.Context
+	version uint64
+	text    string
+}
+
+func (s *Server) pollAdvice(d *duty.Duty) error {
+	if d.Primary == nil || !s.migrated(d) {
+		return nil
+	}
+	now := advice{run: d.Postgres, version: s.version.Load()}
+	if known := s.advice.Load(); known != nil && known.run == now.run && (known.text == "" || known.version == now.version) {
+		return nil
+	}
+	var err error
+	if now.text, err = withOwn(s.own, d, s.findAdvice); err == nil {
+		s.advice.Store(&now)
+	}
+	return err
+}
+
+func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+	var all []string
+	indexes, err := schema.IndexesWithLostEntries(ctx, conn)
+	if indexes != "" {
+		all = append(all, "a vouch may have lost entries of the global index on "+indexes+lostEntriesAdvice)
+	}
+	if err == nil && s.config.Shard == 0 { // which speaks for the cluster, since all shards were changed alike
+		var stale bool
+		if stale, err = schema.MayHaveStaleWords(ctx, conn); stale {
+			all = append(all, staleWordsAdvice)
+		}
+	}
+	return strings.Join(all, "; "), err
+}
+
+func (s *Server) currentAdvice(d *duty.Duty) string {
+	if known := s.advice.Load(); known != nil && known.run == d.Postgres && d.Primary != nil {
+		return known.text
+	}
+	return ""
+}

@@ -1,0 +1,53 @@
+package vouch
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// Shard 0 loses the entries of rows that are safe on shard 1.
+func TestAGlobalIndexMissesNoRowAfterAVouch(t *testing.T) {
+	const rows = 20
+	c := startCluster(t, 2)
+	c.await("ALTER TABLE t ADD IF NOT EXISTS buyer bigint")
+	c.await("SELECT zoneproof.global_index('t', 'buyer')")
+	conn := c.Connect(0)
+	var keys []int64
+	require.NoError(t, conn.QueryRow(t.Context(), "SELECT array_agg(k ORDER BY k) FROM generate_series(1, 200) k WHERE zoneproof.shard_of(k) = 1").Scan(&keys))
+	c.vouchPast("zoneproof.global_indexes WHERE ready", func(c *cluster) {
+		for _, k := range keys[:rows] {
+			c.await(fmt.Sprintf("INSERT INTO t VALUES (%d, %d) ON CONFLICT DO NOTHING", k, k+1000))
+		}
+	})
+	c.await("SELECT count(*) FROM t")
+	requireAllFound := func() {
+		var buyers []int64
+		require.NoError(t, conn.QueryRow(t.Context(), "SELECT array_agg(buyer) FROM t").Scan(&buyers))
+		require.Len(t, buyers, rows)
+		for _, buyer := range buyers {
+			var count int
+			require.NoError(t, conn.QueryRow(t.Context(), "SELECT count(*) FROM t WHERE buyer = $1", buyer).Scan(&count))
+			require.Equal(t, 1, count, buyer)
+		}
+	}
+	awaitAdvice := func(advice string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			status, err := c.operator.Status(c.t.Context())
+			require.NoError(t, err)
+			seats := status.Shards[0].Seats
+			require.Regexp(t, advice, seats[0].Why+seats[1].Why+seats[2].Why)
+		}, patience, tick)
+	}
+	requireAllFound()
+	awaitAdvice(`global index on public\.t \(buyer\)`)
+	c.await("SELECT zoneproof.sweep_global_indexes()")
+	requireAllFound()
+
+	c.await("SELECT zoneproof.drop_global_index('t', 'buyer')")
+	c.await("SELECT zoneproof.global_index('t', 'buyer')")
+	awaitAdvice("^$")
+	requireAllFound()
+}

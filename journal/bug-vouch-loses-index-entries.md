@@ -1,0 +1,13 @@
+# After a vouch, a global index missed rows of healthy shards
+
+**How it showed.** A tester of the operator's tools wiped two seats of a shard and vouched for the third, which lacked the last writes. Lookups and updates by a global index then found 9 of 20 rows
+that lived on another shard, for good. `status` said that all was whole.
+
+**Cause.** The lost writes included entries, and the shard went on answering as if it had them all.
+
+**Fix.** Before it serves, a primary that a vouch may have elected marks each index, and then answers no lookups in it, so routers ask every shard. `status` names the index until it is dropped.
+One that is made again has another id, so no build that overlaps the vouch can clear the mark. Setting `ready` to false was rejected: it is part of the catalog, which must be the same on all shards.
+
+**Cost.** One more probe of a B-tree for each value that is looked up, not measured. A vouch that lost nothing has the same effect, since nobody can tell.
+
+**Test.** `TestAGlobalIndexMissesNoRowAfterAVouch`, which found no row for a buyer without the fix.
