@@ -42,16 +42,19 @@ func mayBeAfter(written, since time.Time) bool {
 	return written.Add(grain).After(since)
 }
 
-// findAhead returns the files written since some time that have a page ahead of end, and those that can't be read.
-func (i *Instance) findAhead(ctx context.Context, end wal.LSN, since time.Time) (ahead, misread []relationFile, _ error) {
+func (i *Instance) filesWritten(since time.Time) (files []relationFile, _ error) {
 	times, err := i.writeTimes(dataDir)
-	if err != nil {
-		return nil, nil, err
-	}
 	for file, written := range times {
-		if !mayBeAfter(written, since) {
-			continue
+		if mayBeAfter(written, since) {
+			files = append(files, file)
 		}
+	}
+	return files, err
+}
+
+// findAhead returns those of some files that have a page ahead of end, and those that can't be read.
+func (i *Instance) findAhead(ctx context.Context, end wal.LSN, files []relationFile) (ahead, misread []relationFile, _ error) {
+	for _, file := range files {
 		found := false
 		err := i.eachPage(dataDir, file, func(at place, p page) bool {
 			found = p.lsn() > end && p.isSound(at) && !p.isSpareOfHash()
@@ -79,20 +82,22 @@ func (p page) isSpareOfHash() bool {
 }
 
 // setNewFilesAside removes those of some files that were made since the last checkpoint, and returns the others.
+// Unsure says that it could not tell for some.
 //
 // A checkpoint writes the row in pg_class of every older file, and replay makes a newer one again, as far as the
 // log knows it. If the log has lost even its number, another table will get that, and must not find these pages.
-func (i *Instance) setNewFilesAside(ahead []relationFile) (old []relationFile, _ error) {
+func (i *Instance) setNewFilesAside(suspects []relationFile) (old []relationFile, unsure bool, _ error) {
 	all, err := i.relationFiles(dataDir)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	byFolder := map[string][]relationFile{}
-	for _, file := range ahead {
+	for _, file := range suspects {
 		byFolder[filepath.Dir(file.path)] = append(byFolder[filepath.Dir(file.path)], file)
 	}
 	for folder, files := range byFolder {
 		listed, whole := i.listedFiles(folder)
+		unsure = unsure || !whole
 		isNew := map[uint32]bool{}
 		for _, file := range files {
 			if isNew[file.number] = whole && !listed[file.number]; !isNew[file.number] {
@@ -108,11 +113,11 @@ func (i *Instance) setNewFilesAside(ahead []relationFile) (old []relationFile, _
 		if len(names) > 0 {
 			i.ws.log.Info("setting aside new files that the WAL does not cover", "files", names)
 			if _, err := i.setFilesAside(filepath.Join(dataDir, folder), names); err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 	}
-	return old, nil
+	return old, unsure, nil
 }
 
 func (i *Instance) noteAhead(files []relationFile) error {

@@ -48,6 +48,21 @@ func (s *seat) crashAfter(work func()) wal.Position {
 	return end
 }
 
+// crashInALongBuild loses the WAL of an index's build that has outlasted a checkpoint.
+func (s *seat) crashInALongBuild() wal.Position {
+	s.value(`CREATE FUNCTION public.held(k int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
+		'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN k; END'`)
+	holder, builder := s.session(postgres.Superuser), s.session(postgres.Superuser)
+	pgtest.Query(s.t, holder, "SELECT pg_advisory_lock(1)")
+	built := builder.Exec(s.ctx, "CREATE INDEX CONCURRENTLY ON public.t (public.held(k))")
+	s.eventually(func() bool { return s.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
+	require.NoError(s.t, s.server.Checkpoint(s.ctx))
+	return s.crashAfter(func() {
+		pgtest.Query(s.t, holder, "SELECT pg_advisory_unlock(1)")
+		require.NoError(s.t, built.Close())
+	})
+}
+
 // The log reads as after any kill, and the machine has not restarted.
 func TestPagesAheadOfALostLogAreFoundWithNoOtherSign(t *testing.T) {
 	t.Parallel()
@@ -92,17 +107,7 @@ func TestBuildThatACrashEndsIsNotTakenForLostWAL(t *testing.T) {
 	p.requireRows(1000)
 
 	t.Log("a build that outlasts a checkpoint")
-	p.value(`CREATE FUNCTION public.held(k int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS
-		'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN k; END'`)
-	holder, builder := p.session(postgres.Superuser), p.session(postgres.Superuser)
-	pgtest.Query(t, holder, "SELECT pg_advisory_lock(1)")
-	built := builder.Exec(p.ctx, "CREATE INDEX CONCURRENTLY ON public.t (public.held(k))")
-	p.eventually(func() bool { return p.value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
-	require.NoError(t, p.server.Checkpoint(p.ctx))
-	end = p.crashAfter(func() {
-		pgtest.Query(t, holder, "SELECT pg_advisory_unlock(1)")
-		require.NoError(t, built.Close())
-	})
+	end = p.crashInALongBuild()
 	require.Equal(t, postgres.Survey{Position: end, Doubted: true}, p.survey(wal.Position{}))
 	require.Empty(t, p.leadAndName(5))
 	p.requireRows(1000)

@@ -25,8 +25,9 @@ type control struct {
 	redo wal.LSN
 	// minRecovery is how far replay must get before the data is consistent.
 	minRecovery wal.Position
-	// nextXID is as of that checkpoint.
+	// nextXID and nextOID are as of that checkpoint.
 	nextXID XID
+	nextOID uint32
 	ages    Ages
 	limits  Limits
 }
@@ -65,7 +66,7 @@ func (i *Instance) readControlIn(dir string) (control, error) {
 		checkpointAt, checkpointTimelineAt   = 32, 48
 		minRecoveryAt, minRecoveryTimelineAt = 136, 144
 		redoAt                               = 40
-		nextXIDAt                            = 64
+		nextXIDAt, nextOIDAt                 = 64, 72
 		oldestXIDAt                          = 84
 		nextMultixactAt, oldestMultixactAt   = 76, 92
 		limitsAt                             = 180
@@ -98,6 +99,7 @@ func (i *Instance) readControlIn(dir string) (control, error) {
 		redo:             lsn(redoAt),
 		minRecovery:      wal.Position{Epoch: wal.Epoch(field(minRecoveryTimelineAt)), LSN: lsn(minRecoveryAt)},
 		nextXID:          nextXID,
+		nextOID:          field(nextOIDAt),
 		ages:             Ages{uint32(nextXID) - field(oldestXIDAt), field(nextMultixactAt) - field(oldestMultixactAt)},
 		limits:           limits,
 	}, nil

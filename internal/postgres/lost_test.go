@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,21 @@ func TestPowerCutInARewriteLeavesTheSeatItsPosition(t *testing.T) {
 	p.loseWALAfter(end)
 	p.overwriteWAL(wal.Position{Epoch: end.Epoch, LSN: end.LSN + 32}, []byte("scrap"))
 	require.Equal(t, postgres.Survey{Position: end, Doubted: true}, p.survey(wal.Position{}))
+}
+
+// The first survey raises the seat's mark, and PostgreSQL need not have started before the second.
+func TestSecondSurveyAfterAPowerCutLeavesTheSeatItsPosition(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	p.insert(1000)
+	p.value("VACUUM FREEZE")
+	end := p.crashInALongBuild()
+	later := wal.Position{Epoch: end.Epoch, LSN: (end.LSN/8192 + 3) * 8192}
+	header := p.read(p.segmentPath(end))[:24]
+	clear(header[2:4]) // its flags
+	binary.NativeEndian.PutUint64(header[8:], uint64(later.LSN))
+	p.overwriteWAL(later, header)
+	p.overwriteWAL(wal.Position{Epoch: end.Epoch, LSN: end.LSN + 32}, []byte("scrap"))
+	require.Equal(t, postgres.Survey{Position: end, Doubted: true}, p.survey(wal.Position{}))
+	require.Equal(t, postgres.Survey{Position: end, Doubted: true}, p.survey(end))
 }

@@ -119,12 +119,15 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err := i.ensureCleanStop(ctx); err != nil {
 		return err
 	}
-	control, end, err := i.readDisk()
+	own, err := i.readLog(dataDir)
 	if err != nil {
 		return err
 	}
-	shared, err := i.sharedSegments(ctx, source, openSegment, end)
+	theirs, err := historyOf(ctx, source, openSegment)
 	if err != nil {
+		return err
+	}
+	if err := i.requireNoUnloggedPages(ctx, own.history.Shared(theirs), own.end); err != nil {
 		return err
 	}
 	written, err := i.writeTimes(dataDir)
@@ -132,10 +135,10 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		return err
 	}
 	err = i.withSlots(ctx, source, rewindingDir, func() error {
-		return i.keeping(shared, source, func(source Source) error { return i.runRewind(ctx, source) })
+		return i.keeping(i.sharedSegments(theirs, own.end), source, func(source Source) error { return i.runRewind(ctx, source) })
 	})
 	if err == nil {
-		err = i.requireReplayFrom(control.checkpoint.LSN)
+		err = i.requireReplayFrom(own.checkpoint.LSN)
 	}
 	if err == nil {
 		err = i.verifyRewound(ctx, source, written)

@@ -23,17 +23,21 @@ import (
 // links that were made beforehand bring them back.
 const sharedDir = runDir + "/shared"
 
-// sharedSegments lists this log's segments that end before the primary's parts from it.
-// It finds none unless the primary descends from this log's last epoch.
-func (i *Instance) sharedSegments(ctx context.Context, source Source, openSegment string, end wal.Position) (names []string, _ error) {
+// historyOf returns the history of the primary that has a segment open.
+func historyOf(ctx context.Context, source Source, openSegment string) (wal.History, error) {
 	results, err := query(ctx, source, Database, "SELECT pg_catalog.pg_read_file('pg_wal/"+openSegment[:8]+".history')")
 	if err != nil {
 		return nil, err
 	}
-	theirs, err := wal.ParseHistory(string(results[0].Rows[0][0]))
+	return wal.ParseHistory(string(results[0].Rows[0][0]))
+}
+
+// sharedSegments lists this log's segments that end before the primary's parts from it.
+// It finds none unless the primary descends from this log's last epoch.
+func (i *Instance) sharedSegments(theirs wal.History, end wal.Position) (names []string) {
 	at := slices.IndexFunc(theirs, func(fork wal.Position) bool { return fork.Epoch == end.Epoch })
-	if err != nil || at < 0 {
-		return nil, err
+	if at < 0 {
+		return nil
 	}
 	fork := min(theirs[at].LSN, end.LSN)
 	for next := fork - fork%wal.SegmentBytes; next > 0; next -= wal.SegmentBytes {
@@ -43,7 +47,7 @@ func (i *Instance) sharedSegments(ctx context.Context, source Source, openSegmen
 		}
 		names = append(names, name)
 	}
-	return names, nil
+	return names
 }
 
 // keeping calls rewind with a source that hides the segments, and puts them into its result.

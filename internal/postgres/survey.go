@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -120,23 +121,35 @@ func (i *Instance) examineCrash(ctx context.Context, control control, known, end
 	if !fallen && !rebooted && tail != wal.Holed {
 		since = i.loggedBy()
 	}
-	ahead, misread, err := i.findAhead(ctx, end.LSN, since)
+	recent, err := i.filesWritten(since)
 	if err != nil {
 		return err
 	}
-	// A power cut can leave any tail, and a kill a ragged one.
-	damaged := fallen || tail == wal.Holed && !rebooted
+	ahead, misread, err := i.findAhead(ctx, end.LSN, recent)
+	if err != nil {
+		return err
+	}
+	// A power cut can leave any tail, and a kill a ragged one. A survey after a power cut leaves a doubt and a mark.
+	damaged := fallen || tail == wal.Holed && !rebooted && !i.exists(filepath.Join(dataDir, doubtFile))
 	if damaged && len(ahead) > 0 {
 		if err := errors.Join(i.doubt(), i.setAside(dataDir)); err != nil {
 			return err
 		}
 		return fmt.Errorf("%w: its WAL is damaged at %s, and %s has changes from beyond that", ErrUnusable, end, ahead[0].path)
 	}
-	if ahead, err = i.setNewFilesAside(ahead); err != nil {
+	unreserved, unread := i.unreserved(ctx, control, end, recent)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	} else if unread != nil {
+		unreserved = nil
+	}
+	old, unsure, err := i.setNewFilesAside(slices.Concat(ahead, unreserved))
+	if err != nil {
 		return err
 	}
+	ahead = slices.DeleteFunc(ahead, func(file relationFile) bool { return !slices.Contains(old, file) })
 	// A commit that the log has lost leaves only hints, so there may be cause for doubt with no page ahead.
-	if ahead = append(ahead, misread...); len(ahead) == 0 && !damaged && (tail == wal.Clean || !rebooted) {
+	if ahead = append(ahead, misread...); len(ahead) == 0 && !damaged && !unsure && unread == nil && (tail == wal.Clean || !rebooted) {
 		return nil
 	}
 	return errors.Join(i.doubt(), i.noteAhead(ahead))

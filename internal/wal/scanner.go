@@ -163,7 +163,8 @@ func (s *Scanner) takeRecordHeader(piece []byte, visit func(*Record)) (int, erro
 func (s *Scanner) takeBody(piece []byte, visit func(*Record)) (int, error) {
 	piece = piece[:min(len(piece), int(s.remaining))]
 	s.checksum = crc32.Update(s.checksum, castagnoli, piece)
-	if s.record.manager == managerTransaction || s.record.isCheckpoint() || (s.keepsHeaders && len(s.record.body) < keptHeaderBytes) ||
+	if s.record.manager == managerTransaction || s.record.isCheckpoint() || s.record.reservesOIDs() ||
+		(s.keepsHeaders && len(s.record.body) < keptHeaderBytes) ||
 		(s.record.manager == managerMessage && len(s.record.body) < keptMessageBytes) {
 		s.record.body = append(s.record.body, piece...)
 	}
