@@ -58,6 +58,10 @@ func (s *Snapshot) begin(ctx context.Context) error {
 		return err
 	}
 	s.Through = changes.Reached(consistent)
+	// An earlier release's consumer can't resume from the last line's position, so a quiet shard needs a later one.
+	if _, err := query(ctx, s.present, "SELECT pg_catalog.pg_logical_emit_message(false, 'zoneproof.snapshot', '', true)"); err != nil {
+		return err
+	}
 	return s.awaitCommits(ctx)
 }
 

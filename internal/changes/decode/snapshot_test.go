@@ -59,6 +59,15 @@ func TestASnapshotGivesItsOwnMomentsRowsOrIsInterrupted(t *testing.T) {
 	}
 }
 
+// The stream's position then moves on from that of the last line, which an earlier release's consumer doesn't save.
+func TestWALFollowsTheSnapshotOfAQuietShard(t *testing.T) {
+	s := startShard(t)
+	snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect)
+	require.NoError(t, err)
+	require.Equal(t, "t", pgtest.Value(t, s.node, "SELECT pg_current_wal_flush_lsn() > '"+snapshot.Through.Resume().String()+"'"))
+	require.NoError(t, snapshot.Close())
+}
+
 func TestTheFirstTableStaysDropped(t *testing.T) {
 	s := startShard(t)
 	s.commit(ddl("CREATE TABLE trial ()"), ddl("DROP TABLE trial"), ddl("CREATE TABLE orders ()"))
