@@ -77,6 +77,12 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [After a vouch, a global index missed rows of healthy shards](bug-vouch-loses-index-entries.md)
+- [Dumps that succeeded could never be loaded](bug-dumps-that-never-load.md)
+- [`COPY` passed its `REJECT_LIMIT` when the client wanted no notices](bug-reject-limit-without-notices.md)
+- [A sequence went back to its start when it came to feed a sharded table](bug-interleaving-rewinds-a-sequence.md)
+- [A live dump had a table's old rows and its restarted sequence](bug-live-dump-has-a-restarted-sequence.md)
+- [`load --check` committed, and could empty the live tables](bug-check-of-a-load-commits.md)
 - [An upgrade didn't find a seat that an earlier release had left different](bug-seats-that-already-differ.md)
 - [A `SET` took the snapshot before a `LOCK`, and a seat was sold twice](bug-set-takes-a-snapshot.md)
 - [Beside a `SET LOCAL`, a function's setting for the session was lost or invented](bug-set-local-hides-a-session-setting.md)
