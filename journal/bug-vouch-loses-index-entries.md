@@ -11,3 +11,7 @@ One that is made again has another id, so no build that overlaps the vouch can c
 **Cost.** One more probe of a B-tree for each value that is looked up, not measured. A vouch that lost nothing has the same effect, since nobody can tell.
 
 **Test.** `TestAGlobalIndexMissesNoRowAfterAVouch`, which found no row for a buyer without the fix.
+
+**A unique index that one shard lost.** The same tester vouched past `CREATE UNIQUE INDEX CONCURRENTLY`, which raised no version. The catalogs showed a valid index, and that shard took duplicates.
+Such a build now ends by raising the version, as one of a partial index does, so the shard `lacks DDL` and serves nothing until it is mended. That costs what any DDL does: a running `COPY` gets 40001.
+If the router is lost between the build and that step, the version rises only with the next DDL. `TestAShardThatAloneLostAUniqueIndexIsNamed` found the shard whole without the fix.

@@ -20,7 +20,8 @@ type Concurrent struct {
 	// Name is that of the index to create. It is empty if PostgreSQL would choose one.
 	Name string
 	// Watched is set if nodes must take note of the new index: it can run users'
-	// code, or show that some has used an unsharded table.
+	// code, or show that some has used an unsharded table. So is a unique one, since only a new
+	// version of the catalog would show that a vouch has lost one shard's part.
 	Watched bool
 
 	table, columns string
@@ -65,7 +66,7 @@ func (p *Plan) createConcurrently(n names, stmt *pg.IndexStmt) error {
 	sharded := table != nil && table.Key != ""
 	c := &Concurrent{
 		Relation: qualifiedName{stmt.GetRelation().GetSchemaname(), stmt.GetRelation().GetRelname()}.quoted(),
-		Name:     stmt.GetIdxname(), Watched: !sharded || stmt.GetWhereClause() != nil, table: stmt.GetRelation().GetRelname(),
+		Name:     stmt.GetIdxname(), Watched: !sharded || stmt.GetUnique() || stmt.GetWhereClause() != nil, table: stmt.GetRelation().GetRelname(),
 	}
 	hasKey := false
 	var names []string

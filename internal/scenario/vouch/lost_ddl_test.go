@@ -26,13 +26,15 @@ const (
 	lostDDL = "ALTER TABLE t ADD IF NOT EXISTS note text"
 )
 
-// cluster has a sharded table t, and its shard 0 is to lose writes.
+// cluster has a sharded table t, and one of its shards is to lose writes.
 type cluster struct {
 	*devtest.Cluster
 	t        *testing.T
 	operator admin.Remote
 	// router is the one that is asked.
 	router int
+	// shard is the one that loses them.
+	shard int
 }
 
 // vouchPastDDL has lose commit the DDL, while the disk that will be vouched for is away.
@@ -50,10 +52,10 @@ func startCluster(t *testing.T, shards int) *cluster {
 	return c
 }
 
-// vouchPast takes a disk of shard 0 away once it has some rows, and vouches for it after lose has run.
+// vouchPast takes a disk of the shard away once it has some rows, and vouches for it after lose has run.
 func (c *cluster) vouchPast(rows string, lose func(*cluster)) {
-	replicas := c.Replicas(0)
-	old, others := replicas[0], []string{c.Primary(0).Name, replicas[1].Name}
+	replicas := c.Replicas(c.shard)
+	old, others := replicas[0], []string{c.Primary(c.shard).Name, replicas[1].Name}
 	c.eventually(func() error {
 		return c.beneath(old, "SELECT 1 / count(*) FROM "+rows)
 	})
@@ -65,7 +67,7 @@ func (c *cluster) vouchPast(rows string, lose func(*cluster)) {
 	c.RollBack(old.Name)
 	c.Start(append(others, old.Name)...)
 	c.eventually(func() error {
-		_, _ = c.operator.Vouch(c.t.Context(), 0, old.Zone) // it counts only once the node has heard from both peers
+		_, _ = c.operator.Vouch(c.t.Context(), c.shard, old.Zone) // it counts only once the node has heard from both peers
 		return c.beneath(old, "SELECT pg_current_wal_lsn()")
 	})
 }
@@ -132,24 +134,46 @@ func TestDDLAfterAVouchTakesNoLostVersion(t *testing.T) {
 	c.await("UPDATE t SET other = 'x'")
 }
 
-// The remedy is that of docs/operations.md.
 func TestAShardThatAloneLostDDLIsNamedAndCanBeMended(t *testing.T) {
 	c := vouchPastDDL(t, 2, openly)
+	c.mend(lostDDL)
+	c.await("UPDATE t SET note = 'x'")
+	c.await("ALTER TABLE t ADD IF NOT EXISTS other text")
+}
+
+func TestAShardThatAloneLostAUniqueIndexIsNamed(t *testing.T) {
+	const index = "IF NOT EXISTS one_buyer ON seats (k, seat)"
+	c := startCluster(t, 2)
+	c.await("CREATE TABLE IF NOT EXISTS seats (k bigint, seat int)")
+	c.await("SELECT zoneproof.shard_table('seats', 'k')")
+	c.shard = 1
+	c.vouchPast("zoneproof.placements WHERE key IS NOT NULL AND relid = to_regclass('public.seats')", func(c *cluster) {
+		c.await("CREATE UNIQUE INDEX CONCURRENTLY " + index)
+	})
+	c.mend("CREATE UNIQUE INDEX " + index)
+	for k := range 8 {
+		sell := fmt.Sprintf("INSERT INTO seats VALUES (%d, 1)", k)
+		c.await(sell + " ON CONFLICT DO NOTHING")
+		require.Equal(t, "23505", pgsql.State(c.ask(sell)))
+	}
+}
+
+// mend waits for status to name the shard, and applies the remedy of docs/operations.md.
+func (c *cluster) mend(ddl string) {
+	t := c.t
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		status, err := c.operator.Status(c.t.Context())
 		require.NoError(t, err)
-		require.Equal(t, health.Refusing, status.Shards[0].State)
-		require.Contains(t, status.Shards[0].Why, "it lacks DDL")
+		require.Equal(t, health.Refusing, status.Shards[c.shard].State)
+		require.Contains(t, status.Shards[c.shard].Why, "it lacks DDL")
 	}, patience, tick)
 	config, err := pgconn.ParseConfig(c.URL(0))
 	require.NoError(t, err)
 	c.eventually(func() error {
-		return c.beneath(c.Primary(0), `BEGIN;
+		return c.beneath(c.Primary(c.shard), `BEGIN;
 			SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;
-			SET ROLE `+config.User+`; `+lostDDL+`; RESET ROLE;
+			SET ROLE `+config.User+`; `+ddl+`; RESET ROLE;
 			SELECT zoneproof.end_ddl(convert_to(secret, 'UTF8')) FROM zoneproof.installation;
 			COMMIT`)
 	})
-	c.await("UPDATE t SET note = 'x'")
-	c.await("ALTER TABLE t ADD IF NOT EXISTS other text")
 }
