@@ -68,6 +68,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
 - [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
+- [A vouch that loses writes sets sequences back](bug-vouch-sets-sequences-back.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
