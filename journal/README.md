@@ -78,6 +78,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [The comparison accused a sound primary that was slow to remove a file](bug-comparison-accused-a-slow-primary.md)
+- [The comparison erased a write from the only seat that had it](bug-comparison-erased-the-only-right-page.md)
 - [After a vouch, a global index missed rows of healthy shards](bug-vouch-loses-index-entries.md)
 - [Dumps that succeeded could never be loaded](bug-dumps-that-never-load.md)
 - [`COPY` passed its `REJECT_LIMIT` when the client wanted no notices](bug-reject-limit-without-notices.md)

@@ -5,8 +5,8 @@ It went on giving those rows after an upgrade. The developer found this by readi
 
 **Cause.** No check of that one disk can find it afterwards. The pages have valid checksums, and the log has long passed their LSNs.
 
-**Fix.** The seats [compare their pages](comparing-seats.md), for the first time within half an hour of their start. A seat with other rows than both peers copies the shard afresh. One with extra pages stops
-serving and waits for an operator, since its peers may have lost those.
+**Fix.** The seats [compare their pages](comparing-seats.md), for the first time within half an hour of their start. A seat with other rows than both peers stops
+serving and waits for an operator, since it may be the one that is right.
 
 Data of an earlier release [fills no blank page of a copy](bug-damage-that-no-checksum-shows.md) until a round has found the seats alike. That round must also have met no page from beyond the log, and
 no file with a higher number than any table's, since either could be left over and escape it.

@@ -14,7 +14,7 @@ A page's digest has only what the WAL puts there.
 |---|---|---|
 | Of a table | Each pointer, and each row's inserter, deleter and values. Whether a hint claims a commit that `pg_xact` lacks | Hints, the frozen bit, commands, successors, free space |
 | Of a B-tree | Each entry | Which entries a reader has killed; deleted pages; the first page's fields |
-| Of a sequence or another index | That it is not blank | The rest, which changes with no WAL |
+| Of a sequence or another index | That it is neither blank nor an unused page of a hash index | The rest, which changes with no WAL |
 | Of `pg_xact` | Which of the finished transactions committed | Whether the others are marked as aborted |
 
 Pruning and freezing are in the WAL, and give the page a new LSN. Unlogged and temporary tables, unfinished indexes and files with no row in `pg_class` are left out. So is a page with a bad checksum, which may be a torn reading.
@@ -24,7 +24,8 @@ Pruning and freezing are in the WAL, and give the page a new LSN. Unlogged and t
 A round begins with a checkpoint of the primary, and then of each replica once it has replayed that one. So each disk has every change up to the checkpoint's start. A page with a later LSN on any seat is skipped. Little is lost by that:
 its first change since the checkpoint sent the whole page to both replicas.
 
-A truncation or a drop leaves no LSN. So a difference counts only if it is the same in a second reading, after a second checkpoint of all three. Whatever one seat had done by the first reading, all have done by the second.
+A truncation or a drop leaves no LSN. So a difference counts only if it is the same in a second reading, after a second checkpoint of all three. Whatever one seat had done by the first reading, all have done by the second,
+except that [a primary may still be removing files](bug-comparison-accused-a-slow-primary.md). So the file must also still be in a replica's catalog.
 Both readings are of one epoch, and a seat answers only while it is on duty in that.
 
 ## Who acts
@@ -33,10 +34,10 @@ Each seat makes its own rounds and judges only itself. If a peer seems to differ
 
 | A seat differs in some page from both peers, and | It is | It then |
 |---|---|---|
-| they agree everywhere, and it holds nothing that they lack | outvoted | is sick and answers no reads. At the end of the round it copies, as for a corrupt page: only while the third seat is fresh, and with its old data set aside |
-| it holds a page or a commit that they lack, or one of them differs too | disputed | is sick and answers no reads, but keeps its data. A copy can pass a loss on, so the two may be wrong |
+| at least one of them differs nowhere | disputed | is sick and answers no reads, but keeps its data. [The two may be wrong](bug-comparison-erased-the-only-right-page.md) |
 | each of them differs too | undecided | only reports that |
 
+A seat first saves each page in which it differs, and a primary is not sick until its round has saved them all. Only an operator deletes those.
 A sick seat still votes, acknowledges WAL and leads if no other can, so no finding takes a quorum away.
 
 ## Cost

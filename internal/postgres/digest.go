@@ -26,6 +26,21 @@ type Span struct {
 	Oldest, Ended XID
 }
 
+// place says where one of its pages lies, counting from the first.
+func (s Span) place(index uint32) (place, error) {
+	if s.File == StatusFile {
+		return statusPlace(s.Oldest/statusesPerPage + XID(s.First+index)), nil
+	}
+	file, ok := parseRelationFile(s.File)
+	if !ok || !filepath.IsLocal(s.File) {
+		return place{}, fmt.Errorf("%q is not a file of pages", s.File)
+	}
+	if file.part = s.First / filePages; file.part > 0 {
+		file.path += fmt.Sprint(".", file.part)
+	}
+	return place{file, s.First%filePages + index}, nil
+}
+
 // Digest sums up what the WAL has put in a page, and leaves out all that a seat may change by
 // itself. It is zero for a page that is missing or blank.
 type Digest struct {
@@ -37,8 +52,8 @@ type Digest struct {
 // Content is equal on sound seats that have the same version of a page.
 type Content struct {
 	Sum uint32
-	// Worth is lower in a page that has lost something. It is zero for one that holds nothing.
-	Worth uint32
+	// State is zero for a page that holds nothing.
+	State uint32
 }
 
 // unknown is the digest of a page that proves nothing. It is never old enough to compare.
@@ -51,14 +66,11 @@ func (i *Instance) Digests(span Span) ([]Digest, error) {
 		digests := outcomes.digests()
 		return digests, outcomes.err
 	}
-	file, ok := parseRelationFile(span.File)
-	if !ok || !filepath.IsLocal(span.File) {
-		return nil, fmt.Errorf("%q is not a file of pages", span.File)
+	at, err := span.place(0)
+	if err != nil {
+		return nil, err
 	}
-	if file.part = span.First / filePages; file.part > 0 {
-		file.path += fmt.Sprint(".", file.part)
-	}
-	opened, err := os.Open(i.ws.Path(dataDir, file.path))
+	opened, err := os.Open(i.ws.Path(dataDir, at.path))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -67,7 +79,7 @@ func (i *Instance) Digests(span Span) ([]Digest, error) {
 	defer func() { _ = opened.Close() }()
 	var digests []Digest
 	p := make(page, pageBytes)
-	for at := (place{file, span.First % filePages}); len(digests) < SpanPages; at.index++ {
+	for ; len(digests) < SpanPages; at.index++ {
 		switch _, err := opened.ReadAt(p, at.offset()); {
 		case errors.Is(err, io.EOF):
 			return digests, outcomes.err
@@ -82,12 +94,13 @@ func (i *Instance) Digests(span Span) ([]Digest, error) {
 	return digests, outcomes.err
 }
 
-// The Worth of a page of a table or an index.
+// The other States. A belied page has a hint of a commit that pg_xact lacks.
 const belied, filled = 1, 2
 
 // digest takes a sound page.
 func (p page) digest(outcomes *statuses) Digest {
 	const treeSpecialBytes, treeFlagsAt, treeDeleted, treeMeta, treeHalfDead, lastTreeCycle = 16, 12, 4, 8, 16, 0xFF7F
+	const hashMark = 0xFF80
 	special := p.field(pageSpecialAt)
 	digest := Digest{LSN: p.lsn()}
 	switch {
@@ -96,11 +109,13 @@ func (p page) digest(outcomes *statuses) Digest {
 		return unknown
 	case special == pageBytes:
 		digest.Content = p.rows(outcomes)
+	case special == pageBytes-treeSpecialBytes && p.field(pageBytes-2) == hashMark && p.field(special+treeFlagsAt) == 0:
+		// A hash index's unused last page is logged before it is written, and no checkpoint waits for that.
 	case special != pageBytes-treeSpecialBytes || p.field(pageBytes-2) > lastTreeCycle:
-		digest.Worth = filled // sequences and other kinds of index change with no WAL
+		digest.State = filled // sequences and other kinds of index change with no WAL
 	case p.field(special+treeFlagsAt)&treeDeleted != 0: // a split that fails may blank it
 	case p.field(special+treeFlagsAt)&(treeMeta|treeHalfDead) != 0:
-		digest.Worth = filled
+		digest.State = filled
 	default:
 		digest.Content = p.entries()
 	}
@@ -129,7 +144,7 @@ func (p page) items() iter.Seq[item] {
 
 // entries leaves out which of a B-tree's entries a reader has killed.
 func (p page) entries() Content {
-	content := Content{Worth: filled}
+	content := Content{State: filled}
 	for entry := range p.items() {
 		content.add(entry.data)
 	}
@@ -150,7 +165,7 @@ func (p page) rows(outcomes *statuses) (content Content) {
 		if row.state == unused {
 			continue
 		}
-		content.Worth = filled
+		content.State = filled
 		content.add(number)
 		if row.state != normal || len(row.data) < valuesAt {
 			content.add(row.pointer)
@@ -165,7 +180,7 @@ func (p page) rows(outcomes *statuses) (content Content) {
 		}
 	}
 	if !honest {
-		content.Worth = belied
+		content.State = belied
 	}
 	return content
 }

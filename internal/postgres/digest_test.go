@@ -1,14 +1,17 @@
 package postgres_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/election"
@@ -36,7 +39,7 @@ func (seats trio) compare(own election.Seat) compare.Finding {
 
 func (seats trio) compareBy(own election.Seat, ask func(context.Context, election.Seat, compare.Question) (compare.Answer, error)) compare.Finding {
 	var round compare.Round
-	require.NoError(seats[0].t, round.Resume(seats[0].t.Context(), compare.Shard{Own: seats[own].Instance, Ask: ask}, func() {}))
+	require.NoError(seats[0].t, round.Resume(seats[0].t.Context(), compare.Shard{Own: seats[own].Instance, Self: own, Ask: ask}, func() {}))
 	return round.Finding
 }
 
@@ -79,15 +82,15 @@ func TestDamageThatNoChecksumShowsIsFound(t *testing.T) {
 		want     compare.Finding
 		standing postgres.Standing // of each seat that differs
 	}{
-		{"a zeroed page", []harm{{0, table, zero(1)}}, compare.Finding{Odd: odd{0: page(1, table)}}, postgres.Outvoted},
-		{"a file cut short", []harm{{1, long, cut(1050*8192 + 512)}}, compare.Finding{Odd: odd{1: page(1050, long)}}, postgres.Outvoted},
-		{"a lost commit", []harm{{0, statuses, loseCommit}}, compare.Finding{Odd: odd{0: firstStatuses}}, postgres.Outvoted},
-		{"a zeroed page of a B-tree", []harm{{2, tree, zero(2)}}, compare.Finding{Odd: odd{2: page(2, tree)}}, postgres.Outvoted},
-		{"another index emptied", []harm{{2, hashed, cut(0)}}, compare.Finding{Odd: odd{2: page(0, hashed)}}, postgres.Outvoted},
+		{"a zeroed page", []harm{{0, table, zero(1)}}, compare.Finding{Odd: odd{0: page(1, table)}}, postgres.Disputed},
+		{"a file cut short", []harm{{1, long, cut(1050*8192 + 512)}}, compare.Finding{Odd: odd{1: page(1050, long)}}, postgres.Disputed},
+		{"a lost commit", []harm{{0, statuses, loseCommit}}, compare.Finding{Odd: odd{0: firstStatuses}}, postgres.Disputed},
+		{"a zeroed page of a B-tree", []harm{{2, tree, zero(2)}}, compare.Finding{Odd: odd{2: page(2, tree)}}, postgres.Disputed},
+		{"another index emptied", []harm{{2, hashed, cut(0)}}, compare.Finding{Odd: odd{2: page(0, hashed)}}, postgres.Disputed},
 		{"a loss on each of two", []harm{{0, table, zero(1)}, {1, table, zero(2)}}, compare.Finding{Odd: odd{page(1, table), page(2, table)}}, postgres.Disputed},
-		{"the same page lost by two", []harm{{0, table, zero(1)}, {1, table, zero(1)}}, compare.Finding{Odd: odd{2: page(1, table)}, Richer: true}, postgres.Disputed},
-		{"the same commit lost by two", []harm{{0, statuses, loseCommit}, {1, statuses, loseCommit}}, compare.Finding{Odd: odd{2: firstStatuses}, Richer: true}, postgres.Disputed},
-		{"no majority", []harm{{0, statuses, loseCommit}, {1, statuses, lose(xid - 1)}}, compare.Finding{Odd: odd{firstStatuses, firstStatuses, firstStatuses}, Richer: true}, postgres.Undecided},
+		{"the same page lost by two", []harm{{0, table, zero(1)}, {1, table, zero(1)}}, compare.Finding{Odd: odd{2: page(1, table)}}, postgres.Disputed},
+		{"the same commit lost by two", []harm{{0, statuses, loseCommit}, {1, statuses, loseCommit}}, compare.Finding{Odd: odd{2: firstStatuses}}, postgres.Disputed},
+		{"no majority", []harm{{0, statuses, loseCommit}, {1, statuses, lose(xid - 1)}}, compare.Finding{Odd: odd{firstStatuses, firstStatuses, firstStatuses}}, postgres.Undecided},
 		{"the same bad checksum on two", []harm{{0, table, rot}, {1, table, rot}}, compare.Finding{}, postgres.Agreed},
 	} {
 		sound := map[string][]byte{}
@@ -109,6 +112,34 @@ func TestDamageThatNoChecksumShowsIsFound(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, content, 0))
 		}
 	}
+}
+
+func TestEachPageThatDiffersIsKeptInItsFirstVersion(t *testing.T) {
+	t.Parallel()
+	seats := newTrio(t)
+	p, own := seats[0], seats[2]
+	p.value("CREATE TABLE public.long (k int, pad text) WITH (fillfactor = 10)")
+	p.value("INSERT INTO public.long SELECT k, repeat('x', 500) FROM generate_series(1, 1100) k")
+	file := p.fileOf("public.long")
+	require.Zero(t, seats.compare(2))
+	require.Equal(t, postgres.Agreed, own.Standing())
+
+	want := make([]byte, 1051*8192)
+	for _, number := range []int{3, 1050} {
+		copy(want[number*8192:][:8192], own.read(own.dataPath(file))[number*8192:])
+		for _, peer := range seats[:2] {
+			data := p.read(peer.dataPath(file))
+			clear(data[number*8192:][:8192])
+			require.NoError(t, os.WriteFile(peer.dataPath(file), data, 0))
+		}
+	}
+	require.Equal(t, postgres.Disputed, seats.compare(2).Standing(2))
+	require.NoError(t, os.WriteFile(own.dataPath(file), bytes.Repeat([]byte{1}, len(want)), 0))
+	require.NoError(t, own.Keep(postgres.Span{File: file}, []uint32{3}))
+	require.True(t, bytes.Equal(want, own.read(own.dataPath("../differing/"+strings.ReplaceAll(file, "/", "-")))))
+
+	require.NoError(t, own.NoteStanding(postgres.Agreed))
+	require.Equal(t, postgres.Kept, own.Standing())
 }
 
 func TestDisputedDataIsKeptUntilAnOperatorRemovesIt(t *testing.T) {
@@ -194,7 +225,7 @@ func TestSeatThatAnEarlierReleaseLeftDifferentIsFound(t *testing.T) {
 			former.catchUp(next)
 			third.catchUp(next)
 			require.Equal(t, c.rows, former.value("SELECT count(*) FROM public.t"))
-			require.Equal(t, postgres.Outvoted, trio{next, third, former}.compare(2).Standing(2))
+			require.Equal(t, postgres.Disputed, trio{next, third, former}.compare(2).Standing(2))
 		})
 	}
 }
@@ -252,4 +283,71 @@ func TestSoundSeatsNeverDiffer(t *testing.T) {
 		}), change)
 		require.True(t, raced[0])
 	}
+}
+
+// A primary removes files after the record that replicas act on, and no checkpoint waits for that.
+func TestPrimaryThatIsSlowToRemoveAFileDoesNotDiffer(t *testing.T) {
+	t.Parallel()
+	seats := newTrio(t)
+	p := seats[0]
+	// race makes a change before a file is first read, and lets a test stand in for the readings of it.
+	race := func(own election.Seat, file string, change func(postgres.Span), read func(election.Seat, postgres.Span) ([]postgres.Digest, error)) compare.Finding {
+		var once sync.Once
+		return seats.compareBy(own, func(ctx context.Context, seat election.Seat, question compare.Question) (answer compare.Answer, err error) {
+			if question.Read == nil || question.Read.File != file {
+				return seats.ask(ctx, seat, question)
+			}
+			once.Do(func() {
+				change(*question.Read)
+				seats[1].await(p)
+				seats[2].await(p)
+			})
+			answer.Digests, err = read(seat, *question.Read)
+			return answer, err
+		})
+	}
+	for own := range election.Seat(election.Seats) {
+		p.insert(1000)
+		var left []postgres.Digest
+		assert.Zero(t, race(own, p.fileOf("public.t"), func(span postgres.Span) {
+			left, _ = p.Digests(span)
+			p.value("TRUNCATE public.t")
+		}, func(seat election.Seat, span postgres.Span) ([]postgres.Digest, error) {
+			if seat == 0 {
+				return left, nil
+			}
+			return seats[seat].Digests(span)
+		}), "a table")
+		require.NotEmpty(t, left)
+	}
+
+	// The replicas have dropped the statuses of the oldest transactions.
+	var oldest postgres.XID
+	assert.Zero(t, race(0, postgres.StatusFile, func(span postgres.Span) {
+		oldest = span.Ended - 1
+		p.value(fmt.Sprintf("UPDATE pg_database SET datfrozenxid = '%d'", oldest))
+	}, func(seat election.Seat, span postgres.Span) ([]postgres.Digest, error) {
+		if seat != 0 {
+			span.Oldest = oldest
+		}
+		return seats[seat].Digests(span)
+	}), "the statuses")
+}
+
+// A hash index grows by logging its new last page, and only then writing that, past the buffers.
+func TestPrimaryThatIsSlowToExtendAHashIndexDoesNotDiffer(t *testing.T) {
+	t.Parallel()
+	seats := newTrio(t)
+	p := seats[0]
+	p.value("CREATE INDEX hashed ON public.t USING hash (k)")
+	path := p.dataPath(p.fileOf("public.hashed"))
+	const flagsFromEnd = 4 // which are zero in an unused page
+	for unused := false; !unused; {
+		p.insert(200)
+		require.NoError(t, p.server.Checkpoint(p.ctx))
+		index := p.read(path)
+		unused = index[len(index)-flagsFromEnd] == 0
+	}
+	require.NoError(t, os.Truncate(path, int64(len(p.read(path))-8192)))
+	require.Zero(t, seats.compare(0))
 }

@@ -8,15 +8,15 @@ type Standing string
 // Each but the first is the name of a file. That lies outside the data, where no rewind removes it.
 const (
 	Agreed Standing = ""
-	// Outvoted data differs from two that agree, and holds nothing more than they do.
-	Outvoted Standing = "outvoted"
-	// Disputed data differs from two that agree in some page, but a copy might lose something.
+	// Disputed data differs from two that agree in some page. They may both be wrong, since a copy passes damage on.
 	Disputed Standing = "disputed"
 	// Undecided data differs, and so does each peer's. No seat is known to be better.
 	Undecided Standing = "undecided"
+	// Kept says no more than that some pages have differed, and are still in keptDir.
+	Kept Standing = "differing"
 )
 
-var differences = []Standing{Disputed, Undecided, Outvoted}
+var differences = []Standing{Disputed, Undecided}
 
 var errDisputed = errors.New("its data may be the only right one, and so is not changed in place")
 
@@ -27,10 +27,13 @@ func (i *Instance) Standing() Standing {
 			return standing
 		}
 	}
+	if i.exists(keptDir) {
+		return Kept
+	}
 	return Agreed
 }
 
-// NoteStanding keeps it for later runs too. Data stays Disputed while any is aside, since that may be what the dispute was about.
+// NoteStanding keeps any but Kept for later runs too. Data stays Disputed while any is aside, since that may be what the dispute was about.
 func (i *Instance) NoteStanding(standing Standing) error {
 	was := i.Standing()
 	if was == standing || was == Disputed && len(i.dataAside()) > 0 {

@@ -13,6 +13,12 @@ const (
 	statusPagesPerFile = 32
 )
 
+// statusPlace takes a page's number as if ids never wrapped around.
+func statusPlace(number XID) place {
+	wrapped := uint32(number*statusesPerPage) / statusesPerPage
+	return place{relationFile{path: fmt.Sprintf("pg_xact/%04X", wrapped/statusPagesPerFile)}, wrapped % statusPagesPerFile}
+}
+
 // statuses reads pg_xact from the disk, for the transactions of a Span.
 type statuses struct {
 	instance *Instance
@@ -28,9 +34,7 @@ func (s *statuses) committed(x XID) bool {
 	number := x / statusesPerPage
 	p, read := s.pages[number]
 	if !read && s.err == nil {
-		wrapped := uint32(x) / statusesPerPage
-		file := relationFile{path: fmt.Sprintf("pg_xact/%04X", wrapped/statusPagesPerFile)}
-		p, s.err = s.instance.readPage(dataDir, place{file, wrapped % statusPagesPerFile})
+		p, s.err = s.instance.readPage(dataDir, statusPlace(number))
 		s.pages[number] = p
 	}
 	return p != nil && p[x%statusesPerPage/4]>>(x%4*2)&3 == committed
@@ -52,10 +56,10 @@ func (s *statuses) digests() (digests []Digest) {
 		for x := max(number*statusesPerPage, s.span.Oldest); x < min((number+1)*statusesPerPage, s.span.Ended); x++ {
 			if s.committed(x) {
 				commits[x%statusesPerPage/8] |= 1 << (x % 8)
-				digest.Worth++
+				digest.State = filled
 			}
 		}
-		if digest.Worth > 0 {
+		if digest.State > 0 {
 			digest.Sum = crc32.ChecksumIEEE(commits[:])
 		}
 		digests = append(digests, digest)

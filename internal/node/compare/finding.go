@@ -13,43 +13,47 @@ import (
 type Finding struct {
 	// Odd has, for each seat, the first page in which it agrees with neither peer, or "".
 	Odd [election.Seats]string
-	// Richer says that such a page holds something which the other two lack. They may
-	// both have lost it, since a copy passes a loss on.
-	Richer bool
 }
 
-// Standing lets a copy replace a seat's data only if it alone differs, and would lose nothing.
+// Standing never says that a seat is wrong. Its peers may have one disk's damage, which a copy has passed
+// on, and nothing in a page tells that: the right version may be the newer, the older or the missing one.
 func (f Finding) Standing(seat election.Seat) postgres.Standing {
-	switch peers := seat.Peers(); {
+	switch {
 	case f.Odd[seat] == "":
 		return postgres.Agreed
-	case f.Odd[peers[0]] != "" && f.Odd[peers[1]] != "":
-		return postgres.Undecided
-	case f.Odd[peers[0]] == "" && f.Odd[peers[1]] == "" && !f.Richer:
-		return postgres.Outvoted
+	case slices.Contains(f.Odd[:], ""):
+		return postgres.Disputed
 	}
-	return postgres.Disputed
+	return postgres.Undecided
 }
 
-// with adds the differences that are in both of two readings, in pages that are no newer than flushed.
-func (f Finding) with(span postgres.Span, before, after *reading, flushed wal.LSN) Finding {
+// with adds the differences in a span.
+func (f Finding) with(span postgres.Span, odd differences) Finding {
+	for seat, pages := range odd {
+		if f.Odd[seat] == "" && len(pages) > 0 {
+			f.Odd[seat] = fmt.Sprintf("page %d of %s", span.First+pages[0], span.File)
+		}
+	}
+	return f
+}
+
+// differences has, for each seat, the pages of a span in which it agrees with neither peer.
+type differences [election.Seats][]uint32
+
+// differ takes those that are in both of two readings, in pages that are no newer than flushed.
+func differ(before, after *reading, flushed wal.LSN) (odd differences) {
 	for index := range before.pages() {
 		page := before.page(index)
 		if page != after.page(index) || max(page[0].LSN, page[1].LSN, page[2].LSN) > flushed {
 			continue
 		}
 		for seat := range election.Seat(election.Seats) {
-			own, one, other := page[seat].Content, page[seat.Peers()[0]].Content, page[seat.Peers()[1]].Content
-			if own == one || own == other {
-				continue
+			if own, peers := page[seat].Content, seat.Peers(); own != page[peers[0]].Content && own != page[peers[1]].Content {
+				odd[seat] = append(odd[seat], uint32(index))
 			}
-			if f.Odd[seat] == "" {
-				f.Odd[seat] = fmt.Sprintf("page %d of %s", int(span.First)+index, span.File)
-			}
-			f.Richer = f.Richer || own.Worth > max(one.Worth, other.Worth)
 		}
 	}
-	return f
+	return odd
 }
 
 // reading is each seat's digests of one span.
@@ -59,7 +63,7 @@ func (r *reading) pages() int { return max(len(r[0]), len(r[1]), len(r[2])) }
 
 func (r *reading) newest() (newest wal.LSN) {
 	for _, digest := range slices.Concat(r[:]...) {
-		if digest.Worth > 0 {
+		if digest.State > 0 {
 			newest = max(newest, digest.LSN)
 		}
 	}

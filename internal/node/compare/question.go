@@ -3,6 +3,7 @@ package compare
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"zoneproof/internal/link"
@@ -26,6 +27,8 @@ type Question struct {
 	// Flush asks for a checkpoint that reaches this far.
 	Flush *wal.LSN
 	Read  *postgres.Span
+	// Find asks whether a file is among the seat's contents.
+	Find string
 	// Alert says that the seat seems to differ, and should begin a round of its own.
 	Alert bool
 }
@@ -34,14 +37,22 @@ type Question struct {
 type Answer struct {
 	Flushed wal.LSN
 	Digests []postgres.Digest
+	// Found and Oldest answer Find. The latter is that of the contents.
+	Found  bool
+	Oldest postgres.XID
 }
 
 // Answer does the part that concerns PostgreSQL.
 func (q Question) Answer(ctx context.Context, own *postgres.Instance) (answer Answer, err error) {
-	if q.Flush != nil {
+	switch {
+	case q.Flush != nil:
 		answer.Flushed, err = own.Flush(ctx, *q.Flush)
-	} else if q.Read != nil {
+	case q.Read != nil:
 		answer.Digests, err = own.Digests(*q.Read)
+	case q.Find != "":
+		var contents postgres.Contents
+		contents, err = own.Contents(ctx)
+		answer.Found, answer.Oldest = slices.Contains(contents.Files, q.Find), contents.Oldest
 	}
 	return answer, err
 }

@@ -3,8 +3,11 @@
 // It reads the three disks while they are in use, and pauses nothing. A difference counts only
 // if it is in two readings of one epoch, each taken after a checkpoint of all three seats, and
 // no seat's page has an LSN past the first checkpoint. Whatever a seat had done by the first
-// reading is on every disk by the second. So no record has changed that page or dropped its
-// file in between, and sound seats would have shown the same version.
+// reading is on every disk by the second, except that a primary may still be removing files.
+// But a replica's catalog then knows that those are gone. So no record has changed that page or
+// dropped its file in between, and sound seats would have shown the same version.
+//
+// It replaces no data. A seat keeps a copy of each page in which it differs.
 package compare
 
 import (
@@ -22,8 +25,9 @@ import (
 
 // Shard is the three seats, as one of them reaches them in one epoch.
 type Shard struct {
-	Own    *postgres.Instance
-	Leader election.Seat
+	Own *postgres.Instance
+	// Self is the seat whose instance that is.
+	Self, Leader election.Seat
 	// PagePause sets the pace.
 	PagePause time.Duration
 	// Ask fails unless that seat is on duty in the epoch from before the question until after the answer.
@@ -87,19 +91,43 @@ func (r *Round) conclude(ctx context.Context, shard Shard) error {
 // checkpoint on a difference that would add nothing to the Finding.
 func (r *Round) compare(ctx context.Context, shard Shard, span postgres.Span, flushed wal.LSN, found func()) (int, error) {
 	before, err := shard.read(ctx, span)
-	r.newest = max(r.newest, before.newest())
-	if err != nil || r.with(span, &before, &before, flushed) == r.Finding {
-		return before.pages(), err
-	}
-	if _, err := shard.flush(ctx); err != nil {
+	if err != nil {
 		return 0, err
 	}
-	after, err := shard.read(ctx, span)
-	if grown := r.with(span, &before, &after, flushed); err == nil && grown != r.Finding {
+	r.newest = max(r.newest, before.newest())
+	odd := differ(&before, &before, flushed)
+	if r.with(span, odd) != r.Finding {
+		if odd, err = shard.confirm(ctx, span, &before, flushed); err != nil {
+			return 0, err
+		}
+	}
+	if len(odd[shard.Self]) > 0 {
+		err = shard.Own.Keep(span, odd[shard.Self])
+	}
+	if grown := r.with(span, odd); grown != r.Finding {
 		r.Finding = grown
 		found()
 	}
 	return before.pages(), err
+}
+
+// confirm returns those differences of a reading that no change under way explains.
+func (s Shard) confirm(ctx context.Context, span postgres.Span, before *reading, flushed wal.LSN) (differences, error) {
+	if _, err := s.flush(ctx); err != nil {
+		return differences{}, err
+	}
+	// A primary's own catalog may not yet show a commit that its replicas have replayed.
+	replica := s.Self
+	if replica == s.Leader {
+		replica = s.Leader.Peers()[0]
+	}
+	catalog, err := s.Ask(ctx, replica, Question{Find: span.File})
+	if err != nil || !catalog.Found {
+		return differences{}, err
+	}
+	span.Oldest = max(span.Oldest, catalog.Oldest)
+	after, err := s.read(ctx, span)
+	return differ(before, &after, flushed), err
 }
 
 // flush puts all that any seat has done so far on every disk, and returns a position that they cover.

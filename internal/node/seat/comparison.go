@@ -23,7 +23,7 @@ const (
 	firstPause = 15 * time.Minute
 	// With three seats, roundPause gives a shard about one round an hour.
 	roundPause = 2 * time.Hour
-	// A seat that differs is soon to go on with a round, since its copy or its return to health waits for the end.
+	// A seat that differs is soon to go on with a round, since its yielding or its return to health waits for the end.
 	resumePause, urgentPause = time.Minute, time.Second
 )
 
@@ -40,11 +40,14 @@ var errOffDuty = errors.New("a seat is not on duty in the epoch")
 
 // sicknesses has one for data that two other seats contradict. A sick seat also keeps every seat from deleting what it has set aside.
 var sicknesses = map[postgres.Standing]error{
-	postgres.Outvoted: errors.New("its data differs from both other seats', which agree; it copies afresh once the comparison is complete"),
 	postgres.Disputed: errors.New("its data differs from both other seats', but they may be wrong; it keeps its own until you choose, as the manual says"),
 }
 
-var errUndecided = errors.New("no two seats have the same data; nothing is changed until you choose, as the manual says")
+// notices only show in the status.
+var notices = map[postgres.Standing]error{
+	postgres.Undecided: errors.New("no two seats have the same data; nothing is changed until you choose, as the manual says"),
+	postgres.Kept:      errors.New("some of its pages have differed from the other seats'; it keeps those in postgres/differing until you delete that, as the manual says"),
+}
 
 // Comparer is a seat's part in comparisons.
 type Comparer struct {
@@ -167,33 +170,34 @@ func (c *Comparer) resume(ctx context.Context, r *compare.Round) error {
 		}
 		return question.Ask(links[seat])
 	}
-	err = r.Resume(ctx, compare.Shard{Own: s.postgres, Leader: leader, PagePause: pagePause, Ask: ask}, func() {
-		s.heed(r.Finding)
+	err = r.Resume(ctx, compare.Shard{Own: s.postgres, Self: s.self, Leader: leader, PagePause: pagePause, Ask: ask}, func() {
+		s.heed(r.Finding, leader == s.self)
 		for _, peer := range s.self.Peers() {
 			if r.Odd[peer] != "" {
 				_, _ = ask(ctx, peer, compare.Question{Alert: true}) // it has rounds of its own in any case
 			}
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		s.noteStanding(r.Standing(s.self))
 	}
-	// Only now is it known that a copy would bring no other fault.
-	if s.noteStanding(r.Standing(s.self)); s.standing() == postgres.Outvoted {
-		s.setDamaged(true)
-	}
-	return nil
+	return err
 }
 
-// heed takes what a part of a round has found, which can't overturn what a whole one did.
-func (s *Seat) heed(finding compare.Finding) {
+// heed takes what a part of a round has found, which can't overturn what a whole one did. A primary
+// is not sick until it has kept every page that differs, since its successor's writes replace those.
+func (s *Seat) heed(finding compare.Finding, leads bool) {
 	for seat, page := range finding.Odd {
 		if page != "" {
 			s.log.Error("a seat's data differs from both others'", "seat", s.names[seat], "first", page)
 		}
 	}
-	if was, now := s.standing(), finding.Standing(s.self); now != postgres.Agreed && (was == postgres.Agreed || was == postgres.Outvoted) {
-		s.noteStanding(now)
+	switch was := s.standing(); {
+	case was != postgres.Agreed && was != postgres.Kept:
+	case leads:
+		s.noteStanding(postgres.Agreed) // which shows as Kept if it is the one that differs
+	default:
+		s.noteStanding(finding.Standing(s.self))
 	}
 }
 

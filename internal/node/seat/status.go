@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"zoneproof/internal/node/duty"
-	"zoneproof/internal/postgres"
 	"zoneproof/internal/wire"
 )
 
@@ -91,11 +90,7 @@ func (s *Seat) Report() wire.Report {
 	if strangers := s.strangers(); len(strangers) > 0 {
 		report.Why = fmt.Sprintf("its data is of another shard than that of %v: give the node that differs its own folder, or an empty one", strangers)
 	}
-	trouble := s.sickness
-	if s.conditions.standing == postgres.Undecided {
-		trouble = cmp.Or(trouble, errUndecided)
-	}
-	if trouble != nil {
+	if trouble := cmp.Or(s.sickness, notices[s.conditions.standing]); trouble != nil {
 		report.Whole, report.CaughtUp = false, false
 		report.Why = strings.TrimSuffix(trouble.Error()+"; "+report.Why, "; ")
 	} else if s.setback != nil {

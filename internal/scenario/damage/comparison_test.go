@@ -60,11 +60,21 @@ func (s *shard) cutCold(node dev.Process) {
 	require.False(s.t, s.hasAllCold(node))
 }
 
+const differs, keptPages = "differs from both other seats'", "postgres/differing"
+
 // A finds that the primary differs, and tells it.
-func TestSeatThatDiffersFromBothOthersIsMended(t *testing.T) {
+func TestSeatThatDiffersFromBothOthersStopsServing(t *testing.T) {
 	s := newShard(t, dev.Options{})
 	s.cutCold(s.p)
-	s.compareUntil(s.a, s.b, "P has its rows back", func() bool { return s.hasAllCold(s.p) })
+	s.compareUntil(s.a, s.b, "P has given up the lead", func() bool { return s.says(s.p, differs) && s.Process(s.p.Name).Role == "replica" })
+	for range 9 {
+		require.Equal(t, coldRows, s.must("SET zoneproof.read_from = 'replica'; "+countCold))
+	}
+
+	// The operator does as the manual says.
+	s.Kill(s.p.Name)
+	s.Wipe(s.p.Name)
+	s.Start(s.p.Name)
 	s.requireMended()
 }
 
@@ -74,12 +84,11 @@ func TestSeatThatHoldsMoreThanBothOthersKeepsIt(t *testing.T) {
 	s.cutCold(s.p)
 	s.cutCold(s.a)
 	left := s.beneath(s.p, countCold)
-	const asks = "they may be wrong"
-	s.compareUntil(s.b, s.a, "B asks for a choice", func() bool { return s.says(s.b, asks) })
+	s.compareUntil(s.b, s.a, "B asks for a choice", func() bool { return s.says(s.b, differs) })
 	s.Kill(s.b.Name)
 	s.Start(s.b.Name)
 	s.await("B follows", func() bool { return s.Process(s.b.Name).Role == "replica" })
-	require.True(t, s.says(s.b, asks))
+	require.True(t, s.says(s.b, differs))
 	require.True(t, s.hasAllCold(s.b))
 	for range 9 {
 		require.Equal(t, left, s.must("SET zoneproof.read_from = 'replica'; "+countCold))
@@ -89,8 +98,40 @@ func TestSeatThatHoldsMoreThanBothOthersKeepsIt(t *testing.T) {
 	s.must("VACUUM FULL cold")
 	s.must("INSERT INTO cold SELECT generate_series(1, " + coldRows + ") ON CONFLICT DO NOTHING")
 	s.Kill(s.b.Name)
+	require.NoError(t, os.RemoveAll(filepath.Join(s.b.DataDir, keptPages)))
 	s.Start(s.b.Name)
 	s.requireMended()
+}
+
+// Both replicas have an older version of a page, as after a lost write and a copy. The
+// primary yields to them, and their next write replaces that page on every seat.
+func TestWriteThatOnlyOneSeatHasOutlivesTheComparison(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	const confirmed = "a confirmed write"
+	s.must("INSERT INTO notes VALUES ('an earlier write')")
+	s.checkpoint()
+	older, err := os.ReadFile(s.evict(s.a, "notes"))
+	require.NoError(t, err)
+	s.must("INSERT INTO notes VALUES ('" + confirmed + "')")
+	s.beneath(s.p, "VACUUM FREEZE notes")
+	s.checkpoint()
+	s.overwrite(s.evict(s.a, "notes"), 0, older)
+	s.overwrite(s.evict(s.b, "notes"), 0, older)
+
+	s.compareUntil(s.p, s.a, "P has given up the lead", func() bool { return s.says(s.p, differs) && s.Process(s.p.Name).Role == "replica" })
+	s.must("INSERT INTO notes VALUES ('a later write')")
+	s.awaitBeneath(s.p, "SELECT max(note) FROM notes WHERE note LIKE 'a later%'", "a later write")
+	s.Kill(s.p.Name)
+	s.Start(s.p.Name)
+	s.await("P follows", func() bool { return s.Process(s.p.Name).Role == "replica" })
+
+	kept, err := filepath.Glob(filepath.Join(s.p.DataDir, keptPages, "*"))
+	require.NoError(t, err)
+	require.Len(t, kept, 1)
+	page, err := os.ReadFile(kept[0])
+	require.NoError(t, err)
+	require.Contains(t, string(page), confirmed)
+	require.Regexp(t, differs+"|"+keptPages, s.Process(s.p.Name).Why)
 }
 
 func TestSeatsWithNoMajorityChangeNothingAndSaySo(t *testing.T) {
