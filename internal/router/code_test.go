@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -191,4 +192,38 @@ func testBinaryValues(t *testing.T, f fixture) {
 	assert.Equal(t, [][][]byte{{noMoods}}, stored.Rows)
 	want := read(" WHERE k = KA")[0]
 	assert.Equal(t, fmt.Sprint([][][]byte{want, want, want}), fmt.Sprint(append(read(" WHERE k = KB"), read("")...)))
+
+	c.must(`CREATE TABLE notes (k bigint, gone int, twice bigint GENERATED ALWAYS AS (2 * k) STORED, "a,b" mood[], d day);
+		SELECT zoneproof.shard_table('notes', 'k'); ALTER TABLE notes DROP gone`)
+	c.must("INSERT INTO notes VALUES (KB, DEFAULT, '{}', ROW('{}'))")
+	emptyDay := c.conn.ExecParams(t.Context(), "SELECT ROW('{}')::day FROM pg_catalog.pg_type LIMIT 1", nil, nil, nil, []int16{1}).Read().Rows[0][0]
+	t.Run("in a COPY", func(t *testing.T) {
+		for source, count := range map[string]int{
+			"notes": 2, `public.notes (d, k)`: 1, "(TABLE notes)": 2, "(SELECT d FROM notes WHERE k = KB)": 1, "(SELECT d FROM notes ORDER BY k)": 1,
+			"(UPDATE notes SET d = d WHERE k = KB RETURNING d)": 1, "(UPDATE notes SET d = d RETURNING *)": 2,
+		} {
+			var data bytes.Buffer
+			_, err := c.conn.CopyTo(t.Context(), &data, f.Replace("COPY "+source+" TO STDOUT (FORMAT binary)"))
+			require.NoError(t, err, source)
+			assert.Equal(t, count, bytes.Count(data.Bytes(), noMoods), source)
+			assert.Contains(t, data.String(), string(emptyDay), source)
+		}
+	})
+	t.Run("as a number", func(t *testing.T) {
+		assert.Contains(t, fmt.Sprint(c.do(query("SELECT pg_typeof(d)::oid FROM notes WHERE k = KB"))), "0A000")
+		assert.Equal(t, "day", c.must("SELECT pg_typeof(d)::text FROM notes WHERE k = KB"))
+		assert.Equal(t, "20", c.must("SELECT pg_typeof(k)::oid FROM t WHERE k = KB"))
+	})
+	t.Run("from a cursor", func(t *testing.T) {
+		c.must("BEGIN; DECLARE plain CURSOR FOR SELECT d FROM notes WHERE k = KB")
+		defer c.must("COMMIT")
+		fetched := c.conn.ExecParams(t.Context(), "FETCH plain", nil, nil, nil, []int16{1}).Read()
+		assert.Equal(t, [][][]byte{{emptyDay}}, fetched.Rows)
+
+		results, err := c.conn.Exec(t.Context(), f.Replace("DECLARE bytes BINARY CURSOR FOR SELECT d, 7 FROM notes WHERE k = KB; FETCH bytes; MOVE bytes")).ReadAll()
+		require.NoError(t, err)
+		assert.Equal(t, [][][]byte{{emptyDay, {0, 0, 0, 7}}}, results[1].Rows)
+		assert.EqualValues(t, pgtype.BinaryFormatCode, results[1].FieldDescriptions[1].Format)
+		assert.Equal(t, "FETCH 1", results[1].CommandTag.String())
+	})
 }

@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,8 @@ func TestManyRows(t *testing.T) {
 	s := startServers(t, 3)
 	s.twins(t, "public").fillEvents(30_000)
 	for name, test := range map[string]func(*testing.T, servers){
-		"answers": testLargeAnswers, "bounds": testBounds, "routes": testRoutes, "portals": testPortals, "cancel": testCancel, "crowd": testCrowd,
+		"answers": testLargeAnswers, "bounds": testBounds, "routes": testRoutes, "portals": testPortals,
+		"early binds": testEarlyBinds, "cancel": testCancel, "crowd": testCrowd,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -155,6 +157,37 @@ func testPortals(t *testing.T, s servers) {
 	assert.Empty(t, w.cluster.exchange(&pgproto3.Close{ObjectType: 'P', Name: "1"}).Code)
 	assert.Empty(t, w.cluster.exchange(open("again", "SELECT id FROM events ORDER BY id")...).Code)
 	assert.Equal(t, "54000", w.cluster.exchange(open("ninth", "SELECT id FROM events ORDER BY id")...).Code)
+}
+
+// A write has the snapshot of its Execute, and a SELECT that of its Bind, even if it locks.
+func testEarlyBinds(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE ranks (k bigint PRIMARY KEY, v int)", "ranks")
+	w.must("INSERT INTO ranks SELECT k, k FROM generate_series(1, 8) k")
+	both := func(sql string, messages ...pgproto3.FrontendMessage) {
+		want, got := w.stock.exchange(messages...), w.cluster.exchange(messages...)
+		slices.Sort(want.Rows)
+		slices.Sort(got.Rows)
+		assert.Equal(t, want, got, sql)
+	}
+	for _, sql := range lines(`
+		UPDATE ranks SET v = 100 WHERE k IN (SELECT k FROM ranks ORDER BY v LIMIT 1)
+		DELETE FROM ranks WHERE k IN (SELECT k FROM ranks ORDER BY v LIMIT 6) RETURNING k
+		UPDATE ranks SET v = 100 WHERE k IN (SELECT k FROM ranks ORDER BY v LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING *
+		INSERT INTO ranks VALUES ((SELECT count(*) + 20 FROM ranks), 0) RETURNING k
+		SELECT k FROM ranks WHERE v < 3 FOR UPDATE
+		SELECT k FROM ranks ORDER BY v LIMIT 1 FOR UPDATE`) {
+		w.must("BEGIN")
+		both(sql, &pgproto3.Parse{Query: sql}, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Describe{ObjectType: 'P', Name: "p"})
+		w.must("INSERT INTO ranks VALUES (9, 0)")
+		both(sql, &pgproto3.Execute{Portal: "p"})
+		w.same("TABLE ranks")
+		w.must("ROLLBACK")
+	}
+	const first = "DELETE FROM ranks WHERE k IN (SELECT k FROM ranks ORDER BY v LIMIT 1) RETURNING k"
+	both(first, &pgproto3.Parse{Query: first}, &pgproto3.Bind{DestinationPortal: "p"},
+		&pgproto3.Parse{Query: "UPDATE ranks SET v = 0 WHERE k = 5"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Execute{Portal: "p"})
+	w.same("TABLE ranks")
 }
 
 func testCancel(t *testing.T, s servers) {

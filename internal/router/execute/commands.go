@@ -67,8 +67,8 @@ func (s *Session) Bind(name string, prepared, values []byte) error {
 		return err
 	}
 	s.Activity.Run(st.sql)
-	p, err := s.bind(name, st, values)
-	if err != nil {
+	p := &portal{name: name, statement: st, values: values, clients: true}
+	if err := s.bindPortal(p); err != nil {
 		return err
 	}
 	switch err = s.takeSnapshot(p); {

@@ -96,7 +96,7 @@ func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
 	if len(topology.Shards) == 1 || spec.Table == nil && (!s.Tx.InBlock() || c.plan.Into == nil) {
 		return copyrows.NewPassThrough(), nil
 	}
-	names, timed, err := c.copiedColumns()
+	names, timed, err := c.s.copiedColumns(c.plan.Into, c.plan.Copy().Columns)
 	if spec.Format.Binary {
 		timed = nil
 	}

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
@@ -24,6 +25,25 @@ func (s *Session) copyOut(p *plan.Plan, at *txn.Place, steps []wire.Step) error 
 	}
 	endCopyOut(&s.Out, c.format)
 	c.complete()
+	return nil
+}
+
+// findCopysEmbedding describes a query that has the columns of a binary COPY, whose data names no types.
+func (s *Session) findCopysEmbedding(p *portal, rows *plan.CopyRows) error {
+	st, reword := &statement{scope: p.statement.scope, plan: p.plan}, merge.Unplaced
+	if q := rows.Query; q != nil {
+		st.sql, reword = q.SQL, func(err error) error { return p.statement.inQuery(pgmsg.Shifted(err, q.Offset)) }
+	} else {
+		names, _, err := s.copiedColumns(rows.Table, rows.Columns)
+		if err != nil {
+			return reword(err)
+		}
+		st.sql = rows.Select(names)
+	}
+	if err := s.describeStatement(st); err != nil {
+		return reword(err)
+	}
+	p.place.Embedding = st.description.embeddingColumns(binaryRows)
 	return nil
 }
 

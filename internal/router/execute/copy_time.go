@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/jackc/pgx/v5"
+
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
@@ -20,10 +22,9 @@ const copiedColumnsSQL = `SELECT attname, coalesce(e.typcategory, t.typcategory)
 	WHERE attrelid OPERATOR(pg_catalog.=) $table::pg_catalog.regclass
 	AND attnum OPERATOR(pg_catalog.>) 0 AND NOT attisdropped AND attgenerated OPERATOR(pg_catalog.=) '' ORDER BY attnum`
 
-// copiedColumns returns the names of the columns in the client's rows, and the places of those that may hold a time.
-func (c *copyIn) copiedColumns() (names []string, timed []int, err error) {
-	s, spec := c.s, c.plan.Copy()
-	sql := strings.Replace(copiedColumnsSQL, "$table", pgsql.Literal(c.plan.Into.Sanitize()), 1)
+// copiedColumns returns the names of the columns in a COPY's rows, and the places of those that may hold a time.
+func (s *Session) copiedColumns(table pgx.Identifier, listed []string) (names []string, timed []int, err error) {
+	sql := strings.Replace(copiedColumnsSQL, "$table", pgsql.Literal(table.Sanitize()), 1)
 	key := (&statement{sql: sql, scope: s.Scope()}).key()
 	answer, err := s.fact(key, func() (text string, err error) {
 		output, err := s.query(sql)
@@ -38,8 +39,8 @@ func (c *copyIn) copiedColumns() (names []string, timed []int, err error) {
 			times = append(times, column[1:])
 		}
 	}
-	if spec.Columns != nil {
-		names = spec.Columns
+	if listed != nil {
+		names = listed
 	}
 	for i, name := range names {
 		if slices.Contains(times, name) {

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
@@ -47,14 +48,20 @@ func (s *Session) choose(p *portal) error {
 		return s.checkParams(p)
 	}
 	err := s.route(p)
-	if !st.filled && s.needsFilling(p.plan, &p.place, err) {
+	switch fills := s.needsFilling(p.plan, &p.place, err); {
+	case st.filled, !fills && (!isRefusal(err) || !p.plan.MayBatch()):
+	case p.clients && !p.takesSnapshotAtBind() && s.client.OthersMayPrecede(p.name):
+		return s.chooseLate(p)
+	case fills:
 		return s.chooseFilled(p, err)
-	}
-	if !st.filled && isRefusal(err) && p.plan.MayBatch() {
+	default:
 		return s.chooseBatch(p, err)
 	}
 	if err != nil {
 		return err
+	}
+	if s.fetchesBinary(p) {
+		return s.substitute(p, &statement{sql: st.sql}, pgmsg.BindValues(nil, binaryRows), merge.Unplaced)
 	}
 	if replaced, err := s.guardTextCasts(p); replaced || err != nil {
 		return err

@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
@@ -11,6 +13,18 @@ type oneShard struct{}
 
 // cursorPlan is for an Execute message that names a cursor.
 var cursorPlan = &plan.Plan{Kind: plan.Query}
+
+// binaryRows are the result formats that ask for every column in binary. It is never changed.
+var binaryRows = []int16{pgtype.BinaryFormatCode}
+
+// fetchesBinary is true of a simple query's FETCH from a BINARY cursor. A node would bind it with text formats, which override the cursor's.
+func (s *Session) fetchesBinary(p *portal) bool {
+	if p.plan.Tag != "FETCH" || !p.simple() {
+		return false
+	}
+	cursor := s.names.portals[p.plan.Name]
+	return cursor != nil && cursor.binary
+}
 
 func (s *Session) enqueueBind(p *portal) error {
 	step, err := s.firstStep(p)
@@ -67,7 +81,7 @@ func (oneShard) enqueue(s *Session, p *portal, maxRows uint32) (err error) {
 	}
 	switch p.plan.Kind {
 	case plan.Declare:
-		s.setPortal(cursor, &portal{name: cursor, plan: cursorPlan, place: p.place, executor: oneShard{}})
+		s.setPortal(cursor, &portal{name: cursor, plan: cursorPlan, place: p.place, executor: oneShard{}, binary: p.plan.Cursor.Binary})
 	case plan.Close:
 		s.setPortal(cursor, nil)
 	}

@@ -41,7 +41,12 @@ func (s *Session) checkParams(p *portal) error {
 // findEmbedding notes which of a placed portal's columns hold OIDs that must become those of shard 0.
 func (s *Session) findEmbedding(p *portal) error {
 	st, at := p.statement, &p.place
-	if p.simple() || at.Shard == 0 && at.Shards == nil || !st.mayEmbedOIDs(s.resultFormats) {
+	switch c := p.plan.Copy(); {
+	case at.Shard == 0 && at.Shards == nil:
+		return nil
+	case c != nil && c.Rows != nil && p.plan.UserTypes:
+		return s.findCopysEmbedding(p, c.Rows)
+	case c != nil || p.simple() || !st.mayEmbedOIDs(s.resultFormats):
 		return nil
 	}
 	err := s.describeStatement(st)

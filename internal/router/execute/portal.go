@@ -21,6 +21,8 @@ type portal struct {
 	executor executor
 	// finished says that the router has run it to its end.
 	finished bool
+	// clients says that a Bind of the client made it, and binary that it is a BINARY cursor on one shard.
+	clients, binary bool
 }
 
 // simple reports whether it is a simple query's. That has no Bind or Describe, so its
@@ -47,23 +49,28 @@ func (p *portal) closing() wire.Step {
 	return wire.Step{Op: wire.ClosePortal, Portal: p.name, Flags: wire.NoSnapshot}
 }
 
+// bind makes a portal that the router will run at once.
 func (s *Session) bind(name string, st *statement, values []byte) (*portal, error) {
 	p := &portal{name: name, statement: st, values: values}
+	return p, s.bindPortal(p)
+}
+
+func (s *Session) bindPortal(p *portal) error {
 	if err := s.choose(p); err != nil {
-		return nil, err
+		return err
 	}
-	if err := s.names.admitPortal(name, len(name)+p.size()); err != nil {
-		return nil, err
+	if err := s.names.admitPortal(p.name, len(p.name)+p.size()); err != nil {
+		return err
 	}
 	if p.onShard() {
 		if err := s.enqueueBind(p); err != nil {
-			return nil, err
+			return err
 		}
 	} else {
 		p.values = stepwise.Clone(p.values)
 	}
-	s.setPortal(name, p)
-	return p, nil
+	s.setPortal(p.name, p)
+	return nil
 }
 
 // firstStep is the one that brings a portal's text to a shard: all of a simple query, or else a Bind.
@@ -171,11 +178,11 @@ func (s *Session) closeLater(p *portal) error {
 // takeSnapshot starts a query on several shards at its Bind, if other statements may
 // come before its Execute. PostgreSQL's portal would not see what those change.
 func (s *Session) takeSnapshot(p *portal) error {
-	if p.place.Shards == nil || p.plan.Kind != plan.Query || p.plan.Tag != "SELECT" || p.plan.Writes {
+	x, pages := p.executor.(pager)
+	if p.place.Shards == nil || !pages || !s.client.OthersMayPrecede(p.name) || !p.takesSnapshotAtBind() {
 		return nil
 	}
-	x, pages := p.executor.(pager)
-	if !pages || !s.client.OthersMayPrecede(p.name) {
+	if _, plain := x.(*scatter); p.plan.Writes && !plain {
 		return nil
 	}
 	if err := s.co.Flush(); err != nil {

@@ -17,6 +17,11 @@ type scatter struct {
 func (x *scatter) opened() bool { return x.started }
 
 func (x *scatter) run(s *Session, p *portal, maxRows uint32) error {
+	if x.started && p.plan.Writes {
+		if _, err := s.limits(p.statement, maxRows); err != nil {
+			return err
+		}
+	}
 	if !x.started {
 		limited, err := s.limits(p.statement, maxRows)
 		switch {
@@ -63,6 +68,11 @@ func (x *scatter) resume(s *Session, p *portal, maxRows uint32) error {
 		if sp.total, sp.count = sp.total+sp.count, 0; sp.suspended {
 			s.Out.Message(pgmsg.PortalSuspended)
 			return nil
+		}
+	}
+	if p.plan.Writes {
+		if err := s.updateCopies(p.plan); err != nil {
+			return err
 		}
 	}
 	sp.complete()

@@ -39,6 +39,8 @@ type Copy struct {
 	RejectLimit uint64
 	// Query is set if a route with several shards calls for it.
 	Query *CopyQuery
+	// Rows is set for a binary COPY TO.
+	Rows *CopyRows
 	// shard is set if pinned says that the query asks for the rows of one.
 	shard  int
 	pinned bool
@@ -76,6 +78,9 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 		}
 	default:
 		a.place(a.open(stmt.GetRelation(), catalog.Select).drivers)
+	}
+	if c.Format.Binary && !c.From {
+		c.Rows = newCopyRows(s.SQL, stmt)
 	}
 	a.plan.placement.copy = c
 	return a.plan, a.err

@@ -57,3 +57,33 @@ func (q *CopyQuery) Quoted(columns []string) []bool {
 	}
 	return quoted
 }
+
+// CopyRows says what a COPY TO gives: the rows of a Query, or else those of a Table, with its Columns if it lists them.
+type CopyRows struct {
+	Query   *CopyQuery
+	Table   pgx.Identifier
+	Columns []string
+}
+
+func newCopyRows(sql string, stmt *pg.CopyStmt) *CopyRows {
+	if stmt.GetQuery() != nil {
+		return &CopyRows{Query: newCopyQuery(sql, nil)}
+	}
+	rows := &CopyRows{Table: pgx.Identifier{stmt.GetRelation().GetRelname()}}
+	if schema := stmt.GetRelation().GetSchemaname(); schema != "" {
+		rows.Table = slices.Insert(rows.Table, 0, schema)
+	}
+	for _, name := range stmt.GetAttlist() {
+		rows.Columns = append(rows.Columns, name.GetString_().GetSval())
+	}
+	return rows
+}
+
+// Select returns a query for some columns of the Table.
+func (r *CopyRows) Select(columns []string) string {
+	outputs := make([]string, len(columns))
+	for i, name := range columns {
+		outputs[i] = pgx.Identifier{name}.Sanitize()
+	}
+	return "SELECT " + strings.Join(outputs, ", ") + " FROM " + r.Table.Sanitize()
+}

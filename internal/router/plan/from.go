@@ -75,7 +75,9 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 	if a.fire(v, events); a.locking {
 		a.meetUpdatePolicies(v, map[*catalog.Relation]bool{})
 	}
-	a.plan.UserTypes = a.plan.UserTypes || slices.ContainsFunc(a.names.meanings(v), func(r *catalog.Relation) bool { return r.UserTypes })
+	if slices.ContainsFunc(a.names.meanings(v), func(r *catalog.Relation) bool { return r.UserTypes }) {
+		a.plan.UserTypes, a.storedTypes = true, true
+	}
 	switch {
 	case r == nil && a.noteStatisticsView(v):
 	case r == nil && isSystemRelation(v):

@@ -55,12 +55,15 @@ func surelySharded(n *namespace, qualifier string) bool {
 }
 
 // noteTableName excuses tableoid::regclass, which every shard spells alike, unless it becomes a number again.
+// It also notes a type that becomes one.
 func (a *analysis) noteTableName(cast *pg.TypeCast) {
 	switch inner := cast.GetArg().GetTypeCast(); {
 	case castsTo(cast, "regclass") && isTableOID(cast.GetArg()):
 		a.tableOIDs--
 	case castsTo(inner, "regclass") && isTableOID(inner.GetArg()) && !castsTo(cast, "text", "varchar", "name"):
 		a.tableOIDs++
+	case castsTo(cast, "oid", "int4", "int8") && nameOf(cast.GetArg().GetFuncCall().GetFuncname()).builtin() == "pg_typeof":
+		a.typeOIDs = true
 	}
 }
 
@@ -81,7 +84,7 @@ func castsTo(cast *pg.TypeCast, types ...string) bool {
 // placeTableOIDs comes once the whole statement has been analyzed. Clients know
 // shard 0's OIDs, so another's may only meet that shard's own catalogs.
 func (a *analysis) placeTableOIDs() {
-	if a.tableOIDs > 0 && !a.perShard {
+	if (a.tableOIDs > 0 || a.typeOIDs && a.storedTypes) && !a.perShard {
 		a.keepToOneShard()
 		a.home = a.home || a.catalogs == 0
 	}

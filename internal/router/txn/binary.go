@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/pgmsg"
 )
 
@@ -23,10 +25,11 @@ func MayEmbedOIDs(oid uint32) bool {
 // translateRow changes a shard's OIDs inside binary values to those of shard 0.
 // Parameters need no such care, since PostgreSQL ignores users' OIDs in them.
 func (co *Coordinator) translateRow(shard int, m pgmsg.Message, types []uint32) {
-	if types == nil || shard == 0 || m.Kind() != pgmsg.DataRow {
+	if types == nil || shard == 0 || m.Kind() != pgmsg.DataRow && m.Kind() != pgmsg.CopyData {
 		return
 	}
-	f := pgmsg.Fields{Rest: m.Body()}
+	// A binary COPY has one row in each message, laid out alike. The first has the header too, and the last only the trailer.
+	f := pgmsg.Fields{Rest: bytes.TrimPrefix(m.Body(), []byte(copyrows.BinaryHeader))}
 	for _, oid := range types[:min(len(types), f.Count())] {
 		co.translateValue(shard, oid, f.Value())
 	}
