@@ -78,6 +78,11 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A batch picked its rows at its Bind](bug-batch-picks-rows-at-bind.md)
+- [A BINARY cursor gave text, and a binary COPY another shard's OIDs](bug-binary-values-of-one-shard.md)
+- [An earlier release's consumer repeated a quiet shard's snapshot](bug-old-consumer-repeats-a-snapshot.md)
+- [A second survey after a power cut could empty a sound seat](bug-second-survey-emptied-a-sound-seat.md)
+- [A crash during an SP-GiST build put its pages in the next table](bug-unlogged-pages-in-the-next-table.md)
 - [The comparison accused a sound primary that was slow to remove a file](bug-comparison-accused-a-slow-primary.md)
 - [The comparison erased a write from the only seat that had it](bug-comparison-erased-the-only-right-page.md)
 - [After a vouch, a global index missed rows of healthy shards](bug-vouch-loses-index-entries.md)
