@@ -85,6 +85,11 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A crash during an SP-GiST build put its pages in the next table](bug-unlogged-pages-in-the-next-table.md)
 - [The comparison accused a sound primary that was slow to remove a file](bug-comparison-accused-a-slow-primary.md)
 - [The comparison erased a write from the only seat that had it](bug-comparison-erased-the-only-right-page.md)
+- [A session that connected during a failover was not held to `SERIALIZABLE`](bug-unspelled-isolation.md)
+- [A transaction committed without a part that it had lost](bug-lost-part-opens-again.md)
+- [Debian's psycopg hung for ever on a result over TLS](bug-large-tls-records-hang-libpq.md)
+- [Beside DDL, the function that computed a key wrote twice](bug-key-function-writes-twice.md)
+- [A deferred check missed the commit of a lock's last holder](bug-deferred-check-misses-a-commit.md)
 - [After a vouch, a global index missed rows of healthy shards](bug-vouch-loses-index-entries.md)
 - [Dumps that succeeded could never be loaded](bug-dumps-that-never-load.md)
 - [`COPY` passed its `REJECT_LIMIT` when the client wanted no notices](bug-reject-limit-without-notices.md)

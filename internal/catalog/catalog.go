@@ -14,6 +14,8 @@ type Catalog struct {
 	StoresPID bool `json:"stores_pid,omitempty"`
 	// ChecksTime says that some constraint reads the time.
 	ChecksTime bool `json:"checks_time,omitempty"`
+	// DefersKeys says that some foreign key may be checked at a commit.
+	DefersKeys bool `json:"defers_keys,omitempty"`
 	// TimeTypes has the names of the domains, ranges and rows that hold a time, and says whether a call can cast to one.
 	TimeTypes map[string]bool `json:"time_types,omitempty"`
 	// Schemas lists the users' schemas.

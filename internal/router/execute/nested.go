@@ -28,6 +28,9 @@ func (s *Session) runNested(st *statement, values []byte, take func(client *pgms
 	s.names.serial++ // binding it may run another
 	err := s.runPortal("zoneproof "+strconv.FormatUint(s.names.serial, 10), st, values)
 	if !txn.IsStale(err) {
+		if st.plan != nil && st.plan.MayWrite() {
+			s.Acted = s.Command + 1
+		}
 		s.Out.Flush()
 	}
 	client.Broken = client.Broken || s.Out.Broken && refused == nil // the statement has ended the session

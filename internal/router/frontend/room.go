@@ -89,11 +89,11 @@ func (r *room) received(reader *Reader, bytes int) {
 // answer writes to the client. A message keeps its room until it is answered.
 func (c *Client) answer(data []byte) (written int, err error) {
 	if c.reserved == 0 {
-		return c.conn.Write(data)
+		return c.writeRecords(data)
 	}
 	for piece := range slices.Chunk(data, leastBytesPerSecond) {
 		done := c.large.receiving(&c.Reader)
-		n, err := c.conn.Write(piece)
+		n, err := c.writeRecords(piece)
 		done()
 		if written += n; err != nil {
 			return written, err

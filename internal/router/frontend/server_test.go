@@ -324,3 +324,18 @@ func TestNegotiation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "08P01", message.(*pgproto3.ErrorResponse).Code, "plain text must not pass for what TLS carried")
 }
+
+func TestRecordsOfTLSAreNoLargerThanPostgreSQLs(t *testing.T) {
+	hijacked, err := connect(t, startRouter(t, 0).url("sslmode=require")).Hijack()
+	require.NoError(t, err)
+	defer func() { _ = hijacked.Conn.Close() }()
+	hijacked.Frontend.Send(&pgproto3.Query{String: strings.Repeat("!", 1<<20)})
+	require.NoError(t, hijacked.Frontend.Flush())
+	record := make([]byte, 1<<20)
+	for total := 0; total < 1<<20; {
+		n, err := hijacked.Conn.Read(record) // which gives one record
+		require.NoError(t, err)
+		require.LessOrEqual(t, n, 8192)
+		total += n
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"runtime"
+	"slices"
 
 	"zoneproof/internal/cpu"
 )
@@ -34,6 +35,23 @@ func (s *server) secure(c *Client, conn net.Conn) (*tls.Conn, error) {
 	}, SessionTicketsDisabled: true})
 	c.use(secured)
 	return secured, secured.Handshake()
+}
+
+// maxRecordBytes is the most that PostgreSQL puts in a record of TLS. With more, libpq's asynchronous
+// calls can leave the rest of a record unread in OpenSSL, and wait for ever on an empty socket.
+const maxRecordBytes = 8 << 10
+
+func (c *Client) writeRecords(data []byte) (written int, err error) {
+	if !c.encrypted() {
+		return c.conn.Write(data)
+	}
+	for record := range slices.Chunk(data, maxRecordBytes) {
+		n, err := c.conn.Write(record)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // Write ends the turn, since a server answers a hello before it reads again.

@@ -86,6 +86,16 @@ func (m *Modes) set(name, value string) (isMode bool, err error) {
 	return true, nil
 }
 
+// SpellDefaultMode returns the default of a transaction's mode as SHOW would, and any other setting's value as it is.
+func SpellDefaultMode(name, value string) (string, error) {
+	var m Modes
+	if mode, isDefault := strings.CutPrefix(name, "default_"); isDefault && isMode(mode) {
+		_, err := m.set(mode, value)
+		return m.Isolation + m.ReadOnly + m.Deferrable, err
+	}
+	return value, nil
+}
+
 func modesOf(options []*pg.Node) (Modes, error) {
 	var modes Modes
 	for _, option := range options {

@@ -99,7 +99,7 @@ func (s *session) run() {
 	if len(s.commands) == 0 {
 		return
 	}
-	for s.Command = 0; s.Command < len(s.commands) && !s.Out.Broken; s.Command++ {
+	for s.Command, s.Acted = 0, 0; s.Command < len(s.commands) && !s.Out.Broken; s.Command++ {
 		c := &s.commands[s.Command]
 		if s.skipping && !c.endsTransaction() {
 			continue
@@ -112,7 +112,7 @@ func (s *session) run() {
 		if err == nil && (s.Command == len(s.commands)-1 || s.BatchFull()) {
 			err = s.co.Flush()
 		}
-		if err != nil {
+		if err = s.FirstError(err); err != nil {
 			s.recoverFrom(err)
 		}
 		s.Out.Spill()
@@ -194,7 +194,7 @@ func (s *session) recoverFrom(err error) {
 	if !txn.IsStale(err) && s.Batching() {
 		// What the client sent earlier runs first, and its error comes first.
 		if earlier := s.co.Flush(); earlier != nil {
-			err = earlier
+			err = s.FirstError(earlier)
 		}
 	}
 	if stale, ok := txn.AsStale(err); ok {

@@ -16,6 +16,9 @@ type Values struct {
 	// List holds PostgreSQL's settings that were given, with names in lower case.
 	List []wire.Setting
 
+	// Doubted names those that code may have changed unseen. A transaction can't commit with any.
+	Doubted []string
+
 	// Replica is zoneproof.read_from = 'replica'. On, reads load no primary and skip its round trip to a replica, which made a
 	// median of 2.9 ms where stock PostgreSQL took 1.5 (journal/confirming.md). It is off since they may be 5 s stale, and see
 	// a commit on only some shards (journal/replica-order.md). Turn it on for browsing.
@@ -71,6 +74,7 @@ func (v *Values) With(name, value string) (*Values, error) {
 // Like gives a setting the value that it has in other, or its default.
 func (v *Values) Like(name string, other *Values) *Values {
 	next := *v
+	next.Doubted = slices.DeleteFunc(slices.Clone(v.Doubted), func(doubted string) bool { return doubted == name })
 	switch name {
 	case ReadFrom:
 		next.Replica = other.Replica
@@ -84,6 +88,13 @@ func (v *Values) Like(name string, other *Values) *Values {
 		next.noteTimeout(name)
 	}
 	return &next
+}
+
+// Doubting adds a name to Doubted, until Like gives it a value.
+func (v *Values) Doubting(name string) *Values {
+	next := v.Like(name, v)
+	next.Doubted = append(next.Doubted, name)
+	return next
 }
 
 func (v *Values) without(name string) []wire.Setting {

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"errors"
+
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
@@ -92,8 +94,8 @@ func (co *Coordinator) Flush() error { return co.flush(wire.Stay) }
 
 func (co *Coordinator) flush(end wire.End) error {
 	b := &co.batch
-	if !b.pending() {
-		return nil
+	if co.earlier != nil || !b.pending() {
+		return co.unreported()
 	}
 	defer b.clear()
 	b.out = &co.Out
@@ -123,7 +125,29 @@ func (co *Coordinator) flush(end wire.End) error {
 		stale.Command = b.command
 		co.Tx.Leave(p.shard)
 	}
+	if b.command < co.Command {
+		co.earlier = err
+	}
 	return err
+}
+
+// unreported returns the error of earlier commands, if the running one has flushed their batch and gone on.
+// Whatever it made of that error, their steps are lost, and the client must hear of it.
+func (w *Work) unreported() error {
+	if IsStale(w.earlier) {
+		return ErrSchemaChanged
+	}
+	return w.earlier
+}
+
+// FirstError returns the error that comes first, of a command's own and that of earlier ones, and forgets the latter.
+func (w *Work) FirstError(own error) error {
+	earlier := w.unreported()
+	if earlier == nil || IsStale(w.earlier) && errors.Is(own, w.earlier) {
+		earlier = own
+	}
+	w.earlier = nil
+	return earlier
 }
 
 func (b *batch) Take(m pgmsg.Message, last bool) {
@@ -156,4 +180,7 @@ func (w *Work) BatchOn(shard int) *catalog.Catalog {
 func (w *Work) BatchFull() bool { return len(w.batch.local) > maxBatchBytes }
 
 // DropBatch forgets the steps that were not sent.
-func (w *Work) DropBatch() { w.batch.clear() }
+func (w *Work) DropBatch() {
+	w.batch.clear()
+	w.earlier = nil
+}

@@ -51,13 +51,18 @@ func (co *Coordinator) shareSetting(name, value string) error {
 
 // broadcastNow is broadcast for a statement that may fail. It runs on one part at least.
 func (co *Coordinator) broadcastNow(sql string) error {
-	if len(co.Tx.parts) == 0 {
+	fresh := co.Tx.Untouched()
+	if fresh {
 		co.join(&Place{Shard: co.AnyShard()}, false)
 	}
 	steps := []wire.Step{QuietStep(sql)}
-	err := co.onEach(co.Tx.parts, func(p *part) *exchange { return co.newExchange(p, steps, wire.Stay, nil) })
-	if IsStale(err) {
-		co.Tx.abandon() // only the part above can have been new
+	err := co.onEach(co.Tx.parts, func(p *part) *exchange {
+		x := co.newExchange(p, steps, wire.Stay, nil)
+		x.request.Footprint = co.Tx.stake.changes // SET CONSTRAINTS may run the checks of those rows
+		return x
+	})
+	if IsStale(err) && fresh {
+		co.Tx.abandon()
 	}
 	if err != nil {
 		return err

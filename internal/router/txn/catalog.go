@@ -69,7 +69,7 @@ func (co *Coordinator) arrival() time.Time {
 func (co *Coordinator) AwaitCatalog(stale *StaleCatalog) error {
 	co.stale = co.arrival()
 	co.retries++
-	if time.Since(co.stale) > fleet.MaxWait {
+	if time.Since(co.stale) > fleet.MaxWait || stale.Command < co.Acted || !co.Tx.leaveLostParts() {
 		return ErrSchemaChanged
 	}
 	ctx, cancel := context.WithDeadline(co.Interrupt.Ctx, co.stale.Add(fleet.MaxWait))

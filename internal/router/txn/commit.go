@@ -17,6 +17,13 @@ var errAbortedAcross = errors.New("a shard rolled it back while its router was o
 func (co *Coordinator) Commit() error {
 	co.portals.Committing()
 	tx, b := &co.Tx, &co.batch
+	if doubted := co.settings.session.Doubted; len(doubted) > 0 {
+		if err := co.flush(wire.Stay); err != nil {
+			return err
+		}
+		tx.Ending = true
+		return errDoubtedSetting(doubted[0])
+	}
 	// An empty transaction follows each COMMIT, and its error would be taken for that one's.
 	if co.HoldsLocks() && tx.stake.used {
 		if err := co.confirmLocks(); err != nil {
@@ -30,6 +37,7 @@ func (co *Coordinator) Commit() error {
 		b.clear()
 		return err
 	}
+	tx.stake.defers = tx.stake.defers || tx.mayWrite && co.Catalog().DefersKeys
 	if p := co.serializablePart(); p != nil {
 		tx.stake.locked = append(tx.stake.locked, p.shard)
 	}

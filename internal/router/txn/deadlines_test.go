@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/wire"
 )
@@ -44,6 +45,8 @@ func (c *scripted) AddEntries(_ context.Context, _ int, _ []wire.Entry, t fleet.
 	c.deadlines = append(c.deadlines, t.Deadline())
 	return nil
 }
+
+func (c *scripted) CatalogAfter(context.Context, int, uint64) *catalog.Catalog { return c.view.Held }
 
 func (s scriptedStream) Resume(bool) {}
 func (s scriptedStream) Cancel()     {}

@@ -20,7 +20,10 @@ import (
 // stopGrace is how long a stopping router waits for a commit that it has sent.
 const stopGrace = 300 * time.Millisecond
 
-var errNeverCommitted = errors.New("its primary was lost before the commit")
+var (
+	errNeverCommitted = errors.New("its primary was lost before the commit")
+	errLostEarlier    = errors.New("one of its shards had already ended it")
+)
 
 // part is a transaction's share on one shard.
 type part struct {
@@ -35,8 +38,10 @@ type part struct {
 	owed []wire.Step
 	// wrote says that it has written or locked, so its results are provisional.
 	wrote bool
-	// lost is why it ended without passing the gate, if it did.
-	lost error
+	// lost is why it ended without passing the gate. No later request opens it again, since that would lack what
+	// it has done. Traceless says that the request which lost it was its first, and had not written.
+	lost      error
+	traceless bool
 	// hasSnapshot says that a statement has taken one.
 	hasSnapshot bool
 	// tied is what the transaction's was when the part last answered.
@@ -147,6 +152,10 @@ func (x *exchange) start() {
 	}
 	co.Interrupt.Watch()
 	x.done, x.failure, x.started = 0, nil, time.Now()
+	if p.lost != nil && co.Tx.part(p.shard) == p {
+		x.opens, x.unsent = false, errLostEarlier
+		return
+	}
 	if x.unsent = context.Cause(x.ctx); x.unsent != nil {
 		return
 	}
@@ -176,7 +185,7 @@ func (x *exchange) start() {
 		}
 		p.open.After = max(co.token.After(p.shard), co.token.sights.after(p.shard, p.stream))
 		p.open.Session = co.PID()
-		x.request.Open, p.lost = &p.open, nil
+		x.request.Open = &p.open
 	}
 	x.shieldOwed()
 	x.unsent = p.stream.Send(&x.request)
@@ -204,6 +213,7 @@ func (x *exchange) finish() error {
 			again, err = x.leaveReplica(err)
 		}
 		if again && x.opens && x.restart() {
+			x.part.lost = nil
 			if x.part.close(); !onReplica {
 				x.co.Waiting.cover(x.ticket.Arrived)
 			}
@@ -285,8 +295,10 @@ func (x *exchange) withdraw() {
 }
 
 func (x *exchange) lose(again bool, reason error) (bool, error) {
-	x.part.lose(reason)
-	x.part.wrote = x.part.wrote && !x.opens
+	p := x.part
+	p.wrote = p.wrote && !x.opens
+	p.traceless = (x.opens || x.request.Open != nil) && !x.reopens && !p.wrote
+	p.lose(reason)
 	return again, reason
 }
 

@@ -39,6 +39,9 @@ func (co *Coordinator) drain(running []*exchange) {
 	for _, x := range running {
 		// None is sent again. One that never got a stream is withdrawn, and its part with it.
 		x.sink, x.opens = nil, x.opens && x.part.stream == nil
-		_ = x.finish() // the client gets the first error, and a lost part voids the transaction
+		// The client gets the first error, and a lost part voids the transaction.
+		if x.finish() != nil && x.part.stream != nil {
+			co.Acted = co.Command + 1 // this part has failed too
+		}
 	}
 }

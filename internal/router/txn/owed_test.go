@@ -69,3 +69,59 @@ func TestAnErrorDoesNotHideTheLossOfAPartThatWrote(t *testing.T) {
 		assert.Equal(t, pgmsg.CodeRetry, co.Fail(pgmsg.AsPgError(statement(co))).Code, name)
 	}
 }
+
+func TestAPartThatWasLostBehindAnotherErrorNeverOpensAgain(t *testing.T) {
+	co, c := onScript(t)
+	write(t, co, 1, "a")
+	require.NoError(t, co.Flush())
+	both := Fan{Shards: []int{0, 1}, Request: func(int) Request { return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "b"}}} }}
+	c.script = append(c.script, replying(wire.Reply{Outcome: wire.WrongCatalog}), replying(wire.Reply{Outcome: wire.WrongCatalog}))
+	stale, ok := AsStale(co.Run(both))
+	require.True(t, ok, "the new part's error comes first")
+
+	assert.ErrorIs(t, co.AwaitCatalog(stale), ErrSchemaChanged, "the command can't run again")
+	assert.Error(t, co.Run(both))
+	assert.Error(t, co.Commit())
+	assert.Equal(t, []string{"1: a, stay", "0: b, stay", "1: b, stay"}, c.log)
+}
+
+func TestAPartThatMetAStaleCatalogOpensAgainWithTheTransactionsSettings(t *testing.T) {
+	co, c := onScript(t, replying(wire.Reply{Outcome: wire.WrongCatalog}))
+	require.NoError(t, co.broadcast("SET LOCAL x"))
+	one := Fan{Shards: []int{1}, Request: func(int) Request { return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "a"}}} }}
+	stale, ok := AsStale(co.Run(one))
+	require.True(t, ok)
+	require.NoError(t, co.AwaitCatalog(stale))
+	require.NoError(t, co.Run(one))
+	assert.Equal(t, []string{"1: SET LOCAL x, a, stay", "1: SET LOCAL x, a, stay"}, c.log)
+}
+
+func TestACommandThatHasLeftATraceDoesNotRunAgain(t *testing.T) {
+	canceled := replying(wire.Reply{Outcome: wire.Failed, Data: pgmsg.Encode(nil, &pgproto3.ErrorResponse{Code: "57014"})})
+	co, c := onScript(t)
+	write(t, co, 1, "a")
+	require.NoError(t, co.Flush())
+	c.script = append(c.script, replying(wire.Reply{Outcome: wire.WrongCatalog}), canceled)
+	stale, ok := AsStale(co.Run(Fan{Shards: []int{0, 1}, Request: func(int) Request { return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "b"}}} }}))
+	require.True(t, ok)
+	assert.ErrorIs(t, co.AwaitCatalog(stale), ErrSchemaChanged)
+	assert.NoError(t, co.AwaitCatalog(&StaleCatalog{Command: stale.Command + 1}), "a later one may")
+}
+
+func TestNoCommandCanDropTheErrorOfAnEarlierOne(t *testing.T) {
+	for want, reply := range map[string]wire.Reply{
+		"23505":         {Outcome: wire.Failed, Data: pgmsg.Encode(nil, &pgproto3.ErrorResponse{Code: "23505"})},
+		pgmsg.CodeRetry: {Outcome: wire.WrongCatalog},
+	} {
+		co, c := onScript(t, replying(reply))
+		write(t, co, 1, "a")
+		co.Command++
+		require.Error(t, co.Flush())
+		write(t, co, 0, "b")
+		assert.Error(t, co.Commit())
+		assert.Equal(t, []string{"1: a, stay"}, c.log)
+		first := co.FirstError(nil)
+		assert.Equal(t, want, pgmsg.AsPgError(first).Code)
+		assert.False(t, IsStale(first), "it is too late to run again")
+	}
+}

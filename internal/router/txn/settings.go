@@ -73,9 +73,12 @@ func (co *Coordinator) startSetting(name, value string, canAsk bool) (err error)
 		return co.mergeToken(value)
 	}
 	if canAsk {
-		if value, err = co.spell(name, value); err != nil {
-			return err
-		}
+		value, err = co.spell(name, value)
+	} else {
+		value, err = plan.SpellDefaultMode(name, value)
+	}
+	if err != nil {
+		return err
 	}
 	if err := co.define(name); err != nil {
 		return err
@@ -109,6 +112,11 @@ func (st *settingState) hides(change plan.SettingChange, value string) bool {
 	return value == st.current.Get(name, "") || !st.current.Has(name) && !placeholder(name)
 }
 
+func errDoubtedSetting(name string) error {
+	return pgmsg.Unsupported("the router cannot tell whether a statement after SET LOCAL has set "+name+" for the session",
+		"Set it only locally in this transaction, or only for the session.")
+}
+
 // ReadBack makes the session's own what the last statement has done to settings on one shard.
 func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 	step, known := co.batch.steps[len(co.batch.steps)-1], len(co.settings.customs)
@@ -125,9 +133,7 @@ func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 			continue
 		}
 		if co.settings.hides(change, string(value)) {
-			co.Out.RetractTag()
-			return pgmsg.Unsupported("after SET LOCAL, the router cannot tell whether this statement has set "+change.Name+" for the session",
-				"Set it only locally in this transaction, or only for the session.")
+			co.settings.session, change.Local = co.settings.session.Doubting(change.Name), true
 		}
 		if slices.Contains(co.settings.current.List, wire.Setting{Name: change.Name, Value: string(value)}) {
 			continue

@@ -63,11 +63,15 @@ type Work struct {
 	Out pgmsg.Output
 	// Command is the place of the running command among those that can run again for a stale catalog.
 	Command int
+	// Acted counts the first commands that can't, since the last of them has left a trace.
+	Acted   int
 	Waiting waiting
 	// stale is when those first met a stale catalog, and retries how often.
 	stale   time.Time
 	retries int
 	batch   batch
+	// earlier is the error of a batch that began before the running command.
+	earlier error
 	// preparing says that watchPrepares is under way.
 	preparing bool
 	peer      watchedPeer

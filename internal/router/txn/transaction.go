@@ -119,6 +119,18 @@ func (tx *transaction) Leave(shard int) {
 	}
 }
 
+// leaveLostParts reports whether a command can run again, which it can't if more was lost than parts that it had opened.
+func (tx *transaction) leaveLostParts() bool {
+	for _, p := range slices.Clone(tx.parts) {
+		if p.lost != nil && !p.traceless {
+			return false
+		} else if p.lost != nil {
+			tx.Leave(p.shard)
+		}
+	}
+	return true
+}
+
 // drop ends a part that has left no trace, so that a later request opens it afresh.
 func (tx *transaction) drop(shard int) {
 	if p := tx.part(shard); p != nil {

@@ -1,6 +1,8 @@
 package reads
 
 import (
+	"fmt"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -51,11 +53,11 @@ func TestStatementsThatReadNoRowLeaveIsolationAlone(t *testing.T) {
 		s.must(`CREATE FUNCTION login(tenant text) RETURNS void LANGUAGE plpgsql AS $$
 			BEGIN IF tenant IS NOT NULL THEN PERFORM set_config('app.tenant', tenant, false); END IF; END $$`)
 		for _, c := range []struct{ local, call, answer, after string }{
-			{"'3'", "'2'", "", "2"}, {"'1'", "NULL", "", "1"}, {"'2'", "'2'", refused, "1"}, {"DEFAULT", "NULL", refused, "1"},
+			{"'3'", "'2'", "COMMIT", "2"}, {"'1'", "NULL", "COMMIT", "1"}, {"'2'", "'2'", refused, "1"}, {"DEFAULT", "NULL", refused, "1"},
 		} {
-			session := s.connect(0, "SET app.tenant = '1'", "BEGIN", "SET LOCAL app.tenant TO "+c.local)
-			assert.Equal(s.t, c.answer, session.ask("SELECT login("+c.call+")"), c)
-			assert.Equal(s.t, c.after, session.do("COMMIT", "SHOW app.tenant"), c)
+			session := s.connect(0, "SET app.tenant = '1'", "BEGIN", "SET LOCAL app.tenant TO "+c.local, "SELECT login("+c.call+")")
+			assert.Equal(s.t, c.answer, session.ask("COMMIT"), c)
+			assert.Equal(s.t, c.after, session.do("SHOW app.tenant"), c)
 		}
 	})
 }
@@ -94,4 +96,40 @@ func TestCodeReachesNoFurtherThanItsShard(t *testing.T) {
 			c.do("ROLLBACK")
 		}
 	})
+}
+
+func TestADeferredCheckSeesTheCommitOfALocksLastHolder(t *testing.T) {
+	s := newStage(t)
+	s.table("events")
+	for _, table := range []string{"sold", "tickets", "holds"} {
+		s.must("CREATE TABLE "+table+" (k bigint, id int, PRIMARY KEY (k, id))", "SELECT zoneproof.shard_table('"+table+"', 'k')")
+	}
+	s.must("ALTER TABLE tickets ADD FOREIGN KEY (k, id) REFERENCES sold DEFERRABLE INITIALLY DEFERRED",
+		`CREATE FUNCTION unsold() RETURNS trigger LANGUAGE plpgsql AS $$
+			BEGIN IF EXISTS (SELECT FROM sold WHERE k = NEW.k AND id = NEW.id) THEN RAISE 'sold already'; END IF; RETURN NULL; END $$`,
+		"CREATE CONSTRAINT TRIGGER unsold AFTER INSERT ON holds DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION unsold()")
+
+	for id, c := range []struct{ table, check, want string }{{"holds", "SET CONSTRAINTS ALL IMMEDIATE", "P0001"}, {"tickets", "COMMIT", "COMMIT"}} {
+		s.scene(c.check, func(s *stage) {
+			// The seller's router decides on shard 0, and can't tell shard 1.
+			row, primary, decider := fmt.Sprintf(" VALUES (K1, %d)", id), s.Primary(1), s.beneath(s.Primary(0))
+			router := routerBeside(primary)%2 + 1
+			const patient = "SET zoneproof.idle_lock_timeout = 0"
+			next := s.connect(0, patient, "BEGIN", "INSERT INTO "+c.table+row)
+			seller := s.connect(router, patient)
+			s.await("the sale to begin", func() bool {
+				return seller.ask("ROLLBACK; BEGIN; UPDATE events SET v = 1 WHERE k = K0; INSERT INTO sold"+row) == "INSERT 0 1"
+			})
+			decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
+			committed := seller.send("COMMIT")
+			s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
+			decider.awaitBlocked("zoneproof.decisions")
+			s.CutLink("router:"+strconv.Itoa(router), primary.Name)
+			decider.do("COMMIT")
+			next.do("SELECT v FROM events WHERE k = K0 FOR UPDATE")
+			assert.Equal(s.t, c.want, next.ask(c.check))
+			s.Heal("router:"+strconv.Itoa(router), primary.Name)
+			<-committed
+		})
+	}
 }

@@ -15,6 +15,7 @@ SELECT json_build_object(
     'database', current_database(),
     'stores_pid', zoneproof.stores_pid(),
     'checks_time', EXISTS (TABLE zoneproof.timed_checks),
+    'defers_keys', EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND condeferrable),
     'time_types', (SELECT json_object_agg(name, callable ORDER BY name) FROM zoneproof.time_types),
     'schemas', (
         SELECT json_agg(nspname ORDER BY nspname) FROM pg_namespace
