@@ -10,10 +10,10 @@
 A statement on several shards keeps only its first error, which could be a stale catalog, and the choice of a cursor's executor dropped all errors but one.
 
 **Fix.** A part that is lost stays so: a later request to it fails, and so does the commit. A command runs again for a stale catalog only if all that it lost are parts that it had itself opened, and those start afresh.
-Likewise, the error of a batch of earlier commands now reaches the client whatever the running command makes of it.
+A cursor passes on its errors, and the error of a batch of earlier commands now reaches the client whatever the running command makes of it.
 
 **Missed at first.** The first fix covered only parts that had answered before, so the lost settings remained.
 
 **Cost.** Such a statement gets 40001 where it seemed to succeed.
 
-**Tests.** `TestAPartThatWasLostBehindAnotherErrorNeverOpensAgain`, `TestAPartThatMetAStaleCatalogOpensAgainWithTheTransactionsSettings` and `TestNoCommandCanDropTheErrorOfAnEarlierOne`.
+**Tests.** `TestACursorHidesNoError`, `TestAPartThatWasLostBehindAnotherErrorNeverOpensAgain`, `TestAPartThatMetAStaleCatalogOpensAgainWithTheTransactionsSettings` and `TestNoCommandCanDropTheErrorOfAnEarlierOne`.

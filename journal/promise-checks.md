@@ -97,7 +97,7 @@ The audit gives no verdict on the other rows, so they are **not checked** here, 
 
 No slow deferred trigger across shards ever committed there, and in the listed runs no dump finished, so C12 and L6 could not be checked.
 
-## What is still broken on 0dbc945
+## What was still broken on 0dbc945
 
 `CREATE INDEX CONCURRENTLY` with a new name can get 42P07, which breaks E7. One cause was [a lost answer](bug-resent-concurrent-index.md). After that was fixed it came twice more in 18 minutes, each time with another session's
 `VACUUM FULL` of the same table inside the build. 309cf9f dealt with [the unfinished index that this makes valid](bug-rewrite-inside-a-build.md), and 4673e3a with a build that is cut short three times.
@@ -111,9 +111,24 @@ Those two did not end it. On 0dbc945, which has both, it came once in 19 minutes
 | 15.5 | The `VACUUM FULL` succeeded. |
 | 15.7 | The build got `relation "by_4953" already exists`. |
 
-Its cause was [found and mended later](bug-fresh-index-name-taken.md).
+Its cause was [found and mended later](bug-fresh-index-name-taken.md). No check of rows or of the stream failed.
 
-The cause is not known, and nor is whether an index was left behind. No check of rows or of the stream failed.
+## A tester's own check, on 57ad31e
+
+A model that wrote none of the code read it for ways to break the promises, and wrote its own load and checker. 68 rows held, 11 were broken, and 92 were not checked.
+Random faults found none of the 11. Each came from a staged case, and most need no fault.
+
+| Id | The bug |
+|---|---|
+| A1, C1, H1, H8 | [A lost part opened again](bug-lost-part-opens-again.md) |
+| E3, H1 | [A key's function wrote twice](bug-key-function-writes-twice.md) |
+| B6, H1 | [A serializable reader was rolled back](bug-serializable-reader-rolled-back.md) |
+| C4, C5 | [A deferred check missed a commit](bug-deferred-check-misses-a-commit.md) |
+| B4, B5, W2 | [An error hid a lost part](bug-error-hides-a-lost-part.md) |
+| H8 | A router with slow links answered from the schema before an acknowledged change |
+
+There was no violation in 16 minutes of its own load under 22 kinds of fault, in `dev audit --seed 9051 --duration 14m`, in `dev chaos --seed 9052 --duration 4m`, or in 126 kills aimed at builds and rewrites.
+Its checker was not tried with planted lies.
 
 ## Runs
 

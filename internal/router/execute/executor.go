@@ -38,8 +38,10 @@ func (s *Session) choose(p *portal) error {
 		return err
 	}
 	p.plan = st.plan
-	switch {
-	case p.plan.ConcernsSession() && s.keeps(p):
+	switch kept, err := s.keeps(p); {
+	case err != nil:
+		return err
+	case kept:
 		return s.chooseKept(p)
 	case !runsOnShards(p.plan):
 		if p.executor = (local{}); p.plan.Kind == plan.Changes {

@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
@@ -11,19 +10,22 @@ import (
 // session's backend. A session has no backend of its own, so the router keeps them.
 
 // keeps reports whether the router runs a statement on that state. Otherwise it is routed as any other.
-func (s *Session) keeps(p *portal) bool {
+func (s *Session) keeps(p *portal) (bool, error) {
 	switch p.plan.Kind {
 	case plan.Declare:
 		if p.plan.Cursor.Hold {
-			return true
+			return true, nil
 		}
 		trial := *p
 		err := s.route(&trial)
-		return err != nil && pgmsg.AsPgError(err).Code == pgmsg.CodeUnsupported && !p.plan.Writes
+		if isRefusal(err) {
+			return !p.plan.Writes, nil
+		}
+		return false, err
 	case plan.Fetch, plan.Close:
-		return s.spooled(p.plan.Name) != nil
+		return s.spooled(p.plan.Name) != nil, nil
 	}
-	return true
+	return p.plan.ConcernsSession(), nil
 }
 
 func (s *Session) chooseKept(p *portal) (err error) {

@@ -109,3 +109,25 @@ func TestAPortalGivesAllItsRowsOrFails(t *testing.T) {
 		require.Equal(s.t, notApplied, c.ask("CLOSE c"))
 	})
 }
+
+func TestACursorHidesNoError(t *testing.T) {
+	s := newStage(t)
+	s.table("seats")
+	declare := func(c *client, column string) string {
+		return c.rows([]pgproto3.FrontendMessage{
+			&pgproto3.Parse{Query: "DECLARE c CURSOR FOR SELECT " + column + " FROM seats WHERE k = $1"},
+			&pgproto3.Bind{Parameters: [][]byte{[]byte(s.keys.Replace("K1"))}},
+		}, execute("", 0))
+	}
+	const write = "UPDATE seats SET v = v + 1 WHERE k = K1"
+
+	s.scene("of its own", func(s *stage) {
+		require.Equal(s.t, "42703", declare(s.connect(0, "BEGIN", write), "absent"))
+	})
+	s.scene("of a part that was rolled back as idle", func(s *stage) {
+		c := s.connect(0, "SET zoneproof.idle_lock_timeout = 50", "BEGIN", write)
+		s.must(write)
+		require.Equal(s.t, notApplied, declare(c, "v"))
+		require.Equal(s.t, "ROLLBACK", c.ask("COMMIT"))
+	})
+}
