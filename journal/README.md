@@ -73,6 +73,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
+- [An OID as a number, and a function's BINARY cursor](bug-unseen-oids-and-binary-cursors.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 

@@ -3,6 +3,7 @@ package router_test
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres/pgtest"
 )
 
@@ -213,6 +215,23 @@ func testBinaryValues(t *testing.T, f fixture) {
 		assert.Contains(t, fmt.Sprint(c.do(query("SELECT pg_typeof(d)::oid FROM notes WHERE k = KB"))), "0A000")
 		assert.Equal(t, "day", c.must("SELECT pg_typeof(d)::text FROM notes WHERE k = KB"))
 		assert.Equal(t, "20", c.must("SELECT pg_typeof(k)::oid FROM t WHERE k = KB"))
+	})
+	t.Run("as another number", func(t *testing.T) {
+		var err error
+		want, got := c.must("SELECT 'mood'::regtype::oid"), fmt.Sprint(c.do(query("SELECT 'mood'::regtype::oid FROM t WHERE k = KB")))
+		if !strings.Contains(got, want) && !strings.Contains(got, "0A000") {
+			err = fmt.Errorf("the type's OID is %s, but the answer is %s", want, got)
+		}
+		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
+	})
+	t.Run("from a function's cursor", func(t *testing.T) {
+		c.must("CREATE FUNCTION declares() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DECLARE own BINARY CURSOR FOR SELECT 7'; END $$")
+		results, err := c.conn.Exec(t.Context(), "SELECT declares(); FETCH own").ReadAll()
+		require.NoError(t, err)
+		if results[1].FieldDescriptions[0].Format != pgtype.BinaryFormatCode {
+			err = errors.New("its rows are text")
+		}
+		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
 	})
 	t.Run("from a cursor", func(t *testing.T) {
 		c.must("BEGIN; DECLARE plain CURSOR FOR SELECT d FROM notes WHERE k = KB")
