@@ -22,3 +22,8 @@ A running build whose index was marked starts over. After a `REINDEX`, the route
 **Cost.** One more round for `ALTER`, `TRUNCATE`, `REINDEX` and `CREATE INDEX`. Beside a build that is still running, one that would rebuild its index gets 55000, where PostgreSQL waits.
 `VACUUM FULL` and `CLUSTER` take up to twice as long, and leave an unfinished index invalid. A build waits for them before it begins, as in PostgreSQL it would before it ends.
 If they come three times during one build of their table, it gets 40001. They wait for a table that has an unfinished index even under `SKIP_LOCKED`.
+
+**Third fix.** A tester of these fixes found that `CREATE TABLE (LIKE t INCLUDING ALL)` copies an invalid index as a valid one, which gave duplicates. After a `VACUUM FULL`, all shards but 0 got the copy, and nobody could drop it.
+By reading: a new foreign key or `ATTACH PARTITION` could pick, on the other shards, an index that shard 0 shows as invalid, so that dropping it would fail or take their foreign key with it.
+The check now follows any DDL of tables, which costs it one more round, compares definitions, and looks in both directions. All six statements of `TestWaitsEnd/use_of_an_unfinished_index` succeeded without it.
+`REINDEX TABLE` still passes over an index that was marked as dead, as PostgreSQL does. The index shows as invalid, and `REINDEX INDEX` or another build finishes it.

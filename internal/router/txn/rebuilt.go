@@ -11,16 +11,33 @@ import (
 // NotOfToast leaves out of pg_class c the indexes that have another name on each shard.
 const NotOfToast = "c.relnamespace OPERATOR(pg_catalog.<>) 'pg_toast'::pg_catalog.regnamespace"
 
-const rebuiltSQL = `SELECT COALESCE(pg_catalog.json_agg(c.oid::pg_catalog.regclass), '[]') FROM pg_catalog.pg_locks l
-	JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) l.relation
-	JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid
-	WHERE l.pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND l.mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'
-		AND i.indisvalid AND ` + NotOfToast
+// indexesSQL gives a touchedIndex, by name, for each that is invalid or that the transaction has built or tied to something.
+const indexesSQL = `WITH locked AS (SELECT relation FROM pg_catalog.pg_locks
+		WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'),
+	tied AS (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype OPERATOR(pg_catalog.=) 'f' AND ` + rowIsNew + `
+		UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits WHERE ` + rowIsNew + `)
+	SELECT COALESCE(pg_catalog.json_object_agg(c.oid::pg_catalog.regclass, pg_catalog.json_build_object(
+		'Valid', i.indisvalid, 'Tied', is_tied, 'Built', CASE WHEN is_built THEN pg_catalog.pg_get_indexdef(c.oid) END,
+		'New', is_built AND EXISTS (SELECT FROM pg_catalog.pg_depend
+			WHERE classid OPERATOR(pg_catalog.=) c.tableoid AND objid OPERATOR(pg_catalog.=) c.oid AND ` + rowIsNew + `))), '{}')
+	FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) i.indexrelid,
+		LATERAL (SELECT i.indisvalid AND c.oid OPERATOR(pg_catalog.=) ANY (TABLE locked), c.oid OPERATOR(pg_catalog.=) ANY (TABLE tied)) AS facts (is_built, is_tied)
+	WHERE (is_built OR is_tied OR NOT i.indisvalid) AND ` + NotOfToast
 
-// A new index with no name counts too, since a leftover may have its first choice on only some shards.
-var mayRebuild = regexp.MustCompile(`(?i)index|alter|truncate`)
+// rowIsNew may also hold for an old row of a catalog, which only makes the comparison stricter.
+const rowIsNew = "pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0"
 
-// PartialIndex refuses to make valid what an interrupted concurrent build has left on only some shards.
+type touchedIndex struct {
+	// Built is the definition of one that the transaction may have made valid. New says that it has created it.
+	Built string
+	// Tied says that it has attached it to a partitioned index, or chosen it for a foreign key.
+	Valid, New, Tied bool
+}
+
+// Any new table or index counts, since it may copy a leftover, or find its first choice of name taken by one.
+var mayRebuild = regexp.MustCompile(`(?i)index|alter|truncate|table`)
+
+// PartialIndex refuses to make valid, copy or depend on what an interrupted concurrent build has left on only some shards.
 func PartialIndex(name string) error {
 	refusal := pgmsg.NewError("55000", "only some shards would have the index %s, since a concurrent build is unfinished", name)
 	refusal.Hint = "Run that CREATE INDEX CONCURRENTLY again, or drop its invalid index."
@@ -33,24 +50,40 @@ func (co *Coordinator) compareRebuilt(sql string) error {
 	if len(co.Tx.parts) < 2 || !mayRebuild.MatchString(sql) {
 		return nil
 	}
-	reports, err := co.askParts(co.Tx.ofProcess(rebuiltSQL))
+	reports, err := co.askParts(co.Tx.ofProcess(indexesSQL))
 	if err != nil {
 		return err
 	}
-	rebuilt := make([][]string, len(reports))
-	var shown []string
+	touched := make([]map[string]touchedIndex, len(reports))
+	var shown map[string]touchedIndex
 	for i, report := range reports {
-		if err := json.Unmarshal([]byte(report), &rebuilt[i]); err != nil {
+		if err := json.Unmarshal([]byte(report), &touched[i]); err != nil {
 			return err
 		}
 		if co.Tx.parts[i].shard == 0 {
-			shown = rebuilt[i]
+			shown = touched[i]
 		}
 	}
-	for _, name := range shown {
-		if slices.ContainsFunc(rebuilt, func(names []string) bool { return !slices.Contains(names, name) }) {
-			return PartialIndex(name)
+	for _, other := range touched {
+		if names := partialIndexes(shown, other); names != nil {
+			return PartialIndex(slices.Min(names))
 		}
 	}
 	return nil
+}
+
+// partialIndexes names those that shard 0 would show but another shard lack, and those that only the other would have or depend on.
+func partialIndexes(shown, other map[string]touchedIndex) (names []string) {
+	for name, index := range shown {
+		if index.Built != "" && other[name].Built != index.Built {
+			names = append(names, name)
+		}
+	}
+	for name, index := range other {
+		first, known := shown[name]
+		if index.New && !known || index.Tied && index.Valid && known && !first.Valid {
+			names = append(names, name)
+		}
+	}
+	return names
 }

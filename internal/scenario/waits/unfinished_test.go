@@ -146,3 +146,45 @@ func (s stage) expectValid(index string) {
 		assert.Equal(s, [][]string{{"t"}}, valid, "on shard %d", shard)
 	}
 }
+
+// Shard 0 alone has the leftover at first. Then both have it, and only shard 1 would use it.
+func testUseOfAnUnfinishedIndex(s stage) {
+	defer s.owner.must("DROP TABLE IF EXISTS copy, whole, child")
+	interrupt := func(shard int, sql string) {
+		node, builder := s.cluster.Primary(shard), s.connect()
+		holder := s.beneath(node)
+		holder.must("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")
+		built := builder.start(sql)
+		s.awaitRow(node, "SELECT FROM pg_stat_activity WHERE query ~ '^(CREATE|DROP) INDEX|^CREATE UNIQUE' AND wait_event = 'virtualxid'")
+		require.NoError(s, builder.conn.CancelRequest(s.Context()))
+		require.Equal(s, "57014", <-built)
+		holder.must("ROLLBACK")
+	}
+	refused := func(sql string) { assert.Equal(s, "55000", <-s.owner.start("BEGIN; "+sql), sql) }
+	const like = "CREATE TABLE copy (LIKE t INCLUDING ALL)"
+
+	interrupt(0, "CREATE UNIQUE INDEX CONCURRENTLY partial ON t (k, v)")
+	refused(like)
+	refused("DO $$ BEGIN " + like + "; END $$")
+	s.owner.must("CREATE TABLE copy (LIKE t); DROP TABLE copy; DROP INDEX partial")
+
+	interrupt(1, "CREATE INDEX CONCURRENTLY partial ON t (k, v)")
+	s.owner.must("VACUUM FULL t")
+	refused(like)
+	s.owner.must("TRUNCATE t")
+
+	// The copies would have one name, but be unique only on shard 0.
+	interrupt(0, "CREATE UNIQUE INDEX CONCURRENTLY other ON t (k, v)")
+	refused(like)
+	s.owner.must("DROP INDEX partial, other")
+
+	// A drop has only begun, and shard 1 would choose that index over its twin.
+	s.owner.must("CREATE UNIQUE INDEX partial ON t (k, v); CREATE UNIQUE INDEX twin ON t (k, v)")
+	interrupt(0, "DROP INDEX CONCURRENTLY partial")
+	s.owner.must(`CREATE TABLE child (LIKE t); SELECT zoneproof.shard_table('child', 'k');
+		CREATE TABLE whole (LIKE t) PARTITION BY LIST (v); CREATE UNIQUE INDEX ON whole (k, v)`)
+	const refer = "ALTER TABLE child ADD FOREIGN KEY (k, v) REFERENCES t (k, v)"
+	refused(refer)
+	refused("SELECT zoneproof.shard_table('whole', 'k'); ALTER TABLE whole ATTACH PARTITION t DEFAULT")
+	s.owner.must("DROP INDEX partial; " + refer + "; " + like)
+}
