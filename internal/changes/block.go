@@ -60,11 +60,23 @@ func NewBlock(kind Kind, tip Tip, body []byte) Block {
 func (b Block) Seal(kind Kind, tip Tip) Block {
 	b[4], b[5] = blockFormat, byte(kind)
 	binary.BigEndian.PutUint32(b[6:], uint32(len(b)-HeaderBytes))
+	b.setTip(tip)
+	binary.BigEndian.PutUint32(b, b.checksum())
+	return b
+}
+
+// SealWith gives another tip to a block of which b is only the start. It reads the rest for the checksum.
+func (b Block) SealWith(tip Tip, rest io.Reader) error {
+	b.setTip(tip)
+	sum, err := b.checksumWith(rest)
+	binary.BigEndian.PutUint32(b, sum)
+	return err
+}
+
+func (b Block) setTip(tip Tip) {
 	binary.BigEndian.PutUint64(b[10:], uint64(tip.Through.Commit))
 	binary.BigEndian.PutUint32(b[18:], tip.Through.Ordinal)
 	binary.BigEndian.PutUint64(b[22:], tip.Definitions)
-	binary.BigEndian.PutUint32(b, b.checksum())
-	return b
 }
 
 // Kind needs only the header.
@@ -127,12 +139,20 @@ func (b Block) ReadBody(r io.Reader) (Block, error) {
 
 // SkipBody checks the body that follows a header, and keeps none of it.
 func (b Block) SkipBody(r io.Reader) error {
+	sum, err := b.checksumWith(r)
+	if err != nil {
+		return err
+	}
+	return b.check(sum)
+}
+
+func (b Block) checksumWith(rest io.Reader) (uint32, error) {
 	sum := crc32.New(castagnoli)
 	_, _ = sum.Write(b[4:]) // a hash never fails
-	if _, err := io.CopyN(sum, r, int64(b.Size()-HeaderBytes)); err != nil {
-		return cutShort(err)
+	if _, err := io.CopyN(sum, rest, int64(b.Size()-len(b))); err != nil {
+		return 0, cutShort(err)
 	}
-	return b.check(sum.Sum32())
+	return sum.Sum32(), nil
 }
 
 // checksum goes in steps, for the reason that package stepwise gives.

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
 	"zoneproof/internal/changes/logfile"
 	"zoneproof/internal/chans"
@@ -50,8 +51,10 @@ type Config struct {
 // Capture is one seat's part in the change stream.
 type Capture struct {
 	Config
-	log       *logfile.Log
-	board     *board
+	log   *logfile.Log
+	board *board
+	// eras are those of the log. They change after its lost lines have gone, and before a term is stored.
+	eras      atomic.Pointer[changes.Eras]
 	term      atomic.Pointer[term]
 	halt      atomic.Pointer[halt]
 	snapshots chan struct{} // a semaphore
@@ -62,11 +65,15 @@ type Capture struct {
 
 // Open finds the seat's log.
 func Open(config Config) (*Capture, error) {
-	log, err := logfile.Open(config.Dir, config.Limits)
+	c := &Capture{Config: config, board: newBoard(), snapshots: make(chan struct{}, maxSnapshots)}
+	err := c.loadEras()
+	if err == nil {
+		c.log, err = logfile.Open(config.Dir, config.Limits)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &Capture{Config: config, log: log, board: newBoard(), snapshots: make(chan struct{}, maxSnapshots)}, nil
+	return c, nil
 }
 
 // Close releases the log, once Run and every handler have returned.
@@ -155,6 +162,9 @@ type term struct {
 func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
 	t := &term{Capture: c, duty: d, done: ctx.Done(), session: &session{connect: c.Postgres.Connect}}
 	defer t.session.close()
+	if !t.insist(ctx, "learn the eras of the change stream", t.adoptEras) {
+		return
+	}
 	c.term.Store(t)
 	defer c.board.update(func(v *view) { v.own.Epoch = 0 })
 
@@ -207,6 +217,20 @@ func (t *term) persist(ctx context.Context, name string, job func(context.Contex
 			t.Log.Debug("will try again to "+name, "err", err)
 		}
 	}
+}
+
+// insist is persist until the job succeeds, and reports whether it did.
+func (t *term) insist(ctx context.Context, name string, job func(context.Context) error) (done bool) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	t.persist(ctx, name, func(ctx context.Context) error {
+		err := job(ctx)
+		if done = err == nil; done {
+			stop()
+		}
+		return err
+	})
+	return done
 }
 
 func (t *term) durable() wal.LSN {

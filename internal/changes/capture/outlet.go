@@ -70,8 +70,8 @@ func (o *outlet) stalled() time.Duration {
 
 func (o *outlet) send(block changes.Block) error { return o.sendWith(block, nil) }
 
-// sendWith takes the rest of the block from a reader, unless that is nil.
-func (o *outlet) sendWith(block changes.Block, rest io.Reader) error {
+// sendWith is a sender.
+func (o *outlet) sendWith(block changes.Block, rest *io.SectionReader) error {
 	return o.write(func() error {
 		o.through = block.Tip().Through
 		_, err := o.writer.Write(block)

@@ -107,7 +107,7 @@ func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) err
 		if request.Heartbeats {
 			defer out.beat(ctx)()
 		}
-		return c.sendLog(ctx, out, request.After, false, func(grown <-chan struct{}) error {
+		return c.sendLog(ctx, out, out.sendWith, request.After, false, func(grown <-chan struct{}) error {
 			if v, _ := c.board.read(); v.peers[peer].Consumers == 0 && v.peers[peer].canDecode() && !request.Heartbeats {
 				chans.Sleep(ctx, relaxedPace)
 			}

@@ -35,43 +35,50 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		if count > maxConsumers {
 			return fmt.Errorf("this seat has %d consumers already", maxConsumers)
 		}
-		after := request.After
-		if request.Snapshot {
-			after = changes.Position{}
+		if !request.Snapshot {
+			out.through = request.After
 		}
-		out.through = after
 		defer out.beat(ctx)()
+		now, _ := c.Seat.Current()
+		if t := c.term.Load(); now.Primary != nil && (t == nil || !sameTerm(t.duty, now)) {
+			return errors.New("this primary has yet to check its log") // routers take its refusals for the shard's
+		}
+		eras := c.eras.Load()
+		send := c.showing(eras, out.sendWith)
+		var after changes.Position
 		if request.Snapshot {
-			after, err = c.sendSnapshot(ctx, conn, out)
+			after, err = c.sendSnapshot(ctx, conn, out, send)
 		} else {
-			err = c.vet(ctx, after)
+			after, err = vet(ctx, now.Primary, *eras, request.After)
 		}
 		if err != nil {
 			return err
 		}
-		return c.sendLog(ctx, out, after, true, c.awaitLines(ctx, after))
+		return c.sendLog(ctx, out, send, after, true, c.awaitLines(ctx, after))
 	})
 }
 
-// vet refuses a position after which to resume would skip changes.
-func (c *Capture) vet(ctx context.Context, after changes.Position) error {
-	if after.InSnapshot() {
-		return fmt.Errorf("%w: %s is inside a snapshot that was cut short; take a new one", changes.ErrGone, after)
+// vet finds a consumer's position in the log. It refuses one after which to resume would skip changes.
+func vet(ctx context.Context, primary duty.Primary, eras changes.Eras, shown changes.Position) (changes.Position, error) {
+	after, found := eras.Find(shown)
+	switch {
+	case shown.InSnapshot():
+		return after, fmt.Errorf("%w: %s is inside a snapshot that was cut short; take a new one", changes.ErrGone, shown)
+	case !found:
+		return after, fmt.Errorf("%w: a vouch has lost changes that came before it", changes.ErrGone)
+	case primary == nil || after.Resume() <= primary.Durable():
+		return after, nil
 	}
-	now, _ := c.Seat.Current()
-	if now.Primary == nil || after.Resume() <= now.Primary.Durable() {
-		return nil
-	}
-	durable, err := duty.Wait(ctx, now.Primary)
+	durable, err := duty.Wait(ctx, primary)
 	if err == nil && after.Resume() > durable {
-		return fmt.Errorf("%w: %s is past the end of this shard's stream; is it another shard's?", changes.ErrRefused, after)
+		err = fmt.Errorf("%w: %s is past the end of this shard's stream; is it another shard's?", changes.ErrRefused, shown)
 	}
-	return err
+	return after, err
 }
 
 // sendLog sends all that follows a position, and calls wait at the end of the log.
 // With checks it refuses the position of a line that the log lacks.
-func (c *Capture) sendLog(ctx context.Context, out *outlet, after changes.Position, checks bool, wait func(grown <-chan struct{}) error) error {
+func (c *Capture) sendLog(ctx context.Context, out *outlet, send sender, after changes.Position, checks bool, wait func(grown <-chan struct{}) error) error {
 	reader, err := c.log.Read(after)
 	if err != nil {
 		return err
@@ -87,7 +94,7 @@ func (c *Capture) sendLog(ctx context.Context, out *outlet, after changes.Positi
 		case readErr != nil:
 			return readErr
 		case block != nil:
-			err = out.sendWith(block, reader.Rest())
+			err = send(block, reader.Rest())
 		default:
 			if err = out.flush(); err == nil {
 				err = wait(grown)
@@ -128,7 +135,7 @@ func (c *Capture) awaitLines(ctx context.Context, after changes.Position) func(<
 
 // sendSnapshot returns the position at which the stream goes on. A replica could
 // not serve one: replay would cancel it.
-func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet) (none changes.Position, _ error) {
+func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet, send sender) (none changes.Position, _ error) {
 	t := c.term.Load()
 	if t == nil || t.duty.Primary == nil {
 		return none, errors.New("only the primary takes snapshots")
@@ -162,7 +169,7 @@ func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet) 
 			_ = conn.Close()
 		}
 	})
-	return snapshot.Through, snapshot.Emit(ctx, c.Shard, out.send)
+	return snapshot.Through, snapshot.Emit(ctx, c.Shard, func(block changes.Block) error { return send(block, nil) })
 }
 
 // obstructs returns true once a stalled consumer keeps others waiting for its

@@ -187,16 +187,24 @@ type session struct {
 	conn    *pgconn.PgConn
 }
 
-// row returns the first row of the last statement, or nil.
-func (s *session) row(ctx context.Context, sql string) (row []string, err error) {
+func (s *session) use(ctx context.Context, do func(*pgconn.PgConn) error) (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.conn == nil || s.conn.IsClosed() {
 		if s.conn, err = s.connect(ctx, postgres.Superuser, nil); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	results, err := s.conn.Exec(ctx, sql).ReadAll()
+	return do(s.conn)
+}
+
+// row returns the first row of the last statement, or nil.
+func (s *session) row(ctx context.Context, sql string) (row []string, _ error) {
+	var results []*pgconn.Result
+	err := s.use(ctx, func(conn *pgconn.PgConn) (err error) {
+		results, err = conn.Exec(ctx, sql).ReadAll()
+		return err
+	})
 	if err != nil || len(results[len(results)-1].Rows) == 0 {
 		return nil, err
 	}

@@ -129,6 +129,13 @@ func (l *Log) Reset(tip changes.Tip) error {
 	return l.begin(tip)
 }
 
+// Clear leaves the log as one that has not begun.
+func (l *Log) Clear() error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	return l.clear()
+}
+
 func (l *Log) clear() error {
 	for len(l.segments) > 0 {
 		if err := l.dropOldest(); err != nil {

@@ -133,7 +133,7 @@ func (r *Reader) readBlock() (err error) {
 }
 
 // Rest is what Next left out of its block, or nil. It is valid until the next call.
-func (r *Reader) Rest() io.Reader {
+func (r *Reader) Rest() *io.SectionReader {
 	missing := int64(r.block.Size() - len(r.block))
 	if missing == 0 {
 		return nil

@@ -42,7 +42,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 		ahead, err = s.run.Ahead(ctx)
 	}
 	if err == nil {
-		err = s.allowForLosses(ctx)
+		err = s.allowForLosses(ctx, history.Fork())
 	}
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	defer stopFeeding()
 	serving, stopServing := s.run.within(ctx)
 	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
-	p.feeding, p.serving, p.giveWay = feeding, serving, stopServing
+	p.fork, p.feeding, p.serving, p.giveWay = history.Fork(), feeding, serving, stopServing
 	s.change(func() {
 		s.primary, p.ahead, p.withheld = p, ahead, s.conditions.doubted && ahead == ""
 		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])

@@ -27,6 +27,7 @@ var errStalled = errors.New("PostgreSQL or its disk has stalled")
 type primary struct {
 	task   election.Task
 	epoch  wal.Epoch
+	fork   wal.LSN // where the epoch begins
 	wal    wal.Dir
 	server *postgres.Server
 	gate   *gate.Gate

@@ -1,0 +1,76 @@
+package changes
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"zoneproof/internal/wal"
+)
+
+// A vouch can lose the end of the WAL, whose LSNs are then written again. So that no position is
+// given twice, the WAL that follows a vouch is a new era, whose positions are above all earlier ones
+// (rule 14). Logs and decoders know only LSNs. A node shifts them as it serves a consumer.
+
+// Era is the WAL from Start on. Consumers know Start as Base.
+type Era struct {
+	Start wal.LSN `json:"start"`
+	Base  wal.LSN `json:"base"`
+}
+
+// Eras are a shard's, the oldest first. Before the first, consumers know each LSN as itself.
+type Eras []Era
+
+// Begin adds an era. Its positions must also be above those of an era that was lost with its
+// record, which only the clock can ensure: no shard writes eraStride bytes in a second.
+func (e Eras) Begin(start wal.LSN, now time.Time) Eras {
+	const eraStride = 1 << 32
+	base := max(wal.LSN(max(now.Unix(), 0)), e.Show(Position{Commit: start}).Commit/eraStride+1) * eraStride
+	return append(slices.Clip(e), Era{Start: start, Base: base + start%alignment})
+}
+
+// Show gives a position of the log as consumers know it.
+func (e Eras) Show(p Position) Position {
+	for _, era := range slices.Backward(e) {
+		if p.Commit >= era.Start {
+			p.Commit += era.Base - era.Start
+			break
+		}
+	}
+	return p
+}
+
+// Find undoes Show. It fails for a position that this shard's WAL doesn't lead through.
+func (e Eras) Find(shown Position) (p Position, ok bool) {
+	p = shown
+	for _, era := range slices.Backward(e) {
+		if p.Commit >= era.Base {
+			p.Commit -= era.Base - era.Start
+			break
+		}
+	}
+	return p, e.Show(p) == shown
+}
+
+// Shared is the LSN below which two lists of eras speak of the same WAL.
+func (e Eras) Shared(other Eras) wal.LSN {
+	for len(e) > 0 && len(other) > 0 && e[0] == other[0] {
+		e, other = e[1:], other[1:]
+	}
+	shared := wal.LSN(math.MaxUint64)
+	for _, era := range slices.Concat(e, other) {
+		shared = min(shared, era.Start)
+	}
+	return shared
+}
+
+// ShowLines applies Show in place, to a text that starts with a line and may end inside one.
+func (e Eras) ShowLines(text []byte) {
+	for line := range bytes.Lines(text) {
+		field := Line(line).PositionText()
+		if p, err := ParsePosition(string(field)); err == nil {
+			e.Show(p).Append(field[:0])
+		}
+	}
+}

@@ -1,0 +1,31 @@
+package changes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNoEraGivesAnothersPositions(t *testing.T) {
+	now := time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	var none Eras
+	lost, first := none.Begin(2000, now), none.Begin(1000, now.Add(time.Second))
+	second := first.Begin(3000, time.Time{}) // a clock that has gone back
+
+	var last Position
+	for _, p := range []Position{Reached(1000), {Commit: 1000, Ordinal: 1}, Reached(3000), {Commit: 3000, Ordinal: 1}, Reached(4000)} {
+		shown := second.Show(p)
+		require.True(t, last.Before(shown))
+		require.Equal(t, p.Commit%alignment, shown.Commit%alignment)
+		last = shown
+
+		for eras, kept := range map[*Eras]bool{&none: p.Commit < 1000, &lost: p.Commit < 1000, &first: p.Commit < 3000, &second: true} {
+			found, ok := second.Find(eras.Show(p))
+			require.Equal(t, kept, ok, "%s of %v", p, *eras)
+			require.True(t, !ok || found == p)
+		}
+	}
+	require.EqualValues(t, 1000, second.Shared(lost))
+	require.EqualValues(t, 3000, first.Shared(second))
+}
