@@ -27,9 +27,7 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 	t.Parallel()
 	eachRelease(t, func(t *testing.T, r release) {
 		released, current := binaryOf(t, r.commit), devtest.Binary(t)
-		u := &upgrade{cluster: &cluster{t: t, binary: filepath.Join(t.TempDir(), "zoneproof"), dir: t.TempDir()}}
-		u.installed = u.binary
-		u.install(released)
+		u := newUpgrade(t, released)
 		before := u.write(r.script())
 		u.binary = released
 		u.wakeWalsendersOf(released)
@@ -82,6 +80,13 @@ type upgrade struct {
 	*cluster
 	installed string
 	tally     int
+}
+
+func newUpgrade(t *testing.T, released string) *upgrade {
+	u := &upgrade{cluster: &cluster{t: t, binary: filepath.Join(t.TempDir(), "zoneproof"), dir: t.TempDir()}}
+	u.installed = u.binary
+	u.install(released)
+	return u
 }
 
 func (u *upgrade) dev(args ...string) {

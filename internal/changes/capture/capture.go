@@ -121,6 +121,8 @@ func (c *Capture) Amend(report wire.Report) wire.Report {
 		why = "the change stream's slot waits for the write transactions that are open on the primary to end"
 	case !own.canDecode():
 		why = "fetching the change log from a peer"
+	case view.oldSeatBehind():
+		why = errOldSeatBehind.Error()
 	}
 	if why != "" {
 		if report.CaughtUp, report.Whole = false, false; report.Role == wire.Replica {
@@ -166,7 +168,7 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
 		return
 	}
 	c.term.Store(t)
-	defer c.board.update(func(v *view) { v.own.Epoch = 0 })
+	defer c.board.update(func(v *view) { v.own.Epoch, v.plainFrom = 0, 0 })
 
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
@@ -188,7 +190,7 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
 	if d.Primary != nil {
 		run("help a peer make its slot", t.nudge)
 		run("bound the WAL that the slot holds", t.brake)
-		run("record that every seat is upgraded", t.recordUpgrade)
+		run("record which releases the seats run", t.followReleases)
 	}
 }
 

@@ -36,6 +36,10 @@ func (s state) canDecode() bool {
 type view struct {
 	own   state
 	peers [2]state
+	// old marks the peers that have said that they run release 0.1.0.
+	old [2]bool
+	// plainFrom is where that release's lines begin to be the same as a primary's, or zero if that is not known.
+	plainFrom wal.LSN
 }
 
 // releasable is how far the seat's slot may advance: as far as two seats hold the

@@ -24,6 +24,9 @@ import (
 
 // Seat implements duty.Seat.
 type Seat struct {
+	// MayHandOver can postpone a planned handover. It must be set before Run.
+	MayHandOver func() error
+
 	process  *config.Process
 	postgres *postgres.Instance
 	log      *slog.Logger

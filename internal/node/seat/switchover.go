@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (s *Seat) carryOut(ctx context.Context, p *primary, plan plan, drain duty.D
 }
 
 func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain duty.Drain, prepare preparation) error {
-	if err := s.requireReplicas(plan); err != nil {
+	if err := cmp.Or(s.requireReplicas(plan), s.MayHandOver()); err != nil {
 		return err
 	}
 	prepared, err := prepare(ctx)
