@@ -79,6 +79,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
+- [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
 - [A batch picked its rows at its Bind](bug-batch-picks-rows-at-bind.md)
 - [A BINARY cursor gave text, and a binary COPY another shard's OIDs](bug-binary-values-of-one-shard.md)
 - [An earlier release's consumer repeated a quiet shard's snapshot](bug-old-consumer-repeats-a-snapshot.md)
