@@ -46,7 +46,7 @@ func newShard(t *testing.T, options dev.Options) *shard {
 	if options.Settings == nil {
 		options.Settings = map[string]string{"autovacuum": "off"}
 	}
-	s := &shard{Cluster: devtest.Start(t, options).Steady(), t: t}
+	s := &shard{Cluster: devtest.Start(t, options), t: t}
 	s.must("CREATE TABLE IF NOT EXISTS notes (note text)")
 	s.must("CREATE TABLE IF NOT EXISTS cold (k int PRIMARY KEY)")
 	s.must("INSERT INTO cold SELECT generate_series(1, " + coldRows + ") ON CONFLICT DO NOTHING")
@@ -54,6 +54,7 @@ func newShard(t *testing.T, options dev.Options) *shard {
 	s.beneath(s.p, "VACUUM FREEZE ANALYZE cold")
 	s.beneath(s.p, "CREATE EXTENSION pg_buffercache")
 	s.checkpoint()
+	s.cast() // on a busy machine, the checkpoints may have moved the lead
 	return s
 }
 
