@@ -79,14 +79,16 @@ type loader struct {
 // Run loads the dump, or what an earlier Run has left of it.
 func (l Load) Run(ctx context.Context) error {
 	return l.with(ctx, func(w *loader) error {
-		if err := w.insist(ctx, func() error { return w.exec(ctx, createLedger) }); err != nil {
+		steps := newSteps(w)
+		if err := steps.openLedger(ctx); err != nil {
 			return explain(&statement{sql: "record the load's progress"}, err)
 		}
 		stop := w.progress.report(l.Progress)
-		steps := newSteps(w)
 		err := w.each(ctx, steps.apply)
-		err = cmp.Or(steps.finishBatches(), err) // a batch's error is the earlier
-		if stop(); err != nil {
+		err = cmp.Or(steps.finishBatches(), err, steps.earlier.emptied) // a batch's error is the earlier
+		if stop(); errors.Is(err, errEmptied) {
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)
 		}
 		// A sample of the rows takes little time, and the first queries need it.

@@ -38,7 +38,8 @@ var errOtherDump = errors.New("an unfinished load had something else here. Give 
 // steps applies a dump's statements.
 type steps struct {
 	*loader
-	count int
+	count   int
+	earlier earlierLoad
 	// bare says that the dump made the tables, which then have no foreign keys or triggers
 	// until their rows are in. Only then may several batches run at once.
 	bare bool
@@ -64,6 +65,9 @@ func newSteps(w *loader) *steps {
 }
 
 func (s *steps) apply(ctx context.Context, st *statement) error {
+	if err := s.checkEarlier(ctx, st); err != nil {
+		return err
+	}
 	if st.rows != nil {
 		sql, err := s.enter(ctx, st)
 		if err != nil {

@@ -1,0 +1,106 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/pgsql"
+)
+
+// The ledger outlives a TRUNCATE or a DROP of the tables that it speaks of. So a load that
+// skips a table's rows first makes sure that the table has some.
+
+var errEmptied = errors.New("an unfinished load put rows in this table, and they are gone. To start over, remove the rest of what it loaded, and run " + dropLedger)
+
+// lastStepSQL counts a batch in parts once a part is in.
+var lastStepSQL = fmt.Sprintf(`SELECT coalesce(pg_catalog.max(CASE WHEN number < 0 THEN (-number) >> %d WHEN checksum <> %s THEN number END), 0)
+	FROM zoneproof_load.steps`, partBits, inParts)
+
+// earlierLoad is what a load finds of one that stopped.
+type earlierLoad struct {
+	lastStep int
+	// table is the last one that was asked, and emptied the error of the first that had no rows.
+	table   string
+	emptied error
+}
+
+func (s *steps) openLedger(ctx context.Context) error {
+	return s.insist(ctx, func() error {
+		if err := s.exec(ctx, createLedger); err != nil {
+			return err
+		}
+		rows, err := s.rows(ctx, lastStepSQL)
+		if err == nil {
+			s.earlier.lastStep, err = strconv.Atoi(rows[0][0])
+		}
+		return err
+	})
+}
+
+// checkEarlier comes before each statement. It fails only once the skipped ones are over, since one of those may have emptied the table.
+func (s *steps) checkEarlier(ctx context.Context, st *statement) error {
+	const undefinedTable, noPrivilege = "42P01", "42501"
+	e, table := &s.earlier, st.filledTable()
+	switch {
+	case s.count >= e.lastStep:
+		return e.emptied
+	case st.mayRemoveRows():
+		e.table, e.emptied = "", nil
+		return nil
+	case table == "" || table == e.table || e.emptied != nil:
+		return nil
+	}
+	e.table = table
+	var rows [][]string
+	err := s.insist(ctx, func() (err error) {
+		rows, err = s.rows(ctx, "SELECT 1 FROM "+table+" LIMIT 1")
+		return err
+	})
+	switch code := pgsql.State(err); {
+	case code == noPrivilege || code == notSupported: // a role may load what it can't read
+	case code == undefinedTable || err == nil && len(rows) == 0:
+		e.emptied = fmt.Errorf("line %d: %s\n  %w", st.line, st.title(), errEmptied)
+	default:
+		return explain(st, err)
+	}
+	return nil
+}
+
+// filledTable is empty unless the statement lists rows for one.
+func (st *statement) filledTable() string {
+	var table *pg.RangeVar
+	switch insert := st.tree.GetInsertStmt(); {
+	case len(st.rows) > 0 && st.tree.GetCopyStmt().GetWhereClause() == nil:
+		table = st.tree.GetCopyStmt().GetRelation()
+	case len(insert.GetSelectStmt().GetSelectStmt().GetValuesLists()) > 0:
+		table = insert.GetRelation()
+	}
+	switch {
+	case table == nil:
+		return ""
+	case table.GetSchemaname() == "":
+		return pgx.Identifier{table.GetRelname()}.Sanitize()
+	}
+	return pgx.Identifier{table.GetSchemaname(), table.GetRelname()}.Sanitize()
+}
+
+// mayRemoveRows is false of all that pg_dump writes after its first rows.
+func (st *statement) mayRemoveRows() bool {
+	if st.isSetting() || st.setsSequence() || strings.HasPrefix(st.sql, "SELECT zoneproof.") {
+		return false
+	}
+	return st.altersTable(pg.AlterTableType_AT_DetachPartition) || st.has(func(tree *pg.Node) bool {
+		switch tree.GetNode().(type) {
+		case *pg.Node_TruncateStmt, *pg.Node_DeleteStmt, *pg.Node_UpdateStmt, *pg.Node_MergeStmt, *pg.Node_DropStmt, *pg.Node_RenameStmt,
+			*pg.Node_AlterObjectSchemaStmt, *pg.Node_DoStmt, *pg.Node_CallStmt, *pg.Node_SelectStmt:
+			return true
+		}
+		return tree.GetInsertStmt().GetWithClause() != nil
+	})
+}

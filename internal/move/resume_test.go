@@ -1,0 +1,31 @@
+package move_test
+
+import "github.com/stretchr/testify/require"
+
+func (s site) emptiedMeanwhile() {
+	const (
+		copied   = "COPY public.orders (k) FROM stdin;\n1\n2\n\\.\n"
+		inserted = "INSERT INTO public.orders VALUES (1), (2);\n"
+		empty    = "COPY public.staged (k) FROM stdin;\n\\.\n"
+		staged   = "COPY public.staged (k) FROM stdin;\n1\n2\n\\.\nINSERT INTO public.orders TABLE public.staged;\nTRUNCATE public.staged;\n"
+		fails    = "INSERT INTO public.orders VALUES (1 / 0);\n"
+		mended   = "INSERT INTO public.orders VALUES (3);\n"
+		loaded   = "SELECT k::text FROM orders ORDER BY k"
+	)
+	s.shard("orders", "k int")
+	s.shard("staged", "k int")
+	for _, rows := range []string{copied, inserted} {
+		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
+		s.do("TRUNCATE orders")
+		require.ErrorContains(s, s.load(rows+mended+endOfDump), "they are gone", rows)
+		require.ErrorContains(s, s.load(rows+endOfDump), "they are gone", rows)
+		require.Empty(s, s.value(loaded))
+		s.do("DROP SCHEMA zoneproof_load CASCADE")
+	}
+	for _, rows := range []string{copied + empty, staged} {
+		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
+		require.NoError(s, s.load(rows+mended+endOfDump), rows)
+		require.Equal(s, "1 2 3", s.value(loaded))
+		s.do("TRUNCATE orders")
+	}
+}
