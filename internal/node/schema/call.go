@@ -101,9 +101,10 @@ func (k Key) ClaimEdits() Call {
 	return Call{SQL: "SELECT zoneproof.claim_edits($1)", Params: [][]byte{k.secret}}
 }
 
-// VouchForClock lets triggers believe one value of zoneproof.now, until the transaction or its savepoint ends.
-func (k Key) VouchForClock(moment string) Call {
-	return Call{SQL: "SELECT zoneproof.vouch_for_clock($1, $2)", Params: [][]byte{k.secret, []byte(moment)}}
+// VouchForClock lets triggers and checks believe one value of zoneproof.now and one of
+// zoneproof.statement_start, until the transaction or its savepoint ends. Either may be empty.
+func (k Key) VouchForClock(moment, statementStart string) Call {
+	return Call{SQL: "SELECT zoneproof.vouch_for_clock($1, $2, $3)", Params: [][]byte{k.secret, []byte(moment), []byte(statementStart)}}
 }
 
 // WatchUnkeyed comes before a statement flagged wire.Unkeyed is planned.
@@ -153,7 +154,7 @@ func Unmask(e *pgproto3.ErrorResponse) {
 		e.Code, e.Hint = refused, withheld[e.Message]
 	case e.DataTypeName == "timeless" && e.SchemaName == "zoneproof":
 		*e = pgproto3.ErrorResponse{
-			Severity: e.Severity, SeverityUnlocalized: e.SeverityUnlocalized, Code: refused,
+			Severity: e.Severity, SeverityUnlocalized: e.SeverityUnlocalized, Code: refused, File: e.File,
 			Message: "casting the text now, today, tomorrow or yesterday to a time is not supported on several shards, or on a transaction's second",
 			Hint:    "Each shard would read its own clock. Use CASE to put now() or current_date in its place.",
 		}

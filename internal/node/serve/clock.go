@@ -6,15 +6,20 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// sharesClock begins the statement by which a router gives triggers the transaction's time. It sends no client's such SET.
-const sharesClock = `SET LOCAL "zoneproof.now" TO '`
+// These begin the statements by which a router shares the transaction's time, and a statement's. It sends no client's such SET.
+const (
+	sharesClock          = `SET LOCAL "zoneproof.now" TO '`
+	sharesStatementStart = `SET LOCAL "zoneproof.statement_start" TO '`
+)
 
 // vouchForClock comes before each statement. The call takes a snapshot, so it waits for a statement that does.
 // It is repeated, since a rollback to a savepoint may have undone it and not the SET.
 func (j *job) vouchForClock(step *wire.Step) {
 	if moment, ok := strings.CutPrefix(step.SQL, sharesClock); ok {
 		j.clock = strings.TrimSuffix(moment, "'")
-	} else if j.clock != "" && step.Flags&wire.NoSnapshot == 0 {
-		j.queueOwn(ownPart, j.backend.OwnPortal(), j.key.VouchForClock(j.clock))
+	} else if moment, ok := strings.CutPrefix(step.SQL, sharesStatementStart); ok {
+		j.statementStart = strings.TrimSuffix(moment, "'")
+	} else if (j.clock != "" || j.statementStart != "") && step.Flags&wire.NoSnapshot == 0 {
+		j.queueOwn(ownPart, j.backend.OwnPortal(), j.key.VouchForClock(j.clock, j.statementStart))
 	}
 }

@@ -54,8 +54,8 @@ type session struct {
 	dynamic bool
 	// hidden says that such SQL may run unannounced, or may have for an earlier stream.
 	hidden bool
-	// clock is the time that the router has given to triggers.
-	clock string
+	// clock and statementStart are the times that the router has given to triggers and checks.
+	clock, statementStart string
 	// mayDefine counts the statements that may have made a custom setting, for all that the node knows.
 	mayDefine int
 	planning

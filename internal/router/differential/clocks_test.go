@@ -158,9 +158,65 @@ func testCheckAddedUnderAnotherClock(t *testing.T, s servers) {
 		INSERT INTO clocks VALUES (1, statement_timestamp())
 		INSERT INTO dated_punches VALUES (KA, now()), (KB, now())`))...)
 	w.cluster.refused(lines(keys.Replace(`
-		INSERT INTO punches VALUES (KA, '2020-01-01'), (KB, '2020-01-01')
-		UPDATE punches SET at = NULL
+		INSERT INTO worded_punches VALUES (KA), (KB)
+		UPDATE worded_punches SET at = NULL
 		INSERT INTO worded_punches VALUES (KA); INSERT INTO worded_punches VALUES (KB)`))...)
-	_, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY punches (k) FROM STDIN")
+	_, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY worded_punches (k) FROM STDIN")
 	assert.ErrorContains(t, err, "0A000")
+}
+
+// The check of raps holds only at the very time of the statement.
+func testCheckOfTheStatementsTime(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	w.create(`CREATE TABLE raps (k int, at timestamptz DEFAULT statement_timestamp() CHECK (at = statement_timestamp()));
+		CREATE DOMAIN bygone AS timestamptz CHECK (VALUE <= statement_timestamp());
+		CREATE TABLE taps (k int, at bygone, began timestamptz DEFAULT now() CHECK (began = now() AND began <= statement_timestamp()))`, "raps", "taps")
+	w.must(fmt.Sprintf("SET TIME ZONE %d", 12-time.Now().UTC().Hour())) // midnight is half a day away
+	w.same(lines(keys.Replace(`
+		SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname IN ('raps_at_check', 'bygone_check')
+		INSERT INTO taps VALUES (KA, '2020-01-01'), (KB, now()) RETURNING k
+		UPDATE taps SET at = '2999-01-01', began = now()
+		INSERT INTO raps VALUES (KA, NULL), (KB, NULL)
+		INSERT INTO raps VALUES (KA), (KB) RETURNING at = statement_timestamp()
+		UPDATE raps SET at = statement_timestamp() RETURNING k
+		UPDATE raps SET at = statement_timestamp() - interval '1 microsecond'`))...)
+
+	// The time ends with its statement, whether that succeeds or fails.
+	const several, single = "UPDATE raps SET at = statement_timestamp()", "INSERT INTO raps VALUES (KA, statement_timestamp()); INSERT INTO raps VALUES (KB, statement_timestamp())"
+	w.sameInOrder("BEGIN", several, keys.Replace(single), several, "SAVEPOINT s")
+	for _, c := range []client{w.stock, w.cluster} {
+		assert.Equal(t, "23514", c.do(request{sql: "UPDATE raps SET at = now()"}).Code)
+	}
+	w.sameInOrder("ROLLBACK TO s", keys.Replace(single), several, "COMMIT")
+	for _, table := range []string{"raps", "taps"} {
+		_, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY "+table+" (k) FROM STDIN")
+		assert.NoError(t, err, table)
+	}
+
+	// No role can choose it.
+	w.cluster.must(`CREATE FUNCTION backdate(name text) RETURNS timestamptz LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on AS $$ BEGIN
+		EXECUTE 'SELECT set_config(''zoneproof.' || name || ''', ''2001-01-01'', true)'; RETURN '2001-01-01'; END $$`)
+	for _, name := range []string{"statement_start", "ddl_start"} {
+		assert.Equal(t, "23514", w.cluster.do(request{sql: keys.Replace("INSERT INTO raps VALUES (KA, backdate('" + name + "'))")}).Code, name)
+	}
+	w.cluster.must("DROP FUNCTION backdate")
+}
+
+func testTimesUnderLossySettings(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	const epoch = "date_part('epoch', now()) / 7"
+	w.create("CREATE TABLE ticks (k int, at timestamptz DEFAULT now(), f float8 DEFAULT "+epoch+", spelled text DEFAULT ("+epoch+")::text)", "ticks")
+	// At that hour, this zone's abbreviation stood for two offsets.
+	const twice = "greatest(now() - '100 years'::interval, '2014-10-25 21:30Z')"
+	w.must("ALTER TABLE ticks ADD folded timestamptz DEFAULT " + twice)
+	for _, settings := range []string{"extra_float_digits = -3", "DateStyle = SQL; SET LOCAL TIME ZONE 'Europe/Moscow'"} {
+		w.must("BEGIN; SET LOCAL " + settings)
+		for _, c := range []client{w.stock, w.cluster} {
+			_, err := c.conn.CopyFrom(t.Context(), strings.NewReader(keysApart(w.cluster).Replace("KA\nKB\n")), "COPY ticks (k) FROM STDIN")
+			require.NoError(t, err)
+		}
+		w.sameInOrder("ALTER TABLE ticks ADD g float8 DEFAULT "+epoch+", ADD added timestamptz DEFAULT "+twice,
+			"SELECT at = now(), f = "+epoch+", g = "+epoch+", spelled = ("+epoch+")::text, folded = "+twice+", added = "+twice+" FROM ticks", "ROLLBACK")
+	}
 }

@@ -38,6 +38,12 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"unread columns":        testNamesOfUnreadColumns,
 		"privileges":            testNoNeedlessPrivileges,
 		"settings and casts":    testWhatNoSessionCanKeep,
+		"chains":                testChainAfterSavepoints,
+		"held cursors":          testHeldCursorsInCode,
+		"start-up values":       testStartupValues,
+		"errors in routing":     testShardsErrorsInRouting,
+		"lossy settings":        testTimesUnderLossySettings,
+		"the statement's time":  testCheckOfTheStatementsTime,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

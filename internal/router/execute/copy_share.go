@@ -45,9 +45,7 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 	if err := s.CheckIsolation(c.plan, &at); err != nil {
 		return nil, err
 	}
-	if spec := c.plan.Copy(); spec.ChecksClock && len(c.shares) > 0 {
-		return nil, txn.ErrStatementClocks
-	} else if spec.HiddenClock && !s.Tx.Clock.Take(&at) {
+	if c.plan.Copy().HiddenClock && !s.Tx.Clock.Take(&at) {
 		return nil, txn.ErrOwnClock
 	}
 	if len(c.dealer.Hands) > 1 {

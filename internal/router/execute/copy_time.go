@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"github.com/jackc/pgx/v5"
 
 	"zoneproof/internal/pgsql"
@@ -65,11 +63,13 @@ func (c *copyIn) prependTimes() error {
 		return nil
 	}
 	var query string
-	var formats []int16
+	var values [][]byte
+	var err error
 	if c.bind.SQL, query = spec.WithTimes(c.bind.SQL); spec.Format.Binary {
-		formats = []int16{pgtype.BinaryFormatCode}
+		values, err = c.s.askNested(&statement{sql: query}, pgmsg.BindValues(nil, binaryRows))
+	} else {
+		values, err = c.s.askExactly(query, len(spec.Times))
 	}
-	values, err := c.s.askNested(&statement{sql: query}, pgmsg.BindValues(nil, formats))
 	if err != nil {
 		return merge.Unplaced(err)
 	}

@@ -1,7 +1,11 @@
 package execute
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
@@ -42,7 +46,7 @@ func (s *Session) withTimesWritten(p *plan.Plan, at *txn.Place, steps []wire.Ste
 		steps[0].SQL = p.Definition
 		return steps, nil
 	}
-	values, err := s.askNested(&statement{sql: p.Additions.Ask}, pgmsg.BindValues(nil, nil))
+	values, err := s.askExactly(p.Additions.Ask, p.Additions.Count())
 	if err != nil {
 		return nil, merge.Unplaced(err)
 	}
@@ -50,4 +54,20 @@ func (s *Session) withTimesWritten(p *plan.Plan, at *txn.Place, steps []wire.Ste
 		return steps, err
 	}
 	return append(steps, wire.Step{Op: wire.Query, SQL: p.Additions.Then, Flags: at.Flags}), nil
+}
+
+// askExactly returns the values of a query's one row, as text that reads back as they were.
+func (s *Session) askExactly(query string, columns int) ([][]byte, error) {
+	if s.writesLossyText() {
+		if can, err := s.haveHelpers(s.Catalog(), s.AllShards()); !can {
+			return nil, cmp.Or[error](err, pgmsg.Unsupported("during an upgrade, defaults that read the time are not supported here with these settings", merge.LossyTextHint))
+		}
+		names, texts := make([]string, columns), make([]string, columns)
+		for i := range names {
+			names[i] = "c" + strconv.Itoa(i)
+			texts[i] = "zoneproof.exact_text(" + names[i] + ")"
+		}
+		query = fmt.Sprintf("SELECT %s FROM (%s) AS asked (%s)", strings.Join(texts, ", "), query, strings.Join(names, ", "))
+	}
+	return s.askNested(&statement{sql: query}, noValues)
 }

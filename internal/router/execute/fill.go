@@ -30,8 +30,14 @@ func (s *Session) needsFilling(p *plan.Plan, at *txn.Place, refusal error) bool 
 	return p.DefaultClock && !s.Tx.Clock.IsShards(at)
 }
 
+// isRefusal is true only of the router's own, which leaves room for another way. A shard's
+// names its source file, and has aborted the transaction there.
 func isRefusal(err error) bool {
-	return err != nil && !txn.IsStale(err) && pgmsg.AsPgError(err).Code == pgmsg.CodeUnsupported
+	if err == nil || txn.IsStale(err) {
+		return false
+	}
+	e := pgmsg.AsPgError(err)
+	return e.Code == pgmsg.CodeUnsupported && e.File == ""
 }
 
 // chooseFilled gives a portal its statement's filled form.

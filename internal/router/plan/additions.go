@@ -73,6 +73,9 @@ func planAdditions(n names, stmt *pg.AlterTableStmt) (_ *Additions, refusal erro
 	return x, refusal
 }
 
+// Count is that of the columns of Ask.
+func (x *Additions) Count() int { return len(x.commands) }
+
 // With returns the statement with the answer to Ask in the place of its defaults.
 func (x *Additions) With(values [][]byte) (string, error) {
 	stmt := proto.CloneOf(x.stmt)

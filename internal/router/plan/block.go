@@ -32,7 +32,11 @@ var (
 	errLockInCode = unsupported("LOCK of a sharded or reference table inside a function or a DO block",
 		"Send LOCK as a statement of its own, or use pg_advisory_xact_lock.")
 	setConstraints = regexp.MustCompile(`(?i)\bset\s+constraints\b`)
+	withHold       = regexp.MustCompile(`(?i)\bwith\s+hold\s+for\b`)
 )
+
+// ErrHoldInCode refuses a cursor that would end with its backend's transaction.
+var ErrHoldInCode = unsupported("a cursor WITH HOLD inside a function or a DO block", "Send DECLARE as a statement of its own.")
 
 // NamesSetConstraints reports whether dynamic SQL that is made from a text may be a SET CONSTRAINTS.
 func NamesSetConstraints(text string) bool { return setConstraints.MatchString(text) }

@@ -24,14 +24,17 @@ func isClockCall(name string) bool {
 	return name == "now" || name == "transaction_timestamp" || name == "statement_timestamp"
 }
 
-// These functions stand in the catalog for a constraint that reads its shard's own time, as
-// statement_timestamp does, or that goes by the one in [SharedClockSetting].
-const checksClock, checksSharedClock = "checks_clock", "checks_shared_clock"
+// These functions stand in the catalog for a constraint that reads its shard's own time, as a cast
+// of the text 'now' does, or that goes by the one in [SharedClockSetting] or [StatementStartSetting].
+const checksClock, checksSharedClock, checksStatementClock = "checks_clock", "checks_shared_clock", "checks_statement_clock"
+
+// StatementStartSetting holds the time at which a statement on several shards began, while that runs.
+const StatementStartSetting = ownSchema + ".statement_start"
 
 // runsCode is false of a hook that only says so.
 func runsCode(hook catalog.Hook) bool {
 	called := strings.TrimPrefix(hook.SQL, "SELECT "+ownSchema+".")
-	return called != checksClock+"()" && called != checksSharedClock+"()"
+	return called != checksClock+"()" && called != checksSharedClock+"()" && called != checksStatementClock+"()"
 }
 
 // noteTimeCall finds what [PinClock] would take for the clock, though it may be a user's function, and casts in the form of a call.
@@ -101,10 +104,14 @@ func (use clockUse) named(value string) string {
 }
 
 // PinClock rewrites a statement whose plan has Clock, so that it gives the same
-// times on any shard. Both are spelled as PostgreSQL reads a timestamptz.
+// times on any shard. Both are spelled as PostgreSQL reads a timestamptz. With no
+// statementStart, statement_timestamp stays the shard's own.
 func PinClock(sql, transactionStart, statementStart string) string {
 	p := tokenize(sql)
 	return p.replaceClocks(func(use clockUse) string {
+		if use.name == "statement_timestamp" && statementStart == "" {
+			return sql[use.Start:use.End]
+		}
 		value := "'" + choose(use.name == "statement_timestamp", statementStart, transactionStart) + "'::pg_catalog.timestamptz" + use.cast
 		return choose(p.word(0) == "call", "("+value+")", use.named(value)) // CALL takes no subquery
 	})

@@ -61,7 +61,7 @@ type effects struct {
 	// clock is set if it asks when the transaction began, in a text that no router can rewrite.
 	// sharedClock is set if it asks that as [shareClock] has written it.
 	clock, sharedClock bool
-	// checksClock is set if a constraint asks that, so that the time decides only whether it fails.
+	// checksClock is set if a constraint asks when the statement began.
 	checksClock bool
 	// castsToTime is set if it casts a value to a time type that no text shows.
 	castsToTime bool
@@ -115,16 +115,22 @@ func (e *effects) add(other *effects) {
 }
 
 func (e *effects) addSetting(c SettingChange) {
-	if slices.Contains(e.settings, SettingChange{c.Name, !c.Local}) {
-		e.err = unsupported("changing "+c.Name+" both locally and for the session in one statement", "Do one or the other.")
-	} else if !slices.Contains(e.settings, c) {
+	switch i := slices.IndexFunc(e.settings, func(known SettingChange) bool { return known.Name == c.Name }); {
+	case i < 0:
 		e.settings = append(e.settings, c)
+	case e.settings[i].Local != c.Local:
+		e.err = unsupported("changing "+c.Name+" both locally and for the session in one statement", "Do one or the other.")
+	case c.MayReset:
+		e.settings[i].MayReset = true
 	}
 }
 
 // size rises whenever effects are added.
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.tables) + len(e.snapshotTables) + len(e.writtenTables) + len(e.settings) + int(e.reach)
+	for _, change := range e.settings {
+		size += choose(change.MayReset, 1, 0)
+	}
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,
 		e.sharedClock, e.castsToTime, e.draws, e.fetches, e.recalls, e.advances, e.numbers, e.refusal != nil, e.err != nil,

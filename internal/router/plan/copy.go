@@ -29,8 +29,6 @@ type Copy struct {
 	// stands for that of the plan.
 	Times       []catalog.Default
 	HiddenClock bool
-	// ChecksClock says that a constraint does.
-	ChecksClock bool
 	// KeyDefaults is set if it leaves out the key. It has one for each schema whose table the name may mean.
 	KeyDefaults map[string]catalog.Default
 	// Serials are the other columns that it leaves out and that draw from a sequence, if they may be given their values.
@@ -68,8 +66,8 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 	case c.From:
 		a.copyFrom(stmt, c, refusal)
 		a.noteCopiedDefaults(stmt, c)
-		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic || a.checksClock && (a.sharedClock || c.Times != nil), false
-		c.ChecksClock, a.plan.ChecksClock = a.checksClock, false
+		c.HiddenClock, a.plan.HiddenClock = a.clock || a.dynamic, false
+		a.plan.ChecksClock = a.checksClock && !c.HiddenClock // which keeps it to one shard, and to that one's clock
 	case stmt.GetQuery() != nil:
 		a.place(a.query(stmt.GetQuery(), nil).drivers)
 		c.shard, c.pinned = askedShard(stmt.GetQuery().GetSelectStmt())

@@ -55,6 +55,6 @@ func (f *frame) noteSetLiteral(quoted string) {
 	}
 	a := newAnalysis(f.caller.reader, f.caller.names, &Statement{}, Plan{})
 	a.frame = f
-	a.changeSetting(choose(timeZone.MatchString(name), "timezone", name), match[2] != "")
+	a.changeSetting(SettingChange{Name: choose(timeZone.MatchString(name), "timezone", name), Local: match[2] != "", MayReset: true}) // as by TO DEFAULT
 	f.add(&a.effects)
 }

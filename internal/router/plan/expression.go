@@ -119,6 +119,8 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	case "setval":
 		a.plan.Writes = true
 	case checksClock:
+		a.clock = true
+	case checksStatementClock:
 		a.checksClock = true
 	case checksSharedClock:
 		a.sharedClock = true
@@ -133,7 +135,7 @@ func (a *analysis) runFunctions(n *namespace, name qualifiedName, args []*pg.Nod
 		a.plan.UserTypes, a.plan.Volatile = true, a.plan.Volatile || volatile
 		a.volatile = a.volatile || f.Volatile
 		if changed := settingFunctions[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
-			a.changeSetting(changed, false)
+			a.changeSetting(SettingChange{Name: changed})
 		}
 		if mayTake(f, len(args)) {
 			a.runFunction(n, f, args)

@@ -23,6 +23,8 @@ type frame struct {
 	// shadowsColumns is set if a name can't be both a column and a variable,
 	// as in PL/pgSQL by default.
 	shadowsColumns bool
+	// plainSQL is set for a function in that language, where DECLARE is a statement.
+	plainSQL bool
 	// declared is set if it has keepsToShard, and catches if it has an exception handler.
 	declared, catches bool
 	// catchesExhaustion is set if a handler would catch a sequence's refusal to work off shard 0.
@@ -64,7 +66,8 @@ func newFrame(caller *analysis, what string) *frame {
 func (a *analysis) functionFrame(function *catalog.Function) *frame {
 	f := newFrame(a, fmt.Sprintf("function %q", function.Name))
 	f.label, f.shadowsColumns, f.written = function.Name, function.Language == "plpgsql", true
-	f.dynamic = function.Language != "" && function.Language != "sql" && !f.shadowsColumns
+	f.plainSQL = function.Language == "sql"
+	f.dynamic = function.Language != "" && !f.plainSQL && !f.shadowsColumns
 	f.ownSnapshots, f.volatile = function.Volatile, function.Volatile
 	path, role := f.names.searchPath, cmp.Or(function.Definer, f.names.role)
 	for _, setting := range function.Settings {
@@ -121,6 +124,9 @@ func (f *frame) read(body string) *effects {
 	}
 	if f.draws && (f.catchesExhaustion || f.catchesRefusals) {
 		f.home = true
+	}
+	if f.declared && f.dynamic && withHold.MatchString(body) { // no router will ask what it has left
+		f.err = cmp.Or(f.err, ErrHoldInCode)
 	}
 	if f.declared {
 		f.writes, f.asksPID = f.writes || f.dynamic, f.asksPID || f.dynamic
@@ -241,9 +247,12 @@ func (a *analysis) codeStatement(node *pg.Node, n *namespace) rowSource {
 	case *pg.ExplainStmt:
 		a.codeStatement(stmt.GetQuery(), n)
 	case *pg.DeclareCursorStmt:
+		if stmt.GetOptions()&cursorWithHold != 0 {
+			a.refuse(ErrHoldInCode)
+		}
 		a.query(stmt.GetQuery(), n)
 	case *pg.VariableSetStmt:
-		a.changeSetting(choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), stmt.GetIsLocal())
+		a.changeSetting(SettingChange{Name: choose(stmt.GetKind() == pg.VariableSetKind_VAR_SET_VALUE, stmt.GetName(), ""), Local: stmt.GetIsLocal()})
 	case *pg.PrepareStmt, *pg.ExecuteStmt, *pg.DeallocateStmt:
 		a.refuse(errPrepare)
 	default:

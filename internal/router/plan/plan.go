@@ -123,7 +123,7 @@ type Plan struct {
 	Clock bool
 	// HiddenClock is set if code that it runs may ask that, and DefaultClock if an INSERT's defaults do.
 	HiddenClock, DefaultClock bool
-	// ChecksClock is set if a constraint that it may have to meet asks that.
+	// ChecksClock is set if a constraint that it may have to meet asks when the statement began.
 	ChecksClock bool
 	// SharedClock is set if it fires a trigger that takes the time from [SharedClockSetting].
 	SharedClock bool
@@ -215,6 +215,8 @@ type Explain struct {
 type SettingChange struct {
 	Name  string
 	Local bool
+	// MayReset is set if the value may be NULL or DEFAULT.
+	MayReset bool
 }
 
 // Modes are a transaction's modes, spelled as values of the settings

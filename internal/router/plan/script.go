@@ -25,7 +25,7 @@ func (f *frame) script(body string) bool {
 		f.shadowsColumns = f.shadowsColumns && p.word(2) != "use_column"
 	}
 	for outermost := true; !p.empty() && f.caller.spend(1); {
-		if p.word(0) == "declare" {
+		if p.word(0) == "declare" && !f.plainSQL {
 			p = f.declarations(p, outermost)
 		}
 		outermost = outermost && p.word(0) == "<<"

@@ -23,6 +23,8 @@ func planBoundSetConfig(args []*pg.Node) *Plan {
 			plan.arguments = append(plan.arguments, constant{origin: fromParam, index: int(arg.GetParamRef().GetNumber()) - 1})
 		case c.GetSval() != nil && i < 2:
 			plan.arguments = append(plan.arguments, constant{value: append([]byte{}, textOf(c)...)})
+		case c.GetIsnull() && i == 1:
+			plan.arguments = append(plan.arguments, constant{})
 		case c.GetBoolval() != nil && i == 2:
 			plan.arguments = append(plan.arguments, constant{value: []byte(choose(c.GetBoolval().GetBoolval(), "on", "off"))})
 		default:

@@ -211,12 +211,13 @@ func (a *analysis) setConfig(args []*pg.Node) {
 		name = a.onlySetting
 	}
 	a.exact = true
-	a.changeSetting(choose(local == nil, "", name), local.GetBoolval())
+	a.changeSetting(SettingChange{Name: choose(local == nil, "", name), Local: local.GetBoolval(), MayReset: args[1].GetAConst().GetSval() == nil})
 }
 
 // changeSetting notes a change that the router must read back. The name is empty if unknown.
-func (a *analysis) changeSetting(name string, local bool) {
-	switch name = lowerASCII(name); {
+func (a *analysis) changeSetting(change SettingChange) {
+	change.Name = lowerASCII(change.Name)
+	switch name := change.Name; {
 	case name == "" || isMode(name) || strings.HasPrefix(name, ownSchema+"."):
 		a.refuse(errSetConfig)
 	case name == "search_path" && a.frame != nil:
@@ -224,7 +225,7 @@ func (a *analysis) changeSetting(name string, local bool) {
 	default:
 		a.refuse(CheckSetting(name, ""))
 	}
-	a.addSetting(SettingChange{name, local})
+	a.addSetting(change)
 }
 
 // onlySetting returns the x of SELECT ... FROM pg_settings WHERE name = 'x',

@@ -114,6 +114,8 @@ func (s *session) run() {
 		}
 		if err = s.FirstError(err); err != nil {
 			s.recoverFrom(err)
+		} else {
+			s.Tx.EndCommand()
 		}
 		s.Out.Spill()
 	}

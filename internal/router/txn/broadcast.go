@@ -4,9 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -39,7 +37,7 @@ func (co *Coordinator) broadcast(sql string) error {
 // shareSetting gives every shard one of our own settings, again if a rollback to a savepoint has undone that.
 // A transaction never goes back to an earlier value.
 func (co *Coordinator) shareSetting(name, value string) error {
-	sql := "SET LOCAL " + setting.Identifier(name) + " TO " + pgsql.Literal(value)
+	sql := localSQL(name, value)
 	if slices.ContainsFunc(co.Tx.setup, func(step wire.Step) bool { return step.SQL == sql }) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -17,10 +18,6 @@ var ErrOwnClock = pgmsg.Unsupported("a function, view, default, constraint or it
 	"Each shard has its own now(). Use clock_timestamp() there, or give the time in the statement itself. "+
 		"A trigger's own function may read now(); if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")
 
-// ErrStatementClocks refuses a statement whose rows would be judged by several times.
-var ErrStatementClocks = pgmsg.Unsupported("a statement on several shards under a constraint that reads statement_timestamp() or casts the text 'now' is not supported",
-	"Each shard would judge by its own clock. Write now() in the constraint, or give the statement one key.")
-
 // clock gives a transaction one now(), though each of its parts began at its own time.
 type clock struct {
 	// read says that a statement has asked the shard for the time, which is then the transaction's.
@@ -28,6 +25,8 @@ type clock struct {
 	shard int
 	// Pinned is the time that statements get instead, once a second shard needs it.
 	Pinned string
+	// statementStart is set while the shards share that of the running command.
+	statementStart string
 }
 
 // IsShards reports whether the transaction's time is, or can become, that of a statement's one shard.
@@ -47,15 +46,19 @@ func (c *clock) Take(at *Place) bool {
 // OnOneClock returns the text that a statement must run with.
 func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, error) {
 	c := &co.Tx.Clock
-	switch hidden := p.HiddenClock || p.DefaultClock; {
-	case p.ChecksClock && len(at.Shards) > 1:
-		return "", ErrStatementClocks
-	case !p.Clock && !p.SharedClock && !hidden, c.Take(at):
+	hidden := p.HiddenClock || p.DefaultClock
+	if p.ChecksClock && len(at.Shards) > 1 && !hidden {
+		if err := co.shareStatementStart(); err != nil {
+			return "", err
+		}
+	}
+	switch {
+	case !p.Clock && !p.SharedClock && !hidden, (hidden || c.statementStart == "") && c.Take(at):
 		return sql, nil
-	case hidden || p.ChecksClock:
+	case hidden:
 		return "", ErrOwnClock
 	}
-	now := time.Now().UTC().Format(TimestampLayout)
+	now := cmp.Or(c.statementStart, time.Now().UTC().Format(TimestampLayout))
 	if c.Pinned == "" {
 		if err := co.pinClock(now); err != nil {
 			return "", err
@@ -66,15 +69,38 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 			return "", err
 		}
 	}
+	if p.ChecksClock {
+		now = c.statementStart // or else the text and the checks both go by their one shard's
+	}
 	return plan.PinClock(sql, c.Pinned, now), nil
+}
+
+// shareStatementStart gives the checks of every shard one statement_timestamp, until EndCommand.
+func (co *Coordinator) shareStatementStart() error {
+	c := &co.Tx.Clock
+	c.statementStart = cmp.Or(c.statementStart, time.Now().UTC().Format(TimestampLayout))
+	return co.shareSetting(plan.StatementStartSetting, c.statementStart)
+}
+
+// EndCommand follows one that has succeeded. Later statements go by their shards' own statement_timestamp again.
+func (tx *transaction) EndCommand() {
+	if tx.Clock.statementStart == "" || tx.Failed {
+		return
+	}
+	shared := localSQL(plan.StatementStartSetting, tx.Clock.statementStart)
+	tx.forget(0, func(step wire.Step) bool { return step.SQL == shared }) // no savepoint follows it
+	tx.Clock.statementStart = ""
+	for _, p := range tx.parts {
+		p.owed = append(p.owed, QuietStep(localSQL(plan.StatementStartSetting, "")))
+	}
 }
 
 // ShareDDLStart gives every shard the times by which the next DDL validates constraints.
 func (co *Coordinator) ShareDDLStart(at *Place) error {
-	if _, err := co.OnOneClock(&plan.Plan{SharedClock: true}, at, ""); err != nil {
+	if _, err := co.OnOneClock(&plan.Plan{SharedClock: true, ChecksClock: true}, at, ""); err != nil {
 		return err
 	}
-	return co.shareSetting(plan.DDLStartSetting, time.Now().UTC().Format(TimestampLayout))
+	return co.shareSetting(plan.DDLStartSetting, co.Tx.Clock.statementStart)
 }
 
 // pinClock chooses the time that the client may have seen already, or else now.

@@ -49,6 +49,9 @@ func (co *Coordinator) finish(p *plan.Plan) (err error) {
 		co.Out.Warn(pgmsg.NewError(pgmsg.CodeNoTransaction, "there is no transaction in progress"))
 	}
 	modes := co.modes()
+	if !commits && tx.Rescuable() { // PostgreSQL rolls the savepoints back first
+		modes = co.withDefaults(tx.savepoints[0].modes)
+	}
 	if commits {
 		err = co.Commit()
 	} else {

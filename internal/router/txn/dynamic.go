@@ -129,6 +129,7 @@ func (co *Coordinator) CheckDynamic() error {
 	steps := []wire.Step{
 		count, QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), count,
 		QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true)"),
+		QuietStep("SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"), // the router keeps the client's own
 		QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
 	// The commit would refuse a write of one copy too, but the transaction could read the others before.
@@ -139,8 +140,10 @@ func (co *Coordinator) CheckDynamic() error {
 	err := co.newExchange(p, steps, wire.Stay, &output).run()
 	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {
 		err = errDynamicLock
+	} else if err == nil && string(rows[4][0]) == "t" {
+		err = plan.ErrHoldInCode
 	} else if err == nil {
-		if err = co.compareSettings(p, rows[4:]); err == nil && hidesCustom(rows[3][0]) {
+		if err = co.compareSettings(p, rows[5:]); err == nil && hidesCustom(rows[3][0]) {
 			err = errDynamicSet("a custom setting")
 		}
 	}

@@ -12,5 +12,9 @@ func (co *Coordinator) SetLocal(name, value string) error {
 	if err := co.flush(wire.Stay); err != nil {
 		return err
 	}
-	return co.broadcast("SET LOCAL " + setting.Identifier(name) + " TO " + pgsql.Literal(value))
+	return co.broadcast(localSQL(name, value))
+}
+
+func localSQL(name, value string) string {
+	return "SET LOCAL " + setting.Identifier(name) + " TO " + pgsql.Literal(value)
 }

@@ -6,6 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
@@ -132,6 +133,9 @@ func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 		if value == nil {
 			continue
 		}
+		if err := co.refuseReset(shard, change, string(value)); err != nil {
+			return err
+		}
 		if co.settings.hides(change, string(value)) {
 			co.settings.session, change.Local = co.settings.session.Doubting(change.Name), true
 		}
@@ -152,6 +156,21 @@ func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 		p.owed = append(p.owed, spare)
 	}
 	return nil
+}
+
+// refuseReset fails a statement that has given a setting the backend's default, where PostgreSQL would give it the start-up value.
+func (co *Coordinator) refuseReset(shard int, change plan.SettingChange, value string) error {
+	name := change.Name
+	if !change.MayReset || value == co.settings.startup.Get(name, value) {
+		return nil
+	}
+	output, err := co.query(co.Tx.part(shard), "SELECT source FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) "+pgsql.Literal(name))
+	if source := string(output.First()); err != nil || source == "session" || source == "" && value != "" { // a custom one is not listed
+		return err
+	}
+	co.Out.RetractTag()
+	return pgmsg.Unsupported("inside a query or function, resetting "+name+", which the connection gave at start-up, is not supported",
+		"Send RESET or set_config as a statement of its own.")
 }
 
 func (co *Coordinator) reset(name string, local bool) error {

@@ -11,7 +11,7 @@
 
 -- See vouch_for_clock.
 CREATE OR REPLACE FUNCTION zoneproof.shared_now() RETURNS timestamptz STABLE PARALLEL SAFE
-RETURN CASE WHEN current_setting('zoneproof.now', true) <> '' AND current_setting('backtrace_functions') IN ('', md5(current_setting('zoneproof.now', true)))
+RETURN CASE WHEN current_setting('zoneproof.now', true) <> '' AND left(current_setting('backtrace_functions'), 32) IN ('', md5(current_setting('zoneproof.now', true)))
     THEN current_setting('zoneproof.now', true)::timestamptz ELSE now() END;
 
 -- A router sets this for one statement of DDL, in which it has marked the constraints.
@@ -31,9 +31,11 @@ BEGIN
     END LOOP;
 END $$;
 
--- This one is never wrapped: no role but a table's owner may choose the time that a check goes by.
+-- A router shares this time for the length of one statement on several shards.
 CREATE OR REPLACE FUNCTION zoneproof.stand_in_statement(timestamptz) RETURNS timestamptz STABLE PARALLEL SAFE
-RETURN coalesce(zoneproof.ddl_start(), $1);
+RETURN CASE WHEN current_setting('zoneproof.statement_start', true) <> ''
+        AND right(current_setting('backtrace_functions'), 32) IN ('', md5(current_setting('zoneproof.statement_start', true)))
+    THEN current_setting('zoneproof.statement_start', true)::timestamptz ELSE $1 END;
 
 -- The type has no input function, but is stored as text.
 CREATE OR REPLACE FUNCTION zoneproof.as_tree(tree text, rest text DEFAULT '') RETURNS pg_node_tree LANGUAGE internal STRICT AS 'textcat';
@@ -42,8 +44,8 @@ CREATE OR REPLACE FUNCTION zoneproof.as_tree(tree text, rest text DEFAULT '') RE
 -- A tree without the clue has no such reading. The functions are statement_timestamp, now and transaction_timestamp.
 CREATE OR REPLACE VIEW zoneproof.stand_ins (function, clue, reading, marked, wrapped) AS
 SELECT oid, CASE WHEN right(proname, 1) < '6' THEN format(':type %s :typmod %s ', prorettype, right(proname, 1)) ELSE '' END,
-    format('([{](?:%s)[^{}]*[}])', reading), marked, CASE WHEN proname = 'stand_in_statement' THEN '\1'
-    ELSE format('{JSONVALUEEXPR :raw_expr \1 :formatted_expr %s :format {JSONFORMAT :format_type 0 :encoding 0 :location -1}}', marked) END
+    format('([{](?:%s)[^{}]*[}])', reading), marked,
+    format('{JSONVALUEEXPR :raw_expr \1 :formatted_expr %s :format {JSONFORMAT :format_type 0 :encoding 0 :location -1}}', marked)
 FROM pg_proc,
 format('{FUNCEXPR :funcid %s :funcresulttype %s :funcretset false :funcvariadic false :funcformat 0 :funccollid 0 :inputcollid 0 '
     ':args (\1) :location -1}', oid, prorettype) AS marked,

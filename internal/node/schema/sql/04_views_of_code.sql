@@ -18,19 +18,19 @@ CREATE OR REPLACE FUNCTION zoneproof.tree_reads_clock(tree text) RETURNS boolean
 IMMUTABLE RETURN tree ~ ('[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|2648|1386|2059) '
     '|[{]COERCEVIAIO :arg [{]CONST [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
 
--- Nothing calls these. Routers find one in the place of a constraint that reads its shard's own time, or one that they can share.
+-- Nothing calls these. Routers find one in the place of a constraint that reads its shard's own time, the transaction's or the statement's.
 CREATE OR REPLACE FUNCTION zoneproof.checks_clock() RETURNS boolean IMMUTABLE RETURN true;
 CREATE OR REPLACE FUNCTION zoneproof.checks_shared_clock() RETURNS boolean IMMUTABLE RETURN true;
+CREATE OR REPLACE FUNCTION zoneproof.checks_statement_clock() RETURNS boolean IMMUTABLE RETURN true;
 
--- They can share the date, which is all that CURRENT_DATE and age read, and what rewrite_checks wraps. They can't share
--- statement_timestamp. A constant that is cast to a time gets both markers, and so needs the shard whose time is the
--- transaction's, if it has the first bytes of now, today, tomorrow or yesterday.
+-- They can share the date, which is all that CURRENT_DATE and age read, and what rewrite_checks wraps. A constant that
+-- is cast to a time needs the shard whose time is the transaction's, if it has the first bytes of now, today, tomorrow or yesterday.
 CREATE OR REPLACE VIEW zoneproof.timed_checks (relid, type, marker) AS
 SELECT conrelid, contypid, marker::regproc::oid FROM pg_constraint, LATERAL (VALUES
-    ('zoneproof.checks_clock', ':funcid 2648 '),
-    ('zoneproof.checks_shared_clock', '[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|1386|2059) ')) AS kinds (marker, pattern)
-WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin) AND conbin::text COLLATE "C" ~ (pattern
-    || '|[{]COERCEVIAIO :arg [{]CONST [^}]* ((110|78|116|84) (111|79)|(121|89) (101|69)) [^}]*[}] :resulttype (108[23]|1114|1184|1266) ');
+    ('zoneproof.checks_clock', '[{]COERCEVIAIO :arg [{]CONST [^}]* ((110|78|116|84) (111|79)|(121|89) (101|69)) [^}]*[}] :resulttype (108[23]|1114|1184|1266) '),
+    ('zoneproof.checks_shared_clock', '[{]SQLVALUEFUNCTION :op [0-8] |:funcid (1299|2647|1386|2059) '),
+    ('zoneproof.checks_statement_clock', ':funcid 2648 ')) AS kinds (marker, pattern)
+WHERE oid >= 16384 AND zoneproof.tree_reads_clock(conbin) AND conbin::text COLLATE "C" ~ pattern;
 
 -- The users' types whose text may have a time, but for arrays. A call can't cast to a row.
 CREATE OR REPLACE VIEW zoneproof.time_types (name, callable) AS
@@ -96,7 +96,8 @@ STABLE RETURN (
     FROM (
         SELECT nspname, proname FROM zoneproof.functions WHERE oid = ANY (called) AND NOT compiled
         UNION ALL SELECT 'zoneproof', 'checks_clock' WHERE 'zoneproof.checks_clock'::regproc = ANY (called)
-        UNION ALL SELECT 'zoneproof', 'checks_shared_clock' WHERE 'zoneproof.checks_shared_clock'::regproc = ANY (called)) AS named);
+        UNION ALL SELECT 'zoneproof', 'checks_shared_clock' WHERE 'zoneproof.checks_shared_clock'::regproc = ANY (called)
+        UNION ALL SELECT 'zoneproof', 'checks_statement_clock' WHERE 'zoneproof.checks_statement_clock'::regproc = ANY (called)) AS named);
 
 -- The same for an operator. The planner may put its commutator or its negator in its place, or one of theirs.
 CREATE OR REPLACE FUNCTION zoneproof.operator_calls(operator oid) RETURNS text
