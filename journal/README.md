@@ -79,6 +79,12 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A default that reads the time loses digits in `COPY` and `ADD COLUMN`](bug-shared-default-loses-digits.md)
+- [`set_config(name, NULL)` ignores the connection's start-up value](bug-null-setting-ignores-startup.md)
+- [A cursor that code declares `WITH HOLD` vanishes at the commit](bug-held-cursor-in-code-vanishes.md)
+- [`ROLLBACK AND CHAIN` keeps a savepoint's `READ ONLY`](bug-chain-keeps-savepoints-mode.md)
+- [A shard's 0A000 is taken for the router's, and the client gets 25P02](bug-shards-error-taken-for-refusal.md)
+- [A resumed load skips rows that have since been truncated](bug-resumed-load-skips-truncated-rows.md)
 - [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
 - [A batch picked its rows at its Bind](bug-batch-picks-rows-at-bind.md)

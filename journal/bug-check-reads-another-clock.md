@@ -13,11 +13,13 @@ since PostgreSQL compares trees when it merges a child's constraint with its par
 PostgreSQL validates a new check inside the statement, before its tree can be wrapped. So for DDL that may validate one, the router shares the time and writes each reading as the argument of a stand-in function.
 The shard gives its stored checks that form too while the statement runs, which covers `VALIDATE CONSTRAINT`, `ALTER COLUMN ... TYPE` and merging. Afterwards it wraps them all, and refuses a reading that the router missed.
 
-A check of `statement_timestamp()` reads its shard's clock, which is right for a statement on one shard. A statement on several is refused. DDL shares that time as well.
+A check of `statement_timestamp()` reads its shard's clock, which is right for a statement on one shard. For a statement on several, and for DDL, the router shares its start in a second setting, which the node vouches for too.
+The router clears it when the statement ends. A check that casts the text `'now'` counts as code that reads its shard's own time.
 
 **Wrong at first.** The first fix refused a write that uses the time under a check of the time of day, on a second shard. That stopped `INSERT ... VALUES (k, now())` under `CHECK (at <= now())`, which
 0167ef1 took. It also let each shard judge by its own clock in a transaction that showed no time, so one value could pass on one shard and fail on another.
 The second left DDL out, so `ADD COLUMN seen timestamptz DEFAULT now() CHECK (seen = now())` got 23514. The developer found that by reading.
+The third refused a statement on several shards under a check of `statement_timestamp()`, which Django's `Now()` writes and 0167ef1 took.
 
 | Option | Why not |
 |---|---|
@@ -25,9 +27,8 @@ The second left DDL out, so `ADD COLUMN seen timestamptz DEFAULT now() CHECK (se
 | The same, only while DDL runs | It was built, and `CHECK (at = CURRENT_TIMESTAMP)` still failed |
 | Store the check with the expression that triggers use | Tools that compare schemas would find every such check changed |
 | Validate again once the check is wrapped | That would run a user's code as the superuser, and come too late for a row that fails only by its shard's clock |
-| Share each statement's time | Any role could then choose it, unless the node vouched for a second value in every statement |
 
 **Cost.** A write to such a table on a second shard shares the time, which may take one more round trip. Each DDL updates two rows of the catalogs twice for each such check.
 In a database that has one, `ALTER TABLE` takes up to three more round trips, and fixes the transaction's time. The position of an error after a reading in a new check is off by the stand-in's name.
 
-**Tests.** `TestNoCheckReadsAnotherDateThanItsTransactions`, and in `TestWhatCodeMayDoAndSee`, `other_clocks`, `checks_of_the_date`, `a_check_of_the_time` and `a_check_that_is_added`.
+**Tests.** `TestNoCheckReadsAnotherDateThanItsTransactions`, and in `TestWhatCodeMayDoAndSee`, `other_clocks`, `checks_of_the_date`, `a_check_of_the_time`, `the_statement's_time` and `a_check_that_is_added`.

@@ -3,7 +3,7 @@
 **How it showed.** A tester of the operator's tools inserted rows one at a time, dumped them, and got 0A000 from every load. One table had "Buy now" in a composite value beside a date, and another
 a check whose function reads `now()`. The tester also saw that a sequence from which only a trigger draws came back on shard 0 alone, so that inserts failed after the restore.
 
-**Cause.** A router refuses some rows in a `COPY` into several shards that it takes for one shard. A domain with such a check, and a check of `statement_timestamp()`, are two more cases. The load's own
+**Cause.** A router refuses some rows in a `COPY` into several shards that it takes for one shard. A domain with such a check is another case. The load's own
 record on shard 0 was suspected, but plays no part: it doesn't read the time. And a dump didn't say which sequences are interleaved, but left that to the defaults.
 
 **Fix.** A batch that gets 0A000 is loaded in parts, one transaction for each shard. That covers any such refusal, and the dumps that exist. The ledger marks the batch first, so that no later

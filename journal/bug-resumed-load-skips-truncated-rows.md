@@ -1,0 +1,13 @@
+# A resumed load skips rows that have since been truncated
+
+**How it showed.** A tester of the operator's tools suspected it. A load stopped, the operator truncated the table to start afresh, and ran the load again. It skipped the batches that its ledger listed, and reported success without their rows.
+
+**Cause.** The ledger is a table of its own, so it outlives the rows that it speaks of.
+
+**Fix.** Before it skips a table's rows, a load asks whether the table has any. If not, it stops before its first new step. A skipped step that may remove rows clears that finding, since a script may fill a table and empty it itself.
+
+The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALTER COLUMN ... TYPE` change the file and keep the rows, and `DELETE` does the opposite.
+
+**Cost.** A resumed load runs one query for each table. It doesn't notice that only some rows are gone, and doesn't check a table that its role can't read.
+
+**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`.
