@@ -1,9 +1,12 @@
 package differential
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // A query needs the privilege on the columns that it reads, whatever else has their names.
@@ -45,6 +48,18 @@ func testNamesOfUnreadColumns(t *testing.T, s servers) {
 
 	// PostgreSQL asks no privilege for a subquery that a parameter's value makes needless.
 	const sometimes = "SELECT d.k FROM doors d WHERE CASE WHEN $1 THEN EXISTS (SELECT FROM guests WHERE door = d.k AND count = 0) END"
-	assert.Empty(t, usher.cluster.do(bound(sometimes, "f")).Rows)
 	assert.Equal(t, "42501", usher.cluster.do(bound(sometimes, "t")).Code)
+
+	// The column's type and collation count all the same.
+	owner.must(`CREATE DOMAIN fare AS numeric NOT NULL DEFAULT 1; ALTER TABLE guests ADD paid fare, ADD code text COLLATE "und-x-icu"`)
+	const unread = "SELECT CASE WHEN $1 THEN (SELECT %s FROM guests g WHERE door = d.k) ELSE %s END %s FROM doors d"
+	for _, sql := range []string{
+		sometimes, strings.Replace(sometimes, "door = d.k AND count = 0", "count = d.k", 1),
+		fmt.Sprintf(unread, "paid", "7", "/ 2"), fmt.Sprintf(unread, "g.note", "'007'", ""), fmt.Sprintf(unread, "code", "'a'", "< 'B'"),
+	} {
+		want, got := usher.stock.do(bound(sql, "f")), usher.cluster.do(bound(sql, "f"))
+		require.Empty(t, want.Code, sql)
+		assert.Empty(t, got.Code, "%s: %v", sql, got.err)
+		assert.ElementsMatch(t, want.Rows, got.Rows, sql)
+	}
 }
