@@ -15,3 +15,6 @@ No result is wrong, but until the transaction ends others wait for those rows, o
   Rolling back to a savepoint before each search would free the earlier locks, but it is those that let a batch of busy rows finish.
 
 **Tests.** `TestRewrittenStatements/batches'_spare_locks` and `/joined_batches`. `/an_earlier_search` shows the second open case, and is expected to fail.
+
+**Regressions.** A tester of the fixes found that a subquery's `regclass` column was refused. It travels by name, so it is allowed again, and `/joined_batches` has it.
+Under `array_nulls = off` a batch that carries its subquery's values stays refused, since a null among them would arrive as text.

@@ -27,3 +27,6 @@ A stretch draws only on its own shards' parts, so long runs of one key use up th
 | Any, until an upgrade has migrated the shards | They lack `zoneproof.draw`. An ORM can then still pair objects with the wrong ids |
 
 **Tests.** `TestRewrittenStatements/serials_of_a_COPY`, and `/serials_inside_defaults`, which is expected to fail.
+
+**Regression.** A tester of the fixes got 22P04 from `HEADER match` in another encoding than UTF-8, since the serial's name was added in UTF-8. It is now encoded, and the first test has the case.
+A name that the encoding can't spell still gets that error. An error's context quotes the line with the drawn value in front.

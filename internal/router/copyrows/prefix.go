@@ -49,9 +49,21 @@ func (p *prefix) set(f Format, names []string, values [][]byte) {
 		if f.Binary {
 			p.row = append(binary.BigEndian.AppendUint32(p.row, uint32(len(value))), value...)
 		} else {
-			p.header, p.row = f.appendField(p.header, []byte(names[i])), f.appendField(p.row, value)
+			p.header, p.row = f.appendField(p.header, f.encode(names[i])), f.appendField(p.row, value)
 		}
 	}
+}
+
+// encode spells a column's name in the data's encoding, as far as that has its letters.
+func (f *Format) encode(name string) (encoded []byte) {
+	if f.Charset == nil {
+		return []byte(name)
+	}
+	for _, r := range name {
+		letter, _ := f.Charset.EncodeRune(r)
+		encoded = append(encoded, letter)
+	}
+	return encoded
 }
 
 // appendField adds a value and the delimiter after it.

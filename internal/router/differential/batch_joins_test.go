@@ -37,6 +37,7 @@ func testJoinedBatches(t *testing.T, s servers) {
 		"UPDATE orders o SET total = 1 FROM (SELECT k FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k AND random() < 2 RETURNING o.k",
 		"UPDATE orders o SET total = cents, coin = 'z' FROM details d WHERE d.k = o.k AND o.k"+first+" RETURNING d.cents, coin, d.size, d.note AS said, d.tags, total",
 		"DELETE FROM orders o USING (SELECT k, k * 1.5 AS more FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k AND b.k > 2 RETURNING b.more, o.k, b.k",
+		"DELETE FROM orders o USING (SELECT k, tableoid::regclass AS r FROM orders ORDER BY k LIMIT 3) b WHERE b.k = o.k RETURNING b.r",
 		"UPDATE orders o SET total = 2 FROM (SELECT k FROM orders ORDER BY k LIMIT 5) b WHERE b.k = o.k RETURNING new.total, old.total, b.k, b.k + total, b.*",
 		"SELECT k, (SELECT note FROM details d WHERE d.k = o.k), EXISTS (SELECT FROM rates r WHERE r.coin = o.coin AND rate > 0) AS priced FROM orders o ORDER BY priced, k LIMIT 4 FOR UPDATE")
 	w.same("UPDATE orders o SET note = repeat('x', cents) FROM details d WHERE d.k = o.k AND o.k" + first)

@@ -81,6 +81,9 @@ func testSerialsOfCopy(t *testing.T, s servers) {
 	require.NoError(t, copyIn("(FORMAT csv, HEADER match)", keys.Replace("k,n,note\nKB,1,\nKB,2,\"a\nb\"\nKA,3,\nKB,4,")))
 	c.must("COMMIT")
 	rising(4)
+	c.must(`CREATE TABLE accented (k int, "numéro" serial); SELECT zoneproof.shard_table('accented', 'k')`)
+	_, inLatin := c.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("k\nKA\nKB\n")), "COPY accented (k) FROM STDIN (HEADER match, ENCODING 'latin1')")
+	require.NoError(t, inLatin)
 	var inBinary strings.Builder
 	_, err := c.conn.CopyTo(t.Context(), &inBinary, "COPY (SELECT g / 4, g, 'x'::text FROM generate_series(1, 40) g) TO STDOUT (FORMAT binary)")
 	require.NoError(t, err)

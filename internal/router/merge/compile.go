@@ -50,6 +50,8 @@ type compiler struct {
 	refusal error
 	// permitted says that a shard has found the role to have the privileges for the client's statement.
 	permitted bool
+	// carries says that values travel as text, in which a relation has its name and not one shard's number.
+	carries bool
 }
 
 // Compile cuts a SELECT, or the EXPLAIN of one, into steps that suit the execution's keys.

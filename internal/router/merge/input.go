@@ -144,7 +144,7 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 		values := valuesIn(body)
 		oid, _ := strconv.ParseUint(string(values[0]), 10, 32) // PostgreSQL printed it
 		col := column{name: names[i], oid: uint32(oid), typeName: string(values[1]), collation: string(values[2]), asText: values[3][0] == 't'}
-		if values[4][0] == 't' {
+		if values[4][0] == 't' && (!c.carries || col.oid != regclassOID) {
 			return nil, cannotMerge("sorting, grouping or aggregating values of type " + col.typeName)
 		}
 		col.bytewise = slices.Contains(bytewiseCollations, col.collation)
