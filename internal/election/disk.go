@@ -99,8 +99,15 @@ func (m *Machine) Vouch() error {
 	case !m.proven && m.claim() == (wal.Position{}):
 		return errors.New("this disk is empty; vouch for a seat that holds the data")
 	}
-	peers := m.config.Self.Peers()
-	m.vouched, m.overruled = true, m.peers[peers[0]].last.is(Lost) && m.peers[peers[1]].last.is(Lost)
+	m.vouched, m.overruled = true, m.peersAreLost()
 	m.advance()
 	return nil
+}
+
+// VouchAcceptsLoss says that a vouch would now be for a disk that is known to be old, or that alone has data.
+func (m *Machine) VouchAcceptsLoss() bool { return m.state.Lost || m.peersAreLost() }
+
+func (m *Machine) peersAreLost() bool {
+	peers := m.config.Self.Peers()
+	return m.peers[peers[0]].last.is(Lost) && m.peers[peers[1]].last.is(Lost)
 }

@@ -41,8 +41,8 @@ type heartbeat struct {
 	Condition *condition
 	// Held is how long ago each echoed message came, which is no part of the round trip.
 	Held [election.Seats]time.Duration
-	// Vouched is as in the mark.
-	Vouched bool `cbor:",omitempty"`
+	// Vouched and Lossy are as in the mark.
+	Vouched, Lossy bool `cbor:",omitempty"`
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -60,7 +60,7 @@ type heartbeats struct {
 		at        time.Time
 		canRest   bool
 	}
-	vouched [election.Seats]bool
+	vouched, lossy [election.Seats]bool
 }
 
 // replicaLags returns how far each peer of a primary may be behind it. The caller holds mu.
@@ -84,7 +84,7 @@ func (s *Seat) sendHeartbeat() {
 	if s.replica != nil && s.replica.epoch == beat.Epoch && s.output.Proven {
 		beat.Staleness, beat.Rest = s.replica.staleness()
 	}
-	beat.Condition, beat.Vouched = &s.conditions.own, s.mark.vouched.Load()
+	beat.Condition, beat.Vouched, beat.Lossy = &s.conditions.own, s.mark.vouched.Load(), s.mark.lossy.Load()
 	for _, peer := range s.self.Peers() {
 		beat.Held[peer] = time.Since(h.heard[peer].at)
 	}
@@ -106,7 +106,7 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		m.Receive(beat.Message)
 		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]
-		h.vouched[beat.From] = beat.Vouched
+		h.vouched[beat.From], h.lossy[beat.From] = beat.Vouched, beat.Lossy
 		h.heard[beat.From].staleness, h.heard[beat.From].at = never, time.Now()
 		if beat.Phase == election.Following && beat.For == s.self && beat.Epoch == s.output.State.Epoch {
 			h.heard[beat.From].staleness, h.heard[beat.From].canRest = beat.Staleness, beat.Rest

@@ -27,6 +27,8 @@ type markPage struct {
 	boot   bootID
 	// vouched says that an operator has vouched for the seat, which has not been on duty since.
 	vouched atomic.Bool
+	// lossy says that the vouch has accepted a loss of writes, and not just ruled out that the disk is old.
+	lossy atomic.Bool
 }
 
 // bootID differs for each start of the machine. It is zero if unknown.
@@ -53,7 +55,7 @@ func openMark(runDir, cluster, name string, boot bootID) (*markPage, error) {
 	if f.boot != boot && f.boot != (bootID{}) {
 		f.raise(election.Mark{})
 		f.system.Store(0)
-		f.vouched.Store(false)
+		f.forgetVouch()
 	}
 	f.format, f.boot = markFormat, boot
 	return f, nil
@@ -73,6 +75,11 @@ func mapFile(path string, size int) ([]byte, error) {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+func (f *markPage) forgetVouch() {
+	f.vouched.Store(false)
+	f.lossy.Store(false)
 }
 
 func (f *markPage) get() election.Mark { return f.slots[f.inUse.Load()%2] }

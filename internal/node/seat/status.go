@@ -50,7 +50,7 @@ func (s *Seat) publish() {
 		s.setback, s.copies = nil, 0
 	}
 	if now.Role == wire.Primary || now.Fresh {
-		s.mark.vouched.Store(false)
+		s.mark.forgetVouch()
 	}
 	if now.Role != was.Role && was.Role != "" {
 		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)

@@ -14,11 +14,15 @@ import (
 func (s *Seat) Vouch(ctx context.Context) (err error) {
 	var waiting *primary // elected before the vouch, and kept from serving by lost WAL
 	s.change(func() {
+		lossy := s.machine.VouchAcceptsLoss()
 		if err = s.machine.Vouch(); err != nil {
 			return
 		}
 		if s.mark.vouched.Store(true); s.primary != nil && s.primary.ahead != "" {
 			waiting = s.primary
+		}
+		if lossy || waiting != nil {
+			s.mark.lossy.Store(true)
 		}
 	})
 	if err != nil {
@@ -40,6 +44,7 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 func (s *Seat) allowForLosses(ctx context.Context, fork wal.LSN) error {
 	s.mu.Lock()
 	vouched := s.mark.vouched.Load() || slices.Contains(s.heartbeats.vouched[:], true)
+	lossy := s.mark.lossy.Load() || slices.Contains(s.heartbeats.lossy[:], true)
 	s.mu.Unlock()
 	if !vouched {
 		return nil
@@ -51,6 +56,11 @@ func (s *Seat) allowForLosses(ctx context.Context, fork wal.LSN) error {
 	defer func() { _ = conn.Close(ctx) }()
 	if err := schema.BeginEra(ctx, conn, fork, time.Now()); err != nil {
 		return err
+	}
+	if lossy { // this stops inserts, so it is not done for a disk that the operator knows to be current
+		if err := schema.StopSequences(ctx, conn); err != nil {
+			return err
+		}
 	}
 	if err := schema.MarkEntriesLost(ctx, conn); err != nil || s.process.Index != 0 {
 		return err

@@ -14,14 +14,16 @@ const (
 	staleWordsAdvice = "an earlier upgrade changed which letters text search knows, so searches may miss older rows: " +
 		"compute any stored tsvector again, and then end this notice with SELECT zoneproof.use_all_alphabets()"
 	lostEntriesAdvice = ", so some lookups ask every shard: run zoneproof.drop_global_index and then zoneproof.global_index"
+	stoppedAdvice     = "a vouch may have lost draws, so these sequences give no values until setval moves them past all that any shard or client has: "
 )
 
 // advice is what a primary has for the operator, at one version of the catalog, in one run of PostgreSQL.
-// It arises only before the primary serves, and only DDL ends it.
+// It arises only before the primary serves, and only DDL ends it, unless it awaits a setval.
 type advice struct {
-	run     context.Context
-	version uint64
-	text    string
+	run          context.Context
+	version      uint64
+	text         string
+	awaitsSetval bool
 }
 
 func (s *Server) pollAdvice(d *duty.Duty) error {
@@ -29,11 +31,12 @@ func (s *Server) pollAdvice(d *duty.Duty) error {
 		return nil
 	}
 	now := advice{run: d.Postgres, version: s.version.Load()}
-	if known := s.advice.Load(); known != nil && known.run == now.run && (known.text == "" || known.version == now.version) {
+	if known := s.advice.Load(); known != nil && known.run == now.run && (known.text == "" || known.version == now.version && !known.awaitsSetval) {
 		return nil
 	}
 	var err error
 	if now.text, err = withOwn(s.own, d, s.findAdvice); err == nil {
+		now.awaitsSetval = strings.HasPrefix(now.text, stoppedAdvice)
 		s.advice.Store(&now)
 	}
 	return err
@@ -41,6 +44,12 @@ func (s *Server) pollAdvice(d *duty.Duty) error {
 
 func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	var all []string
+	sequences, err := schema.SequencesStillStopped(ctx, conn)
+	if err != nil {
+		return "", err
+	} else if sequences != "" {
+		all = append(all, stoppedAdvice+sequences)
+	}
 	indexes, err := schema.IndexesWithLostEntries(ctx, conn)
 	if indexes != "" {
 		all = append(all, "a vouch may have lost entries of the global index on "+indexes+lostEntriesAdvice)

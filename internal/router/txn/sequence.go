@@ -24,7 +24,8 @@ func (s *State) ExplainShare(e *pgconn.PgError) *pgconn.PgError {
 		return e
 	}
 	refusal := pgmsg.Unsupported("a shard has used up its share of the sequence",
-		"Widen the column with ALTER TABLE ... TYPE bigint, and then the sequence with ALTER SEQUENCE ... AS bigint NO MAXVALUE.")
+		"Widen the column with ALTER TABLE ... TYPE bigint, and then the sequence with ALTER SEQUENCE ... AS bigint NO MAXVALUE. "+
+			"After a vouch, set the sequences that zoneproof status names.")
 	refusal.Detail, refusal.Where = said, e.Where
 	return refusal
 }

@@ -1,18 +1,19 @@
 package vouch
 
 import (
-	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/pgsql"
 )
 
+// The sequence of k lives on shard 0, and that of n is interleaved.
 func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
-	const sale = "INSERT INTO orders (who) VALUES ('someone')"
+	const sale, onBoth = "INSERT INTO orders (who) VALUES ('someone')", "INSERT INTO orders (k) SELECT generate_series(-20, -1)"
 	c := startCluster(t, 2)
-	c.await("CREATE TABLE IF NOT EXISTS orders (k bigserial, who text)")
+	c.await("CREATE TABLE IF NOT EXISTS orders (k bigserial, n bigserial, who text)")
 	c.await("SELECT zoneproof.shard_table('orders', 'k')")
 	sell := func(c *cluster) {
 		for range 10 {
@@ -20,12 +21,51 @@ func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
 		}
 	}
 	c.vouchPast("zoneproof.placements WHERE key IS NOT NULL AND relid = to_regclass('public.orders')", sell)
-	sell(c)
-	var doubled int
-	require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT count(*) - count(DISTINCT k) FROM orders").Scan(&doubled))
-	var err error
-	if doubled > 0 {
-		err = fmt.Errorf("%d keys were given twice", doubled)
+	c.await("INSERT INTO t SELECT generate_series(1, 20) ON CONFLICT DO NOTHING")
+	c.await("ALTER TABLE orders ADD IF NOT EXISTS note text")
+	requireStopped := func(sql, code string) {
+		err := c.ask(sql)
+		for pgsql.State(err) == "40001" {
+			err = c.ask(sql)
+		}
+		require.Equal(t, code, pgsql.State(err), "%s: %v", sql, err)
 	}
-	knownbug.Expect(t, "bug-vouch-sets-sequences-back", err)
+	awaitAdvice := func(advice string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			status, err := c.operator.Status(c.t.Context())
+			require.NoError(t, err)
+			seats := status.Shards[0].Seats
+			require.Regexp(t, advice, seats[0].Why+seats[1].Why+seats[2].Why)
+		}, patience, tick)
+	}
+	requireStopped(sale, "2200H")
+	requireStopped("SELECT nextval('orders_n_seq')", "0A000")
+	requireStopped(onBoth, "0A000") // and shard 1 doesn't try to catch up
+	awaitAdvice(`public\.orders_k_seq .*public\.orders_n_seq `)
+
+	c.await("SELECT setval('orders_k_seq', 100)")
+	awaitAdvice(`: public\.orders_n_seq `)
+	c.await("SELECT setval('orders_n_seq', 100)")
+	awaitAdvice("^$")
+	sell(c)
+	c.await(onBoth)
+	var doubled int
+	require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT 2 * count(*) - count(DISTINCT k) - count(DISTINCT n) FROM orders").Scan(&doubled))
+	require.Zero(t, doubled)
+}
+
+func TestAVouchForARebootedSeatStopsNoSequence(t *testing.T) {
+	c := startCluster(t, 1)
+	c.await("CREATE SEQUENCE IF NOT EXISTS tickets")
+	rebooted, away := c.Primary(0), c.Replicas(0)[0]
+	c.Kill(away.Name)
+	c.await("SELECT nextval('tickets')")
+	c.Kill(rebooted.Name)
+	c.LoseMark(rebooted.Name)
+	c.Start(rebooted.Name)
+	c.eventually(func() error {
+		_, err := c.operator.Vouch(t.Context(), 0, rebooted.Zone)
+		return err
+	})
+	c.await("SELECT nextval('tickets')")
 }

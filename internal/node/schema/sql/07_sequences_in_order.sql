@@ -64,6 +64,9 @@ BEGIN
     THEN
         RETURN '{}';
     END IF;
+    -- A part that is used up or stopped raises its error now, before the other shards try to catch up with it.
+    PERFORM nextval(source) FROM pg_sequence
+    WHERE seqrelid = source AND beyond IS NULL AND zoneproof.last_drawn(source, step) + step NOT BETWEEN seqmin AND seqmax;
     -- setval would be quicker, but could go back behind a value that another session has just drawn.
     LOOP
         reached := zoneproof.last_drawn(source, step);
