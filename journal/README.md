@@ -68,7 +68,6 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
 - [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
-- [A vouch that loses writes sets sequences back](bug-vouch-sets-sequences-back.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
@@ -76,9 +75,11 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An OID as a number, and a function's BINARY cursor](bug-unseen-oids-and-binary-cursors.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
+- [A far router can describe or refuse by the old schema just after DDL](bug-far-router-describes-old-schema.md)
 
 ## Fixed bugs
 
+- [A vouch that lost writes set sequences back](bug-vouch-sets-sequences-back.md)
 - [A default that reads the time loses digits in `COPY` and `ADD COLUMN`](bug-shared-default-loses-digits.md)
 - [`set_config(name, NULL)` ignores the connection's start-up value](bug-null-setting-ignores-startup.md)
 - [A cursor that code declares `WITH HOLD` vanishes at the commit](bug-held-cursor-in-code-vanishes.md)
