@@ -80,6 +80,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 ## Fixed bugs
 
 - [A vouch that lost writes set sequences back](bug-vouch-sets-sequences-back.md)
+- [A commit went ahead without its index entries when the node's latch died](bug-dying-latch-lets-a-commit-go.md)
 - [A default that reads the time loses digits in `COPY` and `ADD COLUMN`](bug-shared-default-loses-digits.md)
 - [`set_config(name, NULL)` ignores the connection's start-up value](bug-null-setting-ignores-startup.md)
 - [A cursor that code declares `WITH HOLD` vanishes at the commit](bug-held-cursor-in-code-vanishes.md)

@@ -40,3 +40,15 @@ func TestAPauseThatIsCanceledAsItEndsLeavesNoLock(t *testing.T) {
 		set(schema.Clear)
 	}
 }
+
+// A backend that exits frees its locks one at a time, in any order.
+func TestOnlyOpenLetsAPausedStatementGoOn(t *testing.T) {
+	t.Parallel()
+	b := startShard(t, 0, 2).backend(t, owner)
+	pid := int(b.conn.PID())
+	require.NoError(t, schema.Shut.Set(t.Context(), b.node, pid))
+	pgtest.Value(t, b.node, fmt.Sprintf("SELECT pg_advisory_unlock(0x7A700001, %d)", pid))
+	require.Equal(t, "f", pgtest.Value(t, b.conn, "SELECT zoneproof.pause()"))
+	require.Error(t, schema.Open.Set(t.Context(), b.node, pid))
+	require.Error(t, schema.Clear.Set(t.Context(), b.node, pid))
+}

@@ -1,6 +1,6 @@
 -- A statement that writes on several shards calls pause before it looks at any row. By then
 -- it has its snapshot. It waits for the node's first lock, and goes on to its rows only if
--- the node still holds the second. Both are named after the backend.
+-- the node has taken the second by then, which a connection that ends can't do. Both are named after the backend.
 -- A commit that waits for entries has a latch of its own, with the negative number.
 
 CREATE OR REPLACE FUNCTION zoneproof.await_latch(latch integer) RETURNS boolean
@@ -29,15 +29,15 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.latch(step text, backend integer) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
-    runs boolean := true;
+    opened boolean;
 BEGIN
     IF step = 'shut' THEN
-        RETURN pg_try_advisory_lock(0x7A700001, backend) AND pg_try_advisory_lock(0x7A700002, backend);
+        RETURN pg_try_advisory_lock(0x7A700002, backend) AND pg_advisory_unlock(0x7A700002, backend) AND pg_try_advisory_lock(0x7A700001, backend);
+    ELSIF step = 'open' AND pg_try_advisory_lock(0x7A700002, backend) AND pg_advisory_unlock(0x7A700001, backend) THEN
+        RETURN true;
     END IF;
-    IF step <> 'open' THEN
-        runs := pg_advisory_unlock(0x7A700002, backend);
-    END IF;
-    RETURN (pg_advisory_unlock(0x7A700001, backend) OR step = 'clear') AND runs;
+    opened := pg_advisory_unlock(0x7A700002, backend);
+    RETURN (pg_advisory_unlock(0x7A700001, backend) OR opened) AND step <> 'open';
 END $$;
 
 REVOKE ALL ON FUNCTION zoneproof.latch FROM PUBLIC;
