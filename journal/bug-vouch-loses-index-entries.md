@@ -15,3 +15,7 @@ One that is made again has another id, so no build that overlaps the vouch can c
 **A unique index that one shard lost.** The same tester vouched past `CREATE UNIQUE INDEX CONCURRENTLY`, which raised no version. The catalogs showed a valid index, and that shard took duplicates.
 Such a build now ends by raising the version, as one of a partial index does, so the shard `lacks DDL` and serves nothing until it is mended. That costs what any DDL does: a running `COPY` gets 40001.
 If the router is lost between the build and that step, the version rises only with the next DDL. `TestAShardThatAloneLostAUniqueIndexIsNamed` found the shard whole without the fix.
+
+**An index that the vouch lost whole.** A tester of this fix repeated the lost DDL by the manual, which made the index ready, empty and unmarked. Lookups found 9 of 20 rows.
+DDL in a superuser's own session, which only that remedy runs, now marks every index too. So that `status` says so, a primary looks for advice after each DDL.
+`TestAGlobalIndexThatIsMadeAgainByHandMissesNoRow` found no row for a buyer without the fix.

@@ -18,7 +18,7 @@ const (
 )
 
 // advice is what a primary has for the operator, at one version of the catalog, in one run of PostgreSQL.
-// It arises only before the primary serves, and only DDL ends it, unless it awaits a setval.
+// Once the primary serves, only DDL changes it, unless it awaits a setval.
 type advice struct {
 	run          context.Context
 	version      uint64
@@ -31,7 +31,7 @@ func (s *Server) pollAdvice(d *duty.Duty) error {
 		return nil
 	}
 	now := advice{run: d.Postgres, version: s.version.Load()}
-	if known := s.advice.Load(); known != nil && known.run == now.run && (known.text == "" || known.version == now.version && !known.awaitsSetval) {
+	if known := s.advice.Load(); known != nil && known.run == now.run && known.version == now.version && !known.awaitsSetval {
 		return nil
 	}
 	var err error

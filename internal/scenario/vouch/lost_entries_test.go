@@ -9,19 +9,35 @@ import (
 )
 
 // Shard 0 loses the entries of rows that are safe on shard 1.
-func TestAGlobalIndexMissesNoRowAfterAVouch(t *testing.T) {
-	const rows = 20
+func TestAGlobalIndexMissesNoRowAfterAVouch(t *testing.T) { loseEntries(t, false) }
+
+func TestAGlobalIndexThatIsMadeAgainByHandMissesNoRow(t *testing.T) { loseEntries(t, true) }
+
+func loseEntries(t *testing.T, withTheIndex bool) {
+	const rows, index = 20, "SELECT zoneproof.global_index('public.t', 'buyer')"
+	const migration = "DROP TABLE public.t; CREATE TABLE public.t (k bigint PRIMARY KEY, buyer bigint); SELECT zoneproof.shard_table('public.t', 'k'); " + index
 	c := startCluster(t, 2)
 	c.await("ALTER TABLE t ADD IF NOT EXISTS buyer bigint")
-	c.await("SELECT zoneproof.global_index('t', 'buyer')")
+	known := "zoneproof.global_indexes WHERE ready"
+	if withTheIndex {
+		known = "pg_attribute WHERE attname = 'buyer'"
+	} else {
+		c.await(index)
+	}
 	conn := c.Connect(0)
 	var keys []int64
 	require.NoError(t, conn.QueryRow(t.Context(), "SELECT array_agg(k ORDER BY k) FROM generate_series(1, 200) k WHERE zoneproof.shard_of(k) = 1").Scan(&keys))
-	c.vouchPast("zoneproof.global_indexes WHERE ready", func(c *cluster) {
+	c.vouchPast(known, func(c *cluster) {
+		if withTheIndex {
+			c.await("BEGIN; " + migration + "; COMMIT")
+		}
 		for _, k := range keys[:rows] {
 			c.await(fmt.Sprintf("INSERT INTO t VALUES (%d, %d) ON CONFLICT DO NOTHING", k, k+1000))
 		}
 	})
+	if withTheIndex {
+		c.mend(migration)
+	}
 	c.await("SELECT count(*) FROM t")
 	requireAllFound := func() {
 		var buyers []int64

@@ -32,6 +32,9 @@ BEGIN
         'Drop the index with zoneproof.drop_global_index.') FROM zoneproof.missing_index_triggers;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
     PERFORM zoneproof.record_role_names(version) FROM zoneproof.ddl;
+    -- A superuser's own session repeats DDL that a vouch has lost, and with it any new index's entries: see MarkEntriesLost.
+    INSERT INTO zoneproof.entries SELECT id, '', -1, 0 FROM zoneproof.global_indexes
+    WHERE relid IS NOT NULL AND (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) ON CONFLICT DO NOTHING;
     PERFORM zoneproof.place_sequences();
     PERFORM zoneproof.learn_alphabets();
     PERFORM zoneproof.watch_unsharded();
