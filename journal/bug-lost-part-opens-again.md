@@ -12,8 +12,9 @@ A statement on several shards keeps only its first error, which could be a stale
 **Fix.** A part that is lost stays so: a later request to it fails, and so does the commit. A command runs again for a stale catalog only if all that it lost are parts that it had itself opened, and those start afresh.
 A cursor passes on its errors, and the error of a batch of earlier commands now reaches the client whatever the running command makes of it.
 
-**Missed at first.** The first fix covered only parts that had answered before, so the lost settings remained.
+**Missed at first.** The first fix covered only parts that had answered before, so the lost settings remained. The second marked only parts that were lost, and a tester of it lost writes
+through one that a cancel had struck in a step that it owed, and that was rolled back. Now any closing marks it.
 
 **Cost.** Such a statement gets 40001 where it seemed to succeed.
 
-**Tests.** `TestACursorHidesNoError`, `TestAPartThatWasLostBehindAnotherErrorNeverOpensAgain`, `TestAPartThatMetAStaleCatalogOpensAgainWithTheTransactionsSettings` and `TestNoCommandCanDropTheErrorOfAnEarlierOne`.
+**Tests.** `TestAPartThatFailedInAStepThatItOwedNeverOpensAgain`, `TestACursorHidesNoError`, `TestAPartThatWasLostBehindAnotherErrorNeverOpensAgain`, `TestAPartThatMetAStaleCatalogOpensAgainWithTheTransactionsSettings` and `TestNoCommandCanDropTheErrorOfAnEarlierOne`.

@@ -38,8 +38,9 @@ type part struct {
 	owed []wire.Step
 	// wrote says that it has written or locked, so its results are provisional.
 	wrote bool
-	// lost is why it ended without passing the gate. No later request opens it again, since that would lack what
-	// it has done. Traceless says that the request which lost it was its first, and had not written.
+	// over says that it has been closed. No later request opens it again, since that would lack what it has done.
+	over bool
+	// lost is why it ended without passing the gate. Traceless says that this was in its first request, before any write.
 	lost      error
 	traceless bool
 	// hasSnapshot says that a statement has taken one.
@@ -57,6 +58,7 @@ func (p *part) lose(reason error) {
 }
 
 func (p *part) close() {
+	p.over = true
 	if p.stream != nil {
 		p.stream.Close()
 		p.stream = nil
@@ -152,7 +154,7 @@ func (x *exchange) start() {
 	}
 	co.Interrupt.Watch()
 	x.done, x.failure, x.started = 0, nil, time.Now()
-	if p.lost != nil && co.Tx.part(p.shard) == p {
+	if p.over && co.Tx.part(p.shard) == p {
 		x.opens, x.unsent = false, errLostEarlier
 		return
 	}
@@ -213,8 +215,8 @@ func (x *exchange) finish() error {
 			again, err = x.leaveReplica(err)
 		}
 		if again && x.opens && x.restart() {
-			x.part.lost = nil
-			if x.part.close(); !onReplica {
+			x.part.close()
+			if x.part.over, x.part.lost, x.part.traceless = false, nil, false; !onReplica {
 				x.co.Waiting.cover(x.ticket.Arrived)
 			}
 			x.start()

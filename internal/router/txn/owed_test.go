@@ -125,3 +125,17 @@ func TestNoCommandCanDropTheErrorOfAnEarlierOne(t *testing.T) {
 		assert.False(t, IsStale(first), "it is too late to run again")
 	}
 }
+
+func TestAPartThatFailedInAStepThatItOwedNeverOpensAgain(t *testing.T) {
+	co, c := onScript(t)
+	write(t, co, 1, "a")
+	require.NoError(t, co.Flush())
+	require.NoError(t, co.broadcast("SET LOCAL x"))
+	canceled := wire.Reply{Outcome: wire.Failed, Data: pgmsg.Encode(nil, &pgproto3.ErrorResponse{Code: "57014"})}
+	c.script = append(c.script, replying(wire.Reply{Outcome: wire.WrongCatalog}), replying(canceled))
+	stale, ok := AsStale(co.Run(Fan{Shards: []int{0, 1}, Request: func(int) Request { return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "b"}}} }}))
+	require.True(t, ok)
+	assert.ErrorIs(t, co.AwaitCatalog(stale), ErrSchemaChanged)
+	write(t, co, 1, "c")
+	assert.Error(t, co.Flush())
+}

@@ -122,9 +122,9 @@ func (tx *transaction) Leave(shard int) {
 // leaveLostParts reports whether a command can run again, which it can't if more was lost than parts that it had opened.
 func (tx *transaction) leaveLostParts() bool {
 	for _, p := range slices.Clone(tx.parts) {
-		if p.lost != nil && !p.traceless {
+		if p.over && !p.traceless {
 			return false
-		} else if p.lost != nil {
+		} else if p.over {
 			tx.Leave(p.shard)
 		}
 	}
