@@ -7,4 +7,6 @@ and a day that was reported with no receipt had one.
 
 **Fix.** Under `SERIALIZABLE`, the part that has read rows always commits. If another part has written, as an exclusive lock does, both take part in a two-phase commit.
 
+**Missed at first.** A tester of the fix found that a lone `EXPLAIN ANALYZE` still dropped its part as soon as it had answered. No statement does that under `SERIALIZABLE` now.
+
 **Test.** `a serializable report counts`, in `TestStatementsThatReadNoRowLeaveIsolationAlone`.

@@ -96,7 +96,7 @@ func (x *merged) start(s *Session, p *portal, staysOpen bool, read func(*merging
 	var err error
 	for again := (restarts{began: time.Now()}); ; {
 		var m *merging
-		alone := fresh && s.lastStatement() && !s.Tx.InBlock()
+		alone := fresh && s.lastStatement() && !s.Tx.InBlock() && !s.Serializable()
 		err = s.co.WithLookups(s.ReadsReplicas(alone), func() error {
 			m = &merging{s: s, place: p.place, portal: p.name, alone: alone}
 			err := m.start(p, staysOpen)

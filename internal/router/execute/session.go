@@ -165,8 +165,10 @@ func (s *Session) Use(w *Scratch) { s.Scratch = w }
 // lastStatement reports whether the transaction ends with the running command.
 func (s *Session) lastStatement() bool { return !s.Tx.Explicit && s.client.SyncsNext() }
 
-// alone reports whether the running statement is all of its transaction.
-func (s *Session) alone() bool { return s.lastStatement() && !s.Tx.InBlock() && s.Tx.Untouched() }
+// alone reports whether the running statement is all of its transaction, and may drop the parts that only read.
+func (s *Session) alone() bool {
+	return s.lastStatement() && !s.Tx.InBlock() && s.Tx.Untouched() && !s.Serializable()
+}
 
 // query returns the output of SQL about the system catalogs, as the transaction sees them.
 func (s *Session) query(sql string) (pgmsg.Answers, error) {

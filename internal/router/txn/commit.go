@@ -105,10 +105,13 @@ func (co *Coordinator) commitParts() error {
 	return nil
 }
 
+// Serializable reports whether the transaction has that isolation level.
+func (s *State) Serializable() bool { return s.modes().Isolation == serializable }
+
 // serializablePart returns the part that has read rows under SERIALIZABLE, or nil. It must commit
 // even if it wrote nothing, since PostgreSQL forgets the reads of a transaction that rolls back.
 func (co *Coordinator) serializablePart() *part {
-	if len(co.Tx.shards) != 1 || co.modes().Isolation != serializable {
+	if len(co.Tx.shards) != 1 || !co.Serializable() {
 		return nil
 	}
 	return co.Tx.part(co.Tx.shards[0])

@@ -31,6 +31,10 @@ func TestStatementsThatReadNoRowLeaveIsolationAlone(t *testing.T) {
 			assert.Equal(s.t, notApplied, sale.ask("UPDATE receipts SET v = v + 1 WHERE k = K1; COMMIT"), report)
 			sale.do("ROLLBACK")
 		}
+		sale := s.connect(0, begin, day)
+		s.connect(0, begin, "UPDATE days SET v = v + 1 WHERE k = K1", "COMMIT")
+		s.connect(0, "SET default_transaction_isolation = serializable", "EXPLAIN ANALYZE SELECT ("+day+"), ("+receipts+")")
+		assert.Equal(s.t, notApplied, sale.ask("UPDATE receipts SET v = v + 1 WHERE k = K1; COMMIT"), "a lone EXPLAIN ANALYZE")
 	})
 
 	s.scene("a SET takes no snapshot", func(s *stage) {
