@@ -9,6 +9,8 @@ session's pid for a statement whose code may ask. Our own SQL calls `zoneproof.b
 
 The result is no process of the machine, so nothing may signal it. Tests that stop a backend ask `zoneproof.backend_pid()`, and the audit asks the shard's own `pg_locks`.
 
+**A gap.** A tester of recent fixes found that [a merged query could lose the setting](bug-second-snapshot-loses-setup.md).
+
 **Cost.** Such a statement, and any with dynamic SQL, waits for the statements before it in a pipeline. So do all, if some default, check or trigger's condition calls the function.
 
 **Test.** `TestPartsOfTheWhole/pids_in_code` in `internal/router/differential`.

@@ -123,6 +123,11 @@ func testPIDsInCode(t *testing.T, s servers) {
 		SELECT pid = pg_backend_pid() FROM self
 		SELECT computed_pid() = pg_backend_pid()
 		INSERT INTO signed VALUES (KB) RETURNING pid = pg_backend_pid(), pid = own_pid()`))...)
+	// A router knows no count of commits after DDL, so each shard takes its snapshot twice.
+	w.must(keys.Replace("INSERT INTO signed VALUES (KA), (KB)"))
+	w.must("CREATE VIEW mine AS SELECT k FROM signed WHERE pid = pg_backend_pid()")
+	w.same("SELECT count(*) FROM mine")
+	w.must("DROP VIEW mine")
 	w.sameInOrder("BEGIN; SAVEPOINT a; SELECT own_pid() > 0; ROLLBACK TO a", "SELECT own_pid() = pg_backend_pid()", "TRUNCATE signed; COMMIT")
 	// Our own checks must still find the process's locks.
 	w.cluster.refused("DO $$ BEGIN EXECUTE 'SELECT pg_advisory' || '_lock(' || own_pid() || ')'; END $$")

@@ -88,11 +88,11 @@ func (m *merging) bindPin() wire.Step {
 
 func (m *merging) repeatReads(shards []int) error {
 	return m.s.co.Cut(shards, &m.place.Footprint, func(shard int) txn.Request {
-		begin := "ROLLBACK AND CHAIN"
-		if !m.s.Tx.IsOpen(shard) {
-			begin = repeatableReadSQL
+		begin := []wire.Step{txn.QuietStep(repeatableReadSQL)}
+		if m.s.Tx.IsOpen(shard) {
+			begin = m.s.Tx.BeginAgain()
 		}
-		return txn.Request{Steps: []wire.Step{txn.QuietStep(begin), {Op: wire.Query, SQL: "SELECT"}}, Catalog: m.place.Catalog, Scope: wire.ManyShards, Whole: true}
+		return txn.Request{Steps: append(begin, wire.Step{Op: wire.Query, SQL: "SELECT"}), Catalog: m.place.Catalog, Scope: wire.ManyShards, Whole: true}
 	})
 }
 

@@ -31,7 +31,7 @@ func (co *Coordinator) cutAllShards(at *Place) error {
 	err := co.Cut(co.AllShards(), &footprint.Everything, func(shard int) Request {
 		steps := []wire.Step{{Op: wire.Query, SQL: "SELECT"}}
 		if tx.IsOpen(shard) {
-			steps = slices.Concat([]wire.Step{QuietStep("ROLLBACK AND CHAIN")}, tx.setup, steps)
+			steps = append(tx.BeginAgain(), steps...)
 		}
 		return Request{Steps: steps, Catalog: at.Catalog, Scope: wire.ManyShards}
 	})
@@ -40,4 +40,9 @@ func (co *Coordinator) cutAllShards(at *Place) error {
 	}
 	co.dumped = tx.part(0)
 	return err
+}
+
+// BeginAgain returns the steps with which an open part gives up its snapshot. The rollback undoes its setup too.
+func (tx *transaction) BeginAgain() []wire.Step {
+	return slices.Concat([]wire.Step{QuietStep("ROLLBACK AND CHAIN")}, tx.setup)
 }
