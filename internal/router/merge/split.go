@@ -31,7 +31,9 @@ type splitter struct {
 	// sums are the expressions that total a part, by its index, and means those parts that an avg divides.
 	sums  map[*pg.Node]int
 	means []int
-	unfit bool
+	// buildsOnKeys says that the final query has a key as part of a larger expression.
+	buildsOnKeys bool
+	unfit        bool
 }
 
 // split returns the step that finishes a query, or nil if it can't be parted so.
@@ -63,13 +65,17 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 	if s.unfit {
 		return nil, nil
 	}
+	if s.groupingSets && s.buildsOnKeys {
+		if apart, err := s.keysStandAlone(); !apart {
+			return nil, err
+		}
+	}
 	return s.steps(final, last, windows)
 }
 
 // keysDiffer reports whether no key is another one spelled otherwise, or a constant. A grouping set nulls all the
 // spellings of a key, and only one place of a constant. Only PostgreSQL can compare keys that are more than a name.
 func (s *splitter) keysDiffer() (bool, error) {
-	const notAKey = "42803"
 	bare := true
 	for i, key := range s.parts {
 		if !has[*pg.ColumnRef](key) {
@@ -80,15 +86,41 @@ func (s *splitter) keysDiffer() (bool, error) {
 		}
 		trial := s.rows(&pg.Node{Node: &pg.Node_GroupingFunc{GroupingFunc: &pg.GroupingFunc{Args: s.parts[i : i+1]}}})
 		trial.GroupClause = s.parts[:i]
-		text, err := s.render(trial)
-		if err != nil {
-			return false, err
-		}
-		if code, err := s.Shards.Objection(text.sql); code != notAKey {
+		if lacks, err := s.lacksKey(trial); !lacks {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// keysStandAlone reports whether no key can be computed from the others. If one can, an expression over those may
+// be that key to PostgreSQL, by another spelling or an implicit cast, and then it is null in other grouping sets.
+func (s *splitter) keysStandAlone() (bool, error) {
+	keys := s.parts[:s.keys]
+	for i, key := range keys {
+		if key.GetColumnRef() != nil || len(keys) == 1 {
+			continue
+		}
+		// Unlike a plain list, a ROLLUP lets no primary key stand for its table's other columns.
+		others := &pg.GroupingSet{Kind: pg.GroupingSetKind_GROUPING_SET_ROLLUP, Content: slices.Concat(keys[:i], keys[i+1:])}
+		trial := s.rows(key)
+		trial.GroupClause = []*pg.Node{{Node: &pg.Node_GroupingSet{GroupingSet: others}}}
+		if lacks, err := s.lacksKey(trial); !lacks {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// lacksKey reports whether PostgreSQL rejects a query for using what it doesn't group by.
+func (s *splitter) lacksKey(trial *pg.SelectStmt) (bool, error) {
+	const groupingError = "42803"
+	text, err := s.render(trial)
+	if err != nil {
+		return false, err
+	}
+	code, err := s.Shards.Objection(text.sql)
+	return code == groupingError, err
 }
 
 // survey finds out how a query aggregates, and reports whether it has windows.
@@ -247,7 +279,7 @@ func (s *splitter) rewriteNode(m proto.Message) bool {
 	}
 	switch key := s.keyLike(s.parts[:s.keys], node); {
 	case key != nil:
-		node.Node = s.lift(key).GetNode()
+		node.Node, s.buildsOnKeys = s.lift(key).GetNode(), true
 	case s.isAggregate(node.GetFuncCall()):
 		s.rewriteAggregate(node)
 	case node.GetColumnRef() != nil || node.GetSubLink() != nil && isCorrelated(node.GetSubLink().GetSubselect()):
