@@ -7,6 +7,11 @@ had the opposite fault, and got no snapshot until its Execute.
 
 **Fix.** If other statements may come between the two, such a write is only described at its Bind, and is routed at its Execute (`execute/late.go`). A `SELECT` that locks is opened at its Bind, as any other is.
 
+**Wrong at first.** A tester of recent fixes found that such a write then took its table and read its values under the settings of its Execute. After `SET search_path` an `INSERT` went into another table, which 0167ef1 got right.
+Any other portal that the router held, such as a write on several shards, had always had that fault. Each now remembers the settings and the catalog of its Bind, and is refused if the transaction has changed them.
+Running it under the old settings would be wrong too, since PostgreSQL runs defaults and triggers under the new ones. Timeouts, `application_name` and custom settings don't count.
+The same tester found that `FETCH` could no longer name such a portal. It now routes the portal first.
+
 **Cost.** One more round trip for such a write, if it turns out to be on one shard, and its refusals come at the Execute. Nothing changes where the Execute follows the Bind at once.
 
-**Test.** `TestManyRows/early_binds`, in `differential`.
+**Test.** `TestManyRows/early_binds` and `/changes_after_a_bind`, in `differential`.

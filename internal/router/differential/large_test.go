@@ -27,7 +27,7 @@ func TestManyRows(t *testing.T) {
 	s.twins(t, "public").fillEvents(30_000)
 	for name, test := range map[string]func(*testing.T, servers){
 		"answers": testLargeAnswers, "bounds": testBounds, "routes": testRoutes, "portals": testPortals,
-		"early binds": testEarlyBinds, "cancel": testCancel, "crowd": testCrowd,
+		"early binds": testEarlyBinds, "changes after a bind": testChangesAfterABind, "cancel": testCancel, "crowd": testCrowd,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -188,6 +188,43 @@ func testEarlyBinds(t *testing.T, s servers) {
 	both(first, &pgproto3.Parse{Query: first}, &pgproto3.Bind{DestinationPortal: "p"},
 		&pgproto3.Parse{Query: "UPDATE ranks SET v = 0 WHERE k = 5"}, &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Execute{Portal: "p"})
 	w.same("TABLE ranks")
+}
+
+// A portal's names and values mean what they did at its Bind.
+func testChangesAfterABind(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE visits (k bigserial, day date)", "visits")
+	w.must("CREATE SCHEMA front; SET search_path = front, public; SET DateStyle = 'ISO, DMY'")
+	defer w.must("DROP SCHEMA front")
+	bind := func(sql string) {
+		w.must("BEGIN")
+		for _, c := range []client{w.stock, w.cluster} {
+			require.Empty(t, c.exchange(&pgproto3.Parse{Query: sql}, &pgproto3.Bind{DestinationPortal: "p", Parameters: [][]byte{[]byte("01/02/2027")}}).Code, sql)
+		}
+	}
+	run := &pgproto3.Execute{Portal: "p"}
+	for _, sql := range lines(keysApart(w.cluster).Replace(`
+		INSERT INTO visits VALUES (DEFAULT, $1)
+		INSERT INTO visits VALUES (KA, $1), (KB, $1)
+		UPDATE visits SET day = $1
+		UPDATE visits SET day = $1 WHERE k IN (SELECT k FROM visits ORDER BY k LIMIT 1)`)) {
+		for _, change := range []string{"SET DateStyle = 'ISO, MDY'", "SET LOCAL search_path = public", "CREATE TABLE front.visits (k bigserial, day date)"} {
+			bind(sql)
+			w.must(change)
+			assert.Equal(t, "0A000", w.cluster.exchange(run).Code, "%s after %s", sql, change)
+			w.must("ROLLBACK")
+		}
+		bind(sql)
+		w.must("SET LOCAL lock_timeout = '1min'; SET LOCAL app.tenant = 'a'")
+		assert.Equal(t, w.stock.exchange(run), w.cluster.exchange(run), sql)
+		w.same("SELECT day FROM visits")
+		w.must("ROLLBACK")
+	}
+	for _, command := range []string{"FETCH ALL FROM p", "CLOSE p"} {
+		bind("INSERT INTO visits VALUES (3 + 4, $1) RETURNING *")
+		w.same(command)
+		w.must("ROLLBACK")
+	}
 }
 
 func testCancel(t *testing.T, s servers) {

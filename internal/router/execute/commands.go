@@ -71,6 +71,7 @@ func (s *Session) Bind(name string, prepared, values []byte) error {
 	if err := s.bindPortal(p); err != nil {
 		return err
 	}
+	p.bound = binding{s.Settings(), s.Catalog()}
 	switch err = s.takeSnapshot(p); {
 	case txn.IsStale(err): // it will be bound again
 		s.setPortal(name, nil)

@@ -38,6 +38,9 @@ func (s *Session) choose(p *portal) error {
 		return err
 	}
 	p.plan = st.plan
+	if err := s.routeNamed(p.plan); err != nil {
+		return err
+	}
 	switch kept, err := s.keeps(p); {
 	case err != nil:
 		return err

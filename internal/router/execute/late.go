@@ -1,9 +1,15 @@
 package execute
 
 import (
+	"slices"
+	"strings"
+
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/setting"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
 )
 
 // A write takes its snapshot at its Execute. So if other statements may come after its Bind,
@@ -27,17 +33,84 @@ func (s *Session) chooseLate(p *portal) error {
 type late struct{}
 
 func (late) run(s *Session, p *portal, maxRows uint32) error {
-	chosen := &portal{name: p.name, statement: p.statement, values: p.values}
-	if err := s.choose(chosen); err != nil {
+	chosen, err := s.routeLate(p)
+	if err != nil {
 		return err
+	}
+	return s.run(chosen, maxRows)
+}
+
+// routeLate replaces such a portal with one that has a route. No batch may be pending.
+func (s *Session) routeLate(p *portal) (*portal, error) {
+	chosen := &portal{name: p.name, statement: p.statement, values: p.values, bound: p.bound}
+	if err := s.choose(chosen); err != nil {
+		return nil, err
 	}
 	if chosen.onShard() {
 		if err := s.bindUnheard(chosen); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	s.setPortal(p.name, chosen)
-	return s.run(chosen, maxRows)
+	return chosen, nil
+}
+
+// routeNamed routes the portal that a FETCH, MOVE or CLOSE names, if it is such a one.
+func (s *Session) routeNamed(by *plan.Plan) error {
+	if by.Kind != plan.Fetch && by.Kind != plan.Close || by.Name == "" {
+		return nil
+	}
+	p := s.names.portals[by.Name]
+	if p == nil {
+		return nil
+	}
+	if _, is := p.executor.(late); !is {
+		return nil
+	}
+	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	if err := s.checkBinding(p); err != nil {
+		return err
+	}
+	_, err := s.routeLate(p)
+	return err
+}
+
+// binding is what gave a portal's names and values their meaning at the client's Bind.
+type binding struct {
+	settings *setting.Values
+	catalog  *catalog.Catalog
+}
+
+var errRebound = pgmsg.Unsupported("running this portal after a change of a setting or of the schema since its Bind is not supported",
+	"Make the change before the Bind, or bind the statement again.")
+
+// checkBinding refuses a portal that PostgreSQL would have read at its Bind, if shards have yet to, and might now read it otherwise.
+func (s *Session) checkBinding(p *portal) error {
+	if p.bound.settings == nil || p.onShard() || p.finished || !isReadAtBind(p.plan) {
+		return nil
+	}
+	if x, pages := p.executor.(pager); pages && x.opened() {
+		return nil
+	}
+	if s.Tx.DDL && s.Catalog() != p.bound.catalog || !readAlike(p.bound.settings, s.Settings()) {
+		return errRebound
+	}
+	return nil
+}
+
+// isReadAtBind is false of commands that look their names up as they run, and of those that only concern the session.
+func isReadAtBind(p *plan.Plan) bool {
+	return p.Kind == plan.Query && p.Copy() == nil && !p.ConcernsSession() || p.Kind == plan.Call || p.Kind == plan.Declare
+}
+
+// readAlike reports whether two sets of settings differ only in ones that no name or value depends on.
+func readAlike(a, b *setting.Values) bool {
+	return a == b || !slices.ContainsFunc(slices.Concat(a.List, b.List), func(given wire.Setting) bool {
+		name := given.Name
+		return !a.Agrees(name, b) && name != "application_name" && !strings.HasSuffix(name, "_timeout") && !strings.Contains(name, ".")
+	})
 }
 
 // bindUnheard gives a shard a portal whose BindComplete the client has had.

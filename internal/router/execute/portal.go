@@ -23,6 +23,7 @@ type portal struct {
 	finished bool
 	// clients says that a Bind of the client made it, and binary that it is a BINARY cursor on one shard.
 	clients, binary bool
+	bound           binding
 }
 
 // simple reports whether it is a simple query's. That has no Bind or Describe, so its
@@ -101,6 +102,9 @@ func (s *Session) describePortal(p *portal) error {
 		s.Answer(pgmsg.RowDescription, x.description().Body()...)
 		return nil
 	}
+	if err := s.checkBinding(p); err != nil {
+		return err
+	}
 	if err := s.refreshAndDescribe(p.statement); err != nil {
 		return err
 	}
@@ -136,6 +140,9 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 		return p.executor.run(s, p, maxRows)
 	}
 	if err := s.co.Flush(); err != nil {
+		return err
+	}
+	if err := s.checkBinding(p); err != nil {
 		return err
 	}
 	if err := s.reroute(p); err != nil {
