@@ -79,6 +79,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A merged query lost the session's pid when a shard took its snapshot again](bug-second-snapshot-loses-setup.md)
 - [A vouch that lost writes set sequences back](bug-vouch-sets-sequences-back.md)
 - [A commit went ahead without its index entries when the node's latch died](bug-dying-latch-lets-a-commit-go.md)
 - [A default that reads the time loses digits in `COPY` and `ADD COLUMN`](bug-shared-default-loses-digits.md)
