@@ -20,6 +20,7 @@ The router clears it when the statement ends. A check that casts the text `'now'
 0167ef1 took. It also let each shard judge by its own clock in a transaction that showed no time, so one value could pass on one shard and fail on another.
 The second left DDL out, so `ADD COLUMN seen timestamptz DEFAULT now() CHECK (seen = now())` got 23514. The developer found that by reading.
 The third refused a statement on several shards under a check of `statement_timestamp()`, which Django's `Now()` writes and 0167ef1 took.
+A tester of recent fixes found that `pg_input_is_valid` still ran a domain's check by each shard's clock, since it names the type in a string. The planner now reads that string, and shares the time if it is no literal.
 
 | Option | Why not |
 |---|---|

@@ -7,6 +7,9 @@ shard's time is not the transaction's, those operands pass through the domain `z
 The catalog names the domains, ranges and rows that hold a time, so casts to those are guarded too, as are `_timestamptz` and the form `(word).timestamptz`.
 Where no collation fits, as on an array of mixed types, the router can't ask, and refuses the cast. [The first version refused more](bug-guards-refuse-ordinary-casts.md).
 
+**A gap.** A tester of recent fixes found that `x.timestamptz` is a cast too, if `x` is a function in `FROM` that gives text. A trial now asks about such a name. If it is of text, the statement
+runs only where the shard's time is the transaction's. It gets no guard, since that would change its meaning if `x` had a column of that name.
+
 **Cost.** The first use of a shape takes a trial for each cast that is not of text, and one more.
 
 **Open** for a cast in stored code, an assignment in PL/pgSQL, and `jsonb_to_record` and its like. No router can rewrite those, or see the text. The last two call the type's input function directly,

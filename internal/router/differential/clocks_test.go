@@ -79,7 +79,9 @@ func testCheckOfTheTime(t *testing.T, s servers) {
 		UPDATE beeps SET at = now(), again = now() RETURNING k
 		INSERT INTO beeps VALUES (KA, now()); INSERT INTO beeps VALUES (KB, now()) RETURNING k
 		INSERT INTO beeps VALUES (KA, now()); INSERT INTO beeps VALUES (KB, now() + '1 microsecond')
-		INSERT INTO scans VALUES (KA, now()), (KB, now()) RETURNING k`))...)
+		INSERT INTO scans VALUES (KA, now()), (KB, now()) RETURNING k
+		SELECT pg_input_is_valid(now()::text, 'present'), (pg_input_error_info(now()::text, 'public.' || 'present')).message FROM scans
+		SELECT count(*) FROM scans WHERE pg_input_is_valid(now()::text, 'present') AND pg_input_is_valid(k::text, 'int')`))...)
 	tag, err := w.cluster.conn.CopyFrom(t.Context(), strings.NewReader(keys.Replace("KA\nKB\n")), "COPY beeps (k) FROM STDIN")
 	require.NoError(t, err)
 	assert.EqualValues(t, 2, tag.RowsAffected())
@@ -105,9 +107,15 @@ func testWordCastToDomain(t *testing.T, s servers) {
 	} {
 		query := "SELECT " + value + " > '2002-01-01' FROM told"
 		w.cluster.refused(query, keys.Replace("BEGIN; SELECT now() FROM told WHERE k = KA; "+query+" WHERE k = KB"))
+		w.same(keys.Replace("SELECT " + value + " > '2002-01-01', " + value + " IN (now(), current_date) FROM told WHERE k = KB"))
+	}
+	for _, query := range []string{"SELECT x.timestamptz = now() FROM told, lower(word) x", "SELECT lower.instant = now() FROM told, lower(word)"} {
+		w.cluster.refused(query)
 		w.same(keys.Replace(query + " WHERE k = KB"))
 	}
 	w.same(lines(`
+		SELECT x.date, y.date, date.date FROM told, unnest(tales) x, unnest(words) y (date), lower(word) date
+		SELECT x.date, count(*) FROM told, unnest(tales) x GROUP BY x.date
 		SELECT iso::instant, (iso).date, (iso).instant::date, (tale).date, tales[1].date, told.date, (told).date, word::mood FROM told
 		SELECT (told::told).k, ROW(date, word)::telling, k FROM told WHERE (iso).date BETWEEN (iso).date AND (tale).date
 		SELECT (iso).date, count(*) FROM told GROUP BY (iso).date
@@ -146,6 +154,8 @@ func testCheckAddedUnderAnotherClock(t *testing.T, s servers) {
 		ROLLBACK
 		BEGIN; ALTER TABLE entries ADD CHECK (at = now()); SELECT began() = now()
 		ROLLBACK`)...)
+	w.sameInOrder(keys.Replace("BEGIN; INSERT INTO entries VALUES (KA, now()); INSERT INTO entries VALUES (KB, now())"),
+		"ALTER TABLE entries ADD CHECK (at = now())", "ROLLBACK")
 	w.cluster.refused("DO 'BEGIN ALTER TABLE entries ADD CHECK (at = now()); END'")
 
 	w.create(`CREATE TABLE punches (k int, at timestamptz CHECK (at <= statement_timestamp()));

@@ -54,6 +54,8 @@ type analysis struct {
 	physical bool
 	// tableOIDs counts its mentions of tableoid that may give a number, and catalogs those of system relations.
 	tableOIDs, catalogs int
+	// functionItems has the alias, or nil, of each function in FROM.
+	functionItems []*pg.Alias
 	// typeOIDs is set if it casts the result of pg_typeof to a number, and storedTypes if a table of its has a user's type.
 	typeOIDs, storedTypes bool
 	// inserted is the key of the rows that the statement itself inserts, if it is an INSERT.

@@ -88,6 +88,7 @@ func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 	// t.f means f(t) if t has no such column
 	if name.schema != "" && !systemColumns[name.name] {
 		a.call(n, qualifiedName{name: name.name}, nil)
+		a.noteScalarField(name)
 	}
 }
 
@@ -110,8 +111,11 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	}
 	a.noteStatisticsCall(builtin, node)
 	a.noteTimeCall(name, node)
-	if builtin == "setval" {
+	switch builtin {
+	case "setval":
 		a.checkSetval(node.GetArgs())
+	case "pg_input_is_valid", "pg_input_error_info":
+		a.runNamedType(n, node.GetArgs())
 	}
 	switch a.names.own(name) {
 	case "next_identity":
@@ -126,6 +130,22 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 		a.sharedClock = true
 	}
 	a.dynamic = a.dynamic || queryFunctions[name.name]
+}
+
+// runNamedType analyzes the checks of a type that a call's last argument names. If that is no literal, any may read the time.
+func (a *analysis) runNamedType(n *namespace, args []*pg.Node) {
+	if len(args) == 0 {
+		return
+	}
+	name := args[len(args)-1].GetAConst().GetSval()
+	if name == nil {
+		a.sharedClock, a.checksClock = true, true
+		return
+	}
+	a.exact = true
+	parts, _ := tokenize(name.GetSval()).dotted()
+	parts = slices.Insert(parts, 0, "") // for a name with no schema
+	a.runFunctions(n, qualifiedName{schema: parts[len(parts)-2], name: parts[len(parts)-1]}, nil)
 }
 
 // runFunctions analyzes the users' functions that a name may mean.

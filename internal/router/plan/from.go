@@ -46,6 +46,9 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
 		alias = function.GetAlias()
 	}
+	if node.GetRangeFunction() != nil {
+		a.functionItems = append(a.functionItems, alias)
+	}
 	if alias != nil && a.isSeries(node.GetRangeFunction()) {
 		return rowSource{columns: []column{{name: alias.GetAliasname()}}}.aliased("", alias)
 	}

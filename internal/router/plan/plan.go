@@ -115,6 +115,8 @@ type Plan struct {
 	NamesTransaction bool
 	// SetsConstraints is set if code that it runs may have SET CONSTRAINTS, of which no other shard would hear.
 	SetsConstraints bool
+	// scalarFields are its names such as x.date that would be casts, if the function x in FROM gave text.
+	scalarFields []qualifiedName
 	// asksPID is set if code that it runs may call pg_backend_pid.
 	asksPID bool
 	// Draws is set if it may take a value from a sequence.

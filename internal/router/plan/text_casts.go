@@ -27,6 +27,8 @@ type TimeCasts struct {
 	text  phrase
 	types timeTypes
 	casts []timeCast
+	// scalarFields are those of the plan.
+	scalarFields []qualifiedName
 	// usings are the conversions of an ALTER TABLE, which are all that it evaluates, and table is its table.
 	usings []Span
 	table  string
@@ -41,6 +43,8 @@ type timeCast struct {
 	called bool
 	// field is set too for (x).date and x[1].date, which might be the target of an assignment. Its guard needs brackets.
 	field bool
+	// bare is set too for x.date. That gets no guard, which would change its meaning if x had such a column.
+	bare bool
 	// token is the start of its ::, or of the word before its brackets.
 	token int
 	// class is the same for casts at the same place of like values of one VALUES. So is their type.
@@ -52,7 +56,7 @@ func (p *Plan) TimeCasts(sql string, under *catalog.Catalog) *TimeCasts {
 	if p.Kind != DDL && (!p.castsToTime || p.Copy() != nil && p.Copy().From || p.Kind != Query && p.Kind != Call && p.Kind != Declare) {
 		return nil
 	}
-	c := &TimeCasts{text: tokenize(sql), types: under.TimeTypes}
+	c := &TimeCasts{text: tokenize(sql), types: under.TimeTypes, scalarFields: p.scalarFields}
 	if p.Kind != DDL {
 		c.find(c.text)
 	} else if c.text.word(0) == "alter" && c.text.word(1) == "table" {
@@ -95,9 +99,7 @@ func (c *TimeCasts) find(p phrase) {
 		case word == "between" || word == "position" && p.word(i+1) == "(":
 			c.noteBounds(p, i)
 		case p.word(i+1) != "(":
-			if start := p.selectedFrom(i); start >= 0 && c.types.castsTo(p.name(i)) && p.word(i-3) != timeless {
-				c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(start).span(), called: true, field: true, token: t.start})
-			}
+			c.noteField(p, i)
 		case word == "cast":
 			if operand, _ := p.from(i + 2).cut("as"); isTime(i + 3 + len(operand.tokens)) {
 				add(t, operand, false)
@@ -110,7 +112,16 @@ func (c *TimeCasts) find(p phrase) {
 	}
 }
 
-// selectedFrom returns the first token of the value whose field a token names, or -1. A bare t.f is a column, or takes a row.
+// noteField is for a token that may name a field.
+func (c *TimeCasts) noteField(p phrase, i int) {
+	if start := p.selectedFrom(i); start >= 0 && c.types.castsTo(p.name(i)) && p.word(i-3) != timeless {
+		c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(start).span(), called: true, field: true, token: p.tokens[i].start})
+	} else if p.word(i-1) == "." && p.word(i-3) != "." && slices.Contains(c.scalarFields, qualifiedName{p.name(i - 2), p.name(i)}) {
+		c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(i - 2).span(), field: true, bare: true, token: p.tokens[i].start})
+	}
+}
+
+// selectedFrom returns the first token of the value whose field a token names, or -1, as for a bare t.f.
 func (p phrase) selectedFrom(field int) int {
 	if p.word(field-1) != "." {
 		return -1
@@ -231,6 +242,9 @@ func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.Pg
 		trial, marks := c.trial(string(kept))
 		objection, err := describe(trial)
 		if objection == nil {
+			if err == nil && c.keepsBare(kept) {
+				return "", false, ErrUnknownCast
+			}
 			return string(kept), false, err
 		}
 		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, objection.Position) })
@@ -251,6 +265,15 @@ func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.Pg
 		}
 	}
 	return "", false, nil
+}
+
+func (c *TimeCasts) keepsBare(kept []byte) bool {
+	for i, cast := range c.casts {
+		if cast.bare && kept[i] == 't' {
+			return true
+		}
+	}
+	return false
 }
 
 // aliasAt returns the seeming call in whose brackets a trial has a syntax error, or -1.
@@ -298,7 +321,7 @@ func (c *TimeCasts) write(text *strings.Builder, part Span, kept, suffix string,
 		case cast.Start < 0:
 			insertions = append(insertions, insertion{cast.End, i, suffix})
 		case cast.field:
-			insertions = append(insertions, insertion{cast.Start, -1, "("}, insertion{cast.End, i, suffix + ")"})
+			insertions = append(insertions, insertion{cast.Start, -1, "("}, insertion{cast.End, i, choose(cast.bare, ".*", "") + suffix + ")"})
 		default:
 			insertions = append(insertions, insertion{cast.Start, i, "("}, insertion{cast.End, i, ")" + suffix})
 		}

@@ -186,6 +186,19 @@ func (a *analysis) noteTimeCast(cast *pg.TypeCast) {
 	}
 }
 
+// noteScalarField is for a name x.f that is no known column.
+func (a *analysis) noteScalarField(field qualifiedName) {
+	if !a.names.timeTypes.castsTo(field.name) || field.name == field.schema || !a.spend(len(a.functionItems)) {
+		return
+	}
+	isField := func(column *pg.Node) bool { return column.GetString_().GetSval() == field.name }
+	if !slices.Contains(a.plan.scalarFields, field) && slices.ContainsFunc(a.functionItems, func(alias *pg.Alias) bool {
+		return alias == nil || alias.GetAliasname() == field.schema && !slices.ContainsFunc(alias.GetColnames(), isField)
+	}) {
+		a.plan.scalarFields = append(a.plan.scalarFields, field)
+	}
+}
+
 // CastsTimeWord reports whether the statement casts a parameter that has a time word to a time type,
 // or is given such a word as text, which might reach a cast. Literals are its [TimeStrings].
 func (p *Plan) CastsTimeWord(sql string, literals []Span, params Params) bool {
