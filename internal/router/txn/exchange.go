@@ -12,7 +12,6 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/router/share"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -24,47 +23,6 @@ var (
 	errNeverCommitted = errors.New("its primary was lost before the commit")
 	errLostEarlier    = errors.New("one of its shards had already ended it")
 )
-
-// part is a transaction's share on one shard.
-type part struct {
-	shard int
-	open  wire.Open
-	// replica says that a replica should run it, if one can.
-	replica bool
-	// stream is nil before the first request, and once the part is over.
-	stream Stream
-	// owed are steps that must come before the client's next, such as a
-	// SAVEPOINT that the router answered itself. Their output is dropped.
-	owed []wire.Step
-	// wrote says that it has written or locked, so its results are provisional.
-	wrote bool
-	// over says that it has been closed. No later request opens it again, since that would lack what it has done.
-	over bool
-	// lost is why it ended without passing the gate. Traceless says that this was in its first request, before any write.
-	lost      error
-	traceless bool
-	// hasSnapshot says that a statement has taken one.
-	hasSnapshot bool
-	// tied is what the transaction's was when the part last answered.
-	tied    bool
-	portals replicaPortals
-	visit   share.Visit
-}
-
-// lose closes a part whose results nothing can confirm any more.
-func (p *part) lose(reason error) {
-	p.close()
-	p.lost = reason
-}
-
-func (p *part) close() {
-	p.over = true
-	if p.stream != nil {
-		p.stream.Close()
-		p.stream = nil
-	}
-	p.visit.Leave(time.Now())
-}
 
 // Sink takes the output of an exchange's steps.
 type Sink interface {
