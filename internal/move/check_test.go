@@ -4,6 +4,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/move"
@@ -37,4 +38,41 @@ func (s site) ownTransactions() {
 	}
 	require.NoError(s, s.load(whole+endOfDump))
 	require.Equal(s, "7", s.value("SELECT k::text FROM orders"))
+}
+
+func (s site) codeInACheck() {
+	check := func(script string) (string, error) {
+		var said strings.Builder
+		err := move.Load{URL: s.url, Dump: strings.NewReader(script + endOfDump), Progress: &said}.Check(s.Context())
+		return said.String(), err
+	}
+	_, err := check("DO 'BEGIN PERFORM 1 / 0; END';")
+	require.ErrorContains(s, err, "1 statements of the schema would fail", "with no sequence at stake, code is tried")
+
+	s.do(`CREATE TABLE orders (k serial); INSERT INTO orders VALUES (DEFAULT);
+		CREATE FUNCTION move_on() RETURNS bigint LANGUAGE sql AS $$SELECT setval('orders_k_seq', 50)$$;
+		CREATE PROCEDURE go_on() LANGUAGE sql AS 'SELECT move_on()'`)
+	for _, script := range []string{
+		"DO $$ BEGIN PERFORM setval('orders_k_seq', 50); END $$;",
+		"DO $$ BEGIN SET LOCAL lock_timeout = 0; EXCEPTION WHEN others THEN NULL; END; $$; CALL go_on();",
+		"SELECT move_on();",
+		`SELECT "setval"('orders_k_seq', 50);`,
+		"SELECT pg_catalog.set_config('app.n', move_on()::text, false);",
+		"SELECT pg_catalog.set_config('app.n', '1', false) FROM move_on();",
+		"SET lock_timeout = 0; INSERT INTO orders VALUES (move_on());",
+		"UPDATE orders SET k = move_on();",
+		"EXPLAIN ANALYZE SELECT move_on();",
+	} {
+		said, err := check(script)
+		assert.NoError(s, err, script)
+		assert.Equal(s, "1", s.value("SELECT last_value::text FROM orders_k_seq"), script)
+		assert.Contains(s, said, "not tried", script)
+		s.do("SELECT setval('orders_k_seq', 1)")
+	}
+	said, err := check(`SELECT pg_catalog.set_config('search_path', '', false);
+		DO 'BEGIN CREATE ROLE checked; EXCEPTION WHEN duplicate_object THEN NULL; END';
+		CREATE TABLE public.seats (k int); SELECT zoneproof.shard_table('public.seats', 'k');
+		GRANT SELECT ON public.seats TO checked;`)
+	require.NoError(s, err)
+	require.Equal(s, "The schema would load. Nothing was changed.\n", said)
 }

@@ -103,37 +103,6 @@ func (l Load) Run(ctx context.Context) error {
 	})
 }
 
-// Check tries the dump's schema in a transaction that it rolls back, and lists all that is refused.
-func (l Load) Check(ctx context.Context) error {
-	return l.with(ctx, func(w *loader) error {
-		refused := 0
-		if err := w.exec(ctx, "BEGIN"); err != nil {
-			return err
-		}
-		err := w.each(ctx, func(ctx context.Context, st *statement) error {
-			if st.isData() {
-				return nil
-			}
-			err := w.exec(ctx, "SAVEPOINT checked; "+st.sql)
-			if pgsql.State(err) != "" && !w.mayRetry(err) {
-				refused++
-				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, err))
-				err = w.exec(ctx, "ROLLBACK TO checked")
-			}
-			if err == nil {
-				err = w.exec(ctx, "RELEASE checked")
-			}
-			return explain(st, err)
-		})
-		if err == nil && refused > 0 {
-			return fmt.Errorf("%d statements of the schema would fail; nothing was changed", refused)
-		} else if err == nil {
-			fmt.Fprintln(l.Progress, "The schema would load. Nothing was changed.")
-		}
-		return err
-	})
-}
-
 func (l Load) with(ctx context.Context, work func(*loader) error) error {
 	c, err := connect(ctx, l.URL)
 	if err != nil {

@@ -29,3 +29,13 @@ func (s site) emptiedMeanwhile() {
 		s.do("TRUNCATE orders")
 	}
 }
+
+// A dump can't be changed before the line at which it stopped, so only a DELETE gets it past a constraint.
+func (s site) deletedMeanwhile() {
+	const dump = "CREATE TABLE public.orders (k int, n int);\nCOPY public.orders (k, n) FROM stdin;\n1\t1\n1\t2\n\\.\n" +
+		"ALTER TABLE public.orders ADD PRIMARY KEY (k);" + endOfDump
+	require.ErrorContains(s, s.load(dump), "23505")
+	s.do("DELETE FROM orders WHERE n = 2")
+	require.NoError(s, s.load(dump))
+	require.Equal(s, "1", s.value("SELECT n::text FROM orders"))
+}

@@ -213,7 +213,7 @@ func (st *statement) isData() bool {
 	return st.rows != nil || st.tree.GetInsertStmt() != nil || st.setsSequence()
 }
 
-// setsSequence is true of a call of setval, which no rollback undoes.
+// setsSequence is true of a plain call of setval.
 func (st *statement) setsSequence() bool {
 	return st.has(func(tree *pg.Node) bool { return tree.GetSelectStmt() != nil }) && len(st.tokens.from("setval", "(")) > 0
 }

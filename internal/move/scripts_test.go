@@ -15,6 +15,9 @@ func TestScriptsKeepTheData(t *testing.T) {
 		test func(site)
 	}{
 		{"a script with transactions of its own", site.ownTransactions},
+		{"code in a check", site.codeInACheck},
+		{"a key's sequence that a trigger shares", site.sequenceOfAKey},
+		{"a row that is deleted between two runs", site.deletedMeanwhile},
 		{"a sequence that is set back meanwhile", site.lateRewind},
 		{"a sequence that only a trigger draws from", site.sequenceOfATrigger},
 		{"rows that no COPY into several shards takes", site.rowsForOneShardAtATime},

@@ -46,22 +46,24 @@ func (w *dumper) setSequences(ctx context.Context) error {
 	return nil
 }
 
-// usesSQL pairs each sequence with the tables whose defaults or identities draw from it.
+// usesSQL pairs each sequence with the tables and columns whose defaults or identities draw from it.
 const usesSQL = `
-	SELECT objid::regclass, refobjid::regclass FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
-	UNION SELECT refobjid::regclass, adrelid::regclass FROM pg_attrdef a
-	JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid AND refclassid = 'pg_class'::regclass`
+	SELECT sequence::regclass, attrelid::regclass, attname FROM (
+		SELECT objid, refobjid, refobjsubid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = classid AND deptype = 'i'
+		UNION SELECT refobjid, adrelid, adnum FROM pg_attrdef a
+		JOIN pg_depend ON classid = 'pg_attrdef'::regclass AND objid = a.oid AND refclassid = 'pg_class'::regclass
+	) AS uses (sequence, attrelid, attnum) JOIN pg_attribute USING (attrelid, attnum)`
 
 // feederSQL is given a sequence's name, and a name for a table beside it, each as a literal, and the latter again.
 const feederSQL = "CREATE TABLE %[3]s (k bigint, n bigint DEFAULT pg_catalog.nextval(%[1]s)); SELECT zoneproof.shard_table(%[2]s, 'k'); DROP TABLE %[3]s;"
 
-// keepDealt is for the sequences that stay dealt out though they no longer feed a sharded table, since
-// code on any shard may draw from them. Each feeds one for a moment.
+// keepDealt is for the sequences that stay dealt out though they feed no column of a sharded table but its key, since
+// code on any shard may draw from them. Each feeds such a column for a moment.
 func (w *dumper) keepDealt(ctx context.Context) error {
 	uses, err := w.rows(ctx, usesSQL)
 	feeding := map[string]bool{}
 	for _, use := range uses {
-		if w.increments[use[0]] != "" && slices.ContainsFunc(w.tables, func(t table) bool { return t.name == use[1] && t.key != "" }) {
+		if w.increments[use[0]] != "" && slices.ContainsFunc(w.tables, func(t table) bool { return t.name == use[1] && t.key != "" && t.key != use[2] }) {
 			feeding[use[0]] = true
 		}
 	}

@@ -28,6 +28,26 @@ func (s site) lateRewind() {
 
 func (s site) sequenceOfATrigger() {
 	s.shard("orders", "k int, n bigserial")
+	s.numberByTrigger()
+	require.Equal(s, "orders", s.value("SELECT tablename::text FROM pg_tables WHERE schemaname = 'public'"))
+}
+
+func (s site) sequenceOfAKey() {
+	for _, key := range []string{
+		"CREATE SEQUENCE orders_n_seq; CREATE TABLE events (k bigint DEFAULT nextval('orders_n_seq')); ALTER SEQUENCE orders_n_seq OWNED BY events.k",
+		"CREATE TABLE events (k int GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME orders_n_seq))",
+	} {
+		s.do(key)
+		s.shard("orders", "k int, n bigint DEFAULT nextval('orders_n_seq')")
+		s.do("SELECT zoneproof.shard_table('events', 'k')")
+		s.numberByTrigger()
+		s.do("INSERT INTO events DEFAULT VALUES")
+		s.empty()
+	}
+}
+
+// numberByTrigger has a trigger take the place of orders.n's default, before and after a restore.
+func (s site) numberByTrigger() {
 	s.do(`ALTER TABLE orders ALTER n DROP DEFAULT;
 		CREATE FUNCTION number() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.n := nextval('orders_n_seq'); RETURN NEW; END$$;
 		CREATE TRIGGER number BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION number()`)
@@ -40,5 +60,4 @@ func (s site) sequenceOfATrigger() {
 	s.restore(false, idle)
 	insert()
 	require.Equal(s, "16", s.value("SELECT count(DISTINCT n)::text FROM orders"))
-	require.Equal(s, "orders", s.value("SELECT tablename::text FROM pg_tables WHERE schemaname = 'public'"))
 }
