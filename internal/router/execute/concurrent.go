@@ -39,6 +39,8 @@ type indexing struct {
 	condition string
 	// found says that the index to drop existed when the statement began.
 	found bool
+	// dropsGuard says that a shard had an index that can refuse a row when the statement came to drop it.
+	dropsGuard bool
 	// claimed is the statement with its name, once shard 0 may have run it or it has taken over a leftover. An index of that name is then its own.
 	claimed string
 	// restarts counts the requests that were sent again, or taken back for a stale catalog.
@@ -53,6 +55,8 @@ type indexState struct {
 	// leftover is set for an index of the right table, and valid unless it is an unfinished index.
 	// One that is built is valid, or waits only for the other shards.
 	leftover, valid, built bool
+	// guards is set if it can refuse a row: it is unique, or has an expression or a predicate.
+	guards bool
 }
 
 func (s *Session) runConcurrently(p *plan.Plan, at *txn.Place, steps []wire.Step) (err error) {
@@ -93,10 +97,21 @@ func mayBeOwnWork(err error) bool {
 }
 
 func (x *indexing) drop() error {
+	err := x.dropEverywhere()
+	if err == nil && x.dropsGuard {
+		x.announce()
+	}
+	return err
+}
+
+func (x *indexing) dropEverywhere() error {
 	x.condition = "c.oid OPERATOR(pg_catalog.=) " + x.relation()
 	states, err := x.survey(x.at.Shards)
 	if err != nil {
 		return err
+	}
+	for _, state := range states {
+		x.dropsGuard = x.dropsGuard || state.guards
 	}
 	others := where(x.at.Shards[1:], func(shard int) bool { return states[shard].name != "" })
 	if x.found && len(states) == 0 {
@@ -132,7 +147,10 @@ func (x *indexing) create() error {
 	case err == nil && x.plan.Concurrent().Watched:
 		x.announce()
 	case err != nil && isIndexsFault(err):
-		_ = x.clearAll() // the next attempt clears what this one can't
+		// The next attempt clears what this one can't. Once shard 0 has built it, others may have too.
+		if x.clearAll() == nil && x.begun() && x.plan.Concurrent().Watched {
+			x.announce()
+		}
 	}
 	return err
 }
@@ -308,7 +326,7 @@ func (x *indexing) clearAll() error {
 	return x.clear([]int{0})
 }
 
-// announce raises the catalog's version. If it can't, the next DDL has the same effect.
+// announce raises the catalog's version, which alone shows a shard whose part a vouch has lost. If it can't, the next DDL has the same effect.
 func (x *indexing) announce() {
 	s, at := x.s, *x.at
 	p, sql := plan.NoDDL()
@@ -351,7 +369,8 @@ func (x *indexing) survey(shards []int) (map[int]indexState, error) {
 	}
 	v := &indexSurvey{states: map[int]indexState{}, spread: x.spread(shards, `
 		SELECT c.oid::pg_catalog.regclass, pg_catalog.pg_get_indexdef(c.oid), i.indrelid OPERATOR(pg_catalog.=) `+x.relation()+`,
-			i.indisvalid, i.indisvalid OR i.indisready AND i.indcheckxmin, i.xmin
+			i.indisvalid, i.indisvalid OR i.indisready AND i.indcheckxmin, i.xmin,
+			i.indisunique OR i.indexprs IS NOT NULL OR i.indpred IS NOT NULL
 		FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid WHERE `+x.condition)}
 	v.sink = v
 	return v.states, v.run()
@@ -361,7 +380,7 @@ func (v *indexSurvey) Take(m pgmsg.Message, _ bool) {
 	for _, row := range (pgmsg.Answers{m}).Rows() {
 		v.states[v.shard] = indexState{
 			name: string(row[0]), definition: string(row[1]), version: string(row[5]),
-			leftover: string(row[2]) == "t", valid: string(row[3]) != "f", built: string(row[4]) == "t",
+			leftover: string(row[2]) == "t", valid: string(row[3]) != "f", built: string(row[4]) == "t", guards: string(row[6]) == "t",
 		}
 	}
 }

@@ -158,6 +158,45 @@ func TestAShardThatAloneLostAUniqueIndexIsNamed(t *testing.T) {
 	}
 }
 
+func TestAShardThatAloneKeptAUniqueIndexIsNamed(t *testing.T) {
+	c := startCluster(t, 2)
+	c.await("CREATE TABLE IF NOT EXISTS seats (k bigint, seat int)")
+	c.await("SELECT zoneproof.shard_table('seats', 'k')")
+	c.await("CREATE UNIQUE INDEX IF NOT EXISTS one_buyer ON seats (k, seat)")
+	c.shard = 1
+	c.vouchPast("pg_class WHERE relname = 'one_buyer'", func(c *cluster) { c.await("DROP INDEX CONCURRENTLY IF EXISTS one_buyer") })
+	c.mend("DROP INDEX IF EXISTS one_buyer")
+	for k := range 8 {
+		c.await(fmt.Sprintf("INSERT INTO seats VALUES (%d, 1), (%[1]d, 1)", k))
+	}
+}
+
+// Such a build drops what other shards had finished, and a vouch could lose that too.
+func TestAUniqueBuildThatFailsRaisesTheVersion(t *testing.T) {
+	c := startCluster(t, 2)
+	c.await("CREATE TABLE IF NOT EXISTS seats (k bigint)")
+	c.await("SELECT zoneproof.shard_table('seats', 'k')")
+	var key int64
+	require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT min(k) FROM generate_series(1::bigint, 99) k WHERE zoneproof.shard_of(k) = 1").Scan(&key))
+	c.await(fmt.Sprintf("INSERT INTO seats VALUES (%d), (%[1]d)", key))
+	version := func() string {
+		conn, err := devtest.ConnectBeneath(t.Context(), c.Primary(0))
+		require.NoError(t, err)
+		defer func() { _ = conn.Close(t.Context()) }()
+		result := conn.ExecParams(t.Context(), "SELECT version FROM zoneproof.ddl", nil, nil, nil, nil).Read()
+		require.NoError(t, result.Err)
+		return string(result.Rows[0][0])
+	}
+	before := version()
+	c.eventually(func() error {
+		if err := c.ask("CREATE UNIQUE INDEX CONCURRENTLY one_buyer ON seats (k)"); pgsql.State(err) != "23505" {
+			return fmt.Errorf("not a duplicate: %w", err)
+		}
+		return nil
+	})
+	require.NotEqual(t, before, version())
+}
+
 // mend waits for status to name the shard, and applies the remedy of docs/operations.md.
 func (c *cluster) mend(ddl string) {
 	t := c.t
