@@ -6,6 +6,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 func testChainAfterSavepoints(t *testing.T, s servers) {
@@ -33,6 +35,28 @@ func testHeldCursorsInCode(t *testing.T, s servers) {
 	w.cluster.refused("SELECT count_after()", "SELECT hold_plainly()", "SELECT declare_with('WITH HOLD')", "SELECT hold_declared(1)",
 		"DO $$ BEGIN EXECUTE 'DECLARE held CURSOR WITH HOLD FOR SELECT 1'; END $$")
 	w.sameInOrder("BEGIN; DECLARE own CURSOR WITH HOLD FOR SELECT 2; SELECT declare_with(''); FETCH held; COMMIT; FETCH own")
+}
+
+func testHeldCursorFromPieces(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE FUNCTION hold_pieces(options text) RETURNS void LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on
+		AS $$ BEGIN EXECUTE 'DECLARE held CURSOR ' || options || ' FOR SELECT 1'; END $$`)
+	got := c.do(request{sql: "SELECT hold_pieces('WITH HOLD')"})
+	if got.Code == "" {
+		got = c.do(request{sql: "FETCH held"})
+	}
+	c.must("DROP FUNCTION hold_pieces")
+	var err error
+	if got.Code == "34000" {
+		err = got.err
+	}
+	knownbug.Expect(t, "bug-held-cursor-in-code-vanishes", err)
+}
+
+func testResetThatIsOverwritten(t *testing.T, s servers) {
+	c := connect(t, s.URL(0)+"&options=-c%20work_mem%3D7MB")
+	got := c.do(request{sql: "SELECT set_config('work_mem', NULL, false) || set_config('work_mem', '9MB', false)"})
+	knownbug.Expect(t, "bug-null-setting-ignores-startup", unlessRefused(t, got, ` "7MB9MB"`))
 }
 
 func testStartupValues(t *testing.T, s servers) {

@@ -41,6 +41,8 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"chains":                testChainAfterSavepoints,
 		"held cursors":          testHeldCursorsInCode,
 		"start-up values":       testStartupValues,
+		"a hold from pieces":    testHeldCursorFromPieces,
+		"an overwritten reset":  testResetThatIsOverwritten,
 		"errors in routing":     testShardsErrorsInRouting,
 		"lossy settings":        testTimesUnderLossySettings,
 		"the statement's time":  testCheckOfTheStatementsTime,
