@@ -69,10 +69,12 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 - [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
+- [A cursor that code declares `WITH HOLD` vanishes at the commit (partly open)](bug-held-cursor-in-code-vanishes.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor](bug-unseen-oids-and-binary-cursors.md)
+- [`set_config(name, NULL)` ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [A far router can describe or refuse by the old schema just after DDL](bug-far-router-describes-old-schema.md)
@@ -83,8 +85,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A vouch that lost writes set sequences back](bug-vouch-sets-sequences-back.md)
 - [A commit went ahead without its index entries when the node's latch died](bug-dying-latch-lets-a-commit-go.md)
 - [A default that reads the time loses digits in `COPY` and `ADD COLUMN`](bug-shared-default-loses-digits.md)
-- [`set_config(name, NULL)` ignores the connection's start-up value](bug-null-setting-ignores-startup.md)
-- [A cursor that code declares `WITH HOLD` vanishes at the commit](bug-held-cursor-in-code-vanishes.md)
 - [`ROLLBACK AND CHAIN` keeps a savepoint's `READ ONLY`](bug-chain-keeps-savepoints-mode.md)
 - [A shard's 0A000 is taken for the router's, and the client gets 25P02](bug-shards-error-taken-for-refusal.md)
 - [A resumed load skips rows that have since been truncated](bug-resumed-load-skips-truncated-rows.md)

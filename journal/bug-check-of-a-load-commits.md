@@ -10,3 +10,7 @@ several on a line. Reading found one more lasting change: a check ran `setval` u
 **Cost.** A load of such a script that an earlier release began can't be resumed by this one, since the steps have other numbers. It says so.
 
 **Test.** `TestScriptsKeepTheData`, whose table was empty without the fix.
+
+**Other ways to `setval`.** A tester of recent fixes showed that a `DO` block, a function or a quoted name still set a live sequence back, since the check looked for the bare word. In a cluster that has a sequence, a check now tries no
+query, call or write but those of the shapes that dumps have, and lists what it left out. To skip every `DO` would have left out a dump's roles. `ALTER SEQUENCE ... RESTART` would let a rollback undo `setval`, but blocks the application's `nextval`.
+DDL is still tried, so a new column's default is computed for a live table's rows, whatever it calls. Without the fix, each of the nine forms in `TestScriptsKeepTheData/code_in_a_check` moved the sequence.

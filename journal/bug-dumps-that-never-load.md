@@ -12,3 +12,7 @@ attempt sends it whole. A sequence that is interleaved and feeds no sharded tabl
 **Cost.** Such a table's batches commit once for each shard, one after another. A client's own `COPY` of such rows is still refused.
 
 **Test.** `TestScriptsKeepTheData` got 0A000 in both cases without the fix. It also stops a load in a later part, checks the line that it names, and resumes it.
+
+**A key's sequence.** A tester of recent fixes had a trigger share an interleaved sequence whose only default was a shard key's. The dump took that default as enough, but a key's sequence is made on shard 0, so 6 of 10 inserts got 0A000 after the restore.
+A key no longer counts as a use. So the keys' sequences that release 0.1.0 interleaved stay so in a restore, as in an upgrade: nothing shows whether other shards draw from them.
+`TestScriptsKeepTheData/a_key's_sequence_that_a_trigger_shares` got 0A000 without the fix.

@@ -1,4 +1,4 @@
-# `set_config(name, NULL)` ignores the connection's start-up value
+# `set_config(name, NULL)` ignores the connection's start-up value (partly open)
 
 **How it showed.** A tester of clients suspected it. With `work_mem=7MB` in the connection's options, `set_config('work_mem', NULL, false)` gave 4MB. PostgreSQL gives 7MB.
 
@@ -9,9 +9,11 @@ the router asks afterwards whether the backend has reset it, and then refuses th
 
 Refusing every such call beforehand was simpler, but drivers give `TimeZone` and `application_name` at start-up, and applications set those from parameters.
 
-**Cost.** Such a call takes one more round trip, which reads `pg_settings`. A custom setting's reset looks like an empty string, so a computed empty string is refused too. A reset that the same statement then overwrites goes unseen.
+**Cost.** Such a call takes one more round trip, which reads `pg_settings`. A custom setting's reset looks like an empty string, so a computed empty string is refused too.
 
-**Test.** `TestWhatCodeMayDoAndSee/start-up_values`.
+**Open.** A reset that the same statement then overwrites leaves nothing for the router to find, though the statement has seen the server's default. Only the refusal beforehand would catch it, at the cost above.
+
+**Test.** `TestWhatCodeMayDoAndSee/start-up_values`. `TestWhatCodeMayDoAndSee/an_overwritten_reset` is expected to fail: it gets 4MB for 7MB.
 
 **A lead that was no bug.** A prepared statement reads a literal such as `'2020-01-01 00:00'::timestamptz` again after `SET TimeZone`. PostgreSQL keeps the old reading, but only until anything invalidates the statement: `ANALYZE` of its table did, and so did
 `CREATE SCHEMA`. Autovacuum or another session can do that at any moment, so both answers are PostgreSQL's.

@@ -8,6 +8,9 @@
 
 The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALTER COLUMN ... TYPE` change the file and keep the rows, and `DELETE` does the opposite.
 
-**Cost.** A resumed load runs one query for each table. It doesn't notice that only some rows are gone, and doesn't check a table that its role can't read.
+**Cost.** A resumed load runs one query for each table. It doesn't check a table that its role can't read.
+
+**Why it doesn't count rows.** Rows that were deleted from a table that still has some stay deleted, as they would after the load. An operator needs that: if a constraint fails on loaded rows,
+the dump can't be changed before that line, so `DELETE` is the only way on. A count would make that a load from the start. `TestScriptsKeepTheData/a_row_that_is_deleted_between_two_runs` takes that way.
 
 **Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`.

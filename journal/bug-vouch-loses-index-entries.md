@@ -19,3 +19,7 @@ If the router is lost between the build and that step, the version rises only wi
 **An index that the vouch lost whole.** A tester of this fix repeated the lost DDL by the manual, which made the index ready, empty and unmarked. Lookups found 9 of 20 rows.
 DDL in a superuser's own session, which only that remedy runs, now marks every index too. So that `status` says so, a primary looks for advice after each DDL.
 `TestAGlobalIndexThatIsMadeAgainByHandMissesNoRow` found no row for a buyer without the fix.
+
+**A unique index that one shard kept.** A tester of recent fixes found the twin: a lost `DROP INDEX CONCURRENTLY` left one shard enforcing an index that no catalog showed, and `ON CONFLICT DO NOTHING` stored 10 of 20 rows.
+A drop now raises the version if the index can refuse a row: it is unique, or has an expression or a predicate. So does such a build that fails after shard 0 has finished, since it drops what the shards had built.
+A plain index changes no answer, so its drop still disturbs no `COPY`. Without the fix `TestAShardThatAloneKeptAUniqueIndexIsNamed` found the shard whole, and `TestAUniqueBuildThatFailsRaisesTheVersion` the same version.
