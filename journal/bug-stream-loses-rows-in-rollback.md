@@ -6,12 +6,13 @@ so the consumer's copy lacked 67,087 rows, with no error.
 **Cause.** This release gives such rows a delete and a later insert, and 0.1.0 one update. A decoder resumes inside a transaction by counting lines. The new lines began once every seat was upgraded, and never ended.
 
 **Fix.** A primary that hears from a seat of 0.1.0 records definitions without the deferrable keys again, so both releases decode what follows alike. Until that seat's log has passed this place, the shard is not whole, and a
-planned handover is postponed. A failover can't wait for that, so the new definitions come with `rows_changed`. Either release gives that line after every transaction on which they differ, so no copy stays wrong unawares.
+planned handover is postponed. A failover can't wait for that, so the new definitions come with `rows_changed`. Either release gives that line after every transaction on which they differ.
 
 **Rejected.** Logging such a transaction only whole: a consumer may still be inside it when a seat of 0.1.0 decodes it again. Numbering the lines so that 0.1.0 would start over: release 0167ef1 has today's numbers.
 
 **Cost.** Consumers of such a table take a new snapshot after a rollback to 0.1.0. A shard that has had one waits for a sync of the old seat's log, about 2 s, before it is whole under each new primary.
 
-**Not covered.** If all seats are rolled back at once, no primary of this release hears of it. The changelog asks for a new snapshot then, as it does after any upgrade from 0.1.0.
+**Not covered.** If all seats are rolled back at once, no primary of this release hears of it. Nor does one if the primary is lost while the first seat restarts as 0.1.0, and that seat wins, as a tester of fixes showed.
+Only 0.1.0 can then write, and it serves consumers itself. The changelog asks for a new snapshot then, as it does after any upgrade from 0.1.0.
 
 **Test.** `TestARollbackChangesNoLinesOfADeferrableKey` stops the walsender with such a transaction undecoded. Without the fix, the switchover to 0.1.0 went ahead. It stages no failover, but requires the line with `rows_changed`.

@@ -10,8 +10,8 @@ import (
 )
 
 // A vouch can lose the end of the WAL, whose LSNs are then written again. So that no position is
-// given twice, the WAL that follows a vouch is a new era, whose positions are above all earlier ones
-// (rule 14). Logs and decoders know only LSNs. A node shifts them as it serves a consumer.
+// given twice, all WAL that is not known to have been durable before a vouch is a new era, whose positions
+// are above all earlier ones (rule 14). Logs and decoders know only LSNs. A node shifts them as it serves a consumer.
 
 // Era is the WAL from Start on. Consumers know Start as Base.
 type Era struct {
@@ -19,14 +19,15 @@ type Era struct {
 	Base  wal.LSN `json:"base"`
 }
 
-// Eras are a shard's, the oldest first. Before the first, consumers know each LSN as itself.
+// Eras are a shard's, the oldest first. An LSN belongs to the newest that starts at or before it,
+// which may start before an older one. Consumers know any other LSN as itself.
 type Eras []Era
 
-// Begin adds an era. Its positions must also be above those of an era that was lost with its
-// record, which only the clock can ensure: no shard writes eraStride bytes in a second.
-func (e Eras) Begin(start wal.LSN, now time.Time) Eras {
+// Begin adds an era to a WAL that reached as far as end. Its positions must also be above those of an era that
+// was lost with its record, which only the clock can ensure: no shard writes eraStride bytes in a second.
+func (e Eras) Begin(start, end wal.LSN, now time.Time) Eras {
 	const eraStride = 1 << 32
-	base := max(wal.LSN(max(now.Unix(), 0)), e.Show(Position{Commit: start}).Commit/eraStride+1) * eraStride
+	base := max(wal.LSN(max(now.Unix(), 0)), e.Show(Position{Commit: end}).Commit/eraStride+1) * eraStride
 	return append(slices.Clip(e), Era{Start: start, Base: base + start%alignment})
 }
 

@@ -64,6 +64,18 @@ func (m *Machine) keepForgottenEpoch() bool {
 	return true
 }
 
+// callElection keeps a seat that was vouched for from confirming a leader which the silent peer may know to be
+// deposed. That would lose a later epoch with no election, and only a winner allows for such a loss.
+func (m *Machine) callElection() bool {
+	if m.owesVote = m.owesVote && !m.informed(); !m.owesVote {
+		return false
+	}
+	m.highest++
+	m.state.Epoch = m.highest
+	m.enter(Searching, Nobody)
+	return true
+}
+
 // mayVoteUnproven lets an unproven seat back a candidate. Such a vote counts
 // only together with the third seat's, which is cast once at most.
 func (m *Machine) mayVoteUnproven(candidate Seat) bool {
@@ -99,7 +111,10 @@ func (m *Machine) Vouch() error {
 	case !m.proven && m.claim() == (wal.Position{}):
 		return errors.New("this disk is empty; vouch for a seat that holds the data")
 	}
-	m.vouched, m.overruled = true, m.peersAreLost()
+	m.vouched, m.overruled, m.owesVote = true, m.peersAreLost(), m.owesVote || !m.proven
+	if m.task.Kind == Follow { // which goes on while its leader is only suspected
+		m.callElection()
+	}
 	m.advance()
 	return nil
 }

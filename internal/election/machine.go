@@ -41,6 +41,8 @@ type Config struct {
 	Mark Mark
 	// Chartered says that init made this disk, and that it has never held data.
 	Chartered bool
+	// Vouched says that an earlier run took a vouch, and that the seat has not been on duty since.
+	Vouched bool
 }
 
 // peer is what a seat knows of another.
@@ -85,6 +87,7 @@ type Machine struct {
 	proven    bool
 	vouched   bool
 	overruled bool
+	owesVote  bool         // a vouch has stood in for its proof, and it has been in no election since
 	target    wal.Position // reaching it proves this disk; zero until a leader sets it
 
 	gauges     gauges
@@ -96,7 +99,7 @@ type Machine struct {
 // New starts a machine. Its first task is to settle.
 func New(config Config) *Machine {
 	m := &Machine{
-		config: config, state: config.State, saved: config.State,
+		config: config, state: config.State, saved: config.State, owesVote: config.Vouched,
 		phase: Searching, subject: Nobody, task: Task{ID: 1, Kind: Settle, Leader: Nobody},
 	}
 	if m.state.Epoch == 0 {
@@ -328,6 +331,7 @@ func (m *Machine) view() Message {
 func (m *Machine) enter(phase Phase, subject Seat) {
 	m.phase, m.subject, m.age, m.electable = phase, subject, 0, 0
 	m.overruled = m.overruled && phase != Leading && phase != Following
+	m.owesVote = m.owesVote && phase != Leading && phase != Voting
 }
 
 // advance runs after every input.

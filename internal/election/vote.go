@@ -97,6 +97,9 @@ func (m *Machine) joinLeader() bool {
 	if leader == Nobody {
 		return false
 	}
+	if m.callElection() {
+		return true
+	}
 	if m.phase != Following || m.subject != leader || m.state.Epoch != least {
 		m.state.Epoch, m.defeats = least, 0
 		m.enter(Following, leader)

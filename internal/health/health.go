@@ -163,7 +163,7 @@ func (s *Shard) remedy(down []string, cutOff bool) string {
 	case cutOff:
 		return "ask a router in another zone, or bring back a second zone"
 	case len(down) == 0:
-		return "none is needed, unless a node asks for one"
+		return "do what a node asks for; if none asks, wait"
 	case s.State == Refusing && len(down) == topology.Zones:
 		return "start or reconnect two of " + strings.Join(down, ", ")
 	case s.State == Refusing:

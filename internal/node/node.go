@@ -67,7 +67,7 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 		Log: process.Log, RestartChanges: stream.Restart, Oversized: stream.Oversized, ConnectLeader: own.ConnectLeader,
 	})
 	own.Consult(server)
-	own.MayHandOver = stream.MayHandOver
+	own.MayHandOver, own.Logged = stream.MayHandOver, stream.Logged
 	stream.Yield = server.AwaitBacklog
 
 	ctx, cancel := context.WithCancel(ctx)

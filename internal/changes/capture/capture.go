@@ -55,6 +55,7 @@ type Capture struct {
 	board *board
 	// eras are those of the log. They change after its lost lines have gone, and before a term is stored.
 	eras      atomic.Pointer[changes.Eras]
+	epoch     atomic.Uint32 // as in erasDocument
 	term      atomic.Pointer[term]
 	halt      atomic.Pointer[halt]
 	snapshots chan struct{} // a semaphore

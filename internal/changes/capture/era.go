@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wal"
 )
 
 const erasFormat = 1
@@ -21,6 +22,8 @@ const erasFormat = 1
 type erasDocument struct {
 	Format int          `json:"format"`
 	Eras   changes.Eras `json:"eras"`
+	// Epoch is that of the log's last term, or an earlier one.
+	Epoch wal.Epoch `json:"epoch"`
 }
 
 // erasPath is outside the log's folder, where earlier releases allow no other file.
@@ -32,7 +35,19 @@ func (c *Capture) loadEras() error {
 		return fmt.Errorf("%w; without that file and %s the node fetches the change log from a peer", err, c.Dir)
 	}
 	c.eras.Store(&saved.Eras)
+	c.epoch.Store(uint32(saved.Epoch))
 	return nil
+}
+
+// Logged says that all WAL of an epoch's leader is durable, as far as it starts below an LSN.
+// A vouch can give an epoch's number again, so it also names the last era, by its base.
+func (c *Capture) Logged() (durable wal.Position, era wal.LSN) {
+	tip, _ := c.log.Tip()
+	durable = wal.Position{Epoch: wal.Epoch(c.epoch.Load()), LSN: tip.Through.Commit + 1}
+	if eras := *c.eras.Load(); len(eras) > 0 {
+		era = eras[len(eras)-1].Base
+	}
+	return durable, era
 }
 
 // adoptEras comes before a term touches the log. A seat on duty has replayed the record of each era.
@@ -43,10 +58,16 @@ func (t *term) adoptEras(ctx context.Context) error {
 		return err
 	})
 	was := *t.eras.Load()
-	if err != nil || slices.Equal(eras, was) {
+	if err != nil {
 		return err
 	}
-	if tip, _ := t.log.Tip(); tip.Through.Resume() > eras.Shared(was) {
+	if slices.Equal(eras, was) {
+		if err := t.saveEras(eras); err != nil { // an earlier epoch is safe, and the log may serve from a full disk
+			t.Log.Warn("cannot note the epoch of the change log", "err", err)
+		}
+		return nil
+	}
+	if tip, _ := t.log.Tip(); tip.Through.Commit >= eras.Shared(was) {
 		t.Log.Warn("dropping the change log, since a vouch may have lost its last changes", "tip", tip.Through)
 		// The slot follows the log, so it too may be at a record that is gone.
 		s, err := t.inspect(ctx)
@@ -60,10 +81,19 @@ func (t *term) adoptEras(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := disk.WriteJSON(t.erasPath(), erasDocument{Format: erasFormat, Eras: eras}); err != nil {
+	return t.saveEras(eras)
+}
+
+func (t *term) saveEras(eras changes.Eras) error {
+	epoch := t.duty.Status.Epoch
+	err := disk.WriteJSON(t.erasPath(), erasDocument{Format: erasFormat, Eras: eras, Epoch: epoch})
+	if err != nil {
 		return err
 	}
-	t.eras.Store(&eras)
+	if !slices.Equal(eras, *t.eras.Load()) {
+		t.eras.Store(&eras)
+	}
+	t.epoch.Store(uint32(epoch))
 	return nil
 }
 

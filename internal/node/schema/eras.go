@@ -14,12 +14,12 @@ import (
 
 // BeginEra records that the change stream may have had other lines from start on. The record is a
 // function, since the shard may not have been migrated yet.
-func BeginEra(ctx context.Context, conn *pgconn.PgConn, start wal.LSN, now time.Time) error {
+func BeginEra(ctx context.Context, conn *pgconn.PgConn, start, end wal.LSN, now time.Time) error {
 	eras, err := ReadEras(ctx, conn)
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(eras.Begin(start, now))
+	encoded, err := json.Marshal(eras.Begin(start, end, now))
 	if err == nil {
 		_, err = query(ctx, conn, "SELECT zoneproof.define_constant('eras', $1::text)", string(encoded))
 	}

@@ -18,6 +18,9 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	if s.run == nil {
 		return errors.New("PostgreSQL is not running")
 	}
+	if err := s.dropVouchFile(); err != nil {
+		s.log.Warn("cannot forget a vouch", "err", err)
+	}
 	running, lasting := s.run, ctx
 	ctx, cancel := running.within(ctx)
 	r := newReplica(ctx, cancel, task.Epoch, s.settledAt.LSN)

@@ -43,6 +43,8 @@ type heartbeat struct {
 	Held [election.Seats]time.Duration
 	// Vouched and Lossy are as in the mark.
 	Vouched, Lossy bool `cbor:",omitempty"`
+	// Witnessed is sent only by a voter.
+	Witnessed *witness `cbor:",omitempty"`
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -61,6 +63,7 @@ type heartbeats struct {
 		canRest   bool
 	}
 	vouched, lossy [election.Seats]bool
+	witnessed      [election.Seats]witness
 }
 
 // replicaLags returns how far each peer of a primary may be behind it. The caller holds mu.
@@ -85,6 +88,9 @@ func (s *Seat) sendHeartbeat() {
 		beat.Staleness, beat.Rest = s.replica.staleness()
 	}
 	beat.Condition, beat.Vouched, beat.Lossy = &s.conditions.own, s.mark.vouched.Load(), s.mark.lossy.Load()
+	if beat.Phase == election.Voting {
+		beat.Witnessed = new(s.witness())
+	}
 	for _, peer := range s.self.Peers() {
 		beat.Held[peer] = time.Since(h.heard[peer].at)
 	}
@@ -107,6 +113,9 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]
 		h.vouched[beat.From], h.lossy[beat.From] = beat.Vouched, beat.Lossy
+		if beat.Witnessed != nil {
+			h.witnessed[beat.From] = *beat.Witnessed
+		}
 		h.heard[beat.From].staleness, h.heard[beat.From].at = never, time.Now()
 		if beat.Phase == election.Following && beat.For == s.self && beat.Epoch == s.output.State.Epoch {
 			h.heard[beat.From].staleness, h.heard[beat.From].canRest = beat.Staleness, beat.Rest

@@ -33,6 +33,9 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	proof := s.machine.Proof()
 	s.mu.Unlock()
 	s.logProof(proof)
+	if _, err := s.rememberVouch(); err != nil {
+		return err
+	}
 	history, err := s.promote(ctx, task.Epoch, proof.Position)
 	if err == nil {
 		err = s.checkShard(ctx)
@@ -42,7 +45,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 		ahead, err = s.run.Ahead(ctx)
 	}
 	if err == nil {
-		err = s.allowForLosses(ctx, history.Fork())
+		err = s.allowForLosses(ctx, history)
 	}
 	if err != nil {
 		return err
@@ -52,7 +55,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	defer stopFeeding()
 	serving, stopServing := s.run.within(ctx)
 	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
-	p.fork, p.feeding, p.serving, p.giveWay = history.Fork(), feeding, serving, stopServing
+	p.history, p.feeding, p.serving, p.giveWay = history, feeding, serving, stopServing
 	s.change(func() {
 		s.primary, p.ahead, p.withheld = p, ahead, s.conditions.doubted && ahead == ""
 		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])
@@ -64,7 +67,11 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	}
 	err = s.runGate(serving, p)
 	stopServing(err)
-	s.change(func() { s.primary = nil })
+	s.change(func() {
+		if s.primary = nil; p.established {
+			s.noteDurable(p.epoch, p.Durable())
+		}
+	})
 
 	if handover, ok := errors.AsType[handoverError](context.Cause(serving)); ok {
 		return s.handOver(ctx, p, handover)

@@ -25,12 +25,12 @@ var errStalled = errors.New("PostgreSQL or its disk has stalled")
 
 // primary implements duty.Primary for one Lead task.
 type primary struct {
-	task   election.Task
-	epoch  wal.Epoch
-	fork   wal.LSN // where the epoch begins
-	wal    wal.Dir
-	server *postgres.Server
-	gate   *gate.Gate
+	task    election.Task
+	epoch   wal.Epoch
+	history wal.History
+	wal     wal.Dir
+	server  *postgres.Server
+	gate    *gate.Gate
 	// feeding outlasts serving in a handover, so that the last record gets out.
 	serving, feeding context.Context
 	giveWay          context.CancelCauseFunc

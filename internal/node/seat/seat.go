@@ -26,6 +26,8 @@ import (
 type Seat struct {
 	// MayHandOver can postpone a planned handover. It must be set before Run.
 	MayHandOver func() error
+	// Logged is how much WAL the change log shows to be durable. It too must be set.
+	Logged func() (durable wal.Position, era wal.LSN)
 
 	process  *config.Process
 	postgres *postgres.Instance
@@ -59,6 +61,7 @@ type Seat struct {
 	inquiries  [election.Seats]inquiry
 	rest       rest
 	strain     pulse.Strain
+	durable    wal.Position    // the last that this process saw become so
 	accepting  context.Context // Duty.Postgres
 	primary    *primary
 	replica    *replica
@@ -97,7 +100,7 @@ func Open(process *config.Process, instance *postgres.Instance, runDir string) (
 	}
 	s.machine = election.New(election.Config{
 		Self: s.self, Order: election.Order(process.Index), Run: rand.Uint64() | 1,
-		Incarnations: s.incarnations(t), State: state, Mark: s.mark.get(), Chartered: chartered,
+		Incarnations: s.incarnations(t), State: state, Mark: s.mark.get(), Chartered: chartered, Vouched: s.mark.vouched.Load(),
 	})
 	s.output.State = state
 	s.published.Store(&publication{changed: make(chan struct{})})
@@ -189,7 +192,12 @@ func (s *Seat) step(input func(*election.Machine)) {
 
 // flushed reports a task's progress, and says whether it may tell a peer of it.
 func (s *Seat) flushed(task election.Task, end wal.LSN) (may bool) {
-	s.step(func(m *election.Machine) { may = m.Flushed(task, end) })
+	s.step(func(m *election.Machine) {
+		may = m.Flushed(task, end)
+		if may && task.Kind == election.Follow && m.Output().Mark.Position.Epoch == task.Epoch {
+			s.noteDurable(task.Epoch, end)
+		}
+	})
 	return may
 }
 

@@ -2,9 +2,14 @@ package seat
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"zoneproof/internal/disk"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
@@ -18,6 +23,9 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 		if err = s.machine.Vouch(); err != nil {
 			return
 		}
+		if now, _ := s.Current(); !lossy && (now.Status.Fresh || now.Primary != nil && now.Status.Admitting) {
+			return // it decides nothing, and would be taken to decide the next election
+		}
 		if s.mark.vouched.Store(true); s.primary != nil && s.primary.ahead != "" {
 			waiting = s.primary
 		}
@@ -30,7 +38,7 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 	}
 	s.log.Warn("an operator vouched for this disk")
 	if waiting != nil {
-		if err := s.allowForLosses(ctx, waiting.fork); err != nil {
+		if err := s.allowForLosses(ctx, waiting.history); err != nil {
 			return err
 		}
 		s.change(func() { waiting.ahead = "" })
@@ -38,32 +46,102 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 	return nil
 }
 
-// allowForLosses follows an election that a vouch may have decided. The WAL that was lost from fork on may have had changes
+// allowForLosses follows an election that a vouch may have decided. The WAL that was lost may have had changes
 // that consumers have seen, the entries of other shards' rows, and DDL that routers remember. All DDL commits on shard 0, so that
 // shard alone keeps its versions from being given again.
-func (s *Seat) allowForLosses(ctx context.Context, fork wal.LSN) error {
-	s.mu.Lock()
-	vouched := s.mark.vouched.Load() || slices.Contains(s.heartbeats.vouched[:], true)
-	lossy := s.mark.lossy.Load() || slices.Contains(s.heartbeats.lossy[:], true)
-	s.mu.Unlock()
-	if !vouched {
-		return nil
+func (s *Seat) allowForLosses(ctx context.Context, history wal.History) error {
+	vouch, err := s.rememberVouch()
+	if vouch == nil || err != nil {
+		return err
 	}
-	conn, err := s.postgres.Connect(ctx, postgres.Superuser, nil)
+	conn, err := s.postgres.Connect(ctx, postgres.Superuser, map[string]string{"synchronous_commit": "local"})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	if err := schema.BeginEra(ctx, conn, fork, time.Now()); err != nil {
+	if err := schema.BeginEra(ctx, conn, s.knownDurable(history), history.Fork(), time.Now()); err != nil {
 		return err
 	}
-	if lossy { // this stops inserts, so it is not done for a disk that the operator knows to be current
+	if vouch.Lossy { // this stops inserts, so it is not done for a disk that the operator knows to be current
 		if err := schema.StopSequences(ctx, conn); err != nil {
 			return err
 		}
 	}
-	if err := schema.MarkEntriesLost(ctx, conn); err != nil || s.process.Index != 0 {
+	if err = schema.MarkEntriesLost(ctx, conn); err == nil && s.process.Index == 0 {
+		err = schema.RetireVersions(ctx, conn, time.Now())
+	}
+	if err != nil {
 		return err
 	}
-	return schema.RetireVersions(ctx, conn, time.Now())
+	return s.dropVouchFile()
+}
+
+const vouchFormat = 1
+
+// unrecordedVouch is on a winner's disk from before its promotion until its WAL has the records of allowForLosses.
+// That WAL could otherwise win a later election, in which no seat remembers the vouch.
+type unrecordedVouch struct {
+	Format int  `json:"format"`
+	Lossy  bool `json:"lossy"`
+}
+
+func (s *Seat) vouchPath() string { return filepath.Join(s.process.Data, "vouch.json") }
+
+// rememberVouch saves what the seat knows of a vouch, and returns nil if there is none.
+func (s *Seat) rememberVouch() (*unrecordedVouch, error) {
+	vouch := &unrecordedVouch{Format: vouchFormat}
+	err := disk.ReadJSON(s.vouchPath(), vouchFormat, vouch)
+	s.mu.Lock()
+	vouched := s.mark.vouched.Load() || slices.Contains(s.heartbeats.vouched[:], true)
+	vouch.Lossy = vouch.Lossy || s.mark.lossy.Load() || slices.Contains(s.heartbeats.lossy[:], true)
+	s.mu.Unlock()
+	if !vouched && errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return vouch, disk.WriteJSON(s.vouchPath(), vouch) // one that can't be read counts too
+}
+
+// dropVouchFile is also for a seat that follows, whose own epoch has been discarded.
+func (s *Seat) dropVouchFile() error {
+	if err := os.Remove(s.vouchPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// noteDurable takes a position that a leader and a proven replica held in their epoch. The caller holds mu.
+func (s *Seat) noteDurable(epoch wal.Epoch, end wal.LSN) {
+	s.durable = s.durable.Max(wal.Position{Epoch: epoch, LSN: end})
+}
+
+// witness is WAL that a seat knows to be durable, of an epoch in which it was on duty. Among
+// the witnesses of one era, an epoch's number has one meaning.
+type witness struct {
+	Durable wal.Position
+	Era     wal.LSN
+}
+
+// witness needs mu.
+func (s *Seat) witness() (w witness) {
+	if w.Durable, w.Era = s.Logged(); s.durable.Epoch == w.Durable.Epoch {
+		w.Durable = w.Durable.Max(s.durable)
+	}
+	return w
+}
+
+// knownDurable is how much of a winner's WAL any lost history must have shared. The rest may
+// be a tail that an election had discarded, as a deposed primary's is.
+func (s *Seat) knownDurable(history wal.History) wal.LSN {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own, known := s.witness(), wal.LSN(1) // the zero position is in no era
+	for _, w := range append(s.heartbeats.witnessed[:], own) {
+		for _, end := range history {
+			// A later epoch of this history may be a promotion that the vouch has decided.
+			if w.Era == own.Era && w.Durable.Epoch == end.Epoch && end.Epoch <= own.Durable.Epoch {
+				known = max(known, min(w.Durable.LSN, end.LSN))
+			}
+		}
+	}
+	return known
 }

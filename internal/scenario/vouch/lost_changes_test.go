@@ -1,7 +1,11 @@
 package vouch
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +15,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/wal"
 )
 
 // followed is what a consumer has got of shard 0.
@@ -63,14 +68,32 @@ func (c *cluster) insert(first, last int) {
 	c.await(fmt.Sprintf("INSERT INTO t SELECT generate_series(%d, %d) ON CONFLICT DO NOTHING", first, last))
 }
 
+// insertAndLog returns the position of the last key's line, once every seat's log has it.
+func (c *cluster) insertAndLog(first, last int) (position string) {
+	c.WaitWhole()
+	c.insert(first, last)
+	for _, p := range append(c.Replicas(0), c.Primary(0)) {
+		c.eventually(func() error {
+			files, _ := filepath.Glob(filepath.Join(p.DataDir, "changes", "*.log"))
+			for _, file := range files {
+				if text, _ := os.ReadFile(file); strings.Contains(string(text), fmt.Sprintf(`"key":{"k":%d}`, last)) {
+					return nil
+				}
+			}
+			return fmt.Errorf("the log of %s lacks key %d", p.Name, last)
+		})
+	}
+	got, err := c.follow(0, "", last)
+	require.NoError(c.t, err)
+	lines := slices.Collect(strings.Lines(got.text))
+	return string(changes.Line(lines[len(lines)-1]).PositionText())
+}
+
 // Two seats return with old disks, and then the third with the change log of the lost writes.
 func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 	c := startCluster(t, 1)
 	c.await("ALTER TABLE t ADD IF NOT EXISTS pad text")
-	c.insert(1, 10)
-	kept, err := c.follow(0, "", 10)
-	require.NoError(t, err)
-	c.WaitWhole()
+	kept := c.insertAndLog(1, 10)
 	away, old := c.Primary(0), c.Replicas(0)
 	for _, p := range old {
 		c.eventually(func() error { return c.beneath(p, "SELECT 1 / count(*) FROM public.t") })
@@ -80,7 +103,7 @@ func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 		c.WaitWhole()
 	}
 	c.insert(100_001, 110_000)
-	lost, err := c.follow(strings.Index("abc", away.Zone), kept.position, 110_000)
+	lost, err := c.follow(strings.Index("abc", away.Zone), kept, 110_000)
 	require.NoError(t, err)
 
 	c.Kill(away.Name, old[0].Name, old[1].Name)
@@ -95,7 +118,7 @@ func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 	for router := range 3 {
 		_, err := c.follow(router, lost.position, 40_001)
 		assert.Equal(t, "72000", pgsql.State(err), "router %d", router)
-		got, err := c.follow(router, kept.position, 40_001)
+		got, err := c.follow(router, kept, 40_001)
 		require.NoError(t, err)
 		require.Equal(t, []int{11, 40_001}, got.keys, "router %d", router)
 		texts = append(texts, got.text)
@@ -120,10 +143,128 @@ func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 func (c *cluster) vouchForOldDisks(old []dev.Process) {
 	c.RollBack(old[0].Name, old[1].Name)
 	c.Start(old[0].Name, old[1].Name)
-	for _, p := range old {
+	c.vouchFor(old...)
+}
+
+func (c *cluster) vouchFor(seats ...dev.Process) {
+	for _, p := range seats {
 		c.eventually(func() error {
 			_, err := c.operator.Vouch(c.t.Context(), 0, p.Zone)
 			return err
 		})
 	}
+}
+
+// loseAnEpoch gives the primary a tail of WAL that no replica has, and takes it away. The other two elect, and write
+// key 100. Then one is left dead, and the other with its disk from before, ready to start. Consumers had the positions.
+func (c *cluster) loseAnEpoch(takeAway func(...string) []string) (deposed, old, away dev.Process, kept, lost string) {
+	kept = c.insertAndLog(1, 10)
+	replicas := c.Replicas(0)
+	deposed, old, away = c.Primary(0), replicas[0], replicas[1]
+	c.Kill(old.Name, away.Name)
+	c.SaveDisk(old.Name)
+	require.NoError(c.t, c.beneath(deposed, "SELECT pg_logical_emit_message(false, 'tail', repeat('x', 4000000), true)"))
+	takeAway(deposed.Name)
+	c.Start(old.Name, away.Name)
+	c.insert(100, 100)
+	got, err := c.follow(strings.Index("abc", away.Zone), kept, 100)
+	require.NoError(c.t, err)
+	away.Epoch = c.Primary(0).Epoch
+	c.Kill(old.Name, away.Name)
+	c.RollBack(old.Name)
+	c.LoseMark(old.Name)
+	return deposed, old, away, kept, got.position
+}
+
+// checkStream writes key 11, brings the absent seat back, and writes key 12.
+func (c *cluster) checkStream(away dev.Process, kept, lost string) error {
+	c.insert(11, 11)
+	for c.Primary(0).Epoch <= away.Epoch { // or the lost epoch could win again
+		c.Start(c.Kill("primary:0")...)
+		c.insert(11, 11)
+	}
+	c.Start(away.Name)
+	c.WaitWhole()
+	c.insert(12, 12)
+	for router := range 3 {
+		if got, err := c.follow(router, lost, 12); pgsql.State(err) != "72000" {
+			return errors.Join(fmt.Errorf("router %d gives %v after a lost position", router, got.keys), err)
+		}
+		if got, err := c.follow(router, kept, 12); err != nil || !slices.Equal(got.keys, []int{11, 12}) {
+			return errors.Join(fmt.Errorf("router %d gives %v", router, got.keys), err)
+		}
+	}
+	return nil
+}
+
+func TestTheStreamHasNoGapAfterAVouchForADeposedPrimary(t *testing.T) {
+	c := startCluster(t, 1)
+	deposed, old, away, kept, lost := c.loseAnEpoch(c.Kill)
+	c.Start(deposed.Name, old.Name)
+	c.vouchFor(old)
+	require.NoError(t, c.checkStream(away, kept, lost))
+}
+
+// The primary never learns that it was deposed, and the old disk can follow it with no election.
+func TestTheStreamHasNoGapAfterAVouchBesideADeposedPrimary(t *testing.T) {
+	c := startCluster(t, 1)
+	deposed, old, away, kept, lost := c.loseAnEpoch(c.Cut)
+	c.Heal(deposed.Name)
+	c.Start(old.Name)
+	c.vouchFor(old)
+	require.NoError(t, c.checkStream(away, kept, lost))
+}
+
+// Then all three seats elect, and the winner's WAL has the highest epoch.
+func TestAVouchIsRecordedThoughItsWinnerRebootsFirst(t *testing.T) {
+	c := startCluster(t, 1)
+	obstacle := filepath.Join(c.Primary(0).DataDir, "postgres/data/obstacle")
+	require.NoError(t, c.beneath(c.Primary(0), `ALTER FUNCTION zoneproof.define_constant RENAME TO define_unhindered;
+		CREATE FUNCTION zoneproof.define_constant(name text, value anyelement) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			WHILE (pg_stat_file('obstacle', true)).size IS NOT NULL LOOP PERFORM pg_sleep(0.1); END LOOP;
+			PERFORM zoneproof.define_unhindered(name, value);
+		END $$`))
+	deposed, old, away, kept, lost := c.loseAnEpoch(c.Kill)
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	for epoch := wal.Epoch(0); epoch <= away.Epoch; {
+		c.Start(deposed.Name, old.Name)
+		c.vouchFor(old)
+		c.eventually(func() error {
+			return c.beneath(deposed, "SELECT 1 / count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+		})
+		timelines, err := filepath.Glob(filepath.Join(deposed.DataDir, "postgres/data/pg_wal/*.history"))
+		require.NoError(t, err)
+		_, err = fmt.Sscanf(filepath.Base(slices.Max(timelines)), "%08X", &epoch)
+		require.NoError(t, err)
+		c.Kill(deposed.Name, old.Name)
+	}
+	c.LoseMark(deposed.Name, old.Name)
+	require.NoError(t, os.Remove(obstacle))
+	c.LoseMark(away.Name) // so the winner needs its vote, which speaks of another epoch with a number that the winner has used
+	c.Start(deposed.Name, old.Name, away.Name)
+	require.NoError(t, c.checkStream(away, kept, lost))
+}
+
+func TestATrueVouchRefusesNoConsumer(t *testing.T) {
+	c := startCluster(t, 1)
+	c.WaitWhole()
+	c.vouchFor(c.Replicas(0)...)
+	c.Start(c.Kill("primary:0")...)
+	c.insert(1, 1)
+	require.Error(t, c.beneath(c.Primary(0), "SELECT zoneproof.eras()"), "a vouch for seats on duty has decided nothing")
+
+	c.WaitWhole()
+	primary, replicas := c.Primary(0), c.Replicas(0)
+	c.Kill(replicas[0].Name)
+	c.insert(2, 2)
+	got, err := c.follow(strings.Index("abc", primary.Zone), "snapshot", 2) // its position may be past every log
+	require.NoError(t, err)
+	c.Kill(primary.Name)
+	c.LoseMark(primary.Name)
+	c.Start(primary.Name)
+	c.vouchFor(primary)
+	c.insert(3, 3)
+	got, err = c.follow(0, got.position, 3)
+	require.NoError(t, err)
+	require.Equal(t, []int{3, 3}, got.keys)
 }
