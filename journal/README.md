@@ -81,6 +81,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [Every statement of DDL took a lock on the entries of global indexes](bug-every-ddl-locked-the-entries.md)
 - [A merged query lost the session's pid when a shard took its snapshot again](bug-second-snapshot-loses-setup.md)
 - [A vouch that lost writes set sequences back](bug-vouch-sets-sequences-back.md)
 - [A commit went ahead without its index entries when the node's latch died](bug-dying-latch-lets-a-commit-go.md)

@@ -13,14 +13,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestWritesAcrossShards(t *testing.T) {
 	f := newFixture(t, dev.Options{})
-	for name, test := range map[string]func(*testing.T, fixture){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, fixture){
 		"deadlock": testDeadlock, "long wait": testLongWait, "canceled copy": testCanceledCopy,
 		"copy in a failover": testCopyInFailover, "concurrent index": testConcurrentIndex, "resumed index": testResumedIndex,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) {
 			f.session(t, 0).must(resetSQL)
 			test(t, f)

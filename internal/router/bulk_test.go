@@ -68,11 +68,11 @@ func TestBulkWrites(t *testing.T) {
 	for _, table := range bulkTables {
 		owner.must("SELECT zoneproof.shard_table('" + table + "', 'k')")
 	}
-	for name, test := range map[string]func(twins){
+	for name, test := range devtest.InOrder(map[string]func(twins){
 		"copy from": testCopyFrom, "random copy": testRandomCopy, "large copy": testLargeCopy, "copy to": testCopyTo,
 		"binary copy": testBinaryCopy, "copy protocol": testCopyProtocol, "insert": testInsert, "insert with parameters": testInsertParameters,
 		"copy of a merged query": testCopyMerged, "generated keys": testGeneratedKeys, "null key": testNullKey, "refusals": testBulkRefusals,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) {
 			w := twins{t, cluster, dialNoting(t, stockURL), dialNoting(t, cluster.URL(0))}
 			w.empty(append(bulkTables, "home")...)

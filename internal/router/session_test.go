@@ -59,12 +59,12 @@ func (c *client) eventually(sql, want string) {
 
 func TestSessions(t *testing.T) {
 	f := newFixture(t, dev.Options{})
-	for name, test := range map[string]func(*testing.T, fixture){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, fixture){
 		"drivers": testDrivers, "statement names": testStatementNames, "read-only session": testReadOnlySession,
 		"one snapshot": testOneSnapshot, "own settings": testOwnSettings, "startup": testStartup, "tokens": testTokens,
 		"cancel": testCancel, "disconnect": testDisconnect, "idle lock": testIdleLock, "slow client": testSlowClient,
 		"user types": testUserTypes, "schema changes": testSchemaChanges, "limits": testLimits,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) {
 			f.session(t, 0).must(resetSQL)
 			test(t, f)

@@ -140,6 +140,7 @@ var readings = map[string]reading{
 
 func TestAStatementSeesAllOfATransferOrNone(t *testing.T) {
 	b := newBank(t)
+	b.Steady()
 	conn := b.Connect(0).PgConn()
 	for name, read := range readings {
 		wrong, runs, began := 0, 0, time.Now()

@@ -8,13 +8,15 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestFrameworksStatements(t *testing.T) {
 	s := startServers(t, 3)
-	for name, test := range map[string]func(*testing.T, servers){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"batches": testBatches, "pollers": testPollers, "introspection": testIntrospection, "views": testMergedViews,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
 }

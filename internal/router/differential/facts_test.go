@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 )
 
@@ -17,13 +18,13 @@ import (
 func TestPartsOfTheWhole(t *testing.T) {
 	t.Parallel()
 	s := startServers(t, 3)
-	for name, test := range map[string]func(*testing.T, servers){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"servers' facts": testServersFacts, "statistics in code": testStatisticsInCode, "spent shares": testSpentShares,
 		"catalogs' wording": testWordingOfCatalogs, "transactions' ids": testTransactionIDs, "system columns": testSystemColumns,
 		"odd reference tables": testOddReferenceTables, "copies half changed": testCopiesHalfChanged, "locked copies": testLockedCopies,
 		"hidden copies": testHiddenCopies, "added columns": testAddedColumns, "deferred triggers": testDeferredBesideAnIndex,
 		"copies that differ": testCopiesThatDiffer, "pids in code": testPIDsInCode,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
 }

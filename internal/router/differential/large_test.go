@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // fillEvents gives both servers a table with so many rows. A key has a hundred of them.
@@ -25,10 +27,10 @@ func (w twins) fillEvents(rows int) {
 func TestManyRows(t *testing.T) {
 	s := startServers(t, 3)
 	s.twins(t, "public").fillEvents(30_000)
-	for name, test := range map[string]func(*testing.T, servers){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"answers": testLargeAnswers, "bounds": testBounds, "routes": testRoutes, "portals": testPortals,
 		"early binds": testEarlyBinds, "changes after a bind": testChangesAfterABind, "cancel": testCancel, "crowd": testCrowd,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
 	t.Run("failover", func(t *testing.T) { testFailover(t, s) })

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 func TestWrittenStatements(t *testing.T) {
 	s := startServers(t, 3)
-	for name, test := range map[string]func(*testing.T, servers){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"computed keys": testComputedKeys, "one time": testOneTime, "promises": testPromises, "unnamed code": testUnnamedCode,
 		"corners": testCorners, "one shard's view": testOneShardsView, "handlers": testHandlers, "session state": testSessionState,
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
@@ -20,7 +22,7 @@ func TestWrittenStatements(t *testing.T) {
 		"words that reach casts": testWordsThatReachCasts, "extensions' settings": testExtensionsSettings,
 		"parameter types": testParameterTypes, "spooled and gathered": testSpooledAndGathered,
 		"writes keep indexes": testWritesKeepIndexes, "lookups": testLookups, "indexed partitions": testIndexedPartitions,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
 }

@@ -8,12 +8,14 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // These statements reach the shards in words that the router has written.
 func TestRewrittenStatements(t *testing.T) {
 	s := startServers(t, 3)
-	for name, test := range map[string]func(*testing.T, servers){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"brackets":                testBrackets,
 		"deep views":              testDeepViews,
 		"batches under policies":  testBatchesUnderPolicies,
@@ -35,7 +37,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"long joins":              testLongJoins,
 		"shards' own objects":     testShardsOwnObjects,
 		"WITH in views":           testWithInViews,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
 }

@@ -19,7 +19,7 @@ import (
 func TestWhatCodeMayDoAndSee(t *testing.T) {
 	t.Parallel()
 	s := startServers(t, 3)
-	for name, test := range map[string]func(*testing.T, servers){
+	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"a forged time":         testForgedTime,
 		"old rows":              testOldRowsAreNotNewTimes,
 		"an untrue declaration": testUntrueDeclaration,
@@ -46,7 +46,7 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"errors in routing":     testShardsErrorsInRouting,
 		"lossy settings":        testTimesUnderLossySettings,
 		"the statement's time":  testCheckOfTheStatementsTime,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
 }
@@ -324,9 +324,9 @@ func testOldRowsAreNotNewTimes(t *testing.T, s servers) {
 
 func testUntrueDeclaration(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
-	c.must(`CREATE TABLE counted (k int); SELECT zoneproof.shard_table('counted', 'k'); INSERT INTO counted SELECT generate_series(1, 30);
-		CREATE FUNCTION total() RETURNS bigint LANGUAGE sql SET zoneproof.keeps_to_shard = on AS 'SELECT count(*) FROM counted'`)
-	got := c.do(request{sql: "SELECT total() FROM counted WHERE k = 1"})
+	c.must(`CREATE TABLE misdeclared (k int); SELECT zoneproof.shard_table('misdeclared', 'k'); INSERT INTO misdeclared SELECT generate_series(1, 30);
+		CREATE FUNCTION total() RETURNS bigint LANGUAGE sql SET zoneproof.keeps_to_shard = on AS 'SELECT count(*) FROM misdeclared'`)
+	got := c.do(request{sql: "SELECT total() FROM misdeclared WHERE k = 1"})
 	c.must("DROP FUNCTION total")
 	knownbug.Expect(t, "bug-untrue-declaration", unlessRefused(t, got, ` "30"`))
 }

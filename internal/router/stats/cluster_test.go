@@ -108,7 +108,7 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 	away := owner.must("SELECT min(k) FROM generate_series(0::bigint, 99) k WHERE zoneproof.shard_of(k) = 1")
 	update := "UPDATE t SET v = 'private' WHERE k = " + away
 
-	for name, test := range map[string]func(t *testing.T, owner, ann, bob *client){
+	for name, test := range devtest.InOrder(map[string]func(t *testing.T, owner, ann, bob *client){
 		"sessions": func(t *testing.T, owner, ann, bob *client) {
 			assert.Equal(t, fmt.Sprint(ann.pid()), ann.must("SELECT pg_backend_pid() FROM t WHERE k = $1", away))
 			ann.must("BEGIN")
@@ -199,7 +199,7 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 			}
 			assert.Equal(t, "0 k; 1 k", owner.must("SELECT shards, attname FROM zoneproof.shards(), pg_stats WHERE tablename = 't' AND attname = 'k'"))
 		},
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) {
 			test(t, connect(t, c, 0, ""), connect(t, c, 1, "ann"), connect(t, c, 2, "bob"))
 		})

@@ -22,14 +22,14 @@ const patience = 40 * time.Second
 
 func TestWaitsEnd(t *testing.T) {
 	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Direct: true}).Steady()
-	for name, test := range map[string]func(stage){
+	for name, test := range devtest.InOrder(map[string]func(stage){
 		"a default key and a migration": testDefaultKeyAndMigration, "a session's lock and a row": testSessionLockAndRow,
 		"a part that was left": testPartThatWasLeft, "vacuum full and DDL": testVacuumFullAndDDL, "two global indexes": testTwoGlobalIndexes,
 		"a stalled reader": testStalledReader, "a busy transaction": testBusyTransaction, "a steady reader": testSteadyReader,
 		"a steady sender": testSteadySender, "an unfinished index": testUnfinishedIndex, "a build that is often cut short": testBuildThatIsOftenCutShort,
 		"a steady setter": testSteadySetter, "a slow reader": testSlowReader, "a veiled exit on error": testVeiledExitOnError,
 		"an interrupted rebuild": testInterruptedRebuild, "use of an unfinished index": testUseOfAnUnfinishedIndex,
-	} {
+	}) {
 		t.Run(name, func(t *testing.T) { test(newStage(t, cluster)) })
 	}
 }

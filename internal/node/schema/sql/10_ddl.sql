@@ -33,8 +33,9 @@ BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
     PERFORM zoneproof.record_role_names(version) FROM zoneproof.ddl;
     -- A superuser's own session repeats DDL that a vouch has lost, and with it any new index's entries: see MarkEntriesLost.
-    INSERT INTO zoneproof.entries SELECT id, '', -1, 0 FROM zoneproof.global_indexes
-    WHERE relid IS NOT NULL AND (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) ON CONFLICT DO NOTHING;
+    IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN -- other DDL must take no lock on the entries
+        INSERT INTO zoneproof.entries SELECT id, '', -1, 0 FROM zoneproof.global_indexes WHERE relid IS NOT NULL ON CONFLICT DO NOTHING;
+    END IF;
     PERFORM zoneproof.place_sequences();
     PERFORM zoneproof.learn_alphabets();
     PERFORM zoneproof.watch_unsharded();
