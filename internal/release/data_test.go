@@ -156,8 +156,10 @@ func (c *cluster) read() (found contents) {
 }
 
 // stream returns a shard's lines, from the oldest to the end of the transaction that set a price.
-func (c *cluster) stream(shard, price int) (all string) {
-	position, end := "", fmt.Sprintf(`"price":%d},"last":true}`+"\n", price)
+func (c *cluster) stream(shard, price int) string { return c.streamAfter(shard, "", price) }
+
+func (c *cluster) streamAfter(shard int, position string, price int) (all string) {
+	end := fmt.Sprintf(`"price":%d},"last":true}`+"\n", price)
 	for deadline := time.Now().Add(time.Minute); !strings.HasSuffix(all, end); {
 		require.True(c.t, time.Now().Before(deadline), "shard %d's stream doesn't end with %s:\n%s", shard, end, all)
 		var lines string

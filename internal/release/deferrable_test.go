@@ -1,7 +1,10 @@
 package release
 
 import (
+	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -10,18 +13,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/changes"
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres"
 )
 
-// Release 0.1.0 would resume a transaction by the number of its lines, so it must decode none for which it has others.
-func TestARollbackChangesNoLinesOfADeferrableKey(t *testing.T) {
-	t.Parallel()
+// stopDecodingAQueue upgrades a cluster that has a deferrable key, and stops the walsender of shard 0's primary, which is in zone a.
+func stopDecodingAQueue(t *testing.T) (u *upgrade, walsender int) {
 	requireHistory(t)
 	released, current := binaryOf(t, releases[0].commit), devtest.Binary(t)
-	u := newUpgrade(t, released)
+	u = newUpgrade(t, released)
 	u.up()
 	u.binary = released
 	u.wakeWalsendersOf(released)
@@ -53,6 +57,14 @@ func TestARollbackChangesNoLinesOfADeferrableKey(t *testing.T) {
 	walsender, err := strconv.Atoi(beneath("SELECT active_pid FROM pg_replication_slots WHERE slot_name = '" + postgres.Slot + "'"))
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(walsender, syscall.SIGSTOP))
+	return u, walsender
+}
+
+// Release 0.1.0 would resume a transaction by the number of its lines, so it must decode none for which it has others.
+func TestARollbackChangesNoLinesOfADeferrableKey(t *testing.T) {
+	t.Parallel()
+	u, walsender := stopDecodingAQueue(t)
+	released, current := u.binary, devtest.Binary(t)
 	u.insist("UPDATE queue SET place = 2")
 	u.restart("c", released)
 	u.await(func(found [shards]dev.Shard) bool { return found[0][2].CaughtUp })
@@ -69,4 +81,39 @@ func TestARollbackChangesNoLinesOfADeferrableKey(t *testing.T) {
 	u.insist("UPDATE queue SET place = 4, price = 2")
 	require.Equal(t, []string{`"insert"`, `"delete"`, `"insert"`, `"rows_changed":true`, `"update"`, `"update"`},
 		regexp.MustCompile(`"(insert|update|delete)"|"rows_changed":true`).FindAllString(u.stream(0, 2), -1))
+}
+
+// Only the lost primary had decoded the update, and a consumer had its first line. No primary of this build hears of the rollback.
+func TestAFailoverToARolledBackSeatLosesNoRowUnawares(t *testing.T) {
+	t.Parallel()
+	u, walsender := stopDecodingAQueue(t)
+	u.dev("kill", "node:0b") // so that it can't win
+	u.insist("UPDATE queue SET place = 2")
+	u.dev("kill", "node:0c")
+	require.NoError(t, syscall.Kill(walsender, syscall.SIGCONT))
+	logs := filepath.Join(u.shards()[0][0].DataDir, "changes", "*.log")
+	var deleted changes.Line
+	require.Eventually(t, func() bool {
+		files, _ := filepath.Glob(logs)
+		for _, file := range files {
+			text, _ := os.ReadFile(file)
+			if deleted = regexp.MustCompile(`.*"op":"delete".*\n`).Find(text); deleted != nil {
+				return true
+			}
+		}
+		return false
+	}, controltest.Patience, 50*time.Millisecond)
+	u.dev("kill", "node:0a")
+
+	u.dev("start", "node:0b")
+	u.install(u.binary)
+	u.dev("start", "node:0c")
+	u.await(func(found [shards]dev.Shard) bool { return found[0][2].Role == "primary" })
+	u.connect(2)
+	u.insist("INSERT INTO queue VALUES (3, 1)")
+	var wrong error
+	if rest := u.streamAfter(0, string(deleted.PositionText()), 1); !regexp.MustCompile(`"place":2|"rows_changed":true`).MatchString(rest) {
+		wrong = fmt.Errorf("the row never comes to its new key:\n%s", rest)
+	}
+	knownbug.Expect(t, "bug-stream-loses-rows-in-rollback", wrong)
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,6 +15,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wal"
 )
@@ -215,27 +217,40 @@ func TestTheStreamHasNoGapAfterAVouchBesideADeposedPrimary(t *testing.T) {
 	require.NoError(t, c.checkStream(away, kept, lost))
 }
 
+const awaitNoObstacle = "WHILE (pg_stat_file('obstacle', true)).size IS NOT NULL LOOP PERFORM pg_sleep(0.1); END LOOP;"
+
+// beforeEachRecord has a winner run some PL/pgSQL before it records a vouch.
+func (c *cluster) beforeEachRecord(code string) {
+	require.NoError(c.t, c.beneath(c.Primary(0), `ALTER FUNCTION zoneproof.define_constant RENAME TO define_unhindered;
+		CREATE FUNCTION zoneproof.define_constant(name text, value anyelement) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+			`+code+`
+			PERFORM zoneproof.define_unhindered(name, value);
+		END $$`))
+}
+
+// awaitObstructed returns the epoch in which a winner waits at the obstacle.
+func (c *cluster) awaitObstructed(winner dev.Process) (epoch wal.Epoch) {
+	c.eventually(func() error {
+		return c.beneath(winner, "SELECT 1 / count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+	})
+	timelines, err := filepath.Glob(filepath.Join(winner.DataDir, "postgres/data/pg_wal/*.history"))
+	require.NoError(c.t, err)
+	_, err = fmt.Sscanf(filepath.Base(slices.Max(timelines)), "%08X", &epoch)
+	require.NoError(c.t, err)
+	return epoch
+}
+
 // Then all three seats elect, and the winner's WAL has the highest epoch.
 func TestAVouchIsRecordedThoughItsWinnerRebootsFirst(t *testing.T) {
 	c := startCluster(t, 1)
 	obstacle := filepath.Join(c.Primary(0).DataDir, "postgres/data/obstacle")
-	require.NoError(t, c.beneath(c.Primary(0), `ALTER FUNCTION zoneproof.define_constant RENAME TO define_unhindered;
-		CREATE FUNCTION zoneproof.define_constant(name text, value anyelement) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-			WHILE (pg_stat_file('obstacle', true)).size IS NOT NULL LOOP PERFORM pg_sleep(0.1); END LOOP;
-			PERFORM zoneproof.define_unhindered(name, value);
-		END $$`))
+	c.beforeEachRecord(awaitNoObstacle)
 	deposed, old, away, kept, lost := c.loseAnEpoch(c.Kill)
 	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
 	for epoch := wal.Epoch(0); epoch <= away.Epoch; {
 		c.Start(deposed.Name, old.Name)
 		c.vouchFor(old)
-		c.eventually(func() error {
-			return c.beneath(deposed, "SELECT 1 / count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
-		})
-		timelines, err := filepath.Glob(filepath.Join(deposed.DataDir, "postgres/data/pg_wal/*.history"))
-		require.NoError(t, err)
-		_, err = fmt.Sscanf(filepath.Base(slices.Max(timelines)), "%08X", &epoch)
-		require.NoError(t, err)
+		epoch = c.awaitObstructed(deposed)
 		c.Kill(deposed.Name, old.Name)
 	}
 	c.LoseMark(deposed.Name, old.Name)
@@ -243,6 +258,55 @@ func TestAVouchIsRecordedThoughItsWinnerRebootsFirst(t *testing.T) {
 	c.LoseMark(away.Name) // so the winner needs its vote, which speaks of another epoch with a number that the winner has used
 	c.Start(deposed.Name, old.Name, away.Name)
 	require.NoError(t, c.checkStream(away, kept, lost))
+}
+
+// The winner stalls at a segment of WAL before the record, which has become a pipe, so its replica gets only what is before that.
+func TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt(t *testing.T) {
+	c := startCluster(t, 1)
+	c.beforeEachRecord(`IF name = 'eras' AND (pg_stat_file('obstacle', true)).size IS NOT NULL THEN
+		PERFORM pg_switch_wal();
+		PERFORM pg_logical_emit_message(false, 'gap', '');
+		PERFORM pg_switch_wal();
+		` + awaitNoObstacle + `
+	END IF;`)
+	kept := c.insertAndLog(1, 10)
+	replicas := c.Replicas(0)
+	away, winner, replica := c.Primary(0), replicas[0], replicas[1]
+	c.Kill(replica.Name)
+	c.insert(11, 11) // so the winner has more WAL
+	c.Kill(winner.Name)
+	c.SaveDisk(winner.Name)
+	c.Start(winner.Name)
+	c.insert(100, 100)
+	lost, err := c.follow(strings.Index("abc", away.Zone), kept, 100)
+	require.NoError(t, err)
+
+	c.Kill(away.Name, winner.Name)
+	c.RollBack(winner.Name)
+	c.LoseMark(winner.Name)
+	obstacle := filepath.Join(winner.DataDir, "postgres/data/obstacle")
+	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
+	c.Start(winner.Name, replica.Name)
+	c.vouchFor(winner)
+	segments, err := filepath.Glob(filepath.Join(winner.DataDir, fmt.Sprintf("postgres/data/pg_wal/%08X[0-9A-F]*", uint32(c.awaitObstructed(winner)))))
+	require.NoError(t, err)
+	gap := segments[1]
+	require.NoError(t, errors.Join(os.Remove(gap), syscall.Mkfifo(gap, 0o600), os.Remove(obstacle)))
+	c.eventually(func() error {
+		return c.beneath(replica, fmt.Sprintf(`SELECT 1 / count(*) FROM pg_split_walfile_name('%s')
+			WHERE pg_last_wal_receive_lsn() - '0/0' >= segment_number * pg_size_bytes(current_setting('wal_segment_size'))`, filepath.Base(gap)))
+	})
+	c.Kill(winner.Name, replica.Name)
+
+	c.Start(replica.Name, away.Name)
+	c.insert(12, 12)
+	require.Error(t, c.beneath(c.Primary(0), "SELECT 1 / count(*) FROM public.t WHERE k = 100"), "the write is lost")
+	var wrong error
+	if got, err := c.follow(strings.Index("abc", replica.Zone), lost.position, 12); pgsql.State(err) != "72000" {
+		require.NoError(t, err)
+		wrong = fmt.Errorf("the stream gives %v after a lost position", got.keys)
+	}
+	knownbug.Expect(t, "bug-stream-after-vouch", wrong)
 }
 
 func TestATrueVouchRefusesNoConsumer(t *testing.T) {
