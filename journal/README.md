@@ -75,6 +75,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor](bug-unseen-oids-and-binary-cursors.md)
 - [`set_config(name, NULL)` ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
+- [After a vouch, the change stream lacked new writes and showed lost ones (partly open)](bug-stream-after-vouch.md)
+- [During a rollback to 0.1.0, the change stream lost part of a transaction (partly open)](bug-stream-loses-rows-in-rollback.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [A far router can describe or refuse by the old schema just after DDL](bug-far-router-describes-old-schema.md)
@@ -89,8 +91,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [`ROLLBACK AND CHAIN` keeps a savepoint's `READ ONLY`](bug-chain-keeps-savepoints-mode.md)
 - [A shard's 0A000 is taken for the router's, and the client gets 25P02](bug-shards-error-taken-for-refusal.md)
 - [A resumed load skips rows that have since been truncated](bug-resumed-load-skips-truncated-rows.md)
-- [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
-- [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
 - [A batch picked its rows at its Bind](bug-batch-picks-rows-at-bind.md)
 - [A BINARY cursor gave text, and a binary COPY another shard's OIDs](bug-binary-values-of-one-shard.md)
 - [An earlier release's consumer repeated a quiet shard's snapshot](bug-old-consumer-repeats-a-snapshot.md)

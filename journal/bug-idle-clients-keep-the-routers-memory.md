@@ -1,7 +1,7 @@
 # A few clients could keep a router's memory from everyone else
 
 **How it showed.** Five clients ran queries that merge 100 MB of rows, and stopped reading. Other large merges then got 40001, for as long as they stayed. Likewise two messages of 64 MiB that waited for a lock
-left no room for any message of over 64 KiB.
+left no room for any message of over 64 KiB. Who found it was not recorded.
 
 **Cause.** Nothing took a share of the 512 MiB for held rows back. A message keeps its room until it is answered, since it may have to be sent again.
 

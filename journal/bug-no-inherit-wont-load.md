@@ -1,6 +1,6 @@
 # A dump with a `NOT NULL` that children don't inherit would not load
 
-**How it showed.** After `ALTER TABLE ONLY parent ALTER c SET NOT NULL`, `dump` succeeded and `load` failed with 42601. It was found while mending [the names of those constraints](bug-load-renames-a-not-null.md).
+**How it showed.** After `ALTER TABLE ONLY parent ALTER c SET NOT NULL`, `dump` succeeded and `load` failed with 42601. The developer found it while mending [the names of those constraints](bug-load-renames-a-not-null.md).
 
 **Cause.** On a table with children, PostgreSQL 18 makes that constraint `NO INHERIT`, and `pg_dump` writes it in a syntax that a router's parser lacks.
 

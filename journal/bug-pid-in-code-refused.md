@@ -1,6 +1,6 @@
 # `pg_backend_pid()` in a function was refused
 
-**How it showed.** A function or a view that called it got 0A000, and so did DDL with it in a default. In 0167ef1 those ran, and gave the pid of the shard's process instead of the session's.
+**How it showed.** A function or a view that called it got 0A000, and so did DDL with it in a default. In 0167ef1 those ran, and gave the pid of the shard's process instead of the session's. Who found it was not recorded.
 
 **Cause.** [The fix of that wrong answer](bug-one-shard-answers-for-all.md) refused whatever a router can't rewrite.
 

@@ -1,4 +1,4 @@
-# After a vouch, the change stream lacked new writes and showed lost ones
+# After a vouch, the change stream lacked new writes and showed lost ones (partly open)
 
 **How it showed.** A tester of clients vouched for old disks, and wrote until the WAL had passed its former end. A consumer that resumed from its saved position got 199,980 of 200,000 new rows, and no error.
 A seat that had been down during the vouch came back with its longer change log, and gave every new consumer the same gap, and 100,000 rows that the table didn't have.
@@ -28,6 +28,13 @@ showed: a voter of the lost epoch spoke for the winner's. So a witness also coun
 
 **What the proof assumes.** If a vouch loses an earlier vouch's record, only the clock puts the new base above the lost one, as with the catalog's versions.
 And a replica that has the first bytes of the winner's epoch, but not yet the record, must not forget the vouch and then win without the seats that remember it.
+
+**Open.** The developer saw by reading that nothing ensures the second. The winner dies while it sends its first WAL, and its replica restarts and wins with the third seat. The shard then has none of a vouch's records.
+`TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt` is expected to fail: a lost position gets the next write, and no 72000.
+
+Three fixes were weighed by reading, and none was built. A replica could keep `vouch.json` too, from before it takes WAL until it has the record. But a seat that didn't vote may never hear of the vouch, so the winner must tell it,
+and a file that outlives its record would stop the sequences again at a later election. A replica could refuse an epoch's WAL short of the record, which changes the relay and what a seat claims in a vote.
+The record can't be the epoch's first bytes, since PostgreSQL writes those as it is promoted. The first is the likeliest, and needs its own proof.
 
 **Rejected.** Shifting the positions in the log itself: after a rollback, an earlier release would start decoding at an LSN that the WAL never reaches. Naming the era only in a position between transactions: a line's position
 would still pass if the new WAL had a commit at the same place, which like transactions make likely. Moving the WAL on: nobody knows how much was lost. Cutting a log instead of dropping it: more code, for a seat that can fetch a peer's.
