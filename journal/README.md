@@ -83,6 +83,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [DDL got 55000 after a function had truncated a table](bug-ddl-refused-after-truncate-in-code.md)
+- [A statement's time could be before its transaction's](bug-statement-before-its-transaction.md)
 - [Every statement of DDL took a lock on the entries of global indexes](bug-every-ddl-locked-the-entries.md)
 - [A merged query lost the session's pid when a shard took its snapshot again](bug-second-snapshot-loses-setup.md)
 - [A vouch that lost writes set sequences back](bug-vouch-sets-sequences-back.md)

@@ -58,7 +58,10 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 	case hidden:
 		return "", ErrOwnClock
 	}
-	now := cmp.Or(c.statementStart, time.Now().UTC().Format(TimestampLayout))
+	now, err := co.statementTime()
+	if err != nil {
+		return "", err
+	}
 	if c.Pinned == "" {
 		if err := co.pinClock(now); err != nil {
 			return "", err
@@ -76,10 +79,21 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 }
 
 // shareStatementStart gives the checks of every shard one statement_timestamp, until EndCommand.
-func (co *Coordinator) shareStatementStart() error {
+func (co *Coordinator) shareStatementStart() (err error) {
 	c := &co.Tx.Clock
-	c.statementStart = cmp.Or(c.statementStart, time.Now().UTC().Format(TimestampLayout))
+	if c.statementStart, err = co.statementTime(); err != nil {
+		return err
+	}
 	return co.shareSetting(plan.StatementStartSetting, c.statementStart)
+}
+
+// statementTime first runs earlier statements, if the transaction's time may be that of the shard where they begin it.
+func (co *Coordinator) statementTime() (now string, err error) {
+	c := &co.Tx.Clock
+	if c.Pinned == "" {
+		err = co.flush(wire.Stay)
+	}
+	return cmp.Or(c.statementStart, time.Now().UTC().Format(TimestampLayout)), err
 }
 
 // EndCommand follows one that has succeeded. Later statements go by their shards' own statement_timestamp again.

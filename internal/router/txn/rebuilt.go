@@ -2,9 +2,11 @@ package txn
 
 import (
 	"encoding/json"
+	"maps"
 	"regexp"
 	"slices"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
 )
 
@@ -64,6 +66,14 @@ func (co *Coordinator) compareRebuilt(sql string) error {
 			shown = touched[i]
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(shown)) {
+		built := shown[name].Built
+		if built != "" && slices.ContainsFunc(touched, func(other map[string]touchedIndex) bool { return other[name].Built != built }) {
+			if err := co.requireEverywhere(name, built); err != nil {
+				return err
+			}
+		}
+	}
 	for _, other := range touched {
 		if names := partialIndexes(shown, other); names != nil {
 			return PartialIndex(slices.Min(names))
@@ -72,13 +82,18 @@ func (co *Coordinator) compareRebuilt(sql string) error {
 	return nil
 }
 
-// partialIndexes names those that shard 0 would show but another shard lack, and those that only the other would have or depend on.
-func partialIndexes(shown, other map[string]touchedIndex) (names []string) {
-	for name, index := range shown {
-		if index.Built != "" && other[name].Built != index.Built {
-			names = append(names, name)
-		}
+// requireEverywhere is for an index that only shard 0 has built. Code that truncates an unsharded table does so, and does no harm.
+func (co *Coordinator) requireEverywhere(name, definition string) error {
+	found, err := co.askParts(`SELECT COALESCE((SELECT pg_catalog.pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index
+		WHERE indisvalid AND indexrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(` + pgsql.Literal(name) + `)), '')`)
+	if err == nil && slices.ContainsFunc(found, func(other string) bool { return other != definition }) {
+		return PartialIndex(name)
 	}
+	return err
+}
+
+// partialIndexes names those that only another shard than 0 would have or depend on.
+func partialIndexes(shown, other map[string]touchedIndex) (names []string) {
 	for name, index := range other {
 		first, known := shown[name]
 		if index.New && !known || index.Tied && index.Valid && known && !first.Valid {

@@ -137,3 +137,16 @@ func TestADeferredCheckSeesTheCommitOfALocksLastHolder(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatOneShardDidEarlierCausesNoFalseError(t *testing.T) {
+	s := newStage(t)
+	s.must("CREATE TABLE plain (id int PRIMARY KEY)",
+		"CREATE TABLE timed (k bigint, began timestamptz, at timestamptz, CHECK (began <= at))", "SELECT zoneproof.shard_table('timed', 'k')")
+
+	s.scene("DDL after a TRUNCATE in code", func(s *stage) {
+		s.connect(0, "BEGIN", "DO 'BEGIN TRUNCATE plain; END'", "CREATE TABLE later (a int)", "COMMIT")
+	})
+	s.scene("a statement's time after the transaction's", func(s *stage) {
+		s.connect(0, "INSERT INTO timed VALUES (K0, now(), statement_timestamp()); INSERT INTO timed VALUES (K1, now(), statement_timestamp())")
+	})
+}
