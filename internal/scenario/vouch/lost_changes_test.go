@@ -332,3 +332,23 @@ func TestATrueVouchRefusesNoConsumer(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{3, 3}, got.keys)
 }
+
+// An earlier release leaves no file of eras, so neither voter can say of which epoch its log is.
+func TestATrueVouchRefusesNoConsumerOfAnEarlierReleasesLog(t *testing.T) {
+	c := startCluster(t, 1)
+	position := c.insertAndLog(1, 1)
+	primary, replicas := c.Primary(0), c.Replicas(0)
+	c.Kill(primary.Name, replicas[0].Name, replicas[1].Name)
+	for _, p := range []dev.Process{primary, replicas[0]} {
+		require.NoError(t, os.Remove(filepath.Join(p.DataDir, "changes-eras.json")))
+		c.LoseMark(p.Name)
+		c.Start(p.Name)
+	}
+	c.vouchFor(primary, replicas[0])
+	c.insert(2, 2)
+	_, err := c.follow(0, position, 2)
+	if err != nil {
+		require.Equal(t, "72000", pgsql.State(err))
+	}
+	knownbug.Expect(t, "bug-true-vouch-drops-earlier-logs", err)
+}
