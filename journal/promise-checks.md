@@ -171,3 +171,35 @@ Part W of the list comes from the places where that manual promised less than th
 | W18, W21, W23 | Locks that differ from PostgreSQL's; indexes left by a statement that failed; a live dump with part of a transaction |
 
 The rest allowed only a wait, a refusal or another error than the contract's.
+
+## A second tester's check, on c735272
+
+A model that wrote none of the code ran the checks below, three clusters at a time, on a 32-core machine that other work kept busy. 58 rows held, 11 were broken, and 102 were not checked.
+Random faults broke none. Each break is a [known issue](../README.md#known-issues), and came from a staged case.
+
+| Run | Result |
+|---|---|
+| `dev audit --seed 4` | No violation in 10 rounds, and all 50 of its rows held. 172,587 requests, and 71 faults of all 45 kinds |
+| `dev audit --faults vouch,switchover --duration 3m` | No violation in 196,168 requests and 20 faults. But it exited with 1, since no dump without `--live` finished |
+| `dev chaos --shards 2 --rate 200 --duration 20m` | Passed, with 393 faults, 207 elections and 23,732 transfers across shards. The longest recovery took 5.8 s |
+| The first tester's load and checker, for 5 minutes | No violation in 38,172 requests, under 22 kinds of fault. 27 requests took over 11 s. The three that it printed began as a router was frozen for 20 s, and the rest were not traced |
+| Random transactions beside DDL and failovers, twice for 90 s | No violation in 4,884 commits. The first run added cancels and slow links, and its own cancels ended three of its ten clients |
+| The seven cases that broke rows on 57ad31e | Six are right. The far router is still wrong |
+| The first tester's spot checks | All held |
+| The requests of the known issues, quiet and then as primaries were killed under load; a slow reader; a zeroed page | Each showed its bug |
+
+The audit kept no message of the dumps that failed. In a short run that logged them, the one dump without `--live` was ended after 23 s by the audit's own DDL, which L6 allows.
+
+| Broken | What the clients saw | The bug |
+|---|---|---|
+| A8, B2 | A seat with a zeroed page became the primary, and counted 1,815 of 2,000 rows | [Damage](bug-damage-that-no-checksum-shows.md) |
+| H1, H5, W16 | A declared function counted 13 of 30 rows, and another's held cursor gave 34000 | [Declarations](bug-untrue-declaration.md), [cursors](bug-held-cursor-in-code-vanishes.md) |
+| C10, H1, W15 | One transaction had two times, and one had two ids | [The word](bug-stored-time-word.md), [ids](bug-code-tells-of-one-shard.md) |
+| H1 | Serial values out of order; another shard's OID; text from a binary cursor; a reset to the server's default | [Serials](bug-serials-out-of-order.md), [OIDs and cursors](bug-unseen-oids-and-binary-cursors.md), [resets](bug-null-setting-ignores-startup.md) |
+| C8, W18 | A batch locked a row that it left out | [Spare locks](bug-batch-locks-spare-rows.md) |
+| E11 | A client that read 2 kB a second lost its lock to a waiter | [Slow readers](bug-slow-reader-taken-for-idle.md) |
+| H8 | A router with links 100 ms slower answered by the old schema, in 9 of 10 tries | [Far routers](bug-far-router-describes-old-schema.md) |
+
+- **Held** in the audit: A1, A2, A3, A4, A5, A6, B1, B3, B4, B5, C1, C2, C3, C4, C5, C6, C12, C13, C14, D1, D2, D6, D7, E1, E2, E3, E4, E7, F1, F2, F3, F4, F7, G1, G7, H7, I9, J1, J2, J3, J4, J5, L6, W1, W6.
+- **Held** in one try, some only in part: A10, B6, C9, D4, D5, E6, E8, E10, E13, I1, I4, I5, I7.
+- **Not checked:** all other rows. Nor were the two known gaps of the stream staged, after an unrecorded vouch and in a rollback to 0.1.0, so F1 and F4 held only without those.
