@@ -98,6 +98,7 @@ func Open(process *config.Process, instance *postgres.Instance, runDir string) (
 	if err := s.claimFolder(t.Cluster, chartered); err != nil {
 		return nil, err
 	}
+	s.recallVouch()
 	s.machine = election.New(election.Config{
 		Self: s.self, Order: election.Order(process.Index), Run: rand.Uint64() | 1,
 		Incarnations: s.incarnations(t), State: state, Mark: s.mark.get(), Chartered: chartered, Vouched: s.mark.vouched.Load(),

@@ -23,6 +23,9 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 		if err = s.machine.Vouch(); err != nil {
 			return
 		}
+		if lossy { // the state, which will no longer say that the disk is old, is saved only after this
+			err = disk.WriteJSON(s.vouchPath(), unrecordedVouch{Format: vouchFormat, Lossy: true})
+		}
 		if now, _ := s.Current(); !lossy && (now.Status.Fresh || now.Primary != nil && now.Status.Admitting) {
 			return // it decides nothing, and would be taken to decide the next election
 		}
@@ -79,13 +82,23 @@ func (s *Seat) allowForLosses(ctx context.Context, history wal.History) error {
 const vouchFormat = 1
 
 // unrecordedVouch is on a winner's disk from before its promotion until its WAL has the records of allowForLosses.
-// That WAL could otherwise win a later election, in which no seat remembers the vouch.
+// That WAL could otherwise win a later election, in which no seat remembers the vouch. So could a disk that is known
+// to be old, which therefore has this from its vouch on.
 type unrecordedVouch struct {
 	Format int  `json:"format"`
 	Lossy  bool `json:"lossy"`
 }
 
 func (s *Seat) vouchPath() string { return filepath.Join(s.process.Data, "vouch.json") }
+
+// recallVouch gives the mark back what a reboot has taken from it.
+func (s *Seat) recallVouch() {
+	var vouch unrecordedVouch
+	if err := disk.ReadJSON(s.vouchPath(), vouchFormat, &vouch); !errors.Is(err, fs.ErrNotExist) {
+		s.mark.vouched.Store(true)
+		s.mark.lossy.Store(s.mark.lossy.Load() || vouch.Lossy)
+	}
+}
 
 // rememberVouch saves what the seat knows of a vouch, and returns nil if there is none.
 func (s *Seat) rememberVouch() (*unrecordedVouch, error) {

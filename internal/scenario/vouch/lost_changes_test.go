@@ -1,6 +1,7 @@
 package vouch
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -351,4 +352,36 @@ func TestATrueVouchRefusesNoConsumerOfAnEarlierReleasesLog(t *testing.T) {
 		require.Equal(t, "72000", pgsql.State(err))
 	}
 	knownbug.Expect(t, "bug-true-vouch-drops-earlier-logs", err)
+}
+
+// The vouch clears the disk's note that it is old, so it must outlive a reboot as that note would have.
+func TestAVouchIsRecordedThoughItsSeatRebootsBeforeTheElection(t *testing.T) {
+	c := startCluster(t, 1)
+	c.insertAndLog(1, 1)
+	wiped, replicas := c.Primary(0), c.Replicas(0)
+	old, stale := replicas[0], replicas[1]
+	c.Kill(old.Name)
+	c.SaveDisk(old.Name)
+	c.Start(old.Name)
+	c.WaitWhole()
+	c.Kill(stale.Name)
+	c.insert(2, 2)
+	c.Kill(wiped.Name, old.Name)
+	c.Wipe(wiped.Name)
+	c.RollBack(old.Name)
+	c.Start(old.Name)
+	c.vouchFor(old)
+	c.eventually(func() error {
+		var state struct{ Lost bool }
+		text, err := os.ReadFile(filepath.Join(old.DataDir, "seat.json"))
+		if err = errors.Join(err, json.Unmarshal(text, &state)); err == nil && state.Lost {
+			return errors.New("the disk still counts as old")
+		}
+		return err
+	})
+	c.Kill(old.Name)
+	c.LoseMark(old.Name)
+	c.Start(old.Name, wiped.Name, stale.Name)
+	c.insert(3, 3)
+	require.NoError(t, c.beneath(c.Primary(0), "SELECT zoneproof.eras()"))
 }
