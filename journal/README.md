@@ -84,6 +84,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A test of tokens failed now and then](bug-token-test-failed-now-and-then.md)
 - [A reboot before the election left a vouch in force, but unrecorded](bug-reboot-forgets-a-vouch.md)
 - [DDL got 55000 after a function had truncated a table](bug-ddl-refused-after-truncate-in-code.md)
 - [A statement's time could be before its transaction's](bug-statement-before-its-transaction.md)

@@ -126,7 +126,10 @@ func routerBeside(node dev.Process) int { return strings.Index("abc", node.Zone)
 func (c *client) ask(sql string) string {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	results, err := c.conn.Exec(ctx, c.keys.Replace(sql)).ReadAll()
+	if !strings.HasPrefix(sql, "SET zoneproof.token") { // whose random text may spell a key
+		sql = c.keys.Replace(sql)
+	}
+	results, err := c.conn.Exec(ctx, sql).ReadAll()
 	if c.err = err; err != nil {
 		if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 			return e.Code
