@@ -71,10 +71,10 @@ func (c *cluster) insert(first, last int) {
 	c.await(fmt.Sprintf("INSERT INTO t SELECT generate_series(%d, %d) ON CONFLICT DO NOTHING", first, last))
 }
 
-// insertAndLog returns the position of the last key's line, once every seat's log has it.
-func (c *cluster) insertAndLog(first, last int) (position string) {
+// insertAndLog inserts the keys up to one, and returns the position of its line, once every seat's log has it.
+func (c *cluster) insertAndLog(last int) (position string) {
 	c.WaitWhole()
-	c.insert(first, last)
+	c.insert(1, last)
 	for _, p := range append(c.Replicas(0), c.Primary(0)) {
 		c.eventually(func() error {
 			files, _ := filepath.Glob(filepath.Join(p.DataDir, "changes", "*.log"))
@@ -96,7 +96,7 @@ func (c *cluster) insertAndLog(first, last int) (position string) {
 func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 	c := startCluster(t, 1)
 	c.await("ALTER TABLE t ADD IF NOT EXISTS pad text")
-	kept := c.insertAndLog(1, 10)
+	kept := c.insertAndLog(10)
 	away, old := c.Primary(0), c.Replicas(0)
 	for _, p := range old {
 		c.eventually(func() error { return c.beneath(p, "SELECT 1 / count(*) FROM public.t") })
@@ -161,7 +161,7 @@ func (c *cluster) vouchFor(seats ...dev.Process) {
 // loseAnEpoch gives the primary a tail of WAL that no replica has, and takes it away. The other two elect, and write
 // key 100. Then one is left dead, and the other with its disk from before, ready to start. Consumers had the positions.
 func (c *cluster) loseAnEpoch(takeAway func(...string) []string) (deposed, old, away dev.Process, kept, lost string) {
-	kept = c.insertAndLog(1, 10)
+	kept = c.insertAndLog(10)
 	replicas := c.Replicas(0)
 	deposed, old, away = c.Primary(0), replicas[0], replicas[1]
 	c.Kill(old.Name, away.Name)
@@ -270,7 +270,7 @@ func TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt(t *testing.T) {
 		PERFORM pg_switch_wal();
 		` + awaitNoObstacle + `
 	END IF;`)
-	kept := c.insertAndLog(1, 10)
+	kept := c.insertAndLog(10)
 	replicas := c.Replicas(0)
 	away, winner, replica := c.Primary(0), replicas[0], replicas[1]
 	c.Kill(replica.Name)
@@ -337,7 +337,7 @@ func TestATrueVouchRefusesNoConsumer(t *testing.T) {
 // An earlier release leaves no file of eras, so neither voter can say of which epoch its log is.
 func TestATrueVouchRefusesNoConsumerOfAnEarlierReleasesLog(t *testing.T) {
 	c := startCluster(t, 1)
-	position := c.insertAndLog(1, 1)
+	position := c.insertAndLog(1)
 	primary, replicas := c.Primary(0), c.Replicas(0)
 	c.Kill(primary.Name, replicas[0].Name, replicas[1].Name)
 	for _, p := range []dev.Process{primary, replicas[0]} {
@@ -357,7 +357,7 @@ func TestATrueVouchRefusesNoConsumerOfAnEarlierReleasesLog(t *testing.T) {
 // The vouch clears the disk's note that it is old, so it must outlive a reboot as that note would have.
 func TestAVouchIsRecordedThoughItsSeatRebootsBeforeTheElection(t *testing.T) {
 	c := startCluster(t, 1)
-	c.insertAndLog(1, 1)
+	c.insertAndLog(1)
 	wiped, replicas := c.Primary(0), c.Replicas(0)
 	old, stale := replicas[0], replicas[1]
 	c.Kill(old.Name)
