@@ -15,7 +15,9 @@ import (
 func testOrdinaryCasts(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE gigs (k int, iso text, at timestamptz, days date[], note text);
-		CREATE FUNCTION stamped(key int, at timestamptz DEFAULT now()) RETURNS TABLE (a int, b timestamptz) IMMUTABLE LANGUAGE sql AS 'SELECT key, at'`, "gigs")
+		CREATE FUNCTION stamped(key int, at timestamptz DEFAULT now()) RETURNS TABLE (a int, b timestamptz) IMMUTABLE LANGUAGE sql AS 'SELECT key, at';
+		CREATE FUNCTION spelled(day text) RETURNS TABLE (date text) IMMUTABLE LANGUAGE sql AS 'SELECT day';
+		ALTER TABLE gigs ADD CHECK (at >= '1 November 1901'::text::date AND at < '1 October 2999'::text::date)`, "gigs")
 	w.must("INSERT INTO gigs SELECT g, '2027-01-0' || g, '2027-01-01' FROM generate_series(1, 9) g")
 	w.same(lines(`
 		SELECT coalesce(days, ARRAY[]::date[]), CAST(ARRAY[] AS timestamptz[]), iso::date FROM gigs
@@ -24,7 +26,10 @@ func testOrdinaryCasts(t *testing.T, s servers) {
 		SELECT date(at), count(*) FROM gigs GROUP BY at::date HAVING date(at) > '2000-01-01'
 		SELECT iso::date + 1, count(*) FROM gigs GROUP BY date(iso) ORDER BY CAST(iso AS date)
 		SELECT date(at), at::date, count(*) FROM gigs GROUP BY GROUPING SETS (at::date, date(at))
-		SELECT b FROM gigs, stamped(k, at)`)...)
+		SELECT b FROM gigs, stamped(k, at)
+		SELECT d.date, iso::date FROM gigs, spelled(iso) d
+		SELECT spelled.date FROM gigs, spelled(lower('NO' || 'W') || left(iso, 0))`)...)
+	w.cluster.refused("SELECT d.date, x.date FROM gigs, spelled(iso) d, lower('NO' || 'W' || left(iso, 0)) x")
 	w.cluster.refused(`UPDATE gigs SET note = E'open\ntoday', at = E'\ttoday'`, `SELECT date E'\ttoday' FROM gigs`, "SELECT b FROM gigs, stamped(k)")
 
 	// A driver asks for the types of parameters, and then sends their values in binary.

@@ -43,8 +43,8 @@ type timeCast struct {
 	called bool
 	// field is set too for (x).date and x[1].date, which might be the target of an assignment. Its guard needs brackets.
 	field bool
-	// bare is set too for x.date. That gets no guard, which would change its meaning if x had such a column.
-	bare bool
+	// bare is the whole of x.date. That gets no guard, which would change its meaning if x had such a column.
+	bare *Span
 	// token is the start of its ::, or of the word before its brackets.
 	token int
 	// class is the same for casts at the same place of like values of one VALUES. So is their type.
@@ -117,7 +117,8 @@ func (c *TimeCasts) noteField(p phrase, i int) {
 	if start := p.selectedFrom(i); start >= 0 && c.types.castsTo(p.name(i)) && p.word(i-3) != timeless {
 		c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(start).span(), called: true, field: true, token: p.tokens[i].start})
 	} else if p.word(i-1) == "." && p.word(i-3) != "." && slices.Contains(c.scalarFields, qualifiedName{p.name(i - 2), p.name(i)}) {
-		c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(i - 2).span(), field: true, bare: true, token: p.tokens[i].start})
+		whole := p.upTo(i + 1).from(i - 2).span()
+		c.casts = append(c.casts, timeCast{Span: p.upTo(i - 1).from(i - 2).span(), field: true, bare: &whole, token: p.tokens[i].start})
 	}
 }
 
@@ -242,10 +243,10 @@ func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.Pg
 		trial, marks := c.trial(string(kept))
 		objection, err := describe(trial)
 		if objection == nil {
-			if err == nil && c.keepsBare(kept) {
-				return "", false, ErrUnknownCast
+			if err == nil {
+				err = c.dropColumns(kept, describe)
 			}
-			return string(kept), false, err
+			return choose(slices.Contains(kept, 't'), string(kept), ""), false, err
 		}
 		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, objection.Position) })
 		if objection.Code == codeSyntax {
@@ -267,13 +268,23 @@ func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.Pg
 	return "", false, nil
 }
 
-func (c *TimeCasts) keepsBare(kept []byte) bool {
+// dropColumns takes each x.date out of kept, or refuses. Its x is text, so it is a column if it takes a collation itself, and else a cast.
+func (c *TimeCasts) dropColumns(kept []byte, describe func(sql string) (*pgconn.PgError, error)) error {
+	columns := *c
+	columns.casts = nil
 	for i, cast := range c.casts {
-		if cast.bare && kept[i] == 't' {
-			return true
+		if cast.bare != nil && kept[i] == 't' {
+			columns.casts, kept[i] = append(columns.casts, timeCast{Span: *cast.bare}), '-'
 		}
 	}
-	return false
+	if columns.casts == nil {
+		return nil
+	}
+	trial, _ := columns.trial(strings.Repeat("t", len(columns.casts)))
+	if objection, err := describe(trial); objection == nil {
+		return err
+	}
+	return ErrUnknownCast
 }
 
 // aliasAt returns the seeming call in whose brackets a trial has a syntax error, or -1.
@@ -321,7 +332,7 @@ func (c *TimeCasts) write(text *strings.Builder, part Span, kept, suffix string,
 		case cast.Start < 0:
 			insertions = append(insertions, insertion{cast.End, i, suffix})
 		case cast.field:
-			insertions = append(insertions, insertion{cast.Start, -1, "("}, insertion{cast.End, i, choose(cast.bare, ".*", "") + suffix + ")"})
+			insertions = append(insertions, insertion{cast.Start, -1, "("}, insertion{cast.End, i, choose(cast.bare != nil, ".*", "") + suffix + ")"})
 		default:
 			insertions = append(insertions, insertion{cast.Start, i, "("}, insertion{cast.End, i, ")" + suffix})
 		}
