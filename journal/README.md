@@ -97,6 +97,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A shard's 0A000 is taken for the router's, and the client gets 25P02](bug-shards-error-taken-for-refusal.md)
 - [A resumed load skips rows that have since been truncated](bug-resumed-load-skips-truncated-rows.md)
 - [A batch picked its rows at its Bind](bug-batch-picks-rows-at-bind.md)
+- [A bound portal missed what happened before its Execute](bug-bound-portal-outdated.md)
 - [A BINARY cursor gave text, and a binary COPY another shard's OIDs](bug-binary-values-of-one-shard.md)
 - [An earlier release's consumer repeated a quiet shard's snapshot](bug-old-consumer-repeats-a-snapshot.md)
 - [A second survey after a power cut could empty a sound seat](bug-second-survey-emptied-a-sound-seat.md)

@@ -30,6 +30,7 @@ func TestManyRows(t *testing.T) {
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, servers){
 		"answers": testLargeAnswers, "bounds": testBounds, "routes": testRoutes, "portals": testPortals,
 		"early binds": testEarlyBinds, "changes after a bind": testChangesAfterABind, "cancel": testCancel, "crowd": testCrowd,
+		"changes to a bound batch": testChangesToABoundBatch, "DDL after a bind": testDDLAfterABind,
 	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}
@@ -164,7 +165,9 @@ func testPortals(t *testing.T, s servers) {
 // A write has the snapshot of its Execute, and a SELECT that of its Bind, even if it locks.
 func testEarlyBinds(t *testing.T, s servers) {
 	w := s.twins(t, "public")
-	w.create("CREATE TABLE ranks (k bigint PRIMARY KEY, v int)", "ranks")
+	w.create("CREATE TABLE ranks (k bigint PRIMARY KEY, v int, tier int DEFAULT 0)", "ranks")
+	w.cluster.must("SELECT zoneproof.global_index('ranks', 'tier')")
+	w.must("PREPARE lowest AS SELECT k FROM ranks WHERE v < 3")
 	w.must("INSERT INTO ranks SELECT k, k FROM generate_series(1, 8) k")
 	both := func(sql string, messages ...pgproto3.FrontendMessage) {
 		want, got := w.stock.exchange(messages...), w.cluster.exchange(messages...)
@@ -178,6 +181,8 @@ func testEarlyBinds(t *testing.T, s servers) {
 		UPDATE ranks SET v = 100 WHERE k IN (SELECT k FROM ranks ORDER BY v LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING *
 		INSERT INTO ranks VALUES ((SELECT count(*) + 20 FROM ranks), 0) RETURNING k
 		SELECT k FROM ranks WHERE v < 3 FOR UPDATE
+		SELECT k FROM ranks WHERE tier = 0 FOR UPDATE
+		EXECUTE lowest
 		SELECT k FROM ranks ORDER BY v LIMIT 1 FOR UPDATE`) {
 		w.must("BEGIN")
 		both(sql, &pgproto3.Parse{Query: sql}, &pgproto3.Bind{DestinationPortal: "p"}, &pgproto3.Describe{ObjectType: 'P', Name: "p"})

@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/stepwise"
 )
 
 // batching is a statement that locks or changes the first rows of a table, on whichever shards they are.
@@ -20,6 +21,9 @@ type batching struct {
 	*merging
 	x       *merge.Execution
 	refusal error
+	// paced says that other statements may run before all its rows are read, and pace is then set.
+	paced bool
+	pace  *pacing
 }
 
 // chooseBatch locks such a statement's rows, and gives its portal one that names them.
@@ -27,18 +31,23 @@ func (s *Session) chooseBatch(p *portal, refusal error) error {
 	if err := s.co.Flush(); err != nil {
 		return err
 	}
-	st, values, err := s.lockBatch(p.statement, p.values, refusal)
+	b := batching{merging: &merging{s: s, place: txn.Place{Catalog: p.statement.scope.Catalog}}, refusal: refusal}
+	if b.paced = p.clients && p.takesSnapshotAtBind() && !s.client.RunsWhole(p.name); b.paced {
+		p.values = stepwise.Clone(p.values)
+	}
+	st, values, err := b.lock(p.statement, p.values)
 	if err != nil {
 		return p.statement.inQuery(err)
 	}
+	p.pace = b.pace
 	return s.substitute(p, st, values, merge.Unplaced)
 }
 
-func (s *Session) lockBatch(st *statement, values []byte, refusal error) (_ *statement, _ []byte, err error) {
+func (b *batching) lock(st *statement, values []byte) (_ *statement, _ []byte, err error) {
+	s := b.s
 	if err := s.describeBindable(st); err != nil {
 		return nil, nil, err
 	}
-	b := batching{merging: &merging{s: s, place: txn.Place{Catalog: st.scope.Catalog}}, refusal: refusal}
 	if b.x, err = b.execution(st, values); err != nil {
 		return nil, nil, err
 	}
@@ -52,7 +61,7 @@ func (s *Session) lockBatch(st *statement, values []byte, refusal error) (_ *sta
 		st, values, err = b.pick(change)
 		return st, values, merge.Unplaced(err)
 	}
-	return nil, nil, refusal
+	return nil, nil, b.refusal
 }
 
 const batchTableSQL = `SELECT pg_catalog.json_build_object(

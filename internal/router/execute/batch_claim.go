@@ -72,6 +72,10 @@ func (b *batching) claim(queries *plan.Claim) (*statement, []byte, error) {
 		}
 		further = append(further, arrayOf(column))
 	}
+	if b.paced {
+		c.Rank()
+		further, b.pace = append(further, ranks(len(batch))), c.pace(batch)
+	}
 	sql, err := c.Last(names, casts)
 	return &statement{sql: sql, types: b.types, filled: true}, b.bindValues(further, pgtype.TextFormatCode, b.x.Formats), err
 }
@@ -164,11 +168,11 @@ func (c *claiming) lockFirst(found []candidate) (batch []candidate, current bool
 }
 
 // sift divides rows into those whose versions a query gives, and the rest.
-func (c *claiming) sift(sql string, rows []candidate) (given, rest []candidate, err error) {
+func (b *batching) sift(sql string, rows []candidate) (given, rest []candidate, err error) {
 	if len(rows) == 0 {
 		return nil, nil, nil
 	}
-	columns, err := c.columns(1, &statement{sql: sql, filled: true}, naming(rows)...)
+	columns, err := b.columns(1, &statement{sql: sql, filled: true}, naming(rows)...)
 	versions := map[string]bool{}
 	for _, version := range columns[0] {
 		versions[string(version)] = true

@@ -71,7 +71,9 @@ func (s *Session) Bind(name string, prepared, values []byte) error {
 	if err := s.bindPortal(p); err != nil {
 		return err
 	}
-	p.bound = binding{s.Settings(), s.Catalog()}
+	if p.plan.Kind != plan.Execute { // which looks its statement up as it runs
+		p.bound = binding{s.Settings(), st.scope.Catalog, s.client.OthersMayPrecede(name)}
+	}
 	switch err = s.takeSnapshot(p); {
 	case txn.IsStale(err): // it will be bound again
 		s.setPortal(name, nil)

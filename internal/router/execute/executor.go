@@ -44,6 +44,8 @@ func (s *Session) choose(p *portal) error {
 	switch kept, err := s.keeps(p); {
 	case err != nil:
 		return err
+	case kept && p.plan.Kind == plan.Execute && p.clients && s.client.OthersMayPrecede(p.name):
+		return s.chooseLate(p)
 	case kept:
 		return s.chooseKept(p)
 	case !runsOnShards(p.plan):
@@ -138,10 +140,13 @@ func acrossShards(p *plan.Plan) executor {
 
 // reroute places a portal for several shards again as it starts, since the catalog may have changed since its Bind.
 func (s *Session) reroute(p *portal) error {
-	if x, pages := p.executor.(pager); p.place.Shards == nil || p.simple() || pages && x.opened() {
+	if p.place.Shards == nil || p.simple() || p.started() {
 		return nil
 	}
 	if err := s.refresh(p.statement); err != nil {
+		return err
+	}
+	if err := s.checkBinding(p); err != nil { // that may have brought a newer catalog
 		return err
 	}
 	again := *p

@@ -32,6 +32,7 @@ type fakeTx struct {
 
 func (f *fakeTx) SyncsNext() bool              { return true }
 func (f *fakeTx) OthersMayPrecede(string) bool { return false }
+func (f *fakeTx) RunsWhole(string) bool        { return true }
 func (f *fakeTx) Flush() error                 { return nil }
 
 func (f *fakeTx) NoteInput() {}

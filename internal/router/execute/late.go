@@ -13,7 +13,7 @@ import (
 )
 
 // A write takes its snapshot at its Execute. So if other statements may come after its Bind,
-// the router waits until then to read the rows or the values that give it a route.
+// the router waits until then to read the rows or the values that give it a route. SQL's EXECUTE waits too, whatever it names.
 
 // takesSnapshotAtBind is true of a SELECT that changes nothing, though it may lock.
 func (p *portal) takesSnapshotAtBind() bool {
@@ -44,6 +44,9 @@ func (late) run(s *Session, p *portal, maxRows uint32) error {
 func (s *Session) routeLate(p *portal) (*portal, error) {
 	chosen := &portal{name: p.name, statement: p.statement, values: p.values, bound: p.bound}
 	if err := s.choose(chosen); err != nil {
+		return nil, err
+	}
+	if err := s.checkBinding(p); err != nil { // that may have brought a newer catalog
 		return nil, err
 	}
 	if chosen.onShard() {
@@ -81,18 +84,21 @@ func (s *Session) routeNamed(by *plan.Plan) error {
 type binding struct {
 	settings *setting.Values
 	catalog  *catalog.Catalog
+	// apart says that its Execute did not follow at once.
+	apart bool
 }
 
 var errRebound = pgmsg.Unsupported("running this portal after a change of a setting or of the schema since its Bind is not supported",
 	"Make the change before the Bind, or bind the statement again.")
 
 // checkBinding refuses a portal that PostgreSQL would have read at its Bind, if shards have yet to, and might now read it otherwise.
+// PostgreSQL's would also have had its locks, and kept another session's DDL waiting.
 func (s *Session) checkBinding(p *portal) error {
-	if p.bound.settings == nil || p.onShard() || p.finished || !isReadAtBind(p.plan) {
+	if p.bound.settings == nil || p.onShard() || p.started() || !isReadAtBind(p.plan) {
 		return nil
 	}
-	if x, pages := p.executor.(pager); pages && x.opened() {
-		return nil
+	if p.bound.apart && s.Catalog().Version != p.bound.catalog.Version {
+		return txn.ErrSchemaChanged
 	}
 	if s.Tx.DDL && s.Catalog() != p.bound.catalog || !readAlike(p.bound.settings, s.Settings()) {
 		return errRebound

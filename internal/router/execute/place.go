@@ -84,7 +84,7 @@ func (s *Session) locateCursor(at txn.Place, name string) (_ txn.Place, err erro
 	case cursor == nil:
 		at.Footprint, at.Flags = footprint.Everything, at.Flags|wire.Draws
 		at.Shard, err = s.findFunctionsCursor(name)
-	case !cursor.onShard():
+	case !cursor.onShard() || cursor.pace != nil:
 		return at, pgmsg.Unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:
 		at.Shard, at.Flags = cursor.place.Shard, at.Flags|cursor.place.Flags&(wire.Unkeyed|wire.Draws)

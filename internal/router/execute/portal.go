@@ -24,6 +24,8 @@ type portal struct {
 	// clients says that a Bind of the client made it, and binary that it is a BINARY cursor on one shard.
 	clients, binary bool
 	bound           binding
+	// pace is set for a batch that it has locked ahead of the client's reading.
+	pace *pacing
 }
 
 // simple reports whether it is a simple query's. That has no Bind or Describe, so its
@@ -36,14 +38,23 @@ func (p *portal) onShard() bool {
 	return is
 }
 
-func (p *portal) size() int {
+// started reports whether a portal that the router holds has gone to its shards.
+func (p *portal) started() bool {
+	x, pages := p.executor.(pager)
+	return p.finished || pages && x.opened()
+}
+
+func (p *portal) size() (bytes int) {
 	if c, ok := p.executor.(*cursor); ok {
 		return c.bytes
 	}
-	if p.onShard() {
-		return 0
+	if p.pace != nil {
+		bytes = p.pace.bytes
 	}
-	return len(p.values) + p.statement.size()
+	if p.onShard() {
+		return bytes
+	}
+	return bytes + len(p.values) + p.statement.size()
 }
 
 func (p *portal) closing() wire.Step {
@@ -135,8 +146,13 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if p.finished {
 		return s.runFinished(p)
 	}
-	switch p.executor.(type) {
-	case oneShard, local: // these may join the batch, which places their errors
+	if x, is := p.executor.(local); is {
+		return x.run(s, p, maxRows)
+	}
+	if err := s.checkPace(p, maxRows); err != nil {
+		return err
+	}
+	if p.onShard() { // it may join the batch, which places its errors
 		return p.executor.run(s, p, maxRows)
 	}
 	if err := s.co.Flush(); err != nil {
@@ -187,9 +203,6 @@ func (s *Session) closeLater(p *portal) error {
 func (s *Session) takeSnapshot(p *portal) error {
 	x, pages := p.executor.(pager)
 	if p.place.Shards == nil || !pages || !s.client.OthersMayPrecede(p.name) || !p.takesSnapshotAtBind() {
-		return nil
-	}
-	if _, plain := x.(*scatter); p.plan.Writes && !plain {
 		return nil
 	}
 	if err := s.co.Flush(); err != nil {

@@ -65,6 +65,8 @@ type Client interface {
 	SyncsNext() bool
 	// OthersMayPrecede looks ahead from a Bind to the Execute of its portal.
 	OthersMayPrecede(portal string) bool
+	// RunsWhole reports whether that Execute follows at once, and has no row limit.
+	RunsWhole(portal string) bool
 	// ReadCopyData returns data that is valid until the next call, or io.EOF after the last.
 	ReadCopyData() ([]byte, error)
 	// UntimeStatement lifts statement_timeout from the running statement.
@@ -115,6 +117,8 @@ type Session struct {
 	feed *feed.Feed
 	// migrated are the shards that are known to have helpersRevision.
 	migrated []int
+	// runs counts the runs of portals on shards, but for those with a pace.
+	runs uint64
 
 	// Scratch is nil while the session is idle, so that it stays small.
 	*Scratch

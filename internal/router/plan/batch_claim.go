@@ -93,22 +93,35 @@ func (c *Claim) searchBy(query *pg.SelectStmt) {
 	c.Find = b.deparse(find)
 }
 
+// The places of Last's arrays, after the client's parameters.
+const versionsParam, addressesParam, valuesParam = 2, 3, 4
+
+// lookUp returns an expression for the value that one of Last's arrays has at the place of a key in another.
+func (c *Claim) lookUp(keys, values int, key, cast string) *pg.Node { // a join with the arrays could be planned as a loop within a loop
+	return c.batcher.fragment(
+		"SELECT WHERE ((SELECT pg_catalog.jsonb_object($%d::pg_catalog.text[], $%d::pg_catalog.text[])) OPERATOR(pg_catalog.->>) %s)%s",
+		c.params+keys, c.params+values, key, cast).GetWhereClause()
+}
+
+// Rank has the Last of a SELECT take a further array, of numbers, and give its rows in their order.
+func (c *Claim) Rank() {
+	rank := c.lookUp(versionsParam, valuesParam+len(c.found), versionOf(rowOf(c.from)), "::pg_catalog.int4")
+	c.last.GetSelectStmt().SortClause = []*pg.Node{pg.MakeSortByNode(rank, pg.SortByDir_SORTBY_DEFAULT, pg.SortByNulls_SORTBY_NULLS_DEFAULT, 0)}
+}
+
 // Last returns the statement for the locked rows. It takes the arrays of Lock, and then one of texts for each of
 // Values' columns. Each of those has a name, and a cast that restores it. It can be called once.
 func (c *Claim) Last(names, casts []string) (string, error) {
-	const versions, addresses, values = 2, 3, 4
 	b := c.batcher
 	if len(names) != len(c.found) { // an output is (...).*
 		return "", errBatchBeside
 	}
-	for i, target := range c.found { // a join with the arrays could be planned as a loop within a loop
-		keys, key := versions, versionOf(rowOf(c.from))
+	for i, target := range c.found {
+		keys, key := versionsParam, versionOf(rowOf(c.from))
 		if i >= len(c.found)-c.returned { // by then the row has another version, but its lock has kept its old address for it
-			keys, key = addresses, "zoneproof.address(old.tableoid, old.ctid)"
+			keys, key = addressesParam, "zoneproof.address(old.tableoid, old.ctid)"
 		}
-		target.Name, target.Val = names[i], b.fragment(
-			"SELECT WHERE ((SELECT pg_catalog.jsonb_object($%d::pg_catalog.text[], $%d::pg_catalog.text[])) OPERATOR(pg_catalog.->>) %s)%s",
-			c.params+keys, c.params+values+i, key, casts[i]).GetWhereClause()
+		target.Name, target.Val = names[i], c.lookUp(keys, valuesParam+i, key, casts[i])
 	}
 	if b.err != nil {
 		return "", b.err

@@ -73,16 +73,35 @@ func target(body []byte) (isPortal bool, name []byte, err error) {
 	return kind == 'P', name, f.End()
 }
 
-// OthersMayPrecede looks ahead from a Bind to the Execute of its portal.
-func (s *session) OthersMayPrecede(portal string) bool {
-	for _, c := range s.commands[s.Command+1:] {
-		switch c.kind {
-		case pgmsg.Describe:
-		case pgmsg.Execute:
-			return string((&pgmsg.Fields{Rest: c.body}).Text()) != portal
-		default:
-			return c.kind != pgmsg.Sync || s.Tx.Explicit
+// ahead returns the next command that is no Describe, or nil if it has not arrived.
+func (s *session) ahead() *command {
+	for i := s.Command + 1; i < len(s.commands); i++ {
+		if s.commands[i].kind != pgmsg.Describe {
+			return &s.commands[i]
 		}
 	}
-	return true
+	return nil
+}
+
+// executes reports whether it is an Execute of a portal, and whether that has no row limit.
+func (c *command) executes(portal string) (does, whole bool) {
+	if c == nil || c.kind != pgmsg.Execute {
+		return false, false
+	}
+	f := pgmsg.Fields{Rest: c.body}
+	does = string(f.Text()) == portal
+	return does, does && int32(f.Number(4)) <= 0
+}
+
+// OthersMayPrecede looks ahead from a Bind to the Execute of its portal.
+func (s *session) OthersMayPrecede(portal string) bool {
+	next := s.ahead()
+	executes, _ := next.executes(portal)
+	return !executes && (next == nil || next.kind != pgmsg.Sync || s.Tx.Explicit)
+}
+
+// RunsWhole reports whether that Execute follows at once, and has no row limit.
+func (s *session) RunsWhole(portal string) bool {
+	_, whole := s.ahead().executes(portal)
+	return whole
 }
