@@ -1,4 +1,4 @@
-# After a vouch, the change stream lacked new writes and showed lost ones (partly open)
+# After a vouch, the change stream lacked new writes and showed lost ones
 
 **How it showed.** A tester of clients vouched for old disks, and wrote until the WAL had passed its former end. A consumer that resumed from its saved position got 199,980 of 200,000 new rows, and no error.
 A seat that had been down during the vouch came back with its longer change log, and gave every new consumer the same gap, and 100,000 rows that the table didn't have.
@@ -20,21 +20,20 @@ showed: a voter of the lost epoch spoke for the winner's. So a witness also coun
 **Proof, for rules 10, 14 and 15.**
 
 1. A vouch takes effect only through an election. A seat that it has proven, and that has neither voted nor heard from both peers since, raises its epoch instead of following a leader. A higher epoch with no vote is always safe.
-2. The winner knows of the vouch from the vote, and saves that on its disk before its promotion. It gives nobody WAL until the record is flushed. So a history has exactly the eras that it went through.
+2. The winner knows of the vouch from the vote, and saves that on its disk before its promotion. It gives nobody WAL until the record is flushed, and its heartbeats tell of the record until a replica has
+   flushed it too. A seat that hears this saves the vouch before it takes WAL, and keeps it until it is fresh. So whoever has the start of the epoch without the record has the vouch, and records it if it wins.
+   A seat that was not told can't win short of the record, by rule 6, and a copy has a later checkpoint. So a history has every era that it went through.
 3. Between vouches, rules 6 and 7 hold, so every later leader has all WAL that was ever durable. Below its era's start, the winner's WAL was durable. So a history that the vouch lost has the same WAL there, up to the start of any
    era of its own. Two histories are therefore the same below the lowest start among the eras that they don't share.
 4. From there on, one shows bare LSNs or an older era's positions, and the other those of an era whose base is above them. So a position that maps to an LSN and back under the shard's eras follows only changes that the shard has,
    and any other gets 72000. Neither the start nor this argument depends on how often the winner was promoted.
 
 **What the proof assumes.** If a vouch loses an earlier vouch's record, only the clock puts the new base above the lost one, as with the catalog's versions.
-And a replica that has the first bytes of the winner's epoch, but not yet the record, must not forget the vouch and then win without the seats that remember it.
+A seat of an earlier release neither records a vouch nor keeps one.
 
-**Open.** The developer saw by reading that nothing ensures the second. The winner dies while it sends its first WAL, and its replica restarts and wins with the third seat. The shard then has none of a vouch's records.
-`TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt` is expected to fail: a lost position gets the next write, and no 72000.
-
-Three fixes were weighed by reading, and none was built. A replica could keep `vouch.json` too, from before it takes WAL until it has the record. But a seat that didn't vote may never hear of the vouch, so the winner must tell it,
-and a file that outlives its record would stop the sequences again at a later election. A replica could refuse an epoch's WAL short of the record, which changes the relay and what a seat claims in a vote.
-The record can't be the epoch's first bytes, since PostgreSQL writes those as it is promoted. The first is the likeliest, and needs its own proof.
+**Step 2 had a hole too.** The developer saw by reading that only the winner kept the vouch. If it died while it sent its first WAL, its replica could restart and win with the third seat, and the shard had none of a vouch's records.
+A replica's `vouch.json` counts only if that seat itself wins. Were it announced like the seat's own vouch, one that restarted during a long catching up would call an election, and stop the sequences again.
+Having a replica refuse an epoch's WAL short of the record would have changed the relay, and what a seat claims in a vote. The record can't be the epoch's first bytes, since PostgreSQL writes those as it is promoted.
 
 **Rejected.** Shifting the positions in the log itself: after a rollback, an earlier release would start decoding at an LSN that the WAL never reaches. Naming the era only in a position between transactions: a line's position
 would still pass if the new WAL had a commit at the same place, which like transactions make likely. Moving the WAL on: nobody knows how much was lost. Cutting a log instead of dropping it: more code, for a seat that can fetch a peer's.
@@ -43,7 +42,9 @@ Refusing every earlier position, or trusting only the winner's log: the usual vo
 **Cost.** One query and one small synced file at the start of each term. After a vouch, a node rewrites the position of each line that it serves, and reads a large row once more. None of these was measured. An earlier release refuses
 the shifted positions, so a consumer needs a new snapshot after a rollback, even if the vouch lost nothing. If both voters have restarted, a consumer that was ahead of their logs is refused, even if nothing was lost.
 A vouch for a rebooted replica now causes an election, with all that follows a vouch. If no seat is left with a log that it can continue, the stream halts until an operator restarts it.
+A replica that wins with the record, but before it was ever fresh, records the vouch a second time.
 
 **Tests.** `TestTheStreamHasNoGapAfterAVouch`. Without the fix, the lost position got no error, and the returning seat gave the lost keys and lacked ten new ones. The lost position also got none in
 `TestTheStreamHasNoGapAfterAVouchForADeposedPrimary` with the first fix, in `TestTheStreamHasNoGapAfterAVouchBesideADeposedPrimary` without step 1, and in `TestAVouchIsRecordedThoughItsWinnerRebootsFirst` without step 2.
+It got the next write in `TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt` while replicas kept no vouch.
 `TestATrueVouchRefusesNoConsumer` also has another of that tester's finds: a vouch for a seat on duty was kept, and taken to decide the next election. `TestNoEraGivesAnothersPositions` has the arithmetic.

@@ -18,14 +18,11 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	if s.run == nil {
 		return errors.New("PostgreSQL is not running")
 	}
-	if err := s.dropVouchFile(); err != nil {
-		s.log.Warn("cannot forget a vouch", "err", err)
-	}
 	running, lasting := s.run, ctx
 	ctx, cancel := running.within(ctx)
 	r := newReplica(ctx, cancel, task.Epoch, s.settledAt.LSN)
 	var polling sync.WaitGroup
-	polling.Go(func() { r.poll(ctx, running.Server, func() { s.change(func() {}) }) })
+	polling.Go(func() { r.poll(ctx, running.Server, s.becameFresh) })
 	polling.Go(func() { s.tend(ctx, task, r, running) })
 	s.change(func() {
 		s.replica = r
@@ -62,9 +59,19 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	return err
 }
 
+func (s *Seat) becameFresh() {
+	if err := s.dropVouchFile(); err != nil {
+		s.log.Warn("cannot forget a vouch", "err", err)
+	}
+	s.change(func() {})
+}
+
 // takeWAL relays the leader's WAL until ctx ends or the connection fails. When it
 // returns, PostgreSQL's WAL is flushed and can't grow.
 func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, given func(wal.LSN), flushed func(wal.LSN) bool, replayed func(wal.LSN)) error {
+	if err := s.keepLeadersVouch(task.Leader); err != nil {
+		return err
+	}
 	for {
 		primary, err := s.dialLeader(ctx, task, link.Replicate)
 		if err != nil {

@@ -43,6 +43,8 @@ type heartbeat struct {
 	Held [election.Seats]time.Duration
 	// Vouched and Lossy are as in the mark.
 	Vouched, Lossy bool `cbor:",omitempty"`
+	// Recorded is a primary's vouch, until a replica has flushed its records.
+	Recorded *unrecordedVouch `cbor:",omitempty"`
 	// Witnessed is sent only by a voter.
 	Witnessed *witness `cbor:",omitempty"`
 }
@@ -63,6 +65,7 @@ type heartbeats struct {
 		canRest   bool
 	}
 	vouched, lossy [election.Seats]bool
+	recorded       [election.Seats]*unrecordedVouch
 	witnessed      [election.Seats]witness
 }
 
@@ -83,6 +86,9 @@ func (s *Seat) sendHeartbeat() {
 	h, beat := &s.heartbeats, heartbeat{Message: s.machine.Message(), Staleness: never, Topology: t.Version}
 	if s.primary != nil && s.primary.epoch == beat.Epoch {
 		beat.Durable, beat.Rest = s.primary.Durable(), s.rest.resting
+		if !s.primary.established {
+			beat.Recorded = s.primary.vouch
+		}
 	}
 	if s.replica != nil && s.replica.epoch == beat.Epoch && s.output.Proven {
 		beat.Staleness, beat.Rest = s.replica.staleness()
@@ -112,7 +118,7 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		m.Receive(beat.Message)
 		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]
-		h.vouched[beat.From], h.lossy[beat.From] = beat.Vouched, beat.Lossy
+		h.vouched[beat.From], h.lossy[beat.From], h.recorded[beat.From] = beat.Vouched, beat.Lossy, beat.Recorded
 		if beat.Witnessed != nil {
 			h.witnessed[beat.From] = *beat.Witnessed
 		}

@@ -44,8 +44,9 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	if err == nil {
 		ahead, err = s.run.Ahead(ctx)
 	}
+	var vouch *unrecordedVouch
 	if err == nil {
-		err = s.allowForLosses(ctx, history)
+		vouch, err = s.allowForLosses(ctx, history)
 	}
 	if err != nil {
 		return err
@@ -55,7 +56,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	defer stopFeeding()
 	serving, stopServing := s.run.within(ctx)
 	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
-	p.history, p.feeding, p.serving, p.giveWay = history, feeding, serving, stopServing
+	p.history, p.vouch, p.feeding, p.serving, p.giveWay = history, vouch, feeding, serving, stopServing
 	s.change(func() {
 		s.primary, p.ahead, p.withheld = p, ahead, s.conditions.doubted && ahead == ""
 		s.machine.Promoted(task, history[max(len(history)-toldEpochs, 0):])

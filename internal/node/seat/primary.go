@@ -31,6 +31,8 @@ type primary struct {
 	wal     wal.Dir
 	server  *postgres.Server
 	gate    *gate.Gate
+	// vouch is the one that the epoch's first WAL records, or nil.
+	vouch *unrecordedVouch
 	// feeding outlasts serving in a handover, so that the last record gets out.
 	serving, feeding context.Context
 	giveWay          context.CancelCauseFunc

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"zoneproof/internal/disk"
+	"zoneproof/internal/election"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
@@ -41,7 +42,7 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 	}
 	s.log.Warn("an operator vouched for this disk")
 	if waiting != nil {
-		if err := s.allowForLosses(ctx, waiting.history); err != nil {
+		if _, err := s.allowForLosses(ctx, waiting.history); err != nil {
 			return err
 		}
 		s.change(func() { waiting.ahead = "" })
@@ -49,14 +50,21 @@ func (s *Seat) Vouch(ctx context.Context) (err error) {
 	return nil
 }
 
-// allowForLosses follows an election that a vouch may have decided. The WAL that was lost may have had changes
-// that consumers have seen, the entries of other shards' rows, and DDL that routers remember. All DDL commits on shard 0, so that
-// shard alone keeps its versions from being given again.
-func (s *Seat) allowForLosses(ctx context.Context, history wal.History) error {
+// allowForLosses follows an election, and returns the vouch that may have decided it, if there is one.
+func (s *Seat) allowForLosses(ctx context.Context, history wal.History) (*unrecordedVouch, error) {
 	vouch, err := s.rememberVouch()
 	if vouch == nil || err != nil {
-		return err
+		return nil, err
 	}
+	if err := s.recordVouch(ctx, vouch, history); err != nil {
+		return nil, err
+	}
+	return vouch, s.dropVouchFile()
+}
+
+// recordVouch allows for WAL that was lost. That may have had changes that consumers have seen, the entries of other shards'
+// rows, and DDL that routers remember. All DDL commits on shard 0, so that shard alone keeps its versions from being given again.
+func (s *Seat) recordVouch(ctx context.Context, vouch *unrecordedVouch, history wal.History) error {
 	conn, err := s.postgres.Connect(ctx, postgres.Superuser, map[string]string{"synchronous_commit": "local"})
 	if err != nil {
 		return err
@@ -73,20 +81,19 @@ func (s *Seat) allowForLosses(ctx context.Context, history wal.History) error {
 	if err = schema.MarkEntriesLost(ctx, conn); err == nil && s.process.Index == 0 {
 		err = schema.RetireVersions(ctx, conn, time.Now())
 	}
-	if err != nil {
-		return err
-	}
-	return s.dropVouchFile()
+	return err
 }
 
 const vouchFormat = 1
 
-// unrecordedVouch is on a winner's disk from before its promotion until its WAL has the records of allowForLosses.
-// That WAL could otherwise win a later election, in which no seat remembers the vouch. So could a disk that is known
-// to be old, which therefore has this from its vouch on.
+// unrecordedVouch is on each disk that may have the start of a winner's epoch without the records of recordVouch: the winner's
+// from before its promotion, and a replica's from before it takes WAL. That WAL could otherwise win a later election, in which
+// no seat remembers the vouch. So could a disk that is known to be old, which therefore has this from its vouch on.
 type unrecordedVouch struct {
 	Format int  `json:"format"`
 	Lossy  bool `json:"lossy"`
+	// Relayed says that the seat has it only from its leader. It then counts only if this seat wins.
+	Relayed bool `json:"relayed"`
 }
 
 func (s *Seat) vouchPath() string { return filepath.Join(s.process.Data, "vouch.json") }
@@ -94,7 +101,7 @@ func (s *Seat) vouchPath() string { return filepath.Join(s.process.Data, "vouch.
 // recallVouch gives the mark back what a reboot has taken from it.
 func (s *Seat) recallVouch() {
 	var vouch unrecordedVouch
-	if err := disk.ReadJSON(s.vouchPath(), vouchFormat, &vouch); !errors.Is(err, fs.ErrNotExist) {
+	if err := disk.ReadJSON(s.vouchPath(), vouchFormat, &vouch); !errors.Is(err, fs.ErrNotExist) && !vouch.Relayed {
 		s.mark.vouched.Store(true)
 		s.mark.lossy.Store(s.mark.lossy.Load() || vouch.Lossy)
 	}
@@ -114,7 +121,23 @@ func (s *Seat) rememberVouch() (*unrecordedVouch, error) {
 	return vouch, disk.WriteJSON(s.vouchPath(), vouch) // one that can't be read counts too
 }
 
-// dropVouchFile is also for a seat that follows, whose own epoch has been discarded.
+// keepLeadersVouch comes before a seat takes a leader's WAL, of which it may get only the start.
+func (s *Seat) keepLeadersVouch(leader election.Seat) error {
+	s.mu.Lock()
+	told := s.heartbeats.recorded[leader]
+	s.mu.Unlock()
+	if told == nil {
+		return nil
+	}
+	var vouch unrecordedVouch
+	if err := disk.ReadJSON(s.vouchPath(), vouchFormat, &vouch); errors.Is(err, fs.ErrNotExist) {
+		vouch.Relayed = true
+	}
+	vouch.Format, vouch.Lossy = vouchFormat, vouch.Lossy || told.Lossy
+	return disk.WriteJSON(s.vouchPath(), vouch)
+}
+
+// dropVouchFile is also for a replica that has become fresh, and so has all of its leader's records.
 func (s *Seat) dropVouchFile() error {
 	if err := os.Remove(s.vouchPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err

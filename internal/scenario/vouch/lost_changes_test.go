@@ -263,7 +263,13 @@ func TestAVouchIsRecordedThoughItsWinnerRebootsFirst(t *testing.T) {
 
 // The winner stalls at a segment of WAL before the record, which has become a pipe, so its replica gets only what is before that.
 func TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt(t *testing.T) {
+	t.Run("for a rebooted seat", func(t *testing.T) { loseTheWinner(t, false) })
+	t.Run("for a disk that is known to be old", func(t *testing.T) { loseTheWinner(t, true) })
+}
+
+func loseTheWinner(t *testing.T, lossy bool) {
 	c := startCluster(t, 1)
+	c.await("CREATE SEQUENCE IF NOT EXISTS tickets")
 	c.beforeEachRecord(`IF name = 'eras' AND (pg_stat_file('obstacle', true)).size IS NOT NULL THEN
 		PERFORM pg_switch_wal();
 		PERFORM pg_logical_emit_message(false, 'gap', '');
@@ -284,7 +290,9 @@ func TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt(t *testing.T) {
 
 	c.Kill(away.Name, winner.Name)
 	c.RollBack(winner.Name)
-	c.LoseMark(winner.Name)
+	if !lossy {
+		c.LoseMark(winner.Name)
+	}
 	obstacle := filepath.Join(winner.DataDir, "postgres/data/obstacle")
 	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))
 	c.Start(winner.Name, replica.Name)
@@ -302,12 +310,19 @@ func TestAVouchIsRecordedThoughItsWinnerDiesWhileSendingIt(t *testing.T) {
 	c.Start(replica.Name, away.Name)
 	c.insert(12, 12)
 	require.Error(t, c.beneath(c.Primary(0), "SELECT 1 / count(*) FROM public.t WHERE k = 100"), "the write is lost")
-	var wrong error
-	if got, err := c.follow(strings.Index("abc", replica.Zone), lost.position, 12); pgsql.State(err) != "72000" {
-		require.NoError(t, err)
-		wrong = fmt.Errorf("the stream gives %v after a lost position", got.keys)
+	got, err := c.follow(strings.Index("abc", replica.Zone), lost.position, 12)
+	require.Equal(t, "72000", pgsql.State(err), "the stream gives %v after a lost position", got.keys)
+	err = c.beneath(c.Primary(0), "SELECT zoneproof.stopped_sequences()")
+	require.Equal(t, lossy, err == nil, "whether the sequences are stopped: %v", err)
+
+	for _, p := range []dev.Process{replica, away} { // or its next election would record the vouch again
+		c.eventually(func() error {
+			if _, err := os.Stat(filepath.Join(p.DataDir, "vouch.json")); err == nil {
+				return fmt.Errorf("%s still keeps the vouch", p.Name)
+			}
+			return nil
+		})
 	}
-	knownbug.Expect(t, "bug-stream-after-vouch", wrong)
 }
 
 func TestATrueVouchRefusesNoConsumer(t *testing.T) {
