@@ -5,12 +5,12 @@
 **Cause.** Each shard drew from its own part of the interleaved sequence, so the values did not rise in the order of the source.
 
 **Fix.** The router draws beforehand, with `zoneproof.draw`. It brings the parts of the statement's shards level, takes an equal share from each, sorts the values and writes them into the rows. It then brings
-any part that is behind past the last value, so that a shard's later rows still get later values. Where it can't do that, `RETURNING` is refused.
+any part that is behind past the last value, so that a shard's later rows still get later values. Where it can't do that, the statement is refused.
 
 **Not taken.** Drawing all values on shard 0, as for keys, was simpler. But a shard's next row could then get a lower id than its last, and every such `INSERT` would need shard 0.
 `setval` would level a part at once, but could move it back behind a value that another session has just drawn, so the function [uses values up](bug-sequence-catches-up-slowly.md) until it has caught up.
 
-**What remains.** Some statements [still draw shard by shard](bug-serials-out-of-order.md).
+**What remained.** Some statements [still drew shard by shard](bug-serials-out-of-order.md).
 
 **Test.** `TestRewrittenStatements/serials_in_order`.
 

@@ -71,11 +71,11 @@ type Dealer struct {
 	// Complaint is for the client if, after ErrMalformed, no shard has one.
 	Complaint string
 
-	scanner scanner
-	shardOf func([]byte) (int, bool)
-	prefix  *prefix
-	keys    *keySource
-	watcher *watcher
+	scanner  scanner
+	shardOf  func([]byte) (int, bool)
+	prefix   *prefix
+	keys     *keySource
+	watchers []*watcher
 
 	// mu guards the next four, since another dealer may drop a row that has stalled.
 	mu sync.Mutex
@@ -159,9 +159,8 @@ func (d *Dealer) dealUnread(data []byte, last bool) error {
 	return d.keep(nil)
 }
 
-func (d *Dealer) dealPiece(data []byte, p piece) error {
-	seen := p.kind == row && d.watcher.sees(bytes.TrimRight(data, "\r\n"))
-	switch data, err := d.complete(data, &p); {
+func (d *Dealer) dealPiece(given []byte, p piece) error {
+	switch data, err := d.complete(given, &p); {
 	case err != nil:
 		return err
 	case len(data) > MaxRowBytes:
@@ -170,8 +169,11 @@ func (d *Dealer) dealPiece(data []byte, p piece) error {
 		d.header, d.headerLines = bytes.Clone(data), p.lines
 	default:
 		shard := d.shardFor(p.key)
-		if d.hand(shard).add(data, d.lines, p); seen {
-			return d.watcher.found(shard)
+		d.hand(shard).add(data, d.lines, p)
+		for _, w := range d.watchers {
+			if err := w.check(given, shard); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

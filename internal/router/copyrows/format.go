@@ -16,6 +16,8 @@ type Format struct {
 	Binary, CSV, Header      bool
 	Delimiter, Quote, Escape byte
 	Null                     string
+	// Default is the marker of that name, if there is one.
+	Default *string
 	// Charset is nil for UTF-8.
 	Charset *charmap.Charmap
 }

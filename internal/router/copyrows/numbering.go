@@ -1,9 +1,7 @@
 package copyrows
 
 import (
-	"encoding/binary"
 	"slices"
-	"strconv"
 
 	"zoneproof/internal/stepwise"
 )
@@ -21,13 +19,6 @@ type Numbering struct {
 
 // dealtRow is where a row starts in a shard's hand.
 type dealtRow struct{ shard, start int32 }
-
-// Numbers is a column of integers, which take so many Bytes in the binary format.
-type Numbers struct {
-	Name   string
-	Bytes  int
-	Values []int64
-}
 
 // Number has all rows that are dealt from now on wait for [Numbering.Give].
 func (d *Dealer) Number(f Format) *Numbering {
@@ -58,16 +49,16 @@ func (n *Numbering) Waiting() (rows int, shards []int) {
 	return len(n.rows), shards
 }
 
-// Give puts some columns before all others. Each has a value for every row that waits, in the client's order.
-func (n *Numbering) Give(columns []Numbers) {
+// Give puts some columns before all others. Next gives their values for each row that waits, in the client's order.
+func (n *Numbering) Give(names []string, next func() ([][]byte, error)) error {
 	hands := n.dealer.Hands
 	// old has each hand's data as it was, of which the first so many bytes are done.
 	old, done := make([][]byte, len(hands)), make([]int32, len(hands))
-	names, values := make([]string, len(columns)), make([][]byte, len(columns))
 	var p prefix
-	for i, r := range n.rows {
-		for j, c := range columns {
-			names[j], values[j] = c.Name, c.encode(values[j][:0], c.Values[i], n.format.Binary)
+	for _, r := range n.rows {
+		values, err := next()
+		if err != nil {
+			return err
 		}
 		p.set(n.format, names, values)
 		h := hands[r.shard]
@@ -91,12 +82,5 @@ func (n *Numbering) Give(columns []Numbers) {
 		}
 	}
 	n.rows = n.rows[:0]
-}
-
-func (c *Numbers) encode(dst []byte, value int64, inBinary bool) []byte {
-	if !inBinary {
-		return strconv.AppendInt(dst, value, 10)
-	}
-	dst = binary.BigEndian.AppendUint64(dst, uint64(value))
-	return append(dst[:0], dst[len(dst)-c.Bytes:]...)
+	return nil
 }

@@ -1,6 +1,9 @@
 package copyrows
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"strings"
+)
 
 // prefix is some columns that every row gets before its own.
 type prefix struct {
@@ -49,17 +52,31 @@ func (p *prefix) set(f Format, names []string, values [][]byte) {
 		if f.Binary {
 			p.row = append(binary.BigEndian.AppendUint32(p.row, uint32(len(value))), value...)
 		} else {
-			p.header, p.row = f.appendField(p.header, f.encode(names[i])), f.appendField(p.row, value)
+			p.header, p.row = f.appendField(p.header, f.encode([]byte(names[i]))), f.appendField(p.row, f.encode(value))
 		}
 	}
 }
 
-// encode spells a column's name in the data's encoding, as far as that has its letters.
-func (f *Format) encode(name string) (encoded []byte) {
-	if f.Charset == nil {
-		return []byte(name)
+// Carries reports whether a value can be added to a row, and will be read as it is.
+func (f *Format) Carries(value []byte) bool {
+	switch {
+	case value == nil || f.Binary:
+		return value != nil
+	case f.Charset != nil && strings.ContainsFunc(string(value), func(r rune) bool { _, ok := f.Charset.EncodeRune(r); return !ok }):
+		return false
 	}
-	for _, r := range name {
+	if value = f.encode(value); !f.CSV {
+		value = f.appendEscaped(make([]byte, 0, 32), value)
+	}
+	return string(value) != f.Null && (f.Default == nil || string(value) != *f.Default)
+}
+
+// encode spells a text in the data's encoding, as far as that has its letters.
+func (f *Format) encode(text []byte) (encoded []byte) {
+	if f.Charset == nil {
+		return text
+	}
+	for _, r := range string(text) {
 		letter, _ := f.Charset.EncodeRune(r)
 		encoded = append(encoded, letter)
 	}

@@ -1,31 +1,48 @@
 package copyrows
 
+import "bytes"
+
 // watcher looks for certain values in some columns of text or CSV rows.
 type watcher struct {
 	fields  *lineScanner
 	columns []int
-	matches func([]byte) bool
-	found   func(shard int) error
+	// Any row that has a value which matches is one that it mayHave.
+	mayHave, matches func([]byte) bool
+	found            func(shard int) error
 }
 
 // Watch calls found for each row that has a matching value in one of the columns, and stops the
 // dealing if that fails. Matches must also hold for any row that has such a value in it.
 func (d *Dealer) Watch(f Format, columns []int, matches func([]byte) bool, found func(shard int) error) {
-	d.watcher = &watcher{newLineScanner(f, 0), columns, matches, found}
+	d.watchers = append(d.watchers, &watcher{newLineScanner(f, 0), columns, matches, matches, found})
 }
 
-func (w *watcher) sees(line []byte) bool {
-	if w == nil || !w.matches(line) {
-		return false
-	}
-	field := w.fields.textKey
+// WatchDefaults is Watch for the rows that may mark a column as DEFAULT.
+func (d *Dealer) WatchDefaults(f Format, column int, found func(shard int) error) {
+	w, marker := &watcher{fields: newLineScanner(f, 0), columns: []int{column}, found: found}, f.encode([]byte(*f.Default))
+	read := bytes.Clone(w.field(marker))
+	w.mayHave = func(line []byte) bool { return bytes.Contains(line, marker) }
+	w.matches = func(value []byte) bool { return bytes.Equal(value, read) }
+	d.watchers = append(d.watchers, w)
+}
+
+func (w *watcher) field(line []byte) []byte {
 	if w.fields.CSV {
-		field = w.fields.csvKey
+		return w.fields.csvKey(line)
+	}
+	return w.fields.textKey(line)
+}
+
+// check takes a row as the client gave it, and its shard.
+func (w *watcher) check(row []byte, shard int) error {
+	line := bytes.TrimRight(row, "\r\n")
+	if !w.mayHave(line) {
+		return nil
 	}
 	for _, w.fields.column = range w.columns {
-		if w.matches(field(line)) {
-			return true
+		if w.matches(w.field(line)) {
+			return w.found(shard)
 		}
 	}
-	return false
+	return nil
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 // ORMs pair the values that an INSERT has drawn with their objects by sorting them.
@@ -43,7 +41,6 @@ func testSerialsInOrder(t *testing.T, s servers) {
 	w.sameInOrder("INSERT INTO keyed (n) SELECT generate_series(1, 20)", "SELECT n FROM keyed ORDER BY id",
 		"SELECT n FROM falling WHERE n < 99 ORDER BY other")
 	w.same("INSERT INTO falling (k, n, other) VALUES (1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4)")
-	w.cluster.refused("INSERT INTO rising (k) SELECT generate_series(1, 250001) RETURNING id")
 }
 
 // One shard has drawn far more values than another, which must catch up.
@@ -123,17 +120,6 @@ func testSerialsOfCopy(t *testing.T, s servers) {
 	require.NoError(t, err)
 	assert.Equal(t, [][]string{{"900", "1", "t"}}, c.must(`SELECT count(DISTINCT id), count(DISTINCT at), array_agg(n ORDER BY id) = array_agg(n ORDER BY n)
 		FROM filled WHERE k = n AND note = repeat(n::text, 1000)`))
-}
-
-func testSerialsInsideDefaults(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must("CREATE SEQUENCE codes; CREATE TABLE coded (k int, n int, code text DEFAULT 'T' || nextval('codes')); SELECT zoneproof.shard_table('coded', 'k')")
-	c.must(keysApart(c).Replace("INSERT INTO coded VALUES (KA, 1), (KA, 2), (KA, 3), (KB, 4)"))
-	var err error
-	if order := c.must("SELECT string_agg(n::text, '' ORDER BY substr(code, 2)::int) FROM coded")[0][0]; order != "1234" {
-		err = fmt.Errorf("by the numbers in their default, the rows are in the order %s", order)
-	}
-	knownbug.Expect(t, "bug-serials-out-of-order", err)
 }
 
 func testFilledInserts(t *testing.T, s servers) {

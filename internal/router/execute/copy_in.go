@@ -37,6 +37,8 @@ type copyIn struct {
 	// serials is set while rows wait for the values of sequences, and unread is then the rest of a large message.
 	serials *copySerials
 	unread  []byte
+	// held is set if all the data has been read beforehand.
+	held *heldCopy
 	// shares are those of the shards that have started, in that order.
 	shares   []*copyShare
 	received int
@@ -68,7 +70,9 @@ func (s *Session) copyIn(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	if err := c.generateKeys(); err != nil {
 		return err
 	}
-	c.awaitSerials()
+	if err := c.awaitSerials(); err != nil {
+		return err
+	}
 	if err := c.hearNotices(); err != nil {
 		return err
 	}
@@ -125,7 +129,14 @@ func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
 
 // transfer runs the COPY on its shards, and leaves no request outstanding.
 func (c *copyIn) transfer() error {
-	err := c.receive()
+	var err error
+	if c.serials != nil && c.s.Tx.DDL {
+		err = c.serials.hold()
+		defer c.held.close()
+	}
+	if err == nil {
+		err = c.receive()
+	}
 	if c.malformed = errors.Is(err, copyrows.ErrMalformed); err != nil && !c.malformed && !errors.Is(err, errShareEnded) {
 		c.fail(err, 0)
 	}
@@ -151,7 +162,7 @@ func (c *copyIn) receive() error {
 		}
 		c.received += len(data)
 		// After malformed data the shards still get their rows, which must fit the statement that they run.
-		if c.serials != nil && (err == nil || errors.Is(err, copyrows.ErrMalformed) && c.serials.columns != nil) {
+		if c.serials != nil && (err == nil || errors.Is(err, copyrows.ErrMalformed) && c.serials.settled) {
 			if err == nil && !over && !c.serials.due() {
 				continue
 			}
@@ -168,8 +179,15 @@ func (c *copyIn) receive() error {
 	}
 }
 
-// read bounds the rows that may wait for serials, whatever the size of the client's messages.
-func (c *copyIn) read() (data []byte, err error) {
+func (c *copyIn) read() ([]byte, error) {
+	if c.held != nil {
+		return c.held.read()
+	}
+	return c.readClient()
+}
+
+// readClient bounds the rows that may wait for serials, whatever the size of the client's messages.
+func (c *copyIn) readClient() (data []byte, err error) {
 	if data, c.unread = c.unread, nil; data == nil {
 		data, err = c.s.client.ReadCopyData()
 	}

@@ -1,14 +1,16 @@
 package execute
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
-	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
+	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
 )
@@ -18,17 +20,56 @@ import (
 type copySerials struct {
 	*copyIn
 	rows *copyrows.Numbering
-	// columns is nil until the first stretch, and has the values of the latest.
-	columns []copyrows.Numbers
-	// given is how much data had been received at the end of that stretch.
-	given int
+	// settled says that the first draw has found the columns, and whether any other must draw for itself, which is unordered.
+	settled, unordered bool
+	columns            []*serialColumn
+	// shards are those that have had rows, and given is how much data had been received at the end of the latest stretch.
+	shards []int
+	given  int
 }
 
-func (c *copyIn) awaitSerials() {
-	if spec := c.plan.Copy(); spec.Serials != nil && len(c.dealer.Hands) > 1 {
+type serialColumn struct {
+	name string
+	form plan.SerialForm
+	// parts are the shards' as they were last surveyed.
+	parts []*sequencePart
+	// drawn has the latest values, so many of them, and computed what the default makes of those, unless that is an integer as it is.
+	drawn    plan.Rising
+	count    int
+	computed [][]byte
+}
+
+// awaitSerials must follow all else that gives the dealer columns.
+func (c *copyIn) awaitSerials() error {
+	spec := c.plan.Copy()
+	if len(c.dealer.Hands) == 1 {
+		return nil
+	}
+	if spec.Serials != nil {
 		c.serials = &copySerials{copyIn: c, rows: c.dealer.Number(spec.Format)}
 	}
+	if spec.MarkedSerials == nil {
+		return nil
+	}
+	names, _, err := c.s.copiedColumns(c.plan.Into, spec.Columns)
+	for _, name := range spec.MarkedSerials {
+		first := -1
+		c.dealer.WatchDefaults(spec.Format, slices.Index(names, name), func(shard int) error {
+			if first >= 0 && shard != first {
+				return errMarkedSerials
+			}
+			first = shard
+			return nil
+		})
+	}
+	return err
 }
+
+var (
+	errMarkedSerials  = pgmsg.Unsupported("a COPY whose rows of several shards mark a serial column as DEFAULT is not supported", "Leave that column out of the COPY.")
+	errComputedSerial = pgmsg.Unsupported("a COPY into several shards is not supported with this default around a nextval",
+		"Past 1 MiB, its functions must be IMMUTABLE. Its values must be short, in the COPY's encoding, and not NULL. Or use INSERT.")
+)
 
 // due reports whether a stretch is long enough, or must end so that no shard takes the transaction for idle.
 func (c *copySerials) due() bool {
@@ -36,7 +77,7 @@ func (c *copySerials) due() bool {
 }
 
 // give ends a stretch. Last says that no rows will follow it.
-func (c *copySerials) give(last bool) (err error) {
+func (c *copySerials) give(last bool) error {
 	count, shards := c.rows.Waiting()
 	if c.given = c.received; count == 0 {
 		return nil
@@ -44,41 +85,27 @@ func (c *copySerials) give(last bool) (err error) {
 	if err := c.s.CheckIsolation(c.plan, &txn.Place{Shard: shards[0], Shards: shards}); err != nil {
 		return err
 	}
-	// Parts that are busy with the COPY can't draw, and no other backend sees the transaction's DDL.
-	first, whole := c.columns == nil, last && c.columns == nil
-	d := drawer{s: c.s, catalog: c.place.Catalog, table: c.plan.Into.Sanitize(), shards: shards, outside: !whole || c.s.Tx.Untouched(), scope: wire.ManyShards}
-	if !first {
-		d.scope = wire.NoKey // it holds backends while it waits for these, so it must go first, as a transaction does
-	}
-	if whole && len(shards) == 1 || !whole && c.s.Tx.DDL {
+	c.shards = slices.Compact(slices.Sorted(slices.Values(append(c.shards, shards...))))
+	next, whole := c.nextValues(), last && !c.settled
+	switch {
+	case whole && len(shards) == 1:
 		return c.stop()
-	}
-	switch can, err := c.s.haveHelpers(c.place.Catalog, shards); {
-	case err != nil:
-		return err
-	case !can && first:
-		return c.stop()
-	case !can:
-		return txn.ErrSchemaChanged
-	}
-	if first {
-		if c.columns, err = c.integerColumns(); err != nil {
+	case c.settled && c.columns == nil:
+	case c.settled && c.held != nil:
+		next = c.held.nextValues
+	default:
+		// Parts that are busy with the COPY can't draw.
+		if err := c.draw(c.drawer(shards, !whole || c.s.Tx.Untouched()), count, whole); err != nil {
 			return err
 		}
 	}
-	for i := range c.columns {
-		if err := c.draw(d, &c.columns[i], count); err != nil {
-			return err
-		}
-	}
-	if c.columns = slices.DeleteFunc(c.columns, func(column copyrows.Numbers) bool { return column.Values == nil }); len(c.columns) == 0 {
+	switch {
+	case c.unordered && len(c.shards) > 1:
+		return errUnorderedSerials
+	case !c.unordered && c.columns == nil:
 		return c.stop()
 	}
-	if first {
-		c.bind.SQL = c.plan.Copy().WithSerials(c.bind.SQL, c.columns)
-	}
-	c.rows.Give(c.columns)
-	return nil
+	return c.rows.Give(c.names(), next)
 }
 
 // stop leaves it to the shards to draw.
@@ -88,45 +115,147 @@ func (c *copySerials) stop() error {
 	return nil
 }
 
-const integerBytesSQL = `SELECT pg_catalog.max(attlen) FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass
-	AND attname OPERATOR(pg_catalog.=) %s AND atttypid OPERATOR(pg_catalog.=) ANY ('{20,21,23}')`
-
-func (c *copySerials) integerColumns() (columns []copyrows.Numbers, _ error) {
-	for _, name := range c.plan.Copy().Serials {
-		sql := fmt.Sprintf(integerBytesSQL, pgsql.Literal(c.plan.Into.Sanitize()), pgsql.Literal(name))
-		answer, err := c.s.askFact(statement{sql: sql, scope: c.s.Scope()})
-		if err != nil {
-			return nil, err
-		}
-		if size, err := strconv.Atoi(answer); err == nil { // or else it is NULL
-			columns = append(columns, copyrows.Numbers{Name: name, Bytes: size})
-		}
+func (c *copySerials) names() (names []string) {
+	for _, column := range c.columns {
+		names = append(names, column.name)
 	}
-	return columns, nil
+	return names
 }
 
-// draw leaves a column with no values if they can't be drawn beforehand.
-func (c *copySerials) draw(d drawer, column *copyrows.Numbers, count int) error {
-	parts, err := d.draw(column.Name, d.shards, "NULL", 0)
-	if err != nil {
+func (c *copySerials) drawer(shards []int, outside bool) drawer {
+	d := drawer{s: c.s, catalog: c.place.Catalog, table: c.plan.Into.Sanitize(), shards: shards, outside: outside, scope: wire.ManyShards}
+	if c.settled {
+		d.scope = wire.NoKey // it holds backends while it waits for these, so it must go first, as a transaction does
+	}
+	return d
+}
+
+// draw gives each column values for so many rows. Idle says that no part of the transaction is, or may be, busy with the COPY.
+func (c *copySerials) draw(d drawer, count int, idle bool) error {
+	if err := c.survey(d); err != nil {
 		return err
 	}
-	switch drawable := parts[0] != nil && parts[0].step != 0; {
-	case column.Values == nil && !drawable:
-		return nil
-	case !drawable: // the shards' statement already lists the column
-		return txn.ErrSchemaChanged
-	case column.Values != nil:
-		parts = append(parts, &sequencePart{reached: column.Values[len(column.Values)-1]})
-	}
-	if column.Values, err = d.drawRising(column.Name, parts, count); err != nil {
-		return err
-	}
-	const bitsInByte = 8
-	for _, value := range []int64{column.Values[0], column.Values[count-1]} {
-		if sign := value >> (bitsInByte*column.Bytes - 1); sign != 0 && sign != -1 {
-			return pgmsg.NewError("22003", "%s out of range", map[int]string{2: "smallint", 4: "integer"}[column.Bytes])
+	for _, column := range c.columns {
+		if column.count > 0 {
+			column.parts = append(column.parts, &sequencePart{reached: column.drawn.At(column.count - 1)})
+		}
+		var err error
+		if column.drawn, err = d.drawRising(column.name, column.parts, count); err != nil {
+			return err
+		}
+		if column.count = count; column.form.IntegerBytes() == 0 {
+			err = c.compute(column, idle)
+		} else {
+			err = column.checkRange()
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// survey finds where the columns' sequences stand. The first time, it finds the columns, and adds them to the shards' statement.
+func (c *copySerials) survey(d drawer) error {
+	switch can, err := c.s.haveHelpers(c.place.Catalog, d.shards); {
+	case err != nil:
+		return err
+	case !can && c.settled:
+		return txn.ErrSchemaChanged
+	case !can:
+		c.settled = true
+		return nil
+	}
+	spec, first := c.plan.Copy(), !c.settled
+	names := c.names()
+	if c.settled = true; first {
+		names = spec.Serials
+	}
+	for i, name := range names {
+		switch parts, form, err := d.survey(name); {
+		case err != nil:
+			return err
+		case !first && (parts == nil || parts[0].step == 0):
+			return txn.ErrSchemaChanged
+		case !first:
+			c.columns[i].parts = parts
+		case parts == nil:
+		case parts[0].step == 0 || spec.Recalls:
+			c.unordered = true
+		default:
+			c.columns = append(c.columns, &serialColumn{name: name, form: form, parts: parts})
+		}
+	}
+	if first {
+		c.bind.SQL = spec.WithSerials(c.bind.SQL, c.names())
+	}
+	return nil
+}
+
+func (column *serialColumn) checkRange() error {
+	const bitsInByte = 8
+	size := column.form.IntegerBytes()
+	for _, value := range []int64{column.drawn.At(0), column.drawn.At(column.count - 1)} {
+		if sign := value >> (bitsInByte*size - 1); sign != 0 && sign != -1 {
+			return pgmsg.NewError("22003", "%s out of range", column.form.Type)
+		}
+	}
+	return nil
+}
+
+// compute has a shard evaluate a column's default for each drawn value.
+func (c *copySerials) compute(column *serialColumn, idle bool) (err error) {
+	s, format := c.s, &c.plan.Copy().Format
+	st, values := &statement{sql: column.form.Query(format.Binary)}, []byte{'{'}
+	for row := range column.count {
+		values = fmt.Appendf(values, "%d,", column.drawn.At(row))
+	}
+	values[len(values)-1] = '}'
+	var formats []int16
+	if format.Binary {
+		formats = binaryRows
+	}
+	switch err = s.refresh(st); {
+	case err != nil:
+	case s.runsApart(st.plan):
+		column.computed, err = s.askApart(st, pgmsg.BindValues([][]byte{values}, formats))
+	case idle:
+		column.computed, err = s.askNested(st, pgmsg.BindValues([][]byte{values}, formats))
+	default:
+		return errComputedSerial
+	}
+	if err == nil && slices.ContainsFunc(column.computed, func(value []byte) bool { return !format.Carries(value) }) {
+		return errComputedSerial
+	}
+	return merge.Unplaced(err)
+}
+
+// nextValues returns a function that gives each row its values from the latest draw, until its next call.
+func (c *copySerials) nextValues() func() ([][]byte, error) {
+	var values [][]byte
+	format, row := &c.plan.Copy().Format, -1
+	return func() ([][]byte, error) {
+		if row++; values == nil {
+			values = make([][]byte, len(c.columns))
+		}
+		for i, column := range c.columns {
+			values[i] = column.appendValue(values[i][:0], format, row)
+		}
+		return values, nil
+	}
+}
+
+func (column *serialColumn) appendValue(dst []byte, format *copyrows.Format, row int) []byte {
+	size := column.form.IntegerBytes()
+	switch {
+	case size == 0:
+		return append(dst, column.computed[row]...)
+	case format.Binary:
+		dst = binary.BigEndian.AppendUint64(dst, uint64(column.drawn.At(row)))
+		return append(dst[:0], dst[len(dst)-size:]...)
+	}
+	for dst = strconv.AppendInt(dst, column.drawn.At(row), 10); !format.Carries(dst); {
+		dst = append(dst, ' ') // it is a marker, such as that for NULL
+	}
+	return dst
 }

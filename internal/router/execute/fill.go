@@ -144,10 +144,15 @@ func (s *Session) askValues(form *merge.Filled, m *merging) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p := st.plan; form.Apart && !timed && !p.HiddenClock && !s.Tx.DDL && !p.Opaque && !p.Clock && !p.TransactionLock && p.Settings == nil {
+	if form.Apart && !timed && s.runsApart(st.plan) {
 		return s.askApart(st, values)
 	}
 	return s.askNested(st, values)
+}
+
+// runsApart reports whether a query that reads no table gives the same answer outside the client's transaction.
+func (s *Session) runsApart(p *plan.Plan) bool {
+	return !p.HiddenClock && !s.Tx.DDL && !p.Opaque && !p.Clock && !p.TransactionLock && p.Settings == nil
 }
 
 // askNested returns the values of a query that runs in the client's transaction.

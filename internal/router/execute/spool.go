@@ -57,7 +57,8 @@ func (sp *spool) write() (err error) {
 	extents := sp.size/spoolExtent + 1
 	total := sp.shared.Add(extents - sp.charged)
 	if sp.charged = extents; total > maxSpooled/spoolExtent {
-		return pgmsg.PastLimit("bytes of cursors' rows in a router", maxSpooled, "Close some cursors, or read the rows in pages, by key.")
+		return pgmsg.PastLimit("bytes that a router holds for cursors and COPY", maxSpooled,
+			"Close some cursors, or read the rows in pages, by key. Before a large COPY, commit the transaction's DDL or TRUNCATE.")
 	}
 	if sp.file == nil {
 		if sp.file, err = os.CreateTemp("", "zoneproof-cursor-"); err != nil {
@@ -75,7 +76,7 @@ func (sp *spool) write() (err error) {
 }
 
 func spoolError(err error) error {
-	e := pgmsg.NewError("58030", "the router cannot keep the cursor's rows: %v", err)
+	e := pgmsg.NewError("58030", "the router cannot keep the rows: %v", err)
 	e.Hint = "Give the router room in its TMPDIR."
 	return e
 }

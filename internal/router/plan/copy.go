@@ -31,8 +31,10 @@ type Copy struct {
 	HiddenClock bool
 	// KeyDefaults is set if it leaves out the key. It has one for each schema whose table the name may mean.
 	KeyDefaults map[string]catalog.Default
-	// Serials are the other columns that it leaves out and that draw from a sequence, if they may be given their values.
-	Serials []string
+	// Serials are the other columns that it leaves out and that draw from a sequence. MarkedSerials are those
+	// that it lists, if it has a marker for DEFAULT. Recalls is set if its code may ask for a value that it has drawn.
+	Serials, MarkedSerials []string
+	Recalls                bool
 	// RejectLimit is that option's value, or zero.
 	RejectLimit uint64
 	// Query is set if a route with several shards calls for it.
@@ -105,20 +107,16 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 	if c.Columns != nil && !slices.Contains(c.Columns, c.Table.Key) {
 		a.findKeyDefaults(c, stmt.GetRelation())
 	}
-	if c.Columns != nil && !a.recalls && !c.OneShard && !a.sharesSnapshot && !slices.ContainsFunc(stmt.GetOptions(), marksWithNumber) {
-		c.Serials = a.serialColumns(stmt.GetRelation(), func(_ *catalog.Relation, name string) bool {
-			return name != c.Table.Key && !slices.Contains(c.Columns, name)
+	if c.Recalls = a.recalls; !c.OneShard && !a.sharesSnapshot {
+		listed := func(name string) bool { return c.Columns == nil || slices.Contains(c.Columns, name) }
+		c.Serials = a.serialColumns(stmt.GetRelation(), func(_ *catalog.Relation, name string) bool { return name != c.Table.Key && !listed(name) })
+		c.MarkedSerials = a.serialColumns(stmt.GetRelation(), func(_ *catalog.Relation, name string) bool {
+			return name != c.Table.Key && listed(name) && c.Format.Default != nil
 		})
 	}
 	a.checkShadows()
 	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))
 	a.plan.placement.reach, a.plan.placement.tables = a.reach, a.knownTables()
-}
-
-// marksWithNumber is true of an option that has a number stand for something else.
-func marksWithNumber(option *pg.Node) bool {
-	_, err := strconv.ParseInt(optionText(option.GetDefElem().GetArg()), 10, 64)
-	return err == nil && slices.Contains([]string{"null", "default"}, option.GetDefElem().GetDefname())
 }
 
 // findKeyDefaults accepts a default that may be computed ahead, and more often than it is used.
@@ -141,13 +139,7 @@ func (a *analysis) findKeyDefaults(c *Copy, name *pg.RangeVar) {
 }
 
 // WithSerials returns the text of a COPY with some of its Serials first.
-func (*Copy) WithSerials(sql string, columns []copyrows.Numbers) string {
-	var names []string
-	for _, column := range columns {
-		names = append(names, column.Name)
-	}
-	return withColumns(sql, names...)
-}
+func (*Copy) WithSerials(sql string, names []string) string { return withColumns(sql, names...) }
 
 // WithKey returns the text of a COPY with the key's column first, and a query for $1 of its values. It is given the table's schema.
 func (c *Copy) WithKey(sql, schema string) (copySQL, valuesSQL string) {
@@ -187,6 +179,9 @@ func (c *Copy) readOptions(nodes []*pg.Node) error {
 	f.Null = choose(f.CSV, "", `\N`)
 	if null, given := options["null"]; given {
 		f.Null = null
+	}
+	if marker, given := options["default"]; given {
+		f.Default = &marker
 	}
 	f.Quote = cmp.Or(options["quote"], `"`)[0]
 	f.Escape = cmp.Or(options["escape"], options["quote"], `"`)[0]

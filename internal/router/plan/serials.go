@@ -18,30 +18,71 @@ type Serials struct {
 	// Table is its name, as the statement has it.
 	Table   string
 	Columns []string
-	// Unordered says that the rows can't be given their values beforehand. Returns is for RETURNING.
-	Unordered, Returns bool
+	// Unordered says that the rows can't be given their values beforehand.
+	Unordered bool
 
 	// given are the columns that the statement lists. If positional is set it lists none, and they are the table's.
 	given      []string
 	positional bool
+	// overridden is set if the given values of identity columns don't count.
+	overridden bool
 }
 
-// Drawn has a value for each row of the source, in each of some of the Serials' columns.
+// Drawn has values for some of the Serials' columns.
 type Drawn struct {
-	Values map[string][]int64
+	Columns map[string]*Serial
 	// Width is the number of the source's columns, if it is a query.
 	Width int
 }
+
+// Serial is a column's default, with the value of its nextval for each row of the source.
+type Serial struct {
+	Form   SerialForm
+	Values Rising
+}
+
+// SerialForm is a default as zoneproof.serial_form gives it.
+type SerialForm struct {
+	// Before and After are the SQL around its nextval, and Type is the column's, or that under its domain.
+	Before string `json:"before"`
+	After  string `json:"after"`
+	Type   string `json:"type"`
+}
+
+func (f SerialForm) bare() bool { return f.Before == "" && f.After == "" }
+
+// with returns the default with an expression in the place of its nextval.
+func (f SerialForm) with(value string) string {
+	return choose(f.bare(), value, f.Before+"CAST("+value+" AS pg_catalog.int8)"+f.After)
+}
+
+var integerBytes = map[string]int{"smallint": 2, "integer": 4, "bigint": 8}
+
+// IntegerBytes returns the size of a column that holds the drawn value itself, as an integer, or else zero.
+func (f SerialForm) IntegerBytes() int { return choose(f.bare(), integerBytes[f.Type], 0) }
+
+// maxComputedBytes bounds a value that a router adds to each row of a COPY.
+const maxComputedBytes = 256
+
+// Query returns a query for the default's value with each element of $1, for a COPY. One that is too long is NULL.
+func (f SerialForm) Query(binary bool) string {
+	return fmt.Sprintf(`SELECT CASE WHEN pg_catalog.octet_length(zoneproof.exact_text(value)) OPERATOR(pg_catalog.<=) %d THEN %s END
+		FROM (SELECT CAST(%s AS %s) FROM pg_catalog.unnest($1::pg_catalog.int8[]) AS drawn OFFSET 0) AS computed (value)`,
+		maxComputedBytes, choose(binary, "value", "zoneproof.exact_text(value)"), f.with("drawn"), f.Type)
+}
+
+func (s *Serial) at(row int) string { return s.Form.with(strconv.FormatInt(s.Values.At(row), 10)) }
 
 // Serials returns nil unless the statement is Divided, and has such columns.
 func (p *Plan) Serials() *Serials { return p.placement.division.serials }
 
 func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Serials {
 	source, name := stmt.GetSelectStmt().GetSelectStmt(), stmt.GetRelation()
-	s := &Serials{Table: Spelled(name), Returns: len(stmt.GetReturningList()) > 0, given: table.Columns, positional: len(stmt.GetCols()) == 0}
+	s := &Serials{Table: Spelled(name), given: table.Columns, positional: len(stmt.GetCols()) == 0}
+	s.overridden = stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE
 	width, _ := widthOf(source)
 	s.Columns = a.serialColumns(name, func(meaning *catalog.Relation, numbered string) bool {
-		return numbered != table.Key && takesDefault(meaning, stmt, make([]column, width), numbered)
+		return numbered != table.Key && (s.overridden || takesDefault(meaning, stmt, make([]column, width), numbered))
 	})
 	if !s.positional {
 		s.given = nil
@@ -50,7 +91,7 @@ func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 		}
 	}
 	// currval would miss a value that was drawn beforehand. And each shard must count the same rows.
-	s.Unordered = a.recalls
+	s.Unordered = a.recalls || s.overridden
 	for i, target := range source.GetTargetList() {
 		s.Unordered = s.Unordered || a.names.returnsSet(target) && !a.sameEverywhere(source, i)
 	}
@@ -89,7 +130,7 @@ func Spelled(table *pg.RangeVar) string {
 
 // Gives reports whether a source that is a query of so many columns has one for a column.
 func (s *Serials) Gives(name string, width int) bool {
-	return slices.Contains(s.given[:min(width, len(s.given))], name)
+	return !s.overridden && slices.Contains(s.given[:min(width, len(s.given))], name)
 }
 
 // Counter returns a query whose one row has the number of the source's rows, and then a null for each
@@ -110,7 +151,7 @@ func (p *Plan) Counter(sql string) *Share {
 
 // serialWriter writes drawn values into a share.
 type serialWriter struct {
-	values map[string][]int64
+	values map[string]*Serial
 	// given are the columns of the source, and added those that it lacks and that have values.
 	given, added []string
 	// arrays has the SQL of each added column, for a source that is a query.
@@ -119,22 +160,22 @@ type serialWriter struct {
 
 // newSerialWriter returns one that writes nothing if no values were drawn.
 func newSerialWriter(d *division, layout insertLayout, drawn Drawn) (sw serialWriter) {
-	if len(drawn.Values) == 0 {
+	if len(drawn.Columns) == 0 {
 		return sw
 	}
 	if d.listed {
 		row := layout.items(layout.source+1, layout.clauses)[0]
 		drawn.Width = len(layout.items(row[0]+1, row[1]-1))
 	}
-	sw.values, sw.given = drawn.Values, d.serials.given[:min(drawn.Width, len(d.serials.given))]
+	sw.values, sw.given = drawn.Columns, d.serials.given[:min(drawn.Width, len(d.serials.given))]
 	for _, name := range d.serials.Columns {
-		if drawn.Values[name] != nil && !slices.Contains(sw.given, name) {
+		if drawn.Columns[name] != nil && !slices.Contains(sw.given, name) {
 			sw.added = append(sw.added, name)
 		}
 	}
 	for _, name := range choose(d.listed, nil, sw.added) {
-		sw.arrays += fmt.Sprintf(", ('{%s}'::pg_catalog.int8[])[CAST(pg_catalog.current_setting(%s) AS pg_catalog.int4)]",
-			strings.ReplaceAll(strings.Trim(fmt.Sprint(drawn.Values[name]), "[]"), " ", ","), rowSetting)
+		column := drawn.Columns[name]
+		sw.arrays += ", " + column.Form.with(column.Values.sql("CAST(pg_catalog.current_setting("+rowSetting+") AS pg_catalog.int8)"))
 	}
 	return sw
 }
@@ -170,7 +211,7 @@ func (w *shareWriter) addCell(cell [2]int, row, place int) {
 		first++
 	}
 	if sw := &w.serials; place < len(sw.given) && sw.values[sw.given[place]] != nil && w.word(first) == "default" {
-		w.add(" " + strconv.FormatInt(sw.values[sw.given[place]][row], 10))
+		w.add(" " + sw.values[sw.given[place]].at(row))
 	} else {
 		w.copy(cell[0], cell[1])
 	}

@@ -208,7 +208,7 @@ func (w *shareWriter) addRow(d *division, row [2]int, number int) {
 		w.add(" AS " + keyCasts[d.keyType] + ") END")
 	}
 	for _, name := range w.serials.added {
-		w.add(", " + strconv.FormatInt(w.serials.values[name][number], 10))
+		w.add(", " + w.serials.values[name].at(number))
 	}
 	w.add(")")
 }

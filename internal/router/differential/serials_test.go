@@ -1,0 +1,159 @@
+package differential
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func (c client) copyIn(sql, data string) error {
+	_, err := c.conn.CopyFrom(c.t.Context(), strings.NewReader(data), sql)
+	return err
+}
+
+// rises checks that a table has so many rows, in which an expression rises with the column n, and empties it.
+func (c client) rises(table, value string, rows int) {
+	c.t.Helper()
+	assert.Equal(c.t, [][]string{{fmt.Sprint(rows), "t"}},
+		c.must(fmt.Sprintf("SELECT count(DISTINCT %[1]s), array_agg(n ORDER BY %[1]s) = array_agg(n ORDER BY n) FROM %[2]s", value, table)), "%s of %s", value, table)
+	c.must("DELETE FROM " + table)
+}
+
+// lopsidedRows is text for the columns k, n and note, in which most rows have one key.
+func lopsidedRows(keys *strings.Replacer, rows, noteBytes int) string {
+	var data strings.Builder
+	for n := range rows {
+		fmt.Fprintf(&data, "%s\t%d\t%s\n", keys.Replace([]string{"KA", "KA", "KA", "KB"}[n%4]), n, strings.Repeat("x", noteBytes))
+	}
+	return data.String()
+}
+
+// requireCode returns the error's context.
+func requireCode(t *testing.T, code string, err error) string {
+	t.Helper()
+	var failure *pgconn.PgError
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, code, failure.Code, failure.Message)
+	return failure.Where
+}
+
+func testSerialsInsideDefaults(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE SCHEMA coded; SET search_path = coded; SET DateStyle = 'SQL, DMY'; CREATE SEQUENCE codes;
+		CREATE DOMAIN code AS varchar(20); CREATE FUNCTION spell(bigint) RETURNS text IMMUTABLE RETURN 'é' || $1;
+		CREATE FUNCTION vary(bigint) RETURNS text RETURN 'é' || $1`)
+	for i, test := range []struct{ column, number string }{
+		{"text DEFAULT 'é' || nextval('codes')", "substr(v, 2)::int"},
+		{"code DEFAULT spell(nextval('codes'))", "substr(v, 2)::int"},
+		{"text DEFAULT vary(nextval('codes'))", "substr(v, 2)::int"},
+		{"numeric DEFAULT nextval('codes')", "v"},
+		{"int DEFAULT -nextval('codes')", "-v"},
+		{"date DEFAULT date '2030-02-13' + nextval('codes')::int", "v"},
+	} {
+		table := fmt.Sprint("t", i)
+		c.must(fmt.Sprintf("CREATE TABLE %s (k int, n int, note text, v %s); SELECT zoneproof.shard_table('%[1]s', 'k')", table, test.column))
+		for _, source := range []string{
+			"VALUES (KA, 1), (KA, 2), (KA, 3), (KB, 4)", "(v, k, n) VALUES (DEFAULT, KA, 1), (DEFAULT, KA, 2), (DEFAULT, KA, 3), (DEFAULT, KB, 4)",
+			"SELECT * FROM unnest('{KA,KA,KA,KB}'::int[]) WITH ORDINALITY",
+		} {
+			c.must("INSERT INTO " + table + " " + keys.Replace(source))
+			c.rises(table, test.number, 4)
+		}
+		copySQL := "COPY " + table + " (k, n, note) FROM STDIN "
+		require.NoError(t, c.copyIn(copySQL+"(ENCODING 'latin1')", lopsidedRows(keys, 8, 1)))
+		c.rises(table, test.number, 8)
+		var inBinary strings.Builder
+		_, err := c.conn.CopyTo(t.Context(), &inBinary, "COPY (SELECT g / 4, g, 'x'::text FROM generate_series(1, 40) g) TO STDOUT (FORMAT binary)")
+		require.NoError(t, err)
+		require.NoError(t, c.copyIn(copySQL+"(FORMAT binary)", inBinary.String()))
+		c.rises(table, test.number, 40)
+		if err := c.copyIn(copySQL, lopsidedRows(keys, 600, 4000)); strings.Contains(test.column, "vary") {
+			requireCode(t, "0A000", err)
+		} else {
+			require.NoError(t, err)
+			c.rises(table, test.number, 600)
+		}
+	}
+	requireCode(t, "0A000", c.copyIn("COPY t0 (k, n, note) FROM STDIN (ENCODING 'koi8r')", lopsidedRows(keys, 8, 1)))
+}
+
+func testSerialsOfManyRows(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE many (k int, n int, id serial, down bigint GENERATED ALWAYS AS IDENTITY (INCREMENT -2)); SELECT zoneproof.shard_table('many', 'k');
+		CREATE TABLE narrow (k int, id smallserial); SELECT zoneproof.shard_table('narrow', 'k')`)
+	c.must("INSERT INTO many SELECT g % 10, g FROM generate_series(1, 250001) g")
+	c.must(keysApart(c).Replace("INSERT INTO many VALUES (KB, 250002)"))
+	assert.Equal(t, [][]string{{"250001"}}, c.must("SELECT count(*) FROM many WHERE n <= 250001 AND id = n AND down = 1 - 2 * n"))
+	assert.Equal(t, [][]string{{"t"}}, c.must("SELECT id > 250001 FROM many WHERE n = 250002"))
+	c.refused("INSERT INTO narrow SELECT generate_series(1, 250001)")
+	c.must("DROP TABLE many")
+}
+
+// No other backend could draw for these.
+func testSerialsAfterDDL(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	const copySQL = "COPY fresh (k, n, note) FROM STDIN"
+	long := lopsidedRows(keysApart(c), 900, 4000)
+	for _, ddl := range []string{
+		"CREATE TABLE fresh (k int, n int, note text, id serial); SELECT zoneproof.shard_table('fresh', 'k')",
+		"TRUNCATE fresh RESTART IDENTITY",
+		"ALTER TABLE fresh ALTER id SET DEFAULT 10 * nextval('fresh_id_seq')",
+	} {
+		c.must("BEGIN; " + ddl)
+		require.NoError(t, c.copyIn(copySQL+" (HEADER)", "k\tn\tnote\n"+strings.TrimSuffix(long, "\n")))
+		c.must("COMMIT")
+		c.rises("fresh", "id", 900)
+	}
+	for bad, code := range map[string]string{"1\t1\tx\\.y\n": "22P04", "1\tx\tx\n": "22P02"} {
+		c.must("BEGIN; TRUNCATE fresh")
+		assert.Contains(t, requireCode(t, code, c.copyIn(copySQL, long+bad+long)), "COPY fresh, line 901")
+		c.must("ROLLBACK")
+	}
+}
+
+func testSerialsAndMarkers(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must("CREATE TABLE marked (k int, n int, note text DEFAULT 'none', id serial); SELECT zoneproof.shard_table('marked', 'k')")
+	for _, options := range []string{"NULL '102', DEFAULT '105'", "FORMAT csv, DELIMITER '\t', NULL '102', FORCE_NULL *"} {
+		c.must("SELECT setval('marked_id_seq', 100)")
+		require.NoError(t, c.copyIn("COPY marked (k, n, note) FROM STDIN ("+options+")", lopsidedRows(keys, 8, 1)))
+		c.rises("marked", "id", 8)
+	}
+	const copySQL = `COPY marked FROM STDIN (DEFAULT '\D')`
+	require.NoError(t, c.copyIn(copySQL, keys.Replace("KA\t1\t\\D\t1\nKB\t2\t\\D\t\\D\nKB\t3\t\\D\t\\D\n")))
+	c.rises("marked", "id", 3)
+	requireCode(t, "0A000", c.copyIn(copySQL, keys.Replace("KA\t1\t\t\\D\nKA\t2\t\t\\D\nKB\t3\t\t\\D\n")))
+	assert.Empty(t, c.must("SELECT FROM marked"))
+}
+
+// Only the shards could draw for these, each for itself.
+func testSerialsWithNoOrder(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE SCHEMA unordered; SET search_path = unordered; CREATE SEQUENCE twice;
+		CREATE TABLE recalled (k int, n int, note text, id serial, same int DEFAULT currval('recalled_id_seq'));
+		CREATE TABLE doubled (k int, n int, note text, id text DEFAULT nextval('twice') || '-' || nextval('twice'));
+		CREATE TABLE triggered (k int, n int, note text, id int GENERATED ALWAYS AS IDENTITY);
+		CREATE FUNCTION recall() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.note = lastval(); RETURN NEW; END';
+		CREATE TRIGGER recall BEFORE INSERT ON triggered FOR EACH ROW EXECUTE FUNCTION recall()`)
+	for _, table := range []string{"recalled", "doubled", "triggered"} {
+		c.must("SELECT zoneproof.shard_table('" + table + "', 'k')")
+		copySQL := "COPY " + table + " (k, n, note) FROM STDIN"
+		c.refused(keys.Replace("INSERT INTO " + table + " VALUES (KA, 1), (KA, 2), (KB, 3)"))
+		oneKey := lopsidedRows(strings.NewReplacer("KA", "7", "KB", "7"), 600, 4000)
+		for _, data := range []string{lopsidedRows(keys, 4, 1), oneKey + lopsidedRows(keys, 4, 1)} {
+			requireCode(t, "0A000", c.copyIn(copySQL, data))
+		}
+		require.NoError(t, c.copyIn(copySQL, oneKey))
+		c.must("INSERT INTO " + table + " VALUES (7, 1), (7, 2)")
+		assert.Equal(t, [][]string{{"602"}}, c.must("SELECT count(*) FROM "+table))
+	}
+	c.must("DROP TRIGGER recall ON triggered")
+	c.refused(keys.Replace("INSERT INTO triggered (k, id) OVERRIDING USER VALUE VALUES (KA, 1), (KA, 2), (KB, 3)"))
+}

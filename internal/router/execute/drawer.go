@@ -1,0 +1,127 @@
+package execute
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
+)
+
+// The rows of an INSERT or COPY on several shards get rising values from an interleaved sequence. The router brings
+// those shards' parts level, draws a share from each, and sorts the values. It then brings the parts past the
+// last one, so that a shard's later rows get later values.
+
+const (
+	// For more rows than maxListedValues, each shard gives a block of values, so that few numbers describe them all.
+	maxListedValues = 250_000
+	// maxBlock is the most that zoneproof.draw takes for one.
+	maxBlock = 10_000_000
+)
+
+var errUnorderedSerials = pgmsg.Unsupported("storing rows on several shards is not supported here, since their serial values can't be drawn in the order of the rows",
+	"Grant INSERT on the serial column, and use no currval, no OVERRIDING USER VALUE, and only one nextval in a default. Or store the rows of one key at a time.")
+
+// sequencePart is what one shard has said of a sequence. Its step is zero if no values can be drawn beforehand.
+type sequencePart struct {
+	step, reached int64
+	values        []int64
+}
+
+// drawer draws for the columns of a table from some shards.
+type drawer struct {
+	s       *Session
+	catalog *catalog.Catalog
+	table   string
+	shards  []int
+	// outside keeps it out of the client's transaction.
+	outside bool
+	scope   wire.Scope
+}
+
+// survey returns where each shard's part stands, and the column's default. The parts are nil if it draws from no interleaved sequence.
+func (d drawer) survey(column string) (parts []*sequencePart, form plan.SerialForm, err error) {
+	parts, answer, err := d.call(d.shards, fmt.Sprintf("%s, zoneproof.serial_form(%s, %s)", d.drawSQL(column, "NULL", 0, false), pgsql.Literal(d.table), pgsql.Literal(column)))
+	if err != nil || parts[0] == nil {
+		return nil, form, err
+	}
+	return parts, form, json.Unmarshal(answer[1], &form)
+}
+
+// drawRising returns so many values, all beyond those that the parts have reached.
+func (d drawer) drawRising(column string, parts []*sequencePart, count int) (plan.Rising, error) {
+	shards, step, inBlocks := d.shards, parts[0].step, count > maxListedValues
+	furthest := slices.MaxFunc(parts, func(a, b *sequencePart) int { return plan.InOrder(step)(a.reached, b.reached) })
+	share := min((count+len(shards)-1)/len(shards), maxBlock)
+	parts, _, err := d.call(shards, d.drawSQL(column, strconv.FormatInt(furthest.reached, 10), share, inBlocks))
+	if err != nil {
+		return nil, err
+	}
+	var values []int64
+	for _, p := range parts {
+		values = append(values, p.values...)
+	}
+	slices.SortFunc(values, plan.InOrder(step))
+	rows := min(count, share*len(shards))
+	drawn := plan.Rising{{Values: values[:min(rows, len(values))], Rows: rows}}
+	if inBlocks {
+		drawn = plan.MergeBlocks(values, step, share, rows)
+	}
+	last := drawn.At(rows - 1)
+	if rows < count {
+		more, err := d.drawRising(column, []*sequencePart{{step: step, reached: last}}, count-rows)
+		return append(drawn, more...), err
+	}
+	var behind []int
+	for i, p := range parts {
+		if (last-p.values[len(p.values)-1])/step > int64(share-len(p.values)) {
+			behind = append(behind, shards[i])
+		}
+	}
+	_, _, err = d.call(behind, d.drawSQL(column, strconv.FormatInt(last, 10), 0, false))
+	return drawn, err
+}
+
+func (d drawer) drawSQL(column, beyond string, count int, inBlock bool) string {
+	return fmt.Sprintf("SELECT pg_catalog.to_json(zoneproof.draw(%s, %s, %s, %d, %t))", pgsql.Literal(d.table), pgsql.Literal(column), beyond, count, inBlock)
+}
+
+// call runs a query that starts as drawSQL's, and also returns a shard's row. All answer alike, since they have one catalog.
+func (d drawer) call(shards []int, sql string) (parts []*sequencePart, row [][]byte, _ error) {
+	answers, err := d.ask(shards, wire.Step{Op: wire.Query, SQL: sql, Flags: wire.Writes | wire.Draws})
+	if err != nil {
+		return nil, nil, err
+	}
+	parts = make([]*sequencePart, len(shards))
+	for i, answer := range answers {
+		if row = answer.Rows()[0]; row[0] == nil {
+			continue
+		}
+		var numbers []int64
+		if err := json.Unmarshal(row[0], &numbers); err != nil {
+			return nil, nil, err
+		}
+		if parts[i] = new(sequencePart); len(numbers) > 0 {
+			*parts[i] = sequencePart{numbers[0], numbers[1], numbers[2:]}
+		}
+	}
+	return parts, row, nil
+}
+
+// ask runs steps that no rollback undoes.
+func (d drawer) ask(shards []int, steps ...wire.Step) ([]pgmsg.Answers, error) {
+	answers := make([]pgmsg.Answers, len(shards))
+	return answers, d.s.co.Run(txn.Fan{Shards: shards, Request: func(shard int) txn.Request {
+		r := txn.Request{Steps: steps, Sink: &answers[slices.Index(shards, shard)], Catalog: d.catalog, Scope: d.scope, Outside: d.outside}
+		if d.outside {
+			r.End = wire.Rollback
+		}
+		return r
+	}})
+}
