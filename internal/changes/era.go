@@ -66,6 +66,11 @@ func (e Eras) Shared(other Eras) wal.LSN {
 	return shared
 }
 
+// End is the lowest LSN that belongs to a later era than the one with this base, which is zero before the first.
+func (e Eras) End(base wal.LSN) wal.LSN {
+	return e.Shared(slices.DeleteFunc(slices.Clone(e), func(era Era) bool { return era.Base > base }))
+}
+
 // ShowLines applies Show in place, to a text that starts with a line and may end inside one.
 func (e Eras) ShowLines(text []byte) {
 	for line := range bytes.Lines(text) {

@@ -32,6 +32,10 @@ func TestNoEraGivesAnothersPositions(t *testing.T) {
 	require.EqualValues(t, 3000, first.Shared(second))
 
 	earlier := second.Begin(501, 4000, time.Time{})
+	require.EqualValues(t, 1000, second.End(0))
+	require.EqualValues(t, 3000, second.End(first[0].Base))
+	require.EqualValues(t, 501, earlier.End(first[0].Base))
+	require.Greater(t, second.End(second[1].Base), last.Commit)
 	require.True(t, last.Before(earlier.Show(Position{Commit: 504, Ordinal: 1})))
 	for lsn, kept := range map[wal.LSN]bool{496: true, 504: false, 2000: false, 3504: false} {
 		_, ok := earlier.Find(second.Show(Reached(lsn)))

@@ -4,22 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/wal"
 )
 
-// BeginEra records that the change stream may have had other lines from start on. The record is a
-// function, since the shard may not have been migrated yet.
-func BeginEra(ctx context.Context, conn *pgconn.PgConn, start, end wal.LSN, now time.Time) error {
-	eras, err := ReadEras(ctx, conn)
-	if err != nil {
-		return err
-	}
-	encoded, err := json.Marshal(eras.Begin(start, end, now))
+// RecordEras keeps those of the change stream in a function, since the shard may not have been migrated yet.
+func RecordEras(ctx context.Context, conn *pgconn.PgConn, eras changes.Eras) error {
+	encoded, err := json.Marshal(eras)
 	if err == nil {
 		_, err = query(ctx, conn, "SELECT zoneproof.define_constant('eras', $1::text)", string(encoded))
 	}

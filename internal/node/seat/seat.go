@@ -34,6 +34,8 @@ type Seat struct {
 	log      *slog.Logger
 	self     election.Seat
 	names    [election.Seats]string
+	// inherited is as in storedState.
+	inherited wal.Epoch
 
 	published  atomic.Pointer[publication]
 	saveWanted chan struct{}
@@ -83,10 +85,11 @@ func Open(process *config.Process, instance *postgres.Instance, runDir string) (
 	for zone := range s.names {
 		s.names[zone] = t.NodeName(process.Index, topology.Zone(zone))
 	}
-	state, err := readState(process.Data)
+	state, inherited, err := readState(process.Data)
 	if err != nil {
 		return nil, err
 	}
+	s.inherited = inherited
 	_, err = config.ReadCharter(process.Data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err

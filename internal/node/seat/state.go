@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/election"
+	"zoneproof/internal/wal"
 )
 
 const (
@@ -22,15 +24,17 @@ const (
 type storedState struct {
 	Format int `json:"format"`
 	election.State
+	// Inherited is the last epoch that an earlier release saved. Such a release leaves it out.
+	Inherited *wal.Epoch `json:"inherited"`
 }
 
-func readState(dataDir string) (election.State, error) {
+func readState(dataDir string) (_ election.State, inherited wal.Epoch, _ error) {
 	var stored storedState
 	err := disk.ReadJSON(filepath.Join(dataDir, stateFile), stateFormat, &stored)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return stored.State, fmt.Errorf("%w; without that file the node rejoins as one that has lost data", err)
+		return stored.State, 0, fmt.Errorf("%w; without that file the node rejoins as one that has lost data", err)
 	}
-	return stored.State, nil
+	return stored.State, *cmp.Or(stored.Inherited, &stored.Epoch), nil
 }
 
 func (s *Seat) saveStates(ctx context.Context) {
@@ -43,7 +47,8 @@ func (s *Seat) saveStates(ctx context.Context) {
 		s.mu.Lock()
 		state := s.output.State
 		s.mu.Unlock()
-		if err := disk.WriteJSON(filepath.Join(s.process.Data, stateFile), storedState{Format: stateFormat, State: state}); err != nil {
+		stored := storedState{Format: stateFormat, State: state, Inherited: &s.inherited}
+		if err := disk.WriteJSON(filepath.Join(s.process.Data, stateFile), stored); err != nil {
 			s.log.Error("the seat cannot vote until its state is saved", "err", err)
 			chans.Sleep(ctx, saveBackoff)
 			chans.Signal(s.saveWanted)

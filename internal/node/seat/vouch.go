@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"zoneproof/internal/changes"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/schema"
@@ -70,7 +71,11 @@ func (s *Seat) recordVouch(ctx context.Context, vouch *unrecordedVouch, history 
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	if err := schema.BeginEra(ctx, conn, s.knownDurable(history), history.Fork(), time.Now()); err != nil {
+	eras, err := schema.ReadEras(ctx, conn)
+	if err != nil {
+		return err
+	}
+	if err := schema.RecordEras(ctx, conn, eras.Begin(s.knownDurable(history, eras), history.Fork(), time.Now())); err != nil {
 		return err
 	}
 	if vouch.Lossy { // this stops inserts, so it is not done for a disk that the operator knows to be current
@@ -150,8 +155,8 @@ func (s *Seat) noteDurable(epoch wal.Epoch, end wal.LSN) {
 	s.durable = s.durable.Max(wal.Position{Epoch: epoch, LSN: end})
 }
 
-// witness is WAL that a seat knows to be durable, of an epoch in which it was on duty. Among
-// the witnesses of one era, an epoch's number has one meaning.
+// witness is WAL that a seat knows to be durable, of an epoch in which it was on duty, or that an earlier release saved.
+// Among the witnesses of one era, an epoch's number has one meaning.
 type witness struct {
 	Durable wal.Position
 	Era     wal.LSN
@@ -162,12 +167,14 @@ func (s *Seat) witness() (w witness) {
 	if w.Durable, w.Era = s.Logged(); s.durable.Epoch == w.Durable.Epoch {
 		w.Durable = w.Durable.Max(s.durable)
 	}
+	// An earlier release notes no epoch for its log. But what was durable by an epoch is in that one's WAL.
+	w.Durable.Epoch = max(w.Durable.Epoch, s.inherited)
 	return w
 }
 
 // knownDurable is how much of a winner's WAL any lost history must have shared. The rest may
 // be a tail that an election had discarded, as a deposed primary's is.
-func (s *Seat) knownDurable(history wal.History) wal.LSN {
+func (s *Seat) knownDurable(history wal.History, eras changes.Eras) wal.LSN {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	own, known := s.witness(), wal.LSN(1) // the zero position is in no era
@@ -179,5 +186,5 @@ func (s *Seat) knownDurable(history wal.History) wal.LSN {
 			}
 		}
 	}
-	return known
+	return min(known, eras.End(own.Era)) // an earlier release may have kept its log through a vouch
 }

@@ -16,7 +16,6 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wal"
 )
@@ -349,24 +348,65 @@ func TestATrueVouchRefusesNoConsumer(t *testing.T) {
 	require.Equal(t, []int{3, 3}, got.keys)
 }
 
-// An earlier release leaves no file of eras, so neither voter can say of which epoch its log is.
+// asAnEarlierReleases takes from a disk what only this release writes. After a rollback, the file of eras stays as it was.
+func (c *cluster) asAnEarlierReleases(p dev.Process, eras []byte) {
+	var state map[string]json.RawMessage
+	statePath, erasPath := filepath.Join(p.DataDir, "seat.json"), filepath.Join(p.DataDir, "changes-eras.json")
+	text, err := os.ReadFile(statePath)
+	require.NoError(c.t, errors.Join(err, json.Unmarshal(text, &state)))
+	delete(state, "inherited")
+	text, err = json.Marshal(state)
+	require.NoError(c.t, errors.Join(err, os.WriteFile(statePath, text, 0o600), os.Remove(erasPath)))
+	if eras != nil {
+		require.NoError(c.t, os.WriteFile(erasPath, eras, 0o600))
+	}
+}
+
+// Neither voter's log says of which epoch it is: first with no file of eras, and then with one from before a rollback.
 func TestATrueVouchRefusesNoConsumerOfAnEarlierReleasesLog(t *testing.T) {
 	c := startCluster(t, 1)
-	position := c.insertAndLog(1)
-	primary, replicas := c.Primary(0), c.Replicas(0)
-	c.Kill(primary.Name, replicas[0].Name, replicas[1].Name)
-	for _, p := range []dev.Process{primary, replicas[0]} {
-		require.NoError(t, os.Remove(filepath.Join(p.DataDir, "changes-eras.json")))
-		c.LoseMark(p.Name)
-		c.Start(p.Name)
+	var eras []byte
+	for _, key := range []int{1, 3} {
+		position := c.insertAndLog(key)
+		primary, replicas := c.Primary(0), c.Replicas(0)
+		c.Kill(replicas[1].Name) // or the other two might begin an election
+		c.Kill(primary.Name, replicas[0].Name)
+		for _, p := range []dev.Process{primary, replicas[0]} {
+			c.asAnEarlierReleases(p, eras)
+			c.LoseMark(p.Name)
+			c.Start(p.Name)
+		}
+		c.vouchFor(primary, replicas[0])
+		c.insert(key+1, key+1)
+		got, err := c.follow(0, position, key+1)
+		require.NoError(t, err)
+		require.Equal(t, []int{key + 1, key + 1}, got.keys)
+
+		if eras == nil {
+			c.Start(replicas[1].Name)
+			c.WaitWhole()
+			eras, err = os.ReadFile(filepath.Join(primary.DataDir, "changes-eras.json"))
+			require.NoError(t, err)
+			c.Start(c.Kill("primary:0")...)
+		}
 	}
-	c.vouchFor(primary, replicas[0])
-	c.insert(2, 2)
-	_, err := c.follow(0, position, 2)
-	if err != nil {
-		require.Equal(t, "72000", pgsql.State(err))
-	}
-	knownbug.Expect(t, "bug-true-vouch-drops-earlier-logs", err)
+}
+
+// The deposed primary's tail covers the lost position, and so does the log beside the old disk's WAL.
+func TestAnEarlierReleasesLogProvesNoWALOfAnOlderEpoch(t *testing.T) {
+	c := startCluster(t, 1)
+	deposed, old, away, _, lost := c.loseAnEpoch(c.Kill)
+	c.asAnEarlierReleases(away, nil)
+	c.asAnEarlierReleases(deposed, nil)
+	require.NoError(t, os.RemoveAll(filepath.Join(old.DataDir, "changes")))
+	require.NoError(t, os.CopyFS(filepath.Join(old.DataDir, "changes"), os.DirFS(filepath.Join(away.DataDir, "changes"))))
+	require.NoError(t, errors.Join(os.Remove(filepath.Join(old.DataDir, "changes-eras.json")),
+		os.Rename(filepath.Join(away.DataDir, "seat.json"), filepath.Join(old.DataDir, "seat.json"))))
+	c.Start(deposed.Name, old.Name)
+	c.vouchFor(old)
+	c.insert(11, 11)
+	got, err := c.follow(0, lost, 11)
+	require.Equal(t, "72000", pgsql.State(err), "the stream gives %v after a lost position", got.keys)
 }
 
 // The vouch clears the disk's note that it is old, so it must outlive a reboot as that note would have.
