@@ -80,10 +80,10 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [A true vouch just after an upgrade dropped the change logs](bug-true-vouch-drops-earlier-logs.md)
-- [A far router can describe or refuse by the old schema just after DDL](bug-far-router-describes-old-schema.md)
 
 ## Fixed bugs
 
+- [A far router described or refused by the old schema just after DDL](bug-far-router-describes-old-schema.md)
 - [A test of tokens failed now and then](bug-token-test-failed-now-and-then.md)
 - [A reboot before the election left a vouch in force, but unrecorded](bug-reboot-forgets-a-vouch.md)
 - [DDL got 55000 after a function had truncated a table](bug-ddl-refused-after-truncate-in-code.md)

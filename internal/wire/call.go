@@ -66,7 +66,10 @@ type Answer struct {
 }
 
 // GetCatalog asks for the shard's catalog.
-type GetCatalog struct{}
+type GetCatalog struct {
+	// Unless, if set, is a version that the router has. The answer need have no catalog unless the shard's is newer.
+	Unless uint64 `cbor:",omitempty"`
+}
 
 // Resolve asks the primary whether a tagged commit was applied (rule 12). The
 // router sends it only once the link or the epoch of that request has ended, or

@@ -34,15 +34,13 @@ func (s *Session) Parse(name, sql string, types []uint32, runsNext bool) error {
 	if name == "" {
 		s.setStatement("", nil)
 	}
-	if err := s.refresh(st); err != nil {
-		return err
+	// Running an unnamed statement finds its errors just as well, and spares a round trip.
+	read := s.describeForClient
+	if name == "" && runsNext {
+		read = s.replan
 	}
-	// Running an unnamed statement finds its errors just as well,
-	// and spares a round trip if the text is new every time.
-	if name != "" || !runsNext {
-		if err := s.describeStatement(st); err != nil {
-			return err
-		}
+	if err := read(st); err != nil {
+		return err
 	}
 	if err := s.keepStatement(name, st); err != nil {
 		return err
@@ -74,7 +72,10 @@ func (s *Session) Bind(name string, prepared, values []byte) error {
 	if p.plan.Kind != plan.Execute { // which looks its statement up as it runs
 		p.bound = binding{s.Settings(), st.scope.Catalog, s.client.OthersMayPrecede(name)}
 	}
-	switch err = s.takeSnapshot(p); {
+	if err = s.takeSnapshot(p); err == nil && p.bound.apart && p.awaitsShards() {
+		err = s.co.Confirm(p.bound.catalog) // or else its Execute would fail for DDL that came before
+	}
+	switch {
 	case txn.IsStale(err): // it will be bound again
 		s.setPortal(name, nil)
 	case err == nil && !p.onShard():
@@ -90,13 +91,13 @@ func (s *Session) Describe(isPortal bool, name []byte) error {
 		if err != nil {
 			return err
 		}
-		return s.describePortal(p)
+		return s.describeClients(p)
 	}
 	st, err := s.names.statement(name)
 	if err != nil {
 		return err
 	}
-	if err := s.refreshAndDescribe(st); err != nil {
+	if err := s.describeForClient(st); err != nil {
 		return err
 	}
 	st.fixed = true

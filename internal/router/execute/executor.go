@@ -33,6 +33,11 @@ func (f once) run(s *Session, p *portal, maxRows uint32) error {
 // choose plans a portal's statement for its values, and gives it its place and its executor.
 // It is the one way from a statement to an executor, in both protocols.
 func (s *Session) choose(p *portal) error {
+	under := s.Catalog()
+	return s.confirmError(under, s.chooseUnconfirmed(p))
+}
+
+func (s *Session) chooseUnconfirmed(p *portal) error {
 	st := p.statement
 	if err := s.refresh(st); err != nil {
 		return err

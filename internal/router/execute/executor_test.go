@@ -33,9 +33,12 @@ type fakeTx struct {
 func (f *fakeTx) SyncsNext() bool              { return true }
 func (f *fakeTx) OthersMayPrecede(string) bool { return false }
 func (f *fakeTx) RunsWhole(string) bool        { return true }
+func (f *fakeTx) ExecutesNext(string) bool     { return false }
 func (f *fakeTx) Flush() error                 { return nil }
 
 func (f *fakeTx) NoteInput() {}
+
+func (f *fakeTx) Confirm(*catalog.Catalog) error { return nil }
 
 func (f *fakeTx) Ask(txn.Question) (pgmsg.Answers, error) { return nil, nil }
 

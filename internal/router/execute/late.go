@@ -91,10 +91,10 @@ type binding struct {
 var errRebound = pgmsg.Unsupported("running this portal after a change of a setting or of the schema since its Bind is not supported",
 	"Make the change before the Bind, or bind the statement again.")
 
-// checkBinding refuses a portal that PostgreSQL would have read at its Bind, if shards have yet to, and might now read it otherwise.
+// checkBinding refuses a portal that awaits its shards, if they might now read it otherwise than at its Bind.
 // PostgreSQL's would also have had its locks, and kept another session's DDL waiting.
 func (s *Session) checkBinding(p *portal) error {
-	if p.bound.settings == nil || p.onShard() || p.started() || !isReadAtBind(p.plan) {
+	if p.bound.settings == nil || !p.awaitsShards() {
 		return nil
 	}
 	if p.bound.apart && s.Catalog().Version != p.bound.catalog.Version {
@@ -105,6 +105,9 @@ func (s *Session) checkBinding(p *portal) error {
 	}
 	return nil
 }
+
+// awaitsShards is true of a portal that PostgreSQL would have read at its Bind, and that no shard has yet.
+func (p *portal) awaitsShards() bool { return !p.onShard() && !p.started() && isReadAtBind(p.plan) }
 
 // isReadAtBind is false of commands that look their names up as they run, and of those that only concern the session.
 func isReadAtBind(p *plan.Plan) bool {

@@ -192,7 +192,7 @@ func (s *Session) mergedQuery(st *statement, x *merge.Execution) (*merge.Query, 
 	if err == nil && !s.Tx.DDL && query.Bytes+len(key.sql)+len(key.searchPath) <= maxMergedQueryBytes {
 		s.merges.Add(key, query)
 	}
-	return query, err
+	return query, s.confirmError(st.scope.Catalog, err)
 }
 
 // Hold raises the statement's share of memory to so many bytes, unless the router has none left.

@@ -21,6 +21,8 @@ type portal struct {
 	executor executor
 	// finished says that the router has run it to its end.
 	finished bool
+	// owesDescription says that its Execute answers the Describe before it too.
+	owesDescription bool
 	// clients says that a Bind of the client made it, and binary that it is a BINARY cursor on one shard.
 	clients, binary bool
 	bound           binding
@@ -161,8 +163,12 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if err := s.checkBinding(p); err != nil {
 		return err
 	}
-	if err := s.reroute(p); err != nil {
+	under := s.Catalog()
+	if err := s.confirmError(under, s.reroute(p)); err != nil {
 		return err
+	}
+	if p.owesDescription {
+		return s.describeAndRun(p, maxRows)
 	}
 	if c := p.plan.Copy(); c != nil && c.From && p.name != "" && s.Tx.UnnamedOpen {
 		s.setPortal("", &portal{plan: cursorPlan, statement: new(statement), executor: once(refuseReplaced)})

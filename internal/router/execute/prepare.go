@@ -13,7 +13,7 @@ func (s *Session) prepare(p *portal, _ uint32) (err error) {
 	if st.types, err = s.declaredTypes(p.statement.sql); err != nil {
 		return err
 	}
-	if err := s.refreshAndDescribe(st); err != nil {
+	if err := s.describeForClient(st); err != nil {
 		return pgmsg.Shifted(err, offset)
 	}
 	if err := s.keepStatement(p.plan.Name, st); err != nil {

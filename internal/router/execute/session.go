@@ -40,6 +40,9 @@ type Tx interface {
 	Rehearse(under *catalog.Catalog, step wire.Step) (*pgconn.PgError, error)
 	ProbeCopy(under *catalog.Catalog, bind wire.Step) (pgmsg.Message, error)
 
+	// Confirm checks a catalog by which the router is about to answer by itself.
+	Confirm(under *catalog.Catalog) error
+
 	// NoteInput keeps the transaction from counting as idle while its client sends data.
 	NoteInput()
 
@@ -67,6 +70,8 @@ type Client interface {
 	OthersMayPrecede(portal string) bool
 	// RunsWhole reports whether that Execute follows at once, and has no row limit.
 	RunsWhole(portal string) bool
+	// ExecutesNext reports whether the very next command is a portal's Execute.
+	ExecutesNext(portal string) bool
 	// ReadCopyData returns data that is valid until the next call, or io.EOF after the last.
 	ReadCopyData() ([]byte, error)
 	// UntimeStatement lifts statement_timeout from the running statement.

@@ -105,3 +105,9 @@ func (s *session) RunsWhole(portal string) bool {
 	_, whole := s.ahead().executes(portal)
 	return whole
 }
+
+// ExecutesNext reports whether the very next command is a portal's Execute.
+func (s *session) ExecutesNext(portal string) bool {
+	executes, _ := s.ahead().executes(portal)
+	return executes && s.next() == pgmsg.Execute
+}

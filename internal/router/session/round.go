@@ -99,7 +99,8 @@ func (s *session) run() {
 	if len(s.commands) == 0 {
 		return
 	}
-	for s.Command, s.Acted = 0, 0; s.Command < len(s.commands) && !s.Out.Broken; s.Command++ {
+	s.Acted, s.Confirmed = 0, false
+	for s.Command = 0; s.Command < len(s.commands) && !s.Out.Broken; s.Command++ {
 		c := &s.commands[s.Command]
 		if s.skipping && !c.endsTransaction() {
 			continue

@@ -38,7 +38,10 @@ func (co *Coordinator) Ask(q Question) (pgmsg.Answers, error) {
 	if q.Step.ParamTypes, err = co.typesFor(p.shard, q.Step.ParamTypes); err != nil {
 		return nil, err
 	}
-	return co.ask(p, q.Catalog.Version, q.Step)
+	outside := co.Tx.part(p.shard) != p // a part of the transaction may go on under an older catalog
+	output, err := co.ask(p, q.Catalog.Version, q.Step)
+	co.Confirmed = co.Confirmed || outside && err == nil
+	return output, err
 }
 
 // partToAsk returns a part that can answer a question about a statement. That is

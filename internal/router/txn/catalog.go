@@ -56,6 +56,31 @@ func (s *State) Scope() plan.Scope {
 	return plan.Scope{Catalog: c, SearchPath: s.Parameter(setting.SearchPath), Role: s.Role.Name}
 }
 
+// Confirm returns a StaleCatalog if a catalog lacks DDL that was acknowledged before the running command arrived.
+func (co *Coordinator) Confirm(under *catalog.Catalog) error {
+	if co.Tx.DDL { // which keeps all other DDL waiting
+		return nil
+	}
+	if !co.Confirmed {
+		co.Out.FlushIfDue()
+		co.Interrupt.Watch()
+		defer co.Waiting.End(co.Waiting.Begin())
+		if err := co.fleet.ConfirmCatalog(co.Interrupt.Ctx, fleet.Ticket{Arrived: co.arrival()}); err != nil {
+			return err
+		}
+		co.Confirmed = true
+	}
+	if co.Catalog().Version > under.Version {
+		return &StaleCatalog{version: under.Version, Command: co.Command}
+	}
+	return nil
+}
+
+// MayLag reports whether the session's reads may miss what has just been committed.
+func (s *State) MayLag() bool {
+	return s.settings.current.Replica && len(s.tokens.Unsettled(&s.token.Token)) == 0
+}
+
 // arrival is when a request that is about to be sent began to wait (rule 13).
 func (co *Coordinator) arrival() time.Time {
 	if co.retries > 0 {

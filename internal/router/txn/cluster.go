@@ -15,6 +15,7 @@ import (
 type Cluster interface {
 	View
 	CatalogAfter(ctx context.Context, shard int, stale uint64) *catalog.Catalog
+	ConfirmCatalog(ctx context.Context, t fleet.Ticket) error
 	Settled(shard int) wal.LSN
 	Orphaned() bool
 	Primary(ctx context.Context, shard int, t *fleet.Ticket) (Stream, error)

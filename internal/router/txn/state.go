@@ -64,8 +64,10 @@ type Work struct {
 	// Command is the place of the running command among those that can run again for a stale catalog.
 	Command int
 	// Acted counts the first commands that can't, since the last of them has left a trace.
-	Acted   int
-	Waiting waiting
+	Acted int
+	// Confirmed says that a primary has agreed with the router's catalog since those commands arrived.
+	Confirmed bool
+	Waiting   waiting
 	// stale is when those first met a stale catalog, and retries how often.
 	stale   time.Time
 	retries int
