@@ -38,6 +38,11 @@ func (l Load) Check(ctx context.Context) error {
 				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, errUntried))
 				return nil
 			}
+			if st.setsOtherwise() {
+				refused++
+				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, errPassingSetting))
+				return nil
+			}
 			err := w.exec(ctx, "SAVEPOINT checked; "+st.sql)
 			if pgsql.State(err) != "" && !w.mayRetry(err) {
 				refused++
@@ -83,17 +88,25 @@ var harmlessFunctions = []string{"set_config", "pg_catalog.set_config", "zonepro
 
 // isHarmlessCall is true of a query that is nothing but a call of one of harmlessFunctions with constants.
 func isHarmlessCall(query *pg.SelectStmt) bool {
+	name, _ := loneCall(query)
+	return slices.Contains(harmlessFunctions, name)
+}
+
+// loneCall returns nothing unless a query is only a call with constants.
+func loneCall(query *pg.SelectStmt) (name string, args []*pg.Node) {
 	targets := query.GetTargetList()
 	if len(targets) != 1 || !proto.Equal(query, &pg.SelectStmt{TargetList: targets, LimitOption: query.GetLimitOption(), Op: query.GetOp()}) {
-		return false
+		return "", nil
 	}
 	call := targets[0].GetResTarget().GetVal().GetFuncCall()
-	var name []string
-	for _, part := range call.GetFuncname() {
-		name = append(name, part.GetString_().GetSval())
+	if slices.ContainsFunc(call.GetArgs(), func(argument *pg.Node) bool { return argument.GetAConst() == nil }) {
+		return "", nil
 	}
-	return slices.Contains(harmlessFunctions, strings.Join(name, ".")) &&
-		!slices.ContainsFunc(call.GetArgs(), func(argument *pg.Node) bool { return argument.GetAConst() == nil })
+	var parts []string
+	for _, part := range call.GetFuncname() {
+		parts = append(parts, part.GetString_().GetSval())
+	}
+	return strings.Join(parts, "."), call.GetArgs()
 }
 
 // definitions are how the statements of a block that only makes roles, types or grants begin.

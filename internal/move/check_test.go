@@ -59,7 +59,7 @@ func (s site) codeInACheck() {
 		`SELECT "setval"('orders_k_seq', 50);`,
 		"SELECT pg_catalog.set_config('app.n', move_on()::text, false);",
 		"SELECT pg_catalog.set_config('app.n', '1', false) FROM move_on();",
-		"SET lock_timeout = 0; INSERT INTO orders VALUES (move_on());",
+		"GRANT SELECT ON orders TO PUBLIC; INSERT INTO orders VALUES (move_on());",
 		"UPDATE orders SET k = move_on();",
 		"EXPLAIN ANALYZE SELECT move_on();",
 	} {

@@ -70,6 +70,8 @@ type script struct {
 	lines      int
 	// copying is the COPY whose rows come next, if any do.
 	copying *statement
+	// waiting are the statements that are left of a line.
+	waiting []*statement
 	// complete says that the comment with which pg_dump ends has come, and no statement or
 	// other dump since. A pg_dump that fails may stop between two statements.
 	complete bool
@@ -83,13 +85,39 @@ func newScript(source io.Reader, batchBytes int) *script {
 // next returns io.EOF after the last statement.
 func (s *script) next() (*statement, error) {
 	if s.copying == nil {
-		st, err := s.readStatement()
+		st, err := s.nextStatement()
 		if s.complete = s.complete && err != nil; err != nil || !st.tree.GetCopyStmt().GetIsFrom() {
 			return st, err
 		}
 		s.copying = st
 	}
 	return s.readRows()
+}
+
+// nextStatement parts those of one text if a setting or a COPY is among them, since a load repeats those.
+func (s *script) nextStatement() (*statement, error) {
+	if len(s.waiting) == 0 {
+		st, err := s.readStatement()
+		repeated := func(tree *pg.Node) bool { return setsForSession(tree) || tree.GetCopyStmt().GetIsFrom() }
+		if err != nil || len(st.others) == 0 || !st.has(repeated) || st.controlsTransaction() {
+			return st, err
+		}
+		s.waiting = st.parts()
+	}
+	st := s.waiting[0]
+	s.waiting = s.waiting[1:]
+	return st, nil
+}
+
+func (st *statement) parts() (all []*statement) {
+	first := 0
+	for i, t := range st.tokens {
+		part := &statement{line: st.line, heading: st.heading}
+		if t.text == ";" && t.depth == 0 && part.parse(st.sql[st.tokens[first].start:t.end]) {
+			all, first = append(all, part), i+1
+		}
+	}
+	return all
 }
 
 // appendLine returns io.EOF only if there is nothing left.
@@ -185,7 +213,7 @@ func (st *statement) parse(sql string) bool {
 
 func (s *script) readRows() (_ *statement, err error) {
 	batch := *s.copying
-	for batch.line, batch.rows = s.lines+1, []byte{}; len(batch.rows) < s.batchBytes; {
+	for batch.line, batch.rows = s.lines+1, []byte{}; len(batch.rows) < s.batchBytes || !batch.mayCut(batch.rows); {
 		start := len(batch.rows)
 		if batch.rows, err = s.appendLine(batch.rows, copyrows.MaxRowBytes); errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("the dump ends inside the rows of the COPY at line %d: is it cut short?", s.copying.line)
@@ -203,10 +231,17 @@ func (s *script) readRows() (_ *statement, err error) {
 	return &batch, nil
 }
 
-// isSetting is true of SET, and of the set_config with which a dump empties search_path.
-func (st *statement) isSetting() bool {
-	return st.tree.GetVariableSetStmt() != nil || strings.HasPrefix(st.sql, "SELECT pg_catalog.set_config(")
+// mayCut reports whether a COPY's rows can be sent as two, after a line.
+func (st *statement) mayCut(before []byte) bool {
+	line := bytes.TrimRight(before, "\r\n")
+	escaped := (len(line)-len(bytes.TrimRight(line, `\`)))%2 == 1
+	return !escaped && !slices.ContainsFunc(st.tree.GetCopyStmt().GetOptions(), func(option *pg.Node) bool {
+		return option.GetDefElem().GetArg().GetString_().GetSval() != "text" && !slices.Contains(optionsOfEachRow, option.GetDefElem().GetDefname())
+	})
 }
+
+// optionsOfEachRow leave a row to a line, and count none.
+var optionsOfEachRow = []string{"delimiter", "null", "default", "encoding", "freeze", "on_error", "log_verbosity"}
 
 // isData is true of rows, and of a sequence's value.
 func (st *statement) isData() bool {

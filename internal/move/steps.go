@@ -87,10 +87,17 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 		s.settings = append(slices.DeleteFunc(s.settings, func(sql string) bool { return sql == st.sql }), st.sql)
 		return explain(st, err)
 	}
+	if st.setsOtherwise() {
+		return explain(st, errPassingSetting)
+	}
 	s.count++
 	s.sharded = s.sharded || strings.HasPrefix(st.sql, shardTable)
 	s.bare = st.tree.GetCreateStmt() != nil || s.bare && !st.buildsIndex()
-	return s.take(ctx, s.client, st, s.count, func() error { return nil })
+	step := func() error { return s.take(ctx, s.client, st, s.count, func() error { return nil }) }
+	if st.runsCode() && !st.isData() {
+		return s.keepingSettings(ctx, st, step)
+	}
+	return step()
 }
 
 func (s *steps) startBatch(ctx context.Context, st *statement) error {
@@ -203,7 +210,9 @@ func (c *client) copyRows(ctx context.Context, st *statement, most int) error {
 	for rows := st.rows; ; {
 		size := len(rows)
 		if size > most {
-			size = 1 + max(bytes.LastIndexByte(rows[:most], '\n'), bytes.IndexByte(rows, '\n'))
+			if cut := 1 + max(bytes.LastIndexByte(rows[:most], '\n'), bytes.IndexByte(rows, '\n')); st.mayCut(rows[:cut]) {
+				size = cut
+			}
 		}
 		if _, err := c.conn.CopyFrom(ctx, bytes.NewReader(rows[:size]), st.sql); err != nil {
 			return laterRowsError{err, bytes.Count(st.rows[:len(st.rows)-len(rows)], []byte("\n"))}

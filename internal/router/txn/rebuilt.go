@@ -84,8 +84,9 @@ func (co *Coordinator) compareRebuilt(sql string) error {
 
 // requireEverywhere is for an index that only shard 0 has built. Code that truncates an unsharded table does so, and does no harm.
 func (co *Coordinator) requireEverywhere(name, definition string) error {
+	// To look the name up would take a privilege on its schema.
 	found, err := co.askParts(`SELECT COALESCE((SELECT pg_catalog.pg_get_indexdef(indexrelid) FROM pg_catalog.pg_index
-		WHERE indisvalid AND indexrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(` + pgsql.Literal(name) + `)), '')`)
+		WHERE indisvalid AND indexrelid::pg_catalog.regclass::pg_catalog.text OPERATOR(pg_catalog.=) ` + pgsql.Literal(name) + `), '')`)
 	if err == nil && slices.ContainsFunc(found, func(other string) bool { return other != definition }) {
 		return PartialIndex(name)
 	}

@@ -146,6 +146,14 @@ func TestWhatOneShardDidEarlierCausesNoFalseError(t *testing.T) {
 	s.scene("DDL after a TRUNCATE in code", func(s *stage) {
 		s.connect(0, "BEGIN", "DO 'BEGIN TRUNCATE plain; END'", "CREATE TABLE later (a int)", "COMMIT")
 	})
+	s.scene("DDL after a TRUNCATE in a schema that the client can't use", func(s *stage) {
+		s.must("CREATE SCHEMA hidden", "CREATE TABLE hidden.plain (id int PRIMARY KEY)",
+			"CREATE ROLE keeper", "GRANT keeper TO CURRENT_USER", "GRANT CREATE ON SCHEMA public TO keeper",
+			"GRANT USAGE ON SCHEMA hidden TO keeper", "GRANT TRUNCATE ON hidden.plain TO keeper",
+			"CREATE FUNCTION clear_hidden() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'TRUNCATE hidden.plain'",
+			"ALTER FUNCTION clear_hidden OWNER TO keeper", "GRANT keeper TO CURRENT_USER WITH INHERIT false", "REVOKE USAGE ON SCHEMA hidden FROM CURRENT_USER")
+		s.connect(0, "BEGIN", "SELECT clear_hidden()", "CREATE TABLE later_still (a int)", "COMMIT")
+	})
 	s.scene("a statement's time after the transaction's", func(s *stage) {
 		s.connect(0, "INSERT INTO timed VALUES (K0, now(), statement_timestamp()); INSERT INTO timed VALUES (K1, now(), statement_timestamp())")
 	})

@@ -1,0 +1,50 @@
+package move_test
+
+import (
+	"io"
+	"strings"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/move"
+)
+
+// The copiers and a second run have sessions of their own.
+func (s site) ownSettings() {
+	const rows = "COPY public.days (d) FROM stdin;\n01/02/2020\n\\.\n"
+	for _, c := range []struct{ script, stored, complaint string }{
+		{script: "SET datestyle = DMY; INSERT INTO public.days VALUES ('03/04/2020');\n" + rows, stored: "2020-02-01 2020-04-03"},
+		{script: "INSERT INTO public.days VALUES ('03/04/2020'); SET datestyle = DMY;\n" + rows, stored: "2020-02-01 2020-03-04"},
+		{script: "COPY public.days (d) FROM stdin; INSERT INTO public.days VALUES ('2020-05-06');\n01/02/2020\n\\.\n", stored: "2020-01-02 2020-05-06"},
+		{script: "select set_config('datestyle', 'DMY', false);\n" + rows, stored: "2020-02-01"},
+		{script: "BEGIN;\nSET LOCAL datestyle = DMY;\n" + rows + "COMMIT;", complaint: "use a plain SET"},
+		{script: "SELECT pg_catalog.set_config('datestyle', 'DMY', true);\n" + rows, complaint: "use a plain SET"},
+		{script: "SELECT 1, set_config('datestyle', 'DMY', false);\n" + rows, complaint: "use a plain SET"},
+		{script: "DO 'BEGIN SET datestyle = DMY; END';\n" + rows, complaint: "has changed DateStyle"},
+		{script: "DO 'BEGIN SET LOCAL datestyle = DMY; END';\n" + rows, stored: "2020-01-02"},
+	} {
+		s.empty()
+		err := s.load("CREATE TABLE public.days (d date);\n" + c.script + endOfDump)
+		if c.complaint == "" {
+			assert.NoError(s, err, c.script)
+		} else {
+			assert.ErrorContains(s, err, c.complaint, c.script)
+		}
+		assert.Equal(s, c.stored, s.value("SELECT d::text FROM days ORDER BY d"), c.script)
+	}
+}
+
+func (s site) rowsThatAreNotLines() {
+	for _, c := range []struct{ options, rows, stored string }{
+		{"(FORMAT csv, HEADER)", "note\na\nb\nc\n", "a b c"},
+		{"(HEADER)", "note\na\nb\nc\n", "a b c"},
+		{"CSV", "\"a\nb\"\nc\n", "a-b c"},
+		{"", "a\\\nb\nc\\\\\nd\n", `a-b c\ d`},
+	} {
+		s.empty()
+		script := "CREATE TABLE public.notes (note text);\nCOPY public.notes FROM stdin " + c.options + ";\n" + c.rows + "\\.\n" + endOfDump
+		require.NoError(s, move.Load{URL: s.url, Dump: strings.NewReader(script), BatchBytes: 1, Progress: io.Discard}.Run(s.Context()), c.options)
+		assert.Equal(s, c.stored, s.value(`SELECT translate(note, E'\n', '-') FROM notes ORDER BY 1`), c.options)
+	}
+}
