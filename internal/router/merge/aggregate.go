@@ -54,7 +54,13 @@ func groupsItsInputs(call *pg.FuncCall) bool {
 // rewriteAggregate makes a call of an aggregate take the parts.
 func (s *splitter) rewriteAggregate(node *pg.Node) {
 	call := node.GetFuncCall()
-	if s.raw || s.combiner(call) == "" {
+	_, name := lastTwo(call.GetFuncname())
+	lifts := s.raw || s.combiner(call) == ""
+	// Both of these may evaluate an input twice, or take two that look alike for one.
+	if (lifts || name == "avg") && s.Planner.Varies(s.Scope, call) {
+		s.unfit = true
+	}
+	if lifts {
 		s.liftInputs(call)
 		return
 	}
@@ -72,7 +78,7 @@ func (s *splitter) rewriteAggregate(node *pg.Node) {
 		part := len(s.parts) - 1
 		return pg.MakeFuncCallNode(slices.Concat(qualifier, dotted(combiners[name])), []*pg.Node{columnRef(columnName(part))}, 0), part
 	}
-	switch _, name := lastTwo(call.GetFuncname()); name {
+	switch name {
 	case "count", "sum":
 		total, part := combine(name)
 		s.sums[total] = part

@@ -106,6 +106,7 @@ func (f *filler) fill() error {
 	if err := f.listColumns(); err != nil {
 		return err
 	}
+	f.selectSets()
 	for _, d := range f.table.Defaults {
 		if d.Clock && d.Column != f.table.Key {
 			if err := f.writeDefault(d); err != nil {
@@ -149,6 +150,21 @@ func (f *filler) listColumns() error {
 		f.names = append(f.names, col.GetResTarget().GetName())
 	}
 	return nil
+}
+
+// selectSets makes a query of a lone row of VALUES that has a set, and so stands for several rows.
+func (f *filler) selectSets() {
+	rows := f.source.GetValuesLists()
+	if len(rows) != 1 || !f.Planner.ReturnsSet(f.Scope, rows[0]) {
+		return
+	}
+	cells := rows[0].GetList().GetItems()
+	for i := len(cells) - 1; i >= 0; i-- {
+		if cells[i].GetSetToDefault() != nil && !f.hasStarRow() {
+			cells, f.names, f.stmt.Cols = slices.Delete(slices.Clone(cells), i, i+1), slices.Delete(f.names, i, i+1), slices.Delete(f.stmt.Cols, i, i+1)
+		}
+	}
+	f.source.ValuesLists, f.source.TargetList, f.changed = nil, newSelect(cells).GetTargetList(), true
 }
 
 func newValues(rows ...[]*pg.Node) *pg.SelectStmt {

@@ -120,20 +120,31 @@ func (a *analysis) sameEverywhere(source *pg.SelectStmt, key int) bool {
 			free[target] = i != key && !hasSubquery(target) && (!limited || !a.names.returnsSet(target))
 		}
 	}
-	same := true
-	var visit func(proto.Message)
-	visit = func(node proto.Message) {
-		if call, ok := node.(*pg.FuncCall); ok {
+	same, keyIsSet := true, key < len(source.GetTargetList()) && a.names.returnsSet(source.GetTargetList()[key])
+	var visit func(node proto.Message, mayDiffer bool)
+	visit = func(node proto.Message, mayDiffer bool) {
+		mayDiffer = (mayDiffer || free[node]) && !a.spansRows(node, keyIsSet)
+		if call, ok := node.(*pg.FuncCall); ok && !mayDiffer {
 			name := nameOf(call.GetFuncname())
-			same = same && !volatileFunctions[name.builtin()] && !backendFunctions[name.builtin()] && a.names.own(name) == "" &&
-				!slices.ContainsFunc(a.names.candidates(name), func(f *catalog.Function) bool { return f.Volatile })
+			same = same && !a.names.isVolatile(name) && !backendFunctions[name.builtin()] && a.names.own(name) == ""
 		}
-		if !free[node] {
-			eachChild(node, visit)
-		}
+		eachChild(node, func(child proto.Message) { visit(child, mayDiffer) })
 	}
-	visit(source)
+	visit(source, false)
 	return same
+}
+
+// spansRows is true of a call that one evaluation of its arguments ties to rows of several keys.
+func (a *analysis) spansRows(node proto.Message, keyIsSet bool) bool {
+	switch call := node.(type) {
+	case *pg.JsonArrayAgg, *pg.JsonObjectAgg:
+		return true
+	case *pg.FuncCall:
+		name := nameOf(call.GetFuncname())
+		return call.GetOver() != nil || aggregateFunctions[name.builtin()] || keyIsSet && setFunctions[name.builtin()] ||
+			slices.ContainsFunc(a.names.candidates(name), func(f *catalog.Function) bool { return f.Aggregate || keyIsSet && f.ReturnsSet })
+	}
+	return false
 }
 
 func hasSubquery(node proto.Message) bool {

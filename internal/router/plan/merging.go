@@ -67,6 +67,23 @@ func (p *Planner) Meanings(scope Scope, name *pg.RangeVar) []*catalog.Relation {
 	return newNames(p.cache.indexOf(scope.Catalog), scope).meanings(name)
 }
 
+// Varies reports whether an expression may give another value each time that it is evaluated.
+func (p *Planner) Varies(scope Scope, expression proto.Message) bool {
+	return newNames(p.cache.indexOf(scope.Catalog), scope).varies(expression)
+}
+
+func (n names) varies(node proto.Message) (found bool) {
+	if call, ok := node.(*pg.FuncCall); ok {
+		found = n.isVolatile(nameOf(call.GetFuncname()))
+	}
+	eachChild(node, func(child proto.Message) { found = found || n.varies(child) })
+	return found
+}
+
+func (n names) isVolatile(name qualifiedName) bool {
+	return volatileFunctions[name.builtin()] || slices.ContainsFunc(n.candidates(name), func(f *catalog.Function) bool { return f.Volatile })
+}
+
 // ReturnsSet reports whether an output may give several rows for one.
 func (p *Planner) ReturnsSet(scope Scope, output *pg.Node) bool {
 	return p.cache.indexOf(scope.Catalog).returnsSet(output)

@@ -1,0 +1,33 @@
+package differential
+
+import "testing"
+
+// Each query compares draws with each other, so that its answer is no matter of luck.
+func testEachDrawIsMadeOnce(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE fares (k int PRIMARY KEY, price int); CREATE TABLE waiting (k int, place numeric);
+		CREATE TABLE labels (k bigserial PRIMARY KEY, name text, made timestamptz DEFAULT now(), n int DEFAULT 7); CREATE SEQUENCE places`, "fares", "waiting", "labels")
+	w.must("INSERT INTO fares SELECT g, 100 FROM generate_series(1, 3000) g")
+	w.same(lines(`
+		SELECT avg(price) FILTER (WHERE random() < 0.5)::float8 FROM fares
+		SELECT avg(CASE WHEN random() < 0.5 THEN price END)::float8 FROM fares
+		SELECT array_position(array_agg(k) FILTER (WHERE random() < 0.5), NULL) FROM fares
+		SELECT jsonb_object_agg(k, price) FILTER (WHERE random() < 0.5) IS NULL FROM fares
+		SELECT array_agg(k ORDER BY random()) = array_agg(k ORDER BY random()) FROM fares
+		SELECT stddev(random()) = stddev(random()), count(*) FILTER (WHERE random() < 2) FROM fares`)...)
+
+	w.same(lines(`
+		INSERT INTO labels (name) VALUES (unnest(ARRAY['a', 'b', 'c'])) ON CONFLICT DO NOTHING RETURNING name, n
+		INSERT INTO labels VALUES (DEFAULT, unnest(ARRAY['d', 'e', 'f']), '2027-01-01', DEFAULT) RETURNING name, made, n
+		INSERT INTO waiting VALUES (generate_series(1, 9), '1.5') RETURNING *
+		INSERT INTO waiting SELECT g, generate_series(2, 2 + (random() / 3)::int) FROM generate_series(1, 9) g RETURNING *
+		INSERT INTO waiting SELECT generate_series(1, 9), generate_series(1, 9) + floor(random()) RETURNING *
+		SELECT count(*), count(DISTINCT k) FROM labels`)...)
+	keys := keysApart(w.cluster)
+	w.cluster.refused(lines(keys.Replace(`
+		INSERT INTO labels (k, n, name) VALUES (KB, nextval('places'), unnest(ARRAY['a', 'b']))
+		INSERT INTO waiting SELECT g, row_number() OVER (ORDER BY random()) FROM generate_series(1, 99) g
+		INSERT INTO waiting SELECT g, max(random()) OVER () FROM generate_series(1, 99) g
+		INSERT INTO waiting SELECT generate_series(1, 99), max(random())
+		INSERT INTO waiting SELECT generate_series(1, 9), unnest(array_shuffle('{1,2,3,4,5,6,7,8,9}'::int[]))`))...)
+}
