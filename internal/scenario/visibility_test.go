@@ -77,6 +77,31 @@ func TestANewPrimaryHidesNoPartOfACommit(t *testing.T) {
 	require.Equal(t, "1", h.must(readSQL(h.keys[1])))
 }
 
+// Shard 0 has committed, and nobody can read the decision for shard 1, whose replica has all of its WAL.
+func TestAReplicaHidesNoCommitForLongerThanItMayBeStale(t *testing.T) {
+	const bound = 5 * time.Second
+	h := holdCommit(t)
+	reader, epoch := h.near(h.b, "SET zoneproof.read_from = 'replica'"), h.Primary(1).Epoch
+	participant := h.decide()
+	h.awaitBeneath(h.p, readSQL(h.keys[0]), "1")
+	shown := time.Now()
+	h.Kill(h.router)
+	h.lock.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")
+	h.Kill(participant)
+	h.PrimaryAfter(1, epoch)
+	h.Start(participant)
+	time.Sleep(time.Until(shown.Add(bound)))
+	for began := time.Now(); time.Since(began) < bound; time.Sleep(50 * time.Millisecond) {
+		if got := reader.do(readSQL(h.keys[1])); got.code() != notApplied {
+			require.NoError(t, got.err)
+			require.Equal(t, "1", got.value)
+		}
+	}
+	h.lock.must("ROLLBACK")
+	onReplica := fmt.Sprintf("SELECT n FROM t WHERE k = %d AND pg_is_in_recovery()", h.keys[1])
+	require.Eventually(t, func() bool { return reader.do(onReplica).value == "1" }, patience, 50*time.Millisecond, "replicas serve again")
+}
+
 // Nobody can settle the commit, since its decision waits for a lock.
 func TestAnUnsettledCommitHoldsUpOnlyItsKeys(t *testing.T) {
 	h := holdCommit(t)

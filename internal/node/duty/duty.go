@@ -57,6 +57,9 @@ type Primary interface {
 	Throttle() time.Duration
 	// Durable is a position that two zones hold.
 	Durable() wal.LSN
+	// TellReplicas takes the age of the oldest commit across shards that they may not see
+	// at that position. Until it is called, they take that for unknown.
+	TellReplicas(unsettled func() time.Duration)
 	// Messages reads the WAL from a past durable position up to another, and
 	// yields the transactional logical messages with the given prefix. It fails
 	// if any of that WAL is gone.
@@ -69,7 +72,7 @@ type Replica interface {
 	// primary, and before it is promoted.
 	Done() <-chan struct{}
 	// Readable says that the right still holds and that the copy is under 4 s
-	// stale. Check it before each statement, and again before releasing bytes.
+	// stale, also by what other shards show. Check it before each statement, and again before releasing bytes.
 	Readable() bool
 	// Durable is the last position that the primary said two zones hold.
 	Durable() wal.LSN

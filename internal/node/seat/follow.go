@@ -20,7 +20,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 	}
 	running, lasting := s.run, ctx
 	ctx, cancel := running.within(ctx)
-	r := newReplica(ctx, cancel, task.Epoch, s.settledAt.LSN)
+	r := newReplica(ctx, cancel, task.Epoch, s.settledAt.LSN, &s.complete)
 	var polling sync.WaitGroup
 	polling.Go(func() { r.poll(ctx, running.Server, s.becameFresh) })
 	polling.Go(func() { s.tend(ctx, task, r, running) })

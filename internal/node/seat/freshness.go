@@ -53,6 +53,27 @@ func (i instant) age() time.Duration {
 type expectation struct {
 	asked   instant
 	durable wal.LSN
+	// unsettled is how much earlier another shard may have shown a commit that the copy then lacks.
+	unsettled time.Duration
+}
+
+// completeness is the last instant before which a copy has every commit that any shard had shown. Those are
+// durable, so it holds for whatever data the seat is later fresh with.
+type completeness struct{ at atomic.Pointer[instant] }
+
+func (c *completeness) raise(met expectation) {
+	if met.unsettled >= readableLimit {
+		return
+	}
+	at := instant{boot: met.asked.boot - int64(met.unsettled), wall: met.asked.wall - int64(met.unsettled)}
+	if last := c.at.Load(); last == nil || last.boot < at.boot {
+		c.at.Store(&at)
+	}
+}
+
+func (c *completeness) readable() bool {
+	at := c.at.Load()
+	return at != nil && at.age() < readableLimit
 }
 
 // replica implements duty.Replica for one Follow task.
@@ -62,6 +83,8 @@ type replica struct {
 	wake   chan struct{}
 	giveUp context.CancelCauseFunc
 	shown
+	// complete is the seat's, so that reads go on while a new primary settles the parts that it found.
+	complete *completeness
 
 	// muted says that the data differs from the peers', and so may answer no client.
 	muted atomic.Bool
@@ -80,10 +103,10 @@ type replica struct {
 	advanced chan struct{} // closed when replayed rises
 }
 
-func newReplica(ctx context.Context, giveUp context.CancelCauseFunc, epoch wal.Epoch, settled wal.LSN) *replica {
+func newReplica(ctx context.Context, giveUp context.CancelCauseFunc, epoch wal.Epoch, settled wal.LSN, complete *completeness) *replica {
 	return &replica{
 		shown: shown{given: settled, marked: settled},
-		epoch: epoch, settled: settled, done: ctx.Done(), giveUp: giveUp,
+		epoch: epoch, settled: settled, done: ctx.Done(), giveUp: giveUp, complete: complete,
 		wake: make(chan struct{}, 1), advanced: make(chan struct{}),
 	}
 }
@@ -114,7 +137,7 @@ func (r *replica) Readable() bool {
 	case <-r.done:
 		return false
 	default:
-		return staleness < readableLimit && !r.muted.Load()
+		return staleness < readableLimit && r.complete.readable() && !r.muted.Load()
 	}
 }
 
@@ -154,14 +177,14 @@ func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {
 }
 
 // expect takes the primary's answer to a question asked at some instant.
-func (r *replica) expect(asked instant, durable wal.LSN) {
+func (r *replica) expect(answer expectation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.durable = max(r.durable, durable)
+	r.durable = max(r.durable, answer.durable)
 	if len(r.expected) == maxExpected {
 		r.expected = r.expected[:maxExpected-1]
 	}
-	r.expected = append(r.expected, expectation{asked: asked, durable: durable})
+	r.expected = append(r.expected, answer)
 	if r.meet(); len(r.expected) > 1 { // the last is often on its way
 		chans.Signal(r.wake)
 	}
@@ -174,6 +197,7 @@ func (r *replica) meet() {
 			chans.Signal(r.wake) // for poll to announce it
 		}
 		r.freshAt = r.expected[0].asked
+		r.complete.raise(r.expected[0])
 		r.expected = slices.Delete(r.expected, 0, 1)
 	}
 }

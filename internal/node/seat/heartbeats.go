@@ -33,6 +33,8 @@ type heartbeat struct {
 	election.Message
 	// Durable is an established primary's, taken after the echoed message came.
 	Durable wal.LSN
+	// Unsettled is the age of its oldest prepared part whose end that doesn't cover.
+	Unsettled time.Duration `cbor:",omitempty"`
 	// Staleness is a proven replica's, or never.
 	Staleness time.Duration
 	Topology  uint64
@@ -85,7 +87,8 @@ func (s *Seat) sendHeartbeat() {
 	t, _ := s.process.Topology.Current()
 	h, beat := &s.heartbeats, heartbeat{Message: s.machine.Message(), Staleness: never, Topology: t.Version}
 	if s.primary != nil && s.primary.epoch == beat.Epoch {
-		beat.Durable, beat.Rest = s.primary.Durable(), s.rest.resting
+		beat.Durable, beat.Unsettled = s.primary.answer()
+		beat.Rest = s.rest.resting
 		if !s.primary.established {
 			beat.Recorded = s.primary.vouch
 		}
@@ -134,7 +137,7 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 			return
 		}
 		if beat.Durable != 0 && echo.Run != 0 && asked.stamp == echo {
-			s.replica.expect(asked.at, beat.Durable)
+			s.replica.expect(expectation{asked: asked.at, durable: beat.Durable, unsettled: beat.Unsettled})
 		}
 		if beat.Rest {
 			s.rest.follow()

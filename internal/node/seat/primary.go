@@ -39,7 +39,9 @@ type primary struct {
 
 	feeds    [election.Seats]atomic.Pointer[feed]
 	throttle atomic.Int64
-	handover sync.Mutex
+	// unsettled is what TellReplicas took.
+	unsettled atomic.Pointer[func() time.Duration]
+	handover  sync.Mutex
 	// misreads counts the relays that have met damaged WAL.
 	misreads atomic.Int32
 
@@ -70,6 +72,17 @@ func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string,
 }
 
 func (p *primary) Throttle() time.Duration { return time.Duration(p.throttle.Load()) }
+
+func (p *primary) TellReplicas(unsettled func() time.Duration) { p.unsettled.Store(&unsettled) }
+
+// answer is rule 3's. It asks for the age first, since a part that no longer counts is then covered by the position.
+func (p *primary) answer() (durable wal.LSN, unsettled time.Duration) {
+	unsettled = never
+	if ask := p.unsettled.Load(); ask != nil {
+		unsettled = (*ask)()
+	}
+	return p.Durable(), unsettled
+}
 
 func (p *primary) probe(round uint64) {
 	for i := range p.feeds {

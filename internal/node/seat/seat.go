@@ -67,6 +67,7 @@ type Seat struct {
 	accepting  context.Context // Duty.Postgres
 	primary    *primary
 	replica    *replica
+	complete   completeness
 
 	instruments instruments
 	sickness    error

@@ -13,7 +13,7 @@ import (
 
 func TestAReplicaShowsOnlyWhatItsMarkCovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newReplica(t.Context(), func(error) {}, 1, 100)
+		r := newReplica(t.Context(), func(error) {}, 1, 100, new(completeness))
 		var answers []wal.LSN // zero for one that failed
 		read := func() { r.Pass(func(shown wal.LSN, _ error) { answers = append(answers, shown) }) }
 
@@ -38,8 +38,8 @@ func TestAReplicaShowsOnlyWhatItsMarkCovers(t *testing.T) {
 }
 
 func TestARestartedReplicaShowsNoLessThanBefore(t *testing.T) {
-	r := newReplica(context.Background(), func(error) {}, 1, 200)
-	r.expect(now(), 150)
+	r := newReplica(context.Background(), func(error) {}, 1, 200, new(completeness))
+	r.expect(expectation{asked: now(), durable: 150})
 	r.record(150)
 	require.False(t, r.Readable())
 	r.record(200)

@@ -5,10 +5,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -61,7 +63,19 @@ func (s *Server) orderOf(d *duty.Duty) (*commits.Order, error) {
 	}
 	order := commits.New(d.Primary.Epoch(), inherited)
 	s.orders.current.Store(&epochOrder{order, d.Primary})
+	d.Primary.TellReplicas(order.Unsettled)
 	return order, nil
+}
+
+// whenDurable outlasts a gate that gives up, and does nothing if the epoch ends first.
+func whenDurable(primary duty.Primary, then func()) {
+	primary.Pass(func(_ wal.LSN, err error) {
+		if err == nil {
+			then()
+		} else if !chans.Closed(primary.Done()) {
+			time.AfterFunc(awaitedPatience, func() { whenDurable(primary, then) })
+		}
+	})
 }
 
 // mayRunAtOnce reports whether awaitCommits has nothing to do for a stream's first request.

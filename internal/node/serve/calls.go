@@ -197,6 +197,7 @@ func (s *Server) finish(ctx context.Context, d *duty.Duty, decision wire.Decisio
 			return 0, err
 		}
 		order.Finished(decision.GID)
+		whenDurable(d.Primary, func() { order.Durable(decision.GID) })
 		return s.readLineage(ctx, conn, d)
 	})
 	if err != nil {

@@ -97,6 +97,8 @@ func (s *seat) openGate() {
 	s.releaseAll()
 }
 
+func (*seat) TellReplicas(func() time.Duration) {}
+
 func (s *seat) Throttle() time.Duration { return time.Duration(s.pause.Load()) }
 
 func (s *seat) waiting() int {

@@ -33,6 +33,8 @@ type Order struct {
 	// aside has the shares of the parts that are out of the order for now.
 	aside map[string]footprint.Share
 	spans map[string]wire.Span
+	// ending has the parts that are finished, but not durably.
+	ending map[string]*part
 }
 
 // part is a prepared transaction.
@@ -65,7 +67,7 @@ func (p *part) concerns(uses *footprint.Footprint) bool {
 // New starts with the parts that earlier primaries left prepared.
 func New(epoch wal.Epoch, inherited []string) *Order {
 	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*Hold]struct{}{}, runs: map[*Run]struct{}{}, aside: map[string]footprint.Share{}}
-	o.spans = map[string]wire.Span{}
+	o.spans, o.ending = map[string]wire.Span{}, map[string]*part{}
 	for _, gid := range inherited {
 		o.add(gid, 0)
 	}
@@ -142,6 +144,9 @@ func (o *Order) Finished(gid string) {
 	defer o.mu.Unlock()
 	delete(o.aside, gid)
 	delete(o.spans, gid)
+	if p := o.parts[gid]; p != nil {
+		o.ending[gid] = p
+	}
 	o.remove(gid)
 }
 

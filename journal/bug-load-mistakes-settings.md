@@ -1,0 +1,16 @@
+# A load applied a write twice, or under other settings than its script's
+
+**Found by** a tester of the operator's tools. It takes a script that was edited by hand. 0167ef1 has it too.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `SET ...; INSERT ...;` on one line stored the row twice. So would a write after a `COPY` on its line | Each new session repeats the settings, and the whole line counted as one | Such a line is parted into its statements |
+| After `SELECT set_config('datestyle', ...)`, rows were read by the old style | Only the spelling with `pg_catalog.` counted as a setting | Both do |
+| `SET LOCAL` was dropped | A load skips a script's `BEGIN` | It is an error, as is any other query with `set_config` |
+| A setting made by `DO` or a call reached only one session | The copiers have their own | The load compares `pg_settings` around such a step, and stops |
+
+**A wrong guess.** To refuse a line with a setting and another statement would have been simpler, but `--check` was already tested to take one.
+
+**Limits.** The comparison comes after the step's commit, since only then have local settings ended. It doesn't see custom settings, which PostgreSQL doesn't list.
+
+**Test.** `TestScriptsKeepTheData/a_script_with_settings_of_its_own`. One line of `/code_in_a_check` began with `SET`, and now begins with `GRANT`, so that its `INSERT` still shares a text.

@@ -1,0 +1,24 @@
+# A replica read missed a commit that another shard had shown for half a minute
+
+**Found by** the tester who checks every promise, with `dev audit --seed 31207`. 0167ef1 has it too.
+
+**Symptom.** Shard 0 commits a transaction across shards. Shard 1 is lost between `PREPARE` and `COMMIT PREPARED`, and returns 7 s later. Its replicas are fresh at once, and give the old row until
+a router settles the part. While shard 0 was down as well, that lasted for 30 s.
+
+**Cause.** Rule 3 measured a replica only against its own primary's WAL. Only primaries hold a request back for a prepared part.
+
+**Fix.** With its durable position, a primary gives the age of its oldest part whose end is not durable. A part of an earlier primary counts as of any age. A seat refuses reads
+unless, at some instant in the last 4 s, it was complete: that is when it asked, less that age, for an answer whose position it has replayed.
+
+**Proof.** Take a commit that some shard showed before such an instant. Every part is prepared, and known to its primary, before any commits. One that was set aside is first brought back, as if
+newly prepared. So when the primary answered, this shard's part had either been known for longer than the age that it gave, or its end was durable. The first can't be. The age is taken
+before the position, so the position covers that end, and the replica has replayed it. A durable record is in every later history, so this stays true once the seat is fresh under another primary.
+Only a duration crosses between machines.
+
+**Not chosen.** To count the age as staleness itself would make elections and upkeep take a healthy replica for a slow one. To start each epoch as incomplete would end open `READ ONLY`
+blocks in each failover that finds a prepared part.
+
+**Cost.** While a part stays prepared for over 4 s, all of that shard's replica reads go to its primary, and blocks that need their replica's backend get 40001. A heartbeat has one more field, which
+earlier releases ignore. Under their primaries the bug remains.
+
+**Test.** `TestAReplicaHidesNoCommitForLongerThanItMayBeStale` in `internal/scenario`.
