@@ -83,6 +83,11 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [`VALUES (unnest(...))` gave all its rows one key](bug-values-with-a-set-share-a-key.md)
+- [A random value was drawn twice, or once for two](bug-random-drawn-twice.md)
+- [A load dropped a row in each 16 MiB of a `COPY` with `HEADER`](bug-load-drops-header-rows.md)
+- [A load applied a write twice, or under other settings than its script's](bug-load-mistakes-settings.md)
+- [A replica read missed a commit that another shard had shown for half a minute](bug-replica-misses-decided-commit.md)
 - [A far router described or refused by the old schema just after DDL](bug-far-router-describes-old-schema.md)
 - [A test of tokens failed now and then](bug-token-test-failed-now-and-then.md)
 - [A reboot before the election left a vouch in force, but unrecorded](bug-reboot-forgets-a-vouch.md)

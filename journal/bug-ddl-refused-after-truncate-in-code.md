@@ -6,4 +6,6 @@
 
 **Fix.** Such an index passes if every shard has a valid one of that definition.
 
-**Test.** `DDL after a TRUNCATE in code`, in `TestWhatOneShardDidEarlierCausesNoFalseError`.
+The first version looked the index up by name as the client, who then got 42501 if a definer's function had truncated a table of a private schema. Another tester of recent fixes found that.
+
+**Tests.** `DDL after a TRUNCATE in code` and the scene after it, in `TestWhatOneShardDidEarlierCausesNoFalseError`.

@@ -159,8 +159,8 @@ func (f *filler) selectSets() {
 		return
 	}
 	cells := rows[0].GetList().GetItems()
-	for i := len(cells) - 1; i >= 0; i-- {
-		if cells[i].GetSetToDefault() != nil && !f.hasStarRow() {
+	for i, cell := range slices.Backward(cells) {
+		if cell.GetSetToDefault() != nil && !f.hasStarRow() {
 			cells, f.names, f.stmt.Cols = slices.Delete(slices.Clone(cells), i, i+1), slices.Delete(f.names, i, i+1), slices.Delete(f.stmt.Cols, i, i+1)
 		}
 	}
