@@ -76,7 +76,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An OID as a number, and a function's BINARY cursor](bug-unseen-oids-and-binary-cursors.md)
 - [`set_config(name, NULL)` ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
-- [During a rollback to 0.1.0, the change stream lost part of a transaction (partly open)](bug-stream-loses-rows-in-rollback.md)
+- [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [A true vouch just after an upgrade dropped the change logs](bug-true-vouch-drops-earlier-logs.md)

@@ -1,7 +1,6 @@
 package release
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,9 +16,28 @@ import (
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres"
 )
+
+const holdsRows = "SELECT hold_rows FROM zoneproof.decoders WHERE hold_rows"
+
+// beneath repeats a query on a seat's own PostgreSQL until it gives a value.
+func (u *upgrade) beneath(shard, zone int, sql string) (value string) {
+	require.Eventually(u.t, func() bool {
+		conn, err := devtest.ConnectBeneath(u.t.Context(), u.shards()[shard][zone])
+		if err != nil {
+			return false
+		}
+		defer func() { _ = conn.Close(u.t.Context()) }()
+		rows := conn.ExecParams(u.t.Context(), sql, nil, nil, nil, nil).Read().Rows
+		if len(rows) > 0 {
+			value = string(rows[0][0])
+		}
+		return value != ""
+	}, controltest.Patience, 50*time.Millisecond, sql)
+	return value
+}
 
 // stopDecodingAQueue upgrades a cluster that has a deferrable key, and stops the walsender of shard 0's primary, which is in zone a.
 func stopDecodingAQueue(t *testing.T) (u *upgrade, walsender int) {
@@ -37,24 +55,9 @@ func stopDecodingAQueue(t *testing.T) (u *upgrade, walsender int) {
 	u.lead(0, "a")
 	u.await(func(found [shards]dev.Shard) bool { return found[0].Whole() && found[0][0].Role == "primary" })
 	u.connect(0)
-	beneath := func(sql string) (value string) {
-		require.Eventually(t, func() bool {
-			conn, err := devtest.ConnectBeneath(t.Context(), u.shards()[0][0])
-			if err != nil {
-				return false
-			}
-			defer func() { _ = conn.Close(t.Context()) }()
-			rows := conn.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read().Rows
-			if len(rows) > 0 {
-				value = string(rows[0][0])
-			}
-			return value != ""
-		}, controltest.Patience, 50*time.Millisecond, sql)
-		return value
-	}
-	beneath("SELECT hold_rows FROM zoneproof.decoders WHERE hold_rows")
+	u.beneath(0, 0, holdsRows)
 
-	walsender, err := strconv.Atoi(beneath("SELECT active_pid FROM pg_replication_slots WHERE slot_name = '" + postgres.Slot + "'"))
+	walsender, err := strconv.Atoi(u.beneath(0, 0, "SELECT active_pid FROM pg_replication_slots WHERE slot_name = '"+postgres.Slot+"'"))
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(walsender, syscall.SIGSTOP))
 	return u, walsender
@@ -111,9 +114,24 @@ func TestAFailoverToARolledBackSeatLosesNoRowUnawares(t *testing.T) {
 	u.await(func(found [shards]dev.Shard) bool { return found[0][2].Role == "primary" })
 	u.connect(2)
 	u.insist("INSERT INTO queue VALUES (3, 1)")
-	var wrong error
-	if rest := u.streamAfter(0, string(deleted.PositionText()), 1); !regexp.MustCompile(`"place":2|"rows_changed":true`).MatchString(rest) {
-		wrong = fmt.Errorf("the row never comes to its new key:\n%s", rest)
+	awaitLines := func(after string) (err error) {
+		for lines := ""; err == nil && lines == ""; { // a source that fails gives an error within seconds
+			err = u.conn.QueryRow(t.Context(), "SELECT * FROM zoneproof.changes(0, $1)", after).Scan(&after, &lines)
+		}
+		return err
 	}
-	knownbug.Expect(t, "bug-stream-loses-rows-in-rollback", wrong)
+	// Once the release decodes, the line is in the WAL, and so comes before the next row.
+	require.Eventually(t, func() bool { return awaitLines(string(deleted.PositionText())) == nil }, controltest.Patience, 50*time.Millisecond)
+	u.insist("INSERT INTO queue VALUES (4, 2)")
+	require.Regexp(t, `"place":2|"rows_changed":true`, u.streamAfter(0, string(deleted.PositionText()), 2), "the row never comes to its new key")
+
+	t.Log("while the line can't be written, the release decodes nothing")
+	lock, err := devtest.ConnectBeneath(t.Context(), u.shards()[0][2])
+	require.NoError(t, err)
+	defer func() { _ = lock.Close(t.Context()) }()
+	require.NoError(t, lock.Exec(t.Context(), "BEGIN; LOCK zoneproof.decisions IN SHARE MODE").Close())
+	u.beneath(0, 2, "SELECT 1 FROM zoneproof.hold_rows(true)")
+	require.Equal(t, "40001", pgsql.State(awaitLines("snapshot")))
+	require.NoError(t, lock.Exec(t.Context(), "COMMIT").Close())
+	require.Eventually(t, func() bool { return awaitLines("snapshot") == nil }, controltest.Patience, 50*time.Millisecond)
 }

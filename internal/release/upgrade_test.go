@@ -65,6 +65,7 @@ func TestEachReleaseUpgradesUnderASale(t *testing.T) {
 				u.requireCopiesHold()
 			} else {
 				u.writeIndexAndCopies()
+				require.Equal(t, "f", u.beneath(1, 0, "SELECT zoneproof.runs_first_release()"), "its consumers would be asked for a snapshot")
 			}
 			require.Eventually(t, u.controlSeesAll, controltest.Patience, 100*time.Millisecond)
 		})

@@ -10,8 +10,7 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// Release 0.1.0 gives other lines for a deferrable key, and would go on in the middle of a transaction
-// by their number. So the tables' definitions tell of such keys only while no seat runs it (rule 14).
+// The tables' definitions tell of deferrable keys only while no seat runs release 0.1.0. See zoneproof.hold_rows.
 
 var errOldSeatBehind = errors.New("a seat of release 0.1.0 has yet to copy the changes that it would decode differently")
 
@@ -32,19 +31,8 @@ func (t *term) followReleases(ctx context.Context) error {
 	return err
 }
 
-// holdRows, as it turns off, gives those tables a line with rows_changed. A failover waits for no
-// log, so that release may yet come to finish a transaction that this one has begun.
 func (t *term) holdRows(ctx context.Context, hold bool) error {
-	_, err := t.session.row(ctx, fmt.Sprintf(`DO $$ BEGIN
-		SET LOCAL lock_timeout = '50ms';
-		UPDATE zoneproof.decoders SET hold_rows = %[1]t WHERE hold_rows <> %[1]t;
-		IF FOUND THEN
-			LOCK zoneproof.ddl IN SHARE ROW EXCLUSIVE MODE;
-			INSERT INTO zoneproof.rewritten SELECT leaf::bigint, true FROM zoneproof.definitions, jsonb_array_elements(facts -> 'leaves') AS leaf
-			WHERE superseded IS NULL AND facts ? 'deferrable' ON CONFLICT DO NOTHING;
-			PERFORM zoneproof.record_definitions_now();
-		END IF;
-	END $$`, hold))
+	_, err := t.session.row(ctx, fmt.Sprintf("SELECT zoneproof.hold_rows(%t)", hold))
 	return err
 }
 
