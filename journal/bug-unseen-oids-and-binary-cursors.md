@@ -1,11 +1,23 @@
-# An OID as a number, and a function's BINARY cursor
+# An OID as a number, and a function's BINARY cursor (partly open)
 
-Both are left over from [the fixes to binary values](bug-binary-values-of-one-shard.md). A tester of clients found the first, and the developer the second, by reading.
+Both were left over from [the fixes to binary values](bug-binary-values-of-one-shard.md). A tester of clients found the first, and the developer the second, by reading.
 
-**An OID.** Clients know shard 0's OIDs. A `reg*` value that another shard turns into a number, as in `SELECT 'mood'::regtype::oid FROM t WHERE k = 1` or with a `regclass` column, has that shard's. The planner knows no
-column's type, and the same cast is right where it only meets that shard's own values. Use the name, or ask without a key.
+**An OID.** Clients know shard 0's OIDs. A `reg*` value that another shard turned into a number, as in `SELECT 'mood'::regtype::oid FROM t WHERE k = 1` or with a `regclass` column, had that shard's.
 
-**A cursor.** If a function runs `DECLARE ... BINARY CURSOR`, the router doesn't know of it, and a simple query's `FETCH` gives text rows, marked as text. To find out would cost every `FETCH` from a function's cursor a round trip.
-No fix was tried. A `FETCH` whose Bind asks for binary rows is right.
+The catalog now lists the columns of those types, and the planner follows their values, with those of casts and of functions such as `to_regclass`, through subqueries and expressions. A statement that casts one to a number,
+takes its `min` or `max`, compares it with a given number, or casts a given number to one, must run on shard 0. So must a cast to `oid` of a user's function, type or field, whose type the planner can't see.
 
-**Tests.** `TestUsersCode/binary_values/as_another_number` and `from_a_function's_cursor`, in `router`.
+The binary format is a number too. A `regtype` is now translated, as the OIDs inside arrays are. Other such columns are refused in that format off shard 0, but for `regconfig`, `regdictionary` and `regcollation`,
+which nearly always hold built-in values, and which tables of documents commonly have.
+
+**A cursor.** If a function ran `DECLARE ... BINARY CURSOR`, the router didn't know of it, and a simple query's `FETCH` gave text rows. The router now asks the backend about any cursor that the client didn't declare.
+That costs a round trip for each simple `FETCH` from a function's cursor.
+
+**Open.** A number that no statement's text asks for is still one shard's. That is one that code makes, such as `TG_RELID` or a function's result, and one that is assigned to a column of type `oid` with no cast.
+
+No rule can be right for those. The usual audit trigger stores `TG_RELID`. Code on that shard which looks the number up in `pg_class`, or compares it with `'t'::regclass`, is right only with the shard's own number, and a client that reads it is right
+only with shard 0's. Nothing marks the stored number as an OID, so it can't be translated on its way out, and no DDL tells a running PostgreSQL which OID to give a table. A refusal would end those triggers, which the manual shows as working.
+
+The binary form of a user's own `regconfig`, and of a `regclass` or the like inside a user's type, is not translated either. That was not tried: it needs a map for each catalog, like that of types.
+
+**Tests.** `TestUsersCode/binary_values/as_another_number` and `from_a_function's_cursor`, in `router`. `as_another_number/in_code` is expected to fail.

@@ -73,6 +73,8 @@ type Relation struct {
 	TriggersFirst bool     `json:"triggers_first,omitempty"`
 	// UserTypes says that a column has a type that PostgreSQL doesn't ship.
 	UserTypes bool `json:"user_types,omitempty"`
+	// Objects lists the columns of a type such as regclass, whose values are OIDs that are written as names.
+	Objects []string `json:"objects,omitempty"`
 	// ReadsSharded marks a view that depends, at any depth, on a sharded or a reference table.
 	ReadsSharded bool `json:"reads_sharded,omitempty"`
 	// Definition is the query of such a view, and Owner the role that owns it.

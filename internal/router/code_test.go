@@ -3,13 +3,13 @@ package router_test
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -216,22 +216,16 @@ func testBinaryValues(t *testing.T, f fixture) {
 		assert.Equal(t, "day", c.must("SELECT pg_typeof(d)::text FROM notes WHERE k = KB"))
 		assert.Equal(t, "20", c.must("SELECT pg_typeof(k)::oid FROM t WHERE k = KB"))
 	})
-	t.Run("as another number", func(t *testing.T) {
-		var err error
-		want, got := c.must("SELECT 'mood'::regtype::oid"), fmt.Sprint(c.do(query("SELECT 'mood'::regtype::oid FROM t WHERE k = KB")))
-		if !strings.Contains(got, want) && !strings.Contains(got, "0A000") {
-			err = fmt.Errorf("the type's OID is %s, but the answer is %s", want, got)
-		}
-		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
-	})
+	t.Run("as another number", func(t *testing.T) { testObjectsAsNumbers(t, f) })
 	t.Run("from a function's cursor", func(t *testing.T) {
-		c.must("CREATE FUNCTION declares() RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'DECLARE own BINARY CURSOR FOR SELECT 7'; END $$")
-		results, err := c.conn.Exec(t.Context(), "SELECT declares(); FETCH own").ReadAll()
-		require.NoError(t, err)
-		if results[1].FieldDescriptions[0].Format != pgtype.BinaryFormatCode {
-			err = errors.New("its rows are text")
+		c.must(`CREATE FUNCTION declares(options text) RETURNS void LANGUAGE plpgsql
+			AS $$ BEGIN EXECUTE 'DECLARE own ' || options || ' CURSOR FOR SELECT 7'; END $$`)
+		for options, want := range map[string][]byte{"BINARY": {0, 0, 0, 7}, "SCROLL": []byte("7")} {
+			results, err := c.conn.Exec(t.Context(), "SELECT declares('"+options+"'); FETCH own").ReadAll()
+			require.NoError(t, err)
+			assert.Equal(t, [][][]byte{{want}}, results[1].Rows)
+			assert.Equal(t, options == "BINARY", results[1].FieldDescriptions[0].Format == pgtype.BinaryFormatCode)
 		}
-		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
 	})
 	t.Run("from a cursor", func(t *testing.T) {
 		c.must("BEGIN; DECLARE plain CURSOR FOR SELECT d FROM notes WHERE k = KB")
@@ -244,5 +238,43 @@ func testBinaryValues(t *testing.T, f fixture) {
 		assert.Equal(t, [][][]byte{{emptyDay, {0, 0, 0, 7}}}, results[1].Rows)
 		assert.EqualValues(t, pgtype.BinaryFormatCode, results[1].FieldDescriptions[1].Format)
 		assert.Equal(t, "FETCH 1", results[1].CommandTag.String())
+	})
+}
+
+func testObjectsAsNumbers(t *testing.T, f fixture) {
+	c := f.session(t, 0)
+	c.must(`CREATE DOMAIN tables AS regclass[]; CREATE TABLE logs (k bigint, n numeric, source regclass, sources tables, kind regtype, language regconfig);
+		SELECT zoneproof.shard_table('logs', 'k'); CREATE FUNCTION log_table() RETURNS regclass STABLE RETURN 'logs'::regclass;
+		CREATE VIEW numbered AS SELECT k, source::oid FROM logs; CREATE FUNCTION log_number() RETURNS oid STABLE RETURN 'logs'::regclass::oid`)
+	c.must("INSERT INTO logs VALUES (KB, 1, 'logs', '{logs}', 'mood', 'english'), (KA, 1, 'logs', '{logs}', 'mood', 'english')")
+	oid := c.must("SELECT 'logs'::regclass::oid")
+	for _, output := range []string{
+		"'logs'::regclass::oid", "source::int", "int8(source)", "max(source)", "sources[1]::bigint", "to_regclass('logs')::oid", "log_table()::oid",
+		"coalesce(NULL, CASE WHEN n = 1 THEN source END)::int", "(SELECT s FROM (SELECT NULL UNION SELECT source) AS q (s) LIMIT 1)::int8",
+		"(SELECT s::int FROM unnest(sources) AS s)", "(SELECT column1::int FROM (VALUES (source)) AS v)", "source = " + oid, oid + "::regclass",
+		"(SELECT source FROM numbered WHERE k = logs.k)",
+	} {
+		assert.Contains(t, fmt.Sprint(c.do(query("SELECT "+output+" FROM logs WHERE k = KB"))), "0A000", output)
+		c.must("SELECT " + output + " FROM logs WHERE k = KA")
+	}
+	assert.Contains(t, fmt.Sprint(c.do(query("SELECT source::oid FROM logs"))), "0A000")
+	assert.Equal(t, "logs", c.must(`SELECT source, n::int, length(source::text)::int, '7'::oid, to_tsvector('english'::regconfig, 'a'), (SELECT count(*) FROM unnest(sources))::int
+		FROM (SELECT tableoid::regclass, * FROM logs WHERE k = KB) AS l WHERE source = 'logs'::regclass AND n = 1`)[:len("logs")])
+
+	inBinary := func(sql string) *pgconn.Result {
+		return c.conn.ExecParams(t.Context(), f.Replace(sql), nil, nil, nil, []int16{pgtype.BinaryFormatCode}).Read()
+	}
+	const translated = "SELECT kind, ARRAY[kind], language FROM logs WHERE k = "
+	want := inBinary(translated + "KA").Rows
+	require.Len(t, want, 1)
+	assert.Equal(t, want, inBinary(translated+"KB").Rows)
+	assert.ErrorContains(t, inBinary("SELECT source FROM logs WHERE k = KB").Err, "0A000")
+
+	t.Run("in code", func(t *testing.T) {
+		var err error
+		if got := fmt.Sprint(c.do(query("SELECT log_number() FROM logs WHERE k = KB"))); !strings.Contains(got, oid) && !strings.Contains(got, "0A000") {
+			err = fmt.Errorf("the table's OID is %s, but the answer is %s", oid, got)
+		}
+		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
 	})
 }

@@ -44,7 +44,7 @@ func (s *Session) findCopysEmbedding(p *portal, rows *plan.CopyRows) error {
 		return reword(err)
 	}
 	p.place.Embedding = st.description.embeddingColumns(binaryRows)
-	return nil
+	return txn.CheckEmbedding(p.place.Embedding)
 }
 
 func endCopyOut(client *pgmsg.Output, f copyrows.Format) {

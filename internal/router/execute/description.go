@@ -44,7 +44,7 @@ func (d *description) embeddingColumns(formats []int16) (types []uint32) {
 
 // mayEmbedOIDs spares a plain statement the round trip for its description.
 func (st *statement) mayEmbedOIDs(formats []int16) bool {
-	return (st.description != nil || st.plan.UserTypes || slices.ContainsFunc(st.types, txn.MayEmbedOIDs)) &&
+	return (st.description != nil || st.plan.UserTypes || st.plan.GivesObjects || slices.ContainsFunc(st.types, txn.MayEmbedOIDs)) &&
 		slices.Contains(formats, pgtype.BinaryFormatCode)
 }
 

@@ -72,7 +72,9 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 	if err != nil {
 		return err
 	}
-	if s.fetchesBinary(p) {
+	if binary, err := s.fetchesBinary(p); err != nil {
+		return err
+	} else if binary {
 		return s.substitute(p, &statement{sql: st.sql}, pgmsg.BindValues(nil, binaryRows), merge.Unplaced)
 	}
 	if replaced, err := s.guardTextCasts(p); replaced || err != nil {

@@ -50,15 +50,18 @@ func (s *Session) shardsWithCursor(condition string) (having []int, err error) {
 	if err := s.co.Flush(); err != nil {
 		return nil, err
 	}
-	step := wire.Step{SQL: "SELECT FROM pg_catalog.pg_cursors WHERE name " + condition}
 	for _, shard := range where(s.AllShards(), s.Tx.IsOpen) {
-		output, err := s.co.Ask(txn.Question{Step: step, Shard: shard})
-		if err != nil {
+		if has, err := s.hasCursor(shard, condition); err != nil {
 			return nil, err
-		}
-		if len(output.Rows()) > 0 {
+		} else if has {
 			having = append(having, shard)
 		}
 	}
 	return having, nil
+}
+
+// hasCursor asks one of them.
+func (s *Session) hasCursor(shard int, condition string) (bool, error) {
+	output, err := s.co.Ask(txn.Question{Step: wire.Step{SQL: "SELECT FROM pg_catalog.pg_cursors WHERE name " + condition}, Shard: shard})
+	return len(output.Rows()) > 0, err
 }

@@ -3,6 +3,7 @@ package execute
 import (
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
@@ -18,12 +19,17 @@ var cursorPlan = &plan.Plan{Kind: plan.Query}
 var binaryRows = []int16{pgtype.BinaryFormatCode}
 
 // fetchesBinary is true of a simple query's FETCH from a BINARY cursor. A node would bind it with text formats, which override the cursor's.
-func (s *Session) fetchesBinary(p *portal) bool {
+func (s *Session) fetchesBinary(p *portal) (bool, error) {
 	if p.plan.Tag != "FETCH" || !p.simple() {
-		return false
+		return false, nil
 	}
-	cursor := s.names.portals[p.plan.Name]
-	return cursor != nil && cursor.binary
+	if cursor := s.names.portals[p.plan.Name]; cursor != nil {
+		return cursor.binary, nil
+	}
+	if err := s.co.Flush(); err != nil || !s.Tx.IsOpen(p.place.Shard) {
+		return false, err
+	}
+	return s.hasCursor(p.place.Shard, "OPERATOR(pg_catalog.=) "+pgsql.Literal(p.plan.Name)+" AND is_binary") // a function may have declared it
 }
 
 func (s *Session) enqueueBind(p *portal) error {

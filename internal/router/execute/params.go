@@ -3,6 +3,7 @@ package execute
 import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
 )
 
 // readParams checks a Bind's values. The result lasts until the next call.
@@ -44,16 +45,16 @@ func (s *Session) findEmbedding(p *portal) error {
 	switch c := p.plan.Copy(); {
 	case at.Shard == 0 && at.Shards == nil:
 		return nil
-	case c != nil && c.Rows != nil && p.plan.UserTypes:
+	case c != nil && c.Rows != nil && (p.plan.UserTypes || p.plan.GivesObjects):
 		return s.findCopysEmbedding(p, c.Rows)
 	case c != nil || p.simple() || !st.mayEmbedOIDs(s.resultFormats):
 		return nil
 	}
-	err := s.describeStatement(st)
-	if err == nil {
-		at.Embedding = st.description.embeddingColumns(s.resultFormats)
+	if err := s.describeStatement(st); err != nil {
+		return err
 	}
-	return err
+	at.Embedding = st.description.embeddingColumns(s.resultFormats)
+	return txn.CheckEmbedding(at.Embedding)
 }
 
 // describeBindable describes a statement that the router will bind, though the client may have sent it as a simple query.

@@ -23,8 +23,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 			return
 		}
 	case *pg.TypeCast:
-		a.noteTimeCast(node)
-		a.noteTableName(node)
+		defer a.noteCast(n, node)
 	case *pg.CoalesceExpr:
 		if isSharedClock(node) {
 			a.sharedClock = true
@@ -50,6 +49,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
 		a.noteTableTest(node)
+		defer a.noteObjectTest(n, node)
 		a.runOperators(n, node)
 	case *pg.SubLink, *pg.CaseExpr:
 		a.runOperators(n, node)
@@ -73,6 +73,13 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		a.oneShard = true
 	}
 	eachChild(message, func(child proto.Message) { a.visit(n, child) })
+}
+
+// noteCast follows the walk of its argument.
+func (a *analysis) noteCast(n *namespace, cast *pg.TypeCast) {
+	a.noteTimeCast(cast)
+	a.noteTableName(cast)
+	a.noteObjectCast(n, nameOf(cast.GetTypeName().GetNames()).builtin(), cast.GetArg())
 }
 
 func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
@@ -111,6 +118,7 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	}
 	a.noteStatisticsCall(builtin, node)
 	a.noteTimeCall(name, node)
+	a.noteObjectCall(n, builtin, node.GetArgs())
 	switch builtin {
 	case "setval":
 		a.checkSetval(node.GetArgs())
@@ -118,6 +126,8 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 		a.runNamedType(n, node.GetArgs())
 	}
 	switch a.names.own(name) {
+	case "set_config": // what PostgreSQL's own is made of
+		a.refuse(errSetConfig)
 	case "next_identity":
 		a.home, a.plan.Writes, a.numbers = true, true, true
 	case "setval":

@@ -42,6 +42,7 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	if rows, found := a.eachShard(node.GetRangeFunction()); found {
 		return rows
 	}
+	a.unnamedObjects = a.unnamedObjects || a.anyObject(n, node.GetRangeFunction().GetFunctions()...)
 	var alias *pg.Alias
 	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
 		alias = function.GetAlias()
@@ -126,8 +127,9 @@ func (a *analysis) columnsOf(r *catalog.Relation, key slot) []column {
 	}
 	columns := make([]column, len(r.Columns))
 	for i, name := range r.Columns {
-		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot)}
+		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot), object: slices.Contains(r.Objects, name)}
 	}
+	a.metObjects = a.metObjects || r.Objects != nil
 	return columns
 }
 
@@ -194,6 +196,7 @@ func (a *analysis) joinUsing(names []string, left, right []column, filtered span
 	merged := make([]column, len(names))
 	for i, name := range names {
 		var l, r slot
+		merged[i].object = slices.ContainsFunc(left, func(c column) bool { return c.object && c.name == name })
 		l, left = a.take(left, name)
 		r, right = a.take(right, name)
 		a.equate(equality{operand{slot: l}, operand{slot: r}}, filtered)

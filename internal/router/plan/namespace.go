@@ -12,6 +12,8 @@ type column struct {
 	slot slot
 	// gap stands for any number of columns, of which nothing is known.
 	gap bool
+	// object is set if its type is known to be regclass or the like.
+	object bool
 }
 
 func unknownColumns() []column { return []column{{gap: true}} }
@@ -116,25 +118,30 @@ var systemColumns = setOf(`tableoid ctid xmin xmax cmin cmax`)
 // resolve finds the column that a reference means, and the namespace that has
 // it. That is nil if the column is not known.
 func (a *analysis) resolve(n *namespace, ref *pg.ColumnRef) (slot, *namespace) {
+	c, owner := a.resolveColumn(n, ref)
+	return c.slot, owner
+}
+
+func (a *analysis) resolveColumn(n *namespace, ref *pg.ColumnRef) (column, *namespace) {
 	q := nameOf(ref.GetFields())
 	if q.name == "" || systemColumns[q.name] {
-		return noSlot, nil
+		return column{}, nil
 	}
 	if q.schema != "" {
 		columns, owner := a.qualifier(n, ref)
 		if i, _ := a.find(columns, q.name); i >= 0 {
-			return columns[i].slot, owner
+			return columns[i], owner
 		}
-		return noSlot, nil
+		return column{}, nil
 	}
 	for ; n != nil && a.spend(1); n = n.outer {
 		if i, maybe := a.find(n.columns, q.name); i >= 0 {
-			return n.columns[i].slot, n
+			return n.columns[i], n
 		} else if maybe {
 			break
 		}
 	}
-	return noSlot, nil
+	return column{}, nil
 }
 
 // qualifier finds the columns of the t in t.k or schema.t.k. The latter skips

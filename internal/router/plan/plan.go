@@ -149,6 +149,8 @@ type Plan struct {
 	UnknownRelation bool
 	// UserTypes is set if its rows may hold users' types that no parameter gave.
 	UserTypes bool
+	// GivesObjects is set if they may hold a regclass or the like.
+	GivesObjects bool
 	// KeyParams is set if Route reads parameters, and so needs their OIDs.
 	KeyParams bool
 

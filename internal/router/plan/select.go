@@ -68,7 +68,7 @@ func (a *analysis) outputs(n *namespace, targets []*pg.Node, pushable span) []co
 		value := target.GetVal()
 		if !isStar(value) {
 			name := choose(target.GetName() != "", target.GetName(), nameOf(value.GetColumnRef().GetFields()).name)
-			add(column{name: name}, a.operand(n, value))
+			add(column{name: name, object: a.anyObject(n, value)}, a.operand(n, value))
 		} else if expanded := a.expandStar(n, value); a.spend(len(expanded)) {
 			a.readShardsColumn("")
 			for _, c := range expanded {
@@ -76,16 +76,17 @@ func (a *analysis) outputs(n *namespace, targets []*pg.Node, pushable span) []co
 			}
 		}
 	}
+	a.unnamedObjects = a.unnamedObjects || slices.ContainsFunc(columns, func(c column) bool { return c.object && c.name == "" })
 	return columns
 }
 
 // setOperation leaves each side to be confined on its own.
 func (a *analysis) setOperation(n *namespace, stmt *pg.SelectStmt) rowSource {
 	columns := a.selectRows(stmt.GetLarg(), n).columns
-	a.selectRows(stmt.GetRarg(), n)
+	others := a.selectRows(stmt.GetRarg(), n).columns
 	a.spend(len(columns))
 	for i := range columns {
-		columns[i].slot = noSlot
+		columns[i].slot, columns[i].object = noSlot, columns[i].object || i < len(others) && others[i].object
 	}
 	return rowSource{columns: columns}
 }
@@ -104,6 +105,8 @@ func (a *analysis) values(n *namespace, rows []*pg.Node) rowSource {
 	}
 	columns := make([]column, width)
 	for i := range columns {
+		columns[i].object = a.anyObject(n, cells[i]...)
+		a.unnamedObjects = a.unnamedObjects || columns[i].object
 		if len(rows) == 1 {
 			columns[i].slot = a.derive(a.operand(n, cells[i][0]))
 		} else {

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -19,7 +20,22 @@ type layout struct {
 
 // MayEmbedOIDs reports whether a type's binary form may have OIDs that differ between shards.
 func MayEmbedOIDs(oid uint32) bool {
-	return oid >= FirstUserOID || oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID
+	return oid >= FirstUserOID || oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID || oid == regtypeOID || oid == regtypeArrayOID || isUntranslated(oid)
+}
+
+const regtypeOID, regtypeArrayOID = 2206, 2211
+
+// isUntranslated is true of regproc, regprocedure, regoper, regoperator, regclass, regnamespace, regrole, and their arrays.
+func isUntranslated(oid uint32) bool {
+	return slices.Contains([]uint32{24, 1008, 2202, 2207, 2203, 2208, 2204, 2209, 2205, 2210, 4089, 4090, 4096, 4097}, oid)
+}
+
+// CheckEmbedding refuses binary columns of some types from another shard than shard 0, if their OIDs would stay that shard's.
+func CheckEmbedding(types []uint32) error {
+	if slices.ContainsFunc(types, isUntranslated) {
+		return pgmsg.Unsupported("a regclass or the like is not supported in binary format here, since each shard has its own OIDs", "Cast it to text.")
+	}
+	return nil
 }
 
 // translateRow changes a shard's OIDs inside binary values to those of shard 0.
@@ -54,6 +70,8 @@ func (co *Coordinator) translateValue(shard int, oid uint32, value []byte) {
 		return binary.BigEndian.Uint32(embedded)
 	}
 	switch form := co.layoutOf(shard, oid); {
+	case oid == regtypeOID:
+		nextType()
 	case form.base != 0:
 		co.translateValue(shard, form.base, value)
 	case form.array:
@@ -70,7 +88,7 @@ func (co *Coordinator) translateValue(shard int, oid uint32, value []byte) {
 
 func (co *Coordinator) layoutOf(shard int, oid uint32) layout {
 	if oid < FirstUserOID {
-		return layout{array: oid == pgtype.RecordArrayOID, composite: oid == pgtype.RecordOID}
+		return layout{array: oid == pgtype.RecordArrayOID || oid == regtypeArrayOID, composite: oid == pgtype.RecordOID}
 	}
 	_, _ = co.pairType(direction{0, shard}, oid) // loads the layouts, unless shard 0 can't be asked
 	return co.types.layout(oid)

@@ -27,6 +27,10 @@ SELECT json_build_object(
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE attrelid = r.relid AND attnum > 0 AND NOT attisdropped),
             'user_types', EXISTS (SELECT FROM pg_attribute WHERE attrelid = r.relid AND atttypid >= 16384),
+            'objects', (
+                SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute JOIN pg_type y ON y.oid = pg_basetype(atttypid)
+                WHERE attrelid = r.relid AND NOT attisdropped AND format_type(pg_basetype(coalesce(nullif(y.typelem, 0), y.oid)), NULL) IN (
+                    'regclass', 'regcollation', 'regconfig', 'regdictionary', 'regnamespace', 'regoper', 'regoperator', 'regproc', 'regprocedure', 'regrole', 'regtype')),
             'key', t.key_name, 'key_type', zoneproof.key_type(t.key_type), 'reference', t.copied,
             'unique', (
                 SELECT json_agg(DISTINCT attname ORDER BY attname) FROM pg_index JOIN pg_attribute ON attrelid = indrelid
