@@ -1,19 +1,24 @@
-# `set_config(name, NULL)` ignores the connection's start-up value (partly open)
+# A reset inside a statement ignores the connection's start-up value (partly open)
 
 **How it showed.** A tester of clients suspected it. With `work_mem=7MB` in the connection's options, `set_config('work_mem', NULL, false)` gave 4MB. PostgreSQL gives 7MB.
 
 **Cause.** A backend gets a session's start-up values as ordinary settings, so its own reset goes back to the server's default.
 
-**Fix.** A lone `set_config` with a literal `NULL` is now the router's `RESET`, as one with a null parameter already was. Inside a query, the call has returned its value before the router can act. So if the value is not a literal string and the name has a start-up value,
-the router asks afterwards whether the backend has reset it, and then refuses the statement.
+**Fix.** A lone `set_config` with a literal `NULL` is now the router's `RESET`, as one with a null parameter already was. Elsewhere the shard itself returns to the start-up value. Its `set_config` has a body that the planner inlines, as `pg_backend_pid` has,
+and which looks a null value up in `zoneproof.startup`. The router sets that, to all the start-up values, before a statement that may need one.
 
+A dynamic `SET ... TO DEFAULT` doesn't pass through that function. So the router asks afterwards whether the backend has reset the name, and then refuses the statement.
+
+**Failed attempt.** At first that question served for `set_config` too. It missed a reset that the same statement then overwrote, refused a custom setting's computed empty string, and cost a round trip.
 Refusing every such call beforehand was simpler, but drivers give `TimeZone` and `application_name` at start-up, and applications set those from parameters.
 
-**Cost.** Such a call takes one more round trip, which reads `pg_settings`. A custom setting's reset looks like an empty string, so a computed empty string is refused too.
+**Cost.** One `SET LOCAL` in such a transaction. `EXPLAIN VERBOSE` shows the inlined call.
 
-**Open.** A reset that the same statement then overwrites leaves nothing for the router to find, though the statement has seen the server's default. Only the refusal beforehand would catch it, at the cost above.
+**Open.** Dynamic SQL that runs `RESET` or `SET ... TO DEFAULT` sees the server's default, unnoticed if the same statement then sets the name again. The backend is afterwards just as if the reset had given the start-up value, so no question can tell.
+No SQL changes what a running backend resets to, and the transaction may have got its backend before it came to the dynamic SQL. The text may come from a table, so a refusal beforehand would have to cover all dynamic SQL of every session
+with a start-up value, which JDBC and psql always give.
 
-**Test.** `TestWhatCodeMayDoAndSee/start-up_values`. `TestWhatCodeMayDoAndSee/an_overwritten_reset` is expected to fail: it gets 4MB for 7MB.
+**Tests.** `TestWhatCodeMayDoAndSee/start-up_values` and `/an_overwritten_reset`, whose part `in_dynamic_SQL` is expected to fail.
 
 **A lead that was no bug.** A prepared statement reads a literal such as `'2020-01-01 00:00'::timestamptz` again after `SET TimeZone`. PostgreSQL keeps the old reading, but only until anything invalidates the statement: `ANALYZE` of its table did, and so did
 `CREATE SCHEMA`. Autovacuum or another session can do that at any moment, so both answers are PostgreSQL's.

@@ -39,24 +39,45 @@ func testHeldCursorsInCode(t *testing.T, s servers) {
 
 func testHeldCursorFromPieces(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
-	c.must(`CREATE FUNCTION hold_pieces(options text) RETURNS void LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on
-		AS $$ BEGIN EXECUTE 'DECLARE held CURSOR ' || options || ' FOR SELECT 1'; END $$`)
-	got := c.do(request{sql: "SELECT hold_pieces('WITH HOLD')"})
-	if got.Code == "" {
-		got = c.do(request{sql: "FETCH held"})
-	}
-	c.must("DROP FUNCTION hold_pieces")
-	var err error
-	if got.Code == "34000" {
-		err = got.err
-	}
-	knownbug.Expect(t, "bug-held-cursor-in-code-vanishes", err)
+	keys := keysApart(c)
+	c.must(keys.Replace(`CREATE FUNCTION hold_pieces(options text) RETURNS void LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on
+		AS $$ BEGIN EXECUTE 'DECLARE held CURSOR ' || options || ' FOR SELECT 1'; END $$;
+		CREATE FUNCTION hold_late() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM hold_pieces(NEW.options); RETURN NULL; END $$;
+		CREATE TABLE holders (k int, options text); SELECT zoneproof.shard_table('holders', 'k'); INSERT INTO holders VALUES (KA), (KB);
+		CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON holders INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold_late()`))
+	defer c.must("DROP TABLE holders; DROP FUNCTION hold_pieces, hold_late")
+	c.refused(lines(keys.Replace(`
+		SELECT hold_pieces('WITH HOLD')
+		BEGIN; DELETE FROM holders WHERE k = KB; SELECT hold_pieces('WITH HOLD'); COMMIT
+		BEGIN; SELECT hold_pieces('WITH HOLD') FROM holders WHERE k = KB; DELETE FROM holders WHERE k = KA; COMMIT
+		SELECT FROM holders WHERE k = KA; SELECT hold_pieces('WITH HOLD') FROM holders WHERE k = KB
+		BEGIN; DELETE FROM holders; SELECT hold_pieces('WITH HOLD') FROM generate_series(1, 1); COMMIT
+		UPDATE holders SET options = 'WITH HOLD' WHERE k = KB`))...)
+	assert.Equal(t, [][]string{{"2", "0"}}, c.must("SELECT count(*), count(options) FROM holders"))
+	c.must(keys.Replace("BEGIN; SELECT hold_pieces('WITH HOLD') FROM holders WHERE k = KB; FETCH held; CLOSE held; DELETE FROM holders WHERE k = KA; COMMIT"))
 }
 
 func testResetThatIsOverwritten(t *testing.T, s servers) {
-	c := connect(t, s.URL(0)+"&options=-c%20work_mem%3D7MB")
-	got := c.do(request{sql: "SELECT set_config('work_mem', NULL, false) || set_config('work_mem', '9MB', false)"})
-	knownbug.Expect(t, "bug-null-setting-ignores-startup", unlessRefused(t, got, ` "7MB9MB"`))
+	const options = "&options=-c%20work_mem%3D7MB"
+	w := twins{cluster: connect(t, s.URL(0)+options), stock: connect(t, s.stockURL+options)}
+	w.must(`CREATE FUNCTION peek(value text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE old text = current_setting('work_mem'); seen text;
+			BEGIN seen = set_config('work_mem', value, true); PERFORM set_config('work_mem', old, true); RETURN seen; END $$;
+		CREATE FUNCTION peek_by(command text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE seen text;
+			BEGIN EXECUTE command; seen = current_setting('work_mem'); PERFORM set_config('work_mem', '7MB', false); RETURN seen; END $$`)
+	w.sameInOrder(lines(`
+		SELECT peek_by('SELECT set_config(''work_mem'', NULL, false)')
+		SELECT set_config('work_mem', NULL, false) || set_config('Work_Mem', '9MB', false); SHOW work_mem
+		SELECT set_config('WORK_MEM', v, false) FROM (VALUES (NULL), ('8MB')) AS given (v); SHOW work_mem
+		SELECT peek(NULL), peek('5MB'); SHOW work_mem
+		BEGIN; SAVEPOINT a; SELECT peek(NULL); ROLLBACK TO a; SELECT peek(NULL); COMMIT
+		RESET work_mem`)...)
+	// The next session on those backends has no such value.
+	assert.Equal(t, w.stock.must("SELECT boot_val::int / 1024 || 'MB' FROM pg_settings WHERE name = 'work_mem'"), connect(t, s.URL(0)).must("SELECT peek(NULL)"))
+	w.cluster.refused("SELECT zoneproof.set_config('work_mem', NULL, false)")
+	t.Run("in dynamic SQL", func(t *testing.T) {
+		got := w.cluster.do(request{sql: "SELECT peek_by('RESET work_mem')"})
+		knownbug.Expect(t, "bug-null-setting-ignores-startup", unlessRefused(t, got, ` "7MB"`))
+	})
 }
 
 func testStartupValues(t *testing.T, s servers) {
@@ -68,8 +89,11 @@ func testStartupValues(t *testing.T, s servers) {
 		SET app.tenant = b; SELECT set_config('app.tenant', NULL, true); SHOW app.tenant
 		SELECT 1, set_config('work_mem', '4' || 'MB', false), give_tenant('c'); SHOW work_mem; SHOW app.tenant
 		SELECT 1, set_config('app.tenant', '', false); SHOW app.tenant
-		SET lock_timeout = '1min'; SELECT 1, set_config('lock_timeout', NULL, false); SHOW lock_timeout`)...)
-	w.cluster.refused("SELECT 1, set_config('work_mem', NULL, false)", "SELECT 1, set_config('work_mem', nullif('a', 'a'), true)", "SELECT give_tenant(NULL)")
+		SET lock_timeout = '1min'; SELECT 1, set_config('lock_timeout', NULL, false); SHOW lock_timeout
+		SELECT 1, set_config('work_mem', nullif('a', 'a'), true), give_tenant(NULL); SHOW work_mem; SHOW app.tenant
+		SELECT 1, set_config('work_mem', NULL, false); SHOW work_mem`)...)
+	w.must("CREATE FUNCTION give_memory(value text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SET work_mem TO ' || value; END $$")
+	w.cluster.refused("SELECT give_memory('DEFAULT')")
 }
 
 // A shard's own 0A000 must not be taken for the router's, which another way of running the statement may get around.

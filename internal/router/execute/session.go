@@ -53,6 +53,8 @@ type Tx interface {
 	OnOneClock(p *plan.Plan, at *txn.Place, sql string) (string, error)
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	SharePID() error
+	ExpectHidden() error
+	ShareStartup(p *plan.Plan) error
 	ShareDDLStart(at *txn.Place) error
 	SetLocal(name, value string) error
 	ReadBack(shard int, changes []plan.SettingChange) error

@@ -45,6 +45,16 @@ func (s *Session) checkValues(p *portal) error {
 	if err := s.sharePID(st, at); err != nil {
 		return err
 	}
+	if st.plan.Dynamic || st.plan.Settings != nil {
+		if err := s.co.ShareStartup(st.plan); err != nil {
+			return err
+		}
+	}
+	if st.plan.HidesSQL() {
+		if err := s.co.ExpectHidden(); err != nil {
+			return err
+		}
+	}
 	if st.plan.Dynamic {
 		if err := st.plan.CheckUnreadStatistics(st.sql, params, len(s.View.Topology().Shards)); err != nil {
 			return err

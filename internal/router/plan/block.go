@@ -32,7 +32,6 @@ var (
 	errLockInCode = unsupported("LOCK of a sharded or reference table inside a function or a DO block",
 		"Send LOCK as a statement of its own, or use pg_advisory_xact_lock.")
 	setConstraints = regexp.MustCompile(`(?i)\bset\s+constraints\b`)
-	withHold       = regexp.MustCompile(`(?i)\bwith\s+hold\s+for\b`)
 )
 
 // ErrHoldInCode refuses a cursor that would end with its backend's transaction.

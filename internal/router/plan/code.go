@@ -120,8 +120,9 @@ func (e *effects) addSetting(c SettingChange) {
 		e.settings = append(e.settings, c)
 	case e.settings[i].Local != c.Local:
 		e.err = unsupported("changing "+c.Name+" both locally and for the session in one statement", "Do one or the other.")
-	case c.MayReset:
-		e.settings[i].MayReset = true
+	default:
+		known := &e.settings[i]
+		known.MayReset, known.Dynamic = known.MayReset || c.MayReset, known.Dynamic || c.Dynamic
 	}
 }
 
@@ -129,7 +130,7 @@ func (e *effects) addSetting(c SettingChange) {
 func (e *effects) size() int {
 	size := len(e.keys) + len(e.tables) + len(e.snapshotTables) + len(e.writtenTables) + len(e.settings) + int(e.reach)
 	for _, change := range e.settings {
-		size += choose(change.MayReset, 1, 0)
+		size += choose(change.MayReset, 1, 0) + choose(change.Dynamic, 1, 0)
 	}
 	for _, set := range []bool{
 		e.sharded, e.dynamic, e.home, e.prefersHome, e.oneShard, e.clock, e.defines, e.irregular, e.advisory,

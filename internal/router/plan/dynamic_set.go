@@ -55,6 +55,6 @@ func (f *frame) noteSetLiteral(quoted string) {
 	}
 	a := newAnalysis(f.caller.reader, f.caller.names, &Statement{}, Plan{})
 	a.frame = f
-	a.changeSetting(SettingChange{Name: choose(timeZone.MatchString(name), "timezone", name), Local: match[2] != "", MayReset: true}) // as by TO DEFAULT
+	a.changeSetting(SettingChange{Name: choose(timeZone.MatchString(name), "timezone", name), Local: match[2] != "", Dynamic: true})
 	f.add(&a.effects)
 }

@@ -33,6 +33,9 @@ func (p *Plan) MayWrite() bool {
 // READ ONLY transaction. A lock there excludes nobody.
 func (p *Plan) NeedsPrimary() bool { return p.needsPrimary || p.MayLock() }
 
+// HidesSQL reports whether a statement's code may run dynamic SQL, though it is not Dynamic.
+func (p *Plan) HidesSQL() bool { return p.placement.reach&reachesCallersKey != 0 }
+
 // SharesSnapshot reports whether a statement's code, such as a policy or a STABLE function, reads tables as of the statement's start.
 func (p *Plan) SharesSnapshot() bool { return p.sharesSnapshot }
 

@@ -125,9 +125,6 @@ func (f *frame) read(body string) *effects {
 	if f.draws && (f.catchesExhaustion || f.catchesRefusals) {
 		f.home = true
 	}
-	if f.declared && f.dynamic && withHold.MatchString(body) { // no router will ask what it has left
-		f.err = cmp.Or(f.err, ErrHoldInCode)
-	}
 	if f.declared {
 		f.writes, f.asksPID = f.writes || f.dynamic, f.asksPID || f.dynamic
 		f.dynamic, f.refusal = false, nil

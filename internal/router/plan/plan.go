@@ -219,8 +219,8 @@ type Explain struct {
 type SettingChange struct {
 	Name  string
 	Local bool
-	// MayReset is set if the value may be NULL or DEFAULT.
-	MayReset bool
+	// MayReset is set if set_config may get a null value for it, and Dynamic if a SET that is dynamic SQL may give it DEFAULT.
+	MayReset, Dynamic bool
 }
 
 // Modes are a transaction's modes, spelled as values of the settings

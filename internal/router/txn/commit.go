@@ -24,6 +24,9 @@ func (co *Coordinator) Commit() error {
 		tx.Ending = true
 		return errDoubtedSetting(doubted[0])
 	}
+	if err := co.checkHiddenCursors(); err != nil {
+		return err
+	}
 	// An empty transaction follows each COMMIT, and its error would be taken for that one's.
 	if co.HoldsLocks() && tx.stake.used {
 		if err := co.confirmLocks(); err != nil {

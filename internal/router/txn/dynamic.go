@@ -23,6 +23,9 @@ const givenSQL = `SELECT pg_catalog.lower(name), pg_catalog.current_setting(name
 	SELECT name FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session'
 	UNION (SELECT pg_catalog.unnest($names::pg_catalog.text[]) EXCEPT SELECT name FROM pg_catalog.pg_settings)) AS given`
 
+// heldCursorsSQL finds only those of code, since the router keeps the client's own.
+const heldCursorsSQL = "SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"
+
 var (
 	namedCustom = regexp.MustCompile(`(?i)(?:^|'|\b(?:set|reset|show|local|session)\s+)([a-z_][\w$]*(?:\.[a-z_][\w$]*)+)`)
 	// notGiven are those that a BEGIN sets.
@@ -41,6 +44,8 @@ func errDynamicSet(name string) error {
 type dynamicState struct {
 	// Ran says that some has run since the last check.
 	Ran bool
+	// hidden says that code which declares keeps_to_shard may have run some, on any shard.
+	hidden bool
 	// names are the custom settings that its statements and their values have mentioned.
 	names []string
 	// declared are those that they openly change.
@@ -129,7 +134,7 @@ func (co *Coordinator) CheckDynamic() error {
 	steps := []wire.Step{
 		count, QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), count,
 		QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true)"),
-		QuietStep("SELECT EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)"), // the router keeps the client's own
+		QuietStep(heldCursorsSQL),
 		QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
 	// The commit would refuse a write of one copy too, but the transaction could read the others before.
@@ -151,6 +156,37 @@ func (co *Coordinator) CheckDynamic() error {
 		co.Out.RetractTag()
 	}
 	return err
+}
+
+// ExpectHidden comes before a statement whose code declares keeps_to_shard. To ask its backend afterwards
+// would cost each such statement a round trip, so the shard is told to look for held cursors when it commits.
+func (co *Coordinator) ExpectHidden() error {
+	co.Tx.Dynamic.hidden = true
+	return co.shareSetting("zoneproof.refuses_holds", "on")
+}
+
+// checkHiddenCursors comes before a commit, in which a part that has only read may just be rolled back.
+func (co *Coordinator) checkHiddenCursors() error {
+	tx := &co.Tx
+	if !tx.Dynamic.hidden || tx.Only(tx.last) {
+		return nil
+	}
+	if err := co.flush(wire.Stay); err != nil {
+		return err
+	}
+	for _, p := range tx.parts {
+		if p.wrote || p.stream == nil || p.stream.OnReplica() {
+			continue
+		}
+		output, err := co.query(p, heldCursorsSQL)
+		if err == nil && string(output.First()) == "t" {
+			err = plan.ErrHoldInCode
+		}
+		if tx.Ending = err != nil; tx.Ending {
+			return err
+		}
+	}
+	return nil
 }
 
 // compareSettings refuses a backend's settings, as names and values, unless they are the session's.

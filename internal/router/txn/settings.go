@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 
@@ -158,10 +159,27 @@ func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 	return nil
 }
 
-// refuseReset fails a statement that has given a setting the backend's default, where PostgreSQL would give it the start-up value.
+// ShareStartup comes before a statement that may change settings. If that may call set_config with a null value, it gives the shards what such a call returns to.
+func (co *Coordinator) ShareStartup(p *plan.Plan) error {
+	startup := co.settings.startup
+	if !p.Dynamic && !slices.ContainsFunc(p.Settings, func(c plan.SettingChange) bool { return c.MayReset && startup.Has(c.Name) }) {
+		return nil
+	}
+	values := map[string]string{}
+	for _, given := range startup.List {
+		values[given.Name] = given.Value
+	}
+	if len(values) == 0 {
+		return nil
+	}
+	text, _ := json.Marshal(values) // strings always encode
+	return co.shareSetting("zoneproof.startup", string(text))
+}
+
+// refuseReset fails dynamic SQL that has given a setting the backend's default, where PostgreSQL would give it the start-up value.
 func (co *Coordinator) refuseReset(shard int, change plan.SettingChange, value string) error {
 	name := change.Name
-	if !change.MayReset || value == co.settings.startup.Get(name, value) {
+	if !change.Dynamic || value == co.settings.startup.Get(name, value) {
 		return nil
 	}
 	output, err := co.query(co.Tx.part(shard), "SELECT source FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) "+pgsql.Literal(name))
@@ -169,8 +187,8 @@ func (co *Coordinator) refuseReset(shard int, change plan.SettingChange, value s
 		return err
 	}
 	co.Out.RetractTag()
-	return pgmsg.Unsupported("inside a query or function, resetting "+name+", which the connection gave at start-up, is not supported",
-		"Send RESET or set_config as a statement of its own.")
+	return pgmsg.Unsupported("in dynamic SQL, resetting "+name+", which the connection gave at start-up, is not supported",
+		"Use set_config with a null value, or send RESET as a statement of its own.")
 }
 
 func (co *Coordinator) reset(name string, local bool) error {

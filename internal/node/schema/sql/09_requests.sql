@@ -63,7 +63,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.seal(routed bigint, secret bytea, message bytea) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE 'CLOSE ALL';
+    PERFORM zoneproof.close_cursors();
     IF zoneproof.may_defer_code() AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL THEN
         PERFORM zoneproof.fire_if_read_only();
     END IF;
