@@ -69,12 +69,12 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 - [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
-- [A cursor that code declares `WITH HOLD` vanishes at the commit (partly open)](bug-held-cursor-in-code-vanishes.md)
+- [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values didn't rise in the order of their rows](bug-serials-out-of-order.md)
-- [An OID as a number, and a function's BINARY cursor](bug-unseen-oids-and-binary-cursors.md)
-- [`set_config(name, NULL)` ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
+- [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
+- [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
 - [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
