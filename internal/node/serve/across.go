@@ -135,12 +135,17 @@ func (j *job) awaitCommits() bool {
 		j.releaseHold()
 		wait = j.arrive()
 	}
+	return j.outlast(wait, j.first)
+}
+
+// outlast reports whether a wait for commits has ended. If not, the job has failed or is refused. Unbegun says that the stream has run nothing.
+func (j *job) outlast(wait commits.Wait, unbegun bool) bool {
 	if wait == nil || j.sitOutUsual(wait) {
 		return true
 	}
 	// A part that no router can settle has lost its deciding shard. Waits for it would fill applications' pools.
 	patience := j.server.preparedPatience() + settlingTime - j.order.Age(&j.Footprint)
-	if j.first && j.open.Patience > 0 {
+	if unbegun && j.open.Patience > 0 {
 		patience = min(patience, j.open.Patience)
 	}
 	switch over := j.sitOut(wait, patience); {
@@ -150,7 +155,7 @@ func (j *job) awaitCommits() bool {
 		j.refuse(wire.Aborted, j.abortReason())
 	case !j.mayWait():
 		j.fail(canceledError)
-	case j.first:
+	case unbegun:
 		j.refuse(wire.Overloaded, reasonUnsettled)
 	default:
 		j.refuse(wire.Aborted, reasonUnsettled)

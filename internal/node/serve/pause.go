@@ -113,7 +113,8 @@ func (j *job) pause() {
 	standing.Paused = true
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
-	j.resumed = j.ask(p, false)
+	// An earlier shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
+	j.resumed = j.ask(p, false) && j.outlast(j.order.Arrive(&j.Footprint), false)
 	j.openLatch(j.backend.PID(), j.resumed)
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)
