@@ -71,6 +71,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
+- [`AFTER` triggers fire before a later shard has locked its rows](bug-after-triggers-fire-shard-by-shard.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values didn't rise in the order of their rows](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
@@ -83,6 +84,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)
 - [`VALUES (unnest(...))` gave all its rows one key](bug-values-with-a-set-share-a-key.md)
 - [A random value was drawn twice, or once for two](bug-random-drawn-twice.md)
 - [A load dropped a row in each 16 MiB of a `COPY` with `HEADER`](bug-load-drops-header-rows.md)
