@@ -26,6 +26,8 @@ type statement struct {
 	fixed bool
 	// filled marks one that the router wrote in the place of the client's.
 	filled bool
+	// guarded marks one whose casts of text it has guarded. Doing so again and again would end the router.
+	guarded bool
 	// timeStrings are its literals that would read the clock if they had a time type.
 	timeStrings []plan.Span
 	// bytes is what it held when it was prepared.

@@ -36,6 +36,9 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 	if err != nil || ofText == "" {
 		return false, err
 	}
+	if st.guarded {
+		return false, plan.ErrUnknownCast
+	}
 	if err := s.co.Flush(); err != nil {
 		return false, err
 	}
@@ -50,7 +53,7 @@ func (s *Session) guardTextCasts(p *portal) (replaced bool, err error) {
 	if p.simple() {
 		values = pgmsg.BindValues(nil, nil)
 	}
-	return true, s.substitute(p, &statement{sql: casts.Guarded(ofText), types: types, filled: st.filled}, values, merge.Unplaced)
+	return true, s.substitute(p, &statement{sql: casts.Guarded(ofText), types: types, filled: st.filled, guarded: true}, values, merge.Unplaced)
 }
 
 // errInvalid keeps what was found of an invalid statement from the others of its shape.
