@@ -59,6 +59,10 @@ func TestOpenRefusesBadConfiguration(t *testing.T) {
 		"setting search_path":                   {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"search_path": "shop"}},
 		"setting default_transaction_isolation": {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"default_transaction_isolation": "serializable"}},
 		"setting timezone":                      {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"TimeZone": "Asia/Tokyo"}},
+		"setting transaction_timeout":           {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"transaction_timeout": "3s"}},
+		"setting recovery_min_apply_delay":      {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"recovery_min_apply_delay": "40s"}},
+		"setting zero_damaged_pages":            {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"zero_damaged_pages": "on"}},
+		"setting include":                       {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"include": "more.conf"}},
 		"not the name":                          {Bin: s.config.Bin, Dir: t.TempDir(), Settings: map[string]string{"a = 1\nfsync": "off"}},
 	} {
 		_, err := postgres.Open(config)

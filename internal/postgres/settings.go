@@ -123,9 +123,17 @@ func (w *Workspace) fixedSettings() map[string]string {
 // session has given, and otherwise assume the defaults. So these must be the same on every node, and at all times.
 var assumedSettings = strings.Fields(`array_nulls backslash_quote bytea_output client_encoding createrole_self_grant datestyle
 	default_table_access_method default_text_search_config default_transaction_deferrable default_transaction_isolation
-	default_transaction_read_only event_triggers exit_on_error extra_float_digits intervalstyle lc_messages lc_monetary lc_numeric lc_time
+	default_transaction_read_only event_triggers exit_on_error extra_float_digits
+	idle_in_transaction_session_timeout idle_session_timeout intervalstyle lc_messages lc_monetary lc_numeric lc_time
 	lo_compat_privileges quote_all_identifiers row_security search_path session_replication_role standard_conforming_strings
-	stats_fetch_consistency timezone timezone_abbreviations track_activities track_counts transform_null_equals xmlbinary xmloption`)
+	stats_fetch_consistency timezone timezone_abbreviations track_activities track_counts transaction_timeout transform_null_equals xmlbinary xmloption`)
+
+// defaultOnlySettings could hold up or redirect replay, hide damage, or bring in any other setting.
+var defaultOnlySettings = strings.Fields(`allow_in_place_tablespaces allow_system_table_mods archive_cleanup_command data_directory
+	data_sync_retry idle_replication_slot_timeout ignore_checksum_failure ignore_invalid_pages ignore_system_indexes
+	include include_dir include_if_exists primary_slot_name recovery_end_command recovery_min_apply_delay recovery_target
+	recovery_target_action recovery_target_inclusive recovery_target_lsn recovery_target_name recovery_target_time recovery_target_xid
+	restore_command sync_replication_slots synchronized_standby_slots wal_receiver_create_temp_slot wal_receiver_status_interval zero_damaged_pages`)
 
 var settingName = regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`)
 
@@ -136,7 +144,7 @@ func (w *Workspace) settings(overrides map[string]string) (map[string]string, er
 		if !settingName.MatchString(name) {
 			return nil, fmt.Errorf("%q is not the name of a PostgreSQL setting", name)
 		}
-		if _, ok := fixed[name]; ok {
+		if _, ok := fixed[name]; ok || slices.Contains(defaultOnlySettings, name) {
 			return nil, fmt.Errorf("the node depends on PostgreSQL's setting %s; remove the override", name)
 		}
 		if slices.Contains(assumedSettings, name) {
