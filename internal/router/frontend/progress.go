@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/socket"
 )
 
 var processStart = time.Now()
@@ -17,6 +19,9 @@ func (c *Client) Taken() (bytes uint64, ago time.Duration) {
 	info := c.info()
 	return info.Bytes_acked, time.Duration(info.Last_data_sent) * time.Millisecond
 }
+
+// Unread counts the bytes that have reached the client and that it has not read, if it is on this machine. Otherwise it is zero.
+func (c *Client) Unread() int { return socket.PeersUnread(c.raw) }
 
 // Stillness is how long the session has waited for the client, with no data going either way.
 func (c *Client) Stillness() time.Duration {
@@ -50,10 +55,10 @@ func (c *Client) Gone() bool {
 
 // control passes the connection's socket, if it has one.
 func (c *Client) control(use func(fd int)) (closed bool) {
-	socket, ok := c.raw.(syscall.Conn)
+	conn, ok := c.raw.(syscall.Conn)
 	if !ok {
 		return false
 	}
-	raw, err := socket.SyscallConn()
+	raw, err := conn.SyscallConn()
 	return err != nil || raw.Control(func(fd uintptr) { use(int(fd)) }) != nil
 }

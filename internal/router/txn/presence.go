@@ -14,6 +14,8 @@ import (
 type Line interface {
 	// Taken counts the bytes that have reached the client's machine, and says how long ago the last went out.
 	Taken() (bytes uint64, ago time.Duration)
+	// Unread counts those that the client has yet to read, or is zero if that can't be known.
+	Unread() int
 	// Stillness is how long the session has waited for the client to send or take any.
 	Stillness() time.Duration
 	// End ends the session with a FATAL error.
@@ -27,9 +29,11 @@ type presence struct {
 	mu      sync.Mutex
 	streams []Stream
 	limit   time.Duration
-	// taken is what line had at the last tick.
-	line  Line
-	taken uint64
+	// taken and unread are what line had at the last tick, which was at ticked.
+	line   Line
+	taken  uint64
+	unread int
+	ticked time.Time
 	// progressed is when the client last got a shard's reply, sent data or took output. Untold says that the nodes don't know.
 	progressed time.Time
 	untold     bool
@@ -96,7 +100,12 @@ func (pr *presence) noteTaken() {
 	if taken != pr.taken && ago < time.Since(pr.progressed) {
 		pr.progressed, pr.untold = time.Now().Add(-ago), true
 	}
-	pr.taken = taken
+	// A machine acknowledges more only once its client has read much.
+	unread := pr.line.Unread()
+	if unread < pr.unread && pr.ticked.After(pr.progressed) {
+		pr.progressed, pr.untold = pr.ticked, true
+	}
+	pr.taken, pr.unread, pr.ticked = taken, unread, time.Now()
 }
 
 // noteWrite surrounds each write to the client.

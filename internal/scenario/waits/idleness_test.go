@@ -1,9 +1,11 @@
 package waits
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"testing"
 	"time"
 
@@ -135,28 +137,42 @@ func testSlowReader(s stage) {
 	hangUpOne()
 	hangUpSeveral()
 	assert.Equal(s, "ok ok", <-behindOnePart+" "+<-behindSeveral)
-	s.Run("that crawls", func(t *testing.T) { testCrawlingReader(newStage(t, s.cluster)) })
+	s.Run("that crawls", func(t *testing.T) {
+		assert.NoError(t, newStage(t, s.cluster).crawl(2*busyFor, func(conn net.Conn) io.Reader { return conn.(*tls.Conn).NetConn() }))
+	})
+	s.Run("that crawls behind a buffer", func(t *testing.T) {
+		err := newStage(t, s.cluster).crawl(patience/2, func(conn net.Conn) io.Reader { return conn })
+		knownbug.Expect(t, "bug-slow-reader-taken-for-idle", err)
+	})
 }
 
-// This client never stops reading, but takes too little for its own machine to tell of it.
-func testCrawlingReader(s stage) {
+// crawl has a client that never stops reading, but takes too little for its machine to acknowledge more.
+// Through TLS it leaves its socket alone for 8 s at a time, and so shows as little as one on another machine.
+func (s stage) crawl(lasts time.Duration, through func(net.Conn) io.Reader) error {
 	s.fill()
-	reader := s.connect()
+	reader, awaitBlocked := s.connect(), s.blockedOn(0)
 	reader.conn.Frontend().Send(&pgproto3.Query{String: "UPDATE t SET v = 1 RETURNING pad"})
 	require.NoError(s, reader.conn.Frontend().Flush())
 	for range 2 { // the second is a row
 		_, err := reader.conn.ReceiveMessage(s.Context())
 		require.NoError(s, err)
 	}
+	source := through(reader.conn.Conn())
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(50 * time.Millisecond) {
+			_, err = source.Read(make([]byte, 100))
+		}
+	}()
 	waited := s.connect().start("UPDATE t SET v = v + 2 WHERE k = KA")
-	for piece := make([]byte, 100); len(waited) == 0; time.Sleep(50 * time.Millisecond) {
-		_, err := reader.conn.Conn().Read(piece)
-		require.NoError(s, err)
+	awaitBlocked(1, waited)
+	for began := time.Now(); len(waited) == 0 && time.Since(began) < lasts; {
+		time.Sleep(50 * time.Millisecond)
 	}
+	rolledBack := len(waited) > 0
 	require.NoError(s, reader.conn.Conn().Close())
-	var wrong error
-	if <-waited == "ok" && s.owner.must("SELECT v FROM t WHERE k = KA")[0][0] == "2" {
-		wrong = errors.New("the reader was rolled back while it read")
+	assert.Equal(s, "ok", <-waited)
+	if rolledBack {
+		return errors.New("the reader was rolled back while it read")
 	}
-	knownbug.Expect(s.T, "bug-slow-reader-taken-for-idle", wrong)
+	return nil
 }
