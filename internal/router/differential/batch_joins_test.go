@@ -1,14 +1,9 @@
 package differential
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 // Backfills read other tables beside the rows that they pick.
@@ -53,29 +48,4 @@ func testJoinedBatches(t *testing.T, s servers) {
 		"UPDATE backfill.details SET cents = -cents; INSERT INTO backfill.orders VALUES (0); INSERT INTO backfill.details VALUES (0, 5)"
 	assert.Equal(t, []string{` "2" "20"`, ` "3" "30"`}, s.behind(t, hold, backfill, commit).Rows)
 	assert.Equal(t, []string{` "0" "5"`, ` "3" "-30"`}, s.behind(t, hold, backfill, "DELETE FROM backfill.orders WHERE k = 2").Rows)
-}
-
-func testBatchesSpareLocks(t *testing.T, s servers) {
-	c, other := connect(t, s.URL(0)), connect(t, s.URL(0))
-	c.must(`CREATE TABLE spare (k int, v int) PARTITION BY LIST (v); CREATE TABLE spare_0 PARTITION OF spare FOR VALUES IN (0);
-		CREATE TABLE spare_1 PARTITION OF spare DEFAULT; SELECT zoneproof.shard_table('spare', 'k'); INSERT INTO spare VALUES (1, 0), (2, 0)`)
-	const free = "SELECT k FROM spare FOR UPDATE SKIP LOCKED"
-	for _, change := range []string{"DELETE FROM spare USING", "UPDATE spare SET v = 1 FROM"} {
-		c.must("BEGIN")
-		assert.Equal(t, [][]string{{"1"}}, c.must(change+" (SELECT k FROM spare LIMIT 2) s WHERE s.k = spare.k AND s.k = 1 RETURNING s.k"))
-		assert.Equal(t, [][]string{{"2"}}, other.must(free), change)
-		c.must("ROLLBACK")
-	}
-}
-
-func testLocksOfAnEarlierSearch(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must("CREATE TABLE pushed (k int, v int); SELECT zoneproof.shard_table('pushed', 'k'); INSERT INTO pushed VALUES (3), (4)")
-	got := s.behind(t, "UPDATE pushed SET v = 1 WHERE k = 4", "BEGIN; SELECT k FROM pushed ORDER BY k LIMIT 2 FOR UPDATE", "INSERT INTO pushed VALUES (1), (2)")
-	require.Empty(t, got.Code)
-	var err error
-	if !slices.Contains(got.Rows, ` "3"`) && len(c.must("SELECT FROM pushed WHERE k = 3 FOR UPDATE SKIP LOCKED")) == 0 {
-		err = errors.New("a row that new ones have pushed out of the batch is locked")
-	}
-	knownbug.Expect(t, "bug-batch-locks-spare-rows", err)
 }

@@ -25,6 +25,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"joined batches":          testJoinedBatches,
 		"batches' spare locks":    testBatchesSpareLocks,
 		"an earlier search":       testLocksOfAnEarlierSearch,
+		"many earlier searches":   testLocksOfManySearches,
 		"serials far apart":       testSerialsFarApart,
 		"serials of a COPY":       testSerialsOfCopy,
 		"serials inside defaults": testSerialsInsideDefaults,

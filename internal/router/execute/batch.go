@@ -122,19 +122,31 @@ func (b *batching) pick(c *plan.Change) (*statement, []byte, error) {
 			return nil, nil, err
 		}
 	}
-	columns, err := b.columns(len(names)+2, &statement{sql: c.Pick})
+	var columns [][][]byte
+	if c.Sparing != nil {
+		columns, err = b.pickSparing(c, names, casts)
+	} else {
+		columns, err = b.columns(len(names)+2, &statement{sql: c.Pick})
+	}
 	if err != nil {
 		return nil, nil, err
 	}
+	sql, err := c.With(names, casts, len(b.types))
+	st, values := b.withPicked(sql, columns, b.x.Formats)
+	return st, values, err
+}
+
+// withPicked binds a statement that takes a Pick's columns as arrays.
+func (b *batching) withPicked(sql string, columns [][][]byte, results []int16) (*statement, []byte) {
 	var further [][]byte
-	for _, column := range columns[:len(names)] {
+	values := len(columns) - 2
+	for _, column := range columns[:values] {
 		further = append(further, arrayOf(column))
 	}
-	versions, identities := columns[len(names)], columns[len(names)+1]
+	versions, identities := columns[values], columns[values+1]
 	further = append(further, arrayOf(identities), arrayOf(versions), addressesOf(versions))
-	st := &statement{types: slices.Concat(b.types, slices.Repeat([]uint32{pgtype.TextArrayOID}, len(further))), filled: true}
-	st.sql, err = c.With(names, casts, len(b.types))
-	return st, b.bindValues(further, pgtype.TextFormatCode, b.x.Formats), err
+	st := &statement{sql: sql, types: slices.Concat(b.types, slices.Repeat([]uint32{pgtype.TextArrayOID}, len(further))), filled: true}
+	return st, b.bindValues(further, pgtype.TextFormatCode, results)
 }
 
 // join has a change's search do all its reading.

@@ -28,6 +28,8 @@ var errBatchMoves = errors.New("the first rows kept changing before they could b
 type candidate struct {
 	version, identity, key []byte
 	values                 [][]byte
+	// spared says that it is in the batch with no lock.
+	spared bool
 }
 
 // claiming locks a batch. All its rows come from one search, and are still the versions that the search
@@ -42,13 +44,38 @@ type claiming struct {
 	passed map[string]bool
 	// moved has the identities of the rows that have changed between a search and its lock.
 	moved map[string]bool
+	// reached, if set, gives the versions that need a lock.
+	reached string
+	// locked names the rows that it may have locked. Unlock frees them all, and unlocks counts its calls.
+	locked  map[string]bool
+	unlock  func() error
+	unlocks int
+}
+
+func (b *batching) newClaiming(queries *plan.Claim, values int) (*claiming, error) {
+	limit, err := b.columns(1, &statement{sql: queries.Limit})
+	if err != nil {
+		return nil, err
+	}
+	c := &claiming{batching: b, Claim: queries, wanted: maxBatchRows + 1, values: values, passed: map[string]bool{}, moved: map[string]bool{}, locked: map[string]bool{}}
+	if size, err := strconv.Atoi(string(limit[0][0])); err == nil { // or else it is NULL
+		c.wanted = min(size, c.wanted)
+	}
+	return c, nil
+}
+
+// columnsOf returns the values that the search kept of some rows, and then their versions and identities.
+func (c *claiming) columnsOf(rows []candidate) [][][]byte {
+	columns := make([][][]byte, c.values+2)
+	for _, row := range rows {
+		for i, value := range append(slices.Clip(row.values), row.version, row.identity) {
+			columns[i] = append(columns[i], value)
+		}
+	}
+	return columns
 }
 
 func (b *batching) claim(queries *plan.Claim) (*statement, []byte, error) {
-	limit, err := b.columns(1, &statement{sql: queries.Limit})
-	if err != nil {
-		return nil, nil, err
-	}
 	names, casts, err := b.carried(queries.Values)
 	if err != nil {
 		return nil, nil, err
@@ -56,20 +83,16 @@ func (b *batching) claim(queries *plan.Claim) (*statement, []byte, error) {
 	if err := b.addModifiers(queries.Values, casts); err != nil {
 		return nil, nil, err
 	}
-	c := claiming{batching: b, Claim: queries, wanted: maxBatchRows + 1, values: len(casts), passed: map[string]bool{}, moved: map[string]bool{}}
-	if size, err := strconv.Atoi(string(limit[0][0])); err == nil { // or else it is NULL
-		c.wanted = min(size, c.wanted)
+	c, err := b.newClaiming(queries, len(casts))
+	if err != nil {
+		return nil, nil, err
 	}
 	batch, err := c.lockBatch()
 	if err != nil {
 		return nil, nil, err
 	}
 	further := naming(batch)
-	for i := range casts {
-		column := make([][]byte, len(batch))
-		for j, row := range batch {
-			column[j] = row.values[i]
-		}
+	for _, column := range c.columnsOf(batch)[:c.values] {
 		further = append(further, arrayOf(column))
 	}
 	if b.paced {
@@ -96,17 +119,17 @@ func (b *batching) addModifiers(query string, casts []string) error {
 	return err
 }
 
-func (c *claiming) lockBatch() ([]candidate, error) {
-	count := c.wanted
-	if c.Skips && count > 0 {
-		count = 2*count + spareCandidates
+func (c *claiming) firstCount() int {
+	if c.Skips && c.wanted > 0 {
+		return min(2*c.wanted+spareCandidates, maxBatchRows+1)
 	}
+	return c.wanted
+}
+
+// lockFrom takes the first search's rows, and searches again for as long as it must.
+func (c *claiming) lockFrom(found []candidate) ([]candidate, error) {
+	count := c.firstCount()
 	for range maxBatchSearches {
-		count = min(count, maxBatchRows+1)
-		found, err := c.search(count)
-		if err != nil {
-			return nil, err
-		}
 		batch, current, err := c.lockFirst(found)
 		switch {
 		case err != nil:
@@ -115,7 +138,13 @@ func (c *claiming) lockBatch() ([]candidate, error) {
 		case len(batch) == c.wanted || len(found) < count:
 			return batch, nil
 		default:
-			count = 4*count + spareCandidates
+			count = min(4*count+spareCandidates, maxBatchRows+1)
+		}
+		if found, err = c.search(count); err != nil {
+			return nil, err
+		}
+		if err := c.unlockPushedOut(found); err != nil {
+			return nil, err
 		}
 	}
 	return nil, errBatchMoves
@@ -123,6 +152,9 @@ func (c *claiming) lockBatch() ([]candidate, error) {
 
 func (c *claiming) search(count int) ([]candidate, error) {
 	columns, err := c.columns(c.values+3, &statement{sql: c.Find, filled: true}, strconv.AppendInt(nil, int64(count), 10))
+	if err != nil {
+		return nil, err
+	}
 	found, names := make([]candidate, len(columns[0])), columns[c.values:]
 	for i := range found {
 		found[i] = candidate{version: names[0][i], identity: names[1][i], key: names[2][i]}
@@ -130,7 +162,7 @@ func (c *claiming) search(count int) ([]candidate, error) {
 			found[i].values = append(found[i].values, column[i])
 		}
 	}
-	return found, err
+	return found, c.spare(found)
 }
 
 // lockFirst locks candidates in their order until it has enough. It stops if it finds that the search is not current.
@@ -138,8 +170,10 @@ func (c *claiming) lockFirst(found []candidate) (batch []candidate, current bool
 	for next := 0; len(batch) < c.wanted && next < len(found); {
 		var tried []candidate
 		for ; len(batch)+len(tried) < c.wanted && next < len(found); next++ {
-			if !c.passed[string(found[next].version)] {
-				tried = append(tried, found[next])
+			if row := found[next]; row.spared {
+				batch = append(batch, row)
+			} else if !c.passed[string(row.version)] {
+				tried = append(tried, row)
 			}
 		}
 		if max(next, len(c.passed)+len(c.moved)) > maxBatchRows {
@@ -157,6 +191,9 @@ func (c *claiming) lockFirst(found []candidate) (batch []candidate, current bool
 				return nil, false, err
 			}
 		}
+		for _, row := range slices.Concat(locked, changed) { // a lock that has waited for a change stays on the new version
+			c.locked[row.name()] = true
+		}
 		for _, row := range missed {
 			c.passed[string(row.version)] = true
 		}
@@ -173,8 +210,13 @@ func (b *batching) sift(sql string, rows []candidate) (given, rest []candidate, 
 		return nil, nil, nil
 	}
 	columns, err := b.columns(1, &statement{sql: sql, filled: true}, naming(rows)...)
+	given, rest = divide(rows, columns[0])
+	return given, rest, err
+}
+
+func divide(rows []candidate, list [][]byte) (given, rest []candidate) {
 	versions := map[string]bool{}
-	for _, version := range columns[0] {
+	for _, version := range list {
 		versions[string(version)] = true
 	}
 	for _, row := range rows {
@@ -184,7 +226,7 @@ func (b *batching) sift(sql string, rows []candidate) (given, rest []candidate, 
 			rest = append(rest, row)
 		}
 	}
-	return given, rest, err
+	return given, rest
 }
 
 // holdRestless locks the rows that have got away before, so that the next search finds them at rest.

@@ -60,6 +60,7 @@ type Tx interface {
 	ReadBack(shard int, changes []plan.SettingChange) error
 	RunOnLocks(p *plan.Plan, steps []wire.Step) error
 	Defined(ddl *plan.Plan, sql string, more bool) error
+	Tentatively(work func(undo func() error) error) error
 	Settle(commit bool)
 	Commit() error
 }

@@ -20,7 +20,9 @@ type Change struct {
 	Pick string
 	// Locks says that the client's subquery has a lock.
 	Locks bool
-	// Retries says that Pick locks nothing, so that a row which changes meanwhile gives 40001. If it is then unset, that gives 0A000.
+	// Sparing, if set, takes the place of Pick, whose columns its Find has. Only the rows that Reached gives need its lock.
+	Sparing *Claim
+	// Retries says that picked rows may have no lock, so that a row which changes meanwhile gives 40001. If it is then unset, that gives 0A000.
 	Retries bool
 	// Joined is to be tried first, if it is set. Refusal is set if there is no other way.
 	Joined  *Claim
@@ -56,12 +58,13 @@ func (b *batcher) change(node *pg.Node, params int) *Change {
 		pick.FromClause, pick.WhereClause = []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: stmt.GetRelation()}}}, c.test
 	case b.table.Lockable:
 		pick.LockingClause = lock.GetLockingClause()
+		c.Sparing = b.sparing(pick, params)
 	}
 	beside := b.readsBeside(c.batch, node, c.batch, c.test, stmt.GetRelation())
 	if c.Refusal = choose(beside, errBatchBeside, nil); mayLock && (beside || !c.Locks && c.test == nil) {
 		c.Joined = b.join(node, params)
 	}
-	if c.Retries = len(pick.GetLockingClause()) == 0; c.test != nil {
+	if c.Retries = len(pick.GetLockingClause()) == 0 || c.Sparing != nil; c.test != nil {
 		pick.TargetList = nil
 	} else if len(pick.GetTargetList()) > 0 {
 		values := proto.CloneOf(pick)
@@ -73,6 +76,18 @@ func (b *batcher) change(node *pg.Node, params int) *Change {
 	pick.TargetList = append(pick.TargetList, b.naming(rowOf(pick.GetFromClause()[0].GetRangeVar()))...)
 	c.Pick = b.deparse(pick)
 	return c
+}
+
+// sparing returns the claim of a pick whose search computes all its outputs, or nil if it has none.
+func (b *batcher) sparing(pick *pg.SelectStmt, params int) *Claim {
+	apart := *b // its refusal is not the change's
+	claim := apart.claim(proto.CloneOf(pick), params)
+	if claim == nil || apart.err != nil {
+		return nil
+	}
+	claim.found = nil
+	claim.searchBy(pick)
+	return claim
 }
 
 // lockOf returns a query with no table, which locks all its rows as a change would.
@@ -149,17 +164,49 @@ func (c *Change) With(columns, casts []string, params int) (string, error) {
 	if c.test != nil {
 		c.test.Node = b.fragment("SELECT WHERE %s", isVersion(c.tested, identities+1)).GetWhereClause().GetNode()
 	} else {
-		var outputs []string
-		for i, name := range columns {
-			outputs = append(outputs, fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", params+1+i, casts[i], pgx.Identifier{name}.Sanitize()))
-		}
-		proto.Reset(c.batch)
-		proto.Merge(c.batch, b.fragment("SELECT %s", strings.Join(outputs, ", ")))
+		c.unnest(columns, casts, params)
 	}
 	if c.confine(identities); b.err != nil {
 		return "", b.err
 	}
 	return Deparse(c.stmt)
+}
+
+// unnest puts arrays in the place of the batch.
+func (c *Change) unnest(columns, casts []string, params int) {
+	var outputs []string
+	for i, name := range columns {
+		outputs = append(outputs, fmt.Sprintf("pg_catalog.unnest($%d)%s AS %s", params+1+i, casts[i], pgx.Identifier{name}.Sanitize()))
+	}
+	proto.Reset(c.batch)
+	proto.Merge(c.batch, c.batcher.fragment("SELECT %s", strings.Join(outputs, ", ")))
+}
+
+// Reached returns a query with the parameters of With, which gives the picked versions that meet the change's conditions. It must come before With.
+func (c *Change) Reached(columns, casts []string, params int) (string, error) {
+	b, twin := c.batcher, c.batcher.cloneChange(c.stmt)
+	twin.unnest(columns, casts, params)
+	stmt := unwrap(twin.stmt).(changeStmt)
+	row := rowOf(stmt.GetRelation())
+	query := b.fragment("SELECT %s WHERE %s", versionOf(row), isVersion(row, params+len(columns)+2))
+	query.WithClause, query.FromClause = stmt.GetWithClause(), twin.tables()
+	if own := stmt.GetWhereClause(); own != nil {
+		query.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{own, query.GetWhereClause()}, 0)
+	}
+	sql := b.deparse(query)
+	return sql, b.err
+}
+
+func (b *batcher) cloneChange(node *pg.Node) *Change {
+	c := &Change{batcher: b, stmt: proto.CloneOf(node)}
+	c.findBatch(c.stmt, unwrap(c.stmt).(changeStmt))
+	return c
+}
+
+// tables lists its own, and then those that it joins.
+func (c *Change) tables() []*pg.Node {
+	target := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: unwrap(c.stmt).(changeStmt).GetRelation()}}
+	return slices.Concat([]*pg.Node{target}, c.stmt.GetUpdateStmt().GetFromClause(), c.stmt.GetDeleteStmt().GetUsingClause())
 }
 
 // confine makes the change fail if it reaches a version that was not picked. PostgreSQL

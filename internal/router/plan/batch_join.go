@@ -11,11 +11,10 @@ import (
 // join makes a claim of a change, whose search does all the reading. That finds the very rows to change, and the
 // values that they get from other rows, under one snapshot. It returns nil if the last step would have to read more.
 func (b *batcher) join(node *pg.Node, params int) *Claim {
-	c := &Change{batcher: b, stmt: proto.CloneOf(node)}
-	stmt := unwrap(c.stmt).(changeStmt)
-	c.findBatch(c.stmt, stmt)
-	row, others := rowOf(stmt.GetRelation()), slices.Concat(node.GetUpdateStmt().GetFromClause(), node.GetDeleteStmt().GetUsingClause())
-	readsMore := func(tree *pg.Node) bool { return b.readsMore(tree, stmt.GetRelation(), others != nil) }
+	c := b.cloneChange(node)
+	stmt, tables := unwrap(c.stmt).(changeStmt), c.tables()
+	row := rowOf(stmt.GetRelation())
+	readsMore := func(tree *pg.Node) bool { return b.readsMore(tree, stmt.GetRelation(), len(tables) > 1) }
 	writes := func(m proto.Message) bool {
 		cte, ok := m.(*pg.CommonTableExpr)
 		return ok && cte.GetCtequery().GetSelectStmt() == nil
@@ -45,11 +44,9 @@ func (b *batcher) join(node *pg.Node, params int) *Claim {
 	if c.batch.LockingClause = nil; c.test != nil {
 		c.testVersions()
 	}
-	target, lock := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: stmt.GetRelation()}}, b.lockOf(node)
-	lock.FromClause = []*pg.Node{target}
-	find := b.fragment("SELECT")
+	lock, find := b.lockOf(node), b.fragment("SELECT")
+	lock.FromClause, find.FromClause = tables[:1], tables
 	find.WithClause, find.WhereClause = stmt.GetWithClause(), stmt.GetWhereClause()
-	find.FromClause = slices.Concat([]*pg.Node{target}, c.stmt.GetUpdateStmt().GetFromClause(), c.stmt.GetDeleteStmt().GetUsingClause())
 	claim := b.claim(lock, params)
 	if claim == nil {
 		return nil

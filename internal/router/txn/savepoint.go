@@ -29,10 +29,27 @@ type savepoint struct {
 const maxSavedSettings = 1 << 18
 
 func (co *Coordinator) savepoint(name string) error {
-	tx := &co.Tx
-	if !tx.Explicit {
+	if !co.Tx.Explicit {
 		return pgmsg.NeedsBlock("SAVEPOINT")
 	}
+	return co.pushSavepoint(name)
+}
+
+// Tentatively runs part of one statement under a savepoint, to which undo returns. No batch may be pending.
+func (co *Coordinator) Tentatively(work func(undo func() error) error) error {
+	tx, i := &co.Tx, len(co.Tx.savepoints)
+	if err := co.pushSavepoint("zoneproof tentative"); err != nil {
+		return err
+	}
+	if err := work(func() error { return co.rollBackToNth(i) }); err != nil {
+		tx.savepoints = tx.savepoints[:i] // it rescues nothing. Shards keep it until they roll back further, or commit
+		return err
+	}
+	return co.releaseNth(i)
+}
+
+func (co *Coordinator) pushSavepoint(name string) error {
+	tx := &co.Tx
 	point := savepoint{
 		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog,
 		session: co.settings.session, current: co.settings.current, portals: co.portals.Serial(),
@@ -82,11 +99,15 @@ func (tx *transaction) findSavepoint(statement, name string) (int, error) {
 }
 
 func (co *Coordinator) release(name string) error {
-	tx := &co.Tx
-	i, err := tx.findSavepoint("RELEASE SAVEPOINT", name)
+	i, err := co.Tx.findSavepoint("RELEASE SAVEPOINT", name)
 	if err != nil {
 		return err
 	}
+	return co.releaseNth(i)
+}
+
+func (co *Coordinator) releaseNth(i int) error {
+	tx, name := &co.Tx, co.Tx.savepoints[i].name
 	// Settings that were made since stay, but READ ONLY ends with its savepoint.
 	tx.forget(tx.savepoints[i].setup, func(step wire.Step) bool {
 		return strings.HasPrefix(step.SQL, savepointPrefix) || strings.HasPrefix(step.SQL, modesPrefix)
@@ -96,11 +117,15 @@ func (co *Coordinator) release(name string) error {
 }
 
 func (co *Coordinator) rollBackTo(name string) error {
-	tx := &co.Tx
-	i, err := tx.findSavepoint("ROLLBACK TO SAVEPOINT", name)
+	i, err := co.Tx.findSavepoint("ROLLBACK TO SAVEPOINT", name)
 	if err != nil {
 		return err
 	}
+	return co.rollBackToNth(i)
+}
+
+func (co *Coordinator) rollBackToNth(i int) error {
+	tx := &co.Tx
 	if tx.void {
 		return errors.New("it was lost as a whole, so only ROLLBACK can end it")
 	}
@@ -109,5 +134,5 @@ func (co *Coordinator) rollBackTo(name string) error {
 	tx.savepoints, tx.Failed = tx.savepoints[:i+1], false
 	co.restore(point)
 	co.portals.DropAfter(point.portals)
-	return co.owe(QuietStep("ROLLBACK TO SAVEPOINT "+setting.Identifier(name)), 0)
+	return co.owe(QuietStep("ROLLBACK TO SAVEPOINT "+setting.Identifier(point.name)), 0)
 }

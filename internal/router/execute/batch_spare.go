@@ -1,0 +1,95 @@
+package execute
+
+import (
+	"slices"
+
+	"zoneproof/internal/router/plan"
+)
+
+// A batch should end up with the locks of its own rows alone.
+
+// maxUnlocks bounds how often a batch gives its locks up. It is those that let a batch of busy rows finish.
+const maxUnlocks = 8
+
+// lockBatch locks under a savepoint, since PostgreSQL can free a row in no other way.
+func (c *claiming) lockBatch() ([]candidate, error) {
+	found, err := c.search(c.firstCount())
+	if err != nil || len(found) == 0 {
+		return nil, err
+	}
+	if c.Skips && c.wanted == 1 { // its first lock is its last
+		return c.lockFrom(found)
+	}
+	var batch []candidate
+	err = c.s.co.Tentatively(func(undo func() error) (err error) {
+		c.unlock = undo
+		batch, err = c.lockFrom(found)
+		return err
+	})
+	return batch, err
+}
+
+// unlockPushedOut frees all that earlier searches have locked, if a new one leaves any of that out of the first places.
+func (c *claiming) unlockPushedOut(found []candidate) error {
+	first, places := map[string]bool{}, 0
+	for _, row := range found {
+		if places < c.wanted && !c.passed[string(row.version)] {
+			first[row.name()] = !row.spared
+			places++
+		}
+	}
+	for name := range c.locked {
+		if !first[name] && c.unlocks < maxUnlocks {
+			clear(c.locked)
+			c.unlocks++
+			return c.unlock()
+		}
+	}
+	return nil
+}
+
+// name stays the same for as long as the row is locked, even if it was locked at a later version.
+func (row candidate) name() string {
+	if row.identity != nil {
+		return string(row.identity)
+	}
+	return string(row.version)
+}
+
+// pickSparing returns what a change's Pick would, but locks only the rows that the change will reach.
+func (b *batching) pickSparing(change *plan.Change, names, casts []string) ([][][]byte, error) {
+	reached, err := change.Reached(names, casts, len(b.types))
+	if err != nil {
+		return nil, err
+	}
+	c, err := b.newClaiming(change.Sparing, len(names))
+	if err != nil {
+		return nil, err
+	}
+	c.reached = reached
+	batch, err := c.lockBatch()
+	return c.columnsOf(batch), err
+}
+
+// spare marks the rows that the change's conditions leave out. One that has changed since the search stays, for its lock to find that.
+func (c *claiming) spare(found []candidate) error {
+	picked := found[:min(len(found), c.wanted)]
+	if c.reached == "" || len(picked) == 0 {
+		return nil
+	}
+	st, values := c.withPicked(c.reached, c.columnsOf(picked), nil)
+	rows, err := c.s.rowsNested(st, values, 1)
+	if err != nil {
+		return err
+	}
+	_, left := divide(picked, slices.Concat(rows...))
+	left, _, err = c.sift(c.Check, left)
+	spared := map[string]bool{}
+	for _, row := range left {
+		spared[string(row.version)] = true
+	}
+	for i := range picked {
+		picked[i].spared = spared[string(picked[i].version)]
+	}
+	return err
+}
