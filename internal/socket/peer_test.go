@@ -18,13 +18,13 @@ func TestAPeerOnThisMachineShowsWhatItHasNotRead(t *testing.T) {
 			if err != nil {
 				t.Skip(err)
 			}
-			defer listener.Close()
+			defer func() { _ = listener.Close() }()
 			peer, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 			require.NoError(t, err)
-			defer peer.Close()
+			defer func() { _ = peer.Close() }()
 			own, err := listener.Accept()
 			require.NoError(t, err)
-			defer own.Close()
+			defer func() { _ = own.Close() }()
 
 			_, err = own.Write(make([]byte, 1000))
 			require.NoError(t, err)
