@@ -54,13 +54,18 @@ type fleet struct {
 	endpoint       *link.Endpoint
 }
 
-func startFleet(t *testing.T, shards int) *fleet {
+func startFleet(t *testing.T, shards int) *fleet { return startFleetOn(t, shards, "one") }
+
+// startFleetOn runs an image of a release, or with none the hosts' own binary.
+func startFleetOn(t *testing.T, shards int, release string) *fleet {
 	address := fmt.Sprintf("127.%d.249.%d:5000", 2+rand.N(250), 1+rand.N(250))
 	f := &fleet{t: t, binary: devtest.Binary(t), repository: address + "/zoneproof"}
 	registry := exec.Command(f.binary, "dev", "registry", "--listen", address, "--data", t.TempDir())
 	registry.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	f.registry = f.run(registry)
-	f.v1 = f.push("v1", f.release("one"))
+	if release != "" {
+		f.v1 = f.push("v1", f.release(release))
+	}
 
 	f.Site = controltest.StartSmall(t, controltest.Options{Shards: shards, ControlFlags: []string{"--drills", "0"}}, f.v1)
 	t.Cleanup(f.showLogs)

@@ -51,6 +51,8 @@ type images struct {
 	mu sync.Mutex
 	// states has an entry for each wanted image, which is nil once it is ready.
 	states map[string]error
+	// installed has those whose binary is the host's own.
+	installed map[string]bool
 }
 
 func newImages(h *Host) (*images, error) {
@@ -59,7 +61,7 @@ func newImages(h *Host) (*images, error) {
 		return nil, err
 	}
 	data, err := filepath.Abs(h.process.Data)
-	return &images{host: h, cache: image.NewCache(filepath.Join(data, "images")), own: own, damaged: make(chan struct{}, 1)}, err
+	return &images{host: h, cache: image.NewCache(filepath.Join(data, "images")), own: own, installed: map[string]bool{}, damaged: make(chan struct{}, 1)}, err
 }
 
 // check says why an image was not ready when keep last looked.
@@ -153,6 +155,7 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 	}
 	im.mu.Lock()
 	maps.DeleteFunc(im.states, func(name string, _ error) bool { return !slices.Contains(wanted, name) })
+	maps.DeleteFunc(im.installed, func(name string, _ bool) bool { return !slices.Contains(wanted, name) })
 	im.mu.Unlock()
 	if err := im.cache.Prune(kept); err != nil {
 		im.host.process.Log.Warn("cannot prune the image cache", "err", err)
@@ -163,6 +166,10 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 		if err == nil {
 			err = try(ctx, program)
 		}
+		installed := im.cache.Holds(name, im.own)
+		im.mu.Lock()
+		im.installed[name] = installed
+		im.mu.Unlock()
 		if ctx.Err() == nil {
 			im.note(name, err)
 		}

@@ -41,6 +41,8 @@ type Image struct {
 	// Ready says that it is in the cache, matches its digest, and runs.
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
+	// Installed says that the host's own binary is the same as the image's.
+	Installed bool `json:"installed,omitempty"`
 }
 
 // Process is a node or a router.
@@ -99,7 +101,7 @@ func (h *Host) Status() Status {
 	h.images.mu.Lock()
 	defer h.images.mu.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(h.images.states)) {
-		image := Image{Name: name, Ready: true}
+		image := Image{Name: name, Ready: true, Installed: h.images.installed[name]}
 		if err := h.images.states[name]; err != nil {
 			image.Ready, image.Problem = false, err.Error()
 		}

@@ -136,6 +136,16 @@ func TestUpgradeHaltsOnABadImage(t *testing.T) {
 	assert.Empty(t, finish().Errors)
 }
 
+// The hosts' own binary stands for a package that was installed after the upgrade.
+func TestARollbackToAProgramThatIsGoneHalts(t *testing.T) {
+	f := startFleetOn(t, 1, "")
+	installed := f.push("v2", f.release(""))
+	f.Operator("upgrade", "--image", installed, "--soak", "0s")
+	_, err := f.operate("upgrade", "--rollback")
+	require.ErrorContains(t, err, "has the new release installed")
+	f.assertRunning(installed)
+}
+
 func TestAMovedSeatKeepsItsDiskUntilTheShardIsWhole(t *testing.T) {
 	f := startFleet(t, 1)
 	finish := f.sell()

@@ -62,11 +62,11 @@ func lasts(since *time.Time, holds bool, now time.Time, d time.Duration) bool {
 	return holds && now.Sub(*since) >= d
 }
 
-// fatal is what halts at once. A rollback is for when things are wrong, so only
-// its timeout halts it. The hosts still restart no seat that a shard needs.
+// fatal is what halts at once. A rollback is for when things are wrong, so it halts
+// only if there is nothing to go back to. The hosts still restart no seat that a shard needs.
 func (s *stepper) fatal(v view) (problems []string) {
 	if s.Rollback {
-		return nil
+		return v.replaced(s.Before)
 	}
 	if v.Policy.Paused {
 		return []string{errPaused.Error()}

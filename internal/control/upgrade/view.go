@@ -116,6 +116,17 @@ func (v view) crashing(zone topology.Zone, image string) (problems []string) {
 	return problems
 }
 
+// replaced lists the machines that would go back to their host's own binary, although that is now the upgrade's.
+func (v view) replaced(before [topology.Zones]string) (problems []string) {
+	isNew := func(image host.Image) bool { return image.Installed && !slices.Contains(before[:], image.Name) }
+	for _, m := range v.Machines {
+		if status := v.hosts[m.Name]; status != nil && before[m.Zone] == "" && slices.ContainsFunc(status.Images, isNew) {
+			problems = append(problems, m.Name+" has the new release installed: push an image of the earlier one, and give that as --image")
+		}
+	}
+	return problems
+}
+
 // summary gives the first of a list, and counts the rest.
 func summary(list []string) string {
 	if len(list) == 1 {

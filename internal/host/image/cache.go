@@ -48,16 +48,12 @@ func (c *Cache) Program(image string) (string, error) {
 		return "", err
 	}
 	program, recordPath := filepath.Join(folder, programFile), filepath.Join(folder, recordFile)
-	intact := func() bool {
-		var r record
-		return disk.ReadJSON(recordPath, recordFormat, &r) == nil && r.Image == digestOf(image) && verify(program, r.Binary) == nil
-	}
-	if intact() {
+	if c.Holds(image, program) {
 		return program, nil
 	}
 	c.unpacking.Lock()
 	defer c.unpacking.Unlock()
-	if intact() {
+	if c.Holds(image, program) {
 		return program, nil
 	}
 	layers, err := c.layers(context.Background(), image, nil)
@@ -69,6 +65,13 @@ func (c *Cache) Program(image string) (string, error) {
 		return "", err
 	}
 	return program, disk.WriteJSON(recordPath, record{Format: recordFormat, Image: digestOf(image), Binary: digest})
+}
+
+// Holds reports whether a file is the binary of an image that has been unpacked.
+func (c *Cache) Holds(image, path string) bool {
+	folder, err := c.folder(image)
+	var r record
+	return err == nil && disk.ReadJSON(filepath.Join(folder, recordFile), recordFormat, &r) == nil && r.Image == digestOf(image) && verify(path, r.Binary) == nil
 }
 
 // Fetch checks all of an image, gets what is missing or damaged from the first
