@@ -49,14 +49,23 @@ func (s *Seat) publish() {
 	if now.Role != wire.Joining {
 		s.setback, s.copies = nil, 0
 	}
-	if now.Role == wire.Primary || now.Fresh {
-		s.mark.forgetVouch()
+	if (now.Role == wire.Primary || now.Fresh) && now.Epoch == s.output.State.Epoch && s.mark.vouched.Load() {
+		s.forgetVouch()
 	}
 	if now.Role != was.Role && was.Role != "" {
 		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)
 	}
 	s.published.Store(&publication{duty: next, changed: make(chan struct{})})
 	close(old.changed)
+}
+
+// forgetVouch is for a seat on duty, whose vouch would be taken to decide the next election. It waits for
+// the disk under mu, once for each vouch, so that it can't remove the file of a newer one.
+func (s *Seat) forgetVouch() {
+	if err := s.dropVouchFile(); err != nil {
+		s.log.Warn("cannot forget a vouch", "err", err)
+	}
+	s.mark.forgetVouch()
 }
 
 // Report implements duty.Seat.

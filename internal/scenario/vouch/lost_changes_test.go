@@ -95,6 +95,9 @@ func (c *cluster) insertAndLog(last int) (position string) {
 func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 	c := startCluster(t, 1)
 	c.await("ALTER TABLE t ADD IF NOT EXISTS pad text")
+	c.insert(1, 10)
+	returned, err := c.follow(0, "", 10)
+	require.NoError(t, err)
 	kept := c.insertAndLog(10)
 	away, old := c.Primary(0), c.Replicas(0)
 	for _, p := range old {
@@ -120,12 +123,14 @@ func TestTheStreamHasNoGapAfterAVouch(t *testing.T) {
 	for router := range 3 {
 		_, err := c.follow(router, lost.position, 40_001)
 		assert.Equal(t, "72000", pgsql.State(err), "router %d", router)
-		got, err := c.follow(router, kept, 40_001)
-		require.NoError(t, err)
-		require.Equal(t, []int{11, 40_001}, got.keys, "router %d", router)
-		texts = append(texts, got.text)
+		for _, after := range []string{returned.position, kept} { // as a call gives it, and as a line does
+			got, err := c.follow(router, after, 40_001)
+			require.NoError(t, err)
+			require.Equal(t, []int{11, 40_001}, got.keys, "router %d after %s", router, after)
+			texts = append(texts, got.text)
+		}
 	}
-	require.True(t, texts[0] == texts[1] && texts[1] == texts[2], "the seats' lines differ")
+	require.True(t, len(slices.Compact(texts)) == 1, "the seats' lines differ")
 	first := string(changes.Line(texts[0]).PositionText())
 	require.Greater(t, first, lost.position, "a consumer would take new lines for repeats")
 

@@ -1,12 +1,19 @@
 package vouch
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/postgres/pgtest"
 )
 
 // The sequence of k lives on shard 0, and that of n is interleaved.
@@ -68,4 +75,36 @@ func TestAVouchForARebootedSeatStopsNoSequence(t *testing.T) {
 		return err
 	})
 	c.await("SELECT nextval('tickets')")
+}
+
+// The primary's checkpointer is stopped, so neither wiped replica can finish its copy before the vouch.
+func TestAVouchThatDecidesNoElectionStopsNoSequenceLater(t *testing.T) {
+	c := startCluster(t, 1)
+	c.await("CREATE SEQUENCE IF NOT EXISTS tickets")
+	c.WaitWhole()
+	primary, replicas := c.Primary(0), c.Replicas(0)
+	conn, err := devtest.ConnectBeneath(t.Context(), primary)
+	require.NoError(t, err)
+	defer func() { _ = conn.Close(t.Context()) }()
+	checkpointer, err := strconv.Atoi(pgtest.Value(t, conn, "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"))
+	require.NoError(t, err)
+
+	c.Kill(replicas[0].Name, replicas[1].Name)
+	c.Wipe(replicas[0].Name, replicas[1].Name)
+	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+	c.Start(replicas[0].Name, replicas[1].Name)
+	c.eventually(func() error { // it accepts a loss only once the node has heard from both peers
+		_, err := c.operator.Vouch(t.Context(), 0, primary.Zone)
+		_, missing := os.Stat(filepath.Join(primary.DataDir, "vouch.json"))
+		return errors.Join(err, missing)
+	})
+	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGCONT))
+	c.WaitWhole()
+
+	c.Kill(replicas[0].Name, replicas[1].Name)
+	require.NoError(t, c.beneath(primary, "SELECT pg_logical_emit_message(false, 'tail', '', true)")) // so that it wins
+	c.Start(c.Kill(primary.Name)...)
+	c.Start(replicas[0].Name)
+	require.Equal(t, primary.Name, c.PrimaryAfter(0, primary.Epoch).Name)
+	require.NoError(t, c.beneath(primary, "SELECT nextval('public.tickets')"))
 }
