@@ -84,6 +84,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A merged query failed where PostgreSQL answers](bug-merges-raise-needless-errors.md)
 - [A rollback restarted everything on the new release, and said that it was done](bug-rollback-goes-nowhere.md)
 - [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)
 - [`VALUES (unnest(...))` gave all its rows one key](bug-values-with-a-set-share-a-key.md)

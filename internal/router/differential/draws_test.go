@@ -14,6 +14,7 @@ func testEachDrawIsMadeOnce(t *testing.T, s servers) {
 		SELECT array_position(array_agg(k) FILTER (WHERE random() < 0.5), NULL) FROM fares
 		SELECT jsonb_object_agg(k, price) FILTER (WHERE random() < 0.5) IS NULL FROM fares
 		SELECT array_agg(k ORDER BY random()) = array_agg(k ORDER BY random()) FROM fares
+		SELECT count(*) FROM (SELECT floor(random() * 2), floor(random() * 2) FROM fares GROUP BY 1, 2) AS pairs
 		SELECT stddev(random()) = stddev(random()), count(*) FILTER (WHERE random() < 2) FROM fares`)...)
 
 	w.same(lines(`
@@ -30,4 +31,17 @@ func testEachDrawIsMadeOnce(t *testing.T, s servers) {
 		INSERT INTO waiting SELECT g, max(random()) OVER () FROM generate_series(1, 99) g
 		INSERT INTO waiting SELECT generate_series(1, 99), max(random())
 		INSERT INTO waiting SELECT generate_series(1, 9), unnest(array_shuffle('{1,2,3,4,5,6,7,8,9}'::int[]))`))...)
+}
+
+func testMergesRaiseNoErrorOfTheirOwn(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE searches (k int PRIMARY KEY, g int, q tsquery, qs tsquery[])", "searches")
+	w.must("SET client_min_messages = warning")
+	w.must("INSERT INTO searches SELECT i, i % 3, q, ARRAY[q] FROM generate_series(1, 30) i, plainto_tsquery('english', CASE i WHEN 2 THEN 'the' ELSE 'rock' END) q")
+	w.same(lines(`
+		SELECT g, sum(k / g) FROM searches GROUP BY g HAVING g <> 0 AND count(*) > 1
+		SELECT g, array_agg(k / g ORDER BY k) FROM searches WHERE k > 3 GROUP BY g HAVING g <> 0
+		SELECT g, count(*) FROM searches GROUP BY ROLLUP (g) HAVING g IS NULL
+		SELECT count(*) FROM searches HAVING false
+		SELECT count(DISTINCT q), count(DISTINCT qs) FROM searches`)...)
 }

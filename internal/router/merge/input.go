@@ -111,11 +111,11 @@ func rowsOf(columns []column, params int) string {
 }
 
 // probeSQL describes the columns of a query without running it. COALESCE gives
-// a domain's base type, so that no check runs on a value again.
+// a domain's base type, so that no check runs on a value again. An empty tsquery can't be read back in binary.
 const (
 	probeSQL = `SELECT t.oid, pg_catalog.format_type(t.oid, -1),
 	CASE WHEN t.typcollation OPERATOR(pg_catalog.<>) 0 THEN v.collation_name END,
-	t.typarray OPERATOR(pg_catalog.=) 0 OR t.typreceive::pg_catalog.oid OPERATOR(pg_catalog.=) 0,
+	t.typarray OPERATOR(pg_catalog.=) 0 OR t.typreceive::pg_catalog.oid OPERATOR(pg_catalog.=) 0 OR t.typname OPERATOR(pg_catalog.=) 'tsquery',
 	t.typtype OPERATOR(pg_catalog.=) 'p' OR t.oid OPERATOR(pg_catalog.<) 16384 AND t.typname OPERATOR(pg_catalog.~) '^_?reg'
 FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (%s) AS q (%s) LIMIT 0) AS q ON true,
 	LATERAL (VALUES %s) AS v (n, type, collation_name), pg_catalog.pg_type AS t

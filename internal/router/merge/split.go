@@ -54,7 +54,9 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 			return nil, err
 		}
 	}
-	s.keys = len(s.parts)
+	if s.keys = len(s.parts); s.keys > 0 && !s.groupingSets {
+		s.filterEarly()
+	}
 	if s.groupingSets {
 		if differ, err := s.keysDiffer(); !differ {
 			return nil, err
@@ -71,6 +73,22 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 		}
 	}
 	return s.steps(final, last, windows)
+}
+
+// filterEarly repeats in WHERE the conditions of HAVING that PostgreSQL would move there. They may guard an aggregate's input.
+func (s *splitter) filterEarly() {
+	conditions := conjuncts(s.body.GetWhereClause())
+	given := len(conditions)
+	for _, condition := range conjuncts(s.body.GetHavingClause()) {
+		if !slices.ContainsFunc(find[*pg.FuncCall](condition), s.isAggregate) && !has[*pg.SubLink](condition) && !has[*pg.GroupingFunc](condition) &&
+			!s.Planner.Varies(s.Scope, condition) {
+			conditions = append(conditions, proto.CloneOf(condition))
+		}
+	}
+	if len(conditions) > given {
+		s.body = proto.CloneOf(s.body)
+		s.body.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, conditions, 0)
+	}
 }
 
 // keysDiffer reports whether no key is another one spelled otherwise, or a constant. A grouping set nulls all the
@@ -183,7 +201,9 @@ func (s *splitter) addGroup(items []*pg.Node, item *pg.Node, values []*pg.Node) 
 		inner = &row.Args
 	default:
 		value, err := s.groupValue(item, values)
-		return append(items, s.lift(cmp.Or(s.keyLike(s.parts, value), value))), err
+		key := s.keyLike(s.parts, value)
+		s.unfit = s.unfit || key != nil && s.Planner.Varies(s.Scope, key) // two draws are two keys
+		return append(items, s.lift(cmp.Or(key, value))), err
 	}
 	var rewritten []*pg.Node
 	for _, member := range *inner {
