@@ -82,6 +82,9 @@ func (s *Seat) recordVouch(ctx context.Context, vouch *unrecordedVouch, history 
 		if err := schema.StopSequences(ctx, conn); err != nil {
 			return err
 		}
+		if err := schema.DoubtCopies(ctx, conn); err != nil {
+			return err
+		}
 	}
 	if err = schema.MarkEntriesLost(ctx, conn); err == nil && s.process.Index == 0 {
 		err = schema.RetireVersions(ctx, conn, time.Now())

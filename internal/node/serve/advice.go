@@ -14,6 +14,7 @@ const (
 	staleWordsAdvice = "an earlier upgrade changed which letters text search knows, so searches may miss older rows: " +
 		"compute any stored tsvector again, and then end this notice with SELECT zoneproof.use_all_alphabets()"
 	lostEntriesAdvice = ", so some lookups ask every shard: run zoneproof.drop_global_index and then zoneproof.global_index"
+	doubtedAdvice     = "a vouch may have lost writes, so this shard refuses to use these reference tables until zoneproof.reference_table has compared their copies: "
 	stoppedAdvice     = "a vouch may have lost draws, so these sequences give no values until setval moves them past all that any shard or client has: "
 )
 
@@ -49,6 +50,12 @@ func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, e
 		return "", err
 	} else if sequences != "" {
 		all = append(all, stoppedAdvice+sequences)
+	}
+	copies, err := schema.DoubtedCopies(ctx, conn)
+	if err != nil {
+		return "", err
+	} else if copies != "" {
+		all = append(all, doubtedAdvice+copies)
 	}
 	indexes, err := schema.IndexesWithLostEntries(ctx, conn)
 	if indexes != "" {

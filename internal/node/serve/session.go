@@ -38,6 +38,8 @@ type session struct {
 	// settingsID identifies settings, and is zero for none.
 	settingsID uint64
 	catalog    uint64
+	// steadyAtStart is the node's proof from before the transaction began, if it had one.
+	steadyAtStart *steadyCatalog
 	// cached counts the client's statements that the stream added to the cache.
 	cached uint64
 
@@ -106,7 +108,7 @@ func (st *stream) takeBackend(catalog uint64, fresh bool) (err error) {
 	code, _ := s.codeOf(catalog)
 	st.session = session{
 		settings: st.open.Settings, settingsID: identify(st.open.Settings),
-		catalog: catalog, distrusted: s.roles.use(st.open.Role), hidden: code.Declared,
+		catalog: catalog, distrusted: s.roles.use(st.open.Role), hidden: code.Declared, steadyAtStart: s.steady.proof.Load(),
 	}
 	if fresh {
 		st.backend, err = s.pool.Open(st.specFor(catalog))

@@ -46,7 +46,7 @@ func (s *steadiness) endDDL() {
 	s.ended++
 }
 
-// prove looks for a moment at which no DDL is open or prepared.
+// prove looks for a moment at which no DDL is open or prepared, and the check has no reference table to refuse.
 func (s *steadiness) prove(own *ownPool, d *duty.Duty) error {
 	s.mu.Lock()
 	ended, open := s.ended, s.begun > s.ended
@@ -56,6 +56,9 @@ func (s *steadiness) prove(own *ownPool, d *duty.Duty) error {
 	}
 	version, err := withOwn(own, d, func(ctx context.Context, conn *pgconn.PgConn) (uint64, error) {
 		if pending, err := schema.DDLPending(ctx, conn); pending || err != nil {
+			return 0, err
+		}
+		if doubted, err := schema.DoubtedCopies(ctx, conn); doubted != "" || err != nil {
 			return 0, err
 		}
 		return schema.ReadVersion(ctx, conn)
@@ -79,7 +82,8 @@ func (st *stream) noteDDL() {
 // exchangeSteps runs the steps of a request that leaves its transaction open.
 func (j *job) exchangeSteps(tame bool) {
 	proof := j.server.steady.proof.Load()
-	if tame && j.wrote && proof != nil && proof.primary == j.duty.Primary && proof.version == j.Catalog {
+	// A proof that is younger than the transaction says nothing of its snapshot.
+	if tame && j.wrote && proof != nil && proof == j.steadyAtStart && proof.primary == j.duty.Primary && proof.version == j.Catalog {
 		if j.exchange(stepPart); !j.ok() || j.server.steady.proof.Load() == proof {
 			return
 		}

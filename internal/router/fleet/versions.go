@@ -79,7 +79,9 @@ type lack struct {
 func (s *shard) noteBehind(version, highest uint64) {
 	if version == 0 || version >= highest {
 		s.lack.Store(nil)
-	} else if old := s.lack.Load(); old == nil || old.version != version {
+	} else if old := s.lack.Load(); s.oldCatalog() != 0 { // it is stuck until it has all the DDL
+		s.lack.Store(&lack{version, old.since})
+	} else if old == nil || old.version != version {
 		s.lack.Store(&lack{version, time.Now()})
 	}
 }

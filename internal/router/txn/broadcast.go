@@ -48,12 +48,13 @@ func (co *Coordinator) shareSetting(name, value string) error {
 }
 
 // broadcastNow is broadcast for a statement that may fail. It runs on one part at least.
-func (co *Coordinator) broadcastNow(sql string) error {
+// The present parts then run some checks.
+func (co *Coordinator) broadcastNow(sql string, checks ...wire.Step) error {
 	fresh := co.Tx.Untouched()
 	if fresh {
 		co.join(&Place{Shard: co.AnyShard()}, false)
 	}
-	steps := []wire.Step{QuietStep(sql)}
+	steps := append([]wire.Step{QuietStep(sql)}, checks...)
 	err := co.onEach(co.Tx.parts, func(p *part) *exchange {
 		x := co.newExchange(p, steps, wire.Stay, nil)
 		x.request.Footprint = co.Tx.stake.changes // SET CONSTRAINTS may run the checks of those rows

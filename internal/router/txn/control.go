@@ -88,7 +88,7 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 	case plan.SetTransaction:
 		return co.setModes(p.Modes)
 	case plan.SetConstraints:
-		return co.broadcastNow(sql)
+		return co.broadcastNow(sql, co.requireTaken()...) // it may fire deferred triggers
 	case plan.SetCharacteristics:
 		return co.setCharacteristics(p.Modes)
 	case plan.Set:

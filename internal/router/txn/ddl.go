@@ -93,7 +93,8 @@ func (co *Coordinator) compareStoredTimes(sql string) error {
 
 // Defined follows DDL that every shard has run. More says that the transaction goes on.
 func (co *Coordinator) Defined(ddl *plan.Plan, sql string, more bool) error {
-	if err := cmp.Or(co.compareRevisions(), co.compareBranches(ddl), co.compareStoredTimes(sql), co.compareAddedColumns(sql), co.compareRebuilt(sql)); err != nil || !more {
+	if err := cmp.Or(co.compareRevisions(), co.compareBranches(ddl), co.compareStoredTimes(sql), co.compareAddedColumns(sql),
+		co.compareCopies(ddl), co.compareRebuilt(sql)); err != nil || !more {
 		return err
 	}
 	return co.loadOwnCatalog(co.Tx.Version)

@@ -137,10 +137,7 @@ func (co *Coordinator) CheckDynamic() error {
 		QuietStep(heldCursorsSQL),
 		QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
-	// The commit would refuse a write of one copy too, but the transaction could read the others before.
-	if slices.ContainsFunc(co.Catalog().Relations, func(r catalog.Relation) bool { return r.Reference }) {
-		steps = append(steps, QuietStep("SET CONSTRAINTS zoneproof.require_taken IMMEDIATE"))
-	}
+	steps = append(steps, co.requireTaken()...)
 	var output pgmsg.Answers
 	err := co.newExchange(p, steps, wire.Stay, &output).run()
 	if rows := output.Rows(); err == nil && !bytes.Equal(rows[0][0], rows[2][0]) {

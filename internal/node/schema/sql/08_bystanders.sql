@@ -3,6 +3,7 @@
 --
 -- The record is a constant, since a row would be hidden from an older snapshot:
 --   version     the catalog's
+--   author      the transaction that made it
 --   since       the oldest version for which "relations" tells the whole story
 --   relations   the last version that changed each, by OID
 --   outline     a digest of what a statement may depend on without locking it
@@ -46,7 +47,7 @@ DECLARE
     since bigint := CASE WHEN outline = earlier ->> 'outline' THEN greatest((earlier -> 'since')::bigint, raised - remembered) ELSE raised END;
 BEGIN
     PERFORM zoneproof.define_constant('recent_ddl', jsonb_build_object(
-        'version', raised, 'since', since, 'outline', outline,
+        'version', raised, 'author', pg_current_xact_id(), 'since', since, 'outline', outline,
         'catches', EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
             WHERE p.oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND lanname NOT IN ('c', 'internal')
                 AND (lanname NOT IN ('sql', 'plpgsql') OR prosrc ~* '\mexception\s*(when\M|--|/\*)|\mexecute\M')),

@@ -36,6 +36,8 @@ CREATE OR REPLACE FUNCTION zoneproof.check_request(routed bigint) RETURNS boolea
 RETURN CASE
     WHEN routed <> zoneproof.catalog_version() AND NOT zoneproof.require_routing(routed) THEN NULL
     WHEN zoneproof.may_have_scanned_unsharded() AND NOT zoneproof.refuse_unsharded_scans() THEN NULL
+    WHEN zoneproof.snapshot_may_precede_ddl() AND NOT zoneproof.require_placed_before() THEN NULL
+    WHEN zoneproof.doubts_copies() AND NOT zoneproof.refuse_doubted_copies() THEN NULL
     ELSE pg_current_xact_id_if_assigned() IS NOT NULL
 END;
 

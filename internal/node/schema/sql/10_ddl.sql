@@ -32,8 +32,8 @@ BEGIN
         'Drop the index with zoneproof.drop_global_index.') FROM zoneproof.missing_index_triggers;
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.role_violations;
     PERFORM zoneproof.record_role_names(version) FROM zoneproof.ddl;
-    -- A superuser's own session repeats DDL that a vouch has lost, and with it any new index's entries: see MarkEntriesLost.
-    IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN -- other DDL must take no lock on the entries
+    -- A new index's entries were lost with it: see MarkEntriesLost.
+    IF zoneproof.repeats_lost_ddl() THEN -- other DDL must take no lock on the entries
         INSERT INTO zoneproof.entries SELECT id, '', -1, 0 FROM zoneproof.global_indexes WHERE relid IS NOT NULL ON CONFLICT DO NOTHING;
     END IF;
     PERFORM zoneproof.place_sequences();

@@ -130,6 +130,7 @@ BEGIN
     UPDATE zoneproof.placements p SET key = a.attnum, columns = NULL
     FROM family JOIN pg_attribute a ON a.attrelid = family.relid AND a.attname = key_column
     WHERE p.relid = family.relid;
+    PERFORM zoneproof.define_constant('last_placement', version) FROM zoneproof.ddl;
     RETURN true;
 END $$;
 

@@ -150,6 +150,8 @@ DECLARE
     repair text;
 BEGIN
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.copy_violations;
+    PERFORM zoneproof.end_doubt(dropped::oid) FROM jsonb_object_keys(zoneproof.doubted_copies()) AS dropped
+    WHERE dropped::oid NOT IN (SELECT relid FROM zoneproof.placements);
     -- Rows travel as text, and that of an xml value may lack its declaration.
     PERFORM zoneproof.refuse(format('the reference table %s cannot have values of type xml', relid::regclass), 'Store them as text.')
     FROM zoneproof.changed_tables JOIN pg_attribute ON attrelid = relid AND attnum > 0
@@ -176,7 +178,7 @@ BEGIN
     END LOOP;
 END $$;
 
--- Makes a table a reference table, unless it is one, and records its rows as inserted.
+-- Makes a table a reference table, and records its rows as inserted. If it is one, rows has their digest, for the router to compare.
 CREATE OR REPLACE FUNCTION zoneproof.assign_copies(target regclass, rows text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -184,6 +186,9 @@ DECLARE
 BEGIN
     PERFORM zoneproof.require_direct_call();
     IF t.copied THEN
+        IF rows IS NOT NULL AND NOT zoneproof.repeats_lost_ddl() THEN
+            PERFORM set_config('zoneproof.copy_digest', concat(rows), true), zoneproof.end_doubt(target);
+        END IF;
         RETURN;
     ELSIF t.key IS NOT NULL THEN
         PERFORM zoneproof.refuse(format('%s is already sharded by %I', t.name, t.key_name),
@@ -194,6 +199,12 @@ BEGIN
         PERFORM zoneproof.refuse('reference_table could miss rows under this isolation level', 'Use READ COMMITTED.');
     END IF;
     UPDATE zoneproof.placements SET copied = true, columns = NULL WHERE relid = target;
+    PERFORM zoneproof.define_constant('last_placement', version) FROM zoneproof.ddl;
+    IF zoneproof.repeats_lost_ddl() THEN -- the other shards have had rows that this one lacks
+        PERFORM zoneproof.define_constant('doubted_copies', zoneproof.doubted_copies() || jsonb_build_object(target::oid, now()))
+        WHERE zoneproof.shard_count() > 1;
+        RETURN;
+    END IF;
     SET CONSTRAINTS zoneproof.require_taken DEFERRED;
     INSERT INTO zoneproof.edits (relid, becomes) SELECT target, unnest(rows) WHERE zoneproof.shard_count() > 1;
 END $$;
@@ -209,6 +220,10 @@ BEGIN
     EXECUTE format('LOCK %s', "table");
     IF zoneproof.definition("table", 'zoneproof_guard') = zoneproof.guard_for(NULL) THEN
         EXECUTE format('SELECT ARRAY(SELECT zoneproof.spell(t.*) FROM ONLY %s AS t)', "table") INTO rows;
+    ELSIF zoneproof.definition("table", 'zoneproof_guard') = 'CHECK (zoneproof.on_every_shard())'
+        AND current_setting('transaction_isolation') = 'read committed' AND NOT row_security_active("table")
+    THEN
+        EXECUTE format('SELECT ARRAY[concat(sum(hashtextextended(zoneproof.spell(t.*), 0)))] FROM %s AS t', "table") INTO rows;
     END IF;
     PERFORM zoneproof.assign_copies("table", rows);
     PERFORM zoneproof.repair_tables();

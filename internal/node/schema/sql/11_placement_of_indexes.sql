@@ -51,7 +51,8 @@ BEGIN
     PERFORM zoneproof.open_global_index(index);
     PERFORM zoneproof.refuse(format('%s has had rows, so its global index cannot be built inside a transaction block', relid::regclass),
         'Call zoneproof.global_index as a statement of its own.')
-    FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE id = index AND pg_relation_size(leaf) > 0;
+    FROM zoneproof.indexed_columns, unnest(leaves) AS leaf WHERE id = index AND pg_relation_size(leaf) > 0
+        AND NOT zoneproof.repeats_lost_ddl(); -- end_ddl then marks the entries as lost
 END $$;
 
 -- This runs only in a transaction block. Outside one, a router takes the steps above.

@@ -1,0 +1,24 @@
+-- A request is routed by the newest catalog, but its transaction's snapshot may be older. To
+-- a snapshot in which a table is not yet sharded or copied, its rows are on shard 0 alone.
+
+-- It compares with the snapshot's xmin, since a replica's snapshots list no open transactions.
+CREATE OR REPLACE FUNCTION zoneproof.snapshot_may_precede_ddl() RETURNS boolean
+RETURN zoneproof.this_shard() <> 0 AND current_setting('transaction_isolation') <> 'read committed'
+    AND (zoneproof.recent_ddl() ->> 'author')::xid8 >= pg_snapshot_xmin(pg_current_snapshot());
+
+-- Placing a table replaces its guard. The query sees the old one, and pg_describe_object, which ignores the snapshot, does not.
+CREATE OR REPLACE FUNCTION zoneproof.require_placed_before() RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
+DECLARE
+    placed regclass;
+BEGIN
+    SELECT relid INTO placed FROM zoneproof.placements JOIN pg_constraint c ON conrelid = relid AND conname = 'zoneproof_guard'
+    WHERE CASE WHEN key IS NOT NULL OR copied OR pg_describe_object(c.tableoid, c.oid, 0) IS NOT NULL THEN false
+        ELSE pg_describe_object('pg_class'::regclass, relid, 0) IS NOT NULL
+            AND ((zoneproof.recent_ddl() -> 'catches')::boolean OR relid IN (SELECT relation FROM zoneproof.own_locks)) END;
+    IF FOUND THEN
+        RAISE serialization_failure USING MESSAGE = format('%s was placed on this shard after the transaction took its snapshot', placed),
+            HINT = 'Run the transaction again.';
+    END IF;
+    RETURN true;
+END $$;

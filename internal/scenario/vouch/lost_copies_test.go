@@ -1,0 +1,75 @@
+package vouch
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/pgsql"
+)
+
+// Shard 1 loses a write to one reference table, the making of another, and the build of a global index.
+func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
+	c := startCluster(t, 2)
+	c.shard = 1
+	var key int64
+	require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT min(k) FROM generate_series(1::bigint, 99) k WHERE zoneproof.shard_of(k) = 1").Scan(&key))
+	c.await("ALTER TABLE t ADD IF NOT EXISTS buyer bigint; INSERT INTO t SELECT n, n + 1000 FROM generate_series(1, 40) n ON CONFLICT DO NOTHING")
+	for _, table := range []string{"later", "dropped", "intact", "prices"} {
+		c.await(fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (n int PRIMARY KEY); INSERT INTO %[1]s VALUES (1) ON CONFLICT DO NOTHING", table))
+		if table != "later" {
+			c.await("SELECT zoneproof.reference_table('" + table + "')")
+		}
+	}
+	const index, conversion = "SELECT zoneproof.global_index('public.t', 'buyer')", "SELECT zoneproof.reference_table('public.later')"
+	c.vouchPast("public.prices", func(c *cluster) {
+		c.await("UPDATE prices SET n = 2")
+		c.await(conversion)
+		c.await(index)
+	})
+	c.mend(conversion)
+	c.mend(index)
+	c.mend(index)
+	for buyer := 1001; buyer <= 1040; buyer++ {
+		c.await(fmt.Sprint("SELECT 1 / count(*) FROM t WHERE buyer = ", buyer))
+	}
+
+	read := func(table string) string { return fmt.Sprintf("SELECT FROM t, %s WHERE k = %d", table, key) }
+	refused := func(sql, why string) {
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			err := c.ask(sql)
+			require.NotEqual(t, "40001", pgsql.State(err))
+			assert.ErrorContains(c.t, err, why, sql)
+		}, patience, tick)
+	}
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		status, err := c.operator.Status(c.t.Context())
+		require.NoError(t, err)
+		assert.Contains(t, fmt.Sprint(status), "public.dropped, public.intact, public.later, public.prices")
+	}, patience, tick)
+	for _, table := range []string{"later", "intact", "prices"} {
+		refused(read(table), "a vouch may have lost writes")
+	}
+	conn := c.Connect(0)
+	_, err := conn.Exec(t.Context(), fmt.Sprint("BEGIN; UPDATE t SET buyer = buyer WHERE k = ", key))
+	require.NoError(t, err)
+	_, err = conn.Exec(t.Context(), fmt.Sprint("UPDATE t SET buyer = n FROM prices WHERE k = ", key))
+	require.ErrorContains(t, err, "a vouch may have lost writes")
+	require.NoError(t, conn.Close(t.Context()))
+
+	c.await("DROP TABLE IF EXISTS dropped")
+	c.await("SELECT zoneproof.reference_table('intact')")
+	c.await(read("intact"))
+	for table, n := range map[string]int{"later": 1, "prices": 2} {
+		compare := "SELECT zoneproof.reference_table('" + table + "')"
+		refused(compare, "differ between shards")
+		refused(read(table), "a vouch may have lost writes")
+		require.NoError(t, c.beneath(c.Primary(1),
+			fmt.Sprintf("SET session_replication_role = replica; DELETE FROM public.%s; INSERT INTO public.%[1]s VALUES (%d)", table, n)))
+		c.await(compare)
+		c.await(read(table))
+	}
+	require.NoError(t, c.beneath(c.Primary(1), "SELECT 1 / (NOT zoneproof.doubts_copies())::int"))
+}
