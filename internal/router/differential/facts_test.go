@@ -23,6 +23,9 @@ func TestPartsOfTheWhole(t *testing.T) {
 		"catalogs' wording": testWordingOfCatalogs, "transactions' ids": testTransactionIDs, "system columns": testSystemColumns,
 		"odd reference tables": testOddReferenceTables, "copies half changed": testCopiesHalfChanged, "locked copies": testLockedCopies,
 		"hidden copies": testHiddenCopies, "added columns": testAddedColumns, "deferred triggers": testDeferredBesideAnIndex,
+		"cascades from copies": testCascadesFromCopies, "handlers around copies": testHandlersAroundCopies,
+		"copies keep up": testCopiesKeepUp, "truncations passed on": testTruncationsPassedOn,
+		"order of copies": testOrderOfCopies, "lock after a reference": testLockAfterReference,
 		"copies that differ": testCopiesThatDiffer, "pids in code": testPIDsInCode,
 	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })

@@ -12,6 +12,7 @@ import (
 
 func TestReferenceTables(t *testing.T) {
 	s := startServers(t, 3)
+	testPlacedAfterSnapshot(t, s) // once a function has EXECUTE, all DDL fails open transactions
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE cities (name text PRIMARY KEY);
 		CREATE TABLE venues (id serial PRIMARY KEY, name text UNIQUE, city text REFERENCES cities ON DELETE CASCADE ON UPDATE CASCADE,

@@ -23,6 +23,9 @@ func (s *Session) copyOut(p *plan.Plan, at *txn.Place, steps []wire.Step) error 
 	if err := c.run(); err != nil {
 		return err
 	}
+	if err := s.updateCopies(p); err != nil {
+		return err
+	}
 	endCopyOut(&s.Out, c.format)
 	c.complete()
 	return nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -29,6 +30,8 @@ var (
 		"It must be able to read and write all of the table's columns itself, also where a function or a foreign key does the write.")
 	errSkipOfCopies = pgmsg.Unsupported("SKIP LOCKED cannot skip a row of a reference table that a foreign key has locked on another shard",
 		"Use FOR NO KEY UPDATE SKIP LOCKED.")
+	errHandlerOfCopies = pgmsg.Unsupported("an exception handler cannot catch an error that a write or lock of a reference table meets on another shard",
+		"Send the write or the lock as a statement of its own, under a savepoint, and handle its error in the client.")
 )
 
 var (
@@ -51,7 +54,23 @@ func (s *Session) updateCopies(p *plan.Plan) (err error) {
 	if txn.IsStale(err) { // the statement can't start over
 		return txn.ErrSchemaChanged
 	}
+	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && p.CatchesCopies() && isCatchable(cause) {
+		return refusalFor(errHandlerOfCopies, cause)
+	}
 	return err
+}
+
+// isCatchable is false of errors that come from the cluster's state, from a cancel or from a refusal, which keep their codes.
+func isCatchable(e *pgconn.PgError) bool {
+	return !slices.ContainsFunc([]string{"08", "0A", "40", "53", "54", "57", "58", "XX"}, func(class string) bool {
+		return strings.HasPrefix(e.Code, class)
+	})
+}
+
+func refusalFor(refusal, cause *pgconn.PgError) error {
+	explained := *refusal
+	explained.Detail = cause.Message
+	return &explained
 }
 
 // mayLockCopies also counts what the router can't read, dynamic SQL and cursors, if the locks would outlast it.
@@ -85,15 +104,22 @@ func (s *Session) repeatEdits(p *plan.Plan, edits []byte) error {
 	if err := json.Unmarshal(edits, &rows); err != nil {
 		return err
 	}
-	if len(rows) > 1 && p.WatchesCopies() {
+	if len(rows) > 1 && p.Cascade().Watches {
 		return errRowByRow
 	}
-	outputs, err := s.onCopies(p, "SELECT zoneproof.repeat_edits($1)", edits, takeEdits)
+	steps := callOnEdits("SELECT zoneproof.repeat_edits($1)", edits)
+	if p.Cascade().Code {
+		steps = slices.Concat([]wire.Step{countChanges}, steps, []wire.Step{countChanges})
+	}
+	outputs, err := s.onCopies(p, append(steps, takeEdits))
 	if err != nil {
-		return s.blameRepeat(err, rows)
+		return s.blameRepeat(p, err, rows)
 	}
 	sum := sha256.Sum256(edits)
 	for _, output := range outputs {
+		if err := s.followCascade(p.Cascade(), output); err != nil {
+			return err
+		}
 		if rows := output.Rows(); string(rows[len(rows)-1][0]) != hex.EncodeToString(sum[:]) {
 			return errCopiesDiffer
 		}
@@ -105,41 +131,48 @@ func (s *Session) repeatEdits(p *plan.Plan, edits []byte) error {
 }
 
 // blameRepeat makes a refusal of an error that one PostgreSQL might not have given.
-func (s *Session) blameRepeat(err error, rows []edit) error {
+func (s *Session) blameRepeat(p *plan.Plan, err error, rows []edit) error {
 	const foreignKeyViolation, checkViolation, noPrivilege = "23503", "23514", "42501"
 	cause, ok := errors.AsType[*pgconn.PgError](err)
-	var refusal pgconn.PgError
 	switch {
 	case !ok:
 		return err
 	case cause.Code == foreignKeyViolation && slices.ContainsFunc(rows[1:], func(row edit) bool { return row[2] != nil }):
-		refusal = *errRowByRow // a later row may have been about to take over the value that a sharded row refers to
+		return refusalFor(errRowByRow, cause) // a later row may have been about to take over the value that a sharded row refers to
 	case cause.Code == noPrivilege:
-		refusal = *errPrivilegeOfCopies
+		return refusalFor(errPrivilegeOfCopies, cause)
 	case cause.Code == checkViolation && slices.ContainsFunc(s.Catalog().Relations, func(r catalog.Relation) bool {
 		return r.Reference && r.Schema == cause.SchemaName && r.Name == cause.TableName || cause.DataTypeName != ""
 	}):
-		refusal = *errCheckOfCopies // shard 0 has accepted the row
-	default:
-		return err
+		return refusalFor(errCheckOfCopies, cause) // shard 0 has accepted the row
+	case p.Cascade().NeedsHome && isCatchable(cause) && cause.TableName == "": // a constraint's error stands
+		return refusalFor(errCascadeOffHome, cause)
 	}
-	refusal.Detail = cause.Message
-	return &refusal
+	return err
 }
 
 func (s *Session) repeatLocks(p *plan.Plan, rows []byte) error {
 	const lockNotAvailable = "55P03"
 	locks := p.CopyLocks()
-	_, err := s.onCopies(p, "SELECT zoneproof.repeat_locks($1, "+strconv.FormatBool(locks.AtOnce)+")", rows)
+	_, err := s.onCopies(p, callOnEdits("SELECT zoneproof.repeat_locks($1, "+strconv.FormatBool(locks.AtOnce)+")", rows))
 	if cause, ok := errors.AsType[*pgconn.PgError](err); ok && locks.Skips && cause.Code == lockNotAvailable {
 		return errSkipOfCopies
 	}
 	return err
 }
 
-// onCopies runs a query of some edits, and further steps, on every shard but 0. The client may not be
-// allowed to read those rows, so it gets none of the output, and none of an error's context, which can quote them.
-func (s *Session) onCopies(p *plan.Plan, sql string, edits []byte, then ...wire.Step) ([]pgmsg.Answers, error) {
+// callOnEdits returns the steps of a query whose parameter is some edits.
+func callOnEdits(sql string, edits []byte) []wire.Step {
+	return []wire.Step{
+		{Op: wire.Bind, SQL: sql, Portal: copiesPortal, Values: pgmsg.BindValues([][]byte{edits}, nil), Flags: wire.Writes},
+		{Op: wire.Execute, Portal: copiesPortal, Flags: wire.Writes},
+		closeStep(copiesPortal),
+	}
+}
+
+// onCopies runs steps on every shard but 0. The client may not be allowed to read the rows
+// of the edits, so it gets none of the output, and none of an error's context, which can quote them.
+func (s *Session) onCopies(p *plan.Plan, steps []wire.Step) ([]pgmsg.Answers, error) {
 	all := txn.Place{Shards: s.AllShards(), Scope: wire.ManyShards, Ties: true}
 	all.Reach = txn.ReachOf(p, &plan.Route{Footprint: footprint.Everything})
 	if p.Kind != plan.DDL {
@@ -152,11 +185,6 @@ func (s *Session) onCopies(p *plan.Plan, sql string, edits []byte, then ...wire.
 	if _, err := s.co.OnOneClock(&plan.Plan{SharedClock: p.SharedClock}, &all, ""); err != nil {
 		return nil, err
 	}
-	steps := append([]wire.Step{
-		{Op: wire.Bind, SQL: sql, Portal: copiesPortal, Values: pgmsg.BindValues([][]byte{edits}, nil), Flags: wire.Writes},
-		{Op: wire.Execute, Portal: copiesPortal, Flags: wire.Writes},
-		closeStep(copiesPortal),
-	}, then...)
 	outputs := make([]pgmsg.Answers, len(all.Shards))
 	err := s.co.Run(txn.Fan{Shards: all.Shards[1:], Request: func(shard int) txn.Request {
 		return txn.Request{Steps: steps, Sink: &outputs[shard], Scope: wire.ManyShards, Footprint: &footprint.Everything, NeverIdle: s.lastStatement()}

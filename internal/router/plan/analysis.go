@@ -50,6 +50,8 @@ type analysis struct {
 	serverFact string
 	// copyScans counts its own mentions of reference tables.
 	copyScans int
+	// arrayQueries are the subqueries whose rows become an array.
+	arrayQueries []*pg.SelectStmt
 	// physical is set if it reads how a row is stored, of a table that may be a copy.
 	physical bool
 	// tableOIDs counts its mentions of tableoid that may give a number, and catalogs those of system relations.

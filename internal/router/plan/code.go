@@ -301,8 +301,8 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 		passed := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
 		target := &pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}
 		passed.fire(target, hook.On)
-		if table, _ := a.names.relation(target); r.Reference && table != nil && table.Key != "" && passed.reach&readsCopies != 0 {
-			passed.reach |= watchesCopies
+		if table, _ := a.names.relation(target); r.Reference && table != nil && table.Key != "" {
+			passed.noteCascade()
 		}
 		return newFrame(a, "").conclude(passed)
 	}

@@ -72,6 +72,11 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 	case *pg.CurrentOfExpr:
 		a.oneShard = true
 	}
+	a.visitChildren(n, message)
+}
+
+func (a *analysis) visitChildren(n *namespace, message proto.Message) {
+	a.noteArrayQuery(message)
 	eachChild(message, func(child proto.Message) { a.visit(n, child) })
 }
 

@@ -29,6 +29,13 @@ const (
 	locksCopies
 	locksCopiesAtOnce
 	skipsLockedCopies
+	// catchesCopies is for a write or such a lock in code that has an exception handler.
+	catchesCopies
+	// cascadesToCode is for any code of sharded rows to which their writes cascade, and cascadesToHome for such as needs shard 0.
+	cascadesToCode
+	cascadesToHome
+	// readsQueryText is for current_query.
+	readsQueryText
 )
 
 func (f *frame) noteReturned(value phrase) {

@@ -113,6 +113,7 @@ func (f *frame) read(body string) *effects {
 	}
 	f.traceKeys()
 	f.readExecuted()
+	f.noteHandlers()
 	f.namedStatistics = cmp.Or(statisticsIn(body), f.namedStatistics)
 	f.setsConstraints = f.setsConstraints || f.dynamic && NamesSetConstraints(body)
 	if f.ownSnapshots {

@@ -91,8 +91,41 @@ func (f *frame) cursorQuery(query phrase) {
 	f.reach |= before
 }
 
-// WatchesCopies reports whether a write of reference tables may cascade to sharded rows whose code reads one.
-func (p *Plan) WatchesCopies() bool { return p.placement.reach&watchesCopies != 0 }
+// noteCascade follows the analysis of the code that a write of a reference table passes on to a sharded table.
+// Each shard runs that for its own rows, and all but shard 0 do so apart from the statement.
+func (a *analysis) noteCascade() {
+	if a.reach |= cascadesToCode; a.reach&readsCopies != 0 {
+		a.reach |= watchesCopies
+	}
+	if a.oneShard || a.home || a.dynamic || a.clock || a.checksClock || a.fetches || a.listsSequences ||
+		a.recalls && !a.advances || a.reach&readsQueryText != 0 {
+		a.reach |= cascadesToHome
+	}
+}
+
+// Cascade describes the code of the sharded rows to which a statement's writes of reference tables may cascade.
+type Cascade struct {
+	// Code is set if there is any, and Watches if it reads a reference table.
+	Code, Watches bool
+	// NeedsHome is set if it is right only while all those rows are on shard 0.
+	NeedsHome bool
+}
+
+// Cascade covers the writes of the statement's code too.
+func (p *Plan) Cascade() Cascade {
+	r := p.placement.reach
+	return Cascade{r&cascadesToCode != 0, r&watchesCopies != 0, r&cascadesToHome != 0}
+}
+
+// noteHandlers comes once a body has been read.
+func (f *frame) noteHandlers() {
+	if f.catches && f.reach&(writesCopies|locksCopies) != 0 {
+		f.reach |= catchesCopies
+	}
+}
+
+// CatchesCopies reports whether a statement's code may have a handler for the errors of writing or locking a reference table.
+func (p *Plan) CatchesCopies() bool { return p.placement.reach&catchesCopies != 0 }
 
 // placeCopies comes once the whole statement has been analyzed.
 func (a *analysis) placeCopies() {

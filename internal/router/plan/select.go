@@ -18,8 +18,14 @@ func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 		a.refuse(errTableFromQuery)
 	}
 	a.plan.Writes = a.plan.Writes || len(stmt.GetLockingClause()) > 0
+	needs := len(a.needs)
 	n := a.with(stmt.GetWithClause(), outer)
 	defer a.endWith(stmt.GetWithClause(), n)
+	defer func() {
+		if outer != nil && len(a.needs) == needs {
+			a.noteOrderOfCopies(n, stmt)
+		}
+	}()
 
 	a.noteGrouping(stmt.GetGroupClause(), stmt.GetTargetList())
 	first, copyScans, locking := a.nextSlot(), a.copyScans, a.locking

@@ -137,6 +137,8 @@ func (a *analysis) noteStatisticsCall(name string, call *pg.FuncCall) {
 		}
 	case name == "pg_postmaster_start_time" || name == "pg_conf_load_time":
 		a.serverFact, a.home = name, a.home || a.frame != nil
+	case name == "current_query":
+		a.reach |= readsQueryText
 	case strings.HasPrefix(name, "pg_stat_get_"):
 		a.ungathered = name
 	}

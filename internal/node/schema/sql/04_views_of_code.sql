@@ -235,8 +235,10 @@ WITH RECURSIVE triggers AS (
 ), passes (relid, target, events) AS (
     SELECT inhparent, inhrelid, 'iud' FROM pg_inherits
     UNION
-    SELECT confrelid, conrelid, 'ud' FROM pg_constraint
-    WHERE contype = 'f' AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd'))
+    SELECT confrelid, conrelid, events FROM pg_constraint, LATERAL (VALUES
+        (CASE WHEN confupdtype IN ('c', 'n', 'd') THEN 'u' END),
+        (CASE WHEN confdeltype = 'c' THEN 'd' WHEN confdeltype IN ('n', 'd') THEN 'ud' END)) AS actions (events)
+    WHERE contype = 'f' AND events IS NOT NULL
     UNION
     SELECT ev_class, refobjid, 'iud' FROM pg_rewrite w
     JOIN pg_depend ON classid = w.tableoid AND objid = w.oid AND refclassid = 'pg_class'::regclass
@@ -245,11 +247,23 @@ WITH RECURSIVE triggers AS (
     SELECT relid FROM own
     UNION
     SELECT passes.relid FROM hooked JOIN passes ON target = hooked.relid
+), truncations (relid, target) AS ( -- CASCADE follows every foreign key, whatever its actions
+    SELECT inhparent, inhrelid FROM pg_inherits
+    UNION
+    SELECT confrelid, conrelid FROM pg_constraint WHERE contype = 'f'
+), truncation_hooked (relid) AS (
+    SELECT relid FROM own WHERE strpos(document ->> 'on', 't') > 0
+    UNION
+    SELECT truncations.relid FROM truncation_hooked JOIN truncations ON target = truncation_hooked.relid
 )
 TABLE own
 UNION ALL
 SELECT relid, jsonb_build_object('on', events, 'relation', zoneproof.name_of(target))
-FROM passes WHERE target IN (TABLE hooked);
+FROM (
+    SELECT * FROM passes WHERE target IN (TABLE hooked)
+    UNION ALL
+    SELECT *, 't' FROM truncations WHERE target IN (TABLE truncation_hooked)
+) AS passed;
 
 -- An operator on built-in types can win over PostgreSQL's own from anywhere on
 -- the path, by a closer match. One of an extension's types cannot.

@@ -1,0 +1,16 @@
+# A reference table's cascade ran triggers apart on each shard
+
+**How it showed.** A tester of the core deleted a reference row whose foreign key cascades to a sharded table. That table's statement trigger fired once on each shard, with only that shard's rows, so a guard
+let too many be deleted. A row trigger's `pg_advisory_xact_lock` locked on its own shard, and excluded nobody. Notices came only from shard 0.
+
+**Cause.** The planner read those triggers, and took "needs shard 0" as met, since the write begins there. But the other shards run them too, as they repeat the edits.
+
+**Fix.** The planner marks a cascade whose code is right only on shard 0: a statement trigger, anything that needs that shard, a clock that can't be shared, a client's cursor, `currval` and `current_query`.
+Each other shard then counts its changed sharded rows around the repeat, and the write is refused if any count rose. A `RAISE` is passed on, without its context. The catalog now says which event a foreign key acts on,
+so a trigger on `UPDATE` doesn't concern `ON DELETE CASCADE`.
+
+**Not taken.** Refusing by the plan alone would also refuse each update of a plain column, and each delete of an unused row, which are right.
+
+**Cost.** Two scans of `pg_constraint` on each shard, for a write that may cascade to a table with code. A trigger that spares every row and writes nothing is not noticed.
+
+**Test.** `TestPartsOfTheWhole/cascades_from_copies`.
