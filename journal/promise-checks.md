@@ -203,3 +203,52 @@ The audit kept no message of the dumps that failed. In a short run that logged t
 - **Held** in the audit: A1, A2, A3, A4, A5, A6, B1, B3, B4, B5, C1, C2, C3, C4, C5, C6, C12, C13, C14, D1, D2, D6, D7, E1, E2, E3, E4, E7, F1, F2, F3, F4, F7, G1, G7, H7, I9, J1, J2, J3, J4, J5, L6, W1, W6.
 - **Held** in one try, some only in part: A10, B6, C9, D4, D5, E6, E8, E10, E13, I1, I4, I5, I7.
 - **Not checked:** all other rows. Nor were the two known gaps of the stream staged, after an unrecorded vouch and in a rollback to 0.1.0, so F1 and F4 held only without those.
+
+## A third tester's check, on 047663a
+
+A model that wrote none of the code ran the audit and chaos, and wrote 68 staged checks for the rows that those leave out. Of the 171 rows, 137 held, 30 were broken, and 4 were not checked.
+It ran two clusters at a time, on a machine that other work kept at a load of 100 to 220. The audit's random faults found one new bug, which breaks D1.
+
+| Run | Result |
+|---|---|
+| `dev audit --seed 31207` | 2 violations of D1 in 10 rounds, and its other 49 rows held. 184,700 requests, and 66 faults of all 45 kinds |
+| `dev audit --faults vouch,switchover --duration 3m` | Passed, with 41,759 requests |
+| `dev chaos --seed 31208 --shards 2 --rate 200 --duration 12m` | Passed, with 216 faults, 104 elections and 10,768 transfers across shards. The longest recovery took 5.3 s |
+| 27 checks of SQL, sessions, privileges and the stream's lines | 14 of them ran again while 24 primaries were killed. Merged queries and users' code were compared with a stock PostgreSQL |
+| 18 checks with a staged fault each, and 11 of the known issues and strongest readings | These and the 27 ran beside recorded inserts across shards. None of over 25,000 was lost, doubled or partial |
+| 12 checks with clusters of their own | Retention, dumps and loads, old data, a full router, a hot key, and a vouch. Three had hosts and three control planes: an upgrade from 0.1.0 and its rollback, a lost machine, and a new authority |
+
+Some checks first failed by a mistake of their own, and were mended and run again. They were not tried with planted lies.
+
+| Broken | What the clients saw | The bug |
+|---|---|---|
+| D1 | A shard that was down between the two phases came back, and its replicas gave the old row 9 to 30 s after another shard had shown the commit | [New](bug-replica-misses-decided-commit.md) |
+| F1, F6 | After a failover in a rollback to 0.1.0, a copy lacked 80,101 of 200,001 rows, with no `rows_changed` | [Rollback](bug-stream-loses-rows-in-rollback.md) |
+| F13 | A vouch that lost nothing, just after an upgrade, gave every consumer 72000 | [Dropped logs](bug-true-vouch-drops-earlier-logs.md) |
+| A8, B2, C8, C10, E11, H1, H5, H8, W15, W16, W18 | The same as on c735272, above | |
+
+The other broken rows are aims of part W, where the list or the manual already says that the product does less:
+
+| Broken | What the clients saw |
+|---|---|
+| W2 | A transaction on a fenced primary read a row as it was before an acknowledged write. Its `COMMIT` got 08007 |
+| W3, W4 | A vouch for an old disk lost a write. With a zone down, a rebooted primary took none without a vouch |
+| W5, W6 | A `REPEATABLE READ` block on a replica lacked a row that was 6.5 s old. 102 replica reads showed half of a transaction across shards |
+| W9, W19 | A write that came over 2 s into an outage got 40001 at once. A lost advisory lock ended its connection |
+| W11, W12, W14 | A late consumer got 72000. A deferrable key's insert came after a later line. A `timestamptz` was in UTC |
+| W21, W22, W23 | A build that timed out left an invalid index. An advisory lock put off a switchover. The only backup is a dump |
+| W25, W27 | A seat took on the only copy's corrupt page. Statistics left out an old router's client, and `reltuples` beside `tableoid` was shard 0's |
+
+- **Held** in the audit: A1 to A6, B1, B3 to B5, C1 to C6, C12 to C14, D2, D6, D7, E1 to E4, E7, F2 to F4, F7, G1, G7, H7, I9, J1 to J5, L6, W1.
+- **Held** in a staged check, mostly in one or two tries: A7, A9, A10, B6, B7, C7, C9, C11, D3 to D5, D8 to D11, E5, E6, E8 to E10, E12, E13, E16, F5, F8 to F12, F14, G2 to G6, G8 to G10, H2 to H4, H6, H9, H11, H12, I1 to I8,
+  J6 to J8, J10, J11, J13, J14, K3 to K9, K11 to K13, L1, L2, L5, L7 to L11, W17, W20, W26.
+- **Held in part:** E14 and E15, for seven limits and with no stopping router; F15, with no slowing of writes seen; H10, with psql, pgbench and psycopg; J9 and L4, with no older or wrong topology; K1, from one machine; K2, for the manual's own examples; L3, with no migration cut short;
+  W7, with no 08007; W8, behind an unsettled commit; W10, for three small commits; W13, with no equal positions; W28, for the hot key alone.
+- **Not checked:** J12 and W24 need a fleet, K10 a second machine, and J15 a fresh one.
+
+The checks of SQL, faults and known issues were repeated on 102d0c7, and broke no other row. There the cases behind D1, F1, F6, F13 and H8 were right, and so were the serials.
+
+### Why a run can finish no dump
+
+It is luck, and has nothing to do with vouches. A dump reads the schema before it takes its locks, and the audit runs DDL about every 2 s, also in the extra time that it gives a request which has never succeeded.
+Of eight dumps without `--live` in three minutes, two finished, two used up the audit's 25 s, and four got 40001 inside `pg_dump`. The dump retries its own 40001 at that stage, but doesn't recognize `pg_dump`'s. L6 allows all of this.
