@@ -80,6 +80,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
+- [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
 - [A true vouch just after an upgrade dropped the change logs](bug-true-vouch-drops-earlier-logs.md)
 
 ## Fixed bugs

@@ -50,6 +50,8 @@ type claiming struct {
 	locked  map[string]bool
 	unlock  func() error
 	unlocks int
+	// retried counts towards maxRetriedRows.
+	retried int
 }
 
 func (b *batching) newClaiming(queries *plan.Claim, values int) (*claiming, error) {
@@ -179,7 +181,7 @@ func (c *claiming) lockFirst(found []candidate) (batch []candidate, current bool
 		if max(next, len(c.passed)+len(c.moved)) > maxBatchRows {
 			return nil, false, pgmsg.PastLimit("rows that one statement locks or skips on several shards under a LIMIT", maxBatchRows, "Use a lower LIMIT.")
 		}
-		locked, missed, err := c.sift(c.Lock, tried)
+		locked, missed, err := c.lockRows(tried)
 		if err != nil {
 			return nil, false, err
 		}

@@ -30,12 +30,16 @@ func (c *claiming) lockBatch() ([]candidate, error) {
 }
 
 // unlockPushedOut frees all that earlier searches have locked, if a new one leaves any of that out of the first places.
+// To keep its order, it must also hold no row after one that it lacks.
 func (c *claiming) unlockPushedOut(found []candidate) error {
-	first, places := map[string]bool{}, 0
+	first, places := map[string]bool{}, c.wanted
+	if c.keepsOrder() {
+		places = min(places, len(c.locked))
+	}
 	for _, row := range found {
-		if places < c.wanted && !c.passed[string(row.version)] {
+		if places > 0 && !c.passed[string(row.version)] {
 			first[row.name()] = !row.spared
-			places++
+			places--
 		}
 	}
 	for name := range c.locked {

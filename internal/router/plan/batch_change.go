@@ -85,7 +85,7 @@ func (b *batcher) sparing(pick *pg.SelectStmt, params int) *Claim {
 	if claim == nil || apart.err != nil {
 		return nil
 	}
-	claim.found = nil
+	claim.found, claim.Try = nil, "" // the client has asked for no lock, and so for no order
 	claim.searchBy(pick)
 	return claim
 }

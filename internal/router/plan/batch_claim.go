@@ -20,6 +20,8 @@ type Claim struct {
 	// These take arrays of keys, which narrow the route, of versions and of addresses. Lock gives the
 	// versions that it has locked, and Check those that are current.
 	Lock, Check string
+	// Try is a Lock that passes over the rows for which it would wait. It is set if the rows must be locked in their order.
+	Try string
 	// Hold takes arrays of keys and of identities, and locks those rows, whichever their version.
 	Hold string
 	// Skips is for SKIP LOCKED.
@@ -63,6 +65,13 @@ func (b *batcher) claim(stmt *pg.SelectStmt, params int) *Claim {
 	c := &Claim{
 		Limit: b.deparse(limit), Lock: b.deparse(lock), Check: b.deparse(check), Hold: b.deparse(hold), Skips: skips,
 		batcher: b, from: from, params: params, last: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: read}},
+	}
+	if len(stmt.GetSortClause()) > 0 && !skips {
+		try := proto.CloneOf(lock)
+		for _, clause := range try.GetLockingClause() {
+			clause.GetLockingClause().WaitPolicy = pg.LockWaitPolicy_LockWaitSkip
+		}
+		c.Try = b.deparse(try)
 	}
 	later := []proto.Message{read.GetFromClause()[0]}
 	for _, output := range read.GetTargetList() {

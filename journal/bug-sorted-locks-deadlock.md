@@ -1,0 +1,23 @@
+# Transactions that lock in one order deadlocked (partly open)
+
+**How it showed.** Testers of the core and of clients each had one transaction update two rows in the order of their keys. Between the two, another ran `SELECT ... ORDER BY k LIMIT 2 FOR UPDATE`. If the second row was on the lower shard,
+one of them got 40P01, which PostgreSQL never gives there. With nine clients on eight rows, 50 of 71 transactions failed.
+
+**Cause.** A batch locked all its rows with one statement, which takes the shards in their own order.
+
+**Fix.** A sorted batch first tries all its rows without waiting, under a savepoint. If it misses one, it gives back those after it, waits for that row alone, and goes on from there (`execute/batch_order.go`).
+So it waits only while it holds no later row, and takes no more rounds if no row is busy. In the same trial none of 351 transactions failed.
+
+**Not taken.** Locking the rows one by one would cost every batch a round for each row.
+
+**What stays open.**
+
+- A multi-row `INSERT ... ON CONFLICT` takes its shards in their order, and not in that of its rows. No fix was tried. One statement for each run of rows would cost a round for nearly every row, and give each run another snapshot.
+  It is safe if all transactions sort by `zoneproof.shard_of` first.
+- `LOCK` and DDL hold a table on one shard while they wait for it on another. PostgreSQL would let the holder go on, since it has the table already. Here that holder may need the first shard next. No fix was tried.
+- A batch goes by shard again once it has tried 10,000 rows a second time, as a batch of 1,000 may after ten busy rows. Otherwise each changed row of a large batch would cost a search. It may also hold a later row if it
+  [keeps the locks of an earlier search](bug-batch-locks-spare-rows.md).
+
+Each such cycle is found, and one member gets 40P01 with nothing applied.
+
+**Tests.** `TestRewrittenStatements/batches_in_order` and `/a_crowd_in_order`. `/upserts_in_order` is expected to fail.
