@@ -78,6 +78,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
 - [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
+- [`current_query()` gives the router's text](bug-current-query-is-rewritten.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
@@ -85,6 +86,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A dump gave up at its start, after DDL that it could have waited out](bug-dump-gives-up-at-its-start.md)
 - [A merged query failed where PostgreSQL answers](bug-merges-raise-needless-errors.md)
 - [A rollback restarted everything on the new release, and said that it was done](bug-rollback-goes-nowhere.md)
 - [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)

@@ -17,6 +17,8 @@ const (
 	// patience is how long failures may follow each other before a load gives up.
 	patience   = time.Minute
 	retryPause = 200 * time.Millisecond
+	// notApplied is how a router words 40001. pg_dump passes on no code.
+	notApplied = "ERROR:  the transaction was not applied"
 )
 
 // retryable are the errors that a failover, a deadlock or a router's end may cause.
@@ -92,5 +94,5 @@ func (c *client) mayRetry(err error) bool {
 	if code := pgsql.State(err); code != "" {
 		return slices.Contains(retryable, code)
 	}
-	return err != nil && (c.conn == nil || c.conn.IsClosed())
+	return err != nil && (c.conn == nil || c.conn.IsClosed() || strings.Contains(err.Error(), notApplied))
 }

@@ -46,6 +46,7 @@ func TestHardCases(t *testing.T) {
 		{"a reference row that is added meanwhile", site.lateReferenceRow},
 		{"an index that is built meanwhile", site.lateIndex},
 		{"DDL that waits for the dump", site.waitingDDL},
+		{"DDL that the dump waits for", site.awaitedDDL},
 		{"writers that lock in another order", site.writersInOneOrder},
 		{"writers that keep no order", site.writersInNoOrder},
 	} {
@@ -256,6 +257,28 @@ func (s site) waitingDDL() {
 	require.NoError(s, err)
 	require.NoError(s, <-altered)
 	require.NotContains(s, dump, "note")
+}
+
+// The commit ends pg_dump's transaction, before anything is written.
+func (s site) awaitedDDL() {
+	s.shard("seats", "k int PRIMARY KEY")
+	migration := open(s.T, s.url)
+	must(s.T, migration, "SET zoneproof.idle_lock_timeout = 0", "BEGIN", "ALTER TABLE seats ADD note text")
+	var dump string
+	dumped := make(chan error, 1)
+	go func() {
+		var err error
+		dump, err = s.dump(false, func(string) {})
+		dumped <- err
+	}()
+	const waiting = "SELECT count(*)::text FROM pg_stat_activity WHERE application_name = 'pg_dump' AND wait_event_type = 'Lock'"
+	for s.value(waiting) == "0" {
+		require.Empty(s, dumped)
+		time.Sleep(20 * time.Millisecond)
+	}
+	must(s.T, migration, "COMMIT")
+	require.NoError(s, <-dumped)
+	require.Contains(s, dump, "note text")
 }
 
 // buy keeps writers at work, each of which holds one table while it asks for the other.
