@@ -28,8 +28,11 @@ func testOrdinaryCasts(t *testing.T, s servers) {
 		SELECT date(at), at::date, count(*) FROM gigs GROUP BY GROUPING SETS (at::date, date(at))
 		SELECT b FROM gigs, stamped(k, at)
 		SELECT d.date, iso::date FROM gigs, spelled(iso) d
+		SELECT length(d.date), d.date LIKE '2%', position(d.date IN iso), d.date::date FROM gigs, spelled(iso) d WHERE iso BETWEEN d.date AND d.date
+		SELECT d.date, count(*) FROM gigs, spelled(iso) d GROUP BY 1 HAVING d.date > '2'
 		SELECT spelled.date FROM gigs, spelled(lower('NO' || 'W') || left(iso, 0))`)...)
-	w.cluster.refused("SELECT d.date, x.date FROM gigs, spelled(iso) d, lower('NO' || 'W' || left(iso, 0)) x")
+	w.cluster.refused("SELECT d.date::timestamptz FROM gigs, spelled(lower('NO' || 'W') || left(iso, 0)) d",
+		"SELECT d.date, x.date FROM gigs, spelled(iso) d, lower('NO' || 'W' || left(iso, 0)) x")
 	w.cluster.refused(`UPDATE gigs SET note = E'open\ntoday', at = E'\ttoday'`, `SELECT date E'\ttoday' FROM gigs`, "SELECT b FROM gigs, stamped(k)")
 
 	// A driver asks for the types of parameters, and then sends their values in binary.

@@ -239,14 +239,17 @@ var ErrUnknownCast = unsupported("a cast to a time in this place, on several sha
 func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.PgError, error)) (found string, invalid bool, err error) {
 	c.classify(types)
 	kept := []byte(strings.Repeat("t", len(c.casts)))
+	if err := c.dropColumns(kept, describe); err != nil {
+		return "", false, err
+	}
 	for slices.Contains(kept, 't') {
 		trial, marks := c.trial(string(kept))
 		objection, err := describe(trial)
 		if objection == nil {
-			if err == nil {
-				err = c.dropColumns(kept, describe)
+			if err == nil && c.keepsBare(kept) {
+				return "", false, ErrUnknownCast
 			}
-			return choose(slices.Contains(kept, 't'), string(kept), ""), false, err
+			return string(kept), false, err
 		}
 		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, objection.Position) })
 		if objection.Code == codeSyntax {
@@ -268,23 +271,40 @@ func (c *TimeCasts) OfText(types []uint32, describe func(sql string) (*pgconn.Pg
 	return "", false, nil
 }
 
-// dropColumns takes each x.date out of kept, or refuses. Its x is text, so it is a column if it takes a collation itself, and else a cast.
+// dropColumns takes out of kept each x.date that takes a collation itself, and so is a column of text and no cast.
 func (c *TimeCasts) dropColumns(kept []byte, describe func(sql string) (*pgconn.PgError, error)) error {
-	columns := *c
-	columns.casts = nil
+	columns, asked := *c, []byte(strings.Repeat("-", len(kept)))
+	columns.casts = slices.Clone(c.casts)
 	for i, cast := range c.casts {
-		if cast.bare != nil && kept[i] == 't' {
-			columns.casts, kept[i] = append(columns.casts, timeCast{Span: *cast.bare}), '-'
+		if cast.bare != nil {
+			columns.casts[i], asked[i] = timeCast{Span: *cast.bare}, 't'
 		}
 	}
-	if columns.casts == nil {
-		return nil
+	for slices.Contains(asked, 't') {
+		trial, marks := columns.trial(string(asked))
+		objection, err := describe(trial)
+		if objection == nil {
+			for i := range kept {
+				kept[i] = choose(asked[i] == 't', '-', kept[i])
+			}
+			return err
+		}
+		blamed := slices.IndexFunc(marks, func(mark Span) bool { return mark.Has(trial, objection.Position) })
+		if blamed < 0 {
+			break
+		}
+		asked[blamed] = '-'
 	}
-	trial, _ := columns.trial(strings.Repeat("t", len(columns.casts)))
-	if objection, err := describe(trial); objection == nil {
-		return err
+	return nil
+}
+
+func (c *TimeCasts) keepsBare(kept []byte) bool {
+	for i, cast := range c.casts {
+		if cast.bare != nil && kept[i] == 't' {
+			return true
+		}
 	}
-	return ErrUnknownCast
+	return false
 }
 
 // aliasAt returns the seeming call in whose brackets a trial has a syntax error, or -1.
