@@ -115,6 +115,7 @@ func (j *job) run() {
 	}
 	if j.failure != nil && j.refusal == nil {
 		j.blameCatalog()
+		j.blamePlacement()
 	}
 }
 

@@ -123,7 +123,7 @@ func testPlacedAfterSnapshot(t *testing.T, s servers) {
 		return c.do(request{sql: keys.Replace(read)}).Code
 	}
 	const far, count = "REPEATABLE READ; SELECT FROM anchors WHERE k = KB", "SELECT 1 / count(*) FROM moving"
-	assert.Equal(t, "40001", code(far, convert, "TABLE moving"))
+	assert.Equal(t, "40001", code(far, convert, count))
 	assert.Equal(t, "40001", code("SERIALIZABLE; UPDATE anchors SET n = 1 WHERE k = KB", convert, "TABLE moving"))
 	assert.Equal(t, "40001", code(far, "DELETE FROM moving; SELECT zoneproof.shard_table('moving', 'k')", "SELECT FROM moving WHERE k = KB"))
 	for first, read := range map[string]string{far: "SELECT FROM anchors WHERE k = KB", "READ COMMITTED; SELECT FROM anchors WHERE k = KB": count} {
