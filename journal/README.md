@@ -83,13 +83,22 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
 - [A true vouch just after an upgrade dropped the change logs](bug-true-vouch-drops-earlier-logs.md)
+- [`FOR UPDATE` of a reference row can deadlock with a transaction that refers to it](bug-reference-lock-deadlocks.md)
 
 ## Fixed bugs
 
 - [A dump gave up at its start, after DDL that it could have waited out](bug-dump-gives-up-at-its-start.md)
+- [A global index that a vouch had lost could not be repeated](bug-lost-index-cannot-be-repeated.md)
 - [A merged query failed where PostgreSQL answers](bug-merges-raise-needless-errors.md)
+- [A reference table's cascade ran triggers apart on each shard](bug-cascade-splits-triggers.md)
 - [A rollback restarted everything on the new release, and said that it was done](bug-rollback-goes-nowhere.md)
 - [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)
+- [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
+- [An exception handler missed the errors of other shards' copies](bug-handler-misses-other-copies.md)
+- [An older snapshot saw a new reference table as empty](bug-old-snapshot-sees-empty-copy.md)
+- [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
+- [`TRUNCATE` ran triggers that the router had not read](bug-truncate-cascade-runs-unread-triggers.md)
+- [Two kinds of write reached the other copies late](bug-writes-reach-copies-late.md)
 - [`VALUES (unnest(...))` gave all its rows one key](bug-values-with-a-set-share-a-key.md)
 - [A random value was drawn twice, or once for two](bug-random-drawn-twice.md)
 - [A load dropped a row in each 16 MiB of a `COPY` with `HEADER`](bug-load-drops-header-rows.md)
