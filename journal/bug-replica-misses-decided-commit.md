@@ -15,6 +15,9 @@ newly prepared. So when the primary answered, this shard's part had either been 
 before the position, so the position covers that end, and the replica has replayed it. A durable record is in every later history, so this stays true once the seat is fresh under another primary.
 Only a duration crosses between machines.
 
+**A hole in the first fix.** A tester of fixes found that a `READ ONLY` block whose replica is promoted skipped the check, and gave the old row after 20 s. Such a block now needs the same of its primary:
+that no part is 4 s old, or that the seat was complete that recently as a replica.
+
 **Not chosen.** To count the age as staleness itself would make elections and upkeep take a healthy replica for a slow one. To start each epoch as incomplete would end open `READ ONLY`
 blocks in each failover that finds a prepared part.
 

@@ -26,8 +26,9 @@ type heldCommit struct {
 	answer <-chan answer
 }
 
-func holdCommit(t *testing.T) *heldCommit {
-	s := newStage(t, dev.Options{Shards: 2})
+func holdCommit(t *testing.T) *heldCommit { return newStage(t, dev.Options{Shards: 2}).holdCommit() }
+
+func (s *stage) holdCommit() *heldCommit {
 	h := &heldCommit{stage: s, keys: [2]int{s.keyOn(0), s.keyOn(1)}, router: routerName(s.a.Zone), lock: s.beneath(s.p)}
 	writer := s.near(s.a, "BEGIN", addSQL(h.keys[0]), addSQL(h.keys[1]))
 	h.lock.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -77,28 +78,43 @@ func TestANewPrimaryHidesNoPartOfACommit(t *testing.T) {
 	require.Equal(t, "1", h.must(readSQL(h.keys[1])))
 }
 
-// Shard 0 has committed, and nobody can read the decision for shard 1, whose replica has all of its WAL.
+// Shard 0 has committed, and nobody can read the decision for shard 1, whose seats have all of its WAL.
 func TestAReplicaHidesNoCommitForLongerThanItMayBeStale(t *testing.T) {
 	const bound = 5 * time.Second
-	h := holdCommit(t)
-	reader, epoch := h.near(h.b, "SET zoneproof.read_from = 'replica'"), h.Primary(1).Epoch
+	s := newStage(t, dev.Options{Shards: 2})
+	replicas, epoch := s.Replicas(1), s.Primary(1).Epoch
+	if replicas[0].Zone == s.a.Zone { // whose router is to die
+		slices.Reverse(replicas)
+	}
+	heir, laggard := replicas[0], replicas[1]
+	s.Kill(laggard.Name)
+	onReplica := fmt.Sprintf("SELECT n FROM t WHERE k = %d AND pg_is_in_recovery()", s.keyOn(1))
+	reader, block := s.near(s.b, fromReplica), s.near(heir, fromReplica)
+	require.Eventually(t, func() bool {
+		return block.do("ROLLBACK; BEGIN READ ONLY; "+onReplica+" AND now() IS NOT NULL").value == "0"
+	}, patience, 50*time.Millisecond)
+
+	h := s.holdCommit()
 	participant := h.decide()
 	h.awaitBeneath(h.p, readSQL(h.keys[0]), "1")
 	shown := time.Now()
 	h.Kill(h.router)
 	h.lock.must("BEGIN; LOCK zoneproof.decisions IN SHARE MODE")
 	h.Kill(participant)
+	h.Start(laggard.Name)
 	h.PrimaryAfter(1, epoch)
-	h.Start(participant)
 	time.Sleep(time.Until(shown.Add(bound)))
-	for began := time.Now(); time.Since(began) < bound; time.Sleep(50 * time.Millisecond) {
-		if got := reader.do(readSQL(h.keys[1])); got.code() != notApplied {
-			require.NoError(t, got.err)
-			require.Equal(t, "1", got.value)
+	requireFresh := func(c *client, who string) {
+		if got := c.do(readSQL(h.keys[1])); got.code() != notApplied {
+			require.NoError(t, got.err, who)
+			require.Equal(t, "1", got.value, who)
 		}
 	}
+	requireFresh(block, "a block whose replica was promoted")
+	for began := time.Now(); time.Since(began) < bound; time.Sleep(50 * time.Millisecond) {
+		requireFresh(reader, "a lone read")
+	}
 	h.lock.must("ROLLBACK")
-	onReplica := fmt.Sprintf("SELECT n FROM t WHERE k = %d AND pg_is_in_recovery()", h.keys[1])
 	require.Eventually(t, func() bool { return reader.do(onReplica).value == "1" }, patience, 50*time.Millisecond, "replicas serve again")
 }
 

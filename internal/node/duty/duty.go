@@ -60,6 +60,8 @@ type Primary interface {
 	// TellReplicas takes the age of the oldest commit across shards that they may not see
 	// at that position. Until it is called, they take that for unknown.
 	TellReplicas(unsettled func() time.Duration)
+	// Readable is as a replica's, for a read that began on one, and so waits for no such commit.
+	Readable() bool
 	// Messages reads the WAL from a past durable position up to another, and
 	// yields the transactional logical messages with the given prefix. It fails
 	// if any of that WAL is gone.

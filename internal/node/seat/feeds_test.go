@@ -15,7 +15,7 @@ import (
 
 // The walsender here has missed a round's flush, so it sends nothing until it is sent something.
 func TestATickWakesAWalsenderThatSleptThroughAFlush(t *testing.T) {
-	p := newPrimary(election.Task{Epoch: 1}, "", nil)
+	p := newPrimary(election.Task{Epoch: 1}, "", nil, nil)
 	f := &feed{Sender: relay.NewSender()}
 	p.feeds[1].Store(f)
 	replica, remote := net.Pipe()

@@ -55,7 +55,7 @@ func (s *Seat) lead(ctx context.Context, task election.Task) error {
 	feeding, stopFeeding := context.WithCancel(ctx)
 	defer stopFeeding()
 	serving, stopServing := s.run.within(ctx)
-	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server)
+	p := newPrimary(task, wal.Dir(s.postgres.WALDir()), s.run.Server, &s.complete)
 	p.history, p.vouch, p.feeding, p.serving, p.giveWay = history, vouch, feeding, serving, stopServing
 	s.change(func() {
 		s.primary, p.ahead, p.withheld = p, ahead, s.conditions.doubted && ahead == ""

@@ -31,6 +31,8 @@ type primary struct {
 	wal     wal.Dir
 	server  *postgres.Server
 	gate    *gate.Gate
+	// complete is what the seat knew as a replica.
+	complete *completeness
 	// vouch is the one that the epoch's first WAL records, or nil.
 	vouch *unrecordedVouch
 	// feeding outlasts serving in a handover, so that the last record gets out.
@@ -56,8 +58,8 @@ type primary struct {
 	vitals
 }
 
-func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server) *primary {
-	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server}
+func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server, complete *completeness) *primary {
+	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server, complete: complete}
 	p.gate = gate.New(p.probe)
 	return p
 }
@@ -74,6 +76,11 @@ func (p *primary) Messages(ctx context.Context, from, to wal.LSN, prefix string,
 func (p *primary) Throttle() time.Duration { return time.Duration(p.throttle.Load()) }
 
 func (p *primary) TellReplicas(unsettled func() time.Duration) { p.unsettled.Store(&unsettled) }
+
+func (p *primary) Readable() bool {
+	_, unsettled := p.answer()
+	return unsettled < readableLimit || p.complete.readable()
+}
 
 // answer is rule 3's. It asks for the age first, since a part that no longer counts is then covered by the position.
 func (p *primary) answer() (durable wal.LSN, unsettled time.Duration) {

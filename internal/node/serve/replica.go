@@ -35,7 +35,10 @@ func (st *stream) mayRead() bool {
 	if chans.Closed(endOf(st.duty)) && st.spansFailovers() {
 		st.awaitNextRight()
 	}
-	return st.duty.Primary != nil || st.duty.Replica.Readable()
+	if st.duty.Primary != nil {
+		return st.duty.Primary.Readable()
+	}
+	return st.duty.Replica.Readable()
 }
 
 func (st *stream) awaitNextRight() {
