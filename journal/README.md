@@ -73,7 +73,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [`AFTER` triggers fire before a later shard has locked its rows](bug-after-triggers-fire-shard-by-shard.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
-- [Some statements' serial values didn't rise in the order of their rows](bug-serials-out-of-order.md)
+- [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
 - [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)

@@ -12,6 +12,8 @@ A dynamic `SET ... TO DEFAULT` doesn't pass through that function. So the router
 **Failed attempt.** At first that question served for `set_config` too. It missed a reset that the same statement then overwrote, refused a custom setting's computed empty string, and cost a round trip.
 Refusing every such call beforehand was simpler, but drivers give `TimeZone` and `application_name` at start-up, and applications set those from parameters.
 
+A tester of the fix still got 4MB from the dynamic SQL of a function that declares `keeps_to_shard`, and for the old name `sort_mem`. Both now get the start-up values too.
+
 **Cost.** One `SET LOCAL` in such a transaction. `EXPLAIN VERBOSE` shows the inlined call.
 
 **Open.** Dynamic SQL that runs `RESET` or `SET ... TO DEFAULT` sees the server's default, unnoticed if the same statement then sets the name again. The backend is afterwards just as if the reset had given the start-up value, so no question can tell.

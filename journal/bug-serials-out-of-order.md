@@ -1,4 +1,4 @@
-# Some statements' serial values didn't rise in the order of their rows
+# Some statements' serial values don't rise in the order of their rows (partly open)
 
 The values were unique, and rose on each shard. PostgreSQL's also rise through the whole statement.
 
@@ -32,7 +32,18 @@ After DDL, a `COPY` counts against the 4 GiB that a router keeps for cursors, an
 **During an upgrade.** A shard that is not yet migrated [draws for itself](bug-router-calls-unmigrated-shard.md). No change to this release could keep the order then: an upgrade goes on to its second zone only once
 every shard is migrated, so the routers of two zones are still the earlier release's, and those never draw beforehand.
 
-**Tests.** `TestRewrittenStatements/serials_*` and `TestMergeBlocksSortsTheirValues`.
+**Open.** A `nextval` in the body of a function, which a default or a trigger calls, still draws on each shard for itself. The lead suspected that, and a test confirmed it. The router can't put a value in the place of that call.
+No fix was tried. A refusal would also end triggers that only number the rows of a log.
+
+**Tests.** `TestRewrittenStatements/serials_*` and `TestMergeBlocksSortsTheirValues`. `serials_in_functions` is expected to fail.
 
 **Regression.** A tester of the fixes got 22P04 from `HEADER match` in another encoding than UTF-8, since the serial's name was added in UTF-8. It is now encoded, and `serials_of_a_COPY` has the case.
 A name that the encoding can't spell still gets that error. An error's context quotes the line with the drawn value in front.
+
+A second tester found three more:
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `COPY ... (ON_ERROR ignore)` skipped good rows whose default didn't fit its column, where PostgreSQL fails | The computed value goes in as the client's data | The query that computes it also asks whether the column takes it, and the `COPY` is refused if not. By reading, a computed key of type `varchar(n)` had the same fault, and is refused with that option |
+| 42501, if the default names a schema that the role may not use | A stored default needs no `USAGE`, but its text does | Refused with 0A000 and a hint. To parse it as another role would lend the client that role's rights |
+| An error for any serial under `quote_all_identifiers` | Patterns missed the quoted names in defaults and in the call stack | Defaults are written out with that setting off, and the stack's patterns take both spellings |

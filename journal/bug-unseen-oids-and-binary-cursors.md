@@ -10,6 +10,9 @@ takes its `min` or `max`, compares it with a given number, or casts a given numb
 The binary format is a number too. A `regtype` is now translated, as the OIDs inside arrays are. Other such columns are refused in that format off shard 0, but for `regconfig`, `regdictionary` and `regcollation`,
 which nearly always hold built-in values, and which tables of documents commonly have.
 
+**Regression.** A tester of the fix copied a `regtype` out and in again, in binary, and got another type: it was translated only on its way out. Other shards now take no such number. A parameter is refused by its
+type and value, and a binary `COPY FROM` by its columns. A `regtype` inside a user's type, where the router can't see it come in, is no longer translated.
+
 **A cursor.** If a function ran `DECLARE ... BINARY CURSOR`, the router didn't know of it, and a simple query's `FETCH` gave text rows. The router now asks the backend about any cursor that the client didn't declare.
 That costs a round trip for each simple `FETCH` from a function's cursor.
 
@@ -20,4 +23,4 @@ only with shard 0's. Nothing marks the stored number as an OID, so it can't be t
 
 The binary form of a user's own `regconfig`, and of a `regclass` or the like inside a user's type, is not translated either. That was not tried: it needs a map for each catalog, like that of types.
 
-**Tests.** `TestUsersCode/binary_values/as_another_number` and `from_a_function's_cursor`, in `router`. `as_another_number/in_code` is expected to fail.
+**Tests.** `TestUsersCode/binary_values/as_another_number`, `sent_back` and `from_a_function's_cursor`, in `router`. `as_another_number/in_code` is expected to fail.

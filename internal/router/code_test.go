@@ -217,6 +217,7 @@ func testBinaryValues(t *testing.T, f fixture) {
 		assert.Equal(t, "20", c.must("SELECT pg_typeof(k)::oid FROM t WHERE k = KB"))
 	})
 	t.Run("as another number", func(t *testing.T) { testObjectsAsNumbers(t, f) })
+	t.Run("sent back", func(t *testing.T) { testObjectsSentBack(t, f) })
 	t.Run("from a function's cursor", func(t *testing.T) {
 		c.must(`CREATE FUNCTION declares(options text) RETURNS void LANGUAGE plpgsql
 			AS $$ BEGIN EXECUTE 'DECLARE own ' || options || ' CURSOR FOR SELECT 7'; END $$`)
@@ -277,4 +278,29 @@ func testObjectsAsNumbers(t *testing.T, f fixture) {
 		}
 		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
 	})
+}
+
+// What a client has read must never be stored as another shard's number.
+func testObjectsSentBack(t *testing.T, f fixture) {
+	c := f.session(t, 0)
+	c.must(`CREATE DOMAIN kind AS regtype; CREATE TYPE field AS (kind regtype);
+		CREATE TABLE kinds (k bigint, plain regtype, many regtype[], named kind, inside field, language regconfig); SELECT zoneproof.shard_table('kinds', 'k')`)
+	for _, test := range []struct {
+		column, value string
+		refused       bool
+	}{{"plain", "mood", true}, {"many", "{mood}", true}, {"named", "mood", true}, {"inside", "(mood)", false}, {"language", "english", false}} {
+		c.must("DELETE FROM kinds; INSERT INTO kinds (k, " + test.column + ") VALUES (KB, '" + test.value + "')")
+		read, inBinary := "SELECT "+test.column+" FROM kinds WHERE k = KB", []int16{pgtype.BinaryFormatCode}
+		check := func(err error) {
+			assert.Equal(t, test.refused, err != nil && strings.Contains(err.Error(), "0A000"), "%s: %v", test.column, err)
+			assert.Equal(t, test.value, c.must("SELECT string_agg(DISTINCT "+test.column+"::text, ' ') FROM kinds"))
+		}
+		var data bytes.Buffer
+		_, err := c.conn.CopyTo(t.Context(), &data, "COPY kinds (k, "+test.column+") TO STDOUT (FORMAT binary)")
+		require.NoError(t, err)
+		value := c.conn.ExecParams(t.Context(), f.Replace(read), nil, nil, nil, inBinary).Read().Rows[0]
+		check(c.conn.ExecParams(t.Context(), f.Replace("UPDATE kinds SET "+test.column+" = $1 WHERE k = KB"), value, nil, inBinary, nil).Read().Err)
+		_, err = c.conn.CopyFrom(t.Context(), &data, "COPY kinds (k, "+test.column+") FROM STDIN (FORMAT binary)")
+		check(err)
+	}
 }

@@ -1,6 +1,7 @@
 package differential
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 func (c client) copyIn(sql, data string) error {
@@ -156,4 +159,66 @@ func testSerialsWithNoOrder(t *testing.T, s servers) {
 	}
 	c.must("DROP TRIGGER recall ON triggered")
 	c.refused(keys.Replace("INSERT INTO triggered (k, id) OVERRIDING USER VALUE VALUES (KA, 1), (KA, 2), (KB, 3)"))
+}
+
+// ON_ERROR ignore covers the client's values, and no default.
+func testSerialsThatDoNotFit(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	rows := lopsidedRows(keysApart(c), 8, 1)
+	c.must("CREATE SCHEMA tight; SET search_path = tight; CREATE DOMAIN small AS int CHECK (VALUE < 100); CREATE SEQUENCE codes")
+	const copySQL = "COPY t (k, n, note) FROM STDIN (ON_ERROR ignore)"
+	for column, code := range map[string]string{
+		"varchar(3) DEFAULT 'T' || nextval('codes')": "22001", "numeric(2) DEFAULT nextval('codes')": "22003", "small DEFAULT nextval('codes')": "23514",
+	} {
+		c.must("CREATE TABLE t (k int, n int, note text, v " + column + "); SELECT zoneproof.shard_table('t', 'k')")
+		c.must("SELECT setval('codes', 20)")
+		require.NoError(t, c.copyIn(copySQL, rows+"1\tbad\tx\n"))
+		c.rises("t", "v", 8)
+		c.must("SELECT setval('codes', 100)")
+		requireCode(t, "0A000", c.copyIn(copySQL, rows))
+		requireCode(t, code, c.copyIn("COPY t (k, n, note) FROM STDIN", rows))
+		c.must("DROP TABLE t")
+	}
+	c.must("CREATE SEQUENCE keys START 100; CREATE TABLE keyed (k varchar(3) DEFAULT 'T' || nextval('keys'), n int); SELECT zoneproof.shard_table('keyed', 'k')")
+	requireCode(t, "0A000", c.copyIn("COPY keyed (n) FROM STDIN (ON_ERROR ignore)", "1\n2\n"))
+}
+
+func testSerialsAndNames(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE ROLE coder LOGIN PASSWORD 'secret'; CREATE SCHEMA private; CREATE SEQUENCE private.codes;
+		CREATE FUNCTION private.spell(bigint) RETURNS text IMMUTABLE RETURN 'x' || $1;
+		CREATE TABLE spelled (k int, n int, note text, v text DEFAULT private.spell(nextval('private.codes')));
+		CREATE TABLE joined (k int, n int, note text, v text DEFAULT 'x' || nextval('private.codes'), id serial);
+		SELECT zoneproof.shard_table('spelled', 'k'); SELECT zoneproof.shard_table('joined', 'k');
+		GRANT ALL ON spelled, joined, private.codes, joined_id_seq TO coder`)
+	coder := connect(t, s.URL(0)+"&user=coder&password=secret")
+	rows := keys.Replace(" VALUES (KA, 1), (KA, 2), (KA, 3), (KB, 4)")
+	stores := func(table string) {
+		coder.must("INSERT INTO " + table + rows)
+		coder.rises(table, "substr(v, 2)::int", 4)
+		require.NoError(t, coder.copyIn("COPY "+table+" (k, n, note) FROM STDIN", lopsidedRows(keys, 8, 1)))
+		coder.rises(table, "substr(v, 2)::int", 8)
+	}
+	stores("joined")
+	coder.refused("INSERT INTO spelled" + rows)
+	c.must("GRANT USAGE ON SCHEMA private TO coder")
+	stores("spelled")
+
+	coder.must("SET quote_all_identifiers = on")
+	stores("joined")
+	c.must("SET quote_all_identifiers = on; SELECT setval('joined_id_seq', 500)")
+}
+
+func testSerialsInFunctions(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE sharer (k int, id serial); SELECT zoneproof.shard_table('sharer', 'k');
+		CREATE FUNCTION next_id() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('sharer_id_seq'); END $$;
+		CREATE TABLE called (k int, n int, id bigint DEFAULT next_id()); SELECT zoneproof.shard_table('called', 'k')`)
+	c.must(keysApart(c).Replace("INSERT INTO called VALUES (KA, 1), (KA, 2), (KA, 3), (KB, 4), (KB, 5), (KB, 6)"))
+	var err error
+	if c.must("SELECT array_agg(n ORDER BY id) FROM called")[0][0] != "{1,2,3,4,5,6}" {
+		err = errors.New("the values don't rise in the order of the rows")
+	}
+	knownbug.Expect(t, "bug-serials-out-of-order", err)
 }

@@ -71,6 +71,9 @@ func testResetThatIsOverwritten(t *testing.T, s servers) {
 		SELECT peek(NULL), peek('5MB'); SHOW work_mem
 		BEGIN; SAVEPOINT a; SELECT peek(NULL); ROLLBACK TO a; SELECT peek(NULL); COMMIT
 		RESET work_mem`)...)
+	w.must(`CREATE FUNCTION declared(query text) RETURNS text LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on
+		AS $$ DECLARE seen text; BEGIN EXECUTE query INTO seen; RETURN seen; END $$`)
+	w.sameInOrder("SELECT declared('SELECT set_config(''work_mem'', NULL, true)')", "SELECT 1, set_config('sort_mem', NULL, true)")
 	// The next session on those backends has no such value.
 	assert.Equal(t, w.stock.must("SELECT boot_val::int / 1024 || 'MB' FROM pg_settings WHERE name = 'work_mem'"), connect(t, s.URL(0)).must("SELECT peek(NULL)"))
 	w.cluster.refused("SELECT zoneproof.set_config('work_mem', NULL, false)")

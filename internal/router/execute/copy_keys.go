@@ -1,11 +1,13 @@
 package execute
 
 import (
+	"fmt"
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 )
@@ -35,10 +37,30 @@ func (c *copyIn) generateKeys() (err error) {
 			return err
 		}
 	}
+	if err := c.checkKeyFits(); err != nil {
+		return err
+	}
 	supply := &keySupply{copyIn: c, batch: firstKeyBatch}
 	c.bind.SQL, supply.sql = spec.WithKey(c.bind.SQL, schema)
 	c.dealer.Generate(spec.Format, spec.Table.Key, supply.next)
 	return nil
+}
+
+const hasModifierSQL = `SELECT atttypmod OPERATOR(pg_catalog.>=) 0 FROM pg_catalog.pg_attribute
+	WHERE attrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass AND attname OPERATOR(pg_catalog.=) %s`
+
+// checkKeyFits refuses a COPY that would skip a row whose computed key is too long for its column.
+func (c *copyIn) checkKeyFits() error {
+	spec := c.plan.Copy()
+	if !spec.SkipsErrors {
+		return nil
+	}
+	sql := fmt.Sprintf(hasModifierSQL, pgsql.Literal(c.plan.Into.Sanitize()), pgsql.Literal(spec.Table.Key))
+	limited, err := c.s.askFact(statement{sql: sql, scope: c.s.Scope()})
+	if limited == "t" {
+		return pgmsg.Unsupported("ON_ERROR ignore is not supported in a COPY that leaves out a key of limited length", "Include the key, or make it text.")
+	}
+	return err
 }
 
 func (k *keySupply) next() (key []byte, err error) {

@@ -68,7 +68,7 @@ func (c *copyIn) awaitSerials() error {
 var (
 	errMarkedSerials  = pgmsg.Unsupported("a COPY whose rows of several shards mark a serial column as DEFAULT is not supported", "Leave that column out of the COPY.")
 	errComputedSerial = pgmsg.Unsupported("a COPY into several shards is not supported with this default around a nextval",
-		"Past 1 MiB, its functions must be IMMUTABLE. Its values must be short, in the COPY's encoding, and not NULL. Or use INSERT.")
+		"Past 1 MiB, its functions must be IMMUTABLE. Its values must be short, in the COPY's encoding, not NULL, and fit the column. Or use INSERT.")
 )
 
 // due reports whether a stretch is long enough, or must end so that no shard takes the transaction for idle.
@@ -183,6 +183,9 @@ func (c *copySerials) survey(d drawer) error {
 		case parts[0].step == 0 || spec.Recalls:
 			c.unordered = true
 		default:
+			if !spec.SkipsErrors { // the shard's error is then the statement's
+				form.Narrowed = ""
+			}
 			c.columns = append(c.columns, &serialColumn{name: name, form: form, parts: parts})
 		}
 	}

@@ -26,7 +26,7 @@ const (
 )
 
 var errUnorderedSerials = pgmsg.Unsupported("storing rows on several shards is not supported here, since their serial values can't be drawn in the order of the rows",
-	"Grant INSERT on the serial column, and use no currval, no OVERRIDING USER VALUE, and only one nextval in a default. Or store the rows of one key at a time.")
+	"Grant INSERT on the serial column and USAGE on the schemas that its default names. Use no currval, no OVERRIDING USER VALUE, and only one nextval in a default. Or store the rows of one key at a time.")
 
 // sequencePart is what one shard has said of a sequence. Its step is zero if no values can be drawn beforehand.
 type sequencePart struct {

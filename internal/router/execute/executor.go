@@ -117,6 +117,9 @@ func (s *Session) route(p *portal) (err error) {
 	default:
 		p.executor = oneShard{}
 	}
+	if err := s.checkGivenObjects(p); err != nil {
+		return err
+	}
 	return s.findEmbedding(p)
 }
 

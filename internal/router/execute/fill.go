@@ -109,7 +109,7 @@ func (s *Session) schemaOf(scope plan.Scope, name string) (string, error) {
 const recallsSQL = `SELECT attname FROM pg_catalog.pg_attrdef JOIN pg_catalog.pg_attribute
 	ON attrelid OPERATOR(pg_catalog.=) adrelid AND attnum OPERATOR(pg_catalog.=) adnum
 	WHERE adrelid OPERATOR(pg_catalog.=) %s::pg_catalog.regclass AND attname OPERATOR(pg_catalog.=) ANY (%s)
-	AND pg_catalog.pg_get_expr(adbin, adrelid) OPERATOR(pg_catalog.~) '\m(currval|lastval)\('`
+	AND pg_catalog.pg_get_expr(adbin, adrelid) OPERATOR(pg_catalog.~) '\m(currval|lastval)"?\('`
 
 // checkRecalls refuses a default that may ask for the row's key, which another backend draws.
 func (s *Session) checkRecalls(scope plan.Scope, form *merge.Filled) error {

@@ -54,6 +54,7 @@ type Tx interface {
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	SharePID() error
 	ExpectHidden() error
+	IsObjectType(shard int, oid uint32) bool
 	ShareStartup(p *plan.Plan) error
 	ShareDDLStart(at *txn.Place) error
 	SetLocal(name, value string) error

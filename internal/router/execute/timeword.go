@@ -45,7 +45,7 @@ func (s *Session) checkValues(p *portal) error {
 	if err := s.sharePID(st, at); err != nil {
 		return err
 	}
-	if st.plan.Dynamic || st.plan.Settings != nil {
+	if st.plan.Dynamic || st.plan.HidesSQL() || st.plan.Settings != nil {
 		if err := s.co.ShareStartup(st.plan); err != nil {
 			return err
 		}

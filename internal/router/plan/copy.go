@@ -35,6 +35,8 @@ type Copy struct {
 	// that it lists, if it has a marker for DEFAULT. Recalls is set if its code may ask for a value that it has drawn.
 	Serials, MarkedSerials []string
 	Recalls                bool
+	// SkipsErrors is set for ON_ERROR ignore. That would also skip a row for a value that a router has added.
+	SkipsErrors bool
 	// RejectLimit is that option's value, or zero.
 	RejectLimit uint64
 	// Query is set if a route with several shards calls for it.
@@ -186,6 +188,7 @@ func (c *Copy) readOptions(nodes []*pg.Node) error {
 	f.Quote = cmp.Or(options["quote"], `"`)[0]
 	f.Escape = cmp.Or(options["escape"], options["quote"], `"`)[0]
 
+	c.SkipsErrors = lowerASCII(options["on_error"]) == "ignore"
 	c.RejectLimit, _ = strconv.ParseUint(options["reject_limit"], 10, 64)
 	if c.RejectLimit > 0 && lowerASCII(options["log_verbosity"]) == "silent" {
 		return unsupported("REJECT_LIMIT with LOG_VERBOSITY silent on a sharded table", "Leave out LOG_VERBOSITY.")

@@ -2,6 +2,9 @@ package plan
 
 import (
 	"slices"
+	"strconv"
+	"strings"
+	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -19,6 +22,17 @@ var (
 		array_shuffle array_sort first_value lag last_value lead nth_value trim_array unnest`)
 	numberTypes = setOf(`oid int4 int8`)
 )
+
+// MayHoldOID is true of a number, or an array of them, unless all are below those that users' objects get.
+func MayHoldOID(text string) bool {
+	const firstUserOID = 16384
+	for item := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`{},"=`, r) }) {
+		if number, err := strconv.ParseInt(item, 0, 64); err == nil && (number >= firstUserOID || number < -1) {
+			return true
+		}
+	}
+	return false
+}
 
 // isObject reports whether an expression that has been walked is known to give objects, or an array of them.
 func (a *analysis) isObject(n *namespace, node *pg.Node) bool {
@@ -109,7 +123,11 @@ func (a *analysis) mayHideObject(node *pg.Node) bool {
 // placeObjects comes once the whole statement has been analyzed.
 func (a *analysis) placeObjects() {
 	a.plan.GivesObjects = a.metObjects
-	if a.numbersObjects && !a.perShard && (a.sharded || len(a.needs)+a.copyScans > 0) {
+	if a.perShard || !a.sharded && len(a.needs)+a.copyScans == 0 {
+		return
+	}
+	a.plan.TakesObjects = a.metObjects || a.plan.UserTypes
+	if a.numbersObjects {
 		a.keepToOneShard()
 		a.home = true
 	}

@@ -151,6 +151,8 @@ type Plan struct {
 	UserTypes bool
 	// GivesObjects is set if they may hold a regclass or the like.
 	GivesObjects bool
+	// TakesObjects is set if it uses sharded or reference tables, and a parameter may have such a type.
+	TakesObjects bool
 	// KeyParams is set if Route reads parameters, and so needs their OIDs.
 	KeyParams bool
 

@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
 )
 
 // Serials describes the columns of a divided INSERT that may draw from an interleaved sequence. PostgreSQL
@@ -47,6 +48,8 @@ type SerialForm struct {
 	Before string `json:"before"`
 	After  string `json:"after"`
 	Type   string `json:"type"`
+	// Narrowed is the column's own type, if a modifier or a domain lets that reject a value of Type.
+	Narrowed string `json:"narrowed"`
 }
 
 func (f SerialForm) bare() bool { return f.Before == "" && f.After == "" }
@@ -58,17 +61,20 @@ func (f SerialForm) with(value string) string {
 
 var integerBytes = map[string]int{"smallint": 2, "integer": 4, "bigint": 8}
 
-// IntegerBytes returns the size of a column that holds the drawn value itself, as an integer, or else zero.
-func (f SerialForm) IntegerBytes() int { return choose(f.bare(), integerBytes[f.Type], 0) }
+// IntegerBytes returns the size of a column that can take the drawn value itself, as an integer, or else zero.
+func (f SerialForm) IntegerBytes() int {
+	return choose(f.bare() && f.Narrowed == "", integerBytes[f.Type], 0)
+}
 
 // maxComputedBytes bounds a value that a router adds to each row of a COPY.
 const maxComputedBytes = 256
 
-// Query returns a query for the default's value with each element of $1, for a COPY. One that is too long is NULL.
+// Query returns a query for the default's value with each element of $1, for a COPY. One that is too long, or that Narrowed rejects, is NULL.
 func (f SerialForm) Query(binary bool) string {
-	return fmt.Sprintf(`SELECT CASE WHEN pg_catalog.octet_length(zoneproof.exact_text(value)) OPERATOR(pg_catalog.<=) %d THEN %s END
+	fits := choose(f.Narrowed == "", "true", "pg_catalog.pg_input_is_valid(zoneproof.exact_text(value), "+pgsql.Literal(f.Narrowed)+")")
+	return fmt.Sprintf(`SELECT CASE WHEN pg_catalog.octet_length(zoneproof.exact_text(value)) OPERATOR(pg_catalog.<=) %d AND %s THEN %s END
 		FROM (SELECT CAST(%s AS %s) FROM pg_catalog.unnest($1::pg_catalog.int8[]) AS drawn OFFSET 0) AS computed (value)`,
-		maxComputedBytes, choose(binary, "value", "zoneproof.exact_text(value)"), f.with("drawn"), f.Type)
+		maxComputedBytes, fits, choose(binary, "value", "zoneproof.exact_text(value)"), f.with("drawn"), f.Type)
 }
 
 func (s *Serial) at(row int) string { return s.Form.with(strconv.FormatInt(s.Values.At(row), 10)) }

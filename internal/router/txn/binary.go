@@ -11,6 +11,9 @@ import (
 	"zoneproof/internal/router/pgmsg"
 )
 
+// ErrBinaryObject refuses a value whose binary form is an OID.
+var ErrBinaryObject = pgmsg.Unsupported("a regclass or the like is not supported in binary format here, since each shard has its own OIDs", "Use text.")
+
 // layout says how the binary form of a user's type embeds OIDs. A domain has
 // that of its base.
 type layout struct {
@@ -23,23 +26,35 @@ func MayEmbedOIDs(oid uint32) bool {
 	return oid >= FirstUserOID || oid == pgtype.RecordOID || oid == pgtype.RecordArrayOID || oid == regtypeOID || oid == regtypeArrayOID || isUntranslated(oid)
 }
 
-const regtypeOID, regtypeArrayOID = 2206, 2211
+const (
+	regtypeOID, regtypeArrayOID = 2206, 2211
+	word                        = 4
+)
 
 // isUntranslated is true of regproc, regprocedure, regoper, regoperator, regclass, regnamespace, regrole, and their arrays.
 func isUntranslated(oid uint32) bool {
 	return slices.Contains([]uint32{24, 1008, 2202, 2207, 2203, 2208, 2204, 2209, 2205, 2210, 4089, 4090, 4096, 4097}, oid)
 }
 
+// IsObjectType is true of regclass and the like, their arrays, and domains over those. The shard is any but shard 0.
+func (co *Coordinator) IsObjectType(shard int, oid uint32) bool {
+	if base := co.layoutOf(shard, oid).base; base != 0 {
+		return co.IsObjectType(shard, base)
+	}
+	// The others are regconfig, regdictionary and regcollation.
+	return isUntranslated(oid) || slices.Contains([]uint32{regtypeOID, regtypeArrayOID, 3734, 3735, 3769, 3770, 4191, 4192}, oid)
+}
+
 // CheckEmbedding refuses binary columns of some types from another shard than shard 0, if their OIDs would stay that shard's.
 func CheckEmbedding(types []uint32) error {
 	if slices.ContainsFunc(types, isUntranslated) {
-		return pgmsg.Unsupported("a regclass or the like is not supported in binary format here, since each shard has its own OIDs", "Cast it to text.")
+		return ErrBinaryObject
 	}
 	return nil
 }
 
 // translateRow changes a shard's OIDs inside binary values to those of shard 0.
-// Parameters need no such care, since PostgreSQL ignores users' OIDs in them.
+// Arrays and composites need no such care as parameters, since PostgreSQL ignores the OIDs of users' types in them.
 func (co *Coordinator) translateRow(shard int, m pgmsg.Message, types []uint32) {
 	if types == nil || shard == 0 || m.Kind() != pgmsg.DataRow && m.Kind() != pgmsg.CopyData {
 		return
@@ -47,48 +62,64 @@ func (co *Coordinator) translateRow(shard int, m pgmsg.Message, types []uint32) 
 	// A binary COPY has one row in each message, laid out alike. The first has the header too, and the last only the trailer.
 	f := pgmsg.Fields{Rest: bytes.TrimPrefix(m.Body(), []byte(copyrows.BinaryHeader))}
 	for _, oid := range types[:min(len(types), f.Count())] {
-		co.translateValue(shard, oid, f.Value())
+		if value := f.Value(); oid == regtypeOID || oid == regtypeArrayOID {
+			co.translateTypes(shard, oid == regtypeArrayOID, value)
+		} else {
+			co.translateValue(shard, oid, value)
+		}
 	}
+}
+
+// translateTypes takes a regtype, or an array of them. One inside a user's type stays as it is, since a client may store that again.
+func (co *Coordinator) translateTypes(shard int, array bool, value []byte) {
+	f := pgmsg.Fields{Rest: value}
+	if !array {
+		co.translateOID(shard, &f)
+		return
+	}
+	dimensions, _, _ := f.Number(word), f.Number(word), f.Number(word)
+	for f.Bytes(2 * word * int(dimensions)); len(f.Rest) > 0; {
+		co.translateTypes(shard, false, f.Value())
+	}
+}
+
+// translateOID changes the next field, which is a type's OID, and returns it.
+func (co *Coordinator) translateOID(shard int, f *pgmsg.Fields) uint32 {
+	embedded := f.Bytes(word)
+	if f.Bad {
+		return 0
+	}
+	// A type that only this transaction knows keeps its OID.
+	if paired, _ := co.pairType(direction{shard, 0}, binary.BigEndian.Uint32(embedded)); paired != 0 {
+		binary.BigEndian.PutUint32(embedded, paired)
+	}
+	return binary.BigEndian.Uint32(embedded)
 }
 
 // translateValue takes the type's OID on shard 0.
 func (co *Coordinator) translateValue(shard int, oid uint32, value []byte) {
-	const word = 4
 	if value == nil || !MayEmbedOIDs(oid) {
 		return
 	}
 	f := pgmsg.Fields{Rest: value}
-	nextType := func() uint32 {
-		embedded := f.Bytes(word)
-		if f.Bad {
-			return 0
-		}
-		// A type that only this transaction knows keeps its OID.
-		if paired, _ := co.pairType(direction{shard, 0}, binary.BigEndian.Uint32(embedded)); paired != 0 {
-			binary.BigEndian.PutUint32(embedded, paired)
-		}
-		return binary.BigEndian.Uint32(embedded)
-	}
 	switch form := co.layoutOf(shard, oid); {
-	case oid == regtypeOID:
-		nextType()
 	case form.base != 0:
 		co.translateValue(shard, form.base, value)
 	case form.array:
-		dimensions, _, element := f.Number(word), f.Number(word), nextType()
+		dimensions, _, element := f.Number(word), f.Number(word), co.translateOID(shard, &f)
 		for f.Bytes(2 * word * int(dimensions)); len(f.Rest) > 0; {
 			co.translateValue(shard, element, f.Value())
 		}
 	case form.composite:
 		for f.Number(word); len(f.Rest) > 0; {
-			co.translateValue(shard, nextType(), f.Value())
+			co.translateValue(shard, co.translateOID(shard, &f), f.Value())
 		}
 	}
 }
 
 func (co *Coordinator) layoutOf(shard int, oid uint32) layout {
 	if oid < FirstUserOID {
-		return layout{array: oid == pgtype.RecordArrayOID || oid == regtypeArrayOID, composite: oid == pgtype.RecordOID}
+		return layout{array: oid == pgtype.RecordArrayOID, composite: oid == pgtype.RecordOID}
 	}
 	_, _ = co.pairType(direction{0, shard}, oid) // loads the layouts, unless shard 0 can't be asked
 	return co.types.layout(oid)

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -159,15 +160,23 @@ func (co *Coordinator) ReadBack(shard int, changes []plan.SettingChange) error {
 	return nil
 }
 
+// otherNames pairs the settings that PostgreSQL also knows by an old name.
+var otherNames = map[string]string{
+	"sort_mem": "work_mem", "work_mem": "sort_mem", "vacuum_mem": "maintenance_work_mem", "maintenance_work_mem": "vacuum_mem",
+}
+
 // ShareStartup comes before a statement that may change settings. If that may call set_config with a null value, it gives the shards what such a call returns to.
 func (co *Coordinator) ShareStartup(p *plan.Plan) error {
 	startup := co.settings.startup
-	if !p.Dynamic && !slices.ContainsFunc(p.Settings, func(c plan.SettingChange) bool { return c.MayReset && startup.Has(c.Name) }) {
+	resets := func(c plan.SettingChange) bool {
+		return c.MayReset && (startup.Has(c.Name) || otherNames[c.Name] != "")
+	}
+	if !p.Dynamic && !p.HidesSQL() && !slices.ContainsFunc(p.Settings, resets) {
 		return nil
 	}
 	values := map[string]string{}
 	for _, given := range startup.List {
-		values[given.Name] = given.Value
+		values[given.Name], values[cmp.Or(otherNames[given.Name], given.Name)] = given.Value, given.Value
 	}
 	if len(values) == 0 {
 		return nil

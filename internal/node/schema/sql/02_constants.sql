@@ -6,7 +6,7 @@ DECLARE
     stack pg_catalog.text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
-    IF stack OPERATOR(pg_catalog.~) E'\nPL/pgSQL function (?!zoneproof[.])' THEN
+    IF stack OPERATOR(pg_catalog.~) E'\nPL/pgSQL function (?!zoneproof[.]|"zoneproof"[.])' THEN
         RAISE assert_failure USING MESSAGE = message, HINT = hint, SCHEMA = 'zoneproof';
     END IF;
     RAISE feature_not_supported USING MESSAGE = message, HINT = hint;

@@ -156,7 +156,7 @@ DECLARE
     stack text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
-    IF stack ~ '\n(PL/pgSQL|SQL) function (?!zoneproof[.])' THEN
+    IF stack ~ '\n(SQL function |PL/pgSQL function (?!zoneproof[.]|"zoneproof"[.]))' THEN
         RAISE insufficient_privilege USING MESSAGE = 'only a router may call this function';
     END IF;
 END $$;

@@ -42,10 +42,20 @@ IMMUTABLE RETURN CASE WHEN regexp_count(sql, 'nextval\(') = 1
 
 -- In the JSON form of plan.SerialForm, with the names that the caller's search_path needs.
 CREATE OR REPLACE FUNCTION zoneproof.serial_form("table" regclass, "column" text) RETURNS json
-STABLE SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 RETURN (
-    SELECT json_build_object('before', around[1], 'after', around[2], 'type', format_type(pg_basetype(atttypid), -1))
+STABLE SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 SET quote_all_identifiers = off RETURN (
+    SELECT json_build_object('before', around[1], 'after', around[2], 'type', format_type(pg_basetype(atttypid), -1),
+        'narrowed', CASE WHEN atttypmod >= 0 OR atttypid <> pg_basetype(atttypid) THEN format_type(atttypid, atttypmod) END)
     FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), zoneproof.around_nextval(pg_get_expr(adbin, 0)) AS around
     WHERE attrelid = "table" AND attname = "column");
+
+-- A stored default needs no USAGE on schemas, but its text does. That goes for all that it names but its sequence, and for its type.
+CREATE OR REPLACE FUNCTION zoneproof.may_spell_default("table" regclass, "column" text, source regclass) RETURNS boolean
+STABLE RETURN NOT EXISTS (
+    SELECT FROM pg_attribute JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum), LATERAL (
+        SELECT refclassid, refobjid FROM pg_depend
+        WHERE (classid, objid, deptype) = (d.tableoid, d.oid, 'n') AND (refclassid, refobjid) <> ('pg_class'::regclass, source)
+        UNION ALL SELECT 'pg_type'::regclass, pg_basetype(atttypid)) AS named, pg_identify_object(refclassid, refobjid, 0) AS object
+    WHERE attrelid = "table" AND attname = "column" AND NOT has_schema_privilege(session_user, object.schema::regnamespace::oid, 'USAGE'));
 
 -- Returns the step of a column's sequence on this shard, where it stood once it had caught up with
 -- the given value, and then so many further values. If they are to be a block, with no gap, it gives only the first.
@@ -53,7 +63,7 @@ STABLE SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digi
 -- It is empty if giving the default a value would not be the same as drawing it.
 -- It takes no lock on the table, since it may run beside a transaction that has one.
 CREATE OR REPLACE FUNCTION zoneproof.draw("table" regclass, "column" text, beyond bigint, count integer, block boolean DEFAULT false) RETURNS bigint[]
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 DECLARE
     source regclass;
     step bigint;
@@ -76,6 +86,7 @@ BEGIN
     IF NOT FOUND THEN
         RETURN NULL;
     ELSIF NOT replaceable OR NOT has_column_privilege(session_user, "table", "column", 'INSERT')
+        OR beyond IS NULL AND NOT zoneproof.may_spell_default("table", "column", source)
         OR EXISTS (SELECT FROM zoneproof.default_texts d WHERE d.relid = "table" AND d.text ~ '\m(currval|lastval)\(')
     THEN
         RETURN '{}';

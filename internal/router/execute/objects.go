@@ -1,0 +1,68 @@
+package execute
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"zoneproof/internal/router/merge"
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+)
+
+// Clients know shard 0's OIDs, so no other shard may take a client's number for a regclass or the like.
+
+var errGivenOID = pgmsg.Unsupported("a number for a regclass or the like is not supported here, since each shard has its own OIDs", "Give its name, in text format.")
+
+// checkGivenObjects follows the reading of a placed portal's parameters.
+func (s *Session) checkGivenObjects(p *portal) error {
+	shard := slices.Max(append([]int{p.place.Shard}, p.place.Shards...))
+	switch c := p.plan.Copy(); {
+	case shard == 0:
+		return nil
+	case c != nil && c.From && c.Format.Binary && c.Table != nil && c.Table.Objects != nil:
+		return s.checkCopiedObjects(p, c)
+	case p.simple() || !p.plan.TakesObjects:
+		return nil
+	}
+	st, params := p.statement, s.params
+	for i, value := range params.Values {
+		inBinary := merge.FormatAt(params.Formats, i) == pgtype.BinaryFormatCode
+		if inBinary && !hasLargeWord(value) || !inBinary && !plan.MayHoldOID(string(value)) {
+			continue
+		}
+		if err := s.describeStatement(st); err != nil {
+			return err
+		}
+		if types := st.description.params; i < len(types) && s.co.IsObjectType(shard, types[i]) {
+			return errGivenOID
+		}
+	}
+	return nil
+}
+
+// hasLargeWord is true of a binary number, or an array of them, that may hold the OID of a user's object.
+func hasLargeWord(value []byte) bool {
+	const word = 4
+	for chunk := range slices.Chunk(value[:len(value)/word*word], word) {
+		if number := int32(binary.BigEndian.Uint32(chunk)); number >= txn.FirstUserOID || number < -1 { // that is a null's length
+			return true
+		}
+	}
+	return false
+}
+
+// checkCopiedObjects lets a binary COPY have only such columns as a shard would also give untranslated.
+func (s *Session) checkCopiedObjects(p *portal, c *plan.Copy) error {
+	names := slices.DeleteFunc(slices.Clone(c.Table.Objects), func(name string) bool { return c.Columns != nil && !slices.Contains(c.Columns, name) })
+	st := &statement{scope: p.statement.scope, plan: p.plan, sql: (&plan.CopyRows{Table: p.plan.Into}).Select(names)}
+	if err := s.describeStatement(st); err != nil {
+		return merge.Unplaced(err)
+	}
+	if st.description.embeds {
+		return txn.ErrBinaryObject
+	}
+	return nil
+}
