@@ -86,7 +86,7 @@ func (l Load) Run(ctx context.Context) error {
 		stop := w.progress.report(l.Progress)
 		err := w.each(ctx, steps.apply)
 		err = cmp.Or(steps.finishBatches(), err, steps.earlier.emptied) // a batch's error is the earlier
-		if stop(); errors.Is(err, errEmptied) {
+		if stop(); errors.Is(err, errEmptied) || errors.Is(err, errUncarried) {
 			return err
 		} else if err != nil {
 			return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)

@@ -22,14 +22,18 @@ func (s site) ownSettings() {
 		{script: "SELECT pg_catalog.set_config('datestyle', 'DMY', true);\n" + rows, complaint: "use a plain SET"},
 		{script: "SELECT 1, set_config('datestyle', 'DMY', false);\n" + rows, complaint: "use a plain SET"},
 		{script: "DO 'BEGIN SET datestyle = DMY; END';\n" + rows, complaint: "has changed DateStyle"},
-		{script: "DO 'BEGIN SET LOCAL datestyle = DMY; END';\n" + rows, stored: "2020-01-02"},
+		{script: "DO 'BEGIN SET app.tenant = 1; END';\n" + rows, complaint: "has changed app.tenant"},
+		{script: "CREATE PROCEDURE public.use() LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$;\nCALL public.use();\n" + rows, complaint: "has changed app.tenant"},
+		{script: "INSERT INTO public.days SELECT NULL WHERE set_config('datestyle', 'DMY', false) = '';\n" + rows, complaint: "use a plain SET"},
+		{script: "DO 'BEGIN SET LOCAL app.tenant = 1; SET LOCAL datestyle = DMY; END';\n" + rows, stored: "2020-01-02"},
 	} {
 		s.empty()
-		err := s.load("CREATE TABLE public.days (d date);\n" + c.script + endOfDump)
-		if c.complaint == "" {
+		script := "CREATE TABLE public.days (d date);\n" + c.script + endOfDump
+		if err := s.load(script); c.complaint == "" {
 			assert.NoError(s, err, c.script)
 		} else {
 			assert.ErrorContains(s, err, c.complaint, c.script)
+			assert.Error(s, s.load(script), "a second run of %s", c.script)
 		}
 		assert.Equal(s, c.stored, s.value("SELECT d::text FROM days ORDER BY d"), c.script)
 	}

@@ -95,7 +95,7 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 	s.bare = st.tree.GetCreateStmt() != nil || s.bare && !st.buildsIndex()
 	step := func() error { return s.take(ctx, s.client, st, s.count, func() error { return nil }) }
 	if st.runsCode() && !st.isData() {
-		return s.keepingSettings(ctx, st, step)
+		return s.keepingSettings(ctx, st, s.count, step)
 	}
 	return step()
 }
