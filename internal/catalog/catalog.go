@@ -130,6 +130,8 @@ type Hook struct {
 	Trigger      Name `json:"trigger,omitzero"`
 	PerStatement bool `json:"per_statement,omitempty"`
 	Deferrable   bool `json:"deferrable,omitempty"`
+	// After marks an AFTER trigger or a cascade, which runs once the statement has changed all its rows.
+	After bool `json:"after,omitempty"`
 	// SQL is a query that stands for a policy, default, check or view.
 	SQL string `json:"sql,omitempty"`
 	// Rows are the table names under which the code sees the rows at hand.

@@ -204,6 +204,9 @@ const (
 	// Owed marks the last of the leading steps that the client was told have succeeded, such as
 	// a SAVEPOINT. No Cancel interrupts those, since its transaction could not do without them.
 	Owed
+	// PausesTriggers marks a statement that calls zoneproof.pause_triggers once it has changed its rows. The node then
+	// sends a Reply that says Paused, unless the pause of its Cut has left it with no rows. It needs version 3.
+	PausesTriggers
 )
 
 // End says what follows a request's steps.

@@ -12,6 +12,12 @@ import (
 // Paused is the SQLSTATE of the notice that zoneproof.pause sends before it waits.
 const Paused = "ZP010"
 
+// TriggersPaused is that of zoneproof.pause_triggers.
+const TriggersPaused = "ZP012"
+
+// TriggerLatch is the one that zoneproof.pause_triggers waits for in a backend.
+func TriggerLatch(pid int) int { return pid + 0x40000000 }
+
 // Latch is a step by which the node controls zoneproof.pause in one backend. All the
 // steps of one pause must run on the same connection.
 type Latch string

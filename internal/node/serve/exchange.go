@@ -90,7 +90,7 @@ func (j *job) show(message backend.Message) {
 	}
 	j.output = stepwise.Append(j.output, message.Bytes)
 	j.endsInTag = strings.IndexByte("CIs", message.Type()) >= 0
-	j.showsValues = j.showsValues || strings.IndexByte("DdNS", message.Type()) >= 0
+	j.showsValues = j.showsValues || strings.IndexByte("DdHNS", message.Type()) >= 0
 	if message.Label != guardedPart {
 		j.settled = len(j.output)
 	}
@@ -138,6 +138,9 @@ func (j *job) takeNotice(message backend.Message) {
 		return
 	case notice.Code == schema.Paused && j.Cut != nil && j.Cut.Pause:
 		j.pause()
+		return
+	case notice.Code == schema.TriggersPaused && j.holdsTriggers:
+		j.pauseTriggers()
 		return
 	}
 	j.show(message)

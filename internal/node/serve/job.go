@@ -35,7 +35,7 @@ type job struct {
 type progress struct {
 	inert  bool // see package inert
 	output []byte
-	// showsValues says that the output has had rows, notices or settings.
+	// showsValues says that the output has had rows, the start of a COPY, notices or settings.
 	showsValues bool
 	// settled is how much of output no guard can take back.
 	settled int
@@ -59,6 +59,8 @@ type progress struct {
 	// standing is for the reply, and resumed says that a paused statement was told to go on.
 	standing *wire.Standing
 	resumed  bool
+	// holdsTriggers says that the latch before the statement's AFTER triggers is still shut.
+	holdsTriggers bool
 	// hinted are some of the entries that the steps need.
 	hinted []wire.Entry
 	// awaitsEntries says that the commit will stop after its deferred triggers.

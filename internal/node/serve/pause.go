@@ -1,7 +1,9 @@
 package serve
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 // A statement that writes takes its snapshot only as it runs. On several shards, all
 // must take theirs together (rule 20), but lock their rows in the order of the shards.
 // So each calls zoneproof.pause first, which waits for a lock that the node holds.
+// It may wait in the same way before its AFTER triggers, until all shards have changed their rows.
 
 const reasonUnpaused = "the statement lost its turn on a shard"
 
@@ -70,6 +73,15 @@ func (o *ownPool) borrow(ctx context.Context, d *duty.Duty) (ownConn, error) {
 
 // latched runs steps, which pause if the request says so.
 func (j *job) latched(steps func()) {
+	j.holdsTriggers = j.order != nil && slices.ContainsFunc(j.Steps, func(s wire.Step) bool { return s.Flags&wire.PausesTriggers != 0 })
+	if j.holdsTriggers { // a statement that loses this latch fails by itself
+		j.behindLatch(schema.TriggerLatch(j.backend.PID()), func() { j.latchedAtSnapshot(steps) })
+	} else {
+		j.latchedAtSnapshot(steps)
+	}
+}
+
+func (j *job) latchedAtSnapshot(steps func()) {
 	if j.Cut == nil || !j.Cut.Pause || j.order == nil {
 		steps()
 		return
@@ -109,16 +121,39 @@ func (j *job) pause() {
 		return
 	}
 	j.noteSnapshot()
-	standing := *j.standing
+	j.resumed = j.awaitTurn(j.backend.PID(), false)
+}
+
+// pauseTriggers follows the notice by which a statement says that it has changed its rows.
+func (j *job) pauseTriggers() {
+	latch := schema.TriggerLatch(j.backend.PID())
+	if j.holdsTriggers = false; j.Cut != nil && j.Cut.Pause && !j.resumed { // it has changed none
+		j.openLatch(latch, true)
+		return
+	}
+	if j.Cut != nil {
+		j.noteSnapshot()
+	}
+	if j.showsValues && len(j.output) > 0 { // they belong before the next shard's
+		j.flush()
+	}
+	j.streamed = true
+	j.awaitTurn(latch, true) // it holds rows' locks, so it counts as idle, as it would once it had ended
+}
+
+// awaitTurn tells the router that the statement waits at a latch. It opens that, and reports whether the statement goes on.
+func (j *job) awaitTurn(latch int, idle bool) (goOn bool) {
+	standing := *cmp.Or(j.standing, new(wire.Standing))
 	standing.Paused = true
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
-	// An earlier shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
-	j.resumed = j.ask(p, false) && j.outlast(j.order.Arrive(&j.Footprint), false)
-	j.openLatch(j.backend.PID(), j.resumed)
+	// Another shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
+	goOn = j.ask(p, idle) && j.outlast(j.order.Arrive(&j.Footprint), false)
+	j.openLatch(latch, goOn)
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)
 	}
+	return goOn
 }
 
 // ask sends a reply that a Resume answers, and reports whether that said to go on. If none

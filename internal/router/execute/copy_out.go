@@ -13,12 +13,12 @@ import (
 type copyOut struct {
 	*spread
 	format copyrows.Format
-	// begun says that the shard at hand has sent data.
-	begun bool
+	// begun has the shards that have sent data. One with no rows may send its first only after its triggers.
+	begun map[int]bool
 }
 
 func (s *Session) copyOut(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
-	c := &copyOut{spread: s.newSpread(p, at, steps), format: p.Copy().Format}
+	c := &copyOut{spread: s.newSpread(p, at, steps), format: p.Copy().Format, begun: map[int]bool{}}
 	c.sink = c
 	if err := c.run(); err != nil {
 		return err
@@ -60,14 +60,15 @@ func endCopyOut(client *pgmsg.Output, f copyrows.Format) {
 func (c *copyOut) Take(m pgmsg.Message, last bool) {
 	switch m.Kind() {
 	case pgmsg.CopyOutResponse:
-		if c.begun = false; c.first {
+		if delete(c.begun, c.shard); c.first {
+			clear(c.begun)
 			c.s.Out.Pass(m)
 		}
 	case pgmsg.CopyData:
 		if data := c.trim(m.Body()); len(data) > 0 {
 			c.s.Out.Message(pgmsg.CopyData, data...)
 		}
-		c.begun = true
+		c.begun[c.shard] = true
 	case pgmsg.CopyDone:
 	default:
 		c.spread.Take(m, last)
@@ -78,19 +79,19 @@ func (c *copyOut) Take(m pgmsg.Message, last bool) {
 // shares that of the first row, or else the trailer's.
 func (c *copyOut) trim(data []byte) []byte {
 	if !c.format.Binary {
-		if c.format.Header && !c.begun && !c.first {
+		if c.format.Header && !c.begun[c.shard] && !c.first {
 			return nil
 		}
 		return data
 	}
 	header := 0
-	if !c.begun {
+	if !c.begun[c.shard] {
 		header = len(copyrows.BinaryHeader)
 	}
 	if string(data[header:]) == copyrows.BinaryTrailer {
 		data = data[:header]
 	}
-	if c.first {
+	if len(c.begun) == 0 {
 		return data
 	}
 	return data[header:]

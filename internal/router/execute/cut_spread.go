@@ -1,10 +1,7 @@
 package execute
 
 import (
-	"errors"
 	"slices"
-
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -16,7 +13,15 @@ import (
 const maxTrialBytes = 1 << 20
 
 // runOnCut runs the steps so that they see all of each commit or none.
-func (sp *spread) runOnCut() error {
+func (sp *spread) runOnCut() (err error) {
+	if sp.pausesTriggers, err = sp.needsTriggerPause(); err != nil {
+		return err
+	}
+	err = sp.runByKind()
+	return withoutPause(withoutPause(err, sp.beforeTriggers), sp.atSnapshot)
+}
+
+func (sp *spread) runByKind() error {
 	s, p := sp.s, sp.plan
 	switch {
 	case !s.needsCut(sp.place.Shards) || p.Kind != plan.Query, sp.stepsOn != nil && !p.SharesSnapshot():
@@ -132,16 +137,10 @@ func (sp *spread) runPaused() error {
 	if pausing == nil || !s.View.CanPause(sp.place.Shards) {
 		return sp.runHeld()
 	}
-	sp.cut, sp.steps = true, slices.Clone(sp.steps)
+	sp.cut, sp.atSnapshot, sp.steps = true, pausing, slices.Clone(sp.steps)
 	sp.steps[0].SQL = pausing.SQL
 	if sp.steps[0].Op == wire.Bind { // an earlier round may have left it
 		sp.steps = append(sp.steps, closeStep(sp.steps[0].Portal))
 	}
-	err := s.co.RunPaused(sp.fan(), &sp.place.Footprint)
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Position != 0 {
-		moved := *e
-		moved.Position = pausing.Position(e.Position)
-		return &moved
-	}
-	return err
+	return s.co.RunPaused(sp.fan(), &sp.place.Footprint)
 }

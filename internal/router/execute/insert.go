@@ -26,9 +26,10 @@ type insertion struct {
 	shares   map[int]*plan.Share
 	returned []returnedRow
 	bytes    int
-	// own is where the rows of the shard at hand start in returned.
-	own int
 }
+
+// own is where the rows of the shard at hand start in returned. Each earlier shard has returned all that it counted, or none.
+func (in *insertion) own() int { return min(int(in.total), len(in.returned)) }
 
 type returnedRow struct {
 	place int
@@ -62,7 +63,7 @@ func (in *insertion) shareSteps(shard int) []wire.Step {
 	if shard == in.place.Shards[0] { // the statement may be starting over
 		in.returned, in.bytes = nil, 0
 	}
-	if in.own = len(in.returned); steps[0].Op == wire.Bind {
+	if steps[0].Op == wire.Bind {
 		steps[0].ParamTypes, steps[0].Values = in.shareParams(share)
 	}
 	steps[0].SQL = share.SQL
@@ -109,7 +110,7 @@ func (in *insertion) Take(m pgmsg.Message, last bool) {
 
 func (in *insertion) placed(share *plan.Share, m pgmsg.Message) returnedRow {
 	if !share.Numbered {
-		return returnedRow{share.Rows[min(len(in.returned)-in.own, len(share.Rows)-1)], bytes.Clone(m)}
+		return returnedRow{share.Rows[min(len(in.returned)-in.own(), len(share.Rows)-1)], bytes.Clone(m)}
 	}
 	const lengthBytes = 4
 	values := (&pgmsg.Fields{Rest: m.Body()}).Values(nil)
@@ -127,7 +128,7 @@ func withoutLast(m pgmsg.Message, size int) pgmsg.Message {
 
 func (in *insertion) Restart() {
 	in.spread.Restart()
-	in.returned = in.returned[:in.own]
+	in.returned = in.returned[:in.own()]
 }
 
 // locate gives a shard's error its position in the client's text.

@@ -28,6 +28,10 @@ type spread struct {
 	sink    txn.Sink
 	// cut says that it has set out to take one.
 	cut bool
+	// pausesTriggers says that all shards change their rows before any fires its AFTER triggers.
+	pausesTriggers bool
+	// These are the pauses that the latest request's text has gained, if any.
+	atSnapshot, beforeTriggers *plan.Pausing
 
 	// shard is the one whose output is at hand, and first says that it is the first.
 	shard int
@@ -124,8 +128,12 @@ func (sp *spread) width() int {
 func (sp *spread) fan() txn.Fan {
 	return txn.Fan{
 		Shards: sp.place.Shards, Width: sp.width, Request: sp.request,
-		Before: func(shard int) { sp.shard = shard },
-		After:  func(int) error { sp.addUp(); return nil },
+		Before: func(shard int) {
+			if sp.shard = shard; sp.pausesTriggers { // each shard has two turns
+				sp.first = shard == sp.place.Shards[0]
+			}
+		},
+		After: func(int) error { sp.addUp(); return nil },
 	}
 }
 
@@ -137,6 +145,9 @@ func (sp *spread) request(shard int) txn.Request {
 	}
 	if sp.stepsOn != nil {
 		r.Steps = sp.stepsOn(shard)
+	}
+	if sp.pausesTriggers {
+		r.Steps = sp.withTriggerPause(r.Steps)
 	}
 	if sp.plan.Kind == plan.Maintenance && !sp.s.Tx.InBlock() {
 		r.Steps = slices.Clone(r.Steps)

@@ -3,14 +3,20 @@ package fleet
 import (
 	"slices"
 
+	"zoneproof/internal/link"
 	"zoneproof/internal/wire"
 )
 
 // CanPause reports whether no primary of these shards is known to be of 0.1.0, which can't.
-func (f *Fleet) CanPause(shards []int) bool {
+func (f *Fleet) CanPause(shards []int) bool { return f.maySpeak(2, shards) }
+
+// CanPauseTriggers is the same for [wire.PausesTriggers], which no earlier release knows.
+func (f *Fleet) CanPauseTriggers(shards []int) bool { return f.maySpeak(3, shards) }
+
+func (f *Fleet) maySpeak(version link.Version, shards []int) bool {
 	return !slices.ContainsFunc(shards, func(shard int) bool {
 		primary := f.shards[shard].view.Load().primary
-		return primary != nil && !primary.conn.Speaks(2)
+		return primary != nil && !primary.conn.Speaks(version)
 	})
 }
 

@@ -292,6 +292,7 @@ func (a *analysis) runHook(r *catalog.Relation, hook *catalog.Hook, reading bool
 	e := a.reader.effectsOf(a.names.codeKey(nil, hook), func() *effects { return a.readHook(r, hook) })
 	// A router may repeat a read of several shards, or roll it back.
 	a.plan.Opaque = a.plan.Opaque || reading && (e.writes || e.numbers)
+	a.noteLateCode(hook, e)
 	a.run(e, "", nil)
 }
 

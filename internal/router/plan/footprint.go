@@ -8,7 +8,7 @@ import (
 )
 
 // reach is what a statement or its code uses besides the rows of its keys.
-type reach uint16
+type reach uint32
 
 const (
 	reachesUnsharded reach = 1 << iota
@@ -36,6 +36,9 @@ const (
 	cascadesToHome
 	// readsQueryText is for current_query.
 	readsQueryText
+	// hookUsesTables is for a trigger, a check or the like that does, and usesTablesAfterRows for one that runs once all rows are changed.
+	hookUsesTables
+	usesTablesAfterRows
 )
 
 func (f *frame) noteReturned(value phrase) {

@@ -8,14 +8,17 @@ import (
 // PostgreSQL evaluates such a condition once, before it reads any row.
 const pauseCondition = "(SELECT zoneproof.pause())"
 
-// Pausing is a statement that calls zoneproof.pause as soon as it has its snapshot.
+// PostgreSQL runs a WITH query that writes, and that nothing reads, after the rest of the statement and before its triggers.
+const pauseQuery = "zoneproof_pause AS (INSERT INTO zoneproof.nowhere SELECT WHERE zoneproof.pause_triggers())"
+
+// Pausing is a statement that has been given a call at which it waits for other shards.
 type Pausing struct {
 	SQL string
 	// added has the place and the length of each addition to the text, in characters.
 	added [][2]int
 }
 
-// Pause rewrites a plain statement that writes, or a COPY TO. It returns nil if it finds no place for the call.
+// Pause has a plain statement that writes, or a COPY TO, wait as soon as it has its snapshot. It returns nil if it finds no place for the call.
 func Pause(sql string) *Pausing {
 	l := insertLayout{phrase: tokenize(sql)}
 	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
@@ -33,6 +36,27 @@ func Pause(sql string) *Pausing {
 		return nil
 	}
 	return l.pauseWithin(first, end)
+}
+
+// PauseTriggers has an INSERT, UPDATE or DELETE wait before its AFTER triggers, also under EXPLAIN or COPY. It returns nil for any other statement.
+func PauseTriggers(sql string) *Pausing {
+	l, p := insertLayout{phrase: tokenize(sql)}, &Pausing{SQL: sql}
+	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
+	for i := range l.outside(choose(l.word(0) == "copy" && l.word(1) == "(", 2, 0), len(l.tokens)) {
+		switch l.word(i) {
+		case "explain", "analyze", "analyse", "verbose":
+		case "insert", "update", "delete":
+			p.add(l.tokens[i].start, " WITH "+pauseQuery+" ")
+			return p
+		case "with":
+			recursive := l.word(i+1) == "recursive" && l.word(i+2) != "as" && l.word(i+2) != "("
+			p.add(l.tokens[choose(recursive, i+1, i)].end, " "+pauseQuery+", ")
+			return p
+		default:
+			return nil
+		}
+	}
+	return nil
 }
 
 // ModifiesInWith reports whether a statement has a WITH query that writes. That runs even

@@ -26,6 +26,20 @@ func (co *Coordinator) RunPaused(f Fan, rows *footprint.Footprint) error {
 			_ = skipPaused(round[i+1:]) // the client gets the first error
 		}
 	}
+	return f.fireTriggers(err)
+}
+
+// fireTriggers ends the statements that have paused before their triggers, one after another. After any error they fail.
+func (f *Fan) fireTriggers(err error) error {
+	for _, x := range f.changed {
+		if x.resume(err != nil); err == nil {
+			f.before(x.part.shard)
+			err = f.finish(x)
+		} else {
+			x.sink = nil
+			_ = x.finish() // the client gets the first error
+		}
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"errors"
 	"slices"
 
 	"zoneproof/internal/catalog"
@@ -43,13 +44,16 @@ type Fan struct {
 	// Width is how many may be under way at once now. If it is nil, maxFanOut may.
 	Width func() int
 	// Before and After, if set, surround each shard's output, which comes in the order of Shards.
-	// After is left out if the request fails.
+	// After is left out if the request fails. Requests with [wire.PausesTriggers] have two such rounds of output.
 	Before func(shard int)
 	After  func(shard int) error
 	// Held, if set, has the rows that the requests must read on one cut.
 	Held *footprint.Footprint
 	// Snapshot has those of its tables that they read with their snapshot.
 	Snapshot footprint.Tables
+
+	// changed are the requests that have paused before their triggers.
+	changed []*exchange
 }
 
 // Run makes a fan's requests, and returns the first error.
@@ -65,7 +69,7 @@ func (co *Coordinator) run(f Fan, see func(*exchange)) error {
 	if f.Width == nil {
 		f.Width = func() int { return MaxFanOut }
 	}
-	return co.fanOut(f.Shards, f.Width, func(shard int) (*exchange, error) {
+	err := co.fanOut(f.Shards, f.Width, func(shard int) (*exchange, error) {
 		x, err := co.exchangeFor(shard, f.Request(shard))
 		if err == nil {
 			see(x)
@@ -75,6 +79,7 @@ func (co *Coordinator) run(f Fan, see func(*exchange)) error {
 		f.before(x.part.shard)
 		return f.finish(x)
 	})
+	return f.fireTriggers(err)
 }
 
 func (f *Fan) before(shard int) {
@@ -91,7 +96,10 @@ func (f *Fan) after(shard int) error {
 }
 
 func (f *Fan) finish(x *exchange) error {
-	if err := x.finish(); err != nil {
+	if err := x.finish(); errors.Is(err, errPaused) {
+		f.changed = append(f.changed, x)
+		return f.after(x.part.shard)
+	} else if err != nil {
 		return err
 	}
 	if p, tx := x.part, &x.co.Tx; tx.part(p.shard) == p && (x.request.End != wire.Stay || x.last && !p.wrote) {

@@ -1,8 +1,10 @@
 package reads
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,23 +12,26 @@ import (
 	"zoneproof/internal/lab/knownbug"
 )
 
+const (
+	patient     = "SET zoneproof.idle_lock_timeout = 0"
+	over        = "P0001"
+	waitsForRow = "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'"
+)
+
 // A holder locks a row on one shard, and lowers a limit on another. An UPDATE of both shards waits for that lock, and its trigger checks the limit.
 func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
-	const (
-		patient = "SET zoneproof.idle_lock_timeout = 0"
-		update  = "UPDATE orders SET v = 5 WHERE k IN (K0, K1)"
-		over    = "P0001"
-	)
+	const update = "UPDATE orders SET v = 5 WHERE k IN (K0, K1)"
 	s := newStage(t)
-	s.table("orders", "limits")
+	s.table("orders", "limits", "parents")
 	s.must(`CREATE FUNCTION within_limit() RETURNS trigger LANGUAGE plpgsql AS $$
-			BEGIN IF NEW.v > (SELECT v FROM limits WHERE k = NEW.k) THEN RAISE 'over the limit'; END IF; RETURN NULL; END $$`,
+			BEGIN IF coalesce(NEW.v, OLD.v) > (SELECT v FROM limits WHERE k IN (NEW.k, OLD.k)) THEN RAISE 'over the limit'; END IF; RETURN OLD; END $$`,
 		"CREATE TRIGGER within_limit AFTER UPDATE ON orders FOR EACH ROW EXECUTE FUNCTION within_limit()")
-	hold := func(s *stage, router, locked, lowered int) (holder *client, updated <-chan string) {
+	hold := func(s *stage, router, locked, lowered int, sql string) (holder *client, updated <-chan string) {
 		s.must("UPDATE limits SET v = 10", "UPDATE orders SET v = 0")
-		holder = s.connect(router, patient, "BEGIN", fmt.Sprintf("SELECT FROM orders WHERE k = K%d FOR UPDATE", locked), fmt.Sprintf("UPDATE limits SET v = 1 WHERE k = K%d", lowered))
-		updated = s.connect(0, patient).send(update)
-		s.beneath(s.Primary(locked)).awaitAnswer("SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'", "1")
+		holder = s.connect(router, patient, "BEGIN", fmt.Sprintf("SELECT FROM orders JOIN parents USING (k) WHERE k = K%d FOR UPDATE", locked),
+			fmt.Sprintf("UPDATE limits SET v = 1 WHERE k = K%d", lowered))
+		updated = s.connect(0, patient).send(sql)
+		s.beneath(s.Primary(locked)).awaitAnswer(waitsForRow, "1")
 		return holder, updated
 	}
 
@@ -34,7 +39,7 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 		// The holder's router decides on shard 0, and can't tell shard 1.
 		primary, decider := s.Primary(1), s.beneath(s.Primary(0))
 		router := routerBeside(primary)%2 + 1
-		holder, updated := hold(s, router, 0, 1)
+		holder, updated := hold(s, router, 0, 1, update)
 		decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
 		committed := holder.send("COMMIT")
 		s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
@@ -46,13 +51,63 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 		<-committed
 	})
 
-	s.scene("the limit is on an earlier shard", func(s *stage) {
-		holder, updated := hold(s, 0, 1, 0)
-		holder.do("COMMIT")
-		var err error
-		if got := <-updated; got != over {
-			err = fmt.Errorf("the UPDATE gave %s", got)
-		}
-		knownbug.Expect(s.t, "after-triggers-fire-shard-by-shard", err)
+	s.must("CREATE TABLE children (k bigint REFERENCES parents ON DELETE CASCADE, v bigint)", "SELECT zoneproof.shard_table('children', 'k')",
+		"INSERT INTO children VALUES (K0, 5)", "CREATE TRIGGER within_limit BEFORE DELETE ON children FOR EACH ROW EXECUTE FUNCTION within_limit()")
+	const upsert = " ON CONFLICT (k) DO UPDATE SET v = 5"
+	for _, write := range []struct{ name, sql string }{
+		{"UPDATE", update},
+		{"WITH", "WITH RECURSIVE five (n) AS (SELECT 5) UPDATE orders SET v = (TABLE five)"},
+		{"EXPLAIN ANALYZE", "EXPLAIN ANALYZE " + update},
+		{"COPY TO", "COPY (" + update + " RETURNING k) TO STDOUT"},
+		{"INSERT of VALUES", "INSERT INTO orders VALUES (K0), (K1)" + upsert},
+		{"INSERT of a query", "INSERT INTO orders SELECT k FROM parents" + upsert},
+		{"INSERT of series", "INSERT INTO orders SELECT generate_series(1, 100)" + upsert},
+		{"cascade", "DELETE FROM parents"},
+	} {
+		s.scene("the limit is on an earlier shard/"+write.name, func(s *stage) {
+			holder, answer := hold(s, 0, 1, 0, write.sql)
+			holder.do("COMMIT")
+			assert.Equal(s.t, over, <-answer)
+		})
+	}
+
+	s.scene("the triggers' turn comes before a commit has reached their shard", func(s *stage) {
+		// The holder's router decides on shard 0, and can't tell shard 1, where the rows have been changed by then.
+		primary, decider := s.Primary(1), s.beneath(s.Primary(0))
+		router := routerBeside(primary)%2 + 1
+		s.must("UPDATE limits SET v = 10", "UPDATE orders SET v = 0")
+		holder := s.connect(router, patient, "BEGIN", "UPDATE limits SET v = 9 WHERE k = K0", "SELECT FROM orders WHERE k = K2 FOR UPDATE", "UPDATE limits SET v = 1 WHERE k = K1")
+		answer := s.connect(0, patient).send("UPDATE orders SET v = 5 WHERE k IN (K1, K2)")
+		s.beneath(s.Primary(2)).awaitAnswer(waitsForRow, "1")
+		decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
+		committed := holder.send("COMMIT")
+		s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
+		decider.awaitBlocked("zoneproof.decisions")
+		s.CutLink("router:"+strconv.Itoa(router), primary.Name)
+		decider.do("COMMIT")
+		assert.Contains(s.t, []string{over, notApplied}, <-answer)
+		s.Heal("router:"+strconv.Itoa(router), primary.Name)
+		<-committed
 	})
+
+	s.scene("COPY FROM", func(s *stage) {
+		s.must("UPDATE limits SET v = 10", "DELETE FROM orders WHERE k = K0", "CREATE TRIGGER added AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION within_limit()")
+		holder := s.connect(0, patient, "BEGIN", "DELETE FROM orders WHERE k = K1", "UPDATE limits SET v = 1 WHERE k = K0")
+		loader, copied := s.connect(0, patient), make(chan error, 1)
+		go func() {
+			_, err := loader.conn.CopyFrom(s.t.Context(), strings.NewReader(s.keys.Replace("K0\t5\nK1\t5\n")), "COPY orders FROM STDIN")
+			copied <- err
+		}()
+		s.beneath(s.Primary(1)).awaitAnswer(waitsForRow, "1")
+		s.beneath(s.Primary(0)).awaitAnswer("SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = 'orders'::regclass AND wait_event = 'ClientRead'"+
+			" AND state <> 'active'", "1")
+		holder.do("COMMIT")
+		var missed error
+		if err := <-copied; err == nil {
+			missed = errors.New("the COPY passed the limit")
+		}
+		knownbug.Expect(s.t, "bug-copy-fires-triggers-shard-by-shard", missed)
+	})
+
+	pausedBeforeTriggers(s)
 }

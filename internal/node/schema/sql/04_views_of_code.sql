@@ -207,6 +207,7 @@ WITH RECURSIVE triggers AS (
 ), own (relid, document) AS (
     SELECT tgrelid, jsonb_build_object(
         'on', events, 'trigger', jsonb_build_object('schema', nspname, 'name', proname),
+        'after', tgtype & 66 = 0, -- 2 is BEFORE, and 64 INSTEAD OF
         'per_statement', tgtype & 1 = 0, 'deferrable', tgdeferrable, 'rows', array_remove(ARRAY[tgoldtable, tgnewtable], NULL))
     FROM triggers JOIN zoneproof.functions f ON f.oid = tgfoid
     UNION ALL
@@ -232,15 +233,15 @@ WITH RECURSIVE triggers AS (
     UNION ALL
     SELECT attrelid, jsonb_build_object('on', CASE WHEN casts THEN 'siud' ELSE 'iu' END, 'sql', sql)
     FROM zoneproof.type_code JOIN pg_attribute ON atttypid = type WHERE sql IS NOT NULL
-), passes (relid, target, events) AS (
-    SELECT inhparent, inhrelid, 'iud' FROM pg_inherits
+), passes (relid, target, events, cascades) AS (
+    SELECT inhparent, inhrelid, 'iud', false FROM pg_inherits
     UNION
-    SELECT confrelid, conrelid, events FROM pg_constraint, LATERAL (VALUES
+    SELECT confrelid, conrelid, events, true FROM pg_constraint, LATERAL (VALUES
         (CASE WHEN confupdtype IN ('c', 'n', 'd') THEN 'u' END),
         (CASE WHEN confdeltype = 'c' THEN 'd' WHEN confdeltype IN ('n', 'd') THEN 'ud' END)) AS actions (events)
     WHERE contype = 'f' AND events IS NOT NULL
     UNION
-    SELECT ev_class, refobjid, 'iud' FROM pg_rewrite w
+    SELECT ev_class, refobjid, 'iud', false FROM pg_rewrite w
     JOIN pg_depend ON classid = w.tableoid AND objid = w.oid AND refclassid = 'pg_class'::regclass
     WHERE ev_class >= 16384 AND refobjid <> ev_class
 ), hooked (relid) AS (
@@ -258,11 +259,11 @@ WITH RECURSIVE triggers AS (
 )
 TABLE own
 UNION ALL
-SELECT relid, jsonb_build_object('on', events, 'relation', zoneproof.name_of(target))
+SELECT relid, jsonb_build_object('on', events, 'after', cascades, 'relation', zoneproof.name_of(target))
 FROM (
     SELECT * FROM passes WHERE target IN (TABLE hooked)
     UNION ALL
-    SELECT *, 't' FROM truncations WHERE target IN (TABLE truncation_hooked)
+    SELECT *, 't', false FROM truncations WHERE target IN (TABLE truncation_hooked)
 ) AS passed;
 
 -- An operator on built-in types can win over PostgreSQL's own from anywhere on

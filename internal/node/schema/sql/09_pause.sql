@@ -26,6 +26,17 @@ BEGIN
     RETURN zoneproof.await_latch(zoneproof.backend_pid());
 END $$;
 
+-- A statement that has changed its rows calls this before its AFTER triggers. Its latch is past all process ids.
+CREATE OR REPLACE FUNCTION zoneproof.pause_triggers() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'ZP012' USING MESSAGE = 'paused';
+    IF NOT zoneproof.await_latch(zoneproof.backend_pid() OPERATOR(pg_catalog.+) 0x40000000) THEN
+        RAISE serialization_failure USING MESSAGE = 'the statement lost its turn on a shard';
+    END IF;
+    RETURN false;
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.latch(step text, backend integer) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE

@@ -1,0 +1,43 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/wire"
+)
+
+// PostgreSQL fires AFTER triggers once a statement has changed all its rows, so they see each commit
+// that it has waited for. Where they use tables, every shard therefore pauses before it fires its own.
+
+// needsTriggerPause is false until all the shards have been upgraded.
+func (sp *spread) needsTriggerPause() (bool, error) {
+	if at := sp.place; sp.plan.UsesTablesAfterRows() && len(at.Shards) > 1 && sp.s.View.CanPauseTriggers(at.Shards) {
+		return sp.s.haveHelpers(at.Catalog, at.Shards)
+	}
+	return false, nil
+}
+
+// withTriggerPause rewrites a shard's steps.
+func (sp *spread) withTriggerPause(steps []wire.Step) []wire.Step {
+	if sp.beforeTriggers = plan.PauseTriggers(steps[0].SQL); sp.beforeTriggers == nil {
+		return steps
+	}
+	steps = slices.Clone(steps)
+	steps[0].SQL, steps[0].Flags = sp.beforeTriggers.SQL, steps[0].Flags|wire.PausesTriggers
+	return steps
+}
+
+// withoutPause moves the position of an error to the text that had no such pause.
+func withoutPause(err error, added *plan.Pausing) error {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || e.Position == 0 || added == nil {
+		return err
+	}
+	moved := *e
+	moved.Position = added.Position(e.Position)
+	return &moved
+}

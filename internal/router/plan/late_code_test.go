@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/catalog"
+)
+
+func TestOnlyLateCodeThatUsesTablesNeedsAPause(t *testing.T) {
+	const (
+		reads, stamps = "BEGIN PERFORM FROM u WHERE k = NEW.k; RETURN NEW; END", "BEGIN NEW.v = 1; RETURN NEW; END"
+		update        = "UPDATE t SET v = 1"
+	)
+	before := catalog.Hook{On: catalog.Update, Trigger: catalog.Name{Schema: "public", Name: "f"}}
+	partition := catalog.Hook{On: catalog.Update, Relation: catalog.Name{Schema: "public", Name: "u"}}
+	after, cascade := before, partition
+	after.After, cascade.After = true, true
+	for name, test := range map[string]struct {
+		body, sql string
+		onT, onU  catalog.Hook
+		want      bool
+	}{
+		"AFTER":                     {body: reads, sql: update, onT: after, want: true},
+		"AFTER with no table":       {body: stamps, sql: update, onT: after},
+		"BEFORE":                    {body: reads, sql: update, onT: before},
+		"another event":             {body: reads, sql: "DELETE FROM t", onT: after},
+		"EXPLAIN":                   {body: reads, sql: "EXPLAIN " + update, onT: after},
+		"EXPLAIN ANALYZE":           {body: reads, sql: "EXPLAIN ANALYZE " + update, onT: after, want: true},
+		"a partition's AFTER":       {body: reads, sql: update, onT: partition, onU: after, want: true},
+		"a partition's BEFORE":      {body: reads, sql: update, onT: partition, onU: before},
+		"a cascade's BEFORE":        {body: reads, sql: update, onT: cascade, onU: before, want: true},
+		"a cascade's with no table": {body: stamps, sql: update, onT: cascade, onU: after},
+	} {
+		c, scope := *testScope.Catalog, testScope
+		c.Relations = slices.Clone(c.Relations)
+		for i, r := range c.Relations {
+			c.Relations[i].Hooks = []catalog.Hook{map[string]catalog.Hook{"t": test.onT, "u": test.onU}[r.Name]}
+		}
+		c.Functions = []catalog.Function{{Schema: "public", Name: "f", Opaque: true, Volatile: true, Language: "plpgsql", Body: test.body}}
+		scope.Catalog = &c
+		assert.Equal(t, test.want, planOf(t, New(1<<20), scope, test.sql).UsesTablesAfterRows(), name)
+	}
+}
+
+func TestPauseTriggers(t *testing.T) {
+	for sql, want := range map[string]string{
+		"; /* a */ DELETE FROM t":                         "; /* a */  WITH ? DELETE FROM t",
+		"EXPLAIN ANALYZE VERBOSE UPDATE t SET v = 1":      "EXPLAIN ANALYZE VERBOSE  WITH ? UPDATE t SET v = 1",
+		"EXPLAIN (ANALYZE)INSERT INTO t TABLE u":          "EXPLAIN (ANALYZE) WITH ? INSERT INTO t TABLE u",
+		"COPY (DELETE FROM t RETURNING k) TO STDOUT":      "COPY ( WITH ? DELETE FROM t RETURNING k) TO STDOUT",
+		`WITH"w" AS (SELECT) DELETE FROM t`:               `WITH ?, "w" AS (SELECT) DELETE FROM t`,
+		"WITH RECURSIVE w AS (SELECT) DELETE FROM t":      "WITH RECURSIVE ?,  w AS (SELECT) DELETE FROM t",
+		"WITH recursive AS (SELECT) DELETE FROM t":        "WITH ?,  recursive AS (SELECT) DELETE FROM t",
+		"WITH recursive (n) AS (SELECT 1) DELETE FROM t":  "WITH ?,  recursive (n) AS (SELECT 1) DELETE FROM t",
+		"COPY t TO STDOUT WITH (FORMAT csv)":              "",
+		"COPY (SELECT FROM t FOR UPDATE) TO STDOUT WITH ": "",
+	} {
+		var got string
+		if p := PauseTriggers(sql); p != nil {
+			got = strings.Replace(p.SQL, pauseQuery, "?", 1)
+		}
+		assert.Equal(t, want, got, sql)
+	}
+}
