@@ -71,7 +71,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
-- [`AFTER` triggers fire before a later shard has locked its rows](bug-after-triggers-fire-shard-by-shard.md)
+- [A `COPY` fires one shard's `AFTER` triggers while another still stores rows](bug-copy-fires-triggers-shard-by-shard.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
@@ -93,6 +93,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A reference table's cascade ran triggers apart on each shard](bug-cascade-splits-triggers.md)
 - [A rollback restarted everything on the new release, and said that it was done](bug-rollback-goes-nowhere.md)
 - [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)
+- [`AFTER` triggers fired before a later shard had locked its rows](bug-after-triggers-fire-shard-by-shard.md)
 - [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [An exception handler missed the errors of other shards' copies](bug-handler-misses-other-copies.md)
 - [An older snapshot saw a new reference table as empty](bug-old-snapshot-sees-empty-copy.md)
