@@ -12,6 +12,8 @@ No result is wrong, but until the transaction ends others wait for those rows, o
 For any other, such as `*` or an expression, the router can't tell which parts mean the changed row. It picks with no lock, asks which picked rows meet the statement's conditions, and locks only those.
 
 **Regressions.** A tester of the fixes found that a subquery's `regclass` column was refused. It travels by name, so it is allowed again, and `/joined_batches` has it.
+Another tester found that a row which was left out, and so had no lock, could come to meet the conditions while the batch waited. The change then failed with 40001, or 0A000 if the table had no unique key: 12 of 94 statements on five busy rows.
+The question about the conditions now also asks whether any row outside the batch meets them. If none does, the change passes over all other versions, as PostgreSQL's snapshot would. Passing over the spared rows by their identity would have left out tables with no unique key.
 Under `array_nulls = off` a batch that carries its subquery's values stays refused, since a null among them would arrive as text.
 
 ## Rows of an earlier search
@@ -30,6 +32,6 @@ Such a batch finishes only once it holds the rows that would overtake it. Postgr
 Each batch makes a subtransaction on the shards where it locks, but for `LIMIT 1 ... SKIP LOCKED`. Its transaction has then used a savepoint, so [more DDL can fail it](../docs/sql.md#what-differs-from-one-postgresql) with 40001.
 A poller's median time did not change, on a busy machine. A batch of ten among 30 busy rows took 0.8 s in place of 0.3 s.
 
-A change of the second form above takes one or two more rounds. If another transaction makes an unlocked row meet its conditions meanwhile, it gets 40001, or 0A000 if the table has no unique key.
+A change of the second form above takes one or two more rounds.
 
 **Tests.** `TestRewrittenStatements/batches'_spare_locks`, `/joined_batches` and `/an_earlier_search`. `/many_earlier_searches` is expected to fail.

@@ -3,6 +3,7 @@ package differential
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,17 @@ func testBatchesSpareLocks(t *testing.T, s servers) {
 	got := s.behind(t, "DELETE FROM spare WHERE k = 3", "SET lock_timeout = '30s'; "+purge, "SELECT")
 	assert.Equal(t, []string{` "10"`, ` "50"`}, got.Rows, got.err)
 	other.cluster.must("ROLLBACK")
+
+	// A row that it has left out stays out, though it comes to meet the conditions while the batch waits.
+	for i, key := range []string{"PRIMARY KEY", ""} {
+		named := func(sql string) string { return strings.ReplaceAll(sql, "errands", fmt.Sprint("errands", i)) }
+		w.create(named("CREATE TABLE errands (k int "+key+", ready bool)"), named("errands"))
+		w.must(named("INSERT INTO errands SELECT k, k <> 2 FROM generate_series(1, 4) k"))
+		const start = "UPDATE errands e SET ready = false FROM (SELECT k FROM errands ORDER BY k LIMIT 3) s WHERE e.ready AND "
+		got = s.behind(t, named("SELECT FROM errands WHERE k = 1 FOR UPDATE"), named(start+"e.k = s.k RETURNING *"), named("UPDATE errands SET ready = true WHERE k = 2"))
+		assert.ElementsMatch(t, []string{` "1" "f" "1"`, ` "3" "f" "3"`}, got.Rows, got.err)
+		w.cluster.refused(named(start + "e.k = s.k + 1 RETURNING *")) // that reaches a row outside the batch
+	}
 }
 
 func testLocksOfAnEarlierSearch(t *testing.T, s servers) {

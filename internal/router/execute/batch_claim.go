@@ -46,6 +46,8 @@ type claiming struct {
 	moved map[string]bool
 	// reached, if set, gives the versions that need a lock.
 	reached string
+	// vetted says that after the last search it gave no row outside the batch.
+	vetted bool
 	// locked names the rows that it may have locked. Unlock frees them all, and unlocks counts its calls.
 	locked  map[string]bool
 	unlock  func() error

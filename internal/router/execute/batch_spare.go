@@ -72,13 +72,14 @@ func (b *batching) pickSparing(change *plan.Change, names, casts []string) ([][]
 	}
 	c.reached = reached
 	batch, err := c.lockBatch()
+	change.Vetted = c.vetted // a spared row may yet come to meet the conditions, which PostgreSQL would not see
 	return c.columnsOf(batch), err
 }
 
 // spare marks the rows that the change's conditions leave out. One that has changed since the search stays, for its lock to find that.
 func (c *claiming) spare(found []candidate) error {
 	picked := found[:min(len(found), c.wanted)]
-	if c.reached == "" || len(picked) == 0 {
+	if c.vetted = false; c.reached == "" || len(picked) == 0 {
 		return nil
 	}
 	st, values := c.withPicked(c.reached, c.columnsOf(picked), nil)
@@ -86,7 +87,9 @@ func (c *claiming) spare(found []candidate) error {
 	if err != nil {
 		return err
 	}
-	_, left := divide(picked, slices.Concat(rows...))
+	reached := slices.Concat(rows...)
+	c.vetted = !slices.ContainsFunc(reached, func(version []byte) bool { return version == nil })
+	_, left := divide(picked, reached)
 	left, _, err = c.sift(c.Check, left)
 	spared := map[string]bool{}
 	for _, row := range left {

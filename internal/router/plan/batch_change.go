@@ -24,6 +24,8 @@ type Change struct {
 	Sparing *Claim
 	// Retries says that picked rows may have no lock, so that a row which changes meanwhile gives 40001. If it is then unset, that gives 0A000.
 	Retries bool
+	// Vetted is for the caller to set, if Reached has given no row outside the batch. The change then passes over all other versions.
+	Vetted bool
 	// Joined is to be tried first, if it is set. Refusal is set if there is no other way.
 	Joined  *Claim
 	Refusal error
@@ -182,17 +184,15 @@ func (c *Change) unnest(columns, casts []string, params int) {
 	proto.Merge(c.batch, c.batcher.fragment("SELECT %s", strings.Join(outputs, ", ")))
 }
 
-// Reached returns a query with the parameters of With, which gives the picked versions that meet the change's conditions. It must come before With.
+// Reached returns a query with the parameters of With, which gives the picked versions that meet
+// the change's conditions, and a null if any other row does. It must come before With.
 func (c *Change) Reached(columns, casts []string, params int) (string, error) {
 	b, twin := c.batcher, c.batcher.cloneChange(c.stmt)
 	twin.unnest(columns, casts, params)
 	stmt := unwrap(twin.stmt).(changeStmt)
 	row := rowOf(stmt.GetRelation())
-	query := b.fragment("SELECT %s WHERE %s", versionOf(row), isVersion(row, params+len(columns)+2))
-	query.WithClause, query.FromClause = stmt.GetWithClause(), twin.tables()
-	if own := stmt.GetWhereClause(); own != nil {
-		query.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{own, query.GetWhereClause()}, 0)
-	}
+	query := b.fragment("SELECT DISTINCT CASE WHEN %s THEN %s END", among(versionOf(row), params+len(columns)+2), versionOf(row))
+	query.WithClause, query.FromClause, query.WhereClause = stmt.GetWithClause(), twin.tables(), stmt.GetWhereClause()
 	sql := b.deparse(query)
 	return sql, b.err
 }
@@ -209,11 +209,15 @@ func (c *Change) tables() []*pg.Node {
 	return slices.Concat([]*pg.Node{target}, c.stmt.GetUpdateStmt().GetFromClause(), c.stmt.GetDeleteStmt().GetUsingClause())
 }
 
-// confine makes the change fail if it reaches a version that was not picked. PostgreSQL
-// tests conditions in any order, so the test repeats the statement's own.
+// confine makes the change fail if it reaches a version that was not picked, unless it is vetted.
+// PostgreSQL tests conditions in any order, so the test repeats the statement's own.
 func (c *Change) confine(identities int) {
 	b, stmt := c.batcher, unwrap(c.stmt).(changeStmt)
 	row, changed := rowOf(stmt.GetRelation()), ""
+	if c.Vetted {
+		c.narrow(b.fragment("SELECT WHERE %s", isVersion(row, identities+1)).GetWhereClause())
+		return
+	}
 	if c.Retries {
 		changed = "WHEN " + among(b.identityOf(row), identities) + " THEN zoneproof.retry_batch()"
 	}
@@ -225,6 +229,13 @@ func (c *Change) confine(identities int) {
 	}
 	if own := stmt.GetWhereClause(); own != nil {
 		test.GetCaseExpr().GetArgs()[1].GetCaseWhen().GetExpr().GetBooleanTest().Arg = own
+	}
+	c.narrow(test)
+}
+
+// narrow adds a condition to the change's.
+func (c *Change) narrow(test *pg.Node) {
+	if own := unwrap(c.stmt).(changeStmt).GetWhereClause(); own != nil {
 		test = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{own, test}, 0)
 	}
 	if update := c.stmt.GetUpdateStmt(); update != nil {
