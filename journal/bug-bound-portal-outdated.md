@@ -14,6 +14,9 @@
 **Fix.** If a batch may stay open, its last step gives the rows in the order of the search, so the router knows which are unread (`execute/batch_paced.go`). Once another statement has run, each Execute first checks the versions that it will give.
 An application can still change each row after it has read it, which is the usual loop.
 
+**A gap in the fix.** It counted only statements that run on shards. A tester of the fixes had `SET CONSTRAINTS` fire a trigger that changed an unread row, whose old values the batch then gave. The developer found the same with a Bind alone, whose planning ran a function.
+Every Parse, Bind and Execute now counts, but for those of settings and savepoints.
+
 **Not taken.** Taking the next row needs the Bind's snapshot, and then the same for every row that others change, which is what a batch's new search replaces. Taking a write's table locks at its Bind would add shard 0 to its transaction.
 
 **Cost.** One more round for each page of such a batch, if statements come between the pages. Its rows are locked at the Bind, sooner than PostgreSQL's. Any DDL between a held portal's Bind and its Execute gives 40001, even if it concerns another table.

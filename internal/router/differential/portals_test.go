@@ -50,6 +50,25 @@ func testChangesToABoundBatch(t *testing.T, s servers) {
 	assert.Equal(t, "0A000", c.exchange(read(2)).Code)
 	c.must("ROLLBACK")
 
+	// Code can change a row too, without a statement that runs on a shard.
+	c.must(`CREATE FUNCTION finish_due() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE chores SET v = 100 WHERE k = NEW.k; RETURN NULL; END';
+		CREATE TABLE due (k bigint); SELECT zoneproof.shard_table('due', 'k');
+		CREATE CONSTRAINT TRIGGER finish AFTER INSERT ON due INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION finish_due()`)
+	c.must(`CREATE FUNCTION finish_third() RETURNS bool LANGUAGE plpgsql AS 'BEGIN UPDATE chores SET v = 100 WHERE k = 3; RETURN true; END';
+		CREATE FUNCTION folded() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN finish_third(); END'`)
+	after := func(between func()) (code string) {
+		c.must("BEGIN; INSERT INTO due VALUES (3)")
+		defer c.must("ROLLBACK")
+		require.Len(t, c.exchange(open("p", "SELECT k, v FROM chores ORDER BY v LIMIT 6 FOR UPDATE")...).Rows, 2)
+		between()
+		return c.exchange(read(2)).Code
+	}
+	assert.Equal(t, "0A000", after(func() { c.must("SET CONSTRAINTS ALL IMMEDIATE") }))
+	assert.Equal(t, "0A000", after(func() {
+		require.Empty(t, c.exchange(&pgproto3.Parse{Query: "SELECT folded() FROM chores WHERE k = 3"}, &pgproto3.Bind{}).Code)
+	}))
+	assert.Empty(t, after(func() { c.must("SAVEPOINT s; SET work_mem = '9MB'") }))
+
 	// The router must know which rows it has given, even if the statement leaves their order open.
 	c.bindEarly("SELECT k FROM chores ORDER BY k % 2 LIMIT 9 FOR UPDATE")
 	for range 9 {

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 )
 
 // PostgreSQL locks each row of a SELECT as it returns it. It passes over one that the transaction itself has changed since
@@ -19,7 +20,7 @@ type pacing struct {
 	check string
 	// unread are the rows still to come, in their order.
 	unread []candidate
-	// runs is the session's count when the rows were locked.
+	// runs is the session's count for as long as nothing else has run since its Bind.
 	runs uint64
 	// bytes is what it held at first.
 	bytes int
@@ -27,7 +28,7 @@ type pacing struct {
 
 func (c *claiming) pace(batch []candidate) *pacing {
 	const overhead = 128
-	pace := &pacing{batching: c.batching, check: c.Check, unread: batch, runs: c.s.runs, bytes: len(c.x.SQL) + len(c.Check)}
+	pace := &pacing{batching: c.batching, check: c.Check, unread: batch, bytes: len(c.x.SQL) + len(c.Check)}
 	for i, row := range batch {
 		batch[i] = candidate{version: row.version, key: row.key}
 		pace.bytes += overhead + len(row.version) + len(row.key)
@@ -38,18 +39,30 @@ func (c *claiming) pace(batch []candidate) *pacing {
 	return pace
 }
 
-// checkPace comes before each run of a portal on shards, and refuses rows that have changed since they were locked.
+// noteRun comes with each Parse, Bind and Execute, since any of them may run users' code.
+func (s *Session) noteRun(p *plan.Plan) {
+	switch p.Kind {
+	case plan.Set, plan.Reset, plan.ResetAll, plan.Savepoint, plan.Release, plan.RollbackTo:
+	default:
+		s.runs++
+	}
+}
+
+// checkPace comes before each run of a portal, and refuses rows that have changed since they were locked.
 func (s *Session) checkPace(p *portal, maxRows uint32) error {
 	pace := p.pace
-	if pace == nil {
-		s.runs++
+	undisturbed := pace != nil && pace.runs == s.runs
+	if s.noteRun(p.plan); pace == nil {
 		return nil
+	}
+	if undisturbed {
+		pace.runs = s.runs
 	}
 	next := pace.unread
 	if maxRows > 0 {
 		next = next[:min(len(next), int(maxRows))]
 	}
-	if pace.unread = pace.unread[len(next):]; len(next) == 0 || pace.runs == s.runs {
+	if pace.unread = pace.unread[len(next):]; len(next) == 0 || undisturbed {
 		return nil
 	}
 	if err := s.co.Flush(); err != nil {

@@ -42,6 +42,7 @@ func (s *Session) Parse(name, sql string, types []uint32, runsNext bool) error {
 	if err := read(st); err != nil {
 		return err
 	}
+	s.noteRun(st.plan)
 	if err := s.keepStatement(name, st); err != nil {
 		return err
 	}
@@ -68,6 +69,9 @@ func (s *Session) Bind(name string, prepared, values []byte) error {
 	p := &portal{name: name, statement: st, values: values, clients: true}
 	if err := s.bindPortal(p); err != nil {
 		return err
+	}
+	if s.noteRun(p.plan); p.pace != nil {
+		p.pace.runs = s.runs
 	}
 	if p.plan.Kind != plan.Execute { // which looks its statement up as it runs
 		p.bound = binding{s.Settings(), st.scope.Catalog, s.client.OthersMayPrecede(name)}

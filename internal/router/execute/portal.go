@@ -148,11 +148,11 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if p.finished {
 		return s.runFinished(p)
 	}
-	if x, is := p.executor.(local); is {
-		return x.run(s, p, maxRows)
-	}
 	if err := s.checkPace(p, maxRows); err != nil {
 		return err
+	}
+	if x, is := p.executor.(local); is {
+		return x.run(s, p, maxRows)
 	}
 	if p.onShard() { // it may join the batch, which places its errors
 		return p.executor.run(s, p, maxRows)

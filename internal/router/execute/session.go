@@ -126,7 +126,7 @@ type Session struct {
 	feed *feed.Feed
 	// migrated are the shards that are known to have helpersRevision.
 	migrated []int
-	// runs counts the runs of portals on shards, but for those with a pace.
+	// runs counts the commands that may have changed rows.
 	runs uint64
 
 	// Scratch is nil while the session is idle, so that it stays small.
