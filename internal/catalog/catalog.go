@@ -71,6 +71,9 @@ type Relation struct {
 	// it has a trigger before each row's update or delete, for which PostgreSQL locks the row.
 	Unique        []string `json:"unique,omitempty"`
 	TriggersFirst bool     `json:"triggers_first,omitempty"`
+	// PrimaryKey is such a table's, unless it is deferrable. Floats lists its columns whose sums depend on the order of the rows.
+	PrimaryKey []string `json:"primary_key,omitempty"`
+	Floats     []string `json:"floats,omitempty"`
 	// UserTypes says that a column has a type that PostgreSQL doesn't ship.
 	UserTypes bool `json:"user_types,omitempty"`
 	// Objects lists the columns of a type such as regclass, whose values are OIDs that are written as names.

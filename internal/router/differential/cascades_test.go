@@ -135,33 +135,6 @@ func testPlacedAfterSnapshot(t *testing.T, s servers) {
 	}
 }
 
-// A subquery has one value, whichever order each copy stores its rows in.
-func testOrderOfCopies(t *testing.T, s servers) {
-	w := s.twins(t, "public")
-	w.create("CREATE TABLE tiers (id int PRIMARY KEY, rank int DEFAULT 0); INSERT INTO tiers VALUES (1), (2), (3)")
-	w.cluster.must("SELECT zoneproof.reference_table('tiers')")
-	w.create("CREATE TABLE guests (k int, tier int); CREATE VIEW top_tier AS SELECT id FROM tiers ORDER BY rank LIMIT 1", "guests")
-	w.must("INSERT INTO guests SELECT n, n % 3 + 1 FROM generate_series(1, 30) n")
-	beneath, err := devtest.ConnectBeneath(t.Context(), s.Primary(1))
-	require.NoError(t, err)
-	defer func() { _ = beneath.Close(t.Context()) }()
-	client{t, beneath}.must("SET session_replication_role = replica; UPDATE tiers SET rank = 0 WHERE id = 1")
-	for _, value := range lines(`
-		(SELECT id FROM tiers ORDER BY rank LIMIT 1)
-		(SELECT DISTINCT ON (rank) id FROM tiers)
-		(SELECT place FROM (SELECT id, row_number() OVER () AS place FROM tiers) s WHERE id = 1)
-		(SELECT string_agg(id::text, '') FROM tiers)
-		(WITH every AS (TABLE tiers) SELECT (SELECT id FROM every LIMIT 1))
-		(ARRAY(SELECT id FROM tiers))[1]
-		(TABLE top_tier)`) {
-		w.same("SELECT k, "+value+" FROM guests", "SELECT count(*), "+value+" AS v FROM guests GROUP BY v", "SELECT k, v FROM guests, (SELECT "+value+" AS v) s")
-		w.cluster.refused("UPDATE guests SET tier = " + value + "::int")
-	}
-	w.same("SELECT k, id FROM guests, (SELECT id FROM tiers LIMIT 1) s", "WITH one AS (SELECT id FROM tiers LIMIT 1) SELECT k FROM guests JOIN one ON id = tier")
-	w.each("UPDATE guests SET tier = (SELECT id FROM tiers WHERE id = tier ORDER BY rank LIMIT 1)",
-		"UPDATE guests SET tier = (SELECT max(id) FROM tiers)", "TABLE guests")
-}
-
 // A foreign key's lock is on its own shard's copy, so FOR UPDATE has shard 0's by the time that it waits.
 func testLockAfterReference(t *testing.T, s servers) {
 	c, other := connect(t, s.URL(0)), connect(t, s.URL(0))

@@ -19,15 +19,12 @@ import (
 
 type fillCache = lru.Cache[descriptionKey, *merge.Filled]
 
-// needsFilling reports whether a statement can run only with some of its values written out.
+// needsFilling reports whether a statement can run only with some of its values, or the order of a subquery, written out.
 func (s *Session) needsFilling(p *plan.Plan, at *txn.Place, refusal error) bool {
-	if !p.MayFill {
-		return false
-	}
 	if refusal != nil {
-		return isRefusal(refusal)
+		return (p.MayFill || p.LeavesTies()) && isRefusal(refusal)
 	}
-	return p.DefaultClock && !s.Tx.Clock.IsShards(at)
+	return p.MayFill && p.DefaultClock && !s.Tx.Clock.IsShards(at)
 }
 
 // isRefusal is true only of the router's own, which leaves room for another way. A shard's
@@ -44,6 +41,14 @@ func isRefusal(err error) bool {
 func (s *Session) chooseFilled(p *portal, refusal error) error {
 	if err := s.co.Flush(); err != nil {
 		return err
+	}
+	if refusal != nil && p.plan.LeavesTies() {
+		if replaced, err := s.breakTies(p); replaced || err != nil {
+			return err
+		}
+		if !p.plan.MayFill {
+			return refusal
+		}
 	}
 	filled, values, err := s.fill(p.statement, p.values, refusal)
 	if err != nil {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -12,8 +13,14 @@ import (
 // Copies store their rows in different orders. A subquery that can tell would give each shard
 // another value, where PostgreSQL computes one for the whole statement.
 
-// orderlessAggregates give one result for any order of their rows.
-var orderlessAggregates = setOf(`avg bit_and bit_or bit_xor bool_and bool_or count every max min sum`)
+var (
+	// orderlessAggregates give one result for any order of their rows, and so do totals of anything but floats.
+	orderlessAggregates = setOf(`bit_and bit_or bit_xor bool_and bool_or count every max min range_agg range_intersect_agg`)
+	totals              = setOf(`avg stddev stddev_pop stddev_samp sum var_pop var_samp variance`)
+	// ranks are the same for rows that tie, and positions are not.
+	ranks     = setOf(`cume_dist dense_rank percent_rank rank`)
+	positions = setOf(`lag lead ntile row_number`)
+)
 
 // noteArrayQuery comes before an expression's children are walked.
 func (a *analysis) noteArrayQuery(expression proto.Message) {
@@ -29,39 +36,167 @@ func (a *analysis) noteArrayQuery(expression proto.Message) {
 
 // noteOrderOfCopies follows a query that uses no sharded table.
 func (a *analysis) noteOrderOfCopies(n *namespace, stmt *pg.SelectStmt) {
-	if a.copyScans == 0 || a.perShard || !a.showsOrder(n, stmt) { // zoneproof.shards() asks for each one's own value
+	if a.copyScans == 0 || a.perShard { // zoneproof.shards() asks for each one's own value
 		return
 	}
-	// PostgreSQL too runs it anew for each row that it depends on.
-	correlated := a.holds(stmt.GetWhereClause(), func(node proto.Message) bool {
+	q := &copyQuery{a: a, n: n, stmt: stmt}
+	q.readFrom()
+	q.orderCalls(stmt, false)
+	q.orderRows()
+	if !q.unordered && q.ties == nil || q.correlated() || !a.holds(stmt, func(node proto.Message) bool {
+		_, isTable := node.(*pg.RangeVar)
+		return isTable
+	}) {
+		return
+	}
+	a.oneShard = true
+	if q.unordered || !a.inStatement() {
+		return
+	}
+	if a.reach |= leavesTies; a.statement.breaksTies {
+		for _, t := range q.ties {
+			t.sort()
+		}
+	}
+}
+
+// copyQuery finds what in one SELECT can show the order of its rows.
+type copyQuery struct {
+	a    *analysis
+	n    *namespace
+	stmt *pg.SelectStmt
+	// tables are those of its FROM. It is nil unless that has nothing but reference tables.
+	tables []copyScan
+	// aggregated is set if it surely has an aggregate of its own.
+	aggregated bool
+
+	ties []tie
+	// unordered is set if breaking those would not be enough.
+	unordered bool
+}
+
+// correlated is true of a query that PostgreSQL too runs anew for each sharded row.
+func (q *copyQuery) correlated() bool {
+	return q.names(q.stmt.GetWhereClause(), func(owner *namespace) bool {
+		return slices.ContainsFunc(owner.tables, func(t table) bool { return t.sharded })
+	})
+}
+
+// names reports whether an expression has a column of a query that passes a test.
+func (q *copyQuery) names(expression proto.Message, test func(owner *namespace) bool) bool {
+	return q.a.holds(expression, func(node proto.Message) bool {
 		ref, ok := node.(*pg.ColumnRef)
 		if !ok {
 			return false
 		}
-		_, owner := a.resolve(n, ref)
-		return owner != nil && slices.ContainsFunc(owner.tables, func(t table) bool { return t.sharded })
-	})
-	a.oneShard = a.oneShard || !correlated && a.holds(stmt, func(node proto.Message) bool {
-		_, isTable := node.(*pg.RangeVar)
-		return isTable
+		_, owner := q.a.resolve(q.n, ref)
+		return owner != nil && test(owner)
 	})
 }
 
-func (a *analysis) showsOrder(n *namespace, stmt *pg.SelectStmt) bool {
-	if !keepsKeysApart(stmt) || len(n.windows) > 0 || a.spend(len(a.arrayQueries)) && slices.Contains(a.arrayQueries, stmt) {
-		return true
+// orderCalls looks at aggregates and window functions. An aggregate in a subquery may belong to this query.
+func (q *copyQuery) orderCalls(node proto.Message, nested bool) {
+	if !q.n.aggregates && len(q.n.windows) == 0 || !q.a.spend(1) {
+		return
 	}
-	return n.aggregates && a.holds(stmt, func(node proto.Message) bool {
+	switch node := node.(type) {
+	case *pg.SelectStmt:
+		nested = node != q.stmt
+	case *pg.JsonAggConstructor:
+		q.aggregated = q.aggregated || !nested && node.GetOver() == nil
+		q.orderInputs(&node.AggOrder, nested || node.GetOver() != nil)
+	case *pg.FuncCall:
+		q.orderCall(node, nested)
+	}
+	eachChild(node, func(child proto.Message) { q.orderCalls(child, nested) })
+}
+
+func (q *copyQuery) orderCall(call *pg.FuncCall, nested bool) {
+	name := nameOf(call.GetFuncname())
+	users := slices.ContainsFunc(q.a.names.candidates(name), func(f *catalog.Function) bool { return f.Aggregate })
+	if !users && !aggregateFunctions[name.builtin()] {
+		return
+	}
+	orderless := !users && (orderlessAggregates[name.builtin()] || totals[name.builtin()] && !q.hasFloats(call))
+	if call.GetOver() != nil {
+		if !nested {
+			q.orderWindow(call.GetOver(), choose(users, "", name.builtin()), orderless)
+		}
+		return
+	}
+	own := !nested && (q.a.usesOwnColumn(q.n, call) || !q.names(call, func(owner *namespace) bool { return owner != q.n }))
+	q.aggregated = q.aggregated || own
+	if !orderless && !call.GetAggDistinct() && !call.GetAggWithinGroup() { // those sort their inputs
+		q.orderInputs(&call.AggOrder, !own)
+	}
+}
+
+// hasFloats knows the columns of the query's own tables, and casts.
+func (q *copyQuery) hasFloats(call *pg.FuncCall) bool {
+	return q.a.holds(call, func(node proto.Message) bool {
 		switch node := node.(type) {
-		case *pg.JsonAggConstructor:
-			return true
-		case *pg.FuncCall:
-			name := nameOf(node.GetFuncname())
-			return aggregateFunctions[name.builtin()] && !orderlessAggregates[name.builtin()] ||
-				slices.ContainsFunc(a.names.candidates(name), func(f *catalog.Function) bool { return f.Aggregate })
+		case *pg.TypeName:
+			return strings.HasPrefix(nameOf(node.GetNames()).builtin(), "float")
+		case *pg.ColumnRef:
+			return slices.ContainsFunc(q.tables, func(t copyScan) bool { return slices.Contains(t.Floats, nameOf(node.GetFields()).name) })
 		}
 		return false
 	})
+}
+
+// orderInputs takes an aggregate's ORDER BY. If that is another query's or a window's, it can't be made longer here.
+func (q *copyQuery) orderInputs(order *[]*pg.Node, fixed bool) {
+	if fixed {
+		q.unordered = q.unordered || len(*order) == 0
+	} else {
+		q.orderByKeys(order, nil)
+	}
+}
+
+// These are bits of a window's frame options.
+const (
+	frameIsGiven    = 1
+	frameCountsRows = 4
+)
+
+func (q *copyQuery) orderWindow(over *pg.WindowDef, function string, orderless bool) {
+	countsRows := slices.ContainsFunc(q.n.windows, func(w *pg.WindowDef) bool { return w.GetFrameOptions()&frameCountsRows != 0 })
+	switch {
+	case ranks[function], orderless && !countsRows:
+	case positions[function] && over.GetName()+over.GetRefname() == "" && over.GetFrameOptions()&frameIsGiven == 0 &&
+		!q.n.aggregates && len(q.stmt.GetGroupClause()) == 0:
+		q.orderByKeys(&over.OrderClause, nil)
+	default:
+		q.unordered = true
+	}
+}
+
+// orderRows looks at the clauses that keep some rows, or their order.
+func (q *copyQuery) orderRows() {
+	stmt := q.stmt
+	distinctOn := slices.DeleteFunc(slices.Clone(stmt.GetDistinctClause()), func(n *pg.Node) bool { return n.GetNode() == nil })
+	withTies := stmt.GetLimitOption() == pg.LimitOption_LIMIT_OPTION_WITH_TIES
+	isArray := q.a.spend(len(q.a.arrayQueries)) && slices.Contains(q.a.arrayQueries, stmt)
+	switch {
+	case !isArray && len(distinctOn) == 0 && stmt.GetLimitOffset() == nil && (stmt.GetLimitCount() == nil || withTies):
+	case q.givesConstants(), q.aggregated && len(stmt.GetGroupClause()) == 0:
+	case withTies || q.tables == nil:
+		q.unordered = true
+	case len(stmt.GetDistinctClause()) > len(distinctOn):
+		q.orderByOutputs()
+	case len(stmt.GetGroupClause()) > 0:
+		q.orderByGroups(distinctOn)
+	case q.n.aggregates || stmt.GetHavingClause() != nil:
+		q.unordered = true
+	default:
+		q.orderByKeys(&stmt.SortClause, distinctOn)
+	}
+}
+
+// givesConstants is true of the SELECT 1 in an EXISTS.
+func (q *copyQuery) givesConstants() bool {
+	outputs := q.stmt.GetTargetList()
+	return len(outputs) > 0 && !slices.ContainsFunc(outputs, func(output *pg.Node) bool { return output.GetResTarget().GetVal().GetAConst() == nil })
 }
 
 // holds reports whether a tree has a node that passes a test.

@@ -34,6 +34,8 @@ const (
 	// cascadesToCode is for any code of sharded rows to which their writes cascade, and cascadesToHome for such as needs shard 0.
 	cascadesToCode
 	cascadesToHome
+	// leavesTies is for a subquery in the statement's own text that could show their order, but not with a longer ORDER BY.
+	leavesTies
 	// readsQueryText is for current_query.
 	readsQueryText
 	// hookUsesTables is for a trigger, a check or the like that does, and usesTablesAfterRows for one that runs once all rows are changed.

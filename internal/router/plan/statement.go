@@ -23,6 +23,8 @@ type Statement struct {
 	literals []literal
 	// variables is set in users' code. It has the values of the nodes that name one.
 	variables map[any][]constant
+	// breaksTies has the analysis change the tree. See [Planner.BreakTies].
+	breaksTies bool
 }
 
 // literal is a number or string that was lifted out of a statement.

@@ -36,6 +36,12 @@ SELECT json_build_object(
                 SELECT json_agg(DISTINCT attname ORDER BY attname) FROM pg_index JOIN pg_attribute ON attrelid = indrelid
                 WHERE t.copied AND indrelid = r.relid AND indisunique AND indexprs IS NULL AND indpred IS NULL
                     AND attnum = ANY (indkey[:indnkeyatts - 1])),
+            'primary_key', (
+                SELECT json_agg(attname ORDER BY array_position(conkey, attnum)) FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid
+                WHERE t.copied AND conrelid = r.relid AND contype = 'p' AND NOT condeferrable AND attnum = ANY (conkey)),
+            'floats', (
+                SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
+                WHERE t.copied AND attrelid = r.relid AND pg_basetype(atttypid) IN ('float4'::regtype, 'float8'::regtype)),
             'triggers_first', CASE WHEN t.copied THEN -- its bits are 1 for a row, 2 before, 8 delete and 16 update
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.relid AND tgtype & 3 = 3 AND tgtype & 24 <> 0) END,
             'key_cuts', (SELECT true FROM pg_attribute WHERE attrelid = r.relid AND attname = t.key_name AND atttypmod >= 0),

@@ -1,0 +1,108 @@
+package differential
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
+)
+
+// shuffledCopies makes a reference table whose first row shard 1 stores last. In that order, the weights have another sum.
+func (s servers) shuffledCopies(w twins, name, key string) {
+	t := w.cluster.t
+	w.create(fmt.Sprintf(`CREATE TABLE %s (id int %s, rank int DEFAULT 0, weight float8);
+		INSERT INTO %[1]s (id, weight) VALUES (1, 1), (2, 1e16), (3, -1e16)`, name, key))
+	w.cluster.must("SELECT zoneproof.reference_table('" + name + "')")
+	beneath, err := devtest.ConnectBeneath(t.Context(), s.Primary(1))
+	require.NoError(t, err)
+	defer func() { _ = beneath.Close(t.Context()) }()
+	client{t, beneath}.must("SET session_replication_role = replica; UPDATE " + name + " SET rank = 0 WHERE id = 1")
+}
+
+// A subquery has one value, whichever order each copy stores its rows in.
+func testOrderOfCopies(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	s.shuffledCopies(w, "tiers", "PRIMARY KEY")
+	s.shuffledCopies(w, "keyless_tiers", "")
+	w.create(`CREATE TABLE guests (k int, tier int); CREATE TABLE guest_notes (k int, tier int);
+		CREATE VIEW top_tier AS SELECT id FROM tiers ORDER BY rank LIMIT 1;
+		CREATE VIEW last_tier AS SELECT DISTINCT ON (rank) id FROM tiers ORDER BY rank, id DESC`, "guests", "guest_notes")
+	w.must("INSERT INTO guests SELECT n, n % 3 + 1 FROM generate_series(1, 30) n")
+	read := func(value string) {
+		w.same("SELECT k, "+value+" FROM guests", "SELECT count(*), "+value+" AS v FROM guests GROUP BY v", "SELECT k, v FROM guests, (SELECT "+value+" AS v) s")
+	}
+	for _, value := range lines(`
+		(SELECT id FROM tiers WHERE rank = 0 LIMIT 1)
+		(SELECT id FROM tiers ORDER BY id DESC LIMIT 1)
+		(SELECT id FROM tiers t ORDER BY rank LIMIT 1)
+		(SELECT id FROM tiers ORDER BY rank OFFSET 2)
+		(SELECT id FROM keyless_tiers LIMIT 1)
+		(SELECT a.id FROM tiers a JOIN keyless_tiers b USING (id) ORDER BY a.rank LIMIT 1)
+		(SELECT n FROM (SELECT rank AS id, id AS n FROM tiers ORDER BY id LIMIT 1) s)
+		(SELECT DISTINCT ON (rank) id FROM tiers)
+		(SELECT DISTINCT rank FROM tiers LIMIT 1)
+		(SELECT min(id) FROM tiers GROUP BY id / 2 ORDER BY count(*) DESC LIMIT 1)
+		(SELECT max(id) FROM tiers LIMIT 1)
+		(SELECT place FROM (SELECT id, row_number() OVER () AS place FROM tiers) s WHERE id = 1)
+		(SELECT place FROM (SELECT id, rank() OVER (ORDER BY rank) AS place FROM tiers) s WHERE id = 2)
+		(SELECT string_agg(id::text, '') FROM tiers)
+		(SELECT sum(weight) FROM tiers)
+		(SELECT json_agg(id) ->> 0 FROM tiers t LIMIT 1)
+		(ARRAY(SELECT id FROM tiers))[1]
+		(EXISTS (SELECT 1 FROM tiers LIMIT 1))
+		(TABLE last_tier)`) {
+		read(value)
+		w.each("BEGIN", "DELETE FROM guests WHERE tier = "+value+"::int", "TABLE guests", "UPDATE guests SET tier = "+value+"::int RETURNING *",
+			"INSERT INTO guest_notes SELECT k, "+value+"::int FROM guests RETURNING *", "ROLLBACK")
+	}
+	for _, value := range lines(`
+		(WITH every AS (TABLE tiers) SELECT (SELECT id FROM every LIMIT 1))
+		(SELECT id FROM (SELECT id FROM tiers ORDER BY id DESC) s LIMIT 1)
+		(SELECT first_value(id) OVER () FROM tiers ORDER BY 1 LIMIT 1)
+		(TABLE top_tier)`) {
+		read(value)
+		w.cluster.refused("UPDATE guests SET tier = " + value)
+	}
+	w.same("SELECT k, id FROM guests, (SELECT id FROM tiers LIMIT 1) s", "WITH one AS (SELECT id FROM tiers LIMIT 1) SELECT k FROM guests JOIN one ON id = tier")
+	const first = "(SELECT id FROM tiers LIMIT 1)"
+	w.each("SELECT k FROM guests WHERE tier = "+first+" FOR UPDATE",
+		"UPDATE guests SET tier = 3 WHERE k IN (SELECT k FROM guests WHERE tier = "+first+" ORDER BY k LIMIT 4 FOR UPDATE SKIP LOCKED) RETURNING *",
+		"UPDATE guests SET tier = (SELECT id FROM tiers WHERE id = tier ORDER BY rank LIMIT 1)", "TABLE guests",
+		"WITH one AS "+first+" UPDATE guests SET tier = id FROM one", "TABLE guests",
+		"UPDATE guests SET tier = (SELECT id FROM tiers ORDER BY abs(id - k) LIMIT 1)", "TABLE guests")
+	w.sameRequests(request{sql: "UPDATE guests SET tier = (SELECT id FROM tiers WHERE rank = $1 LIMIT $2) WHERE k = 1 OR k < 0 RETURNING tier",
+		params: []string{"0", "1"}, extended: true})
+}
+
+// oneValue fails unless a query's rows are all alike.
+func (c client) oneValue(sql string) error {
+	rows := c.must(sql)
+	for _, row := range rows {
+		if row[0] != rows[0][0] {
+			return fmt.Errorf("%s gave both %s and %s", sql, rows[0][0], row[0])
+		}
+	}
+	return nil
+}
+
+// The router doesn't know the type of a subquery's column.
+func testOrderOfFloats(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	s.shuffledCopies(w, "loads", "PRIMARY KEY")
+	w.create("CREATE TABLE trucks (k int)", "trucks")
+	w.must("INSERT INTO trucks SELECT generate_series(1, 30)")
+	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT (SELECT sum(weight) FROM (TABLE loads) s) FROM trucks"))
+}
+
+func testOrderInPolicy(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	s.shuffledCopies(w, "wards", "PRIMARY KEY")
+	w.create("CREATE TABLE beds (k int, ward int)", "beds")
+	w.must("INSERT INTO beds SELECT k, ward FROM generate_series(1, 30) k, generate_series(1, 3) ward")
+	w.must(`ALTER TABLE beds ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY one_ward ON beds USING (ward = (SELECT id FROM wards LIMIT 1))`)
+	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT ward FROM beds"))
+}

@@ -1,0 +1,171 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+)
+
+// PostgreSQL may give rows that tie in any order. So an ORDER BY may be made longer, until
+// only rows that are alike can tie. Every copy then gives the same answer.
+
+// LeavesTies reports whether [Planner.BreakTies] may find a statement a route.
+func (p *Plan) LeavesTies() bool { return p.placement.reach&leavesTies != 0 }
+
+// BreakTies gives a statement's subqueries of reference tables one order. It returns "" if that can't help.
+func (p *Planner) BreakTies(scope Scope, sql string) (string, error) {
+	node, err := p.Parse(sql)
+	if err != nil {
+		return "", err
+	}
+	s := &Statement{SQL: sql, source: sql, shape: sql, breaksTies: true}
+	if _, err := classify(newNames(p.cache.indexOf(scope.Catalog), scope), s, node); err != nil {
+		return "", err
+	}
+	if sql, err = Deparse(node); err != nil {
+		return "", err
+	}
+	plan, err := p.Prepare(scope, sql)
+	if err != nil || plan.LeavesTies() || !plan.Scatters() && !plan.MayBatch() {
+		return "", err
+	}
+	return sql, nil
+}
+
+// tie is an ORDER BY, and the values that it lacks.
+type tie struct {
+	order  *[]*pg.Node
+	values []*pg.Node
+}
+
+func (t tie) sort() {
+	for _, value := range t.values {
+		*t.order = append(*t.order, pg.MakeSortByNode(value, pg.SortByDir_SORTBY_DEFAULT, pg.SortByNulls_SORTBY_NULLS_DEFAULT, 0))
+	}
+}
+
+// copyScan is a reference table, under the name that a query has for it.
+type copyScan struct {
+	*catalog.Relation
+	alias string
+}
+
+// readFrom leaves tables nil for any other source, whose own order the query may rely on.
+func (q *copyQuery) readFrom() {
+	var tables []copyScan
+	for rest := slices.Clone(q.stmt.GetFromClause()); len(rest) > 0; rest = rest[1:] {
+		if join := rest[0].GetJoinExpr(); join != nil && join.GetAlias() == nil {
+			rest = append(rest, join.GetLarg(), join.GetRarg())
+			continue
+		}
+		v := rest[0].GetRangeVar()
+		if v == nil || len(v.GetAlias().GetColnames()) > 0 {
+			return
+		}
+		for n := q.n; n != nil && v.GetSchemaname() == "" && q.a.spend(1); n = n.outer {
+			if n.ctes[v.GetRelname()] != nil {
+				return
+			}
+		}
+		r, _ := q.a.names.relation(v)
+		if r == nil || !r.Reference {
+			return
+		}
+		tables = append(tables, copyScan{r, cmp.Or(v.GetAlias().GetAliasname(), v.GetRelname())})
+	}
+	q.tables = tables
+}
+
+// key returns values that tell a table's rows apart, and sort alike on every shard. OIDs don't.
+func (t copyScan) key() (values []*pg.Node) {
+	qualified := func(field *pg.Node) *pg.Node {
+		return pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(t.alias), field}, 0)
+	}
+	if len(t.PrimaryKey) > 0 && !slices.ContainsFunc(t.PrimaryKey, func(name string) bool { return slices.Contains(t.Objects, name) }) {
+		for _, name := range t.PrimaryKey {
+			values = append(values, qualified(pg.MakeStrNode(name)))
+		}
+		return values
+	}
+	builtin := func(name string) []*pg.Node { return []*pg.Node{pg.MakeStrNode(systemSchema), pg.MakeStrNode(name)} }
+	row := &pg.RowExpr{Args: []*pg.Node{qualified(pg.MakeAStarNode())}, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}
+	text := &pg.TypeCast{Arg: &pg.Node{Node: &pg.Node_RowExpr{RowExpr: row}}, TypeName: &pg.TypeName{Names: builtin("text"), Typemod: -1}}
+	collated := &pg.CollateClause{Arg: &pg.Node{Node: &pg.Node_TypeCast{TypeCast: text}}, Collname: builtin("C")}
+	return []*pg.Node{{Node: &pg.Node_CollateClause{CollateClause: collated}}}
+}
+
+// orderByKeys is for the rows of the FROM. An ORDER BY must begin with the values of DISTINCT ON.
+func (q *copyQuery) orderByKeys(order *[]*pg.Node, distinctOn []*pg.Node) {
+	var keys []*pg.Node
+	for _, t := range q.tables {
+		keys = append(keys, t.key()...)
+	}
+	q.unordered = q.unordered || q.tables == nil
+	q.orderBy(order, distinctOn, keys)
+}
+
+func (q *copyQuery) orderByGroups(distinctOn []*pg.Node) {
+	groups := q.stmt.GetGroupClause()
+	q.unordered = q.unordered || slices.ContainsFunc(groups, func(group *pg.Node) bool {
+		// GROUP BY takes a bare name for a column first, and ORDER BY for an output.
+		name := nameOf(group.GetColumnRef().GetFields())
+		isColumn, _ := q.a.find(q.n.columns, name.name)
+		return group.GetGroupingSet() != nil || name.schema == "" && isColumn >= 0 && q.mayNameOutput(name.name)
+	})
+	q.a.exact = true // literals may be positions
+	q.orderBy(&q.stmt.SortClause, distinctOn, groups)
+}
+
+// orderByOutputs is for DISTINCT, which allows no other order.
+func (q *copyQuery) orderByOutputs() {
+	var places []*pg.Node
+	for i, output := range q.stmt.GetTargetList() {
+		places, q.unordered = append(places, pg.MakeAConstIntNode(int64(i+1), 0)), q.unordered || isStarTarget(output)
+	}
+	q.a.exact = true
+	q.orderBy(&q.stmt.SortClause, nil, places)
+}
+
+func (q *copyQuery) orderBy(order *[]*pg.Node, first, values []*pg.Node) {
+	lacking := func(values []*pg.Node) []*pg.Node {
+		return slices.DeleteFunc(slices.Clone(values), func(value *pg.Node) bool {
+			return q.a.spend(len(*order)) && slices.ContainsFunc(*order, func(item *pg.Node) bool { return q.sortsBy(item.GetSortBy(), value) })
+		})
+	}
+	if values = lacking(values); len(values) > 0 {
+		values = append(lacking(first), values...)
+		// Repeating a subquery could double the text at each level.
+		q.unordered = q.unordered || slices.ContainsFunc(values, func(value *pg.Node) bool { return hasSubquery(value) })
+		q.ties = append(q.ties, tie{order, values})
+	}
+}
+
+func (q *copyQuery) sortsBy(item *pg.SortBy, value *pg.Node) bool {
+	if len(item.GetUseOp()) > 0 {
+		return false
+	}
+	name := nameOf(item.GetNode().GetColumnRef().GetFields())
+	return sameTree(value.ProtoReflect(), item.GetNode().ProtoReflect()) || len(q.tables) == 1 && name.schema == "" &&
+		nameOf(value.GetColumnRef().GetFields()) == qualifiedName{q.tables[0].alias, name.name} && name.name != "" && !q.mayNameOutput(name.name)
+}
+
+// mayNameOutput reports whether an output may have the name of a column that it is not.
+func (q *copyQuery) mayNameOutput(name string) bool {
+	return slices.ContainsFunc(q.stmt.GetTargetList(), func(output *pg.Node) bool {
+		target := output.GetResTarget()
+		value := target.GetVal()
+		switch {
+		case target.GetName() != "":
+			return target.GetName() == name
+		case value.GetFuncCall() != nil:
+			return nameOf(value.GetFuncCall().GetFuncname()).name == name
+		case value.GetColumnRef() != nil:
+			_, owner := q.a.resolve(q.n, value.GetColumnRef())
+			return nameOf(value.GetColumnRef().GetFields()).name == name && owner != q.n
+		}
+		return value.GetAExpr() == nil && value.GetAConst() == nil
+	})
+}
