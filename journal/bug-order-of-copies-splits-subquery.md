@@ -4,9 +4,17 @@
 
 **Cause.** Each shard ran the subquery on its own copy. PostgreSQL may pick any row, but picks once.
 
-**Fix.** A subquery of reference tables keeps a statement from running on each shard alone if it can show their order: by `LIMIT`, `OFFSET`, `DISTINCT ON`, a window, `ARRAY`, or an aggregate such as `string_agg`. A read is then merged, and computes it once. A write is refused.
+**Fix.** A subquery of reference tables keeps a statement from running on each shard alone if it can show their order: by `LIMIT`, `OFFSET`, `DISTINCT ON`, a window, `ARRAY`, an aggregate such as `string_agg`, or a sum of floats. A read is then merged, and computes it once.
+A write has each such `ORDER BY` made longer, by the primary keys or the groups, and is planned again. So the test that refused it also judges the rewritten text. An order that has those already passes as it is, in a view too.
 One whose `WHERE` names a sharded row is left alone, since PostgreSQL too runs it for each row.
 
-**Cost.** The catalog doesn't say which orders are total, so `ORDER BY id LIMIT 1` counts too. Sums of floats, and a policy's subqueries, don't count.
+**A first fix refused too much.** It refused every such write, even with `ORDER BY id LIMIT 1`. That is a common migration, and the release before ran it.
 
-**Test.** `TestPartsOfTheWhole/order_of_copies`.
+**Not taken.** Running the subquery first, and passing its value on, would read the two tables at different moments. Sorting by the outputs' text needs no catalog, but puts 10 before 2.
+
+**Cost.** The role must be able to read the key. A query of another subquery may rely on that one's order, so it is not sorted, and the write is still refused.
+
+**Open.** No router can rewrite a policy, or run it once for all shards. Refusing would stop every statement on several shards of its table, even where the subquery matches one row. Sort such a subquery by the primary key.
+The router knows floats only as a table's own columns and as casts. Counting every `sum` would refuse exact ones over a subquery or a view. Give `sum` an `ORDER BY`, or cast to `numeric`.
+
+**Tests.** `TestPartsOfTheWhole/order_of_copies`. `order_in_a_policy` and `order_of_floats` are expected to fail.
