@@ -4,8 +4,13 @@ Both were left over from [the fixes to binary values](bug-binary-values-of-one-s
 
 **An OID.** Clients know shard 0's OIDs. A `reg*` value that another shard turned into a number, as in `SELECT 'mood'::regtype::oid FROM t WHERE k = 1` or with a `regclass` column, had that shard's.
 
-The catalog now lists the columns of those types, and the planner follows their values, with those of casts and of functions such as `to_regclass`, through subqueries and expressions. A statement that casts one to a number,
-takes its `min` or `max`, compares it with a given number, or casts a given number to one, must run on shard 0. So must a cast to `oid` of a user's function, type or field, whose type the planner can't see.
+The catalog now lists the columns of those types, and the planner follows their values, with those of casts and of functions such as `to_regclass`, through subqueries and expressions. Off shard 0, such a value
+may be made of, compared with or mixed with only what is known to be harmless: another of its kind, a name, a built-in object's number, a stored column or a user's function. It may become a number only for `=`, `<>` or a cast back.
+Anything else must run on shard 0. So must a cast to `oid` of a user's function, type or field, whose type the planner can't see. Parameters are judged by their values.
+
+**Failed attempt.** The first fix listed the forms that give a number, and claimed that only code's were left. A tester found thirteen more, such as `source = '16500'`, and four needless refusals, such as `source <> 0`.
+
+**Cost.** A statement in which such a value meets a literal is planned for each text, not once for its shape. A cast to `regclass` of a built-in function that the planner doesn't know to give text is refused off shard 0.
 
 The binary format is a number too. A `regtype` is now translated, as the OIDs inside arrays are. Other such columns are refused in that format off shard 0, but for `regconfig`, `regdictionary` and `regcollation`,
 which nearly always hold built-in values, and which tables of documents commonly have.
@@ -16,11 +21,15 @@ type and value, and a binary `COPY FROM` by its columns. A `regtype` inside a us
 **A cursor.** If a function ran `DECLARE ... BINARY CURSOR`, the router didn't know of it, and a simple query's `FETCH` gave text rows. The router now asks the backend about any cursor that the client didn't declare.
 That costs a round trip for each simple `FETCH` from a function's cursor.
 
-**Open.** A number that no statement's text asks for is still one shard's. That is one that code makes, such as `TG_RELID` or a function's result, and one that is assigned to a column of type `oid` with no cast.
+**Open.** A number is still one shard's if code makes it, as with `TG_RELID` or a function's result, or if a table stores it: a `regclass` that is assigned to an `oid` column, a literal number that is assigned to a `regclass` column,
+or a number that is read from a column, also as text.
 
 No rule can be right for those. The usual audit trigger stores `TG_RELID`. Code on that shard which looks the number up in `pg_class`, or compares it with `'t'::regclass`, is right only with the shard's own number, and a client that reads it is right
 only with shard 0's. Nothing marks the stored number as an OID, so it can't be translated on its way out, and no DDL tells a running PostgreSQL which OID to give a table. A refusal would end those triggers, which the manual shows as working.
 
+The planner also doesn't follow a value into most functions' arguments, through `||`, inside a nested row or a user's type, or around a recursive query. It takes a parameter beside a `regclass` in `coalesce` to have that type.
+No fix was tried for those: it would need the type of every expression, which only PostgreSQL knows.
+
 The binary form of a user's own `regconfig`, and of a `regclass` or the like inside a user's type, is not translated either. That was not tried: it needs a map for each catalog, like that of types.
 
-**Tests.** `TestUsersCode/binary_values/as_another_number`, `sent_back` and `from_a_function's_cursor`, in `router`. `as_another_number/in_code` is expected to fail.
+**Tests.** `TestUsersCode/binary_values/as_another_number`, `sent_back` and `from_a_function's_cursor`, in `router`. The four parts under `as_another_number` are expected to fail.

@@ -247,20 +247,47 @@ func testObjectsAsNumbers(t *testing.T, f fixture) {
 	c.must(`CREATE DOMAIN tables AS regclass[]; CREATE TABLE logs (k bigint, n numeric, source regclass, sources tables, kind regtype, language regconfig);
 		SELECT zoneproof.shard_table('logs', 'k'); CREATE FUNCTION log_table() RETURNS regclass STABLE RETURN 'logs'::regclass;
 		CREATE VIEW numbered AS SELECT k, source::oid FROM logs; CREATE FUNCTION log_number() RETURNS oid STABLE RETURN 'logs'::regclass::oid`)
+	c.must("CREATE DOMAIN number AS bigint; ALTER TABLE logs ADD relid oid, ADD name text DEFAULT 'logs'")
 	c.must("INSERT INTO logs VALUES (KB, 1, 'logs', '{logs}', 'mood', 'english'), (KA, 1, 'logs', '{logs}', 'mood', 'english')")
 	oid := c.must("SELECT 'logs'::regclass::oid")
 	for _, output := range []string{
 		"'logs'::regclass::oid", "source::int", "int8(source)", "max(source)", "sources[1]::bigint", "to_regclass('logs')::oid", "log_table()::oid",
 		"coalesce(NULL, CASE WHEN n = 1 THEN source END)::int", "(SELECT s FROM (SELECT NULL UNION SELECT source) AS q (s) LIMIT 1)::int8",
 		"(SELECT s::int FROM unnest(sources) AS s)", "(SELECT column1::int FROM (VALUES (source)) AS v)", "source = " + oid, oid + "::regclass",
-		"(SELECT source FROM numbered WHERE k = logs.k)",
+		"(SELECT source FROM numbered WHERE k = logs.k)", "'mood'::regtype::oid",
+		"source = '#'", "'#'::regclass", "source = ANY ('{#}')", "source = ANY (ARRAY[#])", "source IN (SELECT #)", "source IN (0, #)", "(source, 1) = (#, 1)",
+		"(1, source) IN (SELECT 1, #)", "CASE source WHEN # THEN 1 END", "(k * 0 + #)::regclass", "source::number", "(source).oid", "(logs).source::int",
+		"nullif(source, 't'::regclass)", "coalesce(NULL::oid, source)", "coalesce(relid, source)", "array_position(sources, #)", "to_regclass('#')",
+		"(SELECT x::regclass FROM (VALUES (#)) AS v (x))", "(WITH w AS (SELECT source AS s) SELECT s::int FROM w)", "(SELECT NULL::oid UNION SELECT source LIMIT 1)",
+		"(SELECT count(*) FROM (SELECT # AS s) AS a JOIN (SELECT source AS s) AS b USING (s))", "source::oid::text", "source::int + 0", "source::number = #", "(source).oid = #", "log_table()::oid = #",
+		"sources @> '{#}'",
 	} {
+		output = strings.ReplaceAll(output, "#", oid)
 		assert.Contains(t, fmt.Sprint(c.do(query("SELECT "+output+" FROM logs WHERE k = KB"))), "0A000", output)
 		c.must("SELECT " + output + " FROM logs WHERE k = KA")
 	}
 	assert.Contains(t, fmt.Sprint(c.do(query("SELECT source::oid FROM logs"))), "0A000")
 	assert.Equal(t, "logs", c.must(`SELECT source, n::int, length(source::text)::int, '7'::oid, to_tsvector('english'::regconfig, 'a'), (SELECT count(*) FROM unnest(sources))::int
 		FROM (SELECT tableoid::regclass, * FROM logs WHERE k = KB) AS l WHERE source = 'logs'::regclass AND n = 1`)[:len("logs")])
+
+	// The second of these has the first one's shape.
+	assert.Equal(t, "t", c.must("SELECT source <> 0 FROM logs WHERE k = KB"))
+	assert.Contains(t, fmt.Sprint(c.do(query("SELECT source <> "+oid+" FROM logs WHERE k = KB"))), "0A000")
+	for _, test := range []string{
+		"tableoid = 'logs'::regclass::oid", "max(source)::regclass::text = 'logs'", "source::oid::regclass = name::regclass", "relid IS DISTINCT FROM source",
+		"source = ('public.' || lower(name))::regclass", "source = log_table()", "coalesce(source, 't') IN ('t'::regclass, 'logs'::regclass)",
+		"source || name = 'logslogs'", "(source, n + 20000) = ('logs'::regclass, 20001)", "kind <> pg_typeof(k)", "to_tsvector(language, '94110') IS NOT NULL",
+		"EXISTS (SELECT FROM (SELECT source::regclass, count(*)) AS s WHERE count < 20000)", "EXISTS (SELECT FROM pg_class WHERE oid = source)",
+	} {
+		assert.Equal(t, "t", c.must("SELECT "+test+" FROM logs WHERE k = KB"), test)
+	}
+	for _, test := range []string{"source = $1::regclass", "source = $1::int::regclass", "source = $1", "source = ANY (ARRAY[$1::int8])"} {
+		sql := "SELECT FROM logs WHERE k = KB AND " + test
+		assert.Contains(t, fmt.Sprint(c.do(synced(run(sql, oid)))), "0A000", test)
+		assert.Contains(t, fmt.Sprint(c.do(synced(run(sql, "0")))), "SELECT 0", test)
+		assert.Contains(t, fmt.Sprint(c.do(query("DEALLOCATE ALL; PREPARE p AS "+sql+"; EXECUTE p('"+oid+"')"))), "0A000", test)
+	}
+	assert.Contains(t, fmt.Sprint(c.do(synced(run("SELECT FROM logs WHERE k = KB AND source = $1::regclass", "logs")))), "SELECT 1")
 
 	inBinary := func(sql string) *pgconn.Result {
 		return c.conn.ExecParams(t.Context(), f.Replace(sql), nil, nil, nil, []int16{pgtype.BinaryFormatCode}).Read()
@@ -269,15 +296,27 @@ func testObjectsAsNumbers(t *testing.T, f fixture) {
 	want := inBinary(translated + "KA").Rows
 	require.Len(t, want, 1)
 	assert.Equal(t, want, inBinary(translated+"KB").Rows)
+	number, err := strconv.ParseInt(oid, 10, 16)
+	require.NoError(t, err)
+	small := [][]byte{binary.BigEndian.AppendUint16(nil, uint16(number))}
+	given := c.conn.ExecParams(t.Context(), f.Replace("SELECT $1::regclass FROM logs WHERE k = KB"), small, []uint32{pgtype.Int2OID}, []int16{pgtype.BinaryFormatCode}, nil)
+	assert.ErrorContains(t, given.Read().Err, "0A000")
 	assert.ErrorContains(t, inBinary("SELECT source FROM logs WHERE k = KB").Err, "0A000")
 
-	t.Run("in code", func(t *testing.T) {
-		var err error
-		if got := fmt.Sprint(c.do(query("SELECT log_number() FROM logs WHERE k = KB"))); !strings.Contains(got, oid) && !strings.Contains(got, "0A000") {
-			err = fmt.Errorf("the table's OID is %s, but the answer is %s", oid, got)
-		}
-		knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
-	})
+	for name, sql := range map[string]string{
+		"in code":           "SELECT log_number() FROM logs WHERE k = KB",
+		"when stored":       "UPDATE logs SET relid = source WHERE k = KB RETURNING relid",
+		"for a function":    "SELECT oidlarger(source, 0) FROM logs WHERE k = KB",
+		"in a longer array": "SELECT (sources || 0)[1]::int FROM logs WHERE k = KB",
+	} {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			if got := fmt.Sprint(c.do(query(sql))); !strings.Contains(got, oid) && !strings.Contains(got, "0A000") {
+				err = fmt.Errorf("the table's OID is %s, but the answer is %s", oid, got)
+			}
+			knownbug.Expect(t, "bug-unseen-oids-and-binary-cursors", err)
+		})
+	}
 }
 
 // What a client has read must never be stored as another shard's number.

@@ -36,7 +36,10 @@ func (s *Session) checkGivenObjects(p *portal) error {
 		if err := s.describeStatement(st); err != nil {
 			return err
 		}
-		if types := st.description.params; i < len(types) && s.co.IsObjectType(shard, types[i]) {
+		_, meets := slices.BinarySearch(p.plan.ObjectParams, i)
+		switch types := st.description.params; {
+		case i >= len(types), slices.Contains(textTypes, types[i]) && !plan.MayHoldOID(string(value)):
+		case meets, s.co.IsObjectType(shard, types[i]):
 			return errGivenOID
 		}
 	}
@@ -46,6 +49,9 @@ func (s *Session) checkGivenObjects(p *portal) error {
 // hasLargeWord is true of a binary number, or an array of them, that may hold the OID of a user's object.
 func hasLargeWord(value []byte) bool {
 	const word = 4
+	if len(value) < word { // a smallint
+		value = append(make([]byte, word-len(value)), value...)
+	}
 	for chunk := range slices.Chunk(value[:len(value)/word*word], word) {
 		if number := int32(binary.BigEndian.Uint32(chunk)); number >= txn.FirstUserOID || number < -1 { // that is a null's length
 			return true

@@ -26,6 +26,7 @@ const (
 type analysis struct {
 	graph
 	effects
+	objectUses
 	reader    *reader
 	names     names
 	statement *Statement
@@ -60,9 +61,6 @@ type analysis struct {
 	functionItems []*pg.Alias
 	// typeOIDs is set if it casts the result of pg_typeof to a number, and storedTypes if a table of its has a user's type.
 	typeOIDs, storedTypes bool
-	// metObjects is set once it has met a value of a type such as regclass, and unnamedObjects if that may be in a column
-	// that no name finds. numbersObjects is set if it turns one into a number, or back.
-	metObjects, unnamedObjects, numbersObjects bool
 	// inserted is the key of the rows that the statement itself inserts, if it is an INSERT.
 	inserted slot
 	// onlySetting is the name that a query of pg_settings asks for.

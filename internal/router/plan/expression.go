@@ -23,7 +23,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 			return
 		}
 	case *pg.TypeCast:
-		defer a.noteCast(n, node)
+		a.noteCast(node)
 	case *pg.CoalesceExpr:
 		if isSharedClock(node) {
 			a.sharedClock = true
@@ -49,7 +49,6 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		defer a.call(n, nameOf(node.GetFuncname()), node) // once its arguments have been walked
 	case *pg.A_Expr:
 		a.noteTableTest(node)
-		defer a.noteObjectTest(n, node)
 		a.runOperators(n, node)
 	case *pg.SubLink, *pg.CaseExpr:
 		a.runOperators(n, node)
@@ -73,6 +72,7 @@ func (a *analysis) visit(n *namespace, message proto.Message) {
 		a.oneShard = true
 	}
 	a.visitChildren(n, message)
+	a.noteObjects(n, message)
 }
 
 func (a *analysis) visitChildren(n *namespace, message proto.Message) {
@@ -80,11 +80,9 @@ func (a *analysis) visitChildren(n *namespace, message proto.Message) {
 	eachChild(message, func(child proto.Message) { a.visit(n, child) })
 }
 
-// noteCast follows the walk of its argument.
-func (a *analysis) noteCast(n *namespace, cast *pg.TypeCast) {
+func (a *analysis) noteCast(cast *pg.TypeCast) {
 	a.noteTimeCast(cast)
 	a.noteTableName(cast)
-	a.noteObjectCast(n, nameOf(cast.GetTypeName().GetNames()).builtin(), cast.GetArg())
 }
 
 func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
@@ -123,7 +121,6 @@ func (a *analysis) call(n *namespace, name qualifiedName, node *pg.FuncCall) {
 	}
 	a.noteStatisticsCall(builtin, node)
 	a.noteTimeCall(name, node)
-	a.noteObjectCall(n, builtin, node.GetArgs())
 	switch builtin {
 	case "setval":
 		a.checkSetval(node.GetArgs())

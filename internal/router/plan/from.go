@@ -42,7 +42,6 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	if rows, found := a.eachShard(node.GetRangeFunction()); found {
 		return rows
 	}
-	a.unnamedObjects = a.unnamedObjects || a.anyObject(n, node.GetRangeFunction().GetFunctions()...)
 	var alias *pg.Alias
 	if function, ok := unwrap(node).(interface{ GetAlias() *pg.Alias }); ok {
 		alias = function.GetAlias()
@@ -53,7 +52,11 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	if alias != nil && a.isSeries(node.GetRangeFunction()) {
 		return rowSource{columns: []column{{name: alias.GetAliasname()}}}.aliased("", alias)
 	}
-	return rowSource{columns: unknownColumns()}.aliased("", alias)
+	results := column{gap: true}
+	if calls := node.GetRangeFunction().GetFunctions(); calls != nil {
+		results.holds = func() lineage { return a.lineageOf(n, calls...) }
+	}
+	return rowSource{columns: []column{results}}.aliased("", alias)
 }
 
 // isSeries recognizes generate_series, whose one column takes the name of its alias.
@@ -121,15 +124,14 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
 func (a *analysis) columnsOf(r *catalog.Relation, key slot) []column {
 	switch {
 	case r == nil || !a.spend(len(r.Columns)):
-		return unknownColumns()
+		return []column{{gap: true, holds: holdsStored}}
 	case len(r.Columns) == 0:
 		return append(unknownColumns(), column{name: r.Key, slot: key})
 	}
 	columns := make([]column, len(r.Columns))
 	for i, name := range r.Columns {
-		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot), object: slices.Contains(r.Objects, name)}
+		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot), holds: a.storedColumn(name, r.Objects)}
 	}
-	a.metObjects = a.metObjects || r.Objects != nil
 	return columns
 }
 
@@ -196,7 +198,7 @@ func (a *analysis) joinUsing(names []string, left, right []column, filtered span
 	merged := make([]column, len(names))
 	for i, name := range names {
 		var l, r slot
-		merged[i].object = slices.ContainsFunc(left, func(c column) bool { return c.object && c.name == name })
+		merged[i].holds = a.mixedColumns(a.namedColumn(left, name), a.namedColumn(right, name))
 		l, left = a.take(left, name)
 		r, right = a.take(right, name)
 		a.equate(equality{operand{slot: l}, operand{slot: r}}, filtered)
@@ -207,6 +209,14 @@ func (a *analysis) joinUsing(names []string, left, right []column, filtered span
 		}
 	}
 	return slices.Concat(merged, left, right)
+}
+
+// namedColumn returns one of which nothing is known, if the name finds none.
+func (a *analysis) namedColumn(columns []column, name string) column {
+	if i, _ := a.find(columns, name); i >= 0 {
+		return columns[i]
+	}
+	return column{}
 }
 
 // take removes a column from a list.

@@ -12,8 +12,9 @@ type column struct {
 	slot slot
 	// gap stands for any number of columns, of which nothing is known.
 	gap bool
-	// object is set if its type is known to be regclass or the like.
-	object bool
+	// holds is nil if nothing is known of its values. label stands in for an unknown name, where only they matter.
+	holds func() lineage
+	label string
 }
 
 func unknownColumns() []column { return []column{{gap: true}} }
@@ -118,30 +119,25 @@ var systemColumns = setOf(`tableoid ctid xmin xmax cmin cmax`)
 // resolve finds the column that a reference means, and the namespace that has
 // it. That is nil if the column is not known.
 func (a *analysis) resolve(n *namespace, ref *pg.ColumnRef) (slot, *namespace) {
-	c, owner := a.resolveColumn(n, ref)
-	return c.slot, owner
-}
-
-func (a *analysis) resolveColumn(n *namespace, ref *pg.ColumnRef) (column, *namespace) {
 	q := nameOf(ref.GetFields())
 	if q.name == "" || systemColumns[q.name] {
-		return column{}, nil
+		return noSlot, nil
 	}
 	if q.schema != "" {
 		columns, owner := a.qualifier(n, ref)
 		if i, _ := a.find(columns, q.name); i >= 0 {
-			return columns[i], owner
+			return columns[i].slot, owner
 		}
-		return column{}, nil
+		return noSlot, nil
 	}
 	for ; n != nil && a.spend(1); n = n.outer {
 		if i, maybe := a.find(n.columns, q.name); i >= 0 {
-			return n.columns[i], n
+			return n.columns[i].slot, n
 		} else if maybe {
 			break
 		}
 	}
-	return column{}, nil
+	return noSlot, nil
 }
 
 // qualifier finds the columns of the t in t.k or schema.t.k. The latter skips

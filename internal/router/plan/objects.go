@@ -2,112 +2,195 @@ package plan
 
 import (
 	"slices"
-	"strconv"
-	"strings"
-	"unicode"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 )
 
 // A value of a type such as regclass is an object: every shard spells it alike, but each has its own OID for it.
-// Clients know shard 0's, so only that shard may turn one into a number, or a number into one.
+// Clients know shard 0's. So on another shard, an object may only be made of, compared with or mixed with what has
+// a lineage that is known to be harmless. It may become a number only to be compared, or to become an object again.
 
-var (
-	objectTypes = setOf(`regclass regcollation regconfig regdictionary regnamespace regoper regoperator regproc regprocedure regrole regtype`)
-	// objectFunctions give objects. pg_typeof is left to noteTableName, since most types have one OID everywhere.
-	objectFunctions = setOf(`get_current_ts_config pg_filenode_relation pg_get_replica_identity_index pg_partition_ancestors pg_partition_root
-		pg_partition_tree to_regclass to_regcollation to_regnamespace to_regoper to_regoperator to_regproc to_regprocedure to_regrole to_regtype`)
-	// passingFunctions may give one of their arguments, or an element of one.
-	passingFunctions = setOf(`any_value array_agg array_append array_cat array_prepend array_remove array_replace array_reverse array_sample
-		array_shuffle array_sort first_value lag last_value lead nth_value trim_array unnest`)
-	numberTypes = setOf(`oid int4 int8`)
-)
+// objectUses is what a statement does with objects.
+type objectUses struct {
+	// metObjects is set once it has met one, and objectNames has its tables' columns that hold them.
+	metObjects  bool
+	objectNames map[string]bool
+	// mixesObjects is set if one may meet shard 0's number, and objectParams are the parameters that could give that.
+	// objectLiterals is set if a literal could.
+	mixesObjects, objectLiterals bool
+	objectParams                 []int
+	// ownNumbers are the expressions that make a number of one, unless that goes no further.
+	ownNumbers map[proto.Message]bool
+}
 
-// MayHoldOID is true of a number, or an array of them, unless all are below those that users' objects get.
-func MayHoldOID(text string) bool {
-	const firstUserOID = 16384
-	for item := range strings.FieldsFuncSeq(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`{},"=`, r) }) {
-		if number, err := strconv.ParseInt(item, 0, 64); err == nil && (number >= firstUserOID || number < -1) {
-			return true
+// storedColumn returns what a table's column holds.
+func (a *analysis) storedColumn(name string, objects []string) func() lineage {
+	if !slices.Contains(objects, name) {
+		return holdsStored
+	}
+	if a.objectNames == nil {
+		a.objectNames = map[string]bool{}
+	}
+	a.metObjects, a.objectNames[name] = true, true
+	return holdsObjects
+}
+
+// noteObjects follows the walk of an expression's parts.
+func (a *analysis) noteObjects(n *namespace, message proto.Message) {
+	switch e := message.(type) {
+	case *pg.TypeCast:
+		a.noteObjectCast(n, e, nameOf(e.GetTypeName().GetNames()).builtin(), e.GetArg())
+	case *pg.FuncCall:
+		a.noteObjectCall(n, e)
+	}
+	if !a.metObjects {
+		return
+	}
+	switch e := message.(type) {
+	case *pg.A_Indirection:
+		if field := fieldOf(e); numberTypes[field] && a.lineageOf(n, e.GetArg()).object {
+			a.noteOwnNumber(e)
+		}
+	case *pg.A_Expr:
+		a.noteObjectOperator(n, e)
+	case *pg.SubLink:
+		if e.GetTestexpr() != nil {
+			a.compareFields(a.fieldsOf(n, e.GetTestexpr()), a.fieldsOfQuery(e))
+		}
+	case *pg.CaseExpr:
+		for _, arm := range choose(e.GetArg() != nil, e.GetArgs(), nil) {
+			a.meetObjects(a.lineageOf(n, e.GetArg(), arm.GetCaseWhen().GetExpr()))
 		}
 	}
-	return false
+	a.mixObjects(a.lineageOf(n, choicesOf(message)...))
 }
 
-// isObject reports whether an expression that has been walked is known to give objects, or an array of them.
-func (a *analysis) isObject(n *namespace, node *pg.Node) bool {
-	switch e := unwrap(node).(type) {
-	case *pg.TypeCast:
-		return objectTypes[nameOf(e.GetTypeName().GetNames()).builtin()]
-	case *pg.ColumnRef:
-		c, owner := a.resolveColumn(n, e)
-		return c.object || owner == nil && a.unnamedObjects
-	case *pg.FuncCall:
-		name := nameOf(e.GetFuncname()).builtin()
-		return objectFunctions[name] || objectTypes[name] || passingFunctions[name] && a.anyObject(n, e.GetArgs()...)
-	case *pg.SubLink:
-		gives := e.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK || e.GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK
-		return gives && hasObjects(a.sublinks[e.GetSubselect().GetSelectStmt()])
-	case *pg.CaseExpr:
-		return a.anyObject(n, e.GetDefresult()) || a.anyObject(n, e.GetArgs()...)
-	case *pg.CaseWhen:
-		return a.anyObject(n, e.GetResult())
-	case *pg.CoalesceExpr:
-		return a.anyObject(n, e.GetArgs()...)
-	case *pg.MinMaxExpr:
-		return a.anyObject(n, e.GetArgs()...)
-	case *pg.A_ArrayExpr:
-		return a.anyObject(n, e.GetElements()...)
-	case *pg.A_Indirection:
-		return a.anyObject(n, e.GetArg())
-	case *pg.A_Expr:
-		return e.GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF && a.anyObject(n, e.GetLexpr())
-	case *pg.List: // a function in FROM
-		return a.anyObject(n, e.GetItems()...)
-	}
-	return false
-}
-
-func (a *analysis) anyObject(n *namespace, nodes ...*pg.Node) bool {
-	return a.metObjects && slices.ContainsFunc(nodes, func(node *pg.Node) bool { return node != nil && a.spend(1) && a.isObject(n, node) })
-}
-
-func hasObjects(columns []column) bool {
-	return slices.ContainsFunc(columns, func(c column) bool { return c.object })
-}
-
-// noteObjectCast follows the walk of a cast's argument.
-func (a *analysis) noteObjectCast(n *namespace, typeName string, arg *pg.Node) {
-	if objectTypes[typeName] {
-		a.metObjects, a.numbersObjects = true, a.numbersObjects || isNumber(arg)
-	} else if numberTypes[typeName] && (a.anyObject(n, arg) || typeName == "oid" && a.mayHideObject(arg)) {
-		a.numbersObjects = true
+func (a *analysis) noteObjectCast(n *namespace, cast proto.Message, typeName string, arg *pg.Node) {
+	switch {
+	case objectTypes[typeName]:
+		l := a.lineageOf(n, arg)
+		l.object, a.metObjects = true, true
+		a.meetObjects(l)
+		delete(a.ownNumbers, unwrap(arg))
+	case nameTypes[typeName]:
+	case a.metObjects && a.lineageOf(n, arg).object, typeName == "oid" && a.mayHideObject(arg):
+		a.noteOwnNumber(cast)
 	}
 }
 
-// noteObjectCall follows the walk of a call's arguments. The call may be a cast, and min and max give an object's number.
-func (a *analysis) noteObjectCall(n *namespace, name string, args []*pg.Node) {
-	a.metObjects = a.metObjects || objectFunctions[name]
-	if len(args) == 1 {
-		a.noteObjectCast(n, choose(name == "min" || name == "max", "int8", name), args[0])
+func (a *analysis) noteObjectCall(n *namespace, call *pg.FuncCall) {
+	name, args := nameOf(call.GetFuncname()).builtin(), call.GetArgs()
+	a.metObjects = a.metObjects || objectFunctions[name] || name == "pg_typeof" && a.storedTypes
+	switch {
+	case len(args) == 1 && (objectFunctions[name] || objectTypes[name] || numberTypes[name]):
+		a.noteObjectCast(n, call, choose(objectFunctions[name], "regclass", name), args[0])
+	case !a.metObjects || name == "unnest":
+	case name == "min" || name == "max":
+		if a.lineageOf(n, args...).object {
+			a.noteOwnNumber(call)
+			a.keepToOneShard() // or a merge would take the greatest of several shards' numbers
+		}
+	case name == "array_position" || name == "array_positions":
+		a.meetObjects(a.lineageOf(n, args...))
+	case passingFunctions[name]:
+		a.mixObjects(a.lineageOf(n, args...))
 	}
 }
 
-// noteObjectTest follows the walk of an operator's arguments.
-func (a *analysis) noteObjectTest(n *namespace, test *pg.A_Expr) {
-	left, right := test.GetLexpr(), test.GetRexpr()
-	given := func(node *pg.Node) bool { return isNumber(node) || node.GetParamRef() != nil } // which is compared as an oid
-	if given(left) && a.anyObject(n, right) || (given(right) || slices.ContainsFunc(right.GetList().GetItems(), given)) && a.anyObject(n, left) {
-		a.numbersObjects = true
+func (a *analysis) noteObjectOperator(n *namespace, e *pg.A_Expr) {
+	operator := nameOf(e.GetName()).builtin()
+	if nameOperators[operator] || e.GetLexpr() == nil {
+		return
+	}
+	others := e.GetRexpr().GetList().GetItems()
+	if others == nil {
+		others = []*pg.Node{e.GetRexpr()}
+	}
+	left := a.fieldsOf(n, e.GetLexpr())
+	for _, other := range others {
+		a.compareFields(left, a.fieldsOf(n, other))
+		if operator == "=" || operator == "<>" {
+			delete(a.ownNumbers, unwrap(other))
+			delete(a.ownNumbers, unwrap(e.GetLexpr()))
+		}
+	}
+	if e.GetKind() == pg.A_Expr_Kind_AEXPR_NULLIF && left[0].object { // it has the type that = takes
+		a.noteOwnNumber(e)
 	}
 }
 
-// isNumber is true of a literal number, and of a literal or a parameter that is cast to one.
-func isNumber(node *pg.Node) bool {
-	if cast := node.GetTypeCast(); cast != nil && numberTypes[nameOf(cast.GetTypeName().GetNames()).builtin()] {
-		return cast.GetArg().GetAConst() != nil || cast.GetArg().GetParamRef() != nil
+// fieldsOf has one lineage for each field of a row, or else just one.
+func (a *analysis) fieldsOf(n *namespace, node *pg.Node) (fields []lineage) {
+	if link := node.GetSubLink(); link != nil && givesColumns(link) {
+		fields = a.fieldsOfQuery(link)
 	}
-	return node.GetAConst().GetIval() != nil || node.GetAConst().GetFval() != nil
+	for _, field := range node.GetRowExpr().GetArgs() {
+		fields = append(fields, a.lineageOf(n, field))
+	}
+	if fields == nil {
+		return []lineage{a.lineageOf(n, node)}
+	}
+	return fields
+}
+
+func (a *analysis) fieldsOfQuery(link *pg.SubLink) (fields []lineage) {
+	for _, c := range a.sublinks[link.GetSubselect().GetSelectStmt()] {
+		fields = append(fields, c.lineage())
+	}
+	return fields
+}
+
+// compareFields takes each field to meet all the others, if it can't pair them.
+func (a *analysis) compareFields(left, right []lineage) {
+	groups := make([]lineage, choose(len(left) == len(right), len(left), 1))
+	for i, field := range slices.Concat(left, right) {
+		groups[i%len(groups)].add(field)
+	}
+	for _, l := range groups {
+		a.meetObjects(l)
+	}
+}
+
+// meetObjects takes the lineage of values that are compared.
+func (a *analysis) meetObjects(l lineage) {
+	if l.object && a.spend(len(l.params)) {
+		a.mixesObjects, a.objectParams = a.mixesObjects || l.foreign, append(a.objectParams, l.params...)
+		a.objectLiterals = a.objectLiterals || l.literal && a.views == 0
+	}
+}
+
+// mixObjects takes that of values that get one type, which may be a number's.
+func (a *analysis) mixObjects(l lineage) {
+	l.foreign = l.foreign || l.number
+	a.meetObjects(l)
+}
+
+// mixed returns what a column holds that gives one type to its sources. Most statements never need to know.
+func (a *analysis) mixed(sources func() lineage) func() lineage {
+	if !a.metObjects {
+		return sources
+	}
+	l := sources()
+	a.mixObjects(l)
+	return func() lineage { return l }
+}
+
+func (a *analysis) mixedColumns(left, right column) func() lineage {
+	return a.mixed(func() (l lineage) {
+		if a.spend(1) {
+			l.add(left.lineage())
+			l.add(right.lineage())
+		}
+		return l
+	})
+}
+
+func (a *analysis) noteOwnNumber(expression proto.Message) {
+	if a.ownNumbers == nil {
+		a.ownNumbers = map[proto.Message]bool{}
+	}
+	a.ownNumbers[expression] = true
 }
 
 // mayHideObject is true of what has a type that the catalog doesn't give: a field, a user's function, or a cast to a user's type.
@@ -116,8 +199,7 @@ func (a *analysis) mayHideObject(node *pg.Node) bool {
 		name := nameOf(cast.GetTypeName().GetNames())
 		return name.schema != systemSchema && keyTypes[name.builtin()] == "" && !numberTypes[name.builtin()]
 	}
-	return slices.ContainsFunc(node.GetAIndirection().GetIndirection(), func(part *pg.Node) bool { return part.GetString_() != nil }) ||
-		node.GetFuncCall() != nil && a.names.candidates(nameOf(node.GetFuncCall().GetFuncname())) != nil
+	return fieldOf(node.GetAIndirection()) != "" || node.GetFuncCall() != nil && a.names.candidates(nameOf(node.GetFuncCall().GetFuncname())) != nil
 }
 
 // placeObjects comes once the whole statement has been analyzed.
@@ -126,8 +208,9 @@ func (a *analysis) placeObjects() {
 	if a.perShard || !a.sharded && len(a.needs)+a.copyScans == 0 {
 		return
 	}
-	a.plan.TakesObjects = a.metObjects || a.plan.UserTypes
-	if a.numbersObjects {
+	a.plan.TakesObjects, a.plan.ObjectParams = a.metObjects || a.plan.UserTypes, slices.Compact(slices.Sorted(slices.Values(a.objectParams)))
+	a.prefersHome, a.exact = a.prefersHome || a.objectParams != nil, a.exact || a.objectLiterals
+	if a.mixesObjects || len(a.ownNumbers) > 0 {
 		a.keepToOneShard()
 		a.home = true
 	}

@@ -153,6 +153,8 @@ type Plan struct {
 	GivesObjects bool
 	// TakesObjects is set if it uses sharded or reference tables, and a parameter may have such a type.
 	TakesObjects bool
+	// ObjectParams are the places, in order, of parameters that may become one or meet one.
+	ObjectParams []int
 	// KeyParams is set if Route reads parameters, and so needs their OIDs.
 	KeyParams bool
 

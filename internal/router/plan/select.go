@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -74,7 +75,7 @@ func (a *analysis) outputs(n *namespace, targets []*pg.Node, pushable span) []co
 		value := target.GetVal()
 		if !isStar(value) {
 			name := choose(target.GetName() != "", target.GetName(), nameOf(value.GetColumnRef().GetFields()).name)
-			add(column{name: name, object: a.anyObject(n, value)}, a.operand(n, value))
+			add(column{name: name, label: outputLabel(value), holds: func() lineage { return a.lineageOf(n, value) }}, a.operand(n, value))
 		} else if expanded := a.expandStar(n, value); a.spend(len(expanded)) {
 			a.readShardsColumn("")
 			for _, c := range expanded {
@@ -82,7 +83,6 @@ func (a *analysis) outputs(n *namespace, targets []*pg.Node, pushable span) []co
 			}
 		}
 	}
-	a.unnamedObjects = a.unnamedObjects || slices.ContainsFunc(columns, func(c column) bool { return c.object && c.name == "" })
 	return columns
 }
 
@@ -92,7 +92,11 @@ func (a *analysis) setOperation(n *namespace, stmt *pg.SelectStmt) rowSource {
 	others := a.selectRows(stmt.GetRarg(), n).columns
 	a.spend(len(columns))
 	for i := range columns {
-		columns[i].slot, columns[i].object = noSlot, columns[i].object || i < len(others) && others[i].object
+		var other column
+		if i < len(others) {
+			other = others[i]
+		}
+		columns[i].slot, columns[i].holds = noSlot, a.mixedColumns(columns[i], other)
 	}
 	return rowSource{columns: columns}
 }
@@ -111,8 +115,8 @@ func (a *analysis) values(n *namespace, rows []*pg.Node) rowSource {
 	}
 	columns := make([]column, width)
 	for i := range columns {
-		columns[i].object = a.anyObject(n, cells[i]...)
-		a.unnamedObjects = a.unnamedObjects || columns[i].object
+		columns[i].label = "column" + strconv.Itoa(i+1)
+		columns[i].holds = a.mixed(func() lineage { return a.lineageOf(n, cells[i]...) })
 		if len(rows) == 1 {
 			columns[i].slot = a.derive(a.operand(n, cells[i][0]))
 		} else {

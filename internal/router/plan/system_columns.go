@@ -70,6 +70,9 @@ func (a *analysis) noteTableName(cast *pg.TypeCast) {
 // noteTableTest excuses tableoid = 'name'::regclass, where each shard finds its own number for the name.
 func (a *analysis) noteTableTest(test *pg.A_Expr) {
 	operator, other := nameOf(test.GetName()).builtin(), test.GetRexpr().GetTypeCast()
+	if castsTo(other, "oid") {
+		other = other.GetArg().GetTypeCast()
+	}
 	if (operator == "=" || operator == "<>") && isTableOID(test.GetLexpr()) && castsTo(other, "regclass") {
 		a.tableOIDs--
 	}
