@@ -6,6 +6,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/footprint"
 )
 
 // DoubtCopies follows a loss of WAL, which may have had writes that the other shards' copies of reference
@@ -26,6 +28,21 @@ func DoubtedCopies(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 		return "", fmt.Errorf("list the doubted reference tables: %w", err)
 	}
 	return string(row[0]), nil
+}
+
+// DoubtedTables has the marks of those tables, and of all whose foreign keys lead to one.
+func DoubtedTables(ctx context.Context, conn *pgconn.PgConn) (marks []uint32, err error) {
+	rows, err := query(ctx, conn, `WITH RECURSIVE doubted (relid) AS (
+			SELECT relid FROM zoneproof.placements WHERE zoneproof.doubts_copies() AND zoneproof.is_doubted(relid)
+			UNION SELECT conrelid FROM doubted JOIN pg_constraint ON confrelid = relid)
+		SELECT nspname, relname FROM doubted JOIN zoneproof.relations USING (relid)`)
+	if err != nil {
+		return nil, fmt.Errorf("list the tables that depend on a doubted one: %w", err)
+	}
+	for _, row := range rows {
+		marks = append(marks, footprint.TableMark(string(row[0]), string(row[1])))
+	}
+	return marks, nil
 }
 
 // LastPlacement is the version of the catalog at which a table was last sharded or copied.

@@ -118,6 +118,7 @@ func (j *job) run() {
 	if j.failure != nil && j.refusal == nil {
 		j.blameCatalog()
 		j.blamePlacement()
+		j.blameDoubt()
 	}
 }
 

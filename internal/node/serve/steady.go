@@ -79,11 +79,19 @@ func (st *stream) noteDDL() {
 	}
 }
 
+// steady returns the proof, if it is of the job's primary and catalog.
+func (j *job) steady() *steadyCatalog {
+	if proof := j.server.steady.proof.Load(); proof != nil && proof.primary == j.duty.Primary && proof.version == j.Catalog {
+		return proof
+	}
+	return nil
+}
+
 // exchangeSteps runs the steps of a request that leaves its transaction open.
 func (j *job) exchangeSteps(tame bool) {
-	proof := j.server.steady.proof.Load()
+	proof := j.steady()
 	// A proof that is younger than the transaction says nothing of its snapshot.
-	if tame && j.wrote && proof != nil && proof == j.steadyAtStart && proof.primary == j.duty.Primary && proof.version == j.Catalog {
+	if tame && j.wrote && proof != nil && proof == j.steadyAtStart {
 		if j.exchange(stepPart); !j.ok() || j.server.steady.proof.Load() == proof {
 			return
 		}

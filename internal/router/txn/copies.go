@@ -17,7 +17,16 @@ func (co *Coordinator) compareCopies(ddl *plan.Plan) error {
 	if !ddl.WritesCopies {
 		return nil
 	}
-	return co.agree("SELECT pg_catalog.current_setting('zoneproof.copy_digest', true)", errUnequalCopies)
+	switch digests, err := co.askParts("SELECT pg_catalog.current_setting('zoneproof.copy_digest', true)"); {
+	case err != nil:
+		return err
+	case len(slices.Compact(digests)) > 1:
+		return errUnequalCopies
+	case digests[0] == "":
+		return nil
+	}
+	_, err := co.askParts("SELECT zoneproof.note_equal_copies()")
+	return err
 }
 
 // requireTaken has the steps that follow code whose writes of reference tables no router repeats. The commit

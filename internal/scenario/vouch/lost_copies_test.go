@@ -23,6 +23,10 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 			c.await("SELECT zoneproof.reference_table('" + table + "')")
 		}
 	}
+	c.await("CREATE TABLE IF NOT EXISTS sales (k bigint, n int REFERENCES prices)")
+	c.await("SELECT zoneproof.shard_table('sales', 'k')")
+	c.await(`CREATE OR REPLACE FUNCTION price() RETURNS int LANGUAGE plpgsql AS $$ DECLARE price int; BEGIN
+		BEGIN price := (SELECT n FROM prices WHERE n < 3); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN price; END; END $$`)
 	const index, conversion = "SELECT zoneproof.global_index('public.t', 'buyer')", "SELECT zoneproof.reference_table('public.later')"
 	c.vouchPast("public.prices", func(c *cluster) {
 		c.await("UPDATE prices SET n = 2")
@@ -52,6 +56,22 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	for _, table := range []string{"later", "intact", "prices"} {
 		refused(read(table), "a vouch may have lost writes")
 	}
+	// In each of these, no lock shows the read.
+	for _, sql := range []string{
+		"SELECT price() FROM t WHERE k = %d", "INSERT INTO sales VALUES (%d, 2)", "SELECT 1 / (n - 1) FROM t, prices WHERE k = %d",
+		"BEGIN; ALTER TABLE prices ADD note text; SELECT n FROM t, prices WHERE k = %d; ROLLBACK",
+	} {
+		refused(fmt.Sprintf(sql, key), "a vouch may have lost writes")
+	}
+	c.await("ALTER TABLE intact ADD CHECK (n > 0)")
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Equal(t, "23505", pgsql.State(c.ask(fmt.Sprintf("INSERT INTO t VALUES (%d)", key))))
+	}, patience, tick)
+	// An earlier release's router sends this and compares nothing.
+	assert.NoError(t, c.beneath(c.Primary(1), `BEGIN;
+		SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;
+		SET SESSION AUTHORIZATION `+c.Connect(0).Config().User+`; SELECT zoneproof.reference_table('public.prices'); RESET SESSION AUTHORIZATION;
+		SELECT 1 / zoneproof.is_doubted('public.prices'::regclass)::int; ROLLBACK`))
 	conn := c.Connect(0)
 	_, err := conn.Exec(t.Context(), fmt.Sprint("BEGIN; UPDATE t SET buyer = buyer WHERE k = ", key))
 	require.NoError(t, err)

@@ -9,14 +9,37 @@ RETURN NOT zoneproof.doubted_copies() <@ zoneproof.compared_copies();
 CREATE OR REPLACE FUNCTION zoneproof.is_doubted(relid oid) RETURNS boolean
 RETURN coalesce(zoneproof.doubted_copies() -> relid::text <> coalesce(zoneproof.compared_copies() -> relid::text, 'null'), false);
 
--- DDL may still alter or drop such a table.
+-- This backend's counters, which no exception handler undoes. They may include an earlier transaction that failed.
+CREATE OR REPLACE FUNCTION zoneproof.doubted_reads() RETURNS jsonb
+RETURN (SELECT jsonb_object_agg(relid, (
+        SELECT sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned))
+        FROM (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)))
+    FROM zoneproof.placements WHERE zoneproof.is_doubted(relid));
+
+-- Follows each statement of DDL, which may still alter, compare or drop such a table.
+CREATE OR REPLACE FUNCTION zoneproof.allow_doubted_reads() RETURNS void
+BEGIN ATOMIC
+    SELECT set_config('zoneproof.doubted_reads', zoneproof.doubted_reads()::text, true) WHERE zoneproof.doubts_copies();
+    SELECT NULL::void;
+END;
+
+-- Locks show what the transaction has used, unless a handler has dropped them or its DDL holds them too.
 CREATE OR REPLACE FUNCTION zoneproof.refuse_doubted_copies() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
+DECLARE
+    author boolean := zoneproof.is_author();
+    allowed jsonb := CASE WHEN author THEN nullif(current_setting('zoneproof.doubted_reads', true), '') END;
 BEGIN
+    PERFORM pg_stat_force_next_flush();
     PERFORM zoneproof.refuse(format('a vouch may have lost writes to shard %s''s copy of the reference table %s', zoneproof.this_shard(), relation::regclass),
         format('Compare its copies with SELECT zoneproof.reference_table(%L).', relation::regclass))
-    FROM zoneproof.own_locks WHERE zoneproof.is_doubted(relation) GROUP BY relation
-    HAVING CASE WHEN bool_or(mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')) THEN NOT zoneproof.is_author() ELSE true END;
+    FROM (
+        SELECT relation FROM zoneproof.own_locks WHERE zoneproof.is_doubted(relation) GROUP BY relation
+        HAVING NOT (author AND bool_or(mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')))
+        UNION ALL
+        SELECT key::oid FROM jsonb_each(zoneproof.doubted_reads())
+        WHERE (author OR (zoneproof.recent_ddl() -> 'catches')::boolean) AND value > coalesce(allowed -> key, '0')
+    ) AS used;
     RETURN true;
 END $$;
 
@@ -27,6 +50,14 @@ BEGIN
         PERFORM zoneproof.define_constant('compared_copies',
             zoneproof.compared_copies() || jsonb_build_object(relid, zoneproof.doubted_copies() -> relid::text));
     END IF;
+END $$;
+
+-- A router calls this once reference_table has given it one digest on every shard. An earlier release's compares nothing.
+CREATE OR REPLACE FUNCTION zoneproof.note_equal_copies() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.end_doubt(oid) FROM pg_class
+    WHERE oid = nullif(current_setting('zoneproof.digested', true), '')::oid AND zoneproof.is_author() AND pg_has_role(session_user, relowner, 'MEMBER');
 END $$;
 
 -- Whether a superuser's own session is repeating DDL that a vouch has lost, on this shard alone.

@@ -42,7 +42,7 @@ BEGIN
     PERFORM zoneproof.harden_clocks(), zoneproof.wrap_checks();
     PERFORM zoneproof.deparse();
     PERFORM zoneproof.weigh_catalog(32 * 1024 * 1024);
-    PERFORM zoneproof.record_ddl();
+    PERFORM zoneproof.record_ddl(), zoneproof.allow_doubted_reads();
     UPDATE zoneproof.ddl SET permitted = false, repair = NULL, fingerprint = zoneproof.fingerprint();
 END $$;
 

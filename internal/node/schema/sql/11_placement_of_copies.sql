@@ -187,7 +187,7 @@ BEGIN
     PERFORM zoneproof.require_direct_call();
     IF t.copied THEN
         IF rows IS NOT NULL AND NOT zoneproof.repeats_lost_ddl() THEN
-            PERFORM set_config('zoneproof.copy_digest', concat(rows), true), zoneproof.end_doubt(target);
+            PERFORM set_config('zoneproof.copy_digest', concat(rows), true), set_config('zoneproof.digested', target::oid::text, true);
         END IF;
         RETURN;
     ELSIF t.key IS NOT NULL THEN
