@@ -9,8 +9,14 @@
 
 **Not taken.** Copying shard 0's rows over the others needs no operator. But shard 0 may be the one that lost, and a changed key would look like a delete, which would cascade to sharded rows.
 
-**Limits.** Code that reads a copy and then catches an error has given up that lock, and is not refused. A router of an earlier release ends the doubt without comparing. A lost cascade is not found: the manual says to look for it.
+**The first fix trusted locks.** A tester of recent fixes read a doubted copy under an exception handler, and got 23503 for a row that only that copy lacked. The developer found that a transaction which had altered the table could read it too.
+So the check also reads the backend's counters of scans, and a node replaces an error that rows can cause if the statement may have used such a table.
+That tester also had a router of an earlier release end the doubt, though it compares nothing. Now the router ends it, by a call that follows the comparison.
+
+**Limits.** A lost cascade is not found: the manual says to look for it.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.
+Until then, the counters of a statement that failed can get its backend's next one refused, and a statement whose tables the router doesn't list gets 0A000 in the place of its own error.
+After a rollback to an earlier release, only the superuser can end the doubt.
 
 **Test.** `TestAShardServesNoCopyThatAVouchLeftBehind`.
