@@ -6,7 +6,7 @@ import "testing"
 func testEachDrawIsMadeOnce(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE fares (k int PRIMARY KEY, price int); CREATE TABLE waiting (k int, place numeric);
-		CREATE TABLE labels (k bigserial PRIMARY KEY, name text, made timestamptz DEFAULT now(), n int DEFAULT 7); CREATE SEQUENCE places`, "fares", "waiting", "labels")
+		CREATE TABLE labels (k bigserial PRIMARY KEY, name text, made timestamptz DEFAULT now(), n int DEFAULT 7); CREATE SEQUENCE turns_drawn`, "fares", "waiting", "labels")
 	w.must("INSERT INTO fares SELECT g, 100 FROM generate_series(1, 3000) g")
 	w.same(lines(`
 		SELECT avg(price) FILTER (WHERE random() < 0.5)::float8 FROM fares
@@ -26,7 +26,7 @@ func testEachDrawIsMadeOnce(t *testing.T, s servers) {
 		SELECT count(*), count(DISTINCT k) FROM labels`)...)
 	keys := keysApart(w.cluster)
 	w.cluster.refused(lines(keys.Replace(`
-		INSERT INTO labels (k, n, name) VALUES (KB, nextval('places'), unnest(ARRAY['a', 'b']))
+		INSERT INTO labels (k, n, name) VALUES (KB, nextval('turns_drawn'), unnest(ARRAY['a', 'b']))
 		INSERT INTO waiting SELECT g, row_number() OVER (ORDER BY random()) FROM generate_series(1, 99) g
 		INSERT INTO waiting SELECT g, max(random()) OVER () FROM generate_series(1, 99) g
 		INSERT INTO waiting SELECT generate_series(1, 99), max(random())
