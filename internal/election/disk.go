@@ -12,6 +12,7 @@ import (
 func (m *Machine) examineDisk() {
 	mark, disk := m.config.Mark, m.claim()
 	if mark.Incarnation == m.incarnation {
+		m.highest = max(m.highest, mark.Epoch) // which a leader that was deposed meanwhile may be alone in not knowing
 		m.state.Lost = m.state.Lost || m.config.State.Epoch < mark.Epoch || disk.Before(mark.Position)
 		for seat, incarnation := range mark.Incarnations {
 			m.state.Lost = m.state.Lost || m.config.State.Incarnations[seat] < incarnation

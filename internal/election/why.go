@@ -48,12 +48,15 @@ func (m *Machine) doubt() string {
 }
 
 func (m *Machine) whyNoElection(names [Seats]string, silent []string) string {
-	lost := 0
+	lost, longest, most := 0, m.config.Self, m.claim()
 	if m.state.Lost {
 		lost++
 	}
 	for _, seat := range m.config.Self.Peers() {
 		p := &m.peers[seat]
+		if most.Before(p.last.Position) {
+			longest, most = seat, p.last.Position
+		}
 		if p.alive() && p.last.Phase == Following {
 			return fmt.Sprintf("it cannot reach the primary that %s follows: mend that link", names[seat])
 		}
@@ -64,7 +67,7 @@ func (m *Machine) whyNoElection(names [Seats]string, silent []string) string {
 	switch {
 	case lost >= 2:
 		return "two seats have lost data, so none provably holds every acknowledged write: restore a lost disk, " +
-			"or run zoneproof vouch for a seat that has data, accepting that writes may be lost"
+			"or run zoneproof vouch for " + names[longest] + ", which has the most WAL, accepting that writes may be lost"
 	case len(silent) > 0:
 		return fmt.Sprintf("no two proven seats are in touch, so none provably holds every acknowledged write: "+
 			"start or reconnect %v", silent)

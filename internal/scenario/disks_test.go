@@ -74,6 +74,21 @@ func TestWipedSeatCatchesUpBeforeItVotes(t *testing.T) {
 	s.requireRows()
 }
 
+// The primary never hears of its successor. Only the marks of the other two know that there was one.
+func TestSeatsThatLostTheirDisksFollowNoDeposedPrimary(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	epoch := s.Primary(0).Epoch
+	s.Cut(s.p.Name)
+	s.PrimaryAfter(0, epoch)
+	s.insert(50)
+	s.Kill(s.a.Name, s.b.Name)
+	s.Wipe(s.a.Name, s.b.Name)
+	s.Start(s.a.Name, s.b.Name)
+	time.Sleep(3 * time.Second) // it redials, and so drops what they had sent before
+	s.Heal(s.p.Name)
+	s.requireRefusal("two seats have lost data", "vouch for "+s.p.Name)
+}
+
 func TestBothReplicasWipedUnderALivePrimary(t *testing.T) {
 	s := newStage(t, dev.Options{})
 	l := s.write(writersIn(3, s.a.Zone)...)

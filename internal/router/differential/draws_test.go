@@ -6,7 +6,7 @@ import "testing"
 func testEachDrawIsMadeOnce(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE fares (k int PRIMARY KEY, price int); CREATE TABLE waiting (k int, place numeric);
-		CREATE TABLE labels (k bigserial PRIMARY KEY, name text, made timestamptz DEFAULT now(), n int DEFAULT 7); CREATE SEQUENCE turns_drawn`, "fares", "waiting", "labels")
+		CREATE TABLE stickers (k bigserial PRIMARY KEY, name text, made timestamptz DEFAULT now(), n int DEFAULT 7); CREATE SEQUENCE turns_drawn`, "fares", "waiting", "stickers")
 	w.must("INSERT INTO fares SELECT g, 100 FROM generate_series(1, 3000) g")
 	w.same(lines(`
 		SELECT avg(price) FILTER (WHERE random() < 0.5)::float8 FROM fares
@@ -18,15 +18,15 @@ func testEachDrawIsMadeOnce(t *testing.T, s servers) {
 		SELECT stddev(random()) = stddev(random()), count(*) FILTER (WHERE random() < 2) FROM fares`)...)
 
 	w.same(lines(`
-		INSERT INTO labels (name) VALUES (unnest(ARRAY['a', 'b', 'c'])) ON CONFLICT DO NOTHING RETURNING name, n
-		INSERT INTO labels VALUES (DEFAULT, unnest(ARRAY['d', 'e', 'f']), '2027-01-01', DEFAULT) RETURNING name, made, n
+		INSERT INTO stickers (name) VALUES (unnest(ARRAY['a', 'b', 'c'])) ON CONFLICT DO NOTHING RETURNING name, n
+		INSERT INTO stickers VALUES (DEFAULT, unnest(ARRAY['d', 'e', 'f']), '2027-01-01', DEFAULT) RETURNING name, made, n
 		INSERT INTO waiting VALUES (generate_series(1, 9), '1.5') RETURNING *
 		INSERT INTO waiting SELECT g, generate_series(2, 2 + (random() / 3)::int) FROM generate_series(1, 9) g RETURNING *
 		INSERT INTO waiting SELECT generate_series(1, 9), generate_series(1, 9) + floor(random()) RETURNING *
-		SELECT count(*), count(DISTINCT k) FROM labels`)...)
+		SELECT count(*), count(DISTINCT k) FROM stickers`)...)
 	keys := keysApart(w.cluster)
 	w.cluster.refused(lines(keys.Replace(`
-		INSERT INTO labels (k, n, name) VALUES (KB, nextval('turns_drawn'), unnest(ARRAY['a', 'b']))
+		INSERT INTO stickers (k, n, name) VALUES (KB, nextval('turns_drawn'), unnest(ARRAY['a', 'b']))
 		INSERT INTO waiting SELECT g, row_number() OVER (ORDER BY random()) FROM generate_series(1, 99) g
 		INSERT INTO waiting SELECT g, max(random()) OVER () FROM generate_series(1, 99) g
 		INSERT INTO waiting SELECT generate_series(1, 99), max(random())

@@ -1,0 +1,22 @@
+# Two seats that had lost their disks followed a deposed primary
+
+**Found by** a tester of fixes. 0167ef1 has it too. It takes two lost disks, so the loss itself is outside P1, but the shard should have refused.
+
+**Symptom.** A primary is cut off. The others elect one of themselves and acknowledge 50 rows, and then both come back with old or empty disks. When the cut heals they follow the old primary. The shard is whole with no vouch,
+the rows are gone, serial values are given again, and consumers get no 72000.
+
+**Cause.** Each seat's mark had the later epoch. That told it that its disk was old, but the highest epoch that it knew of came from the disk and its peers alone.
+
+**Fix.** The mark's epoch counts too. So the seat saves it, the old primary hears of it and gives way, and with two seats lost nobody is elected. This only raises an epoch that the seat had itself saved.
+
+`status` then said to vouch for "a seat that has data". A vouch for one with less WAL than another succeeded and elected nobody, which the same tester found. It now names the seat with the most.
+
+**Limit.** If both machines have also rebooted, no mark is left, and nothing tells this from two replicas that lose their disks under a live primary.
+
+**Cost.** A seat that loses its disk just after an election that it alone knew of now causes one more.
+
+**A wrong guess.** The test first paused the primary. It then read of its successor from its sockets, and the shard refused even with no fix.
+
+**Unexplained.** With the fix, `TestWipedSeatJoinsUnderWritesThatOutrunTheKeptWAL` saw a second copy in one run of 20, at a load of about 100. Its logs were not kept. A failover would cause that.
+
+**Test.** `TestSeatsThatLostTheirDisksFollowNoDeposedPrimary`.
