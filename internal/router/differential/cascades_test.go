@@ -45,6 +45,21 @@ func testCascadesFromCopies(t *testing.T, s servers) {
 	w.cluster.refused("BEGIN; UPDATE bands SET id = 5 WHERE id = 1")
 	w.each("BEGIN", "DELETE FROM bands WHERE id = 2", "TABLE fans", "ROLLBACK")
 
+	define(eachRow, "INSERT INTO letters VALUES (OLD.k, extract(hour FROM timestamptz '2020-01-01 00:00+00'), NULL)")
+	w.must(`ALTER TABLE letters ALTER at DROP DEFAULT; CREATE SCHEMA backstage; CREATE TABLE backstage.letters (k int, n int, at timestamptz);
+		CREATE FUNCTION disband(int) RETURNS void LANGUAGE sql AS 'DELETE FROM public.bands WHERE id = $1'`)
+	w.cluster.must("SELECT zoneproof.shard_table('backstage.letters', 'k')")
+	for _, setting := range []string{"timezone = 'America/New_York'", "search_path = backstage, public"} {
+		w.must("ALTER FUNCTION disband RESET ALL SET " + setting)
+		w.cluster.refused("SELECT disband(2)")
+		w.each("BEGIN", "SELECT disband(1)", "TABLE letters", "TABLE backstage.letters", "ROLLBACK")
+	}
+	w.must("ALTER FUNCTION disband SET search_path = public, pg_temp SET work_mem = '1MB'")
+	w.each("BEGIN", "SELECT disband(2)", "TABLE letters", "ROLLBACK")
+
+	w.must("ALTER TABLE fans ENABLE ROW LEVEL SECURITY; CREATE POLICY recent ON fans USING (now() > '2020-01-01')")
+	w.each("BEGIN", "DELETE FROM bands WHERE id = 2", "TABLE letters", "ROLLBACK", "DROP POLICY recent ON fans")
+
 	define(eachRow, "RAISE NOTICE 'fan %', OLD.k")
 	config, err := pgconn.ParseConfig(s.URL(0))
 	require.NoError(t, err)
@@ -126,6 +141,11 @@ func testPlacedAfterSnapshot(t *testing.T, s servers) {
 	assert.Equal(t, "40001", code(far, convert, count))
 	assert.Equal(t, "40001", code("SERIALIZABLE; UPDATE anchors SET n = 1 WHERE k = KB", convert, "TABLE moving"))
 	assert.Equal(t, "40001", code(far, "DELETE FROM moving; SELECT zoneproof.shard_table('moving', 'k')", "SELECT FROM moving WHERE k = KB"))
+	other.must(`CREATE FUNCTION count_moving(int) RETURNS int LANGUAGE plpgsql SET enable_seqscan = off AS $$ DECLARE n int; BEGIN
+		BEGIN n := (SELECT count(*) FROM moving WHERE k = $1); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END; END $$`)
+	defer other.must("DROP FUNCTION count_moving")
+	assert.Equal(t, "40001", code(far, convert, "SELECT count_moving(k) FROM anchors WHERE k = KB"))
+	assert.Equal(t, "40001", code(far, "CREATE INDEX ON moving (k); "+convert, "SELECT count_moving(k) FROM anchors WHERE k = KB"))
 	for first, read := range map[string]string{far: "SELECT FROM anchors WHERE k = KB", "READ COMMITTED; SELECT FROM anchors WHERE k = KB": count} {
 		got := "40001"
 		for try := 0; got == "40001" && try < 10; try++ {

@@ -12,7 +12,7 @@ import (
 
 var errCascadeOffHome = pgmsg.Unsupported("a reference table's foreign key cannot cascade to rows of other shards whose triggers must run in one place",
 	"Those are statement-level triggers, and code that takes an advisory lock, locks a reference table's row, uses unsharded data, or reads now() "+
-		"outside the trigger's own function. Change the referring rows first, by their keys.")
+		"outside the trigger's own function, or that runs under a function's SET clause. Change the referring rows first, by their keys.")
 
 // countChanges gives a number that rises whenever the transaction changes a sharded row. Only such a table's guard has a column.
 var countChanges = wire.Step{Op: wire.Query, SQL: `SELECT pg_catalog.sum(changes) FROM pg_catalog.pg_constraint, pg_catalog.unnest(ARRAY[

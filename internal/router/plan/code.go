@@ -249,25 +249,32 @@ func mayTake(f *catalog.Function, args int) bool {
 }
 
 // fire notes the relations that a name may mean, and analyzes their hooks.
-func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) {
+func (a *analysis) fire(v *pg.RangeVar, events catalog.Events) { a.fireSome(v, events, true) }
+
+func (a *analysis) fireSome(v *pg.RangeVar, events catalog.Events, policies bool) {
 	for _, r := range a.names.meanings(v) {
 		mark := footprint.TableMark(r.Schema, r.Name)
 		if a.useTables(mark); events != catalog.Select {
 			a.writtenTables = withTables(a.writtenTables, mark)
 		}
-		a.fireHooks(r, events)
+		a.fireHooks(r, events, policies)
 	}
 }
 
-func (a *analysis) fireHooks(r *catalog.Relation, events catalog.Events) {
+func (a *analysis) fireHooks(r *catalog.Relation, events catalog.Events, policies bool) {
 	if r.TriggersFirst && strings.Contains(string(events), string(catalog.Delete)) { // a trigger may spare the locked row
 		a.reach |= locksCopies
 	}
 	for i := range r.Hooks {
-		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) {
+		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) && (policies || !isPolicy(hook)) {
 			a.runHook(r, hook, events == catalog.Select)
 		}
 	}
+}
+
+// isPolicy tells one from a trigger's WHEN, which sees no rows, and from a default or a check, which is for inserts and updates.
+func isPolicy(hook *catalog.Hook) bool {
+	return hook.SQL != "" && len(hook.Rows) > 0 && hook.On != catalog.Insert+catalog.Update
 }
 
 // meetUpdatePolicies analyzes what PostgreSQL also applies to a read that locks rows, even through a view.
@@ -279,7 +286,7 @@ func (a *analysis) meetUpdatePolicies(v *pg.RangeVar, met map[*catalog.Relation]
 		met[r] = true
 		for i := range r.Hooks {
 			switch hook := &r.Hooks[i]; {
-			case hook.On == catalog.Update && hook.SQL != "" && len(hook.Rows) > 0: // a trigger's WHEN sees none
+			case hook.On == catalog.Update && isPolicy(hook):
 				a.runHook(r, hook, true)
 			case hook.Relation != (catalog.Name{}) && r.Key == "" && !r.Reference:
 				a.meetUpdatePolicies(&pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}, met)
@@ -301,7 +308,7 @@ func (a *analysis) readHook(r *catalog.Relation, hook *catalog.Hook) *effects {
 		// One event can become another: an update may move a row, and a delete set nulls.
 		passed := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
 		target := &pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}
-		passed.fire(target, hook.On)
+		passed.fireSome(target, hook.On, r.Kind == catalog.View) // a cascade meets no policy, and a child only its parent's
 		if table, _ := a.names.relation(target); r.Reference && table != nil && table.Key != "" {
 			passed.noteCascade()
 		}

@@ -33,6 +33,8 @@ type frame struct {
 	catchesRefusals bool
 	// ownSnapshots is set if each of its queries takes one.
 	ownSnapshots bool
+	// ownSettings is set if it runs under other settings than its caller, in a way that could change what code does.
+	ownSettings bool
 	// written is set for a body as its author wrote it, where a literal's type doesn't show.
 	written                 bool
 	opensCursor, usesCursor bool
@@ -78,9 +80,12 @@ func (a *analysis) functionFrame(function *catalog.Function) *frame {
 			role = value
 		case keepsToShard:
 			f.declared = onOff(value) == "on"
+		default:
+			f.ownSettings = f.ownSettings || !tunesOnly(lowerASCII(name))
 		}
 	}
 	f.names = newNames(f.names.index, Scope{SearchPath: path, Role: role})
+	f.ownSettings = f.ownSettings || !f.names.agreesWith(a.names)
 	number := 0
 	for i, p := range function.Params {
 		v := &variable{keyType: p.KeyType, array: p.Array, outermost: true}
@@ -114,6 +119,7 @@ func (f *frame) read(body string) *effects {
 	f.traceKeys()
 	f.readExecuted()
 	f.noteHandlers()
+	f.noteOwnSettings()
 	f.namedStatistics = cmp.Or(statisticsIn(body), f.namedStatistics)
 	f.setsConstraints = f.setsConstraints || f.dynamic && NamesSetConstraints(body)
 	if f.ownSnapshots {

@@ -23,6 +23,7 @@ type index struct {
 	version   uint64
 	relations map[qualifiedName]*catalog.Relation
 	functions map[string][]*catalog.Function
+	schemas   []string
 	shadows   []catalog.Name
 	timeTypes timeTypes
 	// numbersSharded is set if some sequence feeds a sharded table.
@@ -48,7 +49,7 @@ func newIndex(id uint64, source *catalog.Catalog) *index {
 			x.functions[f.Name] = append(x.functions[f.Name], f)
 		}
 	}
-	x.shadows, x.timeTypes = source.Shadows, source.TimeTypes
+	x.schemas, x.shadows, x.timeTypes = source.Schemas, source.Shadows, source.TimeTypes
 	return x
 }
 
@@ -71,6 +72,18 @@ func newNames(x *index, scope Scope) names {
 
 func (n names) codeKey(function *catalog.Function, hook *catalog.Hook) codeKey {
 	return codeKey{function, hook, n.searchPath, n.role}
+}
+
+// agreesWith reports whether each name that its path finds means the same to another.
+func (n names) agreesWith(other names) bool {
+	existing := func(path []string) []string {
+		return slices.DeleteFunc(slices.Clone(path), func(schema string) bool { return !slices.Contains(n.schemas, schema) })
+	}
+	if slices.Equal(n.path, other.path) {
+		return true
+	}
+	own, others := existing(n.path), existing(other.path)
+	return len(own) <= len(others) && slices.Equal(own, others[:len(own)])
 }
 
 // shadow returns an operator or type on the path that could hide a built-in one, or nil.

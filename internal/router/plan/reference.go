@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -123,6 +124,18 @@ func (f *frame) noteHandlers() {
 		f.reach |= catchesCopies
 	}
 }
+
+// noteOwnSettings comes then too. The other shards run a cascade's code after the function has returned, and so without those.
+func (f *frame) noteOwnSettings() {
+	if f.ownSettings && f.reach&cascadesToCode != 0 {
+		f.reach |= cascadesToHome
+	}
+}
+
+var tuningSettings = setOf(`client_min_messages jit lock_timeout plan_cache_mode statement_timeout work_mem`)
+
+// tunesOnly is true of a setting that changes no value.
+func tunesOnly(name string) bool { return tuningSettings[name] || strings.HasPrefix(name, "enable_") }
 
 // CatchesCopies reports whether a statement's code may have a handler for the errors of writing or locking a reference table.
 func (p *Plan) CatchesCopies() bool { return p.placement.reach&catchesCopies != 0 }

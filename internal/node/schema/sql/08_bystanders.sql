@@ -6,6 +6,7 @@
 --   author      the transaction that made it
 --   since       the oldest version for which "relations" tells the whole story
 --   relations   the last version that changed each, by OID
+--   indexes     those of each of them that is sharded or copied
 --   outline     a digest of what a statement may depend on without locking it
 --   catches     whether a user's function might undo a subtransaction, and so free its locks
 --   deferring   the tables with a user's trigger that can be put off until the commit
@@ -54,6 +55,8 @@ BEGIN
         'deferring', (SELECT jsonb_object_agg(relid, true) FROM zoneproof.deferring_tables),
         'defers_code', EXISTS (TABLE zoneproof.deferring_tables) OR EXISTS (SELECT FROM pg_trigger JOIN zoneproof.relations ON relid = tgrelid WHERE tgdeferrable)
             AND EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled),
+        'indexes', jsonb_object_agg(relid, ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = relid::oid))
+            FILTER (WHERE relid::oid IN (SELECT p.relid FROM zoneproof.placements p WHERE key IS NOT NULL OR copied)),
         'relations', coalesce(jsonb_object_agg(relid, version), '{}')))
     FROM (
         SELECT relid, max(version) AS version FROM (

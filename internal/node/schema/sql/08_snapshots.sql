@@ -6,6 +6,12 @@ CREATE OR REPLACE FUNCTION zoneproof.snapshot_may_precede_ddl() RETURNS boolean
 RETURN zoneproof.this_shard() <> 0 AND current_setting('transaction_isolation') <> 'read committed'
     AND (zoneproof.recent_ddl() ->> 'author')::xid8 >= pg_snapshot_xmin(pg_current_snapshot());
 
+-- A handler drops locks, but not this backend's counters. The snapshot may hide an index, so those come from a constant.
+CREATE OR REPLACE FUNCTION zoneproof.may_have_scanned(relid oid) RETURNS boolean
+RETURN zoneproof.recent_ddl() -> 'indexes' -> relid::text IS NULL
+    OR EXISTS (SELECT FROM (SELECT relid UNION ALL SELECT jsonb_array_elements_text(zoneproof.recent_ddl() -> 'indexes' -> relid::text)::oid) AS s (scanned)
+        WHERE pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned) > 0);
+
 -- Placing a table replaces its guard. The query sees the old one, and pg_describe_object, which ignores the snapshot, does not.
 CREATE OR REPLACE FUNCTION zoneproof.require_placed_before() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
@@ -15,7 +21,7 @@ BEGIN
     SELECT relid INTO placed FROM zoneproof.placements JOIN pg_constraint c ON conrelid = relid AND conname = 'zoneproof_guard'
     WHERE CASE WHEN key IS NOT NULL OR copied OR pg_describe_object(c.tableoid, c.oid, 0) IS NOT NULL THEN false
         ELSE pg_describe_object('pg_class'::regclass, relid, 0) IS NOT NULL
-            AND ((zoneproof.recent_ddl() -> 'catches')::boolean OR relid IN (SELECT relation FROM zoneproof.own_locks)) END;
+            AND ((zoneproof.recent_ddl() -> 'catches')::boolean AND zoneproof.may_have_scanned(relid) OR relid IN (SELECT relation FROM zoneproof.own_locks)) END;
     IF FOUND THEN
         RAISE serialization_failure USING MESSAGE = format('%s was placed on this shard after the transaction took its snapshot', placed),
             HINT = 'Run the transaction again.';
