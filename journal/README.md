@@ -98,6 +98,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [An exception handler missed the errors of other shards' copies](bug-handler-misses-other-copies.md)
 - [An older snapshot saw a new reference table as empty](bug-old-snapshot-sees-empty-copy.md)
+- [A used backend kept a constant's old value](bug-plans-keep-old-constants.md)
 - [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
 - [`TRUNCATE` ran triggers that the router had not read](bug-truncate-cascade-runs-unread-triggers.md)
 - [Two kinds of write reached the other copies late](bug-writes-reach-copies-late.md)

@@ -9,6 +9,9 @@ let too many be deleted. A row trigger's `pg_advisory_xact_lock` locked on its o
 Each other shard then counts its changed sharded rows around the repeat, and the write is refused if any count rose. A `RAISE` is passed on, without its context. The catalog now says which event a foreign key acts on,
 so a trigger on `UPDATE` doesn't concern `ON DELETE CASCADE`.
 
+A tester of recent fixes found two gaps. A function's `SET` clause reached the triggers only on shard 0, so a time zone stored two dates. Such a cascade is now marked too, unless the setting only tunes, or is a `search_path` that the caller's begins with.
+And a policy that read `now()` got the cascade refused, though PostgreSQL applies none to a foreign key's action. The planner now leaves those out.
+
 **Not taken.** Refusing by the plan alone would also refuse each update of a plain column, and each delete of an unused row, which are right.
 
 **Cost.** Two scans of `pg_constraint` on each shard, for a write that may cascade to a table with code. A trigger that spares every row and writes nothing is not noticed.

@@ -13,6 +13,8 @@
 So the check also reads the backend's counters of scans, and a node replaces an error that rows can cause if the statement may have used such a table.
 That tester also had a router of an earlier release end the doubt, though it compares nothing. Now the router ends it, by a call that follows the comparison.
 
+Another tester found that under `FORCE ROW LEVEL SECURITY` or `REPEATABLE READ` the call compared nothing and still succeeded. It now says so. Reading the rows with privilege would run the code of the table's indexes with it.
+
 **Limits.** A lost cascade is not found: the manual says to look for it.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.

@@ -80,7 +80,10 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	require.NoError(t, conn.Close(t.Context()))
 
 	c.await("DROP TABLE IF EXISTS dropped")
-	c.await("SELECT zoneproof.reference_table('intact')")
+	c.await("ALTER TABLE intact ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+	refused("SELECT zoneproof.reference_table('intact')", "could miss rows")
+	c.await(`BEGIN; ALTER TABLE intact NO FORCE ROW LEVEL SECURITY; SELECT zoneproof.reference_table('intact');
+		ALTER TABLE intact FORCE ROW LEVEL SECURITY; COMMIT`)
 	c.await(read("intact"))
 	for table, n := range map[string]int{"later": 1, "prices": 2} {
 		compare := "SELECT zoneproof.reference_table('" + table + "')"

@@ -186,7 +186,11 @@ DECLARE
 BEGIN
     PERFORM zoneproof.require_direct_call();
     IF t.copied THEN
-        IF rows IS NOT NULL AND NOT zoneproof.repeats_lost_ddl() THEN
+        IF rows IS NULL THEN -- it can't be read here: planning a query would run its indexes' code with privilege
+            PERFORM zoneproof.refuse(format('reference_table could miss rows as it compares the copies of %s', t.name),
+                'Use READ COMMITTED, and turn FORCE ROW LEVEL SECURITY off for that transaction.')
+            WHERE zoneproof.is_doubted(target) AND NOT zoneproof.repeats_lost_ddl();
+        ELSIF NOT zoneproof.repeats_lost_ddl() THEN
             PERFORM set_config('zoneproof.copy_digest', concat(rows), true), set_config('zoneproof.digested', target::oid::text, true);
         END IF;
         RETURN;
