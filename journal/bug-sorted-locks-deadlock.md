@@ -8,7 +8,10 @@ one of them got 40P01, which PostgreSQL never gives there. With nine clients on 
 **Fix.** A sorted batch first tries all its rows without waiting, under a savepoint. If it misses one, it gives back those after it, waits for that row alone, and goes on from there (`execute/batch_order.go`).
 So it waits only while it holds no later row, and takes no more rounds if no row is busy. In the same trial none of 351 transactions failed.
 
-**Not taken.** Locking the rows one by one would cost every batch a round for each row.
+**A gap in the fix.** A tester of the fixes used the same subquery with no `LIMIT`, as in `UPDATE ... WHERE k IN (SELECT ... ORDER BY k FOR UPDATE)`. That is no batch, so each shard ran it in turn, and 13 of 57 transactions failed.
+The router now first locks the subquery's rows as a batch, and then runs the statement as it is (`plan/batch_order.go`). That costs about five more rounds. It also locks rows that PostgreSQL would spare by testing the outer conditions first.
+
+**Not taken.** Locking the rows one by one would cost every batch a round for each row. Rewriting a statement with no `LIMIT` as a batch would have given it a batch's refusals and limits.
 
 **What stays open.**
 
@@ -17,7 +20,8 @@ So it waits only while it holds no later row, and takes no more rounds if no row
 - `LOCK` and DDL hold a table on one shard while they wait for it on another. PostgreSQL would let the holder go on, since it has the table already. Here that holder may need the first shard next. No fix was tried.
 - A batch goes by shard again once it has tried 10,000 rows a second time, as a batch of 1,000 may after ten busy rows. Otherwise each changed row of a large batch would cost a search. It may also hold a later row if it
   [keeps the locks of an earlier search](bug-batch-locks-spare-rows.md).
+- A subquery with no `LIMIT` goes by shard after 1,000 rows, under row security, or if it can't be a batch, as when it joins tables.
 
 Each such cycle is found, and one member gets 40P01 with nothing applied.
 
-**Tests.** `TestRewrittenStatements/batches_in_order` and `/a_crowd_in_order`. `/upserts_in_order` is expected to fail.
+**Tests.** `TestRewrittenStatements/batches_in_order`, `/sorted_subqueries` and `/a_crowd_in_order`. `/upserts_in_order` is expected to fail.

@@ -21,6 +21,9 @@ func testBatchesLockInOrder(t *testing.T, s servers) {
 	for _, batch := range []string{
 		"SELECT k FROM sorted ORDER BY k LIMIT 9 FOR UPDATE",
 		"UPDATE sorted SET v = 0 WHERE k IN (SELECT k FROM sorted ORDER BY k LIMIT 9 FOR UPDATE) RETURNING k",
+		"UPDATE sorted SET v = 0 WHERE k IN (SELECT k FROM sorted ORDER BY k FOR UPDATE) RETURNING k",
+		"UPDATE sorted SET v = 0 FROM (SELECT k FROM sorted ORDER BY k FOR UPDATE) s WHERE s.k = sorted.k RETURNING s.k",
+		"WITH s AS (SELECT k FROM sorted ORDER BY k FOR UPDATE) UPDATE sorted SET v = 0 FROM s WHERE s.k = sorted.k RETURNING s.k",
 	} {
 		for busy := 1; busy < 9; busy += 3 {
 			then := fmt.Sprintf(`SELECT 1 / (NOT EXISTS (SELECT FROM sorted WHERE k = %d FOR UPDATE SKIP LOCKED))::int;
@@ -41,6 +44,32 @@ func testBatchesLockInOrder(t *testing.T, s servers) {
 	assert.Len(t, c.must("SELECT FROM sorted FOR UPDATE SKIP LOCKED"), 8)
 	other.must("COMMIT")
 	assert.Equal(t, [][]string{{"9"}}, c.must("SELECT k FROM sorted WHERE v = 7"))
+}
+
+// Whether or not a subquery's rows can be locked ahead, its statement does what it does on PostgreSQL.
+func testSortedSubqueries(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create("CREATE TABLE ahead (k int PRIMARY KEY, v int)", "ahead")
+	w.must("INSERT INTO ahead SELECT k, k % 7 FROM generate_series(1, 1200) k")
+	w.rolledBack(lines(`
+		UPDATE ahead SET v = v + 1 WHERE k IN (SELECT k FROM ahead ORDER BY v, k FOR UPDATE) RETURNING *
+		DELETE FROM ahead WHERE k IN (SELECT k FROM ahead WHERE k < 9 ORDER BY k FOR KEY SHARE) RETURNING k
+		DELETE FROM ahead WHERE k IN (SELECT k FROM ahead WHERE v > 9 ORDER BY k FOR UPDATE) RETURNING k
+		DELETE FROM ahead a WHERE k < 9 AND EXISTS (SELECT FROM ahead b WHERE b.k = a.k ORDER BY v FOR UPDATE) RETURNING k
+		WITH s AS (SELECT * FROM ahead WHERE k < 9 ORDER BY 2 FOR SHARE) DELETE FROM ahead USING s WHERE s.k = ahead.k RETURNING s.*`)...)
+	for _, wrong := range []string{"1 / v", "missing"} {
+		r := request{sql: "UPDATE ahead SET v = " + wrong + " WHERE k IN (SELECT k FROM ahead WHERE k < 9 ORDER BY k FOR UPDATE)"}
+		assert.Equal(t, w.stock.do(r).Code, w.cluster.do(r).Code, wrong)
+	}
+	for _, binary := range []bool{false, true} {
+		r := request{
+			sql:    "UPDATE ahead SET v = $2 WHERE k IN (SELECT k FROM ahead WHERE k = ANY ($1) ORDER BY k FOR UPDATE) RETURNING *",
+			params: []string{"'{1,2,3,4,5}'", "5"}, extended: true, binary: binary,
+		}
+		want := w.stock.do(r)
+		require.Len(t, want.Rows, 5, want.err)
+		assert.Equal(t, want, w.cluster.do(r))
+	}
 }
 
 // Some lock their rows with a batch, and some one by one. No interleaving may deadlock.

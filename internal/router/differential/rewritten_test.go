@@ -28,6 +28,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"many earlier searches":   testLocksOfManySearches,
 		"batches in order":        testBatchesLockInOrder,
 		"a crowd in order":        testACrowdThatLocksInOrder,
+		"sorted subqueries":       testSortedSubqueries,
 		"upserts in order":        testUpsertsLockInOrder,
 		"serials far apart":       testSerialsFarApart,
 		"serials of a COPY":       testSerialsOfCopy,

@@ -27,6 +27,7 @@ type batching struct {
 }
 
 // chooseBatch locks such a statement's rows, and gives its portal one that names them.
+// With no refusal the statement has a route, and stays as it is.
 func (s *Session) chooseBatch(p *portal, refusal error) error {
 	if err := s.co.Flush(); err != nil {
 		return err
@@ -39,7 +40,9 @@ func (s *Session) chooseBatch(p *portal, refusal error) error {
 	if err != nil {
 		return p.statement.inQuery(err)
 	}
-	p.pace = b.pace
+	if p.pace = b.pace; refusal == nil {
+		return s.substitute(p, st, values, func(err error) error { return err })
+	}
 	return s.substitute(p, st, values, merge.Unplaced)
 }
 
@@ -50,6 +53,12 @@ func (b *batching) lock(st *statement, values []byte) (_ *statement, _ []byte, e
 	}
 	if b.x, err = b.execution(st, values); err != nil {
 		return nil, nil, err
+	}
+	if b.refusal == nil {
+		if err := b.lockAhead(st.scope, st.sql); err != nil && !isRefusal(err) {
+			return nil, nil, merge.Unplaced(err)
+		}
+		return &statement{sql: st.sql, types: b.types, filled: true}, b.bindValues(nil, pgtype.TextFormatCode, b.x.Formats), nil
 	}
 	switch claim, change, err := s.planner.Batch(st.scope, st.sql, len(b.types), b.table); {
 	case err != nil:

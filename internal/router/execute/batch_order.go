@@ -1,6 +1,10 @@
 package execute
 
-import "slices"
+import (
+	"slices"
+
+	"zoneproof/internal/router/plan"
+)
 
 // Transactions that all lock in one order never deadlock on PostgreSQL, which locks a sorted query's rows one by one.
 // One statement for them all would go by shard. So a sorted batch waits for a row only while it holds none after it.
@@ -49,4 +53,22 @@ func (c *claiming) lockFree(rows []candidate) (free int, err error) {
 		return nil
 	})
 	return free, err
+}
+
+func (p *portal) locksAhead() bool { return len(p.place.Shards) > 1 && p.plan.MayLockAhead() }
+
+// lockAhead locks the rows of a statement's sorted subquery, if that can be a batch.
+func (b *batching) lockAhead(scope plan.Scope, sql string) error {
+	queries, err := b.s.planner.LockAhead(scope, sql, len(b.types), b.table)
+	if err != nil || queries == nil {
+		return err
+	}
+	if objection, err := b.Objection(queries.Find); err != nil || objection != "" { // it names the outer row
+		return err
+	}
+	c, err := b.newClaiming(queries, 0)
+	if err == nil {
+		_, err = c.lockBatch()
+	}
+	return err
 }

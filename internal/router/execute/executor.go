@@ -60,8 +60,9 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 		return s.checkParams(p)
 	}
 	err := s.route(p)
+	batches := isRefusal(err) && p.plan.MayBatch() || err == nil && p.locksAhead()
 	switch fills := s.needsFilling(p.plan, &p.place, err); {
-	case st.filled, !fills && (!isRefusal(err) || !p.plan.MayBatch()):
+	case st.filled, !fills && !batches:
 	case p.clients && !p.takesSnapshotAtBind() && s.client.OthersMayPrecede(p.name):
 		return s.chooseLate(p)
 	case fills:

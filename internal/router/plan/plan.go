@@ -190,6 +190,8 @@ type Plan struct {
 	codeMayWrite, needsPrimary, sharesSnapshot bool
 	// addressesRows is set if it uses ctid, or anything else that has meaning only within one shard.
 	addressesRows bool
+	// sortsLocks is set if any of its queries waits for its rows' locks in an order, and has no LIMIT.
+	sortsLocks bool
 	// asksType is set if it calls pg_typeof.
 	asksType bool
 	// timeParams are the indexes of the parameters that it casts to a time type.

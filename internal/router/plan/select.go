@@ -19,6 +19,7 @@ func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 		a.refuse(errTableFromQuery)
 	}
 	a.plan.Writes = a.plan.Writes || len(stmt.GetLockingClause()) > 0
+	a.plan.sortsLocks = a.plan.sortsLocks || sortsLocks(stmt)
 	needs := len(a.needs)
 	n := a.with(stmt.GetWithClause(), outer)
 	defer a.endWith(stmt.GetWithClause(), n)
