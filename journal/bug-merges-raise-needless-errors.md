@@ -4,8 +4,11 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `sum(v / g) ... GROUP BY g HAVING g <> 0` got 22012 | PostgreSQL moves a condition with no aggregate into `WHERE`. The router kept it for the last step | The shards get it too |
+| `sum(v / g) ... GROUP BY g HAVING g <> 0` got 22012 | PostgreSQL moves a condition with no aggregate into `WHERE`. The router kept it for the last step | The shards get it too, if it compares a key with a literal |
 | Gathering an empty `tsquery` got XX000 | PostgreSQL can't read its own binary form of one | That type is gathered as text |
+
+**A regression.** The first fix moved any condition with no aggregate. A tester of fixes found that `HAVING c = 'A' COLLATE "C"` then split a group of a collation that ignores case.
+Any other guard than such a comparison can therefore still fail needlessly: put it in `WHERE`.
 
 **Not a bug.** `SELECT 10 / (k - 5) ... ORDER BY k LIMIT 3` can fail on a row past the limit. So it does on one PostgreSQL, under some plans.
 

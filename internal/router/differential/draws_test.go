@@ -38,6 +38,9 @@ func testMergesRaiseNoErrorOfTheirOwn(t *testing.T, s servers) {
 	w.create("CREATE TABLE searches (k int PRIMARY KEY, g int, q tsquery, qs tsquery[])", "searches")
 	w.must("SET client_min_messages = warning")
 	w.must("INSERT INTO searches SELECT i, i % 3, q, ARRAY[q] FROM generate_series(1, 30) i, plainto_tsquery('english', CASE i WHEN 2 THEN 'the' ELSE 'rock' END) q")
+	w.create(`CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false); CREATE TABLE cased (k int, c text COLLATE caseless)`, "cased")
+	w.must("INSERT INTO cased SELECT i, CASE i % 2 WHEN 0 THEN 'a' ELSE 'A' END FROM generate_series(1, 20) i")
+	w.same(`SELECT count(*) FROM (SELECT count(*) FROM cased GROUP BY c HAVING c = 'A' COLLATE "C") AS groups (n) WHERE n <> 20`)
 	w.same(lines(`
 		SELECT g, sum(k / g) FROM searches GROUP BY g HAVING g <> 0 AND count(*) > 1
 		SELECT g, array_agg(k / g ORDER BY k) FROM searches WHERE k > 3 GROUP BY g HAVING g <> 0

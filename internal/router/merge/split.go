@@ -75,13 +75,12 @@ func (c *compiler) split(body *pg.SelectStmt, last *shape, keyless bool) (*step,
 	return s.steps(final, last, windows)
 }
 
-// filterEarly repeats in WHERE the conditions of HAVING that PostgreSQL would move there. They may guard an aggregate's input.
+// filterEarly repeats in WHERE some conditions of HAVING that PostgreSQL would move there. They may guard an aggregate's input.
 func (s *splitter) filterEarly() {
 	conditions := conjuncts(s.body.GetWhereClause())
 	given := len(conditions)
 	for _, condition := range conjuncts(s.body.GetHavingClause()) {
-		if !slices.ContainsFunc(find[*pg.FuncCall](condition), s.isAggregate) && !has[*pg.SubLink](condition) && !has[*pg.GroupingFunc](condition) &&
-			!s.Planner.Varies(s.Scope, condition) {
+		if s.comparesKey(condition) {
 			conditions = append(conditions, proto.CloneOf(condition))
 		}
 	}
@@ -89,6 +88,20 @@ func (s *splitter) filterEarly() {
 		s.body = proto.CloneOf(s.body)
 		s.body.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, conditions, 0)
 	}
+}
+
+// comparesKey is true of a comparison of a key with a literal. That takes the key's own collation and operators, so all of a group's rows agree on it.
+func (s *splitter) comparesKey(condition *pg.Node) bool {
+	e := condition.GetAExpr()
+	schema, operator := lastTwo(e.GetName())
+	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || schema != "" || !slices.Contains([]string{"=", "<>", "<", "<=", ">", ">="}, operator) {
+		return false
+	}
+	key, literal := e.GetLexpr(), e.GetRexpr()
+	if key.GetAConst() != nil {
+		key, literal = literal, key
+	}
+	return literal.GetAConst() != nil && key != nil && s.keyLike(s.parts, key) != nil && !s.Planner.Varies(s.Scope, key)
 }
 
 // keysDiffer reports whether no key is another one spelled otherwise, or a constant. A grouping set nulls all the
