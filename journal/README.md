@@ -87,6 +87,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [`REINDEX CONCURRENTLY` left an index that no client saw, and that refused rows](bug-reindex-leaves-hidden-index.md)
 - [Two seats that had lost their disks followed a deposed primary](bug-lost-seats-follow-deposed-primary.md)
 - [A dump gave up at its start, after DDL that it could have waited out](bug-dump-gives-up-at-its-start.md)
 - [A global index that a vouch had lost could not be repeated](bug-lost-index-cannot-be-repeated.md)

@@ -106,6 +106,10 @@ func (x *indexing) drop() error {
 
 func (x *indexing) dropEverywhere() error {
 	x.condition = "c.oid OPERATOR(pg_catalog.=) " + x.relation()
+	if err := x.dropStrays(x.at.Shards[1:], "NOT "+x.condition+` AND i.indrelid OPERATOR(pg_catalog.=)
+		(SELECT indrelid FROM pg_catalog.pg_index WHERE indexrelid OPERATOR(pg_catalog.=) `+x.relation()+")"); err != nil {
+		return err
+	}
 	states, err := x.survey(x.at.Shards)
 	if err != nil {
 		return err

@@ -70,7 +70,9 @@ func (x *indexing) reindex(steps []wire.Step) error {
 		WHERE NOT i.indisvalid AND `+txn.NotOfToast+" AND "+p.Revives(), &invalid); err != nil {
 		return err
 	}
-	if len(invalid.Rows()) == 0 {
+	if len(invalid.Rows()) == 0 && p.ReindexesConcurrently() {
+		return x.reindexConcurrently()
+	} else if len(invalid.Rows()) == 0 {
 		return s.spread(p, at, steps)
 	}
 	for _, row := range invalid.Rows() {

@@ -49,7 +49,7 @@ func planConcurrent(n names, node proto.Message) (*Plan, error) {
 		}
 	case *pg.ReindexStmt:
 		if slices.ContainsFunc(stmt.GetParams(), func(p *pg.Node) bool { return p.GetDefElem().GetDefname() == "concurrently" }) {
-			plan.placement.revives = revivedBy(stmt, true)
+			plan.placement.revives, plan.placement.reindexes = cmp.Or(revivedBy(stmt, true), "false"), true
 			return plan, nil
 		}
 	}

@@ -30,6 +30,9 @@ func revivedBy(node proto.Message, concurrently bool) string {
 // makes an invalid index valid. It is empty for any other statement.
 func (p *Plan) Revives() string { return p.placement.revives }
 
+// ReindexesConcurrently reports whether the statement is REINDEX CONCURRENTLY.
+func (p *Plan) ReindexesConcurrently() bool { return p.placement.reindexes }
+
 // needsIndex is true of a DROP INDEX that fails where there is none.
 func needsIndex(node proto.Message) bool {
 	stmt, _ := node.(*pg.DropStmt)

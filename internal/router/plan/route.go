@@ -100,6 +100,8 @@ type placement struct {
 	locks bool
 	// ownTables is for LocksOwnTables, and rewrites for Rewrites.
 	ownTables, rewrites bool
+	// reindexes is for ReindexesConcurrently.
+	reindexes bool
 	// revives is for Revives, and needsIndex for BeyondFirstShard.
 	revives    string
 	needsIndex bool

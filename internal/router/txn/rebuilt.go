@@ -13,6 +13,9 @@ import (
 // NotOfToast leaves out of pg_class c the indexes that have another name on each shard.
 const NotOfToast = "c.relnamespace OPERATOR(pg_catalog.<>) 'pg_toast'::pg_catalog.regnamespace"
 
+// IsStray picks from pg_class c and pg_index i the copies that a REINDEX CONCURRENTLY has yet to finish or to drop.
+const IsStray = "(NOT i.indisvalid AND c.relname OPERATOR(pg_catalog.~) '_cc(new|old)[0-9]*$')"
+
 // indexesSQL gives a touchedIndex, by name, for each that is invalid or that the transaction has built or tied to something.
 const indexesSQL = `WITH locked AS (SELECT relation FROM pg_catalog.pg_locks
 		WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'),
@@ -20,6 +23,7 @@ const indexesSQL = `WITH locked AS (SELECT relation FROM pg_catalog.pg_locks
 		UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits WHERE ` + rowIsNew + `)
 	SELECT COALESCE(pg_catalog.json_object_agg(c.oid::pg_catalog.regclass, pg_catalog.json_build_object(
 		'Valid', i.indisvalid, 'Tied', is_tied, 'Built', CASE WHEN is_built THEN pg_catalog.pg_get_indexdef(c.oid) END,
+		'Stray', ` + IsStray + ` AND i.indrelid OPERATOR(pg_catalog.=) ANY (TABLE locked),
 		'New', is_built AND EXISTS (SELECT FROM pg_catalog.pg_depend
 			WHERE classid OPERATOR(pg_catalog.=) c.tableoid AND objid OPERATOR(pg_catalog.=) c.oid AND ` + rowIsNew + `))), '{}')
 	FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) i.indexrelid,
@@ -34,6 +38,8 @@ type touchedIndex struct {
 	Built string
 	// Tied says that it has attached it to a partitioned index, or chosen it for a foreign key.
 	Valid, New, Tied bool
+	// Stray says that it is one, of a table that the transaction may have changed.
+	Stray bool
 }
 
 // Any new table or index counts, since it may copy a leftover, or find its first choice of name taken by one.
@@ -43,6 +49,13 @@ var mayRebuild = regexp.MustCompile(`(?i)index|alter|truncate|table`)
 func PartialIndex(name string) error {
 	refusal := pgmsg.NewError("55000", "only some shards would have the index %s, since a concurrent build is unfinished", name)
 	refusal.Hint = "Run that CREATE INDEX CONCURRENTLY again, or drop its invalid index."
+	return refusal
+}
+
+// hiddenStray refuses to change a table whose stray no client can see. It could outlast its index, and go on refusing rows.
+func hiddenStray(name string) error {
+	refusal := pgmsg.NewError("55000", "an interrupted REINDEX CONCURRENTLY has left the index %s on some shards", name)
+	refusal.Hint = "Run DROP INDEX CONCURRENTLY " + name + " first."
 	return refusal
 }
 
@@ -75,6 +88,11 @@ func (co *Coordinator) compareRebuilt(sql string) error {
 		}
 	}
 	for _, other := range touched {
+		for _, name := range slices.Sorted(maps.Keys(other)) {
+			if _, known := shown[name]; other[name].Stray && !known {
+				return hiddenStray(name)
+			}
+		}
 		if names := partialIndexes(shown, other); names != nil {
 			return PartialIndex(slices.Min(names))
 		}
