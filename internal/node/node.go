@@ -64,11 +64,11 @@ func Run(ctx context.Context, process *config.Process, options Options) (err err
 	defer func() { err = errors.Join(err, stream.Close()) }()
 	server := serve.New(serve.Config{
 		Seat: reporter{own, stream}, Postgres: instance, Topology: process.Topology, Shard: process.Index,
-		Log: process.Log, RestartChanges: stream.Restart, Oversized: stream.Oversized, ConnectLeader: own.ConnectLeader,
+		Log: process.Log, RestartChanges: stream.Restart, Oversized: stream.Oversized, Full: stream.Full, ConnectLeader: own.ConnectLeader,
 	})
 	own.Consult(server)
 	own.MayHandOver, own.Logged = stream.MayHandOver, stream.Logged
-	stream.Yield = server.AwaitBacklog
+	stream.Yield, stream.Disown = server.AwaitBacklog, server.Disown
 
 	ctx, cancel := context.WithCancel(ctx)
 	var parts sync.WaitGroup

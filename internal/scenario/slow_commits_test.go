@@ -20,13 +20,17 @@ type slowCommit struct {
 	answer <-chan answer
 }
 
-// newStageWithOrders has a table whose rows are checked against t only at the commit.
 func newStageWithOrders(t *testing.T) (s *stage, keys [2]int) {
 	s = newStage(t, dev.Options{Shards: 2})
+	return s, s.addOrders()
+}
+
+// addOrders makes a table whose rows are checked against t only at the commit. It returns a key of each of two shards.
+func (s *stage) addOrders() [2]int {
 	s.must("CREATE TABLE IF NOT EXISTS orders (k bigint)")
 	s.must("SELECT zoneproof.shard_table('orders', 'k')")
 	s.must("ALTER TABLE orders ADD FOREIGN KEY (k) REFERENCES t INITIALLY DEFERRED")
-	return s, [2]int{s.keyOn(0), s.keyOn(1)}
+	return [2]int{s.keyOn(0), s.keyOn(1)}
 }
 
 func orderSQL(key int) string { return fmt.Sprintf("INSERT INTO orders VALUES (%d)", key) }

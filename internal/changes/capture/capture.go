@@ -46,6 +46,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Yield, if set, returns once a new primary can spare the CPU to start decoding.
 	Yield func(context.Context)
+	// Disown, if set, has routers settle a prepared transaction. It reports whether its own router was still seeing to it.
+	Disown func(gid string) bool
 }
 
 // Capture is one seat's part in the change stream.
@@ -129,7 +131,7 @@ func (c *Capture) Amend(report wire.Report) wire.Report {
 		if report.CaughtUp, report.Whole = false, false; report.Role == wire.Replica {
 			report.Role = wire.Joining
 		}
-	} else if c.waiting.Load() > 0 {
+	} else if why = c.Full(); why == "" && c.waiting.Load() > 0 {
 		why = "a consumer's snapshot waits for the open write transactions to end"
 	}
 	if report.Why == "" {
@@ -153,6 +155,8 @@ type term struct {
 	stall stall
 	// fed says that the log has a source at work.
 	fed atomic.Bool
+	// full says that the slot has no room for more writes.
+	full atomic.Bool
 	// syncing keeps the news of two syncs in order.
 	syncing sync.Mutex
 	// raised is the last horizon that was set, and is guarded by raising.

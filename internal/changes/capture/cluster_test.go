@@ -279,6 +279,36 @@ func TestNoWriterOutrunsTheSlot(t *testing.T) {
 	s.await(s.Primary(0).Name, "SELECT pg_current_wal_lsn() - restart_lsn < 40e6"+ofSlot, "t")
 }
 
+// The primary's new slot can't be finished, and begins later than the one that the stream depends on.
+func TestTheLimitCountsTheSlotOfAReplicaThatDecodes(t *testing.T) {
+	s := startShard(t, map[string]string{"max_slot_wal_keep_size": "64MB"})
+	s.write(1)
+	s.awaitLogs(1, nodes...)
+	primary, release := s.Primary(0).Name, s.pin()
+	pad := func(megabytes int) {
+		for range megabytes {
+			_, err := s.beneath(primary, "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 1 << 20), true)")
+			require.NoError(t, err)
+		}
+	}
+	pad(20)
+	s.write(1)
+	s.awaitLogs(1, nodes...)
+	s.loseSlot(primary)
+	s.write(1)
+	s.awaitLogs(1, nodes...)
+	pad(37)
+	require.Eventually(t, func() bool {
+		_, err := s.client.Exec(t.Context(), "DELETE FROM t WHERE k = 0")
+		return err != nil && strings.Contains(err.Error(), "max_slot_wal_keep_size")
+	}, patience, 10*poll)
+	release()
+	s.WaitWhole()
+	s.await(primary, "SELECT pg_current_wal_lsn() - restart_lsn < 40e6"+ofSlot, "t")
+	s.write(1)
+	s.awaitLogs(1, nodes...)
+}
+
 // Replay cancels whatever holds a snapshot on a standby while hot rows are pruned.
 func TestSlotsAreMadeAndMovedUnderAHotRow(t *testing.T) {
 	s := startShard(t, nil)

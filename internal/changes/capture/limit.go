@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
@@ -29,27 +30,84 @@ func (c *Capture) Oversized(pid int) bool {
 	return true
 }
 
-// enforceLimit returns how much WAL the slot holds, and max_slot_wal_keep_size, or
-// zero for no limit. At three quarters of that it ends the oldest transaction that
-// has written: no pause at the gate slows a single one, nor frees the WAL that it pins.
-func (t *term) enforceLimit(ctx context.Context) (held, limit wal.LSN, _ error) {
-	row, err := t.session.row(ctx, `SELECT held, greatest(most, 0), CASE WHEN most > 0 AND held > most * 0.75 THEN (
-			SELECT pid FROM pg_stat_activity
-			WHERE backend_xid IS NOT NULL AND usename <> current_user AND xact_start < now() - interval '1 second'
-			ORDER BY age(backend_xid) DESC LIMIT 1) END
-		FROM pg_size_bytes(current_setting('max_slot_wal_keep_size')) AS most, (
-			SELECT greatest(max(pg_current_wal_lsn() - restart_lsn), 0) AS held
-			FROM pg_replication_slots WHERE slot_name = '`+postgres.Slot+`') AS slot`)
+// whyFull is for operators, and for the clients whose writes are refused.
+const whyFull = "writes are held back, since the change stream needs nearly all the WAL that max_slot_wal_keep_size keeps"
+
+// Full says why a primary must begin no write, or is empty if it may.
+func (c *Capture) Full() (why string) {
+	if t := c.term.Load(); t != nil && t.full.Load() && !chans.Closed(t.done) {
+		return whyFull
+	}
+	return ""
+}
+
+// usage is how much WAL the slot holds, and max_slot_wal_keep_size, or zero for no limit.
+type usage struct {
+	held, limit wal.LSN
+	// part is the GID of the oldest transaction that has written, if that is prepared and the slot is crowded.
+	part string
+}
+
+func (u usage) crowded() bool { return u.limit > 0 && u.held > u.limit/4*3 }
+func (u usage) full() bool    { return u.limit > 0 && u.held > u.limit/8*7 }
+
+const (
+	usageSQL = `SELECT greatest(max(pg_current_wal_lsn() - restart_lsn), 0), greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)
+		FROM pg_replication_slots WHERE slot_name = '` + postgres.Slot + `' AND invalidation_reason IS NULL`
+	longWriters = `FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user AND xact_start < now() - interval '1 second'`
+	// oldestSQL gives a backend or a part, and spares a part that may be about to finish.
+	oldestSQL = `SELECT pid, NULL, age(backend_xid) ` + longWriters + `
+		UNION ALL SELECT NULL, CASE WHEN prepared < now() - interval '1 second' THEN gid END, age(transaction) FROM pg_prepared_xacts
+		ORDER BY 3 DESC LIMIT 1`
+	// endWritersSQL includes the work that writes WAL with no transaction ID.
+	endWritersSQL = `SELECT pg_terminate_backend(pid) FROM (SELECT pid ` + longWriters + `
+		UNION SELECT pid FROM pg_stat_progress_vacuum UNION SELECT pid FROM pg_stat_progress_create_index) AS writers`
+)
+
+// enforceLimit keeps PostgreSQL from dropping WAL that the slot holds (rule 15). A crowded slot has the oldest
+// transaction that has written ended: no pause at the gate slows a single one, nor frees the WAL that it pins.
+// That can fail, as it does for a part whose deciding shard is down. So a full slot stops all writes, whatever pins it.
+func (t *term) enforceLimit(ctx context.Context) (u usage, _ error) {
+	row, err := t.session.row(ctx, usageSQL)
+	if err == nil {
+		_, err = fmt.Sscan(row[0]+" "+row[1], &u.held, &u.limit)
+	}
 	if err != nil {
-		return 0, 0, err
+		return u, err
 	}
-	if _, err = fmt.Sscan(row[0]+" "+row[1], &held, &limit); err != nil {
-		return 0, 0, err
+	v, _ := t.board.read()
+	tip, _ := t.log.Tip()
+	chosen := v.choose(tip.Through)
+	// While a replica decodes, it is that one's slot that must not be lost.
+	if restart, durable := v.peers[chosen.peer].Restart, t.durable(); chosen.source == peerLog && restart != 0 {
+		u.held = max(u.held, durable-min(durable, restart))
 	}
-	if pid, _ := strconv.Atoi(row[2]); pid != 0 { // it is NULL if none is to be ended
-		err = t.endTransaction(ctx, pid, limit)
+	full := u.full() && chosen.source != lost
+	if was := t.full.Swap(full); full && !was {
+		t.Log.Warn(whyFull)
 	}
-	return held, limit, err
+	if u.crowded() {
+		u.part, err = t.endOldest(ctx, u.limit)
+	}
+	if full && err == nil {
+		_, err = t.session.row(ctx, endWritersSQL)
+	}
+	return u, err
+}
+
+// endOldest returns the transaction's GID if it is prepared. Only a router can end that, by its decision (rule 16).
+func (t *term) endOldest(ctx context.Context, limit wal.LSN) (part string, _ error) {
+	row, err := t.session.row(ctx, oldestSQL)
+	if err != nil || row == nil {
+		return "", err
+	}
+	if pid, _ := strconv.Atoi(row[0]); pid != 0 {
+		return "", t.endTransaction(ctx, pid, limit)
+	}
+	if part = row[1]; part != "" && t.Disown != nil && t.Disown(part) {
+		t.Log.Warn("asked routers to settle the oldest prepared transaction, since the change stream's slot holds nearly max_slot_wal_keep_size")
+	}
+	return part, nil
 }
 
 // endTransaction finds out how much WAL the transaction wrote from PostgreSQL's total, to

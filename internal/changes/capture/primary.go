@@ -59,19 +59,21 @@ func (t *term) brake(ctx context.Context) error {
 		if !chans.Sleep(ctx, syncEvery/2) {
 			return nil
 		}
-		held, limit, err := t.enforceLimit(ctx)
+		u, err := t.enforceLimit(ctx)
 		durable := t.durable()
-		if err == nil && (durable > marked+landmarkBytes || held > pinnedBytes) {
+		pinned := u.held > pinnedBytes || u.crowded()
+		// No landmark gets the slot past a part, and those of a long wait would use up its room.
+		if err == nil && (durable > marked+landmarkBytes || pinned && u.part == "") {
 			marked, err = durable, t.landmark(ctx)
 		}
 		if err != nil {
 			return err
 		}
-		pause, err := t.pauseFor(ctx, durable, limit)
+		pause, err := t.pauseFor(ctx, durable, u.limit)
 		if err != nil {
 			return err
 		}
-		if t.Seat.Restrain(pause); pause == 0 && held <= pinnedBytes {
+		if t.Seat.Restrain(pause); pause == 0 && !pinned {
 			chans.Await(ctx, changed)
 		}
 	}

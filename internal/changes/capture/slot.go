@@ -29,13 +29,14 @@ const (
 )
 
 const inspectSQL = `SELECT confirmed_flush_lsn, catalog_xmin, pg_snapshot_xmax(pg_current_snapshot()),
-	NOT EXISTS (SELECT FROM zoneproof.definitions WHERE number = 1 AND lsn < confirmed_flush_lsn)
+	NOT EXISTS (SELECT FROM zoneproof.definitions WHERE number = 1 AND lsn < confirmed_flush_lsn), restart_lsn
 	FROM pg_replication_slots
 	WHERE slot_name = '` + postgres.Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL`
 
 // slot is zero if there is none that can be used.
 type slot struct {
 	confirmed      wal.LSN
+	restart        wal.LSN
 	xmin           postgres.XID
 	precedesTables bool
 }
@@ -51,7 +52,9 @@ func (t *term) inspect(ctx context.Context) (s slot, _ error) {
 		return s, err
 	}
 	s.xmin, s.precedesTables = next.Widen(xmin), row[3] == "t"
-	s.confirmed, err = wal.ParseLSN(row[0])
+	if s.restart, err = wal.ParseLSN(row[4]); err == nil {
+		s.confirmed, err = wal.ParseLSN(row[0])
+	}
 	return s, err
 }
 
@@ -67,7 +70,7 @@ func (t *term) reinspect(ctx context.Context) error {
 func (t *term) post(s slot) {
 	t.board.update(func(v *view) {
 		v.own.Epoch, v.own.Leads = t.duty.Status.Epoch, t.duty.Primary != nil
-		v.own.Confirmed, v.own.Xmin = s.confirmed, s.xmin
+		v.own.Confirmed, v.own.Xmin, v.own.Restart = s.confirmed, s.xmin, s.restart
 	})
 }
 

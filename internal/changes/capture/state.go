@@ -18,6 +18,8 @@ type state struct {
 	// Confirmed and Xmin are the slot's, or zero while it is being made.
 	Confirmed wal.LSN
 	Xmin      postgres.XID
+	// Restart is where the WAL that the slot holds begins. Earlier releases don't say.
+	Restart wal.LSN
 	// Consumers counts those that it serves, for whose sake its source hurries.
 	Consumers int
 	// HoldsRows is false for release 0.1.0, which gives other lines for a deferrable key.

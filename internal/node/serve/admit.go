@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -60,7 +61,17 @@ func (s *Server) resize(d *duty.Duty) error {
 	return err
 }
 
+func (c *Config) whyFull() string {
+	if c.Full == nil {
+		return ""
+	}
+	return c.Full()
+}
+
 func (c *Config) throttle() time.Duration {
+	if c.whyFull() != "" {
+		return admission.Endless
+	}
 	if now, _ := c.Seat.Current(); now.Primary != nil {
 		return now.Primary.Throttle()
 	}
@@ -104,7 +115,7 @@ func (j *job) enter() {
 	case err == nil:
 		j.qualify(j) // again, since it may have waited long
 	case errors.Is(err, admission.ErrOverloaded):
-		j.refuse(wire.Overloaded, "the shard is overloaded")
+		j.refuse(wire.Overloaded, cmp.Or(j.server.config.whyFull(), "the shard is overloaded"))
 	case errors.Is(err, admission.ErrLockTimeout):
 		j.fail(lockTimeoutError)
 	case errors.Is(err, admission.ErrHeld):

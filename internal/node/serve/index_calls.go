@@ -13,6 +13,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/wire"
 )
 
@@ -113,6 +114,8 @@ func (s *Server) answerIndexCall(ctx context.Context, d *duty.Duty, call *wire.C
 	switch search := call.FindEntries; {
 	case endOf(d) == nil || !s.migrated(d) || d.Primary == nil && (search == nil || search.Primary):
 		err = duty.ErrEnded
+	case (call.AddEntries != nil || call.PruneEntries != nil) && s.config.whyFull() != "":
+		err = admission.ErrOverloaded
 	case search != nil:
 		answer.Found, err = s.search(d, search)
 	case call.AddEntries != nil:

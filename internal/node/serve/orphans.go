@@ -138,6 +138,12 @@ func (ps *preparations) list() []string {
 	return slices.Collect(maps.Keys(ps.held))
 }
 
+// Disown makes an orphan of a part, whatever its router says of it from now on. It reports whether it was none.
+func (s *Server) Disown(gid string) bool {
+	defer s.kick()
+	return s.prepared.finish(gid)
+}
+
 // findOrphans needs no gate: all that a router does with one passes it.
 func (s *Server) findOrphans(d *duty.Duty) error {
 	s.prepared.release(func(held preparation) bool {

@@ -58,6 +58,8 @@ type Config struct {
 	RestartChanges func(context.Context) error
 	// Oversized, if set, reports whether a backend was ended for the size of its transaction.
 	Oversized func(pid int) bool
+	// Full, if set, says why the shard has no room for writes, or is empty if it has.
+	Full func() (why string)
 }
 
 // Server serves the links of all routers.

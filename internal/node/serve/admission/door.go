@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -14,6 +15,9 @@ type Door struct {
 	timer   *time.Timer
 	ticking bool
 }
+
+// Endless is a pause that lets no write in.
+const Endless time.Duration = math.MaxInt64
 
 // New makes a Door. Pause says how long writes must gather before they are let in.
 func New(limits Limits, pause func() time.Duration) *Door {

@@ -257,8 +257,8 @@ func (s *scheduler) limitFor(c *class) int {
 
 // mayWrite lets in the writes that have gathered during a pause, up to one for each slot.
 func (s *scheduler) mayWrite(now time.Time) bool {
-	if s.pause == 0 {
-		return true
+	if s.pause == 0 || s.pause == Endless {
+		return s.pause == 0
 	}
 	if now.Sub(s.pulsed) >= s.pause {
 		s.pulsed, s.pulseRoom = now, s.limits.slots()
