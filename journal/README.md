@@ -77,6 +77,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
 - [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
+- [A part that stayed prepared made the change stream lose committed writes](bug-prepared-part-drops-the-slot.md)
 - [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
 - [`current_query()` gives the router's text](bug-current-query-is-rewritten.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
