@@ -14,6 +14,8 @@
 **Holes in the first fix,** found by a tester of fixes. The comparison comes after the step's commit, since only then have local settings ended. So a second run skipped the step and went on. The step is now marked as no dump's.
 And PostgreSQL lists no custom setting, so the load now asks for each dotted name in the statement and in users' functions.
 
+Another such tester found two needless errors: a table called `set_config` passed for a call, and a name whose function was dropped for a change.
+
 **Limits.** It misses a custom name that code builds from pieces, a setting that a trigger of loaded rows makes, and one whose session is lost between the commit and the comparison.
 
 **Test.** `TestScriptsKeepTheData/a_script_with_settings_of_its_own`. One line of `/code_in_a_check` began with `SET`, and now begins with `GRANT`, so that its `INSERT` still shares a text.

@@ -8,7 +8,7 @@
 | Gathering an empty `tsquery` got XX000 | PostgreSQL can't read its own binary form of one | That type is gathered as text |
 
 **A regression.** The first fix moved any condition with no aggregate. A tester of fixes found that `HAVING c = 'A' COLLATE "C"` then split a group of a collation that ignores case.
-Any other guard than such a comparison can therefore still fail needlessly: put it in `WHERE`.
+Other conditions guard nothing, which is all that PostgreSQL promises: by its manual, aggregates are computed before `HAVING`.
 
 **Not a bug.** `SELECT 10 / (k - 5) ... ORDER BY k LIMIT 3` can fail on a row past the limit. So it does on one PostgreSQL, under some plans.
 

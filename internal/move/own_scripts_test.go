@@ -25,6 +25,12 @@ func (s site) ownSettings() {
 		{script: "DO 'BEGIN SET app.tenant = 1; END';\n" + rows, complaint: "has changed app.tenant"},
 		{script: "CREATE PROCEDURE public.use() LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$;\nCALL public.use();\n" + rows, complaint: "has changed app.tenant"},
 		{script: "INSERT INTO public.days SELECT NULL WHERE set_config('datestyle', 'DMY', false) = '';\n" + rows, complaint: "use a plain SET"},
+		{script: "CREATE TABLE public.set_config (a int);\nINSERT INTO public.set_config (a) VALUES (1);\n" + rows, stored: "2020-01-02"},
+		{
+			script: "SET app.tenant = 1;\nCREATE FUNCTION public.tenant() RETURNS text RETURN current_setting('app.tenant');\n" +
+				"DO 'BEGIN PERFORM 1; DROP FUNCTION public.tenant; END';\n" + rows,
+			stored: "2020-01-02",
+		},
 		{script: "DO 'BEGIN SET LOCAL app.tenant = 1; SET LOCAL datestyle = DMY; END';\n" + rows, stored: "2020-01-02"},
 	} {
 		s.empty()

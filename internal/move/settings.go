@@ -14,14 +14,13 @@ import (
 // A load has several sessions, and a second run skips the steps that are done. So a
 // setting reaches later statements only if it is a statement that each session can repeat.
 
-// settingsSQL gives those that the session has made. PostgreSQL lists no custom one, so it tries each name with a dot in a statement or a function.
-const settingsSQL = `SELECT name, setting FROM pg_catalog.pg_settings WHERE source = 'session'
+// settingsSQL gives a value only to those that the session has made. PostgreSQL lists no custom one, so it tries each name with a dot in a statement or a function.
+const settingsSQL = `SELECT name, CASE source WHEN 'session' THEN '=' || setting END FROM pg_catalog.pg_settings
 	UNION SELECT name[1], pg_catalog.current_setting(name[1], true)
 	FROM (SELECT %s UNION ALL SELECT pg_catalog.concat(prosrc, pg_catalog.pg_get_function_sqlbody(oid)) FROM pg_catalog.pg_proc
 		WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::pg_catalog.regnamespace) AS code (body),
 		pg_catalog.regexp_matches(body, '\w+(?:\.\w+)+', 'g') AS name
-	WHERE name[1] !~* '^zoneproof\.' AND pg_catalog.current_setting(name[1], true) <> ''
-		AND pg_catalog.lower(name[1]) NOT IN (SELECT pg_catalog.lower(listed.name) FROM pg_catalog.pg_settings AS listed)`
+	WHERE name[1] !~* '^zoneproof\.' AND pg_catalog.lower(name[1]) NOT IN (SELECT pg_catalog.lower(listed.name) FROM pg_catalog.pg_settings AS listed)`
 
 // spoilSQL makes a step no dump's, so that a second run can't skip it and go on without its setting.
 const spoilSQL = "UPDATE zoneproof_load.steps SET checksum = -2 WHERE number = %d"
@@ -47,8 +46,9 @@ func setsForSession(tree *pg.Node) bool {
 
 // setsOtherwise is true of SET LOCAL, whose transaction a load doesn't keep, and of any other query with set_config.
 func (st *statement) setsOtherwise() bool {
+	calls := slices.Concat(st.tokens.from("SELECT"), st.tokens.from("VALUES")).from("set_config", "(") // a table may have that name
 	return !st.isSetting() && st.has(func(tree *pg.Node) bool {
-		return tree.GetVariableSetStmt() != nil || (tree.GetSelectStmt() != nil || tree.GetInsertStmt() != nil) && len(st.tokens.from("set_config", "(")) > 0
+		return tree.GetVariableSetStmt() != nil || (tree.GetSelectStmt() != nil || tree.GetInsertStmt() != nil) && len(calls) > 0
 	})
 }
 
@@ -70,11 +70,12 @@ func (c *client) keepingSettings(ctx context.Context, st *statement, number int,
 	if err := read(&after); err != nil {
 		return err
 	}
-	has := func(rows [][]string, row []string) bool {
-		return slices.ContainsFunc(rows, func(other []string) bool { return slices.Equal(row, other) })
+	earlier := map[string]string{}
+	for _, row := range before {
+		earlier[row[0]] = row[1]
 	}
-	for _, row := range slices.Concat(after, before) {
-		if has(before, row) != has(after, row) {
+	for _, row := range after {
+		if value, known := earlier[row[0]]; known && value != row[1] {
 			err := c.insist(ctx, func() error { return c.exec(ctx, fmt.Sprintf(spoilSQL, number)) })
 			return errors.Join(fmt.Errorf("line %d: %s\n  this has changed %s, %w", st.line, st.title(), row[0], errUncarried), err)
 		}
