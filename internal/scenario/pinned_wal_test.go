@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,10 +75,13 @@ func TestAPreparedPartCostsTheStreamNoWAL(t *testing.T) {
 	t.Log("a part that can't be settled stops writes")
 	lock, _ = s.pin()
 	lock.must("LOCK zoneproof.decisions IN SHARE MODE")
-	logged, primary := s.watchLogs(s.Primary(1)), s.Primary(1)
+	primary := s.Primary(1)
 	open := s.near(s.b, "BEGIN", fmt.Sprintf("INSERT INTO pad VALUES (%d)", s.keys[1]))
 	s.fill(slotLimitBytes / 8 * 7)
-	s.await("the slot is full", func() bool { return logged("writes are held back") > 0 })
+	s.await("status says that the slot is full", func() bool {
+		status, err := s.operator().Status(t.Context())
+		return err == nil && strings.Contains(status.Shards[1].Seats[routerIn(primary.Zone)].Why, "writes are held back")
+	})
 	entered := s.near(s.b).send(sellSQL(s.keys[0], buyerOn(1, 0)))
 	require.ErrorContains(t, s.pad().err, "max_slot_wal_keep_size")
 	require.Equal(t, notApplied, (<-entered).code(), "another shard's entries take WAL too")
