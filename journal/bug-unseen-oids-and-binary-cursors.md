@@ -10,7 +10,11 @@ Anything else must run on shard 0. So must a cast to `oid` of a user's function,
 
 **Failed attempt.** The first fix listed the forms that give a number, and claimed that only code's were left. A tester found thirteen more, such as `source = '16500'`, and four needless refusals, such as `source <> 0`.
 
-**Cost.** A statement in which such a value meets a literal is planned for each text, not once for its shape. A cast to `regclass` of a built-in function that the planner doesn't know to give text is refused off shard 0.
+**Cost.** A statement in which such a value meets a literal is planned for each text, not once for its shape.
+
+**Needless refusals.** A tester of the second fix found that it refused `rtrim(lang)::regconfig`, since its list of functions that give text was written by hand. The list is now PostgreSQL's own, and `TestAgreementWithPostgreSQL` checks it.
+`json_value`, `COLLATE`, a `text` column of `jsonb_to_record` or `json_table`, and `tableoid IN (...)` pass too. So does `unnest(keys, configs) AS x (k, c)`, whose columns had shared one lineage, so that a large key counted as an OID.
+Other text whose type the planner can't see, such as a column of `jsonb_populate_record`, still needs `::text` first. And a subquery with a function in its `FROM` may have to name the table of an outer `regclass` column.
 
 The binary format is a number too. A `regtype` is now translated, as the OIDs inside arrays are. Other such columns are refused in that format off shard 0, but for `regconfig`, `regdictionary` and `regcollation`,
 which nearly always hold built-in values, and which tables of documents commonly have.

@@ -260,7 +260,11 @@ func testObjectsAsNumbers(t *testing.T, f fixture) {
 		"nullif(source, 't'::regclass)", "coalesce(NULL::oid, source)", "coalesce(relid, source)", "array_position(sources, #)", "to_regclass('#')",
 		"(SELECT x::regclass FROM (VALUES (#)) AS v (x))", "(WITH w AS (SELECT source AS s) SELECT s::int FROM w)", "(SELECT NULL::oid UNION SELECT source LIMIT 1)",
 		"(SELECT count(*) FROM (SELECT # AS s) AS a JOIN (SELECT source AS s) AS b USING (s))", "source::oid::text", "source::int + 0", "source::number = #", "(source).oid = #", "log_table()::oid = #",
-		"sources @> '{#}'",
+		"sources @> '{#}'", "tableoid IN ('t'::regclass, #)", "json_value('#', '$' RETURNING int)::regclass", `(SELECT logs.source = s FROM json_to_record('{"s": #}') AS x (s int))`,
+		"(SELECT logs.source = i FROM unnest(ARRAY[#], sources) AS x (i, s))", "(SELECT s::int FROM unnest(ARRAY[1], sources) AS x (i, s))",
+		"(SELECT i::int FROM (SELECT * FROM unnest(ARRAY[1], sources) AS x (i, s)) AS y (s, i))",
+		"(SELECT max(i::int) FROM (SELECT * FROM unnest(ARRAY['t'::regclass]) AS x (i) UNION SELECT source) AS y)",
+		"(SELECT bool_or(logs.source = i) FROM (SELECT * FROM unnest(ARRAY[1]) AS x (i) UNION SELECT #) AS y)",
 	} {
 		output = strings.ReplaceAll(output, "#", oid)
 		assert.Contains(t, fmt.Sprint(c.do(query("SELECT "+output+" FROM logs WHERE k = KB"))), "0A000", output)
@@ -278,6 +282,12 @@ func testObjectsAsNumbers(t *testing.T, f fixture) {
 		"source = ('public.' || lower(name))::regclass", "source = log_table()", "coalesce(source, 't') IN ('t'::regclass, 'logs'::regclass)",
 		"source || name = 'logslogs'", "(source, n + 20000) = ('logs'::regclass, 20001)", "kind <> pg_typeof(k)", "to_tsvector(language, '94110') IS NOT NULL",
 		"EXISTS (SELECT FROM (SELECT source::regclass, count(*)) AS s WHERE count < 20000)", "EXISTS (SELECT FROM pg_class WHERE oid = source)",
+		"tableoid IN ('t'::regclass, 'logs'::regclass)", "tableoid = ANY (ARRAY['logs'::regclass])", "'logs'::regclass = tableoid",
+		"source = rtrim(name)::regclass", "language = initcap('english')::regconfig", `source = (name COLLATE "C")::regclass`, "current_schema::regnamespace IS NOT NULL",
+		"source = json_value(to_jsonb(name), '$')::regclass", "(SELECT source = value::regclass FROM jsonb_each_text(jsonb_build_object('s', name)))",
+		"(SELECT logs.source = s::regclass FROM jsonb_to_record(jsonb_build_object('s', name)) AS x (s text))",
+		"(SELECT logs.source = s::regclass FROM json_table(to_jsonb(name), '$' COLUMNS (s text PATH '$')) AS x)",
+		"(SELECT x.i = 300001 AND logs.source = s FROM unnest(ARRAY[300001], ARRAY['logs']::regclass[]) AS x (i, s))",
 	} {
 		assert.Equal(t, "t", c.must("SELECT "+test+" FROM logs WHERE k = KB"), test)
 	}

@@ -19,6 +19,13 @@ func TestAgreementWithPostgreSQL(t *testing.T) {
 		names := pgtest.Value(t, conn, `SELECT string_agg(proname, ' ') FROM pg_proc WHERE prokind IN ('a', 'w')`)
 		require.Equal(t, setOf(names), aggregateFunctions)
 	})
+	t.Run("functions that give text", func(t *testing.T) {
+		names := pgtest.Value(t, conn, `SELECT string_agg(proname, ' ') FROM pg_proc
+			WHERE pronamespace = 'pg_catalog'::regnamespace AND proname NOT IN ('min', 'max')
+			AND coalesce((SELECT array_agg(t) FROM unnest(proallargtypes, proargmodes) AS a (t, mode) WHERE mode = 'o'), ARRAY[prorettype])
+				<@ '{text, varchar, bpchar, name, text[], name[]}'::regtype[]::oid[]`)
+		require.Equal(t, setOf(names), textFunctions)
+	})
 	t.Run("integers", func(t *testing.T) {
 		for _, text := range []string{
 			"\v-0X_fF\f", "+0B1_0", "0O17", "017", "-0", "9223372036854775807", "-0x8000000000000000", "0x7fffffffffffffff",

@@ -56,7 +56,9 @@ func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
 	if calls := node.GetRangeFunction().GetFunctions(); calls != nil {
 		results.holds = func() lineage { return a.lineageOf(n, calls...) }
 	}
-	return rowSource{columns: []column{results}}.aliased("", alias)
+	rows := rowSource{columns: []column{results}}.aliased("", alias)
+	rows.columns[0].parts = a.resultParts(n, node) // its table has the same slice
+	return rows
 }
 
 // isSeries recognizes generate_series, whose one column takes the name of its alias.

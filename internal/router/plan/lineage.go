@@ -21,8 +21,6 @@ var (
 	// These give text, which may name an object.
 	nameTypes     = setOf(`text varchar bpchar name`)
 	nameOperators = setOf(`|| ->> #>>`)
-	nameFunctions = setOf(`btrim concat concat_ws current_setting format json_array_elements_text jsonb_array_elements_text left lower
-		pg_get_serial_sequence quote_ident regexp_replace replace right split_part string_to_array substr substring text upper`)
 )
 
 // lineage says what a value may be, as far as objects care. It is empty for what all shards read alike, such as a name.
@@ -43,6 +41,7 @@ var (
 	storedLineage = lineage{number: true}
 )
 
+func holdsNames() lineage   { return lineage{} }
 func holdsObjects() lineage { return objectLineage }
 func holdsStored() lineage  { return storedLineage }
 
@@ -101,7 +100,13 @@ func (a *analysis) lineageOfOne(n *namespace, node *pg.Node) lineage {
 		}
 	case *pg.List:
 		return a.lineageOf(n, e.GetItems()...)
-	case nil, *pg.SetToDefault:
+	case *pg.CollateClause:
+		return a.lineageOf(n, e.GetArg())
+	case *pg.JsonFuncExpr:
+		if e.GetOutput() == nil || isText(e.GetOutput().GetTypeName()) {
+			return lineage{}
+		}
+	case nil, *pg.SetToDefault, *pg.SQLValueFunction, *pg.JsonSerializeExpr, *pg.XmlSerialize: // none gives a number
 		return lineage{}
 	default:
 		if choices := choicesOf(e); choices != nil {
@@ -133,7 +138,7 @@ func (a *analysis) lineageOfCall(n *namespace, call *pg.FuncCall) lineage {
 		return lineage{object: a.storedTypes}
 	case passingFunctions[name.builtin()]:
 		return a.lineageOf(n, call.GetArgs()...)
-	case nameFunctions[name.builtin()] || a.names.candidates(name) != nil: // code deals in its shard's own numbers
+	case textFunctions[name.builtin()] || a.names.candidates(name) != nil: // code deals in its shard's own numbers
 		return lineage{}
 	}
 	return unknownLineage
@@ -155,6 +160,10 @@ func (a *analysis) lineageOfColumn(n *namespace, ref *pg.ColumnRef) (all lineage
 			return all
 		}
 		for _, c := range n.columns {
+			if holds := c.parts[name.name]; holds != nil {
+				all.add(holds())
+				return all
+			}
 			if c.name == "" && (c.label == "" || c.label == name.name) {
 				all.add(c.lineage())
 				found = true
@@ -163,6 +172,40 @@ func (a *analysis) lineageOfColumn(n *namespace, ref *pg.ColumnRef) (all lineage
 	}
 	return choose(found, all, unknownLineage)
 }
+
+// resultParts returns what the named columns of a function in FROM hold, as far as they can be told apart.
+func (a *analysis) resultParts(n *namespace, item *pg.Node) map[string]func() lineage {
+	parts, function := map[string]func() lineage{}, item.GetRangeFunction()
+	for _, node := range function.GetColdeflist() {
+		if def := node.GetColumnDef(); isText(def.GetTypeName()) {
+			parts[def.GetColname()] = holdsNames
+		}
+	}
+	if table := item.GetJsonTable(); table.GetAlias().GetColnames() == nil {
+		for _, node := range table.GetColumns() {
+			if def := node.GetJsonTableColumn(); isText(def.GetTypeName()) {
+				parts[def.GetName()] = holdsNames
+			}
+		}
+	}
+	var arrays []*pg.Node
+	for _, node := range function.GetFunctions() {
+		call := node.GetList().GetItems()[0].GetFuncCall()
+		if name := nameOf(call.GetFuncname()); name.builtin() != "unnest" || a.names.candidates(name) != nil {
+			return parts
+		}
+		arrays = append(arrays, call.GetArgs()...)
+	}
+	// An array of rows gives several columns, and so takes more names.
+	if names := function.GetAlias().GetColnames(); len(names) == len(arrays)+choose(function.GetOrdinality(), 1, 0) {
+		for i, array := range arrays {
+			parts[names[i].GetString_().GetSval()] = func() lineage { return a.lineageOf(n, array) }
+		}
+	}
+	return parts
+}
+
+func isText(t *pg.TypeName) bool { return nameTypes[nameOf(t.GetNames()).builtin()] }
 
 // outputLabel returns the name that PostgreSQL gives an output, or nothing if that is not plain.
 func outputLabel(node *pg.Node) string {

@@ -15,6 +15,8 @@ type column struct {
 	// holds is nil if nothing is known of its values. label stands in for an unknown name, where only they matter.
 	holds func() lineage
 	label string
+	// parts stands in for holds, for those columns in a gap whose names are known.
+	parts map[string]func() lineage
 }
 
 func unknownColumns() []column { return []column{{gap: true}} }
@@ -35,6 +37,7 @@ func renamed(columns []column, aliases []*pg.Node) []column {
 	columns = slices.Clone(columns)
 	for i, alias := range aliases[:min(len(aliases), len(columns))] {
 		if columns[i].gap {
+			columns[i].parts = nil
 			return columns[:i+1]
 		}
 		columns[i].name = alias.GetString_().GetSval()

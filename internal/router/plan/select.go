@@ -97,7 +97,7 @@ func (a *analysis) setOperation(n *namespace, stmt *pg.SelectStmt) rowSource {
 		if i < len(others) {
 			other = others[i]
 		}
-		columns[i].slot, columns[i].holds = noSlot, a.mixedColumns(columns[i], other)
+		columns[i].slot, columns[i].holds, columns[i].parts = noSlot, a.mixedColumns(columns[i], other), nil
 	}
 	return rowSource{columns: columns}
 }

@@ -67,15 +67,24 @@ func (a *analysis) noteTableName(cast *pg.TypeCast) {
 	}
 }
 
-// noteTableTest excuses tableoid = 'name'::regclass, where each shard finds its own number for the name.
+// noteTableTest excuses tableoid = 'name'::regclass and the like, where each shard finds its own number for the name.
 func (a *analysis) noteTableTest(test *pg.A_Expr) {
-	operator, other := nameOf(test.GetName()).builtin(), test.GetRexpr().GetTypeCast()
-	if castsTo(other, "oid") {
-		other = other.GetArg().GetTypeCast()
-	}
-	if (operator == "=" || operator == "<>") && isTableOID(test.GetLexpr()) && castsTo(other, "regclass") {
+	operator, left, right := nameOf(test.GetName()).builtin(), test.GetLexpr(), test.GetRexpr()
+	if (operator == "=" || operator == "<>") && (isTableOID(left) && castsToTables(right) || isTableOID(right) && castsToTables(left)) {
 		a.tableOIDs--
 	}
+}
+
+// castsToTables is true of a cast to regclass, and of a list or an array of such casts.
+func castsToTables(node *pg.Node) bool {
+	if items := slices.Concat(node.GetList().GetItems(), node.GetAArrayExpr().GetElements()); len(items) > 0 {
+		return !slices.ContainsFunc(items, func(item *pg.Node) bool { return !castsToTables(item) })
+	}
+	cast := node.GetTypeCast()
+	if castsTo(cast, "oid") {
+		cast = cast.GetArg().GetTypeCast()
+	}
+	return castsTo(cast, "regclass")
 }
 
 func isTableOID(node *pg.Node) bool { return nameOf(node.GetColumnRef().GetFields()).name == tableOID }
