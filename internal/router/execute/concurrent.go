@@ -97,7 +97,7 @@ func mayBeOwnWork(err error) bool {
 }
 
 func (x *indexing) drop() error {
-	err := x.dropEverywhere()
+	err := x.withoutStrays(x.dropEverywhere)
 	if err == nil && x.dropsGuard {
 		x.announce()
 	}
@@ -106,10 +106,6 @@ func (x *indexing) drop() error {
 
 func (x *indexing) dropEverywhere() error {
 	x.condition = "c.oid OPERATOR(pg_catalog.=) " + x.relation()
-	if err := x.dropStrays(x.at.Shards[1:], "NOT "+x.condition+` AND i.indrelid OPERATOR(pg_catalog.=)
-		(SELECT indrelid FROM pg_catalog.pg_index WHERE indexrelid OPERATOR(pg_catalog.=) `+x.relation()+")"); err != nil {
-		return err
-	}
 	states, err := x.survey(x.at.Shards)
 	if err != nil {
 		return err

@@ -1,6 +1,9 @@
 package execute
 
 import (
+	"slices"
+
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/txn"
 )
@@ -12,7 +15,7 @@ import (
 func (x *indexing) reindexConcurrently() error {
 	err := x.run(x.at.Shards, x.sql, nil)
 	if err == nil && x.restarts > 0 {
-		err = x.dropStrays(x.at.Shards, "true")
+		err = x.dropStrays("true", true)
 	}
 	if err == nil {
 		x.s.Out.Tag("REINDEX")
@@ -20,18 +23,37 @@ func (x *indexing) reindexConcurrently() error {
 	return err
 }
 
-// dropStrays drops those that meet a condition on pg_index i, if they are the client's and no rebuild is at work on their table.
-func (x *indexing) dropStrays(shards []int, condition string) error {
-	found := &straySurvey{spread: x.spread(shards, `SELECT c.oid::pg_catalog.regclass
-		FROM pg_catalog.pg_class c JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid
-		WHERE `+txn.IsStray+" AND "+txn.NotOfToast+" AND "+condition+` AND pg_catalog.pg_has_role(c.relowner, 'USAGE')
-			AND NOT EXISTS (SELECT FROM pg_catalog.pg_stat_progress_create_index WHERE relid OPERATOR(pg_catalog.=) i.indrelid)`)}
-	if found.sink = found; len(shards) == 0 {
-		return nil
+// withoutStrays runs the drop of an index. Before and after, it drops those of its table that clients can't see: a rebuild may end meanwhile.
+func (x *indexing) withoutStrays(drop func() error) error {
+	var table pgmsg.Answers
+	err := x.run([]int{0}, "SELECT indrelid::pg_catalog.regclass FROM pg_catalog.pg_index WHERE indexrelid OPERATOR(pg_catalog.=) "+x.relation(), &table)
+	if err != nil {
+		return err
 	}
+	if table.First() == nil {
+		return drop()
+	}
+	condition := "i.indrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(" + pgsql.Literal(string(table.First())) + ")"
+	if err := x.dropStrays(condition, false); err != nil {
+		return err
+	}
+	if err := drop(); err != nil {
+		return err
+	}
+	return x.dropStrays(condition, false)
+}
+
+// dropStrays drops those that meet a condition on pg_index i, if they are the client's and no rebuild is at work on
+// their table. Those that shard 0 shows stay if they are valid, or unless it is told to take the others too.
+func (x *indexing) dropStrays(condition string, shownToo bool) error {
+	found := &straySurvey{shown: map[string]bool{}, spread: x.spread(x.at.Shards, `SELECT c.oid::pg_catalog.regclass, i.indisvalid,
+			EXISTS (SELECT FROM pg_catalog.pg_stat_progress_create_index WHERE relid OPERATOR(pg_catalog.=) i.indrelid)
+		FROM pg_catalog.pg_class c JOIN pg_catalog.pg_index i ON i.indexrelid OPERATOR(pg_catalog.=) c.oid
+		WHERE `+txn.MayBeStray+" AND "+txn.NotOfToast+" AND "+condition+" AND pg_catalog.pg_has_role(c.relowner, 'USAGE')")}
+	found.sink = found
 	err := found.run()
-	for _, stray := range found.strays {
-		if err == nil {
+	for _, stray := range slices.Backward(found.strays) { // shard 0's last
+		if valid, shown := found.shown[stray.name]; err == nil && (!shown || shownToo && !valid) {
 			err = x.run([]int{stray.shard}, "DROP INDEX CONCURRENTLY IF EXISTS "+stray.name, new(pgmsg.Answers))
 		}
 	}
@@ -47,10 +69,17 @@ type stray struct {
 type straySurvey struct {
 	*spread
 	strays []stray
+	// shown says of each of shard 0's whether it is valid.
+	shown map[string]bool
 }
 
 func (v *straySurvey) Take(m pgmsg.Message, _ bool) {
 	for _, row := range (pgmsg.Answers{m}).Rows() {
-		v.strays = append(v.strays, stray{v.shard, string(row[0])})
+		if v.shard == 0 {
+			v.shown[string(row[0])] = string(row[1]) == "t"
+		}
+		if string(row[2]) == "f" {
+			v.strays = append(v.strays, stray{v.shard, string(row[0])})
+		}
 	}
 }

@@ -13,22 +13,22 @@ import (
 // NotOfToast leaves out of pg_class c the indexes that have another name on each shard.
 const NotOfToast = "c.relnamespace OPERATOR(pg_catalog.<>) 'pg_toast'::pg_catalog.regnamespace"
 
-// IsStray picks from pg_class c and pg_index i the copies that a REINDEX CONCURRENTLY has yet to finish or to drop.
-const IsStray = "(NOT i.indisvalid AND c.relname OPERATOR(pg_catalog.~) '_cc(new|old)[0-9]*$')"
+// MayBeStray picks from pg_class c what is named like the copies that REINDEX CONCURRENTLY makes. A rebuild of its table can make one valid.
+const MayBeStray = "c.relname OPERATOR(pg_catalog.~) '_cc(new|old)[0-9]*$'"
 
-// indexesSQL gives a touchedIndex, by name, for each that is invalid or that the transaction has built or tied to something.
+// indexesSQL gives a touchedIndex, by name, for each that is invalid or may be a stray, or that the transaction has built or tied to something.
 const indexesSQL = `WITH locked AS (SELECT relation FROM pg_catalog.pg_locks
 		WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid() AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock'),
 	tied AS (SELECT conindid FROM pg_catalog.pg_constraint WHERE contype OPERATOR(pg_catalog.=) 'f' AND ` + rowIsNew + `
 		UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits WHERE ` + rowIsNew + `)
 	SELECT COALESCE(pg_catalog.json_object_agg(c.oid::pg_catalog.regclass, pg_catalog.json_build_object(
 		'Valid', i.indisvalid, 'Tied', is_tied, 'Built', CASE WHEN is_built THEN pg_catalog.pg_get_indexdef(c.oid) END,
-		'Stray', ` + IsStray + ` AND i.indrelid OPERATOR(pg_catalog.=) ANY (TABLE locked),
+		'Stray', ` + MayBeStray + ` AND i.indrelid OPERATOR(pg_catalog.=) ANY (TABLE locked),
 		'New', is_built AND EXISTS (SELECT FROM pg_catalog.pg_depend
 			WHERE classid OPERATOR(pg_catalog.=) c.tableoid AND objid OPERATOR(pg_catalog.=) c.oid AND ` + rowIsNew + `))), '{}')
 	FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) i.indexrelid,
 		LATERAL (SELECT i.indisvalid AND c.oid OPERATOR(pg_catalog.=) ANY (TABLE locked), c.oid OPERATOR(pg_catalog.=) ANY (TABLE tied)) AS facts (is_built, is_tied)
-	WHERE (is_built OR is_tied OR NOT i.indisvalid) AND ` + NotOfToast
+	WHERE (is_built OR is_tied OR NOT i.indisvalid OR ` + MayBeStray + `) AND ` + NotOfToast
 
 // rowIsNew may also hold for an old row of a catalog, which only makes the comparison stricter.
 const rowIsNew = "pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0"
@@ -38,7 +38,7 @@ type touchedIndex struct {
 	Built string
 	// Tied says that it has attached it to a partitioned index, or chosen it for a foreign key.
 	Valid, New, Tied bool
-	// Stray says that it is one, of a table that the transaction may have changed.
+	// Stray says that it may be one, of a table that the transaction may have changed.
 	Stray bool
 }
 

@@ -39,6 +39,25 @@ func testStrayOfARebuild(s stage) {
 	s.owner.must("DROP INDEX CONCURRENTLY unique_v")
 	assert.Equal(s, "ok", <-s.owner.start(duplicate))
 
+	// A rebuild of the table makes the copy valid.
+	for _, drop := range []struct{ sql, outcome string }{{"DROP INDEX unique_v", "55000"}, {"DROP INDEX CONCURRENTLY unique_v", "ok"}} {
+		require.Equal(s, "57014", interrupt(cancel))
+		s.owner.must("REINDEX SCHEMA public")
+		require.Equal(s, drop.outcome, <-s.owner.start(drop.sql))
+	}
+	assert.Equal(s, "ok", <-s.owner.start(duplicate))
+
+	var dropped <-chan string
+	awaitBlocked := s.blockedOn(1)
+	require.Equal(s, "57014", interrupt(func(builder client) {
+		awaitBlocked(1)
+		dropped = s.connect().start("DROP INDEX CONCURRENTLY unique_v")
+		awaitBlocked(2)
+		cancel(builder)
+	}))
+	require.Equal(s, "ok", <-dropped)
+	assert.Equal(s, "ok", <-s.owner.start(duplicate))
+
 	require.Equal(s, "ok", interrupt(func(client) { s.cluster.KillPostgres(s.cluster.Primary(1).Name) }))
 	s.cluster.WaitWhole()
 	s.owner.must("DROP INDEX unique_v")
