@@ -102,3 +102,32 @@ func testLocksOfManySearches(t *testing.T, s servers) {
 	}
 	knownbug.Expect(t, "bug-batch-locks-spare-rows", err)
 }
+
+// The batch locks row 2 and waits for row 3. Meanwhile row 1, which it has spared and another holds, comes to need a lock.
+func testSparedRowsKeepTheOrder(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE woken (k int, id int, ready bool, PRIMARY KEY (k, id)); SELECT zoneproof.shard_table('woken', 'k')")
+	c.must("INSERT INTO woken VALUES (1, 1, false), (1, 2, true), (1, 3, true)")
+	first, last := connect(t, s.URL(0)), connect(t, s.URL(0))
+	const hold = "SET zoneproof.idle_lock_timeout = 0; BEGIN; SELECT FROM woken WHERE k = 1 AND id = %d FOR KEY SHARE"
+	first.must(fmt.Sprintf(hold, 1))
+	last.must(fmt.Sprintf(hold, 3))
+	awaitWaiter := func(holder client) {
+		blocked := fmt.Sprintf("SELECT FROM pg_stat_activity WHERE pg_blocking_pids(pid) @> '{%d}'", holder.conn.PID())
+		require.Eventually(t, func() bool { return len(c.must(blocked)) > 0 }, time.Minute, 10*time.Millisecond)
+	}
+	waiter, got := connect(t, s.URL(0)), make(chan answer, 1)
+	go func() {
+		got <- waiter.do(request{sql: "DELETE FROM woken w USING (SELECT k, id FROM woken ORDER BY id LIMIT 3) s WHERE w.k = s.k AND w.id = s.id AND ready RETURNING *"})
+	}()
+	awaitWaiter(last)
+	last.must("UPDATE woken SET ready = true WHERE k = 1 AND id <> 2; COMMIT")
+	awaitWaiter(first)
+	var err error
+	if len(first.must("SELECT FROM woken WHERE k = 1 AND id = 2 FOR UPDATE SKIP LOCKED")) == 0 {
+		err = errors.New("the batch waits for its first row while it holds a later one")
+	}
+	first.must("COMMIT")
+	assert.Len(t, (<-got).Rows, 3)
+	knownbug.Expect(t, "bug-sorted-locks-deadlock", err)
+}

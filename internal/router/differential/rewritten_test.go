@@ -26,6 +26,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"batches' spare locks":    testBatchesSpareLocks,
 		"an earlier search":       testLocksOfAnEarlierSearch,
 		"many earlier searches":   testLocksOfManySearches,
+		"spared rows in order":    testSparedRowsKeepTheOrder,
 		"batches in order":        testBatchesLockInOrder,
 		"a crowd in order":        testACrowdThatLocksInOrder,
 		"sorted subqueries":       testSortedSubqueries,
