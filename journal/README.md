@@ -72,6 +72,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [A `COPY` fires one shard's `AFTER` triggers while another still stores rows](bug-copy-fires-triggers-shard-by-shard.md)
+- [A cascade fires one shard's `AFTER` triggers before it has run on another](bug-cascades-fire-triggers-shard-by-shard.md)
 - [Some code tells of one shard](bug-code-tells-of-one-shard.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)

@@ -21,7 +21,13 @@ The router now first locks the subquery's rows as a batch, and then runs the sta
 - A batch goes by shard again once it has tried 10,000 rows a second time, as a batch of 1,000 may after ten busy rows. Otherwise each changed row of a large batch would cost a search. It may also hold a later row if it
   [keeps the locks of an earlier search](bug-batch-locks-spare-rows.md).
 - A subquery with no `LIMIT` goes by shard after 1,000 rows, under row security, or if it can't be a batch, as when it joins tables.
+- A batch with no `FOR UPDATE` that [spares rows](bug-batch-locks-spare-rows.md) goes by shard. If a spared row comes to need a lock, it waits for that while it holds the others. Another such batch may hold just that row.
 
 Each such cycle is found, and one member gets 40P01 with nothing applied.
 
-**Tests.** `TestRewrittenStatements/batches_in_order`, `/sorted_subqueries` and `/a_crowd_in_order`. `/upserts_in_order` is expected to fail.
+**Failed attempts for spared rows.** A tester of the fixes ran two batches of eight rows, beside up to 100 updates a second that changed which rows met the condition. 8 of 58 failed, and none of 209 in the release that spared no rows.
+
+- Giving up all locks when a new search lacks one, and sparing no row after the eighth time, left 17 of 99 failing. Sparing none after the first time left 4 of 114. Why those still failed was not traced.
+- Locking in the subquery's order left none of 92. But the batch then deadlocked with a plain `UPDATE` of the same rows, which goes by shard: 23 of 154 statements failed, against none of 371 without that change. That needs no changing condition, so it is worse.
+
+**Tests.** `TestRewrittenStatements/batches_in_order`, `/sorted_subqueries` and `/a_crowd_in_order`. `/upserts_in_order` and `/spared_rows_in_order` are expected to fail.
