@@ -15,10 +15,15 @@ That tester also had a router of an earlier release end the doubt, though it com
 
 Another tester found that under `FORCE ROW LEVEL SECURITY` or `REPEATABLE READ` the call compared nothing and still succeeded. It now says so. Reading the rows with privilege would run the code of the table's indexes with it.
 
+A later tester found two gaps in a database with no function. The counters were not asked, so a `DO` block's handler hid its read. They now always are.
+And a deferred foreign key read the copy in the commit, after the last check. The check now refuses an insert or update of a table whose deferrable key refers to a doubted copy.
+Queueing a check behind that key would have missed the commit of plain statements, whose seal queues none.
+
 **Limits.** A lost cascade is not found: the manual says to look for it.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.
 Until then, the counters of a statement that failed can get its backend's next one refused, and a statement whose tables the router doesn't list gets 0A000 in the place of its own error.
+So can a `ROLLBACK TO` that follows a refused read. An update under such a deferrable key is refused even if it leaves the key alone. A policy's error, or a `RAISE` with a code of its own, is passed on even if stale rows caused it.
 After a rollback to an earlier release, only the superuser can end the doubt.
 
 **Test.** `TestAShardServesNoCopyThatAVouchLeftBehind`.

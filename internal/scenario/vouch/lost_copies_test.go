@@ -25,8 +25,8 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	}
 	c.await("CREATE TABLE IF NOT EXISTS sales (k bigint, n int REFERENCES prices)")
 	c.await("SELECT zoneproof.shard_table('sales', 'k')")
-	c.await(`CREATE OR REPLACE FUNCTION price() RETURNS int LANGUAGE plpgsql AS $$ DECLARE price int; BEGIN
-		BEGIN price := (SELECT n FROM prices WHERE n < 3); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN price; END; END $$`)
+	c.await("CREATE TABLE IF NOT EXISTS late_sales (k bigint, n int REFERENCES prices INITIALLY DEFERRED)")
+	c.await("SELECT zoneproof.shard_table('late_sales', 'k')")
 	const index, conversion = "SELECT zoneproof.global_index('public.t', 'buyer')", "SELECT zoneproof.reference_table('public.later')"
 	c.vouchPast("public.prices", func(c *cluster) {
 		c.await("UPDATE prices SET n = 2")
@@ -56,7 +56,12 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	for _, table := range []string{"later", "intact", "prices"} {
 		refused(read(table), "a vouch may have lost writes")
 	}
-	// In each of these, no lock shows the read.
+	// In each of these, no lock shows the read. The first ones come before the database has a function.
+	const handled = "DECLARE price int; BEGIN BEGIN price := (SELECT n FROM prices WHERE n < 3); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;"
+	refused(fmt.Sprintf("INSERT INTO late_sales VALUES (%d, 1)", key), "a vouch may have lost writes")
+	refused(fmt.Sprintf("DO $$ %s UPDATE t SET buyer = price WHERE k = %d; END $$", handled, key), "a vouch may have lost writes")
+	c.await("DELETE FROM late_sales")
+	c.await("CREATE OR REPLACE FUNCTION price() RETURNS int LANGUAGE plpgsql AS $$ " + handled + " RETURN price; END $$")
 	for _, sql := range []string{
 		"SELECT price() FROM t WHERE k = %d", "INSERT INTO sales VALUES (%d, 2)", "SELECT 1 / (n - 1) FROM t, prices WHERE k = %d",
 		"BEGIN; ALTER TABLE prices ADD note text; SELECT n FROM t, prices WHERE k = %d; ROLLBACK",

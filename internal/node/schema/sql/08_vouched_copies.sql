@@ -24,6 +24,7 @@ BEGIN ATOMIC
 END;
 
 -- Locks show what the transaction has used, unless a handler has dropped them or its DDL holds them too.
+-- A deferred foreign key reads its copy only in the commit, so the write that may have queued it counts.
 CREATE OR REPLACE FUNCTION zoneproof.refuse_doubted_copies() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
 DECLARE
@@ -37,8 +38,11 @@ BEGIN
         SELECT relation FROM zoneproof.own_locks WHERE zoneproof.is_doubted(relation) GROUP BY relation
         HAVING NOT (author AND bool_or(mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')))
         UNION ALL
-        SELECT key::oid FROM jsonb_each(zoneproof.doubted_reads())
-        WHERE (author OR (zoneproof.recent_ddl() -> 'catches')::boolean) AND value > coalesce(allowed -> key, '0')
+        SELECT key::oid FROM jsonb_each(zoneproof.doubted_reads()) WHERE value > coalesce(allowed -> key, '0')
+        UNION ALL
+        SELECT confrelid FROM zoneproof.own_locks JOIN pg_constraint ON conrelid = relation
+        WHERE mode = 'RowExclusiveLock' AND condeferrable AND zoneproof.is_doubted(confrelid)
+            AND pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) > 0
     ) AS used;
     RETURN true;
 END $$;
