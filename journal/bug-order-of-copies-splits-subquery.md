@@ -10,6 +10,8 @@ One whose `WHERE` names a sharded row is left alone, since PostgreSQL too runs i
 
 **A first fix refused too much.** It refused every such write, even with `ORDER BY id LIMIT 1`. That is a common migration, and the release before ran it.
 
+A tester of recent fixes found `SET (a, b) = (SELECT ... LIMIT 1)` still refused. Each column has a copy of the source, and only the first was sorted. They now share it.
+
 **Not taken.** Running the subquery first, and passing its value on, would read the two tables at different moments. Sorting by the outputs' text needs no catalog, but puts 10 before 2.
 
 **Cost.** The role must be able to read the key. A query of another subquery may rely on that one's order, so it is not sorted, and the write is still refused.

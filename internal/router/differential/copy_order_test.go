@@ -62,6 +62,8 @@ func testOrderOfCopies(t *testing.T, s servers) {
 		(WITH every AS (TABLE tiers) SELECT (SELECT id FROM every LIMIT 1))
 		(SELECT id FROM (SELECT id FROM tiers ORDER BY id DESC) s LIMIT 1)
 		(SELECT first_value(id) OVER () FROM tiers ORDER BY 1 LIMIT 1)
+		(SELECT min(id) FROM tiers GROUP BY ROLLUP (rank) LIMIT 1)
+		(SELECT length(JSON_OBJECTAGG(id: rank)::text) FROM tiers)
 		(TABLE top_tier)`) {
 		read(value)
 		w.cluster.refused("UPDATE guests SET tier = " + value)
@@ -73,6 +75,9 @@ func testOrderOfCopies(t *testing.T, s servers) {
 		"UPDATE guests SET tier = (SELECT id FROM tiers WHERE id = tier ORDER BY rank LIMIT 1)", "TABLE guests",
 		"WITH one AS "+first+" UPDATE guests SET tier = id FROM one", "TABLE guests",
 		"UPDATE guests SET tier = (SELECT id FROM tiers ORDER BY abs(id - k) LIMIT 1)", "TABLE guests")
+	w.must("ALTER TABLE guests ADD rank int")
+	w.each("UPDATE guests SET (tier, rank) = (SELECT id, rank FROM tiers LIMIT 1) RETURNING *",
+		"UPDATE guests SET (rank, tier) = (2, "+first+") RETURNING *")
 	w.sameRequests(request{sql: "UPDATE guests SET tier = (SELECT id FROM tiers WHERE rank = $1 LIMIT $2) WHERE k = 1 OR k < 0 RETURNING tier",
 		params: []string{"0", "1"}, extended: true})
 }

@@ -83,11 +83,14 @@ func (a *analysis) change(stmt changeStmt, from, assignments []*pg.Node, outer *
 // assign analyzes a SET list, and reports whether it may change the key. A new
 // key must be on the statement's shard, like every other.
 func (a *analysis) assign(n *namespace, target scan, assignments []*pg.Node) (moved bool) {
-	for _, node := range assignments {
+	for i, node := range assignments {
 		value := node.GetResTarget().GetVal()
 		// Each column of SET (a, b) = ... has a copy of the whole source.
 		multiple := value.GetMultiAssignRef()
 		if multiple.GetColno() > 1 {
+			if a.statement.breaksTies { // only the first has been sorted
+				multiple.Source = assignments[i-1].GetResTarget().GetVal().GetMultiAssignRef().GetSource()
+			}
 			a.walk(n, node.GetResTarget().GetIndirection()...)
 		} else {
 			a.walk(n, node)
