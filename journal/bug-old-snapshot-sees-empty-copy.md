@@ -8,6 +8,7 @@
 A statement that fails has no check, so its error becomes 40001 if any table has been placed since its transaction began. A node no longer skips that check for a transaction that has been open across DDL. A global index needs nothing: such a transaction is refused a lookup, as it is any statement that may need several shards.
 
 A handler can drop the lock that shows a use. At first any function with one therefore failed every such transaction, as a tester of recent fixes found. Now the backend's counters must show a scan of the table or of an index.
+Those were asked only if some function had a handler, so the next such tester stored a wrong value from a `DO` block. They are now always asked.
 
 **Cost.** Off shard 0, each check reads the isolation level. The query runs only for a snapshot that may be older than the last DDL.
 

@@ -57,6 +57,15 @@ func testCascadesFromCopies(t *testing.T, s servers) {
 	w.must("ALTER FUNCTION disband SET search_path = public, pg_temp SET work_mem = '1MB'")
 	w.each("BEGIN", "SELECT disband(2)", "TABLE letters", "ROLLBACK")
 
+	w.create("CREATE TABLE labels (id bigint PRIMARY KEY); INSERT INTO labels SELECT generate_series(1, 4)")
+	w.cluster.must("SELECT zoneproof.reference_table('labels')")
+	w.create("CREATE TABLE singers (k int, label bigint DEFAULT 2 REFERENCES labels ON DELETE SET DEFAULT)", "singers")
+	w.must(keys.Replace(`INSERT INTO singers VALUES (KA, 1), (KB, 1);
+		CREATE FUNCTION fold() RETURNS void LANGUAGE sql SET timezone = 'Cuba' AS 'DELETE FROM labels WHERE id = 1'`))
+	w.each("BEGIN", "SELECT fold()", "TABLE singers", "ROLLBACK", "ALTER TABLE singers ALTER label SET DEFAULT length(current_setting('timezone')) % 2 + 2")
+	w.cluster.refused("SELECT fold()")
+	w.each("BEGIN", "SET LOCAL timezone = 'Cuba'", "DELETE FROM labels WHERE id = 1", "TABLE singers", "ROLLBACK")
+
 	w.must("ALTER TABLE fans ENABLE ROW LEVEL SECURITY; CREATE POLICY recent ON fans USING (now() > '2020-01-01')")
 	w.each("BEGIN", "DELETE FROM bands WHERE id = 2", "TABLE letters", "ROLLBACK", "DROP POLICY recent ON fans")
 
@@ -141,6 +150,9 @@ func testPlacedAfterSnapshot(t *testing.T, s servers) {
 	assert.Equal(t, "40001", code(far, convert, count))
 	assert.Equal(t, "40001", code("SERIALIZABLE; UPDATE anchors SET n = 1 WHERE k = KB", convert, "TABLE moving"))
 	assert.Equal(t, "40001", code(far, "DELETE FROM moving; SELECT zoneproof.shard_table('moving', 'k')", "SELECT FROM moving WHERE k = KB"))
+	assert.Equal(t, "40001", code(far, convert, `DO $$ DECLARE found_rows int; BEGIN
+		BEGIN SELECT 1 INTO STRICT found_rows FROM moving; EXCEPTION WHEN no_data_found THEN found_rows := 0; END;
+		UPDATE anchors SET n = found_rows WHERE k = KB; END $$`))
 	other.must(`CREATE FUNCTION count_moving(int) RETURNS int LANGUAGE plpgsql SET enable_seqscan = off AS $$ DECLARE n int; BEGIN
 		BEGIN n := (SELECT count(*) FROM moving WHERE k = $1); RAISE 'undo'; EXCEPTION WHEN raise_exception THEN RETURN n; END; END $$`)
 	defer other.must("DROP FUNCTION count_moving")

@@ -196,6 +196,19 @@ FROM zoneproof.functions JOIN pg_proc p USING (oid) WHERE zoneproof.tree_reads_c
 CREATE OR REPLACE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
 STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FROM zoneproof.relations WHERE relid = relation);
 
+-- The sharded tables in which a reference table's foreign key sets a default that may depend on a setting.
+-- That counts as code, even if it calls only built-in functions.
+CREATE OR REPLACE VIEW zoneproof.cascaded_defaults (relid) AS
+SELECT conrelid FROM pg_constraint
+JOIN zoneproof.placements referred ON referred.relid = confrelid AND referred.copied
+JOIN zoneproof.placements referring ON referring.relid = conrelid AND referring.key IS NOT NULL
+JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+JOIN pg_type t ON t.oid = atttypid
+LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum,
+LATERAL (SELECT coalesce(adbin, typdefaultbin)::text) AS e (tree)
+WHERE 'd' IN (confupdtype, confdeltype) AND (tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO)' OR EXISTS (
+    SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE provolatile <> 'i'));
+
 -- In the JSON form of catalog.Hook.
 CREATE OR REPLACE VIEW zoneproof.hooks (relid, document) AS
 WITH RECURSIVE triggers AS (
@@ -218,6 +231,8 @@ WITH RECURSIVE triggers AS (
     SELECT tgrelid, jsonb_build_object('on', events, 'sql', 'SELECT pg_catalog.now()') FROM triggers WHERE zoneproof.tree_reads_clock(tgqual)
     UNION ALL
     SELECT DISTINCT relid, jsonb_build_object('on', 'iu', 'sql', zoneproof.calls(ARRAY[marker])) FROM zoneproof.timed_checks WHERE relid <> 0
+    UNION ALL
+    SELECT DISTINCT relid, jsonb_build_object('on', 'u', 'sql', 'SELECT') FROM zoneproof.cascaded_defaults
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
     FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL

@@ -21,7 +21,7 @@ BEGIN
     SELECT relid INTO placed FROM zoneproof.placements JOIN pg_constraint c ON conrelid = relid AND conname = 'zoneproof_guard'
     WHERE CASE WHEN key IS NOT NULL OR copied OR pg_describe_object(c.tableoid, c.oid, 0) IS NOT NULL THEN false
         ELSE pg_describe_object('pg_class'::regclass, relid, 0) IS NOT NULL
-            AND ((zoneproof.recent_ddl() -> 'catches')::boolean AND zoneproof.may_have_scanned(relid) OR relid IN (SELECT relation FROM zoneproof.own_locks)) END;
+            AND (zoneproof.may_have_scanned(relid) OR relid IN (SELECT relation FROM zoneproof.own_locks)) END;
     IF FOUND THEN
         RAISE serialization_failure USING MESSAGE = format('%s was placed on this shard after the transaction took its snapshot', placed),
             HINT = 'Run the transaction again.';
