@@ -18,5 +18,6 @@ A tester of recent fixes found `SET (a, b) = (SELECT ... LIMIT 1)` still refused
 
 **Open.** No router can rewrite a policy, or run it once for all shards. Refusing would stop every statement on several shards of its table, even where the subquery matches one row. Sort such a subquery by the primary key.
 The router knows floats only as a table's own columns and as casts. Counting every `sum` would refuse exact ones over a subquery or a view. Give `sum` an `ORDER BY`, or cast to `numeric`.
+A tester of fixes also found that `max`, `min`, `DISTINCT` and `GROUP BY` may pick another of equal values on each shard, such as 1.0 and 1.00. No fix was tried for that.
 
-**Tests.** `TestPartsOfTheWhole/order_of_copies`. `order_in_a_policy` and `order_of_floats` are expected to fail.
+**Tests.** `TestPartsOfTheWhole/order_of_copies`. `order_in_a_policy`, `order_of_floats` and `order_of_spellings` are expected to fail.

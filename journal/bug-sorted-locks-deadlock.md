@@ -30,4 +30,6 @@ Each such cycle is found, and one member gets 40P01 with nothing applied.
 - Giving up all locks when a new search lacks one, and sparing no row after the eighth time, left 17 of 99 failing. Sparing none after the first time left 4 of 114. Why those still failed was not traced.
 - Locking in the subquery's order left none of 92. But the batch then deadlocked with a plain `UPDATE` of the same rows, which goes by shard: 23 of 154 statements failed, against none of 371 without that change. That needs no changing condition, so it is worse.
 
+The sparing of rows stays, though it brought this. Without it every such statement holds rows that PostgreSQL leaves free, which others then wait for or skip unawares. This takes a race, and gives an error that is safe to retry.
+
 **Tests.** `TestRewrittenStatements/batches_in_order`, `/sorted_subqueries` and `/a_crowd_in_order`. `/upserts_in_order` and `/spared_rows_in_order` are expected to fail.

@@ -111,3 +111,11 @@ func testOrderInPolicy(t *testing.T, s servers) {
 		CREATE POLICY one_ward ON beds USING (ward = (SELECT id FROM wards LIMIT 1))`)
 	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT ward FROM beds"))
 }
+
+func testOrderOfSpellings(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	s.shuffledCopies(w, "scales", "PRIMARY KEY")
+	w.create("CREATE TABLE parcels (k int)", "parcels")
+	w.must("INSERT INTO parcels SELECT generate_series(1, 30)")
+	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT (SELECT max(round(1::numeric, id)) FROM scales) FROM parcels"))
+}

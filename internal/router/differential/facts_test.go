@@ -26,7 +26,7 @@ func TestPartsOfTheWhole(t *testing.T) {
 		"cascades from copies": testCascadesFromCopies, "handlers around copies": testHandlersAroundCopies,
 		"copies keep up": testCopiesKeepUp, "truncations passed on": testTruncationsPassedOn,
 		"order of copies": testOrderOfCopies, "lock after a reference": testLockAfterReference,
-		"order of floats": testOrderOfFloats, "order in a policy": testOrderInPolicy,
+		"order of spellings": testOrderOfSpellings, "order of floats": testOrderOfFloats, "order in a policy": testOrderInPolicy,
 		"copies that differ": testCopiesThatDiffer, "pids in code": testPIDsInCode,
 	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
