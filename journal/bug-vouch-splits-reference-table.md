@@ -23,7 +23,9 @@ Queueing a check behind that key would have missed the commit of plain statement
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.
 Until then, the counters of a statement that failed can get its backend's next one refused, and a statement whose tables the router doesn't list gets 0A000 in the place of its own error.
-So can a `ROLLBACK TO` that follows a refused read. An update under such a deferrable key is refused even if it leaves the key alone. A policy's error, or a `RAISE` with a code of its own, is passed on even if stale rows caused it.
+So can a `ROLLBACK TO` that follows a refused read. An update under such a deferrable key is refused even if it leaves the key alone.
+
+**Open.** A policy's error, or a `RAISE` with a code of its own, is passed on even if stale rows caused it. No fix was tried. The subtest `an application's own error` is expected to fail.
 After a rollback to an earlier release, only the superuser can end the doubt.
 
 **Test.** `TestAShardServesNoCopyThatAVouchLeftBehind`.

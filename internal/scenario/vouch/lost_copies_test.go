@@ -2,11 +2,13 @@ package vouch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 )
 
@@ -68,6 +70,19 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	} {
 		refused(fmt.Sprintf(sql, key), "a vouch may have lost writes")
 	}
+	c.await(`CREATE OR REPLACE FUNCTION priced() RETURNS void LANGUAGE plpgsql AS $$
+		BEGIN IF NOT EXISTS (SELECT FROM prices WHERE n = 2) THEN RAISE SQLSTATE 'TK001'; END IF; END $$`)
+	t.Run("an application's own error", func(t *testing.T) {
+		var err error
+		require.Eventually(t, func() bool {
+			err = c.ask(fmt.Sprint("SELECT priced() FROM t WHERE k = ", key))
+			return slices.Contains([]string{"TK001", "0A000"}, pgsql.State(err))
+		}, patience, tick)
+		if pgsql.State(err) == "0A000" {
+			err = nil
+		}
+		knownbug.Expect(t, "bug-vouch-splits-reference-table", err)
+	})
 	c.await("ALTER TABLE intact ADD CHECK (n > 0)")
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		assert.Equal(t, "23505", pgsql.State(c.ask(fmt.Sprintf("INSERT INTO t VALUES (%d)", key))))
