@@ -68,6 +68,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
 - [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
+- [A read on a shard that holds back writes can stop its change stream](bug-reads-drop-the-full-slot.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
 - [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
@@ -78,7 +79,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
 - [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
-- [A part that stayed prepared made the change stream lose committed writes](bug-prepared-part-drops-the-slot.md)
 - [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
 - [`current_query()` gives the router's text](bug-current-query-is-rewritten.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
@@ -89,6 +89,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A part that stayed prepared made the change stream lose committed writes](bug-prepared-part-drops-the-slot.md)
+- [After a failover, the node's own `ANALYZE` stopped the change stream](bug-own-analyze-drops-the-full-slot.md)
 - [`REINDEX CONCURRENTLY` left an index that no client saw, and that refused rows](bug-reindex-leaves-hidden-index.md)
 - [Two seats that had lost their disks followed a deposed primary](bug-lost-seats-follow-deposed-primary.md)
 - [A dump gave up at its start, after DDL that it could have waited out](bug-dump-gives-up-at-its-start.md)

@@ -61,7 +61,8 @@ const (
 		ORDER BY 3 DESC LIMIT 1`
 	// endWritersSQL includes the work that writes WAL with no transaction ID.
 	endWritersSQL = `SELECT pg_terminate_backend(pid) FROM (SELECT pid ` + longWriters + `
-		UNION SELECT pid FROM pg_stat_progress_vacuum UNION SELECT pid FROM pg_stat_progress_create_index) AS writers`
+		UNION SELECT pid FROM pg_stat_progress_vacuum UNION SELECT pid FROM pg_stat_progress_analyze
+		UNION SELECT pid FROM pg_stat_progress_create_index) AS writers`
 )
 
 // enforceLimit keeps PostgreSQL from dropping WAL that the slot holds (rule 15). A crowded slot has the oldest

@@ -28,6 +28,8 @@ type Seat struct {
 	MayHandOver func() error
 	// Logged is how much WAL the change log shows to be durable. It too must be set.
 	Logged func() (durable wal.Position, era wal.LSN)
+	// Full says why the primary must begin no write, if so. It too must be set.
+	Full func() (why string)
 
 	process  *config.Process
 	postgres *postgres.Instance

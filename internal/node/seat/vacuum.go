@@ -21,6 +21,9 @@ func (s *Seat) catchUpVacuum(ctx context.Context, server *postgres.Server) {
 		if now, _ := s.Current(); now.Primary == nil {
 			continue // a vacuum of withheld data would put what it finds there in the WAL
 		}
+		if s.Full() != "" {
+			continue // even ANALYZE logs the pages whose hints it sets
+		}
 		naptime, err := server.Naptime(ctx)
 		if err == nil && waited < naptime && (waited < vacuumDelay || !s.Report().Whole) {
 			continue
