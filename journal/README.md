@@ -67,28 +67,30 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
-- [Damage that no checksum shows (partly open)](bug-damage-that-no-checksum-shows.md)
-- [A read on a shard that holds back writes can stop its change stream](bug-reads-drop-the-full-slot.md)
-- [A function that declares `keeps_to_shard` untruly sees one shard's rows](bug-untrue-declaration.md)
-- [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
+- [Partly open: damage that no checksum shows](bug-damage-that-no-checksum-shows.md)
+- [A read on a shard that holds back writes can stop its change stream (open)](bug-reads-drop-the-full-slot.md)
+- [A function that declares `keeps_to_shard` untruly sees one shard's rows (open)](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
-- [A `COPY` fires one shard's `AFTER` triggers while another still stores rows](bug-copy-fires-triggers-shard-by-shard.md)
-- [A cascade fires one shard's `AFTER` triggers before it has run on another](bug-cascades-fire-triggers-shard-by-shard.md)
-- [Some code tells of one shard](bug-code-tells-of-one-shard.md)
+- [A `COPY` fires one shard's `AFTER` triggers while another still stores rows (open)](bug-copy-fires-triggers-shard-by-shard.md)
+- [A cascade fires one shard's `AFTER` triggers before it has run on another (open)](bug-cascades-fire-triggers-shard-by-shard.md)
+- [Some code tells of one shard (partly open)](bug-code-tells-of-one-shard.md)
+- [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
+- [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
 - [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
-- [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
-- [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
-- [`current_query()` gives the router's text](bug-current-query-is-rewritten.md)
+- [`current_query()` gives the router's text (open)](bug-current-query-is-rewritten.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
-- [A true vouch just after an upgrade dropped the change logs](bug-true-vouch-drops-earlier-logs.md)
 - [`FOR UPDATE` of a reference row can deadlock with a transaction that refers to it](bug-reference-lock-deadlocks.md)
 
 ## Fixed bugs
 
+- [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
+- [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)
+- [During a rollback to 0.1.0, the change stream lost part of a transaction](bug-stream-loses-rows-in-rollback.md)
+- [A true vouch just after an upgrade dropped the change logs](bug-true-vouch-drops-earlier-logs.md)
 - [A part that stayed prepared made the change stream lose committed writes](bug-prepared-part-drops-the-slot.md)
 - [After a failover, the node's own `ANALYZE` stopped the change stream](bug-own-analyze-drops-the-full-slot.md)
 - [`REINDEX CONCURRENTLY` left an index that no client saw, and that refused rows](bug-reindex-leaves-hidden-index.md)
@@ -100,11 +102,9 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A rollback restarted everything on the new release, and said that it was done](bug-rollback-goes-nowhere.md)
 - [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)
 - [`AFTER` triggers fired before a later shard had locked its rows](bug-after-triggers-fire-shard-by-shard.md)
-- [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [An exception handler missed the errors of other shards' copies](bug-handler-misses-other-copies.md)
 - [An older snapshot saw a new reference table as empty](bug-old-snapshot-sees-empty-copy.md)
 - [A used backend kept a constant's old value](bug-plans-keep-old-constants.md)
-- [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
 - [`TRUNCATE` ran triggers that the router had not read](bug-truncate-cascade-runs-unread-triggers.md)
 - [Two kinds of write reached the other copies late](bug-writes-reach-copies-late.md)
 - [`VALUES (unnest(...))` gave all its rows one key](bug-values-with-a-set-share-a-key.md)
