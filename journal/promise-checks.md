@@ -252,3 +252,33 @@ The checks of SQL, faults and known issues were repeated on 102d0c7, and broke n
 
 It is luck, and has nothing to do with vouches. A dump reads the schema before it takes its locks, and the audit runs DDL about every 2 s, also in the extra time that it gives a request which has never succeeded.
 Of eight dumps without `--live` in three minutes, two finished, two used up the audit's 25 s, and four got 40001 inside `pg_dump`. The dump retries its own 40001 at that stage, but doesn't recognize `pg_dump`'s. L6 allows all of this.
+
+## A fourth tester's check, on 0d2ba70
+
+A model that wrote none of the code repeated the third check after its fixes. Of the 171 rows, 144 held, 22 were broken, and 5 were not checked. It found no new bug.
+It ran four clusters at a time, on a machine at a load of 110 to 170. Each run was made once, and no later commit was checked.
+
+| Run | Result |
+|---|---|
+| `dev audit --seed 31207`, which broke D1 on 047663a | No violation in 9 rounds, and all 50 of its rows held. 157,344 requests, and 65 faults of all 45 kinds |
+| `dev chaos --seed 41311 --shards 2 --rate 200 --duration 20m` | Passed, with 381 faults, 195 elections and 18,945 transfers across shards. The longest recovery took 7.6 s |
+| The third tester's staged checks, unchanged | They found every break below but F15. Of 27,171 recorded inserts beside them, none was lost, doubled or partial |
+| The four cases behind D1, F1, F6 and F13 | All are right. After a failover in a rollback the copy still lacks rows, but the stream now says `rows_changed` |
+| 58 of the 142 scripts that showed the bugs of 0167ef1 | All are right: the 41 of the worst bugs, and 17 of wrong answers. One was changed to find its backend by `zoneproof.backend_pid()`. Time ran out before the other 84, which include all those of dumps and hangs |
+
+| Broken | What the clients saw | The bug |
+|---|---|---|
+| A8, B2 | A seat with a zeroed page became the primary, and counted 1,815 of 2,000 rows | [Damage](bug-damage-that-no-checksum-shows.md) |
+| H1, H5, W16 | A function with an untrue declaration counted 13 of 30 rows | [Declarations](bug-untrue-declaration.md) |
+| C10, H1, W15 | One transaction had two times, and one had two ids | [The word](bug-stored-time-word.md), [ids](bug-code-tells-of-one-shard.md) |
+| F15 | One read on a shard that held back writes stopped its stream. Another tester showed that on this commit; the staged check doesn't try it, and passed | [The full slot](bug-reads-drop-the-full-slot.md) |
+| W2 to W4, W6, W9, W11, W12, W14, W19, W21 to W23, W25, W27 | The same as on 047663a, above | |
+
+- **Held** in the audit: A1 to A6, B1, B3 to B5, C1 to C6, C12 to C14, D1, D2, D6, D7, E1 to E4, E7, F1 to F4, F7, G1, G7, H7, I9, J1 to J5, L6, W1.
+- **Held** in a staged check, mostly in one or two tries: A7, A9, A10, B6, B7, C7, C9, C11, D3 to D5, D8 to D11, E5, E6, E8 to E10, E12, E13, E16, F5, F6, F8 to F14, G2 to G6, G8 to G10, H2 to H4, H6, H8, H9, H11, H12, I1 to I8,
+  J6 to J8, J10, J11, J13, J14, K3 to K9, K11 to K13, L1, L2, L5, L7 to L11, W17, W20, W26.
+- **Held in part,** within the same bounds as on 047663a: E14, E15, H10, J9, K1, K2, L3, L4, W7, W8, W10, W13, W28.
+- **Held in part,** since the cases that broke them are now right, but narrower [known issues](../README.md#known-issues) remain and were not staged: C8, E11, W18.
+- **Not checked:** J12, J15, K10 and W24, as before. W5's check passed, but it takes any error for a pass and tries no cursor.
+
+The checks are older than most of the known issues, so a row that held here can still be broken by one of those.
