@@ -85,15 +85,15 @@ func testCascadesFromCopies(t *testing.T, s servers) {
 func testHandlersAroundCopies(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	keys := keysApart(w.cluster)
-	w.create("CREATE TABLE labels (id int PRIMARY KEY); INSERT INTO labels SELECT generate_series(1, 4)")
-	w.cluster.must("SELECT zoneproof.reference_table('labels')")
-	w.create(`CREATE TABLE records (k int, label int REFERENCES labels);
-		CREATE FUNCTION retire(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN DELETE FROM labels WHERE id = $1; RETURN 'deleted';
+	w.create("CREATE TABLE badges_of_copies (id int PRIMARY KEY); INSERT INTO badges_of_copies SELECT generate_series(1, 4)")
+	w.cluster.must("SELECT zoneproof.reference_table('badges_of_copies')")
+	w.create(`CREATE TABLE records (k int, label int REFERENCES badges_of_copies);
+		CREATE FUNCTION retire(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN DELETE FROM badges_of_copies WHERE id = $1; RETURN 'deleted';
 			EXCEPTION WHEN foreign_key_violation THEN RETURN 'in use'; END $$;
-		CREATE FUNCTION seize(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM labels WHERE id = $1 FOR UPDATE NOWAIT; RETURN 'locked';
+		CREATE FUNCTION seize(int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM badges_of_copies WHERE id = $1 FOR UPDATE NOWAIT; RETURN 'locked';
 			EXCEPTION WHEN lock_not_available THEN RETURN 'busy'; END $$`, "records")
 	w.must(keys.Replace("INSERT INTO records VALUES (KA, 1), (KB, 2)"))
-	w.each("SELECT retire(1)", "SELECT retire(3)", "SELECT seize(2)", "DELETE FROM labels WHERE id = 2")
+	w.each("SELECT retire(1)", "SELECT retire(3)", "SELECT seize(2)", "DELETE FROM badges_of_copies WHERE id = 2")
 	other := connect(t, s.URL(0))
 	other.must(keys.Replace("SET zoneproof.idle_lock_timeout = 0; BEGIN; INSERT INTO records VALUES (KB, 4)"))
 	w.cluster.refused("SELECT retire(2)", "SELECT seize(4)")
