@@ -112,17 +112,22 @@ func (t *term) endOldest(ctx context.Context, limit wal.LSN) (part string, _ err
 }
 
 // endTransaction finds out how much WAL the transaction wrote from PostgreSQL's total, to
-// which a backend adds its share only between transactions, or as it exits.
+// which a backend adds its share only between transactions, or as it exits. Others may add theirs meanwhile.
 func (t *term) endTransaction(ctx context.Context, pid int, limit wal.LSN) error {
 	t.oversized.mu.Lock()
 	defer t.oversized.mu.Unlock()
-	before, err := t.session.row(ctx, fmt.Sprintf(`SELECT wal_bytes, pg_terminate_backend(pid, 1000)
-		FROM pg_stat_wal, pg_stat_activity WHERE pid = %d AND backend_xid IS NOT NULL`, pid))
-	if err != nil || before == nil {
+	others := fmt.Sprintf("FROM pg_stat_activity a, pg_stat_get_backend_wal(a.pid) w WHERE a.pid <> %d", pid)
+	before, err := t.session.row(ctx, "SELECT wal_bytes, (SELECT jsonb_object_agg(a.pid, w.wal_bytes) "+others+") FROM pg_stat_wal")
+	if err != nil {
+		return err
+	}
+	ended, err := t.session.row(ctx, fmt.Sprintf("SELECT pg_terminate_backend(pid, 1000) FROM pg_stat_activity WHERE pid = %d AND backend_xid IS NOT NULL", pid))
+	if err != nil || ended == nil {
 		return err
 	}
 	t.Log.Warn("ended the oldest write transaction, since the change stream's slot holds nearly max_slot_wal_keep_size")
-	after, err := t.session.row(ctx, fmt.Sprintf("SELECT wal_bytes - %s > %d FROM pg_stat_wal", before[0], uint64(limit/2)))
+	after, err := t.session.row(ctx, fmt.Sprintf(`SELECT wal_bytes - %s -
+		(SELECT coalesce(sum(w.wal_bytes - coalesce(('%s'::jsonb ->> a.pid::text)::numeric, 0)), 0) %s) > %d FROM pg_stat_wal`, before[0], before[1], others, uint64(limit/2)))
 	if err == nil && after[0] == "t" {
 		t.oversized.pid = pid
 	}
