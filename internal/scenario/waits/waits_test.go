@@ -21,7 +21,7 @@ import (
 const patience = 40 * time.Second
 
 func TestWaitsEnd(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Direct: true}).Steady()
+	cluster := devtest.Start(t, dev.Options{Shards: 2, Routers: 1, Direct: true})
 	for name, test := range devtest.InOrder(map[string]func(stage){
 		"a default key and a migration": testDefaultKeyAndMigration, "a session's lock and a row": testSessionLockAndRow,
 		"a part that was left": testPartThatWasLeft, "vacuum full and DDL": testVacuumFullAndDDL, "two global indexes": testTwoGlobalIndexes,
@@ -30,6 +30,7 @@ func TestWaitsEnd(t *testing.T) {
 		"a steady setter": testSteadySetter, "a slow reader": testSlowReader, "a veiled exit on error": testVeiledExitOnError,
 		"a stray of a rebuild": testStrayOfARebuild, "an interrupted rebuild": testInterruptedRebuild, "use of an unfinished index": testUseOfAnUnfinishedIndex,
 	}) {
+		cluster.Steady() // a fault in the last test has ended that, and its shard's lead would go home during this one
 		t.Run(name, func(t *testing.T) { test(newStage(t, cluster)) })
 	}
 }
