@@ -87,6 +87,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [The lead went home in a later test](bug-lead-went-home-in-a-later-test.md)
 - [A small transaction that pinned the WAL was told that it was too large](bug-small-transaction-called-too-large.md)
 - [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)
 - [After a vouch, the change stream lacked new writes and showed lost ones](bug-stream-after-vouch.md)

@@ -6,8 +6,12 @@
 
 **Fix.** A host reports whether its own binary is that of an image. A rollback that would come back to the upgrade's binary halts at once, and says to give the earlier release as `--image`.
 
+**Regression.** The developer found, with the case of an old etcd, that this also halted the rollback of a rehearsal, whose image was pushed from the very binary that the fleet ran.
+To halt only once the upgrade was done would have missed a package that is installed before the upgrade. So a host also reports whether all its processes run its own file. If every host says so when the fetch ends,
+the upgrade's record notes that the image changes nothing, and its rollback goes ahead. The record has one more field, which earlier releases ignore.
+
 **Not possible.** To keep the earlier binary: the hosts that could have done so are of the earlier release.
 
 **Limit.** It takes hosts and a control plane of this release, which the manual has restarted with the package.
 
-**Test.** `TestARollbackToAProgramThatIsGoneHalts` in `internal/host`.
+**Test.** `TestARollbackToAProgramThatIsGoneHalts` in `internal/host`. Its first form used one binary for both releases. It now rolls that back, and then really replaces the program.

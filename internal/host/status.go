@@ -41,8 +41,15 @@ type Image struct {
 	// Ready says that it is in the cache, matches its digest, and runs.
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
-	// Installed says that the host's own binary is the same as the image's.
+	Likeness
+}
+
+// Likeness compares an image with the host's own binary.
+type Likeness struct {
+	// Installed says that they are the same.
 	Installed bool `json:"installed,omitempty"`
+	// InUse says that every process ran that very file, too, when the host last checked the image.
+	InUse bool `json:"in_use,omitempty"`
 }
 
 // Process is a node or a router.
@@ -101,7 +108,7 @@ func (h *Host) Status() Status {
 	h.images.mu.Lock()
 	defer h.images.mu.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(h.images.states)) {
-		image := Image{Name: name, Ready: true, Installed: h.images.installed[name]}
+		image := Image{Name: name, Ready: true, Likeness: h.images.likeness[name]}
 		if err := h.images.states[name]; err != nil {
 			image.Ready, image.Problem = false, err.Error()
 		}

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -136,10 +138,22 @@ func TestUpgradeHaltsOnABadImage(t *testing.T) {
 	assert.Empty(t, finish().Errors)
 }
 
-// The hosts' own binary stands for a package that was installed after the upgrade.
+// Hosts that restart on another binary stand for a package that was installed. The processes keep the earlier one.
 func TestARollbackToAProgramThatIsGoneHalts(t *testing.T) {
 	f := startFleetOn(t, 1, "")
-	installed := f.push("v2", f.release(""))
+	f.Operator("upgrade", "--image", f.push("v1", f.release("")), "--soak", "0s")
+	f.Operator("upgrade", "--rollback") // that program is not gone
+
+	f.Binary = filepath.Join(t.TempDir(), "zoneproof")
+	install := exec.Command("install", "/dev/stdin", f.Binary) // a file that this process wrote could still be open in a forked child
+	install.Stdin = strings.NewReader(f.release("two"))
+	require.NoError(t, install.Run())
+	f.Signal(syscall.SIGKILL, f.hosts(machines...)...)
+	f.Start(f.hosts(machines...)...)
+	for machine := range machines {
+		f.awaitImage(machine, "")
+	}
+	installed := f.push("v2", f.release("two"))
 	f.Operator("upgrade", "--image", installed, "--soak", "0s")
 	_, err := f.operate("upgrade", "--rollback")
 	require.ErrorContains(t, err, "has the new release installed")

@@ -56,6 +56,8 @@ type State struct {
 	Request
 	// Before has each zone's image from when the fleet was last settled.
 	Before [topology.Zones]string `json:"before"`
+	// Same is an image of the very program that ran then, if the fleet ran its hosts' own binary.
+	Same string `json:"same,omitempty"`
 
 	Stage Stage `json:"stage"`
 	// Zone is the one in hand, once the fetch is over.
@@ -120,7 +122,7 @@ func begin(request Request, last *State, t *topology.Topology) (*State, error) {
 		return nil, fmt.Errorf("%s is under way: wait for it, or use --halt or --rollback", last.Title())
 	}
 	if last != nil && (request.Rollback || last.Stage == Halted) {
-		next.Before = last.Before
+		next.Before, next.Same = last.Before, last.Same
 		return next, nil
 	}
 	for _, m := range t.Machines {

@@ -66,7 +66,7 @@ func lasts(since *time.Time, holds bool, now time.Time, d time.Duration) bool {
 // only if there is nothing to go back to. The hosts still restart no seat that a shard needs.
 func (s *stepper) fatal(v view) (problems []string) {
 	if s.Rollback {
-		return v.replaced(s.Before)
+		return v.replaced(s.Before, s.Same)
 	}
 	if v.Policy.Paused {
 		return []string{errPaused.Error()}
@@ -102,9 +102,12 @@ func (s *stepper) fetch(v view, now time.Time) action {
 	}
 	if waiting, _ := v.unfetched(s.Image); len(waiting) > 0 {
 		s.wait(v, waiting)
-	} else {
-		s.nextZone(v, now)
+		return action{}
 	}
+	if v.inUse(s.Image) {
+		s.Same = s.Image
+	}
+	s.nextZone(v, now)
 	return action{}
 }
 

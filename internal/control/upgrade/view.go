@@ -116,9 +116,16 @@ func (v view) crashing(zone topology.Zone, image string) (problems []string) {
 	return problems
 }
 
-// replaced lists the machines that would go back to their host's own binary, although that is now the upgrade's.
-func (v view) replaced(before [topology.Zones]string) (problems []string) {
-	isNew := func(image host.Image) bool { return image.Installed && !slices.Contains(before[:], image.Name) }
+// inUse says that an image would change no process's program.
+func (v view) inUse(image string) bool {
+	return !slices.ContainsFunc(v.Machines, func(m topology.Machine) bool { return v.hosts[m.Name] != nil && !v.hosts[m.Name].Image(image).InUse })
+}
+
+// replaced lists the machines that would go back to their host's own binary, although that has become the upgrade's.
+func (v view) replaced(before [topology.Zones]string, same string) (problems []string) {
+	isNew := func(image host.Image) bool {
+		return image.Installed && image.Name != same && !slices.Contains(before[:], image.Name)
+	}
 	for _, m := range v.Machines {
 		if status := v.hosts[m.Name]; status != nil && before[m.Zone] == "" && slices.ContainsFunc(status.Images, isNew) {
 			problems = append(problems, m.Name+" has the new release installed: push an image of the earlier one, and give that as --image")
