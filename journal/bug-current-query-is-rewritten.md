@@ -7,11 +7,13 @@ Of a simple query with several statements it gets only its own.
 
 **Cause.** The function reports what its backend was sent.
 
-**No fix was built.** These were weighed:
+**Failed attempt.** The developer redefined the function to read a setting, as for `pg_backend_pid()`, and had the router set that before each statement that may call it. A plain audit trigger then stored the client's text. But on a real cluster:
 
-| Option | Why not |
-|---|---|
-| Pass the client's text in a setting, as for `pg_backend_pid()` | Dynamic SQL can change a setting, so a role could put any text in another role's audit log. The shard's check of the shared time would have to cover each statement's text too |
-| Refuse it wherever the router rewrites | That ends writes on several shards to any table with the usual audit trigger |
+- Code with dynamic SQL set it too, and the audit log said `innocent` for an `UPDATE`. That is worse than a rewritten text, which still tells what was done.
+- A transaction with a savepoint before each 2 kB statement failed with 54000 at the 2,028th, since the router keeps each setting for shards that join later.
+- `FETCH` still gave the cursor's query.
+
+It was dropped. A digest from the node, as for the shared time, would stop the forgery. It would leave the limit, and every audited write would go by a new path.
+To refuse the function wherever the router rewrites would end writes on several shards to any table with the usual audit trigger.
 
 **Test.** `TestWrittenStatements/the_current_query` is expected to fail.
