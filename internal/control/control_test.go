@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -25,14 +24,7 @@ import (
 
 const drills = 300 * time.Millisecond
 
-// places bounds the clusters that run at once.
-var places = make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 2))
-
-func inParallel(t *testing.T) {
-	t.Parallel()
-	places <- struct{}{}
-	t.Cleanup(func() { <-places })
-}
+var places = devtest.OnePlaceFor(8, 2)
 
 // cluster is a local one with its services.
 type cluster struct {
@@ -42,7 +34,7 @@ type cluster struct {
 }
 
 func start(t *testing.T, options dev.Options) cluster {
-	inParallel(t)
+	places.Parallel(t)
 	options.Services = true
 	return cluster{devtest.Start(t, options), t, devtest.Binary(t)}
 }

@@ -25,7 +25,7 @@ var (
 )
 
 func startSite(t *testing.T) *controltest.Site {
-	inParallel(t)
+	places.Parallel(t)
 	return controltest.Start(t, controltest.Options{Shards: 2, ControlFlags: []string{"--replace-after", replaceAfter.String(), "--moves", "1"}})
 }
 

@@ -21,6 +21,7 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/postgres/pgtest"
 )
 
 const patience, often = time.Minute, 20 * time.Millisecond
@@ -79,7 +80,7 @@ func (d door) requireAlive(sessions ...*pgconn.PgConn) {
 }
 
 func TestFrontDoor(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{FrontDoor: true})
+	cluster := devtest.Start(t, dev.Options{FrontDoor: true}).Steady()
 	for _, step := range []struct {
 		name string
 		run  func(door)
@@ -109,12 +110,18 @@ func verifies(d door) {
 }
 
 func cancels(d door) {
+	beneath, err := devtest.ConnectBeneath(d.t.Context(), d.Primary(0))
+	require.NoError(d.t, err)
+	defer func() { _ = beneath.Conn().Close() }()
 	for _, conn := range d.sessions() {
 		// The front door prefers the routers that have fewer connections, so most of these go astray.
 		for range 3 {
 			ctx, stop := context.WithTimeout(d.t.Context(), patience)
 			results := conn.Exec(ctx, "SELECT pg_sleep(600)")
-			time.Sleep(100 * time.Millisecond)
+			for pgtest.Value(d.t, beneath, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'") != "1" {
+				require.NoError(d.t, ctx.Err(), "the statement never ran")
+				time.Sleep(often)
+			}
 			require.NoError(d.t, conn.CancelRequest(ctx))
 			require.Equal(d.t, "57014", pgsql.State(results.Close()))
 			stop()

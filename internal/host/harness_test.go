@@ -110,9 +110,12 @@ func (f *fleet) push(tag, binary string) (pinned string) {
 	path := filepath.Join(f.t.TempDir(), "zoneproof")
 	require.NoError(f.t, os.WriteFile(path, []byte(binary), 0o600))
 	f.await("the registry to take "+tag, func() error {
-		output, err := exec.Command(f.binary, "image", "push", f.repository+":"+tag, "--binary", path).CombinedOutput()
+		var said strings.Builder // a slow push shows its progress there
+		push := exec.Command(f.binary, "image", "push", f.repository+":"+tag, "--binary", path)
+		push.Stderr = &said
+		output, err := push.Output()
 		pinned = strings.TrimSpace(string(output))
-		return unless(err == nil, "%s", pinned)
+		return unless(err == nil, "%s", &said)
 	})
 	return pinned
 }

@@ -94,7 +94,7 @@ func TestProcessesOutliveTheirHost(t *testing.T) {
 	}
 	assert.Contains(t, stop(), "stop it first")
 	f.Signal(syscall.SIGTERM, f.hosts(a)...)
-	assert.Equal(t, "Stopped 2 processes.\n", stop())
+	assert.Regexp(t, `^(\d+ s: waiting.*\n)*Stopped 2 processes\.\n$`, stop())
 	assert.Equal(t, proctree.Running, strangerID.State())
 
 	t.Log("a retired router waits for its clients only so long")

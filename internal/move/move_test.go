@@ -99,6 +99,7 @@ func TestRoundTrip(t *testing.T) {
 	require.NoError(t, load(keys, text(dump[:middle]), kill, text(dump[middle:])).Run(t.Context()))
 	require.Contains(t, said.String(), "Loaded 22974 rows")
 	cluster.Start(killed...)
+	cluster.Steady()
 
 	var back strings.Builder
 	require.NoError(t, move.Dump{URL: url, Progress: io.Discard}.Run(t.Context(), &back))

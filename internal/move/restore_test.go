@@ -124,7 +124,7 @@ func TestALiveDumpTearsNoTransaction(t *testing.T) {
 			killed := cluster.Kill("primary:1")
 			cluster.PrimaryAfter(1, epoch)
 			cluster.Start(killed...)
-			cluster.WaitWhole()
+			cluster.Steady()
 		})
 		err := move.Dump{URL: url, Live: live, Progress: writerFunc(func(string) { failOver() })}.Run(t.Context(), io.Discard)
 		require.ErrorContains(t, err, "40001")

@@ -95,7 +95,7 @@ func TestEveryProcessServesWhatTheRulesAndDocsName(t *testing.T) {
 
 func TestFaultsShowWithNoControlPlane(t *testing.T) {
 	t.Setenv("ZONEPROOF_LOG_FORMAT", "json")
-	c := devtest.Start(t, dev.Options{Routers: 1})
+	c := devtest.Start(t, dev.Options{Routers: 1}).Steady()
 	listed, err := topology.Read(c.Dir() + "/" + topology.File)
 	require.NoError(t, err)
 	at := addresses(observe.Targets(listed))

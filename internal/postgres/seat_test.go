@@ -20,7 +20,8 @@ import (
 	"zoneproof/internal/wal"
 )
 
-const patience = 30 * time.Second
+// patience bounds what must happen in the end, such as the fetch and sync of a thousand history files. It is no claim of speed.
+const patience = 2 * time.Minute
 
 // seat is an Instance with the least of a node around it: a relay worked by hand.
 type seat struct {

@@ -130,6 +130,7 @@ func TestStreamStartsAndIsCancelledBehindAnOpenWrite(t *testing.T) {
 func TestStreamOfALargeTransactionToASlowConsumer(t *testing.T) {
 	s := newStage(t, dev.Options{})
 	stream := s.caughtUp(s.a)
+	s.Unsteady() // the load must cause no failover
 	const chunk = 100_000
 	for s.rows < *bigRows {
 		s.insert(min(chunk, *bigRows-s.rows))

@@ -62,7 +62,7 @@ func TestLateCommit(t *testing.T) {
 			s.Heal(s.p.Name)
 		},
 		"node restarted over its PostgreSQL": func(s *stage) {
-			require.NoError(s.t, syscall.Kill(s.p.PID, syscall.SIGKILL))
+			s.Signal(s.p.PID, syscall.SIGKILL)
 			s.await("the node is gone", func() bool { return s.Process(s.p.Name).Exit != "" })
 			s.Start(s.p.Name)
 		},

@@ -140,7 +140,6 @@ var readings = map[string]reading{
 
 func TestAStatementSeesAllOfATransferOrNone(t *testing.T) {
 	b := newBank(t)
-	b.Steady()
 	conn := b.Connect(0).PgConn()
 	for name, read := range readings {
 		wrong, runs, began := 0, 0, time.Now()
@@ -215,7 +214,7 @@ func TestACrowdOfCutsDoesNotDeadlock(t *testing.T) {
 	}
 	// Each router's statements fill one shard before they reach the other.
 	for router := range 2 {
-		s.Do(dev.Request{Action: dev.Slow, Targets: []string{fmt.Sprint("router:", router)}, Peers: []string{s.Primary(1 + router).Name}, Delay: 60 * time.Millisecond})
+		s.delay(router, 1+router, 60*time.Millisecond)
 	}
 	var crowd sync.WaitGroup
 	for _, c := range clients {
@@ -239,7 +238,7 @@ func TestCutsOfDifferentShardsDoNotDeadlock(t *testing.T) {
 		clients[i].must(fill(shapes[0], i))
 	}
 	for router := range 2 {
-		s.Do(dev.Request{Action: dev.Slow, Targets: []string{fmt.Sprint("router:", router)}, Peers: []string{s.Primary(1 + router).Name}, Delay: 60 * time.Millisecond})
+		s.delay(router, 1+router, 60*time.Millisecond)
 	}
 	for _, shape := range shapes {
 		var crowd sync.WaitGroup
@@ -257,7 +256,7 @@ func TestAPausedStatement(t *testing.T) {
 	const all, sum = "UPDATE t SET n = n + 1", "SELECT sum(n) FROM t"
 	c, other := s.near(s.a, "BEGIN; SAVEPOINT before"), s.near(s.b)
 	pause := func(sql string) (holder *client, got <-chan answer) {
-		holder = s.near(s.b, "BEGIN", readSQL(first)+" FOR UPDATE")
+		holder = s.near(s.b, "SET zoneproof.idle_lock_timeout = 0", "BEGIN", readSQL(first)+" FOR UPDATE")
 		got = c.send(sql)
 		s.awaitLockWaiters(1)
 		s.awaitBeneath(s.Primary(1), "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'advisory'", "1")

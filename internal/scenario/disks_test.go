@@ -106,6 +106,7 @@ func TestBothReplicasWipedUnderALivePrimary(t *testing.T) {
 // Only the newcomer is given the new version. It spreads from there.
 func TestSeatMovesByANewTopologyVersion(t *testing.T) {
 	s := newStage(t, dev.Options{Direct: true})
+	s.Unsteady()
 	l := s.write(writersIn(3, s.a.Zone)...)
 	next, err := topology.Read(filepath.Join(s.Dir(), topology.File))
 	require.NoError(t, err)

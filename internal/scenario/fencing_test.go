@@ -61,7 +61,7 @@ func (s *stage) trap() trapped {
 
 // overwrite sets the counter on the other side.
 func (tr trapped) overwrite() {
-	tr.s.PrimaryAfter(0, tr.s.p.Epoch)
+	tr.s.awaitSuccessor(0, tr.s.p.Epoch, tr.s.a)
 	tr.s.near(tr.s.a).must(strings.Replace(addSQL(tr.key), "n + 1", "1000", 1))
 }
 
@@ -94,6 +94,7 @@ func TestFencingCoversOpenSessions(t *testing.T) {
 
 	s.Heal(s.a.Name, s.b.Name)
 	s.WaitWhole()
+	s.AwaitWritable(routerIn(s.p.Zone), 0)
 	require.Equal(t, "1000", s.near(s.p).must(readSQL(sessions.key)))
 }
 
@@ -113,6 +114,7 @@ func TestF3PausedPrimaryWakesBelievingItLeads(t *testing.T) {
 
 	s.Heal(s.a.Name, s.b.Name)
 	s.WaitWhole()
+	s.AwaitWritable(routerIn(s.p.Zone), 0)
 	require.Equal(t, "1000", s.near(s.p).must(readSQL(sessions.key)))
 	s.awaitBeneath(s.p, readSQL(sessions.key), "1000")
 }

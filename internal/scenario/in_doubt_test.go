@@ -48,7 +48,7 @@ func TestAnUnsettledImportHoldsUpOnlyItsTables(t *testing.T) {
 	check("on the primary that prepared it")
 	participant := s.Primary(1)
 	s.Kill(participant.Name)
-	s.PrimaryAfter(1, participant.Epoch)
+	s.awaitSuccessor(1, participant.Epoch, s.b)
 	check("after a failover")
 	lock.must("ROLLBACK")
 	<-committed

@@ -111,7 +111,7 @@ func TestALookupSeesAllOfAMove(t *testing.T) {
 	s.must(indexSQL)
 	mover := &client{t, s.Connect(0).PgConn()}
 	// The readers learn of the entries at once, but are slow to reach the rows.
-	s.Do(dev.Request{Action: dev.Slow, Targets: []string{"router:1"}, Peers: []string{s.Primary(0).Name}, Delay: 60 * time.Millisecond})
+	s.delay(1, 0, 60*time.Millisecond)
 	for i, lookup := range []string{
 		"SELECT 1 FROM sold WHERE buyer = %d", "SELECT 1 FROM sold WHERE buyer = %d ORDER BY k",
 		"UPDATE sold SET buyer = buyer WHERE buyer = %d", "BEGIN; SELECT 1; SELECT 1 FROM sold WHERE buyer = %d",
@@ -144,13 +144,14 @@ func TestSweepsRemoveOnlyStaleEntries(t *testing.T) {
 	assert.Equal(t, 1, s.entries())
 
 	// This one has its entry before the sweep, and reaches its shard after it.
-	s.Do(dev.Request{Action: dev.Slow, Targets: []string{"router:0"}, Peers: []string{s.Primary(0).Name}, Delay: 250 * time.Millisecond})
+	s.delay(0, 0, 250*time.Millisecond)
 	late := (&client{t, s.Connect(0).PgConn()}).send(sellSQL(keys[0], buyerOn(1, 1<<20)))
 	s.await("the entry is written", func() bool { return s.entries() == 2 })
 	(&client{t, s.Connect(1).PgConn()}).must(sweepSQL)
 	require.NoError(t, (<-late).err)
 	assert.Equal(t, 2, s.entries())
 	s.Heal("router:0")
+	s.Steady()
 
 	var sweeps atomic.Int64
 	stop := repeat(t, func(int) { s.must(sweepSQL); sweeps.Add(1) })

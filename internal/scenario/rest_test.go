@@ -15,6 +15,7 @@ func TestRestingShardFailsOver(t *testing.T) {
 	for name, fault := range map[string]func(*stage, ...string) []string{"node": (*stage).Pause, "postgres": (*stage).PausePostgres} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, dev.Options{})
+			s.Unsteady()
 			time.Sleep(7 * time.Second)
 			s.WaitWhole()
 			require.Equal(t, s.p.Epoch, s.Primary(0).Epoch)

@@ -64,6 +64,7 @@ func (s *stage) rot(node dev.Process) {
 	s.restoreLead()
 	s.awaitBeneath(node, "SELECT buffers_skipped FROM pg_buffercache_evict_relation('cold')", "0")
 	path := filepath.Join(node.DataDir, "postgres", "data", s.beneath(node).must("SELECT pg_relation_filepath('cold')"))
+	s.Unsteady()
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	require.NoError(s.t, err)
 	_, err = file.WriteAt([]byte("rot"), 6000)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // These clusters have no control plane.
@@ -41,7 +42,8 @@ func TestASlowPrimaryYieldsThoughATransactionIsOpen(t *testing.T) {
 
 func TestAShardLeavesADistantZoneAndReturnsOnceItHeals(t *testing.T) {
 	const delay = 20 * time.Millisecond
-	s := newStage(t, dev.Options{})
+	places.Parallel(t)
+	s := setStage(t, devtest.StartHoming(t, dev.Options{}))
 	l := s.write(writersIn(3, s.a.Zone)...)
 
 	s.Slow(delay, "zone:a", "zone:b", "zone:c")

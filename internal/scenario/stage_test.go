@@ -2,7 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -34,9 +34,7 @@ const (
 	strayKey = -1
 )
 
-// places bounds the clusters that run at once. On a starved machine nodes
-// rightly suspect each other, and the cast changes in the middle of a scene.
-var places = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+var places = devtest.OnePlaceFor(4, 1)
 
 // stage is a cluster with a table t, and the cast of its shard 0.
 type stage struct {
@@ -47,15 +45,18 @@ type stage struct {
 	rows int
 }
 
+// newStage returns one that is steady until its first fault or switchover.
 func newStage(t *testing.T, options dev.Options) *stage {
-	t.Parallel()
-	places <- struct{}{}
-	t.Cleanup(func() { <-places })
-	s := &stage{Cluster: devtest.Start(t, options), t: t}
+	places.Parallel(t)
+	return setStage(t, devtest.Start(t, options))
+}
+
+func setStage(t *testing.T, cluster *devtest.Cluster) *stage {
+	s := &stage{Cluster: cluster.Steady(), t: t}
 	s.cast()
 	s.must("CREATE TABLE IF NOT EXISTS t (k bigint PRIMARY KEY, n bigint NOT NULL DEFAULT 0)")
 	s.must("SELECT zoneproof.shard_table('t', 'k')")
-	if options.Shards <= 1 {
+	if s.Options().Shards == 1 {
 		s.insert(counters)
 	} else {
 		conn := s.near(s.a)
@@ -137,6 +138,7 @@ func (s *stage) operator() admin.Remote { return admin.Remote(s.URL(routerIn(s.p
 func (s *stage) switchover(shard int, zone string) {
 	s.t.Helper()
 	s.WaitWhole()
+	s.Unsteady()
 	_, err := s.operator().Switchover(s.t.Context(), shard, zone)
 	require.NoError(s.t, err)
 }
@@ -194,6 +196,12 @@ func (s *stage) slowLink(one, other dev.Process) {
 	s.Do(dev.Request{Action: dev.Slow, Targets: []string{one.Name}, Peers: []string{other.Name}, Delay: 100 * time.Millisecond})
 }
 
+// delay holds up what passes between a router and a shard's primary. It only orders events, so the stage stays steady.
+func (s *stage) delay(router, shard int, delay time.Duration) {
+	s.Do(dev.Request{Action: dev.Slow, Targets: []string{fmt.Sprint("router:", router)}, Peers: []string{s.Primary(shard).Name}, Delay: delay})
+	s.Steady()
+}
+
 // strand leaves P with a flushed commit of strayKey that no replica receives, and
 // returns its writer's answer to come. B is paused, so that nobody is elected
 // before failOver.
@@ -213,5 +221,12 @@ func (s *stage) strand(writer *client) <-chan answer {
 func (s *stage) failOver() {
 	s.t.Helper()
 	s.Resume(s.b.Name)
-	s.PrimaryAfter(0, s.p.Epoch)
+	s.awaitSuccessor(0, s.p.Epoch, s.a)
+}
+
+// awaitSuccessor waits until a shard has a primary in a later epoch, and the router in a node's zone admits requests for it.
+func (s *stage) awaitSuccessor(shard int, epoch wal.Epoch, near dev.Process) {
+	s.t.Helper()
+	s.PrimaryAfter(shard, epoch)
+	s.AwaitWritable(routerIn(near.Zone), shard)
 }

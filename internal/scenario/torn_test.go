@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/wal"
 )
@@ -29,11 +27,11 @@ func dieInARecord(t *testing.T, size, count int) {
 	s.await("both replicas' logs end with a segment", func() bool {
 		writer.must(fmt.Sprintf("SELECT count(pg_logical_emit_message(true, 'large', repeat('x', %d))) FROM generate_series(1, %d)", size, count))
 		// Stopped, the node can't flush the rest of the record before it is killed.
-		require.NoError(t, syscall.Kill(s.p.PID, syscall.SIGSTOP))
+		s.Signal(s.p.PID, syscall.SIGSTOP)
 		time.Sleep(tick)
 		torn := a.must(atSegmentsEnd) == "t" && b.must(atSegmentsEnd) == "t"
 		if !torn {
-			require.NoError(t, syscall.Kill(s.p.PID, syscall.SIGCONT))
+			s.Signal(s.p.PID, syscall.SIGCONT)
 		}
 		return torn
 	})

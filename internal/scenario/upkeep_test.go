@@ -86,14 +86,21 @@ func TestWipedSeatJoinsUnderWritesThatOutrunTheKeptWAL(t *testing.T) {
 	s.Wipe(s.a.Name)
 	logged := s.watchLogs(s.a)
 	stop := s.churn()
+	// The copy inherits this, or it could catch up before the pause, and then rightly lose its WAL.
+	s.beneath(s.p).must("ALTER SYSTEM SET recovery_min_apply_delay = '1h'")
+	const noDelay = "ALTER SYSTEM RESET recovery_min_apply_delay"
 	s.Start(s.a.Name)
 	// The pause stands for the long replay of a large copy.
 	s.await("the copy is made", func() bool { return logged("starting to follow") > 0 })
 	s.Pause(s.a.Name)
+	s.beneath(s.p).must(noDelay)
 	for end := time.Now().Add(2 * several); time.Now().Before(end); time.Sleep(10 * tick) {
 		s.insert(1)
 	}
 	s.Resume(s.a.Name)
+	s.await("A replays at once", func() bool {
+		return s.peek(s.a, noDelay).err == nil && s.peek(s.a, "SELECT pg_reload_conf()").err == nil
+	})
 
 	s.awaitBeneath(s.a, "SELECT count(*) FROM t", strconv.Itoa(s.rows))
 	stop()

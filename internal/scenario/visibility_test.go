@@ -16,9 +16,7 @@ import (
 )
 
 // lag delays router 0's link to the primary of shard 1, so that its commits land there last.
-func (s *stage) lag() {
-	s.Do(dev.Request{Action: dev.Slow, Targets: []string{"router:0"}, Peers: []string{s.Primary(1).Name}, Delay: 15 * time.Millisecond})
-}
+func (s *stage) lag() { s.delay(0, 1, 15*time.Millisecond) }
 
 // Each client takes a lock on shard 0, and then adds to a counter on shard 1 by reading and writing it.
 func TestALockProtectsARowOnAnotherShard(t *testing.T) {
@@ -123,7 +121,7 @@ func TestAnUnsettledCommitHoldsUpOnlyItsKeys(t *testing.T) {
 	h := holdCommit(t)
 	epoch := h.Primary(1).Epoch
 	h.Kill(h.router, h.Primary(1).Name)
-	h.PrimaryAfter(1, epoch)
+	h.awaitSuccessor(1, epoch, h.b)
 	waiting := h.near(h.b).send(readSQL(h.keys[1]))
 	others := h.near(h.b)
 	for key := 1; key <= counters; key++ {
@@ -254,7 +252,7 @@ func TestAReaderThatLostItsLockDoesNotCommit(t *testing.T) {
 	s.CutLink(s.p.Name, s.b.Name)
 	s.CutLink(routerName(s.p.Zone), s.a.Name)
 	s.CutLink(routerName(s.p.Zone), s.b.Name)
-	s.PrimaryAfter(0, s.p.Epoch)
+	s.awaitSuccessor(0, s.p.Epoch, s.a)
 	s.near(s.a).must("SELECT pg_advisory_xact_lock(1);" + addSQL(key))
 	s.requireFailure(reader.do(readSQL(key) + "; COMMIT"))
 }

@@ -62,7 +62,7 @@ func TestSwitchoverOfEveryShardCausesNoErrorAndNoRewind(t *testing.T) {
 func (s *stage) freeze(node dev.Process, sql string) int {
 	pid, err := strconv.Atoi(s.beneath(node).must(sql))
 	require.NoError(s.t, err)
-	require.NoError(s.t, syscall.Kill(pid, syscall.SIGSTOP))
+	s.Signal(pid, syscall.SIGSTOP)
 	return pid
 }
 
@@ -95,7 +95,7 @@ func TestBufferingWaitsForEachShardsOwnPrimary(t *testing.T) {
 	}
 	s.await("the election", func() bool { return logged("starting to lead") > 0 })
 	time.Sleep(1500 * time.Millisecond)
-	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
+	s.Signal(pid, syscall.SIGCONT)
 	require.NoError(t, both.Wait())
 	l.progress()
 	require.Empty(t, l.finish())

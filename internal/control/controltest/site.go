@@ -6,8 +6,6 @@ package controltest
 import (
 	"fmt"
 	"maps"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -58,7 +56,7 @@ type Site struct {
 
 	t       *testing.T
 	options Options
-	block   int
+	block   byte
 	// listed and running are by name, such as "host:127.1.0.1", "control:0" or "metadata:0".
 	listed  map[string]provision.Process
 	running map[string]proctree.ID
@@ -68,25 +66,9 @@ func newSite(t *testing.T, options Options) *Site {
 	dir, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
 	return &Site{
-		Dir: dir, Binary: devtest.Binary(t), t: t, options: options, block: claimBlock(t),
+		Dir: dir, Binary: devtest.Binary(t), t: t, options: options, block: devtest.ClaimBlock(t),
 		listed: map[string]provision.Process{}, running: map[string]proctree.ID{},
 	}
-}
-
-// claimBlock reserves 127.BLOCK.0.0/16 from all other sites on this machine, which
-// use the same ports, by listening in it until the test ends.
-func claimBlock(t *testing.T) int {
-	var err error
-	for _, i := range rand.Perm(250) {
-		block := 2 + i
-		var claim net.Listener
-		if claim, err = net.Listen("tcp", fmt.Sprintf("127.%d.255.1:5001", block)); err == nil {
-			t.Cleanup(func() { _ = claim.Close() })
-			return block
-		}
-	}
-	require.FailNow(t, "no block of loopback addresses is free", "%v", err)
-	return 0
 }
 
 // Start returns once every shard is whole.

@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,7 +17,7 @@ import (
 
 // create writes a new cluster into dir.
 func create(dir string, options Options) error {
-	l := layout{Format: layoutFormat, Options: options, Block: 2 + rand.N[byte](250)}
+	l := layout{Format: layoutFormat, Options: options, Block: cmp.Or(options.Claimed, 2+rand.N[byte](250))}
 	if err := l.choosePort(); err != nil {
 		return err
 	}
@@ -24,7 +25,7 @@ func create(dir string, options Options) error {
 	if err != nil {
 		return err
 	}
-	t.Controls = l.controls()
+	t.Controls, t.Policy.Paused = l.controls(), options.Paused
 	owner, err := provision.NewOwner(provision.DefaultOwner)
 	if err != nil {
 		return err

@@ -81,7 +81,7 @@ func (s *Supervisor) Apply(ctx context.Context, r Request) ([]string, error) {
 	children := union(groups)
 	err = s.change(ctx, func() error {
 		defer s.remember(append(peers, groups...))
-		if err := s.endSteadiness(); err != nil {
+		if err := s.EndSteadiness(); err != nil {
 			return err
 		}
 		if r.Action == Cut || r.Action == Slow {

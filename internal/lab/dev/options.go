@@ -28,6 +28,10 @@ type Options struct {
 	FrontDoor bool `json:"front_door,omitempty"`
 	// Drills is the time between the control plane's planned failovers, or 0 for none.
 	Drills time.Duration `json:"drills_ns"`
+	// Paused creates the cluster as after "drills pause", so no lead goes home or moves for load.
+	Paused bool `json:"-"`
+	// Claimed creates the cluster in 127.Claimed.0.0/16. Zero draws a block.
+	Claimed byte `json:"-"`
 	// Direct puts no proxy between the processes.
 	Direct bool `json:"direct"`
 	// DiskFaults lets disks stall and fill. Every write of a node then passes through the supervisor.

@@ -8,6 +8,7 @@ import (
 // BeSteady tells every process not to act on silence or slowness, until the supervisor's next action or start.
 func (c *Cluster) BeSteady() error { return os.WriteFile(c.steadyFile(), nil, 0o600) }
 
-func (c *Cluster) endSteadiness() error { return os.RemoveAll(c.steadyFile()) }
+// EndSteadiness undoes BeSteady.
+func (c *Cluster) EndSteadiness() error { return os.RemoveAll(c.steadyFile()) }
 
 func (c *Cluster) steadyFile() string { return filepath.Join(c.dir, supervisorDir, "steady") }

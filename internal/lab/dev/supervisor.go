@@ -58,7 +58,7 @@ func Start(dir, binary string, options Options, log *slog.Logger) (_ *Supervisor
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
-	if err := errors.Join(s.endSteadiness(), s.loadMarks(), s.startProxies(), s.record(), s.serveControl()); err != nil {
+	if err := errors.Join(s.EndSteadiness(), s.loadMarks(), s.startProxies(), s.record(), s.serveControl()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil

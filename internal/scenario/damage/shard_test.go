@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -28,8 +27,7 @@ const (
 	coldRows = "1000"
 )
 
-// places bounds the clusters that run at once.
-var places = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+var places = devtest.OnePlaceFor(4, 1)
 
 // shard is shard 0 of a cluster. P is its primary, and A and B its replicas. The table
 // cold is whole on every disk, and nothing has a reason to write it again.
@@ -40,13 +38,11 @@ type shard struct {
 }
 
 func newShard(t *testing.T, options dev.Options) *shard {
-	t.Parallel()
-	places <- struct{}{}
-	t.Cleanup(func() { <-places })
+	places.Parallel(t)
 	if options.Settings == nil {
 		options.Settings = map[string]string{"autovacuum": "off"}
 	}
-	s := &shard{Cluster: devtest.Start(t, options), t: t}
+	s := &shard{Cluster: devtest.Start(t, options).Steady(), t: t}
 	s.must("CREATE TABLE IF NOT EXISTS notes (note text)")
 	s.must("CREATE TABLE IF NOT EXISTS cold (k int PRIMARY KEY)")
 	s.must("INSERT INTO cold SELECT generate_series(1, " + coldRows + ") ON CONFLICT DO NOTHING")
@@ -54,7 +50,7 @@ func newShard(t *testing.T, options dev.Options) *shard {
 	s.beneath(s.p, "VACUUM FREEZE ANALYZE cold")
 	s.beneath(s.p, "CREATE EXTENSION pg_buffercache")
 	s.checkpoint()
-	s.cast() // on a busy machine, the checkpoints may have moved the lead
+	s.Unsteady() // most damage is done behind the supervisor's back
 	return s
 }
 

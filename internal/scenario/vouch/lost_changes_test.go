@@ -31,6 +31,7 @@ type followed struct {
 // follow reads until the end of the transaction or snapshot that has a key, or an error that is not worth a retry.
 func (c *cluster) follow(router int, after string, until int) (got followed, refusal error) {
 	c.t.Helper()
+	c.AwaitWritable(router, 0)
 	conn := c.Connect(router)
 	got.position = after
 	c.eventually(func() error {

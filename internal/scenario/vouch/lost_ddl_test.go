@@ -45,7 +45,7 @@ func vouchPastDDL(t *testing.T, shards int, lose func(*cluster)) *cluster {
 }
 
 func startCluster(t *testing.T, shards int) *cluster {
-	c := &cluster{Cluster: devtest.Start(t, dev.Options{Shards: shards}), t: t}
+	c := &cluster{Cluster: devtest.Start(t, dev.Options{Shards: shards}).Steady(), t: t}
 	c.operator = admin.Remote(c.URL(0))
 	c.await("CREATE TABLE IF NOT EXISTS t (k bigint PRIMARY KEY)")
 	c.await("SELECT zoneproof.shard_table('t', 'k')")

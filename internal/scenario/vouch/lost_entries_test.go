@@ -58,6 +58,7 @@ func loseEntries(t *testing.T, withTheIndex bool) {
 		}, patience, tick)
 	}
 	requireAllFound()
+	c.Steady()
 	awaitAdvice(`global index on public\.t \(buyer\)`)
 	c.await("SELECT zoneproof.sweep_global_indexes()")
 	requireAllFound()

@@ -91,14 +91,14 @@ func TestAVouchThatDecidesNoElectionStopsNoSequenceLater(t *testing.T) {
 
 	c.Kill(replicas[0].Name, replicas[1].Name)
 	c.Wipe(replicas[0].Name, replicas[1].Name)
-	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+	c.Signal(checkpointer, syscall.SIGSTOP)
 	c.Start(replicas[0].Name, replicas[1].Name)
 	c.eventually(func() error { // it accepts a loss only once the node has heard from both peers
 		_, err := c.operator.Vouch(t.Context(), 0, primary.Zone)
 		_, missing := os.Stat(filepath.Join(primary.DataDir, "vouch.json"))
 		return errors.Join(err, missing)
 	})
-	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGCONT))
+	c.Signal(checkpointer, syscall.SIGCONT)
 	c.WaitWhole()
 
 	c.Kill(replicas[0].Name, replicas[1].Name)

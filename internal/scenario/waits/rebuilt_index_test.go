@@ -17,7 +17,7 @@ import (
 func TestAConcurrentIndexSurvivesARewrite(t *testing.T) {
 	for _, shards := range []int{1, 2} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
-			s := newStage(t, devtest.Start(t, dev.Options{Shards: shards, Routers: 1}))
+			s := newStage(t, devtest.Start(t, dev.Options{Shards: shards, Routers: 1}).Steady())
 			last, awaitBlocked := s.cluster.Primary(shards-1), s.blockedOn(shards-1)
 			writer := s.beneath(last)
 			writer.must("BEGIN; LOCK public.t IN ROW EXCLUSIVE MODE")

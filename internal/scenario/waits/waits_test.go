@@ -30,7 +30,7 @@ func TestWaitsEnd(t *testing.T) {
 		"a steady setter": testSteadySetter, "a slow reader": testSlowReader, "a veiled exit on error": testVeiledExitOnError,
 		"a stray of a rebuild": testStrayOfARebuild, "an interrupted rebuild": testInterruptedRebuild, "use of an unfinished index": testUseOfAnUnfinishedIndex,
 	}) {
-		cluster.Steady() // a fault in the last test has ended that, and its shard's lead would go home during this one
+		cluster.Steady() // a fault in the last test may have ended that
 		t.Run(name, func(t *testing.T) { test(newStage(t, cluster)) })
 	}
 }

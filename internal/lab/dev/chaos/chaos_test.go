@@ -56,7 +56,7 @@ func TestTheSeedFixesTheDeal(t *testing.T) {
 }
 
 func TestTheCopyAuditCanFail(t *testing.T) {
-	c := devtest.Start(t, dev.Options{Routers: 1})
+	c := devtest.Start(t, dev.Options{Routers: 1}).Steady()
 	ctx := t.Context()
 	require.NoError(t, createBundles(ctx, c.URL(0)))
 	_, err := ask(ctx, c.URL(0), "INSERT INTO chaos_bundles VALUES (1, 1)")

@@ -41,14 +41,23 @@ type Cluster struct {
 
 // Start returns once the cluster is whole. Shards is 1 unless set, and Routers
 // is 3, which puts router 0 in zone a, 1 in b and 2 in c. There is no control
-// plane, and so no drill, without Services.
+// plane, and so no drill, without Services. Nor does a lead then go home, which
+// would end a test's connections to it half a minute after a fault.
 func Start(t testing.TB, options dev.Options) *Cluster {
+	t.Helper()
+	options.Paused = !options.Services
+	return StartHoming(t, options)
+}
+
+// StartHoming is Start for a test of the moves that seats plan by themselves.
+func StartHoming(t testing.TB, options dev.Options) *Cluster {
 	t.Helper()
 	options.Shards, options.Routers = cmp.Or(options.Shards, 1), cmp.Or(options.Routers, 3)
 	if options.Services {
 		_, err := dev.FindEtcd()
 		require.NoError(t, err)
 	}
+	options.Claimed = ClaimBlock(t)
 	c := &Cluster{t: t}
 	c.up(t.TempDir(), Binary(t), options)
 	return c
@@ -72,6 +81,12 @@ func (c *Cluster) Steady() *Cluster {
 	require.NoError(c.t, c.BeSteady())
 	c.WaitWhole()
 	return c
+}
+
+// Unsteady undoes Steady, before a fault that is no action of the cluster's.
+func (c *Cluster) Unsteady() {
+	c.t.Helper()
+	require.NoError(c.t, c.EndSteadiness())
 }
 
 // DownAndUp stops the cluster, whatever faults are in force, and starts it with its data.

@@ -1,6 +1,7 @@
 package devtest
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -45,6 +46,13 @@ func (c *Cluster) Wipe(targets ...string) []string { return c.do(dev.Wipe, targe
 
 // LoseMark makes killed nodes forget their marks, as a reboot does.
 func (c *Cluster) LoseMark(targets ...string) []string { return c.do(dev.LoseMark, targets) }
+
+// Signal strikes one process, such as a backend, behind the supervisor's back. It too ends Steady.
+func (c *Cluster) Signal(pid int, signal syscall.Signal) {
+	c.t.Helper()
+	c.Unsteady()
+	require.NoError(c.t, syscall.Kill(pid, signal))
+}
 
 // KillPostgres kills PostgreSQL under nodes that stay up.
 func (c *Cluster) KillPostgres(targets ...string) []string { return c.do(dev.KillPostgres, targets) }
