@@ -68,7 +68,6 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
 - [Partly open: damage that no checksum shows](bug-damage-that-no-checksum-shows.md)
-- [A read on a shard that holds back writes can stop its change stream (open)](bug-reads-drop-the-full-slot.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows (open)](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
 - [A `COPY` fires one shard's `AFTER` triggers while another still stores rows (open)](bug-copy-fires-triggers-shard-by-shard.md)
@@ -87,6 +86,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A read on a shard that held back writes stopped its change stream](bug-reads-drop-the-full-slot.md)
 - [The lead went home in a later test](bug-lead-went-home-in-a-later-test.md)
 - [A small transaction that pinned the WAL was told that it was too large](bug-small-transaction-called-too-large.md)
 - [A cursor that code declares `WITH HOLD` vanished at the commit](bug-held-cursor-in-code-vanishes.md)

@@ -8,6 +8,6 @@
 
 **Cost.** A client's `ANALYZE` is ended meanwhile, as its `VACUUM` is.
 
-**What remains.** The node goes by the limit's last look, so a round can run until the next one. Reads and autovacuum [can still lose the slot](bug-reads-drop-the-full-slot.md).
+**What remains.** The node goes by the limit's last look, so a round can run until the next one. Reads and autovacuum [could lose the slot too](bug-reads-drop-the-full-slot.md).
 
 **Test.** `TestTheNodeAnalyzesNothingWhileWritesAreHeldBack` in `changes/capture`.

@@ -24,6 +24,6 @@ By reading, the developer found that a primary whose own slot is still being mad
 
 **Cost.** A stream that stays stalled now stops its shard's writes in the end, until it is mended or restarted. Before, it let a few through every 3 s, and then lost its slot.
 
-**What the last eighth must hold.** A second's writes, decisions, and the pages that PostgreSQL logs when a read on the primary first sets their hints. That is 2 GiB by default. Reads alone [can fill it](bug-reads-drop-the-full-slot.md).
+**What the last eighth must hold.** A second's writes, decisions, and the pages that PostgreSQL logs when a read on the primary first sets their hints. That is 2 GiB by default. Reads alone could fill it, so [the slot may now pass its limit](bug-reads-drop-the-full-slot.md).
 
 **Tests.** `TestAPreparedPartCostsTheStreamNoWAL` in `scenario`, and `TestTheLimitCountsTheSlotOfAReplicaThatDecodes` in `changes/capture`.

@@ -110,6 +110,8 @@ func (s *Shard) Judge(primary *Seat, admitting, cutOff bool) {
 		s.State, reasons = Refusing, []string{"no primary"}
 	case !admitting:
 		s.State, reasons = Refusing, []string{"the primary is holding new transactions"}
+	case primary.Full != "":
+		s.State, reasons = Refusing, []string{primary.Full}
 	default:
 		s.State = Degraded
 	}
@@ -130,6 +132,9 @@ func (s *Shard) Judge(primary *Seat, admitting, cutOff bool) {
 		reasons = []string{cmp.Or(strings.Join(primary.Lagging, " or "), "a replica") + " is lagging"}
 	}
 	s.Why, s.Remedy = strings.Join(reasons, "; "), s.remedy(down, cutOff)
+	if len(down) == 0 && admitting && primary != nil && primary.Full != "" {
+		s.Remedy = "bring back any shard that is down, and do what a node asks for; writes then resume by themselves"
+	}
 }
 
 // LacksDDL overrules Judge for a shard whose catalog has stayed behind the cluster's.
@@ -146,7 +151,7 @@ func (s *Seat) problem(leads bool) string {
 		return " is down: " + s.Why
 	case s.Role == wire.Down:
 		return " is down"
-	case leads && s.Whole, s.Role == wire.Replica && s.CaughtUp:
+	case leads && (s.Whole || s.Why == s.Full), s.Role == wire.Replica && s.CaughtUp:
 		return ""
 	case s.Why != "":
 		return ": " + s.Why

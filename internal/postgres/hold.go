@@ -10,7 +10,7 @@ import (
 )
 
 // Hold keeps a primary from removing WAL that a seat will ask for. It is a temporary
-// slot, so it ends with its session, or once it holds max_slot_wal_keep_size.
+// slot, so it ends with its session, or by DropSurplusSlots.
 type Hold struct{ conn *pgconn.PgConn }
 
 const holdName = "'zoneproof_hold_' || pg_backend_pid()"

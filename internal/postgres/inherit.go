@@ -63,9 +63,9 @@ func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fil
 	if unavailable == nil {
 		unavailable = i.fetchWAL(ctx, h, dir)
 	}
-	// The twin ends with its session, or once it holds max_slot_wal_keep_size.
+	// The twin ends with its session, or by DropSurplusSlots.
 	held, err := conn.Exec(ctx, "SELECT"+ofTwin+" AND invalidation_reason IS NULL").ReadAll()
-	// PostgreSQL then ends the session too, which is no reason to copy again.
+	// That ends the session too, which is no reason to copy again.
 	if err != nil && execute(ctx, source, Database, "SELECT") != nil {
 		return err
 	}

@@ -2,10 +2,13 @@ package postgres_test
 
 import (
 	"context"
+	"math"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/postgres"
@@ -88,7 +91,7 @@ func TestInheritedSlotOutlastsThePrimarysOwn(t *testing.T) {
 	require.Equal(t, want, replica.decoded())
 }
 
-// PostgreSQL ends the twin's session once it holds too much WAL. The copy is still good.
+// The twin's session is ended once it holds too much WAL. The copy is still good.
 func TestCopyOutlastsItsTwin(t *testing.T) {
 	t.Parallel()
 	primary, _ := newShard(t, 0, map[string]string{"wal_keep_size": "0", "max_slot_wal_keep_size": "4MB"})
@@ -103,6 +106,10 @@ func TestCopyOutlastsItsTwin(t *testing.T) {
 				primary.value("CHECKPOINT")
 				primary.value("SELECT pg_replication_slot_advance('" + postgres.Slot + "', pg_current_wal_flush_lsn())")
 			}
+			dropped, err := primary.DropSurplusSlots(ctx, math.MaxInt64)
+			assert.NoError(t, err)
+			assert.Contains(t, strings.Join(dropped, " "), "zoneproof_twin_")
+			primary.value("CHECKPOINT")
 		}
 		return primary.Dial(ctx)
 	}))

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/wal"
 )
 
 const (
@@ -76,6 +78,7 @@ type Instance struct {
 	// A limit stays as the data has it, if that lies between least and most.
 	least, most Limits
 	wanted      Limits
+	slotLimit   wal.LSN
 }
 
 // Open takes charge of a folder. It ends any PostgreSQL left from the last run
@@ -87,7 +90,7 @@ func Open(config Config) (*Instance, error) {
 	}
 	i := &Instance{ws: ws}
 	if i.settings, err = ws.settings(config.Settings); err == nil {
-		err = i.configureLimits(config)
+		err = errors.Join(i.configureLimits(config), i.takeSlotLimit())
 	}
 	if err == nil {
 		err = i.tidy()

@@ -26,7 +26,7 @@ var defaultSettings = map[string]string{
 	// Left to the kernel, a bulk load's pages pile up, and whoever syncs them holds up the WAL.
 	"backend_flush_after": "256kB",
 
-	// The change stream's slot. Writes are throttled long before it holds this much.
+	// The change stream's slot. Writes are throttled long before it holds this much. See slotLimitName.
 	"max_slot_wal_keep_size": "16GB",
 	// Snapshots and rebuilds take temporary ones, which outlast a cut connection for a while.
 	"max_replication_slots": "20",

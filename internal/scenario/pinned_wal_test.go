@@ -91,7 +91,7 @@ func TestAPreparedPartCostsTheStreamNoWAL(t *testing.T) {
 	t.Log("reads go on while its router and the deciding shard are down")
 	away := append(s.Kill(routerName(s.a.Zone)), s.Kill(s.p.Name, s.a.Name, s.b.Name)...)
 	require.Equal(t, fmt.Sprint(s.padded), s.must(fmt.Sprint("SELECT count(*) FROM pad WHERE k = ", s.keys[1])))
-	require.Equal(t, "t", s.peek(primary, "SELECT bool_and(safe_wal_size > 0) FROM pg_replication_slots").value)
+	require.Equal(t, "t", s.peek(primary, fmt.Sprintf("SELECT max(pg_current_wal_lsn() - restart_lsn) < %d FROM pg_replication_slots", slotLimitBytes)).value)
 
 	t.Log("the shard recovers by itself")
 	s.Start(away...)

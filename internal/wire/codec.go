@@ -51,8 +51,11 @@ func (r *Request) code(c *coder) {
 			number(c, &r.Share[i])
 		}
 	}
-	if c.version >= 3 && optional(c, &r.Span) {
-		r.Span.code(c)
+	if c.version >= 3 {
+		if optional(c, &r.Span) {
+			r.Span.code(c)
+		}
+		c.flag(&r.OnlyReads)
 	}
 }
 

@@ -86,6 +86,9 @@ type Request struct {
 	Cut *Cut
 	// Entries, with a Commit or a Prepare, point to this shard and are durable (rule 21).
 	Entries []Entry
+	// OnlyReads says that the steps are proved not to write, or are a router's own question, which is rolled back.
+	// It only spares them the waits of writes. It needs version 3.
+	OnlyReads bool
 }
 
 // Open says how a stream's transaction must run.

@@ -63,6 +63,8 @@ type Report struct {
 	Whole bool `json:"whole"`
 	// Lagging names the replicas that a primary has left behind. One may still be fresh enough to read from.
 	Lagging []string `json:"lagging,omitempty"`
+	// Full says why a primary holds back all writes, if it does.
+	Full string `json:"full,omitempty"`
 	// Why says what the node is waiting for, and what would end the wait.
 	Why string `json:"why,omitempty"`
 }

@@ -6,6 +6,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -29,6 +30,7 @@ import (
 // Seat is what capture needs of the seat.
 type Seat interface {
 	Current() (*duty.Duty, <-chan struct{})
+	Report() wire.Report
 	// Restrain has a primary's gate leave at least this long between rounds.
 	Restrain(pause time.Duration)
 	// Peers names the other two seats, and DialPeer reaches one by that index.
@@ -85,6 +87,9 @@ func (c *Capture) Close() error { return c.log.Close() }
 // Run works whenever the seat is a primary or a replica, until ctx ends. Rule 7
 // forbids decoding at any other time.
 func (c *Capture) Run(ctx context.Context) {
+	var dropping sync.WaitGroup
+	defer dropping.Wait()
+	dropping.Go(func() { c.dropSurplus(ctx) })
 	for ctx.Err() == nil {
 		began, changed := c.Seat.Current()
 		if began.Postgres == nil || (began.Primary == nil && began.Replica == nil) {
@@ -131,12 +136,12 @@ func (c *Capture) Amend(report wire.Report) wire.Report {
 		if report.CaughtUp, report.Whole = false, false; report.Role == wire.Replica {
 			report.Role = wire.Joining
 		}
-	} else if why = c.Full(); why == "" && c.waiting.Load() > 0 {
+	}
+	full := c.Full()
+	if why = cmp.Or(why, full); why == "" && c.waiting.Load() > 0 {
 		why = "a consumer's snapshot waits for the open write transactions to end"
 	}
-	if report.Why == "" {
-		report.Why = why
-	}
+	report.Why, report.Full = cmp.Or(report.Why, why), full
 	return report
 }
 
@@ -155,8 +160,8 @@ type term struct {
 	stall stall
 	// fed says that the log has a source at work.
 	fed atomic.Bool
-	// full says that the slot has no room for more writes.
-	full atomic.Bool
+	// full says that the slot has no room for more writes, once looked is set.
+	full, looked atomic.Bool
 	// syncing keeps the news of two syncs in order.
 	syncing sync.Mutex
 	// raised is the last horizon that was set, and is guarded by raising.

@@ -370,7 +370,7 @@ func TestLaggingDecodingSlowsWrites(t *testing.T) {
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); {
 		s.write(200)
 	}
-	s.await(s.Primary(0).Name, "SELECT safe_wal_size > 0"+ofSlot, "t")
+	s.await(s.Primary(0).Name, "SELECT pg_current_wal_lsn() - restart_lsn < 64 << 20"+ofSlot, "t")
 	require.NoError(t, syscall.Kill(walsender, syscall.SIGCONT))
 	s.awaitLogs(1, nodes...)
 }

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"sync"
 
-	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
@@ -35,10 +34,23 @@ const whyFull = "writes are held back, since the change stream needs nearly all 
 
 // Full says why a primary must begin no write, or is empty if it may.
 func (c *Capture) Full() (why string) {
-	if t := c.term.Load(); t != nil && t.full.Load() && !chans.Closed(t.done) {
+	if c.isFull() {
 		return whyFull
 	}
 	return ""
+}
+
+// isFull has a new primary go by the slot that it had as a replica, until its first look.
+func (c *Capture) isFull() bool {
+	now, _ := c.Seat.Current()
+	if now.Primary == nil {
+		return false
+	}
+	if t := c.term.Load(); t != nil && t.duty.Primary == now.Primary && t.looked.Load() {
+		return t.full.Load()
+	}
+	v, _ := c.board.read()
+	return v.own.Restart != 0 && c.usageFrom(v.own.Restart, now.Status.Durable).full()
 }
 
 // usage is how much WAL the slot holds, and max_slot_wal_keep_size, or zero for no limit.
@@ -48,11 +60,15 @@ type usage struct {
 	part string
 }
 
+func (c *Capture) usageFrom(restart, end wal.LSN) usage {
+	return usage{held: end - min(end, restart), limit: c.Postgres.SlotLimit()}
+}
+
 func (u usage) crowded() bool { return u.limit > 0 && u.held > u.limit/4*3 }
 func (u usage) full() bool    { return u.limit > 0 && u.held > u.limit/8*7 }
 
 const (
-	usageSQL = `SELECT greatest(max(pg_current_wal_lsn() - restart_lsn), 0), greatest(pg_size_bytes(current_setting('max_slot_wal_keep_size')), 0)
+	usageSQL = `SELECT greatest(max(pg_current_wal_lsn() - restart_lsn), 0)
 		FROM pg_replication_slots WHERE slot_name = '` + postgres.Slot + `' AND invalidation_reason IS NULL`
 	longWriters = `FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user AND xact_start < now() - interval '1 second'`
 	// oldestSQL gives a backend or a part, and spares a part that may be about to finish.
@@ -65,13 +81,14 @@ const (
 		UNION SELECT pid FROM pg_stat_progress_create_index) AS writers`
 )
 
-// enforceLimit keeps PostgreSQL from dropping WAL that the slot holds (rule 15). A crowded slot has the oldest
+// enforceLimit bounds the WAL that the stream's slot holds (rule 15). A crowded slot has the oldest
 // transaction that has written ended: no pause at the gate slows a single one, nor frees the WAL that it pins.
 // That can fail, as it does for a part whose deciding shard is down. So a full slot stops all writes, whatever pins it.
 func (t *term) enforceLimit(ctx context.Context) (u usage, _ error) {
+	u.limit = t.Postgres.SlotLimit()
 	row, err := t.session.row(ctx, usageSQL)
 	if err == nil {
-		_, err = fmt.Sscan(row[0]+" "+row[1], &u.held, &u.limit)
+		_, err = fmt.Sscan(row[0], &u.held)
 	}
 	if err != nil {
 		return u, err
@@ -80,13 +97,14 @@ func (t *term) enforceLimit(ctx context.Context) (u usage, _ error) {
 	tip, _ := t.log.Tip()
 	chosen := v.choose(tip.Through)
 	// While a replica decodes, it is that one's slot that must not be lost.
-	if restart, durable := v.peers[chosen.peer].Restart, t.durable(); chosen.source == peerLog && restart != 0 {
-		u.held = max(u.held, durable-min(durable, restart))
+	if restart := v.peers[chosen.peer].Restart; chosen.source == peerLog && restart != 0 {
+		u.held = max(u.held, t.usageFrom(restart, t.durable()).held)
 	}
 	full := u.full() && chosen.source != lost
 	if was := t.full.Swap(full); full && !was {
 		t.Log.Warn(whyFull)
 	}
+	t.looked.Store(true)
 	if u.crowded() {
 		u.part, err = t.endOldest(ctx, u.limit)
 	}

@@ -50,7 +50,7 @@ func (t *term) nudge(ctx context.Context) error {
 }
 
 // brake keeps the WAL that slots hold short: for the sake of the next primary,
-// which must read it all again, and so that PostgreSQL never drops any (rule 15).
+// which must read it all again, and so that the disk doesn't fill (rule 15).
 // It is asleep until the duty changes, as it does with each megabyte of WAL.
 func (t *term) brake(ctx context.Context) error {
 	defer t.Seat.Restrain(0)

@@ -109,8 +109,10 @@ func (st *stream) specFor(catalog uint64) backend.Spec {
 // them is the call of Enter.
 func (j *job) enter() {
 	j.supply = &supply{pool: j.server.pool, spec: j.specFor(j.Catalog)}
+	ticket := j.ticket()
+	j.cameAsRead = !ticket.MayWrite
 	var err error
-	j.timed(&j.server.meters.backend, func() { j.place, err = j.server.door.Enter(j.ticket(), j.wake) })
+	j.timed(&j.server.meters.backend, func() { j.place, err = j.server.door.Enter(ticket, j.wake) })
 	switch {
 	case err == nil:
 		j.qualify(j) // again, since it may have waited long
@@ -132,7 +134,7 @@ func (j *job) enter() {
 func (j *job) ticket() admission.Ticket {
 	open, spent := j.open, time.Since(j.came)
 	ticket := admission.Ticket{
-		Role: open.Role, Kind: j.kind(), Joins: open.Joins, MayWrite: j.mayWrite(),
+		Role: open.Role, Kind: j.kind(), Joins: open.Joins, MayWrite: j.waitsAsWrite(),
 		Waited: open.Waited + spent, Patience: open.Patience - spent, Bytes: sizeOf(j.Steps), Supply: j.supply,
 	}
 	ticket.Brief = ticket.Kind == admission.Unkeyed && j.End != wire.Stay
@@ -197,6 +199,19 @@ func (j *job) mayWrite() bool {
 		return !strings.Contains(j.open.Begin, "READ ONLY")
 	}
 	return flagsOf(j.Steps)&wire.Writes != 0 || !j.server.allSteps(j.Request, (*inert.Judge).Inert)
+}
+
+// waitsAsWrite also takes the router's word, since no promise rests on it.
+func (j *job) waitsAsWrite() bool {
+	reads := j.OnlyReads && flagsOf(j.Steps)&(wire.Writes|wire.Maintenance) == 0 && (j.open.Begin == "" || j.End != wire.Stay)
+	return !reads && j.mayWrite()
+}
+
+// refuseLateWrite keeps a transaction that came in as a read from writing while writes are held back.
+func (j *job) refuseLateWrite() {
+	if why := j.server.config.whyFull(); why != "" && len(j.Steps) > 0 && j.waitsAsWrite() {
+		j.refuse(wire.Aborted, why)
+	}
 }
 
 // rest comes before a wait for the client.

@@ -102,6 +102,9 @@ func (j *job) refuseUnserved() {
 func (j *job) run() {
 	defer j.survive()
 	j.noteDraws()
+	if !j.first && j.cameAsRead {
+		j.refuseLateWrite()
+	}
 	switch {
 	case !j.ok():
 		j.runOwed()

@@ -80,7 +80,7 @@ func (co *Coordinator) ask(p *part, version uint64, steps ...wire.Step) (pgmsg.A
 	}
 	var output pgmsg.Answers
 	x := co.newExchange(p, steps, end, &output)
-	x.request.Catalog = version
+	x.request.Catalog, x.request.OnlyReads = version, x.request.OnlyReads || end == wire.Rollback
 	err := x.run()
 	return output, err
 }

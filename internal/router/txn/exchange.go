@@ -78,7 +78,7 @@ type exchange struct {
 func (co *Coordinator) prepareExchange(x *exchange, p *part, steps []wire.Step, end wire.End, to Sink) {
 	*x = exchange{
 		co: co, part: p, sink: to, ctx: co.Interrupt.Ctx, opens: p.stream == nil, owed: len(p.owed),
-		request: wire.Request{Catalog: co.Catalog().Version, Steps: steps, End: end},
+		request: wire.Request{Catalog: co.Catalog().Version, Steps: steps, End: end, OnlyReads: co.Tx.onlyReads},
 		ticket:  fleet.Ticket{Arrived: co.arrival()},
 	}
 	x.lookAhead()

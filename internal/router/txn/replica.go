@@ -74,6 +74,7 @@ func (s *State) readOnlyForGood() bool {
 // is no proof that one must go to the primary, since code can catch that.
 func (tx *transaction) Expect(p *plan.Plan) {
 	tx.mayWrite, tx.OnPrimaries = tx.mayWrite || p.MayWrite(), tx.OnPrimaries || p.NeedsPrimary()
+	tx.onlyReads = !tx.mayWrite
 }
 
 // UseCursor comes before a step that names a cursor in SQL, which no other backend would have.

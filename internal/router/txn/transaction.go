@@ -58,6 +58,8 @@ type transaction struct {
 	tied bool
 	// mayWrite says that some statement was not proved only to read, and OnPrimaries that no replica will do from now on.
 	mayWrite, OnPrimaries bool
+	// onlyReads says that there has been a statement, and that each was so proved.
+	onlyReads bool
 	// UnnamedOpen says that the client may yet read its unnamed portal on a shard.
 	UnnamedOpen bool
 	// Advisory says that it may hold advisory locks of its own.

@@ -1,0 +1,81 @@
+package capture
+
+import (
+	"context"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/wal"
+)
+
+const surplusEvery = 5 * time.Second
+
+// needed is where the WAL begins that the stream depends on, or zero if the seat knows of none.
+// News that is late only makes it earlier.
+func (v view) needed() (from wal.LSN) {
+	led := false
+	for _, seat := range []state{v.own, v.peers[0], v.peers[1]} {
+		if seat.Epoch == 0 || seat.Epoch != v.own.Epoch {
+			continue
+		}
+		if led = led || seat.Leads; !seat.canDecode() {
+			continue
+		}
+		if seat.Leads {
+			return seat.Restart
+		}
+		if from == 0 || seat.Restart != 0 && seat.Restart < from {
+			from = seat.Restart
+		}
+	}
+	if !led {
+		return 0
+	}
+	return from
+}
+
+// allowance is the WAL that may be written before any slot is dropped. It is a whole limit from when the stream's
+// own slot was last crowded, so that one never is dropped, and the others have time to follow it.
+// A seat that can't tell what the stream needs counts from when it last could.
+type allowance struct {
+	from  wal.LSN
+	blind bool
+}
+
+func (a *allowance) spent(end, needed, limit wal.LSN) bool {
+	blind := needed == 0
+	if blind && !a.blind || !blind && (usage{held: end - min(end, needed), limit: limit}).crowded() {
+		a.from = end
+	}
+	a.blind = blind
+	return end > a.from+limit
+}
+
+// dropSurplus applies max_slot_wal_keep_size to the slots that the stream can do without (rule 15). It works
+// between terms too, since a seat that is catching up takes WAL and doesn't move its slot.
+func (c *Capture) dropSurplus(ctx context.Context) {
+	var (
+		run     context.Context
+		allowed allowance
+		checked wal.LSN
+	)
+	for limit := c.Postgres.SlotLimit(); limit > 0 && chans.Sleep(ctx, surplusEvery); {
+		now, _ := c.Seat.Current()
+		if now.Postgres != run {
+			run, allowed = now.Postgres, allowance{}
+		}
+		end := c.Seat.Report().Position.LSN
+		v, _ := c.board.read()
+		if run == nil || end == 0 || !allowed.spent(end, v.needed(), limit) || end == checked {
+			continue
+		}
+		names, err := c.Postgres.DropSurplusSlots(ctx, end)
+		if err != nil {
+			c.Log.Debug("will try again to drop slots", "err", err)
+			continue
+		}
+		if checked = end; len(names) > 0 {
+			c.Log.Warn("dropped slots that held more than max_slot_wal_keep_size", "slots", names)
+		}
+	}
+}

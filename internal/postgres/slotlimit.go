@@ -1,0 +1,60 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+
+	"zoneproof/internal/wal"
+)
+
+// slotLimitName is a setting that the node applies in PostgreSQL's place. PostgreSQL would
+// drop even the slot that the change stream depends on, for WAL that reads have written (rule 15).
+const slotLimitName = "max_slot_wal_keep_size"
+
+var (
+	sizePattern = regexp.MustCompile(`^\s*(\S+?)\s*([kMGT]?B)?\s*$`)
+	sizeUnits   = map[string]float64{"B": 1, "kB": 1 << 10, "MB": 1 << 20, "": 1 << 20, "GB": 1 << 30, "TB": 1 << 40}
+)
+
+func (i *Instance) takeSlotLimit() (err error) {
+	i.slotLimit, err = parseSlotLimit(i.settings[slotLimitName])
+	i.settings[slotLimitName] = "-1"
+	return err
+}
+
+// parseSlotLimit rounds to megabytes, as PostgreSQL does.
+func parseSlotLimit(text string) (wal.LSN, error) {
+	if parts := sizePattern.FindStringSubmatch(text); parts != nil {
+		number, err := strconv.ParseFloat(parts[1], 64)
+		if whole, wholeErr := strconv.ParseInt(parts[1], 0, 64); wholeErr == nil {
+			number, err = float64(whole), nil
+		}
+		if megabytes := math.RoundToEven(number * sizeUnits[parts[2]] / (1 << 20)); err == nil && megabytes >= -1 && megabytes <= math.MaxInt32 {
+			return wal.LSN(max(megabytes, 0)) << 20, nil
+		}
+	}
+	return 0, fmt.Errorf("PostgreSQL's setting %s must be a size such as 16GB, or -1, not %q", slotLimitName, text)
+}
+
+// SlotLimit is the configured max_slot_wal_keep_size, or zero for none. It may be called at any time.
+func (i *Instance) SlotLimit() wal.LSN { return i.slotLimit }
+
+// DropSurplusSlots drops the slots that are more than SlotLimit and wal_keep_size behind both a position
+// and the last checkpoint, and names them. A temporary one goes with its session. It may be called at any time.
+func (i *Instance) DropSurplusSlots(ctx context.Context, end wal.LSN) (names []string, _ error) {
+	results, err := query(ctx, i.Dial, Database, fmt.Sprintf(`
+		SELECT slot_name, pg_terminate_backend(active_pid, 1000), CASE WHEN NOT temporary THEN pg_drop_replication_slot(slot_name) END
+		FROM pg_replication_slots, pg_control_checkpoint()
+		WHERE least(redo_lsn, '%s') - restart_lsn > greatest(%d, pg_size_bytes(current_setting('wal_keep_size')))
+			AND slot_name <> '%s'`, end, uint64(i.slotLimit), horizonSlot))
+	if err != nil {
+		return nil, fmt.Errorf("drop the slots that hold more than %s: %w", slotLimitName, err)
+	}
+	for _, row := range results[0].Rows {
+		names = append(names, string(row[0]))
+	}
+	return names, nil
+}
