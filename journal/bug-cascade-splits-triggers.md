@@ -12,6 +12,7 @@ so a trigger on `UPDATE` doesn't concern `ON DELETE CASCADE`.
 A tester of recent fixes found two gaps. A function's `SET` clause reached the triggers only on shard 0, so a time zone stored two dates. Such a cascade is now marked too, unless the setting only tunes, or is a `search_path` that the caller's begins with.
 And a policy that read `now()` got the cascade refused, though PostgreSQL applies none to a foreign key's action. The planner now leaves those out.
 The next tester got two values from `ON DELETE SET DEFAULT` under a `SET` clause, since a default of built-in functions was not listed as code. It now is, if such a key sets it and it may depend on a setting.
+A tester of clients then got two times from a default that reads `now()`, also under a sharded parent. Such a key now passes on an event of its own, for which the default counts as code that reads the clock. So a plain `UPDATE` of the table is not refused with it.
 
 **Not taken.** Refusing by the plan alone would also refuse each update of a plain column, and each delete of an unused row, which are right.
 

@@ -196,18 +196,16 @@ FROM zoneproof.functions JOIN pg_proc p USING (oid) WHERE zoneproof.tree_reads_c
 CREATE OR REPLACE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
 STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FROM zoneproof.relations WHERE relid = relation);
 
--- The sharded tables in which a reference table's foreign key sets a default that may depend on a setting.
--- That counts as code, even if it calls only built-in functions.
-CREATE OR REPLACE VIEW zoneproof.cascaded_defaults (relid) AS
-SELECT conrelid FROM pg_constraint
-JOIN zoneproof.placements referred ON referred.relid = confrelid AND referred.copied
-JOIN zoneproof.placements referring ON referring.relid = conrelid AND referring.key IS NOT NULL
+-- The defaults that foreign keys set, and whether such a key leads from a sharded table to a reference table.
+-- Those keys pass on the event f, which no statement has of itself.
+CREATE OR REPLACE VIEW zoneproof.cascaded_defaults (relid, tree, from_copies) AS
+SELECT conrelid, coalesce(adbin, typdefaultbin)::text, referred.copied AND referring.key IS NOT NULL FROM pg_constraint
+LEFT JOIN zoneproof.placements referred ON referred.relid = confrelid
+LEFT JOIN zoneproof.placements referring ON referring.relid = conrelid
 JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
 JOIN pg_type t ON t.oid = atttypid
-LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum,
-LATERAL (SELECT coalesce(adbin, typdefaultbin)::text) AS e (tree)
-WHERE 'd' IN (confupdtype, confdeltype) AND (tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO)' OR EXISTS (
-    SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE provolatile <> 'i'));
+LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
+WHERE 'd' IN (confupdtype, confdeltype);
 
 -- In the JSON form of catalog.Hook.
 CREATE OR REPLACE VIEW zoneproof.hooks (relid, document) AS
@@ -232,7 +230,11 @@ WITH RECURSIVE triggers AS (
     UNION ALL
     SELECT DISTINCT relid, jsonb_build_object('on', 'iu', 'sql', zoneproof.calls(ARRAY[marker])) FROM zoneproof.timed_checks WHERE relid <> 0
     UNION ALL
-    SELECT DISTINCT relid, jsonb_build_object('on', 'u', 'sql', 'SELECT') FROM zoneproof.cascaded_defaults
+    SELECT DISTINCT relid, jsonb_build_object('on', 'u', 'sql', 'SELECT') FROM zoneproof.cascaded_defaults -- it counts as code if it may depend on a setting
+    WHERE from_copies AND (tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO)' OR EXISTS (
+        SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE provolatile <> 'i'))
+    UNION ALL
+    SELECT DISTINCT relid, jsonb_build_object('on', 'f', 'sql', 'SELECT pg_catalog.now()') FROM zoneproof.cascaded_defaults WHERE zoneproof.tree_reads_clock(tree)
     UNION ALL
     SELECT relid, jsonb_build_object('on', events, 'sql', sql, 'rows', CASE WHEN relkind <> 'v' THEN ARRAY[relname] END)
     FROM zoneproof.deparsed JOIN zoneproof.relations USING (relid) WHERE column_name IS NULL
@@ -252,8 +254,8 @@ WITH RECURSIVE triggers AS (
     SELECT inhparent, inhrelid, 'iud', false FROM pg_inherits
     UNION
     SELECT confrelid, conrelid, events, true FROM pg_constraint, LATERAL (VALUES
-        (CASE WHEN confupdtype IN ('c', 'n', 'd') THEN 'u' END),
-        (CASE WHEN confdeltype = 'c' THEN 'd' WHEN confdeltype IN ('n', 'd') THEN 'ud' END)) AS actions (events)
+        (CASE confupdtype WHEN 'c' THEN 'u' WHEN 'n' THEN 'u' WHEN 'd' THEN 'uf' END),
+        (CASE confdeltype WHEN 'c' THEN 'd' WHEN 'n' THEN 'ud' WHEN 'd' THEN 'udf' END)) AS actions (events)
     WHERE contype = 'f' AND events IS NOT NULL
     UNION
     SELECT ev_class, refobjid, 'iud', false FROM pg_rewrite w
