@@ -183,19 +183,22 @@ func (s *Site) Signal(signal syscall.Signal, names ...string) {
 	}
 }
 
-// Lose kills all that runs on some machines.
+// Lose kills all that runs on some machines, at once.
 func (s *Site) Lose(machines ...string) {
 	s.t.Helper()
+	var folders []string
 	for _, machine := range machines {
-		s.killWithin(s.Folder(machine))
+		folders = append(folders, s.Folder(machine))
 	}
+	s.killWithin(folders...)
 }
 
-func (s *Site) killWithin(dir string) {
+func (s *Site) killWithin(dirs ...string) {
 	// A host may start another process before it dies.
 	for {
 		found, err := proctree.Find(func(args []string, folder string) bool {
-			return strings.Contains(strings.Join(append(args, folder+"/"), " "), dir+"/")
+			paths := strings.Join(append(args, folder+"/"), " ")
+			return slices.ContainsFunc(dirs, func(dir string) bool { return strings.Contains(paths, dir+"/") })
 		})
 		require.NoError(s.t, err)
 		if len(found) == 0 {
