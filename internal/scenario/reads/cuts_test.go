@@ -2,7 +2,6 @@ package reads
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -142,32 +141,24 @@ func (s *stage) dumpAcrossCommits() {
 
 // seenElsewhere runs a statement on shards 1 and 2. Between its snapshots there, a transaction on shards 0 and 1
 // is seen on shard 0, and shard 2 is then written. Its router can't reach shard 1, which so has nothing to tell.
-func (s *stage) seenElsewhere(sql string) string {
-	c, primary := s.connect(0), s.Primary(1)
-	locker, decider := s.beneath(s.Primary(2)), s.beneath(s.Primary(0))
+func (s *stage) seenElsewhere(sql string) (got string) {
+	c, locker := s.connect(0), s.beneath(s.Primary(2))
 	_, err := c.conn.Prepare(s.t.Context(), "", s.keys.Replace(sql), nil)
 	require.NoError(s.t, err)
-	router := routerBeside(primary)%2 + 1 // neither the reader's, nor in that primary's zone
-	writer := s.connect(router, "SET zoneproof.idle_lock_timeout = 0")
+	writer := s.connect(s.farRouter(), "SET zoneproof.idle_lock_timeout = 0")
 	s.await("the transaction to begin", func() bool {
 		return writer.ask("ROLLBACK; BEGIN; UPDATE parcels SET v = 1 WHERE k = K0; UPDATE parcels SET v = 1 WHERE k = K1") == "UPDATE 1"
 	})
 	locker.do("BEGIN", "LOCK depots")
 	answer := c.send(sql)
 	locker.awaitBlocked("depots")
-	decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
-	committed := writer.send("COMMIT")
-	s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
-	decider.awaitBlocked("zoneproof.decisions")
-	s.CutLink("router:"+strconv.Itoa(router), primary.Name)
-	decider.do("COMMIT")
-	seen := s.must("SELECT v FROM parcels WHERE k = K0")
-	// This stands for a commit that came just before the statement reached shard 2, and so broke no hush.
-	s.must("UPDATE tills SET v = v WHERE k = K2")
-	locker.do("UPDATE parcels SET v = "+seen+" WHERE k = K2", "COMMIT")
-	got := <-answer
-	s.Heal("router:"+strconv.Itoa(router), primary.Name)
-	<-committed
+	s.commitUntold(writer, func() {
+		seen := s.must("SELECT v FROM parcels WHERE k = K0")
+		// This stands for a commit that came just before the statement reached shard 2, and so broke no hush.
+		s.must("UPDATE tills SET v = v WHERE k = K2")
+		locker.do("UPDATE parcels SET v = "+seen+" WHERE k = K2", "COMMIT")
+		got = <-answer
+	})
 	return got
 }
 

@@ -2,7 +2,6 @@ package reads
 
 import (
 	"fmt"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -115,25 +114,16 @@ func TestADeferredCheckSeesTheCommitOfALocksLastHolder(t *testing.T) {
 
 	for id, c := range []struct{ table, check, want string }{{"holds", "SET CONSTRAINTS ALL IMMEDIATE", "P0001"}, {"tickets", "COMMIT", "COMMIT"}} {
 		s.scene(c.check, func(s *stage) {
-			// The seller's router decides on shard 0, and can't tell shard 1.
-			row, primary, decider := fmt.Sprintf(" VALUES (K1, %d)", id), s.Primary(1), s.beneath(s.Primary(0))
-			router := routerBeside(primary)%2 + 1
-			const patient = "SET zoneproof.idle_lock_timeout = 0"
+			row := fmt.Sprintf(" VALUES (K1, %d)", id)
 			next := s.connect(0, patient, "BEGIN", "INSERT INTO "+c.table+row)
-			seller := s.connect(router, patient)
+			seller := s.connect(s.farRouter(), patient)
 			s.await("the sale to begin", func() bool {
 				return seller.ask("ROLLBACK; BEGIN; UPDATE events SET v = 1 WHERE k = K0; INSERT INTO sold"+row) == "INSERT 0 1"
 			})
-			decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
-			committed := seller.send("COMMIT")
-			s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
-			decider.awaitBlocked("zoneproof.decisions")
-			s.CutLink("router:"+strconv.Itoa(router), primary.Name)
-			decider.do("COMMIT")
-			next.do("SELECT v FROM events WHERE k = K0 FOR UPDATE")
-			assert.Equal(s.t, c.want, next.ask(c.check))
-			s.Heal("router:"+strconv.Itoa(router), primary.Name)
-			<-committed
+			s.commitUntold(seller, func() {
+				next.do("SELECT v FROM events WHERE k = K0 FOR UPDATE")
+				assert.Equal(s.t, c.want, next.ask(c.check))
+			})
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // lag stops replay on some replicas until the scene ends. They go on serving for a second or so, and
@@ -30,11 +31,11 @@ func TestAReplicaShowsAllThatASessionKnows(t *testing.T) {
 	s := newStage(t)
 	s.table("orders", "tickets")
 
-	for name, retry := range map[string][]string{
+	for name, retry := range devtest.InOrder(map[string][]string{
 		"23505":             {"INSERT INTO orders VALUES (K0)"},
 		"a count of zero":   {"BEGIN", "INSERT INTO orders VALUES (K0) ON CONFLICT DO NOTHING", "UPDATE tickets SET v = 0 WHERE k = K0", "COMMIT"},
 		"a look at its row": {"BEGIN", "SELECT FROM orders WHERE k = K0", "COMMIT"},
-	} {
+	}) {
 		s.scene("a retry that ends with "+name, func(s *stage) {
 			s.must("DELETE FROM orders WHERE k = K0", "UPDATE tickets SET v = 0")
 			replicas := s.Replicas(1)
