@@ -17,9 +17,12 @@ type Upload struct {
 // UploadEnd says what follows an Upload's data.
 type UploadEnd uint8
 
-// The ends of an Upload, which are those of PostgreSQL's protocol.
+// The ends of an Upload. The first three are those of PostgreSQL's protocol.
 const (
 	CopyMore UploadEnd = iota
 	CopyDone
 	CopyFail
+	// CopyPause is a CopyMore whose reply comes once PostgreSQL has asked for more than all the data so far.
+	// A CopyDone after it waits by rule 19. It needs version 3.
+	CopyPause
 )

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
@@ -42,7 +43,17 @@ func (j *job) streamCopy() {
 	defer j.expectUploads(nil)
 
 	var feeding sync.WaitGroup
-	start := sync.OnceFunc(func() { feeding.Go(func() { j.upload(b, uploads, over) }) })
+	var turn sync.Mutex // guards the job, and its waits, while it is being fed
+	inTurn := func(work func()) {
+		turn.Lock()
+		defer turn.Unlock()
+		work()
+	}
+	mayFire := func() (may bool) {
+		inTurn(func() { may = j.order == nil || j.outlastForTriggers() })
+		return may
+	}
+	start := sync.OnceFunc(func() { feeding.Go(func() { j.upload(b, uploads, over, mayFire) }) })
 	stop := sync.OnceFunc(func() { close(over) })
 	defer stop()
 	err := b.SendUnsynced(stepPart)
@@ -51,9 +62,9 @@ func (j *job) streamCopy() {
 		if message, err = b.Next(); err != nil {
 			break
 		}
-		switch j.take(message); message.Type() {
+		switch inTurn(func() { j.take(message) }); message.Type() {
 		case 'G':
-			j.flush()
+			inTurn(j.flush)
 			start()
 		case 'E':
 			stop()
@@ -70,19 +81,25 @@ func (j *job) streamCopy() {
 }
 
 // upload passes the router's data to PostgreSQL. Its replies hold nothing that PostgreSQL
-// said, so they need no gate.
-func (st *stream) upload(b *backend.Conn, uploads <-chan *wire.Upload, over <-chan struct{}) {
-	pace := copyPace{primary: st.duty.Primary}
+// said, so they need no gate. A COPY that has paused ends well only if mayFire says so.
+func (st *stream) upload(b *backend.Conn, uploads <-chan *wire.Upload, over <-chan struct{}, mayFire func() bool) {
+	pace, paused := copyPace{primary: st.duty.Primary}, false
 	for {
 		next := st.awaitUpload(b, uploads, over)
 		if len(next.Data) > 0 {
 			b.Upload(next.Data)
 		}
-		switch next.End {
-		case wire.CopyMore:
+		switch {
+		case next.End == wire.CopyMore:
 			pace.keep(len(next.Data), over)
 			st.send(st.parcel(nil, wire.More), true)
-		case wire.CopyDone:
+		case next.End == wire.CopyPause:
+			if paused = true; b.Drain() != nil {
+				st.abort(reasonUnpaused)
+			} else if !chans.Closed(over) {
+				st.send(st.parcel(nil, wire.More), true)
+			}
+		case next.End == wire.CopyDone && (!paused || mayFire()):
 			b.EndCopy(backend.CopyDone)
 			return
 		default:

@@ -147,14 +147,16 @@ func (j *job) awaitTurn(latch int, idle bool) (goOn bool) {
 	standing.Paused = true
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
-	// Another shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
-	goOn = j.ask(p, idle) && j.outlast(j.order.Arrive(&j.Footprint), false)
+	goOn = j.ask(p, idle) && j.outlastForTriggers()
 	j.openLatch(latch, goOn)
 	if reason := j.abortReason(); reason != "" {
 		j.refuse(wire.Aborted, reason)
 	}
 	return goOn
 }
+
+// outlastForTriggers ends a pause. Another shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
+func (j *job) outlastForTriggers() bool { return j.outlast(j.order.Arrive(&j.Footprint), false) }
 
 // ask sends a reply that a Resume answers, and reports whether that said to go on. If none
 // does, the job has failed or is refused. Idle says that the wait counts as the client's.

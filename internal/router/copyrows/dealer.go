@@ -91,6 +91,8 @@ type Dealer struct {
 	headerLines int
 	lines       uint64
 	dealt, over bool
+	// latest is the shard of the latest row.
+	latest int
 }
 
 // NewDealer returns a Dealer for a sharded table. The fallback is the Lead if no row names one.
@@ -124,6 +126,18 @@ func (d *Dealer) Close() error {
 	err := d.dealUnread(nil, true)
 	d.hand(d.Lead)
 	return err
+}
+
+// EndRows may follow Close. It gives the last row the line's end that it may lack, so that a shard
+// takes all its rows without being told that no more will come. It returns false if that can't be done.
+func (d *Dealer) EndRows() bool {
+	lines, isText := d.scanner.(*lineScanner)
+	if !isText {
+		return true
+	}
+	end, ok := lines.missingEnd()
+	d.hand(d.latest).Data = append(d.hand(d.latest).Data, end...)
+	return ok
 }
 
 // Line is the number of the line that is being read.
@@ -170,6 +184,7 @@ func (d *Dealer) dealPiece(given []byte, p piece) error {
 	default:
 		shard := d.shardFor(p.key)
 		d.hand(shard).add(data, d.lines, p)
+		d.latest = shard
 		for _, w := range d.watchers {
 			if err := w.check(given, shard); err != nil {
 				return err

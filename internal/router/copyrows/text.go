@@ -24,6 +24,8 @@ type lineScanner struct {
 	stops  [256]bool
 	ending ending
 	value  []byte
+	// unended says that the last line has no end, and dangling that a backslash would escape one.
+	unended, dangling bool
 	partial
 }
 
@@ -70,12 +72,27 @@ func (s *lineScanner) scan(data []byte, last bool) piece {
 			return s.endMarker(data, i)
 		default:
 			i++
+			s.dangling = i == len(data)
 		}
 	}
 	if s.scanned = len(data); !last {
 		return piece{}
 	}
+	s.unended = !s.quoted // or else it is an error, which a further line's end would move
 	return s.line(data, len(data), len(data))
+}
+
+// missingEnd is for [Dealer.EndRows]. PostgreSQL looks past a carriage return before it ends the line.
+func (s *lineScanner) missingEnd() (end string, ok bool) {
+	switch {
+	case s.dangling || s.ending == carriageReturn:
+		return "", false
+	case !s.unended:
+		return "", true
+	case s.ending == both:
+		return "\r\n", true
+	}
+	return "\n", true
 }
 
 func (s *lineScanner) plainBytes(data []byte) int {

@@ -45,6 +45,8 @@ type copyIn struct {
 	sent     time.Time
 	// quietLevel is the client's client_min_messages while the shards have another.
 	quietLevel string
+	// paused says that all shards have stored their rows, and have yet to fire their triggers.
+	paused bool
 	// malformed says that the data could not be split to its end.
 	malformed bool
 	// failure is the error for the client, and line the client's line that it is about, or zero.
@@ -136,6 +138,9 @@ func (c *copyIn) transfer() error {
 	}
 	if err == nil {
 		err = c.receive()
+	}
+	if err == nil {
+		err = c.pauseTriggers()
 	}
 	if c.malformed = errors.Is(err, copyrows.ErrMalformed); err != nil && !c.malformed && !errors.Is(err, errShareEnded) {
 		c.fail(err, 0)

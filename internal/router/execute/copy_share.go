@@ -7,6 +7,7 @@ import (
 
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/wire"
 )
@@ -58,13 +59,16 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 }
 
 func (sh *copyShare) request(op wire.Op, data []byte) txn.Request {
-	at := sh.place
-	return txn.Request{Steps: []wire.Step{sh.bind, {Op: op, Values: data, Flags: at.Flags}}, Sink: sh, Catalog: at.Catalog, Footprint: &at.Footprint, Scope: sh.scope}
+	at, bind := sh.place, sh.bind
+	if op == wire.CopyStream && sh.mayPause() {
+		bind.SQL = plan.RowByRow(bind.SQL)
+	}
+	return txn.Request{Steps: []wire.Step{bind, {Op: op, Values: data, Flags: at.Flags}}, Sink: sh, Catalog: at.Catalog, Footprint: &at.Footprint, Scope: sh.scope}
 }
 
 // sendDue sends the hands that are due. It waits for a shard that is behind, and so
 // does the client.
-func (c *copyIn) sendDue() (err error) {
+func (c *copyIn) sendDue() error {
 	all := time.Since(c.sent) >= sendInterval
 	if all {
 		c.sent = time.Now()
@@ -73,11 +77,9 @@ func (c *copyIn) sendDue() (err error) {
 		if hand == nil || !all && len(hand.Data) < sendBytes {
 			continue
 		}
-		sh := c.shareOf(shard)
-		if sh == nil {
-			if sh, err = c.open(shard); err != nil {
-				return err
-			}
+		sh, err := c.open(shard)
+		if err != nil {
+			return err
 		}
 		if !sh.upload.Send(hand.Data) {
 			return errShareEnded
@@ -87,8 +89,11 @@ func (c *copyIn) sendDue() (err error) {
 	return nil
 }
 
-// open starts a share whose data will follow.
+// open starts a share whose data will follow, unless it has started.
 func (c *copyIn) open(shard int) (*copyShare, error) {
+	if sh := c.shareOf(shard); sh != nil {
+		return sh, nil
+	}
 	sh, err := c.join(shard)
 	if err == nil {
 		sh.upload, err = c.s.co.StartUpload(shard, sh.request(wire.CopyStream, nil))
@@ -102,6 +107,10 @@ func (c *copyIn) open(shard int) (*copyShare, error) {
 // finish sends what is left, and collects the outcome. If the COPY is doomed,
 // the shards still get their rows, since one of those may hold an earlier error.
 func (c *copyIn) finish(doomed bool) {
+	if c.paused {
+		c.fireTriggers()
+		return
+	}
 	for _, sh := range c.shares {
 		if sh.upload != nil {
 			sh.end(doomed)

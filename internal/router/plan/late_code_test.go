@@ -46,6 +46,16 @@ func TestOnlyLateCodeThatUsesTablesNeedsAPause(t *testing.T) {
 	}
 }
 
+func TestRowByRow(t *testing.T) {
+	for sql, want := range map[string]string{
+		"COPY t FROM STDIN; -- where":                "COPY t FROM STDIN WHERE ?",
+		"COPY s.where FROM STDIN (NULL 'where')":     "COPY s.where FROM STDIN (NULL 'where') WHERE ?",
+		"COPY t FROM STDIN CSV WHERE(a)OR true -- b": "COPY t FROM STDIN CSV WHERE ? AND ((a)OR true)",
+	} {
+		assert.Equal(t, want, strings.Replace(RowByRow(sql), "pg_catalog.clock_timestamp() IS NOT NULL", "?", 1))
+	}
+}
+
 func TestPauseTriggers(t *testing.T) {
 	for sql, want := range map[string]string{
 		"; /* a */ DELETE FROM t":                         "; /* a */  WITH ? DELETE FROM t",

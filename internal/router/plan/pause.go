@@ -59,6 +59,20 @@ func PauseTriggers(sql string) *Pausing {
 	return nil
 }
 
+// RowByRow has a COPY FROM store each row before it reads the next, as PostgreSQL does under a volatile condition.
+func RowByRow(sql string) string {
+	const volatile = "pg_catalog.clock_timestamp() IS NOT NULL"
+	l := insertLayout{phrase: tokenize(sql)}
+	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
+	sql = sql[:l.tokens[len(l.tokens)-1].end]
+	for i := range l.outside(0, len(l.tokens)) {
+		if at := l.tokens[i].end; l.word(i) == "where" && l.word(i-1) != "." {
+			return sql[:at] + " " + volatile + " AND (" + sql[at:] + ")"
+		}
+	}
+	return sql + " WHERE " + volatile
+}
+
 // ModifiesInWith reports whether a statement has a WITH query that writes. That runs even
 // if the rest finds no rows, and gives a SELECT its snapshot only as it runs.
 func ModifiesInWith(sql string) bool { return insertLayout{phrase: tokenize(sql)}.modifiesInWith() }

@@ -41,6 +41,8 @@ type Upload interface {
 	Await(ready func() bool) bool
 	// Send sends more data once the shard has room for it. It returns false if the request has ended.
 	Send(data []byte) bool
+	// Pause is Send, and then waits until the shard has read all its whole rows.
+	Pause(data []byte) bool
 	// End sends the last data, and says whether the COPY is complete. Cancel takes its place.
 	End(data []byte, complete bool)
 	Cancel()
@@ -88,7 +90,13 @@ func (u *upload) Await(ready func() bool) bool {
 // maxUploadBytes keeps a large row within what a link carries at once.
 const maxUploadBytes = 4 << 20
 
-func (u *upload) Send(data []byte) bool {
+func (u *upload) Send(data []byte) bool { return u.send(data, wire.CopyMore) }
+
+func (u *upload) Pause(data []byte) bool {
+	return u.send(data, wire.CopyPause) && u.Await(func() bool { return u.ahead == 0 })
+}
+
+func (u *upload) send(data []byte, end wire.UploadEnd) bool {
 	for ; len(data) > maxUploadBytes; data = data[maxUploadBytes:] {
 		if !u.Send(data[:maxUploadBytes]) {
 			return false
@@ -97,7 +105,7 @@ func (u *upload) Send(data []byte) bool {
 	if !u.Await(func() bool { return u.ahead < wire.UploadWindow }) {
 		return false
 	}
-	u.part.stream.Upload(data, wire.CopyMore)
+	u.part.stream.Upload(data, end)
 	u.ahead++
 	return true
 }

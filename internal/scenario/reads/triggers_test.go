@@ -1,10 +1,8 @@
 package reads
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -72,22 +70,10 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 	}
 
 	s.scene("the triggers' turn comes before a commit has reached their shard", func(s *stage) {
-		// The holder's router decides on shard 0, and can't tell shard 1, where the rows have been changed by then.
-		primary, decider := s.Primary(1), s.beneath(s.Primary(0))
-		router := routerBeside(primary)%2 + 1
 		s.must("UPDATE limits SET v = 10", "UPDATE orders SET v = 0")
-		holder := s.connect(router, patient, "BEGIN", "UPDATE limits SET v = 9 WHERE k = K0", "SELECT FROM orders WHERE k = K2 FOR UPDATE", "UPDATE limits SET v = 1 WHERE k = K1")
-		answer := s.connect(0, patient).send("UPDATE orders SET v = 5 WHERE k IN (K1, K2)")
-		s.beneath(s.Primary(2)).awaitAnswer(waitsForRow, "1")
-		decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
-		committed := holder.send("COMMIT")
-		s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
-		decider.awaitBlocked("zoneproof.decisions")
-		s.CutLink("router:"+strconv.Itoa(router), primary.Name)
-		decider.do("COMMIT")
-		assert.Contains(s.t, []string{over, notApplied}, <-answer)
-		s.Heal("router:"+strconv.Itoa(router), primary.Name)
-		<-committed
+		commitLate(s, "SELECT FROM orders WHERE k = K2 FOR UPDATE", func() <-chan string {
+			return s.connect(0, patient).send("UPDATE orders SET v = 5 WHERE k IN (K1, K2)")
+		})
 	})
 
 	s.scene("a cascade waits", func(s *stage) {
@@ -105,24 +91,25 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 		knownbug.Expect(s.t, "bug-cascades-fire-triggers-shard-by-shard", missed)
 	})
 
-	s.scene("COPY FROM", func(s *stage) {
-		s.must("UPDATE limits SET v = 10", "DELETE FROM orders WHERE k = K0", "CREATE TRIGGER added AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION within_limit()")
-		holder := s.connect(0, patient, "BEGIN", "DELETE FROM orders WHERE k = K1", "UPDATE limits SET v = 1 WHERE k = K0")
-		loader, copied := s.connect(0, patient), make(chan error, 1)
-		go func() {
-			_, err := loader.conn.CopyFrom(s.t.Context(), strings.NewReader(s.keys.Replace("K0\t5\nK1\t5\n")), "COPY orders FROM STDIN")
-			copied <- err
-		}()
-		s.beneath(s.Primary(1)).awaitAnswer(waitsForRow, "1")
-		s.beneath(s.Primary(0)).awaitAnswer("SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE relation = 'orders'::regclass AND wait_event = 'ClientRead'"+
-			" AND state <> 'active'", "1")
-		holder.do("COMMIT")
-		var missed error
-		if err := <-copied; err == nil {
-			missed = errors.New("the COPY passed the limit")
-		}
-		knownbug.Expect(s.t, "bug-copy-fires-triggers-shard-by-shard", missed)
-	})
-
+	copiesBeforeTriggers(s)
 	pausedBeforeTriggers(s)
+}
+
+// commitLate has a write wait for a holder's lock on shard 2. The holder's router decides on shard 0,
+// and can't tell shard 1, where it has lowered the limit, and where the write has changed its rows by then.
+func commitLate(s *stage, lock string, write func() <-chan string) {
+	primary, decider := s.Primary(1), s.beneath(s.Primary(0))
+	router := routerBeside(primary)%2 + 1
+	holder := s.connect(router, patient, "BEGIN", "UPDATE limits SET v = 9 WHERE k = K0", lock, "UPDATE limits SET v = 1 WHERE k = K1")
+	answer := write()
+	s.beneath(s.Primary(2)).awaitAnswer(waitsForRow, "1")
+	decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
+	committed := holder.send("COMMIT")
+	s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
+	decider.awaitBlocked("zoneproof.decisions")
+	s.CutLink("router:"+strconv.Itoa(router), primary.Name)
+	decider.do("COMMIT")
+	assert.Contains(s.t, []string{over, notApplied}, <-answer)
+	s.Heal("router:"+strconv.Itoa(router), primary.Name)
+	<-committed
 }

@@ -1,8 +1,11 @@
 package backend
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"net"
+	"syscall"
 	"time"
 
 	"zoneproof/internal/stepwise"
@@ -35,6 +38,29 @@ func (c *Conn) SendUnsynced(label Label) error {
 func (c *Conn) Upload(data []byte) {
 	c.writing.Wait()
 	_, _ = (&net.Buffers{copyDataHeader(data), data}).WriteTo(c.raw)
+}
+
+// receiveBytes is the size of PostgreSQL's buffer for its socket.
+const receiveBytes = 8 << 10
+
+// Drain returns once PostgreSQL has asked for more than all the data that was uploaded, or the COPY has failed.
+// No message would tell of that. So it writes more empty ones than can be on their way, which PostgreSQL
+// takes only when it has no whole row left. A socket holds its size, and the start of one more write.
+func (c *Conn) Drain() error {
+	raw, err := c.raw.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	var size int
+	if failed := raw.Control(func(fd uintptr) { size, err = syscall.GetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUF) }); cmp.Or(failed, err) != nil {
+		return cmp.Or(failed, err)
+	}
+	c.writing.Wait()
+	padding := bytes.Repeat(copyDataHeader(nil), receiveBytes/headerBytes)
+	for left := size + 2*receiveBytes + len(padding); left > 0 && err == nil; left -= len(padding) {
+		_, err = c.raw.Write(padding)
+	}
+	return err
 }
 
 // EndCopy writes CopyDone or CopyFail, and the Sync. After an error, PostgreSQL ignores either.
