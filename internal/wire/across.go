@@ -98,6 +98,8 @@ type Standing struct {
 	// Broken says that the hold did not last until then.
 	Broken bool
 	Paused bool
+	// Again says that another pause will follow this one.
+	Again bool
 }
 
 // Commits counts the commits across shards that a primary has begun to make visible.
@@ -145,6 +147,7 @@ func (s *Standing) code(c *coder) {
 	c.flag(&s.Broken)
 	if c.flag(&s.Paused); c.version >= 3 {
 		number(c, &s.Commits.Changes)
+		c.flag(&s.Again)
 	}
 }
 

@@ -210,6 +210,8 @@ const (
 	// PausesTriggers marks a statement that calls zoneproof.pause_triggers once it has changed its rows. The node then
 	// sends a Reply that says Paused, unless the pause of its Cut has left it with no rows. It needs version 3.
 	PausesTriggers
+	// PausesCascades joins PausesTriggers if the statement updates zoneproof.own_round instead. It then pauses after each round of its triggers too.
+	PausesCascades
 )
 
 // End says what follows a request's steps.

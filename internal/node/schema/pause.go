@@ -12,11 +12,17 @@ import (
 // Paused is the SQLSTATE of the notice that zoneproof.pause sends before it waits.
 const Paused = "ZP010"
 
-// TriggersPaused is that of zoneproof.pause_triggers.
-const TriggersPaused = "ZP012"
+// TriggersPaused is that of zoneproof.pause_round, whose message is BetweenRounds if another pause will follow.
+const (
+	TriggersPaused = "ZP012"
+	BetweenRounds  = "paused between rounds"
+)
 
-// TriggerLatch is the one that zoneproof.pause_triggers waits for in a backend.
-func TriggerLatch(pid int) int { return pid + 0x40000000 }
+// TriggerLatch is the one that zoneproof.pause_round waits for in a backend.
+func TriggerLatch(pid, round int) int { return pid + 0x40000000 + round%2*0x20000000 }
+
+// BeginRounds comes before a statement flagged wire.PausesCascades.
+func BeginRounds() Call { return Call{SQL: "SELECT zoneproof.begin_rounds()"} }
 
 // Latch is a step by which the node controls zoneproof.pause in one backend. All the
 // steps of one pause must run on the same connection.

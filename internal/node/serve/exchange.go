@@ -140,7 +140,7 @@ func (j *job) takeNotice(message backend.Message) {
 		j.pause()
 		return
 	case notice.Code == schema.TriggersPaused && j.holdsTriggers:
-		j.pauseTriggers()
+		j.pauseTriggers(notice.Message == schema.BetweenRounds)
 		return
 	}
 	j.show(message)

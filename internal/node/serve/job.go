@@ -59,8 +59,9 @@ type progress struct {
 	// standing is for the reply, and resumed says that a paused statement was told to go on.
 	standing *wire.Standing
 	resumed  bool
-	// holdsTriggers says that the latch before the statement's AFTER triggers is still shut.
+	// holdsTriggers says that the latch before the next round of the statement's AFTER triggers is shut, and rounds counts those before it.
 	holdsTriggers bool
+	rounds        int
 	// hinted are some of the entries that the steps need.
 	hinted []wire.Entry
 	// awaitsEntries says that the commit will stop after its deferred triggers.

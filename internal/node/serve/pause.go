@@ -3,7 +3,6 @@ package serve
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 // A statement that writes takes its snapshot only as it runs. On several shards, all
 // must take theirs together (rule 20), but lock their rows in the order of the shards.
 // So each calls zoneproof.pause first, which waits for a lock that the node holds.
-// It may wait in the same way before its AFTER triggers, until all shards have changed their rows.
+// It may wait in the same way before its AFTER triggers, until all shards have changed their rows, and so between its cascades.
 
 const reasonUnpaused = "the statement lost its turn on a shard"
 
@@ -73,13 +72,18 @@ func (o *ownPool) borrow(ctx context.Context, d *duty.Duty) (ownConn, error) {
 
 // latched runs steps, which pause if the request says so.
 func (j *job) latched(steps func()) {
-	j.holdsTriggers = j.order != nil && slices.ContainsFunc(j.Steps, func(s wire.Step) bool { return s.Flags&wire.PausesTriggers != 0 })
-	if j.holdsTriggers { // a statement that loses this latch fails by itself
-		j.behindLatch(schema.TriggerLatch(j.backend.PID()), func() { j.latchedAtSnapshot(steps) })
-	} else {
-		j.latchedAtSnapshot(steps)
+	flags, atSnapshot := flagsOf(j.Steps), func() { j.latchedAtSnapshot(steps) }
+	switch j.holdsTriggers = j.order != nil && flags&wire.PausesTriggers != 0; {
+	case !j.holdsTriggers:
+		atSnapshot()
+	case flags&wire.PausesCascades == 0: // a statement that loses these latches fails by itself
+		j.behindLatch(j.triggerLatch(0), atSnapshot)
+	default:
+		j.behindLatch(j.triggerLatch(0), func() { j.behindLatch(j.triggerLatch(1), atSnapshot) })
 	}
 }
+
+func (j *job) triggerLatch(round int) int { return schema.TriggerLatch(j.backend.PID(), round) }
 
 func (j *job) latchedAtSnapshot(steps func()) {
 	if j.Cut == nil || !j.Cut.Pause || j.order == nil {
@@ -110,6 +114,10 @@ func (j *job) openLatch(latch int, goOn bool) {
 	if goOn {
 		step = schema.Open
 	}
+	j.setLatch(latch, step)
+}
+
+func (j *job) setLatch(latch int, step schema.Latch) {
 	if j.server.latches.set(j.server.own, j.duty, step, latch, 0) != nil {
 		j.abort(reasonUnpaused)
 	}
@@ -121,13 +129,18 @@ func (j *job) pause() {
 		return
 	}
 	j.noteSnapshot()
-	j.resumed = j.awaitTurn(j.backend.PID(), false)
+	j.resumed = j.awaitTurn(j.backend.PID(), false, false)
 }
 
-// pauseTriggers follows the notice by which a statement says that it has changed its rows.
-func (j *job) pauseTriggers() {
-	latch := schema.TriggerLatch(j.backend.PID())
-	if j.holdsTriggers = false; j.Cut != nil && j.Cut.Pause && !j.resumed { // it has changed none
+// pauseTriggers follows the notice by which a statement says that it has changed its rows, or has run a round of its triggers.
+func (j *job) pauseTriggers(again bool) {
+	latch := j.triggerLatch(j.rounds)
+	j.rounds, j.holdsTriggers = j.rounds+1, again && flagsOf(j.Steps)&wire.PausesCascades != 0
+	if j.holdsTriggers && j.rounds > 1 {
+		j.setLatch(j.triggerLatch(j.rounds), schema.Clear)
+		j.setLatch(j.triggerLatch(j.rounds), schema.Shut)
+	}
+	if j.Cut != nil && j.Cut.Pause && !j.resumed { // it has changed none
 		j.openLatch(latch, true)
 		return
 	}
@@ -138,13 +151,13 @@ func (j *job) pauseTriggers() {
 		j.flush()
 	}
 	j.streamed = true
-	j.awaitTurn(latch, true) // it holds rows' locks, so it counts as idle, as it would once it had ended
+	j.awaitTurn(latch, true, j.holdsTriggers) // it holds rows' locks, so it counts as idle, as it would once it had ended
 }
 
 // awaitTurn tells the router that the statement waits at a latch. It opens that, and reports whether the statement goes on.
-func (j *job) awaitTurn(latch int, idle bool) (goOn bool) {
+func (j *job) awaitTurn(latch int, idle, again bool) (goOn bool) {
 	standing := *cmp.Or(j.standing, new(wire.Standing))
-	standing.Paused = true
+	standing.Paused, standing.Again = true, again
 	p := j.parcel(nil, wire.More)
 	p.Standing, p.provisional = &standing, true // it holds nothing that PostgreSQL said
 	goOn = j.ask(p, idle) && j.outlastForTriggers()

@@ -99,6 +99,9 @@ func (j *job) prepare(step *wire.Step) string {
 	if step.Flags&wire.TakesEdits != 0 {
 		j.queueOwn(guardPart, j.backend.OwnPortal(), j.key.ClaimEdits())
 	}
+	if step.Flags&wire.PausesCascades != 0 {
+		j.queueOwn(guardPart, j.backend.OwnPortal(), schema.BeginRounds())
+	}
 	j.vouchForClock(step)
 	j.guardPlans(step)
 	parsed := j.backend.Parsed()

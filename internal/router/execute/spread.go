@@ -129,7 +129,7 @@ func (sp *spread) fan() txn.Fan {
 	return txn.Fan{
 		Shards: sp.place.Shards, Width: sp.width, Request: sp.request,
 		Before: func(shard int) {
-			if sp.shard = shard; sp.pausesTriggers { // each shard has two turns
+			if sp.shard = shard; sp.pausesTriggers { // each shard has several turns
 				sp.first = shard == sp.place.Shards[0]
 			}
 		},

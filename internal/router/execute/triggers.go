@@ -23,11 +23,14 @@ func (sp *spread) needsTriggerPause() (bool, error) {
 
 // withTriggerPause rewrites a shard's steps.
 func (sp *spread) withTriggerPause(steps []wire.Step) []wire.Step {
-	if sp.beforeTriggers = plan.PauseTriggers(steps[0].SQL); sp.beforeTriggers == nil {
+	if sp.beforeTriggers = plan.PauseTriggers(steps[0].SQL, sp.plan.CascadesToTables()); sp.beforeTriggers == nil {
 		return steps
 	}
 	steps = slices.Clone(steps)
 	steps[0].SQL, steps[0].Flags = sp.beforeTriggers.SQL, steps[0].Flags|wire.PausesTriggers
+	if sp.plan.CascadesToTables() {
+		steps[0].Flags |= wire.PausesCascades
+	}
 	return steps
 }
 

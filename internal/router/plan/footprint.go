@@ -41,6 +41,8 @@ const (
 	// hookUsesTables is for a trigger, a check or the like that does, and usesTablesAfterRows for one that runs once all rows are changed.
 	hookUsesTables
 	usesTablesAfterRows
+	// cascadesToTables is for one that a cascade runs.
+	cascadesToTables
 )
 
 func (f *frame) noteReturned(value phrase) {

@@ -12,7 +12,7 @@ import (
 // user's, and try to create or drop them. They name the catalogs with no schema, so such a
 // name leaves those out. psql and pg_dump write pg_catalog, or use system columns, and see all.
 var withoutOwn = func() map[string]string {
-	const noGuard = " OPERATOR(pg_catalog.<>) ALL ('{zoneproof_guard,zoneproof_awaits_key}')"
+	const noGuard = " OPERATOR(pg_catalog.<>) ALL ('{zoneproof_guard,zoneproof_awaits_key,zoneproof_next_round}')"
 	queries := map[string]string{
 		"pg_constraint": "SELECT * FROM pg_catalog.pg_constraint WHERE conname" + noGuard,
 		"pg_namespace":  "SELECT * FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.<>) 'zoneproof'",

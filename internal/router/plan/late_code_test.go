@@ -42,7 +42,9 @@ func TestOnlyLateCodeThatUsesTablesNeedsAPause(t *testing.T) {
 		}
 		c.Functions = []catalog.Function{{Schema: "public", Name: "f", Opaque: true, Volatile: true, Language: "plpgsql", Body: test.body}}
 		scope.Catalog = &c
-		assert.Equal(t, test.want, planOf(t, New(1<<20), scope, test.sql).UsesTablesAfterRows(), name)
+		p := planOf(t, New(1<<20), scope, test.sql)
+		assert.Equal(t, test.want, p.UsesTablesAfterRows(), name)
+		assert.Equal(t, name == "a cascade's BEFORE", p.CascadesToTables(), name)
 	}
 }
 
@@ -70,7 +72,7 @@ func TestPauseTriggers(t *testing.T) {
 		"COPY (SELECT FROM t FOR UPDATE) TO STDOUT WITH ": "",
 	} {
 		var got string
-		if p := PauseTriggers(sql); p != nil {
+		if p := PauseTriggers(sql, false); p != nil {
 			got = strings.Replace(p.SQL, pauseQuery, "?", 1)
 		}
 		assert.Equal(t, want, got, sql)

@@ -11,6 +11,9 @@ const pauseCondition = "(SELECT zoneproof.pause())"
 // PostgreSQL runs a WITH query that writes, and that nothing reads, after the rest of the statement and before its triggers.
 const pauseQuery = "zoneproof_pause AS (INSERT INTO zoneproof.nowhere SELECT WHERE zoneproof.pause_triggers())"
 
+// In its place, this one also pauses after each round of those triggers.
+const roundsQuery = "zoneproof_pause AS (UPDATE zoneproof.own_round SET round = 1)"
+
 // Pausing is a statement that has been given a call at which it waits for other shards.
 type Pausing struct {
 	SQL string
@@ -38,19 +41,19 @@ func Pause(sql string) *Pausing {
 	return l.pauseWithin(first, end)
 }
 
-// PauseTriggers has an INSERT, UPDATE or DELETE wait before its AFTER triggers, also under EXPLAIN or COPY. It returns nil for any other statement.
-func PauseTriggers(sql string) *Pausing {
-	l, p := insertLayout{phrase: tokenize(sql)}, &Pausing{SQL: sql}
+// PauseTriggers has an INSERT, UPDATE or DELETE wait before its AFTER triggers, and between any cascades, also under EXPLAIN or COPY. It returns nil for any other statement.
+func PauseTriggers(sql string, cascades bool) *Pausing {
+	l, p, query := insertLayout{phrase: tokenize(sql)}, &Pausing{SQL: sql}, choose(cascades, roundsQuery, pauseQuery)
 	l.tokens = slices.DeleteFunc(l.tokens, func(t token) bool { return sql[t.start] == ';' })
 	for i := range l.outside(choose(l.word(0) == "copy" && l.word(1) == "(", 2, 0), len(l.tokens)) {
 		switch l.word(i) {
 		case "explain", "analyze", "analyse", "verbose":
 		case "insert", "update", "delete":
-			p.add(l.tokens[i].start, " WITH "+pauseQuery+" ")
+			p.add(l.tokens[i].start, " WITH "+query+" ")
 			return p
 		case "with":
 			recursive := l.word(i+1) == "recursive" && l.word(i+2) != "as" && l.word(i+2) != "("
-			p.add(l.tokens[choose(recursive, i+1, i)].end, " "+pauseQuery+", ")
+			p.add(l.tokens[choose(recursive, i+1, i)].end, " "+query+", ")
 			return p
 		default:
 			return nil

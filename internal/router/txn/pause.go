@@ -29,15 +29,26 @@ func (co *Coordinator) RunPaused(f Fan, rows *footprint.Footprint) error {
 	return f.fireTriggers(err)
 }
 
-// fireTriggers ends the statements that have paused before their triggers, one after another. After any error they fail.
+// fireTriggers has the statements that have paused before their triggers go on, one after another, and so after each round of
+// their cascades. None ends before all can, which keeps their output in order. After any error they fail.
 func (f *Fan) fireTriggers(err error) error {
-	for _, x := range f.changed {
-		if x.resume(err != nil); err == nil {
-			f.before(x.part.shard)
-			err = f.finish(x)
-		} else {
-			x.sink = nil
-			_ = x.finish() // the client gets the first error
+	for len(f.changed) > 0 {
+		round := f.changed
+		cascades := slices.ContainsFunc(round, func(x *exchange) bool { return x.standing.Again })
+		f.changed = nil
+		for _, x := range round {
+			switch {
+			case err != nil:
+				x.resume(true)
+				x.sink = nil
+				_ = x.finish() // the client gets the first error
+			case cascades && !x.standing.Again:
+				f.changed = append(f.changed, x)
+			default:
+				x.resume(false)
+				f.before(x.part.shard)
+				err = f.finish(x)
+			}
 		}
 	}
 	return err

@@ -44,7 +44,7 @@ type Fan struct {
 	// Width is how many may be under way at once now. If it is nil, maxFanOut may.
 	Width func() int
 	// Before and After, if set, surround each shard's output, which comes in the order of Shards.
-	// After is left out if the request fails. Requests with [wire.PausesTriggers] have two such rounds of output.
+	// After is left out if the request fails. Requests with [wire.PausesTriggers] have several such rounds of output.
 	Before func(shard int)
 	After  func(shard int) error
 	// Held, if set, has the rows that the requests must read on one cut.

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 const (
@@ -76,21 +74,7 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 		})
 	})
 
-	s.scene("a cascade waits", func(s *stage) {
-		s.table("owners")
-		s.must("CREATE TABLE owned (k bigint REFERENCES owners ON DELETE CASCADE, v bigint)", "SELECT zoneproof.shard_table('owned', 'k')", "UPDATE limits SET v = 10",
-			"INSERT INTO owned VALUES (K0, 5), (K1, 5)", "CREATE TRIGGER within_limit AFTER DELETE ON owned FOR EACH ROW EXECUTE FUNCTION within_limit()")
-		holder := s.connect(0, patient, "BEGIN", "SELECT FROM owned WHERE k = K1 FOR UPDATE", "UPDATE limits SET v = 1 WHERE k = K0")
-		answer := s.connect(0, patient).send("DELETE FROM owners")
-		s.beneath(s.Primary(1)).awaitAnswer(waitsForRow, "1")
-		holder.do("COMMIT")
-		var missed error
-		if got := <-answer; got != over {
-			missed = fmt.Errorf("the cascade passed the limit: %s", got)
-		}
-		knownbug.Expect(s.t, "bug-cascades-fire-triggers-shard-by-shard", missed)
-	})
-
+	pausedBetweenCascades(s)
 	copiesBeforeTriggers(s)
 	pausedBeforeTriggers(s)
 }

@@ -26,14 +26,21 @@ BEGIN
     RETURN zoneproof.await_latch(zoneproof.backend_pid());
 END $$;
 
--- A statement that has changed its rows calls this before its AFTER triggers. Its latch is past all process ids.
+-- The latches before AFTER triggers are past all process ids. Rounds take two in turn, so that the next is shut before one opens.
+CREATE OR REPLACE FUNCTION zoneproof.pause_round(round integer, again boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RAISE INFO SQLSTATE 'ZP012' USING MESSAGE = CASE WHEN again THEN 'paused between rounds' ELSE 'paused' END;
+    IF NOT zoneproof.await_latch(zoneproof.backend_pid() + 0x40000000 + round % 2 * 0x20000000) THEN
+        RAISE serialization_failure USING MESSAGE = 'the statement lost its turn on a shard';
+    END IF;
+END $$;
+
+-- A statement that has changed its rows calls this before its AFTER triggers.
 CREATE OR REPLACE FUNCTION zoneproof.pause_triggers() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE INFO SQLSTATE 'ZP012' USING MESSAGE = 'paused';
-    IF NOT zoneproof.await_latch(zoneproof.backend_pid() OPERATOR(pg_catalog.+) 0x40000000) THEN
-        RAISE serialization_failure USING MESSAGE = 'the statement lost its turn on a shard';
-    END IF;
+    PERFORM zoneproof.pause_round(0, false);
     RETURN false;
 END $$;
 
