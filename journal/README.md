@@ -70,8 +70,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [Partly open: damage that no checksum shows](bug-damage-that-no-checksum-shows.md)
 - [A function that declares `keeps_to_shard` untruly sees one shard's rows (open)](bug-untrue-declaration.md)
 - [The text `now`, cast to a time, reads its shard's clock (partly open)](bug-stored-time-word.md)
-- [A `COPY` fires one shard's `AFTER` triggers while another still stores rows (open)](bug-copy-fires-triggers-shard-by-shard.md)
-- [A cascade fires one shard's `AFTER` triggers before it has run on another (open)](bug-cascades-fire-triggers-shard-by-shard.md)
+- [A cascade fires one shard's `AFTER` triggers before it has run on another (partly open)](bug-cascades-fire-triggers-shard-by-shard.md)
 - [Some code tells of one shard (partly open)](bug-code-tells-of-one-shard.md)
 - [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
 - [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
@@ -104,6 +103,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A rollback restarted everything on the new release, and said that it was done](bug-rollback-goes-nowhere.md)
 - [A trigger on a later shard missed the commit whose lock its statement had waited for](bug-resumed-statement-misses-commit.md)
 - [`AFTER` triggers fired before a later shard had locked its rows](bug-after-triggers-fire-shard-by-shard.md)
+- [A `COPY` fired one shard's `AFTER` triggers while another still stored rows](bug-copy-fires-triggers-shard-by-shard.md)
 - [An exception handler missed the errors of other shards' copies](bug-handler-misses-other-copies.md)
 - [An older snapshot saw a new reference table as empty](bug-old-snapshot-sees-empty-copy.md)
 - [A used backend kept a constant's old value](bug-plans-keep-old-constants.md)

@@ -15,7 +15,7 @@ The query is an `INSERT`, because the right to `DELETE` would let any role lock 
 **Cost.** For each shard, one more round trip and three short statements on a connection of the node's. The added query shows in `EXPLAIN ANALYZE`, `pg_stat_statements` and the log of slow statements.
 There is no pause while one of the shards is led by an earlier release, or isn't migrated.
 
-**Left open.** [`COPY FROM`](bug-copy-fires-triggers-shard-by-shard.md) takes no `WITH`. A [cascade](bug-cascades-fire-triggers-shard-by-shard.md) takes its locks after the pause.
+**Not covered.** [`COPY FROM`](bug-copy-fires-triggers-shard-by-shard.md) takes no `WITH`. A [cascade](bug-cascades-fire-triggers-shard-by-shard.md) takes its locks after the pause.
 
 **Tests.** `TestATriggerSeesTheCommitThatItsStatementWaitedFor`: without the pause, all eight kinds of write passed the limit. Without the second wait by rule 19, so did the one whose commit is late.
 `TestOnlyLateCodeThatUsesTablesNeedsAPause` keeps the pause from other statements.

@@ -1,4 +1,4 @@
-# A cascade fires one shard's `AFTER` triggers before it has run on another (open)
+# A cascade fires one shard's `AFTER` triggers before it has run on another (partly open)
 
 **Found by** a tester of [the fix for a statement's own rows](bug-after-triggers-fire-shard-by-shard.md). Earlier releases have it too.
 
@@ -7,10 +7,22 @@ PostgreSQL raises the trigger's error. `ON DELETE SET NULL` and `ON UPDATE CASCA
 
 **Cause.** Cascades are themselves `AFTER` triggers, so they take their locks after the pause, shard by shard. PostgreSQL queues the children's triggers behind all the cascades of their level.
 
-**Tried, on one PostgreSQL alone.** An `AFTER` statement trigger on a table like `zoneproof.nowhere` fires after the cascades to the children, and before the children's `AFTER` triggers. So it could pause a third time.
-But it also fires before the cascades to grandchildren, so each level needs a pause of its own, and a table that refers to itself has any number of levels. Nodes and routers know one pause before the triggers.
-A pause that repeats until no shard has more to do was not built. It changes their protocol, and adds round trips to each such statement.
+**Fix.** The statement pauses after each level too, until no shard has more to do. PostgreSQL fires `AFTER` triggers in rounds, and only a cascade can queue one for the next round.
+So the statement ends by updating a row of `zoneproof.rounds`, which refers to itself. That row's cascade is the last of each round, and its `BEFORE` trigger pauses.
+If the round has changed a row of any referring table, the trigger changes the row's key again, which queues the next. Otherwise it deletes the row.
 
-**Not taken.** A refusal would end every cascade across shards to a table with an audit trigger.
+A node shuts two latches in turn. A shard that is done waits for the others, since the router counts on their output coming in order.
 
-**Test.** `TestATriggerSeesTheCommitThatItsStatementWaitedFor/a_cascade_waits` is expected to fail.
+| Not taken | Why |
+|---|---|
+| An `AFTER` statement trigger on `zoneproof.nowhere` | Tried on one PostgreSQL, it fired after the children's cascades but before the grandchildren's. A table that refers to itself has any number of levels |
+| A refusal | It would end every cascade across shards to a table with an audit trigger |
+
+**Cost.** Only a statement on several shards whose cascades reach code that uses a table pays. Each shard takes one more round trip, and one for each level at which it changes rows.
+Each also writes that row, so all of them join the two-phase commit. `pg_catalog.pg_constraint` lists one foreign key of the schema `zoneproof`.
+
+**Open.** A cascade from a reference table. By rule 22, shard 0 runs the whole statement, triggers included, and only then gives the edits that the other shards repeat.
+No pause can help: the edits are recorded by `AFTER` triggers, and a backend that has paused in a statement can't be asked for them. The workaround is to change the referring rows first, by their keys.
+
+**Tests.** `TestATriggerSeesTheCommitThatItsStatementWaitedFor/a_cascade_waits`. With one pause, a child, a grandchild, an upsert's cascade and the fifth level of one table all passed the limit.
+`for_a_row_that_refers_to_a_reference_table` is expected to fail.
