@@ -19,13 +19,18 @@ A later tester found two gaps in a database with no function. The counters were 
 And a deferred foreign key read the copy in the commit, after the last check. The check now refuses an insert or update of a table whose deferrable key refers to a doubted copy.
 Queueing a check behind that key would have missed the commit of plain statements, whose seal queues none.
 
+A tester also had a policy, and a `RAISE` with a code of its own, reject a statement by stale rows. The node knew such errors by their class alone.
+It now replaces any error of a policy or of code, and any that a statement with listed tables meets past its parsing. It spares those that ask for a retry, cancel, or tell of the server's state.
+
+The developer's test of that policy showed that it had all DDL refused. DDL ends by writing out views and policies, which locks their tables. With two such tables, neither could be compared.
+So in a transaction with DDL the counters alone show a read, and DDL may raise only those of a table that it has locked to alter.
+
 **Limits.** A lost cascade is not found: the manual says to look for it.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.
-Until then, the counters of a statement that failed can get its backend's next one refused, and a statement whose tables the router doesn't list gets 0A000 in the place of its own error.
+Until then, the counters of a statement that failed can get its backend's next one refused, and a statement whose tables the router doesn't list gets 0A000 in the place of an error of its rows or its code.
 So can a `ROLLBACK TO` that follows a refused read. An update under such a deferrable key is refused even if it leaves the key alone.
 
-**Open.** A policy's error, or a `RAISE` with a code of its own, is passed on even if stale rows caused it. No fix was tried. The subtest `an application's own error` is expected to fail.
 After a rollback to an earlier release, only the superuser can end the doubt.
 
 **Test.** `TestAShardServesNoCopyThatAVouchLeftBehind`.

@@ -2,13 +2,11 @@ package vouch
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 )
 
@@ -29,6 +27,12 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	c.await("SELECT zoneproof.shard_table('sales', 'k')")
 	c.await("CREATE TABLE IF NOT EXISTS late_sales (k bigint, n int REFERENCES prices INITIALLY DEFERRED)")
 	c.await("SELECT zoneproof.shard_table('late_sales', 'k')")
+	// With these, all DDL locks two of the doubted tables.
+	c.await("CREATE OR REPLACE VIEW every_intact AS TABLE intact")
+	c.await("CREATE TABLE IF NOT EXISTS bids (k bigint, n int)")
+	c.await("SELECT zoneproof.shard_table('bids', 'k')")
+	c.await(`ALTER TABLE bids ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		DROP POLICY IF EXISTS priced ON bids; CREATE POLICY priced ON bids USING (n IN (SELECT n FROM prices))`)
 	const index, conversion = "SELECT zoneproof.global_index('public.t', 'buyer')", "SELECT zoneproof.reference_table('public.later')"
 	c.vouchPast("public.prices", func(c *cluster) {
 		c.await("UPDATE prices SET n = 2")
@@ -67,22 +71,25 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	for _, sql := range []string{
 		"SELECT price() FROM t WHERE k = %d", "INSERT INTO sales VALUES (%d, 2)", "SELECT 1 / (n - 1) FROM t, prices WHERE k = %d",
 		"BEGIN; ALTER TABLE prices ADD note text; SELECT n FROM t, prices WHERE k = %d; ROLLBACK",
+		"BEGIN; ALTER TABLE t ADD note text; SELECT n FROM t, prices WHERE k = %d; ROLLBACK", "ALTER TABLE t ADD CHECK (price() <> %d + 9)",
 	} {
 		refused(fmt.Sprintf(sql, key), "a vouch may have lost writes")
 	}
-	c.await(`CREATE OR REPLACE FUNCTION priced() RETURNS void LANGUAGE plpgsql AS $$
-		BEGIN IF NOT EXISTS (SELECT FROM prices WHERE n = 2) THEN RAISE SQLSTATE 'TK001'; END IF; END $$`)
-	t.Run("an application's own error", func(t *testing.T) {
-		var err error
-		require.Eventually(t, func() bool {
-			err = c.ask(fmt.Sprint("SELECT priced() FROM t WHERE k = ", key))
-			return slices.Contains([]string{"TK001", "0A000"}, pgsql.State(err))
-		}, patience, tick)
-		if pgsql.State(err) == "0A000" {
-			err = nil
-		}
-		knownbug.Expect(t, "bug-vouch-splits-reference-table", err)
-	})
+	// Each of these fails only because the copy lacks the price 2.
+	c.await(`CREATE OR REPLACE FUNCTION priced(code text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+		IF EXISTS (SELECT FROM prices WHERE n = 2) THEN RETURN 2; ELSIF code <> '' THEN RAISE USING ERRCODE = code; END IF; END $$`)
+	for _, sql := range []string{
+		"SELECT priced('TK001') FROM t WHERE k = %d", "SELECT priced('42501') FROM t WHERE k = %d", "SELECT priced('53400') FROM t WHERE k = %d",
+		"SELECT priced('') FROM t WHERE k = %d", "INSERT INTO bids VALUES (%d, 2)",
+		"SELECT current_setting((ARRAY['none', 'work_mem'])[n]) FROM t, prices WHERE k = %d",
+	} {
+		refused(fmt.Sprintf(sql, key), "a vouch may have lost writes")
+	}
+	for sql, code := range map[string]string{
+		"SELECT priced('40001') FROM t WHERE k = %d": "40001", "SELECT missing FROM t, prices WHERE k = %d": "42703",
+	} {
+		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, code, pgsql.State(c.ask(fmt.Sprintf(sql, key)))) }, patience, tick)
+	}
 	c.await("ALTER TABLE intact ADD CHECK (n > 0)")
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		assert.Equal(t, "23505", pgsql.State(c.ask(fmt.Sprintf("INSERT INTO t VALUES (%d)", key))))

@@ -16,14 +16,23 @@ RETURN (SELECT jsonb_object_agg(relid, (
         FROM (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)))
     FROM zoneproof.placements WHERE zoneproof.is_doubted(relid));
 
--- Follows each statement of DDL, which may still alter, compare or drop such a table.
-CREATE OR REPLACE FUNCTION zoneproof.allow_doubted_reads() RETURNS void
-BEGIN ATOMIC
-    SELECT set_config('zoneproof.doubted_reads', zoneproof.doubted_reads()::text, true) WHERE zoneproof.doubts_copies();
-    SELECT NULL::void;
-END;
+-- Comes before each statement of DDL, when all earlier reads have been checked. It also follows it,
+-- to allow the reads of the tables that it has locked to alter, compare or drop.
+CREATE OR REPLACE FUNCTION zoneproof.allow_doubted_reads(after_ddl boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    allowed jsonb;
+BEGIN
+    IF zoneproof.doubts_copies() THEN
+        allowed := coalesce(nullif(current_setting('zoneproof.doubted_reads', true), ''), '{}');
+        PERFORM set_config('zoneproof.doubted_reads', (allowed || coalesce(jsonb_object_agg(key, value), '{}'))::text, true)
+        FROM jsonb_each(zoneproof.doubted_reads()) WHERE NOT after_ddl
+            OR key::oid IN (SELECT relation FROM zoneproof.own_locks WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
+    END IF;
+END $$;
 
 -- Locks show what the transaction has used, unless a handler has dropped them or its DDL holds them too.
+-- All DDL has a reader's lock on each table of a view or a policy, since it writes those out for the catalog.
 -- A deferred foreign key reads its copy only in the commit, so the write that may have queued it counts.
 CREATE OR REPLACE FUNCTION zoneproof.refuse_doubted_copies() RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
@@ -35,7 +44,7 @@ BEGIN
     PERFORM zoneproof.refuse(format('a vouch may have lost writes to shard %s''s copy of the reference table %s', zoneproof.this_shard(), relation::regclass),
         format('Compare its copies with SELECT zoneproof.reference_table(%L).', relation::regclass))
     FROM (
-        SELECT relation FROM zoneproof.own_locks WHERE zoneproof.is_doubted(relation) GROUP BY relation
+        SELECT relation FROM zoneproof.own_locks WHERE zoneproof.is_doubted(relation) AND NOT (author AND mode = 'AccessShareLock') GROUP BY relation
         HAVING NOT (author AND bool_or(mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')))
         UNION ALL
         SELECT key::oid FROM jsonb_each(zoneproof.doubted_reads()) WHERE value > coalesce(allowed -> key, '0')

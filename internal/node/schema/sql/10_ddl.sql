@@ -17,7 +17,7 @@ BEGIN
         UPDATE zoneproof.ddl SET version = version + 1, author = pg_current_xact_id() RETURNING version INTO raised;
         PERFORM zoneproof.define_constant('catalog_version', raised);
     END IF;
-    PERFORM zoneproof.unwrap_checks();
+    PERFORM zoneproof.unwrap_checks(), zoneproof.allow_doubted_reads(after_ddl => false);
     UPDATE zoneproof.ddl SET permitted = true;
 END $$;
 
@@ -42,7 +42,7 @@ BEGIN
     PERFORM zoneproof.harden_clocks(), zoneproof.wrap_checks();
     PERFORM zoneproof.deparse();
     PERFORM zoneproof.weigh_catalog(32 * 1024 * 1024);
-    PERFORM zoneproof.record_ddl(), zoneproof.allow_doubted_reads();
+    PERFORM zoneproof.record_ddl(), zoneproof.allow_doubted_reads(after_ddl => true);
     UPDATE zoneproof.ddl SET permitted = false, repair = NULL, fingerprint = zoneproof.fingerprint();
 END $$;
 
