@@ -16,8 +16,20 @@ A tester of recent fixes found `SET (a, b) = (SELECT ... LIMIT 1)` still refused
 
 **Cost.** The role must be able to read the key. A query of another subquery may rely on that one's order, so it is not sorted, and the write is still refused.
 
-**Open.** No router can rewrite a policy, or run it once for all shards. Refusing would stop every statement on several shards of its table, even where the subquery matches one row. Sort such a subquery by the primary key.
-The router knows floats only as a table's own columns and as casts. Counting every `sum` would refuse exact ones over a subquery or a view. Give `sum` an `ORDER BY`, or cast to `numeric`.
-A tester of fixes also found that `max`, `min`, `DISTINCT` and `GROUP BY` may pick another of equal values on each shard, such as 1.0 and 1.00. No fix was tried for that.
+**Floats and spellings.** The router knew floats only as a table's own columns and as casts. And a tester of fixes found that `max`, `min`, `DISTINCT` and `GROUP BY` may pick another of equal values on each shard, such as 1.0 and 1.00.
+The planner now follows each value through subqueries, views and expressions, and takes what it doesn't know for a float. A sum of another subquery is sorted by its own argument, and a `max` or `min` by its argument's text.
+A read with any other such choice is merged. A query that depends on a sharded row anywhere is left alone, since merging it would gather those rows.
+The cost: a read with the `max` of a plain `numeric` is now merged, and a write is refused if a view sums the results of a function that the router doesn't know.
 
-**Tests.** `TestPartsOfTheWhole/order_of_copies`. `order_in_a_policy`, `order_of_floats` and `order_of_spellings` are expected to fail.
+**Policies.** No router can rewrite a policy as it runs, or run it once for all shards. So `CREATE POLICY` and `ALTER POLICY` have their ties broken before they are stored, and `pg_policies` shows that.
+They sort by columns that the subquery names already, since a role may be allowed to read no others.
+
+**Open.** These could only be refused, and that would stop far more right answers than wrong ones.
+
+- A policy that was made before its table became a reference table, by an earlier release or in a `DO` block, or whose ties no `ORDER BY` of its own can break, as in a view or a function.
+  A refusal would stop every statement on several shards of its table, even where the subquery matches one row. The router doesn't know whom a policy binds, so it would stop the owner and `dump` too.
+- A spelling that `DISTINCT`, `GROUP BY`, `UNION`, a window or a view picks, in a statement that writes or locks, or under a view of sharded tables, which only its owner can have merged.
+  No `ORDER BY` decides which row a hash keeps. A refusal would stop every such statement over a plain `numeric`, though the values that it stores are all equal.
+
+**Tests.** In `TestPartsOfTheWhole`: `order_of_copies`, `order_of_floats`, `order_in_a_policy` and `order_of_spellings`. The last two each have a subtest that is expected to fail.
+`TestOnlyValuesThatShowTheOrderOfCopiesAreMerged` has the reads that must not be merged.

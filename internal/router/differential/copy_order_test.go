@@ -2,24 +2,32 @@ package differential
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 )
 
-// shuffledCopies makes a reference table whose first row shard 1 stores last. In that order, the weights have another sum.
+// shuffledCopies makes a reference table whose weights have another sum in shard 1's order.
 func (s servers) shuffledCopies(w twins, name, key string) {
-	t := w.cluster.t
 	w.create(fmt.Sprintf(`CREATE TABLE %s (id int %s, rank int DEFAULT 0, weight float8);
 		INSERT INTO %[1]s (id, weight) VALUES (1, 1), (2, 1e16), (3, -1e16)`, name, key))
-	w.cluster.must("SELECT zoneproof.reference_table('" + name + "')")
+	s.shuffle(w.cluster, name)
+}
+
+// shuffle converts a table, and has shard 1 store last the row whose id is 1.
+func (s servers) shuffle(c client, name string) {
+	t := c.t
+	c.must("SELECT zoneproof.reference_table('" + name + "')")
 	beneath, err := devtest.ConnectBeneath(t.Context(), s.Primary(1))
 	require.NoError(t, err)
 	defer func() { _ = beneath.Close(t.Context()) }()
-	client{t, beneath}.must("SET session_replication_role = replica; UPDATE " + name + " SET rank = 0 WHERE id = 1")
+	client{t, beneath}.must("SET session_replication_role = replica; UPDATE " + name + " SET id = id WHERE id = 1")
 }
 
 // A subquery has one value, whichever order each copy stores its rows in.
@@ -82,40 +90,118 @@ func testOrderOfCopies(t *testing.T, s servers) {
 		params: []string{"0", "1"}, extended: true})
 }
 
-// oneValue fails unless a query's rows are all alike.
+// Floats reach a sum through subqueries, views and functions.
+func testOrderOfFloats(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	s.shuffledCopies(w, "loads", "PRIMARY KEY")
+	w.create(`CREATE TABLE trucks (k int, load float8); CREATE VIEW all_loads AS SELECT id, weight AS tons FROM loads;
+		CREATE VIEW whole_load AS SELECT sum(tons) FROM all_loads;
+		CREATE VIEW exact_load AS SELECT sum(n * 1.5) FROM (SELECT count(*) + abs(max(id)) AS n FROM all_loads GROUP BY id / 2) s`, "trucks")
+	w.must("INSERT INTO trucks SELECT generate_series(1, 30)")
+	for _, value := range lines(`
+		(SELECT sum(weight) FROM (TABLE loads) s)
+		(SELECT avg(tons) FROM all_loads)
+		(WITH every AS (SELECT weight + id - id AS w FROM loads UNION ALL SELECT 0) SELECT sum(w) FROM every)
+		(SELECT sum(power(10, 16 * (id / 2)) * (5 - 2 * id)) FROM loads)
+		(SELECT max(n) FROM (SELECT sum(id) AS n FROM loads GROUP BY rank) s)
+		(TABLE exact_load)`) {
+		w.same("SELECT k, " + value + " FROM trucks")
+		w.each("UPDATE trucks SET load = " + value + " RETURNING *")
+	}
+	w.same("SELECT k, (TABLE whole_load) FROM trucks")
+	w.cluster.refused("UPDATE trucks SET load = (TABLE whole_load)")
+}
+
+func testOrderInPolicy(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	s.shuffledCopies(w, "wards", "PRIMARY KEY")
+	w.create("CREATE TABLE beds (k int, ward int); CREATE TABLE late_wards (id int); INSERT INTO late_wards VALUES (1), (2)", "beds")
+	w.must("INSERT INTO beds SELECT k, ward FROM generate_series(1, 30) k, generate_series(-1, 3) ward")
+	w.must(`ALTER TABLE beds ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		CREATE POLICY one_ward ON beds USING (ward = (SELECT id FROM wards LIMIT 1))`)
+	assert.NoError(t, w.cluster.oneValue("SELECT ward FROM beds"))
+	for _, condition := range lines(`
+		ward = (SELECT id FROM wards w ORDER BY rank LIMIT 1)
+		ward = (ARRAY(SELECT id FROM wards))[1]
+		ward = (SELECT sum(weight) FROM (TABLE wards) s)`) {
+		w.cluster.must("ALTER POLICY one_ward ON beds USING (" + condition + ")")
+		assert.NoError(t, w.cluster.oneValue("SELECT ward FROM beds"), condition)
+		assert.NoError(t, w.cluster.oneValue("UPDATE beds SET ward = ward RETURNING ward"), condition)
+	}
+	w.cluster.must(`BEGIN; CREATE TABLE wings (id int); SELECT zoneproof.reference_table('wings');
+		ALTER POLICY one_ward ON beds USING (ward = (SELECT id FROM wings LIMIT 1))
+		WITH CHECK (ward = (SELECT id FROM wings WHERE id = ward LIMIT 1)); COMMIT`)
+	assert.Equal(t, [][]string{{"t", "f"}}, w.cluster.must("SELECT qual ~ 'ORDER BY', with_check ~ 'ORDER BY' FROM pg_policies WHERE tablename = 'beds'"))
+
+	// This role may not read the primary key.
+	w.cluster.must(`CREATE ROLE orderly LOGIN PASSWORD 'secret'; GRANT SELECT ON beds TO orderly; GRANT SELECT (weight) ON wards TO orderly;
+		ALTER POLICY one_ward ON beds USING (ward = (SELECT sign(weight) FROM wards WHERE weight < 2 LIMIT 1))`)
+	assert.NoError(t, connect(t, s.urlOf(t, "orderly")).oneValue("SELECT ward FROM beds"))
+
+	t.Run("made before its reference table", func(t *testing.T) {
+		w.cluster.must("ALTER POLICY one_ward ON beds USING (ward = (SELECT id FROM late_wards LIMIT 1))")
+		s.shuffle(w.cluster, "late_wards")
+		knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT ward FROM beds"))
+	})
+}
+
+// Each fare is 1, in another spelling.
+func testOrderOfSpellings(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	c := w.cluster
+	c.must(`CREATE TABLE scales (id int PRIMARY KEY, fare numeric, stay interval, fixed numeric(4, 2));
+		INSERT INTO scales VALUES (1, 1.0, '1 day', 1), (2, 1.00, '24 hours', 1);
+		CREATE TABLE parcels (k int, fare numeric); SELECT zoneproof.shard_table('parcels', 'k'); INSERT INTO parcels SELECT generate_series(1, 30)`)
+	s.shuffle(c, "scales")
+	c.must(`CREATE VIEW top_fare AS SELECT max(fare) FROM scales; CREATE VIEW fared_parcels AS SELECT k, (TABLE top_fare) FROM parcels;
+		CREATE ROLE porter LOGIN PASSWORD 'secret'; GRANT SELECT ON parcels, top_fare, fared_parcels TO porter`)
+	sorted := lines(`
+		(SELECT max(fare) FROM scales)
+		(SELECT min(stay) FROM scales GROUP BY fixed)
+		(SELECT max(round(1::numeric, id)) FROM scales)
+		(SELECT min(f) FILTER (WHERE f > 0) FROM (SELECT CASE id WHEN 1 THEN fixed ELSE 1 END AS f FROM scales) s)`)
+	unsorted := lines(`
+		(SELECT DISTINCT fare FROM scales)
+		(SELECT stay FROM scales GROUP BY stay)
+		(SELECT fare FROM scales UNION SELECT 1 WHERE false)
+		(SELECT array_agg(DISTINCT fare) FROM scales)
+		(SELECT mode() WITHIN GROUP (ORDER BY fare) FROM scales)
+		(SELECT top FROM (SELECT id, max(fare) OVER () AS top FROM scales) s WHERE id = 1)
+		(TABLE top_fare)`)
+	for _, value := range slices.Concat(sorted, unsorted) {
+		assert.NoError(t, c.oneValue("SELECT "+value+" FROM parcels"))
+		assert.NoError(t, c.oneValue("SELECT v FROM parcels, (SELECT "+value+" AS v) s ORDER BY k"))
+		assert.Len(t, c.must("UPDATE parcels SET fare = NULL RETURNING "+value), 30)
+	}
+	for _, value := range sorted {
+		assert.NoError(t, c.oneValue("UPDATE parcels SET fare = NULL RETURNING "+value))
+		assert.NoError(t, c.oneValue("SELECT "+value+" FROM parcels FOR UPDATE"))
+	}
+	porter := connect(t, s.urlOf(t, "porter"))
+	assert.NoError(t, porter.oneValue("SELECT (TABLE top_fare) FROM parcels"))
+	assert.Len(t, porter.must("TABLE fared_parcels"), 30)
+	for _, sql := range lines(`
+		INSERT INTO parcels SELECT k, TOP FROM parcels
+		DELETE FROM parcels WHERE k IN (SELECT k FROM parcels WHERE fare > TOP ORDER BY k LIMIT 2 FOR UPDATE SKIP LOCKED)
+		EXPLAIN UPDATE parcels SET fare = TOP
+		COPY (SELECT TOP FROM parcels) TO STDOUT
+		PREPARE priced (int) AS UPDATE parcels SET fare = TOP + $1 RETURNING now(); EXECUTE priced (1)`) {
+		got := c.do(request{sql: strings.ReplaceAll(sql, "TOP", sorted[0])})
+		assert.Empty(t, got.Code, "%s\n%v", sql, got.err)
+	}
+	t.Run("in a write", func(t *testing.T) {
+		knownbug.Expect(t, "bug-order-of-copies-splits-subquery", c.oneValue("UPDATE parcels SET fare = (SELECT DISTINCT fare FROM scales) RETURNING fare"))
+	})
+}
+
+// oneValue fails unless a query has rows, and they are all alike.
 func (c client) oneValue(sql string) error {
 	rows := c.must(sql)
+	require.NotEmpty(c.t, rows, sql)
 	for _, row := range rows {
 		if row[0] != rows[0][0] {
 			return fmt.Errorf("%s gave both %s and %s", sql, rows[0][0], row[0])
 		}
 	}
 	return nil
-}
-
-// The router doesn't know the type of a subquery's column.
-func testOrderOfFloats(t *testing.T, s servers) {
-	w := s.twins(t, "public")
-	s.shuffledCopies(w, "loads", "PRIMARY KEY")
-	w.create("CREATE TABLE trucks (k int)", "trucks")
-	w.must("INSERT INTO trucks SELECT generate_series(1, 30)")
-	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT (SELECT sum(weight) FROM (TABLE loads) s) FROM trucks"))
-}
-
-func testOrderInPolicy(t *testing.T, s servers) {
-	w := s.twins(t, "public")
-	s.shuffledCopies(w, "wards", "PRIMARY KEY")
-	w.create("CREATE TABLE beds (k int, ward int)", "beds")
-	w.must("INSERT INTO beds SELECT k, ward FROM generate_series(1, 30) k, generate_series(1, 3) ward")
-	w.must(`ALTER TABLE beds ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
-		CREATE POLICY one_ward ON beds USING (ward = (SELECT id FROM wards LIMIT 1))`)
-	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT ward FROM beds"))
-}
-
-func testOrderOfSpellings(t *testing.T, s servers) {
-	w := s.twins(t, "public")
-	s.shuffledCopies(w, "scales", "PRIMARY KEY")
-	w.create("CREATE TABLE parcels (k int)", "parcels")
-	w.must("INSERT INTO parcels SELECT generate_series(1, 30)")
-	knownbug.Expect(t, "bug-order-of-copies-splits-subquery", w.cluster.oneValue("SELECT (SELECT max(round(1::numeric, id)) FROM scales) FROM parcels"))
 }

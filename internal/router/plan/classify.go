@@ -49,6 +49,8 @@ func classify(n names, s *Statement, node *pg.Node) (*Plan, error) {
 		plan, err := planDefinition(n, stmt)
 		if function, ok := stmt.(*pg.CreateFunctionStmt); ok && err == nil {
 			plan.Definition = shareClock(n, s.SQL, function)
+		} else if err == nil {
+			plan.Definition = breakPolicyTies(n, node)
 		}
 		return plan, err
 	}

@@ -79,29 +79,31 @@ func (q *copyQuery) readFrom() {
 	q.tables = tables
 }
 
+func (t copyScan) qualified(field *pg.Node) *pg.Node {
+	return pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(t.alias), field}, 0)
+}
+
 // key returns values that tell a table's rows apart, and sort alike on every shard. OIDs don't.
 func (t copyScan) key() (values []*pg.Node) {
-	qualified := func(field *pg.Node) *pg.Node {
-		return pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(t.alias), field}, 0)
-	}
 	if len(t.PrimaryKey) > 0 && !slices.ContainsFunc(t.PrimaryKey, func(name string) bool { return slices.Contains(t.Objects, name) }) {
 		for _, name := range t.PrimaryKey {
-			values = append(values, qualified(pg.MakeStrNode(name)))
+			values = append(values, t.qualified(pg.MakeStrNode(name)))
 		}
 		return values
 	}
-	builtin := func(name string) []*pg.Node { return []*pg.Node{pg.MakeStrNode(systemSchema), pg.MakeStrNode(name)} }
-	row := &pg.RowExpr{Args: []*pg.Node{qualified(pg.MakeAStarNode())}, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}
-	text := &pg.TypeCast{Arg: &pg.Node{Node: &pg.Node_RowExpr{RowExpr: row}}, TypeName: &pg.TypeName{Names: builtin("text"), Typemod: -1}}
-	collated := &pg.CollateClause{Arg: &pg.Node{Node: &pg.Node_TypeCast{TypeCast: text}}, Collname: builtin("C")}
-	return []*pg.Node{{Node: &pg.Node_CollateClause{CollateClause: collated}}}
+	row := &pg.RowExpr{Args: []*pg.Node{t.qualified(pg.MakeAStarNode())}, RowFormat: pg.CoercionForm_COERCE_EXPLICIT_CALL}
+	return []*pg.Node{textInC(&pg.Node{Node: &pg.Node_RowExpr{RowExpr: row}})}
 }
 
 // orderByKeys is for the rows of the FROM. An ORDER BY must begin with the values of DISTINCT ON.
 func (q *copyQuery) orderByKeys(order *[]*pg.Node, distinctOn []*pg.Node) {
 	var keys []*pg.Node
 	for _, t := range q.tables {
-		keys = append(keys, t.key()...)
+		if q.a.statement.definesPolicy {
+			keys = append(keys, q.usedKey(t)...)
+		} else {
+			keys = append(keys, t.key()...)
+		}
 	}
 	q.unordered = q.unordered || q.tables == nil
 	q.orderBy(order, distinctOn, keys)

@@ -91,7 +91,8 @@ func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 		a.noteSystemColumn(n, name)
 	}
 	a.readShardsColumn(name.name)
-	if _, owner := a.resolve(n, ref); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
+	_, owner := a.resolve(n, ref)
+	if noteCorrelation(n, owner); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
 		return
 	}
 	a.plan.UserTypes = true // it may be a whole row
@@ -220,6 +221,7 @@ func (a *analysis) readClock() {
 // innermost whose columns it uses.
 func (a *analysis) aggregate(n *namespace, call *pg.FuncCall) {
 	n.aggregates = true
+	a.noteAggregateScope(n, call)
 	if call.GetAggStar() && call.GetAggFilter() == nil {
 		return
 	}

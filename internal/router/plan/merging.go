@@ -13,7 +13,8 @@ import (
 
 // MayMerge reports whether a statement that Route refuses may run in several steps instead.
 func (p *Plan) MayMerge() bool {
-	return (p.Tag == "SELECT" || p.Tag == "EXPLAIN") && p.Kind == Query &&
+	explainsTiedWrite := p.placement.reach&writesIfAnalyzed != 0 && p.LeavesTies()
+	return (p.Tag == "SELECT" || p.Tag == "EXPLAIN" && !explainsTiedWrite) && p.Kind == Query &&
 		!p.statistical && !p.Gathers() &&
 		!p.Writes && !p.Opaque && !p.Dynamic && !p.SessionLock && !p.addressesRows && len(p.Settings) == 0 && !p.namesUsersType()
 }

@@ -25,6 +25,8 @@ type Statement struct {
 	variables map[any][]constant
 	// breaksTies has the analysis change the tree. See [Planner.BreakTies].
 	breaksTies bool
+	// definesPolicy is for [breakPolicyTies].
+	definesPolicy bool
 }
 
 // literal is a number or string that was lifted out of a statement.
