@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,7 +24,11 @@ import (
 func repeated(size int) []wire.Step { return query(fmt.Sprintf("SELECT repeat('x', %d)", size)) }
 
 // roomy gives clients' sockets room for 4 MiB, as net.core.wmem_default can.
-type roomy struct{ *pgtest.Primary }
+type roomy struct {
+	*pgtest.Primary
+	// rows is locked to keep the node from seeing a long row.
+	rows *sync.RWMutex
+}
 
 func (r roomy) Connect(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error) {
 	if role == postgres.Superuser {
@@ -39,7 +44,7 @@ func (r roomy) Connect(ctx context.Context, role string, params map[string]strin
 		if err != nil {
 			return nil, err
 		}
-		conn := &roomySocket{Conn: raw, held: make(chan []byte, 512)}
+		conn := &roomySocket{Conn: raw, rows: r.rows, held: make(chan []byte, 512)}
 		go conn.fill()
 		return conn, nil
 	}
@@ -48,6 +53,7 @@ func (r roomy) Connect(ctx context.Context, role string, params map[string]strin
 
 type roomySocket struct {
 	net.Conn
+	rows *sync.RWMutex
 	held chan []byte
 	next bytes.Reader
 }
@@ -70,18 +76,29 @@ func (s *roomySocket) Read(into []byte) (int, error) {
 		if !open {
 			return 0, net.ErrClosed
 		}
+		if bytes.Contains(piece, []byte("xxxxxxxx")) {
+			s.rows.RLock()
+			defer s.rows.RUnlock()
+		}
 		s.next.Reset(piece)
 	}
 	return s.next.Read(into)
 }
 
 func TestACommitBehindARowWithNoRoomIsNotCalledAborted(t *testing.T) {
-	n := startNode(t, 8, func(c *serve.Config) { c.Postgres = roomy{c.Postgres.(*pgtest.Primary)} })
+	var rows sync.RWMutex
+	n := startNode(t, 8, func(c *serve.Config) { c.Postgres = roomy{c.Postgres.(*pgtest.Primary), &rows} })
 	for range 2 { // these get no credit, so they keep all but 1 MiB of the room
 		within(t, n.begin().send(wire.Commit, repeated(wire.MaxMessageBytes-backend.LargeBytes/2)).inbox)
 	}
 	undeclared := query(fmt.Sprintf("UPDATE t SET n = n + 1 WHERE k = 1 RETURNING repeat('x', %d)", 2*backend.LargeBytes))
-	n.begin().send(wire.Commit, undeclared).expect(wire.InDoubt) // only such a write goes together with its commit
+	rows.Lock() // or the node could give up on the row, and end the backend, before that has committed
+	unlock := sync.OnceFunc(rows.Unlock)
+	defer unlock()
+	x := n.begin().send(wire.Commit, undeclared) // only such a write goes together with its commit
+	n.awaitValue("1", "SELECT n FROM public.t WHERE k = 1")
+	unlock()
+	x.expect(wire.InDoubt)
 	require.Equal(t, "1", n.counter(1))
 }
 
