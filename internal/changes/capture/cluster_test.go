@@ -29,6 +29,8 @@ const patience, poll = time.Minute, 20 * time.Millisecond
 
 var nodes = []string{"node:0a", "node:0b", "node:0c"}
 
+var places = devtest.OnePlaceFor(4, 2)
+
 // shard is a cluster of one shard, whose table t gets the keys 1, 2, 3 and so on.
 type shard struct {
 	*devtest.Cluster
@@ -42,8 +44,8 @@ func startShard(t *testing.T, settings map[string]string) *shard {
 }
 
 func startShardWith(t *testing.T, options dev.Options) *shard {
-	t.Parallel()
-	s := &shard{t: t, Cluster: devtest.Start(t, options)}
+	places.Parallel(t)
+	s := &shard{t: t, Cluster: devtest.Start(t, options).Steady()}
 	s.client = s.Connect(0)
 	s.exec("CREATE TABLE t (k int PRIMARY KEY, pad text)")
 	return s
@@ -168,6 +170,7 @@ func TestAReplicaDecodesForAPrimaryWithNoSlot(t *testing.T) {
 	s.Kill(old.Name)
 	s.Start(replicas[1].Name)
 	require.Equal(t, replicas[0].Name, s.PrimaryAfter(0, old.Epoch).Name)
+	s.AwaitWritable(0, 0)
 	s.write(10)
 	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
 	s.await(replicas[1].Name, decoding, "1")
@@ -339,7 +342,8 @@ func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
 	s := startShardWith(t, dev.Options{Routers: 3})
 	old, replicas := s.Primary(0), s.Replicas(0)
 	// Two nodes are down at times, and the third zone's router is then cut off. Only this one never is.
-	s.client = s.Connect(strings.Index("abc", replicas[1].Zone))
+	router := strings.Index("abc", replicas[1].Zone)
+	s.client = s.Connect(router)
 	release := s.pin()
 	s.loseSlot(replicas[0].Name)
 	s.Kill(replicas[1].Name)
@@ -353,6 +357,7 @@ func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
 	require.Equal(t, replicas[0].Name, s.PrimaryAfter(0, old.Epoch).Name)
 	_, err := s.beneath(replicas[0].Name, "VACUUM pg_class, pg_proc")
 	require.NoError(t, err)
+	s.AwaitWritable(router, 0)
 	s.write(10)
 	release()
 	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
@@ -366,12 +371,12 @@ func TestLaggingDecodingSlowsWrites(t *testing.T) {
 	require.NoError(t, err)
 	walsender, err := strconv.Atoi(value)
 	require.NoError(t, err)
-	require.NoError(t, syscall.Kill(walsender, syscall.SIGSTOP))
+	s.Signal(walsender, syscall.SIGSTOP)
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); {
 		s.write(200)
 	}
 	s.await(s.Primary(0).Name, "SELECT pg_current_wal_lsn() - restart_lsn < 64 << 20"+ofSlot, "t")
-	require.NoError(t, syscall.Kill(walsender, syscall.SIGCONT))
+	s.Signal(walsender, syscall.SIGCONT)
 	s.awaitLogs(1, nodes...)
 }
 

@@ -14,9 +14,7 @@ import (
 )
 
 func startSmallSlot(t *testing.T) *shard {
-	s := startShard(t, map[string]string{"max_slot_wal_keep_size": "64MB", "wal_keep_size": "64MB", "autovacuum_naptime": "1s"})
-	s.Steady()
-	return s
+	return startShard(t, map[string]string{"max_slot_wal_keep_size": "64MB", "wal_keep_size": "64MB", "autovacuum_naptime": "1s"})
 }
 
 func (s *shard) mustBeneath(node, sql string) string {
