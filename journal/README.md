@@ -85,6 +85,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A failover could end the build of a global index](bug-failover-ends-index-build.md)
 - [A read on a shard that held back writes stopped its change stream](bug-reads-drop-the-full-slot.md)
 - [The lead went home in a later test](bug-lead-went-home-in-a-later-test.md)
 - [A small transaction that pinned the WAL was told that it was too large](bug-small-transaction-called-too-large.md)

@@ -8,4 +8,4 @@
 
 **Limit.** One that exits in that same moment still counts.
 
-**Test.** That one. It doesn't stage the race, and so seldom fails without the fix.
+**Test.** That one. It freezes the small transaction's backend, and has another add its WAL to the total while the node waits for the exit.

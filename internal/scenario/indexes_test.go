@@ -172,3 +172,34 @@ func TestSweepsRemoveOnlyStaleEntries(t *testing.T) {
 	s.must(sweepSQL)
 	assert.Zero(t, s.entries())
 }
+
+// Each transaction of the build has written on shard 0, and waits for a lock on shard 1, when it loses the first part, as in a failover.
+func TestABuildOfAGlobalIndexRepeatsEitherTransaction(t *testing.T) {
+	s, keys := newSale(t)
+	s.must(sellSQL(keys[0], buyerOn(1, 0)))
+	s.must(sellSQL(keys[1], buyerOn(0, 0)))
+	keeper := s.Primary(1)
+	losePart := func(lock *client, awaited string) {
+		s.awaitBeneath(keeper, "SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND "+awaited, "t")
+		require.Equal(t, "t", s.beneath(s.p).must(`SELECT bool_and(pg_terminate_backend(pid, 60000))
+			FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user`))
+		lock.must("ROLLBACK")
+	}
+	table, entries, row := s.beneath(keeper), s.beneath(keeper), s.beneath(keeper)
+	table.must("BEGIN; LOCK public.sold IN SHARE MODE")
+	entries.must("BEGIN; LOCK zoneproof.entries IN SHARE MODE")
+	built := (&client{t, s.Connect(0).PgConn()}).send(indexSQL)
+	losePart(table, "relation = 'public.sold'::regclass")
+
+	s.await("the first transaction has committed", func() bool {
+		require.Empty(t, built)
+		return s.peek(keeper, "SELECT count(*) FROM zoneproof.global_indexes").value == "1"
+	})
+	row.must("BEGIN; SELECT id FROM zoneproof.global_indexes FOR SHARE")
+	entries.must("ROLLBACK")
+	losePart(row, "locktype = 'transactionid'")
+
+	require.NoError(t, (<-built).err)
+	assert.Equal(t, "t", s.must("SELECT ready FROM zoneproof.indexes"))
+	assert.Equal(t, 2, s.entries())
+}

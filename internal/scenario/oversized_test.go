@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"strconv"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,13 +19,27 @@ func TestATransactionThatCanNeverCommitIsToldSo(t *testing.T) {
 	require.Equal(t, "0", s.must("SELECT count(*) FROM wide"))
 }
 
+// The small transaction's backend is slow to exit, and meanwhile another adds all its WAL to PostgreSQL's total.
 func TestASmallTransactionThatPinsTheWALIsToldToRetry(t *testing.T) {
 	s := newStage(t, dev.Options{Settings: map[string]string{"max_slot_wal_keep_size": "64MB"}})
-	s.must("CREATE TABLE IF NOT EXISTS wide (v text STORAGE PLAIN)")
 	old, ended := s.near(s.a, "BEGIN", addSQL(1)), s.watchLogs(s.p)
-	for range 11 {
-		s.must("INSERT INTO wide SELECT repeat('x', 5000) FROM generate_series(1, 950)")
-	}
-	s.await("the limit ends it", func() bool { return ended("ended the oldest write transaction") > 0 })
+	const writer = "FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user"
+	busy := s.beneath(s.p)
+	pid, err := strconv.Atoi(busy.must("SELECT pid " + writer))
+	require.NoError(t, err)
+	s.Signal(pid, syscall.SIGSTOP)
+	s.Steady()
+
+	busy.must("BEGIN; SELECT pg_logical_emit_message(false, 'padding', repeat('x', 1 << 20), true) FROM generate_series(1, 49)")
+	s.must(readSQL(2)) // the gate tells the node of that WAL
+	const awaitsExit = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'BackendTermination'"
+	s.awaitBeneath(s.p, awaitsExit, "1")
+	busy.must("SELECT pg_stat_force_next_flush(); COMMIT")
+	const endedIt = "ended the oldest write transaction"
+	before := ended(endedIt)
+	s.await("the limit has judged it", func() bool { return ended(endedIt) > before+1 })
+
+	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
+	s.awaitBeneath(s.p, "SELECT count(*) "+writer, "0")
 	require.Equal(t, notApplied, old.do("COMMIT").code())
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
@@ -57,23 +58,19 @@ func (s *Session) buildIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) err
 	if start[0].SQL = p.StartIndex; start[0].Op == wire.Bind {
 		start[0].Values = pgmsg.AppendFormats(slices.Clone(params), nil)
 	}
-	var started pgmsg.Answers
-	sp := s.newSpread(p, at, start)
-	sp.sink = &started
-	if err := sp.run(); err != nil {
-		return merge.Unplaced(err)
-	}
-	id, err := strconv.ParseUint(string(started.First()), 10, 32)
-	if err != nil { // it is open already
-		s.co.Settle(false)
-		return s.spread(p, at, steps)
-	}
-	s.Tx.DDL, s.Tx.Version = true, at.Catalog.Version
-	if err := s.co.Commit(); err != nil {
+	var id wire.IndexID
+	err := s.throughFailovers(func() (err error) {
+		if id, err = s.startIndex(p, at, start); err == nil && id == 0 {
+			s.Tx.LeaveAll()
+			err = s.spread(p, at, steps)
+		}
+		return err
+	})
+	if err != nil || id == 0 {
 		return err
 	}
 	s.Interrupt.Watch()
-	if err := s.fleet.Backfill(s.Interrupt.Ctx, wire.IndexID(id)); err != nil {
+	if err := s.fleet.Backfill(s.Interrupt.Ctx, id); err != nil {
 		return err
 	}
 	s.ResetWait()
@@ -82,15 +79,45 @@ func (s *Session) buildIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) err
 	if open[0].Op == wire.Bind {
 		open[0].Values = pgmsg.BindValues(nil, formats)
 	}
-	// Starting over would change the schema again, and so make another build start over too.
-	now := *at
-	for now.Catalog = s.Catalog(); ; {
-		tried := now.Catalog.Version
-		err := s.spread(p, &now, open)
+	return s.throughFailovers(func() error { return s.openIndex(p, *at, open) })
+}
+
+// throughFailovers commits some DDL that is all of its transaction, and repeats it if it loses a part.
+func (s *Session) throughFailovers(ddl func() error) error {
+	for again, mark := (restarts{}), s.Out.Position(); ; s.Tx.ForgetDDL() {
+		err := ddl()
+		if err == nil {
+			err = s.co.Commit()
+		}
+		again.began = time.Now() // DDL may have waited long for its locks
+		if err == nil || !s.Out.Rewind(mark) || !again.allow(s, err) {
+			return err
+		}
+	}
+}
+
+// startIndex returns zero if the index is open already.
+func (s *Session) startIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) (wire.IndexID, error) {
+	var started pgmsg.Answers
+	sp := s.newSpread(p, at, steps)
+	sp.sink = &started
+	if err := sp.run(); err != nil || started.First() == nil {
+		return 0, merge.Unplaced(err)
+	}
+	s.Tx.DDL, s.Tx.Version = true, at.Catalog.Version
+	id, err := strconv.ParseUint(string(started.First()), 10, 32)
+	return wire.IndexID(id), err
+}
+
+// openIndex follows the catalog itself. Starting over would change the schema again, and so make another build start over too.
+func (s *Session) openIndex(p *plan.Plan, at txn.Place, steps []wire.Step) error {
+	for at.Catalog = s.Catalog(); ; {
+		tried := at.Catalog.Version
+		err := s.spread(p, &at, steps)
 		if !txn.IsStale(err) {
 			return err
 		}
-		if now.Catalog = s.fleet.CatalogAfter(s.Interrupt.Ctx, 0, tried); now.Catalog.Version == tried {
+		if at.Catalog = s.fleet.CatalogAfter(s.Interrupt.Ctx, 0, tried); at.Catalog.Version == tried {
 			return err
 		}
 	}

@@ -121,6 +121,12 @@ func (tx *transaction) Leave(shard int) {
 	}
 }
 
+// ForgetDDL lets DDL that was not applied run again, if the transaction has done nothing else on any shard.
+func (tx *transaction) ForgetDDL() {
+	tx.LeaveAll()
+	tx.DDL, tx.Ending = false, false
+}
+
 // leaveLostParts reports whether a command can run again, which it can't if more was lost than parts that it had opened.
 func (tx *transaction) leaveLostParts() bool {
 	for _, p := range slices.Clone(tx.parts) {
