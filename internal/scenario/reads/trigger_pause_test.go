@@ -7,6 +7,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev/devtest"
 )
 
 // pausedBeforeTriggers plays what a client may notice of that pause.
@@ -31,7 +33,7 @@ func pausedBeforeTriggers(s *stage) {
 		holder = s.connect(1, patient, "BEGIN", "SELECT FROM stock WHERE k = K1 FOR UPDATE")
 		answer = c.send(all)
 		s.beneath(s.Primary(1)).awaitAnswer(waitsForRow, "1")
-		require.Equal(s.t, "1", s.beneath(s.Primary(0)).do(paused))
+		s.beneath(s.Primary(0)).awaitAnswer(paused, "1") // it says so just before it waits
 		return holder, answer
 	}
 
@@ -68,7 +70,7 @@ func pausedBeforeTriggers(s *stage) {
 
 	scene("a savepoint undoes an error in either round", func(s *stage, c *client) {
 		c.do("BEGIN", all, "SAVEPOINT s")
-		for sql, code := range map[string]string{"UPDATE stock SET v = 1 / (k - K2)::int + 1": "22012", "UPDATE stock SET v = -(k = K1)::int": over} {
+		for sql, code := range devtest.InOrder(map[string]string{"UPDATE stock SET v = 1 / (k - K2)::int + 1": "22012", "UPDATE stock SET v = -(k = K1)::int": over}) {
 			assert.Equal(s.t, code, c.ask(sql))
 			c.do("ROLLBACK TO s")
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 )
 
@@ -55,10 +56,10 @@ func pausedBetweenCascades(s *stage) {
 	scene("its output is whole", fifth, func(s *stage, c *client) {
 		const heads = "DELETE FROM chain WHERE id = 1"
 		c.do("BEGIN", "SAVEPOINT s")
-		for sql, want := range map[string]string{
+		for sql, want := range devtest.InOrder(map[string]string{
 			heads: "DELETE 3", heads + " AND false": "DELETE 0", heads + " RETURNING k": "K0 K1 K2", heads + " AND 1 / (k - K2) = 0": "22012",
 			"INSERT INTO owned VALUES (K1), (K2), (K0) ON CONFLICT (k) DO UPDATE SET mark = 2 RETURNING k": "K1 K2 K0",
-		} {
+		}) {
 			assert.Equal(s.t, s.keys.Replace(want), c.ask(sql), sql)
 			c.do("ROLLBACK TO s")
 		}

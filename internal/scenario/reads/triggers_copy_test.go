@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/router/copyrows"
 )
 
@@ -77,10 +78,10 @@ func copiesBeforeTriggers(s *stage) {
 
 	scene("a savepoint undoes an error in either round", func(s *stage, c *client) {
 		c.do("BEGIN", "SAVEPOINT s")
-		for data, want := range map[string]string{
+		for data, want := range devtest.InOrder(map[string]string{
 			"K0\t50\nK2\t5\nK1\t5\n": "23505 at 3", "K2\tx\nK0\ty\n": "22P02 at 1", "K0\t50\nK2\t5\n": over, "K0\t5\nK2\t50\n": over,
 			"K0\t5\rK2\t5\r": "0A000", "K0\t5\nK2\t5\\": "0A000",
-		} {
+		}) {
 			assert.Equal(s.t, want, <-c.load("", data), "%q", data)
 			c.do("ROLLBACK TO s")
 		}

@@ -2,7 +2,6 @@ package reads
 
 import (
 	"fmt"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,19 +31,18 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 	}
 
 	s.scene("the limit is on a later shard", func(s *stage) {
-		// The holder's router decides on shard 0, and can't tell shard 1.
-		primary, decider := s.Primary(1), s.beneath(s.Primary(0))
-		router := routerBeside(primary)%2 + 1
-		holder, updated := hold(s, router, 0, 1, update)
-		decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
-		committed := holder.send("COMMIT")
-		s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
-		decider.awaitBlocked("zoneproof.decisions")
-		s.CutLink("router:"+strconv.Itoa(router), primary.Name)
-		decider.do("COMMIT")
-		assert.Contains(s.t, []string{over, notApplied}, <-updated)
-		s.Heal("router:"+strconv.Itoa(router), primary.Name)
-		<-committed
+		holder, updated := hold(s, s.farRouter(), 0, 1, update)
+		s.commitUntold(holder, func() { assert.Contains(s.t, []string{over, notApplied}, <-updated) })
+	})
+
+	// With no AFTER trigger, the statement pauses only at its snapshot.
+	s.scene("the limit is on a later shard, and a BEFORE trigger checks it", func(s *stage) {
+		s.table("bookings")
+		s.must("CREATE TRIGGER within_limit BEFORE UPDATE ON bookings FOR EACH ROW EXECUTE FUNCTION within_limit()", "UPDATE limits SET v = 10")
+		holder := s.connect(s.farRouter(), patient, "BEGIN", "SELECT FROM bookings WHERE k = K0 FOR UPDATE", "UPDATE limits SET v = 1 WHERE k = K1")
+		updated := s.connect(0, patient).send("UPDATE bookings SET v = 5 WHERE k IN (K0, K1)")
+		s.beneath(s.Primary(0)).awaitAnswer(waitsForRow, "1")
+		s.commitUntold(holder, func() { assert.Contains(s.t, []string{over, notApplied}, <-updated) })
 	})
 
 	s.must("CREATE TABLE children (k bigint REFERENCES parents ON DELETE CASCADE, v bigint)", "SELECT zoneproof.shard_table('children', 'k')",
@@ -79,21 +77,11 @@ func TestATriggerSeesTheCommitThatItsStatementWaitedFor(t *testing.T) {
 	pausedBeforeTriggers(s)
 }
 
-// commitLate has a write wait for a holder's lock on shard 2. The holder's router decides on shard 0,
-// and can't tell shard 1, where it has lowered the limit, and where the write has changed its rows by then.
+// commitLate has a write wait for a holder's lock on shard 2. The holder's commit doesn't
+// reach shard 1, where it has lowered the limit, and where the write has changed its rows by then.
 func commitLate(s *stage, lock string, write func() <-chan string) {
-	primary, decider := s.Primary(1), s.beneath(s.Primary(0))
-	router := routerBeside(primary)%2 + 1
-	holder := s.connect(router, patient, "BEGIN", "UPDATE limits SET v = 9 WHERE k = K0", lock, "UPDATE limits SET v = 1 WHERE k = K1")
+	holder := s.connect(s.farRouter(), patient, "BEGIN", "UPDATE limits SET v = 9 WHERE k = K0", lock, "UPDATE limits SET v = 1 WHERE k = K1")
 	answer := write()
 	s.beneath(s.Primary(2)).awaitAnswer(waitsForRow, "1")
-	decider.do("BEGIN", "LOCK zoneproof.decisions IN SHARE MODE")
-	committed := holder.send("COMMIT")
-	s.beneath(primary).awaitAnswer("SELECT count(*) FROM pg_prepared_xacts", "1")
-	decider.awaitBlocked("zoneproof.decisions")
-	s.CutLink("router:"+strconv.Itoa(router), primary.Name)
-	decider.do("COMMIT")
-	assert.Contains(s.t, []string{over, notApplied}, <-answer)
-	s.Heal("router:"+strconv.Itoa(router), primary.Name)
-	<-committed
+	s.commitUntold(holder, func() { assert.Contains(s.t, []string{over, notApplied}, <-answer) })
 }

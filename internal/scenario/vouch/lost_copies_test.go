@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/pgsql"
 )
 
@@ -42,6 +43,7 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	c.mend(conversion)
 	c.mend(index)
 	c.mend(index)
+	c.Steady()
 	for buyer := 1001; buyer <= 1040; buyer++ {
 		c.await(fmt.Sprint("SELECT 1 / count(*) FROM t WHERE buyer = ", buyer))
 	}
@@ -85,9 +87,9 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	} {
 		refused(fmt.Sprintf(sql, key), "a vouch may have lost writes")
 	}
-	for sql, code := range map[string]string{
+	for sql, code := range devtest.InOrder(map[string]string{
 		"SELECT priced('40001') FROM t WHERE k = %d": "40001", "SELECT missing FROM t, prices WHERE k = %d": "42703",
-	} {
+	}) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, code, pgsql.State(c.ask(fmt.Sprintf(sql, key)))) }, patience, tick)
 	}
 	c.await("ALTER TABLE intact ADD CHECK (n > 0)")
@@ -112,7 +114,7 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	c.await(`BEGIN; ALTER TABLE intact NO FORCE ROW LEVEL SECURITY; SELECT zoneproof.reference_table('intact');
 		ALTER TABLE intact FORCE ROW LEVEL SECURITY; COMMIT`)
 	c.await(read("intact"))
-	for table, n := range map[string]int{"later": 1, "prices": 2} {
+	for table, n := range devtest.InOrder(map[string]int{"later": 1, "prices": 2}) {
 		compare := "SELECT zoneproof.reference_table('" + table + "')"
 		refused(compare, "differ between shards")
 		refused(read(table), "a vouch may have lost writes")
