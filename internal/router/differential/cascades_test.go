@@ -69,13 +69,13 @@ func testCascadesFromCopies(t *testing.T, s servers) {
 	w.create("CREATE TABLE seasons (day date PRIMARY KEY); INSERT INTO seasons VALUES ('2001-01-01')")
 	w.cluster.must("SELECT zoneproof.reference_table('seasons')")
 	w.create(`CREATE TABLE legs (k int, day date, PRIMARY KEY (k, day));
-		CREATE TABLE gigs (k int, season date DEFAULT CURRENT_DATE REFERENCES seasons ON DELETE SET DEFAULT, leg date DEFAULT CURRENT_DATE)`, "legs", "gigs")
-	w.must(keys.Replace(`ALTER TABLE gigs ADD FOREIGN KEY (k, leg) REFERENCES legs ON DELETE SET DEFAULT (leg);
+		CREATE TABLE tour_dates (k int, season date DEFAULT CURRENT_DATE REFERENCES seasons ON DELETE SET DEFAULT, leg date DEFAULT CURRENT_DATE)`, "legs", "tour_dates")
+	w.must(keys.Replace(`ALTER TABLE tour_dates ADD FOREIGN KEY (k, leg) REFERENCES legs ON DELETE SET DEFAULT (leg);
 		INSERT INTO seasons VALUES (CURRENT_DATE), (CURRENT_DATE + 1);
 		INSERT INTO legs VALUES (KA, '2001-01-01'), (KB, '2001-01-01'), (KB, CURRENT_DATE), (KB, CURRENT_DATE + 1), (KA, CURRENT_DATE);
-		INSERT INTO gigs VALUES (KA, '2001-01-01', '2001-01-01'), (KB, '2001-01-01', '2001-01-01')`))
+		INSERT INTO tour_dates VALUES (KA, '2001-01-01', '2001-01-01'), (KB, '2001-01-01', '2001-01-01')`))
 	w.cluster.refused("DELETE FROM seasons WHERE day = '2001-01-01'", "DELETE FROM legs WHERE day = '2001-01-01'")
-	w.each("UPDATE gigs SET leg = leg", keys.Replace("DELETE FROM legs WHERE k = KB AND day = '2001-01-01'"))
+	w.each("UPDATE tour_dates SET leg = leg", keys.Replace("DELETE FROM legs WHERE k = KB AND day = '2001-01-01'"))
 
 	w.must("ALTER TABLE fans ENABLE ROW LEVEL SECURITY; CREATE POLICY recent ON fans USING (now() > '2020-01-01')")
 	w.each("BEGIN", "DELETE FROM bands WHERE id = 2", "TABLE letters", "ROLLBACK", "DROP POLICY recent ON fans")
