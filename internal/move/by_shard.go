@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/copyrows"
 )
@@ -36,6 +38,10 @@ const keySQL = `
 	JOIN pg_catalog.pg_class c ON c.oid = attrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
 	WHERE attrelid = pg_catalog.to_regclass(%s) AND (r ->> 'schema', r ->> 'name', r ->> 'key') = (nspname, relname, attname)`
 
+// statementTriggersSQL lists those of a user that an INSERT fires.
+const statementTriggersSQL = `SELECT tgname FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
+	WHERE tgrelid = pg_catalog.to_regclass(%s) AND tgtype & 5 = 4 AND pronamespace <> 'zoneproof'::pg_catalog.regnamespace`
+
 func partNumber(step, shard int) int { return -(step<<partBits + shard) }
 
 func shardIn(row []string) int {
@@ -46,7 +52,10 @@ func shardIn(row []string) int {
 // loadInParts returns the refusal if the rows can't be parted.
 func (c *client) loadInParts(ctx context.Context, st *statement, number int, awaitTurn func() error, refusal error) error {
 	rows := slices.Collect(bytes.Lines(st.rows))
-	var parts map[int][]int
+	if len(rows) == 0 {
+		return c.loadNothing(ctx, st, number, awaitTurn, refusal)
+	}
+	var parts map[int]*part
 	var loaded [][]string
 	c.close()
 	err := c.insist(ctx, func() (err error) {
@@ -61,27 +70,52 @@ func (c *client) loadInParts(ctx context.Context, st *statement, number int, awa
 	if slices.ContainsFunc(loaded, func(row []string) bool { return parts[shardIn(row)] == nil }) {
 		return errOtherDump
 	}
-	// The whole batch must never be tried again once a part may be in.
-	err = c.insist(ctx, func() error { return c.step(ctx, &statement{sql: "SELECT"}, number, inParts, 0, awaitTurn) })
-	if err != nil {
+	if err := c.markInParts(ctx, number, awaitTurn); err != nil {
 		return err
 	}
 	for _, shard := range slices.Sorted(maps.Keys(parts)) {
-		part := &statement{sql: st.sql}
-		for _, i := range parts[shard] {
-			part.rows = append(part.rows, rows[i]...)
+		places, some := parts[shard].places, &statement{sql: st.sql, prelude: parts[shard].takeClock}
+		for _, i := range places {
+			some.rows = append(some.rows, rows[i]...)
 		}
-		if err := c.commit(ctx, part, partNumber(number, shard), awaitTurn); err != nil {
+		if err := c.commit(ctx, some, partNumber(number, shard), awaitTurn); err != nil {
 			skipped, row := failedRow(err)
-			return laterRowsError{err, parts[shard][min(skipped+row, len(parts[shard])-1)] - row}
+			return laterRowsError{err, places[min(skipped+row, len(places)-1)] - row}
 		}
 	}
 	return nil
 }
 
-// rowsByShard gives the places of each shard's rows, or nil unless the COPY gives keys as pg_dump does.
-func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map[int][]int, error) {
-	key, err := c.rows(ctx, fmt.Sprintf(keySQL, pgsql.Literal(st.tokens[1:].name().String())))
+// markInParts keeps the whole batch from being tried again once a part may be in.
+func (c *client) markInParts(ctx context.Context, number int, awaitTurn func() error) error {
+	return c.insist(ctx, func() error { return c.step(ctx, &statement{sql: "SELECT"}, number, inParts, 0, awaitTurn) })
+}
+
+// loadNothing passes over a refused COPY of no rows, unless it would fire a trigger.
+func (c *client) loadNothing(ctx context.Context, st *statement, number int, awaitTurn func() error, refusal error) error {
+	var triggers [][]string
+	c.close()
+	err := c.insist(ctx, func() (err error) {
+		triggers, err = c.rows(ctx, fmt.Sprintf(statementTriggersSQL, pgsql.Literal(st.tokens[1:].name().String())))
+		return err
+	})
+	if err != nil || len(triggers) > 0 {
+		return errors.Join(refusal, err)
+	}
+	return c.markInParts(ctx, number, awaitTurn)
+}
+
+// part is one shard's share of a batch.
+type part struct {
+	places []int
+	// takeClock makes that shard's time the transaction's, so that its checks and a text such as "now" agree on it.
+	takeClock string
+}
+
+// rowsByShard gives each shard's part, or nil unless the COPY gives keys as pg_dump does.
+func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map[int]*part, error) {
+	table := st.tokens[1:].name().String()
+	key, err := c.rows(ctx, fmt.Sprintf(keySQL, pgsql.Literal(table)))
 	if len(key) == 0 {
 		return nil, err
 	}
@@ -89,7 +123,7 @@ func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map
 	if len(keys) != count {
 		return nil, nil
 	}
-	parts := map[int][]int{}
+	parts := map[int]*part{}
 	for first := 0; first < count; first += keysAtOnce {
 		shards, err := c.rows(ctx, fmt.Sprintf("SELECT zoneproof.shard_of(key::%s) FROM pg_catalog.unnest(ARRAY[%s]) WITH ORDINALITY AS keys (key, place) ORDER BY place",
 			key[0][1], strings.Join(keys[first:min(first+keysAtOnce, count)], ", ")))
@@ -97,7 +131,11 @@ func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map
 			return nil, err
 		}
 		for i, row := range shards {
-			parts[shardIn(row)] = append(parts[shardIn(row)], first+i)
+			shard := shardIn(row)
+			if parts[shard] == nil {
+				parts[shard] = &part{takeClock: fmt.Sprintf("SELECT pg_catalog.now() FROM %s WHERE %s = %s LIMIT 0", table, pgx.Identifier{key[0][0]}.Sanitize(), keys[first+i])}
+			}
+			parts[shard].places = append(parts[shard].places, first+i)
 		}
 	}
 	return parts, nil

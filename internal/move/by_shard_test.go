@@ -13,7 +13,9 @@ func (s site) rowsForOneShardAtATime() {
 		CREATE DOMAIN past AS timestamptz CHECK (is_past(VALUE))`)
 	tables := []struct{ name, column, value string }{
 		{"words", "banner", "ROW('Buy ' || 'n' || 'ow', date '2030-01-01')"},
+		{"worded", "banner CHECK ((v).until > CURRENT_DATE - 99999)", "ROW('Buy ' || 'n' || 'ow', date '2030-01-01')"},
 		{"checked", "timestamptz CHECK (is_past(v))", "'2020-01-01'"},
+		{"twice", "past CHECK (v < now())", "'2020-01-01'"},
 		{"domains", "past", "'2020-01-01'"},
 		{"stamped", "timestamptz CHECK (v < statement_timestamp())", "'2020-01-01'"},
 	}
@@ -23,6 +25,8 @@ func (s site) rowsForOneShardAtATime() {
 			s.do(fmt.Sprintf(`INSERT INTO %s VALUES (%s, E'it''s\t%d')`, table.name, table.value, k))
 		}
 	}
+	s.do("CREATE TABLE whole (v past CHECK (v < now())); INSERT INTO whole VALUES ('2020-01-01')")
+	s.do("CREATE FUNCTION some_word() RETURNS bool RETURN EXISTS (TABLE words); CREATE TABLE unwritable (v bool CHECK (some_word()))")
 	dump, err := s.dump(false, idle)
 	require.NoError(s, err)
 	s.empty()

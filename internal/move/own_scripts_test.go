@@ -21,6 +21,7 @@ func (s site) ownSettings() {
 		{script: "BEGIN;\nSET LOCAL datestyle = DMY;\n" + rows + "COMMIT;", complaint: "use a plain SET"},
 		{script: "SELECT pg_catalog.set_config('datestyle', 'DMY', true);\n" + rows, complaint: "use a plain SET"},
 		{script: "SELECT 1, set_config('datestyle', 'DMY', false);\n" + rows, complaint: "use a plain SET"},
+		{script: "SELECT public.set_limit(0.1);\n" + rows, complaint: "use a plain SET"},
 		{script: "DO 'BEGIN SET datestyle = DMY; END';\n" + rows, complaint: "has changed DateStyle"},
 		{script: "DO 'BEGIN SET app.tenant = 1; END';\n" + rows, complaint: "has changed app.tenant"},
 		{script: "CREATE PROCEDURE public.use() LANGUAGE sql AS $$SELECT set_config('app.tenant', '1', false)$$;\nCALL public.use();\n" + rows, complaint: "has changed app.tenant"},
@@ -56,5 +57,28 @@ func (s site) rowsThatAreNotLines() {
 		script := "CREATE TABLE public.notes (note text);\nCOPY public.notes FROM stdin " + c.options + ";\n" + c.rows + "\\.\n" + endOfDump
 		require.NoError(s, move.Load{URL: s.url, Dump: strings.NewReader(script), BatchBytes: 1, Progress: io.Discard}.Run(s.Context()), c.options)
 		assert.Equal(s, c.stored, s.value(`SELECT translate(note, E'\n', '-') FROM notes ORDER BY 1`), c.options)
+	}
+}
+
+// The earlier rows take a second, in which a later batch that didn't wait would pass them.
+func (s site) rowsThatDependOnOthers() {
+	const (
+		prices = `CREATE TABLE public.prices (id int CHECK (pg_catalog.pg_sleep(1)::text = ''), p int);
+			CREATE FUNCTION public.price(int) RETURNS int RETURN (SELECT p FROM public.prices WHERE id = $1);`
+		rows = "\nCOPY public.prices FROM stdin;\n1\t7\n\\.\n"
+		some = "COPY public.sales (id) FROM stdin;\n1\n\\.\n"
+		all  = "COPY public.sales FROM stdin;\n1\t7\n\\.\n"
+	)
+	for _, script := range []string{
+		`CREATE TABLE public.sales (id int, p int);
+		CREATE FUNCTION public.fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.p := public.price(NEW.id); RETURN NEW; END$$;
+		CREATE TRIGGER fill BEFORE INSERT ON public.sales FOR EACH ROW EXECUTE FUNCTION public.fill();` + rows + all,
+		"CREATE TABLE public.sales (id int, p int DEFAULT public.price(1));" + rows + some,
+		"CREATE TABLE public.sales (id int, p int CHECK (public.price(id) IS NOT NULL));" + rows + all,
+		"ALTER TABLE public.prices ADD UNIQUE (p); CREATE TABLE public.sales (id int, p int REFERENCES public.prices (p));" + rows + all,
+	} {
+		s.empty()
+		require.NoError(s, s.load(prices+script+endOfDump), script)
+		assert.Equal(s, "7", s.value("SELECT coalesce(p, 0)::text FROM sales"), script)
 	}
 }

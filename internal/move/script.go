@@ -58,6 +58,8 @@ type statement struct {
 	// line is where it starts, or else where its rows do.
 	line int
 	rows []byte
+	// prelude is a query that must come before the rows, in their transaction.
+	prelude string
 	// heading is the last comment in which pg_dump named an object and its owner.
 	heading string
 }

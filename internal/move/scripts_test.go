@@ -17,6 +17,7 @@ func TestScriptsKeepTheData(t *testing.T) {
 		{"a script with transactions of its own", site.ownTransactions},
 		{"a script with settings of its own", site.ownSettings},
 		{"rows that are not lines", site.rowsThatAreNotLines},
+		{"rows that depend on earlier ones", site.rowsThatDependOnOthers},
 		{"code in a check", site.codeInACheck},
 		{"a key's sequence that a trigger shares", site.sequenceOfAKey},
 		{"a row that is deleted between two runs", site.deletedMeanwhile},

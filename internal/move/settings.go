@@ -44,9 +44,10 @@ func setsForSession(tree *pg.Node) bool {
 	return local != nil && !local.GetBoolval()
 }
 
-// setsOtherwise is true of SET LOCAL, whose transaction a load doesn't keep, and of any other query with set_config.
+// setsOtherwise is true of SET LOCAL, whose transaction a load doesn't keep, and of any other query with set_config or an extension's like.
 func (st *statement) setsOtherwise() bool {
-	calls := slices.Concat(st.tokens.from("SELECT"), st.tokens.from("VALUES")).from("set_config", "(") // a table may have that name
+	query := slices.Concat(st.tokens.from("SELECT"), st.tokens.from("VALUES")) // a table may have such a name
+	calls := slices.Concat(query.from("set_config", "("), query.from("set_limit", "("), query.from("isn_weak", "(", "true"), query.from("isn_weak", "(", "false"))
 	return !st.isSetting() && st.has(func(tree *pg.Node) bool {
 		return tree.GetVariableSetStmt() != nil || (tree.GetSelectStmt() != nil || tree.GetInsertStmt() != nil) && len(calls) > 0
 	})

@@ -40,9 +40,11 @@ type steps struct {
 	*loader
 	count   int
 	earlier earlierLoad
-	// bare says that the dump made the tables, which then have no foreign keys or triggers
-	// until their rows are in. Only then may several batches run at once.
+	// bare says that the dump made the tables, and has not begun on their indexes.
 	bare bool
+	// asked is the last COPY that mayOverlap asked about, if only rows have come since, and inert the answer.
+	asked string
+	inert bool
 	// sharded says that some table has been.
 	sharded bool
 	// entrances has what entranceSQL gave for each table that has had rows.
@@ -74,9 +76,13 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 			return explain(st, err)
 		}
 		st.sql = sql
-	}
-	if st.rows != nil && s.bare {
-		return s.startBatch(ctx, st)
+		if may, err := s.mayOverlap(ctx, st); err != nil {
+			return explain(st, err)
+		} else if may {
+			return s.startBatch(ctx, st)
+		}
+	} else {
+		s.asked = ""
 	}
 	if err := s.finishBatches(); err != nil {
 		return err
@@ -207,6 +213,11 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 
 // copyRows gives each COPY at most so many bytes, or one row.
 func (c *client) copyRows(ctx context.Context, st *statement, most int) error {
+	if st.prelude != "" {
+		if err := c.exec(ctx, st.prelude); err != nil {
+			return err
+		}
+	}
 	for rows := st.rows; ; {
 		size := len(rows)
 		if size > most {

@@ -53,6 +53,8 @@ func (co *Coordinator) OnOneClock(p *plan.Plan, at *Place, sql string) (string, 
 		}
 	}
 	switch {
+	case p.Copy() != nil && p.Copy().HiddenClock: // its rows choose the shard whose clock it takes
+		return sql, nil
 	case !p.Clock && !p.SharedClock && !hidden, (hidden || c.statementStart == "") && c.Take(at):
 		return sql, nil
 	case hidden:
