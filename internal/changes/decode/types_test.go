@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/postgres/pgtest"
 )
 
 func TestEachChangeOfHowRowsReadAsksForASnapshot(t *testing.T) {
@@ -33,4 +35,20 @@ func TestEachChangeOfHowRowsReadAsksForASnapshot(t *testing.T) {
 		}
 		require.Equal(t, step.want, strings.Join(stale, " "), step.sql)
 	}
+}
+
+// A value's text has the type's shape as of its write, and is read by the shape as of its commit.
+func TestDDLOnATypeWaitsForTheWritersOfItsTables(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl("CREATE TYPE mood AS ENUM ('calm')"), ddl("CREATE TYPE address AS (note text, zip int, mood mood)"), ddl("CREATE TABLE homes (v address[])"))
+	writer := s.Conn(t, owner)
+	pgtest.Query(t, writer, `BEGIN; INSERT INTO homes VALUES ('{"(ring twice,75001,calm)"}')`)
+	const impatient = "SET LOCAL lock_timeout = '200ms'"
+	for _, sql := range []ddl{"ALTER TYPE address DROP ATTRIBUTE note", "ALTER TYPE mood RENAME VALUE 'calm' TO 'quiet'"} {
+		require.ErrorContains(t, s.try(impatient, sql), "55P03", sql)
+	}
+	s.commit(ddl("ALTER TYPE mood ADD VALUE 'glad'"), ddl("ALTER TYPE address ADD ATTRIBUTE floor int"))
+	pgtest.Query(t, writer, "COMMIT")
+	lines := s.commit(ddl("ALTER TYPE address DROP ATTRIBUTE note"))
+	require.JSONEq(t, `{"v": [{"note": "ring twice", "zip": 75001, "mood": "calm", "floor": null}]}`, string(lines[0].After))
 }

@@ -101,7 +101,7 @@ CREATE OR REPLACE FUNCTION zoneproof.looks(facts jsonb) RETURNS jsonb
 IMMUTABLE RETURN jsonb_build_array(facts -> 'shapes', jsonb_array_length(facts -> 'columns'), ARRAY(
     SELECT c - '{type,not_null,generated,default}'::text[] FROM jsonb_array_elements(facts -> 'columns') AS c));
 
--- What a statement did to a table's stored rows. DDL on a type locks no table, so even
+-- What a statement did to a table's stored rows. DDL on a type may lock no table, so even
 -- an empty one may be getting a row that was written under the type's old shape.
 CREATE OR REPLACE FUNCTION zoneproof.news(was jsonb, facts jsonb) RETURNS jsonb
 STABLE RETURN (
@@ -210,6 +210,26 @@ BEGIN
     WHERE superseded < long_ago AND number > 1 AND number < (SELECT max(number) FROM zoneproof.definitions);
 END $$;
 
+-- A value's text has its type's fields and labels as of its write, but is read by the definition as of its commit.
+-- So DDL that drops or renames one waits for the writers of each table that holds the type.
+CREATE OR REPLACE FUNCTION zoneproof.await_writers_of_types() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    holder regclass;
+BEGIN
+    FOR holder IN
+        WITH stale (type, shape) AS MATERIALIZED (
+            SELECT * FROM (
+                SELECT DISTINCT was.key, was.value - 'width' FROM zoneproof.definitions, jsonb_each(facts -> 'shapes') AS was
+                WHERE superseded IS NULL AND was.value ?| '{fields,labels}') AS known (type, shape)
+            WHERE NOT zoneproof.shapes_of(ARRAY[type::oid]) -> type @> shape)
+        SELECT DISTINCT d.relid FROM stale JOIN zoneproof.definitions d ON superseded IS NULL AND facts -> 'shapes' ? type
+        JOIN pg_class c ON c.oid = d.relid ORDER BY 1
+    LOOP
+        EXECUTE format('LOCK %s IN SHARE MODE', holder);
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.record_definitions() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = hex AS $$
@@ -217,7 +237,7 @@ BEGIN
     PERFORM zoneproof.refuse(format('column %I of %s is a virtual generated column', attname, attrelid::regclass),
         'Add STORED. The change stream needs whole rows, and PostgreSQL cannot decode a virtual column.')
     FROM zoneproof.placements JOIN pg_attribute ON attrelid = relid WHERE attgenerated = 'v';
-    PERFORM zoneproof.bound_rows();
+    PERFORM zoneproof.bound_rows(), zoneproof.await_writers_of_types();
 
     WITH fresh AS MATERIALIZED (
         TABLE zoneproof.table_facts
@@ -257,4 +277,4 @@ BEGIN
 END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.note_rewrite, zoneproof.note_reshaped, zoneproof.note_filled, zoneproof.bound_rows,
-    zoneproof.prune_definitions, zoneproof.record_definitions, zoneproof.record_definitions_now FROM PUBLIC;
+    zoneproof.prune_definitions, zoneproof.await_writers_of_types, zoneproof.record_definitions, zoneproof.record_definitions_now FROM PUBLIC;
