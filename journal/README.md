@@ -86,6 +86,9 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 ## Fixed bugs
 
 - [A failover could end the build of a global index](bug-failover-ends-index-build.md)
+- [A field that was dropped under an open writer garbled the stream's line](bug-dropped-field-garbles-lines.md)
+- [A user's type was dropped from parameters, and described as unknown](bug-types-of-one-shard-go-unpaired.md)
+- [A load stored rows before those that they depend on](bug-load-outruns-earlier-table.md)
 - [A read on a shard that held back writes stopped its change stream](bug-reads-drop-the-full-slot.md)
 - [The lead went home in a later test](bug-lead-went-home-in-a-later-test.md)
 - [A small transaction that pinned the WAL was told that it was too large](bug-small-transaction-called-too-large.md)

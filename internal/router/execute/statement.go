@@ -6,7 +6,6 @@ import (
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/router/txn"
 )
 
 // statement is a prepared statement. No backend belongs to it: a node prepares
@@ -75,7 +74,7 @@ func (s *Session) refresh(st *statement) error {
 	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, bytes: st.bytes}
 	next.timeStrings = plan.TimeStrings(st.sql)
 	if old := st.description; old != nil && st.fixed {
-		next.types = pinned(st.types, old.params)
+		next.types = slices.Clone(old.params) // the client goes on sending values of those
 		if err := s.describeStatement(&next); err != nil {
 			return err
 		}
@@ -87,19 +86,6 @@ func (s *Session) refresh(st *statement) error {
 	}
 	*st = next
 	return nil
-}
-
-// pinned keeps the types that PostgreSQL chose for parameters, as PostgreSQL does
-// when the schema changes. A user's type may have been dropped since.
-func pinned(given, described []uint32) []uint32 {
-	types := make([]uint32, len(described))
-	copy(types, given)
-	for i, oid := range described {
-		if oid < txn.FirstUserOID {
-			types[i] = oid
-		}
-	}
-	return types
 }
 
 func sameShape(a, b pgmsg.Message) bool {

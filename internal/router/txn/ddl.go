@@ -46,17 +46,18 @@ func (co *Coordinator) agree(sql string, refusal error) error {
 
 // askParts returns the value of a query on each of the transaction's parts.
 func (co *Coordinator) askParts(sql string) ([]string, error) {
-	steps := []wire.Step{QuietStep(sql)}
-	var taken []*pgmsg.Answers
-	err := co.onEach(co.Tx.parts, func(p *part) *exchange {
-		taken = append(taken, new(pgmsg.Answers))
-		return co.newExchange(p, steps, wire.Stay, taken[len(taken)-1])
-	})
+	taken, err := co.answersOfParts(sql)
 	values := make([]string, len(taken))
 	for i, answers := range taken {
 		values[i] = string(answers.First())
 	}
 	return values, err
+}
+
+func (co *Coordinator) answersOfParts(sql string) ([]pgmsg.Answers, error) {
+	parts := slices.Clone(co.Tx.parts)
+	steps, taken := []wire.Step{QuietStep(sql)}, make([]pgmsg.Answers, len(parts))
+	return taken, co.onEach(parts, func(p *part) *exchange { return co.newExchange(p, steps, wire.Stay, &taken[slices.Index(parts, p)]) })
 }
 
 // storedTimesSQL digests the constants of time types, and of their arrays and ranges, in the whole schema.
@@ -95,6 +96,9 @@ func (co *Coordinator) compareStoredTimes(sql string) error {
 func (co *Coordinator) Defined(ddl *plan.Plan, sql string, more bool) error {
 	if err := cmp.Or(co.compareRevisions(), co.compareBranches(ddl), co.compareStoredTimes(sql), co.compareAddedColumns(sql),
 		co.compareCopies(ddl), co.compareRebuilt(sql)); err != nil || !more {
+		return err
+	}
+	if err := co.pairOwnTypes(); err != nil {
 		return err
 	}
 	return co.loadOwnCatalog(co.Tx.Version)

@@ -72,6 +72,8 @@ type exchange struct {
 	durable wal.LSN
 	// unvouched is why an entry that the node asked for could not be written.
 	unvouched error
+	// untyped is why a description could not be translated. No output is passed on from there.
+	untyped error
 }
 
 // prepareExchange sets up a request for the steps that a part owes, and then these.
@@ -111,7 +113,7 @@ func (x *exchange) start() {
 		co.Out.FlushIfDue()
 	}
 	co.Interrupt.Watch()
-	x.done, x.failure, x.started = 0, nil, time.Now()
+	x.done, x.failure, x.untyped, x.started = 0, nil, nil, time.Now()
 	if p.over && co.Tx.part(p.shard) == p {
 		x.opens, x.unsent = false, errLostEarlier
 		return
@@ -216,6 +218,8 @@ func (x *exchange) attempt() (again bool, err error) {
 	switch {
 	case err != nil:
 		return x.inDoubt(err)
+	case x.paused && x.untyped != nil:
+		return x.lose(false, x.untyped)
 	case x.paused:
 		return false, errPaused
 	case reply.Outcome == wire.Done:
@@ -223,7 +227,7 @@ func (x *exchange) attempt() (again bool, err error) {
 		if x.durable = reply.Durable; x.request.End == wire.Commit && (x.part.wrote || x.has(wire.Maintenance)) {
 			x.co.token.cover(x.part.shard, reply.Durable)
 		}
-		return false, nil
+		return x.succeed()
 	case reply.Outcome == wire.Failed && x.failure != nil:
 		if x.done < x.owed {
 			x.defaultOnOwed()
@@ -297,7 +301,18 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 	if !x.answered() {
 		return false, pgmsg.ErrResultLost
 	}
-	return false, nil
+	return x.succeed()
+}
+
+// succeed ends a request whose steps have, unless the client can't be told the types of their output.
+func (x *exchange) succeed() (again bool, err error) {
+	switch {
+	case x.untyped == nil:
+		return false, nil
+	case x.request.End == wire.Commit && (x.part.wrote || x.has(wire.Writes|wire.DDL)):
+		return false, pgmsg.ErrResultLost
+	}
+	return x.lose(false, x.untyped)
 }
 
 // unresolved ends a commit whose fate is not known. If the transaction can't have written, it has none.
@@ -409,10 +424,11 @@ func (x *exchange) deliver(data []byte) {
 			}
 		}
 		last := x.done < len(steps) && endsStep(steps[x.done].Op, m.Kind())
-		if x.sink != nil && x.done >= x.owed {
-			x.co.translate(x.part.shard, m)
-			x.co.translateRow(x.part.shard, m, x.embedding)
-			x.sink.Take(m, last)
+		if x.sink != nil && x.done >= x.owed && x.untyped == nil {
+			if x.untyped = x.co.translate(x.part.shard, m); x.untyped == nil {
+				x.co.translateRow(x.part.shard, m, x.embedding)
+				x.sink.Take(m, last)
+			}
 		}
 		if last {
 			x.done++

@@ -78,6 +78,7 @@ type Work struct {
 	// preparing says that watchPrepares is under way.
 	preparing bool
 	peer      watchedPeer
+	ownTypes  ownTypes
 }
 
 // Reset makes it ready for a client, and keeps its buffers.

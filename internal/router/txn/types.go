@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -14,8 +16,34 @@ import (
 // FirstUserOID is where the OIDs begin that differ between shards.
 const FirstUserOID = 16384
 
-const userTypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname, typcategory, typbasetype FROM pg_catalog.pg_type
-	WHERE oid OPERATOR(pg_catalog.>=) 16384`
+const userTypesSQL = `SELECT oid, typnamespace::pg_catalog.regnamespace, typname, typcategory, typbasetype
+	FROM (SELECT xmin AS author, * FROM pg_catalog.pg_type WHERE oid OPERATOR(pg_catalog.>=) 16384) AS types`
+
+// typeList has a shard's types: their OIDs by schema and name, and their layouts.
+type typeList struct {
+	oids    map[[2]string]uint32
+	layouts map[uint32]layout
+}
+
+func readTypes(output pgmsg.Answers) typeList {
+	list := typeList{map[[2]string]uint32{}, map[uint32]layout{}}
+	for _, row := range output.Rows() {
+		oid, category := parseOID(row[0]), string(row[3])
+		list.oids[[2]string{string(row[1]), string(row[2])}] = oid
+		list.layouts[oid] = layout{array: category == "A", composite: category == "C", base: parseOID(row[4])}
+	}
+	return list
+}
+
+func (from typeList) pairs(to typeList) map[uint32]uint32 {
+	pairs := make(map[uint32]uint32, len(from.oids))
+	for name, oid := range from.oids {
+		if paired, ok := to.oids[name]; ok {
+			pairs[oid] = paired
+		}
+	}
+	return pairs
+}
 
 // typeMap pairs the OIDs that users' types have on different shards. Clients see
 // only those of shard 0, whose system catalogs they read. A pair stays true for
@@ -43,19 +71,49 @@ func (t *typeMap) find(way direction, oid uint32) (uint32, bool) {
 	return paired, ok
 }
 
-func (t *typeMap) store(way direction, from, to map[[2]string]uint32) {
-	pairs := make(map[uint32]uint32, len(from))
-	for name, oid := range from {
-		if paired, ok := to[name]; ok {
-			pairs[oid] = paired
-		}
-	}
+func (t *typeMap) store(way direction, from, to typeList) {
+	pairs := from.pairs(to)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.pairs == nil {
 		t.pairs = map[direction]map[uint32]uint32{}
 	}
-	t.pairs[way] = pairs
+	if t.pairs[way], t.layouts = pairs, to.layouts; way.from == 0 {
+		t.layouts = from.layouts
+	}
+}
+
+// ownTypes pairs the types that the transaction has defined, which no other backend sees. A rollback to a savepoint
+// may bring one back, so none is forgotten until the transaction has no DDL.
+type ownTypes struct {
+	pairs   map[direction]map[uint32]uint32
+	layouts map[uint32]layout
+}
+
+// pairOwnTypes follows DDL that every shard has run.
+func (co *Coordinator) pairOwnTypes() error {
+	if len(co.Tx.parts) < 2 {
+		return nil
+	}
+	answers, err := co.answersOfParts(userTypesSQL + recentlyDefined)
+	if err != nil {
+		return err
+	}
+	own, first := &co.ownTypes, readTypes(answers[slices.Index(co.Tx.parts, co.Tx.part(0))])
+	if co.Tx.catalog == nil || own.pairs == nil {
+		*own = ownTypes{map[direction]map[uint32]uint32{}, map[uint32]layout{}}
+	}
+	maps.Copy(own.layouts, first.layouts)
+	add := func(way direction, pairs map[uint32]uint32) {
+		maps.Copy(pairs, own.pairs[way])
+		own.pairs[way] = pairs
+	}
+	for i, p := range co.Tx.parts {
+		other := readTypes(answers[i])
+		add(direction{0, p.shard}, first.pairs(other))
+		add(direction{p.shard, 0}, other.pairs(first))
+	}
+	return nil
 }
 
 // pairType returns the OID that a type has on another shard, or zero if there is none.
@@ -63,36 +121,23 @@ func (co *Coordinator) pairType(way direction, oid uint32) (uint32, error) {
 	if oid < FirstUserOID || way.from == way.to {
 		return oid, nil
 	}
+	if paired, ok := co.ownTypes.pairs[way][oid]; ok && co.Tx.DDL {
+		return paired, nil
+	}
 	if paired, ok := co.types.find(way, oid); ok {
 		return paired, nil
 	}
-	from, err := co.userTypes(way.from)
+	from, err := co.query(co.outsider(way.from), userTypesSQL)
 	if err != nil {
 		return 0, err
 	}
-	to, err := co.userTypes(way.to)
+	to, err := co.query(co.outsider(way.to), userTypesSQL)
 	if err != nil {
 		return 0, err
 	}
-	co.types.store(way, from, to)
+	co.types.store(way, readTypes(from), readTypes(to))
 	paired, _ := co.types.find(way, oid)
 	return paired, nil
-}
-
-func (co *Coordinator) userTypes(shard int) (map[[2]string]uint32, error) {
-	output, err := co.query(co.outsider(shard), userTypesSQL)
-	types, layouts := map[[2]string]uint32{}, map[uint32]layout{}
-	for _, row := range output.Rows() {
-		oid, category := parseOID(row[0]), string(row[3])
-		types[[2]string{string(row[1]), string(row[2])}] = oid
-		layouts[oid] = layout{array: category == "A", composite: category == "C", base: parseOID(row[4])}
-	}
-	if shard == 0 && err == nil {
-		co.types.mu.Lock()
-		defer co.types.mu.Unlock()
-		co.types.layouts = layouts
-	}
-	return types, err
 }
 
 func parseOID(text []byte) uint32 {
@@ -101,7 +146,6 @@ func parseOID(text []byte) uint32 {
 }
 
 // typesFor returns the parameter types that a client gave as a shard knows them.
-// The shard infers one that it has no pair for.
 func (co *Coordinator) typesFor(shard int, types []uint32) (_ []uint32, err error) {
 	if shard == 0 || !slices.ContainsFunc(types, func(oid uint32) bool { return oid >= FirstUserOID }) {
 		return types, nil
@@ -111,36 +155,41 @@ func (co *Coordinator) typesFor(shard int, types []uint32) (_ []uint32, err erro
 		if paired[i], err = co.pairType(direction{0, shard}, oid); err != nil {
 			return nil, err
 		}
+		if paired[i] == 0 && oid != 0 { // the shard would infer another, and read the value as that
+			return nil, pgmsg.NewError("42704", "type with OID %d does not exist", oid)
+		}
 	}
 	return paired, nil
 }
 
 // translate changes a shard's OIDs in a description to those of shard 0. A
 // column's table becomes zero, which means that it isn't known.
-func (co *Coordinator) translate(shard int, m pgmsg.Message) {
+func (co *Coordinator) translate(shard int, m pgmsg.Message) error {
 	if shard == 0 {
-		return
+		return nil
 	}
 	switch m.Kind() {
 	case pgmsg.RowDescription:
 		for _, c := range pgmsg.Columns(m) {
 			clear(c.Origin())
-			co.translateType(shard, c.TypeOID())
+			if err := co.translateType(shard, c.TypeOID()); err != nil {
+				return err
+			}
 		}
 	case pgmsg.ParameterDescription:
 		f := pgmsg.Fields{Rest: m.Body()}
 		for oid := range slices.Chunk(f.Bytes(4*f.Count()), 4) {
-			co.translateType(shard, oid)
+			if err := co.translateType(shard, oid); err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
-// translateType can't fail, since the statement may have committed already.
-// While shard 0 can't be asked, the type is described as unknown.
-func (co *Coordinator) translateType(shard int, oid []byte) {
+// translateType describes as unknown a type that has just been dropped.
+func (co *Coordinator) translateType(shard int, oid []byte) error {
 	paired, err := co.pairType(direction{shard, 0}, binary.BigEndian.Uint32(oid))
-	if err != nil || paired == 0 {
-		paired = pgtype.UnknownOID
-	}
-	binary.BigEndian.PutUint32(oid, paired)
+	binary.BigEndian.PutUint32(oid, cmp.Or(paired, pgtype.UnknownOID))
+	return err
 }

@@ -1,0 +1,67 @@
+package router_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+)
+
+func TestUsersTypesKeepTheirOIDs(t *testing.T) {
+	f := newFixture(t, dev.Options{Routers: 2})
+	c := f.session(t, 0)
+	oidOf := func(name string) uint32 {
+		oid, err := strconv.ParseUint(c.must("SELECT '"+name+"'::regtype::oid"), 10, 32)
+		require.NoError(t, err)
+		return uint32(oid)
+	}
+	inBinary, value := []int16{pgtype.BinaryFormatCode}, binary.BigEndian.AppendUint64(nil, 1250)
+	insert := func(key string, cents uint32) (moods uint32, row [][]byte, err error) {
+		sql := f.Replace("INSERT INTO fares VALUES (" + key + ", '{ok}', $1) RETURNING moods, price::text")
+		result := c.conn.ExecParams(t.Context(), sql, [][]byte{value}, []uint32{cents}, inBinary, inBinary).Read()
+		if result.Err != nil {
+			return 0, nil, result.Err
+		}
+		return result.FieldDescriptions[0].DataTypeOID, result.Rows[0], nil
+	}
+
+	// DDL that fails on shard 0 reaches no other, which sets their OIDs apart.
+	assert.Contains(t, fmt.Sprint(c.do(query("CREATE TABLE broken (a int CHECK (nothing))"))), "42703")
+	c.must(`BEGIN; CREATE TYPE temper AS ENUM ('sad', 'ok'); CREATE DOMAIN cents AS bigint;
+		CREATE TABLE fares (k bigint, moods temper[], price float8); SELECT zoneproof.shard_table('fares', 'k');
+		SAVEPOINT s; DROP DOMAIN cents; ROLLBACK TO s`)
+	cents, moods := oidOf("cents"), oidOf("temper[]")
+	_, want, err := insert("KA", cents)
+	require.NoError(t, err)
+	require.Equal(t, "1250", string(want[1]))
+	described, got, err := insert("KB", cents)
+	require.NoError(t, err)
+	assert.Equal(t, moods, described)
+	assert.Equal(t, want, got)
+	c.must("COMMIT")
+
+	// A prepared statement keeps the types that it was described with.
+	c.must("CREATE TABLE pay (k bigint, amount cents); SELECT zoneproof.shard_table('pay', 'k')")
+	_, err = c.conn.Prepare(t.Context(), "pay", "INSERT INTO pay VALUES ($1, $2) RETURNING amount::text", nil)
+	require.NoError(t, err)
+	c.must("ALTER TABLE pay ALTER amount TYPE numeric")
+	for _, key := range []string{"KA", "KB"} {
+		paid := c.conn.ExecPrepared(t.Context(), "pay", [][]byte{[]byte(f.Replace(key)), value}, []int16{pgtype.TextFormatCode, pgtype.BinaryFormatCode}, nil).Read()
+		require.NoError(t, paid.Err)
+		assert.Equal(t, "1250", string(paid.Rows[0][0]))
+	}
+
+	// This router has yet to pair the shards' types, and can't.
+	cold := f.session(t, 1)
+	cold.must("SELECT k FROM fares WHERE k = KB")
+	f.Kill("node:0a", "node:0b", "node:0c")
+	assert.Equal(t, []string{"error 40001", "ready I"}, cold.do(query("SELECT moods FROM fares WHERE k = KB")))
+	assert.Equal(t, []string{"error 08007", "ready I"}, cold.do(query("UPDATE fares SET price = 7 WHERE k = KB RETURNING moods")))
+	assert.Equal(t, "7", cold.must("SELECT price FROM fares WHERE k = KB"))
+}
