@@ -91,6 +91,8 @@ type Relation struct {
 	Defaults []Default `json:"defaults,omitempty"`
 	// Numbered lists the columns whose default draws from a sequence.
 	Numbered []string `json:"numbered,omitempty"`
+	// Called has the columns of a sharded table whose default calls users' functions, each with a query that calls the same.
+	Called map[string]string `json:"called,omitempty"`
 	// Stride is the increment of a sequence whose values are dealt out among the shards.
 	Stride int64 `json:"stride,omitempty"`
 	// Indexes are the global ones.

@@ -214,10 +214,36 @@ func testSerialsInFunctions(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
 	c.must(`CREATE TABLE sharer (k int, id serial); SELECT zoneproof.shard_table('sharer', 'k');
 		CREATE FUNCTION next_id() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN nextval('sharer_id_seq'); END $$;
-		CREATE TABLE called (k int, n int, id bigint DEFAULT next_id()); SELECT zoneproof.shard_table('called', 'k')`)
-	c.must(keysApart(c).Replace("INSERT INTO called VALUES (KA, 1), (KA, 2), (KA, 3), (KB, 4), (KB, 5), (KB, 6)"))
+		CREATE FUNCTION next_code() RETURNS text RETURN 'x' || next_id(); CREATE DOMAIN next_coded AS text DEFAULT next_code();
+		CREATE FUNCTION no_number() RETURNS text RETURN 'x';
+		CREATE TABLE called (k int, n int, id bigint DEFAULT next_id(), code next_coded, note text DEFAULT no_number()); SELECT zoneproof.shard_table('called', 'k')`)
+	keys := keysApart(c)
+	for _, given := range []string{"id", "code"} {
+		c.refused(keys.Replace("INSERT INTO called (k, " + given + ") VALUES (KA, '1'), (KB, '2')"))
+		c.refused("INSERT INTO called (k, " + given + ") SELECT g, 1 FROM generate_series(1, 30) g")
+		requireCode(t, "0A000", c.copyIn("COPY called (k, "+given+") FROM STDIN", keys.Replace("KA\t1\nKB\t2\n")))
+	}
+	c.refused(keys.Replace("INSERT INTO called VALUES (KA, 1, DEFAULT, 'x'), (KB, 2, DEFAULT, 'x')"))
+	const marking = "COPY called (k, id, code) FROM STDIN (DEFAULT 'D')"
+	requireCode(t, "0A000", c.copyIn(marking, keys.Replace("KA\tD\tx\nKB\tD\tx\n")))
+
+	c.must(keys.Replace("INSERT INTO called VALUES (KB, 1), (KB, 2); INSERT INTO called VALUES (KA, 1, 1, 'x'), (KB, 2, 2, 'x')"))
+	require.NoError(t, c.copyIn("COPY called (k) FROM STDIN", keys.Replace("KB\nKB\n")))
+	require.NoError(t, c.copyIn(marking, keys.Replace("KA\t1\tx\nKB\t2\tx\n")))
+	assert.Equal(t, [][]string{{"8"}}, c.must("SELECT count(*) FROM called"))
+
+	t.Run("of triggers", func(t *testing.T) { testSerialsInTriggers(t, s) })
+}
+
+func testSerialsInTriggers(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE FUNCTION give_next_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := next_id(); RETURN NEW; END $$;
+		CREATE TABLE given_ids (k int, n int, id bigint); SELECT zoneproof.shard_table('given_ids', 'k');
+		CREATE TRIGGER give_next_id BEFORE INSERT ON given_ids FOR EACH ROW EXECUTE FUNCTION give_next_id()`)
+	// Wherever the shards' parts stand, three values of one can't lie between two neighbours of another.
+	c.must(keysApart(c).Replace("INSERT INTO given_ids VALUES (KA, 1), (KB, 2), (KB, 3), (KB, 4), (KA, 5)"))
 	var err error
-	if c.must("SELECT array_agg(n ORDER BY id) FROM called")[0][0] != "{1,2,3,4,5,6}" {
+	if c.must("SELECT array_agg(n ORDER BY id) FROM given_ids")[0][0] != "{1,2,3,4,5}" {
 		err = errors.New("the values don't rise in the order of the rows")
 	}
 	knownbug.Expect(t, "bug-serials-out-of-order", err)

@@ -43,6 +43,9 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 		return nil, pgmsg.Unsupported("a COPY into several shards of a table whose default, check or trigger reads tables through a function that is not VOLATILE is not supported",
 			"Each shard would read them at another moment. Use INSERT, or copy the rows of one key at a time.")
 	}
+	if c.plan.Copy().SerialsInCode && len(c.shares) > 0 {
+		return nil, errSerialsInCode
+	}
 	if err := s.CheckIsolation(c.plan, &at); err != nil {
 		return nil, err
 	}

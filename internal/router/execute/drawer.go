@@ -28,6 +28,9 @@ const (
 var errUnorderedSerials = pgmsg.Unsupported("storing rows on several shards is not supported here, since their serial values can't be drawn in the order of the rows",
 	"Grant INSERT on the serial column and USAGE on the schemas that its default names. Use no currval, no OVERRIDING USER VALUE, and only one nextval in a default. Or store the rows of one key at a time.")
 
+var errSerialsInCode = pgmsg.Unsupported("storing rows on several shards is not supported if a column's default draws from a sequence inside a function",
+	"Its values would not rise in the order of the rows. Call nextval in the default itself, as in f(nextval('s')). Or give the column's values, or store the rows of one key at a time.")
+
 // sequencePart is what one shard has said of a sequence. Its step is zero if no values can be drawn beforehand.
 type sequencePart struct {
 	step, reached int64

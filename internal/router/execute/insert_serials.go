@@ -15,6 +15,9 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	if serials == nil || len(in.place.Shards) < 2 {
 		return drawn, nil
 	}
+	if serials.InCode {
+		return drawn, errSerialsInCode
+	}
 	if can, err := in.s.haveHelpers(in.place.Catalog, in.place.Shards); !can {
 		return drawn, err
 	}

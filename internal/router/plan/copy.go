@@ -35,6 +35,8 @@ type Copy struct {
 	// that it lists, if it has a marker for DEFAULT. Recalls is set if its code may ask for a value that it has drawn.
 	Serials, MarkedSerials []string
 	Recalls                bool
+	// SerialsInCode is set if it leaves out a column whose default draws inside a function.
+	SerialsInCode bool
 	// SkipsErrors is set for ON_ERROR ignore. That would also skip a row for a value that a router has added.
 	SkipsErrors bool
 	// RejectLimit is that option's value, or zero.
@@ -112,9 +114,11 @@ func (a *analysis) copyFrom(stmt *pg.CopyStmt, c *Copy, unsplittable error) {
 	if c.Recalls = a.recalls; !c.OneShard && !a.sharesSnapshot {
 		listed := func(name string) bool { return c.Columns == nil || slices.Contains(c.Columns, name) }
 		c.Serials = a.serialColumns(stmt.GetRelation(), func(_ *catalog.Relation, name string) bool { return name != c.Table.Key && !listed(name) })
-		c.MarkedSerials = a.serialColumns(stmt.GetRelation(), func(_ *catalog.Relation, name string) bool {
+		marked := func(_ *catalog.Relation, name string) bool {
 			return name != c.Table.Key && listed(name) && c.Format.Default != nil
-		})
+		}
+		c.MarkedSerials = slices.Concat(a.serialColumns(stmt.GetRelation(), marked), a.serialsInCode(stmt.GetRelation(), marked))
+		c.SerialsInCode = a.serialsInCode(stmt.GetRelation(), func(_ *catalog.Relation, name string) bool { return !listed(name) }) != nil
 	}
 	a.checkShadows()
 	a.plan.placement.refusal = cmp.Or(a.refusal, unsplittable, a.strays(c.Table))

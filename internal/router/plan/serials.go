@@ -21,6 +21,8 @@ type Serials struct {
 	Columns []string
 	// Unordered says that the rows can't be given their values beforehand.
 	Unordered bool
+	// InCode says that some default draws inside a function, where no value can take the place of the call.
+	InCode bool
 
 	// given are the columns that the statement lists. If positional is set it lists none, and they are the table's.
 	given      []string
@@ -87,9 +89,13 @@ func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 	s := &Serials{Table: Spelled(name), given: table.Columns, positional: len(stmt.GetCols()) == 0}
 	s.overridden = stmt.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE
 	width, _ := widthOf(source)
+	defaulted := func(meaning *catalog.Relation, name string) bool {
+		return takesDefault(meaning, stmt, make([]column, width), name)
+	}
 	s.Columns = a.serialColumns(name, func(meaning *catalog.Relation, numbered string) bool {
-		return numbered != table.Key && (s.overridden || takesDefault(meaning, stmt, make([]column, width), numbered))
+		return numbered != table.Key && (s.overridden || defaulted(meaning, numbered))
 	})
+	s.InCode = a.serialsInCode(name, defaulted) != nil
 	if !s.positional {
 		s.given = nil
 		for _, col := range stmt.GetCols() {
@@ -101,7 +107,7 @@ func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 	for i, target := range source.GetTargetList() {
 		s.Unordered = s.Unordered || a.names.returnsSet(target) && !a.sameEverywhere(source, i)
 	}
-	return choose(s.Columns != nil, s, nil)
+	return choose(s.Columns != nil || s.InCode, s, nil)
 }
 
 // serialColumns lists some of the columns that draw from a sequence, in any table that a name may mean.
@@ -110,6 +116,21 @@ func (a *analysis) serialColumns(name *pg.RangeVar, wanted func(table *catalog.R
 		for _, numbered := range meaning.Numbered {
 			if !slices.Contains(columns, numbered) && wanted(meaning, numbered) {
 				columns = append(columns, numbered)
+			}
+		}
+	}
+	return columns
+}
+
+// serialsInCode is serialColumns for those whose default calls a function that may draw.
+func (a *analysis) serialsInCode(name *pg.RangeVar, wanted func(table *catalog.Relation, column string) bool) (columns []string) {
+	for _, meaning := range a.names.meanings(name) {
+		for _, column := range meaning.Columns {
+			if calls := meaning.Called[column]; calls != "" && wanted(meaning, column) {
+				alone := newAnalysis(a.reader, a.names, &Statement{}, Plan{})
+				if alone.query(a.parseCode(calls), nil); alone.numbers {
+					columns = append(columns, column)
+				}
 			}
 		}
 	}

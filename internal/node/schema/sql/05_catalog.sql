@@ -66,6 +66,15 @@ SELECT json_build_object(
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
                 WHERE attrelid = r.relid AND (attidentity <> '' OR y.typdefault ~ 'nextval'
                     OR (attrelid, attnum) IN (SELECT relid, attnum FROM zoneproof.sequence_uses))),
+            'called', (
+                SELECT json_object_agg(attname, sql ORDER BY attnum) FROM (
+                    SELECT attname, attnum, zoneproof.calls(array_agg(refobjid))
+                    FROM pg_attribute LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+                    JOIN pg_depend ON classid = coalesce(d.tableoid, 'pg_type'::regclass) AND objid = coalesce(d.oid, atttypid) -- or its domain's
+                    WHERE attrelid = r.relid AND attname <> t.key_name AND attgenerated = '' AND refclassid = 'pg_proc'::regclass
+                        AND (atthasdef OR atttypid >= 16384)
+                    GROUP BY attname, attnum) AS defaults (attname, attnum, sql)
+                WHERE sql IS NOT NULL),
             'indexes', (
                 SELECT json_agg(json_build_object('id', id, 'column', attname, 'type', x.key_type, 'ready', ready) ORDER BY id)
                 FROM zoneproof.indexed_columns x WHERE x.relid = r.relid),
