@@ -14,7 +14,7 @@ A part that is busy with the `COPY` can't draw, so a long one draws on other bac
 | A `COPY` of over 1 MiB after DDL or `TRUNCATE`, which no other backend sees or gets past | The router keeps the data in a file and counts its rows. The transaction's own backends draw for all of them, and only then does the `COPY` start |
 | An `INSERT` of over 250,000 rows | Each shard claims a block of values with no gap, as it does [to catch up](bug-sequence-catches-up-slowly.md). A few numbers then describe all the rows' values |
 | A marker for `NULL` or `DEFAULT` that is a number | A value that equals it gets a trailing space |
-| `currval`, two calls of `nextval` in a default, `OVERRIDING USER VALUE`, a role that may not insert into the column, or rows that mark it `DEFAULT` | Refused if the rows are on several shards. Giving the value is not the same as drawing it |
+| `currval`, two calls of `nextval` in a default, one in the body of a function that a default calls, `OVERRIDING USER VALUE`, a role that may not insert into the column, or rows that mark it `DEFAULT` | Refused if the rows are on several shards. Giving the value is not the same as drawing it |
 
 | Not taken | Why |
 |---|---|
@@ -32,10 +32,18 @@ After DDL, a `COPY` counts against the 4 GiB that a router keeps for cursors, an
 **During an upgrade.** A shard that is not yet migrated [draws for itself](bug-router-calls-unmigrated-shard.md). No change to this release could keep the order then: an upgrade goes on to its second zone only once
 every shard is migrated, so the routers of two zones are still the earlier release's, and those never draw beforehand.
 
-**Open.** A `nextval` in the body of a function, which a default or a trigger calls, still draws on each shard for itself. The lead suspected that, and a test confirmed it. The router can't put a value in the place of that call.
-No fix was tried. A refusal would also end triggers that only number the rows of a log.
+**In a function.** The lead suspected that a `nextval` in a function's body still drew on each shard for itself, and a test confirmed it. The router can't put a value in the place of that call.
+For a default it is now refused. That takes a sequence which also feeds a column directly, since any other has values on shard 0 alone, and the default can pass `nextval` to the function instead.
 
-**Tests.** `TestRewrittenStatements/serials_*` and `TestMergeBlocksSortsTheirValues`. `serials_in_functions` is expected to fail.
+**Open.** A trigger's draws still rise only on each shard. So, by reading, do those of an argument's default, which the router isn't shown.
+
+| Way out | What it showed |
+|---|---|
+| The same refusal for triggers, which was built | It also refused every `INSERT` on several shards into a table whose audit log has a serial id, and one whose trigger has a `nextval` under an `IF`. No change to such a statement would avoid it. That is worse than the bug |
+| Drawing beforehand, not built | How many values a row's triggers take is known only once they have run, and nothing can hand them a value |
+| Having the shards take turns by row, not built | A statement has no place to pause between two rows' `AFTER` triggers. It would also lock rows out of the shards' order, and take round trips for each row |
+
+**Tests.** `TestRewrittenStatements/serials_*` and `TestMergeBlocksSortsTheirValues`. Without the refusal, `serials_in_functions` stored the rows. Its `of_triggers` is expected to fail.
 
 **Regression.** A tester of the fixes got 22P04 from `HEADER match` in another encoding than UTF-8, since the serial's name was added in UTF-8. It is now encoded, and `serials_of_a_COPY` has the case.
 A name that the encoding can't spell still gets that error. An error's context quotes the line with the drawn value in front.
