@@ -29,7 +29,7 @@ const ownObjects = `
 	UNION ALL SELECT concat_ws(' ', relname, relkind, relreplident, relacl, pg_get_viewdef(oid), pg_get_indexdef(oid),
 		ARRAY(SELECT (attname, atttypid::regtype, attnotnull) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum))
 	FROM pg_class c WHERE relnamespace = 'zoneproof'::regnamespace
-	UNION ALL SELECT pg_get_triggerdef(oid) FROM pg_trigger
+	UNION ALL SELECT regexp_replace(pg_get_triggerdef(oid), '(RI_ConstraintTrigger_[ac])_[0-9]+', '\1') FROM pg_trigger -- whose name has its OID
 	UNION ALL SELECT concat(evtname, evtevent, evtfoid::regproc) FROM pg_event_trigger
 	UNION ALL SELECT rolname::text FROM pg_authid
 	ORDER BY 1`
