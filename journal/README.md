@@ -75,6 +75,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
 - [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
+- [Defaults that read the running clock don't rise through a statement's rows (open)](bug-clock-defaults-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
 - [A reset inside a statement ignores the connection's start-up value (partly open)](bug-null-setting-ignores-startup.md)
 - [`current_query()` gives the router's text (open)](bug-current-query-is-rewritten.md)
@@ -85,6 +86,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A dump gave a sequence's owner back what it had revoked from itself](bug-dump-forgets-owners-revoke.md)
 - [A failover could end the build of a global index](bug-failover-ends-index-build.md)
 - [A field that was dropped under an open writer garbled the stream's line](bug-dropped-field-garbles-lines.md)
 - [A user's type was dropped from parameters, and described as unknown](bug-types-of-one-shard-go-unpaired.md)

@@ -87,6 +87,10 @@ func (s site) dump(live bool, during func(line string)) (string, error) {
 func (s site) restore(live bool, during func(line string)) {
 	dump, err := s.dump(live, during)
 	require.NoError(s, err)
+	s.replaceWith(dump)
+}
+
+func (s site) replaceWith(dump string) {
 	s.do("DROP SCHEMA public CASCADE")
 	if !strings.Contains(dump, "CREATE SCHEMA public") {
 		s.do("CREATE SCHEMA public")

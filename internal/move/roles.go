@@ -65,10 +65,9 @@ type handover struct {
 	objects, grants, schemas, lastGrants []string
 }
 
-// isBuiltIn is true of what a shard revokes by itself, and of its revocation of setval from a sequence's owner.
+// isBuiltIn is true of what a shard revokes by itself.
 func (st *statement) isBuiltIn() bool {
-	return st.tree.GetGrantStmt() != nil &&
-		(st.tokens.from("ON").begin("ON", "", "pg_catalog", ".") || st.tokens.begin("REVOKE", "ALL", "ON", "SEQUENCE"))
+	return st.tree.GetGrantStmt() != nil && st.tokens.from("ON").begin("ON", "", "pg_catalog", ".")
 }
 
 // take returns the statement, if it need not wait.

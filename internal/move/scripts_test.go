@@ -18,6 +18,7 @@ func TestScriptsKeepTheData(t *testing.T) {
 		{"a script with settings of its own", site.ownSettings},
 		{"rows that are not lines", site.rowsThatAreNotLines},
 		{"rows that depend on earlier ones", site.rowsThatDependOnOthers},
+		{"privileges that a sequence's owner gave up", site.privilegesThatAnOwnerGaveUp},
 		{"code in a check", site.codeInACheck},
 		{"a key's sequence that a trigger shares", site.sequenceOfAKey},
 		{"a row that is deleted between two runs", site.deletedMeanwhile},

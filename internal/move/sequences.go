@@ -77,9 +77,12 @@ func (w *dumper) keepDealt(ctx context.Context) error {
 	return err
 }
 
-// undeal returns a sequence's definition with the increment that it had before its
-// values were dealt out among the shards. For any other statement it returns nothing.
+// undeal returns a sequence's definition as it was before its values were dealt out among the shards, which changed
+// its increment and took setval from its owner. For any other statement it returns nothing.
 func (w *dumper) undeal(st *statement) string {
+	if st.tokens.begin("REVOKE", "ALL", "ON", "SEQUENCE") && w.increments[st.tokens[4:].name().String()] != "" {
+		return splice(st.sql, st.tokens[1:2].replace("SELECT, USAGE"))
+	}
 	var rest tokens
 	if st.tree.GetCreateSeqStmt() != nil {
 		rest = st.tokens[2:]

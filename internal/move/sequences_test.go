@@ -2,9 +2,12 @@ package move_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/move"
 )
 
 func (s site) lateRewind() {
@@ -60,4 +63,14 @@ func (s site) numberByTrigger() {
 	s.restore(false, idle)
 	insert()
 	require.Equal(s, "16", s.value("SELECT count(DISTINCT n)::text FROM orders"))
+}
+
+func (s site) privilegesThatAnOwnerGaveUp() {
+	s.shard("orders", "k int, n bigserial")
+	s.do("CREATE SEQUENCE fixed; SELECT nextval('fixed'); REVOKE UPDATE ON fixed FROM CURRENT_USER; REVOKE USAGE ON orders_n_seq FROM CURRENT_USER")
+	var dump strings.Builder
+	require.NoError(s, move.Dump{URL: s.url, Progress: io.Discard}.Run(s.Context(), &dump))
+	s.replaceWith(dump.String())
+	require.Equal(s, "fixed{app=rU/app} orders_n_seq{app=r/app}", s.value("SELECT concat(relname, relacl) FROM pg_class WHERE relname IN ('fixed', 'orders_n_seq')"))
+	require.Equal(s, "2", s.value("SELECT nextval('fixed')::text"))
 }

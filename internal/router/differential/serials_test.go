@@ -233,6 +233,19 @@ func testSerialsInFunctions(t *testing.T, s servers) {
 	assert.Equal(t, [][]string{{"8"}}, c.must("SELECT count(*) FROM called"))
 
 	t.Run("of triggers", func(t *testing.T) { testSerialsInTriggers(t, s) })
+	t.Run("of the clock", func(t *testing.T) { testDefaultsOfTheClock(t, s) })
+}
+
+// The shards would have to take two hundred turns by chance.
+func testDefaultsOfTheClock(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must("CREATE TABLE timed_ids (k int, n int, id uuid DEFAULT uuidv7()); SELECT zoneproof.shard_table('timed_ids', 'k')")
+	c.must(keysApart(c).Replace("INSERT INTO timed_ids SELECT CASE n % 2 WHEN 0 THEN KA ELSE KB END, n FROM generate_series(1, 200) n"))
+	var err error
+	if c.must("SELECT array_agg(n ORDER BY id) = array_agg(n ORDER BY n) FROM timed_ids")[0][0] != "t" {
+		err = errors.New("the values don't rise in the order of the rows")
+	}
+	knownbug.Expect(t, "bug-clock-defaults-out-of-order", err)
 }
 
 func testSerialsInTriggers(t *testing.T, s servers) {
