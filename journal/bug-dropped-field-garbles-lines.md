@@ -9,6 +9,9 @@ A renamed label of an enum came in its old spelling, after the `schema` line.
 
 **Fix.** DDL that drops or renames a field or a label locks each table that holds the type, in `SHARE` mode. So its writers commit wholly before or after. To add one needs no lock, since a missing field reads as null.
 
+**Regression.** A tester of the fix got 40P01 for one-row writers. They lock the table and then the type's relation, and the DDL took those in the other order. It now first locks the tables of the type that its text names.
+That is only a hint, and the locks at its end are still what makes the lines right. `TestDDLOnATypeLocksInTheOrderOfItsWriters` deadlocked without this.
+
 **Not taken.** To omit a line whose count of fields is wrong. A drop and an add keep the count.
 
 **Cost.** Such DDL waits for those tables' writers, and holds up new ones until it commits.

@@ -3,6 +3,7 @@ package decode_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,4 +52,20 @@ func TestDDLOnATypeWaitsForTheWritersOfItsTables(t *testing.T) {
 	pgtest.Query(t, writer, "COMMIT")
 	lines := s.commit(ddl("ALTER TYPE address DROP ATTRIBUTE note"))
 	require.JSONEq(t, `{"v": [{"note": "ring twice", "zip": 75001, "mood": "calm", "floor": null}]}`, string(lines[0].After))
+}
+
+// A writer locks its table, and then the type to assign a field.
+func TestDDLOnATypeLocksInTheOrderOfItsWriters(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl(`CREATE TYPE "Address" AS (note text, zip int)`), ddl(`CREATE TABLE homes (v "Address")`))
+	writer := s.Conn(t, owner)
+	pgtest.Query(t, writer, "BEGIN; LOCK homes IN ROW EXCLUSIVE MODE")
+	watcher, altered := s.Conn(t, owner), make(chan error, 1)
+	go func() { altered <- s.run("BEGIN", ddl(`ALTER TYPE public."Address" DROP ATTRIBUTE note`), "COMMIT") }()
+	for len(pgtest.Query(t, watcher, "SELECT 1 FROM pg_locks WHERE relation = 'homes'::regclass AND NOT granted")) == 0 {
+		require.Empty(t, altered)
+		time.Sleep(10 * time.Millisecond)
+	}
+	pgtest.Query(t, writer, "UPDATE homes SET v.zip = 1; COMMIT")
+	require.NoError(t, <-altered)
 }

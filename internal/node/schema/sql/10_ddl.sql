@@ -90,6 +90,9 @@ BEGIN
         RETURN;
     END IF;
     PERFORM zoneproof.require_permit(callers);
+    IF tg_tag IN ('ALTER TYPE', 'ALTER TABLE') AND current_query() ~* '\m(drop|rename)\M' THEN
+        PERFORM zoneproof.lock_holders_first();
+    END IF;
     IF tg_tag IN ('CREATE TABLE AS', 'SELECT INTO', 'CREATE MATERIALIZED VIEW') AND zoneproof.shard_count() > 1 THEN
         PERFORM zoneproof.refuse(format('%s would run its query on each shard alone', tg_tag),
             'Use CREATE TABLE, then INSERT.');

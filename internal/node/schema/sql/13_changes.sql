@@ -230,6 +230,24 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A writer locks its table before a composite type, so DDL had better too. The statement's text is only a hint.
+CREATE OR REPLACE FUNCTION zoneproof.lock_holders_first() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    holder regclass;
+BEGIN
+    PERFORM zoneproof.require_permit('');
+    FOR holder IN
+        SELECT DISTINCT d.relid FROM regexp_matches(current_query(),
+            '\malter\s+(?:type|table)\s+(?:if\s+exists\s+)?(?:only\s+)?(?:(?:\w+|"[^"]+")\.)?(?:(\w+)|"([^"]+)")\s', 'gi') AS named
+        JOIN pg_type t ON typname = coalesce(lower(named[1]), named[2])::name AND typtype = 'c' AND pg_has_role(session_user, typowner, 'USAGE')
+        JOIN zoneproof.definitions d ON superseded IS NULL AND facts -> 'shapes' ? t.oid::text
+        JOIN pg_class c ON c.oid = d.relid ORDER BY 1
+    LOOP
+        EXECUTE format('LOCK %s IN SHARE MODE', holder);
+    END LOOP;
+END $$;
+
 CREATE OR REPLACE FUNCTION zoneproof.record_definitions() RETURNS trigger
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
 SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = hex AS $$
