@@ -287,6 +287,8 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [Some bad pages were copied to every seat, and others never mended](bug-bad-pages-went-unnoticed.md)
 - [Some statements on several shards took no cut](bug-statements-with-no-cut.md)
 - [Statements failed on the router's own rewriting](bug-filled-inserts-fail.md)
+- [Tests met failovers and outages that they had not asked for](bug-tests-met-failovers-unasked.md)
+- [Tests raced their own staging](bug-tests-raced-their-own-staging.md)
 - [The guards against the word `now` broke statements that had no such time](bug-guards-refuse-ordinary-casts.md)
 - [The stream skipped a missing file of its log](bug-stream-skips-missing-file.md)
 - [The test of a corrupt page failed now and then](bug-corrupt-page-test-failed-now-and-then.md)

@@ -17,6 +17,6 @@ the rows are gone, serial values are given again, and consumers get no 72000.
 
 **A wrong guess.** The test first paused the primary. It then read of its successor from its sockets, and the shard refused even with no fix.
 
-**Unexplained.** With the fix, `TestWipedSeatJoinsUnderWritesThatOutrunTheKeptWAL` saw a second copy in one run of 20, at a load of about 100. Its logs were not kept. A failover would cause that.
+**A false alarm.** With the fix, `TestWipedSeatJoinsUnderWritesThatOutrunTheKeptWAL` saw a second copy in one run of 20, at a load of about 100. Its logs were not kept. [The test itself could cause that](bug-tests-raced-their-own-staging.md).
 
 **Test.** `TestSeatsThatLostTheirDisksFollowNoDeposedPrimary`.
