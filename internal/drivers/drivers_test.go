@@ -104,7 +104,7 @@ func TestDriversWorkUnchangedThroughAFailover(t *testing.T) {
 	commands := programs(t)
 	cluster := devtest.Start(t, dev.Options{Shards: 2}).Steady()
 	running := map[string]*program{}
-	for name, args := range commands {
+	for name, args := range devtest.InOrder(commands) {
 		running[name] = start(t, args, environment(t, cluster, len(running)%3))
 		running[name].await("fail over") // one that fails says why below
 	}

@@ -142,9 +142,8 @@ func openShops(t *testing.T, cluster *devtest.Cluster) (shops []*shop) {
 // Its stalls depend on the machine, so it prints them. Each zone stays lost until
 // every buyer has bought without it.
 func TestPoolsSellThroughTwoLostZones(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{Shards: 2, RTT: time.Millisecond, FrontDoor: true})
-	db := cluster.Connect(2)
-	_, err := db.Exec(t.Context(), `
+	cluster := devtest.Start(t, dev.Options{Shards: 2, RTT: time.Millisecond, FrontDoor: true}).Steady()
+	_, err := cluster.Connect(2).Exec(t.Context(), `
 		CREATE TABLE orders (buyer text, n int, PRIMARY KEY (buyer, n));
 		CREATE TABLE charges (buyer text NOT NULL, n int);
 		SELECT zoneproof.shard_table('orders', 'buyer');
@@ -183,6 +182,7 @@ func TestPoolsSellThroughTwoLostZones(t *testing.T) {
 		told = append(told, s.orders...)
 	}
 	slices.Sort(told)
+	db := cluster.Steady().Connect(2)
 	for _, table := range []string{"orders", "charges"} {
 		rows, _ := db.Query(t.Context(), "SELECT buyer || ' ' || n FROM "+table) // CollectRows returns the error
 		stored, err := pgx.CollectRows(rows, pgx.RowTo[string])

@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/health"
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/router/admin"
 )
 
 // counters keep adding to t's rows, and count what they were told.
@@ -87,7 +89,7 @@ func TestFailovers(t *testing.T) {
 	f := newFixture(t, dev.Options{RTT: time.Millisecond})
 	reader := f.session(t, 0)
 	reset := func() {
-		f.WaitWhole()
+		f.Steady()
 		reader.must(resetSQL)
 	}
 
@@ -137,13 +139,25 @@ func TestFailovers(t *testing.T) {
 	replica.eventually("SELECT n FROM t WHERE k = KB", "21")
 }
 
+// awaitShard returns once router 0's own view of shard 0 meets a condition.
+func (f fixture) awaitShard(t *testing.T, condition func(health.Shard) bool) {
+	t.Helper()
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, err := admin.Remote(f.URL(0)).Status(t.Context())
+		require.NoError(c, err)
+		require.True(c, condition(status.Shards[0]), "%+v", status.Shards[0])
+	}, patience, 10*time.Millisecond)
+}
+
 func TestShardWithNoPrimary(t *testing.T) {
 	f := newFixture(t, dev.Options{})
 	canceled, waiting, other := f.session(t, 0), f.session(t, 0), f.session(t, 0)
 	killed := f.Kill("node:0a", "node:0b", "node:0c")
+	f.awaitShard(t, func(s health.Shard) bool { return s.Primary == "" }) // a write that was sent would be in doubt
 	canceled.send(query(addToA))
 	waiting.send(query(addToA))
-	canceled.cancelSoon()
+	f.awaitShard(t, func(s health.Shard) bool { return s.Buffered == 2 })
+	canceled.cancel()
 	canceled.await("error 57014", "ready I")
 
 	// Nothing else needs shard 0, not even a statement that must first be described.
@@ -152,13 +166,14 @@ func TestShardWithNoPrimary(t *testing.T) {
 
 	waiting.await("error 40001", "ready I")
 	f.Start(killed...)
-	f.WaitWhole()
+	f.Steady()
+	f.awaitShard(t, func(s health.Shard) bool { return s.State == health.Whole })
 	waiting.expect("SELECT n FROM t WHERE k = KA", `["10"]`, "SELECT 1", "ready I")
 
 	// A router that stops finds out what it can first.
 	stopped := f.session(t, 2)
 	stopped.send(query("UPDATE t SET n = length(pg_sleep(600)::text) WHERE k = KB"))
-	time.Sleep(settle)
+	waiting.eventually("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'", "1")
 	require.NoError(t, syscall.Kill(f.Process("router:2").PID, syscall.SIGTERM))
 	stopped.await("error 40001", "ready I")
 

@@ -39,10 +39,10 @@ func startCapped(t testing.TB) (cluster *devtest.Cluster, pids []int) {
 
 func TestPastALimitComesARefusal(t *testing.T) {
 	cluster, _ := startCapped(t)
-	c := dial(t, cluster.URL(0))
+	c := dial(t, cluster.Steady().URL(0))
 	const deep = 50_000
 	nested := strings.Repeat("(", deep) + "1" + strings.Repeat(")", deep)
-	for name, limit := range map[string]struct {
+	for name, limit := range devtest.InOrder(map[string]struct {
 		sent round
 		code string
 	}{
@@ -55,7 +55,7 @@ func TestPastALimitComesARefusal(t *testing.T) {
 		"unions":   {query("SELECT" + strings.Repeat(" UNION SELECT", deep)), "54001"},
 		"code":     {query("DO $$BEGIN " + strings.Repeat("PERFORM 1;", deep) + " END$$"), "54001"},
 		"setting":  {query("SET app.large = '" + strings.Repeat("x", 100_000) + "'"), "54000"},
-	} {
+	}) {
 		assert.Contains(t, c.do(limit.sent), "error "+limit.code, name)
 		assert.Equal(t, "1", c.must("SELECT 1"), name)
 	}

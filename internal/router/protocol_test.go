@@ -146,10 +146,10 @@ func TestAnswersAsPostgreSQLDoes(t *testing.T) {
 			}
 		})
 	}
-	for name, script := range scripts {
+	for name, script := range devtest.InOrder(scripts) {
 		compare(name, script)
 	}
-	for name, script := range stateScripts {
+	for name, script := range devtest.InOrder(stateScripts) {
 		compare(name, script)
 	}
 	for seed := range *seeds {

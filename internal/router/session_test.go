@@ -57,6 +57,12 @@ func (c *client) eventually(sql, want string) {
 	}
 }
 
+// awaitBlocked returns once a client waits for a lock that another holds.
+func (f fixture) awaitBlocked(waiter, holder *client) {
+	waiter.t.Helper()
+	f.session(waiter.t, 0).eventually(fmt.Sprintf("SELECT pg_blocking_pids(%d) @> '{%d}'", waiter.conn.PID(), holder.conn.PID()), "t")
+}
+
 func TestSessions(t *testing.T) {
 	f := newFixture(t, dev.Options{})
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, fixture){
@@ -173,7 +179,7 @@ func testTokens(t *testing.T, f fixture) {
 
 	const onReplica = "SELECT pg_is_in_recovery() FROM t WHERE k = KB"
 	reader.eventually(onReplica, "t")
-	assert.Equal(t, "t", reader.must("BEGIN READ ONLY;"+onReplica))
+	reader.eventually("ROLLBACK; BEGIN READ ONLY;"+onReplica, "t")
 	reader.expect("UPDATE t SET n = 0 WHERE k = KB", "error 25006", "ready E")
 	assert.Equal(t, "f", reader.must("ROLLBACK; BEGIN;"+onReplica))
 	assert.Equal(t, "f", reader.must("COMMIT; BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY;"+onReplica))
@@ -187,18 +193,16 @@ func testCancel(t *testing.T, f fixture) {
 	holder.must("BEGIN; UPDATE t SET n = 1 WHERE k = KB")
 	for _, sql := range []string{"UPDATE t SET n = 2 WHERE k = KB", "UPDATE t SET n = 2"} {
 		waiter.send(query(sql))
-		waiter.cancelSoon()
+		f.awaitBlocked(waiter, holder)
+		waiter.cancel()
 		waiter.await("error 57014", "ready I")
 	}
 	holder.must("ROLLBACK")
 	waiter.expect("SELECT n FROM t", `["10"]`, `["20"]`, "SELECT 2", "ready I")
 }
 
-// cancelSoon cancels a statement once it has had time to start waiting.
-func (c *client) cancelSoon() {
-	time.Sleep(settle)
-	require.NoError(c.t, c.conn.CancelRequest(c.t.Context()))
-}
+// cancel is ignored unless the router has read the statement.
+func (c *client) cancel() { require.NoError(c.t, c.conn.CancelRequest(c.t.Context())) }
 
 func testDisconnect(t *testing.T, f fixture) {
 	leaver, other := f.session(t, 0), f.session(t, 1)

@@ -1,7 +1,12 @@
 package router_test
 
 import (
+	"io"
 	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -12,10 +17,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/observe"
 	"zoneproof/internal/topology"
 )
 
-// The readers' router is in the primary's zone, so only a read that joins another can beat the round trip.
+// sharedReads asks a router how many of its reads on shard 0 have joined another.
+func (f fixture) sharedReads(t *testing.T, router int) float64 {
+	listed, err := topology.Read(filepath.Join(f.Dir(), topology.File))
+	require.NoError(t, err)
+	targets := observe.Targets(listed)
+	i := slices.IndexFunc(targets, func(target observe.Target) bool { return target.Labels["process"] == topology.RouterName(router) })
+	response, err := http.Get("http://" + targets[i].Addresses[0] + "/metrics")
+	require.NoError(t, err)
+	defer func() { _ = response.Body.Close() }()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	sample := regexp.MustCompile(`(?m)^zoneproof_router_shared_reads_total{.*shard="0".*} (.*)`).FindSubmatch(metrics)
+	require.NotNil(t, sample, "%s", metrics)
+	count, err := strconv.ParseFloat(string(sample[1]), 64)
+	require.NoError(t, err)
+	return count
+}
+
+// The readers' router is in the primary's zone, so each read is in flight for a round trip, and others can join it.
 func TestSharedReadsGiveEachSessionItsOwnAnswer(t *testing.T) {
 	const roundTrip, readers, enough = 20 * time.Millisecond, 12, 100
 	f := newFixture(t, dev.Options{Routers: topology.Zones, RTT: roundTrip})
@@ -31,23 +55,20 @@ func TestSharedReadsGiveEachSessionItsOwnAnswer(t *testing.T) {
 	}
 	sell()
 
-	var joined atomic.Int64
-	deadline := time.Now().Add(patience)
-	over := func() bool { return joined.Load() >= enough || time.Now().After(deadline) || t.Failed() }
+	var over atomic.Bool
 	var running sync.WaitGroup
+	defer running.Wait()
+	defer over.Store(true)
 	for i := range readers {
 		tenant := strconv.Itoa(i % 2)
 		c := f.session(t, router, "zoneproof.read_from=replica", "app.tenant="+tenant)
-		number := func(sql string) (n int64) {
-			began := time.Now()
+		number := func(sql string) int64 {
 			n, err := strconv.ParseInt(c.must(sql+" FROM t WHERE k = KA"), 10, 64)
-			if assert.NoError(t, err); time.Since(began) < roundTrip {
-				joined.Add(1)
-			}
+			assert.NoError(t, err)
 			return n
 		}
 		running.Go(func() {
-			for !over() {
+			for !over.Load() {
 				last := sale.Load()
 				time.Sleep(rand.N(roundTrip))
 				c.must("SET zoneproof.token = '" + last[1] + "'")
@@ -61,10 +82,9 @@ func TestSharedReadsGiveEachSessionItsOwnAnswer(t *testing.T) {
 			}
 		})
 	}
-	for !over() {
+	for deadline := time.Now().Add(5 * patience); f.sharedReads(t, router) < enough && !t.Failed(); {
+		require.True(t, time.Now().Before(deadline), "too few reads joined another")
 		sell()
 		time.Sleep(2 * roundTrip)
 	}
-	running.Wait()
-	require.GreaterOrEqual(t, joined.Load(), int64(enough))
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
@@ -132,7 +131,8 @@ func TestSessionState(t *testing.T) {
 		second.must("SELECT pg_advisory_lock(2)")
 		second.expect("SET LOCAL lock_timeout = 20;"+lock, "SET", "error 55P03", "ready I")
 		second.send(query(lock))
-		second.cancelSoon()
+		f.awaitBlocked(second, first)
+		second.cancel()
 		second.await("error 57014", "ready I")
 		second.send(query(lock))
 		first.must("SET zoneproof.idle_lock_timeout = 0; SET idle_in_transaction_session_timeout = 0")
@@ -152,7 +152,7 @@ func TestSessionState(t *testing.T) {
 		first, second := f.session(t, 0), f.session(t, 1)
 		first.must(lock)
 		second.send(query(lock))
-		time.Sleep(settle)
+		f.awaitBlocked(second, first)
 		first.expect("CREATE INDEX CONCURRENTLY ON t (n)", "CREATE INDEX", "ready I")
 		assert.Equal(t, "t", first.must(unlock))
 		second.await(`[""]`, "SELECT 1", "ready I")

@@ -28,7 +28,7 @@ func TestCommandsOnARealCluster(t *testing.T) {
 	}
 
 	for _, zone := range []string{"c", "b", "b"} {
-		c.WaitWhole()
+		c.Steady()
 		run(t, "switchover", "--shard", "0", "--to", zone)
 		require.Equal(t, zone, status(t).Shards[0].Primary)
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -107,9 +106,7 @@ func testUpsertsLockInOrder(t *testing.T, s servers) {
 	go func() {
 		got <- upserter.do(request{sql: keys.Replace("INSERT INTO tallies VALUES (KB), (KA) ON CONFLICT (k) DO UPDATE SET v = 2")})
 	}()
-	require.Eventually(t, func() bool {
-		return len(c.must("SELECT FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")) > 0
-	}, time.Minute, 10*time.Millisecond)
+	c.awaitWaiter(holder)
 	var err error
 	if len(c.must(keys.Replace("SELECT FROM tallies WHERE k = KA FOR UPDATE SKIP LOCKED"))) == 0 {
 		err = errors.New("an upsert holds its second row while it waits for its first")

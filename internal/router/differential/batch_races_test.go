@@ -22,12 +22,19 @@ func (w twins) rolledBack(sqls ...string) {
 	}
 }
 
+// awaitWaiter returns once someone waits for a lock of the holder's. Not any wait would do, since a node makes statements pause at a lock too.
+func (c client) awaitWaiter(holder client) {
+	c.t.Helper()
+	blocked := fmt.Sprintf("SELECT FROM pg_stat_activity WHERE pg_blocking_pids(pid) @> '{%d}'", holder.conn.PID())
+	require.Eventually(c.t, func() bool { return len(c.must(blocked)) > 0 }, time.Minute, 10*time.Millisecond)
+}
+
 // behind sends a statement while another transaction has done first. Once the statement waits, that one does then, and commits.
 func (s servers) behind(t *testing.T, first, sql, then string) answer {
 	holder, watcher, waiter, got := connect(t, s.URL(0)), connect(t, s.URL(0)), connect(t, s.URL(0)), make(chan answer, 1)
 	holder.must("SET zoneproof.idle_lock_timeout = '1min'; BEGIN; " + first)
 	go func() { got <- waiter.do(request{sql: sql}) }()
-	require.Eventually(t, func() bool { return len(watcher.must("SELECT FROM pg_locks WHERE NOT granted")) > 0 }, time.Minute, 10*time.Millisecond)
+	watcher.awaitWaiter(holder)
 	holder.must(then + "; COMMIT")
 	return <-got
 }

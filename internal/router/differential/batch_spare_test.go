@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -88,8 +87,7 @@ func testLocksOfManySearches(t *testing.T, s servers) {
 		got <- waiter.do(request{sql: "BEGIN; SELECT id FROM churned ORDER BY place, id LIMIT 2 FOR UPDATE"})
 	}()
 	for i, holder := range holders {
-		blocked := fmt.Sprintf("SELECT FROM pg_stat_activity WHERE pg_blocking_pids(pid) @> '{%d}'", holder.conn.PID())
-		require.Eventually(t, func() bool { return len(c.must(blocked)) > 0 }, time.Minute, 10*time.Millisecond)
+		c.awaitWaiter(holder)
 		for id := 2*i + 1; id <= 2*i+3; id++ {
 			holder.must(fmt.Sprintf("UPDATE churned SET place = -(id / 2) WHERE k = 1 AND id = %d", id))
 		}
@@ -112,17 +110,13 @@ func testSparedRowsKeepTheOrder(t *testing.T, s servers) {
 	const hold = "SET zoneproof.idle_lock_timeout = 0; BEGIN; SELECT FROM woken WHERE k = 1 AND id = %d FOR KEY SHARE"
 	first.must(fmt.Sprintf(hold, 1))
 	last.must(fmt.Sprintf(hold, 3))
-	awaitWaiter := func(holder client) {
-		blocked := fmt.Sprintf("SELECT FROM pg_stat_activity WHERE pg_blocking_pids(pid) @> '{%d}'", holder.conn.PID())
-		require.Eventually(t, func() bool { return len(c.must(blocked)) > 0 }, time.Minute, 10*time.Millisecond)
-	}
 	waiter, got := connect(t, s.URL(0)), make(chan answer, 1)
 	go func() {
 		got <- waiter.do(request{sql: "DELETE FROM woken w USING (SELECT k, id FROM woken ORDER BY id LIMIT 3) s WHERE w.k = s.k AND w.id = s.id AND ready RETURNING *"})
 	}()
-	awaitWaiter(last)
+	c.awaitWaiter(last)
 	last.must("UPDATE woken SET ready = true WHERE k = 1 AND id <> 2; COMMIT")
-	awaitWaiter(first)
+	c.awaitWaiter(first)
 	var err error
 	if len(first.must("SELECT FROM woken WHERE k = 1 AND id = 2 FOR UPDATE SKIP LOCKED")) == 0 {
 		err = errors.New("the batch waits for its first row while it holds a later one")

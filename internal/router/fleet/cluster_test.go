@@ -63,7 +63,7 @@ func (w *pairWriter) awaitProgress(t *testing.T) {
 }
 
 func TestCommitsAcrossShardsAreAtomicThroughFaults(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{Shards: 2})
+	cluster := devtest.Start(t, dev.Options{Shards: 2}).Steady()
 	conn, w := cluster.Connect(2), &pairWriter{}
 	_, err := conn.Exec(t.Context(), "CREATE TABLE pairs (k bigint, pair bigint, PRIMARY KEY (k, pair))")
 	require.NoError(t, err)
@@ -116,7 +116,7 @@ func TestCommitsAcrossShardsAreAtomicThroughFaults(t *testing.T) {
 }
 
 func TestShardWithNoReplicaAnswersEveryWrite(t *testing.T) {
-	cluster := devtest.Start(t, dev.Options{Shards: 2})
+	cluster := devtest.Start(t, dev.Options{Shards: 2}).Steady()
 	conn := cluster.Connect(0)
 	_, err := conn.Exec(t.Context(), "CREATE TABLE unsharded (n int)")
 	require.NoError(t, err)
