@@ -127,7 +127,8 @@ const strays = `
 	DO $$ BEGIN SET search_path = shady; END $$`
 
 func TestUsersCode(t *testing.T) {
-	f := newFixture(t, dev.Options{Routers: 1})
+	// An ANALYZE can use up OIDs, and so undo the gap between the shards' that some of these need.
+	f := newFixture(t, dev.Options{Routers: 1, Settings: map[string]string{"autovacuum": "off"}})
 	tables, code, _ := strings.Cut(codeSQL, "-- sharding")
 	c := f.session(t, 0)
 	c.must("ALTER TABLE late ADD UNIQUE (k);" + tables)

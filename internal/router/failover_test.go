@@ -167,7 +167,7 @@ func TestShardWithNoPrimary(t *testing.T) {
 	waiting.await("error 40001", "ready I")
 	f.Start(killed...)
 	f.Steady()
-	f.awaitShard(t, func(s health.Shard) bool { return s.State == health.Whole })
+	f.AwaitWritable(0, 0)
 	waiting.expect("SELECT n FROM t WHERE k = KA", `["10"]`, "SELECT 1", "ready I")
 
 	// A router that stops finds out what it can first.

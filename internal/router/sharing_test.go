@@ -1,12 +1,8 @@
 package router_test
 
 import (
-	"io"
 	"math/rand/v2"
-	"net/http"
-	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -17,24 +13,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/observe"
 	"zoneproof/internal/topology"
 )
 
 // sharedReads asks a router how many of its reads on shard 0 have joined another.
 func (f fixture) sharedReads(t *testing.T, router int) float64 {
-	listed, err := topology.Read(filepath.Join(f.Dir(), topology.File))
+	metrics, err := f.RouterMetrics(router)
 	require.NoError(t, err)
-	targets := observe.Targets(listed)
-	i := slices.IndexFunc(targets, func(target observe.Target) bool { return target.Labels["process"] == topology.RouterName(router) })
-	response, err := http.Get("http://" + targets[i].Addresses[0] + "/metrics")
-	require.NoError(t, err)
-	defer func() { _ = response.Body.Close() }()
-	metrics, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	sample := regexp.MustCompile(`(?m)^zoneproof_router_shared_reads_total{.*shard="0".*} (.*)`).FindSubmatch(metrics)
-	require.NotNil(t, sample, "%s", metrics)
-	count, err := strconv.ParseFloat(string(sample[1]), 64)
+	sample := regexp.MustCompile(`(?m)^zoneproof_router_shared_reads_total{.*shard="0".*} (.*)`).FindStringSubmatch(metrics)
+	require.NotNil(t, sample, metrics)
+	count, err := strconv.ParseFloat(sample[1], 64)
 	require.NoError(t, err)
 	return count
 }

@@ -153,5 +153,6 @@ func testHostileOwner(t *testing.T, f fixture) {
 	old := f.Primary(1)
 	f.Kill(old.Name)
 	f.PrimaryAfter(1, old.Epoch)
+	f.AwaitWritable(0, 1)
 	f.session(t, 0).expect("SELECT n FROM t", `["9"]`, `["9"]`, "SELECT 2", "ready I")
 }

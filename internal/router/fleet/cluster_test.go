@@ -133,7 +133,7 @@ func TestShardWithNoReplicaAnswersEveryWrite(t *testing.T) {
 	}
 
 	cluster.Start(killed...)
-	cluster.WaitWhole()
+	cluster.Steady().AwaitWritable(0, 0)
 	var applied bool
 	require.NoError(t, conn.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM unsharded WHERE n = 1)").Scan(&applied))
 	require.False(t, applied)
