@@ -122,6 +122,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A replica read missed a commit that another shard had shown for half a minute](bug-replica-misses-decided-commit.md)
 - [A far router described or refused by the old schema just after DDL](bug-far-router-describes-old-schema.md)
 - [A test of tokens failed now and then](bug-token-test-failed-now-and-then.md)
+- [Tests of the router went by the clock](bug-router-tests-went-by-the-clock.md)
 - [A reboot before the election left a vouch in force, but unrecorded](bug-reboot-forgets-a-vouch.md)
 - [A vouch that decided no election stopped the sequences at a later failover](bug-stale-vouch-stops-sequences.md)
 - [DDL got 55000 after a function had truncated a table](bug-ddl-refused-after-truncate-in-code.md)
