@@ -1,6 +1,6 @@
 # Tests of the router went by the clock
 
-**How it showed.** In the developer's runs of the whole suite on a busy machine, `TestSharedReadsGiveEachSessionItsOwnAnswer` twice counted fewer than its 100 joins (94 and 99). The developer found the rest by reading, and none of those was seen to fail.
+**How it showed.** In the developer's runs of the whole suite on a busy machine, `TestSharedReadsGiveEachSessionItsOwnAnswer` three times counted fewer than its 100 joins (53, 94 and 99), and `TestFailovers` once lost a link to silence while it reset its rows between two faults. The developer found the rest by reading, and none of those was seen to fail.
 
 **Causes and fixes.** All are the tests' own.
 
