@@ -16,20 +16,26 @@ A tester of recent fixes found `SET (a, b) = (SELECT ... LIMIT 1)` still refused
 
 **Cost.** The role must be able to read the key. A query of another subquery may rely on that one's order, so it is not sorted, and the write is still refused.
 
-**Floats and spellings.** The router knew floats only as a table's own columns and as casts. And a tester of fixes found that `max`, `min`, `DISTINCT` and `GROUP BY` may pick another of equal values on each shard, such as 1.0 and 1.00.
-The planner now follows each value through subqueries, views and expressions, and takes what it doesn't know for a float. A sum of another subquery is sorted by its own argument, and a `max` or `min` by its argument's text.
-A read with any other such choice is merged. A query that depends on a sharded row anywhere is left alone, since merging it would gather those rows.
-The cost: a read with the `max` of a plain `numeric` is now merged, and a write is refused if a view sums the results of a function that the router doesn't know.
+**Floats and spellings: a fix that was undone.** The router knows floats only as a table's own columns and as casts. And a tester of fixes found that `max`, `min`, `DISTINCT` and `GROUP BY` may pick another of equal values on each shard, such as 1.0 and 1.00.
+An attempt followed each value through subqueries, views and expressions, and took what it didn't know for a float. It merged such reads, and in writes it sorted a `max` by its argument's text.
+That gave one value, but a tester of recent fixes found ordinary statements that had run and now failed:
+
+- The merger refuses some reads that each shard can run alone. With `v > (SELECT max(price) FROM r)`, an unqualified outer column in another subquery got 0A000, and so did a window by key past 48 MiB. The second shows only while it runs, too late to scatter instead.
+- Sums of an array's integers, of parameters and of a recursive query's columns passed for floats. A view with one was refused to all but its owner, and a write needed the right to read the key.
+- A sorted `max` uses no index. In a policy over 20,000 rows, each statement took 33 ms and not 0.2.
+
+Following only sure floats would still have sent their reads to the merger. So all of it was undone.
 
 **Policies.** No router can rewrite a policy as it runs, or run it once for all shards. So `CREATE POLICY` and `ALTER POLICY` have their ties broken before they are stored, and `pg_policies` shows that.
-They sort by columns that the subquery names already, since a role may be allowed to read no others.
+They sort by the columns of the subquery's own outputs and `HAVING`, since a role may be allowed to read no others. The cost: a `LIMIT 1` that matches many rows now reads them all, unless an index has that order.
+The first version took any name or star in the subquery, even a nested query's or an output's. That tester's role, which could not read the key, got 42501 on every statement.
+It also sorted by a bare column unless the catalog warned of its type, which failed for `json` over an earlier release's nodes. Now it sorts by the text unless the catalog vouches for the type.
 
 **Open.** These could only be refused, and that would stop far more right answers than wrong ones.
 
-- A policy that was made before its table became a reference table, by an earlier release or in a `DO` block, or whose ties no `ORDER BY` of its own can break, as in a view or a function.
+- A policy that was made before its table became a reference table, by an earlier release or in a `DO` block, or whose ties no `ORDER BY` of its own can break, as in a view, a function or an output that is itself a subquery.
   A refusal would stop every statement on several shards of its table, even where the subquery matches one row. The router doesn't know whom a policy binds, so it would stop the owner and `dump` too.
-- A spelling that `DISTINCT`, `GROUP BY`, `UNION`, a window or a view picks, in a statement that writes or locks, or under a view of sharded tables, which only its owner can have merged.
-  No `ORDER BY` decides which row a hash keeps. A refusal would stop every such statement over a plain `numeric`, though the values that it stores are all equal.
+- A sum of floats that come from a subquery, a view or a function, and the spelling that `max`, `DISTINCT` and their like pick. A fix needs a merger that takes every read that can scatter.
 
-**Tests.** In `TestPartsOfTheWhole`: `order_of_copies`, `order_of_floats`, `order_in_a_policy` and `order_of_spellings`. The last two each have a subtest that is expected to fail.
-`TestOnlyValuesThatShowTheOrderOfCopiesAreMerged` has the reads that must not be merged.
+**Tests.** In `TestPartsOfTheWhole`: `order_of_copies` and `order_in_a_policy`. A subtest of the latter is expected to fail, and so are `order_of_floats` and `order_of_spellings`.
+`TestExactSumsAndExtremesOfCopiesScatter` has statements that the undone fix broke. `TestAPolicySortsOnlyByColumnsThatItReads` checks the stored text.

@@ -74,9 +74,8 @@ type Relation struct {
 	// PrimaryKey is such a table's, unless it is deferrable. Floats lists its columns whose sums depend on the order of the rows.
 	PrimaryKey []string `json:"primary_key,omitempty"`
 	Floats     []string `json:"floats,omitempty"`
-	// Scaled lists its columns of numeric(p, s), and Spelled the others whose equal values may differ, as 1.0 and 1.00 do.
-	Scaled  []string `json:"scaled,omitempty"`
-	Spelled []string `json:"spelled,omitempty"`
+	// Sortable lists those of its columns that surely have an order in which only values that are alike tie.
+	Sortable []string `json:"sortable,omitempty"`
 	// UserTypes says that a column has a type that PostgreSQL doesn't ship.
 	UserTypes bool `json:"user_types,omitempty"`
 	// Objects lists the columns of a type such as regclass, whose values are OIDs that are written as names.

@@ -53,12 +53,6 @@ type analysis struct {
 	copyScans int
 	// arrayQueries are the subqueries whose rows become an array.
 	arrayQueries []*pg.SelectStmt
-	// shardedCTEs counts its references to WITH queries that use a sharded table.
-	shardedCTEs int
-	// aggregateScopes has the namespace in which each aggregate is written, once there is such a mention.
-	aggregateScopes map[*pg.FuncCall]*namespace
-	// picksSpelling is set if a subquery may take another of some equal values from each copy, and no ORDER BY can help.
-	picksSpelling bool
 	// physical is set if it reads how a row is stored, of a table that may be a copy.
 	physical bool
 	// tableOIDs counts its mentions of tableoid that may give a number, and catalogs those of system relations.
@@ -196,7 +190,6 @@ func (a *analysis) place(drivers []slot) {
 	if place.refusal != nil && a.plan.Tag == "SELECT" && a.plan.namesUsersType() {
 		place.refusal = errTypeOf
 	}
-	a.oneShard = a.oneShard || a.picksSpelling && a.plan.MayMerge() // which runs that subquery once
 	driver := a.driver(drivers)
 	if driver != noSlot {
 		place.scatters = true

@@ -350,11 +350,7 @@ func (a *analysis) inline(view *catalog.Relation) rowSource {
 	a.statement, a.frame = &Statement{}, nil
 	a.views++
 	defer func() { a.statement, a.frame, a.views = statement, frame, a.views-1 }()
-	needs, picked := len(a.needs), a.picksSpelling
 	rows := a.query(node, newLevel(nil))
-	if len(a.needs) > needs { // only its owner could have it merged
-		a.picksSpelling = picked
-	}
 	if len(rows.columns) != len(view.Columns) || slices.ContainsFunc(rows.columns, func(c column) bool { return c.gap }) {
 		return rowSource{columns: unknownColumns()}
 	}

@@ -1,8 +1,8 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +17,6 @@ var (
 	// orderlessAggregates give one result for any order of their rows, and so do totals of anything but floats.
 	orderlessAggregates = setOf(`bit_and bit_or bit_xor bool_and bool_or count every max min range_agg range_intersect_agg`)
 	totals              = setOf(`avg stddev stddev_pop stddev_samp sum var_pop var_samp variance`)
-	// extremes may still give another of some equal values.
-	extremes = setOf(`max min`)
 	// ranks are the same for rows that tie, and positions are not.
 	ranks     = setOf(`cume_dist dense_rank percent_rank rank`)
 	positions = setOf(`lag lead ntile row_number`)
@@ -36,18 +34,8 @@ func (a *analysis) noteArrayQuery(expression proto.Message) {
 	}
 }
 
-func (a *analysis) noteAggregateScope(n *namespace, call *pg.FuncCall) {
-	if a.copyScans == 0 {
-		return
-	}
-	if a.aggregateScopes == nil {
-		a.aggregateScopes = map[*pg.FuncCall]*namespace{}
-	}
-	a.aggregateScopes[call] = n
-}
-
 // noteOrderOfCopies follows a query that uses no sharded table.
-func (a *analysis) noteOrderOfCopies(n *namespace, stmt *pg.SelectStmt, outputs []column) {
+func (a *analysis) noteOrderOfCopies(n *namespace, stmt *pg.SelectStmt) {
 	if a.copyScans == 0 || a.perShard { // zoneproof.shards() asks for each one's own value
 		return
 	}
@@ -55,14 +43,10 @@ func (a *analysis) noteOrderOfCopies(n *namespace, stmt *pg.SelectStmt, outputs 
 	q.readFrom()
 	q.orderCalls(stmt, false)
 	q.orderRows()
-	q.picksSpelling = q.picksSpelling || q.foldsSpellings(outputs)
-	if !q.unordered && q.ties == nil && !q.picksSpelling || q.correlated() || !a.holds(stmt, func(node proto.Message) bool {
+	if !q.unordered && q.ties == nil || q.correlated() || !a.holds(stmt, func(node proto.Message) bool {
 		_, isTable := node.(*pg.RangeVar)
 		return isTable
 	}) {
-		return
-	}
-	if a.picksSpelling = a.picksSpelling || q.picksSpelling; !q.unordered && q.ties == nil {
 		return
 	}
 	a.oneShard = true
@@ -89,8 +73,6 @@ type copyQuery struct {
 	ties []tie
 	// unordered is set if breaking those would not be enough.
 	unordered bool
-	// picksSpelling is as in analysis. No statement is refused for it.
-	picksSpelling bool
 }
 
 // correlated is true of a query that PostgreSQL too runs anew for each sharded row.
@@ -135,34 +117,31 @@ func (q *copyQuery) orderCall(call *pg.FuncCall, nested bool) {
 	if !users && !aggregateFunctions[name.builtin()] {
 		return
 	}
-	builtin, scope := choose(users, "", name.builtin()), cmp.Or(q.a.aggregateScopes[call], q.n)
-	if nested && (call.GetOver() != nil || scope != q.n && q.a.usesOwnColumn(scope, call)) { // it is that subquery's
-		return
-	}
-	input := plain
-	if len(call.GetArgs()) == 1 && !q.n.varies { // or else PostgreSQL too computes a value for each sharded row
-		input = q.a.grainOf(scope, call.GetArgs()[0])
-	}
-	orderless := orderlessAggregates[builtin] || totals[builtin] && input != rounded
-	spells := input <= spelled
+	orderless := !users && (orderlessAggregates[name.builtin()] || totals[name.builtin()] && !q.hasFloats(call))
 	if call.GetOver() != nil {
-		q.picksSpelling = q.picksSpelling || spells && extremes[builtin]
-		q.orderWindow(call.GetOver(), builtin, orderless)
+		if !nested {
+			q.orderWindow(call.GetOver(), choose(users, "", name.builtin()), orderless)
+		}
 		return
 	}
 	own := !nested && (q.a.usesOwnColumn(q.n, call) || !q.names(call, func(owner *namespace) bool { return owner != q.n }))
 	q.aggregated = q.aggregated || own
-	switch {
-	case spells && extremes[builtin]:
-		q.orderSpellings(call, own)
-	case orderless:
-	case call.GetAggDistinct(), call.GetAggWithinGroup(): // those sort their inputs
-		q.picksSpelling = q.picksSpelling || q.sortsSpellings(scope, call)
-	case totals[builtin] && own && q.tables == nil && !hasSubquery(call):
-		q.orderByValue(call, call.GetArgs()[0])
-	default:
+	if !orderless && !call.GetAggDistinct() && !call.GetAggWithinGroup() { // those sort their inputs
 		q.orderInputs(&call.AggOrder, !own)
 	}
+}
+
+// hasFloats knows the columns of the query's own tables, and casts.
+func (q *copyQuery) hasFloats(call *pg.FuncCall) bool {
+	return q.a.holds(call, func(node proto.Message) bool {
+		switch node := node.(type) {
+		case *pg.TypeName:
+			return strings.HasPrefix(nameOf(node.GetNames()).builtin(), "float")
+		case *pg.ColumnRef:
+			return slices.ContainsFunc(q.tables, func(t copyScan) bool { return slices.Contains(t.Floats, nameOf(node.GetFields()).name) })
+		}
+		return false
+	})
 }
 
 // orderInputs takes an aggregate's ORDER BY. If that is another query's or a window's, it can't be made longer here.

@@ -35,22 +35,31 @@ func breakPolicyTies(n names, node *pg.Node) string {
 	return sql
 }
 
-// usedKey is like key, but needs no privilege that the query doesn't. It can't tell rows apart that are alike in all the columns that it names.
-func (q *copyQuery) usedKey(t copyScan) (values []*pg.Node) {
-	named := func(name string) bool {
-		return q.a.holds(q.stmt, func(node proto.Message) bool {
-			ref, ok := node.(*pg.ColumnRef)
-			found := nameOf(ref.GetFields())
-			return ok && found.name == name && (found.schema == "" || found.schema == t.alias)
-		})
+// shownColumns stands in for a table's key, which a role may not be allowed to read. It looks only at
+// the query's own outputs and HAVING, where a name can't mean an output or a column of another subquery.
+func (q *copyQuery) shownColumns(t copyScan) (values []*pg.Node) {
+	shown := map[string]bool{} // "" is a star
+	var visit func(proto.Message)
+	visit = func(node proto.Message) {
+		switch node := node.(type) {
+		case *pg.SelectStmt:
+		case *pg.ColumnRef:
+			if name := nameOf(node.GetFields()); name.schema == "" || name.schema == t.alias {
+				shown[name.name] = true
+			}
+		default:
+			eachChild(node, visit)
+		}
 	}
-	if named("") || named(t.alias) && !slices.Contains(t.Columns, t.alias) || // a star, or the whole row
-		len(t.PrimaryKey) > 0 && !slices.ContainsFunc(t.PrimaryKey, func(name string) bool { return !named(name) }) {
-		return t.key()
+	for _, output := range q.stmt.GetTargetList() {
+		visit(output)
+	}
+	if having := q.stmt.GetHavingClause(); having != nil {
+		visit(having)
 	}
 	for _, name := range t.Columns {
-		if value := t.qualified(pg.MakeStrNode(name)); named(name) {
-			values = append(values, choose(storedGrain(t.Relation, name) <= spelled, textInC(value), value))
+		if value := t.qualified(pg.MakeStrNode(name)); shown[name] || shown[""] {
+			values = append(values, choose(slices.Contains(t.Sortable, name), value, textInC(value)))
 		}
 	}
 	return values

@@ -95,15 +95,23 @@ func (t copyScan) key() (values []*pg.Node) {
 	return []*pg.Node{textInC(&pg.Node{Node: &pg.Node_RowExpr{RowExpr: row}})}
 }
 
+// textInC gives an expression's text, in an order that tells any two apart.
+func textInC(value *pg.Node) *pg.Node {
+	builtin := func(name string) []*pg.Node { return []*pg.Node{pg.MakeStrNode(systemSchema), pg.MakeStrNode(name)} }
+	text := &pg.TypeCast{Arg: value, TypeName: &pg.TypeName{Names: builtin("text"), Typemod: -1}}
+	collated := &pg.CollateClause{Arg: &pg.Node{Node: &pg.Node_TypeCast{TypeCast: text}}, Collname: builtin("C")}
+	return &pg.Node{Node: &pg.Node_CollateClause{CollateClause: collated}}
+}
+
 // orderByKeys is for the rows of the FROM. An ORDER BY must begin with the values of DISTINCT ON.
 func (q *copyQuery) orderByKeys(order *[]*pg.Node, distinctOn []*pg.Node) {
 	var keys []*pg.Node
 	for _, t := range q.tables {
-		if q.a.statement.definesPolicy {
-			keys = append(keys, q.usedKey(t)...)
-		} else {
-			keys = append(keys, t.key()...)
+		key := t.key()
+		if q.a.statement.definesPolicy && len(q.lacking(*order, key)) > 0 {
+			key = q.shownColumns(t)
 		}
+		keys = append(keys, key...)
 	}
 	q.unordered = q.unordered || q.tables == nil
 	q.orderBy(order, distinctOn, keys)
@@ -132,17 +140,19 @@ func (q *copyQuery) orderByOutputs() {
 }
 
 func (q *copyQuery) orderBy(order *[]*pg.Node, first, values []*pg.Node) {
-	lacking := func(values []*pg.Node) []*pg.Node {
-		return slices.DeleteFunc(slices.Clone(values), func(value *pg.Node) bool {
-			return q.a.spend(len(*order)) && slices.ContainsFunc(*order, func(item *pg.Node) bool { return q.sortsBy(item.GetSortBy(), value) })
-		})
-	}
-	if values = lacking(values); len(values) > 0 {
-		values = append(lacking(first), values...)
+	if values = q.lacking(*order, values); len(values) > 0 {
+		values = append(q.lacking(*order, first), values...)
 		// Repeating a subquery could double the text at each level.
 		q.unordered = q.unordered || slices.ContainsFunc(values, func(value *pg.Node) bool { return hasSubquery(value) })
 		q.ties = append(q.ties, tie{order, values})
 	}
+}
+
+// lacking returns the values that an ORDER BY doesn't have.
+func (q *copyQuery) lacking(order, values []*pg.Node) []*pg.Node {
+	return slices.DeleteFunc(slices.Clone(values), func(value *pg.Node) bool {
+		return q.a.spend(len(order)) && slices.ContainsFunc(order, func(item *pg.Node) bool { return q.sortsBy(item.GetSortBy(), value) })
+	})
 }
 
 func (q *copyQuery) sortsBy(item *pg.SortBy, value *pg.Node) bool {

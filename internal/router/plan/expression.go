@@ -91,8 +91,7 @@ func (a *analysis) visitColumn(n *namespace, ref *pg.ColumnRef) {
 		a.noteSystemColumn(n, name)
 	}
 	a.readShardsColumn(name.name)
-	_, owner := a.resolve(n, ref)
-	if noteCorrelation(n, owner); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
+	if _, owner := a.resolve(n, ref); a.noteVariable(n, ref) || owner != nil || name == (qualifiedName{}) {
 		return
 	}
 	a.plan.UserTypes = true // it may be a whole row
@@ -221,7 +220,6 @@ func (a *analysis) readClock() {
 // innermost whose columns it uses.
 func (a *analysis) aggregate(n *namespace, call *pg.FuncCall) {
 	n.aggregates = true
-	a.noteAggregateScope(n, call)
 	if call.GetAggStar() && call.GetAggFilter() == nil {
 		return
 	}

@@ -18,17 +18,6 @@ func (a *analysis) from(n *namespace, rows rowSource, items []*pg.Node) rowSourc
 
 // fromItem is given the namespace that a LATERAL item sees.
 func (a *analysis) fromItem(n *namespace, node *pg.Node) rowSource {
-	uses := a.shardedUses()
-	rows := a.rowsOfItem(n, node)
-	if a.shardedUses() > uses && len(rows.tables) == 1 { // a join has marked its sides
-		rows.tables[0].ofSharded = true
-	}
-	return rows
-}
-
-func (a *analysis) shardedUses() int { return len(a.needs) + a.shardedCTEs }
-
-func (a *analysis) rowsOfItem(n *namespace, node *pg.Node) rowSource {
 	switch item := node.GetNode().(type) {
 	case *pg.Node_RangeVar:
 		v := item.RangeVar
@@ -61,7 +50,7 @@ func (a *analysis) rowsOfItem(n *namespace, node *pg.Node) rowSource {
 		a.functionItems = append(a.functionItems, alias)
 	}
 	if alias != nil && a.isSeries(node.GetRangeFunction()) {
-		return rowSource{columns: []column{{name: alias.GetAliasname(), grain: spelled}}}.aliased("", alias)
+		return rowSource{columns: []column{{name: alias.GetAliasname()}}}.aliased("", alias)
 	}
 	results := column{gap: true}
 	if calls := node.GetRangeFunction().GetFunctions(); calls != nil {
@@ -143,7 +132,7 @@ func (a *analysis) columnsOf(r *catalog.Relation, key slot) []column {
 	}
 	columns := make([]column, len(r.Columns))
 	for i, name := range r.Columns {
-		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot), holds: a.storedColumn(name, r.Objects), grain: storedGrain(r, name)}
+		columns[i] = column{name: name, slot: choose(name == r.Key, key, noSlot), holds: a.storedColumn(name, r.Objects)}
 	}
 	return columns
 }
@@ -211,8 +200,7 @@ func (a *analysis) joinUsing(names []string, left, right []column, filtered span
 	merged := make([]column, len(names))
 	for i, name := range names {
 		var l, r slot
-		one, other := a.namedColumn(left, name), a.namedColumn(right, name)
-		merged[i].holds, merged[i].grain = a.mixedColumns(one, other), mixed(one.grain, other.grain)
+		merged[i].holds = a.mixedColumns(a.namedColumn(left, name), a.namedColumn(right, name))
 		l, left = a.take(left, name)
 		r, right = a.take(right, name)
 		a.equate(equality{operand{slot: l}, operand{slot: r}}, filtered)

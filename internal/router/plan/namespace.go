@@ -17,7 +17,6 @@ type column struct {
 	label string
 	// parts stands in for holds, for those columns in a gap whose names are known.
 	parts map[string]func() lineage
-	grain grain
 }
 
 func unknownColumns() []column { return []column{{gap: true}} }
@@ -53,8 +52,8 @@ type table struct {
 	columns []column
 	// schema is set for a relation that has no alias.
 	schema string
-	// sharded is set for a sharded table itself, and ofSharded for any item that uses one.
-	sharded, ofSharded bool
+	// sharded is set for a sharded table itself.
+	sharded bool
 }
 
 // rowSource is a query, or some items of a FROM clause.
@@ -93,8 +92,6 @@ type level struct {
 	// aggregates is set if its rows may be aggregated, and windows lists those that it defines or names.
 	aggregates bool
 	windows    []*pg.WindowDef
-	// varies is set if it depends on sharded rows, through a WITH query or a column of an outer query.
-	varies bool
 }
 
 // namespace is the names that an expression sees.

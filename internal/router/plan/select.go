@@ -12,23 +12,20 @@ type cte struct {
 	columns []column
 	// uses has the columns of each reference to it.
 	uses [][]column
-	// sharded is set if it uses a sharded table.
-	sharded bool
 }
 
-func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) (rows rowSource) {
+func (a *analysis) selectRows(stmt *pg.SelectStmt, outer *namespace) rowSource {
 	if stmt.GetIntoClause() != nil {
 		a.refuse(errTableFromQuery)
 	}
 	a.plan.Writes = a.plan.Writes || len(stmt.GetLockingClause()) > 0
 	a.plan.sortsLocks = a.plan.sortsLocks || sortsLocks(stmt)
-	needs, shardedCTEs := len(a.needs), a.shardedCTEs
+	needs := len(a.needs)
 	n := a.with(stmt.GetWithClause(), outer)
 	defer a.endWith(stmt.GetWithClause(), n)
 	defer func() {
 		if outer != nil && len(a.needs) == needs {
-			n.varies = n.varies || a.shardedCTEs > shardedCTEs
-			a.noteOrderOfCopies(n, stmt, rows.columns)
+			a.noteOrderOfCopies(n, stmt)
 		}
 	}()
 
@@ -79,8 +76,7 @@ func (a *analysis) outputs(n *namespace, targets []*pg.Node, pushable span) []co
 		value := target.GetVal()
 		if !isStar(value) {
 			name := choose(target.GetName() != "", target.GetName(), nameOf(value.GetColumnRef().GetFields()).name)
-			holds := func() lineage { return a.lineageOf(n, value) }
-			add(column{name: name, label: outputLabel(value), holds: holds, grain: a.grainOf(n, value)}, a.operand(n, value))
+			add(column{name: name, label: outputLabel(value), holds: func() lineage { return a.lineageOf(n, value) }}, a.operand(n, value))
 		} else if expanded := a.expandStar(n, value); a.spend(len(expanded)) {
 			a.readShardsColumn("")
 			for _, c := range expanded {
@@ -102,7 +98,6 @@ func (a *analysis) setOperation(n *namespace, stmt *pg.SelectStmt) rowSource {
 			other = others[i]
 		}
 		columns[i].slot, columns[i].holds, columns[i].parts = noSlot, a.mixedColumns(columns[i], other), nil
-		columns[i].grain = mixed(columns[i].grain, other.grain)
 	}
 	return rowSource{columns: columns}
 }
@@ -123,7 +118,6 @@ func (a *analysis) values(n *namespace, rows []*pg.Node) rowSource {
 	for i := range columns {
 		columns[i].label = "column" + strconv.Itoa(i+1)
 		columns[i].holds = a.mixed(func() lineage { return a.lineageOf(n, cells[i]...) })
-		columns[i].grain = a.grainOfAll(n, cells[i]...)
 		if len(rows) == 1 {
 			columns[i].slot = a.derive(a.operand(n, cells[i][0]))
 		} else {
@@ -146,13 +140,13 @@ func (a *analysis) with(clause *pg.WithClause, outer *namespace) *namespace {
 		}
 	}
 	for _, node := range clause.GetCtes() {
-		def, uses := node.GetCommonTableExpr(), a.shardedUses()
+		def := node.GetCommonTableExpr()
 		columns := renamed(a.query(def.GetCtequery(), n).columns, def.GetAliascolnames())
 		if def.GetSearchClause() != nil || def.GetCycleClause() != nil {
 			columns = append(columns, unknownColumns()...)
 		}
 		a.oneShard = a.oneShard || def.GetCtequery().GetSelectStmt() == nil
-		n.ctes[def.GetCtename()] = &cte{columns: columns, sharded: a.shardedUses() > uses}
+		n.ctes[def.GetCtename()] = &cte{columns: columns}
 	}
 	return n
 }
@@ -176,7 +170,7 @@ func (a *analysis) useCTE(n *namespace, v *pg.RangeVar) ([]column, bool) {
 			for i := range columns {
 				columns[i].slot = a.derive(operand{slot: columns[i].slot})
 			}
-			c.uses, a.shardedCTEs = append(c.uses, columns), a.shardedCTEs+choose(c.sharded, 1, 0)
+			c.uses = append(c.uses, columns)
 			return columns, true
 		}
 	}

@@ -42,15 +42,11 @@ SELECT json_build_object(
             'floats', (
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
                 WHERE t.copied AND attrelid = r.relid AND pg_basetype(atttypid) IN ('float4'::regtype, 'float8'::regtype)),
-            'scaled', (
+            'sortable', (
                 SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute
-                WHERE t.copied AND attrelid = r.relid AND atttypid = 'numeric'::regtype AND atttypmod >= 0),
-            'spelled', (
-                SELECT json_agg(attname ORDER BY attnum) FROM pg_attribute JOIN pg_type y ON y.oid = pg_basetype(atttypid)
-                WHERE t.copied AND attrelid = r.relid AND attnum > 0 AND (
-                    attcollation IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
-                    OR y.typtype <> 'e' AND NOT (atttypid IN ('numeric'::regtype, 'bpchar'::regtype) AND atttypmod >= 0)
-                        AND y.oid <> ALL ('{bool,bytea,date,int2,int4,int8,name,text,time,timestamp,timestamptz,uuid,varchar}'::regtype[]))),
+                WHERE t.copied AND attrelid = r.relid AND attnum > 0
+                    AND attcollation NOT IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
+                    AND pg_basetype(atttypid) = ANY ('{bool,bytea,date,int2,int4,int8,name,text,time,timestamp,timestamptz,uuid,varchar}'::regtype[])),
             'triggers_first', CASE WHEN t.copied THEN -- its bits are 1 for a row, 2 before, 8 delete and 16 update
                 EXISTS (SELECT FROM pg_trigger WHERE tgrelid = r.relid AND tgtype & 3 = 3 AND tgtype & 24 <> 0) END,
             'key_cuts', (SELECT true FROM pg_attribute WHERE attrelid = r.relid AND attname = t.key_name AND atttypmod >= 0),
