@@ -34,21 +34,35 @@ func (v view) needed() (from wal.LSN) {
 	return from
 }
 
-// allowance is the WAL that may be written before any slot is dropped. It is a whole limit from when the stream's
-// own slot was last crowded, so that one never is dropped, and the others have time to follow it.
-// A seat that can't tell what the stream needs counts from when it last could.
+// allowance is the WAL that slots may hold past the limit. For a whole limit from when the stream's own slot was
+// last crowded, it is the most that this one has held. So that one never is dropped, and the others have time to follow it.
+// A seat that can't tell what the stream needs, or has needed, drops none until a whole limit is written.
 type allowance struct {
-	from  wal.LSN
-	blind bool
+	began, from, most wal.LSN
+	blind             bool
 }
 
-func (a *allowance) spent(end, needed, limit wal.LSN) bool {
-	blind := needed == 0
-	if blind && !a.blind || !blind && (usage{held: end - min(end, needed), limit: limit}).crowded() {
+// look returns the position that a surplus slot is a whole limit behind, or zero if none may be dropped.
+func (a *allowance) look(end, needed, limit wal.LSN) wal.LSN {
+	blind, held := needed == 0, end-min(end, needed)
+	if a.began == 0 {
+		a.began, a.from = end, end
+	}
+	if blind && !a.blind || !blind && (usage{held: held, limit: limit}).crowded() {
 		a.from = end
 	}
 	a.blind = blind
-	return end > a.from+limit
+	if end > a.from+limit {
+		a.most = 0
+		return end
+	}
+	if blind {
+		return 0
+	}
+	if a.most = max(a.most, held); end <= a.began+limit {
+		return 0
+	}
+	return end - min(end, a.most)
 }
 
 // dropSurplus applies max_slot_wal_keep_size to the slots that the stream can do without (rule 15). It works
@@ -66,10 +80,14 @@ func (c *Capture) dropSurplus(ctx context.Context) {
 		}
 		end := c.Seat.Report().Position.LSN
 		v, _ := c.board.read()
-		if run == nil || end == 0 || !allowed.spent(end, v.needed(), limit) || end == checked {
+		if run == nil || end == 0 {
 			continue
 		}
-		names, err := c.Postgres.DropSurplusSlots(ctx, end)
+		position := allowed.look(end, v.needed(), limit)
+		if position == 0 || end == checked {
+			continue
+		}
+		names, err := c.Postgres.DropSurplusSlots(ctx, position)
 		if err != nil {
 			c.Log.Debug("will try again to drop slots", "err", err)
 			continue

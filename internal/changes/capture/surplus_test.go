@@ -24,14 +24,45 @@ func TestWhatTheStreamNeeds(t *testing.T) {
 	require.Zero(t, needed(state{}, leading(slotAt(30)), slotAt(20)), "between terms")
 }
 
+const testLimit = 100
+
+// drops takes a look, and says whether a slot that begins at restart would go.
+func (a *allowance) drops(restart, end, needed wal.LSN) bool {
+	return a.look(end, needed, testLimit) > restart+testLimit
+}
+
 func TestAllowance(t *testing.T) {
-	const limit = 100
 	var a allowance
-	require.False(t, a.spent(1000, 0, limit), "a seat that has just started")
-	require.True(t, a.spent(1101, 1090, limit))
-	require.False(t, a.spent(5000, 1090, limit), "the stream needs it all")
-	require.False(t, a.spent(5100, 5090, limit), "the other slots have yet to follow")
-	require.True(t, a.spent(5101, 5090, limit))
-	require.False(t, a.spent(9000, 0, limit), "it may have come to need it all since the last look")
-	require.True(t, a.spent(9101, 0, limit))
+	require.False(t, a.drops(1, 1000, 0), "a seat that has just started")
+	require.True(t, a.drops(1000, 1101, 1090))
+	require.False(t, a.drops(1000, 5000, 1090), "the stream needs it all")
+	require.False(t, a.drops(1090, 5100, 5090), "the other slots have yet to follow")
+	require.True(t, a.drops(5000, 5101, 5090))
+	require.False(t, a.drops(1, 9000, 0), "it may have come to need it all since the last look")
+	require.True(t, a.drops(9000, 9101, 0))
+}
+
+func TestAllowanceAfterARestart(t *testing.T) {
+	var a allowance
+	require.False(t, a.drops(1, 5000, 4990), "the stream may have needed it all until now")
+	require.False(t, a.drops(1, 5100, 5090))
+	require.True(t, a.drops(5000, 5101, 5090))
+}
+
+func TestAStuckSlotGoesThoughTheAllowanceIsRenewed(t *testing.T) {
+	const stuck, most = 1000, 80
+	for name, needed := range map[string]func(end wal.LSN) wal.LSN{
+		"the stream's slot is crowded now and then": func(end wal.LSN) wal.LSN { return end - end%(most+10) },
+		"it is always crowded":                      func(end wal.LSN) wal.LSN { return end - most },
+		"the seat can tell only now and then":       func(end wal.LSN) wal.LSN { return (end - most) * (end / 10 % 2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var a allowance
+			end := wal.LSN(stuck)
+			for ; !a.drops(stuck, end, needed(end)); end += 10 {
+				require.LessOrEqual(t, end, wal.LSN(stuck+testLimit+most))
+			}
+			require.Greater(t, needed(end), wal.LSN(stuck+testLimit))
+		})
+	}
 }
