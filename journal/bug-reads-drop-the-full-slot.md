@@ -8,10 +8,10 @@ With no client at work, the slot also grew by 10 to 14 MB a minute, which fits a
 **Cause.** With checksums, PostgreSQL logs a whole page when a read first sets a hint in it after a checkpoint. The pages without hints can be as many as the writes that filled the slot, so no fixed share of the limit holds them.
 
 **Fix.** PostgreSQL always runs with `max_slot_wal_keep_size = -1`, and each node applies the configured value itself (`capture/surplus.go`). It drops the slots that PostgreSQL would have dropped at its last checkpoint.
-But it drops none until a whole limit of WAL has been written since it last saw the stream's own slot three quarters full.
+But until a whole limit of WAL has been written since it last saw the stream's own slot three quarters full, a slot may also hold the most that this one has held.
 
 **Why rule 15 holds.** A look takes the WAL's end, and where the stream's slot begins. That is the primary's slot, or else the earliest of those that can decode for it. Late news of a slot only makes it begin earlier.
-The look drops nothing if that slot is three quarters of a limit behind that end, and otherwise only slots that are a whole limit behind it. So it never drops that one, whatever wrote the WAL and however fast.
+If that slot is three quarters of a limit behind that end, the look drops only slots that are a whole limit behind that slot, and otherwise only those a whole limit behind the end. So it never drops that one, whatever wrote the WAL and however fast.
 A seat that hears no primary, or knows of no slot that can decode, can't tell. It allows a whole limit from then on, since its disk must be bounded while it catches up, and so must that of a stream that is lost already.
 
 | Other options | Why not |
@@ -19,7 +19,20 @@ A seat that hears no primary, or knows of no slot that can decode, can't tell. I
 | Refuse and end reads as the room runs out, and turn autovacuum off | It races with the reads, and takes them from clients just when writes are gone too |
 | Lift the limit while writes are stopped | Each seat must hear of that before its next checkpoint, and a PostgreSQL that restarts would checkpoint under the old limit |
 
-**Cost.** A shard that holds back writes can keep more WAL than the limit: about as much again as it has pages without hints. A slot that nothing needs can hold twice the limit, and its WAL goes one checkpoint later than before. `SHOW` gives -1.
+**Cost.** A shard that holds back writes can keep more WAL than the limit: about as much again as it has pages without hints. A slot that nothing needs can hold the limit plus the most that the stream's own has held, and its WAL goes one checkpoint later than before. A seat that has just started PostgreSQL, or can't tell, first lets another limit be written. `SHOW` gives -1.
+
+## A surplus slot was never dropped
+
+**Found by** a tester of that fix, before any release had it. A rebuild stalled, while clients kept long write transactions open, and began again whenever the limit ended them. The rebuild's twin slot reached 659 MB under a limit of 96, and still grew.
+
+**Cause.** The first fix dropped no slot at all until a whole limit had been written since the stream's slot was last crowded. Those transactions crowded it again every three quarters of a limit. So the claim that a surplus slot holds at most twice the limit was false.
+
+**Fix.** Meanwhile the limit is only raised, by the most that the stream's slot has held. A slot that stood beside that one is still safe until a whole limit more is written. The same script now loses its twin before 192 MB.
+To drop whatever is a limit behind the stream's slot would be simpler, but that slot leaps ahead when a long stop ends, before the replicas' slots can follow.
+
+The tester also saw a demoted primary lose its slot just after a stop had ended, since the allowance began as spent when PostgreSQL restarted. The stream stayed whole. It now begins unspent.
+
+**Tests.** `TestAStuckSlotGoesThoughTheAllowanceIsRenewed` and `TestAllowanceAfterARestart`. The test of a new primary took any error for the refusal. It now waits for that one, and checks that no row was stored.
 
 ## Beside it
 

@@ -3,6 +3,7 @@ package capture_test
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -127,8 +128,14 @@ func TestAShardThatHoldsBackWrites(t *testing.T) {
 	})
 	t.Run("a new primary takes no write", func(t *testing.T) {
 		s.Kill(primary.Name)
-		_, err := s.client.Exec(t.Context(), "INSERT INTO t VALUES (-3)")
-		require.Error(t, err)
+		for began := time.Now(); ; time.Sleep(poll) { // a try that goes to the dead primary gets another error
+			_, err := s.client.Exec(t.Context(), "INSERT INTO t VALUES (-3)")
+			require.Error(t, err)
+			if strings.Contains(err.Error(), "writes are held back") {
+				break
+			}
+			require.Less(t, time.Since(began), patience, err)
+		}
 	})
 	if t.Failed() {
 		return
@@ -139,6 +146,9 @@ func TestAShardThatHoldsBackWrites(t *testing.T) {
 		_, err := s.client.Exec(t.Context(), "DELETE FROM t WHERE k = 0")
 		return err == nil
 	}, patience, poll)
+	var applied int
+	require.NoError(t, s.client.QueryRow(t.Context(), "SELECT count(*) FROM t WHERE k < 0").Scan(&applied))
+	require.Zero(t, applied, "writes that failed")
 	s.write(1)
 	s.awaitLogs(1, next)
 }
