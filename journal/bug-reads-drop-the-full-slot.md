@@ -27,7 +27,7 @@ A seat that hears no primary, or knows of no slot that can decode, can't tell. I
 
 **Cause.** The first fix dropped no slot at all until a whole limit had been written since the stream's slot was last crowded. Those transactions crowded it again every three quarters of a limit. So the claim that a surplus slot holds at most twice the limit was false.
 
-**Fix.** Meanwhile the limit is only raised, by the most that the stream's slot has held. A slot that stood beside that one is still safe until a whole limit more is written. The same script now loses its twin before 192 MB.
+**Fix.** Meanwhile the limit is only raised, by the most that the stream's slot has held. A slot that stood beside that one is still safe until a whole limit more is written. The same script now loses its twin at about twice the limit.
 To drop whatever is a limit behind the stream's slot would be simpler, but that slot leaps ahead when a long stop ends, before the replicas' slots can follow.
 
 The tester also saw a demoted primary lose its slot just after a stop had ended, since the allowance began as spent when PostgreSQL restarted. The stream stayed whole. It now begins unspent.
