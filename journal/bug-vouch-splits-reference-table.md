@@ -25,11 +25,18 @@ It now replaces any error of a policy or of code, and any that a statement with 
 The developer's test of that policy showed that it had all DDL refused. DDL ends by writing out views and policies, which locks their tables. With two such tables, neither could be compared.
 So in a transaction with DDL the counters alone show a read, and DDL may raise only those of a table that it has locked to alter.
 
+A tester of recent fixes then had DDL commit wrong data through that allowance. `ADD FOREIGN KEY` locks the table that it refers to, and so validated an orphan against the stale copy. And after any `ALTER` of the copy,
+a rewrite of another table stored the stale price. No counter says which part of a statement read. So the allowance now holds only while the transaction has locked no table to alter but doubted copies, whose rows are yet to be compared.
+`reference_table` may always read the table that it compares. An operator's repeat of lost DDL passes no check, as before.
+
+**A wrong guess.** This entry said that a failed statement's counters could get its backend's next one refused, so two readers took the test's unretried `BEGIN; UPDATE t` for a flake.
+But the reset that follows a failure runs the same check, and the node closes a backend whose reset fails. The developer sent that update straight after each of 200 failed statements, and none was refused.
+
 **Limits.** A lost cascade is not found: the manual says to look for it.
 
 **Cost.** After such a vouch each reference table needs one statement, even if nothing of it was lost. `reference_table` reads a table that is one already.
-Until then, the counters of a statement that failed can get its backend's next one refused, and a statement whose tables the router doesn't list gets 0A000 in the place of an error of its rows or its code.
-So can a `ROLLBACK TO` that follows a refused read. An update under such a deferrable key is refused even if it leaves the key alone.
+Until then, a failed read of a doubted copy costs a backend, and a statement whose tables the router doesn't list gets 0A000 in the place of an error of its rows or its code.
+So can a `ROLLBACK TO` that follows a refused read, and DDL that scans a doubted copy in a transaction that alters another table too. An update under such a deferrable key is refused even if it leaves the key alone.
 
 After a rollback to an earlier release, only the superuser can end the doubt.
 

@@ -77,6 +77,14 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	} {
 		refused(fmt.Sprintf(sql, key), "a vouch may have lost writes")
 	}
+	// DDL that has locked the copy may not carry its rows to another table. Only that copy has the price 1.
+	c.await(fmt.Sprintf("ALTER TABLE t ADD IF NOT EXISTS item int; UPDATE t SET item = 1 WHERE k = %d", key))
+	for _, sql := range []string{
+		"ALTER TABLE t ADD FOREIGN KEY (item) REFERENCES prices",
+		"ALTER TABLE prices ADD note text; ALTER TABLE t ALTER item TYPE bigint USING price()",
+	} {
+		refused("BEGIN; "+sql+"; ROLLBACK", "a vouch may have lost writes to shard 1's copy")
+	}
 	// Each of these fails only because the copy lacks the price 2.
 	c.await(`CREATE OR REPLACE FUNCTION priced(code text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
 		IF EXISTS (SELECT FROM prices WHERE n = 2) THEN RETURN 2; ELSIF code <> '' THEN RAISE USING ERRCODE = code; END IF; END $$`)
@@ -101,6 +109,7 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 		SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;
 		SET SESSION AUTHORIZATION `+c.Connect(0).Config().User+`; SELECT zoneproof.reference_table('public.prices'); RESET SESSION AUTHORIZATION;
 		SELECT 1 / zoneproof.is_doubted('public.prices'::regclass)::int; ROLLBACK`))
+	// This needs no retry: the cluster is steady, and no backend that has read a doubted copy goes back to the pool.
 	conn := c.Connect(0)
 	_, err := conn.Exec(t.Context(), fmt.Sprint("BEGIN; UPDATE t SET buyer = buyer WHERE k = ", key))
 	require.NoError(t, err)
@@ -111,7 +120,7 @@ func TestAShardServesNoCopyThatAVouchLeftBehind(t *testing.T) {
 	c.await("DROP TABLE IF EXISTS dropped")
 	c.await("ALTER TABLE intact ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
 	refused("SELECT zoneproof.reference_table('intact')", "could miss rows")
-	c.await(`BEGIN; ALTER TABLE intact NO FORCE ROW LEVEL SECURITY; SELECT zoneproof.reference_table('intact');
+	c.await(`BEGIN; ALTER TABLE t ADD IF NOT EXISTS note text; ALTER TABLE intact NO FORCE ROW LEVEL SECURITY; SELECT zoneproof.reference_table('intact');
 		ALTER TABLE intact FORCE ROW LEVEL SECURITY; COMMIT`)
 	c.await(read("intact"))
 	for table, n := range devtest.InOrder(map[string]int{"later": 1, "prices": 2}) {

@@ -9,25 +9,29 @@ RETURN NOT zoneproof.doubted_copies() <@ zoneproof.compared_copies();
 CREATE OR REPLACE FUNCTION zoneproof.is_doubted(relid oid) RETURNS boolean
 RETURN coalesce(zoneproof.doubted_copies() -> relid::text <> coalesce(zoneproof.compared_copies() -> relid::text, 'null'), false);
 
--- This backend's counters, which no exception handler undoes. They may include an earlier transaction that failed.
+-- This backend's counters, which no exception handler undoes. After a failure they fail the reset too, which ends the backend.
 CREATE OR REPLACE FUNCTION zoneproof.doubted_reads() RETURNS jsonb
 RETURN (SELECT jsonb_object_agg(relid, (
         SELECT sum(pg_stat_get_xact_numscans(scanned) + pg_stat_get_xact_blocks_fetched(scanned))
         FROM (SELECT relid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = relid) AS s (scanned)))
     FROM zoneproof.placements WHERE zoneproof.is_doubted(relid));
 
--- Comes before each statement of DDL, when all earlier reads have been checked. It also follows it,
--- to allow the reads of the tables that it has locked to alter, compare or drop.
+-- Comes before each statement of DDL, when all earlier reads have been checked. It also follows it, to allow the reads
+-- of a table that it has compared, or has locked to alter. No counter says who read, so the latter holds only while the
+-- transaction has so locked none but doubted copies: a key or a rewrite of any other table could rest on the stale rows.
 CREATE OR REPLACE FUNCTION zoneproof.allow_doubted_reads(after_ddl boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     allowed jsonb;
+    altered oid[];
 BEGIN
     IF zoneproof.doubts_copies() THEN
+        altered := ARRAY(SELECT relid FROM zoneproof.own_locks JOIN zoneproof.placements ON relid = relation
+            WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
         allowed := coalesce(nullif(current_setting('zoneproof.doubted_reads', true), ''), '{}');
         PERFORM set_config('zoneproof.doubted_reads', (allowed || coalesce(jsonb_object_agg(key, value), '{}'))::text, true)
-        FROM jsonb_each(zoneproof.doubted_reads()) WHERE NOT after_ddl
-            OR key::oid IN (SELECT relation FROM zoneproof.own_locks WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
+        FROM jsonb_each(zoneproof.doubted_reads()) WHERE NOT after_ddl OR key = current_setting('zoneproof.digested', true)
+            OR key::oid = ANY (altered) AND NOT EXISTS (SELECT FROM unnest(altered) AS relid WHERE NOT zoneproof.is_doubted(relid));
     END IF;
 END $$;
 
