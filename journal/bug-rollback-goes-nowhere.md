@@ -9,6 +9,7 @@
 **Regression.** The developer found, with the case of an old etcd, that this also halted the rollback of a rehearsal, whose image was pushed from the very binary that the fleet ran.
 To halt only once the upgrade was done would have missed a package that is installed before the upgrade. So a host also reports whether all its processes run its own file. If every host says so when the fetch ends,
 the upgrade's record notes that the image changes nothing, and its rollback goes ahead. The record has one more field, which earlier releases ignore.
+A tester of that saw a second rehearsal halt, since hosts had last looked during the first rollback. They now look whenever they are asked.
 
 **Not possible.** To keep the earlier binary: the hosts that could have done so are of the earlier release.
 

@@ -51,8 +51,8 @@ type images struct {
 	mu sync.Mutex
 	// states has an entry for each wanted image, which is nil once it is ready.
 	states map[string]error
-	// likeness has an entry for each that has been compared with the host's own binary.
-	likeness map[string]Likeness
+	// installed has those whose binary is the host's own, each with that file.
+	installed map[string]os.FileInfo
 }
 
 func newImages(h *Host) (*images, error) {
@@ -61,7 +61,7 @@ func newImages(h *Host) (*images, error) {
 		return nil, err
 	}
 	data, err := filepath.Abs(h.process.Data)
-	return &images{host: h, cache: image.NewCache(filepath.Join(data, "images")), own: own, likeness: map[string]Likeness{}, damaged: make(chan struct{}, 1)}, err
+	return &images{host: h, cache: image.NewCache(filepath.Join(data, "images")), own: own, installed: map[string]os.FileInfo{}, damaged: make(chan struct{}, 1)}, err
 }
 
 // check says why an image was not ready when keep last looked.
@@ -155,7 +155,7 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 	}
 	im.mu.Lock()
 	maps.DeleteFunc(im.states, func(name string, _ error) bool { return !slices.Contains(wanted, name) })
-	maps.DeleteFunc(im.likeness, func(name string, _ Likeness) bool { return !slices.Contains(wanted, name) })
+	maps.DeleteFunc(im.installed, func(name string, _ os.FileInfo) bool { return !slices.Contains(wanted, name) })
 	im.mu.Unlock()
 	if err := im.cache.Prune(kept); err != nil {
 		im.host.process.Log.Warn("cannot prune the image cache", "err", err)
@@ -166,9 +166,12 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 		if err == nil {
 			err = try(ctx, program)
 		}
-		installed := im.cache.Holds(name, im.own)
+		own, _ := os.Stat(im.own) // it is nil if the file has gone
+		if !im.cache.Holds(name, im.own) {
+			own = nil
+		}
 		im.mu.Lock()
-		im.likeness[name] = Likeness{Installed: installed, InUse: installed && im.allRunOwn()}
+		im.installed[name] = own
 		im.mu.Unlock()
 		if ctx.Err() == nil {
 			im.note(name, err)
@@ -176,16 +179,6 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 		complete = complete && err == nil
 	}
 	return complete
-}
-
-// allRunOwn is false if any process was started from an image, or from a file that a package has replaced since.
-func (im *images) allRunOwn() bool {
-	own, err := os.Stat(im.own)
-	return err == nil && !slices.ContainsFunc(im.host.listSlots(), func(s *slot) bool {
-		p := s.published.Load()
-		running, err := os.Stat(fmt.Sprintf("/proc/%d/exe", p.PID))
-		return !p.gone && (err != nil || !os.SameFile(own, running))
-	})
 }
 
 // sources are the registry, and then a few other hosts in case it is down.

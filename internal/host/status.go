@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -41,14 +42,9 @@ type Image struct {
 	// Ready says that it is in the cache, matches its digest, and runs.
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
-	Likeness
-}
-
-// Likeness compares an image with the host's own binary.
-type Likeness struct {
-	// Installed says that they are the same.
+	// Installed says that the host's own binary is the same as the image's.
 	Installed bool `json:"installed,omitempty"`
-	// InUse says that every process ran that very file, too, when the host last checked the image.
+	// InUse says that every process runs that very file, too.
 	InUse bool `json:"in_use,omitempty"`
 }
 
@@ -96,7 +92,7 @@ func (s *slot) publish(problem error) {
 	}
 }
 
-// Status reads only memory.
+// Status reads no file.
 func (h *Host) Status() Status {
 	t, _ := h.process.Topology.Current()
 	status := Status{Format: statusFormat, Machine: h.machine, Topology: t.Version}
@@ -108,13 +104,22 @@ func (h *Host) Status() Status {
 	h.images.mu.Lock()
 	defer h.images.mu.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(h.images.states)) {
-		image := Image{Name: name, Ready: true, Likeness: h.images.likeness[name]}
+		own := h.images.installed[name]
+		image := Image{Name: name, Ready: true, Installed: own != nil, InUse: own != nil && allRun(status.Processes, own)}
 		if err := h.images.states[name]; err != nil {
 			image.Ready, image.Problem = false, err.Error()
 		}
 		status.Images = append(status.Images, image)
 	}
 	return status
+}
+
+// allRun is false if any process was started from an image, or from a file that a package has replaced since.
+func allRun(processes []Process, program os.FileInfo) bool {
+	return !slices.ContainsFunc(processes, func(p Process) bool {
+		running, err := os.Stat(fmt.Sprintf("/proc/%d/exe", p.PID))
+		return err != nil || !os.SameFile(program, running)
+	})
 }
 
 func (h *Host) serveStatus(_ context.Context, conn net.Conn, _ string) error {

@@ -141,8 +141,12 @@ func TestUpgradeHaltsOnABadImage(t *testing.T) {
 // Hosts that restart on another binary stand for a package that was installed. The processes keep the earlier one.
 func TestARollbackToAProgramThatIsGoneHalts(t *testing.T) {
 	f := startFleetOn(t, 1, "")
-	f.Operator("upgrade", "--image", f.push("v1", f.release("")), "--soak", "0s")
+	same := f.push("v1", f.release(""))
+	f.Operator("upgrade", "--image", same, "--soak", "0s")
 	f.Operator("upgrade", "--rollback") // that program is not gone
+	for machine := range machines {
+		f.awaitStatus(machine, "what a second rehearsal needs", func(s *host.Status) bool { return s.Image(same).InUse })
+	}
 
 	f.Binary = filepath.Join(t.TempDir(), "zoneproof")
 	install := exec.Command("install", "/dev/stdin", f.Binary) // a file that this process wrote could still be open in a forked child
