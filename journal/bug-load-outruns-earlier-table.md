@@ -8,6 +8,8 @@
 
 **Fix.** The load asks the catalog before each `COPY`. A batch overlaps others only if its table has no trigger, index, policy or expression with a user's function, and the `COPY` leaves out no column.
 
+**Regression.** A tester of the fix found that no batch overlapped any more, which halved a load's rate: the cluster's own check on each table counted as a user's. The test now asks about two plain tables as well. A `COPY` with a marker for `DEFAULT` doesn't overlap.
+
 **Cost.** A query for each table. Other tables load one batch at a time, and so do all if any domain's check calls a user's function.
 
 **Test.** `TestScriptsKeepTheData/rows_that_depend_on_earlier_ones`. Without the fix, two scripts stored `NULL` and two failed.

@@ -3,6 +3,9 @@ package move
 import (
 	"context"
 	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/pgsql"
 )
@@ -20,12 +23,14 @@ const inertSQL = `
 		AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
 			WHERE tgrelid IN (TABLE tables) AND pronamespace <> 'zoneproof'::pg_catalog.regnamespace)
 		AND NOT EXISTS (SELECT FROM expressions JOIN pg_catalog.pg_depend USING (classid, objid)
-			WHERE refclassid IN ('pg_catalog.pg_proc'::pg_catalog.regclass, 'pg_catalog.pg_operator'::pg_catalog.regclass))`
+			WHERE refclassid IN ('pg_catalog.pg_proc'::pg_catalog.regclass, 'pg_catalog.pg_operator'::pg_catalog.regclass)
+			AND refobjid NOT IN (SELECT oid FROM pg_catalog.pg_proc WHERE pronamespace = 'zoneproof'::pg_catalog.regnamespace))`
 
 // mayOverlap reports whether a COPY's batches may run before earlier ones have committed.
 func (s *steps) mayOverlap(ctx context.Context, st *statement) (bool, error) {
 	stmt := st.tree.GetCopyStmt()
-	if !s.bare || stmt.GetWhereClause() != nil {
+	marksDefaults := slices.ContainsFunc(stmt.GetOptions(), func(o *pg.Node) bool { return o.GetDefElem().GetDefname() == "default" })
+	if !s.bare || marksDefaults || stmt.GetWhereClause() != nil {
 		return false, nil
 	}
 	if s.asked == st.sql {

@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"fmt"
 	"io"
 	"strings"
 
@@ -74,11 +75,19 @@ func (s site) rowsThatDependOnOthers() {
 		CREATE FUNCTION public.fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.p := public.price(NEW.id); RETURN NEW; END$$;
 		CREATE TRIGGER fill BEFORE INSERT ON public.sales FOR EACH ROW EXECUTE FUNCTION public.fill();` + rows + all,
 		"CREATE TABLE public.sales (id int, p int DEFAULT public.price(1));" + rows + some,
+		"CREATE TABLE public.sales (id int, p int DEFAULT public.price(1));" + rows + "COPY public.sales FROM stdin (DEFAULT 'D');\n1\tD\n\\.\n",
 		"CREATE TABLE public.sales (id int, p int CHECK (public.price(id) IS NOT NULL));" + rows + all,
 		"ALTER TABLE public.prices ADD UNIQUE (p); CREATE TABLE public.sales (id int, p int REFERENCES public.prices (p));" + rows + all,
 	} {
 		s.empty()
 		require.NoError(s, s.load(prices+script+endOfDump), script)
 		assert.Equal(s, "7", s.value("SELECT coalesce(p, 0)::text FROM sales"), script)
+	}
+
+	// Or else those would pass because no batch ever overlaps another.
+	s.do("CREATE TABLE plain (LIKE prices INCLUDING CONSTRAINTS)")
+	s.shard("spread", "k int, n bigserial")
+	for _, table := range []string{"plain", "spread"} {
+		assert.Equal(s, "true", s.value("SELECT ("+fmt.Sprintf(move.InertSQL, "'"+table+"'::regclass", 2)+")::text"), table)
 	}
 }

@@ -1,0 +1,3 @@
+package move
+
+const InertSQL = inertSQL
