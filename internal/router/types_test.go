@@ -57,6 +57,17 @@ func TestUsersTypesKeepTheirOIDs(t *testing.T) {
 		assert.Equal(t, "1250", string(paid.Rows[0][0]))
 	}
 
+	// One whose types are still inferred alike needs no more of shard 0 after DDL than before.
+	_, err = c.conn.Prepare(t.Context(), "find", f.Replace("SELECT k FROM fares WHERE k = KB AND moods = $1"), nil)
+	require.NoError(t, err)
+	find := func() error {
+		return c.conn.ExecPrepared(t.Context(), "find", [][]byte{[]byte("{ok}")}, nil, nil).Read().Err
+	}
+	c.must("CREATE FUNCTION one() RETURNS int RETURN 1")
+	require.NoError(t, find())
+	c.must("CREATE TABLE unrelated ()")
+	c.must("SELECT moods FROM fares WHERE k = KB")
+
 	// This router has yet to pair the shards' types, and can't.
 	cold := f.session(t, 1)
 	cold.must("SELECT k FROM fares WHERE k = KB")
@@ -64,4 +75,5 @@ func TestUsersTypesKeepTheirOIDs(t *testing.T) {
 	assert.Equal(t, []string{"error 40001", "ready I"}, cold.do(query("SELECT moods FROM fares WHERE k = KB")))
 	assert.Equal(t, []string{"error 08007", "ready I"}, cold.do(query("UPDATE fares SET price = 7 WHERE k = KB RETURNING moods")))
 	assert.Equal(t, "7", cold.must("SELECT price FROM fares WHERE k = KB"))
+	assert.NoError(t, find())
 }

@@ -6,6 +6,7 @@ import (
 
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
 )
 
 // statement is a prepared statement. No backend belongs to it: a node prepares
@@ -74,8 +75,7 @@ func (s *Session) refresh(st *statement) error {
 	next := statement{sql: st.sql, types: st.types, scope: scope, plan: p, fixed: st.fixed, filled: st.filled, bytes: st.bytes}
 	next.timeStrings = plan.TimeStrings(st.sql)
 	if old := st.description; old != nil && st.fixed {
-		next.types = slices.Clone(old.params) // the client goes on sending values of those
-		if err := s.describeStatement(&next); err != nil {
+		if err := s.describeWith(&next, old.params); err != nil {
 			return err
 		}
 		if p.Kind != plan.Fetch && p.Kind != plan.Execute && !sameShape(old.row, next.description.row) {
@@ -86,6 +86,24 @@ func (s *Session) refresh(st *statement) error {
 	}
 	*st = next
 	return nil
+}
+
+// describeWith keeps the types that the client was told for parameters, as PostgreSQL does when the schema changes.
+// It names a user's type only if another would be inferred, since a named one is looked up on shard 0.
+func (s *Session) describeWith(st *statement, told []uint32) error {
+	types := make([]uint32, len(told))
+	copy(types, st.types)
+	for i, oid := range told {
+		if oid < txn.FirstUserOID {
+			types[i] = oid
+		}
+	}
+	st.types = types
+	if err := s.describeStatement(st); err != nil || slices.Equal(st.description.params, told) {
+		return err
+	}
+	st.types, st.description = slices.Clone(told), nil
+	return s.describeStatement(st)
 }
 
 func sameShape(a, b pgmsg.Message) bool {
