@@ -13,6 +13,7 @@ A tester of recent fixes found two gaps. A function's `SET` clause reached the t
 And a policy that read `now()` got the cascade refused, though PostgreSQL applies none to a foreign key's action. The planner now leaves those out.
 The next tester got two values from `ON DELETE SET DEFAULT` under a `SET` clause, since a default of built-in functions was not listed as code. It now is, if such a key sets it and it may depend on a setting.
 A tester of clients then got two times from a default that reads `now()`, also under a sharded parent. Such a key now passes on an event of its own, for which the default counts as code that reads the clock. So a plain `UPDATE` of the table is not refused with it.
+A tester of that fix found the parent's updates refused for a key's `ON DELETE`, and deletes for a column or another key that sets no such default. Only that action of that key now passes the event on.
 
 **Not taken.** Refusing by the plan alone would also refuse each update of a plain column, and each delete of an unused row, which are right.
 

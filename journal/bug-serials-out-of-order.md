@@ -35,7 +35,9 @@ every shard is migrated, so the routers of two zones are still the earlier relea
 **In a function.** The lead suspected that a `nextval` in a function's body still drew on each shard for itself, and a test confirmed it. The router can't put a value in the place of that call.
 For a default it is now refused. That takes a sequence which also feeds a column directly, since any other has values on shard 0 alone, and the default can pass `nextval` to the function instead.
 
-**Open.** A trigger's draws still rise only on each shard. So, by reading, do those of an argument's default, which the router isn't shown.
+A tester of that refusal got it for `INSERT ... SELECT *` that gives every column. It now comes once the source's columns are counted.
+
+**Open.** A trigger's draws still rise only on each shard, and as that tester found, so do those of a function in the `VALUES` themselves. So, by reading, do those of an argument's default, which the router isn't shown.
 
 | Way out | What it showed |
 |---|---|
@@ -43,7 +45,7 @@ For a default it is now refused. That takes a sequence which also feeds a column
 | Drawing beforehand, not built | How many values a row's triggers take is known only once they have run, and nothing can hand them a value |
 | Having the shards take turns by row, not built | A statement has no place to pause between two rows' `AFTER` triggers. It would also lock rows out of the shards' order, and take round trips for each row |
 
-**Tests.** `TestRewrittenStatements/serials_*` and `TestMergeBlocksSortsTheirValues`. Without the refusal, `serials_in_functions` stored the rows. Its `of_triggers` is expected to fail.
+**Tests.** `TestRewrittenStatements/serials_*` and `TestMergeBlocksSortsTheirValues`. Without the refusal, `serials_in_functions` stored the rows. Its `of_triggers` and `of_values` are expected to fail.
 
 **Regression.** A tester of the fixes got 22P04 from `HEADER match` in another encoding than UTF-8, since the serial's name was added in UTF-8. It is now encoded, and `serials_of_a_COPY` has the case.
 A name that the encoding can't spell still gets that error. An error's context quotes the line with the drawn value in front.

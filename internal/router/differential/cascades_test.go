@@ -75,7 +75,7 @@ func testCascadesFromCopies(t *testing.T, s servers) {
 		INSERT INTO legs VALUES (KA, '2001-01-01'), (KB, '2001-01-01'), (KB, CURRENT_DATE), (KB, CURRENT_DATE + 1), (KA, CURRENT_DATE);
 		INSERT INTO tour_dates VALUES (KA, '2001-01-01', '2001-01-01'), (KB, '2001-01-01', '2001-01-01')`))
 	w.cluster.refused("DELETE FROM seasons WHERE day = '2001-01-01'", "DELETE FROM legs WHERE day = '2001-01-01'")
-	w.each("UPDATE tour_dates SET leg = leg", keys.Replace("DELETE FROM legs WHERE k = KB AND day = '2001-01-01'"))
+	w.each("UPDATE tour_dates SET leg = leg", "UPDATE legs SET day = day", keys.Replace("DELETE FROM legs WHERE k = KB AND day = '2001-01-01'"))
 
 	w.must("ALTER TABLE fans ENABLE ROW LEVEL SECURITY; CREATE POLICY recent ON fans USING (now() > '2020-01-01')")
 	w.each("BEGIN", "DELETE FROM bands WHERE id = 2", "TABLE letters", "ROLLBACK", "DROP POLICY recent ON fans")

@@ -230,9 +230,16 @@ func testSerialsInFunctions(t *testing.T, s servers) {
 	c.must(keys.Replace("INSERT INTO called VALUES (KB, 1), (KB, 2); INSERT INTO called VALUES (KA, 1, 1, 'x'), (KB, 2, 2, 'x')"))
 	require.NoError(t, c.copyIn("COPY called (k) FROM STDIN", keys.Replace("KB\nKB\n")))
 	require.NoError(t, c.copyIn(marking, keys.Replace("KA\t1\tx\nKB\t2\tx\n")))
-	assert.Equal(t, [][]string{{"8"}}, c.must("SELECT count(*) FROM called"))
+	c.refused(keys.Replace("INSERT INTO called SELECT * FROM (VALUES (KA, 1, 1), (KB, 2, 2)) AS v"))
+	c.must(keys.Replace("INSERT INTO called SELECT * FROM (VALUES (KA, 1, 1, 'x'), (KB, 2, 2, 'x')) AS v"))
+	assert.Equal(t, [][]string{{"10"}}, c.must("SELECT count(*) FROM called"))
 
 	t.Run("of triggers", func(t *testing.T) { testSerialsInTriggers(t, s) })
+	t.Run("of values", func(t *testing.T) {
+		c := connect(t, s.URL(0))
+		c.must("CREATE TABLE valued_ids (k int, n int, id bigint); SELECT zoneproof.shard_table('valued_ids', 'k')")
+		expectOutOfOrder(c, "valued_ids", ", next_id()")
+	})
 	t.Run("of the clock", func(t *testing.T) { testDefaultsOfTheClock(t, s) })
 }
 
@@ -253,11 +260,15 @@ func testSerialsInTriggers(t *testing.T, s servers) {
 	c.must(`CREATE FUNCTION give_next_id() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.id := next_id(); RETURN NEW; END $$;
 		CREATE TABLE given_ids (k int, n int, id bigint); SELECT zoneproof.shard_table('given_ids', 'k');
 		CREATE TRIGGER give_next_id BEFORE INSERT ON given_ids FOR EACH ROW EXECUTE FUNCTION give_next_id()`)
-	// Wherever the shards' parts stand, three values of one can't lie between two neighbours of another.
-	c.must(keysApart(c).Replace("INSERT INTO given_ids VALUES (KA, 1), (KB, 2), (KB, 3), (KB, 4), (KA, 5)"))
+	expectOutOfOrder(c, "given_ids", "")
+}
+
+// Wherever the shards' parts stand, three values of one can't lie between two neighbours of another.
+func expectOutOfOrder(c client, table, further string) {
+	c.must(keysApart(c).Replace(fmt.Sprintf("INSERT INTO %s VALUES (KA, 1%[2]s), (KB, 2%[2]s), (KB, 3%[2]s), (KB, 4%[2]s), (KA, 5%[2]s)", table, further)))
 	var err error
-	if c.must("SELECT array_agg(n ORDER BY id) FROM given_ids")[0][0] != "{1,2,3,4,5}" {
+	if c.must("SELECT array_agg(n ORDER BY id) FROM " + table)[0][0] != "{1,2,3,4,5}" {
 		err = errors.New("the values don't rise in the order of the rows")
 	}
-	knownbug.Expect(t, "bug-serials-out-of-order", err)
+	knownbug.Expect(c.t, "bug-serials-out-of-order", err)
 }

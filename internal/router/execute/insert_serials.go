@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"strconv"
 
 	"zoneproof/internal/router/merge"
@@ -15,9 +16,6 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	if serials == nil || len(in.place.Shards) < 2 {
 		return drawn, nil
 	}
-	if serials.InCode {
-		return drawn, errSerialsInCode
-	}
 	if can, err := in.s.haveHelpers(in.place.Catalog, in.place.Shards); !can {
 		return drawn, err
 	}
@@ -29,6 +27,9 @@ func (in *insertion) drawSerials() (drawn plan.Drawn, err error) {
 	rows, width, err := in.measure(d)
 	if err != nil || rows < 2 {
 		return drawn, err
+	}
+	if slices.ContainsFunc(serials.InCode, func(column string) bool { return !serials.Gives(column, width) }) {
+		return drawn, errSerialsInCode
 	}
 	drawn = plan.Drawn{Columns: map[string]*plan.Serial{}, Width: width}
 	for _, column := range serials.Columns {

@@ -21,8 +21,8 @@ type Serials struct {
 	Columns []string
 	// Unordered says that the rows can't be given their values beforehand.
 	Unordered bool
-	// InCode says that some default draws inside a function, where no value can take the place of the call.
-	InCode bool
+	// InCode are the columns whose default draws inside a function, where no value can take the place of the call.
+	InCode []string
 
 	// given are the columns that the statement lists. If positional is set it lists none, and they are the table's.
 	given      []string
@@ -95,7 +95,7 @@ func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 	s.Columns = a.serialColumns(name, func(meaning *catalog.Relation, numbered string) bool {
 		return numbered != table.Key && (s.overridden || defaulted(meaning, numbered))
 	})
-	s.InCode = a.serialsInCode(name, defaulted) != nil
+	s.InCode = a.serialsInCode(name, defaulted)
 	if !s.positional {
 		s.given = nil
 		for _, col := range stmt.GetCols() {
@@ -107,7 +107,7 @@ func (a *analysis) serialsOf(stmt *pg.InsertStmt, table *catalog.Relation) *Seri
 	for i, target := range source.GetTargetList() {
 		s.Unordered = s.Unordered || a.names.returnsSet(target) && !a.sameEverywhere(source, i)
 	}
-	return choose(s.Columns != nil || s.InCode, s, nil)
+	return choose(s.Columns != nil || s.InCode != nil, s, nil)
 }
 
 // serialColumns lists some of the columns that draw from a sequence, in any table that a name may mean.

@@ -197,15 +197,16 @@ CREATE OR REPLACE FUNCTION zoneproof.name_of(relation oid) RETURNS jsonb
 STABLE RETURN (SELECT jsonb_build_object('schema', nspname, 'name', relname) FROM zoneproof.relations WHERE relid = relation);
 
 -- The defaults that foreign keys set, and whether such a key leads from a sharded table to a reference table.
--- Those keys pass on the event f, which no statement has of itself.
-CREATE OR REPLACE VIEW zoneproof.cascaded_defaults (relid, tree, from_copies) AS
-SELECT conrelid, coalesce(adbin, typdefaultbin)::text, referred.copied AND referring.key IS NOT NULL FROM pg_constraint
+-- One that reads the clock is a hook on the event f, which only that key passes on.
+CREATE OR REPLACE VIEW zoneproof.cascaded_defaults (relid, tree, from_copies, parent, event) AS
+SELECT conrelid, coalesce(adbin, typdefaultbin)::text, referred.copied AND referring.key IS NOT NULL, confrelid, event FROM pg_constraint
+CROSS JOIN LATERAL (VALUES ('u', confupdtype, conkey), ('d', confdeltype, coalesce(confdelsetcols, conkey))) AS actions (event, action, assigned)
 LEFT JOIN zoneproof.placements referred ON referred.relid = confrelid
 LEFT JOIN zoneproof.placements referring ON referring.relid = conrelid
-JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (assigned)
 JOIN pg_type t ON t.oid = atttypid
 LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE 'd' IN (confupdtype, confdeltype);
+WHERE action = 'd';
 
 -- In the JSON form of catalog.Hook.
 CREATE OR REPLACE VIEW zoneproof.hooks (relid, document) AS
@@ -254,9 +255,11 @@ WITH RECURSIVE triggers AS (
     SELECT inhparent, inhrelid, 'iud', false FROM pg_inherits
     UNION
     SELECT confrelid, conrelid, events, true FROM pg_constraint, LATERAL (VALUES
-        (CASE confupdtype WHEN 'c' THEN 'u' WHEN 'n' THEN 'u' WHEN 'd' THEN 'uf' END),
-        (CASE confdeltype WHEN 'c' THEN 'd' WHEN 'n' THEN 'ud' WHEN 'd' THEN 'udf' END)) AS actions (events)
+        (CASE WHEN confupdtype IN ('c', 'n', 'd') THEN 'u' END),
+        (CASE WHEN confdeltype = 'c' THEN 'd' WHEN confdeltype IN ('n', 'd') THEN 'ud' END)) AS actions (events)
     WHERE contype = 'f' AND events IS NOT NULL
+    UNION
+    SELECT parent, relid, event || 'f', true FROM zoneproof.cascaded_defaults WHERE zoneproof.tree_reads_clock(tree)
     UNION
     SELECT ev_class, refobjid, 'iud', false FROM pg_rewrite w
     JOIN pg_depend ON classid = w.tableoid AND objid = w.oid AND refclassid = 'pg_class'::regclass
