@@ -86,6 +86,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A policy that never ran meant no backup](bug-policy-stops-dump.md)
 - [A dump gave a sequence's owner back what it had revoked from itself](bug-dump-forgets-owners-revoke.md)
 - [A failover could end the build of a global index](bug-failover-ends-index-build.md)
 - [A field that was dropped under an open writer garbled the stream's line](bug-dropped-field-garbles-lines.md)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -43,6 +44,7 @@ func TestHardCases(t *testing.T) {
 		{"a large reference table", site.largeReferenceTable},
 		{"a row past a message's limit", site.largeRow},
 		{"forced row security", site.forcedRowSecurity},
+		{"policies that no shard could run alone", site.farPolicies},
 		{"a reference row that is added meanwhile", site.lateReferenceRow},
 		{"an index that is built meanwhile", site.lateIndex},
 		{"DDL that waits for the dump", site.waitingDDL},
@@ -200,6 +202,49 @@ func (s site) forcedRowSecurity() {
 	stillForced("")
 	s.do("ALTER TABLE orders NO FORCE ROW LEVEL SECURITY")
 	require.Equal(s, "1 2 3 4", s.value("SELECT k::text FROM orders"))
+}
+
+func (s site) farPolicies() {
+	s.shard("offers", "k int")
+	s.shard("carts", "k int")
+	s.do("CREATE TABLE members (k int)", "CREATE TABLE venues (k int); SELECT zoneproof.reference_table('venues')",
+		"CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$BEGIN EXECUTE current_setting('app.check'); RETURN true; END$$")
+	policies := map[string]string{
+		"offers":  "now() < '2000-01-01'",
+		"carts":   "k IN (SELECT k FROM members) AND allowed()",
+		"members": "k NOT IN (SELECT k FROM offers)",
+		"venues":  "k IN (SELECT k FROM offers)",
+	}
+	for name := range policies {
+		s.do("INSERT INTO " + name + " VALUES (1), (2), (3), (4)")
+	}
+	for name, condition := range policies {
+		s.do(fmt.Sprintf("CREATE POLICY p ON %s USING (%s); ALTER TABLE %[1]s ENABLE ROW LEVEL SECURITY", name, condition))
+	}
+	s.restore(false, idle)
+	s.do("ALTER TABLE offers FORCE ROW LEVEL SECURITY", "ALTER TABLE members FORCE ROW LEVEL SECURITY")
+	s.restore(true, idle)
+
+	// No policy runs on one shard's rows, whichever setting the text was first planned under.
+	conn := s.conn.PgConn()
+	for _, sql := range []string{"COPY offers TO STDOUT", "COPY members TO STDOUT"} {
+		for _, c := range [][2]string{{"off", "42501"}, {"on", "0A000"}} {
+			s.do("SET row_security = " + c[0])
+			_, err := conn.CopyTo(s.Context(), io.Discard, sql)
+			require.Equal(s, c[1], pgsql.State(err), sql)
+		}
+		s.do("BEGIN; SET LOCAL row_security = off")
+		conn.Frontend().SendParse(&pgproto3.Parse{Query: sql})
+		conn.Frontend().SendBind(&pgproto3.Bind{DestinationPortal: "early"})
+		require.NoError(s, conn.ExecParams(s.Context(), "SET LOCAL row_security = on", nil, nil, nil, nil).Read().Err)
+		conn.Frontend().SendExecute(&pgproto3.Execute{Portal: "early"})
+		require.Equal(s, "0A000", pgsql.State(conn.ExecParams(s.Context(), "SELECT", nil, nil, nil, nil).Read().Err), sql)
+		s.do("ROLLBACK")
+	}
+	for name := range policies {
+		s.do("ALTER TABLE " + name + " DISABLE ROW LEVEL SECURITY")
+		require.Equal(s, "1 2 3 4", s.value("SELECT k::text FROM "+name))
+	}
 }
 
 func (s site) lateReferenceRow() {

@@ -151,6 +151,9 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if err := s.checkPace(p, maxRows); err != nil {
 		return err
 	}
+	if c := p.plan.Copy(); c != nil && c.SkipsPolicies && !s.RowSecurityOff() { // a COPY meets its policies as it runs
+		return errRebound
+	}
 	if x, is := p.executor.(local); is {
 		return x.run(s, p, maxRows)
 	}

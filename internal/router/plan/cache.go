@@ -39,6 +39,7 @@ type cache struct {
 type cacheKey struct {
 	catalog                uint64
 	searchPath, role, text string
+	rowSecurityOff         bool
 }
 
 func (k cacheKey) cost(plan *Plan) int {
@@ -81,12 +82,12 @@ func (c *cache) get(scope Scope, text string) *Plan {
 	if !ok {
 		return nil
 	}
-	plan, _ := c.plans.Get(cacheKey{x.id, scope.SearchPath, scope.Role, text})
+	plan, _ := c.plans.Get(cacheKey{x.id, scope.SearchPath, scope.Role, text, scope.RowSecurityOff})
 	return plan
 }
 
 func (c *cache) put(scope Scope, text string, plan *Plan) {
-	c.add(cacheKey{c.indexOf(scope.Catalog).id, scope.SearchPath, scope.Role, text}, plan)
+	c.add(cacheKey{c.indexOf(scope.Catalog).id, scope.SearchPath, scope.Role, text, scope.RowSecurityOff}, plan)
 }
 
 func (c *cache) add(key cacheKey, plan *Plan) {

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,6 +46,8 @@ type Copy struct {
 	Query *CopyQuery
 	// Rows is set for a binary COPY TO.
 	Rows *CopyRows
+	// SkipsPolicies is set if its plan holds only while row_security is off.
+	SkipsPolicies bool
 	// shard is set if pinned says that the query asks for the rows of one.
 	shard  int
 	pinned bool
@@ -81,6 +84,9 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 			c.Query = newCopyQuery(s.SQL, stmt.GetOptions())
 		}
 	default:
+		if n.rowSecurityOff {
+			a.names, c.SkipsPolicies = n.withoutPolicies(stmt.GetRelation())
+		}
 		a.place(a.open(stmt.GetRelation(), catalog.Select).drivers)
 	}
 	if c.Format.Binary && !c.From {
@@ -88,6 +94,21 @@ func planCopy(n names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 	}
 	a.plan.placement.copy = c
 	return a.plan, a.err
+}
+
+// withoutPolicies leaves out those of the tables that a name may mean, and reports whether there were any.
+func (n names) withoutPolicies(v *pg.RangeVar) (_ names, found bool) {
+	policy := func(hook catalog.Hook) bool { return isPolicy(&hook) }
+	for _, r := range n.meanings(v) {
+		if !slices.ContainsFunc(r.Hooks, policy) {
+			continue
+		}
+		x, bare := *n.index, *r // other plans share both
+		x.relations, bare.Hooks = maps.Clone(x.relations), slices.DeleteFunc(slices.Clone(r.Hooks), policy)
+		x.relations[qualifiedName{r.Schema, r.Name}] = &bare
+		n.index, found = &x, true
+	}
+	return n, found
 }
 
 // copyFrom is given why the data can't be split, if it can't.

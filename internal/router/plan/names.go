@@ -58,6 +58,7 @@ type names struct {
 	*index
 	searchPath, role string
 	path             []string
+	rowSecurityOff   bool
 }
 
 func newNames(x *index, scope Scope) names {
@@ -67,7 +68,7 @@ func newNames(x *index, scope Scope) names {
 			path[i] = scope.Role
 		}
 	}
-	return names{x, scope.SearchPath, scope.Role, path}
+	return names{x, scope.SearchPath, scope.Role, path, scope.RowSecurityOff}
 }
 
 func (n names) codeKey(function *catalog.Function, hook *catalog.Hook) codeKey {

@@ -17,6 +17,8 @@ type Scope struct {
 	// SearchPath is the setting's text, such as `"$user", public`.
 	SearchPath string
 	Role       string
+	// RowSecurityOff is that setting, under which a statement fails rather than run a policy.
+	RowSecurityOff bool
 }
 
 // Planner plans statements and caches the plans. It is safe for concurrent use.

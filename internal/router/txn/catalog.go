@@ -53,8 +53,11 @@ func (s *State) Scope() plan.Scope {
 		c = s.View.LatestCatalog(s.Interrupt.Ctx)
 		s.followRename(c)
 	}
-	return plan.Scope{Catalog: c, SearchPath: s.Parameter(setting.SearchPath), Role: s.Role.Name}
+	return plan.Scope{Catalog: c, SearchPath: s.Parameter(setting.SearchPath), Role: s.Role.Name, RowSecurityOff: s.RowSecurityOff()}
 }
+
+// RowSecurityOff reports whether the session has turned that setting off.
+func (s *State) RowSecurityOff() bool { return s.Parameter(setting.RowSecurity) == "off" }
 
 // Confirm returns a StaleCatalog if a catalog lacks DDL that was acknowledged before the running command arrived.
 func (co *Coordinator) Confirm(under *catalog.Catalog) error {
