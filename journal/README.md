@@ -73,7 +73,6 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A cascade fires one shard's `AFTER` triggers before it has run on another (partly open)](bug-cascades-fire-triggers-shard-by-shard.md)
 - [Some code tells of one shard (partly open)](bug-code-tells-of-one-shard.md)
 - [One subquery gave each shard another value](bug-order-of-copies-splits-subquery.md)
-- [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [Some statements' serial values don't rise in the order of their rows (partly open)](bug-serials-out-of-order.md)
 - [Defaults that read the running clock don't rise through a statement's rows (open)](bug-clock-defaults-out-of-order.md)
 - [An OID as a number, and a function's BINARY cursor (partly open)](bug-unseen-oids-and-binary-cursors.md)
@@ -86,6 +85,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [After a vouch, a stale copy of a reference table was served](bug-vouch-splits-reference-table.md)
 - [A policy that never ran meant no backup](bug-policy-stops-dump.md)
 - [A dump gave a sequence's owner back what it had revoked from itself](bug-dump-forgets-owners-revoke.md)
 - [A failover could end the build of a global index](bug-failover-ends-index-build.md)
