@@ -20,14 +20,19 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// patience bounds what must happen in the end, such as the fetch and sync of a thousand history files. It is no claim of speed.
-const patience = 2 * time.Minute
+const (
+	// patience bounds one wait. What only a timer of a minute would end must fail the test.
+	patience = 30 * time.Second
+	// lifetime bounds a whole test, and is likewise too short for a timed checkpoint.
+	lifetime = 4 * time.Minute
+)
 
 // seat is an Instance with the least of a node around it: a relay worked by hand.
 type seat struct {
 	*postgres.Instance
 	t        testing.TB
 	ctx      context.Context
+	patience time.Duration
 	config   postgres.Config
 	server   *postgres.Server
 	upstream net.Listener
@@ -38,8 +43,8 @@ type seat struct {
 }
 
 func newSeat(t testing.TB, settings map[string]string) *seat {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
-	s := &seat{t: t, ctx: ctx, config: postgres.Config{
+	ctx, cancel := context.WithTimeout(t.Context(), lifetime)
+	s := &seat{t: t, ctx: ctx, patience: patience, config: postgres.Config{
 		Bin: pgtest.Bin(t), Dir: filepath.Join(t.TempDir(), "pg"), Settings: settings, Log: pgtest.Logger(t),
 	}}
 	s.open()
@@ -120,7 +125,7 @@ func (s *seat) crashAndStart() {
 func (s *seat) settle() {
 	s.t.Helper()
 	s.hangUp()
-	require.NoError(s.t, s.upstream.(*net.UnixListener).SetDeadline(time.Now().Add(patience)))
+	require.NoError(s.t, s.upstream.(*net.UnixListener).SetDeadline(time.Now().Add(s.patience)))
 	var err error
 	s.held, err = s.upstream.Accept()
 	require.NoError(s.t, err)
@@ -166,7 +171,7 @@ func (s *seat) awaitReceived(primary *seat) wal.Position {
 
 func (s *seat) eventually(condition func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); !condition(); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(s.patience); !condition(); time.Sleep(time.Millisecond) {
 		require.True(s.t, time.Now().Before(deadline), "timed out")
 	}
 }
