@@ -108,6 +108,7 @@ func TestFailovers(t *testing.T) {
 	// A planned failover fails nothing.
 	reset()
 	c = f.count(t, addToB, "BEGIN;"+addToA+";"+addToB+"; COMMIT")
+	f.Unsteady()
 	reader.must("SELECT zoneproof.switchover(1)")
 	c.progress(t)
 	c.finish(t, reader, "KB", 20)

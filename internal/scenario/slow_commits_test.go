@@ -60,6 +60,7 @@ func TestASlowCommitAcrossShardsSucceeds(t *testing.T) {
 	c := startSlowCommit(t)
 	// Nobody can have seen any of it, so a reader of its own row need not wait for it.
 	require.Equal(t, "0", c.readPast(c.near(c.b), c.keys[0]))
+	c.Unsteady()
 	time.Sleep(2 * several) // longer than a part waits for a router that says nothing
 	c.lock.must("ROLLBACK")
 	require.NoError(t, (<-c.answer).err)

@@ -58,6 +58,7 @@ func TestPostponedSwitchoverLeavesVacuumsAndTheDiskAlone(t *testing.T) {
 	before := [2]string{s.peek(s.p, vacuum).value, s.peek(s.p, checkpoints).value}
 
 	s.near(s.p).must("BEGIN;" + addSQL(1))
+	s.Unsteady()
 	ctx, cancel := context.WithTimeout(t.Context(), several)
 	defer cancel()
 	_, err := s.operator().Switchover(ctx, 0, "")

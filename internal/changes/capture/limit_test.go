@@ -87,6 +87,7 @@ func TestAShardThatHoldsBackWrites(t *testing.T) {
 	s.exec("INSERT INTO unread SELECT (SELECT string_agg(md5(g || ' ' || i), '') FROM generate_series(1, 220) i) FROM generate_series(1, 4000) g")
 	s.mustBeneath(primary.Name, "CHECKPOINT") // so the next hint logs its whole page
 	s.fill(primary.Name, pinned)
+	s.Unsteady() // a primary that holds back writes must not be taken for a stalled one
 
 	t.Run("status says so", func(t *testing.T) {
 		status, err := admin.Remote(s.URL(0)).Status(t.Context())
@@ -115,6 +116,7 @@ func TestAShardThatHoldsBackWrites(t *testing.T) {
 		require.NoError(t, pipeline.Sync())
 		require.ErrorContains(t, pipeline.Close(), "writes are held back")
 	})
+	require.NoError(t, s.BeSteady())
 	t.Run("a scan costs no seat its slot", func(t *testing.T) {
 		_, err := s.client.Exec(t.Context(), "SELECT count(*) FROM unread")
 		require.NoError(t, err)
