@@ -19,3 +19,11 @@
 **What found nothing.** The differential tests, and most of the router's, passed once at a load of 150 to 400 on a build that held up one in a hundred of its links' writes for up to 0.7 s, and ran autovacuum every second.
 
 **Cost.** The test of timeouts takes about 2 s longer.
+
+## What a second reader found
+
+- **Shared reads: as strict.** The 150 s only guard against a hang. A read counts as joined only once a real node has vouched for its statement, and the fleet's own tests check that it takes the other's answer.
+- **Timeouts: left.** Each script still tells the right timer from a missing one, or from one that starts again on each shard. A timer would have to be 0.7 s late to fail, where 0.4 s did. No such precision is promised.
+- **A block on a replica: left.** A router that never sends one there still fails, and one try demanded what isn't promised.
+- **`TestFailovers`: weaker,** since its planned failover had become steady. [It is no longer](bug-tests-met-failovers-unasked.md#what-a-second-reader-found).
+- **The waits in place of sleeps: stricter,** since the race is now sure to be staged.

@@ -16,3 +16,12 @@ The developer then read every test that starts a cluster, outside the router's a
 **Cost.** A test's load before its first fault can no longer show a false suspicion.
 
 **Left as it is.** After a fault, a machine that stalls for 300 ms can still fail a test whose client doesn't retry. So can one at a load of hundreds, in tests that run a sale or a chaos run for a set time.
+
+## What a second reader found
+
+A reader who wrote none of these changes asked of each whether a fault that the old test caught would now pass.
+
+- **Leads that stay: as strict.** The pause bars only going home and moving for load, and no election or yielding reads it. No other test asserted either move. The one that does still has its writers.
+- **Steady until the first fault: weaker in four tests,** whose subject could itself be taken for silence or a stall. They now call `Unsteady` for that part: the wait of `TestASlowCommitAcrossShardsSucceeds`, the reads of `TestAShardThatHoldsBackWrites`, and the switchovers of `TestFailovers` and `TestPostponedSwitchoverLeavesVacuumsAndTheDiskAlone`.
+- **The other steady tests: as strict in what they claim.** Steadiness excuses no sickness, so a client still can't feign one. Bulk writes, the brake on writes and switchovers under a sale each keep a test that isn't steady.
+- **`AwaitWritable`, the bound on clusters and `Lose`: as strict.** No fault or assertion is gone.
