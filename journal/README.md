@@ -81,6 +81,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
+- [A new overload breaks a prepared statement (open)](bug-overload-breaks-prepared-statement.md)
 - [`FOR UPDATE` of a reference row can deadlock with a transaction that refers to it](bug-reference-lock-deadlocks.md)
 
 ## Fixed bugs

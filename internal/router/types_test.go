@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 )
 
 func TestUsersTypesKeepTheirOIDs(t *testing.T) {
@@ -56,6 +57,15 @@ func TestUsersTypesKeepTheirOIDs(t *testing.T) {
 		require.NoError(t, paid.Err)
 		assert.Equal(t, "1250", string(paid.Rows[0][0]))
 	}
+
+	t.Run("beside a new overload", func(t *testing.T) {
+		c := f.session(t, 0)
+		c.must("CREATE TYPE tide AS ENUM ('low'); CREATE FUNCTION rank_of(temper) RETURNS int RETURN 1")
+		_, err := c.conn.Prepare(t.Context(), "rank", "SELECT rank_of($1)", nil)
+		require.NoError(t, err)
+		c.must("CREATE FUNCTION rank_of(tide) RETURNS int RETURN 2")
+		knownbug.Expect(t, "bug-overload-breaks-prepared-statement", c.conn.ExecPrepared(t.Context(), "rank", [][]byte{[]byte("ok")}, nil, nil).Read().Err)
+	})
 
 	// One whose types are still inferred alike needs no more of shard 0 after DDL than before.
 	_, err = c.conn.Prepare(t.Context(), "find", f.Replace("SELECT k FROM fares WHERE k = KB AND moods = $1"), nil)
