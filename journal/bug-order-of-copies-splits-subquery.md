@@ -30,6 +30,7 @@ Following only sure floats would still have sent their reads to the merger. So a
 They sort by the columns of the subquery's own outputs and `HAVING`, since a role may be allowed to read no others. The cost: a `LIMIT 1` that matches many rows now reads them all, unless an index has that order.
 The first version took any name or star in the subquery, even a nested query's or an output's. That tester's role, which could not read the key, got 42501 on every statement.
 It also sorted by a bare column unless the catalog warned of its type, which failed for `json` over an earlier release's nodes. Now it sorts by the text unless the catalog vouches for the type.
+The next tester found that an output of the whole row, by its bare alias, left the ties until a dump spelt it with a star. It now counts as one.
 
 **Open.** These could only be refused, and that would stop far more right answers than wrong ones.
 

@@ -42,4 +42,12 @@ func TestAPolicySortsOnlyByColumnsThatItReads(t *testing.T) {
 		stored := planOf(t, New(0), scopeWithCopies(), policy+query+"))").Definition
 		assert.Equal(t, want, strings.TrimSuffix(strings.TrimPrefix(stored, policy), "))"), query)
 	}
+
+	// A dump spells the first as the second.
+	orderOf := func(row string) string {
+		_, order, _ := strings.Cut(planOf(t, New(0), scopeWithCopies(), policy+"length(concat("+row+")) FROM r m LIMIT 1))").Definition, "ORDER BY")
+		return order
+	}
+	assert.NotEmpty(t, orderOf("m"))
+	assert.Equal(t, orderOf("m.*"), orderOf("m"))
 }

@@ -45,7 +45,8 @@ func (q *copyQuery) shownColumns(t copyScan) (values []*pg.Node) {
 		case *pg.SelectStmt:
 		case *pg.ColumnRef:
 			if name := nameOf(node.GetFields()); name.schema == "" || name.schema == t.alias {
-				shown[name.name] = true
+				wholeRow := name.schema == "" && name.name == t.alias && !slices.Contains(t.Columns, name.name)
+				shown[choose(wholeRow, "", name.name)] = true
 			}
 		default:
 			eachChild(node, visit)
