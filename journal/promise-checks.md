@@ -282,3 +282,70 @@ It ran four clusters at a time, on a machine at a load of 110 to 170. Each run w
 - **Not checked:** J12, J15, K10 and W24, as before. W5's check passed, but it takes any error for a pass and tries no cursor.
 
 The checks are older than most of the known issues, so a row that held here can still be broken by one of those.
+
+## A fifth tester's check, on 96774cc
+
+A model that wrote none of the code repeated the staged checks, and added some for the known issues that they left out. Of the 171 rows, 138 held, 29 were broken, and 4 were not checked. The break of F5 was new.
+It ran two clusters at a time, on a machine at a load of 60 to 440. Most staged checks ran once, and none was tried with planted lies.
+
+| Run | Result |
+|---|---|
+| `dev audit --seed 52001` | No violation in 9 rounds, but A4 was not checked. It held in 45 s of `--seed 52003 --faults vouch,switchover` |
+| `dev chaos --seed 52004 --shards 2 --rate 200 --duration 2m` | Passed, with 23 elections |
+| Its own load and checker, under overlapping faults and small limits on WAL | No violation in 27,887 requests of two runs. Another gave no verdict, since the checker lost its connection to a seat. That was not traced |
+
+| Broken | What the clients saw | The bug |
+|---|---|---|
+| A8, B2, C10, H1, H5, W15, W16 | The same as on 0d2ba70, above | |
+| C5, H1 | A trigger missed a commit that its `COPY` or its cascade waited for | [`COPY`](bug-copy-fires-triggers-shard-by-shard.md), [cascades](bug-cascades-fire-triggers-shard-by-shard.md) |
+| C8, W18 | A batch of two rows held four more | [Spare locks](bug-batch-locks-spare-rows.md) |
+| E11 | A client that read 2 kB a second lost its lock | [Slow readers](bug-slow-reader-taken-for-idle.md) |
+| F5 | A line was not JSON, after a type's field was dropped under an open writer | [New](bug-dropped-field-garbles-lines.md) |
+| F15 | After one read on a shard that held back writes, a later write never reached the stream | [The full slot](bug-reads-drop-the-full-slot.md) |
+| G7, H1 | A function raised its error by a copy that a vouch had left behind | [Vouches](bug-vouch-splits-reference-table.md) |
+| H1, W15 | A sum and a `max` differed among copies; a function's serials were out of order; `current_query()` was rewritten | [Copies](bug-order-of-copies-splits-subquery.md), [serials](bug-serials-out-of-order.md), [the text](bug-current-query-is-rewritten.md) |
+| H1, W18 | 40P01 for an upsert, and for `FOR UPDATE` of a reference row | [Order](bug-sorted-locks-deadlock.md), [reference locks](bug-reference-lock-deadlocks.md) |
+| W2 to W6, W9, W11, W12, W14, W19, W21 to W23, W25, W27 | The aims of part W, as on 047663a | |
+
+- **Not checked:** J12, J15, K10 and W24, as before.
+- **Held:** all other rows, in part where they were on 047663a. K3 and D8 held at a second try, after the first got 40001 at a load of 440. E13's known issue, a `SET` while shard 0 held back writes, was not staged.
+
+## A sixth tester's check, on 5af0fe4
+
+A model that wrote none of the code repeated the fifth check after its fixes. Of the 171 rows, 141 held, 26 were broken, and 4 were not checked. It found no new bug.
+It ran up to four clusters at a time, on a machine at a load of 50 to 160. Each run was made once. No later commit was checked, such as 59cb928, which changes how a policy's ties are broken.
+
+| Run | Result |
+|---|---|
+| `dev audit --seed 61102` | No violation in 9 rounds, and all 50 of its rows held. 194,384 requests, and 77 faults of all 45 kinds |
+| `dev chaos --seed 61101 --shards 2 --rate 200 --duration 30m` | Passed, with 541 faults, 280 elections, 55,167 checkouts and 37,498 bundles sold across shards. The longest recovery took 6.8 s |
+| The fifth tester's load and checker, for 5 minutes, with no fault of a disk | No violation in 38,865 requests and 488,698 lines of the stream. Four requests took over 11 s. The three that it printed began as a router was frozen for 20 s |
+| The staged checks, unchanged | Of 32,744 recorded inserts beside them, none was lost, doubled or partial. Those that broke C5, F5, F15 and G7 on 96774cc now pass |
+| Two new staged checks | A reference table's cascade broke C5. The old check of `current_query()` and of code's OID ran on an empty table, since its insert is now refused. With rows, the text was wrong and the OID right |
+
+| Broken | What the clients saw | The known issue |
+|---|---|---|
+| A8, B2 | A seat with a zeroed page became the primary, and counted 1,815 of 2,000 rows | [Damage](bug-damage-that-no-checksum-shows.md) |
+| C5, H1 | A trigger missed a commit that a reference table's cascade waited for | [Cascades](bug-cascades-fire-triggers-shard-by-shard.md) |
+| C8, W18 | A batch of two rows held four more | [Spare locks](bug-batch-locks-spare-rows.md) |
+| C10, H1, W15 | One transaction had two times, and one had two ids | [The word](bug-stored-time-word.md), [ids](bug-code-tells-of-one-shard.md) |
+| E11 | A client that read 2 kB a second lost its lock | [Slow readers](bug-slow-reader-taken-for-idle.md) |
+| H1, H5, W16 | A function with an untrue declaration counted 13 of 30 rows | [Declarations](bug-untrue-declaration.md) |
+| H1, W15 | A sum and a `max` differed among copies; a dynamic `RESET` gave the server's default; `current_query()` was rewritten | [Copies](bug-order-of-copies-splits-subquery.md), [resets](bug-null-setting-ignores-startup.md), [the text](bug-current-query-is-rewritten.md) |
+| H1, W18 | 40P01 for an upsert, and for `FOR UPDATE` of a reference row | [Order](bug-sorted-locks-deadlock.md), [reference locks](bug-reference-lock-deadlocks.md) |
+| W2 to W6, W9, W11, W12, W14, W19, W21 to W23, W25, W27 | As on 047663a | None. They are aims, where the list or the manual says that the product does less |
+
+- **Held:** A1 to A7, A9, A10, B1, B3 to B7, C1 to C4, C6, C7, C9, C11 to C14, D1 to D11, E1 to E10, E12, E13, E16, F1 to F14, G1 to G10, H2 to H4, H6 to H9, H11, H12, I1 to I9,
+  J1 to J8, J10, J11, J13, J14, K3 to K9, K11 to K13, L1, L2, L5 to L11, W1, W17, W20, W26. After a failover in a rollback to 0.1.0, a copy still lacks rows, and the stream says `rows_changed`.
+- **Held in part,** within the same bounds as on 047663a: E14, E15, H10, J9, K1, K2, L3, L4, W7, W8, W10, W13, W28. So did F15, where the stream now outlasts a read while writes are held back.
+- **Not checked:** J12, J15, K10 and W24, as before.
+
+By reading, [known issues](../README.md#known-issues) also break these rows, in ways that no staged check tries. The counts above take A1, C14, H10, I8 and J5 as held.
+
+| Row | The known issue |
+|---|---|
+| A1, J5 | [Damage](bug-damage-that-no-checksum-shows.md) that a write passes on loses rows on all seats. A seat that differs stays so until an operator chooses |
+| C14 | The breaks of C5, C8 and C10, inside a transaction that mixes features |
+| H10 | [A new overload](bug-overload-breaks-prepared-statement.md) fails a prepared statement |
+| I8 | Dynamic SQL reads [one shard's sizes and counters](bug-code-tells-of-one-shard.md) |
+| H1, in more ways | [A policy's ties](bug-order-of-copies-splits-subquery.md), [a trigger's serials](bug-serials-out-of-order.md), [defaults of the clock](bug-clock-defaults-out-of-order.md), [OIDs](bug-unseen-oids-and-binary-cursors.md) and the overload |
