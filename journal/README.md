@@ -59,7 +59,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 | [Full size](full-size.md) | The bottlenecks on the way to 256 shards on separate machines |
 | [4,096 shards](4096-shards.md) | What would break first, by arithmetic |
 | [Audits from outside](audit.md), [the audit that stays](audit-across-shards.md) | What independent checks of the promises found |
-| [The promises, checked](promise-checks.md) | The verdict on each promise, on 0167ef1 and after each round of fixes. On 0d2ba70, 144 rows held, 22 were broken and 5 were not checked |
+| [The promises, checked](promise-checks.md) | The verdict on each promise, on 0167ef1 and after each round of fixes. On 5af0fe4, 141 rows held, 26 were broken and 4 were not checked |
 | [Runs of 0.1.0](runs.md) | Thousands of drills, upgrades, the operations guide, chaos and 256 shards |
 | [Unreleased work](unreleased-work.md) | What was built and set aside, with its patch |
 

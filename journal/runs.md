@@ -220,3 +220,28 @@ The run with 64 shards had a somewhat earlier build. All three passed.
 - Size routers by packets as well as by CPU. With many shards, nearly every message to a node is a packet of its own.
 - CPU doesn't fall in step with load, since batches shrink. At 720,000 requests a second the nodes still used 396 cores.
 - Interactive checkouts cost more, and drain a backlog more slowly. [The journal](full-size.md) has those runs.
+
+## Earlier builds of 0.2.0
+
+The methods are those of [the release's own figures](../docs/performance.md#this-release-beside-the-last).
+
+| Three runs each | 0167ef1 | 0.2.0, at `9d73b61` |
+|---|---|---|
+| Stall when zone a, b, c is frozen, ms | 346, 315, 450; 310, 331, 355; 304, 338, 322 | 271, 395, 423; 312, 370, 444; 354, 331, 355 |
+| Stall when all 8 shards are switched over, ms | 203; 235; 94 | 93; 232; 126 |
+| Core-seconds that the whole benchmark used | 715; 668; 631 | 723; 802; 669 |
+| Core-seconds that the host withheld | 108; 103; 3 | 29; 45; 1 |
+
+0.2.0 used more CPU in each pair of runs, by 8% between the medians.
+
+An earlier series, on a busier host and before the last fixes, also measured the rate:
+
+| Three runs each | 0167ef1 | 0.2.0, at `1831cbf` |
+|---|---|---|
+| Requests a second per core, at a p99 under 50 ms | 2,086; 2,178; 2,425 | 2,131; 2,344; 2,676 |
+| The same, with a zone down | 2,519; 2,416; 3,139 | 2,756; 2,669; 2,979 |
+| Stall when zone a, b, c is frozen, ms | 367, 357, 326; 294, 321, 339; 262, 305, 307 | 402, 301, 382; **1,297**, 315, **4,000**; 246, 451, 351 |
+| Stall when all 8 shards are switched over, ms | 131; **432**; 116 | 134; 133; 119 |
+| Core-seconds that the host withheld | 7; 71; 8 | 28; 240; 35 |
+
+There the two builds differ by less than their runs do. The two long stalls came after the zone had thawed, in the run that lost the most to the host; their cause was not traced.
