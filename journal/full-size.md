@@ -103,3 +103,8 @@ On slow hosts at 60,000 a second, pools of 256 had no room left on two zones, an
 given up. With pools of 512, nothing was given up.
 
 Left to try: one link from a router to a machine, which [0.1.0 also left](#3-the-routers-network); backends on a successor that have prepared the writes; and a front door whose checks cost less.
+
+## 7. Through doors, with ordinary tables
+
+**The question that only many machines can answer:** what limits 256 shards? The last fleet stopped at 445,000 requests a second, where a model has every resource under 40% full.
+One machine's 32 cores are full at about 5,000 a second on that many shards. A fleet of a sixteenth of the size comes first, to rehearse the set-up and to find how many cores each job needs.

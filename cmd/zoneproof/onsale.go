@@ -67,6 +67,7 @@ func onsaleCommand() *cobra.Command {
 	flags.BoolVar(&bare, "bare", false, bareUsage)
 	flags.StringSliceVar(&spread.Machines, "machines", nil, "share the sale between these load machines, each a `HOST:PORT` that the others can reach")
 	flags.IntVar(&spread.Self, "machine", 0, "which of --machines this is, counting from 0")
+	flags.StringSliceVar(&spread.Watch, "watch", nil, "with --machines, record the load of these machines, each the `HOST:PORT` of some process's metrics")
 	cmd.MarkFlagsRequiredTogether("machines", "machine")
 	flags.StringVar(&historyPath, "history", "", "write every request and answer to this file")
 	flags.BoolVar(&stream, "stream", true, "on zoneproof, also replay the change stream and compare it with the tables")
@@ -106,6 +107,9 @@ func runSale(cmd *cobra.Command, cfg onsale.Config, spread onsale.Spread, stream
 			spread.Stream = share
 		}
 		return onsale.RunSpread(ctx, cfg, spread)
+	}
+	if len(spread.Watch) > 0 {
+		return nil, errors.New("--watch needs --machines, which may list only this one")
 	}
 	if !stream {
 		return onsale.Run(ctx, cfg)

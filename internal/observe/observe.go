@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/config"
+	"zoneproof/internal/observe/machine"
 )
 
 const (
@@ -74,6 +75,7 @@ func Handler(source Source) *http.ServeMux {
 		}
 		fmt.Fprintln(w, "ok")
 	})
+	mux.HandleFunc("GET /machine", machine.Serve)
 	addProfiles(mux)
 	return mux
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxMachines leaves each a row of every event's seats.
-	maxMachines = seatsPerEvent / seatsPerRow
+	// maxMachines leaves each two of every event's seats.
+	maxMachines = seatsPerEvent / 2
 	// startDelay gives every machine time to learn when the sale starts.
 	startDelay = 500 * time.Millisecond
 )
@@ -28,6 +28,8 @@ type Spread struct {
 	Self int
 	// Stream, if set, checks this machine's share of zoneproof's change streams.
 	Stream Stream
+	// Watch names machines whose load the report records, each by the host:port of some process's metrics.
+	Watch []string
 }
 
 // Stream is an audit of some shards' change streams.
@@ -49,6 +51,8 @@ type part struct {
 
 // record is what a machine tells the others when its last request has ended.
 type record struct {
+	Machine  int
+	Watched  []Watched
 	Duration time.Duration
 	Requests int64
 	Outages  []Outage
@@ -142,9 +146,9 @@ func (p *part) agree(ctx context.Context) error {
 		Terms        string
 		HottestEvent int64
 	}
-	terms := fmt.Sprintf("%s %s sale of %d events with %d headliners, rate %d, %d clients, for %s, ramp %s, seed %d, ordinary %t, furnished %t, lookups %g, stream %t, on %s",
+	terms := fmt.Sprintf("%s %s sale of %d events with %d headliners, rate %d, %d clients, for %s, ramp %s, seed %d, ordinary %t, furnished %t, lookups %g, stream %t, on %s, watching %s",
 		p.cfg.Workload, p.cfg.Style, p.cfg.Events, p.cfg.Headliners, p.cfg.Rate, p.cfg.Clients, p.cfg.Duration, p.cfg.Ramp,
-		p.cfg.Seed, p.cfg.Ordinary, p.cfg.Furnished, p.cfg.Lookups, p.Stream != nil, p.Machines)
+		p.cfg.Seed, p.cfg.Ordinary, p.cfg.Furnished, p.cfg.Lookups, p.Stream != nil, p.Machines, p.Watch)
 	plans, err := peers.Gather(ctx, p.group, "plan", plan{terms, p.sale.HottestEvent})
 	if err != nil {
 		return err
@@ -184,8 +188,9 @@ func (p *part) sellInStep(ctx context.Context) (mine record, err error) {
 	}
 	stopClock := p.group.WatchClock(ctx, start)
 	chans.Sleep(ctx, time.Until(start))
+	stopWatch := p.watch(ctx)
 	history := p.sell(ctx, start)
-	mine = record{Duration: history.Sale.Duration, Requests: p.logged.Load(), Outages: history.Outages}
+	mine = record{Machine: p.Self, Watched: stopWatch(), Duration: history.Sale.Duration, Requests: p.logged.Load(), Outages: history.Outages}
 	if p.Stream != nil {
 		mine.Changes = p.Stream.Changes()
 	}

@@ -100,6 +100,7 @@ func (p *part) checkBundle(ctx context.Context, w *worker, t *tally, index int, 
 		if c == nil || !r.plausible() {
 			return errors.New("its history is damaged")
 		}
+		t.Parts.add(from.Machine, p.events[r.Event-p.sale.HottestEvent].shard, r)
 		t.take(c, from, r)
 		return nil
 	}
@@ -127,6 +128,7 @@ type tally struct {
 	Report *Report
 	// Waits has a histogram for each of Report.classes.
 	Waits [classCount]Waits
+	Parts Parts
 	End   time.Duration
 	// Requests and Digests are by the rank of the event.
 	Requests []int64
@@ -134,7 +136,7 @@ type tally struct {
 }
 
 func newTally(events int) *tally {
-	return &tally{Report: newReport(Sale{}), Requests: make([]int64, events), Digests: make([]Digest, events)}
+	return &tally{Report: newReport(Sale{}), Parts: newParts(), Requests: make([]int64, events), Digests: make([]Digest, events)}
 }
 
 // take measures a request on the clock of the machine that made it. It then widens each attempt to
@@ -166,6 +168,7 @@ func (t *tally) check(c *eventCheck, final *EventState, sale Sale) {
 
 func (t *tally) merge(other *tally) {
 	t.Report.merge(other.Report)
+	t.Parts.merge(other.Parts)
 	t.End = max(t.End, other.End)
 	for class := range t.Waits {
 		t.Waits[class].merge(other.Waits[class])
@@ -179,7 +182,7 @@ func (t *tally) merge(other *tally) {
 // conclude turns the tally of every event into the sale's report.
 func (t *tally) conclude(sale Sale, records []record, streams []streamed, shards []int) (*Report, error) {
 	r := t.Report
-	r.Sale, r.Sale.Duration, r.Spread = sale, 0, &SpreadReport{Machines: len(records)}
+	r.Sale, r.Sale.Duration, r.Spread = sale, 0, &SpreadReport{Machines: len(records), Parts: t.Parts}
 	var made int64
 	for machine, from := range records {
 		made += from.Requests

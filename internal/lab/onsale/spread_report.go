@@ -18,6 +18,8 @@ type SpreadReport struct {
 	// Changes counts the lines of the change streams, and ChangesInTime those consumed by the end of the sale.
 	Changes       int `json:"changes"`
 	ChangesInTime int `json:"changes_in_time"`
+	Parts
+	Watched []Watched `json:"watched,omitempty"`
 }
 
 func (s *SpreadReport) add(from *record, stream streamed) {
@@ -25,6 +27,7 @@ func (s *SpreadReport) add(from *record, stream streamed) {
 	s.ClockGap, s.LongestClockGap = max(s.ClockGap, mean), max(s.LongestClockGap, longest)
 	s.Changes += stream.Changes
 	s.ChangesInTime += from.Changes
+	s.Watched = append(s.Watched, from.Watched...)
 }
 
 func (s *SpreadReport) findHottest(requests []int64, shards []int, total int64) {
@@ -39,6 +42,9 @@ func (s *SpreadReport) findHottest(requests []int64, shards []int, total int64) 
 func (s *SpreadReport) print(w io.Writer) {
 	fmt.Fprintf(w, "Load machines: %d; clocks compared every %s, at worst %s\n", s.Machines, millis(s.ClockGap), millis(s.LongestClockGap))
 	fmt.Fprintf(w, "Share of requests: %.2f%% for the hottest event, %.2f%% for the hottest shard\n", 100*s.HottestEvent, 100*s.HottestShard)
+	s.ByShard.print(w, "shard")
+	s.ByMachine.print(w, "load machine")
+	printWatched(w, s.Watched)
 	if s.Changes > 0 {
 		fmt.Fprintf(w, "Changes streamed: %d, of which %d had come when the sale ended\n", s.Changes, s.ChangesInTime)
 	}

@@ -1,11 +1,18 @@
 package onsale
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/onsale/peers"
+	"zoneproof/internal/observe/machine"
 	"zoneproof/internal/postgres/pgtest"
 )
 
@@ -94,6 +102,9 @@ func spreadSale(t *testing.T, url string, adjust func(machine int, cfg *Config),
 		machines      = freeAddresses(t, count)
 		running       sync.WaitGroup
 	)
+	watched := httptest.NewServer(http.HandlerFunc(machine.Serve))
+	defer watched.Close()
+	watch := []string{watched.Listener.Addr().String()}
 	stop, started, done := make(chan struct{}), make(chan Sale, count), make(chan struct{})
 	for i := range count {
 		cfg := Config{
@@ -101,7 +112,9 @@ func spreadSale(t *testing.T, url string, adjust func(machine int, cfg *Config),
 			Stop: stop, Started: func(s Sale) { started <- s },
 		}
 		adjust(i, &cfg)
-		running.Go(func() { reports[i], errs[i] = RunSpread(t.Context(), cfg, Spread{Machines: machines, Self: i}) })
+		running.Go(func() {
+			reports[i], errs[i] = RunSpread(t.Context(), cfg, Spread{Machines: machines, Self: i, Watch: watch})
+		})
 	}
 	go func() { running.Wait(); close(done) }()
 	select {
@@ -130,6 +143,45 @@ func TestThreeMachinesReachOneVerdict(t *testing.T) {
 	}
 	assert.Equal(t, report.All.Served, whole.Served)
 	assert.Equal(t, report.All, reports[2].All)
+	assert.Equal(t, report.All.Served+report.All.GaveUp, report.Spread.ByShard[0].Count())
+	assert.Len(t, report.Spread.ByMachine, 3)
+	slowest := slices.MaxFunc(report.Spread.Slowest, func(a, b SlowCheckout) int { return cmp.Compare(a.Wait, b.Wait) })
+	assert.Equal(t, report.Checkouts.Max, slowest.wait())
+	assert.Len(t, report.Spread.Watched, 1)
+}
+
+func TestAWatchedMachinesLoadIsTheDifferenceOfItsCounters(t *testing.T) {
+	ctx, end := context.WithCancel(t.Context())
+	var asked atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		n := asked.Add(1)
+		if n == 5 {
+			end()
+		}
+		f := float64(n)
+		_ = json.NewEncoder(w).Encode(machine.Counters{At: time.Unix(2*n, 0), Busy: 4 * f, Stolen: f, Idle: 3 * f, Packets: 100 * f, Resent: 6 * f})
+	}))
+	defer server.Close()
+	watched := (&part{seller: &seller{}}).watchOne(ctx, server.Listener.Addr().String())
+	assert.Equal(t, machine.Load{Busy: 0.5, Stolen: 0.125, Packets: 50, Resent: 3}, watched.Load)
+	var printed strings.Builder
+	printWatched(&printed, []Watched{watched, {Address: "db1:9399"}})
+	assert.Contains(t, printed.String(), "busy CPU, %: median 50")
+	assert.Contains(t, printed.String(), "db1:9399 told nothing")
+}
+
+func TestEveryLoadMachineHasSeatsOfItsOwn(t *testing.T) {
+	for _, count := range []int{1, 3, 65, maxMachines} {
+		sellers := map[int64]int{}
+		for index := range count {
+			for offer := range int64(2 * seatsPerEvent) {
+				seat, _ := share{index, count}.seatOf(offer)
+				other, sold := sellers[seat]
+				require.True(t, seat >= 1 && seat <= seatsPerEvent && (!sold || other == index), "seat %d of machine %d of %d", seat, index, count)
+				sellers[seat] = index
+			}
+		}
+	}
 }
 
 func TestEveryMachineLearnsOfALostOrder(t *testing.T) {

@@ -45,9 +45,9 @@ func (e *event) offer(behind int64) int64 {
 	return e.offered.Add(1) - 1
 }
 
-// seatOf gives each load machine rows of its own, since they don't share their count of offers.
+// seatOf gives each load machine seats of its own, since they don't share their count of offers.
 func (s share) seatOf(offer int64) (seat, performance int64) {
-	seats := int64(seatsPerEvent / seatsPerRow / s.of * seatsPerRow)
+	seats := int64(seatsPerEvent / s.of)
 	return int64(s.index)*seats + offer%seats + 1, offer/seats + 1
 }
 

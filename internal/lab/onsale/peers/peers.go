@@ -21,7 +21,7 @@ import (
 )
 
 // prefix starts every path, and holds the version of what is exchanged.
-const prefix = "/zoneproof-sale/1/"
+const prefix = "/zoneproof-sale/2/"
 
 const (
 	retryPause = 100 * time.Millisecond
