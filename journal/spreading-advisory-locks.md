@@ -30,7 +30,7 @@ No router's belief is in that, and no timeout. Shard 0's built-ins [are wrapped]
 Rule 19 needs one more step. A function on shard 0 may be waiting for a holdover whose transaction has a part there too. So shard 0 outlasts its prepared parts before it heeds a list.
 
 **Upgrades.** A migrated shard 0 has every lot. Routers keep all recalled while they see a node of 0.2.0, or shard 0 sees such a router. A rollback goes zone by zone, so they see its first zone. If no new process is left by then,
-locks fail with 40001, and the hint names the call that brings them back. Giving them to shard 0 whenever an old node leads it would be wrong: another shard may still be granting.
+locks fail with 40001, and the hint names [the calls that bring them back](bug-locks-recalled-on-one-shard.md). Giving them to shard 0 whenever an old node leads it would be wrong: another shard may still be granting.
 
 **Moving hashes between shards.** A shard's hashes matter only in lots that are not recalled. So a move must recall all, wait until shard 0 has no holdover, and keep them recalled until it ends.
 A move of shard 0's own hashes is no different: the next deal lists what is held there. The check reads the map through `zoneproof.owns` and `shard_of_hash`, as the tables' guards do.

@@ -1,14 +1,13 @@
 package schema_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/wire"
@@ -84,19 +83,36 @@ func TestAShardThatMayHaveLostADealGrantsNoLock(t *testing.T) {
 func TestARecallOnShard0AloneLeavesOneGranter(t *testing.T) {
 	t.Parallel()
 	shards := []*shard{startShard(t, 0, 2), startShard(t, 1, 2)}
-	call := wire.DealLocks{Spread: true}
+	spread := func() {
+		pgtest.Value(t, shards[0].node, "WITH aged AS (UPDATE zoneproof.lock_recalls SET asked = '-infinity') SELECT 1")
+		call := wire.DealLocks{Spread: true}
+		for _, s := range shards {
+			deal, err := schema.DealLocks(t.Context(), s.node, &call)
+			require.NoError(t, err)
+			call.Heard = *deal
+		}
+	}
+	take := fmt.Sprintf("SELECT zoneproof.take_lock(%d, false, false, false, false) IS TRUE", shards[0].keyOn(1))
 	for _, s := range shards {
-		deal, err := schema.DealLocks(t.Context(), s.node, &call)
-		require.NoError(t, err)
-		call.Heard = *deal
+		require.NoError(t, s.node.Exec(t.Context(), `BEGIN; SET LOCAL event_triggers = off;
+			CREATE OR REPLACE FUNCTION zoneproof.is_rolled_back() RETURNS boolean RETURN true; COMMIT`).Close())
 	}
-	take := fmt.Sprintf("SELECT zoneproof.take_lock(%d, false, false, false, true) IS TRUE", shards[0].keyOn(1))
 	home, other := shards[0].backend(t, owner), shards[1].backend(t, owner)
-	require.Equal(t, "f", home.value(take))
-	pgtest.Value(t, shards[0].node, "SELECT zoneproof.deal_all_home()") // all that recall_locks does, which needs a node of release 0.2.0
-	var wrong error
-	if home.value(take) == "t" && other.value(take) == "t" {
-		wrong = errors.New("both shards granted the lock")
-	}
-	knownbug.Expect(t, "bug-locks-recalled-on-one-shard", wrong)
+	granters := func() string { return home.value(take) + other.value(take) }
+	spread()
+	require.Equal(t, "ft", granters())
+
+	giveUp := strings.TrimSuffix(home.value("SELECT zoneproof.recall_locks()"), " FROM zoneproof.shards()")
+	require.Empty(t, home.value(giveUp))
+	require.Equal(t, "ft", granters(), "only shard 0 has been called")
+
+	takeBack := other.value(giveUp)
+	requireState(t, "55000", home.try(strings.Replace(takeBack, ", 1, ", ", 2, ", 1)))
+	home.must(takeBack)
+	require.Equal(t, "tf", granters())
+
+	spread()
+	requireState(t, "55000", home.try(takeBack))
+	requireState(t, "55000", other.try(giveUp))
+	require.Equal(t, "ft", granters(), "the statements of an earlier recall give shard 0 nothing")
 }
