@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
 )
 
@@ -43,6 +44,18 @@ func FootprintOf(gid string) (changes footprint.Footprint, said bool) {
 		return footprint.Parse(fields[place]), true
 	}
 	return footprint.Everything, false
+}
+
+// WithSlice makes a GID that of a step (rule 29). Its footprint can then have up to 15 keys.
+func WithSlice(gid string, slice owners.Range) string { return gid + ":" + slice.String() }
+
+// SliceOf returns the hashes that a transaction moves, if it is a step.
+func SliceOf(gid string) (_ owners.Range, isStep bool) {
+	const colons = 4
+	if !strings.HasPrefix(gid, gidPrefix) || strings.Count(gid, ":") != colons {
+		return owners.Range{}, false
+	}
+	return owners.ParseRange(gid[strings.LastIndexByte(gid, ':')+1:])
 }
 
 // Stamp places a commit across shards, or a statement's snapshots, in one order that

@@ -9,6 +9,7 @@ import (
 
 	"zoneproof/internal/link"
 	"zoneproof/internal/memo"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/stepwise"
 )
 
@@ -60,6 +61,18 @@ func (r *Request) code(c *coder) {
 	if c.version >= 4 {
 		codeLevels(c, &r.Levels)
 		number(c, &r.Fences)
+		codeRouting(c, &r.Routing)
+	}
+}
+
+func codeRouting(c *coder, r *owners.Routing) {
+	number(c, &r.Tenure)
+	number(c, &r.Shards)
+	number(c, &r.Use)
+	others := r.Hashes.Last - r.Hashes.First
+	number(c, &r.Hashes.First)
+	if number(c, &others); c.reading {
+		r.Hashes.Last = r.Hashes.First + others
 	}
 }
 
@@ -136,6 +149,7 @@ func (r *Reply) code(c *coder) {
 	if c.version >= 4 {
 		codeLevels(c, &r.Levels)
 		number(c, &r.Time)
+		number(c, &r.Tenure)
 	}
 }
 

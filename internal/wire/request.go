@@ -15,6 +15,7 @@ import (
 
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/link"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
 )
 
@@ -96,6 +97,8 @@ type Request struct {
 	Levels []Level
 	// Fences, unless it is zero, says that Tag begins with a Claim. It is the generation that the router knew. See Status.
 	Fences uint64
+	// Routing says which of the shard's hashes the steps count on (rule 31).
+	Routing owners.Routing
 }
 
 // Open says how a stream's transaction must run.
@@ -273,6 +276,8 @@ type Reply struct {
 	Levels []Level
 	// Time is the shard's when the reply was made, in microseconds since 1970. It needs version 4.
 	Time int64
+	// Tenure is at least the one that the reply shows. It needs version 4.
+	Tenure owners.Tenure
 }
 
 // Outcome ends a request.

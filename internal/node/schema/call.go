@@ -48,8 +48,8 @@ func LoadKey(ctx context.Context, conn *pgconn.PgConn) (Key, error) {
 	if err != nil {
 		return Key{}, fmt.Errorf("load the shard's key: %w", err)
 	}
-	if format := string(row[0]); format != fmt.Sprint(Format) {
-		return Key{}, fmt.Errorf("the database has format %s and this release reads format %d: run the release that wrote it", format, Format)
+	if format := string(row[0]); format != fmt.Sprint(Format) && format != fmt.Sprint(movedFormat) {
+		return Key{}, fmt.Errorf("the database has format %s and this release reads up to format %d: run the release that wrote it", format, movedFormat)
 	}
 	return Key{secret: row[1]}, nil
 }

@@ -100,9 +100,9 @@ func TestAStandbyServesTheCatalogAndTheCalls(t *testing.T) {
 func TestAnotherFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, 0, 1)
-	pgtest.Query(t, s.node, "UPDATE zoneproof.installation SET format = format + 1")
+	pgtest.Query(t, s.node, "UPDATE zoneproof.installation SET format = 3")
 	_, err := schema.LoadKey(t.Context(), s.node)
-	require.ErrorContains(t, err, "has format 2")
+	require.ErrorContains(t, err, "has format 3")
 }
 
 func TestInstallRefusesBadInput(t *testing.T) {

@@ -9,15 +9,19 @@ IMMUTABLE PARALLEL SAFE RETURN sha256(uuid_send(key));
 CREATE OR REPLACE FUNCTION zoneproof.hash(key text) RETURNS bytea
 STABLE PARALLEL SAFE RETURN sha256(convert_to(key, 'UTF8'));
 
+-- This and zoneproof.owns go by the founding ranges, as advisory locks do. No step changes those.
 CREATE OR REPLACE FUNCTION zoneproof.shard_of_hash(hash bytea) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.range_starts()) - 1;
 
+CREATE OR REPLACE FUNCTION zoneproof.owner_of_hash(hash bytea) RETURNS integer
+STABLE PARALLEL SAFE RETURN (zoneproof.map_shards())[width_bucket(hash, zoneproof.map_starts())];
+
 CREATE OR REPLACE FUNCTION zoneproof.shard_of(key bigint) RETURNS integer
-IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
+STABLE PARALLEL SAFE RETURN zoneproof.owner_of_hash(zoneproof.hash(key));
 CREATE OR REPLACE FUNCTION zoneproof.shard_of(key uuid) RETURNS integer
-IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
+STABLE PARALLEL SAFE RETURN zoneproof.owner_of_hash(zoneproof.hash(key));
 CREATE OR REPLACE FUNCTION zoneproof.shard_of(key text) RETURNS integer
-IMMUTABLE PARALLEL SAFE RETURN zoneproof.shard_of_hash(zoneproof.hash(key));
+STABLE PARALLEL SAFE RETURN zoneproof.owner_of_hash(zoneproof.hash(key));
 
 -- The catalog's name for a type of key, or null if no key can have that type.
 CREATE OR REPLACE FUNCTION zoneproof.key_type(type regtype) RETURNS text
@@ -30,13 +34,21 @@ END;
 CREATE OR REPLACE FUNCTION zoneproof.owns(hash bytea) RETURNS boolean
 IMMUTABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.own_range()) = 1;
 
+CREATE OR REPLACE FUNCTION zoneproof.is_own_hash(hash bytea) RETURNS boolean
+STABLE PARALLEL SAFE RETURN width_bucket(hash, zoneproof.own_bounds()) % 2 = 1;
+
 -- The guard of a sharded table. PostgreSQL parses and plans a constraint anew
 -- for each statement, but keeps the plans of a PL/pgSQL function. It raises its
 -- own error, which no handler of check_violation can swallow.
+--
+-- A transaction that is older than a step may not have taken in the new constant. It does so with any
+-- lock that it lacks, and pg_relation_is_updatable is the cheapest function that takes one and frees it again.
 CREATE OR REPLACE FUNCTION zoneproof.holds(key anyelement) RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-    IF zoneproof.owns(zoneproof.hash(key)) THEN
+    IF pg_catalog.pg_relation_is_updatable('zoneproof.steps'::pg_catalog.regclass, key IS NULL) IS NULL THEN
+        NULL;
+    ELSIF zoneproof.is_own_hash(zoneproof.hash(key)) THEN
         RETURN true;
     END IF;
     RETURN zoneproof.refuse(

@@ -1,0 +1,90 @@
+package owners_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/owners"
+	"zoneproof/internal/topology"
+)
+
+func founding(shards int) *owners.Map {
+	t := &topology.Topology{Shards: make([]topology.Shard, shards)}
+	for i := range shards {
+		t.Shards[i].Start = topology.EvenStart(i, shards)
+	}
+	return owners.Founding(t)
+}
+
+func TestAStepAndItsReverseLeaveTheRangesInALaterTenure(t *testing.T) {
+	first := founding(3)
+	for _, slice := range []owners.Range{owners.Only(0), {First: 5, Last: 9}, first.Ranges(0)[0]} {
+		step, there, err := first.Step(slice, 2)
+		require.NoError(t, err)
+		assert.Equal(t, owners.Step{Slice: slice, From: 0, To: 2, Tenure: 1}, step)
+		assert.Equal(t, 2, there.ShardOf(slice.Last))
+		assert.NotEqual(t, 2, there.ShardOf(slice.Last+1))
+
+		_, back, err := there.Step(slice, 0)
+		require.NoError(t, err)
+		for shard, tenure := range []owners.Tenure{2, 0, 2} {
+			assert.Equal(t, owners.Holding{Tenure: tenure, Ranges: first.Ranges(shard)}, back.Holdings()[shard])
+		}
+	}
+	assert.False(t, first.Moved())
+}
+
+func TestImpossibleStepsAndMapsAreRefused(t *testing.T) {
+	m := founding(2)
+	for _, step := range []owners.Step{{Slice: owners.All, To: 1}, {To: 0}, {To: 2}, {To: -1}, {Slice: owners.Range{First: 2, Last: 1}, To: 1}} {
+		_, _, err := m.Step(step.Slice, step.To)
+		assert.Error(t, err, "%+v", step)
+	}
+	for _, ranges := range [][]owners.Range{nil, {{First: 1, Last: math.MaxUint64}}, {{Last: 7}}, {owners.All, owners.All}, {{Last: 7}, {First: 7, Last: math.MaxUint64}}} {
+		_, err := owners.New([]owners.Holding{{Ranges: ranges}})
+		assert.ErrorIs(t, err, owners.ErrNotWhole, "%v", ranges)
+	}
+}
+
+// Each shard hears only of the steps that it takes part in, and of what its partner then knew.
+func TestAnyTwoMapsThatShardsHaveHadMergeIntoAWholeOne(t *testing.T) {
+	const shards, cells = 5, 16
+	random := rand.New(rand.NewPCG(1, 2))
+	past := []*owners.Map{founding(shards)}
+	known := [shards]*owners.Map{past[0], past[0], past[0], past[0], past[0]}
+	truth := map[uint64]int{}
+	for len(past) < 200 {
+		from, to, cell := random.IntN(shards), random.IntN(shards), random.Uint64N(cells)<<60
+		both, err := known[from].Merge(known[to])
+		require.NoError(t, err)
+		if step, after, err := both.Step(owners.Range{First: cell, Last: cell + 1<<50}, to); err == nil && step.From == from {
+			known[from], known[to], truth[cell], past = after, after, to, append(past, after)
+		}
+	}
+	all := past[0]
+	for _, a := range past {
+		for _, b := range past {
+			merged, err := a.Merge(b)
+			require.NoError(t, err)
+			require.True(t, merged.Covers(a) && merged.Covers(b))
+		}
+		all, _ = all.Merge(a)
+	}
+	for hash, shard := range truth {
+		assert.Equal(t, shard, all.ShardOf(hash))
+	}
+}
+
+func TestARangeIsReadAsItIsWritten(t *testing.T) {
+	read, ok := owners.ParseRange(owners.All.String())
+	assert.True(t, ok)
+	assert.Equal(t, owners.All, read)
+	for _, text := range []string{"", "1-2", owners.Range{First: 2, Last: 1}.String(), owners.All.String() + "0"} {
+		_, ok := owners.ParseRange(text)
+		assert.False(t, ok, text)
+	}
+}
