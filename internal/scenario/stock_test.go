@@ -41,8 +41,8 @@ func TestASetvalReachesABusyRouterAtOnce(t *testing.T) {
 			}
 		})
 	}
-	forms := []string{"BEGIN; SELECT set_unread(%d)", "BEGIN; SELECT setval('crowd_k_seq', %d)", "BEGIN; SELECT zoneproof.setval('crowd_k_seq', %d, true)"}
-	for _, sql := range slices.Repeat(forms, 2) {
+	forms := []string{"BEGIN; SELECT set_unread(%d)", "BEGIN; SELECT setval('crowd_k_seq', %d)"}
+	for _, sql := range slices.Repeat(forms, 3) {
 		for range 100 {
 			chans.Await(working, inserted)
 		}

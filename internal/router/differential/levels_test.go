@@ -131,3 +131,25 @@ func testDeclaredIncrements(t *testing.T, s servers) {
 		SELECT pg_catalog.pg_sequence.seqincrement, seqstart FROM pg_catalog.pg_sequence WHERE seqrelid = 'dealt'::regclass`)...)
 	w.cluster.refused("SELECT * FROM pg_sequence_parameters('dealt'::regclass)")
 }
+
+// A router's setval calls a function of ours on every shard. A client's own call of that would reach only one.
+func testOneShardsSetval(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE halved (k int, id serial); SELECT zoneproof.shard_table('halved', 'k');
+		CREATE VIEW halving AS SELECT zoneproof.setval('halved_id_seq', 1, true);
+		CREATE FUNCTION halve() RETURNS bigint RETURN zoneproof.setval('halved_id_seq', 1, true);
+		CREATE FUNCTION draw() RETURNS int RETURN 1`)
+	c.must("SET search_path = public, zoneproof; SELECT draw(); SELECT setval('halved_id_seq', 1000, true)")
+	c.refused(lines(`
+		SELECT zoneproof.setval('halved_id_seq', 1, true)
+		SELECT setval('halved_id_seq', 1, true, now())
+		PREPARE halve AS SELECT zoneproof.setval('halved_id_seq', 1, true)
+		TABLE halving
+		SELECT halve()
+		SELECT zoneproof.draw('halved', 'id', 100000, 1)
+		SELECT zoneproof.own_pg_table_size('halved')`)...)
+	assert.NotEmpty(t, c.do(request{sql: "SELECT query_to_xml('SELECT zoneproof.' || 'setval(''halved_id_seq'', 1, true)', true, true, '')"}).Code)
+	for _, part := range c.must("SELECT last_value > 990 FROM zoneproof.shards(), halved_id_seq") {
+		assert.Equal(t, []string{"t"}, part)
+	}
+}

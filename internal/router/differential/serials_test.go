@@ -27,6 +27,7 @@ func TestSequences(t *testing.T) {
 		"serials and names":       testSerialsAndNames,
 		"serials in functions":    testSerialsInFunctions,
 		"serials keep level":      testSerialsKeepLevel,
+		"one shard's setval":      testOneShardsSetval,
 		"serials that are set":    testSerialsThatAreSet,
 		"keys of a crowd":         testKeysOfACrowd,
 		"serials from shard 0":    testSerialsFromShard0,

@@ -7,6 +7,7 @@ import (
 	"zoneproof/internal/router/emulate/usertype"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/lexer"
 )
 
@@ -65,11 +66,11 @@ func (s *Session) refresh(st *statement) error {
 		return s.Admit(st.plan, nil)
 	}
 	if st.simple != nil {
-		p, err := s.Planner.Plan(scope, st.simple)
+		p, err := st.allowed(s.Planner.Plan(scope, st.simple))
 		st.scope, st.plan, st.description = scope, p, nil
 		return s.Admit(p, err)
 	}
-	p, err := s.Planner.Prepare(scope, st.sql)
+	p, err := st.allowed(s.Planner.Prepare(scope, st.sql))
 	if err = s.Admit(p, err); err != nil {
 		return err
 	}
@@ -89,6 +90,14 @@ func (s *Session) refresh(st *statement) error {
 	}
 	*st = next
 	return nil
+}
+
+// allowed passes on the planner's result, unless only the router's own statements may have that plan.
+func (st *statement) allowed(p *plan.Plan, err error) (*plan.Plan, error) {
+	if err == nil && p.Has(effect.CallsInternal) && !st.filled {
+		return nil, plan.ErrCallsInternal
+	}
+	return p, err
 }
 
 // describeWith keeps the types that the client was told for parameters, as PostgreSQL does when the schema changes.

@@ -142,6 +142,7 @@ func (a *analysis) call(n *confine.Namespace, name ast.Name, node *pg.FuncCall) 
 	}
 	a.statistics.noteStatisticsCall(plain, node)
 	a.noteTimeCall(name, node)
+	noteInternalCall(a.Findings, name, node)
 	switch plain {
 	case "setval":
 		a.draws.checkSetval(node.GetArgs())

@@ -147,6 +147,8 @@ const (
 	RepeatsEdits
 	// SetsSequence moves every shard's part of a sequence.
 	SetsSequence
+	// CallsInternal calls a function of ours that only a router's own statements may.
+	CallsInternal
 	// NoSnapshot says that SET TRANSACTION may still follow.
 	NoSnapshot
 	// Opaque calls users' code that may write.

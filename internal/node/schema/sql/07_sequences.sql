@@ -174,7 +174,7 @@ DECLARE
     stack text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
-    IF stack ~ '\n(SQL function |PL/pgSQL function (?!zoneproof[.]|"zoneproof"[.]))' THEN
+    IF stack ~ '\n(SQL function |PL/pgSQL function (?!zoneproof[.]|"zoneproof"[.]))|"$' THEN -- which ends in a statement under query_to_xml and its like
         RAISE insufficient_privilege USING MESSAGE = 'only a router may call this function';
     END IF;
 END $$;

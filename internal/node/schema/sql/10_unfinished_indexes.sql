@@ -43,6 +43,7 @@ DECLARE
     indexed regclass := (SELECT indrelid FROM pg_index JOIN pg_class c ON c.oid = indrelid
         WHERE indexrelid = target AND pg_has_role(session_user, relowner, 'USAGE'));
 BEGIN
+    PERFORM zoneproof.require_direct_call();
     IF indexed IS NULL THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of index %s', target);
     END IF;
