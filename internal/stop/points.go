@@ -18,6 +18,10 @@ const (
 
 	// BeforeReply is when a write's last reply has passed the gate. Holding it holds the gate too.
 	BeforeReply Point = "before-reply"
+	// BeforeBarrier is when a round of the gate has begun, and has flushed nothing.
+	BeforeBarrier Point = "before-barrier"
+	// AfterSegment is when a primary has sent a replica all of a segment of WAL, and nothing of the next.
+	AfterSegment Point = "after-segment"
 	// AfterPart is when a replica has stored a part of a base backup, and told the primary.
 	AfterPart Point = "after-part"
 )

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
 
@@ -37,6 +38,7 @@ func PrepareBarriers(ctx context.Context, conn *pgconn.PgConn) (*Barriers, error
 // Measure is a gate's Measure. To interrupt it, close the session's socket,
 // which costs less than watching a context in every round.
 func (b *Barriers) Measure() (wal.LSN, bool, error) {
+	stop.At(stop.BeforeBarrier)
 	result := b.conn.ExecStatement(context.Background(), b.statement, nil, nil, []int16{1}).Read()
 	if result.Err != nil {
 		return 0, false, fmt.Errorf("write a barrier: %w", result.Err)

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync"
 
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
 
@@ -134,6 +135,29 @@ func (p *pipe) write(m message) error {
 	defer p.writing.Unlock()
 	_, err := p.Write(m)
 	return err
+}
+
+// writeBySegment makes two messages of one whose WAL crosses the end of a segment, where a replica flushes. It spoils m.
+func (p *pipe) writeBySegment(m message) error {
+	const prefix = headerBytes + dataAt
+	if !m.isCopy(copyWAL, dataAt) {
+		return p.write(m)
+	}
+	start := wal.LSN(m.uint64At(startAt))
+	next := start.SegmentStart() + wal.SegmentBytes
+	if len(m)-prefix < int(next-start) {
+		return p.write(m)
+	}
+	err := p.write(m.upTo(next))
+	stop.At(stop.AfterSegment)
+	rest := m[next-start:]
+	if err != nil || len(rest) == prefix {
+		return err
+	}
+	copy(rest, m[:prefix])
+	order.PutUint32(rest[1:], uint32(len(rest)-1))
+	order.PutUint64(rest[headerBytes+startAt:], uint64(next))
+	return p.write(rest)
 }
 
 // tracker finds the ends of records in what a walsender sends.

@@ -99,7 +99,7 @@ func (s *Sender) sendWAL(ctx context.Context, local, remote *pipe) error {
 				return errors.New("the epoch is over")
 			}
 		}
-		if err := remote.write(m); err != nil {
+		if err := remote.writeBySegment(m); err != nil {
 			return err
 		}
 		if refusal != nil {

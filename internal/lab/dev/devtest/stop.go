@@ -13,18 +13,30 @@ import (
 // waits until one has, and returns what lets it go on. Later ones pass.
 func (c *Cluster) StopAt(point stop.Point) (await func() (release func())) {
 	c.t.Helper()
+	next, lift := c.StopAllAt(point)
+	return func() func() {
+		c.t.Helper()
+		defer lift()
+		return next()
+	}
+}
+
+// StopAllAt holds every goroutine that comes to a point. Next waits for one, and returns what lets it go on.
+// Lift lets those pass that it has not returned.
+func (c *Cluster) StopAllAt(point stop.Point) (next func() (release func()), lift func()) {
+	c.t.Helper()
 	c.requireOwner()
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: point.Socket(c.StopName())})
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = listener.Close() })
+	lift = func() { _ = listener.Close() }
+	c.t.Cleanup(lift)
 	return func() func() {
 		c.t.Helper()
 		require.NoError(c.t, listener.SetDeadline(time.Now().Add(time.Minute)))
 		held, err := listener.Accept()
 		require.NoError(c.t, err, "nothing came to %s", point)
-		require.NoError(c.t, listener.Close())
 		release := func() { _ = held.Close() }
 		c.t.Cleanup(release)
 		return release
-	}
+	}, lift
 }
