@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/knownbug"
 )
 
 // inBinary is an unnamed statement whose rows come in the given formats.
@@ -142,18 +141,6 @@ func TestSessionState(t *testing.T) {
 		assert.Equal(t, "f", other.must("SELECT pg_try_advisory_xact_lock(1)"))
 		require.NoError(t, owner.conn.Conn().Close())
 		other.must(lock)
-	})
-
-	t.Run("a set_config fixes the isolation level", func(t *testing.T) {
-		c := f.session(t, 0)
-		c.must("BEGIN; SELECT set_config('app.x', '1', true)")
-		var wrong error
-		if got := c.do(query("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")); !slices.Contains(got, "error 25001") {
-			wrong = fmt.Errorf("got %q, not 25001", got)
-			require.Equal(t, "repeatable read", c.must("SELECT current_setting('transaction_isolation')"))
-		}
-		c.must("ROLLBACK")
-		knownbug.Expect(t, "bug-isolation-set-after-set-config", wrong)
 	})
 
 	t.Run("a custom setting exists only for a client that has set it", func(t *testing.T) {

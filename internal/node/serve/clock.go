@@ -12,14 +12,17 @@ const (
 	sharesStatementStart = `SET LOCAL "zoneproof.statement_start" TO '`
 )
 
-// attestClock comes before each statement. The call takes a snapshot, so it waits for a statement that does.
+// attestClock comes before each statement. The call takes a snapshot, so it waits until some statement does.
 // It is repeated, since a rollback to a savepoint may have undone it and not the SET.
 func (j *job) attestClock(step *wire.Step) {
+	due := (j.clock != "" || j.statementStart != "") && step.Flags&wire.NoSnapshot == 0
 	if moment, ok := strings.CutPrefix(step.SQL, sharesClock); ok {
 		j.clock = strings.TrimSuffix(moment, "'")
 	} else if moment, ok := strings.CutPrefix(step.SQL, sharesStatementStart); ok {
 		j.statementStart = strings.TrimSuffix(moment, "'")
-	} else if (j.clock != "" || j.statementStart != "") && step.Flags&wire.NoSnapshot == 0 {
+		due = j.snapshot && j.statementStart != "" // it may be for a FETCH or the commit
+	}
+	if due {
 		j.queueOwn(ownPart, j.backend.OwnPortal(), j.key.AttestClock(j.clock, j.statementStart))
 	}
 }

@@ -274,7 +274,8 @@ func testTimeOfFirstPart(t *testing.T, s servers) {
 			SELECT max(now()) FROM steps`) {
 			earlier(first, second)
 		}
-		w.cluster.refused(keys.Replace("BEGIN; " + first + "; SELECT keyword_step(KB)"))
+		w.cluster.must(keys.Replace("BEGIN; " + first))
+		w.cluster.refused(keys.Replace("SELECT keyword_step(KB)"))
 	}
 	// A checkout writes elsewhere first, and still has one time.
 	for _, first := range lines(`

@@ -1,14 +1,12 @@
 package differential
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 func testTimeOfASimpleQuery(t *testing.T, s servers) {
@@ -104,27 +102,90 @@ func testNoticesOfDeferredTriggers(t *testing.T, s servers) {
 }
 
 func testTimeOfADeferredTrigger(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must(`CREATE TABLE late_arrivals (at timestamptz, fired timestamptz);
-		CREATE FUNCTION arrive_late() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE late_arrivals SET fired = statement_timestamp(); RETURN NULL; END';
-		CREATE CONSTRAINT TRIGGER late AFTER INSERT ON late_arrivals INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION arrive_late()`)
-	c.must("INSERT INTO late_arrivals VALUES (statement_timestamp())")
-	expectTwoStarts(c, "SELECT at = fired FROM late_arrivals")
+	w := s.twins(t, "public")
+	keys := keysApart(w.cluster)
+	w.create(`CREATE TABLE late_arrivals (k int, at timestamptz, fired timestamptz); CREATE TABLE bystanders (k int, at timestamptz);
+		CREATE FUNCTION arrive_late() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE late_arrivals SET fired = statement_timestamp() WHERE k = new.k; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER late AFTER INSERT ON late_arrivals INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION arrive_late()`, "late_arrivals", "bystanders")
+	const times = "SELECT count(DISTINCT at) FROM (SELECT unnest(ARRAY[at, fired]) FROM late_arrivals UNION ALL SELECT at FROM bystanders) AS all_of_them (at) -- after "
+	const clean = "DELETE FROM late_arrivals; DELETE FROM bystanders"
+	for _, messages := range lines(keys.Replace(`
+		INSERT INTO late_arrivals VALUES (KA, statement_timestamp())
+		INSERT INTO late_arrivals VALUES (KA, now())
+		INSERT INTO late_arrivals VALUES (KA, now()); INSERT INTO bystanders VALUES (KB, statement_timestamp())
+		INSERT INTO bystanders VALUES (KB, statement_timestamp()); INSERT INTO late_arrivals VALUES (KA, now())
+		BEGIN; INSERT INTO late_arrivals VALUES (KA, statement_timestamp()); SAVEPOINT s; COMMIT
+		BEGIN | INSERT INTO late_arrivals VALUES (KA, statement_timestamp()) | COMMIT
+		BEGIN; INSERT INTO late_arrivals VALUES (KA, statement_timestamp()) | COMMIT
+		BEGIN | INSERT INTO late_arrivals VALUES (KA) | INSERT INTO bystanders VALUES (KB, statement_timestamp()); COMMIT
+		BEGIN | INSERT INTO late_arrivals VALUES (KA) | COMMIT; INSERT INTO bystanders VALUES (KB, statement_timestamp()), (KB, now())
+		BEGIN | INSERT INTO late_arrivals VALUES (KA) | SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO bystanders VALUES (KB, statement_timestamp()) | COMMIT`)) {
+		w.sameInOrder(append(strings.Split(messages, " | "), times+messages, clean)...)
+	}
+	// A Sync has no start of its own.
+	for _, statements := range lines(keys.Replace(`
+		INSERT INTO late_arrivals VALUES (KA, statement_timestamp())
+		INSERT INTO late_arrivals VALUES (KA) | INSERT INTO bystanders VALUES (KB, statement_timestamp())
+		INSERT INTO late_arrivals VALUES (KA, statement_timestamp()) | SELECT pg_sleep(0.001)
+		INSERT INTO bystanders VALUES (KA, statement_timestamp()) | INSERT INTO late_arrivals VALUES (KA, statement_timestamp())`)) {
+		for _, c := range []client{w.cluster, w.stock} {
+			var batch pgconn.Batch
+			for sql := range strings.SplitSeq(statements, " | ") {
+				batch.ExecParams(sql, nil, nil, nil, nil)
+			}
+			_, err := c.conn.ExecBatch(t.Context(), &batch).ReadAll()
+			require.NoError(t, err, statements)
+		}
+		w.sameInOrder(times+statements, clean)
+	}
 }
 
 func testTimeOfALoneStatement(t *testing.T, s servers) {
-	c := connect(t, s.URL(0))
-	c.must("CREATE TABLE lone_arrivals (at timestamptz, began timestamptz)")
-	c.must("INSERT INTO lone_arrivals VALUES (statement_timestamp(), now())")
-	expectTwoStarts(c, "SELECT at = began FROM lone_arrivals")
+	w := s.twins(t, "public")
+	w.create(`CREATE DOMAIN arrival_time AS timestamptz DEFAULT statement_timestamp();
+		CREATE TABLE lone_arrivals (k int, at arrival_time, began timestamptz DEFAULT now());
+		CREATE FUNCTION arrival_or(at timestamptz DEFAULT statement_timestamp()) RETURNS timestamptz LANGUAGE sql STABLE AS 'SELECT at'`, "lone_arrivals")
+	for _, sql := range lines(keysApart(w.cluster).Replace(`
+		SELECT statement_timestamp() = now(), statement_timestamp() = 'now'
+		SELECT arrival_or() = now()
+		INSERT INTO lone_arrivals VALUES (KA, statement_timestamp(), now())
+		INSERT INTO lone_arrivals VALUES (KA, statement_timestamp(), now()), (KB, statement_timestamp(), now())
+		INSERT INTO lone_arrivals VALUES (KB)
+		INSERT INTO lone_arrivals VALUES (KA), (KB)
+		DO 'BEGIN INSERT INTO lone_arrivals VALUES (KB); END'
+		UPDATE lone_arrivals SET at = statement_timestamp(), began = CURRENT_TIMESTAMP
+		SELECT count(*), statement_timestamp() = now() FROM lone_arrivals WHERE statement_timestamp() = now()`)) {
+		w.sameInOrder(sql, "SELECT count(*) FROM lone_arrivals WHERE at <> began -- after "+sql)
+	}
 }
 
-func expectTwoStarts(c client, comparison string) {
-	got := c.do(request{sql: comparison})
-	require.Nil(c.t, got.err)
-	var wrong error
-	if got.Rows[0] != ` "t"` {
-		wrong = fmt.Errorf("%s gave %s", comparison, got.Rows[0])
+func testTimeThatAQueryReadsLate(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE stragglers (k int, at timestamptz DEFAULT statement_timestamp());
+		CREATE FUNCTION straggle(int) RETURNS void LANGUAGE sql AS 'INSERT INTO stragglers VALUES ($1, CURRENT_TIMESTAMP)'`, "stragglers")
+	keys := keysApart(w.cluster)
+	for _, message := range lines(keys.Replace(`
+		INSERT INTO stragglers VALUES (KA, now()); COMMIT; INSERT INTO stragglers VALUES (KB)
+		INSERT INTO stragglers VALUES (KA, now()); COMMIT; INSERT INTO stragglers VALUES (KB, now()); INSERT INTO stragglers VALUES (KB)
+		SELECT statement_timestamp() IS NULL; SELECT straggle(KB); INSERT INTO stragglers VALUES (KA)
+		INSERT INTO stragglers VALUES (KA); SELECT straggle(KB)
+		INSERT INTO stragglers VALUES (KB); SELECT straggle(KA)`)) {
+		w.sameInOrder(message, "SELECT count(DISTINCT at) FROM stragglers -- after "+message, "DELETE FROM stragglers")
 	}
-	knownbug.Expect(c.t, "bug-one-statement-has-several-starts", wrong)
+	const late = "; INSERT INTO stragglers VALUES (KB) RETURNING clock_timestamp() - at >= '0.05 s', now() <= at"
+	for _, before := range []string{"SELECT pg_sleep(0.05)", "SELECT pg_sleep(0.05); COMMIT", "SELECT pg_sleep(0.05), count(*) FROM stragglers WHERE k = KA"} {
+		w.sameInOrder(keys.Replace(before+late), "BEGIN", "SELECT 1", keys.Replace(before+late), "COMMIT")
+	}
+}
+
+func testModesAfterAQuery(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	for _, query := range []string{"SELECT set_config('app.x', '1', true)", "SELECT pg_advisory_unlock_all()", "DEALLOCATE ALL", "SET LOCAL app.x = 1", "SHOW work_mem"} {
+		for _, modes := range []string{"ISOLATION LEVEL REPEATABLE READ", "ISOLATION LEVEL READ COMMITTED", "READ WRITE", "READ ONLY", "NOT DEFERRABLE"} {
+			for _, sql := range []string{"BEGIN READ ONLY; " + query + "; SET TRANSACTION " + modes, query + "; BEGIN " + modes} {
+				assert.Equal(t, w.stock.do(request{sql: sql}).Code, w.cluster.do(request{sql: sql}).Code, sql)
+				w.must("ROLLBACK")
+			}
+		}
+	}
 }

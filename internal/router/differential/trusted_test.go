@@ -52,6 +52,8 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"deferred notices":      testNoticesOfDeferredTriggers,
 		"a commit's time":       testTimeOfADeferredTrigger,
 		"a lone query's time":   testTimeOfALoneStatement,
+		"a time read late":      testTimeThatAQueryReadsLate,
+		"modes after a query":   testModesAfterAQuery,
 	})
 }
 

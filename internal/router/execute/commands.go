@@ -3,6 +3,7 @@ package execute
 import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"zoneproof/internal/router/execute/outlook"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
@@ -16,6 +17,9 @@ func (s *Session) ForgetUnnamed() {
 	s.setStatement("", nil)
 	s.setPortal("", nil)
 }
+
+// LookAhead comes before the first of a simple query's remaining statements.
+func (s *Session) LookAhead(rest []plan.Statement) error { return outlook.Prepare(s.Env, rest) }
 
 // Query runs one statement of a simple query, as an unnamed portal that ends with it.
 func (s *Session) Query(q *plan.Statement) error {

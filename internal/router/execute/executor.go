@@ -45,6 +45,7 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 		return err
 	}
 	p.plan = st.plan
+	s.Tx.NoteStatement(p.plan)
 	if p.plan.Takes(plan.OnSession) {
 		if chosen, err := s.chooseOnSession(p); chosen || err != nil {
 			return err

@@ -59,6 +59,7 @@ func (a *analysis) readClock(wrapped bool) {
 
 // concludeClock comes once a whole statement has been analyzed.
 func (a *analysis) concludeClock() {
+	a.AddIf(a.Names.NamesStart && (a.HasAny(effect.HiddenClock, effect.DefaultClock) || a.plan.Copy() != nil && a.plan.Copy().HiddenClock), effect.HidesStart)
 	if a.Has(effect.WrappedClock) {
 		a.AddIf(!a.Has(effect.HiddenClock), effect.GivenClock)
 		a.Add(effect.HiddenClock)

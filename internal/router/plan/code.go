@@ -213,7 +213,8 @@ func (c code) readHook(r *catalog.Relation, hook *catalog.Hook) *finding.Effects
 	// It may run after the shard's last check, and after the router has read settings back.
 	if hook.Deferrable {
 		e.Add(effect.Defers)
-		e.AddIf(e.Has(effect.StatementClock), effect.HiddenClock) // no commit's start is shared
+		e.AddIf(e.Has(effect.StatementClock), effect.HiddenClock) // a lone COMMIT shares no start
+		e.AddIf(c.Names.NamesStart && e.Has(effect.HiddenClock), effect.DefersStart)
 	}
 	if hook.Deferrable && e.HasAny(effect.Dynamic, effect.Declared) {
 		e.Err = errDynamic

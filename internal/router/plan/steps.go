@@ -52,7 +52,8 @@ var stepsByEffect = []struct {
 	{effect.Of(effect.SortsLocks), Replace},
 	{effect.Of(effect.CastsToTime), GuardCasts},
 	{effect.Of(effect.Unsharded), CheckOwnViews},
-	{effect.Of(effect.Clock, effect.HiddenClock, effect.WrappedClock, effect.GivenClock, effect.SharedClock, effect.ChecksClock, effect.AsksStart), OneClock},
+	{effect.Of(effect.Clock, effect.HiddenClock, effect.WrappedClock, effect.GivenClock, effect.SharedClock, effect.ChecksClock), OneClock},
+	{effect.Of(effect.AsksStart, effect.HidesStart), OneClock},
 	{effect.Of(effect.DefaultClock), Replace | OneClock},
 }
 

@@ -41,6 +41,8 @@ type round struct {
 	commands   []command
 	bodies     []byte
 	statements []plan.Statement
+	// namesStart says that those are several, and that they or the database name statement_timestamp.
+	namesStart bool
 
 	work    txn.Work
 	scratch execute.Scratch
@@ -109,13 +111,14 @@ func (s *session) run() {
 		if err == nil && s.Tx.Dynamic.Ran() && (kind == pgmsg.Execute || kind == simpleStatement) {
 			err = s.co.CheckDynamic()
 		}
-		if err == nil && (s.Command() == len(s.commands)-1 || s.PipelineFull() || s.Tx.Clock.SharesStart()) {
+		startEnds := s.Tx.Clock.SharesStart() && s.co.StartEnds()
+		if err == nil && (s.Command() == len(s.commands)-1 || s.PipelineFull() || startEnds) {
 			err = s.co.Flush()
 		}
 		if err = s.FirstError(err); err != nil {
 			s.recoverFrom(err)
-		} else {
-			s.Tx.EndCommand()
+		} else if startEnds {
+			s.Tx.ForgetStart()
 		}
 		s.Out.Spill()
 	}
@@ -139,16 +142,13 @@ func (s *session) dispatch(c *command) error {
 	}
 	switch c.kind {
 	case simpleStatement:
-		if len(s.statements) > 1 {
-			s.Tx.EnterBlock()
-			if err := s.co.NextInMessage(); err != nil {
-				return err
-			}
-		}
-		return s.exec.Query(&c.statement)
+		return s.query(&c.statement)
 	case pgmsg.Parse:
 		return s.parse(c.body)
 	case pgmsg.Bind:
+		if err := s.co.NextBind(); err != nil {
+			return err
+		}
 		return s.bind(c.body)
 	case pgmsg.Describe:
 		return s.describe(c.body)

@@ -62,6 +62,7 @@ func (c countedClient) CountError(code string) { c.Counts.CountError(code) }
 type execution interface {
 	Use(*execute.Scratch)
 	ForgetUnnamed()
+	LookAhead(rest []plan.Statement) error
 	Query(q *plan.Statement) error
 	Parse(name, sql string, types []uint32, bindsNext bool) error
 	Bind(name string, prepared, values []byte) error
@@ -79,7 +80,10 @@ type transactions interface {
 	Fail(e *pgconn.PgError) *pgconn.PgError
 	AwaitCatalog(stale *txn.StaleCatalog) error
 	CheckDynamic() error
-	NextInMessage() error
+	NextInQuery(several bool) error
+	HoldsStart() bool
+	NextBind() error
+	StartEnds() bool
 	EndMessage()
 }
 

@@ -118,5 +118,9 @@ func TestRounds(t *testing.T) {
 	}
 }
 
-func (*fakeBackend) NextInMessage() error { return nil }
-func (*fakeBackend) EndMessage()          {}
+func (*fakeBackend) LookAhead([]plan.Statement) error { return nil }
+func (*fakeBackend) NextInQuery(bool) error           { return nil }
+func (*fakeBackend) NextBind() error                  { return nil }
+func (*fakeBackend) HoldsStart() bool                 { return false }
+func (*fakeBackend) StartEnds() bool                  { return false }
+func (*fakeBackend) EndMessage()                      {}

@@ -19,7 +19,7 @@ func (co *Coordinator) Commit() error {
 		tx.ending = true
 		return doubt
 	}
-	if err := co.checkHiddenCursors(); err != nil {
+	if err := co.beforeCommit(); err != nil {
 		return err
 	}
 	// An empty transaction follows each COMMIT, and its error would be taken for that one's.
@@ -70,6 +70,13 @@ func (co *Coordinator) Commit() error {
 	}
 	co.endTransaction(true)
 	return nil
+}
+
+func (co *Coordinator) beforeCommit() error {
+	if err := co.checkHiddenCursors(); err != nil {
+		return err
+	}
+	return co.BeforeDeferred()
 }
 
 // checkParts fails if a part is known to be lost. Even one that only read may have

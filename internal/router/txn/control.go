@@ -21,6 +21,9 @@ func (co *Coordinator) setModes(modes plan.Modes) error {
 	if modes == (plan.Modes{}) {
 		return nil
 	}
+	if err := co.checkModes(modes); err != nil {
+		return err
+	}
 	if len(tx.parts) > 0 && (modes.ReadOnly == "off" || modes.Isolation == serializable) {
 		tx.onPrimaries = true
 	}
@@ -89,7 +92,10 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 	case plan.SetTransaction:
 		return co.setModes(p.Modes)
 	case plan.SetConstraints:
-		return co.broadcastNow(sql, co.requireTaken()...) // it may fire deferred triggers
+		if err := co.BeforeDeferred(); err != nil {
+			return err
+		}
+		return co.broadcastNow(sql, co.requireTaken()...)
 	case plan.SetCharacteristics:
 		return co.Config.SetCharacteristics(p.Modes)
 	case plan.Set:

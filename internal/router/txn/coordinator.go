@@ -108,3 +108,7 @@ type clockHost struct{ *Coordinator }
 func (h clockHost) Upgraded() bool { return h.View.Upgraded() }
 
 func (h clockHost) HasPart(shard int) bool { return h.Tx.HasPart(shard) }
+
+func (h clockHost) Explicit() bool { return h.Tx.explicit }
+
+func (h clockHost) ForgetStart() { h.Tx.ForgetStart() }

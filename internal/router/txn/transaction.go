@@ -42,6 +42,8 @@ type transaction struct {
 	// opening is what each part begins with. Modes include later changes, and
 	// chained is what AND CHAIN passed on from the transaction before.
 	opening, modes, chained plan.Modes
+	// queried says that PostgreSQL would have taken a snapshot, which fixes most of those.
+	queried bool
 	// setup brings a new part up to date: it makes the savepoints that exist, and
 	// the settings that were changed.
 	setup      []wire.Step
@@ -359,12 +361,12 @@ func (tx *transaction) Deadline() Deadline { return tx.deadline }
 // Shards lists those on which it has a part.
 func (tx *transaction) Shards() []int { return shardsOf(tx.parts) }
 
-// EndCommand follows one that has succeeded. Later statements go by their shards' own statement_timestamp again.
-func (tx *transaction) EndCommand() {
+// ForgetStart has later statements go by their shards' own statement_timestamp again.
+func (tx *transaction) ForgetStart() {
 	if tx.failed || !tx.Clock.SharesStart() {
 		return
 	}
-	tx.Clock.EndCommand()
+	tx.Clock.ForgetStart()
 	shares := strings.TrimSuffix(localSQL(plan.StatementStartSetting, ""), "'")
 	tx.forget(0, func(step wire.Step) bool { return strings.HasPrefix(step.SQL, shares) }) // no savepoint follows it
 	for _, p := range tx.parts {

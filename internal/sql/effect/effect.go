@@ -89,6 +89,8 @@ const (
 	StatementClock
 	// AsksStart calls statement_timestamp anywhere that a router can see.
 	AsksStart
+	// DefersStart fires a trigger that may call it as late as the commit.
+	DefersStart
 	// WallClock calls clock_timestamp or its like, and so may learn a time that now() must not be later than.
 	WallClock
 	// CastsToTime casts a column, a variable or an expression to a time type.
@@ -161,7 +163,9 @@ const (
 	Clock
 	// GivenClock says that its only [HiddenClock] is a [WrappedClock].
 	GivenClock
-	// DefaultClock is for an INSERT whose defaults ask that.
+	// HidesStart meets a stored expression that routers don't read, in a database that names statement_timestamp.
+	HidesStart
+	// DefaultClock is for an INSERT whose defaults ask when the transaction began.
 	DefaultClock
 	// MayFill says that writing values out may find it a route, or one time.
 	MayFill

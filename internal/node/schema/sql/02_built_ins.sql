@@ -111,7 +111,8 @@ RETURN (SELECT json_build_object(
         UNION ALL SELECT typdefaultbin, true FROM pg_type WHERE oid >= 16384
         UNION ALL SELECT proargdefaults, false FROM pg_proc WHERE oid >= 16384
     ) AS stored (tree, by_writes), regexp_matches(tree::text, 'funcid ([0-9]+) ', 'g') AS called,
-    jsonb_object_field_text((SELECT jsonb_object_agg(oid, name) FROM zoneproof.wrapped), called[1]) AS name WHERE name IS NOT NULL);
+    jsonb_object_field_text((SELECT jsonb_object_agg(oid, name) || '{"2648": "statement_timestamp"}' FROM zoneproof.wrapped), called[1]) AS name
+    WHERE name IS NOT NULL);
 
 -- An aggregate calls its functions with no planner in between. One that an earlier release took holds up no other DDL.
 CREATE OR REPLACE VIEW zoneproof.wrapper_violations (message, hint) AS

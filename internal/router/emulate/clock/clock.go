@@ -28,6 +28,8 @@ var ErrOwnClock = pgmsg.Unsupported("a function, view, default, constraint or it
 type Tx struct {
 	// began is when its first statement was routed, by the router's own clock. That is before any of its values is computed.
 	began time.Time
+	// statements counts those that were routed.
+	statements int
 	// placed says that a statement has used a table or a clock, and shard is that statement's first.
 	placed bool
 	shard  int
@@ -42,6 +44,8 @@ type Tx struct {
 	pinned string
 	// statementStart is set while the shards share that of the running command.
 	statementStart string
+	// readStart says that some statement may have read its start, and defers that a deferred trigger may.
+	readStart, defers bool
 }
 
 // noShard has the time that a router has chosen.
@@ -74,17 +78,18 @@ func (c *Tx) moveTo(at Site) { c.placed, c.shard, c.several = true, at.Shard, at
 // Pinned returns the time that statements get in their text, or nothing if they read their shard's.
 func (c *Tx) Pinned() string { return c.pinned }
 
-// SharesStart reports whether the running command was given a statement_timestamp. If so, it must be sent before EndCommand.
+// SharesStart reports whether the shards have been given a statement_timestamp.
 func (c *Tx) SharesStart() bool { return c.statementStart != "" }
 
-// EndCommand forgets that time.
-func (c *Tx) EndCommand() { c.statementStart = "" }
+// ForgetStart comes as they are told to forget it.
+func (c *Tx) ForgetStart() { c.statementStart = "" }
 
 // Begin comes as a statement is routed.
 func (c *Tx) Begin() {
 	if c.began.IsZero() {
 		c.began = time.Now()
 	}
+	c.statements++
 }
 
 // Leave follows the end of the last part, which has left no trace.
@@ -114,6 +119,8 @@ type Host interface {
 	Flush() error
 	ShareSetting(name, value string) error
 	HasPart(shard int) bool
+	Explicit() bool
+	ForgetStart()
 	// Upgraded says that every shard's now() goes by the shared time.
 	Upgraded() bool
 	QueryOn(shard int, sql string) (pgmsg.Answers, error)
@@ -146,7 +153,7 @@ func (k *Keeper) OnOneClock(p *plan.Plan, at Site, sql string) (string, error) {
 		return sql, err
 	}
 	switch {
-	case p.Copy() != nil && p.Copy().HiddenClock: // its rows choose the shard whose clock it takes
+	case takesClockByRows(p):
 		return sql, nil
 	case !p.Has(effect.Clock) && !shared && !hidden, (hidden || c.statementStart == "" && c.IsShards(at)) && c.Take(at):
 		return sql, nil
@@ -168,20 +175,10 @@ func (k *Keeper) OnOneClock(p *plan.Plan, at Site, sql string) (string, error) {
 	return plan.PinClock(sql, c.pinned, now), nil
 }
 
-// shareStart gives a statement its statement_timestamp, unless its shard's own will do. Done says that it needs no other time.
-func (k *Keeper) shareStart(p *plan.Plan, at Site, hidden bool) (done bool, err error) {
-	switch m := &k.message; {
-	case m.mayRead(p):
-		m.asked = m.asked || p.Has(effect.AsksStart)
-		err = k.shareMessageStart(m.start == "" && (hidden || k.tx.IsShards(at)) && k.tx.Take(at))
-		return m.pending, err
-	case p.Has(effect.ChecksClock) && at.Several && !hidden:
-		return false, k.shareStatementStart()
-	}
-	return false, nil
-}
+// takesClockByRows is true of a COPY whose rows choose the shard whose clock it takes.
+func takesClockByRows(p *plan.Plan) bool { return p.Copy() != nil && p.Copy().HiddenClock }
 
-// shareStatementStart gives the checks of every shard one statement_timestamp, until EndCommand.
+// shareStatementStart gives the checks of every shard one statement_timestamp, for one command.
 func (k *Keeper) shareStatementStart() error {
 	c := k.tx
 	if err := k.pinClock(); err != nil { // so that the transaction's time comes first
@@ -211,7 +208,7 @@ func (k *Keeper) NotBefore(end wire.End) int64 {
 
 // EndClock comes as a transaction ends.
 func (k *Keeper) EndClock() {
-	k.message.began, k.message.pending = true, false
+	k.message.endTransaction(k.tx.statements)
 	if c := k.tx; c.asked && c.shard != noShard {
 		k.timekeeper.GiveShards()
 	}

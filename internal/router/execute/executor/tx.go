@@ -49,6 +49,10 @@ type Tx interface {
 	Apply(p *plan.Plan, sql string) error
 	Owe(step wire.Step) error
 	Now() string
+	FirstInMessage() bool
+	ExpectStart() error
+	HoldsStart() bool
+	FixStart() error
 	OnOneClock(p *plan.Plan, at clock.Site, sql string) (string, error)
 	ExpectDynamic(p *plan.Plan, sql string, params [][]byte) error
 	SharePID() error

@@ -27,6 +27,8 @@ type Index struct {
 	TimeTypes TimeTypes
 	// WrapsClock is the catalog's.
 	WrapsClock bool
+	// NamesStart says that stored code may call statement_timestamp.
+	NamesStart bool
 	// NumbersSharded is set if some sequence feeds a sharded table, and NumbersKeys if one feeds its key.
 	NumbersSharded, NumbersKeys bool
 	// Interleaved names the sequences that are dealt out among the shards.
@@ -39,7 +41,7 @@ func NewIndex(id uint64, source *catalog.Catalog) *Index {
 	if source == nil {
 		return x
 	}
-	x.Version = source.Version
+	x.Version, x.NamesStart = source.Version, storesStart(source)
 	for i := range source.Relations {
 		r := &source.Relations[i]
 		x.Relations[ast.Name{Schema: r.Schema, Name: r.Name}] = r
