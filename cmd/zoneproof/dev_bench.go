@@ -50,6 +50,8 @@ A wrong answer is one, and keeps its history and logs in $TMPDIR.`,
 	flags.IntVar(&config.Faults, "faults", config.Faults, "faults in each run of the losses")
 	// This is off since it breaks connections (journal/stalls.md). Turn it on to compare, or to time release 0.2.0.
 	flags.BoolVar(&config.HAProxy, "haproxy", false, "sell through HAProxy in the losses, in place of zoneproof door")
+	// This shows where a stall's time goes (journal/stalls.md). It is off since its looks take a little CPU.
+	flags.StringVar(&config.Trace, "trace", "", "leave the history, logs, CPU and waits of each run of the losses in this `folder`")
 	flags.IntVar(&config.Shards, "shards", 0, "number of shards (default 1, or one to two cores for peak and the stalls)")
 	flags.IntVar(&config.Cores, "cores", 0, "cores that the servers share (default half of the machine's, at most 6)")
 	flags.IntVar(&config.Rate, "rate", 0, "requests a second for the stalls, neighbours and calm, in place of a search for the capacity")

@@ -15,6 +15,7 @@ import (
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/observe/machine"
+	"zoneproof/internal/waits"
 )
 
 const (
@@ -30,6 +31,8 @@ type Source struct {
 	Collect func(Scrape)
 	// Kept are metrics that hold their own state, such as histograms.
 	Kept []prometheus.Collector
+	// Waits, if set, gives the totals of all its shards.
+	Waits func() waits.Readings
 }
 
 // Serve answers at the address that p.Metrics chooses, until ctx ends.
@@ -76,7 +79,9 @@ func Handler(source Source) *http.ServeMux {
 		fmt.Fprintln(w, "ok")
 	})
 	mux.HandleFunc("GET /machine", machine.Serve)
-	addProfiles(mux)
+	if addProfiles(mux); source.Waits != nil {
+		addWaits(mux, source.Waits)
+	}
 	return mux
 }
 

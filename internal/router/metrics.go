@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
 	"zoneproof/internal/socket"
+	"zoneproof/internal/waits"
 )
 
 type metrics struct {
@@ -33,6 +34,13 @@ func (m *metrics) source(nodes *fleet.Fleet, ready func() error) observe.Source 
 	return observe.Source{
 		Ready: ready,
 		Kept:  []prometheus.Collector{m.stalls},
+		Waits: func() waits.Readings {
+			all := waits.Readings{}
+			for i := range nodes.Topology().Shards {
+				all.Merge(nodes.Waits(i))
+			}
+			return all
+		},
 		Collect: func(s observe.Scrape) {
 			s.Gauge("router_clients", "Clients that are logged in.", float64(m.clients.Clients()))
 			for code, count := range m.clients.Errors() {

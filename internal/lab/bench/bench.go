@@ -46,6 +46,8 @@ type Config struct {
 	Faults int `json:"faults"`
 	// HAProxy is their front door, in place of zoneproof's own.
 	HAProxy bool `json:"haproxy,omitempty"`
+	// Trace, if set, is a folder in which each run of the losses leaves its history, logs, CPU and waits.
+	Trace string `json:"trace,omitempty"`
 	// Shards, if set, replaces each experiment's own number.
 	Shards int `json:"shards,omitempty"`
 	// Cores is how many the servers share. Zero means half of the machine's, and at most six.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	budget "zoneproof/internal/lab/cores"
+	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/onsale"
 )
@@ -85,6 +86,22 @@ func TestChildrenThatEndedAreCounted(t *testing.T) {
 	assert.InDelta(t, 1, used.servers[primaryBackends].Seconds(), 0.3)
 	assert.Positive(t, used.servers[primaryNode])
 	assert.Less(t, used.servers[primaryNode], used.servers[primaryBackends]/2)
+}
+
+func TestATraceFindsAndNamesPostgresProcesses(t *testing.T) {
+	node := exec.CommandContext(t.Context(), "sh", "-c", `sh -c 'sh -c "echo; read line" walsender; :'; :`)
+	input, err := node.StdinPipe()
+	require.NoError(t, err)
+	output, err := node.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, node.Start())
+	t.Cleanup(func() { _, _ = input.Close(), node.Wait() })
+	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	pids := postgresOf(dev.Process{Seat: new(dev.Seat), PID: node.Process.Pid})
+	require.Len(t, pids, 2)
+	assert.Equal(t, "walsenders", jobOf(pids[1]))
 }
 
 func TestSearchEndsJustUnderTheLimit(t *testing.T) {

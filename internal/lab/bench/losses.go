@@ -23,6 +23,8 @@ const (
 	faultLength = 3500 * time.Millisecond
 	// stepPause lets the backlog of one shard's or router's turn drain before the next.
 	stepPause = 500 * time.Millisecond
+	// estimateTime outlasts the opening of backends, which makes two zones seem to serve less than they do.
+	estimateTime = 5 * time.Second
 )
 
 // byZone divides the servers' cores evenly.
@@ -77,15 +79,23 @@ func (t *trial) sellThroughDoor(ctx context.Context, share float64, script func(
 	if o.sale, err = t.prepareSale(ctx, config); err != nil {
 		return err
 	}
+	var trace *trace
 	if err = errors.Join(stream.Ready(ctx, onsale.DefaultRecoveryWait), t.awaitQuiet(ctx)); err == nil {
 		o.start()
-		err = cmp.Or(sleep(ctx, warmUp), script(o))
+		if t.Trace != "" {
+			trace = o.startTrace(ctx)
+		}
+		if err = cmp.Or(sleep(ctx, warmUp), script(o)); trace != nil {
+			trace.stop()
+		}
 	}
 	if err := errors.Join(err, o.finish()); err != nil {
 		return err
 	}
-	o.report()
-	return stream.Check(ctx, onsale.DefaultRecoveryWait, nil)
+	if o.report(); trace != nil {
+		err = trace.save(t.Trace)
+	}
+	return errors.Join(err, stream.Check(ctx, onsale.DefaultRecoveryWait, nil))
 }
 
 // shareOfTwoZones is --rate, or else a share of what a closed loop gets while a zone is frozen.
@@ -100,7 +110,7 @@ func (t *trial) shareOfTwoZones(ctx context.Context, config onsale.Config, share
 		return 0, err
 	}
 	config.Clients = poolSize
-	m, err := t.measure(ctx, t.Duration, config)
+	m, err := t.measure(ctx, min(max(t.Duration, estimateTime), 2*estimateTime), config)
 	if err != nil {
 		return 0, err
 	}
