@@ -11,6 +11,8 @@ const (
 	StockLife = 100 * time.Millisecond
 	// SetvalPause outlasts that. It comes between a setval of such a key's sequence and its answer.
 	SetvalPause = StockLife + StockLife/10
+	// SpreadInterval is the least time between two rounds that take one sequence's level to all shards.
+	SpreadInterval = 300 * time.Millisecond
 )
 
 // Level is how far one shard's part of an interleaved sequence has got.
@@ -41,6 +43,11 @@ func NoLevel(sequence string) Level { return Level{Sequence: sequence, Position:
 
 // CatchUp has a primary bring its parts of some sequences to these levels. It answers with its own.
 type CatchUp struct {
+	Levels []Level
+}
+
+// PostLevels tells a primary of levels that some shards may lack. It answers with those that this router is to spread, which may be further.
+type PostLevels struct {
 	Levels []Level
 }
 

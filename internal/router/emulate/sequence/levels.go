@@ -2,22 +2,24 @@
 //
 // A statement that draws tells its router the level that its shard's part has reached. The router gives the
 // furthest level to each later statement that may draw, whose shard first uses up its own values as far as that.
-// So what one router's clients draw rises, with no further round trip. Each second the router also takes its
-// levels to the other shards, for the clients of other routers. See journal/sequences-keep-level.md.
+// So what one router's clients draw rises, with no further round trip. A few times a second one router also takes
+// the furthest of all routers' levels to every shard, for the clients of the others. See journal/sequences-keep-level.md.
 package sequence
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
-// spreadInterval is how long a shard that draws nothing may stay behind.
-const spreadInterval = time.Second
+// spreadPatience bounds each call that spreads levels.
+const spreadPatience = 500 * time.Millisecond
 
 // askPatience bounds Ask.
 const askPatience = 2 * time.Second
@@ -107,18 +109,28 @@ func Ask(ctx context.Context, call Caller, shard int, steps []wire.Step) []wire.
 	return answer.Levels
 }
 
-// Spread takes the levels to so many shards, until its context ends. It sends nothing while nobody draws.
+// Spread sees that the levels reach so many shards, until its context ends. It sends nothing while nobody draws.
 func (l *Levels) Spread(ctx context.Context, shards int, call Caller) {
-	for chans.Sleep(ctx, spreadInterval/2) {
-		round, cancel := context.WithTimeout(ctx, spreadInterval/2)
-		l.spreadOnce(round, shards, call)
-		cancel()
+	// At random, or else a router that is cut off from some shard might be picked every time.
+	for chans.Sleep(ctx, wire.SpreadInterval+rand.N(wire.SpreadInterval/3)) {
+		l.spreadOnce(ctx, shards, call)
 	}
 }
 
 func (l *Levels) spreadOnce(ctx context.Context, shards int, call Caller) {
+	picked := post(ctx, shards, call, l.unsettled(shards))
+	l.note(picked)
+	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
+	defer cancel()
 	var calls sync.WaitGroup
-	for shard, owed := range l.owed(shards) {
+	for shard := range shards {
+		var owed []wire.Level
+		for _, level := range picked {
+			owed = append(owed, l.appendOwed(nil, level.Sequence, shard)...)
+		}
+		if owed == nil {
+			continue
+		}
 		calls.Go(func() {
 			// A node of the last release answers with an error, and can't be brought any further.
 			if answer, err := call(ctx, shard, wire.Call{CatchUp: &wire.CatchUp{Levels: owed}}); err == nil {
@@ -129,23 +141,35 @@ func (l *Levels) spreadOnce(ctx context.Context, shards int, call Caller) {
 	calls.Wait()
 }
 
-// owed lists what each shard has yet to be told, and forgets the levels that all have reached.
-func (l *Levels) owed(shards int) map[int][]wire.Level {
+// post puts levels on the board of the last shard that answers, and returns those that this router must spread.
+func post(ctx context.Context, shards int, call Caller, levels []wire.Level) []wire.Level {
+	for shard := shards - 1; shard >= 0 && levels != nil && ctx.Err() == nil; shard-- {
+		patient, cancel := context.WithTimeout(ctx, spreadPatience)
+		answer, err := call(patient, shard, wire.Call{PostLevels: &wire.PostLevels{Levels: levels}})
+		cancel()
+		if err == nil {
+			return terse.Choose(answer.Error == "", answer.Levels, levels) // a node of the last release has no board
+		}
+	}
+	return nil
+}
+
+// unsettled lists the levels that some shard has yet to be told, and forgets the rest.
+func (l *Levels) unsettled(shards int) (levels []wire.Level) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	owed := map[int][]wire.Level{}
 	for name, p := range l.furthest {
-		settled := true
-		for shard := range shards {
-			if p.owes(shard) {
-				owed[shard], settled = append(owed[shard], p.level), false
-			}
+		shard := 0
+		for shard < shards && !p.owes(shard) {
+			shard++
 		}
-		if settled {
+		if shard < shards {
+			levels = append(levels, p.level)
+		} else {
 			delete(l.furthest, name)
 		}
 	}
-	return owed
+	return levels
 }
 
 func (l *Levels) settle(shard int, told, reached []wire.Level) {

@@ -3,11 +3,15 @@ package sequence
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/wire"
 )
 
@@ -26,6 +30,9 @@ func TestLevelsSpreadUntilEveryShardHasThem(t *testing.T) {
 			defer mu.Unlock()
 			if calls++; shard == down {
 				return wire.Answer{}, errors.New("no primary")
+			}
+			if call.PostLevels != nil {
+				return wire.Answer{Error: "the node does not know this call"}, nil
 			}
 			parts[shard] = max(parts[shard], call.CatchUp.Levels[0].Position)
 			return wire.Answer{Levels: at(parts[shard])}, nil
@@ -57,5 +64,61 @@ func TestLevelsAfterASettingCountOnceItCommits(t *testing.T) {
 		require.Empty(t, other.Owed(&levels, 0, draw))
 		setter.End(&levels, committed)
 		require.Equal(t, committed, other.Owed(&levels, 0, draw) != nil)
+	}
+}
+
+// fleet has shards that are only their parts' positions and their boards. The last never answers.
+type fleet struct {
+	mu     sync.Mutex
+	parts  []int64
+	boards []levels.Board
+	calls  int
+}
+
+func (f *fleet) call(ctx context.Context, shard int, call wire.Call) (wire.Answer, error) {
+	if shard == len(f.parts) {
+		<-ctx.Done()
+		return wire.Answer{}, ctx.Err()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.calls++; call.PostLevels != nil {
+		return wire.Answer{Levels: f.boards[shard].Post(time.Now(), call.PostLevels.Levels)}, nil
+	}
+	f.parts[shard] = max(f.parts[shard], call.CatchUp.Levels[0].Position)
+	return wire.Answer{Levels: at(f.parts[shard])}, nil
+}
+
+func (f *fleet) look() (lowest int64, calls int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	calls, f.calls = f.calls, 0
+	return slices.Min(f.parts), calls
+}
+
+func TestManyRoutersSpreadALevelOnce(t *testing.T) {
+	const routers, shards = 96, 256
+	for down, soon := range []time.Duration{time.Second, 3 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			f, all := &fleet{parts: make([]int64, shards), boards: make([]levels.Board, shards)}, make([]Levels, routers)
+			for i := range all {
+				go all[i].Spread(t.Context(), shards+down, f.call)
+			}
+			for round := range int64(5) {
+				for i := range all {
+					all[i].note(at(2 * round))
+				}
+				all[round].note(at(2*round + 1))
+				time.Sleep(soon)
+				lowest, calls := f.look()
+				require.Equal(t, 2*round+1, lowest)
+				require.LessOrEqual(t, calls, int(soon/wire.SpreadInterval+1)*(routers+shards))
+			}
+			time.Sleep(time.Minute)
+			f.look()
+			time.Sleep(soon)
+			_, calls := f.look()
+			require.Equal(t, down == 0, calls == 0, "it ends once every shard has the level")
+		})
 	}
 }
