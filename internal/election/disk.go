@@ -3,6 +3,7 @@ package election
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"zoneproof/internal/wal"
 )
@@ -19,6 +20,7 @@ func (m *Machine) examineDisk() {
 			m.state.Lost = m.state.Lost || m.config.State.Incarnations[seat] < incarnation
 		}
 		m.state.Lost = m.state.Lost || mark.Pledge != 0 && mark.Pledge != m.config.State.Pledge.ID
+		m.state.Lost = m.state.Lost || m.config.State.Ancestry.Vouch < mark.Vouch
 		m.proven, m.remembers = !m.state.Lost && !m.state.Retired, true
 	}
 	if disk == (wal.Position{}) && !m.config.Chartered {
@@ -122,7 +124,7 @@ func (m *Machine) prove() {
 // Vouch takes an operator's word that this disk holds all that the seat ever
 // acknowledged. If that is false, acknowledged writes may be lost. If both other
 // seats have lost data, it lets this one win an election all the same.
-func (m *Machine) Vouch() error {
+func (m *Machine) Vouch(now time.Time) error {
 	switch {
 	case m.state.Retired:
 		return errors.New("this seat has moved to another machine")
@@ -134,18 +136,31 @@ func (m *Machine) Vouch() error {
 		return errors.New("this disk is empty; vouch for a seat that holds the data")
 	}
 	m.vouched, m.overruled, m.owesVote = true, m.peersAreLost(), m.owesVote || !m.proven
-	if m.mayBothHaveForgotten() || m.isShunned() {
+	forgotten := m.mayBothHaveForgotten() || m.isShunned()
+	follows := m.task.Kind == Follow // which goes on while its leader is only suspected
+	if forgotten || m.mayLoseEpochs() {
+		m.issueVouch(now)
+	}
+	if forgotten {
 		m.endEpoch() // only a winner allows for a loss
-	} else if m.task.Kind == Follow { // which goes on while its leader is only suspected
+	} else if follows {
 		m.callElection()
 	}
 	m.advance()
 	return nil
 }
 
+// mayLoseEpochs says that a vouch stands in for a seat that may know of later epochs than this one does.
+func (m *Machine) mayLoseEpochs() bool {
+	if m.proven {
+		return m.overruled && m.phase != Leading
+	}
+	return !m.informed() || m.phase != Following
+}
+
 // PassLostEpochs comes just before Vouch, with an epoch that has had a primary. Two seats saved that. So if neither this
-// seat nor a peer knows of it, one of them has an old disk, which it reports. It then moves past that epoch, or
-// the silent seat could return and win with it, or take another epoch of that number for its own.
+// seat nor a peer knows of it, one of them has an old disk, which it reports. It then moves past that epoch,
+// since routers and release 0.2.0 know an epoch only by its number.
 func (m *Machine) PassLostEpochs(led wal.Epoch) (lost bool) {
 	hasPeer := slices.ContainsFunc(m.peers[:], func(p peer) bool { return p.alive() && p.last.Epoch != 0 && !p.last.is(Lost) })
 	if led <= m.highest || !hasPeer || !m.AwaitsVouch() || m.claim() == (wal.Position{}) {

@@ -19,7 +19,8 @@ func (m *Machine) ThirdCanFollow() bool {
 		return false
 	}
 	leader, third := &m.peers[m.subject].last, m.third()
-	return third.alive() && !third.last.Fitness.Sick && third.last.Position != (wal.Position{}) && leader.History.Contains(third.last.Position, leader.Epoch)
+	return third.alive() && !third.last.Fitness.Sick && third.last.Position != (wal.Position{}) &&
+		!third.last.straysFrom(leader) && leader.History.Contains(third.last.Position, leader.Epoch)
 }
 
 // Silence returns the ticks for which a peer has said nothing.

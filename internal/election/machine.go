@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -116,6 +117,7 @@ func New(config Config) *Machine {
 	}
 	if m.state.Epoch == 0 {
 		m.state = State{Epoch: wal.FoundingEpoch, Lost: !config.Chartered, Incarnations: config.Incarnations}
+		m.state.Ancestry = cmp.Or(config.State.Ancestry, Ancestry{Eras: Eras{foundingEra}})
 	}
 	m.fitness.Streamless = m.state.Lost
 	m.incarnation, m.highest = m.state.Incarnations[config.Self], m.state.Epoch
@@ -125,7 +127,7 @@ func New(config Config) *Machine {
 
 // Output says what the driver must bring about now.
 func (m *Machine) Output() Output {
-	mark := Mark{Incarnation: m.incarnation, Epoch: m.saved.Epoch, Position: m.claim(), Incarnations: m.saved.Incarnations}
+	mark := Mark{Incarnation: m.incarnation, Epoch: m.saved.Epoch, Position: m.claim(), Incarnations: m.saved.Incarnations, Vouch: m.saved.Ancestry.Vouch}
 	if m.saved.Pledge.binds() && m.state.Pledge == m.saved.Pledge {
 		mark.Pledge = m.saved.Pledge.ID
 	}
@@ -181,6 +183,7 @@ func (m *Machine) Receive(message Message) {
 	}
 	p.last, p.silence = message, 0
 	m.settlement.learn(message.Home)
+	m.learnVouch(message.Vouch)
 	if message.Epoch > m.highest {
 		// After a cut or a pause, the other peer's pre-vote may be from before this
 		// epoch, with the rest of its backlog still to come.
@@ -309,7 +312,7 @@ func (m *Machine) Changed() bool {
 			return true
 		}
 	}
-	return now.Epoch != sent.Epoch || now.Phase != sent.Phase || now.For != sent.For || now.Flags != sent.Flags ||
+	return now.Epoch != sent.Epoch || now.Phase != sent.Phase || now.For != sent.For || now.Flags != sent.Flags || now.Vouch != sent.Vouch ||
 		now.Incarnations != sent.Incarnations || !now.Pledges.same(&sent.Pledges) || !slices.Equal(now.History, sent.History)
 }
 
@@ -328,12 +331,12 @@ func (m *Machine) view() Message {
 	view := Message{
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
 		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.fitness, Home: m.settlement.home,
-		Pledges: m.viewPledges(),
+		Pledges: m.viewPledges(), KeepsEras: true, Vouch: m.saved.Ancestry.Vouch, Eras: *m.eras(),
 	}
 	if m.task.Kind == Lead {
 		view.History = m.history
 	}
-	if m.state.Epoch != m.saved.Epoch || m.state.Retired {
+	if m.state.Epoch != m.saved.Epoch || m.Outdated(&view) || m.state.Retired {
 		view.Phase, view.For = Saving, Nobody
 	}
 	for seat := range m.peers {

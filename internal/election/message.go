@@ -67,6 +67,11 @@ type Message struct {
 	Position wal.Position
 	Flags    Flags
 
+	// KeepsEras is false from release 0.2.0, which sends neither of the next two.
+	KeepsEras bool    `cbor:",omitempty"`
+	Vouch     VouchID `cbor:",omitempty"`
+	Eras      Eras    `cbor:",omitzero"`
+
 	Fitness Fitness
 	Home    Home    `cbor:",omitzero"`
 	Pledges Pledges `cbor:",omitzero"`
@@ -109,6 +114,8 @@ type State struct {
 	// and takes no further part.
 	Retired bool   `json:"retired"`
 	Pledge  Pledge `json:"pledge,omitzero"`
+	// Ancestry may be saved before the rest, but not after it.
+	Ancestry Ancestry `json:"-"`
 }
 
 // Mark is rule 10's high-water mark: the most that a proven seat has told
@@ -121,6 +128,8 @@ type Mark struct {
 	Incarnations [Seats]uint32
 	// Pledge is the ID of the one that binds the seat, or zero. It keeps an old disk from undoing that (rule 27).
 	Pledge uint64
+	// Vouch shows a disk of a lost era to be old, however high its epoch.
+	Vouch VouchID
 }
 
 // Task is what the seat's PostgreSQL should be doing. The driver runs one task
@@ -131,6 +140,10 @@ type Task struct {
 	Kind   TaskKind
 	Leader Seat
 	Epoch  wal.Epoch
+	// Era is that of Epoch.
+	Era Era
+	// Stray says that a Copy replaces data of another era, whose positions can't be compared with the leader's.
+	Stray bool
 }
 
 func (t Task) rebuilds() bool { return t.Kind == Copy || t.Kind == Rewind }

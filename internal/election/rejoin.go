@@ -30,7 +30,7 @@ func (m *Machine) wanted() Task {
 	busy := m.task.Kind != Settle && m.task.Kind != Lead && m.task.Epoch == m.state.Epoch && !m.state.Retired
 	switch {
 	case m.phase == Leading && (m.proven || m.task.Kind == Lead):
-		return Task{Kind: Lead, Leader: m.config.Self, Epoch: m.state.Epoch}
+		return Task{Kind: Lead, Leader: m.config.Self, Epoch: m.state.Epoch, Era: m.eras()[0]}
 	case busy && m.phase == Following && m.task.Leader == m.subject:
 		return m.task
 	case busy && m.phase == Searching && m.mayReturn(m.task.Leader):
@@ -51,11 +51,11 @@ func (m *Machine) mayReturn(leader Seat) bool {
 // rejoin picks the way from a settled copy to the leader's (rules 7 and 9).
 func (m *Machine) rejoin() Task {
 	leader := &m.peers[m.subject].last
-	task := Task{Leader: m.subject, Epoch: m.state.Epoch}
+	task := Task{Leader: m.subject, Epoch: m.state.Epoch, Era: leader.Eras[0], Stray: m.straysFrom(leader)}
 	switch {
 	case leader.History == nil || leader.Epoch != m.state.Epoch:
 		return Task{Kind: Settle, Leader: Nobody}
-	case m.needsCopy || m.position == (wal.Position{}):
+	case m.needsCopy || task.Stray || m.position == (wal.Position{}):
 		task.Kind = Copy
 	case leader.History.Contains(m.position, leader.Epoch):
 		task.Kind = Follow
@@ -77,5 +77,6 @@ func (m *Machine) third() *peer { return &m.peers[Seats-m.config.Self-m.subject]
 // leader will never have it rewound.
 func (m *Machine) thirdIsSafe() bool {
 	third := m.third()
-	return third.alive() && third.last.is(Proven) && !third.last.is(Rebuilding) && third.last.Position.Epoch == m.state.Epoch
+	return third.alive() && third.last.is(Proven) && !third.last.is(Rebuilding) &&
+		third.last.Position.Epoch == m.state.Epoch && !third.last.straysFrom(&m.peers[m.subject].last)
 }

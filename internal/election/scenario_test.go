@@ -104,8 +104,8 @@ func (s *scene) writeWithout(replica *host) {
 	s.write()
 }
 
-func (s *scene) reconnect() {
-	for _, h := range s.hosts {
+func (w *world) reconnect() {
+	for _, h := range w.hosts {
 		h.cutUntil = [election.Seats]millis{}
 	}
 }
@@ -328,7 +328,7 @@ func TestTwoEmptyDisksNeedAnOperator(t *testing.T) {
 			h.replaceDisk(h.backups[0])
 		}
 		s.expectRefusal(s.b, "two seats have lost data")
-		require.ErrorContains(t, s.a.node.machine.Vouch(), "this disk is empty")
+		require.ErrorContains(t, s.a.node.takeVouch(), "this disk is empty")
 		s.b.vouch()
 		s.recover()
 		require.True(t, s.leads(s.b))
@@ -418,7 +418,7 @@ func TestTheSeatThatCanContinueTheStreamKeepsTheLead(t *testing.T) {
 		s.a.restartAfter(s.a.crash, 1)
 		s.a.replaceDisk(s.a.backups[0])
 		s.run(3000)
-		require.NoError(t, s.a.node.machine.Vouch())
+		require.NoError(t, s.a.node.takeVouch())
 		s.a.node.step()
 		s.run(3000)
 		require.True(t, s.leads(s.p))

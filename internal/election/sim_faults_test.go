@@ -2,6 +2,7 @@ package election_test
 
 import (
 	"slices"
+	"time"
 
 	"zoneproof/internal/election"
 )
@@ -9,7 +10,7 @@ import (
 // The fault model. Anything may happen to any number of seats, at any time, with
 // two exceptions. A seat loses data, by an old or empty disk or by a move, only
 // while no other has lost data and not been proven since. And an operator vouches
-// only for a seat that has lost none. loseTwoSeats goes beyond both, after the storm.
+// only for a seat that has lost none. loseTwoSeats and loseEpochs go beyond both.
 
 const longestFault millis = 3000
 
@@ -225,9 +226,12 @@ func (n *node) assign(topology [election.Seats]uint32) {
 	n.step()
 }
 
+func (n *node) takeVouch() error { return n.machine.Vouch(time.UnixMilli(int64(n.now))) }
+
+// vouch is true, so it must be safe by any clock.
 func (h *host) vouch() {
 	if n := h.node; n != nil && !h.amnesic {
-		h.logf(h, "is vouched for: %v", n.machine.Vouch())
+		h.logf(h, "is vouched for: %v", n.machine.Vouch(time.UnixMilli(int64(h.now%1000))))
 		n.step()
 	}
 }
@@ -272,7 +276,7 @@ func (w *world) loseTwoSeats() {
 
 	elections := w.counts.Elections
 	w.oracle = oracle{}
-	w.logf(survivor, "is vouched for: %v", survivor.node.machine.Vouch())
+	w.logf(survivor, "is vouched for: %v", survivor.node.takeVouch())
 	survivor.node.step()
 	w.checkProgress()
 	w.require(w.counts.Elections > elections, "lost write: no winner has allowed for the loss")

@@ -294,7 +294,7 @@ func (n *node) takeHeartbeat(beat *heartbeat) {
 	echo := beat.Echo[n.seat]
 	asked := n.sent[echo.Sequence%uint64(len(n.sent))]
 	n.meters.take(n, beat, asked)
-	answers := beat.Phase == election.Leading && beat.durable != 0 && echo.Run != 0 && asked.stamp == echo
+	answers := !n.machine.Outdated(&beat.Message) && beat.Phase == election.Leading && beat.durable != 0 && echo.Run != 0 && asked.stamp == echo
 	if answers && n.replica != nil && n.replica.Epoch == beat.Epoch {
 		n.replica.expect(asked, beat.durable)
 	}
@@ -308,6 +308,9 @@ func describe(m *election.Message) string {
 	}
 	text += fmt.Sprintf(" in epoch %d at %d:%d among %v", m.Epoch, m.Position.Epoch, m.Position.LSN, m.Incarnations)
 	parts := []string{text}
+	if m.Vouch != 0 {
+		parts = append(parts, fmt.Sprintf("under vouch %d with eras %v", m.Vouch, m.Eras))
+	}
 	for bit, name := range []string{"settled", "proven", "informed", "lost", "rebuilding", "warm", "measured", "overruled"} {
 		if m.Flags&(1<<bit) != 0 {
 			parts = append(parts, name)

@@ -23,7 +23,7 @@ var mutations = []struct{ name, file, from, to string }{
 	{"2 waiters outlive their epoch", "sim_serve_test.go", "n.waiters = nil", "for i := range n.waiters { n.waiters[i].round = 1 }"},
 	{"5 vote twice", "vote.go", "p.last.Epoch <= m.state.Epoch {", "p.last.Epoch < m.state.Epoch {"},
 	{"5 vote before settling", "vote.go", "backs && p.last.is(Settled)", "backs"},
-	{"6 ignore positions", "vote.go", "|| candidate.Position.Before(voter.Position)", ""},
+	{"6 ignore positions", "vote.go", "|| candidate.isBehind(voter)", ""},
 	{"6 win alone", "vote.go", "len(votes) == Seats-1 && (lost < 2 || candidate.is(Overruled)) {\n\t\treturn votes", "true {\n\t\treturn []Vote{}"},
 	{"7 follow without the prefix check", "rejoin.go", "leader.History.Contains(m.position, leader.Epoch)", "true"},
 	{"7 read before the epoch is replayed", "sim_serve_test.go", "&& r.expected[0].durable <= r.watched.replayed.LSN", ""},

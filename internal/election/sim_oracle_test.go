@@ -17,6 +17,8 @@ type oracle struct {
 	promotions         []promotion
 	// oldDisks says that the run may roll a disk back. See checkReplicaRead.
 	oldDisks bool
+	// since is no later than the last vouch that accepted a loss. A paused seat may finish a promotion from before it.
+	since election.VouchID
 }
 
 type promotion struct {
@@ -33,10 +35,13 @@ func (w *world) require(ok bool, format string, args ...any) {
 	}
 }
 
-func (w *world) checkPromotion(h *host, epoch wal.Epoch) {
+func (w *world) checkPromotion(h *host, epoch wal.Epoch, era election.Era) {
 	o, log := &w.oracle, h.pg.end
 	w.logf(h, "is promoted in epoch %d at %v", epoch, log)
 	w.counts.Elections++
+	if era.Vouch < o.since {
+		return
+	}
 	w.require(!slices.ContainsFunc(o.promotions, func(p promotion) bool { return p.epoch == epoch }),
 		"two primaries: %v is the second of epoch %d", h, epoch)
 	o.promotions = append(o.promotions, promotion{epoch: epoch, log: log})

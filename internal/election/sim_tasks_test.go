@@ -125,7 +125,7 @@ func (t *task) dial(failure election.Result, admitted func(*primary)) {
 		refuse := func() { t.segment(leader, t.host, func() { t.do(func() { t.end(failure) }) }) }
 		n := leader.node
 		if n == nil || n.primary == nil || n.primary.Epoch != t.Epoch || !n.primary.running() ||
-			n.output.State.Incarnations[t.seat] != t.incarnation {
+			n.output.State.Incarnations[t.seat] != t.incarnation || !n.machine.MayFeed(t.seat) {
 			refuse()
 			return
 		}
@@ -214,7 +214,7 @@ func (t *task) promote(at wal.Position) {
 		case !pg.ready:
 			t.onDisk(10, attempt)
 		default:
-			t.checkPromotion(t.host, t.Epoch)
+			t.checkPromotion(t.host, t.Epoch, t.Era)
 			pg.end = pg.end.extend(t.Epoch)
 			t.disk.log = pg.end
 			t.wrote()

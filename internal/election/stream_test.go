@@ -16,7 +16,7 @@ func TestANewDiskWaitsForItsLeaderHoweverSlowlyThatSettles(t *testing.T) {
 			s.run(3000)
 			unclaimed := s.leader().insert()
 			s.p.disk.log, s.a.pg.end, s.p.unsettledUntil = unclaimed, unclaimed, s.now+takes
-			require.NoError(t, s.a.node.machine.Vouch())
+			require.NoError(t, s.a.node.takeVouch())
 			s.a.node.step()
 			s.run(takes + 6000)
 			require.True(t, s.leads(s.p), "after %d ms", takes)

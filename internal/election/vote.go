@@ -42,7 +42,7 @@ func quorum(candidate *Message, voters []*Message) []Vote {
 		lost++
 	}
 	for _, voter := range voters {
-		if voter.From == candidate.From || candidate.Position.Before(voter.Position) {
+		if voter.From == candidate.From || candidate.isBehind(voter) {
 			continue
 		}
 		vote := Vote{Seat: voter.From, Position: voter.Position, Proven: voter.is(Proven)}
@@ -67,7 +67,11 @@ func (m *Message) wouldVote() bool {
 
 // elect moves the seat between phases. All that it has decided so far is saved.
 func (m *Machine) elect() {
-	if m.phase == Leading || m.keepForgottenEpoch() || m.joinLeader() || m.joinCandidate() {
+	if m.phase == Leading {
+		m.resumeEras()
+		return
+	}
+	if m.keepForgottenEpoch() || m.joinLeader() || m.joinCandidate() {
 		return
 	}
 	if m.phase == Campaigning {
@@ -90,7 +94,7 @@ func (m *Machine) joinLeader() bool {
 	}
 	leader := Nobody
 	for _, seat := range m.config.Self.Peers() {
-		if p := &m.peers[seat]; p.alive() && p.last.Phase == Leading && p.last.Epoch >= least {
+		if p := &m.peers[seat]; p.alive() && p.last.Phase == Leading && p.last.Epoch >= least && !m.Outdated(&p.last) {
 			leader, least = seat, p.last.Epoch
 		}
 	}
@@ -104,6 +108,7 @@ func (m *Machine) joinLeader() bool {
 		m.state.Epoch, m.defeats, m.followed = least, 0, leader
 		m.enter(Following, leader)
 	}
+	m.followEras(&m.peers[leader].last)
 	return true
 }
 
@@ -112,7 +117,7 @@ func (m *Machine) joinLeader() bool {
 func (m *Machine) joinCandidate() bool {
 	for _, seat := range m.config.Self.Peers() {
 		p := &m.peers[seat]
-		if !p.alive() || p.last.Phase != Campaigning || p.last.Epoch <= m.state.Epoch {
+		if !p.alive() || m.Outdated(&p.last) || p.last.Phase != Campaigning || p.last.Epoch <= m.state.Epoch {
 			continue
 		}
 		if m.proven || m.mayVoteUnproven(seat) {
@@ -137,7 +142,7 @@ func (m *Machine) count() {
 	undecided := !m.settled
 	for _, seat := range m.config.Self.Peers() {
 		p := &m.peers[seat]
-		backs := p.last.Epoch == m.state.Epoch && p.last.Phase == Voting && p.last.For == m.config.Self
+		backs := p.last.Epoch == m.state.Epoch && p.last.Phase == Voting && p.last.For == m.config.Self && !m.Outdated(&p.last)
 		if backs && p.last.is(Settled) {
 			voters = append(voters, &p.last)
 		} else if p.alive() && (backs || p.last.Epoch < m.state.Epoch) {
@@ -148,6 +153,7 @@ func (m *Machine) count() {
 	if votes := quorum(&self, voters); votes != nil && m.settled {
 		m.proof = Proof{Epoch: m.state.Epoch, Position: m.position, Votes: votes}
 		m.defeats, m.state.Lost, m.needsCopy = 0, false, false
+		m.leadEras(voters)
 		m.enter(Leading, Nobody)
 		return
 	}

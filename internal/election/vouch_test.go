@@ -1,13 +1,10 @@
 package election_test
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 )
 
@@ -31,7 +28,7 @@ func (s *scene) loseAnEpoch() (lost wal.Epoch) {
 
 func (s *scene) vouchAndBringABack() {
 	for _, h := range []*host{s.p, s.b} {
-		require.NoError(s.t, h.node.machine.Vouch())
+		require.NoError(s.t, h.node.takeVouch())
 		h.node.step()
 	}
 	require.True(s.t, s.runUntil(5000, func() bool { return s.leader() != nil }))
@@ -64,13 +61,8 @@ func TestASeatThatWasOnlyBehindHasLostNoEpoch(t *testing.T) {
 }
 
 func TestAVouchGivesNoEpochAgainThatNoRouterRemembers(t *testing.T) {
-	w := newWorld(0, 0, new(strings.Builder))
-	s := &scene{world: w, t: t, p: w.seats[w.order[0]], a: w.seats[w.order[1]], b: w.seats[w.order[2]]}
-	w.checkProgress()
-	s.loseAnEpoch()
-	var err error
-	if broken := catch(s.vouchAndBringABack); broken != "" {
-		err = errors.New(string(broken))
-	}
-	knownbug.Expect(t, "bug-vouch-gives-an-epoch-again", err)
+	play(t, func(s *scene) {
+		s.loseAnEpoch()
+		s.vouchAndBringABack()
+	})
 }

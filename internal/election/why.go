@@ -56,14 +56,14 @@ func (m *Machine) doubt() string {
 }
 
 func (m *Machine) whyNoElection(names [Seats]string, silent []string) string {
-	lost, longest, most := 0, m.config.Self, m.claim()
+	lost, longest := 0, m.view()
 	if m.state.Lost {
 		lost++
 	}
 	for _, seat := range m.config.Self.Peers() {
 		p := &m.peers[seat]
-		if most.Before(p.last.Position) {
-			longest, most = seat, p.last.Position
+		if longest.isBehind(&p.last) {
+			longest = p.last
 		}
 		if p.alive() && p.last.Phase == Following && m.mayBothHaveForgotten() {
 			return fmt.Sprintf("%s, and so was that of %s, which must catch up first", m.doubt(), names[seat])
@@ -76,12 +76,12 @@ func (m *Machine) whyNoElection(names [Seats]string, silent []string) string {
 		}
 	}
 	switch {
-	case lost == Seats && most == (wal.Position{}):
+	case lost == Seats && longest.Position == (wal.Position{}):
 		return "all three seats have lost data, and are empty: restore a lost disk, " +
 			"or run zoneproof backup restore-shard, accepting that the last writes are lost"
 	case lost >= 2:
 		return "two seats have lost data, so none provably holds every acknowledged write: restore a lost disk, " +
-			"or run zoneproof vouch for " + names[longest] + ", which has the most WAL, accepting that writes may be lost"
+			"or run zoneproof vouch for " + names[longest.From] + ", which has the most WAL, accepting that writes may be lost"
 	case len(silent) > 0:
 		return fmt.Sprintf("no two proven seats are in touch, so none provably holds every acknowledged write: "+
 			"start or reconnect %v", silent)

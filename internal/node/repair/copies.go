@@ -89,7 +89,8 @@ func (s *Site) CopyOptions(task election.Task) copier.Options {
 			{Name: s.Names[third], Dial: fromReplica, Least: worthALink},
 			leader,
 		},
-		Reuse:    Read(s, func(h *Health) bool { return !h.damaged && !h.untried }) && s.Postgres.Quarantine.Standing() == quarantine.Agreed,
+		Era:      fmt.Sprintf("%d/%d", task.Era.Vouch, task.Era.First),
+		Reuse:    !task.Stray && Read(s, func(h *Health) bool { return !h.damaged && !h.untried }) && s.Postgres.Quarantine.Standing() == quarantine.Agreed,
 		Progress: func(left int64) { s.Progress.Note("copying", left) },
 		Suspect: func() bool {
 			return look(s, func(v View) bool { return v.Peer(task.Leader).Damaged || v.Peer(task.Leader).Sick })

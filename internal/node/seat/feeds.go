@@ -86,7 +86,7 @@ func (s *Seat) admit(ctx context.Context, conn net.Conn, name string, admitted f
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.primary == nil || s.primary.epoch != asked.Epoch || asked.Incarnation != s.output.State.Incarnations[peer] {
+	if s.primary == nil || s.primary.epoch != asked.Epoch || asked.Incarnation != s.output.State.Incarnations[peer] || !s.machine.MayFeed(peer) {
 		return nil, errors.Join(fmt.Errorf("not leading epoch %d for incarnation %d", asked.Epoch, asked.Incarnation), local.Close())
 	}
 	admitted(s.primary, peer, asked)

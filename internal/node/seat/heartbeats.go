@@ -129,6 +129,9 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 			return
 		}
 		m.Receive(beat.Message)
+		if m.Outdated(&beat.Message) {
+			return
+		}
 		s.conditions.take(beat)
 		h, echo := &s.heartbeats, beat.Echo[s.self]
 		h.vouched[beat.From], h.lossy[beat.From], h.recorded[beat.From] = beat.Vouched, beat.Lossy, beat.Recorded

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/disk"
 	"zoneproof/internal/election"
+	"zoneproof/internal/node/seat/vouch"
 	"zoneproof/internal/wal"
 )
 
@@ -34,10 +35,15 @@ func readState(dataDir string) (_ election.State, inherited wal.Epoch, _ error) 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return stored.State, 0, fmt.Errorf("%w; without that file the node rejoins as one that has lost data", err)
 	}
-	return stored.State, *cmp.Or(stored.Inherited, &stored.Epoch), nil
+	stored.Ancestry, err = vouch.AncestryIn(dataDir).Read()
+	if stored.Epoch != 0 && stored.Inherited == nil { // an earlier release may have taken the log into any era
+		stored.Ancestry = election.Ancestry{Vouch: stored.Ancestry.Vouch}
+	}
+	return stored.State, *cmp.Or(stored.Inherited, &stored.Epoch), err
 }
 
 func (s *Seat) saveStates(ctx context.Context) {
+	ancestry := vouch.AncestryIn(s.process.Data)
 	for {
 		select {
 		case <-s.saveWanted:
@@ -47,8 +53,11 @@ func (s *Seat) saveStates(ctx context.Context) {
 		s.mu.Lock()
 		state := s.output.State
 		s.mu.Unlock()
-		stored := storedState{Format: stateFormat, State: state, Inherited: &s.inherited}
-		if err := disk.WriteJSON(filepath.Join(s.process.Data, stateFile), stored); err != nil {
+		err := ancestry.Save(state.Ancestry)
+		if err == nil {
+			err = disk.WriteJSON(filepath.Join(s.process.Data, stateFile), storedState{Format: stateFormat, State: state, Inherited: &s.inherited})
+		}
+		if err != nil {
 			s.log.Error("the seat cannot vote until its state is saved", "err", err)
 			chans.Sleep(ctx, saveBackoff)
 			chans.Signal(s.saveWanted)

@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 	"slices"
+	"time"
 
 	"zoneproof/internal/election"
 	"zoneproof/internal/node/seat/vouch"
@@ -18,7 +19,7 @@ func (s *Seat) Vouch(ctx context.Context, led wal.Epoch) (err error) {
 			return
 		}
 		lossy := s.machine.PassLostEpochs(led) || s.machine.VouchAcceptsLoss()
-		if err = s.machine.Vouch(); err != nil {
+		if err = s.machine.Vouch(time.Now()); err != nil {
 			return
 		}
 		if lossy { // the state, which will no longer say that the disk is old, is saved only after this
@@ -94,7 +95,7 @@ func noteArrival(last *vouch.Arrival, output *election.Output) {
 		return
 	}
 	*last = vouch.Arrival{Epoch: output.Task.Epoch}
-	if !output.State.Lost {
+	if !output.State.Lost && !output.Task.Stray {
 		last.Position = output.Mark.Position
 	}
 }

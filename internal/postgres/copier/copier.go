@@ -33,6 +33,8 @@ type Peer struct {
 type Options struct {
 	// Peers are asked in turn for the pages that are still lacking.
 	Peers []Peer
+	// Era names that of the primary's epoch. No try builds on one of another era, whose positions may mean other WAL.
+	Era string
 	// Reuse says that nothing is known against the seat's own data.
 	Reuse bool
 	// Suspect says that something is known against the primary's. No later try then builds on what it has given.
@@ -105,7 +107,7 @@ func (c *Copy) Sound() map[string]uint32 {
 
 // begin returns the primary's log.
 func (c *Copy) begin(ctx context.Context, p primary) (datadir.Log, error) {
-	if c.draft.load() {
+	if c.draft.load() && c.draft.Era == c.Era {
 		log, err := p.log(ctx)
 		if err != nil {
 			return log, err
@@ -126,7 +128,7 @@ func (c *Copy) begin(ctx context.Context, p primary) (datadir.Log, error) {
 	if err != nil {
 		return log, err
 	}
-	return log, c.draft.begin(log)
+	return log, c.draft.begin(log, c.Era)
 }
 
 // fetchFiles leaves the small files to the end, when the primary gives them and whatever else is lacking.

@@ -41,6 +41,7 @@ func Forget(dir datadir.Dir) error { return os.RemoveAll(dir.Path(stateFile)) }
 type state struct {
 	Format int    `json:"format"`
 	System uint64 `json:"system"`
+	Era    string `json:"era"`
 	// Start is where replay begins, and Checkpoint is where that checkpoint's record does.
 	Start      wal.Position `json:"start"`
 	Checkpoint wal.LSN      `json:"checkpoint"`
@@ -76,10 +77,10 @@ func (d *draft) load() bool {
 	return disk.ReadJSON(d.dir.Path(stateFile), format, &d.state) == nil && d.Files != nil
 }
 
-func (d *draft) begin(log datadir.Log) error {
+func (d *draft) begin(log datadir.Log, era string) error {
 	d.bytes, d.unsynced, d.state = 0, nil, state{
 		Format: format, System: log.System, Start: wal.Position{Epoch: log.Checkpoint.Epoch, LSN: log.Redo}, Checkpoint: log.Checkpoint.LSN,
-		WAL: log.Redo.SegmentStart(), Files: map[string]held{},
+		Era: era, WAL: log.Redo.SegmentStart(), Files: map[string]held{},
 	}
 	if err := errors.Join(Forget(d.dir), d.ws.Remove(d.folder)); err != nil {
 		return err

@@ -32,6 +32,8 @@ type Page struct {
 	lossy atomic.Bool
 	// pledge counts only while the slot in use says so.
 	pledge atomic.Uint64
+	// vouch is the election.VouchID of the slot in use, or of the next.
+	vouch atomic.Uint64
 }
 
 // slot is the part of a mark that every release has.
@@ -124,6 +126,7 @@ func (f *Page) ForgetVouch() {
 func (f *Page) Get() election.Mark {
 	kept := f.slots[f.inUse.Load()%2]
 	mark := election.Mark{Incarnation: kept.incarnation &^ pledged, Epoch: kept.epoch, Position: kept.position, Incarnations: kept.incarnations}
+	mark.Vouch = election.VouchID(f.vouch.Load())
 	if kept.incarnation&pledged != 0 {
 		mark.Pledge = f.pledge.Load()
 	}
@@ -140,6 +143,7 @@ func (f *Page) Raise(mark election.Mark) {
 		next.incarnation |= pledged
 		f.pledge.Store(mark.Pledge)
 	}
+	f.vouch.Store(uint64(mark.Vouch))
 	spare := (f.inUse.Load() + 1) % 2
 	f.slots[spare] = next
 	f.inUse.Store(spare)
