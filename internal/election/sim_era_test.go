@@ -60,11 +60,27 @@ func (w *world) loseEpochs() {
 	}
 }
 
-func simulateVouches(seed uint64, trace *strings.Builder) violation {
-	w := newWorld(seed, int(seed%6), trace)
-	return catch(func() {
-		w.serveClients()
-		w.checkProgress()
+// trySeeds runs a script on a shard that is whole and has clients.
+func trySeeds(t *testing.T, script func(*world)) {
+	run := func(seed uint64, trace *strings.Builder) violation {
+		w := newWorld(seed, int(seed%6), trace)
+		return catch(func() {
+			w.serveClients()
+			w.checkProgress()
+			script(w)
+		})
+	}
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/8, 1); seed++ {
+		if broken := run(seed, nil); broken != "" {
+			var trace strings.Builder
+			run(seed, &trace)
+			t.Fatalf("%sseed %d: %s", &trace, seed, broken)
+		}
+	}
+}
+
+func TestNoAbsentSeatUndoesAVouch(t *testing.T) {
+	trySeeds(t, func(w *world) {
 		for _, h := range w.seats {
 			h.backUp()
 		}
@@ -90,12 +106,34 @@ func simulateVouches(seed uint64, trace *strings.Builder) violation {
 	})
 }
 
-func TestNoAbsentSeatUndoesAVouch(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/4, 1); seed++ {
-		if broken := simulateVouches(seed, nil); broken != "" {
-			var trace strings.Builder
-			simulateVouches(seed, &trace)
-			t.Fatalf("%sseed %d: %s", &trace, seed, broken)
+func (h *host) changeRelease() {
+	h.restartAfter(h.crash, h.outage())
+	h.eraless = !h.eraless && h.chance(50)
+	h.logf(h, "keeps eras: %t", !h.eraless)
+}
+
+func TestErasLoseNothingInUpgradesAndRollbacks(t *testing.T) {
+	trySeeds(t, func(w *world) {
+		w.oracle.oldDisks = true
+		w.weather = weather{delay: pick(w, []int{0, 5}), crash: pick(w, []int{0, 1})}
+		w.strike([]func(*host){
+			(*host).changeRelease, (*host).changeRelease, (*host).isolate, (*host).crashPostgres, (*host).restoreDisk,
+			func(h *host) {
+				h.restartAfter(h.powerOff, 1)
+				h.run(h.between(10, tick))
+				h.vouch()
+			},
+		}, 3*stormTime)
+		w.heal()
+		w.checkProgress()
+		for _, h := range w.seats {
+			h.crash()
+			h.eraless = false
+			h.start()
+			w.checkProgress()
 		}
-	}
+		for _, h := range w.seats {
+			w.require(h.disk.state.Ancestry.Eras != election.Eras{}, "no progress: %v keeps no eras after the upgrade", h)
+		}
+	})
 }

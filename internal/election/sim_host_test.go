@@ -37,6 +37,8 @@ type host struct {
 	// amnesic is the truth that the seat can't see: it has lost data, and has not
 	// been proven since.
 	amnesic bool
+	// eraless says that it runs release 0.2.0, which neither reads, sends nor saves an Ancestry.
+	eraless bool
 }
 
 // postgres is one run of PostgreSQL.
@@ -61,10 +63,14 @@ func (h *host) start() {
 	h.killPostgres()
 	h.logf(h, "starts with %+v, log %v, mark %+v", h.disk.state, h.disk.log, h.mark)
 	n := &node{host: h, output: election.Output{State: h.disk.state}}
-	n.machine = election.New(election.Config{
+	config := election.Config{
 		Self: h.seat, Order: h.order, Run: h.rand.Uint64() | 1,
 		Incarnations: h.disk.topology, State: h.disk.state, Mark: h.mark, Chartered: h.disk.chartered,
-	})
+	}
+	if h.eraless {
+		config.State.Ancestry, config.Mark.Vouch = election.Ancestry{}, 0
+	}
+	n.machine = election.New(config)
 	n.machine.SetNotaries(h.notaryNames())
 	h.node = n
 	n.tick()
@@ -222,6 +228,9 @@ func (n *node) step() {
 	n.output = output
 	if output.Proven {
 		n.mark = output.Mark
+		if n.eraless {
+			n.mark.Vouch = 0
+		}
 		n.amnesic = n.amnesic && n.unaware
 	}
 	if output.State != was.State {
@@ -250,7 +259,11 @@ func (n *node) save() {
 	n.saving = true
 	state := n.output.State
 	n.onDisk(5, func() {
+		kept := n.disk.state.Ancestry.Vouch
 		n.disk.state = state
+		if n.eraless {
+			n.disk.state.Ancestry = election.Ancestry{Vouch: kept}
+		}
 		n.wrote()
 		n.later(1, func() {
 			n.machine.Saved(state)
@@ -273,7 +286,7 @@ func (n *node) sendHeartbeat(news bool) {
 	if n.primary != nil && n.primary.Epoch == beat.Epoch {
 		_, beat.durable = n.primary.ledger.Passed()
 	}
-	n.due = false
+	beat, n.due = n.understood(beat), false
 	n.sent[beat.Stamp.Sequence%uint64(len(n.sent))] = question{stamp: beat.Stamp, at: n.now, released: n.oracle.released}
 	if news && n.trace != nil {
 		n.logf(n, "says %s", describe(&beat.Message))
@@ -290,6 +303,7 @@ func (n *node) sendHeartbeat(news bool) {
 }
 
 func (n *node) takeHeartbeat(beat *heartbeat) {
+	beat = n.understood(beat)
 	n.machine.Receive(beat.Message)
 	echo := beat.Echo[n.seat]
 	asked := n.sent[echo.Sequence%uint64(len(n.sent))]
@@ -299,6 +313,15 @@ func (n *node) takeHeartbeat(beat *heartbeat) {
 		n.replica.expect(asked, beat.durable)
 	}
 	n.step()
+}
+
+// understood leaves out what the node's release doesn't know.
+func (n *node) understood(beat *heartbeat) *heartbeat {
+	if n.eraless {
+		beat = new(*beat)
+		beat.KeepsEras, beat.Vouch, beat.Eras = false, 0, election.Eras{}
+	}
+	return beat
 }
 
 func describe(m *election.Message) string {

@@ -37,6 +37,11 @@ var mutations = []struct{ name, file, from, to string }{
 	{"10 hear from one peer", "disk.go", ".waived && m.peers", ".waived || m.peers"},
 	{"10 follow when two have forgotten", "vote.go", "|| m.mayBothHaveForgotten()", ""},
 	{"10 acknowledge unproven", "machine.go", "return m.proven && task == m.task", "return task == m.task"},
+	{"era order vouches with no clock", "era.go", "max(now.UnixMicro(), 0)", "min(now.UnixMicro(), 0) + 1<<60"},
+	{"era compare epochs first", "era.go", "&& own.Vouch != theirs.Vouch", "&& false"},
+	{"era follow on a stray log", "rejoin.go", "|| task.Stray", ""},
+	{"era trust a disk from before the marked vouch", "disk.go", "Ancestry.Vouch < mark.Vouch", "Ancestry.Vouch < 0"},
+	{"era copy in an epoch of the same number", "era.go", "m.claim().Epoch < leader.Epoch", "true"},
 	{"11 move a seat with no new incarnation", "sim_faults_test.go", "topology[h.seat]++", ""},
 	{"27 hear the third seat", "machine.go", "if m.state.Shuns(from) {", "if false {"},
 	{"27 count its acknowledgements", "sim_serve_test.go", "&& !p.output.State.Shuns(r.seat)", ""},
@@ -69,6 +74,9 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 			tests := "^TestSimulation$"
 			if strings.HasPrefix(mutation.name, "27 ") {
 				tests = "^TestNoDeedOutlivesItsPledge$"
+			}
+			if strings.HasPrefix(mutation.name, "era ") {
+				tests = "^TestNoAbsentSeatUndoesAVouch$"
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=3m", "-overlay", overlay,
 				"-run", tests, "-failfast", "-seeds=30000", progress).CombinedOutput()

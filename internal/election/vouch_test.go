@@ -60,6 +60,36 @@ func TestASeatThatWasOnlyBehindHasLostNoEpoch(t *testing.T) {
 	})
 }
 
+// One that wakes from a pause may ask for the WAL of a lost epoch, before it has had any heartbeat.
+func TestNoSeatIsFedBeforeItKnowsOfAVouch(t *testing.T) {
+	play(t, func(s *scene) {
+		s.a.isolateFor(forever)
+		s.b.restartAfter(s.b.powerOff, 1)
+		s.run(5 * tick)
+		require.True(t, s.p.node.machine.MayFeed(s.a.seat))
+		s.b.vouch()
+		s.run(5 * tick)
+		require.False(t, s.p.node.machine.MayFeed(s.a.seat), "its last word is from before the vouch")
+		require.False(t, s.b.node.machine.MayFeed(s.a.seat), "it has not been heard")
+		s.recover()
+	})
+}
+
+func TestATrueVouchCostsTheAbsentSeatNoCopy(t *testing.T) {
+	play(t, func(s *scene) {
+		s.a.crash()
+		s.b.restartAfter(s.b.powerOff, 1)
+		s.run(5 * tick)
+		s.b.vouch()
+		s.run(2000)
+		s.write()
+		led := s.highestEpoch()
+		s.recover()
+		s.expectRebuilds(0, 0)
+		require.Equal(t, led, s.highestEpoch())
+	})
+}
+
 func TestAVouchGivesNoEpochAgainThatNoRouterRemembers(t *testing.T) {
 	play(t, func(s *scene) {
 		s.loseAnEpoch()

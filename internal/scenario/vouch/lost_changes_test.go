@@ -191,10 +191,6 @@ func (c *cluster) loseAnEpoch(takeAway func(...string) []string) (deposed, old, 
 // checkStream writes key 11, brings the absent seat back, and writes key 12.
 func (c *cluster) checkStream(away dev.Process, kept, lost string) error {
 	c.insert(11, 11)
-	for c.Primary(0).Epoch <= away.Epoch { // or the lost epoch could win again
-		c.Start(c.Kill("primary:0")...)
-		c.insert(11, 11)
-	}
 	c.Start(away.Name)
 	c.WaitWhole()
 	c.insert(12, 12)

@@ -32,8 +32,14 @@ type Page struct {
 	lossy atomic.Bool
 	// pledge counts only while the slot in use says so.
 	pledge atomic.Uint64
-	// vouch is the election.VouchID of the slot in use, or of the next.
-	vouch atomic.Uint64
+	// vouches go with the slots.
+	vouches [2]slotVouch
+}
+
+// slotVouch counts only until release 0.2.0 replaces its slot.
+type slotVouch struct {
+	slot  slot
+	vouch election.VouchID
 }
 
 // slot is the part of a mark that every release has.
@@ -124,9 +130,12 @@ func (f *Page) ForgetVouch() {
 
 // Get and Raise are called one at a time.
 func (f *Page) Get() election.Mark {
-	kept := f.slots[f.inUse.Load()%2]
+	inUse := f.inUse.Load() % 2
+	kept := f.slots[inUse]
 	mark := election.Mark{Incarnation: kept.incarnation &^ pledged, Epoch: kept.epoch, Position: kept.position, Incarnations: kept.incarnations}
-	mark.Vouch = election.VouchID(f.vouch.Load())
+	if f.vouches[inUse].slot == kept {
+		mark.Vouch = f.vouches[inUse].vouch
+	}
 	if kept.incarnation&pledged != 0 {
 		mark.Pledge = f.pledge.Load()
 	}
@@ -143,8 +152,7 @@ func (f *Page) Raise(mark election.Mark) {
 		next.incarnation |= pledged
 		f.pledge.Store(mark.Pledge)
 	}
-	f.vouch.Store(uint64(mark.Vouch))
 	spare := (f.inUse.Load() + 1) % 2
-	f.slots[spare] = next
+	f.slots[spare], f.vouches[spare] = next, slotVouch{next, mark.Vouch}
 	f.inUse.Store(spare)
 }

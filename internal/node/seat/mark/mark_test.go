@@ -9,7 +9,7 @@ import (
 )
 
 func TestAMarkOnADiskDoesNotOutliveItsBoot(t *testing.T) {
-	dir, mark := t.TempDir(), election.Mark{Incarnation: 1, Epoch: 7}
+	dir, mark := t.TempDir(), election.Mark{Incarnation: 1, Epoch: 7, Vouch: 9}
 	reopen := func(boot bootID) *Page {
 		page, err := open(dir, "cluster", "node:0a", boot)
 		require.NoError(t, err)
@@ -20,6 +20,14 @@ func TestAMarkOnADiskDoesNotOutliveItsBoot(t *testing.T) {
 	require.Equal(t, mark, reopen(bootID{1}).Get(), "an earlier release names no boot")
 	require.Equal(t, mark, reopen(bootID{1}).Get())
 	require.Zero(t, reopen(bootID{2}).Get())
+}
+
+func TestAnEarlierReleasesMarkHasNoVouch(t *testing.T) {
+	page, err := Open(t.TempDir(), "cluster", "node:0a")
+	require.NoError(t, err)
+	page.Raise(election.Mark{Incarnation: 1, Epoch: 7, Vouch: 9})
+	page.slots[page.inUse.Load()].epoch = 8
+	require.Equal(t, election.Mark{Incarnation: 1, Epoch: 8}, page.Get())
 }
 
 func TestAnEarlierReleaseFindsNoMarkOfAPledgedSeat(t *testing.T) {
