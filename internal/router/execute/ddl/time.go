@@ -7,14 +7,19 @@ import (
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/wire"
 )
 
 // withOneTime returns the steps of DDL, changed so that its triggers, new columns and checks get one time on every shard.
 func (s Runner) withOneTime(p *plan.Plan, at *txn.Place, steps []wire.Step) ([]wire.Step, error) {
 	if len(at.Shards) < 2 {
-		return steps, nil
+		var reads plan.Plan
+		reads.Effects.AddIf(naming.NamesStart(steps[0].SQL), effect.HidesStart)
+		_, err := s.Co.OnOneClock(&reads, at.Site(), "")
+		return steps, err
 	}
 	validates := p.MayValidateTimes(steps[0].SQL, at.Catalog)
 	steps, err := s.withTimesWritten(p, at, steps)
