@@ -26,7 +26,8 @@ func changesCommand() *cobra.Command {
 It carries on through failovers, and moves to the next --url when a router is lost.
 A shard starts after its position in --state, if that has one; else where --after or
 --snapshot says; else at the oldest change retained. A position that is no longer
-retained is an error. The role must be a member of zoneproof_consumer.`,
+retained is an error. With --shard all, a row's lines stay in order when it moves
+between shards. The role must be a member of zoneproof_consumer.`,
 		Example: `  zoneproof changes --url "$ROUTER0" --shard 3
   zoneproof changes --url "$ROUTER0" --url "$ROUTER1" --shard all --snapshot --state search.json`,
 		Args: cobra.NoArgs,

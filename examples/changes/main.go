@@ -32,19 +32,21 @@ func follow(ctx context.Context, url, shard, position string) error {
 	}
 	for {
 		var lines string
-		err := conn.QueryRow(ctx, "SELECT * FROM zoneproof.changes($1, $2)", shard, position).Scan(&position, &lines)
+		err := conn.QueryRow(ctx, "SELECT * FROM zoneproof.changes($1, $2, 'moves')", shard, position).Scan(&position, &lines, nil)
 		if err != nil {
 			return fmt.Errorf("resume after %q, on any router: %w", position, err)
 		}
 		for line := range strings.Lines(lines) {
 			var change struct {
-				Table, Op  string
-				Key, After json.RawMessage
+				Table, Op         string
+				Key, After, Moved json.RawMessage
 			}
 			if err := json.Unmarshal([]byte(line), &change); err != nil {
 				return err
 			}
-			fmt.Printf("%s %s %s %s\n", change.Op, change.Table, change.Key, change.After)
+			if change.Moved == nil { // or else the row has only changed shards
+				fmt.Printf("%s %s %s %s\n", change.Op, change.Table, change.Key, change.After)
+			}
 		}
 		// A real consumer stores the position here, with what it made of the lines.
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/stepwise"
 	"zoneproof/internal/wal"
 )
@@ -46,6 +47,8 @@ type Tip struct {
 	// Definitions numbers the last table definition in a transaction that is
 	// wholly at or before Through.
 	Definitions uint64
+	// Tenure is the shard's after the last such transaction.
+	Tenure owners.Tenure
 }
 
 // Block is the unit of the stream, in a node's log and on the network alike.
@@ -76,7 +79,8 @@ func (b Block) SealWith(tip Tip, rest io.Reader) error {
 func (b Block) setTip(tip Tip) {
 	binary.BigEndian.PutUint64(b[10:], uint64(tip.Through.Commit))
 	binary.BigEndian.PutUint32(b[18:], tip.Through.Ordinal)
-	binary.BigEndian.PutUint64(b[22:], tip.Definitions)
+	binary.BigEndian.PutUint32(b[22:], uint32(tip.Tenure))
+	binary.BigEndian.PutUint32(b[26:], uint32(tip.Definitions))
 }
 
 // Kind needs only the header.
@@ -88,14 +92,16 @@ func (b Block) Size() int { return HeaderBytes + int(binary.BigEndian.Uint32(b[6
 // Tip needs only the header.
 func (b Block) Tip() Tip {
 	through := Position{Commit: wal.LSN(binary.BigEndian.Uint64(b[10:])), Ordinal: binary.BigEndian.Uint32(b[18:])}
-	return Tip{Through: through, Definitions: binary.BigEndian.Uint64(b[22:])}
+	return Tip{Through: through, Tenure: owners.Tenure(binary.BigEndian.Uint32(b[22:])), Definitions: uint64(binary.BigEndian.Uint32(b[26:]))}
 }
 
 // Body is all that follows the header.
 func (b Block) Body() []byte { return b[HeaderBytes:] }
 
 // Batch is the content of a block of KindLines.
-func (b Block) Batch() Batch { return Batch{Text: b.Body(), Through: b.Tip().Through} }
+func (b Block) Batch() Batch {
+	return Batch{Text: b.Body(), Through: b.Tip().Through, Tenure: b.Tip().Tenure}
+}
 
 // ReadBlock reads and checks a block, reusing an earlier one's memory if it is small.
 func ReadBlock(r io.Reader, reuse Block) (Block, error) {

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"iter"
+
+	"zoneproof/internal/owners"
 )
 
 // Op says what a change did.
@@ -18,12 +20,14 @@ const (
 	Delete   Op = "delete"
 	Truncate Op = "truncate"
 	Schema   Op = "schema"
+	// Move begins a step on each of its shards, even one that moves no row. It has no table.
+	Move Op = "move"
 )
 
 // Change is one line, decoded. Nodes write lines without it, and routers pass
 // them on untouched.
 type Change struct {
-	Shard    int      `json:"shard"`
+	Head
 	Position Position `json:"position"`
 	// Table is schema.name, unquoted. A partition's rows go by its root's name.
 	Table string `json:"table"`
@@ -35,8 +39,9 @@ type Change struct {
 	After json.RawMessage `json:"after"`
 	// Definition is set for Schema.
 	Definition *Definition `json:"definition,omitempty"`
-	// Snapshot marks the lines of a snapshot: for each table a Schema, then an
-	// Insert for each row. Only its Last line has a position to resume after.
+	// Snapshot marks the lines of a snapshot: the last Move from each other shard, and
+	// for each table a Schema, then an Insert for each row.
+	// Only its Last line has a position to resume after.
 	Snapshot bool `json:"snapshot,omitempty"`
 	Last     bool `json:"last"`
 }
@@ -92,6 +97,8 @@ type Batch struct {
 	// Through is where to resume once the lines are handled. It is at or past the
 	// last of them, and rises on a quiet shard too.
 	Through Position
+	// Tenure is that of the last step that is wholly at or before it. A seat that is behind may give an earlier one.
+	Tenure owners.Tenure
 }
 
 // Lines yields each line of the batch.

@@ -42,6 +42,8 @@ type Request struct {
 	// Snapshot asks for the stored rows instead, and then for what follows them.
 	// Only the primary serves it. It waits for the writes that are open.
 	Snapshot bool `json:"snapshot,omitempty"`
+	// Moves says that the consumer allows for rows that move between shards. Any other is refused from the shard's first step on.
+	Moves bool `json:"moves,omitempty"`
 }
 
 // Stream takes over a connection to a node, and delivers batches until an error.

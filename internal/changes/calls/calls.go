@@ -8,12 +8,17 @@ import "time"
 // position asks for the oldest change retained.
 const Snapshot = "snapshot"
 
+// Moves is the third argument, by which a consumer says that it allows for rows that move between shards.
+const Moves = "moves"
+
 // The SQLSTATEs that a consumer must tell apart.
 const (
 	// CodeGone says that what follows the position is no longer retained.
 	CodeGone = "72000"
 	// CodeSnapshotLost says that a snapshot cannot go on, and must start again.
 	CodeSnapshotLost = "55000"
+	// CodeBadArgument says that this router will never answer the call.
+	CodeBadArgument = "22023"
 	// CodeRetry says to ask again after the same position, on any router.
 	CodeRetry = "40001"
 )
@@ -27,4 +32,6 @@ type Streams struct {
 	// Cluster names the cluster, outside which a position means nothing.
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
+	// Moves says that the router takes that argument, as release 0.2.0's doesn't.
+	Moves bool `json:"moves"`
 }

@@ -161,6 +161,8 @@ type term struct {
 	stall stall
 	// fed says that the log has a source at work.
 	fed atomic.Bool
+	// lags says that decoding is half as far behind as would slow writes.
+	lags atomic.Bool
 	// full says that the slot has no room for more writes, once looked is set.
 	full, looked atomic.Bool
 	// syncing keeps the news of two syncs in order.

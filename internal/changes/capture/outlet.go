@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
+	"zoneproof/internal/owners"
 )
 
 const (
@@ -47,9 +48,10 @@ type outlet struct {
 	// writingSince is in Unix nanoseconds, or zero between writes.
 	writingSince atomic.Int64
 
-	mu      sync.Mutex
-	writer  *bufio.Writer
-	through changes.Position
+	mu     sync.Mutex
+	writer *bufio.Writer
+	// tip is what heartbeats say.
+	tip changes.Tip
 }
 
 func (o *outlet) write(do func() error) error {
@@ -73,7 +75,7 @@ func (o *outlet) send(block changes.Block) error { return o.sendWith(block, nil)
 // sendWith is a sender.
 func (o *outlet) sendWith(block changes.Block, rest *io.SectionReader) error {
 	return o.write(func() error {
-		o.through = block.Tip().Through
+		o.tip = changes.Tip{Through: block.Tip().Through, Tenure: block.Tip().Tenure}
 		_, err := o.writer.Write(block)
 		if err == nil && rest != nil {
 			_, err = o.writer.ReadFrom(rest)
@@ -84,6 +86,13 @@ func (o *outlet) sendWith(block changes.Block, rest *io.SectionReader) error {
 
 func (o *outlet) flush() error { return o.write(o.writer.Flush) }
 
+// passed tells of a tenure that began before the consumer's position, as no block may on a quiet shard.
+func (o *outlet) passed(tenure owners.Tenure) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.tip.Tenure = max(o.tip.Tenure, tenure)
+}
+
 // beat sends heartbeats until ctx ends or the returned function is called.
 func (o *outlet) beat(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -91,7 +100,7 @@ func (o *outlet) beat(ctx context.Context) (stop func()) {
 	beating.Go(func() {
 		for err := error(nil); err == nil && chans.Sleep(ctx, changes.Heartbeat); {
 			err = o.write(func() error {
-				_, err := o.writer.Write(changes.NewBlock(changes.KindLines, changes.Tip{Through: o.through}, nil))
+				_, err := o.writer.Write(changes.NewBlock(changes.KindLines, o.tip, nil))
 				return errors.Join(err, o.writer.Flush())
 			})
 		}

@@ -73,7 +73,7 @@ func (t *term) brake(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if t.Seat.Restrain(pause); pause == 0 && !pinned {
+		if t.Seat.Restrain(pause); pause == 0 && !pinned && !t.lags.Load() {
 			chans.Await(ctx, changed)
 		}
 	}
@@ -81,6 +81,8 @@ func (t *term) brake(ctx context.Context) error {
 
 // pauseFor is the gate's pause when this much WAL is durable, and slots hold up to limit.
 func (t *term) pauseFor(ctx context.Context, durable, limit wal.LSN) (time.Duration, error) {
+	lags := false
+	defer func() { t.lags.Store(lags) }()
 	v, _ := t.board.read()
 	tip, _ := t.log.Tip()
 	logged := max(tip.Through.Resume(), v.peers[0].Flushed.Resume(), v.peers[1].Flushed.Resume())
@@ -101,7 +103,9 @@ func (t *term) pauseFor(ctx context.Context, durable, limit wal.LSN) (time.Durat
 	if limit == 0 {
 		return 0, nil
 	}
-	return brakeFor(durable-min(durable, logged), limit), nil
+	lag := durable - min(durable, logged)
+	lags = lag > limit/brakeFraction/2
+	return brakeFor(lag, limit), nil
 }
 
 func brakeFor(lag, limit wal.LSN) time.Duration {

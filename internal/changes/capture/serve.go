@@ -36,7 +36,7 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 			return fmt.Errorf("this seat has %d consumers already", maxConsumers)
 		}
 		if !request.Snapshot {
-			out.through = request.After
+			out.tip.Through = request.After
 		}
 		defer out.beat(ctx)()
 		now, _ := c.Seat.Current()
@@ -45,6 +45,9 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		}
 		eras := c.eras.Load()
 		send := c.showing(eras, out.sendWith)
+		if !request.Moves {
+			send = beforeAnyStep(send)
+		}
 		var after changes.Position
 		if request.Snapshot {
 			after, err = c.sendSnapshot(ctx, conn, out, send)
@@ -96,6 +99,7 @@ func (c *Capture) sendLog(ctx context.Context, out *outlet, send sender, after c
 		case block != nil:
 			err = send(block, reader.Rest())
 		default:
+			out.passed(reader.Tenure())
 			if err = out.flush(); err == nil {
 				err = wait(grown)
 			}

@@ -14,7 +14,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes/calls"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 const (
@@ -36,7 +38,9 @@ type client struct {
 	// log hides that of the routers, to name a shard.
 	log  *slog.Logger
 	conn *pgconn.PgConn
-	turn int
+	// moves says that its router takes that argument.
+	moves bool
+	turn  int
 	// failures counts those since the last answer.
 	failures int
 	patience time.Duration
@@ -44,10 +48,14 @@ type client struct {
 
 func (r *Routers) newClient() *client { return &client{Routers: r, log: r.log, patience: minPatience} }
 
-func (c *client) connect(ctx context.Context) (streams calls.Streams, err error) {
+// askStreams connects first, if need be.
+func (c *client) askStreams(ctx context.Context) (streams calls.Streams, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
-	if c.conn, err = pgconn.ConnectConfig(ctx, c.configs[c.turn]); err != nil {
+	if c.conn == nil {
+		c.conn, err = pgconn.ConnectConfig(ctx, c.configs[c.turn])
+	}
+	if err != nil {
 		return streams, err
 	}
 	row, err := c.query(ctx, "SELECT zoneproof.streams()")
@@ -61,15 +69,27 @@ func (c *client) connect(ctx context.Context) (streams calls.Streams, err error)
 	case c.Cluster != "" && streams.Cluster != c.Cluster:
 		return streams, fmt.Errorf("%w: the URLs lead to two clusters, %s and %s", errMixed, c.Cluster, streams.Cluster)
 	}
+	c.moves = streams.Moves
 	return streams, nil
 }
 
 var errMixed = errors.New("check --url")
 
-func (c *client) fetch(ctx context.Context, shard int, after string) (lines []byte, next string, err error) {
+// batch is whole lines, or none, the position that follows them, and the shard's tenure there.
+type batch struct {
+	lines  []byte
+	resume string
+	tenure owners.Tenure
+}
+
+func (c *client) fetch(ctx context.Context, shard int, after string) (b batch, _ error) {
 	if c.conn == nil {
-		if _, err := c.connect(ctx); err != nil {
-			return nil, "", err
+		streams, err := c.askStreams(ctx)
+		if err != nil {
+			return b, err
+		}
+		if streams.Shards <= shard && shard < int(c.joined.Load()) {
+			return b, errors.New("the router does not know of the shard")
 		}
 	}
 	patience, start := c.patience, time.Now()
@@ -78,18 +98,20 @@ func (c *client) fetch(ctx context.Context, shard int, after string) (lines []by
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	row, err := c.query(ctx, "SELECT * FROM zoneproof.changes($1, $2)", []byte(strconv.Itoa(shard)), []byte(after))
+	call := terse.Choose(c.moves, "SELECT * FROM zoneproof.changes($1, $2, '"+calls.Moves+"')", "SELECT * FROM zoneproof.changes($1, $2)")
+	row, err := c.query(ctx, call, []byte(strconv.Itoa(shard)), []byte(after))
 	if err != nil {
-		return nil, "", err
+		return b, err
 	}
-	if len(row) != 2 {
-		return nil, "", ErrNotRouter
+	if len(row) != terse.Choose(c.moves, 3, 2) || c.moves && json.Unmarshal(row[2], &b.tenure) != nil {
+		return b, ErrNotRouter
 	}
-	if next = string(row[0]); next != after {
+	b.resume, b.lines = string(row[0]), row[1]
+	if b.resume != after {
 		c.patience = min(max(minPatience, 4*time.Since(start)), maxPatience)
 	}
 	c.failures = 0
-	return row[1], next, nil
+	return b, nil
 }
 
 // query returns the one row of a result, or nil.

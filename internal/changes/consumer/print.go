@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,17 +48,21 @@ func Print(ctx context.Context, config Config, out io.Writer) error {
 		}
 		defer p.state.close()
 	}
-	first, end := config.Shard, config.Shard+1
-	if config.Shard == AllShards {
-		first, end = 0, routers.Shards
+	known := cmp.Or(p.state.shards(), routers.Shards)
+	startOf := func(shard int) Start {
+		return Start{
+			After: p.state.start(shard, config.After), New: shard >= known,
+			Deliver: func(lines []byte, resume string) error { return p.print(shard, lines, resume) },
+		}
 	}
 	group, running := errgroup.WithContext(ctx)
-	for shard := first; shard < end; shard++ {
-		after := p.state.start(shard, config.After)
-		group.Go(func() error {
-			return routers.Follow(running, shard, after, func(lines []byte, resume string) error { return p.print(shard, lines, resume) })
-		})
-	}
+	group.Go(func() error {
+		if config.Shard == AllShards {
+			return routers.FollowAll(running, startOf)
+		}
+		start := startOf(config.Shard)
+		return routers.Follow(running, config.Shard, start.After, start.Deliver)
+	})
 	group.Go(func() error { return p.keepSaving(running) })
 	if err = group.Wait(); ctx.Err() != nil && errors.Is(err, ctx.Err()) || errors.Is(err, p.out.unsynced) {
 		err = nil // the last save reports a failed sync

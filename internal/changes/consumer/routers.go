@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,11 +28,13 @@ type Routers struct {
 	calls.Streams
 	configs []*pgconn.Config
 	log     *slog.Logger
+	// joined is the most shards that any has told of.
+	joined *atomic.Int64
 }
 
 // Find asks the first router that answers which cluster it serves.
 func Find(ctx context.Context, urls []string, log *slog.Logger) (*Routers, error) {
-	r := &Routers{log: log}
+	r := &Routers{log: log, joined: new(atomic.Int64)}
 	for _, url := range urls {
 		config, err := pgconn.ParseConfig(url)
 		if err != nil {
@@ -45,9 +48,10 @@ func Find(ctx context.Context, urls []string, log *slog.Logger) (*Routers, error
 	c := r.newClient()
 	defer c.hangUp()
 	for start := time.Now(); ; {
-		streams, err := c.connect(ctx)
+		streams, err := c.askStreams(ctx)
 		if err == nil {
 			r.Streams = streams
+			r.joined.Store(int64(streams.Shards))
 			return r, nil
 		}
 		if c.failures >= len(urls)-1 && time.Since(start) > startLimit && !final(err) {
@@ -73,11 +77,15 @@ type Deliver func(lines []byte, resume string) error
 // Follow delivers what follows a position, through any failure that another
 // router or a later try can mend. An interrupted snapshot starts again.
 func (r *Routers) Follow(ctx context.Context, shard int, after string, deliver Deliver) error {
+	return r.follow(ctx, shard, after, func(b batch) error { return deliver(b.lines, b.resume) })
+}
+
+func (r *Routers) follow(ctx context.Context, shard int, after string, take func(batch) error) error {
 	c := r.newClient()
 	defer c.hangUp()
 	c.log = r.log.With("shard", shard)
 	for resume := after; ; {
-		lines, next, err := c.fetch(ctx, shard, after)
+		b, err := c.fetch(ctx, shard, after)
 		if plain := unnamed(after, shard); Code(err) == calls.CodeSnapshotLost && plain != after {
 			after, resume = plain, plain // for a router of an earlier release
 			continue
@@ -95,10 +103,11 @@ func (r *Routers) Follow(ctx context.Context, shard int, after string, deliver D
 			}
 			continue
 		}
-		if after = next; !inSnapshot(next) {
-			resume = next
+		if after = b.resume; !inSnapshot(after) {
+			resume = after
 		}
-		if err := deliver(lines, resume); err != nil {
+		b.resume = resume
+		if err := take(b); err != nil {
 			return err
 		}
 	}

@@ -65,6 +65,19 @@ func (s *state) load(cluster string) error {
 
 func (s *state) close() { _ = s.lock.Close() }
 
+// shards counts those up to the last that has a saved position.
+func (s *state) shards() (count int) {
+	if s == nil {
+		return 0
+	}
+	for shard, position := range s.saved.Positions {
+		if position != "" {
+			count = max(count, shard+1)
+		}
+	}
+	return count
+}
+
 // start returns the shard's saved position, if it has one.
 func (s *state) start(shard int, otherwise string) string {
 	if s == nil {

@@ -96,7 +96,7 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 	}
 	d := &Decoder{config: config, emitted: config.From.Through}
 	d.translator = translator{
-		lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions,
+		lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions, tenure: config.From.Tenure,
 		relations: map[uint32]*relation{}, tempDir: config.TempDir,
 	}
 	if d.definitions, err = loadDefinitions(ctx, conn, d.defined); err != nil {

@@ -19,6 +19,7 @@ const (
 // transaction, so the newest line is always at hand to be marked as the last.
 type lines struct {
 	emit   func(changes.Block) error
+	shard  int
 	prefix []byte
 	// mark is added to every line.
 	mark string
@@ -32,10 +33,9 @@ type lines struct {
 }
 
 func newLines(shard int, tip changes.Tip, emit func(changes.Block) error) *lines {
-	return &lines{
-		emit: emit, tip: tip, block: make(changes.Block, changes.HeaderBytes),
-		prefix: fmt.Appendf(nil, `{"shard":%d%s`, shard, changes.PositionField),
-	}
+	l := &lines{emit: emit, shard: shard, tip: tip, block: make(changes.Block, changes.HeaderBytes)}
+	l.label(tip.Tenure, nil)
+	return l
 }
 
 func (l *lines) empty() bool { return len(l.block) == changes.HeaderBytes }

@@ -69,7 +69,7 @@ func (d *Decoder) omitRest(ctx context.Context, cause error) error {
 		return errors.Join(cause, err)
 	}
 	commit := d.at.Commit
-	d.end(changes.Tip{Through: changes.Reached(commit + 2), Definitions: d.defined}) // the next place where a record could start
+	d.end(changes.Tip{Through: changes.Reached(commit + 2), Definitions: d.defined, Tenure: d.tenure}) // the next place where a record could start
 	if err := d.flush(); err != nil {
 		return err
 	}

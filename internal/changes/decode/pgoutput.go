@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
 )
 
@@ -60,8 +61,9 @@ func (c *cursor) tuple(values, old [][]byte) [][]byte {
 
 // relation is a table as pgoutput last described it.
 type relation struct {
-	isDefinitions bool
-	fields        []field
+	// take is set for a table of our own whose new rows make lines.
+	take   func(row [][]byte) error
+	fields []field
 	// These are nil until a row needs them.
 	root   *definition
 	layout *layout
@@ -72,7 +74,10 @@ type translator struct {
 	*lines
 	definitions definitions
 	// defined numbers the last definition, even in an unfinished transaction.
-	defined   uint64
+	defined uint64
+	// tenure is likewise the last, and inStep says that the transaction has begun it.
+	tenure    owners.Tenure
+	inStep    bool
 	relations map[uint32]*relation
 	old, new  [][]byte
 	xid       uint32
@@ -94,7 +99,7 @@ func (t *translator) translate(message []byte) (err error) {
 			return err
 		}
 		c.take(1 + 8) // flags, and the start of the commit record
-		t.end(changes.Tip{Through: changes.Reached(c.lsn()), Definitions: t.defined})
+		err = t.endTransaction(changes.Reached(c.lsn()))
 	case 'R':
 		t.describe(c)
 	case 'I':
@@ -115,7 +120,10 @@ func (t *translator) translate(message []byte) (err error) {
 func (t *translator) describe(c *cursor) {
 	relid, schema, name := c.uint32(), c.string(), c.string()
 	c.byte() // the replica identity
-	r := &relation{isDefinitions: schema == "zoneproof" && name == "definitions", fields: make([]field, c.uint16())}
+	r := &relation{fields: make([]field, c.uint16())}
+	if schema == "zoneproof" {
+		r.take = map[string]func([][]byte) error{"definitions": t.define, "tenures": t.beginStep}[name]
+	}
 	for i := range r.fields {
 		c.byte() // flags
 		r.fields[i] = field{Name: c.string(), Type: c.uint32()}
@@ -133,7 +141,7 @@ func (t *translator) change(c *cursor, op changes.Op) error {
 	if r.layout == nil {
 		if r.root = t.definitions.rootOf(relid); r.root != nil && !r.root.Copy {
 			r.layout = r.root.layout(r.fields)
-		} else if !r.isDefinitions || op != changes.Insert {
+		} else if r.take == nil || op != changes.Insert {
 			return nil
 		}
 	}
@@ -151,8 +159,8 @@ func (t *translator) change(c *cursor, op changes.Op) error {
 	switch {
 	case c.short || len(t.old) != len(r.fields) || len(after) != len(r.fields):
 		return errMalformed
-	case r.isDefinitions:
-		return t.define(after)
+	case r.take != nil:
+		return r.take(after)
 	case r.root.Deferrable:
 		return t.orOmit(r.root, t.deferredRow(r.root, r.layout, op, t.old, after))
 	}

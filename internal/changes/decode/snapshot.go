@@ -112,6 +112,9 @@ func (s *Snapshot) Emit(ctx context.Context, shard int, emit func(changes.Block)
 	}
 	out := newLines(shard, changes.Tip{}, emit)
 	out.mark, out.at = `,"snapshot":true`, changes.Position{Commit: s.Through.Commit}
+	if err := s.emitSteps(ctx, out); err != nil {
+		return err
+	}
 	for _, relid := range slices.Sorted(maps.Keys(all)) {
 		if d := all[relid]; d.isRoot() {
 			if err := s.emitTable(ctx, d, out); err != nil {
@@ -122,7 +125,7 @@ func (s *Snapshot) Emit(ctx context.Context, shard int, emit func(changes.Block)
 	if !out.empty() {
 		s.Through.Append(changes.Line(out.block[out.newest:]).PositionText()[:0])
 	}
-	out.end(changes.Tip{Through: s.Through})
+	out.end(changes.Tip{Through: s.Through, Tenure: out.tip.Tenure})
 	return out.flush()
 }
 

@@ -45,15 +45,18 @@ type segment struct {
 	number int
 	floor  changes.Position
 	size   int64
+	// moved is the part of that which holds the lines of steps.
+	moved int64
 	// The times of its first and last lines, which are zero while it has none.
 	first, last time.Time
 }
 
 // Log may be used by any goroutine.
 type Log struct {
-	dir    string
-	limits Limits
-	syncer syncer
+	dir      string
+	limits   Limits
+	syncer   syncer
+	freePart func(dir string) float64
 
 	// writing is held over I/O, and mu only over memory. To change what mu
 	// guards takes both.
@@ -73,7 +76,7 @@ func Open(dir string, limits Limits) (*Log, error) {
 	if err := limits.validate(); err != nil {
 		return nil, err
 	}
-	l := &Log{dir: dir, limits: limits, syncer: syncer{sync: (*os.File).Sync}, changed: make(chan struct{})}
+	l := &Log{dir: dir, limits: limits, freePart: freePart, syncer: syncer{sync: (*os.File).Sync}, changed: make(chan struct{})}
 	if err := errors.Join(os.MkdirAll(dir, 0o700), l.list(), l.recover()); err != nil {
 		return nil, fmt.Errorf("open the change log: %w; without %s the node fetches it from a peer", err, dir)
 	}
@@ -187,8 +190,9 @@ func (l *Log) Append(block changes.Block) error {
 		return errors.Join(err, l.file.Truncate(last.size))
 	}
 	l.noteLastLine(block)
+	moved := movedBytes(block)
 	l.change(func() {
-		last.size, l.tip = last.size+int64(len(block)), block.Tip()
+		last.size, last.moved, l.tip = last.size+int64(len(block)), last.moved+moved, block.Tip()
 		if len(block.Body()) == 0 {
 			return
 		}

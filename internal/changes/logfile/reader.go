@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/owners"
 )
 
 // ErrNotBegun says that the seat has no log yet.
@@ -131,6 +132,9 @@ func (r *Reader) readBlock() (err error) {
 	r.block, err = r.block.ReadBody(r.buffer)
 	return err
 }
+
+// Tenure is that of the last block, whether or not Next returned it.
+func (r *Reader) Tenure() owners.Tenure { return r.block.Tip().Tenure }
 
 // Rest is what Next left out of its block, or nil. It is valid until the next call.
 func (r *Reader) Rest() *io.SectionReader {

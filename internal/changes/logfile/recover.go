@@ -2,7 +2,6 @@ package logfile
 
 import (
 	"bufio"
-	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -20,6 +19,9 @@ func (l *Log) list() error {
 		return err
 	}
 	for _, entry := range entries {
+		if strings.Contains(entry.Name(), movedSuffix) {
+			continue
+		}
 		floor, err := changes.ParsePosition(strings.TrimSuffix(entry.Name(), suffix))
 		if err != nil {
 			return err
@@ -29,7 +31,9 @@ func (l *Log) list() error {
 			return err
 		}
 		l.numbered++
-		l.segments = append(l.segments, segment{l.numbered, floor, info.Size(), info.ModTime(), info.ModTime()})
+		found := segment{number: l.numbered, floor: floor, size: info.Size(), first: info.ModTime(), last: info.ModTime()}
+		found.moved = l.loadMoved(found)
+		l.segments = append(l.segments, found)
 	}
 	return nil
 }
@@ -43,11 +47,11 @@ func (l *Log) recover() (err error) {
 		}
 		// If the last run's sync failed, only the kernel's cache has those blocks. They must not be read from there.
 		_ = unix.Fadvise(int(l.file.Fd()), 0, 0, unix.FADV_DONTNEED)
-		last.size, l.lastLine = 0, last.floor
+		last.size, last.moved, l.lastLine = 0, 0, last.floor
 		reader := bufio.NewReader(l.file)
 		block, err := changes.ReadBlock(reader, nil)
 		for ; err == nil; block, err = changes.ReadBlock(reader, block) {
-			last.size, l.tip = last.size+int64(len(block)), block.Tip()
+			last.size, last.moved, l.tip = last.size+int64(len(block)), last.moved+movedBytes(block), block.Tip()
 			l.noteLastLine(block)
 		}
 		if !errors.Is(err, changes.ErrDamaged) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
@@ -69,7 +73,6 @@ func (l *Log) recover() (err error) {
 
 func (l *Log) noteLastLine(block changes.Block) {
 	if body := block.Body(); len(body) > 0 {
-		line := changes.Line(body[bytes.LastIndexByte(body[:len(body)-1], '\n')+1:])
-		_ = l.lastLine.UnmarshalText(line.PositionText()) // the block has passed its checksum
+		_ = l.lastLine.UnmarshalText(changes.LastLine(body).PositionText()) // the block has passed its checksum
 	}
 }

@@ -77,7 +77,7 @@ func (s *Session) describeStatement(st *statement) (err error) {
 		st.description, err = s.askDescription(st)
 	case st.description != nil:
 	case p.Kind == plan.Changes:
-		st.description = &description{params: p.ParamTypes(st.types), row: own.ChangesRow}
+		st.description = &description{params: p.ParamTypes(st.types), row: own.ChangesRow(p.KnowsMoves())}
 	case p.Kind == plan.RestoreShard:
 		st.description = &description{params: []uint32{pgtype.TextOID}, row: pgmsg.TextColumns(own.Column(p))}
 	case !runsOnShards(p):

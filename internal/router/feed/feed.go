@@ -17,14 +17,12 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/link"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 )
 
-const (
-	codeBadArgument = "22023"
-	codeLimit       = "54000"
-)
+const codeLimit = "54000"
 
 // maxReaders bounds a router's memory for consumers, with batchBytes.
 const maxReaders = 2048
@@ -48,7 +46,7 @@ func NewServer(f Fleet) *Server { return &Server{fleet: f, readers: semaphore.Ne
 // Streams answers zoneproof.streams().
 func (s *Server) Streams() (string, error) {
 	t := s.fleet.Topology()
-	text, err := json.Marshal(calls.Streams{Cluster: t.Cluster, Shards: len(t.Shards)})
+	text, err := json.Marshal(calls.Streams{Cluster: t.Cluster, Shards: len(t.Shards), Moves: true})
 	return string(text), err
 }
 
@@ -77,26 +75,40 @@ func (f *Feed) drop(shard int) {
 	}
 }
 
-// Next returns the whole lines that follow a position, if any come in time, and
-// the position to pass next. Its error is ctx's cause, or a *pgconn.PgError.
-func (f *Feed) Next(ctx context.Context, shard int, after string) (lines []byte, next string, err error) {
-	r := f.readers[shard]
-	if r == nil || !r.continues(after) {
-		if r, err = f.start(shard, after); err != nil {
-			return nil, "", err
-		}
-	}
-	lines, next, err = r.next(ctx)
-	if err != nil && ctx.Err() == nil {
-		f.drop(shard)
-		err = explain(shard, after, err)
-	}
-	return lines, next, err
+// Call has the arguments of zoneproof.changes.
+type Call struct {
+	Shard int
+	After string
+	Moves bool
 }
 
-func (f *Feed) start(shard int, after string) (*reader, error) {
+// Answer has whole lines, the position to pass next, and the shard's tenure there.
+type Answer struct {
+	Lines    []byte
+	Position string
+	Tenure   owners.Tenure
+}
+
+// Next returns the lines that follow a position, if any come in time. Its error is ctx's cause, or a *pgconn.PgError.
+func (f *Feed) Next(ctx context.Context, call Call) (answer Answer, err error) {
+	r := f.readers[call.Shard]
+	if r == nil || !r.continues(call) {
+		if r, err = f.start(call); err != nil {
+			return answer, err
+		}
+	}
+	answer, err = r.next(ctx)
+	if err != nil && ctx.Err() == nil {
+		f.drop(call.Shard)
+		err = explain(call.Shard, call.After, err)
+	}
+	return answer, err
+}
+
+func (f *Feed) start(call Call) (*reader, error) {
+	shard, after := call.Shard, call.After
 	if shards := len(f.server.fleet.Topology().Shards); shard < 0 || shard >= shards {
-		return nil, failure(codeBadArgument, "", "no shard %d: the shards are 0 to %d", shard, shards-1)
+		return nil, failure(calls.CodeBadArgument, "", "no shard %d: the shards are 0 to %d", shard, shards-1)
 	}
 	request, err := requestAfter(shard, after)
 	if err != nil {
@@ -106,7 +118,8 @@ func (f *Feed) start(shard int, after string) (*reader, error) {
 	if !f.server.readers.TryAcquire(1) {
 		return nil, failure(calls.CodeRetry, hintRetry, "this router serves %d change streams already", maxReaders)
 	}
-	f.readers[shard] = startReader(f.server, shard, after, request)
+	request.Moves = call.Moves
+	f.readers[shard] = startReader(f.server, call, request)
 	return f.readers[shard], nil
 }
 
@@ -116,7 +129,7 @@ func requestAfter(shard int, after string) (changes.Request, error) {
 	}
 	position, err := changes.ParsePosition(after)
 	if err != nil {
-		return changes.Request{}, failure(codeBadArgument, "", "%v", err)
+		return changes.Request{}, failure(calls.CodeBadArgument, "", "%v", err)
 	}
 	if position.InSnapshot() {
 		return changes.Request{}, fmt.Errorf("%w: it goes on only in the session that began it, within %s", errSnapshotLost, idleLimit)
@@ -142,7 +155,7 @@ func explain(shard int, after string, err error) error {
 	case errors.Is(err, changes.ErrGone):
 		return failure(calls.CodeGone, hintSnapshot, "shard %d, after %q: %v", shard, after, err)
 	case errors.Is(err, changes.ErrRefused):
-		return failure(codeBadArgument, "", "shard %d, after %q: %v", shard, after, err)
+		return failure(calls.CodeBadArgument, "", "shard %d, after %q: %v", shard, after, err)
 	}
 	return failure(calls.CodeRetry, hintRetry, "shard %d: %v", shard, err)
 }

@@ -20,6 +20,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/link"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 )
@@ -37,6 +38,7 @@ type seats struct {
 
 type seat struct {
 	has     uint32
+	tenure  owners.Tenure
 	refusal changes.Kind
 	silent  bool
 	// brief says that it hangs up after one block.
@@ -96,7 +98,7 @@ func (s *seats) answer(conn net.Conn, zone topology.Zone) {
 		s.mu.Lock()
 		seat := s.seat[zone]
 		s.mu.Unlock()
-		block := changes.NewBlock(changes.KindLines, changes.Tip{Through: at(seat.has)}, nil)
+		block := changes.NewBlock(changes.KindLines, changes.Tip{Through: at(seat.has), Tenure: seat.tenure}, nil)
 		switch next := request.After.Ordinal + 1; {
 		case seat.silent:
 			return
@@ -131,7 +133,7 @@ func read(t *testing.T, f *Feed, from, to uint32) {
 		want.WriteString(lineAt(n))
 	}
 	for after, start := at(from).String(), time.Now(); after != at(to).String(); {
-		lines, next, err := f.Next(t.Context(), 0, after)
+		lines, next, err := ask(t, f, 0, after)
 		require.NoError(t, err)
 		require.Less(t, time.Since(start), 2*time.Second)
 		got.Write(lines)
@@ -140,10 +142,15 @@ func read(t *testing.T, f *Feed, from, to uint32) {
 	require.True(t, want.String() == got.String(), "the lines differ")
 }
 
+func ask(t *testing.T, f *Feed, shard int, after string) ([]byte, string, error) {
+	answer, err := f.Next(t.Context(), Call{Shard: shard, After: after})
+	return answer.Lines, answer.Position, err
+}
+
 // code calls Next until it fails.
 func code(t *testing.T, f *Feed, shard int, after string) string {
 	for range 100 {
-		_, next, err := f.Next(t.Context(), shard, after)
+		_, next, err := ask(t, f, shard, after)
 		if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
 			return refusal.Code
 		}
@@ -159,7 +166,7 @@ func TestLeavesItsOwnZoneOnlyWhileThatIsSilentOrBehind(t *testing.T) {
 		read(t, f, 3, 5)
 		s.change(func() { s.seat[0] = seat{has: 4} })
 		time.Sleep(2 * grudge)
-		_, next, err := f.Next(t.Context(), 0, at(5).String())
+		_, next, err := ask(t, f, 0, at(5).String())
 		require.NoError(t, err)
 		require.Equal(t, at(5).String(), next, "a seat that is behind takes nobody back")
 		s.change(func() { s.sources[0].Current, s.seat[1].has = false, 9 })
@@ -171,7 +178,7 @@ func TestLeavesItsOwnZoneOnlyWhileThatIsSilentOrBehind(t *testing.T) {
 func TestAStalledConsumerCostsOneBatchAndThenNothing(t *testing.T) {
 	const lines = 4 * batchBytes / lineBytes
 	serve(t, lines, func(t *testing.T, s *seats, f *Feed) {
-		first, after, err := f.Next(t.Context(), 0, "")
+		first, after, err := ask(t, f, 0, "")
 		require.NoError(t, err)
 		time.Sleep(idleLimit / 2)
 		require.LessOrEqual(t, int(s.sent.Load()), len(first)+batchBytes+2*lineBytes)
@@ -209,7 +216,7 @@ func TestReplicasThatOnlyBeatDoNotHideThePrimary(t *testing.T) {
 
 func TestASnapshotNeverMoves(t *testing.T) {
 	serve(t, 4*batchBytes/lineBytes, func(t *testing.T, s *seats, f *Feed) {
-		_, after, err := f.Next(t.Context(), 0, calls.Snapshot)
+		_, after, err := ask(t, f, 0, calls.Snapshot)
 		require.NoError(t, err)
 		require.Equal(t, calls.CodeSnapshotLost, code(t, f.server.Open(), 0, after))
 		s.change(func() { s.seat[1].silent = true })
@@ -220,10 +227,19 @@ func TestASnapshotNeverMoves(t *testing.T) {
 
 func TestBadArgumentsAndTooManyReaders(t *testing.T) {
 	serve(t, 1, func(t *testing.T, _ *seats, f *Feed) {
-		require.Equal(t, codeBadArgument, code(t, f, 1, ""))
-		require.Equal(t, codeBadArgument, code(t, f, -1, ""))
-		require.Equal(t, codeBadArgument, code(t, f, 0, "yesterday"))
+		require.Equal(t, calls.CodeBadArgument, code(t, f, 1, ""))
+		require.Equal(t, calls.CodeBadArgument, code(t, f, -1, ""))
+		require.Equal(t, calls.CodeBadArgument, code(t, f, 0, "yesterday"))
 		require.True(t, f.server.readers.TryAcquire(maxReaders))
 		require.Equal(t, calls.CodeRetry, code(t, f, 0, ""))
+	})
+}
+
+func TestAQuietShardTellsItsTenure(t *testing.T) {
+	serve(t, 3, func(t *testing.T, s *seats, f *Feed) {
+		s.change(func() { s.seat[0].tenure = 7 })
+		answer, err := f.Next(t.Context(), Call{After: at(3).String(), Moves: true})
+		require.NoError(t, err)
+		require.Equal(t, Answer{Position: at(3).String(), Tenure: 7}, answer)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
 )
@@ -42,6 +43,8 @@ type follower struct {
 	request changes.Request
 	deliver func(context.Context, changes.Batch) error
 
+	// tenure is the last that was delivered.
+	tenure owners.Tenure
 	// served is when a seat last sent a batch.
 	served time.Time
 	failed [topology.Zones]failedAt
@@ -143,15 +146,16 @@ func (f *follower) read(ctx context.Context, source fleet.Source) error {
 func (f *follower) accept(ctx context.Context, batch changes.Batch) error {
 	defer func() { f.served = time.Now() }() // a wait for the consumer is no outage
 	// A seat that is behind the consumer must not take it back.
-	if !f.request.After.Before(batch.Through) {
+	if !f.request.After.Before(batch.Through) && (batch.Through != f.request.After || batch.Tenure <= f.tenure) {
 		return nil
 	}
+	batch.Tenure = max(batch.Tenure, f.tenure)
 	if err := f.deliver(ctx, batch); err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.request = changes.Request{After: batch.Through}
+	f.request, f.tenure = changes.Request{After: batch.Through, Moves: f.request.Moves}, batch.Tenure
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -10,6 +9,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 )
 
 const (
@@ -27,12 +27,13 @@ var errIdle = errors.New("the consumer has stopped asking")
 // reader holds what a follower has fetched, until the consumer asks for it.
 type reader struct {
 	shard int
-	// given is the last position that the consumer was given. It is the session's.
-	given string
-	idle  *time.Timer
-	life  context.Context
-	stop  context.CancelCauseFunc
-	done  chan struct{}
+	// expected has the last position that the consumer was given, and tenure is the shard's there. Both are the session's.
+	expected Call
+	tenure   owners.Tenure
+	idle     *time.Timer
+	life     context.Context
+	stop     context.CancelCauseFunc
+	done     chan struct{}
 	// filled and emptied each wake one side when the other has changed held.
 	filled, emptied chan struct{}
 
@@ -40,8 +41,8 @@ type reader struct {
 	held changes.Batch
 }
 
-func startReader(s *Server, shard int, after string, request changes.Request) *reader {
-	r := &reader{shard: shard, given: after, done: make(chan struct{}), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
+func startReader(s *Server, call Call, request changes.Request) *reader {
+	r := &reader{shard: call.Shard, expected: call, done: make(chan struct{}), filled: make(chan struct{}, 1), emptied: make(chan struct{}, 1)}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	r.idle = time.AfterFunc(idleLimit, func() {
 		r.stop(errIdle)
@@ -51,7 +52,7 @@ func startReader(s *Server, shard int, after string, request changes.Request) *r
 	go func() {
 		defer close(r.done)
 		defer s.readers.Release(1)
-		f := follower{fleet: s.fleet, shard: shard, request: request, deliver: r.put}
+		f := follower{fleet: s.fleet, shard: call.Shard, request: request, deliver: r.put}
 		r.stop(f.run(r.life))
 	}()
 	return r
@@ -65,7 +66,7 @@ func (r *reader) close() {
 
 // continues reports whether next would return what follows a position. If so,
 // next must be called.
-func (r *reader) continues(after string) bool { return after == r.given && r.idle.Stop() }
+func (r *reader) continues(call Call) bool { return call == r.expected && r.idle.Stop() }
 
 // put blocks while the consumer has enough to fetch.
 func (r *reader) put(ctx context.Context, batch changes.Batch) error {
@@ -88,7 +89,7 @@ func (r *reader) name(batch changes.Batch) changes.Batch {
 	if batch.Through = plain.Of(r.shard); batch.Through == plain || len(batch.Text) == 0 {
 		return batch
 	}
-	last := changes.Line(batch.Text[bytes.LastIndexByte(batch.Text[:len(batch.Text)-1], '\n')+1:])
+	last := changes.LastLine(batch.Text)
 	if text := last.PositionText(); string(text) == plain.String() { // only a snapshot ends so
 		batch.Through = plain.LastOf(r.shard)
 		batch.Through.Append(text[:0])
@@ -102,7 +103,7 @@ func (r *reader) add(batch changes.Batch) bool {
 	if len(r.held.Text) > 0 && len(r.held.Text)+len(batch.Text) > batchBytes {
 		return false
 	}
-	r.held = changes.Batch{Text: append(r.held.Text, batch.Text...), Through: batch.Through}
+	r.held = changes.Batch{Text: append(r.held.Text, batch.Text...), Through: batch.Through, Tenure: batch.Tenure}
 	if len(batch.Text) > 0 {
 		chans.Signal(r.filled)
 	}
@@ -123,7 +124,7 @@ func (r *reader) take() changes.Batch {
 }
 
 // next reports the follower's error only once all that came before it is taken.
-func (r *reader) next(ctx context.Context) (lines []byte, position string, err error) {
+func (r *reader) next(ctx context.Context) (_ Answer, err error) {
 	r.idle.Stop()
 	defer r.idle.Reset(idleLimit)
 	patience := time.NewTimer(calls.Wait)
@@ -134,11 +135,11 @@ func (r *reader) next(ctx context.Context) (lines []byte, position string, err e
 	case <-r.done:
 		err = context.Cause(r.life)
 	case <-ctx.Done():
-		return nil, "", context.Cause(ctx)
+		return Answer{}, context.Cause(ctx)
 	}
 	batch := r.take()
 	if batch.Through != (changes.Position{}) {
-		r.given, err = batch.Through.String(), nil
+		r.expected.After, r.tenure, err = batch.Through.String(), batch.Tenure, nil
 	}
-	return batch.Text, r.given, err
+	return Answer{Lines: batch.Text, Position: r.expected.After, Tenure: r.tenure}, err
 }

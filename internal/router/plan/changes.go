@@ -8,18 +8,24 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/router/plan/confine"
 )
 
-// changesTypes are those of the arguments of zoneproof.changes.
-var changesTypes = [...]uint32{pgtype.Int4OID, pgtype.TextOID}
+// changesTypes are those of the arguments of zoneproof.changes. The last may be left out.
+var changesTypes = [...]uint32{pgtype.Int4OID, pgtype.TextOID, pgtype.TextOID}
 
 var errBadShard = &pgconn.PgError{Severity: "ERROR", Code: "22023", Message: "the shard of zoneproof.changes must be an integer"}
 
+var errBadOption = &pgconn.PgError{Severity: "ERROR", Code: "22023", Message: "the third argument of zoneproof.changes can only be '" + calls.Moves + "'"}
+
+// KnowsMoves reports whether Changes has its third argument.
+func (p *Plan) KnowsMoves() bool { return len(p.arguments) == len(changesTypes) }
+
 func planChanges(s *Statement, args []*pg.Node) (*Plan, error) {
 	values := s.text().AllConstants(args)
-	if len(values) != len(changesTypes) || slices.ContainsFunc(values, func(c confine.Constant) bool {
-		return c.Origin == confine.FromParam && (c.Index < 0 || c.Index >= len(changesTypes))
+	if len(values) != len(args) || len(values) < len(changesTypes)-1 || len(values) > len(changesTypes) || slices.ContainsFunc(values, func(c confine.Constant) bool {
+		return c.Origin == confine.FromParam && (c.Index < 0 || c.Index >= len(values))
 	}) {
 		return nil, misusedRouterFunction("changes")
 	}
@@ -56,6 +62,9 @@ func (p *Plan) Stream(s *Statement, params Params) (shard int, after string, err
 		default:
 			return 0, "", misusedRouterFunction("changes")
 		}
+	}
+	if p.KnowsMoves() && string(values[2]) != calls.Moves {
+		return 0, "", errBadOption
 	}
 	c := p.arguments[0]
 	e := encoding{negated: c.Negated}

@@ -34,8 +34,10 @@ func (r *Rules) covers(table string) bool { return strings.HasPrefix(table, r.Pr
 
 // Audit is a running audit.
 type Audit struct {
-	urls   []string
-	rules  Rules
+	urls  []string
+	rules Rules
+
+	mu     sync.Mutex
 	shards []*shard
 
 	stop    context.CancelFunc
@@ -56,26 +58,32 @@ func (t Totals) String() string {
 // until Stop.
 func Start(ctx context.Context, urls []string, rules Rules) (*Audit, error) {
 	a := &Audit{urls: urls, rules: rules}
-	if err := a.start(ctx, maxLife, func(shard int) *judge { return newJudge(shard, &a.rules) }); err != nil {
+	if err := a.start(ctx, maxLife, newJudges(&a.rules)); err != nil {
 		return nil, err
 	}
 	return a, nil
 }
 
-// start follows each shard that has a judge.
+// start follows each shard that has a judge, present or future.
 func (a *Audit) start(ctx context.Context, maxLife time.Duration, judgeOf func(shard int) *judge) error {
 	routers, err := consumer.Find(ctx, a.urls, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return fmt.Errorf("audit the change stream: %w", err)
 	}
 	ctx, a.stop = context.WithCancel(ctx)
-	for index := range routers.Shards {
+	follow := func(index int) {
 		if judge := judgeOf(index); judge != nil {
-			s := &shard{judge: judge, saved: calls.Snapshot, maxLife: maxLife}
+			s := &shard{judge: judge, saved: calls.Snapshot, maxLife: maxLife, kill: func() {}}
+			a.mu.Lock()
+			defer a.mu.Unlock()
 			a.shards = append(a.shards, s)
 			a.running.Go(func() { s.run(ctx, routers) })
 		}
 	}
+	for index := range routers.Shards {
+		follow(index)
+	}
+	a.running.Go(func() { _ = routers.WatchShards(ctx, follow) }) // the consumers meet any error too
 	return nil
 }
 
@@ -87,11 +95,10 @@ func (a *Audit) Stop() {
 
 // Totals adds up the shards.
 func (a *Audit) Totals() (t Totals) {
-	for _, s := range a.shards {
-		s.mu.Lock()
+	_ = a.each(func(s *shard) error {
 		t = Totals{t.Changes + s.judge.changes, t.Repeats + s.judge.repeats, t.Kills + s.kills, t.Snapshots + s.snapshots}
-		s.mu.Unlock()
-	}
+		return nil
+	})
 	return t
 }
 
@@ -125,6 +132,8 @@ func (a *Audit) eventually(ctx context.Context, patience time.Duration, check fu
 }
 
 func (a *Audit) each(visit func(*shard) error) (err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, s := range a.shards {
 		s.mu.Lock()
 		err = errors.Join(err, visit(s))

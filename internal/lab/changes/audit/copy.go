@@ -98,9 +98,22 @@ func (t *table) redefine(d *changes.Definition) error {
 type replica struct {
 	rules  *Rules
 	tables map[string]*table
+	steps  *handOvers
+	// cargo is set inside a step.
+	cargo cargo
 }
 
 func (r *replica) apply(c *changes.Change) error {
+	switch {
+	case c.Moved == nil:
+		return r.applyLine(c)
+	case c.Snapshot:
+		return nil
+	}
+	return r.applyMoved(c)
+}
+
+func (r *replica) applyLine(c *changes.Change) error {
 	if c.Op == changes.Schema {
 		return r.define(c)
 	}
@@ -146,9 +159,15 @@ func (r *replica) applyRow(t *table, c *changes.Change) error {
 	}
 	switch {
 	case c.Op == changes.Insert && reflect.DeepEqual(key, t.keyOf(after)):
+		if r.cargo != nil {
+			r.cargo.add(c.Table, after)
+		}
 		return t.add(after)
 	case c.Op == changes.Delete && after == nil:
-		_, err := t.remove(key)
+		before, err := t.remove(key)
+		if r.cargo != nil {
+			r.cargo.remove(c.Table, before)
+		}
 		return err
 	case c.Op != changes.Update || after == nil:
 		return fmt.Errorf("its key and row don't suit the op %q", c.Op)

@@ -14,8 +14,9 @@ var lineSeed = maphash.MakeSeed()
 // judge takes one shard's lines as any number of consumers deliver them, one
 // after another, and applies each position once.
 type judge struct {
-	shard int
-	copy  mirror
+	shard   int
+	copy    mirror
+	tenures tenures
 	// previous is the latest line, and midway says that its transaction goes on.
 	previous changes.Position
 	midway   bool
@@ -35,15 +36,19 @@ type mirror interface {
 	reset()
 }
 
-func (r *replica) reset() { clear(r.tables) }
+func (r *replica) reset() { r.tables, r.cargo = map[string]*table{}, nil }
 
 type seen struct {
 	position changes.Position
 	hash     uint64
 }
 
-func newJudge(shard int, rules *Rules) *judge {
-	return &judge{shard: shard, copy: &replica{rules: rules, tables: map[string]*table{}}}
+// newJudges returns a maker of those of one cluster's shards.
+func newJudges(rules *Rules) func(shard int) *judge {
+	steps := &handOvers{halves: map[changes.Moved]cargo{}}
+	return func(shard int) *judge {
+		return &judge{shard: shard, copy: &replica{rules: rules, tables: map[string]*table{}, steps: steps}}
+	}
 }
 
 // resume announces a consumer that starts after a position. No later one may start before it.
@@ -79,11 +84,15 @@ func (j *judge) takeLine(line changes.Line) error {
 		return errors.New("a line is of another shard")
 	case c.Snapshot && (c.Position.Ordinal == 1 || c.Position.Commit != j.previous.Commit):
 		j.copy.reset()
+		j.tenures = tenures{tenure: c.Tenure}
 		j.previous, j.midway, j.through, j.recent, j.again = changes.Position{}, false, changes.Position{}, nil, nil
 	case len(j.again) > 0:
 		return j.takeRepeat(this)
 	}
 	if err := j.checkOrder(&c); err != nil {
+		return err
+	}
+	if err := j.tenures.check(&c, !j.midway); err != nil {
 		return err
 	}
 	j.previous, j.midway = c.Position, !c.Last

@@ -40,7 +40,7 @@ func honest() []string {
 // verdict judges a stream, a second consumer's delivery of its last three
 // transactions, and the copy against the rows that honest leaves.
 func verdict(first, second []string) error {
-	s := &shard{judge: newJudge(0, &Rules{Updates: SaleUpdates})}
+	s := &shard{judge: newJudges(&Rules{Updates: SaleUpdates})(0)}
 	for _, lines := range [][]string{first, second} {
 		if err := s.judge.take(changes.Batch{Text: []byte(strings.Join(lines, "")), Through: changes.Reached(48)}); err != nil {
 			return err

@@ -64,6 +64,9 @@ func (s *SaleShare) Stop() {
 type saleCopy struct {
 	first, count int64
 	events       map[int64]*eventCopy
+	// arrived has the rows that the open step has inserted, by table and key, and leaving the events that it deletes.
+	arrived map[string]saleRow
+	leaving map[int64]bool
 }
 
 type eventCopy struct {
@@ -71,6 +74,7 @@ type eventCopy struct {
 	versions [onsale.Registers]int64
 	inserted [onsale.Registers]bool
 	orders   onsale.Digest
+	rows     int
 }
 
 // saleRow has the columns of all three tables.
@@ -81,16 +85,69 @@ type saleRow struct {
 	State                                         string
 }
 
-func newSaleCopy(sale onsale.Sale) *saleCopy {
-	return &saleCopy{first: sale.HottestEvent, count: int64(sale.Events), events: map[int64]*eventCopy{}}
+const ordersTable = "public.onsale_orders"
+
+func (r saleRow) digest() onsale.Digest {
+	return onsale.Order{ID: r.ID, Attempt: r.Attempt, Seat: r.Seat}.Digest()
 }
 
-func (s *saleCopy) reset() { clear(s.events) }
+func newSaleCopy(sale onsale.Sale) *saleCopy {
+	return &saleCopy{first: sale.HottestEvent, count: int64(sale.Events), events: map[int64]*eventCopy{}, arrived: map[string]saleRow{}, leaving: map[int64]bool{}}
+}
+
+func (s *saleCopy) reset() {
+	clear(s.events)
+	clear(s.leaving)
+}
 
 func (s *saleCopy) apply(c *changes.Change) error {
+	if err := s.applyLine(c); err != nil || c.Moved == nil || !c.Last {
+		return err
+	}
+	defer clear(s.leaving)
+	clear(s.arrived)
+	for event := range s.leaving {
+		if s.events[event] != nil {
+			return fmt.Errorf("a step has taken only some rows of event %d", event)
+		}
+	}
+	return nil
+}
+
+func (s *saleCopy) covers(event int64) bool { return event >= s.first && event < s.first+s.count }
+
+// remove takes a step's delete. On the target, that is of a row which the step itself inserted.
+func (s *saleCopy) remove(c *changes.Change) error {
+	var key saleRow
+	if err := json.Unmarshal(c.Key, &key); err != nil || !s.covers(key.Event) {
+		return err
+	}
+	e, name := s.events[key.Event], c.Table+string(c.Key)
+	switch row, arrived := s.arrived[name]; {
+	case e == nil || !arrived && c.Moved.To == c.Shard:
+		return errors.New("a step deletes a row that the copy lacks")
+	case !arrived:
+		s.leaving[key.Event] = true
+	case c.Table == ordersTable:
+		e.orders -= row.digest()
+	default:
+		e.inserted[row.ID] = false
+	}
+	delete(s.arrived, name)
+	e.rows--
+	if e.rows == 0 {
+		delete(s.events, key.Event)
+	}
+	return nil
+}
+
+func (s *saleCopy) applyLine(c *changes.Change) error {
 	change, covered := saleTables[c.Table]
 	if !covered || c.Op == changes.Schema {
 		return nil
+	}
+	if c.Op == changes.Delete && c.Moved != nil {
+		return s.remove(c)
 	}
 	var row saleRow
 	if c.Op != changes.Insert && c.Op != changes.Update {
@@ -99,11 +156,17 @@ func (s *saleCopy) apply(c *changes.Change) error {
 	if err := json.Unmarshal(c.After, &row); err != nil {
 		return fmt.Errorf("its row: %w", err)
 	}
-	if row.Event < s.first || row.Event >= s.first+s.count {
+	if !s.covers(row.Event) {
 		return nil
 	}
 	if s.events[row.Event] == nil {
 		s.events[row.Event] = &eventCopy{}
+	}
+	if c.Op == changes.Insert {
+		s.events[row.Event].rows++
+	}
+	if c.Moved != nil {
+		s.arrived[c.Table+string(c.Key)] = row
 	}
 	if !change(s.events[row.Event], &row, c.Op == changes.Insert) {
 		return errors.New("no transaction makes this change to the row as it was")
@@ -113,8 +176,8 @@ func (s *saleCopy) apply(c *changes.Change) error {
 
 // saleTables apply a row to an event, and report whether a transaction could have written it.
 var saleTables = map[string]func(e *eventCopy, row *saleRow, insert bool) bool{
-	"public.onsale_orders": func(e *eventCopy, row *saleRow, insert bool) bool {
-		e.orders += onsale.Order{ID: row.ID, Attempt: row.Attempt, Seat: row.Seat}.Digest()
+	ordersTable: func(e *eventCopy, row *saleRow, insert bool) bool {
+		e.orders += row.digest()
 		return insert
 	},
 	"public.onsale_events": func(e *eventCopy, row *saleRow, insert bool) bool {

@@ -1,6 +1,8 @@
 package own
 
 import (
+	"strconv"
+
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -9,7 +11,12 @@ import (
 )
 
 // ChangesRow describes the answer of zoneproof.changes.
-var ChangesRow = pgmsg.TextColumns("position", "lines")
+func ChangesRow(moves bool) pgmsg.Message {
+	if moves {
+		return pgmsg.TextColumns("position", "lines", "tenure")
+	}
+	return pgmsg.TextColumns("position", "lines")
+}
 
 // Consumer is a session's place among the readers of the change stream.
 type Consumer struct {
@@ -21,7 +28,7 @@ type Consumer struct {
 func (c *Consumer) Close() { c.feed.Close() }
 
 // Changes answers zoneproof.changes.
-func (s Runner) Changes(c *Consumer, shard int, after string, simple bool) error {
+func (s Runner) Changes(c *Consumer, call feed.Call, simple bool) error {
 	if err := s.mayConsume(); err != nil {
 		return err
 	}
@@ -29,17 +36,21 @@ func (s Runner) Changes(c *Consumer, shard int, after string, simple bool) error
 		c.feed = s.Feeds.Open()
 	}
 	s.Out.FlushIfDue()
-	lines, next, err := c.feed.Next(s.Interrupt.Ctx, shard, after)
+	answer, err := c.feed.Next(s.Interrupt.Ctx, call)
 	if err != nil {
 		return err
 	}
 	if simple {
-		s.Out.Pass(ChangesRow)
+		s.Out.Pass(ChangesRow(call.Moves))
 	}
-	if lines == nil {
-		lines = []byte{} // not NULL
+	if answer.Lines == nil {
+		answer.Lines = []byte{} // not NULL
 	}
-	s.Out.Send(&pgproto3.DataRow{Values: [][]byte{append([]byte{}, next...), lines}})
+	row := pgproto3.DataRow{Values: [][]byte{append([]byte{}, answer.Position...), answer.Lines}}
+	if call.Moves {
+		row.Values = append(row.Values, strconv.AppendUint(nil, uint64(answer.Tenure), 10))
+	}
+	s.Out.Send(&row)
 	s.Out.Tag("SELECT 1")
 	return nil
 }
