@@ -241,6 +241,9 @@ func (m *Machine) delayOf(seat Seat) delay {
 			roundTrip, flush = link, other.Flush
 		}
 	}
-	queue := time.Duration(float64(coreTime) / (1 - min(f.Load.share(m.fitness.Load.Own), fullMachine)))
-	return delay{network: statements*roundTrip + flush, machine: f.ownWait() + queue}
+	return delay{network: statements*roundTrip + flush, machine: f.ownWait() + m.queueOf(seat)}
+}
+
+func (m *Machine) queueOf(seat Seat) time.Duration {
+	return time.Duration(float64(coreTime) / (1 - min(m.fitnessOf(seat).Load.share(m.fitness.Load.Own), fullMachine)))
 }

@@ -117,10 +117,8 @@ func (m *Machine) settle(elapsed time.Duration) {
 // Nobody. If that is postponed, the wait starts afresh.
 func (m *Machine) Move() (to Seat, why string) {
 	s := &m.settlement
-	const golden = 0x9e3779b97f4a7c15 // spreads the epochs over the stagger
-	turn := time.Duration((m.config.Run + uint64(m.state.Epoch)*golden) % uint64(stagger))
 	due := func(waited, least time.Duration) bool {
-		return waited >= least<<min(s.recentMoves(), maxDoublings)+turn
+		return waited >= least<<min(s.recentMoves(), maxDoublings)+m.turn()
 	}
 	switch {
 	case due(s.unscrubbed, unscrubbedAfter) && m.bestFollower(m.welcomes) != Nobody:
@@ -141,6 +139,12 @@ func (m *Machine) Move() (to Seat, why string) {
 	}
 	s.homesick, s.cramped, s.astray, s.unscrubbed = 0, 0, 0, 0
 	return to, why
+}
+
+// turn is this seat's place in the stagger.
+func (m *Machine) turn() time.Duration {
+	const golden = 0x9e3779b97f4a7c15 // spreads the epochs over it
+	return time.Duration((m.config.Run + uint64(m.state.Epoch)*golden) % uint64(stagger))
 }
 
 // welcomes says that a follower is well, and may be given the lead.

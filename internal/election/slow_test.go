@@ -215,6 +215,33 @@ func TestAMachineThatHasJustReturnedIsLeftToItsOwnShards(t *testing.T) {
 	})
 }
 
+func TestFullCoresYieldNothingToASeatThatHasJustReturned(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(2, 2)
+		s.b.restartAfter(s.b.crash, 2000)
+		s.p.others, s.a.others, s.b.others = machineCores, machineCores, 0
+		s.run(15_000)
+		s.expectElections(0)
+		s.p.flush = 300
+		s.expectLeader(s.b, 3000)
+	})
+}
+
+func TestFullCoresWaitTheirTurnForASeatThatNeighboursWouldFill(t *testing.T) {
+	play(t, func(s *scene) {
+		s.busy(1, 4)
+		for range 5 { // backlogs
+			s.p.others = machineCores
+			s.run(2500)
+			s.p.others = 4
+			s.run(2500)
+		}
+		s.expectElections(0)
+		s.p.others = machineCores
+		s.expectLeader(s.a, 17_000)
+	})
+}
+
 func TestAShardStaysHomeWhileItsMachineSheltersAnotherZonesShards(t *testing.T) {
 	play(t, func(s *scene) {
 		s.busy(1, 2)

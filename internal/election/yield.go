@@ -17,6 +17,8 @@ const (
 	mostPerTick, conviction = 100 * time.Millisecond, 600 * time.Millisecond
 	// A seat's record stands for probation, doubled for each earlier strike.
 	probation, strikesLapse, maxStrikes = 20 * time.Second, time.Hour, 6
+	// Cores that have been full for less than this may only be serving a backlog.
+	backlogTime = 3 * time.Second
 	// loadBand is the width of a band of load. The lowest two count as one.
 	loadBand = 0.2
 )
@@ -31,6 +33,8 @@ type verdict struct {
 	// strikes counts the times that it has yielded lately.
 	strikes int
 	since   time.Duration // the last of those
+	// full is how long its cores have been, and sheltering how much longer a lost peer explains that.
+	full, sheltering time.Duration
 }
 
 // weigh follows each reading.
@@ -42,10 +46,14 @@ func (m *Machine) weigh(elapsed time.Duration) {
 	if v.since > strikesLapse {
 		v.strikes = 0
 	}
+	m.noteCores(elapsed)
 	needed := m.evidenceNeeded()
 	for _, seat := range m.config.Self.Peers() {
 		excess := -mostPerTick
-		if other := m.delayOf(seat); m.comparable() {
+		if own, other := own, m.delayOf(seat); m.comparable() {
+			if !m.coresCount(seat) {
+				own.machine -= max(m.queueOf(m.config.Self)-m.queueOf(seat), 0)
+			}
 			if m.phase == Leading {
 				other.machine = max(other.machine, m.fitnessOf(seat).Record)
 			}
@@ -63,6 +71,30 @@ func (m *Machine) weigh(elapsed time.Duration) {
 		v.slow = false
 	}
 	m.fitness.Slow = v.slow
+}
+
+func (m *Machine) noteCores(elapsed time.Duration) {
+	const fullShare, reliefFactor = 0.9, 4
+	v := &m.verdict
+	v.sheltering = max(v.sheltering-elapsed, 0)
+	for _, seat := range m.config.Self.Peers() {
+		if m.peers[seat].silence >= abandonTicks && m.fitnessOf(seat).known() {
+			v.sheltering = returnAfter
+		}
+	}
+	if m.fitness.Load.share(0) < fullShare || v.sheltering > 0 {
+		elapsed *= -reliefFactor
+	}
+	v.full = min(max(v.full+elapsed, 0), backlogTime+stagger)
+}
+
+// coresCount says whether it is evidence that this machine is fuller than a peer's. A seat that runs late needs none of that.
+//
+// The machine's other primaries see the same, and would all give way at once. So each waits
+// for its turn, and sees what the last one's leaving has done, unless the peer has room for half of them too.
+func (m *Machine) coresCount(seat Seat) bool {
+	v, here := &m.verdict, m.fitness.Load
+	return v.sheltering == 0 && (m.fitnessOf(seat).Load.share((here.Own+here.Busy)/2) < mostWelcome || v.full >= backlogTime+m.turn())
 }
 
 // excessOver is by how much a delay is more than clearly worse. A far zone's clients leave it and fill the
@@ -109,6 +141,12 @@ func (m *Machine) Acquit() { m.verdict.against = [Seats]time.Duration{} }
 func (m *Machine) Slow() (machine, links bool) {
 	v := &m.verdict
 	return v.slow && !v.distant, v.slow && v.distant
+}
+
+// ShortOfCores says that waiting for them is a large part of this seat's delay. That lengthens its round trips too.
+func (m *Machine) ShortOfCores() bool {
+	own := m.delayOf(m.config.Self)
+	return 4*(own.machine-m.fitness.Flush) > own.total()
 }
 
 // IsSlow says that a peer has found itself slow.

@@ -36,7 +36,7 @@ var errStillOpen = errors.New("a transaction is still open")
 // handoverError is the cause with which a switchover ends a primary's serving.
 type handoverError struct {
 	successor election.Seat
-	// still says that nothing writes any more: transactions have ended, and vacuums too.
+	// still says that nothing writes any more: transactions have ended. A vacuum that does costs a rewind.
 	still bool
 	// patience is how long the successor may take to get the last of the WAL.
 	patience time.Duration
@@ -106,12 +106,16 @@ func (s *Seat) tryHandover(ctx context.Context, p *primary, plan plan, drain dut
 	}
 	defer resume()
 	s.step(func(m *election.Machine) { m.Chose(plan.successor, plan.asked) })
-	p.giveWay(handoverError{plan.successor, prepared, handoverPatience})
-	// The hold may be lifted only when the server has seen the epoch end.
+	s.giveWayHeld(p, handoverError{plan.successor, prepared, handoverPatience})
+	return nil
+}
+
+// giveWayHeld returns once the server has seen the epoch end. Only then may a drain's hold be lifted.
+func (s *Seat) giveWayHeld(p *primary, handover handoverError) {
+	p.giveWay(handover)
 	for current, changed := s.Current(); current.Primary == p; current, changed = s.Current() {
 		<-changed
 	}
-	return nil
 }
 
 // within limits the hold of a drain.

@@ -8,13 +8,13 @@ import (
 )
 
 // yieldPatience is how long a slow primary tries to give its successor the last of its WAL.
+// One that is only short of CPU first gives open transactions as long to end.
 const yieldPatience = 300 * time.Millisecond
 
 // takeoverPatience is how long a replica gets to take over from a leader whose data is damaged or doubted.
 const takeoverPatience = time.Minute
 
-// considerYielding follows a primary's tick. It neither checkpoints nor waits for
-// open transactions, since all that a slow seat does is slow. The caller holds mu.
+// considerYielding follows a primary's tick. It takes no checkpoint, since all that a slow seat does is slow. The caller holds mu.
 func (s *Seat) considerYielding() {
 	p, successor := s.primary, s.machine.Successor()
 	if successor == election.Nobody && p.serving.Err() == nil && s.feedsNobody() {
@@ -24,12 +24,31 @@ func (s *Seat) considerYielding() {
 		s.considerServing()
 		return
 	}
+	handover := handoverError{successor: successor, patience: yieldPatience}
 	if s.health.Sickness() != nil {
 		s.log.Warn("giving up the lead", "why", s.health.Sickness())
-	} else {
-		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Delays(s.names))
+		p.giveWay(handover)
+		return
 	}
-	p.giveWay(handoverError{successor: successor, patience: yieldPatience})
+	p.yielding.Do(func() {
+		s.log.Warn("giving up the lead", "why", "another seat would serve clearly better", "delays", s.machine.Delays(s.names))
+		if s.machine.ShortOfCores() && p.handover.TryLock() { // or else a planned failover is draining in vain
+			go s.yieldDrained(p, handover)
+		} else {
+			p.giveWay(handover)
+		}
+	})
+}
+
+// yieldDrained spares clients their errors, and the seat a rewind, if the open transactions end in time. It unlocks p.handover.
+func (s *Seat) yieldDrained(p *primary, handover handoverError) {
+	defer p.handover.Unlock()
+	p.gate.Hurry(true)
+	if resume, err := within(yieldPatience, s.routers.Drain)(p.serving); err == nil {
+		defer resume()
+		handover.still = true
+	}
+	s.giveWayHeld(p, handover)
 }
 
 // considerServing lets clients at doubted data once no replica is likely to take over. One
