@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/creds"
+	"zoneproof/internal/disk"
 	"zoneproof/internal/link"
 	"zoneproof/internal/socket"
 	"zoneproof/internal/topology"
@@ -137,7 +138,7 @@ func lockDir(path string, shared bool) (*os.File, error) {
 	if shared {
 		how = unix.LOCK_SH
 	}
-	if err := unix.Flock(int(dir.Fd()), how|unix.LOCK_NB); err != nil {
+	if err := disk.Lock(dir, how); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s is in use by another process: %w", path, err), dir.Close())
 	}
 	return dir, nil

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"zoneproof/internal/disk"
 )
 
 // RunDir holds what lasts only for one run, such as sockets and configuration.
@@ -96,7 +98,7 @@ func lockDir(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := disk.Lock(dir, unix.LOCK_EX); err != nil {
 		_ = dir.Close()
 		return nil, fmt.Errorf("lock %s: %w; stop the node that is using it", path, err)
 	}
