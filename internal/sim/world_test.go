@@ -15,6 +15,7 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 )
 
@@ -94,7 +95,9 @@ func (w *world) store() (dir string, store *topology.Store) {
 	return dir, store
 }
 
-func (w *world) shardOf(key int) int { return w.topology.ShardOf(topology.HashInteger(int64(key))) }
+func (w *world) shardOf(key int) int {
+	return owners.Founding(w.topology).ShardOf(topology.HashInteger(int64(key)))
+}
 
 func (w *world) spawn(task func(context.Context)) { w.running.Go(func() { task(w.ctx) }) }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 )
 
@@ -37,12 +38,13 @@ func TestRangesCoverEveryHashOnce(t *testing.T) {
 	for _, shards := range []int{1, 3, 256} {
 		document := sample(shards)
 		require.NoError(t, document.Validate())
+		m := owners.Founding(document)
 		for i := range shards {
-			owned := document.RangeOf(i)
-			require.Equal(t, i, document.ShardOf(owned.First))
-			require.Equal(t, i, document.ShardOf(owned.Last))
+			owned := m.Ranges(i)[0]
+			require.Equal(t, i, m.ShardOf(owned.First))
+			require.Equal(t, i, m.ShardOf(owned.Last))
 		}
-		require.Equal(t, uint64(math.MaxUint64), document.RangeOf(shards-1).Last)
+		require.Equal(t, uint64(math.MaxUint64), m.Ranges(shards - 1)[0].Last)
 	}
 }
 
@@ -101,8 +103,8 @@ func FuzzParse(f *testing.F) {
 	f.Add(append([]byte("\ufeff"), encoded...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if document, err := topology.Parse(data); err == nil {
-			require.Zero(t, document.ShardOf(0))
-			require.Equal(t, len(document.Shards)-1, document.ShardOf(math.MaxUint64))
+			require.Zero(t, owners.Founding(document).ShardOf(0))
+			require.Equal(t, len(document.Shards)-1, owners.Founding(document).ShardOf(math.MaxUint64))
 		}
 	})
 }

@@ -74,6 +74,9 @@ func codeRouting(c *coder, r *owners.Routing) {
 	if number(c, &others); c.reading {
 		r.Hashes.Last = r.Hashes.First + others
 	}
+	for i := range length(c, &r.Keys) {
+		number(c, &r.Keys[i])
+	}
 }
 
 func (o *Open) code(c *coder) {
@@ -149,7 +152,7 @@ func (r *Reply) code(c *coder) {
 	if c.version >= 4 {
 		codeLevels(c, &r.Levels)
 		number(c, &r.Time)
-		number(c, &r.Tenure)
+		c.flag(&r.Misrouted)
 	}
 }
 

@@ -1,6 +1,6 @@
 package wire
 
-import "zoneproof/internal/topology"
+import "zoneproof/internal/owners"
 
 // IndexID names a global index. It is the same on every shard, and is never used again.
 type IndexID uint32
@@ -47,6 +47,10 @@ type Found struct {
 	Unknown bool `cbor:",omitempty"`
 	// Before counts the prunes that had ended before the search, and After those that had begun by its end.
 	Before, After Prunes
+	// Shown stays in the node. It is no earlier than the tenure that the search saw.
+	Shown owners.Tenure `cbor:"-"`
+	// Tenures is a router's sum of those in which it found each value. A step that moves any raises it.
+	Tenures owners.Tenure `cbor:"-"`
 }
 
 // Prunes counts a primary's calls of PruneEntries. Both numbers only rise, so sums over
@@ -86,7 +90,7 @@ type Scanned struct {
 type PruneEntries struct {
 	Index IndexID
 	Shard int
-	Range topology.Range
+	Range owners.Range
 	Floor Date
 	Live  []uint64
 }

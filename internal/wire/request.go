@@ -32,6 +32,7 @@ const (
 	KindUpload                       // to the node
 	KindResume                       // to the node
 	KindErrand                       // to the router
+	KindMap                          // to the router: a list of owners.Holding, ahead of any reply or answer that shows its steps
 )
 
 const (
@@ -276,8 +277,9 @@ type Reply struct {
 	Levels []Level
 	// Time is the shard's when the reply was made, in microseconds since 1970. It needs version 4.
 	Time int64
-	// Tenure is at least the one that the reply shows. It needs version 4.
-	Tenure owners.Tenure
+	// Misrouted, with Failed and no Data, stands for WrongMap in an open transaction. Nothing of the
+	// request has run, and the stream stays open whatever its End.
+	Misrouted bool
 }
 
 // Outcome ends a request.
@@ -308,6 +310,8 @@ const (
 	Unavailable
 	// Overloaded says that nothing ran, since no backend came free in time.
 	Overloaded
+	// WrongMap is Aborted, because a step lies between Request.Routing and the shard's own tenure.
+	WrongMap
 )
 
 // Credit tells the node that the client has taken some of a stream's Data. It

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wire"
 )
 
@@ -113,11 +114,17 @@ func FindEntries(ctx context.Context, conn *pgconn.PgConn, searches []*wire.Find
 			askers = append(askers, &answers[i])
 		}
 	}
-	rows, err := queryOften(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2)", indexes.text(), hashes.text())
+	rows, err := queryOften(ctx, conn, "SELECT * FROM zoneproof.find_entries($1, $2) UNION ALL SELECT NULL, zoneproof.read_bound('zoneproof.tenure_bound')",
+		indexes.text(), hashes.text())
 	if err != nil {
 		return nil, fmt.Errorf("find entries: %w", err)
 	}
-	for _, row := range rows {
+	last := len(rows) - 1
+	bound, _ := strconv.ParseUint(string(rows[last][1]), 10, 64) // it is an integer
+	for i := range answers {
+		answers[i].Shown = owners.Tenure(bound)
+	}
+	for _, row := range rows[:last] {
 		place, _ := strconv.Atoi(string(row[0])) // it is an integer
 		if shard, err := strconv.Atoi(string(row[1])); err == nil {
 			askers[place].Shards = append(askers[place].Shards, shard)

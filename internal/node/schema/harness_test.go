@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/topology"
@@ -63,7 +64,7 @@ func (s *shard) version(t testing.TB) uint64 {
 // keyOn returns an integer key that belongs to a shard.
 func (s *shard) keyOn(index int) int64 {
 	key := int64(1)
-	for s.topology.ShardOf(topology.HashInteger(key)) != index {
+	for owners.Founding(s.topology).ShardOf(topology.HashInteger(key)) != index {
 		key++
 	}
 	return key

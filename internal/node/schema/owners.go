@@ -2,8 +2,11 @@ package schema
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"strconv"
+	"sync"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -24,4 +27,55 @@ func ReadMap(ctx context.Context, conn *pgconn.PgConn) (*owners.Map, error) {
 		return nil, fmt.Errorf("read the map of owners: %w", err)
 	}
 	return owners.New(holdings)
+}
+
+// keptSteps is how many steps a router may lack before all its requests are refused.
+const keptSteps = 256
+
+// ReadHistory returns the shard's. That is the known one, which may be nil, if the tenure is still the same.
+func ReadHistory(ctx context.Context, conn *pgconn.PgConn, known *owners.History) (*owners.History, error) {
+	row, err := queryRow(ctx, conn, "SELECT tenure, shard FROM zoneproof.holdings WHERE shard = zoneproof.this_shard()")
+	if err != nil || known != nil && string(row[0]) == fmt.Sprint(known.Tenure()) {
+		return known, err
+	}
+	history := new(owners.History)
+	if history.Map, err = ReadMap(ctx, conn); err != nil {
+		return nil, err
+	}
+	history.Shard, _ = strconv.Atoi(string(row[1])) // it is an integer
+	row, err = queryRow(ctx, conn, `SELECT json_build_object('Since', min(former), 'Steps',
+			json_agg(json_build_object('Slice', json_build_object('First', first, 'Last', last), 'From', source, 'To', target, 'Tenure', tenure)))
+		FROM (SELECT * FROM zoneproof.tenures WHERE tenure <= $1 ORDER BY tenure DESC LIMIT $2) AS latest`, fmt.Sprint(history.Tenure()), strconv.Itoa(keptSteps))
+	if err != nil {
+		return nil, fmt.Errorf("read the shard's steps: %w", err)
+	}
+	return history, json.Unmarshal(row[0], history)
+}
+
+// LearnMap adds what a map knows of the other shards.
+func LearnMap(ctx context.Context, conn *pgconn.PgConn, holdings []owners.Holding) error {
+	known, _ := json.Marshal(holdings) // numbers always encode
+	_, err := query(ctx, conn, "SELECT zoneproof.learn_map($1)", string(known))
+	return err
+}
+
+// withTenure has the text of each check that has been given a second value.
+var withTenure sync.Map
+
+// WithTenure gives a check a second value: a tenure no earlier than any that the transaction has seen.
+func (c Call) WithTenure(known owners.Tenure) Call {
+	sql, made := withTenure.Load(c.SQL)
+	if !made {
+		sql, _ = withTenure.LoadOrStore(c.SQL, fmt.Sprintf("%s, zoneproof.shown_tenure($%d)", c.SQL, len(c.Params)+1))
+	}
+	return Call{sql.(string), append(c.Params, binary.BigEndian.AppendUint64(nil, uint64(known)))}
+}
+
+// CutTenure takes that value off the end of a check's row, which begins at its first value.
+func CutTenure(values []byte) (first []byte, _ owners.Tenure, found bool) {
+	const boolBytes, lengthBytes, tenureBytes = 1, 4, 8
+	if len(values) != boolBytes+lengthBytes+tenureBytes {
+		return values, 0, false
+	}
+	return values[:boolBytes], owners.Tenure(binary.BigEndian.Uint64(values[boolBytes+lengthBytes:])), true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 )
 
@@ -35,7 +36,7 @@ func TestShardOfAgreesWithGo(t *testing.T) {
 	t.Parallel()
 	b := startShard(t, 2, 7).backend(t, owner)
 	check := func(literal string, hash uint64) {
-		require.Equal(t, strconv.Itoa(b.topology.ShardOf(hash)), b.value("SELECT zoneproof.shard_of("+literal+")"), literal)
+		require.Equal(t, strconv.Itoa(owners.Founding(b.topology).ShardOf(hash)), b.value("SELECT zoneproof.shard_of("+literal+")"), literal)
 	}
 	for key := int64(-50); key < 50; key++ {
 		for _, form := range []string{"%d", "(%d)::smallint", "(%d)::bigint"} {

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -40,7 +41,7 @@ func ScanValues(ctx context.Context, conn *pgconn.PgConn, scan *wire.ScanValues,
 			return nil, ErrNoIndex
 		}
 	}
-	c := collector{integers: catalog.KeyType(rows[0][1]) == catalog.IntegerKey, wanted: topology.Range{First: scan.First, Last: math.MaxUint64}, most: most}
+	c := collector{integers: catalog.KeyType(rows[0][1]) == catalog.IntegerKey, wanted: owners.Range{First: scan.First, Last: math.MaxUint64}, most: most}
 	if _, err := conn.CopyTo(ctx, &c, string(rows[0][2])); err != nil {
 		return nil, fmt.Errorf("read an indexed column: %w", err)
 	}
@@ -52,7 +53,7 @@ func ScanValues(ctx context.Context, conn *pgconn.PgConn, scan *wire.ScanValues,
 // collector keeps the lowest hashes of the values that a binary COPY of one column gives.
 type collector struct {
 	integers bool
-	wanted   topology.Range
+	wanted   owners.Range
 	most     int
 	hashes   []uint64
 }

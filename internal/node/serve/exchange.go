@@ -72,8 +72,8 @@ func (j *job) take(message backend.Message) {
 		j.settled = len(j.output)
 	case label == watchPart && kind == 'D' && j.watch != nil:
 		j.watch.Former = string(message.Body()[firstValue:])
-	case label == checkPart && kind == 'D':
-		j.wrote = schema.Wrote(message.Body()[firstValue:])
+	case (label == checkPart || label == readPart) && kind == 'D':
+		j.takeCheck(message.Body()[firstValue:])
 	case label == levelPart && kind == 'D':
 		j.leveling.take(message.Body()[firstValue:])
 	case label == endPart && kind == 'C' && bytes.HasPrefix(message.Body(), []byte("ROLLBACK")):
@@ -86,6 +86,11 @@ func (j *job) take(message backend.Message) {
 	if len(j.output) >= partBytes && j.ok() && !j.endsInTag {
 		j.flush()
 	}
+}
+
+func (j *job) takeCheck(values []byte) {
+	values, j.shown, j.told = schema.CutTenure(values)
+	j.wrote = schema.Wrote(values)
 }
 
 func (j *job) show(message backend.Message) {

@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/batch"
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -56,6 +57,7 @@ type laneKey struct {
 	role              string
 	epoch             wal.Epoch
 	catalog, settings uint64
+	tenure            owners.Tenure
 }
 
 type lane struct {
@@ -135,10 +137,10 @@ func (b *groups) learn(j *job, took time.Duration) {
 // offer takes a stream's first request if it can run in a group. It never blocks.
 func (b *groups) offer(st *stream, request *wire.Request) bool {
 	shape, ok := soleStatement(request)
-	if !ok || !st.server.isInert(request) || !st.ownsKey() || !chans.Closed(st.peer.ready) || st.server.clock.lag(st.open) > 0 {
+	if !ok || !st.server.isInert(request) || !chans.Closed(st.peer.ready) || st.server.clock.lag(st.open) > 0 {
 		return false
 	}
-	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings)}
+	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings), request.Routing.Tenure}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	size, quick := b.quick.Get(shape)
@@ -243,7 +245,7 @@ func sendOffWaiters(members []member) []member {
 
 // disband runs each read alone. If one may be to blame, their statements must prove themselves again.
 func (b *groups) disband(members []member, j *job) {
-	blameless := j.place == nil || chans.Closed(endOf(j.duty)) || j.Catalog != j.server.version.Load()
+	blameless := j.place == nil || chans.Closed(endOf(j.duty)) || j.Catalog != j.server.version.Load() || j.metStep()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, m := range members {
@@ -291,11 +293,15 @@ func merge(members []member) *job {
 	// It goes before transactions, each of which holds its backend far longer for one client.
 	open.Scope, open.Waited, open.Patience = wire.NoKey, time.Minute, groupQueueing
 	request := &wire.Request{Open: &open, Catalog: first.request.Catalog, End: wire.Rollback}
+	request.Routing = owners.Routing{Tenure: first.request.Routing.Tenure}
 	request.Steps = make([]wire.Step, 0, len(members)*len(first.request.Steps))
 	answers := 0
 	for i := range members {
 		m := &members[i]
 		open.After = max(open.After, m.open.After)
+		if m.request.Routing.Use != 0 { // after any step, each is judged alone
+			request.Routing.Rows = owners.EveryRow
+		}
 		if twin := slices.IndexFunc(members[:i], m.repeats); twin >= 0 {
 			m.answer = members[twin].answer
 			continue

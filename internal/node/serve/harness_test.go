@@ -20,6 +20,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/topology"
@@ -135,11 +136,12 @@ type router struct {
 	// frozen stops it from reading, and so from answering pings.
 	frozen sync.RWMutex
 
-	mu      sync.Mutex
-	status  wire.Status
-	lastID  uint64
-	replies map[wire.StreamID]chan wire.Reply
-	answers map[uint64]chan wire.Answer
+	mu       sync.Mutex
+	status   wire.Status
+	holdings []owners.Holding
+	lastID   uint64
+	replies  map[wire.StreamID]chan wire.Reply
+	answers  map[uint64]chan wire.Answer
 }
 
 func (n *node) dial(hello wire.Hello) *router { return n.dialAs("router:0", hello) }
@@ -170,6 +172,9 @@ func (r *router) receive() {
 		case wire.KindStatus:
 			r.status = wire.Status{}
 			err = frame.Decode(&r.status)
+		case wire.KindMap:
+			r.holdings = nil
+			err = frame.Decode(&r.holdings)
 		case wire.KindReply:
 			var reply wire.Reply
 			err = frame.Decode(&reply)
@@ -192,6 +197,12 @@ func (r *router) currentStatus() wire.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.status
+}
+
+func (r *router) heardMap() []owners.Holding {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holdings
 }
 
 func (r *router) awaitStatus(want func(wire.Status) bool) {
@@ -245,6 +256,7 @@ type txn struct {
 	catalog uint64
 	tag     wire.Tag
 	gid     string
+	routing owners.Routing
 	inbox   chan wire.Reply
 }
 
@@ -274,7 +286,7 @@ func settings(pairs ...string) func(*wire.Open) {
 }
 
 func (x *txn) send(end wire.End, steps ...[]wire.Step) *txn {
-	request := wire.Request{Stream: x.id, Open: x.open, Catalog: x.catalog, End: end, Tag: x.tag, GID: x.gid}
+	request := wire.Request{Stream: x.id, Open: x.open, Catalog: x.catalog, End: end, Tag: x.tag, GID: x.gid, Routing: x.routing}
 	for _, some := range steps {
 		request.Steps = append(request.Steps, some...)
 	}

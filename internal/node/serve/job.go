@@ -29,6 +29,7 @@ type job struct {
 	*stream
 	*wire.Request
 	first bool
+	routed
 	progress
 }
 
@@ -110,7 +111,9 @@ func (j *job) run() {
 	if !j.first && j.cameAsRead {
 		j.refuseLateWrite()
 	}
-	switch {
+	switch j.checkRouting(); {
+	case j.misrouted:
+		return
 	case !j.ok():
 		j.runOwed()
 	case j.first:
@@ -123,7 +126,7 @@ func (j *job) run() {
 	if j.dropsBackend {
 		j.returnBackend()
 	}
-	if j.failure != nil && j.refusal == nil {
+	if j.recheckRouting(); j.failure != nil && j.refusal == nil {
 		j.blameCatalog()
 		j.blamePlacement()
 		j.blameDoubt()
@@ -301,9 +304,9 @@ func (j *job) end(kept []byte, flags wire.StepFlags) {
 	switch plan.seal {
 	case noSeal:
 	case tameSeal:
-		j.queueOwn(checkPart, "", j.key.SealTame(version, j.Tag, kept))
+		j.queueOwn(checkPart, "", j.askingTenure(j.key.SealTame(version, j.Tag, kept)))
 	case fullSeal:
-		j.queueOwn(checkPart, "", j.key.Seal(version, j.Tag, kept))
+		j.queueOwn(checkPart, "", j.askingTenure(j.key.Seal(version, j.Tag, kept)))
 	case untaggedSeal:
 		j.queueOwn(checkPart, "", j.key.Seal(version, wire.Tag{}, nil))
 	}
@@ -334,7 +337,7 @@ func (j *job) blameCatalog() {
 	}
 	version, err := j.server.readVersion(j.duty)
 	if err != nil {
-		j.refuse(wire.Aborted, "the shard's PostgreSQL does not answer")
+		j.refuse(wire.Aborted, reasonSilent)
 	} else if version != j.Catalog {
 		j.refuseCatalog()
 	}
@@ -377,6 +380,8 @@ func (j *job) reply() *parcel {
 		}
 	case j.refusal != nil:
 		p.Data, p.Outcome, p.Reason = nil, j.refusal.outcome, j.refusal.reason
+	case j.misrouted:
+		p.Outcome, p.Misrouted, p.provisional = wire.Failed, true, true
 	case j.failure != nil:
 		p.Data, p.Outcome = appendError(p.Data, j.failure), wire.Failed
 	case j.End == wire.Stay && j.Cut != nil && j.Cut.Quiet:

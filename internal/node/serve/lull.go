@@ -21,7 +21,7 @@ type lull struct {
 }
 
 func writesUnasked(call *wire.Call) bool {
-	return call.AddEntries != nil || call.PruneEntries != nil || call.CatchUp != nil || call.Forget != nil
+	return call.AddEntries != nil || call.PruneEntries != nil || call.CatchUp != nil || call.Forget != nil || call.LearnMap != nil
 }
 
 // enter waits until there is no lull.

@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/twophase"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wire"
 )
 
@@ -162,6 +163,9 @@ func dispatch[T any](frame link.Frame, handle func(*T) error) error {
 func (p *peer) onRequest(request *wire.Request) error {
 	if err := validate(request); err != nil {
 		return fmt.Errorf("stream %d: %w", request.Stream, err)
+	}
+	if !p.conn.Speaks(4) && len(request.Steps) > 0 {
+		request.Routing = owners.Founded
 	}
 	st := p.stream(request.Stream)
 	switch {

@@ -14,7 +14,7 @@ import (
 
 // checkReadSQL is schema.Check, except that it fails if the transaction wrote.
 // So even a misjudged read can't commit without a tag.
-const checkReadSQL = "SELECT zoneproof.refuse_stranger() WHERE zoneproof.check_request($1)"
+const checkReadSQL = "SELECT CASE WHEN zoneproof.check_request($1) THEN zoneproof.refuse_stranger() ELSE false END"
 
 // judge is an inert.Judge with the catalog version that it knows.
 type judge struct {
@@ -114,7 +114,7 @@ func (j *job) read() {
 	j.queueSteps()
 	check := schema.Check(j.Catalog)
 	check.SQL = checkReadSQL
-	j.queueOwn(readPart, "", check)
+	j.queueOwn(readPart, "", j.askingTenure(check))
 	began := time.Now()
 	j.exchange(stepPart)
 	j.clean = j.ok()

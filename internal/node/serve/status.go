@@ -48,6 +48,7 @@ func (s *Server) greet(p *peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.publishLocked()
+	p.sendMap(s.announced)
 	p.conn.Send(wire.KindStatus, s.status)
 	close(p.ready)
 }

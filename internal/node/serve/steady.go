@@ -108,7 +108,7 @@ func (j *job) exchangeSteps(tame bool) {
 	if tags {
 		check = j.key.SealTame(j.Catalog, j.Tag, nil)
 	}
-	j.queueOwn(checkPart, j.backend.OwnPortal(), check)
+	j.queueOwn(checkPart, j.backend.OwnPortal(), j.askingTenure(check))
 	if j.exchange(stepPart); tags && j.ok() && j.wrote {
 		j.tagged = j.Tag
 	}

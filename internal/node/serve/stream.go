@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
 )
@@ -43,6 +44,8 @@ type stream struct {
 	// cameAsRead says that no pause between writes applied to it.
 	cameAsRead bool
 	draws      draws
+	// tenureAtStart is no later than that of its first snapshot.
+	tenureAtStart owners.Tenure
 	session
 	commits commits.Stream
 
@@ -80,7 +83,7 @@ func (st *stream) run(request *wire.Request) {
 		j.refuseFenced()
 		st.runInTurn(j)
 		j.noteSnapshot()
-		if j.End != wire.Stay || j.refusal != nil {
+		if j.End != wire.Stay && !j.misrouted || j.refusal != nil {
 			break
 		}
 		st.release(j.reply())
@@ -138,19 +141,12 @@ func (st *stream) qualify(j *job) bool {
 	}
 	st.mu.Unlock()
 	switch {
-	case !st.ownsKey():
-		j.refuse(wire.Aborted, fmt.Sprintf("shard %d does not own the key: the router's topology is wrong", st.server.config.Shard))
 	case now.Postgres == nil || (!serves && !leads) || chans.Closed(endOf(now)) || !st.server.migrated(now):
 		j.refuseUnserved()
 	case len(j.Steps) > 0 && j.Catalog < st.server.version.Load() && !st.joinsBlock():
 		j.refuse(wire.WrongCatalog, reasonCatalog)
 	}
 	return j.refusal == nil
-}
-
-func (st *stream) ownsKey() bool {
-	owned := st.server.hashes
-	return st.open.Scope != wire.OneKey || (owned.First <= st.open.Key && st.open.Key <= owned.Last)
 }
 
 // flagsOf leaves out the steps that start no statement and run none.

@@ -56,7 +56,7 @@ func (s *Session) describeAndRun(p *portal, maxRows uint32) error {
 	case !txn.IsStale(err):
 		p.owesDescription, st.fixed = false, true
 	case !s.Out.Rewind(mark):
-		return txn.ErrSchemaChanged
+		return txn.TooLate(err)
 	}
 	return err
 }

@@ -61,21 +61,21 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 
 // route places a portal that shards run, and picks the executor for that place.
 func (s *Session) route(p *portal) error {
-	st, topology := p.statement, s.View.Topology()
+	st, owners := p.statement, s.View.Map()
 	var route plan.Route
 	var refusal error
 	if p.simple() {
-		route, refusal = st.simple.Route(p.plan, topology)
+		route, refusal = st.simple.Route(p.plan, owners)
 	} else if err := s.checkParams(p); err != nil {
 		return err
 	} else {
-		route, refusal = p.plan.Route(topology, s.params)
+		route, refusal = p.plan.Route(owners, s.params)
 	}
 	if refusal != nil {
 		if !p.plan.MayMerge() {
 			return refusal
 		}
-		route = plan.Route{Target: plan.AllShards, Footprint: route.Footprint}
+		route = plan.Route{Target: plan.AllShards, Footprint: route.Footprint, Basis: route.Basis}
 	}
 	if err := s.locate(&p.place, &st.scope, p.plan, &route); err != nil {
 		return err

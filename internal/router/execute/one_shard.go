@@ -98,5 +98,8 @@ func (p *portal) again(s *executor.Env) *txn.Place {
 	if p.place.Catalog = s.PipelineOn(p.place.Shard); p.place.Catalog == nil {
 		p.place.Catalog = s.Catalog()
 	}
+	if p.plan.Kind == plan.Query && p.plan.Tag == "SELECT" { // any other takes its snapshot as it runs
+		p.place.Basis = p.place.OnceOpen()
+	}
 	return &p.place
 }

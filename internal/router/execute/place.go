@@ -34,7 +34,9 @@ func (s *Session) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *
 		Ties:  p.HasAny(effect.Opaque, effect.Writes, effect.Clock, effect.HiddenClock, effect.AsksStart) || len(p.Settings) > 0,
 		Reads: !p.MayWrite() && (p.Kind == plan.Query || p.Kind == plan.Show),
 	}
-	at.Reach = snapshot.ReachOf(p, route)
+	at.Reach, at.Basis = snapshot.ReachOf(p, route), route.Basis
+	at.Rereads = p.MayWrite() || p.HasAny(effect.CallsVolatile, effect.ReachesVolatile)
+	s.ExpectSteps(&at.Basis)
 	at.WritesRows, at.Ticks = p.Has(effect.CodeWrites) && !at.Footprint.Empty(), p.Ticks()
 	s.Tx.Expect(p)
 	at.Needs = p.Needs(scope.Catalog)
@@ -80,7 +82,7 @@ func (s *Session) locateCursor(at txn.Place, name string) (_ txn.Place, err erro
 		return at, pgmsg.Unsupported("this portal is not on one shard, so SQL cannot name it", "Use the protocol's Execute and Close messages.")
 	default:
 		at.Shard, at.Flags = known.place.Shard, at.Flags|known.place.Flags&(wire.Unkeyed|wire.ShowsSQL|wire.Draws)
-		at.Reach, at.Needs = known.place.Reach, known.place.Needs
+		at.Reach, at.Needs, at.Basis = known.place.Reach, known.place.Needs, known.place.OnceOpen()
 	}
 	return at, err
 }

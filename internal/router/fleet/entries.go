@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/stop"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -26,20 +26,22 @@ func Today() wire.Date { return wire.Date(time.Now().UnixMilli()) }
 // AddEntries returns once entries that point to a shard are durable (rule 21). Like a
 // request, it waits for a primary only until the ticket's deadline.
 func (f *Fleet) AddEntries(ctx context.Context, shard int, entries []wire.Entry, t Ticket) error {
-	var calls []addressed
-	for owner, own := range byOwner(f.Topology(), entries, func(e wire.Entry) uint64 { return e.Value.Hash }) {
-		if s := f.shards[owner]; s.hopeless(s.view.Load(), &t) {
-			return ErrNoPrimary
-		}
-		for some := range slices.Chunk(own, wire.MaxEntries) {
-			calls = append(calls, addressed{owner, wire.Call{AddEntries: &wire.AddEntries{Shard: shard, Entries: some}}})
-		}
-	}
 	ctx, cancel := context.WithDeadlineCause(ctx, t.Deadline(), ErrNoPrimary)
 	defer cancel()
-	return inParallel(len(calls), func(i int) error {
-		_, err := f.Ask(ctx, calls[i].shard, calls[i].call)
-		return err
+	return f.untilRouted(ctx, func(m *owners.Map) error {
+		var calls []addressed
+		for owner, own := range byOwner(m, entries, func(e wire.Entry) uint64 { return e.Value.Hash }) {
+			if s := f.shards[owner]; s.hopeless(s.view.Load(), &t) {
+				return ErrNoPrimary
+			}
+			for some := range slices.Chunk(own, wire.MaxEntries) {
+				calls = append(calls, addressed{owner, wire.Call{Tenure: m.Tenure(owner), AddEntries: &wire.AddEntries{Shard: shard, Entries: some}}})
+			}
+		}
+		return inParallel(len(calls), func(i int) error {
+			_, err := f.Ask(ctx, calls[i].shard, calls[i].call)
+			return err
+		})
 	})
 }
 
@@ -47,8 +49,10 @@ func (f *Fleet) AddEntries(ctx context.Context, shard int, entries []wire.Entry,
 // first if it may. The answer is Unknown if it gets none in time.
 func (f *Fleet) FindShards(ctx context.Context, values []wire.Value, replica bool, t Ticket) (all wire.Found) {
 	var calls []addressed
-	for owner, own := range byOwner(f.Topology(), values, func(v wire.Value) uint64 { return v.Hash }) {
-		calls = append(calls, addressed{owner, wire.Call{FindEntries: &wire.FindEntries{Values: own, Primary: !replica}}})
+	m := f.Map()
+	for owner, own := range byOwner(m, values, func(v wire.Value) uint64 { return v.Hash }) {
+		calls = append(calls, addressed{owner, wire.Call{Tenure: m.Tenure(owner), FindEntries: &wire.FindEntries{Values: own, Primary: !replica}}})
+		all.Tenures += m.Tenure(owner) * owners.Tenure(len(own))
 	}
 	answers := make([]wire.Answer, len(calls))
 	if inParallel(len(calls), func(i int) (err error) {
@@ -89,6 +93,9 @@ func (f *Fleet) find(ctx context.Context, c addressed, t Ticket) (wire.Answer, e
 // Ask repeats a call until the shard's primary answers it, or ctx ends. A refusal is an error.
 func (f *Fleet) Ask(ctx context.Context, shard int, call wire.Call) (wire.Answer, error) {
 	answer, err := f.shards[shard].askPrimary(ctx, call)
+	if answer.Misrouted {
+		return answer, errMisrouted
+	}
 	if err == nil && answer.Error != "" {
 		err = fmt.Errorf("shard %d %w: %s", shard, ErrRefused, answer.Error)
 	}
@@ -102,10 +109,10 @@ type addressed struct {
 }
 
 // byOwner groups items by the shards that own their hashes.
-func byOwner[T any](t *topology.Topology, items []T, hash func(T) uint64) map[int][]T {
+func byOwner[T any](m *owners.Map, items []T, hash func(T) uint64) map[int][]T {
 	groups := map[int][]T{}
 	for _, item := range items {
-		owner := t.ShardOf(hash(item))
+		owner := m.ShardOf(hash(item))
 		groups[owner] = append(groups[owner], item)
 	}
 	return groups

@@ -15,6 +15,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 )
 
@@ -43,6 +44,7 @@ type Fleet struct {
 	shards    []*shard
 	buffer    buffer
 	catalogs  catalogs
+	owners    ownerMaps
 	contact   contact
 	dials     dialQueues
 	failovers failovers
@@ -70,6 +72,7 @@ func New(config Config) *Fleet {
 		f.shards = append(f.shards, newShard(f, index))
 	}
 	f.contact.init()
+	f.owners.init(owners.Founding(f.Topology()))
 	f.loadCatalog()
 	return f
 }
@@ -90,6 +93,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.watchOutages)
 	f.spawn(f.verifyAwaited)
 	f.spawn(f.keepSwept)
+	f.spawn(f.keepMapShared)
 	<-ctx.Done()
 	f.tasksMu.Lock()
 	f.end()

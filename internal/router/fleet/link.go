@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -93,6 +94,11 @@ func (l *nodeLink) dispatch(frame link.Frame, reply *wire.Reply) (err error) {
 		var status wire.Status
 		if err = frame.Decode(&status); err == nil {
 			l.shard.heard(l, status)
+		}
+	case wire.KindMap:
+		var holdings []owners.Holding
+		if err = frame.Decode(&holdings); err == nil {
+			l.hearMap(holdings)
 		}
 	case wire.KindErrand:
 		var errand wire.Errand

@@ -228,7 +228,7 @@ func (s *Stream) push(reply *wire.Reply) {
 	switch {
 	case reply.Outcome >= wire.Aborted && reply.Reason != "":
 		s.finish(errors.New(reply.Reason))
-	case reply.Outcome >= wire.Aborted, reply.Outcome != wire.More && s.last:
+	case reply.Outcome >= wire.Aborted, reply.Outcome != wire.More && s.last && !reply.Misrouted:
 		s.finish(errOver)
 	default:
 		s.changed.Signal()

@@ -12,7 +12,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/chans"
-	"zoneproof/internal/topology"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wire"
 )
 
@@ -28,7 +28,7 @@ const (
 // Backfill writes the entries of all the rows that exist. It carries on through failovers.
 func (f *Fleet) Backfill(ctx context.Context, index wire.IndexID) error {
 	return f.onEachShard(ctx, func(ctx context.Context, shard int) error {
-		return f.scan(ctx, shard, index, func(_ topology.Range, hashes []uint64) (call wire.Call, needed bool) {
+		return f.scan(ctx, shard, index, false, func(_ owners.Range, hashes []uint64) (call wire.Call, needed bool) {
 			entries := make([]wire.Entry, len(hashes))
 			for i, hash := range hashes {
 				entries[i].Value = wire.Value{Index: index, Hash: hash}
@@ -82,7 +82,7 @@ func (f *Fleet) sweep(ctx context.Context, shard int, floor wire.Date) error {
 	for _, relation := range f.Catalog().Relations {
 		for _, index := range relation.Indexes {
 			id := wire.IndexID(index.ID)
-			if err := f.scan(ctx, shard, id, func(hashes topology.Range, live []uint64) (wire.Call, bool) {
+			if err := f.scan(ctx, shard, id, true, func(hashes owners.Range, live []uint64) (wire.Call, bool) {
 				return wire.Call{PruneEntries: &wire.PruneEntries{Index: id, Shard: shard, Range: hashes, Floor: raised.Floor, Live: live}}, true
 			}); err != nil {
 				return err
@@ -94,7 +94,7 @@ func (f *Fleet) sweep(ctx context.Context, shard int, floor wire.Date) error {
 
 // scan cuts all hashes into ranges that have one owner and few of a shard's values. It makes
 // the call that each of those needs.
-func (f *Fleet) scan(ctx context.Context, shard int, index wire.IndexID, callFor func(topology.Range, []uint64) (call wire.Call, needed bool)) error {
+func (f *Fleet) scan(ctx context.Context, shard int, index wire.IndexID, prunes bool, callFor func(owners.Range, []uint64) (call wire.Call, needed bool)) error {
 	for first := uint64(0); ; {
 		answer, err := f.Ask(ctx, shard, wire.Call{ScanValues: &wire.ScanValues{Index: index, First: first}})
 		if err != nil {
@@ -104,33 +104,49 @@ func (f *Fleet) scan(ctx context.Context, shard int, index wire.IndexID, callFor
 		if _, err := binary.Decode(answer.Scanned.Hashes, binary.BigEndian, hashes); err != nil {
 			return err
 		}
-		queues := map[int][]wire.Call{}
-		cutUp(f.Topology(), topology.Range{First: first, Last: answer.Scanned.Last}, hashes, func(owner int, part topology.Range, own []uint64) {
-			if call, needed := callFor(part, own); needed {
-				queues[owner] = append(queues[owner], call)
-			}
-		})
-		// Each owner gets one call at a time, so that the entries of new rows don't queue behind many.
-		if err := inParallel(len(f.shards), func(owner int) error {
-			for _, call := range queues[owner] {
-				if _, err := f.Ask(ctx, owner, call); err != nil {
-					return err
-				}
-			}
-			return nil
-		}); err != nil || answer.Scanned.Last == math.MaxUint64 {
+		scanned := owners.Range{First: first, Last: answer.Scanned.Last}
+		// A replica of the shard may still show rows that a step has just taken (rule 33).
+		if prunes && !f.MapSettled(f.Map()) && !chans.Sleep(ctx, mapSettling) {
+			return context.Cause(ctx)
+		}
+		if err := f.deal(ctx, scanned, hashes, callFor); err != nil || scanned.Last == math.MaxUint64 {
 			return err
 		}
 		first = answer.Scanned.Last + 1
 	}
 }
 
+// deal makes the calls for a range. One that a step has overtaken is cut up anew.
+func (f *Fleet) deal(ctx context.Context, whole owners.Range, hashes []uint64, callFor func(owners.Range, []uint64) (call wire.Call, needed bool)) error {
+	queues := map[int][]func(*owners.Map) error{}
+	cutUp(f.Map(), whole, hashes, func(owner int, part owners.Range, own []uint64) {
+		queues[owner] = append(queues[owner], func(m *owners.Map) (err error) {
+			cutUp(m, part, own, func(owner int, part owners.Range, own []uint64) {
+				if call, needed := callFor(part, own); needed && err == nil {
+					call.Tenure = m.Tenure(owner)
+					_, err = f.Ask(ctx, owner, call)
+				}
+			})
+			return err
+		})
+	})
+	// Each owner gets one call at a time, so that the entries of new rows don't queue behind many.
+	return inParallel(len(f.shards), func(owner int) error {
+		for _, calls := range queues[owner] {
+			if err := f.untilRouted(ctx, calls); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // cutUp visits ranges that together make the whole, each with its share of some sorted hashes.
-func cutUp(t *topology.Topology, whole topology.Range, hashes []uint64, visit func(owner int, part topology.Range, own []uint64)) {
+func cutUp(m *owners.Map, whole owners.Range, hashes []uint64, visit func(owner int, part owners.Range, own []uint64)) {
 	const most = wire.MaxEntries / 4
-	for part := (topology.Range{First: whole.First}); ; part.First = part.Last + 1 {
-		owner := t.ShardOf(part.First)
-		if part.Last = min(t.RangeOf(owner).Last, whole.Last); len(hashes) > most {
+	for part := (owners.Range{First: whole.First}); ; part.First = part.Last + 1 {
+		owner, owned := m.RangeAt(part.First)
+		if part.Last = min(owned.Last, whole.Last); len(hashes) > most {
 			part.Last = min(part.Last, hashes[most-1])
 		}
 		count, found := slices.BinarySearch(hashes, part.Last)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
@@ -25,12 +26,13 @@ func TestRangesOfASweepLeaveNoGapAndHoldTheirHashes(t *testing.T) {
 		hashes = append(hashes, random.Uint64()/2)
 	}
 	hashes = slices.Compact(slices.Sorted(slices.Values(hashes)))
+	m := owners.Founding(cluster)
 	for _, some := range [][]uint64{hashes, hashes[500:1500], hashes[:1]} {
-		whole, got := topology.Range{First: some[0], Last: some[len(some)-1]}, []uint64{}
+		whole, got := owners.Range{First: some[0], Last: some[len(some)-1]}, []uint64{}
 		next := whole.First
-		cutUp(cluster, whole, some, func(owner int, part topology.Range, own []uint64) {
+		cutUp(m, whole, some, func(owner int, part owners.Range, own []uint64) {
 			require.Equal(t, next, part.First)
-			require.Equal(t, []int{owner, owner}, []int{cluster.ShardOf(part.First), cluster.ShardOf(part.Last)})
+			require.Equal(t, []int{owner, owner}, []int{m.ShardOf(part.First), m.ShardOf(part.Last)})
 			require.LessOrEqual(t, len(own), wire.MaxEntries)
 			require.False(t, slices.ContainsFunc(own, func(hash uint64) bool { return hash < part.First || hash > part.Last }))
 			next, got = part.Last+1, append(got, own...)

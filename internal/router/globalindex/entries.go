@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -22,7 +22,7 @@ const maxEarlyEntries = wire.MaxEntries
 
 // Cluster keeps the entries.
 type Cluster interface {
-	Topology() *topology.Topology
+	Map() *owners.Map
 	Shard(index int) fleet.Shard
 	AddEntries(ctx context.Context, shard int, entries []wire.Entry, t fleet.Ticket) error
 }
@@ -116,7 +116,7 @@ func (e *Entries) For(c Cluster, shard int, end wire.End, await func(written <-c
 }
 
 func (w *entryWrite) failingOver(c Cluster) bool {
-	return !chans.Closed(w.done) && !c.Shard(c.Topology().ShardOf(w.entries[0].Value.Hash)).Admitting
+	return !chans.Closed(w.done) && !c.Shard(c.Map().ShardOf(w.entries[0].Value.Hash)).Admitting
 }
 
 // Write writes entries that a shard has asked for. Waited says that it may have met a failover.
@@ -129,10 +129,10 @@ func Write(ctx context.Context, c Cluster, shard int, entries []wire.Entry, t fl
 
 // keepers adds up the epochs of the shards that keep some entries, and says whether all of those admit requests.
 func keepers(c Cluster, entries []wire.Entry) (epochs uint64, served bool) {
-	t, seen := c.Topology(), map[int]bool{}
+	m, seen := c.Map(), map[int]bool{}
 	served = true
 	for _, e := range entries {
-		if index := t.ShardOf(e.Value.Hash); !seen[index] {
+		if index := m.ShardOf(e.Value.Hash); !seen[index] {
 			shard := c.Shard(index)
 			seen[index], epochs, served = true, epochs+uint64(shard.Epoch), served && shard.Admitting
 		}

@@ -3,9 +3,9 @@ package globalindex
 import (
 	"slices"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/snapshot"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -25,7 +25,7 @@ var errIndexGrew = pgmsg.NewError(pgmsg.CodeRetry, "a global index changed while
 
 // Reader is the session that looks values up.
 type Reader interface {
-	Topology() *topology.Topology
+	Map() *owners.Map
 	AllShards() []int
 	// AvailableShard returns one that admits requests, if it can.
 	AvailableShard(preferred int) int
@@ -62,9 +62,10 @@ type attempt struct {
 }
 
 type lookup struct {
-	values []wire.Value
-	shards []int
-	prunes wire.Prunes
+	values  []wire.Value
+	shards  []int
+	prunes  wire.Prunes
+	tenures owners.Tenure
 }
 
 // With calls start, which may call Find. It calls it again if what that found has proved
@@ -83,11 +84,8 @@ func (l *Lookups) With(replica bool, start func() error) error {
 // then take a global snapshot on primaries, even on one.
 func (l *Lookups) Narrowed() bool { return len(l.made) > 0 }
 
-// KeyOn returns a key of a shard's that stands for the statement's first value, so that a popular one is capped as a hot key is.
-func (l *Lookups) KeyOn(shard int) uint64 {
-	owned := l.reader.Topology().RangeOf(shard)
-	return owned.First + l.made[0].values[0].Hash%max(owned.Last-owned.First, 1)
-}
+// Key stands for the statement's first value, so that a popular one is capped as a hot key is.
+func (l *Lookups) Key() uint64 { return l.made[0].values[0].Hash }
 
 // Find returns, in order, at least one shard, and all on which the statement could see a row with one
 // of some values. It gives one statement the same answer each time.
@@ -115,10 +113,10 @@ func (l *Lookups) Find(values []wire.Value) ([]int, error) {
 	if found.Unknown {
 		shards = l.reader.AllShards()
 	} else if len(shards) == 0 { // one must still give the columns, or the count
-		shards = []int{l.reader.AvailableShard(l.reader.Topology().ShardOf(values[0].Hash))}
+		shards = []int{l.reader.AvailableShard(l.reader.Map().ShardOf(values[0].Hash))}
 	}
 	slices.Sort(shards)
-	l.made = append(l.made, lookup{values, slices.Compact(shards), found.Before})
+	l.made = append(l.made, lookup{values, slices.Compact(shards), found.Before, found.Tenures})
 	return l.made[len(l.made)-1].shards, nil
 }
 
@@ -139,14 +137,15 @@ func (l *Lookups) compare(round snapshot.Round) error {
 		return nil
 	}
 	for _, made := range l.made {
-		if len(made.shards) == len(l.reader.Topology().Shards) {
+		if len(made.shards) == l.reader.Map().Shards() {
 			continue
 		}
 		now, err := l.reader.Search(made.values, false)
 		if err != nil {
 			return err
 		}
-		if now.Unknown || now.After != made.prunes || slices.ContainsFunc(now.Shards, func(shard int) bool { return !slices.Contains(made.shards, shard) }) {
+		if now.Unknown || now.After != made.prunes || now.Tenures != made.tenures ||
+			slices.ContainsFunc(now.Shards, func(shard int) bool { return !slices.Contains(made.shards, shard) }) {
 			l.grew = true
 			return errIndexGrew
 		}

@@ -152,7 +152,7 @@ func (c *compiler) routeOf(stmt *pg.SelectStmt) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := p.Route(c.Topology, c.Params); err != nil {
+	if _, err := p.Route(c.Owners, c.Params); err != nil {
 		c.refusal = err
 		return nil, nil
 	}
@@ -242,7 +242,7 @@ func (q *Query) Suits(x *Execution) bool {
 }
 
 func (st *step) checkRoutes(x *Execution) error {
-	_, err := st.route.Route(x.Topology, x.Params)
+	_, err := st.route.Route(x.Owners, x.Params)
 	for _, in := range st.inputs {
 		err = errors.Join(err, in.step.checkRoutes(x))
 	}

@@ -59,7 +59,7 @@ func (e *explainer) step(st *step) error {
 	if err != nil {
 		return err
 	}
-	route := Route(shards, len(e.Topology.Shards))
+	route := Route(shards, e.Owners.Shards())
 	if st.keys != nil {
 		route = fmt.Sprint("the shards of the keys from step ", 1+slices.Index(e.steps, st.keys.input.step))
 	}

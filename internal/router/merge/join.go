@@ -247,6 +247,6 @@ func (r *run) shardsWithKeys(st *step) ([]int, error) {
 	if err != nil {
 		return nil, err
 	}
-	named, ok := plan.ShardsOfKeys(r.Topology, st.keys.keyType, st.keys.input.columns[st.keys.column].oid, params[1+st.keys.column])
+	named, ok := plan.ShardsOfKeys(r.Owners, st.keys.keyType, st.keys.input.columns[st.keys.column].oid, params[1+st.keys.column])
 	return slices.DeleteFunc(slices.Clone(shards), func(shard int) bool { return ok && !slices.Contains(named, shard) }), nil
 }

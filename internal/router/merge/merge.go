@@ -13,8 +13,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/plan"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -69,10 +69,10 @@ type Page struct {
 
 // Execution is one execution of a client's statement.
 type Execution struct {
-	Planner  *plan.Planner
-	Scope    plan.Scope
-	Topology *topology.Topology
-	Shards   Shards
+	Planner *plan.Planner
+	Scope   plan.Scope
+	Owners  *owners.Map
+	Shards  Shards
 
 	SQL    string
 	Plan   *plan.Plan

@@ -63,13 +63,13 @@ func (r *Rows) Next() (body []byte, err error) {
 
 // shardsOf returns nil for a step that any shard can run.
 func (r *run) shardsOf(st *step) ([]int, error) {
-	route, err := st.route.Route(r.Topology, r.Params)
+	route, err := st.route.Route(r.Owners, r.Params)
 	switch route.Target {
 	case plan.AllShards:
 		if route.Lookup != nil {
 			return r.Shards.Find(route.Lookup)
 		}
-		for shard := range r.Topology.Shards {
+		for shard := range r.Owners.Shards() {
 			route.Shards = append(route.Shards, shard)
 		}
 	case plan.OneShard:

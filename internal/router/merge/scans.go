@@ -34,7 +34,7 @@ func (q *Query) Scout(x *Execution) ([]int, error) {
 		}
 		return r.shardsOf(st)
 	})
-	if err != nil || len(certain) == len(x.Topology.Shards) {
+	if err != nil || len(certain) == x.Owners.Shards() {
 		return certain, err
 	}
 	_, shards, err := q.shardsBy(r.shardsWithKeys)

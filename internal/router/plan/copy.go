@@ -11,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/copyrows"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/router/plan/naming"
@@ -19,7 +20,6 @@ import (
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/sqlerr"
 	"zoneproof/internal/terse"
-	"zoneproof/internal/topology"
 )
 
 // Copy describes a COPY, whose plan is a Query. One TO STDOUT is routed as its query is.
@@ -64,8 +64,8 @@ type Copy struct {
 func (p *Plan) Copy() *Copy { return p.placement.copy }
 
 // ShardOf is for [copyrows.Key]. The hash is zero if the row may be stored under another key.
-func (c *Copy) ShardOf(t *topology.Topology, value []byte) (shard int, hash uint64, ok bool) {
-	keys := keySet{topology: t}
+func (c *Copy) ShardOf(m *owners.Map, value []byte) (shard int, hash uint64, ok bool) {
+	keys := keySet{owners: m}
 	keys.addValue(value, encoding{key: c.Table.KeyType, binary: c.Format.Binary}, false)
 	return keys.shard, terse.Choose(keys.padded, 0, keys.hash), keys.found
 }
@@ -250,5 +250,5 @@ func (p *Plan) routeCopyFrom(keys keySet) (Route, error) {
 	if refusal == nil {
 		refusal = p.collect(&keys)
 	}
-	return Route{Target: AllShards}, terse.Choose(len(keys.topology.Shards) > 1, refusal, nil)
+	return Route{Target: AllShards}, terse.Choose(keys.owners.Shards() > 1, refusal, nil)
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/router/plan/finding"
 	"zoneproof/internal/router/plan/naming"
@@ -255,7 +256,7 @@ func (p *Plan) routeDivided(empty keySet, refusal error) (Route, error) {
 	case !readable && place.division.listed:
 		return Route{}, refusal
 	case !readable:
-		return Route{Target: AllShards}, nil
+		return Route{Target: AllShards, Basis: owners.Basis{Rows: owners.EveryRow}}, nil
 	}
 	route := p.routeTo(&keys)
 	if group := place.groups[0]; place.division.listed {

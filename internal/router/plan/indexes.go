@@ -104,13 +104,13 @@ func valuesOf(empty keySet, groups []indexGroup) (values []wire.Value, ok bool) 
 // routeAll is the route of a statement that scatters, and names no key.
 func (p *Plan) routeAll(empty keySet) Route {
 	if p.placement.lookup == nil || p.placement.copy != nil {
-		return Route{Target: AllShards}
+		return Route{Target: AllShards, Basis: keyless}
 	}
 	values, ok := valuesOf(empty, p.placement.lookup)
 	if ok && len(values) == 0 { // NULL equals nothing
 		return p.routeTo(&empty)
 	}
-	return Route{Target: AllShards, Lookup: values}
+	return Route{Target: AllShards, Lookup: values, Basis: keyless}
 }
 
 // planGlobalIndex plans a call of zoneproof.global_index.

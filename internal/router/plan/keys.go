@@ -9,6 +9,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
@@ -20,7 +21,7 @@ import (
 // gives the same answer for them. A value that may equal a key in a way that
 // isn't known here, such as a float or padded text, is unreadable.
 type keySet struct {
-	topology *topology.Topology
+	owners   *owners.Map
 	params   Params
 	literals []confine.Literal
 
@@ -29,6 +30,7 @@ type keySet struct {
 	shard  int    // of the first key
 	others []int  // of the keys elsewhere
 	rows   footprint.Footprint
+	named  owners.Rows
 	// padded says that a key ends in a space, which a column with a limit of length may drop as it stores it.
 	padded bool
 	// hashes gets every key's, unless it is nil.
@@ -148,10 +150,11 @@ func (k *keySet) addHash(hash uint64) {
 		k.values = append(k.values, wire.Value{Index: k.index, Hash: hash})
 		return
 	}
+	k.named.AddKey(hash)
 	if k.rows.AddKey(hash); k.hashes != nil {
 		k.hashes = append(k.hashes, hash)
 	}
-	switch shard := k.topology.ShardOf(hash); {
+	switch shard := k.owners.ShardOf(hash); {
 	case !k.found:
 		k.found, k.hash, k.shard = true, hash, shard
 	case shard != k.shard:

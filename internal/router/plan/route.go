@@ -5,9 +5,9 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/effect"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -44,6 +44,8 @@ type Route struct {
 	Rows []int
 	// Footprint has the rows that it may use. It is set even if there is no route.
 	Footprint footprint.Footprint
+	// Basis is what it takes for granted of who owns those. It is set even then too.
+	Basis owners.Basis
 	// Listed says that it changes only the keys with these Hashes, which are too many
 	// for its Footprint. Those of a COPY are in its data instead.
 	Listed bool
@@ -66,14 +68,14 @@ type Params struct {
 
 // Route places a Query, Call, Lock or Declare; DDL and Maintenance get
 // AllShards, and other kinds AnyShard. If the cluster has a single shard, the
-// target is always OneShard. Only SomeShards and global indexes allocate.
-func (p *Plan) Route(t *topology.Topology, params Params) (Route, error) {
-	return p.route(keySet{topology: t, params: params})
+// target is always OneShard. Only several keys and global indexes allocate.
+func (p *Plan) Route(m *owners.Map, params Params) (Route, error) {
+	return p.route(keySet{owners: m, params: params})
 }
 
 // Route is [Plan.Route] for the plan that [Planner.Plan] gave this statement.
-func (s *Statement) Route(p *Plan, t *topology.Topology) (Route, error) {
-	return p.route(keySet{topology: t, literals: s.literals})
+func (s *Statement) Route(p *Plan, m *owners.Map) (Route, error) {
+	return p.route(keySet{owners: m, literals: s.literals})
 }
 
 // placement is what the analysis of a statement leaves for routing.
@@ -132,7 +134,11 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	if place.copy != nil && place.copy.From {
 		route, err := p.routeCopyFrom(empty)
 		route.Footprint = footprint.Footprint{Keys: footprint.Everything.Keys, Tables: place.tables}
-		route.Listed = place.copy.Table != nil && len(empty.topology.Shards) > 1 && !p.Effects.Meets(effect.BeyondKeys)
+		route.Listed = place.copy.Table != nil && empty.owners.Shards() > 1 && !p.Effects.Meets(effect.BeyondKeys)
+		if place.copy.Table != nil || p.Has(effect.Sharded) {
+			route.Basis.Rows = owners.EveryRow
+		}
+		p.completeBasis(&route.Basis, &empty)
 		return route, err
 	}
 	keys, refusal := empty, place.refusal
@@ -143,6 +149,12 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	if err != nil && p.Has(effect.GivesOwnNumber) {
 		err = ErrOwnNumber
 	}
+	if err != nil && p.usesAnyKey(&keys, refusal) {
+		route.Basis = keyless
+	} else if err != nil {
+		route.Basis.Rows = keys.named
+	}
+	p.completeBasis(&route.Basis, &keys)
 	if route.Footprint = p.footprint(&keys, refusal); route.Target == OneShard && p.Has(effect.Writes) {
 		route.Stores, _ = valuesOf(empty, place.stores)
 	}
@@ -154,11 +166,21 @@ func (p *Plan) route(empty keySet) (Route, error) {
 	return route, err
 }
 
+var keyless = owners.Basis{Rows: owners.EveryRow, Keyless: true}
+
+// completeBasis adds the map, and the rows that a statement may change besides those that chose its shards.
+func (p *Plan) completeBasis(basis *owners.Basis, keys *keySet) {
+	basis.Map = keys.owners
+	if p.Kind == DDL || keys.padded && p.MayWrite() || p.HasAny(effect.AnyKey, effect.WritesCopies) {
+		basis.Use |= owners.Whichever
+	}
+}
+
 func (p *Plan) routeCollected(empty, keys keySet, refusal error) (Route, error) {
 	place := &p.placement
 	switch {
-	case len(empty.topology.Shards) == 1:
-		return Route{Keyed: keys.found, Hash: keys.hash}, nil
+	case empty.owners.Shards() == 1:
+		return Route{Keyed: keys.found, Hash: keys.hash, Basis: owners.Basis{Rows: owners.EveryRow}}, nil
 	case place.everywhere && refusal == nil:
 		return Route{Target: AllShards}, nil
 	case refusal == nil:
@@ -169,7 +191,7 @@ func (p *Plan) routeCollected(empty, keys keySet, refusal error) (Route, error) 
 		return Route{Target: AllShards}, nil
 	case !place.scatters:
 		return Route{}, refusal
-	case place.copy != nil && place.copy.pinned && place.copy.shard >= 0 && place.copy.shard < len(empty.topology.Shards):
+	case place.copy != nil && place.copy.pinned && place.copy.shard >= 0 && place.copy.shard < empty.owners.Shards():
 		return Route{Shard: place.copy.shard}, nil
 	}
 	if keys = empty; len(place.scatterKeys) == 0 || !keys.addGroups(place.scatterKeys) {
@@ -196,9 +218,9 @@ func (p *Plan) routeTo(keys *keySet) Route {
 	case len(keys.others) > 0:
 		shards := append(keys.others, keys.shard) //nolint:gocritic // keys is not used again
 		slices.Sort(shards)
-		return Route{Target: SomeShards, Shards: shards}
+		return Route{Target: SomeShards, Shards: shards, Basis: owners.Basis{Rows: keys.named}}
 	case keys.found:
-		return Route{Shard: keys.shard, Keyed: true, Hash: keys.hash}
+		return Route{Shard: keys.shard, Keyed: true, Hash: keys.hash, Basis: owners.Basis{Rows: keys.named}}
 	case p.HasAny(effect.NeedsHome, effect.PrefersHome):
 		return Route{}
 	case p.HasAny(effect.Opaque, effect.NamesTransaction):

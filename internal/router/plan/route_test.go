@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/sql/sqlerr"
 	"zoneproof/internal/topology"
 )
@@ -38,12 +39,12 @@ var testScope = Scope{SearchPath: `"$user", public`, Role: "app", Catalog: &cata
 	},
 }}
 
-func shards(n int) *topology.Topology {
+func shards(n int) *owners.Map {
 	t := &topology.Topology{Shards: make([]topology.Shard, n)}
 	for i := range n {
 		t.Shards[i].Start = topology.EvenStart(i, n)
 	}
-	return t
+	return owners.Founding(t)
 }
 
 var four = shards(4)
@@ -80,7 +81,7 @@ func describe(route Route, err error) string {
 	}[route.Target]
 }
 
-func routeSimple(p *Planner, scope Scope, t *topology.Topology, sql string) (Route, error) {
+func routeSimple(p *Planner, scope Scope, m *owners.Map, sql string) (Route, error) {
 	statements, err := p.Split(nil, sql)
 	if err != nil || len(statements) == 0 {
 		return Route{}, err
@@ -89,7 +90,7 @@ func routeSimple(p *Planner, scope Scope, t *topology.Topology, sql string) (Rou
 	if err != nil {
 		return Route{}, err
 	}
-	return statements[0].Route(plan, t)
+	return statements[0].Route(plan, m)
 }
 
 func routeExtended(p *Planner, sql string, params Params) (Route, error) {
@@ -285,6 +286,7 @@ func TestEverySpellingHashesAlike(t *testing.T) {
 			require.NoError(t, err, condition)
 			want := Route{Shard: four.ShardOf(hash), Keyed: true, Hash: hash}
 			want.Footprint.AddKey(hash)
+			want.Basis = owners.Basis{Map: four, Rows: owners.Rows{Use: owners.Named, Hashes: owners.Only(hash)}}
 			want.Footprint.Tables = tablesOf(strings.Fields(condition)[0])
 			assert.Equal(t, want, route, condition)
 		}

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/terse"
 )
@@ -66,9 +67,9 @@ func (s *Share) Position(position int32) int32 {
 	return 0
 }
 
-// Divide makes a share for each shard of a route, whose Rows it is given. The text is the
+// Divide makes a share for each shard of a route, whose map and Rows it is given. The text is the
 // statement's, after [PinClock] if need be.
-func (p *Plan) Divide(sql string, shards, rows []int, drawn Drawn) map[int]*Share {
+func (p *Plan) Divide(sql string, m *owners.Map, shards, rows []int, drawn Drawn) map[int]*Share {
 	d, layout := p.placement.division, layoutOfInsert(sql)
 	writers, serials := make(map[int]*shareWriter, len(shards)), newSerialWriter(d, layout, drawn)
 	for _, shard := range shards {
@@ -88,7 +89,7 @@ func (p *Plan) Divide(sql string, shards, rows []int, drawn Drawn) map[int]*Shar
 	shares := make(map[int]*Share, len(shards))
 	for shard, w := range writers {
 		if !d.listed {
-			w.addQuery(d, shard, shards[0])
+			w.addQuery(d, m.Ranges(shard), shard == shards[0])
 		}
 		if w.copy(layout.clauses, len(layout.Tokens)); d.numbered {
 			w.add(", pg_catalog.current_setting(" + rowSetting + ")")
@@ -202,7 +203,7 @@ func (w *shareWriter) addRow(d *division, row [2]int, number int) {
 }
 
 // addQuery keeps the rows of one shard. The first shard gets those with no key, and rejects them.
-func (w *shareWriter) addQuery(d *division, shard, first int) {
+func (w *shareWriter) addQuery(d *division, owned []owners.Range, first bool) {
 	untyped := d.untyped
 	if untyped == nil && len(w.serials.outputs) > 0 {
 		untyped = make([]bool, d.width)
@@ -213,13 +214,27 @@ func (w *shareWriter) addQuery(d *division, shard, first int) {
 	w.add(" FROM (SELECT * FROM (")
 	w.copy(w.source, w.clauses)
 	w.add(") AS zoneproof_source OFFSET 0) AS zoneproof_rows (" + strings.Join(columns, ", ") + ") WHERE ")
-	own := fmt.Sprintf("COALESCE(zoneproof.shard_of(CAST(%s AS %s)), %d) OPERATOR(pg_catalog.=) %d", columns[d.key], keyCasts[d.keyType], first, shard)
+	own := fmt.Sprintf("COALESCE(pg_catalog.mod(pg_catalog.width_bucket(zoneproof.hash(CAST(%s AS %s)), %s), 2) OPERATOR(pg_catalog.=) 1, %t)",
+		columns[d.key], keyCasts[d.keyType], boundsOf(owned), first)
 	if d.numbered || w.lists != nil { // the subquery runs once, before the first row is counted
 		own = fmt.Sprintf(`CASE WHEN (SELECT pg_catalog.set_config(%[1]s, '0', true)) IS NULL THEN false
 			WHEN pg_catalog.set_config(%[1]s, CAST(CAST(pg_catalog.current_setting(%[1]s) AS pg_catalog.int8) OPERATOR(pg_catalog.+) 1 AS pg_catalog.text), true) IS NOT NULL
 			THEN %[2]s END`, rowSetting, own)
 	}
 	w.add(own)
+}
+
+// boundsOf is an array of the hashes at which some ranges begin and end. A shard's own zoneproof.shard_of
+// won't do, since an open transaction may not have taken in a step, and would then drop rows.
+func boundsOf(ranges []owners.Range) string {
+	const bound = "pg_catalog.decode('%016x', 'hex')"
+	var bounds []string
+	for _, r := range ranges {
+		if bounds = append(bounds, fmt.Sprintf(bound, r.First)); r.Last != owners.All.Last {
+			bounds = append(bounds, fmt.Sprintf(bound, r.Last+1))
+		}
+	}
+	return "CAST(ARRAY[" + strings.Join(bounds, ", ") + "] AS pg_catalog.bytea[])"
 }
 
 func (w *shareWriter) addOutputs(untyped []bool, columns []string) {

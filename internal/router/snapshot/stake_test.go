@@ -35,7 +35,7 @@ func TestAFootprintHasEveryKeyThatAStatementMayChange(t *testing.T) {
 	} {
 		p, err := plan.New(1<<20).Prepare(plan.Scope{Catalog: c, SearchPath: "public"}, sql)
 		require.NoError(t, err)
-		route, err := p.Route(view.Topology(), plan.Params{})
+		route, err := p.Route(view.Map(), plan.Params{})
 		require.NoError(t, err)
 		var k Stake
 		reach := ReachOf(p, &route)
@@ -46,7 +46,7 @@ func TestAFootprintHasEveryKeyThatAStatementMayChange(t *testing.T) {
 
 	var k Stake
 	k.ChangeKey(topology.HashInteger(7))
-	_, hash, _ := (&plan.Copy{Table: &c.Relations[1]}).ShardOf(view.Topology(), []byte("abc "))
+	_, hash, _ := (&plan.Copy{Table: &c.Relations[1]}).ShardOf(view.Map(), []byte("abc "))
 	k.ChangeKey(hash)
-	require.Empty(t, k.keys.Shares(view.Topology().ShardOf), "a COPY of such a key lists none")
+	require.Empty(t, k.keys.Shares(view.Map().ShardOf), "a COPY of such a key lists none")
 }

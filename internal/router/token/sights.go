@@ -3,6 +3,7 @@ package token
 import (
 	"slices"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
 )
 
@@ -15,6 +16,8 @@ type sight struct {
 	position wal.LSN
 	// replica is the Source of the last answer, if a replica gave it. That one never goes back, so it need not wait.
 	replica any
+	// tenure is the shard's, as far as the session's last router knew.
+	tenure owners.Tenure
 }
 
 // AfterSights is how far a replica must have replayed for what the session has seen. Source names it.
@@ -41,12 +44,24 @@ func (t *Session) Unsettled() (shards []int, others bool) {
 
 // Sight notes the position of a shard's answer. Replica names the one that gave it, or is nil.
 func (t *Session) Sight(shard int, position wal.LSN, replica any) {
-	now := sight{shard, position, replica}
+	now := sight{shard: shard, position: position, replica: replica}
 	if i := slices.IndexFunc(t.sights, func(s sight) bool { return s.shard == shard }); i >= 0 {
-		now.position = max(now.position, t.sights[i].position)
+		now.position, now.tenure = max(now.position, t.sights[i].position), t.sights[i].tenure
 		t.sights[i] = now
 		return
 	}
 	// Every fresh replica has what is settled.
 	t.sights = append(slices.DeleteFunc(t.sights, func(s sight) bool { return s.position <= t.codec.settled(s.shard) }), now)
+}
+
+// AdoptSight takes one from another router.
+func (t *Session) AdoptSight(shard int, position wal.LSN, tenure owners.Tenure) {
+	t.Sight(shard, position, nil)
+	t.sights[slices.IndexFunc(t.sights, func(s sight) bool { return s.shard == shard })].tenure = tenure
+}
+
+// Outruns reports whether the session has written or seen something after a step that a map lacks (rule 32).
+func (t *Session) Outruns(m *owners.Map) bool {
+	return slices.ContainsFunc(t.token.entries, func(e entry) bool { return e.tenure > m.Tenure(e.shard) }) ||
+		slices.ContainsFunc(t.sights, func(s sight) bool { return s.tenure > m.Tenure(s.shard) })
 }

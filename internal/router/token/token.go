@@ -11,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 )
@@ -25,6 +26,8 @@ type entry struct {
 	position wal.LSN
 	// met says that the session may have met a commit there whose other shards it doesn't know.
 	met bool
+	// tenure is the shard's, as far as the router that gave the position knew.
+	tenure owners.Tenure
 }
 
 func (t *Token) find(shard int) (int, bool) {
@@ -49,6 +52,9 @@ func (t *Token) Include(other *Token) {
 	for _, e := range other.entries {
 		if t.Add(e.shard, e.position); e.met {
 			t.Meet(e.shard)
+		}
+		if i, found := t.find(e.shard); found {
+			t.entries[i].tenure = max(t.entries[i].tenure, e.tenure)
 		}
 	}
 }
@@ -76,11 +82,14 @@ func (t *Token) Reset() { t.entries = nil }
 // checksum of all that. A position of zero follows an entry that is met, and
 // earlier releases pass over it. It needs no signature: a forged one can only send its own
 // session's reads to a primary.
+//
+// Once rows have moved, it has a second version, in which a tenure follows each position.
 const (
 	version       = 1
+	movedVersion  = 2
 	checksumBytes = 4
 	headerBytes   = 1 + checksumBytes
-	maxEntryBytes = 2 + binary.MaxVarintLen64
+	maxEntryBytes = 2 + 2*binary.MaxVarintLen64
 )
 
 var encoding = base64.RawURLEncoding.Strict()
@@ -93,6 +102,8 @@ type Codec struct {
 	// Orphaned, if set, reports whether some commit across shards has lately lacked its router. Its
 	// parts may then have committed seconds apart.
 	Orphaned func() bool
+	// Map, if set, returns the router's map of owners.
+	Map func() *owners.Map
 }
 
 // NewCodec makes a codec. For each shard, settled returns a position that the
@@ -124,14 +135,35 @@ func (c *Codec) MetElsewhere(t *Token, shard int) bool {
 func (c *Codec) Encode(t *Token) string {
 	t.entries = slices.DeleteFunc(t.entries, c.isSettled)
 	raw := make([]byte, 0, headerBytes+len(t.entries)*maxEntryBytes+checksumBytes)
-	raw = binary.BigEndian.AppendUint32(append(raw, version), c.cluster)
+	raw = binary.BigEndian.AppendUint32(append(raw, c.noteTenures(t)), c.cluster)
 	for _, e := range t.entries {
-		raw = binary.AppendUvarint(binary.AppendUvarint(raw, uint64(e.shard)), uint64(e.position))
-		if e.met {
-			raw = append(binary.AppendUvarint(raw, uint64(e.shard)), 0)
+		if raw = appendEntry(raw, e); e.met {
+			raw = appendEntry(raw, entry{shard: e.shard})
 		}
 	}
 	return encoding.EncodeToString(binary.BigEndian.AppendUint32(raw, crc32.ChecksumIEEE(raw)))
+}
+
+// noteTenures returns the version that the token then needs. A router hears of a step before any position that follows it.
+func (c *Codec) noteTenures(t *Token) (needed byte) {
+	needed = version
+	for i := range t.entries {
+		e := &t.entries[i]
+		if c.Map != nil {
+			e.tenure = max(e.tenure, c.Map().Tenure(e.shard))
+		}
+		if e.tenure > 0 {
+			needed = movedVersion
+		}
+	}
+	return needed
+}
+
+func appendEntry(raw []byte, e entry) []byte {
+	if raw = binary.AppendUvarint(binary.AppendUvarint(raw, uint64(e.shard)), uint64(e.position)); raw[0] == movedVersion {
+		return binary.AppendUvarint(raw, uint64(e.tenure))
+	}
+	return raw
 }
 
 // Merge adds a text's entries to the token. An empty text has none. The error is
@@ -145,19 +177,27 @@ func (c *Codec) Merge(t *Token, text string) error {
 		return err
 	}
 	var entries []entry
-	for len(raw) > 0 {
+	moved := raw[0] == movedVersion
+	for raw = raw[headerBytes:]; len(raw) > 0; {
 		shard, n := binary.Uvarint(raw)
 		position, m := binary.Uvarint(raw[max(n, 0):])
 		if n <= 0 || m <= 0 || shard >= uint64(c.shards) {
 			return invalid("is malformed")
 		}
-		entries, raw = append(entries, entry{int(shard), wal.LSN(position), position == 0}), raw[n+m:]
+		var tenure uint64
+		if raw = raw[n+m:]; moved {
+			if tenure, n = binary.Uvarint(raw); n <= 0 {
+				return invalid("is malformed")
+			}
+			raw = raw[n:]
+		}
+		entries = append(entries, entry{int(shard), wal.LSN(position), position == 0, owners.Tenure(tenure)})
 	}
 	t.Include(&Token{entries})
 	return nil
 }
 
-// open checks a text's envelope, and returns the bytes of its entries.
+// open checks a text's envelope, and returns its header and entries.
 func (c *Codec) open(text string) ([]byte, error) {
 	if len(text) > encoding.EncodedLen(headerBytes+topology.MaxShards*maxEntryBytes+checksumBytes) {
 		return nil, invalid("is too long")
@@ -167,12 +207,12 @@ func (c *Codec) open(text string) ([]byte, error) {
 	switch {
 	case err != nil || end < headerBytes || binary.BigEndian.Uint32(raw[end:]) != crc32.ChecksumIEEE(raw[:end]):
 		return nil, invalid("is malformed")
-	case raw[0] != version:
+	case raw[0] != version && raw[0] != movedVersion:
 		return nil, invalid("is from another release")
 	case binary.BigEndian.Uint32(raw[1:]) != c.cluster:
 		return nil, invalid("is from another cluster")
 	}
-	return raw[headerBytes:end], nil
+	return raw[:end], nil
 }
 
 func invalid(problem string) error {

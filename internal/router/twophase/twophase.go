@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/snapshot"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -20,7 +20,7 @@ var errAborted = errors.New("a shard rolled it back while its router was out of 
 
 // Cluster is where decisions are kept.
 type Cluster interface {
-	Topology() *topology.Topology
+	Map() *owners.Map
 	// Across names a transaction on some shards, the first of which decides.
 	Across(shards []int, changes *footprint.Footprint) (gid string, _ Decider)
 }
@@ -75,7 +75,7 @@ func prepare(c Cluster, all Participants, stake *snapshot.Stake, gid string) (wi
 			return 0, err
 		}
 	}
-	keys, span := stake.Shares(c.Topology().ShardOf), stake.Span(all.Shards())
+	keys, span := stake.Shares(c.Map().ShardOf), stake.Span(all.Shards()) // no step moves a key that it has changed
 	resume := all.SuspendIfSlow()
 	proposals, err := all.Prepare(gid, span, keys)
 	stamp, lost := resume()

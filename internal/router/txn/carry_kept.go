@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/door/protocol"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/guc"
 	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/resume"
@@ -66,7 +67,8 @@ func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 		k.token, keeps = text, append(keeps, protocol.Keep{Key: []byte{resume.KeptToken}, Value: []byte(text)})
 	}
 	for _, s := range k.sights {
-		keeps = append(keeps, protocol.Keep{Key: number([]byte{resume.KeptSight}, uint64(s.shard)), Value: number(nil, uint64(s.position))})
+		seen := number(number(nil, uint64(s.position)), uint64(co.View.Map().Tenure(s.shard)))
+		keeps = append(keeps, protocol.Keep{Key: number([]byte{resume.KeptSight}, uint64(s.shard)), Value: seen})
 	}
 	for _, name := range k.newDraws {
 		keeps = append(keeps, protocol.Keep{Key: append([]byte{resume.KeptDraw}, name...), Value: number(nil, uint64(k.draws[name]))})
@@ -87,14 +89,15 @@ func (c *Carried) KeepsIfCommitted(keeps []protocol.Keep) []protocol.Keep {
 func (c *Carried) Adopt(kind byte, name, value []byte) error {
 	co := c.co
 	shards := uint64(len(co.View.Topology().Shards))
-	switch n, _ := binary.Uvarint(value); kind {
+	switch n, size := binary.Uvarint(value); kind {
 	case resume.KeptSettings:
 		return co.Config.Adopt(value)
 	case resume.KeptToken:
 		return co.token.Adopt(string(value))
 	case resume.KeptSight:
 		if shard, _ := binary.Uvarint(name); shard < shards {
-			co.token.Sight(int(shard), wal.LSN(n), nil)
+			tenure, _ := binary.Uvarint(value[max(size, 0):])
+			co.token.AdoptSight(int(shard), wal.LSN(n), owners.Tenure(tenure))
 		}
 	case resume.KeptDraw:
 		if c.kept.inherited == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
@@ -17,15 +18,17 @@ const maxCatalogPause = 50 * time.Millisecond
 // ErrSchemaChanged ends a statement that met a stale catalog too late to run again.
 var ErrSchemaChanged = errors.New("the schema changed while it ran")
 
-// StaleCatalog says that a shard's catalog is not the one that routed a request,
+// StaleCatalog says that a shard's catalog, or its map of owners, is not the one that routed a request,
 // and that nothing has happened since a command, which can therefore run again.
 type StaleCatalog struct { //nolint:errname // it is a signal, and never reaches a client
 	shard   int
 	version uint64
-	Command int
+	// misrouted is that map, if it was the map.
+	misrouted *owners.Map
+	Command   int
 }
 
-func (*StaleCatalog) Error() string { return ErrSchemaChanged.Error() }
+func (s *StaleCatalog) Error() string { return TooLate(s).Error() }
 
 // AsStale finds a StaleCatalog in an error.
 func AsStale(err error) (*StaleCatalog, bool) { return errors.AsType[*StaleCatalog](err) }
@@ -97,7 +100,10 @@ func (co *Coordinator) AwaitCatalog(stale *StaleCatalog) error {
 	co.stale = co.arrival()
 	co.retries++
 	if time.Since(co.stale) > fleet.MaxWait || stale.Command < co.acted || !co.Tx.leaveLostParts() {
-		return ErrSchemaChanged
+		return TooLate(stale)
+	}
+	if stale.misrouted != nil {
+		return co.awaitMap(stale.misrouted)
 	}
 	ctx, cancel := context.WithDeadline(co.Interrupt.Ctx, co.stale.Add(fleet.MaxWait))
 	defer cancel()

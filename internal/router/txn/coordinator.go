@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zoneproof/internal/builtin"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/advisory"
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/emulate/dynamic"
@@ -38,7 +39,7 @@ type Shared struct {
 // NewShared returns that of a router whose transactions run on a cluster.
 func NewShared(c Cluster) *Shared {
 	codec := token.NewCodec(c.Topology(), c.Settled)
-	codec.Orphaned = c.Orphaned
+	codec.Orphaned, codec.Map = c.Orphaned, c.Map
 	return &Shared{fleet: c, codec: codec, referee: share.New(len(c.Topology().Shards)), config: guc.NewShared(), inquiries: resume.NewInquiries(c.AskPrimary)}
 }
 
@@ -75,6 +76,8 @@ type Coordinator struct {
 	onTrial func(*exchange)
 	// dumped is shard 0's part of the last cut that was taken for a dump.
 	dumped *part
+	// outdated is the last map that has misrouted a request, and been replaced.
+	outdated *owners.Map
 	// observers are for the next call of runHeld.
 	observers snapshot.Observers
 }

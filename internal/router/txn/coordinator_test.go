@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -40,6 +41,7 @@ func (c *fakeCluster) note(format string, args ...any) {
 }
 
 func (c *fakeCluster) Topology() *topology.Topology { return c.view.Topology() }
+func (c *fakeCluster) Map() *owners.Map             { return c.view.Map() }
 func (c *fakeCluster) Shard(i int) fleet.Shard      { return c.view.Shard(i) }
 func (c *fakeCluster) Settled(int) wal.LSN          { return 0 }
 

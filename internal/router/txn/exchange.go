@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
@@ -33,7 +34,8 @@ type exchange struct {
 	ticket  fleet.Ticket
 	// sink is nil if the output is not wanted.
 	sink pgmsg.Sink
-	// embedding, full and last are those of its Request.
+	// basis, embedding, full and last are those of its Request.
+	basis     *owners.Basis
 	embedding []uint32
 	full      func() bool
 	last      bool
@@ -147,6 +149,7 @@ func (x *exchange) start() {
 		p.open.Session, p.open.NotBefore = co.PID(), co.NotBefore(x.request.End)
 		x.request.Open = &p.open
 	}
+	x.route()
 	x.shieldOwed()
 	co.carried.inheritLevels(x)
 	x.request.Levels = co.Tx.levels.Owed(&co.levels, p.shard, x.request.Steps)
@@ -158,7 +161,7 @@ func (x *exchange) start() {
 }
 
 func (x *exchange) openStream() (Stream, error) {
-	if x.part.replica && x.co.catchUp(x.part.shard) {
+	if x.part.replica && !x.mapLags() && x.co.catchUp(x.part.shard) {
 		if stream := x.co.fleet.Replica(x.part.shard, &x.ticket); stream != nil {
 			return stream, nil
 		}
@@ -240,6 +243,8 @@ func (x *exchange) attempt() (again bool, err error) {
 			x.defaultOnOwed()
 		}
 		return false, x.failure
+	case reply.Misrouted, reply.Outcome == wire.WrongMap:
+		return false, x.misrouted(&reply)
 	case reply.Outcome == wire.InDoubt:
 		return x.inDoubt(refusal(&reply))
 	case reply.Outcome == wire.WrongCatalog:
@@ -370,7 +375,7 @@ func (x *exchange) receive() (wire.Reply, error) {
 		if reply.Standing != nil {
 			x.standing, x.paused = reply.Standing, reply.Standing.Paused
 		}
-		if reply.Outcome >= wire.Aborted || x.paused {
+		if reply.Outcome >= wire.Aborted || reply.Misrouted || x.paused {
 			return reply, nil
 		}
 		x.coverSeen(&reply)

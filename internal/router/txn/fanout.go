@@ -12,7 +12,7 @@ func (co *Coordinator) fanOut(waiting []int, width func() int, prepare func(shar
 		for ; len(waiting) > 0 && len(running) < width(); waiting = waiting[1:] {
 			x, err := prepare(waiting[0])
 			if err != nil {
-				co.drain(running)
+				co.drain(running, err)
 				return err
 			}
 			x.start()
@@ -21,7 +21,7 @@ func (co *Coordinator) fanOut(waiting []int, width func() int, prepare func(shar
 		x := running[0]
 		running = running[1:]
 		if err := finish(x); err != nil {
-			co.drain(running)
+			co.drain(running, err)
 			return err
 		}
 	}
@@ -29,10 +29,10 @@ func (co *Coordinator) fanOut(waiting []int, width func() int, prepare func(shar
 }
 
 // drain ends the requests that are still running after another has failed.
-func (co *Coordinator) drain(running []*exchange) {
+func (co *Coordinator) drain(running []*exchange, cause error) {
 	for _, x := range running {
-		// With a savepoint, a cancel might hit the step that makes it on this part.
-		if x.part.stream != nil && len(co.Tx.savepoints) == 0 {
+		// With a savepoint, a cancel might hit the step that makes it on this part. Nor must it fail one that is to be used again.
+		if x.part.stream != nil && len(co.Tx.savepoints) == 0 && !IsMisrouted(cause) {
 			x.part.stream.Cancel()
 		}
 	}
@@ -40,7 +40,7 @@ func (co *Coordinator) drain(running []*exchange) {
 		// None is sent again. One that never got a stream is withdrawn, and its part with it.
 		x.sink, x.opens = nil, x.opens && x.part.stream == nil
 		// The client gets the first error, and a lost part voids the transaction.
-		if x.finish() != nil && x.part.stream != nil {
+		if err := x.finish(); err != nil && x.part.stream != nil && !IsMisrouted(err) && (!x.paused || !IsMisrouted(cause)) {
 			co.Act() // this part has failed too
 		}
 	}

@@ -4,16 +4,16 @@ import (
 	"context"
 	"time"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/globalindex"
-	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
 // indexReader is a [globalindex.Reader].
 type indexReader struct{ co *Coordinator }
 
-func (r indexReader) Topology() *topology.Topology     { return r.co.View.Topology() }
+func (r indexReader) Map() *owners.Map                 { return r.co.View.Map() }
 func (r indexReader) AllShards() []int                 { return r.co.AllShards() }
 func (r indexReader) AvailableShard(preferred int) int { return r.co.AvailableShard(preferred) }
 
@@ -55,7 +55,7 @@ func (s *State) placeOf(shard int, r *Request) *Place {
 	if !s.Lookups.Narrowed() || !r.Whole || r.End != wire.Commit || r.Scope != wire.ManyShards {
 		return &Place{Shard: shard, Scope: r.Scope, Key: r.Key}
 	}
-	return &Place{Shard: shard, Scope: wire.OneKey, Key: s.Lookups.KeyOn(shard)}
+	return &Place{Shard: shard, Scope: wire.OneKey, Key: s.Lookups.Key()}
 }
 
 // expectEntries starts to write those that a shard is likely to ask for.

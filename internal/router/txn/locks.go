@@ -34,12 +34,12 @@ type lockSession struct{ co *Coordinator }
 func (s lockSession) Settings() *setting.Values { return s.co.Settings() }
 func (s lockSession) Output() *pgmsg.Output     { return &s.co.Out }
 
-// NewHolder counts as a writer of shard 0's first key, so that sessions which
+// NewHolder counts as a writer of the hash zero, so that sessions which
 // hold or await locks take no more than one key's share of the backends.
 func (s lockSession) NewHolder() advisory.Holder {
 	return lockHolder{s.co, &part{open: wire.Open{
 		Role: s.co.role.Name, Begin: "BEGIN ISOLATION LEVEL READ COMMITTED",
-		Scope: wire.OneKey, Key: s.co.fleet.Topology().Shards[0].Start,
+		Scope: wire.OneKey,
 	}}}
 }
 

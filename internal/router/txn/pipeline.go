@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/globalindex"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
@@ -52,6 +53,10 @@ type slot struct {
 
 func (b *pipeline) pending() bool { return len(b.steps) > 0 }
 
+func (b *pipeline) sharesMap(next *owners.Basis) bool {
+	return next.Use == 0 || b.place.Basis.Use == 0 || next.Map == b.place.Basis.Map
+}
+
 func (b *pipeline) clear() {
 	clear(b.steps)
 	*b = pipeline{steps: b.steps[:0], slots: b.slots[:0], local: b.local[:0]}
@@ -63,7 +68,7 @@ func (co *Coordinator) Enqueue(at *Place, step wire.Step, offset int) (err error
 		return err
 	}
 	b, size := &co.pipeline, stepBytes(&step)
-	if b.pending() && (b.place.Shard != at.Shard || b.place.Catalog != at.Catalog || b.bytes+size > maxPipelineBytes ||
+	if b.pending() && (b.place.Shard != at.Shard || b.place.Catalog != at.Catalog || b.bytes+size > maxPipelineBytes || !b.sharesMap(&at.Basis) ||
 		len(b.steps) >= maxPipelineSteps) {
 		if err := co.flush(wire.Stay); err != nil {
 			return err
@@ -71,6 +76,11 @@ func (co *Coordinator) Enqueue(at *Place, step wire.Step, offset int) (err error
 	}
 	if !b.pending() {
 		b.place, b.command, b.reads = *at, co.command, true
+		b.place.Basis = owners.Basis{}
+	}
+	if at.Basis.Use != 0 && step.Op != wire.DescribePortal && step.Op != wire.ClosePortal {
+		b.place.Basis.Map = at.Basis.Map
+		b.place.Basis.Add(&at.Basis.Rows)
 	}
 	b.reads, b.opaque = b.reads && at.Reads, b.opaque || at.Opaque
 	if step.Flags&wire.NoSnapshot == 0 || at.Needs != 0 && step.Op != wire.DescribePortal && step.Op != wire.ClosePortal { // as for a FETCH
@@ -111,7 +121,7 @@ func (co *Coordinator) flush(end wire.End) error {
 	b.out = &co.Out
 	x, p := &b.exchange, co.join(&b.place, b.reads && end == wire.Commit)
 	co.prepareExchange(x, p, b.steps, end, b)
-	x.request.Catalog = b.place.Catalog.Version
+	x.request.Catalog, x.basis = b.place.Catalog.Version, &b.place.Basis
 	x.request.Footprint.Add(&b.place.Footprint)
 	if b.reads && !b.opaque {
 		x.readsUnder = b.place.Catalog
@@ -133,7 +143,9 @@ func (co *Coordinator) flush(end wire.End) error {
 	}
 	if stale, ok := AsStale(err); ok {
 		stale.Command = b.command
-		co.Tx.Leave(p.shard)
+		if p.stream == nil {
+			co.Tx.Leave(p.shard)
+		}
 	}
 	if b.command < co.command {
 		co.earlier = err
@@ -145,7 +157,7 @@ func (co *Coordinator) flush(end wire.End) error {
 // Whatever it made of that error, their steps are lost, and the client must hear of it.
 func (w *Work) unreported() error {
 	if IsStale(w.earlier) {
-		return ErrSchemaChanged
+		return TooLate(w.earlier)
 	}
 	return w.earlier
 }

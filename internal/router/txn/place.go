@@ -6,6 +6,7 @@ import (
 
 	"zoneproof/internal/builtin"
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -41,6 +42,17 @@ type Place struct {
 	// Embedding has the types of the result's columns that need TranslateRow, or is nil.
 	Embedding []uint32
 	snapshot.Reach
+	// Basis is the Route's. Rereads says that its portal may yet take snapshots or lock rows once it has its own snapshot.
+	Basis   owners.Basis
+	Rereads bool
+}
+
+// OnceOpen is the basis of requests that read on from such a snapshot, which no later step changes.
+func (at *Place) OnceOpen() owners.Basis {
+	if at.Rereads {
+		return at.Basis
+	}
+	return owners.Basis{}
 }
 
 var errConfined = pgmsg.Unsupported("a transaction that runs SET CONSTRAINTS inside a function or a DO block cannot use more than one shard",

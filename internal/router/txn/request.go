@@ -6,6 +6,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
@@ -27,6 +28,8 @@ type Request struct {
 	OnlyReads bool
 	// Footprint has the rows that it may read, if it takes a snapshot (rule 19).
 	Footprint *footprint.Footprint
+	// Basis is what sent it to its shard, if it uses sharded rows (rule 31).
+	Basis *owners.Basis
 
 	// The rest says how to open a part, if the transaction has none on the shard.
 	Scope wire.Scope
@@ -125,7 +128,7 @@ func (co *Coordinator) exchangeFor(shard int, r Request) (_ *exchange, err error
 		p.open.IdleLockTimeout = 0
 	}
 	x := co.newExchange(p, r.Steps, r.End, r.Sink)
-	x.last, x.embedding, x.full = r.Last, r.Embedding, r.Full
+	x.last, x.embedding, x.full, x.basis = r.Last, r.Embedding, r.Full, r.Basis
 	if r.Catalog != nil {
 		x.request.Catalog = r.Catalog.Version
 	}

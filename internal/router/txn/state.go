@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/prefetch"
 	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/emulate/advisory"
@@ -20,6 +21,9 @@ import (
 // View is what a session knows of the cluster without a request.
 type View interface {
 	Topology() *topology.Topology
+	Map() *owners.Map
+	FoundingMap() *owners.Map
+	MapSettled(m *owners.Map) bool
 	Catalog() *catalog.Catalog
 	LatestCatalog(ctx context.Context) *catalog.Catalog
 	Shard(index int) fleet.Shard

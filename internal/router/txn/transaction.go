@@ -57,6 +57,7 @@ type transaction struct {
 	// shards are those whose rows it has used, and keyed says that a key chose one.
 	shards []int
 	keyed  bool
+	first  firstKey
 	// dumps says that it has called zoneproof.begin_dump.
 	dumps bool
 	// confined says that code may have run SET CONSTRAINTS, so that it can use no second shard.
@@ -115,6 +116,9 @@ func (tx *transaction) part(shard int) *part {
 func (tx *transaction) Use(at *Place) {
 	tx.stake.Add(&at.Reach, at.Key, at.Only(), at.Shards)
 	tx.started, tx.last = true, at.Only()
+	if at.Scope == wire.OneKey && (!tx.keyed || len(tx.parts) == 0) {
+		tx.first = firstKey{at.Key, tx.last}
+	}
 	tx.keyed, tx.tied = tx.keyed || at.Scope == wire.OneKey, tx.tied || at.Ties
 	tx.Dynamic.Use(at.Flags)
 	if !at.takesSnapshot() {
@@ -250,7 +254,7 @@ func (s *State) withDefaults(modes plan.Modes) plan.Modes {
 func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 	tx := &co.Tx
 	tx.Dynamic.Excuse()
-	e = co.carried.blame(e)
+	e = co.carried.blame(co.blameStep(e))
 	over := tx.ending || !tx.explicit
 	lost := slices.ContainsFunc(tx.parts, func(p *part) bool { return p.stream == nil })
 	switch {

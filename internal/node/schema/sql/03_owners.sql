@@ -49,10 +49,28 @@ END $$;
 
 -- Tells a shard of steps that it had no part in. Only shard_of needs that.
 CREATE OR REPLACE FUNCTION zoneproof.learn_map(known jsonb) RETURNS void
-LANGUAGE sql BEGIN ATOMIC
-    SELECT zoneproof.merge_map(known);
-    SELECT zoneproof.define_map();
-END;
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
+BEGIN
+    PERFORM FROM zoneproof.holdings AS ours JOIN zoneproof.holdings_in(known) AS theirs USING (shard) WHERE theirs.tenure > ours.tenure;
+    IF FOUND THEN
+        PERFORM zoneproof.merge_map(known), zoneproof.define_map();
+    END IF;
+EXCEPTION WHEN serialization_failure OR lock_not_available THEN -- a step of its own has come between, after which it is told again
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.read_bound(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'pg_sequence_last_value';
+GRANT SELECT ON zoneproof.tenure_bound TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION zoneproof.own_tenure() RETURNS bigint
+LANGUAGE plpgsql STABLE SECURITY DEFINER AS $$
+BEGIN
+    RETURN (SELECT h.tenure FROM zoneproof.holdings AS h WHERE h.shard OPERATOR(pg_catalog.=) zoneproof.this_shard());
+END $$;
+
+-- Follows reads on a replica, and gives a tenure no earlier than any that they saw (rule 31). A
+-- constant won't do, since it can lag the rows of its own commit. The sequence costs less than the row.
+CREATE OR REPLACE FUNCTION zoneproof.shown_tenure(known bigint) RETURNS bigint
+RETURN CASE WHEN zoneproof.read_bound('zoneproof.tenure_bound') <= known THEN known ELSE zoneproof.own_tenure() END;
 
 -- Gives the hashes from first to last to the target, and returns the tenure that then begins. A step calls this once
 -- in each of its two parts, with the same arguments. It fails with 40001 if either shard has had a step that the known map lacks.

@@ -21,7 +21,7 @@ const (
 )
 
 // readPlan takes the nodes of a plan, and the hashes that the shard owns.
-func (f *Findings) readPlan(nodes []*node, owned topology.Range) {
+func (f *Findings) readPlan(nodes []*node, owns func(hash uint64) bool) {
 	for _, scan := range nodes {
 		relation := nodes[0].child("rtable", scan.number("scan.scanrelid"))
 		if relation.word("rtekind") != "0" || scan.is("BITMAPINDEXSCAN") { // the scan above it has the conditions
@@ -30,7 +30,7 @@ func (f *Findings) readPlan(nodes []*node, owned topology.Range) {
 		found := Scan{Relation: relation.number("relid")}
 		for _, list := range []string{"scan.plan.qual", "indexqualorig", "bitmapqualorig", "recheckqual"} {
 			for _, condition := range scan.field(list).nodes {
-				if column, hash, ok := equated(scan, condition); ok && owned.First <= hash && hash <= owned.Last {
+				if column, hash, ok := equated(scan, condition); ok && owns(hash) {
 					found.Confined += " " + strconv.FormatInt(column, 10)
 				}
 			}

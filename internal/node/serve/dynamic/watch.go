@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgproto3"
-
-	"zoneproof/internal/topology"
 )
 
 // Findings are what some trees use, in the form that the judge takes.
@@ -88,12 +86,12 @@ type Watch struct {
 	Former   string
 	findings Findings
 	found    bool
-	owned    topology.Range
+	owns     func(hash uint64) bool
 }
 
 // NewWatch takes the hashes of the shard's keys, and two fields of [Findings].
-func NewWatch(owned topology.Range, keyed, foreignTime bool) *Watch {
-	return &Watch{owned: owned, findings: Findings{Keyed: keyed, ForeignTime: foreignTime}}
+func NewWatch(owns func(hash uint64) bool, keyed, foreignTime bool) *Watch {
+	return &Watch{owns: owns, findings: Findings{Keyed: keyed, ForeignTime: foreignTime}}
 }
 
 // Keyed returns what the watch was made with.
@@ -132,7 +130,7 @@ func (w *Watch) Take(notice *pgproto3.ErrorResponse) bool {
 	case !ok:
 		w.findings.Garbled = true
 	case isPlan:
-		w.findings.readPlan(nodes, w.owned)
+		w.findings.readPlan(nodes, w.owns)
 	default:
 		w.findings.readQuery(nodes)
 		w.findings.Clock = w.findings.Clock || timeWord.MatchString(notice.Where)

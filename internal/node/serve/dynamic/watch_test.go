@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/topology"
+	"zoneproof/internal/owners"
 )
 
 const executed = "SQL statement \"...\"\nPL/pgSQL function f() line 1 at EXECUTE"
@@ -27,7 +27,7 @@ func TestOnlyTheStartOfAContextMakesATreeStatic(t *testing.T) {
 		"SQL statement \"...\"\nPL/pgSQL function f() line 1 at SQL statement":                              false,
 		"": false,
 	} {
-		w := NewWatch(topology.Range{}, true, false)
+		w := NewWatch(owners.Range{}.Has, true, false)
 		require.True(t, show(w, "rewritten parse tree:", context, "({QUERY})"))
 		require.Equal(t, dynamic, w.Findings() != nil, context)
 	}
@@ -36,11 +36,11 @@ func TestOnlyTheStartOfAContextMakesATreeStatic(t *testing.T) {
 func TestANameHidesNoFinding(t *testing.T) {
 	const use = `{RTEPERMISSIONINFO :relid 20000 :inh true :requiredPerms 2}`
 	for _, name := range []string{`:relid`, `\}\ \{x`, `\\`, "a\\\nb"} {
-		w := NewWatch(topology.Range{}, true, false)
+		w := NewWatch(owners.Range{}.Has, true, false)
 		show(w, "rewritten parse tree:", executed, `({QUERY :rtable ({ALIAS :aliasname `+name+` :colnames <>}) :rteperminfos (`+use+`)})`)
 		require.Equal(t, []Use{{20000, 2}}, w.findings.Uses.items, name)
 	}
-	w := NewWatch(topology.Range{}, true, false)
+	w := NewWatch(owners.Range{}.Has, true, false)
 	show(w, "plan:", executed, strings.TrimSuffix(use, "}"))
 	require.True(t, w.findings.Garbled)
 }
@@ -50,7 +50,7 @@ func FuzzTake(f *testing.F) {
 		:scan.scanrelid 1} :rtable ({RANGETBLENTRY :rtekind 0 :relid 20000})}`)
 	f.Add(`({QUERY :utilityStmt <> :x {FUNCEXPR :funcid 2078 :args ({CONST :consttype 2205 :constvalue 1 [ 1 ]})}})} \`)
 	f.Fuzz(func(t *testing.T, tree string) {
-		w := NewWatch(topology.Range{}, true, false)
+		w := NewWatch(owners.Range{}.Has, true, false)
 		require.True(t, show(w, "plan:", executed, tree) && show(w, "rewritten parse tree:", executed, tree))
 		require.NotEmpty(t, w.Findings())
 	})

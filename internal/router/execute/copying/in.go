@@ -89,7 +89,7 @@ func From(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step) error
 	s.Progressed()
 
 	if err := c.transfer(); txn.IsStale(err) { // the data can't be read again
-		return txn.ErrSchemaChanged
+		return txn.TooLate(err)
 	} else if err != nil {
 		return err
 	}
@@ -104,8 +104,8 @@ func From(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step) error
 
 // newDealer reads the rows of an unsharded table only if the transaction may use another shard's clock.
 func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
-	s, spec, topology := c.s, c.plan.Copy(), c.s.View.Topology()
-	if len(topology.Shards) == 1 || spec.Table == nil && (!s.Tx.InBlock() || c.plan.Into == nil) {
+	s, spec, owners := c.s, c.plan.Copy(), c.place.Basis.Map
+	if owners.Shards() == 1 || spec.Table == nil && (!s.Tx.InBlock() || c.plan.Into == nil) {
 		return copyrows.NewPassThrough(), nil
 	}
 	names, timed, err := Columns(c.s, c.plan.Into, c.plan.Copy().Columns)
@@ -118,12 +118,12 @@ func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
 		key := copyrows.Key{
 			Column: slices.Index(names, spec.Table.Key), Columns: columns,
 			Shard: func(value []byte) (int, bool) {
-				shard, hash, ok := spec.ShardOf(topology, value)
+				shard, hash, ok := spec.ShardOf(owners, value)
 				s.Tx.ChangesKey(hash)
 				return shard, ok
 			},
 		}
-		dealer = copyrows.NewDealer(spec.Format, key, len(topology.Shards), s.AnyShard())
+		dealer = copyrows.NewDealer(spec.Format, key, owners.Shards(), s.AnyShard())
 	case timed == nil:
 		return copyrows.NewPassThrough(), err
 	default:

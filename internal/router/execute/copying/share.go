@@ -69,7 +69,7 @@ func (sh *copyShare) request(op wire.Op, data []byte) txn.Request {
 	if op == wire.CopyStream && sh.mayPause() {
 		bind.SQL = rewrite.RowByRow(bind.SQL)
 	}
-	return txn.Request{Steps: []wire.Step{bind, {Op: op, Values: data, Flags: at.Flags, Sequences: sh.plan.Sequences}}, Sink: sh, Catalog: at.Catalog, Footprint: &at.Footprint, Scope: sh.scope}
+	return txn.Request{Steps: []wire.Step{bind, {Op: op, Values: data, Flags: at.Flags, Sequences: sh.plan.Sequences}}, Sink: sh, Catalog: at.Catalog, Footprint: &at.Footprint, Basis: &at.Basis, Scope: sh.scope}
 }
 
 // sendDue sends the hands that are due. It waits for a shard that is behind, and so

@@ -105,7 +105,7 @@ func (s *Env) RunsApart(p *plan.Plan) bool {
 // AskApart keeps nextval, which no rollback undoes, out of the transaction. That
 // then needs no second shard. A sequence's values come from shard 0, so that they rise.
 func (s *Env) AskApart(q Planned) ([][]byte, error) {
-	route, err := q.Plan.Route(s.View.Topology(), plan.Params{})
+	route, err := q.Plan.Route(s.View.Map(), plan.Params{})
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (s *Env) askApart(route plan.Route, q Planned) ([][]byte, error) {
 	var rows pgmsg.Answers
 	err := s.RunOn(route.Shard, txn.Request{
 		Steps: []wire.Step{bind, {Op: wire.Execute, Flags: bind.Flags, Sequences: q.Plan.Sequences}}, End: wire.Rollback, Outside: true,
-		Sink: &rows, Catalog: q.Scope.Catalog, Footprint: &route.Footprint,
+		Sink: &rows, Catalog: q.Scope.Catalog, Footprint: &route.Footprint, Basis: &route.Basis,
 	})
 	for _, m := range rows {
 		if m.Kind() == pgmsg.Notice {

@@ -57,7 +57,7 @@ func Run(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step, params
 	}
 	in.spread.Divert(in)
 	in.spread.StepsOn(in.shareSteps)
-	in.shares = p.Divide(steps[0].SQL, at.Shards, at.Rows, drawn)
+	in.shares = p.Divide(steps[0].SQL, at.Basis.Map, at.Shards, at.Rows, drawn)
 	if err := in.spread.Run(); err != nil {
 		return in.locate(err)
 	}

@@ -39,7 +39,7 @@ func typeSuits(s *executor.Env, st executor.Planned, at *txn.Place, name string)
 		return false
 	}
 	s.Tx.Expect(p)
-	route, err := p.Route(s.View.Topology(), plan.Params{})
+	route, err := p.Route(s.View.Map(), plan.Params{})
 	anywhere := route.Target == plan.AnyShard || route.Target == plan.CurrentShard
 	here := route.Target == plan.OneShard && len(at.Shards) < 2 && route.Shard == at.Only()
 	return err == nil && (anywhere || here) && (!p.Has(effect.HiddenClock) || s.Tx.Clock.Take(at.Site()))

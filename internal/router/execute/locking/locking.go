@@ -74,8 +74,8 @@ func locksOf(p *plan.Plan, in *direct.Input) (locks []lock, known bool) {
 // Recall comes before a statement that may take advisory locks on shard 0. That shard waits for whatever this leaves undone.
 func Recall(s *executor.Env, p *plan.Plan, in *direct.Input) error {
 	locks, known := locksOf(p, in)
-	shards := s.View.Topology()
-	lots := terse.Choose(known || len(shards.Shards) == 1, 0, wire.AllLots)
+	shards := s.View.FoundingMap()
+	lots := terse.Choose(known || shards.Shards() == 1, 0, wire.AllLots)
 	for _, l := range locks {
 		if shards.ShardOf(l.hash()) != 0 {
 			lots |= wire.LotOf(l.hash())
@@ -154,7 +154,7 @@ func (t *Taking) Run(s *executor.Env, values []byte, simple bool) error {
 
 // take asks both shards that may grant a lock. If it is a holdover, that waits for it where it is held, as for any other lock.
 func (t *Taking) take(s *executor.Env, l lock) (taken bool, _ error) {
-	owner := s.View.Topology().ShardOf(l.hash())
+	owner := s.View.FoundingMap().ShardOf(l.hash())
 	for search := range maxSearches {
 		places := [2]int{owner, 0}
 		if s.Dealer.Recalled(l.hash()) && s.View.Shard(0).Admitting {
@@ -193,7 +193,7 @@ func (t *Taking) ask(s *executor.Env, l lock, shard int) ([]byte, error) {
 		{Op: wire.Execute, Portal: portal, Flags: t.place.Flags},
 		executor.CloseStep(portal),
 	}}
-	if l.waits && shard == s.View.Topology().ShardOf(l.hash()) { // so its waiters take no more than one key's share of the backends
+	if l.waits && shard == s.View.FoundingMap().ShardOf(l.hash()) { // so its waiters take no more than one key's share of the backends
 		r.Scope, r.Key = wire.OneKey, l.hash()
 	}
 	s.Out.FlushIfDue()

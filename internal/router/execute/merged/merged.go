@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
@@ -167,10 +168,12 @@ func (q *Query) start(all *Session, p Portal, staysOpen bool, read func(*merging
 		return err
 	}
 	q.merging = nil
-	if !fresh || !s.Out.Rewind(mark) {
-		return txn.ErrSchemaChanged
+	if traceless := fresh || txn.IsMisrouted(err) && p.Place.Reads; !traceless || !s.Out.Rewind(mark) {
+		return txn.TooLate(err)
 	}
-	s.Tx.LeaveAll()
+	if fresh {
+		s.Tx.LeaveAll()
+	}
 	return err
 }
 
@@ -209,7 +212,7 @@ type Execution struct {
 
 // NewExecution returns one that has no portal.
 func NewExecution(s *executor.Env, st executor.Bound) (Execution, error) {
-	m := &merging{s: s, place: txn.Place{Catalog: st.Scope.Catalog}}
+	m := &merging{s: s, place: txn.Place{Catalog: st.Scope.Catalog, Basis: owners.Basis{Map: s.View.Map()}}}
 	x, err := m.execution(st)
 	return Execution{x, m}, err
 }
@@ -224,7 +227,7 @@ func (m *merging) execution(st executor.Bound) (*merge.Execution, error) {
 	s := m.s
 	m.params, m.types, m.explains = st.Params, st.Params.OIDs, st.Plan.Tag == "EXPLAIN"
 	x := &merge.Execution{
-		Planner: s.Planner, Scope: st.Scope, Topology: s.View.Topology(), Shards: m,
+		Planner: s.Planner, Scope: st.Scope, Owners: m.place.Basis.Map, Shards: m,
 		SQL: st.SQL, Plan: st.Plan, Params: m.params, Fields: fieldsOf(st.Row),
 		LossyText: s.WritesLossyText(),
 	}

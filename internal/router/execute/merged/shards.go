@@ -156,6 +156,7 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 		s.Tx.Use(&txn.Place{Shard: shard, Scope: scope})
 		sinks = append(sinks, pageSink{Page: merge.Page{Shard: shard}, m: m, pageTally: tally})
 		r := txn.Request{Sink: &sinks[len(sinks)-1], Full: tally.isFull, Catalog: m.place.Catalog, OnlyReads: true, Scope: scope, Whole: m.alone}
+		r.Basis = new(m.place.OnceOpen())
 		if r.Steps, r.End = steps(shard); final {
 			r.Embedding = m.place.Embedding
 		}
@@ -165,10 +166,10 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 		}
 		if m.pinsOnArrival && m.alone && !s.Tx.IsOpen(shard) {
 			r.Steps = slices.Insert(r.Steps, 0, wire.QuietStep(repeatableReadSQL))
-			r.Footprint = &m.place.Footprint // even if this step reads no table, later ones have its snapshot
+			r.Footprint, r.Basis = &m.place.Footprint, &m.place.Basis // even if this step reads no table, later ones have its snapshot
 		}
 		if binds && reads {
-			r.Footprint = &m.place.Footprint
+			r.Footprint, r.Basis = &m.place.Footprint, &m.place.Basis
 		}
 		return r
 	}, After: func(int) error { return tally.full }})

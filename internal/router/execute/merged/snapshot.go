@@ -38,6 +38,7 @@ func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, erro
 	case count < 2:
 		return query.Run(x)
 	}
+	m.place.Basis.Keyless = false // the map may keep a step to some shards
 	if m.uncut = true; replicas { // which make no global snapshot, but each must still show all of a commit or none
 		m.pinsOnArrival = true
 		if err := m.keepSnapshots(); err != nil {
@@ -94,7 +95,7 @@ func (m *merging) repeatReads(shards []int) error {
 		if m.s.Tx.IsOpen(shard) {
 			begin = m.s.Tx.BeginAgain()
 		}
-		return txn.Request{Steps: append(begin, wire.Step{Op: wire.Query, SQL: "SELECT"}), Catalog: m.place.Catalog, Scope: wire.ManyShards, Whole: true}
+		return txn.Request{Steps: append(begin, wire.Step{Op: wire.Query, SQL: "SELECT"}), Catalog: m.place.Catalog, Basis: &m.place.Basis, Scope: wire.ManyShards, Whole: true}
 	})
 }
 
@@ -112,6 +113,7 @@ func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
 		r := txn.Request{Steps: []wire.Step{{Op: wire.Describe, SQL: bind.SQL, ParamTypes: m.types}}, Sink: described[shard]}
 		if !slices.Contains(pinned, shard) {
 			r.Steps, r.Scope, r.Footprint = append(r.Steps, executor.CloseStep(m.pin), m.bindPin()), wire.ManyShards, &m.place.Footprint
+			r.Basis = &m.place.Basis
 		}
 		return r
 	})
@@ -141,6 +143,9 @@ func (m *merging) onEach(shards []int, request func(shard int) txn.Request) erro
 // onSnapshot runs the step of a query that has one only which reads tables. First sends all its
 // requests, and rest those that follow its Bind.
 func (m *merging) onSnapshot(shards []int, bind wire.Step, first, rest func() ([]merge.Page, error)) ([]merge.Page, error) {
+	if basis := &m.place.Basis; shards != nil && len(shards) < basis.Map.Shards() {
+		basis.Keyless = false
+	}
 	if m.uncut || !scatter.NeedsSnapshot(m.s, shards) {
 		return first()
 	}

@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -177,6 +178,7 @@ func callOnEdits(sql string, edits []byte) []wire.Step {
 // of the edits, so it gets none of the output, and none of an error's context, which can quote them.
 func onCopies(s *executor.Env, p *plan.Plan, steps []wire.Step) ([]pgmsg.Answers, error) {
 	all := txn.Place{Shards: s.AllShards(), Scope: wire.ManyShards, Ties: true}
+	all.Basis = owners.Basis{Map: s.View.Map(), Rows: owners.Rows{Use: owners.Whichever}}
 	all.Reach = snapshot.ReachOf(p, &plan.Route{Footprint: footprint.Everything})
 	if p.Kind != plan.DDL {
 		if err := s.CheckIsolation(p, &all); err != nil {
@@ -192,7 +194,7 @@ func onCopies(s *executor.Env, p *plan.Plan, steps []wire.Step) ([]pgmsg.Answers
 	}
 	outputs := make([]pgmsg.Answers, len(all.Shards))
 	err := s.Co.Run(txn.Fan{Shards: all.Shards[1:], Request: func(shard int) txn.Request {
-		return txn.Request{Steps: steps, Sink: &outputs[shard], Scope: wire.ManyShards, Footprint: &footprint.Everything, NeverIdle: s.LastStatement()}
+		return txn.Request{Steps: steps, Sink: &outputs[shard], Scope: wire.ManyShards, Footprint: &footprint.Everything, Basis: &all.Basis, NeverIdle: s.LastStatement()}
 	}})
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok && (failure.Where != "" || failure.InternalQuery != "") {
 		failure.Where, failure.InternalQuery, failure.InternalPosition = "", "", 0

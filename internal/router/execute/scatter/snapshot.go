@@ -111,7 +111,7 @@ func (sp *Spread) bindFirst() error {
 		bind.Op, bind.Values = wire.Bind, pgmsg.BindValues(nil, nil)
 		rest = []wire.Step{{Op: wire.DescribePortal}, {Op: wire.Execute, Flags: bind.Flags, Sequences: bind.Sequences}}
 	}
-	sp.cut, sp.steps = true, rest
+	sp.cut, sp.steps, sp.basis = true, rest, sp.place.OnceOpen()
 	return BindOnSnapshot(sp.s, sp.place, sp.place.Shards, bind, sp.place.Reads && sp.alone)
 }
 
@@ -125,7 +125,7 @@ func (sp *Spread) runRest() error {
 // BindOnSnapshot opens a portal on each shard, on a global snapshot. That of a SELECT keeps the snapshot of its Bind.
 func BindOnSnapshot(s *executor.Env, at *txn.Place, shards []int, bind wire.Step, whole bool) error {
 	return s.Co.Cut(shards, &at.Footprint, func(int) txn.Request {
-		return txn.Request{Steps: []wire.Step{executor.CloseStep(bind.Portal), bind}, Catalog: at.Catalog, Scope: wire.ManyShards, Whole: whole}
+		return txn.Request{Steps: []wire.Step{executor.CloseStep(bind.Portal), bind}, Catalog: at.Catalog, Basis: &at.Basis, Scope: wire.ManyShards, Whole: whole}
 	})
 }
 

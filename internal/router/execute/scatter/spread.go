@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -29,6 +30,8 @@ type Spread struct {
 	sink    pgmsg.Sink
 	// cut says that it has set out to take a global snapshot.
 	cut bool
+	// basis is that of its next requests.
+	basis owners.Basis
 	// pausesTriggers says that all shards change their rows before any fires its AFTER triggers.
 	pausesTriggers bool
 	// These are the pauses that the latest request's text has gained, if any.
@@ -37,6 +40,8 @@ type Spread struct {
 	// shard is the one whose output is at hand, and first says that it is the first.
 	shard int
 	first bool
+	// ran says that some shard has had its turn.
+	ran bool
 	// tag and count are that shard's, and total is the count of those before.
 	tag          string
 	count, total uint64
@@ -45,7 +50,7 @@ type Spread struct {
 
 // New returns one that has yet to run.
 func New(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step) *Spread {
-	return &Spread{s: s, plan: p, place: at, steps: steps, first: true, alone: s.Alone()}
+	return &Spread{s: s, plan: p, place: at, basis: at.Basis, steps: steps, first: true, alone: s.Alone()}
 }
 
 // Divert gives the output to another sink, which may pass some of it on to Take.
@@ -78,7 +83,7 @@ func (sp *Spread) Read(portal string, unread []int, maxRows uint32) ([]int, erro
 			step.MaxRows = maxRows - uint32(sp.total)
 		}
 		sp.shard = unread[0]
-		if err := sp.s.RunOn(sp.shard, txn.Request{Steps: []wire.Step{step}, Sink: sp, Embedding: sp.place.Embedding}); err != nil {
+		if err := sp.s.RunOn(sp.shard, txn.Request{Steps: []wire.Step{step}, Sink: sp, Embedding: sp.place.Embedding, Basis: new(sp.place.OnceOpen())}); err != nil {
 			return unread, err
 		}
 		sp.total, sp.count = sp.total+sp.count, 0
@@ -113,8 +118,11 @@ func (sp *Spread) Run() error {
 		s.Progressed()
 		return err
 	}
+	if !fresh && txn.IsMisrouted(err) && sp.traceless() && s.Out.Rewind(mark) {
+		return cmp.Or(start.closePortal(), err)
+	}
 	if !fresh || !s.Out.Rewind(mark) {
-		return txn.ErrSchemaChanged
+		return txn.TooLate(err)
 	}
 	for _, shard := range sp.place.Shards {
 		s.Tx.Leave(shard)
@@ -122,8 +130,22 @@ func (sp *Spread) Run() error {
 	return err
 }
 
+// traceless reports whether the statement has changed nothing, given that a shard has just refused it. A write takes
+// its shards in turn, or pauses on all before it changes any row.
+func (sp *Spread) traceless() bool {
+	return sp.plan.Kind == plan.Query && !sp.place.Opaque && (sp.place.Reads || sp.width() == 1 && !sp.ran)
+}
+
+// closePortal frees the name of the statement's portal, which some shards may have bound.
+func (sp *Spread) closePortal() error {
+	if first := sp.steps[0]; first.Op == wire.Bind && first.Portal != "" {
+		return sp.s.Co.Owe(executor.CloseStep(first.Portal))
+	}
+	return nil
+}
+
 // addUp follows the output of each shard.
-func (sp *Spread) addUp() { sp.total, sp.count, sp.first = sp.total+sp.count, 0, false }
+func (sp *Spread) addUp() { sp.total, sp.count, sp.first, sp.ran = sp.total+sp.count, 0, false, true }
 
 // width is how many shards may work at once now. Statements that lock take the
 // shards in order, so that they can't deadlock with each other. DDL needs that
@@ -150,7 +172,7 @@ func (sp *Spread) fan() txn.Fan {
 func (sp *Spread) request(shard int) txn.Request {
 	at := sp.place
 	r := txn.Request{
-		Steps: sp.steps, Last: sp.alone, Sink: cmp.Or[pgmsg.Sink](sp.sink, sp), Embedding: at.Embedding, Catalog: at.Catalog,
+		Steps: sp.steps, Last: sp.alone, Sink: cmp.Or[pgmsg.Sink](sp.sink, sp), Embedding: at.Embedding, Catalog: at.Catalog, Basis: &sp.basis,
 		Scope: wire.ManyShards, Whole: at.Reads && sp.alone, NeverIdle: sp.alone && !at.Reads,
 	}
 	if sp.stepsOn != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/topology"
@@ -19,6 +20,8 @@ type View struct {
 	topology *topology.Topology
 	// Held is the catalog that the router knows.
 	Held *catalog.Catalog
+	// Owners is its map.
+	Owners *owners.Map
 }
 
 // NewView returns one of so many shards.
@@ -28,11 +31,20 @@ func NewView(shards int) *View {
 		t.Shards[i].Start = topology.EvenStart(i, shards)
 	}
 	table := catalog.Relation{Schema: "public", Name: "t", Kind: catalog.Table, Columns: []string{"k", "v"}, Key: "k", KeyType: catalog.IntegerKey}
-	return &View{topology: t, Held: &catalog.Catalog{Relations: []catalog.Relation{table}}}
+	return &View{topology: t, Owners: owners.Founding(t), Held: &catalog.Catalog{Relations: []catalog.Relation{table}}}
 }
 
 // Topology is that of a txn.View.
 func (v *View) Topology() *topology.Topology { return v.topology }
+
+// Map is that of a txn.View.
+func (v *View) Map() *owners.Map { return v.Owners }
+
+// FoundingMap is that of a txn.View.
+func (v *View) FoundingMap() *owners.Map { return owners.Founding(v.topology) }
+
+// MapSettled is that of a txn.View.
+func (v *View) MapSettled(m *owners.Map) bool { return !m.Moved() }
 
 // Catalog is that of a txn.View.
 func (v *View) Catalog() *catalog.Catalog { return v.Held }
@@ -48,7 +60,7 @@ func (v *View) Upgraded() bool { return true }
 
 // KeyOn returns the smallest key of t that is on a shard.
 func (v *View) KeyOn(shard int) (key int64) {
-	for v.topology.ShardOf(topology.HashInteger(key)) != shard {
+	for v.Owners.ShardOf(topology.HashInteger(key)) != shard {
 		key++
 	}
 	return key

@@ -1,0 +1,34 @@
+package tenure
+
+import "zoneproof/internal/owners"
+
+// Verdict says whether a request may run.
+type Verdict int
+
+const (
+	// Sound says that the shard has just those of its rows that its router thinks.
+	Sound Verdict = iota
+	// Moved says that its router lacks a step which concerns it.
+	Moved
+	// Early says that the shard lacks a step which its router knows of.
+	Early
+	// Outdated says that its transaction's snapshot may be older than such a step.
+	Outdated
+)
+
+// Judge comes before a request runs. Its transaction's snapshot, if that lasts, is of the tenure began or a later one.
+func Judge(h *owners.History, r *owners.Routing, began owners.Tenure, onPrimary bool) Verdict {
+	switch lone := r.Hashes.First == r.Hashes.Last; {
+	case r.Use&owners.Named == 0:
+		return Sound
+	case h.Moved(&r.Rows, r.Tenure), lone && r.Tenure <= h.Tenure() && !h.Owns(r.Hashes.First):
+		return Moved
+	case r.Use&owners.Lasting != 0 && h.Moved(&r.Rows, began):
+		return Outdated
+	case r.Tenure <= h.Tenure():
+		return Sound
+	case onPrimary && lone && h.Owns(r.Hashes.First):
+		return Sound // a primary lacks one step at most, and the key is here both before and after it
+	}
+	return Early
+}
