@@ -257,6 +257,7 @@ func (j *job) execute() {
 		j.endWithEntries(func() { j.end(nil, request.flags) })
 	case sendApart:
 		j.finishWrites()
+		j.recheckRouting() // no hold has kept steps from what it only read
 		j.endWithEntries(func() { j.end(j.keepable(request), request.flags) })
 	}
 }

@@ -80,16 +80,22 @@ func TestARequestIsRefusedOnlyForAStepThatConcernsIt(t *testing.T) {
 
 func TestAReadThatAStepOvertakesIsRefused(t *testing.T) {
 	n, m := startNode(t, 0), owners.Founding(twoShards())
-	for i, sql := range []string{"SELECT n FROM t", "SELECT 1 / n FROM t"} {
-		locker := n.begin(block)
+	n.ddl("CREATE TABLE log (n int)")
+	for i, sql := range []string{"SELECT n FROM t", "SELECT 1 / n FROM t", "TABLE t"} {
+		locker, overtaken := n.begin(block), n.begin()
+		if i == 2 { // its commit comes with the read
+			overtaken.do(wire.Stay, flagged(wire.Writes, query("INSERT INTO log VALUES (1)")))
+		}
 		locker.do(wire.Stay, flagged(wire.NoSnapshot, query("LOCK t")))
-		overtaken, other := n.begin().by(m, 0, moving).send(wire.Commit, query(sql)), n.begin().by(m, 0, staying).send(wire.Commit, query("TABLE t"))
+		overtaken.by(m, 0, moving, staying).send(wire.Commit, query(sql))
+		other := n.begin().by(m, 0, staying).send(wire.Commit, query("TABLE t"))
 		n.awaitLockWaiters(2)
-		m = n.step(m, 1-i)
+		m = n.step(m, 1-i%2)
 		locker.do(wire.Rollback)
 		overtaken.expect(wire.WrongMap)
 		other.expect(wire.Done)
 	}
+	require.Equal(t, "0", n.value("SELECT count(*) FROM public.log"))
 }
 
 func TestAReplicaFindsAStepThatItHasJustReplayed(t *testing.T) {
@@ -108,7 +114,7 @@ func TestAReplicaFindsAStepThatItHasJustReplayed(t *testing.T) {
 	} {
 		stale := m
 		m = n.replayStep(m, 1-i%2)
-		c.x.by(stale, 0, moving).send(c.end, query(c.sql)).expect(wire.WrongMap)
+		c.x.by(stale, 0, moving, staying).send(c.end, query(c.sql)).expect(wire.WrongMap)
 		require.Equal(t, m.Holdings(), n.heardMap())
 		n.begin(onReplica).by(stale, 0, staying).do(wire.Commit, query("SELECT n FROM t"))
 	}
