@@ -73,7 +73,8 @@ func TestRefusals(t *testing.T) {
 		x.send(wire.Stay, increment(1)).expectError("25P02")
 		x.do(wire.Rollback)
 	}
-	n.begin().by(owners.Founding(twoShards()), 0, math.MaxUint64).send(wire.Commit, increment(1)).expect(wire.WrongMap)
+	n.begin(func(o *wire.Open) { o.Scope, o.Key = wire.OneKey, math.MaxUint64 }).by(owners.Founding(twoShards()), 0, math.MaxUint64).
+		send(wire.Commit, increment(1)).expect(wire.WrongMap)
 	n.begin(func(o *wire.Open) { o.Epoch++ }).send(wire.Commit, increment(1)).expect(wire.Unavailable)
 	n.begin(onReplica).send(wire.Commit, query("SELECT 1")).expect(wire.NeedsPrimary)
 	require.Equal(t, "0", n.counter(1))

@@ -130,7 +130,7 @@ func (j *job) awaitStep(tries int) bool {
 
 func (j *job) heed(verdict tenure.Verdict) {
 	switch {
-	case verdict == tenure.Sound:
+	case verdict == tenure.Sound && !j.opensForStranger():
 	case j.fromOldRouter():
 		j.fail(oldRouterError)
 		j.dropsBackend = true
@@ -145,6 +145,12 @@ func (j *job) heed(verdict tenure.Verdict) {
 	default:
 		j.refuse(wire.WrongMap, reasonMoved)
 	}
+}
+
+// opensForStranger is true if one key has chosen this shard, which doesn't own it. No right map does that.
+func (j *job) opensForStranger() bool {
+	key := j.open.Key
+	return j.first && j.open.Scope == wire.OneKey && j.Routing.Use&owners.Named != 0 && j.Routing.Hashes == owners.Only(key) && !j.history.Owns(key)
 }
 
 func (j *job) fromOldRouter() bool { return j.peer != nil && !j.peer.conn.Speaks(4) }

@@ -101,14 +101,13 @@ func (f *Fleet) keepMapShared(ctx context.Context) {
 
 // untilRouted makes some calls by the latest map, and again for as long as that misroutes any.
 func (f *Fleet) untilRouted(ctx context.Context, calls func(*owners.Map) error) error {
-	const pause = 2 * time.Millisecond
-	for tries := time.Duration(1); ; tries++ {
+	for tries := 0; ; tries++ {
 		m := f.Map()
 		if err := calls(m); !errors.Is(err, errMisrouted) {
 			return err
 		}
 		if f.Map() == m { // the shard is the one that is behind
-			chans.Sleep(ctx, min(tries*pause, retryLimit))
+			chans.Sleep(ctx, backoff(tries, retryLimit))
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)

@@ -18,16 +18,16 @@ const (
 
 // Judge comes before a request runs. Its transaction's snapshot, if that lasts, is of the tenure began or a later one.
 func Judge(h *owners.History, r *owners.Routing, began owners.Tenure, onPrimary bool) Verdict {
-	switch lone := r.Hashes.First == r.Hashes.Last; {
+	switch {
 	case r.Use&owners.Named == 0:
 		return Sound
-	case h.Moved(&r.Rows, r.Tenure), lone && r.Tenure <= h.Tenure() && !h.Owns(r.Hashes.First):
+	case h.Moved(&r.Rows, r.Tenure):
 		return Moved
 	case r.Use&owners.Lasting != 0 && h.Moved(&r.Rows, began):
 		return Outdated
 	case r.Tenure <= h.Tenure():
 		return Sound
-	case onPrimary && lone && h.Owns(r.Hashes.First):
+	case onPrimary && r.Hashes.First == r.Hashes.Last && h.Owns(r.Hashes.First):
 		return Sound // a primary lacks one step at most, and the key is here both before and after it
 	}
 	return Early

@@ -115,7 +115,7 @@ func survey(s *executor.Env, statements []plan.Statement) (asks bool, best claim
 		if p.Kind != plan.Query && p.Kind != plan.Call && p.Kind != plan.Declare || !opensPart(p) {
 			continue
 		}
-		route, err := statements[i].Route(p, s.View.Topology())
+		route, err := statements[i].Route(p, s.View.Map())
 		switch {
 		case err != nil:
 			continue
