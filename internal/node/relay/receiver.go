@@ -41,6 +41,8 @@ type Receiver struct {
 	Held wal.LSN
 	// Given, if set, is told the end of a record before PostgreSQL can have all of it.
 	Given func(end wal.LSN)
+	// Precede, if set, is told where each message of WAL ends before PostgreSQL gets it, and whether much waits for a flush.
+	Precede func(end wal.LSN, lags bool) error
 	// Flushed is told the end of the last complete record on disk, before it is
 	// acknowledged. If it returns false, nothing is acknowledged or confirmed.
 	Flushed func(end wal.LSN) bool
@@ -100,7 +102,7 @@ func (r *Receiver) takeWAL(local *pipe) error {
 		case m.is(typeProbe, 8):
 			err = r.acknowledge(0, m.uint64At(0))
 		default:
-			if err = r.note(&records, m); err == nil && local.write(m) != nil {
+			if err = errors.Join(r.note(&records, m), r.precede(m)); err == nil && local.write(m) != nil {
 				err = ErrRestarted
 			}
 		}
@@ -126,6 +128,17 @@ func (r *Receiver) note(records *tracker, m message) error {
 		r.Given(last)
 	}
 	return err
+}
+
+func (r *Receiver) precede(m message) error {
+	if r.Precede == nil || !m.isCopy(copyWAL, dataAt+1) {
+		return nil
+	}
+	end := wal.LSN(m.uint64At(startAt)) + wal.LSN(len(m)-headerBytes-dataAt)
+	r.mu.Lock()
+	lags := end > r.Held+wal.SegmentBytes/2
+	r.mu.Unlock()
+	return r.Precede(end, lags)
 }
 
 func (r *Receiver) takeStatus(local *pipe) error {

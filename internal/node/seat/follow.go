@@ -91,6 +91,8 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, gi
 	} else if err != nil {
 		return err
 	}
+	spares := s.postgres.Data.Spares(task.Epoch)
+	defer spares.Close()
 	for held = early.Held; ; {
 		primary, err := s.dialLeader(ctx, task, link.Replicate)
 		if err != nil {
@@ -101,6 +103,7 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, gi
 			return errors.Join(err, primary.Close())
 		}
 		receiver := newReceiver()
+		receiver.Precede = spares.Precede
 		err = receiver.Run(ctx, primary, walreceiver)
 		switch held = receiver.Held; {
 		case errors.Is(err, relay.ErrLingering):

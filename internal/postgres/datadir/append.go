@@ -2,13 +2,11 @@ package datadir
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
-	"zoneproof/internal/postgres/workspace"
 	"zoneproof/internal/wal"
 )
 
@@ -70,26 +68,10 @@ func (a *Appender) Close() error {
 	return err
 }
 
-// open must not write to a file that a restartpoint is about to replace with a blank one. PostgreSQL makes that under a temporary
-// name, looks for a name that is free, and renames it. So if no such file exists once the segment does, none will take its place.
 func (a *Appender) open() (*os.File, error) {
-	const draft = workspace.RunDir + "/segment"
-	ws, path := a.dir.ws, filepath.Join(a.dir.WALDir(), wal.SegmentName(a.end.Epoch, a.end.LSN))
-	if err := ws.Remove(draft); err != nil { // which is a link to the last one
+	name := wal.SegmentName(a.end.Epoch, a.end.LSN)
+	if _, err := a.dir.makeSegments(name); err != nil {
 		return nil, err
 	}
-	if err := ws.WriteDurably(draft, string(make([]byte, wal.SegmentBytes))); err != nil {
-		return nil, err
-	}
-	if err := os.Link(ws.Path(draft), path); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
-	rivals, err := fs.Glob(os.DirFS(a.dir.WALDir()), "xlogtemp.*")
-	if len(rivals) > 0 {
-		err = ErrRival
-	}
-	if err = errors.Join(err, workspace.Sync(a.dir.WALDir())); err != nil {
-		return nil, err
-	}
-	return os.OpenFile(path, os.O_WRONLY, 0)
+	return os.OpenFile(filepath.Join(a.dir.WALDir(), name), os.O_WRONLY, 0)
 }
