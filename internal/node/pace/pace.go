@@ -7,6 +7,7 @@ package pace
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	replayPatience = 50 * time.Millisecond
 	// The WAL is looked at this often, until no writer has been parked for calm.
 	pollPause, calm = 2 * time.Millisecond, time.Second
+	// Statements are looked at this often meanwhile, and before each park.
+	searchPause = 100 * time.Millisecond
 	// The connection is kept for so long after that. It is also the pause after an error.
 	linger = time.Minute
 )
@@ -43,14 +46,17 @@ type Pacer struct {
 	surge   chan struct{}
 	lagging atomic.Bool
 	flushed atomic.Uint64
+	trial   trial
 }
 
 // New makes a Pacer, which does nothing until Run.
 func New(primary Primary) *Pacer { return &Pacer{primary: primary, surge: make(chan struct{}, 1)} }
 
-// Flushed takes the end of the primary's WAL, at each round of the gate. It never blocks.
+// Flushed takes how much WAL the primary has flushed at least. Relays tell it too, since rounds may be far apart. It never blocks.
 func (p *Pacer) Flushed(end wal.LSN) {
-	p.flushed.Store(uint64(end))
+	for was := p.flushed.Load(); !p.flushed.CompareAndSwap(was, max(was, uint64(end))); {
+		was = p.flushed.Load()
+	}
 	if durable := p.primary.Durable(); durable != 0 && end > durable+narrowestBytes {
 		chans.Signal(p.surge)
 	}
@@ -63,32 +69,47 @@ func (p *Pacer) Lagging(lagging bool) {
 	}
 }
 
+// Excuses takes, at each tick, whether another seat looks clearly quicker. It says that a bulk statement may be why. It never blocks.
+func (p *Pacer) Excuses(accused bool) bool {
+	now := time.Now()
+	p.trial.accuse(now, accused)
+	return p.trial.excuses(now)
+}
+
 // Run paces writers until ctx ends, and leaves none parked. Connect must give a superuser's session.
 func (p *Pacer) Run(ctx context.Context, connect func(context.Context) (*pgconn.PgConn, error), log *slog.Logger) {
 	for chans.Await(ctx, p.surge); ctx.Err() == nil; chans.Await(ctx, p.surge) {
 		conn, err := connect(ctx)
 		if err == nil {
-			err = p.watch(ctx, conn)
+			err = (&watch{Pacer: p, conn: conn, log: log}).run(ctx)
 			_ = conn.Close(ctx)
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, pgconn.ErrConnClosed) {
 			log.Warn("cannot pace the statements that write much WAL", "err", err)
 			chans.Sleep(ctx, linger)
 		}
 	}
 }
 
-func (p *Pacer) watch(ctx context.Context, conn *pgconn.PgConn) error {
-	counters, err := findCounters(int(conn.PID()))
-	if err != nil {
+// watch is what a Pacer knows while it has a connection.
+type watch struct {
+	*Pacer
+	conn     *pgconn.PgConn
+	log      *slog.Logger
+	counters counters
+	found    suspects
+}
+
+func (w *watch) run(ctx context.Context) (err error) {
+	if w.counters, err = findCounters(int(w.conn.PID())); err != nil {
 		return err
 	}
 	for {
-		if err := p.pace(ctx, conn, counters); err != nil {
+		if err := w.pace(ctx); err != nil {
 			return err
 		}
 		select {
-		case <-p.surge:
+		case <-w.surge:
 		case <-time.After(linger):
 			return nil
 		case <-ctx.Done():
@@ -97,37 +118,62 @@ func (p *Pacer) watch(ctx context.Context, conn *pgconn.PgConn) error {
 	}
 }
 
-func (p *Pacer) pace(ctx context.Context, conn *pgconn.PgConn, counters counters) error {
+func (w *watch) pace(ctx context.Context) error {
 	room := window{bytes: narrowestBytes}
-	var judged wal.LSN // where the WAL ended at the last search for writers
-	for parked := time.Now(); time.Since(parked) < calm; chans.Sleep(ctx, pollPause) {
-		end, err := findEnd(ctx, conn)
+	var paced wal.LSN // where the WAL ended when too much was last in flight
+	for parked := time.Now(); time.Since(parked) < calm || w.trial.excuses(time.Now()); chans.Sleep(ctx, pollPause) {
+		end, err := findEnd(ctx, w.conn)
 		if err != nil {
 			return err
 		}
-		lagging := p.lagging.Load()
-		if end <= p.primary.Durable()+room.bytes && (!lagging || end <= judged+room.bytes) {
+		full, lagging := end > w.primary.Durable()+room.bytes, w.lagging.Load()
+		due, onTrial := full || lagging && end > paced+room.bytes, len(w.found.bulk) > 0 && w.trial.parks(time.Now())
+		if !due && !onTrial && time.Since(w.found.at) < searchPause {
 			continue
 		}
-		pids, err := findWriters(ctx, conn)
-		if judged = end; len(pids) > 0 {
-			err = counters.whileParked(ctx, pids, func(ctx context.Context) {
-				began := time.Now()
-				p.awaitGate(ctx, end)
-				if room.adapt(time.Since(began), lagging); lagging {
-					chans.Sleep(ctx, replayPatience)
-				}
-			})
-			parked = time.Now()
-		}
-		if err != nil {
+		if w.found, err = w.found.next(ctx, w.conn, end); err != nil {
 			return err
+		}
+		if len(w.found.bulk) > 0 {
+			w.trial.noteBulk(w.found.at)
+		}
+		var pids []int
+		wait := func(ctx context.Context) {
+			began := time.Now()
+			w.awaitGate(ctx, end)
+			if room.adapt(time.Since(began), lagging); lagging {
+				chans.Sleep(ctx, replayPatience)
+			}
+		}
+		switch {
+		case onTrial:
+			pids, wait = w.found.bulk, func(parked context.Context) { w.awaitVerdict(ctx, parked) }
+		case full && len(w.found.writers) == 0:
+			pids, paced = w.found.readers, end
+		case due:
+			pids, paced = w.found.writers, end
+		}
+		if len(pids) > 0 {
+			if err := w.counters.whileParked(ctx, pids, wait); err != nil {
+				return err
+			}
+			parked = time.Now()
 		}
 	}
 	return nil
 }
 
-func (p *Pacer) awaitGate(ctx context.Context, end wal.LSN) {
+// awaitVerdict has the disks flush a little at a time, since an idle one is taken to be as it last was.
+func (w *watch) awaitVerdict(ctx, parked context.Context) {
+	const pause = 20 * time.Millisecond
+	w.log.Info("holding bulk statements, to see whether this seat is slow without them", "count", len(w.found.bulk))
+	for passed := true; passed && w.trial.parks(time.Now()) && chans.Sleep(parked, pause); {
+		end, err := writeLittle(ctx, w.conn) // the next query meets its error too
+		passed = err == nil && w.awaitGate(parked, end)
+	}
+}
+
+func (p *Pacer) awaitGate(ctx context.Context, end wal.LSN) (passed bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(flushPatience, func() {
@@ -135,5 +181,6 @@ func (p *Pacer) awaitGate(ctx context.Context, end wal.LSN) {
 			cancel()
 		}
 	}).Stop()
-	_, _ = duty.Wait(ctx, p.primary) // a gate that passes nothing shows as a long wait
+	_, err := duty.Wait(ctx, p.primary)
+	return err == nil
 }

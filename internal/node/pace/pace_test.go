@@ -70,6 +70,62 @@ func TestAWriterWaitsForTheGate(t *testing.T) {
 	require.False(t, isStopped(t, writer), "it stays parked")
 }
 
+// paceUntil passes every round, and looks at a condition in each.
+func paceUntil(t *testing.T, primary *pgtest.Primary, condition func(*Pacer) bool) {
+	gate := make(heldGate, 1000)
+	pacer := New(gate)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	running.Go(func() { pacer.Run(ctx, postgres.Source(primary.Dial).Connect, pgtest.Logger(t)) })
+	for met := false; !met; {
+		require.NoError(t, ctx.Err())
+		pacer.Flushed(2 * narrowestBytes)
+		select {
+		case release := <-gate:
+			met = condition(pacer)
+			release(1, nil)
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+}
+
+func TestALongReadIsParkedIfNoStatementWrites(t *testing.T) {
+	primary := pgtest.Start(t, pgtest.Options{})
+	pgtest.Query(t, primary.Conn(t, postgres.Superuser), "CREATE ROLE reader LOGIN")
+	reader := primary.Conn(t, "reader")
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _, _ = reader.Exec(t.Context(), "SELECT pg_sleep(600)").ReadAll() })
+	paceUntil(t, primary, func(*Pacer) bool { return isStopped(t, int(reader.PID())) })
+}
+
+func TestABulkStatementExcusesItsPrimary(t *testing.T) {
+	primary := pgtest.Start(t, pgtest.Options{})
+	startWriter(t, primary)
+	paceUntil(t, primary, func(pacer *Pacer) bool {
+		require.False(t, pacer.Excuses(false))
+		return pacer.Excuses(true)
+	})
+}
+
+func TestASeatThatIsSlowWithItsBulkParkedHasNoExcuse(t *testing.T) {
+	var tried trial
+	began := time.Now()
+	tried.noteBulk(began.Add(-time.Minute))
+	tried.accuse(began, true)
+	require.False(t, tried.excuses(began), "its last bulk was long ago")
+
+	for age := time.Duration(0); age < 10*time.Second; age += 50 * time.Millisecond {
+		now := began.Add(age)
+		tried.noteBulk(now)
+		tried.accuse(now, true)
+		require.Equal(t, age < 3*time.Second, tried.excuses(now), age)
+		require.Equal(t, age >= 250*time.Millisecond && age < 4*time.Second, tried.parks(now), age)
+	}
+}
+
 func TestABackendThatHoldsAShortLockIsNotParked(t *testing.T) {
 	// A commit then sleeps with the lock for writing WAL, which is most of this backend's time.
 	primary := pgtest.Start(t, pgtest.Options{})

@@ -1,8 +1,10 @@
 package pace
 
 import (
+	"cmp"
 	"context"
 	"strconv"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -11,28 +13,70 @@ import (
 
 // findEnd counts the WAL that is still in PostgreSQL's buffers too.
 func findEnd(ctx context.Context, conn *pgconn.PgConn) (wal.LSN, error) {
-	result := conn.ExecParams(ctx, "SELECT pg_current_wal_insert_lsn()", nil, nil, nil, nil).Read()
+	return askLSN(ctx, conn, "SELECT pg_current_wal_insert_lsn()")
+}
+
+// writeLittle gives up if a parked backend holds it up, by a spinlock.
+func writeLittle(ctx context.Context, conn *pgconn.PgConn) (wal.LSN, error) {
+	ctx, cancel := context.WithTimeout(ctx, calm)
+	defer cancel()
+	return askLSN(ctx, conn, "SELECT pg_logical_emit_message(false, 'zoneproof.barrier', '')")
+}
+
+func askLSN(ctx context.Context, conn *pgconn.PgConn, sql string) (wal.LSN, error) {
+	result := conn.ExecParams(ctx, sql, nil, nil, nil, nil).Read()
 	if result.Err != nil {
 		return 0, result.Err
 	}
 	return wal.ParseLSN(string(result.Rows[0][0]))
 }
 
-// writersSQL goes by time, since PostgreSQL counts a backend's WAL only once its transaction has ended.
+// statementsSQL goes by time, since PostgreSQL counts a backend's WAL only once its transaction has ended.
 // Quick statements need no pacing: each one's commit waits for the gate. Vacuums and concurrent builds of indexes have no transaction ID.
-const writersSQL = `SELECT pid FROM pg_stat_get_activity(NULL)
+const statementsSQL = `SELECT pid, query_start, writes, query_start < clock_timestamp() - interval '1 s'
+	FROM (SELECT *, backend_xid IS NOT NULL OR coalesce(leader_pid, pid) IN (
+		SELECT pid FROM pg_stat_get_progress_info('VACUUM') UNION ALL SELECT pid FROM pg_stat_get_progress_info('CREATE INDEX')) AS writes
+		FROM pg_stat_get_activity(NULL)) AS backends
 	WHERE state = 'active' AND query_start < clock_timestamp() - interval '15 ms' AND wait_event_type IS DISTINCT FROM 'Lock'
-	AND (backend_xid IS NOT NULL OR pid IN (SELECT pid FROM pg_stat_get_progress_info('VACUUM') UNION ALL SELECT pid FROM pg_stat_get_progress_info('CREATE INDEX')))`
+	AND (writes OR usesysid <> current_user::regrole AND query_start < clock_timestamp() - interval '100 ms')`
 
-// findWriters lists the backends that are at work on a long statement that writes.
-func findWriters(ctx context.Context, conn *pgconn.PgConn) ([]int, error) {
-	result := conn.ExecParams(ctx, writersSQL, nil, nil, nil, nil).Read()
-	pids := make([]int, len(result.Rows))
-	for i, row := range result.Rows {
-		var err error
-		if pids[i], err = strconv.Atoi(string(row[0])); err != nil {
-			return nil, err
+// statement is one run of one.
+type statement struct {
+	pid   int
+	began string
+}
+
+// suspects are the backends that may be writing much WAL.
+type suspects struct {
+	at time.Time
+	// Readers log each page whose hints they set, which just after a load is all that they read.
+	writers, readers []int
+	// lasting has the statements that have run for a second, and where the WAL ended when each was first found so.
+	lasting map[statement]wal.LSN
+	// bulk are the backends of those that have gone on while a window of WAL was written. A checkout that waited is not.
+	bulk []int
+}
+
+// next searches again, now that the WAL has reached end.
+func (s suspects) next(ctx context.Context, conn *pgconn.PgConn, end wal.LSN) (suspects, error) {
+	found := suspects{at: time.Now(), lasting: map[statement]wal.LSN{}}
+	result := conn.ExecParams(ctx, statementsSQL, nil, nil, nil, nil).Read()
+	for _, row := range result.Rows {
+		pid, err := strconv.Atoi(string(row[0]))
+		if err != nil {
+			return suspects{}, err
+		}
+		if string(row[2]) != "t" {
+			found.readers = append(found.readers, pid)
+			continue
+		}
+		found.writers = append(found.writers, pid)
+		if run := (statement{pid, string(row[1])}); string(row[3]) == "t" {
+			found.lasting[run] = cmp.Or(s.lasting[run], end)
+			if end >= found.lasting[run]+narrowestBytes {
+				found.bulk = append(found.bulk, pid)
+			}
 		}
 	}
-	return pids, result.Err
+	return found, result.Err
 }

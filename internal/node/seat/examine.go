@@ -21,7 +21,8 @@ func (s *Seat) examine(late time.Duration) {
 		r.Staleness, _ = s.replica.staleness()
 	}
 	s.machine.Examine(r)
-	if s.machine.Accused() && pulse.Steady() {
+	accused := s.machine.Accused()
+	if s.primary != nil && s.primary.pacer.Excuses(accused) || accused && pulse.Steady() {
 		s.machine.Acquit()
 	}
 	if s.machine.Lossy() && !s.probing {

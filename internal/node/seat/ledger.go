@@ -16,6 +16,7 @@ import (
 
 // checkWAL comes before a primary sends or confirms a record. It ends the epoch if it refuses one.
 func (s *Seat) checkWAL(p *primary, end wal.LSN) (cleared wal.LSN, _ error) {
+	p.pacer.Flushed(end)
 	cleared, err := s.ledger.Check(wal.Position{Epoch: p.epoch, LSN: end})
 	if err != nil {
 		p.giveWay(err)
