@@ -15,7 +15,7 @@ BINARY ?= bin/zoneproof
 COMMIT ?= $(shell [ -e .git ] && git rev-parse --short=12 HEAD)
 STAMP = -X main.commit=$(COMMIT)
 
-.PHONY: binary build test race demo bench lint dist install release-binary test-setup clean
+.PHONY: binary build test test-steps race demo bench lint dist install release-binary test-setup clean
 
 build: binary
 	@$(BINARY) setup
@@ -31,6 +31,10 @@ test: build test-setup
 race: build
 	$(GO_TEST) -race -short $(RACE_PACKAGES)
 	$(GO_TEST) -race -short -cpu 1 -parallel 1 ./internal/sim
+
+# Loses each process in each way at each stage of a step between shards.
+test-steps: build
+	go test ./internal/scenario/moves -timeout 30m -run TestStepsSurviveLosses -every-fault
 
 demo: build
 	$(BINARY) dev demo

@@ -23,6 +23,7 @@ A failed run keeps its evidence in $TMPDIR.`,
   zoneproof dev audit --url "$ROUTER0" --url "$ROUTER1" --url "$ROUTER2"`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			config.MoveRows = config.MoveRows && len(config.URLs) == 0 && config.Binary == ""
 			if len(config.URLs) > 0 {
 				config.Binary, err = os.Executable()
 			} else if config.Binary == "" {
@@ -45,7 +46,8 @@ A failed run keeps its evidence in $TMPDIR.`,
 	flags.StringVar(&config.Binary, "binary", "", "run the temporary cluster from this `file`, such as an earlier release")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "only these `faults`: "+strings.Join(audit.Faults(), ", "))
 	flags.BoolVar(&config.Door, "door", false, "send the clients through the temporary cluster's door, and break that too")
-	for _, local := range []string{"door", "shards", "binary", "faults"} {
+	flags.BoolVar(&config.MoveRows, "moves", false, "move rows between the temporary cluster's shards all the time, unless it runs another --binary")
+	for _, local := range []string{"moves", "door", "shards", "binary", "faults"} {
 		cmd.MarkFlagsMutuallyExclusive("url", local)
 	}
 	return cmd

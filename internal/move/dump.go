@@ -18,7 +18,7 @@ const dumpSettings = `SET search_path = ''; SET DateStyle = ISO; SET IntervalSty
 // factsSQL gives the database's owner, and then what all DDL changes. Indexes are built and dropped
 // CONCURRENTLY with no new version, and shard 0 has a valid one only while all shards do.
 const factsSQL = `SELECT pg_get_userbyid(datdba), zoneproof.layout()::jsonb ->> 'version',
-		ARRAY(SELECT indexrelid FROM pg_index WHERE indisvalid ORDER BY 1)
+		ARRAY(SELECT indexrelid FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisvalid AND relname !~ '^zoneproof_moving_' ORDER BY 1)
 	FROM pg_database WHERE datname = current_database()`
 
 // declarationsSQL restores what withoutGuards takes from a function.

@@ -17,6 +17,7 @@ import (
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
+	"zoneproof/internal/router/mover"
 	"zoneproof/internal/router/question"
 	"zoneproof/internal/router/session"
 	"zoneproof/internal/router/top"
@@ -83,6 +84,7 @@ func Run(ctx context.Context, p *config.Process) error {
 	awaitContact(ctx, nodes)
 	server := session.NewServer(nodes, sessions)
 	links.Go(func() { server.KeepSequencesLevel(linksCtx) })
+	links.Go(func() { mover.Run(listening, nodes, p.Log) })
 	links.Go(func() { server.DealLocks(linksCtx) })
 	frontend.Serve(clientsCtx, watchedListener{p.Listener, replaced}, clients, server.Serve)
 	return nil

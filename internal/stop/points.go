@@ -16,6 +16,14 @@ const (
 	// AfterSurvey is when the shards have said where their parts of a sequence stand, and none has drawn for the statement's rows.
 	AfterSurvey Point = "after-survey"
 
+	// AfterCopy is when a step's target has its copy, and nothing is held.
+	AfterCopy Point = "after-copy"
+	// AfterHold is when both of its shards hold the slice, and nothing is deleted.
+	AfterHold Point = "after-hold"
+	// AfterMend is when its rows are deleted and its copy is mended, and neither part is prepared.
+	AfterMend Point = "after-mend"
+	// AfterStep is when it has committed, and its move's progress is not stored.
+	AfterStep Point = "after-step"
 	// BeforeReply is when a write's last reply has passed the gate. Holding it holds the gate too.
 	BeforeReply Point = "before-reply"
 	// BeforeBarrier is when a round of the gate has begun, and has flushed nothing.

@@ -90,7 +90,7 @@ type Request struct {
 	// Entries, with a Commit or a Prepare, point to this shard and are durable (rule 21).
 	Entries []Entry
 	// OnlyReads says that the steps are proved not to write, or are a router's own question, which is rolled back.
-	// It only spares them the waits of writes.
+	// It spares them the waits of writes, and a step's hold (rule 30).
 	OnlyReads bool
 	// Context is for the deferred triggers of a Commit or a Prepare. See Step.Context.
 	Context string

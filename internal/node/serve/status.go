@@ -30,7 +30,7 @@ func (s *Server) publishLocked() {
 	status.OldRouter = s.hasOldRouter()
 	if now.Primary != nil {
 		status.Orphans, status.Leftovers, status.LeastCatalog = s.orphans, s.leftovers, s.leastAsked
-		status.Fences = s.fences.Generation()
+		status.Fences, status.Moving = s.fences.Generation(), s.moves.Unfinished()
 	}
 	if reflect.DeepEqual(status, s.status) {
 		return

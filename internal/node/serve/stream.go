@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/node/serve/admission"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/node/serve/holds"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/waits"
 	"zoneproof/internal/wire"
@@ -48,6 +49,7 @@ type stream struct {
 	tenureAtStart owners.Tenure
 	session
 	commits commits.Stream
+	writer  holds.Writer
 
 	mu       sync.Mutex
 	next     *wire.Request
@@ -95,12 +97,14 @@ func (st *stream) run(request *wire.Request) {
 		}
 		j = &job{stream: st, Request: request}
 		j.awaitCatalog()
+		j.passHold()
 		j.awaitCommits()
 	}
 	st.commits.End()
 	st.outlastCommits()
 	st.returnBackend()
 	j.noteEnd()
+	st.server.moves.Rows.Leave(&st.writer)
 	st.release(j.reply())
 }
 
@@ -118,8 +122,9 @@ func (st *stream) admit(j *job) {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the router's catalog")
 		return
 	}
-	if j.awaitCommits() {
+	if j.awaitHold() && j.awaitCommits() {
 		j.enter()
+		j.passHold()
 	}
 	// A commit that was prepared during that wait may have led to others, under another of the request's keys.
 	if j.ok() && j.Cut == nil && j.Footprint.SeveralKeys() {

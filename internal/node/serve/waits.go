@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/transfer"
 	"zoneproof/internal/wire"
 )
 
@@ -110,10 +111,11 @@ func (s *Server) readBlockers(d *duty.Duty) (map[int][]int, error) {
 	return w.blockers, nil
 }
 
-// listWaits has the backends that block each one that waits for a lock.
+// listWaits has the backends that block each one that waits for a lock. No client must end for a move, which itself gives way.
 func listWaits(ctx context.Context, conn *pgconn.PgConn) (map[int][]int, error) {
 	result := conn.ExecParams(ctx, `
-		SELECT pid, pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.pg_locks WHERE NOT granted`,
+		SELECT pid, pg_catalog.unnest(pg_catalog.pg_blocking_pids(pid)) FROM pg_catalog.pg_locks WHERE NOT granted
+			AND NOT EXISTS (SELECT FROM pg_catalog.pg_stat_get_activity(pid) WHERE application_name = '`+transfer.Application+`' AND usesysid = CURRENT_USER::regrole)`,
 		nil, nil, nil, nil).Read()
 	blockers := map[int][]int{}
 	for _, row := range result.Rows {

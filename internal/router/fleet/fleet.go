@@ -55,6 +55,7 @@ type Fleet struct {
 	lag, lagAtWorst atomic.Int64
 	// settling holds the orphans that are being settled.
 	settling sync.Map
+	moving   chan struct{}
 
 	// life ends when Run is told to stop. No task starts after that.
 	life    context.Context
@@ -66,7 +67,7 @@ type Fleet struct {
 // New makes a fleet that is cut off, and knows only the catalog on its disk,
 // until Run has reached some nodes.
 func New(config Config) *Fleet {
-	f := &Fleet{config: config, run: rand.Uint64(), dials: newDialQueues()}
+	f := &Fleet{config: config, run: rand.Uint64(), dials: newDialQueues(), moving: make(chan struct{}, 1)}
 	f.life, f.end = context.WithCancel(context.Background())
 	for index := range f.Topology().Shards {
 		f.shards = append(f.shards, newShard(f, index))

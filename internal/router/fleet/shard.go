@@ -68,6 +68,9 @@ func (s *shard) heard(l *nodeLink, status wire.Status) {
 	if leadsAnew && s.index == 0 {
 		s.fleet.catalogs.doubt()
 	}
+	if status.Moving {
+		chans.Signal(s.fleet.moving)
+	}
 	for _, gid := range status.Orphans {
 		s.fleet.adopt(orphan{shard: s, gid: gid})
 	}

@@ -30,6 +30,7 @@ var queries = []struct{ start, part, replacement string }{
 		"SELECT t.tgrelid, t.tgname, pg_catalog.pg_get_triggerdef(", "WHERE ",
 		"WHERE t.tgfoid NOT IN (SELECT oid FROM pg_proc WHERE pronamespace = " + ownSchema + ") AND ",
 	},
+	{listsIndexes, " AND i.indisready ", " AND i.indisready AND t.relname !~ '^zoneproof_moving_' "},
 	// Users can make neither of these.
 	{"SELECT e.tableoid, e.oid, evtname, ", "FROM pg_event_trigger e", "FROM pg_event_trigger e WHERE false"},
 	{"SELECT p.tableoid, p.oid, p.pubname, ", "FROM pg_publication p", "FROM pg_publication p WHERE false"},

@@ -233,7 +233,7 @@ func (r *reading) take(p *plan.Plan) {
 		return
 	}
 	switch p.Kind {
-	case plan.Switchover, plan.Vouch, plan.RestartChanges, plan.Backup, plan.RestoreShard, plan.RefreshCollations:
+	case plan.Switchover, plan.Vouch, plan.RestartChanges, plan.Backup, plan.RestoreShard, plan.RefreshCollations, plan.Move:
 		r.risk = unrepeatable
 	case plan.Begin:
 		r.inBlock = true

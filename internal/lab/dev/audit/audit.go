@@ -30,6 +30,8 @@ type Config struct {
 	// Door sends the clients through that cluster's door, and adds its faults.
 	Door bool
 
+	// MoveRows keeps some keys moving between its shards.
+	MoveRows bool
 	// Trades are the families of requests to send. With none, all are sent.
 	Trades []string
 	Seed   uint64
@@ -103,7 +105,7 @@ func record(ctx context.Context, config Config, chosen []trade, dir string, out 
 		}
 		under = local
 	}
-	return runRounds(ctx, config, &plan{binary: config.Binary, trades: chosen, viaDoor: config.Door, positions: map[int]string{}}, under, take)
+	return runRounds(ctx, config, &plan{binary: config.Binary, trades: chosen, viaDoor: config.Door, movesRows: config.MoveRows, positions: map[int]string{}}, under, take)
 }
 
 func runRounds(ctx context.Context, config Config, p *plan, under host, take func(*History) error) error {

@@ -31,7 +31,7 @@ func (c *checker) checkOneMoment(r *Request, result Result, together pairing) {
 	}
 	for _, row := range result.Rows {
 		for _, other := range result.Rows {
-			if result.Replica && c.shardOf[row.Key] != c.shardOf[other.Key] {
+			if result.Replica && (c.shardOf[row.Key] != c.shardOf[other.Key] || c.moved[row.Key] || c.moved[other.Key]) {
 				continue
 			}
 			pairs := together[[2]int64{row.Key, other.Key}]

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -8,8 +9,8 @@ import (
 )
 
 func (c *checker) checkStreams() {
-	var rebuilt []Row
-	counters := map[int64][]Row{}
+	var rebuilt, written []Row // with the lines of moves, and without
+	counters := map[int64][]Line{}
 	for shard, deliveries := range c.Deliveries {
 		lines := c.mergeDeliveries(shard, deliveries)
 		c.checkCommitOrder(shard, lines)
@@ -17,6 +18,10 @@ func (c *checker) checkStreams() {
 		rebuilt = append(rebuilt, stateAfter(lines)...)
 		for _, line := range lines {
 			row := line.Row
+			if line.Moved {
+				c.moved[row.Key] = true
+				continue
+			}
 			if line.Deleted {
 				c.broken(Durable, "%+v was deleted, which %v had stored", row, c.requests[row.Writer])
 			}
@@ -27,18 +32,36 @@ func (c *checker) checkStreams() {
 			if row.Writer != 0 {
 				c.applied[row.Writer] = append(c.applied[row.Writer], row)
 			}
-			if !row.isReceipt() {
-				counters[row.Key] = append(counters[row.Key], row)
+			if row.isReceipt() {
+				written = append(written, row)
+			} else {
+				counters[row.Key] = append(counters[row.Key], line)
 			}
 		}
 	}
-	for key, rows := range counters {
+	for key, lines := range counters {
+		slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Compare(a.Tenure, b.Tenure) })
+		var rows []Row
+		for _, line := range lines {
+			rows = append(rows, line.Row)
+		}
+		written = append(written, rows[len(rows)-1])
 		if c.consecutive(key, rows) {
 			c.versions[key] = rows
 		}
 	}
 	for row, n := range surplus(rebuilt, c.Stored) {
 		c.broken(StreamWhole, "the stream leaves %+d copies of %+v, compared with the tables", n, row)
+	}
+	c.checkArrivals(written)
+}
+
+// checkArrivals catches a row that a move has dropped or doubled, on which the streams and the tables would agree.
+func (c *checker) checkArrivals(written []Row) {
+	for row, n := range surplus(c.Stored, written) {
+		if c.moved[row.Key] {
+			c.broken(Durable, "after its moves, the tables have %+d copies of %+v", n, row)
+		}
 	}
 }
 
@@ -72,17 +95,22 @@ func (c *checker) checkSnapshots(shard int, lines []Line) {
 
 // stateAfter returns the rows that a shard's first lines leave.
 func stateAfter(lines []Line) (rows []Row) {
-	counters := map[int64]Row{}
+	counters, receipts := map[int64]Row{}, map[Row]int{}
 	for _, line := range lines {
 		switch {
 		case line.Other:
+		case line.Deleted && line.Row.isReceipt():
+			receipts[line.Row]--
 		case line.Deleted:
-			rows = slices.DeleteFunc(rows, func(row Row) bool { return row == line.Row })
+			delete(counters, line.Row.Key)
 		case line.Row.isReceipt():
-			rows = append(rows, line.Row)
+			receipts[line.Row]++
 		default:
 			counters[line.Row.Key] = line.Row
 		}
+	}
+	for row, copies := range receipts {
+		rows = append(rows, slices.Repeat([]Row{row}, max(copies, 0))...)
 	}
 	return slices.AppendSeq(rows, maps.Values(counters))
 }
@@ -118,7 +146,7 @@ func (c *checker) checkCommitOrder(shard int, lines []Line) {
 	ended := map[int64]bool{}
 	for i, line := range lines {
 		r := c.requests[line.Row.Writer]
-		if r == nil || line.Deleted {
+		if r == nil || line.Deleted || line.Moved {
 			continue
 		}
 		goesOn := i+1 < len(lines) && lines[i+1].Row.Writer == r.ID

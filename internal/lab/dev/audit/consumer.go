@@ -16,6 +16,7 @@ import (
 // consumer reads one shard's change stream, and keeps the lines of the round's tables.
 type consumer struct {
 	routers routers
+	moves   bool
 	schema  string
 	shard   int
 	// after is where the next call starts.
@@ -58,8 +59,8 @@ func (c *consumer) goBack() {
 }
 
 func (c *consumer) call(ctx context.Context, conn *pgx.Conn) error {
-	var next, lines string
-	if err := conn.QueryRow(ctx, "SELECT * FROM zoneproof.changes($1, $2)", c.shard, c.after).Scan(&next, &lines); err != nil {
+	next, lines, err := readChanges(ctx, conn, c.shard, c.after, c.moves)
+	if err != nil {
 		return err
 	}
 	delivery := &c.deliveries[len(c.deliveries)-1]
@@ -72,11 +73,23 @@ func (c *consumer) call(ctx context.Context, conn *pgx.Conn) error {
 	return nil
 }
 
+// readChanges asks for moves only if there are any, since earlier releases know of none.
+func readChanges(ctx context.Context, conn *pgx.Conn, shard int, after string, moves bool) (next, lines string, err error) {
+	if moves {
+		err = conn.QueryRow(ctx, "SELECT * FROM zoneproof.changes($1, $2, 'moves')", shard, after).Scan(&next, &lines, nil)
+	} else {
+		err = conn.QueryRow(ctx, "SELECT * FROM zoneproof.changes($1, $2)", shard, after).Scan(&next, &lines)
+	}
+	return next, lines, err
+}
+
 // change is a line of a stream, as the contract describes it.
 type change struct {
 	Shard               int
 	Position, Table, Op string
 	Last, Snapshot      bool
+	Tenure              int64
+	Moved               *struct{}
 	Key                 Row
 	After               struct {
 		Row
@@ -110,7 +123,7 @@ func (c *consumer) take(delivery *Delivery, text string) error {
 	}
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(text)) // never fails
-	line := Line{Position: change.Position, Last: change.Last, Hash: hash.Sum64()}
+	line := Line{Position: change.Position, Last: change.Last, Tenure: change.Tenure, Moved: change.Moved != nil, Hash: hash.Sum64()}
 	switch {
 	case change.isRecorded() && change.Op == "delete":
 		line.Row, line.Deleted = change.Key, true

@@ -32,10 +32,11 @@ func takeSnapshot(a *attempt) error {
 	a.Expects = []string{codeRestart, codeRefusing}
 	snapshot := Snapshot{Shard: a.random.IntN(len(a.anchors))}
 	for after := "snapshot"; ; {
-		var lines string
-		if err := a.conn.QueryRow(a.ctx, "SELECT * FROM zoneproof.changes($1, $2)", snapshot.Shard, after).Scan(&after, &lines); err != nil {
+		next, lines, err := readChanges(a.ctx, a.conn, snapshot.Shard, after, a.movesRows)
+		if err != nil {
 			return err
 		}
+		after = next
 		for text := range strings.Lines(lines) {
 			change, err := parseChange(text, a.schema, snapshot.Shard)
 			if err != nil {

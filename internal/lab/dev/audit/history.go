@@ -30,6 +30,8 @@ type History struct {
 	Moves []Span
 	// DoorKills lists the times of those that killed it.
 	DoorKills []Span
+	// RoundTrips counts the slices of keys that went to another shard and back.
+	RoundTrips int
 	// Incidents are the violations that were seen on the cluster itself, such as a crash.
 	Incidents []Violation
 	// Inspected means that each seat's own copy was looked at afterwards.
@@ -164,6 +166,9 @@ type Line struct {
 	Deleted bool `json:",omitempty"`
 	// Other means that the line has no recorded row, and is kept only because it ends a transaction.
 	Other bool `json:",omitempty"`
+	// Moved means that Row has only changed its shard. Tenure orders its lines on different shards.
+	Moved  bool  `json:",omitempty"`
+	Tenure int64 `json:",omitempty"`
 	// Hash covers the line's bytes.
 	Hash uint64
 }

@@ -37,7 +37,7 @@ func (r *round) readBack(ctx context.Context, h *History) error {
 		}
 	}
 	for _, c := range r.consumers {
-		again := &consumer{routers: c.routers, schema: c.schema, shard: c.shard, after: c.deliveries[0].After}
+		again := &consumer{routers: c.routers, moves: c.moves, schema: c.schema, shard: c.shard, after: c.deliveries[0].After}
 		if err := again.readToMarker(ctx, c.marker); err != nil {
 			return err
 		}

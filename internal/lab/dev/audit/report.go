@@ -60,6 +60,9 @@ func (r *report) add(h *History) error {
 	r.count(h, found)
 	fmt.Fprintf(r.out, "round %d: %d requests, the slowest %.1f s (%s); errors: %s; %d violations\n",
 		r.rounds, len(h.Requests), slowest.length().Seconds(), slowest.Kind, listCounts(codes), len(found))
+	if h.RoundTrips > 0 {
+		fmt.Fprintf(r.out, "  keys went to another shard and back %d times\n", h.RoundTrips)
+	}
 	if len(found) == 0 {
 		return nil
 	}

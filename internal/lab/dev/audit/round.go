@@ -20,6 +20,8 @@ type plan struct {
 	trades []trade
 	// viaDoor means that all clients use a door.
 	viaDoor bool
+	// movesRows means that some keys move between shards.
+	movesRows bool
 	// positions says where each shard's stream is read from.
 	positions map[int]string
 	// succeeded has each kind of request that has.
@@ -96,7 +98,7 @@ func newRound(ctx context.Context, p *plan, rs routers, seed uint64) (*round, er
 	}
 	r.routers = rs.with("search_path", r.schema)
 	for shard := range r.anchors {
-		r.consumers = append(r.consumers, &consumer{routers: rs, schema: r.schema, shard: shard, after: p.positions[shard]})
+		r.consumers = append(r.consumers, &consumer{routers: rs, moves: p.movesRows, schema: r.schema, shard: shard, after: p.positions[shard]})
 	}
 	r.history = History{Guards: map[int64]string{}, Silences: make([][]Span, len(rs)), Unread: true}
 	for _, lock := range r.locks {
@@ -118,6 +120,9 @@ func (r *round) run(ctx context.Context, clients int, meanwhile func(context.Con
 			r.history.Silences[router] = r.watch(ctx, router, over.Load)
 			return nil
 		})
+	}
+	if r.movesRows && len(r.anchors) > 1 {
+		others.Go(func() error { return r.moveSlices(ctx, over.Load) })
 	}
 	load, stop := context.WithCancel(ctx)
 	var working sync.WaitGroup

@@ -23,6 +23,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/router/mover"
 )
 
 const (
@@ -47,6 +48,8 @@ type Config struct {
 	Shards   int
 	// Door has the sale go through one, which then shares the faults of routers and their links.
 	Door bool
+	// Moves keeps rows moving between the shards.
+	Moves bool
 	// Rate is in requests a second.
 	Rate int
 	// Sale is the time between two complete checks.
@@ -118,6 +121,7 @@ type run struct {
 	copies  copyAudit
 	stream  streamAudit
 	totals  totals
+	shuffle shuffle
 
 	mu     sync.Mutex // guards out and faults
 	out    io.Writer
@@ -140,6 +144,7 @@ func (r *run) run(ctx context.Context) error {
 		return err
 	}
 	defer r.stream.stop()
+	r.shuffle = shuffle{r.cluster.URLs(), r.Shards, rand.New(rand.NewPCG(r.Seed, 1)), map[string]mover.Status{}}
 	if err := createBundles(ctx, r.cluster.URLs()[0]); err != nil {
 		return err
 	}
@@ -190,6 +195,9 @@ func (r *run) sell(ctx context.Context, b *bundles) error {
 				b.sell(shaking, r.Seed, healed)
 				return nil
 			})
+			if r.Moves && r.Shards > 1 {
+				shaker.Go(func() error { return r.shuffle.run(shaking, healed) })
+			}
 			shaker.Go(func() error {
 				defer close(healed)
 				defer chans.Await(shaking, time.After(shortestSale))

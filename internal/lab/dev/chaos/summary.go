@@ -61,6 +61,7 @@ func (r *run) summarize(err error, interrupted bool) {
 	fmt.Fprintf(&b, "Sales: %d, with %d checkouts and %d reads served. Checkouts given up: %d. Commits in doubt: %d.\n",
 		t.sales, t.checkouts, t.reads, t.gaveUp, t.inDoubt)
 	fmt.Fprintf(&b, "Bundles across shards: %d sold, %d refused, %d in doubt.\n", t.bundles[sold], t.bundles[refused], t.bundles[inDoubt])
+	fmt.Fprintf(&b, "Moves between shards: %s.\n", &r.shuffle)
 	fmt.Fprintf(&b, "Change stream: %s.\n", r.stream.totals())
 	fmt.Fprintf(&b, "Longest recovery: %s. Greatest replica staleness seen: %s.\n", t.recovery.Round(time.Millisecond), t.staleness.Round(time.Millisecond))
 	switch {

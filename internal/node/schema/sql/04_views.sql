@@ -112,6 +112,7 @@ BEGIN
         UNION ALL SELECT 'check', tableoid, oid, 'iu', conbin FROM pg_constraint WHERE conrelid = relation AND conname <> 'zoneproof_guard'
         UNION ALL SELECT 'trigger', tableoid, oid, 'iud', tgqual FROM pg_trigger WHERE tgrelid = relation AND NOT zoneproof.bounds_rows(tgfoid)
         UNION ALL SELECT 'key', c.tableoid, indexrelid, 'iu', part FROM pg_index, LATERAL (VALUES (indexprs), (indpred)) AS parts (part) WHERE indrelid = relation
+            AND (SELECT NOT starts_with(relname, 'zoneproof_moving_') FROM pg_class WHERE oid = indexrelid) -- see package transfer
         UNION ALL SELECT 'domain', 0, 0, 'iu', (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) FROM pg_attribute
             WHERE attrelid = relation AND attnum > 0 AND atttypid >= 10000 -- no lower type is a domain
         UNION ALL SELECT CASE WHEN c.relrowsecurity THEN 'policy' ELSE 'unused' END, tableoid, oid,

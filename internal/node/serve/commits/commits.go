@@ -14,6 +14,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -62,6 +63,8 @@ type part struct {
 	since             time.Time
 	// follows has what it must outlast. It never changes.
 	follows []overtaking
+	slice   owners.Range
+	isStep  bool
 }
 
 // concerns reports whether a request could see some of what the part changes.
@@ -84,6 +87,7 @@ func (o *Order) add(gid string, proposed wire.Stamp) {
 	if o.parts[gid] == nil {
 		p := &part{span: o.spanOf(gid), share: o.suspended[gid], proposed: proposed, since: time.Now(), stamped: make(chan struct{}), finished: make(chan struct{})}
 		p.changes, p.counts = wire.FootprintOf(gid)
+		p.slice, p.isStep = wire.SliceOf(gid)
 		o.parts[gid] = p
 		o.pending.Add(1)
 		o.overtake(p)
@@ -183,7 +187,7 @@ type Wait func() <-chan struct{}
 
 // arrive returns the wait for the parts that are prepared by now and that a request
 // might see, or nil if there are none.
-func (o *Order) arrive(uses *footprint.Footprint) Wait {
+func (o *Order) arrive(uses *footprint.Footprint, rows *owners.Rows) Wait {
 	if o.pending.Load() == 0 || uses.Empty() {
 		return nil
 	}
@@ -191,7 +195,7 @@ func (o *Order) arrive(uses *footprint.Footprint) Wait {
 	defer o.mu.Unlock()
 	var ahead []*part
 	for _, p := range o.parts {
-		if p.concerns(uses) {
+		if p.concerns(uses) && !p.spares(rows) {
 			p.awaited, ahead = true, append(ahead, p)
 		}
 	}
@@ -234,7 +238,7 @@ func (o *Order) unexamined(uses *footprint.Footprint) (gids []string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for gid, p := range o.parts {
-		if p.affects.Catalog < uses.Tables.Catalog && p.changes.Overlaps(uses) {
+		if !p.isStep && p.affects.Catalog < uses.Tables.Catalog && p.changes.Overlaps(uses) {
 			gids = append(gids, gid)
 		}
 	}

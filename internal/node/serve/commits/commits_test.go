@@ -116,10 +116,10 @@ func TestACommitBreaksAHoldThatLastsTooLong(t *testing.T) {
 func TestARequestWaitsOnlyForEarlierPartsOfItsKeys(t *testing.T) {
 	const ofOldRouter = "zoneproof/1:0:NAME"
 	o := New(1, []string{wire.NewGID(0, &footprint.SessionLocks)})
-	require.Nil(t, o.arrive(&footprint.Unsharded))
-	require.NotNil(t, o.arrive(&footprint.SessionLocks))
+	require.Nil(t, o.arrive(&footprint.Unsharded, anyRows))
+	require.NotNil(t, o.arrive(&footprint.SessionLocks, anyRows))
 	o.Prepared(ofOldRouter)
-	wait := o.arrive(&footprint.Unsharded)
+	wait := o.arrive(&footprint.Unsharded, anyRows)
 	o.Prepared(wire.NewGID(0, &footprint.Unsharded))
 	require.NotNil(t, wait())
 	require.NoError(t, o.committing(t.Context(), ofOldRouter, 0))

@@ -58,7 +58,7 @@ func (o *Orders) MayRunAtOnce(first *wire.Request) bool {
 	}
 	current := o.current.Load()
 	return current != nil && current.primary.Epoch() == first.Open.Epoch && first.Cut == nil && !namesSeveralKeys(first) &&
-		current.arrive(&first.Footprint) == nil
+		current.arrive(&first.Footprint, &first.Routing.Rows) == nil
 }
 
 // Answer calls send, which must not block, once a primary may tell what it has just learnt from PostgreSQL. Nil holds nothing back.
@@ -72,7 +72,7 @@ func (o *Order) Answer(send func()) {
 
 // OutlastParts waits for those that are prepared by now. It fails only when ctx ends.
 func (o *Order) OutlastParts(ctx context.Context) error {
-	for wait := o.arrive(&footprint.Everything); wait != nil; {
+	for wait := o.arrive(&footprint.Everything, anyRows); wait != nil; {
 		if next := wait(); next == nil {
 			break
 		} else if !chans.Await(ctx, next) {

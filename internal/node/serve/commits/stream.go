@@ -45,6 +45,11 @@ func (s *Stream) Join(order *Order, first *wire.Request) {
 	s.order, s.locksSession = order, first.Footprint == footprint.SessionLocks
 }
 
+// LocksSession reports whether a request is of the stream that holds a session's advisory locks.
+func (s *Stream) LocksSession(r *wire.Request) bool {
+	return s.locksSession || r.Footprint == footprint.SessionLocks
+}
+
 // Joined is false but on a primary.
 func (s *Stream) Joined() bool { return s.order != nil }
 
@@ -81,11 +86,11 @@ func (s *Stream) Arrive(r *wire.Request, work Work) (Wait, *wire.Standing) {
 	if work.Admitted() && len(r.Steps) > 0 && namesSeveralKeys(r) {
 		s.exposed = s.order.beginRun(&r.Footprint, work.Abort)
 	}
-	return s.order.arrive(&r.Footprint).then(followed), nil
+	return s.order.arrive(&r.Footprint, &r.Routing.Rows).then(followed), nil
 }
 
 // Rearrive returns the wait of a request that is about to take new snapshots, or nil.
-func (s *Stream) Rearrive(r *wire.Request) Wait { return s.order.arrive(&r.Footprint) }
+func (s *Stream) Rearrive(r *wire.Request) Wait { return s.order.arrive(&r.Footprint, &r.Routing.Rows) }
 
 // Age says for how long the oldest participant that concerns a request has been known.
 func (s *Stream) Age(r *wire.Request) time.Duration { return s.order.age(&r.Footprint) }
@@ -166,7 +171,7 @@ func (s *Stream) BeforeUnlock() Wait {
 	if !s.locksSession {
 		return nil
 	}
-	return s.order.arrive(&footprint.SessionLocks)
+	return s.order.arrive(&footprint.SessionLocks, anyRows)
 }
 
 func (s *Stream) endErrand() {

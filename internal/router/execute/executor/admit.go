@@ -19,10 +19,10 @@ func (s *Env) Admit(p *plan.Plan, err error) error {
 	switch p.Kind {
 	case plan.Empty, plan.Commit, plan.Rollback, plan.RollbackTo:
 		return nil
-	case plan.Status, plan.Top, plan.Switchover, plan.Vouch, plan.Backup, plan.RestoreShard, plan.RestartChanges, plan.RefreshCollations:
+	case plan.Status, plan.Top, plan.Switchover, plan.Vouch, plan.Backup, plan.RestoreShard, plan.RestartChanges, plan.RefreshCollations, plan.Move:
 	default:
 		if s.AdminOnly {
-			return pgmsg.NewError(pgmsg.CodeCannotConnect, "this connection is only for status, top, switchover, vouch, backup, restore_shard, restart_changes and refresh_collations")
+			return pgmsg.NewError(pgmsg.CodeCannotConnect, "this connection is only for status, top, switchover, vouch, backup, restore_shard, restart_changes, refresh_collations and moves")
 		}
 	}
 	if s.Tx.Failed() {

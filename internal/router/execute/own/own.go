@@ -6,6 +6,7 @@ import (
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/feed"
+	"zoneproof/internal/router/mover"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/plan/direct"
@@ -17,7 +18,7 @@ import (
 // with a row. It is empty for any other statement.
 func Column(p *plan.Plan) string {
 	switch {
-	case p.Kind == plan.Show && setting.IsOwn(p.Name):
+	case p.Kind == plan.Show && setting.IsOwn(p.Name), p.Kind == plan.Move:
 		return p.Name
 	case p.Kind == plan.Set && p.Tag == "SELECT":
 		return "set_config"
@@ -162,6 +163,8 @@ func (s Runner) ownValue(p *plan.Plan) (string, error) {
 		return admin.RestartChanges(ctx, s.Fleet, role, p.Shard)
 	case plan.SweepIndexes:
 		return admin.SweepIndexes(ctx, s.Fleet, role)
+	case plan.Move:
+		return admin.Move(ctx, s.Fleet, role, mover.Call{Function: p.Name, Args: p.Move.Args, Key: p.Move.Key})
 	case plan.Backup:
 		return admin.Backup(ctx, s.Fleet, role, p.Value == "full")
 	case plan.Vouch:

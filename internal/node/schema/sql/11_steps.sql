@@ -1,0 +1,82 @@
+-- What package transfer needs to move a slice's rows (rule 30).
+
+-- A move finds rows by an index on this, which only its source has. Nothing else may use it.
+CREATE OR REPLACE FUNCTION zoneproof.moving_hash(key bigint) RETURNS bytea IMMUTABLE PARALLEL SAFE RETURN substr(zoneproof.hash(key), 1, 8);
+CREATE OR REPLACE FUNCTION zoneproof.moving_hash(key uuid) RETURNS bytea IMMUTABLE PARALLEL SAFE RETURN substr(zoneproof.hash(key), 1, 8);
+CREATE OR REPLACE FUNCTION zoneproof.moving_hash(key text) RETURNS bytea IMMUTABLE PARALLEL SAFE RETURN substr(zoneproof.hash(key), 1, 8);
+
+CREATE OR REPLACE VIEW zoneproof.moving_indexes AS
+SELECT indexrelid::regclass AS name, indrelid AS relid, indisvalid AS valid FROM pg_index
+WHERE indexrelid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_proc'::regclass
+    AND refobjid = ANY (ARRAY(SELECT oid FROM pg_proc WHERE proname = 'moving_hash' AND pronamespace = 'zoneproof'::regnamespace)));
+
+-- The tables that hold sharded rows. A partitioned one has none of its own.
+CREATE OR REPLACE VIEW zoneproof.moving_tables AS
+SELECT relid, format('%s.%I', relnamespace::regnamespace, relname) COLLATE "C" AS name, relnamespace, relowner,
+    relforcerowsecurity AS forced, key, attname, atttypid
+FROM zoneproof.placements JOIN pg_class c ON c.oid = relid JOIN pg_attribute ON attrelid = relid AND attnum = key
+WHERE relkind = 'r';
+
+-- Those tables in one order for all shards, as the JSON form of transfer's tables.
+CREATE OR REPLACE FUNCTION zoneproof.describe_moving_tables() RETURNS json
+LANGUAGE sql STABLE BEGIN ATOMIC
+    WITH global AS MATERIALIZED (
+        SELECT leaf AS relid, json_agg(json_build_object('ID', id, 'Column', quote_ident(attname)) ORDER BY id) AS indexes
+        FROM zoneproof.indexed_columns, unnest(leaves) AS leaf GROUP BY leaf)
+    SELECT coalesce(json_agg(json_build_object('OID', relid::bigint, 'Name', name, 'OwnerOID', relowner::bigint, 'Forced', forced,
+        'Key', quote_ident(attname), 'KeyType', zoneproof.key_type(atttypid), 'Indexes', indexes,
+        'Columns', (SELECT string_agg(quote_ident(a.attname), ', ' ORDER BY attnum) FROM pg_attribute a
+            WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+        'KeyLeads', EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND indkey[0] = key AND indisvalid AND indpred IS NULL)
+    ) ORDER BY name), '[]') FROM zoneproof.moving_tables LEFT JOIN global USING (relid);
+END;
+
+-- What no step could get past.
+CREATE OR REPLACE VIEW zoneproof.move_obstacles (message) AS
+SELECT format('trigger %I of %s would fire for moved rows: use ALTER TABLE ENABLE TRIGGER, without ALWAYS or REPLICA', tgname, name)
+FROM zoneproof.moving_tables JOIN pg_trigger ON tgrelid = relid WHERE tgenabled IN ('A', 'R') AND tgtype & 12 <> 0 -- INSERT or DELETE
+UNION ALL
+SELECT format('rule %I of %s would apply to moved rows: use ALTER TABLE ENABLE RULE, without ALWAYS or REPLICA', rulename, name)
+FROM zoneproof.moving_tables JOIN pg_rewrite ON ev_class = relid WHERE ev_enabled IN ('A', 'R')
+UNION ALL
+SELECT format('%s is moved as its owner, %s: grant that role SELECT, INSERT and DELETE on it, and USAGE on its schema', name, relowner::regrole)
+FROM zoneproof.moving_tables WHERE NOT (has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, relid, 'SELECT')
+    AND has_table_privilege(relowner, relid, 'INSERT') AND has_table_privilege(relowner, relid, 'DELETE'))
+UNION ALL
+SELECT 'a load is unfinished, and counts its rows by shard: finish it first' FROM pg_namespace WHERE nspname = 'zoneproof_load'
+UNION ALL
+SELECT format('%s stores what zoneproof.shard_of gave, which a move changes: drop it', pg_describe_object(classid, objid, 0))
+FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
+    AND refobjid = ANY (ARRAY(SELECT oid FROM pg_proc WHERE proname = 'shard_of' AND pronamespace = 'zoneproof'::regnamespace))
+    AND (classid = 'pg_class'::regclass OR classid = 'pg_attrdef'::regclass AND (
+        SELECT attgenerated <> '' FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE d.oid = objid));
+
+-- What may stop a move, since the target checks each row again.
+CREATE OR REPLACE VIEW zoneproof.move_risks (message) AS
+SELECT format('%s %s, so the move stops at a row that fails it now', pg_describe_object(tableoid, oid, 0),
+    CASE WHEN convalidated THEN 'reads the time' ELSE 'is NOT VALID' END)
+FROM pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'n') AND conenforced
+    AND (contypid <> 0 OR conrelid IN (SELECT relid FROM zoneproof.moving_tables))
+    AND (NOT convalidated OR zoneproof.tree_reads_clock(conbin));
+
+-- Makes a function that runs a statement as a role, and from which no code can take another (rule 18). Its transaction must drop it.
+CREATE OR REPLACE FUNCTION zoneproof.make_runner(role regrole) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+BEGIN
+    EXECUTE format('CREATE FUNCTION zoneproof.run_as_%s(text, text) RETURNS TABLE (place tid, author xid, line text, hashes bytea)'
+        ' LANGUAGE plpgsql SECURITY DEFINER SET enable_seqscan = off SET enable_sort = off' -- a new index has no statistics
+        ' AS ''BEGIN RETURN QUERY EXECUTE $1 USING $2; END''', role::oid);
+    EXECUTE format('ALTER FUNCTION zoneproof.run_as_%s OWNER TO %s', role::oid, role);
+END $$;
+
+-- How many rows this transaction has written in the tables that move, and in all others.
+CREATE OR REPLACE FUNCTION zoneproof.count_writes(OUT moving numeric, OUT others numeric)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = on AS $$
+BEGIN
+    SELECT sum(writes) FILTER (WHERE moves), sum(writes) FILTER (WHERE NOT moves) INTO moving, others FROM (
+        SELECT oid = 'zoneproof.entries'::regclass OR oid IN (SELECT relid FROM zoneproof.placements WHERE key IS NOT NULL),
+            zoneproof.own_pg_stat_get_xact_tuples_inserted(oid) + zoneproof.own_pg_stat_get_xact_tuples_updated(oid) + zoneproof.own_pg_stat_get_xact_tuples_deleted(oid)
+        FROM pg_class WHERE relkind = 'r') AS counted (moves, writes);
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.describe_moving_tables, zoneproof.make_runner, zoneproof.count_writes FROM PUBLIC;

@@ -1,0 +1,114 @@
+package serve
+
+import (
+	"context"
+	"slices"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/node/serve/holds"
+	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/owners"
+	"zoneproof/internal/wire"
+)
+
+// writtenHashes returns those whose rows a primary's request may write or lock.
+func (j *job) writtenHashes() (_ owners.Range, writes bool) {
+	flags := flagsOf(j.Steps)
+	switch {
+	case !j.ok() || len(j.Steps) == 0 || j.duty.Primary == nil || j.onReplica() || j.peer == nil,
+		flags&wire.Maintenance != 0 || j.commits.LocksSession(j.Request),
+		flags&wire.Writes == 0 && (j.OnlyReads || j.server.allSteps(j.Request, (*inert.Judge).Inert)):
+		return owners.Range{}, false
+	case j.Routing.Use&owners.Whichever != 0 || j.mayComputeKeys():
+		return owners.All, true
+	}
+	return j.Routing.Hashes, j.Routing.Use&owners.Named != 0
+}
+
+// mayComputeKeys is true if the request may run code that writes other keys of this shard than it names.
+func (j *job) mayComputeKeys() bool {
+	if j.server.isTame(j.Request) {
+		return false
+	}
+	statements := *j.Request // but a SAVEPOINT and its like
+	statements.Steps = slices.DeleteFunc(slices.Clone(j.Steps), func(step wire.Step) bool { return step.Flags&wire.NoSnapshot != 0 })
+	return !j.server.isTame(&statements)
+}
+
+// awaitHold spares a held request a backend. It reports whether the job may go on.
+func (j *job) awaitHold() bool {
+	rows := &j.server.moves.Rows
+	if rows.Ahead(owners.All) == nil {
+		return true
+	}
+	hashes, writes := j.writtenHashes()
+	return !writes || j.outlastStep(func() <-chan struct{} { return rows.Ahead(hashes) })
+}
+
+// passHold lets a request write only where no step is past its copy, and keeps steps from there until the stream ends (rule 30).
+func (j *job) passHold() {
+	hashes, writes := j.writtenHashes()
+	if !writes {
+		return
+	}
+	j.outlastStep(func() <-chan struct{} {
+		if lifted := j.server.moves.Rows.Enter(&j.writer, hashes); lifted != nil {
+			return lifted
+		}
+		return j.commits.StepAhead(hashes) // which is there before its hold is lifted
+	})
+}
+
+func (j *job) outlastStep(wait commits.Wait) bool {
+	return wait() == nil || j.server.moves.Rows.Ahead(owners.All) != nil && j.sitOut(wait, wire.LongestHold) || j.outlast(wait, j.first)
+}
+
+// answerPastHold answers a call about entries, whose routing is checked only after its wait.
+func (s *Server) answerPastHold(ctx context.Context, d *duty.Duty, call *wire.Call) (wire.Answer, error) {
+	if d.Primary != nil {
+		var writer holds.Writer
+		defer s.moves.Entries.Leave(&writer)
+		if err := s.passEntriesHold(ctx, d, call, &writer); err != nil {
+			return wire.Answer{}, err
+		}
+	}
+	return s.answerRouted(d, call, func() (wire.Answer, error) { return s.answerIndexCall(ctx, d, call) })
+}
+
+// passEntriesHold is passHold for such a call. A search waits only for a prepared part.
+func (s *Server) passEntriesHold(ctx context.Context, d *duty.Duty, call *wire.Call, writer *holds.Writer) error {
+	order, err := s.orderOf(d)
+	if err != nil {
+		return err
+	}
+	for hashes := entryHashes(call); ; {
+		var next <-chan struct{}
+		if call.FindEntries == nil {
+			next = s.moves.Entries.Enter(writer, hashes...)
+		}
+		if next == nil {
+			next = order.StepAhead(hashes...)
+		}
+		if next == nil || !chans.Await(ctx, next) {
+			return ctx.Err()
+		}
+	}
+}
+
+func entryHashes(call *wire.Call) (hashes []owners.Range) {
+	switch {
+	case call.PruneEntries != nil:
+		hashes = append(hashes, call.PruneEntries.Range)
+	case call.AddEntries != nil:
+		for _, entry := range call.AddEntries.Entries {
+			hashes = append(hashes, owners.Only(entry.Value.Hash))
+		}
+	case call.FindEntries != nil:
+		for _, value := range call.FindEntries.Values {
+			hashes = append(hashes, owners.Only(value.Hash))
+		}
+	}
+	return hashes
+}

@@ -1,0 +1,48 @@
+package holds
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
+)
+
+func TestHoldOutlastsOnlyTheSlicesWriters(t *testing.T) {
+	var h Holds
+	var inside, keyless, beside, late Writer
+	require.Nil(t, h.Enter(&inside, owners.Only(10)))
+	require.Nil(t, h.Enter(&keyless, owners.All))
+	require.Nil(t, h.Enter(&beside, owners.Only(9)))
+
+	hold := h.Begin(owners.Range{First: 10, Last: 20})
+	require.Nil(t, h.Enter(&inside, owners.Only(20)), "it could never end")
+	require.Nil(t, h.Enter(&beside, owners.Only(21), owners.Only(1)))
+	require.NotNil(t, h.Enter(&beside, owners.Only(15)), "its hashes now surround the slice, but it is not awaited")
+	lifted := h.Enter(&late, owners.All)
+	require.Equal(t, lifted, h.Ahead(owners.Only(20)))
+
+	h.Leave(&inside)
+	h.Leave(&late)
+	require.False(t, chans.Closed(hold.Outlasted()))
+	h.Leave(&keyless)
+	require.True(t, chans.Closed(hold.Outlasted()))
+	require.NotNil(t, h.Enter(&inside, owners.Only(10)))
+
+	require.False(t, chans.Closed(lifted))
+	hold.Lift()
+	require.True(t, chans.Closed(lifted))
+	require.Nil(t, h.Enter(&late, owners.All))
+}
+
+func TestWatchHoldsNobody(t *testing.T) {
+	var h Holds
+	var older, newer Writer
+	require.Nil(t, h.Enter(&older, owners.All))
+	watch := h.Watch(owners.Only(1))
+	require.Nil(t, h.Enter(&newer, owners.All))
+	require.False(t, chans.Closed(watch.Outlasted()))
+	h.Leave(&older)
+	require.True(t, chans.Closed(watch.Outlasted()))
+}

@@ -1,0 +1,101 @@
+package serve
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/serve/commits"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wire"
+)
+
+// answerMove answers the call Move.
+func (p *peer) answerMove(link context.Context, call *wire.MoveCall) wire.Answer {
+	s := p.server
+	d, _ := s.config.Seat.Current()
+	if d.Primary == nil || !s.migrated(d) || s.door.Held() {
+		return wire.Answer{Unavailable: true}
+	}
+	order, err := s.orderOf(d)
+	if err != nil {
+		return wire.Answer{Unavailable: true}
+	}
+	answer := wire.Answer{Moved: s.moves.Answer(moving{stored{s, d}, p, link, order}, p, call)}
+	if call.Op < wire.BeginPart || call.Op == wire.PreparePart {
+		answer.Durable, err = vet(link, d)
+	}
+	if err != nil {
+		return wire.Answer{Unavailable: true}
+	}
+	return answer
+}
+
+// findMove has a new primary tell routers of a move that is under way.
+func (s *Server) findMove(d *duty.Duty) error {
+	if d.Primary == nil || !s.migrated(d) {
+		return nil
+	}
+	return s.moves.Inherit(stored{s, d}, d.Primary.Epoch())
+}
+
+// stored is a primary as a transfer.Store.
+type stored struct {
+	server *Server
+	duty   *duty.Duty
+}
+
+func (s stored) Announce() { s.server.publish() }
+
+func (s stored) Own(work func(context.Context, *pgconn.PgConn) ([]string, error)) ([]string, error) {
+	return withOwn(s.server.own, s.duty, work)
+}
+
+// moving is a primary and a link as a transfer.Node.
+type moving struct {
+	stored
+	peer  *peer
+	link  context.Context
+	order *commits.Order
+}
+
+func (m moving) Shard() int { return m.server.config.Shard }
+
+func (m moving) Unfit() error {
+	switch config := &m.server.config; {
+	case !config.Seat.Report().Whole:
+		return errors.New("a replica is down or behind")
+	case config.whyFull() != "":
+		return errors.New(config.whyFull())
+	case config.RoomForStep != nil:
+		return config.RoomForStep()
+	}
+	return nil
+}
+
+func (m moving) Tie() (context.Context, context.CancelCauseFunc) {
+	ctx, end := context.WithCancelCause(m.link)
+	m.peer.conn.Watch()
+	go func() {
+		defer m.peer.conn.Unwatch()
+		chans.Await(ctx, m.duty.Primary.Done())
+		end(duty.ErrEnded)
+	}()
+	return ctx, end
+}
+
+func (m moving) Connect(ctx context.Context, settings map[string]string) (*pgconn.PgConn, error) {
+	return m.server.config.Postgres.Connect(ctx, postgres.Superuser, settings)
+}
+
+func (m moving) Prepare(gid string, prepare func()) wire.Stamp {
+	m.server.prepared.Hold(gid, m.peer.conn, noStream)
+	prepare()
+	return m.order.Prepared(gid)
+}
+
+// noStream has prepared a step's part, so no call can suspend that.
+const noStream = ^wire.StreamID(0)

@@ -1,0 +1,155 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// Application is the application_name of a move's sessions.
+const Application = "zoneproof move"
+
+// settings are given at the start, so that RESET ALL returns to them. The superuser's pinned ones already give exact text.
+var settings = map[string]string{
+	"application_name":                 Application,
+	"session_replication_role":         "replica", // which mutes triggers, rules and foreign keys
+	"row_security":                     "off",     // so that a policy can only fail a statement
+	"lock_timeout":                     "50ms",
+	"client_connection_check_interval": "20ms",
+	"pg_stat_statements.track":         "none",
+	"wal_compression":                  "lz4", // a scattered row costs the image of a page
+	"work_mem":                         "16MB",
+	"backtrace_functions":              "", // so that checks believe zoneproof.now: see vouched_now
+}
+
+// session is a transaction in which no DDL can commit, and which runs each table's statements as its owner.
+// Those run users' code even with triggers muted: that of checks, domains, indexes and generated columns (rule 18).
+type session struct {
+	conn   *pgconn.PgConn
+	tables []table
+	layout string
+	// undo takes back what it has changed in the catalogs.
+	undo string
+	// counted is what zoneproof.count_writes must give.
+	counted struct{ moving, others int64 }
+}
+
+// row is valid only until the next.
+type row struct{ place, author, line, hashes []byte }
+
+// begin leaves it to the caller to close the connection.
+func begin(ctx context.Context, conn *pgconn.PgConn) (*session, error) {
+	s := &session{conn: conn}
+	facts, err := s.first(ctx, `BEGIN; LOCK zoneproof.ddl IN ROW SHARE MODE;
+		SELECT (SELECT message FROM zoneproof.move_obstacles LIMIT 1), version, zoneproof.describe_moving_tables(), EXISTS (TABLE zoneproof.global_indexes) FROM zoneproof.ddl`)
+	if err != nil {
+		return nil, err
+	}
+	if facts[0] != "" {
+		return nil, lastingError(facts[0])
+	}
+	if err := json.Unmarshal([]byte(facts[2]), &s.tables); err != nil {
+		return nil, err
+	}
+	if facts[3] == "t" {
+		const superuserOID = 10
+		s.tables = append(s.tables, table{Name: "zoneproof.entries", Columns: "index, hash, shard, date", OwnerOID: superuserOID})
+	}
+	s.layout = layoutOf(facts[1], s.tables)
+	return s, s.makeRunners(ctx)
+}
+
+// makeRunners also lifts row security from owners, as each of them could. No other transaction ever sees either change.
+func (s *session) makeRunners(ctx context.Context) error {
+	var do, undo strings.Builder
+	var roles []uint32
+	for _, t := range s.tables {
+		if !slices.Contains(roles, t.OwnerOID) {
+			roles = append(roles, t.OwnerOID)
+			fmt.Fprintf(&do, "SELECT zoneproof.make_runner(%d);", t.OwnerOID)
+			fmt.Fprintf(&undo, "DROP FUNCTION zoneproof.run_as_%d;", t.OwnerOID)
+		}
+		if t.Forced {
+			const force = "UPDATE pg_class SET relforcerowsecurity = %t WHERE oid = %d;"
+			fmt.Fprintf(&do, force, false, t.OID)
+			fmt.Fprintf(&undo, force, true, t.OID)
+		}
+	}
+	s.undo = "SET event_triggers = off;" + undo.String()
+	return s.recount(ctx, do.String())
+}
+
+// recount runs the node's own statements, and accepts all that has been written so far.
+func (s *session) recount(ctx context.Context, sql string) error {
+	counts, err := s.first(ctx, sql+"; SELECT * FROM zoneproof.count_writes()")
+	if err == nil {
+		s.counted.moving, s.counted.others = integer(counts[0]), integer(counts[1])
+	}
+	return err
+}
+
+// write runs the node's own statements, unless users' code has written too. With triggers muted, no guard would have seen that.
+func (s *session) write(ctx context.Context, sql string) error {
+	expected := s.counted
+	if err := s.recount(ctx, ""); err != nil {
+		return err
+	}
+	if s.counted != expected {
+		return lastingError("a function of a check, a domain, an index or a generated column writes to a table")
+	}
+	return s.recount(ctx, sql)
+}
+
+// run visits the rows of a statement about a table, until that fails. Checks see the present time, since rows may be newer than the session.
+func (s *session) run(ctx context.Context, t *table, sql string, argument []byte, visit func(row) error) error {
+	const runner = 1
+	var batch pgconn.Batch
+	batch.ExecParams("SELECT set_config('zoneproof.now', clock_timestamp()::text, true), set_config('session_authorization', pg_get_userbyid($1), true)",
+		[][]byte{fmt.Append(nil, t.OwnerOID)}, nil, nil, nil)
+	batch.ExecParams(fmt.Sprintf("SELECT * FROM zoneproof.run_as_%d($1, $2)", t.OwnerOID), [][]byte{[]byte(sql), argument}, nil, nil, []int16{1})
+	batch.ExecParams("RESET SESSION AUTHORIZATION", nil, nil, nil, nil)
+	batch.ExecParams("RESET ALL", nil, nil, nil, nil)
+	results := s.conn.ExecBatch(ctx, &batch)
+	var stopped error
+	for i := 0; results.NextResult(); i++ {
+		reader := results.ResultReader()
+		for i == runner && stopped == nil && reader.NextRow() {
+			values := reader.Values()
+			stopped = visit(row{values[0], values[1], values[2], values[3]})
+		}
+		_, _ = reader.Close() // the batch has its error
+	}
+	return errors.Join(results.Close(), stopped)
+}
+
+// first returns the first row of the last statement.
+func (s *session) first(ctx context.Context, sql string) (values []string, _ error) {
+	results, err := s.conn.Exec(ctx, sql).ReadAll()
+	if err != nil {
+		return nil, err
+	}
+	for _, value := range results[len(results)-1].Rows[0] {
+		values = append(values, string(value))
+	}
+	return values, nil
+}
+
+// column returns the first of a statement.
+func column(ctx context.Context, conn *pgconn.PgConn, sql string, args ...[]byte) (values []string, _ error) {
+	result := conn.ExecParams(ctx, sql, args, nil, nil, nil).Read()
+	for _, row := range result.Rows {
+		values = append(values, string(row[0]))
+	}
+	return values, result.Err
+}
+
+func integer(printed string) int64 {
+	n, _ := strconv.ParseInt(printed, 10, 64) // by PostgreSQL
+	return n
+}

@@ -1,0 +1,126 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/owners"
+	"zoneproof/internal/wire"
+)
+
+// taker is the target's side of a step.
+type taker struct {
+	*session
+	slice owners.Range
+	// floor was read after the transaction had its id (rule 21).
+	floor wire.Date
+	// places has that of each row, by its number.
+	places [][6]byte
+	kept   int64
+	// values are those of its rows that have a global index.
+	values map[wire.Value]struct{}
+	unread []byte
+}
+
+// put applies the records that some data completes. It returns the entries that they need outside the slice.
+func (t *taker) put(ctx context.Context, data []byte) (needed []wire.Entry, err error) {
+	t.unread = append(t.unread, data...)
+	for alike := t.cutAlike(); len(alike) > 0 && err == nil; alike = t.cutAlike() {
+		if table := &t.tables[alike[0].table]; len(alike[0].line) == 0 {
+			err = t.retract(ctx, table, alike)
+		} else {
+			err = t.insert(ctx, table, alike, &needed)
+		}
+	}
+	return needed, err
+}
+
+// cutAlike returns the next records that one statement can apply.
+func (t *taker) cutAlike() (alike []record) {
+	for {
+		r, rest, whole := cutRecord(t.unread)
+		if !whole || len(alike) > 0 && (r.table != alike[0].table || (len(r.line) == 0) != (len(alike[0].line) == 0)) {
+			return alike
+		}
+		alike, t.unread = append(alike, r), rest
+	}
+}
+
+func (t *taker) insert(ctx context.Context, into *table, rows []record, needed *[]wire.Entry) error {
+	var lines array
+	for _, r := range rows {
+		lines.add(r.line)
+	}
+	return t.run(ctx, into, into.insert(), lines.text(), func(stored row) error {
+		if !bytes.Equal(stored.line, rows[0].line) {
+			return lastingError(fmt.Sprintf("a row of %s would change from %.200s to %.200s: update it, so that its generated columns are current", into.Name, rows[0].line, stored.line))
+		}
+		rows, t.places = rows[1:], append(t.places, [6]byte(stored.place))
+		t.kept++
+		t.counted.moving++
+		for pair := range slices.Chunk(stored.hashes, 12) {
+			value := wire.Value{Index: wire.IndexID(binary.BigEndian.Uint32(pair)), Hash: binary.BigEndian.Uint64(pair[4:])}
+			if _, known := t.values[value]; !known && !t.slice.Has(value.Hash) {
+				*needed = append(*needed, wire.Entry{Value: value, Date: t.floor})
+			}
+			t.values[value] = struct{}{}
+		}
+		return nil
+	})
+}
+
+func (t *taker) retract(ctx context.Context, from *table, rows []record) error {
+	var places array
+	for _, r := range rows {
+		place := t.places[r.retracted]
+		places.add(fmt.Appendf(nil, "(%d,%d)", binary.BigEndian.Uint32(place[:]), binary.BigEndian.Uint16(place[4:])))
+	}
+	return t.run(ctx, from, from.retract(), places.text(), func(row) error {
+		t.kept--
+		t.counted.moving++
+		return nil
+	})
+}
+
+// addOwnEntries stores those that its rows need inside the slice, and marks the indexes of which the source may have lost some.
+func (t *taker) addOwnEntries(ctx context.Context, shard int, lost []wire.IndexID) error {
+	for _, index := range lost {
+		if _, err := column(ctx, t.conn, "INSERT INTO zoneproof.entries VALUES ($1, '', -1, 0) ON CONFLICT DO NOTHING", fmt.Append(nil, index)); err != nil {
+			return err
+		}
+	}
+	own := wire.AddEntries{Shard: shard}
+	for value := range t.values {
+		if t.slice.Has(value.Hash) {
+			own.Entries = append(own.Entries, wire.Entry{Value: value, Date: t.floor})
+		}
+	}
+	if own.Entries == nil {
+		return nil
+	}
+	return schema.AddEntries(ctx, t.conn, []*wire.AddEntries{&own})
+}
+
+// array is the text of one that has at least one element.
+type array []byte
+
+func (a *array) add(element []byte) {
+	text := append(*a, ',', '"')
+	for _, c := range element {
+		if c == '"' || c == '\\' {
+			text = append(text, '\\')
+		}
+		text = append(text, c)
+	}
+	text = append(text, '"')
+	*a = text
+}
+
+func (a *array) text() []byte {
+	(*a)[0] = '{'
+	return append(*a, '}')
+}

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/chans"
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/mover"
+)
+
+const (
+	movePoll = 100 * time.Millisecond
+	// movePatience is how long Follow goes on without an answer.
+	movePatience = time.Minute
+)
+
+// Move answers one of the functions about moves, with a [mover.Report] as JSON.
+func Move(ctx context.Context, f *fleet.Fleet, role catalog.Role, call mover.Call) (string, error) {
+	if err := authorize(f, role); err != nil {
+		return "", err
+	}
+	report, err := call.Answer(ctx, f)
+	_, invalid := errors.AsType[mover.ArgumentError](err)
+	switch {
+	case ctx.Err() != nil:
+		return "", context.Cause(ctx)
+	case invalid:
+		return "", failure("22023", "", "%v", err)
+	case err != nil:
+		return "", failure("55000", "Run zoneproof moves to see what is moving.", "%v", err)
+	}
+	text, err := json.Marshal(report)
+	return string(text), err
+}
+
+// Move runs a call of such a function, such as split(3, 4).
+func (r Remote) Move(ctx context.Context, call string) (*mover.Report, error) {
+	text, err := r.call(ctx, "SELECT zoneproof."+call)
+	if err != nil {
+		return nil, err
+	}
+	var report mover.Report
+	return &report, json.Unmarshal([]byte(text), &report)
+}
+
+// Follow shows a move's state again and again, and returns it once it is over.
+func (r Remote) Follow(ctx context.Context, move mover.Status, show func(mover.Status)) (mover.Status, error) {
+	for heard, pause := time.Now(), movePoll; !move.Over; pause = min(pause+movePoll/10, time.Second) {
+		if !chans.Sleep(ctx, pause) {
+			return move, errors.New("the move goes on: see zoneproof moves")
+		}
+		report, err := r.Move(ctx, fmt.Sprintf("moves(%d)", move.From))
+		switch {
+		case err != nil && time.Since(heard) > movePatience:
+			return move, fmt.Errorf("the move goes on, but cannot be followed: %w", err)
+		case err != nil:
+		case len(report.Moves) == 0 || report.Moves[0].ID != move.ID:
+			return move, fmt.Errorf("the move is over, and shard %d has begun another", move.From)
+		default:
+			move, heard = report.Moves[0], time.Now()
+			show(move)
+		}
+	}
+	return move, nil
+}

@@ -1,0 +1,2 @@
+// Package moves has only tests: of rows that move between shards.
+package moves

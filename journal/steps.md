@@ -1,0 +1,66 @@
+# Moving rows in steps
+
+## The problem
+
+A key's shard was fixed for the cluster's life. To change it took a dump and a load, with 157 s of downtime for 3 million rows. So nobody could give a hot event a shard of its own,
+or relieve a full shard, while tickets were on sale.
+
+## What was chosen
+
+Rows move in small steps. Each is an ordinary commit in two phases (rule 16), which deletes a slice of hashes on one shard, inserts it on another, and changes its owner on both.
+So isolating, splitting and merging are one operation. Failovers, cuts, backups and orphaned parts need nothing new, and no snapshot ever shows a row on a shard that doesn't own it.
+
+| Not built | Why |
+|---|---|
+| Fork the shard's files, and prune each half | Both halves have the other's rows meanwhile. Row security can't hide those from foreign keys, cascades or `ADD CHECK` |
+| Replicate the slice logically, then switch | The same, first on the target and then on the source. It also needs an applier that survives failovers |
+| Prune two clones before they serve | Six new seats for each split, and that applier too. It can't move one key |
+| Run a step's parts as clients' streams | A stream has one role and one seal. A step needs each table's owner in turn, muted triggers, and rows larger than a message |
+| Find a slice by a list of keys that is made once | It would miss the keys that are new since. Only the table itself knows those, so the source builds an index on the hash |
+
+## One step
+
+1. Both shards lock their schema and their map. The source picks the slice, and both write the new map.
+2. The source reads the slice, and the target inserts it, while clients go on. The router writes the entries of those rows.
+3. Both hold new writers of the slice, and outlast the present ones.
+4. The source deletes the slice. It knows each row that it sent by its place and its `xmin`, which no other committed row can share. So it tells the target exactly which rows to take back, by
+   their numbers, and sends the rows that the copy lacks. That needs no primary key.
+5. The counts must agree. Both prepare, and the source decides.
+
+A writer that is held on one shard may be awaited on the other, as a write with no key is. Nothing detects that. The first tries at a hold are short, and each that fails lifts both holds and keeps the copy.
+
+## Why no row is lost (rule 30)
+
+**Writers.** A request that may write enters `holds` before it runs, and stays until its transaction has ended or is prepared. A hold waits for those that had entered, and then for
+every part that is prepared by then, since a name doesn't tell hashes. It lasts until its own part is in the order of commits, where later writers find it, under the next primary too. So from the
+delete to the finish nobody writes the slice on either shard, and whoever comes later is checked against the new map. Code may write keys that its statement doesn't name, so a request that is not
+[tame](tame.md) counts as writing all. The target holds too, since a write with no key could otherwise run there before the rows arrive, and on the source after they have left.
+
+**Readers** wait only while a part is prepared. The target may have committed by then, and taken a write.
+
+**DDL.** Each part holds a lock on `zoneproof.ddl` that DDL's conflicts with, and the two compare their catalog versions and their tables. So no DDL commits on either shard between a step's start
+and its finish. A part gives up as soon as anyone waits for one of its tables. A concurrent build takes no such lock, and PostgreSQL treats the step as any other writer.
+
+**Reference tables.** Foreign keys are muted, so a moved row locks no row that it refers to. But a write of a reference table names no key. It has thus ended on both shards before the delete, which
+sees its cascades, or else it runs on each after the finish.
+
+**Entries (rule 21).** The target reads its floor after it has a transaction id, and each moved value has a durable entry of that date before the prepare. Entries whose own hash is in the slice move as rows do.
+Their writers are held second, since a writer of rows may still need one. The step writes its own new entries in the slice directly, and the target takes over the marks of lost entries.
+A build's scan may miss a row that is on its way, but the step writes entries for unfinished indexes too.
+
+**Sequences** stay with their shards, and their values are unique in the cluster, so a moved row collides with none. Under the hold the target's parts catch up with the source's, so a key's serials keep rising.
+
+**Advisory locks** go by the founding ranges, which no step changes.
+
+## Users' code (rule 18)
+
+With triggers muted, an insert still runs checks, domains, index expressions and generated columns, and even planning a `SELECT` can run a function. The first idea was a new role that logs in with no privilege.
+That would have shown in every listing and dump of roles. Instead the part's transaction makes a `SECURITY DEFINER` function for each owner, calls it with that owner as the session's user, and drops it before it prepares.
+PostgreSQL lets no code inside such a function take another role, and refuses to prepare a transaction that has left a held cursor or a temporary object. `RESET ALL` follows each call.
+
+Muting also silences our own guards. So the event trigger that refuses DDL fires always, and a part prepares only if its backend's counters show no row written but those that it moved.
+
+## Exact rows
+
+Rows travel as text, under the node's pinned settings, since the binary forms of `regclass` and of arrays of users' types have OIDs that differ between shards. The target compares the text of each row as stored
+with what it was sent. That also catches a generated column whose function has been replaced.
