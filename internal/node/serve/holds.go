@@ -1,12 +1,12 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
-	"zoneproof/internal/node/serve/commits"
 	"zoneproof/internal/node/serve/holds"
 	"zoneproof/internal/node/serve/inert"
 	"zoneproof/internal/owners"
@@ -37,32 +37,29 @@ func (j *job) mayComputeKeys() bool {
 	return !j.server.isTame(&statements)
 }
 
-// awaitHold spares a held request a backend. It reports whether the job may go on.
-func (j *job) awaitHold() bool {
+// awaitHold only spares a held request a backend. It leaves a cancel or a timeout to passHold.
+func (j *job) awaitHold() {
 	rows := &j.server.moves.Rows
 	if rows.Ahead(owners.All) == nil {
-		return true
+		return
 	}
-	hashes, writes := j.writtenHashes()
-	return !writes || j.outlastStep(func() <-chan struct{} { return rows.Ahead(hashes) })
+	if hashes, writes := j.writtenHashes(); writes {
+		j.sitOut(func() <-chan struct{} { return rows.Ahead(hashes) }, wire.LongestHold)
+	}
 }
 
 // passHold lets a request write only where no step is past its copy, and keeps steps from there until the stream ends (rule 30).
 func (j *job) passHold() {
 	hashes, writes := j.writtenHashes()
-	if !writes {
+	rows := &j.server.moves.Rows
+	if !writes || rows.Enter(&j.writer, hashes) == nil && j.commits.StepAhead(hashes) == nil {
 		return
 	}
-	j.outlastStep(func() <-chan struct{} {
-		if lifted := j.server.moves.Rows.Enter(&j.writer, hashes); lifted != nil {
-			return lifted
-		}
-		return j.commits.StepAhead(hashes) // which is there before its hold is lifted
-	})
-}
-
-func (j *job) outlastStep(wait commits.Wait) bool {
-	return wait() == nil || j.server.moves.Rows.Ahead(owners.All) != nil && j.sitOut(wait, wire.LongestHold) || j.outlast(wait, j.first)
+	enter := func() <-chan struct{} { return rows.Enter(&j.writer, hashes) }
+	j.sitOut(enter, wire.LongestHold)
+	j.outlast(func() <-chan struct{} {
+		return cmp.Or(enter(), j.commits.StepAhead(hashes)) // which is there before its hold is lifted
+	}, j.first)
 }
 
 // answerPastHold answers a call about entries, whose routing is checked only after its wait.

@@ -122,7 +122,8 @@ func (st *stream) admit(j *job) {
 		j.refuse(wire.NeedsPrimary, "the replica is behind the router's catalog")
 		return
 	}
-	if j.awaitHold() && j.awaitCommits() {
+	j.awaitHold()
+	if j.awaitCommits() {
 		j.enter()
 		j.passHold()
 	}

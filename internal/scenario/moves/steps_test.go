@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/move"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/stop"
 	"zoneproof/internal/wire"
 )
@@ -132,6 +133,8 @@ func TestStepsMeetWriters(t *testing.T) {
 	release = mended()
 	insert, update := s.later("INSERT INTO orders (event) VALUES (%s)", keys[3]), s.later("UPDATE orders SET made = '2000-01-01' WHERE buyer LIKE '%%/3'")
 	s.awaitWaiters(2)
+	_, err := open.conn.Exec(t.Context(), "SET statement_timeout = 100; DELETE FROM visits WHERE event = "+keys[3])
+	require.Equal(t, "57014", pgsql.State(err))
 	release()
 	require.Equal(t, "INSERT 0 1 <nil>", insert())
 	require.Equal(t, "UPDATE 60 <nil>", update())
