@@ -76,15 +76,15 @@ func movesEveryKindOfRow(s *stage) {
 	require.Equal(s.t, "0", s.value("SELECT count(*) FROM tenants"), "row security must be forced again")
 }
 
-// elsewhere is the shard that lacks a key.
-func (s *stage) elsewhere(key int) string { return s.value("SELECT 1 - zoneproof.shard_of(%d)", key) }
+// awayFromOne is the shard that lacks the key 1.
+func (s *stage) awayFromOne() string { return s.value("SELECT 1 - zoneproof.shard_of(1)") }
 
 func namesWhatCannotMove(s *stage) {
 	s.exec(`CREATE FUNCTION f(int) RETURNS int IMMUTABLE RETURN 1; CREATE TABLE t (k int, v int, g int GENERATED ALWAYS AS (f(v)) STORED);
 		SELECT zoneproof.shard_table('t', 'k');
 		INSERT INTO t VALUES (1, -5);
 		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'; CREATE TRIGGER pass BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION pass()`)
-	before, isolate := s.rows(), "isolate('t', 1, "+s.elsewhere(1)+")"
+	before, isolate := s.rows(), "isolate('t', 1, "+s.awayFromOne()+")"
 	for _, refused := range [][3]string{
 		{"ALTER TABLE t ENABLE ALWAYS TRIGGER pass", "trigger pass of public.t would fire", "DROP TRIGGER pass ON t"},
 		{"REVOKE DELETE ON t FROM CURRENT_USER", "grant that role", "GRANT DELETE ON t TO CURRENT_USER"},
@@ -121,7 +121,7 @@ func confinesUsersCode(s *stage) {
 		"INSERT INTO public.notes VALUES (1)":                "writes to a table",
 	} {
 		s.exec(define, code)
-		move := s.await(s.start("isolate('t', 1, %s, %s)", s.elsewhere(1), patient))
+		move := s.await(s.start("isolate('t', 1, %s, %s)", s.awayFromOne(), patient))
 		require.Equal(s.t, wire.MoveStopped, move.State, code)
 		require.Contains(s.t, move.Why, why)
 		require.Equal(s.t, before, s.rows())
@@ -130,14 +130,14 @@ func confinesUsersCode(s *stage) {
 
 func leavesLargeKeys(s *stage) {
 	s.exec("CREATE TABLE t (k int, n int, PRIMARY KEY (k, n));\nSELECT zoneproof.shard_table('t', 'k');\nINSERT INTO t SELECT 1, generate_series(0, 10000)")
-	target := s.elsewhere(1)
+	target := s.awayFromOne()
 	_, err := s.router.Move(s.t.Context(), "isolate('t', 1, "+target+", max_hold => '10ms')")
 	require.ErrorContains(s.t, err, "key 1 of public.t has too many rows")
 
 	planned := s.start("isolate('t', 1, %s, check_only => true)", target)
 	move := s.await(s.start("move_hashes(%d, %d, '%s', max_hold => '10ms')", planned.From, planned.To, planned.Hashes))
 	require.Equal(s.t, []string{"key 1 of public.t"}, move.Stayed)
-	require.Equal(s.t, target, s.elsewhere(1))
+	require.Equal(s.t, target, s.awayFromOne())
 }
 
 func rebalances(s *stage) {

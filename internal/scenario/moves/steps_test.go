@@ -187,7 +187,7 @@ func TestStepsSurviveLosses(t *testing.T) {
 		c.Kill("router:1") // so that the other claims the move
 		s := stageOn(t, c.Shared, 0)
 		before, reached := s.rows(), c.StopAt(l.at)
-		moving := s.start("isolate('orders', 1, %s, %s)", s.elsewhere(1), patient)
+		moving := s.start("isolate('orders', 1, %s, %s)", s.awayFromOne(), patient)
 		release := reached()
 		c.Start("router:1")
 		victim := map[string]string{"source": c.Primary(moving.From).Name, "target": c.Primary(moving.To).Name, "router": "router:0", "zone": "zone:a"}[l.victim]
@@ -207,7 +207,7 @@ func TestStepsSurviveLosses(t *testing.T) {
 		}
 		after := s.rows()
 		require.Len(t, after, len(before)+1)
-		require.Equal(t, fmt.Sprint(moving.From), s.elsewhere(1))
+		require.Equal(t, fmt.Sprint(moving.From), s.awayFromOne())
 		s.requireTidy()
 	}
 }

@@ -40,11 +40,7 @@ func (c *checker) checkStreams() {
 		}
 	}
 	for key, lines := range counters {
-		slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Compare(a.Tenure, b.Tenure) })
-		var rows []Row
-		for _, line := range lines {
-			rows = append(rows, line.Row)
-		}
+		rows := byTenure(lines)
 		written = append(written, rows[len(rows)-1])
 		if c.consecutive(key, rows) {
 			c.versions[key] = rows
@@ -54,6 +50,16 @@ func (c *checker) checkStreams() {
 		c.broken(StreamWhole, "the stream leaves %+d copies of %+v, compared with the tables", n, row)
 	}
 	c.checkArrivals(written)
+}
+
+// byTenure puts the rows of one key in order, whichever shards they were written on.
+func byTenure(lines []Line) []Row {
+	slices.SortStableFunc(lines, func(a, b Line) int { return cmp.Compare(a.Tenure, b.Tenure) })
+	var rows []Row
+	for _, line := range lines {
+		rows = append(rows, line.Row)
+	}
+	return rows
 }
 
 // checkArrivals catches a row that a move has dropped or doubled, on which the streams and the tables would agree.
