@@ -18,3 +18,15 @@ megabyte of WAL, and a seat that misses a peer pings every router of that peer's
 
 On one machine, process ids end it first. An idle shard takes about 125 MB and 56 threads and processes, so 32,768 process ids would last
 to about 580 shards, and 128 GB to about 1,000.
+
+## What has been cured
+
+| | Options | Chosen, and what it gives |
+|---|---|---|
+| `init` wrote a topology for each process: 29 GB at 4,096 shards | One file in each machine's folder, which its processes would look for beside their own; or hard links | Hard links, since every folder stays whole and release 0.2.0 reads it. That is about 2 MB for each machine. Linking across machines too left 667 MB in all, but `tar` then could not extract one machine's folder alone. |
+| Each version was sent whole | Nodes that hold only their own shard; or differences | Differences, from the version in use or the one before. Moving one seat sends under 1 kB. A node passes versions on to routers when the control plane is gone, so it needs them whole. |
+| Each process saves its own copy | One copy that the host saves | Unchanged. Rule 11 needs an incarnation on the seat's own disk before it answers, and a node must start with no host. That costs about 2 MB a seat. |
+| etcd's limit | A key for each shard; or compression | Compression, which keeps a version one write. |
+| One planned failover at a time | Any 16; or 16 on separate machines | Separate machines, since a handover costs both of them CPU. A zone of 86 primaries on 40 machines drains in under 15 rounds. |
+
+**A question for more than one machine:** does a router serve 1,024 real shards? One machine's process ids end at about 580.

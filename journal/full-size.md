@@ -108,3 +108,4 @@ Left to try: one link from a router to a machine, which [0.1.0 also left](#3-the
 
 **The question that only many machines can answer:** what limits 256 shards? The last fleet stopped at 445,000 requests a second, where a model has every resource under 40% full.
 One machine's 32 cores are full at about 5,000 a second on that many shards. A fleet of a sixteenth of the size comes first, to rehearse the set-up and to find how many cores each job needs.
+A thin one comes next, with all the shards and routers on an eighth of the cores, to find the work that grows with their product.

@@ -22,13 +22,26 @@ const (
 
 // Stamp says which topology a process holds.
 //
-// An exchange is a series of JSON values. Each end sends its stamp. The one with
-// the higher version then sends its document, and the other its stamp again.
+// An exchange is a series of JSON values. Each end sends its stamp. The one with the higher version then
+// sends its document, or the difference from the other's, and the other its stamp again.
 type Stamp struct {
 	Version uint64 `json:"version"`
 	Digest  string `json:"digest"`
 	// Refused says why the process did not take the document that it was sent.
 	Refused string `json:"refused,omitempty"`
+}
+
+// greeting is the first stamp of an exchange.
+type greeting struct {
+	Stamp
+	// TakesDifferences is false for release 0.2.0.
+	TakesDifferences bool `json:"takes_differences,omitempty"`
+}
+
+// news holds one of the two.
+type news struct {
+	*topology.Topology
+	Difference *topology.Difference `json:"difference,omitempty"`
 }
 
 // StampOf returns a topology's stamp.
@@ -73,14 +86,16 @@ func (p *Process) exchange(conn net.Conn, ours *topology.Topology, peer string) 
 		return Stamp{}, err
 	}
 	out, in := json.NewEncoder(conn), json.NewDecoder(io.LimitReader(conn, maxTopologyBytes))
-	if err := errors.Join(out.Encode(StampOf(ours)), in.Decode(&theirs)); err != nil {
+	var hello greeting
+	if err := errors.Join(out.Encode(greeting{StampOf(ours), true}), in.Decode(&hello)); err != nil {
 		return Stamp{}, err
 	}
+	theirs = hello.Stamp
 	switch {
 	case theirs.Version > ours.Version:
-		return theirs, p.receive(in, out, peer)
+		return theirs, p.receive(in, out, ours, peer)
 	case theirs.Version < ours.Version:
-		if err = out.Encode(ours); err == nil {
+		if err = out.Encode(p.newsFor(hello, ours)); err == nil {
 			err = in.Decode(&theirs)
 		}
 		if theirs.Refused != "" {
@@ -90,12 +105,25 @@ func (p *Process) exchange(conn net.Conn, ours *topology.Topology, peer string) 
 	return theirs, err
 }
 
-func (p *Process) receive(in *json.Decoder, out *json.Encoder, peer string) error {
-	var newer topology.Topology
-	if err := in.Decode(&newer); err != nil {
+func (p *Process) newsFor(peer greeting, ours *topology.Topology) news {
+	if held := p.Topology.Recent(peer.Version); peer.TakesDifferences && held != nil && held.Digest() == peer.Digest {
+		return news{Difference: ours.Since(held)}
+	}
+	return news{Topology: ours}
+}
+
+func (p *Process) receive(in *json.Decoder, out *json.Encoder, ours *topology.Topology, peer string) (err error) {
+	got := news{Topology: new(topology.Topology)}
+	if err := in.Decode(&got); err != nil {
 		return err
 	}
-	err := p.Topology.Offer(&newer)
+	newer := got.Topology
+	if got.Difference != nil {
+		newer, err = got.Difference.Apply(ours)
+	}
+	if err == nil {
+		err = p.Topology.Offer(newer)
+	}
 	held, _ := p.Topology.Current()
 	answer := StampOf(held)
 	switch {

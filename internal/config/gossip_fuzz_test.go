@@ -72,6 +72,7 @@ func FuzzExchange(f *testing.F) {
 	require.Equal(f, StampOf(second), StampOf(heldAfter(f, offer)))
 
 	f.Add(offer)
+	f.Add(script(f, StampOf(second), news{Difference: second.Since(first)}))
 	f.Add(offer[:len(offer)-2])
 	f.Add(script(f, StampOf(foreign), foreign))
 	f.Add(script(f, StampOf(second), nil))
@@ -83,4 +84,26 @@ func FuzzExchange(f *testing.F) {
 			require.Greater(t, held.Version, first.Version)
 		}
 	})
+}
+
+func TestOnlyAPeerThatCanApplyADifferenceGetsOne(t *testing.T) {
+	dir, first := t.TempDir(), firstVersion()
+	second := first.Next()
+	require.NoError(t, first.Write(filepath.Join(dir, topology.File)))
+	store, err := topology.OpenStore(dir, dir, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	require.NoError(t, store.Offer(second))
+	p := &Process{Topology: store}
+	for peer, gets := range map[greeting]bool{
+		{StampOf(first), true}:                      true,
+		{StampOf(first), false}:                     false,
+		{Stamp{Version: 1, Digest: "forked"}, true}: false,
+	} {
+		sent := p.newsFor(peer, second)
+		require.Equal(t, gets, sent.Difference != nil)
+		require.Equal(t, StampOf(second), StampOf(heldAfter(t, script(t, StampOf(second), sent))))
+		if !gets {
+			require.Equal(t, script(t, second), script(t, sent))
+		}
+	}
 }

@@ -158,7 +158,7 @@ func (s store) Load(ctx context.Context, key string, document any) (found bool, 
 	if len(values) == 0 {
 		return false, nil
 	}
-	if err := json.Unmarshal(values[0].Value, document); err != nil {
+	if err := unpack(values[0].Value, document); err != nil {
 		return false, fmt.Errorf("%s%s in etcd is %w: %w", s.prefix, key, errDamaged, err)
 	}
 	return true, nil
@@ -168,7 +168,7 @@ var errDamaged = errors.New("damaged")
 
 // Save writes a document, unless this instance is no longer the active one.
 func (s store) Save(ctx context.Context, key string, document any) error {
-	encoded, err := json.Marshal(document)
+	encoded, err := pack(document)
 	if err == nil {
 		_, err = s.do(ctx, etcd.OpPut(s.prefix+key, string(encoded)))
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,24 +73,37 @@ func (l *Leader) planFailover(ctx context.Context, planner *decide.Planner, seen
 	if err != nil || !l.versions.settledAt(seen.Topology) {
 		return false
 	}
-	next, hold := planner.Next(seen.World, job)
-	if stuck := seen.Undrained(); next == nil && len(stuck) > 0 {
+	var hold string
+	due := seen.Together(func(w decide.World) (next *decide.Failover) {
+		next, hold = planner.Next(w, job)
+		return next
+	})
+	if stuck := seen.Undrained(); len(due) > 0 {
+		hold = ""
+	} else if len(stuck) > 0 {
 		hold = fmt.Sprintf("shards %v cannot be drained yet: each must be whole, and have an undrained seat", stuck)
 	}
 	l.holds.set("failovers", hold)
-	if next == nil {
-		return false
-	}
 	began := time.Now()
-	err = l.Switchover(ctx, next.Shard, next.To, next.Reason)
-	planner.Tried(*next, began, err == nil)
-	if err == nil {
-		err = l.Save(ctx, rotaKey, planner.Rota)
+	errs := l.switchTogether(ctx, due)
+	for i, f := range due {
+		planner.Tried(f, began, errs[i] == nil)
+		if errs[i] != nil && ctx.Err() == nil {
+			l.Process.Log.Warn("a planned failover did not finish", "shard", f.Shard, "reason", f.Reason, "err", errs[i])
+		}
 	}
-	if err != nil && ctx.Err() == nil {
-		l.Process.Log.Warn("a planned failover did not finish", "shard", next.Shard, "reason", next.Reason, "err", err)
+	return slices.Contains(errs, nil) && l.Save(ctx, rotaKey, planner.Rota) == nil
+}
+
+// switchTogether returns each failover's error.
+func (l *Leader) switchTogether(ctx context.Context, all []decide.Failover) []error {
+	errs := make([]error, len(all))
+	var switching sync.WaitGroup
+	for i, f := range all {
+		switching.Go(func() { errs[i] = l.Switchover(ctx, f.Shard, f.To, f.Reason) })
 	}
-	return err == nil
+	switching.Wait()
+	return errs
 }
 
 // Switchover hands a shard to a zone, and returns once the new primary serves.
@@ -116,10 +130,10 @@ func (l *Leader) Evacuate(ctx context.Context, zone topology.Zone, reason api.Re
 		switch {
 		case left == 0:
 			return nil
-		case next == nil:
+		case len(next) == 0:
 			return fmt.Errorf("%d shards cannot leave zone %s yet: each must be whole, and have an undrained seat", left, seen.Topology.Zones[zone])
 		}
-		if err := l.Switchover(ctx, next.Shard, next.To, reason); err != nil {
+		if err := cmp.Or(l.switchTogether(ctx, next)...); err != nil {
 			return err
 		}
 	}

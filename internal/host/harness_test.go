@@ -213,11 +213,12 @@ func (f *fleet) awaitWhole() {
 
 // offer edits the newest topology, and gives it to the host of machine a only.
 func (f *fleet) offer(edit func(*topology.Topology)) uint64 {
-	current, err := topology.Read(f.path(a, "host", "data", topology.File))
+	store, err := topology.OpenStore(f.path(a, "host", "data"), f.t.TempDir(), slog.Default())
 	require.NoError(f.t, err)
+	current, _ := store.Current()
 	next := current.Next()
 	edit(next)
-	sender := config.Process{Endpoint: f.endpoint, Log: slog.Default()}
+	sender := config.Process{Topology: store, Endpoint: f.endpoint, Log: slog.Default()}
 	_, err = sender.SwapTopology(f.t.Context(), next, f.first.Machine(f.names[a]).Address, f.hosts(a)[0])
 	require.NoError(f.t, err)
 	return next.Version

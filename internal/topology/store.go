@@ -88,6 +88,8 @@ type Store struct {
 
 	mu      sync.Mutex
 	current *Topology
+	// earlier is the version that current replaced, if any. Peers that lag mostly hold it.
+	earlier *Topology
 	changed chan struct{}
 }
 
@@ -123,6 +125,18 @@ func (s *Store) Current() (*Topology, <-chan struct{}) {
 	return s.current, s.changed
 }
 
+// Recent returns the version in use or the one before, if either has this number. Otherwise it returns nil.
+func (s *Store) Recent(version uint64) *Topology {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range []*Topology{s.current, s.earlier} {
+		if t != nil && t.Version == version {
+			return t
+		}
+	}
+	return nil
+}
+
 // Offer saves and adopts a valid, newer version, or says why not.
 func (s *Store) Offer(next *Topology) error {
 	s.saving.Lock()
@@ -140,6 +154,6 @@ func (s *Store) Offer(next *Topology) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.changed)
-	s.current, s.changed = next, make(chan struct{})
+	s.earlier, s.current, s.changed = s.current, next, make(chan struct{})
 	return nil
 }

@@ -143,15 +143,17 @@ func drainedNow(t *topology.Topology) string {
 	return fmt.Sprint(t.Policy.Drained, machines)
 }
 
-// Evacuate returns the next failover that takes a primary out of a zone, if one
+// Evacuate returns the next failovers that take primaries out of a zone, if any
 // can be made now, and how many shards are led from there or not at all.
-func (w World) Evacuate(zone topology.Zone, reason api.Reason) (next *Failover, left int) {
+func (w World) Evacuate(zone topology.Zone, reason api.Reason) (next []Failover, left int) {
 	for _, shard := range w.Shards {
 		if !shard.Led || shard.Primary == zone {
 			left++
 		}
 	}
-	return w.first(w.whole(), reason, func(f Failover) bool { return w.Shards[f.Shard].Primary == zone }), left
+	return w.Together(func(w World) *Failover {
+		return w.first(w.whole(), reason, func(f Failover) bool { return w.Shards[f.Shard].Primary == zone })
+	}), left
 }
 
 // Undrained lists the shards that are led from a drained zone or machine.
