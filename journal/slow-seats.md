@@ -74,6 +74,17 @@ Now only the networks are compared, once distance outweighs both the other seat'
 
 At 3,000 requests a second, six primaries gave way after 642 to 1,478 ms, or in one case not within 3.5 s. Now they take 451 to 505 ms. [The door's entry](door.md#at-60-of-what-two-zones-serve) has the stalls.
 
+### Yields that feed each other
+
+256 idle shards and 84 routers ran on 12 machines of 8 cores, for three minutes. Primaries gave way 1,636 times, and no `CREATE TABLE` got through. Each machine passed over 100,000 packets a second, with no client. There were two loops:
+
+- One packet that TCP sent again too early made all three seats probe for 1.5 s, which is 6,000 packets. The peer's word that it had the packet twice often fell in the next count. Probes made more packets late, and in bursts lost.
+  Now a loss counts only after a tick, and a full machine sends no probes.
+- Up to 26 primaries of a machine gave way in one second. Their promotions filled the next machines, whose primaries then did the same. A seat's record doesn't stop that, since it holds only its disk and lateness.
+  Now a primary waits 3 to 5.5 s if a peer has yielded in the last minute, twice that for each further yield, and also if both machines are full. Plain distance is exempt, so a second far zone is left as soon as the first.
+
+Leaving idle shards alone would have hidden both loops, and left them for a sale.
+
 ## Load
 
 An election alone can't even out load: the seat with more WAL must win, and after a silent cut that is a matter of one packet. So primaries make

@@ -69,6 +69,8 @@ func (l Load) share(own float32) float64 {
 	return float64((l.Busy + max(own-l.Own, 0)) / l.Cores)
 }
 
+func (l Load) isFull() bool { return l.share(0) > mostWelcome }
+
 func (l Load) toward(now Load) Load {
 	if l.Cores != now.Cores {
 		return now
@@ -101,6 +103,8 @@ type Fitness struct {
 	Streamless bool `cbor:"11,keyasint,omitempty"`
 	// Astray says that its clock is far from both peers'.
 	Astray bool `cbor:"12,keyasint,omitempty"`
+	// Yields counts the times that it has lately given way for slowness.
+	Yields int `cbor:"13,keyasint,omitempty"`
 	// Unscrubbed says that its data has yet to pass a scrub (rule 26).
 	Unscrubbed bool `cbor:"20,keyasint,omitempty"`
 }
@@ -119,11 +123,15 @@ type gauges struct {
 type linkGauge struct {
 	roundTrips, losses window
 	ticks, sent, lost  int // of the count that is under way
+	// mislaid are the packets that seemed lost at the last tick. Most were only late, and the peer says so within this one.
+	mislaid int
 }
 
 func (g *linkGauge) add(r LinkReadings) {
 	g.roundTrips.add(r.RoundTrip)
-	if g.ticks, g.sent, g.lost = g.ticks+1, g.sent+r.Sent, g.lost+r.Lost; g.ticks == lossTicks {
+	g.ticks, g.sent = g.ticks+1, g.sent+r.Sent
+	g.lost, g.mislaid = g.lost+g.mislaid+min(r.Lost, 0), max(r.Lost, 0)
+	if g.ticks == lossTicks {
 		g.losses.add(lossCost * time.Duration(min(max(g.lost, 0), g.sent)) / time.Duration(max(g.sent, 1)))
 		g.ticks, g.sent, g.lost = 0, 0, 0
 	}
@@ -158,6 +166,7 @@ func (w *window) mean() (mean time.Duration) {
 func (m *Machine) Examine(r Readings) {
 	f := Fitness{Flush: r.Flush, Load: r.Load, Usual: m.fitness.Usual.toward(r.Load), Record: m.verdict.record, Sick: m.fitness.Sick}
 	f.Streamless, f.Astray, f.Unscrubbed = m.fitness.Streamless, m.isAstray(&r), m.unscrubbed
+	f.Yields = m.verdict.recentYields()
 	m.gauges.late.add(r.Late)
 	f.Late = m.gauges.late.median()
 	for _, seat := range m.config.Self.Peers() {
@@ -211,8 +220,11 @@ func (m *Machine) isAstray(r *Readings) bool {
 	return far == Seats-1 || m.fitness.Astray
 }
 
-// Lossy says that the driver should send many more packets to both peers.
+// Lossy says that the driver should send many more packets to both peers. A full machine sends none, since they would add to its losses.
 func (m *Machine) Lossy() bool {
+	if m.fitness.Load.isFull() {
+		return false
+	}
 	peers := m.config.Self.Peers()
 	return m.fitness.Lossy || slices.ContainsFunc(peers[:], func(seat Seat) bool { return m.peers[seat].alive() && m.fitnessOf(seat).Lossy })
 }

@@ -28,6 +28,8 @@ type handicap struct {
 	// jitter is the most by which the node is late for some of its work.
 	jitter millis
 	sick   bool
+	// mislaid packets seem lost at the next tick, and turn up at the one after.
+	mislaid int
 	// ahead is the error of its clock.
 	ahead millis
 }
@@ -91,6 +93,7 @@ func (n *node) examine() {
 	for _, seat := range n.seat.Peers() {
 		link := &r.Links[seat]
 		link.RoundTrip, link.Sent = n.meters.roundTrips[seat].duration(), 1
+		link.Lost = n.mislaid
 		link.Skew = clocks.Tolerances((n.seats[seat].ahead - n.ahead).duration())
 		if n.machine.Lossy() {
 			link.Sent += probesPerTick
@@ -101,6 +104,7 @@ func (n *node) examine() {
 			}
 		}
 	}
+	n.mislaid = min(-n.mislaid, 0)
 	n.machine.SetSick(n.sick)
 	n.machine.Examine(r)
 }

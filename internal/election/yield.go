@@ -33,6 +33,10 @@ type verdict struct {
 	// strikes counts the times that it has yielded lately.
 	strikes int
 	since   time.Duration // the last of those
+	// convicted is how long the evidence has been enough.
+	convicted time.Duration
+	// strained says that its cores were full, or its links lossy, at some time since the evidence began.
+	strained bool
 	// full is how long its cores have been, and sheltering how much longer a lost peer explains that.
 	full, sheltering time.Duration
 }
@@ -64,7 +68,13 @@ func (m *Machine) weigh(elapsed time.Duration) {
 		}
 		v.against[seat] = min(max(v.against[seat]+excess, 0), 2*needed)
 	}
-	switch most := slices.Max(v.against[:]); {
+	most := slices.Max(v.against[:])
+	v.strained = most > 0 && (v.strained || m.fitness.Load.isFull() || m.fitness.Lossy)
+	v.convicted += elapsed
+	if most < needed || m.phase != Leading {
+		v.convicted = 0
+	}
+	switch {
 	case most >= needed:
 		v.slow, v.distant = true, own.network > own.machine
 	case most == 0:
@@ -160,7 +170,8 @@ func (m *Machine) Successor() Seat {
 		return Nobody
 	}
 	return m.bestFollower(func(seat Seat) bool {
-		return m.fitness.Sick || m.verdict.against[seat] >= needed/2 && m.streamOutlivesHandover() && (m.unscrubbed || !m.fitnessOf(seat).Unscrubbed)
+		return m.fitness.Sick || m.verdict.against[seat] >= needed/2 && m.verdict.convicted >= m.patience(seat) &&
+			m.streamOutlivesHandover() && (m.unscrubbed || !m.fitnessOf(seat).Unscrubbed)
 	})
 }
 
