@@ -62,7 +62,7 @@ func (m *Machine) rejoin() Task {
 	case m.thirdIsSafe():
 		// direct holds the task back until the floor is saved.
 		task.Kind, m.state.Floor = Rewind, m.claim()
-	case m.third().alive() && m.age < thirdTicks:
+	case m.thirdIsUp() && m.age < thirdTicks:
 		return Task{Kind: Settle, Leader: Nobody}
 	default:
 		task.Kind = Copy
@@ -71,6 +71,12 @@ func (m *Machine) rejoin() Task {
 }
 
 func (m *Machine) third() *peer { return &m.peers[Seats-m.config.Self-m.subject] }
+
+// thirdIsUp takes the leader's word too. After an outage, each survivor ignores this seat until its own pledge has ended.
+func (m *Machine) thirdIsUp() bool {
+	link := m.fitnessOf(m.subject).Links[Seats-m.config.Self-m.subject]
+	return m.third().alive() || link != 0 && link != unreachable
+}
 
 // thirdIsSafe says that two other disks hold all that this one answers for. A
 // copy with a record of the leader's epoch is above any floor here, and this

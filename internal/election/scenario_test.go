@@ -246,6 +246,14 @@ func TestAFormerPrimaryRewindsOnlyWhileTwoOthersHoldItsWrites(t *testing.T) {
 	})
 	play(t, func(s *scene) {
 		diverge(s)
+		s.run(3000)
+		s.reconnect()
+		s.p.cutUntil[s.b.seat] = s.now + 10*tick // the leader hears it first
+		s.run(3000)
+		s.expectRebuilds(1, 0)
+	})
+	play(t, func(s *scene) {
+		diverge(s)
 		s.b.powerOff()
 		s.reconnect()
 		s.run(3000)
