@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -25,31 +23,14 @@ func (k Key) catchUp(sql string, to wire.Level) Call {
 	return Call{SQL: sql, Params: [][]byte{k.secret, []byte(to.Sequence), number(to.Since), number(to.Resets), number(uint64(to.Position)), pending}}
 }
 
-// ReadLevel follows such a statement. ParseLevel reads its one value.
-func (k Key) ReadLevel(sequence string) Call {
-	return Call{SQL: "SELECT zoneproof.sequence_level($1, $2)", Params: [][]byte{k.secret, []byte(sequence)}}
-}
-
-// ParseLevel returns false for a part that has no level to tell of.
-func ParseLevel(value []byte) (level wire.Level, ok bool) {
-	const count = 5
-	fields := strings.SplitN(string(value), " ", count)
-	if len(fields) < count {
-		return level, false
-	}
-	since, badSince := strconv.ParseUint(fields[0], 10, 64)
-	resets, badResets := strconv.ParseUint(fields[1], 10, 64)
-	position, badPosition := strconv.ParseInt(fields[2], 10, 64)
-	return wire.Level{Sequence: fields[4], Since: since, Resets: resets, Position: position, Pending: fields[3] == "t"}, errors.Join(badSince, badResets, badPosition) == nil
-}
-
-// CatchUpAll is CatchUp and ReadLevel on one of the node's own connections. It doesn't wait
+// CatchUpAll is CatchUp and ReadParts on one of the node's own connections. It doesn't wait
 // long for a sequence that a transaction is setting, and does the others before it reports that.
-func (k Key) CatchUpAll(ctx context.Context, conn *pgconn.PgConn, to []wire.Level) (reached []wire.Level, busy bool, _ error) {
+func (k Key) CatchUpAll(ctx context.Context, conn *pgconn.PgConn, to []wire.Level) (reached []Part, busy bool, _ error) {
 	const lockNotAvailable, binaryFormat = "55P03", 1
 	for _, level := range to {
 		var batch pgconn.Batch
-		for _, call := range []Call{k.catchUp("SELECT zoneproof.settle_level($1, $2, $3, $4, $5, $6)", level), k.ReadLevel(level.Sequence)} {
+		unread := []Part{{Level: wire.NoLevel(level.Sequence)}}
+		for _, call := range []Call{k.catchUp("SELECT zoneproof.settle_level($1, $2, $3, $4, $5, $6)", level), k.ReadParts(unread)} {
 			batch.ExecParams(call.SQL, call.Params, nil, []int16{binaryFormat}, nil)
 		}
 		results, err := conn.ExecBatch(ctx, &batch).ReadAll()
@@ -60,9 +41,7 @@ func (k Key) CatchUpAll(ctx context.Context, conn *pgconn.PgConn, to []wire.Leve
 			return nil, false, fmt.Errorf("catch up with the sequence %s: %w", level.Sequence, err)
 		}
 		busy = busy || string(results[0].Rows[0][0]) != "t"
-		if own, ok := ParseLevel(results[1].Rows[0][0]); ok {
-			reached = append(reached, own)
-		}
+		reached = append(reached, ParseParts(unread, results[1].Rows[0][0])...)
 	}
 	return reached, busy, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/wire"
 )
 
@@ -18,10 +19,27 @@ type leveling struct {
 	left    map[string]int
 	lifted  []string
 	reached []wire.Level
+	// asked has an entry for each call that has yet to answer, with the parts that it reads. Known learns of them.
+	asked [][]schema.Part
+	known *levels.Parts
+}
+
+// knownParts is nil unless the catalog has been steady since before the transaction's snapshot.
+func (j *job) knownParts() *levels.Parts {
+	if proof := j.steady(); proof != nil && proof == j.steadyAtStart {
+		return proof.parts
+	}
+	return nil
+}
+
+func (j *job) queueLeveling(call schema.Call, reads []schema.Part) {
+	j.leveling.asked = append(j.leveling.asked, reads)
+	j.queueOwn(levelPart, j.backend.OwnPortal(), call)
 }
 
 // catchUp comes once a step's portal is bound. Its tables are then locked before their sequences, as DDL locks them.
 func (j *job) catchUp(step *wire.Step) {
+	var owed []wire.Level
 	for _, level := range j.Levels {
 		name := level.Sequence
 		if slices.Contains(j.leveling.lifted, name) || j.onReplica() {
@@ -29,9 +47,14 @@ func (j *job) catchUp(step *wire.Step) {
 		}
 		names := func(s wire.Step) bool { return slices.Contains(s.Sequences, name) }
 		if names(*step) || step.MaySetSequence() && !slices.ContainsFunc(j.Steps, names) {
-			j.leveling.lifted = append(j.leveling.lifted, name)
-			j.queueOwn(levelPart, j.backend.OwnPortal(), j.key.CatchUp(level))
+			j.leveling.lifted, owed = append(j.leveling.lifted, name), append(owed, level)
 		}
+	}
+	if owed == nil {
+		return
+	}
+	for _, call := range j.knownParts().CatchUp(*j.key, owed) {
+		j.queueLeveling(call, nil)
 	}
 }
 
@@ -48,17 +71,22 @@ func (j *job) readLevels(step *wire.Step) {
 			}
 		}
 	}
+	var last []schema.Part
+	j.leveling.known = j.knownParts()
 	for _, name := range step.Sequences {
 		if j.leveling.left[name]--; j.leveling.left[name] == 0 {
-			j.queueOwn(levelPart, j.backend.OwnPortal(), j.key.ReadLevel(name))
+			last = append(last, j.leveling.known.Of(name))
 		}
+	}
+	if last != nil {
+		j.queueLeveling(j.key.ReadParts(last), last)
 	}
 }
 
 func (l *leveling) take(value []byte) {
-	if level, ok := schema.ParseLevel(value); ok {
-		l.reached = append(l.reached, level)
-	}
+	parts := schema.ParseParts(l.asked[0], value)
+	l.known.Learn(parts)
+	l.asked, l.reached = l.asked[1:], append(l.reached, schema.LevelsOf(parts)...)
 }
 
 // catchUp answers once the values that it has used up stay so through a failover.
@@ -71,8 +99,12 @@ func (s *Server) catchUp(ctx context.Context, d *duty.Duty, to []wire.Level) (wi
 		return wire.Answer{}, err
 	}
 	answer, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (wire.Answer, error) {
+		proof := s.steady.proof.Load()
 		reached, busy, err := key.CatchUpAll(ctx, conn, to)
-		return wire.Answer{Levels: reached, Unavailable: busy}, err
+		if proof != nil && proof.primary == d.Primary {
+			proof.parts.Learn(reached)
+		}
+		return wire.Answer{Levels: schema.LevelsOf(reached), Unavailable: busy}, err
 	})
 	if err == nil {
 		answer.Durable, err = vet(ctx, d)

@@ -10,6 +10,7 @@ import (
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/wire"
 )
 
@@ -31,6 +32,7 @@ type steadiness struct {
 type steadyCatalog struct {
 	primary duty.Primary
 	version uint64
+	parts   *levels.Parts
 }
 
 func (s *steadiness) beginDDL() {
@@ -67,7 +69,7 @@ func (s *steadiness) prove(own *ownPool, d *duty.Duty) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil && version != 0 && s.begun == ended {
-		s.proof.Store(&steadyCatalog{d.Primary, version})
+		s.proof.Store(&steadyCatalog{d.Primary, version, new(levels.Parts)})
 	}
 	return err
 }

@@ -26,7 +26,7 @@ BEGIN
     WHERE relid = source AND file = pg_relation_filenode(source) RETURNING resets INTO number; -- or else it is part of a RESTART
     BEGIN -- rolling this block back frees the lock, and undoes no setval
         PERFORM pg_advisory_xact_lock(0x7A700008, source::oid::integer);
-        -- The value comes first, since sequence_level reads the number first, and takes no lock.
+        -- The value comes first, since describe_part reads the number first, and takes no lock.
         PERFORM setval(source, value, called), setval(to_regclass(zoneproof.twin_name(source)), number);
         RAISE SQLSTATE 'ZP0SL';
     EXCEPTION WHEN SQLSTATE 'ZP0SL' THEN
@@ -67,23 +67,57 @@ END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.forget_interleaved FROM PUBLIC;
 
 -- Null for a part that is unused, or used up. A vouch may have stopped that one, and the others must not follow.
-CREATE OR REPLACE FUNCTION zoneproof.sequence_level(secret bytea, name text) RETURNS text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+CREATE OR REPLACE FUNCTION zoneproof.describe_part(source regclass) RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
-    source regclass := to_regclass(name);
-    number bigint;
+    number bigint := zoneproof.last_reset(source);
 BEGIN
-    IF zoneproof.require_node(secret) AND pg_sequence_last_value(source) IS NOT NULL THEN -- which waits for DDL
-        number := zoneproof.last_reset(source);
-        RETURN (SELECT concat_ws(' ', since, number, CASE WHEN increment > 0 THEN last ELSE ~last END, number <> resets, name)
-            FROM zoneproof.interleaved JOIN pg_sequence ON seqrelid = relid, pg_sequence_last_value(source) AS last
-            WHERE relid = source AND last::numeric + increment BETWEEN seqmin AND seqmax);
+    RETURN (SELECT concat_ws(' ', last, since, number, number <> resets, increment, CASE WHEN increment > 0 THEN seqmax ELSE seqmin END - increment)
+        FROM zoneproof.interleaved JOIN pg_sequence ON seqrelid = relid, pg_sequence_last_value(source) AS last
+        WHERE relid = source AND last::numeric + increment BETWEEN seqmin AND seqmax);
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.describe_part FROM PUBLIC;
+
+-- Nearly every insert calls the next two. So they have only simple expressions, and spell out each name in place of a SET clause.
+
+-- Gives only the last value of a part whose last reset the node knows.
+CREATE OR REPLACE FUNCTION zoneproof.read_parts(secret bytea, names text[], resets bigint[]) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+    source pg_catalog.regclass;
+    last pg_catalog.int8;
+    told pg_catalog.text := CASE WHEN zoneproof.require_node(secret) THEN '' END;
+BEGIN
+    FOR i IN 1..pg_catalog.cardinality(names) LOOP
+        source := pg_catalog.to_regclass(names[i]);
+        last := zoneproof.own_pg_sequence_last_value(source); -- which waits for DDL
+        told := pg_catalog.concat(told,
+            CASE WHEN zoneproof.last_reset(source) OPERATOR(pg_catalog.=) resets[i] THEN last::pg_catalog.text ELSE zoneproof.describe_part(source) END, ',');
+    END LOOP;
+    RETURN told;
+END $$;
+
+-- Each part has four numbers: its last reset, the mask that makes its values positions, and the first and the last position from which to draw.
+-- It takes no lock. A setval that comes meanwhile loses one value, or the few up to that last position if it falls between the two.
+CREATE OR REPLACE FUNCTION zoneproof.close_gaps(secret bytea, names text[], numbers bigint[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+    source pg_catalog.regclass;
+    last pg_catalog.int8;
+BEGIN
+    IF zoneproof.require_node(secret) AND zoneproof.own_current_setting('transaction_read_only', false) OPERATOR(pg_catalog.=) 'off' THEN
+        FOR i IN 1..pg_catalog.cardinality(names) LOOP
+            source := pg_catalog.to_regclass(names[i]);
+            last := pg_catalog.int8xor(zoneproof.own_pg_sequence_last_value(source), numbers[i][2]); -- which waits for DDL
+            CONTINUE WHEN zoneproof.last_reset(source) OPERATOR(pg_catalog.<>) numbers[i][1];
+            WHILE last OPERATOR(pg_catalog.>=) numbers[i][3] AND last OPERATOR(pg_catalog.<=) numbers[i][4] LOOP
+                last := pg_catalog.int8xor(pg_catalog.nextval(source), numbers[i][2]);
+            END LOOP;
+        END LOOP;
     END IF;
-    RETURN NULL;
 END $$;
 
 -- Uses up this part's values as far as a level, but no more than a billion.
--- Nearly every insert calls it, so its usual path has one query, and otherwise only simple expressions.
 CREATE OR REPLACE FUNCTION zoneproof.catch_up(secret bytea, name text, level_since bigint, level_reset bigint, level bigint, pending boolean)
 RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
