@@ -2,10 +2,12 @@
 package cpu
 
 import (
+	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -50,17 +52,29 @@ func (m *meter) share() float64 {
 // sample returns zeros if /proc can't be read, so the machine counts as idle.
 func sample() (idle, total, cores float64) {
 	var allowed unix.CPUSet
-	proc, err := procfs.NewDefaultFS()
+	stat, err := os.ReadFile("/proc/stat")
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
 		return 0, 0, 0
 	}
-	stat, _ := proc.Stat()
-	for core, spent := range stat.CPU {
-		if allowed.IsSet(int(core)) {
-			cores++
-			idle += spent.Idle + spent.Iowait
-			total += spent.Idle + spent.Iowait + spent.User + spent.Nice + spent.System + spent.IRQ + spent.SoftIRQ + spent.Steal
+	return sumCores(string(stat), &allowed)
+}
+
+// sumCores counts in seconds. Package procfs would parse every line with Sscanf, which took a twentieth of a quiet node's CPU.
+func sumCores(stat string, allowed *unix.CPUSet) (idle, total, cores float64) {
+	const idleField, ioWaitField, stealField, ticksPerSecond = 3, 4, 7, 100
+	for line := range strings.Lines(stat) {
+		name, counts, _ := strings.Cut(line, " ")
+		if core, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err != nil || !allowed.IsSet(core) {
+			continue
+		}
+		cores++
+		fields := strings.Fields(counts)
+		for i, field := range fields[:min(len(fields), stealField+1)] {
+			ticks, _ := strconv.ParseFloat(field, 64) // the kernel wrote it
+			if total += ticks; i == idleField || i == ioWaitField {
+				idle += ticks
+			}
 		}
 	}
-	return idle, total, cores
+	return idle / ticksPerSecond, total / ticksPerSecond, cores
 }

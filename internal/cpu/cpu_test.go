@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
@@ -26,4 +27,17 @@ func TestOnlyABusyMachineWaitsForBatches(t *testing.T) {
 	idle, total, _ := sample()
 	require.Positive(t, idle)
 	require.Greater(t, total, idle)
+}
+
+func TestOnlyTheAllowedCoresAreCounted(t *testing.T) {
+	var allowed unix.CPUSet
+	allowed.Set(1)
+	allowed.Set(10)
+	idle, total, cores := sumCores(`cpu  9 9 9 9 9 9 9 9 9 9
+cpu0 9 9 9 9 9 9 9 9 9 9
+cpu1 100 0 100 300 100 0 0 200 50 0
+cpu10 0 0 0 100 0 0 0 0 0 0
+intr 1 10
+`, &allowed)
+	require.Equal(t, []float64{5, 9, 2}, []float64{idle, total, cores})
 }
