@@ -12,12 +12,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/ledger"
 	"zoneproof/internal/postgres/relfile"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wal"
 )
 
@@ -46,7 +48,7 @@ type pin struct {
 	// changed is the end of the page's last change, or zero once the pin is given up. Pins.mu guards it.
 	changed wal.LSN
 	// mapping belongs to Run.
-	mapping []byte
+	mapping unsafe.Pointer
 }
 
 // roomToThin is for the pages that change while the disk is read.
@@ -186,16 +188,17 @@ func (p *Pins) takeDue() (due []*pin) {
 
 // settle returns the pins whose pages a replica has yet to add to their files.
 func (p *Pins) settle(pins []*pin) (early []*pin) {
-	for _, held := range pins {
+	for len(pins) > 0 {
 		var err error
-		switch wanted := p.lastChange(held) != 0; {
-		case wanted && held.mapping == nil:
-			held.mapping, err = lockPage(p.locate(held))
-		case !wanted && held.mapping != nil:
-			held.mapping, err = nil, unix.Munmap(held.mapping)
+		held, run := pins[0], p.firstRun(pins)
+		switch pins = pins[max(len(run), 1):]; {
+		case len(run) > 0:
+			run, err = p.lock(run)
+		case held.mapping != nil && p.lastChange(held) == 0:
+			held.mapping, err = nil, unix.MunmapPtr(held.mapping, relfile.PageBytes)
 		}
 		if errors.Is(err, fs.ErrNotExist) {
-			early = append(early, held)
+			early = append(early, run...)
 		} else if err != nil {
 			p.mu.Lock()
 			p.missed = err
@@ -210,26 +213,46 @@ func (p *Pins) locate(held *pin) (path string, offset int64) {
 	return p.path(name), offset
 }
 
-// lockPage maps one page alone. In a larger mapping, the kernel would lock its neighbours too.
-func lockPage(path string, offset int64) ([]byte, error) {
+// firstRun returns the pins at the head of a list that are to be locked, and whose pages follow each other in one file.
+func (p *Pins) firstRun(pins []*pin) []*pin {
+	for i, held := range pins {
+		follows := held.file == pins[0].file && held.block == pins[0].block+uint32(i) && held.block%relfile.FilePages != 0 &&
+			os.Getpagesize() <= relfile.PageBytes // or else to unmap one would free its neighbours
+		if i > 0 && !follows || held.mapping != nil || p.lastChange(held) == 0 {
+			return pins[:i]
+		}
+	}
+	return pins
+}
+
+// lock maps no more than a run's pages, since the kernel would lock their neighbours too. It returns those that it has left.
+func (p *Pins) lock(run []*pin) (left []*pin, _ error) {
+	path, offset := p.locate(run[0])
 	file, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, err
+		return run, err
 	}
 	defer func() { _ = unix.Close(file) }()
-	if size, err := unix.Seek(file, 0, io.SeekEnd); err != nil || size < offset+relfile.PageBytes {
-		return nil, errors.Join(err, fs.ErrNotExist)
+	size, err := unix.Seek(file, 0, io.SeekEnd)
+	count := min(int((size-offset)/relfile.PageBytes), len(run))
+	if err != nil || count <= 0 {
+		return run, errors.Join(err, fs.ErrNotExist)
 	}
 	lead := offset % int64(os.Getpagesize())
-	mapping, err := unix.Mmap(file, offset-lead, int(lead)+relfile.PageBytes, unix.PROT_READ, unix.MAP_SHARED)
+	length := uintptr(int(lead) + count*relfile.PageBytes)
+	start, err := unix.MmapPtr(file, offset-lead, nil, length, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		return run, os.NewSyscallError("mmap", err)
 	}
+	mapping := unsafe.Slice((*byte)(start), length)
 	_ = unix.Madvise(mapping, unix.MADV_RANDOM) // it only saves reading ahead
 	if err := unix.Mlock(mapping); err != nil {
-		return nil, errors.Join(os.NewSyscallError("mlock", err), unix.Munmap(mapping))
+		return run, errors.Join(os.NewSyscallError("mlock", err), unix.MunmapPtr(start, length))
 	}
-	return mapping, nil
+	for i, held := range run[:count] {
+		held.mapping = unsafe.Add(start, i*relfile.PageBytes)
+	}
+	return run[count:], terse.Choose(count < len(run), fs.ErrNotExist, nil)
 }
 
 // thin frees the pages whose last change is on the disk, whenever there are many.
