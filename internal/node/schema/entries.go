@@ -73,20 +73,44 @@ func (a *array) addInt(n int64)     { *a = strconv.AppendInt(append(*a, ','), n,
 func (a *array) addHash(h uint64)   { a.add(fmt.Appendf(nil, `"\\x%016x"`, h)) }
 func (a *array) text() string       { return "{" + strings.TrimPrefix(string(*a), ",") + "}" }
 
-// queryOften is query for a statement that is worth preparing on each connection. Its text is its name.
-func queryOften(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
+// prepareOnce prepares a statement, whose text is its name, unless the connection has it.
+func prepareOnce(ctx context.Context, conn *pgconn.PgConn, sql string) error {
 	if conn.CustomData()[sql] == nil {
 		if _, err := conn.Prepare(ctx, sql, sql, nil); err != nil {
-			return nil, err
+			return err
 		}
 		conn.CustomData()[sql] = true
+	}
+	return nil
+}
+
+// queryOften is query for a statement that is worth preparing on each connection.
+func queryOften(ctx context.Context, conn *pgconn.PgConn, sql string, args ...string) ([][][]byte, error) {
+	if err := prepareOnce(ctx, conn, sql); err != nil {
+		return nil, err
 	}
 	result := conn.ExecPrepared(ctx, sql, textParams(args), nil, nil).Read()
 	return result.Rows, result.Err
 }
 
+// addEntrySQL is for the lone entries of a quiet shard, and takes a quarter less CPU than zoneproof.add_entries.
+const addEntrySQL = `INSERT INTO zoneproof.entries AS e VALUES ($1, $2, $3, $4)
+	ON CONFLICT (index, hash, shard) DO UPDATE SET date = excluded.date WHERE e.date < excluded.date`
+
 // AddEntries commits them all. Two calls at once could deadlock.
 func AddEntries(ctx context.Context, conn *pgconn.PgConn, additions []*wire.AddEntries) error {
+	sql, args := additionOf(additions)
+	if _, err := queryOften(ctx, conn, sql, args...); err != nil {
+		return fmt.Errorf("add entries: %w", err)
+	}
+	return nil
+}
+
+func additionOf(additions []*wire.AddEntries) (sql string, args []string) {
+	if len(additions) == 1 && len(additions[0].Entries) == 1 {
+		e := additions[0].Entries[0]
+		return addEntrySQL, []string{fmt.Sprint(e.Value.Index), fmt.Sprintf(`\x%016x`, e.Value.Hash), fmt.Sprint(additions[0].Shard), fmt.Sprint(e.Date)}
+	}
 	var indexes, hashes, shards, dates array
 	for _, addition := range additions {
 		for _, e := range addition.Entries {
@@ -96,10 +120,7 @@ func AddEntries(ctx context.Context, conn *pgconn.PgConn, additions []*wire.AddE
 			dates.addInt(int64(e.Date))
 		}
 	}
-	if _, err := queryOften(ctx, conn, "SELECT zoneproof.add_entries($1, $2, $3, $4)", indexes.text(), hashes.text(), shards.text(), dates.text()); err != nil {
-		return fmt.Errorf("add entries: %w", err)
-	}
-	return nil
+	return "SELECT zoneproof.add_entries($1, $2, $3, $4)", []string{indexes.text(), hashes.text(), shards.text(), dates.text()}
 }
 
 // FindEntries answers each search, on a standby too. An answer may name a shard twice.

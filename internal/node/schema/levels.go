@@ -31,7 +31,10 @@ func (k Key) CatchUpAll(ctx context.Context, conn *pgconn.PgConn, to []wire.Leve
 		var batch pgconn.Batch
 		unread := []Part{{Level: wire.NoLevel(level.Sequence)}}
 		for _, call := range []Call{k.catchUp("SELECT zoneproof.settle_level($1, $2, $3, $4, $5, $6)", level), k.ReadParts(unread)} {
-			batch.ExecParams(call.SQL, call.Params, nil, []int16{binaryFormat}, nil)
+			if err := prepareOnce(ctx, conn, call.SQL); err != nil {
+				return nil, false, fmt.Errorf("prepare to catch up: %w", err)
+			}
+			batch.ExecPrepared(call.SQL, call.Params, []int16{binaryFormat}, nil)
 		}
 		results, err := conn.ExecBatch(ctx, &batch).ReadAll()
 		if refusal, _ := errors.AsType[*pgconn.PgError](err); refusal != nil && refusal.Code == lockNotAvailable {
