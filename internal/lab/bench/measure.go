@@ -94,16 +94,15 @@ func (t *trial) observe(ctx context.Context, m *measurement, span time.Duration,
 }
 
 // span reads the CPU's use on either side of a span, which follows the warming up.
-func (t *trial) span(ctx context.Context, m *measurement, span time.Duration) (err error) {
-	if err := sleep(ctx, warmUp); err != nil {
+func (t *trial) span(ctx context.Context, m *measurement, span time.Duration) error {
+	servers, err := t.system.servers(ctx)
+	if err = cmp.Or(err, sleep(ctx, warmUp)); err != nil {
 		return err
 	}
-	if m.before, err = t.usage(ctx); err != nil {
-		return err
-	}
+	m.before = usageOf(servers)
 	interrupted := sleep(ctx, span)
-	m.after, err = t.usage(ctx)
-	return cmp.Or(interrupted, err)
+	m.after = usageOf(servers)
+	return interrupted
 }
 
 // awaitQuiet gives the servers a moment to finish replaying the set-up, which is no cost of a request.

@@ -109,7 +109,7 @@ func (t *trial) setApart(ctx context.Context, shard int) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(t.pinTo(ctx, &rest), pin(&own, func() ([]int, error) { return withDescendants(server{pid: primary.PID}) }))
+	return errors.Join(t.pinTo(ctx, &rest), pin(&own, func() ([]int, error) { return withDescendants(server{pid: primary.PID}), nil }))
 }
 
 // transfers slows two zones' links for a while, under transactions that each write two shards.

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"zoneproof/internal/lab/dev/proctree"
 	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/workspace"
 )
 
 // part is what some CPU time is charged to.
@@ -65,16 +65,10 @@ type server struct {
 // processes lists the servers and all their descendants, parents first.
 func (t *trial) processes(ctx context.Context) ([]server, error) {
 	all, err := t.system.servers(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return descend(all)
+	return descend(all), err
 }
 
-func withDescendants(s server) ([]int, error) {
-	all, err := descend([]server{s})
-	return pidsOf(all), err
-}
+func withDescendants(s server) []int { return pidsOf(descend([]server{s})) }
 
 func pidsOf(servers []server) (pids []int) {
 	for _, s := range servers {
@@ -83,29 +77,20 @@ func pidsOf(servers []server) (pids []int) {
 	return pids
 }
 
-func descend(all []server) ([]server, error) {
-	for generation := all; len(generation) > 0; {
-		parents, below := make([]proctree.ID, len(generation)), map[int]part{}
-		for i, s := range generation {
-			parents[i], below[s.pid] = proctree.Identify(s.pid), s.below
+func descend(servers []server) []server {
+	all := slices.Clone(servers)
+	for i := 0; i < len(all); i++ {
+		for _, thread := range threadsOf([]int{all[i].pid}) {
+			for _, child := range workspace.ChildrenOf(thread) {
+				all = append(all, server{pid: child, own: all[i].below, below: all[i].below})
+			}
 		}
-		children, err := proctree.Children(parents)
-		if err != nil {
-			return nil, err
-		}
-		generation = nil
-		for _, child := range children {
-			p := below[int(readStat(child.PID)[parentField])]
-			generation = append(generation, server{pid: child.PID, own: p, below: p})
-		}
-		all = append(all, generation...)
 	}
-	return all, nil
+	return all
 }
 
 // Fields of /proc/PID/stat, counted from 1.
 const (
-	parentField         = 4
 	childrenUserField   = 16
 	childrenSystemField = 17
 	residentField       = 24
@@ -141,7 +126,13 @@ type usage struct {
 }
 
 func (t *trial) usage(ctx context.Context) (usage, error) {
-	processes, err := t.processes(ctx)
+	servers, err := t.system.servers(ctx)
+	return usageOf(servers), err
+}
+
+// usageOf must be quick. It runs on the generator's cores, so the requests that it delays would count against the servers.
+func usageOf(servers []server) usage {
+	processes := descend(servers)
 	u := usage{at: time.Now(), generator: ownCPU(os.Getpid())}
 	for _, p := range processes {
 		stat := readStat(p.pid)
@@ -152,7 +143,7 @@ func (t *trial) usage(ctx context.Context) (usage, error) {
 		// Of PostgreSQL's processes, nearly all that end are backends.
 		u.servers[p.below.backends()] += time.Duration(stat[childrenUserField]+stat[childrenSystemField]) * tick
 	}
-	return u, err
+	return u
 }
 
 // frontMemory is the resident bytes of what answers at the first URL.
