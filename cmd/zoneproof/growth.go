@@ -27,9 +27,9 @@ or its router ends, and needs no control plane. See docs/growth.md.`
 
 // moveOptions are what all commands that move rows have in common.
 type moveOptions struct {
-	router          admin.Remote
-	maxHold, maxWAL string
-	check, detach   bool
+	router                    admin.Remote
+	maxHold, maxWAL           string
+	check, detach, endWriters bool
 }
 
 func newMoveCommand(use, short, example string) (*cobra.Command, *moveOptions) {
@@ -39,6 +39,9 @@ func newMoveCommand(use, short, example string) (*cobra.Command, *moveOptions) {
 	routerFlag(cmd, &o.router)
 	cmd.Flags().StringVar(&o.maxHold, "max-hold", mover.DefaultMaxHold, "give a step up once it has kept writers waiting for this `DURATION`")
 	cmd.Flags().StringVar(&o.maxWAL, "max-wal", mover.DefaultMaxWAL, "write at most this `SIZE` of WAL a second on each shard")
+	// On, a move gets past long transactions, which can otherwise put it off for ever. It is off since their clients get errors.
+	// Turn it on if zoneproof moves keeps naming such transactions (journal/steps.md).
+	cmd.Flags().BoolVar(&o.endWriters, "end-writers", false, "roll back, with 40001, the transactions that a step cannot outlast")
 	cmd.Flags().BoolVar(&o.check, "check", false, "show what would move and what might stop it, and move nothing")
 	return cmd, &o
 }
@@ -83,7 +86,8 @@ func (o *moveOptions) run(cmd *cobra.Command, queues map[int][]string) error {
 }
 
 func (o *moveOptions) move(cmd *cobra.Command, call string, show func(mover.Status)) error {
-	report, err := o.router.Move(cmd.Context(), fmt.Sprintf("%s, max_hold => %s, max_wal => %s, check_only => %t)", call, pgsql.Literal(o.maxHold), pgsql.Literal(o.maxWAL), o.check))
+	report, err := o.router.Move(cmd.Context(), fmt.Sprintf("%s, max_hold => %s, max_wal => %s, check_only => %t, end_writers => %t)",
+		call, pgsql.Literal(o.maxHold), pgsql.Literal(o.maxWAL), o.check, o.endWriters))
 	if err == nil {
 		err = report.Print(cmd.OutOrStdout())
 	}

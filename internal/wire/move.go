@@ -21,6 +21,8 @@ type Move struct {
 	MaxHold time.Duration `json:"max_hold_ns"`
 	// MaxWAL is for each of the two shards.
 	MaxWAL int64 `json:"max_wal_bytes_per_s"`
+	// EndWriters has a step roll back those that it has not outlasted in time.
+	EndWriters bool `json:"end_writers,omitempty"`
 	Progress
 }
 
@@ -89,14 +91,15 @@ const (
 
 // These are for the two parts of a step, in this order. Any failure ends the part. Only the answer to PreparePart passes the gate.
 const (
-	BeginPart   MoveOp = iota + 32 // open it for Move, and answer Begun
-	HandOver                       // give Slice to the target, by the map of Holdings. The source begins its copy
-	TakeRows                       // answer the source's next Data, or none at its end
-	PutRows                        // apply Data on the target, and answer the Entries that it needs elsewhere
-	HoldSlice                      // answer whether the slice has lost its writers within Patience
-	LiftHold                       // undo that, for another try
-	DeleteRows                     // the source begins to delete. What the copy lacks follows by TakeRows
-	PreparePart                    // prepare it as GID. The target takes over the marks of Lost
+	BeginPart     MoveOp = iota + 32 // open it for Move, and answer Begun
+	HandOver                         // give Slice to the target, by the map of Holdings. The source begins its copy
+	TakeRows                         // answer the source's next Data, or none at its end
+	PutRows                          // apply Data on the target, and answer the Entries that it needs elsewhere
+	HoldNewcomers                    // hold the writers whose transactions have run nothing yet, and give the present ones Patience to end
+	HoldSlice                        // hold all, and answer whether the slice has lost its writers within Patience
+	LiftHold                         // undo both, for another try
+	DeleteRows                       // the source begins to delete. What the copy lacks follows by TakeRows
+	PreparePart                      // prepare it as GID. The target takes over the marks of Lost
 	AbandonPart
 )
 

@@ -40,7 +40,7 @@ func (j *job) mayComputeKeys() bool {
 // awaitHold only spares a held request a backend. It leaves a cancel or a timeout to passHold.
 func (j *job) awaitHold() {
 	rows := &j.server.moves.Rows
-	if rows.Ahead(owners.All) == nil {
+	if j.onReplica() || j.open.Joins || rows.Ahead(owners.All) == nil {
 		return
 	}
 	if hashes, writes := j.writtenHashes(); writes {
@@ -52,6 +52,7 @@ func (j *job) awaitHold() {
 func (j *job) passHold() {
 	hashes, writes := j.writtenHashes()
 	rows := &j.server.moves.Rows
+	j.writer.Midway = !j.first || j.open.Joins
 	if !writes || rows.Enter(&j.writer, hashes) == nil && j.commits.StepAhead(hashes) == nil {
 		return
 	}
@@ -60,6 +61,11 @@ func (j *job) passHold() {
 	j.outlast(func() <-chan struct{} {
 		return cmp.Or(enter(), j.commits.StepAhead(hashes)) // which is there before its hold is lifted
 	}, j.first)
+}
+
+// EndForStep is for a move that may end its slice's writers.
+func (st *stream) EndForStep() {
+	st.abort("its rows are moving to another shard, and could not wait for it")
 }
 
 // answerPastHold answers a call about entries, whose routing is checked only after its wait.

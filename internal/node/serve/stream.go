@@ -75,6 +75,7 @@ func newStream(s *Server, p *peer, first *wire.Request) *stream {
 func (st *stream) run(request *wire.Request) {
 	defer st.peer.forget(st)
 	<-st.peer.ready
+	st.writer.Transaction = st
 	j := &job{stream: st, Request: request, first: true}
 	st.admit(j)
 	if st.place != nil {

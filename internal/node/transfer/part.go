@@ -25,6 +25,7 @@ const (
 	unbegun stage = iota
 	begun
 	copying
+	draining
 	held
 	deleting
 )
@@ -69,7 +70,9 @@ func (p *part) answer(d *Desk, node Node, call *wire.MoveCall) (answer wire.Move
 	case op == wire.PutRows && p.taker != nil:
 		answer.Entries, err = p.taker.put(p.life, call.Data)
 		answer.Rows = p.taker.kept
-	case op == wire.HoldSlice && p.stage == copying:
+	case op == wire.HoldNewcomers && p.stage == copying:
+		p.drain(d, call.Patience)
+	case op == wire.HoldSlice && p.stage == draining:
 		answer.Outlasted, err = p.hold(d, call.Patience)
 	case op == wire.LiftHold && (p.stage == copying || p.stage == held):
 		p.lift()
@@ -120,9 +123,7 @@ func (p *part) begin(node Node, rows int) (_ *wire.Begun, err error) {
 // handOver changes the map before any row, as the target's guards and both change streams need.
 func (p *part) handOver(d *Desk, node Node, call *wire.MoveCall) error {
 	p.stage, p.slice = copying, call.Slice
-	watch := d.Rows.Watch(p.slice) // so that a long transaction costs no copy, and no hold
-	defer watch.Lift()
-	if chans.SleepUnless(p.life, watchPatience, watch.Outlasted()); !chans.Closed(watch.Outlasted()) {
+	if !p.move.EndWriters && !p.watch(d) {
 		return errLongWriter
 	}
 	known, err := json.Marshal(call.Holdings)
@@ -144,14 +145,30 @@ func (p *part) handOver(d *Desk, node Node, call *wire.MoveCall) error {
 	return err
 }
 
+// watch reports whether the slice's present writers end soon. So a long one costs no copy, and no hold.
+func (p *part) watch(d *Desk) bool {
+	watch := d.Rows.Begin(p.slice, holds.Nobody)
+	defer watch.Lift()
+	chans.SleepUnless(p.life, watchPatience, watch.Outlasted())
+	return chans.Closed(watch.Outlasted())
+}
+
+func (p *part) drain(d *Desk, patience time.Duration) {
+	p.stage, p.late = draining, time.AfterFunc(p.move.MaxHold, func() { p.end(errLate) })
+	p.holds = append(p.holds, d.Rows.Begin(p.slice, holds.Newcomers))
+	chans.SleepUnless(p.life, patience, p.holds[0].Outlasted())
+}
+
 // hold keeps nothing held unless the slice has lost its writers in time.
 func (p *part) hold(d *Desk, patience time.Duration) (outlasted bool, err error) {
-	p.late = time.AfterFunc(p.move.MaxHold, func() { p.end(errLate) })
 	patient, cancel := context.WithTimeout(p.life, patience)
 	defer cancel()
 	for _, writers := range []*holds.Holds{&d.Rows, &d.Entries} { // in this order, since a writer of rows may need an entry
-		hold := writers.Begin(p.slice)
+		hold := writers.Begin(p.slice, holds.Everybody)
 		p.holds = append(p.holds, hold)
+		if p.move.EndWriters {
+			hold.EndOlder()
+		}
 		chans.Await(patient, hold.Outlasted())
 	}
 	// Some of those writers may now be prepared, and their names don't tell their hashes.

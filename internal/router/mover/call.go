@@ -97,7 +97,7 @@ func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Repo
 
 // describe returns the move that the call asks for, unless an argument is wrong.
 func (c Call) describe(known *owners.Map, args *arguments) *wire.Move {
-	move := &wire.Move{To: args.shard("target"), MaxHold: args.maxHold(), MaxWAL: args.maxWAL()}
+	move := &wire.Move{To: args.shard("target"), MaxHold: args.maxHold(), MaxWAL: args.maxWAL(), EndWriters: args.flag("end_writers")}
 	if c.Function == "isolate" {
 		move.Hashes, move.Key = owners.Only(topology.HashKey(c.Key)), append([]byte{}, c.Key...)
 		move.From = known.ShardOf(move.Hashes.First)

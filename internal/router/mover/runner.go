@@ -15,7 +15,7 @@ import (
 
 const (
 	// A slice's rows follow how long its hold takes.
-	fewestRows, firstRows, mostRows = 1, 5_000, 20_000
+	fewestRows, firstRows, mostRows = 1, 5_000, 30_000
 	// tries is how often a step must fail alike before that counts. A check may read a clock that is a little behind.
 	tries = 3
 	// A late key with less text than this, for each millisecond of the hold, is late because a machine is slow.
@@ -126,9 +126,9 @@ func (r *runner) advance(ctx context.Context) (time.Duration, error) {
 func (r *runner) count(s *step) {
 	m := r.move
 	m.Steps, m.Rows, m.WAL, m.LongestHold = m.Steps+1, m.Rows+s.deleted, m.WAL+s.wal[0]+s.wal[1], max(m.LongestHold, s.held)
-	if s.held < m.MaxHold/4 {
-		r.rows = min(r.rows*3/2+1, mostRows)
-	} else if s.held > m.MaxHold/2 && r.rows > firstRows/5 { // fewer would not make a slow commit quicker
+	if s.held < m.MaxHold*2/5 {
+		r.rows = min(r.rows*4/3+1, mostRows)
+	} else if s.held > m.MaxHold*3/5 && r.rows > firstRows/5 { // fewer would not make a slow commit quicker
 		r.rows = r.rows * 3 / 4
 	}
 }

@@ -73,31 +73,25 @@ func (s *step) take(ctx context.Context, rows int) error {
 	return s.commit(ctx)
 }
 
-// begin opens the parts in the order of their shards, so that of two moves that want both, one gets them.
-// It returns all that either knows, or nil if there is nothing to take.
+// begin opens both parts. It returns all that either shard knows, or nil if there is nothing to take.
 func (s *step) begin(ctx context.Context, rows int) (*owners.Map, error) {
-	var maps [2]*owners.Map
-	var layouts [2]string
-	for i, shard := range []int{min(s.move.From, s.move.To), max(s.move.From, s.move.To)} {
-		answer, err := s.tell(ctx, shard, wire.MoveCall{Op: wire.BeginPart, Move: s.move, Rows: rows})
-		if err == nil {
-			maps[i], err = owners.New(answer.Begun.Holdings)
-		}
-		if err != nil {
-			return nil, err
-		}
-		layouts[i] = answer.Begun.Layout
-		if shard == s.move.From {
-			s.Begun = *answer.Begun
-		}
+	answers, err := s.tellBoth(ctx, wire.MoveCall{Op: wire.BeginPart, Move: s.move, Rows: rows})
+	if err != nil {
+		return nil, err
 	}
-	switch {
-	case s.Slice == nil || s.TooLarge:
+	s.Begun = *answers[0].Begun
+	if s.Slice == nil || s.TooLarge {
 		return nil, nil
-	case layouts[0] != layouts[1]:
+	}
+	if s.Layout != answers[1].Begun.Layout {
 		return nil, errLayouts
 	}
-	return maps[0].Merge(maps[1])
+	sources, badSource := owners.New(s.Holdings)
+	targets, badTarget := owners.New(answers[1].Begun.Holdings)
+	if err := errors.Join(badSource, badTarget); err != nil {
+		return nil, err
+	}
+	return sources.Merge(targets)
 }
 
 // carry brings the target all that the source has to give, with the entries of those rows, and the levels of the sequences.
@@ -161,9 +155,12 @@ func (s *step) levelSequences(ctx context.Context) error {
 // hold returns when the holds began that have outlasted their writers. One that is held on
 // one shard may be awaited on the other, so most tries are short, and a lift lets it through.
 func (s *step) hold(ctx context.Context) (time.Time, error) {
-	for _, share := range []time.Duration{8, 8, 4, 4, 2, 2} {
-		since := time.Now()
-		answers, err := s.tellBoth(ctx, wire.MoveCall{Op: wire.HoldSlice, Patience: s.move.MaxHold / share})
+	for _, share := range []time.Duration{4, 4, 4, 2, 2} {
+		since, patience := time.Now(), s.move.MaxHold/share
+		if _, err := s.tellBoth(ctx, wire.MoveCall{Op: wire.HoldNewcomers, Patience: patience / 2}); err != nil {
+			return since, err
+		}
+		answers, err := s.tellBoth(ctx, wire.MoveCall{Op: wire.HoldSlice, Patience: patience / 2})
 		if err != nil || answers[0].Outlasted && answers[1].Outlasted {
 			return since, err
 		}

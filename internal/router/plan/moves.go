@@ -23,7 +23,7 @@ type MoveCall struct {
 	Key []byte
 }
 
-const moveOptions = " max_hold max_wal check_only"
+const moveOptions = " max_hold max_wal check_only end_writers"
 
 // moveFunctions lists the parameters of each, and says how many of those it needs.
 var moveFunctions = map[string]struct {

@@ -119,6 +119,13 @@ func TestStepsMeetWriters(t *testing.T) {
 	require.Equal(t, "2", s.value("SELECT count(*) FROM visits WHERE event = %s AND page = 'diverted'", keys[5]))
 	s.exec("DROP FUNCTION divert CASCADE")
 
+	t.Log("or ends it, if it may")
+	ended := stageOn(t, c.Shared, 2)
+	ended.exec("BEGIN;\nINSERT INTO orders (event) VALUES (%s)", keys[4])
+	s.finish(s.start("isolate('orders', %s, 1, '400ms', end_writers => true)", keys[4]))
+	_, err := ended.conn.Exec(t.Context(), "COMMIT")
+	require.Equal(t, "40001", pgsql.State(err))
+
 	t.Log("only the slice's requests wait for a prepared step")
 	prepared := c.StopAt(stop.AfterPrepare)
 	moving = s.start("isolate('orders', %s, 1, %s)", keys[2], patient)
@@ -133,7 +140,7 @@ func TestStepsMeetWriters(t *testing.T) {
 	release = mended()
 	insert, update := s.later("INSERT INTO orders (event) VALUES (%s)", keys[3]), s.later("UPDATE orders SET made = '2000-01-01' WHERE buyer LIKE '%%/3'")
 	s.awaitWaiters(2)
-	_, err := open.conn.Exec(t.Context(), "SET statement_timeout = 100; DELETE FROM visits WHERE event = "+keys[3])
+	_, err = open.conn.Exec(t.Context(), "SET statement_timeout = 100; DELETE FROM visits WHERE event = "+keys[3])
 	require.Equal(t, "57014", pgsql.State(err))
 	release()
 	require.Equal(t, "INSERT 0 1 <nil>", insert())

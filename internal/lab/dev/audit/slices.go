@@ -66,7 +66,7 @@ func (r *round) moveSlices(ctx context.Context, done func() bool) error {
 func (r *round) moveSlice(ctx context.Context, s slice, from, to int) error {
 	const hasNone = "22023"
 	return r.routers.persistFor(ctx, 2*mendLimit, func(ctx context.Context, conn *pgx.Conn) error {
-		_, refused := conn.Exec(ctx, fmt.Sprintf("SELECT zoneproof.move_hashes(%d, %d, '%016x-%016x', max_hold => '1s')", from, to, s.first, s.last))
+		_, refused := conn.Exec(ctx, fmt.Sprintf("SELECT zoneproof.move_hashes(%d, %d, '%016x-%016x', max_hold => '1s', end_writers => true)", from, to, s.first, s.last))
 		for sleep(ctx, 50*ms) {
 			var text []byte
 			var report struct {

@@ -2,6 +2,7 @@
 package holds
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,16 +18,31 @@ type Holds struct {
 
 // Writer is one transaction, and belongs to its goroutine. The zero value has written nothing.
 type Writer struct {
+	// Transaction, if set, can be ended for a step's sake.
+	Transaction interface{ EndForStep() }
+	// Midway says that it may have locks already, here or on another shard.
+	Midway bool
+
 	entered bool
 	hashes  owners.Range
 }
 
+// Keeps says which writers a hold keeps out.
+type Keeps int
+
+// A step takes these in turn. A writer that is Midway may be what another shard's hold is waiting for.
+const (
+	Nobody Keeps = iota
+	Newcomers
+	Everybody
+)
+
 // Hold is that of one slice.
 type Hold struct {
-	of *Holds
-	// slice is nil for one that only watches.
-	slice *owners.Range
-	// older are the writers that it must outlast. Only they pass it.
+	of    *Holds
+	slice owners.Range
+	keeps Keeps
+	// older are the writers that it must outlast. They pass it.
 	older             map[*Writer]struct{}
 	outlasted, lifted chan struct{}
 }
@@ -50,16 +66,19 @@ func (h *Holds) Enter(w *Writer, hashes ...owners.Range) <-chan struct{} {
 	return nil
 }
 
+var newcomer Writer
+
 // Ahead returns what Enter would for a new writer, and admits none.
 func (h *Holds) Ahead(hashes ...owners.Range) <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.ahead(nil, hashes)
+	return h.ahead(&newcomer, hashes)
 }
 
 func (h *Holds) ahead(w *Writer, hashes []owners.Range) <-chan struct{} {
 	for _, hold := range h.holds {
-		if _, passes := hold.older[w]; !passes && hold.slice != nil && slices.ContainsFunc(hashes, hold.slice.Overlaps) {
+		kept := hold.keeps == Everybody || hold.keeps == Newcomers && !w.Midway
+		if _, older := hold.older[w]; kept && !older && slices.ContainsFunc(hashes, hold.slice.Overlaps) {
 			return hold.lifted
 		}
 	}
@@ -84,15 +103,10 @@ func (h *Holds) Leave(w *Writer) {
 }
 
 // Begin holds a slice until Lift.
-func (h *Holds) Begin(slice owners.Range) *Hold { return h.begin(slice, &slice) }
-
-// Watch is a Begin that keeps nobody waiting. It outlasts only the present writers.
-func (h *Holds) Watch(slice owners.Range) *Hold { return h.begin(slice, nil) }
-
-func (h *Holds) begin(slice owners.Range, held *owners.Range) *Hold {
+func (h *Holds) Begin(slice owners.Range, keeps Keeps) *Hold {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	hold := &Hold{of: h, slice: held, older: map[*Writer]struct{}{}, outlasted: make(chan struct{}), lifted: make(chan struct{})}
+	hold := &Hold{of: h, slice: slice, keeps: keeps, older: map[*Writer]struct{}{}, outlasted: make(chan struct{}), lifted: make(chan struct{})}
 	for w := range h.writers {
 		if w.hashes.Overlaps(slice) {
 			hold.older[w] = struct{}{}
@@ -111,6 +125,18 @@ func (h *Hold) noteProgress() {
 
 // Outlasted is closed once the writers that were there at its start have left.
 func (h *Hold) Outlasted() <-chan struct{} { return h.outlasted }
+
+// EndOlder ends the transactions that it has yet to outlast. They leave soon after.
+func (h *Hold) EndOlder() {
+	h.of.mu.Lock()
+	older := slices.Collect(maps.Keys(h.older))
+	h.of.mu.Unlock()
+	for _, w := range older {
+		if w.Transaction != nil {
+			w.Transaction.EndForStep()
+		}
+	}
+}
 
 // Lift must be called once.
 func (h *Hold) Lift() {
