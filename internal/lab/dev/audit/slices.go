@@ -31,7 +31,7 @@ func hashOf(key int64) uint64 {
 // chooseSlices covers about half of each shard's keys. The others keep the checks that must know where a row was.
 func (t *tables) chooseSlices() (all []slice) {
 	for shard, anchor := range t.anchors {
-		keys, stay := []int64{anchor}, []int64{}
+		keys, stay := []int64{anchor}, []int64{t.anchors[0]} // which is used together with shard 0's own sequence
 		for table, placed := range t.placed {
 			keys = append(keys, placed[shard]...)
 			if slices.Contains(rooted, table) {
@@ -45,7 +45,7 @@ func (t *tables) chooseSlices() (all []slice) {
 			}
 		}
 	}
-	return append(all, slice{0, hashOf(t.anchors[0]), hashOf(t.anchors[0])})
+	return append(all, slice{1, hashOf(t.anchors[1]), hashOf(t.anchors[1])})
 }
 
 // moveSlices sends one after another to a second shard and back, until done says to stop.
