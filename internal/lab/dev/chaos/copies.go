@@ -57,8 +57,11 @@ func (a *copyAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
 		for group, digest := range agreed {
+			if sold[group] != "" {
+				return fmt.Errorf("%s has rows on shard %d and on another", group, shard)
+			}
 			if strings.HasPrefix(group, salesSchema) {
-				sold[fmt.Sprintf("%s on shard %d", group, shard)] = digest
+				sold[group] = digest
 			}
 		}
 	}
