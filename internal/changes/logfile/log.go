@@ -49,6 +49,7 @@ type segment struct {
 	moved int64
 	// The times of its first and last lines, which are zero while it has none.
 	first, last time.Time
+	waypoints   []waypoint
 }
 
 // Log may be used by any goroutine.
@@ -170,7 +171,12 @@ func (l *Log) begin(tip changes.Tip) error {
 		_ = l.file.Close() // it has been synced
 	}
 	l.file = file
-	l.change(func() { l.segments, l.numbered, l.tip = append(l.segments, next), next.number, tip })
+	l.change(func() {
+		if n := len(l.segments); n > 1 {
+			l.segments[n-2].waypoints = nil
+		}
+		l.segments, l.numbered, l.tip = append(l.segments, next), next.number, tip
+	})
 	return nil
 }
 
@@ -192,6 +198,7 @@ func (l *Log) Append(block changes.Block) error {
 	l.noteLastLine(block)
 	moved := movedBytes(block)
 	l.change(func() {
+		last.noteWaypoint(l.tip.Through)
 		last.size, last.moved, l.tip = last.size+int64(len(block)), last.moved+moved, block.Tip()
 		if len(block.Body()) == 0 {
 			return

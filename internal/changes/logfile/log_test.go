@@ -265,3 +265,29 @@ func TestNoReaderCrossesAHole(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderOfLateLinesDoesNotReadTheirWholeSegment(t *testing.T) {
+	const last = 100
+	dir := t.TempDir()
+	log, err := logfile.Open(dir, logfile.DefaultLimits)
+	require.NoError(t, err)
+	require.NoError(t, log.Reset(origin))
+	for n := 1; n <= last; n++ {
+		require.NoError(t, log.Append(transaction(n)))
+	}
+	readAllFrom := func(first int) {
+		for i := 5 * first; i < 5*(last+2); i++ {
+			positions, err := read(log, at(i/5, i%5))
+			require.NoError(t, err)
+			require.Equal(t, between(at(i/5, i%5), last), positions)
+		}
+	}
+	readAllFrom(1)
+	paths, _ := segments(t, dir)
+	require.Len(t, paths, 1)
+	file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, 1000))
+	require.NoError(t, errors.Join(err, file.Close()))
+	readAllFrom(last / 2)
+}

@@ -49,7 +49,11 @@ func (l *Log) Read(after changes.Position) (*Reader, error) {
 	}
 	first := l.segments[max(next-1, 0)]
 	r := &Reader{log: l, after: after, through: first.floor, buffer: bufio.NewReaderSize(nil, 32<<10)}
-	return r, r.open(first)
+	err := r.open(first)
+	if err == nil {
+		r.skipAhead()
+	}
+	return r, err
 }
 
 // gone needs mu.
