@@ -9,7 +9,6 @@ import (
 	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/guc"
-	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/resume"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -24,8 +23,9 @@ type keeping struct {
 	// draws has the shard on which the session last drew from each sequence, and newDraws the entries that the door lacks.
 	draws    map[string]int
 	newDraws []string
-	// inherited has those of earlier routers by shard, until this one has asked for their levels.
+	// inherited has those of earlier routers by shard, until this one has asked for their levels. All were drawn before adopted.
 	inherited map[int][]string
+	adopted   time.Time
 }
 
 type sight struct {
@@ -104,7 +104,7 @@ func (c *Carried) Adopt(kind byte, name, value []byte) error {
 			c.kept.inherited = map[int][]string{}
 		}
 		shard := int(n % shards)
-		c.kept.inherited[shard] = append(c.kept.inherited[shard], string(name))
+		c.kept.inherited[shard], c.kept.adopted = append(c.kept.inherited[shard], string(name)), time.Now()
 	}
 	return nil
 }
@@ -120,7 +120,7 @@ func (c *Carried) inheritLevels(x *exchange) {
 	defer cancel()
 	defer co.Waiting.End(co.Waiting.Begin())
 	for shard, names := range c.kept.inherited {
-		new(sequence.Transaction).Note(&co.levels, sequence.Ask(ctx, co.fleet.AskPrimary, shard, []wire.Step{{Sequences: names}}))
+		co.levels.Inherit(ctx, co.fleet.AskPrimary, shard, names, c.kept.adopted)
 	}
 	c.kept.inherited = nil
 }

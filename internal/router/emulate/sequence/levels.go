@@ -27,7 +27,8 @@ const askPatience = 2 * time.Second
 // Levels has the furthest level of each sequence, until every shard has reached it. The zero value is ready, and safe for concurrent use.
 type Levels struct {
 	// Stock is for the sequences that are not interleaved.
-	Stock Stock
+	Stock     Stock
+	questions questions
 
 	mu       sync.Mutex
 	furthest map[string]*progress
