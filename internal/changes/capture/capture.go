@@ -93,6 +93,8 @@ func (c *Capture) Run(ctx context.Context) {
 	var dropping sync.WaitGroup
 	defer dropping.Wait()
 	dropping.Go(func() { c.dropSurplus(ctx) })
+	own := &session{connect: c.Postgres.Connect} // a new one would take CPU from a failover's backlog
+	defer own.close()
 	for ctx.Err() == nil {
 		began, changed := c.Seat.Current()
 		if began.Postgres == nil || (began.Primary == nil && began.Replica == nil) {
@@ -101,12 +103,14 @@ func (c *Capture) Run(ctx context.Context) {
 		}
 		working, stop := context.WithCancel(ctx)
 		var done sync.WaitGroup
-		done.Go(func() { c.runTerm(working, began) })
+		done.Go(func() { c.runTerm(working, began, own) })
 		for now := began; sameTerm(now, began) && chans.Await(ctx, changed); {
 			now, changed = c.Seat.Current()
 		}
 		stop()
-		done.Wait()
+		if done.Wait(); began.Postgres.Err() != nil {
+			own.close()
+		}
 	}
 }
 
@@ -174,9 +178,8 @@ type term struct {
 	hangUps [2]atomic.Pointer[context.CancelFunc]
 }
 
-func (c *Capture) runTerm(ctx context.Context, d *duty.Duty) {
-	t := &term{Capture: c, duty: d, done: ctx.Done(), session: &session{connect: c.Postgres.Connect}}
-	defer t.session.close()
+func (c *Capture) runTerm(ctx context.Context, d *duty.Duty, own *session) {
+	t := &term{Capture: c, duty: d, done: ctx.Done(), session: own}
 	if !t.insist(ctx, "learn the eras of the change stream", t.adoptEras) {
 		return
 	}

@@ -19,7 +19,7 @@ import (
 
 const (
 	// warmOwn is how many of its own connections a new primary needs at once.
-	warmOwn = 3
+	warmOwn = 4
 	// guessedRoles bounds those that get warm backends while the primary's statements are unknown.
 	guessedRoles = 4
 )
