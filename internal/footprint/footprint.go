@@ -33,9 +33,10 @@ var (
 )
 
 // AddKey adds the rows of the key that has a hash.
-func (f *Footprint) AddKey(hash uint64) { f.add(markOf(hash)) }
+func (f *Footprint) AddKey(hash uint64) { f.add(MarkOf(hash)) }
 
-func markOf(hash uint64) uint32 {
+// MarkOf stands for the key that has a hash. It is never zero.
+func MarkOf(hash uint64) uint32 {
 	return min(max(uint32(hash), sessionLocks+1), everything-1) // the high bits choose the shard
 }
 

@@ -26,7 +26,7 @@ func (l *List) Add(f *Footprint, hash uint64) {
 	switch marks := f.marks(); {
 	case f.EveryKey():
 		*l = List{everyKey: true}
-	case len(marks) == 1 && hash != 0 && marks[0] == markOf(hash):
+	case len(marks) == 1 && hash != 0 && marks[0] == MarkOf(hash):
 		l.AddKeys(hash)
 	case l.hasRoom(len(marks)):
 		l.marks = append(l.marks, marks...)
@@ -49,7 +49,7 @@ func (l *List) Shares(shardOf func(hash uint64) int) map[int]Share {
 	shares := map[int]Share{}
 	for _, hash := range l.hashes {
 		shard := shardOf(hash)
-		shares[shard] = append(shares[shard], markOf(hash))
+		shares[shard] = append(shares[shard], MarkOf(hash))
 	}
 	for shard, share := range shares {
 		share = append(share, l.marks...)

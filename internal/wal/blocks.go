@@ -124,6 +124,17 @@ func (r *Record) Resize() (_ File, pages uint32, ok bool) {
 
 // Ending visits what the end of a transaction, in one phase or two, commits and drops.
 func (r *Record) Ending(committed func(xid uint32), dropped func(File)) {
+	r.ending(func(xid uint32, commits bool) {
+		if commits {
+			committed(xid)
+		}
+	}, dropped)
+}
+
+// Ended visits the transaction that the record ends, if any, and then its subtransactions.
+func (r *Record) Ended(visit func(xid uint32, committed bool)) { r.ending(visit, func(File) {}) }
+
+func (r *Record) ending(ended func(xid uint32, committed bool), dropped func(File)) {
 	const (
 		operationMask, hasDetails                       = 0x70, 0x80
 		commit, abort, commitPrepared, rollbackPrepared = 0x00, 0x20, 0x30, 0x40
@@ -158,10 +169,8 @@ func (r *Record) Ending(committed func(xid uint32), dropped func(File)) {
 	for len(files.rest) > 0 {
 		dropped(files.file())
 	}
-	if commits {
-		committed(xid)
-	}
-	for commits && len(children.rest) > 0 {
-		committed(uint32(children.number(4)))
+	ended(xid, commits)
+	for len(children.rest) > 0 {
+		ended(uint32(children.number(4)), commits)
 	}
 }

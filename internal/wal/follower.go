@@ -27,7 +27,7 @@ type Follower struct {
 
 // Follow begins at the start or the end of a record.
 func (d Dir) Follow(from Position) *Follower {
-	return &Follower{dir: d, at: from, scanner: Scanner{at: from.LSN.PageStart(), keepsAll: true}, buffer: make([]byte, readBytes)}
+	return &Follower{dir: d, at: from, scanner: Scanner{at: from.LSN.PageStart(), KeepAll: true}, buffer: make([]byte, readBytes)}
 }
 
 // At is how far it has read.

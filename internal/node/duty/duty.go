@@ -39,6 +39,8 @@ type Duty struct {
 	// At most one of these is set.
 	Primary Primary
 	Replica Replica
+	// Log shows each record before that one's gate passes it.
+	Log *wal.Tap
 }
 
 // Primary is the right to serve one established epoch.
@@ -81,6 +83,8 @@ type Replica interface {
 	// Pass is like a primary's. It calls back once no fault can lose what PostgreSQL may have
 	// shown by now, with a position that covers that. Its error may also mean a slow disk.
 	Pass(release func(shown wal.LSN, err error))
+	// Replayed is a position up to which every later snapshot has all commits.
+	Replayed() wal.LSN
 	// Await waits until the copy has replayed up to lsn.
 	Await(ctx context.Context, lsn wal.LSN) error
 }

@@ -40,6 +40,7 @@ type Keeper struct {
 	refuses func(fault error) bool
 
 	clearance clearance
+	tap       wal.Tap
 	// saving is held while the ledger is written. It comes before mu.
 	saving sync.Mutex
 	mu     sync.Mutex
@@ -61,6 +62,9 @@ func NewKeeper(instance *postgres.Instance, log *slog.Logger, watcher Watcher, r
 	k.clearance.changed.L = &k.clearance.mu
 	return k
 }
+
+// Log shows each record that the ledger takes.
+func (k *Keeper) Log() *wal.Tap { return &k.tap }
 
 // Open says that the data is in place, and that PostgreSQL has begun to recover it.
 func (k *Keeper) Open() {
@@ -157,6 +161,7 @@ func (k *Keeper) advance(to, checkAfter wal.Position, passed func(wal.Position))
 		return nil
 	}
 	visit := func(record *wal.Record, in wal.Epoch) {
+		k.tap.Show(record)
 		err := k.ledger.apply(record)
 		if fault != nil || !checkAfter.Before(wal.Position{Epoch: in, LSN: record.End}) {
 			return

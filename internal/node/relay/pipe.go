@@ -161,7 +161,10 @@ func (p *pipe) writeBySegment(m message) error {
 }
 
 // tracker finds the ends of records in what a walsender sends.
-type tracker struct{ scanner *wal.Scanner }
+type tracker struct {
+	scanner *wal.Scanner
+	log     *wal.Tap // or nil
+}
 
 // take returns the end of the last record that a message completes, or zero.
 // It calls each, if not nil, with every such end.
@@ -177,11 +180,15 @@ func (t *tracker) take(m message, each func(wal.LSN)) (last wal.LSN, err error) 
 		if t.scanner, err = wal.NewScanner(start); err != nil {
 			return 0, err
 		}
+		t.scanner.KeepAll = t.log != nil
 	}
 	if start != t.scanner.At() {
 		return 0, fmt.Errorf("WAL jumps from %s to %s", t.scanner.At(), start)
 	}
 	err = t.scanner.Feed(m[headerBytes+dataAt:], func(record *wal.Record) {
+		if t.log != nil {
+			t.log.Show(record)
+		}
 		if last = record.End; each != nil {
 			each(last)
 		}

@@ -39,6 +39,8 @@ type Receiver struct {
 	// Held is the end of the last record on disk. It starts at the settled
 	// position, since an idle primary may send nothing that would tell it.
 	Held wal.LSN
+	// Log, if set, is shown each record before Given is told of it.
+	Log *wal.Tap
 	// Given, if set, is told the end of a record before PostgreSQL can have all of it.
 	Given func(end wal.LSN)
 	// Precede, if set, is told where each message of WAL ends before PostgreSQL gets it, and whether much waits for a flush.
@@ -91,7 +93,7 @@ func isTimeout(err error) bool {
 }
 
 func (r *Receiver) takeWAL(local *pipe) error {
-	var records tracker
+	records := tracker{log: r.Log}
 	for {
 		m, err := r.remote.read()
 		switch {

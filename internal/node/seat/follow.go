@@ -43,7 +43,7 @@ func (s *Seat) follow(ctx context.Context, task election.Task) error {
 		}
 		return marked
 	}
-	err := s.takeWAL(ctx, task, s.settledAt.LSN, r.give, flushed, r.hear)
+	err := s.takeWAL(ctx, task, s.settledAt.LSN, &r.log, r.give, flushed, r.hear)
 	cancel(nil)
 	r.end()
 	s.change(func() { s.replica = nil })
@@ -75,7 +75,7 @@ func (s *Seat) becameFresh() {
 
 // takeWAL relays the leader's WAL until ctx ends or the connection fails. When it
 // returns, PostgreSQL's WAL is flushed and can't grow.
-func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, given func(wal.LSN), flushed func(wal.LSN) bool, replayed func(wal.LSN)) error {
+func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, log *wal.Tap, given func(wal.LSN), flushed func(wal.LSN) bool, replayed func(wal.LSN)) error {
 	s.mu.Lock()
 	told := s.heartbeats.recorded[task.Leader]
 	s.mu.Unlock()
@@ -83,7 +83,7 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, gi
 		return err
 	}
 	newReceiver := func() *relay.Receiver {
-		return &relay.Receiver{Held: held, Given: given, Flushed: flushed, Replayed: replayed, Timed: s.instruments.Disk.Add}
+		return &relay.Receiver{Held: held, Log: log, Given: given, Flushed: flushed, Replayed: replayed, Timed: s.instruments.Disk.Add}
 	}
 	early := newReceiver()
 	if err := s.standIn(ctx, task, early); errors.Is(err, relay.ErrGone) {

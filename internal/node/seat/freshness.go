@@ -85,6 +85,7 @@ type replica struct {
 	giveUp context.CancelCauseFunc
 	shown
 	vetter *libraries.Vetter
+	log    wal.Tap
 	// complete is the seat's, so that reads go on while a new primary settles the parts that it found.
 	complete *completeness
 
@@ -157,6 +158,12 @@ func (r *replica) Durable() wal.LSN {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.durable
+}
+
+func (r *replica) Replayed() wal.LSN {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.replayed
 }
 
 func (r *replica) Await(ctx context.Context, lsn wal.LSN) error {

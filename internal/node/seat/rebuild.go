@@ -41,7 +41,7 @@ func (s *Seat) rewind(ctx context.Context, task election.Task) error {
 		unready = running.Ready(relaying)
 		consistent(nil)
 	})
-	err := s.takeWAL(relaying, task, 0, nil, func(wal.LSN) bool { return false }, func(wal.LSN) {})
+	err := s.takeWAL(relaying, task, 0, nil, nil, func(wal.LSN) bool { return false }, func(wal.LSN) {})
 	consistent(nil)
 	if waiting.Wait(); unready != nil {
 		s.runner.Kill()

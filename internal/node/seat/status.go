@@ -31,6 +31,7 @@ func (s *Seat) publish() {
 	now := &next.Status
 	if p := s.primary; p != nil && p.established && !p.withheld && p.ahead == "" {
 		next.Primary, now.Role, now.Epoch, now.Admitting = p, wire.Primary, p.epoch, p.admitting && !p.drifted.Load()
+		next.Log = s.ledger.Log()
 		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep {
 			now.Durable = durable
 		}
@@ -38,6 +39,7 @@ func (s *Seat) publish() {
 	if r := s.replica; r != nil && s.output.Proven && s.accepting != nil {
 		if staleness, known := r.staleness(); known {
 			next.Replica, now.Role, now.Epoch, now.Fresh = r, wire.Replica, r.epoch, staleness <= freshLimit
+			next.Log = &r.log
 			now.Slow, now.Distant = s.machine.Slow()
 		}
 	}

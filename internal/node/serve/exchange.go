@@ -72,6 +72,8 @@ func (j *job) take(message backend.Message) {
 		j.settled = len(j.output)
 	case label == watchPart && kind == 'D' && j.watch != nil:
 		j.watch.Former = string(message.Body()[firstValue:])
+	case label == readPart && kind == 'D' && j.takesSnapshot() && len(j.output) == 0: // no read has answered yet
+		j.filling.Show(string(message.Body()[firstValue:]))
 	case (label == checkPart || label == readPart) && kind == 'D':
 		j.takeCheck(message.Body()[firstValue:])
 	case label == levelPart && kind == 'D':

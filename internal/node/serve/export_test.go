@@ -5,3 +5,6 @@ func (s *Server) HasJudged(catalog uint64) bool {
 	judge := s.judge.Load()
 	return judge != nil && judge.catalog == catalog
 }
+
+// WantCache counts as a crowd of reads.
+func (s *Server) WantCache() { s.groups.cached.count(cacheDemand) }

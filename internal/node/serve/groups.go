@@ -47,9 +47,12 @@ const (
 type member struct {
 	*stream
 	request *wire.Request
+	shape   uint64
 	bytes   int // of its statement's last result
 	// answer is the index of its result in the group.
 	answer int
+	// wanted says that the cache would keep its answer.
+	wanted bool
 }
 
 // laneKey is what the members of a group have in common.
@@ -80,11 +83,13 @@ type groups struct {
 	crowd batch.Crowd
 	// quick has the size of each shape's result, when it last ran alone.
 	quick *simplelru.LRU[uint64, int]
+
+	cached cachedReads
 }
 
 func newGroups() *groups {
 	quick, _ := simplelru.NewLRU[uint64, int](quickEntries, nil) // fails only for size 0
-	return &groups{lanes: map[laneKey]*lane{}, crowd: batch.Crowd{Few: batch.FewReads, Full: fullGroup}, quick: quick}
+	return &groups{lanes: map[laneKey]*lane{}, crowd: batch.Crowd{Few: batch.FewReads, Full: fullGroup}, quick: quick, cached: cachedReads{wanted: make(chan struct{}, 1)}}
 }
 
 // soleStatement returns the shape of a keyed request that runs one statement to its end.
@@ -140,10 +145,16 @@ func (b *groups) offer(st *stream, request *wire.Request) bool {
 	if !ok || !st.server.isInert(request) || !chans.Closed(st.peer.ready) || st.server.clock.lag(st.open) > 0 {
 		return false
 	}
-	key := laneKey{st.open.Role, st.open.Epoch, request.Catalog, identify(st.open.Settings), request.Routing.Tenure}
+	m := member{stream: st, request: request, shape: shape}
+	return b.cached.answer(&m) || b.queue(m)
+}
+
+// queue reports whether a group will run the read.
+func (b *groups) queue(m member) bool {
+	key := laneKey{m.open.Role, m.open.Epoch, m.request.Catalog, identify(m.open.Settings), m.request.Routing.Tenure}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	size, quick := b.quick.Get(shape)
+	size, quick := b.quick.Get(m.shape)
 	l := b.lanes[key]
 	if !quick || (l != nil && len(l.queued) >= maxQueued) {
 		return false
@@ -152,7 +163,8 @@ func (b *groups) offer(st *stream, request *wire.Request) bool {
 		l = &lane{full: make(chan struct{}, 1)}
 		b.lanes[key] = l
 	}
-	l.queued = append(l.queued, member{stream: st, request: request, bytes: size})
+	m.bytes = size
+	l.queued = append(l.queued, m)
 	l.underWay++
 	if b.crowd.See(l.underWay); len(l.queued) == l.quorum {
 		chans.Signal(l.full)
@@ -264,6 +276,7 @@ func (b *groups) run(members []member) {
 		defer j.leave()
 	}
 	defer time.AfterFunc(groupPatience, func() { j.abort("the batch is slow") }).Stop()
+	j.filling = b.cached.fill(j, members)
 	j.runTimed()
 	j.returnBackend()
 	if !j.ok() {
@@ -274,6 +287,9 @@ func (b *groups) run(members []member) {
 	for _, m := range members {
 		m.duty = j.duty
 		m.countGroup()
+		if m.wanted && j.filling != nil {
+			j.filling.Put(m.request, results[m.answer])
+		}
 		p := m.parcel(results[m.answer], wire.Done)
 		p.Sharable = m.onReplica() && m.server.isTimeless(m.request)
 		if m.request.Cut != nil && order != nil { // a primary that has lost its order has lost its gate

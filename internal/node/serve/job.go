@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/backend"
+	"zoneproof/internal/node/serve/cache"
 	"zoneproof/internal/node/serve/dynamic"
 	"zoneproof/internal/wire"
 )
@@ -30,6 +31,8 @@ type job struct {
 	*wire.Request
 	first bool
 	routed
+	// filling takes the answers of a group, or is nil.
+	filling *cache.Filling
 	progress
 }
 

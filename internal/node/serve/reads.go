@@ -111,6 +111,7 @@ func (s *Server) allSteps(r *wire.Request, pass func(*inert.Judge, string) bool)
 
 // read runs inert steps, whose transaction the Sync ends.
 func (j *job) read() {
+	j.queueSnapshot()
 	j.queueSteps()
 	check := schema.Check(j.Catalog)
 	check.SQL = checkReadSQL

@@ -25,6 +25,12 @@ type parcel struct {
 	provisional bool
 	// fallback replaces the outcome if the reply can never be released.
 	fallback wire.Outcome
+	// confirm is for an answer from the cache. It gets the gate's verdict, and says whether the reply may go on.
+	confirm func(wal.LSN, error) bool
+}
+
+func (p *parcel) withdrawn(upTo wal.LSN, err error) bool {
+	return p.confirm != nil && !p.confirm(upTo, err)
 }
 
 // release is the only way in which a reply leaves (rules 1 to 3).
@@ -33,7 +39,9 @@ func (st *stream) release(p *parcel) {
 	case p.Outcome >= wire.Aborted: // it holds nothing that PostgreSQL said
 		st.send(p, true)
 	case st.onReplica() && !st.mayRead():
-		st.send(p, false)
+		if !p.withdrawn(0, duty.ErrEnded) {
+			st.send(p, false)
+		}
 	case st.duty.Primary == nil:
 		st.releaseFromReplica(p)
 	case st.skipsGate(p):
@@ -50,6 +58,9 @@ func (st *stream) passGate(p *parcel) {
 	d.Primary.Pass(func(durable wal.LSN, err error) {
 		send := func() {
 			st.server.meters.gate.End(began)
+			if p.withdrawn(durable, err) {
+				return
+			}
 			if p.Wrote && p.Outcome == wire.Done {
 				stop.At(stop.BeforeReply)
 			}
@@ -71,6 +82,9 @@ func (st *stream) passGate(p *parcel) {
 func (st *stream) releaseFromReplica(p *parcel) {
 	replica, waits := st.duty.Replica, st.spansFailovers() && p.Outcome != wire.More
 	send := func(shown wal.LSN, err error) {
+		if p.withdrawn(shown, err) {
+			return
+		}
 		p.Shown = shown
 		st.send(p, err == nil && (replica.Readable() || chans.Closed(replica.Done())))
 	}

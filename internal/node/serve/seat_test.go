@@ -29,7 +29,8 @@ type seat struct {
 
 	gate    sync.Mutex
 	shut    bool
-	free    bool // no barrier is written
+	free    bool          // no barrier is written
+	flushed func(wal.LSN) // if set, follows each barrier
 	waiters []func(wal.LSN, error)
 	durable atomic.Uint64
 
@@ -127,6 +128,9 @@ func (s *seat) flush() {
 	if err != nil {
 		s.t.Error(err)
 	}
+	if s.flushed != nil {
+		s.flushed(lsn)
+	}
 	s.durable.Store(uint64(lsn))
 }
 
@@ -147,8 +151,9 @@ func (s *seat) Switchover(ctx context.Context, _ wire.Switchover, drain duty.Dra
 	return s.switchover(ctx, drain)
 }
 
-func (s *seat) Epoch() wal.Epoch { return pgtest.Epoch }
-func (s *seat) Durable() wal.LSN { return wal.LSN(s.durable.Load()) }
+func (s *seat) Epoch() wal.Epoch  { return pgtest.Epoch }
+func (s *seat) Replayed() wal.LSN { return s.Durable() }
+func (s *seat) Durable() wal.LSN  { return wal.LSN(s.durable.Load()) }
 
 func (s *seat) Messages(ctx context.Context, from, to wal.LSN, prefix string, yield func(wal.Message)) error {
 	s.scans.Add(1)

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -20,8 +21,11 @@ const (
 // kick asks for a round of upkeep now.
 func (s *Server) kick() { chans.Signal(s.kicked) }
 
-// keepUp polls what PostgreSQL tells nobody, and sizes the pools.
+// keepUp polls what PostgreSQL tells nobody, sizes the pools, and keeps the cache.
 func (s *Server) keepUp(ctx context.Context) {
+	var caching sync.WaitGroup
+	defer caching.Wait()
+	caching.Go(func() { s.groups.cached.run(ctx, s) })
 	ticks := pulse.NewTicker(ctx, upkeepInterval).C
 	var writes activity
 	for {

@@ -103,10 +103,7 @@ func (s *Stream) board(r *wire.Request) bool {
 
 // questionOf is valid until the next call.
 func (fs *flights) questionOf(r *wire.Request) []byte {
-	request, open := *r, *r.Open
-	request.Stream, request.Open = 0, &open
-	open.After, open.Session, open.Waited, open.Patience, open.NotBefore = 0, 0, 0, 0, 0
-	fs.scratch = request.Encode(fs.scratch[:0], link.Queries.Version())
+	fs.scratch = r.AppendQuestion(fs.scratch[:0])
 	question := fs.scratch
 	if cap(question) > 2*maxSharedBytes {
 		fs.scratch = nil

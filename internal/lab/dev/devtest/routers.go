@@ -11,12 +11,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/observe"
 )
 
 // RouterMetrics returns the page of metrics that a router serves.
 func (c *Shared) RouterMetrics(router int) (string, error) {
-	address := netip.MustParseAddrPort(c.Process(fmt.Sprint("router:", router)).Address)
+	return Metrics(c.Process(fmt.Sprint("router:", router)))
+}
+
+// Metrics returns those of a router or a node.
+func Metrics(process dev.Process) (string, error) {
+	address := netip.MustParseAddrPort(process.Address)
 	response, err := http.Get("http://" + netip.AddrPortFrom(address.Addr(), address.Port()+observe.PortOffset).String() + "/metrics")
 	if err != nil {
 		return "", err
