@@ -94,3 +94,7 @@ func BenchmarkPointRead(b *testing.B) {
 func BenchmarkCommit(b *testing.B) { benchmark(b, ownRow, increment) }
 
 func BenchmarkHotRow(b *testing.B) { benchmark(b, func(int) int { return 1 }, increment) }
+
+func BenchmarkThousandRows(b *testing.B) {
+	benchmark(b, ownRow, func(k int) []wire.Step { return prepared("SELECT generate_series($1, $1 + 999)", fmt.Sprint(k)) })
+}

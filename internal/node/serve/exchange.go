@@ -100,6 +100,9 @@ func (j *job) show(message backend.Message) {
 		j.output = stepwise.Grow(j.output, len(message.Bytes)+j.backend.Buffered())
 	}
 	j.output = stepwise.Append(j.output, message.Bytes)
+	if message.Type() == 'D' {
+		j.output = append(j.output, j.backend.MoreRows(partBytes-len(j.output))...)
+	}
 	j.endsInTag = strings.IndexByte("CIs", message.Type()) >= 0
 	j.showsValues = j.showsValues || strings.IndexByte("DdHNS", message.Type()) >= 0
 	if message.Label != guardedPart {

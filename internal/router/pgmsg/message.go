@@ -60,16 +60,31 @@ func AppendMessage(dst []byte, kind byte, body ...byte) []byte {
 }
 
 // Messages splits what a node sent, without copying.
-func Messages(data []byte) iter.Seq[Message] {
+func Messages(data []byte) iter.Seq[Message] { return Split(data, false) }
+
+// Split is Messages, but can give adjacent DataRows as one, for a caller that only passes them on.
+func Split(data []byte, joinRows bool) iter.Seq[Message] {
 	return func(yield func(Message) bool) {
-		for len(data) >= HeaderBytes {
-			size := 1 + int(binary.BigEndian.Uint32(data[1:]))
-			if size < HeaderBytes || size > len(data) || !yield(data[:size:size]) {
+		for end := sizeOf(data); end > 0; end = sizeOf(data) {
+			for joinRows && data[0] == DataRow && sizeOf(data[end:]) > 0 && data[end] == DataRow {
+				end += sizeOf(data[end:])
+			}
+			if !yield(data[:end:end]) {
 				return
 			}
-			data = data[size:]
+			data = data[end:]
 		}
 	}
+}
+
+// sizeOf is zero unless data begins with a whole message.
+func sizeOf(data []byte) int {
+	if len(data) >= HeaderBytes {
+		if size := 1 + int(binary.BigEndian.Uint32(data[1:])); HeaderBytes <= size && size <= len(data) {
+			return size
+		}
+	}
+	return 0
 }
 
 // Fields reads a message's body without copying. After the first field that is

@@ -429,7 +429,8 @@ func (x *exchange) hurryCommit(cause error) (wire.Reply, error) {
 
 func (x *exchange) deliver(data []byte) {
 	steps := x.request.Steps
-	for m := range pgmsg.Messages(data) {
+	relay, _ := x.sink.(*pipeline)
+	for m := range pgmsg.Split(data, relay != nil && x.embedding == nil && !relay.translates()) {
 		switch m.Kind() {
 		case pgmsg.ErrorResponse:
 			x.failure = pgmsg.DecodeError(m)

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/owners"
@@ -213,4 +214,9 @@ func (w *Work) AnsweredChanges() int {
 		return b.slots[b.done].undo
 	}
 	return math.MaxInt
+}
+
+// translates reports whether Take may have to change some rows.
+func (b *pipeline) translates() bool {
+	return slices.ContainsFunc(b.slots, func(s slot) bool { return s.embedding != nil })
 }
