@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/serve/backend"
 	"zoneproof/internal/wire"
 )
@@ -20,9 +21,19 @@ func TestLeakedTransactionsLeaveABackendForOneStatement(t *testing.T) {
 	n.must(query("SELECT pg_catalog.pg_backend_pid()"))
 }
 
+// keepTalking keeps the node from taking its router for lost, while a busy machine finds memory for a large message.
+func (n *node) keepTalking() {
+	n.work.Go(func() {
+		for chans.Sleep(n.ctx, 5*time.Millisecond) {
+			n.conn.Send(wire.KindCredit, wire.Credit{})
+		}
+	})
+}
+
 func TestAStalledReaderGivesUpItsRoomForALargeRow(t *testing.T) {
 	needsFullSpeed(t)
 	n := startNode(t, 8)
+	n.keepTalking()
 	// Nobody will wait for a backend, for which a stalled reader would give way too.
 	reader := n.begin(block)
 	reader.do(wire.Stay, query("SELECT 1"))

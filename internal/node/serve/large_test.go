@@ -107,6 +107,7 @@ func TestACommitBehindARowWithNoRoomIsNotCalledAborted(t *testing.T) {
 func TestACopyWhoseErrorIsTooLargeFails(t *testing.T) {
 	needsFullSpeed(t)
 	n := startNode(t, 2)
+	n.keepTalking()
 	n.ddl("CREATE TABLE documents (body json)")
 	for _, behind := range []int{0, wire.UploadWindow - 1} {
 		x := n.begin(block)
