@@ -26,8 +26,22 @@ func cachedReads(node dev.Process) (hits float64) {
 	return hits
 }
 
+func (s *stage) awaitHits(nodes []dev.Process) {
+	const enough = 200
+	before := map[string]float64{}
+	for _, node := range nodes {
+		before[node.Name] = cachedReads(node)
+	}
+	hits := func(node dev.Process) bool { return cachedReads(node) >= before[node.Name]+enough }
+	s.await("reads from the caches of the primary and a replica", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		primary := s.Primary(0)
+		return s.t.Failed() || hits(primary) && slices.ContainsFunc(nodes, func(node dev.Process) bool { return node.Name != primary.Name && hits(node) })
+	})
+}
+
 func TestCachedReadsShowEveryAcknowledgedWriteAcrossAFailover(t *testing.T) {
-	const readers, enough = 24, 200
+	const readers = 24
 	const beat = 10 * time.Millisecond // The readers ask together, as a crowd.
 	t.Parallel()
 	cluster := devtest.Start(t, dev.Options{Shards: 1}).Steady()
@@ -76,20 +90,8 @@ func TestCachedReadsShowEveryAcknowledgedWriteAcrossAFailover(t *testing.T) {
 	}
 	first := s.Primary(0)
 	nodes := append(s.Replicas(0), first)
-	awaitHits := func() {
-		before := map[string]float64{}
-		for _, node := range nodes {
-			before[node.Name] = cachedReads(node)
-		}
-		hits := func(node dev.Process) bool { return cachedReads(node) >= before[node.Name]+enough }
-		s.await("reads from the caches of the primary and a replica", func() bool {
-			time.Sleep(100 * time.Millisecond)
-			primary := s.Primary(0)
-			return t.Failed() || hits(primary) && slices.ContainsFunc(nodes, func(node dev.Process) bool { return node.Name != primary.Name && hits(node) })
-		})
-	}
-	awaitHits()
+	s.awaitHits(nodes)
 	s.faults.Kill(first.Name)
 	s.PrimaryAfter(0, first.Epoch)
-	awaitHits()
+	s.awaitHits(nodes)
 }
