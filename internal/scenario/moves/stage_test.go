@@ -22,12 +22,12 @@ const patient = "max_hold => '5s'"
 // stage is a cluster, with a session on one router.
 type stage struct {
 	*devtest.Shared
-	t      *testing.T
+	t      testing.TB
 	conn   *pgx.Conn
 	router admin.Remote
 }
 
-func stageOn(t *testing.T, c *devtest.Shared, router int) *stage {
+func stageOn(t testing.TB, c *devtest.Shared, router int) *stage {
 	return &stage{c, t, c.Connect(router), admin.Remote(c.URL(router))}
 }
 
@@ -66,7 +66,7 @@ func (s *stage) start(call string, args ...any) mover.Status {
 
 func (s *stage) await(move mover.Status) mover.Status {
 	s.t.Helper()
-	ctx, cancel := context.WithTimeout(s.t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Minute)
 	defer cancel()
 	move, err := s.router.Follow(ctx, move, func(mover.Status) {})
 	require.NoError(s.t, err, "%s", move)

@@ -1,0 +1,90 @@
+package moves
+
+import (
+	"flag"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/onsale"
+	"zoneproof/internal/router/mover"
+)
+
+var shardRows = flag.Int("shard-rows", 1_000_000, "the rows on each of the four shards that the benchmark splits")
+
+// BenchmarkMoves is for -benchtime 1x.
+func BenchmarkMoves(b *testing.B) {
+	c := devtest.Share(b, dev.Options{Shards: 8, RTT: time.Millisecond, Settings: map[string]string{"shared_buffers": "512MB"}})
+	stageOn(b, c, 0).exec("CREATE TABLE tickets (event bigint, number bigint, holder text, PRIMARY KEY (event, number));\nSELECT zoneproof.shard_table('tickets', 'event')")
+	b.Run("no move", func(b *testing.B) { underSale(b, c, func(int64) { time.Sleep(8 * time.Second) }) })
+	b.Run("isolate", func(b *testing.B) {
+		s := stageOn(b, c, 0)
+		underSale(b, c, func(hottest int64) {
+			s.exec("INSERT INTO tickets SELECT %d, n, md5(n::text) FROM generate_series(1, 50000) AS n", hottest)
+			var longest time.Duration
+			for target := range 5 {
+				longest = max(longest, s.finish(s.start("isolate('tickets', %d, %d, '500ms')", hottest, target)).LongestHold)
+			}
+			b.ReportMetric(float64(longest.Milliseconds()), "hold-ms")
+		})
+	})
+	b.Run("split neighbours", func(b *testing.B) { splitFour(b, c, "n / 200") })
+	b.Run("split scattered", func(b *testing.B) { splitFour(b, c, "n % 20011") })
+}
+
+// splitFour fills every other shard, and then gives half of each to the next.
+func splitFour(b *testing.B, c *devtest.Shared, event string) {
+	s, sources := stageOn(b, c, 0), []int{0, 2, 4, 6}
+	s.exec("TRUNCATE tickets")
+	for _, source := range sources {
+		s.finish(s.start("merge(%d, %d)", source+1, source))
+	}
+	s.exec("INSERT INTO tickets SELECT %s, n, md5(n::text) FROM generate_series(1, %d) AS n", event, *shardRows*len(sources))
+	s.exec("VACUUM ANALYZE tickets")
+	s.beneath("CHECKPOINT")
+	c.WaitWhole()
+	underSale(b, c, func(int64) {
+		var moves []mover.Status
+		var rows, wal float64
+		began := time.Now()
+		for _, source := range sources {
+			moves = append(moves, s.start("split(%d, %d)", source, source+1))
+		}
+		for _, move := range moves {
+			move = s.finish(move)
+			rows, wal = rows+float64(move.Rows), wal+float64(move.WAL)
+		}
+		b.ReportMetric(rows/float64(len(sources))/time.Since(began).Seconds(), "rows/s/source")
+		b.ReportMetric(wal/rows, "WAL-B/row")
+	})
+}
+
+// underSale reports what a checked sale's checkouts have waited during some work.
+func underSale(b *testing.B, c *devtest.Shared, work func(hottest int64)) {
+	stop, started := make(chan struct{}), make(chan int64, 1)
+	var report *onsale.Report
+	var selling errgroup.Group
+	selling.Go(func() (err error) {
+		defer close(started)
+		report, err = onsale.Run(b.Context(), onsale.Config{
+			URLs: c.URLs(), Rate: 2000, Duration: time.Hour, Events: 40, Stop: stop, Started: func(sale onsale.Sale) { started <- sale.HottestEvent },
+		})
+		return err
+	})
+	if hottest, ok := <-started; ok {
+		work(hottest)
+	}
+	close(stop)
+	require.NoError(b, selling.Wait())
+	require.NoError(b, report.Err())
+	b.ReportMetric(report.Checkouts.P99.Seconds()*1000, "p99-ms")
+	b.ReportMetric(report.Checkouts.Max.Seconds()*1000, "longest-ms")
+	for code, count := range report.Errors {
+		b.ReportMetric(float64(count), "errors-"+strings.ReplaceAll(code, " ", "-"))
+	}
+}
