@@ -88,3 +88,52 @@ func TestARangeIsReadAsItIsWritten(t *testing.T) {
 		assert.False(t, ok, text)
 	}
 }
+
+func TestAVouchLeavesEachSliceWhereItsRowsAre(t *testing.T) {
+	step := func(m *owners.Map, to int) *owners.Map {
+		_, after, err := m.Step(owners.Only(7), to)
+		require.NoError(t, err)
+		return after
+	}
+	first := founding(3)
+	second := step(first, 1)
+	third := step(second, 2)
+	for name, c := range map[string]struct {
+		own     []*owners.Map
+		doubted []int
+		owner   int
+	}{
+		"nothing was lost":                 {[]*owners.Map{second, third, third}, []int{1}, 2},
+		"a source has the rows again":      {[]*owners.Map{first, third, third}, []int{0}, 2},
+		"the target has lost them":         {[]*owners.Map{second, third, first}, []int{2}, 2},
+		"both shards have lost a step":     {[]*owners.Map{second, second, first}, []int{1, 2}, 1},
+		"two doubted shards have the rows": {[]*owners.Map{first, second, first}, []int{0, 1, 2}, 1},
+	} {
+		m, err := owners.Reconcile(third, c.own, c.doubted)
+		require.NoError(t, err, name)
+		assert.Equal(t, c.owner, m.ShardOf(7), name)
+		remembered, err := third.Merge(m)
+		require.NoError(t, err, name)
+		assert.Equal(t, m.Holdings(), remembered.Holdings(), name)
+	}
+}
+
+func TestRowsNeverLeaveOutAKey(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		var all owners.Rows
+		var keys []uint64
+		for range 3 {
+			var rows owners.Rows
+			for range []int{0, 1, 2, 1100}[random.IntN(4)] {
+				keys = append(keys, 2*random.Uint64N(5000))
+				rows.AddKey(keys[len(keys)-1])
+			}
+			all.Add(&rows)
+		}
+		for _, key := range keys {
+			require.True(t, all.Names(owners.Only(key)))
+			require.True(t, len(keys) > 1000 || !all.Names(owners.Only(key+1)))
+		}
+	}
+}

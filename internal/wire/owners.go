@@ -5,6 +5,21 @@ import "zoneproof/internal/owners"
 // LearnMap tells a primary of steps that its shard had no part in.
 type LearnMap struct{ Holdings []owners.Holding }
 
+// ReadMap asks a primary for its OwnMap, once the steps that it has under way are over.
+type ReadMap struct{}
+
+// OwnMap is a shard's map. Doubted says that a vouch may have lost some of its steps.
+type OwnMap struct {
+	Holdings []owners.Holding
+	Doubted  bool
+}
+
+// AdoptMap ends that doubt, if the shard's tenure is still Former (rule 34).
+type AdoptMap struct {
+	Holdings []owners.Holding
+	Former   owners.Tenure
+}
+
 // Routing is that of a call about a global index. An entry belongs to the shard that owns its value's hash.
 func (c *Call) Routing() owners.Routing {
 	r := owners.Routing{Tenure: c.Tenure}

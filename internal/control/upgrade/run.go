@@ -90,7 +90,7 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	if err != nil {
 		return nil, err
 	}
-	l.Survey(ctx)
+	cluster := l.Survey(ctx)
 	t, err := l.Publish(ctx, func(*topology.Topology) error { return nil }) // to have the fleet's newest
 	if err != nil {
 		return nil, err
@@ -98,6 +98,9 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	state, err := begin(request, last, t)
 	if err != nil || state == last {
 		return state, err
+	}
+	if err := state.heedSteps(last, cluster); err != nil {
+		return nil, err
 	}
 	if _, err := l.Publish(ctx, state.stage); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/owners"
+	"zoneproof/internal/wire"
 )
 
 // movedFormat takes the place of Format at a shard's first step, since no earlier release could run it then.
@@ -34,11 +35,14 @@ const keptSteps = 256
 
 // ReadHistory returns the shard's. That is the known one, which may be nil, if the tenure is still the same.
 func ReadHistory(ctx context.Context, conn *pgconn.PgConn, known *owners.History) (*owners.History, error) {
-	row, err := queryRow(ctx, conn, "SELECT tenure, shard FROM zoneproof.holdings WHERE shard = zoneproof.this_shard()")
-	if err != nil || known != nil && string(row[0]) == fmt.Sprint(known.Tenure()) {
-		return known, err
+	row, err := queryRow(ctx, conn, "SELECT tenure, shard, (SELECT bool_or(lossy) FROM zoneproof.map_doubts) FROM zoneproof.holdings WHERE shard = zoneproof.this_shard()")
+	if err != nil {
+		return nil, fmt.Errorf("read the shard's tenure: %w", err)
 	}
-	history := new(owners.History)
+	history := &owners.History{Doubted: row[2] != nil, Lossy: string(row[2]) == "t"}
+	if known != nil && string(row[0]) == fmt.Sprint(known.Tenure()) && known.Doubted == history.Doubted && known.Lossy == history.Lossy {
+		return known, nil
+	}
 	if history.Map, err = ReadMap(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -57,6 +61,24 @@ func LearnMap(ctx context.Context, conn *pgconn.PgConn, holdings []owners.Holdin
 	known, _ := json.Marshal(holdings) // numbers always encode
 	_, err := query(ctx, conn, "SELECT zoneproof.learn_map($1)", string(known))
 	return err
+}
+
+// DoubtMap follows a vouch. A shard that is not yet migrated has had no step.
+func DoubtMap(ctx context.Context, conn *pgconn.PgConn, lossy bool) error {
+	_, err := query(ctx, conn, fmt.Sprintf("DO $$ BEGIN INSERT INTO zoneproof.map_doubts VALUES (%t); EXCEPTION WHEN undefined_table THEN NULL; END $$", lossy))
+	return err
+}
+
+// ReadOwnMap answers the call ReadMap.
+func ReadOwnMap(ctx context.Context, conn *pgconn.PgConn) (*wire.OwnMap, error) {
+	if _, err := query(ctx, conn, "SELECT zoneproof.await_steps()"); err != nil {
+		return nil, err
+	}
+	history, err := ReadHistory(ctx, conn, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.OwnMap{Holdings: history.Map.Holdings(), Doubted: history.Doubted}, nil
 }
 
 // withTenure has the text of each check that has been given a second value.

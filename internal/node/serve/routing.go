@@ -4,9 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
-
-	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/tenure"
@@ -19,6 +16,7 @@ const (
 	reasonMoved    = "its rows have moved to another shard"
 	reasonEarly    = "its rows are moving to another shard"
 	reasonOutdated = "its rows have moved between shards since it took its snapshot"
+	reasonDoubted  = "its shard has lost data, and must hear from every other shard's primary which rows it owns"
 	reasonSilent   = "the shard's PostgreSQL does not answer"
 )
 
@@ -33,45 +31,6 @@ type routed struct {
 	told  bool
 	// misrouted says that none of it has run, and that its stream stays open.
 	misrouted bool
-}
-
-func (s *Server) readHistory(d *duty.Duty, known *owners.History) (*owners.History, error) {
-	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*owners.History, error) {
-		return schema.ReadHistory(ctx, conn, known)
-	})
-}
-
-// announceMap tells every router, ahead of any reply that shows the map's steps (rule 32).
-func (s *Server) announceMap(m *owners.Map) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.announced = m
-	for p := range s.peers {
-		if chans.Closed(p.ready) {
-			p.sendMap(m)
-		}
-	}
-}
-
-func (p *peer) sendMap(m *owners.Map) {
-	if m != nil && m.Moved() && p.conn.Speaks(4) {
-		p.conn.Send(wire.KindMap, m.Holdings())
-	}
-}
-
-func (s *Server) pollTenure(d *duty.Duty) (err error) {
-	if endOf(d) != nil && s.migrated(d) {
-		_, err = s.tenures.Current(d, &owners.Rows{})
-	}
-	return err
-}
-
-// learnMap answers the call of that name.
-func (s *Server) learnMap(d *duty.Duty, call *wire.LearnMap) error {
-	_, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (struct{}, error) {
-		return struct{}{}, schema.LearnMap(ctx, conn, call.Holdings)
-	})
-	return err
 }
 
 // finishAndFollow answers the call Finish, whose part may be a step's.
@@ -131,9 +90,14 @@ func (j *job) awaitStep(tries int) bool {
 func (j *job) heed(verdict tenure.Verdict) {
 	switch {
 	case verdict == tenure.Sound && !j.opensForStranger():
+	case verdict == tenure.Doubted && flagsOf(j.Steps)&wire.DDL != 0: // which may be what lets the shard delete its rows
 	case j.fromOldRouter():
 		j.fail(oldRouterError)
 		j.dropsBackend = true
+	case verdict == tenure.Doubted && j.onReplica():
+		j.refuse(wire.NeedsPrimary, reasonDoubted)
+	case verdict == tenure.Doubted:
+		j.refuse(wire.WrongMap, reasonDoubted)
 	case verdict == tenure.Outdated:
 		j.refuse(wire.Aborted, reasonOutdated)
 	case verdict == tenure.Early && j.onReplica():

@@ -29,6 +29,7 @@ func (s *Server) publishLocked() {
 	status.Catalog, status.Topology = s.version.Load(), current.Version
 	status.OldRouter = s.hasOldRouter()
 	if now.Primary != nil {
+		status.DoubtsMap = s.announced.Doubted
 		status.Orphans, status.Leftovers, status.LeastCatalog = s.orphans, s.leftovers, s.leastAsked
 		status.Fences, status.Moving = s.fences.Generation(), s.moves.Unfinished()
 	}
@@ -48,7 +49,7 @@ func (s *Server) greet(p *peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.publishLocked()
-	p.sendMap(s.announced)
+	p.sendMap(s.announced.Map)
 	p.conn.Send(wire.KindStatus, s.status)
 	close(p.ready)
 }

@@ -46,23 +46,34 @@ type row struct{ place, author, line, hashes []byte }
 // begin leaves it to the caller to close the connection.
 func begin(ctx context.Context, conn *pgconn.PgConn) (*session, error) {
 	s := &session{conn: conn}
-	facts, err := s.first(ctx, `BEGIN; LOCK zoneproof.ddl IN ROW SHARE MODE;
+	if err := conn.Exec(ctx, "BEGIN").Close(); err != nil {
+		return nil, err
+	}
+	switch obstacle, err := s.findTables(ctx); {
+	case err != nil:
+		return nil, err
+	case obstacle != "":
+		return nil, lastingError(obstacle)
+	}
+	return s, s.makeRunners(ctx)
+}
+
+// findTables also keeps DDL out from now on.
+func (s *session) findTables(ctx context.Context) (obstacle string, _ error) {
+	facts, err := s.first(ctx, `LOCK zoneproof.ddl IN ROW SHARE MODE;
 		SELECT (SELECT message FROM zoneproof.move_obstacles LIMIT 1), version, zoneproof.describe_moving_tables(), EXISTS (TABLE zoneproof.global_indexes) FROM zoneproof.ddl`)
 	if err != nil {
-		return nil, err
-	}
-	if facts[0] != "" {
-		return nil, lastingError(facts[0])
+		return "", err
 	}
 	if err := json.Unmarshal([]byte(facts[2]), &s.tables); err != nil {
-		return nil, err
+		return "", err
 	}
 	if facts[3] == "t" {
 		const superuserOID = 10
 		s.tables = append(s.tables, table{Name: "zoneproof.entries", Columns: "index, hash, shard, date", OwnerOID: superuserOID})
 	}
 	s.layout = layoutOf(facts[1], s.tables)
-	return s, s.makeRunners(ctx)
+	return facts[0], nil
 }
 
 // makeRunners also lifts row security from owners, as each of them could. No other transaction ever sees either change.

@@ -49,6 +49,7 @@ func ownServers(t testing.TB, shards int, icu string) (servers, *devtest.Cluster
 	url := scratch.Serve("stock", "fsync=off", "jit=off").URL
 	connect(t, url).must("CREATE DATABASE app TEMPLATE template0 LOCALE 'C' LC_CTYPE 'C.UTF-8' LOCALE_PROVIDER " + locale)
 	s := servers{cluster.Shared, strings.Replace(url, "/postgres?", "/app?", 1)}
+	s.scatter(t)
 	s.skewOIDs(t)
 	return s, cluster
 }

@@ -95,6 +95,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.verifyAwaited)
 	f.spawn(f.keepSwept)
 	f.spawn(f.keepMapShared)
+	f.spawn(f.keepReconciled)
 	<-ctx.Done()
 	f.tasksMu.Lock()
 	f.end()

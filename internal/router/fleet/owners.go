@@ -24,6 +24,8 @@ type ownerMaps struct {
 	// held is replaced under mu, and read without it.
 	held atomic.Pointer[heldMap]
 	mu   sync.Mutex
+	// doubts wakes keepReconciled.
+	doubts chan struct{}
 }
 
 type heldMap struct {
@@ -33,7 +35,7 @@ type heldMap struct {
 }
 
 func (o *ownerMaps) init(founding *owners.Map) {
-	o.founding = founding
+	o.founding, o.doubts = founding, make(chan struct{}, 1)
 	o.held.Store(&heldMap{Map: founding, replaced: make(chan struct{})})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
@@ -65,6 +66,9 @@ func (s *shard) heard(l *nodeLink, status wire.Status) {
 	defer l.noteFences(&status)()
 	s.update(func(v *view) { v.links[l.zone], v.statuses[l.zone] = l, status })
 	s.fleet.catalogs.announce(&status)
+	if status.DoubtsMap {
+		chans.Signal(s.fleet.owners.doubts)
+	}
 	if leadsAnew && s.index == 0 {
 		s.fleet.catalogs.doubt()
 	}
@@ -221,7 +225,8 @@ func (f *Fleet) Reach() (primaries int, stranded bool) {
 // Shard is what a router knows of a shard.
 type Shard struct {
 	// Epoch is the highest that the router has heard of.
-	Epoch wal.Epoch
+	Epoch  wal.Epoch
+	Tenure owners.Tenure
 	// Led says that the router is linked to that epoch's primary, which is in
 	// the zone Primary.
 	Led     bool
@@ -246,7 +251,7 @@ func (f *Fleet) Shard(index int) Shard {
 	v := s.view.Load()
 	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
 	described.Streams, described.Joined = s.streams.Load(), s.joined.Load()
-	described.OldCatalog = s.oldCatalog()
+	described.OldCatalog, described.Tenure = s.oldCatalog(), f.Map().Tenure(index)
 	if v.primary != nil {
 		described.Led, described.Primary = true, v.primary.zone
 	}

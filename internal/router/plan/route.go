@@ -78,6 +78,9 @@ func (s *Statement) Route(p *Plan, m *owners.Map) (Route, error) {
 	return p.route(keySet{owners: m, literals: s.literals})
 }
 
+// NamesKeys reports whether its text or its code does. Those of a COPY's rows don't count.
+func (p *Plan) NamesKeys() bool { return len(p.placement.groups) > 0 }
+
 // placement is what the analysis of a statement leaves for routing.
 type placement struct {
 	everywhere bool

@@ -23,8 +23,9 @@ var ErrSchemaChanged = errors.New("the schema changed while it ran")
 type StaleCatalog struct { //nolint:errname // it is a signal, and never reaches a client
 	shard   int
 	version uint64
-	// misrouted is that map, if it was the map.
+	// misrouted is that map, if it was the map, and reason is then the shard's.
 	misrouted *owners.Map
+	reason    string
 	Command   int
 }
 

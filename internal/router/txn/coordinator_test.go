@@ -78,6 +78,11 @@ func (s *fakeStream) Since() wal.LSN                            { return 0 }
 func (s *fakeStream) TellOfClient(time.Duration, bool) {}
 
 func (s *fakeStream) Send(r *wire.Request) error {
+	s.reply.Misrouted = r.Routing.Use != 0 && s.view.Owners.ShardOf(r.Routing.Hashes.First) != s.shard
+	if s.reply.Misrouted {
+		s.reply.Outcome, s.reply.Data = wire.Failed, nil
+		return nil
+	}
 	var words []string
 	if r.Open != nil && r.Open.Begin != "" {
 		words = append(words, r.Open.Begin)

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -41,7 +42,7 @@ func (x *exchange) misrouted(reply *wire.Reply) error {
 	} else if _, err := x.lose(false, ErrRowsMoved); !x.opens || x.reopens || !x.restart() {
 		return err
 	}
-	return &StaleCatalog{shard: x.part.shard, misrouted: x.basis.Map, Command: x.co.command}
+	return &StaleCatalog{shard: x.part.shard, misrouted: x.basis.Map, reason: reply.Reason, Command: x.co.command}
 }
 
 // IsMisrouted reports whether an error is a StaleCatalog that is about the map of owners.
@@ -52,10 +53,13 @@ func IsMisrouted(err error) bool {
 
 // TooLate returns the client's error for a StaleCatalog whose statement can't run again.
 func TooLate(stale error) error {
-	if IsMisrouted(stale) {
-		return ErrRowsMoved
+	switch why, _ := AsStale(stale); {
+	case why.misrouted == nil:
+		return ErrSchemaChanged
+	case why.reason != "":
+		return errors.New(why.reason)
 	}
-	return ErrSchemaChanged
+	return ErrRowsMoved
 }
 
 // awaitMap is AwaitCatalog for a map.
@@ -91,4 +95,14 @@ func (s *State) ExpectSteps(basis *owners.Basis) {
 	if basis.Keyless && !s.View.MapSettled(basis.Map) {
 		s.Tx.KeepToPrimaries()
 	}
+}
+
+// KeepStepsOut has the transaction count as a writer of every row on the shards that have had steps. Those then have no more until it ends (rule 30).
+func (co *Coordinator) KeepStepsOut() error {
+	basis := owners.Basis{Map: co.View.Map(), Rows: owners.Rows{Use: owners.Whichever}}
+	shards := slices.DeleteFunc(co.AllShards(), func(shard int) bool { return basis.Map.Tenure(shard) == 0 || !co.View.Shard(shard).Admitting })
+	return co.Run(Fan{Shards: shards, Request: func(shard int) Request {
+		co.Tx.Use(&Place{Shard: shard, Flags: wire.NoSnapshot})
+		return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "SELECT", Flags: wire.Writes}}, Basis: &basis, Scope: wire.ManyShards}
+	}})
 }

@@ -42,6 +42,8 @@ BEGIN
     PERFORM FROM zoneproof.holdings NATURAL JOIN zoneproof.holdings_in(known) WHERE shard = zoneproof.this_shard() FOR UPDATE OF holdings;
     IF NOT FOUND THEN
         RAISE serialization_failure USING MESSAGE = format('the ranges of shard %s have changed', zoneproof.this_shard());
+    ELSIF EXISTS (TABLE zoneproof.map_doubts) THEN
+        RAISE serialization_failure USING MESSAGE = format('the ranges of shard %s are in doubt after a vouch', zoneproof.this_shard());
     END IF;
     UPDATE zoneproof.holdings AS ours SET tenure = theirs.tenure, hashes = theirs.hashes
     FROM zoneproof.holdings_in(known) AS theirs WHERE theirs.shard = ours.shard AND theirs.tenure > ours.tenure;
@@ -72,6 +74,13 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.shown_tenure(known bigint) RETURNS bigint
 RETURN CASE WHEN zoneproof.read_bound('zoneproof.tenure_bound') <= known THEN known ELSE zoneproof.own_tenure() END;
 
+CREATE OR REPLACE FUNCTION zoneproof.begin_tenure(tenure bigint) RETURNS void
+LANGUAGE sql BEGIN ATOMIC
+    UPDATE zoneproof.installation SET format = 2 WHERE format = 1; -- which release 0.2.0 refuses to serve
+    SELECT setval('zoneproof.tenure_bound', tenure);
+    SELECT zoneproof.define_map();
+END;
+
 -- Gives the hashes from first to last to the target, and returns the tenure that then begins. A step calls this once
 -- in each of its two parts, with the same arguments. It fails with 40001 if either shard has had a step that the known map lacks.
 CREATE OR REPLACE FUNCTION zoneproof.hand_over(known jsonb, first numeric, last numeric, source integer, target integer) RETURNS bigint
@@ -88,9 +97,8 @@ BEGIN
     END IF;
     INSERT INTO zoneproof.tenures SELECT begun, tenure, source, target, lower(slice), upper(slice) - 1 FROM zoneproof.holdings WHERE shard = zoneproof.this_shard();
     UPDATE zoneproof.holdings SET tenure = begun, hashes = CASE shard WHEN source THEN hashes - slice ELSE hashes + slice END WHERE shard IN (source, target);
-    UPDATE zoneproof.installation SET format = 2 WHERE format = 1; -- which release 0.2.0 refuses to serve
-    PERFORM setval('zoneproof.tenure_bound', begun), zoneproof.define_map();
+    PERFORM zoneproof.begin_tenure(begun);
     RETURN begun;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.define_map, zoneproof.merge_map, zoneproof.learn_map, zoneproof.hand_over FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.define_map, zoneproof.merge_map, zoneproof.learn_map, zoneproof.begin_tenure, zoneproof.hand_over FROM PUBLIC;

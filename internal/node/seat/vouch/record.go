@@ -51,6 +51,9 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 	if err := schema.DoubtDeal(ctx, conn); err != nil {
 		return err
 	}
+	if err := schema.DoubtMap(ctx, conn, u.Lossy); err != nil {
+		return err
+	}
 	if u.Lossy { // this stops inserts, so it is not done for a disk that the operator knows to be current
 		if err := schema.StopSequences(ctx, conn); err != nil {
 			return err

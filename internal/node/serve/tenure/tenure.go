@@ -16,7 +16,7 @@ import (
 // itself, and so knows when that is current. A replica learns of one only by asking.
 type Keeper struct {
 	read     func(d *duty.Duty, known *owners.History) (*owners.History, error)
-	announce func(*owners.Map)
+	announce func(*owners.History)
 
 	last atomic.Pointer[reading]
 	// begun counts the readings, of which reading admits one at a time.
@@ -39,11 +39,13 @@ type reading struct {
 type commit struct {
 	slice   owners.Range
 	primary duty.Primary
+	// calls counts those of Commit that are under way.
+	calls int
 }
 
 // New makes one. Read may return the history that it is given, if the tenure is still that
-// one's. Announce gets each new map before any request is judged by it.
-func New(read func(d *duty.Duty, known *owners.History) (*owners.History, error), announce func(*owners.Map)) *Keeper {
+// one's. Announce gets each new one before any request is judged by it.
+func New(read func(d *duty.Duty, known *owners.History) (*owners.History, error), announce func(*owners.History)) *Keeper {
 	return &Keeper{read: read, announce: announce}
 }
 
@@ -69,7 +71,7 @@ func (k *Keeper) Read(d *duty.Duty) (*owners.History, error) {
 		return nil, err
 	}
 	if history != known {
-		k.announce(history.Map)
+		k.announce(history)
 	}
 	k.last.Store(&reading{history, number, d.Postgres, d.Primary})
 	return history, nil
@@ -95,18 +97,21 @@ func (k *Keeper) Current(d *duty.Duty, rows *owners.Rows) (*owners.History, erro
 func (k *Keeper) Commit(d *duty.Duty, gid string, slice owners.Range, finish func() error) error {
 	k.change(func(steps map[string]commit) {
 		maps.DeleteFunc(steps, func(_ string, step commit) bool { return chans.Closed(step.primary.Done()) })
-		if _, listed := steps[gid]; !listed {
-			steps[gid] = commit{slice, d.Primary}
+		steps[gid] = commit{slice, d.Primary, steps[gid].calls + 1}
+	})
+	err := finish()
+	if err == nil {
+		_, err = k.Read(d)
+	}
+	k.change(func(steps map[string]commit) {
+		if step := steps[gid]; step.primary == d.Primary {
+			step.calls--
+			if steps[gid] = step; err == nil && step.calls == 0 {
+				delete(steps, gid)
+			}
 		}
 	})
-	if err := finish(); err != nil {
-		return err
-	}
-	if _, err := k.Read(d); err != nil {
-		return err
-	}
-	k.change(func(steps map[string]commit) { delete(steps, gid) })
-	return nil
+	return err
 }
 
 func (k *Keeper) change(edit func(map[string]commit)) {

@@ -14,11 +14,15 @@ const (
 	Early
 	// Outdated says that its transaction's snapshot may be older than such a step.
 	Outdated
+	// Doubted says that a vouch may have lost a step, and that no router has yet compared the maps (rule 34).
+	Doubted
 )
 
 // Judge comes before a request runs. Its transaction's snapshot, if that lasts, is of the tenure began or a later one.
 func Judge(h *owners.History, r *owners.Routing, began owners.Tenure, onPrimary bool) Verdict {
 	switch {
+	case h.Doubted && r.Tenure > h.Tenure(), h.Lossy && h.Map.Moved():
+		return Doubted
 	case r.Use&owners.Named == 0:
 		return Sound
 	case h.Moved(&r.Rows, r.Tenure):

@@ -36,6 +36,7 @@ type copyIn struct {
 	bind  wire.Step
 
 	dealer *copyrows.Dealer
+	dealt  dealtKeys
 	// serials is set while rows wait for the values of sequences, and unread is then the rest of a large message.
 	serials *copySerials
 	unread  []byte
@@ -115,14 +116,7 @@ func (c *copyIn) newDealer(columns int) (*copyrows.Dealer, error) {
 	var dealer *copyrows.Dealer
 	switch {
 	case spec.Table != nil:
-		key := copyrows.Key{
-			Column: slices.Index(names, spec.Table.Key), Columns: columns,
-			Shard: func(value []byte) (int, bool) {
-				shard, hash, ok := spec.ShardOf(owners, value)
-				s.Tx.ChangesKey(hash)
-				return shard, ok
-			},
-		}
+		key := copyrows.Key{Column: slices.Index(names, spec.Table.Key), Columns: columns, Shard: c.dealKey}
 		dealer = copyrows.NewDealer(spec.Format, key, owners.Shards(), s.AnyShard())
 	case timed == nil:
 		return copyrows.NewPassThrough(), err

@@ -43,6 +43,7 @@ type Tx interface {
 
 	// NoteInput keeps the transaction from counting as idle while its client sends data.
 	NoteInput()
+	KeepStepsOut() error
 
 	// These keep the transaction's state the same on all its shards.
 	Isolate(p *plan.Plan, at *txn.Place) error

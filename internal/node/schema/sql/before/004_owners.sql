@@ -11,7 +11,7 @@ SELECT place - 1, 0, nummultirange(numrange(first, lead(first, 1, 18446744073709
 FROM unnest(zoneproof.range_starts()) WITH ORDINALITY AS founding (start, place),
     mod(('x' || encode(start, 'hex'))::bit(64)::bigint + 18446744073709551616, 18446744073709551616) AS first;
 
--- Each of this shard's tenures but the first, with the step that began it. The slice has both its ends.
+-- Each of this shard's tenures but the first, with the step that began it. The slice has both its ends. After a vouch, the target is -1.
 CREATE TABLE zoneproof.tenures (
     tenure bigint PRIMARY KEY,
     former bigint NOT NULL,

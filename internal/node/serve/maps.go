@@ -1,0 +1,79 @@
+package serve
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/node/duty"
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/node/transfer"
+	"zoneproof/internal/owners"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/wire"
+)
+
+func (s *Server) readHistory(d *duty.Duty, known *owners.History) (*owners.History, error) {
+	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*owners.History, error) {
+		return schema.ReadHistory(ctx, conn, known)
+	})
+}
+
+func (s *Server) pollTenure(d *duty.Duty) (err error) {
+	if endOf(d) != nil && s.migrated(d) {
+		_, err = s.tenures.Current(d, &owners.Rows{})
+	}
+	return err
+}
+
+// announceMap tells every router, ahead of any reply that shows the map's steps (rule 32).
+func (s *Server) announceMap(history *owners.History) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.announced = *history
+	for p := range s.peers {
+		if chans.Closed(p.ready) {
+			p.sendMap(history.Map)
+		}
+	}
+	s.publishLocked()
+}
+
+func (p *peer) sendMap(m *owners.Map) {
+	if m != nil && m.Moved() && p.conn.Speaks(4) {
+		p.conn.Send(wire.KindMap, m.Holdings())
+	}
+}
+
+func isMapCall(call *wire.Call) bool {
+	return call.LearnMap != nil || call.ReadMap != nil || call.AdoptMap != nil
+}
+
+func (s *Server) answerMapCall(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
+	if call.AdoptMap != nil {
+		answer.Fate, err = s.adoptMap(d, call.AdoptMap)
+	} else {
+		answer.OwnMap, err = withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*wire.OwnMap, error) {
+			if call.LearnMap != nil {
+				return nil, schema.LearnMap(ctx, conn, call.LearnMap.Holdings)
+			}
+			return schema.ReadOwnMap(ctx, conn)
+		})
+	}
+	if err == nil {
+		answer.Durable, err = vet(ctx, d)
+	}
+	return answer, err
+}
+
+func (s *Server) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, err error) {
+	connect := func(ctx context.Context, settings map[string]string) (*pgconn.PgConn, error) {
+		return s.config.Postgres.Connect(ctx, postgres.Superuser, settings)
+	}
+	err = s.tenures.Commit(d, "a vouch", owners.All, func() (err error) {
+		fate, err = transfer.Adopt(d.Postgres, connect, call)
+		return err
+	})
+	return fate, err
+}

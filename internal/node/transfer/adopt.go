@@ -1,0 +1,50 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/wire"
+)
+
+// Adopt answers the call AdoptMap. In the same transaction it deletes the rows that the shard had given away (rule 34).
+func Adopt(ctx context.Context, connect func(context.Context, map[string]string) (*pgconn.PgConn, error), call *wire.AdoptMap) (wire.Fate, error) {
+	conn, err := connect(ctx, settings)
+	if err != nil {
+		return wire.Unknown, err
+	}
+	defer hangUp(conn)
+	s := &session{conn: conn}
+	known, _ := json.Marshal(call.Holdings) // numbers always encode
+	shrank, err := s.first(ctx, fmt.Sprintf("BEGIN; SELECT zoneproof.adopt_map(%s, %d)", pgsql.Literal(string(known)), call.Former))
+	if err != nil || shrank[0] == "" {
+		return wire.NotApplied, err
+	}
+	if shrank[0] == "t" {
+		if err := s.deleteStrangers(ctx); err != nil {
+			return wire.NotApplied, err
+		}
+	}
+	return wire.Applied, conn.Exec(ctx, "CLOSE ALL; COMMIT").Close() // a commit would run the cursors that users' code has left
+}
+
+func (s *session) deleteStrangers(ctx context.Context) error {
+	if _, err := s.findTables(ctx); err != nil {
+		return err
+	}
+	if err := s.makeRunners(ctx); err != nil {
+		return err
+	}
+	for i := range s.tables {
+		t := &s.tables[i]
+		sql := fmt.Sprintf("WITH gone AS (DELETE FROM ONLY %s AS t WHERE %s <> '' AND NOT zoneproof.is_own_hash(%[2]s)) SELECT NULL::tid, NULL::xid, NULL, NULL::bytea", t.Name, t.hash())
+		if err := s.run(ctx, t, sql, nil, func(row) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return s.recount(ctx, s.undo)
+}

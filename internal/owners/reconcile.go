@@ -1,0 +1,45 @@
+package owners
+
+import (
+	"cmp"
+	"slices"
+)
+
+// vouchStride takes a tenure past any that a vouch may have lost, and that some router may remember.
+const vouchStride = 1_000_000
+
+// Reconcile returns the map that follows vouches for some shards (rule 34). It takes each shard's own map, and
+// a merged one that covers them all.
+//
+// The other shards have lost nothing, and keep their ranges. The rest go to the doubted shard that
+// had them last and still has their rows, or else to the one that the merged map names.
+func Reconcile(merged *Map, own []*Map, doubted []int) (*Map, error) {
+	if !merged.Moved() {
+		return merged, nil
+	}
+	holdings := slices.Clone(merged.holdings)
+	byTenure := func(a, b int) int { return cmp.Compare(own[a].Tenure(a), own[b].Tenure(b)) }
+	for _, shard := range slices.SortedFunc(slices.Values(doubted), byTenure) {
+		holdings[shard].Tenure = merged.newest + vouchStride
+		claims := own[shard].Ranges(shard)
+		for other, h := range holdings {
+			if !slices.Contains(doubted, other) {
+				claims = withoutAll(claims, h.Ranges)
+			}
+		}
+		for _, other := range doubted {
+			holdings[other].Ranges = withoutAll(holdings[other].Ranges, claims)
+		}
+		for _, claim := range claims {
+			holdings[shard].Ranges = with(holdings[shard].Ranges, claim)
+		}
+	}
+	return New(holdings)
+}
+
+func withoutAll(ranges, others []Range) []Range {
+	for _, other := range others {
+		ranges = without(ranges, other)
+	}
+	return ranges
+}

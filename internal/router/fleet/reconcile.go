@@ -1,0 +1,83 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
+	"zoneproof/internal/wire"
+)
+
+var errOvertaken = errors.New("another router has come first")
+
+// keepReconciled gives each shard that a vouch has left in doubt its ranges (rule 34).
+func (f *Fleet) keepReconciled(ctx context.Context) {
+	const longestPause = 2 * time.Second
+	for failures := 0; ctx.Err() == nil; failures++ {
+		if !slices.ContainsFunc(f.shards, (*shard).doubtsMap) {
+			failures = 0
+			select {
+			case <-f.owners.doubts:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err := f.reconcile(ctx); err != nil {
+			f.config.Log.Debug("cannot yet compare the shards' maps after a vouch", "err", err)
+		}
+		chans.Sleep(ctx, backoff(failures, longestPause))
+	}
+}
+
+func (s *shard) doubtsMap() bool {
+	v := s.view.Load()
+	return v.primary != nil && v.statuses[v.primary.zone].DoubtsMap
+}
+
+func (f *Fleet) reconcile(ctx context.Context) error {
+	own, doubted, err := f.readMaps(ctx)
+	merged := f.Map()
+	for i := 0; err == nil && i < len(own); i++ {
+		merged, err = merged.Merge(own[i])
+	}
+	if err == nil {
+		merged, err = owners.Reconcile(merged, own, doubted)
+	}
+	if err != nil {
+		return err
+	}
+	for _, shard := range doubted { // in order, so that the first chooses among the routers
+		answer, err := f.Ask(ctx, shard, wire.Call{AdoptMap: &wire.AdoptMap{Holdings: merged.Holdings(), Former: own[shard].Tenure(shard)}})
+		if err != nil {
+			return err
+		}
+		if answer.Fate != wire.Applied {
+			return errOvertaken
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) readMaps(ctx context.Context) (own []*owners.Map, doubted []int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, MaxWait) // so that none is old by the time that the last comes
+	defer cancel()
+	own = make([]*owners.Map, len(f.shards))
+	doubts := make([]bool, len(f.shards))
+	err = inParallel(len(f.shards), func(shard int) error {
+		answer, err := f.Ask(ctx, shard, wire.Call{ReadMap: &wire.ReadMap{}})
+		if err == nil {
+			doubts[shard] = answer.OwnMap.Doubted
+			own[shard], err = owners.New(answer.OwnMap.Holdings)
+		}
+		return err
+	})
+	for shard, doubt := range doubts {
+		if doubt {
+			doubted = append(doubted, shard)
+		}
+	}
+	return own, doubted, err
+}
