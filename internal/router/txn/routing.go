@@ -106,3 +106,15 @@ func (co *Coordinator) KeepStepsOut() error {
 		return Request{Steps: []wire.Step{{Op: wire.Query, SQL: "SELECT", Flags: wire.Writes}}, Basis: &basis, Scope: wire.ManyShards}
 	}})
 }
+
+// ConfirmMap comes before a write that takes its shards in turn. If that names too many keys to list while rows are moving, any
+// step could fail it halfway. So this keeps them out, and returns a StaleCatalog if one has come first.
+func (co *Coordinator) ConfirmMap(basis *owners.Basis) error {
+	if basis.Keyless || basis.Keys != nil || basis.Hashes.First == basis.Hashes.Last || co.View.MapSettled(basis.Map) || co.Isolated() {
+		return nil
+	}
+	if err := co.KeepStepsOut(); err != nil || co.View.Map() == basis.Map {
+		return err
+	}
+	return &StaleCatalog{misrouted: basis.Map, Command: co.command}
+}

@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/pgmsg"
@@ -43,7 +44,10 @@ type Tx interface {
 
 	// NoteInput keeps the transaction from counting as idle while its client sends data.
 	NoteInput()
+
+	// These spare a statement that can't start over the steps that would fail it.
 	KeepStepsOut() error
+	ConfirmMap(basis *owners.Basis) error
 
 	// These keep the transaction's state the same on all its shards.
 	Isolate(p *plan.Plan, at *txn.Place) error

@@ -102,6 +102,11 @@ func (sp *Spread) Run() error {
 	s.Out.FlushIfDue()
 	mark := s.Out.Position()
 	fresh := !slices.ContainsFunc(sp.place.Shards, s.Tx.HasPart)
+	if !fresh && sp.plan.Has(effect.Writes) {
+		if err := s.Co.ConfirmMap(&sp.basis); err != nil {
+			return err
+		}
+	}
 	s.Tx.Use(sp.place)
 	start, again := *sp, executor.Restarts{}
 	again.Begin()
