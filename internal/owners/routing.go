@@ -11,7 +11,7 @@ const (
 	Named Use = 1 << iota
 	// Whichever may use any rows that the shard has when the request runs.
 	Whichever
-	// Lasting joins Named if the request reads with a snapshot that an earlier one may have taken.
+	// Lasting joins those if the request reads with a snapshot that an earlier one may have taken.
 	Lasting
 )
 
@@ -77,6 +77,7 @@ var EveryRow = Rows{Use: Named, Hashes: All}
 // Routing is what a request takes for granted of its shard's ranges (rule 31).
 type Routing struct {
 	// Tenure is the shard's in the map that routed the request, and Shards is that map's count.
+	// No shard can join yet, but once one can, the count is how its nodes will refuse routers that lack it.
 	Tenure Tenure
 	Shards uint32
 	Rows

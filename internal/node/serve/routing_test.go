@@ -53,6 +53,8 @@ func TestARequestIsRefusedOnlyForAStepThatConcernsIt(t *testing.T) {
 	open, isolated := n.begin(block).by(founding, 0, staying), n.begin(block).by(founding, 0, staying)
 	open.do(wire.Stay, increment(1))
 	isolated.do(wire.Stay, read)
+	computing := n.begin(block)
+	computing.do(wire.Stay, read)
 	away := n.step(founding, 1)
 	require.Equal(t, away.Holdings(), n.heardMap(), "routers hear of a step before its end is answered")
 
@@ -65,6 +67,8 @@ func TestARequestIsRefusedOnlyForAStepThatConcernsIt(t *testing.T) {
 	require.True(t, open.by(founding, 0, moving).send(wire.Commit, increment(2)).expect(wire.Failed).Misrouted)
 	open.by(away, 0).do(wire.Commit)
 	require.Equal(t, []string{"1", "0"}, []string{n.counter(1), n.counter(2)}, "the transaction went on without that request")
+
+	computing.by(away, owners.Lasting|owners.Whichever, staying).send(wire.Stay, read).expect(wire.Aborted)
 
 	back := n.step(away, 0)
 	n.begin().by(founding, 0, moving).send(wire.Commit, read).expect(wire.WrongMap)

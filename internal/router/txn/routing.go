@@ -23,7 +23,7 @@ func (x *exchange) route() {
 		return
 	}
 	r := &x.request.Routing
-	if *r = x.basis.Routing(x.part.shard, x.request.Cut != nil); !x.opens && r.Use&owners.Named != 0 && x.co.Isolated() {
+	if *r = x.basis.Routing(x.part.shard, x.request.Cut != nil); !x.opens && (r.Use&owners.Named != 0 || x.basis.Use&owners.Whichever != 0) && x.co.Isolated() {
 		r.Use |= owners.Lasting
 	}
 }

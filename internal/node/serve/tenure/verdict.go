@@ -23,6 +23,8 @@ func Judge(h *owners.History, r *owners.Routing, began owners.Tenure, onPrimary 
 	switch {
 	case h.Doubted && r.Tenure > h.Tenure(), h.Lossy && h.Map.Moved():
 		return Doubted
+	case r.Use&owners.Lasting != 0 && r.Use&owners.Whichever != 0 && began < h.Tenure(): // its code may compute any key
+		return Outdated
 	case r.Use&owners.Named == 0:
 		return Sound
 	case h.Moved(&r.Rows, r.Tenure):
