@@ -5,7 +5,7 @@
 Routers and nodes read a key's shard from the topology, once. For [rows to move](steps.md), each request had to stay right while its router, its shard and that shard's replicas each knew of a different step.
 The only check was of a stream's first key, and its refusal was sent again to the same shard for 10 s. The ordinary read and write could afford 2% more, and no round trip.
 
-Rules 29 to 34 of the [architecture](../docs/architecture.md#moving-rows) are the result. A model of one slice on three shards gave the first five. It had no statement with several keys, no door and no vouch.
+Rules 29 to 33 and 35 of the [architecture](../docs/architecture.md#moving-rows) are the result. A model of one slice on three shards gave the first five. It had no statement with several keys, no door and no vouch.
 
 ## Choices
 
@@ -40,7 +40,7 @@ One that knows it sends the key to B, whose replica waits for the session's posi
 **A lookup on replicas misses no row (rule 33).** The map's steps are 5 s old, so every fresh replica of the index has their entries, which name each row's owner under that map. A later step adds an entry, and the old one stays for 5 s more.
 So the lookup either reads the old owner in the old tenure, or meets a shard that has the later step, and is refused.
 
-**A vouch leaves no row twice (rule 34).** Shards that lost nothing keep their ranges. A router reads each map only after that shard's open steps have ended, so it misses none whose other part is lost.
+**A vouch leaves no row twice (rule 35).** Shards that lost nothing keep their ranges. A router reads each map only after that shard's open steps have ended, so it misses none whose other part is lost.
 What is left belongs to the doubted shards. If two of those claim a hash, the later owner has the higher tenure, since the other stopped before the step that gave it away. Routers go to those shards in one order, and stop at one that is no longer in doubt, so one result wins.
 Its tenures are a million higher, so that routers drop what they remember of lost steps.
 

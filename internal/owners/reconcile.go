@@ -8,7 +8,7 @@ import (
 // vouchStride takes a tenure past any that a vouch may have lost, and that some router may remember.
 const vouchStride = 1_000_000
 
-// Reconcile returns the map that follows vouches for some shards (rule 34). It takes each shard's own map, and
+// Reconcile returns the map that follows vouches for some shards (rule 35). It takes each shard's own map, and
 // a merged one that covers them all.
 //
 // The other shards have lost nothing, and keep their ranges. The rest go to the doubted shard that

@@ -14,7 +14,7 @@ type OwnMap struct {
 	Doubted  bool
 }
 
-// AdoptMap ends that doubt, if the shard's tenure is still Former (rule 34).
+// AdoptMap ends that doubt, if the shard's tenure is still Former (rule 35).
 type AdoptMap struct {
 	Holdings []owners.Holding
 	Former   owners.Tenure

@@ -11,7 +11,7 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// Adopt answers the call AdoptMap. In the same transaction it deletes the rows that the shard had given away (rule 34).
+// Adopt answers the call AdoptMap. In the same transaction it deletes the rows that the shard had given away (rule 35).
 func Adopt(ctx context.Context, connect func(context.Context, map[string]string) (*pgconn.PgConn, error), call *wire.AdoptMap) (wire.Fate, error) {
 	conn, err := connect(ctx, settings)
 	if err != nil {

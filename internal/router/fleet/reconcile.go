@@ -13,7 +13,7 @@ import (
 
 var errOvertaken = errors.New("another router has come first")
 
-// keepReconciled gives each shard that a vouch has left in doubt its ranges (rule 34).
+// keepReconciled gives each shard that a vouch has left in doubt its ranges (rule 35).
 func (f *Fleet) keepReconciled(ctx context.Context) {
 	const longestPause = 2 * time.Second
 	for failures := 0; ctx.Err() == nil; failures++ {

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"time"
 
@@ -61,9 +60,6 @@ func (c Call) Answer(ctx context.Context, f *fleet.Fleet) (*Report, error) {
 }
 
 func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Report, error) {
-	if os.Getenv("ZONEPROOF_UNFINISHED_MOVES") == "" {
-		return nil, errors.New("this build cannot move rows yet")
-	}
 	if f.Mixed() {
 		return nil, errMixed
 	}

@@ -1,4 +1,4 @@
--- A vouch may have lost steps that other shards have kept. A router then reads every shard's map, and gives this one its ranges (rule 34).
+-- A vouch may have lost steps that other shards have kept. A router then reads every shard's map, and gives this one its ranges (rule 35).
 
 -- Waits for the shard's steps that are under way, one of which may have lost its other part.
 CREATE OR REPLACE FUNCTION zoneproof.await_steps() RETURNS void

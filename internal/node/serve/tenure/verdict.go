@@ -14,7 +14,7 @@ const (
 	Early
 	// Outdated says that its transaction's snapshot may be older than such a step.
 	Outdated
-	// Doubted says that a vouch may have lost a step, and that no router has yet compared the maps (rule 34).
+	// Doubted says that a vouch may have lost a step, and that no router has yet compared the maps (rule 35).
 	Doubted
 )
 
