@@ -174,6 +174,8 @@ type Hook struct {
 	Trigger      Name `json:"trigger,omitzero"`
 	PerStatement bool `json:"per_statement,omitempty"`
 	Deferrable   bool `json:"deferrable,omitempty"`
+	// Columns are those of UPDATE OF, unless one is generated, and so may change with any other.
+	Columns []string `json:"columns,omitempty"`
 	// After marks an AFTER trigger or a cascade, which runs once the statement has changed all its rows.
 	After bool `json:"after,omitempty"`
 	// SQL is a query that stands for a policy, default, check or view.

@@ -12,9 +12,13 @@ const (
 	sharesStatementStart = `SET LOCAL "zoneproof.statement_start" TO '`
 )
 
+// judgesTime is the statement by which it says that dynamic SQL with no key is about to run on a shard that lacks the transaction's time.
+const judgesTime = `SET LOCAL "zoneproof.foreign_time" TO 'on'`
+
 // attestClock comes before each statement. The call takes a snapshot, so it waits until some statement does.
 // It is repeated, since a rollback to a savepoint may have undone it and not the SET.
 func (j *job) attestClock(step *wire.Step) {
+	j.foreignTime = j.foreignTime || step.SQL == judgesTime
 	due := (j.clock != "" || j.statementStart != "") && step.Flags&wire.NoSnapshot == 0
 	if moment, ok := strings.CutPrefix(step.SQL, sharesClock); ok {
 		j.clock = strings.TrimSuffix(moment, "'")

@@ -16,7 +16,8 @@ import (
 // beginWatch comes just before a step is planned or run.
 func (j *job) beginWatch(flags wire.StepFlags) {
 	if flags&wire.ShowsSQL != 0 && j.watch == nil {
-		j.watch, j.snapshot = dynamic.NewWatch(j.ownsHash, flags&wire.Unkeyed == 0, j.clock != ""), true
+		keyed := flags&wire.Unkeyed == 0
+		j.watch, j.snapshot = dynamic.NewWatch(j.ownsHash, keyed, j.foreignTime || keyed && j.clock != ""), true
 		if !j.watch.Keyed() { // it may call any function, whose statements are shown only as they are planned
 			j.queueOwn(ownPart, j.backend.OwnPortal(), schema.Call{SQL: "DISCARD PLANS"})
 		}

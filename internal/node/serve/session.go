@@ -60,6 +60,8 @@ type session struct {
 	hidden bool
 	// clock and statementStart are the times that the router has given to triggers and checks.
 	clock, statementStart string
+	// foreignTime says that it has sent judgesTime.
+	foreignTime bool
 	// mayDefine counts the statements that may have made a custom setting, for all that the node knows.
 	mayDefine int
 	planning

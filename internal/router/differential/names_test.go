@@ -29,13 +29,13 @@ func testRareNames(t *testing.T, s servers) {
 		SELECT k, mode(5) FROM t ORDER BY k
 		SELECT (SELECT json_agg(owner ORDER BY k) FROM owner) AS owner
 		SELECT k FROM owner WHERE k IN (SELECT owner FROM t)
+		SELECT k FROM t WHERE EXISTS (SELECT FROM owner WHERE owner IS NULL)
 		WITH c AS (SELECT 'A'::char(3) AS x) SELECT count(*) FROM (SELECT 'A ' FROM t UNION SELECT x FROM c) s
 		WITH c AS (SELECT 'A'::char(3) AS x) SELECT count(*) FROM (SELECT DISTINCT 'A ' FROM t UNION SELECT x FROM c) s
 		SELECT NULL AS n, 'x' AS kind, count(*) FROM t UNION ALL SELECT k, 'y', 0 FROM owner`)...)
 	w.cluster.refused(lines(`
 		SELECT by_type('abd ')
 		SELECT by_field('abd ')
-		SELECT k FROM t WHERE EXISTS (SELECT FROM owner WHERE owner IS NULL)
 		WITH c AS (SELECT k, owner FROM t) SELECT k FROM c WHERE EXISTS (SELECT FROM owner WHERE owner IS NULL)
 		BEGIN; SET LOCAL array_nulls = off; SELECT tags, count(*) FROM t GROUP BY tags`)...)
 }

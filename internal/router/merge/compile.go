@@ -94,6 +94,7 @@ func (c *compiler) resolveNames(query *pg.Node) error {
 	if err := checkSize(query, len(c.SQL)); err != nil {
 		return err
 	}
+	c.qualifyOuterColumns(query)
 	if err := c.checkWholeRows(query); err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A subquery that names an outer column without its table fails when it runs alone, and so is refused.
+// A subquery that names an outer column without its table, and not plainly enough for outerColumns, fails when it runs alone, and so is refused.
 // But if that is also the name of one of its own tables, it would run, and take the name for the whole row.
 
 // checkWholeRows refuses a query in which that may happen.

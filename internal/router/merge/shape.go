@@ -94,6 +94,8 @@ func (c *compiler) peel(stmt *pg.SelectStmt, fields []Field) (body *pg.SelectStm
 		return nil, nil, cannotMerge("DISTINCT together with WITH TIES")
 	case s.generates && (ties || s.distinct): // PostgreSQL may pick the rows before it calls the function
 		return nil, nil, cannotMerge("a set-returning output together with DISTINCT ON or WITH TIES")
+	case s.whole && slices.ContainsFunc(s.hidden, func(value *pg.Node) bool { return c.Planner.Varies(c.Scope, value) }):
+		return nil, nil, cannotMerge("DISTINCT with a volatile output that ORDER BY spells otherwise")
 	case len(s.hidden) > 0 && len(body.GetValuesLists()) > 0:
 		return nil, nil, cannotMerge("sorting VALUES by an expression")
 	case ties:
@@ -178,7 +180,7 @@ func (c *compiler) wrap(st *step, s *shape) error {
 		st.order, outputs = c.newOrder(s, columns), slices.Concat(outputs, keys)
 	}
 	st.sql = "SELECT "
-	if s.whole {
+	if s.whole && len(s.hidden) == 0 { // a hidden column is then an output in other words
 		st.sql += "DISTINCT "
 	} else if s.distinct {
 		st.sql += "DISTINCT ON (" + strings.Join(keys[:s.peers], ", ") + ") "

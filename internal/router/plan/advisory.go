@@ -52,7 +52,7 @@ func (l lockUses) noteAdvisoryLock(name string) {
 // checkSessionLock refuses what can't run apart from the transaction, as the
 // statements on a session's locks do.
 func (l lockUses) checkSessionLock(kind Kind) {
-	if l.Has(effect.SessionLock) && (kind != Query || l.HasAny(effect.Opaque, effect.UnknownRelation, effect.NeedsHome, effect.Dynamic) || l.CopyScans+len(l.Needs)+len(l.Settings) > 0) {
+	if l.Has(effect.SessionLock) && (kind != Query || l.HasAny(effect.Opaque, effect.CallsPure, effect.UnknownRelation, effect.NeedsHome, effect.Dynamic) || l.CopyScans+len(l.Needs)+len(l.Settings) > 0) {
 		l.Refuse(errSessionLock)
 	}
 }

@@ -83,6 +83,7 @@ func analyze(n naming.Names, s *Statement, plan Plan, node *pg.Node) (*Plan, err
 // finish returns the plan, with all the effects that were found.
 func (a *analysis) finish() (*Plan, error) {
 	a.concludeClock()
+	a.concludeCalls()
 	a.plan.Effects = a.Set
 	return a.plan, a.Err
 }

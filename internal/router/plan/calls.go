@@ -48,7 +48,6 @@ func equalsIf(compares bool) []string { return terse.Choose(compares, []string{"
 // runFunctions analyzes the users' functions that a name may mean.
 func (c code) runFunctions(n *confine.Namespace, name ast.Name, args []*pg.Node) (aggregate, volatile bool) {
 	for _, f := range c.Names.Candidates(name) {
-		c.AddIf(f.Opaque, effect.Opaque)
 		aggregate, volatile = aggregate || f.Aggregate, volatile || f.Volatile
 		c.Add(effect.UserTypes)
 		c.AddIf(volatile, effect.CallsVolatile)
@@ -57,9 +56,8 @@ func (c code) runFunctions(n *confine.Namespace, name ast.Name, args []*pg.Node)
 		if changed := settingFunctions[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
 			changeSetting(c.Findings, SettingChange{Name: changed})
 		}
-		if mayTake(f, len(args)) {
-			c.runFunction(n, f, args)
-		}
+		pure := !mayTake(f, len(args)) || c.runFunction(n, f, args)
+		c.AddIf(f.Opaque, terse.Choose(pure, effect.CallsPure, effect.Opaque))
 	}
 	return aggregate, volatile
 }

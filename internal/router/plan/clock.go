@@ -152,6 +152,9 @@ func PinClock(sql, transactionStart, statementStart string) string {
 // SharedClockSetting holds the transaction's time on the shards whose own time is another.
 const SharedClockSetting = ast.OwnSchema + ".now"
 
+// ForeignTimeSetting has a node refuse dynamic SQL with no key that may read its shard's own time.
+const ForeignTimeSetting = ast.OwnSchema + ".foreign_time"
+
 const sharedClockPrefix = "coalesce(nullif(pg_catalog.current_setting('" + SharedClockSetting + "', true), '')::pg_catalog.timestamptz, "
 
 // hardenedClockEnd is how that prefix ends once a shard has stored it, with a check that the router gave the time.

@@ -96,9 +96,9 @@ func (c code) run(e *finding.Effects, what string, argument func(confine.Constan
 }
 
 // runFunction analyzes a call whose arguments have been walked.
-func (c code) runFunction(n *confine.Namespace, f *catalog.Function, args []*pg.Node) {
+func (c code) runFunction(n *confine.Namespace, f *catalog.Function, args []*pg.Node) (pure bool) {
 	if f.Body == "" {
-		return
+		return false
 	}
 	e := c.reader.effectsOf(codeKeyOf(c.Names, f, nil), func() *finding.Effects { return c.functionFrame(f).read(f.Body) })
 	c.AddIf(e.Has(effect.CodeWrites), effect.Opaque) // though it is IMMUTABLE, it may call one that isn't
@@ -110,6 +110,7 @@ func (c code) runFunction(n *confine.Namespace, f *catalog.Function, args []*pg.
 		value := c.Operand(n, arg)
 		return confine.Operand{Slot: value.Slot, Values: confine.WithCast(value.Values, param.Cast)}
 	})
+	return isPure(e)
 }
 
 // argumentFor returns nil if the call leaves a parameter to its default.
@@ -137,28 +138,36 @@ func mayTake(f *catalog.Function, args int) bool {
 	return len(f.Params) == 0 || args <= len(f.Params) || slices.ContainsFunc(f.Params, func(p catalog.Param) bool { return p.Mode == "v" })
 }
 
-// fire notes the relations that a name may mean, and analyzes their hooks.
-func (c code) fire(v *pg.RangeVar, events catalog.Events) { c.fireSome(v, events, true) }
+// fire notes the relations that a name may mean, and analyzes their hooks. Assigned is an update's SET list, if that is known.
+func (c code) fire(v *pg.RangeVar, events catalog.Events, assigned ...*pg.Node) {
+	c.fireSome(v, events, true, assigned)
+}
 
-func (c code) fireSome(v *pg.RangeVar, events catalog.Events, policies bool) {
+func (c code) fireSome(v *pg.RangeVar, events catalog.Events, policies bool, assigned []*pg.Node) {
 	for _, r := range c.Names.Meanings(v) {
 		mark := footprint.TableMark(r.Schema, r.Name)
 		if c.UseTables(mark); events != catalog.Select {
 			c.WrittenTables = finding.WithTables(c.WrittenTables, mark)
 		}
-		c.fireHooks(r, events, policies)
+		c.fireHooks(r, events, policies, assigned)
 	}
 }
 
-func (c code) fireHooks(r *catalog.Relation, events catalog.Events, policies bool) {
+func (c code) fireHooks(r *catalog.Relation, events catalog.Events, policies bool, assigned []*pg.Node) {
 	if r.TriggersFirst && strings.Contains(string(events), string(catalog.Delete)) { // a trigger may spare the locked row
 		c.Add(effect.LocksCopies)
 	}
 	for i := range r.Hooks {
-		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) && (policies || !naming.IsPolicy(hook)) {
+		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) && (policies || !naming.IsPolicy(hook)) && mayFire(hook, assigned) {
 			c.runHook(r, hook, events == catalog.Select)
 		}
 	}
+}
+
+// mayFire goes by the SET list alone, as PostgreSQL does: a column that a BEFORE trigger changes fires nothing.
+func mayFire(hook *catalog.Hook, assigned []*pg.Node) bool {
+	return hook.Columns == nil || assigned == nil ||
+		slices.ContainsFunc(assigned, func(target *pg.Node) bool { return slices.Contains(hook.Columns, target.GetResTarget().GetName()) })
 }
 
 // meetUpdatePolicies analyzes what PostgreSQL also applies to a read that locks rows, even through a view.
@@ -192,7 +201,7 @@ func (c code) readHook(r *catalog.Relation, hook *catalog.Hook) *finding.Effects
 		// One event can become another: an update may move a row, and a delete set nulls.
 		passed := newAnalysis(c.reader, c.Names, &Statement{}, Plan{})
 		target := &pg.RangeVar{Schemaname: hook.Relation.Schema, Relname: hook.Relation.Name}
-		passed.code.fireSome(target, hook.On, r.Kind == catalog.View) // a cascade meets no policy, and a child only its parent's
+		passed.code.fireSome(target, hook.On, r.Kind == catalog.View, nil) // a cascade meets no policy, and a child only its parent's
 		if table, _ := c.Names.Relation(target); r.Reference && table != nil && table.Key != "" {
 			passed.copies.noteCascade()
 		}

@@ -76,11 +76,11 @@ type scan struct {
 	key      confine.Slot
 }
 
-func (a *analysis) open(v *pg.RangeVar, events catalog.Events) scan {
+func (a *analysis) open(v *pg.RangeVar, events catalog.Events, assigned ...*pg.Node) scan {
 	var s scan
 	r, err := a.Names.Relation(v)
 	a.RefuseIfSharded(err)
-	if a.code.fire(v, events); a.locking {
+	if a.code.fire(v, events, assigned...); a.locking {
 		a.code.meetUpdatePolicies(v, map[*catalog.Relation]bool{})
 	}
 	if slices.ContainsFunc(a.Names.Meanings(v), func(r *catalog.Relation) bool { return r.UserTypes }) {

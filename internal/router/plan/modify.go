@@ -34,7 +34,7 @@ func (a *analysis) insert(stmt *pg.InsertStmt, outer *confine.Namespace) confine
 		both := n.Seeing(a.Beside(target.RowSource, target.Aliased("excluded", nil)))
 		a.walk(both, conflict.GetWhereClause())
 		if len(conflict.GetTargetList()) > 0 {
-			a.code.fire(stmt.GetRelation(), catalog.Update)
+			a.code.fire(stmt.GetRelation(), catalog.Update, conflict.GetTargetList()...)
 		}
 		a.copies.lockAssigned(stmt.GetRelation(), conflict.GetTargetList(), true)
 		moved = a.assign(both, target, conflict.GetTargetList())
@@ -64,7 +64,7 @@ func (a *analysis) change(stmt ast.ChangeStmt, from, assignments []*pg.Node, out
 	defer a.EndWith(stmt.GetWithClause(), n)
 
 	first := a.NextSlot()
-	target := a.open(stmt.GetRelation(), terse.Choose(assignments == nil, catalog.Delete, catalog.Update))
+	target := a.open(stmt.GetRelation(), terse.Choose(assignments == nil, catalog.Delete, catalog.Update), assignments...)
 	a.draws.noteAssignedDefaults(stmt.GetRelation(), assignments)
 	a.copies.lockAssigned(stmt.GetRelation(), assignments, false)
 	n = n.Seeing(a.from(n, target.RowSource, from))

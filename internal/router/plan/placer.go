@@ -108,6 +108,6 @@ func refusalOf(n finding.Need) error {
 			fmt.Sprintf("Give %q as a literal or a parameter. To change a row's key, delete it and insert another.", n.Table.Key))
 	}
 	return sqlerr.Unsupported(fmt.Sprintf("this statement on all shards of %q", n.Table.Name),
-		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can use no user function or ctid, "+
+		fmt.Sprintf("Compare %q with a literal or a parameter. Without that, a statement can use no ctid, nor a function that uses tables, "+
 			"and one that writes or locks rows can have no ORDER BY, LIMIT or unsharded table, and must join on the key.", n.Table.Key))
 }

@@ -13,8 +13,8 @@ const (
 	Dynamic Effect = iota
 	// NeedsHome is for what only shard 0 can run.
 	NeedsHome
-	// HiddenClock asks when the transaction began, in a text that no router can rewrite.
-	HiddenClock
+	// WrappedClock calls now() in code or in a view, where that goes by the setting in which a router shares the time. A plan that has it has [HiddenClock] too.
+	WrappedClock
 	// AsksPID calls pg_backend_pid.
 	AsksPID
 	// TransactionLock uses an advisory lock of the transaction's.
@@ -81,8 +81,8 @@ const (
 
 	// SharedClock fires a trigger that takes the time from the setting in which a router shares it.
 	SharedClock
-	// WrappedClock calls now() in code or in a view, where that goes by the same setting. A plan that has it has [HiddenClock] too.
-	WrappedClock
+	// HiddenClock asks when the transaction began, in a text that no router can rewrite.
+	HiddenClock
 	// ChecksClock meets a constraint that asks when the statement began.
 	ChecksClock
 	// StatementClock joins it for a function that asks that.
@@ -155,6 +155,8 @@ const (
 	NoSnapshot
 	// Opaque calls users' code that may write.
 	Opaque
+	// CallsPure calls a function that would be [Opaque] by its declaration, but only computes. No finished plan has it.
+	CallsPure
 	// CallsVolatile calls a user's function that is declared so.
 	CallsVolatile
 	// NamesTransaction asks for the transaction's id.

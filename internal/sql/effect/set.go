@@ -74,6 +74,7 @@ func (s *Set) Inherit(code Set) {
 func (s *Set) AddImplied() {
 	if s.Has(Dynamic) {
 		s.Inherit(assumed)
+		s.AddIf(s.Has(Undeclarable), HiddenClock)
 	}
 	s.AddIf(s.Has(Fetches), Draws) // the cursor's query may
 	s.AddIf(s.Has(Declared), NeedsPrimary)

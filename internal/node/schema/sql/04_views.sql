@@ -116,8 +116,9 @@ BEGIN
         UNION ALL SELECT 'domain', 0, 0, 'iu', (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) FROM pg_attribute
             WHERE attrelid = relation AND attnum > 0 AND atttypid >= 10000 -- no lower type is a domain
         UNION ALL SELECT CASE WHEN c.relrowsecurity THEN 'policy' ELSE 'unused' END, tableoid, oid,
-            CASE polcmd WHEN 'a' THEN 'i' WHEN 'w' THEN 'u' WHEN 'd' THEN 'd' ELSE 'siud' END, part
-            FROM pg_policy, LATERAL (VALUES (polqual), (polwithcheck)) AS parts (part) WHERE polrelid = relation
+            CASE polcmd WHEN 'a' THEN 'i' WHEN 'w' THEN 'u' WHEN 'd' THEN 'd' ELSE otherwise END, part
+            -- Routers take 'iu' for a default or a check.
+            FROM pg_policy, LATERAL (VALUES (polqual, 'siud'), (polwithcheck, 'ui')) AS parts (part, otherwise) WHERE polrelid = relation
     ) AS stored WHERE adbin IS NOT NULL;
 END $$;
 

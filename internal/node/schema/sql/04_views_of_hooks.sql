@@ -32,6 +32,8 @@ BEGIN
         SELECT jsonb_build_object('on', events, 'trigger', jsonb_build_object('schema', zoneproof.schema_name(pronamespace), 'name', proname),
             'after', t.tgtype & 66 = 0, -- 2 is BEFORE, and 64 INSTEAD OF
             'per_statement', t.tgtype & 1 = 0, 'deferrable', t.tgdeferrable, 'rows', array_remove(ARRAY[t.tgoldtable, t.tgnewtable], NULL))
+            || coalesce((SELECT jsonb_build_object('columns', array_agg(attname ORDER BY attnum)) FROM pg_attribute
+                WHERE attrelid = t.tgrelid AND attnum = ANY (t.tgattr) HAVING bool_and(attgenerated = '')), '{}')
         FROM pg_proc WHERE oid = t.tgfoid AND oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace;
         IF t.tgqual IS NOT NULL THEN
             RETURN QUERY

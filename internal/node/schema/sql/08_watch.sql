@@ -103,6 +103,15 @@ LANGUAGE sql STABLE AS $$
         OR EXISTS (SELECT FROM zoneproof.functions WHERE NOT compiled AND strpos(document ->> 'sql', quote_ident(proname) || '(') > 0)
 $$;
 
+CREATE OR REPLACE FUNCTION zoneproof.reads_own_time(findings jsonb) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+    SELECT (findings -> 'clock')::boolean
+        OR EXISTS (SELECT FROM jsonb_array_elements_text(findings -> 'made') AS made WHERE zoneproof.time_form(made::oid) IS NOT NULL)
+        OR EXISTS (SELECT FROM pg_proc WHERE oid IN (SELECT zoneproof.dynamic_objects(findings))
+            AND (proname ~ '(populate|^jsonb?_to)_record(set)?$' OR proargtypes[0] = 'cstring'::regtype))
+        OR EXISTS (SELECT FROM zoneproof.dynamic_objects(findings) AS called WHERE zoneproof.tree_reads_clock(format(':funcid %s ', called)))
+$$;
+
 -- Beside a key, dynamic SQL may use the rows that its shard has whole. It may insert any, since the guard checks those.
 CREATE OR REPLACE FUNCTION zoneproof.breaches_of_declaration(findings jsonb) RETURNS SETOF text
 LANGUAGE sql STABLE AS $$
@@ -125,11 +134,7 @@ LANGUAGE sql STABLE AS $$
     UNION ALL
     SELECT 'use an OID as a number off shard 0' WHERE (findings -> 'numbers')::boolean AND zoneproof.this_shard() <> 0
     UNION ALL
-    SELECT 'read the time on a transaction''s second shard' WHERE (findings -> 'foreign_time')::boolean AND ((findings -> 'clock')::boolean
-        OR EXISTS (SELECT FROM jsonb_array_elements_text(findings -> 'made') AS made WHERE zoneproof.time_form(made::oid) IS NOT NULL)
-        OR EXISTS (SELECT FROM pg_proc WHERE oid IN (SELECT zoneproof.dynamic_objects(findings))
-            AND (proname ~ '(populate|^jsonb?_to)_record(set)?$' OR proargtypes[0] = 'cstring'::regtype))
-        OR EXISTS (SELECT FROM zoneproof.dynamic_objects(findings) AS called WHERE zoneproof.tree_reads_clock(format(':funcid %s ', called))))
+    SELECT 'read the time on a transaction''s second shard' WHERE (findings -> 'foreign_time')::boolean AND zoneproof.reads_own_time(findings)
     UNION ALL
     SELECT format('call %I', proname) FROM pg_proc WHERE oid IN (SELECT zoneproof.dynamic_objects(findings))
         AND (oid < 16384 AND provolatile = 'v' AND oid NOT IN (SELECT oid FROM zoneproof.wrapped)
@@ -156,6 +161,11 @@ BEGIN
         PERFORM zoneproof.refuse(format('a statement that names no key ran dynamic SQL that used sharded table %s', relid::regclass),
             'It would see one shard''s rows. Use static SQL, or EXECUTE of a literal with USING.')
         FROM zoneproof.dynamic_uses(findings) JOIN zoneproof.placements USING (relid) WHERE key IS NOT NULL;
+    END IF;
+    IF findings @> '{"keyed": false, "foreign_time": true}' THEN -- no tree shows what a command or inlined code reads
+        PERFORM zoneproof.refuse('dynamic SQL that may read its own shard''s time is not supported on this transaction''s second shard',
+            'Run it first. Or else pass the time to its function as an argument, and let it run only queries, and none of your functions or triggers.')
+        WHERE zoneproof.reads_own_time(findings) OR findings -> 'commands' <> '[]' OR EXISTS (SELECT FROM zoneproof.code_reached(findings));
     END IF;
     PERFORM zoneproof.refuse(format('%s in dynamic SQL is not supported', fact), 'It would describe one shard alone. Use it in a statement of its own.')
     FROM zoneproof.facts_of_one_shard(findings, string_to_array(built_ins, ',')) AS fact;

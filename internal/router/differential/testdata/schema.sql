@@ -18,3 +18,6 @@ CREATE TABLE u (id int, k bigint NOT NULL, w int);
 CREATE VIEW paid AS SELECT customer_id, id, total FROM orders WHERE status = 'paid';
 CREATE VIEW statuses AS SELECT status, count(*) FROM orders GROUP BY 1;
 CREATE VIEW gift_statuses AS WITH statuses AS (SELECT status, count(*) FROM orders WHERE gift GROUP BY 1) TABLE statuses;
+CREATE VIEW placed AS SELECT customer_id, id, total, now() AS seen FROM orders WHERE placed < now();
+CREATE FUNCTION gross(net numeric) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN net * 6 / 5; END';
+CREATE FUNCTION band(total numeric) RETURNS int STABLE LANGUAGE sql AS 'SELECT (total / 20)::int';

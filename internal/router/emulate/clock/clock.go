@@ -17,7 +17,7 @@ const timestampLayout = "2006-01-02 15:04:05.000000Z07:00"
 // ErrOwnClock refuses code that would read a second shard's clock.
 var ErrOwnClock = pgmsg.Unsupported("a function, view, default, constraint or item of FROM that reads the time, or may make one of text, is not supported on this transaction's second shard",
 	"A transaction has the time of the shard where it first reads a clock. Run this first, or give the time in the statement itself. "+
-		"In a statement on one shard, a function, view or policy may write now() for CURRENT_TIMESTAMP, and now()::date for CURRENT_DATE. "+
+		"A function, view or policy may write now() for CURRENT_TIMESTAMP, and now()::date for CURRENT_DATE. "+
 		"Text may be the word now: write value::zoneproof.timeless::timestamptz, or use to_timestamp. "+
 		"A trigger's own function may use any form; if release 0.1.0 stored it, run its CREATE OR REPLACE FUNCTION again.")
 
@@ -145,7 +145,10 @@ func (k *Keeper) HearTime(reply *wire.Reply, sent, now time.Time) {
 // OnOneClock returns the text that a statement must run with.
 func (k *Keeper) OnOneClock(p *plan.Plan, at Site, sql string) (string, error) {
 	c := k.tx
-	given := p.Has(effect.GivenClock) && !at.Several && !c.IsShards(at) && k.host.Upgraded()
+	given, err := k.givesCodeTime(p, at)
+	if err != nil {
+		return "", err
+	}
 	hidden := p.Has(effect.HiddenClock) && !given || p.Has(effect.DefaultClock)
 	shared := p.Has(effect.SharedClock) || given
 	c.fixed = c.fixed || p.Has(effect.Clock) && !hidden && c.placed // it can be given the first part's
@@ -173,6 +176,20 @@ func (k *Keeper) OnOneClock(p *plan.Plan, at Site, sql string) (string, error) {
 		now = k.Now()
 	}
 	return plan.PinClock(sql, c.pinned, now), nil
+}
+
+// givesCodeTime reports whether a statement's code must get the time from a setting. Dynamic SQL does only as
+// a last resort, since its node must then refuse whatever might read the shard's own.
+func (k *Keeper) givesCodeTime(p *plan.Plan, at Site) (bool, error) {
+	switch c := k.tx; {
+	case !p.Has(effect.GivenClock) || c.IsShards(at) || !k.host.Upgraded():
+		return false, nil
+	case !p.Has(effect.Dynamic):
+		return true, nil
+	case c.Take(at):
+		return false, nil
+	}
+	return true, k.host.ShareSetting(plan.ForeignTimeSetting, "on")
 }
 
 // takesClockByRows is true of a COPY whose rows choose the shard whose clock it takes.

@@ -88,7 +88,7 @@ const (
 
 func claimOf(p *plan.Plan) claim {
 	switch {
-	case p.Has(effect.HiddenClock) && !p.Has(effect.GivenClock):
+	case p.Has(effect.HiddenClock) && !p.Has(effect.GivenClock), p.Has(effect.Dynamic):
 		return ownClock
 	case p.MayWrite() || p.HasAny(effect.Clock, effect.HiddenClock, effect.AsksStart):
 		return writesOrAsks
