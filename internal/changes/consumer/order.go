@@ -124,11 +124,11 @@ func (l *lane) takeMove(ctx context.Context, line []byte, resume string) error {
 		return ErrNotRouter
 	case move.Snapshot:
 		l.opening = append(l.opening, *move.Moved)
-	default:
+	case move.Moved.To == l.shard:
 		l.reach(l.shard, move.Moved.Step-1, l.opening)
-		if move.Moved.To == l.shard {
-			err = l.await(ctx, *move.Moved)
-		}
+		err = l.await(ctx, *move.Moved)
+	default: // after a vouch, this step stands for the lost ones too
+		l.reach(l.shard, move.Tenure, l.opening)
 	}
 	if err != nil {
 		return err

@@ -201,3 +201,16 @@ func TestEachRowsLinesComeInOrderWheneverTheSnapshotsWereTaken(t *testing.T) {
 		})
 	}
 }
+
+func TestAStepThatAVouchLostWaitsForTheDeletesThatReplaceIt(t *testing.T) {
+	lost := changes.Moved{From: 0, To: 1, Step: 1}
+	source := &modelShard{}
+	mends := changes.Head{Moved: &changes.Moved{From: 0, To: -1, Step: 1_000_000}}
+	source.write(mends.Moved.Step, false, []modelLine{{Head: mends, op: changes.Move}, {Head: mends, op: changes.Delete}}, 2)
+	l := &lane{order: newOrder(), deliver: func([]byte, string) error { return nil }}
+	for _, b := range source.stream {
+		require.False(t, l.passed(lost.From, lost.Step, map[int]owners.Tenure{}))
+		require.NoError(t, l.take(t.Context(), b))
+	}
+	require.NoError(t, l.await(t.Context(), lost))
+}

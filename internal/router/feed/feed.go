@@ -30,6 +30,7 @@ const maxReaders = 2048
 // Fleet is the part of a *fleet.Fleet that a feed uses.
 type Fleet interface {
 	Topology() *topology.Topology
+	Map() *owners.Map
 	Sources(shard int) ([]fleet.Source, <-chan struct{})
 	Dial(ctx context.Context, shard int, zone topology.Zone, purpose link.Purpose) (net.Conn, error)
 }
@@ -45,8 +46,7 @@ func NewServer(f Fleet) *Server { return &Server{fleet: f, readers: semaphore.Ne
 
 // Streams answers zoneproof.streams().
 func (s *Server) Streams() (string, error) {
-	t := s.fleet.Topology()
-	text, err := json.Marshal(calls.Streams{Cluster: t.Cluster, Shards: len(t.Shards), Moves: true})
+	text, err := json.Marshal(calls.Streams{Cluster: s.fleet.Topology().Cluster, Shards: s.fleet.Map().Shards(), Moves: true})
 	return string(text), err
 }
 
@@ -107,7 +107,7 @@ func (f *Feed) Next(ctx context.Context, call Call) (answer Answer, err error) {
 
 func (f *Feed) start(call Call) (*reader, error) {
 	shard, after := call.Shard, call.After
-	if shards := len(f.server.fleet.Topology().Shards); shard < 0 || shard >= shards {
+	if shards := f.server.fleet.Map().Shards(); shard < 0 || shard >= shards {
 		return nil, failure(calls.CodeBadArgument, "", "no shard %d: the shards are 0 to %d", shard, shards-1)
 	}
 	request, err := requestAfter(shard, after)

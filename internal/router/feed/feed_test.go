@@ -77,6 +77,8 @@ func (s *seats) Topology() *topology.Topology {
 	return &topology.Topology{Shards: make([]topology.Shard, 1)}
 }
 
+func (s *seats) Map() *owners.Map { return owners.Founding(s.Topology()) }
+
 func (s *seats) Sources(int) ([]fleet.Source, <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
