@@ -210,7 +210,7 @@ func (s site) farPolicies() {
 	s.do("CREATE TABLE members (k int)", "CREATE TABLE venues (k int); SELECT zoneproof.reference_table('venues')",
 		"CREATE FUNCTION allowed() RETURNS bool LANGUAGE plpgsql AS $$BEGIN EXECUTE current_setting('app.check'); RETURN true; END$$")
 	policies := map[string]string{
-		"offers":  "now() < '2000-01-01'",
+		"offers":  "CURRENT_TIMESTAMP < '2000-01-01'",
 		"carts":   "k IN (SELECT k FROM members) AND allowed()",
 		"members": "k NOT IN (SELECT k FROM offers)",
 		"venues":  "k IN (SELECT k FROM offers)",
