@@ -11,24 +11,34 @@ import (
 
 const urlUsage = "a router's `URL`, for the database's owner; PGPASSWORD may hold the password"
 
-func loadCommand() *cobra.Command {
-	var load move.Load
-	var keys, references []string
-	var check bool
-	cmd := &cobra.Command{
-		Use:   "load --url URL [--shard TABLE=COLUMN]... [--reference TABLE]... [--check] [FILE]",
-		Short: "Load what pg_dump wrote, and shard its tables",
-		Long: `Load a dump in pg_dump's plain format, from FILE or standard input.
+const loadHelp = `Load a dump in pg_dump's plain format, from FILE or standard input.
 
 Each table named by --shard is sharded before its rows come. So is each that was
 sharded when "zoneproof dump" wrote it. The others live on shard 0. A load carries on
 through failovers. If it stops, the same command on the same dump goes on where it did.
 
 It stops if text would sort otherwise than in the source. Only a dump that was made
-with --create, or by "zoneproof dump", says how that was.`,
+with --create, or by "zoneproof dump", says how that was.
+
+With --follow it copies a PostgreSQL that stays in use, and applies its changes until
+it is stopped. Adding --cut-over compares both sides, makes the source refuse writes,
+and lets the cluster take them. After any failure, run the same command again.`
+
+func loadCommand() *cobra.Command {
+	var load move.Load
+	var keys, references []string
+	var check bool
+	var live liveLoad
+	cmd := &cobra.Command{
+		Use:   "load --url URL [--shard TABLE=COLUMN]... [--reference TABLE]... [--check] [FILE | --follow SOURCE [--cut-over | --abandon]]",
+		Short: "Load what pg_dump wrote, or a live PostgreSQL, and shard its tables",
+		Long:  loadHelp,
 		Example: `  pg_dump --create --no-owner --no-privileges --file shop.sql shop
   zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id --check shop.sql
-  zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id shop.sql`,
+  zoneproof load --url "$ROUTER0" --shard seats=event_id --shard orders=event_id shop.sql
+
+  zoneproof load --url "$ROUTER0" --shard seats=event_id --follow "$OLD"
+  zoneproof load --url "$ROUTER0" --follow "$OLD" --cut-over`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			for _, text := range keys {
@@ -42,6 +52,9 @@ with --create, or by "zoneproof dump", says how that was.`,
 				load.Keys = append(load.Keys, move.NewKey(table, ""))
 			}
 			load.Dump, load.Progress = cmd.InOrStdin(), cmd.ErrOrStderr()
+			if live.isAsked(cmd) {
+				return live.run(cmd.Context(), load, check, args)
+			}
 			if len(args) == 1 && args[0] != "-" {
 				file, err := os.Open(args[0])
 				if err != nil {
@@ -70,6 +83,7 @@ with --create, or by "zoneproof dump", says how that was.`,
 	})
 	cmd.Flags().BoolVar(&load.AcceptCollation, "accept-collation", false, "go on although text will sort otherwise than in the source")
 	cmd.Flags().BoolVar(&check, "check", false, "change nothing, and list the schema's statements that would fail")
+	live.addFlags(cmd)
 	requireFlags(cmd, "url")
 	return cmd
 }

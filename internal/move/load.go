@@ -87,16 +87,8 @@ type loader struct {
 func (l Load) Run(ctx context.Context) error {
 	return l.with(ctx, func(w *loader) error {
 		steps := newSteps(w)
-		if err := steps.openLedger(ctx); err != nil {
-			return explain(&statement{sql: "record the load's progress"}, err)
-		}
-		stop := w.progress.report(l.Progress)
-		err := w.each(ctx, steps.apply)
-		err = cmp.Or(steps.finishBatches(), err, steps.earlier.emptied) // a batch's error is the earlier
-		if stop(); errors.Is(err, errEmptied) || errors.Is(err, errUncarried) || errors.Is(err, errOtherCollation) {
+		if err := steps.takeAll(ctx); err != nil {
 			return err
-		} else if err != nil {
-			return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)
 		}
 		// A sample of the rows takes little time, and the first queries need it.
 		if err := w.insist(ctx, func() error { return errors.Join(w.exec(ctx, "ANALYZE"), w.exec(ctx, dropLedger)) }); err != nil {
@@ -110,7 +102,30 @@ func (l Load) Run(ctx context.Context) error {
 	})
 }
 
+func (s *steps) takeAll(ctx context.Context) error {
+	if err := s.openLedger(ctx); err != nil {
+		return explain(&statement{sql: "record the load's progress"}, err)
+	}
+	stop := s.progress.report(s.Progress)
+	err := s.each(ctx, s.apply)
+	err = cmp.Or(s.finishBatches(), err, s.earlier.emptied) // a batch's error is the earlier
+	if stop(); err == nil || errors.Is(err, errEmptied) || errors.Is(err, errUncarried) || errors.Is(err, errOtherCollation) {
+		return err
+	}
+	return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)
+}
+
+// with first says how text will sort.
 func (l Load) with(ctx context.Context, work func(*loader) error) error {
+	return l.connected(ctx, func(w *loader) error {
+		if err := w.announceOrder(ctx); err != nil {
+			return err
+		}
+		return work(w)
+	})
+}
+
+func (l Load) connected(ctx context.Context, work func(*loader) error) error {
 	c, err := connect(ctx, l.URL)
 	if err != nil {
 		return err
@@ -119,11 +134,7 @@ func (l Load) with(ctx context.Context, work func(*loader) error) error {
 	if l.BatchBytes == 0 {
 		l.BatchBytes = defaultBatchBytes
 	}
-	w := &loader{Load: l, client: c, progress: newProgress(l.Size)}
-	if err := w.announceOrder(ctx); err != nil {
-		return err
-	}
-	return work(w)
+	return work(&loader{Load: l, client: c, progress: newProgress(l.Size)})
 }
 
 // each visits the dump's statements while it reads the next, with the calls of shard_table among them.

@@ -24,7 +24,7 @@ func (w *dumper) section(name string) func(context.Context) error {
 		if w.NoRoles {
 			args = append(args, "--no-owner", "--no-privileges")
 		}
-		text, err := w.pgDump(ctx, args...)
+		text, err := pgDump(ctx, w.URL, w.config.Password, args...)
 		if err == nil {
 			text, err = w.quoteNotNulls(ctx, text)
 		}
@@ -55,19 +55,18 @@ func (w *dumper) define(st *statement) error {
 	return err
 }
 
-func (w *dumper) pgDump(ctx context.Context, args ...string) (string, error) {
+func pgDump(ctx context.Context, target, password string, args ...string) (string, error) {
 	bin, err := workspace.FindBin()
 	if err != nil {
 		return "", err
 	}
-	target := w.URL
-	if parsed, err := url.Parse(w.URL); err == nil && parsed.User != nil { // other users can read a command line
+	if parsed, err := url.Parse(target); err == nil && parsed.User != nil { // other users can read a command line
 		parsed.User = url.User(parsed.User.Username())
 		target = parsed.String()
 	}
 	var complaints bytes.Buffer
 	cmd := exec.CommandContext(ctx, filepath.Join(bin, "pg_dump"), append(args, "--no-password", "--dbname", target)...)
-	cmd.Env, cmd.Stderr = append(cmd.Environ(), "PGPASSWORD="+w.config.Password), &complaints
+	cmd.Env, cmd.Stderr = append(cmd.Environ(), "PGPASSWORD="+password), &complaints
 	text, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("pg_dump: %w: %s", err, bytes.TrimSpace(complaints.Bytes()))

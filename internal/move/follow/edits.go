@@ -1,0 +1,203 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// edits is what some changes come to for one table: rows to delete, and then rows to insert. So it doesn't matter whether
+// a row changes its shard or partition, or in which order rows pass a unique value on.
+type edits struct {
+	*table
+	// Both are by identity.
+	gone, added map[string]alike
+}
+
+// alike is some identical rows. Only a table with no key has more than one.
+type alike struct {
+	row   row
+	count int
+}
+
+func newEdits(t *table) *edits {
+	return &edits{table: t, gone: map[string]alike{}, added: map[string]alike{}}
+}
+
+func (e *edits) identity(r row) string {
+	if len(e.Key) == 0 {
+		return r.digest()
+	}
+	var key row
+	for i, c := range e.Columns {
+		if e.identifies(c) {
+			key = append(key, r[i])
+		}
+	}
+	return key.line()
+}
+
+func (e *edits) insert(r row) {
+	id := e.identity(r)
+	e.added[id] = alike{r, e.added[id].count + 1}
+}
+
+// delete needs only the columns that identify the row.
+func (e *edits) delete(r row) {
+	id := e.identity(r)
+	switch added := e.added[id]; added.count {
+	case 0:
+		e.gone[id] = alike{r, e.gone[id].count + 1}
+	case 1:
+		delete(e.added, id)
+	default:
+		e.added[id] = alike{added.row, added.count - 1}
+	}
+}
+
+// current returns the whole of the row that has a key.
+func (e *edits) current(ctx context.Context, c *cluster, key row) (row, error) {
+	if added, ok := e.added[e.identity(key)]; ok {
+		return added.row, nil
+	}
+	var conditions []string
+	var values [][]byte
+	for i, column := range e.Columns {
+		if e.identifies(column) {
+			values = append(values, []byte(*key[i]))
+			conditions = append(conditions, fmt.Sprintf("%s %s $%d::%s", quote(column.Name), e.Key[column.Name], len(values), column.Type))
+		}
+	}
+	sql := fmt.Sprintf("SELECT %s FROM %s WHERE %s", e.columnList(), e.only(), strings.Join(conditions, " AND "))
+	found := c.PgConn().ExecParams(ctx, sql, values, nil, nil, nil).Read()
+	if found.Err != nil {
+		return nil, fmt.Errorf("read a row of %s: %w", e.Name, found.Err)
+	}
+	if len(found.Rows) != 1 {
+		return nil, e.lacksRows()
+	}
+	whole := make(row, len(e.Columns))
+	for i, value := range found.Rows[0] {
+		if value != nil {
+			whole[i] = new(string(value))
+		}
+	}
+	return whole, nil
+}
+
+func (e *edits) lacksRows() error {
+	return e.astray("the cluster lacks a row that the source has changed")
+}
+
+func (e *edits) write(ctx context.Context, c *cluster) (err error) {
+	switch {
+	case len(e.gone) == 0:
+	case len(e.Key) > 0:
+		err = e.deleteByKey(ctx, c)
+	default:
+		err = e.deleteByDigest(ctx, c)
+	}
+	if err != nil || len(e.added) == 0 {
+		return err
+	}
+	var lines []io.Reader
+	for _, added := range e.added {
+		lines = append(lines, &repeated{text: added.row.line(), times: added.count})
+	}
+	_, err = c.PgConn().CopyFrom(ctx, filling{io.MultiReader(lines...)}, e.copyIn())
+	return err
+}
+
+// goneByColumn has an array for each column.
+func (e *edits) goneByColumn() [][]*string {
+	arrays := make([][]*string, len(e.Columns))
+	for _, gone := range e.gone {
+		for i, value := range gone.row {
+			arrays[i] = append(arrays[i], value)
+		}
+	}
+	return arrays
+}
+
+func (e *edits) deleteByKey(ctx context.Context, c *cluster) error {
+	var arrays []any
+	var parameters, names, conditions []string
+	for i, values := range e.goneByColumn() {
+		if column := e.Columns[i]; e.identifies(column) {
+			arrays = append(arrays, values)
+			parameters, names = append(parameters, fmt.Sprintf("$%d::text[]", len(arrays))), append(names, quote(column.Name))
+			conditions = append(conditions, fmt.Sprintf("t.%s %s gone.%[1]s::%[3]s", quote(column.Name), e.Key[column.Name], column.Type))
+		}
+	}
+	tag, err := c.Exec(ctx, fmt.Sprintf("DELETE FROM %s AS t USING unnest(%s) AS gone (%s) WHERE %s",
+		e.only(), strings.Join(parameters, ", "), strings.Join(names, ", "), strings.Join(conditions, " AND ")), arrays...)
+	if err == nil && tag.RowsAffected() != int64(len(e.gone)) {
+		return e.lacksRows()
+	}
+	return err
+}
+
+// narrowingTypes are compared before a row's digest is, so that a shard key or an index can narrow the search.
+var narrowingTypes = []string{"smallint", "integer", "bigint", "uuid", "text", "character varying"}
+
+// deleteByDigest reads the table once at most. It takes all of some identical rows, and adds again those that are to stay.
+func (e *edits) deleteByDigest(ctx context.Context, c *cluster) error {
+	var arrays []any
+	var conditions []string
+	among := func(expression, typeName string, values any) {
+		arrays = append(arrays, values)
+		conditions = append(conditions, fmt.Sprintf("%s = ANY ($%d::%s[])", expression, len(arrays), typeName))
+	}
+	for i, values := range e.goneByColumn() {
+		if column := e.Columns[i]; slices.Contains(narrowingTypes, column.Type) && !slices.Contains(values, nil) {
+			among(quote(column.Name), column.Type, values)
+		}
+	}
+	among(e.digest(), "text", slices.Collect(maps.Keys(e.gone)))
+	var id string
+	sql := fmt.Sprintf("DELETE FROM %s WHERE %s RETURNING %s", e.only(), strings.Join(conditions, " AND "), e.digest())
+	rows, _ := c.Query(ctx, sql, arrays...) // the rows have its error
+	deleted := map[string]int{}
+	if _, err := pgx.ForEachRow(rows, []any{&id}, func() error { deleted[id]++; return nil }); err != nil {
+		return err
+	}
+	for id, gone := range e.gone {
+		if surplus := deleted[id] - gone.count; surplus < 0 {
+			return e.lacksRows()
+		} else if surplus > 0 {
+			e.added[id] = alike{gone.row, e.added[id].count + surplus}
+		}
+	}
+	return nil
+}
+
+// repeated reads a text some times over.
+type repeated struct {
+	text      string
+	times, at int
+}
+
+func (r *repeated) Read(into []byte) (int, error) {
+	if r.at == len(r.text)*r.times {
+		return 0, io.EOF
+	}
+	n := copy(into, r.text[r.at%len(r.text):])
+	r.at += n
+	return n, nil
+}
+
+// filling makes long reads of short ones, since each read becomes a message.
+type filling struct{ io.Reader }
+
+func (f filling) Read(into []byte) (int, error) {
+	n, err := io.ReadFull(f.Reader, into)
+	if n > 0 {
+		err = nil
+	}
+	return n, err
+}

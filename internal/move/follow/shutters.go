@@ -1,0 +1,88 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"zoneproof/internal/chans"
+	"zoneproof/internal/pgsql"
+)
+
+// A shutter is a trigger that refuses the writes of a table of the source while the view "shut" exists. Even an old
+// snapshot finds a new relation, once its transaction has taken a new lock. Each writer holds a lock on "writers", by which
+// it can be outlasted. It looks before it takes that too, so that it doesn't queue behind whoever is outlasting the others.
+const (
+	isShut    = "to_regclass('zoneproof_follow.shut') IS NOT NULL"
+	shutSQL   = "CREATE OR REPLACE VIEW zoneproof_follow.shut AS SELECT"
+	reopenSQL = "DROP VIEW IF EXISTS zoneproof_follow.shut"
+
+	shutterSQL = `CREATE TABLE IF NOT EXISTS zoneproof_follow.writers ();
+		CREATE OR REPLACE FUNCTION zoneproof_follow.shutter() RETURNS trigger
+		LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+			IF NOT ` + isShut + ` THEN
+				LOCK zoneproof_follow.writers IN ROW SHARE MODE;
+				IF NOT ` + isShut + ` THEN
+					RETURN NULL;
+				END IF;
+			END IF;
+			RAISE read_only_sql_transaction USING MESSAGE = 'this database takes no writes, since it has been cut over to a cluster',
+				HINT = 'Write to the cluster. If that refuses too, run zoneproof load --cut-over again.';
+		END $$`
+
+	// Each of these gives a transaction for each table. Its first lock holds up no writer, and ends an autovacuum.
+	brieflyLocked   = `'LOCK ONLY %1$s IN SHARE UPDATE EXCLUSIVE MODE; SET LOCAL lock_timeout = 200; '`
+	missingShutters = `SELECT format(` + brieflyLocked + ` ||
+		'CREATE OR REPLACE TRIGGER zoneproof_follow BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION zoneproof_follow.shutter();
+		ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER zoneproof_follow', oid::regclass)
+		FROM ` + relations + ` WHERE relkind IN ('r', 'p') AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'zoneproof_follow' AND tgenabled = 'A')`
+	presentShutters = `SELECT format(` + brieflyLocked + ` || 'DROP TRIGGER zoneproof_follow ON %1$s', tgrelid::regclass)
+		FROM pg_trigger WHERE tgname = 'zoneproof_follow'`
+
+	writersSQL = `SELECT coalesce('process ' || pid, 'a prepared transaction') FROM pg_locks WHERE relation = 'zoneproof_follow.writers'::regclass AND granted`
+)
+
+func (a *attempt) addShutters(ctx context.Context) error {
+	if err := a.source.exec(ctx, shutterSQL); err != nil {
+		return err
+	}
+	return a.alterEach(ctx, missingShutters)
+}
+
+func (a *attempt) removeShutters(ctx context.Context) error {
+	if err := a.alterEach(ctx, presentShutters); err != nil {
+		return err
+	}
+	return a.source.exec(ctx, dropOwnSQL)
+}
+
+// alterEach takes one table at a time, so that it can't deadlock with the application.
+func (a *attempt) alterEach(ctx context.Context, query string) error {
+	left, err := a.source.texts(ctx, query)
+	for err == nil && len(left) > 0 {
+		if err = a.source.exec(ctx, left[0]); err == nil {
+			left = left[1:]
+		} else if pgsql.State(err) == lockNotAvailable && chans.Sleep(ctx, time.Second) {
+			table, _, _ := strings.Cut(strings.TrimPrefix(left[0], "LOCK ONLY "), " IN SHARE")
+			a.say.Printf("Waiting for a long transaction that uses %s.", table)
+			err = nil
+		}
+	}
+	return err
+}
+
+// shut returns once no write can commit any more.
+func (s source) shut(ctx context.Context, within time.Duration) error {
+	if err := s.exec(ctx, shutSQL); err != nil {
+		return err
+	}
+	err := s.exec(ctx, fmt.Sprintf("SET LOCAL lock_timeout = %d; LOCK zoneproof_follow.writers IN EXCLUSIVE MODE", max(within.Milliseconds(), 1)))
+	if pgsql.State(err) == lockNotAvailable {
+		writers, _ := s.texts(ctx, writersSQL) // only to word the error
+		return fmt.Errorf("a transaction that has written to the source did not end within --max-pause: %s", strings.Join(writers, ", "))
+	}
+	return err
+}
+
+func (s source) reopen(ctx context.Context) error { return s.exec(ctx, reopenSQL) }

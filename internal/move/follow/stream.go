@@ -1,0 +1,89 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+)
+
+// usableSlotSQL gives no name if the slot has passed a position, since PostgreSQL would silently start later.
+const usableSlotSQL = `SELECT slot_name FROM pg_replication_slots WHERE slot_name = ` + slotName + `
+	AND wal_status <> 'lost' AND ('%s' = '0/0' OR '%[1]s' BETWEEN confirmed_flush_lsn AND pg_current_wal_lsn())`
+
+// stream is a walsender that sends the slot's changes.
+type stream struct{ source }
+
+func openStream(ctx context.Context, url string, from pglogrepl.LSN) (stream, error) {
+	walsender, err := connectWalsender(ctx, url)
+	if err != nil {
+		return stream{}, err
+	}
+	s := stream{walsender}
+	if err = s.start(ctx, from); err != nil {
+		s.close()
+	}
+	return s, err
+}
+
+func (s stream) start(ctx context.Context, from pglogrepl.LSN) error {
+	if err := s.exec(ctx, freeSlotSQL); err != nil {
+		return err
+	}
+	slot, err := s.text(ctx, fmt.Sprintf(usableSlotSQL, from))
+	if err != nil {
+		return err
+	}
+	if slot == "" {
+		return errors.New("the source no longer has the changes that the cluster lacks: its slot was dropped or moved, or has passed max_slot_wal_keep_size. " +
+			"Please " + startOver)
+	}
+	return pglogrepl.StartReplication(ctx, s.PgConn(), slot, from, pglogrepl.StartReplicationOptions{
+		PluginArgs: []string{"proto_version '1'", "publication_names '" + ownName + "'", "messages 'true'"},
+	})
+}
+
+// receive returns a keepalive, a message of pgoutput, or nil.
+func (s stream) receive(deadline time.Time) (any, error) {
+	if err := s.PgConn().Conn().SetReadDeadline(deadline); err != nil {
+		return nil, err
+	}
+	message, err := s.PgConn().ReceiveMessage(context.Background())
+	if err != nil && !pgconn.Timeout(err) {
+		return nil, fmt.Errorf("read the source's changes: %w", err)
+	}
+	switch m := message.(type) {
+	case *pgproto3.CopyData:
+		return parse(m.Data)
+	case *pgproto3.ErrorResponse:
+		return nil, fmt.Errorf("read the source's changes: %w", pgconn.ErrorResponseToPgError(m))
+	case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+		return nil, passingError{errors.New("the source is shutting down")}
+	}
+	return nil, nil
+}
+
+func parse(data []byte) (any, error) {
+	if len(data) == 0 {
+		return nil, errors.New("the source has sent an empty message")
+	}
+	if data[0] == pglogrepl.PrimaryKeepaliveMessageByteID {
+		return pglogrepl.ParsePrimaryKeepaliveMessage(data[1:])
+	}
+	record, err := pglogrepl.ParseXLogData(data[1:])
+	if err != nil {
+		return nil, err
+	}
+	// Without a further byte, the library takes an insert with no columns to be cut short.
+	return pglogrepl.Parse(append(slices.Clip(record.WALData), 0))
+}
+
+// confirm lets the source drop the commits before a place.
+func (s stream) confirm(ctx context.Context, lsn pglogrepl.LSN) error {
+	return pglogrepl.SendStandbyStatusUpdate(ctx, s.PgConn(), pglogrepl.StandbyStatusUpdate{WALWritePosition: lsn})
+}

@@ -1,0 +1,45 @@
+-- Changes of the shop and of the odd tables.
+INSERT INTO orders (event_id, seat_id) SELECT e, 1 FROM generate_series(1, 40) e;
+UPDATE orders SET id = DEFAULT, note = 'new' WHERE seat_id = 7;
+DELETE FROM orders WHERE event_id = 40;
+DELETE FROM events WHERE id = 40;
+UPDATE seats SET price = price + 5 WHERE id < 5;
+UPDATE venues SET name = 'ARÉNA' WHERE id = 1;
+INSERT INTO venues (name) VALUES ('Hall');
+UPDATE billing."Payments" SET paid = paid + 20, customer = md5(id || 'x')::uuid;
+TRUNCATE billing.early;
+INSERT INTO nothing SELECT FROM generate_series(1, 3);
+DELETE FROM nothing WHERE ctid = '(0,1)';
+SELECT nextval('billing.invoice_numbers');
+
+UPDATE documents SET reads = 5;
+UPDATE documents SET owner = owner + 10, name = 'NÄME';
+UPDATE drafts SET owner = owner + 10;
+BEGIN;
+INSERT INTO documents VALUES (99, 'new', repeat('ß', 9000), 0);
+UPDATE documents SET owner = 98 WHERE owner = 99;
+SAVEPOINT undone;
+DELETE FROM documents;
+ROLLBACK TO undone;
+COMMIT;
+
+DELETE FROM visits WHERE ctid IN (SELECT min(ctid) FROM visits WHERE who < 9 GROUP BY who);
+UPDATE visits SET who = 7 WHERE ctid = (SELECT min(ctid) FROM visits WHERE who = 1);
+DELETE FROM visits WHERE amount::text = '1.00' AND note = '';
+INSERT INTO visits (who, amount) SELECT n % 5, n % 2 FROM generate_series(1, 21000) n;
+UPDATE ranks SET place = place + 1;
+UPDATE "Odd ""name""" SET t = 0;
+DELETE FROM ONLY animals WHERE id = 1;
+UPDATE animals SET legs = 3 WHERE legs = 2;
+UPDATE hashed SET id = id + 100 WHERE state <> 'free';
+UPDATE secrets SET secret = 'c';
+BEGIN;
+INSERT INTO gates VALUES (1, 'lost');
+TRUNCATE gates, drafts;
+INSERT INTO gates VALUES (1, 'kept');
+INSERT INTO drafts TABLE documents;
+COMMIT;
+UPDATE drafts SET owner = -owner;
+SELECT pg_logical_emit_message(true, 'other', 'x'), pg_logical_emit_message(false, 'other', 'x');
+CREATE TEMPORARY TABLE scratch (n int PRIMARY KEY);
+VACUUM FULL events;
