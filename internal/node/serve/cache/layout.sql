@@ -3,7 +3,7 @@ WITH RECURSIVE lineage (relation, ancestor) AS (
     SELECT oid, oid FROM pg_class WHERE relkind NOT IN ('i', 'I')
     UNION
     SELECT relation, inhparent FROM lineage JOIN pg_inherits ON inhrelid = ancestor
-), keys AS MATERIALIZED (
+), keys AS NOT MATERIALIZED (
     SELECT relid, attnum, attname FROM zoneproof.placements JOIN pg_attribute ON (attrelid, attnum) = (relid, key)
 ), relations (relation) AS (
     SELECT json_build_object(
@@ -21,9 +21,10 @@ WITH RECURSIVE lineage (relation, ancestor) AS (
             'Number', coalesce(nullif(c.relfilenode, 0), pg_relation_filenode(c.oid))::bigint) END,
         'Leading', ARRAY(
             SELECT json_build_object('Bytes', attlen, 'Alignment', 1 << (strpos('csid', attalign::text) - 1)) FROM pg_attribute
-            WHERE attrelid = c.oid AND attnum BETWEEN 1 AND own.attnum AND own.attname = above.attname ORDER BY attnum))
+            WHERE attrelid = c.oid AND attnum BETWEEN 1
+                AND (SELECT attnum FROM keys WHERE relid = c.oid AND attname = (SELECT attname FROM keys WHERE relid = named.oid))
+            ORDER BY attnum))
     FROM lineage JOIN pg_class c ON c.oid = relation JOIN pg_class named ON named.oid = ancestor
-    LEFT JOIN keys own ON own.relid = relation LEFT JOIN keys above ON above.relid = ancestor
     UNION ALL
     -- A cast to one of these may read 'now'.
     SELECT json_build_object('Name', typname, 'Barred', true) FROM pg_type WHERE typcategory = 'A'
