@@ -19,6 +19,7 @@ Sharding an existing ticket shop by event left 143 of its 735 statements refused
 | Stored code that casts text to a time | The text may be `now`. PostgreSQL calls an input function with no planner in between, so no wrapper can guard it. |
 | An `oid` column as a number, as in `SELECT *` | It may hold a shard's own number, and nothing says of which catalog. |
 | `CURRENT_TIMESTAMP` in a view, on several shards | A keyword can't be wrapped. |
+| `statement_timestamp()` there | Its setting lasts for one command, so a cursor's later rows would have each shard's own. |
 | `now()` inside dynamic SQL on a second shard | We tried to allow it. The node also sees the wrapper's own cast of text, and a tree's context can be forged, so it can't leave that out. |
 | `NULL` and `char(n)` keys | Both change what the guard, the global indexes and a step take for a key's hash, and release 0.2.0 would route them wrongly. Neither was tried. |
 

@@ -59,7 +59,7 @@ func testCodeThatReadsTheTimeOnSeveralShards(t *testing.T, s servers) {
 	w := s.twins(t, "public")
 	w.create(`CREATE TABLE sales (k int, opens timestamptz DEFAULT now()); CREATE TABLE sales_log (at timestamptz DEFAULT now());
 		CREATE TABLE sales_days (day date DEFAULT CURRENT_DATE);
-		CREATE VIEW opening AS SELECT k, now() AS at, statement_timestamp() AS asked FROM sales WHERE opens <= now();
+		CREATE VIEW opening AS SELECT k, now() AS at FROM sales WHERE opens <= now();
 		CREATE VIEW openings AS SELECT count(*), now() AS at FROM sales WHERE opens = now();
 		CREATE VIEW opening_by_keyword AS SELECT k FROM sales WHERE opens <= CURRENT_TIMESTAMP;
 		CREATE FUNCTION is_new(timestamptz) RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1 = now(); END';
@@ -73,9 +73,9 @@ func testCodeThatReadsTheTimeOnSeveralShards(t *testing.T, s servers) {
 		SELECT count, at = now() FROM openings
 		SELECT count(*) FROM sales WHERE is_new(opens)
 		COMMIT
-		SELECT count(*), count(DISTINCT at), count(DISTINCT asked), bool_and(at = asked) FROM opening
-		SELECT 1; COMMIT; SELECT at = asked FROM opening`)...)
-	w.same("SELECT count(*), count(DISTINCT at), count(DISTINCT asked) FROM opening")
+		SELECT count(*), count(DISTINCT at), bool_and(at = statement_timestamp()) FROM opening
+		SELECT 1; COMMIT; SELECT at = statement_timestamp() FROM opening`)...)
+	w.same("SELECT count(*), count(DISTINCT at) FROM opening")
 	w.cluster.refused("TABLE opening_by_keyword")
 	for _, command := range []string{"INSERT INTO sales_days DEFAULT VALUES", "SELECT by_keyword()", "SELECT timestamptz ''now''", "DO ''BEGIN END''"} {
 		w.cluster.must(opens)

@@ -191,7 +191,7 @@ func (a *analysis) callBuiltin(name string, args []*pg.Node) {
 		a.Add(effect.NeedsHome, effect.Writes)
 	case homeReaders[name]:
 		a.Add(effect.NeedsHome)
-	case name == "statement_timestamp" && (inCode && a.frame.written || a.Views > 0 && a.Names.WrapsClock):
+	case name == "statement_timestamp" && inCode && a.frame.written:
 		a.Add(effect.ChecksClock, effect.StatementClock)
 	case isClockCall(name):
 		a.readClock(name != "statement_timestamp")

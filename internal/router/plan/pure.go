@@ -6,7 +6,7 @@ import (
 )
 
 // pureEffects would be the same on any shard, or are refused on one that can't give them.
-var pureEffects = effect.Of(effect.ReachesVolatile, effect.CastsToTime, effect.WrappedClock, effect.ChecksClock, effect.StatementClock, effect.AsksStart)
+var pureEffects = effect.Of(effect.ReachesVolatile, effect.CastsToTime, effect.WrappedClock)
 
 // isPure reports whether a function only computes, whatever it is declared to be. It can then run wherever a compiled one can.
 func isPure(e *finding.Effects) bool {
