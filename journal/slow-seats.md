@@ -85,6 +85,14 @@ At 3,000 requests a second, six primaries gave way after 642 to 1,478 ms, or in 
 
 Leaving idle shards alone would have hidden both loops, and left them for a sale.
 
+### With a seat away
+
+Every commit then needs both survivors, so distance and disks count the same wherever the lead is. Cores don't. A yield stops the shard until the old primary has restarted as its only replica, so it takes a queue of 16 transactions for 2 to 4.5 s, on full cores, beside a machine with room.
+Letting the quicker seat win the election would be better still, but it would first have to fetch the other's last WAL.
+
+One shard had 2,500 requests a second and a zone cut off, and its primary was then starved for 18 s. In one run each, the longest checkout was 17 s without the rule, which is until the fault ended. With it that was 10 s, and under 0.25 s from 12 s on.
+The yield came after 6 s, and the starved seat took 3.3 s to restart.
+
 ## Load
 
 An election alone can't even out load: the seat with more WAL must win, and after a silent cut that is a matter of one packet. So primaries make

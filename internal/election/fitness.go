@@ -41,6 +41,8 @@ type Readings struct {
 	// Staleness is a replica's.
 	Staleness time.Duration
 	Load      Load
+	// Queueing says that many transactions wait to begin.
+	Queueing bool
 }
 
 // LinkReadings are of the link to one peer.
@@ -183,11 +185,13 @@ func (m *Machine) Examine(r Readings) {
 	f.Behind = m.phase == Following && r.Staleness > freshEnough+f.Links[m.subject]
 	if m.phase != Leading && m.phase != Following {
 		// Candidates rank each other by their fitness, so it holds still for an election.
-		m.verdict.against, m.settlement.homesick, m.settlement.cramped, m.settlement.astray = [Seats]time.Duration{}, 0, 0, 0
+		m.settlement.homesick, m.settlement.cramped, m.settlement.astray = 0, 0, 0
+		m.Acquit()
 		return
 	}
 	m.fitness = f
 	m.weigh(r.Elapsed)
+	m.noteQueue(&r)
 	m.settle(r.Elapsed)
 }
 

@@ -28,6 +28,8 @@ type handicap struct {
 	// jitter is the most by which the node is late for some of its work.
 	jitter millis
 	sick   bool
+	// queueing says that its clients come faster than it serves them.
+	queueing bool
 	// mislaid packets seem lost at the next tick, and turn up at the one after.
 	mislaid int
 	// ahead is the error of its clock.
@@ -89,7 +91,7 @@ func (n *node) examine() {
 	if n.now-n.meters.sampled >= 4*tick {
 		n.meters.load, n.meters.sampled = n.load(), n.now
 	}
-	r := election.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: n.lateness().duration(), Load: n.meters.load}
+	r := election.Readings{Elapsed: tick.duration(), Flush: n.flushTime().duration(), Late: n.lateness().duration(), Load: n.meters.load, Queueing: n.queueing}
 	for _, seat := range n.seat.Peers() {
 		link := &r.Links[seat]
 		link.RoundTrip, link.Sent = n.meters.roundTrips[seat].duration(), 1

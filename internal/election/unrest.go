@@ -16,8 +16,7 @@ func (v *verdict) recentYields() int {
 	return v.strikes
 }
 
-// patience is how long a convicted leader waits before it yields to a seat, in case a failover has caused its slowness. The waits
-// are staggered, so that each of a machine's shards sees what the last one's move has done.
+// patience is how long a convicted leader waits before it yields to a seat, in case a failover has caused its slowness.
 func (m *Machine) patience(successor Seat) time.Duration {
 	full := func(seat Seat) bool { return m.fitnessOf(seat).Load.isFull() }
 	if m.verdict.distant && !m.verdict.strained {
@@ -25,7 +24,7 @@ func (m *Machine) patience(successor Seat) time.Duration {
 	}
 	doubts := 0
 	for _, seat := range m.config.Self.Peers() {
-		doubts += min(max(m.fitnessOf(seat).Yields, 0), maxStrikes)
+		doubts += m.yieldsOf(seat)
 	}
 	if full(m.config.Self) && full(successor) {
 		doubts++
@@ -33,5 +32,12 @@ func (m *Machine) patience(successor Seat) time.Duration {
 	if doubts == 0 {
 		return 0
 	}
-	return (backlogTime + m.turn()/4) << min(doubts-1, maxStrikes)
+	return m.staggered(backlogTime, doubts-1)
+}
+
+func (m *Machine) yieldsOf(seat Seat) int { return min(max(m.fitnessOf(seat).Yields, 0), maxStrikes) }
+
+// staggered lengthens a wait, so that each of a machine's shards sees what the last one's move has done.
+func (m *Machine) staggered(wait time.Duration, doublings int) time.Duration {
+	return (wait + m.turn()/4) << min(doublings, maxStrikes)
 }

@@ -35,6 +35,8 @@ type verdict struct {
 	since   time.Duration // the last of those
 	// convicted is how long the evidence has been enough.
 	convicted time.Duration
+	// swamped is how long it has fallen behind with a seat away.
+	swamped time.Duration
 	// strained says that its cores were full, or its links lossy, at some time since the evidence began.
 	strained bool
 	// full is how long its cores have been, and sheltering how much longer a lost peer explains that.
@@ -142,10 +144,12 @@ func (m *Machine) comparable() bool {
 }
 
 // Accused says that there is some evidence of this seat's slowness.
-func (m *Machine) Accused() bool { return m.verdict.against != [Seats]time.Duration{} }
+func (m *Machine) Accused() bool {
+	return m.verdict.against != [Seats]time.Duration{} || m.verdict.swamped > 0
+}
 
 // Acquit drops that evidence.
-func (m *Machine) Acquit() { m.verdict.against = [Seats]time.Duration{} }
+func (m *Machine) Acquit() { m.verdict.against, m.verdict.swamped = [Seats]time.Duration{}, 0 }
 
 // Slow says that another seat would serve clearly better, and for which reason.
 func (m *Machine) Slow() (machine, links bool) {
@@ -165,6 +169,9 @@ func (m *Machine) IsSlow(peer Seat) bool { return m.fitnessOf(peer).Slow }
 // Successor returns the seat to which a slow or sick leader should yield now,
 // whatever is under way, or Nobody.
 func (m *Machine) Successor() Seat {
+	if seat := m.reliever(); seat != Nobody {
+		return seat
+	}
 	needed := m.evidenceNeeded()
 	if m.phase != Leading || (!m.fitness.Sick && slices.Max(m.verdict.against[:]) < needed) {
 		return Nobody
@@ -210,7 +217,7 @@ func (m *Machine) canTakeOver(seat Seat) bool {
 // noteYield follows a handover. If slowness follows the shard wherever it goes,
 // the records stop it once it has tried each seat.
 func (m *Machine) noteYield() {
-	if v := &m.verdict; v.slow {
+	if v := &m.verdict; v.slow || v.swamped >= swampedAfter {
 		v.record, v.strikes, v.since = m.fitness.ownWait(), min(v.strikes+1, maxStrikes), 0
 		m.fitness.Record = v.record
 	}

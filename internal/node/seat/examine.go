@@ -43,9 +43,10 @@ func (s *Seat) watchLoad(ctx context.Context) {
 		defer s.mu.Unlock()
 		return s.rest.resting, s.server
 	}, func(load election.Load) {
+		queued := s.routers.Queued()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.instruments.NoteLoad(load)
+		s.instruments.NoteLoad(load, queued)
 	})
 }
 

@@ -23,6 +23,8 @@ type Routers interface {
 	LinksFrom(topology.Zone) []*link.Conn
 	// Evict frees the locks and backends of the transactions on a lost zone's links.
 	Evict([]*link.Conn)
+	// Queued counts the transactions that wait to begin.
+	Queued() int
 	// Drain is a duty.Drain.
 	Drain(context.Context) (resume func(), err error)
 	// Outlast waits until the transactions that are open now have ended. It holds up no others.

@@ -27,3 +27,6 @@ func (s *Server) AwaitBacklog(ctx context.Context) {
 		}
 	}
 }
+
+// Queued counts the transactions that wait to begin.
+func (s *Server) Queued() int { return s.door.Waiting() }

@@ -21,6 +21,8 @@ import (
 const (
 	// loadInterval shares a wake-up with the node's other chores.
 	loadInterval = 200 * time.Millisecond
+	// longQueue is more transactions than wait by chance.
+	longQueue = 16
 	// probeInterval gives enough packets to tell 3% of loss from 1% in a second.
 	probeInterval = 3 * time.Millisecond
 	// A flush is timed for each flushBytes, since a bulk load is slow on any disk.
@@ -39,11 +41,12 @@ type Instruments struct {
 	postgresSkew time.Duration
 	skews        [election.Seats]time.Duration
 	load         election.Load
+	queueing     bool
 }
 
 // Read returns what they know of a tick.
 func (in *Instruments) Read(self election.Seat) election.Readings {
-	r := election.Readings{Flush: in.Disk.reading(time.Now()), Load: in.load}
+	r := election.Readings{Flush: in.Disk.reading(time.Now()), Load: in.load, Queueing: in.queueing}
 	for _, peer := range self.Peers() {
 		r.Links[peer].RoundTrip, r.Links[peer].Skew = in.roundTrips[peer], clocks.Tolerances(in.skews[peer])
 		for i := range connections {
@@ -62,8 +65,10 @@ func (in *Instruments) PostgresSkew() time.Duration { return in.postgresSkew }
 // NotePostgresSkew says how far PostgreSQL's clock is ahead of this process's.
 func (in *Instruments) NotePostgresSkew(skew time.Duration) { in.postgresSkew = skew }
 
-// NoteLoad takes what WatchLoad has found.
-func (in *Instruments) NoteLoad(load election.Load) { in.load = load }
+// NoteLoad takes what WatchLoad has found, and how many transactions wait to begin.
+func (in *Instruments) NoteLoad(load election.Load, queued int) {
+	in.load, in.queueing = load, queued >= longQueue
+}
 
 // NoteEcho takes a peer's answer to a heartbeat. Clock is its Now in microseconds since 1970, or zero.
 func (in *Instruments) NoteEcho(peer election.Seat, roundTrip time.Duration, clock int64) {
