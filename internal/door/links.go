@@ -26,6 +26,8 @@ type zoneLinks struct {
 
 	mu    sync.Mutex
 	taken map[string]bool
+	// preferred is the router for the next link, if the scout has found one.
+	preferred Router
 }
 
 func (d *Door) startLinks(ctx context.Context, tasks *sync.WaitGroup) {
@@ -34,6 +36,7 @@ func (d *Door) startLinks(ctx context.Context, tasks *sync.WaitGroup) {
 		zones[r.Zone] = &zoneLinks{door: d, zone: r.Zone, taken: map[string]bool{}}
 	}
 	for _, z := range zones {
+		tasks.Go(func() { z.scout(ctx) })
 		for range d.LinksPerZone {
 			tasks.Go(func() { z.keepOne(ctx, tasks) })
 		}
@@ -67,9 +70,24 @@ func (z *zoneLinks) free() []Router {
 }
 
 func (z *zoneLinks) hasSpare() bool {
+	_, found := z.anySpare()
+	return found
+}
+
+// anySpare finds a router that no link has or waits for.
+func (z *zoneLinks) anySpare() (r Router, found bool) {
 	z.mu.Lock()
 	defer z.mu.Unlock()
-	return len(z.taken) == z.door.LinksPerZone && len(z.free()) > 0
+	if free := z.free(); len(z.taken) == z.door.LinksPerZone && len(free) > 0 {
+		return free[rand.N(len(free))], true
+	}
+	return r, false
+}
+
+func (z *zoneLinks) prefer(r Router) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	z.preferred = r
 }
 
 func (z *zoneLinks) take() (r Router, found bool) {
@@ -79,7 +97,10 @@ func (z *zoneLinks) take() (r Router, found bool) {
 	if len(free) == 0 {
 		return r, false
 	}
-	r = free[rand.N(len(free))]
+	r, z.preferred = z.preferred, Router{}
+	if !slices.Contains(free, r) {
+		r = free[rand.N(len(free))]
+	}
 	z.taken[r.Name] = true
 	return r, true
 }

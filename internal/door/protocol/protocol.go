@@ -99,6 +99,8 @@ type Status struct {
 	Fitness Fitness
 	// Busy says that its machine has less CPU to spare than a lost zone's sessions would need.
 	Busy bool `cbor:",omitempty"`
+	// Doors counts its links from doors.
+	Doors int `cbor:",omitempty"`
 	// Hears names the other zones whose nodes it has just heard from.
 	Hears [topology.Zones]string
 }

@@ -116,7 +116,9 @@ func (ds *Doors) listen() {
 
 // inform sends what has changed. The caller holds mu.
 func (ds *Doors) inform() {
-	if status := ds.Status(); status != ds.status {
+	status := ds.Status()
+	status.Doors = len(ds.doors)
+	if status != ds.status {
 		ds.status = status
 		for d := range ds.doors {
 			d.conn.Send(protocol.KindStatus, status)
@@ -147,7 +149,9 @@ func (ds *Doors) join(d *door) (leave func()) {
 	ds.inform()
 	ds.doors[d] = hearing{}
 	d.conn.Send(protocol.KindPositions, resume.Positions(ds.positions))
-	d.conn.Send(protocol.KindStatus, ds.status)
+	first := ds.status
+	first.Doors = len(ds.doors)
+	d.conn.Send(protocol.KindStatus, first)
 	d.positioned.Store(new(ds.positioned))
 	chans.Signal(ds.linked)
 	return func() {
