@@ -107,5 +107,27 @@ Left to try: one link from a router to a machine, which [0.1.0 also left](#3-the
 ## 7. Through doors, with ordinary tables
 
 **The question that only many machines can answer:** what limits 256 shards? The last fleet stopped at 445,000 requests a second, where a model has every resource under 40% full.
-One machine's 32 cores are full at about 5,000 a second on that many shards. A fleet of a sixteenth of the size comes first, to rehearse the set-up and to find how many cores each job needs.
-A thin one comes next, with all the shards and routers on an eighth of the cores, to find the work that grows with their product.
+One machine's 32 cores are full at about 5,000 a second on that many shards. Smaller fleets came first, to rehearse the set-up and to find work that grows with shards times routers.
+All had the control plane, doors, furnished tables, a global index and every change stream. These are all the runs.
+
+| Fleet and build | Offered | Result |
+|---|---|---|
+| 16 shards on 18 machines, 39c6a3a | Rising to 70,000; pools of 384 | Kept up with 24,000. The median read took 27 ms, so the pools were full |
+| The same | 24,000; pools of 1,024; a zone cut off | Longest checkout 2.3 s, and 0.7 s with no fault |
+| The same | Rising to 75,000; pools of 1,500 | Kept up with 30,000, and served 48,000. Eight primaries gave way |
+| 256 shards and 84 routers on 196 cores, 39c6a3a | Nothing | [1,636 yields](slow-seats.md#yields-that-feed-each-other) in three minutes, and no DDL got through |
+| The same, with e9d6c2c | Nothing | 109 yields in four minutes, but with no DDL. It never became whole: two of its 12 machines for nodes could hardly be dialled |
+| 256 shards on 1,712 cores, e9d6c2c | Rising to 800,000; pools of 768 | Kept up with 430,000, and served 488,000. The p99 was 376 ms at 280,000 |
+| The same | 300,000; zone a cut off for 16 s | `PASS`, but the longest checkout took **37 s**, and 7,720 were given up |
+
+**The limit is the slowest machines.** The median machine for nodes was 62% busy at the limit, and routers and applications less. But the hosts withheld 13% of the median machine's CPU, and 45 to 72% from ten of the 120.
+Each of the 14 slowest shards had a surviving seat on a machine that lost 39% or more. Their requests came to hold about 40% of every pool, so all shards waited.
+A model of like machines can't show that, and the last fleet's report had no figures by machine. With three zones, primaries leave such machines, and those were most of the 99 yields with no fault.
+
+| Seen | Cause | Change |
+|---|---|---|
+| 37 s, with a zone down | The seat with a few hundred more bytes of WAL won, on whatever machine, and with a seat away nothing moved. One starved machine led five shards, all with better partners | A primary whose transactions queue on full cores [gives way to the other survivor](slow-seats.md#with-a-seat-away) |
+| Routers passed from 24,000 to 195,000 packets a second | Doors drew their routers at random | Each door keeps looking for a router with fewer doors. Numbering the doors would fail when applications share a folder |
+| DDL took 5 s a statement | It ran on 16 shards at a time, and each wave waited for its slowest | One shard for each machine, up to 256 |
+
+Wrong guesses: that the tunnel would be the limit again, where it used at most 0.7 of its core; and that a thin fleet would be a cheap stand-in. With 64 seats on a machine, it mostly showed troubles of its own.

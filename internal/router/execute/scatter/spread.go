@@ -156,8 +156,12 @@ func (sp *Spread) addUp() { sp.total, sp.count, sp.first, sp.ran = sp.total+sp.c
 // shards in order, so that they can't deadlock with each other. DDL needs that
 // only for shard 0, where a transaction's first takes a lock that all DDL takes.
 func (sp *Spread) width() int {
-	if sp.plan.Kind == plan.DDL && sp.first && !sp.s.Tx.DDL() || sp.plan.Kind != plan.DDL && sp.plan.Has(effect.Writes) {
+	switch ddl := sp.plan.Kind == plan.DDL; {
+	case ddl && sp.first && !sp.s.Tx.DDL(), !ddl && sp.plan.Has(effect.Writes):
 		return 1
+	case ddl: // it returns no rows, and its first shards stay locked until the last is done
+		const widest = 256
+		return min(max(len(sp.s.View.Topology().Machines), txn.MaxFanOut), widest)
 	}
 	return txn.MaxFanOut
 }
