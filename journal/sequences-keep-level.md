@@ -13,8 +13,8 @@
 | **A level for each router, carried by its requests** | Chosen |
 
 **How it works.** The planner lists the interleaved sequences that a statement and its code may draw from. In the statement's own pipeline, the node uses up values as far as the router's level, and afterwards reads its own for the reply.
-Twice a second the router takes the levels that have risen to every shard, and forgets one that all have reached. So an idle cluster sends nothing, and a statement that draws nothing pays nothing.
-One that draws pays up to two small statements on its backend for each sequence, and no round trip.
+Three times a second one router takes the furthest level to every shard, and each forgets one that all have reached. So an idle cluster sends nothing, and a statement that draws nothing pays nothing.
+One that draws pays one or two small statements on its backend, and no round trip. [What that costs](cheap-levels.md) has its own entry.
 
 **No value twice.** A part catches up only by `nextval`, so levels can waste values but never give one again. A part that a vouch has stopped tells no level, or the others would follow it to the end of the range.
 
