@@ -65,6 +65,8 @@ type shard struct {
 	// epoch is the highest that a request saw, and changed when one last saw a failover.
 	epoch   wal.Epoch
 	changed time.Time
+	// renewed is when the epoch last rose.
+	renewed time.Time
 }
 
 // recovering reports whether a shard has no primary, or has only just got one.
@@ -72,18 +74,26 @@ func (s *shard) recovering(now time.Time, epoch wal.Epoch) bool {
 	if epoch == 0 || s.epoch != 0 && epoch != s.epoch {
 		s.changed = now
 	}
+	if s.epoch != 0 && epoch > s.epoch {
+		s.renewed = now
+	}
 	s.epoch = max(s.epoch, epoch)
 	return now.Sub(s.changed) < recovery
 }
 
-// recovery is how long a new primary may take over its backlog.
-const recovery = 2 * time.Second
+const (
+	// recovery is how long a new primary may take over its backlog.
+	recovery = 2 * time.Second
+	// Once one shard in upheavalShare has a new one, all have a backlog, and get upheavalTime for it.
+	upheavalShare, upheavalTime = 5, 5 * time.Second
+)
 
 type lanes struct {
 	shards []shard
 	keys   map[uint64]*lane
-	// medians are worked out again when measured is old.
+	// medians and upheaval are worked out again when measured is old.
 	medians  [kinds]time.Duration
+	upheaval bool
 	measured time.Time
 	scratch  []time.Duration
 }
@@ -91,12 +101,21 @@ type lanes struct {
 // usual is the wait on the median shard, or on the quicker of two.
 func (l *lanes) usual(now time.Time, kind Kind) time.Duration {
 	if now.Sub(l.measured) > standing/3 {
-		l.measured = now
+		l.measured, l.upheaval = now, upheavalShare*l.renewed(now) >= len(l.shards)
 		for kind := range kinds {
 			l.medians[kind] = l.median(now, kind)
 		}
 	}
 	return l.medians[kind]
+}
+
+func (l *lanes) renewed(now time.Time) (count int) {
+	for i := range l.shards {
+		if now.Sub(l.shards[i].renewed) < upheavalTime {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *lanes) median(now time.Time, kind Kind) time.Duration {

@@ -148,7 +148,7 @@ func (r *Referee) Enter(now time.Time, c *Connection, request Request) (Visit, e
 	c.note(now, request, slow != nil)
 
 	// A failover's backlog is held, however long it is (rule 13).
-	refusable := !s.recovering(now, request.Epoch) && !request.Joins
+	refusable := !s.recovering(now, request.Epoch) && !r.upheaval && !request.Joins
 	if refusable && slow != nil && slow.visits >= crowd && p.filledBy(p.stuck) && now.Sub(p.mixed) < memory && p.keeps(now) {
 		slow.suspected, c.refused = now, true
 		return Visit{}, refusal

@@ -274,3 +274,18 @@ func TestClientsWithNoPoolAreNeverRefused(t *testing.T) {
 		require.Equal(t, pooled, refused > 0, "%d were refused", refused)
 	}
 }
+
+func TestTheBacklogOfALostZoneIsHeldOnTheSurvivingShardsToo(t *testing.T) {
+	s, a := newSale(), newApplication(64)
+	s.warm(a)
+	s.cost[hotKey], s.epochs[1] = 2*ms, 2
+	var hot, others buyers
+	sell := func() {
+		s.buy(a, &hot, hotKey)
+		s.buy(a, &others, s.keyOn(0, 1, 2, 3))
+	}
+	s.run(4*time.Second, sell)
+	require.Zero(t, hot.refused)
+	s.run(2*time.Second, sell)
+	require.NotZero(t, hot.refused, "by now it is no backlog")
+}
