@@ -80,8 +80,10 @@ func (r *rehearsals) round(ctx context.Context, d *duty.Duty, room int) error {
 	}
 	if d.Replica != nil {
 		r.keeper.AskPrimary(ctx, s.config.DialLeader)
+		s.door.Expect(r.keeper.Usual())
 	} else {
 		r.keeper.Learn(r.tally.Repertoire())
+		s.door.Expect(0) // it is calm, so it has what it needs
 	}
 	spec := s.idleSpec(d)
 	// Routers read the catalog again when shard 0 has a new primary, and a node's first reading takes 100 ms.

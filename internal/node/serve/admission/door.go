@@ -152,6 +152,13 @@ func (d *Door) Resize(limits Limits) {
 	d.core.limits = limits
 }
 
+// Expect says how many backends the shard's last primary usually needed. So many are opened even on busy cores.
+func (d *Door) Expect(backends int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.core.expected = backends
+}
+
 // Hold turns away new transactions, waiting or coming, until resume is called. Streams that join
 // one from another shard still enter, since a transaction that is open here may wait for them there.
 func (d *Door) Hold() (resume func()) {

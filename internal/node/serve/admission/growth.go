@@ -27,8 +27,8 @@ const (
 )
 
 type growth struct {
-	opening  int
-	quickest time.Duration
+	opening, expected int
+	quickest          time.Duration
 	// returned is when a backend last came back, and rested when the next may be opened.
 	returned, rested time.Time
 	// lacked is when a stream last found none, and shortSince when that shortage began.
@@ -65,7 +65,7 @@ func (s *scheduler) grow(now time.Time, st *stream) {
 // canMakeDo reports whether the backends that there are will get round to a stream.
 func (s *scheduler) canMakeDo(now time.Time, st *stream) bool {
 	unsuited := s.unclaimed && s.spareFor(now, st.flow.class) == 0
-	return s.held >= fewestEnough && !unsuited && !st.Joins && now.Sub(s.returned) <= stuckAfter
+	return s.held >= max(fewestEnough, s.expected) && !unsuited && !st.Joins && now.Sub(s.returned) <= stuckAfter
 }
 
 // sparesCores doesn't wait for a backlog to fill them. Openings would do that first, while the election needs them.

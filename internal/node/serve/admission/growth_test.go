@@ -35,6 +35,13 @@ func TestFullCoresStillOpenBackends(t *testing.T) {
 		w.runUntil(10 * time.Second)
 		require.Less(t, distant.longestWait(), 2*slowAfter)
 	})
+	t.Run("up to what the last primary needed", func(t *testing.T) {
+		w, distant := newFullWorld(t), checkouts(1, 1000, 20*ms)
+		w.expected = 4 * warm
+		w.offer(distant, 1000, time.Second)
+		w.runUntil(900 * ms)
+		require.InDelta(t, w.expected, w.mostBackends, 8)
+	})
 	t.Run("for a role that has none", func(t *testing.T) {
 		w, other := newFullWorld(t), reads(2, 1)
 		other.Role, other.Waited = "other", time.Second

@@ -50,6 +50,9 @@ func NewKeeper(pool *backend.Pool) *Keeper {
 // Wanted is how many backends a busy shard's seat should keep.
 func (k *Keeper) Wanted() int { return min(max(int(k.wanted.Load()), fewest), most) }
 
+// Usual is how many backends the shard's clients usually hold at their busiest.
+func (k *Keeper) Usual() int { return int(k.wanted.Load()) / backlogFactor }
+
 // Learn takes the primary's repertoire, and reports whether it had news.
 func (k *Keeper) Learn(r Repertoire) (news bool) {
 	latest, wanted := k.latest, k.Wanted()
@@ -99,6 +102,9 @@ type Round struct {
 // Warm has the idle backends catch up with the repertoire, and then adds more, for as long as the machine can spare.
 func (k *Keeper) Warm(r Round) (err error) {
 	usage, wanted := k.machine.Since(nil), min(k.Wanted(), r.Room)
+	if usage.Busy > cpu.FullShare*usage.Cores {
+		wanted = min(wanted, fewest) // a backlog raises the peaks, and warming for those would lengthen it
+	}
 	idle := min(max(usage.Cores-usage.Busy, fewestIdle), mostIdle)
 	for end := time.Now().Add(time.Duration(idle * float64(warmingTime))); time.Now().Before(end) && r.Calm(); {
 		b, open := k.pool.TakeUnrehearsed(r.Spec, k.latest, wanted)
