@@ -243,6 +243,6 @@ func (m *Machine) compareCandidates(a, b *Message, searching []*Message) int {
 		compareFlaws(!a.is(Warm), !b.is(Warm)),
 		compareHealth(a, b),
 		a.Position.Compare(b.Position),
-		m.compareRoom(a, b),
+		m.compareHeirs(a, b),
 	)
 }
