@@ -152,7 +152,7 @@ func (d *Door) Resize(limits Limits) {
 	d.core.limits = limits
 }
 
-// Expect says how many backends the shard's last primary usually needed. So many are opened even on busy cores.
+// Expect says how many backends the shard's last primary usually needed. So many are opened unless the cores are full.
 func (d *Door) Expect(backends int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zoneproof/internal/cpu"
+	"zoneproof/internal/terse"
 )
 
 // A new backend costs as much as a hundred requests, so on a busy machine a backlog is
@@ -65,13 +66,13 @@ func (s *scheduler) grow(now time.Time, st *stream) {
 // canMakeDo reports whether the backends that there are will get round to a stream.
 func (s *scheduler) canMakeDo(now time.Time, st *stream) bool {
 	unsuited := s.unclaimed && s.spareFor(now, st.flow.class) == 0
-	return s.held >= max(fewestEnough, s.expected) && !unsuited && !st.Joins && now.Sub(s.returned) <= stuckAfter
+	return s.held >= fewestEnough && !unsuited && !st.Joins && now.Sub(s.returned) <= stuckAfter
 }
 
 // sparesCores doesn't wait for a backlog to fill them. Openings would do that first, while the election needs them.
 func (s *scheduler) sparesCores(now time.Time, st *stream) bool {
 	if now.Sub(s.shortSince) < backlogTime {
-		return s.coresBusy() > busyShare
+		return s.coresBusy() > terse.Choose(s.held < s.expected, cpu.FullShare, busyShare)
 	}
 	return st.queuedFor(now) < slowAfter && s.coresBusy() > cpu.FullShare
 }

@@ -37,7 +37,7 @@ func TestFullCoresStillOpenBackends(t *testing.T) {
 	})
 	t.Run("up to what the last primary needed", func(t *testing.T) {
 		w, distant := newFullWorld(t), checkouts(1, 1000, 20*ms)
-		w.expected = 4 * warm
+		w.expected, w.busy = 4*warm, 0.6
 		w.offer(distant, 1000, time.Second)
 		w.runUntil(900 * ms)
 		require.InDelta(t, w.expected, w.mostBackends, 8)
