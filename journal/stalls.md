@@ -109,7 +109,7 @@ With 16 shards on the same 6 cores, at 1,140 a second, frozen zones stalled for 
 survivors' cores were full, so their primaries gave way to the idle zone, with no drain.
 
 **Fewer backends.** Each backend that is in use has caches of its own, so a few serve more cheaply than many. [stalls-fewer-backends.patch](stalls-fewer-backends.patch) lends only 8 on busy cores, even if
-more are idle. The product lends every warm one, the last used first, and on full cores opens no more for a queue of under 25 ms. It was chosen since a hot row alone can hold 8. The two have not been timed against each other.
+more are idle. The product lends every warm one, the last used first, and on full cores opens no more for a queue of under 25 ms. [The patch lost](#what-drains-a-backlog), since a hot row alone can hold 8.
 
 **Chores.** Three more changes come from trials with many routers, which were not repeated afterwards.
 
@@ -147,7 +147,7 @@ All runs came before the door learned to keep sessions on a router that is only 
 | Now | Cut off | 3,243 | 1,388, 446, 727 | 876, 384, 209 | 3 |
 | Now | Killed | 3,163 | 798, 916, 680 | 234, 614, 122 | 3 |
 
-Zone a leads shard 0 and two of the four shards. Its second loss was the worst in most runs of the new build, and we don't know why.
+Zone a leads shard 0 and two of the four shards. Its second loss was the worst in most runs of the new build. [The traces](#traced-in-steps-of-50-ms) suggest why.
 Between faults, the longest checkout with 4 shards took 3,929 ms on 0.2.0 and 1,970 now. With 16 it took under 100.
 
 ### Do yields cause the slow returns?
@@ -155,7 +155,7 @@ Between faults, the longest checkout with 4 shards took 3,929 ms on 0.2.0 and 1,
 Above, every return of over 2 s came in a run with a yield. Full cores count as a wait of 110 ms, which convicts a primary in about 2 s. With a seat away nothing is compared, so that begins at the return.
 In one trace two primaries on one zone's cores, at 112 and 115 ms, both gave way to the returning zone, with no drain. Each had counted only its own load there. That zone then got shard 0 too, reached 131 ms, and gave two shards away again.
 
-With [stalls-no-yield.patch](stalls-no-yield.patch), a seat's cores don't count against it for 20 s after a peer was last silent. It ran beside `5e611dc` at 3,000 a second, with 4 shards on 6 cores and 2 for the generator.
+In a trial, a seat's cores didn't count against it for 20 s after a peer was last silent. It ran beside `5e611dc` at 3,000 a second, with 4 shards on 6 cores and 2 for the generator.
 
 | Zone | Losses | Returns | Yields | Patched: losses | Returns | Yields |
 |---|---|---|---|---|---|---|
@@ -170,7 +170,51 @@ So yields are not the whole cause: the two worst returns had none. Their checkou
 which [elsewhere](door.md) were mostly routers' refusals. The first run was 2 s behind before any fault.
 
 The patched build still did better, with one stall of over 2 s against eight. It also keeps a seat on full cores from calling itself slow, which sends its replica reads to the other survivor. That may be the gain, or chance may be.
-It is not in the product, since it has had only a few of the election's tests, and a primary that is really starved would keep its shard for those 20 s.
+The product now has [a narrower rule](#traced-in-steps-of-50-ms), under which a primary that is really starved still gives way.
+
+## Traced in steps of 50 ms
+
+`dev bench --trace` [records](../docs/bench.md#tracing-a-stall) each process's CPU and waits. We read those beside `perf`'s profiles, and a build that logged each connection to PostgreSQL.
+In one loss at 3,800 requests a second, both new primaries served by about 300 ms. For the next 200 ms checkouts ended only as fast as they came, and PostgreSQL started over a dozen processes of about 12 ms each.
+The longest checkout was nearly always a second attempt, which joins the back of that backlog.
+
+| Found | Change |
+|---|---|
+| Each moved session asked its last shard for the levels of its serials before its first write. That opened more of the node's own connections, and took a round of the gate. | Any question that was asked since a session's move serves it. |
+| Both survivors opened a connection for the change stream as the epoch began. | It outlasts a change of primary. |
+| Each consumer and peer that came back read its segment of the change log from the start: 17 ms for each failover of a young cluster, and a segment grows to 16 MB. | A reader starts within 32 kB of its position. |
+| Both of zone a's shards went to zone b, though their logs ended alike. It then led three shards on full cores, while zone c's were 30 to 75% busy. Both had seen the same slightly lower load. | Load overrules a shard's order only by a difference of 30% of the cores. The seat with more WAL must still win. |
+| A backlog raised the peak of backends, and all three seats then warmed twice as many, also on full cores and during the next failover. | Full cores warm no more than 8. |
+| On separate machines, new primaries with distant clients were slow for 2 s, probably for want of backends. | Until the cores are full, one opens as many as its predecessor needed. This has only a simulated test. |
+| The thousands of 40001s were routers refusing a slow key or shard, which only its own failover had excused, for 2 s. A refused checkout loses its place and doubles its pause: one took 3.5 s behind a queue of 2.1 s. | Nothing is refused for 5 s after a fifth of the shards get new primaries. |
+| Two primaries on one zone's full cores gave way within 20 ms of each other, and aborted their transactions. | Full cores count at once only if the other machine has room for half of this one's load, else in turn, and not for 20 s after a seat's return. A seat that runs late needs none of that. It drains first. |
+
+So zone a's second loss had two shards to move, the longest change log, and the most backends being warmed. We did not isolate these.
+
+**These changes were not timed one by one.** One try ran eight builds, four at a time, at 3,700 requests a second. But the clusters slowed each other, and the host withheld up to 120 core-seconds in a run.
+That rate was then past what two zones served, and 29 of 32 sales fell over 10 s behind. [The manual](../docs/performance.md#under-load) has the changes together.
+
+### What drains a backlog
+
+A long backlog ends up as buyers of the hottest counter. On full cores each held that row for 13 ms: 9 for the trip to the client and back, through processes that each wait for a core, and 4 for the commit and the next update.
+So the row sold about 75 a second, and a sale of 3,400 requests offers it 60. Once the cores are about 90% busy, a backlog hardly drains, however it is scheduled.
+
+Other work changed the speed of these cores too much to compare runs. So one closed loop ran with a zone frozen, and all its nodes switched between variants each second. Each figure is the mean of 10 to 12 turns, in checkouts for each 0.8 s.
+
+| | First run | Second run |
+|---|---|---|
+| **The product** | 516 | 545 |
+| [Only 8 backends on busy cores](stalls-fewer-backends.patch) | 389 | |
+| [No more than two thirds of the usual peak on full cores](stalls-lend-less.patch) | 573 | 556, together with the next |
+| One waiter for a hot row in PostgreSQL, not four | 568 | 509, 527, 544 and 560, in four copies |
+| Two waiters | 536 | |
+| Slices of 0.4 ms from the kernel for nodes and routers | 496 | |
+
+The four copies show the noise, and only the loss of the second row is clearly beyond it. The third may gain a little. It was left out since transactions that wait for each other could use up its limit.
+
+Earlier trials found that `nice` for PostgreSQL changes nothing. This machine's kernel groups processes by session, and each of PostgreSQL's starts its own, so here it can't.
+
+Detection was left as it is, since no half hour of quiet cores was at hand to count false alarms.
 
 ## What did not help
 
