@@ -56,4 +56,4 @@ Its tenures are a million higher, so that routers drop what they remember of los
 - **That a keyless write needs no tenure.** A part that has changed nothing ends early, so a step could bring rows to it from a shard that has yet to run. Only a write on a cut is exempt.
 - **That a shard owns any lone key that a request names.** A merged query names its key on shard 0 too, where it reads an unsharded table. A differential test caught that.
 - **That a shard's own `shard_of` can filter an `INSERT ... SELECT`.** An open transaction may have the old constant, and would drop rows. The router writes its ranges into the text.
-- **That a `COPY` can name every hash.** At two steps a second, 16% of small ones failed. One now lists its keys, and keeps steps out before it has too many to list.
+- **That a `COPY` can name every hash.** At two steps a second, 16% of small ones failed. Listing their keys left 2%, and 16% of those with 2,000 rows. While rows move, one now keeps steps out before it deals its first.

@@ -35,16 +35,13 @@ func (r *Rows) AddKey(hash uint64) {
 		r.Use, r.Hashes = r.Use|Named, Only(hash)
 	case lone && hash != r.Hashes.First:
 		r.Keys = []uint64{r.Hashes.First, hash}
-	case r.Full():
+	case len(r.Keys) == maxKeys:
 		r.Keys = nil
 	case r.Keys != nil && hash != r.Keys[len(r.Keys)-1]:
 		r.Keys = append(r.Keys, hash)
 	}
 	r.Hashes = r.Hashes.Hull(Only(hash))
 }
-
-// Full reports whether one more key would end the list.
-func (r *Rows) Full() bool { return len(r.Keys) == maxKeys }
 
 // Add includes all of another's.
 func (r *Rows) Add(other *Rows) {

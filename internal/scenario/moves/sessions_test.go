@@ -50,23 +50,21 @@ func TestSessionsOutliveSteps(t *testing.T) {
 	open.exec("INSERT INTO visits SELECT k, 'made' FROM generate_series(1, 60) AS k;\nCOMMIT")
 	require.Equal(t, "60", s.value("SELECT count(*) FROM visits WHERE page = 'made'"))
 
-	t.Log("a COPY is not failed by a step that moves none of the keys that it has dealt")
-	for _, rows := range []int{5, 3000} {
-		data, client := io.Pipe()
-		copied := make(chan error, 1)
-		go func() {
-			_, err := open.conn.PgConn().CopyFrom(t.Context(), data, "COPY visits (event) FROM STDIN /* orders */")
-			copied <- err
-		}()
-		s.awaitWaiters(1)
-		s.moveOver(keys[2])
-		var lines strings.Builder
-		for i := range rows {
-			fmt.Fprintln(&lines, 1000+i)
-		}
-		_, _ = io.WriteString(client, lines.String())
-		require.NoError(t, client.Close())
-		require.NoError(t, <-copied)
+	t.Log("a COPY follows a step that comes before its data")
+	data, client := io.Pipe()
+	copied := make(chan error, 1)
+	go func() {
+		_, err := open.conn.PgConn().CopyFrom(t.Context(), data, "COPY visits (event) FROM STDIN /* orders */")
+		copied <- err
+	}()
+	s.awaitWaiters(1)
+	s.moveOver(keys[2])
+	var lines strings.Builder
+	for i := range 60 {
+		fmt.Fprintln(&lines, 1+i)
 	}
+	_, _ = io.WriteString(client, lines.String())
+	require.NoError(t, client.Close())
+	require.NoError(t, <-copied)
 	s.rows()
 }

@@ -36,7 +36,9 @@ type copyIn struct {
 	bind  wire.Step
 
 	dealer *copyrows.Dealer
-	dealt  dealtKeys
+	// dealing says that a row has had its shard chosen, and unsteady is why steps could not be kept out before that.
+	dealing  bool
+	unsteady error
 	// serials is set while rows wait for the values of sequences, and unread is then the rest of a large message.
 	serials *copySerials
 	unread  []byte

@@ -37,8 +37,8 @@ func (c *copyIn) shareOf(shard int) *copyShare {
 // join starts a shard's share, if the statement and the transaction may use that shard.
 func (c *copyIn) join(shard int) (*copyShare, error) {
 	s, at := c.s, txn.Place{Shard: shard, Flags: c.place.Flags, Reach: c.place.Reach}
-	if c.dealt.err != nil {
-		return nil, c.dealt.err
+	if c.unsteady != nil {
+		return nil, c.unsteady
 	}
 	if c.plan.Copy().OneShard && len(c.shares) > 0 {
 		return nil, pgmsg.Unsupported("a COPY into several shards of a table with a statement-level trigger is not supported",
@@ -72,13 +72,12 @@ func (sh *copyShare) request(op wire.Op, data []byte) txn.Request {
 	if op == wire.CopyStream && sh.mayPause() {
 		bind.SQL = rewrite.RowByRow(bind.SQL)
 	}
-	return txn.Request{Steps: []wire.Step{bind, {Op: op, Values: data, Flags: at.Flags, Sequences: sh.plan.Sequences}}, Sink: sh, Catalog: at.Catalog, Footprint: &at.Footprint, Basis: sh.basis(), Scope: sh.scope}
+	return txn.Request{Steps: []wire.Step{bind, {Op: op, Values: data, Flags: at.Flags, Sequences: sh.plan.Sequences}}, Sink: sh, Catalog: at.Catalog, Footprint: &at.Footprint, Basis: &at.Basis, Scope: sh.scope}
 }
 
 // sendDue sends the hands that are due. It waits for a shard that is behind, and so
 // does the client.
 func (c *copyIn) sendDue() error {
-	c.nameAllKeys()
 	all := time.Since(c.sent) >= sendInterval
 	if all {
 		c.sent = time.Now()
