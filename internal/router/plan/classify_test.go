@@ -54,7 +54,7 @@ func TestKinds(t *testing.T) {
 		"CREATE ROLE r LOGIN PASSWORD 'p'":                   ddl,
 		"ALTER TEXT SEARCH DICTIONARY d (a = b)":             ddl,
 		`CREATE TABLE x (NOT NULL a, CONSTRAINT c NOT NULL"é" NO INHERIT, b int NOT NULL NO INHERIT) INHERITS (y)`: ddl,
-		"SELECT zoneproof.shard_table($1, $2)": ddl,
+		"SELECT zoneproof.shard_table($1, $2)": {Kind: DDL, placement: ddl.placement, Effects: ddl.Effects, Survey: "SELECT zoneproof.survey_table($1, $2)"},
 	} {
 		plan, err := New(0).Prepare(testScope, sql)
 		require.NoError(t, err, sql)

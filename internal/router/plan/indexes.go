@@ -8,7 +8,6 @@ import (
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/router/plan/finding"
-	"zoneproof/internal/sql/deparser"
 	"zoneproof/internal/wire"
 )
 
@@ -115,9 +114,7 @@ func (p *Plan) routeAll(empty keySet) Route {
 
 // planGlobalIndex plans a call of zoneproof.global_index.
 func planGlobalIndex(call *pg.FuncCall) (plan *Plan, err error) {
-	start := pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode("zoneproof"), pg.MakeStrNode("start_global_index")}, call.GetArgs(), -1)
-	query := &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(start, -1)}}
 	plan = ddlPlan()
-	plan.StartIndex, err = deparser.Deparse(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
+	plan.StartIndex, err = callInstead("start_global_index", call)
 	return plan, err
 }

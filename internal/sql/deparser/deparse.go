@@ -96,7 +96,7 @@ func markOperands(tree proto.Message) {
 	}
 }
 
-// markNames keeps the deparser from respelling a type, as it turns 't'::boolean into true, and quotes windows' names, which it doesn't.
+// markNames keeps the deparser from respelling a type, as it turns 't'::boolean into true, and quotes windows' and arguments' names, which it doesn't.
 func markNames(tree proto.Message) {
 	quoted := func(name string) string { return terse.Choose(name == "", "", pgx.Identifier{name}.Sanitize()) }
 	switch m := tree.(type) {
@@ -104,6 +104,8 @@ func markNames(tree proto.Message) {
 		if names := m.GetNames(); len(names) == 2 && names[0].GetString_().GetSval() == "pg_catalog" {
 			names[1] = pg.MakeStrNode(bracketsMark + names[1].GetString_().GetSval())
 		}
+	case *pg.NamedArgExpr:
+		m.Name = quoted(m.GetName())
 	case *pg.WindowDef:
 		m.Name = quoted(m.GetName())
 	}

@@ -157,7 +157,7 @@ BEGIN
     RETURN true;
 END $$;
 
--- A row that this snapshot misses is still checked, when the guard is added.
+-- A router has moved any rows before it calls this. A row that this snapshot misses is still checked, when the guard is added.
 CREATE OR REPLACE FUNCTION zoneproof.shard_table("table" regclass, "column" text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -171,9 +171,9 @@ BEGIN
     END IF;
     EXECUTE format('LOCK %s', "table");
     EXECUTE format('SELECT EXISTS (SELECT FROM %s)', "table") INTO filled;
-    IF filled THEN
+    IF filled AND NOT zoneproof.repeats_lost_ddl() THEN
         PERFORM zoneproof.refuse(format('%s is not empty', "table"),
-            'Shard a new table, then copy the rows into it.');
+            'Only a router can move its rows, once the upgrade from release 0.2.0 is finished.');
     END IF;
     PERFORM zoneproof.repair_tables();
 END $$;

@@ -93,7 +93,7 @@ BEGIN
     IF key.condeferrable THEN
         facts := facts || coalesce((SELECT '{"deferrable": true}'::jsonb FROM zoneproof.decoders WHERE hold_rows), '{}');
     END IF;
-    RETURN facts || CASE WHEN c.copied AND zoneproof.this_shard() <> 0 THEN '{"copy": true}'::jsonb ELSE '{}' END;
+    RETURN facts || CASE WHEN c.copied AND zoneproof.this_shard() <> 0 OR relation IN (SELECT relid FROM zoneproof.muted) THEN '{"copy": true}'::jsonb ELSE '{}' END;
 END $$;
 
 -- The facts on which the JSON of a stored row depends. Facts that contain the old
@@ -109,6 +109,7 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT jsonb_build_object(
         'rows_changed', NOT facts -> 'leaves' @> coalesce(was -> 'leaves', '[]')
+            OR was ? 'copy' IS true AND NOT facts ? 'copy' -- it has been muted
             OR EXISTS (SELECT FROM jsonb_each(was -> 'shapes') AS old WHERE NOT (facts -> 'shapes' -> old.key) @> old.value)
             OR coalesce(bool_or(
             zoneproof.own_pg_relation_size(leaf, 'main') > 0 AND (leaf IN (SELECT relid FROM zoneproof.rewritten)

@@ -23,6 +23,10 @@ func (s Runner) Run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	switch {
 	case p.StartIndex != "":
 		return s.buildIndex(p, at, steps)
+	case p.Survey != "":
+		if err := (sharding{s.Env, p, *at}).run(steps); err != nil {
+			return err
+		}
 	case p.Concurrent() != nil:
 		return s.runConcurrently(p, at, steps)
 	case p.LocksOwnTables():

@@ -1,0 +1,2 @@
+CREATE CONSTRAINT TRIGGER require_unmuted AFTER INSERT ON zoneproof.muted INITIALLY DEFERRED
+FOR EACH ROW EXECUTE FUNCTION zoneproof.require_unmuted();
