@@ -40,13 +40,15 @@ func (c *command) try(ctx context.Context, work func(*attempt, context.Context) 
 	defer cluster.close()
 	c.connected = true
 	a := &attempt{command: c, source: source, cluster: cluster}
-	if err := inTurn(ctx, source.lock, cluster.takeTurn); err != nil || c.finished && cluster.id == "" {
-		return err
-	}
-	if err := a.settle(ctx); err != nil {
-		return err
-	}
-	return work(a, ctx)
+	return a.whileRouted(ctx, func(ctx context.Context) error {
+		if err := inTurn(ctx, source.lock, cluster.takeTurn); err != nil || c.finished && cluster.id == "" {
+			return err
+		}
+		if err := a.settle(ctx); err != nil {
+			return err
+		}
+		return work(a, ctx)
+	})
 }
 
 // settle makes sure that the two sides belong together, and that one of them takes writes.

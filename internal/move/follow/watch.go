@@ -66,7 +66,7 @@ func giveWay(ctx context.Context, s source) error {
 	return err
 }
 
-// watched loads what is left to load, and does some work. It stops that at DDL, or if the router falls silent.
+// watched loads what is left to load, and does some work. It stops that at DDL, or when a check fails.
 func (a *attempt) watched(ctx context.Context, checks []check, work func(context.Context) error) error {
 	if err := a.prepare(ctx); err != nil {
 		return err
@@ -75,7 +75,6 @@ func (a *attempt) watched(ctx context.Context, checks []check, work func(context
 	var watching sync.WaitGroup
 	checks = append(checks, a.schemaCheck(a.stamp), a.report)
 	watching.Go(func() { stop(a.watchSource(wanted, checks)) })
-	watching.Go(func() { stop(a.watchRouter(wanted)) })
 	err := inTurn(wanted, a.load, work)
 	stop(err)
 	watching.Wait()
@@ -116,7 +115,20 @@ func (a *attempt) watchSource(ctx context.Context, checks []check) error {
 	return nil
 }
 
-// watchRouter notices a lost zone, which closes no connection. No deadline could, since a statement may take any time.
+// whileRouted notices a lost zone, which closes no connection. No deadline could, since a statement may take any time.
+func (a *attempt) whileRouted(ctx context.Context, work func(context.Context) error) error {
+	wanted, stop := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop(nil)
+	watching.Go(func() { stop(a.watchRouter(wanted)) })
+	err := work(wanted)
+	if err != nil && wanted.Err() != nil && ctx.Err() == nil {
+		return passingError{fmt.Errorf("the router is lost: %w\n%w", context.Cause(wanted), err)}
+	}
+	return err
+}
+
 func (a *attempt) watchRouter(ctx context.Context) error {
 	c, err := connectCluster(ctx, a.URL)
 	if err != nil {
