@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -34,17 +35,26 @@ func (s *session) chooseSlice(ctx context.Context, move *wire.Move, owned []owne
 }
 
 func (s *session) narrow(ctx context.Context, slice owners.Range, rows int) (owners.Range, error) {
-	var lowest []uint64
+	type counted struct {
+		hash uint64
+		bulk int64
+	}
+	var lowest []counted
 	for i := 0; i < len(s.tables) && slice.First < slice.Last; i++ {
 		t := &s.tables[i]
 		if err := s.run(ctx, t, t.lowestHashes(selection{hashes: slice}, rows+1), nil, func(r row) error {
-			lowest = append(lowest, binary.BigEndian.Uint64(r.hashes))
+			lowest = append(lowest, counted{binary.BigEndian.Uint64(r.hashes), integer(string(r.line))})
 			return nil
 		}); err != nil {
 			return slice, err
 		}
-		if slices.Sort(lowest); len(lowest) > rows {
-			lowest, slice.Last = lowest[:rows+1], max(lowest[rows], slice.First+1)-1
+		slices.SortFunc(lowest, func(a, b counted) int { return cmp.Compare(a.hash, b.hash) })
+		room := int64(rows)
+		for at, next := range lowest {
+			if room -= next.bulk; room < 0 {
+				lowest, slice.Last = lowest[:at], max(next.hash, slice.First+1)-1
+				break
+			}
 		}
 	}
 	return slice, nil

@@ -25,8 +25,9 @@ type table struct {
 	Key      string
 	KeyType  catalog.KeyType
 	KeyLeads bool
-	// Columns lists those that are not generated.
+	// Columns lists those that are not generated, and Wide those with no fixed size.
 	Columns string
+	Wide    []string
 	Indexes []struct {
 		ID     wire.IndexID
 		Column string
@@ -72,13 +73,25 @@ func (t *table) from(s selection) string {
 	return from + "false"
 }
 
-func (t *table) lowestHashes(s selection, count int) string {
-	return fmt.Sprintf("SELECT NULL::tid, NULL::xid, NULL::text, %s %s ORDER BY 4 LIMIT %d", t.hash(), t.from(s), count)
+// bulk is how many rows one counts as, since a delete writes its large values to the WAL. It reads none of them.
+func (t *table) bulk() string {
+	const rowBytes = 512
+	var sum strings.Builder
+	for _, column := range t.Wide {
+		fmt.Fprintf(&sum, "coalesce(pg_column_size(t.%s) / %d, 0) + ", column, rowBytes)
+	}
+	return "(" + sum.String() + "1)"
 }
 
-// count gives a key, and the number of rows up to a limit.
+// lowestHashes also gives each row's bulk.
+func (t *table) lowestHashes(s selection, count int) string {
+	return fmt.Sprintf("SELECT NULL::tid, NULL::xid, %s::text, %s %s ORDER BY 4 LIMIT %d", t.bulk(), t.hash(), t.from(s), count)
+}
+
+// count gives a key, and the bulk of its rows up to a limit.
 func (t *table) count(s selection, limit int64) string {
-	return fmt.Sprintf("SELECT NULL::tid, NULL::xid, concat(any_value(key)), int8send(count(*)) FROM (SELECT t.%s AS key %s LIMIT %d)", t.Key, t.from(s), limit)
+	return fmt.Sprintf("SELECT NULL::tid, NULL::xid, concat(any_value(key)), int8send(coalesce(sum(bulk), 0)) FROM (SELECT t.%s AS key, %s AS bulk %s LIMIT %d)",
+		t.Key, t.bulk(), t.from(s), limit)
 }
 
 // sample gives each hash in some of its pages, and then the bytes of its rows there.

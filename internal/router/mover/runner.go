@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// A slice's rows follow how long its hold takes.
-	fewestRows, firstRows, mostRows = 1, 5_000, 30_000
+	// A slice's rows follow how long its hold takes. With room for none, it has at most one hash that has any.
+	firstRows, mostRows = 5_000, 30_000
 	// tries is how often a step must fail alike before that counts. A check may read a clock that is a little behind.
 	tries = 3
 	// A late key with less text than this, for each millisecond of the hold, is late because a machine is slow.
@@ -100,10 +100,11 @@ func (r *runner) advance(ctx context.Context) (time.Duration, error) {
 	s := newStep(r.fleet, r.move)
 	err := s.take(ctx, r.rows)
 	if failureOf(err).Late {
-		r.late++
+		r.late, r.rows = r.late+1, min(r.rows, int(s.kept))
 	}
 	switch {
 	case s.TooLarge, r.late >= tries && s.Key != "" && s.bytes > slowKeyBytes*r.move.MaxHold.Milliseconds() && err != nil:
+		r.rows = firstRows
 		if len(r.move.Stayed) < maxStayed {
 			r.move.Stayed = append(r.move.Stayed, s.Key)
 		}
@@ -126,9 +127,9 @@ func (r *runner) advance(ctx context.Context) (time.Duration, error) {
 func (r *runner) count(s *step) {
 	m := r.move
 	m.Steps, m.Rows, m.WAL, m.LongestHold = m.Steps+1, m.Rows+s.deleted, m.WAL+s.wal[0]+s.wal[1], max(m.LongestHold, s.held)
-	if s.held < m.MaxHold*2/5 {
+	if s.held < m.MaxHold*2/5 || r.rows < firstRows/5 { // few rows don't make a slow commit quicker
 		r.rows = min(r.rows*4/3+1, mostRows)
-	} else if s.held > m.MaxHold*3/5 && r.rows > firstRows/5 { // fewer would not make a slow commit quicker
+	} else if s.held > m.MaxHold*3/5 {
 		r.rows = r.rows * 3 / 4
 	}
 }
@@ -142,7 +143,7 @@ func (r *runner) noteFailure(err error) time.Duration {
 		}
 	}
 	if failureOf(err).Late || errors.Is(err, errWriters) {
-		r.rows, r.indexed = max(r.rows/2, fewestRows), false // a table may have grown
+		r.rows, r.indexed = r.rows/2, false // a table may have grown
 	}
 	if failureOf(err).Lasting {
 		r.lasting++

@@ -129,7 +129,8 @@ func confinesUsersCode(s *stage) {
 }
 
 func leavesLargeKeys(s *stage) {
-	s.exec("CREATE TABLE t (k int, n int, PRIMARY KEY (k, n));\nSELECT zoneproof.shard_table('t', 'k');\nINSERT INTO t SELECT 1, generate_series(0, 10000)")
+	s.exec("CREATE TABLE t (k int, n int, v text STORAGE EXTERNAL, PRIMARY KEY (k, n));\nSELECT zoneproof.shard_table('t', 'k')")
+	s.exec("INSERT INTO t SELECT 1, n, CASE n WHEN 1 THEN repeat('x', 3000000) END FROM generate_series(1, 5000) AS n")
 	target := s.awayFromOne()
 	_, err := s.router.Move(s.t.Context(), "isolate('t', 1, "+target+", max_hold => '10ms')")
 	require.ErrorContains(s.t, err, "key 1 of public.t has too many rows")

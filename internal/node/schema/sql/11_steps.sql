@@ -27,6 +27,7 @@ LANGUAGE sql STABLE BEGIN ATOMIC
         'Key', quote_ident(attname), 'KeyType', zoneproof.key_type(atttypid), 'Indexes', indexes,
         'Columns', (SELECT string_agg(quote_ident(a.attname), ', ' ORDER BY attnum) FROM pg_attribute a
             WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+        'Wide', ARRAY(SELECT quote_ident(a.attname) FROM pg_attribute a WHERE attrelid = relid AND attlen < 0 AND NOT attisdropped),
         'KeyLeads', EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND indkey[0] = key AND indisvalid AND indpred IS NULL)
     ) ORDER BY name), '[]') FROM zoneproof.moving_tables LEFT JOIN global USING (relid);
 END;
