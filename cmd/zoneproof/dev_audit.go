@@ -46,7 +46,7 @@ A failed run keeps its evidence in $TMPDIR.`,
 	flags.StringVar(&config.Binary, "binary", "", "run the temporary cluster from this `file`, such as an earlier release")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "only these `faults`: "+strings.Join(audit.Faults(), ", "))
 	flags.BoolVar(&config.Door, "door", false, "send the clients through the temporary cluster's door, and break that too")
-	flags.BoolVar(&config.MoveRows, "moves", false, "move rows between the temporary cluster's shards all the time, unless it runs another --binary")
+	flags.BoolVar(&config.MoveRows, "moves", true, "move rows between the temporary cluster's shards all the time, unless it runs another --binary")
 	for _, local := range []string{"moves", "door", "shards", "binary", "faults"} {
 		cmd.MarkFlagsMutuallyExclusive("url", local)
 	}

@@ -39,7 +39,7 @@ ended by itself, and no prepared transaction is left. A failed run keeps its fol
 	flags.StringSliceVar(&config.Kinds, "kinds", nil, "only these `kinds` of fault: "+strings.Join(chaos.Kinds(), ", "))
 	// On, it also checks sessions that move (journal/door.md). It is off since a door hides what a lost router does to its own clients.
 	flags.BoolVar(&config.Door, "door", false, "sell through a door, and strike that and its links too")
-	flags.BoolVar(&config.Moves, "moves", false, "move rows between the shards all the time")
+	flags.BoolVar(&config.Moves, "moves", true, "move rows between the shards all the time")
 	flags.BoolVar(&config.Keep, "keep", false, "keep the cluster's folder after a pass too")
 	cmd.MarkFlagsMutuallyExclusive("duration", "faults")
 	return cmd

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	errLate       = errors.New("the step took longer than its longest hold")
+	errLate       = errors.New("a step took longer than max_hold: if that goes on, cancel the move and allow more")
 	errYielded    = errors.New("a change of the schema, or maintenance, wants its tables")
 	errNoPart     = errors.New("the step was given up")
 	errLongWriter = errors.New("a transaction that may have written the next rows is staying open")

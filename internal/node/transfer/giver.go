@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 )
 
 // chunkBytes keeps other answers from waiting long behind one on its link.
@@ -64,56 +65,45 @@ func (g *giver) take() ([]byte, error) {
 }
 
 func (g *giver) copyRows(ctx context.Context, emit func(record) error) error {
-	for i := range g.tables {
-		t, copied := &g.tables[i], map[version]uint32{}
-		g.copied = append(g.copied, copied)
-		if err := g.run(ctx, t, t.read(g.slice), nil, func(r row) error {
-			copied[r.version()] = g.sent
-			g.sent++
-			return emit(record{table: uint32(i), line: r.line})
-		}); err != nil {
-			return err
-		}
+	for range g.tables {
+		g.copied = append(g.copied, map[version]uint32{})
 	}
-	return nil
+	return g.runOnEach(ctx, func(t *table) string { return t.read(g.slice) }, nil, func(table int, r row) error {
+		g.copied[table][r.version()] = g.sent
+		g.sent++
+		return emit(record{table: uint32(table), line: r.line})
+	})
 }
 
 // deleteRows makes the copy equal to what it deletes.
 func (g *giver) deleteRows(ctx context.Context, emit func(record) error) error {
-	for i := range g.tables {
-		newer, err := g.deleteFrom(ctx, uint32(i))
-		if err != nil {
-			return err
-		}
-		for _, number := range g.copied[i] { // first, since a newer row may have the same unique values
-			if err := emit(record{table: uint32(i), retracted: number}); err != nil {
-				return err
-			}
-		}
-		for r, rest, more := cutRecord(newer); more; r, rest, more = cutRecord(rest) {
-			if err := emit(r); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// deleteFrom returns the records of the rows that the copy lacks, and leaves in copied only those that it must lose.
-func (g *giver) deleteFrom(ctx context.Context, table uint32) (newer []byte, _ error) {
-	t, copied := &g.tables[table], g.copied[table]
-	err := g.run(ctx, t, t.remove(g.slice), []byte(g.horizon), func(r row) error {
+	var gone, newer []record
+	err := g.runOnEach(ctx, func(t *table) string { return t.remove(g.slice) }, []byte(g.horizon), func(table int, r row) error {
 		g.deleted++
 		g.counted.moving++
+		copied := g.copied[table]
 		before := len(copied)
 		switch delete(copied, r.version()); {
 		case len(copied) < before:
 		case r.line == nil:
-			return errors.New("an old row of " + t.Name + " was not in the copy")
+			return errors.New("an old row of " + g.tables[table].Name + " was not in the copy")
 		default:
-			newer = record{table: table, line: r.line}.appendTo(newer)
+			newer = append(newer, record{table: uint32(table), line: slices.Clone(r.line)})
 		}
 		return nil
 	})
-	return newer, err
+	if err != nil {
+		return err
+	}
+	for table, copied := range g.copied {
+		for _, number := range copied {
+			gone = append(gone, record{table: uint32(table), retracted: number})
+		}
+	}
+	for _, r := range slices.Concat(gone, newer) { // in this order, since a newer row may have the same unique values
+		if err := emit(r); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -40,7 +40,7 @@ type session struct {
 	counted struct{ moving, others int64 }
 }
 
-// row is valid only until the next.
+// row has a place or hashes, or both. It is valid only until the next.
 type row struct{ place, author, line, hashes []byte }
 
 // begin leaves it to the caller to close the connection.
@@ -117,22 +117,48 @@ func (s *session) write(ctx context.Context, sql string) error {
 	return s.recount(ctx, sql)
 }
 
-// run visits the rows of a statement about a table, until that fails. Checks see the present time, since rows may be newer than the session.
+// run visits the rows of a statement about a table, until that fails.
 func (s *session) run(ctx context.Context, t *table, sql string, argument []byte, visit func(row) error) error {
+	return s.runAs(ctx, t.OwnerOID, []string{sql}, argument, func(_ int, r row) error { return visit(r) })
+}
+
+// runOnEach is run for every table. It takes few round trips, since a table may have thousands of partitions.
+func (s *session) runOnEach(ctx context.Context, sql func(*table) string, argument []byte, visit func(table int, r row) error) error {
+	for first, end := 0, 0; first < len(s.tables); first = end {
+		var statements []string
+		for ; end < len(s.tables) && s.tables[end].OwnerOID == s.tables[first].OwnerOID; end++ {
+			statements = append(statements, sql(&s.tables[end]))
+		}
+		if err := s.runAs(ctx, s.tables[first].OwnerOID, statements, argument, func(i int, r row) error { return visit(first+i, r) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runAs lets checks see the present time, since rows may be newer than the session.
+func (s *session) runAs(ctx context.Context, role uint32, statements []string, argument []byte, visit func(statement int, r row) error) error {
 	const runner = 1
+	var texts array
+	for _, sql := range statements {
+		texts.add([]byte(sql))
+	}
 	var batch pgconn.Batch
 	batch.ExecParams("SELECT set_config('zoneproof.now', clock_timestamp()::text, true), set_config('session_authorization', pg_get_userbyid($1), true)",
-		[][]byte{fmt.Append(nil, t.OwnerOID)}, nil, nil, nil)
-	batch.ExecParams(fmt.Sprintf("SELECT * FROM zoneproof.run_as_%d($1, $2)", t.OwnerOID), [][]byte{[]byte(sql), argument}, nil, nil, []int16{1})
+		[][]byte{fmt.Append(nil, role)}, nil, nil, nil)
+	batch.ExecParams(fmt.Sprintf("SELECT * FROM zoneproof.run_as_%d($1, $2)", role), [][]byte{texts.text(), argument}, nil, nil, []int16{1})
 	batch.ExecParams("RESET SESSION AUTHORIZATION", nil, nil, nil, nil)
 	batch.ExecParams("RESET ALL", nil, nil, nil, nil)
 	results := s.conn.ExecBatch(ctx, &batch)
 	var stopped error
 	for i := 0; results.NextResult(); i++ {
 		reader := results.ResultReader()
-		for i == runner && stopped == nil && reader.NextRow() {
-			values := reader.Values()
-			stopped = visit(row{values[0], values[1], values[2], values[3]})
+		for statement := 0; i == runner && stopped == nil && reader.NextRow(); {
+			if values := reader.Values(); values[0] == nil && values[3] == nil {
+				statement++
+			} else {
+				stopped = visit(statement, row{values[0], values[1], values[2], values[3]})
+			}
 		}
 		_, _ = reader.Close() // the batch has its error
 	}
