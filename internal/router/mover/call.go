@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/topology"
@@ -75,7 +76,7 @@ func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Repo
 		return nil, ArgumentError("a move needs two different shards")
 	case !overlapsAny(move.Hashes, known.Ranges(move.From)):
 		return nil, ArgumentError(fmt.Sprintf("shard %d has no such hashes to move", move.From))
-	case !known.Moved() && !f.ReachesAll(): // a node that is down may be of the previous release
+	case !known.Moved() && !reachesAll(ctx, f): // a node that is down may be of the previous release
 		return nil, errMixed
 	}
 	checked, err := askSoon(ctx, f, move.From, wire.MoveCall{Op: wire.CheckMove, Move: move})
@@ -89,6 +90,16 @@ func (c Call) start(ctx context.Context, f *fleet.Fleet, args *arguments) (*Repo
 	report := reportOf(move)
 	report.Warnings = checked.Warnings
 	return report, nil
+}
+
+// reachesAll gives links that are coming up as long as a request would wait.
+func reachesAll(ctx context.Context, f *fleet.Fleet) bool {
+	for began := time.Now(); !f.ReachesAll(); {
+		if time.Since(began) > fleet.MaxWait || !chans.Sleep(ctx, shortestPause) {
+			return false
+		}
+	}
+	return true
 }
 
 // describe returns the move that the call asks for, unless an argument is wrong.

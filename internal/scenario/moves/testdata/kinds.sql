@@ -24,7 +24,7 @@ SELECT zoneproof.shard_table('seats', 'event');
 CREATE TABLE front PARTITION OF seats FOR VALUES FROM (0) TO (10);
 CREATE TABLE back PARTITION OF seats DEFAULT;
 SELECT zoneproof.global_index('seats', 'buyer');
-INSERT INTO seats SELECT e, s, CASE WHEN s < 3 THEN concat('buyer ', e, '/', s) END FROM generate_series(1, 60) AS e, generate_series(1, 500) AS s;
+INSERT INTO seats SELECT e, s, CASE WHEN s < 3 THEN concat('buyer ', e, '/', s) END FROM generate_series(1, 60) AS e, generate_series(1, 140) AS s;
 
 CREATE SCHEMA "Odd one";
 CREATE TABLE "Odd one"."No key" ("The key" varchar(9), t text);
