@@ -44,6 +44,26 @@ So the lookup either reads the old owner in the old tenure, or meets a shard tha
 What is left belongs to the doubted shards. If two of those claim a hash, the later owner has the higher tenure, since the other stopped before the step that gave it away. Routers go to those shards in one order, and stop at one that is no longer in doubt, so one result wins.
 Its tenures are a million higher, so that routers drop what they remember of lost steps.
 
+## Cost
+
+No request gains a round trip or a statement. In a loop of a million calls, a replica's check took 0.2 to 0.3 µs, once for each pipeline, and the guard's lock as much for each row written.
+
+Three clusters of two shards then ran `pgbench` on the same four cores of a busy machine: one without the map, one with it and its holds, and one after eight moves. These are medians of the CPU for a request, as a share of the first cluster's, with quartiles.
+
+| Method | Request | With the map | After the moves |
+|---|---|---|---|
+| All at once, at a fixed rate, 14 rounds | Read on a primary | 0.97 (0.96–1.00) | 0.97 (0.95–0.98) |
+| | Read on a replica | 0.96 (0.93–0.98) | 0.97 (0.93–0.99) |
+| | Update | 0.96 (0.92–1.00) | 0.94 (0.92–0.97) |
+| In turn, with 16 clients at full speed, 10 to 12 rounds | Read on a primary | 1.04 (1.00–1.14) | 1.12 (0.97–1.17) |
+| | Read on a replica | 0.96 (0.91–1.12) | 1.05 (0.86–1.14) |
+| | Update | 0.96 (0.84–1.21) | 1.06 (0.94–1.22) |
+
+The map makes nothing quicker, so even the steadier method is out by about 4%. It shows no cost, but is too coarse to prove 2%.
+
+Nineteen kinds of statement also ran for 150 s under constant moves, while routers and nodes were paused, cut off and killed 44 times. None of about 28,000 runs gave a wrong answer.
+With the flag `-scattered`, the differential tests give each shard several ranges first, and all pass.
+
 ## Limits of a vouch
 
 - A vouch that loses a target's part loses the slice's rows, however old they were. Only a backup has them.
