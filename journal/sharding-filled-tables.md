@@ -17,6 +17,8 @@ Each shard's guard checks every row that it keeps or gets, whatever map the rout
 The router drives this through functions of its own, and `shard_table` itself still refuses rows. So a router of release 0.2.0 can never begin a move that it would not finish.
 That costs an empty table one more statement of DDL, on shard 0 alone.
 
+The 500,000 accounts of `pgbench -i -s 5` took 9.8 s to spread over three shards, in one run on overloaded cores. The limit of 1 GB has not been timed.
+
 ## Triggers
 
 `session_replication_role` would also mute the cluster's own triggers while users' checks run, and would fire `REPLICA` and `ALWAYS` triggers. So the tables' triggers are disabled in the catalog, and put back.
