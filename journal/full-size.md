@@ -131,3 +131,5 @@ A model of like machines can't show that, and the last fleet's report had no fig
 | DDL took 5 s a statement | It ran on 16 shards at a time, and each wave waited for its slowest | One shard for each machine, up to 256 |
 
 Wrong guesses: that the tunnel would be the limit again, where it used at most 0.7 of its core; and that a thin fleet would be a cheap stand-in. With 64 seats on a machine, it mostly showed troubles of its own.
+
+**The next question:** with the starved machines left out, and these changes, what stops a shard short of the peak's 4,220 requests a second? A quarter of the fleet can answer that.
