@@ -30,3 +30,14 @@ to about 580 shards, and 128 GB to about 1,000.
 | One planned failover at a time | Any 16; or 16 on separate machines | Separate machines, since a handover costs both of them CPU. A zone of 86 primaries on 40 machines drains in under 15 rounds. |
 
 **A question for more than one machine:** does a router serve 1,024 real shards? One machine's process ids end at about 580.
+It does: see [the figures](../docs/scale.md#1024-shards). The second row above broke first. Three DDL statements passed, and then none for two minutes, each failing since some primary had changed. The logs of that run were not kept.
+
+One shard served 4,220 requests a second on 8 cores, with its routers and the generator, in one run each:
+
+| Routers | PostgreSQL; nodes; routers, µs a request | Checkouts' p99, ms |
+|---|---|---|
+| 3 | 330; 320; 194 | 18 |
+| 30 | 303; 298; 301 | 50 |
+| 120 | 230; 179; 1,218, for each request offered | 11,700 |
+
+So a shard costs no more behind 30 routers than behind three. With 120, every answer was right and none failed, but the routers took five of the cores, and the sale fell behind.

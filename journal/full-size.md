@@ -133,3 +133,18 @@ A model of like machines can't show that, and the last fleet's report had no fig
 Wrong guesses: that the tunnel would be the limit again, where it used at most 0.7 of its core; and that a thin fleet would be a cheap stand-in. With 64 seats on a machine, it mostly showed troubles of its own.
 
 **The next question:** with the starved machines left out, and these changes, what stops a shard short of the peak's 4,220 requests a second? A quarter of the fleet can answer that.
+Of 56 machines with 8 cores, it used the 43 that lost least in ten seconds of light work. That told less than we had hoped, since the hosts' load moves within a minute.
+
+| 64 shards on 428 cores | Offered | Result |
+|---|---|---|
+| adf719d | Rising to 300,000 | Kept up with 193,000, which is 1.8 times as much for each shard. The busiest router passed 1.2 times the median's packets, where it had been 2.6 |
+| The same | Rising to 230,000 in 12 s | Served 211,000. Machines with two or three primaries were 85 to 89% busy, and their shards waited for backends |
+| The same | 100,000; zones a and b cut off in turn | 12.4 and 1.4 s |
+| 6c433db | 120,000; zone a cut off | 10.6 s, from a failover just before the cut; 7.6 s after it |
+| With [fewer openings](full-size-fewer-openings.patch) of backends on full cores | The same | 11.5 s |
+
+That build also had the read cache and cheaper serials, so the gain has several causes.
+
+**What is left.** After the first cut, one machine won three elections, by 0 to 8 kB of WAL, and so led five shards. It was full at once, and served less than before on more CPU. Four of its primaries gave way after 6 s,
+all within 1.2 s, so the stagger is too short for a load that is smoothed over a second. We guessed that it was opening too many cold backends, but the patch changed nothing that showed through the noise.
+An election that lets the seat with room fetch the other's last WAL, and win, would remove the cause.

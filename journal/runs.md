@@ -245,3 +245,98 @@ An earlier series, on a busier host and before the last fixes, also measured the
 | Core-seconds that the host withheld | 7; 71; 8 | 28; 240; 35 |
 
 There the two builds differ by less than their runs do. The two long stalls came after the zone had thawed, in the run that lost the most to the host; their cause was not traced.
+
+## Sixteen shards on separate machines
+
+Nine machines of 8 cores held the nodes, and six of 4 cores the routers. Four applications each had a front door and two pools of 512
+connections. They were virtual machines about 2 ms apart, with no control plane. Release 0.1.0 ran on the same machines, in turn, behind an HAProxy that
+checked its routers every 200 ms.
+
+    zoneproof onsale --url "$URL" --machines ... --events 2000 --headliners 40 --lookups 0 --connections 512 --rate 36000 --duration 140s
+
+Each cell is the longest wait of any checkout, in seconds, in one run. Every run passed its checks, and gave up no request.
+At 60,000 requests a second, two zones had little room left, so 36,000 is near 60% of what they can serve.
+
+| Fault | At 36,000: 0.1.0 | 0.2.0 | At 60,000: 0.1.0 | 0.2.0 | Aim |
+|---|---|---|---|---|---|
+| None | 0.15 | 0.16 | 0.28 | 0.18 | |
+| Each shard is switched over | 0.55 | 0.73 | 2.1 | 1.5 | 0.25: **missed** |
+| A machine is starved of CPU | Under 0.2 | 0.41 | 2.0 | 0.97 | 2: met |
+| Zone a is cut off silently | 1.2 | 1.06 | 1.8 | 2.8 | 1: **missed** |
+| Zone b is cut off 16 s after a returns, and loses power | 2.0 | 1.8 | 2.7 | 2.5 | 1: **missed** |
+| Zone a loses 3% of its packets | 1.1 | 1.9 | 1.6 | 2.7 | 2: met at 36,000 |
+| Zone c is 40 ms away | 14 | 2.1 | 19 | 3.9 | 2: **missed** |
+
+0.2.0 is commit `7f0bc54` at the lower rate, and `6226bde` at the higher. A slow zone is where it gains: at 36,000, the p99 was back under 80 ms within 4 s, where 0.1.0's rose to 9 s.
+Leaving a zone that loses packets costs one longer stall, after which the p99 was 79 ms, where 0.1.0's stayed at 244.
+
+About half of a stall is spent in the application's own pool. A checkout whose connection breaks joins the back of that queue, behind all that
+arrived meanwhile. The second loss takes longer, probably because connections don't go back to zone a by themselves, so that half of each pool had to be opened again.
+
+On quicker machines, 1 ms apart, with pools of 256 and 60,000 requests a second, the earlier commit `e4ae23f` took 0.92 s for a cut, 2.0 s for the distant zone and 0.25 s
+for the switchovers. There 0.1.0 took 1.2 s, 19 s and 0.32 s.
+
+## 256 shards on 256 machines
+
+| Job | Machines | Cores each | Holds |
+|---|---|---|---|
+| Nodes | 40 in each zone | 8 | 6 or 7 seats, with `shared_buffers=512MB` |
+| Routers | 28 in each zone | 4 | One router |
+| Applications | 52, in no zone | 6 | `onsale`, a front door, and a share of the 256 change streams |
+
+All were virtual machines on hosts that others used too, about 3 ms apart when idle. Their traffic went through a tunnel that took their
+own CPU, which is why there were 84 routers and not 30. There was no control plane, etcd or registry. Each figure is from one run of commit `155cf1a`.
+
+The client was the [ordinary one](../docs/onsale.md#how-the-buyers-behave), with interactive checkouts. One buyer in ten listed their orders through a
+[global index](../docs/global-indexes.md). Of 20,480 events, the hottest drew 0.05% of requests, and the hottest shard 0.6%. The data was small: 14 million orders at the end.
+
+### What the fleet sustains
+
+The rate rose to 1,080,000 requests a second over 36 s, with every zone up.
+
+| | Keeps up with | Median and p99 there, ms |
+|---|---|---|
+| With lookups and the global index | 385,000 a second | 22 and 172 |
+| Without them | 445,000 a second | 18 and 112 |
+
+Past that, requests queued in the applications, and 382 checkouts were given up. Over half of a request's time was on the network, by `zoneproof top`. With so many
+routers and shards, nearly every message is a packet of its own. What two zones sustain was not searched for: they held the 300,000 below.
+
+### Every fault, at 300,000 requests a second
+
+![Throughput and latency through each fault](runs.svg)
+
+The verdict was `PASS`, on 64 million requests, 10.6 million checkouts and 27 million lines of the change streams. Every checkout counts, also those on lost routers.
+
+| Time | p50, ms | p99, ms | Longest checkout, s | Aim |
+|---|---|---|---|---|
+| No fault | 11 | 72 | 0.8 | |
+| Zone a is cut off silently | 41 | 579 | 2.4 | 1 s: **missed** |
+| On two zones, from 4 s later | 21 | 133 | 0.4 | Twice the healthy p99: met |
+| Zone b is cut off, and loses power | 38 | 785 | 3.0 | 1 s: **missed** |
+| On two zones, from 4 s later | 22 | 172 | 1.0 | Twice the healthy p99: **missed** |
+| A zone rejoins | 28 to 41 | 244 to 330 | 1.6 | Twice the healthy p99: **missed** |
+| Zone c is 40 ms away | 72 | 893 | 3.6 | 2 s: **missed** |
+| A machine is starved of CPU for 10 s | 17 | 139 | 1.3 | 2 s: met |
+| A machine is paused for 20 s, and wakes | 16 | 133 | 1.1 | 1 s: **missed** |
+| All 256 shards are switched over, 16 at a time | 13 | 139 | 2.3 | 250 ms: **missed** |
+
+Of the longest checkout at a zone's loss, 2.1 to 2.6 s were spent in the database. That was not traced further at this size. On 64 shards it was
+a new primary's wait for backends. Slow disks were not tried here.
+
+191,000 attempts failed on broken connections, most of them while all three zones were up. Busy routers compared themselves with idle ones that had just returned,
+and stepped aside. That also lengthened the rows from the first rejoin on. A router now compares itself with several others, which has not been run at this size.
+At least two primaries also gave up the lead as too slow before the first fault, and 14 did under the overload of the ramps.
+
+## What the fleets of 0.2.0 kept up with
+
+These fleets ran the same sale without lookups, with every zone up. They were on different hosts, whose speed differs by up to a factor of two.
+
+| | 16 shards | 64 shards | 256 shards |
+|---|---|---|---|
+| Commit | `e4ae23f` | `731a727` | `155cf1a` |
+| Machines for nodes, with 8 cores | 9 | 30 | 120 |
+| Machines for routers, with 4 cores | 6 | 24 | 84 |
+| Applications, each with two pools of 512 | 4 | 16 | 52 |
+| Keeps up with, requests a second | 125,000 | 310,000, the most that was offered | 445,000 |
+| The same, for each machine of nodes | 13,900 | 10,300 | 3,700 |
