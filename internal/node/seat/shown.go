@@ -37,7 +37,8 @@ func (s *shown) end() { s.update(func() { s.ended = true }) }
 func (s *shown) Pass(release func(wal.LSN, error)) {
 	s.update(func() {
 		r := reader{upTo: s.given, release: release}
-		if r.upTo > s.marked {
+		timed := len(s.waiting) > 0 && s.waiting[len(s.waiting)-1].upTo == r.upTo // and those leave together
+		if r.upTo > s.marked && !timed {
 			r.timer = time.AfterFunc(freshLimit, func() { s.expire(r.upTo) })
 		}
 		s.waiting = append(s.waiting, r)
