@@ -1,4 +1,4 @@
-# A cache of reads, kept exact by the WAL
+# A cache of reads, kept exact by the WAL (rule 34)
 
 ## Problem
 
@@ -10,7 +10,7 @@ At twenty reads to a checkout, zoneproof served less than its peer. A crowd asks
 | Where it lives | Verdict |
 |---|---|
 | In routers | A hit would save the link too. But each of 96 routers would see a question 96 times less often, every commit would be told to all of them, and no primary's read could hit, since that needs the gate. Not built. |
-| **In nodes** | Chosen. One entry serves every router, nothing new crosses a link, and a hit leaves by the same door as any answer. |
+| **In nodes** | Chosen. One entry serves every router, nothing new crosses a link, and a hit passes the same gate as any answer. |
 
 | What tells it of changes | Verdict |
 |---|---|
@@ -59,3 +59,35 @@ A `SERIALIZABLE` read leaves locks, so its answer is never kept. A router of 0.2
 ## Bounds
 
 A node keeps a cache only while 50 reads a second share a group or hit, so a quiet shard and a lone client pay nothing. A question is kept once it is repeated. Entries take at most 8 MiB.
+Reading the schema took 9 ms, and 75 with 1,200 tables.
+
+## What it gains
+
+Two clusters of one shard ran at once on the same 3 cores of a busy virtual machine, so that its drift affected both alike. Each had 96 clients in a closed loop of `onsale --workload browsing`, with data in memory.
+`ZPX=off` in [the variants' patch](read-path-variants.patch) turns the cache off. The three pairs:
+
+| | Without | With |
+|---|---|---|
+| Requests a second | 3,583; 5,233; 5,144 | 4,136; 5,846; 5,859 |
+| CPU for each, µs | 392; 270; 275 | 357; 254; 247 |
+| Of that, the primary's backends | 78; 60; 63 | 65; 52; 50 |
+| Replicas' backends | 46; 34; 35 | 31; 23; 22 |
+| Nodes | 110; 69; 71 | 109; 71; 70 |
+
+So it serves **1.12 to 1.15 times** as many. The primary's cache hit 76% of its reads, and the replicas' 66%. A tenth of theirs read a new order back, and never can.
+
+## What it costs
+
+A commit may be in the WAL, and not yet read, when a hit is chosen. That read finds out at the gate, runs, and waits for a second round. The p99 of primary reads was 84, 56 and 56 ms, against 89, 51 and 58.
+A new primary has no cache until a crowd has come and its first transactions have ended, so the cache doesn't help to drain a failover's backlog.
+
+## Wrong guesses
+
+- **That backends would save as much as the cache hits.** Replicas' backends lost two thirds of their reads, and one third of their CPU. The misses form smaller groups, and a group's wake-up is most of its cost. [Gathering them for longer](read-path.md) gained nothing.
+- **That requests to a primary are alike.** Each has a random tag, so at first none hit. The question now leaves it out, since an inert read never uses it.
+
+## Tests
+
+`TestEveryHitIsWhatPostgresSays` compares each hit with PostgreSQL under random writes: cascades, triggers, changed keys, partitions, savepoints, two phases, `COPY` and rewrites, with every type of key.
+`TestAnAnswerThatMissesALoggedCommitIsNotKept` holds a commit between its record and its snapshots. `TestACachedAnswerPassesTheGateAndIsCheckedThere` and `TestCachedReadsShowEveryAcknowledgedWriteAcrossAFailover` cover the rest.
+The first three each failed when the check that they guard was removed.
