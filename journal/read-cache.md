@@ -74,7 +74,7 @@ Two clusters of one shard ran at once on the same 3 cores of a busy virtual mach
 | Replicas' backends | 46; 34; 35 | 31; 23; 22 |
 | Nodes | 110; 69; 71 | 109; 71; 70 |
 
-So it serves **1.12 to 1.15 times** as many. The primary's cache hit 76% of its reads, and the replicas' 66%. A tenth of theirs read a new order back, and never can.
+So it serves **1.12 to 1.15 times** as many, and 1.17 times [on cores of its own](read-path.md#what-was-tried). The primary's cache hit 76% of its reads, and the replicas' 66%. A tenth of theirs read a new order back, and never can.
 
 ## What it costs
 
