@@ -48,7 +48,7 @@ Not built: statements by number, since all decoding of requests is 4% of a node 
 
 ## Why the rate at a p99 of 50 ms is far below the highest
 
-384 clients in a closed loop got 18,600 requests a second from 3 cores, where about 10,000 keep that p99. Single runs without the cache, by kind of request:
+384 clients in a closed loop got 18,600 requests a second from 3 cores. A search without the cache, at another time, found that 10,600 kept that p99. Single runs without the cache, by kind of request:
 
 | Offered | µs each | Checkouts: median and p99, ms | Primary reads | Replica reads |
 |---|---|---|---|---|
