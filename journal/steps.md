@@ -64,3 +64,14 @@ Muting also silences our own guards. So the event trigger that refuses DDL fires
 
 Rows travel as text, under the node's pinned settings, since the binary forms of `regclass` and of arrays of users' types have OIDs that differ between shards. The target compares the text of each row as stored
 with what it was sent. That also catches a generated column whose function has been replaced.
+
+## What went wrong
+
+| First version | What showed it | Now |
+|---|---|---|
+| The planner was left to find a slice's end. A new index has no statistics, and each step's search grew with what was left to move | Opening the source's parts took 2.6 s of a 6.5 s split | Sorts are disabled: 1.0 s |
+| A step only ever waited for writers | Under the audit's clients, whose keyless writes and commits take seconds and overlap, no step succeeded until they stopped | A step first watches, without a hold. Transactions that are midway pass the first half of a hold. `--end-writers` rolls back the rest, and with it keys went there and back 6 to 15 times a minute |
+| A slice was sized by its rows | Reading the code: one large row would be copied, prove too slow, and be copied again for ever | Each 512 stored bytes count as a row, and failed copies lengthen the next pause |
+| Each table's delete was a round trip | 300 partitions held writers for 200 ms on a busy machine | One round trip for each owner: about 100 ms |
+| The index's build counted as a blocked client | It ended a transaction that had been idle for 2 s | A move's waits end nobody |
+| A held request that was canceled asked an order that it had not joined | `dev audit` crashed nodes | Its first wait only spares a backend |
