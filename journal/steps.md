@@ -39,7 +39,7 @@ delete to the finish nobody writes the slice on either shard, and whoever comes 
 **Readers** wait only while a part is prepared. The target may have committed by then, and taken a write.
 
 **DDL.** Each part holds a lock on `zoneproof.ddl` that DDL's conflicts with, and the two compare their catalog versions and their tables. So no DDL commits on either shard between a step's start
-and its finish. A part gives up as soon as anyone waits for one of its tables. A concurrent build takes no such lock, and PostgreSQL treats the step as any other writer.
+and its finish. A part gives up as soon as a client waits for one of its tables. A concurrent build takes no such lock, and PostgreSQL treats the step as any other writer.
 
 **Reference tables.** Foreign keys are muted, so a moved row locks no row that it refers to. But a write of a reference table names no key. It has thus ended on both shards before the delete, which
 sees its cascades, or else it runs on each after the finish.
@@ -74,4 +74,5 @@ with what it was sent. That also catches a generated column whose function has b
 | A slice was sized by its rows | Reading the code: one large row would be copied, prove too slow, and be copied again for ever | Each 512 stored bytes count as a row, and failed copies lengthen the next pause |
 | Each table's delete was a round trip | 300 partitions held writers for 200 ms on a busy machine | One round trip for each owner: about 100 ms |
 | The index's build counted as a blocked client | It ended a transaction that had been idle for 2 s | A move's waits end nobody |
+| The build gave way to anyone | After a failover it gave way to the new primary's vacuum, which gives way to it | Only to clients |
 | A held request that was canceled asked an order that it had not joined | `dev audit` crashed nodes | Its first wait only spares a backend |

@@ -195,7 +195,8 @@ func survey(ctx context.Context, conn *pgconn.PgConn, call *wire.MoveCall) (answ
 	return answer, err
 }
 
-// connect opens a session that, until ctx ends, is given up as soon as anyone waits for one of its tables.
+// connect opens a session that, until ctx ends, is given up as soon as a client waits for one of its tables.
+// The node's own vacuum gives way itself, and neither would finish if both did.
 func connect(ctx context.Context, node Node, giveUp context.CancelCauseFunc) (*pgconn.PgConn, error) {
 	conn, err := node.Connect(ctx, settings)
 	if err != nil {
@@ -205,7 +206,8 @@ func connect(ctx context.Context, node Node, giveUp context.CancelCauseFunc) (*p
 	go func() {
 		for chans.Sleep(ctx, yieldInterval) {
 			waiters, _ := node.Own(func(ctx context.Context, own *pgconn.PgConn) ([]string, error) { // the next round makes up for an error
-				return column(ctx, own, "SELECT pid FROM pg_stat_get_activity(NULL) WHERE CASE wait_event WHEN 'relation' THEN $1 = ANY (pg_blocking_pids(pid)) END", pid)
+				return column(ctx, own, `SELECT pid FROM pg_stat_get_activity(NULL)
+					WHERE CASE WHEN wait_event = 'relation' AND usesysid <> CURRENT_USER::regrole THEN $1 = ANY (pg_blocking_pids(pid)) END`, pid)
 			})
 			if len(waiters) > 0 {
 				giveUp(errYielded)
