@@ -76,3 +76,20 @@ with what it was sent. That also catches a generated column whose function has b
 | The index's build counted as a blocked client | It ended a transaction that had been idle for 2 s | A move's waits end nobody |
 | The build gave way to anyone | After a failover it gave way to the new primary's vacuum, which gives way to it | Only to clients |
 | A held request that was canceled asked an order that it had not joined | `dev audit` crashed nodes | Its first wait only spares a backend |
+
+## What it costs
+
+These runs had two shards on 8 cores, zones 1 ms apart, narrow rows with a primary key, and four clients that each updated one key about 80 times a second. No update failed.
+`go test ./internal/scenario/moves -run XXX -bench . -benchtime 1x` does the like on eight shards under a checked sale, and needs more cores than that.
+
+| Move | Aim | Runs | Result |
+|---|---|---|---|
+| The clients' key, of 50,000 rows | They wait under 250 ms | 16 | The longest wait was 132 to 220 ms, and once 282 |
+| 240,000 rows, 1,000 to a key | 50,000 rows a second | 2 | 41,000 and 27,000, with the build of the index. **That misses the aim** |
+| 730,000 scattered rows, just after a failover | The same | 1 | 24,000 |
+
+The target's inserts take 7 to 9 µs a row, and about half of a step goes to its new sessions and its commit, during which no row moves. Sessions that outlast a step, and a copy that overlaps the last commit, are untried.
+At these rates, half of a 47 GB shard with 200 bytes to a row would take 50 to 80 minutes.
+
+Both shards together wrote 215 to 250 bytes of WAL for a row. Those tables were small enough for each page to be logged whole only once. Where a checkpoint comes between two deletes on a page, each costs a page,
+which is why steps compress those, and why a move is paced by its WAL and not by its rows. No shard that large was measured.
