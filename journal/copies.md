@@ -47,19 +47,16 @@ Two locks in the machine's folder of marks make the queue, so it needs no host. 
 ## Rewinds and restarts
 
 - A rewind gave way to a copy if the primary kept more WAL than data, though it fetches none that both have. A small shard that had run for a while could thus never rewind. It now counts only the rest.
+- After a cut of 12 s on separate machines, one old primary of six copied in place of a rewind. The leader's pledge had ended 140 ms before the third seat's, so it took that seat for gone. It now waits for a seat that the leader hears.
 - It read each changed file whole, to verify it. It now overhears which pages `pg_rewind` gets. A file that changed with no page overheard is still read whole.
 - Rewound data lacked its last WAL until it had replayed the rest, and to lose the primary meanwhile cost a copy. The rewind now fetches that itself. A cut while `pg_rewind` runs still costs a full copy.
 
 **Acknowledging during replay.** PostgreSQL starts its walreceiver only when it runs out of WAL. Until then the node plays one, behind the same relay, so marks and acks keep their order. It appends to the same files, syncs before each ack, and has stopped before PostgreSQL's own gets a byte.
 That one starts no later than the last segment with an ack, and writes the same bytes again. Three things needed care:
 
-- A restartpoint may rename a blank segment over the node's. It makes that under a temporary name first, so the node writes only if it sees no such name once its own segment exists. With `wal_recycle` there is no such sign, and no stand-in.
+- A restartpoint may rename a blank segment over the node's. It makes that under a temporary name first, so once its own segment exists, the node waits until the files of such names are gone. With `wal_recycle` there is no such sign, and no stand-in.
 - Replay may read WAL that the node has yet to sync. A power cut just then leaves data that knows it needs more WAL, which counts as empty (rule 10). That costs a copy, and no answer.
-- It follows no change of timeline. So a restarted primary still replays before it leads or acknowledges. [`max_wal_size`](sizing.md) bounds that.
-
-**The reading after a reboot stays.** A former primary [looks for pages from beyond its log](bug-pages-ahead-of-a-damaged-log.md) before it votes. Only the lost WAL could say where those are, and files' times don't outlast a power cut.
-Once replay has passed their LSNs, they look sound, so the look can't wait either. It now reads eight files at a time. After a restart of the process alone, it skips the files that were last written before the last checkpoint began.
-A stand-in that could change timelines would let the seat acknowledge meanwhile. That is not built.
+- It follows no change of timeline while PostgreSQL runs. A restarted primary [keeps that stopped at first](reboots.md).
 
 ## Figures
 

@@ -36,3 +36,27 @@ func (m *Machine) Fork() (fork wal.Position) {
 	}
 	return fork
 }
+
+// Inherits says how much this seat holds of the log that a peer offers, or zero if it should not lead in that one's place.
+// Until it is decided, it has yet to hear that peer or to settle.
+func (m *Machine) Inherits(giver Seat, offered wal.Position) (held wal.Position, decided bool) {
+	p, third := &m.peers[giver], &m.peers[Seats-m.config.Self-giver]
+	switch {
+	case third.alive() || !m.proven || !m.warm || m.fitness.Sick || m.needsCopy || m.position != m.claim():
+		return held, true
+	case !p.alive() || m.Outdated(&p.last) || p.last.Eras.of(offered.Epoch) != m.eras().of(offered.Epoch):
+		return held, false
+	case m.task.Kind == Lead && m.history != nil && (offered == m.Fork() || offered.Epoch == m.task.Epoch):
+		return offered, true
+	}
+	return m.position, m.phase == Searching && m.settled || m.position.Epoch > offered.Epoch
+}
+
+// SettleAnew begins another Settle task, in which the log may grow by records of its last epoch. It does so only between elections.
+func (m *Machine) SettleAnew() bool {
+	if m.phase != Searching || m.task.Kind != Settle {
+		return false
+	}
+	m.Ended(m.task, Finished)
+	return true
+}

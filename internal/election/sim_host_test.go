@@ -137,6 +137,7 @@ func (h *host) restartAfter(stop func(), outage millis) {
 // node is one run of the process: the model of seat.Seat.
 type node struct {
 	*host
+	bequest *record
 	machine *election.Machine
 	output  election.Output
 	saving  bool

@@ -80,6 +80,12 @@ func (t *task) settle() {
 			t.killPostgres()
 			t.disk.log = nil
 		}
+		if log := t.disk.log; t.pg != nil && log != nil && t.bequest.holds(log) && t.bequest.Epoch == log.Epoch {
+			t.logf(t.host, "inherits up to %s", t.bequest)
+			t.disk.log, t.pg.end = t.bequest, t.bequest
+		}
+		t.bequest = nil
+		t.bequeath()
 		t.settledAt, t.unaware = t.disk.log.position(), false
 		t.machine.Settled(t.Task, t.settledAt)
 		t.step()
@@ -88,6 +94,23 @@ func (t *task) settle() {
 			t.readyStandby()
 		}
 	}))
+}
+
+// bequeath is done by any seat with no PostgreSQL. Its WAL may come at any later time, since it waits for no heir.
+func (t *task) bequeath() {
+	log := t.disk.log
+	for _, h := range t.hosts {
+		if heir := h.node; heir != nil && h.seat != t.seat && t.pg == nil && log != nil {
+			if held, _ := heir.machine.Inherits(t.seat, log.Position); held.Epoch == log.Epoch && held.LSN < log.LSN {
+				heir.later(millis(log.LSN%7*log.LSN%300), func() {
+					if heir.machine.SettleAnew() {
+						heir.bequest = log
+						heir.step()
+					}
+				})
+			}
+		}
+	}
 }
 
 func (t *task) readyStandby() {

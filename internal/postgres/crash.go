@@ -26,15 +26,33 @@ func (i *Instance) loggedBy() time.Time {
 }
 
 // Survey is Position for a seat that is about to answer for it. known is how far the
-// seat has found its WAL durable since the machine started, or zero.
-func (i *Instance) Survey(ctx context.Context, known wal.Position) (verify.Survey, error) {
+// seat has found its WAL durable since the machine started, or zero. Its Inspection must end before PostgreSQL starts.
+func (i *Instance) Survey(known wal.Position) (verify.Survey, error) {
+	if i.Deferral.Running() {
+		survey, err := i.verifier.Survey(known, nil)
+		survey.Doubted, survey.Deferred = false, err == nil
+		return survey, err
+	}
 	if i.requireStopped() != nil {
-		return i.verifier.Survey(ctx, known, nil)
+		return i.verifier.Survey(known, nil)
 	}
 	if err := i.finishSwap(); err != nil {
 		return verify.Survey{}, err
 	}
-	return i.verifier.Survey(ctx, known, &verify.Stopped{LoggedBy: i.loggedBy()})
+	return i.verifier.Survey(known, &verify.Stopped{LoggedBy: i.loggedBy(), Inspected: i.Deferral.Inspected()})
+}
+
+// Defer begins the Deferral of a survey's inspection, and readies the log for more WAL.
+func (i *Instance) Defer(ctx context.Context, survey *verify.Survey) error {
+	if err := survey.Inspection.Defer(); err != nil {
+		return err
+	}
+	if err := i.Data.PrepareRecovery(ctx); err != nil {
+		return err
+	}
+	i.Deferral = survey.Inspection.Begin()
+	survey.Inspection, survey.Doubted, survey.Deferred = nil, false, true
+	return nil
 }
 
 // Ahead names a table or an index in use that was ahead of this data's log, if there is one.

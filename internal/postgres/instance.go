@@ -70,6 +70,8 @@ type Instance struct {
 	Data       datadir.Dir
 	Quarantine quarantine.Store
 	Retention  *retention.Retention
+	// Deferral is the one since PostgreSQL last ran, or nil.
+	Deferral *verify.Deferral
 
 	verifier *verify.Verifier
 	ws       *workspace.Workspace
@@ -125,6 +127,7 @@ func (i *Instance) tidy() error {
 
 // Close kills PostgreSQL if it is running, and releases the folder.
 func (i *Instance) Close() error {
+	i.Deferral.Stop()
 	if i.server != nil {
 		i.server.Kill()
 	}
@@ -154,6 +157,9 @@ func (i *Instance) renameData(name string) error {
 }
 
 func (i *Instance) requireStopped() error {
+	if i.Deferral.Running() {
+		return errors.New("the data is being inspected")
+	}
 	if i.server == nil {
 		return nil
 	}

@@ -77,6 +77,7 @@ func (i *Instance) launch(dir string, limits datadir.Limits, args ...string) (*S
 	if err != nil {
 		return nil, err
 	}
+	i.Deferral = nil
 	i.misread.Store(false)
 	i.overrun.Clear()
 	i.server = &Server{

@@ -20,7 +20,7 @@ var quiet = map[string]string{"autovacuum": "off"}
 
 func (s *seat) survey(known wal.Position) verify.Survey {
 	s.t.Helper()
-	survey, err := s.Survey(s.ctx, known)
+	survey, err := s.inspect(known)
 	require.NoError(s.t, err)
 	return survey
 }
@@ -82,7 +82,7 @@ func TestPagesAheadOfAPrimarysLogNeverFollowInPlace(t *testing.T) {
 			}
 
 			left, known := p.onDisk(), map[string]wal.Position{"all": end, "what is left": before}[c.known]
-			survey, err := p.Survey(p.ctx, known)
+			survey, err := p.inspect(known)
 			if c.unusable {
 				require.ErrorIs(t, err, verify.ErrUnusable)
 				require.FileExists(t, p.lastAside("global/pg_control"))
@@ -165,7 +165,7 @@ func TestDataWhosePositionCannotBeReadGivesWayToACopy(t *testing.T) {
 	for _, name := range []string{"global/pg_control", "pg_wal/" + wal.HistoryName(2)} {
 		replica.server.Kill()
 		replica.overwrite(replica.dataPath(name), 0, []byte("rot"))
-		_, err := replica.Survey(replica.ctx, wal.Position{})
+		_, err := replica.inspect(wal.Position{})
 		require.ErrorIs(t, err, verify.ErrUnusable)
 		require.True(t, replica.Data.Exists())
 
@@ -210,4 +210,13 @@ func TestFirstAndLastDataAreKeptAside(t *testing.T) {
 		kept = append(kept, string(former.read(filepath.Join(former.config.Dir, name, "round"))))
 	}
 	require.Equal(t, []string{"0", "2"}, kept)
+}
+
+// inspect is a survey with its inspection.
+func (s *seat) inspect(known wal.Position) (verify.Survey, error) {
+	survey, err := s.Survey(known)
+	if err == nil {
+		err = survey.Inspect(s.ctx)
+	}
+	return survey, err
 }

@@ -2,5 +2,10 @@
 
 package stop
 
+import "context"
+
 // At does nothing.
 func At(Point) {}
+
+// Within does nothing.
+func Within(context.Context, Point) {}

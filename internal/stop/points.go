@@ -30,6 +30,8 @@ const (
 	BeforeBarrier Point = "before-barrier"
 	// AfterSegment is when a primary has sent a replica all of a segment of WAL, and nothing of the next.
 	AfterSegment Point = "after-segment"
+	// BeforeInspection is when a primary that has crashed is about to read its pages.
+	BeforeInspection Point = "before-inspection"
 	// AfterPart is when a replica has stored a part of a base backup, and told the primary.
 	AfterPart Point = "after-part"
 )

@@ -24,6 +24,8 @@ var (
 	ledgerFile = datadir.PrivateFile("ledger")
 	// refusedFile says why the end of the log must never leave this seat.
 	refusedFile = datadir.PrivateFile("refused")
+	// followedFile names another seat's epoch, whose WAL was added to a crashed primary's.
+	followedFile = datadir.PrivateFile("followed")
 )
 
 // ErrRefused marks a log with a record that was made from a stale page.
@@ -136,6 +138,11 @@ func (k *Keeper) check(to wal.Position) error {
 	return nil
 }
 
+// NoteFollowed comes before a leader's WAL is added to that of a primary that has crashed. Examine then leaves it unchecked, as a replica does.
+func (k *Keeper) NoteFollowed(epoch wal.Epoch) error {
+	return k.postgres.Data.WriteFile(followedFile, fmt.Append(nil, epoch))
+}
+
 // Examine fails with ErrRefused unless the log may be given to other seats. It checks what a primary
 // that has crashed wrote after known, which is as in postgres.Survey. PostgreSQL must be stopped.
 func (k *Keeper) Examine(known, end wal.Position) error {
@@ -143,6 +150,9 @@ func (k *Keeper) Examine(known, end wal.Position) error {
 		return fmt.Errorf("%w: %s", ErrRefused, why)
 	}
 	_, crashedAsPrimary, _ := k.postgres.Data.ReplayStart() // the survey has just read that
+	if followed, _ := os.ReadFile(k.postgres.Data.Path(followedFile)); string(followed) == fmt.Sprint(end.Epoch) {
+		crashedAsPrimary = false
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.refused == nil && crashedAsPrimary && known.Before(end) {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,8 @@ func (s StandIn) Run(ctx context.Context, receiver *Receiver, primary net.Conn) 
 	}
 	var storing errgroup.Group
 	from := receiver.Held.SegmentStart()
-	storing.Go(func() error { return errors.Join(s.store(newPipe(far), from), s.Log.Close(), far.Close()) })
+	relay := &pipe{Conn: far, reader: bufio.NewReaderSize(far, flushBytes)} // so that one flush takes all that came during the last
+	storing.Go(func() error { return errors.Join(s.store(relay, from), s.Log.Close(), far.Close()) })
 	if err = receiver.Run(ctx, primary, near.(*net.UnixConn)); ctx.Err() != nil {
 		err = nil
 	}

@@ -52,25 +52,13 @@ func (s *Seat) runTasks(ctx context.Context) {
 }
 
 func (s *Seat) runTask(ctx context.Context, task election.Task) {
-	var err error
 	if task.Kind != election.Settle {
 		s.log.Info("starting to "+task.Kind.String(), "epoch", task.Epoch, "leader", s.names[task.Leader])
 		if s.hold.epoch != task.Epoch {
 			s.hold.release()
 		}
 	}
-	switch task.Kind {
-	case election.Settle:
-		err = s.settle(ctx, task)
-	case election.Follow:
-		err = s.follow(ctx, task)
-	case election.Rewind:
-		err = s.rewind(ctx, task)
-	case election.Copy:
-		err = s.copy(ctx, task)
-	case election.Lead:
-		err = s.lead(ctx, task)
-	}
+	err := s.perform(ctx, task)
 	if err != nil {
 		s.hold.release()
 	}
@@ -94,6 +82,31 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 	s.step(func(m *election.Machine) { m.Ended(task, result) })
 }
 
+func (s *Seat) perform(ctx context.Context, task election.Task) error {
+	switch deferral := s.postgres.Deferral; {
+	case task.Kind == election.Settle || !s.surveyed.Deferred:
+	case task.Kind == election.Follow:
+		return storeWAL(ctx, s, task)
+	case task.Kind != election.Lead:
+		return deferral.Await(ctx) // the next survey decides between a rewind and a copy
+	default:
+		if err := deferral.Await(ctx); err != nil {
+			return err
+		}
+	}
+	switch task.Kind {
+	case election.Follow:
+		return s.follow(ctx, task)
+	case election.Rewind:
+		return s.rewind(ctx, task)
+	case election.Copy:
+		return s.copy(ctx, task)
+	case election.Lead:
+		return s.lead(ctx, task)
+	}
+	return s.settle(ctx, task)
+}
+
 // noteSetback keeps, for the operator, a failure that may well recur.
 func (s *Seat) noteSetback(task election.Task, err error) {
 	if task.Kind == election.Copy || task.Kind == election.Settle || errors.Is(err, workspace.ErrExited) || errors.Is(err, label.ErrAnotherShard) {
@@ -112,7 +125,7 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 		return err
 	}
 	position := survey.Position
-	s.settledAt = position
+	s.settledAt, s.surveyed = position, survey
 	s.step(func(m *election.Machine) {
 		if survey.Doubted {
 			m.Doubt()
@@ -125,6 +138,10 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 	}
 	if err := s.revokeCharter(); err != nil {
 		return err
+	}
+	if survey.Deferred {
+		_ = s.postgres.Deferral.Await(ctx) // the next survey tells
+		return nil
 	}
 	if err := s.runner.ReadyStandby(ctx, position); err != nil {
 		return err
@@ -144,10 +161,13 @@ func (s *Seat) survey(ctx context.Context) (verify.Survey, error) {
 	if err := s.checkSystem(); err != nil {
 		return verify.Survey{}, err
 	}
-	survey, err := s.postgres.Survey(ctx, s.markedPosition())
+	survey, err := s.postgres.Survey(s.markedPosition())
+	if err == nil && inherit(ctx, s, survey.Position) {
+		survey, err = s.postgres.Survey(s.markedPosition())
+	}
 	if errors.Is(err, verify.ErrUnusable) && s.runner.Current() != nil { // it may have been writing what was read
 		s.runner.Kill()
-		survey, err = s.postgres.Survey(ctx, s.markedPosition())
+		survey, err = s.postgres.Survey(s.markedPosition())
 	}
 	if err == nil && survey.Position.Epoch == wal.FoundingEpoch {
 		s.runner.Kill()
@@ -159,7 +179,12 @@ func (s *Seat) survey(ctx context.Context) (verify.Survey, error) {
 	if err == nil && survey.Position != (wal.Position{}) {
 		err = s.examineLog(ctx, survey.Position)
 	}
+	if err == nil && survey.Inspection != nil {
+		err = inspect(ctx, s, &survey)
+	}
 	if errors.Is(err, verify.ErrUnusable) {
+		s.postgres.Deferral.Stop()
+		_ = survey.Inspect(ctx) // for a copy, which would reuse pages that are not doubted
 		s.log.Error("this seat counts as empty until it has a fresh copy", "why", err)
 		s.change(func() { s.setback = err })
 		return verify.Survey{}, nil

@@ -20,10 +20,13 @@ type Appender struct {
 	end wal.Position
 	// segment is that of end, or nil.
 	segment *os.File
+	spares  *Spares
 }
 
 // Append begins where the log ends.
-func (d Dir) Append(end wal.Position) *Appender { return &Appender{dir: d, end: end} }
+func (d Dir) Append(end wal.Position) *Appender {
+	return &Appender{dir: d, end: end, spares: d.Spares(end.Epoch)}
+}
 
 // Write takes WAL that starts no later than the log ends. It leaves what is there untouched.
 func (a *Appender) Write(start wal.LSN, data []byte) (err error) {
@@ -43,7 +46,7 @@ func (a *Appender) Write(start wal.LSN, data []byte) (err error) {
 		}
 		data, a.end.LSN = data[count:], a.end.LSN+wal.LSN(count)
 		if offset+count == wal.SegmentBytes {
-			err = a.Close()
+			err = a.closeSegment()
 		}
 	}
 	return err
@@ -59,6 +62,11 @@ func (a *Appender) Flush() (wal.LSN, error) {
 
 // Close flushes.
 func (a *Appender) Close() error {
+	defer a.spares.Close()
+	return a.closeSegment()
+}
+
+func (a *Appender) closeSegment() error {
 	if a.segment == nil {
 		return nil
 	}
@@ -70,7 +78,11 @@ func (a *Appender) Close() error {
 
 func (a *Appender) open() (*os.File, error) {
 	name := wal.SegmentName(a.end.Epoch, a.end.LSN)
-	if _, err := a.dir.makeSegments(name); err != nil {
+	err := a.spares.Precede(a.end.LSN+1, true)
+	if err == nil && !a.spares.covers(a.end.LSN) {
+		_, err = a.dir.makeSegments(name)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return os.OpenFile(filepath.Join(a.dir.WALDir(), name), os.O_WRONLY, 0)

@@ -97,7 +97,21 @@ const doubtFile = "global/pgsql_tmp.doubted"
 // Doubt says that the data must give way to a copy.
 func (d Dir) Doubt() error { return d.ws.WriteDurably(filepath.Join(d.name, doubtFile), "") }
 
-// Doubted says that Doubt has been called on this data.
+// DoubtPending doubts the data until DropDoubt, or until Doubt makes that final.
+func (d Dir) DoubtPending(note []byte) error { return d.WriteFile(doubtFile, note) }
+
+// PendingDoubt is that note, or empty.
+func (d Dir) PendingDoubt() []byte {
+	note, _ := os.ReadFile(d.Path(doubtFile)) // a doubt that can't be read is final
+	return note
+}
+
+// DropDoubt ends a pending one.
+func (d Dir) DropDoubt() error {
+	return errors.Join(os.Remove(d.Path(doubtFile)), workspace.Sync(filepath.Dir(d.Path(doubtFile))))
+}
+
+// Doubted says that this data has a doubt of either kind.
 func (d Dir) Doubted() bool { return d.ws.Exists(filepath.Join(d.name, doubtFile)) }
 
 // TidyFile lies in data that has no page where the shard rightly has a blank one. An earlier release could leave

@@ -88,6 +88,8 @@ type Spares struct {
 	epoch wal.Epoch
 	// unused is the first segment of which the walreceiver has no WAL.
 	unused wal.LSN
+	// Batches have succeeded for all from soundFrom up to soundTo.
+	soundFrom, soundTo wal.LSN
 	// The last batch is from first up to end. It owns made and err until it closes done.
 	first, end wal.LSN
 	done       chan struct{}
@@ -108,8 +110,16 @@ func (s *Spares) Precede(end wal.LSN, lags bool) error {
 	if s.unused = max(s.unused, (end-1).SegmentStart()+wal.SegmentBytes); s.unused > s.first {
 		<-s.done
 	}
+	if !chans.Closed(s.done) {
+		return nil
+	}
+	if s.err == nil && s.soundTo < s.end {
+		if s.soundTo != s.first {
+			s.soundFrom = s.first
+		}
+		s.soundTo = s.end
+	}
 	switch {
-	case !chans.Closed(s.done):
 	case errors.Is(s.err, errUnsafeSegment): // after any other, the walreceiver makes its own
 		return s.err
 	// Until it has a segment of this epoch, it may be streaming an earlier one.
@@ -118,6 +128,8 @@ func (s *Spares) Precede(end wal.LSN, lags bool) error {
 	}
 	return nil
 }
+
+func (s *Spares) covers(at wal.LSN) bool { return s.soundFrom <= at && at < s.soundTo }
 
 func (s *Spares) begin() {
 	s.first = max(s.end, s.unused)

@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wal"
 )
 
@@ -42,8 +43,8 @@ func (v *Verifier) filesWritten(since time.Time) (files []relfile.File, _ error)
 }
 
 // findAhead returns those of some files that have a page ahead of end, and those that can't be read.
-func (v *Verifier) findAhead(ctx context.Context, end wal.LSN, files []relfile.File) (ahead, misread []relfile.File, _ error) {
-	const readers = 8 // one alone leaves a fast disk mostly idle, and the shard may be waiting
+func (v *Verifier) findAhead(ctx context.Context, end wal.LSN, files []relfile.File, readers int) (ahead, misread []relfile.File, _ error) {
+	stop.Within(ctx, stop.BeforeInspection)
 	var reading errgroup.Group
 	reading.SetLimit(readers)
 	found, failures := make([]bool, len(files)), make([]error, len(files))

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"zoneproof/internal/postgres/datadir"
@@ -28,16 +27,36 @@ type Survey struct {
 	Doubted bool
 	// Corrupt says that it was copied with bad pages, and still has one. It is read only while PostgreSQL is stopped.
 	Corrupt bool
+	// Inspection, if any, is yet to run. It may add a doubt.
+	Inspection *Inspection
+	// Deferred says that one is running. The data must be surveyed again once that has ended.
+	Deferred bool
+}
+
+// Inspect runs the Inspection now.
+func (s *Survey) Inspect(ctx context.Context) error {
+	in := s.Inspection
+	if in == nil {
+		return nil
+	}
+	if err := in.Run(ctx); err != nil {
+		*s = Survey{}
+		return err
+	}
+	s.Inspection, s.Doubted = nil, in.verifier.data.Doubted()
+	return nil
 }
 
 // Stopped describes the last run of a PostgreSQL that has ended.
 type Stopped struct {
 	// LoggedBy is a time by which the seat's mark covered all the WAL of that run.
 	LoggedBy time.Time
+	// Inspected is where the log ended for an inspection since, or zero.
+	Inspected wal.Position
 }
 
-// Survey makes the WAL durable from known on. Unless stopped is nil, it also examines what a crash has left.
-func (v *Verifier) Survey(ctx context.Context, known wal.Position, stopped *Stopped) (survey Survey, err error) {
+// Survey makes the WAL durable from known on. Unless stopped is nil, it also plans the inspection of what a crash has left.
+func (v *Verifier) Survey(known wal.Position, stopped *Stopped) (survey Survey, err error) {
 	if !v.data.Exists() {
 		return Survey{}, nil
 	}
@@ -55,10 +74,10 @@ func (v *Verifier) Survey(ctx context.Context, known wal.Position, stopped *Stop
 	}
 	if stopped != nil {
 		if survey.Corrupt, err = v.isStillCorrupt(); err == nil {
-			err = v.examineCrash(ctx, control, known, end, stopped.LoggedBy)
+			survey.Inspection, err = v.planInspection(control, known, end, stopped)
 		}
 		if relfile.IsMisread(err) { // its log still counts
-			err = v.data.Doubt()
+			survey.Inspection, err = nil, v.data.Doubt()
 		}
 	}
 	if err != nil {
@@ -95,57 +114,4 @@ func (v *Verifier) secure(known, end wal.Position) error {
 		return errors.Join(fmt.Errorf("the WAL no longer ends at %s", end), err)
 	}
 	return nil
-}
-
-// examineCrash looks at the data of a primary that did not shut down. A standby's pg_control
-// says how much WAL its pages need, but nothing says that of a primary's.
-func (v *Verifier) examineCrash(ctx context.Context, control datadir.Control, known, end wal.Position, loggedBy time.Time) error {
-	if !control.CrashedAsPrimary || v.data.HasBackupLabel() {
-		return nil
-	}
-	tail, err := wal.Dir(v.data.WALDir()).Tail(end)
-	if err != nil {
-		return err
-	}
-	fallen, rebooted := end.Before(known), known == wal.Position{}
-	var since time.Time
-	if !fallen && !rebooted && tail != wal.Holed {
-		since = loggedBy
-		// A new process knows only that the log has all from before the last checkpoint. The file's time shows whether PostgreSQL's clock was ahead.
-		if file, err := os.Stat(v.data.Path(datadir.ControlFile)); err == nil && since.IsZero() && control.Began.Before(file.ModTime()) && file.ModTime().Before(time.Now()) {
-			since = control.Began
-		}
-	}
-	recent, err := v.filesWritten(since)
-	if err != nil {
-		return err
-	}
-	ahead, misread, err := v.findAhead(ctx, end.LSN, recent)
-	if err != nil {
-		return err
-	}
-	// A power cut can leave any tail, and a kill a ragged one. A survey after a power cut leaves a doubt and a mark.
-	damaged := fallen || tail == wal.Holed && !rebooted && !v.data.Doubted()
-	if damaged && len(ahead) > 0 {
-		if err := errors.Join(v.data.Doubt(), v.quarantine.AddData(datadir.Live)); err != nil {
-			return err
-		}
-		return fmt.Errorf("%w: its WAL is damaged at %s, and %s has changes from beyond that", ErrUnusable, end, ahead[0].Path)
-	}
-	unreserved, unread := v.unreserved(ctx, control, end, recent)
-	if ctx.Err() != nil {
-		return ctx.Err()
-	} else if unread != nil {
-		unreserved = nil
-	}
-	old, unsure, err := v.quarantineNewFiles(slices.Concat(ahead, unreserved))
-	if err != nil {
-		return err
-	}
-	ahead = slices.DeleteFunc(ahead, func(file relfile.File) bool { return !slices.Contains(old, file) })
-	// A commit that the log has lost leaves only hints, so there may be cause for doubt with no page ahead.
-	if ahead = append(ahead, misread...); len(ahead) == 0 && !damaged && !unsure && unread == nil && (tail == wal.Clean || !rebooted) {
-		return nil
-	}
-	return errors.Join(v.data.Doubt(), v.noteAhead(ahead))
 }

@@ -1,0 +1,103 @@
+// Package bequest carries a crashed primary's last WAL to its only replica, the heir, which can then win the election.
+// The shard would otherwise wait until the crashed seat had read its data and replayed its log. See journal/reboots.md.
+package bequest
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"zoneproof/internal/link"
+	"zoneproof/internal/postgres/datadir"
+	"zoneproof/internal/wal"
+)
+
+// Purpose is that of a link on which a seat says where its log ends. An heir says where its own does, and gets the rest.
+const Purpose link.Purpose = "zoneproof-bequest/1"
+
+// mostBytes is twice what a primary lets run ahead of its replicas.
+const mostBytes = 64 << 20
+
+// Bequest is the WAL by which one log is longer than another of its epoch.
+type Bequest struct {
+	after wal.Position
+	// data begins with the shorter log's last segment, which shows that the two are one log.
+	data []byte
+}
+
+func start(after wal.Position) wal.LSN { return (after.LSN - 1).SegmentStart() }
+
+func check(after, end wal.Position) error {
+	if after.Epoch != end.Epoch || after.LSN == 0 || end.Before(after) || end.LSN-after.LSN > mostBytes {
+		return fmt.Errorf("a log that ends at %s cannot be brought to %s", after, end)
+	}
+	return nil
+}
+
+// Give offers a log that is durable, and that rule 26 has cleared.
+func Give(heir io.ReadWriter, data datadir.Dir, end wal.Position) error {
+	var after wal.Position
+	if err := binary.Write(heir, binary.BigEndian, end); err != nil {
+		return err
+	}
+	if err := binary.Read(heir, binary.BigEndian, &after); err != nil {
+		return err
+	}
+	if err := check(after, end); err != nil || after == end {
+		return err
+	}
+	for at := start(after); at < end.LSN; at += wal.SegmentBytes {
+		segment, err := read(data, at, end)
+		if err == nil {
+			_, err = heir.Write(segment)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read gives a segment, or as much of it as belongs to a log.
+func read(data datadir.Dir, at wal.LSN, end wal.Position) ([]byte, error) {
+	size := int(min(end.LSN-at, wal.SegmentBytes))
+	segment, err := os.ReadFile(filepath.Join(data.WALDir(), wal.SegmentName(end.Epoch, at)))
+	if len(segment) < size {
+		return nil, errors.Join(err, io.ErrUnexpectedEOF)
+	}
+	return segment[:size], err
+}
+
+// Take answers Give. Held says how much of the offered log this seat has, or zero to refuse. The result is nil if it has all.
+func Take(giver io.ReadWriter, held func(offered wal.Position) wal.Position) (*Bequest, error) {
+	var end wal.Position
+	if err := binary.Read(giver, binary.BigEndian, &end); err != nil {
+		return nil, err
+	}
+	after := held(end)
+	if err := check(after, end); err != nil {
+		return nil, err
+	}
+	if err := binary.Write(giver, binary.BigEndian, after); err != nil || after == end {
+		return nil, err
+	}
+	b := &Bequest{after, make([]byte, end.LSN-start(after))}
+	if _, err := io.ReadFull(giver, b.data); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// AddTo lengthens a log that ends at a position, and to which nothing else is writing.
+func (b *Bequest) AddTo(data datadir.Dir, end wal.Position) error {
+	last, err := read(data, start(end), end)
+	if err != nil || end != b.after || !bytes.HasPrefix(b.data, last) {
+		return errors.Join(err, fmt.Errorf("it does not continue this log, which ends at %s", end))
+	}
+	log := data.Append(end)
+	return errors.Join(log.Write(start(end), b.data), log.Close())
+}
