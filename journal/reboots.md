@@ -41,7 +41,20 @@ The note is durable before the log grows. So after another crash the next inspec
 In the election's simulation, every seat with no PostgreSQL bequeaths its WAL, which may arrive up to 0.3 s late. About one seed in twelve has a bequest taken.
 `TestShardTakesWritesWhileItsRebootedPrimaryReadsItsData` holds the inspection, writes, kills the node and writes again, once with a sound disk and once with a page that is ahead.
 
+## Figures
+
+[The manual](../docs/performance.md#outages) has the rest. From the node's start to the first write, in single runs of `scripts/time-outage`:
+
+| | Before | After |
+|---|---|---|
+| On idle cores and a disk | 2.5 s with 1 GB, and 12.5 s with 10 GB | 1.4 s with 4 GB |
+| On idle cores, in memory | | **4.1 s** with 1 GB |
+| On a busy machine with 0.3 GB, three runs | | 0.6 to 0.9 s |
+
+The slow run left no log. Its time fits an election that b won all the same, since it gave c only 150 ms to stand, and none if c had no slot yet.
+Now b doesn't stand until its inspection has ended. That was not timed.
+
 ## What stays
 
 - Data that ends up doubted needs a copy, and with a away, writes wait for that. A power cut that leaves the WAL ragged is enough.
-- If both survivors restart, or only b can continue the change stream, the shard waits for the inspection. So it does if b's disk is older than c's.
+- If both survivors restart, the shard waits for the inspection. So it does if b's disk is older than c's.

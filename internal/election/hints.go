@@ -60,3 +60,6 @@ func (m *Machine) SettleAnew() bool {
 	m.Ended(m.task, Finished)
 	return true
 }
+
+// SetInspecting keeps a seat from standing while it may not start PostgreSQL. Call it before each Settled.
+func (m *Machine) SetInspecting(inspecting bool) { m.inspecting = inspecting }

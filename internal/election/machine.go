@@ -103,6 +103,7 @@ type Machine struct {
 
 	pledging   pledging
 	unscrubbed bool
+	inspecting bool
 	gauges     gauges
 	fitness    Fitness
 	verdict    verdict

@@ -181,7 +181,7 @@ func (m *Machine) considerCampaign() {
 	}
 	// One that can't settle can't win, and would keep a rival that waits for it from ever standing.
 	stuck := m.defeats > 0 && !m.settled
-	if m.benched > 0 || stuck || !self.wouldVote() || quorum(&self, searching) == nil {
+	if m.inspecting || m.benched > 0 || stuck || !self.wouldVote() || quorum(&self, searching) == nil {
 		m.electable = 0
 		return
 	}

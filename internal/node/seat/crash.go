@@ -44,6 +44,7 @@ func inspect(ctx context.Context, s *Seat, survey *verify.Survey) error {
 	*survey = planned
 	if err = s.postgres.Defer(ctx, survey); err == nil {
 		s.ledger.Open()
+		s.SetStreamless(true) // until its PostgreSQL runs, or an heir with no slot would wait for this seat to stand
 	}
 	return err
 }

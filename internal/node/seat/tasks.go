@@ -83,16 +83,12 @@ func (s *Seat) runTask(ctx context.Context, task election.Task) {
 }
 
 func (s *Seat) perform(ctx context.Context, task election.Task) error {
-	switch deferral := s.postgres.Deferral; {
+	switch {
 	case task.Kind == election.Settle || !s.surveyed.Deferred:
 	case task.Kind == election.Follow:
 		return storeWAL(ctx, s, task)
-	case task.Kind != election.Lead:
-		return deferral.Await(ctx) // the next survey decides between a rewind and a copy
 	default:
-		if err := deferral.Await(ctx); err != nil {
-			return err
-		}
+		return s.postgres.Deferral.Await(ctx) // the next survey decides between a rewind and a copy
 	}
 	switch task.Kind {
 	case election.Follow:
@@ -131,6 +127,7 @@ func (s *Seat) settle(ctx context.Context, task election.Task) error {
 			m.Doubt()
 		}
 		s.health.NoteSurvey(survey)
+		m.SetInspecting(survey.Deferred)
 		m.Settled(task, position)
 	})
 	if position == (wal.Position{}) {
