@@ -235,7 +235,7 @@ func TestOnlyWhatMayChangeAnAnswerDropsIt(t *testing.T) {
 	}
 	for _, list := range []string{
 		"max(xmax::text)", "(SELECT last_value FROM numbers)", "(SELECT count(*) FROM pg_class)", "count('(1,2)'::events)", "count(CAST('(1,2)' AS public.events))",
-		"count(_timestamptz('{}'))", "count('no'\n'w')",
+		"count(_timestamptz('{}'))", "count('no'\n'w')", "count('(1,2)'::SETOF events)",
 	} {
 		require.False(t, s.keeps("SELECT "+list+", count(*) FROM events WHERE k = 1"), list)
 	}

@@ -27,7 +27,7 @@ var layoutSQL string
 // barredWords give what changes with no commit, or may read text as a row that holds a time.
 const barredWords = `xmax cmin cmax tablesample mxid_age txid_current_snapshot timezone
 	jsonb_path_exists_tz jsonb_path_match_tz jsonb_path_query_tz jsonb_path_query_array_tz jsonb_path_query_first_tz
-	json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset json_table json_query json_value xmltable`
+	json_to_record json_to_recordset jsonb_to_record jsonb_to_recordset json_table json_query json_value xmltable setof`
 
 // continuedString can spell 'now' in two pieces.
 var continuedString = regexp.MustCompile(`'\s*(--.*)?[\n\r](\s|--.*)*'`)

@@ -2,6 +2,7 @@ package inert
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 )
 
@@ -17,6 +18,9 @@ var timeLiterals = [][]byte{[]byte("now"), []byte("today"), []byte("tomorrow"), 
 // An escape could spell any literal.
 func (j *Judge) Timeless(sql string, values []byte) bool {
 	if j.read(sql).hazards&^ofWrites != 0 || strings.ContainsRune(sql, '\\') || strings.Contains(sql, "&'") {
+		return false
+	}
+	if slices.ContainsFunc(j.clockOperators, func(name string) bool { return strings.Contains(sql, name) }) {
 		return false
 	}
 	var buffer [256]byte

@@ -73,6 +73,10 @@ WITH RECURSIVE functions AS (
     UNION
     SELECT 'clock', relname FROM pg_class WHERE relkind = 'v' AND relname ~ '^pg_'
     UNION
+    -- An operator may stand for such a function, as hstore's #= does.
+    SELECT 'clock operator', oprname FROM pg_operator o JOIN pg_proc p ON p.oid = oprcode
+    WHERE o.oid >= 16384 AND (proname ~ 'populate_record' OR p.oid < 16384 AND provolatile = 's')
+    UNION
     SELECT 'unnamed', '' FROM unnamed JOIN functions ON oid = function WHERE effects
 )
 SELECT kind, name::text, places, body FROM (

@@ -80,6 +80,8 @@ type Judge struct {
 	words map[string]meaning
 	// unnamed has the tables whose names have no word.
 	unnamed Places
+	// clockOperators may read the clock. Their names have no word.
+	clockOperators []string
 	// statements is nil until all words are known.
 	statements *memo.Table[meaning]
 }
@@ -94,6 +96,10 @@ func Load(ctx context.Context, conn *pgconn.PgConn) (*Judge, error) {
 	j.learn("update delete merge into share", meaning{hazards: writeKeyword})
 	j.learn(clockWords, meaning{hazards: readsClock})
 	for _, row := range result.Rows {
+		if string(row[0]) == "clock operator" {
+			j.clockOperators = append(j.clockOperators, string(row[1]))
+			continue
+		}
 		name, m := string(row[1]), meaning{kinds[string(row[0])], Places(binary.BigEndian.Uint64(row[2]))}
 		if m.hazards == triggered && !j.keepsToRow(string(row[3])) {
 			m.hazards = whenWritten
