@@ -54,6 +54,7 @@ func TestWhatCodeMayDoAndSee(t *testing.T) {
 		"a lone query's time":   testTimeOfALoneStatement,
 		"a time read late":      testTimeThatAQueryReadsLate,
 		"modes after a query":   testModesAfterAQuery,
+		"a late snapshot":       testSnapshotOfARoutersAnswer,
 		"hooks that cannot run": testHooksThatCannotRun,
 		"code that computes":    testFunctionsThatOnlyCompute,
 		"a view's time":         testCodeThatReadsTheTimeOnSeveralShards,
