@@ -122,7 +122,7 @@ The last grows with the WAL in the current segment, which is streamed again. Tic
 
 ## Beside 0.2.0
 
-[The manual](../docs/performance.md#under-load) has the method and the medians. These are the longest checkouts in ms, for zones a, b, c and a again. Semicolons divide the runs, and none was left out.
+"Now" is here `afea1de`, or `5e611dc` with 16 shards, timed as in [the manual](../docs/performance.md#under-load). With 4 shards its losses had a median of 975 ms, and its returns 469. These are the longest checkouts in ms, for zones a, b, c and a again. Semicolons divide the runs, and none was left out.
 Yields count the primaries that gave way to a clearly better seat. The closed loops that set the rates lasted 2 s and left the cores 61 to 74% busy, so the rates vary.
 All runs came before the door learned to keep sessions on a router that is only busy, in `cd039dc`.
 
@@ -192,7 +192,21 @@ The longest checkout was nearly always a second attempt, which joins the back of
 So zone a's second loss had two shards to move, the longest change log, and the most backends being warmed. We did not isolate these.
 
 **These changes were not timed one by one.** One try ran eight builds, four at a time, at 3,700 requests a second. But the clusters slowed each other, and the host withheld up to 120 core-seconds in a run.
-That rate was then past what two zones served, and 29 of 32 sales fell over 10 s behind. [The manual](../docs/performance.md#under-load) has the changes together.
+That rate was then past what two zones served, and 29 of 32 sales fell over 10 s behind.
+
+### The changes together
+
+[The manual](../docs/performance.md#under-load) has the method and the medians. These are the longest checkouts in ms, for zones a, b and c. Semicolons divide the runs, and none was left out.
+The last two rows ran alternately on eight cores of a machine whose other work changed their speed, and lost zone a twice. `fd91fa8` is from before these changes, and before others that made requests cheaper.
+
+| Build | Zone | Two zones served | Losses | Returns |
+|---|---|---|---|---|
+| 0.2.0 | Frozen | 3,291; 3,937; 4,421 | 2,338, 1,358, 1,426; 1,973, 911, 1,695; 2,979, 1,046, 1,919 | 2,230, 188, 132; 290, 127, 221; 2,632, 210, 776 |
+| 0.2.0 | Killed | 3,403; 3,927; 4,123 | 1,988, 1,329, 2,175; 1,988, 1,352, 2,146; 2,322, 1,523, 2,607 | 1,205, 208, 254; 933, 189, 188; 263, 346, 558 |
+| `0c2236a` | Frozen | 4,759; 5,253; 5,033 | 1,373, 631, 1,394; 484, 710, 834; 624, 643, 553 | 399, 152, 420; 281, 222, 322; 206, 206, 152 |
+| `0c2236a` | Killed | 6,008; 4,901; 5,185 | 1,046, 1,110, 976; 551, 429, 747; 817, 453, 585 | 522, 327, 372; 282, 142, 208; 649, 106, 215 |
+| `fd91fa8`, busy machine | Frozen | 4,226; 4,751; 4,712 | 1,926, 611, 9,915, 21,529; 1,144, 2,282, 19,049, 18,311; 901, 2,126, 1,304, 1,355 | 865, 6,772, 20,556, 21,500; 352, 14,064, 21,271, 18,819; 1,207, 3,182, 4,916, 757 |
+| `0c2236a`, busy machine | Frozen | 4,233; 5,383; 3,324 | 1,983, 1,422, 976, 835; 1,874, 4,167, 9,187, 3,521; 719, 562, 788, 678 | 524, 627, 1,648, 368; 3,539, 7,844, 8,031, 415; 225, 190, 210, 551 |
 
 ### What drains a backlog
 
