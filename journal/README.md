@@ -25,6 +25,10 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 | [The change stream](change-stream.md) | Should one seat decode, or all three? |
 | [Deferrable keys and unreadable rows](stream-keys-and-unreadable-rows.md) | What does the stream do with rows that a copy can't take? |
 | [The stream's limits](stream-limits.md) | Where does it fall short of every write in commit order, and why? |
+| [A primary that reboots](reboots.md) | Who leads while it reads its data, with a zone down? |
+| [The map of owners](map-of-owners.md), [steps](steps.md) | How do rows move between shards, with none lost and every request right? |
+| [Moves in the change stream](moves-in-the-stream.md) | How does a consumer keep each row's order? |
+| [Moving in](follow.md), [sharding a filled table](sharding-filled-tables.md) | How do existing rows get to their shards? |
 
 ## Giving one PostgreSQL's answers
 
@@ -46,6 +50,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 | [Keeping sequences level](sequences-keep-level.md) | How do serials rise across shards with no shared counter? |
 | [The router's packages](router-packages.md), [the node's](node-packages.md) | How were the largest types split? |
 | [The router's layers](router-layers.md) | Why is there one path for both protocols? |
+| [Needless refusals](needless-refusals.md) | Which refused statements could be proved safe? |
 
 ## Short stalls and low cost
 
@@ -67,6 +72,9 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 | [Incremental DDL](incremental-ddl.md) | How does DDL keep to what it touches? |
 | [Pipelining](pipelining.md), [sharing](sharing.md), [pacing](pacing.md) | Which work is done together, and how long does it wait for that? |
 | [Where time goes](where-time-goes.md) | How can an operator find the slow shard? |
+| [A cache of reads](read-cache.md), [what a read costs](read-path.md) | How is a repeated read answered exactly, without PostgreSQL? |
+| [Cheap levels](cheap-levels.md) | What does it cost to keep a sequence level? |
+| [The slowest requests](slowest-requests.md) | Why does the p99 pass 50 ms before the rate stops rising? |
 
 ## Scale, audits and runs
 
@@ -86,19 +94,19 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
-- [After a vouch for an old disk, the third seat could bring a lost epoch back (partly open)](bug-vouch-gives-an-epoch-again.md)
-- [`recall_locks` without its `FROM` resets one shard (open)](bug-locks-recalled-on-one-shard.md)
-- [One statement can have several starts](bug-one-statement-has-several-starts.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
 - [A new overload breaks a prepared statement (open)](bug-overload-breaks-prepared-statement.md)
-- [`SET TRANSACTION` is accepted after a `set_config` (open)](bug-isolation-set-after-set-config.md)
 - [A restore doesn't notice that a shard's newest files are gone (open)](bug-restore-misses-deleted-head.md)
 - [`FOR UPDATE` of a reference row can deadlock with a transaction that refers to it](bug-reference-lock-deadlocks.md)
 
 ## Fixed bugs
 
+- [After a vouch for an old disk, the third seat could bring a lost epoch back](bug-vouch-gives-an-epoch-again.md)
+- [`recall_locks` without its `FROM` reset one shard](bug-locks-recalled-on-one-shard.md)
+- [One statement could have several starts](bug-one-statement-has-several-starts.md)
+- [`SET TRANSACTION` was accepted after a `set_config`](bug-isolation-set-after-set-config.md)
 - [A deferred trigger's notices were lost](bug-deferred-notices-lost.md)
 - [Some planned failovers cost a rewind or a copy](bug-drills-needed-rewinds.md)
 - [A statement that ran dynamic SQL saw the watch's settings](bug-dynamic-sql-sees-the-watch.md)
