@@ -164,7 +164,9 @@ func TestSettings(t *testing.T) {
 	noon := func() []wire.Step { return prepared("SELECT extract(epoch FROM '1970-01-01 12:00'::timestamptz)::int") }
 	n.must(query("SELECT set_config('TimeZone', 'Asia/Tokyo', true)"), noon())
 	require.Equal(t, []string{"43200"}, n.must(noon()).rows)
-	require.NotEqual(t, n.must(prepared("SELECT 'now'::timestamptz")).rows, n.must(prepared("SELECT 'now'::timestamptz")).rows)
+	for _, sql := range []string{"SELECT 'now'::timestamptz", "SELECT 'now()'::timestamptz", "SELECT '_now'::timestamptz"} {
+		require.NotEqual(t, n.must(prepared(sql)).rows, n.must(prepared(sql)).rows, sql)
+	}
 }
 
 func TestStatementCache(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/stepwise"
 )
 
@@ -22,9 +23,6 @@ type Label uint8
 
 // NoValues is the end of a Bind message with no parameters and text results.
 var NoValues = make([]byte, 6)
-
-// PostgreSQL evaluates these literals when it parses them, not when it runs them.
-var momentLiteral = regexp.MustCompile(`(?i)\b(now|today|tomorrow|yesterday)\b([^(]|$)`)
 
 var seed = maphash.MakeSeed()
 
@@ -107,7 +105,7 @@ func (p *pipeline) Prepare(label Label, statement Statement) string {
 		if name, ok := p.statements.Get(statement.key()); ok {
 			return name
 		}
-		if !momentLiteral.MatchString(statement.SQL) {
+		if !lexer.MaySpellClock(statement.SQL) { // PostgreSQL reads a literal when it parses it
 			return p.cache(label, statement)
 		}
 	}

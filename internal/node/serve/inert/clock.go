@@ -15,9 +15,8 @@ const clockWords = `age current_date current_time current_timestamp localtime lo
 var timeLiterals = [][]byte{[]byte("now"), []byte("today"), []byte("tomorrow"), []byte("yesterday")}
 
 // Timeless reports whether one statement is inert and, with these parameters, reads no clock.
-// An escape could spell any literal.
 func (j *Judge) Timeless(sql string, values []byte) bool {
-	if j.read(sql).hazards&^ofWrites != 0 || strings.ContainsRune(sql, '\\') || strings.Contains(sql, "&'") {
+	if j.read(sql).hazards&^ofWrites != 0 {
 		return false
 	}
 	if slices.ContainsFunc(j.clockOperators, func(name string) bool { return strings.Contains(sql, name) }) {

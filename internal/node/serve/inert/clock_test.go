@@ -31,6 +31,7 @@ func TestOnlyReadsOfNoClockAreTimeless(t *testing.T) {
 		"now()", "CURRENT_TIMESTAMP", "localtime", "opens < 'Today'", `opens < E'\x6eow'`,
 		"note::timestamptz", "CAST(note AS date)", "note::moment", "pg_postmaster_start_time()",
 		"json_populate_record(t, note::json)", "t #= note::hstore", "@@@opens",
+		"opens < '10:00today'", "opens < 'tomorrow10:00'", "opens < '_now'", "opens < 'no'\n'w'",
 	} {
 		sql := "SELECT " + clock + " FROM t"
 		assert.True(t, judge.Inert(sql), sql)

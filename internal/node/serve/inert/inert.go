@@ -24,6 +24,7 @@ import (
 	"strings"
 
 	"zoneproof/internal/memo"
+	"zoneproof/internal/sql/lexer"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -172,6 +173,9 @@ func (j *Judge) scan(sql string) (found meaning) {
 	}
 	if !known {
 		return unknown
+	}
+	if lexer.MaySpellClock(sql) {
+		found.hazards |= readsClock
 	}
 	return found
 }
