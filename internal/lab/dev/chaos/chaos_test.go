@@ -83,6 +83,10 @@ func TestTheCopyAuditCanFail(t *testing.T) {
 	beneath(replica, "SELECT pg_wal_replay_resume()")
 	require.ErrorContains(t, audit.check(ctx, c.Cluster), "an earlier sale's rows have changed")
 
+	replica.Shard++
+	_, err = digest(ctx, replica)
+	require.ErrorContains(t, err, "belong to another shard")
+
 	primary := c.Primary(0)
 	beneath(primary, "BEGIN", "PREPARE TRANSACTION 'forgotten'")
 	_, err = digest(ctx, primary)

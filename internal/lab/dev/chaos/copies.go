@@ -126,8 +126,23 @@ func digest(ctx context.Context, node dev.Process) (digests, error) {
 		if err := found.add(ctx, conn, string(row[0])); err != nil {
 			return nil, err
 		}
+		if err := requireOwnRows(ctx, conn, string(row[0]), node.Shard); err != nil {
+			return nil, err
+		}
 	}
 	return found, nil
+}
+
+// requireOwnRows finds an event that a move has left behind whole, and so with the same digest.
+func requireOwnRows(ctx context.Context, conn *pgconn.PgConn, table string, shard int) error {
+	if !strings.HasPrefix(table, salesSchema) {
+		return nil
+	}
+	strays, err := execute(ctx, conn, fmt.Sprintf("SELECT * FROM (SELECT DISTINCT event_id FROM %s OFFSET 0) WHERE zoneproof.shard_of(event_id) <> %d", table, shard))
+	if len(strays) > 0 {
+		return fmt.Errorf("%s has rows of the events %s, which belong to another shard", table, strays)
+	}
+	return err
 }
 
 // add reads a table twice, from its heap and through an index if it has one.
