@@ -80,7 +80,7 @@ func TestRunThatCheckedTooLittleFails(t *testing.T) {
 }
 
 func TestAPromiseHoldsOnlyIfItsRequestsAndFaultsRan(t *testing.T) {
-	out, err := reportOn(t, flawless(append(Faults(), servicesDown, sessionsMoved)...))
+	out, err := reportOn(t, flawless(append(Faults(), servicesDown, sessionsMoved, rowsMoved, readsCached)...))
 	require.NoError(t, err)
 	require.Equal(t, len(claims), strings.Count(out, " held "), out)
 
@@ -110,7 +110,7 @@ func TestTheListSaysWhichPromisesTheAuditJudges(t *testing.T) {
 	}
 	for _, c := range claims {
 		judged = append(judged, c.id)
-		require.Subset(t, append(Faults(), servicesDown, sessionsMoved), c.faults, c.id)
+		require.Subset(t, append(Faults(), servicesDown, sessionsMoved, rowsMoved, readsCached), c.faults, c.id)
 	}
 	require.Equal(t, judged, listed)
 }

@@ -62,8 +62,8 @@ type checker struct {
 	applied map[int64][]Row
 	// versions has each counter's rows, by version. A counter whose versions are not consecutive is left out.
 	versions map[int64][]Row
-	// shardOf says nothing of a key that has moved.
-	shardOf map[int64]int
+	// shardOf says where each row was written.
+	shardOf map[Row]int
 	moved   map[int64]bool
 }
 
@@ -71,7 +71,7 @@ type checker struct {
 func Check(h *History) []Violation {
 	c := &checker{
 		History: h, found: slices.Clone(h.Incidents),
-		requests: map[int64]*Request{}, applied: map[int64][]Row{}, versions: map[int64][]Row{}, shardOf: map[int64]int{}, moved: map[int64]bool{},
+		requests: map[int64]*Request{}, applied: map[int64][]Row{}, versions: map[int64][]Row{}, shardOf: map[Row]int{}, moved: map[int64]bool{},
 	}
 	for _, r := range h.Requests {
 		c.requests[r.ID] = r

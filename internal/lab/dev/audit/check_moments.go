@@ -7,12 +7,13 @@ import "sort"
 // pairing lists the versions that single commits gave to two counters, in the order of the first's.
 type pairing map[[2]int64][][2]int64
 
-func (c *checker) writtenTogether() pairing {
+// writtenTogether pairs the rows of whole commits, or only those of each shard's part.
+func (c *checker) writtenTogether(whole bool) pairing {
 	p := pairing{}
 	for key, rows := range c.versions {
 		for _, row := range rows {
 			for _, other := range c.applied[row.Writer] {
-				if keys := [2]int64{key, other.Key}; other.Key != key {
+				if keys := [2]int64{key, other.Key}; other.Key != key && (whole || c.shardOf[row] == c.shardOf[other]) {
 					p[keys] = append(p[keys], [2]int64{row.Version, other.Version})
 				}
 			}
@@ -21,17 +22,18 @@ func (c *checker) writtenTogether() pairing {
 	return p
 }
 
-func (c *checker) checkOneMoment(r *Request, result Result, together pairing) {
-	promise := OneMoment
+func (c *checker) checkOneMoment(r *Request, result Result, commits, parts pairing) {
+	promise, together := OneMoment, commits
 	if result.Replica {
-		promise = ShardWhole
+		promise, together = ShardWhole, parts
 	}
 	if result.Sum != nil && *result.Sum != 0 && (result.Local || !result.Replica) {
 		c.broken(promise, "%v found the balances off by %d", r, *result.Sum)
 	}
 	for _, row := range result.Rows {
 		for _, other := range result.Rows {
-			if result.Replica && (c.shardOf[row.Key] != c.shardOf[other.Key] || c.moved[row.Key] || c.moved[other.Key]) {
+			// A read with a token names its keys, so a step may have left them to two shards' replicas.
+			if result.TokenOf != 0 && (c.moved[row.Key] || c.moved[other.Key]) {
 				continue
 			}
 			pairs := together[[2]int64{row.Key, other.Key}]

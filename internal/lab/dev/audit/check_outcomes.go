@@ -12,7 +12,7 @@ func (c *checker) checkOutcomes() {
 		c.checkApplied(r)
 		for _, o := range c.Outages {
 			if r.Outcome == Committed && r.Start > o.Start && r.End < o.End &&
-				slices.ContainsFunc(c.applied[r.ID], func(row Row) bool { return c.shardOf[row.Key] == o.Shard && !c.moved[row.Key] }) {
+				slices.ContainsFunc(c.applied[r.ID], func(row Row) bool { return c.shardOf[row] == o.Shard }) {
 				c.broken(TwoZones, "%v wrote on shard %d, while only one of its seats could flush", r, o.Shard)
 			}
 		}

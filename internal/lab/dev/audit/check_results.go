@@ -91,7 +91,8 @@ func (c *checker) isTrue(row Row) bool {
 
 // checkResults judges the results of the transactions that committed. The others' are void.
 func (c *checker) checkResults() {
-	acknowledged, seen, together := c.knowledge(false), c.knowledge(true), c.writtenTogether()
+	acknowledged, seen := c.knowledge(false), c.knowledge(true)
+	commits, parts := c.writtenTogether(true), c.writtenTogether(false)
 	for _, r := range c.Requests {
 		if r.Outcome != Committed {
 			continue
@@ -100,7 +101,7 @@ func (c *checker) checkResults() {
 			c.broken(Exclusive, "%v read %+v, and then %+v", r, r.Results[0].Rows, r.Results[1].Rows)
 		}
 		for _, result := range r.Results {
-			c.checkOneMoment(r, result, together)
+			c.checkOneMoment(r, result, commits, parts)
 			c.checkInOrder(r, result, acknowledged)
 			for _, row := range result.Rows {
 				switch writer := c.requests[row.Writer]; {

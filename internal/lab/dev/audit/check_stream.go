@@ -28,7 +28,7 @@ func (c *checker) checkStreams() {
 			if line.Deleted || line.Other {
 				continue
 			}
-			c.shardOf[row.Key] = shard
+			c.shardOf[row] = shard
 			if row.Writer != 0 {
 				c.applied[row.Writer] = append(c.applied[row.Writer], row)
 			}

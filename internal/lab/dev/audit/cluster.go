@@ -30,6 +30,8 @@ type cluster struct {
 	// deck holds the faults that are still to come before any is repeated.
 	deck         []fault
 	servicesDown bool
+	// cachedReads has the last count of each node, by its PID.
+	cachedReads map[int]float64
 }
 
 type status struct {
@@ -39,11 +41,11 @@ type status struct {
 }
 
 type process struct {
-	Name, Kind, Zone, Role, Exit, Why string
-	Shard                             int
-	Whole                             bool
-	MayReboot                         bool   `json:"may_reboot"`
-	DataDir                           string `json:"data_dir"`
+	Name, Kind, Zone, Role, Exit, Why, Address string
+	Shard, PID                                 int
+	Whole                                      bool
+	MayReboot                                  bool   `json:"may_reboot"`
+	DataDir                                    string `json:"data_dir"`
 }
 
 // seats returns a shard's nodes, with the primary first.
@@ -60,7 +62,7 @@ func (s status) seats(shard int) (nodes []process) {
 }
 
 func newCluster(config Config, dir string, out io.Writer) (*cluster, error) {
-	c := &cluster{binary: config.Binary, dir: filepath.Join(dir, "cluster"), out: out, shards: config.Shards, random: rand.New(rand.NewPCG(config.Seed, 2))}
+	c := &cluster{binary: config.Binary, dir: filepath.Join(dir, "cluster"), out: out, shards: config.Shards, random: rand.New(rand.NewPCG(config.Seed, 2)), cachedReads: map[int]float64{}}
 	playable := faults
 	if config.Door {
 		playable = allFaults

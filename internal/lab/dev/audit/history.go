@@ -32,6 +32,8 @@ type History struct {
 	DoorKills []Span
 	// RoundTrips counts the slices of keys that went to another shard and back.
 	RoundTrips int
+	// CachedReads counts those that nodes answered without PostgreSQL.
+	CachedReads int
 	// Incidents are the violations that were seen on the cluster itself, such as a crash.
 	Incidents []Violation
 	// Inspected means that each seat's own copy was looked at afterwards.

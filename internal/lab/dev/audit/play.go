@@ -39,6 +39,7 @@ func (c *cluster) breakFor(ctx context.Context, r *round, d time.Duration) error
 			return err
 		}
 		s, err = c.waitWhole(ctx, r)
+		c.countCachedReads(ctx, r, s)
 	}
 	return err
 }

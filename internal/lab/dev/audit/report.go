@@ -63,6 +63,9 @@ func (r *report) add(h *History) error {
 	if h.RoundTrips > 0 {
 		fmt.Fprintf(r.out, "  keys went to another shard and back %d times\n", h.RoundTrips)
 	}
+	if h.CachedReads > 0 {
+		fmt.Fprintf(r.out, "  nodes answered %d reads from their caches\n", h.CachedReads)
+	}
 	if len(found) == 0 {
 		return nil
 	}

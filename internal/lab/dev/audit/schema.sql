@@ -6,6 +6,7 @@ CREATE TABLE pots (LIKE accounts INCLUDING ALL);
 CREATE TABLE wallets (LIKE accounts INCLUDING ALL);
 CREATE TABLE tills (LIKE accounts INCLUDING ALL);
 CREATE TABLE rates (LIKE accounts INCLUDING ALL);
+CREATE TABLE posters (LIKE accounts INCLUDING ALL);
 CREATE TABLE archive (LIKE accounts INCLUDING ALL);
 CREATE TABLE crates (LIKE accounts INCLUDING ALL, content text);
 -- Wide rows fill a page soon, after which PostgreSQL gives their old places out again.
@@ -21,6 +22,7 @@ CREATE TABLE events (LIKE accounts, venue bigint);
 
 -- The history doesn't account for the rows of the rest.
 CREATE TABLE claims (k bigint PRIMARY KEY);
+CREATE TABLE holdings (k bigint, account bigint);
 CREATE TABLE markers (k bigint, id bigint);
 CREATE TABLE orders (k bigserial PRIMARY KEY);
 CREATE TABLE turnstile (k bigint);

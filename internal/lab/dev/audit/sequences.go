@@ -2,9 +2,7 @@ package audit
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 )
 
 var draws = []work{
@@ -20,13 +18,8 @@ var draws = []work{
 	})},
 	// An ORM pairs its objects with their sorted ids.
 	{"receipts whose numbers rise", func(a *attempt) error {
-		var values []string
-		for _, shard := range a.random.Perm(len(a.anchors)) {
-			a.Writes = append(a.Writes, a.anchors[shard])
-			values = append(values, fmt.Sprintf("(%d, 0, %d, 0)", a.anchors[shard], a.ID))
-		}
-		insert := "INSERT INTO receipts VALUES " + strings.Join(values, ", ") + " RETURNING number"
-		return inOrder(func() error { return a.draw("receipts", insert) }, a.expectRising)
+		a.shuffleAnchors()
+		return inOrder(func() error { return a.draw("receipts", a.insertReceipts()+" RETURNING number") }, a.expectRising)
 	}},
 }
 

@@ -17,6 +17,9 @@ import (
 // rooted are the tables whose keys never move. Wallets and tills must share a shard, and a fault damages the archive where it is.
 var rooted = []string{"wallets", "tills", "archive"}
 
+// rowsMoved is listed among a history's faults once a slice has gone to another shard and back.
+const rowsMoved = "rows-moved"
+
 // slice is some hashes, which are at home whenever a round ends.
 type slice struct {
 	home        int
@@ -45,6 +48,9 @@ func (t *tables) chooseSlices() (all []slice) {
 			}
 		}
 	}
+	for shard, keys := range t.placed["posters"] {
+		all = append(all, slice{shard, hashOf(keys[0]), hashOf(keys[0])})
+	}
 	return append(all, slice{1, hashOf(t.anchors[1]), hashOf(t.anchors[1])})
 }
 
@@ -57,14 +63,13 @@ func (r *round) moveSlices(ctx context.Context, done func() bool) error {
 		if err := inOrder(func() error { return r.moveSlice(ctx, s, s.home, away) }, func() error { return r.moveSlice(ctx, s, away, s.home) }); err != nil {
 			return fmt.Errorf("move %+v to shard %d and back: %w", s, away, err)
 		}
-		r.note(func(h *History) { h.RoundTrips++ })
+		r.note(func(h *History) { h.RoundTrips, h.Faults = h.RoundTrips+1, append(h.Faults, rowsMoved) })
 	}
 	return nil
 }
 
 // moveSlice asks until the source has none of it, and its move is over.
 func (r *round) moveSlice(ctx context.Context, s slice, from, to int) error {
-	const hasNone = "22023"
 	return r.routers.persistFor(ctx, 2*mendLimit, func(ctx context.Context, conn *pgx.Conn) error {
 		_, refused := conn.Exec(ctx, fmt.Sprintf("SELECT zoneproof.move_hashes(%d, %d, '%016x-%016x', max_hold => '1s', end_writers => true)", from, to, s.first, s.last))
 		for sleep(ctx, 50*ms) {
@@ -82,7 +87,7 @@ func (r *round) moveSlice(ctx context.Context, s slice, from, to int) error {
 			case err != nil || len(report.Moves) > 0 && report.Moves[0].State == "stopped":
 				return wrongAnswer("zoneproof.moves gave %s", text)
 			case len(report.Moves) > 0 && !report.Moves[0].Over:
-			case refused == nil || codeOf(refused) == hasNone:
+			case refused == nil || codeOf(refused) == codeBadValue:
 				return nil
 			default:
 				return errors.New(refused.Error())

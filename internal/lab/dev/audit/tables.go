@@ -22,13 +22,13 @@ const (
 var (
 	// recorded are the tables whose rows the history accounts for.
 	recorded = []string{
-		"accounts", "guards", "guarded", "pots", "wallets", "tills", "rates", "archive", "crates", "jobs", "forms",
+		"accounts", "guards", "guarded", "pots", "wallets", "tills", "rates", "archive", "crates", "jobs", "forms", "posters",
 		"receipts", "parcels", "events",
 	}
 	references = []string{"rates", "venues"}
 	// rowsPerShard says how many counters a table has on each shard. A reference table has that many in all.
 	rowsPerShard = map[string]int{
-		"accounts": accountsPerShard, "pots": 4, "wallets": 1, "tills": 1, "rates": 1, "archive": 1, "crates": 1, "jobs": 2, "forms": 1,
+		"accounts": accountsPerShard, "pots": 4, "wallets": 1, "tills": 1, "rates": 1, "archive": 1, "crates": 1, "jobs": 2, "forms": 1, "posters": 1,
 	}
 )
 
@@ -112,7 +112,7 @@ func (t *tables) take(shard int) int64 {
 // create makes the tables, and every counter at version 0.
 func (t *tables) create(ctx context.Context, conn *pgx.Conn) error {
 	statements := []string{"CREATE SCHEMA " + t.schema, "BEGIN", definitions}
-	for _, table := range slices.Concat(recorded, []string{"claims", "markers", "orders", "loads", "pledges"}) {
+	for _, table := range slices.Concat(recorded, []string{"claims", "holdings", "markers", "orders", "loads", "pledges"}) {
 		if !slices.Contains(references, table) {
 			statements = append(statements, fmt.Sprintf("SELECT zoneproof.shard_table('%s.%s', 'k')", t.schema, table))
 		}
@@ -145,6 +145,9 @@ func (t *tables) create(ctx context.Context, conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, sql); err != nil {
 			return fmt.Errorf("%.60q: %w", sql, err)
 		}
+	}
+	if _, err := conn.Exec(ctx, "INSERT INTO holdings SELECT * FROM unnest($1::bigint[]) k, unnest($2::bigint[]) account", t.anchors, t.accounts); err != nil {
+		return err
 	}
 	err = t.copyLoad(ctx, conn, 0, 0)
 	t.token = conn.PgConn().ParameterStatus("zoneproof.token")

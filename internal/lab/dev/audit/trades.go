@@ -43,12 +43,17 @@ const (
 	ofSnapshots      = "snapshots"
 	ofDumps          = "dumps"
 	ofMixes          = "mixes"
+	ofRefusals       = "refusals"
+	ofQueries        = "queries"
+	ofState          = "state"
+	ofFillings       = "filled-tables"
+	ofCrowds         = "crowds"
 )
 
 const ms = time.Millisecond
 
 // trades are dealt to the clients in turn.
-var trades = []trade{
+var trades = append([]trade{
 	anyOf(ofTransfers, increments, 0), anyOf(ofTransfers, transfers, 0), anyOf(ofTransfers, transfers, 0),
 	anyOf(ofReads, reads, 0), anyOf(ofReads, reads, 0), anyOf(ofReads, wideReads, 0),
 	{name: ofLocks, ply: underLock, works: lockWorks()}, {name: ofLocks, ply: underLock},
@@ -71,8 +76,12 @@ var trades = []trade{
 	anyOf(ofDDL, definitionChanges, 8*time.Second).deadlocking().disturbing(), anyOf(ofDDL, definitionProbes, 100*ms).deadlocking(),
 	anyOf(ofSnapshots, snapshots, 12*time.Second),
 	anyOf(ofDumps, dumps, 30*time.Second),
-	anyOf(ofMixes, mixes, 200*ms).deadlocking(),
-}
+	anyOf(ofMixes, mixes, 200*ms).deadlocking().disturbing(),
+	anyOf(ofRefusals, refusals, 100*ms).deadlocking(),
+	anyOf(ofQueries, queries, 40*ms), {name: ofQueries, ply: sendAndDeleteParcels, works: []work{deleteParcels(nil)}},
+	anyOf(ofState, stateChecks, 40*ms),
+	anyOf(ofFillings, fillings, time.Minute).deadlocking().disturbing(),
+}, crowdTrades()...)
 
 // anyOf sends the works to primaries, and rests for a random time up to this after each.
 func anyOf(name string, works []work, rest time.Duration) trade {
