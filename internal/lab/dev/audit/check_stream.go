@@ -155,7 +155,7 @@ func (c *checker) checkCommitOrder(shard int, lines []Line) {
 		if r == nil || line.Deleted || line.Moved {
 			continue
 		}
-		goesOn := i+1 < len(lines) && lines[i+1].Row.Writer == r.ID
+		goesOn := i+1 < len(lines) && lines[i+1].Row.Writer == r.ID && !lines[i+1].Moved
 		endsUnrecorded := !line.Last && i+1 < len(lines) && lines[i+1].Other
 		if ended[r.ID] || line.Last == goesOn && !endsUnrecorded {
 			c.broken(StreamOrder, "on shard %d, the lines of %v are apart, or %s is wrongly marked as last or not", shard, r, line.Position)

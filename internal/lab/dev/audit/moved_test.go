@@ -18,7 +18,7 @@ func afterAMove() *History {
 			{{Lines: []Line{
 				{Position: "1", Row: Row{Key: 1}}, {Position: "2", Row: Row{Key: 2}, Last: true},
 				{Position: "3", Row: first}, {Position: "4", Row: second, Last: true},
-				{Position: "5", Row: Row{Key: 1}, Last: true, Moved: true, Deleted: true},
+				{Position: "5", Row: first, Last: true, Moved: true, Deleted: true},
 			}}},
 			{{Lines: []Line{{Position: "1", Row: first, Last: true, Moved: true, Tenure: 1}, {Position: "2", Row: later, Last: true, Tenure: 1}}}},
 		},
