@@ -3,6 +3,7 @@ package audit
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -48,11 +49,11 @@ func compareIDs(a *attempt) error {
 }
 
 func compareStarts(a *attempt) error {
-	var sql string
+	var sql strings.Builder
 	for _, key := range a.counters["posters"] {
-		sql += fmt.Sprintf("SELECT (SELECT statement_timestamp() FROM posters WHERE k = %d);", key)
+		fmt.Fprintf(&sql, "SELECT (SELECT statement_timestamp() FROM posters WHERE k = %d);", key)
 	}
-	results, err := a.conn.PgConn().Exec(a.ctx, sql).ReadAll()
+	results, err := a.conn.PgConn().Exec(a.ctx, sql.String()).ReadAll()
 	for i := 1; i < len(results) && err == nil; i++ {
 		err = expect(string(results[i].Rows[0][0]), string(results[0].Rows[0][0]), "statement_timestamp()")
 	}
