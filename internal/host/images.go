@@ -53,6 +53,7 @@ type images struct {
 	states map[string]error
 	// installed has those whose binary is the host's own, each with that file.
 	installed map[string]os.FileInfo
+	releases  map[string]string
 }
 
 func newImages(h *Host) (*images, error) {
@@ -61,7 +62,10 @@ func newImages(h *Host) (*images, error) {
 		return nil, err
 	}
 	data, err := filepath.Abs(h.process.Data)
-	return &images{host: h, cache: image.NewCache(filepath.Join(data, "images")), own: own, installed: map[string]os.FileInfo{}, damaged: make(chan struct{}, 1)}, err
+	return &images{
+		host: h, cache: image.NewCache(filepath.Join(data, "images")), own: own, damaged: make(chan struct{}, 1),
+		installed: map[string]os.FileInfo{}, releases: map[string]string{},
+	}, err
 }
 
 // check says why an image was not ready when keep last looked.
@@ -105,6 +109,15 @@ func try(ctx context.Context, program string) error {
 		return fmt.Errorf("its binary does not run on this machine: %w %.200s", err, bytes.TrimSpace(complaint.Bytes()))
 	}
 	return nil
+}
+
+// releaseOf is empty for a program that doesn't say.
+func releaseOf(ctx context.Context, program string) (release string) {
+	ctx, cancel := context.WithTimeout(ctx, trialTimeout)
+	defer cancel()
+	said, _ := exec.CommandContext(ctx, program, "--version").Output()
+	_, _ = fmt.Sscanf(string(said), "zoneproof version %s", &release)
+	return release
 }
 
 func (im *images) note(name string, err error) {
@@ -156,6 +169,7 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 	im.mu.Lock()
 	maps.DeleteFunc(im.states, func(name string, _ error) bool { return !slices.Contains(wanted, name) })
 	maps.DeleteFunc(im.installed, func(name string, _ os.FileInfo) bool { return !slices.Contains(wanted, name) })
+	maps.DeleteFunc(im.releases, func(name, _ string) bool { return !slices.Contains(wanted, name) })
 	im.mu.Unlock()
 	if err := im.cache.Prune(kept); err != nil {
 		im.host.process.Log.Warn("cannot prune the image cache", "err", err)
@@ -163,15 +177,16 @@ func (im *images) refresh(ctx context.Context, t *topology.Topology) (complete b
 	complete = true
 	for _, name := range wanted {
 		program, err := im.cache.Fetch(ctx, name, im.sources(t)...)
+		release := ""
 		if err == nil {
-			err = try(ctx, program)
+			release, err = releaseOf(ctx, program), try(ctx, program)
 		}
 		own, _ := os.Stat(im.own) // it is nil if the file has gone
 		if !im.cache.Holds(name, im.own) {
 			own = nil
 		}
 		im.mu.Lock()
-		im.installed[name] = own
+		im.installed[name], im.releases[name] = own, release
 		im.mu.Unlock()
 		if ctx.Err() == nil {
 			im.note(name, err)

@@ -42,6 +42,8 @@ type Image struct {
 	// Ready says that it is in the cache, matches its digest, and runs.
 	Ready   bool   `json:"ready"`
 	Problem string `json:"problem,omitempty"`
+	// Release is what its binary says, if anything. A host of release 0.2.0 doesn't ask.
+	Release string `json:"release,omitempty"`
 	// Installed says that the host's own binary is the same as the image's.
 	Installed bool `json:"installed,omitempty"`
 	// InUse says that every process runs that very file, too.
@@ -105,7 +107,7 @@ func (h *Host) Status() Status {
 	defer h.images.mu.Unlock()
 	for _, name := range slices.Sorted(maps.Keys(h.images.states)) {
 		own := h.images.installed[name]
-		image := Image{Name: name, Ready: true, Installed: own != nil, InUse: own != nil && allRun(status.Processes, own)}
+		image := Image{Name: name, Ready: true, Release: h.images.releases[name], Installed: own != nil, InUse: own != nil && allRun(status.Processes, own)}
 		if err := h.images.states[name]; err != nil {
 			image.Ready, image.Problem = false, err.Error()
 		}

@@ -148,7 +148,7 @@ func TestARollbackToAProgramThatIsGoneHalts(t *testing.T) {
 	f.Operator("upgrade", "--image", same, "--soak", "0s")
 	f.Operator("upgrade", "--rollback") // that program is not gone
 	for machine := range machines {
-		f.awaitStatus(machine, "what a second rehearsal needs", func(s *host.Status) bool { return s.Image(same).InUse })
+		f.awaitStatus(machine, "what a second rehearsal needs", func(s *host.Status) bool { return s.Image(same).InUse && s.Image(same).Release != "" })
 	}
 
 	f.Binary = filepath.Join(t.TempDir(), "zoneproof")

@@ -136,7 +136,7 @@ func begin(request Request, last *State, t *topology.Topology) (*State, error) {
 
 // heedSteps refuses to go back past a cluster's first move of rows.
 func (s *State) heedSteps(last *State, cluster *health.Cluster) error {
-	moved := cluster != nil && slices.ContainsFunc(cluster.Shards, func(shard health.Shard) bool { return shard.Tenure > 0 })
+	moved := hasMoved(cluster)
 	s.Moved = moved
 	if last != nil && last.Before == s.Before {
 		s.Moved = last.Moved
@@ -146,6 +146,10 @@ func (s *State) heedSteps(last *State, cluster *health.Cluster) error {
 			"if the earlier image is of a later release, go back with --image")
 	}
 	return nil
+}
+
+func hasMoved(cluster *health.Cluster) bool {
+	return cluster != nil && slices.ContainsFunc(cluster.Shards, func(shard health.Shard) bool { return shard.Tenure > 0 })
 }
 
 func (s *State) reached(t *topology.Topology) bool {

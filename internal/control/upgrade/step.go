@@ -71,6 +71,7 @@ func (s *stepper) fatal(v view) (problems []string) {
 	if v.Policy.Paused {
 		return []string{errPaused.Error()}
 	}
+	problems = v.tooOld(s.Image)
 	for zone := range topology.Zone(topology.Zones) {
 		if s.Finished[zone] || (zone == s.Zone && s.Stage != Fetching) {
 			problems = append(problems, v.crashing(zone, s.Image)...)

@@ -136,6 +136,9 @@ func TestItHalts(t *testing.T) {
 		"router:1 is not ready, for 30s":      {Soaking, func(v view) { v.hosts["b"].Processes[1].Ready = false }, 1},
 		"node:0a is not caught up, after 15m": {Soaking, down(0), 1},
 		"planned failovers are paused":        {Soaking, func(v view) { v.Policy.Paused = true }, 1},
+		"release, 0.2.0, cannot run such a shard": {Fetching, func(v view) {
+			v.cluster.Shards[0].Tenure, v.hosts["b"].Images[0].Release = 1, "0.2.0"
+		}, 0},
 		"node:0a keeps ending": {Soaking, func(v view) {
 			v.hosts["a"].Processes[0].Ready, v.hosts["a"].Processes[0].Failures = false, maxFailures
 		}, 1},

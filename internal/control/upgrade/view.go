@@ -116,6 +116,16 @@ func (v view) crashing(zone topology.Zone, image string) (problems []string) {
 	return problems
 }
 
+// tooOld names an image whose release can't run the cluster's shards.
+func (v view) tooOld(image string) []string {
+	for _, status := range v.hosts {
+		if status != nil && status.Image(image).Release == "0.2.0" && hasMoved(v.cluster) {
+			return []string{"rows have moved between shards, and the image's release, 0.2.0, cannot run such a shard"}
+		}
+	}
+	return nil
+}
+
 // inUse says that an image would change no process's program.
 func (v view) inUse(image string) bool {
 	return !slices.ContainsFunc(v.Machines, func(m topology.Machine) bool { return v.hosts[m.Name] != nil && !v.hosts[m.Name].Image(image).InUse })
