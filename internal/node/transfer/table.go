@@ -28,6 +28,8 @@ type table struct {
 	// Columns lists those that are not generated, and Wide those with no fixed size.
 	Columns string
 	Wide    []string
+	// Fields lists what stands for each column in a row's text, if the output of some would not be exact.
+	Fields  string
 	Indexes []struct {
 		ID     wire.IndexID
 		Column string
@@ -100,13 +102,21 @@ func (t *table) sample(share float64) string {
 		t.hash(), t.Name, 100*share, t.Key)
 }
 
+// line is a row's text.
+func (t *table) line() string {
+	if t.Fields == "" {
+		return "concat(t.*)"
+	}
+	return "concat(ROW(" + t.Fields + "))"
+}
+
 func (t *table) read(s selection) string {
-	return "SELECT t.ctid, t.xmin, concat(t.*), NULL::bytea " + t.from(s)
+	return "SELECT t.ctid, t.xmin, " + t.line() + ", NULL::bytea " + t.from(s)
 }
 
 // remove gives the text only of rows whose transaction is no older than the argument. A frozen row's may seem so too.
 func (t *table) remove(s selection) string {
-	return "DELETE " + t.from(s) + " RETURNING t.ctid, t.xmin, CASE WHEN (t.xmin::text::bigint - $1::bigint) & 0x80000000 = 0 THEN concat(t.*) END, NULL::bytea"
+	return "DELETE " + t.from(s) + " RETURNING t.ctid, t.xmin, CASE WHEN (t.xmin::text::bigint - $1::bigint) & 0x80000000 = 0 THEN " + t.line() + " END, NULL::bytea"
 }
 
 // insert takes an array of rows. It gives each as it was stored, with the id and the hash of each indexed value.
@@ -115,8 +125,8 @@ func (t *table) insert() string {
 	for _, index := range t.Indexes {
 		fmt.Fprintf(&values, " || coalesce(int4send(%d) || substr(zoneproof.hash(t.%s), 1, 8), '')", index.ID, index.Column)
 	}
-	return fmt.Sprintf("INSERT INTO %[1]s AS t (%[2]s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM unnest($1::%[1]s[]) RETURNING t.ctid, NULL::xid, concat(t.*), ''::bytea%[3]s",
-		t.Name, t.Columns, &values)
+	return fmt.Sprintf("INSERT INTO %[1]s AS t (%[2]s) OVERRIDING SYSTEM VALUE SELECT %[2]s FROM unnest($1::%[1]s[]) RETURNING t.ctid, NULL::xid, %[3]s, ''::bytea%[4]s",
+		t.Name, t.Columns, t.line(), &values)
 }
 
 // retract takes an array of places.

@@ -28,6 +28,7 @@ func TestMovesWithNoFault(t *testing.T) {
 	}{
 		{"wrong calls are refused", refusesWrongCalls},
 		{"every kind of row arrives unchanged", movesEveryKindOfRow},
+		{"a value is not changed for its text", keepsInexactValues},
 		{"what cannot move is named", namesWhatCannotMove},
 		{"users' code gets no privilege", confinesUsersCode},
 		{"a key that is too large stays", leavesLargeKeys},
@@ -74,6 +75,18 @@ func movesEveryKindOfRow(s *stage) {
 		}
 	}
 	require.Equal(s.t, "0", s.value("SELECT count(*) FROM tenants"), "row security must be forced again")
+}
+
+func keepsInexactValues(s *stage) {
+	const document = `<?xml version="1.0" encoding="UTF-8"?><a/>`
+	s.exec(`CREATE TYPE search AS (queries tsquery[]); CREATE TABLE t (k int, gone int, x xml, s search, unset xml); ALTER TABLE t DROP gone;
+		SELECT zoneproof.shard_table('t', 'k');
+		INSERT INTO t VALUES (1, '%s', '("{a & (b & c)}")')`, document)
+	isolate := "isolate('t', 1, " + s.awayFromOne() + ", " + patient + ")"
+	require.Contains(s.t, s.await(s.start("%s", isolate)).Why, "a value of public.t.s differs")
+	s.exec("UPDATE t SET s = s::text::search WHERE k = 1")
+	s.finish(s.start("%s", isolate))
+	require.Equal(s.t, document, s.value("SELECT x::text FROM t WHERE k = 1 AND unset IS NULL"))
 }
 
 // awayFromOne is the shard that lacks the key 1.

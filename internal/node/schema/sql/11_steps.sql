@@ -17,16 +17,42 @@ SELECT relid, format('%s.%I', relnamespace::regnamespace, relname) COLLATE "C" A
 FROM zoneproof.placements JOIN pg_class c ON c.oid = relid JOIN pg_attribute ON attrelid = relid AND attnum = key
 WHERE relkind = 'r';
 
--- Those tables in one order for all shards, as the JSON form of transfer's tables.
+-- Rows travel as text. The output of xml drops its declaration, which a cast keeps, and that of tsquery drops parentheses.
+CREATE OR REPLACE VIEW zoneproof.inexact_types AS
+WITH RECURSIVE inexact (type) AS (
+    VALUES ('xml'::regtype::oid), ('tsquery'::regtype)
+    UNION
+    SELECT whole FROM inexact JOIN (
+        SELECT oid, greatest(typelem, typbasetype) FROM pg_type
+        UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid >= 16384 AND reltype <> 0
+        UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range) AS parts (whole, part) ON part = type)
+TABLE inexact;
+
+CREATE OR REPLACE FUNCTION zoneproof.exact_text(stored anyelement, field text, output text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF jsonb_populate_record(stored, jsonb_build_object(field, output)) *<> stored THEN
+        RAISE data_exception USING MESSAGE = format('a value of %s.%I differs from what its text, %s, stands for: cast the column to text and back', pg_typeof(stored), field, left(output, 100));
+    END IF;
+    RETURN output;
+END $$;
+
+-- The tables that move, in one order for all shards, as the JSON form of transfer's tables.
 CREATE OR REPLACE FUNCTION zoneproof.describe_moving_tables() RETURNS json
 LANGUAGE sql STABLE BEGIN ATOMIC
     WITH global AS MATERIALIZED (
         SELECT leaf AS relid, json_agg(json_build_object('ID', id, 'Column', quote_ident(attname)) ORDER BY id) AS indexes
-        FROM zoneproof.indexed_columns, unnest(leaves) AS leaf GROUP BY leaf)
+        FROM zoneproof.indexed_columns, unnest(leaves) AS leaf GROUP BY leaf),
+    inexact AS MATERIALIZED (SELECT array_agg(type) AS types FROM zoneproof.inexact_types)
     SELECT coalesce(json_agg(json_build_object('OID', relid::bigint, 'Name', name, 'OwnerOID', relowner::bigint, 'Forced', forced,
         'Key', quote_ident(attname), 'KeyType', zoneproof.key_type(atttypid), 'Indexes', indexes,
         'Columns', (SELECT string_agg(quote_ident(a.attname), ', ' ORDER BY attnum) FROM pg_attribute a
             WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+        'Fields', (SELECT string_agg(format(CASE
+                WHEN a.atttypid <> ALL (types) THEN 't.%I'
+                WHEN (SELECT typoutput FROM pg_type WHERE oid = a.atttypid) = 'xml_out'::regproc THEN 't.%I::text'
+                ELSE 'CASE WHEN t.%I IS DISTINCT FROM NULL THEN zoneproof.exact_text(t.*, %1$L, concat(t.%1$I)) END' END, a.attname), ', ' ORDER BY attnum)
+            FROM pg_attribute a, inexact WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped HAVING bool_or(a.atttypid = ANY (types))),
         'Wide', ARRAY(SELECT quote_ident(a.attname) FROM pg_attribute a WHERE attrelid = relid AND attlen < 0 AND NOT attisdropped),
         'KeyLeads', EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND indkey[0] = key AND indisvalid AND indpred IS NULL)
     ) ORDER BY name), '[]') FROM zoneproof.moving_tables LEFT JOIN global USING (relid);
