@@ -13,6 +13,8 @@ const (
 	Whichever
 	// Lasting joins those if the request reads with a snapshot that an earlier one may have taken.
 	Lasting
+	// Locking joins those under SERIALIZABLE. Reads then leave predicate locks, which a step would lose.
+	Locking
 )
 
 // maxKeys bounds those that a request lists.

@@ -19,7 +19,7 @@ func (j *job) writtenHashes() (_ owners.Range, writes bool) {
 	switch {
 	case !j.ok() || len(j.Steps) == 0 || j.duty.Primary == nil || j.onReplica() || j.peer == nil,
 		flags&wire.Maintenance != 0 || j.commits.LocksSession(j.Request),
-		flags&wire.Writes == 0 && (j.OnlyReads || j.server.allSteps(j.Request, (*inert.Judge).Inert)):
+		flags&wire.Writes == 0 && j.Routing.Use&owners.Locking == 0 && (j.OnlyReads || j.server.allSteps(j.Request, (*inert.Judge).Inert)):
 		return owners.Range{}, false
 	case j.Routing.Use&owners.Whichever != 0 || j.mayComputeKeys():
 		return owners.All, true

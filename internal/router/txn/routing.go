@@ -26,6 +26,9 @@ func (x *exchange) route() {
 	if *r = x.basis.Routing(x.part.shard, x.request.Cut != nil); !x.opens && (r.Use&owners.Named != 0 || x.basis.Use&owners.Whichever != 0) && x.co.Isolated() {
 		r.Use |= owners.Lasting
 	}
+	if r.Use != 0 && x.co.Serializable() {
+		r.Use |= owners.Locking
+	}
 }
 
 // mapLags reports whether the session has seen a step that the request's map lacks. A replica

@@ -44,6 +44,12 @@ func TestSessionsOutliveSteps(t *testing.T) {
 	isolated.requireState("40001", count, keys[0])
 	isolated.exec("ROLLBACK")
 
+	t.Log("a serializable transaction doesn't outlive its locks on what it has read")
+	isolated.exec("BEGIN ISOLATION LEVEL SERIALIZABLE;\n"+count, keys[3])
+	s.finish(s.start("isolate('orders', %s, 1, end_writers => true, %s)", keys[3], patient))
+	isolated.requireState("40001", "INSERT INTO visits VALUES (%s, 'skewed'); COMMIT", keys[4])
+	isolated.exec("ROLLBACK")
+
 	t.Log("keys that a query makes go by the router's map, in a transaction that is older than the step")
 	open.exec("BEGIN;\nSELECT FROM visits")
 	s.moveOver(keys[1])
