@@ -39,6 +39,18 @@ func (e Evidence) Waits() bool {
 
 // Objection says why a seat that waits needs an operator's own look, if it does.
 func (e Evidence) Objection() string {
+	objection, lack := e.doubtOfDisk(), e.Seat.Lacks
+	switch {
+	case lack == nil, lack.AtMost && objection == "":
+		return objection
+	case lack.AtMost:
+		return objection + "; it may also lack rows of any age that were moved to the shard, among the hashes " + strings.Join(lack.Hashes, ", ")
+	}
+	return cmp.Or(objection, "its disk may be old: name it with --shard to accept the loss") +
+		"; it lacks the rows, of any age, that were moved to the shard with the hashes " + strings.Join(lack.Hashes, ", ")
+}
+
+func (e Evidence) doubtOfDisk() string {
 	answers := 0
 	for _, seat := range e.Shard.Seats {
 		if seat.Epoch != 0 {

@@ -24,11 +24,11 @@ func Reconcile(merged *Map, own []*Map, doubted []int) (*Map, error) {
 		claims := own[shard].Ranges(shard)
 		for other, h := range holdings {
 			if !slices.Contains(doubted, other) {
-				claims = withoutAll(claims, h.Ranges)
+				claims = Except(claims, h.Ranges)
 			}
 		}
 		for _, other := range doubted {
-			holdings[other].Ranges = withoutAll(holdings[other].Ranges, claims)
+			holdings[other].Ranges = Except(holdings[other].Ranges, claims)
 		}
 		for _, claim := range claims {
 			holdings[shard].Ranges = with(holdings[shard].Ranges, claim)
@@ -37,7 +37,8 @@ func Reconcile(merged *Map, own []*Map, doubted []int) (*Map, error) {
 	return New(holdings)
 }
 
-func withoutAll(ranges, others []Range) []Range {
+// Except returns what is left of some ranges without others.
+func Except(ranges, others []Range) []Range {
 	for _, other := range others {
 		ranges = without(ranges, other)
 	}

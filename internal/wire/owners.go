@@ -20,9 +20,21 @@ type AdoptMap struct {
 	Former   owners.Tenure
 }
 
+// ListGiven asks which hashes a seat's shard has given to another, in the steps that followed a tenure.
+type ListGiven struct {
+	To    int
+	After owners.Tenure
+}
+
+// Given has those, and the tenure that the seat's own disk has reached.
+type Given struct {
+	Hashes []owners.Range
+	Tenure owners.Tenure
+}
+
 // Routing is that of a call about a global index. An entry belongs to the shard that owns its value's hash.
 func (c *Call) Routing() owners.Routing {
-	r := owners.Routing{Tenure: c.Tenure}
+	r := owners.Routing{Tenure: c.Tenure, Shards: c.Shards}
 	switch {
 	case c.AddEntries != nil:
 		for _, entry := range c.AddEntries.Entries {

@@ -81,6 +81,18 @@ func ReadOwnMap(ctx context.Context, conn *pgconn.PgConn) (*wire.OwnMap, error) 
 	return &wire.OwnMap{Holdings: history.Map.Holdings(), Doubted: history.Doubted}, nil
 }
 
+// ListGiven answers the call of that name. It works on a standby too.
+func ListGiven(ctx context.Context, conn *pgconn.PgConn, call *wire.ListGiven) (given *wire.Given, _ error) {
+	row, err := queryRow(ctx, conn, `SELECT json_build_object('Tenure', zoneproof.own_tenure(),
+			'Hashes', json_agg(json_build_object('First', lower(given), 'Last', upper(given) - 1)))
+		FROM unnest((SELECT range_agg(numrange(first, last + 1)) FROM zoneproof.tenures WHERE target = $1 AND tenure > $2)) AS given`,
+		strconv.Itoa(call.To), fmt.Sprint(call.After))
+	if err == nil {
+		err = json.Unmarshal(row[0], &given)
+	}
+	return given, err
+}
+
 // withTenure has the text of each check that has been given a second value.
 var withTenure sync.Map
 

@@ -77,3 +77,9 @@ func (s *Server) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, er
 	})
 	return fate, err
 }
+
+func (s *Server) listGiven(d *duty.Duty, call *wire.ListGiven) (*wire.Given, error) {
+	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*wire.Given, error) {
+		return schema.ListGiven(ctx, conn, call)
+	})
+}

@@ -35,7 +35,7 @@ func (f *Fleet) AddEntries(ctx context.Context, shard int, entries []wire.Entry,
 				return ErrNoPrimary
 			}
 			for some := range slices.Chunk(own, wire.MaxEntries) {
-				calls = append(calls, addressed{owner, wire.Call{Tenure: m.Tenure(owner), AddEntries: &wire.AddEntries{Shard: shard, Entries: some}}})
+				calls = append(calls, addressed{owner, wire.Call{Tenure: m.Tenure(owner), Shards: uint32(m.Shards()), AddEntries: &wire.AddEntries{Shard: shard, Entries: some}}})
 			}
 		}
 		return inParallel(len(calls), func(i int) error {
@@ -51,7 +51,7 @@ func (f *Fleet) FindShards(ctx context.Context, values []wire.Value, replica boo
 	var calls []addressed
 	m := f.Map()
 	for owner, own := range byOwner(m, values, func(v wire.Value) uint64 { return v.Hash }) {
-		calls = append(calls, addressed{owner, wire.Call{Tenure: m.Tenure(owner), FindEntries: &wire.FindEntries{Values: own, Primary: !replica}}})
+		calls = append(calls, addressed{owner, wire.Call{Tenure: m.Tenure(owner), Shards: uint32(m.Shards()), FindEntries: &wire.FindEntries{Values: own, Primary: !replica}}})
 		all.Tenures += m.Tenure(owner) * owners.Tenure(len(own))
 	}
 	answers := make([]wire.Answer, len(calls))

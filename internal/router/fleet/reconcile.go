@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -57,6 +58,9 @@ func (f *Fleet) reconcile(ctx context.Context) error {
 		if answer.Fate != wire.Applied {
 			return errOvertaken
 		}
+		if emptied := owners.Except(merged.Ranges(shard), own[shard].Ranges(shard)); len(emptied) > 0 {
+			f.config.Log.Warn("a vouch has lost all the rows that had been moved to a shard", "shard", shard, "hashes", fmt.Sprint(emptied))
+		}
 	}
 	return nil
 }
@@ -67,6 +71,10 @@ func (f *Fleet) readMaps(ctx context.Context) (own []*owners.Map, doubted []int,
 	own = make([]*owners.Map, len(f.shards))
 	doubts := make([]bool, len(f.shards))
 	err = inParallel(len(f.shards), func(shard int) error {
+		if primary := f.shards[shard].view.Load().primary; primary != nil && !primary.upgraded() && !f.Map().Moved() {
+			own[shard] = f.FoundingMap() // release 0.2.0 serves no shard that has had a step
+			return nil
+		}
 		answer, err := f.Ask(ctx, shard, wire.Call{ReadMap: &wire.ReadMap{}})
 		if err == nil {
 			doubts[shard] = answer.OwnMap.Doubted

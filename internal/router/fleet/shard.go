@@ -227,6 +227,7 @@ type Shard struct {
 	// Epoch is the highest that the router has heard of.
 	Epoch  wal.Epoch
 	Tenure owners.Tenure
+	Ranges []owners.Range
 	// Led says that the router is linked to that epoch's primary, which is in
 	// the zone Primary.
 	Led     bool
@@ -251,7 +252,8 @@ func (f *Fleet) Shard(index int) Shard {
 	v := s.view.Load()
 	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
 	described.Streams, described.Joined = s.streams.Load(), s.joined.Load()
-	described.OldCatalog, described.Tenure = s.oldCatalog(), f.Map().Tenure(index)
+	known := f.Map()
+	described.OldCatalog, described.Tenure, described.Ranges = s.oldCatalog(), known.Tenure(index), known.Ranges(index)
 	if v.primary != nil {
 		described.Led, described.Primary = true, v.primary.zone
 	}

@@ -123,7 +123,7 @@ func (f *Fleet) deal(ctx context.Context, whole owners.Range, hashes []uint64, c
 		queues[owner] = append(queues[owner], func(m *owners.Map) (err error) {
 			cutUp(m, part, own, func(owner int, part owners.Range, own []uint64) {
 				if call, needed := callFor(part, own); needed && err == nil {
-					call.Tenure = m.Tenure(owner)
+					call.Tenure, call.Shards = m.Tenure(owner), uint32(m.Shards())
 					_, err = f.Ask(ctx, owner, call)
 				}
 			})

@@ -53,7 +53,10 @@ func startCluster(t *testing.T, shards int) *cluster {
 }
 
 // vouchPast takes a disk of the shard away once it has some rows, and vouches for it after lose has run.
-func (c *cluster) vouchPast(rows string, lose func(*cluster)) {
+func (c *cluster) vouchPast(rows string, lose func(*cluster)) { c.vouchForOldDisk(c.leaveOldDisk(rows, lose)) }
+
+// leaveOldDisk is the first half of that.
+func (c *cluster) leaveOldDisk(rows string, lose func(*cluster)) dev.Process {
 	replicas := c.Replicas(c.shard)
 	old, others := replicas[0], []string{c.Primary(c.shard).Name, replicas[1].Name}
 	c.eventually(func() error {
@@ -66,6 +69,10 @@ func (c *cluster) vouchPast(rows string, lose func(*cluster)) {
 	c.Wipe(others...)
 	c.RollBack(old.Name)
 	c.Start(append(others, old.Name)...)
+	return old
+}
+
+func (c *cluster) vouchForOldDisk(old dev.Process) {
 	c.eventually(func() error {
 		_, _ = c.operator.Vouch(c.t.Context(), c.shard, old.Zone) // it counts only once the node has heard from both peers
 		return c.beneath(old, "SELECT pg_current_wal_lsn()")

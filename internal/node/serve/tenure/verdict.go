@@ -21,7 +21,10 @@ const (
 // Judge comes before a request runs. Its transaction's snapshot, if that lasts, is of the tenure began or a later one.
 func Judge(h *owners.History, r *owners.Routing, began owners.Tenure, onPrimary bool) Verdict {
 	switch {
-	case h.Doubted && r.Tenure > h.Tenure(), h.Lossy && h.Map.Moved():
+	case h.Doubted && r.Tenure > h.Tenure():
+		return Doubted
+	// The loss may include every sign that rows have moved. Only release 0.2.0 sends no count, and it could never end the doubt.
+	case h.Lossy && (r.Shards > 0 || h.Map.Moved()):
 		return Doubted
 	case r.Use&owners.Lasting != 0 && r.Use&owners.Whichever != 0 && began < h.Tenure(): // its code may compute any key
 		return Outdated
