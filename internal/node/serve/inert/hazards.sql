@@ -54,7 +54,8 @@ WITH RECURSIVE functions AS (
     UNION ALL SELECT ev_class, 'written', NULL FROM pg_rewrite WHERE ev_type <> '1' -- pg_settings has such a rule too
     UNION ALL SELECT relation, 'written', NULL FROM stored WHERE NOT draws
     UNION ALL SELECT oid, 'written', NULL FROM pg_class WHERE oid >= 16384 AND 0 IN (SELECT relation FROM stored)
-    UNION ALL SELECT conrelid, 'written', NULL FROM pg_constraint WHERE 'd' IN (confupdtype, confdeltype) AND conrelid IN (SELECT relation FROM stored))
+    -- SET DEFAULT may also give a row another shard key than its statement names (rule 30).
+    UNION ALL SELECT conrelid, 'written', NULL FROM pg_constraint WHERE 'd' IN (confupdtype, confdeltype))
     UNION
     SELECT written, kind, body FROM hooks JOIN links ON reached = relation
 ), names (kind, name) AS (

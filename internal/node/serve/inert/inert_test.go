@@ -93,3 +93,14 @@ func TestJudge(t *testing.T) {
 		pgtest.Query(t, conn, "ROLLBACK")
 	}
 }
+
+// A step would not wait for a tame write, which would leave the row on a shard that has lost its new key.
+func TestAForeignKeyThatSetsADefaultIsNotTame(t *testing.T) {
+	conn := pgtest.Start(t, pgtest.Options{}).Conn(t, postgres.Superuser)
+	pgtest.Query(t, conn, `CREATE SCHEMA zoneproof;
+		CREATE TABLE public.sections (event int, id int, PRIMARY KEY (event, id));
+		CREATE TABLE public.seats (event int DEFAULT 0, section int, FOREIGN KEY (event, section) REFERENCES public.sections ON DELETE SET DEFAULT)`)
+	judge, err := inert.Load(t.Context(), conn)
+	require.NoError(t, err)
+	require.False(t, judge.Tame("DELETE FROM sections WHERE event = 7"))
+}
