@@ -66,8 +66,9 @@ With the flag `-scattered`, the differential tests give each shard several range
 
 ## Limits of a vouch
 
-- A vouch that loses a target's part loses the slice's rows, however old they were. Only a backup has them.
-- A shard that loses its very first step doesn't know that rows have moved. If no process that knows of the step is running, it serves the slice until one is, and those writes are then deleted.
+- A vouch that loses a target's part loses the slice's rows, however old they were. Only a backup has them. So `status` first asks the waiting seat for its disk's tenure, and the sources for what they have given since.
+- A shard that loses its very first step doesn't know that rows have moved. So after any accepted loss it waits for every shard's primary, even if none ever had a step.
+  A vouch that claims to lose nothing doesn't wait, or one shard's outage would prolong another's. If that word is false, and no running process knows of the lost step, writes to its slice are confirmed and later deleted.
 - If both shards lose the cluster's very first step, restart the routers that were running then.
 
 ## Wrong guesses
@@ -77,3 +78,7 @@ With the flag `-scattered`, the differential tests give each shard several range
 - **That a shard owns any lone key that a request names.** A merged query names its key on shard 0 too, where it reads an unsharded table. A differential test caught that.
 - **That a shard's own `shard_of` can filter an `INSERT ... SELECT`.** An open transaction may have the old constant, and would drop rows. The router writes its ranges into the text.
 - **That a `COPY` can name every hash.** At two steps a second, 16% of small ones failed. Listing their keys left 2%, and 16% of those with 2,000 rows. While rows move, one now keeps steps out before it deals its first.
+- **That only writers need outlast a step.** A key that moved away and back lost a serializable reader's predicate locks, which allowed write skew. A check at the commit could be overtaken, so such reads now count as writes.
+- **That a tame write stores only the keys that it names.** A foreign key's `SET DEFAULT` left a row on a shard that had just lost its new key.
+- **That a row's text is the row.** An `xml` value lost its declaration, and `a & (b & c)` became another `tsquery`. The first now travels exactly, and the second stops the move.
+- **That an upgrade to 0.2.0 would halt by itself after a move.** Its nodes report such a shard as whole, and serve none of it. Nothing is lost, and it serves again on this release. Hosts now tell each image's release.
