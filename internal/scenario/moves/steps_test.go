@@ -96,6 +96,7 @@ func TestStepsMeetWriters(t *testing.T) {
 	moving = s.start("isolate('orders', %s, 1, '400ms')", keys[1])
 	release = copied()
 	s.exec("ALTER TABLE visits ADD seconds int DEFAULT 7")
+	s.exec("ALTER TABLE visits ALTER seconds TYPE bigint;\nCREATE TABLE twin (LIKE visits INCLUDING ALL);\nBEGIN;\nTRUNCATE visits;\nROLLBACK") // despite the source's own index
 	open := stageOn(t, c.Shared, 2)
 	open.exec("BEGIN;\nINSERT INTO visits VALUES (%s, 'slow')", keys[1])
 	release()

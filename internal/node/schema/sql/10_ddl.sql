@@ -138,5 +138,6 @@ BEGIN
         PERFORM zoneproof.leave_unfinished(tg_tag);
     ELSIF callers = '' OR zoneproof.note_block_ddl(callers) THEN
         PERFORM zoneproof.touch_named(), zoneproof.repair_tables();
+        PERFORM zoneproof.drop_copied_moving_indexes() WHERE tg_tag IN ('CREATE TABLE', 'CREATE SCHEMA');
     END IF;
 END $$;

@@ -10,6 +10,18 @@ SELECT indexrelid::regclass AS name, indrelid AS relid, indisvalid AS valid FROM
 WHERE indexrelid IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND refclassid = 'pg_proc'::regclass
     AND refobjid = ANY (ARRAY(SELECT oid FROM pg_proc WHERE proname = 'moving_hash' AND pronamespace = 'zoneproof'::regnamespace)));
 
+-- CREATE TABLE (LIKE ...) copies such an index, which the other shards would lack.
+CREATE OR REPLACE FUNCTION zoneproof.drop_copied_moving_indexes() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+DECLARE
+    created constant oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE TABLE');
+    copied regclass;
+BEGIN
+    FOREACH copied IN ARRAY ARRAY(SELECT name FROM zoneproof.moving_indexes WHERE relid = ANY (created)) LOOP
+        EXECUTE format('DROP INDEX %s', copied);
+    END LOOP;
+END $$;
+
 -- The tables that hold sharded rows. A partitioned one has none of its own.
 CREATE OR REPLACE VIEW zoneproof.moving_tables AS
 SELECT relid, format('%s.%I', relnamespace::regnamespace, relname) COLLATE "C" AS name, relnamespace, relowner,

@@ -13,6 +13,9 @@ import (
 // notOfToast leaves out of pg_class c the indexes that have another name on each shard.
 const notOfToast = "c.relnamespace OPERATOR(pg_catalog.<>) 'pg_toast'::pg_catalog.regnamespace"
 
+// notOfMove leaves out those that only the source of a move has.
+const notOfMove = "c.relname OPERATOR(pg_catalog.!~) '^zoneproof_moving_'"
+
 // mayBeStray picks from pg_class c what is named like the copies that REINDEX CONCURRENTLY makes. A rebuild of its table can make one valid.
 const mayBeStray = "c.relname OPERATOR(pg_catalog.~) '_cc(new|old)[0-9]*$'"
 
@@ -28,7 +31,7 @@ const indexesSQL = `WITH locked AS (SELECT relation FROM pg_catalog.pg_locks
 			WHERE classid OPERATOR(pg_catalog.=) c.tableoid AND objid OPERATOR(pg_catalog.=) c.oid AND ` + rowIsNew + `))), '{}')
 	FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) i.indexrelid,
 		LATERAL (SELECT i.indisvalid AND c.oid OPERATOR(pg_catalog.=) ANY (TABLE locked), c.oid OPERATOR(pg_catalog.=) ANY (TABLE tied)) AS facts (is_built, is_tied)
-	WHERE (is_built OR is_tied OR NOT i.indisvalid OR ` + mayBeStray + `) AND ` + notOfToast
+	WHERE (is_built OR is_tied OR NOT i.indisvalid OR ` + mayBeStray + `) AND ` + notOfToast + ` AND ` + notOfMove
 
 // rowIsNew may also hold for an old row of a catalog, which only makes the comparison stricter.
 const rowIsNew = "pg_catalog.age(xmin) OPERATOR(pg_catalog.<=) 0"
