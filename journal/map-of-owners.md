@@ -82,3 +82,5 @@ With the flag `-scattered`, the differential tests give each shard several range
 - **That a tame write stores only the keys that it names.** A foreign key's `SET DEFAULT` left a row on a shard that had just lost its new key.
 - **That a row's text is the row.** An `xml` value lost its declaration, and `a & (b & c)` became another `tsquery`. The first now travels exactly, and the second stops the move.
 - **That an upgrade to 0.2.0 would halt by itself after a move.** Its nodes report such a shard as whole, and serve none of it. Nothing is lost, and it serves again on this release. Hosts now tell each image's release.
+- **That spare entries do a restore no harm.** It adds all that a shard's WAL has near the moment, and those that a step had taken away made later steps fail. With skew, an entry can also be only in the WAL of a shard that doesn't own it.
+  So a restore keeps only a shard's own, and marks its indexes as a vouch does if it finds a step. Routing them to their owners would need each node to read other shards' WAL.

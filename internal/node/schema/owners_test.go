@@ -1,9 +1,11 @@
 package schema_test
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,7 @@ import (
 	"zoneproof/internal/owners"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wal"
 )
 
 func handOver(known *owners.Map, step owners.Step) string {
@@ -70,4 +73,24 @@ func TestTheGuardFollowsAStepInsideAnOpenTransaction(t *testing.T) {
 	}
 	root.step(m, slice, 0)
 	require.Equal(t, "0", b.value(fmt.Sprintf("SELECT zoneproof.shard_of(%d::bigint)", moving)))
+}
+
+func TestARestoreAmidAStepKeepsNoOtherShardsEntriesAndTrustsNone(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, 0, 2)
+	root := s.backend(t, postgres.Superuser)
+	s.backend(t, owner).commit(ddl("CREATE TABLE t (k bigint, v bigint)"), shardTable("t", "k"), ddl("SELECT zoneproof.start_global_index('t', 'v')"))
+	supports, err := schema.NewSupports(t.Context(), s.node)
+	require.NoError(t, err)
+	see := func(table string, columns []byte) {
+		file, err := strconv.ParseUint(root.value("SELECT pg_relation_filenode('zoneproof."+table+"')"), 10, 32)
+		require.NoError(t, err)
+		require.NoError(t, supports.See(wal.Row{File: uint32(file), Columns: columns}, true))
+	}
+	see("tenures", []byte{1})
+	for _, hash := range []byte{0x01, 0xff} {
+		see("entries", append(binary.NativeEndian.AppendUint32(nil, 1), 9<<1|1, hash, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0))
+	}
+	require.NoError(t, supports.Add(t.Context(), s.node))
+	require.Equal(t, `\x \x0100000000000000`, root.value("SELECT string_agg(hash::text, ' ' ORDER BY hash) FROM zoneproof.entries"))
 }
