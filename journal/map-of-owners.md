@@ -68,7 +68,7 @@ With the flag `-scattered`, the differential tests give each shard several range
 
 - A vouch that loses a target's part loses the slice's rows, however old they were. Only a backup has them. So `status` first asks the waiting seat for its disk's tenure, and the sources for what they have given since.
 - A shard that loses its very first step doesn't know that rows have moved. So after any accepted loss it waits for every shard's primary, even if none ever had a step.
-  A vouch that claims to lose nothing doesn't wait, or one shard's outage would prolong another's. If that word is false, and no running process knows of the lost step, writes to its slice are confirmed and later deleted.
+  A vouch that claims to lose nothing doesn't wait, or one shard's outage would prolong another's. So [a false one can cost later writes](bug-false-vouch-serves-moved-rows.md).
 - If both shards lose the cluster's very first step, restart the routers that were running then.
 
 ## Wrong guesses

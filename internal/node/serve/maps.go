@@ -78,8 +78,10 @@ func (s *Server) adoptMap(d *duty.Duty, call *wire.AdoptMap) (fate wire.Fate, er
 	return fate, err
 }
 
-func (s *Server) listGiven(d *duty.Duty, call *wire.ListGiven) (*wire.Given, error) {
-	return withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*wire.Given, error) {
+func (s *Server) listGiven(call *wire.ListGiven) wire.Answer {
+	now, _ := s.config.Seat.Current()
+	given, err := withOwn(s.own, now, func(ctx context.Context, conn *pgconn.PgConn) (*wire.Given, error) {
 		return schema.ListGiven(ctx, conn, call)
 	})
+	return wire.Answer{Given: given, Unavailable: err != nil}
 }

@@ -53,7 +53,9 @@ func startCluster(t *testing.T, shards int) *cluster {
 }
 
 // vouchPast takes a disk of the shard away once it has some rows, and vouches for it after lose has run.
-func (c *cluster) vouchPast(rows string, lose func(*cluster)) { c.vouchForOldDisk(c.leaveOldDisk(rows, lose)) }
+func (c *cluster) vouchPast(rows string, lose func(*cluster)) {
+	c.vouchForOldDisk(c.leaveOldDisk(rows, lose))
+}
 
 // leaveOldDisk is the first half of that.
 func (c *cluster) leaveOldDisk(rows string, lose func(*cluster)) dev.Process {
