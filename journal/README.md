@@ -94,6 +94,8 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
+- [A block's snapshot can be later than its first query](bug-snapshot-after-set-config.md)
+- [A serial can fall long after its router is lost](bug-level-lost-with-its-router.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)
