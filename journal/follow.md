@@ -40,4 +40,4 @@ because `ALTER COLUMN ... USING` can change rows and leave both the schema and t
 - A publication makes the application's updates fail on a table with no identity. On release 18 it also does so with a full identity and a generated column, unless it publishes those.
 - `publish_via_partition_root` leaves out the `TRUNCATE` of a partition, so the leaves are published.
 - An old snapshot sees a truncated table as empty. Each table's file is checked after it is locked.
-- An enum's hash depends on its OIDs, so hash partitions are written through their root. Truncating only one of those may then differ, which the comparison finds.
+- An enum's hash depends on its OIDs, so hash partitions are written through their root. Truncating only one of those may then differ, which the comparison finds. If that comes after the comparison, the cut-over starts again.

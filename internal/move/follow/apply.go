@@ -3,6 +3,8 @@ package follow
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -27,6 +29,8 @@ type applier struct {
 	inTransaction, indivisible bool
 	// written counts the changes in the cluster's open transaction.
 	written int
+	// compared says that no comparison is left to find a difference.
+	compared bool
 }
 
 // applying reads the stream from the stored position.
@@ -70,12 +74,14 @@ func (p *applier) gather(ctx context.Context, end pglogrepl.LSN) error {
 			break
 		}
 		message, err := p.stream.receive(now.Add(gathering))
-		if err == nil {
-			err = p.take(ctx, message)
-		}
 		if err != nil {
 			return err
 		}
+		received := time.Now()
+		if err := p.take(ctx, message); err != nil {
+			return err
+		}
+		due = due.Add(time.Since(received)) // or a few reads of large values would use up a batch's time
 	}
 	return ctx.Err()
 }
@@ -128,9 +134,14 @@ func (p *applier) truncate(ctx context.Context, ids []uint32) error {
 	p.read.changes++
 	var leaves []leaf
 	for _, id := range ids {
-		if r := p.lacking(id); r != nil {
-			leaves = append(leaves, r.leaf)
+		r := p.lacking(id)
+		if r == nil {
+			continue
 		}
+		if p.compared && slices.ContainsFunc(r.Leaves, func(l leaf) bool { return !slices.Contains(ids, l.ID) }) {
+			return passingError{fmt.Errorf("%s was truncated after the comparison, and may hold other rows in the cluster", r.leaf.Name)}
+		}
+		leaves = append(leaves, r.leaf)
 	}
 	if len(leaves) == 0 {
 		return nil

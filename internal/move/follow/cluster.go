@@ -37,7 +37,8 @@ const (
 		END $$;
 		INSERT INTO zoneproof_follow.progress VALUES (0, 'tables', '0/0', 0)`
 
-	shutClusterSQL = `CREATE TRIGGER zoneproof_follow AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+	// It fires first, since a sequence that is not yet set gives a key that is taken.
+	shutClusterSQL = `CREATE TRIGGER zoneproof_follow BEFORE INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
 		WHEN (pg_catalog.current_setting('zoneproof_follow.applying', true) IS DISTINCT FROM 'on') EXECUTE FUNCTION zoneproof_follow.refuse();`
 	openClusterSQL = "DROP FUNCTION zoneproof_follow.refuse() CASCADE;"
 )

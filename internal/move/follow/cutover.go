@@ -26,6 +26,7 @@ func (a *attempt) cutOver(ctx context.Context) error {
 				return err
 			}
 			return a.applying(ctx, func(changes *applier) error {
+				changes.compared = true
 				c := &cutOver{applier: changes}
 				return inTurn(ctx, c.rehearse, c.closeIn, c.pause)
 			})

@@ -88,7 +88,9 @@ func TestAMoveOutlivesFailures(t *testing.T) {
 func TestAMoveStopsWhereItCouldGoWrong(t *testing.T) {
 	t.Parallel()
 	source := startStock(t).URL
-	psql(t, source, logs+addRows)
+	psql(t, source, logs+addRows+`SELECT format('CREATE TYPE label AS ENUM (%s)', string_agg(quote_literal(n), ',')) FROM generate_series(1, 60) n \gexec
+		CREATE TABLE h (k label PRIMARY KEY) PARTITION BY HASH (k); CREATE TABLE h0 PARTITION OF h FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+		CREATE TABLE h1 PARTITION OF h FOR VALUES WITH (MODULUS 2, REMAINDER 1); INSERT INTO h SELECT unnest(enum_range(NULL::label))`)
 	url := devtest.Start(t, dev.Options{Routers: 1}).Steady().URL(0)
 	f := newFollow(t, source, url, "a=k")
 	onSource := func(sql string) func() { return func() { assert.NoError(t, execute(t.Context(), source, sql)) } }
@@ -104,6 +106,9 @@ func TestAMoveStopsWhereItCouldGoWrong(t *testing.T) {
 	psql(t, url, mend)
 	require.ErrorIs(t, f.stopAt(t, compared, Follow.CutOver), context.Canceled)
 	require.Equal(t, psql(t, source, sums), psql(t, url, sums))
+
+	// The cluster has other rows in that partition.
+	require.ErrorContains(t, f.at(compared, onSource("TRUNCATE h0")).CutOver(t.Context()), "public.h: the source's")
 
 	psql(t, source, freeSlotSQL+";"+addRows+"SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots")
 	require.ErrorContains(t, f.Run(t.Context()), "no longer has the changes")

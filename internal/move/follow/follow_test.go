@@ -53,6 +53,7 @@ func TestTheClusterEndsUpAsTheSource(t *testing.T) {
 		}
 	}
 	require.Equal(t, readOnly, refusal(t, url, "DELETE FROM documents WHERE owner = 1"))
+	require.Equal(t, readOnly, refusal(t, url, "INSERT INTO animals VALUES (1, 4) ON CONFLICT DO NOTHING"))
 	psql(t, url, "SELECT zoneproof.global_index('orders', 'note')")
 	psql(t, source, file(t, "testdata/changes.sql"))
 
