@@ -19,14 +19,17 @@ type Reach struct {
 	// listed and hashes are as its route says.
 	listed bool
 	hashes []uint64
-	// locks and defers are as its plan says.
-	locks, defers bool
+	// locks, defers and runsCode are as its plan says.
+	locks, defers, runsCode bool
 }
 
 // ReachOf returns that of a routed statement.
 func ReachOf(p *plan.Plan, route *plan.Route) Reach {
 	changes := p.Has(effect.Opaque) || p.MayWrite() && p.Kind != plan.Maintenance
-	return Reach{Footprint: route.Footprint, changes: changes, written: p.WrittenTables(), listed: route.Listed, hashes: route.Hashes, locks: p.MayLock(), defers: p.Has(effect.Defers)}
+	return Reach{
+		Footprint: route.Footprint, changes: changes, written: p.WrittenTables(), listed: route.Listed, hashes: route.Hashes,
+		locks: p.MayLock(), defers: p.Has(effect.Defers), runsCode: p.Has(effect.ReachesVolatile) || p.Has(effect.Dynamic),
+	}
 }
 
 // Stake is what a transaction's statements have put at stake in its commit. The zero value has had none.
@@ -39,13 +42,13 @@ type Stake struct {
 	// keys has those of changes once they are too many for it.
 	keys footprint.List
 	// locked are the shards where it may hold a lock that protects rows elsewhere.
-	locked []int
-	defers bool
+	locked          []int
+	defers, ranCode bool
 }
 
 // Add notes a statement that goes to one shard, and perhaps to more. Hash is that of its first key, if that chose its shard.
 func (k *Stake) Add(r *Reach, hash uint64, shard int, more []int) {
-	k.used, k.defers = true, k.defers || r.defers
+	k.used, k.defers, k.ranCode = true, k.defers || r.defers, k.ranCode || r.runsCode
 	k.rows.Add(&r.Footprint)
 	if r.changes {
 		k.change(r, hash)
@@ -99,6 +102,9 @@ func (k *Stake) Defer() { k.defers = true }
 
 // Defers reports whether one may.
 func (k *Stake) Defers() bool { return k.defers }
+
+// RanCode reports whether a statement has had users' code that takes snapshots of its own.
+func (k *Stake) RanCode() bool { return k.ranCode }
 
 // Used reports whether there has been a statement.
 func (k *Stake) Used() bool { return k.used }

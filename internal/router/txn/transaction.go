@@ -315,6 +315,9 @@ func (tx *transaction) joinsCommit(p *part) bool {
 // Defers reports whether a trigger may run at the commit.
 func (tx *transaction) Defers() bool { return tx.stake.Defers() }
 
+// RanCode reports whether a cursor may yet run users' code that takes a new snapshot.
+func (tx *transaction) RanCode() bool { return tx.stake.RanCode() }
+
 // LeaveAll ends parts that have left no trace.
 func (tx *transaction) LeaveAll() {
 	for len(tx.parts) > 0 {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +46,7 @@ func TestShardingTablesWithRows(t *testing.T) {
 	t.Run("related", func(t *testing.T) { testRelated(t, cluster.Connect(0)) })
 	t.Run("families", func(t *testing.T) { testFamilies(t, cluster.Connect(0)) })
 	t.Run("refusals", func(t *testing.T) { testRefusals(t, cluster.Connect(0)) })
+	t.Run("portal", func(t *testing.T) { testNamedPortal(t, cluster.Connect(0)) })
 	t.Run("in use", func(t *testing.T) { testInUse(t, cluster) })
 	t.Run("stream", func(t *testing.T) { testStream(t, cluster.Connect(0)) })
 }
@@ -107,7 +109,39 @@ func testRefusals(t *testing.T, conn *pgx.Conn) {
 	} {
 		refused(t, conn, sql, words)
 	}
+	// Each would count only the rows that stay on shard 0.
+	ask(t, conn, `CREATE FUNCTION audited() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN ASSERT (SELECT count(*) FROM accounts) = 20; RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER audited AFTER INSERT ON notes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audited();
+		CREATE FUNCTION counted() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM accounts); END'`)
+	const declare = "DECLARE c CURSOR FOR SELECT counted()"
+	for _, first := range []string{"INSERT INTO notes VALUES (1)", declare} {
+		refused(t, conn, "BEGIN; "+first+"; "+byID, "may yet run")
+	}
+	require.Equal(t, "[]\n[20]", ask(t, conn, "BEGIN; ALTER FUNCTION counted STABLE; "+declare+"; "+byID+"; FETCH c; ROLLBACK"))
+	ask(t, conn, "BEGIN; "+declare+"; CLOSE c; "+byID+"; ROLLBACK; BEGIN; DECLARE c CURSOR FOR TABLE notes; "+byID+"; ROLLBACK")
 	require.Equal(t, "[20]\n[20]", ask(t, conn, "SELECT count(*) FROM accounts; SELECT count(*) FROM notes"))
+}
+
+// testNamedPortal sends what JDBC does once it has a fetch size.
+func testNamedPortal(t *testing.T, conn *pgx.Conn) {
+	for _, rows := range []int{0, 20} {
+		ask(t, conn, fmt.Sprintf("BEGIN; CREATE TABLE paged (id int); INSERT INTO paged SELECT generate_series(1, %d)", rows))
+		wire := conn.PgConn().Frontend()
+		wire.Send(&pgproto3.Parse{Query: "SELECT zoneproof.shard_table('paged', 'id')"})
+		wire.Send(&pgproto3.Bind{DestinationPortal: "p"})
+		wire.Send(&pgproto3.Describe{ObjectType: 'P', Name: "p"})
+		wire.Send(&pgproto3.Execute{Portal: "p", MaxRows: 5})
+		wire.Send(&pgproto3.Sync{})
+		require.NoError(t, wire.Flush())
+		for ready := false; !ready; {
+			message, err := conn.PgConn().ReceiveMessage(t.Context())
+			require.NoError(t, err)
+			refusal, _ := message.(*pgproto3.ErrorResponse)
+			require.Nil(t, refusal)
+			_, ready = message.(*pgproto3.ReadyForQuery)
+		}
+		require.Equal(t, fmt.Sprintf("[%d]", rows), ask(t, conn, "SELECT count(*) FROM paged; ROLLBACK"))
+	}
 }
 
 // testInUse has clients of both routers wait for the table, with statements that were routed before it was sharded.

@@ -21,6 +21,15 @@ var (
 		"Send FETCH as a statement of its own, or close the other shards' cursors first.")
 )
 
+// isClients is a condition on a cursor's name.
+var isClients = "OPERATOR(pg_catalog.<>) ALL (ARRAY['', " + pgsql.Literal(txn.QueryPortal) + "])"
+
+// AnyIsOpen asks the transaction's shards.
+func AnyIsOpen(s *executor.Env) (bool, error) {
+	having, err := shardsWith(s, isClients)
+	return len(having) > 0, err
+}
+
 // FindFunctions returns the one shard that has a cursor, or any if none does.
 func FindFunctions(s *executor.Env, name string) (int, error) {
 	last := s.AnyShard()
@@ -43,7 +52,7 @@ func CheckFetchesInCode(s *executor.Env, p *plan.Plan, at *txn.Place) error {
 	if !p.Has(effect.Fetches) || !several && s.Tx.Only(at.Only()) {
 		return nil
 	}
-	having, err := shardsWith(s, "OPERATOR(pg_catalog.<>) ALL (ARRAY['', "+pgsql.Literal(txn.QueryPortal)+"])")
+	having, err := shardsWith(s, isClients)
 	if slices.ContainsFunc(having, func(shard int) bool { return several || shard != at.Only() }) {
 		return errCursorElsewhere
 	}

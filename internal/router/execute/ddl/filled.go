@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/router/execute/cursor"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/scatter"
 	"zoneproof/internal/router/merge"
@@ -17,8 +18,11 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// shardingPortal leaves the unnamed one to the client.
+// shardingPortal leaves the statement's own, and the unnamed one, to the client.
 const shardingPortal = "zoneproof sharding"
+
+var errWaitingCode = pgmsg.Unsupported("shard_table is not supported while a deferred trigger or a cursor's function may yet run",
+	"Call it first, or in a transaction of its own.")
 
 // sharding comes before zoneproof.shard_table. If the table has rows, it shards it and moves those, in the
 // client's transaction and as its role, and leaves the statement itself nothing to do. See journal/sharding-filled-tables.md.
@@ -29,6 +33,9 @@ type sharding struct {
 }
 
 func (s sharding) run(steps []wire.Step) error {
+	if err := s.refuseWaitingCode(); err != nil {
+		return err
+	}
 	if !s.View.Upgraded() { // shard_table then refuses a table with rows
 		return nil
 	}
@@ -44,6 +51,18 @@ func (s sharding) run(steps []wire.Step) error {
 	return err
 }
 
+// refuseWaitingCode is for code that was routed while the table was unsharded, and would see only shard 0's rows of it.
+func (s sharding) refuseWaitingCode() (err error) {
+	waits := s.Tx.Defers()
+	if !waits && s.Tx.RanCode() && s.Tx.IsOpen(0) {
+		waits, err = cursor.AnyIsOpen(s.Env)
+	}
+	if waits {
+		return errWaitingCode
+	}
+	return err
+}
+
 // survey returns the tables that go together, or nil if there are no rows to move.
 func (s sharding) survey(steps []wire.Step) ([]byte, error) {
 	steps = slices.Clone(steps)
@@ -51,6 +70,10 @@ func (s sharding) survey(steps []wire.Step) ([]byte, error) {
 	if steps[0].Op == wire.Bind {
 		params, _ := pgmsg.CutResultFormats(steps[0].Values)
 		steps[0].Values = pgmsg.AppendFormats(slices.Clone(params), nil)
+		for i := range steps {
+			steps[i].Portal = shardingPortal
+		}
+		steps = append(steps, executor.CloseStep(shardingPortal))
 	}
 	answers, err := s.define([]int{0}, steps)
 	for _, m := range answers {
