@@ -25,7 +25,7 @@ var (
 	//go:embed testdata/rows.sql
 	rowsSQL string
 
-	shardKeys = map[string]string{"customers": "id", "orders": "customer_id", "items": "customer_id", "coupons": "code", "t": "k", "u": "k"}
+	shardKeys = map[string]string{"customers": "id", "orders": "customer_id", "items": "customer_id", "coupons": "code", "seats": "k", "t": "k", "u": "k"}
 	tables    = append(slices.Sorted(maps.Keys(shardKeys)), "products")
 )
 
@@ -55,6 +55,9 @@ func (w twins) define(schema string) {
 	for table, key := range shardKeys {
 		w.cluster.must(fmt.Sprintf("SELECT zoneproof.shard_table('%s', '%s')", table, key))
 	}
+	// No statement can store a row of this one afterwards.
+	w.cluster.must("SELECT zoneproof.shard_table('dues', 'k')")
+	w.must("INSERT INTO dues SELECT n / 5, n FROM generate_series(1, 150) n; ALTER TABLE dues ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
 	w.cluster.must(`SELECT zoneproof.global_index('orders', 'id'); SELECT zoneproof.global_index('orders', 'status');
 		SELECT zoneproof.global_index('customers', 'name'); SELECT zoneproof.global_index('t', 'id'); SELECT zoneproof.global_index('u', 'id')`)
 }
@@ -148,6 +151,7 @@ func TestGeneratedStatements(t *testing.T) {
 	for worker := range workers {
 		s.twins(t, fmt.Sprint("w", worker)).define(fmt.Sprint("w", worker))
 	}
+	connect(t, s.stockURL).must("CREATE ROLE worker IN ROLE pg_read_all_data, pg_write_all_data")
 	t.Run("workers", func(t *testing.T) {
 		for worker := range workers {
 			t.Run(fmt.Sprint(worker), func(t *testing.T) {
@@ -166,6 +170,7 @@ func TestGeneratedStatements(t *testing.T) {
 }
 
 func (w twins) work(random *rand.Rand, total *tally) {
+	w.stock.must("SET ROLE worker") // a superuser would meet no policy
 	for i, complaints := 0, 0; i < *statements/workers && complaints < maxComplaints; i++ {
 		if i%restoreEvery == 0 {
 			w.restore()

@@ -16,3 +16,4 @@ INSERT INTO coupons SELECT (ARRAY['a', 'B', 'é'])[1 + n % 3] || n, nullif(n % 5
 INSERT INTO products SELECT n, 'Product ' || chr(64 + n), n % 4 * 1.5 FROM generate_series(1, 8) n;
 INSERT INTO t SELECT k, id FROM unnest('{-1,1,2,3,5}'::int[]) k, generate_series(1, 2) id;
 INSERT INTO u SELECT id, k FROM generate_series(-3, 5) k, generate_series(1, 3) id WHERE k + id < 7 AND k NOT IN (0, 2);
+INSERT INTO seats SELECT 1 + n % 11, n % 4, n, n % 7 FROM generate_series(1, 30) n;

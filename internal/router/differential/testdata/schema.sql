@@ -21,3 +21,11 @@ CREATE VIEW gift_statuses AS WITH statuses AS (SELECT status, count(*) FROM orde
 CREATE VIEW placed AS SELECT customer_id, id, total, now() AS seen FROM orders WHERE placed < now();
 CREATE FUNCTION gross(net numeric) RETURNS numeric LANGUAGE plpgsql AS 'BEGIN RETURN net * 6 / 5; END';
 CREATE FUNCTION band(total numeric) RETURNS int STABLE LANGUAGE sql AS 'SELECT (total / 20)::int';
+-- The trigger needs every shard, and so does the policy's check.
+CREATE TABLE seats (k bigint, id int, buyer int, price int, rank bigint, PRIMARY KEY (k, id));
+CREATE FUNCTION rank_buyer() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.rank := (SELECT count(*) FROM customers WHERE id < new.buyer); RETURN new; END';
+CREATE FUNCTION outbid() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.buyer := new.buyer + 1; RETURN new; END';
+CREATE TRIGGER rank_buyer BEFORE UPDATE OF buyer ON seats FOR EACH ROW EXECUTE FUNCTION rank_buyer();
+CREATE TRIGGER outbid BEFORE UPDATE OF price ON seats FOR EACH ROW EXECUTE FUNCTION outbid();
+CREATE TABLE dues (k bigint, amount int);
+CREATE POLICY known ON dues USING (amount % 3 > 0) WITH CHECK (amount < (SELECT count(*) FROM customers));
