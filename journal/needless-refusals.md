@@ -7,7 +7,7 @@ Sharding an existing ticket shop by event left 143 of its 735 statements refused
 | An `UPDATE` beside a trigger for other columns | PostgreSQL goes by the `SET` list, and by generated columns. So we skip the trigger only if it names none of either. Partitions, cascades and `MERGE` still count every trigger. |
 | A read or a `DELETE` beside a policy's `WITH CHECK` | That runs only on a new row. |
 | `now()` in a view, on several shards | Its wrapper reads the setting that triggers already get on every shard. |
-| A `VOLATILE` or `STABLE` function on several shards | The router has read all that it can reach, and found only effects from a short list. It then counts as a compiled function does, so a volatile one is still never evaluated twice. |
+| A `VOLATILE` or `STABLE` function on several shards | The router has read all that it can reach, and found only effects from a short list. It then counts as a compiled function does, so a volatile one is still never evaluated twice. We first went by the call's name, and missed `random()` behind a `STABLE` function, an operator, a cast, an argument's default or `t.f`. The router now goes by what the code reaches. |
 | `DISTINCT` sorted by another spelling of an output | PostgreSQL has accepted the query, so the two are equal, unless they are volatile. Adding one to the `DISTINCT` changes nothing. |
 | An outer column without its table | The router adds the table's name, where every `FROM` on the way has only tables whose columns it knows. |
 | Dynamic SQL after the time was read elsewhere | The node sees its trees, and refuses any reading of the time, and whatever could hide one. |

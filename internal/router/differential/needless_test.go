@@ -53,6 +53,22 @@ func testFunctionsThatOnlyCompute(t *testing.T, s servers) {
 		SELECT count(DISTINCT dice()), count(DISTINCT (SELECT dice())) FROM nets
 		SELECT count(DISTINCT thrown) FROM nets, dice() AS thrown`)...)
 	w.cluster.refused("SELECT numbered() FROM nets", "SELECT counted_deep(2) FROM nets", "SELECT newest_table() FROM nets", "SELECT sets_net(k) FROM nets")
+
+	// None of these is called by the name of a volatile function.
+	w.must(`CREATE FUNCTION steady_dice() RETURNS float8 STABLE LANGUAGE plpgsql AS 'BEGIN RETURN dice(); END';
+		CREATE FUNCTION steady_gross(net int) RETURNS int STABLE LANGUAGE sql AS 'SELECT gross(net)';
+		CREATE FUNCTION given_dice(thrown float8 DEFAULT random()) RETURNS float8 IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN thrown; END';
+		CREATE FUNCTION throw(int) RETURNS float8 LANGUAGE sql AS 'SELECT dice()'; CREATE OPERATOR ### (FUNCTION = throw, RIGHTARG = int);
+		CREATE FUNCTION luck(nets) RETURNS float8 LANGUAGE sql AS 'SELECT dice()'; CREATE TYPE lot AS (drawn float8);
+		CREATE FUNCTION draw_lot(int) RETURNS lot LANGUAGE sql AS 'SELECT dice()'; CREATE CAST (int AS lot) WITH FUNCTION draw_lot;
+		CREATE FUNCTION opened() RETURNS refcursor LANGUAGE plpgsql AS 'DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; RETURN c; END'`)
+	for _, dice := range []string{"given_dice()", "### 1", "(1::lot).drawn"} {
+		w.sameInOrder("SELECT count(DISTINCT (SELECT "+dice+")) FROM nets", "SELECT avg(CASE WHEN "+dice+" < 0.5 THEN 1 END) FROM nets, generate_series(1, 99)")
+		w.cluster.refused("UPDATE nets SET net = (SELECT "+dice+")", "INSERT INTO nets SELECT g, 0 FROM generate_series(1, 99) g WHERE "+dice+" < 0.5 ON CONFLICT DO NOTHING")
+	}
+	w.sameInOrder("SELECT avg(CASE WHEN nets.luck < 0.5 THEN 1 END), avg(CASE WHEN (nets).luck < 0.5 THEN 1 END) FROM nets, generate_series(1, 99)",
+		"SELECT sum(steady_gross(net)) FROM nets")
+	w.cluster.refused("SELECT k FROM nets WHERE steady_dice() < 0.5", "SELECT opened() FROM nets")
 }
 
 func testCodeThatReadsTheTimeOnSeveralShards(t *testing.T, s servers) {

@@ -52,6 +52,7 @@ func (c code) runFunctions(n *confine.Namespace, name ast.Name, args []*pg.Node)
 		c.Add(effect.UserTypes)
 		c.AddIf(volatile, effect.CallsVolatile)
 		c.AddIf(f.Volatile, effect.ReachesVolatile)
+		c.AddIf(f.Volatile && f.Language == "", effect.Varies)
 		c.AddIf(f.Volatile && f.Language == "" && !orderless[f.Name], effect.Ticks)
 		if changed := settingFunctions[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
 			changeSetting(c.Findings, SettingChange{Name: changed})

@@ -110,7 +110,8 @@ func (c code) runFunction(n *confine.Namespace, f *catalog.Function, args []*pg.
 		value := c.Operand(n, arg)
 		return confine.Operand{Slot: value.Slot, Values: confine.WithCast(value.Values, param.Cast)}
 	})
-	return isPure(e)
+	c.AddIf(e.Has(effect.Varies) && n.Outer != nil, effect.OneShard) // as for a call that is declared volatile
+	return isPure(f, e)
 }
 
 // argumentFor returns nil if the call leaves a parameter to its default.

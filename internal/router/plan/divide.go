@@ -153,12 +153,14 @@ func (v *divider) sameEverywhere(source *pg.SelectStmt, key int) bool {
 		}
 	}
 	same, keyIsSet := true, key < len(source.GetTargetList()) && v.Names.ReturnsSet(source.GetTargetList()[key])
+	varies := newVariation(v.Names)
 	var visit func(node proto.Message, mayDiffer bool)
 	visit = func(node proto.Message, mayDiffer bool) {
 		mayDiffer = (mayDiffer || free[node]) && !v.Names.SpansRows(node, keyIsSet)
+		same = same && (mayDiffer || !varies.at(node))
 		if call, ok := node.(*pg.FuncCall); ok && !mayDiffer {
 			name := ast.NameOf(call.GetFuncname())
-			same = same && !v.Names.IsVolatile(name) && !backendFunctions[name.Builtin()] && v.Names.Own(name) == ""
+			same = same && !backendFunctions[name.Builtin()] && v.Names.Own(name) == ""
 		}
 		ast.EachChild(node, func(child proto.Message) { visit(child, mayDiffer) })
 	}

@@ -131,6 +131,7 @@ func (a *analysis) call(n *confine.Namespace, name ast.Name, node *pg.FuncCall) 
 	if node.GetOver() == nil && (aggregate || naming.AggregateFunctions[plain] || node.GetAggStar() || node.GetAggDistinct()) {
 		a.Aggregate(n, node)
 	}
+	a.AddIf(naming.VolatileFunctions[plain], effect.Varies)
 	// Below the top level, PostgreSQL may call it once for all rows.
 	if (volatile || naming.VolatileFunctions[plain]) && n.Outer != nil {
 		a.Add(effect.OneShard)

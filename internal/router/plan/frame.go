@@ -149,6 +149,7 @@ func (f *frame) read(body string) *finding.Effects {
 		f.Remove(effect.SharesSnapshot)
 		f.SnapshotTables = nil
 	}
+	f.AddIf(f.opensCursor, effect.OpensCursor)
 	f.AddIf(f.usesCursor && !f.opensCursor, effect.Fetches)
 	if f.Has(effect.Dynamic) && f.catches { // rolling back would drop the locks that show what it read
 		f.Refusal = cmp.Or(f.Refusal, errDynamic)

@@ -51,7 +51,7 @@ func (p *Planner) Meanings(scope Scope, name *pg.RangeVar) []*catalog.Relation {
 
 // Varies reports whether an expression may give another value each time that it is evaluated.
 func (p *Planner) Varies(scope Scope, expression proto.Message) bool {
-	return naming.New(p.cache.indexOf(scope.Catalog), scope).Varies(expression)
+	return newVariation(naming.New(p.cache.indexOf(scope.Catalog), scope)).within(expression)
 }
 
 // ReturnsSet reports whether an output may give several rows for one.

@@ -40,6 +40,10 @@ const (
 	CodeWrites
 	// ReachesVolatile calls a user's function that is declared so, at any depth.
 	ReachesVolatile
+	// Varies calls random or its like, or compiled code that is volatile, at any depth. No finished plan has it, nor [OpensCursor].
+	Varies
+	// OpensCursor is for code whose cursor may stay open on its shard.
+	OpensCursor
 	// NeedsPrimary is for code, which could catch the error, that calls a function that a replica refuses.
 	NeedsPrimary
 	// SharesSnapshot is for code, such as a policy or a STABLE function, that reads a table with the statement's snapshot.

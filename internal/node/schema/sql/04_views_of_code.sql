@@ -193,6 +193,7 @@ BEGIN
         FROM (
             SELECT 'SELECT CURRENT_TIMESTAMP' WHERE zoneproof.tree_reads_clock(p.proargdefaults) OR zoneproof.makes_time(p.proargdefaults)
             UNION ALL SELECT 'SELECT pg_catalog.clock_timestamp()' WHERE zoneproof.varying_calls(p.proargdefaults) && '{clock_timestamp,timeofday}'
+            UNION ALL SELECT 'SELECT pg_catalog.random()' WHERE '' <> ANY (zoneproof.varying_calls(p.proargdefaults))
             UNION ALL SELECT 'SELECT pg_catalog.uuidv7()' WHERE zoneproof.varying_calls(p.proargdefaults) && '{nextval,uuidv7}') AS defaults (stand_in);
     END IF;
     RETURN QUERY SELECT jsonb_build_object('language', 'sql', 'body', sql) FROM unnest(indirect) AS sql WHERE sql IS NOT NULL;

@@ -186,16 +186,7 @@ type Scope struct {
 	RowSecurityOff bool
 }
 
-// Varies reports whether an expression may give another value each time that it is evaluated.
-func (n Names) Varies(node proto.Message) (found bool) {
-	if call, ok := node.(*pg.FuncCall); ok {
-		found = n.IsVolatile(ast.NameOf(call.GetFuncname()))
-	}
-	ast.EachChild(node, func(child proto.Message) { found = found || n.Varies(child) })
-	return found
-}
-
-// IsVolatile reports whether a call may.
+// IsVolatile reports whether a call is declared to give another value each time.
 func (n Names) IsVolatile(name ast.Name) bool {
 	return VolatileFunctions[name.Builtin()] || slices.ContainsFunc(n.Candidates(name), func(f *catalog.Function) bool { return f.Volatile })
 }
