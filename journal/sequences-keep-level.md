@@ -16,6 +16,10 @@
 Three times a second one router takes the furthest level to every shard, and each forgets one that all have reached. So an idle cluster sends nothing, and a statement that draws nothing pays nothing.
 One that draws pays one or two small statements on its backend, and no round trip. [What that costs](cheap-levels.md) has its own entry.
 
+**A lost router.** A primary lists each sequence that it draws from. It forgets one when a round brings a further level, whose own shard has it listed, or when a router says that all shards have its level, which is one more call at the end.
+Being asked would not be enough, since a router can be lost halfway through a round. If no round asks for a second, the primary reminds one router each second, in turn. That one fetches the level and posts it as usual, so the board still paces the rounds.
+A reminder has only names, since a level that a transaction saw may be of DDL that was rolled back. [The list is lost with its primary](bug-level-lost-with-its-router.md).
+
 **No value twice.** A part catches up only by `nextval`, so levels can waste values but never give one again. A part that a vouch has stopped tells no level, or the others would follow it to the end of the range.
 
 **Going back.** A level from before a `setval` or a `RESTART` would undo it. So a level names the setting that it belongs to, by a pair that each of those raises, and that [a hidden twin](bug-serials-miss-a-level.md) keeps. A part ignores a level of an earlier pair.

@@ -44,6 +44,14 @@ func NoLevel(sequence string) Level { return Level{Sequence: sequence, Position:
 // CatchUp has a primary bring its parts of some sequences to these levels. It answers with its own.
 type CatchUp struct {
 	Levels []Level
+	// Everywhere says that all shards have reached them.
+	Everywhere bool `cbor:",omitempty"`
+}
+
+// Reminder asks a router to spread a shard's levels of some sequences, since the one that carried their draws may be lost.
+type Reminder struct {
+	Shard     int
+	Sequences []string
 }
 
 // PostLevels tells a primary of levels that some shards may lack. It answers with those that this router is to spread, which may be further.

@@ -21,18 +21,19 @@ import (
 
 // The kinds of frame, each named after the type that it holds.
 const (
-	KindHello   link.Kind = iota + 1 // to the node
-	KindStatus                       // to the router
-	KindRequest                      // to the node
-	KindReply                        // to the router
-	KindCredit                       // to the node
-	KindCancel                       // to the node
-	KindCall                         // to the node
-	KindAnswer                       // to the router
-	KindUpload                       // to the node
-	KindResume                       // to the node
-	KindErrand                       // to the router
-	KindMap                          // to the router: a list of owners.Holding, ahead of any reply or answer that shows its steps
+	KindHello    link.Kind = iota + 1 // to the node
+	KindStatus                        // to the router
+	KindRequest                       // to the node
+	KindReply                         // to the router
+	KindCredit                        // to the node
+	KindCancel                        // to the node
+	KindCall                          // to the node
+	KindAnswer                        // to the router
+	KindUpload                        // to the node
+	KindResume                        // to the node
+	KindErrand                        // to the router
+	KindMap                           // to the router: a list of owners.Holding, ahead of any reply or answer that shows its steps
+	KindReminder                      // to the router
 )
 
 const (

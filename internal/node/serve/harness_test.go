@@ -135,6 +135,8 @@ type router struct {
 	conn *link.Conn
 	// frozen stops it from reading, and so from answering pings.
 	frozen sync.RWMutex
+	// reminders keeps the first that is unread.
+	reminders chan wire.Reminder
 
 	mu       sync.Mutex
 	status   wire.Status
@@ -149,6 +151,7 @@ func (n *node) dial(hello wire.Hello) *router { return n.dialAs("router:0", hell
 func (n *node) dialAs(name string, hello wire.Hello) *router {
 	near, far := net.Pipe()
 	r := &router{tb: n.t, conn: link.New(near), replies: map[wire.StreamID]chan wire.Reply{}, answers: map[uint64]chan wire.Answer{}}
+	r.reminders = make(chan wire.Reminder, 1)
 	n.work.Go(func() { _ = n.server.Handle(n.ctx, far, name) })
 	n.work.Go(r.receive)
 	r.conn.Send(wire.KindHello, hello)
@@ -175,6 +178,13 @@ func (r *router) receive() {
 		case wire.KindMap:
 			r.holdings = nil
 			err = frame.Decode(&r.holdings)
+		case wire.KindReminder:
+			var reminder wire.Reminder
+			err = frame.Decode(&reminder)
+			select {
+			case r.reminders <- reminder:
+			default:
+			}
 		case wire.KindReply:
 			var reply wire.Reply
 			err = frame.Decode(&reply)

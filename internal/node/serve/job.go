@@ -376,6 +376,7 @@ func (j *job) noteEnd() {
 func (j *job) reply() *parcel {
 	p := j.parcel(j.output, wire.Done)
 	p.Standing, p.Levels = j.standing, j.leveling.reached
+	j.server.unspread.Add(p.Levels)
 	switch {
 	case j.mayEnd && !j.ok() && !j.onReplica(): // whatever went wrong, only proof clears mayEnd
 		p.Data, p.Outcome, p.Reason = nil, wire.InDoubt, "the shard lost track of its commit"

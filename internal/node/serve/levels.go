@@ -1,11 +1,14 @@
 package serve
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/levels"
@@ -110,4 +113,19 @@ func (s *Server) catchUp(ctx context.Context, d *duty.Duty, to []wire.Level) (wi
 		answer.Durable, err = vet(ctx, d)
 	}
 	return answer, err
+}
+
+// remind tells one router of the levels that none is spreading. Routers take turns, so a deaf one costs one turn.
+func (s *Server) remind(d *duty.Duty, turn int) {
+	overdue := s.unspread.Overdue(d.Primary != nil)
+	if overdue == nil {
+		return
+	}
+	routers := s.peersWhere(func(p *peer) bool {
+		return strings.HasPrefix(p.name, "router:") && chans.Closed(p.ready) && p.conn.Speaks(4)
+	})
+	if len(routers) > 0 {
+		slices.SortFunc(routers, func(a, b *peer) int { return cmp.Compare(a.hello.Run, b.hello.Run) })
+		routers[(s.config.Shard+turn)%len(routers)].conn.Send(wire.KindReminder, wire.Reminder{Shard: s.config.Shard, Sequences: overdue})
+	}
 }

@@ -28,7 +28,7 @@ func (s *Server) keepUp(ctx context.Context) {
 	caching.Go(func() { s.groups.cached.run(ctx, s) })
 	ticks := pulse.NewTicker(ctx, upkeepInterval).C
 	var writes activity
-	for {
+	for turn := 0; ; {
 		now, _ := s.config.Seat.Current()
 		var err error
 		if writes.worthPolling() {
@@ -41,6 +41,8 @@ func (s *Server) keepUp(ctx context.Context) {
 		s.tags.expire()
 		select {
 		case <-ticks:
+			turn++
+			s.remind(now, turn)
 			if writes.observe(s.clock.follow(s.config.Seat).Position.LSN); writes.settled() {
 				s.own.close() // a backend keeps up to 12 MB of what it has read
 			}

@@ -17,6 +17,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
 )
 
 // Config is what a fleet takes from its router.
@@ -54,8 +55,9 @@ type Fleet struct {
 	// Each is a time.Duration.
 	lag, lagAtWorst atomic.Int64
 	// settling holds the orphans that are being settled.
-	settling sync.Map
-	moving   chan struct{}
+	settling  sync.Map
+	moving    chan struct{}
+	reminders chan wire.Reminder
 
 	// life ends when Run is told to stop. No task starts after that.
 	life    context.Context
@@ -72,6 +74,7 @@ func New(config Config) *Fleet {
 	for index := range f.Topology().Shards {
 		f.shards = append(f.shards, newShard(f, index))
 	}
+	f.reminders = make(chan wire.Reminder, len(f.shards))
 	f.contact.init()
 	f.owners.init(owners.Founding(f.Topology()))
 	f.loadCatalog()

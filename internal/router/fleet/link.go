@@ -105,6 +105,11 @@ func (l *nodeLink) dispatch(frame link.Frame, reply *wire.Reply) (err error) {
 		if err = frame.Decode(&errand); err == nil {
 			l.shard.fleet.spawn(func(ctx context.Context) { l.shard.fleet.runErrand(ctx, &errand) })
 		}
+	case wire.KindReminder:
+		var reminder wire.Reminder
+		if err = frame.Decode(&reminder); err == nil {
+			l.shard.fleet.hearReminder(reminder)
+		}
 	case wire.KindAnswer:
 		var answer wire.Answer
 		if err = frame.Decode(&answer); err == nil {

@@ -56,6 +56,18 @@ func (l *Levels) Inherit(ctx context.Context, call Caller, shard int, sequences 
 	chans.Await(ctx, q.done)
 }
 
+// Heed takes over the levels that shards remind this router of, until ctx ends.
+func (l *Levels) Heed(ctx context.Context, reminders <-chan wire.Reminder, call Caller) {
+	for {
+		select {
+		case reminder := <-reminders:
+			go l.Inherit(ctx, call, reminder.Shard, reminder.Sequences, time.Now())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func (all *questions) forget(about topic, q *question) {
 	all.mu.Lock()
 	defer all.mu.Unlock()

@@ -38,6 +38,17 @@ type progress struct {
 	level wire.Level
 	// told has the last level that each shard has durably reached.
 	told map[int]wire.Level
+	// source is the last shard that answered with the furthest level. No two parts have one position.
+	source int
+}
+
+func (p *progress) everywhere(shards int) bool {
+	for shard := range shards {
+		if p.owes(shard) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *progress) owes(shard int) bool {
@@ -140,6 +151,25 @@ func (l *Levels) spreadOnce(ctx context.Context, shards int, call Caller) {
 		})
 	}
 	calls.Wait()
+	for source, levels := range l.finished(shards, picked) {
+		calls.Go(func() { // if this is lost, the source sends a reminder
+			_, _ = call(ctx, source, wire.Call{CatchUp: &wire.CatchUp{Levels: levels, Everywhere: true}})
+		})
+	}
+	calls.Wait()
+}
+
+// finished returns, by their sources, those levels of a round's sequences that every shard has reached.
+func (l *Levels) finished(shards int, round []wire.Level) map[int][]wire.Level {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bySource := map[int][]wire.Level{}
+	for _, level := range round {
+		if p := l.furthest[level.Sequence]; p.everywhere(shards) {
+			bySource[p.source] = append(bySource[p.source], p.level)
+		}
+	}
+	return bySource
 }
 
 // post puts levels on the board of the last shard that answers, and returns those that this router must spread.
@@ -160,11 +190,7 @@ func (l *Levels) unsettled(shards int) (levels []wire.Level) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for name, p := range l.furthest {
-		shard := 0
-		for shard < shards && !p.owes(shard) {
-			shard++
-		}
-		if shard < shards {
+		if !p.everywhere(shards) {
 			levels = append(levels, p.level)
 		} else {
 			delete(l.furthest, name)
@@ -181,5 +207,8 @@ func (l *Levels) settle(shard int, told, reached []wire.Level) {
 	}
 	for _, level := range reached { // other routers' clients may have taken it further
 		l.raise(level)
+		if p := l.furthest[level.Sequence]; p.level == level {
+			p.source = shard
+		}
 	}
 }

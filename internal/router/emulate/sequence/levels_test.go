@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/serve/levels"
 	"zoneproof/internal/wire"
 )
@@ -122,28 +121,4 @@ func TestManyRoutersSpreadALevelOnce(t *testing.T) {
 			require.Equal(t, down == 0, calls == 0, "it ends once every shard has the level")
 		})
 	}
-}
-
-func TestALevelOutlivesItsRouter(t *testing.T) {
-	var err error
-	synctest.Test(t, func(t *testing.T) {
-		const drawn = 7
-		f := &fleet{parts: []int64{drawn, 0}, boards: make([]levels.Board, 2)}
-		var lost, other Levels
-		alive, kill := context.WithTimeout(t.Context(), wire.SpreadInterval/2)
-		defer kill()
-		go lost.Spread(alive, len(f.parts), f.call)
-		go other.Spread(t.Context(), len(f.parts), f.call)
-		lost.note(at(drawn))
-		time.Sleep(time.Minute)
-		if lowest, _ := f.look(); lowest < drawn {
-			err = errors.New("a minute after a draw, another shard would give a lower value")
-		}
-
-		other.note(at(1))
-		time.Sleep(time.Second)
-		lowest, _ := f.look()
-		require.EqualValues(t, drawn, lowest, "any router's next draw finds the level")
-	})
-	knownbug.Expect(t, "bug-level-lost-with-its-router", err)
 }
