@@ -51,8 +51,16 @@ After the last vouch, faults are again those of [the election's proof](election.
 
 If every vouch is true, pairs rise just as epochs do, so nothing depends on a clock.
 
+## Tokens
+
+Routers know no eras. One that had sent nothing to a paused primary still believed in it after the vouch, and dropped each new token as settled, since its position was below the lost ones. A replica then answered without the write.
+
+Now a router pings the primary whenever another seat's link, role or epoch changes, and calls nothing settled until it answers. Nor does it while another seat takes writes and that primary doesn't.
+`TestAnAbsentPrimarySettlesNoPositionOfItsSuccessors` has both. An era in the token would need no such sign, but release 0.2.0 could not read it.
+
 ## Limits
 
+- A router that has heard nothing of any of the three seats since before the disks were replaced, not even the end of a link, can still drop such a token.
 - If a vouch is for a disk that knows nothing of an earlier vouch, only the clock puts it after that one. Its machine's clock must not be behind the earlier id. [The change stream](bug-stream-after-vouch.md) assumes the same.
 - Release 0.2.0 keeps no eras. A list is dropped when that release saves the seat's state, leads it or votes for it, since a list that is too old would lose confirmed writes. A position with no era compares by its epoch, as before.
   A leader begins a list again once both replicas run this release.

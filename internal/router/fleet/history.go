@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ type history struct {
 	// what that was 5 s ago.
 	durable, settled atomic.Uint64
 	fencing          atomic.Pointer[fencing]
+	// doubtedAt is how many bytes the link had received at the last doubtHistory.
+	doubtedAt atomic.Uint64
 	// samples belongs to ageDurable.
 	samples [settleSeconds]uint64
 }
@@ -35,6 +38,9 @@ func (h *history) note(durable wal.LSN) {
 
 // noteHistory takes a status before the shard's view does. It reports whether that begins a history.
 func (l *nodeLink) noteHistory(status *wire.Status) (begins bool) {
+	if last := &l.shard.view.Load().statuses[l.zone]; !l.greeted || last.Role != status.Role || last.Epoch != status.Epoch {
+		l.doubtHistory()
+	}
 	if status.Role != wire.Primary {
 		return false
 	}
@@ -44,6 +50,20 @@ func (l *nodeLink) noteHistory(status *wire.Status) (begins bool) {
 	}
 	l.history.Load().note(status.Durable)
 	return begins
+}
+
+// doubtHistory follows any change of this link's seat. An idle link doesn't show that a primary has frozen, and after a vouch the
+// other seats may lead in no higher an epoch, at lower positions. So the primary's count as settled only once it has spoken again.
+func (l *nodeLink) doubtHistory() {
+	if primary := l.shard.view.Load().primary; primary != nil && primary != l {
+		primary.history.Load().doubtedAt.Store(primary.conn.Received())
+		primary.conn.Ping()
+	}
+}
+
+// hasRival says that another seat takes writes, and the primary doesn't.
+func (v *view) hasRival() bool {
+	return v.turn == 0 && slices.ContainsFunc(v.statuses[:], func(status wire.Status) bool { return status.Admitting })
 }
 
 // history is that of the shard's primary, or nil.
@@ -57,7 +77,11 @@ func (s *shard) history() *history {
 // Settled returns a position of the shard that this router has known to be
 // durable for 5 s. A token needs no entry at or below it.
 func (f *Fleet) Settled(shard int) wal.LSN {
-	if h := f.shards[shard].history(); h != nil {
+	v := f.shards[shard].view.Load()
+	if v.primary == nil || v.hasRival() {
+		return 0
+	}
+	if h := v.primary.history.Load(); v.primary.conn.Received() > h.doubtedAt.Load() {
 		return wal.LSN(h.settled.Load())
 	}
 	return 0

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
 
@@ -35,4 +36,36 @@ func TestAPrimaryThatLostWALInheritsNoPosition(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.EqualValues(t, 100, cl.Settled(0))
 	})
+}
+
+// The other two seats come back with old disks, and a vouch through another router has them lead, at lower positions.
+func TestAnAbsentPrimarySettlesNoPositionOfItsSuccessors(t *testing.T) {
+	for _, epoch := range []wal.Epoch{4, 5} {
+		for _, frozen := range []bool{true, false} {
+			simulate(t, 2, func(t *testing.T, cl *cluster) {
+				seats, status := cl.nodes[0], primary(5)
+				status.Durable = 900
+				seats[b].become(status)
+				time.Sleep(10 * time.Second)
+				seats[a].become(replica(5))
+				require.EqualValues(t, 900, cl.Settled(0), "a primary that answers is believed")
+
+				if frozen {
+					seats[b].muted.Store(true)
+					seats[a].kill()
+					require.Zero(t, cl.Settled(0), "a token can come before that seat's next link")
+					seats[a].dead.Store(false)
+					time.Sleep(10 * time.Second)
+				} else {
+					status.Admitting = false
+					seats[b].become(status)
+				}
+				seats[a].become(primary(epoch))
+				seats[c].become(replica(epoch))
+				require.Zero(t, cl.Settled(0))
+				time.Sleep(10 * time.Second)
+				require.Zero(t, cl.Settled(0))
+			})
+		}
+	}
 }

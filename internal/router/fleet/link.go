@@ -133,6 +133,7 @@ func (l *nodeLink) deliver(reply *wire.Reply) {
 // end updates the view first, so that whoever it wakes doesn't pick this link.
 func (l *nodeLink) end() {
 	if l.greeted {
+		l.doubtHistory()
 		l.shard.lost(l)
 	}
 	l.mu.Lock()
