@@ -33,8 +33,11 @@ func (c *Cluster) Evidence(chosen func(shard int, seat *Seat) bool) (all []Evide
 
 // Waits says that the shard takes no writes, and that the seat asks for a vouch, or can't yet say whether it needs one.
 func (e Evidence) Waits() bool {
-	asks := e.Seat.Unproven != "" || strings.Contains(e.Seat.Why, "zoneproof vouch")
-	return e.Shard.State == Refusing && (asks || e.Seat.Position == wal.Position{})
+	return e.Shard.State == Refusing && (e.asks() || e.Seat.Position == wal.Position{})
+}
+
+func (e Evidence) asks() bool {
+	return e.Seat.Unproven != "" || strings.Contains(e.Seat.Why, "zoneproof vouch")
 }
 
 // Objection says why a seat that waits needs an operator's own look, if it does.
@@ -62,6 +65,8 @@ func (e Evidence) doubtOfDisk() string {
 		return "its disk is empty"
 	case e.Seat.Unproven == wire.OldDisk:
 		return "its disk is known to be old, or both peers' are: name it with --shard to accept the loss"
+	case e.Seat.Unproven == "" && e.asks():
+		return e.Seat.Why + "; a vouch must name it with --shard"
 	case e.Seat.Unproven == "" && e.Waits():
 		return e.Seat.Why
 	// An epoch that had a primary was saved by two seats, so by one of any two.

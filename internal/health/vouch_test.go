@@ -16,6 +16,8 @@ func TestWhatSpeaksAgainstAVouch(t *testing.T) {
 	require.Equal(t, own.Why, e.Objection())
 	own.Position.Epoch = 4
 	require.False(t, e.Waits())
+	own.Why = "its disk may be old: run zoneproof vouch if this disk is current" // all that release 0.2.0 says
+	require.Contains(t, e.Objection(), "--shard")
 
 	own.Epoch, own.Unproven = 4, wire.RebootedDisk
 	require.True(t, e.Waits())
