@@ -65,7 +65,11 @@ func TestRowsAreReadWithOrWithoutAnImageOfTheirPage(t *testing.T) {
 				got = append(got, fmt.Sprintln(names[fmt.Sprint(row.File)], row.Sequence, binary.NativeEndian.Uint64(row.Columns)))
 			}
 		}, "INSERT INTO public.t VALUES (1, NULL)", "CHECKPOINT", "BEGIN; SAVEPOINT s; INSERT INTO public.t VALUES (2, 'x') ON CONFLICT DO NOTHING; COMMIT",
-			"DELETE FROM public.t WHERE key = 1", "CHECKPOINT", "DELETE FROM public.t", "SELECT setval('public.s', 77)")
-		require.Equal(t, []string{"t false 1\n", "t false 2\n", "t false 1\n", "t false 2\n", "s true 77\n"}, got)
+			"DELETE FROM public.t WHERE key = 1", "CHECKPOINT", "DELETE FROM public.t", "SELECT setval('public.s', 77)",
+			// A page's first change after a vacuum names its visibility map too.
+			"INSERT INTO public.t VALUES (3)", "VACUUM FREEZE public.t", "INSERT INTO public.t VALUES (4)", "VACUUM FREEZE public.t", "CHECKPOINT", "DELETE FROM public.t WHERE key = 3")
+		require.Equal(t, []string{
+			"t false 1\n", "t false 2\n", "t false 1\n", "t false 2\n", "s true 77\n", "t false 3\n", "t false 4\n", "t false 3\n",
+		}, got)
 	}
 }
