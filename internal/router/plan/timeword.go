@@ -27,7 +27,7 @@ var (
 		"Each shard would read its own clock. Write now(), current_date or current_date + 1 instead.")
 )
 
-// nextTimeWord returns where the first such word ends, or zero. The function now() is none.
+// nextTimeWord returns where the first such word ends, or zero. The function now() is none, unless it starts a value.
 func nextTimeWord[T string | []byte](text T) int {
 	for end := 0; end < len(text); end++ {
 		start := end
@@ -36,7 +36,7 @@ func nextTimeWord[T string | []byte](text T) int {
 		}
 		for _, word := range timeWords {
 			if end-start == len(word) && text[start]|0x20 == word[0] && strings.EqualFold(string(text[start:end]), word) &&
-				(end == len(text) || text[end] != '(') {
+				(end == len(text) || text[end] != '(' || start == 0 || text[start-1] == '\'') {
 				return end
 			}
 		}
@@ -137,7 +137,7 @@ func (a *analysis) noteTimeString(node *pg.Node) {
 }
 
 func isTimeWord(text string) bool {
-	return slices.Contains(timeWords, lexer.LowerASCII(strings.TrimSpace(text)))
+	return slices.Contains(timeWords, lexer.LowerASCII(strings.TrimSuffix(strings.TrimSpace(text), "()")))
 }
 
 // noteTimeCast finds what no shard would reject when it is shown the statement misspelled:
