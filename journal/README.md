@@ -94,8 +94,11 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
+- [After a false vouch, a shard may serve rows that it has given away](bug-false-vouch-serves-moved-rows.md)
 - [A block's snapshot can be later than its first query](bug-snapshot-after-set-config.md)
-- [A serial can fall long after its router is lost](bug-level-lost-with-its-router.md)
+- [A serial can fall long after its router and its primary are lost](bug-level-lost-with-its-router.md)
+- [A router could drop a token that follows a vouch (partly open)](bug-token-dropped-across-a-vouch.md)
+- [Odd spellings of `'now'` read each shard's own clock (open)](bug-odd-spellings-of-now.md)
 - [A client that reads slowly was rolled back as idle (partly open)](bug-slow-reader-taken-for-idle.md)
 - [A batch can lock rows that PostgreSQL would leave free (partly open)](bug-batch-locks-spare-rows.md)
 - [Transactions that lock in one order deadlocked (partly open)](bug-sorted-locks-deadlock.md)

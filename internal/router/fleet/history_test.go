@@ -1,11 +1,13 @@
 package fleet_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -68,4 +70,22 @@ func TestAnAbsentPrimarySettlesNoPositionOfItsSuccessors(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestASilentShardSettlesNoPosition(t *testing.T) {
+	var err error
+	simulate(t, 2, func(_ *testing.T, cl *cluster) {
+		status := primary(5)
+		status.Durable = 900
+		cl.nodes[0][b].become(status)
+		time.Sleep(10 * time.Second)
+		for _, seat := range cl.nodes[0] {
+			seat.muted.Store(true)
+		}
+		time.Sleep(10 * time.Second)
+		if cl.Settled(0) != 0 {
+			err = errors.New("after a vouch that this router has missed, it would drop tokens of lower positions")
+		}
+	})
+	knownbug.Expect(t, "bug-token-dropped-across-a-vouch", err)
 }
