@@ -407,3 +407,54 @@ On one idle shard a dump took 0.9 to 1.1 s, and 0.8 to 1.3 s with 0.2.0. The aud
 
 **Not checked:** every row that needs a staged case, a fleet, a second machine or a wrong clock; upgrades, security and backups; HAProxy; and real disks. Of the new rows, that means A16, C15, H19 to H21, J17 and K14.
 A14, A15, H14, I11 and I12 were exercised only in part, under other rows. No run confirmed that keys were drawn ahead, or counted how often locks were spread.
+
+## A ninth tester's check, on cf68d8d
+
+A model that wrote none of the features added their rows, and five families of requests to the audit. Of the 220 rows, 122 held, many of them only in part. L15 was broken, and 97 got no verdict.
+Each run had 2 or 3 shards, at a load of 65 to 220. All but the first had their data in memory. A trip is a slice's move to another shard and back.
+
+| Run | Commit | Result |
+|---|---|---|
+| `dev audit --seed 4101 --duration 30m` | 31d4ba0 | No violation in 379,270 requests, 154 faults of all 50 kinds, and 62 trips |
+| `dev chaos --door --seed 4102 --rate 200 --duration 6m` | 31d4ba0 | Passed, with 85 faults and 86 steps. 11 checkouts were given up |
+| `dev audit --door --seed 4105` | Just before fba91c6 | No violation in 271,480 requests, 55 faults, 19 trips and 46,578 cached reads |
+| `dev audit --seed 4106 --duration 7m`, with no DDL and 14 kinds of fault | The same | No violation in 70,145 requests, 88 faults and 40 trips |
+| `dev restores --shards 2`, 11 times | The same | **Two failed**, as below |
+| `dev audit --seed 4201 --duration 6m` | cf68d8d | No violation in 273,533 requests, 39 faults, 17 trips and 56,024 cached reads |
+| The same with `--door --seed 4202` | cf68d8d | No violation in 236,179 requests, 44 faults, 13 trips and 40,808 cached reads |
+| `dev chaos --seed 4203 --rate 200 --duration 6m` | cf68d8d | Passed, with 116 faults and 131 steps. 10 checkouts were given up |
+| The same with `--door --seed 4204` | cf68d8d | Passed, with 125 faults and 132 steps. None was given up |
+| `dev restores --seed 4205 --shards 2 --moments 2 --skewed 4` | cf68d8d | All 6 restores agreed with the record |
+
+| Found | What the clients saw | State |
+|---|---|---|
+| M2 was broken | After a restore with clocks 1 s apart, a lookup missed an order | [Fixed](bug-restore-misses-an-entry.md), by the tester |
+| L15 is broken | The cluster took writes during `load --follow`'s copy, and lost some | [Open](bug-follow-takes-early-writes.md) |
+| E4 or W8 is in doubt | In one sale of `dev restores --seed 4107`, four statements got no answer for 10 s | Not traced. That command didn't say which, and now does. No node logged one over 3.6 s, and 11 more sales had none |
+
+**The checks had grown weaker with moves.** The audit skipped two for every key that had ever moved. They now use the shard on which each row was written, and pass over only a token's read of several keys of which one has moved.
+Chaos would have missed an event that a move left behind whole, and now asks for each event's shard. The audit also took a moved row for its last writer's next line, and so reported a true stream twice.
+Its moves are still few, two to six trips a minute, since they wait for absent replicas and for DDL.
+
+**The cache.** Under the old requests, no node had a hit when it was sampled. With `crowds`, a build whose cache ignores changed keys gave 2,178 violations in 15 s. One that only skips the second look, at the gate, went unnoticed for 40 s.
+
+**Dumps.** With writers, a drill due every 5 s and, for half of them, moves, all 16 dumps had every row and a true sum, in 3 to 20 s. But DDL or a failover makes a dump fail or begin again, so either starves it if it comes more often than a dump takes. L6 allows that.
+Under the audit, one `pg_dump` took 8 to 15 s of the 25 s. The mixes went on with their DDL in the extra time, and now stop.
+
+- **Held** in the last two audits: all 89 rows that the list gives to the audit, and N3.
+- **Held** in `dev restores`, after the fix: M1 to M3, W23.
+- **Held** in a staged case, with one try on cf68d8d and no planted lie: C9, D3, D9, D10, E9, E11, F5, F8, F10, G5, G9, H2, H5, H9, H12, H16, H17, H19, H22, I4, I6 to I8, L8, L9, L14, N5, N6.
+
+The [known issues](../README.md#known-issues) break C8, E11, H1, H10, H22 and M4 in ways that no run tried. The list names the tests of the rest:
+
+| No verdict | Why |
+|---|---|
+| A11 to A13, W25, W29 | They need a disk that loses a chosen write, or damage that is placed for them |
+| A16, A17, N8, W3 | They need a vouch for an old disk, whose losses these checkers would take for violations |
+| A7, A9, A10, A14, A18, D11, E10, J6, J7, J11 | The faults pass through these, but a client's record shows only that nothing was lost, and not by what means |
+| B7 | The record doesn't say which node answered |
+| B8, H18, J12, J15, J16, K10, W24 | They need another collation, a fleet, a fresh machine, a wrong clock or a second machine |
+| L1 to L5, L10 to L13, N9, W27 | They need an upgrade, or an earlier release |
+| F9, F11 to F15, H10, M4 to M8, W5, W7, W10, W13, W16, W17, W26 | Each needs a staged case, and there was no time |
+| W2, W9, W11, W12, W14, W15, W18, W19, W21, W22 | They are aims that the product is known to miss |
+| C11, C15, E12 to E16, H21, J9, J10, J13, J14, J17, K1 to K9, K11 to K14, N7, W8, W20, W28 | They concern waits, operation or security |
