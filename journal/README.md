@@ -94,6 +94,7 @@ Each bug, [open](#open-bugs) or [fixed](#fixed-bugs), has an entry too, with how
 
 These are the [known issues](../README.md#known-issues), worst first. Some are fixed in part.
 
+- [A cluster takes writes while `load --follow` copies](bug-follow-takes-early-writes.md)
 - [After a false vouch, a shard may serve rows that it has given away](bug-false-vouch-serves-moved-rows.md)
 - [A block's snapshot can be later than its first query](bug-snapshot-after-set-config.md)
 - [A serial can fall long after its router and its primary are lost](bug-level-lost-with-its-router.md)
@@ -108,6 +109,7 @@ These are the [known issues](../README.md#known-issues), worst first. Some are f
 
 ## Fixed bugs
 
+- [A restored global index could miss a row](bug-restore-misses-an-entry.md)
 - [After a vouch for an old disk, the third seat could bring a lost epoch back](bug-vouch-gives-an-epoch-again.md)
 - [`recall_locks` without its `FROM` reset one shard](bug-locks-recalled-on-one-shard.md)
 - [One statement could have several starts](bug-one-statement-has-several-starts.md)

@@ -1,6 +1,6 @@
 # A cluster takes writes while `load --follow` copies
 
-**Open, with no test.** This breaks L15.
+**Open.** This breaks L15. `TestTheClusterRefusesWritesDuringTheCopy` is expected to fail.
 
 The cluster's tables get the trigger that refuses writes only once all rows are copied. Until then, both sides take writes.
 
