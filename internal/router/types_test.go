@@ -64,7 +64,7 @@ func TestUsersTypesKeepTheirOIDs(t *testing.T) {
 		_, err := c.conn.Prepare(t.Context(), "rank", "SELECT rank_of($1)", nil)
 		require.NoError(t, err)
 		c.must("CREATE FUNCTION rank_of(tide) RETURNS int RETURN 2")
-		knownbug.Expect(t, "overload-breaks-prepared-statement", c.conn.ExecPrepared(t.Context(), "rank", [][]byte{[]byte("ok")}, nil, nil).Read().Err)
+		knownbug.Expect(t, "overload-breaks-prepared-statement", c.conn.ExecPrepared(t.Context(), "rank", [][]byte{[]byte("ok")}, nil, nil).Read().Err, "42725")
 	})
 
 	// One whose types are still inferred alike needs no more of shard 0 after DDL than before.

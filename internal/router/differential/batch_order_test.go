@@ -113,5 +113,5 @@ func testUpsertsLockInOrder(t *testing.T, s servers) {
 	}
 	holder.must("COMMIT")
 	require.Empty(t, (<-got).Code)
-	knownbug.Expect(t, "sorted-locks-deadlock", err)
+	knownbug.Expect(t, "sorted-locks-deadlock", err, "holds its second row")
 }

@@ -98,7 +98,7 @@ func testLocksOfManySearches(t *testing.T, s servers) {
 	if len(c.must("SELECT FROM churned WHERE k = 1 FOR UPDATE SKIP LOCKED")) < 2*rounds {
 		err = errors.New("a row that others have pushed out of the batch is locked")
 	}
-	knownbug.Expect(t, "batch-locks-spare-rows", err)
+	knownbug.Expect(t, "batch-locks-spare-rows", err, "pushed out of the batch is locked")
 }
 
 // The batch locks row 2 and waits for row 3. Meanwhile row 1, which it has spared and another holds, comes to need a lock.
@@ -123,5 +123,5 @@ func testSparedRowsKeepTheOrder(t *testing.T, s servers) {
 	}
 	first.must("COMMIT")
 	assert.Len(t, (<-got).Rows, 3)
-	knownbug.Expect(t, "sorted-locks-deadlock", err)
+	knownbug.Expect(t, "sorted-locks-deadlock", err, "holds a later one")
 }

@@ -196,5 +196,5 @@ func testLockAfterReference(t *testing.T, s servers) {
 	}, time.Minute, 10*time.Millisecond)
 	err = c.conn.Exec(t.Context(), "UPDATE clubs SET n = 1").Close()
 	c.must("ROLLBACK")
-	knownbug.Expect(t, "reference-lock-deadlocks", errors.Join(err, <-locked))
+	knownbug.Expect(t, "reference-lock-deadlocks", errors.Join(err, <-locked), "40P01")
 }

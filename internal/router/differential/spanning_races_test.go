@@ -55,5 +55,5 @@ func testLockedRival(t *testing.T, s servers) {
 	}, time.Minute, 10*time.Millisecond)
 	err := holder.conn.Exec(t.Context(), insert).Close()
 	holder.must("ROLLBACK")
-	knownbug.Expect(t, "insert-waits-for-a-locked-rival", errors.Join(err, <-inserted))
+	knownbug.Expect(t, "insert-waits-for-a-locked-rival", errors.Join(err, <-inserted), "40P01")
 }

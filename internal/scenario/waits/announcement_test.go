@@ -23,5 +23,5 @@ func testEndOfAUniqueBuild(s stage) {
 	}
 	holder.must("ROLLBACK")
 	require.Equal(s, "ok", <-built)
-	knownbug.Expect(s, "unique-build-deadlocks-with-ddl", err)
+	knownbug.Expect(s, "unique-build-deadlocks-with-ddl", err, "has locked shard 1")
 }

@@ -142,7 +142,7 @@ func testSlowReader(s stage) {
 	})
 	s.Run("that crawls behind a buffer", func(t *testing.T) {
 		err := newStage(t, s.cluster).crawl(patience/2, func(conn net.Conn) io.Reader { return conn })
-		knownbug.Expect(t, "slow-reader-taken-for-idle", err)
+		knownbug.Expect(t, "slow-reader-taken-for-idle", err, "rolled back while it read")
 	})
 }
 
