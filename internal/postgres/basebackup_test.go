@@ -50,6 +50,23 @@ func (b *base) begin(s *seat) (reader *postgres.BaseReader) {
 	return reader
 }
 
+// recoverBases replays the WAL of epoch 2 over a full base backup and an incremental one.
+func recoverBases(primary *seat, end wal.Position, full, next *base) *pgconn.PgConn {
+	t := primary.t
+	log, _, err := wal.Dir(primary.Data.WALDir()).Excerpt(2, next.start.SegmentStart(), end.LSN, func(*wal.Record) {})
+	require.NoError(t, err)
+	history, err := wal.Dir(primary.Data.WALDir()).History(2)
+	require.NoError(t, err)
+	restored := newSeat(t, nil)
+	require.NoError(t, restored.Recover(restored.ctx, postgres.Recovery{
+		Bases: [][]postgres.Part{full.parts, next.parts}, Consistent: end.LSN, WAL: bytes.NewReader(log), Start: next.start.SegmentStart(), End: end, History: history,
+		Settle: func(context.Context, *pgconn.PgConn) error { return nil },
+	}))
+	conn, err := restored.Connect(restored.ctx, postgres.Superuser, nil)
+	require.NoError(t, err)
+	return conn
+}
+
 func TestABaseBackupGoesOnFromAnotherSeatAndTheNextHasOnlyWhatChanged(t *testing.T) {
 	t.Parallel()
 	primary, replicas := newShard(t, 2, map[string]string{"summarize_wal": "on"})
@@ -87,18 +104,7 @@ func TestABaseBackupGoesOnFromAnotherSeatAndTheNextHasOnlyWhatChanged(t *testing
 	require.NoError(t, err)
 	require.Nil(t, uncovered, "no summary has the founding")
 
-	end := replicas[0].position()
-	log, _, err := wal.Dir(primary.Data.WALDir()).Excerpt(2, next.start.SegmentStart(), end.LSN, func(*wal.Record) {})
-	require.NoError(t, err)
-	history, err := wal.Dir(primary.Data.WALDir()).History(2)
-	require.NoError(t, err)
-	restored := newSeat(t, nil)
-	require.NoError(t, restored.Recover(restored.ctx, postgres.Recovery{
-		Bases: [][]postgres.Part{full.parts, next.parts}, Consistent: end.LSN, WAL: bytes.NewReader(log), Start: next.start.SegmentStart(), End: end, History: history,
-		Settle: func(context.Context, *pgconn.PgConn) error { return nil },
-	}))
-	conn, err := restored.Connect(restored.ctx, postgres.Superuser, nil)
-	require.NoError(t, err)
+	conn := recoverBases(primary, replicas[0].position(), &full, &next)
 	for _, table := range []string{"kept", "emptied", "shortened", "made"} {
 		sql := fmt.Sprintf("SELECT concat(md5(string_agg(concat(ctid, t), '')), pg_relation_size('public.%s')) FROM public.%[1]s t", table)
 		require.Equal(t, replicas[1].value(sql), pgtest.Value(t, conn, sql), table)

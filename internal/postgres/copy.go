@@ -45,7 +45,7 @@ func (i *Instance) copy(ctx context.Context, source Source, work *copier.Copy, j
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(copier.Forget(dir), judge(verdict)); err != nil {
+	if err := errors.Join(copier.Forget(dir), dir.ForgetLastUsed(), judge(verdict)); err != nil {
 		return err
 	}
 	return i.ws.Publish(buildingDir, copyDir)

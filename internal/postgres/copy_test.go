@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"os"
@@ -15,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/chans"
-	"zoneproof/internal/disk"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/copier"
 	"zoneproof/internal/postgres/pgtest"
@@ -110,7 +110,8 @@ func (s *seat) cutCopy(primary *seat) {
 			Files map[string]struct{ Bytes int }
 		}
 		for saved.Files[table].Bytes < 12*megabyte && chans.Sleep(ctx, 10*time.Millisecond) {
-			_ = disk.ReadJSON(filepath.Join(s.config.Dir, "building/global/pgsql_tmp.draft"), 1, &saved)
+			text, _ := os.ReadFile(filepath.Join(s.config.Dir, "building/global/pgsql_tmp.draft"))
+			_ = json.Unmarshal(text, &saved)
 		}
 		cancel()
 	}}), context.Canceled)

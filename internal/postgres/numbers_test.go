@@ -2,7 +2,6 @@ package postgres_test
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -105,6 +104,9 @@ func TestRewindLeavesNoUnloggedPageInTheNextTable(t *testing.T) {
 	require.Equal(t, stray, next.value("SELECT pg_relation_filepath('public.u')"))
 	require.NoError(t, os.Truncate(next.evict("public.u"), 4*8192)) // a table can have pages that were added and never used
 	next.value("INSERT INTO public.u VALUES (-1)")
-	require.ErrorContains(t, p.Rewind(p.ctx, next.Dial), filepath.Base(stray))
-	require.True(t, p.Data.Exists())
+	require.NoError(t, p.Rewind(p.ctx, next.Dial))
+	require.Equal(t, next.read(next.dataPath(stray)), p.read(p.dataPath(stray)))
+	p.start()
+	p.catchUp(next)
+	require.Equal(t, "-1", p.value("SELECT sum(k) FROM public.u"))
 }

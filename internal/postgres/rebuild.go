@@ -13,8 +13,10 @@ import (
 	"time"
 
 	"zoneproof/internal/link"
+	"zoneproof/internal/postgres/copier"
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/quarantine"
+	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/postgres/workspace"
 	"zoneproof/internal/wal"
 )
@@ -87,7 +89,8 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 	if err := execute(ctx, source, Database, fmt.Sprintf(refuseIfCopyIsCheaper, len(shared)*wal.SegmentBytes)); err != nil {
 		return err
 	}
-	if err := i.verifier.RequireNoUnloggedPages(ctx, own.History.Shared(theirs), own.End); err != nil {
+	unconfirmed, err := copier.FindUnconfirmed(ctx, source, i.Data, own.History.Shared(theirs))
+	if err != nil {
 		return err
 	}
 	written, err := i.Data.Pages().WriteTimes()
@@ -102,7 +105,7 @@ func (i *Instance) rewind(ctx context.Context, source Source) error {
 		err = i.requireReplayFrom(own.Checkpoint.LSN)
 	}
 	if err == nil {
-		err = i.verifier.Rewound(ctx, source, datadir.In(i.ws, rewindingDir), written, fetched.wait())
+		err = i.completePages(ctx, source, unconfirmed, written, fetched.wait())
 	}
 	if err == nil {
 		err = i.dropSegmentsAfter(openSegment)
@@ -143,6 +146,18 @@ func (i *Instance) requireReplayFrom(flushed wal.LSN) error {
 	return err
 }
 
+// completePages replaces those that pg_rewind should not have kept, and verifies all that have come.
+func (i *Instance) completePages(ctx context.Context, source Source, unconfirmed copier.Unconfirmed, before map[relfile.File]time.Time, fetched map[string][]uint32) error {
+	rewound := datadir.In(i.ws, rewindingDir)
+	if err := unconfirmed.Fetch(ctx, i.trickle(source, rewindingDir), rewound, fetched); err != nil {
+		return err
+	}
+	if err := i.verifier.Rewound(ctx, source, rewound, before, fetched); err != nil {
+		return err
+	}
+	return rewound.ForgetLastUsed()
+}
+
 // dropSegmentsAfter removes the segments that the primary began while pg_rewind
 // was fetching them. They may follow a gap, and would then raise the Position
 // past what can be replayed.
@@ -165,16 +180,21 @@ func (i *Instance) completeWAL(ctx context.Context, source Source, first string)
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	ended := conn.ExecParams(ctx, "SELECT pg_walfile_name(pg_switch_wal() - 1)", nil, nil, nil, nil).Read()
+	ended := conn.ExecParams(ctx, "SELECT pg_logical_emit_message(false, 'zoneproof.segment', ''), pg_walfile_name(pg_switch_wal() - 1)", nil, nil, nil, nil).Read()
 	if ended.Err != nil {
 		return ended.Err
 	}
-	for at, _ := wal.ParseSegmentName(first); wal.SegmentName(at.Epoch, at.LSN) <= string(ended.Rows[0][0]); at.LSN += wal.SegmentBytes {
+	needed, err := wal.ParseLSN(string(ended.Rows[0][0]))
+	if err != nil {
+		return err
+	}
+	at, _ := wal.ParseSegmentName(first)
+	for ; wal.SegmentName(at.Epoch, at.LSN) <= string(ended.Rows[0][1]); at.LSN += wal.SegmentBytes {
 		if err := i.fetchSegment(ctx, conn, rewindingDir, wal.SegmentName(at.Epoch, at.LSN)); err != nil {
 			return err
 		}
 	}
-	return nil
+	return datadir.In(i.ws, rewindingDir).RequireWAL(wal.Position{Epoch: at.Epoch, LSN: needed})
 }
 
 // leftUntouched reports whether pg_rewind ended by its own choice before it

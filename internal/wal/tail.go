@@ -92,15 +92,6 @@ func (d Dir) SegmentsAfter(end Position) (names []string, _ error) {
 	return names, err
 }
 
-// Commits lists the transactions that commit between the end of a record and that of
-// the log. It fails unless all of that WAL is whole.
-func (d Dir) Commits(ctx context.Context, from LSN, end Position) (xids []uint32, _ error) {
-	err := d.visit(ctx, from, end, func(record *Record) {
-		record.commits(func(xid uint32) { xids = append(xids, xid) })
-	})
-	return xids, err
-}
-
 // Check fails unless the log is whole from a record's start to its End.
 func (d Dir) Check(ctx context.Context, from LSN, end Position) error {
 	return d.visit(ctx, from, end, func(*Record) {})

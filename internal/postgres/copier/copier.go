@@ -105,10 +105,10 @@ func (c *Copy) Sound() map[string]uint32 {
 	return sound
 }
 
-// begin returns the primary's log.
+// begin returns the primary's log, whose last checkpoint is the primary's own.
 func (c *Copy) begin(ctx context.Context, p primary) (datadir.Log, error) {
 	if c.draft.load() && c.draft.Era == c.Era {
-		log, err := p.log(ctx)
+		log, err := p.settledLog(ctx)
 		if err != nil {
 			return log, err
 		}
@@ -120,11 +120,7 @@ func (c *Copy) begin(ctx context.Context, p primary) (datadir.Log, error) {
 		}
 		c.ws.Log().Info("cannot go on with the last copy", "why", err)
 	}
-	// A new segment has none of the damage that may be the reason for this copy.
-	if err := p.Exec(ctx, "SELECT pg_switch_wal(); CHECKPOINT").Close(); err != nil {
-		return datadir.Log{}, err
-	}
-	log, err := p.log(ctx)
+	log, err := p.checkpoint(ctx)
 	if err != nil {
 		return log, err
 	}
@@ -161,7 +157,7 @@ func (c *Copy) fetchPages(ctx context.Context, p primary, log datadir.Log) error
 	}
 	var own *verify.Donor
 	if live := datadir.In(c.ws, datadir.Live); c.Reuse && live.Exists() {
-		if own, err = verify.NewDonor(ctx, live, log); err != nil {
+		if own, err = verify.NewDonor(live, log, p.files(ctx)); err != nil {
 			c.ws.Log().Info("the copy takes nothing from this seat's data", "why", err)
 		}
 	}
@@ -169,7 +165,7 @@ func (c *Copy) fetchPages(ctx context.Context, p primary, log datadir.Log) error
 		if totalBytes(files)-c.draft.bytes < peer.Least {
 			continue
 		}
-		asked := Opening{System: log.System, Epoch: log.End.Epoch, Redo: c.draft.Start.LSN}
+		asked := Opening{System: log.System, Epoch: log.End.Epoch, Redo: log.Redo}
 		err := fetchFrom(ctx, peer, asked, own, c.draft.lacking(mainForks(files)), c.taker(files))
 		if err == nil || ctx.Err() != nil {
 			return ctx.Err()

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"zoneproof/internal/disk"
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
@@ -22,7 +20,8 @@ import (
 )
 
 const (
-	format    = 1
+	// A draft of format 1 may hold stale pages.
+	format    = 2
 	walFolder = "pg_wal/"
 )
 
@@ -169,19 +168,12 @@ func (d *draft) put(at piece, content []byte) error {
 	return nil
 }
 
-// write has the disk start on a whole piece at once. Whoever syncs the file meets any error of that.
 func (d *draft) write(at piece, content []byte) error {
-	file, err := os.OpenFile(d.dir.Path(at.Path), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	if _, err = file.WriteAt(content, at.Offset); len(content) == pieceBytes {
-		_ = unix.SyncFileRange(int(file.Fd()), at.Offset, pieceBytes, unix.SYNC_FILE_RANGE_WRITE)
-	}
+	err := at.write(d.dir, content)
 	d.mu.Lock()
 	d.unsynced = append(d.unsynced, at.Path)
 	d.mu.Unlock()
-	return errors.Join(err, file.Close(), d.ws.HandOver(filepath.Join(d.folder, at.Path)))
+	return errors.Join(err, d.ws.HandOver(filepath.Join(d.folder, at.Path)))
 }
 
 // snapshot has only the larger main forks. The rest are not worth a sync, and the WAL doesn't cover them all.

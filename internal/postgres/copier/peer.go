@@ -31,7 +31,7 @@ type Opening struct {
 	System uint64
 	// Epoch is that of the primary, of whose log the giver's must be a part.
 	Epoch wal.Epoch
-	// Redo is where the copy's replay will start. The giver's files must have every change before that.
+	// Redo is that of a checkpoint of the primary's own, where the copy's replay starts or later. The giver's files must have every change before that.
 	Redo wal.LSN
 }
 
@@ -182,7 +182,7 @@ func offer(own *verify.Donor, at piece, content *buffer) (*request, []byte) {
 	pages, _ := content.fill(own.Dir, at) // what it can't read is fetched
 	place, _ := at.place()
 	for i := range pages {
-		if own.MayGive(place, content.page(i)) {
+		if own.Confirms(place, content.page(i)) {
 			asked.Has[i] = content.page(i).LSN()
 		}
 		place.Index++

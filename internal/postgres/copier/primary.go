@@ -1,15 +1,18 @@
 package copier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sys/unix"
 
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
@@ -26,6 +29,8 @@ const (
 type piece struct {
 	Path   string
 	Offset int64
+	// Bytes, unless zero, takes the place of pieceBytes.
+	Bytes int64
 }
 
 var (
@@ -39,6 +44,18 @@ var (
 func (p piece) place() (_ relfile.Place, isPaged bool) {
 	file, _ := relfile.ParseFile(p.Path)
 	return relfile.Place{File: file, Index: uint32(p.Offset / relfile.PageBytes)}, pagedFile.MatchString(p.Path)
+}
+
+// write has the disk start on a whole piece at once. Whoever syncs the file meets any error of that.
+func (p piece) write(dir datadir.Dir, content []byte) error {
+	file, err := os.OpenFile(dir.Path(p.Path), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(content, p.Offset); len(content) == pieceBytes {
+		_ = unix.SyncFileRange(int(file.Fd()), p.Offset, pieceBytes, unix.SYNC_FILE_RANGE_WRITE)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // entry is a file of the primary's.
@@ -60,6 +77,11 @@ func mainForks(files []entry) []entry {
 
 // primary is a superuser's session. It needs nothing that an earlier release lacks.
 type primary struct{ *pgconn.PgConn }
+
+// files returns a way to read one whole.
+func (p primary) files(ctx context.Context) func(path string) ([]byte, error) {
+	return func(path string) ([]byte, error) { return verify.FetchFile(ctx, p.PgConn, path) }
+}
 
 // positions reads one row of LSNs.
 func (p primary) positions(ctx context.Context, sql string) (found []wal.LSN, _ error) {
@@ -105,6 +127,24 @@ func (p primary) log(ctx context.Context) (log datadir.Log, err error) {
 	return log, err
 }
 
+// checkpoint returns the log after one. That begins a new segment, which has none of the damage that may be the reason for a copy.
+func (p primary) checkpoint(ctx context.Context) (datadir.Log, error) {
+	if err := p.Exec(ctx, "SELECT pg_switch_wal(); CHECKPOINT").Close(); err != nil {
+		return datadir.Log{}, err
+	}
+	return p.log(ctx)
+}
+
+// settledLog has a checkpoint of the primary's own epoch. Until its first, a promoted
+// replica may hold old changes only in its buffers, and may log a change with no image.
+func (p primary) settledLog(ctx context.Context) (datadir.Log, error) {
+	log, err := p.log(ctx)
+	if err != nil || log.Checkpoint.Epoch == log.End.Epoch {
+		return log, err
+	}
+	return p.checkpoint(ctx)
+}
+
 // listSQL leaves out what PostgreSQL's own base backups do, and the WAL.
 const listSQL = `WITH RECURSIVE tree (path, is_folder, bytes) AS (
 	SELECT '.', true, 0::bigint
@@ -144,7 +184,7 @@ func (p primary) read(ctx context.Context, pieces []piece, take taker) error {
 	for some := range slices.Chunk(pieces, most) {
 		var batch pgconn.Batch
 		for _, at := range some {
-			params := [][]byte{[]byte(at.Path), strconv.AppendInt(nil, at.Offset, 10), strconv.AppendInt(nil, pieceBytes, 10)}
+			params := [][]byte{[]byte(at.Path), strconv.AppendInt(nil, at.Offset, 10), strconv.AppendInt(nil, cmp.Or(at.Bytes, pieceBytes), 10)}
 			batch.ExecParams("SELECT pg_read_binary_file($1, $2, $3, true)", params, nil, nil, []int16{1})
 		}
 		results := p.ExecBatch(ctx, &batch)

@@ -1,11 +1,6 @@
 package relfile
 
-import (
-	"iter"
-	"slices"
-
-	"zoneproof/internal/wal"
-)
+import "iter"
 
 // IsSound says that PostgreSQL would read the page as that block.
 func (p Page) IsSound(block uint32) bool { return p.IsSoundAt(Place{Index: block}) }
@@ -86,27 +81,4 @@ func StatusPage(number uint32) (name string, offset int64) {
 func (p Page) IsSpareOfHash() bool {
 	const specialBytes, hashMark = 16, 0xFF80
 	return p.field(pageSpecialAt) == PageBytes-specialBytes && p.field(PageBytes-2) == hashMark && p.field(PageBytes-4) == 0
-}
-
-// OwesOnlyTo says that a sound page holds only what the WAL up to an LSN put there, and no trace of some stray transactions, which are sorted.
-// A reader's hint that a transaction has committed gets no LSN, and neither do most values of a sequence.
-func (p Page) OwesOnlyTo(shared wal.LSN, stray []uint32) bool {
-	const sequenceMark, deadItem, gistBuild = 0x1717, 3, 1
-	special := p.field(pageSpecialAt)
-	if p.LSN() <= gistBuild || p.LSN() > shared || special == PageBytes-8 && native.Uint32(p[special:]) == sequenceMark {
-		return false
-	}
-	for at := pageItemsAt; at < PageBytes && len(stray) > 0; at += 4 {
-		word := native.Uint32(p[at:])
-		killedEntry := special < PageBytes && at < p.field(pageLowerAt) && word>>15&3 == deadItem
-		if killedEntry || stray[0] <= word && word <= stray[len(stray)-1] && isAmong(stray, word) {
-			return false
-		}
-	}
-	return true
-}
-
-func isAmong(sorted []uint32, word uint32) bool {
-	_, found := slices.BinarySearch(sorted, word)
-	return found
 }

@@ -40,10 +40,9 @@ func (s *statuses) committed(x XID) bool {
 	return p != nil && p.hasCommitted(int(x%StatusesPerPage))
 }
 
-func (p Page) hasCommitted(index int) bool {
-	const committed = 1
-	return p[index/4]>>(index%4*2)&3 == committed
-}
+func (p Page) status(index int) int { return int(p[index/4] >> (index % 4 * 2) & 3) }
+
+func (p Page) hasCommitted(index int) bool { return p.status(index) == statusCommitted }
 
 // denies says that a transaction which is over did not commit.
 func (s *statuses) denies(short uint32) bool {

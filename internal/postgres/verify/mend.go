@@ -3,8 +3,8 @@ package verify
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
-	"slices"
 
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
@@ -29,7 +29,7 @@ func (v *Verifier) mend(ctx context.Context, source Source, fresh datadir.Dir, b
 	wanting := len(bad) + len(holes)
 	for _, name := range append(v.quarantine.DataDirs(), datadir.Live) {
 		dir := datadir.In(v.ws, name)
-		d, err := NewDonor(ctx, dir, copied)
+		d, err := NewDonor(dir, copied, func(path string) ([]byte, error) { return os.ReadFile(fresh.Path(path)) })
 		if err != nil {
 			continue // that may be the reason that it was set aside
 		}
@@ -87,41 +87,32 @@ func (v *Verifier) mendFrom(ctx context.Context, source Source, fresh datadir.Di
 // offer returns the donor's version of a page, or nil if it has none to give.
 func offer(d *Donor, at relfile.Place) relfile.Page {
 	ours, err := d.Dir.Pages().ReadPage(at)
-	if err != nil || !d.MayGive(at, ours) {
+	if err != nil || !d.Confirms(at, ours) {
 		return nil
 	}
 	return ours
 }
 
-// MayGive says that one of its pages is sound, and holds only what the copy's log had put there by the page's LSN.
-func (d *Donor) MayGive(at relfile.Place, page relfile.Page) bool {
-	return at.Fork == "" && page.IsSoundAt(at) && page.OwesOnlyTo(d.shared, d.stray)
-}
-
-// Donor is a data directory of this seat, as compared with a copy.
+// Donor is a data directory of this seat, as compared with a copy. It may give the pages that its Witness confirms.
 type Donor struct {
+	*relfile.Witness
 	Dir datadir.Dir
-	// shared is where the two logs part, and its files have every change up to complete.
-	shared, complete wal.LSN
-	// stray are the transactions that committed only here, in order.
-	stray []uint32
+	// Its files have every change up to complete.
+	complete wal.LSN
 }
 
-// NewDonor fails if no page may be taken from the data.
-func NewDonor(ctx context.Context, dir datadir.Dir, copied datadir.Log) (*Donor, error) {
+// NewDonor fails if no page may be taken from the data. Read gives the files of the primary that is being copied.
+func NewDonor(dir datadir.Dir, copied datadir.Log, read func(path string) ([]byte, error)) (*Donor, error) {
 	own, err := dir.Log()
 	if err != nil {
 		return nil, err
 	}
-	// A doubted log may lack commits that the pages know of, and a copy or a rewind that has not replayed lacks pages.
+	// A doubted log may lack changes that the pages have, and a copy or a rewind that has not replayed lacks pages.
 	if own.System != copied.System || dir.Doubted() || dir.HasBackupLabel() || !own.ConsistentAt(own.End) {
 		return nil, errors.New("not a sound copy of this shard")
 	}
-	d := &Donor{Dir: dir, shared: own.History.Shared(copied.History)}
-	d.complete = min(own.Redo, d.shared)
-	d.stray, err = wal.Dir(dir.WALDir()).Commits(ctx, d.shared, own.End)
-	slices.Sort(d.stray)
-	return d, err
+	shared := own.History.Shared(copied.History)
+	return &Donor{Witness: relfile.NewWitness(shared, read), Dir: dir, complete: min(own.Redo, shared)}, nil
 }
 
 // changesSince reads the primary's WAL between two LSNs. For each of some

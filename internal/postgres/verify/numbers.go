@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"zoneproof/internal/postgres/datadir"
@@ -32,30 +31,4 @@ func (v *Verifier) unreserved(ctx context.Context, control datadir.Control, end 
 		err = wal.Dir(v.data.WALDir()).NextOIDs(ctx, control.Redo, end, isOpen)
 	}
 	return beyond, err
-}
-
-// RequireNoUnloggedPages checks the files whose numbers this log reserved after it left the primary's.
-// The primary may have others of those names, and pg_rewind replaces only the pages that this log names.
-func (v *Verifier) RequireNoUnloggedPages(ctx context.Context, fork wal.LSN, end wal.Position) error {
-	var limits []uint32
-	err := wal.Dir(v.data.WALDir()).NextOIDs(ctx, fork, end, func(next uint32, _ bool) bool {
-		limits = append(limits, next)
-		return true
-	})
-	if err != nil || len(limits) == 0 {
-		return err
-	}
-	files, err := v.data.Pages().Files()
-	if err != nil {
-		return err
-	}
-	files = slices.DeleteFunc(files, func(file relfile.File) bool {
-		return file.Fork != "" || !isFrom(file.Number, limits[0]-wal.OIDBlock)
-	})
-	const gistBuild = 1 // the others leave zero
-	found, err := v.data.Pages().FindPagesIn(ctx, files, func(_ relfile.Place, p relfile.Page) bool { return p.LSN() <= gistBuild && !wal.IsBlank(p) })
-	if err == nil && len(found) > 0 {
-		err = fmt.Errorf("%s has pages that no WAL names, and the primary may give its number to another file", found[0].Path)
-	}
-	return err
 }
