@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -89,4 +90,27 @@ func (i *Instance) queryThroughReplay(ctx context.Context, sql string) ([]*pgcon
 			return results, err
 		}
 	}
+}
+
+// LoadStatuses has PostgreSQL read each page of pg_xact that is in use. It has buffers for all, so it reads none again while it runs.
+func (i *Instance) LoadStatuses(ctx context.Context) error {
+	_, err := i.queryThroughReplay(ctx, fmt.Sprintf(`
+		SELECT count(pg_xact_status(greatest(next - back, 3)::text::xid8))
+		FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) next,
+			generate_series(1, (SELECT max(age(datfrozenxid))::bigint FROM pg_database) + %[1]d, %[1]d) back
+		WHERE next > 3`, relfile.StatusesPerPage))
+	return err
+}
+
+// IndexedFiles gives the first file of each index's table, by that of the index. It locks neither.
+func (i *Instance) IndexedFiles(ctx context.Context) (map[string]string, error) {
+	results, err := i.queryThroughReplay(ctx, "SELECT pg_relation_filepath(indexrelid), pg_relation_filepath(indrelid) FROM pg_index")
+	if err != nil {
+		return nil, err
+	}
+	files := map[string]string{}
+	for _, row := range results[0].Rows {
+		files[string(row[0])] = string(row[1])
+	}
+	return files, nil
 }

@@ -49,6 +49,12 @@ var defaultSettings = map[string]string{
 	"max_worker_processes":      "8",
 	"max_locks_per_transaction": "64",
 
+	// These have no checksums, and a vacuum deletes the rows whose commits they lack. So PostgreSQL keeps all of pg_xact in
+	// memory, and the last million multixacts, and never reads those back (rule 26). A buffer takes no memory until it is used.
+	"transaction_buffers":      "64MB",
+	"multixact_offset_buffers": "4MB",
+	"multixact_member_buffers": "16MB",
+
 	// Hundreds of instances must idle on one machine.
 	"shared_buffers":     "32MB",
 	"io_method":          "sync",

@@ -47,7 +47,7 @@ func (s keptSeat) check() {
 }
 
 func (s keptSeat) scrub(catchUp func()) error {
-	return scrub.Scrub{Postgres: s.Instance, Ledger: s.ledger, CatchUp: catchUp, BytesPerSecond: math.MaxInt32}.Run(s.ctx)
+	return s.scrubber(catchUp).Run(s.ctx)
 }
 
 // loseWrite runs statements, and then puts back a fork of a relation as it was.

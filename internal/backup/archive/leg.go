@@ -48,7 +48,7 @@ func (l *leg) run(ctx context.Context) error {
 		}
 	}
 	l.base.Legs, l.seen = append(slices.Clip(l.base.Legs), backup.Leg{Name: rand.Text()[:12]}), l.replica.Durable()
-	reader.PartBytes = backup.FileBytes
+	reader.PartBytes, reader.Vet = backup.FileBytes, l.Seat.VetPart
 	reader.Emit = func(part []byte, next postgres.Cursor) error { return l.put(ctx, part, next) }
 	return reader.Read(ctx, postgres.Cursor{Path: l.base.Path, Offset: l.base.Offset})
 }

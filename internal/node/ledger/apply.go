@@ -63,7 +63,7 @@ func (l *ledger) apply(record *wal.Record) (fault error) {
 		l.forgetPointers()
 	}
 	var main []byte
-	l.unshown = l.unshown[:0]
+	l.unshown, l.kills = l.unshown[:0], l.kills[:0]
 	l.blocks, main = record.Parse(l.blocks[:0])
 	l.multixacts.apply(record, l.blocks, main, l.redo)
 	switch {
@@ -112,6 +112,11 @@ func (l *ledger) change(record *wal.Record, block *wal.Block, main []byte) (faul
 	if isHeap := manager == wal.ManagerHeap || manager == wal.ManagerHeap2; !isHeap && !built && was.Binds() && was.LSN() <= l.redo &&
 		(block.Anew || image != nil && image.IsUnlogged()) {
 		l.unshown = append(l.unshown, unshown{block.File, block.Number, was})
+	}
+	if image != nil {
+		if blocks := image.KilledBlocks(); len(blocks) > 0 {
+			l.kills = append(l.kills, kills{block.File, blocks})
+		}
 	}
 	if image != nil && image.IsHeap() {
 		l.track(r, block.Number, usedIn(image))
@@ -181,7 +186,7 @@ func (l *ledger) track(r *relation, block uint32, used *pointers) {
 
 func (l *ledger) forgetPointers() {
 	for _, r := range l.relations {
-		r.pointers = nil
+		r.pointers, r.sought = nil, false
 	}
 	l.tracked, l.deletions = 0, map[uint32][]deletion{}
 }
@@ -263,6 +268,7 @@ func (l *ledger) resetCommits(operation uint8, number uint32, end wal.LSN) {
 	case statusZero:
 		l.commits[number] = Commits{Now: Count{LSN: end}}
 	case statusTruncate:
+		l.statusesCut = end
 		maps.DeleteFunc(l.commits, func(other uint32, _ Commits) bool { return int32((other-number)*relfile.StatusesPerPage) < 0 })
 	}
 }

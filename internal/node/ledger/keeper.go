@@ -56,6 +56,8 @@ type Keeper struct {
 	young bool
 	// refused is the fault of a record that comes after all that is cleared.
 	refused error
+	// indexed is the last result of IndexedFiles.
+	indexed map[string]string
 }
 
 // NewKeeper does nothing until Open. It calls refuses with its lock held.
@@ -177,7 +179,10 @@ func (k *Keeper) advance(to, checkAfter wal.Position, passed func(wal.Position))
 			return
 		}
 		for _, page := range k.ledger.unshown {
-			err = cmp.Or(err, k.checkFile(page))
+			err = cmp.Or(err, k.checkUnshown(page))
+		}
+		for _, killed := range k.ledger.kills {
+			err = cmp.Or(err, k.checkKills(killed, wal.Position{Epoch: in, LSN: record.End}))
 		}
 		if err != nil {
 			fault = fmt.Errorf("at %s, %w", record.Start, err)
@@ -217,21 +222,6 @@ func (k *Keeper) advance(to, checkAfter wal.Position, passed func(wal.Position))
 	return fault
 }
 
-// checkFile looks at the page that PostgreSQL read, which stays in the file until the new one is written. What it can't read proves nothing.
-func (k *Keeper) checkFile(u unshown) error {
-	redo, _ := k.postgres.Data.Redo()
-	name, offset := Locate(u.file, "", u.block)
-	page := make(relfile.Page, relfile.PageBytes)
-	if file, err := os.Open(k.postgres.Data.Path(name)); err == nil {
-		_, _ = file.ReadAt(page, offset)
-		_ = file.Close()
-	}
-	if u.was.LSN() <= redo && !page.IsNew() && u.was.Belies(page) && page.IsSound(u.block) {
-		return stale(u.file, u.block, "was older than its last change")
-	}
-	return nil
-}
-
 func (k *Keeper) load() error {
 	data, err := os.ReadFile(k.postgres.Data.Path(ledgerFile))
 	if err != nil {
@@ -242,7 +232,7 @@ func (k *Keeper) load() error {
 		return fmt.Errorf("%s is damaged: %w", ledgerFile, err)
 	}
 	k.replace(s.ledger(), s.Position)
-	k.saved, k.young = s.Position.LSN, false
+	k.saved, k.young = s.Position.LSN, s.Young
 	return nil
 }
 
@@ -275,7 +265,9 @@ func (k *Keeper) snapshot(wanted func() bool, toSave bool) *stored {
 	if toSave {
 		k.saved = k.follower.At().LSN
 	}
-	return k.ledger.snapshot(k.follower.At())
+	s := k.ledger.snapshot(k.follower.At())
+	s.Young = k.young
+	return s
 }
 
 // Purpose is that of a link on which a seat sends its ledger, and then closes.
@@ -312,7 +304,7 @@ func (k *Keeper) Inherit(ctx context.Context, from io.Reader, reach func(wal.Pos
 	if ctx.Err() != nil || k.ledger == nil || k.refused != nil {
 		return errors.Join(errChanged, ctx.Err())
 	}
-	if k.young = false; s.Since < k.ledger.since {
+	if k.young, k.saved = false, 0; s.Since < k.ledger.since {
 		to := k.follower.At()
 		k.replace(inherited, s.Position)
 		_ = k.advance(to, to, nil)
@@ -388,7 +380,7 @@ func (k *Keeper) CommitsOf(page uint32) (commits Commits) {
 // the data of a run of PostgreSQL that ctx ends with. It reports whether the ledger has followed the WAL over that point.
 func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []Entry, redo wal.LSN) (sown bool) {
 	k.with(func(l *ledger) {
-		sown = ctx.Err() == nil && l.since <= redo && redo <= k.follower.At().LSN
+		sown = k.hasFollowed(ctx, redo)
 		if !sown || l.relation(file).resized > redo {
 			return
 		}
@@ -401,6 +393,26 @@ func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []E
 		}
 	})
 	return sown
+}
+
+// SowCommits is Sow for a page of pg_xact, of whose transactions the first so many are over.
+func (k *Keeper) SowCommits(ctx context.Context, number uint32, page relfile.Page, ended int, redo wal.LSN) (sown bool) {
+	k.with(func(l *ledger) {
+		if sown = k.hasFollowed(ctx, redo) && l.statusesCut <= redo; !sown {
+			return
+		}
+		commits, known := l.commits[number]
+		if !known {
+			commits = Commits{From: uint16(ended), Now: Count{LSN: redo}}
+		}
+		commits.Earlier = max(commits.Earlier, uint16(page.Commits(0)-page.Commits(int(commits.From))))
+		l.commits[number] = commits
+	})
+	return sown
+}
+
+func (k *Keeper) hasFollowed(ctx context.Context, over wal.LSN) bool {
+	return ctx.Err() == nil && k.ledger.since <= over && over <= k.follower.At().LSN
 }
 
 // NoteSown says that every page has been offered to the ledger that began at since.

@@ -68,6 +68,10 @@ type relation struct {
 	committed bool
 	// pointers has the pages that were logged whole since the last checkpoint began. No image will show a write of theirs to be lost.
 	pointers map[uint32]*pointers
+	// sought says that the catalog has been asked for its table since then.
+	sought bool
+	// nextCut is the end of a record that truncates or drops it, if a look ahead has found one.
+	nextCut wal.LSN
 }
 
 func (r *relation) get(block uint32) Entry {
@@ -109,6 +113,8 @@ func (r *relation) truncate(pages uint32) {
 type Commits struct {
 	// From is the first of the page's transactions that is counted. The ledger may have begun after earlier ones had ended.
 	From uint16
+	// Earlier counts the commits before From that this disk was seen to have.
+	Earlier uint16
 	// Now counts all commits so far, and Before those before the checkpoint that last began. Without Before, a page in use could never be checked.
 	Now, Before Count
 }
@@ -162,8 +168,11 @@ type ledger struct {
 	tracked   int
 	// made has the files of each transaction that is open.
 	made map[uint32][]*relation
-	// unshown and blocks are those of the last record.
+	// statusesCut is the end of the last record that removed pages of pg_xact.
+	statusesCut wal.LSN
+	// unshown, kills and blocks are those of the last record.
 	unshown []unshown
+	kills   []kills
 	blocks  []wal.Block
 }
 

@@ -21,6 +21,7 @@ type stored struct {
 	Position   wal.Position
 	Since      wal.LSN
 	Seeded     bool
+	Young      bool
 	Relations  []storedRelation
 	Commits    map[uint32]Commits
 	Multixacts multixacts
@@ -73,6 +74,10 @@ func (s *stored) ledger() *ledger {
 // unseed leaves only what holds for every seat. It changes the chunks in place.
 func (s *stored) unseed() {
 	s.Seeded = false
+	for number, commits := range s.Commits {
+		commits.Earlier = 0
+		s.Commits[number] = commits
+	}
 	for _, r := range s.Relations {
 		for _, entries := range r.Chunks {
 			for i, entry := range entries {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/chans"
@@ -15,6 +17,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/ledger"
 	"zoneproof/internal/node/scrub"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
@@ -55,6 +58,8 @@ type Scrubber struct {
 	ledger *ledger.Keeper
 	pins   *scrub.Pins
 	wanted chan struct{}
+	// resident ends with the last run of PostgreSQL whose pg_xact was vetted.
+	resident atomic.Pointer[context.Context]
 }
 
 // NewScrubber must come before anything else uses the seat.
@@ -118,6 +123,9 @@ func (s *Scrubber) scrubAll(ctx context.Context) {
 		if Read(s.site, (*Health).Unscrubbed) {
 			pace = firstScrub
 			s.save(math.MaxUint64) // or a crash could leave a scrubbed seat with no ledger, to be seeded from its damaged disk
+		}
+		if s.resident.Load() != &ctx && s.heed(ctx, s.newScrub(0, firstScrub).RunOnStatuses(ctx), false) == nil {
+			s.resident.Store(&ctx)
 		}
 		pause = scrubPause + rand.N(scrubPause/2)
 		if err := s.scrub(ctx, 0, pace); err != nil {
@@ -194,6 +202,31 @@ func (s *Scrubber) scrub(ctx context.Context, after wal.LSN, pace int) error {
 // scrubSpan is for pages in which the seats differ.
 func (s *Scrubber) scrubSpan(ctx context.Context, span relfile.Span) error {
 	return s.heed(ctx, s.newScrub(0, recentScrub).RunOn(ctx, span), false)
+}
+
+// VetStatuses comes between a promotion and serving. It does nothing if a scrub has come first in this run of PostgreSQL.
+func (s *Scrubber) VetStatuses(ctx context.Context) error {
+	if run := s.resident.Load(); run != nil && (*run).Err() == nil {
+		return nil
+	}
+	statuses := s.newScrub(0, math.MaxInt)
+	statuses.CatchUp = func() { // since no gate runs yet
+		if end, err := s.site.Postgres.Data.Position(); err == nil {
+			_, _ = s.ledger.Check(end) // the gate will meet a refusal again
+		}
+	}
+	return s.heed(ctx, statuses.RunOnStatuses(ctx), false)
+}
+
+// VetPart fails unless the disk has all that a part of a base backup stands for.
+func (s *Scrubber) VetPart(ctx context.Context, part postgres.Extent) error {
+	current, _ := s.site.Seat.Current()
+	if current.Postgres == nil {
+		return errors.New("its PostgreSQL is not running")
+	}
+	err := s.newScrub(0, math.MaxInt).RunOnPart(ctx, part) // the backup sets the pace
+	_ = s.heed(current.Postgres, err, false)
+	return cmp.Or(err, current.Postgres.Err())
 }
 
 // heed returns a scrub's error only if that has proven nothing. A verdict is void once PostgreSQL has stopped, since the data may then be another.

@@ -38,6 +38,8 @@ type Scrub struct {
 type pass struct {
 	Scrub
 	buffer buffer
+	// only, if set, picks the blocks of the relation at hand.
+	only func(block uint32) bool
 	// owed is how long it has yet to pause for what it has read.
 	owed time.Duration
 	// paused is when it last did. A run of short reads keeps all else off the thread.
@@ -170,9 +172,20 @@ func (p *pass) isDue(entry ledger.Entry, redo wal.LSN) bool {
 	return entry.Binds() && p.After < entry.LSN() && entry.LSN() <= redo
 }
 
+// entries are those of a chunk, less the ones that the pass leaves out.
+func (p *pass) entries(file wal.File, first uint32) [ledger.ChunkPages]ledger.Entry {
+	entries := p.Ledger.Entries(file, first)
+	for i := range entries {
+		if p.only != nil && !p.only(first+uint32(i)) {
+			entries[i] = 0
+		}
+	}
+	return entries
+}
+
 func (p *pass) relation(ctx context.Context, file wal.File, from, to uint32) error {
 	for first := from; first < to; first += ledger.ChunkPages {
-		entries := p.Ledger.Entries(file, first)
+		entries := p.entries(file, first)
 		if !slices.ContainsFunc(entries[:], func(entry ledger.Entry) bool { return entry.Binds() && entry.LSN() > p.After }) {
 			continue
 		}
@@ -190,14 +203,14 @@ func (p *pass) relation(ctx context.Context, file wal.File, from, to uint32) err
 
 // chunk is a look. A page with a bad checksum may be a torn reading, and gives a query an error and no wrong row.
 func (p *pass) chunk(ctx context.Context, file wal.File, first uint32, redo wal.LSN, settle func() error) (stale string, _ error) {
-	before := p.Ledger.Entries(file, first)
+	before := p.entries(file, first)
 	if err := p.readDue(ctx, file, first, before[:], redo); err != nil {
 		return "", err
 	}
 	if err := settle(); err != nil {
 		return "", err
 	}
-	for i, entry := range p.Ledger.Entries(file, first) {
+	for i, entry := range p.entries(file, first) {
 		block, page := first+uint32(i), p.buffer.page(i)
 		visibility := p.buffer.page(ledger.ChunkPages + int(block/relfile.MapPages-first/relfile.MapPages))
 		switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"zoneproof/internal/node/ledger"
+	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
 )
 
@@ -31,6 +32,16 @@ func (p *pass) sow(ctx context.Context, since wal.LSN) error {
 			if !p.Ledger.Sow(ctx, file, first, p.seeds(first, pages), start.LSN) {
 				return ctx.Err()
 			}
+		}
+	}
+	for first := contents.Oldest - contents.Oldest%relfile.StatusesPerPage; first < contents.Ended; first += relfile.StatusesPerPage {
+		number := uint32(first) / relfile.StatusesPerPage
+		name, offset := relfile.StatusPage(number)
+		if _, err := p.read(ctx, name, offset, p.buffer.page(0)); err != nil {
+			return err
+		}
+		if !p.Ledger.SowCommits(ctx, number, p.buffer.page(0), int(min(contents.Ended-first, relfile.StatusesPerPage)), start.LSN) {
+			return ctx.Err()
 		}
 	}
 	p.Ledger.NoteSown(ctx, since)

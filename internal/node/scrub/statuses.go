@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,13 @@ import (
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
 )
+
+// RunOnStatuses is Run for pg_xact, which it first has PostgreSQL read. Once it has passed, no fault
+// of the disk can make that run of PostgreSQL take a commit for an abort.
+func (s Scrub) RunOnStatuses(ctx context.Context) error {
+	unread := s.Postgres.LoadStatuses(ctx)
+	return cmp.Or(s.begin(func(p *pass) error { return p.statuses(ctx) }), unread)
+}
 
 // statuses counts the commits on each page of pg_xact, which has neither LSNs nor checksums.
 func (p *pass) statuses(ctx context.Context) error {
@@ -19,8 +27,9 @@ func (p *pass) statuses(ctx context.Context) error {
 		name, offset := relfile.StatusPage(number)
 		err := p.examineStatus(ctx, name, offset, func(page relfile.Page, redo wal.LSN) (lacks string) {
 			known := p.Ledger.CommitsOf(number)
-			if found, least := page.Commits(int(known.From)), known.By(redo); found < least {
-				return fmt.Sprint(least-found, " commits")
+			later := page.Commits(int(known.From))
+			if lost := max(known.By(redo)-later, 0) + max(int(known.Earlier)-(page.Commits(0)-later), 0); lost > 0 {
+				return fmt.Sprint(lost, " commits")
 			}
 			return ""
 		})

@@ -8,6 +8,7 @@ import (
 	"zoneproof/internal/link"
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/node/repair"
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
 )
 
@@ -71,6 +72,11 @@ func (s *Seat) Sick() bool { return repair.Read(s.repairs, (*repair.Health).Sick
 
 // Scrubbed says that the data has passed a scrub since the last crash, rewind or copy, and that none has since found it stale.
 func (s *Seat) Scrubbed() bool { return repair.Read(s.repairs, (*repair.Health).Scrubbed) }
+
+// VetPart scrubs what a part of a base backup stands for.
+func (s *Seat) VetPart(ctx context.Context, part postgres.Extent) error {
+	return s.scrubber.VetPart(ctx, part)
+}
 
 // Scrubbing says that the data has yet to pass a scrub.
 func (s *Seat) Scrubbing() bool { return repair.Read(s.repairs, (*repair.Health).Unscrubbed) }

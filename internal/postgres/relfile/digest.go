@@ -132,10 +132,10 @@ type item struct {
 
 func (p Page) items() iter.Seq[item] {
 	return func(yield func(item) bool) {
-		for at := pageItemsAt; at+4 <= min(p.field(pageLowerAt), PageBytes); at += 4 {
+		for at := pageItemsAt; at+4 <= min(p.field(pageLowerAt), len(p)); at += 4 {
 			word := native.Uint32(p[at:])
-			start, length := word&0x7FFF, word>>17
-			if !yield(item{p[at : at+4], word >> 15 & 3, p[min(start, PageBytes):min(start+length, PageBytes)]}) {
+			start, length := max(int(word&0x7FFF)-(PageBytes-len(p)), 0), int(word>>17) // an image lacks the free space before it
+			if !yield(item{p[at : at+4], word >> 15 & 3, p[min(start, len(p)):min(start+length, len(p))]}) {
 				return
 			}
 		}
