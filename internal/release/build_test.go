@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/catalog"
 )
 
 const root = "../.."
@@ -29,6 +31,7 @@ var releases = []release{
 	{"0.1.0", "472ba6f83238022faf801acb9f013adbfe3a2533", 1},
 	{"0167ef1", "0167ef17fa0f5ffabd20af761815176a981ec989", 2},
 	{"0.2.0", "db2dfe5c6ad4bb3128ed7eb20fd926e927616ad3", 3},
+	{"0.3.0", "a36dd9d60fe308a8d6d99e0a4044d689725af3a9", 4},
 }
 
 func (r release) script() string { return filepath.Join("testdata", r.name+".sql") }
@@ -40,20 +43,20 @@ func requireHistory(t *testing.T) {
 }
 
 // eachRelease runs a subtest for each release.
-func eachRelease(t *testing.T, test func(*testing.T, release)) {
-	requireHistory(t)
-	for _, r := range releases {
-		r.commit = cmp.Or(*writtenBy, r.commit)
-		t.Run(r.name, func(t *testing.T) { test(t, r) })
-	}
+func eachRelease(t *testing.T, test func(*testing.T, release)) { eachSince(t, 1, test) }
+
+// eachUpgradable runs a subtest for each release that this build runs beside.
+func eachUpgradable(t *testing.T, test func(*testing.T, release)) {
+	eachSince(t, catalog.LeastRevision, test)
 }
 
-// previousRelease is the only one that this build runs beside.
-func previousRelease(t *testing.T) release {
+func eachSince(t *testing.T, revision int, test func(*testing.T, release)) {
 	requireHistory(t)
-	r := releases[len(releases)-1]
-	r.commit = cmp.Or(*writtenBy, r.commit)
-	return r
+	for _, r := range releases {
+		if r.commit = cmp.Or(*writtenBy, r.commit); r.revision >= revision {
+			t.Run(r.name, func(t *testing.T) { test(t, r) })
+		}
+	}
 }
 
 // run returns what a program printed.

@@ -33,7 +33,10 @@ func TestThisBuildOpensAClusterThatWasStoppedAmidACommit(t *testing.T) {
 // An open transaction puts off the migration of shard 0 alone.
 func TestDDLIsToldToRetryWhileOnlySomeShardsAreMigrated(t *testing.T) {
 	t.Parallel()
-	r := previousRelease(t)
+	eachUpgradable(t, defineBetweenMigrations)
+}
+
+func defineBetweenMigrations(t *testing.T, r release) {
 	u := newUpgrade(t, binaryOf(t, r.commit))
 	u.up()
 	u.binary = binaryOf(t, r.commit)

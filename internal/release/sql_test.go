@@ -5,16 +5,21 @@ import (
 	"fmt"
 	"path"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -86,7 +91,7 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 		before, letters := pgtest.Query(t, conn, ownObjects), pgtest.Value(t, conn, lettersSQL)
 
 		reader := shard.Conn(t, postgres.Superuser)
-		pgtest.Query(t, reader, "BEGIN; TABLE zoneproof.repairs")
+		pgtest.Query(t, reader, terse.Choose(r.revision < 4, "BEGIN; TABLE zoneproof.repairs", "BEGIN; LOCK zoneproof.revisions IN SHARE MODE"))
 		require.Equal(t, "55P03", pgsql.State(schema.Migrate(t.Context(), conn)), "it gives way to a lock, halfway")
 		require.False(t, migrated())
 		require.Empty(t, cmp.Diff(before, pgtest.Query(t, conn, ownObjects)))
@@ -107,5 +112,34 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 
 		pgtest.Query(t, conn, "UPDATE zoneproof.revisions SET number = number + 10, digest = 'of a later release'")
 		require.True(t, migrated(), "a rollback leaves a later release's SQL alone")
+	})
+}
+
+// At each moment some commit holds the view, and is about to lock the table.
+func TestAShardMigratesBetweenCommitsThatLockInAnotherOrder(t *testing.T) {
+	t.Parallel()
+	eachUpgradable(t, func(t *testing.T, r release) {
+		shard := foundedBy(t, r)
+		var committing sync.WaitGroup
+		defer committing.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		var commits atomic.Int64
+		for range 6 {
+			conn := shard.Conn(t, postgres.Superuser)
+			committing.Go(func() {
+				const commit = "BEGIN; SELECT pg_sleep(0.002), (SELECT count(*) FROM zoneproof.own_locks); LOCK zoneproof.ddl IN ROW EXCLUSIVE MODE; COMMIT"
+				for ctx.Err() == nil && assert.NoError(t, conn.Exec(t.Context(), commit).Close()) {
+					commits.Add(1)
+				}
+			})
+		}
+		conn := shard.Conn(t, postgres.Superuser)
+		require.Eventually(t, func() bool { return commits.Load() > 50 }, time.Minute, time.Millisecond)
+		err := schema.Migrate(t.Context(), conn)
+		for try := 0; try < 20 && pgsql.State(err) == "55P03"; try++ { // on a busy machine one commit can outlast its patience
+			err = schema.Migrate(t.Context(), conn)
+		}
+		require.NoError(t, err)
 	})
 }

@@ -25,7 +25,10 @@ import (
 // from its own path, where the test puts one build or the other.
 func TestThePreviousReleaseUpgradesUnderASale(t *testing.T) {
 	t.Parallel()
-	r := previousRelease(t)
+	eachUpgradable(t, upgradeUnderASale)
+}
+
+func upgradeUnderASale(t *testing.T, r release) {
 	released, current := binaryOf(t, r.commit), devtest.Binary(t)
 	u := newUpgrade(t, released)
 	before := u.write(r.script())
@@ -36,6 +39,10 @@ func TestThePreviousReleaseUpgradesUnderASale(t *testing.T) {
 	u.query("CREATE TABLE numbered (k int, id bigserial, day text DEFAULT '2030-01-01')")
 	u.query("SELECT zoneproof.shard_table('numbered', 'k')")
 	u.makeAudited()
+	u.query("CREATE TABLE looked_up (k int, buyer int)")
+	u.query("SELECT zoneproof.shard_table('looked_up', 'k')")
+	u.query("SELECT zoneproof.global_index('looked_up', 'buyer')")
+	u.query("INSERT INTO looked_up SELECT n + 100, n FROM generate_series(1, 20) n")
 
 	report := controltest.DuringSale(t, u.urls, func(onsale.Sale) {
 		u.obstruct(current)
@@ -186,6 +193,9 @@ func (u *upgrade) exercise(when string) {
 		u.query("COMMIT")
 		u.requireTally()
 		u.useWrappers()
+		for buyer := 1; buyer <= 20; buyer++ { // whose entries and rows are on every pair of shards
+			require.Equal(u.t, []string{strconv.Itoa(buyer + 100)}, u.query("SELECT k FROM looked_up WHERE buyer = $1", buyer))
+		}
 	}
 	u.requireLocksExclude()
 }

@@ -116,15 +116,15 @@ func Migrate(ctx context.Context, conn *pgconn.PgConn) error {
 	if err != nil {
 		return err
 	}
-	// The lock keeps out DDL and other migrations.
-	statements := []string{scriptSettings, "SET LOCAL lock_timeout = '50ms'", "LOCK zoneproof.ddl IN SHARE ROW EXCLUSIVE MODE"}
+	var statements []string
 	all, _ := scripts()
 	for _, next := range all {
 		if !next.isFounding() && !slices.ContainsFunc(steps, func(row [][]byte) bool { return string(row[0]) == next.name }) {
 			statements = append(statements, next.sql)
 		}
 	}
-	if err := conn.Exec(ctx, strings.Join(statements, "\n;\n")).Close(); err != nil {
+	sql := strings.Join(statements, "\n;\n")
+	if err := conn.Exec(ctx, scriptSettings+"; SET LOCAL lock_timeout = '50ms'; "+locksFor(sql)+";\n"+sql).Close(); err != nil {
 		return fmt.Errorf("migrate the shard's SQL: %w", err)
 	}
 	return nil

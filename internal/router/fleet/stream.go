@@ -84,6 +84,7 @@ func (s *Stream) Send(r *wire.Request) error {
 	if r.Open != nil {
 		r.Open.Epoch = s.epoch
 		s.limitPatience(r.Open)
+		s.link.fitToOldNode(r.Open)
 	}
 	s.tag(r)
 	s.owed = 0

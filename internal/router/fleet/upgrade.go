@@ -5,6 +5,7 @@ import (
 
 	"zoneproof/internal/link"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/wire"
 )
 
 // ErrUpgrading refuses what a node of the previous release would answer more weakly, or not at all.
@@ -22,3 +23,10 @@ func (f *Fleet) Upgraded() bool {
 func (l *nodeLink) upgraded() bool { return l.conn.Speaks(queriesVersion) }
 
 var queriesVersion = link.Queries.Version()
+
+// fitToOldNode unnames the key of a lookup by a global index. That is the value's hash, and release 0.2.0 refuses one that its shard doesn't own.
+func (l *nodeLink) fitToOldNode(open *wire.Open) {
+	if open.Scope == wire.OneKey && !l.upgraded() && l.shard.fleet.Map().ShardOf(open.Key) != l.shard.index {
+		open.Scope = wire.ManyShards
+	}
+}
