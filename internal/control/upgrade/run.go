@@ -99,7 +99,7 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	if err != nil || state == last {
 		return state, err
 	}
-	if err := state.heedSteps(last, cluster); err != nil {
+	if err := state.heedFormats(last, cluster); err != nil {
 		return nil, err
 	}
 	if _, err := l.Publish(ctx, state.stage); err != nil {

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"zoneproof/internal/health"
 	"zoneproof/internal/host"
 	"zoneproof/internal/topology"
 )
@@ -59,7 +58,7 @@ type State struct {
 	Before [topology.Zones]string `json:"before"`
 	// Same is an image of the very program that ran then, if the fleet ran its hosts' own binary.
 	Same string `json:"same,omitempty"`
-	// Moved says that rows had moved between shards by then, so that those images can run such shards.
+	// Moved says that those images are known to be later than release 0.2.0, and so can run any shard.
 	Moved bool `json:"moved,omitempty"`
 
 	Stage Stage `json:"stage"`
@@ -132,24 +131,6 @@ func begin(request Request, last *State, t *topology.Topology) (*State, error) {
 		next.Before[m.Zone] = cmp.Or(next.Before[m.Zone], m.Image)
 	}
 	return next, nil
-}
-
-// heedSteps refuses to go back past a cluster's first move of rows.
-func (s *State) heedSteps(last *State, cluster *health.Cluster) error {
-	moved := hasMoved(cluster)
-	s.Moved = moved
-	if last != nil && last.Before == s.Before {
-		s.Moved = last.Moved
-	}
-	if s.Rollback && moved && !s.Moved {
-		return errors.New("rows have moved, or a shard was added, since the upgrade began, and release 0.2.0 cannot run such a shard: " +
-			"if the earlier image is of a later release, go back with --image")
-	}
-	return nil
-}
-
-func hasMoved(cluster *health.Cluster) bool {
-	return cluster != nil && (cluster.Added > 0 || slices.ContainsFunc(cluster.Shards, func(shard health.Shard) bool { return shard.Tenure > 0 }))
 }
 
 func (s *State) reached(t *topology.Topology) bool {

@@ -121,8 +121,8 @@ func (v view) crashing(zone topology.Zone, image string) (problems []string) {
 // tooOld names an image whose release can't run the cluster's shards.
 func (v view) tooOld(image string) []string {
 	for _, status := range v.hosts {
-		if status != nil && status.Image(image).Release == "0.2.0" && hasMoved(v.cluster) {
-			return []string{"rows have moved between shards, and the image's release, 0.2.0, cannot run such a shard"}
+		if status != nil && status.Image(image).Release == "0.2.0" && hasOutgrown(v.cluster) {
+			return []string{outgrown + ", and the image's release, 0.2.0, cannot run such a shard"}
 		}
 	}
 	return nil

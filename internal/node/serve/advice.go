@@ -26,6 +26,8 @@ type advice struct {
 	version uint64
 	text    string
 	mayEnd  bool
+	// laterFormat is as in wire.Report.
+	laterFormat bool
 }
 
 func (s *Server) pollAdvice(d *duty.Duty) error {
@@ -37,6 +39,9 @@ func (s *Server) pollAdvice(d *duty.Duty) error {
 		return nil
 	}
 	var err error
+	if now.laterFormat, err = withOwn(s.own, d, schema.HasLaterFormat); err != nil {
+		return err
+	}
 	if now.text, err = withOwn(s.own, d, s.findAdvice); err == nil {
 		now.mayEnd = strings.HasPrefix(now.text, stoppedAdvice) || strings.Contains(now.text, lostEntriesAdvice) || strings.Contains(now.text, constraintsAdvice)
 		s.advice.Store(&now)
