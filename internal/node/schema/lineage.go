@@ -9,14 +9,16 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// Lineage says that from version Since to Version of the catalog, nothing but relations has changed.
+// Lineage says that a backend of version Since of the catalog, or a later one, need only forget its statements to serve Version.
 type Lineage struct{ Version, Since uint64 }
 
-// A backend never looks at a column again once a function has taken its type with %TYPE.
+// A backend keeps what it has compiled and planned of a function, and PostgreSQL doesn't know all that this depends on:
+// a column's type in an assignment, say, or an enum's label. So only a database with no such function has a lineage.
 const lineageSQL = `
 	SELECT version, CASE
 		WHEN (recent -> 'version')::bigint = version AND NOT EXISTS (
-			SELECT FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND prosrc ~* '%\s*(type\M|--|/\*)')
+			SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+			WHERE p.oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND lanname NOT IN ('c', 'internal'))
 		THEN (recent -> 'since')::bigint ELSE version END
 	FROM zoneproof.ddl, zoneproof.recent_ddl() AS recent`
 

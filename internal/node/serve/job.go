@@ -168,6 +168,10 @@ func (j *job) start(fresh bool) bool {
 		j.refuseCatalog()
 		return false
 	}
+	if j.backend.Plans != 0 && flagsOf(j.Steps)&wire.DDL != 0 {
+		j.replaceBackend("its functions were compiled for the schema before this DDL")
+		return false
+	}
 	if !j.takePath() {
 		j.replaceBackend("its functions were compiled under another search_path")
 		return false

@@ -10,7 +10,7 @@ import (
 )
 
 // To replace every backend of every shard at once would stall a busy cluster. Most DDL
-// only changes tables, and after that a backend need only forget its statements.
+// only changes tables. After that a backend need only forget its statements, if users have no functions.
 
 // lineage is the newest schema.Lineage that a run of PostgreSQL has shown.
 type lineage struct {

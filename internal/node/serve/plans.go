@@ -6,14 +6,17 @@ import (
 	"regexp"
 	"strings"
 
+	"zoneproof/internal/builtin"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
 // PostgreSQL plans the statements of a function once for each backend, and reads their literals
 // then, under the settings of whoever called it first. So a backend remembers the settings under
 // which users' code ran on it, and drops its plans before any runs under others (rule 17).
+// It does that after DDL too, of which PostgreSQL doesn't tell every plan that it concerns.
 // Clients whose settings agree pay nothing, and nor do statements that run no such code.
 
 const (
@@ -26,7 +29,7 @@ const (
 var setStep = regexp.MustCompile(`^(?:SET LOCAL "|SELECT pg_catalog\.set_config\(E')([^"']+)`)
 
 // setsInside matches a statement that may change a setting as it runs, which nothing reports if it then fails.
-var setsInside = regexp.MustCompile(`(?is)set_config|set_limit|\bdo\b.*\b(set|reset)\b`)
+var setsInside = regexp.MustCompile(`(?is)set_config|\bdo\b.*\b(set|reset)\b|` + strings.Join(builtin.ExtensionSetters, "|"))
 
 // planning is what a stream knows of its backend's plans.
 type planning struct {
@@ -43,7 +46,7 @@ func (s *Server) codeOf(catalog uint64) (inert.Code, *inert.Judge) {
 	if judge := s.judge.Load(); judge != nil && judge.catalog == catalog {
 		return judge.code, judge.Judge
 	}
-	return inert.Code{Exists: true, Folded: true, Timed: true, Declared: true}, new(inert.Judge)
+	return inert.Code{Exists: true, Folded: true, Timed: true, ByPath: true, Declared: true}, new(inert.Judge)
 }
 
 func shapesPlans(code inert.Code, name string) bool {
@@ -89,13 +92,13 @@ func (j *job) guardPlans(step *wire.Step) {
 }
 
 func (j *job) usePlans(code inert.Code, step *wire.Step) {
-	wanted := chain(j.changes, "")
+	wanted := chain(j.changes+j.Catalog, "")
 	for _, setting := range j.settings {
 		if shapesPlans(code, setting.Name) {
 			wanted += chain(chain(0, setting.Name), setting.Value)
 		}
 	}
-	if code.Timed || code.Sets || code.Declared {
+	if code.Timed || code.Sets || code.Declared || j.changedDDL || step.Flags&wire.DDL != 0 {
 		if j.own == 0 {
 			j.own = rand.Uint64()
 		}
@@ -121,7 +124,8 @@ func (s *session) mixPlans() {
 // takePath reports whether a backend suits a stream's search_path. PL/pgSQL looks up the types of
 // a function's variables at its first call, and only the backend's end makes it forget them.
 func (j *job) takePath() bool {
-	if code, _ := j.server.codeOf(j.Catalog); !code.ByPath || j.inert {
+	code, _ := j.server.codeOf(j.Catalog)
+	if !code.ByPath || j.inert {
 		return true
 	}
 	path := chain(0, "")
@@ -136,6 +140,6 @@ func (j *job) takePath() bool {
 		}
 	}
 	suits := j.backend.Path == 0 || j.backend.Path == path
-	j.backend.Path = path
+	j.backend.Path = terse.Choose(code.SetsPath, mixed, path)
 	return suits
 }

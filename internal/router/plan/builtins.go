@@ -22,9 +22,6 @@ var queryFunctions = terse.SetOf(`
 	cursor_to_xml database_to_xml database_to_xml_and_xmlschema query_to_xml query_to_xml_and_xmlschema
 	schema_to_xml schema_to_xml_and_xmlschema table_to_xml table_to_xml_and_xmlschema ts_rewrite ts_stat`)
 
-// settingFunctions are those of trusted extensions that change a setting for the session.
-var settingFunctions = map[string]string{"set_limit": "pg_trgm.similarity_threshold", "isn_weak": "isn.weak"}
-
 // homeWriters and homeReaders use what lives on shard 0: sequences, advisory
 // locks and large objects.
 var (

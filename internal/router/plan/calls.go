@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/builtin"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
@@ -54,7 +55,7 @@ func (c code) runFunctions(n *confine.Namespace, name ast.Name, args []*pg.Node)
 		c.AddIf(f.Volatile, effect.ReachesVolatile)
 		c.AddIf(f.Volatile && f.Language == "", effect.Varies)
 		c.AddIf(f.Volatile && f.Language == "" && !orderless[f.Name], effect.Ticks)
-		if changed := settingFunctions[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
+		if changed := builtin.SettingOf[f.Name]; changed != "" && f.Language == "" && len(args) == 1 {
 			changeSetting(c.Findings, SettingChange{Name: changed})
 		}
 		pure := !mayTake(f, len(args)) || c.runFunction(n, f, args)

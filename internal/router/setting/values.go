@@ -57,8 +57,18 @@ func (v *Values) Agrees(name string, other *Values) bool {
 	return v.Has(name) == other.Has(name) && v.Get(name, "") == other.Get(name, "")
 }
 
+// OtherNames pairs the settings that PostgreSQL also knows by an old name.
+var OtherNames = map[string]string{
+	"sort_mem": "work_mem", "work_mem": "sort_mem", "vacuum_mem": "maintenance_work_mem", "maintenance_work_mem": "vacuum_mem",
+}
+
+func named(name string) func(wire.Setting) bool {
+	other := OtherNames[name]
+	return func(s wire.Setting) bool { return s.Name == name || s.Name == other }
+}
+
 func (v *Values) index(name string) int {
-	return slices.IndexFunc(v.List, func(s wire.Setting) bool { return s.Name == name })
+	return slices.IndexFunc(v.List, named(name))
 }
 
 // With gives a setting a value. PostgreSQL must have accepted one of its own.
@@ -99,7 +109,7 @@ func (v *Values) Doubting(name string) *Values {
 }
 
 func (v *Values) without(name string) []wire.Setting {
-	return slices.DeleteFunc(slices.Clone(v.List), func(s wire.Setting) bool { return s.Name == name })
+	return slices.DeleteFunc(slices.Clone(v.List), named(name))
 }
 
 // LocalSQL returns a statement that gives a setting its value in v until the

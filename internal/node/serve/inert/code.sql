@@ -1,8 +1,7 @@
 -- Says what users' functions can keep in a backend from one client to the next. See Code.
--- No pattern knows quotes or comments, so each errs towards saying yes.
+-- No pattern knows quotes or comments, so each errs towards saying yes. $1 matches the extensions' functions that change a setting.
 WITH functions AS (
-    SELECT proname, provolatile, proconfig, count(*) OVER (PARTITION BY proname, proargtypes) AS copies,
-        prosrc, lower(prosrc) AS source
+    SELECT proname, provolatile, proconfig, prosrc, lower(prosrc) AS source
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang
     WHERE p.oid >= 16384 AND lanname NOT IN ('c', 'internal') AND pronamespace <> 'zoneproof'::regnamespace
 ), folding (folded) AS (
@@ -11,14 +10,23 @@ WITH functions AS (
     -- PostgreSQL itself plans again under another search_path.
     SELECT lower(name) FROM pg_settings WHERE context = 'user' AND name !~ '^(search_path|application_name)$|_timeout$'
 ), setters (function) AS (
-    SELECT oid FROM pg_proc WHERE proname IN ('set_config', 'set_limit')
+    SELECT oid FROM pg_proc WHERE proname ~ format('^(set_config|%s)$', $1::text)
+), namesakes (name, schemas) AS (
+    SELECT replace(lower(name), '"', '""'), array_agg(schema) FROM (
+        SELECT typname, typnamespace, oid FROM pg_type UNION ALL SELECT collname, collnamespace, oid FROM pg_collation
+    ) AS named (name, schema, id)
+    WHERE schema NOT IN ('zoneproof'::regnamespace, 'information_schema'::regnamespace) GROUP BY 1 HAVING count(*) > 1 AND max(id) >= 16384
+), declarations (declared) AS MATERIALIZED (
+    SELECT DISTINCT substring(source FROM '\mdeclare\M.*\mbegin\M') FROM functions WHERE coalesce(proconfig::text, '') !~ 'search_path='
+), chosen (schema) AS (
+    -- The schemas among which search_path chooses the type of some variable.
+    SELECT DISTINCT unnest(schemas) FROM namesakes WHERE EXISTS (
+        SELECT FROM declarations WHERE strpos(declared, 'u&"') > 0
+            OR strpos(declared, name) > 0 AND (name ~ '\W' OR name IN (SELECT regexp_split_to_table(declared, '\W+'))))
 )
 SELECT count(*) > 0,
     (TABLE folding),
-    EXISTS (
-        SELECT FROM functions, regexp_matches(substring(source FROM '\mdeclare\M.*\mbegin\M'), '\w+', 'g') AS word
-        WHERE copies = 1 AND coalesce(proconfig::text, '') !~ 'search_path=' AND word[1] IN (
-            SELECT lower(typname) FROM pg_type WHERE oid >= 16384 AND typnamespace <> 'zoneproof'::regnamespace GROUP BY 1 HAVING count(*) > 1)),
+    EXISTS (TABLE chosen),
     EXISTS (
         SELECT FROM functions, unnest(proconfig) AS clause, lower(split_part(clause, '=', 1)) AS changed
         WHERE changed IN (TABLE shaping) OR changed ~ '[.]' AND (TABLE folding)
@@ -27,7 +35,7 @@ SELECT count(*) > 0,
         WHERE target[1] ~ '\mtime\M.*\mzone\M|\mxml\M' OR target[1] ~ '[.]' AND (TABLE folding)
             OR EXISTS (SELECT FROM regexp_matches(target[1], '[\w.]+', 'g') AS word WHERE word[1] IN (TABLE shaping))
     ) OR EXISTS (
-        SELECT FROM functions WHERE source ~ '\mset_limit\M'
+        SELECT FROM functions WHERE source ~ $1
     ) OR EXISTS (
         SELECT FROM (
             SELECT prosqlbody::text FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace
@@ -35,5 +43,8 @@ SELECT count(*) > 0,
             UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy
         ) AS stored (tree), setters WHERE strpos(tree, format(':funcid %s ', function)) > 0),
     count(*) FILTER (WHERE proconfig::text ~* 'zoneproof[.]keeps_to_shard') > 0,
+    EXISTS (TABLE chosen) AND EXISTS (SELECT FROM functions WHERE source ~ 'search_path|\mset\s+((local|session)\s+)?schema\M') OR EXISTS (
+        SELECT FROM (SELECT DISTINCT lower(unnest(proconfig)) FROM functions) AS given (clause), chosen
+        WHERE starts_with(clause, 'search_path=') AND (strpos(clause, lower(schema::regnamespace::text)) > 0 OR strpos(clause, '$user') > 0)),
     coalesce(json_agg(prosrc), '[]')
 FROM functions

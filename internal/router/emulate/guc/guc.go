@@ -128,8 +128,8 @@ func (st *Session) End(committed bool) {
 type spellingKey struct {
 	version           uint64
 	role, name, value string
-	// dateStyle matters since a value may give only half of it.
-	dateStyle string
+	// beside has the session's other settings. A name is looked up by search_path, and a value may give only half of DateStyle.
+	beside string
 }
 
 // Start applies the settings of the startup message. CanAsk says that a shard can check them.
@@ -237,23 +237,18 @@ func (st *Session) readBack(shard int, change plan.SettingChange) error {
 	return st.Set(change.Name, string(value), change.Local)
 }
 
-// otherNames pairs the settings that PostgreSQL also knows by an old name.
-var otherNames = map[string]string{
-	"sort_mem": "work_mem", "work_mem": "sort_mem", "vacuum_mem": "maintenance_work_mem", "maintenance_work_mem": "vacuum_mem",
-}
-
 // ShareStartup comes before a statement that may change settings. If that may call set_config with a null value, it gives the shards what such a call returns to.
 func (st *Session) ShareStartup(p *plan.Plan) error {
 	startup := st.startup
 	resets := func(c plan.SettingChange) bool {
-		return c.MayReset && (startup.Has(c.Name) || otherNames[c.Name] != "")
+		return c.MayReset && (startup.Has(c.Name) || setting.OtherNames[c.Name] != "")
 	}
 	if !p.HasAny(effect.Dynamic, effect.Declared) && !slices.ContainsFunc(p.Settings, resets) {
 		return nil
 	}
 	values := map[string]string{}
 	for _, given := range startup.List {
-		values[given.Name], values[cmp.Or(otherNames[given.Name], given.Name)] = given.Value, given.Value
+		values[given.Name], values[cmp.Or(setting.OtherNames[given.Name], given.Name)] = given.Value, given.Value
 	}
 	if len(values) == 0 {
 		return nil
@@ -370,7 +365,7 @@ func (st *Session) spell(name, value string) (string, error) {
 		return value, nil
 	}
 	role, version, own := st.client.Identity()
-	key := spellingKey{version: version, role: role, name: name, value: value, dateStyle: st.Parameter("datestyle")}
+	key := spellingKey{version: version, role: role, name: name, value: value, beside: st.builtInSettings()}
 	if spelled, ok := st.shared.spellings.Get(key); ok {
 		return spelled, nil
 	}
@@ -379,10 +374,21 @@ func (st *Session) spell(name, value string) (string, error) {
 		return "", err
 	}
 	spelled := string(output.First())
-	if len(name)+len(value)+len(spelled) <= maxSpellingBytes && !own {
+	if len(name)+len(value)+len(spelled) <= maxSpellingBytes && len(key.beside) <= maxSpellingBytes && !own {
 		st.shared.spellings.Add(key, spelled)
 	}
 	return spelled, nil
+}
+
+// builtInSettings writes out those that may bear on the spelling of one.
+func (st *Session) builtInSettings() string {
+	var text strings.Builder
+	for _, given := range st.current.List {
+		if !IsCustom(given.Name) && given.Name != "application_name" {
+			text.WriteString(given.Name + "\x00" + given.Value + "\x00")
+		}
+	}
+	return text.String()
 }
 
 // spellingSteps take no snapshot on a transaction's own backend, where a LOCK may be still to come.

@@ -1,0 +1,128 @@
+package differential
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/lab/knownbug"
+)
+
+func TestWhatOneClientLeavesToTheNext(t *testing.T) {
+	t.Parallel()
+	startServers(t, 1).runEach(t, map[string]func(*testing.T, servers){
+		"plans from before DDL":        testPlansFromBeforeDDL,
+		"a type from before the block": testTypeFromBeforeTheBlock,
+		"tenants' row types":           testTenantsRowTypes,
+		"tenants' text search":         testTenantsTextSearch,
+		"a weak ISBN":                  testPlanUnderWeakISBNs,
+		"a setting's old name":         testOldNameOfASetting,
+	})
+}
+
+// asNewClient runs statements on a new connection to each server, and compares all answers.
+func (s servers) asNewClient(t *testing.T, path string, sqls ...string) {
+	t.Helper()
+	w := s.twins(t, path)
+	for _, sql := range sqls {
+		got, want := w.cluster.do(request{sql: sql}), w.stock.do(request{sql: sql})
+		assert.Equal(t, []any{want.Code, want.Rows}, []any{got.Code, got.Rows}, "%s under %s: %v", sql, path, got.err)
+	}
+}
+
+// within makes schemas that last as long as the test, since any function changes how a node treats its backends.
+func (s servers) within(t *testing.T, schemas []string, test func(twins)) {
+	w := s.twins(t, schemas[0])
+	for _, schema := range schemas {
+		w.must("CREATE SCHEMA " + schema)
+		defer w.must("DROP SCHEMA " + schema + " CASCADE")
+	}
+	test(w)
+}
+
+func testPlansFromBeforeDDL(t *testing.T, s servers) {
+	s.within(t, []string{"billing"}, func(w twins) {
+		w.must(`CREATE TYPE tier AS ENUM ('gold'); CREATE TABLE bills (gross numeric(9,0), tier tier);
+			CREATE FUNCTION price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.gross := 11.98765; new.tier := 'gold'; RETURN new; END $$;
+			CREATE TRIGGER price BEFORE INSERT ON bills FOR EACH ROW EXECUTE FUNCTION price()`)
+		const bill = "INSERT INTO bills DEFAULT VALUES RETURNING *"
+		widen := func(places int) string { return fmt.Sprintf("ALTER TABLE bills ALTER gross TYPE numeric(9,%d)", places) }
+		for _, migration := range [][]string{
+			{widen(1)},
+			{"ALTER TYPE tier RENAME VALUE 'gold' TO 'old'; ALTER TYPE tier ADD VALUE 'gold'"},
+			{"BEGIN", widen(2), bill, "COMMIT"},
+			{"BEGIN", "DELETE FROM bills WHERE false", widen(3), bill, "COMMIT"},
+			{"BEGIN", widen(0), bill, "ROLLBACK"},
+		} {
+			s.asNewClient(t, "billing", bill)
+			s.asNewClient(t, "billing", migration...)
+			s.asNewClient(t, "billing", bill)
+		}
+	})
+}
+
+func testTypeFromBeforeTheBlock(t *testing.T, s servers) {
+	var err error
+	s.within(t, []string{"typed"}, func(w twins) {
+		w.must(`CREATE TABLE fees (fee numeric(9,0));
+			CREATE FUNCTION fee() RETURNS text LANGUAGE plpgsql AS 'DECLARE due fees.fee%TYPE := 1.25; BEGIN RETURN due; END'`)
+		s.asNewClient(t, "typed", "SELECT fee()")
+		s.asNewClient(t, "typed", "BEGIN", "ALTER TABLE fees ALTER fee TYPE numeric(9,1)", "SELECT fee()", "COMMIT")
+		s.asNewClient(t, "typed", "SELECT fee()")
+		c := s.twins(t, "typed").cluster
+		c.must("BEGIN; DELETE FROM fees")
+		c.must("ALTER TABLE fees ALTER fee TYPE numeric(9,2)")
+		if fee := c.must("SELECT fee()")[0][0]; fee != "1.25" {
+			err = fmt.Errorf("the fee is %s", fee)
+		}
+		c.must("ROLLBACK")
+	})
+	knownbug.Expect(t, "column-type-kept-within-a-block", err, "the fee is 1.3")
+}
+
+func testTenantsRowTypes(t *testing.T, s servers) {
+	s.within(t, []string{"common", "yen", "euro"}, func(w twins) {
+		w.must(`CREATE TABLE yen."price list" (price numeric(9,0)); CREATE TABLE euro."price list" (price numeric(9,2)); SET search_path = yen;
+			CREATE FUNCTION common.quote() RETURNS text LANGUAGE plpgsql AS 'DECLARE r "price list"%ROWTYPE; BEGIN r.price := 5.49; RETURN r.price; END'`)
+		quotes := func() {
+			s.asNewClient(t, "yen", "SELECT common.quote()")
+			s.asNewClient(t, "euro", "SELECT common.quote()")
+		}
+		w.must("DO $$ BEGIN FOR i IN 1..250 LOOP EXECUTE format('CREATE TABLE common.t%s ()', i); END LOOP; END $$")
+		for i := range 4 { // of a large schema, the node reads each version late
+			w.must(fmt.Sprintf("CREATE FUNCTION common.f%d() RETURNS int RETURN 1", i))
+			quotes()
+		}
+		w.must("DO $$ BEGIN FOR i IN 1..250 LOOP EXECUTE format('DROP TABLE common.t%s', i); END LOOP; END $$")
+		w.must("CREATE FUNCTION yen.quote() RETURNS text RETURN 'a namesake'")
+		quotes()
+		w.must("CREATE FUNCTION common.in_yen() RETURNS text LANGUAGE plpgsql SET search_path = yen AS 'BEGIN RETURN common.quote(); END'")
+		s.asNewClient(t, "euro", "SELECT common.in_yen()")
+		s.asNewClient(t, "euro", "SELECT common.quote()")
+	})
+}
+
+func testTenantsTextSearch(t *testing.T, s servers) {
+	languages := []string{"english", "french"}
+	s.within(t, languages, func(w twins) {
+		for _, language := range languages {
+			w.must(fmt.Sprintf("CREATE TEXT SEARCH CONFIGURATION %s.ours (COPY = pg_catalog.%[1]s)", language))
+		}
+		for _, path := range append(languages, "public") {
+			s.asNewClient(t, path, "SET default_text_search_config = ours", "SELECT to_tsvector('running chevaux')")
+		}
+	})
+}
+
+func testPlanUnderWeakISBNs(t *testing.T, s servers) {
+	s.within(t, []string{"books"}, func(w twins) {
+		w.must("CREATE EXTENSION isn; CREATE FUNCTION misprint() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN '978-0-11-000533-0'::isbn13; END $$")
+		s.asNewClient(t, "books", "SELECT 1 / (length(misprint()) * 0) WHERE isn_weak(true)")
+		s.asNewClient(t, "books", "SELECT misprint()")
+	})
+}
+
+func testOldNameOfASetting(t *testing.T, s servers) {
+	s.asNewClient(t, "public", "SET sort_mem = 777", "SHOW work_mem", "RESET work_mem", "SHOW work_mem")
+}
