@@ -2,6 +2,7 @@ package differential
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -89,12 +90,16 @@ func testTenantsRowTypes(t *testing.T, s servers) {
 			s.asNewClient(t, "yen", "SELECT common.quote()")
 			s.asNewClient(t, "euro", "SELECT common.quote()")
 		}
-		w.must("DO $$ BEGIN FOR i IN 1..250 LOOP EXECUTE format('CREATE TABLE common.t%s ()', i); END LOOP; END $$")
+		var tables []string
+		for i := range 250 {
+			tables = append(tables, fmt.Sprint("common.t", i))
+		}
+		w.must("DO $$ BEGIN CREATE TABLE " + strings.Join(tables, " (); CREATE TABLE ") + " (); END $$")
 		for i := range 4 { // of a large schema, the node reads each version late
 			w.must(fmt.Sprintf("CREATE FUNCTION common.f%d() RETURNS int RETURN 1", i))
 			quotes()
 		}
-		w.must("DO $$ BEGIN FOR i IN 1..250 LOOP EXECUTE format('DROP TABLE common.t%s', i); END LOOP; END $$")
+		w.must("DROP TABLE " + strings.Join(tables, ", "))
 		w.must("CREATE FUNCTION yen.quote() RETURNS text RETURN 'a namesake'")
 		quotes()
 		w.must("CREATE FUNCTION common.in_yen() RETURNS text LANGUAGE plpgsql SET search_path = yen AS 'BEGIN RETURN common.quote(); END'")
