@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"errors"
 	"math"
 	"os"
 	"testing"

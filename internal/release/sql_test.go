@@ -81,7 +81,7 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 			require.NoError(t, err)
 			return done
 		}
-		if r.revision > 1 { // as in a shard that the first release founded
+		if r.revision > 1 && r.revision < 4 { // as in a shard that the first release founded
 			pgtest.Query(t, conn, "UPDATE zoneproof.decoders SET hold_rows = false")
 		}
 		pgtest.Query(t, conn, `BEGIN; SET LOCAL event_triggers = off; CREATE TABLE public.queue (place int PRIMARY KEY DEFERRABLE);

@@ -8,6 +8,6 @@
 
 **Fix.** All of PostgreSQL's own settings that the session has given are in the key. That costs one more query for each new combination.
 
-Two leads of the same kind were real too. `SET sort_mem` outlasted `RESET work_mem`, since the router took them for two settings. And a plan that was made under `isn_weak(true)` served the next client, since the node's list of functions that change a setting lacked it. Routers and nodes now share that list.
+Two leads of the same kind were real too. `SET sort_mem` outlasted `RESET work_mem`, since the router took them for two settings. And a plan that was made under `isn.weak` served the next client, since the node took that for an application's own setting. Its list of functions that change a setting lacked `isn_weak` too, and is now the routers'.
 
 **Tests.** `TestWhatOneClientLeavesToTheNext`: `tenants'_text_search`, `a_setting's_old_name` and `a_weak_ISBN`.

@@ -50,7 +50,7 @@ func (s *Server) codeOf(catalog uint64) (inert.Code, *inert.Judge) {
 }
 
 func shapesPlans(code inert.Code, name string) bool {
-	if strings.Contains(name, ".") {
+	if strings.Contains(name, ".") && name != builtin.SettingOf["isn_weak"] { // which decides how a literal is read
 		return code.Folded && !strings.HasPrefix(name, "zoneproof.")
 	}
 	return name != "application_name" && !strings.HasSuffix(name, "_timeout")

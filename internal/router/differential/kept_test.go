@@ -123,8 +123,10 @@ func testTenantsTextSearch(t *testing.T, s servers) {
 func testPlanUnderWeakISBNs(t *testing.T, s servers) {
 	s.within(t, []string{"books"}, func(w twins) {
 		w.must("CREATE EXTENSION isn; CREATE FUNCTION misprint() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN '978-0-11-000533-0'::isbn13; END $$")
-		s.asNewClient(t, "books", "SELECT 1 / (length(misprint()) * 0) WHERE isn_weak(true)")
-		s.asNewClient(t, "books", "SELECT misprint()")
+		s.asNewClient(t, "books", "SET isn.weak = on", "SELECT misprint()")
+		s.asNewClient(t, "books", "SET isn.weak = off", "SELECT misprint()")
+		s.asNewClient(t, "books", "SET isn.weak = off", "SELECT 1 / (length(misprint()) * 0) WHERE isn_weak(true)")
+		s.asNewClient(t, "books", "SET isn.weak = off", "SELECT misprint()")
 	})
 }
 
