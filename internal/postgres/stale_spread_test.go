@@ -13,7 +13,7 @@ import (
 	"zoneproof/internal/postgres/relfile"
 )
 
-const byIndex = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off; "
+const plainIndexScans = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_indexonlyscan = off; "
 
 // checkAll flushes the WAL first.
 func (s keptSeat) checkAll() {
@@ -39,13 +39,13 @@ func TestEntriesThatAStalePageKillsAreRefused(t *testing.T) {
 			s.value("CHECKPOINT")
 			s.checkAll()
 		}
-		read := byIndex + "SELECT count(*) FROM public.h WHERE " + condition
+		read := plainIndexScans + "SELECT count(*) FROM public.h WHERE " + condition
 
 		// The pages are gone from a sound disk too, by the time that a late check comes to these.
 		for _, removal := range []string{"VACUUM public.h", "TRUNCATE public.h", "DROP TABLE public.h"} {
 			fill()
 			s.value("DELETE FROM public.h WHERE k BETWEEN 900 AND 903")
-			s.value(byIndex + "SELECT FROM public.h WHERE k = 900 AND kind = 225 AND p ~= '(900,900)'")
+			s.value(plainIndexScans + "SELECT FROM public.h WHERE k = 900 AND kind = 225 AND p ~= '(900,900)'")
 			s.checkAll() // which learns the index's table
 			s.value("DELETE FROM public.h")
 			s.value("CHECKPOINT")

@@ -100,7 +100,9 @@ func TestAMigratedShardHasTheSQLOfANewOne(t *testing.T) {
 		require.NoError(t, schema.Migrate(t.Context(), conn))
 		require.True(t, migrated())
 		require.Equal(t, "t", pgtest.Value(t, conn, "SELECT hold_rows FROM zoneproof.decoders"))
-		require.Equal(t, "1", pgtest.Value(t, conn, "SELECT count(*) FROM zoneproof.definitions WHERE facts ? 'deferrable'"), "the stream would lose rows that swap keys")
+		if r.revision < 4 { // later ones have noted it at the DDL
+			require.Equal(t, "1", pgtest.Value(t, conn, "SELECT count(*) FROM zoneproof.definitions WHERE facts ? 'deferrable'"), "the stream would lose rows that swap keys")
+		}
 		pgtest.Query(t, conn, "BEGIN; SET LOCAL event_triggers = off; DROP TABLE public.queue; DELETE FROM zoneproof.placements; COMMIT")
 		require.Equal(t, letters, pgtest.Value(t, conn, lettersSQL), "searches of stored words would lose rows")
 		require.Empty(t, cmp.Diff(pgtest.Query(t, fresh, ownObjects), pgtest.Query(t, conn, ownObjects)))
