@@ -57,7 +57,7 @@ func TestEntriesThatAStalePageKillsAreRefused(t *testing.T) {
 		}
 
 		fill()
-		s.blank("h", 0)
+		s.blank(0)
 		require.Equal(t, "0", s.value(read))
 		s.checkAll()
 		require.Len(t, faults, 1, index)
@@ -153,7 +153,7 @@ func TestARewriteOfAZeroedPageIsRefused(t *testing.T) {
 	s.check()
 	s.value("CREATE TABLE public.h AS SELECT generate_series(1, 1000)")
 	s.value("CHECKPOINT")
-	s.blank("h", 0)
+	s.blank(0)
 	s.value("VACUUM FULL public.h")
 	s.checkAll()
 	knownbug.Expect(t, "rewrite-drops-a-zeroed-page", err, "has passed")

@@ -59,8 +59,8 @@ func (s *seat) loseWrite(relation, fork string, statements ...string) {
 	s.overwrite(s.evict("public."+relation)+fork, 0, old)
 }
 
-func (s *seat) blank(relation string, block int64) {
-	s.overwrite(s.evict("public."+relation), block*relfile.PageBytes, make([]byte, relfile.PageBytes))
+func (s *seat) blank(block int64) {
+	s.overwrite(s.evict("public.h"), block*relfile.PageBytes, make([]byte, relfile.PageBytes))
 }
 
 func TestLedgerFindsDamageThatNoChecksumShows(t *testing.T) {
@@ -106,8 +106,8 @@ func findDamage(t *testing.T, settings map[string]string) {
 			},
 			"", "SET enable_indexscan = off; SET enable_bitmapscan = off; DELETE FROM public.h WHERE k = 7", "still had a row",
 		},
-		{"a zeroed page", func() { s.blank("h", 4) }, "page 4 of", "INSERT INTO public.h VALUES (0)", "taken for empty"},
-		{"a zeroed page that is vacuumed", func() { s.blank("h", 4) }, "page 4 of", "VACUUM (DISABLE_PAGE_SKIPPING) public.h", "cut off as empty"},
+		{"a zeroed page", func() { s.blank(4) }, "page 4 of", "INSERT INTO public.h VALUES (0)", "taken for empty"},
+		{"a zeroed page that is vacuumed", func() { s.blank(4) }, "page 4 of", "VACUUM (DISABLE_PAGE_SKIPPING) public.h", "cut off as empty"},
 		{
 			"a zeroed table that is vacuumed", func() { s.overwrite(s.evict("public.h"), 0, make([]byte, 5*relfile.PageBytes)) },
 			"page 0 of", "VACUUM (DISABLE_PAGE_SKIPPING) public.h", "cut off as empty",

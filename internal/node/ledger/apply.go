@@ -113,11 +113,7 @@ func (l *ledger) change(record *wal.Record, block *wal.Block, main []byte) (faul
 		(block.Anew || image != nil && image.IsUnlogged()) {
 		l.unshown = append(l.unshown, unshown{block.File, block.Number, was})
 	}
-	if image != nil {
-		if blocks := image.KilledBlocks(); len(blocks) > 0 {
-			l.kills = append(l.kills, kills{block.File, blocks})
-		}
-	}
+	l.noteKills(block.File, image)
 	if image != nil && image.IsHeap() {
 		l.track(r, block.Number, usedIn(image))
 	} else if block.HasImage() {
@@ -145,6 +141,15 @@ func (l *ledger) change(record *wal.Record, block *wal.Block, main []byte) (faul
 	l.lastChange = record.End
 	l.watcher.Changed(block.File, block.Number, record.End, built || manager == wal.ManagerHeap2 && block.Anew)
 	return fault
+}
+
+func (l *ledger) noteKills(index wal.File, image relfile.Page) {
+	if image == nil {
+		return
+	}
+	if blocks := image.KilledBlocks(); len(blocks) > 0 {
+		l.kills = append(l.kills, kills{index, blocks})
+	}
 }
 
 func takesFreePage(operation uint8, block *wal.Block) bool {

@@ -48,7 +48,9 @@ func testPlansFromBeforeDDL(t *testing.T, s servers) {
 			CREATE FUNCTION price() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.gross := 11.98765; new.tier := 'gold'; RETURN new; END $$;
 			CREATE TRIGGER price BEFORE INSERT ON bills FOR EACH ROW EXECUTE FUNCTION price()`)
 		const bill = "INSERT INTO bills DEFAULT VALUES RETURNING *"
-		widen := func(places int) string { return fmt.Sprintf("ALTER TABLE bills ALTER gross TYPE numeric(9,%d)", places) }
+		widen := func(places int) string {
+			return fmt.Sprintf("ALTER TABLE bills ALTER gross TYPE numeric(9,%d)", places)
+		}
 		for _, migration := range [][]string{
 			{widen(1)},
 			{"ALTER TYPE tier RENAME VALUE 'gold' TO 'old'; ALTER TYPE tier ADD VALUE 'gold'"},
