@@ -101,6 +101,29 @@ func TestARestoreHasTheHistoryOfItsMomentOnEitherSideOfAVouch(t *testing.T) {
 	requireGone(t, conn, position)
 }
 
+// No router remembers what the disks have lost, so the seats elect the same epoch again with no vouch.
+func TestBackupsFollowALogThatHasGoneBack(t *testing.T) {
+	t.Parallel()
+	o := start(t, backup.Source{}, dev.Options{})
+	o.kept(o.write(1))
+	restart := func(meanwhile func(...string) []string) {
+		routers := o.Kill("router:0", "router:1", "router:2")
+		for _, name := range routers {
+			require.NoError(t, os.RemoveAll(filepath.Join(o.Process(name).DataDir, "sightings.json")))
+		}
+		o.Start(append(routers, o.LoseMark(meanwhile(o.Kill(seatsOfShard0...)...)...)...)...)
+		o.WaitWhole()
+		o.AwaitWritable(2, 0)
+		o.conn = o.Connect(2)
+	}
+	restart(o.SaveDisk)
+	o.burnWAL()
+	o.kept(o.write(2))
+	restart(o.RollBack)
+	o.await(func(b *wire.Backups) bool { return b.Gap != 0 && b.Oldest > b.Gap && time.Now().After(b.Oldest.Time()) })
+	o.requireRestored(o.kept(o.write(3)), 1, 3)
+}
+
 // idsOf returns some keys of each shard.
 func (o *original) idsOf(shards, each int) [][]int64 {
 	ids := make([][]int64, shards)

@@ -13,6 +13,7 @@ import (
 // examineDisk compares the disk with the mark, once its position is first known.
 func (m *Machine) examineDisk() {
 	mark, disk := m.config.Mark, m.claim()
+	m.state.Lost = m.state.Lost || m.state.Ancestry.refuted() // which is saved first
 	if mark.Incarnation == m.incarnation {
 		m.highest = max(m.highest, mark.Epoch) // which a leader that was deposed meanwhile may be alone in not knowing
 		m.state.Lost = m.state.Lost || m.config.State.Epoch < mark.Epoch || disk.Before(mark.Position)
@@ -130,13 +131,13 @@ func (m *Machine) Vouch(now time.Time) error {
 		return errors.New("this seat has moved to another machine")
 	case !m.measured:
 		return errors.New("the node has not yet read its disk; try again")
-	case m.provesItself():
+	case m.provesItself() && !m.state.Ancestry.refuted():
 		return errors.New("it needs no vouch, since it is proving its disk with the seat that kept running")
 	case !m.proven && m.claim() == (wal.Position{}):
 		return errors.New("this disk is empty; vouch for a seat that holds the data")
 	}
 	m.vouched, m.overruled, m.owesVote = true, m.peersAreLost(), m.owesVote || !m.proven
-	forgotten := m.mayBothHaveForgotten() || m.isShunned()
+	forgotten := m.mayBothHaveForgotten() || m.isShunned() || m.state.Ancestry.refuted()
 	follows := m.task.Kind == Follow // which goes on while its leader is only suspected
 	if forgotten || m.mayLoseEpochs() {
 		m.issueVouch(now)
@@ -176,7 +177,7 @@ func (m *Machine) AwaitsVouch() bool {
 	peers := m.config.Self.Peers()
 	proving := m.provesItself() || m.pledging.withdrawing ||
 		m.informed() && (m.phase != Searching || !slices.ContainsFunc(peers[:], m.Suspects))
-	return m.measured && !m.proven && !m.state.Retired && !proving
+	return m.measured && !m.proven && !m.state.Retired && (!proving || m.state.Ancestry.refuted())
 }
 
 // VouchAcceptsLoss says that a vouch would now be for a disk that is known to be old, or that alone has data.

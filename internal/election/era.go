@@ -41,6 +41,8 @@ type Ancestry struct {
 	// Vouch is the latest that it has heard of.
 	Vouch VouchID `json:"vouch"`
 	Eras  Eras    `json:"eras"`
+	// Due is the least Vouch under which the shard may serve. See Refute.
+	Due VouchID `json:"due,omitempty"`
 	// Copied replaces Eras once the log is in epoch CopiedIn, which only a copy can
 	// bring about. So the eras change at the same instant as the data.
 	Copied   Eras      `json:"copied,omitzero"`
@@ -89,7 +91,7 @@ func (m *Machine) MayFeed(peer Seat) bool {
 }
 
 func (m *Machine) issueVouch(now time.Time) {
-	m.learnVouch(max(m.state.Ancestry.Vouch+1, VouchID(max(now.UnixMicro(), 0))))
+	m.learnVouch(max(m.state.Ancestry.Vouch+1, m.state.Ancestry.Due, VouchID(max(now.UnixMicro(), 0))))
 }
 
 // learnVouch ends all that the seat did under an earlier one.
@@ -98,6 +100,11 @@ func (m *Machine) learnVouch(vouch VouchID) {
 		return
 	}
 	m.state.Ancestry.Vouch, m.target = vouch, wal.Position{}
+	m.standDown()
+}
+
+// standDown stops the seat's task, even one that would outlast a suspected leader.
+func (m *Machine) standDown() {
 	m.enter(Searching, Nobody)
 	if m.task.Kind != Settle {
 		m.start(Task{Kind: Settle, Leader: Nobody})
@@ -116,7 +123,7 @@ func (m *Machine) leadEras(backers []*Message) {
 	case eras[0] == Era{} && len(backers) == Seats-1: // no seat knows of any vouch
 		eras[0] = foundingEra
 	}
-	m.state.Ancestry = Ancestry{Vouch: vouch, Eras: eras}
+	m.state.Ancestry = Ancestry{Vouch: vouch, Due: m.state.Ancestry.Due, Eras: eras}
 }
 
 // resumeEras lets a leader whose eras are unknown begin them, as soon as an upgrade has reached both replicas.
@@ -137,9 +144,9 @@ func (m *Machine) followEras(leader *Message) {
 	switch {
 	case !m.settled && m.task.Epoch != leader.Epoch: // another leader's data may still be arriving
 	case !m.straysFrom(leader):
-		m.state.Ancestry = Ancestry{Vouch: vouch, Eras: leader.Eras}
+		m.state.Ancestry = Ancestry{Vouch: vouch, Due: m.state.Ancestry.Due, Eras: leader.Eras}
 	case m.claim().Epoch < leader.Epoch:
-		m.state.Ancestry = Ancestry{Vouch: vouch, Eras: *m.eras(), Copied: leader.Eras, CopiedIn: leader.Epoch}
+		m.state.Ancestry = Ancestry{Vouch: vouch, Due: m.state.Ancestry.Due, Eras: *m.eras(), Copied: leader.Eras, CopiedIn: leader.Epoch}
 	default: // a copy would look like the data that it replaces
 		m.highest = max(m.highest, m.claim().Epoch)
 		m.endEpoch()

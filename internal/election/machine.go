@@ -188,6 +188,7 @@ func (m *Machine) Receive(message Message) {
 	p.last, p.silence = message, 0
 	m.settlement.learn(message.Home)
 	m.learnVouch(message.Vouch)
+	m.learnDue(message.Due)
 	if message.Epoch > m.highest {
 		// After a cut or a pause, the other peer's pre-vote may be from before this
 		// epoch, with the rest of its backlog still to come.
@@ -336,6 +337,7 @@ func (m *Machine) view() Message {
 		From: m.config.Self, Epoch: m.saved.Epoch, Incarnations: m.saved.Incarnations,
 		Phase: m.phase, For: m.subject, Position: m.claim(), Fitness: m.fitness, Home: m.settlement.home,
 		Pledges: m.viewPledges(), Gifts: m.tradesGifts(), KeepsEras: true, Vouch: m.saved.Ancestry.Vouch, Eras: *m.eras(),
+		Due: m.state.Ancestry.Due, // even unsaved, or the other two would elect meanwhile
 	}
 	if m.task.Kind == Lead {
 		view.History = m.history

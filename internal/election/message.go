@@ -71,6 +71,8 @@ type Message struct {
 	KeepsEras bool    `cbor:",omitempty"`
 	Vouch     VouchID `cbor:",omitempty"`
 	Eras      Eras    `cbor:",omitzero"`
+	// Due is as in the Ancestry. Releases before 0.3.1 ignore it.
+	Due VouchID `cbor:",omitempty"`
 
 	// Gifts says that the seat could give or take one now.
 	Gifts bool `cbor:",omitempty"`

@@ -71,7 +71,7 @@ func (m *Machine) elect() {
 		m.resumeEras()
 		return
 	}
-	if m.keepForgottenEpoch() || m.joinLeader() || m.joinCandidate() {
+	if m.state.Ancestry.refuted() || m.keepForgottenEpoch() || m.joinLeader() || m.joinCandidate() {
 		return
 	}
 	if m.phase == Campaigning {

@@ -29,6 +29,8 @@ func (m *Machine) Why(names [Seats]string) string {
 		return fmt.Sprintf("it has pledged to work only with %s, and neither that nor its notaries %v answer: start or reconnect them, "+
 			"or run zoneproof vouch for this seat if they have stopped for good",
 			names[m.state.Pledge.Holder], m.state.Pledge.Notaries[:filled(m.state.Pledge.Notaries[:])])
+	case m.state.Ancestry.refuted():
+		return m.whyRefuted(names)
 	case m.task.rebuilds():
 		return fmt.Sprintf("running a %s from %s", m.task.Kind, names[m.task.Leader])
 	case m.isRedeeming():
@@ -55,16 +57,24 @@ func (m *Machine) doubt() string {
 	return "its disk may be old"
 }
 
+// longest is the last word of the seat with the most WAL, or of the first of several.
+func (m *Machine) longest() Message {
+	longest := m.view()
+	for _, seat := range m.config.Self.Peers() {
+		if last := m.peers[seat].last; longest.isBehind(&last) || last.is(Measured) && seat < longest.From && !last.isBehind(&longest) {
+			longest = last
+		}
+	}
+	return longest
+}
+
 func (m *Machine) whyNoElection(names [Seats]string, silent []string) string {
-	lost, longest := 0, m.view()
+	lost, longest := 0, m.longest()
 	if m.state.Lost {
 		lost++
 	}
 	for _, seat := range m.config.Self.Peers() {
 		p := &m.peers[seat]
-		if longest.isBehind(&p.last) {
-			longest = p.last
-		}
 		if p.alive() && p.last.Phase == Following && m.mayBothHaveForgotten() {
 			return fmt.Sprintf("%s, and so was that of %s, which must catch up first", m.doubt(), names[seat])
 		}

@@ -20,7 +20,9 @@ type Seat interface {
 	// when that changes. It is cheap enough to call for every request.
 	Current() (*Duty, <-chan struct{})
 	Report() wire.Report
-	Vouch(ctx context.Context, led wal.Epoch) error
+	Vouch(ctx context.Context, call wire.Vouch) error
+	// CheckLog says whether the seat leads, and holds what a router has seen. A primary that doesn't is off duty by then. It doesn't block.
+	CheckLog(seen wire.Sighting) (own wire.Sighting, holds bool)
 	// Switchover checkpoints, calls drain, stops PostgreSQL and resigns.
 	Switchover(ctx context.Context, request wire.Switchover, drain Drain) error
 }

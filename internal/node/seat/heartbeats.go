@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/node/seat/readings"
 	"zoneproof/internal/node/seat/vouch"
 	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -53,6 +54,8 @@ type heartbeat struct {
 	// Witnessed is sent only by a voter.
 	Witnessed *vouch.Durable `cbor:",omitempty"`
 	Arrival   vouch.Arrival  `cbor:",omitzero"`
+	// Term is an established primary's.
+	Term wire.Term `cbor:",omitzero"`
 }
 
 // heartbeats is guarded by Seat.mu. Each seat dials the peers that it wants to
@@ -74,6 +77,7 @@ type heartbeats struct {
 	recorded       [election.Seats]*vouch.Unrecorded
 	witnessed      [election.Seats]vouch.Durable
 	arrivals       [election.Seats]vouch.Arrival // its own too
+	terms          vouch.Terms
 }
 
 // replicaLags returns how far each peer of a primary may be behind it. One that is gone has no lag, since
@@ -95,7 +99,10 @@ func (s *Seat) sendHeartbeat() {
 	if s.primary != nil && s.primary.epoch == beat.Epoch {
 		beat.Durable, beat.Unsettled = s.primary.answer()
 		beat.Rest = s.rest.resting
-		if !s.primary.established {
+		if s.primary.established {
+			beat.Term = s.primary.term
+			h.terms.Note(beat.Term)
+		} else {
 			beat.Recorded = s.primary.vouch
 		}
 	}
@@ -137,6 +144,7 @@ func (s *Seat) takeHeartbeat(beat *heartbeat) {
 		h, echo := &s.heartbeats, beat.Echo[s.self]
 		h.vouched[beat.From], h.lossy[beat.From], h.recorded[beat.From] = beat.Vouched, beat.Lossy, beat.Recorded
 		h.arrivals[beat.From] = beat.Arrival
+		h.terms.Note(beat.Term)
 		if beat.Witnessed != nil {
 			h.witnessed[beat.From] = *beat.Witnessed
 		}

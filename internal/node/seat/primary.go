@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"zoneproof/internal/node/seat/vouch"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -31,6 +33,7 @@ var errStalled = errors.New("PostgreSQL or its disk has stalled")
 type primary struct {
 	task    election.Task
 	epoch   wal.Epoch
+	term    wire.Term
 	history wal.History
 	wal     wal.Dir
 	server  *postgres.Server
@@ -57,6 +60,8 @@ type primary struct {
 
 	// Guarded by Seat.mu.
 	established, admitting bool
+	// due is not zero once a router has seen WAL that this log lacks. It is the least vouch that would account for that.
+	due election.VouchID
 	// withheld keeps clients from doubted data, whose seat leads only to hand its WAL on.
 	withheld      bool
 	withheldTicks int
@@ -68,6 +73,7 @@ type primary struct {
 
 func newPrimary(task election.Task, dir wal.Dir, server *postgres.Server, complete *completeness) *primary {
 	p := &primary{task: task, epoch: task.Epoch, wal: dir, server: server, complete: complete}
+	p.term = wire.Term{Epoch: task.Epoch, Nonce: rand.Uint64() | 1}
 	p.gate, p.pacer = gate.New(p.probe), pace.New(p)
 	return p
 }

@@ -29,12 +29,9 @@ func (s *Seat) publish() {
 	was := &old.duty.Status
 	next := duty.Duty{Postgres: s.accepting, Status: wire.Status{Role: wire.Joining, Epoch: was.Epoch, Durable: was.Durable}}
 	now := &next.Status
-	if p := s.primary; p != nil && p.established && !p.withheld && p.ahead == "" {
+	if p := s.primary; p != nil && p.established && !p.withheld && p.ahead == "" && p.due == 0 {
 		next.Primary, now.Role, now.Epoch, now.Admitting = p, wire.Primary, p.epoch, p.admitting && !p.drifted.Load()
-		next.Log = s.ledger.Log()
-		if p.task.ID == s.output.Task.ID { // a later vouch ends the task
-			now.Vouch = uint64(s.output.Mark.Vouch)
-		}
+		next.Log, now.Vouch, now.Nonce = s.ledger.Log(), p.term.Vouch, p.term.Nonce
 		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep {
 			now.Durable = durable
 		}
@@ -92,6 +89,8 @@ func (s *Seat) Report() wire.Report {
 		}
 	case current.Replica != nil:
 		report.Staleness, _ = s.replica.staleness()
+	case s.primary != nil && s.primary.due != 0:
+		report.Why = cmp.Or(report.Why, "it serves no more, since a router has seen WAL that it lacks")
 	case s.primary != nil && s.primary.ahead != "":
 		report.Why = fmt.Sprintf("elected, and waiting for a replica to take over, since %s may have changes that never committed: "+
 			"start a seat that has data of its own, or run zoneproof vouch to accept this one's", s.primary.ahead)

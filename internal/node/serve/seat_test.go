@@ -154,7 +154,9 @@ func (s *seat) Report() wire.Report {
 	return wire.Report{Role: now.Status.Role, Position: wal.Position{LSN: s.Durable()}, Whole: true}
 }
 
-func (s *seat) Vouch(context.Context, wal.Epoch) error { return nil }
+func (s *seat) CheckLog(seen wire.Sighting) (wire.Sighting, bool) { return seen, true }
+
+func (s *seat) Vouch(context.Context, wire.Vouch) error { return nil }
 
 func (s *seat) Switchover(ctx context.Context, _ wire.Switchover, drain duty.Drain) error {
 	return s.switchover(ctx, drain)

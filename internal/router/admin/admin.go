@@ -46,8 +46,8 @@ func Vouch(ctx context.Context, f Fleet, role catalog.Role, shard int, zoneName 
 	}
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
-	name := f.Topology().NodeName(shard, zone)
-	answer, err := f.Call(ctx, shard, zone, wire.Call{Vouch: &wire.Vouch{Led: f.Shard(shard).Epoch}})
+	name, known := f.Topology().NodeName(shard, zone), f.Shard(shard)
+	answer, err := f.Call(ctx, shard, zone, wire.Call{Vouch: &wire.Vouch{Led: known.Epoch, After: known.Vouch}})
 	switch {
 	case err != nil:
 		return "", failure("55000", "Start the node, or use a router that reaches it.", "%s did not answer: %v", name, err)

@@ -67,6 +67,7 @@ func (l *nodeLink) takeCall(id uint64) chan<- wire.Answer {
 
 func (l *nodeLink) answer(answer wire.Answer) {
 	l.history.Load().note(answer.Durable)
+	l.noteSighting(&answer)
 	if answered := l.takeCall(answer.ID); answered != nil {
 		answered <- answer
 	}

@@ -77,6 +77,7 @@ func New(config Config) *Fleet {
 	f.contact.init()
 	f.owners.init(owners.Founding(f.Topology()))
 	f.loadCatalog()
+	f.loadSightings()
 	return f
 }
 
@@ -86,6 +87,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.followTopology)
 	f.spawn(f.followCatalog)
 	f.spawn(f.keepCatalog)
+	f.spawn(f.keepSightings)
 	f.spawn(f.watchContact)
 	f.spawn(f.ageDurable)
 	f.spawn(f.watchVersions)

@@ -45,6 +45,8 @@ type nodeLink struct {
 	remeasured atomic.Int64 // in Unix nanoseconds
 	// history is that of the last epoch that the node has led.
 	history atomic.Pointer[history]
+	// sighting is that of the last epoch in which the router took it for the primary.
+	sighting atomic.Pointer[sighting]
 
 	// mu also guards the state of the link's streams.
 	mu      sync.Mutex
@@ -126,6 +128,7 @@ func (l *nodeLink) deliver(reply *wire.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if s := l.streams[reply.Stream]; s != nil {
+		l.sighting.Load().note(s.epoch, reply.Durable)
 		s.push(reply)
 	}
 }

@@ -26,6 +26,8 @@ type shard struct {
 	// view is replaced under mu, and read without it.
 	view atomic.Pointer[view]
 	mu   sync.Mutex
+	// sighting too is replaced under mu. It may be nil.
+	sighting atomic.Pointer[sighting]
 }
 
 // view is what the router knows of a shard at one moment. It never changes.
@@ -101,6 +103,7 @@ func (s *shard) update(change func(*view)) {
 	next.choosePrimary()
 	next.changed = make(chan struct{})
 	s.advanceTurn(old, &next)
+	s.checkLog(old, &next)
 	s.view.Store(&next)
 	s.react(old, &next)
 	close(old.changed)
@@ -226,7 +229,9 @@ func (f *Fleet) Reach() (primaries int, stranded bool) {
 // Shard is what a router knows of a shard.
 type Shard struct {
 	// Epoch is the highest that the router has heard of.
-	Epoch  wal.Epoch
+	Epoch wal.Epoch
+	// Vouch is the highest that it has heard of, or has kept on disk.
+	Vouch  uint64
 	Tenure owners.Tenure
 	Ranges []owners.Range
 	// Unjoined says that only the topology lists it (rule 36).
@@ -257,6 +262,7 @@ func (f *Fleet) Shard(index int) Shard {
 	v := s.view.Load()
 	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
 	described.Streams, described.Joined = s.streams.Load(), s.joined.Load()
+	described.Vouch = max(s.vouch.Load(), s.sighting.Load().value().Vouch)
 	known := f.Map()
 	described.Unjoined = index >= known.Shards()
 	described.OldCatalog, described.Tenure, described.Ranges = s.oldCatalog(), known.Tenure(index), known.Ranges(index)

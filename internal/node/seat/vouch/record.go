@@ -26,6 +26,8 @@ type Winner struct {
 	Seat    election.Seat
 	Proof   election.Proof
 	History wal.History
+	// Refuted says that old disks had passed for proven before the vouch. What the seats knew to be durable may then be no part of the lost history.
+	Refuted bool
 }
 
 // mayBeConfirmed says that the third seat's vote would have made the vouch needless, had it been for this winner.
@@ -42,6 +44,9 @@ func (u *Unrecorded) markEntries(ctx context.Context, conn *pgconn.PgConn, winne
 }
 
 func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Winner, evidence func() Evidence) error {
+	if winner.Refuted {
+		evidence = func() Evidence { return Evidence{} }
+	}
 	eras, err := schema.ReadEras(ctx, conn)
 	if err != nil {
 		return err

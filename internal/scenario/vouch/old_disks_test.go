@@ -1,0 +1,107 @@
+package vouch
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/disk"
+	"zoneproof/internal/health"
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/wire"
+)
+
+var (
+	seatsOfShard0 = []string{"node:0a", "node:0b", "node:0c"}
+	refutation    = regexp.MustCompile(`has lost acknowledged writes that a router has seen.*? vouch for (node:0.)`)
+)
+
+func (c *cluster) sightingsOf(router string) string {
+	return filepath.Join(c.Process(router).DataDir, "sightings.json")
+}
+
+// awaitRefuted returns the seat that all three say to vouch for.
+func (c *cluster) awaitRefuted() (advised string) {
+	c.eventually(func() error {
+		shard := c.awaitWhy("a router has seen")
+		said := refutation.FindAllStringSubmatch(shard.Why, -1)
+		if shard.State != health.Refusing || len(said) != 3 || said[0][1] != said[1][1] || said[0][1] != said[2][1] {
+			return fmt.Errorf("the shard is %s: %s", shard.State, shard.Why)
+		}
+		advised = said[0][1]
+		return nil
+	})
+	return advised
+}
+
+func (c *cluster) acceptLoss() {
+	c.vouchFor(c.Process(c.awaitRefuted()))
+	c.eventually(func() error {
+		_, err := c.operator.RestartChanges(c.t.Context(), 0) // no position of the stream is known to be of both histories
+		return err
+	})
+	c.WaitWhole()
+}
+
+// The seats give the lost epoch's number again. Only one router's disk knows better, and it comes once the new log is the longer.
+func TestThreeOldDisksServeNoRouterOnceOneKnowsBetter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.await("CREATE SEQUENCE IF NOT EXISTS tickets")
+	c.insertAndLog(1)
+	c.Start(c.SaveDisk(c.Kill(seatsOfShard0...)...)...)
+	lost := c.insertAndLog(10)
+	epoch := c.Primary(0).Epoch
+	c.eventually(func() error {
+		var kept struct{ Shards []wire.Sighting }
+		if err := disk.ReadJSON(c.sightingsOf("router:0"), 1, &kept); err != nil || kept.Shards[0].Epoch >= epoch {
+			return err
+		}
+		return fmt.Errorf("it has kept %v", kept)
+	})
+
+	c.Kill("router:0")
+	forgetful := c.Kill("router:1", "router:2")
+	for _, router := range forgetful {
+		require.NoError(t, os.RemoveAll(c.sightingsOf(router)))
+	}
+	c.Start(append(forgetful, c.LoseMark(c.RollBack(c.Kill(seatsOfShard0...)...)...)...)...)
+	c.useRouterOf(c.Process("node:0b"))
+	c.insert(11, 5000)
+
+	c.Start("router:0")
+	c.awaitRefuted()
+	c.Kill("router:0")
+	c.Start(c.LoseMark(c.Kill(seatsOfShard0...)...)...)
+	c.awaitRefuted()
+	require.Error(t, c.ask("INSERT INTO t VALUES (0)"))
+
+	c.Start("router:0")
+	c.acceptLoss()
+	c.router = 0
+	c.insert(5001, 5001)
+	require.Equal(t, "2200H", pgsql.State(c.ask("SELECT nextval('tickets')")))
+	_, err := c.follow(0, lost, 5001)
+	require.Equal(t, "72000", pgsql.State(err))
+}
+
+func TestTwoOldDisksBringBackNoDeposedPrimary(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.Start(c.SaveDisk(c.Kill(seatsOfShard0...)...)...)
+	c.insertAndLog(1)
+	deposed, replicas := c.Primary(0), c.Replicas(0)
+	c.Cut(deposed.Name)
+	c.useRouterOf(replicas[0])
+	c.insert(2, 50)
+	c.Start(c.LoseMark(c.RollBack(c.Kill(replicas[0].Name, replicas[1].Name)...)...)...)
+	time.Sleep(3 * time.Second) // it redials, and so drops what they had sent before
+	c.Heal(deposed.Name)
+	c.acceptLoss()
+	c.insert(51, 51)
+}
