@@ -110,7 +110,7 @@ the rule is needed, not that the node keeps it. Tests on real processes do that.
 - A replica replays WAL a moment before either mark covers it. If it shows a reader a write whose writer has not been
   answered, and a disk goes back to within that moment, the write can be lost. The check allows exactly this.
 - Two seats that lose data together are outside the model. If both know it, the shard refuses. If both also lost their
-  marks, nothing can tell.
+  marks, only [a router](sightings.md) can tell.
 - The driver is modelled by hand, and the model must follow when it changes. `gate.Gate` is modelled too; only its ledger
   is real. PostgreSQL's timeline files, partial records and clocks are not modelled.
 

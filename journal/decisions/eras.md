@@ -50,7 +50,7 @@ Now a router pings the primary whenever another seat's link, role or epoch chang
 ## Limits
 
 - A router that has heard nothing of any of the three seats since before the disks were replaced, not even the end of a link, can still drop such a token.
-- If a vouch is for a disk that knows nothing of an earlier vouch, only the clock puts it after that one. Its machine's clock must not be behind the earlier id. [The change stream](stream-eras.md) assumes the same.
+- If a vouch is for a disk that knows nothing of an earlier vouch, and [no router does](sightings.md#vouches-and-clocks), only the clock puts it after that one. Its machine's clock must not be behind the earlier id. [The change stream](stream-eras.md) assumes the same.
 - Release 0.2.0 keeps no eras. A list is dropped when that release saves the seat's state, leads it or votes for it, since a list that is too old would lose confirmed writes. A position with no era compares by its epoch, as before.
   A leader begins a list again once both replicas run this release.
 - The list describes the data beside it. Putting a lost era's `postgres` folder under a later `seat-eras.json` defeats it.
