@@ -27,7 +27,8 @@ It carries on through failovers, and moves to the next --url when a router is lo
 A shard starts after its position in --state, if that has one; else where --after or
 --snapshot says; else at the oldest change retained. A position that is no longer
 retained is an error. With --shard all, a row's lines stay in order when it moves
-between shards. The role must be a member of zoneproof_consumer.`,
+between shards, and a shard that was added since the first run starts at its first
+change. The role must be a member of zoneproof_consumer.`,
 		Example: `  zoneproof changes --url "$ROUTER0" --shard 3
   zoneproof changes --url "$ROUTER0" --url "$ROUTER1" --shard all --snapshot --state search.json`,
 		Args: cobra.NoArgs,

@@ -32,6 +32,8 @@ type Streams struct {
 	// Cluster names the cluster, outside which a position means nothing.
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
+	// Founders counts the first shards, which were not added. Routers before release 0.3.1 don't say.
+	Founders int `json:"founders"`
 	// Moves says that the router takes that argument, as release 0.2.0's doesn't.
 	Moves bool `json:"moves"`
 }

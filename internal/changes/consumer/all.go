@@ -1,14 +1,18 @@
 package consumer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/changes"
+	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/chans"
+	"zoneproof/internal/terse"
 )
 
 // countInterval is how soon a new shard is noticed.
@@ -39,8 +43,18 @@ func (r *Routers) WatchShards(ctx context.Context, found func(shard int)) error 
 type Start struct {
 	After   string
 	Deliver Deliver
-	// New says that the shard has joined since the consumer began. Its oldest change retained must then be its first.
+	// New says that the shard may have joined since the consumer began. It then starts at its first change,
+	// and takes a snapshot that After asks for only if that change has expired.
 	New bool
+}
+
+// firstNew is the first shard that may have joined since a consumer began, if it has saved the places of so many.
+// A founding shard may lack one too, and nothing shows whether the first of its changes are retained.
+func (r *Routers) firstNew(saved int, after string) int {
+	if saved == 0 || r.Founders == 0 && after == calls.Snapshot {
+		return r.Shards
+	}
+	return cmp.Or(r.Founders, saved)
 }
 
 // FollowAll follows every shard, present or future, and delivers each row's lines in order.
@@ -49,15 +63,9 @@ func (r *Routers) FollowAll(ctx context.Context, startOf func(shard int) Start) 
 	o := newOrder()
 	follow := func(shard int) {
 		start := startOf(shard)
-		l, unproved := &lane{order: o, shard: shard, deliver: start.Deliver}, start.New && start.After == ""
+		l := &lane{order: o, shard: shard, deliver: start.Deliver}
 		group.Go(func() error {
-			return r.follow(ctx, shard, start.After, func(b batch) error {
-				if unproved && !b.precedesSteps() {
-					return fmt.Errorf("shard %d has joined, and its first changes are no longer retained: add --snapshot", shard)
-				}
-				unproved = unproved && len(b.lines) == 0
-				return l.take(ctx, b)
-			})
+			return terse.Choose(start.New, r.followNew, r.follow)(ctx, shard, start.After, func(b batch) error { return l.take(ctx, b) })
 		})
 	}
 	for shard := range r.Shards {
@@ -65,6 +73,28 @@ func (r *Routers) FollowAll(ctx context.Context, startOf func(shard int) Start) 
 	}
 	group.Go(func() error { return r.WatchShards(ctx, follow) })
 	return group.Wait()
+}
+
+var errExpired = errors.New("its first changes are no longer retained")
+
+// followNew is follow for a Start that is New.
+func (r *Routers) followNew(ctx context.Context, shard int, after string, take func(batch) error) error {
+	unproved := true
+	err := r.follow(ctx, shard, "", func(b batch) error {
+		if unproved && !b.precedesSteps() {
+			return errExpired
+		}
+		unproved = unproved && len(b.lines) == 0
+		return take(b)
+	})
+	switch {
+	case !errors.Is(err, errExpired):
+		return err
+	case after != calls.Snapshot:
+		return fmt.Errorf("shard %d has joined, and %w: add --snapshot", shard, err)
+	}
+	r.log.Warn("taking a snapshot of a shard that has joined, since "+err.Error(), "shard", shard)
+	return r.follow(ctx, shard, after, take)
 }
 
 // precedesSteps reports whether a batch begins no later than its shard's first step. A shard that has joined has no rows until then.

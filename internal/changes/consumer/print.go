@@ -1,7 +1,6 @@
 package consumer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,10 +47,10 @@ func Print(ctx context.Context, config Config, out io.Writer) error {
 		}
 		defer p.state.close()
 	}
-	known := cmp.Or(p.state.shards(), routers.Shards)
+	firstNew := routers.firstNew(p.state.shards(), config.After)
 	startOf := func(shard int) Start {
 		return Start{
-			After: p.state.start(shard, config.After), New: shard >= known,
+			After: p.state.start(shard, config.After), New: shard >= firstNew && p.state.start(shard, "") == "",
 			Deliver: func(lines []byte, resume string) error { return p.print(shard, lines, resume) },
 		}
 	}

@@ -46,7 +46,8 @@ func NewServer(f Fleet) *Server { return &Server{fleet: f, readers: semaphore.Ne
 
 // Streams answers zoneproof.streams().
 func (s *Server) Streams() (string, error) {
-	text, err := json.Marshal(calls.Streams{Cluster: s.fleet.Topology().Cluster, Shards: s.fleet.Map().Shards(), Moves: true})
+	known := s.fleet.Topology()
+	text, err := json.Marshal(calls.Streams{Cluster: known.Cluster, Shards: s.fleet.Map().Shards(), Founders: len(known.Founders()), Moves: true})
 	return string(text), err
 }
 

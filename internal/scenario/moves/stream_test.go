@@ -26,6 +26,7 @@ import (
 type oneCopy struct {
 	rows, wanted map[string]string
 	state        string
+	updates      int
 	reached      context.CancelFunc
 }
 
@@ -43,6 +44,9 @@ func (c *oneCopy) Write(lines []byte) (int, error) {
 		default:
 			c.rows[string(change.Key)] = string(change.After)
 		}
+		if change.Op == changes.Update {
+			c.updates++
+		}
 	}
 	if maps.Equal(c.rows, c.wanted) {
 		c.reached()
@@ -51,6 +55,10 @@ func (c *oneCopy) Write(lines []byte) (int, error) {
 }
 
 const streamedRows = 40
+
+func (s *stage) fillForStream() {
+	s.exec("CREATE TABLE t (k int PRIMARY KEY, v int);\nSELECT zoneproof.shard_table('t', 'k');\nINSERT INTO t SELECT generate_series(1, %d), 1", streamedRows)
+}
 
 // catchUp runs the command until every row has a version.
 func (c *oneCopy) catchUp(s *stage, version int) {
@@ -84,7 +92,7 @@ func TestTheStreamFollowsRowsThatMove(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, dev.Options{Shards: 2}).Steady()
 	s := stageOn(t, c.Shared, 0)
-	s.exec("CREATE TABLE t (k int PRIMARY KEY, v int);\nSELECT zoneproof.shard_table('t', 'k');\nINSERT INTO t SELECT generate_series(1, %d), 1", streamedRows)
+	s.fillForStream()
 	checker, err := audit.Start(t.Context(), []string{c.URL(0)}, audit.Rules{})
 	require.NoError(t, err)
 	defer checker.Stop()
@@ -110,4 +118,20 @@ func TestTheStreamFollowsRowsThatMove(t *testing.T) {
 	resumed.catchUp(s, 3)
 	(&oneCopy{rows: map[string]string{}}).catchUp(s, 3)
 	require.NoError(t, checker.Check(t.Context(), time.Minute, nil))
+}
+
+func TestAConsumerThatResumesGetsEveryChangeOfANewShard(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, dev.Options{Shards: 2}).Steady()
+	s := stageOn(t, c.Shared, 0)
+	s.fillForStream()
+	resumed := &oneCopy{rows: map[string]string{}, state: filepath.Join(t.TempDir(), "state")}
+	resumed.catchUp(s, 1)
+
+	c.StartShard()
+	require.NoError(t, s.join(2))
+	s.finish(s.start("split(0, 2, 0.5, %s)", patient))
+	s.exec("UPDATE t SET v = 2;\nUPDATE t SET v = 3")
+	resumed.catchUp(s, 3)
+	require.Equal(t, 2*streamedRows, resumed.updates)
 }
