@@ -25,8 +25,12 @@ import (
 // holds those on the primary until the copy is complete.
 const pinSQL = `SELECT pg_copy_logical_replication_slot(slot_name, ` + twinName + `, true)
 		FROM pg_replication_slots
-		WHERE slot_name = '` + Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL;
+		WHERE slot_name = '` + Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL
+			AND pg_stat_file('` + UnripeFile + `', true) IS NULL;
 	SELECT restart_lsn || ' ' || catalog_xmin || ' ' || (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int)` + ofTwin
+
+// UnripeFile lies in the data directory while the node is making Slot, which takes longer than PostgreSQL thinks.
+const UnripeFile = "global/pgsql_tmp.unripe"
 
 const (
 	twinName = "'zoneproof_twin_' || pg_backend_pid()"

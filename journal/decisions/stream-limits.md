@@ -15,3 +15,11 @@ These were weighed and kept. In each a consumer is told, or loses nothing.
 | A `json` value keeps its text | Any parser that keeps the last of two equal keys reads the same value. `to_jsonb` fails on some `json`, such as `\u0000`, which would stop the stream. And released lines must stay the same, byte for byte |
 
 A restore to any moment needs a backup of the WAL, which is a feature and not part of this release.
+
+## Weighed again
+
+- **Expiry.** The contract has a consumer start at "the oldest change retained", and makes an expired position an error. To keep all for a stalled consumer would break F12. It stays.
+- **`rows_changed`.** The contract has it for DDL. For a rewrite, PostgreSQL's output plugin is given no rows. To read them from the table instead would not give the same lines on every seat, or at a later time (F3).
+  `shard_table` only puts rows on other shards, so no write lacks a line there.
+- **Another shard's position** is accepted only where both shards have a line at it. To tell those apart, a line's position would have to name its shard. But a seat of an earlier release may decode the same
+  commit during an upgrade or after a rollback, and must give the same bytes. `zoneproof changes --state` keeps positions by shard, and so can't mix them up.

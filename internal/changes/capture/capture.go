@@ -159,8 +159,9 @@ type term struct {
 	// slotUse is held by whoever may move or replace the slot.
 	slotUse sync.Mutex
 	decoder atomic.Pointer[decode.Decoder]
-	// advanced is when the slot last was, and is guarded by slotUse.
+	// advanced is when the slot last was, and fileless a place where it is known to restart with no file. Both are guarded by slotUse.
 	advanced time.Time
+	fileless wal.LSN
 	// stall belongs to the job that extends the log.
 	stall stall
 	// fed says that the log has a source at work.
@@ -206,6 +207,7 @@ func (c *Capture) runTerm(ctx context.Context, d *duty.Duty, own *session) {
 	}
 	if d.Primary != nil {
 		run("help a peer make its slot", t.nudge)
+		run("end the writes that hold up a second slot", t.hasten)
 		run("bound the WAL that the slot holds", t.brake)
 	}
 }
@@ -249,6 +251,10 @@ func (t *term) insist(ctx context.Context, name string, job func(context.Context
 		return err
 	})
 	return done
+}
+
+func (t *term) wal() decode.WAL {
+	return decode.WAL{Dir: wal.Dir(t.Postgres.Data.WALDir()), Epoch: t.duty.Status.Epoch}
 }
 
 func (t *term) durable() wal.LSN {

@@ -361,15 +361,20 @@ func TestAPrimaryThatWasJustRebuiltSparesItsPeersSlots(t *testing.T) {
 	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
 }
 
+func (s *shard) stopWalsender() (pid int) {
+	value, err := s.beneath(s.Primary(0).Name, "SELECT active_pid"+ofSlot)
+	require.NoError(s.t, err)
+	pid, err = strconv.Atoi(value)
+	require.NoError(s.t, err)
+	s.Signal(pid, syscall.SIGSTOP)
+	return pid
+}
+
 func TestLaggingDecodingSlowsWrites(t *testing.T) {
 	s := startShard(t, map[string]string{"max_slot_wal_keep_size": "64MB", "max_wal_size": "16MB"})
 	s.write(1)
 	s.awaitLogs(1, nodes...)
-	value, err := s.beneath(s.Primary(0).Name, "SELECT active_pid"+ofSlot)
-	require.NoError(t, err)
-	walsender, err := strconv.Atoi(value)
-	require.NoError(t, err)
-	s.Signal(walsender, syscall.SIGSTOP)
+	walsender := s.stopWalsender()
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); {
 		s.write(200)
 	}

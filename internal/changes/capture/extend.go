@@ -67,7 +67,7 @@ func (t *term) decode(ctx context.Context) error {
 		return err
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
-		Connect: t.Postgres.Connect, Shard: t.Shard, From: tip, TempDir: filepath.Dir(t.Dir),
+		Connect: t.Postgres.Connect, WAL: t.wal(), Shard: t.Shard, From: tip, TempDir: filepath.Dir(t.Dir),
 		Durable: t.durable, AwaitDurable: t.awaitDurable, Pace: t.pace, Emit: t.log.Append,
 	})
 	if err != nil {

@@ -41,6 +41,9 @@ func (v view) choose(tip changes.Position) plan {
 	case continues:
 		return plan{source: peerLog, peer: best}
 	case best >= 0:
+		if other := v.peers[1-best]; tip == (changes.Position{}) && v.present(1-best) && other.leadsUpTo(v.peers[best]) {
+			best = 1 - best
+		}
 		return plan{source: refill, peer: best}
 	case !own.Leads || own.Confirmed == 0:
 		return plan{}
@@ -48,6 +51,11 @@ func (v view) choose(tip changes.Position) plan {
 		return plan{source: lost}
 	}
 	return plan{source: stranded}
+}
+
+// leadsUpTo says that a log has lines from before another's, as it does if that one has dropped a damaged part.
+func (s state) leadsUpTo(later state) bool {
+	return s.hasLog() && s.Floor.Before(later.Floor) && !s.Flushed.Before(later.Floor)
 }
 
 func (v view) present(peer int) bool { return v.peers[peer].Epoch == v.own.Epoch }

@@ -36,19 +36,21 @@ func TestChoose(t *testing.T) {
 		own, a, b state
 		want      plan
 	}{
-		"a primary decodes":                  {leading(able), state{}, state{}, plan{source: ownSlot}},
-		"a replica copies the primary's log": {able, able, leading(able), plan{source: peerLog, peer: 1}},
-		"it waits to hear from the primary":  {able, able, absent(leading(able)), plan{}},
-		"it decodes for one with no slot":    {able, leading(slotless), able, plan{source: ownSlot}},
-		"which copies its log":               {leading(late), absent(able), able, plan{source: peerLog, peer: 1}},
-		"a longer log is worth copying":      {leading(late), seat(8, 840, 0), slotless, plan{source: peerLog}},
-		"a new seat takes the primary's":     {empty, able, leading(able), plan{source: refill, peer: 1}},
-		"a seat left behind decodes":         {able, leading(seat(960, 1600, 1200)), state{}, plan{source: ownSlot}},
-		"or uses the other replica's":        {late, leading(seat(960, 1600, 1200)), seat(8, 1600, 0), plan{source: peerLog, peer: 1}},
-		"or gives up its own":                {late, leading(seat(960, 1600, 1200)), state{}, plan{source: refill}},
-		"an absent seat might still help":    {leading(late), slotless, absent(able), plan{source: stranded}},
-		"no seat can":                        {leading(late), slotless, empty, plan{source: lost}},
-		"only a primary gives up":            {late, leading(slotless), slotless, plan{}},
+		"a primary decodes":                   {leading(able), state{}, state{}, plan{source: ownSlot}},
+		"a replica copies the primary's log":  {able, able, leading(able), plan{source: peerLog, peer: 1}},
+		"it waits to hear from the primary":   {able, able, absent(leading(able)), plan{}},
+		"it decodes for one with no slot":     {able, leading(slotless), able, plan{source: ownSlot}},
+		"which copies its log":                {leading(late), absent(able), able, plan{source: peerLog, peer: 1}},
+		"a longer log is worth copying":       {leading(late), seat(8, 840, 0), slotless, plan{source: peerLog}},
+		"a new seat takes the primary's":      {empty, able, leading(able), plan{source: refill, peer: 1}},
+		"or first one that goes further back": {empty, able, leading(seat(640, 800, 720)), plan{source: refill}},
+		"unless that one ends too early":      {empty, able, leading(seat(960, 1600, 1200)), plan{source: refill, peer: 1}},
+		"a seat left behind decodes":          {able, leading(seat(960, 1600, 1200)), state{}, plan{source: ownSlot}},
+		"or uses the other replica's":         {late, leading(seat(960, 1600, 1200)), seat(8, 1600, 0), plan{source: peerLog, peer: 1}},
+		"or gives up its own":                 {late, leading(seat(960, 1600, 1200)), state{}, plan{source: refill}},
+		"an absent seat might still help":     {leading(late), slotless, absent(able), plan{source: stranded}},
+		"no seat can":                         {leading(late), slotless, empty, plan{source: lost}},
+		"only a primary gives up":             {late, leading(slotless), slotless, plan{}},
 	} {
 		require.Equal(t, c.want, view{own: c.own, peers: [2]state{c.a, c.b}}.choose(c.own.Flushed), name)
 	}

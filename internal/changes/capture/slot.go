@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
+	"os"
 	"sync"
 	"time"
 
@@ -43,6 +43,9 @@ type slot struct {
 }
 
 func (t *term) inspect(ctx context.Context) (s slot, _ error) {
+	if t.isUnripe() {
+		return s, nil
+	}
 	row, err := t.session.row(ctx, inspectSQL)
 	if err != nil || row == nil {
 		return s, err
@@ -130,9 +133,12 @@ func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
 	}
 	v, _ := t.board.read()
 	confirmed, target := v.own.Confirmed, v.releasable()
+	doubted := decoder == nil && t.doubts(v.own.Restart)
 	switch {
 	case confirmed == 0 && decoder == nil:
 		return 0, cmp.Or(t.replaceSlot(ctx), errReplanned)
+	case doubted:
+		target = max(target, confirmed)
 	case confirmed == 0 || target <= confirmed:
 		return syncEvery / 4, nil
 	case decoder != nil:
@@ -148,8 +154,25 @@ func (t *term) tendSlot(ctx context.Context) (rest time.Duration, _ error) {
 	}
 	started := time.Now()
 	err := decode.AdvanceSlot(ctx, t.Postgres.Connect, target)
-	t.advanced = time.Now()
-	return restAfter(time.Since(started)), errors.Join(err, t.reinspect(ctx))
+	if t.advanced = time.Now(); err == nil && doubted {
+		t.fileless = v.own.Restart
+	}
+	return restAfter(time.Since(started)), t.judgeSlot(ctx, err)
+}
+
+// doubts says that only a walsender can tell whether the slot is sound, since one that has yet to move needs no file.
+func (t *term) doubts(restart wal.LSN) bool {
+	_, err := os.Stat(t.Postgres.Data.Path(decode.RestartFile(restart)))
+	return err != nil && restart != t.fileless
+}
+
+// judgeSlot takes a walsender's outcome, and leaves on the board what has become of the slot. It needs slotUse.
+func (t *term) judgeSlot(ctx context.Context, outcome error) error {
+	if errors.Is(outcome, decode.ErrUnsound) {
+		t.Log.Warn("this seat will make a new slot for the change stream", "why", outcome)
+		outcome = errors.Join(outcome, t.dropSlot(ctx))
+	}
+	return errors.Join(outcome, t.reinspect(ctx))
 }
 
 func restAfter(advance time.Duration) time.Duration {
@@ -164,43 +187,6 @@ func (v view) worthAdvancing(since time.Duration) bool {
 	source := v.peers[chosen.peer]
 	return chosen.source == peerLog && (source.Restart > v.own.Restart || source.Xmin > v.own.Xmin) &&
 		(v.releasable() > v.own.Confirmed+advanceBytes || since > advanceEvery)
-}
-
-// dropSlot and replaceSlot need slotUse.
-func (t *term) dropSlot(ctx context.Context) error {
-	_, err := t.session.row(ctx, "SELECT pg_terminate_backend(active_pid, 1000), pg_drop_replication_slot(slot_name) "+
-		"FROM pg_replication_slots WHERE slot_name = '"+postgres.Slot+"'")
-	return err
-}
-
-// replaceSlot waits for the open write transactions.
-func (t *term) replaceSlot(ctx context.Context) error {
-	// A new slot starts out holding all that the horizon does, and a standby's is lost
-	// if the primary prunes any of that.
-	if err := errors.Join(t.dropSlot(ctx), t.raiseHorizon(ctx)); err != nil {
-		return err
-	}
-	return decode.CreateSlot(ctx, t.Postgres.Connect)
-}
-
-// remakeSlot also tells the number of the last definition before the new slot.
-func (t *term) remakeSlot(ctx context.Context) (slot, uint64, error) {
-	// The lock waits for DDL whose commit is in the WAL, and not yet visible.
-	const lastSQL = "LOCK zoneproof.ddl IN SHARE MODE; SELECT coalesce(max(number), 0) FROM zoneproof.definitions"
-	before, err := t.session.row(ctx, lastSQL)
-	if err == nil {
-		err = t.replaceSlot(ctx)
-	}
-	if err != nil {
-		return slot{}, 0, err
-	}
-	after, err := t.session.row(ctx, lastSQL)
-	if err != nil || after[0] != before[0] {
-		return slot{}, 0, errors.Join(errors.New("the tables changed while the slot was made"), err)
-	}
-	number, err := strconv.ParseUint(after[0], 10, 64)
-	s, inspectErr := t.inspect(ctx)
-	return s, number, errors.Join(err, inspectErr)
 }
 
 // session is a connection of the node's own, opened when it is needed.

@@ -47,7 +47,7 @@ func (t *term) attempt(ctx context.Context) error {
 		t.Log.Error("consumers of the change stream must take a new snapshot", "err", err)
 	}
 	if ctx.Err() == nil {
-		err = errors.Join(err, t.reinspect(ctx))
+		err = t.judgeSlot(ctx, err)
 	}
 	return err
 }

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
@@ -44,6 +43,7 @@ func (connect Connect) replicating(ctx context.Context) (*pgconn.PgConn, error) 
 // Config says what to decode, and for whom.
 type Config struct {
 	Connect Connect
+	WAL     WAL
 	Shard   int
 	// From is the tip to go on from. A standby must have replayed that far.
 	From changes.Tip
@@ -61,8 +61,10 @@ type Config struct {
 
 // Decoder reads postgres.Slot.
 type Decoder struct {
-	config Config
-	feed   *feed
+	config  Config
+	feed    *feed
+	pid     uint32 // the walsender's
+	footing *footing
 	translator
 
 	durable wal.LSN
@@ -72,7 +74,7 @@ type Decoder struct {
 	emittedAt time.Time
 }
 
-// Open starts a walsender. Nothing else may move or replace the slot meanwhile.
+// Open starts a walsender. Nothing else may move or replace the slot meanwhile. Like Run, it may end with ErrOmitted.
 func Open(ctx context.Context, config Config) (*Decoder, error) {
 	conn, err := config.Connect.replicating(ctx)
 	if err != nil {
@@ -80,21 +82,12 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 	}
 	defer func() { _ = conn.Conn().Close() }()
 	start := config.From.Through.Resume()
-	// PostgreSQL would silently start later.
-	results, err := conn.Exec(ctx, fmt.Sprintf(
-		"SELECT FROM pg_replication_slots WHERE slot_name = '%s' AND confirmed_flush_lsn <= '%s'", postgres.Slot, start)).ReadAll()
-	if err != nil {
-		return nil, err
-	}
-	if len(results[0].Rows) == 0 {
-		return nil, fmt.Errorf("the slot is gone, or past %s", start)
-	}
 	// A commit is decoded before queries see it, and a replica may have copied lines that it has yet to replay.
 	if rows, err := query(ctx, conn, fmt.Sprintf(
 		"SELECT FROM zoneproof.definitions HAVING coalesce(max(number), 0) < %d", config.From.Definitions)); err != nil || len(rows) > 0 {
 		return nil, errors.Join(fmt.Errorf("definition %d of the tables cannot be read yet", config.From.Definitions), err)
 	}
-	d := &Decoder{config: config, emitted: config.From.Through}
+	d := &Decoder{config: config, pid: conn.PID(), emitted: config.From.Through}
 	d.translator = translator{
 		lines: newLines(config.Shard, config.From, d.emit), defined: config.From.Definitions, tenure: config.From.Tenure,
 		relations: map[uint32]*relation{}, tempDir: config.TempDir,
@@ -102,8 +95,23 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 	if d.definitions, err = loadDefinitions(ctx, conn, d.defined); err != nil {
 		return nil, err
 	}
+	if d.footing, err = seekFooting(ctx, conn, start); err != nil {
+		return nil, err
+	}
+	var end wal.LSN
+	if err := scanRow(ctx, conn, "SELECT "+walEndSQL, &end); err != nil {
+		return nil, err
+	}
 	if err := conn.SyncConn(ctx); err != nil { // or pgconn may still be reading
 		return nil, err
+	}
+	if h := config.WAL.findHazard(ctx, d.footing, end); h != nil {
+		// If an earlier transaction fails, the walsender will stop at that one.
+		err := d.passHazard(ctx, h)
+		if e, ok := errors.AsType[*pgconn.PgError](err); !ok || !recurs(e) {
+			d.closeHeld()
+			return nil, err
+		}
 	}
 	command, _ := startAt(start).Encode(nil)
 	if _, err := conn.Conn().Write(command); err != nil {
@@ -115,18 +123,14 @@ func Open(ctx context.Context, config Config) (*Decoder, error) {
 
 // Confirm lets the slot advance. Any goroutine may call it.
 func (d *Decoder) Confirm(lsn wal.LSN) error {
-	message, _ := confirmation(lsn).Encode(nil)
+	message, _ := confirmation(lsn, false).Encode(nil)
 	return d.feed.send(message)
 }
 
 // Run decodes until an error, and ends the walsender as soon as ctx ends.
 func (d *Decoder) Run(ctx context.Context) error {
 	defer link.CloseWith(ctx, d.feed)()
-	defer func() {
-		for _, h := range d.held {
-			h.close()
-		}
-	}()
+	defer d.closeHeld()
 	for {
 		pace := d.config.Pace()
 		arrived, err := d.feed.fill(pace)
@@ -142,25 +146,57 @@ func (d *Decoder) Run(ctx context.Context) error {
 	}
 }
 
+func (d *Decoder) closeHeld() {
+	for _, h := range d.held {
+		h.close()
+	}
+}
+
 func (d *Decoder) take(ctx context.Context, kind byte, body []byte, pace time.Duration) error {
+	if kind == 'd' {
+		return d.takeData(ctx, body, pace)
+	}
+	if kind != 'E' && kind != 'N' {
+		return nil
+	}
+	var report pgproto3.ErrorResponse
+	if err := report.Decode(body); err != nil {
+		return err
+	}
+	if kind == 'N' {
+		return d.footing.hear((*pgproto3.NoticeResponse)(&report))
+	}
+	return d.fail(ctx, pgconn.ErrorResponseToPgError(&report))
+}
+
+func (d *Decoder) takeData(ctx context.Context, body []byte, pace time.Duration) error {
+	if err := d.footing.admit(body); err != nil {
+		return err
+	}
 	const payloadAt = 25
 	switch passed, keepalive := asKeepalive(body); {
-	case kind == 'E':
-		return d.fail(ctx, body)
-	case kind != 'd':
-		return nil
 	case keepalive && !d.inTransaction():
 		d.passed = passed
 		return d.flushIfOlder(pace)
 	case len(body) <= payloadAt || body[0] != 'w':
 		return nil
 	}
-	if err := d.translate(body[payloadAt:]); err != nil {
+	return d.takeMessage(ctx, body[payloadAt:], pace)
+}
+
+// takeMessage takes one of pgoutput's.
+func (d *Decoder) takeMessage(ctx context.Context, message []byte, pace time.Duration) error {
+	if err := d.translate(message); err != nil {
 		return err
 	}
 	if !d.inTransaction() {
 		return d.flushIfOlder(pace)
 	}
+	return d.awaitCommit(ctx)
+}
+
+// awaitCommit returns once the transaction at hand is durable.
+func (d *Decoder) awaitCommit(ctx context.Context) error {
 	if d.at.Commit < d.durable {
 		return nil
 	}
@@ -172,19 +208,6 @@ func (d *Decoder) take(ctx context.Context, kind byte, body []byte, pace time.Du
 		return err
 	}
 	return d.config.AwaitDurable(ctx, d.at.Commit)
-}
-
-// fail takes the error with which the walsender stops.
-func (d *Decoder) fail(ctx context.Context, body []byte) error {
-	var response pgproto3.ErrorResponse
-	if err := response.Decode(body); err != nil {
-		return err
-	}
-	err := pgconn.ErrorResponseToPgError(&response)
-	if d.inTransaction() && strings.Contains(err.Where, "in the change callback") && isRowsFault(err) {
-		return d.omitRest(ctx, err)
-	}
-	return err
 }
 
 // rest hands over all that it can, and waits for the walsender.

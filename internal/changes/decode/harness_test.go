@@ -58,6 +58,10 @@ func (s *shard) lsn(sql string) wal.LSN {
 	return lsn
 }
 
+func (s *shard) wal() decode.WAL {
+	return decode.WAL{Dir: wal.Dir(s.Data.WALDir()), Epoch: pgtest.Epoch}
+}
+
 // flushed writes a barrier, as the gate does.
 func (s *shard) flushed() wal.LSN {
 	return s.lsn("SELECT pg_logical_emit_message(true, 'zoneproof.barrier', '')")
@@ -116,10 +120,14 @@ func (s *shard) decode(from changes.Tip, durable wal.LSN) (blocks []changes.Bloc
 	return blocks
 }
 
-func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.Block)) error {
+func (s *shard) awaitIdleSlot() {
 	require.Eventually(s.t, func() bool {
 		return pgtest.Value(s.t, s.node, "SELECT bool_or(active) FROM pg_replication_slots WHERE plugin = 'pgoutput'") == "f"
 	}, time.Minute, time.Millisecond)
+}
+
+func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.Block)) error {
+	s.awaitIdleSlot()
 	ctx, cancel := context.WithTimeout(s.t.Context(), 5*time.Minute)
 	defer cancel()
 	var reached atomic.Bool
@@ -128,7 +136,7 @@ func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.B
 		cancel()
 	}
 	decoder, err := decode.Open(ctx, decode.Config{
-		Connect: s.Connect, Shard: 3, From: from, TempDir: s.t.TempDir(),
+		Connect: s.Connect, WAL: s.wal(), Shard: 3, From: from, TempDir: s.t.TempDir(),
 		Durable:      func() wal.LSN { return durable },
 		AwaitDurable: func(context.Context, wal.LSN) error { stop(); return context.Canceled },
 		Pace:         func() time.Duration { return time.Millisecond },

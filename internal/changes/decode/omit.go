@@ -50,6 +50,25 @@ func isRowsFault(e *pgconn.PgError) bool {
 		slices.ContainsFunc([]string{dataException, wrongType, pastLimit, unsupported}, func(class string) bool { return strings.HasPrefix(e.Code, class) })
 }
 
+// recurs says that every seat's walsender fails so, at the same change.
+func recurs(e *pgconn.PgError) bool {
+	return isTangled(e) || strings.Contains(e.Where, "in the change callback") && isRowsFault(e)
+}
+
+// fail takes the error with which the walsender stops.
+func (d *Decoder) fail(ctx context.Context, cause *pgconn.PgError) error {
+	switch {
+	case d.inTransaction() && recurs(cause):
+	case isTangled(cause) && d.footing.firm:
+		if err := d.beginUnsent(ctx); err != nil {
+			return errors.Join(cause, err)
+		}
+	default:
+		return orUnsound(cause)
+	}
+	return d.omitRest(ctx, cause)
+}
+
 // omitRest ends a transaction in which the walsender failed. PostgreSQL can skip no
 // single row, nor say which tables the rest would have changed, so each gets a line.
 func (d *Decoder) omitRest(ctx context.Context, cause error) error {

@@ -36,7 +36,7 @@ func TestASilentWalsenderThatIsBehindIsWoken(t *testing.T) {
 	defer stop()
 	go func() { _ = d.Run(ctx) }()
 
-	want, _ := confirmation(0).Encode(nil)
+	want, _ := confirmation(0, false).Encode(nil)
 	got := make([]byte, len(want))
 	require.NoError(t, walsender.SetReadDeadline(time.Now().Add(time.Minute)))
 	_, err = io.ReadFull(walsender, got)

@@ -2,6 +2,7 @@ package decode
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,6 +95,18 @@ func query(ctx context.Context, conn *pgconn.PgConn, sql string) ([][][]byte, er
 		return nil, err
 	}
 	return results[len(results)-1].Rows, nil
+}
+
+var errNoRow = errors.New("there is none")
+
+// scanRow reads the last statement's first row, whose values have no spaces.
+func scanRow(ctx context.Context, conn *pgconn.PgConn, sql string, into ...any) error {
+	rows, err := query(ctx, conn, sql)
+	if err != nil || len(rows) == 0 {
+		return cmp.Or(err, errNoRow)
+	}
+	_, err = fmt.Sscan(string(bytes.Join(rows[0], []byte(" "))), into...)
+	return err
 }
 
 // PID is that of the snapshot's backend.

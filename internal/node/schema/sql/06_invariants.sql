@@ -104,6 +104,11 @@ BEGIN
     ELSIF t.relreplident <> 'f' THEN
         PERFORM zoneproof.refuse(format('%s must keep REPLICA IDENTITY FULL', t.name), 'Logical decoding needs whole rows.');
     END IF;
+    -- The cleanup of rows that died before a table became a catalog would cost both replicas their slots (rule 15).
+    -- One that an earlier release let through holds up only the statements that alter it.
+    PERFORM zoneproof.refuse(format('%s cannot have the option user_catalog_table', t.name), 'Leave it out, or RESET it. Only output plugins use it.')
+    FROM pg_class WHERE oid = t.relid AND reloptions IS NOT NULL AND age(xmin) <= 0
+        AND (SELECT option_value FROM pg_options_to_table(reloptions) WHERE option_name = 'user_catalog_table')::boolean;
     PERFORM zoneproof.verify_constraints(t);
     IF (t.key IS NOT NULL OR t.copied) AND zoneproof.shard_count() > 1 THEN
         IF t.relnatts > t.columns THEN

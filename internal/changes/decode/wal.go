@@ -1,0 +1,45 @@
+package decode
+
+import (
+	"context"
+	"fmt"
+
+	"zoneproof/internal/wal"
+)
+
+// WAL is the seat's, as the primary of an epoch has it.
+type WAL struct {
+	Dir   wal.Dir
+	Epoch wal.Epoch
+}
+
+// commit is a transaction's record.
+type commit struct {
+	start wal.LSN
+	// xids are its own, and then those of its subtransactions.
+	xids []uint32
+}
+
+// asCommit is nil for any other record.
+func asCommit(record *wal.Record) *commit {
+	var xids []uint32
+	if record.Ending(func(xid uint32) { xids = append(xids, xid) }, func(wal.File) {}); xids == nil {
+		return nil
+	}
+	return &commit{start: record.Start, xids: xids}
+}
+
+// walEndSQL gives how far a walsender can read, as a number.
+const walEndSQL = "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'"
+
+// scan visits the records between the ends of two, until visit returns false. The later end must be on disk.
+func (w WAL) scan(ctx context.Context, from, to wal.LSN, visit func(*wal.Record) bool) error {
+	follower, end := w.Dir.Follow(wal.Position{Epoch: w.Epoch, LSN: from}), wal.Position{Epoch: w.Epoch, LSN: to}
+	defer follower.Close()
+	for more := true; more && follower.Behind(end) && ctx.Err() == nil; {
+		if err := follower.Step(end, func(record *wal.Record, _ wal.Epoch) { more = more && visit(record) }); err != nil {
+			return fmt.Errorf("read the WAL from %s: %w", from, err)
+		}
+	}
+	return ctx.Err()
+}

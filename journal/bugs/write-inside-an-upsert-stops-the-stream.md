@@ -1,0 +1,27 @@
+# One INSERT stopped the stream for good
+
+**Found by** an independent tester of the change stream. The developer found the crash, by reading PostgreSQL's `reorderbuffer.c`.
+
+**How it showed.** An index's function, falsely marked `IMMUTABLE`, wrote a row during an `INSERT ON CONFLICT`. Decoding then stalled at that commit on every seat.
+If the function deletes a row, and the inserted one has a large value, the walsender crashes instead, and PostgreSQL with it.
+
+**Cause.** PostgreSQL's decoder takes it that nothing comes between a speculative insert and its confirmation. It fails outside the output plugin, and the node omitted only what failed inside.
+
+**Fix** (`decode/tangle.go`). The rest of such a transaction is omitted, with lines that ask for a new snapshot. If none of it had been sent, `sent_lsn` and the WAL tell which commit it was.
+
+A crash can't be answered afterwards, so each decoder first searches the WAL ahead of it for such a delete. If there is one, it decodes up to there by SQL, which can be told where to stop, and omits
+that transaction whole. A replica that moves its slot now decodes nothing at all.
+
+| Other options | Why not |
+|---|---|
+| Omit whatever fails again and again | A seat's damaged catalog does that too, and another seat could decode it |
+| Refuse the index | A function's body can hide a write, and most such indexes are sound |
+| Run the function read-only | PostgreSQL lets no function's `SET` do that, and a wrapper would keep queries from matching the index |
+
+**Cost.** A decoder that starts reads its WAL once more.
+
+**Still open.** A walsender that is already running meets the delete before the node can. So each such transaction costs one crash of the primary's PostgreSQL, and a failover. A consumer that
+had got some lines of that very transaction may then get 22023. The cure is one check for null in PostgreSQL.
+
+**Tests.** `TestAWriteInsideAnUpsertHoldsUpNothing`, `TestOnlyATangledDeleteIsPassedOver`, `TestTheStreamOutlastsATransactionThatCrashesItsWalsender`.
+`TestATangledDeleteCrashesNoWalsender` shows what is open.
