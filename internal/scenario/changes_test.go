@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -190,4 +191,21 @@ func TestStreamSnapshotJoinsConcurrentWrites(t *testing.T) {
 	stop()
 	writers.Wait()
 	require.NoError(t, replay.Check(t.Context(), patience, nil))
+}
+
+func TestStreamEndsOnASignalThoughItsReaderHasStalled(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	s.insert(5000)
+	state := filepath.Join(t.TempDir(), "state")
+	stream := s.tail(s.p, "--state", state)
+	require.Equal(t, changes.Schema, stream.next().Op)
+	stream.requireInserts(1, 101)
+	time.Sleep(moment) // for the pipe to fill
+	defer time.AfterFunc(patience, func() { _ = stream.cmd.Process.Kill() }).Stop()
+	stream.stop()
+	rest, err := io.ReadAll(stream.lines)
+	require.NoError(t, err)
+	last, err := changes.LastLine(rest).Decode()
+	require.NoError(t, err, "it leaves whole lines")
+	require.False(t, changes.Position{Commit: last.Position.Commit, Ordinal: last.Position.Ordinal + 1}.Before(s.tail(s.p, "--state", state).next().Position))
 }

@@ -1,6 +1,7 @@
 package consumer
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -15,6 +16,7 @@ import (
 type output struct {
 	mu      sync.Mutex // guards w
 	w       io.Writer
+	piped   bool
 	written atomic.Int64
 	// unsynced is the first failure to sync. Linux reports one only once,
 	// and then drops those pages, so a later sync that succeeds proves nothing.
@@ -31,9 +33,35 @@ type file interface {
 func (o *output) write(lines []byte) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	n, err := o.w.Write(lines)
-	o.written.Add(int64(n))
-	return err
+	for len(lines) > 0 {
+		n, err := o.w.Write(o.piece(lines))
+		if o.written.Add(int64(n)); err != nil {
+			return err
+		}
+		lines = lines[n:]
+	}
+	return nil
+}
+
+// piece is what to write next. A pipe takes a small one whole or not at all, so a write that is abandoned leaves no half of a short line.
+func (o *output) piece(lines []byte) []byte {
+	const atomicBytes = 4096
+	if !o.piped || len(lines) <= atomicBytes {
+		return lines
+	}
+	if end := max(bytes.LastIndexByte(lines[:atomicBytes], '\n'), bytes.IndexByte(lines, '\n')); end >= 0 {
+		return lines[:end+1]
+	}
+	return lines
+}
+
+func isPipe(w io.Writer) bool {
+	f, ok := w.(file)
+	if !ok {
+		return false
+	}
+	info, err := f.Stat()
+	return err == nil && info.Mode().Type() == os.ModeNamedPipe
 }
 
 // taken returns how many bytes, at least, a file has on its disk, or the reader of a pipe or a socket has read.

@@ -40,7 +40,7 @@ func Print(ctx context.Context, config Config, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	p := &printer{out: output{w: out}}
+	p := &printer{out: output{w: out, piped: isPipe(out)}}
 	if config.StatePath != "" {
 		if p.state, err = openState(config.StatePath, routers.Cluster); err != nil {
 			return err
@@ -55,18 +55,36 @@ func Print(ctx context.Context, config Config, out io.Writer) error {
 		}
 	}
 	group, running := errgroup.WithContext(ctx)
-	group.Go(func() error {
+	follow := func() error {
 		if config.Shard == AllShards {
 			return routers.FollowAll(running, startOf)
 		}
 		start := startOf(config.Shard)
 		return routers.Follow(running, config.Shard, start.After, start.Deliver)
-	})
+	}
+	group.Go(func() error { return unlessStuck(ctx, follow) })
 	group.Go(func() error { return p.keepSaving(running) })
 	if err = group.Wait(); ctx.Err() != nil && errors.Is(err, ctx.Err()) || errors.Is(err, p.out.unsynced) {
 		err = nil // the last save reports a failed sync
 	}
 	return errors.Join(err, p.finish())
+}
+
+// unlessStuck abandons work that long outlasts ctx. Nothing can interrupt a write to a reader that has stalled.
+func unlessStuck(ctx context.Context, work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(lastReadPatience):
+		return ctx.Err()
+	}
 }
 
 // printer keeps the state behind what was taken of the output.
