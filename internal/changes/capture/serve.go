@@ -160,7 +160,7 @@ func (c *Capture) sendSnapshot(ctx context.Context, conn net.Conn, out *outlet, 
 	})
 
 	c.waiting.Add(1)
-	snapshot, err := decode.TakeSnapshot(ctx, c.Postgres.Connect)
+	snapshot, err := decode.TakeSnapshot(ctx, c.Postgres.Connect, t.wal())
 	if c.waiting.Add(-1); err != nil {
 		return none, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/decode"
+	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
 )
@@ -96,12 +99,12 @@ func TestASnapshotErasesNoCommitThatIsUnderWay(t *testing.T) {
 		pgtest.Query(t, conn, fmt.Sprintf("BEGIN; INSERT INTO public.orders VALUES (%d)", id))
 		return conn
 	}
-	// A new slot waits for two rounds of open writes. The checkout begins after those.
+	// The snapshot waits for this one. The checkout begins later, and its commit is passed by this one's.
 	first := open(1)
 	var lines []byte
 	taken := make(chan error, 1)
 	go func() {
-		snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect)
+		snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect, s.wal())
 		if err == nil {
 			err = snapshot.Emit(context.Background(), 3, func(block changes.Block) error {
 				lines = append(lines, block.Body()...)
@@ -111,20 +114,91 @@ func TestASnapshotErasesNoCommitThatIsUnderWay(t *testing.T) {
 		}
 		taken <- err
 	}()
-	s.awaitBlockedBy(first)
-	second := open(2)
+	s.awaitSnapshotsWait()
+	bystander, checkout := open(4), open(2)
+	pgtest.Query(t, bystander, "SAVEPOINT s; INSERT INTO public.orders VALUES (5)")
+	pgtest.Query(t, checkout, "SAVEPOINT s; INSERT INTO public.orders VALUES (3)")
+	thaw, committed := s.holdCommit(checkout)
 	pgtest.Query(t, first, "COMMIT")
-	s.awaitBlockedBy(second)
-	thaw, committed := s.holdCommit(open(3))
-	pgtest.Query(t, second, "COMMIT")
 
 	s.await("query LIKE '%pg_visible_in_snapshot%'", func() bool { return len(taken) > 0 })
 	time.Sleep(200 * time.Millisecond) // for a snapshot that only seems to wait
+	pgtest.Query(t, bystander, "COMMIT")
 	thaw()
 	require.NoError(t, <-committed)
 	require.NoError(t, <-taken)
-	require.Equal(t, "{1,2,3}", pgtest.Value(t, s.node, "SELECT array_agg(id ORDER BY id) FROM public.orders"))
-	require.Len(t, parse(t, lines), 4, "a definition and three rows")
+	require.Equal(t, "{1,2,3,4,5}", pgtest.Value(t, s.node, "SELECT array_agg(id ORDER BY id) FROM public.orders"))
+	require.Equal(t, []string{
+		"schema public.orders", `insert public.orders {"id":1} {"id":1}`, `insert public.orders {"id":2} {"id":2}`, `insert public.orders {"id":3} {"id":3}`,
+	}, brief(parse(t, lines)))
+}
+
+// awaitSnapshotsWait returns once a snapshot has looked at the open writes, and must look again.
+func (s *shard) awaitSnapshotsWait() { s.await("query = 'ROLLBACK' AND usename = current_user", never) }
+
+func TestASnapshotBeginsBesideRollbacksAndWaitsOnNoLock(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl("CREATE TABLE t (k int)"))
+	first, job := s.Conn(t, postgres.Superuser), s.Conn(t, postgres.Superuser)
+	pgtest.Query(t, first, "BEGIN; INSERT INTO public.t VALUES (1)")
+	var lines []changes.Change
+	taken := make(chan error, 1)
+	go func() {
+		var err error
+		lines, s.tip.Through, err = s.snapshot()
+		taken <- err
+	}()
+	s.awaitSnapshotsWait()
+	pgtest.Query(t, job, `BEGIN; INSERT INTO public.t VALUES (2); DO $$ BEGIN FOR i IN 1..3000 LOOP
+		BEGIN INSERT INTO public.t VALUES (0); RAISE 'undone'; EXCEPTION WHEN raise_exception THEN END; END LOOP; END $$`)
+	require.Equal(t, "0", pgtest.Value(t, s.node, "SELECT count(*) FROM pg_locks WHERE NOT granted"), "the node ends an idle transaction that blocks another")
+	pgtest.Query(t, first, "COMMIT")
+	require.NoError(t, <-taken)
+	require.Equal(t, []string{"schema public.t", `insert public.t {"k":1} {"k":1}`}, brief(lines))
+	pgtest.Query(t, job, "COMMIT")
+	require.Equal(t, []string{`insert public.t {"k":2} {"k":2}`}, brief(s.read()))
+}
+
+// Commits that wait for the disk are often passed by those that don't.
+func TestEachSnapshotHasExactlyTheCommitsBeforeItsPosition(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl("CREATE TABLE t (k int)"))
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var writers errgroup.Group
+	for w, end := range []string{"COMMIT", "COMMIT", "SET LOCAL synchronous_commit = off; COMMIT", "ROLLBACK", "PREPARE TRANSACTION 'p'"} {
+		conn := s.Conn(t, postgres.Superuser)
+		writers.Go(func() (err error) {
+			for k := w + 1; err == nil && chans.Sleep(ctx, time.Millisecond); k += 10 {
+				err = conn.Exec(t.Context(), fmt.Sprintf("BEGIN; INSERT INTO public.t VALUES (%d); SAVEPOINT s; INSERT INTO public.t VALUES (%d); %s", k, -k, end)).Close()
+				if err == nil && strings.HasPrefix(end, "PREPARE") {
+					err = conn.Exec(t.Context(), "COMMIT PREPARED 'p'").Close()
+				}
+			}
+			return err
+		})
+	}
+	keysOf := func(lines []changes.Change, through changes.Position) (keys []string) {
+		for _, line := range lines {
+			if line.Op == changes.Insert && !through.Before(line.Position) {
+				keys = append(keys, string(line.Key))
+			}
+		}
+		slices.Sort(keys)
+		return keys
+	}
+	taken := map[changes.Position][]string{}
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+		lines, through, err := s.snapshot()
+		require.NoError(t, err)
+		taken[through] = keysOf(lines, through)
+	}
+	stop()
+	require.NoError(t, writers.Wait())
+	streamed := s.read()
+	for through, keys := range taken {
+		require.Equal(t, keysOf(streamed, through), keys, through)
+	}
 }
 
 func TestNoDecoderStartsOnOlderDefinitionsThanItsTip(t *testing.T) {

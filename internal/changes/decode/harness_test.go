@@ -161,7 +161,7 @@ func (s *shard) decodeTo(from changes.Tip, durable wal.LSN, yield func(changes.B
 }
 
 func (s *shard) snapshot() ([]changes.Change, changes.Position, error) {
-	snapshot, err := decode.TakeSnapshot(s.t.Context(), s.Connect)
+	snapshot, err := decode.TakeSnapshot(s.t.Context(), s.Connect, s.wal())
 	require.NoError(s.t, err)
 	defer func() { require.NoError(s.t, snapshot.Close()) }()
 	var blocks []changes.Block

@@ -10,14 +10,11 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/changes"
-	"zoneproof/internal/chans"
 	"zoneproof/internal/postgres"
-	"zoneproof/internal/wal"
 )
 
 // Snapshot is an open transaction that sees exactly the commits up to Through.
@@ -28,9 +25,8 @@ type Snapshot struct {
 	present *pgconn.PgConn
 }
 
-// TakeSnapshot waits for the transactions that have written to end. Only a new
-// slot can tell which position a snapshot has; it is dropped at once.
-func TakeSnapshot(ctx context.Context, connect Connect) (*Snapshot, error) {
+// TakeSnapshot waits for the transactions that have written to end.
+func TakeSnapshot(ctx context.Context, connect Connect, log WAL) (*Snapshot, error) {
 	conn, err := connect.replicating(ctx)
 	if err != nil {
 		return nil, err
@@ -40,52 +36,27 @@ func TakeSnapshot(ctx context.Context, connect Connect) (*Snapshot, error) {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
 	s := &Snapshot{conn: conn, present: present}
-	if err := s.begin(ctx); err != nil {
+	if err := s.begin(ctx, log); err != nil {
 		return nil, errors.Join(fmt.Errorf("take a snapshot: %w", err), s.Close())
 	}
 	return s, nil
 }
 
-func (s *Snapshot) begin(ctx context.Context) error {
-	slot := fmt.Sprint("zoneproof_snapshot_", s.PID())
-	_, err := query(ctx, s.conn, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
-	created, createErr := query(ctx, s.conn, "CREATE_REPLICATION_SLOT "+slot+" TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')")
-	_, dropErr := query(ctx, s.conn, "DROP_REPLICATION_SLOT "+slot)
-	if err := errors.Join(err, createErr, dropErr); err != nil {
-		return err
+func (s *Snapshot) begin(ctx context.Context, log WAL) error {
+	m, passed, err := s.findMoment(ctx, log)
+	if err == nil {
+		err = s.amend(ctx, m, passed)
 	}
-	consistent, err := wal.ParseLSN(string(created[0][1]))
-	if err != nil {
-		return err
+	if err == nil { // an earlier release's consumer can't resume from the last line's position, so a quiet shard needs a later one
+		_, err = s.mark(ctx)
 	}
-	s.Through = changes.Reached(consistent)
-	// An earlier release's consumer can't resume from the last line's position, so a quiet shard needs a later one.
-	if _, err := query(ctx, s.present, "SELECT pg_catalog.pg_logical_emit_message(false, 'zoneproof.snapshot', '', true)"); err != nil {
-		return err
+	if err == nil {
+		_, err = query(ctx, s.conn, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT '"+m.name+"'")
 	}
-	return s.awaitCommits(ctx)
-}
-
-// awaitCommits comes before any row is read. A slot's snapshot counts a transaction once
-// its commit is in the WAL, which is before pg_xact has it. A scan that found such a
-// row would take its transaction for aborted, and mark that in the page for good.
-func (s *Snapshot) awaitCommits(ctx context.Context) error {
-	seen, err := query(ctx, s.conn, "SELECT pg_current_snapshot()")
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = query(ctx, s.present, "ROLLBACK")
 	}
-	// A transaction that runs is either listed, or past the last one that has ended.
-	unfinished := fmt.Sprintf(`SELECT FROM CAST('%s' AS pg_snapshot) AS seen, pg_current_snapshot() AS now
-		WHERE pg_snapshot_xmax(now) < pg_snapshot_xmax(seen)
-			OR EXISTS (SELECT FROM pg_snapshot_xip(now) AS running WHERE pg_visible_in_snapshot(running, seen))`, seen[0][0])
-	for {
-		if rows, err := query(ctx, s.present, unfinished); err != nil || len(rows) == 0 {
-			return err
-		}
-		if !chans.Sleep(ctx, time.Millisecond) {
-			return ctx.Err()
-		}
-	}
+	return err
 }
 
 // query returns the rows of the last statement.
@@ -130,7 +101,7 @@ func (s *Snapshot) Emit(ctx context.Context, shard int, emit func(changes.Block)
 	}
 	for _, relid := range slices.Sorted(maps.Keys(all)) {
 		if d := all[relid]; d.isRoot() {
-			if err := s.emitTable(ctx, d, out); err != nil {
+			if err := s.emitTable(ctx, relid, d, out); err != nil {
 				return fmt.Errorf("read %s: %w", d.Name, err)
 			}
 		}
@@ -142,7 +113,7 @@ func (s *Snapshot) Emit(ctx context.Context, shard int, emit func(changes.Block)
 	return out.flush()
 }
 
-func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) error {
+func (s *Snapshot) emitTable(ctx context.Context, relid uint32, d *definition, out *lines) error {
 	if err := out.schema(d.Name, d.public(news{})); err != nil || d.Copy {
 		return err
 	}
@@ -151,12 +122,24 @@ func (s *Snapshot) emitTable(ctx context.Context, d *definition, out *lines) err
 		fields[i] = field{Name: c.Name, Type: c.OID}
 	}
 	rows := &copyRows{out: out, layout: d.layout(fields)}
+	requireShapes, err := s.watchShapes(ctx, relid, d)
+	if err != nil {
+		return err
+	}
+	emit := out.emit
+	defer func() { out.emit = emit }()
+	out.emit = func(block changes.Block) error {
+		if err := requireShapes(); err != nil {
+			return err
+		}
+		return emit(block)
+	}
 	for _, leaf := range d.Leaves {
 		if err := s.copyLeaf(ctx, d, leaf, rows); err != nil {
 			return err
 		}
 	}
-	return nil
+	return requireShapes()
 }
 
 // unfit keeps a consumer from starting a snapshot again and again.

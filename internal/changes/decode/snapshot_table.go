@@ -29,9 +29,13 @@ const lockedSQL = `SELECT array_agg(DISTINCT c.oid) = '{%d}' FROM pg_locks JOIN 
 	WHERE pid = %d AND relkind <> ALL ('{i,I,t}') AND c.oid >= 16384 AND relnamespace <> 'zoneproof'::regnamespace`
 
 // The planner evaluates parts of the expressions of a table's indexes and
-// statistics. This finds those that use anything of the users'.
+// statistics. This finds those that use anything of the users', other than an enum. A domain
+// runs its checks, and any type that could hold one may get it at any time.
 const plansUsersCodeSQL = `SELECT FROM pg_depend d WHERE d.refobjid >= 16384
-	AND d.refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass, 'pg_type'::regclass)
+	AND CASE d.refclassid
+		WHEN 'pg_proc'::regclass THEN NOT EXISTS (SELECT FROM pg_proc p JOIN pg_authid r ON r.oid = proowner WHERE p.oid = d.refobjid AND rolsuper)
+		WHEN 'pg_operator'::regclass THEN NOT EXISTS (SELECT FROM pg_operator o JOIN pg_authid r ON r.oid = oprowner WHERE o.oid = d.refobjid AND rolsuper)
+		WHEN 'pg_type'::regclass THEN NOT EXISTS (SELECT FROM pg_type WHERE d.refobjid IN (oid, typarray) AND typtype IN ('b', 'e') AND typelem = 0) END
 	AND (d.classid, d.objid) IN (
 		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = %[1]d
 		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = %[1]d)`
@@ -93,6 +97,27 @@ func (s *Snapshot) requireLocked(ctx context.Context, leaf uint32) error {
 	return err
 }
 
+// watchShapes returns a check of the rows that have been read of a table by then. Their text follows
+// the types and names of the present, which no lock of a reader holds still.
+func (s *Snapshot) watchShapes(ctx context.Context, relid uint32, d *definition) (check func() error, _ error) {
+	if len(d.Shapes) == 0 {
+		return func() error { return nil }, nil
+	}
+	var number, checked uint64
+	err := scanRow(ctx, s.conn, fmt.Sprintf(`SELECT number, (SELECT max(number) FROM zoneproof.definitions)
+		FROM zoneproof.definitions WHERE relid = %d AND superseded IS NULL`, relid), &number, &checked)
+	return func() error {
+		var changed bool
+		err := scanRow(ctx, s.present, fmt.Sprintf(`SELECT (SELECT max(number) FROM zoneproof.definitions), EXISTS (
+			SELECT FROM zoneproof.definitions was, zoneproof.definitions later WHERE was.number = %d AND later.number > %d
+				AND later.relid = was.relid AND ((later.facts -> 'shapes') @> (was.facts -> 'shapes')) IS NOT true)`, number, checked), &checked, &changed)
+		if changed {
+			return ErrOutdated
+		}
+		return err
+	}, err
+}
+
 // copyCommand avoids the planner where it can, since that may run users' code
 // with privilege (rule 18). But only a query can read a generated column.
 func (s *Snapshot) copyCommand(ctx context.Context, d *definition, leaf uint32, table string) (string, error) {
@@ -110,7 +135,7 @@ func (s *Snapshot) copyCommand(ctx context.Context, d *definition, leaf uint32, 
 	code, err := query(ctx, s.present, fmt.Sprintf(plansUsersCodeSQL, leaf))
 	if len(code) > 0 {
 		err = fmt.Errorf("%w: %s has a generated column, and an index or statistics whose expression uses a "+
-			"function or type that is not built in; drop one of the two to take a snapshot", changes.ErrRefused, table)
+			"function, operator or type of yours, other than an enum; drop one of the two to take a snapshot", changes.ErrRefused, table)
 	}
 	return fmt.Sprintf("COPY (SELECT %s FROM ONLY %s) TO STDOUT", list, table), err
 }

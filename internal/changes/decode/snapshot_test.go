@@ -1,6 +1,8 @@
 package decode_test
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +35,7 @@ func TestASnapshotGivesItsOwnMomentsRowsOrIsInterrupted(t *testing.T) {
 		s.commit(ddl("DROP SCHEMA IF EXISTS s CASCADE"), ddl("CREATE SCHEMA s"), ddl("CREATE TABLE s.a (k int PRIMARY KEY, v text, w text)"),
 			ddl("CREATE TABLE s.b (k int PRIMARY KEY, v text, w int GENERATED ALWAYS AS (k) STORED)"),
 			"INSERT INTO s.a VALUES (1, 'a', 'w')", "INSERT INTO s.b VALUES (1, 'b')")
-		snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect)
+		snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect, s.wal())
 		require.NoError(t, err)
 		require.NoError(t, s.run(append([]any{"BEGIN"}, c.steps...)...))
 		if !c.waits {
@@ -62,7 +64,7 @@ func TestASnapshotGivesItsOwnMomentsRowsOrIsInterrupted(t *testing.T) {
 // The stream's position then moves on from that of the last line, which an earlier release's consumer doesn't save.
 func TestWALFollowsTheSnapshotOfAQuietShard(t *testing.T) {
 	s := startShard(t)
-	snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect)
+	snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect, s.wal())
 	require.NoError(t, err)
 	require.Equal(t, "t", pgtest.Value(t, s.node, "SELECT pg_current_wal_flush_lsn() > '"+snapshot.Through.Resume().String()+"'"))
 	require.NoError(t, snapshot.Close())
@@ -85,4 +87,52 @@ func TestTheFirstTableStaysDropped(t *testing.T) {
 	pgtest.Query(t, s.node, `UPDATE zoneproof.definitions SET facts = '{"name": "public.trial", "leaves": [1]}' WHERE number = 1`)
 	pgtest.Query(t, s.node, "SELECT zoneproof.record_definitions_now()")
 	requireOrders()
+}
+
+func TestAChangeOfATypeInterruptsASnapshotBeforeItGarblesARow(t *testing.T) {
+	s := startShard(t)
+	for change, want := range map[ddl]error{
+		"ALTER TYPE s.price DROP ATTRIBUTE fee":         decode.ErrOutdated,
+		"ALTER TYPE s.state RENAME VALUE 'free' TO 'f'": decode.ErrOutdated,
+		"ALTER SEQUENCE s.named RENAME TO renamed":      decode.ErrOutdated,
+		"ALTER TYPE s.state ADD VALUE 'sold'":           nil,
+	} {
+		// With many rows the change comes while the table is read, and with one just before.
+		for _, rows := range []int{1, 20000} {
+			require.NoError(t, s.try(ddl("DROP SCHEMA IF EXISTS s CASCADE"), ddl("CREATE SCHEMA s"), ddl("CREATE SEQUENCE s.named"),
+				ddl("CREATE TYPE s.price AS (fee int, net int)"), ddl("CREATE TYPE s.state AS ENUM ('free')"), ddl("CREATE TABLE s.t (p s.price, s s.state, r regclass)"),
+				fmt.Sprintf("INSERT INTO s.t SELECT '(5,100)', 'free', 's.named' FROM generate_series(1, %d)", rows)))
+			snapshot, err := decode.TakeSnapshot(t.Context(), s.Connect, s.wal())
+			require.NoError(t, err)
+			alter := sync.OnceFunc(func() { require.NoError(t, s.try(change)) })
+			if rows == 1 {
+				alter()
+			}
+			require.ErrorIs(t, snapshot.Emit(t.Context(), 3, func(block changes.Block) error {
+				for _, line := range parse(t, block.Body()) {
+					require.True(t, line.Op == changes.Schema || string(line.After) == `{"p":{"fee":5,"net":100},"s":"free","r":"s.named"}`, "%s", line.After)
+				}
+				alter()
+				return nil
+			}), want, change)
+			require.NoError(t, snapshot.Close())
+		}
+	}
+}
+
+func TestASnapshotIsRefusedOnlyForAnIndexThatCanRunUsersCode(t *testing.T) {
+	s := startShard(t)
+	s.commit(ddl("CREATE EXTENSION citext"), ddl("CREATE TYPE state AS ENUM ('free', 'sold')"), ddl("CREATE DOMAIN checked AS int"),
+		ddl("CREATE TABLE t (k int, s state, c citext, g int GENERATED ALWAYS AS (k) STORED)"))
+	for index, want := range map[ddl]error{
+		"(k) WHERE s = 'free'":                  nil,
+		"(k) WHERE s = ANY ('{free}'::state[])": nil,
+		"(citext_hash(c)) WHERE c <> 'x'":       nil,
+		"((k::checked))":                        changes.ErrRefused,
+		"((ARRAY[k]::checked[]))":               changes.ErrRefused,
+	} {
+		s.commit(ddl("DROP INDEX IF EXISTS i"), "CREATE INDEX i ON t "+index)
+		_, _, err := s.snapshot()
+		require.ErrorIs(t, err, want, index)
+	}
 }

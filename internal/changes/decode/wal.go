@@ -43,3 +43,13 @@ func (w WAL) scan(ctx context.Context, from, to wal.LSN, visit func(*wal.Record)
 	}
 	return ctx.Err()
 }
+
+func (w WAL) appendCommits(ctx context.Context, commits []*commit, from, to wal.LSN) ([]*commit, error) {
+	err := w.scan(ctx, from, to, func(record *wal.Record) bool {
+		if c := asCommit(record); c != nil {
+			commits = append(commits, c)
+		}
+		return true
+	})
+	return commits, err
+}
