@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -76,6 +77,7 @@ That certificate gives no access to the cluster. Write a folder for each door, s
 		Args:    cobra.NoArgs,
 	}
 	dir := cmd.Flags().String("dir", "", "the cluster's `folder`, written by init (required)")
+	authority := cmd.Flags().String("authority", "", "the `folder` of the key that signs, if that is to replace the one in --dir")
 	out := cmd.Flags().String("out", "", "new `folder` to write (required)")
 	hosts := cmd.Flags().StringSlice("hosts", nil, "`names` or addresses by which clients on other machines reach the door")
 	requireFlags(cmd, "dir", "out")
@@ -87,7 +89,7 @@ That certificate gives no access to the cluster. Write a folder for each door, s
 		if err != nil {
 			return err
 		}
-		return provision.WriteDoor(*dir, *out, t, *hosts...)
+		return provision.WriteDoor(cmp.Or(*authority, filepath.Join(*dir, provision.AuthorityDir)), *out, t, *hosts...)
 	}
 	return cmd
 }

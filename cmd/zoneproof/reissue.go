@@ -20,7 +20,8 @@ func reissueCommand() *cobra.Command {
 Copy each machine's folder over the one that it has, and restart one zone at a time.
 
 Old certificates stay valid. To end that, give --new-authority and roll the result out. Then
-reissue again, with that folder as --authority, and roll that out too.`,
+reissue again, with that folder as --authority, and roll that out too. In between,
+give each door a new folder, with door init --authority.`,
 		Example: "  zoneproof reissue --topology topology.json --authority cluster/authority --dir new",
 		Args:    cobra.NoArgs,
 	}
@@ -44,6 +45,9 @@ reissue again, with that folder as --authority, and roll that out too.`,
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote credentials for topology version %d. Copy each folder in %s over its machine's, and restart one zone at a time.\n",
 			t.Version, filepath.Join(*dir, provision.MachinesDir))
+		if *successorDir != "" {
+			fmt.Fprintf(cmd.OutOrStdout(), "Then give each door a folder from door init --authority %s, and restart it. Until then it trusts the old authority.\n", *successorDir)
+		}
 		return nil
 	}
 	return cmd

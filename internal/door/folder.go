@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,13 +51,16 @@ func Load(dir, zone string, log *slog.Logger) (Config, error) {
 	if certified {
 		config.Certificate = &identity.Certificate
 	}
+	outdated := sync.OnceFunc(func() {
+		log.Warn("a router's certificate is of a newer authority, and this door still trusts the old one: once all zones have such certificates, run door init with the new one")
+	})
 	dialer := net.Dialer{Timeout: connectTimeout}
 	config.Dial = func(ctx context.Context, r Router) (net.Conn, error) {
 		raw, err := dialer.DialContext(ctx, "tcp", r.Address) // which looks a name up each time
 		if err != nil {
 			return nil, err
 		}
-		return Secure(ctx, socket.WrapLink(raw), identity, r.Name)
+		return secure(ctx, socket.WrapLink(raw), identity, r.Name, outdated)
 	}
 	return config, nil
 }
@@ -75,6 +79,11 @@ func loadIdentity(dir string) (identity *creds.Identity, certified bool, err err
 
 // Secure makes a door's link of a connection to the named router.
 func Secure(ctx context.Context, raw net.Conn, identity *creds.Identity, router string) (net.Conn, error) {
+	return secure(ctx, raw, identity, router, func() {})
+}
+
+// secure calls outdated if the trusted authority only vouches for the one that has signed.
+func secure(ctx context.Context, raw net.Conn, identity *creds.Identity, router string, outdated func()) (net.Conn, error) {
 	trusted := x509.NewCertPool()
 	trusted.AddCert(identity.Authority)
 	conn := tls.Client(&socket.Bundler{Conn: raw}, &tls.Config{
@@ -83,6 +92,9 @@ func Secure(ctx context.Context, raw net.Conn, identity *creds.Identity, router 
 	})
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return nil, errors.Join(err, raw.Close())
+	}
+	if len(conn.ConnectionState().VerifiedChains[0]) > 2 {
+		outdated()
 	}
 	return link.Abrupt(conn), nil
 }

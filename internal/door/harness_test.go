@@ -46,7 +46,7 @@ func newRig(t *testing.T, cluster *devtest.Cluster) *rig {
 	r, dir := &rig{Cluster: cluster, t: t}, filepath.Join(t.TempDir(), "door")
 	top, err := topology.Read(filepath.Join(cluster.Dir(), topology.File))
 	require.NoError(t, err)
-	require.NoError(t, provision.WriteDoor(cluster.Dir(), dir, top))
+	require.NoError(t, provision.WriteDoor(filepath.Join(cluster.Dir(), provision.AuthorityDir), dir, top))
 	config, err := door.Load(dir, "", slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	routers, dial, dials := config.Routers(), config.Dial, 0

@@ -23,8 +23,8 @@ import (
 // old one vouches for that, and stays the one that is trusted, so processes with old and
 // new credentials admit each other. A second Reissue, by the successor, ends that trust.
 func Reissue(dir string, t *topology.Topology, authority *creds.Identity, successorDir string) error {
-	if !authority.Certificate.Leaf.IsCA || !strings.Contains(authority.Name(), t.Cluster) {
-		return fmt.Errorf("%q is not an authority of cluster %s: name the authority folder that init wrote", authority.Name(), t.Cluster)
+	if err := requireAuthority(authority, t); err != nil {
+		return err
 	}
 	if err := checkAbsent([]string{dir, successorDir}); err != nil {
 		return err
@@ -40,6 +40,13 @@ func Reissue(dir string, t *topology.Topology, authority *creds.Identity, succes
 		return from.issueProcess(OnMachine(dir)(p), p, t)
 	})
 	return errors.Join(err, from.issueOperator(dir, t))
+}
+
+func requireAuthority(authority *creds.Identity, t *topology.Topology) error {
+	if !authority.Certificate.Leaf.IsCA || !strings.Contains(authority.Name(), t.Cluster) {
+		return fmt.Errorf("%q is not an authority of cluster %s: name the authority folder that init wrote", authority.Name(), t.Cluster)
+	}
+	return nil
 }
 
 // issuer writes credentials.

@@ -81,7 +81,7 @@ func (s *Supervisor) frontDoorCommand(m member) (*exec.Cmd, error) {
 	}
 	cmd := exec.Command(s.binary, "door", "--config", string(m.home), "--listen", m.listen.String(), "--metrics", s.DoorMetricsAddress().String())
 	cmd.Env = append(os.Environ(), pulse.SteadyVariable+"="+s.steadyFile())
-	return cmd, provision.WriteDoor(s.dir, string(m.home), t)
+	return cmd, provision.WriteDoor(filepath.Join(s.dir, provision.AuthorityDir), string(m.home), t)
 }
 
 // forDoor is where the door reaches a router. That is through the proxy, so that faults reach its links.
