@@ -56,6 +56,11 @@ func (a *attempt) makeIndexes(ctx context.Context) error {
 	if err := a.cluster.exec(ctx, "ANALYZE"); err != nil {
 		return err
 	}
+	for _, sql := range a.cluster.plan.statements() {
+		if routine, revoked := strings.CutPrefix(sql, revocation); revoked {
+			a.say.Printf("Only the cluster's owner may call %s, until you grant that.", strings.TrimSuffix(routine, fromAll))
+		}
+	}
 	return a.cluster.advance(ctx, following)
 }
 

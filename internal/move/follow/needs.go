@@ -60,7 +60,7 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	if _, err := s.fitTables(ctx, lacks...); err != nil {
 		return plan{}, err
 	}
-	p, order, err := readPlan(ctx, f.Source)
+	p, order, err := readPlan(ctx, s, f.Source)
 	if err != nil {
 		return plan{}, err
 	}

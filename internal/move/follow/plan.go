@@ -30,9 +30,13 @@ type plan struct {
 	Afterwards []string
 }
 
-func readPlan(ctx context.Context, url string) (p plan, _ collation.Collation, _ error) {
+func readPlan(ctx context.Context, s source, url string) (p plan, _ collation.Collation, _ error) {
 	schema, err := move.ReadSchema(ctx, url, "--exclude-schema="+ownName)
-	for _, d := range schema.Definitions {
+	if err != nil {
+		return p, schema.Collation, err
+	}
+	definitions, err := s.withRevocations(ctx, schema.Definitions)
+	for _, d := range definitions {
 		p.add(d)
 	}
 	return p, schema.Collation, err

@@ -42,7 +42,7 @@ func (a *attempt) inspect(ctx context.Context, s source) (stamp string, tables [
 	if stamp, err = s.text(ctx, stampSQL); err != nil {
 		return "", nil, err
 	}
-	now, _, err := readPlan(ctx, a.Source)
+	now, _, err := readPlan(ctx, s, a.Source)
 	if err != nil { // pg_dump gives no code, so ask whether it met DDL or lost the server
 		if later, lost := s.text(ctx, stampSQL); lost != nil || later != stamp {
 			err = passingError{err}
