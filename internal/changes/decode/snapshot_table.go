@@ -30,7 +30,7 @@ const lockedSQL = `SELECT array_agg(DISTINCT c.oid) = '{%d}' FROM pg_locks JOIN 
 
 // The planner evaluates parts of the expressions of a table's indexes and
 // statistics. This finds those that use anything of the users', other than an enum. A domain
-// runs its checks, and any type that could hold one may get it at any time.
+// runs its checks, and any type that could hold one may get it at any time. One immutable built-in loads a partition key.
 const plansUsersCodeSQL = `SELECT FROM pg_depend d WHERE d.refobjid >= 16384
 	AND CASE d.refclassid
 		WHEN 'pg_proc'::regclass THEN NOT EXISTS (SELECT FROM pg_proc p JOIN pg_authid r ON r.oid = proowner WHERE p.oid = d.refobjid AND rolsuper)
@@ -38,7 +38,11 @@ const plansUsersCodeSQL = `SELECT FROM pg_depend d WHERE d.refobjid >= 16384
 		WHEN 'pg_type'::regclass THEN NOT EXISTS (SELECT FROM pg_type WHERE d.refobjid IN (oid, typarray) AND typtype IN ('b', 'e') AND typelem = 0) END
 	AND (d.classid, d.objid) IN (
 		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = %[1]d
-		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = %[1]d)`
+		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = %[1]d)
+	UNION ALL SELECT FROM (
+		SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = %[1]d
+		UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = %[1]d) AS stored (tree)
+	WHERE strpos(tree, format(':funcid %%s ', 'satisfies_hash_partition'::regproc::oid)) > 0`
 
 // copyLeaf holds the table's lock only meanwhile.
 func (s *Snapshot) copyLeaf(ctx context.Context, d *definition, leaf uint32, rows *copyRows) error {

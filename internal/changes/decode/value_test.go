@@ -111,4 +111,9 @@ func TestUsersCodeNeverRunsWithPrivilege(t *testing.T) {
 	s.commit(ddl("ALTER TABLE t ADD g int GENERATED ALWAYS AS (id) STORED"))
 	_, _, err = s.snapshot()
 	require.ErrorIs(t, err, changes.ErrRefused)
+
+	s.commit(ddl("DROP INDEX t_expr_idx"), ddl("CREATE TABLE hashed (k text) PARTITION BY HASH ((k || trap('fine')::text))"),
+		ddl("CREATE INDEX ON t (id) WHERE satisfies_hash_partition('hashed'::regclass, 1, 0, ''::text)"))
+	_, _, err = s.snapshot()
+	require.ErrorContains(t, err, "drop one of the two")
 }

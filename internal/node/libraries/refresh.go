@@ -93,16 +93,13 @@ func Refresh(ctx context.Context, primary Primary, force bool) (problems string,
 }
 
 func (s session) mendAll(ctx context.Context) (problems string, _ error) {
-	rows, err := s.rows(ctx, suspectsSQL)
+	rows, err := s.rows(ctx, "SELECT 'zoneproof.inspect'::regproc;\n"+suspectsSQL) // before a migration, its lack must not be blamed on rows
 	if err != nil {
 		return "", err
 	}
 	var found []string
 	for _, row := range rows {
-		next := suspect{
-			what: string(row[0]), table: string(row[1]), owner: string(row[2]), forcesPolicies: string(row[3]) == "t",
-			index: string(row[4]), valid: string(row[5]) == "t", condition: string(row[6]),
-		}
+		next := suspect{what: string(row[0]), table: string(row[1]), index: string(row[2]), valid: string(row[3]) == "t", condition: string(row[4])}
 		mend := s.test
 		if next.index != "" {
 			mend = s.rebuild
@@ -123,11 +120,10 @@ func (s session) mendAll(ctx context.Context) (problems string, _ error) {
 
 // suspect is a row of suspectsSQL, whose names are quoted.
 type suspect struct {
-	what, table, owner string
-	forcesPolicies     bool
-	index              string
-	valid              bool
-	condition          string
+	what, table string
+	index       string
+	valid       bool
+	condition   string
 }
 
 // rebuild leaves an unfinished index so. PostgreSQL runs an index's code as its table's owner (rule 18).
@@ -148,17 +144,15 @@ func (s session) rebuild(ctx context.Context, x suspect) (problem string, err er
 	return problem, s.exec(ctx, sql)
 }
 
-// test runs the condition in a function of the table's owner, in which no code can take the superuser's role (rule 18).
+// test runs the condition as the table's owner (rule 18).
 func (s session) test(ctx context.Context, x suspect) (problem string, err error) {
-	body := fmt.Sprintf("SELECT count(*) FROM ONLY %s WHERE %s", x.table, x.condition)
-	sql := fmt.Sprintf(`SAVEPOINT suspect; SET LOCAL check_function_bodies = off;
-		SET LOCAL constraint_exclusion = off; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; -- those are in doubt
-		CREATE FUNCTION zoneproof.count_misfits() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS %s;
-		ALTER FUNCTION zoneproof.count_misfits OWNER TO %s;`, pgsql.Literal(body), x.owner)
-	if x.forcesPolicies {
-		sql += "ALTER TABLE " + x.table + " NO FORCE ROW LEVEL SECURITY;"
+	table, condition := pgsql.Literal(x.table)+"::regclass", pgsql.Literal(x.condition)
+	if x.condition == "" {
+		condition = fmt.Sprintf("format('NOT (%%s)', zoneproof.inspect(%s, %s))", table, pgsql.Literal("SELECT coalesce(pg_get_partition_constraintdef("+table+"), 'true')"))
 	}
-	rows, err := s.rows(ctx, sql+"SET LOCAL transaction_read_only = on; SELECT zoneproof.count_misfits()")
+	rows, err := s.rows(ctx, fmt.Sprintf(`SAVEPOINT suspect;
+		SET LOCAL constraint_exclusion = off; SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; -- those are in doubt
+		SELECT zoneproof.inspect(%s, %s || %s)`, table, pgsql.Literal("SELECT count(*)::text FROM ONLY "+x.table+" WHERE "), condition))
 	if err == nil && string(rows[0][0]) != "0" {
 		problem = fmt.Sprintf("%s of its rows no longer fit", rows[0][0])
 	} else if problem, err = blame(err); err != nil {

@@ -41,10 +41,14 @@ func (s *session) deleteStrangers(ctx context.Context) error {
 	}
 	for i := range s.tables {
 		t := &s.tables[i]
-		sql := fmt.Sprintf("WITH gone AS (DELETE FROM ONLY %s AS t WHERE %s <> '' AND NOT zoneproof.is_own_hash(%[2]s)) SELECT NULL::tid, NULL::xid, NULL, NULL::bytea", t.Name, t.hash())
-		if err := s.run(ctx, t, sql, nil, func(row) error { return nil }); err != nil {
+		sql := fmt.Sprintf(`WITH gone AS (DELETE FROM ONLY %s AS t WHERE %s <> '' AND NOT zoneproof.is_own_hash(%[2]s) RETURNING 1)
+			SELECT NULL::tid, NULL::xid, count(*)::text, ''::bytea FROM gone`, t.Name, t.hash())
+		if err := s.run(ctx, t, sql, nil, func(r row) error {
+			s.counted.moving += integer(string(r.line))
+			return nil
+		}); err != nil {
 			return err
 		}
 	}
-	return s.recount(ctx, s.undo)
+	return s.finish(ctx)
 }

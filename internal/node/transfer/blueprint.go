@@ -59,6 +59,7 @@ func (s *session) build(ctx context.Context, b *wire.Blueprint) error {
 }
 
 // statementsOf splits a dump, which quotes each reserved word that is a name.
+// Each keeps its semicolon, or the permit for it would cover a text that goes on after it.
 func statementsOf(script string) (statements []string) {
 	words, first, depth := lexer.Tokenize(script), 0, 0
 	for i := range words.Tokens {
@@ -68,7 +69,7 @@ func statementsOf(script string) (statements []string) {
 		case word == ")" || word == "end":
 			depth--
 		case word == ";" && (depth == 0 || i == len(words.Tokens)-1):
-			statements, first = append(statements, words.UpTo(i).From(first).String()), i+1
+			statements, first = append(statements, words.UpTo(i+1).From(first).String()), i+1
 		}
 	}
 	return statements
@@ -144,7 +145,7 @@ func (s *session) digest(ctx context.Context) (map[string]string, error) {
 		return nil
 	})
 	if err == nil {
-		err = s.write(ctx, s.undo)
+		err = s.finish(ctx)
 	}
 	if err != nil {
 		return nil, err

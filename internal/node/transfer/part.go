@@ -199,7 +199,7 @@ func (p *part) lift() {
 }
 
 func (p *part) prepare(node Node, call *wire.MoveCall) (answer wire.Moved, _ error) {
-	err := p.write(p.life, p.undo)
+	err := p.finish(p.life)
 	if err == nil && p.taker != nil {
 		err = p.taker.addOwnEntries(p.life, node.Shard(), call.Lost)
 	}

@@ -19,7 +19,6 @@ const Application = "zoneproof move"
 var settings = map[string]string{
 	"application_name":                 Application,
 	"session_replication_role":         "replica", // which mutes triggers, rules and foreign keys
-	"row_security":                     "off",     // so that a policy can only fail a statement
 	"lock_timeout":                     "50ms",
 	"client_connection_check_interval": "20ms",
 	"pg_stat_statements.track":         "none",
@@ -34,8 +33,10 @@ type session struct {
 	conn   *pgconn.PgConn
 	tables []table
 	layout string
-	// undo takes back what it has changed in the catalogs.
-	undo string
+	// dropRunners is a script.
+	dropRunners string
+	// unforced is the role whose tables force no row security now, or zero.
+	unforced uint32
 	// counted is what zoneproof.count_writes must give.
 	counted struct{ moving, others int64 }
 }
@@ -76,7 +77,7 @@ func (s *session) findTables(ctx context.Context) (obstacle string, _ error) {
 	return facts[0], nil
 }
 
-// makeRunners also lifts row security from owners, as each of them could. No other transaction ever sees either change.
+// makeRunners makes functions that no other transaction ever sees.
 func (s *session) makeRunners(ctx context.Context) error {
 	var do, undo strings.Builder
 	var roles []uint32
@@ -86,14 +87,36 @@ func (s *session) makeRunners(ctx context.Context) error {
 			fmt.Fprintf(&do, "SELECT zoneproof.make_runner(%d);", t.OwnerOID)
 			fmt.Fprintf(&undo, "DROP FUNCTION zoneproof.run_as_%d;", t.OwnerOID)
 		}
-		if t.Forced {
-			const force = "UPDATE pg_class SET relforcerowsecurity = %t WHERE oid = %d;"
-			fmt.Fprintf(&do, force, false, t.OID)
-			fmt.Fprintf(&undo, force, true, t.OID)
+	}
+	s.dropRunners = "SET event_triggers = off;" + undo.String()
+	return s.recount(ctx, do.String())
+}
+
+// unforce lifts row security from one owner, as that could itself, and puts it back on the last.
+// Otherwise one role's code would see all rows through another's views.
+func (s *session) unforce(ctx context.Context, role uint32) error {
+	if role == s.unforced {
+		return nil
+	}
+	var script strings.Builder
+	for i := range s.tables {
+		if t := &s.tables[i]; t.Forced && (t.OwnerOID == role || t.OwnerOID == s.unforced) {
+			fmt.Fprintf(&script, "UPDATE pg_catalog.pg_class SET relforcerowsecurity = %t WHERE oid = %d;", t.OwnerOID != role, t.OID)
+			s.counted.others++
 		}
 	}
-	s.undo = "SET event_triggers = off;" + undo.String()
-	return s.recount(ctx, do.String())
+	if s.unforced = role; script.Len() == 0 {
+		return nil
+	}
+	return s.conn.Exec(ctx, script.String()).Close()
+}
+
+// finish takes back what it has changed in the catalogs.
+func (s *session) finish(ctx context.Context) error {
+	if err := s.unforce(ctx, 0); err != nil {
+		return err
+	}
+	return s.write(ctx, s.dropRunners)
 }
 
 // recount runs the node's own statements, and accepts all that has been written so far.
@@ -139,6 +162,9 @@ func (s *session) runOnEach(ctx context.Context, sql func(*table) string, argume
 // runAs lets checks see the present time, since rows may be newer than the session.
 func (s *session) runAs(ctx context.Context, role uint32, statements []string, argument []byte, visit func(statement int, r row) error) error {
 	const runner = 1
+	if err := s.unforce(ctx, role); err != nil {
+		return err
+	}
 	var texts array
 	for _, sql := range statements {
 		texts.add([]byte(sql))

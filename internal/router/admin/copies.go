@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/pgsql"
 )
 
 // comparePatience bounds what comparing the copies adds to a status.
@@ -14,17 +16,15 @@ const comparePatience = 5 * time.Second
 const referenceTablesSQL = `SELECT format('%I.%I', r ->> 'schema', r ->> 'name')
 	FROM jsonb_path_query(zoneproof.layout()::jsonb, '$.relations[*] ? (@.reference == true)') AS r`
 
-// The statement reads one cut, so a write that is under way makes no difference. If the aggregate
-// named no column, the router would compute the subquery once, from one copy.
-const digestsSQL = `SELECT (SELECT sum(digest) FROM (SELECT hashtextextended((t.*)::text, 0) AS digest FROM %s t) s) FROM zoneproof.shards()`
+// The statement reads one cut, so a write that is under way makes no difference. It reads as the table's owner (rule 18).
+const digestsSQL = `SELECT zoneproof.digest_copy(%s) FROM zoneproof.shards()`
 
 // CompareCopies returns a sentence for each reference table whose copies differ, as bugs of earlier
 // releases could leave them, and for each that it could not compare. It needs every shard.
 func (r Remote) CompareCopies(ctx context.Context) (findings []string) {
 	ctx, cancel := context.WithTimeout(ctx, comparePatience)
 	defer cancel()
-	// Without row security, a query fails rather than run a policy as the operator.
-	conn, err := r.connect(ctx, map[string]string{"search_path": "pg_catalog", "row_security": "off"})
+	conn, err := r.connect(ctx, map[string]string{"search_path": "pg_catalog"})
 	var tables [][][]byte
 	if err == nil {
 		defer func() { _ = conn.Close(ctx) }() // the answers are in hand by then
@@ -34,7 +34,7 @@ func (r Remote) CompareCopies(ctx context.Context) (findings []string) {
 		return []string{fmt.Sprintf("The copies of reference tables were not compared: %v.", err)}
 	}
 	for _, table := range tables {
-		digests, err := rowsOf(ctx, conn, fmt.Sprintf(digestsSQL, table[0]))
+		digests, err := rowsOf(ctx, conn, fmt.Sprintf(digestsSQL, pgsql.Literal(string(table[0]))))
 		if err != nil {
 			findings = append(findings, fmt.Sprintf("The copies of %s were not compared: %v.", table[0], err))
 			continue

@@ -53,7 +53,13 @@ func (s *Session) chooseUnconfirmed(p *portal) error {
 			return takeSnapshot(s.Env, st.plan)
 		}
 	}
-	if refusal := s.route(p); refusal != nil || !p.plan.Plain() {
+	refusal := s.route(p)
+	if st.asOwner != "" {
+		if err := s.checkAsOwner(p, refusal); err != nil {
+			return err
+		}
+	}
+	if refusal != nil || !p.plan.Plain() {
 		if replaced, err := s.takeSteps(p, refusal); replaced || err != nil {
 			return err
 		}

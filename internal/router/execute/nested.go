@@ -4,8 +4,11 @@ import (
 	"strconv"
 
 	"zoneproof/internal/router/execute/executor"
+	"zoneproof/internal/router/execute/fill"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/txn"
+	"zoneproof/internal/sql/effect"
 )
 
 // RunNested is that of an [executor.Nested].
@@ -38,7 +41,22 @@ func statementOf(q executor.Query) (_ *statement, values []byte) {
 	if q.Values == nil {
 		q.Values = noValues
 	}
-	return &statement{sql: q.SQL, types: q.Types, filled: q.Filled}, q.Values
+	return &statement{sql: q.SQL, types: q.Types, filled: q.Filled, asOwner: q.AsOwner}, q.Values
+}
+
+var errOwnersCode = pgmsg.Unsupported("a foreign key that spans shards cannot take this action in another role's table, which has code",
+	"Run this as the referring table's owner, or change the referring rows first.")
+
+// checkAsOwner follows the route of such a statement. Whatever the router wrote in its place would run as the client.
+func (s *Session) checkAsOwner(p *portal, refusal error) error {
+	if refusal != nil && !executor.IsRefusal(refusal) {
+		return refusal
+	}
+	if _, merges := p.executor.(*merging); refusal != nil || merges || p.plan.Has(effect.TransactionLock) ||
+		p.plan.Takes(plan.Replace) && (p.locksAhead() || p.sourcing(s.Env, nil) != plan.Unsourced || fill.Needed(s.Env, p.plan, &p.place, nil)) {
+		return errOwnersCode
+	}
+	return nil
 }
 
 // runNested runs a statement in the client's transaction as if the client had

@@ -108,6 +108,9 @@ func (s *Session) firstStep(p *portal) (step wire.Step, err error) {
 	if at.Timed && st.timeStrings != nil {
 		step.SQL = unshared(step.SQL)
 	}
+	if st.asOwner != "" {
+		step.SQL = st.asOwner
+	}
 	step.Op, step.ParamTypes, step.Portal, step.Values = wire.Bind, st.types, p.name, p.values
 	return step, err
 }

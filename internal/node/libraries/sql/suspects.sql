@@ -1,5 +1,6 @@
 -- Lists all that a drifted collation may have shaped: a description, its table, and an index to rebuild or a condition that no row may meet.
 -- Users' functions and types may hide any collation, so they count too.
+-- A partition's bounds have neither, since writing out their condition runs the code of its parents' keys (rule 18).
 WITH drifted (oid) AS MATERIALIZED (
     SELECT oid FROM pg_collation WHERE collversion <> coalesce(pg_collation_actual_version(oid), '')
     UNION ALL SELECT 'pg_catalog.default'::regcollation FROM pg_database WHERE datcollversion IS DISTINCT FROM pg_database_collation_actual_version(oid)
@@ -37,9 +38,9 @@ WITH drifted (oid) AS MATERIALIZED (
     UNION ALL SELECT format('generated column %I of %s', attname, attrelid::regclass), attrelid, NULL,
         format('%I::text COLLATE "C" IS DISTINCT FROM (%s)::%s::text COLLATE "C"', attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
     FROM shaped JOIN pg_attrdef USING (oid) JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE catalog = 'default' AND attgenerated = 's'
-    UNION SELECT format('the bounds of partition %s', relid), relid, NULL, format('NOT (%s)', coalesce(pg_get_partition_constraintdef(relid), 'true'))
+    UNION SELECT format('the bounds of partition %s', relid), relid, NULL, NULL
     FROM shaped, pg_partition_tree(oid) WHERE catalog = 'key' AND isleaf
 )
-SELECT what, relid::regclass, relowner::regrole, relkind = 'r' AND relforcerowsecurity, index, (SELECT indisvalid FROM pg_index WHERE indexrelid = index), condition
+SELECT what, relid::regclass, index, (SELECT indisvalid FROM pg_index WHERE indexrelid = index), condition
 FROM suspects JOIN pg_class ON oid = relid WHERE relkind = 'r' OR relkind = 'm' AND index IS NOT NULL
 ORDER BY index IS NOT NULL, what COLLATE "C"

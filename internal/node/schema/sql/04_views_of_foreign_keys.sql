@@ -104,7 +104,7 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT jsonb_build_object('Schema', zoneproof.schema_name(relnamespace), 'Name', relname,
         'Open', NOT row_security_active(oid) AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'SELECT') AND has_table_privilege(oid, 'UPDATE'),
-        'Deletes', has_table_privilege(oid, 'DELETE'), 'Sharded', zoneproof.definition(relation, 'zoneproof_guard') <> zoneproof.guard_for(NULL),
+        'Strange', zoneproof.has_strangers_code(oid), 'Deletes', has_table_privilege(oid, 'DELETE'), 'Sharded', zoneproof.definition(relation, 'zoneproof_guard') <> zoneproof.guard_for(NULL),
         'Columns', (SELECT jsonb_agg(jsonb_build_object('Name', attname, 'Type', zoneproof.key_type(atttypid)) ORDER BY place)
             FROM unnest(columns) WITH ORDINALITY AS listed (number, place) JOIN pg_attribute ON attrelid = relation AND attnum = number))
         FROM pg_class WHERE oid = relation);

@@ -48,18 +48,13 @@ CREATE OR REPLACE FUNCTION zoneproof.declared_increment(sequence oid, increment 
 STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 RETURN increment / CASE WHEN EXISTS (SELECT FROM zoneproof.interleaved WHERE relid = sequence) THEN zoneproof.shard_count() ELSE 1 END;
 
--- setval would reach one shard alone. It needs UPDATE, which nextval doesn't.
+-- setval would reach one shard alone. It needs UPDATE, for which nextval takes USAGE too.
 CREATE OR REPLACE FUNCTION zoneproof.forbid_setval(s zoneproof.sequences) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    grantees text;
 BEGIN
-    SELECT string_agg(CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, ', ') INTO grantees
-    FROM pg_class, aclexplode(coalesce(relacl, acldefault('s', relowner)))
-    WHERE oid = s.relid AND privilege_type = 'UPDATE';
-    IF grantees IS NOT NULL THEN
-        EXECUTE format('REVOKE UPDATE ON SEQUENCE %s FROM %s CASCADE', s.name, grantees);
-    END IF;
+    UPDATE pg_class SET relacl = ARRAY( -- each grantor and grantee stays, and so do the dependencies on them
+        SELECT regexp_replace(item::text, '^((?:"(?:[^"]|"")*"|[^"=]*)=(?:r[*]?)?)w', E'\\1U')::aclitem FROM unnest(coalesce(relacl, acldefault('s', relowner))) AS item)
+    WHERE oid = s.relid AND EXISTS (SELECT FROM aclexplode(coalesce(relacl, acldefault('s', relowner))) WHERE privilege_type = 'UPDATE');
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.verify_interleaved(s zoneproof.sequences) RETURNS void
@@ -115,7 +110,7 @@ BEGIN
     FOR source, revival IN
         SELECT r.relid, format('ALTER SEQUENCE %s RESTART %s', r.name, least(greatest(coalesce(start, seqstart), seqmin), seqmax))
         FROM zoneproof.relations r JOIN pg_sequence ON seqrelid = r.relid
-        WHERE zoneproof.this_shard() <> 0 AND pg_has_role(session_user, r.relowner, 'MEMBER')
+        WHERE zoneproof.this_shard() <> 0 AND pg_has_role(session_user, r.relowner, 'USAGE')
             AND r.relid NOT IN (SELECT relid FROM zoneproof.interleaved)
             AND CASE tag WHEN 'ALTER SEQUENCE' THEN strpos(statement, lower(r.relname)) > 0 ELSE r.relid IN (
                 SELECT sequence FROM pg_class t, zoneproof.sequences_of(t.oid) WHERE t.oid >= 16384 AND strpos(statement, lower(t.relname)) > 0) END
@@ -170,13 +165,8 @@ END $$;
 -- role, which a function with privilege cannot see, so only a statement may call them.
 CREATE OR REPLACE FUNCTION zoneproof.require_direct_call() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    stack text;
 BEGIN
-    GET DIAGNOSTICS stack = PG_CONTEXT;
-    IF stack ~ '\n(SQL function |PL/pgSQL function (?!zoneproof[.]|"zoneproof"[.]))|"$' THEN -- which ends in a statement under query_to_xml and its like
-        RAISE insufficient_privilege USING MESSAGE = 'only a router may call this function';
-    END IF;
+    PERFORM zoneproof.refuse_code(but_blocks => false);
 END $$;
 
 -- setval for every shard, each of which goes on with its own values. Routers call it, and give all shards one time.

@@ -75,7 +75,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.require_direct_call();
     PERFORM zoneproof.end_doubt(oid) FROM pg_class
-    WHERE oid = nullif(current_setting('zoneproof.digested', true), '')::oid AND zoneproof.is_author() AND pg_has_role(session_user, relowner, 'MEMBER');
+    WHERE oid = nullif(current_setting('zoneproof.digested', true), '')::oid AND zoneproof.is_author() AND pg_has_role(session_user, relowner, 'USAGE');
 END $$;
 
 -- Whether a superuser's own session is repeating DDL that a vouch has lost, on this shard alone.

@@ -1,4 +1,5 @@
--- What a router runs to meet the obligations of unique indexes (rule 37). Whatever reads rows runs as the client's role (rule 18).
+-- What a router runs to meet the obligations of unique indexes (rule 37). Whatever reads rows runs as the client's role,
+-- or as the table's owner if it has code (rule 18).
 
 -- What those need to know of one. Condition picks the indexed rows, and match compares one with the key $1.
 CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
@@ -100,6 +101,10 @@ DECLARE
     query constant text := format('SELECT concat_ws('', '', %s) FROM ONLY %s WHERE %s AND %s %s', u.names, u.relation, u.condition, u.match,
         CASE WHEN has_any_column_privilege(u.relation, 'UPDATE') THEN CASE manner WHEN 'wait' THEN 'FOR SHARE' WHEN 'try' THEN 'FOR SHARE NOWAIT' END END);
 BEGIN
+    IF zoneproof.has_strangers_code(u.relation) AND zoneproof.client_reads_all(u.relation) THEN
+        RETURN QUERY SELECT r.* FROM zoneproof.continue_as_owner('find_rivals', ARRAY[id::text, keys::text, manner]) AS line, json_to_record(line::json) AS r (key text, detail text);
+        RETURN;
+    END IF;
     PERFORM zoneproof.outlast_reservations(id, keys, manner = 'wait') WHERE manner <> 'own';
     FOR key IN SELECT jsonb_array_elements_text(keys) WHERE zoneproof.sees_all_rows(u.relation, manner <> 'own') LOOP
         EXECUTE query INTO detail USING key::jsonb;
@@ -122,7 +127,12 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     u constant record := zoneproof.unique_facts(id);
 BEGIN
-    IF u.relation IS NOT NULL AND zoneproof.sees_all_rows(u.relation) THEN -- an exception handler may have undone it
+    IF u.relation IS NULL OR NOT zoneproof.sees_all_rows(u.relation) THEN -- an exception handler may have undone it
+        RETURN;
+    ELSIF zoneproof.has_strangers_code(u.relation) THEN
+        RETURN QUERY SELECT r.* FROM zoneproof.continue_as_owner('list_keys', ARRAY[id::text]) AS line,
+            json_to_record(line::json) AS r (key text, anchor integer, hash text, floor bigint);
+    ELSE
         RETURN QUERY EXECUTE format('SELECT CASE WHEN %s AND ROW(%s) IS NOT NULL THEN to_jsonb(ROW(%2$s))::text END COLLATE "C", $1,'
             ' encode(substr(zoneproof.hash(%s), 1, 8), ''hex''), $2 FROM ONLY %s WHERE %3$s IS NOT NULL ORDER BY 1 NULLS FIRST', u.condition, u.names, u.anchor_name, u.relation)
         USING u.anchor, pg_sequence_last_value('zoneproof.entry_floor');

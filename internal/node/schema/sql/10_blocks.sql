@@ -22,7 +22,8 @@ CREATE OR REPLACE FUNCTION zoneproof.branches_taken() RETURNS text
 STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp
 RETURN (SELECT encode(sha256(digest || convert_to(concat(
     (SELECT string_agg((rolname, rolinherit, rolcreaterole, rolcanlogin, rolconnlimit)::text, ' ' ORDER BY rolname) FROM pg_authid),
-    (SELECT datacl FROM pg_database WHERE datname = current_database()),
+    (SELECT datacl FROM pg_database, acldefault('d', datdba) AS usual -- which only a shard that has joined spells out
+    WHERE datname = current_database() AND NOT (datacl @> usual AND datacl <@ usual)),
     (SELECT string_agg(t, ' ' ORDER BY t COLLATE "C") FROM zoneproof.placements LEFT JOIN pg_attribute ON (attrelid, attnum) = (relid, key),
         format('%s %s', relid::regclass, attname) t),
     (SELECT string_agg(m, ' ' ORDER BY m COLLATE "C") FROM pg_auth_members, format('%s %s', roleid::regrole, member::regrole) m)

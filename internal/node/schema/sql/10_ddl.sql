@@ -65,7 +65,7 @@ BEGIN
     PERFORM zoneproof.place_sequences(), zoneproof.learn_alphabets();
     PERFORM zoneproof.watch_unsharded() WHERE zoneproof.this_shard() <> 0;
     PERFORM zoneproof.bound_touched_rows(), zoneproof.wrap_checks(), zoneproof.deparse(), zoneproof.record_objects(latest.version);
-    PERFORM zoneproof.verify_validated_times(), zoneproof.weigh_catalog(32 * 1024 * 1024);
+    PERFORM zoneproof.verify_validated_times(), zoneproof.keep_runners(), zoneproof.weigh_catalog(32 * 1024 * 1024);
     PERFORM zoneproof.record_ddl(), zoneproof.allow_doubted_reads(after_ddl => true);
     UPDATE zoneproof.ddl SET permitted = false, repair = NULL, roles = roles_now, fingerprint = zoneproof.fingerprint(), catalog_writes = zoneproof.catalog_writes();
     DELETE FROM zoneproof.touched;

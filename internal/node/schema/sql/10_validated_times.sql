@@ -26,8 +26,8 @@ BEGIN
         JOIN zoneproof.placements p ON p.relid = attrelid AND (key IS NOT NULL OR copied)
         WHERE NOT attisdropped GROUP BY 1, 2
     LOOP
-        EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s WHERE $1 OR zoneproof.has_time_word(concat_ws('' '', %2$s, concat(%2$s))))', judged.relid, judged.columns)
-        INTO timed USING judged.reads_clock;
+        timed := zoneproof.inspect(judged.relid, format('SELECT EXISTS (SELECT FROM ONLY %s WHERE %L OR zoneproof.has_time_word(concat_ws('' '', %3$s, concat(%3$s))))::text',
+            judged.relid, judged.reads_clock, judged.columns));
         PERFORM zoneproof.refuse(format('validating the check %I, which casts text to a time, is not supported', judged.conname),
             'The text may be the word now. Write value::zoneproof.timeless::timestamptz, or use to_timestamp.') WHERE timed;
     END LOOP;

@@ -2,7 +2,7 @@
 --
 -- ALTER TABLE evaluates a table's own expressions, so it must not run with
 -- privilege (rule 18). Privileged functions only choose the next statement and
--- permit exactly that one. The client's role runs it.
+-- permit exactly that one. The table's owner runs it.
 
 -- A new table follows the guard that it got from its parent or through LIKE.
 CREATE OR REPLACE FUNCTION zoneproof.register_tables() RETURNS void
@@ -67,6 +67,7 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.repair_of FROM PUBLIC;
 
+-- Returns a statement for the client's role to run, or an empty one if another role has run it.
 -- Returns null once nothing is left to repair, and all invariants hold.
 CREATE OR REPLACE FUNCTION zoneproof.next_repair() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off
@@ -76,7 +77,7 @@ DECLARE
     previous text := (SELECT repair FROM zoneproof.ddl);
     id oid;
 BEGIN
-    PERFORM zoneproof.require_permit('');
+    PERFORM zoneproof.require_permit(''), zoneproof.refuse_code(but_blocks => true);
     PERFORM zoneproof.register_tables() WHERE previous IS NULL;
     FOR id IN SELECT objid FROM zoneproof.touched WHERE classid = 'pg_class'::regclass AND NOT repaired ORDER BY objid LOOP
         chosen := zoneproof.repair_of(zoneproof.table_of(id));
@@ -89,12 +90,16 @@ BEGIN
     END IF;
     IF chosen IS NULL AND zoneproof.has_touched_index() THEN
         -- A trigger that was dropped or disabled is back before anything is written.
-        SELECT statement INTO chosen FROM zoneproof.missing_index_triggers ORDER BY statement LIMIT 1;
+        SELECT relid, statement INTO id, chosen FROM zoneproof.missing_index_triggers ORDER BY statement LIMIT 1;
         PERFORM zoneproof.refuse('the trigger of a global index cannot be put back', 'Drop the index with zoneproof.drop_global_index.')
         WHERE chosen = previous;
         UPDATE zoneproof.ddl SET repair = chosen WHERE chosen IS NOT NULL;
     END IF;
-    RETURN chosen;
+    IF chosen IS NULL OR pg_get_userbyid(zoneproof.owner_of(id)) = session_user THEN
+        RETURN chosen;
+    END IF;
+    PERFORM zoneproof.act_as(zoneproof.owner_of_family(id), chosen);
+    RETURN '';
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.repair_tables() RETURNS void
@@ -115,11 +120,11 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     t zoneproof.tables;
 BEGIN
-    PERFORM zoneproof.require_permit('');
+    PERFORM zoneproof.require_permit(''), zoneproof.refuse_code(but_blocks => true);
     SELECT * INTO t FROM zoneproof.tables WHERE relid = target;
     IF NOT FOUND THEN
         RAISE wrong_object_type USING MESSAGE = format('%s is not a table that can be sharded', target);
-    ELSIF NOT pg_has_role(session_user, t.relowner, 'MEMBER') THEN
+    ELSIF NOT pg_has_role(session_user, t.relowner, 'USAGE') THEN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of table %s', t.name);
     ELSIF target_column IS NOT NULL AND target_column NOT IN (SELECT attname FROM pg_attribute WHERE attrelid = target AND attnum > 0) THEN
         RAISE undefined_column USING MESSAGE = format('column "%s" of %s does not exist', target_column, t.name);
@@ -157,11 +162,19 @@ BEGIN
     RETURN true;
 END $$;
 
+CREATE OR REPLACE FUNCTION zoneproof.has_rows(target regclass) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.table_to_place(target, NULL);
+    IF NOT EXISTS (SELECT FROM unnest(zoneproof.leaves_of(target)) AS leaf WHERE pg_relation_size(leaf) > 0) THEN
+        RETURN false;
+    END IF;
+    RETURN zoneproof.inspect(target, format('SELECT EXISTS (SELECT FROM %s)::text', target));
+END $$;
+
 -- A router has moved any rows before it calls this. A row that this snapshot misses is still checked, when the guard is added.
 CREATE OR REPLACE FUNCTION zoneproof.shard_table("table" regclass, "column" text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    filled boolean;
 BEGIN
     IF "table" IS NULL OR "column" IS NULL THEN
         RAISE null_value_not_allowed USING MESSAGE = 'shard_table needs a table and a column';
@@ -170,8 +183,7 @@ BEGIN
         RETURN;
     END IF;
     EXECUTE format('LOCK %s', "table");
-    EXECUTE format('SELECT EXISTS (SELECT FROM %s)', "table") INTO filled;
-    IF filled AND NOT zoneproof.repeats_lost_ddl() THEN
+    IF zoneproof.has_rows("table") AND NOT zoneproof.repeats_lost_ddl() THEN
         PERFORM zoneproof.refuse(format('%s is not empty', "table"),
             'Only a router can move its rows, once the upgrade from release 0.2.0 is finished.');
     END IF;

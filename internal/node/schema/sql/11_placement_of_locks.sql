@@ -30,8 +30,20 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
     GROUP BY name;
 END;
 
--- Returns those that it does hold, each as the edit that inserts it, or null. The functions from here on
+-- Gives those of one table that it does hold, each as the edit that inserts it. The functions from here on
 -- query the table, so they have no privilege (rule 18), and its policies see the client's search_path.
+CREATE OR REPLACE FUNCTION zoneproof.held_rows(target pg_catalog.text, addresses pg_catalog.tid[]) RETURNS SETOF pg_catalog.text
+LANGUAGE plpgsql AS $$
+BEGIN
+    IF zoneproof.has_strangers_code(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
+        RETURN QUERY SELECT * FROM zoneproof.continue_as_owner('held_rows', ARRAY[target, addresses::pg_catalog.text]);
+    ELSE
+        RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*))::pg_catalog.text
+            FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED', target) USING addresses, target;
+    END IF;
+END $$;
+
+-- Returns those of all tables, or null.
 CREATE OR REPLACE FUNCTION zoneproof.list_locks() RETURNS pg_catalog.text
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -43,10 +55,8 @@ DECLARE
 BEGIN
     FOR target, addresses IN SELECT * FROM zoneproof.rows_for_update() LOOP
         BEGIN
-            EXECUTE pg_catalog.format('SELECT pg_catalog.row_security_active($2) AND pg_catalog.count(*) OPERATOR(pg_catalog.<) pg_catalog.cardinality($1),
-                    pg_catalog.array_agg(edit) FROM (SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*))
-                    FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED) AS held (edit)', target)
-            INTO hidden, more USING addresses, target;
+            more := ARRAY(SELECT edit::pg_catalog.json FROM zoneproof.held_rows(target, addresses) AS edit);
+            hidden := pg_catalog.row_security_active(target) AND pg_catalog.cardinality(more) OPERATOR(pg_catalog.<) pg_catalog.cardinality(addresses);
         EXCEPTION WHEN insufficient_privilege THEN
             hidden := true;
         END;
@@ -73,6 +83,11 @@ BEGIN
         WHERE e OPERATOR(pg_catalog.->>) 2 IS NOT NULL GROUP BY 1
     LOOP
         CONTINUE WHEN NOT zoneproof.is_referred(target);
+        IF zoneproof.has_strangers_code(target) THEN
+            PERFORM zoneproof.continue_as_owner('repeat_locks', ARRAY[target::pg_catalog.oid::pg_catalog.text, NULL, whole, at_once::pg_catalog.text])
+            FROM pg_catalog.unnest(spellings) AS whole;
+            CONTINUE;
+        END IF;
         locks := pg_catalog.format('SELECT FROM %s AS t, %s WHERE %s FOR UPDATE OF t %s',
             target, zoneproof.spelled_row(target, 1, 'was'), zoneproof.same_row(target), CASE WHEN at_once THEN 'NOWAIT' END);
         FOREACH spelling IN ARRAY spellings LOOP

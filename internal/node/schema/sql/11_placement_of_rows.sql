@@ -5,8 +5,8 @@
 --   fetch_leaving    on shard 0, and store_arrivals on the others, until that cursor is empty
 --   finish_sharding  everywhere
 --
--- A muted table fires no trigger of a user or a foreign key, forces no row security, and gives the change stream
--- no rows. Whatever touches rows runs as the client's role (rule 18).
+-- A muted table fires no trigger of a user or a foreign key, and gives the change stream no rows.
+-- Whatever touches rows runs as their table's owner (rule 18).
 
 CREATE OR REPLACE FUNCTION zoneproof.most_bytes_to_shard() RETURNS bigint RETURN 1024 * 1024 * 1024;
 
@@ -55,11 +55,10 @@ BEGIN
         CONTINUE WHEN (SELECT key IS NOT NULL OR copied FROM zoneproof.table_to_place(member, NULL));
         WITH disabled AS (
             UPDATE pg_trigger t SET tgenabled = 'D' FROM pg_proc f
-            WHERE tgrelid = member AND f.oid = tgfoid AND pronamespace <> 'zoneproof'::regnamespace AND (NOT tgisinternal OR EXISTS (
-                SELECT FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid WHERE k.oid = tgconstraint AND contype = 'f' AND pg_has_role(session_user, relowner, 'MEMBER')))
+            WHERE tgrelid = member AND f.oid = tgfoid AND pronamespace <> 'zoneproof'::regnamespace AND NOT (tgisinternal AND proname = 'unique_key_recheck')
             RETURNING t.oid, old.tgenabled)
-        INSERT INTO zoneproof.muted SELECT member, (SELECT coalesce(jsonb_object_agg(oid, tgenabled), '{}') FROM disabled), relforcerowsecurity FROM pg_class WHERE oid = member;
-        UPDATE pg_class SET relforcerowsecurity = false WHERE oid = member;
+        INSERT INTO zoneproof.muted SELECT member, (SELECT coalesce(jsonb_object_agg(oid, tgenabled), '{}') FROM disabled);
+        UPDATE pg_class SET relhastriggers = relhastriggers WHERE oid = member;
     END LOOP;
 END $$;
 
@@ -83,7 +82,6 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.survey_table("table" regclass, "column" text) RETURNS jsonb
 LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    filled boolean;
     keys jsonb;
     bytes bigint := 0;
     t record;
@@ -92,11 +90,7 @@ BEGIN
         RETURN NULL;
     END IF;
     EXECUTE format('LOCK %s', "table");
-    filled := zoneproof.stored_bytes("table", "column") > 0;
-    IF filled AND NOT row_security_active("table") THEN
-        EXECUTE format('SELECT EXISTS (SELECT FROM %s)', "table") INTO filled;
-    END IF;
-    IF NOT filled THEN
+    IF NOT zoneproof.has_rows("table") THEN
         RETURN NULL;
     ELSIF current_setting('transaction_isolation') <> 'read committed' THEN
         PERFORM zoneproof.refuse('shard_table could miss rows under this isolation level', 'Use READ COMMITTED.');
@@ -137,19 +131,41 @@ BEGIN
     RETURN stood;
 END $$;
 
+-- Runs a statement that returns a value for each row that it deletes from a muted table, or stores there. Nothing else may be written.
+CREATE OR REPLACE FUNCTION zoneproof.move_rows(target regclass, statement text, arguments text[] DEFAULT NULL, path text DEFAULT NULL) RETURNS SETOF text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    role oid;
+    lifted oid[];
+    before numeric;
+    moved bigint;
+BEGIN
+    PERFORM zoneproof.owner_for_client(target, target IN (SELECT relid FROM zoneproof.muted));
+    role := zoneproof.owner_of_family(target);
+    lifted := zoneproof.force_policies(ARRAY[target], false);
+    before := (SELECT moving + others FROM zoneproof.count_writes());
+    RETURN QUERY SELECT * FROM zoneproof.act_as(role, statement, arguments, path);
+    GET DIAGNOSTICS moved = ROW_COUNT;
+    PERFORM zoneproof.refuse(format('moving the rows of %s would write other rows too', target), 'Keep the functions of its checks, domains, indexes and generated columns from writing.')
+    FROM zoneproof.count_writes() WHERE moving + others <> before + moved;
+    PERFORM zoneproof.force_policies(lifted, true);
+END $$;
+
 -- Its first row is empty, so that a cursor can run it and lose none.
 CREATE OR REPLACE FUNCTION zoneproof.delete_leaving(keys jsonb) RETURNS TABLE (entrance text, hash text, whole text)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET row_security = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
+    target regclass;
     deletion text;
 BEGIN
     RETURN NEXT;
-    FOR deletion IN -- a hash partition may be another on another shard, so rows enter by the root
-        SELECT format('DELETE FROM %s %s AS t WHERE NOT zoneproof.is_own_hash(zoneproof.hash(t.%I))
-            RETURNING %2$L::text, encode(substr(zoneproof.hash(t.%3$I), 1, 8), ''hex''), zoneproof.spell(t.*)', CASE relkind WHEN 'r' THEN 'ONLY' END, oid::regclass, value)
-        FROM jsonb_each_text(keys), zoneproof.family_of(key::regclass) AS member JOIN pg_class ON oid = member WHERE NOT relispartition
+    FOR target, deletion IN -- a hash partition may be another on another shard, so rows enter by the root
+        SELECT oid, format('DELETE FROM %s %s AS t WHERE NOT zoneproof.is_own_hash(zoneproof.hash(t.%I))
+            RETURNING encode(substr(zoneproof.hash(t.%3$I), 1, 8), ''hex'') || zoneproof.spell(t.*)', CASE relkind WHEN 'r' THEN 'ONLY' END, oid::regclass, value)
+        FROM jsonb_each_text(keys), zoneproof.family_of(key::regclass) AS member JOIN pg_class ON oid = member
+        WHERE NOT relispartition AND oid IN (SELECT relid FROM zoneproof.muted)
     LOOP
-        RETURN QUERY EXECUTE deletion;
+        RETURN QUERY SELECT target::text, left(gone, 16), substr(gone, 17) FROM zoneproof.move_rows(target, deletion) AS gone;
     END LOOP;
 END $$;
 
@@ -164,10 +180,13 @@ BEGIN
     PERFORM zoneproof.assign_key(key::regclass, value) FROM jsonb_each_text(keys);
     IF zoneproof.this_shard() = 0 THEN
         stood := zoneproof.rewind_sequences();
-        OPEN leaving NO SCROLL FOR SELECT * FROM zoneproof.delete_leaving(CASE WHEN zoneproof.shard_count() > 1 THEN keys END);
+        -- Repairs run users' code, which could fetch any cursor's rows but for one that is running.
+        OPEN leaving NO SCROLL FOR SELECT * FROM zoneproof.delete_leaving(CASE WHEN zoneproof.shard_count() > 1 THEN keys END)
+            WHERE CASE WHEN entrance IS NULL THEN zoneproof.repair_tables() IS NOT NULL ELSE true END;
         MOVE leaving;
+    ELSE
+        PERFORM zoneproof.repair_tables();
     END IF;
-    PERFORM zoneproof.repair_tables();
     RETURN stood;
 END $$;
 
@@ -195,10 +214,10 @@ BEGIN
 END $$;
 
 -- Its rows' checks may need the client's search_path.
-CREATE OR REPLACE FUNCTION zoneproof.store_arrivals(target pg_catalog.regclass, wholes pg_catalog.text[]) RETURNS void
-LANGUAGE plpgsql SET array_nulls = on SET xmloption = content SET row_security = off AS $$
+CREATE OR REPLACE FUNCTION zoneproof.store_arrivals(target regclass, wholes text[], path text DEFAULT current_setting('search_path')) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET array_nulls = on SET xmloption = content AS $$
 BEGIN
-    EXECUTE zoneproof.insertion_of(target) USING wholes;
+    PERFORM zoneproof.move_rows(target, zoneproof.insertion_of(target) || ' RETURNING NULL', wholes, path);
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.insertion_of(target regclass) RETURNS text
@@ -214,10 +233,10 @@ BEGIN
     PERFORM zoneproof.require_permit(''), zoneproof.require_direct_call();
     FOR m IN DELETE FROM zoneproof.muted RETURNING * LOOP
         UPDATE pg_trigger SET tgenabled = value::"char" FROM jsonb_each_text(m.triggers) WHERE oid = key::oid;
-        UPDATE pg_class SET relforcerowsecurity = m.forced WHERE oid = m.relid;
+        UPDATE pg_class SET relhastriggers = relhastriggers WHERE oid = m.relid;
         PERFORM zoneproof.touch('pg_class', m.relid);
     END LOOP;
     PERFORM zoneproof.setval(key::regclass, (value ->> 'last_value')::bigint, (value ->> 'is_called')::boolean) FROM jsonb_each(stood);
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.require_unmuted FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.require_unmuted, zoneproof.move_rows FROM PUBLIC;

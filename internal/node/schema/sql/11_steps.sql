@@ -102,17 +102,6 @@ FROM pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'n') AND conenforced
     AND (contypid <> 0 OR conrelid IN (SELECT relid FROM zoneproof.moving_tables))
     AND (NOT convalidated OR zoneproof.tree_reads_clock(conbin));
 
--- Makes a function that runs statements as a role, and from which no code can take another (rule 18). Its transaction must drop it.
--- A row of nulls follows each statement's rows.
-CREATE OR REPLACE FUNCTION zoneproof.make_runner(role regrole) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
-BEGIN
-    EXECUTE format('CREATE FUNCTION zoneproof.run_as_%s(text[], text) RETURNS TABLE (place tid, author xid, line text, hashes bytea)'
-        ' LANGUAGE plpgsql SECURITY DEFINER SET enable_seqscan = off SET enable_sort = off' -- a new index has no statistics
-        ' AS ''DECLARE each text; BEGIN FOREACH each IN ARRAY $1 LOOP RETURN QUERY EXECUTE each USING $2; RETURN NEXT; END LOOP; END''', role::oid);
-    EXECUTE format('ALTER FUNCTION zoneproof.run_as_%s OWNER TO %s', role::oid, role);
-END $$;
-
 -- How many rows this transaction has written in the tables that move, and in all others.
 CREATE OR REPLACE FUNCTION zoneproof.count_writes(OUT moving numeric, OUT others numeric)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = on AS $$
@@ -123,4 +112,4 @@ BEGIN
         FROM pg_class WHERE relkind = 'r') AS counted (moves, writes);
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.describe_moving_tables, zoneproof.make_runner, zoneproof.count_writes FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.describe_moving_tables, zoneproof.count_writes FROM PUBLIC;

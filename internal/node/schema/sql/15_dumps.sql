@@ -6,6 +6,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     forced oid[] := ARRAY(SELECT oid FROM pg_class WHERE relforcerowsecurity AND pg_has_role(session_user, relowner, 'USAGE'));
 BEGIN
+    PERFORM zoneproof.require_direct_call();
     IF forced <> '{}' THEN
         INSERT INTO zoneproof.doomed DEFAULT VALUES;
         UPDATE pg_class SET relforcerowsecurity = false WHERE oid = ANY (forced);

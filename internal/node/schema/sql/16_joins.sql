@@ -112,11 +112,11 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.finish_site() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
 BEGIN
-    PERFORM zoneproof.refuse(format('a function wrote to %s while the schema was being made', relid::regclass), '')
-    FROM zoneproof.placements WHERE pg_relation_size(relid) > 0;
     UPDATE zoneproof.ddl SET repair = NULL, time_making_checks = ARRAY(SELECT oid FROM zoneproof.time_making_checks);
     PERFORM zoneproof.touch_everything();
     PERFORM zoneproof.repair_tables(); -- which adds only our triggers, since the dump had the guards
+    PERFORM zoneproof.refuse(format('a function wrote to %s while the schema was being made', relid::regclass), '')
+    FROM zoneproof.placements WHERE pg_relation_size(relid) > 0;
     PERFORM zoneproof.end_own_ddl();
 END $$;
 

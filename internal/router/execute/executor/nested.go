@@ -23,6 +23,8 @@ type Query struct {
 	Values []byte
 	// Filled says that the router has written out all that it can, so that it tries no more.
 	Filled bool
+	// AsOwner, if set, is what shards run in its place. It takes the same values, and does the same as the table's owner (rule 18).
+	AsOwner string
 }
 
 // Nested runs such statements as if the client had sent them.

@@ -65,7 +65,8 @@ func (st *settlement) act(l level, a *loss) error {
 		return a.Child.require(false)
 	}
 	for some := range slices.Chunk(keys, keysAtOnce) {
-		if err := st.change(&a.Child, a.Child.where(start, some, "")); err != nil {
+		q := a.Child.asOwner(a.Child.where(start, some, ""), "keep_keys", terse.Choose(deleted, "on delete", "on update"))
+		if err := st.change(&a.Child, q); err != nil {
 			return err
 		}
 	}
@@ -110,11 +111,13 @@ func (f *foreignKey) restrict(s *executor.Env, keys []string) error {
 func (st *settlement) follow(a *loss) error {
 	for _, o := range a.lost {
 		was, becomes := keysOf(o)
-		var assignments []string
+		var literals, assignments []string
 		for i, value := range a.Child.valuesOf(becomes) {
-			assignments = append(assignments, a.Child.Columns[i].quoted()+" = "+terse.Choose(value == nil, "NULL", pgsql.Literal(string(value))))
+			literals = append(literals, terse.Choose(value == nil, "NULL", pgsql.Literal(string(value))))
+			assignments = append(assignments, a.Child.Columns[i].quoted()+" = "+literals[i])
 		}
-		if err := st.change(&a.Child, a.Child.where("UPDATE "+a.Child.table()+" SET "+strings.Join(assignments, ", "), []string{was}, "")); err != nil {
+		q := a.Child.where("UPDATE "+a.Child.table()+" SET "+strings.Join(assignments, ", "), []string{was}, "")
+		if err := st.change(&a.Child, a.Child.asOwner(q, "keep_keys", "on update", textArray(literals))); err != nil {
 			return err
 		}
 	}

@@ -48,8 +48,8 @@ func foreignKeyOf(s *executor.Env, id uint32) (f *foreignKey, _ error) {
 	if err != nil || described == "" {
 		return nil, err
 	}
-	err = json.Unmarshal([]byte(described), &f)
-	return f, err
+	f = &foreignKey{id: id, Child: side{constraint: id, rows: "children"}, Parent: side{constraint: id, rows: "parents"}}
+	return f, json.Unmarshal([]byte(described), f)
 }
 
 // keptKey returns one that has just left an obligation.
@@ -58,7 +58,6 @@ func keptKey(s *executor.Env, id uint32) (*foreignKey, error) {
 	if f == nil || err != nil {
 		return nil, cmp.Or[error](err, errUnforeseen)
 	}
-	f.id = id
 	f.later, err = f.isDeferred(s)
 	return f, err
 }
@@ -126,7 +125,7 @@ func (f *foreignKey) lockBeside(s *executor.Env, keys doubts, found func(key str
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		for some := range slices.Chunk(byShard[shard], keysAtOnce) {
 			var rows pgmsg.Answers
-			if err := s.RunOn(shard, txn.Request{Steps: stepsOf(f.Parent.where(f.Parent.selection(), some, locking), wire.Writes), Sink: &rows}); err != nil {
+			if err := s.RunOn(shard, txn.Request{Steps: stepsOf(f.Parent.search(some, locking), wire.Writes), Sink: &rows}); err != nil {
 				return err
 			}
 			for _, row := range rows.Rows() {
@@ -153,7 +152,7 @@ func (f *foreignKey) firstReferred(s *executor.Env, keys []string) (first string
 // find tells of each row that has one of some keys.
 func (t *side) find(s *executor.Env, keys []string, lock string, found func(key string)) error {
 	for some := range slices.Chunk(keys, keysAtOnce) {
-		if err := t.run(s, t.where(t.selection(), some, lock), found); err != nil {
+		if err := t.run(s, t.search(some, lock), found); err != nil {
 			return err
 		}
 		if len(some) == keysAtOnce { // that was work, and no wait for a primary

@@ -21,6 +21,12 @@ type side struct {
 	Sharded      bool
 	// Open says that the session's role may read, lock and update all its rows, and Deletes that it may delete some.
 	Open, Deletes bool
+	// Strange says that it has another role's code, which must run as that role (rule 18).
+	Strange bool
+
+	// constraint is its foreign key's id, and rows is "parents" or "children".
+	constraint uint32
+	rows       string
 }
 
 type column struct {
@@ -73,6 +79,31 @@ func (t *side) where(start string, keys []string, end string) executor.Query {
 	}
 	q.SQL, q.Values = start+" WHERE "+strings.Join(conditions, " AND ")+end, pgmsg.BindValues(arrays, nil)
 	return q
+}
+
+// search selects the keys that rows have, out of some. Lock is empty or locking.
+func (t *side) search(keys []string, lock string) executor.Query {
+	q := t.where(t.selection(), keys, lock)
+	if lock == "" {
+		return t.asOwner(q, "read_keys", "find "+t.rows)
+	}
+	return t.asOwner(q, "keep_keys", "lock "+t.rows)
+}
+
+// asOwner has shards write and run a statement themselves, if the table is strange. The job is as for zoneproof.key_statement.
+func (t *side) asOwner(q executor.Query, function, job string, more ...string) executor.Query {
+	if t.Strange {
+		arrays := make([]string, len(q.Types))
+		for i := range arrays {
+			arrays[i] = fmt.Sprintf("$%d::pg_catalog.text", i+1)
+		}
+		q.AsOwner = fmt.Sprintf("SELECT * FROM zoneproof.%s(%d, '%s', %s)", function, t.constraint, job, strings.Join(append([]string{textArray(arrays)}, more...), ", "))
+	}
+	return q
+}
+
+func textArray(elements []string) string {
+	return "ARRAY[" + strings.Join(elements, ", ") + "]::pg_catalog.text[]"
 }
 
 // valuesOf returns a key's values as text, with nil for NULL. A key that users' code has made up has only those, and matches no row.

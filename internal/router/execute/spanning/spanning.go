@@ -249,7 +249,7 @@ func call(sql string, values ...[]byte) []wire.Step {
 
 func stepsOf(q executor.Query, flags wire.StepFlags) []wire.Step {
 	return []wire.Step{
-		{Op: wire.Bind, SQL: q.SQL, ParamTypes: q.Types, Portal: portal, Values: q.Values, Flags: flags},
+		{Op: wire.Bind, SQL: cmp.Or(q.AsOwner, q.SQL), ParamTypes: q.Types, Portal: portal, Values: q.Values, Flags: flags},
 		{Op: wire.Execute, Portal: portal, Flags: flags},
 		executor.CloseStep(portal),
 	}

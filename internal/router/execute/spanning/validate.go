@@ -97,6 +97,7 @@ func (f *foreignKey) checkAll(s *executor.Env) error {
 		return err
 	}
 	sql := fmt.Sprintf("SELECT DISTINCT %s FROM %s WHERE ROW(%s) IS NOT NULL", f.Child.key(), f.Child.table(), list(f.Child.Columns, column.quoted))
+	sql = cmp.Or(f.Child.asOwner(executor.Query{}, "read_keys", "list children").AsOwner, sql)
 	scans, err := openScans(s, terse.Choose(f.Child.Sharded, s.AllShards(), []int{0}), sql)
 	for _, sc := range scans {
 		for err == nil && len(sc.rows) > 0 {
