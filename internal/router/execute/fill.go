@@ -1,10 +1,12 @@
 package execute
 
 import (
+	"cmp"
 	"errors"
 
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/execute/draw"
+	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/merged"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
@@ -61,12 +63,38 @@ func (s *Session) fill(st *statement, values []byte, refusal error) (_ *statemen
 	}
 	var asked [][]byte
 	if form.Ask != "" {
+		if err := s.beginReading(bound, form, refusal); err != nil {
+			return nil, nil, nil, err
+		}
 		if asked, err = s.askValues(form, x); err != nil {
 			return nil, nil, nil, merge.Unplaced(err)
 		}
 	}
 	filled := &statement{sql: form.SQL, types: x.Params.OIDs, filled: true}
 	return filled, x.BindValues(asked, x.Formats), form, nil
+}
+
+// beginReading comes before a first query that may read tables. That must follow the table's lock, and be the only reading
+// of the statement's source, since the rest will have a later snapshot.
+func (s *Session) beginReading(st executor.Bound, form *merge.Filled, refusal error) error {
+	if form.Table == "" || s.Isolated() {
+		return nil
+	}
+	ask, err := s.Planner.Prepare(st.Scope, form.Ask)
+	if err != nil || form.Apart && !ask.HasAny(effect.SharesSnapshot, effect.ReadsTables, effect.Unsharded) {
+		return err
+	}
+	if form.Rest != "" && (!form.Apart || sharesSnapshot(ask)) {
+		rest, err := s.Planner.Prepare(st.Scope, form.Rest)
+		if err != nil || form.RestNamesTable || sharesSnapshot(rest) {
+			return cmp.Or[error](err, refusal, clock.ErrOwnClock)
+		}
+	}
+	return merge.Unplaced(s.LockTable(st.Scope, st.Plan, form.Table))
+}
+
+func sharesSnapshot(p *plan.Plan) bool {
+	return p.Has(effect.SharesSnapshot) || plan.CallsReader(p.Effects)
 }
 
 // askValues returns every value of a filled statement's first query.

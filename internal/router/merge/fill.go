@@ -24,8 +24,10 @@ type Filled struct {
 	Apart bool
 	// SQL takes each value that Ask gave as a further parameter, in text format.
 	SQL string
-	// Table and Defaulted are set if Ask draws the keys from their default: the table's name, and its columns that take theirs.
-	Table     string
+	// Table is an INSERT's, and Rest is what is left of its source beside Ask, if that calls or names anything.
+	Table, Rest    string
+	RestNamesTable bool
+	// Defaulted is set if Ask draws the keys from their default. It has the columns that take theirs.
 	Defaulted []string
 	// Keys is set if Ask gives nothing but so many values of KeyDefault.
 	Keys       int
@@ -58,10 +60,14 @@ func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error
 	if err := cmp.Or(f.fill(), f.refusal); err != nil || !f.changed && !ambiguous {
 		return nil, ownError(err)
 	}
-	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask)}
+	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()}
 	if f.drawsKeys {
-		filled.Table, filled.Defaulted = pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize(), f.defaulted()
-		filled.Keys, filled.KeyDefault = f.onlyKeys, f.keyDefault
+		filled.Defaulted, filled.Keys, filled.KeyDefault = f.defaulted(), f.onlyKeys, f.keyDefault
+	}
+	if filled.RestNamesTable = has[*pg.RangeVar](f.source); f.ask != nil && (filled.RestNamesTable || has[*pg.FuncCall](f.source)) {
+		if filled.Rest, err = f.deparse(selectNode(f.source)); err != nil {
+			return nil, err
+		}
 	}
 	if f.ask != nil {
 		if filled.Ask, err = f.deparse(selectNode(f.ask)); err != nil {
@@ -128,7 +134,7 @@ func (f *filler) fill() error {
 	if f.table.Key == "" || !f.mayOverride() {
 		return nil
 	}
-	if len(f.source.GetValuesLists()) > 0 {
+	if len(f.source.GetValuesLists()) > 0 && plan.IsBareList(f.source) {
 		return f.askListed()
 	}
 	return f.askQueryKeys()

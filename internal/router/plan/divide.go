@@ -104,7 +104,7 @@ func (v *divider) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *pl
 	if rows := source.GetValuesLists(); len(rows) > 0 {
 		maySkip := slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool { return h.SQL == "" && h.Spans == "" })
 		d.listed, d.numbered = true, len(stmt.GetReturningList()) > 0 && (maySkip || stmt.GetOnConflictClause() != nil)
-		return terse.Choose(place.refusal == nil && isBareList(source) && len(place.groups[0].values) == len(rows), d, nil)
+		return terse.Choose(place.refusal == nil && IsBareList(source) && len(place.groups[0].values) == len(rows), d, nil)
 	}
 	mayLack := len(stmt.GetCols()) == 0 && d.key > 0 && slices.ContainsFunc(table.Defaults, func(x catalog.Default) bool { return x.Column == table.Key })
 	if width, exact := ast.WidthOf(source); d.key >= width && (exact || mayLack) {
@@ -131,7 +131,8 @@ func firesOnce(table *catalog.Relation, events catalog.Events) bool {
 	})
 }
 
-func isBareList(stmt *pg.SelectStmt) bool {
+// IsBareList reports whether a VALUES list has no other clause.
+func IsBareList(stmt *pg.SelectStmt) bool {
 	clauses := 0
 	ast.EachChild(stmt, func(proto.Message) { clauses++ })
 	return clauses == len(stmt.GetValuesLists())

@@ -43,11 +43,20 @@ var (
 		effect.ReadsRowVersion, effect.LeavesTies)
 )
 
+// CallsReader says that a statement calls users' functions, none of them volatile, and that a table may be read with its snapshot.
+func CallsReader(effects effect.Set) bool {
+	return effects.Has(effect.Opaque) && !effects.Has(effect.CallsVolatile) && effects.Meets(effect.Of(effect.SharesSnapshot, effect.Unsharded))
+}
+
 // sourcingOf comes once a statement has been placed.
 func sourcingOf(f *finding.Findings, node *pg.Node) Sourcing {
 	var ofCode effect.Set
 	ofCode.Inherit(f.Set)
 	ofText := f.Without(ofCode)
+	listsReaders := len(node.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists()) > 0 && CallsReader(f.Set)
+	if listsReaders && !f.Has(effect.CodeWrites) {
+		ofText.Remove(effect.Opaque)
+	}
 	if !f.Has(effect.Writes) || !ofText.Within(separableText) || f.Meets(entangling) || f.Refusal != nil || f.PerShard || len(f.Settings) > 0 {
 		return Unsourced
 	}
@@ -56,10 +65,11 @@ func sourcingOf(f *finding.Findings, node *pg.Node) Sourcing {
 	switch source := insert.GetSelectStmt().GetSelectStmt(); {
 	case len(node.GetSelectStmt().GetLockingClause()) > 0, change != nil && hasSource(f, node, change.GetRelation()):
 		return BySearch
+	case len(source.GetValuesLists()) > 0 && !IsBareList(source): // whose keys are known only once it is sorted
+	case len(source.GetValuesLists()) > 0 && (listsReaders || hasSource(f, node, insert.GetRelation())):
+		return ByCells
 	case source == nil || !hasSource(f, node, insert.GetRelation()):
 		return Unsourced
-	case len(source.GetValuesLists()) > 0 && isBareList(source):
-		return ByCells
 	}
 	return ByQuery
 }

@@ -1,6 +1,7 @@
 package limited
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -55,17 +56,19 @@ func (b *write) lock(st executor.Bound) (*executor.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	switch claim, change, err := source.Rewrite(); {
-	case err != nil:
-		return nil, err
-	case claim != nil:
-		last, err := b.claim(claim)
-		return last, merge.Unplaced(err)
-	case change != nil:
-		last, err := b.pick(change)
-		return last, merge.Unplaced(err)
+	claim, change, err := source.Rewrite()
+	if err != nil || claim == nil && change == nil {
+		return nil, cmp.Or(err, b.refusal)
 	}
-	return nil, b.refusal
+	var last *executor.Query
+	switch err = b.s.LockTable(st.Scope, st.Plan, source.Target()); {
+	case err != nil:
+	case claim != nil:
+		last, err = b.claim(claim)
+	default:
+		last, err = b.pick(change)
+	}
+	return last, merge.Unplaced(err)
 }
 
 // filled binds a statement that needs no more rewriting, with further parameters after the client's.

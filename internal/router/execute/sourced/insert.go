@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/router/execute/limited"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/ast"
@@ -164,7 +165,7 @@ func (w *write) readArrays(stmt *pg.InsertStmt, casts []string, kept map[int]*pg
 	return err
 }
 
-// insertCells is for a VALUES list. One query computes its cells that have a subquery, and each becomes a parameter.
+// insertCells is for a VALUES list. One query computes its cells that may read a table, and each becomes a parameter.
 func (w *write) insertCells() (last executor.Query, err error) {
 	stmt := w.Tree.GetInsertStmt()
 	var cells, calls []*pg.Node
@@ -173,7 +174,7 @@ func (w *write) insertCells() (last executor.Query, err error) {
 			switch {
 			case ast.IsStar(cell) || w.Names.ReturnsSet(cell) || max(len(cells), len(calls)) >= maxCells:
 				return last, w.refuse(sourceHint)
-			case ast.HasSubquery(cell):
+			case ast.HasSubquery(cell) || w.callsReader(cell):
 				cells = append(cells, cell)
 			default:
 				calls = append(calls, w.drawsIn(cell)...)
@@ -206,6 +207,19 @@ func (w *write) insertCells() (last executor.Query, err error) {
 		return last, err
 	}
 	return w.last(sql, append(values, slices.Concat(drawn...)...), pgtype.TextOID)
+}
+
+// callsReader reports whether a cell calls a function that reads a table with the statement's snapshot.
+func (w *write) callsReader(cell *pg.Node) bool {
+	if !plan.CallsReader(w.x.Plan.Effects) || cell.GetSetToDefault() != nil {
+		return false
+	}
+	sql, err := textOf(&pg.SelectStmt{TargetList: outputsOf([]*pg.Node{cell})})
+	if err != nil {
+		return false // vetWriting refuses what is left
+	}
+	p, err := w.s.Planner.Prepare(w.x.Scope, sql)
+	return err == nil && plan.CallsReader(p.Effects)
 }
 
 // reading returns the text of an INSERT's query, and the casts that get its values back.

@@ -20,11 +20,8 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/plan/pick"
-	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
-	"zoneproof/internal/terse"
-	"zoneproof/internal/wire"
 )
 
 // maxCarriedBytes bounds the values that pass from the query to the write, as text.
@@ -68,16 +65,8 @@ func Rewrite(s *executor.Env, st executor.Bound, refusal error, paced bool) (las
 	return last, pace, merge.Unplaced(err)
 }
 
-// lockTable takes the statement's lock on its table before any snapshot, as PostgreSQL does. One shard will do, since
-// a LOCK needs them all. A Bind takes the lock, and checks no privilege of a write.
 func (w *write) lockTable(name *pg.RangeVar) error {
-	const portal = "zoneproof table"
-	sql := fmt.Sprintf(terse.Choose(w.x.Plan.Tag == "SELECT", "SELECT FROM %s WHERE false FOR SHARE", "DELETE FROM %s WHERE false"), ast.Spelled(name))
-	bind := wire.Step{Op: wire.Bind, SQL: sql, Portal: portal, Values: pgmsg.BindValues(nil, nil)}
-	shard := terse.Choose(w.x.Plan.Has(effect.Unsharded), 0, w.s.AvailableShard(0)) // where a LOCK begins, or the two could deadlock
-	// If a failover dropped the lock unseen, a LOCK could pass between the query and the write.
-	w.s.Tx.KeepLocks(shard)
-	return w.s.RunOn(shard, txn.Request{Steps: []wire.Step{bind, executor.CloseStep(portal)}, Catalog: w.x.Scope.Catalog, Sink: new(pgmsg.Answers)})
+	return w.s.LockTable(w.x.Scope, w.x.Plan, ast.Spelled(name))
 }
 
 // bound gives a statement the client's parameters, and then further ones of one type.

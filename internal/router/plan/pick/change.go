@@ -42,6 +42,8 @@ type Change struct {
 	picked *pg.SelectStmt
 	test   *pg.Node
 	tested string
+	// again is a test that each picked row must still pass, or nil.
+	again *pg.Node
 }
 
 func (b *picker) change(node *pg.Node, params int) *Change {
@@ -71,6 +73,12 @@ func (b *picker) change(node *pg.Node, params int) *Change {
 	beside := b.readsBeside(c.picked, node, c.picked, c.test, stmt.GetRelation())
 	if c.Refusal = terse.Choose(beside, errPickBeside, nil); mayLock && (beside || !c.Locks && c.test == nil) {
 		c.Joined = b.join(node, params)
+	}
+	if !beside && b.namesTable(node, c.picked, c.test, stmt.GetRelation()) {
+		c.again = b.rechecking(c.picked, stmt.GetRelation())
+		if slices.ContainsFunc(c.picked.GetTargetList(), func(output *pg.Node) bool { return b.namesTable(output) }) {
+			c.Refusal = errReadsTwice
+		}
 	}
 	if c.Retries = len(pick.GetLockingClause()) == 0 || c.Sparing != nil; c.test != nil {
 		pick.TargetList = nil
@@ -168,7 +176,10 @@ func (c *Change) With(columns, casts []string, params int) (string, error) {
 	} else {
 		c.unnest(columns, casts, params)
 	}
-	if c.confine(identities); b.err != nil {
+	if c.confine(identities); c.again != nil {
+		c.narrow(b.recheck(rowOf(ast.Unwrap(c.stmt).(ast.ChangeStmt).GetRelation()), identities+1, c.again))
+	}
+	if b.err != nil {
 		return "", b.err
 	}
 	return deparser.Deparse(c.stmt)

@@ -62,6 +62,9 @@ func (b *picker) claim(stmt *pg.SelectStmt, params int) *Claim {
 	if b.readsBeside(stmt, read, later...) {
 		b.err = cmp.Or(b.err, errPickBeside)
 	}
+	if conditions := b.conditionsBeside(stmt); c.Skips && conditions != nil && b.namesTable(read, later[0]) {
+		read.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, []*pg.Node{read.GetWhereClause(), b.recheck(rowOf(from), params+versionsParam, conditions)}, 0)
+	}
 	c.searchBy(stmt)
 	return c
 }

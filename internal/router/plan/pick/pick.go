@@ -53,6 +53,14 @@ func (s Source) Rewrite() (*Claim, *Change, error) {
 	return nil, change, b.err
 }
 
+// Target is the name of the table that a limited write locks or changes.
+func (s Source) Target() string {
+	if change, ok := ast.Unwrap(s.Tree).(ast.ChangeStmt); ok {
+		return ast.Spelled(change.GetRelation())
+	}
+	return ast.Spelled(s.Tree.GetSelectStmt().GetFromClause()[0].GetRangeVar())
+}
+
 var (
 	errPickBeside = sqlerr.Unsupported("reading another table beside the rows that a LIMIT picks from several shards",
 		"In this form that could see part of a commit. Return only the table's own columns, pick the rows with FOR UPDATE SKIP LOCKED, or select their keys first.")
@@ -155,17 +163,22 @@ func locking(stmt *pg.SelectStmt) (strength pg.LockClauseStrength, skips bool) {
 	return strength, wait == pg.LockWaitPolicy_LockWaitSkip
 }
 
-// readsBeside reports whether a tree names a table outside some of its branches. A later step would read that table, and so
-// could see a commit of which the search has seen nothing. Under SKIP LOCKED, any rows that it missed might have been locked.
+// readsBeside reports whether a later step would read a table, and so could see a commit of which the search has seen nothing.
+// Under SKIP LOCKED it may, if it checks the rows again.
 func (b *picker) readsBeside(picked *pg.SelectStmt, tree proto.Message, branches ...proto.Message) bool {
-	_, locks := tree.(*pg.LockingClause) // whose names are those of FROM
-	if _, skips := locking(picked); skips || locks || slices.Contains(branches, tree) {
+	_, skips := locking(picked)
+	return !skips && b.namesTable(tree, branches...)
+}
+
+// namesTable reports whether a tree does, outside some of its branches.
+func (b *picker) namesTable(tree proto.Message, branches ...proto.Message) bool {
+	if _, locks := tree.(*pg.LockingClause); locks || slices.Contains(branches, tree) { // a lock's names are those of FROM
 		return false
 	}
 	name, ok := tree.(*pg.RangeVar)
-	reads := ok && len(b.names.Meanings(name)) > 0
-	ast.EachChild(tree, func(child proto.Message) { reads = reads || b.readsBeside(picked, child, branches...) })
-	return reads
+	names := ok && len(b.names.Meanings(name)) > 0
+	ast.EachChild(tree, func(child proto.Message) { names = names || b.namesTable(child, branches...) })
+	return names
 }
 
 // TakesAddress reports whether a call makes a ctid mean the same on every shard, or is a row's version, which adds its xmin to that.
