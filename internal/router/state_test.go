@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -235,4 +236,26 @@ func TestAFailoverLosesNoSessionStateSilently(t *testing.T) {
 	require.ErrorContains(t, err, "advisory locks were lost")
 	assert.True(t, holder.conn.IsClosed())
 	assert.Equal(t, "20", heir.must("SELECT n FROM t WHERE k = KB"))
+}
+
+func TestAConcurrentBuildOrDropDoesNothingOnceItsLockIsLost(t *testing.T) {
+	f, cluster := ownFixture(t, dev.Options{})
+	heir := f.session(t, 2)
+	heir.must("CREATE INDEX kept ON t (n)")
+	migrations := []string{"DROP INDEX CONCURRENTLY kept", "CREATE INDEX CONCURRENTLY unwanted ON t (n, k)"}
+	var holders []*pgconn.PgConn
+	for i := range migrations {
+		holder := f.session(t, i)
+		holder.must(fmt.Sprintf("SELECT pg_advisory_lock(%d)", i))
+		holder.must(fmt.Sprintf("CREATE UNIQUE INDEX CONCURRENTLY passing%d ON t (k, n)", i))
+		holder.must(fmt.Sprint("DROP INDEX CONCURRENTLY passing", i))
+		holder.must("VACUUM t")
+		holders = append(holders, holder.conn)
+	}
+	cluster.Kill("primary:0")
+	heir.must("SELECT pg_advisory_lock(0), pg_advisory_lock(1)")
+	for i, sql := range migrations {
+		require.ErrorContains(t, holders[i].Exec(t.Context(), sql).Close(), "advisory locks were lost")
+	}
+	assert.Equal(t, "kept", heir.must("SELECT concat(to_regclass('kept'), to_regclass('unwanted'))"))
 }

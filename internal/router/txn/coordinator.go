@@ -66,6 +66,8 @@ type Portals interface {
 
 // Coordinator runs one client's transactions, one after another.
 type Coordinator struct {
+	// irrevocable says that Irrevocably is running.
+	irrevocable bool
 	*Shared
 	*State
 	portals Portals

@@ -11,10 +11,27 @@ import (
 
 // confirmLocks comes between a transaction's last statement and its commit.
 func (co *Coordinator) confirmLocks() error {
-	if err := co.flush(wire.Stay); err != nil {
+	if err := co.flush(wire.Stay); err != nil || co.irrevocable {
 		return err
 	}
 	return co.Locks.Confirm()
+}
+
+// Irrevocably runs a statement whose steps commit by themselves. It confirms the session's locks
+// beforehand, since it could no longer say afterwards that nothing was applied.
+func (co *Coordinator) Irrevocably(run func() error) error {
+	if !co.Locks.Held() {
+		return run()
+	}
+	if err := co.confirmLocks(); err != nil {
+		return err
+	}
+	co.irrevocable = true
+	defer func() { co.irrevocable = false }()
+	if err := run(); err != nil {
+		return err
+	}
+	return co.Commit()
 }
 
 // RunOnLocks runs a statement that takes or frees the session's advisory locks.

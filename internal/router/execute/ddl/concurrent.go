@@ -219,6 +219,10 @@ func (x *indexing) build(sql string) error {
 		return err
 	case states[0].definition != states[last].definition: // an earlier attempt was for another index
 		return cmp.Or(x.clearAll(), errUnfinishedIndex)
+	case x.s.Locks.Held():
+		if err := x.s.Locks.Confirm(); err != nil {
+			return err
+		}
 	}
 	return x.run([]int{0}, "SELECT zoneproof.finish_index_concurrently("+pgsql.Literal(states[0].name)+")", new(pgmsg.Answers))
 }
@@ -360,8 +364,9 @@ func (x *indexing) announce() {
 	p, sql := plan.NoDDL()
 	sp := scatter.New(s.Env, p, &at, []wire.Step{{Op: wire.Query, SQL: sql, Flags: executor.StepFlags(p)}})
 	sp.Divert(new(pgmsg.Answers))
+	err := sp.Run() // as a transaction's first DDL, which locks shard 0 before the others
 	s.Tx.Define(at.Catalog.Version)
-	s.Co.Settle(sp.Run() == nil)
+	s.Co.Settle(err == nil)
 }
 
 func (x *indexing) relation() string {

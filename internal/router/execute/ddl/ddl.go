@@ -20,6 +20,13 @@ type Runner struct {
 
 // Run runs a statement of the kind DDL or Maintenance to its end.
 func (s Runner) Run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
+	if p.Kind == plan.Maintenance && !s.Tx.InBlock() {
+		return s.Co.Irrevocably(func() error { return s.run(p, at, steps) })
+	}
+	return s.run(p, at, steps)
+}
+
+func (s Runner) run(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 	switch {
 	case p.StartIndex != "":
 		return s.buildIndex(p, at, steps)

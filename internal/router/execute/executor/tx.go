@@ -73,6 +73,7 @@ type Tx interface {
 	Defined() error
 	Tentatively(work func(undo func() error) error) error
 	Settle(commit bool)
+	Irrevocably(run func() error) error
 	Commit() error
 }
 
