@@ -3,13 +3,17 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
+	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
+	"zoneproof/internal/backup"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/creds"
+	"zoneproof/internal/health"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
@@ -60,16 +64,36 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 		if added.Zone, err = status.Topology.ZoneNamed(*zoneName); err != nil {
 			return err
 		}
+		backups, err := backupsOfNewMachines(cmd.Flag("authority").Value.String(), status.Cluster)
+		if err != nil {
+			return err
+		}
 		t, err := client.Change(cmd.Context(), api.AddMachineCommand, added)
 		if err != nil {
 			return err
 		}
-		if err := provision.WriteMachine(*dir, t, added.Name, authority); err != nil {
+		if err = provision.WriteMachine(*dir, t, added.Name, authority); err == nil && backups != nil {
+			err = backups.Write(provision.BackupsOf(*dir))
+		}
+		if err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "machine:%s is listed. Move %s to it, and start zoneproof host there.\n", added.Name, *dir)
 		return nil
 	})
+}
+
+// backupsOfNewMachines reads the settings that lie beside the authority's key. They are nil if the cluster makes no backups.
+func backupsOfNewMachines(authority string, cluster *health.Cluster) (*backup.Settings, error) {
+	path := filepath.Join(authority, backup.SettingsFile)
+	settings, err := backup.ReadSettings(path)
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return &settings, err
+	case cluster != nil && cluster.Backups != nil:
+		return nil, fmt.Errorf("the cluster makes backups, and the new machine would not: copy any machine's %s to %s", provision.BackupsOf(""), path)
+	}
+	return nil, nil
 }
 
 // authorityFlag adds --authority to an operator's command, and returns what loads that.

@@ -8,6 +8,11 @@ import (
 	"zoneproof/internal/topology"
 )
 
+// BackupsOf is the path of the settings in a machine's folder.
+func BackupsOf(machine string) string {
+	return filepath.Join(Home(filepath.Join(machine, string(config.Host))).Config(), backup.SettingsFile)
+}
+
 // WriteBackups has the nodes of every host that Write has made back up.
 func WriteBackups(t *topology.Topology, settings backup.Settings, home func(Process) Home) error {
 	return forEach(everyProcess(t), func(p Process) error {

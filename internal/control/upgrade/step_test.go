@@ -177,6 +177,17 @@ func TestARollbackBeginsWithTheZoneThatIsUnwell(t *testing.T) {
 	assert.Equal(t, version+2, w.Version)
 }
 
+func TestARollbackHaltsOnceRowsHaveMoved(t *testing.T) {
+	w := newWorld(t)
+	w.finish()
+	w.request(backward)
+	w.spoil = func(v view) { v.cluster.Shards[0].Tenure = 1 }
+	w.finish()
+	assert.Equal(t, Halted, w.Stage)
+	assert.Contains(t, w.Progress, "0.2.0 cannot run such a shard")
+	assert.NotContains(t, w.running, oldImage)
+}
+
 func TestARollbackGoesOnWithoutASilentHost(t *testing.T) {
 	w := newWorld(t)
 	w.finish()
