@@ -82,6 +82,8 @@ type Replica interface {
 	// Readable says that the right still holds and that the copy is under 4 s
 	// stale, also by what other shards show. Check it before each statement, and again before releasing bytes.
 	Readable() bool
+	// Lapses counts the times that the copy has become too stale.
+	Lapses() uint64
 	// Durable is the last position that the primary said two zones hold.
 	Durable() wal.LSN
 	// Pass is like a primary's. It calls back once no fault can lose what PostgreSQL may have

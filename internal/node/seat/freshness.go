@@ -60,7 +60,13 @@ type expectation struct {
 
 // completeness is the last instant before which a copy has every commit that any shard had shown. Those are
 // durable, so it holds for whatever data the seat is later fresh with.
-type completeness struct{ at atomic.Pointer[instant] }
+type completeness struct{ at atomic.Pointer[completion] }
+
+// completion is that instant, and how often it has been too old before.
+type completion struct {
+	instant
+	lapses uint64
+}
 
 func (c *completeness) raise(met expectation) {
 	if met.unsettled >= readableLimit {
@@ -68,13 +74,25 @@ func (c *completeness) raise(met expectation) {
 	}
 	at := instant{boot: met.asked.boot - int64(met.unsettled), wall: met.asked.wall - int64(met.unsettled)}
 	if last := c.at.Load(); last == nil || last.boot < at.boot {
-		c.at.Store(&at)
+		c.at.Store(&completion{at, c.lapses()})
 	}
 }
 
 func (c *completeness) readable() bool {
 	at := c.at.Load()
 	return at != nil && at.age() < readableLimit
+}
+
+// lapses also counts one that has not ended.
+func (c *completeness) lapses() uint64 {
+	at := c.at.Load()
+	if at == nil {
+		return 0
+	}
+	if at.age() >= readableLimit {
+		return at.lapses + 1
+	}
+	return at.lapses
 }
 
 // replica implements duty.Replica for one Follow task.
@@ -143,6 +161,8 @@ func (r *replica) Readable() bool {
 		return staleness < readableLimit && r.complete.readable() && !r.muted.Load() && !r.vetter.Unfit()
 	}
 }
+
+func (r *replica) Lapses() uint64 { return r.complete.lapses() }
 
 func (r *replica) staleness() (_ time.Duration, known bool) {
 	r.mu.Lock()

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/postgres"
+	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/wire"
 )
 
@@ -227,4 +229,17 @@ func TestASequencesValueIsNeverProvisional(t *testing.T) {
 
 	n.seat.shutGate()
 	require.Len(t, inserting.do(wire.Stay, query("TABLE numbered")).rows, 1, "the value is durable by now")
+}
+
+func TestAReplicaGivesNoAnswerToARequestThatOutlastedALapse(t *testing.T) {
+	n := startNode(t, 4)
+	n.seat.become(wire.Replica)
+	holder := n.seat.pg.Conn(t, postgres.Superuser)
+	pgtest.Query(t, holder, "BEGIN; LOCK public.t")
+	report := n.begin(onReplica).send(wire.Commit, query("SELECT n FROM t"))
+	n.awaitLockWaiters(1)
+	n.seat.lapses.Add(1)
+	pgtest.Query(t, holder, "COMMIT")
+	report.expect(wire.NeedsPrimary)
+	n.begin(onReplica).do(wire.Commit, query("SELECT n FROM t"))
 }

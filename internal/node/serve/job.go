@@ -112,6 +112,7 @@ func (j *job) refuseUnserved() {
 func (j *job) run() {
 	defer j.survive()
 	j.noteDraws()
+	j.noteFreshness()
 	if !j.first && j.cameAsRead {
 		j.refuseLateWrite()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/node/duty"
 )
 
 const (
@@ -36,9 +37,23 @@ func (st *stream) mayRead() bool {
 		st.awaitNextRight()
 	}
 	if st.duty.Primary != nil {
-		return st.duty.Primary.Readable()
+		return st.duty.Primary.Readable() && st.began.hasLasted()
 	}
-	return st.duty.Replica.Readable()
+	return st.duty.Replica.Readable() && st.began.hasLasted()
+}
+
+// freshness is a replica's as a request began. The request may take a snapshot at any time, so that must last until its answer.
+type freshness struct {
+	replica duty.Replica
+	lapses  uint64
+}
+
+func (f freshness) hasLasted() bool { return f.replica == nil || f.replica.Lapses() == f.lapses }
+
+func (st *stream) noteFreshness() {
+	if st.began = (freshness{}); st.duty != nil && st.duty.Replica != nil {
+		st.began = freshness{st.duty.Replica, st.duty.Replica.Lapses()}
+	}
 }
 
 func (st *stream) awaitNextRight() {

@@ -22,6 +22,7 @@ type seat struct {
 	pg      *pgtest.Primary
 	barrier *pgconn.PgConn
 	stale   atomic.Bool
+	lapses  atomic.Uint64
 	scans   atomic.Int32
 	pause   atomic.Int64
 	// lagging says that one replica acknowledges nothing.
@@ -180,6 +181,7 @@ func (s *seat) Await(ctx context.Context, lsn wal.LSN) error {
 }
 
 func (r right) Done() <-chan struct{} { return r.done }
+func (r right) Lapses() uint64        { return r.lapses.Load() }
 func (r right) Readable() bool        { return !r.over() && !r.stale.Load() }
 
 func (r right) over() bool {

@@ -31,6 +31,8 @@ type stream struct {
 	server *Server
 	id     wire.StreamID
 	open   *wire.Open
+	// began is set while a request runs that began on a replica.
+	began freshness
 	// came is when its Waited and Patience were true.
 	came time.Time
 	// wake says that something below mu has changed.
