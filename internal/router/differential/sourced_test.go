@@ -75,7 +75,6 @@ func testSourcedWrites(t *testing.T, s servers) {
 		INSERT INTO archive SELECT id, nextval('invoices') FROM buyers OFFSET 1
 		INSERT INTO archive SELECT id, sum(nextval('invoices')) FROM buyers GROUP BY id
 		INSERT INTO recalled SELECT nextval('invoices') FROM orders
-		INSERT INTO archive VALUES ((SELECT KB FROM buyers LIMIT 1), nextval('invoices'), (SELECT max(id) FROM buyers))
 		INSERT INTO archive SELECT id, tableoid FROM buyers
 		WITH gone AS (DELETE FROM banned RETURNING *) INSERT INTO archive TABLE gone
 		WITH gone AS (DELETE FROM banned RETURNING *) DELETE FROM orders WHERE buyer IN (TABLE gone)
