@@ -109,3 +109,10 @@ func (s *Shard) AwaitsMap() {
 	s.Remedy = "bring back the shards that have none; or, if it has given those no rows, run SELECT zoneproof.trust_map() on its primary's PostgreSQL: " +
 		"if it has, it then serves old rows, and later deletes what is written to them"
 }
+
+// CannotRepeat overrules Judge for a shard that fails to take back the rows of lost steps.
+func (s *Shard) CannotRepeat(why string) {
+	s.State = Refusing
+	s.Why = "it has lost rows that were moved to it, and cannot store them again: " + why
+	s.Remedy = fmt.Sprintf("mend that as the superuser; or give those rows up, with DELETE FROM zoneproof.consignments WHERE target = %d on their source's primary", s.Shard)
+}

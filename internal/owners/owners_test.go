@@ -109,12 +109,25 @@ func TestAVouchLeavesEachSliceWhereItsRowsAre(t *testing.T) {
 		"both shards have lost a step":     {[]*owners.Map{second, second, first}, []int{1, 2}, 1},
 		"two doubted shards have the rows": {[]*owners.Map{first, second, first}, []int{0, 1, 2}, 1},
 	} {
-		m, err := owners.Reconcile(third, c.own, c.doubted)
+		m, err := owners.Reconcile(third, c.own, c.doubted, nil)
 		require.NoError(t, err, name)
 		assert.Equal(t, c.owner, m.ShardOf(7), name)
 		remembered, err := third.Merge(m)
 		require.NoError(t, err, name)
 		assert.Equal(t, m.Holdings(), remembered.Holdings(), name)
+	}
+}
+
+func TestARepeatedStepOutranksOnlyEarlierOwners(t *testing.T) {
+	first := founding(3)
+	brought, second, err := first.Step(owners.Only(7), 1)
+	require.NoError(t, err)
+	_, third, err := second.Step(owners.Only(7), 2)
+	require.NoError(t, err)
+	for owner, last := range map[int]*owners.Map{1: first, 2: third} {
+		m, err := owners.Reconcile(third, []*owners.Map{second, first, last}, []int{1, 2}, []owners.Step{brought})
+		require.NoError(t, err)
+		assert.Equal(t, owner, m.ShardOf(7))
 	}
 }
 

@@ -12,16 +12,27 @@ const vouchStride = 1_000_000
 // a merged one that covers them all.
 //
 // The other shards have lost nothing, and keep their ranges. The rest go to the doubted shard that
-// had them last and still has their rows, or else to the one that the merged map names.
-func Reconcile(merged *Map, own []*Map, doubted []int) (*Map, error) {
+// had them last and still has their rows, or can repeat the lost step that brought those. Failing that, they go to the one that the merged map names.
+func Reconcile(merged *Map, own []*Map, doubted []int, repeated []Step) (*Map, error) {
 	if !merged.Moved() {
 		return merged, nil
 	}
+	type claimant struct {
+		shard int
+		Holding
+	}
+	var claimants []claimant
 	holdings := slices.Clone(merged.holdings)
-	byTenure := func(a, b int) int { return cmp.Compare(own[a].Tenure(a), own[b].Tenure(b)) }
-	for _, shard := range slices.SortedFunc(slices.Values(doubted), byTenure) {
+	for _, shard := range doubted {
 		holdings[shard].Tenure = merged.newest + vouchStride
-		claims := own[shard].Ranges(shard)
+		claimants = append(claimants, claimant{shard, Holding{Tenure: own[shard].Tenure(shard), Ranges: own[shard].Ranges(shard)}})
+	}
+	for _, step := range repeated {
+		claimants = append(claimants, claimant{step.To, Holding{Tenure: step.Tenure, Ranges: []Range{step.Slice}}})
+	}
+	slices.SortStableFunc(claimants, func(a, b claimant) int { return cmp.Compare(a.Tenure, b.Tenure) })
+	for _, c := range claimants {
+		shard, claims := c.shard, c.Ranges
 		for other, h := range holdings {
 			if !slices.Contains(doubted, other) {
 				claims = Except(claims, h.Ranges)

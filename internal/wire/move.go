@@ -71,6 +71,11 @@ type MoveCall struct {
 	Patience time.Duration `cbor:",omitempty"`
 	Lost     []IndexID     `cbor:",omitempty"`
 	GID      string        `cbor:",omitempty"`
+
+	Consignment Consignment `cbor:",omitzero"`
+	Piece       int         `cbor:",omitempty"`
+	// BackedUp has what some shards have answered to AwaitBackups.
+	BackedUp map[int]owners.Tenure `cbor:",omitempty"`
 }
 
 // MoveOp is what a MoveCall does.
@@ -122,6 +127,11 @@ type Moved struct {
 	// Stamp and WAL answer PreparePart.
 	Stamp Stamp `cbor:",omitempty"`
 	WAL   int64 `cbor:",omitempty"`
+
+	Consignments []Consignment `cbor:",omitempty"`
+	Piece        int           `cbor:",omitempty"`
+	Tenure       owners.Tenure `cbor:",omitempty"`
+	Kept         *Kept         `cbor:",omitempty"`
 }
 
 // Begun describes a shard whose map and schema a part has locked.

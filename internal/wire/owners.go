@@ -37,6 +37,8 @@ type TrustMap struct {
 type AdoptMap struct {
 	Holdings []owners.Holding
 	Former   owners.Tenure
+	// Lost are the steps to repeat first, in order. Their pieces have been staged.
+	Lost []Consignment `cbor:",omitempty"`
 }
 
 // ListGiven asks which hashes a seat's shard has given to another, in the steps that followed a tenure.

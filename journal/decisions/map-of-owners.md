@@ -72,7 +72,7 @@ With the flag `-scattered`, the differential tests give each shard several range
 
 ## Limits of a vouch
 
-- A vouch that loses a target's part loses the slice's rows, however old they were. Only a backup has them. So `status` first asks the waiting seat for its disk's tenure, and the sources for what they have given since.
+- A vouch that loses a target's part loses the slice's rows, however old they were, once their [consignment](consignments.md) is gone. Only a backup has them then. So `status` first asks the waiting seat for its disk's tenure, and the sources for what they have given since.
 - If every seat of the election needed a vouch, and every other running shard has had one too, the shard [waits for all](../bugs/false-vouch-serves-moved-rows.md) even if no rows have ever moved.
 - If both shards lose the cluster's very first step, restart the routers that were running then.
 

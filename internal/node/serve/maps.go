@@ -58,7 +58,9 @@ func isMapCall(call *wire.Call) bool {
 func (s *Server) answerMapCall(ctx context.Context, d *duty.Duty, call *wire.Call) (answer wire.Answer, err error) {
 	switch {
 	case call.AdoptMap != nil:
-		answer.Fate, err = s.adoptMap(d, call.AdoptMap)
+		if answer.Fate, err = s.adoptMap(d, call.AdoptMap); err != nil && call.AdoptMap.Lost != nil && transfer.Lasts(err) {
+			return verdict(err), nil // which an operator may have to mend
+		}
 	case call.TrustMap != nil:
 		err = s.trustMap(d, call.TrustMap)
 	default:

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -19,8 +20,17 @@ func Adopt(ctx context.Context, connect func(context.Context, map[string]string)
 	}
 	defer hangUp(conn)
 	s := &session{conn: conn}
+	if err := conn.Exec(ctx, "BEGIN").Close(); err != nil {
+		return wire.NotApplied, err
+	}
+	former, err := s.repeatSteps(ctx, call.Former, call.Lost)
+	if errors.Is(err, errAdopted) {
+		return wire.NotApplied, nil
+	} else if err != nil {
+		return wire.NotApplied, err
+	}
 	known, _ := json.Marshal(call.Holdings) // numbers always encode
-	shrank, err := s.first(ctx, fmt.Sprintf("BEGIN; SELECT zoneproof.adopt_map(%s, %d)", pgsql.Literal(string(known)), call.Former))
+	shrank, err := s.first(ctx, fmt.Sprintf("SELECT zoneproof.adopt_map(%s, %d)", pgsql.Literal(string(known)), former))
 	if err != nil || shrank[0] == "" {
 		return wire.NotApplied, err
 	}

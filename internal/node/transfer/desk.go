@@ -40,6 +40,8 @@ type Node interface {
 	Unfit() error
 	// AwaitAllSeats returns once all three have the WAL that was written before the call.
 	AwaitAllSeats(ctx context.Context) error
+	// AwaitBackups also waits, for a few seconds, until the shard's backups have that, if it makes any.
+	AwaitBackups() error
 	// Tie returns a context that ends with the epoch or the link. Until then, the router's silence ends the link.
 	Tie() (context.Context, context.CancelCauseFunc)
 	// Connect opens a superuser's session.
@@ -68,6 +70,8 @@ func (d *Desk) Answer(node Node, router any, call *wire.MoveCall) *wire.Moved {
 	switch call.Op {
 	case wire.CheckMove, wire.IndexHashes, wire.DropIndexes, wire.WeighHashes:
 		answer, err = d.doChore(node, call)
+	case wire.ListConsignments, wire.ReadPiece, wire.StagePiece, wire.AwaitBackups, wire.ReleaseConsignments:
+		answer, err = answerConsignments(node, call)
 	case wire.StartMove:
 		answer.Move, err = d.start(node, call.Move)
 	case wire.ShowMove:
@@ -96,6 +100,11 @@ func (d *Desk) answerPart(node Node, call *wire.MoveCall) (wire.Moved, error) {
 	var answer wire.Moved
 	if call.Op != wire.AbandonPart {
 		answer, err = p.answer(d, node, call)
+	}
+	if err == nil && node.Shard() == p.move.From && (call.Op == wire.HandOver || call.Op == wire.TakeRows) {
+		if err = p.consign(node, call.Op, answer.Data); err != nil && p.life.Err() != nil {
+			err = context.Cause(p.life)
+		}
 	}
 	if err != nil || call.Op >= wire.PreparePart {
 		p.end(errNoPart)

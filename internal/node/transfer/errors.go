@@ -29,6 +29,9 @@ func (e lastingError) Error() string { return string(e) }
 // passingClasses are those of SQLSTATE that say nothing against a row or a table.
 var passingClasses = []string{"08", "25", "40", "53", "55", "57", "58"}
 
+// Lasts says that another try would meet an error too.
+func Lasts(err error) bool { return failure(err).Lasting }
+
 // failure words an error for the operator.
 func failure(err error) *wire.Moved {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {

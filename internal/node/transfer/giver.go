@@ -28,6 +28,7 @@ type giver struct {
 	copied  []map[version]uint32
 	sent    uint32
 	deleted int64
+	kept    consignment
 
 	// next continues the copy or the deletion, and stop ends it. Failure is how it ended.
 	next    func() (record, bool)

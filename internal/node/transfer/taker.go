@@ -24,19 +24,31 @@ type taker struct {
 	// values are those of its rows that have a global index.
 	values map[wire.Value]struct{}
 	unread []byte
+	// find, if set, gives the table that a record numbers. Otherwise both shards have the same list.
+	find func(number uint32) (*table, error)
 }
 
 // put applies the records that some data completes. It returns the entries that they need outside the slice.
 func (t *taker) put(ctx context.Context, data []byte) (needed []wire.Entry, err error) {
 	t.unread = append(t.unread, data...)
 	for alike := t.cutAlike(); len(alike) > 0 && err == nil; alike = t.cutAlike() {
-		if table := &t.tables[alike[0].table]; len(alike[0].line) == 0 {
-			err = t.retract(ctx, table, alike)
-		} else {
-			err = t.insert(ctx, table, alike, &needed)
+		var into *table
+		switch into, err = t.tableOf(alike[0]); {
+		case err != nil:
+		case len(alike[0].line) == 0:
+			err = t.retract(ctx, into, alike)
+		default:
+			err = t.insert(ctx, into, alike, &needed)
 		}
 	}
 	return needed, err
+}
+
+func (t *taker) tableOf(r record) (*table, error) {
+	if t.find != nil {
+		return t.find(r.table)
+	}
+	return &t.tables[r.table], nil
 }
 
 // cutAlike returns the next records that one statement can apply.

@@ -48,14 +48,18 @@ func lackOf(ctx context.Context, f Fleet, shard int, zone topology.Zone) *health
 	return lack
 }
 
-// givenSince asks the primary of each shard that may have been a source.
+// givenSince asks the primary of each shard that may have been a source. It leaves out the rows that those could give again.
 func givenSince(ctx context.Context, f Fleet, call wire.ListGiven) (given []owners.Range, complete bool) {
 	answers := make([]*wire.Given, len(f.Topology().Shards))
 	var asking sync.WaitGroup
 	for i := range answers {
 		answers[i] = &wire.Given{}
 		if source := f.Shard(i); i != call.To && source.Tenure > call.After {
-			asking.Go(func() { answers[i] = listGiven(ctx, f, i, source.Primary, call) })
+			asking.Go(func() {
+				if answers[i] = listGiven(ctx, f, i, source.Primary, call); answers[i] != nil {
+					answers[i].Hashes = owners.Except(answers[i].Hashes, consigned(ctx, f, i, call))
+				}
+			})
 		}
 	}
 	asking.Wait()
@@ -66,6 +70,19 @@ func givenSince(ctx context.Context, f Fleet, call wire.ListGiven) (given []owne
 		given = append(given, answer.Hashes...)
 	}
 	return given, true
+}
+
+func consigned(ctx context.Context, f Fleet, source int, call wire.ListGiven) (hashes []owners.Range) {
+	answer, _ := f.Call(ctx, source, f.Shard(source).Primary, wire.Call{Move: &wire.MoveCall{Op: wire.ListConsignments}})
+	if answer.Moved == nil {
+		return nil
+	}
+	for _, c := range answer.Moved.Consignments {
+		if c.To == call.To && c.Tenure > call.After {
+			hashes = append(hashes, c.Slice)
+		}
+	}
+	return hashes
 }
 
 // listGiven returns nil if the seat can't tell.

@@ -96,6 +96,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	f.spawn(f.keepSwept)
 	f.spawn(f.keepMapShared)
 	f.spawn(f.keepReconciled)
+	f.spawn(f.keepReleasing)
 	<-ctx.Done()
 	f.tasksMu.Lock()
 	f.end()

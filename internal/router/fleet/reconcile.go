@@ -48,23 +48,49 @@ func (f *Fleet) reconcile(ctx context.Context) error {
 	for i := 0; err == nil && i < len(own); i++ {
 		merged, err = merged.Merge(own[i])
 	}
+	var lost []wire.Consignment
 	if err == nil {
-		merged, err = owners.Reconcile(merged, own, doubted)
+		lost, err = f.lostSteps(ctx, own, doubted)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		var steps []owners.Step
+		for _, c := range lost {
+			steps = append(steps, c.Step)
+		}
+		merged, err = owners.Reconcile(merged, own, doubted, steps)
 	}
-	for _, shard := range doubted { // in order, so that the first chooses among the routers
-		answer, err := f.Ask(ctx, shard, wire.Call{AdoptMap: &wire.AdoptMap{Holdings: merged.Holdings(), Former: own[shard].Tenure(shard)}})
-		if err != nil {
+	for i := 0; err == nil && i < len(doubted); i++ { // in order, so that the first chooses among the routers
+		s := f.shard(doubted[i])
+		var why string
+		if err = s.adoptMap(ctx, merged, own[s.index], lost); errors.Is(err, ErrRefused) {
+			why = err.Error()
+		}
+		s.unrepeated.Store(&why)
+	}
+	return err
+}
+
+func (s *shard) adoptMap(ctx context.Context, merged, own *owners.Map, lost []wire.Consignment) error {
+	f, shard := s.fleet, s.index
+	call := &wire.AdoptMap{Holdings: merged.Holdings(), Former: own.Tenure(shard)}
+	emptied := owners.Except(merged.Ranges(shard), own.Ranges(shard))
+	for _, c := range lost {
+		if c.To != shard {
+			continue
+		}
+		if err := f.stage(ctx, c); err != nil {
 			return err
 		}
-		if answer.Fate != wire.Applied {
-			return errOvertaken
-		}
-		if emptied := owners.Except(merged.Ranges(shard), own[shard].Ranges(shard)); len(emptied) > 0 {
-			f.config.Log.Warn("a vouch has lost all the rows that had been moved to a shard", "shard", shard, "hashes", fmt.Sprint(emptied))
-		}
+		call.Lost, emptied = append(call.Lost, c), owners.Except(emptied, []owners.Range{c.Slice})
+	}
+	answer, err := f.Ask(ctx, shard, wire.Call{AdoptMap: call})
+	switch {
+	case err != nil:
+		return err
+	case answer.Fate != wire.Applied:
+		return errOvertaken
+	case len(emptied) > 0:
+		f.config.Log.Warn("a vouch has lost all the rows that had been moved to a shard", "shard", shard, "hashes", fmt.Sprint(emptied))
 	}
 	return nil
 }

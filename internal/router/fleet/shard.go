@@ -21,6 +21,7 @@ type shard struct {
 	streams, joined atomic.Uint64
 	vouch           atomic.Uint64
 	meters          meters
+	unrepeated      atomic.Pointer[string]
 	shunned         atomic.Pointer[time.Time]
 
 	// view is replaced under mu, and read without it.
@@ -244,6 +245,8 @@ type Shard struct {
 	Admitting bool
 	// AwaitsMap says that it has been vouched for, and serves no sharded rows until it has heard from the others (rule 35).
 	AwaitsMap bool
+	// Unrepeated says why such a shard could not store the rows of the steps that it has lost.
+	Unrepeated string
 	// Buffered counts the requests that wait in this router for the shard.
 	Buffered int
 	// Streams counts those that the router has opened to its nodes.
@@ -269,6 +272,9 @@ func (f *Fleet) Shard(index int) Shard {
 	if v.primary != nil {
 		described.Led, described.Primary = true, v.primary.zone
 		described.AwaitsMap = v.statuses[v.primary.zone].AwaitsMap
+	}
+	if why := s.unrepeated.Load(); why != nil && v.primaryStatus().DoubtsMap {
+		described.Unrepeated = *why
 	}
 	return described
 }

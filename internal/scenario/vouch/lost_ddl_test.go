@@ -226,8 +226,13 @@ func (c *cluster) mend(ddl string) {
 		require.Equal(t, health.Refusing, status.Shards[c.shard].State)
 		require.Contains(t, status.Shards[c.shard].Why, "it lacks DDL")
 	}, patience, tick)
+	c.repeatDDL(ddl)
+}
+
+// repeatDDL follows the manual.
+func (c *cluster) repeatDDL(ddl string) {
 	config, err := pgconn.ParseConfig(c.URL(0))
-	require.NoError(t, err)
+	require.NoError(c.t, err)
 	c.eventually(func() error {
 		return c.beneath(c.Primary(c.shard), `BEGIN;
 			SELECT zoneproof.begin_ddl(version, convert_to(secret, 'UTF8')) FROM zoneproof.ddl, zoneproof.installation;

@@ -55,7 +55,7 @@ func TestAShardThatLostItsFirstStepTakesNoWriteThatItMustDrop(t *testing.T) {
 	c.await("SELECT 1 / (count(*) = 20)::int FROM t")
 }
 
-// Shard 0 goes back to before it gave one key away, and was given another.
+// Shard 0 goes back to before it gave one key away, and was given another, of which the source has no copy left.
 func TestAVouchPastStepsLeavesNoRowTwice(t *testing.T) {
 	t.Parallel()
 	c, keys := fillTwoShards(t)
@@ -65,6 +65,7 @@ func TestAVouchPastStepsLeavesNoRowTwice(t *testing.T) {
 		c.WaitWhole()
 		c.isolate(keys[0], 1)
 		given = c.isolate(keys[1], 0)
+		require.NoError(t, c.beneath(c.Primary(1), "DELETE FROM zoneproof.consignments"))
 		c.Kill(saved)
 	})
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
@@ -80,6 +81,27 @@ func TestAVouchPastStepsLeavesNoRowTwice(t *testing.T) {
 	c.await(fmt.Sprintf("INSERT INTO t VALUES (%d) ON CONFLICT DO NOTHING", keys[1]))
 	c.await(fmt.Sprintf("SELECT 1 / count(*) FROM t WHERE k = %d AND zoneproof.this_shard() = 0", keys[1]))
 	c.await(fmt.Sprintf("SELECT 1 / count(*) FROM t WHERE k = %d AND zoneproof.this_shard() = 1", keys[0]))
+}
+
+// Shard 0 goes back to before a new column, and three steps. One key has left it and returned, and one has come and stayed.
+func TestAVouchedShardRepeatsTheStepsThatItHasLost(t *testing.T) {
+	t.Parallel()
+	c, keys := fillTwoShards(t)
+	saved := c.Replicas(0)[0].Name
+	c.vouchPast("public.t", func(c *cluster) {
+		c.Start(saved)
+		c.WaitWhole()
+		c.await(lostDDL)
+		c.isolate(keys[0], 1)
+		c.await("UPDATE t SET note = 'moved' WHERE zoneproof.this_shard() = 1")
+		c.isolate(keys[0], 0)
+		c.isolate(keys[1], 0)
+		c.Kill(saved)
+	})
+	c.awaitWhy("no sharded table public.t (k, note)")
+	c.repeatDDL(lostDDL)
+	c.await("SELECT 1 / (count(*) = 20 AND count(DISTINCT k) = 20)::int FROM t")
+	c.await("SELECT 1 / (count(*) = 2)::int FROM t WHERE note = 'moved' AND zoneproof.this_shard() = 0")
 }
 
 var everyRouter = []string{"router:0", "router:1", "router:2"}

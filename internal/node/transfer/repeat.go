@@ -1,0 +1,91 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"zoneproof/internal/owners"
+	"zoneproof/internal/wire"
+)
+
+var errAdopted = errors.New("another router has come first")
+
+// repeatSteps stores the rows of lost steps again, from the pieces that a router has staged. It returns the tenure that the shard then has.
+func (s *session) repeatSteps(ctx context.Context, tenure owners.Tenure, lost []wire.Consignment) (owners.Tenure, error) {
+	if len(lost) == 0 {
+		return tenure, nil
+	}
+	if _, err := s.findTables(ctx); err != nil {
+		return 0, err
+	}
+	if err := s.makeRunners(ctx); err != nil {
+		return 0, err
+	}
+	for _, step := range lost {
+		if err := s.clearFor(ctx, step, tenure); err != nil {
+			return 0, err
+		}
+		if err := s.storeAgain(ctx, step); err != nil {
+			return 0, fmt.Errorf("store the rows from shard %d: %w", step.From, err)
+		}
+		tenure = step.Tenure
+	}
+	return tenure, s.finish(ctx)
+}
+
+// clearFor gives the shard a step's slice, with no rows. Any that it has are from before another lost step gave them away.
+func (s *session) clearFor(ctx context.Context, step wire.Consignment, former owners.Tenure) error {
+	if err := s.write(ctx, ""); err != nil {
+		return err
+	}
+	had, err := s.value(ctx, fmt.Sprintf("SELECT zoneproof.repeat_step(%d, %d, %d, %d, %d)", step.Tenure, former, step.From, step.Slice.First, step.Slice.Last))
+	switch {
+	case err != nil:
+		return err
+	case had == "":
+		return errAdopted
+	}
+	if err := s.recount(ctx, ""); err != nil || had != "t" {
+		return err
+	}
+	return s.runOnEach(ctx, func(t *table) string { return t.remove(selection{hashes: step.Slice}) }, nil, func(int, row) error {
+		s.counted.moving++
+		return nil
+	})
+}
+
+func (s *session) storeAgain(ctx context.Context, step wire.Consignment) error {
+	var shapes []shape
+	listed, err := s.stagedPiece(ctx, step, 0)
+	if err == nil {
+		err = json.Unmarshal(listed, &shapes)
+	}
+	t := &taker{session: s, slice: step.Slice, values: map[wire.Value]struct{}{}}
+	t.find = func(number uint32) (*table, error) {
+		sent := shapes[number]
+		i := slices.IndexFunc(s.tables, func(own table) bool { return sent == shape{own.Name, own.Columns} })
+		if i < 0 {
+			return nil, lastingError(fmt.Sprintf("it has no sharded table %s (%s), so repeat the DDL that it has lost until it does", sent.Name, sent.Columns))
+		}
+		return &s.tables[i], nil
+	}
+	for number := 1; number < step.Pieces && err == nil; number++ {
+		var data []byte
+		if data, err = s.stagedPiece(ctx, step, number); err == nil {
+			_, err = t.put(ctx, data) // the step wrote other shards' entries, and the vouch has marked this one's as lost
+		}
+	}
+	return err
+}
+
+func (s *session) stagedPiece(ctx context.Context, step wire.Consignment, number int) ([]byte, error) {
+	result := s.conn.ExecParams(ctx, fmt.Sprintf("SELECT data FROM zoneproof.consigned_pieces WHERE source = %d AND id = '%d' AND number = %d", step.From, step.ID, number),
+		nil, nil, nil, []int16{1}).Read()
+	if len(result.Rows) == 0 {
+		return nil, errors.Join(lastingError("a piece of them has not come"), result.Err)
+	}
+	return result.Rows[0][0], result.Err
+}
