@@ -45,7 +45,9 @@ func TestARestoredShardGetsBackTheRowsThatHadMovedToIt(t *testing.T) {
 
 	o.Start(o.Wipe(o.Kill(seatsOfShard0...)...)...)
 	require.NoError(t, os.Rename(away, o.to.Place))
-	eventually := func(check func(*assert.CollectT)) { require.EventuallyWithT(t, check, 2*time.Minute, 200*time.Millisecond) }
+	eventually := func(check func(*assert.CollectT)) {
+		require.EventuallyWithT(t, check, 2*time.Minute, 200*time.Millisecond)
+	}
 	eventually(func(c *assert.CollectT) {
 		_, err := router.RestoreShard(t.Context(), 0, "")
 		assert.NoError(c, err)

@@ -41,6 +41,9 @@ func PlanShard(ctx context.Context, from backup.Source, number int, at time.Time
 	if err := s.read(ctx, p.at, p.at); err != nil {
 		return nil, err
 	}
+	if err := s.requireOrder(p.at); err != nil {
+		return nil, err
+	}
 	later := gather([]*excerpt{&s.excerpt}, wal.Commit, false)
 	var commit []string
 	for gid := range s.prepared() {

@@ -38,6 +38,7 @@ type Instruments struct {
 	// postgresSkew is how far this seat's PostgreSQL is ahead of its node, and skews how far the peers' are ahead of that.
 	postgresSkew time.Duration
 	skews        [election.Seats]time.Duration
+	clocks       [election.Seats]peerClock
 	load         election.Load
 	queued       int
 }
@@ -72,6 +73,7 @@ func (in *Instruments) NoteLoad(load election.Load, queued int) {
 func (in *Instruments) NoteEcho(peer election.Seat, roundTrip time.Duration, clock int64) {
 	in.roundTrips[peer], in.skews[peer] = roundTrip, 0
 	if clock != 0 {
+		in.clocks[peer] = peerClock{time.UnixMicro(clock).Add(roundTrip), time.Now()}
 		in.skews[peer] = clocks.Measure(time.UnixMicro(clock), in.Now(), roundTrip).Skew(0)
 	}
 }

@@ -1,0 +1,58 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/backup"
+	"zoneproof/internal/backup/restore"
+	"zoneproof/internal/backup/store"
+	"zoneproof/internal/lab/dev"
+)
+
+// redate gives another Latest to the first chunk that has a commit from after some time.
+func (o *original) redate(after, latest time.Time) {
+	s, _, err := store.OpenCluster(o.t.Context(), o.to)
+	require.NoError(o.t, err)
+	for _, file := range o.files("wal/*") {
+		if chunk, _ := backup.ParseChunk(filepath.Base(file)); chunk.Latest > after.UnixMicro() {
+			content, err := s.Get(o.t.Context(), o.head().Span.WAL(chunk.Name()))
+			require.NoError(o.t, err)
+			chunk.Latest = latest.UnixMicro()
+			require.NoError(o.t, s.Put(o.t.Context(), o.head().Span.WAL(chunk.Name()), content, 0))
+			require.NoError(o.t, os.Remove(file))
+			return
+		}
+	}
+	o.t.Fatal("there is no such chunk")
+}
+
+func TestNoRestoreStopsAtACommitThatWasDatedInTheFuture(t *testing.T) {
+	t.Parallel()
+	o := start(t, backup.Source{}, dev.Options{})
+	o.kept(o.write(1))
+	began := time.Now()
+	o.write(2)
+	o.kept(time.Now())
+	o.write(3)
+	time.Sleep(21 * time.Second) // more than clocks may differ by
+	last := o.kept(time.Now())
+	require.NoError(t, o.Close())
+	cut := func(at time.Time) any {
+		plan, err := restore.NewPlan(t.Context(), o.to, at)
+		require.NoError(t, err)
+		return plan.Orders[0].Cut
+	}
+	without := cut(began)
+
+	o.redate(began, began.Add(time.Hour))
+	_, err := restore.NewPlan(t.Context(), o.to, last)
+	require.ErrorContains(t, err, "a clock of shard 0 was set back", "nothing tells which date is wrong")
+
+	o.redate(began, began)
+	require.Greater(t, cut(began), without, "the seats agreed that the second note was written by then")
+}

@@ -1,0 +1,21 @@
+package readings
+
+import (
+	"slices"
+	"time"
+)
+
+// peerClock is what a peer's clock said, and when. The time since is monotonic, so no step of this machine's clock changes it.
+type peerClock struct{ said, at time.Time }
+
+// Agreed is a time that one wrong clock can't make too early. Once both peers have been heard, it can't make it too late either.
+func (in *Instruments) Agreed() time.Time {
+	times := []time.Time{in.Now().Round(0)}
+	for _, peer := range in.clocks {
+		if !peer.at.IsZero() {
+			times = append(times, peer.said.Add(time.Since(peer.at)))
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[len(times)/2]
+}
