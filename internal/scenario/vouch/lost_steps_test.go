@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/health"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/router/mover"
 	"zoneproof/internal/stop"
@@ -34,9 +35,8 @@ func (c *cluster) isolate(key int64, to int) (hashes string) {
 	return move.Hashes
 }
 
-// Shard 0 goes back to before it gave a key away, and nothing that is running knows of that.
-func TestAShardThatLostItsFirstStepTakesNoWriteThatItMustDrop(t *testing.T) {
-	t.Parallel()
+// loseFirstStep takes shard 0 back to before it gave a key away. Nothing that is running knows of that.
+func loseFirstStep(t *testing.T) (_ *cluster, given int64) {
 	c, keys := fillTwoShards(t)
 	saved, target := c.Replicas(0)[0].Name, nodesOf(1)
 	c.vouchPast("public.t", func(c *cluster) {
@@ -48,10 +48,22 @@ func TestAShardThatLostItsFirstStepTakesNoWriteThatItMustDrop(t *testing.T) {
 		c.Start("router:0")
 	})
 	c.await("SELECT count(*) FROM pg_class")
-	remove := fmt.Sprintf("SET statement_timeout = '1s'; DELETE FROM t WHERE k = %d", keys[0])
-	require.Error(t, c.ask(remove))
-	c.Start(target...)
-	c.await(fmt.Sprintf("SELECT 1 / count(*) FROM t WHERE k = %d AND zoneproof.this_shard() = 1", keys[0]))
+	return c, keys[0]
+}
+
+func TestAMapThatIsWronglyTrustedServesNoRowThatHasMoved(t *testing.T) {
+	t.Parallel()
+	c, key := loseFirstStep(t)
+	c.eventually(func() error { return c.beneath(c.Primary(0), "SELECT zoneproof.trust_map()") })
+	knownbug.Expect(t, "losses-that-no-process-can-see", c.verdict(fmt.Sprintf("SELECT 1 / (1 - count(*)) FROM t WHERE k = %d", key)), divisionByZero)
+}
+
+func TestAShardThatLostItsFirstStepTakesNoWriteThatItMustDrop(t *testing.T) {
+	t.Parallel()
+	c, key := loseFirstStep(t)
+	require.Error(t, c.ask(fmt.Sprintf("SET statement_timeout = '1s'; DELETE FROM t WHERE k = %d", key)))
+	c.Start(nodesOf(1)...)
+	c.await(fmt.Sprintf("SELECT 1 / count(*) FROM t WHERE k = %d AND zoneproof.this_shard() = 1", key))
 	c.await("SELECT 1 / (count(*) = 20)::int FROM t")
 }
 

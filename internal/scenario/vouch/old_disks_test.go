@@ -12,6 +12,7 @@ import (
 
 	"zoneproof/internal/disk"
 	"zoneproof/internal/health"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/wire"
 )
@@ -23,6 +24,14 @@ var (
 
 func (c *cluster) sightingsOf(router string) string {
 	return filepath.Join(c.Process(router).DataDir, "sightings.json")
+}
+
+// rollBackUnseenBy reboots shard 0 from its saved disks, and restarts some routers with no sightings.
+func (c *cluster) rollBackUnseenBy(routers ...string) {
+	for _, router := range c.Kill(routers...) {
+		require.NoError(c.t, os.RemoveAll(c.sightingsOf(router)))
+	}
+	c.Start(append(c.LoseMark(c.RollBack(c.Kill(seatsOfShard0...)...)...), routers...)...)
 }
 
 // awaitRefuted returns the seat that all three say to vouch for.
@@ -66,11 +75,7 @@ func TestThreeOldDisksServeNoRouterOnceOneKnowsBetter(t *testing.T) {
 	})
 
 	c.Kill("router:0")
-	forgetful := c.Kill("router:1", "router:2")
-	for _, router := range forgetful {
-		require.NoError(t, os.RemoveAll(c.sightingsOf(router)))
-	}
-	c.Start(append(forgetful, c.LoseMark(c.RollBack(c.Kill(seatsOfShard0...)...)...)...)...)
+	c.rollBackUnseenBy("router:1", "router:2")
 	c.useRouterOf(c.Process("node:0b"))
 	c.insert(11, 5000)
 
@@ -104,4 +109,26 @@ func TestTwoOldDisksBringBackNoDeposedPrimary(t *testing.T) {
 	c.Heal(deposed.Name)
 	c.acceptLoss()
 	c.insert(51, 51)
+}
+
+func TestOldDisksThatNoRouterKnowsOfLoseNoWriteInSilence(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.Start(c.SaveDisk(c.Kill(seatsOfShard0...)...)...)
+	c.insert(1, 1)
+	c.rollBackUnseenBy(everyRouter...)
+	knownbug.Expect(t, "losses-that-no-process-can-see", c.verdict("SELECT 1 / count(*) FROM t"), divisionByZero)
+}
+
+const divisionByZero = "22012"
+
+// verdict repeats a statement until it either succeeds or divides by zero.
+func (c *cluster) verdict(sql string) (err error) {
+	c.eventually(func() error {
+		if err = c.ask(sql); pgsql.State(err) == divisionByZero {
+			return nil
+		}
+		return err
+	})
+	return err
 }
