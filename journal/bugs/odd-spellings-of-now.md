@@ -33,3 +33,5 @@ The domain's check first called a function of ours, which nodes took for a user'
 
 **Tests.** `FuzzAgainstPostgreSQL` asks stock PostgreSQL which of 30,000 values read the clock, by reading each under two zones.
 Also `TestAShardFindsTheTimeWordsThatARouterDoes`, `TestUsersTextIsNoTime` and `TestWhatCodeMayDoAndSee/odd_spellings_of_now`.
+
+**Still open.** What is left above is a wrong answer, as an independent tester of the known list showed in release 0.3.0. `TestWhatShardsDecideAlone/today_in_a_made-up_zone` is expected to fail.

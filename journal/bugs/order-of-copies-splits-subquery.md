@@ -46,3 +46,5 @@ Each shard's value is one that PostgreSQL could give. A refusal would stop every
 
 **Tests.** In `TestPartsOfTheWhole`: `order_of_copies`, `order_in_a_policy`, `order_of_floats` and `order_of_spellings`. `TestAnItemOfFromScattersOnlyIfNoOrderShowsInItsValues` has the proof's cases.
 `TestExactSumsAndExtremesOfCopiesScatter` has statements that the undone fix broke. `TestAPolicySortsOnlyByColumnsThatItReads` checks the stored text.
+
+**Still open.** What is left above is a wrong answer, as an independent tester of the known list showed in release 0.3.0. `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.

@@ -44,3 +44,5 @@ Only a client that uses an opener to fix the moment can tell, such as one that f
 On any cluster, a protocol `Parse` takes no snapshot by itself.
 
 **Tests.** `TestALoneShard/the_first_query's_snapshot` compares with PostgreSQL, and `TestWhatCodeMayDoAndSee/a_late_snapshot` pins the promise.
+
+**Still open.** What is left above is a wrong answer, as an independent tester of the known list showed in release 0.3.0. `TestWhatShardsDecideAlone/a_block's_first_snapshot` is expected to fail.

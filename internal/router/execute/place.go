@@ -37,6 +37,7 @@ func (s *Session) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *
 	at.Reach, at.Basis = snapshot.ReachOf(p, route), route.Basis
 	at.Rereads = p.MayWrite() || p.HasAny(effect.CallsVolatile, effect.ReachesVolatile)
 	s.ExpectSteps(&at.Basis)
+	s.Tx.FollowCursors(p, &at.Basis)
 	at.WritesRows, at.Ticks = p.Has(effect.CodeWrites) && !at.Footprint.Empty(), p.Ticks()
 	s.Tx.Expect(p)
 	at.Needs = p.Needs(scope.Catalog)

@@ -10,6 +10,7 @@ import (
 
 	"zoneproof/internal/builtin"
 	"zoneproof/internal/catalog"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/emulate/dynamic"
 	"zoneproof/internal/router/emulate/sequence"
@@ -36,6 +37,8 @@ type transaction struct {
 	// failed is PostgreSQL's aborted state. If void is set too, a part was lost,
 	// and no savepoint can bring the transaction back.
 	failed, void bool
+	// coded covers the rows of its statements with volatile code, which a cursor may run later.
+	coded owners.Basis
 	// ending says that the last error came from the commit itself.
 	ending bool
 

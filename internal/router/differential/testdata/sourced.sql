@@ -78,3 +78,4 @@ SELECT o.id, b.buyer FROM orders o, banned b ORDER BY 1, 2 LIMIT 7 FOR UPDATE OF
 SELECT b.name, o.id FROM orders o JOIN buyers b ON b.id = o.buyer ORDER BY 2 FOR UPDATE OF b
 SELECT x.k, o.note FROM extras x JOIN orders o ON o.id = x.order_id WHERE o.buyer = 1 FOR UPDATE OF x
 SELECT k, f, j, tags, bits, pad, span, day, at, box, raw, size, email FROM kinds ORDER BY k FOR UPDATE
+INSERT INTO archive VALUES ((SELECT KB FROM buyers LIMIT 1), nextval('invoices'), (SELECT max(id) FROM buyers)) RETURNING *

@@ -146,6 +146,9 @@ func StepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Has(effect.Draws) || (p.Tag == "COPY" && p.Has(effect.Writes)) {
 		flags |= wire.Draws
 	}
+	if p.Has(effect.Recalls) {
+		flags |= wire.Recalls
+	}
 	if p.Has(effect.NoSnapshot) {
 		flags |= wire.NoSnapshot
 	}

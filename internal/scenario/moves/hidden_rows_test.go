@@ -1,0 +1,65 @@
+package moves
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
+)
+
+func TestAStepHidesNoRows(t *testing.T) {
+	t.Parallel()
+	c := devtest.Share(t, dev.Options{Shards: 2, Routers: 2})
+	s := stageOn(t, c, 0)
+	s.exec(sale + ";\nCREATE INDEX ON visits (event)")
+
+	t.Run("from a cursor that code opens or reads", func(t *testing.T) {
+		s, key := stageOn(t, c, 0), s.keysOn(0)[0]
+		s.exec(`CREATE FUNCTION visited(key int) RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM visits WHERE event = key); END';
+			CREATE FUNCTION open_c(key int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT visited(event) FROM orders WHERE event = key; END $$;
+			CREATE FUNCTION read_c(OUT n bigint) LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'c'; BEGIN FETCH c INTO n; END $$`)
+		stageOn(t, c, 0).exec("BEGIN ISOLATION LEVEL REPEATABLE READ;\nSELECT FROM orders WHERE event = %s", key) // or a pruning would end the readers
+		var readers []*stage
+		for _, open := range []string{"SELECT open_c(%s)", "DECLARE c CURSOR FOR SELECT visited(event) FROM orders WHERE event = %s"} {
+			reader := stageOn(t, c, 1)
+			reader.exec("SET zoneproof.read_from = 'replica';\nSET zoneproof.token = '%s'", s.value("SHOW zoneproof.token"))
+			for try, onReplica := 0, false; !onReplica; try++ {
+				require.Less(t, try, 1000)
+				reader.exec("ROLLBACK;\nBEGIN READ ONLY")
+				onReplica = reader.value("SELECT bool_and(pg_is_in_recovery()) FROM orders WHERE event = %s", key) == "t"
+			}
+			reader.exec(open, key)
+			readers = append(readers, reader)
+		}
+		s.moveOver(key)
+		for _, replica := range c.Replicas(0) {
+			require.Eventually(t, func() bool {
+				conn, err := devtest.ConnectBeneath(t.Context(), replica)
+				if err != nil {
+					return false
+				}
+				left := conn.ExecParams(t.Context(), "SELECT FROM public.orders WHERE event = "+key, nil, nil, nil, nil).Read()
+				return conn.Close(t.Context()) == nil && left.Err == nil && len(left.Rows) == 0
+			}, time.Minute, 20*time.Millisecond)
+		}
+		readers[0].requireState("40001", "FETCH c")
+		readers[1].requireState("40001", "SELECT read_c()")
+	})
+
+	t.Run("whose key has the same hash", func(t *testing.T) {
+		const isolated, twin = "5309732038194190084", "-1469572347858147416"
+		s := stageOn(t, c, 0)
+		s.exec("CREATE TABLE twins (k bigint PRIMARY KEY);\nSELECT zoneproof.shard_table('twins', 'k');\nINSERT INTO twins VALUES (%s), (%s)", isolated, twin)
+		s.finish(s.start("isolate('twins', %s, %s, %s)", isolated, s.value("SELECT 1 - zoneproof.shard_of(%s)", isolated), patient))
+		var err error
+		if found := s.value("SELECT count(*) FROM twins WHERE k = %s", twin); found != "1" {
+			err = fmt.Errorf("the other key has %s rows", found)
+		}
+		knownbug.Expect(t, "isolate-strands-a-twin-key", err, "has 0 rows")
+	})
+}
