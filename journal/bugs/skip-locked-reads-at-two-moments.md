@@ -10,6 +10,8 @@
 
 The tester proposed to have the search compute everything, as it does without `SKIP LOCKED`. But that search can't skip, and takes fewer forms than the manual allows here.
 
+Our first fix also repeated `random() < (SELECT ...)`, which then gave 40001 for ever. An independent tester of that fix found it. A condition that calls a volatile function is not tested again.
+
 **Cost.** Those conditions are evaluated twice, and a race gives 40001 where PostgreSQL gives the row.
 
 **Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/beside_a_changing_price`.

@@ -15,6 +15,7 @@ func TestAStatementOfSeveralStepsReadsAtOneMoment(t *testing.T) {
 	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
 		"behind a table's lock":     testReadsBehindALock,
 		"beside a changing price":   testReadsOfAChangingPrice,
+		"a random condition":        testRandomConditionOfABatch,
 		"a list that sorts its key": testSortedListOfKeys,
 	})
 }
@@ -79,6 +80,16 @@ func testReadsOfAChangingPrice(t *testing.T, s servers) {
 		}
 		assert.Equal(t, map[string]int{` "t"`: 30}, answers, sql)
 	}
+}
+
+func testRandomConditionOfABatch(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE lots (k int, n float); SELECT zoneproof.shard_table('lots', 'k');
+		CREATE TABLE odds (share float); SELECT zoneproof.reference_table('odds')`)
+	c.must("INSERT INTO lots SELECT generate_series(1, 400); INSERT INTO odds VALUES (0.5)")
+	const sample = " FROM lots WHERE random() < (TABLE odds) AND k > (TABLE odds) LIMIT 20 FOR UPDATE SKIP LOCKED"
+	assert.Len(t, c.must("SELECT (TABLE odds)"+sample), 20)
+	assert.Len(t, c.must("UPDATE lots SET n = (TABLE odds) WHERE k IN (SELECT k"+sample+") RETURNING k"), 20)
 }
 
 func testSortedListOfKeys(t *testing.T, s servers) {

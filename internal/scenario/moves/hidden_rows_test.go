@@ -48,6 +48,7 @@ func TestAStepHidesNoRows(t *testing.T) {
 			}, time.Minute, 20*time.Millisecond)
 		}
 		readers[0].requireState("40001", "FETCH c")
+		readers[0].requireState("25P02", "FETCH c")
 		readers[1].requireState("40001", "SELECT read_c()")
 	})
 

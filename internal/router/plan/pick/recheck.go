@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/sqlerr"
 )
 
@@ -16,6 +17,7 @@ var errReadsTwice = sqlerr.Unsupported("reading other tables both in the outputs
 	"The two could see different commits. Read them all in one of those places.")
 
 // conditionsBeside returns those of a pick's conditions that read a table, or nil if none does. A locked row keeps the others.
+// It leaves out a volatile one, whose second answer would prove nothing.
 func (b *picker) conditionsBeside(picked *pg.SelectStmt) *pg.Node {
 	if picked.GetWhereClause() == nil {
 		return nil
@@ -24,7 +26,11 @@ func (b *picker) conditionsBeside(picked *pg.SelectStmt) *pg.Node {
 	if all := conditions[0].GetBoolExpr(); all.GetBoolop() == pg.BoolExprType_AND_EXPR {
 		conditions = all.GetArgs()
 	}
-	switch conditions = slices.DeleteFunc(conditions, func(condition *pg.Node) bool { return !b.namesTable(condition) }); len(conditions) {
+	varies := func(m proto.Message) bool {
+		call, ok := m.(*pg.FuncCall)
+		return ok && b.names.IsVolatile(ast.NameOf(call.GetFuncname()))
+	}
+	switch conditions = slices.DeleteFunc(conditions, func(condition *pg.Node) bool { return !b.namesTable(condition) || ast.Holds(condition, varies) }); len(conditions) {
 	case 0:
 		return nil
 	case 1:
