@@ -9,7 +9,7 @@
 **Fix.** If the table has code and another owner, the router still plans its statement, but shards run a function that does the same [as that owner](../decisions/whose-rights.md).
 Refusing instead would have stopped every application whose role doesn't own a table with such a check.
 
-**Cost.** Those statements are planned each time. An action that the router must rewrite, as when it changes a shard key, is refused with 0A000 in such a table.
+**Cost.** Those statements are planned each time. An action that the router would have to rewrite is refused with 0A000 in such a table. None was among eleven kinds of check, with each action.
 A function in a reference table's check sees the table's owner as `current_user` on every shard but 0.
 
 **Tests.** `TestTablesOfSeveralOwners` has each action and type of key. `TestNoCommandOrUpkeepRunsOneRolesCodeAsAnother` has the cascade into copies.

@@ -72,6 +72,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("sharding keeps the right to draw", parties.shardingKeepsTheRightToDraw)
 	run("a mere member", parties.aMereMemberOwnsNothing)
 	run("foreign keys", parties.foreignKeysActAsTheOwner)
+	run("copies", parties.copiesAreWrittenAsTheOwner)
 	run("validation", parties.validationRunsNoCodeAsTheSuperuser)
 	run("runners", parties.noOwnerChangesItsRunner)
 	run("moved rows", parties.movedRowsCodeGainsNothing)
@@ -170,6 +171,20 @@ func (p parties) foreignKeysActAsTheOwner() {
 		"INSERT INTO referring SELECT k, 14 FROM generate_series(1, 5) k")
 	p.owner.refused("INSERT INTO referring VALUES (1, 4)", "23503")
 	p.owner.ask("SELECT zoneproof.check_constraints('following')", "DROP TABLE referring, following, cleared, holding, parents")
+}
+
+func (p parties) copiesAreWrittenAsTheOwner() {
+	p.shop.ask(`CREATE FUNCTION least_size() RETURNS int RETURN 0;
+		CREATE FUNCTION fits(size int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+			RETURN size > least_size() AND (current_user = 'shop' OR zoneproof.this_shard() = 0); END $$;
+		CREATE TABLE halls (id int PRIMARY KEY, size int CHECK (fits(size))); SELECT zoneproof.reference_table('halls');
+		CREATE TABLE shows (k int, hall int REFERENCES halls); SELECT zoneproof.shard_table('shows', 'k'); GRANT ALL ON halls TO billing`)
+	defer p.shop.ask("DROP TABLE shows, halls")
+	require.Equal(p, "[1 6]", p.billing.ask("SET search_path = public, zoneproof", "INSERT INTO halls VALUES (1, 5), (2, 5)",
+		"UPDATE halls SET size = 6", "DELETE FROM halls WHERE id = 2", "SELECT * FROM halls FOR UPDATE"))
+	p.shop.ask("CREATE POLICY own ON halls TO billing USING (size < 9); ALTER TABLE halls ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+	p.billing.ask("UPDATE halls SET size = 7")
+	p.billing.refused("UPDATE halls SET size = 9", "row-level security")
 }
 
 func (p parties) validationRunsNoCodeAsTheSuperuser() {

@@ -9,6 +9,12 @@ DECLARE
     stack text;
 BEGIN
     GET DIAGNOSTICS stack = PG_CONTEXT;
+    -- These keep the client's search_path, and lack their schema here if that has it.
+    IF stack ~ 'function (repeat_edits|repeat_locks|list_locks|held_rows)[(]' THEN
+        PERFORM FROM pg_proc WHERE proname IN ('repeat_edits', 'repeat_locks', 'list_locks', 'held_rows') AND pronamespace <> 'zoneproof'::regnamespace;
+        stack := CASE WHEN FOUND THEN stack
+            ELSE regexp_replace(stack, 'function (?=(repeat_edits|repeat_locks|list_locks)[(][^\n]*$|held_rows[(].*\mlist_locks[(][^\n]*$)', 'function zoneproof.', 'g') END;
+    END IF;
     IF stack ~ '"$' -- which ends in a statement under query_to_xml and its like
         OR (CASE WHEN but_blocks THEN replace(stack, E'\nPL/pgSQL function inline_code_block line ', '') ELSE stack END)
             ~ '\n(SQL function |PL/pgSQL function (?!(?:zoneproof|"zoneproof")[.](?!"?(?:run_as|run_for|read_for)_[0-9])))'

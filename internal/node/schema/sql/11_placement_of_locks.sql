@@ -84,8 +84,8 @@ BEGIN
     LOOP
         CONTINUE WHEN NOT zoneproof.is_referred(target);
         IF zoneproof.has_strangers_code(target) THEN
-            PERFORM zoneproof.continue_as_owner('repeat_locks', ARRAY[target::pg_catalog.oid::pg_catalog.text, NULL, whole, at_once::pg_catalog.text])
-            FROM pg_catalog.unnest(spellings) AS whole;
+            PERFORM zoneproof.continue_as_owner('repeat_locks', ARRAY[identity, NULL, whole, at_once::pg_catalog.text])
+            FROM pg_catalog.pg_identify_object('pg_catalog.pg_class'::pg_catalog.regclass, target, 0), pg_catalog.unnest(spellings) AS whole;
             CONTINUE;
         END IF;
         locks := pg_catalog.format('SELECT FROM %s AS t, %s WHERE %s FOR UPDATE OF t %s',
