@@ -106,6 +106,7 @@ func (d *Door) serveClient(ctx context.Context, raw net.Conn) {
 	}
 	c.hangUp()
 	_, _ = io.Copy(io.Discard, raw) // until the client closes, or its time is up
+	c.draining.Wait()               // it may have closed only its sending side
 }
 
 func (d *Door) cancel(key []byte) (known bool) {
@@ -131,6 +132,9 @@ func (d *Door) carry(ctx context.Context, c *client, startup []byte) {
 			d.active.Store(true)
 		}
 		if n > 0 && !s.take(buffer[:n]) || err != nil {
+			if errors.Is(err, io.EOF) {
+				s.takeEnd()
+			}
 			return
 		}
 		if n == len(buffer) && n < protocol.MaxInputBytes {

@@ -24,6 +24,7 @@ import (
 const schema = `
 	CREATE TABLE t (k bigint, v text);
 	CREATE TABLE serial (k bigserial, v text);
+	CREATE TABLE checks (code text);
 	CREATE TABLE numbered (k bigint, n bigserial);
 	SELECT zoneproof.shard_table('t', 'k');
 	SELECT zoneproof.shard_table('serial', 'k');
@@ -40,6 +41,7 @@ func TestSessionsMove(t *testing.T) {
 	for name, test := range devtest.InOrder(map[string]func(*testing.T, *rig){
 		"a lost answer": testLostAnswers, "a late request": testLateRequests, "what a session holds": testWhatASessionHolds,
 		"what cannot move": testWhatCannotMove, "bulk": testBulk, "cancels": testCancels, "tickets": testTickets,
+		"a lost commit": testLostCommits, "its own locks": testOwnLocks, "a newer protocol": testNewerProtocol, "writes of a check": testWritesOfACheck,
 	}) {
 		t.Run(name, func(t *testing.T) {
 			r.t = t
@@ -80,6 +82,15 @@ func testLostAnswers(t *testing.T, r *rig) {
 		{name: "a commit after reads elsewhere", before: "BEGIN; SELECT FROM t WHERE k = 1", round: simple(other + "; COMMIT"), answer: "INSERT 0 1 COMMIT [I]", rows: 1},
 		{name: "a commit of a setting and a savepoint", before: "BEGIN; " + one + "; SAVEPOINT s; SET app.x = 'y'", round: simple("RELEASE s; COMMIT"), answer: "RELEASE COMMIT [I]", then: "SHOW app.x", says: "<T> y SHOW [I]", rows: 1},
 		{name: "a commit and a chain", before: "BEGIN ISOLATION LEVEL REPEATABLE READ; " + one, round: simple("COMMIT AND CHAIN"), answer: "COMMIT [T]", then: "SHOW transaction_isolation", says: "<T> repeatable read SHOW [T]", rows: 1},
+		{name: "a chain after a savepoint", before: "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s; " + one, round: simple("COMMIT AND CHAIN"), answer: "COMMIT [T]", then: "SHOW transaction_isolation", says: "<T> repeatable read SHOW [T]", rows: 1},
+		{name: "a write in the chain", before: "BEGIN; SAVEPOINT s; " + one, round: extended("COMMIT AND CHAIN", one), answer: "<1> <2> <n> COMMIT <1> <2> <n> INSERT 0 1 [T]", rows: 1},
+		{name: "a commit under a local setting", before: "BEGIN; SET LOCAL zoneproof.idle_lock_timeout = '9s'; " + one, round: simple("SHOW zoneproof.idle_lock_timeout; " + one + "; COMMIT"), answer: "<T> 9s SHOW INSERT 0 1 COMMIT [I]", rows: 2},
+		{name: "a read after such a commit", before: "BEGIN; SET LOCAL app.x = 'y'; " + one, round: simple("COMMIT; SELECT v || current_setting('app.x') FROM t"), answer: "COMMIT <T> a SELECT 1 [I]", rows: 1},
+		{name: "a read before a write", round: simple("SELECT 1; " + one), answer: "<T> 1 SELECT 1 INSERT 0 1 [I]", rows: 1},
+		{name: "a read before a write elsewhere", round: simple("SELECT 1; " + other), answer: "<T> 1 SELECT 1 INSERT 0 1 [I]", rows: 1},
+		{name: "a cursor's last rows and a commit", before: "BEGIN; " + one + "; DECLARE c CURSOR FOR SELECT v FROM t WHERE k = 1", round: simple("FETCH ALL c; COMMIT"), answer: "<T> a FETCH 1 COMMIT [I]", rows: 1},
+		{name: "a write with a large value", round: round{&pgproto3.Parse{Query: "INSERT INTO t VALUES (1, $1)"}, &pgproto3.Bind{Parameters: [][]byte{bytes.Repeat([]byte("z"), 2<<20)}}, &pgproto3.Execute{}, &pgproto3.Sync{}}, answer: "<1> <2> INSERT 0 1 [I]", rows: 1},
+		{name: "a write whose Bind was flushed", round: slices.Insert(extended(one), 2, pgproto3.FrontendMessage(&pgproto3.Flush{})), answer: "<1> <2> <n> INSERT 0 1 [I]", rows: 1},
 		{name: "a statement of a chain", before: "BEGIN ISOLATION LEVEL SERIALIZABLE; COMMIT AND CHAIN; " + one, round: simple(one), answer: "40001 [E]", then: "ROLLBACK AND CHAIN; SHOW transaction_isolation", says: "ROLLBACK <T> serializable SHOW [T]"},
 		{name: "a chain from a savepoint", before: "BEGIN READ ONLY; SAVEPOINT s", round: simple("SELECT"), answer: "40001 [E]", then: "ROLLBACK AND CHAIN; " + one, says: "ROLLBACK 25006 [E]"},
 		{name: "an empty commit and 256 writes", round: simple("BEGIN; COMMIT;" + strings.Repeat(one+";", 256)), answer: "BEGIN 08007 [I]", rows: 256},
@@ -115,15 +126,32 @@ func testLostAnswers(t *testing.T, r *rig) {
 		assert.Equal(t, "0", session.value("SELECT count(*) FROM t"))
 	})
 
+	t.Run("an operator's command that was sent ahead", func(t *testing.T) {
+		session := r.connect(t, r.url)
+		r.loseWhen(func(out *protocol.Output) bool { return out.Cost == protocol.Doubt })
+		session.send(slices.Concat(simple("SELECT 1"), simple("SELECT zoneproof.backup()")))
+		assert.Equal(t, "<T> 1 SELECT 1 [I]", session.answer())
+		assert.Equal(t, "08007 [I]", session.answer())
+		require.Nil(t, r.trap.Swap(nil), "it ran without a word to the door")
+	})
+
+	t.Run("a commit that is flushed", func(t *testing.T) {
+		session := r.connect(t, r.url)
+		session.ask("DELETE FROM t")
+		session.ask("BEGIN; SET app.x = 'y'; " + one)
+		r.loseWhen(func(out *protocol.Output) bool { return len(out.Bytes) > 0 })
+		session.send(slices.Insert(extended("COMMIT"), 4, pgproto3.FrontendMessage(&pgproto3.Flush{})))
+		assert.Equal(t, "<1> <2> <n> COMMIT [I]", session.answer())
+		assert.Equal(t, "1|y", session.value("SELECT count(*), current_setting('app.x') FROM t"))
+	})
+
 	t.Run("a write that DDL has made run again", func(t *testing.T) {
 		session, owner, watcher := r.connect(t, r.url), r.connect(t, r.URLs()[0]), r.connect(t, r.URLs()[0])
 		session.ask("DELETE FROM t")
 		owner.ask("SET zoneproof.idle_lock_timeout = 0; BEGIN; ALTER TABLE t ALTER v SET DEFAULT NULL")
 		r.loseWhen(answered)
 		session.send(simple(one))
-		require.Eventually(t, func() bool {
-			return watcher.value("SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query LIKE 'INSERT%'") == "1"
-		}, time.Minute, 10*time.Millisecond)
+		awaitLockWait(t, watcher, "INSERT%")
 		require.Equal(t, "COMMIT [I]", owner.ask("COMMIT"))
 		assert.Equal(t, "INSERT 0 1 [I]", session.answer())
 		require.Nil(t, r.trap.Swap(nil), "no answer was lost")
@@ -296,15 +324,20 @@ func testTickets(t *testing.T, r *rig) {
 		}
 	}
 	awaitRouters("first")
+	r.connect(t, r.URL(0)).ask("SET zoneproof.idle_lock_timeout = 0; SELECT pg_advisory_lock(7)")
 	idle, active := r.connect(t, as(t, r.url, "first")), r.connect(t, as(t, r.url, "first"))
+	writer := r.connect(t, as(t, r.url, "first"))
 	r.move()
 	require.Equal(t, "guest", idle.value("SELECT current_user"))
 	require.Equal(t, "guest", active.value("SELECT current_user"))
+	writer.send(simple("SELECT pg_advisory_xact_lock(7)"))
+	awaitLockWait(t, admin, "SELECT pg_advisory_xact_lock%")
 	admin.ask("ALTER ROLE guest PASSWORD 'second'")
 	awaitRouters("second")
 	assert.Equal(t, "1", active.value("SELECT 1"), "it goes on where it is, as one of PostgreSQL's would")
 	r.move()
-	assert.Equal(t, "28000 [closed]", idle.answer())
+	assert.Equal(t, "57P03 [closed]", idle.answer())
+	assert.Equal(t, "08007 [closed]", writer.answer(), "the refusal says nothing of its statement")
 	assert.Equal(t, "57P03 [closed]", active.answer())
 }
 

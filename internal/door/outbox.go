@@ -21,6 +21,7 @@ type outbox struct {
 	// pending is being written by a goroutine, unless it is empty. That calls progress after each piece, and then after the last.
 	pending        []byte
 	progress, then func()
+	draining       sync.WaitGroup
 }
 
 func (o *outbox) Write(data []byte) (int, error) {
@@ -29,7 +30,7 @@ func (o *outbox) Write(data []byte) (int, error) {
 	rest := data
 	if len(o.pending) == 0 && len(data) > 0 {
 		if rest = data[o.try(data):]; len(rest) > 0 {
-			go o.drain()
+			o.draining.Go(o.drain)
 		}
 	}
 	o.pending = append(o.pending, rest...)

@@ -39,6 +39,8 @@ type session struct {
 	// input is what follows the bookmark, unless torn says that its start has been dropped. Sent says that an earlier lane had some.
 	input      []byte
 	torn, sent bool
+	// complete says that the client will send no more.
+	complete bool
 	// asked is when the client began to wait for an answer, or zero. Canceled says that it has since asked to cancel.
 	asked    time.Time
 	canceled bool
@@ -55,12 +57,15 @@ type lane struct {
 	// received counts the output, and credited as much of it as the router knows to have been passed on.
 	received, credited uint64
 	bookmarks          uint64
+	// yielding and complete say that the router has been sent a KindYield and a KindInputEnd.
+	yielding, complete bool
 }
 
 // search is a session's since a router last answered it.
 type search struct {
 	began, refused time.Time
-	refusers       []*trunk
+	// Of the refusers, the lasting ones have said that they would refuse again.
+	refusers, lasting []*trunk
 	// refusal is the last one's error.
 	refusal []byte
 }
@@ -79,6 +84,16 @@ func (s *session) take(bytes []byte) bool {
 		s.room.Wait()
 	}
 	return !s.ended
+}
+
+// takeEnd passes on the end of a client's bytes, and returns once the session is over. The client may still be reading.
+func (s *session) takeEnd() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.complete = true
+	for s.pump(); !s.ended; {
+		s.room.Wait()
+	}
 }
 
 func (s *session) unsent() int {
@@ -122,6 +137,14 @@ func (s *session) pump() {
 	if len(s.input)-s.unsent() > maxInputBytes {
 		s.dropInput(l.sent)
 		s.torn = true
+	}
+	switch {
+	case !s.complete || l.complete:
+	case l.trunk == nil || !l.trunk.status.Load().Yields:
+		s.end(nil)
+	case len(l.opening)+s.unsent() == 0:
+		l.complete = true
+		l.trunk.conn.Send(protocol.KindInputEnd, l.id)
 	}
 	s.room.Signal()
 }
@@ -222,11 +245,25 @@ func (s *session) offerMove() {
 }
 
 func (s *session) moveIfFree() {
-	if t := s.lane.trunk; t != nil && t.surplus.Load() > 0 && s.atRest() && s.search.refusers == nil && t.surplus.Add(-1) >= 0 {
-		s.door.counts.atRest.Add(1)
-		s.leave()
-		s.enter()
+	switch l, t := &s.lane, s.lane.trunk; {
+	case t == nil || t.surplus.Load() <= 0 || s.search.refusers != nil:
+	case s.atRest():
+		if t.surplus.Add(-1) >= 0 {
+			s.moveUnnoticed()
+		}
+	case !l.yielding && t.status.Load().Yields && s.door.rank(t) > full:
+		// A client that sends ahead is never at rest. Only the router can stop between two of its transactions.
+		l.yielding = true
+		t.conn.Send(protocol.KindYield, l.id)
 	}
+}
+
+// moveUnnoticed leaves a router that has run nothing since a free bookmark.
+func (s *session) moveUnnoticed() {
+	s.door.counts.atRest.Add(1)
+	s.leave()
+	s.sent = false
+	s.enter()
 }
 
 // lose gives up on a link, if that costs the client no more than a limit.
@@ -239,9 +276,19 @@ func (s *session) lose(t *trunk, limit protocol.Cost) {
 	}
 }
 
-func (s *session) refused(refusal []byte) {
-	s.search.refusers, s.search.refusal, s.search.refused = append(s.search.refusers, s.lane.trunk), refusal, time.Now()
-	s.flee()
+// refused never passes a router's error on once the client has logged in, since it says nothing of the running statement's fate.
+func (s *session) refused(refusal *protocol.Refusal) {
+	search, t := &s.search, s.lane.trunk
+	search.refusers, search.refusal, search.refused = append(search.refusers, t), refusal.Error, time.Now()
+	if refusal.Lasting != "" && !slices.Contains(search.lasting, t) {
+		search.lasting = append(search.lasting, t)
+	}
+	if refusal.Lasting == "" || s.door.choose(search.lasting...) != nil {
+		s.flee()
+		return
+	}
+	s.door.counts.closed.Add(1)
+	s.end(fatal(s.lastCode(), "the session cannot move to another router: "+refusal.Lasting, "Connect again."))
 }
 
 // flee takes the session to another router whatever it is doing, or ends it if it can't move.
@@ -323,6 +370,8 @@ func (s *session) seekRouter() {
 	switch sought := time.Since(search.began); {
 	case !loggedIn && search.refusal != nil:
 		s.end(search.refusal)
+	case s.complete: // its client may be long gone when a router is found
+		s.end(nil)
 	case !loggedIn && sought > loginPatience, !s.asked.IsZero() && time.Since(s.asked) > homelessPatience && sought > refusalPause:
 		s.door.counts.closed.Add(1)
 		s.end(fatal(s.lastCode(), "no router serves the session: "+cmp.Or(s.door.Ready(), errRefused).Error(), hintNoRouter))

@@ -60,7 +60,9 @@ func (t *trunk) read(greeted func()) error {
 		case protocol.KindWelcome:
 			err = dispatch(frame, func(w *protocol.Welcome) { t.onLane(w.Lane, func(s *session) { s.welcome(w) }) })
 		case protocol.KindRefusal:
-			err = dispatch(frame, func(r *protocol.Refusal) { t.onLane(r.Lane, func(s *session) { s.refused(r.Error) }) })
+			err = dispatch(frame, func(r *protocol.Refusal) { t.onLane(r.Lane, func(s *session) { s.refused(r) }) })
+		case protocol.KindYield:
+			err = dispatch(frame, func(id *protocol.LaneID) { t.onLane(*id, (*session).moveUnnoticed) })
 		case protocol.KindQuestion:
 			err = dispatch(frame, func(id *protocol.LaneID) { t.onLane(*id, func(s *session) { s.send(nil, 0) }) })
 		case protocol.KindClose:

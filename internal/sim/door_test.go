@@ -38,7 +38,7 @@ func (w *world) startDoor() {
 			return door.Secure(ctx, ours, identity, to.Name)
 		},
 	})
-	w.running.Go(func() { d.Serve(w.ctx, w.door.clients) })
+	w.running.Go(func() { d.Serve(w.ctx, halfClosing{w.door.clients}) })
 }
 
 // oneWay is a route that the trouble of the other direction doesn't concern.

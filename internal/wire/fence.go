@@ -61,4 +61,6 @@ type Finding struct {
 	Fate   Fate
 	Shape  Shape  `cbor:",omitzero"`
 	Output []byte `cbor:",omitempty"`
+	// Time is as in an Answer.
+	Time int64 `cbor:",omitempty"`
 }

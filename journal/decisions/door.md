@@ -51,7 +51,8 @@ A stream is listed with its tag before it looks for a fence, so one of the two s
 **A read asks nobody.** B first plans the round. If that shows no commit of a write, and B's catalog is the one that M names, A can't have committed one: under another catalog it would have sent another bookmark first.
 
 **The answer is true.** If the commit's request was all that its round did on any shard, B runs the round again, and gives that request the output that was kept with the tag. The tag says how many steps it had.
-Any other course ends in 08007. If the round had done more, A commits in a request by itself, and first leaves the round's whole answer with the door.
+Any other course ends in 08007. If the round had done more, A commits in a request by itself, and first leaves the round's answer so far with the door, with the messages that it has yet to run.
+B runs those. A can have committed none of them, by 3.
 A node keeps only the end of a large result, so A tells the door before it lets such a commit go on.
 
 No step rests on a timeout. The door's patience decides only when it costs time.
@@ -68,7 +69,7 @@ Anyone who can log in can play a door, so a router believes nothing that the rol
 | Settings and statements | Checks and plans them as a client's. |
 | The token and read positions | Takes them. A false one sends only its own reads to a primary. |
 | The floor of `now()` | Takes up to 5 s, which a node waits out. |
-| Levels of serials | Takes none, since one could use up a sequence. The door keeps the shard, which is asked before the next write. |
+| Levels of serials | Takes none, since one could use up a sequence. The door keeps the shard, which is asked before the next write, and must answer before the next draw. |
 | A claim | Fences it. Its 80 random bits are known only to that session's door. |
 | A certificate to bind SCRAM to | Only one from the cluster's authority. Otherwise anyone in the middle could pose as a door. |
 
@@ -152,7 +153,4 @@ A busy router's extra time has only simulated tests, since neither build took on
 ## Not done
 
 - A commit across shards could get its true outcome from the deciding shard, but that forgets a decision once every part is finished.
-- A round that can't have committed runs again without waiting for the first attempt to be ended. With a router paused, `SKIP LOCKED` skipped its own row, and `pg_try_advisory_lock` gave false.
-  The next router doesn't know which shard has those locks, so to wait for them is to wait for every shard's failover.
 - A held cursor's rows are on its router's disk, and an advisory lock belongs to its router's stream. Those sessions are closed.
-- The lost reply of a commit had the shard's time. If the next shard's clock is behind by more than the move took, `now()` can go back once, as after any recovered commit.

@@ -35,6 +35,8 @@ const (
 	KindStatus                         // to the door: Status
 	KindQuestion                       // to the door: the LaneID whose count of bookmarks the router waits for
 	KindPositions                      // to the door: bytes for Takeover.Positions
+	KindYield                          // to the router: the LaneID to give up at its next Free bookmark. To the door: it has, and ran no more
+	KindInputEnd                       // to the router: the LaneID whose client will send no more
 )
 
 const (
@@ -79,6 +81,8 @@ type Welcome struct {
 type Refusal struct {
 	Lane  LaneID
 	Error []byte
+	// Lasting, if set, says why it is no use to ask this router again.
+	Lasting string `cbor:",omitempty"`
 }
 
 // Fitness says whether sessions should be on a router. Less is better.
@@ -103,6 +107,8 @@ type Status struct {
 	Doors int `cbor:",omitempty"`
 	// Hears names the other zones whose nodes it has just heard from.
 	Hears [topology.Zones]string
+	// Yields says that it knows KindYield and KindInputEnd. A router of release 0.3.0 would end the link for them.
+	Yields bool `cbor:",omitempty"`
 }
 
 // Cost is what a client may notice if its session is taken over from some bookmark.

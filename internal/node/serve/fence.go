@@ -53,7 +53,7 @@ func (s *Server) fence(ctx context.Context, primary duty.Primary, asked []wire.R
 			found, shape, err = s.searchTag(ctx, primary, &asked[i], durable)
 		}
 		answer.Durable = max(answer.Durable, found.Durable)
-		answer.Findings = append(answer.Findings, wire.Finding{Fate: found.Fate, Shape: shape, Output: found.Output})
+		answer.Findings = append(answer.Findings, wire.Finding{Fate: found.Fate, Shape: shape, Output: found.Output, Time: found.Time})
 	}
 	return answer, err
 }

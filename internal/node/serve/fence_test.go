@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +12,7 @@ import (
 func TestAFenceSettlesAnotherRoutersCommits(t *testing.T) {
 	n := startNode(t, 4)
 	n.must(query("INSERT INTO t VALUES (3, 0)"))
-	since := n.seat.Durable()
+	since, began := n.seat.Durable(), time.Now()
 	send := func(x *txn, seed byte, serial uint8, end wire.End, steps []wire.Step) *txn {
 		tag := wire.Claim{seed}.Tag(wire.Shape{Serial: serial, Steps: uint8(len(steps))})
 		x.conn.Send(wire.KindRequest, wire.Request{Stream: x.id, Open: x.open, Catalog: x.catalog, End: end, Tag: tag, Fences: 1, Steps: steps})
@@ -36,10 +37,12 @@ func TestAFenceSettlesAnotherRoutersCommits(t *testing.T) {
 		fence.Resolves = append(fence.Resolves, wire.Resolve{Tag: wire.Tag{seed}, Since: since})
 	}
 	fence.Resolves = append(fence.Resolves, wire.Resolve{Tag: wire.Tag{applied}})
+	findings := other.call(wire.Call{Fence: &fence}).Findings
+	require.WithinRange(t, time.UnixMicro(findings[0].Time), began, time.Now())
 	require.Equal(t, []wire.Finding{
-		{Fate: wire.Applied, Shape: wire.Shape{Serial: 2, Steps: uint8(len(increment(1)))}, Output: output},
+		{Fate: wire.Applied, Shape: wire.Shape{Serial: 2, Steps: uint8(len(increment(1)))}, Output: output, Time: findings[0].Time},
 		{Fate: wire.NotApplied}, {Fate: wire.NotApplied}, {Fate: wire.NotApplied}, {Fate: wire.Unknown},
-	}, other.call(wire.Call{Fence: &fence}).Findings)
+	}, findings)
 
 	holder.do(wire.Rollback)
 	open.expect(wire.Aborted)

@@ -43,7 +43,7 @@ func (s *Server) searchTag(ctx context.Context, primary duty.Primary, request *w
 		s.config.Log.Warn("cannot tell whether a commit was applied", "since", request.Since, "err", err)
 		return wire.Answer{Fate: wire.Unknown}, none, nil
 	case found.committed:
-		return wire.Answer{Fate: wire.Applied, Output: found.output, Durable: max(durable, found.in.to)}, found.shape, nil
+		return wire.Answer{Fate: wire.Applied, Output: found.output, Time: found.time, Durable: max(durable, found.in.to)}, found.shape, nil
 	}
 	return wire.Answer{Fate: wire.NotApplied, Durable: durable}, none, nil
 }
@@ -55,6 +55,7 @@ type stretch struct{ from, to wal.LSN }
 type sighting struct {
 	in        stretch
 	committed bool // within that stretch
+	time      int64
 	shape     wire.Shape
 	output    []byte
 }
@@ -106,7 +107,7 @@ func (x *tagIndex) read(ctx context.Context, primary duty.Primary, part stretch)
 		if seen := x.tags[tag.Claim()]; seen.committed && (!message.Committed || tag.Shape().Serial <= seen.shape.Serial) {
 			return
 		}
-		found := sighting{in: part, committed: message.Committed, shape: tag.Shape()}
+		found := sighting{in: part, committed: message.Committed, time: message.Time, shape: tag.Shape()}
 		if output := message.Content[len(tag):]; found.committed && len(output) > 0 && x.outputBytes < maxIndexedOutputBytes {
 			found.output = bytes.Clone(output)
 			x.outputBytes += len(output)

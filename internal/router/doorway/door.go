@@ -34,6 +34,8 @@ type door struct {
 	positioned atomic.Pointer[time.Time]
 	// trust follows each login.
 	trust func()
+	// reserved counts the output that lanes are about to queue.
+	reserved atomic.Int64
 
 	mu    sync.Mutex
 	lanes map[protocol.LaneID]*Lane
@@ -85,6 +87,10 @@ func (d *door) receive(start func(*Lane)) error {
 			err = d.onLane(frame, (*Lane).cancel)
 		case protocol.KindClose:
 			err = d.onLane(frame, func(l *Lane) { _ = l.end(func() {}) })
+		case protocol.KindYield:
+			err = d.onLane(frame, func(l *Lane) { l.wanted.Store(true) })
+		case protocol.KindInputEnd:
+			err = d.onLane(frame, func(l *Lane) { _ = l.change(func() { l.complete = true }) })
 		default:
 			err = fmt.Errorf("a router takes no message of kind %d from a door", frame.Kind)
 		}
@@ -108,6 +114,16 @@ func (d *door) open(frame link.Frame, start func(*Lane)) error {
 	d.lanes[l.open.Lane] = l
 	start(l)
 	return nil
+}
+
+// reserve reports whether output fits in half of the link's queue, which would end the link if it overflowed.
+// If so, the caller takes its size from reserved once it is queued.
+func (d *door) reserve(bytes int64) bool {
+	fits := d.reserved.Add(bytes)+int64(d.conn.Backlog()) <= queueBytes/2 || bytes == 0
+	if !fits {
+		d.reserved.Add(-bytes)
+	}
+	return fits
 }
 
 func (d *door) onLane(frame link.Frame, act func(*Lane)) error {

@@ -117,7 +117,7 @@ func (ds *Doors) listen() {
 // inform sends what has changed. The caller holds mu.
 func (ds *Doors) inform() {
 	status := ds.Status()
-	status.Doors = len(ds.doors)
+	status.Doors, status.Yields = len(ds.doors), true
 	if status != ds.status {
 		ds.status = status
 		for d := range ds.doors {

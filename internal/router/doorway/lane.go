@@ -2,11 +2,13 @@ package doorway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zoneproof/internal/catalog"
@@ -22,6 +24,8 @@ const (
 	maxOutputBytes = wire.MaxMessageBytes + 1<<20
 	// awaitPatience bounds a wait for the door, during which a transaction may hold locks.
 	awaitPatience = 2 * time.Second
+	// backlogPoll is how often a lane looks for room in its link's queue.
+	backlogPoll = 10 * time.Millisecond
 )
 
 var errWindow = errors.New("the door has sent more than a lane's window")
@@ -32,6 +36,8 @@ type Lane struct {
 	door    *door
 	open    protocol.Open
 	changed sync.Cond
+	// wanted says that the door has asked for the session back.
+	wanted atomic.Bool
 
 	// bookmarked and positioned belong to the session, like catalog, under which its ticket was last found good or ended.
 	bookmarked, positioned time.Time
@@ -47,9 +53,13 @@ type Lane struct {
 	takenAt     time.Time
 	// bookmarks counts those sent, and acknowledged those that the door has.
 	bookmarks, acknowledged uint64
+	// cost is the last one's.
+	cost protocol.Cost
 	// waiting is when the present wait for the door began, or zero.
 	waiting                     time.Time
 	readDeadline, writeDeadline time.Time
+	// complete says that no input will follow what is unread.
+	complete bool
 	// ended says that the door has left the lane, or has been told that the router has.
 	ended    bool
 	role     catalog.Role
@@ -100,10 +110,10 @@ func (l *Lane) change(apply func()) error {
 func (l *Lane) Read(into []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := l.until(&l.readDeadline, func() bool { return l.unread.Len() > 0 }); err != nil {
+	if err := l.until(&l.readDeadline, func() bool { return l.unread.Len() > 0 || l.complete }); err != nil {
 		return 0, err
 	}
-	n, _ := l.unread.Read(into) // it has some
+	n, err := l.unread.Read(into)
 	if l.unread.Len() == 0 && l.unread.Cap() > protocol.CreditBytes {
 		l.unread = bytes.Buffer{}
 	}
@@ -112,7 +122,7 @@ func (l *Lane) Read(into []byte) (int, error) {
 		l.credited = l.read
 		l.door.conn.Send(protocol.KindOutput, &protocol.Output{Lane: l.open.Lane, Read: l.read})
 	}
-	return n, nil
+	return n, err
 }
 
 func (l *Lane) Write(output []byte) (int, error) {
@@ -131,10 +141,14 @@ func (l *Lane) Send(output []byte, bookmark protocol.Bookmark, more bool) error 
 	if err := l.until(&l.writeDeadline, func() bool { return !l.ended && (len(output) == 0 || l.sent-l.taken < protocol.WindowBytes) }); err != nil {
 		return err
 	}
+	if err := l.reserve(int64(len(output))); err != nil {
+		return err
+	}
+	defer l.door.reserved.Add(-int64(len(output)))
 	if l.lacksTicket() {
 		bookmark.Cost = protocol.Session
 	}
-	l.bookmarked, l.positioned = time.Now(), *l.door.positioned.Load()
+	l.bookmarked, l.positioned, l.cost = time.Now(), *l.door.positioned.Load(), bookmark.Cost
 	l.sent, l.bookmarks, l.credited = l.sent+uint64(len(output)), l.bookmarks+1, l.read
 	var patience time.Duration
 	if more {
@@ -142,6 +156,22 @@ func (l *Lane) Send(output []byte, bookmark protocol.Bookmark, more bool) error 
 	}
 	l.door.conn.SendWithin(patience, protocol.KindOutput, &protocol.Output{Lane: l.open.Lane, Read: l.read, Bytes: output, Bookmark: bookmark})
 	return nil
+}
+
+// reserve gives up mu until the link has room for some output.
+func (l *Lane) reserve(bytes int64) error {
+	defer func() { l.waiting = time.Time{} }()
+	for !l.ended {
+		if l.door.reserve(bytes) {
+			return nil
+		}
+		if !l.writeDeadline.IsZero() && time.Now().After(l.writeDeadline) {
+			return os.ErrDeadlineExceeded
+		}
+		l.waiting = cmp.Or(l.waiting, time.Now())
+		chans.WaitUntil(time.Now().Add(backlogPoll), &l.changed)
+	}
+	return io.EOF
 }
 
 // Await returns once the door has the last bookmark. It fails if the door has left the lane, and so may not.
@@ -179,11 +209,11 @@ func (l *Lane) Stillness() time.Duration {
 	return time.Since(l.waiting)
 }
 
-// Gone reports whether the lane has ended.
+// Gone reports whether the lane has ended, or its client has closed its side of the connection.
 func (l *Lane) Gone() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.ended
+	return l.ended || l.complete
 }
 
 // end sends a last frame, unless the lane has ended already.
@@ -201,9 +231,21 @@ func (l *Lane) Close() error {
 	return l.end(func() { l.door.conn.Send(protocol.KindClose, l.open.Lane) })
 }
 
-// Refuse has the door take the session elsewhere, and drops all later output. The message is for a client that has nowhere to go.
-func (l *Lane) Refuse(message []byte) {
-	_ = l.end(func() { l.door.conn.Send(protocol.KindRefusal, protocol.Refusal{Lane: l.open.Lane, Error: message}) })
+// Refuse has the door take the session elsewhere, and drops all later output. See [protocol.Refusal].
+func (l *Lane) Refuse(message []byte, lasting string) {
+	_ = l.end(func() {
+		l.door.conn.Send(protocol.KindRefusal, protocol.Refusal{Lane: l.open.Lane, Error: message, Lasting: lasting})
+	})
+}
+
+// Yield gives the session back, if the door has asked for it and the last bookmark is free. It reports
+// whether it has. The session must have run nothing since that bookmark, and then must run no more.
+func (l *Lane) Yield() bool {
+	if !l.wanted.Load() || l.cost != protocol.Free {
+		return false
+	}
+	_ = l.end(func() { l.door.conn.Send(protocol.KindYield, l.open.Lane) })
+	return true
 }
 
 // LocalAddr is the router's end of the link.

@@ -144,10 +144,10 @@ func (c *Carried) Adopt(name string, value []byte) error {
 // Known says that the door has all that have been adopted so far.
 func (c *Carried) Known() { c.Keeps(nil) }
 
-// Text is that of a prepared statement.
-func (c *Carried) Text(name string) (sql string, exists bool) {
+// Text is that of a prepared statement, with the types that its client has declared.
+func (c *Carried) Text(name string) (sql string, types []uint32, exists bool) {
 	if st := c.s.names.statements.get(name); st != nil {
-		return st.sql, true
+		return st.sql, st.types, true
 	}
-	return "", false
+	return "", nil, false
 }

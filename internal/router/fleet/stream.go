@@ -120,11 +120,11 @@ const tagLifetime = 250 * time.Millisecond
 
 // tag gives one to a commit, and to the writes before it, which can emit it more
 // cheaply. A commit needs a new one if it has output to keep with it, or if the
-// search for the old one would be long.
+// search for the old one would be long. A claimed stream has one for as long as it stays open, so that a fence finds its locks.
 func (s *Stream) tag(r *wire.Request) {
 	commits := r.End == wire.Commit
 	r.Tag, r.Fences = wire.Tag{}, 0
-	if s.OnReplica() || !commits && !writes(r) {
+	if s.OnReplica() || !commits && !writes(r) && (s.claimed.fences == 0 || r.End != wire.Stay) {
 		return
 	}
 	if s.tagged.IsZero() || commits && (len(r.Steps) > 0 || time.Since(s.tagged) > tagLifetime) {

@@ -16,6 +16,7 @@ import (
 	"zoneproof/internal/router/doorway"
 	"zoneproof/internal/router/doorway/ticket"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -96,15 +97,17 @@ func (s *server) logIn(c *Client, user string, known *catalog.Catalog) (catalog.
 	case errors.Is(err, ticket.ErrTooNew):
 		return role, fatal("57P03", err.Error(), hintAnotherRouter)
 	case err != nil:
-		return role, fatal("28000", "the session cannot move to another router: "+err.Error(), "Connect again.")
+		return role, fatal("28000", err.Error(), "Connect again.")
 	}
 	return role, nil
 }
 
-// Redirect has a door take its session elsewhere, if the error is this router's alone.
+// Redirect has a door take its session elsewhere, if the error is this router's alone. So it does for any error that
+// keeps a session from being taken over, or the client would take that for the outcome of a statement which may be applied.
 func (c *Client) Redirect(e *pgconn.PgError) {
-	if c.Lane != nil && (e.Code == errFull.Code || e.Code == errStopping.Code) {
-		c.Lane.Refuse(pgmsg.Encode(nil, pgmsg.Response(e, "FATAL")))
+	passing := e.Code == errFull.Code || e.Code == errStopping.Code
+	if c.Lane != nil && (passing || c.Lane.TakesOver()) {
+		c.Lane.Refuse(pgmsg.Encode(nil, pgmsg.Response(e, "FATAL")), terse.Choose(passing, "", e.Message))
 	}
 }
 

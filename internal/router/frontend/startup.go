@@ -154,7 +154,7 @@ func (s *startup) check(c *Client) error {
 		return fatal("28000", "no user name specified in startup packet", "")
 	}
 	c.Settings, c.AdminOnly, c.minor = s.settings, s.adminOnly, min(s.minor, newestMinor)
-	if s.minor > newestMinor || len(s.extensions) > 0 {
+	if (s.minor > newestMinor || len(s.extensions) > 0) && (c.Lane == nil || !c.Lane.TakesOver()) {
 		c.Send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: majorVersion<<16 | uint32(c.minor), UnrecognizedOptions: s.extensions})
 	}
 	return nil

@@ -84,16 +84,6 @@ func (in *Inquiries) Find(ctx context.Context, commit Commit, positions []byte, 
 	return Verdict{}
 }
 
-// Evict ends a transaction that can't have committed, so that its locks don't wait for its router to be missed. It waits for nothing.
-func (in *Inquiries) Evict(commit Commit, shards int) {
-	commit.Since = 0
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		in.Find(ctx, commit, nil, shards)
-	}()
-}
-
 func (c Commit) places(positions []byte, shards int) map[int]wal.LSN {
 	if c.Shard >= 0 && c.Shard < shards {
 		return map[int]wal.LSN{c.Shard: c.Since}

@@ -23,7 +23,7 @@ type State struct {
 	Catalog uint64
 	// Floor is that of the session's now().
 	Floor int64
-	// Modes are a block's, and Chained those that AND CHAIN would pass on once it has failed.
+	// Modes are a block's, and Chained those that AND CHAIN would pass on once it has failed, or does pass on with an Answer.
 	Modes, Chained Modes
 	// Answer, if set, ends an Interrupted round whose Commit was applied.
 	Answer *Answer
@@ -46,6 +46,11 @@ type Commit struct {
 type Answer struct {
 	Output []byte
 	Keeps  []protocol.Keep
+	// Sequel has the client's messages that have yet to run, if the round Continues. Of a query, Done statements have run.
+	Sequel []byte `cbor:",omitempty"`
+	Done   int    `cbor:",omitempty"`
+	// Round, if set, has all of its messages, which can run again if the Commit was not applied.
+	Round []byte `cbor:",omitempty"`
 }
 
 // Flags describe a transaction and a round.
@@ -69,6 +74,9 @@ const (
 	Unknown
 	// Unreported says that the client was last told other settings or another token than those that the door keeps.
 	Unreported
+	// Continues says that the Answer goes only as far as the commit. It comes with an Unknown
+	// that is meant only for routers of release 0.3.0, which would take that for the whole.
+	Continues
 )
 
 // Has reports whether any of some flags is set.
@@ -82,10 +90,13 @@ func (f Flags) If(holds bool) Flags {
 	return 0
 }
 
+// Unfindable reports whether the round may have done what no search can find.
+func (f Flags) Unfindable() bool { return f.Has(Unknown) && !f.Has(Continues) }
+
 // Cost is that of a move from this state, for a session that can move.
 func (s *State) Cost() protocol.Cost {
 	switch {
-	case s.Flags.Has(Unknown), s.Flags.Has(Committing) && s.Answer == nil:
+	case s.Flags.Unfindable(), s.Flags.Has(Committing) && s.Answer == nil:
 		return protocol.Doubt
 	case s.Flags.Has(Used | Interrupted):
 		return protocol.Retry
@@ -99,5 +110,6 @@ const (
 	KeptSettings  = 's'
 	KeptToken     = 't'
 	KeptSight     = 'v' // and the shard
+	KeptEvictions = 'e' // The value has the claims of earlier routers that may still hold locks.
 	KeptDraw      = 'q' // and the sequence's name. The value is the shard that the session last drew from.
 )

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -17,9 +16,6 @@ import (
 	"zoneproof/internal/router/txn"
 )
 
-// maxAnswerBytes bounds the output that is left with a door before its commit.
-const maxAnswerBytes = 1 << 20
-
 // carried is the connection of a session behind a door. It sends all output with a bookmark, from which
 // another router could go on. Its hooks do nothing if it is nil.
 type carried struct {
@@ -33,6 +29,8 @@ type carried struct {
 	state    resume.State
 	consumed uint64
 	keeps    []protocol.Keep
+	// rounds counts those that have begun since the last output.
+	rounds int
 	// lastKind is that of the last message read, and resting says that all have been answered.
 	lastKind byte
 	resting  bool
@@ -64,6 +62,7 @@ func (c *carried) rest() {
 		c.resting = true
 		c.flush()
 		c.resting = false
+		c.s.Out.Broken = c.s.Out.Broken || c.lane.Yield()
 	}
 }
 
@@ -91,7 +90,7 @@ func (c *carried) Write(output []byte) {
 		state.Flags |= resume.OwesReady.If(c.owesReady(output))
 	}
 	state.Flags |= resume.Skipping.If(c.s.skipping)
-	c.consumed, c.keeps = c.Consumed(), c.names.Keeps(c.tx.Keeps(c.keeps))
+	c.consumed, c.keeps, c.rounds = c.Consumed(), c.names.Keeps(c.tx.Keeps(c.keeps)), 0
 	c.send(output, state)
 }
 
@@ -116,7 +115,10 @@ func (c *carried) owesReady(output []byte) bool {
 
 func (c *carried) send(output []byte, state resume.State) {
 	s, bookmark := c.s, protocol.Bookmark{Cost: state.Cost(), Consumed: c.consumed, Awaited: state.Flags.Has(resume.Interrupted), Keeps: c.keeps}
-	if s.Locks.Held() || c.names.Pinned() || c.takeover != nil { // only a FATAL error comes before the first round
+	if c.takeover != nil { // only a FATAL error comes before the first round, whose fate is not known yet
+		c.lane.Refuse(output, "it ended before its next statement")
+	}
+	if s.Locks.Held() || c.names.Pinned() {
 		bookmark.Cost = protocol.Session
 	}
 	if state != c.state {
@@ -133,15 +135,12 @@ func (c *carried) Amend(state resume.State) { c.send(nil, state) }
 
 // Announce is that of a [txn.Carrier].
 func (c *carried) Announce(state resume.State, tail []byte) {
-	s := c.s
+	c.keeps = c.tx.Keeps(c.keeps)
 	state.Flags |= resume.OwesReady.If(c.owesReady(nil))
-	ends := len(tail) == 0 && s.commands[s.Command()].endsTransaction() || len(tail) > 0 && s.SyncsNext()
-	if tail != nil && ends && len(s.Out.Buffer) <= maxAnswerBytes {
-		if keeps, fit := c.names.KeepsIfCommitted(c.tx.KeepsIfCommitted(nil)); fit {
-			state.Answer = &resume.Answer{Output: slices.Concat(s.Out.Buffer, tail), Keeps: keeps}
-		}
+	if tail != nil {
+		c.addAnswer(&state, tail)
 	}
-	c.consumed, c.keeps = c.Consumed(), c.tx.Keeps(c.keeps)
+	c.consumed = c.Consumed()
 	c.send(nil, state)
 }
 

@@ -38,8 +38,10 @@ func (c *command) endsTransaction() bool { return c.kind == pgmsg.Sync || c.kind
 // round is the memory of a session at work. It keeps the commands until they
 // have run, so that they can run again if a stale catalog routed them.
 type round struct {
-	commands   []command
-	bodies     []byte
+	commands []command
+	bodies   []byte
+	// text is a simple query, and statements its parts.
+	text       string
 	statements []plan.Statement
 	// namesStart says that those are several, and that they or the database name statement_timestamp.
 	namesStart bool
@@ -127,7 +129,7 @@ func (s *session) run() {
 	clear(s.statements)
 	s.scratch.Clear()
 	s.Progressed()
-	s.commands, s.bodies = s.commands[:0], s.bodies[:0]
+	s.commands, s.bodies, s.text = s.commands[:0], s.bodies[:0], ""
 }
 
 func (s *session) dispatch(c *command) error {
@@ -215,6 +217,9 @@ func (s *session) recoverFrom(err error) {
 		}
 	}
 	s.DropPipeline()
+	if s.Repeating() {
+		err = pgmsg.ErrResultLost
+	}
 	e := s.blame(pgmsg.AsPgError(err))
 	if s.terminated.Load() != nil && e.Code != pgmsg.CodeUnknownOutcome {
 		s.Out.Flush()

@@ -19,11 +19,11 @@ func (s *session) addQuery(body []byte, err error) {
 
 func (s *session) split(body []byte) (err error) {
 	f := pgmsg.Fields{Rest: body}
-	sql := string(f.Text())
+	s.text = string(f.Text())
 	if err := f.End(); err != nil {
 		return err
 	}
-	if s.statements, err = s.planner.Split(s.statements[:0], sql); err != nil {
+	if s.statements, err = s.planner.Split(s.statements[:0], s.text); err != nil {
 		return err
 	}
 	if len(s.statements) == 0 {

@@ -1,11 +1,14 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/door/protocol"
+	"zoneproof/internal/router/emulate/usertype"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/resume"
@@ -41,7 +44,7 @@ func (c *carried) greet() (taken bool, err error) {
 		s.settings.Report()
 	}
 	s.Out.Rewind(0)
-	if c.tx.Restore(t.state); flags.Has(resume.Wrote) && !flags.Has(resume.Interrupted) && !t.Sent {
+	if c.tx.Restore(t.state); flags.Has(resume.Interrupted) || flags.Has(resume.Used) && !t.Sent {
 		c.tx.Evict()
 	}
 	c.consumed, s.skipping, s.timeouts.ready = c.Consumed(), flags.Has(resume.Skipping), true
@@ -92,7 +95,7 @@ func (c *carried) endInterrupted(t *takeover) error {
 	case s.skipping && !s.Tx.Explicit():
 		c.tx.Forget()
 	case s.skipping:
-	case flags.Has(resume.Unknown):
+	case flags.Unfindable():
 		fate = wire.Unknown
 	case flags.Has(resume.Committing):
 		fate = c.tx.Inquire(t.Positions).Fate
@@ -104,14 +107,9 @@ func (c *carried) endInterrupted(t *takeover) error {
 	case fate == wire.Applied && answer == nil:
 		failure = pgmsg.ErrResultLost
 	case fate == wire.Applied:
-		for _, keep := range answer.Keeps {
-			if err := c.adopt(keep); err != nil {
-				return err
-			}
-		}
-		s.Out.Buffer = append(s.Out.Buffer, answer.Output...)
-		s.ready()
-		return nil
+		return c.giveAnswer(t)
+	case answer != nil && answer.Round != nil:
+		return c.runMessages(t, answer.Round, 0)
 	}
 	if s.add(command{kind: pgmsg.Execute, err: failure}); flags.Has(resume.OwesReady) {
 		s.add(command{kind: pgmsg.Sync})
@@ -123,7 +121,10 @@ func (c *carried) endInterrupted(t *takeover) error {
 
 // begin comes before a round runs. The first after a takeover may have run on the other router, which can have committed no later one.
 func (c *carried) begin() {
-	if c == nil || c.takeover == nil {
+	if c == nil {
+		return
+	}
+	if c.rounds++; c.takeover == nil {
 		return
 	}
 	s, t := c.s, c.takeover
@@ -137,10 +138,11 @@ func (c *carried) begin() {
 			verdict = c.tx.Inquire(t.Positions)
 		case unrepeatable:
 			verdict.Fate = wire.Unknown
-		case mayLock:
-			c.tx.Evict()
 		case harmless:
 		}
+	}
+	if t.Sent { // the other router may have gone on to later rounds
+		c.tx.Evict()
 	}
 	switch verdict.Fate {
 	case wire.Applied:
@@ -149,12 +151,19 @@ func (c *carried) begin() {
 		if round.commits { // or else its block stays, and fails
 			c.tx.Forget()
 		}
-		s.commands = append([]command{{kind: pgmsg.Execute, err: pgmsg.ErrUnknownOutcome}}, s.commands...)
+		s.failFirst(pgmsg.ErrUnknownOutcome)
 	case wire.NotApplied:
+		c.keeps = c.tx.Keeps(c.keeps)
+		c.Amend(c.tx.Reclaim())
 		if t.Canceled {
 			s.Interrupt.CancelFor(pgmsg.ErrCanceled)
 		}
 	}
+}
+
+// failFirst has the round begin with an error, and so skip its commands.
+func (r *round) failFirst(err error) {
+	r.commands = slices.Insert(r.commands, 0, command{kind: pgmsg.Execute, err: err})
 }
 
 // risk is what a round may have done on another router.
@@ -162,7 +171,6 @@ type risk int
 
 const (
 	harmless risk = iota
-	mayLock
 	mayCommit
 	// unrepeatable is an operator's command, which leaves no tag.
 	unrepeatable
@@ -175,23 +183,33 @@ func (c *carried) read(from *resume.State) reading {
 	if last := s.commands[len(s.commands)-1]; scope.Catalog.Version != from.Catalog || !last.endsTransaction() && last.kind != pgmsg.Flush {
 		r.risk = mayCommit
 	}
-	parsed, bound := map[string]string{}, map[string]*plan.Plan{}
+	parsed, bound := map[string]pgmsg.Fields{}, map[string]*plan.Plan{}
+	prepare := func(name string) (p *plan.Plan) {
+		sql, types, exists := c.names.Text(name)
+		if f, anew := parsed[name]; anew {
+			sql, types, exists = string(f.Text()), f.OIDs(), true
+		}
+		r.wrote = r.wrote || valuesMayWrite(scope.Catalog, types)
+		if exists {
+			p = planOrNil(s.planner.Prepare(scope, sql))
+		}
+		r.prepare(p)
+		return p
+	}
 	for i := range s.commands {
 		command := &s.commands[i]
 		switch f := (pgmsg.Fields{Rest: command.body}); command.kind {
 		case pgmsg.Parse:
 			name := string(f.Text())
-			parsed[name] = string(f.Text())
+			parsed[name] = f
+			prepare(name)
+		case pgmsg.Describe:
+			if isPortal, name, _ := target(command.body); !isPortal {
+				prepare(string(name))
+			}
 		case pgmsg.Bind:
-			portal, name := string(f.Text()), string(f.Text())
-			sql, exists := parsed[name]
-			if !exists {
-				sql, exists = c.names.Text(name)
-			}
-			bound[portal] = nil
-			if exists {
-				bound[portal] = planOrNil(s.planner.Prepare(scope, sql))
-			}
+			portal := string(f.Text())
+			bound[portal] = prepare(string(f.Text()))
 		case pgmsg.Execute:
 			r.take(bound[string(f.Text())])
 		case simpleStatement:
@@ -206,10 +224,14 @@ func (c *carried) read(from *resume.State) reading {
 	}
 	if r.wrote && !r.inBlock {
 		r.take(nil)
-	} else if r.wrote || from.Flags.Has(resume.Wrote) {
-		r.risk = max(r.risk, mayLock)
 	}
 	return r
+}
+
+// valuesMayWrite reports whether values of some types, which a statement's text need not name, may have checks that write.
+func valuesMayWrite(under *catalog.Catalog, types []uint32) bool {
+	return slices.ContainsFunc(types, func(oid uint32) bool { return oid >= usertype.FirstUserOID }) &&
+		slices.ContainsFunc(under.Functions, func(f catalog.Function) bool { return f.Volatile && f.Schema != "zoneproof" })
 }
 
 func planOrNil(p *plan.Plan, err error) *plan.Plan {
@@ -224,6 +246,14 @@ type reading struct {
 	risk risk
 	// commits says that it has a COMMIT.
 	inBlock, wrote, commits bool
+}
+
+// prepare takes the plan of one that is parsed, described or bound. A shard may then run code, such as a domain's check,
+// whose writes are committed even if the statement never runs.
+func (r *reading) prepare(p *plan.Plan) {
+	var alone reading
+	alone.take(p)
+	r.wrote = r.wrote || alone.wrote || alone.risk == mayCommit
 }
 
 // take takes one's plan, or nil if it may do anything.

@@ -1,11 +1,13 @@
 package txn
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"math"
 	"time"
 
+	"zoneproof/internal/footprint"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/resume"
@@ -22,7 +24,7 @@ type Carrier interface {
 	// Amend changes the state of the last bookmark.
 	Amend(state resume.State)
 	// Announce leaves a bookmark in the middle of a round, whose output so far stays back. If the
-	// round ends with its commit and then a tail of output, which is nil if it is not known, that has an Answer.
+	// commit's own output, the tail, is known, that has an Answer. Otherwise the tail is nil.
 	Announce(state resume.State, tail []byte)
 	// Await returns once the door has the last bookmark, and fails if the session has left.
 	Await() error
@@ -44,6 +46,8 @@ type Carried struct {
 	used, lost bool
 	round      carriedRound
 	kept       keeping
+	// evictions are those of the session's earlier routers that are not known to be over.
+	evictions []*resume.Eviction
 }
 
 // carriedRound is what has happened since told.
@@ -58,6 +62,10 @@ type carriedRound struct {
 	finishing *plan.Plan
 	// applied is another router's commit of this round, until its output has been passed on.
 	applied *resume.Verdict
+	// fenced says that every shard has ended what that router had open.
+	fenced bool
+	// arrived is when the round came to that router, or zero.
+	arrived time.Time
 }
 
 // Carry makes the session one that can move.
@@ -81,7 +89,7 @@ func (c *Carried) AtRest(bound bool) resume.State {
 			c.told.Commit.Shard, c.told.Commit.Since = p.shard, p.stream.Since()
 		}
 	}
-	c.round = carriedRound{acted: tx.Rescuable() || c.co.Config.Changes()}
+	c.round = carriedRound{acted: bound || tx.Rescuable() || c.co.Config.Save() != c.co.Config.AtBegin()} // no bookmark has these
 	return c.told
 }
 
@@ -91,7 +99,7 @@ func (c *Carried) InRound() resume.State { return c.interrupted(c.inTransaction(
 func (c *Carried) interrupted(state resume.State) resume.State {
 	c.round.acted = true
 	state.Flags |= resume.Interrupted | c.round.flags | resume.Unknown.If(c.round.applied != nil)
-	state.Commit = c.round.commit
+	state.Commit = cmp.Or(c.round.commit, resume.Commit{Claim: c.claim, Shard: resume.AnyShard})
 	return state
 }
 
@@ -124,11 +132,14 @@ func (c *Carried) beforeSend(x *exchange) error {
 	if x.has(wire.Maintenance) {
 		return c.Announce()
 	}
+	writes := c.mayLock(x)
 	if tx.part(p.shard) != p {
+		if writes {
+			p.stream.Claim(c.claim, 0) // the holder of the session's locks never commits
+		}
 		return nil
 	}
 	c.used = true
-	writes := (tx.mayWrite || p.wrote || x.has(wire.Writes|wire.DDL)) && !p.stream.OnReplica()
 	var learned time.Time
 	if writes {
 		c.claimed, learned = true, p.stream.Claim(c.claim, uint8(x.owed))
@@ -150,6 +161,15 @@ func (c *Carried) beforeSend(x *exchange) error {
 		c.carrier.Amend(c.told)
 	}
 	return c.carrier.Await()
+}
+
+// mayLock reports whether a request may write or lock anything for the client.
+func (c *Carried) mayLock(x *exchange) bool {
+	tx, p := &c.co.Tx, x.part
+	if tx.part(p.shard) != p {
+		return x.request.Footprint == footprint.SessionLocks
+	}
+	return (tx.mayWrite || p.wrote || x.has(wire.Writes|wire.DDL)) && !p.stream.OnReplica()
 }
 
 // followsACommit reports whether another part may have committed in this round. One that a stale catalog made run again has not.
@@ -182,7 +202,9 @@ func (c *Carried) announce(answered bool) {
 	case !answered:
 	case commit == nil:
 		tail = []byte{}
-	case !commit.Chain:
+	case commit.Chain:
+		tail, state.Chained = commitTag, resume.Modes(c.co.modes())
+	default:
 		tail = commitTag
 	}
 	c.carrier.Announce(c.interrupted(state), tail)
@@ -193,6 +215,9 @@ func (c *Carried) Announce() error {
 	c.doubt()
 	return c.await()
 }
+
+// WarnDoor comes before an operator's command, which leaves no tag, so that no other router runs it again.
+func (s *State) WarnDoor() error { return s.carried.Announce() }
 
 // doubt and await are the halves of Announce.
 func (c *Carried) doubt() {
@@ -221,7 +246,9 @@ func (c *Carried) beforeCredit(x *exchange) error {
 }
 
 // commitsApart reports whether the commit should have a request to itself, so that the round's whole output is known before.
-func (c *Carried) commitsApart() bool { return c != nil && c.round.acted && c.co.Tx.mayWrite }
+func (c *Carried) commitsApart() bool {
+	return c != nil && c.round.acted && c.co.Tx.mayWrite
+}
 
 var commitTag = pgmsg.AppendMessage(nil, pgmsg.CommandComplete, []byte("COMMIT\x00")...)
 

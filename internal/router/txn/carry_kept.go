@@ -1,10 +1,8 @@
 package txn
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/owners"
@@ -23,9 +21,8 @@ type keeping struct {
 	// draws has the shard on which the session last drew from each sequence, and newDraws the entries that the door lacks.
 	draws    map[string]int
 	newDraws []string
-	// inherited has those of earlier routers by shard, until this one has asked for their levels. All were drawn before adopted.
-	inherited map[int][]string
-	adopted   time.Time
+	// evicted has the claims of the evictions that the door knows to be under way.
+	evicted []byte
 }
 
 type sight struct {
@@ -74,6 +71,9 @@ func (c *Carried) Keeps(keeps []protocol.Keep) []protocol.Keep {
 	for _, name := range k.newDraws {
 		keeps = append(keeps, protocol.Keep{Key: append([]byte{resume.KeptDraw}, name...), Value: number(nil, uint64(k.draws[name]))})
 	}
+	if claims := c.evictedClaims(); !slices.Equal(claims, k.evicted) {
+		k.evicted, keeps = claims, append(keeps, protocol.Keep{Key: []byte{resume.KeptEvictions}, Value: claims})
+	}
 	k.sights, k.newDraws = k.sights[:0], nil
 	return keeps
 }
@@ -103,27 +103,12 @@ func (c *Carried) Adopt(kind byte, name, value []byte) error {
 			co.token.AdoptSight(int(shard), wal.LSN(n), owners.Tenure(tenure), vouch)
 		}
 	case resume.KeptDraw:
-		if c.kept.inherited == nil {
-			c.kept.inherited = map[int][]string{}
+		co.unheard.add(int(n%shards), string(name)) // a door's word for a level could use up a sequence
+	case resume.KeptEvictions:
+		c.kept.evicted = slices.Clone(value)
+		for size := len(wire.Claim{}); len(value) >= size && len(c.evictions) < maxEvictions; value = value[size:] {
+			c.evict(wire.Claim(value))
 		}
-		shard := int(n % shards)
-		c.kept.inherited[shard], c.kept.adopted = append(c.kept.inherited[shard], string(name)), time.Now()
 	}
 	return nil
-}
-
-// inheritLevels asks for those of the session's last draws, since a door's word for one could use up a sequence. It
-// does so before the session's first write here. Later, the question might wait for the session's own locks.
-func (c *Carried) inheritLevels(x *exchange) {
-	if c == nil || len(c.kept.inherited) == 0 || !c.co.Tx.mayWrite {
-		return
-	}
-	co := c.co
-	ctx, cancel := context.WithTimeout(x.ctx, time.Second)
-	defer cancel()
-	defer co.Waiting.End(co.Waiting.Begin())
-	for shard, names := range c.kept.inherited {
-		co.levels.Inherit(ctx, co.fleet.AskPrimary, shard, names, c.kept.adopted)
-	}
-	c.kept.inherited = nil
 }

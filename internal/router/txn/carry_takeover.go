@@ -7,7 +7,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
@@ -25,6 +24,7 @@ const lostShard = -1
 func (c *Carried) Restore(state resume.State) {
 	co, now := c.co, time.Now()
 	c.told, co.heard = state, heard{latest: now, earlier: now}
+	c.round.acted = state.Flags.Has(resume.Interrupted) // so no commit of this router amends it, and gets its Answer
 	co.AdoptFloor(state.Floor)
 	tx := &co.Tx
 	tx.explicit = state.Flags.Has(resume.Explicit)
@@ -55,15 +55,32 @@ func (s *State) CheckMoved() error {
 	return nil
 }
 
-// Arrived says since when the running round has waited (rule 13).
-func (c *Carried) Arrived(at time.Time) { c.co.Waiting.cover(at) }
+// Arrived says when the running round came to another router. Nobody knows for how much of the time since it has run,
+// and for how much it has waited. So all counts where it must wait for a primary (rule 13), but it gets some time elsewhere.
+func (c *Carried) Arrived(at time.Time) {
+	c.round.arrived = at
+	c.co.Waiting.cover(time.Now().Add(-min(time.Since(at), fleet.MaxWait/2)))
+}
+
+// beforeWait comes before a request waits for a shard's primary, and may make it older.
+func (c *Carried) beforeWait(shard int, arrived *time.Time) {
+	if c != nil && !c.round.arrived.IsZero() && c.round.arrived.Before(*arrived) && !c.co.fleet.Shard(shard).Admitting {
+		*arrived = c.round.arrived
+	}
+}
 
 // Inquire returns the fate of the restored bookmark's commit, which can then no longer change.
 func (c *Carried) Inquire(positions []byte) resume.Verdict {
 	co := c.co
 	co.Interrupt.Watch()
 	defer co.Waiting.End(co.Waiting.Begin())
-	ctx, cancel := fleet.Doubt(co.Interrupt.life, co.arrival())
+	arrived := co.arrival()
+	for shard := range co.View.Map().Shards() {
+		if c.told.Commit.Shard == shard || c.told.Commit.Shard == resume.AnyShard {
+			c.beforeWait(shard, &arrived)
+		}
+	}
+	ctx, cancel := fleet.Doubt(co.Interrupt.life, arrived)
 	defer cancel()
 	var verdict resume.Verdict
 	var err error
@@ -73,6 +90,7 @@ func (c *Carried) Inquire(positions []byte) resume.Verdict {
 	if err == nil {
 		verdict = co.inquiries.Find(ctx, c.told.Commit, positions, co.View.Map().Shards())
 	}
+	c.round.fenced = verdict.Fate == wire.NotApplied && c.told.Commit.Shard == resume.AnyShard
 	if verdict.Fate != wire.NotApplied {
 		c.round.flags |= resume.Unknown
 	}
@@ -82,8 +100,12 @@ func (c *Carried) Inquire(positions []byte) resume.Verdict {
 	return verdict
 }
 
-// Evict frees the locks of the restored bookmark's transaction.
-func (c *Carried) Evict() { c.co.inquiries.Evict(c.told.Commit, c.co.View.Map().Shards()) }
+// Chain opens the block that another router's COMMIT AND CHAIN has, if the restored bookmark names one.
+func (c *Carried) Chain() {
+	if tx, modes := &c.co.Tx, checkedModes(c.told.Chained); modes != (plan.Modes{}) {
+		tx.explicit, tx.opening, tx.modes, tx.chained = true, modes, modes, modes
+	}
+}
 
 // Forget drops the restored transaction.
 func (c *Carried) Forget() { c.co.endTransaction(false) }
@@ -94,6 +116,9 @@ func (c *Carried) Repeat(applied resume.Verdict) {
 	c.co.Tx.abandon()
 	c.lost, c.round.applied = false, &applied
 }
+
+// Repeating reports whether that round has yet to give its output. No error may then say that it was not applied.
+func (s *State) Repeating() bool { return s.carried != nil && s.carried.round.applied != nil }
 
 // repeats reports whether a request must not be sent for that reason.
 func (c *Carried) repeats(x *exchange) bool {
@@ -113,9 +138,9 @@ func (c *Carried) repeat(x *exchange) (again bool, err error) {
 	if x.deliver(applied.Output); !x.answered() || x.untyped != nil {
 		return false, pgmsg.ErrResultLost
 	}
-	levels := sequence.Ask(co.Interrupt.life, co.fleet.AskPrimary, applied.Shard, own)
-	co.Tx.levels.Note(&co.levels, levels)
-	c.hear(applied.Shard, &wire.Reply{Durable: applied.Durable, Levels: levels})
+	c.hear(applied.Shard, &wire.Reply{Durable: applied.Durable})
+	co.HearTime(&wire.Reply{Time: applied.Time}, c.round.arrived, time.Now())
+	co.recoverLevels(applied.Shard, own)
 	c.round.applied = nil
 	return false, nil
 }

@@ -22,6 +22,12 @@ type fakeDoor struct {
 	learned, bookmarked time.Time
 	left                error
 	arrived             time.Time
+	// leaderless is a shard with no primary, if it is not zero.
+	leaderless int
+}
+
+func (d *fakeDoor) Shard(shard int) fleet.Shard {
+	return fleet.Shard{Admitting: shard == 0 || shard != d.leaderless}
 }
 
 func (d *fakeDoor) Amend(resume.State) { d.note("amend") }
@@ -82,7 +88,7 @@ func TestWhatASessionHasSeenMovesWithIt(t *testing.T) {
 	from.hear(1, &wire.Reply{Shown: 90})
 	state, keeps := from.AtRest(false), from.Keeps(nil)
 
-	door := new(fakeDoor)
+	door := &fakeDoor{leaderless: 1}
 	second, to := behindFakeDoor(t, door)
 	for _, keep := range keeps {
 		require.NoError(t, to.Adopt(keep.Key[0], keep.Key[1:], keep.Value))
@@ -103,6 +109,26 @@ func TestWhatASessionHasSeenMovesWithIt(t *testing.T) {
 	require.Equal(t, "BEGIN", third.Tx.begin())
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00zoneproof.pid\x001\x00")))
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00ROLE\x00postgres\x00")))
+}
+
+func TestALongStatementHasTimeLeftOnTheNextRouter(t *testing.T) {
+	door := new(fakeDoor)
+	co, carried := behindFakeDoor(t, door)
+	carried.Arrived(time.Now().Add(-time.Minute))
+	began := time.Now()
+	write(t, co, 1, "a")
+	require.NoError(t, co.Flush())
+	require.Less(t, began.Sub(door.arrived), fleet.MaxWait)
+}
+
+func TestARepeatedCommitTellsItsShardsTime(t *testing.T) {
+	co, carried := behindFakeDoor(t, new(fakeDoor))
+	ahead := time.Date(time.Now().Year()+2, 1, 1, 0, 0, 0, 0, time.UTC)
+	carried.Arrived(time.Now())
+	carried.Repeat(resume.Verdict{Shard: 1, Finding: wire.Finding{Fate: wire.Applied, Shape: wire.Shape{Steps: 1}, Output: commitTag, Time: ahead.UnixMicro()}})
+	write(t, co, 1, "a")
+	require.NoError(t, co.Commit())
+	require.Contains(t, co.Now(), ahead.Format(time.DateOnly))
 }
 
 // A long pipeline runs in several rounds, and only the second router may have to wait for input between two.

@@ -11,7 +11,6 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/owners"
-	"zoneproof/internal/router/emulate/sequence"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wal"
@@ -149,10 +148,15 @@ func (x *exchange) start() {
 		p.open.Session, p.open.NotBefore = co.PID(), co.NotBefore(x.request.End)
 		x.request.Open, p.obligations = &p.open, obligations{}
 	}
+	if x.unsent = co.carried.awaitEvictions(x); x.unsent != nil {
+		return
+	}
+	if x.unsent = x.awaitLevels(); x.unsent != nil {
+		return
+	}
 	x.request.ObligationsMet, x.request.TakesObligations = p.obligations.taken, co.Tx.spanning.takers > 0
 	x.route()
 	x.shieldOwed()
-	co.carried.inheritLevels(x)
 	x.request.Levels = co.Tx.levels.Owed(&co.levels, p.shard, x.request.Steps)
 	if co.carried.beforeSend(x) != nil {
 		x.unsent = errNoDoor
@@ -169,6 +173,7 @@ func (x *exchange) openStream() (Stream, error) {
 	}
 	x.co.Out.FlushIfDue()
 	defer x.co.Waiting.End(x.co.Waiting.Begin())
+	x.co.carried.beforeWait(x.part.shard, &x.ticket.Arrived)
 	return x.co.fleet.Primary(x.ctx, x.part.shard, &x.ticket)
 }
 
@@ -308,7 +313,8 @@ func (x *exchange) inDoubt(reason error) (again bool, err error) {
 		return x.unresolved(reason)
 	}
 	co.token.Cover(p.shard, answer.Durable)
-	co.Tx.levels.Note(&co.levels, sequence.Ask(co.Interrupt.life, co.fleet.AskPrimary, p.shard, x.request.Steps))
+	co.HearTime(&wire.Reply{Time: answer.Time}, x.started, time.Now())
+	co.recoverLevels(p.shard, x.request.Steps)
 	if !x.answered() { // the node kept what follows the output that it knew to be here
 		x.deliver(answer.Output)
 	}

@@ -106,6 +106,8 @@ func (s *State) AnyShard() int {
 	switch {
 	case s.Tx.started:
 		return s.Tx.last
+	case s.Repeating(): // the other router chose that one
+		return s.carried.round.applied.Shard
 	case s.Tx.explicit:
 		return s.AvailableShard(0) // the one that holds the unsharded tables
 	case s.Settings().Replica: // another shard's replica might show an older copy of a reference table

@@ -54,6 +54,7 @@ type State struct {
 	// told, if set, takes what the transaction's statements ask of the router.
 	told func(notice string)
 
+	unheard unheard
 	// carried is nil unless the session is behind a door.
 	carried *Carried
 

@@ -11,6 +11,9 @@ import (
 	"zoneproof/internal/wire"
 )
 
+// askPatience bounds one question.
+const askPatience = 2 * time.Second
+
 // questionMemory outlasts the backlog of a lost router.
 const questionMemory = 10 * time.Second
 
@@ -27,12 +30,14 @@ type topic struct {
 
 type question struct {
 	asked time.Time
-	done  chan struct{}
+	// answered may be read once done is closed.
+	answered bool
+	done     chan struct{}
 }
 
-// Inherit returns once the levels cover what a shard had drawn from some sequences by a moment, or ctx ends.
+// Inherit has the levels cover what a shard had drawn from some sequences by a moment, and reports whether it has answered.
 // A lost router's sessions all come at once, so any question that was asked since then serves.
-func (l *Levels) Inherit(ctx context.Context, call Caller, shard int, sequences []string, moment time.Time) {
+func (l *Levels) Inherit(ctx context.Context, call Caller, shard int, sequences []string, moment time.Time) bool {
 	all, about := &l.questions, topic{shard, strings.Join(slices.Sorted(slices.Values(sequences)), "\x00")}
 	all.mu.Lock()
 	q := all.latest[about]
@@ -44,7 +49,8 @@ func (l *Levels) Inherit(ctx context.Context, call Caller, shard int, sequences 
 		all.latest[about] = q
 		go func() {
 			defer close(q.done)
-			levels := Ask(context.WithoutCancel(ctx), call, shard, []wire.Step{{Sequences: sequences}})
+			levels, err := ask(context.WithoutCancel(ctx), call, shard, sequences)
+			q.answered = err == nil
 			if l.note(levels); levels == nil {
 				all.forget(about, q)
 			} else {
@@ -53,7 +59,18 @@ func (l *Levels) Inherit(ctx context.Context, call Caller, shard int, sequences 
 		}()
 	}
 	all.mu.Unlock()
-	chans.Await(ctx, q.done)
+	return chans.Await(ctx, q.done) && q.answered
+}
+
+func ask(ctx context.Context, call Caller, shard int, sequences []string) ([]wire.Level, error) {
+	var levels []wire.Level
+	for _, name := range sequences {
+		levels = append(levels, wire.NoLevel(name))
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	answer, err := call(ctx, shard, wire.Call{CatchUp: &wire.CatchUp{Levels: levels}})
+	return answer.Levels, err
 }
 
 // Heed takes over the levels that shards remind this router of, until ctx ends.

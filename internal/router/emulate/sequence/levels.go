@@ -21,9 +21,6 @@ import (
 // spreadPatience bounds each call that spreads levels.
 const spreadPatience = 500 * time.Millisecond
 
-// askPatience bounds Ask.
-const askPatience = 2 * time.Second
-
 // Levels has the furthest level of each sequence, until every shard has reached it. The zero value is ready, and safe for concurrent use.
 type Levels struct {
 	// Stock is for the sequences that are not interleaved.
@@ -100,26 +97,6 @@ func (l *Levels) appendOwed(list []wire.Level, sequence string, shard int) []wir
 
 // Caller makes a call to a shard's primary, and repeats it until it is answered or its context ends.
 type Caller func(ctx context.Context, shard int, call wire.Call) (wire.Answer, error)
-
-// Ask returns the levels that a lost reply to some steps would have told. They only keep
-// values in order, so it gives up on a shard that is slow to answer, and doesn't hold up a commit.
-func Ask(ctx context.Context, call Caller, shard int, steps []wire.Step) []wire.Level {
-	var levels []wire.Level
-	for i := range steps {
-		for _, name := range steps[i].Sequences {
-			if level := wire.NoLevel(name); !slices.Contains(levels, level) {
-				levels = append(levels, level)
-			}
-		}
-	}
-	if levels == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, askPatience)
-	defer cancel()
-	answer, _ := call(ctx, shard, wire.Call{CatchUp: &wire.CatchUp{Levels: levels}})
-	return answer.Levels
-}
 
 // Spread sees that the levels reach so many shards, until its context ends. It sends nothing while nobody draws.
 func (l *Levels) Spread(ctx context.Context, shards func() int, call Caller) {

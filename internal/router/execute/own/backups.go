@@ -10,6 +10,9 @@ import (
 func (s Runner) RestoreShard(shard int, key string) error {
 	s.Out.FlushIfDue()
 	s.Interrupt.Watch()
+	if err := s.WarnDoor(); err != nil {
+		return err
+	}
 	answer, err := admin.RestoreShard(s.Interrupt.Ctx, s.Fleet, s.Role(), shard, key)
 	if err != nil {
 		return err

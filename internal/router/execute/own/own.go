@@ -151,6 +151,11 @@ func (s Runner) ownValue(p *plan.Plan) (string, error) {
 	}
 	s.Out.FlushIfDue()
 	s.Interrupt.Watch()
+	if p.Kind != plan.Status && p.Kind != plan.Top {
+		if err := s.WarnDoor(); err != nil {
+			return "", err
+		}
+	}
 	ctx, role := s.Interrupt.Ctx, s.Role()
 	switch p.Kind {
 	case plan.Top:

@@ -1,0 +1,59 @@
+package session
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/router/emulate/guc"
+	"zoneproof/internal/router/execute"
+	"zoneproof/internal/router/execute/executor"
+	"zoneproof/internal/router/txn"
+)
+
+// fates says what a move to another router does with each field of a type.
+type fates struct {
+	// The carried are in a bookmark, a keep or the startup packet.
+	carried string
+	// The pinning make a move cost the transaction or the session, for as long as they hold anything.
+	pinning string
+	// The disposable are the router's, or last for one round, or are rebuilt with no change to any answer.
+	disposable string
+	// The parts have an entry of their own.
+	parts string
+}
+
+// A door takes a session for movable unless something objects. So whoever adds a field must say what a move does with it.
+func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
+	names, _ := reflect.TypeFor[execute.Session]().FieldByName("names")
+	for of, fate := range map[reflect.Type]fates{
+		reflect.TypeFor[session](): {
+			carried: "skipping", disposable: "client planner carried timeouts terminated round", parts: "State exec co settings",
+		},
+		reflect.TypeFor[txn.State](): {
+			carried: "role token unheard", pinning: "Tx Locks",
+			disposable: "View Interrupt Lookups teller watched activity line told carried Hot work", parts: "Config",
+		},
+		reflect.TypeFor[txn.Coordinator](): {
+			carried: "Keeper", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",
+		},
+		reflect.TypeFor[guc.Session](): {
+			carried: "token reported startup committed customs", pinning: "session current", disposable: "shared backends client",
+		},
+		reflect.TypeFor[execute.Session](): {
+			pinning: "merged constraints", disposable: "Server consumer runs Scratch", parts: "Env names",
+		},
+		reflect.TypeFor[executor.Env](): {
+			carried: "AdminOnly", disposable: "Shared Since", parts: "State Co Client Nested",
+		},
+		names.Type: {carried: "statements", pinning: "portals cursors", disposable: "bytes shared serial carried"},
+	} {
+		var fields []string
+		for field := range of.Fields() {
+			fields = append(fields, field.Name)
+		}
+		assert.ElementsMatch(t, strings.Fields(fate.carried+" "+fate.pinning+" "+fate.disposable+" "+fate.parts), fields, "list each field of %v in this test", of)
+	}
+}

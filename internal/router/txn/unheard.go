@@ -1,0 +1,111 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/wire"
+)
+
+// levelsPatience bounds a wait for levels that nothing needs yet.
+const levelsPatience = time.Second
+
+var errLevelUnheard = errors.New("the shard that gave the session its last serial does not answer, so the next might be lower")
+
+// unheard has the sequences from which a session has drawn values that this router has not heard of: through
+// another router, or in a request whose reply was lost. The session draws from none of them again before it has.
+type unheard struct {
+	byShard map[int][]string
+	// noted is later than all those draws, and tried says that the shards have been asked since.
+	noted time.Time
+	tried bool
+}
+
+func (u *unheard) add(shard int, sequence string) {
+	if u.byShard == nil {
+		u.byShard = map[int][]string{}
+	}
+	if !slices.Contains(u.byShard[shard], sequence) {
+		u.byShard[shard] = append(u.byShard[shard], sequence)
+	}
+	u.noted, u.tried = time.Now(), false
+}
+
+// recoverLevels follows some steps that were applied, but whose reply was lost.
+func (co *Coordinator) recoverLevels(shard int, steps []wire.Step) {
+	for i := range steps {
+		for _, name := range steps[i].Sequences {
+			co.unheard.add(shard, name)
+			co.carried.hear(shard, &wire.Reply{Levels: []wire.Level{wire.NoLevel(name)}})
+		}
+	}
+	co.tryLevels(co.Interrupt.life)
+}
+
+func (co *Coordinator) tryLevels(ctx context.Context) {
+	if co.unheard.tried {
+		return
+	}
+	co.unheard.tried = true
+	ctx, cancel := context.WithTimeout(ctx, levelsPatience)
+	defer cancel()
+	for shard := range co.unheard.byShard {
+		co.askLevels(ctx, shard)
+	}
+}
+
+func (co *Coordinator) askLevels(ctx context.Context, shard int) (heard bool) {
+	u := &co.unheard
+	if heard = co.levels.Inherit(ctx, co.fleet.AskPrimary, shard, u.byShard[shard], u.noted); heard {
+		delete(u.byShard, shard)
+	}
+	return heard
+}
+
+// awaitLevels comes before a request, which must not be sent if it fails. It first asks before any write, since
+// a later question might wait for the session's own locks.
+func (x *exchange) awaitLevels() error {
+	co := x.co
+	if len(co.unheard.byShard) == 0 || !co.Tx.mayWrite {
+		return nil
+	}
+	defer co.Waiting.End(co.Waiting.Begin())
+	co.tryLevels(x.ctx)
+	for shard, names := range co.unheard.byShard {
+		if shard == x.part.shard || !x.mayDraw(names) {
+			continue
+		}
+		if err := x.insistOnLevels(shard); err != nil {
+			co.unheard.tried = false
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *exchange) mayDraw(sequences []string) bool {
+	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool {
+		return slices.ContainsFunc(step.Sequences, func(name string) bool { return slices.Contains(sequences, name) })
+	})
+}
+
+// insistOnLevels waits for a shard as long as a request to it would.
+func (x *exchange) insistOnLevels(shard int) error {
+	ctx, cancel := context.WithDeadlineCause(x.ctx, x.ticket.Deadline(), errLevelUnheard)
+	defer cancel()
+	for ctx.Err() == nil {
+		stream, err := x.co.fleet.Primary(ctx, shard, &fleet.Ticket{Arrived: x.ticket.Arrived})
+		if errors.Is(err, fleet.ErrNoPrimary) {
+			return errLevelUnheard
+		} else if err != nil {
+			return err
+		}
+		if stream.Close(); x.co.askLevels(ctx, shard) {
+			return nil
+		}
+	}
+	return context.Cause(ctx)
+}
