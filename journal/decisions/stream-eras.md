@@ -29,7 +29,7 @@ would still pass if the new WAL had a commit at the same place, which like trans
 Refusing every earlier position, or trusting only the winner's log: the usual vouch, for one rebooted seat, would then refuse consumers, though it loses nothing. Trusting the WAL that two voters share: an unproven seat copies a deposed primary's tail.
 
 **Cost.** One query and one small synced file at the start of each term. After a vouch, a node rewrites the position of each line that it serves, and reads a large row once more. None of these was measured. An earlier release refuses
-the shifted positions, so a consumer needs a new snapshot after a rollback, even if the vouch lost nothing. If both voters have restarted, a consumer that was ahead of their logs is refused, even if nothing was lost.
+the shifted positions, so a consumer needs a new snapshot after a rollback, even if the vouch lost nothing. Lines [wait for two flushed logs](../bugs/true-vouch-gives-new-positions.md), so that no consumer is ahead of both voters.
 A vouch for a rebooted replica now causes an election, with all that follows a vouch. If no seat is left with a log that it can continue, the stream halts until an operator restarts it.
 A replica that wins with the record, but before it was ever fresh, records the vouch a second time.
 

@@ -44,10 +44,14 @@ func (c *Capture) loadEras() error {
 func (c *Capture) Logged() (durable wal.Position, era wal.LSN) {
 	tip, _ := c.log.Tip()
 	durable = wal.Position{Epoch: wal.Epoch(c.epoch.Load()), LSN: tip.Through.Commit + 1}
-	if eras := *c.eras.Load(); len(eras) > 0 {
-		era = eras[len(eras)-1].Base
+	return durable, lastBase(*c.eras.Load())
+}
+
+func lastBase(eras changes.Eras) wal.LSN {
+	if len(eras) == 0 {
+		return 0
 	}
-	return durable, era
+	return eras[len(eras)-1].Base
 }
 
 // adoptEras comes before a term touches the log. A seat on duty has replayed the record of each era.
@@ -100,12 +104,19 @@ func (t *term) saveEras(eras changes.Eras) error {
 // sender takes the rest of a block from a reader, unless that is nil.
 type sender func(block changes.Block, rest *io.SectionReader) error
 
-// showing sends blocks with their positions as consumers know them, until the seat has other eras. It overwrites them.
-func (c *Capture) showing(eras *changes.Eras, send sender) sender {
+// within sends blocks until the seat has other eras.
+func (c *Capture) within(eras *changes.Eras, send sender) sender {
 	return func(block changes.Block, rest *io.SectionReader) error {
 		if c.eras.Load() != eras {
 			return errors.New("this seat has just learnt of a vouch")
 		}
+		return send(block, rest)
+	}
+}
+
+// showing sends blocks with their positions as consumers know them. It overwrites them.
+func showing(eras *changes.Eras, send sender) sender {
+	return func(block changes.Block, rest *io.SectionReader) error {
 		tip := block.Tip()
 		if tip.Through = eras.Show(tip.Through); tip == block.Tip() {
 			return send(block, rest)

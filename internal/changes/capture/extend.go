@@ -17,6 +17,8 @@ const (
 	hurriedPace = 15 * time.Millisecond
 	relaxedPace = 200 * time.Millisecond
 	syncEvery   = 2 * time.Second
+	// At a fifth of this, the syncs took a sixth of a busy shard's commits.
+	hurriedSync = 40 * time.Millisecond
 )
 
 // errReplanned ends a job that should start again at once.
@@ -84,7 +86,7 @@ func (t *term) decode(ctx context.Context) error {
 }
 
 func (t *term) pace() time.Duration {
-	if v, _ := t.board.read(); v.own.Consumers+v.peers[0].Consumers+v.peers[1].Consumers > 0 {
+	if v, _ := t.board.read(); v.awaited() {
 		return hurriedPace
 	}
 	return relaxedPace
@@ -99,14 +101,7 @@ func (t *term) keepLog(ctx context.Context) error {
 		if err := t.sync(); err != nil {
 			return err
 		}
-		// Until the seat can decode it is not healthy, so that is news worth a hurry.
-		pause := syncEvery
-		if v, _ := t.board.read(); !v.own.canDecode() {
-			pause = hurriedPace
-		}
-		if !chans.Sleep(ctx, pause) {
-			return nil
-		}
+		t.restFromSync(ctx)
 		select {
 		case <-grown:
 		case <-time.After(t.log.SyncEvery()):
@@ -116,12 +111,24 @@ func (t *term) keepLog(ctx context.Context) error {
 	}
 }
 
+// restFromSync is short while a consumer waits for the next, or the seat is not healthy until then.
+func (t *term) restFromSync(ctx context.Context) {
+	rest, stop := context.WithTimeout(ctx, syncEvery)
+	defer stop()
+	chans.Sleep(rest, hurriedSync)
+	for v, changed := t.board.read(); v.own.canDecode() && !v.awaited() && chans.Await(rest, changed); {
+		v, changed = t.board.read()
+	}
+}
+
 func (t *term) sync() error {
 	t.syncing.Lock()
 	defer t.syncing.Unlock()
+	v, _ := t.board.read()
+	t.log.Second(v.expiredElsewhere())
 	flushed, err := t.log.Sync()
 	if err == nil {
-		t.board.update(func(v *view) { v.own.Floor, v.own.Flushed = t.log.Floor(), flushed })
+		t.board.update(func(v *view) { v.own.Floor, v.own.Expired, v.own.Flushed = t.log.Floor(), t.log.Expired(), flushed })
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/link"
+	"zoneproof/internal/wal"
 )
 
 // Purpose is that of a connection between two seats' logs.
@@ -23,6 +24,8 @@ type peerRequest struct {
 	After  changes.Position
 	// Heartbeats are for one that follows a replica. A lost primary ends the term.
 	Heartbeats bool
+	// Era is the base of the last that the asker's log has. It would misplace the lines of another (rule 14). Earlier releases don't say.
+	Era *wal.LSN
 }
 
 // ask yields the blocks with which a peer answers, until an error.
@@ -67,7 +70,7 @@ func (t *term) watch(ctx context.Context, peer int) {
 func (t *term) copyLog(ctx context.Context, peer int, replace bool) error {
 	v, _ := t.board.read()
 	tip, _ := t.log.Tip()
-	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads}
+	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads, Era: new(lastBase(*t.eras.Load()))}
 	if replace {
 		request.After = changes.Position{}
 	}
@@ -104,11 +107,15 @@ func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) err
 		if request.States {
 			return c.sendStates(ctx, out)
 		}
+		eras := c.eras.Load()
+		if request.Era != nil && *request.Era != lastBase(*eras) {
+			return errors.New("only one of the two seats has learnt of a vouch")
+		}
 		if request.Heartbeats {
 			defer out.beat(ctx)()
 		}
-		return c.sendLog(ctx, out, out.sendWith, request.After, false, func(grown <-chan struct{}) error {
-			if v, _ := c.board.read(); v.peers[peer].Consumers == 0 && v.peers[peer].canDecode() && !request.Heartbeats {
+		return c.sendLog(ctx, out, c.within(eras, out.sendWith), request.After, false, func(grown <-chan struct{}) error {
+			if v, _ := c.board.read(); !v.awaited() && v.peers[peer].canDecode() && !request.Heartbeats {
 				chans.Sleep(ctx, relaxedPace)
 			}
 			chans.Await(ctx, grown)

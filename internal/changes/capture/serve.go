@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -44,7 +45,7 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 			return errors.New("this primary has yet to check its log") // routers take its refusals for the shard's
 		}
 		eras := c.eras.Load()
-		send := c.showing(eras, out.sendWith)
+		send := c.within(eras, showing(eras, out.sendWith))
 		if !request.Moves {
 			send = beforeAnyStep(send)
 		}
@@ -57,8 +58,21 @@ func (c *Capture) ServeConsumer(ctx context.Context, conn net.Conn, _ string) er
 		if err != nil {
 			return err
 		}
-		return c.sendLog(ctx, out, send, after, true, c.awaitLines(ctx, after))
+		wait := c.awaitLines(ctx, after)
+		return c.sendLog(ctx, out, c.onceSecured(out, wait, send), after, true, wait)
 	})
+}
+
+// onceSecured holds each block back until it is secured.
+func (c *Capture) onceSecured(out *outlet, wait func(changed <-chan struct{}) error, send sender) sender {
+	return func(block changes.Block, rest *io.SectionReader) error {
+		for v, changed := c.board.read(); v.secured().Before(block.Tip().Through); v, changed = c.board.read() {
+			if err := errors.Join(out.flush(), wait(changed)); err != nil {
+				return err
+			}
+		}
+		return send(block, rest)
+	}
 }
 
 // vet finds a consumer's position in the log. It refuses one after which to resume would skip changes.

@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"slices"
 	"sync"
 
 	"zoneproof/internal/changes"
@@ -15,6 +16,8 @@ type state struct {
 	Leads bool
 	// The log has every line after Floor up to Flushed, which is zero with no log.
 	Floor, Flushed changes.Position
+	// Expired is how far the seat finds its lines too old. Earlier releases don't say, and drop those at once.
+	Expired changes.Position
 	// Confirmed and Xmin are the slot's, or zero while it is being made.
 	Confirmed wal.LSN
 	Xmin      relfile.XID
@@ -45,6 +48,26 @@ type view struct {
 func (v view) releasable() wal.LSN {
 	return min(v.own.Flushed.Resume(), max(v.peers[0].Flushed.Resume(), v.peers[1].Flushed.Resume()))
 }
+
+// secured is how far two seats hold the flushed log. One of them votes in any election, so no true vouch gives those lines new positions (rule 14).
+func (v view) secured() changes.Position {
+	flushed := []changes.Position{v.own.Flushed, v.peers[0].Flushed, v.peers[1].Flushed}
+	slices.SortFunc(flushed, changes.Position.Compare)
+	return flushed[1]
+}
+
+// expiredElsewhere is how far a peer in reach would drop its lines, or has.
+func (v view) expiredElsewhere() (through changes.Position) {
+	for i, peer := range v.peers {
+		if v.present(i) {
+			through = slices.MaxFunc([]changes.Position{through, peer.Floor, peer.Expired}, changes.Position.Compare)
+		}
+	}
+	return through
+}
+
+// awaited says that a consumer waits for the shard's lines.
+func (v view) awaited() bool { return v.own.Consumers+v.peers[0].Consumers+v.peers[1].Consumers > 0 }
 
 // board holds the view, and tells of its changes.
 type board struct {

@@ -64,6 +64,8 @@ type Log struct {
 	writing  sync.Mutex
 	file     *os.File // the last segment
 	lastLine changes.Position
+	// seconded is how far another seat finds the lines too old.
+	seconded changes.Position
 
 	mu       sync.Mutex
 	segments []segment

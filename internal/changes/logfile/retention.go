@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"zoneproof/internal/changes"
 	"zoneproof/internal/disk"
 )
 
@@ -27,13 +28,36 @@ func (l *Log) trim(now time.Time) error {
 		return total-moved > l.limits.Bytes || total > l.limits.Bytes && l.freePart(l.dir) < roomForLines
 	}
 	// The newest lines stay whatever their size, or no reader might ever see them.
-	for len(l.segments) > 1 && (now.Sub(l.segments[0].last) > l.limits.Age || len(l.segments) > 2 && tooLarge()) {
+	for len(l.segments) > 1 && (l.isOld(0, now) && !l.seconded.Before(l.segments[1].floor) || len(l.segments) > 2 && tooLarge()) {
 		total, moved = total-l.segments[0].size, moved-l.segments[0].moved
 		if err := l.dropOldest(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (l *Log) isOld(segment int, now time.Time) bool {
+	return now.Sub(l.segments[segment].last) > l.limits.Age
+}
+
+// Expired is how far the lines are gone, or too old by this machine's clock.
+func (l *Log) Expired() (through changes.Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, s := range l.segments {
+		if through = s.floor; !l.isOld(i, time.Now()) {
+			break
+		}
+	}
+	return through
+}
+
+// Second takes what another seat's log has Expired. No later line goes for its age, since one clock may be wrong.
+func (l *Log) Second(expired changes.Position) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.seconded = expired
 }
 
 // dropOldest syncs each removal, since one that was undone would leave a hole.

@@ -37,10 +37,11 @@ type seats struct {
 }
 
 type seat struct {
-	has     uint32
-	tenure  owners.Tenure
-	refusal changes.Kind
-	silent  bool
+	// Its log has the lines after dropped, up to has.
+	dropped, has uint32
+	tenure       owners.Tenure
+	refusal      changes.Kind
+	silent       bool
 	// brief says that it hangs up after one block.
 	brief bool
 }
@@ -101,7 +102,7 @@ func (s *seats) answer(conn net.Conn, zone topology.Zone) {
 		seat := s.seat[zone]
 		s.mu.Unlock()
 		block := changes.NewBlock(changes.KindLines, changes.Tip{Through: at(seat.has), Tenure: seat.tenure}, nil)
-		switch next := request.After.Ordinal + 1; {
+		switch next := max(request.After.Ordinal, seat.dropped) + 1; {
 		case seat.silent:
 			return
 		case seat.refusal != 0:
@@ -180,7 +181,7 @@ func TestLeavesItsOwnZoneOnlyWhileThatIsSilentOrBehind(t *testing.T) {
 func TestAStalledConsumerCostsOneBatchAndThenNothing(t *testing.T) {
 	const lines = 4 * batchBytes / lineBytes
 	serve(t, lines, func(t *testing.T, s *seats, f *Feed) {
-		first, after, err := ask(t, f, 0, "")
+		first, after, err := ask(t, f, 0, at(0).String())
 		require.NoError(t, err)
 		time.Sleep(idleLimit / 2)
 		require.LessOrEqual(t, int(s.sent.Load()), len(first)+batchBytes+2*lineBytes)
@@ -243,5 +244,14 @@ func TestAQuietShardTellsItsTenure(t *testing.T) {
 		answer, err := f.Next(t.Context(), Call{After: at(3).String(), Moves: true})
 		require.NoError(t, err)
 		require.Equal(t, Answer{Position: at(3).String(), Tenure: 7}, answer)
+	})
+}
+
+func TestANewConsumerStartsAtTheOldestLineOfAnySeat(t *testing.T) {
+	serve(t, 10, func(t *testing.T, s *seats, f *Feed) {
+		s.change(func() { s.seat[0].dropped, s.seat[1].dropped, s.seat[2].dropped = 9, 5, 2 })
+		lines, _, err := ask(t, f, 0, "")
+		require.NoError(t, err)
+		require.Equal(t, "3", strings.Fields(string(lines))[0])
 	})
 }

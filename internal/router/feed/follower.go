@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -62,6 +64,9 @@ func (f *follower) run(ctx context.Context) error {
 	f.served = time.Now()
 	for round := f.served; ctx.Err() == nil; {
 		sources, _ := f.sources(f.request)
+		if asksOldest(f.request) {
+			f.sortByFloor(ctx, sources)
+		}
 		i := slices.IndexFunc(sources, func(s fleet.Source) bool { return f.failed[s.Zone].when.Before(round) })
 		if i < 0 {
 			if err := f.verdict(sources); err != nil {
@@ -106,6 +111,34 @@ func (f *follower) sources(request changes.Request) ([]fleet.Source, <-chan stru
 	return append(current, behind...), changed
 }
 
+func asksOldest(request changes.Request) bool {
+	return !request.Snapshot && request.After == changes.Position{}
+}
+
+// sortByFloor puts first the current seat whose log goes furthest back. Each says that in its first batch.
+func (f *follower) sortByFloor(ctx context.Context, sources []fleet.Source) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	var floors [topology.Zones]changes.Position
+	var asking sync.WaitGroup
+	for _, s := range sources {
+		if floors[s.Zone] = changes.Reached(math.MaxUint64); !s.Current {
+			continue
+		}
+		asking.Go(func() {
+			_ = f.stream(ctx, s.Zone, func(batch changes.Batch) error { // a seat that fails comes last
+				if batch.Through == (changes.Position{}) {
+					return nil
+				}
+				floors[s.Zone] = batch.Through
+				return io.EOF
+			})
+		})
+	}
+	asking.Wait()
+	slices.SortStableFunc(sources, func(a, b fleet.Source) int { return floors[a.Zone].Compare(floors[b.Zone]) })
+}
+
 // verdict says whether to give up, once every seat has failed. Seats trim their
 // logs separately, so a position is gone only if none has it.
 func (f *follower) verdict(sources []fleet.Source) error {
@@ -131,16 +164,20 @@ func (f *follower) read(ctx context.Context, source fleet.Source) error {
 	defer leave(nil)
 	watcher.Go(func() { f.watch(ctx, source.Zone, leave) })
 
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-	conn, err := f.fleet.Dial(dialCtx, f.shard, source.Zone, changes.Purpose)
-	cancel()
-	if err == nil {
-		err = changes.Stream(ctx, conn, f.request, func(batch changes.Batch) error { return f.accept(ctx, batch) })
-	}
+	err := f.stream(ctx, source.Zone, func(batch changes.Batch) error { return f.accept(ctx, batch) })
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+func (f *follower) stream(ctx context.Context, zone topology.Zone, take func(changes.Batch) error) error {
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	conn, err := f.fleet.Dial(dialCtx, f.shard, zone, changes.Purpose)
+	if cancel(); err != nil {
+		return err
+	}
+	return changes.Stream(ctx, conn, f.request, take)
 }
 
 func (f *follower) accept(ctx context.Context, batch changes.Batch) error {
@@ -169,7 +206,7 @@ func (f *follower) watch(ctx context.Context, zone topology.Zone, leave context.
 		request := f.request
 		f.mu.Unlock()
 		sources, changed := f.sources(request)
-		if !request.After.InSnapshot() && f.outranked(zone, sources) {
+		if !request.After.InSnapshot() && !asksOldest(request) && f.outranked(zone, sources) {
 			leave(errBetterSeat)
 			return
 		}
