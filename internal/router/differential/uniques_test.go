@@ -24,6 +24,7 @@ func TestSpanningConstraints(t *testing.T) {
 		"foreign keys": testSpanningKeys, "actions": testSpanningActions, "deferred keys": testDeferredSpanningKeys,
 		"key definitions": testSpanningKeyDefinitions, "key races": testSpanningKeyRaces, "generated": testGeneratedSpanning,
 		"rival that leaves": testRivalThatLeaves, "locked rival": testLockedRival,
+		"encodings": testKeysUnderAnotherEncoding, "unnamed operators": testConditionsWithUnnamedOperators,
 	})
 }
 

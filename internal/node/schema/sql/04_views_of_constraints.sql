@@ -1,8 +1,8 @@
 -- Unique indexes that span shards (rule 37): which can be kept, and how a write tells the node of its obligations.
 
--- No setting holds back an INFO. The kinds are those of wire.Obligation.
+-- No setting holds back an INFO, but it is sent in the encoding of the moment, which a caller may have set. The kinds are those of wire.Obligation.
 CREATE OR REPLACE FUNCTION zoneproof.oblige(kind text, id integer, key text, entry text DEFAULT '0 0 0') RETURNS boolean
-LANGUAGE plpgsql AS $$
+LANGUAGE plpgsql SET client_encoding = 'UTF8' AS $$
 BEGIN
     IF pg_catalog.current_setting('event_source') OPERATOR(pg_catalog.<>) 'zoneproof' THEN -- see is_unwrapped
         RETURN zoneproof.refuse('this shard''s primary runs a release that cannot keep a constraint that spans shards', 'Finish the upgrade.');
@@ -69,9 +69,10 @@ RETURN (SELECT string_agg(format(pattern, attname), ', ' ORDER BY place)
 
 -- Of several indexes that compare the same, PostgreSQL blames the oldest.
 CREATE OR REPLACE VIEW zoneproof.unique_indexes AS
-SELECT u.*, found.* FROM zoneproof.uniques u, LATERAL (
+SELECT u.id, u.relid, u.columns, u.predicate, u.anchor, u.retyped, found.* FROM zoneproof.uniques u, LATERAL (
     SELECT array_agg(s.index ORDER BY s.index) AS indexes, any_value(s.watched) AS watched, any_value(s.anchor) AS anchor_column
-    FROM zoneproof.spanning_indexes(u.relid) s WHERE (s.columns, s.predicate) = (u.columns, u.predicate)) AS found;
+    FROM zoneproof.spanning_indexes(u.relid) s WHERE (s.columns, s.predicate) = (u.columns, u.predicate)
+        AND NOT EXISTS (SELECT FROM zoneproof.uniques other WHERE other.relid = u.relid AND other.indexid = s.index AND other.id <> u.id)) AS found;
 
 -- A trigger's condition, as report_entry is. For an update, former is the old key, and becomes and was have all the columns that the index reads.
 CREATE OR REPLACE FUNCTION zoneproof.report_unique(id integer, index integer, anchor anyelement, key record) RETURNS boolean
@@ -126,46 +127,69 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.report_constraint FROM PUBLIC;
 
--- Has a table's count as new. Their anchors get other ids, and so start with no entries.
-CREATE OR REPLACE FUNCTION zoneproof.forget_uniques(target oid) RETURNS void
+-- Retires some global indexes. Those that were declared get other ids, and so start with no entries.
+CREATE OR REPLACE FUNCTION zoneproof.renew_global_indexes(ids integer[]) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     former zoneproof.global_indexes;
 BEGIN
-    FOR former IN SELECT * FROM zoneproof.global_indexes WHERE id IN (SELECT anchor FROM zoneproof.uniques WHERE relid = target) ORDER BY id LOOP
+    FOR former IN SELECT * FROM zoneproof.global_indexes WHERE id = ANY (ids) ORDER BY attnum LOOP
         UPDATE zoneproof.global_indexes SET relid = NULL, ready = false WHERE id = former.id;
-        INSERT INTO zoneproof.global_indexes (id, relid, attnum, declared) SELECT max(id) + 1, target, former.attnum, former.declared FROM zoneproof.global_indexes;
+        INSERT INTO zoneproof.global_indexes (id, relid, attnum) SELECT max(id) + 1, former.relid, former.attnum FROM zoneproof.global_indexes HAVING former.declared;
     END LOOP;
+END $$;
+
+-- Has a table's count as new, with their anchors.
+CREATE OR REPLACE FUNCTION zoneproof.forget_uniques(target oid) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.renew_global_indexes(ARRAY(SELECT anchor FROM zoneproof.uniques WHERE relid = target));
     DELETE FROM zoneproof.uniques WHERE relid = target;
 END $$;
-REVOKE EXECUTE ON FUNCTION zoneproof.forget_uniques FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.renew_global_indexes, zoneproof.forget_uniques FROM PUBLIC;
+
+CREATE OR REPLACE FUNCTION zoneproof.is_valid_index(index oid) RETURNS boolean STABLE
+RETURN EXISTS (SELECT FROM pg_index WHERE indexrelid = index AND indisvalid);
 
 -- Follows each piece of DDL on a sharded table. The anchor is ready at once, since the
 -- transaction can't commit until a router has compared the rows that exist, which reports their entries.
-CREATE OR REPLACE FUNCTION zoneproof.register_uniques(t zoneproof.tables) RETURNS void
+--
+-- Each partial index gets an id of its own, since two conditions may have one tree on an added shard, and two on the others.
+CREATE OR REPLACE FUNCTION zoneproof.register_uniques(t zoneproof.tables, above integer DEFAULT 0) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s record;
+    known zoneproof.uniques;
     anchored integer;
     registered integer;
 BEGIN
     IF EXISTS (SELECT FROM zoneproof.uniques WHERE relid = t.relid AND retyped) THEN
         PERFORM zoneproof.forget_uniques(t.relid) WHERE t.relid IN (SELECT relid FROM zoneproof.rewritten); -- which no trigger has seen
-        UPDATE zoneproof.uniques SET retyped = false WHERE relid = t.relid;
     END IF;
     FOR s IN
         SELECT * FROM zoneproof.spanning_indexes(t.relid) ORDER BY (SELECT NOT indisprimary FROM pg_index WHERE indexrelid = index), index::regclass::text COLLATE "C"
     LOOP
-        CONTINUE WHEN s.anchor IS NOT NULL AND EXISTS (SELECT FROM zoneproof.uniques WHERE (relid, columns, predicate) = (t.relid, s.columns, s.predicate));
-        IF s.anchor IS NULL OR NOT s.valid THEN
-            PERFORM zoneproof.refuse(format('%s must compare the shard key %I of %s for equality', s.index::regclass, t.key_name, t.name),
-                'Without the key, only a plain table''s unique index can be kept, if it is not deferrable and compares plain columns. See docs/constraints.md.');
+        SELECT * INTO known FROM zoneproof.uniques WHERE (relid, columns, predicate) = (t.relid, s.columns, s.predicate)
+            AND (predicate = '' OR indexid = s.index OR NOT s.valid OR NOT zoneproof.is_valid_index(indexid))
+        ORDER BY indexid IS DISTINCT FROM s.index, id LIMIT 1;
+        IF s.anchor IS NULL OR NOT s.valid AND known.id IS NULL THEN
+            PERFORM zoneproof.refuse(format('%s must compare the shard key %I of %s for equality', s.index::regclass, t.key_name, t.name), CASE WHEN s.anchor IS NULL
+                THEN 'Without the key, only a plain table''s unique index can be kept, if it is not deferrable and compares plain columns. See docs/constraints.md.'
+                ELSE 'It is invalid, so drop it first.' END);
+        ELSIF known.id IS NULL THEN
+            INSERT INTO zoneproof.global_indexes (id, relid, attnum, ready, declared) SELECT coalesce(max(id), 0) + 1, t.relid, s.anchor, true, false FROM zoneproof.global_indexes
+            ON CONFLICT (relid, attnum) DO UPDATE SET ready = true RETURNING id INTO anchored;
+            INSERT INTO zoneproof.uniques (id, relid, columns, predicate, anchor, indexid)
+            SELECT greatest(max(id), above) + 1, t.relid, s.columns, s.predicate, anchored, s.index FROM zoneproof.uniques RETURNING id INTO registered;
+            PERFORM zoneproof.report_constraint('u', registered);
+        ELSIF s.valid AND NOT zoneproof.is_valid_index(known.indexid) THEN
+            UPDATE zoneproof.uniques SET indexid = s.index, dropped = false WHERE id = known.id;
+            -- Unless it is only rebuilt, it follows one that may have let duplicates in since its drop began.
+            PERFORM zoneproof.report_constraint('u', known.id) FROM pg_depend
+            WHERE classid = 'pg_class'::regclass AND objid = s.index AND NOT known.retyped AND zoneproof.is_own(xmin) LIMIT 1;
         END IF;
-        INSERT INTO zoneproof.global_indexes (id, relid, attnum, ready, declared) SELECT coalesce(max(id), 0) + 1, t.relid, s.anchor, true, false FROM zoneproof.global_indexes
-        ON CONFLICT (relid, attnum) DO UPDATE SET ready = true RETURNING id INTO anchored;
-        INSERT INTO zoneproof.uniques SELECT coalesce(max(id), 0) + 1, t.relid, s.columns, s.predicate, anchored FROM zoneproof.uniques RETURNING id INTO registered;
-        PERFORM zoneproof.report_constraint('u', registered);
     END LOOP;
+    UPDATE zoneproof.uniques SET retyped = false, dropped = NOT zoneproof.is_valid_index(indexid) WHERE relid = t.relid AND retyped;
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.register_uniques FROM PUBLIC;
 

@@ -76,7 +76,9 @@ DECLARE
     stray text;
 BEGIN
     UPDATE zoneproof.spanning_keys SET conid = NULL WHERE conid IS NOT NULL AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = conid);
-    DELETE FROM zoneproof.uniques WHERE id IN (SELECT id FROM zoneproof.unique_indexes WHERE indexes IS NULL);
+    -- DROP INDEX CONCURRENTLY ends shard by shard, and the others count on this one's ids and entries until then: see retire_uniques.
+    DELETE FROM zoneproof.uniques WHERE id IN (SELECT id FROM zoneproof.unique_indexes WHERE indexes IS NULL)
+        AND (dropped OR anchor NOT IN (SELECT id FROM zoneproof.indexed_columns) OR zoneproof.repeats_lost_ddl());
     UPDATE zoneproof.global_indexes SET relid = NULL, ready = false
     WHERE relid IS NOT NULL AND id NOT IN (SELECT id FROM zoneproof.indexed_columns WHERE declared UNION ALL SELECT anchor FROM zoneproof.uniques);
     PERFORM zoneproof.refuse(message, hint) FROM zoneproof.index_violations;

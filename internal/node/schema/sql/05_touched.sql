@@ -191,7 +191,9 @@ SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
 BEGIN
     IF NOT (SELECT permitted AND repair IS NULL FROM zoneproof.ddl) THEN
         RETURN;
-    ELSIF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE CASE object_type WHEN 'type' THEN original OR normal ELSE object_type NOT IN (
+    END IF;
+    UPDATE zoneproof.uniques SET dropped = true WHERE indexid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_dropped_objects() WHERE object_type = 'index'));
+    IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE CASE object_type WHEN 'type' THEN original OR normal ELSE object_type NOT IN (
         'table', 'table column', 'table constraint', 'toast table', 'default value', 'index', 'sequence', 'view', 'rule', 'policy', 'trigger',
         'statistics object', 'function', 'procedure') END)
     THEN

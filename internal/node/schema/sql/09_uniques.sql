@@ -1,22 +1,44 @@
 -- What a router runs to meet the obligations of unique indexes (rule 37). Whatever reads rows runs as the client's role,
 -- or as the table's owner if it has code (rule 18).
 
+-- Sets search_path, until the caller returns, to that under which a unique index's condition is printed and read.
+-- SQL can't name the schema of the operator in IS DISTINCT FROM, NULLIF, CASE or a comparison of rows. With no
+-- path to it, those would compare a citext as text. From here on the caller must qualify its own names.
+CREATE OR REPLACE FUNCTION zoneproof.take_path(schemas name[]) RETURNS void
+LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+    PERFORM zoneproof.set_config('search_path', pg_catalog.concat('pg_catalog, ', pg_catalog.string_agg(pg_catalog.quote_ident(schema), ', '), ', pg_temp'), true)
+    FROM pg_catalog.unnest(schemas) AS schema;
+    IF NOT schemas OPERATOR(pg_catalog.<@) pg_catalog.current_schemas(false) THEN
+        PERFORM zoneproof.refuse('a unique index that spans shards cannot be checked by a role that may not use its operators', 'Grant it USAGE on their schemas.');
+    END IF;
+END $$;
+
 -- What those need to know of one. Condition picks the indexed rows, and match compares one with the key $1.
+-- Path is for take_path. One that this shard has dropped ahead of the others has no index, and picks no row.
 CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
-    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text)
+    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text, OUT path name[])
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET DateStyle = 'ISO' SET extra_float_digits = 1 AS $$
+DECLARE
+    chosen oid;
+    tree pg_node_tree;
 BEGIN
     SELECT relid, (SELECT relname FROM pg_class WHERE oid = indexes[1]), zoneproof.column_list(relid, columns, '%I'),
-        u.anchor, zoneproof.column_list(relid, ARRAY[anchor_column], '%I'),
-        (SELECT coalesce(pg_get_expr(indpred, indrelid), 'true') FROM pg_index WHERE indexrelid = indexes[1]),
-        zoneproof.matches_key(relid, columns)
-    INTO relation, index, names, anchor, anchor_name, condition, match FROM zoneproof.unique_indexes u WHERE id = wanted;
+        u.anchor, zoneproof.column_list(relid, ARRAY[anchor_column], '%I'), (indexes IS NOT NULL)::text, zoneproof.matches_key(relid, columns),
+        indexes[1], (SELECT indpred FROM pg_index WHERE indexrelid = indexes[1])
+    INTO relation, index, names, anchor, anchor_name, condition, match, chosen, tree FROM zoneproof.unique_indexes u WHERE id = wanted;
+    IF tree::text ~ '[{](DISTINCT|NULLIF|CASETEST|ROWCOMPARE)EXPR ' THEN
+        SELECT array_agg(DISTINCT zoneproof.schema_name(oprnamespace)) INTO path FROM pg_depend JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
+        WHERE classid = 'pg_class'::regclass AND objid = chosen;
+        PERFORM zoneproof.take_path(path);
+    END IF;
+    condition := coalesce(pg_catalog.pg_get_expr(tree, relation), condition);
 END $$;
 
 -- The condition that some columns equal the key $1, which is the JSON of a row.
 CREATE OR REPLACE FUNCTION zoneproof.matches_key(relation oid, columns smallint[]) RETURNS text
 STABLE SET search_path = pg_catalog, pg_temp
-RETURN (SELECT string_agg(format('%I = ($1 ->> %L)::%s', attname, 'f' || place,
+RETURN (SELECT string_agg(format('%I OPERATOR(pg_catalog.=) ($1 OPERATOR(pg_catalog.->>) %L)::%s', attname, 'f' || place,
         CASE zoneproof.key_type(atttypid) WHEN 'integer' THEN 'bigint' ELSE format_type(atttypid, -1) END), ' AND ')
     FROM unnest(columns) WITH ORDINALITY AS listed (number, place) JOIN pg_attribute ON attrelid = relation AND attnum = number);
 
@@ -98,7 +120,7 @@ CREATE OR REPLACE FUNCTION zoneproof.find_rivals(id integer, keys jsonb, manner 
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     u constant record := zoneproof.unique_facts(id);
-    query constant text := format('SELECT concat_ws('', '', %s) FROM ONLY %s WHERE %s AND %s %s', u.names, u.relation, u.condition, u.match,
+    query constant text := format('SELECT pg_catalog.concat_ws('', '', %s) FROM ONLY %s WHERE %s AND %s %s', u.names, u.relation, u.condition, u.match,
         CASE WHEN has_any_column_privilege(u.relation, 'UPDATE') THEN CASE manner WHEN 'wait' THEN 'FOR SHARE' WHEN 'try' THEN 'FOR SHARE NOWAIT' END END);
 BEGIN
     IF zoneproof.has_strangers_code(u.relation) AND zoneproof.client_reads_all(u.relation) THEN
@@ -106,10 +128,14 @@ BEGIN
         RETURN;
     END IF;
     PERFORM zoneproof.outlast_reservations(id, keys, manner = 'wait') WHERE manner <> 'own';
-    FOR key IN SELECT jsonb_array_elements_text(keys) WHERE zoneproof.sees_all_rows(u.relation, manner <> 'own') LOOP
+    IF NOT zoneproof.sees_all_rows(u.relation, manner <> 'own') THEN
+        keys := '[]';
+    END IF;
+    PERFORM zoneproof.take_path(u.path);
+    FOR key IN SELECT pg_catalog.jsonb_array_elements_text(keys) LOOP
         EXECUTE query INTO detail USING key::jsonb;
         CONTINUE WHEN detail IS NULL;
-        detail := format('Key (%s)=(%s)', u.names, detail);
+        detail := pg_catalog.format('Key (%s)=(%s)', u.names, detail);
         RETURN NEXT;
     END LOOP;
     RAISE SQLSTATE 'ZP011';
@@ -127,15 +153,17 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     u constant record := zoneproof.unique_facts(id);
 BEGIN
-    IF u.relation IS NULL OR NOT zoneproof.sees_all_rows(u.relation) THEN -- an exception handler may have undone it
+    IF u.index IS NULL OR NOT zoneproof.sees_all_rows(u.relation) THEN -- an exception handler may have undone it
         RETURN;
     ELSIF zoneproof.has_strangers_code(u.relation) THEN
         RETURN QUERY SELECT r.* FROM zoneproof.continue_as_owner('list_keys', ARRAY[id::text]) AS line,
             json_to_record(line::json) AS r (key text, anchor integer, hash text, floor bigint);
     ELSE
-        RETURN QUERY EXECUTE format('SELECT CASE WHEN %s AND ROW(%s) IS NOT NULL THEN to_jsonb(ROW(%2$s))::text END COLLATE "C", $1,'
-            ' encode(substr(zoneproof.hash(%s), 1, 8), ''hex''), $2 FROM ONLY %s WHERE %3$s IS NOT NULL ORDER BY 1 NULLS FIRST', u.condition, u.names, u.anchor_name, u.relation)
-        USING u.anchor, pg_sequence_last_value('zoneproof.entry_floor');
+        PERFORM zoneproof.take_path(u.path);
+        RETURN QUERY EXECUTE pg_catalog.format('SELECT CASE WHEN %s AND ROW(%s) IS NOT NULL THEN pg_catalog.to_jsonb(ROW(%2$s))::text END COLLATE "C", $1,'
+            ' pg_catalog.encode(pg_catalog.substr(zoneproof.hash(%s), 1, 8), ''hex''), $2 FROM ONLY %s WHERE %3$s IS NOT NULL ORDER BY 1 NULLS FIRST',
+            u.condition, u.names, u.anchor_name, u.relation)
+        USING u.anchor, pg_catalog.pg_sequence_last_value('zoneproof.entry_floor');
     END IF;
 END $$;
 

@@ -98,7 +98,7 @@ BEGIN
             ' jsonb_build_object(''relid'', %L::regclass::oid, ''attnum'', coalesce(zoneproof.column_number(%1$L, %L), 0)) || %L);',
             relid::regclass, attname, to_jsonb(i) - '{relid,attnum,leaves}'::text[])
         FROM zoneproof.global_indexes i LEFT JOIN pg_attribute a ON (attrelid, a.attnum) = (relid, i.attnum)
-        UNION ALL SELECT format('INSERT INTO zoneproof.uniques SELECT %s, %L::regclass, columns, predicate, %s FROM zoneproof.spanning_indexes(%2$L::regclass) WHERE index = %4$L::regclass;',
+        UNION ALL SELECT format('INSERT INTO zoneproof.uniques SELECT %s, %L::regclass, columns, predicate, %s, false, index FROM zoneproof.spanning_indexes(%2$L::regclass) WHERE index = %4$L::regclass;',
             id, relid::regclass, anchor, indexes[1]::regclass) FROM zoneproof.unique_indexes
         UNION ALL SELECT format('INSERT INTO zoneproof.spanning_keys SELECT %s, (SELECT oid FROM pg_constraint WHERE conrelid = %L::regclass AND conname = %L);',
             id, conrelid::regclass, conname) FROM zoneproof.spanning_keys LEFT JOIN pg_constraint ON oid = conid

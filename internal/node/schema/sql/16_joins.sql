@@ -37,6 +37,7 @@ BEGIN
         RAISE serialization_failure USING MESSAGE = format('shard %s is not the next to join', newcomer);
     END IF;
     PERFORM zoneproof.refuse(message, '') FROM zoneproof.join_obstacles WHERE NOT again;
+    PERFORM zoneproof.retire_uniques(ARRAY(SELECT id FROM zoneproof.uniques)); -- an unfinished drop is an obstacle on shard 0
     PERFORM zoneproof.raise_count(newcomer + 1);
     PERFORM zoneproof.end_own_ddl();
     RETURN (SELECT version FROM zoneproof.ddl);

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strconv"
+	"strings"
 
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
@@ -17,8 +19,20 @@ import (
 type agreement struct{ *executor.Env }
 
 func (a agreement) check(ddl *plan.Plan, sql string) error {
-	return cmp.Or(a.compareRevisions(), a.compareBranches(ddl), a.compareStoredTimes(sql), a.compareAddedColumns(sql),
-		a.compareCopies(ddl), a.compareRebuilt(sql))
+	return a.checkWith(func() error {
+		return cmp.Or(a.compareBranches(ddl), a.compareStoredTimes(sql), a.compareAddedColumns(sql), a.compareCopies(ddl), a.compareRebuilt(sql))
+	})
+}
+
+// checkOwn follows DDL that the router has written.
+func (a agreement) checkOwn() error { return a.checkWith(func() error { return nil }) }
+
+func (a agreement) checkWith(comparisons func() error) error {
+	revision, err := a.compareRevisions()
+	if err = cmp.Or(err, comparisons()); err != nil || revision < numberingRevision {
+		return err
+	}
+	return a.alignIDs()
 }
 
 var errBranches = pgmsg.Unsupported("a DO block that runs other DDL on one shard than on another is not supported",
@@ -39,11 +53,15 @@ const revisionSQL = "SELECT pg_catalog.obj_description('zoneproof'::pg_catalog.r
 
 // compareRevisions follows DDL that every shard has run, each by its own revision's rules.
 // DDL holds a lock that keeps migrations out until it has committed.
-func (a agreement) compareRevisions() error {
-	if len(a.Tx.Shards()) < 2 {
-		return nil
+func (a agreement) compareRevisions() (revision int, _ error) {
+	values, err := a.askEach(revisionSQL)
+	if err != nil || len(values) == 0 {
+		return 0, err
+	} else if len(slices.Compact(values)) > 1 {
+		return 0, errMigrating
 	}
-	return a.agree(revisionSQL, errMigrating)
+	revision, _ = strconv.Atoi(strings.TrimPrefix(values[0], "revision ")) // the first has no comment
+	return revision, nil
 }
 
 // agree returns a refusal unless a query gives one value on all the transaction's shards.

@@ -65,6 +65,16 @@ func (s Runner) throughFailovers(ddl func() error) error {
 
 // startIndex returns zero if the index is open already.
 func (s Runner) startIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) (wire.IndexID, error) {
+	if id, err := s.registerIndex(p, at, steps); err != nil || id == 0 {
+		return 0, err
+	}
+	if err := (agreement{s.Env}).checkOwn(); err != nil {
+		return 0, err
+	}
+	return s.registerIndex(p, at, steps) // it may have another id by now
+}
+
+func (s Runner) registerIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) (wire.IndexID, error) {
 	var started pgmsg.Answers
 	sp := scatter.New(s.Env, p, at, steps)
 	sp.Divert(&started)
