@@ -23,3 +23,8 @@ func (k Key) EndWatch(former string) Call {
 func (k Key) JudgeDynamic(version uint64, findings []byte) Call {
 	return Call{SQL: "SELECT zoneproof.judge_dynamic($1, $2, $3, $4)", Params: [][]byte{versionParam(version), k.secret, findings, ofOneShard}}
 }
+
+// NoteSetConstraints leaves word for the router that dynamic SQL has run that command.
+func NoteSetConstraints() Call {
+	return Call{SQL: "SET LOCAL zoneproof.set_constraints = on"}
+}

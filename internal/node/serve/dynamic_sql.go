@@ -55,6 +55,9 @@ func (j *job) endWatch() {
 			j.queueOwn(watchPart, b.OwnPortal(), j.key.JudgeDynamic(j.Catalog, findings))
 		}
 		j.queueOwn(watchPart, b.OwnPortal(), j.key.EndWatch(watch.Former))
+		if watch.SetsConstraints() {
+			j.queueOwn(watchPart, b.OwnPortal(), schema.NoteSetConstraints())
+		}
 		if j.exchange(stepPart); j.ok() && !judged && !j.changedDDL {
 			verdicts.Pass(j.Catalog, findings)
 		}

@@ -3,6 +3,8 @@ package differential
 import (
 	"fmt"
 	"testing"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 func testKeysUnderAnotherEncoding(t *testing.T, s servers) {
@@ -28,4 +30,59 @@ func testConditionsWithUnnamedOperators(t *testing.T, s servers) {
 			INSERT INTO seats VALUES (KC, 'a', 'Sold')
 			DROP INDEX once`, condition), "seats")
 	}
+}
+
+func testNamesInSetConstraints(t *testing.T, s servers) {
+	w := s.twins(t, "named_near")
+	for _, schema := range []string{"named_near", "named_far"} {
+		w.create(fmt.Sprintf(`CREATE SCHEMA %[1]s; CREATE TABLE %[1]s.orders (k int, id int PRIMARY KEY);
+			CREATE TABLE %[1]s.tickets (k int, sale int CONSTRAINT paid REFERENCES %[1]s.orders DEFERRABLE)`, schema), schema+".orders", schema+".tickets")
+	}
+	w.script("TRUNCATE orders CASCADE", `
+		SET CONSTRAINTS paid DEFERRED; INSERT INTO named_far.tickets VALUES (KA, 1); INSERT INTO named_far.orders VALUES (KB, 1)
+		SET CONSTRAINTS named_far.paid DEFERRED; INSERT INTO named_far.tickets VALUES (KA, 2); SET CONSTRAINTS paid IMMEDIATE; INSERT INTO named_far.orders VALUES (KB, 2)
+		SET CONSTRAINTS paid DEFERRED; SET LOCAL search_path = named_far; INSERT INTO tickets VALUES (KA, 3); INSERT INTO orders VALUES (KB, 3)
+		BEGIN; SAVEPOINT s; SET CONSTRAINTS paid DEFERRED; ROLLBACK TO s; INSERT INTO tickets VALUES (KA, 4)
+		ROLLBACK
+		SET CONSTRAINTS paid DEFERRED; ALTER TABLE tickets RENAME CONSTRAINT paid TO due; INSERT INTO tickets VALUES (KA, 5); INSERT INTO orders VALUES (KB, 5)
+		BEGIN; SET CONSTRAINTS due DEFERRED; ALTER TABLE tickets DROP CONSTRAINT due
+		ALTER TABLE tickets ADD CONSTRAINT due FOREIGN KEY (sale) REFERENCES orders DEFERRABLE NOT VALID
+		INSERT INTO tickets VALUES (KA, 6)
+		ROLLBACK`, "tickets", "named_far.tickets")
+}
+
+func testKeysPassedUnderPartialIndexes(t *testing.T, s servers) {
+	w := s.twins(t, "passed_keys")
+	w.create(`CREATE SCHEMA passed_keys; CREATE TABLE seats (k int, seat int, state varchar(8));
+		CREATE UNIQUE INDEX ON seats (seat) WHERE state = 'sold'; CREATE UNIQUE INDEX ON seats (seat) WHERE state = 'held'`, "seats")
+	w.script("INSERT INTO seats VALUES (KA, 1, 'bid'), (KB, 1, 'bid'), (KC, 1, 'bid')",
+		"UPDATE seats SET state = CASE k WHEN KA THEN 'sold' WHEN KB THEN 'held' ELSE 'lost' END", "seats")
+	w.refusedLines("UPDATE seats SET state = CASE state WHEN 'sold' THEN 'held' WHEN 'held' THEN 'sold' END", "seats")
+	w.same("UPDATE seats SET state = 'over'", "TABLE seats")
+}
+
+// expectDifference runs a line on both servers, whose outcomes an open bug has differ.
+func (w twins) expectDifference(t *testing.T, entry, sql, difference string) {
+	r := request{sql: threeKeys(w.cluster).Replace(sql)}
+	var err error
+	if got, want := w.cluster.do(r).Code, w.stock.do(r).Code; got != want {
+		err = fmt.Errorf("%q in place of %q", got, want)
+	}
+	knownbug.Expect(t, entry, err, difference)
+}
+
+func testLateChecksOfOtherRows(t *testing.T, s servers) {
+	w := s.twins(t, "other_rows")
+	w.create(`CREATE SCHEMA other_rows; CREATE TABLE orders (k int, id int PRIMARY KEY); CREATE TABLE tickets (k int, sale int);
+		CREATE FUNCTION counts(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN false; END';
+		CREATE TABLE seats (k int, seat int); CREATE UNIQUE INDEX once ON seats (seat) WHERE counts(seat)`, "orders", "tickets", "seats")
+	w.must(threeKeys(w.cluster).Replace("INSERT INTO tickets VALUES (KA, 1); INSERT INTO seats VALUES (KA, 1), (KB, 1)"))
+	w.must("ALTER TABLE tickets ADD FOREIGN KEY (sale) REFERENCES orders DEFERRABLE INITIALLY DEFERRED NOT VALID")
+	w.must("CREATE OR REPLACE FUNCTION counts(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END'")
+	t.Run("old orphan", func(t *testing.T) {
+		w.expectDifference(t, "deferred-check-blames-an-old-orphan", "INSERT INTO tickets VALUES (KB, 1); DELETE FROM tickets WHERE k = KB", `"23503" in place of ""`)
+	})
+	t.Run("rebuilt index", func(t *testing.T) {
+		w.expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX once", `"" in place of "23505"`)
+	})
 }

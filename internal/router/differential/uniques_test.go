@@ -25,6 +25,7 @@ func TestSpanningConstraints(t *testing.T) {
 		"key definitions": testSpanningKeyDefinitions, "key races": testSpanningKeyRaces, "generated": testGeneratedSpanning,
 		"rival that leaves": testRivalThatLeaves, "locked rival": testLockedRival,
 		"encodings": testKeysUnderAnotherEncoding, "unnamed operators": testConditionsWithUnnamedOperators,
+		"names of constraints": testNamesInSetConstraints, "passed keys": testKeysPassedUnderPartialIndexes, "other rows": testLateChecksOfOtherRows,
 	})
 }
 

@@ -95,7 +95,7 @@ func (co *Coordinator) Apply(p *plan.Plan, sql string) error {
 		if err := co.BeforeDeferred(); err != nil {
 			return err
 		}
-		return co.broadcastNow(sql, co.requireTaken()...)
+		return co.setConstraints(sql)
 	case plan.SetCharacteristics:
 		return co.Config.SetCharacteristics(p.Modes)
 	case plan.Set:

@@ -14,7 +14,7 @@ func (h dynamicHost) OfProcess(sql string) string { return h.Tx.OfProcess(sql) }
 
 func (h dynamicHost) Confine(now bool) error {
 	h.Tx.confined = h.Tx.confined || now
-	if h.Tx.confined && h.Tx.UsesOtherThan(0) {
+	if h.Tx.confined && (h.Tx.UsesOtherThan(0) || h.Tx.spanning.deferred != nil) {
 		return errConfined
 	}
 	return nil

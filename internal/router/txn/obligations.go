@@ -9,6 +9,7 @@ import (
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/setting"
 	"zoneproof/internal/wire"
 )
 
@@ -28,6 +29,7 @@ type spanning struct {
 	// takers counts the running statements whose obligations will be met.
 	takers   int
 	deferred Deferred
+	modes    []*ConstraintMode
 }
 
 // Obligations is a transaction, as package spanning uses it.
@@ -115,14 +117,25 @@ func (o Obligations) meetDeferred() error {
 	return err
 }
 
-// ConstraintModes returns statements among which is each SET CONSTRAINTS that holds, in order. They are not complete if code may have run one.
-func (o Obligations) ConstraintModes() (statements []string, complete bool) {
-	for _, step := range o.co.Tx.setup {
-		if strings.Contains(strings.ToLower(step.SQL), "constraints") {
-			statements = append(statements, step.SQL)
-		}
+// ConstraintMode is one SET CONSTRAINTS.
+type ConstraintMode struct {
+	SQL, SearchPath string
+	// Package spanning fills in the rest once it needs them. Keys are the foreign keys that it names, of those that span shards.
+	Resolved, Defers, All bool
+	Keys                  []uint32
+}
+
+func (co *Coordinator) setConstraints(sql string) error {
+	err := co.broadcastNow(sql, co.requireTaken()...)
+	if err == nil {
+		co.Tx.spanning.modes = append(co.Tx.spanning.modes, &ConstraintMode{SQL: sql, SearchPath: co.Config.Parameter(setting.SearchPath)})
 	}
-	return statements, !o.co.Tx.confined
+	return err
+}
+
+// ConstraintModes returns those that hold, in order. They are not complete if code may have run one.
+func (o Obligations) ConstraintModes() (modes []*ConstraintMode, complete bool) {
+	return o.co.Tx.spanning.modes, !o.co.Tx.confined
 }
 
 // CountReserved adds to the keys that a part has reserved, and returns their number.

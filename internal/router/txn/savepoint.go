@@ -23,6 +23,8 @@ type savepoint struct {
 	catalog  *catalog.Catalog
 	portals  uint64
 	deferred Deferred
+	// constraintModes counts those that are older.
+	constraintModes int
 	// settings counts those that this savepoint and the earlier ones keep a copy of.
 	settings int
 }
@@ -54,7 +56,7 @@ func (co *Coordinator) pushSavepoint(name string) error {
 	tx := &co.Tx
 	point := savepoint{
 		name: name, setup: len(tx.setup), modes: tx.modes, catalog: tx.catalog,
-		saved: co.Config.Save(), portals: co.portals.Serial(), deferred: tx.spanning.deferred,
+		saved: co.Config.Save(), portals: co.portals.Serial(), deferred: tx.spanning.deferred, constraintModes: len(tx.spanning.modes),
 	}
 	last := co.lastSavepoint()
 	point.settings = last.settings
@@ -135,6 +137,7 @@ func (co *Coordinator) rollBackToNth(i int) error {
 	point := tx.savepoints[i]
 	tx.forget(point.setup+1, func(wire.Step) bool { return true })
 	tx.savepoints, tx.failed, tx.spanning.deferred = tx.savepoints[:i+1], false, point.deferred
+	tx.spanning.modes = tx.spanning.modes[:point.constraintModes]
 	co.restore(point)
 	co.portals.DropAfter(point.portals)
 	return co.owe(wire.QuietStep("ROLLBACK TO SAVEPOINT "+setting.Identifier(point.name)), 0)

@@ -93,6 +93,7 @@ func TestCodeReachesNoFurtherThanItsShard(t *testing.T) {
 		for _, pair := range [][2]string{
 			{"SELECT defer(K1)", second}, {second, "SELECT defer(K1)"}, {"SELECT defer(K1)", "UPDATE invoices SET v = 1"},
 			{"SELECT run('SET CONSTRAINTS ALL DEFERRED')", second}, {second, "SELECT run('SET CONSTRAINTS ALL IMMEDIATE')"},
+			{"SELECT run('SET CONS' || 'TRAINTS ALL DEFERRED')", second}, {second, "SELECT run('SET CONS' || 'TRAINTS ALL DEFERRED')"},
 		} {
 			c := s.connect(0, "BEGIN", pair[0])
 			assert.Equal(s.t, refused, c.ask(pair[1]), pair)

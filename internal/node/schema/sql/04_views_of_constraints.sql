@@ -87,6 +87,8 @@ LANGUAGE plpgsql AS $$
 BEGIN
     IF NOT pg_catalog.record_image_eq(key, former) THEN
         PERFORM zoneproof.report_mend('x', id, former);
+    ELSIF pg_catalog.current_setting('zoneproof.tells_mends', true) OPERATOR(pg_catalog.=) 'on' AND key IS NOT NULL AND NOT pg_catalog.record_image_eq(becomes, was) THEN
+        PERFORM zoneproof.oblige('x', id, pg_catalog.concat(pg_catalog.to_jsonb(key), E'\n', pg_catalog.to_jsonb(was))); -- it may have left a partial index
     END IF;
     RETURN CASE WHEN NOT pg_catalog.record_image_eq(becomes, was) THEN zoneproof.report_unique(id, index, anchor, key) END;
 END $$;

@@ -150,3 +150,22 @@ BEGIN
     PERFORM zoneproof.require_direct_call(), zoneproof.table_to_place(conrelid, NULL) FROM pg_constraint WHERE oid = zoneproof.spanning_constraint(id);
     UPDATE pg_constraint SET convalidated = true WHERE oid = zoneproof.spanning_constraint(id);
 END $$;
+
+-- The ids of those that SET CONSTRAINTS means by a name. With no schema, it takes the first of a path that has any such constraint.
+CREATE OR REPLACE FUNCTION zoneproof.keys_named(schema name, wanted name, path text) RETURNS json
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    schemas name[] := ARRAY[schema];
+BEGIN
+    IF schema = '' THEN
+        PERFORM zoneproof.set_config('search_path', path, true);
+        schemas := pg_catalog.current_schemas(true);
+        PERFORM zoneproof.set_config('search_path', 'pg_catalog, pg_temp', true);
+    END IF;
+    RETURN zoneproof.ids_of_keys(ARRAY(
+        SELECT oid FROM pg_constraint, array_position(schemas, zoneproof.schema_name(connamespace)) AS place
+        WHERE conname = wanted AND place IS NOT NULL ORDER BY place FETCH FIRST ROW WITH TIES));
+END $$;
+
+CREATE OR REPLACE FUNCTION zoneproof.ids_of_keys(constraints oid[]) RETURNS json STABLE SECURITY DEFINER
+RETURN to_json(ARRAY(SELECT id FROM zoneproof.spanning_keys WHERE conid = ANY (constraints)));

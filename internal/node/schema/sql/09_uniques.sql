@@ -17,7 +17,7 @@ END $$;
 -- What those need to know of one. Condition picks the indexed rows, and match compares one with the key $1.
 -- Path is for take_path. One that this shard has dropped ahead of the others has no index, and picks no row.
 CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
-    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text, OUT path name[])
+    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text, OUT path name[], OUT watched smallint[])
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET DateStyle = 'ISO' SET extra_float_digits = 1 AS $$
 DECLARE
     chosen oid;
@@ -25,8 +25,8 @@ DECLARE
 BEGIN
     SELECT relid, (SELECT relname FROM pg_class WHERE oid = indexes[1]), zoneproof.column_list(relid, columns, '%I'),
         u.anchor, zoneproof.column_list(relid, ARRAY[anchor_column], '%I'), (indexes IS NOT NULL)::text, zoneproof.matches_key(relid, columns),
-        indexes[1], (SELECT indpred FROM pg_index WHERE indexrelid = indexes[1])
-    INTO relation, index, names, anchor, anchor_name, condition, match, chosen, tree FROM zoneproof.unique_indexes u WHERE id = wanted;
+        u.watched, indexes[1], (SELECT indpred FROM pg_index WHERE indexrelid = indexes[1])
+    INTO relation, index, names, anchor, anchor_name, condition, match, watched, chosen, tree FROM zoneproof.unique_indexes u WHERE id = wanted;
     IF tree::text ~ '[{](DISTINCT|NULLIF|CASETEST|ROWCOMPARE)EXPR ' THEN
         SELECT array_agg(DISTINCT zoneproof.schema_name(oprnamespace)) INTO path FROM pg_depend JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
         WHERE classid = 'pg_class'::regclass AND objid = chosen;
@@ -172,3 +172,23 @@ CREATE OR REPLACE FUNCTION zoneproof.name_unique(id integer, OUT schema name, OU
 LANGUAGE sql STABLE BEGIN ATOMIC
     SELECT zoneproof.schema_name(relnamespace), relname, u.index FROM zoneproof.unique_facts(id) u JOIN pg_class ON oid = u.relation;
 END;
+
+-- Whether a partial index may have any of some rows, each of which is the JSON of the columns that it reads.
+-- The answer is yes unless that keeps their values, and the condition runs no other role's code.
+CREATE OR REPLACE FUNCTION zoneproof.may_index(id integer, rows jsonb, OUT may boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    u constant record := zoneproof.unique_facts(id);
+    query text;
+BEGIN
+    SELECT format('SELECT EXISTS (SELECT FROM (SELECT %s FROM pg_catalog.jsonb_array_elements_text($1) AS r) AS given WHERE %s)',
+            string_agg(format('pg_catalog.jsonb_object_field_text(r::jsonb, %L)::%s %s AS %I',
+                'f' || place, format_type(t.oid, -1), 'COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', '), u.condition),
+        bool_and(typcategory IN ('B', 'D', 'E', 'I', 'N', 'S', 'T') OR t.oid = 'uuid'::regtype) IS NOT true OR zoneproof.has_strangers_code(u.relation)
+    INTO query, may FROM unnest(u.watched) WITH ORDINALITY AS listed (number, place)
+    JOIN pg_attribute ON attrelid = u.relation AND attnum = number JOIN pg_type t ON t.oid = pg_basetype(atttypid);
+    IF NOT may THEN
+        PERFORM zoneproof.take_path(u.path);
+        EXECUTE query INTO may USING rows;
+    END IF;
+END $$;

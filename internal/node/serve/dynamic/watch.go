@@ -85,10 +85,10 @@ func (s set[T]) MarshalJSON() ([]byte, error) { return json.Marshal(append([]T{}
 // Watch follows one statement.
 type Watch struct {
 	// Former has the values that the watch's settings had before it, client_min_messages first.
-	Former   string
-	findings Findings
-	found    bool
-	owns     func(hash uint64) bool
+	Former                 string
+	findings               Findings
+	found, setsConstraints bool
+	owns                   func(hash uint64) bool
 }
 
 // NewWatch takes the hashes of the shard's keys, and two fields of [Findings].
@@ -104,6 +104,9 @@ func (w *Watch) MaySetSequence() bool {
 	return slices.ContainsFunc(setvalOIDs, func(oid uint32) bool { return w.findings.Objects.has[oid] })
 }
 
+// SetsConstraints reports whether some tree is of SET CONSTRAINTS, which then holds on this shard alone.
+func (w *Watch) SetsConstraints() bool { return w.setsConstraints }
+
 // unwantedAt has the severities that each value of client_min_messages holds back, from LOG up.
 var unwantedAt = map[string][]string{
 	"info": {"LOG"}, "notice": {"LOG"}, "warning": {"LOG", "NOTICE"}, "error": {"LOG", "NOTICE", "WARNING"},
@@ -111,6 +114,8 @@ var unwantedAt = map[string][]string{
 
 var (
 	executes = regexp.MustCompile(`(?m) line \d+ at (EXECUTE|FOR over EXECUTE statement)$`)
+	// defersOwn matches the statements by which our own triggers defer their checks.
+	defersOwn = regexp.MustCompile(`^SQL statement "SET CONSTRAINTS zoneproof\.\w+ DEFERRED"\n`)
 	// keepsKey matches the queries by which PostgreSQL keeps a foreign key, whose rows are always on one shard.
 	keepsKey = regexp.MustCompile(`^SQL statement "(SELECT 1 FROM|DELETE FROM|UPDATE) (ONLY )?"[^\n'*]* OPERATOR\([^\n'*]*"\nSQL statement "`)
 )
@@ -133,6 +138,9 @@ func (w *Watch) Take(notice *pgproto3.ErrorResponse) bool {
 		w.findings.readPlan(nodes, w.owns)
 	default:
 		w.findings.readQuery(nodes)
+		if slices.ContainsFunc(nodes, func(n *node) bool { return n.kind == "CONSTRAINTSSETSTMT" }) && !defersOwn.MatchString(notice.Where) {
+			w.setsConstraints = true
+		}
 		if _, statement, _ := strings.Cut(notice.Where, `"`); timeword.TimeInSQL(statement) {
 			w.findings.readConstants(nodes)
 		}

@@ -184,7 +184,7 @@ func (g *Guard) CheckDynamic() error {
 	count := wire.QuietStep(g.host.OfProcess(advisory.CountSQL))
 	steps := []wire.Step{
 		count, wire.QuietStep("SELECT pg_catalog.pg_advisory_unlock_all()"), count,
-		wire.QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true)"),
+		wire.QuietStep("SELECT pg_catalog.current_setting('zoneproof.settings_growth', true), pg_catalog.current_setting('zoneproof.set_constraints', true)"),
 		wire.QuietStep(HeldCursorsSQL),
 		wire.QuietStep(strings.Replace(givenSQL, "$names", pgsql.Literal("{"+strings.Join(names, ",")+"}"), 1)),
 	}
@@ -196,6 +196,8 @@ func (g *Guard) CheckDynamic() error {
 	} else if err == nil {
 		if err = g.compareSettings(rows[5:]); err == nil && hidesCustom(rows[3][0]) {
 			err = errDynamicSet("a custom setting")
+		} else if err == nil && string(rows[3][1]) == "on" {
+			err = g.host.Confine(true)
 		}
 	}
 	if err != nil {

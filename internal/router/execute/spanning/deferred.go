@@ -4,17 +4,12 @@ import (
 	"maps"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
 
-var (
-	errHiddenMode = pgmsg.Unsupported("a deferrable foreign key that spans shards cannot follow SET CONSTRAINTS in code", "Send SET CONSTRAINTS as a statement of its own.")
-	errPending    = pgmsg.Unsupported("this DDL cannot come before the deferred checks of a foreign key that spans shards", "Run SET CONSTRAINTS ALL IMMEDIATE first.")
-)
+var errPending = pgmsg.Unsupported("this DDL cannot come before the deferred checks of a foreign key that spans shards", "Run SET CONSTRAINTS ALL IMMEDIATE first.")
 
 // deferred has the keys of one statement and one foreign key that a transaction must check at its commit.
 type deferred struct {
@@ -78,31 +73,4 @@ func (d *deferred) Check(commits bool) error {
 		}
 	}
 	return nil
-}
-
-// isDeferred goes by the last SET CONSTRAINTS that covers it.
-func (f *foreignKey) isDeferred(s *executor.Env) (bool, error) {
-	if !f.Deferrable {
-		return false, nil
-	}
-	statements, complete := s.Co.Obligations().ConstraintModes()
-	if !complete {
-		return false, errHiddenMode
-	}
-	for _, sql := range slices.Backward(statements) {
-		tree, err := pg.Parse(sql)
-		if err != nil {
-			return false, err
-		}
-		set := tree.GetStmts()[0].GetStmt().GetConstraintsSetStmt()
-		if set != nil && (len(set.GetConstraints()) == 0 || slices.ContainsFunc(set.GetConstraints(), f.isNamed)) {
-			return set.GetDeferred(), nil
-		}
-	}
-	return f.Deferred, nil
-}
-
-func (f *foreignKey) isNamed(node *pg.Node) bool {
-	name := node.GetRangeVar()
-	return name.GetRelname() == f.Name && (name.GetSchemaname() == "" || name.GetSchemaname() == f.Child.Schema)
 }

@@ -115,8 +115,8 @@ func requireOrder(s *executor.Env, p *plan.Plan, r report) error {
 	if r.passesKeys() {
 		return errTooLate
 	}
-	if !inTurn(p) {
-		return nil
+	if err := requireNonePassed(s, p, r); err != nil || !inTurn(p) {
+		return err
 	}
 	for _, from := range r.mendedLate() {
 		if f, err := keptKey(s, from.constraint); err != nil {

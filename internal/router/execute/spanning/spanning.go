@@ -106,6 +106,11 @@ func (k *Keeper) Run(s *executor.Env, p *plan.Plan, statement func() error) erro
 
 // attempt runs a statement to its end.
 func (k *Keeper) attempt(s *executor.Env, p *plan.Plan, statement func() error) error {
+	if p.Kind == plan.DDL {
+		if err := resolveModes(s); err != nil {
+			return err
+		}
+	}
 	if p.Alteration != nil {
 		if err := requireNonePending(s, p.Alteration); err != nil {
 			return err
