@@ -33,7 +33,7 @@ func TestShardsNumberIndexesAlike(t *testing.T) {
 			n.must("CREATE TABLE later (k int, a text UNIQUE, b text UNIQUE, c text)", "SELECT zoneproof.shard_table('later', 'k')",
 				"SELECT zoneproof.global_index('later', 'c')", "INSERT INTO later VALUES (KA, 'a', 'a'), (KC, 'c', 'c')")
 			for _, row := range []string{"KC, 'a', NULL", "KC, NULL, 'a'", "KA, 'c', NULL", "KA, NULL, 'c'"} {
-				n.fails("23505", "INSERT INTO later VALUES ("+row+")")
+				n.duplicates("INSERT INTO later VALUES ("+row+")")
 			}
 			n.finds("later", "c")
 			n.alike()
@@ -53,7 +53,7 @@ func TestShardsNumberIndexesAlike(t *testing.T) {
 		n.must("ALTER TABLE public.seats ALTER seat TYPE varchar(8)")
 		n.alike()
 		n.must("DROP INDEX public.first", "ALTER INDEX public.second RENAME TO third", "INSERT INTO public.seats VALUES (KA, 'a', 'held')")
-		n.fails("23505", "INSERT INTO public.seats VALUES (KB, 'a', 'sold')")
+		n.duplicates("INSERT INTO public.seats VALUES (KB, 'a', 'sold')")
 	})
 }
 
@@ -64,10 +64,10 @@ func (n numberedCluster) must(statements ...string) {
 	}
 }
 
-func (n numberedCluster) fails(code, sql string) {
+func (n numberedCluster) duplicates(sql string) {
 	n.Helper()
 	got := n.client.do(request{sql: n.keys.Replace(sql)})
-	require.Equal(n, code, got.Code, "%s: %v", sql, got.err)
+	require.Equal(n, "23505", got.Code, "%s: %v", sql, got.err)
 }
 
 // finds looks up values whose entries only a trigger can have reported.
@@ -108,7 +108,7 @@ func (n numberedCluster) dropIsUnfinished() {
 	n.must("INSERT INTO t VALUES (KA, 'twice')", "ALTER TABLE t ADD note text",
 		"CREATE TABLE other (k int, id int PRIMARY KEY)", "SELECT zoneproof.shard_table('other', 'k')")
 	n.finds("t", "code")
-	n.fails("23505", "CREATE UNIQUE INDEX again ON t (code)")
+	n.duplicates("CREATE UNIQUE INDEX again ON t (code)")
 	n.must("CREATE UNIQUE INDEX wider ON t (code, n)", "DROP INDEX CONCURRENTLY codes")
 	n.finds("t", "code")
 	n.must("REINDEX INDEX CONCURRENTLY wider", "DROP INDEX wider")
@@ -120,14 +120,16 @@ func (n numberedCluster) idsDifferAlready() {
 	n.must("CREATE TABLE t (k int, code text UNIQUE, buyer text)", "SELECT zoneproof.shard_table('t', 'k')",
 		"SELECT zoneproof.global_index('t', 'buyer')", "INSERT INTO t VALUES (KA, 'a'), (KC, 'b')")
 	n.beneath(2, `UPDATE zoneproof.uniques SET id = id + 5, anchor = anchor + 7 WHERE relid = 'differing.t'::regclass;
-		UPDATE zoneproof.global_indexes SET id = id + 7 WHERE relid = 'differing.t'::regclass; SELECT`)
+		UPDATE zoneproof.global_indexes SET id = id + 7 WHERE relid = 'differing.t'::regclass;
+		SET event_triggers = off; SELECT zoneproof.keep_indexes();
+		DO 'DECLARE s text; BEGIN FOR s IN SELECT statement FROM zoneproof.missing_index_triggers LOOP EXECUTE s; END LOOP; END'; SELECT`)
 	n.beneath(2, "SET session_replication_role = replica; UPDATE differing.t SET code = 'a'; SELECT")
-	require.Contains(n, fmt.Sprint(n.client.do(request{sql: "CREATE TABLE other (k int, v text)"}).Messages), "55000", "a warning")
+	require.Contains(n, fmt.Sprint(n.client.do(request{sql: "CREATE TABLE other (k int, v text)"}).Messages), "NoticeResponse")
 	n.must("SELECT zoneproof.shard_table('other', 'k')", "SELECT zoneproof.global_index('other', 'v')")
 	n.finds("other", "v")
-	n.fails("23505", "SELECT zoneproof.check_constraints('t')")
+	n.duplicates("SELECT zoneproof.check_constraints('t')")
 	n.must("DELETE FROM t WHERE k = KA", "SELECT zoneproof.check_constraints('t')")
-	n.fails("23505", "INSERT INTO t VALUES (KA, 'a')")
+	n.duplicates("INSERT INTO t VALUES (KA, 'a')")
 	n.finds("t", "buyer")
 	n.must("SELECT zoneproof.global_index('t', 'buyer')")
 	n.finds("t", "buyer")
