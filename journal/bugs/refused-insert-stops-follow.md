@@ -9,3 +9,5 @@
 **A cure, not tried.** A followed load could restart a table's sequences in the transaction that shards it. The table is empty then, and the cut-over sets every sequence anyway.
 
 **Test.** None, since the load has no point at which a test can hold it between those two statements.
+
+**Since then.** An independent tester of the known list showed it in release 0.3.0. `TestARefusedInsertStopsNoLoad` is expected to fail.
