@@ -42,6 +42,7 @@ func TestSessionsMove(t *testing.T) {
 		"a lost answer": testLostAnswers, "a late request": testLateRequests, "what a session holds": testWhatASessionHolds,
 		"what cannot move": testWhatCannotMove, "bulk": testBulk, "cancels": testCancels, "tickets": testTickets,
 		"a lost commit": testLostCommits, "its own locks": testOwnLocks, "a newer protocol": testNewerProtocol, "writes of a check": testWritesOfACheck,
+		"the first process ID": testFirstProcessID,
 	}) {
 		t.Run(name, func(t *testing.T) {
 			r.t = t

@@ -1,7 +1,9 @@
 package door_test
 
 import (
+	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 )
 
 func awaitLockWait(t *testing.T, watcher client, pattern string) {
@@ -124,4 +127,21 @@ func testWritesOfACheck(t *testing.T, r *rig) {
 		require.Nil(t, r.trap.Swap(nil), "no answer was lost")
 		assert.Equal(t, "1", session.value("SELECT count(*) FROM checks"), name)
 	}
+}
+
+func testFirstProcessID(t *testing.T, r *rig) {
+	session := r.connect(t, r.url)
+	signal := fmt.Sprintf("SELECT pg_cancel_backend(%d)", session.PID())
+	admin := r.connect(t, r.URL(0))
+	require.Equal(t, "t", admin.value(signal))
+	r.move()
+	require.Equal(t, "1", session.value("SELECT 1"))
+	require.Eventually(t, func() bool { // until the first router has ended its side
+		return admin.value(fmt.Sprintf("SELECT count(*) FROM pg_stat_activity WHERE pid = %d AND query IS DISTINCT FROM 'SELECT 1'", session.PID())) == "0"
+	}, time.Minute, 10*time.Millisecond)
+	var missed error
+	if answer := admin.ask(signal); !strings.Contains(answer, " t SELECT 1") {
+		missed = fmt.Errorf("the signal was answered with %s", answer)
+	}
+	knownbug.Expect(t, "moved-session-loses-its-process-id", missed, " f SELECT 1")
 }

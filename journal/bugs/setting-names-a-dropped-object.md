@@ -1,0 +1,11 @@
+# Every statement fails once a setting names a dropped object (open)
+
+**Found by** an independent tester of the door, in release 0.3.0. It takes no door.
+
+**How it showed.** The configuration in a session's `default_text_search_config` was dropped. Even `SELECT 1` then got 22023, until a `RESET`. Stock PostgreSQL answers it.
+
+**Cause.** From reading: PostgreSQL checks a value only as it is set, and a node sets a session's values again on each backend that it lends.
+
+**Not fixed.** No fix was tried. To leave the setting out would make searches use another configuration, where PostgreSQL gives an error.
+
+**Test.** `TestASessionOutlivesTheObjectThatItsSettingNames`, which is expected to fail.
