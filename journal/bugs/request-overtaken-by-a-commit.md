@@ -8,6 +8,6 @@ later commit by someone who had seen the first.
 **Fix.** The primary notes which running requests each new part overtakes (`commits/run.go`). A commit that shares a key with such a request waits until that part is finished or the request has ended.
 A commit across shards waits as it is finished, since at their `PREPARE` two could wait for each other. After a second it aborts the request instead.
 
-**Limit.** This covers requests that name their keys. For one that may use any key, every commit would have to wait for unrelated prepared parts.
+**Limit.** This covers requests that name their keys. For one that may use any key, every commit would have to wait for unrelated prepared parts. [A later fix](lookup-overtaken-by-a-commit.md) pays that price.
 
 **Tests.** `TestARunningRequestSeesNoCommitWithoutAnEarlierOne` in `node/serve`, and `TestAPartCommitsOnlyOnceNoRunCouldSeeItWithoutAnEarlierOne` in its `commits`.

@@ -133,7 +133,7 @@ func (st *stream) admit(j *job) {
 		j.passHold()
 	}
 	// A commit that was prepared during that wait may have led to others, under another of the request's keys.
-	if j.ok() && j.Cut == nil && j.Footprint.SeveralKeys() {
+	if j.ok() && j.commits.ArrivesTwice(j.Request) {
 		j.awaitCommits()
 	}
 }

@@ -33,7 +33,7 @@ func TestShardsNumberIndexesAlike(t *testing.T) {
 			n.must("CREATE TABLE later (k int, a text UNIQUE, b text UNIQUE, c text)", "SELECT zoneproof.shard_table('later', 'k')",
 				"SELECT zoneproof.global_index('later', 'c')", "INSERT INTO later VALUES (KA, 'a', 'a'), (KC, 'c', 'c')")
 			for _, row := range []string{"KC, 'a', NULL", "KC, NULL, 'a'", "KA, 'c', NULL", "KA, NULL, 'c'"} {
-				n.duplicates("INSERT INTO later VALUES ("+row+")")
+				n.duplicates("INSERT INTO later VALUES (" + row + ")")
 			}
 			n.finds("later", "c")
 			n.alike()

@@ -15,6 +15,7 @@ import (
 type run struct {
 	order *Order
 	uses  footprint.Footprint
+	// abort is nil under a stamp. That orders the parts, so only commits on this shard alone wait for the run.
 	abort func()
 }
 
@@ -37,6 +38,19 @@ func (o *Order) beginRun(uses *footprint.Footprint, abort func()) *run {
 	return r
 }
 
+// beginStampedRun starts one whose waits are over. The parts that are left have later stamps, so it will miss them.
+func (o *Order) beginStampedRun(uses *footprint.Footprint) *run {
+	r := o.beginRun(uses, nil)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, p := range o.parts {
+		if p.concerns(uses) {
+			o.overtakings = append(o.overtakings, overtaking{p, r, make(chan struct{})})
+		}
+	}
+	return r
+}
+
 // end does nothing to nil.
 func (r *run) end() {
 	if r != nil {
@@ -49,7 +63,7 @@ func (r *run) end() {
 
 // overtake takes a part that has just been prepared.
 func (o *Order) overtake(p *part) {
-	p.follows = o.ahead(&p.changes)
+	p.follows = slices.DeleteFunc(o.ahead(&p.changes), func(v overtaking) bool { return v.run.abort == nil })
 	for r := range o.runs {
 		if p.concerns(&r.uses) {
 			o.overtakings = append(o.overtakings, overtaking{p, r, make(chan struct{})})

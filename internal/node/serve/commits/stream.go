@@ -29,7 +29,7 @@ type Stream struct {
 	hold  *hold
 	// errand is set from a request that has one until the next.
 	errand *errand
-	// exposed is set while a request that names several keys runs, and used has the keys of all so far.
+	// exposed is set while a request that uses several keys runs, and used has the keys of all so far.
 	exposed *run
 	used    footprint.Footprint
 	// replyHold is set from a snapshot until the router has the rest of its global snapshot.
@@ -53,9 +53,10 @@ func (s *Stream) LocksSession(r *wire.Request) bool {
 // Joined is false but on a primary.
 func (s *Stream) Joined() bool { return s.order != nil }
 
-// namesSeveralKeys is false of a request that may use any. Every commit would have to follow the participants that overtake it.
-func namesSeveralKeys(r *wire.Request) bool {
-	return r.Footprint.SeveralKeys() && !r.Footprint.EveryKey()
+// usesSeveralKeys leaves out a request that may use any key of any table, and reads no cut.
+// Every commit would have to follow the participants that overtake it, for as long as it runs.
+func usesSeveralKeys(r *wire.Request) bool {
+	return r.Footprint.SeveralKeys() && (!r.Footprint.EveryKey() || !r.Footprint.Tables.Any() || r.Cut != nil)
 }
 
 // Arrive returns the wait for the commits that a request must see, or nil. One that begins a hold gets its standing instead.
@@ -83,7 +84,7 @@ func (s *Stream) Arrive(r *wire.Request, work Work) (Wait, *wire.Standing) {
 			followed = nil
 		}
 	}
-	if work.Admitted() && len(r.Steps) > 0 && namesSeveralKeys(r) {
+	if work.Admitted() && len(r.Steps) > 0 && usesSeveralKeys(r) {
 		s.exposed = s.order.beginRun(&r.Footprint, work.Abort)
 	}
 	return s.order.arrive(&r.Footprint, &r.Routing.Rows).then(followed), nil
@@ -115,6 +116,10 @@ func (s *Stream) Run(r *wire.Request, work Work, steps func()) {
 	s.prepares, s.kept = r.End == wire.Prepare, false
 	if s.order != nil && r.Cut != nil && r.Cut.ReplyHold > 0 {
 		s.replyHold.Store(s.order.holdReplies(reading{Rows: r.Footprint, Lasting: r.Cut.Lasting}, r.Cut.ReplyHold))
+	}
+	if (s.hold != nil || s.errand != nil) && r.Cut != nil && !r.Cut.Lasting && len(r.Steps) > 0 && usesSeveralKeys(r) {
+		s.exposed.end()
+		s.exposed = s.order.beginStampedRun(&r.Footprint)
 	}
 	if s.order != nil && r.End == wire.Commit && (work.Wrote() || len(r.Steps) > 0 && work.MayWrite()) {
 		span := wire.Span{Rows: work.Reach(s.used)}
@@ -185,4 +190,9 @@ func (s *Stream) releaseHold() (intact bool) {
 	intact = s.hold != nil && s.hold.release()
 	s.hold = nil
 	return intact
+}
+
+// ArrivesTwice reports whether a first request must call Arrive again once it is admitted. One with a hold keeps its place.
+func (s *Stream) ArrivesTwice(r *wire.Request) bool {
+	return r.Footprint.SeveralKeys() && (r.Cut == nil || len(r.Steps) > 0 && s.hold == nil && s.errand == nil)
 }
