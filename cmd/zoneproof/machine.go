@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"zoneproof/internal/creds"
 	"zoneproof/internal/health"
 	"zoneproof/internal/provision"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -87,13 +89,22 @@ credentials and an empty disk for each of its nodes and routers, and for its con
 func backupsOfNewMachines(authority string, cluster *health.Cluster) (*backup.Settings, error) {
 	path := filepath.Join(authority, backup.SettingsFile)
 	settings, err := backup.ReadSettings(path)
-	switch {
-	case !errors.Is(err, fs.ErrNotExist):
-		return &settings, err
-	case cluster != nil && cluster.Backups != nil:
-		return nil, fmt.Errorf("the cluster makes backups, and the new machine would not: copy any machine's %s to %s", provision.BackupsOf(""), path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
-	return nil, nil
+	if cluster != nil && cluster.Backups != nil && (err != nil || !mayBeInUse(settings, cluster)) {
+		return nil, fmt.Errorf("the new machine would not make the cluster's backups: copy any machine's %s to %s", provision.BackupsOf(""), path)
+	}
+	return terse.Choose(err == nil, &settings, nil), nil
+}
+
+// mayBeInUse is false if every primary that backs up is known to have other settings.
+func mayBeInUse(settings backup.Settings, cluster *health.Cluster) bool {
+	return slices.ContainsFunc(cluster.Shards, func(shard health.Shard) bool {
+		return slices.ContainsFunc(shard.Seats[:], func(seat health.Seat) bool {
+			return seat.Backups != nil && (seat.Backups.Settings == "" || seat.Backups.Settings == settings.Digest())
+		})
+	})
 }
 
 // authorityFlag adds --authority to an operator's command, and returns what loads that.

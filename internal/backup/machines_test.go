@@ -19,7 +19,7 @@ func TestANewMachineGetsTheSettingsOfBackups(t *testing.T) {
 	site := controltest.Start(t, controltest.Options{Shards: 1, InitFlags: []string{"--backups", place}})
 	require.Eventually(t, func() bool {
 		status, err := site.Client.Status(t.Context())
-		return err == nil && status.Active && status.Cluster != nil && status.Cluster.Backups != nil
+		return err == nil && status.Active && status.Cluster != nil && status.Cluster.Backups != nil && status.Cluster.Backups.Newest != 0
 	}, controltest.Patience, 100*time.Millisecond)
 	authority := filepath.Join(site.Dir, provision.AuthorityDir)
 	add := func(folder string) (string, error) {
@@ -33,8 +33,11 @@ func TestANewMachineGetsTheSettingsOfBackups(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, place, settings.Place)
 
-	require.NoError(t, os.Remove(filepath.Join(authority, backup.SettingsFile)))
-	said, err = add(folder + "2")
-	require.Error(t, err)
-	require.Contains(t, said+err.Error(), "the new machine would not")
+	path := filepath.Join(authority, backup.SettingsFile)
+	for _, spoil := range []func(string) error{backup.Settings{Place: t.TempDir()}.Write, os.Remove} {
+		require.NoError(t, spoil(path))
+		said, err = add(folder + "2")
+		require.Error(t, err)
+		require.Contains(t, said+err.Error(), "the new machine would not")
+	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** If both may read a table, one query now computes all such cells, as for a write that reads from other shards. That plan also takes cells that call `STABLE` functions.
 
-**What stays.** A policy, `RETURNING` or `ON CONFLICT` that reads a table still does so with the later snapshot. No stored value of the list comes from that.
+Our first fix refused what that plan can't take, such as a call of a volatile function beside those cells. An independent tester of the fix found four such forms that had worked. They run in two steps again, and so [the bug stays for them](key-and-default-at-two-moments.md).
 
 **Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/beside_a_changing_price`.

@@ -8,6 +8,8 @@
 
 **Fix.** `init` also puts it beside the authority's key, and `machine add` copies it from there. If it is missing and the cluster makes backups, the command says what to copy, and lists no machine. The settings may hold the storage's secret, so the control plane doesn't pass them on.
 
+An independent tester of this fix found that an outdated copy sent the new machine's backups to a former place. So primaries report a digest of their settings, and the command refuses a copy that matches none.
+
 **Cost.** One step for clusters that were made earlier.
 
 **Test.** `TestANewMachineGetsTheSettingsOfBackups`.

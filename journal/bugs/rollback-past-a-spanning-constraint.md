@@ -8,6 +8,8 @@
 
 **Fix.** Primaries report the format itself. The control plane refuses by that, and halts a rollback if the format rises while it runs. It no longer refuses to go back to a release that it has seen to be later than 0.2.0.
 
+Our first fix also refused to go back to 0.3.0, if that release's control plane had begun the upgrade. An independent tester of the fix found it. The control plane now asks the hosts too.
+
 **Cost.** One small query on each primary after DDL.
 
-**Test.** `TestNoRollbackGoesPastTheFirstMoveOfRows`.
+**Test.** `TestNoRollbackGoesPastTheFirstMoveOfRows`, `TestARollbackAsksTheHostsWhatAnEarlierControlPlaneDidNotNote`.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"zoneproof/internal/health"
+	"zoneproof/internal/host"
+	"zoneproof/internal/topology"
 	"zoneproof/internal/wire"
 )
 
@@ -13,12 +15,29 @@ import (
 const outgrown = "rows have moved, a shard was added, or a constraint has spanned shards"
 
 // heedFormats notes what the earlier images can run, and checks a rollback against that.
-func (s *State) heedFormats(last *State, cluster *health.Cluster) error {
-	s.Moved = hasOutgrown(cluster) || runsLaterRelease(cluster)
+func (s *State) heedFormats(last *State, v view) error {
+	s.Moved = hasOutgrown(v.cluster) || runsLaterRelease(v.cluster)
 	if last != nil && last.Before == s.Before {
-		s.Moved = last.Moved
+		s.Moved = last.Moved || v.areLater(s.Before) // an earlier release's control plane may have begun it
 	}
-	return s.checkRollback(cluster)
+	return s.checkRollback(v.cluster)
+}
+
+// areLater says that each zone's image is known to be later than release 0.2.0. A host that names any image's release is later itself.
+func (v view) areLater(images [topology.Zones]string) (later bool) {
+	for name, status := range v.hosts {
+		if status == nil {
+			continue
+		}
+		wanted := images[v.Machine(name).Zone]
+		later = slices.ContainsFunc(status.Images, func(image host.Image) bool {
+			return image.Release != "" && (wanted == "" || image.Name == wanted && image.Release != "0.2.0")
+		})
+		if !later {
+			break
+		}
+	}
+	return later
 }
 
 func (s *State) checkRollback(cluster *health.Cluster) error {

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/health"
+	"zoneproof/internal/host"
+	"zoneproof/internal/topology"
 )
 
 func TestNoRollbackGoesPastTheFirstMoveOfRows(t *testing.T) {
@@ -23,7 +25,22 @@ func TestNoRollbackGoesPastTheFirstMoveOfRows(t *testing.T) {
 		{unmoved, spanned, true}, {spanned, spanned, false}, {later, spanned, false}, {later, moved, false},
 	} {
 		upgrade, rollback := &State{Request: forward}, &State{Request: backward}
-		require.NoError(t, upgrade.heedFormats(nil, c.then))
-		require.Equal(t, c.refused, rollback.heedFormats(upgrade, c.now) != nil)
+		require.NoError(t, upgrade.heedFormats(nil, view{cluster: c.then}))
+		require.Equal(t, c.refused, rollback.heedFormats(upgrade, view{cluster: c.now}) != nil)
+	}
+}
+
+func TestARollbackAsksTheHostsWhatAnEarlierControlPlaneDidNotNote(t *testing.T) {
+	for _, c := range []struct {
+		before, release string
+		refused         bool
+	}{{"", "", true}, {"", "0.3.1", false}, {oldImage, "", true}, {oldImage, "0.2.0", true}, {oldImage, "0.3.0", false}} {
+		v := view{
+			Topology: &topology.Topology{Machines: []topology.Machine{{Name: "a"}}}, cluster: &health.Cluster{Added: 1},
+			hosts: map[string]*host.Status{"a": {Images: []host.Image{{Name: oldImage, Release: c.release}}}},
+		}
+		before := [topology.Zones]string{c.before}
+		rollback := &State{Request: backward, Before: before}
+		require.Equal(t, c.refused, rollback.heedFormats(&State{Request: forward, Before: before}, v) != nil, c)
 	}
 }

@@ -90,7 +90,7 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	if err != nil {
 		return nil, err
 	}
-	cluster := l.Survey(ctx)
+	seen := look(ctx, l)
 	t, err := l.Publish(ctx, func(*topology.Topology) error { return nil }) // to have the fleet's newest
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (r *runner) start(ctx context.Context, l *control.Leader, request Request) 
 	if err != nil || state == last {
 		return state, err
 	}
-	if err := state.heedFormats(last, cluster); err != nil {
+	if err := state.heedFormats(last, seen); err != nil {
 		return nil, err
 	}
 	if _, err := l.Publish(ctx, state.stage); err != nil {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 func TestAStatementOfSeveralStepsReadsAtOneMoment(t *testing.T) {
@@ -16,6 +18,7 @@ func TestAStatementOfSeveralStepsReadsAtOneMoment(t *testing.T) {
 		"behind a table's lock":     testReadsBehindALock,
 		"beside a changing price":   testReadsOfAChangingPrice,
 		"a random condition":        testRandomConditionOfABatch,
+		"a key and a default":       testKeyAndDefault,
 		"a list that sorts its key": testSortedListOfKeys,
 	})
 }
@@ -90,6 +93,21 @@ func testRandomConditionOfABatch(t *testing.T, s servers) {
 	const sample = " FROM lots WHERE random() < (TABLE odds) AND k > (TABLE odds) LIMIT 20 FOR UPDATE SKIP LOCKED"
 	assert.Len(t, c.must("SELECT (TABLE odds)"+sample), 20)
 	assert.Len(t, c.must("UPDATE lots SET n = (TABLE odds) WHERE k IN (SELECT k"+sample+") RETURNING k"), 20)
+}
+
+// The key's query waits for a table, once it has its snapshot.
+func testKeyAndDefault(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE TABLE deal (event int, price int); CREATE TABLE turnstile ();
+		CREATE FUNCTION asked() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT price FROM deal); END';
+		CREATE FUNCTION passed() RETURNS bool STABLE LANGUAGE plpgsql AS 'BEGIN RETURN NOT EXISTS (TABLE turnstile); END';
+		CREATE FUNCTION tidy(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
+		CREATE TABLE bookings (k int, price int DEFAULT asked(), n int); SELECT zoneproof.shard_table('bookings', 'k')`)
+	c.must(keysApart(c).Replace("INSERT INTO deal VALUES (KA, 10)"))
+	assert.Equal(t, [][]string{{"10"}}, c.must("INSERT INTO bookings VALUES ((SELECT event FROM deal), asked(), tidy(1)) RETURNING asked()"))
+	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ((SELECT event FROM deal WHERE passed())) RETURNING price", "UPDATE deal SET event = 0, price = 20")
+	require.Empty(t, got.Code, got.err)
+	knownbug.Expect(t, "key-and-default-at-two-moments", unlike(`[ "10"]`, [][]string{got.Rows}), `gives [ "20"]`)
 }
 
 func testSortedListOfKeys(t *testing.T, s servers) {

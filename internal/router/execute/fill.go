@@ -27,8 +27,15 @@ func (s *Session) chooseFilled(p *portal, refusal error) error {
 			return refusal
 		}
 	}
-	filled, values, form, err := s.fill(p.statement, p.values, refusal)
-	if p.sourcing(s.Env, refusal) != plan.Unsourced {
+	maySource := p.sourcing(s.Env, refusal) != plan.Unsourced
+	filled, values, form, err := s.fill(p.statement, p.values, refusal, maySource)
+	if errors.Is(err, errReadsTwice) {
+		if err := s.chooseSourced(p, refusal); !executor.IsRefusal(err) {
+			return err
+		}
+		filled, values, form, err = s.fill(p.statement, p.values, refusal, false)
+	}
+	if maySource {
 		if errors.Is(err, refusal) {
 			return s.chooseSourced(p, refusal)
 		}
@@ -42,8 +49,8 @@ func (s *Session) chooseFilled(p *portal, refusal error) error {
 	return s.substitute(p, filled, values, merge.Unplaced)
 }
 
-// fill returns what to bind in the place of a statement, and its form.
-func (s *Session) fill(st *statement, values []byte, refusal error) (_ *statement, _ []byte, _ *merge.Filled, _ error) {
+// fill returns what to bind in the place of a statement, and its form. If it is choosy, it may fail with errReadsTwice.
+func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool) (_ *statement, _ []byte, _ *merge.Filled, _ error) {
 	bound, err := s.bound(st, values)
 	if err != nil {
 		return nil, nil, nil, err
@@ -63,7 +70,7 @@ func (s *Session) fill(st *statement, values []byte, refusal error) (_ *statemen
 	}
 	var asked [][]byte
 	if form.Ask != "" {
-		if err := s.beginReading(bound, form, refusal); err != nil {
+		if err := s.beginReading(bound, form, choosy); err != nil {
 			return nil, nil, nil, err
 		}
 		if asked, err = s.askValues(form, x); err != nil {
@@ -74,9 +81,11 @@ func (s *Session) fill(st *statement, values []byte, refusal error) (_ *statemen
 	return filled, x.BindValues(asked, x.Formats), form, nil
 }
 
-// beginReading comes before a first query that may read tables. That must follow the table's lock, and be the only reading
+var errReadsTwice = errors.New("an insert's keys and its other values both read tables")
+
+// beginReading comes before a first query that may read tables. That must follow the table's lock. It should be the only reading
 // of the statement's source, since the rest will have a later snapshot.
-func (s *Session) beginReading(st executor.Bound, form *merge.Filled, refusal error) error {
+func (s *Session) beginReading(st executor.Bound, form *merge.Filled, choosy bool) error {
 	if form.Table == "" || s.Isolated() {
 		return nil
 	}
@@ -84,10 +93,10 @@ func (s *Session) beginReading(st executor.Bound, form *merge.Filled, refusal er
 	if err != nil || form.Apart && !ask.HasAny(effect.SharesSnapshot, effect.ReadsTables, effect.Unsharded) {
 		return err
 	}
-	if form.Rest != "" && (!form.Apart || sharesSnapshot(ask)) {
+	if choosy && form.Rest != "" && (!form.Apart || sharesSnapshot(ask)) {
 		rest, err := s.Planner.Prepare(st.Scope, form.Rest)
 		if err != nil || form.RestNamesTable || sharesSnapshot(rest) {
-			return cmp.Or[error](err, refusal, clock.ErrOwnClock)
+			return cmp.Or(err, errReadsTwice)
 		}
 	}
 	return merge.Unplaced(s.LockTable(st.Scope, st.Plan, form.Table))
