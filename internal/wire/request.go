@@ -242,7 +242,7 @@ const (
 	// ShowsSQL marks a statement whose dynamic SQL the node must see and judge. Without Unkeyed, that may do
 	// only what zoneproof.keeps_to_shard allows. A node of version 3 ignores it.
 	ShowsSQL
-	// Recalls marks a statement whose code may call currval or lastval. Those may give only what it has drawn itself.
+	// Recalls marks a statement whose code may call currval or lastval. The node draws nothing for it on its backend.
 	// A node before release 0.3.1 ignores it.
 	Recalls
 )

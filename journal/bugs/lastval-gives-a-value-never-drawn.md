@@ -6,8 +6,10 @@
 
 **Cause.** The manual allows `currval` and `lastval` only for what the same statement has drawn. The router checked just that the statement might draw something. The node then brought a sequence level on the client's own backend, and `lastval` gave that draw. `currval` could also miss a later draw on another shard.
 
-**Fix.** Just before such a statement, the backend forgets all its draws. If it then has none to give, the statement gets 0A000, as the manual says.
+**Fix.** For such a statement the node brings sequences level on a backend of its own. That costs one more query.
 
-**Cost.** One small command for each such statement. One that recalled an earlier statement's draw, and was right by luck, is now refused.
+**A failed fix.** We first had the backend forget all its draws before such a statement, and turned the error into 0A000. An independent tester of that fix showed that an exception handler then swallowed the error and stored NULL, and that a deferred trigger's `currval` failed. We undid it.
 
-**Test.** `TestWhatShardsDecideAlone/a_recalled_value`.
+**Still open.** `lastval` and `currval` miss an earlier statement's later draw on another shard. They also still see the node's own draws while DDL has the sequence locked, or after a statement that then drew nothing. The router could give the backend the session's true last values.
+
+**Test.** `TestWhatShardsDecideAlone/a_recalled_value`. Its part `after_a_draw_on_another_shard` is expected to fail.

@@ -115,8 +115,6 @@ func (j *job) takeError(message backend.Message) {
 	case e.Code == noPrivilege && label == readPart:
 		j.server.config.Log.Error("a read that was judged inert has written; please report this", "role", j.open.Role)
 		j.replaceBackend("a read turned out to write")
-	case missesDraw(e):
-		j.fail(recallError)
 	case misread && j.onReplica():
 		j.refuse(wire.NeedsPrimary, "the replica cannot read its disk")
 	case j.onReplica() && j.dueToRecovery(e):

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
@@ -54,22 +53,22 @@ func (j *job) catchUp(step *wire.Step) {
 			j.leveling.lifted, owed = append(j.leveling.lifted, name), append(owed, level)
 		}
 	}
-	if owed != nil {
-		for _, call := range j.knownParts().CatchUp(*j.key, owed) {
-			j.queueLeveling(call, nil)
-		}
+	if owed == nil || step.Flags&wire.Recalls != 0 && j.catchUpAside(owed) {
+		return
 	}
-	if step.Flags&wire.Recalls != 0 { // catching up draws too, and an earlier statement's last draw may have been on another shard
-		j.queueOwn(ownPart, j.backend.OwnPortal(), schema.Call{SQL: "DISCARD SEQUENCES"})
+	for _, call := range j.knownParts().CatchUp(*j.key, owed) {
+		j.queueLeveling(call, nil)
 	}
 }
 
-var recallError = newError(featureNotSupported, "currval or lastval is not supported for a value that the same statement has not drawn on this shard",
-	"Use the result of nextval, or INSERT ... RETURNING.")
-
-// missesDraw recognizes the error of currval or lastval on a backend that knows of no draw.
-func missesDraw(e *pgproto3.ErrorResponse) bool {
-	return e.Code == wrongState && (e.Routine == "currval_oid" || e.Routine == "lastval")
+// catchUpAside uses values up on one of the node's own backends, so that currval and lastval don't give them.
+// It can't while DDL has a sequence locked.
+func (j *job) catchUpAside(owed []wire.Level) bool {
+	busy, err := withOwn(j.server.own, j.duty, func(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
+		_, busy, err := j.key.CatchUpAll(ctx, conn, owed)
+		return busy, err
+	})
+	return err == nil && !busy
 }
 
 // readLevels follows a step that has run a portal.

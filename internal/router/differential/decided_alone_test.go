@@ -50,10 +50,13 @@ func testRecalledValues(t *testing.T, s servers) {
 	c.must(keys.Replace(elsewhere))
 	assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT fill(KB)")))
 	c.must(keys.Replace(elsewhere))
-	c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB)"))
-	c.refused(keys.Replace("SELECT add_item(KB)"))
-	c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB); INSERT INTO baskets VALUES (KA)"))
-	c.refused(keys.Replace("SELECT add_item(KB)"))
+	own := c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB) RETURNING id"))
+	require.Equal(t, own, c.must(keys.Replace("SELECT add_item(KB)")))
+
+	t.Run("after a draw on another shard", func(t *testing.T) {
+		last := c.must(keys.Replace("INSERT INTO baskets VALUES (KA) RETURNING id"))[0][0]
+		knownbug.Expect(t, "lastval-gives-a-value-never-drawn", unlike("[t]", c.must(keys.Replace("SELECT add_item(KB) = "+last))), "gives [f]")
+	})
 }
 
 func testDrawInDynamicSQL(t *testing.T, s servers) {
