@@ -103,7 +103,9 @@ func (s *Seat) takeWAL(ctx context.Context, task election.Task, held wal.LSN, lo
 			return errors.Join(err, primary.Close())
 		}
 		receiver := newReceiver()
-		receiver.Precede = spares.Precede
+		if !s.postgres.RecyclesWAL() {
+			receiver.Precede = spares.Precede
+		}
 		err = receiver.Run(ctx, primary, walreceiver)
 		switch held = receiver.Held; {
 		case errors.Is(err, relay.ErrLingering):

@@ -97,7 +97,7 @@ type Spares struct {
 	err        error
 }
 
-// Spares makes none yet.
+// Spares makes none yet. PostgreSQL must not be recycling WAL, or a restartpoint could rename an old segment over one that has been acknowledged.
 func (d Dir) Spares(epoch wal.Epoch) *Spares {
 	s := &Spares{dir: d, epoch: epoch, done: make(chan struct{})}
 	close(s.done)
