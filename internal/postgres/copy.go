@@ -42,13 +42,21 @@ func (i *Instance) copy(ctx context.Context, source Source, work *copier.Copy, j
 	}
 	dir := datadir.In(i.ws, buildingDir)
 	verdict, err := i.verifier.Copy(ctx, source, dir, work.Sound())
+	if err == nil {
+		err = makeOwn(ctx, source, dir)
+	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(copier.Forget(dir), dir.ForgetLastUsed(), judge(verdict)); err != nil {
+	if err := errors.Join(copier.Forget(dir), judge(verdict)); err != nil {
 		return err
 	}
 	return i.ws.Publish(buildingDir, copyDir)
+}
+
+// makeOwn rids copied or rewound data of what is only the other seat's, and checks the small files that are left.
+func makeOwn(ctx context.Context, source Source, dir datadir.Dir) error {
+	return errors.Join(dir.ForgetLastUsed(), dir.RenewConstants(), verify.SmallFiles(ctx, source, dir))
 }
 
 // AbandonCopy frees the room of one that was cut short.

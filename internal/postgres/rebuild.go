@@ -155,7 +155,7 @@ func (i *Instance) completePages(ctx context.Context, source Source, unconfirmed
 	if err := i.verifier.Rewound(ctx, source, rewound, before, fetched); err != nil {
 		return err
 	}
-	return rewound.ForgetLastUsed()
+	return makeOwn(ctx, source, rewound)
 }
 
 // dropSegmentsAfter removes the segments that the primary began while pg_rewind

@@ -227,15 +227,8 @@ func (c *Copy) fetchWAL(ctx context.Context, p primary, log datadir.Log, to wal.
 
 // finish has the copy count as consistent only once it has replayed all the WAL that there is now.
 func (c *Copy) finish(ctx context.Context, p primary, log datadir.Log) error {
-	for _, end := range log.History {
-		if end.Epoch < c.draft.Start.Epoch {
-			continue
-		}
-		at := piece{Path: walFolder + wal.HistoryName(end.Epoch)}
-		content, err := verify.FetchFile(ctx, p.PgConn, at.Path)
-		if err := errors.Join(err, c.draft.write(at, content)); err != nil {
-			return err
-		}
+	if err := c.draft.dir.WriteHistories(log, c.draft.Start.Epoch); err != nil {
+		return err
 	}
 	control, _, err := p.control(ctx)
 	if err := errors.Join(err, c.draft.write(piece{Path: datadir.ControlFile}, control)); err != nil {

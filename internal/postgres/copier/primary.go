@@ -23,6 +23,8 @@ import (
 const (
 	piecePages = 128
 	pieceBytes = piecePages * relfile.PageBytes
+	// historyBytes is enough for a million failovers.
+	historyBytes = 64 << 20
 )
 
 // piece is up to pieceBytes of a file.
@@ -116,14 +118,23 @@ func (p primary) log(ctx context.Context) (log datadir.Log, err error) {
 	if _, log.Control, err = p.control(ctx); err != nil {
 		return log, err
 	}
-	result := p.ExecParams(ctx, `SELECT ('x' || timeline)::bit(32)::int || ' ' || pg_current_wal_flush_lsn(), pg_read_file('pg_wal/' || timeline || '.history')
-		FROM left(pg_walfile_name(pg_current_wal_lsn()), 8) AS timeline`, nil, nil, nil, nil).Read()
+	result := p.ExecParams(ctx, "SELECT pg_walfile_name(pg_current_wal_lsn()), pg_current_wal_flush_lsn()", nil, nil, nil, nil).Read()
 	if result.Err != nil {
 		return log, result.Err
 	}
-	if log.History, err = wal.ParseHistory(fmt.Sprintf("%s\n%s", result.Rows[0][1], result.Rows[0][0])); err == nil {
-		log.End = log.History[len(log.History)-1]
+	log.End, _ = wal.ParseSegmentName(string(result.Rows[0][0]))
+	if log.End.LSN, err = wal.ParseLSN(string(result.Rows[0][1])); err != nil {
+		return log, err
 	}
+	err = p.read(ctx, []piece{{Path: walFolder + wal.HistoryName(log.End.Epoch), Bytes: historyBytes}}, func(at piece, text []byte, _ int) error {
+		history, err := wal.ParseHistory(string(text))
+		if err != nil || len(history) == 0 {
+			return fmt.Errorf("%w: %s", verify.ErrDamagedSource, at.Path)
+		}
+		history = append(history, log.End)
+		log.History = history
+		return nil
+	})
 	return log, err
 }
 

@@ -205,8 +205,8 @@ func (v *Verifier) isStillCorrupt() (bool, error) {
 	return false, v.ws.Remove(corruptFile)
 }
 
-// ErrDamagedSource says that a Copy met a corrupt or unreadable page. The primary may not know of it.
-var ErrDamagedSource = errors.New("a page of the primary's data is corrupt or unreadable")
+// ErrDamagedSource says that a Copy met a corrupt or unreadable page or small file. The primary may not know of it.
+var ErrDamagedSource = errors.New("a page or file of the primary's data is corrupt or unreadable")
 
 // FetchFile returns a file of the primary's data, or nil if there is none.
 // FetchFile reads a file of the primary's data directory.
