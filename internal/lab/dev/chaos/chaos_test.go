@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,6 +16,7 @@ import (
 	"zoneproof/internal/lab/cores"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/postgres/relfile"
 )
 
 func TestShortRunPassesAndCleansUp(t *testing.T) {
@@ -91,6 +94,42 @@ func TestTheCopyAuditCanFail(t *testing.T) {
 	beneath(primary, "BEGIN", "PREPARE TRANSACTION 'forgotten'")
 	_, err = digest(ctx, primary)
 	require.ErrorContains(t, err, "forgotten")
+}
+
+func TestTheCopyAuditFindsAnEntryThatIsDeadOnlyOnAReplica(t *testing.T) {
+	t.Parallel()
+	c := devtest.Start(t, dev.Options{Routers: 1}).Steady()
+	ctx := t.Context()
+	require.NoError(t, createBundles(ctx, c.URL(0)))
+	_, err := ask(ctx, c.URL(0), "CREATE INDEX amounts ON chaos_bundles (amount DESC)", "INSERT INTO chaos_bundles VALUES (1, 1, 1)")
+	require.NoError(t, err)
+	replica := c.Replicas(0)[0]
+	path, redo := "", "0/0"
+	for _, node := range []dev.Process{c.Primary(0), replica} {
+		conn, err := connectBeneath(ctx, node)
+		require.NoError(t, err)
+		defer func() { _ = conn.Close(ctx) }()
+		require.NoError(t, settle(ctx, func() error {
+			rows, err := execute(ctx, conn, "CHECKPOINT", "SELECT pg_relation_filepath('public.amounts'), redo_lsn FROM pg_control_checkpoint() WHERE redo_lsn >= '"+redo+"'")
+			if len(rows) == 0 {
+				return errors.Join(errors.New("it has not passed the primary's checkpoint"), err)
+			}
+			path, redo = filepath.Join(node.DataDir, "postgres", "data", string(rows[0][0])), string(rows[0][1])
+			return nil
+		}))
+	}
+	c.Kill(replica.Name)
+	index, err := os.ReadFile(path)
+	require.NoError(t, err)
+	const checksumAt, firstEntryAt, dead = 8, 24, 3 << 15
+	leaf := relfile.Page(index[relfile.PageBytes:])
+	binary.NativeEndian.PutUint32(leaf[firstEntryAt:], binary.NativeEndian.Uint32(leaf[firstEntryAt:])|dead)
+	binary.NativeEndian.PutUint16(leaf[checksumAt:], uint16(leaf.Checksum(1)))
+	require.NoError(t, os.WriteFile(path, index, 0o600))
+	c.Start(replica.Name)
+	require.NoError(t, c.AwaitWhole(ctx))
+
+	require.ErrorContains(t, new(copyAudit).check(ctx, c.Cluster), "public.chaos_bundles differs from its index public.amounts")
 }
 
 func TestTheLogAuditFindsCrashes(t *testing.T) {

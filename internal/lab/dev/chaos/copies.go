@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"reflect"
 	"strings"
 	"time"
 
@@ -53,6 +52,9 @@ func (a *copyAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 			agreed, err = agree(ctx, cluster, shard)
 			return err
 		})
+		if err == nil {
+			err = leadInTurn(ctx, cluster, shard)
+		}
 		if err != nil {
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
@@ -76,7 +78,7 @@ func (a *copyAudit) check(ctx context.Context, cluster *dev.Cluster) error {
 func settle(ctx context.Context, check func() error) error {
 	for start := time.Now(); ; time.Sleep(settleInterval) {
 		err := check()
-		if err == nil || ctx.Err() != nil {
+		if err == nil || ctx.Err() != nil || errors.Is(err, errIndexDiffers) {
 			return err
 		}
 		if time.Since(start) > settleTimeout {
@@ -145,28 +147,21 @@ func requireOwnRows(ctx context.Context, conn *pgconn.PgConn, table string, shar
 	return err
 }
 
-// add reads a table twice, from its heap and through an index if it has one.
+// add fails if a table differs from one of its indexes.
 func (d digests) add(ctx context.Context, conn *pgconn.PgConn, table string) error {
 	group := "'all'::text"
 	if strings.HasPrefix(table, salesSchema) {
 		group = "event_id"
 	}
 	query := fmt.Sprintf("SELECT %s, count(*), sum(hashtextextended(t::text, 0)) FROM %s t GROUP BY 1 ORDER BY 1", group, table)
-	heap, err := execute(ctx, conn, "SET enable_seqscan = on; SET enable_indexscan = off; SET enable_bitmapscan = off", query)
+	heap, err := execute(ctx, conn, query)
 	if err != nil {
 		return err
-	}
-	indexed, err := execute(ctx, conn, "SET enable_seqscan = off; SET enable_indexscan = on", query)
-	if err != nil {
-		return err
-	}
-	if !reflect.DeepEqual(heap, indexed) {
-		return fmt.Errorf("%s differs from its index", table)
 	}
 	for _, sum := range heap {
 		d[fmt.Sprintf("%s (%s)", table, sum[0])] = fmt.Sprintf("%s rows, hash %s", sum[1], sum[2])
 	}
-	return nil
+	return requireSoundIndexes(ctx, conn, table)
 }
 
 // connectBeneath opens a session on a node's PostgreSQL, through its private socket.
