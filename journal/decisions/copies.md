@@ -29,6 +29,8 @@ None of the others was built.
 
 The primary takes a checkpoint. Large files then come from the other replica, once its restartpoint has passed that checkpoint, or else from the primary. The rest, and the WAL, come through the primary's PostgreSQL, which is all that release 0.2.0 offers.
 
+The next three arguments had gaps, which lost rows. [A later entry](pages.md) replaces them.
+
 **Why it is a base backup.** Each page is read after its seat has written all changes from before the checkpoint. The WAL from there has an image of each page that changes. A seat gives pages only while it leads or follows in the epoch that was asked for,
 and checks that after each read. So no page knows of WAL beyond the primary's position at the end, and the copy counts as consistent only from there.
 

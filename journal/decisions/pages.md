@@ -83,7 +83,8 @@ read between a promotion and that epoch's first checkpoint. A disk that loses a 
 
 ## Cost
 
-- A rewind reads all of the seat's tables and indexes once, which took SCAN from the kernel's cache. The data is untouched meanwhile.
+- A rewind reads all of the seat's tables and indexes once, which took 0.37 s for 476 MB in the kernel's cache, in one run.
+  So its time now grows with the shard. The data is untouched meanwhile.
 - A rewind or a copy also fetches the index pages that have a killed entry, and pages with a hint of a transaction that a crash ended.
   Mending can't use those. It holds the files of `pg_xact` that it needs in memory, at a byte for four transactions.
 - A copy that goes on under a new primary costs that one a checkpoint. One that 0.3.0 began starts anew.
