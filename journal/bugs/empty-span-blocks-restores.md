@@ -1,0 +1,11 @@
+# A full storage leaves empty spans that block restores (open)
+
+**Found by** an independent tester of backups, in release 0.3.0.
+
+**How it shows.** The backups' folder stays full until a shard has a gap. Then `verify` with no `--at`, `expire` and `restore-shard` say "head: it is missing", even once there is room. Deleting the empty folders by hand ends it.
+
+**Cause.** A write makes its folders first, and leaves them if it fails. Readers take a span with no head for a damaged one.
+
+**Left to try.** Pass over a span that has no file, and remove a failed write's folders.
+
+**Test.** No test yet.
