@@ -9,6 +9,6 @@ It could also do so alone, by validating a check that casts text to a time on a 
 
 **Fix.** All three go through the owner's runner, as does any repair of a table that the client doesn't own itself.
 
-**Cost.** The owner needs `USAGE` on its table's schema. A partitioned table with code is refused if no owner among its partitions has the rights of all the others.
+**Cost.** The owner of a table with code needs `USAGE` on its schema. A partitioned table with code is refused if no owner among its partitions has the rights of all the others.
 
 **Tests.** `TestNoCommandOrUpkeepRunsOneRolesCodeAsAnother`, and `TestTablesOfSeveralOwners` for the check.

@@ -10,6 +10,6 @@
 Refusing instead would have stopped every application whose role doesn't own a table with such a check.
 
 **Cost.** Those statements are planned each time. An action that the router would have to rewrite is refused with 0A000 in such a table. None was among eleven kinds of check, with each action.
-A function in a reference table's check sees the table's owner as `current_user` on every shard but 0.
+Where any foreign key joins two owners' tables, such a reference table's checks see its owner as `current_user` on every shard but 0, and if it forces row security, its other writers take turns.
 
 **Tests.** `TestTablesOfSeveralOwners` has each action and type of key. `TestNoCommandOrUpkeepRunsOneRolesCodeAsAnother` has the cascade into copies.

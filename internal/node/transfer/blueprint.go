@@ -55,7 +55,12 @@ func (s *session) build(ctx context.Context, b *wire.Blueprint) error {
 			return err
 		}
 	}
-	return s.openCopies(ctx)
+	unmute, err := s.value(ctx, "SELECT zoneproof.mute_copies_in_join()")
+	if err == nil {
+		err = s.openCopies(ctx)
+	}
+	s.undo += unmute
+	return err
 }
 
 // statementsOf splits a dump, which quotes each reserved word that is a name.

@@ -33,8 +33,8 @@ type session struct {
 	conn   *pgconn.PgConn
 	tables []table
 	layout string
-	// dropRunners is a script.
-	dropRunners string
+	// undo takes back its runners, and the like.
+	undo string
 	// unforced is the role whose tables force no row security now, or zero.
 	unforced uint32
 	// counted is what zoneproof.count_writes must give.
@@ -88,7 +88,7 @@ func (s *session) makeRunners(ctx context.Context) error {
 			fmt.Fprintf(&undo, "DROP FUNCTION zoneproof.run_as_%d;", t.OwnerOID)
 		}
 	}
-	s.dropRunners = "SET event_triggers = off;" + undo.String()
+	s.undo = "SET event_triggers = off;" + undo.String()
 	return s.recount(ctx, do.String())
 }
 
@@ -116,7 +116,7 @@ func (s *session) finish(ctx context.Context) error {
 	if err := s.unforce(ctx, 0); err != nil {
 		return err
 	}
-	return s.write(ctx, s.dropRunners)
+	return s.write(ctx, s.undo)
 }
 
 // recount runs the node's own statements, and accepts all that has been written so far.

@@ -66,6 +66,8 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 			test(parties{t, cluster, logIn(""), logIn("shop"), logIn("billing")})
 		})
 	}
+	run("with no foreign key between owners", parties.copiesAreWrittenAsTheClient)
+	run("an owner with no USAGE", parties.anOwnerNeedsNoUsageWithoutCode)
 	run("sharding fires no foreign key", parties.shardingFiresNoForeignKey)
 	run("sharding writes nothing else", parties.shardingWritesNothingElse)
 	run("sharding hides the rows that leave", parties.noCodeFetchesTheRowsThatLeave)
@@ -73,12 +75,13 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("a mere member", parties.aMereMemberOwnsNothing)
 	run("foreign keys", parties.foreignKeysActAsTheOwner)
 	run("copies", parties.copiesAreWrittenAsTheOwner)
+	run("domains", parties.aCascadeChecksDomainsAsTheOwner)
 	run("validation", parties.validationRunsNoCodeAsTheSuperuser)
 	run("runners", parties.noOwnerChangesItsRunner)
 	run("moved rows", parties.movedRowsCodeGainsNothing)
 	run("builds", parties.aMovesBuildsAreReadOnly)
 	cluster.StartShard()
-	run("blocks after a join", parties.blocksWorkAfterAJoin)
+	run("a join", parties.aShardJoinsAndTakesBlocks)
 }
 
 func (p parties) command(line string) {
@@ -173,13 +176,43 @@ func (p parties) foreignKeysActAsTheOwner() {
 	p.owner.ask("SELECT zoneproof.check_constraints('following')", "DROP TABLE referring, following, cleared, holding, parents")
 }
 
+func (p parties) copiesAreWrittenAsTheClient() {
+	p.owner.ask(`CREATE FUNCTION positive(int) RETURNS bool IMMUTABLE RETURN $1 > 0;
+		CREATE TABLE signed (id int PRIMARY KEY CHECK (positive(id)), author name CHECK (author = current_user)); SELECT zoneproof.reference_table('signed');
+		CREATE POLICY seen ON signed USING (positive(id)); ALTER TABLE signed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; GRANT ALL ON signed TO PUBLIC`)
+	p.shop.ask("BEGIN; INSERT INTO signed VALUES (1, 'shop')")
+	p.billing.ask("SET lock_timeout = '30s'", "INSERT INTO signed VALUES (2, 'billing')")
+	require.Equal(p, "[2]", p.shop.ask("COMMIT", "SELECT count(*) FROM signed"))
+	p.owner.ask("DROP TABLE signed")
+}
+
+func (p parties) anOwnerNeedsNoUsageWithoutCode() {
+	p.shop.ask("CREATE TABLE plain (k int, n int); INSERT INTO plain SELECT n, n FROM generate_series(1, 9) n; CREATE TABLE copied (k int); INSERT INTO copied VALUES (1)")
+	p.onlyAsShop()
+	p.shop.ask("CREATE TABLE folded (k int); CREATE INDEX ON folded ((k + as_shop())); INSERT INTO folded VALUES (1)")
+	p.owner.ask("CREATE SCHEMA archive; ALTER TABLE plain SET SCHEMA archive; ALTER TABLE copied SET SCHEMA archive; ALTER TABLE folded SET SCHEMA archive")
+	defer p.owner.ask("DROP SCHEMA archive CASCADE")
+	p.owner.ask("ALTER TABLE archive.plain ALTER n TYPE text", "SELECT zoneproof.shard_table('archive.plain', 'k')",
+		"SELECT zoneproof.reference_table('archive.copied')", "SELECT zoneproof.digest_copy('archive.copied')")
+	p.owner.refused("SELECT zoneproof.shard_table('archive.folded', 'k')", "cannot be run as its owner")
+}
+
+func (p parties) aCascadeChecksDomainsAsTheOwner() {
+	p.onlyAsShop()
+	p.owner.ask("CREATE TABLE plans (id int PRIMARY KEY); SELECT zoneproof.reference_table('plans'); GRANT REFERENCES ON plans TO shop", "INSERT INTO plans VALUES (1)")
+	p.shop.ask("CREATE DOMAIN amount AS int CHECK (VALUE > as_shop()); CREATE TABLE extras (plan int REFERENCES plans ON DELETE CASCADE, amounts amount[])",
+		"INSERT INTO extras VALUES (1, '{1}')")
+	p.owner.ask("SELECT zoneproof.reference_table('extras')", "DELETE FROM plans", "DROP TABLE extras, plans")
+}
+
 func (p parties) copiesAreWrittenAsTheOwner() {
 	p.shop.ask(`CREATE FUNCTION least_size() RETURNS int RETURN 0;
 		CREATE FUNCTION fits(size int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
 			RETURN size > least_size() AND (current_user = 'shop' OR zoneproof.this_shard() = 0); END $$;
 		CREATE TABLE halls (id int PRIMARY KEY, size int CHECK (fits(size))); SELECT zoneproof.reference_table('halls');
 		CREATE TABLE shows (k int, hall int REFERENCES halls); SELECT zoneproof.shard_table('shows', 'k'); GRANT ALL ON halls TO billing`)
-	defer p.shop.ask("DROP TABLE shows, halls")
+	p.billing.ask("CREATE TABLE rents (hall int REFERENCES halls)")
+	defer p.shop.ask("DROP TABLE shows, halls CASCADE")
 	require.Equal(p, "[1 6]", p.billing.ask("SET search_path = public, zoneproof", "INSERT INTO halls VALUES (1, 5), (2, 5)",
 		"UPDATE halls SET size = 6", "DELETE FROM halls WHERE id = 2", "SELECT * FROM halls FOR UPDATE"))
 	p.shop.ask("CREATE POLICY own ON halls TO billing USING (size < 9); ALTER TABLE halls ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
@@ -239,8 +272,13 @@ func (p parties) aMovesBuildsAreReadOnly() {
 	p.command("split --shard 1 --to 0 --share 0.1")
 }
 
-func (p parties) blocksWorkAfterAJoin() {
+func (p parties) aShardJoinsAndTakesBlocks() {
 	p.shop.ask("DROP TABLE IF EXISTS large, larger")
+	p.shop.ask(`CREATE TABLE countries (id int PRIMARY KEY, version int); SELECT zoneproof.reference_table('countries');
+		CREATE TABLE cities (country int REFERENCES countries); SELECT zoneproof.reference_table('cities');
+		CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.version := new.version + 1; RETURN new; END';
+		CREATE TRIGGER bump BEFORE INSERT ON countries FOR EACH ROW EXECUTE FUNCTION bump()`, "INSERT INTO countries VALUES (1, 0)", "INSERT INTO cities VALUES (1)")
 	p.command("join --shard 2")
+	require.Equal(p, "[1][1][1][1][1][1]", p.shop.ask("INSERT INTO countries VALUES (2, 0)", "SELECT version FROM countries, zoneproof.shards()"), "no copy fires a trigger")
 	p.owner.ask("DO 'BEGIN CREATE TYPE state AS ENUM (); END'", "DO 'BEGIN GRANT CREATE ON DATABASE zoneproof TO shop; END'")
 }

@@ -129,21 +129,20 @@ LANGUAGE sql BEGIN ATOMIC
     SELECT array_agg(oid) FROM changed;
 END;
 
--- Whether planning or writing a table may run anything but the built-in functions that only compute.
--- Whatever a user has made has an OID of five digits or more. A range's index calls its subtype_diff, and JSON an enum's cast.
-CREATE OR REPLACE FUNCTION zoneproof.has_code(relation oid) RETURNS boolean
+-- The expressions that PostgreSQL folds as it plans any query of a table.
+CREATE OR REPLACE FUNCTION zoneproof.planned_trees(relation oid) RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-    trees constant text COLLATE "C" := (SELECT string_agg(tree, '') FROM (
-        SELECT concat(indexprs, indpred) FROM pg_index
-        WHERE indrelid = relation AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
+BEGIN
+    RETURN (SELECT string_agg(tree, '') FROM (
+        SELECT concat(indexprs, indpred) FROM pg_index WHERE indrelid = relation AND (indexprs IS NOT NULL OR indpred IS NOT NULL)
         UNION ALL SELECT stxexprs::text FROM pg_statistic_ext WHERE stxrelid = relation
-        UNION ALL SELECT partexprs::text FROM pg_partitioned_table WHERE partrelid = relation
-        UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = relation AND conname <> 'zoneproof_guard'
-        UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = relation
-        UNION ALL SELECT (SELECT adbin::text FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) FROM pg_attribute WHERE attrelid = relation AND attgenerated <> ''
-        UNION ALL SELECT ':rangetype ' || atttypid FROM pg_attribute
-        WHERE attrelid = relation AND CASE WHEN atttypid >= 16384 THEN EXISTS (SELECT FROM zoneproof.members_of(atttypid) WHERE ranged) END) AS stored (tree));
+        UNION ALL SELECT partexprs::text FROM pg_partitioned_table WHERE partrelid = ANY (relation || ARRAY(SELECT pg_partition_ancestors(relation)::oid))) AS stored (tree));
+END $$;
+
+-- Whether some expressions may run anything but the built-in functions that only compute.
+-- Whatever a user has made has an OID of five digits or more. JSON calls an enum's cast.
+CREATE OR REPLACE FUNCTION zoneproof.is_code(trees text) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     IF trees IS NULL THEN
         RETURN false;
@@ -151,9 +150,24 @@ BEGIN
     RETURN trees ~ '[{]JSON(?!VALUEEXPR|FORMAT)' OR EXISTS (
         SELECT FROM regexp_matches(trees, ':([a-z_]*(?:funcid|fnoid|type|typeid|relid|opno)) ([0-9]+)', 'g') AS field, CAST(field[2] AS oid) AS id
         WHERE CASE WHEN field[1] ~ 'funcid|fnoid' THEN NOT EXISTS (
-                SELECT FROM pg_proc WHERE oid = id AND CASE WHEN pronamespace = 'zoneproof'::regnamespace THEN proname ~ '^(moving_hash$|stand_in_)'
+                SELECT FROM pg_proc WHERE oid = id AND CASE WHEN pronamespace = 'zoneproof'::regnamespace THEN proname ~ '^(moving_hash$|awaits_key$|stand_in_)'
                     ELSE id < 10000 AND proname <> 'satisfies_hash_partition' AND (provolatile = 'i' OR proname ~ '^(current_setting$|now$|timestamp|date)') END)
             ELSE id >= 10000 AND NOT EXISTS (SELECT FROM pg_enum WHERE enumtypid = id AND field[1] ~ 'type') END);
+END $$;
+
+-- The same for planning or writing a table. Making a row from text checks its domains, and a range's index calls its subtype_diff.
+CREATE OR REPLACE FUNCTION zoneproof.has_code(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN zoneproof.is_code((SELECT string_agg(tree, '') COLLATE "C" FROM (
+        SELECT zoneproof.planned_trees(relation)
+        UNION ALL SELECT conbin::text FROM pg_constraint WHERE conrelid = relation AND conname <> 'zoneproof_guard'
+            AND CASE conname WHEN 'zoneproof_fits' THEN zoneproof.definition(relation, conname) <> zoneproof.size_check(relation) ELSE true END
+        UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy WHERE polrelid = relation
+        UNION ALL SELECT (SELECT adbin::text FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) FROM pg_attribute WHERE attrelid = relation AND attgenerated <> ''
+        UNION ALL SELECT (SELECT string_agg(CASE WHEN ranged THEN ':rangetype ' || atttypid || ' ' ELSE (SELECT string_agg(conbin::text, '') FROM pg_constraint WHERE contypid = member) END, '')
+            FROM zoneproof.members_of(atttypid))
+        FROM pg_attribute WHERE attrelid = relation AND atttypid >= 16384) AS stored (tree)));
 END $$;
 
 -- Whether the calling role would run another's code, if it used a table that the client's statement may never have named.
@@ -163,34 +177,59 @@ BEGIN
     RETURN coalesce(pg_get_userbyid(zoneproof.owner_of(relation)) <> current_user AND zoneproof.has_code(relation), false);
 END $$;
 
--- The role that acts on a table together with its partitions and children. If they have several owners, one may have the rights of all.
-CREATE OR REPLACE FUNCTION zoneproof.owner_of_family(relation oid) RETURNS oid
+-- Whether a statement may have written a table whose owner its client doesn't trust. A client trusts the owners of what it names, and whomever their code
+-- does. Only a foreign key leads further, or our own DDL.
+CREATE OR REPLACE FUNCTION zoneproof.may_reach_strangers() RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN zoneproof.is_author() OR EXISTS (
+        SELECT FROM pg_constraint JOIN pg_class child ON child.oid = conrelid JOIN pg_class parent ON parent.oid = confrelid WHERE contype = 'f' AND child.relowner <> parent.relowner);
+END $$;
+
+-- For what follows a write or a lock of a table. That is as a rule the client's own, and must then be judged alike on every shard.
+CREATE OR REPLACE FUNCTION zoneproof.is_left_to_owner(relation oid) RETURNS boolean STABLE
+RETURN CASE WHEN zoneproof.has_strangers_code(relation) THEN zoneproof.may_reach_strangers() ELSE false END;
+
+CREATE OR REPLACE FUNCTION zoneproof.can_name(role oid, relation oid) RETURNS boolean STABLE
+RETURN (SELECT has_schema_privilege(role, relnamespace, 'USAGE') FROM pg_class WHERE oid = relation);
+
+-- Provides the runners of a role that can act on a table and on some members of its family: an owner with the rights of all.
+-- If there is none, the session's role will do for tables with no code.
+CREATE OR REPLACE FUNCTION zoneproof.role_for(relation regclass, members oid[]) RETURNS oid
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    owners constant oid[] := ARRAY(SELECT DISTINCT zoneproof.owner_of(member) FROM zoneproof.family_of(relation) AS member);
-    chosen oid := (SELECT min(one) FROM unnest(owners) AS one WHERE (SELECT bool_and(pg_has_role(one, other, 'USAGE')) FROM unnest(owners) AS other));
+    owners constant oid[] := ARRAY(SELECT DISTINCT zoneproof.owner_of(member) FROM unnest(members) AS member);
+    chosen oid := (SELECT min(one) FROM unnest(owners) AS one
+        WHERE zoneproof.can_name(one, relation) AND (SELECT bool_and(pg_has_role(one, other, 'USAGE')) FROM unnest(owners) AS other));
 BEGIN
     IF chosen IS NULL THEN
-        PERFORM zoneproof.refuse(format('%s has code, and no one role owns all partitions and children of %s', member::regclass, relation::regclass), 'Give them one owner.')
-        FROM zoneproof.family_of(relation) AS member WHERE zoneproof.has_code(member);
+        PERFORM zoneproof.refuse(format('the code of %s cannot be run as its owner', member::regclass),
+            format('Give %s and any partitions or children one owner, and grant that role USAGE on its schema.', relation))
+        FROM unnest(members) AS member WHERE zoneproof.has_code(member);
         chosen := quote_ident(session_user)::regrole;
     END IF;
     PERFORM zoneproof.provide_runners(chosen);
     RETURN chosen;
 END $$;
 
--- A query of all of a table's rows, for whoever has locked zoneproof.ddl.
+CREATE OR REPLACE FUNCTION zoneproof.owner_of_family(relation oid) RETURNS oid
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN zoneproof.role_for(relation, ARRAY(SELECT zoneproof.family_of(relation)));
+END $$;
+
+-- A query of all the rows of ONLY one table, for whoever has locked zoneproof.ddl.
 CREATE OR REPLACE FUNCTION zoneproof.inspect(relation oid, query text) RETURNS SETOF text
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     lifted constant oid[] := zoneproof.force_policies(ARRAY[relation], false);
+    role constant oid := zoneproof.role_for(relation, ARRAY[relation]);
 BEGIN
-    PERFORM zoneproof.provide_runners(zoneproof.owner_of(relation));
-    RETURN QUERY SELECT * FROM zoneproof.read_as(zoneproof.owner_of(relation), query);
+    RETURN QUERY SELECT * FROM zoneproof.read_as(role, query);
     PERFORM zoneproof.force_policies(lifted, true);
 END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.define_runner, zoneproof.make_runner, zoneproof.provide_runners, zoneproof.keep_runners, zoneproof.call_of, zoneproof.refuse_altered_runner,
-    zoneproof.act_as, zoneproof.read_as, zoneproof.force_policies, zoneproof.owner_of_family, zoneproof.inspect FROM PUBLIC;
+    zoneproof.act_as, zoneproof.read_as, zoneproof.force_policies, zoneproof.role_for, zoneproof.owner_of_family, zoneproof.inspect FROM PUBLIC;
 
 SELECT zoneproof.keep_runners();

@@ -100,11 +100,26 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.digest_query(relation regclass) RETURNS text STABLE SET search_path = pg_catalog, pg_temp
 RETURN format('SELECT concat(sum(hashtextextended(zoneproof.spell(t.*), 0))) FROM ONLY %s AS t', relation);
 
--- For zoneproof status, which compares the copies of a reference table in one cut.
-CREATE OR REPLACE FUNCTION zoneproof.digest_copy(name text) RETURNS text
+CREATE OR REPLACE FUNCTION zoneproof.digest_as_owner(name text) RETURNS text
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     relation constant regclass := (SELECT relid FROM zoneproof.placements WHERE relid = name::regclass AND copied);
 BEGIN
     RETURN (SELECT * FROM zoneproof.read_as(zoneproof.owner_for_client(name::regclass, zoneproof.client_reads_all(relation)), zoneproof.digest_query(relation)));
+END $$;
+
+-- For zoneproof status, which compares the copies of a reference table in one cut. Its caller reads one that the owner can't name,
+-- if planning folds no code. An owner that could grant itself the schema might add some meanwhile.
+CREATE OR REPLACE FUNCTION zoneproof.digest_copy(name text) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET constraint_exclusion = off SET row_security = off AS $$
+DECLARE
+    digest text;
+BEGIN
+    IF (SELECT zoneproof.can_name(relowner, c.oid) OR pg_has_role(relowner, nspowner, 'MEMBER') OR zoneproof.is_code(zoneproof.planned_trees(c.oid))
+        FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = name::regclass) IS NOT false
+    THEN
+        RETURN zoneproof.digest_as_owner(name);
+    END IF;
+    EXECUTE zoneproof.digest_query(name::regclass) INTO digest;
+    RETURN digest;
 END $$;

@@ -166,10 +166,8 @@ CREATE OR REPLACE FUNCTION zoneproof.has_rows(target regclass) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM zoneproof.table_to_place(target, NULL);
-    IF NOT EXISTS (SELECT FROM unnest(zoneproof.leaves_of(target)) AS leaf WHERE pg_relation_size(leaf) > 0) THEN
-        RETURN false;
-    END IF;
-    RETURN zoneproof.inspect(target, format('SELECT EXISTS (SELECT FROM %s)::text', target));
+    RETURN EXISTS (SELECT FROM unnest(zoneproof.leaves_of(target)) AS leaf
+        WHERE CASE WHEN pg_relation_size(leaf) > 0 THEN EXISTS (SELECT FROM zoneproof.inspect(leaf, format('SELECT NULL::text FROM ONLY %s LIMIT 1', leaf::regclass))) END);
 END $$;
 
 -- A router has moved any rows before it calls this. A row that this snapshot misses is still checked, when the guard is added.

@@ -117,7 +117,7 @@ BEGIN
             target := edit[1];
             statements := zoneproof.edit_statements(target::pg_catalog.regclass);
             beside_keys := zoneproof.update_beside_keys(target::pg_catalog.regclass);
-            strange := zoneproof.has_strangers_code(target::pg_catalog.regclass);
+            strange := zoneproof.is_left_to_owner(target::pg_catalog.regclass);
         END IF;
         IF strange THEN
             PERFORM zoneproof.continue_as_owner('repeat_edits', edit);

@@ -35,7 +35,7 @@ END;
 CREATE OR REPLACE FUNCTION zoneproof.held_rows(target pg_catalog.text, addresses pg_catalog.tid[]) RETURNS SETOF pg_catalog.text
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF zoneproof.has_strangers_code(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
+    IF zoneproof.is_left_to_owner(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
         RETURN QUERY SELECT * FROM zoneproof.continue_as_owner('held_rows', ARRAY[target, addresses::pg_catalog.text]);
     ELSE
         RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*))::pg_catalog.text
@@ -83,7 +83,7 @@ BEGIN
         WHERE e OPERATOR(pg_catalog.->>) 2 IS NOT NULL GROUP BY 1
     LOOP
         CONTINUE WHEN NOT zoneproof.is_referred(target);
-        IF zoneproof.has_strangers_code(target) THEN
+        IF zoneproof.is_left_to_owner(target) THEN
             PERFORM zoneproof.continue_as_owner('repeat_locks', ARRAY[identity, NULL, whole, at_once::pg_catalog.text])
             FROM pg_catalog.pg_identify_object('pg_catalog.pg_class'::pg_catalog.regclass, target, 0), pg_catalog.unnest(spellings) AS whole;
             CONTINUE;

@@ -121,6 +121,18 @@ BEGIN
     PERFORM zoneproof.end_own_ddl();
 END $$;
 
+-- A copy's triggers are muted by ENABLE REPLICA, so the join's session would fire just those. This spares it them, and returns the script that puts them back.
+CREATE OR REPLACE FUNCTION zoneproof.mute_copies_in_join() RETURNS text
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    reread constant text := 'UPDATE pg_catalog.pg_class SET relhastriggers = relhastriggers WHERE oid IN (SELECT relid FROM zoneproof.placements WHERE copied);';
+    muted constant oid[] := ARRAY(SELECT t.oid FROM pg_trigger t JOIN zoneproof.placements ON relid = tgrelid WHERE copied AND tgenabled = 'R');
+BEGIN
+    UPDATE pg_trigger SET tgenabled = 'D' WHERE oid = ANY (muted);
+    EXECUTE reread;
+    RETURN format('UPDATE pg_catalog.pg_trigger SET tgenabled = ''R'' WHERE oid = ANY (%L);', muted) || reread;
+END $$;
+
 -- In the JSON form of transfer's tables.
 CREATE OR REPLACE FUNCTION zoneproof.describe_copied_tables() RETURNS json
 LANGUAGE sql STABLE BEGIN ATOMIC
@@ -168,4 +180,4 @@ BEGIN
 END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.begin_own_ddl, zoneproof.end_own_ddl, zoneproof.raise_count, zoneproof.admit_shard, zoneproof.lend_schema, zoneproof.require_unjoined, zoneproof.clear_site, zoneproof.run_script,
-    zoneproof.give_extension, zoneproof.take_part, zoneproof.finish_site, zoneproof.describe_copied_tables, zoneproof.stop_draws, zoneproof.deal_sequences FROM PUBLIC;
+    zoneproof.give_extension, zoneproof.take_part, zoneproof.finish_site, zoneproof.mute_copies_in_join, zoneproof.describe_copied_tables, zoneproof.stop_draws, zoneproof.deal_sequences FROM PUBLIC;
