@@ -7,11 +7,14 @@
 **Causes.** A primary key that was added with `ONLY` to a partitioned table counted before it bound any partition. And JSON has no bounds of arrays, so the keys `{1}` and `[0:0]={1}` read the same.
 So did a null of SQL's and one of `jsonb`'s inside a key.
 
-**Fix.** A key counts once its index is valid. A key's value that JSON would blur comes as PostgreSQL's text.
+**Fix.** A key counts once its index is valid.
 
-That holds in `after` too, which there departs from `to_jsonb`. A copy files a row under the key in `after`, so to change `key` alone would leave rows that no delete finds. To refuse such
-values would stop ordinary inserts.
+**Still open.** Keys that differ only in an array's bounds, or in the kind of a nested null, read the same.
 
-**Cost.** An earlier release spells those values the old way, in the lines that it has stored or decodes. A consumer that holds such rows needs a new snapshot.
+**Failed attempt.** Such values came as PostgreSQL's text, in `key` and in `after`. An independent tester of the fixes showed that a row which was inserted before the upgrade was then deleted under another key,
+so a copy kept it for good. That hit every such row, where the bug needs two that differ in nothing else. And `after` was no longer what `to_jsonb` gives, as clients are promised. It was undone.
 
-**Tests.** `TestAKeyCountsOnlyOnceItBindsEveryPartition`, `TestNoTwoKeysReadTheSame`.
+**Not chosen.** A copy files a row under the key in `after`, so to change `key` alone would leave rows that no delete finds. To refuse such values would stop ordinary inserts.
+A cure needs a further field in the lines, which consumers would have to adopt.
+
+**Tests.** `TestAKeyCountsOnlyOnceItBindsEveryPartition` and `TestAKeyIsSpelledAsToJSONBGivesIt`. `TestNoTwoKeysReadTheSame` is expected to fail.

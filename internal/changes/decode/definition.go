@@ -110,7 +110,6 @@ func (d *definition) layout(fields []field) *layout {
 	l := &layout{name: renderString(nil, []byte(d.Name)), columns: d.Shapes.columns(fields)}
 	for _, name := range d.Key {
 		if i := slices.IndexFunc(fields, func(f field) bool { return f.Name == name }); i >= 0 {
-			l.columns[i].render = d.Shapes.keyRenderer(fields[i].Type)
 			l.key = append(l.key, l.columns[i])
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
 	"zoneproof/internal/stepwise"
 )
 
@@ -43,42 +41,6 @@ func (all shapes) renderer(oid uint32) renderer {
 		return scalars[oid]
 	}
 	return renderString
-}
-
-// blurs reports whether another value of a type could have the same JSON. That drops an array's bounds, and has one null for SQL's and its own.
-func (all shapes) blurs(oid uint32, text []byte, nested bool) (found bool) {
-	look := func(oid uint32) renderer {
-		return func(out, text []byte) []byte {
-			found = found || all.blurs(oid, text, true)
-			return out[:0]
-		}
-	}
-	switch s := all[oid]; {
-	case s.Base != 0:
-		return all.blurs(s.Base, text, nested)
-	case s.Element != 0:
-		found = bytes.HasPrefix(text, []byte("["))
-		arrayRenderer(look(s.Element), s.Delimiter)(nil, text)
-	case s.Fields != nil:
-		for i, value := range fieldsOf(text, len(s.Fields)) {
-			look(s.Fields[i].Type).nullable(nil, value)
-		}
-	}
-	return found || nested && oid == pgtype.JSONBOID && string(text) == "null"
-}
-
-// keyRenderer gives PostgreSQL's text for a value that blurs, since no two keys may read the same.
-func (all shapes) keyRenderer(oid uint32) renderer {
-	plain := all.renderer(oid)
-	if _, made := all[oid]; !made {
-		return plain
-	}
-	return func(out, text []byte) []byte {
-		if all.blurs(oid, text, false) {
-			return renderString(out, text)
-		}
-		return plain(out, text)
-	}
 }
 
 // item takes a quoted value from the front of text, or a bare one that ends before
@@ -130,15 +92,13 @@ func arrayRenderer(element renderer, delimiter string) renderer {
 
 func (all shapes) compositeRenderer(fields []field) renderer {
 	columns := all.columns(fields)
-	return func(out, text []byte) []byte { return renderObject(out, columns, fieldsOf(text, len(columns))) }
-}
-
-func fieldsOf(text []byte, count int) [][]byte {
-	values := make([][]byte, count)
-	for i := 0; i < len(values) && len(text) > 0; i++ {
-		values[i], text = item(text[1:], ",)", "")
+	return func(out, text []byte) []byte {
+		values := make([][]byte, len(columns))
+		for i := 0; i < len(values) && len(text) > 0; i++ {
+			values[i], text = item(text[1:], ",)", "")
+		}
+		return renderObject(out, columns, values)
 	}
-	return values
 }
 
 // renderHstore stands for the cast to json that the extension brings.

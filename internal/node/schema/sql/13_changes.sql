@@ -102,11 +102,7 @@ END $$;
 -- ones, as they do after a label is added to an enum, give the same JSON.
 CREATE OR REPLACE FUNCTION zoneproof.looks(facts jsonb) RETURNS jsonb
 IMMUTABLE RETURN jsonb_build_array(facts -> 'shapes', jsonb_array_length(facts -> 'columns'), ARRAY(
-    SELECT c - '{type,not_null,generated,default}'::text[]
-        -- In a key, a value that is made of others may come as text.
-        || jsonb_build_object('exact', (facts -> 'key' ? (c ->> 'name') AND facts -> 'shapes' -> (c ->> 'oid') ?| '{base,element,fields}'
-            AND (facts @? '$.shapes.*.element' OR facts @? '$.shapes.*.fields')) IS true)
-    FROM jsonb_array_elements(facts -> 'columns') AS c));
+    SELECT c - '{type,not_null,generated,default}'::text[] FROM jsonb_array_elements(facts -> 'columns') AS c));
 
 -- What a statement did to a table's stored rows. DDL on a type may lock no table, so even
 -- an empty one may be getting a row that was written under the type's old shape.
