@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/backup/restore"
 	"zoneproof/internal/backup/store"
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 )
 
 // redate gives another Latest to the first chunk that has a commit from after some time.
@@ -55,4 +56,52 @@ func TestNoRestoreStopsAtACommitThatWasDatedInTheFuture(t *testing.T) {
 
 	o.redate(began, began)
 	require.Greater(t, cut(began), without, "the seats agreed that the second note was written by then")
+}
+
+// undatePrefaces leaves the chunks as release 0.3.0 wrote them.
+func (o *original) undatePrefaces() {
+	s, _, err := store.OpenCluster(o.t.Context(), o.to)
+	require.NoError(o.t, err)
+	for _, file := range o.files("wal/*") {
+		chunk, whole := backup.ParseChunk(filepath.Base(file))
+		if !whole {
+			continue
+		}
+		name := o.head().Span.WAL(chunk.Name())
+		content, err := s.Get(o.t.Context(), name)
+		require.NoError(o.t, err)
+		preface, data, err := backup.Split(content)
+		require.NoError(o.t, err)
+		preface.After = time.Time{}
+		content, err = preface.Join(data)
+		require.NoError(o.t, err)
+		require.NoError(o.t, s.Put(o.t.Context(), name, content, 0))
+	}
+}
+
+func TestACommitThatWasDatedInThePastBarsNoEarlierMoment(t *testing.T) {
+	t.Parallel()
+	o := start(t, backup.Source{}, dev.Options{})
+	o.kept(o.write(1))
+	quiet := time.Now()
+	time.Sleep(21 * time.Second) // more than clocks may differ by
+	at := time.Now()
+	o.write(2)
+	later := o.kept(time.Now())
+	o.write(3)
+	o.kept(time.Now())
+	require.NoError(t, o.Close())
+	right, err := restore.NewPlan(t.Context(), o.to, at)
+	require.NoError(t, err)
+
+	o.redate(later, quiet)
+	plan, err := restore.NewPlan(t.Context(), o.to, at)
+	require.NoError(t, err)
+	require.Equal(t, right.Orders[0].Cut, plan.Orders[0].Cut)
+
+	o.undatePrefaces()
+	t.Run("in backups of 0.3.0", func(t *testing.T) {
+		_, err := restore.NewPlan(t.Context(), o.to, at)
+		knownbug.Expect(t, "slow-clock-barred-earlier-moments", err, "a clock of shard 0 was set back")
+	})
 }

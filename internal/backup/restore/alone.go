@@ -41,7 +41,7 @@ func PlanShard(ctx context.Context, from backup.Source, number int, at time.Time
 	if err := s.read(ctx, p.at, p.at); err != nil {
 		return nil, err
 	}
-	if err := s.requireOrder(p.at); err != nil {
+	if err := s.requireOrder(ctx, p.at); err != nil {
 		return nil, err
 	}
 	later := gather([]*excerpt{&s.excerpt}, wal.Commit, false)

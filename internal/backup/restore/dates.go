@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -29,29 +30,46 @@ func (d *dater) date(at wal.LSN, written time.Time) time.Time {
 
 // misorder looks for WAL that follows a cut, but is dated well before the moment. Times are in microseconds since 1970.
 type misorder struct {
-	// kept is the latest date within the cut, and passed the latest such beyond it.
-	kept, passed int64
+	// kept is the latest date within the cut, and passed has the early ones beyond it.
+	kept   int64
+	passed []dated
 }
 
-func (m *misorder) see(date int64, within bool, at time.Time) {
+type dated struct {
+	place wal.LSN
+	date  int64
+}
+
+func (m *misorder) see(d dated, within bool, at time.Time) {
 	if within {
-		m.kept = max(m.kept, date)
-	} else if date < at.Add(-skew).UnixMicro() {
-		m.passed = max(m.passed, date)
+		m.kept = max(m.kept, d.date)
+	} else if d.date < at.Add(-skew).UnixMicro() {
+		m.passed = append(m.passed, d)
 	}
 }
 
-// requireOrder refuses a cut that a clock may have brought about by running ahead. A date that is earlier than even
-// the cut's own is of a clock that was behind, which does no harm.
-func (s *shard) requireOrder(at time.Time) error {
+// requireOrder refuses a cut that a clock may have brought about by running ahead. A clock that was behind does no harm.
+// Its dates are known by being earlier than even the cut's own, or by a preface that shows that their WAL came later.
+func (s *shard) requireOrder(ctx context.Context, at time.Time) error {
 	for _, chunk := range s.chunks {
 		if chunk.To <= s.cut && chunk.Latest <= at.UnixMicro() || chunk.From >= s.cut {
-			s.misorder.see(chunk.Latest, chunk.To <= s.cut, at)
+			s.misorder.see(dated{chunk.From, chunk.Latest}, chunk.To <= s.cut, at)
 		}
 	}
-	if s.misorder.passed <= max(s.misorder.kept, s.head.Since.UnixMicro()) {
-		return nil
+	var cleared backup.Chunk
+	for _, early := range s.misorder.passed {
+		if early.date <= max(s.misorder.kept, s.head.Since.UnixMicro()) || cleared.From <= early.place && early.place < cleared.To {
+			continue
+		}
+		chunk, preface, err := s.chunkAt(ctx, early.place)
+		if err != nil {
+			return err
+		}
+		if preface.After.Before(at.Add(-skew)) {
+			return fmt.Errorf("%s cannot be restored: a clock of shard %d was set back, so a commit that is dated later comes before one of %s: choose a moment before that, or after both dates",
+				wire.MomentOf(at), s.number, wire.MomentOf(time.UnixMicro(early.date)))
+		}
+		cleared = chunk
 	}
-	return fmt.Errorf("%s cannot be restored: a clock of shard %d was set back, so a commit that is dated later comes before one of %s: choose a moment before that clock went wrong, or after the time that it showed",
-		wire.MomentOf(at), s.number, wire.MomentOf(time.UnixMicro(s.misorder.passed)))
+	return nil
 }
