@@ -7,6 +7,8 @@ type Consignment struct {
 	owners.Step
 	ID     uint64
 	Pieces int
+	// Version is that of the catalog, during the step.
+	Version int64
 }
 
 // These are about consignments. Their answers pass the gate, and releases before 0.3.1 refuse them.

@@ -36,5 +36,6 @@ A source with 2 GB of them takes no further step.
 
 - What was written to the rows on the target, after the step, is lost with the target's other last writes.
 - A disk that is older than the consignments still loses the rows of the earlier steps. `vouch --dry-run` names those hashes, and the target's backups have them.
-- The rows need tables with the columns that they had. If the target has lost that DDL too, it waits until an operator has repeated it. They must also pass its checks again.
+- A row whose unique value is taken is [set aside](../bugs/repeated-step-met-a-unique-value.md).
+- The rows need tables that have had [just the DDL that came before the step](../bugs/repeated-ddl-changed-moved-rows-twice.md). If the target has lost that DDL too, it waits until an operator has repeated it. They must also pass its checks again.
 - While an earlier release leads the source, or runs a router, a vouch may pass consignments over.

@@ -16,11 +16,12 @@ const (
 	lostEntriesAdvice = ", so some lookups ask every shard: unless a seat that is away returns and ends this, run zoneproof.drop_global_index and then zoneproof.global_index"
 	doubtedAdvice     = "a vouch may have lost writes, so this shard refuses to use these reference tables until zoneproof.reference_table has compared their copies: "
 	constraintsAdvice = "a vouch or a restore may have broken constraints that span shards, so run zoneproof.check_constraints on each of these tables: "
+	displacedAdvice   = "some moved rows were not taken back, since older rows have their unique values: zoneproof.displaced_rows has them, for these tables: "
 	stoppedAdvice     = "a vouch may have lost draws, so these sequences give no values until setval moves them past all that any shard or client has: "
 )
 
 // advice is what a primary has for the operator, at one version of the catalog, in one run of PostgreSQL.
-// Once the primary serves, only DDL changes it, unless it awaits a setval or an absent seat.
+// Once the primary serves, only DDL changes it, unless it awaits a setval, an absent seat or a repeated step.
 type advice struct {
 	run     context.Context
 	version uint64
@@ -42,8 +43,11 @@ func (s *Server) pollAdvice(d *duty.Duty) error {
 	if now.laterFormat, err = withOwn(s.own, d, schema.HasLaterFormat); err != nil {
 		return err
 	}
+	if now.mayEnd, err = withOwn(s.own, d, schema.DisplacedMayChange); err != nil {
+		return err
+	}
 	if now.text, err = withOwn(s.own, d, s.findAdvice); err == nil {
-		now.mayEnd = strings.HasPrefix(now.text, stoppedAdvice) || strings.Contains(now.text, lostEntriesAdvice) || strings.Contains(now.text, constraintsAdvice)
+		now.mayEnd = now.mayEnd || strings.HasPrefix(now.text, stoppedAdvice) || strings.Contains(now.text, lostEntriesAdvice) || strings.Contains(now.text, constraintsAdvice)
 		s.advice.Store(&now)
 	}
 	return err
@@ -68,6 +72,11 @@ func (s *Server) findAdvice(ctx context.Context, conn *pgconn.PgConn) (string, e
 		return "", err
 	} else if tables != "" {
 		all = append(all, constraintsAdvice+tables)
+	}
+	if tables, err = schema.DisplacedTables(ctx, conn); err != nil {
+		return "", err
+	} else if tables != "" {
+		all = append(all, displacedAdvice+tables)
 	}
 	indexes, err := schema.IndexesWithLostEntries(ctx, conn)
 	if indexes != "" {

@@ -51,7 +51,7 @@ func (p *part) consign(node Node, op wire.MoveOp, data []byte) (err error) {
 	case len(data) > 0:
 		return kept.add(node, data)
 	case p.stage == deleting:
-		return p.write(p.life, fmt.Sprintf("INSERT INTO zoneproof.consignments VALUES (zoneproof.own_tenure(), %d, '%s', %d, %d)", p.move.To, kept.id, kept.pieces, kept.bytes))
+		return p.write(p.life, fmt.Sprintf("INSERT INTO zoneproof.consignments SELECT zoneproof.own_tenure(), %d, '%s', %d, %d, version FROM zoneproof.ddl", p.move.To, kept.id, kept.pieces, kept.bytes))
 	}
 	return nil
 }
@@ -79,7 +79,7 @@ func answerConsignments(node Node, call *wire.MoveCall) (answer wire.Moved, err 
 	switch call.Op {
 	case wire.ListConsignments:
 		err = readOwn(node, &answer.Consignments, `coalesce(json_agg(json_build_object('ID', id::text::numeric, 'Pieces', pieces, 'Tenure', tenure, 'From', source, 'To', target,
-			'Slice', json_build_object('First', first, 'Last', last))), '[]') FROM zoneproof.consignments JOIN zoneproof.tenures USING (tenure, target)`)
+			'Version', version, 'Slice', json_build_object('First', first, 'Last', last))), '[]') FROM zoneproof.consignments JOIN zoneproof.tenures USING (tenure, target)`)
 	case wire.ReadPiece:
 		answer.Data, err = askOwn(node, fmt.Sprintf("SELECT data %s AND number = %d", pieces, call.Piece))
 		if err == nil && answer.Data == nil {

@@ -63,14 +63,14 @@ func (s *session) storeAgain(ctx context.Context, step wire.Consignment) error {
 	if err == nil {
 		err = json.Unmarshal(listed, &shapes)
 	}
-	t := &taker{session: s, slice: step.Slice, values: map[wire.Value]struct{}{}}
+	t := &taker{session: s, slice: step.Slice, values: map[wire.Value]struct{}{}, displaced: &displaced{step.Tenure, map[uint32]bool{}}}
 	t.find = func(number uint32) (*table, error) {
 		sent := shapes[number]
 		i := slices.IndexFunc(s.tables, func(own table) bool { return sent == shape{own.Name, own.Columns} })
 		if i < 0 {
 			return nil, lastingError(fmt.Sprintf("it has no sharded table %s (%s), so repeat the DDL that it has lost until it does", sent.Name, sent.Columns))
 		}
-		return &s.tables[i], nil
+		return &s.tables[i], s.requireAsAt(ctx, step, &s.tables[i])
 	}
 	for number := 1; number < step.Pieces && err == nil; number++ {
 		var data []byte
@@ -79,6 +79,25 @@ func (s *session) storeAgain(ctx context.Context, step wire.Consignment) error {
 		}
 	}
 	return err
+}
+
+// requireAsAt fails unless a table has had just the DDL that came before a step. Otherwise some would change the step's rows twice, or miss them.
+// Later DDL will do only if the table has had none since the doubt began.
+func (s *session) requireAsAt(ctx context.Context, step wire.Consignment, t *table) error {
+	facts, err := s.first(ctx, fmt.Sprintf(`SELECT version, EXISTS (
+		SELECT FROM zoneproof.map_doubts AS doubt, (SELECT xmin FROM pg_catalog.pg_class WHERE oid = %d UNION ALL SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = %[1]d) AS changed (author)
+		WHERE age(author) BETWEEN 0 AND age(doubt.xmin)) FROM zoneproof.ddl`, t.OID))
+	if err != nil {
+		return err
+	}
+	switch version := integer(facts[0]); {
+	case version < step.Version:
+		return lastingError(fmt.Sprintf("they moved at version %d of the catalog, and it has %d, so repeat the DDL that it has lost", step.Version, version))
+	case version > step.Version && facts[1] == "t":
+		return lastingError(fmt.Sprintf("DDL may have changed %s since they moved: to take them as they were, run UPDATE zoneproof.consignments SET version = %d WHERE version = %d AND target = %d on their source's primary",
+			t.Name, version, step.Version, step.To))
+	}
+	return nil
 }
 
 func (s *session) stagedPiece(ctx context.Context, step wire.Consignment, number int) ([]byte, error) {

@@ -26,6 +26,8 @@ type taker struct {
 	unread []byte
 	// find, if set, gives the table that a record numbers. Otherwise both shards have the same list.
 	find func(number uint32) (*table, error)
+	// displaced is set if the step is being repeated.
+	displaced *displaced
 }
 
 // put applies the records that some data completes. It returns the entries that they need outside the slice.
@@ -38,7 +40,7 @@ func (t *taker) put(ctx context.Context, data []byte) (needed []wire.Entry, err 
 		case len(alike[0].line) == 0:
 			err = t.retract(ctx, into, alike)
 		default:
-			err = t.insert(ctx, into, alike, &needed)
+			err = t.store(ctx, into, alike, &needed)
 		}
 	}
 	return needed, err
@@ -86,6 +88,9 @@ func (t *taker) insert(ctx context.Context, into *table, rows []record, needed *
 }
 
 func (t *taker) retract(ctx context.Context, from *table, rows []record) error {
+	if err := t.retractDisplaced(ctx, rows); err != nil {
+		return err
+	}
 	var places array
 	for _, r := range rows {
 		place := t.places[r.retracted]

@@ -5,6 +5,7 @@ CREATE TABLE zoneproof.consignments (
     id xid8 NOT NULL,
     pieces integer NOT NULL,
     bytes bigint NOT NULL,
+    version bigint NOT NULL, -- of the catalog
     since timestamptz NOT NULL DEFAULT clock_timestamp()
 );
 
@@ -15,4 +16,13 @@ CREATE TABLE zoneproof.consigned_pieces (
     number integer,
     data bytea COMPRESSION lz4 NOT NULL,
     PRIMARY KEY (source, id, number)
+);
+
+-- The rows that a repeated step could not store, since older ones had their unique values. Each has its table's name, and its text. An operator deletes them.
+CREATE TABLE zoneproof.displaced_rows (
+    tenure bigint,
+    number bigint,
+    name text NOT NULL,
+    line text NOT NULL,
+    PRIMARY KEY (tenure, number)
 );

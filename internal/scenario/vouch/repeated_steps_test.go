@@ -1,0 +1,73 @@
+package vouch
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// loseSteps is vouchPast for moves, which need all three seats.
+func (c *cluster) loseSteps(rows string, lose func()) {
+	saved := c.Replicas(0)[0].Name
+	c.vouchPast(rows, func(c *cluster) {
+		c.Start(saved)
+		c.WaitWhole()
+		lose()
+		c.Kill(saved)
+	})
+}
+
+func TestARepeatedStepSetsAsideARowWhoseUniqueValueIsTaken(t *testing.T) {
+	t.Parallel()
+	c, keys := fillTwoShards(t)
+	c.await("CREATE TABLE IF NOT EXISTS tickets (k bigint, seat int UNIQUE, PRIMARY KEY (k, seat))")
+	c.await("SELECT zoneproof.shard_table('tickets', 'k')")
+	c.await(fmt.Sprintf("INSERT INTO tickets VALUES (%d, 7)", keys[0]))
+	c.loseSteps("public.tickets", func() {
+		c.await("DELETE FROM tickets")
+		c.await(fmt.Sprintf("INSERT INTO tickets VALUES (%d, 6), (%[1]d, 7), (%[1]d, 8)", keys[1]))
+		c.isolate(keys[1], 0)
+	})
+	hasSeats := fmt.Sprintf("SELECT 1 / (count(*) = %%d)::int FROM tickets WHERE k = %d", keys[1])
+	c.await(fmt.Sprintf(hasSeats, 2))
+	c.awaitAdvice(`displaced_rows.*: public\.tickets`)
+	require.NoError(t, c.beneath(c.Primary(0), fmt.Sprintf("SELECT 1 / (ARRAY(SELECT line FROM zoneproof.displaced_rows) = ARRAY['(%d,7)'])::int", keys[1])))
+
+	c.await(fmt.Sprintf("DELETE FROM tickets WHERE k = %d", keys[0]))
+	c.await(fmt.Sprintf("INSERT INTO tickets VALUES (%d, 7)", keys[1]))
+	c.await("SELECT zoneproof.check_constraints('tickets')")
+	c.eventually(func() error { return c.beneath(c.Primary(0), "DELETE FROM zoneproof.displaced_rows") })
+	c.awaitAdvice("^$")
+	c.await(fmt.Sprintf(hasSeats, 3))
+}
+
+// One key moves before prices become cents, or none does, and one afterwards.
+func TestRepeatedDDLChangesNoMovedRowWrongly(t *testing.T) {
+	t.Parallel()
+	const toCents = "ALTER TABLE public.t ALTER price TYPE int USING price * 100"
+	for name, straddles := range map[string]bool{"before the step": false, "between two steps": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, keys := fillTwoShards(t)
+			c.await("ALTER TABLE t ADD IF NOT EXISTS price int DEFAULT 5")
+			var other int64
+			require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT max(k) FROM generate_series(1, 20) AS k WHERE zoneproof.shard_of(k) = 1").Scan(&other))
+			c.loseSteps("public.t WHERE price = 5", func() {
+				if straddles {
+					c.isolate(other, 0)
+				}
+				c.await(toCents)
+				c.isolate(keys[1], 0)
+			})
+			c.awaitWhy("so repeat the DDL that it has lost")
+			c.repeatDDL(toCents)
+			if straddles {
+				c.awaitWhy("DDL may have changed public.t since")
+				require.NoError(t, c.beneath(c.Primary(1), "UPDATE zoneproof.consignments SET version = (SELECT version FROM zoneproof.ddl)"))
+				c.await(fmt.Sprintf("UPDATE t SET price = 500 WHERE k = %d AND price = 5", other))
+			}
+			require.NoError(t, c.verdict("SELECT 1 / (count(*) = 20)::int FROM t WHERE price = 500"))
+		})
+	}
+}
