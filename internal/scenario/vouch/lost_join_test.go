@@ -8,7 +8,7 @@ import (
 )
 
 // loseJoin takes a shard back to before shard 2 joined, and got a key from shard 0.
-func loseJoin(t *testing.T, shard, rowsLeft int) {
+func loseJoin(t *testing.T, shard int) {
 	c, keys := fillTwoShards(t)
 	c.await("CREATE TABLE IF NOT EXISTS sold (k bigint, id bigserial); CREATE TABLE IF NOT EXISTS prices (cents int PRIMARY KEY)")
 	c.await("SELECT zoneproof.shard_table('sold', 'k')")
@@ -28,7 +28,7 @@ func loseJoin(t *testing.T, shard, rowsLeft int) {
 	})
 	c.eventually(join)
 	c.await("SELECT zoneproof.reference_table('prices')")
-	c.await(fmt.Sprintf("SELECT 1 / (count(*) = %d AND count(DISTINCT k) = %[1]d)::int FROM t, prices", rowsLeft))
+	c.await("SELECT 1 / (count(*) = 20 AND count(DISTINCT k) = 20)::int FROM t, prices")
 	sell := "INSERT INTO sold SELECT generate_series(1, 20)"
 	c.eventually(func() error {
 		if err := c.ask(sell); pgsql.State(err) != "2200H" && pgsql.State(err) != "0A000" {
@@ -44,10 +44,10 @@ func loseJoin(t *testing.T, shard, rowsLeft int) {
 
 func TestAFounderRepeatsAJoinThatItHasLost(t *testing.T) {
 	t.Parallel()
-	loseJoin(t, 0, 20)
+	loseJoin(t, 0)
 }
 
 func TestAnAddedShardRepeatsAJoinThatItHasLost(t *testing.T) {
 	t.Parallel()
-	loseJoin(t, 2, 19)
+	loseJoin(t, 2)
 }
