@@ -21,6 +21,9 @@ func (t *taker) store(ctx context.Context, into *table, rows []record, needed *[
 	if t.displaced == nil {
 		return t.insert(ctx, into, rows, needed)
 	}
+	if err := t.unforce(ctx, into.OwnerOID); err != nil { // first, so that no rollback undoes it
+		return err
+	}
 	if err := t.write(ctx, "SAVEPOINT store"); err != nil {
 		return err
 	}

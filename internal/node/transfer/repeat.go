@@ -92,7 +92,7 @@ func (s *session) requireAsAt(ctx context.Context, step wire.Consignment, t *tab
 	}
 	switch version := integer(facts[0]); {
 	case version < step.Version:
-		return lastingError(fmt.Sprintf("they moved at version %d of the catalog, and it has %d, so repeat the DDL that it has lost", step.Version, version))
+		return lastingError(fmt.Sprintf("it lacks DDL: they moved at version %d of the catalog, and it has %d, so repeat the DDL that it has lost", step.Version, version))
 	case version > step.Version && facts[1] == "t":
 		return lastingError(fmt.Sprintf("DDL may have changed %s since they moved: to take them as they were, run UPDATE zoneproof.consignments SET version = %d WHERE version = %d AND target = %d on their source's primary",
 			t.Name, version, step.Version, step.To))
