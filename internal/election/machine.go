@@ -105,6 +105,7 @@ type Machine struct {
 	target    wal.Position // reaching it proves this disk; zero until a leader sets it
 
 	pledging   pledging
+	stumbling  stumbling
 	unscrubbed bool
 	inspecting bool
 	gauges     gauges
@@ -284,7 +285,7 @@ func (m *Machine) Ended(task Task, result Result) {
 	}
 	m.needsCopy, m.resting = result == NeedsCopy || (m.needsCopy && task.Kind != Copy), task.Epoch
 	if m.phase == Leading {
-		if m.history == nil {
+		if m.noteStumble(result); m.history == nil {
 			m.benched = benchTicks << min(m.fumbles, maxColdDoublings)
 			m.fumbles++
 		} else if result == Unfit {
@@ -376,6 +377,7 @@ func (m *Machine) advance() {
 		m.proven = m.proven && !m.state.Retired
 		m.enter(Searching, Nobody)
 	}
+	m.makeWay()
 	if m.mayDecide() {
 		m.elect()
 	}

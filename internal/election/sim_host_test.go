@@ -15,6 +15,8 @@ type disk struct {
 	chartered bool
 	// slot says that the seat could continue the change stream.
 	slot bool
+	// flaw lasts until a copy.
+	flaw flaw
 }
 
 // host is a machine that holds one incarnation of a seat.
@@ -137,7 +139,7 @@ func (h *host) restartAfter(stop func(), outage millis) {
 // node is one run of the process: the model of seat.Seat.
 type node struct {
 	*host
-	bequest *record
+	bequest, instalment *record
 	// gift is the log that it was last given, and gave the last that it sent.
 	gift, gave *record
 	machine    *election.Machine
@@ -198,6 +200,7 @@ func (n *node) tick() {
 	n.machine.Tick()
 	n.examine()
 	n.keepSlot()
+	n.makeWay()
 	n.due = true
 	if n.primary != nil {
 		n.primary.tick()

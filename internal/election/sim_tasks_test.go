@@ -93,6 +93,7 @@ func (t *task) settle() {
 			t.counts.Gifts++
 			t.wrote()
 		}
+		t.takeInstalment()
 		t.bequest = nil
 		t.bequeath()
 		t.settledAt, t.unaware = t.disk.log.position(), false
@@ -202,7 +203,7 @@ func (t *task) rewind() {
 func (t *task) copy() {
 	t.fetch(election.Finished, func(log *record) {
 		t.killPostgres()
-		t.disk.log, t.disk.slot = log, false
+		t.disk.log, t.disk.slot, t.disk.flaw = log, false, flawless
 		t.counts.Copies++
 		t.wrote()
 		t.later(1, t.fail)
@@ -241,7 +242,7 @@ func (t *task) promote(at wal.Position) {
 	var attempt func()
 	attempt = t.alive(func() {
 		switch {
-		case t.pg != pg:
+		case t.pg != pg || t.disk.flaw == failsInReplay:
 			t.fail()
 		case !pg.ready:
 			t.onDisk(10, attempt)
@@ -250,6 +251,10 @@ func (t *task) promote(at wal.Position) {
 			pg.end = pg.end.extend(t.Epoch)
 			t.disk.log = pg.end
 			t.wrote()
+			if t.disk.flaw == failsOncePromoted {
+				t.later(1, t.fail)
+				return
+			}
 			history := pg.end.history()
 			t.onDisk(2, t.alive(func() { t.serve(history) }))
 		}

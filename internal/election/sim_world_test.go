@@ -50,7 +50,9 @@ type world struct {
 	// pinned says that a long transaction keeps any slot from being made.
 	pinned     bool
 	losesGifts bool
-	weather    weather
+	// instalments counts those that were taken.
+	instalments int
+	weather     weather
 	// intercept, if set, may take a heartbeat out of the network.
 	intercept func(from, to *host, deliver func()) bool
 	oracle    oracle

@@ -41,7 +41,11 @@ func (i *Instance) Dial(ctx context.Context) (net.Conn, error) {
 // Connect opens a session in Database, with params as start-up parameters.
 // Superuser's sessions ignore all defaults set for the database (see pinSettings).
 func (i *Instance) Connect(ctx context.Context, role string, params map[string]string) (*pgconn.PgConn, error) {
-	return connect(ctx, i.Dial, Database, role, params)
+	conn, err := connect(ctx, i.Dial, Database, role, params)
+	if isFaultyLogin(err) {
+		i.refused.Store(true)
+	}
+	return conn, err
 }
 
 // Connect opens a session in Database, as Superuser.

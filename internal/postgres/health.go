@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sys/unix"
@@ -85,7 +88,35 @@ func (s *Server) judgeOverruns(ctx context.Context) {
 	}
 }
 
-// Damaged reports whether a page could not be read in this run, or has failed its checksum.
+// passingRefusals are the classes of error with which a sound PostgreSQL refuses Superuser: a conflict with replay, a want of
+// connections or memory, a lock, and a start or a stop.
+var passingRefusals = []string{"40", "53", "55", "57"}
+
+func isFaultyLogin(err error) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && !slices.ContainsFunc(passingRefusals, func(class string) bool { return strings.HasPrefix(refusal.Code, class) })
+}
+
+// judgeLogins finds damage to the small files that only a new backend reads. A client's login may fail
+// through its own fault, so that only prompts some of the node's own.
+func (s *Server) judgeLogins(ctx context.Context) {
+	const unprompted, believed, patience = 20, 3, time.Second
+	if s.checks.Add(1)%unprompted != 0 && !s.instance.refused.Swap(false) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	conn, err := s.instance.Connect(ctx, Superuser, nil)
+	if err == nil {
+		_ = conn.Close(ctx)
+		s.refusals.Store(0)
+	} else if isFaultyLogin(err) && s.refusals.Add(1) == believed {
+		s.instance.ws.Log().Error("PostgreSQL refuses new sessions", "err", err)
+		s.instance.misread.Store(true)
+	}
+}
+
+// Damaged reports whether a page could not be read in this run or has failed its checksum, or whether no session can start.
 func (s *Server) Damaged(ctx context.Context) (bool, error) {
 	row, err := s.monitor.row(ctx, `SELECT greatest(
 		pg_stat_get_db_checksum_failures(0),
@@ -93,6 +124,7 @@ func (s *Server) Damaged(ctx context.Context) (bool, error) {
 	) > 0`)
 	s.instance.NoteFailure(err) // a bad page of the catalogs lets no session start
 	s.judgeOverruns(ctx)
+	s.judgeLogins(ctx)
 	if s.instance.misread.Load() {
 		return true, nil
 	}

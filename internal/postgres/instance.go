@@ -72,6 +72,8 @@ type Instance struct {
 	Retention  *retention.Retention
 	// Deferral is the one since PostgreSQL last ran, or nil.
 	Deferral *verify.Deferral
+	// Checkpoints, if set, tells of those in the log. That spares most promotions a wait for the disk.
+	Checkpoints func() wal.Checkpoints
 
 	verifier *verify.Verifier
 	ws       *workspace.Workspace
@@ -81,10 +83,13 @@ type Instance struct {
 	misread atomic.Bool
 	// overrun has the numbers of the files whose end this run has read past, until they are judged.
 	overrun sync.Map
+	// refused says that some login has met a fault, which is yet to be judged.
+	refused atomic.Bool
 
 	// A limit stays as the data has it, if that lies between least and most.
 	least, most datadir.Limits
 	wanted      datadir.Limits
+	roomier     datadir.Limits // see roomForLocks
 	slotLimit   wal.LSN
 }
 

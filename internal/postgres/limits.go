@@ -51,6 +51,21 @@ func (s *Server) Outgrown() bool {
 	return err == nil && !s.limits.Covers(required)
 }
 
+// roomForLocks doubles the table of locks after a run that ended for want of it. A promotion holds a prepared
+// transaction's locks twice for a moment, so it can need more room than the primary did. That room
+// is kept until a run is promoted or stops cleanly. Replicas follow it as they do any higher limit.
+func (i *Instance) roomForLocks() datadir.Limits {
+	const locks, mostTimes = len(datadir.LimitNames) - 1, 64
+	switch last := i.server; {
+	case last == nil || last.Err() == nil || last.promoted.Load():
+		i.roomier = datadir.Limits{}
+	case strings.Contains(last.process.Output(), "FATAL:  out of shared memory"):
+		i.roomier[locks] = min(2*last.limits[locks], mostTimes*i.most[locks])
+		i.ws.Log().Warn("PostgreSQL's recovery ran out of room for locks", datadir.LimitNames[locks], i.roomier[locks])
+	}
+	return i.roomier
+}
+
 const recoveryFile = dataDir + "/recovery.signal"
 
 // StartPromoted is Start and Promote in one, with the wanted limits even where they are

@@ -44,21 +44,29 @@ func (s *Server) promote(ctx context.Context, epoch wal.Epoch, at wal.Position) 
 	case stale:
 		return nil, ErrNeedsRestart
 	}
-	if err := s.requireReplayable(ctx, at); err != nil {
+	answers, err := s.awaitReplay(ctx, at.LSN)
+	imaged := false
+	if answers {
+		imaged, err = s.adoptLastCheckpoint(ctx, at.LSN)
+	} else if err == nil {
+		err = s.requireReplayable(ctx, at)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := s.leaveRecovery(ctx, at.Epoch, epoch); err != nil {
+	if err = s.leaveRecovery(ctx, at.Epoch, epoch); err == nil && !imaged {
+		err = s.beginOwnCheckpoint(ctx)
+	}
+	if err != nil {
 		s.Kill()
 		return nil, err
 	}
+	s.promoted.Store(true)
 	return s.checkFork(epoch, at)
 }
 
-// requireReplayable waits for replay, and checks the files of a standby that can't say how far it got.
+// requireReplayable checks the files of a standby that can't say how far it got.
 func (s *Server) requireReplayable(ctx context.Context, at wal.Position) error {
-	if confirmed, err := s.awaitReplay(ctx, at.LSN); confirmed || err != nil {
-		return err
-	}
 	redo, err := s.Redo()
 	if err == nil {
 		err = wal.Dir(s.instance.Data.WALDir()).Check(ctx, redo, at)

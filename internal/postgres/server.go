@@ -27,6 +27,9 @@ type Server struct {
 	monitor  monitor
 	done     chan struct{}
 	logged   atomic.Int64 // see NoteLogged
+	promoted atomic.Bool
+	// checks counts the calls of Damaged, and refusals its logins in a row that have met a fault.
+	checks, refusals atomic.Int32
 }
 
 // Start starts PostgreSQL, always as a standby (rule 8), and returns at once.
@@ -45,14 +48,17 @@ func (i *Instance) startStandby(ctx context.Context, args ...string) (*Server, e
 	if err := i.prepareRecovery(ctx); err != nil {
 		return nil, err
 	}
+	if err := i.Data.ClearTornMaps(ctx); err != nil {
+		i.ws.Log().Warn("cannot clear the torn pages of maps", "err", err)
+	}
 	required, err := i.Data.RequiredLimits()
-	if err = errors.Join(err, i.ws.WriteFile(standbyFile, "")); err != nil {
+	if err = errors.Join(err, i.Data.RequireOwnWAL(), i.ws.WriteFile(standbyFile, "")); err != nil {
 		return nil, err
 	}
 	if i.Data.Doubted() {
 		args = slices.Concat(args, withoutVacuum)
 	}
-	return i.launch(dataDir, i.wanted.Max(required), args...)
+	return i.launch(dataDir, i.wanted.Max(required).Max(i.roomForLocks()), args...)
 }
 
 func (i *Instance) prepareRecovery(ctx context.Context) error {

@@ -35,3 +35,30 @@ func (r *Record) nextXID() uint64 {
 	}
 	return 0
 }
+
+// Checkpoints knows the last two checkpoints' records in a stretch of log with no gap.
+type Checkpoints struct {
+	from, to       LSN
+	last, previous LSN
+}
+
+// Note takes each record in turn. One that is not the next begins a new stretch.
+func (c *Checkpoints) Note(r *Record) {
+	if !r.Follows(c.to) {
+		*c = Checkpoints{from: r.Start}
+	}
+	if c.to = r.End; r.isCheckpoint() {
+		c.last, c.previous = r.Start, c.last
+	}
+}
+
+// After counts those that follow one record's start, in a log that reaches end. Two stands for more as well, and for an unknown number.
+func (c Checkpoints) After(record, end LSN) int {
+	switch {
+	case c.from > record || c.to != end || c.previous > record:
+		return 2
+	case c.last > record:
+		return 1
+	}
+	return 0
+}

@@ -7,6 +7,8 @@ type Tap struct {
 	mu    sync.Mutex
 	last  LSN
 	visit func(*Record)
+
+	checkpoints Checkpoints
 }
 
 // Show takes a record whose Scanner has kept all of it.
@@ -16,9 +18,17 @@ func (t *Tap) Show(r *Record) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.checkpoints.Note(r)
 	if t.last = r.End; t.visit != nil {
 		t.visit(r)
 	}
+}
+
+// Checkpoints are those that it has been shown.
+func (t *Tap) Checkpoints() Checkpoints {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.checkpoints
 }
 
 // Watch has begin make a watcher of all that is shown after some position. That must not block.

@@ -1,18 +1,16 @@
-# A killed primary's replay panicked on invalid pages (open)
+# A killed primary's replay panicked on invalid pages
 
-**How it showed.** `dev chaos --door --seed 6102 --rate 200 --duration 12m` failed on 63d4384. Node 1c logged `PANIC: WAL contains references to invalid pages`, which breaks J4.
+**Found by** `dev chaos --door --seed 6102`, once. An independent tester of the core later staged it in two ways, and showed that it can stop a shard.
 
-| Seconds before the panic | Node 1c |
-|---|---|
-| 77 to 70 | Was rewound, and then followed three epochs in turn |
-| 52 | Was killed |
-| 47 | Had restarted, become the primary, and passed a scrub |
-| 29 to 27 | Had a stalled disk |
-| 14 | Was killed with its zone |
-| 1.6 | Was started, and began a copy before the panic |
+**How it showed.** `PANIC: WAL contains references to invalid pages`, at each start of a seat that had crashed as the primary. After a reboot of all machines that seat had the most WAL, and won every election.
 
-It was a replica again 1.6 s after the panic. The run reported no loss or wrong answer.
+**Cause.** Until a new primary's first checkpoint ends, `pg_control` keeps the promotion as its minimum recovery point. Restarted as a standby, it counted as consistent from there. A record with no image, for a file that was dropped later, was then fatal.
+A hash index's vacuum writes such records, and so did [any change after some promotions](no-page-images-after-a-promotion.md).
 
-**Cause.** Not found. The panic came from the old data, which was deleted once the shard was whole. Moves were building and dropping indexes throughout the run. Nobody has tried what a shard does if it needs such a seat to lead.
+**Wrong guesses.** The first search blamed index builds and stalled disks, and 20 kills under those showed nothing. The chaos run's data was not kept, so that it had this cause is likely, not proved.
 
-**Test.** None.
+**Fix.** Before such data starts, the node raises that point to the end of its log. A winner that still fails [makes way](../decisions/promotions.md).
+
+**Cost.** One sync at the start.
+
+**Test.** `TestAPrimaryThatCrashesBeforeItsFirstCheckpointReplaysPastADrop`.

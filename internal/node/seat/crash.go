@@ -3,6 +3,7 @@ package seat
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"time"
 
@@ -81,18 +82,28 @@ func bequeath(ctx context.Context, s *Seat, end wal.Position) error {
 	return ctx.Err()
 }
 
-// ServeBequest is the link.Handler for bequest.Purpose. The seat settles anew, and takes the WAL before it reads its position (rule 5).
+// ServeBequest is the link.Handler for bequest.Purpose.
 func (s *Seat) ServeBequest(ctx context.Context, conn net.Conn, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, heirPatience)
+	defer cancel()
+	return serveGiver(ctx, s, conn, name, bequest.Take, (*election.Machine).Inherits)
+}
+
+// serveGiver has the seat settle anew, and take the WAL before it reads its position (rule 5).
+func serveGiver(ctx context.Context, s *Seat, conn net.Conn, name string,
+	take func(io.ReadWriter, func(wal.Position) wal.Position) (*bequest.Bequest, error),
+	holds func(*election.Machine, election.Seat, wal.Position) (held wal.Position, decided bool),
+) error {
 	giver, err := s.peers.named(name)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, heirPatience)
-	defer cancel()
 	defer link.CloseWith(ctx, conn)()
-	left, err := bequest.Take(conn, func(offered wal.Position) (held wal.Position) {
+	left, err := take(conn, func(offered wal.Position) (held wal.Position) {
+		ctx, cancel := context.WithTimeout(ctx, heirPatience)
+		defer cancel()
 		for decided := false; !decided && chans.Sleep(ctx, heirPoll); {
-			s.step(func(m *election.Machine) { held, decided = m.Inherits(giver, offered) })
+			s.step(func(m *election.Machine) { held, decided = holds(m, giver, offered) })
 		}
 		return held
 	})
@@ -115,7 +126,19 @@ func inherit(ctx context.Context, s *Seat, end wal.Position) bool {
 	if left == nil || running == nil {
 		return false
 	}
-	s.log.Info("taking the crashed primary's last WAL", "after", end, "err", left.AddTo(s.postgres.Data, end))
+	var err error
+	if left.Epoch != end.Epoch {
+		s.runner.StopStandby(ctx)
+		err = errors.Join(s.ledger.NoteFollowed(left.Epoch), s.postgres.Data.PrepareRecovery(ctx))
+	}
+	if err == nil {
+		err = left.AddTo(s.postgres.Data, end)
+	}
+	s.log.Info("taking the last WAL of a seat that cannot lead", "after", end, "epoch", left.Epoch, "err", err)
+	if err != nil || left.Epoch != end.Epoch {
+		s.runner.Kill() // a start sets aside what is half written
+		return true
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), heirPatience/3)
 	defer cancel()
 	rereadLog(ctx, running)

@@ -173,6 +173,11 @@ func (s *Seat) survey(ctx context.Context, task election.Task) (verify.Survey, e
 		}
 		err = fmt.Errorf("%w: its WAL has no record of any epoch", verify.ErrUnusable)
 	}
+	if end := s.unreadable.Load(); err == nil && end != nil && *end == survey.Position {
+		s.runner.Kill()
+		err = fmt.Errorf("%w: the WAL that only this seat has is damaged", verify.ErrUnusable)
+		err = errors.Join(err, s.postgres.Data.Doubt()) // its pages may owe to that WAL
+	}
 	if err == nil && survey.Position != (wal.Position{}) {
 		err = s.examineLog(ctx, survey.Position)
 	}

@@ -25,10 +25,10 @@ type readings struct {
 	run context.Context
 }
 
-// readCatalog reads only what has changed, if that is enough.
+// readCatalog reads only what has changed, if that is enough. It takes as long as it must, since no router serves without the result.
 func (s *Server) readCatalog(d *duty.Duty) (*catalog.Catalog, error) {
 	last := &s.readings
-	read, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Catalog, error) {
+	read, err := withOwnUntil(d.Postgres, s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Catalog, error) {
 		if last.run == d.Postgres && last.whole.TakesChanges() {
 			switch change, err := schema.ReadCatalogChange(ctx, conn, last.whole.Version); {
 			case err != nil:
@@ -73,7 +73,7 @@ func (s *Server) changeSince(ctx context.Context, d *duty.Duty, since, version u
 		return vetted(ctx, d, last.change)
 	}
 	defer s.readingCatalog.Release(1)
-	change, err := withOwn(s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Change, error) {
+	change, err := withOwnUntil(d.Postgres, s.own, d, func(ctx context.Context, conn *pgconn.PgConn) (*catalog.Change, error) {
 		return schema.ReadCatalogChange(ctx, conn, since)
 	})
 	if change == nil {

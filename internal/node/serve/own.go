@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"errors"
+	"reflect"
 	"sync"
 	"time"
 
@@ -13,6 +15,8 @@ import (
 
 const (
 	ownTimeout = 10 * time.Second
+	// mostOverruns bounds the doubling of that.
+	mostOverruns = 8
 	// keptOwn is how many of its own connections a quiet node keeps.
 	keptOwn = 1
 )
@@ -22,9 +26,12 @@ const (
 type ownPool struct {
 	postgres Postgres
 	places   chan struct{}
+	timeout  time.Duration
 
 	mu   sync.Mutex
 	idle []ownConn // the longest idle first
+	// overruns counts the times that each function has run out of time since it was last quick.
+	overruns map[uintptr]int
 }
 
 type ownConn struct {
@@ -34,16 +41,34 @@ type ownConn struct {
 }
 
 func newOwnPool(postgres Postgres) *ownPool {
-	return &ownPool{postgres: postgres, places: make(chan struct{}, OwnBackends)}
+	return &ownPool{postgres: postgres, places: make(chan struct{}, OwnBackends), timeout: ownTimeout, overruns: map[uintptr]int{}}
 }
 
-// withOwn runs work on one of the node's connections to the duty's PostgreSQL.
+// withOwn runs work on one of the node's connections to the duty's PostgreSQL. Much of that grows with the
+// schema or the data, so work that runs out of time gets twice as much at its next try.
 func withOwn[T any](o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
 	if d.Postgres == nil {
 		return result, duty.ErrEnded
 	}
-	ctx, cancel := context.WithTimeout(d.Postgres, ownTimeout)
+	kind, began := reflect.ValueOf(work).Pointer(), time.Now()
+	o.mu.Lock()
+	overruns := o.overruns[kind]
+	o.mu.Unlock()
+	ctx, cancel := context.WithTimeout(d.Postgres, o.timeout<<overruns)
 	defer cancel()
+	result, err = withOwnUntil(ctx, o, d, work)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		o.overruns[kind] = min(overruns+1, mostOverruns)
+	} else if err == nil && time.Since(began) < o.timeout {
+		delete(o.overruns, kind)
+	}
+	return result, err
+}
+
+// withOwnUntil sets no time limit. Its context must end with the duty's PostgreSQL.
+func withOwnUntil[T any](ctx context.Context, o *ownPool, d *duty.Duty, work func(context.Context, *pgconn.PgConn) (T, error)) (result T, err error) {
 	select {
 	case o.places <- struct{}{}:
 		defer func() { <-o.places }()

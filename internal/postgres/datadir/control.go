@@ -19,7 +19,7 @@ import (
 type Control struct {
 	// System identifies the founding from which the data descends.
 	System uint64
-	// CrashedAsPrimary says that a primary did not shut down, and that no standby has replayed all its WAL since.
+	// CrashedAsPrimary says that a primary did not shut down, and that no standby has started on its data since.
 	CrashedAsPrimary bool
 	// StoppedAsPrimary says that the WAL ends with a shutdown checkpoint of this data.
 	StoppedAsPrimary bool
@@ -159,10 +159,21 @@ func (d Dir) editControl(edit func([]byte)) error {
 	}
 	edit(data)
 	binary.NativeEndian.PutUint32(data[checksumAt:], crc32.Checksum(data[:checksumAt], crc32.MakeTable(crc32.Castagnoli)))
-	return d.ws.WriteFile(name, string(data))
+	return workspace.Overwrite(d.ws.Path(name), 0, data[:checksumAt+4]) // one sector, so no crash tears it
 }
 
-// RequireWAL keeps the data from counting as consistent until replay has reached a position. It syncs nothing.
+// RequireOwnWAL has a crashed primary replay all its log before it counts as consistent, since its files may owe to any of that.
+// Until its first checkpoint ends, pg_control asks only for the WAL up to its promotion. Replay would then panic
+// at a later record whose file has since been dropped.
+func (d Dir) RequireOwnWAL() error {
+	control, end, err := d.ControlAndEnd()
+	if err != nil || !control.CrashedAsPrimary || d.HasBackupLabel() || !control.ConsistentAt(end) {
+		return err
+	}
+	return d.RequireWAL(end)
+}
+
+// RequireWAL keeps the data from counting as consistent until replay has reached a position.
 func (d Dir) RequireWAL(at wal.Position) error {
 	return d.editControl(func(control []byte) {
 		binary.NativeEndian.PutUint64(control[minRecoveryAt:], uint64(at.LSN))
@@ -170,7 +181,7 @@ func (d Dir) RequireWAL(at wal.Position) error {
 	})
 }
 
-// Label makes files that were read from running seats a base backup. Its replay starts at a checkpoint, and must reach end. It syncs nothing.
+// Label makes files that were read from running seats a base backup. Its replay starts at a checkpoint, and must reach end. The caller syncs.
 // It passes for a standby's, whose end pg_control gives. A primary's would need a record from a session that had lasted throughout.
 func (d Dir) Label(start wal.Position, checkpoint wal.LSN, end wal.Position) error {
 	const inArchiveRecovery = 5
@@ -182,7 +193,7 @@ func (d Dir) Label(start wal.Position, checkpoint wal.LSN, end wal.Position) err
 	)
 }
 
-// ResetTimeline takes pg_control back to wal.FoundingEpoch, and gives it a new System if asked. It syncs nothing.
+// ResetTimeline takes pg_control back to wal.FoundingEpoch, and gives it a new System if asked.
 func (d Dir) ResetTimeline(newSystem bool) error {
 	const previousTimelineAt = checkpointTimelineAt + 4
 	return d.editControl(func(control []byte) {

@@ -51,6 +51,8 @@ type catalogs struct {
 	doubts atomic.Uint64
 	// trusted is the last one that a node has given, with the doubts from before it was asked for.
 	trusted atomic.Pointer[trustedCatalog]
+	// overruns counts the fetches that have run out of time since one succeeded.
+	overruns atomic.Int32
 	// news wakes followCatalog.
 	news    chan struct{}
 	fetches singleflight.Group
@@ -160,9 +162,7 @@ func (f *Fleet) LatestCatalog(ctx context.Context) *catalog.Catalog {
 // result may still be no newer: the shard may be behind, or may not have answered.
 func (f *Fleet) CatalogAfter(ctx context.Context, shard int, stale uint64) *catalog.Catalog {
 	fetch := func() (any, error) {
-		ctx, cancel := context.WithTimeout(f.life, f.fetchLimit())
-		defer cancel()
-		return nil, f.catalogs.fetchFrom(ctx, f.shard(shard), 0)
+		return nil, f.catalogs.inTime(f.life, func(ctx context.Context) error { return f.catalogs.fetchFrom(ctx, f.shard(shard), 0) })
 	}
 	// Callers share a fetch. The first may have begun too early; the second can't have.
 	for range 2 {
@@ -183,11 +183,22 @@ func (f *Fleet) CatalogAfter(ctx context.Context, shard int, stale uint64) *cata
 	return f.Catalog()
 }
 
-func (f *Fleet) fetchLimit() time.Duration {
-	if held := f.Catalog(); held != nil {
-		return fetchTimeout + time.Duration(len(held.Relations))*fetchPerRelation
+// inTime limits a fetch. The catalog may be far larger than the one held, so each that runs out of time doubles the next one's.
+func (c *catalogs) inTime(ctx context.Context, fetch func(context.Context) error) error {
+	const mostOverruns = 6
+	limit, overruns := fetchTimeout, c.overruns.Load()
+	if held := c.held.Load().catalog; held != nil {
+		limit += time.Duration(len(held.Relations)) * fetchPerRelation
 	}
-	return fetchTimeout
+	ctx, cancel := context.WithTimeout(ctx, limit<<overruns)
+	defer cancel()
+	err := fetch(ctx)
+	if err == nil {
+		c.overruns.Store(0)
+	} else if ctx.Err() != nil {
+		c.overruns.Store(min(overruns+1, mostOverruns))
+	}
+	return err
 }
 
 // followCatalog fetches the first catalog, and each that a node announces.
@@ -219,9 +230,9 @@ func (f *Fleet) fetchCatalog(ctx context.Context, doubted bool) bool {
 	if l == nil {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.fetchLimit())
-	defer cancel()
-	return f.catalogs.fetch(0, func(call wire.Call) (wire.Answer, error) { return l.call(ctx, call, nil) }) == nil
+	return f.catalogs.inTime(ctx, func(ctx context.Context) error {
+		return f.catalogs.fetch(0, func(call wire.Call) (wire.Answer, error) { return l.call(ctx, call, nil) })
+	}) == nil
 }
 
 // catalogSource picks at random among the nodes that serve reads and have a newer

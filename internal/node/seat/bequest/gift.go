@@ -28,15 +28,23 @@ func Wrap(data datadir.Dir, gift election.Gift) (*Parcel, error) {
 	return p, err
 }
 
-// Open verifies every record, since a bad one would leave a hole in a running standby's log.
+// Open takes a gift.
 func (p *Parcel) Open() (*Bequest, error) {
+	if err := check(p.After, p.End); err != nil {
+		return nil, err
+	}
+	return p.verify()
+}
+
+// verify checks every record, since a bad one would leave a hole in a running standby's log.
+func (p *Parcel) verify() (*Bequest, error) {
 	var end wal.LSN
 	scanner, err := wal.NewScanner(p.from())
-	if err = errors.Join(err, check(p.After, p.End)); err == nil {
+	if err == nil {
 		err = scanner.Feed(p.WAL, func(record *wal.Record) { end = record.End })
 	}
 	if err != nil || end != p.End.LSN || scanner.At() != end {
 		return nil, errors.Join(err, fmt.Errorf("its records do not end at %s", p.End))
 	}
-	return &Bequest{after: p.After, from: p.from(), data: p.WAL}, nil
+	return &Bequest{Epoch: p.End.Epoch, after: p.After, from: p.from(), data: p.WAL}, nil
 }

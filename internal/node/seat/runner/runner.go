@@ -20,7 +20,7 @@ import (
 
 const (
 	shutdownPatience = 5 * time.Second
-	// A PostgreSQL that exits sooner than this after its start did not get going.
+	// A PostgreSQL that exits sooner than this after its start did not get going. Nor did one that has yet to ask for WAL.
 	earlyExit = 10 * time.Second
 	// A standby that keeps exiting has data that PostgreSQL can't recover.
 	maxEarlyExits = 3
@@ -63,10 +63,10 @@ type Run struct {
 	cancel  context.CancelFunc
 	// walreceivers delivers PostgreSQL's requests for WAL. Until one is taken it
 	// waits, which spares the pause between two attempts.
-	walreceivers chan *net.UnixConn
-	asking       atomic.Bool
-	helpers      sync.WaitGroup
-	started      time.Time
+	walreceivers  chan *net.UnixConn
+	asking, asked atomic.Bool
+	helpers       sync.WaitGroup
+	started       time.Time
 	// Promoting is set before a promotion is tried.
 	Promoting bool
 	// Lengthened says that its log has taken a gift.
@@ -133,6 +133,7 @@ func (r *Run) acceptWalreceivers(listener net.Listener) {
 			continue
 		}
 		r.asking.Store(true)
+		r.asked.Store(true)
 		select {
 		case r.walreceivers <- conn.(*net.UnixConn):
 			r.asking.Store(false)
@@ -156,7 +157,7 @@ func (r *Run) Within(ctx context.Context) (context.Context, context.CancelCauseF
 func (s *Runner) ExplainExit() error {
 	r := s.run
 	s.Kill()
-	if s.earlyExits++; time.Since(r.started) > earlyExit || r.Outgrown() || s.seat.LacksRoom() {
+	if s.earlyExits++; time.Since(r.started) > earlyExit && r.asked.Load() || r.Outgrown() || s.seat.LacksRoom() {
 		s.earlyExits = 0
 	}
 	err := fmt.Errorf("%w: %w", workspace.ErrExited, r.Err())

@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/wal"
+)
+
+// Replay mends a torn page from the image that comes with its first change after a checkpoint. A promoted
+// standby reckons that from the last restartpoint that it has begun, while its peers may replay from
+// a later checkpoint. So a winner first begins the restartpoint of its log's last one. See journal/decisions/promotions.md.
+
+// ErrFlushing is the error of a promotion that ran out of time in that wait. The standby is sound, and should be left to go on.
+var ErrFlushing = errors.New("PostgreSQL is still writing the pages of an earlier checkpoint")
+
+// adoptLastCheckpoint is for a standby that has replayed its log. It reports false if that takes no new session, as under a lock on a catalog.
+func (s *Server) adoptLastCheckpoint(ctx context.Context, end wal.LSN) (adopted bool, _ error) {
+	const patience = time.Second
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if s.hasAdopted(brief, end) {
+		return true, nil
+	}
+	conn, err := s.instance.Connect(brief, Superuser, nil)
+	if err != nil {
+		if brief.Err() != nil {
+			err = ctx.Err()
+		}
+		return false, err
+	}
+	if err = s.beginCheckpoint(ctx, conn); err != nil && ctx.Err() != nil {
+		err = errors.Join(ErrFlushing, err)
+	}
+	return err == nil, err
+}
+
+// hasAdopted errs towards no. A restartpoint is of a later checkpoint than pg_control's, so if the log has only one of those, it is of that.
+func (s *Server) hasAdopted(ctx context.Context, end wal.LSN) bool {
+	control, err := s.instance.Data.Control()
+	if err != nil || s.instance.Checkpoints == nil {
+		return false
+	}
+	if later := s.instance.Checkpoints().After(control.Checkpoint.LSN, end); later != 1 {
+		return later == 0
+	}
+	running, _ := s.anyProcess(ctx, "wait_event = 'CheckpointWriteDelay'")
+	return running
+}
+
+func (s *Server) anyProcess(ctx context.Context, condition string) (bool, error) {
+	row, err := s.monitor.row(ctx, "SELECT EXISTS (SELECT FROM pg_catalog.pg_stat_get_activity(NULL) WHERE "+condition+")")
+	return err == nil && string(row[0]) == "t", err
+}
+
+// beginOwnCheckpoint follows a promotion that could adopt none, before any client writes.
+func (s *Server) beginOwnCheckpoint(ctx context.Context) error {
+	conn, err := s.instance.Connect(ctx, Superuser, nil)
+	if err != nil {
+		return err
+	}
+	return s.beginCheckpoint(ctx, conn)
+}
+
+// beginCheckpoint hurries any that is running, and returns once the next has fixed where its replay starts. It closes the session.
+// The checkpointer does that after it has taken up the request, and before it touches a file.
+func (s *Server) beginCheckpoint(ctx context.Context, conn *pgconn.PgConn) error {
+	signs := []string{
+		fmt.Sprintf("pid = %d AND wait_event = 'CheckpointDone'", conn.PID()),
+		"backend_type = 'checkpointer' AND wait_event_type = 'IO'",
+	}
+	asking, hangUp := context.WithCancel(ctx)
+	ended := make(chan struct{})
+	var failure error
+	go func() {
+		defer close(ended)
+		failure = conn.Exec(asking, "CHECKPOINT").Close()
+		_ = conn.Close(asking)
+	}()
+	defer func() {
+		hangUp()
+		<-ended
+	}()
+	return s.process.Poll(ctx, func() (bool, error) {
+		select {
+		case <-ended:
+			return true, failure
+		default:
+		}
+		seen, err := s.anyProcess(ctx, signs[0])
+		if seen {
+			signs = signs[1:]
+		}
+		return len(signs) == 0, err
+	})
+}

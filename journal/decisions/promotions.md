@@ -1,0 +1,44 @@
+# Promotions that fail, and the images that follow one
+
+## A winner that can't lead
+
+**Problem.** After a reboot of all machines, or with a zone down, only the seat with the most WAL can win. If its PostgreSQL can't be promoted, the shard stopped for good, although another seat was sound.
+
+| Option | Result |
+|---|---|
+| Let that seat vote as if it were empty | It loses writes if a peer's disk is old, though the WAL is at hand. It is no help with a zone down. |
+| Use the [bequest](reboots.md) as it was | That covers 64 MB of one epoch. A promotion that fails late begins a new epoch at each try. |
+| **Give the whole rest of the log, in instalments** | Chosen. |
+
+A seat **stumbles** when its Lead task ends by itself before the promotion, or within 10 s of the win. After two in a row it offers its log to each searching peer that is behind.
+It doesn't stand for 3 s, nor while a peer's log grows. An instalment is about 4 MB of whole records of one epoch. Once level, the peer can win by the usual rules. The giver follows it, and takes a copy if its data is at fault.
+
+**Proof.** No rule of voting changes. Rule 6 needs two things of each log: that it has all that its seat has acknowledged, and that it is a prefix of the log of the primary of its last record's epoch.
+
+- The heir's log only grows, so the first holds.
+- The giver's log has the second property, and so has each prefix of it that ends with a record. The heir's becomes such a prefix: the giver's history contains the heir's position, their eras agree at both ends, the bytes of the heir's last page are the same, and every record passes its checksum.
+- The heir takes an instalment only in a Settle task, before it reads its position (rule 5), and takes no epoch above its saved one. It acknowledges none of it.
+- The giver offers only a settled position, so rule 26 has cleared that WAL.
+- A crash leaves whole records, a tail that the next start sets aside, or a timeline with no record, which that start deletes.
+
+If the WAL that neither peer has is itself damaged, nobody can ever lead with it. The seat's disk has then lost data, and it counts as empty under rule 10. It does that only while both peers are present with data.
+An acknowledged write is on one of those two, unless a second disk has lost data as well.
+
+`TestAWinnerThatCannotLeadMakesWay` and `TestInstalmentsLoseNoWriteInAStorm` cover this in the simulation.
+
+**What stays.** With the third seat down, the shard still waits for it if the heir's log has diverged or is doubted, or if the giver no longer has the WAL that the heir lacks.
+
+## Page images after a promotion
+
+PostgreSQL logs a page whole if its LSN is no later than the redo point that it has in memory. A standby moves that only when it begins a restartpoint. So a promoted one logged no images for a checkpoint whose restartpoint it had not begun, though its peers might replay from there.
+
+Now a winner leaves recovery only once one of these holds:
+
+1. `pg_control` names the log's last checkpoint.
+2. The log has just one later checkpoint, and a restartpoint is running. That can be of no other.
+3. It has asked for a restartpoint, and has seen that end, or has seen the checkpointer take up the request and then wait for a file. `CreateRestartPoint` moves the redo point before it touches any.
+
+The first two cost nothing, and are usual after a crash. The third is usual in a planned failover, and first finishes any older restartpoint at full speed. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
+
+**What stays.** A standby that takes no session can't be asked. It begins a checkpoint just after its promotion, before any client writes, so only PostgreSQL's own changes in that moment may lack an image.
+Earlier releases' WAL has no such guarantee. So copies and backups must not assume an image across a fork.
