@@ -531,3 +531,30 @@ One reboots a zone's nodes while another zone is down, and failed in both passes
 - **Held** on both: H23, H24, M1 to M3, N10 and W23.
 - **A20** has no verdict of its own, since a client's record doesn't show gifts.
 - **The other rows** were not staged again, for lack of time, except as far as the cases cover them. Their verdicts and reasons are the tenth check's, from before the work on speed, joins, spanning constraints and sourced writes.
+
+## A twelfth tester's check, on release 0.3.0
+
+A model that wrote none of the product checked 253 promises, from a list that a reviewer had drawn from the brief and the manual. **80 held, 97 were broken, and 76 were not checked.**
+"Broken" rests on one of its seven new bugs, or on a known bug's script that it ran again. All ran on 4 overloaded cores.
+
+| Faults | Transactions | Result |
+|---|---|---|
+| Kills, pauses and cuts, with moves and a join | 45,164 | Nothing broke. The checker found 58 of 59 planted lies |
+| Power cuts and vouches, in two runs | 35,734 | Two bugs of the change stream. The checker was blind after those, but the tables had lost nothing |
+| Wrong clocks, with other faults | 66,162 | Moving sessions were closed, and `now()` fell |
+| Disks' faults, with backups and four restores | 21,694 | Each restore was right |
+| Power cuts with torn pages, on ext4 and XFS | 11,970 | Nothing broke |
+
+Staged cases found the other four: torn pages and torn maps stopped a shard, and a clock's jump harmed restores and the change log.
+
+### Testers of the fixes
+
+Each batch of fixes for 0.3.1 went to a model that had not written it. They also judged each check that had been changed.
+
+| Change | Verdict |
+|---|---|
+| A case of three old disks under backups was staged in two new ways, since the shard now refuses the first | As strict |
+| A case of a snapshot that never begins got more load and less time | As strict. It shows the bug on 0.3.0 |
+| The tests of snapshots, of vouches and of announced catalogs were adapted | As strict, or stricter |
+| A statement left a test of sourced writes | Weaker. It was put back |
+| A door's test took any notice for one with 55000 | Weaker. It checks the code again |

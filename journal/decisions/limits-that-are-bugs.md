@@ -1,0 +1,24 @@
+# Limits that are bugs
+
+**Problem.** A review of release 0.3.0 counted as a bug each documented limit that can lose data or give a wrong answer. Release 0.3.1 fixed some, and gave others a test that is expected to fail. Those have their entries in [bugs/](../bugs).
+
+These are the rest. They stay open, and have no such test. No fix was tried, for want of time, unless a row says so.
+
+| It takes | Then | More |
+|---|---|---|
+| A disk that loses a write, with no checksums in the file system | Queries read the old page until a scrub finds it. If the page was not locked in memory, it may never be found | [Lost writes](../bugs/lost-writes-that-no-ledger-sees.md) |
+| Seats whose pages differ | The next write replaces the page on all, perhaps the only right one | [Comparison](../bugs/comparison-erased-the-only-right-page.md) |
+| A consumer that is a day behind, or has another shard's position | It misses changes, and in the second case not always with an error | [The stream's limits](stream-limits.md) has what was weighed |
+| A resumed `load`, after a table was emptied and refilled | It skips that table's rows | [Resumed loads](../bugs/resumed-load-skips-truncated-rows.md) |
+| Two concurrent commits | A primary, a replica and the stream can show them in different orders | [Replicas' order](replica-order.md) |
+| A block or cursor on a replica | Its snapshot grows older than 5 s | |
+| A fenced primary | A transaction that has written can read stale rows. Only its `COMMIT` fails | |
+| Several routers | Serials fall between them, so a reader of `id > last` misses rows | [Sequences](sequences-keep-level.md) |
+| A write that reads from other shards | A `BEFORE` trigger can fire fewer times, and draws come in another order | |
+| A vouch that loses writes | Some sequences repeat values, and a reference table's lost cascade is never found | [Sequences](../bugs/vouch-sets-sequences-back.md), [reference tables](../bugs/vouch-splits-reference-table.md) |
+| A restore | It can have the later of two transactions without the earlier, and tears one if clocks differed by over 20 s | [Backups](backups.md) |
+| An `oid` column | Dumps, loads and the stream carry each shard's own numbers | [OIDs](../bugs/unseen-oids-and-binary-cursors.md) |
+| An update of ICU or libc | A refresh checks no foreign key under a nondeterministic collation, range of text or nested domain | [Libraries](library-versions.md) |
+| A silent or replaced router | `pg_stat_activity` leaves out its clients | [Replaced routers](../bugs/replaced-routers-sessions.md) |
+
+The fixes of 0.3.1 also leave narrower gaps that have no test. [Which pages a seat keeps](pages.md) and [whose rights code runs with](whose-rights.md) describe them.
