@@ -9,7 +9,7 @@
 **Fix.** Such an update also reports what the index read of the old row. If another shard has stored that key, the router asks whether the old row was in the index and the new one is, and then refuses the statement like any swap.
 Refusing without those questions would have stopped an `UPDATE` that picks one of several bids for a seat.
 
-**Cost.** Handing a key from one shard's row to another's in one statement gets 0A000, where PostgreSQL's answer depends on its order. An old row is taken to have been in the index if
-the condition reads a type such as `jsonb`, or the table has another role's code.
+**Cost.** Handing a key from one shard's row to another's in one statement gets 0A000, where PostgreSQL's answer depends on its order. So does a function that frees it first.
+The first fix [refused harmless updates](update-under-a-partial-index-is-refused.md), and [some swaps still pass](unseen-swap-under-partial-indexes.md).
 
 **Test.** `passed keys`, in `TestSpanningConstraints`.

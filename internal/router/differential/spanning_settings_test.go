@@ -59,6 +59,24 @@ func testKeysPassedUnderPartialIndexes(t *testing.T, s servers) {
 		"UPDATE seats SET state = CASE k WHEN KA THEN 'sold' WHEN KB THEN 'held' ELSE 'lost' END", "seats")
 	w.refusedLines("UPDATE seats SET state = CASE state WHEN 'sold' THEN 'held' WHEN 'held' THEN 'sold' END", "seats")
 	w.same("UPDATE seats SET state = 'over'", "TABLE seats")
+
+	keys := threeKeys(w.cluster)
+	w.create(`CREATE TABLE orders (k int, note text, tags text[], seat int, doc jsonb);
+		CREATE UNIQUE INDEX ON orders (seat) WHERE doc->>'state' = 'a "b", (\c)' AND note = '' AND tags IS NULL;
+		CREATE TABLE letters (k int, seat int, body json); CREATE UNIQUE INDEX ON letters (seat) WHERE body IS NOT NULL;
+		CREATE TABLE essays (k int, seat int, body text);
+		CREATE UNIQUE INDEX ON essays (seat) WHERE body LIKE 'a%'; CREATE UNIQUE INDEX ON essays (seat) WHERE body LIKE 'b%'`, "orders", "letters", "essays")
+	w.must(keys.Replace(`INSERT INTO orders VALUES (KA, '', NULL, 1, jsonb_build_object('state', 'a "b", (\c)')), (KB, '', NULL, 1, jsonb_build_object('next', 'a "b", (\c)'))`))
+	w.must(`UPDATE orders SET doc = doc || '{"seen": true}'`)
+	w.refusedLines("UPDATE orders SET doc = jsonb_build_object('state', doc->'next')", "orders")
+
+	w.must(`INSERT INTO letters VALUES (0, 0, '"\u0000"')`)
+	w.must("UPDATE letters SET body = '2'")
+
+	w.must(keys.Replace("INSERT INTO essays VALUES (KA, 1, repeat('a', 9000)), (KB, 1, repeat('b', 9000))"))
+	t.Run("large rows", func(t *testing.T) {
+		w.expectDifference(t, "unseen-swap-under-partial-indexes", "UPDATE essays SET body = translate(body, 'ab', 'ba')", `"" in place of "23505"`)
+	})
 }
 
 // expectDifference runs a line on both servers, whose outcomes an open bug has differ.

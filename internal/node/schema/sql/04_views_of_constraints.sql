@@ -19,6 +19,16 @@ BEGIN
         THEN zoneproof.oblige(kind, id, pg_catalog.to_jsonb(key)::pg_catalog.text) END;
 END $$;
 
+-- Reports what a partial index read of a row that may have left it, unless that is large. Every value has a text, while some have no JSON.
+CREATE OR REPLACE FUNCTION zoneproof.report_old_row(id integer, key record, was record) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 AS $$
+DECLARE
+    max_bytes constant integer := 8192;
+    spelled constant text := CASE WHEN pg_column_size(was) <= max_bytes THEN was::text END;
+BEGIN
+    RETURN CASE WHEN octet_length(spelled) <= max_bytes THEN zoneproof.oblige('x', id, concat(to_jsonb(key), E'\n', spelled)) END;
+END $$;
+
 -- Two values of these types are equal just if their JSON is, whatever the settings. An enum's labels can be renamed under a writer.
 CREATE OR REPLACE FUNCTION zoneproof.spells_alike(a pg_attribute) RETURNS boolean STABLE
 RETURN a.attgenerated = '' AND (SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation) IS NOT false AND (
@@ -88,7 +98,7 @@ BEGIN
     IF NOT pg_catalog.record_image_eq(key, former) THEN
         PERFORM zoneproof.report_mend('x', id, former);
     ELSIF pg_catalog.current_setting('zoneproof.tells_mends', true) OPERATOR(pg_catalog.=) 'on' AND key IS NOT NULL AND NOT pg_catalog.record_image_eq(becomes, was) THEN
-        PERFORM zoneproof.oblige('x', id, pg_catalog.concat(pg_catalog.to_jsonb(key), E'\n', pg_catalog.to_jsonb(was))); -- it may have left a partial index
+        PERFORM zoneproof.report_old_row(id, key, was);
     END IF;
     RETURN CASE WHEN NOT pg_catalog.record_image_eq(becomes, was) THEN zoneproof.report_unique(id, index, anchor, key) END;
 END $$;

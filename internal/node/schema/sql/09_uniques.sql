@@ -173,22 +173,26 @@ LANGUAGE sql STABLE BEGIN ATOMIC
     SELECT zoneproof.schema_name(relnamespace), relname, u.index FROM zoneproof.unique_facts(id) u JOIN pg_class ON oid = u.relation;
 END;
 
--- Whether a partial index may have any of some rows, each of which is the JSON of the columns that it reads.
--- The answer is yes unless that keeps their values, and the condition runs no other role's code.
-CREATE OR REPLACE FUNCTION zoneproof.may_index(id integer, rows jsonb, OUT may boolean)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- Splits the text of a row.
+CREATE OR REPLACE FUNCTION zoneproof.fields_of_row(spelled text) RETURNS text[] IMMUTABLE
+RETURN ARRAY(SELECT coalesce(replace(replace(field[1], '""', '"'), E'\\\\', E'\\'), nullif(field[2], ''))
+    FROM regexp_matches(spelled, '[(,](?:"((?:[^"]|"")*)"|([^",)]*))', 'g') WITH ORDINALITY AS found (field, place) ORDER BY place);
+
+-- Whether a partial index is known to have any of some rows, as report_old_row spells them.
+-- That takes types whose input runs no user's code, and a condition that runs no other role's.
+CREATE OR REPLACE FUNCTION zoneproof.surely_indexes(id integer, rows jsonb, OUT known boolean)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET array_nulls = on SET xmloption = content AS $$
 DECLARE
     u constant record := zoneproof.unique_facts(id);
     query text;
 BEGIN
-    SELECT format('SELECT EXISTS (SELECT FROM (SELECT %s FROM pg_catalog.jsonb_array_elements_text($1) AS r) AS given WHERE %s)',
-            string_agg(format('pg_catalog.jsonb_object_field_text(r::jsonb, %L)::%s %s AS %I',
-                'f' || place, format_type(t.oid, -1), 'COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', '), u.condition),
-        bool_and(typcategory IN ('B', 'D', 'E', 'I', 'N', 'S', 'T') OR t.oid = 'uuid'::regtype) IS NOT true OR zoneproof.has_strangers_code(u.relation)
-    INTO query, may FROM unnest(u.watched) WITH ORDINALITY AS listed (number, place)
+    SELECT format('SELECT EXISTS (SELECT FROM (SELECT %s FROM pg_catalog.jsonb_array_elements_text($1) AS r, zoneproof.fields_of_row(r) AS fields) AS given WHERE %s)',
+            string_agg(format('fields[%s]::%s %s AS %I', place, format_type(t.oid, -1), 'COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', '), u.condition),
+        bool_and(typcategory IN ('E', 'S') OR typnamespace = 'pg_catalog'::regnamespace) IS true AND NOT zoneproof.has_strangers_code(u.relation)
+    INTO query, known FROM unnest(u.watched) WITH ORDINALITY AS listed (number, place)
     JOIN pg_attribute ON attrelid = u.relation AND attnum = number JOIN pg_type t ON t.oid = pg_basetype(atttypid);
-    IF NOT may THEN
+    IF known THEN
         PERFORM zoneproof.take_path(u.path);
-        EXECUTE query INTO may USING rows;
+        EXECUTE query INTO known USING rows;
     END IF;
 END $$;

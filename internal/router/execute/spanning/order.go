@@ -115,7 +115,7 @@ func requireOrder(s *executor.Env, p *plan.Plan, r report) error {
 	if r.passesKeys() {
 		return errTooLate
 	}
-	if err := requireNonePassed(s, p, r); err != nil || !inTurn(p) {
+	if err := requireNonePassed(s, r); err != nil || !inTurn(p) {
 		return err
 	}
 	for _, from := range r.mendedLate() {

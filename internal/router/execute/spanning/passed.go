@@ -4,13 +4,12 @@ import (
 	"slices"
 
 	"zoneproof/internal/router/execute/executor"
-	"zoneproof/internal/router/plan"
 	"zoneproof/internal/wire"
 )
 
 // requireNonePassed fails if a row has left a partial index and kept its key, while one of another shard has entered with that key.
 // Triggers don't know an index's condition, so they report any change to what it reads. Shards are asked only about keys that two have reported.
-func requireNonePassed(s *executor.Env, p *plan.Plan, r report) error {
+func requireNonePassed(s *executor.Env, r report) error {
 	freed := r.of(wire.FreedKey)
 	if len(freed) == 0 {
 		return nil
@@ -27,7 +26,7 @@ func requireNonePassed(s *executor.Env, p *plan.Plan, r report) error {
 			if b.constraint != left.constraint || b.shard == left.shard {
 				continue
 			}
-			keys, err := entered(s, p, b, rows)
+			keys, err := entered(s, b, rows)
 			suspects := batch{origin: left.origin}
 			for _, key := range keys {
 				suspects.list = append(suspects.list, rows[key]...)
@@ -44,8 +43,8 @@ func requireNonePassed(s *executor.Env, p *plan.Plan, r report) error {
 	return nil
 }
 
-// entered returns those of some keys that a batch's rows may have had in the index. Code may have taken one out again.
-func entered(s *executor.Env, p *plan.Plan, stored batch, among map[string][]wire.Obligation) (keys []string, err error) {
+// entered returns those of some keys that a batch's rows have in the index.
+func entered(s *executor.Env, stored batch, among map[string][]wire.Obligation) (keys []string, err error) {
 	var found []duplicate
 	for _, o := range stored.list {
 		if among[o.Key] != nil {
@@ -53,10 +52,8 @@ func entered(s *executor.Env, p *plan.Plan, stored batch, among map[string][]wir
 		}
 	}
 	for some := range slices.Chunk(found, keysAtOnce) {
-		if !inTurn(p) {
-			if some, err = stillStored(s, s.View.Map(), some); err != nil {
-				return nil, err
-			}
+		if some, err = stillStored(s, s.View.Map(), some); err != nil {
+			return nil, err
 		}
 		for _, d := range some {
 			keys = append(keys, d.key)
@@ -68,7 +65,7 @@ func entered(s *executor.Env, p *plan.Plan, stored batch, among map[string][]wir
 // requireUnindexed takes rows in place of keys.
 func requireUnindexed(s *executor.Env, rows batch) error {
 	for some := range slices.Chunk(rows.list, keysAtOnce) {
-		output, err := s.Co.Obligations().Probe(rows.shard, s.View.Map(), call("SELECT zoneproof.may_index($1, $2)", rows.id(), (&batch{list: some}).keys()))
+		output, err := s.Co.Obligations().Probe(rows.shard, s.View.Map(), call("SELECT zoneproof.surely_indexes($1, $2)", rows.id(), (&batch{list: some}).keys()))
 		if err != nil {
 			return err
 		} else if string(output.First()) != "f" {
