@@ -8,6 +8,6 @@
 
 **Fix.** The router keeps each such statement with its `search_path`, and has a shard turn the names into ids at the first check, or before any DDL. Asking at once would have fixed the snapshot of `REPEATABLE READ` too early.
 
-**Cost.** One query for each name, which is cached. It fails on a shard that an upgrade has yet to migrate.
+**Cost.** Two queries for each name, which are cached. At first that [failed during an upgrade](set-constraints-during-an-upgrade.md).
 
 **Test.** `names of constraints`, in `TestSpanningConstraints`.

@@ -1,7 +1,9 @@
 package spanning
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,9 +12,13 @@ import (
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
 )
 
 var errHiddenMode = pgmsg.Unsupported("a deferrable foreign key that spans shards cannot follow SET CONSTRAINTS in code", "Send SET CONSTRAINTS as a statement of its own.")
+
+var errUnmigrated = errors.New("the shard has an earlier release's SQL")
 
 // isDeferred goes by the last SET CONSTRAINTS that covers it.
 func (f *foreignKey) isDeferred(s *executor.Env) (bool, error) {
@@ -26,11 +32,15 @@ func (f *foreignKey) isDeferred(s *executor.Env) (bool, error) {
 		return false, err
 	}
 	for _, m := range slices.Backward(modes) {
-		if m.All || slices.Contains(m.Keys, f.id) {
+		if m.All || slices.Contains(m.Keys, f.id) || slices.ContainsFunc(m.Names, f.isNamed) {
 			return m.Defers, nil
 		}
 	}
 	return f.Deferred, nil
+}
+
+func (f *foreignKey) isNamed(name [2]string) bool {
+	return name == [2]string{"", f.Name} || name == [2]string{f.Child.Schema, f.Name}
 }
 
 // resolveModes finds what each SET CONSTRAINTS so far has meant. It must come before any DDL, which
@@ -48,8 +58,11 @@ func resolveModes(s *executor.Env) error {
 		set := tree.GetStmts()[0].GetStmt().GetConstraintsSetStmt()
 		m.All, m.Defers = len(set.GetConstraints()) == 0, set.GetDeferred()
 		for _, node := range set.GetConstraints() {
-			ids, err := keysNamed(s, node.GetRangeVar(), m.SearchPath)
-			if err != nil {
+			name := node.GetRangeVar()
+			ids, err := keysNamed(s, name, m.SearchPath)
+			if errors.Is(err, errUnmigrated) {
+				m.Names = append(m.Names, [2]string{name.GetSchemaname(), name.GetRelname()})
+			} else if err != nil {
 				return err
 			}
 			m.Keys = append(m.Keys, ids...)
@@ -60,11 +73,19 @@ func resolveModes(s *executor.Env) error {
 }
 
 func keysNamed(s *executor.Env, name *pg.RangeVar, path string) (ids []uint32, _ error) {
-	if !s.Catalog().DefersKeys || !s.View.Upgraded() {
+	if !s.Catalog().DefersKeys {
 		return nil, nil
 	}
-	found, err := s.AskFact(s.Scope(), fmt.Sprintf("SELECT zoneproof.keys_named(%s, %s, %s)",
-		pgsql.Literal(name.GetSchemaname()), pgsql.Literal(name.GetRelname()), pgsql.Literal(path)))
+	scope := s.Scope()
+	sql := fmt.Sprintf("SELECT zoneproof.keys_named(%s, %s, %s)", pgsql.Literal(name.GetSchemaname()), pgsql.Literal(name.GetRelname()), pgsql.Literal(path))
+	found, err := s.Fact(executor.KeyOf(scope, sql, nil), func() (string, error) {
+		// Shards migrate one by one, so the catalog's revision may not be that of the one that is asked.
+		known, err := s.Co.Ask(txn.Question{Step: wire.Step{Op: wire.Query, SQL: "SELECT pg_catalog.to_regproc('zoneproof.keys_named')"}, Catalog: scope.Catalog})
+		if err != nil || len(known.First()) == 0 {
+			return "", cmp.Or(err, errUnmigrated)
+		}
+		return s.AskFact(scope, sql)
+	})
 	if err == nil {
 		err = json.Unmarshal([]byte(found), &ids)
 	}
