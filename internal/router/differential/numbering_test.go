@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
@@ -124,7 +125,7 @@ func (n numberedCluster) idsDifferAlready() {
 		SET event_triggers = off; SELECT zoneproof.keep_indexes();
 		DO 'DECLARE s text; BEGIN FOR s IN SELECT statement FROM zoneproof.missing_index_triggers LOOP EXECUTE s; END LOOP; END'; SELECT`)
 	n.beneath(2, "SET session_replication_role = replica; UPDATE differing.t SET code = 'a'; SELECT")
-	require.Contains(n, fmt.Sprint(n.client.do(request{sql: "CREATE TABLE other (k int, v text)"}).Messages), "NoticeResponse")
+	require.Contains(n, n.warnings("CREATE TABLE differing.other (k int, v text)"), "55000")
 	n.must("SELECT zoneproof.shard_table('other', 'k')", "SELECT zoneproof.global_index('other', 'v')")
 	n.finds("other", "v")
 	n.duplicates("SELECT zoneproof.check_constraints('t')")
@@ -133,4 +134,16 @@ func (n numberedCluster) idsDifferAlready() {
 	n.finds("t", "buyer")
 	n.must("SELECT zoneproof.global_index('t', 'buyer')")
 	n.finds("t", "buyer")
+}
+
+// warnings gives the codes of a statement's notices.
+func (n numberedCluster) warnings(sql string) (codes []string) {
+	config, err := pgconn.ParseConfig(n.cluster.URL(0))
+	require.NoError(n, err)
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { codes = append(codes, notice.Code) }
+	conn, err := pgconn.ConnectConfig(n.Context(), config)
+	require.NoError(n, err)
+	defer func() { _ = conn.Close(n.Context()) }()
+	client{n.T, conn}.must(sql)
+	return codes
 }
