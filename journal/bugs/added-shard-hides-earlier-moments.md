@@ -8,4 +8,4 @@
 
 **Left to try.** Date it by the join's own record in shard 0's WAL.
 
-**Test.** No test yet.
+**Test.** `TestTheBackupsAroundAShardsArrival/before` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Read the owner from the restored data.
 
-**Test.** No test yet.
+**Test.** `TestTheBackupsAroundAShardsArrival/after` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Read a file again after any error that doesn't say that it is missing or damaged.
 
-**Test.** No test yet.
+**Test.** `TestABucketsQuirksAndFaultsCostNoBackup/a_broken_download` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Take several keys, and pick each span's by the digest in its head.
 
-**Test.** No test yet.
+**Test.** `TestShardsWithDifferentKeysAreRestoredTogether` is expected to fail.

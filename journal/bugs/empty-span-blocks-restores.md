@@ -8,4 +8,4 @@
 
 **Left to try.** Pass over a span that has no file, and remove a failed write's folders.
 
-**Test.** No test yet.
+**Test.** `TestTheNewestMomentTellsALostHeadFromOneNeverWritten/never_written` is expected to fail. It makes the empty folders itself.

@@ -8,4 +8,4 @@
 
 **Left to try.** If that write fails, remove one file that is due, and write again.
 
-**Test.** No test yet.
+**Test.** `TestABucketsQuirksAndFaultsCostNoBackup/no_room` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Count it from the newest moment that all shards have.
 
-**Test.** No test yet.
+**Test.** `TestExpiryKeepsAMomentThatAllShardsHave` is expected to fail.

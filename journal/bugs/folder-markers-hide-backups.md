@@ -8,4 +8,4 @@
 
 **Left to try.** Leave that object out of listings, and take only names of epochs for heads.
 
-**Test.** No test yet.
+**Test.** `TestABucketsQuirksAndFaultsCostNoBackup/an_object_named_like_a_folder` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Date every chunk, or start no earlier than a base backup that had ended by then.
 
-**Test.** No test yet.
+**Test.** `TestAFullBackupMendsAQuietShard` is expected to fail. It writes the head itself, so it would miss a cure in the nodes.

@@ -8,4 +8,4 @@
 
 **Left to try.** Have a loss on one shard mark the index on all of them.
 
-**Test.** No test yet.
+**Test.** `TestARestoredShardAgreesWithTheOthers/lookups` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Issue charters again for a shard that provably was never founded, and count only joined shards in a restore.
 
-**Test.** No test yet.
+**Test.** `TestAShardThatWasNeverFoundedBlocksNoRestore` is expected to fail. It lists a shard with no files, and shows only the blocked restore.

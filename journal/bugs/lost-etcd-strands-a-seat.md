@@ -8,4 +8,4 @@
 
 **Left to try.** Start no move of a seat whose keys are missing, and say so in `control status`.
 
-**Test.** No test yet.
+**Test.** No test yet. One that emptied etcd and then asked for the keys showed the refusal in three runs of four. In the other, on a busy machine, the emptied etcd did not answer for two minutes, so that test was not kept.

@@ -8,4 +8,4 @@
 
 **Left to try.** Cut right after the moment's last commit, or set each sequence to the furthest value that it had from there on.
 
-**Test.** No test yet.
+**Test.** `TestARestoreHasNoLaterSetval` is expected to fail.

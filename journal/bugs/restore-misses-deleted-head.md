@@ -8,4 +8,4 @@
 
 **Also seen, and not explained.** One `dev up --restore`, to a moment at which shard 0 lacked DDL that a vouch had lost, had not returned after 50 s.
 
-**Test.** None.
+**Test.** `TestTheNewestMomentTellsALostHeadFromOneNeverWritten/lost` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left to try.** Carry that slot over a rewind, as the change stream's is.
 
-**Test.** No test yet.
+**Test.** `TestRewindKeepsTheHoldForBackups` is expected to fail. It shows the lost slot, not the gap.

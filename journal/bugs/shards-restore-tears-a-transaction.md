@@ -8,4 +8,4 @@
 
 **Left to try.** Name the torn transactions from the other shards' WAL, and refuse tables with constraints across shards until they are checked.
 
-**Test.** No test yet.
+**Test.** `TestARestoredShardAgreesWithTheOthers/transactions` is expected to fail. It doesn't try a unique column.

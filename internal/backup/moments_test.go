@@ -1,0 +1,186 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/backup"
+	"zoneproof/internal/backup/restore"
+	"zoneproof/internal/backup/store"
+	"zoneproof/internal/control/api"
+	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/router/admin"
+	"zoneproof/internal/terse"
+	"zoneproof/internal/wire"
+)
+
+func startSteady(t *testing.T, to backup.Source, shards int) *original {
+	t.Parallel()
+	o := start(t, to, dev.Options{Shards: shards})
+	o.Steady()
+	return o
+}
+
+// inAnOutage runs events while the storage is away.
+func (o *original) inAnOutage(events func()) {
+	away := o.to.Place + ".away"
+	require.NoError(o.t, os.Rename(o.to.Place, away))
+	o.await(func(b *wire.Backups) bool { return b.Problem != "" })
+	events()
+	require.NoError(o.t, os.Rename(away, o.to.Place))
+}
+
+func TestARestoreHasNoLaterSetval(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 1)
+	o.exec("CREATE TABLE halls (id serial PRIMARY KEY)", "INSERT INTO halls DEFAULT VALUES")
+	o.write(1)
+	var at time.Time
+	// The reset must be the only transaction that ends after the moment, and a node has some of its own.
+	require.Eventually(t, func() bool {
+		o.exec("SELECT setval('halls_id_seq', 1)")
+		oldest := o.beneath(o.Primary(0), "SELECT pg_snapshot_xmin(pg_current_snapshot())")[0][0]
+		at = time.Now()
+		o.exec("SELECT setval('halls_id_seq', 1, false)")
+		return len(o.beneath(o.Primary(0), fmt.Sprintf("SELECT WHERE pg_current_xact_id()::text::bigint = %s + 1", oldest))) == 1
+	}, controltest.Patience, 100*time.Millisecond)
+	_, err := o.requireRestored(o.kept(at), 1).Steady().Connect(0).Exec(t.Context(), "INSERT INTO halls DEFAULT VALUES")
+	knownbug.Expect(t, "restore-has-a-later-setval", err, "23505")
+}
+
+func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
+	from, keyFile := withKey(t)
+	o := startSteady(t, from, 2)
+	ids, seats := o.idsOf(2, 20), []string{"node:1a", "node:1b", "node:1c"}
+	o.exec("SELECT zoneproof.global_index('notes', 'note')", "CREATE TABLE halves (id bigint)", "SELECT zoneproof.shard_table('halves', 'id')")
+	for _, id := range ids[1] {
+		o.exec(fmt.Sprintf("INSERT INTO notes VALUES (%d, '%[1]d')", id))
+	}
+	entries := func() int { return len(o.beneath(o.Primary(0), "SELECT FROM zoneproof.entries WHERE shard = 1")) }
+	require.NotZero(t, entries())
+	o.kept(time.Now())
+	o.inAnOutage(func() {
+		o.exec("DELETE FROM notes", fmt.Sprintf("INSERT INTO halves VALUES (%d), (%d)", ids[0][0], ids[1][0]))
+		require.Eventually(t, func() bool {
+			o.exec("SELECT zoneproof.sweep_global_indexes()")
+			return entries() == 0 && len(o.beneath(o.Primary(0), "SELECT FROM public.halves")) == 1
+		}, controltest.Patience, 100*time.Millisecond)
+		o.Start(o.Wipe(o.Kill(seats...)...)...)
+	})
+	require.Eventually(t, func() bool {
+		_, err := admin.Remote(o.URL(2)).RestoreShard(t.Context(), 1, "")
+		return strings.Contains(err.Error(), "no key was given")
+	}, controltest.Patience, 100*time.Millisecond)
+	o.zoneproof("backup", "restore-shard", "--url", o.URL(2), "--shard", "1", "--restore-key", keyFile)
+	o.WaitWhole()
+	o.Steady().AwaitWritable(2, 1)
+	conn := o.Connect(2)
+
+	t.Run("lookups", func(t *testing.T) {
+		require.Equal(t, ids[1], readNotes(t, conn))
+		var missed []int64
+		for _, id := range ids[1] {
+			if len(readNumbers(t, conn, fmt.Sprintf("SELECT id FROM notes WHERE note = '%d'", id))) == 0 {
+				missed = append(missed, id)
+			}
+		}
+		knownbug.Expect(t, "lookup-misses-restored-rows", terse.Choose(missed == nil, nil, fmt.Errorf("lookups miss %v", missed)), "lookups miss")
+	})
+	t.Run("transactions", func(t *testing.T) {
+		left := len(readNumbers(t, conn, "SELECT id FROM halves"))
+		knownbug.Expect(t, "shards-restore-tears-a-transaction", terse.Choose(left%2 == 0, nil, fmt.Errorf("it has %d of 2 rows", left)), "1 of 2")
+	})
+}
+
+func TestTheBackupsAroundAShardsArrival(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 2)
+	o.kept(o.write(1))
+	var before time.Time
+	o.inAnOutage(func() {
+		before = o.write(2)
+		o.StartShard()
+	})
+	require.Eventually(t, func() bool {
+		_, err := restore.PlanShard(t.Context(), o.to, 2, time.Time{})
+		return err == nil
+	}, controltest.Patience, 100*time.Millisecond, "the first base backup precedes the join")
+	require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, "5s"))
+	after := o.kept(time.Now())
+
+	t.Run("before", func(t *testing.T) {
+		_, err := restore.NewPlan(t.Context(), o.to, before)
+		knownbug.Expect(t, "added-shard-hides-earlier-moments", err, "the backups of shard 2 have")
+	})
+	t.Run("after", func(t *testing.T) {
+		plan, err := restore.PlanShard(t.Context(), o.to, 2, after)
+		require.NoError(t, err)
+		scratch, err := os.MkdirTemp("", "open") // a socket's path must be short
+		require.NoError(t, err)
+		defer func() { _ = os.RemoveAll(scratch) }()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		var refusal error
+		require.NoError(t, (&restore.Scratch{Dir: scratch}).Serve(ctx, plan, func(url string) {
+			defer stop()
+			var conn *pgx.Conn
+			if conn, refusal = pgx.Connect(ctx, url); refusal == nil {
+				_ = conn.Close(ctx)
+			}
+		}))
+		knownbug.Expect(t, "added-shard-opens-with-a-wrong-role", refusal, `role "zoneproof_builder" does not exist`)
+	})
+}
+
+func TestTheNewestMomentTellsALostHeadFromOneNeverWritten(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 1)
+	o.kept(o.write(1))
+	o.Unsteady()
+	o.switchOver()
+	o.kept(time.Now())
+	require.NoError(t, o.Close())
+	require.NoError(t, planNewest(t, o.to))
+
+	t.Run("never written", func(t *testing.T) {
+		// A span's first write leaves these folders if it finds no room.
+		span := filepath.Join(filepath.Dir(o.files("")[0]), backup.NameAt(time.Now()))
+		require.NoError(t, os.MkdirAll(backup.Span(span).Heads(), 0o700))
+		defer func() { require.NoError(t, os.RemoveAll(span)) }()
+		knownbug.Expect(t, "empty-span-blocks-restores", planNewest(t, o.to), "head: it is missing")
+	})
+	t.Run("lost", func(t *testing.T) {
+		require.NoError(t, os.Remove(o.files("head/*")[0]))
+		err := planNewest(t, o.to)
+		unnoticed := errors.Join(errors.New("no file is missed"), err)
+		knownbug.Expect(t, "restore-misses-deleted-head", terse.Choose(errors.Is(err, store.ErrMissing), nil, unnoticed), "no file is missed")
+	})
+}
+
+func TestAShardThatWasNeverFoundedBlocksNoRestore(t *testing.T) {
+	t.Parallel()
+	to := backup.Source{Place: t.TempDir()}
+	site := controltest.Start(t, controltest.Options{Shards: 2, InitFlags: []string{"--backups", to.Place}})
+	require.Eventually(t, func() bool { return planNewest(t, to) == nil }, controltest.Patience, 100*time.Millisecond)
+	// As after a loss of etcd, the topology lists a shard whose files are nowhere.
+	site.Await("the shard is listed", func(status *api.Status) bool {
+		_, _ = site.Client.Change(t.Context(), api.AddShardCommand, api.AddShard{Shard: 2}) // refused while a host is slow, and once it is done
+		return len(status.Topology.Shards) == 3
+	})
+	listed := time.Now()
+	s, _, err := store.OpenCluster(t.Context(), to)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, head, err := s.Newest(t.Context(), 0)
+		return err == nil && (len(head.Added) > 0 || head.Through.After(listed.Add(controltest.Patience)))
+	}, 2*controltest.Patience, 100*time.Millisecond)
+	knownbug.Expect(t, "lost-etcd-leaves-an-unfounded-shard", planNewest(t, to), "shard-2: it is missing")
+}
