@@ -555,6 +555,7 @@ Each batch of fixes for 0.3.1 went to a model that had not written it. They also
 |---|---|
 | A case of three old disks under backups was staged in two new ways, since the shard now refuses the first | As strict |
 | A case of a snapshot that never begins got more load and less time | As strict. It shows the bug on 0.3.0 |
+| A case of a lost commit under a vacuum got one more checkpoint | As strict. It shows the bug on 0.3.0 |
 | The tests of snapshots, of vouches and of announced catalogs were adapted | As strict, or stricter |
 | A statement left a test of sourced writes | Weaker. It was put back |
 | A door's test took any notice for one with 55000 | Weaker. It checks the code again |

@@ -62,8 +62,11 @@ func (j *job) catchUp(step *wire.Step) {
 }
 
 // catchUpAside uses values up on one of the node's own backends, so that currval and lastval don't give them.
-// It can't while DDL has a sequence locked.
+// It can't while DDL has a sequence locked, or after this transaction's own, which no other backend sees.
 func (j *job) catchUpAside(owed []wire.Level) bool {
+	if j.changedDDL {
+		return false
+	}
 	busy, err := withOwn(j.server.own, j.duty, func(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
 		_, busy, err := j.key.CatchUpAll(ctx, conn, owed)
 		return busy, err

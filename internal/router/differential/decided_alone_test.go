@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,6 +23,7 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 		"draws of AFTER triggers":    testDrawsOfAfterTriggers,
 		"a key behind a lock":        testKeyDrawnBehindALock,
 		"a block's first snapshot":   testFirstSnapshotOfABlock,
+		"a recall of a new sequence": testRecallOfANewSequence,
 		"a subquery's value":         testValueOfASubquery,
 		"today in a made-up zone":    testTodayInAMadeUpZone,
 		"a transfer on replicas":     testTransferOnReplicas,
@@ -57,6 +59,19 @@ func testRecalledValues(t *testing.T, s servers) {
 		last := c.must(keys.Replace("INSERT INTO baskets VALUES (KA) RETURNING id"))[0][0]
 		knownbug.Expect(t, "lastval-gives-a-value-never-drawn", unlike("[t]", c.must(keys.Replace("SELECT add_item(KB) = "+last))), "gives [f]")
 	})
+}
+
+func testRecallOfANewSequence(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`BEGIN; CREATE TABLE stubs (k int, id serial, copy bigint); SELECT zoneproof.shard_table('stubs', 'k');
+		CREATE FUNCTION copy_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.copy := lastval(); RETURN NEW; END';
+		CREATE TRIGGER copy_id BEFORE INSERT ON stubs FOR EACH ROW EXECUTE FUNCTION copy_id()`)
+	for _, key := range strings.Fields("KA KA KA KA KB") {
+		c.must(keys.Replace("INSERT INTO stubs (k) VALUES (" + key + ")"))
+	}
+	assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT k = KB FROM stubs ORDER BY id DESC LIMIT 1")))
+	c.must("ROLLBACK")
 }
 
 func testDrawInDynamicSQL(t *testing.T, s servers) {

@@ -65,7 +65,11 @@ func (s Runner) throughFailovers(ddl func() error) error {
 
 // startIndex returns zero if the index is open already.
 func (s Runner) startIndex(p *plan.Plan, at *txn.Place, steps []wire.Step) (wire.IndexID, error) {
-	if id, err := s.registerIndex(p, at, steps); err != nil || id == 0 {
+	first := steps
+	if steps[0].Op == wire.Bind { // the second run binds the same portal
+		first = append(slices.Clip(steps), executor.CloseStep(steps[0].Portal))
+	}
+	if id, err := s.registerIndex(p, at, first); err != nil || id == 0 {
 		return 0, err
 	}
 	if err := (agreement{s.Env}).checkOwn(); err != nil {
