@@ -23,7 +23,7 @@ func Adopt(ctx context.Context, connect func(context.Context, map[string]string)
 	if err := conn.Exec(ctx, "BEGIN").Close(); err != nil {
 		return wire.NotApplied, err
 	}
-	former, err := s.repeatSteps(ctx, call.Former, call.Lost)
+	former, err := s.repeatSteps(ctx, call.Former, call.Lost, call.Holdings)
 	if errors.Is(err, errAdopted) {
 		return wire.NotApplied, nil
 	} else if err != nil {
@@ -49,10 +49,20 @@ func (s *session) deleteStrangers(ctx context.Context) error {
 	if err := s.makeRunners(ctx); err != nil {
 		return err
 	}
+	if err := s.deleteWhere(ctx, func(hash string) string {
+		return fmt.Sprintf("%s <> '' AND NOT zoneproof.is_own_hash(%[1]s)", hash)
+	}); err != nil {
+		return err
+	}
+	return s.finish(ctx)
+}
+
+// deleteWhere deletes from every table the rows whose hashes meet a condition.
+func (s *session) deleteWhere(ctx context.Context, condition func(hash string) string) error {
 	for i := range s.tables {
 		t := &s.tables[i]
-		sql := fmt.Sprintf(`WITH gone AS (DELETE FROM ONLY %s AS t WHERE %s <> '' AND NOT zoneproof.is_own_hash(%[2]s) RETURNING 1)
-			SELECT NULL::tid, NULL::xid, count(*)::text, ''::bytea FROM gone`, t.Name, t.hash())
+		sql := fmt.Sprintf(`WITH gone AS (DELETE FROM ONLY %s AS t WHERE %s RETURNING 1)
+			SELECT NULL::tid, NULL::xid, count(*)::text, ''::bytea FROM gone`, t.Name, condition(t.hash()))
 		if err := s.run(ctx, t, sql, nil, func(r row) error {
 			s.counted.moving += integer(string(r.line))
 			return nil
@@ -60,5 +70,5 @@ func (s *session) deleteStrangers(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.finish(ctx)
+	return nil
 }

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 
 	"zoneproof/internal/owners"
 	"zoneproof/internal/wire"
@@ -14,7 +16,7 @@ import (
 var errAdopted = errors.New("another router has come first")
 
 // repeatSteps stores the rows of lost steps again, from the pieces that a router has staged. It returns the tenure that the shard then has.
-func (s *session) repeatSteps(ctx context.Context, tenure owners.Tenure, lost []wire.Consignment) (owners.Tenure, error) {
+func (s *session) repeatSteps(ctx context.Context, tenure owners.Tenure, lost []wire.Consignment, final []owners.Holding) (owners.Tenure, error) {
 	if len(lost) == 0 {
 		return tenure, nil
 	}
@@ -24,16 +26,44 @@ func (s *session) repeatSteps(ctx context.Context, tenure owners.Tenure, lost []
 	if err := s.makeRunners(ctx); err != nil {
 		return 0, err
 	}
-	for _, step := range lost {
+	unswept := owners.Range{Last: math.MaxUint64}
+	for i, step := range lost {
 		if err := s.clearFor(ctx, step, tenure); err != nil {
+			return 0, err
+		}
+		if err := s.deleteHashes(ctx, outdated(unswept, final[step.To].Ranges, lost[i:])); err != nil {
 			return 0, err
 		}
 		if err := s.storeAgain(ctx, step); err != nil {
 			return 0, fmt.Errorf("store the rows from shard %d: %w", step.From, err)
 		}
-		tenure = step.Tenure
+		tenure, unswept = step.Tenure, step.Slice
 	}
 	return tenure, s.finish(ctx)
+}
+
+// outdated returns those of some hashes that the shard went on to give away: it ends without them, or a coming step brings them back.
+// Their rows must be gone before a step is repeated, or their unique values could displace its rows.
+func outdated(hashes owners.Range, final []owners.Range, coming []wire.Consignment) []owners.Range {
+	all := []owners.Range{hashes}
+	kept := owners.Except(all, owners.Except(all, final))
+	for _, step := range coming {
+		kept = owners.Except(kept, []owners.Range{step.Slice})
+	}
+	return owners.Except(all, kept)
+}
+
+func (s *session) deleteHashes(ctx context.Context, ranges []owners.Range) error {
+	if len(ranges) == 0 {
+		return nil
+	}
+	var bounds []string
+	for _, r := range ranges {
+		bounds = append(bounds, fmt.Sprintf(`'\x%016x', '\x%016x00'`, r.First, r.Last)) // the ninth byte puts the bound just past the last hash
+	}
+	return s.deleteWhere(ctx, func(hash string) string {
+		return fmt.Sprintf("width_bucket(%s, ARRAY[%s]::bytea[]) %% 2 = 1", hash, strings.Join(bounds, ", "))
+	})
 }
 
 // clearFor gives the shard a step's slice, with no rows. Any that it has are from before another lost step gave them away.

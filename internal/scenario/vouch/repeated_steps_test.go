@@ -44,6 +44,33 @@ func TestARepeatedStepSetsAsideARowWhoseUniqueValueIsTaken(t *testing.T) {
 	c.await(fmt.Sprintf(hasSeats, 3))
 }
 
+// Seat 7 leaves shard 0 with one key, which gives it up, and comes back with another.
+func TestARowThatWasGivenAwayDisplacesNoMovedRow(t *testing.T) {
+	t.Parallel()
+	for name, returns := range map[string]bool{"for good": false, "until a later step": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, keys := fillTwoShards(t)
+			seller, buyer := keys[0], keys[1]
+			c.await("CREATE TABLE IF NOT EXISTS passes (k bigint PRIMARY KEY, seat int UNIQUE)")
+			c.await("SELECT zoneproof.shard_table('passes', 'k')")
+			const buy = "INSERT INTO passes VALUES (%d, 7)"
+			c.await(fmt.Sprintf(buy, seller))
+			c.loseSteps("public.passes", func() {
+				c.isolate(seller, 1)
+				c.await(fmt.Sprintf("UPDATE passes SET seat = 1 WHERE k = %d", seller))
+				c.await(fmt.Sprintf(buy, buyer))
+				c.isolate(buyer, 0)
+				if returns {
+					c.isolate(seller, 0)
+				}
+			})
+			require.NoError(t, c.verdict("SELECT 1 / (count(*) = 2 AND sum(seat) = 8)::int FROM passes"))
+			require.NoError(t, c.beneath(c.Primary(0), "SELECT 1 / (count(*) = 0)::int FROM zoneproof.displaced_rows"))
+		})
+	}
+}
+
 // One key moves before prices become cents, or none does, and one afterwards.
 func TestRepeatedDDLChangesNoMovedRowWrongly(t *testing.T) {
 	t.Parallel()
