@@ -144,6 +144,7 @@ func (f *frame) read(body string) *finding.Effects {
 	f.noteHandlers()
 	f.noteObligations()
 	f.noteOwnSettings()
+	f.noteOwnRole()
 	f.NamedStatistics = cmp.Or(statisticsIn(body), f.NamedStatistics)
 	f.AddIf(f.Has(effect.Dynamic) && NamesSetConstraints(body), effect.SetsConstraints)
 	if f.ownSnapshots {

@@ -130,6 +130,13 @@ func (f *frame) noteOwnSettings() {
 	}
 }
 
+// noteOwnRole comes then too. The caller of a definer's function need not trust the tables that it writes.
+func (f *frame) noteOwnRole() {
+	if f.names.Role != f.caller.Names.Role && f.HasAny(effect.WritesCopies, effect.Dynamic, effect.Declared) {
+		f.Add(effect.EditsAsAnother)
+	}
+}
+
 var tuningSettings = terse.SetOf(`client_min_messages jit lock_timeout plan_cache_mode statement_timeout work_mem`)
 
 // tunesOnly is true of a setting that changes no value.

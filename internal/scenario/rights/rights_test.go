@@ -67,6 +67,11 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 		})
 	}
 	run("with no foreign key between owners", parties.copiesAreWrittenAsTheClient)
+	run("with an unrelated foreign key", parties.anUnrelatedKeyLeavesCopiesToTheClient)
+	run("beyond a cascade", parties.aCascadeLeadsOnAsTheOwner)
+	run("with a definer", parties.aDefinersWriteIsNotCheckedAsItsCaller)
+	run("with a lock in a definer", parties.aDefinersLockRunsNoCodeAsItsCaller)
+	run("with a key that meets code", parties.aKeyThatMeetsCodeLeavesOtherCopiesToTheClient)
 	run("an owner with no USAGE", parties.anOwnerNeedsNoUsageWithoutCode)
 	run("sharding fires no foreign key", parties.shardingFiresNoForeignKey)
 	run("sharding writes nothing else", parties.shardingWritesNothingElse)
@@ -177,7 +182,7 @@ func (p parties) foreignKeysActAsTheOwner() {
 }
 
 func (p parties) copiesAreWrittenAsTheClient() {
-	p.owner.ask(`CREATE FUNCTION positive(int) RETURNS bool IMMUTABLE RETURN $1 > 0;
+	p.owner.ask(`CREATE OR REPLACE FUNCTION positive(int) RETURNS bool IMMUTABLE RETURN $1 > 0;
 		CREATE TABLE signed (id int PRIMARY KEY CHECK (positive(id)), author name CHECK (author = current_user)); SELECT zoneproof.reference_table('signed');
 		CREATE POLICY seen ON signed USING (positive(id)); ALTER TABLE signed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; GRANT ALL ON signed TO PUBLIC`)
 	p.shop.ask("BEGIN; INSERT INTO signed VALUES (1, 'shop')")

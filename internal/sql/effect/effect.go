@@ -120,6 +120,8 @@ const (
 	KeysInTurn
 	// FiresAfterRows fires an AFTER trigger.
 	FiresAfterRows
+	// EditsAsAnother calls a function that takes another role than its caller's, and may write a reference table.
+	EditsAsAnother
 
 	// Unsharded uses an unsharded table. It is the first of [BeyondKeys].
 	Unsharded

@@ -177,18 +177,28 @@ BEGIN
     RETURN coalesce(pg_get_userbyid(zoneproof.owner_of(relation)) <> current_user AND zoneproof.has_code(relation), false);
 END $$;
 
--- Whether a statement may have written a table whose owner its client doesn't trust. A client trusts the owners of what it names, and whomever their code
--- does. Only a foreign key leads further, or our own DDL.
-CREATE OR REPLACE FUNCTION zoneproof.may_reach_strangers() RETURNS boolean
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Whether a statement may have come to a table by way of an owner that its client doesn't trust: through our own DDL, or a foreign key
+-- between two owners. Such a key leads only to the tables that its actions write, unless it meets code, which could go anywhere.
+CREATE OR REPLACE FUNCTION zoneproof.may_reach_strangers(relation oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     RETURN zoneproof.is_author() OR EXISTS (
-        SELECT FROM pg_constraint JOIN pg_class child ON child.oid = conrelid JOIN pg_class parent ON parent.oid = confrelid WHERE contype = 'f' AND child.relowner <> parent.relowner);
+        WITH RECURSIVE keys AS (
+            SELECT conrelid AS child, confrelid AS parent, conkey AS columns, ARRAY[confdeltype, confupdtype] AS actions FROM pg_constraint WHERE contype = 'f'
+        ), met AS (
+            SELECT keys.* FROM keys JOIN pg_class c ON c.oid = child JOIN pg_class p ON p.oid = parent WHERE c.relowner <> p.relowner
+            UNION SELECT keys.* FROM met JOIN keys ON met.child IN (keys.parent, keys.child) WHERE NOT met.actions <@ '{a,r}')
+        SELECT FROM met WHERE 'd' = ANY (actions)
+            OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = child AND attnum = ANY (columns) AND atttypid >= 16384) -- which may have a cast
+            OR EXISTS (SELECT FROM unnest(ARRAY[child, parent]) AS side WHERE zoneproof.has_code(side))
+            OR NOT actions <@ '{a,r}' AND (child = relation OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = child) OR EXISTS (
+                SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid
+                WHERE tgrelid = child AND NOT tgisinternal AND (pronamespace <> 'zoneproof'::regnamespace OR zoneproof.is_code(tgqual::text)))));
 END $$;
 
 -- For what follows a write or a lock of a table. That is as a rule the client's own, and must then be judged alike on every shard.
 CREATE OR REPLACE FUNCTION zoneproof.is_left_to_owner(relation oid) RETURNS boolean STABLE
-RETURN CASE WHEN zoneproof.has_strangers_code(relation) THEN zoneproof.may_reach_strangers() ELSE false END;
+RETURN CASE WHEN zoneproof.has_strangers_code(relation) THEN zoneproof.may_reach_strangers(relation) ELSE false END;
 
 CREATE OR REPLACE FUNCTION zoneproof.can_name(role oid, relation oid) RETURNS boolean STABLE
 RETURN (SELECT has_schema_privilege(role, relnamespace, 'USAGE') FROM pg_class WHERE oid = relation);

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -111,7 +112,11 @@ func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
 	if len(rows) > 1 && p.Cascade().Watches {
 		return errRowByRow
 	}
-	steps := callOnEdits("SELECT zoneproof.repeat_edits($1)", edits)
+	marked, err := markRole(p, edits)
+	if err != nil {
+		return err
+	}
+	steps := callOnEdits("SELECT zoneproof.repeat_edits($1)", marked)
 	if p.Cascade().Code {
 		steps = slices.Concat([]wire.Step{countChanges}, steps, []wire.Step{countChanges})
 	}
@@ -132,6 +137,25 @@ func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
 		return repeatLocks(s, p, edits)
 	}
 	return nil
+}
+
+// markRole gives each edit a fourth item, if another role than the client's may have made it. Older shards ignore that.
+func markRole(p *plan.Plan, edits []byte) ([]byte, error) {
+	if !p.Has(effect.EditsAsAnother) {
+		return edits, nil
+	}
+	var rows [][4]json.RawMessage
+	if err := json.Unmarshal(edits, &rows); err != nil {
+		return nil, err
+	}
+	for i := range rows {
+		rows[i][3] = json.RawMessage("true")
+	}
+	var marked bytes.Buffer
+	encoder := json.NewEncoder(&marked)
+	encoder.SetEscapeHTML(false) // which could make them six times as long
+	err := encoder.Encode(rows)
+	return marked.Bytes(), err
 }
 
 // blameRepeat makes a refusal of an error that one PostgreSQL might not have given.

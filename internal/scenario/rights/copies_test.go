@@ -1,0 +1,50 @@
+package rights
+
+import "zoneproof/internal/lab/knownbug"
+
+func (p parties) anUnrelatedKeyLeavesCopiesToTheClient() {
+	p.owner.ask("CREATE TABLE regions (id int PRIMARY KEY); GRANT REFERENCES ON regions TO shop")
+	p.shop.ask("CREATE TABLE depots (region int REFERENCES regions); CREATE TABLE routes (region int REFERENCES regions ON DELETE CASCADE)")
+	defer p.owner.ask("DROP TABLE routes, depots, regions")
+	p.copiesAreWrittenAsTheClient()
+}
+
+func (p parties) aCascadeLeadsOnAsTheOwner() {
+	p.onlyAsShop()
+	p.owner.ask("CREATE TABLE tiers (id int PRIMARY KEY); SELECT zoneproof.reference_table('tiers'); GRANT REFERENCES ON tiers TO shop", "INSERT INTO tiers VALUES (1), (2)")
+	p.shop.ask(`CREATE TABLE offers (id int PRIMARY KEY REFERENCES tiers ON UPDATE CASCADE); SELECT zoneproof.reference_table('offers');
+		CREATE TABLE perks (id int REFERENCES offers ON UPDATE CASCADE CHECK (id > as_shop())); SELECT zoneproof.reference_table('perks')`,
+		"INSERT INTO offers VALUES (1), (2)", "INSERT INTO perks VALUES (1)")
+	defer p.owner.ask("DROP TABLE perks, offers, tiers")
+	p.owner.ask("UPDATE tiers SET id = 3 WHERE id = 1")
+	p.shop.ask(`ALTER TABLE perks DROP CONSTRAINT perks_id_fkey;
+		CREATE FUNCTION add_perk() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO perks VALUES (9); RETURN new; END';
+		CREATE TRIGGER add_perk BEFORE UPDATE ON offers FOR EACH ROW EXECUTE FUNCTION add_perk()`)
+	p.owner.ask("UPDATE tiers SET id = 4 WHERE id = 2")
+}
+
+func (p parties) aDefinersWriteIsNotCheckedAsItsCaller() {
+	p.onlyAsShop()
+	p.shop.ask(`CREATE TABLE prices (n int CHECK (n > as_shop())); SELECT zoneproof.reference_table('prices');
+		CREATE FUNCTION add_price() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN INSERT INTO prices VALUES (1); END'`)
+	defer p.shop.ask("DROP FUNCTION add_price; DROP TABLE prices")
+	p.owner.ask("SELECT add_price()", "DO 'BEGIN PERFORM add_price(); END'")
+}
+
+func (p parties) aDefinersLockRunsNoCodeAsItsCaller() {
+	p.onlyAsShop()
+	p.shop.ask(`CREATE TABLE rooms (id int PRIMARY KEY); CREATE INDEX ON rooms ((id + as_shop())); SELECT zoneproof.reference_table('rooms');
+		CREATE TABLE stays (k int, room int REFERENCES rooms); SELECT zoneproof.shard_table('stays', 'k');
+		CREATE FUNCTION hold_rooms() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN PERFORM FROM rooms FOR UPDATE; END'`, "INSERT INTO rooms VALUES (1)")
+	err := p.owner.Exec(p.Context(), "BEGIN; SELECT hold_rooms()").Close()
+	p.owner.ask("ROLLBACK", "DROP FUNCTION hold_rooms; DROP TABLE stays, rooms")
+	knownbug.Expect(p, "definers-lock-runs-code-as-the-caller", err, "ran as")
+}
+
+func (p parties) aKeyThatMeetsCodeLeavesOtherCopiesToTheClient() {
+	p.owner.ask(`CREATE FUNCTION even(int) RETURNS bool IMMUTABLE RETURN $1 % 2 = 0; CREATE TABLE pairs (id int PRIMARY KEY CHECK (even(id)));
+		CREATE TABLE memos (id int CHECK (even(id)), author name CHECK (author = current_user)); SELECT zoneproof.reference_table('memos'); GRANT ALL ON pairs, memos TO shop`)
+	p.shop.ask("CREATE TABLE halves (pair int REFERENCES pairs)")
+	defer p.owner.ask("DROP TABLE halves, memos, pairs")
+	knownbug.Expect(p, "unrelated-key-takes-copies-from-the-client", p.shop.Exec(p.Context(), "INSERT INTO memos VALUES (2, 'shop')").Close(), "different answers")
+}
