@@ -9,3 +9,5 @@
 **Fix.** The search for a commit also gives the time in its WAL record, which is by the clock of the primary that made it. Nodes of earlier releases give none.
 
 **Test.** `TestARepeatedCommitTellsItsShardsTime`, `TestAFenceSettlesAnotherRoutersCommits`.
+
+**Still open.** After this fix, an independent tester's record still had a session's `now()` fall six times in 67,122 transactions under wrong clocks. That was not traced, and has no test. It may be the documented fall after a 40001 for a clock that is far behind.

@@ -556,6 +556,18 @@ Each batch of fixes for 0.3.1 went to a model that had not written it. They also
 | A case of three old disks under backups was staged in two new ways, since the shard now refuses the first | As strict |
 | A case of a snapshot that never begins got more load and less time | As strict. It shows the bug on 0.3.0 |
 | A case of a lost commit under a vacuum got one more checkpoint | As strict. It shows the bug on 0.3.0 |
-| The tests of snapshots, of vouches and of announced catalogs were adapted | As strict, or stricter |
+| The tests of snapshots, of vouches, of lost joins, of a winner's log and of announced catalogs were adapted | As strict, or stricter |
 | A statement left a test of sourced writes | Weaker. It was put back |
 | A door's test took any notice for one with 55000 | Weaker. It checks the code again |
+| A test of damaged backups failed once, since its flipped byte can leave what zstd decodes. The developer wrongly guessed at a file that no restore needs | That change was weaker, and was undone. As the judge proposed, it now flips a byte of the checksum |
+
+## A thirteenth tester's check, on 22fd2341
+
+It ran the twelfth's load and checker on most of the fixes for 0.3.1. No data was lost, torn or doubled. Backups, upgrades, loads and access were not checked.
+
+| Faults | Transactions | Result |
+|---|---|---|
+| Kills, pauses and cuts, with moves and a join | 113,472 | Two flags for 08007 while two seats were paused for 11 s, as documented |
+| 113 power cuts and 27 vouches | 33,408 | Nothing broke |
+| Wrong clocks, with other faults | 67,122 | [A node crashed](../bugs/write-after-a-clocks-error-crashes-the-node.md), and [`now()` fell](../bugs/time-went-back-after-a-recovered-commit.md) |
+| `dev chaos --door --seed 5531 --rate 300`, with 106 faults | | Nothing broke |

@@ -51,6 +51,10 @@ func (j *job) awaitHold() {
 // passHold lets a request write only where no step is past its copy, and keeps steps from there until the stream ends (rule 30).
 func (j *job) passHold() {
 	hashes, writes := j.writtenHashes()
+	if writes && !j.commits.Joined() {
+		j.refuse(wire.Aborted, "its first request failed before it could begin")
+		return
+	}
 	rows := &j.server.moves.Rows
 	j.writer.Midway = !j.first || j.open.Joins
 	if !writes || rows.Enter(&j.writer, hashes) == nil && j.commits.StepAhead(hashes) == nil {
