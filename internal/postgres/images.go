@@ -33,11 +33,15 @@ func (s *Server) adoptLastCheckpoint(ctx context.Context, end wal.LSN) (adopted 
 		}
 		return false, err
 	}
-	if err = s.beginCheckpoint(ctx, conn); err != nil && ctx.Err() != nil {
+	if err = s.beginCheckpoint(ctx, conn, func() bool { return s.hasAdopted(ctx, end) }); err != nil && ctx.Err() != nil {
 		err = errors.Join(ErrFlushing, err)
 	}
 	return err == nil, err
 }
+
+// flushing lists the waits that come only after a restartpoint has moved the redo point, and before it updates pg_control.
+const flushing = `backend_type = 'checkpointer' AND
+	wait_event IN ('CheckpointWriteDelay', 'DataFileWrite', 'DataFileFlush', 'DataFileSync', 'SlruFlushSync')`
 
 // hasAdopted errs towards no. A restartpoint is of a later checkpoint than pg_control's, so if the log has only one of those, it is of that.
 func (s *Server) hasAdopted(ctx context.Context, end wal.LSN) bool {
@@ -48,7 +52,7 @@ func (s *Server) hasAdopted(ctx context.Context, end wal.LSN) bool {
 	if later := s.instance.Checkpoints().After(control.Checkpoint.LSN, end); later != 1 {
 		return later == 0
 	}
-	running, _ := s.anyProcess(ctx, "wait_event = 'CheckpointWriteDelay'")
+	running, _ := s.anyProcess(ctx, flushing)
 	return running
 }
 
@@ -63,12 +67,12 @@ func (s *Server) beginOwnCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.beginCheckpoint(ctx, conn)
+	return s.beginCheckpoint(ctx, conn, func() bool { return false })
 }
 
 // beginCheckpoint hurries any that is running, and returns once the next has fixed where its replay starts. It closes the session.
-// The checkpointer does that after it has taken up the request, and before it touches a file.
-func (s *Server) beginCheckpoint(ctx context.Context, conn *pgconn.PgConn) error {
+// The checkpointer does that after it has taken up the request, and before it touches a file. It returns sooner if the next proves needless.
+func (s *Server) beginCheckpoint(ctx context.Context, conn *pgconn.PgConn, needless func() bool) error {
 	signs := []string{
 		fmt.Sprintf("pid = %d AND wait_event = 'CheckpointDone'", conn.PID()),
 		"backend_type = 'checkpointer' AND wait_event_type = 'IO'",
@@ -90,6 +94,9 @@ func (s *Server) beginCheckpoint(ctx context.Context, conn *pgconn.PgConn) error
 		case <-ended:
 			return true, failure
 		default:
+		}
+		if needless() {
+			return true, nil
 		}
 		seen, err := s.anyProcess(ctx, signs[0])
 		if seen {

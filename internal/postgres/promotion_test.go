@@ -1,12 +1,18 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/postgres/workspace"
@@ -70,6 +76,79 @@ func TestAWinnerLogsPagesWholeAfterItsLogsLastCheckpoint(t *testing.T) {
 			require.Equal(t, outdated, after > before, "only an outdated restartpoint is hurried")
 		})
 	}
+}
+
+// stallRestartpoint begins one, and runs it in short steps until it stands in a write or a sync of a table, as on a slow disk.
+// It reports false if the restartpoint ended first.
+func (s *seat) stallRestartpoint(checkpointer int) bool {
+	before, err := s.Data.Redo()
+	require.NoError(s.t, err)
+	asker, watcher := s.session(postgres.Superuser), s.session(postgres.Superuser)
+	wait := fmt.Sprintf("SELECT coalesce(wait_event, '') FROM pg_stat_get_activity(%d)", checkpointer)
+	pgtest.Value(s.t, watcher, wait) // with its caches filled, it needs no lock that the checkpointer may hold
+	require.NoError(s.t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+	asked := asker.Exec(s.ctx, "CHECKPOINT")
+	for redo := before; redo == before; {
+		require.NoError(s.t, syscall.Kill(checkpointer, syscall.SIGSTOP))
+		if strings.HasPrefix(pgtest.Value(s.t, watcher, wait), "DataFile") {
+			return true
+		}
+		redo, err = s.Data.Redo()
+		require.NoError(s.t, err)
+		require.NoError(s.t, syscall.Kill(checkpointer, syscall.SIGCONT))
+		time.Sleep(100 * time.Microsecond)
+	}
+	require.NoError(s.t, asked.Close())
+	require.NoError(s.t, asker.Close(s.ctx))
+	require.NoError(s.t, watcher.Close(s.ctx))
+	return false
+}
+
+func TestAPromotionDoesNotWaitOutTheRestartpointOfItsLogsLastCheckpoint(t *testing.T) {
+	t.Parallel()
+	p, replicas := newShard(t, 1, map[string]string{"autovacuum": "off"})
+	winner := replicas[0]
+	p.value("CREATE TABLE public.one AS SELECT 1 AS v; CREATE TABLE public.wide (v int) WITH (fillfactor = 10)")
+	winner.await(p)
+	checkpointer, err := strconv.Atoi(winner.value("SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"))
+	require.NoError(t, err)
+	defer func() { _ = syscall.Kill(checkpointer, syscall.SIGCONT) }()
+	for stalled := false; !stalled; stalled = winner.stallRestartpoint(checkpointer) {
+		p.value("INSERT INTO public.one VALUES (2); INSERT INTO public.wide SELECT generate_series(1, 20000)")
+		p.value("CHECKPOINT")
+		winner.await(p)
+	}
+
+	winner.tellCheckpoints()
+	const patience = 30 * time.Second
+	resume := time.AfterFunc(patience, func() { _ = syscall.Kill(checkpointer, syscall.SIGCONT) })
+	winner.promote(3)
+	require.True(t, resume.Stop(), "the promotion waited for the checkpointer")
+	require.NoError(t, syscall.Kill(checkpointer, syscall.SIGCONT)) // it may hold the page's lock
+	require.Regexp(t, `"WAL FPI": [1-9]`, winner.value("EXPLAIN (ANALYZE, WAL, FORMAT JSON) INSERT INTO public.one VALUES (3)"))
+}
+
+func TestAPromotionDoesNotWaitOutAnOutdatedRestartpoint(t *testing.T) {
+	t.Parallel()
+	p, replicas := newShard(t, 1, map[string]string{"autovacuum": "off"})
+	winner := replicas[0]
+	p.insert(50_000)
+	p.value("CHECKPOINT")
+	winner.await(p)
+	winner.beginSlowCheckpoint()
+	p.value("CHECKPOINT")
+	winner.await(p)
+	before, err := winner.Data.Redo()
+	require.NoError(t, err)
+
+	winner.tellCheckpoints()
+	winner.promote(3)
+	after, err := winner.Data.Redo()
+	require.NoError(t, err)
+	if after > before {
+		err = errors.New("the restartpoint ended before the promotion")
+	}
+	knownbug.Expect(t, "failover-waits-for-a-restartpoint", err, "ended before the promotion")
 }
 
 // A vacuum names a hash index's bucket in a record with no image of it.

@@ -35,10 +35,13 @@ PostgreSQL logs a page whole if its LSN is no later than the redo point that it 
 Now a winner leaves recovery only once one of these holds:
 
 1. `pg_control` names the log's last checkpoint.
-2. The log has just one later checkpoint, and a restartpoint is running. That can be of no other.
+2. The log has just one later checkpoint, and the checkpointer is then seen to pause between writes, to write or sync a table's file, or to sync a commit log or its like.
+   It waits for those only in `CheckPointGuts`, after it has moved the redo point and before it updates `pg_control`. So that restartpoint is of a later checkpoint than `pg_control` named, and there is only one.
 3. It has asked for a restartpoint, and has seen that end, or has seen the checkpointer take up the request and then wait for a file. `CreateRestartPoint` moves the redo point before it touches any.
 
-The first two cost nothing, and are usual after a crash. The third is usual in a planned failover, and first finishes any older restartpoint at full speed. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
+One look can miss a running restartpoint, so the winner keeps trying the first two while it waits for the third. Its request then stays, and the new primary's first checkpoint may run at full speed.
+
+The first two cost no wait. The third is usual in a planned failover, can follow a crash too, and [first finishes any older restartpoint](../bugs/failover-waits-for-a-restartpoint.md) at full speed. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
 
 **What stays.** A standby that takes no session can't be asked. It begins a checkpoint just after its promotion, before any client writes, so only PostgreSQL's own changes in that moment may lack an image.
 Earlier releases' WAL has no such guarantee. So copies and backups must not assume an image across a fork.
