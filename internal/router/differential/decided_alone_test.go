@@ -67,7 +67,7 @@ func testRecallOfANewSequence(t *testing.T, s servers) {
 	c.must(`BEGIN; CREATE TABLE stubs (k int, id serial, copy bigint); SELECT zoneproof.shard_table('stubs', 'k');
 		CREATE FUNCTION copy_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.copy := lastval(); RETURN NEW; END';
 		CREATE TRIGGER copy_id BEFORE INSERT ON stubs FOR EACH ROW EXECUTE FUNCTION copy_id()`)
-	for _, key := range strings.Fields("KA KA KA KA KB") {
+	for key := range strings.FieldsSeq("KA KA KA KA KB") {
 		c.must(keys.Replace("INSERT INTO stubs (k) VALUES (" + key + ")"))
 	}
 	assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT k = KB FROM stubs ORDER BY id DESC LIMIT 1")))
