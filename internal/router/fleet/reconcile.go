@@ -27,10 +27,18 @@ func (f *Fleet) keepReconciled(ctx context.Context) {
 			continue
 		}
 		f.trustIfStepless(ctx)
-		if err := f.reconcile(ctx); err != nil {
-			f.config.Log.Debug("cannot yet compare the shards' maps after a vouch", "err", err)
-		}
+		f.Reconcile(ctx)
 		chans.Sleep(ctx, backoff(failures, longestPause))
+	}
+}
+
+// Reconcile makes one try at that now. Any number of routers may try at once.
+func (f *Fleet) Reconcile(ctx context.Context) {
+	if !slices.ContainsFunc(f.joined(), (*shard).doubtsMap) {
+		return
+	}
+	if err := f.reconcile(ctx); err != nil {
+		f.config.Log.Debug("cannot yet compare the shards' maps after a vouch", "err", err)
 	}
 }
 

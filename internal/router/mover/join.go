@@ -43,6 +43,7 @@ func join(ctx context.Context, f *fleet.Fleet, args *arguments) (*Report, error)
 		tried, j := time.Now(), &joining{fleet: f, shard: shard, name: rand.Text(), maxHold: maxHold}
 		err := j.findParts(ctx)
 		if err == nil && j.parts == nil {
+			f.Reconcile(ctx) // a shard must repeat its lost steps before the caller's next DDL
 			learn()
 			return reportOf(), nil
 		}
