@@ -16,9 +16,13 @@ const outgrown = "rows have moved, a shard was added, or a constraint has spanne
 
 // heedFormats notes what the earlier images can run, and checks a rollback against that.
 func (s *State) heedFormats(last *State, v view) error {
-	s.Moved = hasOutgrown(v.cluster) || runsLaterRelease(v.cluster)
-	if last != nil && last.Before == s.Before {
+	switch {
+	case last != nil && last.Before == s.Before:
 		s.Moved = last.Moved || v.areLater(s.Before) // an earlier release's control plane may have begun it
+	case slices.ContainsFunc(v.Machines, func(m topology.Machine) bool { return m.Image != s.Before[m.Zone] }):
+		s.Moved = v.areLater(s.Before) // etcd has lost its beginning, and what runs now proves nothing
+	default:
+		s.Moved = hasOutgrown(v.cluster) || runsLaterRelease(v.cluster)
 	}
 	return s.checkRollback(v.cluster)
 }

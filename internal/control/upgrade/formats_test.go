@@ -25,7 +25,7 @@ func TestNoRollbackGoesPastTheFirstMoveOfRows(t *testing.T) {
 		{unmoved, spanned, true}, {spanned, spanned, false}, {later, spanned, false}, {later, moved, false},
 	} {
 		upgrade, rollback := &State{Request: forward}, &State{Request: backward}
-		require.NoError(t, upgrade.heedFormats(nil, view{cluster: c.then}))
+		require.NoError(t, upgrade.heedFormats(nil, view{Topology: &topology.Topology{}, cluster: c.then}))
 		require.Equal(t, c.refused, rollback.heedFormats(upgrade, view{cluster: c.now}) != nil)
 	}
 }
@@ -42,5 +42,22 @@ func TestARollbackAsksTheHostsWhatAnEarlierControlPlaneDidNotNote(t *testing.T) 
 		before := [topology.Zones]string{c.before}
 		rollback := &State{Request: backward, Before: before}
 		require.Equal(t, c.refused, rollback.heedFormats(&State{Request: forward, Before: before}, v) != nil, c)
+	}
+}
+
+func TestAnUpgradeThatIsRepeatedAfterALostEtcdAllowsNoFurtherRollback(t *testing.T) {
+	for release, refused := range map[string]bool{"": true, "0.2.0": true, "0.3.0": false} {
+		v := view{
+			Topology: &topology.Topology{Machines: []topology.Machine{{Name: "a", Image: forward.Image}}}, cluster: &health.Cluster{Added: 1},
+			hosts: map[string]*host.Status{"a": {Images: []host.Image{{Name: oldImage, Release: release}}}},
+		}
+		before := [topology.Zones]string{oldImage}
+		upgrade, rollback := &State{Request: forward, Before: before}, &State{Request: backward, Before: before}
+		require.NoError(t, upgrade.heedFormats(nil, v))
+		if err := rollback.heedFormats(upgrade, v); refused {
+			require.ErrorContains(t, err, outgrown, release)
+		} else {
+			require.NoError(t, err, release)
+		}
 	}
 }
