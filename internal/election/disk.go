@@ -172,6 +172,17 @@ func (m *Machine) PassLostEpochs(led wal.Epoch) (lost bool) {
 	return true
 }
 
+// HasLost is for a position that was durable, and so on one of any two disks. It says that neither this seat nor a peer has it now.
+func (m *Machine) HasLost(durable wal.Position) bool {
+	var peers wal.Position
+	for i := range m.peers {
+		if p := &m.peers[i]; p.alive() {
+			peers = peers.Max(p.last.Position)
+		}
+	}
+	return m.AwaitsVouch() && peers != wal.Position{} && peers.Max(m.claim()).Before(durable)
+}
+
 // AwaitsVouch says that only a silent peer could prove this disk.
 func (m *Machine) AwaitsVouch() bool {
 	peers := m.config.Self.Peers()

@@ -54,10 +54,13 @@ func (e Evidence) Objection() string {
 }
 
 func (e Evidence) doubtOfDisk() string {
-	answers := 0
+	answers, logs, furthest := 0, 0, wal.Position{}
 	for _, seat := range e.Shard.Seats {
 		if seat.Epoch != 0 {
 			answers++
+		}
+		if seat.Position != (wal.Position{}) {
+			logs, furthest = logs+1, furthest.Max(seat.Position)
 		}
 	}
 	switch {
@@ -72,6 +75,8 @@ func (e Evidence) doubtOfDisk() string {
 	// An epoch that had a primary was saved by two seats, so by one of any two.
 	case answers >= 2 && !slices.ContainsFunc(e.Shard.Seats[:], func(s Seat) bool { return s.Epoch >= e.Shard.Epoch }):
 		return fmt.Sprintf("a disk is old, since the router has seen epoch %d", e.Shard.Epoch)
+	case logs >= 2 && furthest.Before(e.Shard.Seen):
+		return fmt.Sprintf("a disk is old, since the router has seen WAL up to %s: name it with --shard to accept the loss", e.Shard.Seen)
 	}
 	return ""
 }

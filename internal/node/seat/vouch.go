@@ -18,7 +18,7 @@ func (s *Seat) Vouch(ctx context.Context, call wire.Vouch) (err error) {
 		if s.machine.Absolve() {
 			return
 		}
-		lossy := s.machine.PassLostEpochs(call.Led) || s.machine.VouchAcceptsLoss()
+		lossy := s.machine.PassLostEpochs(call.Led) || s.machine.HasLost(call.Seen) || s.machine.VouchAcceptsLoss()
 		if err = s.machine.Vouch(time.UnixMicro(max(time.Now().UnixMicro(), int64(call.After)+1))); err != nil {
 			return
 		}

@@ -47,7 +47,7 @@ func Vouch(ctx context.Context, f Fleet, role catalog.Role, shard int, zoneName 
 	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
 	defer cancel()
 	name, known := f.Topology().NodeName(shard, zone), f.Shard(shard)
-	answer, err := f.Call(ctx, shard, zone, wire.Call{Vouch: &wire.Vouch{Led: known.Epoch, After: known.Vouch}})
+	answer, err := f.Call(ctx, shard, zone, wire.Call{Vouch: &wire.Vouch{Led: known.Epoch, After: known.Vouch, Seen: known.Seen}})
 	switch {
 	case err != nil:
 		return "", failure("55000", "Start the node, or use a router that reaches it.", "%s did not answer: %v", name, err)

@@ -232,7 +232,9 @@ type Shard struct {
 	// Epoch is the highest that the router has heard of.
 	Epoch wal.Epoch
 	// Vouch is the highest that it has heard of, or has kept on disk.
-	Vouch  uint64
+	Vouch uint64
+	// Seen is the position of its sighting, unless a vouch has followed that.
+	Seen   wal.Position
 	Tenure owners.Tenure
 	Ranges []owners.Range
 	// Unjoined says that only the topology lists it (rule 36).
@@ -265,7 +267,10 @@ func (f *Fleet) Shard(index int) Shard {
 	v := s.view.Load()
 	described := Shard{Epoch: v.epoch, Admitting: v.turn != 0, Buffered: int(s.buffered.Load()), Changed: v.changed}
 	described.Streams, described.Joined = s.streams.Load(), s.joined.Load()
-	described.Vouch = max(s.vouch.Load(), s.sighting.Load().value().Vouch)
+	seen := s.sighting.Load().value()
+	if described.Vouch = max(s.vouch.Load(), seen.Vouch); described.Vouch == seen.Vouch {
+		described.Seen = wal.Position{Epoch: seen.Epoch, LSN: seen.Durable}
+	}
 	known := f.Map()
 	described.Unjoined = index >= known.Shards()
 	described.OldCatalog, described.Tenure, described.Ranges = s.oldCatalog(), known.Tenure(index), known.Ranges(index)
