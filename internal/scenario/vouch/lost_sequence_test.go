@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -14,7 +15,16 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/postgres/pgtest"
+	"zoneproof/internal/router/admin"
 )
+
+func (c *cluster) requireStopped(sql, code string) {
+	err := c.ask(sql)
+	for pgsql.State(err) == "40001" {
+		err = c.ask(sql)
+	}
+	require.Equal(c.t, code, pgsql.State(err), "%s: %v", sql, err)
+}
 
 // The sequence of k lives on shard 0, and that of n is interleaved.
 func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
@@ -31,13 +41,6 @@ func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
 	c.vouchPast("zoneproof.placements WHERE key IS NOT NULL AND relid = to_regclass('public.orders')", sell)
 	c.await("INSERT INTO t SELECT generate_series(1, 20) ON CONFLICT DO NOTHING")
 	c.await("ALTER TABLE orders ADD IF NOT EXISTS note text")
-	requireStopped := func(sql, code string) {
-		err := c.ask(sql)
-		for pgsql.State(err) == "40001" {
-			err = c.ask(sql)
-		}
-		require.Equal(t, code, pgsql.State(err), "%s: %v", sql, err)
-	}
 	awaitAdvice := func(advice string) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
 			status, err := c.operator.Status(c.t.Context())
@@ -46,9 +49,9 @@ func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
 			require.Regexp(t, advice, seats[0].Why+seats[1].Why+seats[2].Why)
 		}, patience, tick)
 	}
-	requireStopped(sale, "2200H")
-	requireStopped("SELECT nextval('orders_n_seq')", "0A000")
-	requireStopped(onBoth, "0A000") // and shard 1 doesn't try to catch up
+	c.requireStopped(sale, "2200H")
+	c.requireStopped("SELECT nextval('orders_n_seq')", "0A000")
+	c.requireStopped(onBoth, "0A000") // and shard 1 doesn't try to catch up
 	awaitAdvice(`public\.orders_k_seq .*public\.orders_n_seq `)
 
 	c.await("SELECT setval('orders_k_seq', 100)")
@@ -60,6 +63,27 @@ func TestNoKeyIsGivenAgainAfterAVouch(t *testing.T) {
 	var doubled int
 	require.NoError(t, c.Connect(0).QueryRow(t.Context(), "SELECT 2 * count(*) - count(DISTINCT k) - count(DISTINCT n) FROM orders").Scan(&doubled))
 	require.Zero(t, doubled)
+}
+
+func TestRepeatedDDLGivesNoKeyAgain(t *testing.T) {
+	t.Parallel()
+	const sale = "INSERT INTO orders (who) VALUES ('someone')"
+	lost := []string{"CREATE TABLE IF NOT EXISTS public.orders (k bigserial, n bigserial, who text)", "SELECT zoneproof.shard_table('public.orders', 'k')"}
+	c := startCluster(t, 2)
+	c.vouchPast("zoneproof.placements WHERE key IS NOT NULL", func(c *cluster) {
+		for _, sql := range append(lost, sale, sale, sale, sale) {
+			c.await(sql)
+		}
+	})
+	c.mend(lost[0])
+	c.repeatDDL(lost[1])
+	c.await("TABLE orders")
+	for sql, code := range map[string]string{sale: "2200H", "SELECT nextval('orders_n_seq')": "0A000"} {
+		c.requireStopped(sql, code)
+	}
+	c.await("SELECT setval('orders_k_seq', 100)")
+	c.await("SELECT setval('orders_n_seq', 100)")
+	c.await(sale)
 }
 
 func TestAVouchForARebootedSeatStopsNoSequence(t *testing.T) {
@@ -77,6 +101,37 @@ func TestAVouchForARebootedSeatStopsNoSequence(t *testing.T) {
 		return err
 	})
 	c.await("SELECT nextval('tickets')")
+}
+
+func TestAVouchHeedsWhatItsRouterHasSeen(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.await("CREATE TABLE IF NOT EXISTS orders (id bigserial)")
+	replicas := c.Replicas(0)
+	primary, old, lagging := c.Primary(0), replicas[0], replicas[1]
+	for _, node := range replicas {
+		c.eventually(func() error { return c.beneath(node, "TABLE public.orders") })
+	}
+	c.Kill(old.Name)
+	c.SaveDisk(old.Name)
+	c.Start(old.Name)
+	c.Replicas(0) // which waits until the shard is whole
+	c.Kill(lagging.Name)
+	c.await("INSERT INTO orders SELECT FROM generate_series(1, 50)")
+	c.Kill(primary.Name, old.Name)
+	c.RollBack(old.Name)
+	c.LoseMark(old.Name)
+	c.Start(old.Name, lagging.Name)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		var evidence strings.Builder
+		require.NoError(t, c.operator.VouchAll(c.t.Context(), admin.VouchOrder{Zone: old.Zone, DryRun: true}, &evidence))
+		require.Contains(t, evidence.String(), "a disk is old, since the router has seen")
+	}, patience, tick)
+	c.eventually(func() error {
+		_, err := c.operator.Vouch(t.Context(), 0, old.Zone)
+		return err
+	})
+	c.requireStopped("INSERT INTO orders DEFAULT VALUES", "2200H")
 }
 
 // The primary's checkpointer is stopped, so neither wiped replica can finish its copy before the vouch.

@@ -34,7 +34,7 @@ BEGIN
         RAISE insufficient_privilege USING MESSAGE = format('must be owner of sequence %s', s.name);
     END IF;
     -- Only shard 0 knows where the sequence stands, and the others begin from its START.
-    IF s.seqcycle OR s.last <> s.final OR zoneproof.this_shard() = 0
+    IF s.seqcycle OR s.last <> s.final OR zoneproof.this_shard() = 0 AND NOT zoneproof.repeats_lost_ddl()
         AND (SELECT is_called OR last_value <> s.seqstart FROM pg_get_sequence_data(s.relid))
     THEN
         PERFORM zoneproof.refuse(format('sequence %s cannot feed a sharded table, since it cycles or has been used or moved', s.name),

@@ -63,6 +63,7 @@ BEGIN
         UNION ALL SELECT index, ''::bytea, -1, 0 FROM zoneproof.constraint_marks ON CONFLICT DO NOTHING;
     END IF;
     PERFORM zoneproof.place_sequences(), zoneproof.learn_alphabets();
+    PERFORM zoneproof.stop_repeated_sequences() WHERE zoneproof.repeats_lost_ddl();
     PERFORM zoneproof.watch_unsharded() WHERE zoneproof.this_shard() <> 0;
     PERFORM zoneproof.bound_touched_rows(), zoneproof.wrap_checks(), zoneproof.deparse(), zoneproof.record_objects(latest.version);
     PERFORM zoneproof.verify_validated_times(), zoneproof.keep_runners(), zoneproof.weigh_catalog(32 * 1024 * 1024);
