@@ -13,6 +13,6 @@ Asking whether the database has any definer would have changed the role of unrel
 
 **Cost.** The mark covers the whole statement. In a table with code, a check on `current_user` then sees the owner off shard 0, and may refuse the write. If that table forces row security, such writers take turns and can deadlock.
 
-**What remains.** [Locks, and a definer that only dynamic SQL calls](definers-lock-runs-code-as-the-caller.md).
+**Fixed later.** [Locks, and a definer that only dynamic SQL calls](definers-lock-runs-code-as-the-caller.md).
 
 **Test.** `TestTablesOfSeveralOwners`, "with a definer".

@@ -130,9 +130,9 @@ func (f *frame) noteOwnSettings() {
 	}
 }
 
-// noteOwnRole comes then too. The caller of a definer's function need not trust the tables that it writes.
+// noteOwnRole comes then too. The caller of a definer's function need not trust the tables that it writes or locks.
 func (f *frame) noteOwnRole() {
-	if f.names.Role != f.caller.Names.Role && f.HasAny(effect.WritesCopies, effect.Dynamic, effect.Declared) {
+	if f.names.Role != f.caller.Names.Role && f.HasAny(effect.WritesCopies, effect.LocksCopies, effect.Dynamic, effect.Declared) {
 		f.Add(effect.EditsAsAnother)
 	}
 }

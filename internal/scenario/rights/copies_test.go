@@ -1,6 +1,10 @@
 package rights
 
-import "zoneproof/internal/lab/knownbug"
+import (
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+)
 
 func (p parties) anUnrelatedKeyLeavesCopiesToTheClient() {
 	p.owner.ask("CREATE TABLE regions (id int PRIMARY KEY); GRANT REFERENCES ON regions TO shop")
@@ -29,6 +33,10 @@ func (p parties) aDefinersWriteIsNotCheckedAsItsCaller() {
 		CREATE FUNCTION add_price() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN INSERT INTO prices VALUES (1); END'`)
 	defer p.shop.ask("DROP FUNCTION add_price; DROP TABLE prices")
 	p.owner.ask("SELECT add_price()", "DO 'BEGIN PERFORM add_price(); END'")
+
+	p.owner.ask("CREATE TABLE rates (n int); SELECT zoneproof.reference_table('rates')")
+	defer p.owner.ask("DROP TABLE rates")
+	p.owner.ask("DO $$BEGIN INSERT INTO rates VALUES (1); EXECUTE 'SELECT add_' || lower('PRICE()'); END$$")
 }
 
 func (p parties) aDefinersLockRunsNoCodeAsItsCaller() {
@@ -36,9 +44,11 @@ func (p parties) aDefinersLockRunsNoCodeAsItsCaller() {
 	p.shop.ask(`CREATE TABLE rooms (id int PRIMARY KEY); CREATE INDEX ON rooms ((id + as_shop())); SELECT zoneproof.reference_table('rooms');
 		CREATE TABLE stays (k int, room int REFERENCES rooms); SELECT zoneproof.shard_table('stays', 'k');
 		CREATE FUNCTION hold_rooms() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN PERFORM FROM rooms FOR UPDATE; END'`, "INSERT INTO rooms VALUES (1)")
-	err := p.owner.Exec(p.Context(), "BEGIN; SELECT hold_rooms()").Close()
-	p.owner.ask("ROLLBACK", "DROP FUNCTION hold_rooms; DROP TABLE stays, rooms")
-	knownbug.Expect(p, "definers-lock-runs-code-as-the-caller", err, "ran as")
+	defer p.owner.ask("ROLLBACK", "DROP FUNCTION hold_rooms; DROP TABLE stays, rooms")
+	p.owner.ask("BEGIN; SELECT hold_rooms()", "ROLLBACK", "BEGIN; DO $$BEGIN EXECUTE 'SELECT hold_' || lower('ROOMS()'); END$$", "ROLLBACK")
+
+	p.shop.ask("ALTER TABLE rooms ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY open ON rooms USING (true)")
+	require.ErrorContains(p, p.owner.Exec(p.Context(), "BEGIN; SELECT hold_rooms()").Close(), "the role cannot lock these rows")
 }
 
 func (p parties) aKeyThatMeetsCodeLeavesOtherCopiesToTheClient() {

@@ -30,12 +30,27 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp BEGIN ATOMIC
     GROUP BY name;
 END;
 
+-- No lock shows which role took it, and each list has those of earlier statements too. So any definer counts that could have.
+CREATE OR REPLACE FUNCTION zoneproof.is_locked_as_owner(relation oid) RETURNS boolean STABLE
+RETURN CASE WHEN zoneproof.has_strangers_code(relation) THEN zoneproof.may_reach_strangers(relation) OR EXISTS (
+        SELECT FROM pg_proc WHERE oid >= 16384 AND prosecdef AND pronamespace <> 'zoneproof'::regnamespace
+            AND pg_get_userbyid(proowner) <> current_user)
+    ELSE false END;
+
+-- Follows a statement in which a definer may have locked rows. A client that may not read them all would have to list them as itself.
+CREATE OR REPLACE FUNCTION zoneproof.may_list_definers_locks() RETURNS boolean STABLE
+RETURN NOT EXISTS (
+    SELECT FROM zoneproof.rows_for_update()
+    WHERE CASE WHEN zoneproof.has_strangers_code(target::regclass) AND NOT zoneproof.client_reads_all(target::regclass)
+        THEN zoneproof.refuse(format('the role cannot lock these rows of %s on the other shards', target),
+            'Under SECURITY DEFINER, it must be able to read every row. Or use FOR NO KEY UPDATE.') END);
+
 -- Gives those of one table that it does hold, each as the edit that inserts it. The functions from here on
 -- query the table, so they have no privilege (rule 18), and its policies see the client's search_path.
 CREATE OR REPLACE FUNCTION zoneproof.held_rows(target pg_catalog.text, addresses pg_catalog.tid[]) RETURNS SETOF pg_catalog.text
 LANGUAGE plpgsql AS $$
 BEGIN
-    IF zoneproof.is_left_to_owner(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
+    IF zoneproof.is_locked_as_owner(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
         RETURN QUERY SELECT * FROM zoneproof.continue_as_owner('held_rows', ARRAY[target, addresses::pg_catalog.text]);
     ELSE
         RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*))::pg_catalog.text
@@ -83,7 +98,7 @@ BEGIN
         WHERE e OPERATOR(pg_catalog.->>) 2 IS NOT NULL GROUP BY 1
     LOOP
         CONTINUE WHEN NOT zoneproof.is_referred(target);
-        IF zoneproof.is_left_to_owner(target) THEN
+        IF zoneproof.is_locked_as_owner(target) THEN
             PERFORM zoneproof.continue_as_owner('repeat_locks', ARRAY[identity, NULL, whole, at_once::pg_catalog.text])
             FROM pg_catalog.pg_identify_object('pg_catalog.pg_class'::pg_catalog.regclass, target, 0), pg_catalog.unnest(spellings) AS whole;
             CONTINUE;

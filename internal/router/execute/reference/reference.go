@@ -21,6 +21,7 @@ import (
 	"zoneproof/internal/router/snapshot"
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/effect"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -42,7 +43,12 @@ var (
 var (
 	takeEdits = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.take_edits()", Flags: wire.TakesEdits}
 	listLocks = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.list_locks()"}
+	// listDefinersLocks needs runnersRevision.
+	listDefinersLocks = wire.Step{Op: wire.Query, SQL: "SELECT CASE WHEN zoneproof.may_list_definers_locks() THEN zoneproof.list_locks() END"}
 )
+
+// runnersRevision is the first whose SQL can act as a table's owner.
+const runnersRevision = 5
 
 // Update follows a statement that shard 0 has run. The other shards repeat what it did
 // to reference tables, and must each report that they did exactly that (rule 22).
@@ -54,7 +60,8 @@ func Update(s *executor.Env, p *plan.Plan) (err error) {
 		err = passOn(s, takeEdits, func(edits []byte) error { return repeatEdits(s, p, edits) })
 	}
 	if err == nil && MayLock(s, p) {
-		err = passOn(s, listLocks, func(rows []byte) error { return repeatLocks(s, p, rows) })
+		list := terse.Choose(mayActAsAnother(s, p) && s.Catalog().Revision >= runnersRevision, listDefinersLocks, listLocks)
+		err = passOn(s, list, func(rows []byte) error { return repeatLocks(s, p, rows) })
 	}
 	if txn.IsStale(err) { // the statement can't start over
 		return txn.ErrSchemaChanged
@@ -112,7 +119,7 @@ func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
 	if len(rows) > 1 && p.Cascade().Watches {
 		return errRowByRow
 	}
-	marked, err := markRole(p, edits)
+	marked, err := markRole(s, p, edits)
 	if err != nil {
 		return err
 	}
@@ -139,9 +146,15 @@ func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
 	return nil
 }
 
+// mayActAsAnother also counts dynamic SQL, which may call any definer.
+func mayActAsAnother(s *executor.Env, p *plan.Plan) bool {
+	return p.Has(effect.EditsAsAnother) || p.HasAny(effect.Dynamic, effect.Declared) &&
+		slices.ContainsFunc(s.Catalog().Functions, func(f catalog.Function) bool { return f.Definer != "" })
+}
+
 // markRole gives each edit a fourth item, if another role than the client's may have made it. Older shards ignore that.
-func markRole(p *plan.Plan, edits []byte) ([]byte, error) {
-	if !p.Has(effect.EditsAsAnother) {
+func markRole(s *executor.Env, p *plan.Plan, edits []byte) ([]byte, error) {
+	if !mayActAsAnother(s, p) {
 		return edits, nil
 	}
 	var rows [][4]json.RawMessage
