@@ -2,6 +2,7 @@ package libraries_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/collation"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/libraries"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
@@ -126,7 +128,9 @@ func (s shard) rowsThatNoLongerFit() {
 		CREATE TABLE t (a text COLLATE c UNIQUE, b text COLLATE c CHECK (b < '10'), d small, g bool GENERATED ALWAYS AS (b < '10') STORED, CONSTRAINT holds CHECK (a < 'z'));
 		INSERT INTO t VALUES ('x', '9', '9'), ('X', NULL, NULL); ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 		CREATE TABLE parts (a text COLLATE c) PARTITION BY RANGE (a); CREATE TABLE low PARTITION OF parts FOR VALUES FROM (MINVALUE) TO ('10');
-		CREATE TABLE high PARTITION OF parts DEFAULT; INSERT INTO parts VALUES ('9'), ('z')`)
+		CREATE TABLE high PARTITION OF parts DEFAULT; INSERT INTO parts VALUES ('9'), ('z');
+		CREATE TYPE span AS RANGE (subtype = text, collation = c); CREATE TABLE nested (r span, ds small[], holds span);
+		INSERT INTO nested VALUES ('[9,10]', '{9}', '[a,b]'), (NULL, NULL, NULL)`)
 	s.do("UPDATE pg_collation SET colllocale = 'en-u-ks-level1' WHERE collname = 'c'")
 	_, err := s.refresh(false)
 	require.ErrorContains(s, err, "nothing was changed")
@@ -135,7 +139,10 @@ func (s shard) rowsThatNoLongerFit() {
 
 	problems, err := s.refresh(true)
 	require.NoError(s, err)
-	for _, want := range []string{"constraint t_b_check of public.t: 1 of", "column d of public.t", "generated column g", "partition public.low: 1 of", "index public.t_a_key: could not"} {
+	for _, want := range []string{
+		"column r of public.nested: range lower bound", "column ds of public.nested: value for domain",
+		"constraint t_b_check of public.t: 1 of", "column d of public.t", "generated column g", "partition public.low: 1 of", "index public.t_a_key: could not",
+	} {
 		assert.Contains(s, problems, want)
 	}
 	assert.NotRegexp(s, "holds|high", problems)
@@ -164,4 +171,19 @@ func TestTheDatabasesCollationIsAlwaysInUse(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, s.inspect().Drifted)
 	require.Equal(t, "t_a_key t_j_key", s.value("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relname LIKE 't_%_key' AND relfilenode <> oid"))
+}
+
+func TestARefreshFindsAKeyThatNoLongerMatches(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, collation.Collation{})
+	s.define(`CREATE COLLATION c (provider = icu, locale = 'en-u-ks-level1', deterministic = false);
+		CREATE TABLE parents (a text COLLATE c PRIMARY KEY); CREATE TABLE children (a text COLLATE c REFERENCES parents);
+		INSERT INTO parents VALUES ('x'); INSERT INTO children VALUES ('X')`)
+	s.do("UPDATE pg_collation SET colllocale = 'en' WHERE collname = 'c'")
+	problems, err := s.refresh(true)
+	require.NoError(t, err)
+	if problems == "" {
+		err = errors.New("the orphan went unseen")
+	}
+	knownbug.Expect(t, "refresh-leaves-orphans", err, "unseen")
 }

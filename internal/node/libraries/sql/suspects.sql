@@ -35,6 +35,12 @@ WITH drifted (oid) AS MATERIALIZED (
         format('num_nulls(%I::%s::%s) > 1', attname, format_type(pg_basetype(atttypid), -1), atttypid::regtype) -- the cast fails
     FROM pg_attribute WHERE attrelid >= 16384 AND NOT attisdropped AND atttypid <> pg_basetype(atttypid) AND pg_basetype(atttypid) IN (
         SELECT pg_basetype(contypid) FROM shaped JOIN pg_constraint USING (oid) WHERE catalog = 'check')
+    UNION ALL SELECT format('the ranges or domains in column %I of %s', attname, attrelid::regclass), attrelid, NULL,
+        format('%I::text COLLATE "C" <> %1$I::text::%s::text COLLATE "C"', attname, format_type(pg_basetype(atttypid), -1)) -- reading a text checks all of those
+    FROM pg_attribute WHERE attrelid >= 16384 AND atttypid >= 16384 AND NOT attisdropped AND EXISTS (
+        SELECT FROM zoneproof.members_of(pg_basetype(atttypid)) WHERE member IN (
+            SELECT contypid FROM shaped JOIN pg_constraint USING (oid) WHERE catalog = 'check'
+            UNION ALL SELECT rngtypid FROM pg_range WHERE rngcollation IN (TABLE drifted) OR rngsubtype IN (TABLE opaque_types)))
     UNION ALL SELECT format('generated column %I of %s', attname, attrelid::regclass), attrelid, NULL,
         format('%I::text COLLATE "C" IS DISTINCT FROM (%s)::%s::text COLLATE "C"', attname, pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod))
     FROM shaped JOIN pg_attrdef USING (oid) JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE catalog = 'default' AND attgenerated = 's'
