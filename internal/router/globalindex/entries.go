@@ -8,6 +8,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/panics"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
@@ -68,7 +69,7 @@ func (e *Entries) Expect(ctx context.Context, c Cluster, shard int, entries []wi
 	e.writes, e.count = append(e.writes, w), e.count+len(entries)
 	go func() {
 		defer close(w.done)
-		w.err = add(ctx, c, shard, w.entries, t)
+		w.err = panics.Catch(func() error { return add(ctx, c, shard, w.entries, t) })
 	}()
 }
 

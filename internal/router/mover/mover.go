@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/panics"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/wire"
 )
@@ -28,7 +29,7 @@ func Run(ctx context.Context, f *fleet.Fleet, log *slog.Logger) {
 			}
 			running[source] = true
 			runners.Go(func() {
-				(&runner{fleet: f, source: source, log: log}).run(ctx)
+				panics.Caught(func() { (&runner{fleet: f, source: source, log: log}).run(ctx) })
 				chans.Sleep(ctx, claimPause())
 				select {
 				case ended <- source:

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/chans"
 	"zoneproof/internal/footprint"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/panics"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/stop"
 	"zoneproof/internal/wire"
@@ -101,8 +102,8 @@ func (s *step) begin(ctx context.Context, rows int) (*owners.Map, error) {
 func (s *step) carry(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan []byte, 1)
-	group.Go(func() error { return s.levelSequences(ctx) })
-	group.Go(func() error {
+	group.Go(panics.Guard(func() error { return s.levelSequences(ctx) }))
+	group.Go(panics.Guard(func() error {
 		defer close(chunks)
 		for {
 			taken, err := s.tell(ctx, s.move.From, wire.MoveCall{Op: wire.TakeRows})
@@ -119,8 +120,8 @@ func (s *step) carry(ctx context.Context) error {
 				return ctx.Err()
 			}
 		}
-	})
-	group.Go(func() error {
+	}))
+	group.Go(panics.Guard(func() error {
 		for data := range chunks {
 			put, err := s.tell(ctx, s.move.To, wire.MoveCall{Op: wire.PutRows, Data: data})
 			if err == nil && put.Entries != nil {
@@ -132,7 +133,7 @@ func (s *step) carry(ctx context.Context) error {
 			s.kept = put.Rows
 		}
 		return nil
-	})
+	}))
 	return group.Wait()
 }
 
@@ -204,10 +205,10 @@ func (s *step) tell(ctx context.Context, shard int, call wire.MoveCall) (*wire.M
 func (s *step) tellBoth(ctx context.Context, call wire.MoveCall) (answers [2]*wire.Moved, _ error) {
 	var group errgroup.Group
 	for i, shard := range []int{s.move.From, s.move.To} {
-		group.Go(func() (err error) {
+		group.Go(panics.Guard(func() (err error) {
 			answers[i], err = s.tell(ctx, shard, call)
 			return err
-		})
+		}))
 	}
 	err := group.Wait()
 	return answers, err
