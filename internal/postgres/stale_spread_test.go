@@ -1,14 +1,12 @@
 package postgres_test
 
 import (
-	"errors"
 	"math"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/scrub"
 	"zoneproof/internal/postgres/relfile"
 )
@@ -143,18 +141,4 @@ func TestALedgerIsStillYoungAfterARestart(t *testing.T) {
 	next := p.keep(nil)
 	next.follow()
 	require.True(t, next.ledger.State().Young, "or it would never ask for its leader's")
-}
-
-func TestARewriteOfAZeroedPageIsRefused(t *testing.T) {
-	t.Parallel()
-	p, _ := newShard(t, 0, quiet)
-	err := errors.New("the rewrite has passed")
-	s := p.keep(func(error) { err = nil })
-	s.check()
-	s.value("CREATE TABLE public.h AS SELECT generate_series(1, 1000)")
-	s.value("CHECKPOINT")
-	s.blank(0)
-	s.value("VACUUM FULL public.h")
-	s.checkAll()
-	knownbug.Expect(t, "rewrite-drops-a-zeroed-page", err, "has passed")
 }

@@ -17,6 +17,6 @@ A sound disk can also lack the page, if a later record has truncated or dropped 
 
 **Cost.** One read from the kernel's cache for each page that an image's dead entries name, so once for each page of an index and checkpoint. One query of `pg_index` after a start, and after DDL. Commits wait for both.
 
-**What stays.** A vacuum can delete entries because of a page that is old and not blank, with no image of the mark. A write that the disk has just lost can't do that, since its page is pinned. A rewrite [still takes a blank page for empty](rewrite-drops-a-zeroed-page.md).
+**What stays.** A vacuum can delete entries because of a page that is old and not blank, with no image of the mark. A write that the disk has just lost can't do that, since its page is pinned.
 
 **Test.** `TestEntriesThatAStalePageKillsAreRefused`, for B-trees with and without shared entries, hash and GiST indexes, and for the three ways in which a sound page goes away.

@@ -6,8 +6,6 @@ These are the rest. They stay open, and have no such test. No fix was tried, for
 
 | It takes | Then | More |
 |---|---|---|
-| A disk that loses a write, with no checksums in the file system | Queries read the old page until a scrub finds it. If the page was not locked in memory, it may never be found | [Lost writes](../bugs/lost-writes-that-no-ledger-sees.md) |
-| Seats whose pages differ | The next write replaces the page on all, perhaps the only right one | [Comparison](../bugs/comparison-erased-the-only-right-page.md) |
 | A consumer that is a day behind, or has another shard's position | It misses changes, and in the second case not always with an error | [The stream's limits](stream-limits.md) has what was weighed |
 | A resumed `load`, after a table was emptied and refilled | It skips that table's rows | [Resumed loads](../bugs/resumed-load-skips-truncated-rows.md) |
 | Two concurrent commits | A primary, a replica and the stream can show them in different orders | [Replicas' order](replica-order.md) |
@@ -18,7 +16,6 @@ These are the rest. They stay open, and have no such test. No fix was tried, for
 | A vouch that loses writes | Some sequences repeat values, and a reference table's lost cascade is never found | [Sequences](../bugs/vouch-sets-sequences-back.md), [reference tables](../bugs/vouch-splits-reference-table.md) |
 | A restore | It can have the later of two transactions without the earlier, and tears one if clocks differed by over 20 s | [Backups](backups.md) |
 | An `oid` column | Dumps, loads and the stream carry each shard's own numbers | [OIDs](../bugs/unseen-oids-and-binary-cursors.md) |
-| An update of ICU or libc | A refresh checks no foreign key under a nondeterministic collation, range of text or nested domain | [Libraries](library-versions.md) |
 | A silent or replaced router | `pg_stat_activity` leaves out its clients | [Replaced routers](../bugs/replaced-routers-sessions.md) |
 
 The fixes of 0.3.1 also leave narrower gaps that have no test. [Which pages a seat keeps](pages.md) and [whose rights code runs with](whose-rights.md) describe them.

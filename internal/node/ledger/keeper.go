@@ -354,6 +354,16 @@ func (k *Keeper) Lengths() map[wal.File]uint32 {
 	return lengths
 }
 
+// Length is Lengths for one relation.
+func (k *Keeper) Length(file wal.File) (pages uint32) {
+	k.with(func(l *ledger) {
+		if r := l.relations[file]; r != nil {
+			pages = r.length()
+		}
+	})
+	return pages
+}
+
 // Entries returns those of the chunk that begins with a block.
 func (k *Keeper) Entries(file wal.File, first uint32) (entries [ChunkPages]Entry) {
 	k.with(func(l *ledger) {

@@ -220,11 +220,26 @@ func (s *Scrubber) VetStatuses(ctx context.Context) error {
 
 // VetPart fails unless the disk has all that a part of a base backup stands for.
 func (s *Scrubber) VetPart(ctx context.Context, part postgres.Extent) error {
+	return s.vet(func(run scrub.Scrub) error { return run.RunOnPart(ctx, part) })
+}
+
+// VetSource fails unless the disk has a relation's first pages, or no peer can have better ones.
+func (s *Scrubber) VetSource(ctx context.Context, path string, pages uint32) error {
+	err := s.vet(func(run scrub.Scrub) error { return run.RunOnSource(ctx, path, pages) })
+	if errors.Is(err, scrub.ErrStale) && !look(s.site, s.hasSoundPeer) {
+		s.site.Log.Error("building from a stale page, since no other seat has sound data", "fault", err)
+		return nil
+	}
+	return err
+}
+
+// vet reads at full speed, since its caller waits.
+func (s *Scrubber) vet(read func(scrub.Scrub) error) error {
 	current, _ := s.site.Seat.Current()
 	if current.Postgres == nil {
 		return errors.New("its PostgreSQL is not running")
 	}
-	err := s.newScrub(0, math.MaxInt).RunOnPart(ctx, part) // the backup sets the pace
+	err := read(s.newScrub(0, math.MaxInt))
 	_ = s.heed(current.Postgres, err, false)
 	return cmp.Or(err, current.Postgres.Err())
 }
@@ -277,7 +292,7 @@ func (s *Scrubber) Close() {
 // refuses a record from a stale page, unless no peer can have a better one. The shard then has nothing to gain, and would lose its last data.
 func (s *Scrubber) refuses(fault error) (refused bool) {
 	s.site.Seat.Step(func(v View) bool {
-		refused = s.site.anyPeer(v, func(peer Peer) bool { return !peer.LacksData && !peer.Damaged })
+		refused = s.hasSoundPeer(v)
 		if !refused {
 			s.site.Log.Error("passing on a write from a stale page, since no other seat has sound data", "fault", fault)
 		}
@@ -285,4 +300,8 @@ func (s *Scrubber) refuses(fault error) (refused bool) {
 		return true
 	})
 	return refused
+}
+
+func (s *Scrubber) hasSoundPeer(v View) bool {
+	return s.site.anyPeer(v, func(peer Peer) bool { return !peer.LacksData && !peer.Damaged })
 }

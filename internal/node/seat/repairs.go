@@ -78,6 +78,11 @@ func (s *Seat) VetPart(ctx context.Context, part postgres.Extent) error {
 	return s.scrubber.VetPart(ctx, part)
 }
 
+// VetSource scrubs the first pages of a relation that a statement builds from.
+func (s *Seat) VetSource(ctx context.Context, path string, pages uint32) error {
+	return s.scrubber.VetSource(ctx, path, pages)
+}
+
 // Scrubbing says that the data has yet to pass a scrub.
 func (s *Seat) Scrubbing() bool { return repair.Read(s.repairs, (*repair.Health).Unscrubbed) }
 

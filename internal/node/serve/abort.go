@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
+	"zoneproof/internal/wire"
 )
 
 // abort ends the stream as soon as it can. A commit that wins the race stands.
@@ -82,4 +83,16 @@ func (st *stream) keepCanceling() {
 		defer st.mu.Unlock()
 		st.keepCanceling()
 	})
+}
+
+// heedSignals ends a job that was aborted or canceled while no backend worked for it.
+func (j *job) heedSignals() {
+	j.mu.Lock()
+	aborted, canceled := j.aborted, j.canceled
+	j.mu.Unlock()
+	if aborted != "" {
+		j.refuse(wire.Aborted, aborted)
+	} else if canceled {
+		j.fail(canceledError)
+	}
 }

@@ -78,6 +78,8 @@ func (j *job) take(message backend.Message) {
 		j.takeCheck(message.Body()[firstValue:])
 	case label == levelPart && kind == 'D':
 		j.leveling.take(message.Body()[firstValue:])
+	case label == sourcePart && kind == 'D':
+		j.sources = string(message.Body()[firstValue:])
 	case label == endPart && kind == 'C' && bytes.HasPrefix(message.Body(), []byte("ROLLBACK")):
 		j.mayEnd = false
 		j.fail(failedTransactionError)
@@ -148,7 +150,7 @@ func (j *job) takeNotice(message backend.Message) {
 	}
 	j.awaitsEntries = j.awaitsEntries || message.Label == guardPart && notice.Code == schema.WillAwaitEntries
 	switch message.Label {
-	case ownPart, checkPart, readPart, guardPart, watchPart, levelPart, beginPart, afterPart:
+	case ownPart, checkPart, readPart, guardPart, watchPart, levelPart, sourcePart, beginPart, afterPart:
 		return
 	}
 	switch {

@@ -75,6 +75,8 @@ type progress struct {
 	// watch is set while PostgreSQL shows what it parses.
 	watch    *dynamic.Watch
 	leveling leveling
+	// sources is the value of the last sourcePart.
+	sources string
 }
 
 type refusal struct {
@@ -296,6 +298,11 @@ func (j *job) keepable(request queued) []byte {
 
 // end seals the transaction and commits or prepares it.
 func (j *job) end(kept []byte, flags wire.StepFlags) {
+	if j.changedDDL && j.server.migrated(j.duty) {
+		if j.vetScans(); !j.ok() {
+			return
+		}
+	}
 	version := j.Catalog
 	if len(j.Steps) == 0 { // nothing was routed, so a newer version is no reason to fail
 		version = schema.AnyVersion

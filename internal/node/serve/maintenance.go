@@ -15,6 +15,11 @@ import (
 // Only the creation or the drop of an index does not, so a build confines itself once it has begun.
 func (j *job) confineMaintenance() {
 	for i := range j.Steps {
+		if j.vetMaintenance(j.Steps[i].SQL); !j.ok() {
+			return
+		}
+	}
+	for i := range j.Steps {
 		if definesIndex(j.Steps[i].SQL) {
 			return
 		}

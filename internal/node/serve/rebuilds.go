@@ -19,8 +19,7 @@ func (j *job) setAsideUnfinished(sql string) (calls []schema.Call) {
 		return nil
 	}
 	add := func(extent schema.Rebuilt, name ...string) {
-		quoted := pgx.Identifier(slices.DeleteFunc(name, func(part string) bool { return part == "" })).Sanitize()
-		calls = append(calls, j.key.SetAsideUnfinished(extent, quoted))
+		calls = append(calls, j.key.SetAsideUnfinished(extent, quoteName(name...)))
 	}
 	parsed, _ := pg.Parse(sql) // it has no statements if it fails
 	for _, raw := range parsed.GetStmts() {
@@ -40,6 +39,10 @@ func (j *job) setAsideUnfinished(sql string) (calls []schema.Call) {
 		}
 	}
 	return calls
+}
+
+func quoteName(parts ...string) string {
+	return pgx.Identifier(slices.DeleteFunc(parts, func(part string) bool { return part == "" })).Sanitize()
 }
 
 // rewrittenBy returns the tables that a VACUUM FULL or a CLUSTER names.

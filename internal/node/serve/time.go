@@ -54,14 +54,8 @@ func (c *shardClock) lag(open *wire.Open) time.Duration {
 // awaitClock holds a stream until its now() can be no earlier than its session's last, or ends the job.
 func (j *job) awaitClock() bool {
 	for lag := j.server.clock.lag(j.open); lag > 0 && j.ok(); lag = j.server.clock.lag(j.open) {
-		j.mu.Lock()
-		aborted, canceled := j.aborted, j.canceled
-		j.mu.Unlock()
-		switch {
-		case aborted != "":
-			j.refuse(wire.Aborted, aborted)
-		case canceled:
-			j.fail(canceledError)
+		switch j.heedSignals(); {
+		case !j.ok():
 		case lag > wire.MaxClockWait:
 			j.fail(clockError)
 		default:

@@ -1,0 +1,89 @@
+package serve
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/node/schema"
+	"zoneproof/internal/wire"
+)
+
+// A rewrite or an index's build takes a blank page for an empty one, and its WAL doesn't show what it has read.
+// So the node scrubs the sources of such work before that can commit (rule 26).
+
+type sourceLister func(context.Context, *pgconn.PgConn, string) ([]schema.Source, error)
+
+// vetScans comes before the end of a transaction that has run DDL.
+func (j *job) vetScans() {
+	if scans := j.askForSources(schema.ListScans(j.backend.PID())); scans != "" {
+		j.vetSources(schema.ScannedSources, scans)
+	}
+}
+
+// vetMaintenance comes before a statement that commits as it goes.
+func (j *job) vetMaintenance(sql string) {
+	parsed, _ := pg.Parse(sql) // it has no statements if it fails
+	for _, raw := range parsed.GetStmts() {
+		tables, builds := rewrittenBy(raw.GetStmt())
+		reindex, index := raw.GetStmt().GetReindexStmt(), raw.GetStmt().GetIndexStmt()
+		var names []string
+		for _, table := range append(tables, reindex.GetRelation(), index.GetRelation()) {
+			if table != nil {
+				names = append(names, quoteName(table.GetSchemaname(), table.GetRelname()))
+			}
+		}
+		switch {
+		case names != nil:
+			j.vetSources(schema.NamedSources, j.askForSources(schema.ResolveNames(names)))
+		case reindex.GetKind() == pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
+			j.vetSources(schema.SourcesIn, reindex.GetName())
+		case builds || reindex != nil:
+			j.vetSources(schema.SourcesIn, "")
+		}
+	}
+}
+
+func (j *job) askForSources(call schema.Call) string {
+	j.sources = ""
+	if j.backend.Pending() { // the steps keep their own Sync
+		j.exchange(stepPart)
+	}
+	if j.ok() {
+		j.queueOwn(sourcePart, "", call)
+		j.exchange(ownPart)
+	}
+	return j.sources
+}
+
+func (j *job) vetSources(list sourceLister, of string) {
+	s, d := j.server, j.duty
+	if !j.ok() || s.config.VetSource == nil || j.onReplica() {
+		return
+	}
+	ctx, cancel := context.WithCancel(d.Postgres)
+	defer cancel()
+	verdict := make(chan error)
+	go func() {
+		sources, err := withOwnUntil(ctx, s.own, d, func(ctx context.Context, conn *pgconn.PgConn) ([]schema.Source, error) { return list(ctx, conn, of) })
+		for i := 0; i < len(sources) && err == nil; i++ {
+			err = s.config.VetSource(ctx, sources[i].Path, sources[i].Pages)
+		}
+		verdict <- err
+	}()
+	for {
+		if j.heedSignals(); !j.ok() {
+			cancel()
+		}
+		select {
+		case <-j.wake:
+		case err := <-verdict:
+			if err != nil && j.ok() {
+				s.config.Log.Warn("refusing a statement whose table has not passed a scrub", "err", err)
+				j.refuse(wire.Aborted, "a table that the statement reads has not passed a scrub of the primary's disk")
+			}
+			return
+		}
+	}
+}

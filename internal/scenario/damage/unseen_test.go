@@ -1,0 +1,39 @@
+package damage
+
+import (
+	"fmt"
+	"testing"
+
+	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/postgres/relfile"
+)
+
+// expectWrong judges an answer that followed damage to P's disk.
+func (s *shard) expectWrong(entry, got, right, wrong string) {
+	if p := s.Process(s.p.Name); got == right && (p.Role != "primary" || p.Why != "") {
+		s.t.Skip("P gave way before the statement met its damage")
+	}
+	var err error
+	if got != right {
+		err = fmt.Errorf("it gives %q", got)
+	}
+	knownbug.Expect(s.t, entry, err, fmt.Sprintf("gives %q", wrong))
+}
+
+func TestNoQueryReadsAStalePage(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.awaitScrubbed()
+	s.lead(s.p)
+	s.overwrite(s.evict(s.p, "cold"), 0, make([]byte, relfile.PageBytes))
+	s.expectWrong("query-reads-a-stale-page", s.must(countCold), coldRows, "774")
+}
+
+func TestNoWriteSpreadsAPageThatDiffers(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.lead(s.p)
+	s.cutCold(s.p)
+	s.must("UPDATE cold SET k = k WHERE k = 1")
+	s.awaitReplay()
+	s.expectWrong("write-spreads-a-page-that-differs", s.beneath(s.a, countCold), coldRows, "999")
+}
