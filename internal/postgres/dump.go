@@ -1,22 +1,51 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 )
 
 // SchemaDump has the scripts that make the users' objects anew, with no owners and no rows.
 type SchemaDump struct{ Objects, Grants string }
 
-// listed is a line of pg_restore's list: a number, the OIDs of an object's catalog and of the object, and whether it is about privileges.
-var listed = regexp.MustCompile(`(?m)^\d+; (\d+ \d+) (ACL |DEFAULT ACL )?.*\n`)
+// DumpPlan names objects by the OIDs of their catalog and of themselves, such as "1259 16400".
+type DumpPlan struct {
+	Omit map[string]bool
+	// Ranks orders some that depend on none of each other, wherever the dump has nothing else between them.
+	Ranks map[string]int64
+}
 
-// DumpSchema leaves out the schema zoneproof, and the objects that omit has as two OIDs, such as "1259 16400".
-func (i *Instance) DumpSchema(ctx context.Context, omit map[string]bool) (dump SchemaDump, err error) {
+// listed is a line of pg_restore's list: a number, an object's two OIDs, and whether it is about privileges or a comment in a schema.
+var listed = regexp.MustCompile(`(?m)^\d+; (\d+ \d+) (ACL |DEFAULT ACL )?(COMMENT [^-])?.*\n`)
+
+// choose returns the lines of such a list that one script is to have.
+func (p DumpPlan) choose(contents string, grants bool) string {
+	lines := slices.DeleteFunc(listed.FindAllStringSubmatch(contents, -1), func(line []string) bool {
+		return p.Omit[line[1]] || grants != (line[2] != "") || line[3] != ""
+	})
+	var chosen strings.Builder
+	for len(lines) > 0 {
+		run := 1
+		for run < len(lines) && p.Ranks[lines[0][1]] != 0 && p.Ranks[lines[run][1]] != 0 {
+			run++
+		}
+		slices.SortFunc(lines[:run], func(a, b []string) int { return cmp.Compare(p.Ranks[a[1]], p.Ranks[b[1]]) })
+		for _, line := range lines[:run] {
+			chosen.WriteString(line[0])
+		}
+		lines = lines[run:]
+	}
+	return chosen.String()
+}
+
+// DumpSchema leaves out the schema zoneproof, and the comments on what any schema holds.
+func (i *Instance) DumpSchema(ctx context.Context, plan DumpPlan) (dump SchemaDump, err error) {
 	key := rand.Text()
 	archive, list, output := runDir+"/"+key+".dump", runDir+"/"+key+".list", runDir+"/"+key+".sql"
 	defer func() { err = errors.Join(err, i.ws.Remove(archive), i.ws.Remove(list), i.ws.Remove(output)) }()
@@ -38,13 +67,7 @@ func (i *Instance) DumpSchema(ctx context.Context, omit map[string]bool) (dump S
 		return dump, err
 	}
 	for script, grants := range map[*string]bool{&dump.Objects: false, &dump.Grants: true} {
-		var chosen strings.Builder
-		for _, line := range listed.FindAllStringSubmatch(contents, -1) {
-			if !omit[line[1]] && grants == (line[2] != "") {
-				chosen.WriteString(line[0])
-			}
-		}
-		if err := i.ws.WriteFile(list, chosen.String()); err != nil {
+		if err := i.ws.WriteFile(list, plan.choose(contents, grants)); err != nil {
 			return dump, err
 		}
 		*script, err = restore("--no-owner", "--restrict-key", key, "--use-list", i.ws.ProgramPath(list))

@@ -51,6 +51,9 @@ type Blueprint struct {
 	Owners, Grants, Places string
 }
 
+// ComparesMeanings is among the names of a shard's digests, unless its release compares only what routers read.
+const ComparesMeanings = "checks of its release: finish the upgrade first"
+
 // CopiedRows are some of one reference table's.
 type CopiedRows struct {
 	// Table is its place among those, by name. Last is the ctid of the last row.

@@ -111,8 +111,8 @@ func (m moving) Connect(ctx context.Context, settings map[string]string) (*pgcon
 	return m.server.config.Postgres.Connect(ctx, postgres.Superuser, settings)
 }
 
-func (m moving) DumpSchema(ctx context.Context, omit map[string]bool) (postgres.SchemaDump, error) {
-	return m.server.config.Postgres.DumpSchema(ctx, omit)
+func (m moving) DumpSchema(ctx context.Context, plan postgres.DumpPlan) (postgres.SchemaDump, error) {
+	return m.server.config.Postgres.DumpSchema(ctx, plan)
 }
 
 func (m moving) BeginDDL() (end func()) {

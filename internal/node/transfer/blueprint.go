@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/wire"
 )
@@ -23,16 +24,20 @@ var errEnough = errors.New("no more rows fit")
 // drawBlueprint needs DDL to be kept out already.
 func (s *session) drawBlueprint(ctx context.Context, node JoinNode) (*wire.Blueprint, error) {
 	facts, err := s.first(ctx, `SELECT zoneproof.script_of_roles(), zoneproof.script_of_owners(), zoneproof.script_of_places(),
-		json_object_agg(oids, true) FROM zoneproof.undumped`)
+		zoneproof.script_of_dropped_defaults(), zoneproof.script_of_chosen_names(), json_build_object('Bodies', zoneproof.numbered_bodies(),
+			'Omit', (SELECT json_object_agg(oids, true) FROM zoneproof.undumped), 'Ranks', (SELECT json_object_agg(oids, rank) FROM zoneproof.ranks_in_dump))`)
 	if err != nil {
 		return nil, err
 	}
-	var omit map[string]bool
-	if err := json.Unmarshal([]byte(facts[3]), &omit); err != nil {
+	var wanted struct {
+		postgres.DumpPlan
+		Bodies []body
+	}
+	if err := json.Unmarshal([]byte(facts[5]), &wanted); err != nil {
 		return nil, err
 	}
-	dump, err := node.DumpSchema(ctx, omit)
-	return &wire.Blueprint{Roles: facts[0], Schema: dump.Objects, Owners: facts[1], Grants: dump.Grants, Places: facts[2]}, err
+	dump, err := node.DumpSchema(ctx, wanted.DumpPlan)
+	return &wire.Blueprint{Roles: facts[0], Schema: faithful(dump.Objects, wanted.Bodies) + facts[3], Owners: facts[1], Grants: dump.Grants, Places: facts[4] + facts[2]}, err
 }
 
 // build permits one of the schema's statements at a time. So no code that it runs can do DDL, or change a setting for the next.
@@ -142,7 +147,7 @@ func (s *session) putCopies(ctx context.Context, rows *wire.CopiedRows) error {
 
 // digest ends the copying.
 func (s *session) digest(ctx context.Context) (map[string]string, error) {
-	digests := map[string]string{}
+	digests := map[string]string{wire.ComparesMeanings: "yes"}
 	err := s.runOnEach(ctx, func(t *table) string {
 		return "SELECT NULL::tid, NULL::xid, concat(count(*), ' ', sum(hashtextextended(" + t.line() + ", 0))), ''::bytea FROM ONLY " + t.Name + " AS t"
 	}, nil, func(table int, r row) error {
@@ -155,7 +160,7 @@ func (s *session) digest(ctx context.Context) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	listings, err := s.value(ctx, "SELECT zoneproof.digest_catalog()")
+	listings, err := s.value(ctx, "SELECT zoneproof.digest_catalog()::jsonb || coalesce(zoneproof.digest_meanings()::jsonb, '{}')")
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func (s *session) chooseSlice(ctx context.Context, move *wire.Move, owned []owne
 	}
 	slice, err := s.narrow(ctx, owners.Range{First: max(left.First, owned[i].First), Last: min(left.Last, owned[i].Last)}, rows)
 	if err == nil && slice.First == slice.Last {
-		begun.Key, begun.TooLarge, err = s.measureKey(ctx, selection{slice, move.Key}, move)
+		begun.Key, begun.TooLarge, err = s.measureKey(ctx, slice, move)
 	}
 	begun.Slice = &slice
 	return err
@@ -42,7 +42,7 @@ func (s *session) narrow(ctx context.Context, slice owners.Range, rows int) (own
 	var lowest []counted
 	for i := 0; i < len(s.tables) && slice.First < slice.Last; i++ {
 		t := &s.tables[i]
-		if err := s.run(ctx, t, t.lowestHashes(selection{hashes: slice}, rows+1), nil, func(r row) error {
+		if err := s.run(ctx, t, t.lowestHashes(slice, rows+1), nil, func(r row) error {
 			lowest = append(lowest, counted{binary.BigEndian.Uint64(r.hashes), integer(string(r.line))})
 			return nil
 		}); err != nil {
@@ -61,11 +61,11 @@ func (s *session) narrow(ctx context.Context, slice owners.Range, rows int) (own
 }
 
 // measureKey describes the key of a lone hash.
-func (s *session) measureKey(ctx context.Context, lone selection, move *wire.Move) (key string, tooLarge bool, _ error) {
+func (s *session) measureKey(ctx context.Context, lone owners.Range, move *wire.Move) (key string, tooLarge bool, _ error) {
 	room := move.MaxHold.Milliseconds() * rowsPerMillisecond
 	for i := 0; i < len(s.tables) && s.tables[i].Key != "" && room >= 0; i++ {
 		t := &s.tables[i]
-		if err := s.run(ctx, t, t.count(lone, room+1), nil, func(r row) error {
+		if err := s.run(ctx, t, t.count(lone, move.Key, room+1), nil, func(r row) error {
 			if rows := int64(binary.BigEndian.Uint64(r.hashes)); rows > 0 {
 				key, room = fmt.Sprintf("key %.100s of %s", r.line, t.Name), room-rows
 			}

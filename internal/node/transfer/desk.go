@@ -197,7 +197,7 @@ func survey(ctx context.Context, conn *pgconn.PgConn, call *wire.MoveCall) (answ
 		return answer, err
 	}
 	if move := call.Move; move.Key != nil {
-		switch key, tooLarge, err := s.measureKey(ctx, selection{move.Hashes, move.Key}, move); {
+		switch key, tooLarge, err := s.measureKey(ctx, move.Hashes, move); {
 		case err != nil:
 			return answer, err
 		case tooLarge:

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"iter"
 	"slices"
+
+	"zoneproof/internal/owners"
 )
 
 // chunkBytes keeps other answers from waiting long behind one on its link.
@@ -21,7 +23,7 @@ func (r row) version() (v version) {
 // giver is the source's side of a step.
 type giver struct {
 	*session
-	slice selection
+	slice owners.Range
 	// horizon is older than every transaction whose rows the copy may lack.
 	horizon string
 	// copied has, for each table, the numbers of the rows that the target has.

@@ -20,7 +20,7 @@ import (
 // JoinNode is a Node that can also dump and change its schema.
 type JoinNode interface {
 	Node
-	DumpSchema(ctx context.Context, omit map[string]bool) (postgres.SchemaDump, error)
+	DumpSchema(ctx context.Context, plan postgres.DumpPlan) (postgres.SchemaDump, error)
 	// BeginDDL keeps the node from taking its catalog for unchanged, until the transaction is over or prepared.
 	BeginDDL() (end func())
 }

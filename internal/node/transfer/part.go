@@ -141,10 +141,11 @@ func (p *part) handOver(d *Desk, node Node, call *wire.MoveCall) error {
 		if err := node.AwaitAllSeats(p.life); err != nil {
 			return err
 		}
-		p.giver = &giver{session: p.session, slice: selection{p.slice, p.move.Key}, horizon: facts[0]}
+		p.giver = &giver{session: p.session, slice: p.slice, horizon: facts[0]}
 		p.giver.start(p.life, p.giver.copyRows)
 	default:
-		p.taker = &taker{session: p.session, slice: p.slice, floor: wire.Date(integer(facts[1])), values: map[wire.Value]struct{}{}}
+		p.taker = newTaker(p.session, p.slice)
+		p.taker.floor = wire.Date(integer(facts[1]))
 	}
 	return err
 }

@@ -81,7 +81,7 @@ func (s *session) clearFor(ctx context.Context, step wire.Consignment, former ow
 	if err := s.recount(ctx, ""); err != nil || had != "t" {
 		return err
 	}
-	return s.runOnEach(ctx, func(t *table) string { return t.remove(selection{hashes: step.Slice}) }, nil, func(int, row) error {
+	return s.runOnEach(ctx, func(t *table) string { return t.remove(step.Slice) }, nil, func(int, row) error {
 		s.counted.moving++
 		return nil
 	})
@@ -93,7 +93,8 @@ func (s *session) storeAgain(ctx context.Context, step wire.Consignment) error {
 	if err == nil {
 		err = json.Unmarshal(listed, &shapes)
 	}
-	t := &taker{session: s, slice: step.Slice, values: map[wire.Value]struct{}{}, displaced: &displaced{step.Tenure, map[uint32]bool{}}}
+	t := newTaker(s, step.Slice)
+	t.displaced = &displaced{step.Tenure, map[uint32]bool{}}
 	t.find = func(number uint32) (*table, error) {
 		sent := shapes[number]
 		i := slices.IndexFunc(s.tables, func(own table) bool { return sent == shape{own.Name, own.Columns} })
@@ -112,11 +113,10 @@ func (s *session) storeAgain(ctx context.Context, step wire.Consignment) error {
 }
 
 // requireAsAt fails unless a table has had just the DDL that came before a step. Otherwise some would change the step's rows twice, or miss them.
-// Later DDL will do only if the table has had none since the doubt began.
+// Later DDL will do only if it has changed nothing that the rows' text depends on since the doubt began.
 func (s *session) requireAsAt(ctx context.Context, step wire.Consignment, t *table) error {
 	facts, err := s.first(ctx, fmt.Sprintf(`SELECT version, EXISTS (
-		SELECT FROM zoneproof.map_doubts AS doubt, (SELECT xmin FROM pg_catalog.pg_class WHERE oid = %d UNION ALL SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid = %[1]d) AS changed (author)
-		WHERE age(author) BETWEEN 0 AND age(doubt.xmin)) FROM zoneproof.ddl`, t.OID))
+		SELECT FROM zoneproof.map_doubts AS doubt, zoneproof.authors_of_shape(%d) AS author WHERE age(author) BETWEEN 0 AND age(doubt.xmin)) FROM zoneproof.ddl`, t.OID))
 	if err != nil {
 		return err
 	}

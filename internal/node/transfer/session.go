@@ -71,7 +71,7 @@ func (s *session) findTables(ctx context.Context) (obstacle string, _ error) {
 	}
 	if facts[3] == "t" {
 		const superuserOID = 10
-		s.tables = append(s.tables, table{Name: "zoneproof.entries", Columns: "index, hash, shard, date", OwnerOID: superuserOID})
+		s.tables = append(s.tables, table{relation: relation{Name: "zoneproof.entries"}, Columns: "index, hash, shard, date", OwnerOID: superuserOID})
 	}
 	s.layout = layoutOf(facts[1], s.tables)
 	return facts[0], nil
@@ -99,10 +99,14 @@ func (s *session) unforce(ctx context.Context, role uint32) error {
 		return nil
 	}
 	var script strings.Builder
-	for i := range s.tables {
-		if t := &s.tables[i]; t.Forced && (t.OwnerOID == role || t.OwnerOID == s.unforced) {
-			fmt.Fprintf(&script, "UPDATE pg_catalog.pg_class SET relforcerowsecurity = %t WHERE oid = %d;", t.OwnerOID != role, t.OID)
-			s.counted.others++
+	listed := map[uint32]bool{}
+	for _, t := range s.tables {
+		for _, r := range []*relation{&t.relation, t.Entrance} {
+			if r != nil && r.Forced && !listed[r.OID] && (t.OwnerOID == role || t.OwnerOID == s.unforced) {
+				fmt.Fprintf(&script, "UPDATE pg_catalog.pg_class SET relforcerowsecurity = %t WHERE oid = %d;", t.OwnerOID != role, r.OID)
+				listed[r.OID] = true
+				s.counted.others++
+			}
 		}
 	}
 	if s.unforced = role; script.Len() == 0 {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -20,7 +21,9 @@ type taker struct {
 	floor wire.Date
 	// places has that of each row, by its number.
 	places [][6]byte
-	kept   int64
+	// homes has the OID of the table that took each row which came by an entrance.
+	homes map[uint32]uint32
+	kept  int64
 	// values are those of its rows that have a global index.
 	values map[wire.Value]struct{}
 	unread []byte
@@ -28,6 +31,10 @@ type taker struct {
 	find func(number uint32) (*table, error)
 	// displaced is set if the step is being repeated.
 	displaced *displaced
+}
+
+func newTaker(s *session, slice owners.Range) *taker {
+	return &taker{session: s, slice: slice, homes: map[uint32]uint32{}, values: map[wire.Value]struct{}{}}
 }
 
 // put applies the records that some data completes. It returns the entries that they need outside the slice.
@@ -40,7 +47,9 @@ func (t *taker) put(ctx context.Context, data []byte) (needed []wire.Entry, err 
 		case len(alike[0].line) == 0:
 			err = t.retract(ctx, into, alike)
 		default:
-			err = t.store(ctx, into, alike, &needed)
+			if err = t.localize(ctx, into, alike); err == nil {
+				err = t.store(ctx, into, alike, &needed)
+			}
 		}
 	}
 	return needed, err
@@ -64,14 +73,33 @@ func (t *taker) cutAlike() (alike []record) {
 	}
 }
 
-func (t *taker) insert(ctx context.Context, into *table, rows []record, needed *[]wire.Entry) error {
+func linesOf(rows []record) []byte {
 	var lines array
 	for _, r := range rows {
 		lines.add(r.line)
 	}
-	return t.run(ctx, into, into.insert(), lines.text(), func(stored row) error {
+	return lines.text()
+}
+
+// localize gives some lines this shard's OIDs in place of their legends. A step that is repeated has committed, so no OID may fail it.
+func (t *taker) localize(ctx context.Context, of *table, rows []record) error {
+	if of.Legend == "" {
+		return nil
+	}
+	return t.run(ctx, of, of.localize(t.displaced == nil), linesOf(rows), func(local row) error {
+		rows[0].line, rows = slices.Clone(local.line), rows[1:]
+		return nil
+	})
+}
+
+func (t *taker) insert(ctx context.Context, into *table, rows []record, needed *[]wire.Entry) error {
+	return t.run(ctx, into, into.insert(), linesOf(rows), func(stored row) error {
 		if !bytes.Equal(stored.line, rows[0].line) {
-			return lastingError(fmt.Sprintf("a row of %s would change from %.200s to %.200s: update it, so that its generated columns are current", into.Name, rows[0].line, stored.line))
+			return lastingError(fmt.Sprintf("a row of %s would change from %.200s to %.200s: update it, so that its generated columns are current and it names no dropped object",
+				into.Name, rows[0].line, stored.line))
+		}
+		if into.Entrance != nil {
+			t.homes[uint32(len(t.places))] = binary.BigEndian.Uint32(stored.author)
 		}
 		rows, t.places = rows[1:], append(t.places, [6]byte(stored.place))
 		t.kept++
@@ -91,16 +119,24 @@ func (t *taker) retract(ctx context.Context, from *table, rows []record) error {
 	if err := t.retractDisplaced(ctx, rows); err != nil {
 		return err
 	}
-	var places array
+	byHome := map[uint32]array{}
 	for _, r := range rows {
-		place := t.places[r.retracted]
+		place, home := t.places[r.retracted], cmp.Or(t.homes[r.retracted], from.OID)
+		places := byHome[home]
 		places.add(fmt.Appendf(nil, "(%d,%d)", binary.BigEndian.Uint32(place[:]), binary.BigEndian.Uint16(place[4:])))
+		byHome[home] = places
 	}
-	return t.run(ctx, from, from.retract(), places.text(), func(row) error {
-		t.kept--
-		t.counted.moving++
-		return nil
-	})
+	for oid, places := range byHome {
+		home := &t.tables[slices.IndexFunc(t.tables, func(each table) bool { return each.OID == oid })]
+		if err := t.run(ctx, home, home.retract(), places.text(), func(row) error {
+			t.kept--
+			t.counted.moving++
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addOwnEntries stores those that its rows need inside the slice, and marks the indexes of which the source may have lost some.

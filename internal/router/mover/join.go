@@ -169,6 +169,9 @@ func (j *joining) compare(ctx context.Context) error {
 		return err
 	}
 	old, built := answers[0].Digests, answers[1].Digests
+	if old[wire.ComparesMeanings] != built[wire.ComparesMeanings] {
+		return errAbsent
+	}
 	for _, name := range slices.AppendSeq(slices.Sorted(maps.Keys(old)), maps.Keys(built)) {
 		if old[name] != built[name] {
 			return shardError{j.shard, &wire.Moved{Failure: "it would differ from shard 0 in the " + name, Lasting: true}}

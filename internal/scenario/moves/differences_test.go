@@ -1,80 +1,114 @@
 package moves
 
 import (
-	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/terse"
+	"zoneproof/internal/stop"
 )
 
-// oddities are what the text of a row or a definition doesn't carry. A key stands for one of shard 1's.
-const oddities = `CREATE EXTENSION seg;
+// oddDefinitions are what a dump's text doesn't carry. KEY stands for one of shard 1's.
+const oddDefinitions = `CREATE EXTENSION seg;
 	CREATE DOMAIN week AS int DEFAULT 7;
 	CREATE DOMAIN span AS week;
 	ALTER DOMAIN span DROP DEFAULT;
-	CREATE TABLE odd (k int, id int, band seg, about oid, lasts span, PRIMARY KEY (k, id));
+	CREATE TABLE odd (k int, id int, lasts span, form xml DEFAULT '<?xml version="1.0"?><a/>', CONSTRAINT older PRIMARY KEY (k, id));
 	SELECT zoneproof.shard_table('odd', 'k');
-	CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.about := tg_relid; RETURN new; END';
-	CREATE TRIGGER sign BEFORE INSERT ON odd FOR EACH ROW EXECUTE FUNCTION sign();
+	ALTER TABLE odd ADD CONSTRAINT newer UNIQUE (id, k);
+	COMMENT ON CONSTRAINT newer ON odd IS 'between the two';
 	CREATE TABLE chores (k int, z int, a int, FOREIGN KEY (k, z) REFERENCES odd ON DELETE CASCADE, FOREIGN KEY (k, a) REFERENCES odd);
 	SELECT zoneproof.shard_table('chores', 'k');
-	INSERT INTO odd VALUES (%[1]s, 1, '1234567 .. 7654321');
-	INSERT INTO chores VALUES (%[1]s, 1, 1);
-	CREATE TABLE fare (zone int PRIMARY KEY, cents int);
+	INSERT INTO odd VALUES (KEY, 1);
+	INSERT INTO chores VALUES (KEY, 1, 1);
+	CREATE TABLE fare (zone int, cents int, PRIMARY KEY (zone));
 	SELECT zoneproof.reference_table('fare');
 	INSERT INTO fare VALUES (1, 10), (2, 20);
 	CREATE FUNCTION fare(zone int) RETURNS int STABLE RETURN (SELECT max(cents) FROM fare WHERE zone = $1);
-	CREATE TABLE months (k int, old int, UNIQUE (k, old)) PARTITION BY LIST (old);
+	CREATE FUNCTION latter(OUT chosen int, a int, b int DEFAULT 5) IMMUTABLE BEGIN ATOMIC SELECT $2; END;
+	CREATE TABLE months (k int, old int, kind varchar(9), UNIQUE (k, old),
+		CONSTRAINT sound CHECK (old BETWEEN 1 AND 12 AND kind IN ('a', 'b'))) PARTITION BY LIST (old);
 	SELECT zoneproof.shard_table('months', 'k');
 	ALTER TABLE months RENAME old TO month;
-	CREATE TYPE letter AS ENUM (%[3]s);
-	CREATE TABLE hashed (k int, letter letter) PARTITION BY HASH (letter);
+	CREATE TABLE days (k int, month int, FOREIGN KEY (k, month) REFERENCES months (k, month));
+	SELECT zoneproof.shard_table('days', 'k');
+	CREATE TABLE february PARTITION OF months FOR VALUES IN (2);
+	CREATE TABLE january PARTITION OF months FOR VALUES IN (1)`
+
+// oddRows are what a row's text doesn't carry.
+const oddRows = `CREATE TYPE letter AS ENUM (LETTERS);
+	CREATE TABLE hashed (k int, letter letter, n int) PARTITION BY HASH (letter);
 	SELECT zoneproof.shard_table('hashed', 'k');
 	CREATE TABLE hashed_0 PARTITION OF hashed FOR VALUES WITH (MODULUS 2, REMAINDER 0);
-	CREATE TABLE hashed_1 PARTITION OF hashed FOR VALUES WITH (MODULUS 2, REMAINDER 1);
-	INSERT INTO hashed SELECT %[2]s, unnest(ARRAY[%[3]s]::letter[]);
-	CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 1;
-	CREATE TABLE filled (k int, form xml, rate int GENERATED ALWAYS AS (rate()) STORED);
-	INSERT INTO filled VALUES (%[4]s, '<?xml version="1.0"?><a/>');
-	CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2`
+	CREATE TABLE hashed_1 (n int, letter letter, k int);
+	SELECT zoneproof.shard_table('hashed_1', 'k');
+	ALTER TABLE hashed ATTACH PARTITION hashed_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+	INSERT INTO hashed SELECT KEY, unnest(ARRAY[LETTERS]::letter[]), 0;
+	CREATE POLICY not_moves ON hashed USING (current_setting('application_name') <> 'zoneproof move');
+	ALTER TABLE hashed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+	CREATE FUNCTION rate(int) RETURNS int IMMUTABLE RETURN 1;
+	CREATE TABLE filled (k int, form xml, n int, rate int GENERATED ALWAYS AS (rate(n)) STORED, band seg, terms tsquery, about oid, others oid[]);
+	CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.about := tg_relid; RETURN new; END';
+	CREATE TRIGGER sign BEFORE INSERT ON filled FOR EACH ROW EXECUTE FUNCTION sign();
+	INSERT INTO filled (k, form, band, terms, others) VALUES (KEY, '<?xml version="1.0"?><a/>', '1234567 .. 7654321', plainto_tsquery('simple', 'a b c'),
+		ARRAY['letter'::regtype::oid, NULL, 7, 4000000000, CURRENT_USER::regrole::oid]);
+	CREATE OR REPLACE FUNCTION rate(int) RETURNS int IMMUTABLE RETURN 2`
 
 func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 	t.Parallel()
 	c := devtest.Start(t, dev.Options{Shards: 2, Routers: 2}).Steady()
 	s := stageOn(t, c.Shared, 0)
-	keys := s.keysOn(1)
-	s.exec(oddities, keys[0], keys[1], "'"+strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz0123456789", ""), "','")+"'", keys[2])
+	fill := strings.NewReplacer("KEY,", s.keysOn(1)[0]+",", "= KEY", "= "+s.keysOn(1)[0],
+		"LETTERS", "'"+strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz0123456789", ""), "','")+"'").Replace
+	s.exec(fill(oddDefinitions))
+	s.exec(fill(oddRows))
+	stored := fill(`SELECT concat_ws(' ', form::text, rate, terms, about::regclass, (others::regtype[])[1:4],
+		(others::regrole[])[5]) FROM filled WHERE k = KEY`)
+	before := s.value("%s", stored)
+
+	t.Log("shard_table keeps each value, or names the one that it can't")
+	_, err := s.conn.Exec(t.Context(), "SELECT zoneproof.shard_table('filled', 'k')")
+	require.ErrorContains(t, err, "a value of public.filled.band differs")
+	s.exec("UPDATE filled SET band = '1.50 .. 2';\nSELECT zoneproof.shard_table('filled', 'k')")
+	require.Equal(t, before, s.value("%s", stored))
+	require.Equal(t, "2", s.value("%s", fill("UPDATE filled SET n = 0 WHERE k = KEY RETURNING rate")), "it must be generated again")
+	s.exec(fill("UPDATE filled SET band = '1234567 .. 7654321' WHERE k = KEY"))
+
+	t.Log("a join names a constant that it can't copy")
 	c.StartShard()
+	require.ErrorContains(t, s.join(2), "stored form of the default value for public.odd.form")
+	s.exec("ALTER TABLE odd ALTER form SET DEFAULT '<a/>'")
 	require.NoError(t, s.join(2))
-	s.finish(s.start("isolate('odd', %s, 2, %s)", keys[0], patient))
-	t.Run("move-stops-at-an-enums-hash", func(t *testing.T) {
-		s := stageOn(t, c.Shared, 0)
-		move := s.await(s.start("isolate('hashed', %s, 2, %s)", keys[1], patient))
-		knownbug.Expect(t, "move-stops-at-an-enums-hash", terse.Choose(move.Complete(), nil, errors.New(move.String())), "violates partition constraint")
-	})
-	s.exec("SELECT zoneproof.shard_table('filled', 'k')")
-	for _, bug := range []struct{ entry, sql, symptom string }{
-		{"shard-table-changes-stored-values", "SELECT rate = 1 OR form::text LIKE '<?xml%' FROM filled", "false"},
-		{"move-rounds-seg-values", "SELECT seg_lower(band) = 1234567 FROM odd WHERE k = KEY", "false"},
-		{"move-keeps-a-shards-oids", "SELECT about::regclass::text = 'odd' FROM odd WHERE k = KEY", "false"},
-		{"added-shard-has-another-default", "INSERT INTO odd VALUES (KEY, 2) RETURNING lasts IS NULL", "false"},
-		{"added-shard-has-another-function-body", "SELECT fare(id) = 10 FROM odd WHERE k = KEY AND id = 1", "false"},
-		{"added-shard-orders-foreign-keys-by-name", "DELETE FROM odd WHERE k = KEY AND id = 1", "23503"},
-		{"added-shard-refuses-partitions", "CREATE TABLE may PARTITION OF months FOR VALUES IN (5)", "55000"},
-	} {
-		t.Run(bug.entry, func(t *testing.T) {
-			result := s.conn.PgConn().ExecParams(t.Context(), strings.ReplaceAll(bug.sql, "KEY", keys[0]), nil, nil, nil, nil).Read()
-			if result.Err == nil && len(result.Rows) > 0 && string(result.Rows[0][0]) != "t" {
-				result.Err = fmt.Errorf("this is false: %s", bug.sql)
-			}
-			knownbug.Expect(t, bug.entry, result.Err, bug.symptom)
-		})
-	}
+
+	t.Log("so does a move, which also follows rows that change partitions")
+	isolate := fill("isolate('odd', KEY, 2, " + patient + ")")
+	require.Contains(t, s.await(s.start("%s", isolate)).Why, "a value of public.filled.band differs")
+	s.exec("UPDATE filled SET band = '1.50 .. 2'")
+	before = s.value("%s", stored)
+	copied := c.StopAt(stop.AfterCopy)
+	moving := s.start("%s", isolate)
+	release := copied()
+	s.exec(fill("UPDATE hashed SET n = 1 WHERE k = KEY"))
+	release()
+	s.finish(moving)
+	require.Equal(t, before, s.value("%s", stored))
+	require.Equal(t, "36 36", s.value("%s", fill("SELECT concat(count(*), ' ', sum(n)) FROM hashed WHERE k = KEY")))
+
+	t.Log("the added shard's definitions mean what shard 0's do")
+	require.Equal(t, "t", s.value("%s", fill("INSERT INTO odd VALUES (KEY, 2) RETURNING lasts IS NULL")))
+	require.Equal(t, "10 5", s.value("%s", fill("SELECT concat(fare(id), ' ', latter(id)) FROM odd WHERE id = 1 AND k = KEY")))
+	var duplicate *pgconn.PgError
+	_, err = s.conn.Exec(t.Context(), fill("INSERT INTO odd VALUES (KEY, 2)"))
+	require.ErrorAs(t, err, &duplicate)
+	require.Equal(t, "older", duplicate.ConstraintName)
+	s.exec(fill(`DELETE FROM odd WHERE id = 1 AND k = KEY;
+		CREATE TABLE may PARTITION OF months FOR VALUES IN (5);
+		CREATE TABLE june (k int, month int, kind varchar(9), CONSTRAINT sound CHECK (month BETWEEN 1 AND 12 AND kind IN ('a', 'b')));
+		SELECT zoneproof.shard_table('june', 'k');
+		ALTER TABLE months ATTACH PARTITION june FOR VALUES IN (6)`))
+	s.requireEverywhere(3, "SELECT conname FROM pg_constraint WHERE confrelid = 'public.january'::regclass")
 }

@@ -1,7 +1,6 @@
 package moves
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestAStepHidesNoRows(t *testing.T) {
@@ -56,11 +54,11 @@ func TestAStepHidesNoRows(t *testing.T) {
 		const isolated, twin = "5309732038194190084", "-1469572347858147416"
 		s := stageOn(t, c, 0)
 		s.exec("CREATE TABLE twins (k bigint PRIMARY KEY);\nSELECT zoneproof.shard_table('twins', 'k');\nINSERT INTO twins VALUES (%s), (%s)", isolated, twin)
-		s.finish(s.start("isolate('twins', %s, %s, %s)", isolated, s.value("SELECT 1 - zoneproof.shard_of(%s)", isolated), patient))
-		var err error
-		if found := s.value("SELECT count(*) FROM twins WHERE k = %s", twin); found != "1" {
-			err = fmt.Errorf("the other key has %s rows", found)
+		for _, others := range []int{0, 10000} { // a step reads a small table whole, and goes through a larger one's keys
+			s.exec("INSERT INTO twins SELECT generate_series(1, %d)", others)
+			s.finish(s.start("isolate('twins', %s, %s, %s)", isolated, s.value("SELECT 1 - zoneproof.shard_of(%s)", isolated), patient))
+			require.Equal(t, "1", s.value("SELECT count(*) FROM twins WHERE k = %s", twin))
+			s.rows()
 		}
-		knownbug.Expect(t, "isolate-strands-a-twin-key", err, "has 0 rows")
 	})
 }

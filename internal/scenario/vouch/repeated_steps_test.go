@@ -100,3 +100,21 @@ func TestRepeatedDDLChangesNoMovedRowWrongly(t *testing.T) {
 		})
 	}
 }
+
+// The source is away while the DDL is repeated, so that the step can't be repeated in its turn.
+func TestARepeatedStepNoticesRenamedLabels(t *testing.T) {
+	t.Parallel()
+	const swap = `ALTER TYPE public.state RENAME VALUE 'held' TO 'lapsed'; ALTER TYPE public.state RENAME VALUE 'sold' TO 'held'`
+	c, keys := fillTwoShards(t)
+	c.await("DROP TYPE IF EXISTS state; CREATE TYPE state AS ENUM ('held', 'sold')")
+	c.await("ALTER TABLE t ADD IF NOT EXISTS states state[] DEFAULT '{held}'")
+	c.loseSteps("public.t WHERE states IS NOT NULL", func() {
+		c.isolate(keys[1], 0)
+		c.await(swap)
+		c.Kill(nodesOf(1)...)
+	})
+	c.eventually(func() error { return c.beneath(c.Primary(0), "SELECT 1 / count(*) FROM zoneproof.map_doubts") })
+	c.repeatDDL(swap)
+	c.Start(nodesOf(1)...)
+	c.awaitWhy("DDL may have changed public.t since")
+}

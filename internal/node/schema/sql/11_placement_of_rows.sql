@@ -157,11 +157,13 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     target regclass;
     deletion text;
+    inexact constant oid[] := ARRAY(TABLE zoneproof.inexact_types);
 BEGIN
     RETURN NEXT;
     FOR target, deletion IN -- a hash partition may be another on another shard, so rows enter by the root
         SELECT oid, format('DELETE FROM %s %s AS t WHERE NOT zoneproof.is_own_hash(zoneproof.hash(t.%I))
-            RETURNING encode(substr(zoneproof.hash(t.%3$I), 1, 8), ''hex'') || zoneproof.spell(t.*)', CASE relkind WHEN 'r' THEN 'ONLY' END, oid::regclass, value)
+            RETURNING concat(encode(substr(zoneproof.hash(t.%3$I), 1, 8), ''hex''), %4$s, zoneproof.spell(ROW(%5$s)))',
+            CASE relkind WHEN 'r' THEN 'ONLY' END, oid::regclass, value, coalesce(zoneproof.legend_of(oid), 'NULL'), zoneproof.fields_of(oid, inexact))
         FROM jsonb_each_text(keys), zoneproof.family_of(key::regclass) AS member JOIN pg_class ON oid = member
         WHERE NOT relispartition AND oid IN (SELECT relid FROM zoneproof.muted)
     LOOP
@@ -213,16 +215,36 @@ BEGIN
     END IF;
 END $$;
 
--- Its rows' checks may need the client's search_path.
+-- Its rows' checks may need the client's search_path. A generated column keeps its value, which an earlier function may have computed.
 CREATE OR REPLACE FUNCTION zoneproof.store_arrivals(target regclass, wholes text[], path text DEFAULT current_setting('search_path')) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET array_nulls = on SET xmloption = content AS $$
+DECLARE
+    inexact constant oid[] := ARRAY(TABLE zoneproof.inexact_types);
+    line constant text := format('zoneproof.spell(ROW(%s))', zoneproof.fields_of(target, inexact));
+    role oid;
+    relations oid[];
+    numbers smallint[];
+    stored text[];
 BEGIN
-    PERFORM zoneproof.move_rows(target, zoneproof.insertion_of(target) || ' RETURNING NULL', wholes, path);
+    PERFORM zoneproof.owner_for_client(target, target IN (SELECT relid FROM zoneproof.muted));
+    IF zoneproof.legend_of(target) IS NOT NULL THEN
+        role := zoneproof.owner_of_family(target);
+        wholes := ARRAY(SELECT zoneproof.read_as(role,
+            format('SELECT %s FROM pg_catalog.unnest($1) AS sent (line), zoneproof.read_line(sent.line, NULL::%s, true) AS t', line, target), wholes, path));
+    END IF;
+    WITH plain AS (
+        UPDATE pg_attribute SET attgenerated = '' WHERE attrelid = ANY (ARRAY(SELECT zoneproof.family_of(target))) AND attgenerated = 's' AND atttypid <> ALL (inexact)
+        RETURNING attrelid, attnum)
+    SELECT array_agg(attrelid), array_agg(attnum) INTO relations, numbers FROM plain;
+    stored := ARRAY(SELECT zoneproof.move_rows(target, zoneproof.insertion_of(target) || ' RETURNING ' || line, wholes, path));
+    UPDATE pg_attribute SET attgenerated = 's' FROM unnest(relations, numbers) AS plain (relation, number) WHERE attrelid = relation AND attnum = number;
+    PERFORM zoneproof.refuse(format('shard_table would change a row of %s from %s to %s', target, left(sent, 200), left(kept, 200)), 'Update that row first.')
+    FROM unnest(wholes, stored) AS pair (sent, kept) WHERE sent IS DISTINCT FROM kept;
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.insertion_of(target regclass) RETURNS text
 STABLE SET search_path = pg_catalog, pg_temp
-RETURN (SELECT format('INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM pg_catalog.unnest($1::%1$s[])', target, string_agg(quote_ident(attname), ', '))
+RETURN (SELECT format('INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %2$s FROM pg_catalog.unnest($1::%1$s[])', target, string_agg(quote_ident(attname), ', '))
     FROM pg_attribute WHERE attrelid = target AND attnum > 0 AND NOT attisdropped AND attgenerated = '');
 
 CREATE OR REPLACE FUNCTION zoneproof.finish_sharding(stood jsonb) RETURNS void

@@ -29,33 +29,19 @@ SELECT relid, format('%s.%I', relnamespace::regnamespace, relname) COLLATE "C" A
 FROM zoneproof.placements JOIN pg_class c ON c.oid = relid JOIN pg_attribute ON attrelid = relid AND attnum = key
 WHERE relkind = 'r';
 
--- Rows travel as text. The output of xml drops its declaration, which a cast keeps, and that of tsquery drops parentheses.
-CREATE OR REPLACE VIEW zoneproof.inexact_types AS
-WITH RECURSIVE inexact (type) AS (
-    VALUES ('xml'::regtype::oid), ('tsquery'::regtype)
-    UNION
-    SELECT whole FROM inexact JOIN (
-        SELECT oid, greatest(typelem, typbasetype) FROM pg_type
-        UNION ALL SELECT reltype, atttypid FROM pg_attribute JOIN pg_class c ON c.oid = attrelid WHERE attrelid >= 16384 AND reltype <> 0
-        UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range) AS parts (whole, part) ON part = type)
-TABLE inexact;
+-- Those that lack such an index, and are too large for a step to read whole in about a millisecond.
+CREATE OR REPLACE VIEW zoneproof.unindexed_tables AS
+SELECT relid FROM zoneproof.placements WHERE CASE WHEN key IS NOT NULL AND relid NOT IN (SELECT relid FROM zoneproof.moving_indexes WHERE valid)
+    THEN pg_relation_size(relid) > 128 << 10 END;
 
-CREATE OR REPLACE FUNCTION zoneproof.exact_text(stored anyelement, field text, output text) RETURNS text
-LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF jsonb_populate_record(stored, jsonb_build_object(field, output)) *<> stored THEN
-        RAISE data_exception USING MESSAGE = format('a value of %s.%I differs from what its text, %s, stands for: cast the column to text and back', pg_typeof(stored), field, left(output, 100));
-    END IF;
-    RETURN output;
-END $$;
-
--- What stands for each column in a row's text, or null if a table has none of those types.
-CREATE OR REPLACE FUNCTION zoneproof.exact_fields(relid oid, inexact oid[]) RETURNS text
-STABLE RETURN (SELECT string_agg(format(CASE
-        WHEN atttypid <> ALL (inexact) THEN 't.%I'
-        WHEN (SELECT typoutput FROM pg_type WHERE oid = atttypid) = 'xml_out'::regproc THEN 't.%I::text'
-        ELSE 'CASE WHEN t.%I IS DISTINCT FROM NULL THEN zoneproof.exact_text(t.*, %1$L, concat(t.%1$I)) END' END, attname), ', ' ORDER BY attnum)
-    FROM pg_attribute WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped HAVING bool_or(atttypid = ANY (inexact)));
+-- Where a partition key may depend on OIDs, as an enum's hash does, a row can belong in another partition on another shard.
+-- So it enters by the root, if that runs no other owner's code (rule 18).
+CREATE OR REPLACE VIEW zoneproof.entrances AS
+SELECT c.oid AS relid, format('%s.%I', relnamespace::regnamespace, relname) COLLATE "C" AS name, relnamespace, relowner, relforcerowsecurity AS forced, members,
+    NOT EXISTS (SELECT FROM pg_class m WHERE m.oid = ANY (members) AND m.relowner <> c.relowner) AS usable
+FROM pg_class c, LATERAL (SELECT array_agg(member) FROM zoneproof.family_of(c.oid) AS member) AS family (members)
+WHERE c.oid = ANY (ARRAY(SELECT pg_partition_root(partrelid)::oid FROM pg_partitioned_table JOIN pg_opclass o ON o.oid = ANY (partclass)
+    WHERE opcintype = 'oid'::regtype OR partstrat = 'h' AND opcintype = ANY ('{anyenum, anyarray, anyrange, anymultirange, record}'::regtype[])));
 
 -- The tables that move, in one order for all shards, as the JSON form of transfer's tables.
 CREATE OR REPLACE FUNCTION zoneproof.describe_moving_tables() RETURNS json
@@ -63,27 +49,37 @@ LANGUAGE sql STABLE BEGIN ATOMIC
     WITH global AS MATERIALIZED (
         SELECT leaf AS relid, json_agg(json_build_object('ID', id, 'Column', quote_ident(attname)) ORDER BY id) AS indexes
         FROM zoneproof.indexed_columns, unnest(leaves) AS leaf GROUP BY leaf),
-    inexact AS MATERIALIZED (SELECT array_agg(type) AS types FROM zoneproof.inexact_types)
+    inexact AS MATERIALIZED (SELECT array_agg(type) AS types FROM zoneproof.inexact_types),
+    entered AS MATERIALIZED (
+        SELECT unnest(members) AS relid, json_build_object('OID', relid::bigint, 'Name', name, 'Forced', forced) AS entrance FROM zoneproof.entrances WHERE usable)
     SELECT coalesce(json_agg(json_build_object('OID', relid::bigint, 'Name', name, 'OwnerOID', relowner::bigint, 'Forced', forced,
         'Key', quote_ident(attname), 'KeyType', zoneproof.key_type(atttypid), 'Indexes', indexes,
         'Columns', (SELECT string_agg(quote_ident(a.attname), ', ' ORDER BY attnum) FROM pg_attribute a
             WHERE attrelid = relid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
-        'Fields', zoneproof.exact_fields(relid, (TABLE inexact)),
+        'Fields', CASE WHEN entrance IS NULL THEN zoneproof.exact_fields(relid, (TABLE inexact)) ELSE zoneproof.fields_of(relid, (TABLE inexact)) END,
+        'Legend', zoneproof.legend_of(relid), 'Entrance', entrance,
+        'Unindexed', relid IN (TABLE zoneproof.unindexed_tables),
+        'KeySorted', EXISTS (SELECT FROM pg_index JOIN pg_opclass o ON o.oid = indclass[0] JOIN pg_am m ON m.oid = opcmethod
+            JOIN pg_attribute a ON (attrelid, attnum, attcollation) = (indrelid, indkey[0], indcollation[0]) LEFT JOIN pg_collation c ON c.oid = attcollation
+            WHERE indrelid = relid AND attnum = key AND indisvalid AND indpred IS NULL AND amname = 'btree' AND opcdefault
+                AND indoption[0] IN (0, 3) AND collisdeterministic IS NOT false), -- nulls are highest
         'Wide', ARRAY(SELECT quote_ident(a.attname) FROM pg_attribute a WHERE attrelid = relid AND attlen < 0 AND NOT attisdropped),
-        'KeyLeads', EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND indkey[0] = key AND indisvalid AND indpred IS NULL)
-    ) ORDER BY name), '[]') FROM zoneproof.moving_tables LEFT JOIN global USING (relid);
+        'KeyLeads', EXISTS (SELECT FROM pg_index WHERE indrelid = relid AND indkey[0] = key AND indisvalid AND indpred IS NULL) -- for release 0.3.0
+    ) ORDER BY name), '[]') FROM zoneproof.moving_tables LEFT JOIN global USING (relid) LEFT JOIN entered USING (relid);
 END;
 
 -- What no step could get past.
 CREATE OR REPLACE VIEW zoneproof.move_obstacles (message) AS
+WITH written AS (
+    SELECT relid, name, relnamespace, relowner FROM zoneproof.moving_tables UNION ALL SELECT relid, name, relnamespace, relowner FROM zoneproof.entrances WHERE usable)
 SELECT format('trigger %I of %s would fire for moved rows: use ALTER TABLE ENABLE TRIGGER, without ALWAYS or REPLICA', tgname, name)
-FROM zoneproof.moving_tables JOIN pg_trigger ON tgrelid = relid WHERE tgenabled IN ('A', 'R') AND tgtype & 12 <> 0 -- INSERT or DELETE
+FROM written JOIN pg_trigger ON tgrelid = relid WHERE tgenabled IN ('A', 'R') AND tgtype & 12 <> 0 -- INSERT or DELETE
 UNION ALL
 SELECT format('rule %I of %s would apply to moved rows: use ALTER TABLE ENABLE RULE, without ALWAYS or REPLICA', rulename, name)
-FROM zoneproof.moving_tables JOIN pg_rewrite ON ev_class = relid WHERE ev_enabled IN ('A', 'R')
+FROM written JOIN pg_rewrite ON ev_class = relid WHERE ev_enabled IN ('A', 'R')
 UNION ALL
 SELECT format('%s is moved as its owner, %s: grant that role SELECT, INSERT and DELETE on it, and USAGE on its schema', name, relowner::regrole)
-FROM zoneproof.moving_tables WHERE NOT (has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, relid, 'SELECT')
+FROM written WHERE NOT (has_schema_privilege(relowner, relnamespace, 'USAGE') AND has_table_privilege(relowner, relid, 'SELECT')
     AND has_table_privilege(relowner, relid, 'INSERT') AND has_table_privilege(relowner, relid, 'DELETE'))
 UNION ALL
 SELECT 'a load is unfinished, and counts its rows by shard: finish it first' FROM pg_namespace WHERE nspname = 'zoneproof_load'
@@ -100,7 +96,10 @@ SELECT format('%s %s, so the move stops at a row that fails it now', pg_describe
     CASE WHEN convalidated THEN 'reads the time' ELSE 'is NOT VALID' END)
 FROM pg_constraint WHERE oid >= 16384 AND contype IN ('c', 'n') AND conenforced
     AND (contypid <> 0 OR conrelid IN (SELECT relid FROM zoneproof.moving_tables))
-    AND (NOT convalidated OR zoneproof.tree_reads_clock(conbin));
+    AND (NOT convalidated OR zoneproof.tree_reads_clock(conbin))
+UNION ALL
+SELECT format('the move stops at a row of %s that belongs in another partition on its target: give all its partitions its owner', name) COLLATE "default"
+FROM zoneproof.entrances WHERE NOT usable;
 
 -- How many rows this transaction has written in the tables that move, and in all others.
 CREATE OR REPLACE FUNCTION zoneproof.count_writes(OUT moving numeric, OUT others numeric)

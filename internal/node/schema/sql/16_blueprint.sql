@@ -10,6 +10,11 @@ SELECT concat(tableoid, ' ', oid) FROM pg_event_trigger
 UNION ALL SELECT concat(tableoid, ' ', oid) FROM pg_trigger WHERE tgfoid IN (SELECT oid FROM pg_proc WHERE pronamespace = 'zoneproof'::regnamespace)
 UNION ALL SELECT concat('pg_class'::regclass::oid, ' ', name::oid) FROM zoneproof.moving_indexes;
 
+-- A dump makes indexes in the order of their names. That of their OIDs decides which constraint a duplicate is said to break.
+CREATE OR REPLACE VIEW zoneproof.ranks_in_dump (oids, rank) AS
+SELECT concat('pg_class'::regclass::oid, ' ', indexrelid), indexrelid::bigint FROM pg_index WHERE indexrelid >= 16384
+UNION ALL SELECT concat(tableoid, ' ', oid), conindid::bigint FROM pg_constraint WHERE oid >= 16384 AND contype IN ('p', 'u', 'x');
+
 CREATE OR REPLACE FUNCTION zoneproof.script_of_roles() RETURNS text
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
