@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
 )
 
@@ -33,6 +35,32 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 		}
 		return err
 	})
+}
+
+// needsEtcdFor reports whether only that can have a node's credentials. A reissue writes an added node's to the disk too.
+func (p *Plane) needsEtcdFor(t *topology.Topology, node topology.Process) bool {
+	if node.Kind != topology.NodeKind || node.Index < len(t.Founders()) {
+		return false
+	}
+	_, absent := os.Stat(provision.SeatCredentials(p.Process.Config, node.Name))
+	return absent != nil
+}
+
+// findKeyless looks only at the nodes that may have to move.
+func (l *Leader) findKeyless(ctx context.Context, seen *survey) (map[string]bool, error) {
+	keyless := map[string]bool{}
+	for _, node := range seen.Topology.Processes() {
+		_, silent := seen.silence[node.Machine]
+		if m := seen.Topology.Machine(node.Machine); m == nil || !silent && !m.Retiring || !l.needsEtcdFor(seen.Topology, node) {
+			continue
+		}
+		found, err := l.Load(ctx, seatPrefix+node.Name, new(map[string][]byte))
+		if err != nil && !errors.Is(err, errDamaged) {
+			return nil, err
+		}
+		keyless[node.Name] = !found
+	}
+	return keyless, nil
 }
 
 // filesOfAdded gives the charter only once, and only to a seat that has never moved. Emptied disks could otherwise found the shard anew (rule 11).

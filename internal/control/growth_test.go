@@ -3,12 +3,16 @@ package control_test
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	etcd "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"zoneproof/internal/config"
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/control/controltest"
+	"zoneproof/internal/creds"
 	"zoneproof/internal/lab/onsale"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/router/admin"
@@ -38,4 +42,24 @@ func TestAShardIsAddedOnSpareMachinesDuringASale(t *testing.T) {
 	data := t.TempDir()
 	require.NoError(t, host.FetchCredentials(t.Context(), "node:2a", t.TempDir(), data))
 	require.NoFileExists(t, config.CharterPath(data))
+
+	t.Log("if etcd has lost those, the seat stays where it is")
+	forget(t, s, status.Topology, "seats/node:2a")
+	spare := s.Machine(0, controltest.SpareMachine)
+	s.Operator("machine", "retire", spare)
+	held := s.Await("its move waits", holding("seats wait to leave machine "+spare+": etcd has lost the credentials of node:2a: zoneproof reissue"))
+	require.Equal(t, status.Topology.Shards[2], held.Topology.Shards[2])
+}
+
+// forget deletes one of the control plane's keys from etcd.
+func forget(t *testing.T, s *controltest.Site, listed *topology.Topology, key string) {
+	identity, err := creds.Load(s.Home(controls[0]).Config())
+	require.NoError(t, err)
+	client, err := etcd.New(etcd.Config{Endpoints: []string{listed.Controls[0].Metadata}, TLS: api.TLS(identity), Logger: zap.NewNop()})
+	require.NoError(t, err)
+	defer func() { _ = client.Close() }()
+	require.Eventually(t, func() bool {
+		_, err := client.Delete(t.Context(), "/zoneproof/1/"+listed.Cluster+"/"+key)
+		return err == nil
+	}, time.Minute, 100*time.Millisecond)
 }

@@ -148,6 +148,11 @@ func (l *Leader) moveSeats(ctx context.Context, seen *survey) {
 	if err != nil {
 		return
 	}
+	world := seen.World
+	if world.Keyless, err = l.findKeyless(ctx, seen); err != nil {
+		l.holds.set("moves", "no seat can move: "+err.Error())
+		return
+	}
 	var waiting []string
 	published, err := l.Publish(ctx, func(next *topology.Topology) error {
 		if next.Parent != seen.Topology.Digest() {
@@ -158,7 +163,7 @@ func (l *Leader) moveSeats(ctx context.Context, seen *survey) {
 			seen.EndMoves(next)
 		}
 		if job == "" {
-			waiting = seen.StartMoves(next, seen.silence, l.options.Pace)
+			waiting = world.StartMoves(next, seen.silence, l.options.Pace)
 		}
 		return nil
 	})

@@ -110,8 +110,7 @@ func (p *Plane) credentials(ctx context.Context, caller string, request []byte) 
 	if assigned < 0 {
 		return nil, http.StatusForbidden, fmt.Errorf("the topology does not assign %s to %s", name, caller)
 	}
-	_, absent := os.Stat(provision.SeatCredentials(p.Process.Config, name)) // a reissue writes an added node's too
-	if l, node := p.leader.Load(), processes[assigned]; absent != nil && l != nil && node.Index >= len(t.Founders()) {
+	if l, node := p.leader.Load(), processes[assigned]; l != nil && p.needsEtcdFor(t, node) {
 		files, err := l.filesOfAdded(ctx, node)
 		if err != nil {
 			return nil, http.StatusServiceUnavailable, err

@@ -74,6 +74,9 @@ func (w World) move(next *topology.Topology, index int, from topology.Machine) e
 	if shard.Move != (topology.Move{}) && shard.Move.Zone != from.Zone {
 		return fmt.Errorf("shard %d is moving another seat", index)
 	}
+	if node := next.NodeName(index, from.Zone); w.Keyless[node] {
+		return fmt.Errorf("etcd has lost the credentials of %s: zoneproof reissue", node)
+	}
 	for zone := range topology.Zone(topology.Zones) {
 		if !seen.Led || seen.Primary == from.Zone || (zone != from.Zone && !seen.Current[zone]) {
 			return fmt.Errorf("shard %d needs a primary and a caught-up replica in the other zones", index)
