@@ -1,4 +1,4 @@
-# An added shard gives a domain another default (open)
+# An added shard gives a domain another default
 
 **Found by** an independent tester of moves, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The shard is built from a dump, and the join compares only what routers read.
 
-**Left to try.** Compare the shards' catalogs by meaning, with OIDs made names, before the join commits.
+**Fix.** The join drops such defaults after the dump, those of children and partitions too. It then [compares every stored tree](../decisions/joining.md#what-a-dump-loses).
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard/added-shard-has-another-default` is expected to fail.
+**Cost.** A join is now refused for a constant that its text doesn't hold, such as an `xml` default with a declaration. The added shard used to get another.
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

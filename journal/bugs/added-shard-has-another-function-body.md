@@ -1,4 +1,4 @@
-# A function means something else on an added shard (open)
+# A function means something else on an added shard
 
 **Found by** an independent tester of moves, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** PostgreSQL prints the parameter as a name that reads back as the column, and the shard is built from that text.
 
-**Left to try.** Compare the stored trees, with OIDs made names.
+A second form was found while fixing it. After an `OUT` parameter, PostgreSQL prints `$2` with the name of the first input.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard/added-shard-has-another-function-body` is expected to fail.
+**Fix.** Shard 0 prints each such body again with its parameters' names taken away, and that replaces the dump's. The join then [compares the stored trees](../decisions/joining.md#what-a-dump-loses).
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

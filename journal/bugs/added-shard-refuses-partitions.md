@@ -1,4 +1,4 @@
-# After a shard is added, a table can't get another partition (open)
+# After a shard is added, a table can't get another partition
 
 **Found by** an independent tester of clients and connectors, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The dump that builds the shard keeps neither an index's first names of columns nor the check's tree.
 
-**Left to try.** Restore both on the added shard, and compare them.
+`a BETWEEN 1 AND 2 AND b` read back as another tree too.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard/added-shard-refuses-partitions` is expected to fail.
+**Fix.** The join copies the names of indexes' columns and of partitions' foreign keys. It adds casts to the dump that leave no trace, but keep both kinds of tree as they were.
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`, and `TestAPrintedCheckReadsBackAsItWas`.

@@ -1,4 +1,4 @@
-# `isolate` strands a key that has the same hash (open)
+# `isolate` strands a key that has the same hash
 
 **Found by** an independent tester of moves, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The step selects rows by the key, but gives the whole hash away.
 
-**Left to try.** Select by the hash. That needs the index which other moves build first.
+**Fix.** Every step selects by the hash. Where an index sorts a table by its key, a step of one hash goes through the distinct keys, and hashes each.
 
-**Test.** `TestAStepHidesNoRows/whose_key_has_the_same_hash` is expected to fail.
+**Cost.** With over 25 keys for each millisecond of `--max-hold`, `isolate` now builds the index that other moves build, and so waits for long transactions. To build it always was simpler, but would have made every `isolate` wait for those.
+
+**Test.** `TestAStepHidesNoRows/whose_key_has_the_same_hash`.

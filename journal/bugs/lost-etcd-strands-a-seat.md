@@ -1,4 +1,4 @@
-# After a loss of etcd, an added shard's seat can't move (open)
+# After a loss of etcd, an added shard's seat can't move
 
 **Found by** an independent tester of the operator's tools, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The control plane has an added shard's keys only in etcd, and starts a move without looking for them.
 
-**Left to try.** Start no move of a seat whose keys are missing, and say so in `control status`.
+**Fix.** No move starts for a seat whose keys are neither in etcd nor on the control plane's disk. `control status` says so, and names `reissue`.
 
-**Test.** No test yet. One that emptied etcd and then asked for the keys showed the refusal in three runs of four. In the other, on a busy machine, the emptied etcd did not answer for two minutes, so that test was not kept.
+**Failed attempt.** A first test emptied etcd, which once did not answer for two minutes on a busy machine. The present one deletes only the seat's keys.
+
+**Test.** `TestAShardIsAddedOnSpareMachinesDuringASale`.

@@ -1,4 +1,4 @@
-# Moved audit rows lose their table (open)
+# Moved audit rows lose their table
 
 **Found by** an independent tester of moves, in release 0.3.0.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The number is the source shard's own, and is stored as it is.
 
-**Left to try.** Send an OID that names an object as that name.
+**Fix.** A line now begins with a legend, which names the objects in its row's `oid` columns, and the target stores its own numbers. That holds for `shard_table` too, and for arrays and domains.
+A number that names nothing stays as it is. If it would name a relation on the target, the move says so and stops, as it does for a `regclass`.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard/move-keeps-a-shards-oids` is expected to fail.
+**Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number. An `oid` in a composite type or a range, which they do show, keeps its number.
+A number that names nothing may come to name an object that its new shard makes later.
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

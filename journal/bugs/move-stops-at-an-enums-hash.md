@@ -1,4 +1,4 @@
-# A move stops at partitions by an enum's hash (open)
+# A move stops at partitions by an enum's hash
 
 **Found by** an independent tester of moves, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each row goes into the partition of the same name. An enum hashes by its OID, which differs between shards.
 
-**Left to try.** Insert through the root, as a dump does.
+**Fix.** Where a partition key may depend on OIDs, rows enter by the root. The target notes where each went, in case the source takes it back.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard/move-stops-at-an-enums-hash` is expected to fail.
+**Limit.** That would run one owner's code as another if the partitions have several. Such a move still stops, and warns of it at its start.
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

@@ -1,4 +1,4 @@
-# `shard_table` changes stored values (open)
+# `shard_table` changes stored values
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** They travel as text, and nothing compares what was stored with what was deleted.
 
-**Left to try.** Give `shard_table`, steps and `load --follow` one way to carry rows, and one check of every stored column.
+**Fix.** `shard_table` now sends the same lines as a step (`11_lines.sql`), with the same check on each side. While it stores them, its generated columns are plain ones, so they keep their values. A refusal would have been simpler, but PostgreSQL keeps such rows as they are.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard/shard-table-changes-stored-values` is expected to fail.
+**Cost.** It is refused for a value that no text stands for, such as the `tsquery` `a & (b & c)`. It used to change that.
+
+**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

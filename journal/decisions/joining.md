@@ -30,6 +30,19 @@ so the shards also compare which of the users' operators and functions each obje
 A dump also lacks comments on roles, on the database and on implied objects such as a partition's trigger, changes to the two built-in roles, and grants on settings. The join copies those from shard 0's catalogs.
 It names each commented object by its address, so no kind needs code of its own.
 
+## What a dump loses
+
+Testers found three more wrong answers, which all printed alike on both shards. So the join now mends each known loss (`16_meanings.sql`, `transfer/faithful.go`), and compares the stored trees themselves.
+
+| Option | Against |
+|---|---|
+| Copy shard 0's trees into the new catalog | Every OID and column number must be mapped, in constants' bytes too. A mistake could crash PostgreSQL |
+| Compare whole trees | A view lists its tables' columns as they were when it was made, so sound schemas would be refused |
+| **Compare what each tree is bound to** | It trusts PostgreSQL to print a tree's shape |
+
+That is its functions, operators, collations, parameters and columns, and the bytes of constants whose text may be inexact. A constant of a composite type is left out.
+On a database made by 88 of PostgreSQL's regression scripts, 1,686 digests were compared after such a copy. The only ones that differed were of invalid indexes, which refuse a join anyway, and of two foreign keys that the dump did lose.
+
 ## The count
 
 The count of shards is a field of the catalog, and a join raises the catalog's version. A router grows its map before it holds that catalog, and a statement takes its catalog before its map.

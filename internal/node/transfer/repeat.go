@@ -28,10 +28,10 @@ func (s *session) repeatSteps(ctx context.Context, tenure owners.Tenure, lost []
 	}
 	unswept := owners.Range{Last: math.MaxUint64}
 	for i, step := range lost {
-		if err := s.clearFor(ctx, step, tenure); err != nil {
+		if err := s.giveUp(ctx, outdated(unswept, final[step.To].Ranges, lost[i:]), final[step.To].Tenure, tenure); err != nil {
 			return 0, err
 		}
-		if err := s.deleteHashes(ctx, outdated(unswept, final[step.To].Ranges, lost[i:])); err != nil {
+		if err := s.beginStep(ctx, fmt.Sprintf("zoneproof.repeat_step(%d, %d, %d, %d, %d)", step.Tenure, tenure, step.From, step.Slice.First, step.Slice.Last)); err != nil {
 			return 0, err
 		}
 		if err := s.storeAgain(ctx, step); err != nil {
@@ -53,9 +53,13 @@ func outdated(hashes owners.Range, final []owners.Range, coming []wire.Consignme
 	return owners.Except(all, kept)
 }
 
-func (s *session) deleteHashes(ctx context.Context, ranges []owners.Range) error {
+// giveUp deletes the rows of some hashes, in the step that takes the shard to its final tenure.
+func (s *session) giveUp(ctx context.Context, ranges []owners.Range, final, former owners.Tenure) error {
 	if len(ranges) == 0 {
 		return nil
+	}
+	if err := s.beginStep(ctx, fmt.Sprintf("zoneproof.begin_giving_up(%d, %d)", final, former)); err != nil {
+		return err
 	}
 	var bounds []string
 	for _, r := range ranges {
@@ -66,25 +70,18 @@ func (s *session) deleteHashes(ctx context.Context, ranges []owners.Range) error
 	})
 }
 
-// clearFor gives the shard a step's slice, with no rows. Any that it has are from before another lost step gave them away.
-func (s *session) clearFor(ctx context.Context, step wire.Consignment, former owners.Tenure) error {
+// beginStep takes a call that tells the change stream of one, and is true if the shard is still in doubt.
+func (s *session) beginStep(ctx context.Context, call string) error {
 	if err := s.write(ctx, ""); err != nil {
 		return err
 	}
-	had, err := s.value(ctx, fmt.Sprintf("SELECT zoneproof.repeat_step(%d, %d, %d, %d, %d)", step.Tenure, former, step.From, step.Slice.First, step.Slice.Last))
-	switch {
+	switch doubted, err := s.value(ctx, "SELECT "+call); {
 	case err != nil:
 		return err
-	case had == "":
+	case doubted != "t":
 		return errAdopted
 	}
-	if err := s.recount(ctx, ""); err != nil || had != "t" {
-		return err
-	}
-	return s.runOnEach(ctx, func(t *table) string { return t.remove(step.Slice) }, nil, func(int, row) error {
-		s.counted.moving++
-		return nil
-	})
+	return s.recount(ctx, "")
 }
 
 func (s *session) storeAgain(ctx context.Context, step wire.Consignment) error {

@@ -1,10 +1,14 @@
 package vouch
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/changes"
 )
 
 // loseSteps is vouchPast for moves, which need all three seats.
@@ -44,6 +48,26 @@ func TestARepeatedStepSetsAsideARowWhoseUniqueValueIsTaken(t *testing.T) {
 	c.await(fmt.Sprintf(hasSeats, 3))
 }
 
+// firstDelete is that of a table in shard 0's stream.
+func (c *cluster) firstDelete(table string) (change changes.Change) {
+	conn, after := c.Connect(0), ""
+	c.eventually(func() (err error) {
+		for lines := "none yet"; lines != ""; {
+			if err := conn.QueryRow(c.t.Context(), "SELECT * FROM zoneproof.changes(0, $1, 'moves')", after).Scan(&after, &lines, nil); err != nil {
+				return err
+			}
+			for line := range strings.Lines(lines) {
+				if strings.Contains(line, `"table":"`+table+`","op":"delete"`) {
+					change, err = changes.Line(line).Decode()
+					return err
+				}
+			}
+		}
+		return errors.New("the stream has no delete")
+	})
+	return change
+}
+
 // Seat 7 leaves shard 0 with one key, which gives it up, and comes back with another.
 func TestARowThatWasGivenAwayDisplacesNoMovedRow(t *testing.T) {
 	t.Parallel()
@@ -67,6 +91,9 @@ func TestARowThatWasGivenAwayDisplacesNoMovedRow(t *testing.T) {
 			})
 			require.NoError(t, c.verdict("SELECT 1 / (count(*) = 2 AND sum(seat) = 8)::int FROM passes"))
 			require.NoError(t, c.beneath(c.Primary(0), "SELECT 1 / (count(*) = 0)::int FROM zoneproof.displaced_rows"))
+			stale := c.firstDelete("public.passes")
+			require.Zero(t, stale.Tenure, "a consumer must get it before the row's insert on shard 1")
+			require.Equal(t, -1, stale.Moved.To)
 		})
 	}
 }

@@ -16,23 +16,35 @@ LANGUAGE sql BEGIN ATOMIC
     SELECT json_build_object('Awaited', array_agg(DISTINCT target) FILTER (WHERE due <= clock_timestamp()), 'Left', count(*)) FROM zoneproof.consignment_dues;
 END;
 
--- Begins the tenure of a lost step that brought rows, ahead of adopt_map in the same transaction. It says whether the shard had any of the slice already.
--- It does nothing, and returns null, unless the shard is still in doubt and in the former tenure.
+-- Begins the tenure of a lost step that brought rows, ahead of adopt_map in the same transaction. The shard has no row of its slice by then.
+-- It does nothing, and returns false, unless the shard is still in doubt and in the former tenure.
 CREATE OR REPLACE FUNCTION zoneproof.repeat_step(begun bigint, former bigint, source integer, first numeric, last numeric) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     slice constant nummultirange := nummultirange(numrange(first, last + 1));
-    had boolean;
+    doubted boolean;
 BEGIN
     LOCK zoneproof.holdings IN EXCLUSIVE MODE;
-    SELECT hashes && slice INTO had FROM zoneproof.holdings WHERE shard = zoneproof.this_shard() AND tenure = former AND EXISTS (TABLE zoneproof.map_doubts);
-    IF FOUND THEN
+    SELECT count(*) > 0 INTO doubted FROM zoneproof.holdings WHERE shard = zoneproof.this_shard() AND tenure = former AND EXISTS (TABLE zoneproof.map_doubts);
+    IF doubted THEN
         INSERT INTO zoneproof.tenures VALUES (begun, former, source, zoneproof.this_shard(), first, last);
         UPDATE zoneproof.holdings SET hashes = hashes - slice WHERE hashes && slice;
         UPDATE zoneproof.holdings SET tenure = begun, hashes = hashes + slice WHERE shard = zoneproof.this_shard();
         PERFORM zoneproof.define_map();
     END IF;
-    RETURN had;
+    RETURN doubted;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.release_consignments, zoneproof.repeat_step FROM PUBLIC;
+-- Comes before that, if the shard must first delete rows that it went on to give away. The change stream then has those in the vouch's own step,
+-- and in the former tenure, so they sort before their inserts on other shards. It says whether the shard is still in doubt and in that tenure.
+CREATE OR REPLACE FUNCTION zoneproof.begin_giving_up(final bigint, former bigint) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    LOCK zoneproof.holdings IN EXCLUSIVE MODE;
+    INSERT INTO zoneproof.tenures SELECT final, tenure, shard, -1, 0, 0 FROM zoneproof.holdings
+    WHERE shard = zoneproof.this_shard() AND tenure = former AND EXISTS (TABLE zoneproof.map_doubts);
+    DELETE FROM zoneproof.tenures WHERE tenure = final AND FOUND; -- only the WAL need have it
+    RETURN FOUND;
+END $$;
+
+REVOKE EXECUTE ON FUNCTION zoneproof.release_consignments, zoneproof.repeat_step, zoneproof.begin_giving_up FROM PUBLIC;
