@@ -23,6 +23,24 @@ func testOneShardsView(t *testing.T, s servers) {
 	w.same("DELETE FROM piles WHERE k = 7 AND ctid IN (SELECT ctid FROM piles WHERE k = 7 LIMIT 1)", "SELECT k, twice(k) FROM piles ORDER BY k LIMIT 21")
 }
 
+func testOtherSpellings(t *testing.T, s servers) {
+	w := s.twins(t, "public")
+	w.create(`CREATE TABLE bought (k int, id int, buyer int, placed timestamp, plain text, icu text COLLATE "und-x-icu")`, "bought")
+	w.must("INSERT INTO bought SELECT g % 7, g, g % 3, timestamp '2026-01-01' + g * interval '1 hour', 'a', 'B' FROM generate_series(1, 60) g")
+	w.same(lines(`
+		SELECT DISTINCT ON (buyer) * FROM bought b ORDER BY b.buyer, b.id DESC
+		SELECT DISTINCT ON (b.buyer) id FROM bought b ORDER BY buyer DESC, id, b.buyer
+		SELECT DISTINCT ON (3) * FROM bought b ORDER BY b.buyer, id
+		SELECT DISTINCT ON (k, buyer, b.k) id FROM bought b ORDER BY b.buyer, buyer, b.k, id
+		SELECT DISTINCT ON (date(placed)) *, placed::date AS day FROM bought ORDER BY day, id DESC
+		SELECT DISTINCT ON (buyer, k) b.buyer FROM bought b ORDER BY b.buyer
+		SELECT DISTINCT ON (count(b.id)) count(*), k FROM bought b GROUP BY k ORDER BY count(id), k
+		SELECT min(plain COLLATE "default") < min(icu), min(length(plain COLLATE "C")::text || 'a') < '1' || min(icu) FROM bought
+		SELECT plain COLLATE "default" < min(icu) FROM bought GROUP BY plain COLLATE "default"
+		SELECT string_agg(plain COLLATE "default", '') < min(icu) FROM bought
+		DELETE FROM bought WHERE id IN (SELECT DISTINCT ON (buyer) b.id FROM bought b ORDER BY b.buyer, b.id)`)...)
+}
+
 // A handler that caught a refusal would let the statement succeed without its effect.
 func testHandlers(t *testing.T, s servers) {
 	w := s.twins(t, "public")

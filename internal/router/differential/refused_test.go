@@ -13,7 +13,8 @@ func TestWrittenStatements(t *testing.T) {
 	startServers(t, 3).runEach(t, map[string]func(*testing.T, servers){
 		"draws": testEachDrawIsMadeOnce, "audit triggers": testAuditTriggers, "errors of merges": testMergesRaiseNoErrorOfTheirOwn,
 		"computed keys": testComputedKeys, "one time": testOneTime, "promises": testPromises, "unnamed code": testUnnamedCode,
-		"corners": testCorners, "one shard's view": testOneShardsView, "handlers": testHandlers, "session state": testSessionState,
+		"corners": testCorners, "one shard's view": testOneShardsView, "other spellings": testOtherSpellings,
+		"handlers": testHandlers, "session state": testSessionState,
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
 		"sequences": testSequences, "alphabets": testAlphabets,
 		"triggers' clock": testTriggersClock, "times in DDL": testTimesInDDL, "times in COPY": testTimesInCopy,

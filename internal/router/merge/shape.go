@@ -83,7 +83,9 @@ func (c *compiler) peel(stmt *pg.SelectStmt, fields []Field) (body *pg.SelectStm
 		k.nullsFirst = nulls == pg.SortByNulls_SORTBY_NULLS_FIRST || k.descending && nulls != pg.SortByNulls_SORTBY_NULLS_LAST
 		s.addKey(k)
 	}
-	s.addDistinct(body, fields)
+	if err := c.addDistinct(s, body, fields); err != nil {
+		return nil, nil, err
+	}
 	if s.bounds, err = c.boundsOf(body); err != nil {
 		return nil, nil, err
 	}
@@ -136,23 +138,19 @@ func (s *shape) columnFor(item *pg.Node, body *pg.SelectStmt, fields []Field) in
 	return s.width + indexOf(s.hidden, item)
 }
 
-func (s *shape) addDistinct(body *pg.SelectStmt, fields []Field) {
+func (c *compiler) addDistinct(s *shape, body *pg.SelectStmt, fields []Field) error {
 	items := body.GetDistinctClause()
 	if s.distinct = len(items) > 0; !s.distinct {
-		return
+		return nil
 	}
-	if s.whole = items[0].GetNode() == nil; s.whole {
-		for i := range s.width {
-			s.addKey(key{column: i})
-		}
-		s.peers = len(s.keys)
-		return
+	if s.whole = items[0].GetNode() == nil; !s.whole {
+		return c.distinctOn(s, body, fields)
 	}
-	for _, item := range items {
-		column := s.columnFor(item, body, fields)
-		s.addKey(key{column: column})
-		s.peers = max(s.peers, 1+slices.IndexFunc(s.keys, func(k key) bool { return k.column == column }))
+	for i := range s.width {
+		s.addKey(key{column: i})
 	}
+	s.peers = len(s.keys)
+	return nil
 }
 
 // wrap has each of a step's shards give its rows a shape. If there can be several,

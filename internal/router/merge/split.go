@@ -318,6 +318,9 @@ func (s *splitter) steps(final *pg.SelectStmt, last *shape, windows bool) (*step
 	if err := s.compileParts(in, route); err != nil {
 		return nil, err
 	}
+	if err := s.keepCollations(final, in.columns); err != nil {
+		return nil, err
+	}
 	for _, part := range slices.AppendSeq(slices.Clone(s.means), maps.Values(s.sums)) {
 		if in.columns[part].oid >= firstUserOID {
 			return nil, cannotMerge("adding up values of type " + in.columns[part].typeName)

@@ -1,0 +1,57 @@
+package merge
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+)
+
+// distinctOn follows the keys of ORDER BY. PostgreSQL has accepted the query, so either the
+// items are the first of those, or all of those are among the items. Each may be spelled otherwise.
+func (c *compiler) distinctOn(s *shape, body *pg.SelectStmt, fields []Field) error {
+	items := body.GetDistinctClause()
+	left, sorts := slices.Clone(items), body.GetSortClause()
+	alike := slices.EqualFunc(items[:min(len(items), len(sorts))], sorts[:min(len(items), len(sorts))], isSpelledAs)
+	for _, by := range sorts {
+		if len(left) == 0 {
+			return nil
+		}
+		value := by.GetSortBy().GetNode()
+		column := s.columnFor(value, body, fields)
+		s.peers = max(s.peers, 1+slices.IndexFunc(s.keys, func(k key) bool { return k.column == column }))
+		var failure error
+		left = slices.DeleteFunc(left, func(item *pg.Node) (same bool) {
+			if same = isSpelledAs(item, by); !same && !alike && failure == nil {
+				same, failure = c.isSortedBy(item, by, body)
+			}
+			return same
+		})
+		if failure != nil {
+			return failure
+		}
+	}
+	for _, item := range left {
+		s.addKey(key{column: s.columnFor(item, body, fields)})
+		s.peers = len(s.keys)
+	}
+	return nil
+}
+
+func isSpelledAs(item, by *pg.Node) bool { return proto.Equal(item, by.GetSortBy().GetNode()) }
+
+// isSortedBy reports whether an item of DISTINCT ON and one of ORDER BY are the same to PostgreSQL.
+func (c *compiler) isSortedBy(item, by *pg.Node, body *pg.SelectStmt) (bool, error) {
+	const differs = "42P10"
+	trial := proto.CloneOf(body)
+	trial.DistinctClause, trial.SortClause = []*pg.Node{item}, []*pg.Node{by}
+	text, err := c.render(trial)
+	if err != nil {
+		return false, err
+	}
+	code, err := c.Shards.Objection(text.sql)
+	if err == nil && code != "" && code != differs {
+		err = cannotMerge("this DISTINCT ON, unless ORDER BY begins with its very items")
+	}
+	return code == "", err
+}
