@@ -29,6 +29,8 @@ So a shard has *passed* tenure `t` only once each step `s` in its snapshot's lis
 **Nothing waits for ever.** Take the lowest step `s` that anyone waits for. A waiting stream has reached `s - 1` at least, and a waiting snapshot `s`. The step's source is not waiting at `s`, since a shard has one step for each tenure.
 So it has reached `s`, or is free to. Every other shard is needed only up to `s - 1`.
 
+A stream that starts at its oldest change, in tenure `t`, [waits for every other shard](../bugs/oldest-change-disorders-moved-rows.md) to reach `t` or its own present tenure. It has reached `t` itself, as a waiting snapshot has.
+
 Each piece's position is noted before other shards may pass it, so a saved state never has a target ahead of its source. `TestEachRowsLinesComeInOrderWheneverTheSnapshotsWereTaken` tries 1,000 histories.
 On three shards, six commands were started during about 220 steps and six failovers, and four of them were stopped or killed every few seconds. Each one's copy came to equal the table.
 

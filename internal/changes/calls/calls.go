@@ -36,4 +36,6 @@ type Streams struct {
 	Founders int `json:"founders"`
 	// Moves says that the router takes that argument, as release 0.2.0's doesn't.
 	Moves bool `json:"moves"`
+	// Tenures has each shard's, once rows have moved. Routers before release 0.3.1 don't say.
+	Tenures map[int]uint64 `json:"tenures,omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 	"zoneproof/internal/changes"
 	"zoneproof/internal/changes/calls"
 	"zoneproof/internal/chans"
+	"zoneproof/internal/owners"
 	"zoneproof/internal/terse"
 )
 
@@ -64,6 +65,9 @@ func (r *Routers) FollowAll(ctx context.Context, startOf func(shard int) Start) 
 	follow := func(shard int) {
 		start := startOf(shard)
 		l := &lane{order: o, shard: shard, deliver: start.Deliver}
+		if start.After == "" {
+			l.others = r.Tenures
+		}
 		group.Go(func() error {
 			return terse.Choose(start.New, r.followNew, r.follow)(ctx, shard, start.After, func(b batch) error { return l.take(ctx, b) })
 		})
@@ -81,7 +85,7 @@ var errExpired = errors.New("its first changes are no longer retained")
 func (r *Routers) followNew(ctx context.Context, shard int, after string, take func(batch) error) error {
 	unproved := true
 	err := r.follow(ctx, shard, "", func(b batch) error {
-		if unproved && !b.precedesSteps() {
+		if unproved && b.firstTenure() > 0 { // a shard that has joined has no rows until its first step
 			return errExpired
 		}
 		unproved = unproved && len(b.lines) == 0
@@ -97,10 +101,10 @@ func (r *Routers) followNew(ctx context.Context, shard int, after string, take f
 	return r.follow(ctx, shard, after, take)
 }
 
-// precedesSteps reports whether a batch begins no later than its shard's first step. A shard that has joined has no rows until then.
-func (b batch) precedesSteps() bool {
+// firstTenure is the one in which a batch begins.
+func (b batch) firstTenure() owners.Tenure {
 	if len(b.lines) == 0 {
-		return b.tenure == 0
+		return b.tenure
 	}
-	return changes.HeadOf(b.lines).Tenure == 0
+	return changes.HeadOf(b.lines).Tenure
 }

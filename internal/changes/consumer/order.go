@@ -82,11 +82,16 @@ type lane struct {
 	deliver Deliver
 	// opening has the Move lines with which a snapshot begins, until its next line.
 	opening []changes.Moved
+	// others is set until the first batch, if that is of the oldest changes. It has the tenure that each shard will reach.
+	others map[int]uint64
 }
 
 // take delivers a batch in pieces. Each has its place to resume from before any other shard may pass it,
 // so that the places are in order whenever they are saved.
 func (l *lane) take(ctx context.Context, b batch) error {
+	if err := l.awaitExpiredSteps(ctx, b.firstTenure()); err != nil {
+		return err
+	}
 	for len(b.lines) > 0 {
 		piece, _ := changes.CutAtMove(b.lines)
 		take := l.takeRows
@@ -107,6 +112,18 @@ func (l *lane) take(ctx context.Context, b batch) error {
 	}
 	l.reach(l.shard, b.tenure, l.opening) // a snapshot of no tables has no other lines
 	l.opening = nil
+	return nil
+}
+
+// awaitExpiredSteps stands for the steps before the oldest change, whose sources nothing names.
+func (l *lane) awaitExpiredSteps(ctx context.Context, tenure owners.Tenure) error {
+	for shard, reaches := range l.others {
+		l.reach(l.shard, tenure, nil)
+		if err := l.await(ctx, changes.Moved{From: shard, Step: min(tenure, owners.Tenure(reaches))}); err != nil {
+			return err
+		}
+	}
+	l.others = nil
 	return nil
 }
 

@@ -214,3 +214,29 @@ func TestAStepThatAVouchLostWaitsForTheDeletesThatReplaceIt(t *testing.T) {
 	}
 	require.NoError(t, l.await(t.Context(), lost))
 }
+
+func TestAShardWhoseStepHasExpiredWaitsForTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shards := []*modelShard{{rows: map[int]int{}}, {Head: changes.Head{Shard: 1}, rows: map[int]int{}, taken: map[int]changes.Moved{}}}
+		shards[0].change(1, 1, false)
+		shards[0].give(1, shards[1])
+		shards[1].stream = nil
+		shards[1].change(1, 2, false)
+		o, last := newOrder(), 0
+		for _, shard := range []int{1, 0} {
+			l := &lane{order: o, shard: shard, others: map[int]uint64{0: 1, 1: 1}, deliver: func(lines []byte, _ string) error {
+				if len(lines) > 0 {
+					last = shard
+				}
+				return nil
+			}}
+			go func() {
+				for _, b := range shards[shard].stream {
+					assert.NoError(t, l.take(t.Context(), b))
+				}
+			}()
+			synctest.Wait()
+		}
+		require.Equal(t, 1, last)
+	})
+}

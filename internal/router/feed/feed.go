@@ -46,8 +46,14 @@ func NewServer(f Fleet) *Server { return &Server{fleet: f, readers: semaphore.Ne
 
 // Streams answers zoneproof.streams().
 func (s *Server) Streams() (string, error) {
-	known := s.fleet.Topology()
-	text, err := json.Marshal(calls.Streams{Cluster: known.Cluster, Shards: s.fleet.Map().Shards(), Founders: len(known.Founders()), Moves: true})
+	known, ownership := s.fleet.Topology(), s.fleet.Map()
+	streams := calls.Streams{Cluster: known.Cluster, Shards: ownership.Shards(), Founders: len(known.Founders()), Moves: true, Tenures: map[int]uint64{}}
+	for shard := range streams.Shards {
+		if tenure := ownership.Tenure(shard); tenure > 0 {
+			streams.Tenures[shard] = uint64(tenure)
+		}
+	}
+	text, err := json.Marshal(streams)
 	return string(text), err
 }
 
