@@ -60,6 +60,19 @@ func (s *State) concerns(t *topology.Topology) bool {
 	return slices.Equal(unmarked(t.Staged), unmarked(s.staged(t)))
 }
 
+// recoveredFor is nil unless a request goes on from the last upgrade. A rollback does only if the fleet has begun it.
+func recoveredFor(request Request, t *topology.Topology) *State {
+	last := recovered(t)
+	switch {
+	case last == nil:
+	case request.Rollback && len(t.Staged)-len(unmarked(t.Staged)) != rolledBack:
+		return nil
+	case !request.Rollback && last.Image != request.Image && last.reached(t):
+		return nil
+	}
+	return last
+}
+
 // recovered is the last upgrade as far as the topology tells it, or nil if there has been none.
 func recovered(t *topology.Topology) *State {
 	if len(t.Staged) == 0 {

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -30,6 +31,21 @@ func TestARollbackAfterEtcdIsLostTakesEveryZoneBack(t *testing.T) {
 			require.Equal(t, [topology.Zones]string{before, before, before}, w.running, "after %d zones", zones)
 		}
 	}
+}
+
+func TestARollbackGoesOnAfterEtcdIsLost(t *testing.T) {
+	w := newWorld(t)
+	w.finish()
+	w.request(backward)
+	w.runUntil(func() bool { return slices.Contains(w.running[:], oldImage) })
+
+	state, err := begin(backward, nil, w.Topology)
+	require.NoError(t, err)
+	w.stepper = stepper{State: *state}
+	require.NoError(t, w.stage(w.Topology))
+	w.finish()
+	require.Equal(t, Done, w.Stage, w.Progress)
+	require.Equal(t, [topology.Zones]string{oldImage, oldImage, oldImage}, w.running)
 }
 
 func TestAnOldEtcdRestartsNothing(t *testing.T) {

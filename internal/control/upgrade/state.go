@@ -105,9 +105,7 @@ func begin(request Request, last *State, t *topology.Topology) (*State, error) {
 	}
 	next := &State{Format: stateFormat, Request: request, Stage: Fetching, Progress: "starting"}
 	if last == nil || !last.concerns(t) { // etcd is empty or old
-		if last = recovered(t); request.Rollback || last != nil && last.Image != request.Image && last.reached(t) {
-			last = nil
-		}
+		last = recoveredFor(request, t)
 	} else if last.Running() && last.superseded(t) {
 		halted := *last
 		halted.Stage, last = Halted, &halted
