@@ -66,6 +66,14 @@ func (e Eras) Shared(other Eras) wal.LSN {
 	return shared
 }
 
+// LastBase names the last era, and is zero before the first.
+func (e Eras) LastBase() wal.LSN {
+	if len(e) == 0 {
+		return 0
+	}
+	return e[len(e)-1].Base
+}
+
 // End is the lowest LSN that belongs to a later era than the one with this base, which is zero before the first.
 func (e Eras) End(base wal.LSN) wal.LSN {
 	return e.Shared(slices.DeleteFunc(slices.Clone(e), func(era Era) bool { return era.Base > base }))

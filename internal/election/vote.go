@@ -20,6 +20,8 @@ type Vote struct {
 	Seat     Seat
 	Position wal.Position
 	Proven   bool
+	// Kin says that its log is known to be of an era of the winner's, so that its epochs' numbers mean the same.
+	Kin bool
 }
 
 // Proof returns the proof of the last election that this seat won.
@@ -46,6 +48,7 @@ func quorum(candidate *Message, voters []*Message) []Vote {
 			continue
 		}
 		vote := Vote{Seat: voter.From, Position: voter.Position, Proven: voter.is(Proven)}
+		vote.Kin = voter.era() != Era{} && voter.era() == candidate.Eras.of(voter.Position.Epoch)
 		if arePair(candidate, voter) {
 			return []Vote{vote}
 		}

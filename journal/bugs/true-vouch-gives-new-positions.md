@@ -17,3 +17,13 @@ With one seat down, lines also wait while the other replica fetches its log.
 **Not covered.** The position of a snapshot that has only just been taken may lie past the logs. Its consumer then gets 72000, and no duplicate.
 
 **Test.** `TestAConsumerGetsOnlyWhatTwoSeatsHaveFlushed`. The power cut itself needs root, and is in no test here.
+
+## A winner that was still replaying
+
+**Found by** an independent tester of the core, after that fix. A seat had stored a whole epoch's WAL, but was not yet on duty in it. It won after a true vouch, and 30 delivered lines came again at new positions.
+
+**Cause.** Its voter's witness named a later epoch than its own, and so was ignored, since a vouch can give that number again.
+
+**Fix.** The election's eras show whether the number means the same to both. They are unknown while release 0.2.0 has a part in the shard, and such a witness is then still ignored.
+
+**Test.** `TestAVoterOfTheSameEraAnswersForAWinnerThatWasStillReplaying`.

@@ -9,6 +9,8 @@ The orders vanished with no alarm, and their serials were given again.
 
 **Fix.** A durable position is on one of any two disks. If two seats answer and both end before the sighting, `vouch --zone` passes the shard over. A vouch that names the shard then counts as a loss, and so stops its sequences.
 
+**A first fix fell short.** The tester's case still failed, since its operator used a router that had served no write. Primaries told routers of the durable position only once a megabyte. They now do so within a second too.
+
 **What stays.** If only one seat answers, it may just be the one that lagged, and the operator's word stands.
 
 **Test.** `TestAVouchHeedsWhatItsRouterHasSeen`.

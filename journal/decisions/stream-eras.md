@@ -10,6 +10,9 @@ The era starts at the end of what is *known to have been durable*. The winner an
 what it acknowledged in that epoch as a proven replica, or passed through its gate as a primary. A witness counts only as far as that epoch's end in the winner's history. A vouch can give an epoch's number again, which a test
 showed: a voter of the lost epoch spoke for the winner's. So a witness also counts only if its log has the same eras as the winner's, and no later epoch.
 
+It [also counts](../bugs/true-vouch-gives-new-positions.md#a-winner-that-was-still-replaying) if the voter's WAL is of [an era](eras.md) of the winner's, and its log has the shard's last record of one.
+The first gives their epochs' numbers one meaning. The second shows that the witness is of that WAL: a copy could have replaced the WAL only after a later record.
+
 **Proof, for rules 10, 14 and 15.**
 
 1. A vouch takes effect only through an election. A seat that it has proven, and that has neither voted nor heard from both peers since, raises its epoch instead of following a leader. A higher epoch with no vote is always safe.

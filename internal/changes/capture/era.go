@@ -44,14 +44,7 @@ func (c *Capture) loadEras() error {
 func (c *Capture) Logged() (durable wal.Position, era wal.LSN) {
 	tip, _ := c.log.Tip()
 	durable = wal.Position{Epoch: wal.Epoch(c.epoch.Load()), LSN: tip.Through.Commit + 1}
-	return durable, lastBase(*c.eras.Load())
-}
-
-func lastBase(eras changes.Eras) wal.LSN {
-	if len(eras) == 0 {
-		return 0
-	}
-	return eras[len(eras)-1].Base
+	return durable, c.eras.Load().LastBase()
 }
 
 // adoptEras comes before a term touches the log. A seat on duty has replayed the record of each era.

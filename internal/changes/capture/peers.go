@@ -70,7 +70,7 @@ func (t *term) watch(ctx context.Context, peer int) {
 func (t *term) copyLog(ctx context.Context, peer int, replace bool) error {
 	v, _ := t.board.read()
 	tip, _ := t.log.Tip()
-	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads, Era: new(lastBase(*t.eras.Load()))}
+	request := peerRequest{After: tip.Through, Heartbeats: !v.peers[peer].Leads, Era: new(t.eras.Load().LastBase())}
 	if replace {
 		request.After = changes.Position{}
 	}
@@ -108,7 +108,7 @@ func (c *Capture) ServePeer(ctx context.Context, conn net.Conn, name string) err
 			return c.sendStates(ctx, out)
 		}
 		eras := c.eras.Load()
-		if request.Era != nil && *request.Era != lastBase(*eras) {
+		if request.Era != nil && *request.Era != eras.LastBase() {
 			return errors.New("only one of the two seats has learnt of a vouch")
 		}
 		if request.Heartbeats {

@@ -4,16 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"zoneproof/internal/node/duty"
 	"zoneproof/internal/wire"
 )
 
-// durableStep is how far the durable position moves before routers hear of it.
-const durableStep = 1 << 20
+// Routers hear of the durable position once it has moved by durableStep, or after durableDelay. Their sightings rise with it.
+const durableStep, durableDelay = 1 << 20, time.Second
 
 type publication struct {
 	duty    duty.Duty
+	at      time.Time
 	changed chan struct{}
 }
 
@@ -32,7 +34,7 @@ func (s *Seat) publish() {
 	if p := s.primary; p != nil && p.established && !p.withheld && p.ahead == "" && p.due == 0 {
 		next.Primary, now.Role, now.Epoch, now.Admitting = p, wire.Primary, p.epoch, p.admitting && !p.drifted.Load()
 		next.Log, now.Vouch, now.Nonce = s.ledger.Log(), p.term.Vouch, p.term.Nonce
-		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep {
+		if durable := p.Durable(); old.duty.Primary != next.Primary || durable > was.Durable+durableStep || time.Since(old.at) > durableDelay {
 			now.Durable = durable
 		}
 	}
@@ -57,7 +59,7 @@ func (s *Seat) publish() {
 	if now.Role != was.Role && was.Role != "" {
 		s.log.Info("role changed", "role", now.Role, "epoch", now.Epoch)
 	}
-	s.published.Store(&publication{duty: next, changed: make(chan struct{})})
+	s.published.Store(&publication{duty: next, at: time.Now(), changed: make(chan struct{})})
 	close(old.changed)
 }
 

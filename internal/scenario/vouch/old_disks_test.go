@@ -111,6 +111,45 @@ func TestTwoOldDisksBringBackNoDeposedPrimary(t *testing.T) {
 	c.insert(51, 51)
 }
 
+func TestCurrentDisksThatArePutBackWin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	two, third := seatsOfShard0[:2], seatsOfShard0[2]
+	c.Start(c.SaveDisk(c.Kill(two...)...)...)
+	c.WaitWhole()
+	c.Kill(third)
+	c.insert(1, 50)
+	for _, name := range c.Kill(two...) {
+		data := c.Process(name).DataDir
+		require.NoError(t, os.Rename(data, data+".current"))
+	}
+	c.LoseMark(c.RollBack(two...)...)
+	c.Start(seatsOfShard0...)
+	c.awaitRefuted()
+	c.awaitWhy("put the current ones back and empty every other")
+
+	c.LoseMark(c.Kill(seatsOfShard0...)...)
+	c.Wipe(third)
+	for _, name := range two {
+		data := c.Process(name).DataDir
+		require.NoError(t, os.RemoveAll(data))
+		require.NoError(t, os.Rename(data+".current", data))
+	}
+	c.Start(seatsOfShard0...)
+	refuted := false
+	c.eventually(func() error { // a router that the old disks have served refutes the current ones too
+		status, err := c.operator.Status(t.Context())
+		if refuted = err == nil && refutation.MatchString(status.Shards[0].Why); refuted {
+			return nil
+		}
+		return c.ask("TABLE t")
+	})
+	if refuted {
+		c.acceptLoss()
+	}
+	require.NoError(t, c.verdict("SELECT 1 / (count(*) / 50) FROM t"))
+}
+
 func TestOldDisksThatNoRouterKnowsOfLoseNoWriteInSilence(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)

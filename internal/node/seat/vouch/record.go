@@ -51,7 +51,7 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 	if err != nil {
 		return err
 	}
-	if err := schema.RecordEras(ctx, conn, eras.Begin(evidence().knownDurable(winner.History, eras), winner.History.Fork(), time.Now())); err != nil {
+	if err := schema.RecordEras(ctx, conn, eras.Begin(evidence().knownDurable(winner, eras), winner.History.Fork(), time.Now())); err != nil {
 		return err
 	}
 	if err := schema.DoubtDeal(ctx, conn); err != nil {
@@ -98,15 +98,27 @@ func (e Evidence) hasUnvouched(winner Winner) bool {
 
 // knownDurable is how much of a winner's WAL any lost history must have shared. The rest may
 // be a tail that an election had discarded, as a deposed primary's is.
-func (e Evidence) knownDurable(history wal.History, eras changes.Eras) wal.LSN {
+func (e Evidence) knownDurable(winner Winner, eras changes.Eras) wal.LSN {
 	own, known := e.Own, wal.LSN(1) // the zero position is in no era
 	for _, w := range append(e.Voters[:], own) {
-		for _, end := range history {
-			// A later epoch of this history may be a promotion that the vouch has decided.
-			if w.Era == own.Era && w.Durable.Epoch == end.Epoch && end.Epoch <= own.Durable.Epoch {
-				known = max(known, min(w.Durable.LSN, end.LSN))
-			}
+		if w.Era == own.Era && w.Durable.Epoch <= own.Durable.Epoch { // a later epoch of this history may be a promotion that the vouch has decided
+			known = max(known, w.within(winner.History))
 		}
 	}
-	return min(known, eras.End(own.Era)) // an earlier release may have kept its log through a vouch
+	known = min(known, eras.End(own.Era)) // an earlier release may have kept its log through a vouch
+	for _, vote := range winner.Proof.Votes {
+		if w := e.Voters[vote.Seat]; vote.Kin && w.Era == eras.LastBase() && w.Durable.Epoch <= vote.Position.Epoch {
+			known = max(known, w.within(winner.History))
+		}
+	}
+	return known
+}
+
+func (w Durable) within(history wal.History) wal.LSN {
+	for _, end := range history {
+		if end.Epoch == w.Durable.Epoch {
+			return min(w.Durable.LSN, end.LSN)
+		}
+	}
+	return 0
 }
