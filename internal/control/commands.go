@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"zoneproof/internal/control/api"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/topology"
 )
 
@@ -68,7 +69,7 @@ func machineNamed(t *topology.Topology, name string) (*topology.Machine, error) 
 	return nil, fmt.Errorf("no machine %q: zoneproof control status lists them", name)
 }
 
-// addMachine gives the newcomer the image that its zone runs. For a machine that
+// addMachine gives the newcomer the image that its zone runs, or else another's. For a machine that
 // is listed already, it sets the room and ends any retirement.
 func addMachine(t *topology.Topology, added topology.Machine) error {
 	if m := t.Machine(added.Name); m != nil {
@@ -78,8 +79,11 @@ func addMachine(t *topology.Topology, added topology.Machine) error {
 		m.Seats, m.Retiring = added.Seats, false
 		return nil
 	}
-	if i := slices.IndexFunc(t.Machines, func(m topology.Machine) bool { return m.Zone == added.Zone && !m.Retiring }); i >= 0 {
-		added.Image = t.Machines[i].Image
+	unlikeness := func(m topology.Machine) int {
+		return terse.Choose(m.Zone == added.Zone, 0, 2) + terse.Choose(m.Retiring, 1, 0)
+	}
+	if len(t.Machines) > 0 {
+		added.Image = slices.MinFunc(t.Machines, func(a, b topology.Machine) int { return unlikeness(a) - unlikeness(b) }).Image
 	}
 	t.Machines = append(t.Machines, added)
 	return nil
