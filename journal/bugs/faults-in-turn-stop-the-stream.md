@@ -20,4 +20,6 @@ the prepared ones. So a few seconds after any fault, two seats can decode again,
 **What is left.** A fault of the last seat within those seconds still stops the stream: the earlier fault was not mended yet, and `status` did not call the shard whole. A part whose deciding shard
 is down can't be ended, and keeps that window open.
 
-**Test.** `TestAnOpenWriteGivesWayToASecondSlot`.
+No fix is possible once no slot is left, since PostgreSQL can't decode WAL from before a slot was made.
+
+**Tests.** `TestAnOpenWriteGivesWayToASecondSlot`. `TestTheStreamOutlastsTheLossOfItsLastSlot` is expected to fail.

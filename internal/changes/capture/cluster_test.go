@@ -196,12 +196,7 @@ func TestOnlyAnOperatorLeavesAGap(t *testing.T) {
 	s.write(10)
 	s.awaitLogs(1, nodes...)
 	require.ErrorContains(t, s.restart(), "not waiting for an operator")
-	release, primary := s.pin(), s.Primary(0)
-	for _, p := range append(s.Replicas(0), primary) {
-		s.loseSlot(p.Name)
-	}
-	s.write(10)
-	release()
+	primary := s.loseSlotsInTurn()
 	s.awaitWhy(primary.Name, "has stopped, since no seat can decode what follows its log; accept a gap with: zoneproof changes restart --shard 0")
 	require.Equal(t, "[1 10]", s.keys(primary.DataDir))
 

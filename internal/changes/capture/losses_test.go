@@ -1,6 +1,7 @@
 package capture_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 )
 
 func (s *shard) onPrimary(sql string) string {
@@ -45,6 +47,32 @@ func TestAnOpenWriteGivesWayToASecondSlot(t *testing.T) {
 	s.AwaitWritable(0, 0)
 	s.write(10)
 	s.awaitLogs(1, replicas[0].Name, replicas[1].Name)
+}
+
+// loseSlotsInTurn lets no seat make another meanwhile, and then writes ten rows.
+func (s *shard) loseSlotsInTurn() (primary dev.Process) {
+	release, primary := s.pin(), s.Primary(0)
+	for _, p := range append(s.Replicas(0), primary) {
+		s.loseSlot(p.Name)
+	}
+	s.write(10)
+	release()
+	return primary
+}
+
+func TestTheStreamOutlastsTheLossOfItsLastSlot(t *testing.T) {
+	s := startShard(t, nil)
+	s.write(10)
+	s.awaitLogs(1, nodes...)
+	primary := s.loseSlotsInTurn()
+	var err error
+	require.Eventually(t, func() bool {
+		if why := s.Process(primary.Name).Why; strings.Contains(why, "has stopped") {
+			err = errors.New(why)
+		}
+		return err != nil || s.keys(primary.DataDir) == "[1 20]"
+	}, patience, poll)
+	knownbug.Expect(t, "faults-in-turn-stop-the-stream", err, "no seat can decode")
 }
 
 func TestAReplicaReplacesASlotThatHasLostItsFile(t *testing.T) {
