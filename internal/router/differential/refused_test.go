@@ -14,7 +14,7 @@ func TestWrittenStatements(t *testing.T) {
 		"draws": testEachDrawIsMadeOnce, "audit triggers": testAuditTriggers, "errors of merges": testMergesRaiseNoErrorOfTheirOwn,
 		"computed keys": testComputedKeys, "one time": testOneTime, "promises": testPromises, "unnamed code": testUnnamedCode,
 		"corners": testCorners, "one shard's view": testOneShardsView, "other spellings": testOtherSpellings,
-		"handlers": testHandlers, "session state": testSessionState,
+		"handlers": testHandlers, "values that print alike": testValuesThatPrintAlike, "session state": testSessionState,
 		"time words": testTimeWords, "caught refusals": testCaughtRefusals, "hidden session state": testHiddenSessionState,
 		"sequences": testSequences, "alphabets": testAlphabets,
 		"triggers' clock": testTriggersClock, "times in DDL": testTimesInDDL, "times in COPY": testTimesInCopy,
