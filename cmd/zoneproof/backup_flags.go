@@ -18,16 +18,13 @@ import (
 	"zoneproof/internal/wire"
 )
 
-// placeFlags name a place of backups, and its key.
-type placeFlags struct{ place, keyFile string }
+// placeFlags name a place of backups.
+type placeFlags struct{ place string }
 
 func (f placeFlags) source() (from backup.Source, err error) {
 	if from.Place = f.place; !strings.Contains(f.place, "://") {
-		if from.Place, err = filepath.Abs(f.place); err != nil {
-			return from, err
-		}
+		from.Place, err = filepath.Abs(f.place)
 	}
-	from.Key, err = readKey(f.keyFile)
 	return from, err
 }
 
@@ -41,14 +38,32 @@ func readKey(file string) (string, error) {
 	if err != nil || key == "" {
 		return "", errors.Join(fmt.Errorf("%s holds no key", file), err)
 	}
-	_, err = store.PublicKey(key)
-	return key, err
+	return key, nil
+}
+
+// keyFiles hold the private keys that a restore may need.
+type keyFiles []string
+
+func (k *keyFiles) add(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar((*[]string)(k), "restore-key", nil, "`file` with the key of the backups; repeat it if the key has changed")
+}
+
+func (k *keyFiles) read() (keys string, _ error) {
+	for _, file := range *k {
+		key, err := readKey(file)
+		if err != nil {
+			return "", err
+		}
+		keys = strings.TrimSpace(keys + "\n" + key)
+	}
+	return keys, store.CheckKeys(keys)
 }
 
 // backupFlags turn backups on.
 type backupFlags struct {
 	placeFlags
-	every time.Duration
+	keyFile string
+	every   time.Duration
 }
 
 func (f *backupFlags) add(cmd *cobra.Command) {
@@ -63,6 +78,9 @@ func (f *backupFlags) read(cmd *cobra.Command) (*backup.Settings, error) {
 		return nil, needs(cmd, "backups", "backups-key", "backups-every")
 	}
 	to, err := f.source()
+	if err == nil {
+		to.Key, err = readKey(f.keyFile)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -80,12 +98,13 @@ func (f *backupFlags) read(cmd *cobra.Command) (*backup.Settings, error) {
 // restoreFlags choose what to restore.
 type restoreFlags struct {
 	placeFlags
-	at string
+	keys keyFiles
+	at   string
 }
 
 func (f *restoreFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.place, "restore", "", "restore the backups in this `PLACE`")
-	cmd.Flags().StringVar(&f.keyFile, "restore-key", "", "`file` with the key of those backups")
+	f.keys.add(cmd)
 	cmd.Flags().StringVar(&f.at, "at", "", "the `TIME` to restore, such as 2030-05-17T14:03:00Z (default: the newest that can be)")
 }
 
@@ -95,6 +114,9 @@ func (f *restoreFlags) plan(cmd *cobra.Command, shard *int) (*restore.Plan, erro
 		return nil, needs(cmd, "restore", "restore-key", "at")
 	}
 	from, err := f.source()
+	if err == nil {
+		from.Key, err = f.keys.read()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -94,9 +94,9 @@ The server runs until this command is interrupted, and is then removed. It needs
 
 func backupRestoreShardCommand() *cobra.Command {
 	var (
-		router  admin.Remote
-		shard   int
-		keyFile string
+		router admin.Remote
+		shard  int
+		keys   keyFiles
 	)
 	cmd := &cobra.Command{
 		Use:   "restore-shard --url URL --shard N",
@@ -107,7 +107,7 @@ Like a vouch for an old disk, this accepts that the shard's last writes are lost
 		Example: "  zoneproof backup restore-shard --url postgres://owner@router.example.com:5432/zoneproof --shard 3 --restore-key backups.key",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			key, err := readKey(keyFile)
+			key, err := keys.read()
 			if err != nil {
 				return err
 			}
@@ -122,7 +122,7 @@ Like a vouch for an old disk, this accepts that the shard's last writes are lost
 	}
 	routerFlag(cmd, &router)
 	cmd.Flags().IntVar(&shard, "shard", 0, "the shard's number `N`, from 0")
-	cmd.Flags().StringVar(&keyFile, "restore-key", "", "`file` with the key of the backups")
+	keys.add(cmd)
 	requireFlags(cmd, "shard")
 	return cmd
 }

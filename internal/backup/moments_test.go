@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,7 +54,42 @@ func TestARestoreHasNoLaterSetval(t *testing.T) {
 		return len(o.beneath(o.Primary(0), fmt.Sprintf("SELECT WHERE pg_current_xact_id()::text::bigint = %s + 1", oldest))) == 1
 	}, controltest.Patience, 100*time.Millisecond)
 	_, err := o.requireRestored(o.kept(at), 1).Steady().Connect(0).Exec(t.Context(), "INSERT INTO halls DEFAULT VALUES")
-	knownbug.Expect(t, "restore-has-a-later-setval", err, "23505")
+	require.NoError(t, err)
+}
+
+// The draws of the open transaction were acknowledged before the moment, but lie past the last commit.
+func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 1)
+	o.exec("CREATE SEQUENCE up", "CREATE SEQUENCE down INCREMENT -3 CACHE 5")
+	o.write(1)
+	o.exec("BEGIN", "SELECT nextval('up'), nextval('down') FROM generate_series(1, 500)")
+	at := time.Now()
+	o.exec("SELECT setval('up', 9223372036854775807), setval('down', -1)", "COMMIT")
+	conn := o.requireRestored(o.kept(at), 1).Steady().Connect(0)
+	for _, drawn := range readNumbers(t, conn, "VALUES (nextval('up')), ((2 - nextval('down')) / 3)") {
+		require.Greater(t, drawn, int64(500))
+		require.Less(t, drawn, int64(600))
+	}
+}
+
+func TestAJoinInAnOutageHidesNoEarlierMoment(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 2)
+	o.kept(o.write(1))
+	var before, joined time.Time
+	o.inAnOutage(func() {
+		o.StartShard()
+		before = o.write(2)
+		require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, "5s"))
+		joined = time.Now()
+	})
+	o.kept(joined)
+	for at, shards := range map[time.Time]int{before: 2, {}: 3} {
+		plan, err := restore.NewPlan(t.Context(), o.to, at)
+		require.NoError(t, err)
+		require.Len(t, plan.Orders, shards)
+	}
+	_, err := restore.NewPlan(t.Context(), o.to, joined)
+	require.ErrorContains(t, err, "the backups of shard 2 have the moments")
 }
 
 func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
@@ -119,7 +153,7 @@ func TestTheBackupsAroundAShardsArrival(t *testing.T) {
 
 	t.Run("before", func(t *testing.T) {
 		_, err := restore.NewPlan(t.Context(), o.to, before)
-		knownbug.Expect(t, "added-shard-hides-earlier-moments", err, "the backups of shard 2 have")
+		require.NoError(t, err)
 	})
 	t.Run("after", func(t *testing.T) {
 		plan, err := restore.PlanShard(t.Context(), o.to, 2, after)
@@ -137,13 +171,13 @@ func TestTheBackupsAroundAShardsArrival(t *testing.T) {
 				_ = conn.Close(ctx)
 			}
 		}))
-		knownbug.Expect(t, "added-shard-opens-with-a-wrong-role", refusal, `role "zoneproof_builder" does not exist`)
+		require.NoError(t, refusal)
 	})
 }
 
 func TestTheNewestMomentTellsALostHeadFromOneNeverWritten(t *testing.T) {
 	o := startSteady(t, backup.Source{}, 1)
-	o.kept(o.write(1))
+	first := o.kept(o.write(1))
 	o.Unsteady()
 	o.switchOver()
 	o.kept(time.Now())
@@ -155,13 +189,14 @@ func TestTheNewestMomentTellsALostHeadFromOneNeverWritten(t *testing.T) {
 		span := filepath.Join(filepath.Dir(o.files("")[0]), backup.NameAt(time.Now()))
 		require.NoError(t, os.MkdirAll(backup.Span(span).Heads(), 0o700))
 		defer func() { require.NoError(t, os.RemoveAll(span)) }()
-		knownbug.Expect(t, "empty-span-blocks-restores", planNewest(t, o.to), "head: it is missing")
+		require.NoError(t, planNewest(t, o.to))
 	})
 	t.Run("lost", func(t *testing.T) {
-		require.NoError(t, os.Remove(o.files("head/*")[0]))
-		err := planNewest(t, o.to)
-		unnoticed := errors.Join(errors.New("no file is missed"), err)
-		knownbug.Expect(t, "restore-misses-deleted-head", terse.Choose(errors.Is(err, store.ErrMissing), nil, unnoticed), "no file is missed")
+		newest := o.files("head/*")[0]
+		require.NoError(t, os.Remove(newest))
+		require.ErrorContains(t, planNewest(t, o.to), newest+": it is missing")
+		_, err := restore.NewPlan(t.Context(), o.to, first)
+		require.NoError(t, err)
 	})
 }
 
@@ -180,7 +215,7 @@ func TestAShardThatWasNeverFoundedBlocksNoRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		_, head, err := s.Newest(t.Context(), 0)
-		return err == nil && (len(head.Added) > 0 || head.Through.After(listed.Add(controltest.Patience)))
+		return err == nil && (len(head.Added) > 0 || head.Through.After(listed.Add(15*time.Second)))
 	}, 2*controltest.Patience, 100*time.Millisecond)
-	knownbug.Expect(t, "lost-etcd-leaves-an-unfounded-shard", planNewest(t, to), "shard-2: it is missing")
+	require.NoError(t, planNewest(t, to))
 }

@@ -6,7 +6,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -21,7 +23,6 @@ import (
 	"zoneproof/internal/backup/restore"
 	"zoneproof/internal/backup/store"
 	"zoneproof/internal/backup/store/storetest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 )
 
@@ -59,7 +60,7 @@ func TestExpiryKeepsAMomentThatAllShardsHave(t *testing.T) {
 	sketch(t, to, 1, 2, 20, 30)
 	require.NoError(t, planNewest(t, to))
 	require.NoError(t, keepAWeek(t, to))
-	knownbug.Expect(t, "expire-removes-the-last-common-moment", planNewest(t, to), "cannot be restored")
+	require.NoError(t, planNewest(t, to))
 }
 
 func TestShardsWithDifferentKeysAreRestoredTogether(t *testing.T) {
@@ -71,13 +72,124 @@ func TestShardsWithDifferentKeysAreRestoredTogether(t *testing.T) {
 		_, err := restore.PlanShard(t.Context(), to, shard, time.Time{})
 		require.NoError(t, err)
 	}
-	err := planNewest(t, backup.Source{Place: place, Key: strings.Join(keys, "\n")})
-	for _, key := range keys {
-		if err != nil {
-			err = planNewest(t, backup.Source{Place: place, Key: key})
-		}
+	require.ErrorContains(t, planNewest(t, backup.Source{Place: place, Key: keys[0]}), "encrypted with another key")
+	plan, err := restore.NewPlan(t.Context(), backup.Source{Place: place, Key: strings.Join(keys, "\n")}, time.Time{})
+	require.NoError(t, err)
+	for shard, order := range plan.Orders {
+		require.Equal(t, keys[shard], order.From.Key, "a node gets only the key that it needs")
 	}
-	knownbug.Expect(t, "change-of-key-strands-moments", err, "encrypted with another key")
+	require.NoError(t, plan.Check(t.Context(), new(atomic.Int64)))
+}
+
+func TestAShardWithNoKeyIsRestoredBesideOthersOnlyOnRequest(t *testing.T) {
+	to, _ := withKey(t)
+	to.Place = t.TempDir()
+	sketch(t, to, 0, 2, 0, 1)
+	sketch(t, backup.Source{Place: to.Place}, 1, 2, 0, 1)
+	require.ErrorContains(t, planNewest(t, to), "it is not encrypted")
+	to.Key += "\n" + store.NoKey
+	require.NoError(t, planNewest(t, to))
+}
+
+func firstPart(head backup.Head, base int) string {
+	return head.Span.Base(head.Bases[base].Name, head.Bases[base].Parts()[0])
+}
+
+func spoil(t *testing.T, s *store.Store, name string) {
+	require.NoError(t, os.WriteFile(s.Locate(name), []byte("noise"), 0o600))
+}
+
+func TestAnOlderBaseBackupStandsInForABadOne(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, head := sketch(t, to, 0, 1, 0, 30, 20, 10)
+	require.NoError(t, s.Remove(t.Context(), firstPart(head, 2)))
+	spoil(t, s, firstPart(head, 1))
+	plan, err := restore.NewPlan(t.Context(), to, time.Time{})
+	require.NoError(t, err)
+	require.ErrorContains(t, new(restore.Scratch).Verify(t.Context(), plan), firstPart(head, 2)+": it is missing")
+	require.NoError(t, plan.Check(t.Context(), new(atomic.Int64)))
+	require.Equal(t, head.Bases[0].Name, plan.Orders[0].Head.Bases[0].Name)
+
+	spoil(t, s, firstPart(head, 0))
+	require.ErrorContains(t, plan.Check(t.Context(), new(atomic.Int64)), firstPart(head, 0)+": it is damaged")
+}
+
+func TestExpiryKeepsTheLastBaseBackupThatIsWhole(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, head := sketch(t, to, 0, 1, 0, 30, 20, 10)
+	require.NoError(t, s.Remove(t.Context(), firstPart(head, 2)))
+	require.ErrorContains(t, keepAWeek(t, to), firstPart(head, 2)+": it is missing")
+	require.NoFileExists(t, s.Locate(firstPart(head, 0)))
+	require.NoError(t, planNewest(t, to))
+}
+
+func TestTheShortestKeepLeavesAMoment(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, head := sketch(t, to, 0, 1, 1, 3, 2)
+	head.Bases[1].Finished = head.Through.Add(-backup.Margin * 3 / 2)
+	require.NoError(t, s.PutHead(t.Context(), head))
+	require.NoError(t, expire.Run(t.Context(), to, time.Millisecond, func(int, time.Time) {}))
+	require.NoError(t, planNewest(t, to))
+}
+
+func TestADamagedRecordOfExpiryBlocksNothing(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, _ := sketch(t, to, 0, 1, 0, 30, 10)
+	require.NoError(t, keepAWeek(t, to))
+	spoil(t, s, backup.ExpiredFile(0))
+	require.NoError(t, planNewest(t, to))
+	require.NoError(t, keepAWeek(t, to))
+	_, err := s.Expired(t.Context(), 0)
+	require.NoError(t, err)
+}
+
+func TestAnEarlierEpochsHeadStandsInForADamagedOne(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, head := sketch(t, to, 0, 1, 2, 4)
+	spoil(t, s, path.Join(head.Span.Heads(), "0 stray"))
+	require.NoError(t, planNewest(t, to))
+	spoil(t, s, head.Span.Head(1))
+	require.ErrorIs(t, planNewest(t, to), store.ErrDamaged)
+	_, err := restore.NewPlan(t.Context(), to, daysAgo(1))
+	require.ErrorIs(t, err, store.ErrDamaged)
+	_, err = restore.NewPlan(t.Context(), to, daysAgo(3))
+	require.NoError(t, err)
+}
+
+func TestALostSpanIsMissedUntilItsWitnessIsRemoved(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, head := sketch(t, to, 0, 1, 2, 4)
+	lost := backup.Span(filepath.Join(backup.ShardFolder(0), backup.NameAt(head.Through)))
+	require.NoError(t, s.PutWitness(t.Context(), 0, backup.Witness{Span: lost, Epoch: 2}))
+	require.ErrorContains(t, planNewest(t, to), lost.Head(2)+": it is missing")
+	require.NoError(t, s.Remove(t.Context(), backup.WitnessFile(0)))
+	require.NoError(t, planNewest(t, to))
+}
+
+func TestAShardsReturnPassesOverNoHeadThatMayHideACommit(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	s, head := sketch(t, to, 0, 2, 1, 4)
+	head.Next.Prepared = map[string]time.Time{"open": head.Through}
+	require.NoError(t, s.PutHead(t.Context(), head))
+	_, other := sketch(t, to, 1, 2, 0, 4)
+	_, err := restore.PlanReturn(t.Context(), to, 0, 0)
+	require.NoError(t, err)
+	spoil(t, s, other.Span.Head(0))
+	_, err = restore.PlanReturn(t.Context(), to, 0, 0)
+	require.ErrorIs(t, err, store.ErrDamaged)
+}
+
+// Shard 0's span is one that follows a vouch.
+func TestARestoreHasAShardWhoseJoinShard0HasLost(t *testing.T) {
+	to := backup.Source{Place: t.TempDir()}
+	sketch(t, to, 0, 2, 0, 1)
+	sketch(t, to, 2, 2, 0, 1)
+	s, head := sketch(t, to, 1, 2, 0, 1)
+	head.Added = []time.Time{daysAgo(200)}
+	require.NoError(t, s.PutHead(t.Context(), head))
+	plan, err := restore.NewPlan(t.Context(), to, time.Time{})
+	require.NoError(t, err)
+	require.Len(t, plan.Orders, 3)
 }
 
 func TestAFullBackupMendsAQuietShard(t *testing.T) {
@@ -87,7 +199,7 @@ func TestAFullBackupMendsAQuietShard(t *testing.T) {
 	head.End, head.Next.Previous = lost.To, lost.Name()
 	head.Bases[1].Start, head.Bases[1].End = lost.To, lost.To
 	require.NoError(t, s.PutHead(t.Context(), head))
-	knownbug.Expect(t, "full-backup-mends-no-quiet-shard", planNewest(t, to), lost.Name()+": it is missing")
+	require.NoError(t, planNewest(t, to))
 }
 
 func TestABucketsQuirksAndFaultsCostNoBackup(t *testing.T) {
@@ -113,7 +225,7 @@ func TestABucketsQuirksAndFaultsCostNoBackup(t *testing.T) {
 		marker := path.Join("marked", s.Source().Folder, head.Span.Heads()) + "/"
 		_, err = client.PutObject(t.Context(), place.Host, marker, strings.NewReader(""), 0, minio.PutObjectOptions{})
 		require.NoError(t, err)
-		knownbug.Expect(t, "folder-markers-hide-backups", planNewest(t, to), "head/head: it is missing")
+		require.NoError(t, planNewest(t, to))
 	})
 
 	t.Run("a broken download", func(t *testing.T) {
@@ -128,7 +240,7 @@ func TestABucketsQuirksAndFaultsCostNoBackup(t *testing.T) {
 			_, _ = io.WriteString(w, "less")
 		}), 0, 1, 0, 1)
 		_, err := s.Get(t.Context(), head.Span.Base(head.Bases[0].Name, head.Bases[0].Parts()[0]))
-		knownbug.Expect(t, "broken-download-ends-a-restore", err, "unexpected EOF")
+		require.NoError(t, err)
 	})
 
 	t.Run("no room", func(t *testing.T) {
@@ -143,8 +255,11 @@ func TestABucketsQuirksAndFaultsCostNoBackup(t *testing.T) {
 			}
 			http.Error(w, "<Error><Code>StorageFull</Code><Message>no room is left</Message></Error>", http.StatusInsufficientStorage)
 		})
-		sketch(t, to, 0, 1, 0, 30, 10)
+		s, head := sketch(t, to, 0, 1, 0, 30, 10)
 		full.Store(true)
-		knownbug.Expect(t, "expire-cannot-free-a-full-storage", keepAWeek(t, to), "no room is left")
+		require.NoError(t, keepAWeek(t, to))
+		expired, err := s.Expired(t.Context(), 0)
+		require.NoError(t, err)
+		require.Equal(t, head.Bases[1].Name, expired.Base)
 	})
 }

@@ -1,9 +1,13 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"zoneproof/internal/postgres/datadir"
 	"zoneproof/internal/wal"
@@ -12,6 +16,65 @@ import (
 // archiveSlot keeps the WAL that is not yet in the backups. Unlike a Hold, it outlasts a run of PostgreSQL, and
 // each seat has its own, so it outlasts a failover. Like one, it ends by DropSurplusSlots.
 const archiveSlot = "zoneproof_archive"
+
+// RoomForArchive fails if a hold of some size may soon fill the disk, which would stop the writes that it must never hold up.
+// A large one needs as much free again, and some more, since other seats may share the disk.
+func (i *Instance) RoomForArchive(held wal.LSN) error {
+	const small, more = 256 << 20, 3 << 30
+	if held <= small {
+		return nil
+	}
+	return i.CheckFree(uint64(held) + more)
+}
+
+// heldForArchive is where the hold starts on disk, or zero.
+func (i *Instance) heldForArchive() wal.LSN {
+	state, _ := os.ReadFile(i.ws.Path(dataDir, datadir.SlotPath(archiveSlot))) // there may be none
+	if _, from, ok := datadir.SlotState(state).Holds(); ok && datadir.IsSealed(datadir.SlotPath(archiveSlot), state) {
+		return from
+	}
+	return 0
+}
+
+// inheritArchiveHold gives rewound or copied data the earlier of its former hold and the primary's, and the WAL of the primary's.
+// A new hold would start at the last checkpoint, so three rebuilds in one outage of the storage would leave a gap.
+func (i *Instance) inheritArchiveHold(ctx context.Context, source Source, dir string, own wal.LSN) error {
+	data := datadir.In(i.ws, dir)
+	checkpoint, err := data.BackupCheckpoint()
+	if err != nil {
+		return err
+	}
+	theirs, unfetched := i.fetchUnarchived(ctx, source, dir, checkpoint)
+	segments, err := wal.Dir(data.WALDir()).Segments()
+	if from := min(cmp.Or(own, theirs), cmp.Or(theirs, own), checkpoint); from != 0 && len(segments) > 0 {
+		// WAL that is gone must not count towards the limit.
+		first := slices.MinFunc(segments, func(a, b wal.Position) int { return cmp.Compare(a.LSN, b.LSN) })
+		err = data.WriteSlot(archiveSlot, datadir.PhysicalState(archiveSlot, 0, max(from, first.LSN)))
+	}
+	return errors.Join(unfetched, err)
+}
+
+// fetchUnarchived returns where the primary's hold starts, or zero, even if it has got only some of that WAL.
+func (i *Instance) fetchUnarchived(ctx context.Context, source Source, dir string, checkpoint wal.LSN) (wal.LSN, error) {
+	conn, err := source.Connect(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	results, err := conn.Exec(ctx, "SELECT (restart_lsn - '0/0') || ' ' || "+currentEpochSQL+
+		" FROM pg_replication_slots WHERE restart_lsn IS NOT NULL AND slot_name = '"+archiveSlot+"'").ReadAll()
+	if err != nil || len(results[0].Rows) == 0 {
+		return 0, err
+	}
+	h := &inheritance{conn: conn}
+	if _, err := fmt.Sscan(string(results[0].Rows[0][0]), &h.restart, &h.epoch); err != nil {
+		return 0, err
+	}
+	if err := i.RoomForArchive(checkpoint - min(h.restart, checkpoint)); err != nil {
+		return 0, err
+	}
+	return h.restart, i.fetchWAL(ctx, h, dir)
+}
 
 // HoldForArchive lets go of the WAL before a position. A new hold starts at the last checkpoint. It returns where the hold now starts.
 func (i *Instance) HoldForArchive(ctx context.Context, archived wal.LSN) (wal.LSN, error) {

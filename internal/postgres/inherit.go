@@ -27,10 +27,12 @@ const pinSQL = `SELECT pg_copy_logical_replication_slot(slot_name, ` + twinName 
 		FROM pg_replication_slots
 		WHERE slot_name = '` + Slot + `' AND invalidation_reason IS NULL AND confirmed_flush_lsn IS NOT NULL
 			AND pg_stat_file('` + UnripeFile + `', true) IS NULL;
-	SELECT restart_lsn || ' ' || catalog_xmin || ' ' || (SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int)` + ofTwin
+	SELECT restart_lsn || ' ' || catalog_xmin || ' ' || ` + currentEpochSQL + ofTwin
 
 // UnripeFile lies in the data directory while the node is making Slot, which takes longer than PostgreSQL thinks.
 const UnripeFile = "global/pgsql_tmp.unripe"
+
+const currentEpochSQL = "(SELECT ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int)"
 
 const (
 	twinName = "'zoneproof_twin_' || pg_backend_pid()"
@@ -63,11 +65,15 @@ func (i *Instance) withSlots(ctx context.Context, source Source, dir string, fil
 	if unavailable != nil && conn.IsClosed() {
 		return unavailable
 	}
+	own := i.heldForArchive()
 	if err := fill(); err != nil {
 		return err
 	}
 	if unavailable == nil {
 		unavailable = i.fetchWAL(ctx, h, dir)
+	}
+	if err := i.inheritArchiveHold(ctx, source, dir, own); err != nil {
+		i.ws.Log().Warn("this copy may lack WAL that the backups still need", "why", err)
 	}
 	// The twin ends with its session, or by DropSurplusSlots.
 	held, err := conn.Exec(ctx, "SELECT"+ofTwin+" AND invalidation_reason IS NULL").ReadAll()

@@ -1,4 +1,4 @@
-# A shard added in an outage of the storage hides the moments before it (open)
+# A shard added in an outage of the storage hides the moments before it
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Shard 0 dates a shard's arrival by the last head that it stored, however old that is.
 
-**Left to try.** Date it by the join's own record in shard 0's WAL.
+**Fix.** Each shard records in `zoneproof.joins` when it was about to prepare a join, and its heads take the date from there. A join under 0.3.0 has no such row, and keeps its date.
 
-**Test.** `TestTheBackupsAroundAShardsArrival/before` is expected to fail.
+**Not chosen.** To find the join in the WAL. A replica of 0.3.0 may store that chunk, and a new span would have to ask the database anyway.
+
+**Tests.** `TestAJoinInAnOutageHidesNoEarlierMoment` and `TestTheBackupsAroundAShardsArrival/before`.

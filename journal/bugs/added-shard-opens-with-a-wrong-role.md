@@ -1,4 +1,4 @@
-# `backup open` of an added shard names a role that is gone (open)
+# `backup open` of an added shard names a role that is gone
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The owner's name comes from the base backup, and the first is taken before the shard joins and gets the cluster's owner.
 
-**Left to try.** Read the owner from the restored data.
+**Fix.** The owner is read from the restored data.
 
-**Test.** `TestTheBackupsAroundAShardsArrival/after` is expected to fail.
+**Tests.** `TestTheBackupsAroundAShardsArrival/after`.

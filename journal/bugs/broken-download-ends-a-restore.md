@@ -1,4 +1,4 @@
-# One broken download ends a restore (open)
+# One broken download ends a restore
 
 **Found by** an independent tester who tried public reports of other systems' bugs, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The bucket's client tries again only until it has the headers, and the store reads the body once.
 
-**Left to try.** Read a file again after any error that doesn't say that it is missing or damaged.
+**Fix.** A read or a listing is tried six times, unless the storage says that the file is missing or forbidden. A download that gives nothing for 30 s counts as broken.
 
-**Test.** `TestABucketsQuirksAndFaultsCostNoBackup/a_broken_download` is expected to fail.
+**Cost.** A command takes 8 s longer to give up on a storage that refuses connections, and about 100 s on one that hangs.
+
+**Tests.** `TestABucketsQuirksAndFaultsCostNoBackup/a_broken_download`.

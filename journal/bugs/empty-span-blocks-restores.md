@@ -1,4 +1,4 @@
-# A full storage leaves empty spans that block restores (open)
+# A full storage leaves empty spans that block restores
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A write makes its folders first, and leaves them if it fails. Readers take a span with no head for a damaged one.
 
-**Left to try.** Pass over a span that has no file, and remove a failed write's folders.
+**Fix.** Readers and nodes pass over a span that has no file, unless the [witness](restore-misses-deleted-head.md) names it. A failed write removes the folders that it leaves empty.
 
-**Test.** `TestTheNewestMomentTellsALostHeadFromOneNeverWritten/never_written` is expected to fail. It makes the empty folders itself.
+**Tests.** `TestTheNewestMomentTellsALostHeadFromOneNeverWritten/never_written`.

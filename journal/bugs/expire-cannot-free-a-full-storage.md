@@ -1,4 +1,4 @@
-# `expire` can't free a full storage (open)
+# `expire` can't free a full storage
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** It records what has expired in a file before it removes any.
 
-**Left to try.** If that write fails, remove one file that is due, and write again.
+**Fix.** If that write fails, it removes what is due, and writes again. A restore to an expired moment meanwhile names a missing file.
 
-**Test.** `TestABucketsQuirksAndFaultsCostNoBackup/no_room` is expected to fail.
+**Tests.** `TestABucketsQuirksAndFaultsCostNoBackup/no_room`.

@@ -1,4 +1,4 @@
-# Objects named like folders hide a bucket's backups (open)
+# Objects named like folders hide a bucket's backups
 
 **Found by** an independent tester who tried public reports of other systems' bugs, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A listing gives the folder's own object as a file in it, and the first name among the heads is taken for the newest.
 
-**Left to try.** Leave that object out of listings, and take only names of epochs for heads.
+**Fix.** A listing leaves that object out. Restores, nodes and `expire` take only the names of epochs for heads.
 
-**Test.** `TestABucketsQuirksAndFaultsCostNoBackup/an_object_named_like_a_folder` is expected to fail.
+**Tests.** `TestABucketsQuirksAndFaultsCostNoBackup/an_object_named_like_a_folder`.

@@ -1,4 +1,4 @@
-# A full backup doesn't mend a quiet shard's backups (open)
+# A full backup doesn't mend a quiet shard's backups
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A restore reads WAL from the last chunk that a commit dates before its moment. A full backup commits nothing, so the reading starts before the hole.
 
-**Left to try.** Date every chunk, or start no earlier than a base backup that had ended by then.
+**Fix.** The reading starts no earlier than the last base backup that had ended by its first time. That mends the backups of 0.3.0 too.
+`backup --full` also counted a full backup that was already under way, which could need the lost file. It now counts only one that such a command began. That part has no test.
 
-**Test.** `TestAFullBackupMendsAQuietShard` is expected to fail. It writes the head itself, so it would miss a cure in the nodes.
+**Tests.** `TestAFullBackupMendsAQuietShard`.

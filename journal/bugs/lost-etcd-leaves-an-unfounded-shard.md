@@ -6,6 +6,8 @@
 
 **Cause.** Only etcd has the new seats' charters, and a second run issues none. A restore wants backups of every shard in the topology, whether it has joined or not.
 
-**Left to try.** Issue charters again for a shard that provably was never founded, and count only joined shards in a restore.
+**Fix.** A head now counts only the shards whose joins its own has prepared, so restores work.
 
-**Test.** `TestAShardThatWasNeverFoundedBlocksNoRestore` is expected to fail. It lists a shard with no files, and shows only the blocked restore.
+**Left to try.** Issue charters again for a shard that provably was never founded.
+
+**Test.** `TestAShardThatWasNeverFoundedBlocksNoRestore`.

@@ -1,4 +1,4 @@
-# A restore has a `setval` from after its moment (open)
+# A restore has a `setval` from after its moment
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,13 @@
 
 **Cause.** Replay goes on up to the first commit past the moment. What is uncommitted there is rolled back, but a sequence never is.
 
-**Left to try.** Cut right after the moment's last commit, or set each sequence to the furthest value that it had from there on.
+**Fix.** The cut comes right after the last commit, prepare or rollback within the moment, or after a base backup that had ended by then. Each sequence then moves on to its furthest draw past the cut.
+It used to take the last value there, which a reset could hide, and which could be a jump to the sequence's end. The WAL records a draw and a `setval` alike, so a draw is known by its short stride.
 
-**Test.** `TestARestoreHasNoLaterSetval` is expected to fail.
+The plan also passed over chunks with no commit, although they may be from after the moment. It now reads from the last earlier commit on.
+
+**Not chosen.** To keep the cut, and take each sequence's furthest value. A later `setval` to the end would leave the restored sequence exhausted.
+
+**Cost.** A later `setval` forward still makes a sequence skip values, if it is short or draws follow it within 20 s. A plan reads one more chunk, or all the WAL of a long transaction that ran alone.
+
+**Tests.** `TestARestoreHasNoLaterSetval` and `TestARestoredSequenceHasItsDrawsButNoLaterJump`.

@@ -1,4 +1,4 @@
-# Failovers in an outage of the storage leave a gap (open)
+# Failovers in an outage of the storage leave a gap
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A rewind drops the slot that holds WAL for the backups, and the next one starts at the last checkpoint. By the code, a copy does the same.
 
-**Left to try.** Carry that slot over a rewind, as the change stream's is.
+**Fix.** A rewind or a copy writes the slot before PostgreSQL starts, at the earlier of the seat's former position and the primary's. It fetches the WAL that the primary holds, if its disk has the room that a hold needs.
 
-**Test.** `TestRewindKeepsTheHoldForBackups` is expected to fail. It shows the lost slot, not the gap.
+**Cost.** In an outage of the storage, a copy takes up to `max_slot_wal_keep_size` more WAL.
+
+**Tests.** `TestRewindKeepsTheHoldForBackups` and `TestACopyTakesThePrimarysHoldForBackups`.

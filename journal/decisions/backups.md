@@ -73,7 +73,8 @@ begins, which `--restore-unchecked` saves. A damaged file then leaves one shard 
 | Carry a hybrid clock on every request and into the WAL | Exact under any skew, but a cluster with no backups would pay for it on every commit |
 | Stop each shard by its own clock, and mend the result from the WAL | **Chosen.** Serving is unchanged. It needs a bound on the skew |
 
-Say that the clocks differ by at most S, and that each shard's WAL is read from S before the moment to S after it. A shard's first cut is just before its first commit, prepare or rollback that is dated after the moment.
+Say that the clocks differ by at most S, and that each shard's WAL is read from S before the moment to S after it. A shard's first cut leaves out its first commit, prepare or rollback that is dated after the moment, and has all those before that.
+The other records since the last of those are left out too, unless a base backup needs them. Their transactions would be rolled back, so that changes [only sequences](../bugs/restore-has-a-later-setval.md), and below a record means one of those three kinds.
 A record is dated before it is written, and acknowledged after. So with true clocks, all that was acknowledged before the moment is within the cuts, and nothing that began after it.
 
 **Whole transactions.** Every part is prepared before any commits (rule 16). Call a commit *early* if it is within its cut while a prepare of its transaction is beyond another. The planner moves a cut back
@@ -90,7 +91,7 @@ before the oldest one that is still open. If the backups don't reach that far, i
 
 **Entries and sequences.** A row's entry in a global index, or its key from a sequence on shard 0, is an earlier transaction on another shard. With skew, the row can be within its cut while that is beyond.
 A sweep can likewise have removed the entry of a row that another shard's cut still has. All of these were written within S of the moment. So a restored shard adds every entry that its WAL inserts or deletes there,
-and moves each sequence on to its last value there. A spare entry costs a lookup one more shard until the next sweep. Rebuilding the indexes would have been simpler to prove, but scans every table.
+and moves each sequence on to its furthest draw there. A spare entry costs a lookup one more shard until the next sweep. Rebuilding the indexes would have been simpler to prove, but scans every table.
 
 **The bound.** S is 20 s. Where the archive ends, the WAL after the moment is only what there is, so a moment counts as restorable once every shard is 2 s past it. An alert fires for a clock that is far off.
 

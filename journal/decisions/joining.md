@@ -82,8 +82,9 @@ And it could take a version that a vouch had retired. No test of a running clust
 
 ## Backups
 
-A node takes part in a join only once its topology lists the shard, and the next head of its backups says so, with the time of the head before. Shard 0 had not prepared the join by then, so no cut up to then has it,
-and such a restore leaves the shard out. A later one includes it, joined or not as rule 25 decides. The moments between its listing and its first base backup can't be restored.
+A shard records the time just before it prepares a join, and each later head of its backups has that. While the part is only prepared, the head has the time of the head before.
+Shard 0 had not prepared the join by then, so no cut up to then has it, and such a restore leaves the shard out. A later one includes it, joined or not as rule 25 decides.
+A vouch can lose shard 0's part, but then a span begins. So in a span that began after another founder's date, that date counts too. The moments between a shard's join and its first base backup can't be restored.
 
 ## Charters
 

@@ -20,7 +20,7 @@ func (a *Archive) AwaitRestorable(ctx context.Context, primary duty.Primary, end
 	}
 	for {
 		head, changed := t.stored()
-		if oldest, newest := head.Restorable(); head.End >= end && oldest.Before(newest) {
+		if head.End >= end && head.Moments().To != 0 {
 			return nil
 		}
 		if !chans.Await(ctx, changed) {

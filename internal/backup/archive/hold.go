@@ -16,8 +16,6 @@ const (
 	holdEvery = 2 * time.Second
 	// holdStep is how much a seat writes before it asks how far the archive has got. So an idle one never asks.
 	holdStep = 32 << 20
-	// A hold past smallHold ends unless the disk has as much free again, and holdRoom more. Other seats may share the disk.
-	smallHold, holdRoom = 256 << 20, 3 << 30
 	// summaryLag is more than a working summarizer falls behind, even as it reads all WAL again after a restart.
 	summaryLag = 2 << 30
 )
@@ -79,7 +77,7 @@ func (h *holder) hold(ctx, run context.Context) error {
 	return err
 }
 
-// crowds says that the hold may soon fill the disk, which would stop the writes that it must never hold up.
+// crowds says that the hold may soon fill the disk.
 func (h *holder) crowds(own wal.LSN) bool {
-	return h.from != 0 && own > h.from+smallHold && h.Postgres.CheckFree(uint64(own-h.from)+holdRoom) != nil
+	return h.from != 0 && own > h.from && h.Postgres.RoomForArchive(own-h.from) != nil
 }

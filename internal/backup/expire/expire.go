@@ -2,17 +2,19 @@
 package expire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"zoneproof/internal/backup"
+	"zoneproof/internal/backup/restore"
 	"zoneproof/internal/backup/store"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -23,19 +25,31 @@ const (
 	removalsAtOnce = 16
 )
 
-// Run removes what no moment of the last keep needs. It counts that back from its own clock or from the end of a shard's
-// backups, whichever is earlier. So no one wrong clock removes too much, and a cluster that has stopped keeps its backups.
+// Run removes what no moment of the last keep needs. It counts that back from its own clock or from the newest moment that a restore
+// would find, whichever is earlier. So no one wrong clock removes too much, and a shard whose backups have stopped keeps the others'.
 // It calls done with each shard's oldest moment. If it is interrupted, the next run finishes the work.
 func Run(ctx context.Context, from backup.Source, keep time.Duration, done func(shard int, oldest time.Time)) error {
 	if keep <= 0 {
 		return fmt.Errorf("backups cannot be kept for %s: give a duration such as 168h", keep)
 	}
-	s, shards, err := store.OpenCluster(ctx, from)
+	s, founders, err := store.OpenCluster(ctx, from)
 	if err != nil {
 		return err
 	}
-	for shard := range shards {
-		oldest, failure := expireShard(ctx, s, shard, keep)
+	survey, err := restore.SurveyCluster(ctx, s, founders)
+	if err != nil {
+		return err
+	}
+	end := wire.MomentOf(time.Now())
+	newest, flaw := survey.Newest()
+	if newest != 0 {
+		end = min(end, newest)
+	} else if flaw != nil {
+		return flaw
+	}
+	shards, err := s.Shards(ctx)
+	for _, shard := range shards {
+		oldest, failure := expireShard(ctx, s, shard, end, keep)
 		if failure == nil {
 			done(shard, oldest)
 		}
@@ -43,37 +57,43 @@ func Run(ctx context.Context, from backup.Source, keep time.Duration, done func(
 			break
 		}
 	}
-	return err
+	return errors.Join(flaw, err)
 }
 
-func expireShard(ctx context.Context, s *store.Store, shard int, keep time.Duration) (oldest time.Time, _ error) {
-	found, err := s.Heads(ctx, shard)
+func expireShard(ctx context.Context, s *store.Store, shard int, end wire.Moment, keep time.Duration) (oldest time.Time, _ error) {
+	heads, err := s.Heads(ctx, shard)
 	if err != nil {
 		return oldest, err
 	}
-	if err := found[len(found)-1].Err; err != nil {
+	var own wire.Moment
+	for _, head := range heads {
+		own = max(own, head.Moments().To)
+	}
+	expired, err := s.Expired(ctx, shard)
+	if err != nil && !store.IsBadFile(err) {
 		return oldest, err
 	}
-	var heads []backup.Head
-	for _, head := range found {
-		heads = append(heads, head.Head)
-	}
-	end := slices.MinFunc([]time.Time{time.Now(), heads[len(heads)-1].Through}, time.Time.Compare)
-	expired, err := s.Expired(ctx, shard)
-	if further, moved := choose(heads, end.Add(-keep)); moved && err == nil {
+	further, flaw := choose(ctx, s, heads, min(end, own).Time().Add(-keep))
+	if further.Span != "" || err != nil {
 		expired, err = further, s.PutExpired(ctx, shard, further)
 	}
-	if err != nil {
-		return oldest, err
+	oldest, unremoved := remove(ctx, s, shard, heads, expired)
+	if err != nil { // a full storage has room only now
+		err = s.PutExpired(ctx, shard, expired)
 	}
+	return oldest, errors.Join(flaw, unremoved, err)
+}
+
+func remove(ctx context.Context, s *store.Store, shard int, heads []store.Found, expired backup.Expired) (oldest time.Time, _ error) {
 	spans, err := s.Spans(ctx, shard)
 	for _, span := range spans {
 		if err == nil && span < expired.Span {
 			err = s.RemoveFolder(ctx, string(span))
 		}
 	}
-	for _, head := range heads {
-		if head = head.Without(expired); err == nil && len(head.Bases) > 0 {
+	for _, found := range heads {
+		head := found.Without(expired)
+		if err == nil && found.Err == nil && len(head.Bases) > 0 {
 			err = sweep(ctx, s, head)
 		}
 		if oldest.IsZero() {
@@ -83,19 +103,40 @@ func expireShard(ctx context.Context, s *store.Store, shard int, keep time.Durat
 	return oldest, err
 }
 
-// choose finds the last base backup that had finished by the horizon, as had all before it.
-func choose(heads []backup.Head, horizon time.Time) (expired backup.Expired, found bool) {
+// start is a base backup with which a shard's backups could begin, after those that it builds on.
+type start struct {
+	head  *backup.Head
+	chain []backup.Base
+}
+
+// startsBy lists those that had finished by the horizon, as had all before them.
+func startsBy(heads []store.Found, horizon time.Time) (starts []start) {
 	for _, head := range heads {
 		for i, base := range head.Bases {
-			if !base.Finished.Add(backup.Margin).Before(horizon) {
-				return expired, found
+			if !base.Finished.Add(backup.Margin + time.Millisecond).Before(horizon) {
+				return starts
 			}
 			if chain := backup.Chain(head.Bases[:i+1]); len(chain) > 0 && base.Start >= head.Start {
-				expired, found = backup.Expired{Span: head.Span, Base: chain[0].Name, Start: base.Start.SegmentStart(), Since: base.Finished}, true
+				starts = append(starts, start{&head.Head, chain})
 			}
 		}
 	}
-	return expired, found
+	return starts
+}
+
+// choose takes the last of those that has its files, if any. The error names a file that a later one lacks.
+func choose(ctx context.Context, s *store.Store, heads []store.Found, horizon time.Time) (none backup.Expired, flaw error) {
+	for _, from := range slices.Backward(startsBy(heads, horizon)) {
+		err := restore.RequireFiles(ctx, s, *from.head, from.chain)
+		if base := from.chain[len(from.chain)-1]; err == nil {
+			return backup.Expired{Span: from.head.Span, Base: from.chain[0].Name, Start: base.Start.SegmentStart(), Since: base.Finished}, flaw
+		}
+		if !store.IsBadFile(err) {
+			return none, err
+		}
+		flaw = cmp.Or(flaw, fmt.Errorf("older backups are kept, since a later one is not whole: %w", err))
+	}
+	return none, flaw
 }
 
 // sweep removes the files of a span that its head doesn't name, and never will.
@@ -111,13 +152,14 @@ func sweep(ctx context.Context, s *store.Store, head backup.Head) error {
 	if err != nil {
 		return err
 	}
-	names, err = s.Names(ctx, head.Span.Heads())
-	for _, name := range names[min(keptHeads, len(names)):] {
-		if err == nil {
-			err = s.Remove(ctx, path.Join(head.Span.Heads(), name))
+	var heads []string
+	for name, err := range s.HeadFiles(ctx, head.Span) {
+		if err != nil {
+			return err
 		}
+		heads = append(heads, name)
 	}
-	if err != nil {
+	if err := removeAll(ctx, s, heads[min(keptHeads, len(heads)):]); err != nil {
 		return err
 	}
 	return sweepWAL(ctx, s, head)
@@ -135,13 +177,17 @@ func sweepWAL(ctx context.Context, s *store.Store, head backup.Head) error {
 			break
 		}
 		if ours && chunk.To <= head.Start {
-			old = append(old, name)
+			old = append(old, head.Span.WAL(name))
 		}
 	}
+	return removeAll(ctx, s, old)
+}
+
+func removeAll(ctx context.Context, s *store.Store, names []string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(removalsAtOnce)
-	for _, name := range old {
-		group.Go(func() error { return s.Remove(ctx, head.Span.WAL(name)) })
+	for _, name := range names {
+		group.Go(func() error { return s.Remove(ctx, name) })
 	}
 	return group.Wait()
 }

@@ -19,15 +19,23 @@ const settleTime = time.Minute
 const epochsAhead = 100
 
 func planOne(ctx context.Context, from backup.Source, number int, at time.Time) (*planner, error) {
-	s, count, err := store.OpenCluster(ctx, from)
+	s, founders, err := store.OpenCluster(ctx, from)
 	if err != nil {
 		return nil, err
 	}
-	if number < 0 || number >= count {
-		return nil, fmt.Errorf("the backups have no shard %d: their shards are 0 to %d", number, count-1)
+	stored, err := s.Shards(ctx)
+	if err != nil {
+		return nil, err
 	}
-	p := &planner{store: s, shards: []shard{{number: number}}}
-	return p, p.chooseSpans(ctx, at)
+	if last := slices.Max(append(stored, founders-1)); number < 0 || number > last {
+		return nil, fmt.Errorf("the backups have no shard %d: their shards are 0 to %d", number, last)
+	}
+	o, err := readOffer(ctx, s, number)
+	if err != nil {
+		return nil, err
+	}
+	p := &planner{store: s}
+	return p, p.chooseSpans(ctx, Survey{o}, at)
 }
 
 // PlanShard is NewPlan for one shard, and needs no other's backups. A part that was prepared at the moment
@@ -105,8 +113,13 @@ func (p *planner) committedElsewhere(ctx context.Context, lost *shard) (commit [
 // stepsOf has at least what a shard's backups have between two times.
 func (p *planner) stepsOf(ctx context.Context, number int, since, until time.Time) (steps []step, _ error) {
 	heads, err := p.store.Heads(ctx, number)
-	for _, head := range heads {
-		if err != nil || head.Err != nil || head.Through.Before(since) || head.Since.After(until) {
+	for i, head := range heads {
+		endedEarlier := i+1 < len(heads) && beginningOf(heads[i+1].Span).Before(since)
+		if head.Err != nil && !endedEarlier && head.Through.Before(until) && beginningOf(head.Span).Before(until) {
+			return nil, fmt.Errorf("shard %d may have committed transactions that this one had prepared: %w: to roll those back, move %s away",
+				number, head.Err, p.store.Locate(string(head.Span)))
+		}
+		if err != nil || head.Through.Before(since) || head.Since.After(until) {
 			continue
 		}
 		var other shard

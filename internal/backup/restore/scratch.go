@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"zoneproof/internal/backup"
 	"zoneproof/internal/postgres"
 )
 
@@ -50,8 +51,11 @@ func (s *Scratch) with(use func(*postgres.Instance, *Progress) error) (err error
 	return errors.Join(use(instance, progress), instance.Close())
 }
 
-// Verify restores each shard as a new cluster would, and checks every page.
+// Verify restores each shard as a new cluster would, and checks every page. It fails for any bad file that it meets, even if a restore could do without that.
 func (s *Scratch) Verify(ctx context.Context, plan *Plan) error {
+	if err := plan.Flaws(); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), shardsAtOnce))
 	for _, order := range plan.Orders {
@@ -74,12 +78,15 @@ func (s *Scratch) Verify(ctx context.Context, plan *Plan) error {
 
 // Serve runs a server on a plan's one shard until ctx ends. It calls ready with a URL for the database's owner.
 func (s *Scratch) Serve(ctx context.Context, plan *Plan, ready func(url string)) error {
-	return s.with(func(instance *postgres.Instance, progress *Progress) error {
-		if err := Open(ctx, plan.Orders[0], instance, progress); err != nil {
-			return err
-		}
-		ready(instance.URL(plan.Owner))
-		<-ctx.Done()
-		return nil
+	return plan.Try(ctx, 0, func(order backup.Order) error {
+		return s.with(func(instance *postgres.Instance, progress *Progress) error {
+			owner, err := open(ctx, order, instance, progress)
+			if err != nil {
+				return err
+			}
+			ready(instance.URL(owner))
+			<-ctx.Done()
+			return nil
+		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -45,28 +46,54 @@ func (s *Store) Spans(ctx context.Context, shard int) (spans []backup.Span, _ er
 	return spans, err
 }
 
-// Head reads that of the highest epoch in a span.
-func (s *Store) Head(ctx context.Context, span backup.Span) (head backup.Head, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errHung)
-	defer cancel()
-	for name, err := range s.List(ctx, span.Heads()) {
-		if err == nil {
-			err = s.getJSON(ctx, path.Join(span.Heads(), name), &head)
+// HeadFiles yields the whole names of a span's heads, from the highest epoch down.
+func (s *Store) HeadFiles(ctx context.Context, span backup.Span) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for name, err := range s.list(ctx, patience, span.Heads()) {
+			if (err != nil || backup.IsHead(name)) && !yield(path.Join(span.Heads(), name), err) {
+				return
+			}
 		}
-		return head, err
 	}
-	return head, s.Blame(span.Heads(), ErrMissing)
+}
+
+// Head reads that of the highest epoch in a span. With ErrDamaged it returns the highest that is sound, if any.
+func (s *Store) Head(ctx context.Context, span backup.Span) (head backup.Head, damage error) {
+	for name, err := range s.HeadFiles(ctx, span) {
+		if err == nil {
+			err = s.getJSON(ctx, name, &head)
+		}
+		if !errors.Is(err, ErrDamaged) {
+			return head, cmp.Or(damage, err)
+		}
+		damage = cmp.Or(damage, err)
+	}
+	return head, cmp.Or(damage, s.Blame(span.Heads(), ErrMissing))
+}
+
+// findHead tells a span that has lost its head from one that never began, which is what a failed first write can leave.
+func (s *Store) findHead(ctx context.Context, span backup.Span) (_ Found, begun bool) {
+	head, err := s.Head(ctx, span)
+	if head.Span = span; !errors.Is(err, ErrMissing) {
+		return Found{head, err}, true
+	}
+	for _, folder := range []string{span.WAL(""), span.Base()} {
+		for _, unlisted := range s.list(ctx, patience, folder) {
+			return Found{head, cmp.Or(unlisted, err)}, true
+		}
+	}
+	return Found{}, false
 }
 
 // Newest names a shard's last span, even if its head can't be read.
-func (s *Store) Newest(ctx context.Context, shard int) (span backup.Span, head backup.Head, _ error) {
+func (s *Store) Newest(ctx context.Context, shard int) (backup.Span, backup.Head, error) {
 	spans, err := s.Spans(ctx, shard)
-	if err != nil || len(spans) == 0 {
-		return span, head, cmp.Or(err, s.Blame(backup.ShardFolder(shard), ErrMissing))
+	for _, span := range slices.Backward(spans) {
+		if found, begun := s.findHead(ctx, span); begun {
+			return span, found.Head, found.Err
+		}
 	}
-	span = spans[len(spans)-1]
-	head, err = s.Head(ctx, span)
-	return span, head, err
+	return "", backup.Head{}, cmp.Or(err, s.Blame(backup.ShardFolder(shard), ErrMissing))
 }
 
 // HeadOf reads that of one epoch.
@@ -80,6 +107,11 @@ func (s *Store) PutHead(ctx context.Context, head backup.Head) error {
 	return s.putJSON(ctx, head.Span.Head(head.Epoch), head)
 }
 
+// PutWitness follows the first PutHead of each span and epoch.
+func (s *Store) PutWitness(ctx context.Context, shard int, witness backup.Witness) error {
+	return s.putJSON(ctx, backup.WitnessFile(shard), witness)
+}
+
 // Expired is zero for a shard of which nothing has.
 func (s *Store) Expired(ctx context.Context, shard int) (expired backup.Expired, _ error) {
 	if err := s.getJSON(ctx, backup.ExpiredFile(shard), &expired); !errors.Is(err, ErrMissing) {
@@ -88,7 +120,7 @@ func (s *Store) Expired(ctx context.Context, shard int) (expired backup.Expired,
 	return expired, nil
 }
 
-// PutExpired comes before the files are removed.
+// PutExpired comes before the files are removed, if there is room for it.
 func (s *Store) PutExpired(ctx context.Context, shard int, expired backup.Expired) error {
 	return s.putJSON(ctx, backup.ExpiredFile(shard), expired)
 }
@@ -126,7 +158,7 @@ func (s *Store) RequireParts(ctx context.Context, span backup.Span, base backup.
 	return nil
 }
 
-// Found is a span's head, or why that can't be read.
+// Found is a span's head. With an error it is an earlier one or none, and the span may have had later moments.
 type Found struct {
 	backup.Head
 	Err error
@@ -134,16 +166,30 @@ type Found struct {
 
 // Heads has one at least: that of each of a shard's spans, oldest first, without what has expired.
 func (s *Store) Heads(ctx context.Context, shard int) (heads []Found, _ error) {
+	// No moment needs either file. The witness is read first, since it is written last.
+	var witness backup.Witness
 	expired, err := s.Expired(ctx, shard)
-	if err != nil {
+	if err == nil || IsBadFile(err) {
+		err = s.getJSON(ctx, backup.WitnessFile(shard), &witness)
+	}
+	if err != nil && !IsBadFile(err) {
 		return nil, err
 	}
 	spans, err := s.Spans(ctx, shard)
+	if at, listed := slices.BinarySearch(spans, witness.Span); err == nil && !listed && witness.Span != "" {
+		spans = slices.Insert(spans, at, witness.Span)
+	}
 	for _, span := range spans {
-		if span >= expired.Span {
-			head, err := s.Head(ctx, span)
-			head.Span = span
-			heads = append(heads, Found{head.Without(expired), err})
+		if span < expired.Span {
+			continue
+		}
+		found, begun := s.findHead(ctx, span)
+		if span == witness.Span && found.Err == nil && found.Epoch < witness.Epoch {
+			lost := fmt.Errorf("%w (to do without it, remove %s)", ErrMissing, s.Locate(backup.WitnessFile(shard)))
+			found.Span, found.Err, begun = span, s.Blame(span.Head(witness.Epoch), lost), true
+		}
+		if begun {
+			heads = append(heads, Found{found.Without(expired), found.Err})
 		}
 	}
 	if err == nil && len(heads) == 0 {
@@ -152,8 +198,21 @@ func (s *Store) Heads(ctx context.Context, shard int) (heads []Found, _ error) {
 	return heads, err
 }
 
-// OpenCluster finds a cluster's folder, and counts its shards. The store refuses any other cluster's files.
-func OpenCluster(ctx context.Context, from backup.Source) (s *Store, shards int, _ error) {
+// Shards lists those that have a folder.
+func (s *Store) Shards(ctx context.Context) (shards []int, _ error) {
+	names, err := s.Names(ctx, "")
+	for _, name := range names {
+		var shard int
+		if _, unnamed := fmt.Sscanf(name, backup.ShardPrefix+"%d", &shard); unnamed == nil && shard >= 0 && name == backup.ShardFolder(shard) {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards, err
+}
+
+// OpenCluster finds a cluster's folder, and counts its founders. The store refuses any other cluster's files.
+func OpenCluster(ctx context.Context, from backup.Source) (s *Store, founders int, _ error) {
 	from, err := find(ctx, from)
 	if err == nil {
 		s, err = Open(from, strings.TrimPrefix(from.Folder, backup.ClusterPrefix))
@@ -161,17 +220,13 @@ func OpenCluster(ctx context.Context, from backup.Source) (s *Store, shards int,
 	if err != nil {
 		return nil, 0, err
 	}
-	names, err := s.Names(ctx, "")
-	for _, name := range names {
-		var shard int
-		if _, unnamed := fmt.Sscanf(name, backup.ShardPrefix+"%d", &shard); unnamed != nil {
-			continue
-		}
+	numbers, err := s.Shards(ctx)
+	for _, shard := range numbers {
 		heads, unread := s.Heads(ctx, shard)
 		for _, head := range slices.Backward(heads) {
-			if head.Err == nil {
+			if head.Cluster != "" {
 				s.seal.cluster = head.Cluster
-				return s, head.Shards + len(head.Added), nil
+				return s, head.Shards, nil
 			}
 			unread = cmp.Or(unread, head.Err)
 		}

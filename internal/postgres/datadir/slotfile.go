@@ -34,14 +34,15 @@ func (s SlotState) Holds() (xmin uint32, restart wal.LSN, ok bool) {
 	return order.Uint32(s[slotCatalogXminAt:]), wal.LSN(order.Uint64(s[slotRestartAt:])), true
 }
 
-// physicalState is that of a slot which holds only the catalogs' rows.
-func physicalState(slot string, horizon relfile.XID) SlotState {
+// PhysicalState is that of a slot which holds the catalogs' rows from a horizon on, and WAL from a position on. Zero holds none.
+func PhysicalState(slot string, horizon relfile.XID, restart wal.LSN) SlotState {
 	s, order := make(SlotState, slotBytes), binary.NativeEndian
 	order.PutUint32(s, slotMagic)
 	order.PutUint32(s[slotVersionAt:], slotVersion)
 	order.PutUint32(s[slotLengthAt:], slotBytes-slotNameAt)
 	copy(s[slotNameAt:], slot)
 	order.PutUint32(s[slotCatalogXminAt:], uint32(horizon))
+	order.PutUint64(s[slotRestartAt:], uint64(restart))
 	order.PutUint32(s[slotChecksumAt:], crc32.Checksum(s[slotVersionAt:], crc32.MakeTable(crc32.Castagnoli)))
 	return s
 }
@@ -82,5 +83,5 @@ func (d Dir) ensureHorizon() error {
 	if err != nil {
 		return err
 	}
-	return d.WriteSlot(HorizonSlot, physicalState(HorizonSlot, control.nextXID.Patient()))
+	return d.WriteSlot(HorizonSlot, PhysicalState(HorizonSlot, control.nextXID.Patient(), 0))
 }

@@ -177,6 +177,7 @@ BEGIN
     PERFORM set_config('zoneproof.ddl_start', "at"::text, true);
     PERFORM zoneproof.note_restarts(), zoneproof.record_ddl();
     DELETE FROM zoneproof.touched;
+    INSERT INTO zoneproof.joins SELECT max(shard), clock_timestamp() FROM zoneproof.holdings ON CONFLICT DO NOTHING;
 END $$;
 
 REVOKE EXECUTE ON FUNCTION zoneproof.begin_own_ddl, zoneproof.end_own_ddl, zoneproof.raise_count, zoneproof.admit_shard, zoneproof.lend_schema, zoneproof.require_unjoined, zoneproof.clear_site, zoneproof.run_script,
