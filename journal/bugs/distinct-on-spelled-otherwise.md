@@ -6,7 +6,8 @@
 
 **Cause.** The router compared syntax trees. It took the second spelling for another column, and so told rows apart by every key of `ORDER BY`.
 
-**Fix** (`merge/distinct_on.go`). Unless both lists begin with the very same items, the router asks PostgreSQL which of them are equal.
+**Fix** (`merge/spellings.go`). Unless both lists begin with the very same items, the router asks PostgreSQL which of them are equal.
+It does so too for a volatile item of `ORDER BY`, since `SELECT *, random() ... ORDER BY random()` drew twice.
 
 **Cost.** A round trip for each such pair, when the query is first compiled.
 

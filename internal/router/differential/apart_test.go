@@ -41,6 +41,7 @@ func testOtherSpellings(t *testing.T, s servers) {
 		SELECT min(plain COLLATE "default") < min(icu), min(length(plain COLLATE "C")::text || 'a') < '1' || min(icu) FROM bought
 		SELECT plain COLLATE "default" < min(icu) FROM bought GROUP BY plain COLLATE "default"
 		SELECT string_agg(plain COLLATE "default", '') < min(icu) FROM bought
+		SELECT array_agg(r) = array_agg(r ORDER BY r) FROM (SELECT *, to_json(k), random() + 0 * k AS r FROM bought b ORDER BY random() + 0 * b.k LIMIT 20) x
 		DELETE FROM bought WHERE id IN (SELECT DISTINCT ON (buyer) b.id FROM bought b ORDER BY b.buyer, b.id)`)...)
 }
 

@@ -78,6 +78,9 @@ func (c *compiler) peel(stmt *pg.SelectStmt, fields []Field) (body *pg.SelectStm
 		if by.GetSortbyDir() == pg.SortByDir_SORTBY_USING {
 			return nil, nil, cannotMerge("ORDER BY ... USING")
 		}
+		if err := c.nameOutput(item, body, len(fields)); err != nil {
+			return nil, nil, err
+		}
 		k := key{column: s.columnFor(by.GetNode(), body, fields), descending: by.GetSortbyDir() == pg.SortByDir_SORTBY_DESC}
 		nulls := by.GetSortbyNulls()
 		k.nullsFirst = nulls == pg.SortByNulls_SORTBY_NULLS_FIRST || k.descending && nulls != pg.SortByNulls_SORTBY_NULLS_LAST

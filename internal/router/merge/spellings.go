@@ -38,11 +38,26 @@ func (c *compiler) distinctOn(s *shape, body *pg.SelectStmt, fields []Field) err
 	return nil
 }
 
+// nameOutput replaces a volatile item of ORDER BY with the position of an output that PostgreSQL takes it for, and so evaluates only once.
+func (c *compiler) nameOutput(by *pg.Node, body *pg.SelectStmt, width int) error {
+	varies := func(value *pg.Node) bool { return c.Planner.Varies(c.Scope, value) }
+	if !varies(by.GetSortBy().GetNode()) || !slices.ContainsFunc(valuesOf(body.GetTargetList()), varies) {
+		return nil
+	}
+	for i := range width {
+		if same, err := c.isSortedBy(integer(i+1), by, body); err != nil || same {
+			by.GetSortBy().Node = integer(i + 1)
+			return err
+		}
+	}
+	return nil
+}
+
 func isSpelledAs(item, by *pg.Node) bool { return proto.Equal(item, by.GetSortBy().GetNode()) }
 
 // isSortedBy reports whether an item of DISTINCT ON and one of ORDER BY are the same to PostgreSQL.
 func (c *compiler) isSortedBy(item, by *pg.Node, body *pg.SelectStmt) (bool, error) {
-	const differs = "42P10"
+	const differs, unsortable = "42P10", "42883"
 	trial := proto.CloneOf(body)
 	trial.DistinctClause, trial.SortClause = []*pg.Node{item}, []*pg.Node{by}
 	text, err := c.render(trial)
@@ -50,8 +65,8 @@ func (c *compiler) isSortedBy(item, by *pg.Node, body *pg.SelectStmt) (bool, err
 		return false, err
 	}
 	code, err := c.Shards.Objection(text.sql)
-	if err == nil && code != "" && code != differs {
-		err = cannotMerge("this DISTINCT ON, unless ORDER BY begins with its very items")
+	if err == nil && code != "" && code != differs && code != unsortable {
+		err = cannotMerge("an ORDER BY that spells an output or an item of DISTINCT ON otherwise")
 	}
 	return code == "", err
 }
