@@ -14,6 +14,7 @@ import (
 	"zoneproof/internal/batch"
 	"zoneproof/internal/chans"
 	"zoneproof/internal/owners"
+	"zoneproof/internal/panics"
 	"zoneproof/internal/wal"
 	"zoneproof/internal/wire"
 )
@@ -146,7 +147,11 @@ func (b *groups) offer(st *stream, request *wire.Request) bool {
 		return false
 	}
 	m := member{stream: st, request: request, shape: shape}
-	return b.cached.answer(&m) || b.queue(m)
+	answered := false
+	if panics.Caught(func() { answered = b.cached.answer(&m) }) {
+		return false
+	}
+	return answered || b.queue(m)
 }
 
 // queue reports whether a group will run the read.
@@ -283,6 +288,14 @@ func (b *groups) run(members []member) {
 		b.disband(members, j)
 		return
 	}
+	answered := 0
+	if panics.Caught(func() { answerEach(members, j, &answered) }) {
+		b.disband(members[answered:], j)
+	}
+}
+
+// answerEach counts the members whose answers have left.
+func answerEach(members []member, j *job, answered *int) {
 	results, order := splitResults(j.output), j.server.orders.Of(j.duty.Primary)
 	for _, m := range members {
 		m.duty = j.duty
@@ -296,6 +309,7 @@ func (b *groups) run(members []member) {
 			p.Standing = &wire.Standing{Commits: order.Commits()}
 		}
 		m.release(p)
+		*answered++
 		m.peer.forget(m.stream)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/footprint"
+	"zoneproof/internal/panics"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/stop"
 	"zoneproof/internal/terse"
@@ -230,10 +231,10 @@ func (j *joining) tellEach(ctx context.Context, shards []int, call wire.JoinCall
 	var group errgroup.Group
 	answers := make([]*wire.Joined, len(shards))
 	for i, shard := range shards {
-		group.Go(func() (err error) {
+		group.Go(panics.Guard(func() (err error) {
 			answers[i], err = j.tell(ctx, shard, call)
 			return err
-		})
+		}))
 	}
 	return answers, group.Wait()
 }
