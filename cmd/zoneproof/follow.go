@@ -21,17 +21,18 @@ func (l *liveLoad) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&l.Source, "follow", "", "copy the live PostgreSQL at the URL `SOURCE`, and keep applying its changes")
 	cmd.Flags().BoolVar(&l.cutOver, "cut-over", false, "with --follow: compare both sides, and move writes from the source to the cluster")
 	cmd.Flags().DurationVar(&l.MaxPause, "max-pause", follow.DefaultMaxPause, "how long a cut-over may stop writes before it gives them back to the source")
+	cmd.Flags().BoolVar(&l.AcceptValues, "accept-values", false, "cut over although generated columns differ, or values that their text doesn't keep")
 	cmd.Flags().BoolVar(&l.abandon, "abandon", false, "with --follow: give the move up, and drop its slot and all else that it made on the source")
 	cmd.MarkFlagsMutuallyExclusive("check", "cut-over", "abandon")
 	cmd.MarkFlagsMutuallyExclusive("follow", "source-collation")
 }
 
 func (l *liveLoad) isAsked(cmd *cobra.Command) bool {
-	return slices.ContainsFunc([]string{"follow", "cut-over", "max-pause", "abandon"}, cmd.Flags().Changed)
+	return slices.ContainsFunc([]string{"follow", "cut-over", "max-pause", "accept-values", "abandon"}, cmd.Flags().Changed)
 }
 
 func (l *liveLoad) run(ctx context.Context, load move.Load, check bool, files []string) error {
-	l.URL, l.Keys, l.AcceptCollation, l.Progress = load.URL, load.Keys, load.AcceptCollation, load.Progress
+	l.URL, l.Keys, l.AcceptCollation, l.AcceptSettings, l.Progress = load.URL, load.Keys, load.AcceptCollation, load.AcceptSettings, load.Progress
 	switch {
 	case l.Source == "":
 		return errors.New("give the source's URL with --follow")

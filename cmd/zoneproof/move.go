@@ -18,7 +18,8 @@ sharded when "zoneproof dump" wrote it. The others live on shard 0. A load carri
 through failovers. If it stops, the same command on the same dump goes on where it did.
 
 It stops if text would sort otherwise than in the source. Only a dump that was made
-with --create, or by "zoneproof dump", says how that was.
+with --create, or by "zoneproof dump", says how that was. It also stops if the source
+gives its sessions settings, such as a time zone, that the cluster's would lack.
 
 With --follow it copies a PostgreSQL that stays in use, and applies its changes until
 it is stopped. Adding --cut-over compares both sides, makes the source refuse writes,
@@ -82,6 +83,7 @@ func loadCommand() *cobra.Command {
 		return err
 	})
 	cmd.Flags().BoolVar(&load.AcceptCollation, "accept-collation", false, "go on although text will sort otherwise than in the source")
+	cmd.Flags().BoolVar(&load.AcceptSettings, "accept-settings", false, "go on although sessions will begin with other settings than on the source")
 	cmd.Flags().BoolVar(&check, "check", false, "change nothing, and list the schema's statements that would fail")
 	live.addFlags(cmd)
 	requireFlags(cmd, "url")

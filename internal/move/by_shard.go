@@ -21,6 +21,7 @@ import (
 
 const (
 	notSupported = "0A000"
+	noPrivilege  = "42501"
 	// inParts stands in the ledger for the checksum of such a batch.
 	inParts = "-1"
 	// partBits is the room for a shard in the number of a part, which is negative.
@@ -141,12 +142,16 @@ func (c *client) rowsByShard(ctx context.Context, st *statement, count int) (map
 	return parts, nil
 }
 
-// values returns a column of a COPY's rows as literals, or nothing if it can't read them.
-func (st *statement) values(column string) (literals []string) {
-	var columns []string
+func (st *statement) copiedColumns() (columns []string) {
 	for _, name := range st.tree.GetCopyStmt().GetAttlist() {
 		columns = append(columns, name.GetString_().GetSval())
 	}
+	return columns
+}
+
+// values returns a column of a COPY's rows as literals, or nothing if it can't read them.
+func (st *statement) values(column string) (literals []string) {
+	columns := st.copiedColumns()
 	key := copyrows.Key{Column: slices.Index(columns, column), Columns: len(columns), Shard: func(value []byte) (int, bool) {
 		literals = append(literals, pgsql.Literal(string(value)))
 		return 0, true

@@ -18,58 +18,143 @@ const anySequenceSQL = `SELECT 1 FROM pg_catalog.pg_class c JOIN pg_catalog.pg_n
 
 var errUntried = errors.New("not tried: it could move one of the cluster's sequences, which no rollback undoes")
 
+// awaitingSQL lists the tables that refer to a sharded table's key, and are not sharded themselves.
+const awaitingSQL = `SELECT DISTINCT conrelid, conrelid::pg_catalog.regclass::text FROM pg_catalog.pg_constraint WHERE conname = 'zoneproof_awaits_key' ORDER BY 2`
+
+// checker is a Check at work.
+type checker struct {
+	*loader
+	refused, untried int
+	// older has what objectsSQL gave at the start, if the cluster has a sequence.
+	older map[string]bool
+	// filled has the tables for which the dump has rows.
+	filled map[string]bool
+}
+
 // Check tries the dump's schema in a transaction that it rolls back, and lists all that is refused.
 func (l Load) Check(ctx context.Context) error {
 	return l.with(ctx, func(w *loader) error {
-		refused, untried := 0, 0
-		sequences, err := w.rows(ctx, anySequenceSQL)
-		if err != nil {
+		c := &checker{loader: w, filled: map[string]bool{}}
+		if err := c.begin(ctx); err != nil {
 			return err
 		}
-		if err := w.exec(ctx, "BEGIN"); err != nil {
+		if err := w.each(ctx, c.check); err != nil {
 			return err
 		}
-		err = w.each(ctx, func(ctx context.Context, st *statement) error {
-			if st.isData() {
-				return nil
-			}
-			if len(sequences) > 0 && st.runsCode() {
-				untried++
-				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, errUntried))
-				return nil
-			}
-			if st.setsOtherwise() {
-				refused++
-				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, errPassingSetting))
-				return nil
-			}
-			refusal, err := w.try(ctx, st.sql)
-			if refusal != nil {
-				refused++
-				fmt.Fprintf(l.Progress, "%s\n\n", explain(st, refusal))
-			}
-			return explain(st, err)
-		})
-		switch {
-		case err != nil:
+		if c.refused > 0 {
+			return fmt.Errorf("%d statements of the schema would fail; nothing was changed", c.refused)
+		}
+		if err := c.requireRoomForRows(ctx); err != nil {
 			return err
-		case refused > 0:
-			return fmt.Errorf("%d statements of the schema would fail; nothing was changed", refused)
-		case untried > 0:
-			fmt.Fprintf(l.Progress, "%d statements were not tried. The rest of the schema would load. Nothing was changed.\n", untried)
-		default:
+		}
+		if l.Checked != nil {
+			if err := l.Checked(ctx, c.conn); err != nil {
+				return err
+			}
+		}
+		if c.untried > 0 {
+			fmt.Fprintf(l.Progress, "%d statements were not tried. The rest of the schema would load. Nothing was changed.\n", c.untried)
+		} else {
 			fmt.Fprintln(l.Progress, "The schema would load. Nothing was changed.")
 		}
 		return nil
 	})
 }
 
+func (c *checker) begin(ctx context.Context) error {
+	sequences, err := c.rows(ctx, anySequenceSQL)
+	if len(sequences) > 0 {
+		var objects [][]string
+		objects, err = c.rows(ctx, objectsSQL)
+		c.older = map[string]bool{}
+		for _, row := range objects {
+			c.older[row[0]] = true
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for _, table := range c.Filled {
+		c.filled[table] = true
+	}
+	return c.exec(ctx, "BEGIN")
+}
+
+func (c *checker) check(ctx context.Context, st *statement) error {
+	if st.isData() {
+		if table := st.filledTable(); table != "" {
+			c.filled[table] = true
+		}
+		return nil
+	}
+	refusal, err := c.judge(ctx, st)
+	if refusal == nil || err != nil {
+		return explain(st, err)
+	}
+	if errors.Is(refusal, errUntried) {
+		c.untried++
+	} else {
+		c.refused++
+	}
+	fmt.Fprintf(c.Progress, "%s\n\n", explain(st, refusal))
+	return nil
+}
+
+func (c *checker) judge(ctx context.Context, st *statement) (refusal, err error) {
+	if c.older != nil {
+		if computes, err := c.computes(ctx, st); computes || st.runsCode() {
+			return errUntried, err
+		}
+	}
+	if st.setsOtherwise() {
+		return errPassingSetting, nil
+	}
+	if st.hidesOperator() {
+		if path, err := c.operatorsPath(ctx); err != nil {
+			return nil, err
+		} else if path != "" {
+			return c.try(ctx, LocalPath(path), st.sql, LocalPath(emptyPath))
+		}
+	}
+	return c.try(ctx, st.sql)
+}
+
+// requireRoomForRows finds the foreign keys that were taken only because their tables are empty.
+func (c *checker) requireRoomForRows(ctx context.Context) error {
+	awaiting, err := c.rows(ctx, awaitingSQL)
+	if len(awaiting) == 0 {
+		return err
+	}
+	filled := map[string]bool{}
+	for table := range c.filled {
+		found, err := c.rows(ctx, fmt.Sprintf(objectSQL, "class", pgsql.Literal(table)))
+		if err != nil {
+			return err
+		}
+		for _, row := range found {
+			filled[row[0]] = true
+		}
+	}
+	for _, row := range awaiting {
+		obstacle := fmt.Errorf("%s refers to the key of a sharded table, and so can hold no rows. Give it --shard with the column that refers, or drop that foreign key", row[1])
+		if filled["class"+row[0]] {
+			err = errors.Join(err, obstacle)
+		} else {
+			fmt.Fprintf(c.Progress, "%s.\n", obstacle)
+		}
+	}
+	return err
+}
+
 // try keeps the transaction alive if the server refuses a text. The savepoint goes by itself, since none of a text runs that doesn't parse.
-func (c *client) try(ctx context.Context, sql string) (refusal, err error) {
+func (c *client) try(ctx context.Context, texts ...string) (refusal, err error) {
 	if err := c.exec(ctx, "SAVEPOINT checked"); err != nil {
 		return nil, err
 	}
-	if err = c.exec(ctx, sql); pgsql.State(err) != "" && !c.mayRetry(err) {
+	for i := 0; i < len(texts) && err == nil; i++ {
+		err = c.exec(ctx, texts[i])
+	}
+	if pgsql.State(err) != "" && !c.mayRetry(err) {
 		refusal, err = err, c.exec(ctx, "ROLLBACK TO checked")
 	}
 	if err == nil {

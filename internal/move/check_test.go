@@ -62,6 +62,11 @@ func (s site) codeInACheck() {
 		"GRANT SELECT ON orders TO PUBLIC; INSERT INTO orders VALUES (move_on());",
 		"UPDATE orders SET k = move_on();",
 		"EXPLAIN ANALYZE SELECT move_on();",
+		"ALTER TABLE orders ADD n int DEFAULT nextval('orders_k_seq');",
+		"ALTER TABLE orders RENAME TO old; ALTER TABLE old ALTER k TYPE bigint USING nextval('orders_k_seq');",
+		"ALTER TABLE orders RENAME TO old;\nALTER TABLE old ADD CHECK (move_on() > 0);",
+		"CREATE DOMAIN number AS int DEFAULT nextval('orders_k_seq');\nALTER TABLE orders ADD n number;",
+		"CREATE TABLE parts (k int) PARTITION BY LIST (k);\nCREATE TABLE part PARTITION OF parts FOR VALUES IN (nextval('orders_k_seq'));",
 	} {
 		said, err := check(script)
 		assert.NoError(s, err, script)

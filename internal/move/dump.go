@@ -46,9 +46,13 @@ type dumper struct {
 	*client
 	// out is where the part at hand goes. Its errors are left to the last Flush.
 	out io.Writer
-	// head and tail are what comes before and after the data, and end closes the transaction that reads that.
-	head, tail bytes.Buffer
-	end        string
+	// start and head come before the data, and tail after it. end closes the transaction that reads that.
+	start, head, tail bytes.Buffer
+	end               string
+	// defined has the text of all that pg_dump gave.
+	defined strings.Builder
+	// path is that of OperatorsPathSQL.
+	path string
 	// values sets the sequences.
 	values bytes.Buffer
 	// facts are those of factsSQL when the dump began.
@@ -75,6 +79,7 @@ func (d Dump) Run(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("begin the dump: %w%s", err, accessAdvice(err))
 	}
 	buffered := bufio.NewWriterSize(out, 1<<20)
+	_, _ = w.start.WriteTo(buffered)
 	_, _ = w.head.WriteTo(buffered)
 	if err := w.writeTo(ctx, buffered, w.copyRows, w.finish); err != nil {
 		return fmt.Errorf("%w%s\nThe dump is incomplete", err, accessAdvice(err))
@@ -110,12 +115,21 @@ func (w *dumper) begin(ctx context.Context) error {
 		return err
 	}
 	w.facts, w.handover = facts[0], handover{owner: facts[0][0], others: map[string]bool{}}
+	if w.path, err = w.operatorsPath(ctx); err != nil {
+		return err
+	}
 	w.head.Reset()
 	w.values.Reset()
 	w.tail.Reset()
-	err = w.writeTo(ctx, &w.head, w.nameCollation, w.listTables, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.keepDealt, w.makeIndexes)
+	w.start.Reset()
+	w.defined.Reset()
+	err = w.writeTo(ctx, &w.head, w.listTables, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
 		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.handOver)
+	}
+	if err == nil {
+		err = w.writeTo(ctx, &w.start, w.nameCollation)
+		w.write(standIns(w.defined.String())...)
 	}
 	if err == nil {
 		w.end, err = w.holdStill(ctx)

@@ -68,12 +68,20 @@ type Load struct {
 	Source *collation.Collation
 	// AcceptCollation goes on although that sorts otherwise than the cluster's.
 	AcceptCollation bool
+	// AcceptSettings goes on although the source's sessions begin with other settings than the cluster's.
+	AcceptSettings bool
 	// Progress gets a line each second, and a summary.
 	Progress io.Writer
 	// BatchBytes is zero for the default.
 	BatchBytes int
 	// WithTable, if set, takes a quoted name, and gives SQL that is to commit together with that table's CREATE TABLE.
 	WithTable func(name string) string
+	// BeforeKey, if set, gives SQL that is to begin the transaction in which one of Keys places its table.
+	BeforeKey func(Key) string
+	// Filled tells a Check of tables that are to get rows, although the dump has none.
+	Filled []string
+	// Checked, if set, may look at the schema that a Check has made, before that is rolled back.
+	Checked func(context.Context, *pgconn.PgConn) error
 }
 
 // loader is a Load at work.
@@ -110,8 +118,8 @@ func (s *steps) takeAll(ctx context.Context) error {
 	}
 	stop := s.progress.report(s.Progress)
 	err := s.each(ctx, s.apply)
-	err = cmp.Or(s.finishBatches(), err, s.earlier.emptied) // a batch's error is the earlier
-	if stop(); err == nil || errors.Is(err, errEmptied) || errors.Is(err, errUncarried) || errors.Is(err, errOtherCollation) {
+	err = cmp.Or(s.finishBatches(), err, s.earlier.emptied()) // a batch's error is the earlier
+	if stop(); err == nil || errors.Is(err, errEmptied) || errors.Is(err, errUncarried) || errors.Is(err, errOtherCollation) || errors.Is(err, errOtherDefaults) {
 		return err
 	}
 	return fmt.Errorf("%w\nWhat came before is loaded. The same command goes on from there", err)
@@ -147,7 +155,7 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 	var reading errgroup.Group
 	reading.Go(func() error { // it may be left waiting for its pipe
 		defer close(statements)
-		return w.read(func(st *statement) bool {
+		return w.read(wanted, func(st *statement) bool {
 			select {
 			case statements <- st:
 			case <-wanted.Done():
@@ -170,9 +178,10 @@ func (w *loader) each(ctx context.Context, visit func(context.Context, *statemen
 	}
 }
 
-func (w *loader) read(yield func(*statement) bool) error {
+func (w *loader) read(ctx context.Context, yield func(*statement) bool) error {
 	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
 	dump.collated = w.compareOrder
+	dump.defaulted = func(defaults []Default) error { return w.compareDefaults(ctx, defaults) }
 	ordered := &parentsFirst{yield: yield, parents: map[relation][]relation{}}
 	for {
 		st, err := dump.next()
@@ -183,7 +192,11 @@ func (w *loader) read(yield func(*statement) bool) error {
 			return dump.cutShort()
 		}
 		for ; len(keys) > 0 && (st == nil || st.followsTables()); keys = keys[1:] {
-			ordered.take(keys[0].statement())
+			placing := keys[0].statement()
+			if w.BeforeKey != nil {
+				placing.first = w.BeforeKey(keys[0])
+			}
+			ordered.take(placing)
 		}
 		if st == nil {
 			ordered.flush()
@@ -233,7 +246,7 @@ func explain(st *statement, err error) error {
 }
 
 func advice(st *statement, e *pgconn.PgError) string {
-	const undefinedObject, noPrivilege = "42704", "42501"
+	const undefinedObject = "42704"
 	if (e.Code == undefinedObject || e.Code == noPrivilege) && strings.Contains(e.Message, "role") && st.rows == nil {
 		return "Create the role first, or give pg_dump --no-owner and --no-privileges, or zoneproof dump --no-roles."
 	}

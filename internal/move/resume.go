@@ -1,9 +1,12 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +17,7 @@ import (
 )
 
 // The ledger outlives a TRUNCATE or a DROP of the tables that it speaks of. So a load that
-// skips a table's rows first makes sure that the table has some.
+// skips a table's rows first makes sure that the table has some of them.
 
 var errEmptied = errors.New("an unfinished load put rows in this table, and they are gone. To start over, remove the rest of what it loaded, and run " + dropLedger)
 
@@ -25,10 +28,15 @@ var lastStepSQL = fmt.Sprintf(`SELECT coalesce(pg_catalog.max(CASE WHEN number <
 // earlierLoad is what a load finds of one that stopped.
 type earlierLoad struct {
 	lastStep int
-	// table is the last one that was asked, and emptied the error of the first that had no rows.
+	// table is the last one that was asked. skipped counts its steps, and missing is its error until one of their rows is found.
 	table   string
-	emptied error
+	skipped int
+	missing error
+	// lost is the error of the first table before it of which none was found.
+	lost error
 }
+
+func (e *earlierLoad) emptied() error { return cmp.Or(e.lost, e.missing) }
 
 func (s *steps) openLedger(ctx context.Context) error {
 	return s.insist(ctx, func() error {
@@ -45,28 +53,32 @@ func (s *steps) openLedger(ctx context.Context) error {
 
 // checkEarlier comes before each statement. It fails only once the skipped ones are over, since one of those may have emptied the table.
 func (s *steps) checkEarlier(ctx context.Context, st *statement) error {
-	const undefinedTable, noPrivilege = "42P01", "42501"
+	const undefinedTable = "42P01"
 	e, table := &s.earlier, st.filledTable()
 	switch {
 	case s.count >= e.lastStep:
-		return e.emptied
+		return e.emptied()
 	case st.mayRemoveRows():
-		e.table, e.emptied = "", nil
+		*e = earlierLoad{lastStep: e.lastStep}
 		return nil
-	case table == "" || table == e.table || e.emptied != nil:
+	case table == "":
+		return nil
+	case table != e.table:
+		*e = earlierLoad{lastStep: e.lastStep, lost: e.emptied(), table: table, missing: fmt.Errorf("line %d: %s\n  %w", st.line, st.title(), errEmptied)}
+	}
+	// Each question may read the whole table, so they get ever rarer.
+	if e.skipped++; e.lost != nil || e.missing == nil || bits.OnesCount(uint(e.skipped)) > 1 {
 		return nil
 	}
-	e.table = table
-	var rows [][]string
+	var found bool
 	err := s.insist(ctx, func() (err error) {
-		rows, err = s.rows(ctx, "SELECT 1 FROM "+table+" LIMIT 1")
+		found, err = s.hasSomeOf(ctx, st)
 		return err
 	})
 	switch code := pgsql.State(err); {
-	case code == noPrivilege || code == notSupported: // a role may load what it can't read
-	case code == undefinedTable || err == nil && len(rows) == 0:
-		e.emptied = fmt.Errorf("line %d: %s\n  %w", st.line, st.title(), errEmptied)
-	default:
+	case found || code == noPrivilege || code == notSupported: // a role may load what it can't read
+		e.missing = nil
+	case code != undefinedTable:
 		return explain(st, err)
 	}
 	return nil
@@ -81,6 +93,10 @@ func (st *statement) filledTable() string {
 	case len(insert.GetSelectStmt().GetSelectStmt().GetValuesLists()) > 0:
 		table = insert.GetRelation()
 	}
+	return quotedName(table)
+}
+
+func quotedName(table *pg.RangeVar) string {
 	switch {
 	case table == nil:
 		return ""
@@ -95,12 +111,13 @@ func (st *statement) mayRemoveRows() bool {
 	if st.isSetting() || st.setsSequence() || strings.HasPrefix(st.sql, "SELECT zoneproof.") {
 		return false
 	}
-	return st.altersTable(pg.AlterTableType_AT_DetachPartition) || st.has(func(tree *pg.Node) bool {
+	changes := []pg.AlterTableType{pg.AlterTableType_AT_DetachPartition, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn}
+	return slices.ContainsFunc(changes, st.altersTable) || st.has(func(tree *pg.Node) bool {
 		switch tree.GetNode().(type) {
 		case *pg.Node_TruncateStmt, *pg.Node_DeleteStmt, *pg.Node_UpdateStmt, *pg.Node_MergeStmt, *pg.Node_DropStmt, *pg.Node_RenameStmt,
 			*pg.Node_AlterObjectSchemaStmt, *pg.Node_DoStmt, *pg.Node_CallStmt, *pg.Node_SelectStmt:
 			return true
 		}
-		return tree.GetInsertStmt().GetWithClause() != nil
+		return tree.GetInsertStmt().GetWithClause() != nil || len(tree.GetInsertStmt().GetOnConflictClause().GetTargetList()) > 0
 	})
 }

@@ -20,7 +20,9 @@ func (s site) emptiedMeanwhile() {
 		require.ErrorContains(s, s.load(rows+mended+endOfDump), "they are gone", rows)
 		require.ErrorContains(s, s.load(rows+endOfDump), "they are gone", rows)
 		require.Empty(s, s.value(loaded))
-		s.do("DROP SCHEMA zoneproof_load CASCADE")
+		s.do("INSERT INTO orders VALUES (8), (9)")
+		require.ErrorContains(s, s.load(rows+mended+endOfDump), "they are gone", "refilled after %s", rows)
+		s.do("TRUNCATE orders; DROP SCHEMA zoneproof_load CASCADE")
 	}
 	for _, rows := range []string{copied + empty, staged} {
 		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")

@@ -46,9 +46,14 @@ func (w *dumper) createRoles(ctx context.Context) error {
 		return fmt.Errorf("read the roles, which --no-roles leaves out: %w", err)
 	}
 	for _, role := range roles {
-		w.write("DO " + pgsql.Literal("BEGIN "+role[0]+"; EXCEPTION WHEN duplicate_object THEN NULL; END") + ";")
+		w.write(UnlessThere(role[0]))
 	}
 	return nil
+}
+
+// UnlessThere takes SQL that makes a role, and gives a statement that does nothing if the role exists.
+func UnlessThere(create string) string {
+	return "DO " + pgsql.Literal("BEGIN "+create+"; EXCEPTION WHEN duplicate_object THEN NULL; END") + ";"
 }
 
 // handover has the statements of pg_dump that wait for the end of the dump.

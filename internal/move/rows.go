@@ -3,16 +3,21 @@ package move
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"strings"
+
+	"zoneproof/internal/pgsql"
 )
 
 // tablesSQL lists the users' tables, as the fields of a table.
 var tablesSQL = `
-	SELECT format('%I.%I', nspname, relname), (
-			SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
+	SELECT format('%I.%I', nspname, relname), placed ->> 'key', relkind = 'r', c.oid IN (SELECT inhrelid FROM pg_inherits), placed ->> 'reference',
+		` + fmt.Sprintf(entranceSQL, "c.oid") + `, (
+			SELECT coalesce(json_agg(json_build_object('Name', quote_ident(attname), 'Type', atttypid::bigint) ORDER BY attnum), '[]') FROM pg_attribute
 			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
-		placed ->> 'key', relkind = 'r', c.oid IN (SELECT inhrelid FROM pg_inherits), placed ->> 'reference',
-		` + fmt.Sprintf(entranceSQL, "c.oid") + `
+		pg_get_userbyid(relowner) <> current_user AND c.oid IN (
+			SELECT indrelid FROM pg_index WHERE num_nonnulls(indexprs, indpred) > 0 UNION SELECT stxrelid FROM pg_statistic_ext WHERE stxexprs IS NOT NULL)
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 	LEFT JOIN jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.key != null || @.reference == true)')) AS placed
 		ON (placed ->> 'schema', placed ->> 'name') = (nspname, relname)
@@ -31,10 +36,14 @@ const namesIndexesSQL = `
 type table struct {
 	// The name and the columns that COPY takes are quoted. The key is empty unless it is sharded.
 	name, columns, key string
+	// whole has an expression for each of the columns, whose output lacks nothing.
+	whole string
 	// entrance is that of entranceSQL.
 	entrance string
 	// A partitioned table holds no rows, and a child is placed as its parent is.
 	holdsRows, isChild, isReference bool
+	// hasOthersCode says that planning a query of it would run another role's expressions as this one.
+	hasOthersCode, queried bool
 }
 
 func (w *dumper) listTables(ctx context.Context) error {
@@ -43,14 +52,49 @@ func (w *dumper) listTables(ctx context.Context) error {
 		return err
 	}
 	w.namesIndexes, w.tables = len(rows) > 0, nil
+	if rows, err = w.rows(ctx, InexactTypesSQL); err != nil {
+		return err
+	}
+	types, err := ParseInexactTypes(rows[0][0])
+	if err != nil {
+		return err
+	}
 	rows, err = w.rows(ctx, tablesSQL)
 	for _, row := range rows {
-		w.tables = append(w.tables, table{
-			name: row[0], columns: row[1], key: row[2], holdsRows: row[3] == "t", isChild: row[4] == "t", isReference: row[5] == "true",
-			entrance: row[6],
-		})
+		var columns []field
+		if err := json.Unmarshal([]byte(row[6]), &columns); err != nil {
+			return err
+		}
+		var names, whole []string
+		for _, c := range columns {
+			names, whole = append(names, c.Name), append(whole, types.Whole(c.Name, c.Type))
+		}
+		t := table{
+			name: row[0], key: row[1], holdsRows: row[2] == "t", isChild: row[3] == "t", isReference: row[4] == "true", entrance: row[5],
+			columns: strings.Join(names, ", "), whole: strings.Join(whole, ", "), hasOthersCode: row[7] == "t",
+		}
+		if t.queried, err = w.mustQuery(ctx, t); err != nil {
+			return err
+		}
+		w.tables = append(w.tables, t)
 	}
 	return err
+}
+
+// mustQuery is true of a table with xml, which only a query gives whole, unless only COPY of the table can give its rows.
+func (w *dumper) mustQuery(ctx context.Context, t table) (bool, error) {
+	const mostQueriedBytes = 31 << 20 // which COPY's escapes may double
+	if t.whole == t.columns || !t.holdsRows || t.hasOthersCode {
+		return false, nil
+	}
+	large, err := w.rows(ctx, fmt.Sprintf("SELECT 1 FROM ONLY %s WHERE octet_length(ROW(%s)::text) > %d LIMIT 1", t.name, t.whole, mostQueriedBytes))
+	switch pgsql.State(err) {
+	case notSupported: // as an OID is
+		return false, nil
+	case noPrivilege: // row security is forced until the dump begins
+		return true, nil
+	}
+	return len(large) == 0, err
 }
 
 func (t table) columnList() string {
@@ -66,7 +110,13 @@ func (w *dumper) copyRows(ctx context.Context) error {
 			continue
 		}
 		fmt.Fprintf(w.out, "COPY %s FROM stdin;\n", cmp.Or(t.entrance, t.name)+t.columnList())
-		tag, err := w.conn.CopyTo(ctx, w.out, "COPY "+t.name+t.columnList()+" TO STDOUT")
+		rows := t.name + t.columnList()
+		if t.queried {
+			rows = "(SELECT " + t.whole + " FROM ONLY " + t.name + ")"
+		} else if t.whole != t.columns {
+			fmt.Fprintf(w.Progress, "%s: its XML documents lose their declarations, as with pg_dump\n", t.name)
+		}
+		tag, err := w.conn.CopyTo(ctx, w.out, "COPY "+rows+" TO STDOUT")
 		if err != nil {
 			return fmt.Errorf("copy %s: %w", t.name, err)
 		}

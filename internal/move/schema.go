@@ -46,7 +46,11 @@ func (w *dumper) define(st *statement) error {
 			return fmt.Errorf("taking the cluster's own parts out of a statement has left half of one: %s", plain)
 		}
 	}
+	w.defined.WriteString(st.sql)
 	sql, err := w.handover.take(st)
+	if w.path != "" && sql != "" && st.hidesOperator() {
+		sql = fmt.Sprintf("SET search_path = %s;\n%s\nSET search_path = %s;", w.path, sql, emptyPath)
+	}
 	if w.namesIndexes && st.makesIndex() {
 		fmt.Fprintf(&w.head, "%s\n\n", sql)
 	} else if sql != "" {

@@ -5,6 +5,7 @@ package move
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -63,6 +64,8 @@ type statement struct {
 	rows []byte
 	// prelude is a query that must come before the rows, in their transaction.
 	prelude string
+	// first is SQL that must come just before it, unless its step is done.
+	first string
 	// heading is the last comment in which pg_dump named an object and its owner.
 	heading string
 }
@@ -85,6 +88,8 @@ type script struct {
 	heading  string
 	// collated is told the source's collation, if the dump names it.
 	collated func(collation.Collation) error
+	// defaulted, if set, is told the settings that the dump gives to its database.
+	defaulted func([]Default) error
 	// created says that the dump has made its database, and so may connect to it.
 	created bool
 }
@@ -129,10 +134,14 @@ func (s *script) cutShort() error {
 	return fmt.Errorf("the dump lacks the line with which pg_dump ends: is it cut short? If not, add the line %q below it", endOfDump)
 }
 
-// nextInDatabase takes only the collation from what pg_dump --create adds.
+// nextInDatabase takes only the collation and the settings from what pg_dump --create adds.
 func (s *script) nextInDatabase() (*statement, error) {
+	var defaults []Default
 	for {
 		st, err := s.nextStatement()
+		if (err != nil || !st.isForDatabase()) && len(defaults) > 0 && s.defaulted != nil {
+			err = cmp.Or(s.defaulted(defaults), err)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -146,6 +155,9 @@ func (s *script) nextInDatabase() (*statement, error) {
 			}
 		case !s.created || !st.isForDatabase():
 			return st, nil
+		}
+		if d, found := st.givenDefault(); found {
+			defaults = append(defaults, d)
 		}
 	}
 }

@@ -23,8 +23,8 @@ const (
 	createLedger = `CREATE SCHEMA IF NOT EXISTS zoneproof_load;
 		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL)`
 	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
-	// A transaction's first DDL runs on shard 0 before the others, and any later on all at once.
-	firstDDL = "COMMENT ON SCHEMA zoneproof_load IS NULL"
+	// FirstDDL does nothing. A transaction's first DDL runs on shard 0 before the others, and any later on all at once.
+	FirstDDL = "COMMENT ON SCHEMA zoneproof_load IS NULL"
 
 	// copiers is how many batches of rows go at once, so that the shards work while one commits.
 	copiers = 4
@@ -42,6 +42,8 @@ type steps struct {
 	earlier earlierLoad
 	// bare says that the dump made the tables, and has not begun on their indexes.
 	bare bool
+	// triggered says that it has made a trigger.
+	triggered bool
 	// asked is the last COPY that mayOverlap asked about, if only rows have come since, and inert the answer.
 	asked string
 	inert bool
@@ -96,8 +98,19 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 	if st.setsOtherwise() {
 		return explain(st, errPassingSetting)
 	}
+	if st.hidesOperator() {
+		err := s.insist(ctx, func() error {
+			path, err := s.operatorsPath(ctx)
+			st.first = LocalPath(path)
+			return err
+		})
+		if err != nil {
+			return explain(st, err)
+		}
+	}
 	s.count++
 	s.sharded = s.sharded || strings.HasPrefix(st.sql, shardTable)
+	s.triggered = s.triggered || len(st.tokens.from("TRIGGER", "", "BEFORE"))+len(st.tokens.from("TRIGGER", "", "AFTER")) > 0
 	s.bare = st.tree.GetCreateStmt() != nil || s.bare && !st.buildsIndex()
 	if name := st.tokens.createdTable(); name != nil && s.WithTable != nil {
 		st.sql += "\n" + s.WithTable(name.String())
@@ -201,10 +214,8 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 		err = errOtherDump
 	case st.rows != nil:
 		err = c.copyRows(ctx, st, copyBytes)
-	case st.buildsIndex():
-		err = c.exec(ctx, firstDDL+"; "+st.sql)
 	default:
-		err = c.exec(ctx, st.sql)
+		err = c.define(ctx, st)
 	}
 	if err != nil {
 		return err
@@ -213,6 +224,18 @@ func (c *client) step(ctx context.Context, st *statement, number int, checksum s
 		return err
 	}
 	return c.exec(ctx, "COMMIT")
+}
+
+func (c *client) define(ctx context.Context, st *statement) error {
+	if st.first != "" {
+		if err := c.exec(ctx, st.first); err != nil {
+			return err
+		}
+	}
+	if st.buildsIndex() {
+		return c.exec(ctx, FirstDDL+"; "+st.sql)
+	}
+	return c.exec(ctx, st.sql)
 }
 
 // copyRows gives each COPY at most so many bytes, or one row.

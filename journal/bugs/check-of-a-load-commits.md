@@ -13,6 +13,7 @@ several on a line. Reading found one more lasting change: a check ran `setval` u
 
 **Other ways to `setval`.** A tester of recent fixes showed that a `DO` block, a function or a quoted name still set a live sequence back, since the check looked for the bare word. In a cluster that has a sequence, a check now tries no
 query, call or write but those of the shapes that dumps have, and lists what it left out. To skip every `DO` would have left out a dump's roles. `ALTER SEQUENCE ... RESTART` would let a rollback undo `setval`, but blocks the application's `nextval`.
-DDL is still tried, so a new column's default is computed for a live table's rows, whatever it calls. Without the fix, each of the nine forms in `TestScriptsKeepTheData/code_in_a_check` moved the sequence.
+Without the fix, each of the nine forms in `TestScriptsKeepTheData/code_in_a_check` moved the sequence.
 
-**Still open.** A check runs DDL, so a new column's default moves a live sequence. An independent tester of the known list showed that in release 0.3.0. `TestTheCheckOfALoadDrawsNothing` is expected to fail.
+**DDL.** An independent tester of the known list showed in release 0.3.0 that a new column's default still moved a live sequence. In a cluster that has a sequence, a check now leaves out DDL that may compute something for the rows of a table
+that was there before it. So it does with a partition's computed bound and an added column's computed default, which need no row. It goes by OIDs, so a renamed table stays known. The same test has five such forms.

@@ -1,4 +1,4 @@
-# `load --check` passes a schema that can't be cut over (open)
+# `load --check` passes a schema that can't be cut over
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,9 @@
 
 **Cause.** The check tries the schema on empty tables, which such a foreign key allows.
 
-**Left to try.** Have the check name each table that would have to stay empty.
+**Fix.** A check names each table that would have to stay empty, and fails if the source or the dump has rows for it. With `--follow` it also finds a shard key that is `NULL` in some row,
+and a table that can't be compared, such as a sharded one with an `oid` column. Every followed load begins with that check.
 
-**Test.** `TestWhatPassesItsCheckCutsOver` is expected to fail.
+**Cost.** A key that may be `NULL` and has no index costs a scan of its table on the source.
+
+**Test.** `TestACheckNamesWhatCouldNotBeCutOver`.

@@ -1,4 +1,4 @@
-# A dump that names `zoneproof.timeless` doesn't load into PostgreSQL (open)
+# A dump that names `zoneproof.timeless` doesn't load into PostgreSQL
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A dump leaves the schema `zoneproof` out, and nothing stands in for it.
 
-**Left to try.** Write stand-ins for all that the manual lets a schema name.
+**Fix.** A dump begins with a stand-in for each of these that its schema's text names: the domain, `shard_of`, `backend_pid`, `pg_stat_statements` and the two built-in roles.
+They are in blocks that do nothing on a cluster, so a load needs no rule for them. `load --follow` leaves out a source's schema `zoneproof`.
 
-**Test.** `TestADumpThatNamesOurDomainLoadsIntoPostgreSQL` is expected to fail.
+**Test.** `TestADumpThatNamesOurObjectsLoadsAnywhere`.

@@ -1,4 +1,4 @@
-# `load --follow` won't begin if a policy names a role (open)
+# `load --follow` won't begin if a policy names a role
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The whole schema is checked at the start, policies included.
 
-**Left to try.** Make such roles with no login, or put the policies off until the cut-over.
+**Fix.** The move makes each such role that the cluster lacks, with no login, and says so. To put the policies off would let a role read past a restrictive one until the cut-over.
 
-**Test.** `TestAPolicysRoleMayComeAfterTheCopy` is expected to fail.
+**Test.** `TestRowSecurityMoves`.

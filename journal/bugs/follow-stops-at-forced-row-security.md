@@ -1,4 +1,4 @@
-# `load --follow` stops at forced row security beside a foreign key (open)
+# `load --follow` stops at forced row security beside a foreign key
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,8 @@
 
 **Cause.** It forces row security first, and then validates under `row_security = off`.
 
-**Left to try.** Lift `FORCE` for the validation, as a dump does.
+**Fix.** Each validation lifts `FORCE` from both its tables, and restores it in the same transaction. To force it only afterwards would show the owner every row meanwhile.
 
-**Test.** `TestForcedRowSecurityMovesBesideAForeignKey` is expected to fail.
+**Cost.** Those tables are locked while their key is validated, just after the cut-over.
+
+**Test.** `TestRowSecurityMoves`.

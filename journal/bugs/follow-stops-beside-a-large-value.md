@@ -1,4 +1,4 @@
-# `load --follow` stops at an update beside a large value (open)
+# `load --follow` stops at an update beside a large value
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The follower selects the unchanged value back from the cluster, in one row.
 
-**Left to try.** Leave the value in place, or read it in pieces.
+**Fix.** It reads the row in pieces of at most 32 MiB. A delete from a table with no key no longer sends large values as parameters, which had the same limit.
 
-**Test.** `TestAnUpdateBesideALargeValueIsFollowed` is expected to fail.
+**Test.** `TestAnUpdateBesideALargeValueIsFollowed`.

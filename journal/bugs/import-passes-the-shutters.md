@@ -1,4 +1,4 @@
-# An import that disables triggers writes to a source that was cut over (open)
+# An import that disables triggers writes to a source that was cut over (partly open)
 
 **Found by** an independent tester of the operator's tools, in release 0.3.0.
 
@@ -6,6 +6,16 @@
 
 **Cause.** Only an ordinary trigger shuts each table.
 
-**Left to try.** Shut the source by something that this statement leaves in force, such as a constraint.
+**Fix.** Three things that the statement leaves in force:
 
-**Test.** `TestBothSidesAnswerAlikeAfterACutOver/import-passes-the-shutters` is expected to fail.
+- Each table also gets a check that calls the shutter's code, for inserts and updates.
+- The cut-over outlasts each transaction with a lock under which it could have disabled a trigger, and then sees its DDL.
+- Just after the cut-over, each table with a unique constraint gets an empty table that refers to it. Deletes and truncations cascade to that, by triggers that are not a user's, and its own shutter refuses them.
+
+**Cost.** From the start of a cut-over, the source runs a function for each row that it writes. Adding the check waits for a table's long readers too.
+Afterwards a `TRUNCATE` with no `CASCADE` is refused by that foreign key, with 0A000 in place of 25006.
+
+**Still open.** A `DELETE` or `TRUNCATE` with disabled triggers passes if no foreign key can refer to its table, or in the moment before that key is there. So does a `DELETE` after a superuser's `DISABLE TRIGGER ALL`.
+An event trigger would need a superuser. A publication that a table's identity doesn't fit refuses deletes, but `DROP SCHEMA` would no longer reopen the source. Neither was built.
+
+**Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest for a table with no key is expected to fail.

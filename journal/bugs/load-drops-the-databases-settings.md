@@ -1,4 +1,4 @@
-# A load drops the database's settings without a word (open)
+# A load drops the database's settings without a word
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A load skips every `ALTER DATABASE`.
 
-**Left to try.** Stop and name each setting that would differ, as for the collation.
+**Fix.** A cluster can't hold such defaults, since routers assume them. So a load stops before it makes anything, and names each that differs, until it gets `--accept-settings`. That covers a dump's `ALTER DATABASE` and `ALTER ROLE`.
+`--follow` also reads those of the server's configuration that change what a statement means, and looks again for new ones before a cut-over. Settings that only tune a server or its log are passed over.
 
-**Test.** `TestBothSidesAnswerAlikeAfterACutOver/load-drops-the-databases-settings` is expected to fail.
+**Cost.** Most sources with a time zone or a locale need the flag. A dump made without `--create` names no setting.
+
+**Test.** `TestALoadNamesTheSettingsThatItLeavesBehind`.

@@ -1,4 +1,4 @@
-# A loaded view compares `citext` as text (open)
+# A loaded view compares `citext` as text
 
 **Found by** an independent tester of a user's move from PostgreSQL, in release 0.3.0.
 
@@ -6,6 +6,10 @@
 
 **Cause.** Definitions run under an empty `search_path`, where `USING`, `CASE` and `NULLIF` find only the built-in operator.
 
-**Left to try.** Put such operators' schemas on the path, as a shard's join does, and compare what each object depends on.
+**Fix.** A statement with such a form runs with the schemas of extensions' `=` on its path: in a load, a check, a cut-over's triggers, and the script that `dump` writes. A user's own `=` doesn't count, since it could capture another role's comparisons.
 
-**Test.** `TestBothSidesAnswerAlikeAfterACutOver/loaded-citext-view-heeds-case` is expected to fail.
+Before `--follow` changes anything, it tries the schema and compares the catalogs: which operators each object is bound to, how often a function's body means a parameter, and which domains have no default. It names what differs.
+
+**What a dump can't tell.** A view that was defined while `citext` was not on the path compares as text, and has the same text. From a dump it now compares as `citext`. `--follow` names it.
+
+**Test.** `TestDefinitionsKeepTheirMeaning`.

@@ -6,9 +6,12 @@
 
 **Fix.** Before it skips a table's rows, a load asks whether the table has any. If not, it stops before its first new step. A skipped step that may remove rows clears that finding, since a script may fill a table and empty it itself.
 
+A table that was emptied and then got other rows passed that. So the load now looks for one of the very rows that it skips: up to 32 of a batch, by their integers, numerics, UUIDs and short texts.
+If it finds none, it tries the second batch, the fourth, the eighth and so on. Any row will still do where a trigger may have changed them, or the `COPY` has options.
+
 The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALTER COLUMN ... TYPE` change the file and keep the rows, and `DELETE` does the opposite.
 
-**Cost.** A resumed load runs one query for each table. It doesn't check a table that its role can't read.
+**Cost.** A resumed load may read each table, several times if it was emptied. An `UPDATE` of all its rows between two runs counts as emptying it. It doesn't check a table that its role can't read.
 
 **Why it doesn't count rows.** Rows that were deleted from a table that still has some stay deleted, as they would after the load. An operator needs that: if a constraint fails on loaded rows,
 the dump can't be changed before that line, so `DELETE` is the only way on. A count would make that a load from the start. `TestScriptsKeepTheData/a_row_that_is_deleted_between_two_runs` takes that way.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,11 @@ const (
 	// gathering is how long a batch takes in changes, and idling how long it waits for a first one before it only stores the position.
 	gathering = 50 * time.Millisecond
 	idling    = time.Second
+
+	// A mute stream is renewed after so long, or after so many times as long as it took to begin.
+	renewal, renewalFactor = 5 * time.Second, 20
+
+	endless = pglogrepl.LSN(math.MaxUint64)
 )
 
 // applier applies each change of the stream exactly once.
@@ -31,16 +37,31 @@ type applier struct {
 	written int
 	// compared says that no comparison is left to find a difference.
 	compared bool
+	// upTo is the snapshot that the cluster is being brought to, if any. xids are the transactions that the batch has changes of.
+	upTo *snapshot
+	xids []uint32
+	// reader is a session for the originals, once one is needed.
+	reader source
+	// began is when the stream was asked for, and lasts how long it is to, once that is known.
+	began time.Time
+	lasts time.Duration
 }
 
 // applying reads the stream from the stored position.
 func (a *attempt) applying(ctx context.Context, work func(*applier) error) error {
-	s, err := openStream(ctx, a.Source, a.cluster.applied.lsn)
+	began := time.Now()
+	s, err := openStream(ctx, a.Source, a.cluster.applied.lsn, a.mute)
 	if err != nil {
 		return err
 	}
 	defer s.close()
 	p := &applier{attempt: a, stream: s, batch: batch{cluster: a.cluster, edits: map[*table]*edits{}}, relations: map[uint32]*relation{}}
+	p.began, p.batch.originals = began, p.originals
+	defer func() {
+		if p.reader.Conn != nil {
+			p.reader.close()
+		}
+	}()
 	for _, t := range a.tables {
 		for _, l := range t.Leaves {
 			p.relations[l.ID] = &relation{table: t, leaf: l}
@@ -49,7 +70,7 @@ func (a *attempt) applying(ctx context.Context, work func(*applier) error) error
 	return work(p)
 }
 
-// applyUntil applies every commit before a place in the WAL, and no other.
+// applyUntil applies every commit before a place in the WAL, and no other. If that is endless, it returns when the stream is to be renewed.
 func (p *applier) applyUntil(ctx context.Context, end pglogrepl.LSN) error {
 	for stored := time.Now(); p.read.lsn < end; {
 		if err := p.gather(ctx, end); err != nil {
@@ -61,9 +82,20 @@ func (p *applier) applyUntil(ctx context.Context, end pglogrepl.LSN) error {
 		if err := p.flush(ctx); err != nil {
 			return err
 		}
-		stored = time.Now()
+		if stored = time.Now(); end == endless && p.isDue() {
+			break
+		}
 	}
 	return nil
+}
+
+// isDue gives a stream longer if the source had to decode much again, as it does beside an old transaction.
+func (p *applier) isDue() bool {
+	if !p.mute || p.inTransaction || p.read.before(p.cluster.applied) {
+		return false
+	}
+	p.lasts = cmp.Or(p.lasts, max(renewal, renewalFactor*(time.Since(p.began)-idling)))
+	return time.Since(p.began) > p.lasts
 }
 
 // gather stops within a transaction only if the batch is full.
@@ -94,6 +126,7 @@ func (p *applier) take(ctx context.Context, message any) error {
 		}
 	case *pglogrepl.BeginMessage:
 		p.read, p.asOf, p.inTransaction = position{lsn: m.FinalLSN}, m.CommitTime, true
+		p.xids = append(p.xids, m.Xid)
 	case *pglogrepl.CommitMessage:
 		p.read, p.inTransaction, p.indivisible = position{lsn: m.TransactionEndLSN}, false, false
 	case *pglogrepl.RelationMessage:
@@ -174,6 +207,6 @@ func (p *applier) flush(ctx context.Context) error {
 		p.size.noteCommit()
 	}
 	p.tally.add(p.written, p.cluster.applied.lsn, p.asOf)
-	p.written = 0
-	return p.stream.confirm(ctx, p.cluster.applied.lsn)
+	p.written, p.xids = 0, p.xids[max(len(p.xids)-1, 0):] // the last may go on
+	return p.stream.confirm(p.cluster.applied.lsn)
 }

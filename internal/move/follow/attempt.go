@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"zoneproof/internal/move"
@@ -23,6 +22,8 @@ type attempt struct {
 	tables   []*table
 	// stamp is from before the source's schema was last found to be the plan's.
 	stamp string
+	// mute is that of its streams.
+	mute bool
 }
 
 func (c *command) try(ctx context.Context, work func(*attempt, context.Context) error) error {
@@ -93,6 +94,9 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 	case len(a.Keys) > 0 && (slices.ContainsFunc(a.Keys, lacks(keys)) || slices.ContainsFunc(keys, lacks(a.Keys))):
 		return errors.New("the move began with other --shard and --reference flags: leave them out, or " + startOver)
 	}
+	if a.mute, err = a.source.takesUsForAStandby(ctx); err != nil {
+		return err
+	}
 	a.stamp, a.tables, err = a.inspect(ctx, a.source)
 	return err
 }
@@ -102,14 +106,18 @@ func (a *attempt) follow(ctx context.Context) error {
 		return a.finish(ctx)
 	}
 	return a.watched(ctx, []check{giveWay}, func(ctx context.Context) error {
-		return a.applying(ctx, func(changes *applier) error { return changes.applyUntil(ctx, math.MaxUint64) })
+		for {
+			if err := a.applying(ctx, func(changes *applier) error { return changes.applyUntil(ctx, endless) }); err != nil {
+				return err
+			}
+		}
 	})
 }
 
 // finish does what is left once the cluster takes writes.
 func (a *attempt) finish(ctx context.Context) error {
 	a.say.Println("The cluster takes writes, and the source refuses them. Point the application at the cluster.")
-	err := a.source.unpublish(ctx)
+	err := inTurn(ctx, a.source.unpublish, a.addBolts, a.validate)
 	for _, sql := range a.cluster.plan.Afterwards {
 		if err == nil {
 			a.say.Println(sql)

@@ -17,6 +17,8 @@ const (
 	mostBytes   = 8 << 20
 	// regrowAfter is how many smaller batches must commit before larger ones are tried.
 	regrowAfter = 100
+
+	pastLimit, notSupported = "54000", "0A000"
 )
 
 // batchSize shrinks when the cluster refuses what it might take in smaller statements, as for a reference table's large rows.
@@ -24,7 +26,6 @@ type batchSize struct{ changes, commits int }
 
 // shrinkAfter marks the error of a batch as passing if a smaller one can be tried.
 func (s *batchSize) shrinkAfter(changes int, err error) error {
-	const pastLimit, notSupported = "54000", "0A000"
 	if state := pgsql.State(err); state != pastLimit && state != notSupported || changes <= 1 {
 		return err
 	}
@@ -87,6 +88,7 @@ type batch struct {
 	cluster        *cluster
 	edits          map[*table]*edits
 	changes, bytes int
+	originals      func(context.Context, *edits) (originals, error)
 }
 
 // change takes an insert, which has no old tuple, or a delete, which has no new one, or an update.
@@ -132,7 +134,7 @@ func (b *batch) write(ctx context.Context) error {
 		}
 	}
 	for _, e := range b.edits {
-		if err := e.write(ctx, b.cluster); pgsql.State(err) != "" && !isPassing(err) {
+		if err := e.write(ctx, b); pgsql.State(err) != "" && !isPassing(err) {
 			return fmt.Errorf("%w\n%w", pgsql.WithHint(err), e.astray("the cluster has refused its changes"))
 		} else if err != nil {
 			return err

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/jackc/pglogrepl"
+
+	"zoneproof/internal/move"
 )
 
 // sequencesSQL gives a query for each sequence, which in turn gives the statement that sets it.
@@ -22,7 +25,7 @@ var errLateDDL = errors.New("DDL ran on the source during the cut-over")
 func (a *attempt) cutOver(ctx context.Context) error {
 	if a.cluster.stage != open {
 		err := a.watched(ctx, nil, func(ctx context.Context) error {
-			if err := inTurn(ctx, a.addShutters, a.restamp, a.compare); err != nil {
+			if err := inTurn(ctx, a.requireKnownDefaults, a.addShutters, a.restamp, a.compare); err != nil {
 				return err
 			}
 			return a.applying(ctx, func(changes *applier) error {
@@ -38,6 +41,11 @@ func (a *attempt) cutOver(ctx context.Context) error {
 		}
 	}
 	return a.finish(ctx)
+}
+
+func (a *attempt) requireKnownDefaults(ctx context.Context) error {
+	_, err := move.Load{URL: a.URL, AcceptSettings: a.AcceptSettings}.CompareDefaults(ctx, a.Source, a.cluster.plan.Defaults)
+	return err
 }
 
 // restamp begins the time in which no DDL may run at all, since it could change rows behind the comparison's back.
@@ -64,6 +72,8 @@ type cutOver struct {
 	// readSequences gives statements, and set has the last ones that it gave.
 	readSequences string
 	set           []string
+	// path is that of move.OperatorsPathSQL.
+	path string
 	// opening is how long the rehearsal took.
 	opening time.Duration
 }
@@ -72,6 +82,9 @@ type cutOver struct {
 func (c *cutOver) rehearse(ctx context.Context) error {
 	queries, err := c.source.texts(ctx, sequencesSQL)
 	if err != nil {
+		return err
+	}
+	if c.path, err = c.cluster.text(ctx, move.OperatorsPathSQL); err != nil {
 		return err
 	}
 	c.readSequences, c.set = strings.Join(queries, "\n"), make([]string, len(queries))
@@ -125,10 +138,10 @@ func (c *cutOver) setSequences(ctx context.Context) error {
 }
 
 func (c *cutOver) beginOpening(ctx context.Context) error {
-	if err := c.cluster.exec(ctx, "BEGIN; "+openClusterSQL); err != nil {
+	if err := c.cluster.exec(ctx, "BEGIN; "+openClusterSQL+move.LocalPath(c.path)); err != nil {
 		return err
 	}
-	for _, block := range inBlocks(c.cluster.plan.Opening) {
+	for _, block := range inBlocks(slices.Concat(c.cluster.plan.Opening, c.cluster.plan.Forcing)) {
 		if err := c.cluster.exec(ctx, block); err != nil {
 			return fmt.Errorf("add the triggers and foreign keys: %w", err)
 		}

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
@@ -20,7 +18,6 @@ import (
 	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
-	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/terse"
 )
 
@@ -33,77 +30,218 @@ func bothSides(t *testing.T, script string) (source, url string) {
 	return source, url
 }
 
-// cutOverAloud adds to an error all that the command has printed.
-func (f Follow) cutOverAloud(t *testing.T) error {
-	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
-	require.NoError(t, err)
-	f.Progress = log
-	if err := errors.Join(f.CutOver(t.Context()), log.Close()); err != nil {
-		return fmt.Errorf("%s%w", file(t, log.Name()), err)
-	}
-	return nil
+func requireAlike(t *testing.T, source, url, sql string) {
+	t.Helper()
+	require.Equal(t, psql(t, source, sql), psql(t, url, sql), sql)
 }
 
-func TestBothSidesAnswerAlikeAfterACutOver(t *testing.T) {
-	source, url := bothSides(t, `CREATE EXTENSION citext; ALTER DATABASE postgres SET TimeZone = 'Pacific/Auckland';
-		CREATE FUNCTION fee() RETURNS int IMMUTABLE RETURN 1;
-		CREATE TABLE bills (k int PRIMARY KEY, fee int GENERATED ALWAYS AS (fee()) STORED, form xml, payer citext);
-		CREATE TABLE payers (payer citext PRIMARY KEY); CREATE VIEW paid AS SELECT k FROM bills JOIN payers USING (payer);
-		INSERT INTO bills VALUES (1, DEFAULT, '<?xml version="1.0"?><bill/>', 'ADA'); INSERT INTO payers VALUES ('Ada');
-		CREATE OR REPLACE FUNCTION fee() RETURNS int IMMUTABLE RETURN 2`)
-	require.NoError(t, newFollow(t, source, url, "bills=k", "payers").CutOver(t.Context()))
-	for _, c := range []struct{ bug, sql, wrong string }{
-		{"follow-computes-stored-columns-anew", "SELECT fee FROM bills", "2"},
-		{"follow-drops-xml-declarations", "SELECT form::text FROM bills", "<bill/>"},
-		{"loaded-citext-view-heeds-case", "SELECT count(*) FROM paid", "0"},
-		{"load-drops-the-databases-settings", "SHOW TimeZone", "UTC"},
-	} {
-		t.Run(c.bug, func(t *testing.T) {
-			got := psql(t, url, c.sql)
-			knownbug.Expect(t, c.bug, terse.Choose(got == psql(t, source, c.sql), nil, errors.New("it gives "+got)), "gives "+c.wrong)
-		})
+func dumpOf(t *testing.T, d move.Dump) string {
+	var dump strings.Builder
+	d.Progress = io.Discard
+	require.NoError(t, d.Run(t.Context(), &dump))
+	return dump.String()
+}
+
+// newDatabase is another of the source's server.
+func newDatabase(t *testing.T, source, name string) string {
+	psql(t, source, "CREATE DATABASE "+name)
+	return strings.Replace(source, "/postgres?", "/"+name+"?", 1)
+}
+
+func TestXMLMovesWhole(t *testing.T) {
+	const rows = `INSERT INTO forms SELECT k + %d, x, ARRAY[x, NULL], (k, x)::page, array_fill((k, x)::page, '{2,1}', '{0,3}')
+		FROM unnest(ARRAY['<?xml version="1.0"?><a/>', E'<?xml version="1.0" encoding="UTF-8"?>\n\n<b c="\\%%"/>', E'\n<c/>', NULL,
+			'<?xml version="1.0"?><d>' || repeat('d', 9000) || '</d>']::xml[]) WITH ORDINALITY AS made (x, k);
+		INSERT INTO loose VALUES (1, '<a/>'), (1, '<?xml version="1.0"?><a/>'), (2, E'\n\n<b/>');`
+	const read = `SELECT k, form::text, copies::text[], (cover).body::text, pages, pages[1][3].body::text FROM forms ORDER BY k;
+		SELECT k, form::text FROM loose ORDER BY k, form::text COLLATE "C"`
+	source, url := bothSides(t, `CREATE DOMAIN form AS xml; CREATE TYPE page AS (n int, body form);
+		CREATE TABLE forms (k int PRIMARY KEY, form form, copies xml[], cover page, pages page[]); ALTER TABLE forms ALTER form SET STORAGE EXTERNAL;
+		CREATE TABLE loose (k int, form xml); ALTER TABLE loose REPLICA IDENTITY FULL;`+fmt.Sprintf(rows, 0))
+	change := func(first int) func() {
+		return func() {
+			assert.NoError(t, execute(t.Context(), source, "DELETE FROM loose WHERE form::text = '<a/>';"+fmt.Sprintf(rows, first)+
+				"UPDATE forms SET k = k + 100 WHERE k % 5 = 0"))
+		}
 	}
-	t.Run("import-passes-the-shutters", func(t *testing.T) {
-		state := refusal(t, source, "ALTER TABLE bills DISABLE TRIGGER USER; INSERT INTO bills VALUES (2)")
-		knownbug.Expect(t, "import-passes-the-shutters", terse.Choose(state == readOnly, nil, fmt.Errorf("the source says %q", state)), `says ""`)
+	require.NoError(t, newFollow(t, source, url, "forms=k", "loose=k").at(tableRead, change(10)).at(compared, change(20)).CutOver(t.Context()))
+	requireAlike(t, source, url, read)
+
+	for _, live := range []bool{false, true} {
+		back := newDatabase(t, source, fmt.Sprint("live_", live))
+		psql(t, back, dumpOf(t, move.Dump{URL: url, NoRoles: true, Live: live}))
+		requireAlike(t, source, back, read)
+	}
+	t.Run("beside an OID", func(t *testing.T) {
+		psql(t, url, `CREATE TABLE audit (k int, relid oid, form xml); SELECT zoneproof.shard_table('audit', 'k');
+			INSERT INTO audit (k, form) VALUES (1, '<?xml version="1.0"?><audit/>')`)
+		dump := dumpOf(t, move.Dump{URL: url})
+		require.Contains(t, dump, "<audit/>")
+		knownbug.Expect(t, "dump-drops-xml-declarations", terse.Choose(strings.Contains(dump, "?><audit/>"), nil, errors.New("it has no declaration")), "no declaration")
 	})
 }
 
-func TestAPolicysRoleMayComeAfterTheCopy(t *testing.T) {
-	source, url := bothSides(t, "CREATE ROLE usher; CREATE TABLE doors (k int PRIMARY KEY); CREATE POLICY own ON doors TO usher USING (true)")
-	f := newFollow(t, source, url, "doors=k").at(tableRead, func() { assert.NoError(t, execute(t.Context(), url, "CREATE ROLE usher")) })
-	knownbug.Expect(t, "follow-needs-a-policys-role", f.cutOverAloud(t), `role "usher" does not exist`)
+func TestValuesThatNoClientCanCarryStopACutOver(t *testing.T) {
+	source, url := bothSides(t, `CREATE EXTENSION seg; CREATE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 1;
+		CREATE TABLE bills (k int PRIMARY KEY, fee int GENERATED ALWAYS AS (fee(k)) STORED); INSERT INTO bills VALUES (1);
+		CREATE TABLE sizes (k int PRIMARY KEY, rough seg, fine seg[]); INSERT INTO sizes VALUES (1, '1.5', '{1.234567}');
+		CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 2`)
+	f := newFollow(t, source, url, "bills=k")
+	err := f.CutOver(t.Context())
+	require.ErrorContains(t, err, `public.bills: the cluster has computed other values for "fee"`)
+	require.ErrorContains(t, err, `public.sizes: some values of "fine"`)
+
+	psql(t, source, "UPDATE bills SET k = k")
+	err = f.CutOver(t.Context())
+	require.ErrorContains(t, err, "public.sizes")
+	require.NotContains(t, err.Error(), "bills")
+	f.AcceptValues = true
+	require.NoError(t, f.CutOver(t.Context()))
+	requireAlike(t, source, url, "TABLE bills")
 }
 
-func TestForcedRowSecurityMovesBesideAForeignKey(t *testing.T) {
-	source, url := bothSides(t, `CREATE TABLE shows (k int PRIMARY KEY); CREATE TABLE notes (k int PRIMARY KEY REFERENCES shows);
-		ALTER TABLE notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; INSERT INTO shows VALUES (1); INSERT INTO notes VALUES (1)`)
-	knownbug.Expect(t, "follow-stops-at-forced-row-security", newFollow(t, source, url, "shows=k", "notes=k").cutOverAloud(t), "42501")
+func TestDefinitionsKeepTheirMeaning(t *testing.T) {
+	source, url := bothSides(t, `CREATE EXTENSION citext; CREATE TABLE payers (payer citext PRIMARY KEY);
+		CREATE TABLE bills (k int PRIMARY KEY, payer citext CHECK (NULLIF(payer, 'ada') IS NULL));
+		CREATE VIEW paid AS SELECT k FROM bills JOIN payers USING (payer); INSERT INTO bills VALUES (1, 'ADA'); INSERT INTO payers VALUES ('Ada');
+		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE TRIGGER keep BEFORE UPDATE ON bills FOR EACH ROW WHEN (OLD.payer IS DISTINCT FROM NEW.payer) EXECUTE FUNCTION keep();
+		CREATE FUNCTION bills(k int) RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM bills WHERE bills.k = $1; END`)
+	const read = "TABLE paid; UPDATE bills SET payer = 'aDa' RETURNING k"
+	f := newFollow(t, source, url, "bills=k", "payers")
+	require.ErrorContains(t, f.Run(t.Context()), "public.bills(integer) reads its parameters")
+	psql(t, source, "DROP FUNCTION bills")
+	psql(t, url, "CREATE DOMAIN unrelated AS int")
+	stock := run(t, "", "pg_dump", "--no-owner", source)
+	require.NoError(t, f.CutOver(t.Context()))
+	require.Equal(t, "1\n1\n", psql(t, url, read), "after a cut-over")
+
+	back := newDatabase(t, source, "back")
+	psql(t, back, dumpOf(t, move.Dump{URL: url, NoRoles: true}))
+	require.Equal(t, "1\n1\n", psql(t, back, read), "after a dump")
+
+	psql(t, url, "DROP TABLE bills, payers CASCADE; DROP FUNCTION keep")
+	require.NoError(t, move.Load{URL: url, Dump: strings.NewReader(stock), Progress: io.Discard}.Run(t.Context()))
+	require.Equal(t, "1\n1\n", psql(t, url, read), "after a load")
+}
+
+func TestALoadNamesTheSettingsThatItLeavesBehind(t *testing.T) {
+	source, url := bothSides(t, `CREATE TABLE shows (k int PRIMARY KEY); CREATE ROLE usher LOGIN; ALTER ROLE usher IN DATABASE postgres SET search_path = a, b;
+		ALTER DATABASE postgres SET TimeZone = 'Pacific/Auckland'; ALTER DATABASE postgres SET work_mem = '9MB'; ALTER DATABASE postgres SET DateStyle = iso, mdy`)
+	f := newFollow(t, source, url)
+	load := move.Load{URL: url, Dump: strings.NewReader(run(t, "", "pg_dump", "--create", "--no-owner", source)), AcceptCollation: true, Progress: io.Discard}
+	for _, err := range []error{f.Check(t.Context()), f.CutOver(t.Context()), load.Run(t.Context())} {
+		require.ErrorContains(t, err, `TimeZone is "Pacific/Auckland"`)
+		require.ErrorContains(t, err, `search_path is "a, b" for the role usher`)
+		require.Equal(t, 2, strings.Count(err.Error(), "where the cluster has"), "%v", err)
+	}
+	require.Equal(t, "t\n", psql(t, url, "SELECT to_regclass('shows') IS NULL"))
+
+	accepting := f
+	accepting.AcceptSettings = true
+	require.NoError(t, accepting.stopAt(t, tableRead, Follow.Run))
+	psql(t, source, "ALTER DATABASE postgres SET shop.fee = 3")
+	require.ErrorContains(t, f.CutOver(t.Context()), "shop.fee is set")
+	psql(t, source, "ALTER DATABASE postgres RESET shop.fee")
+	require.NoError(t, f.CutOver(t.Context()))
+}
+
+func TestDisabledTriggersDoNotOpenTheSource(t *testing.T) {
+	source, url := bothSides(t, `CREATE TABLE bills (k int PRIMARY KEY, n int); INSERT INTO bills VALUES (1), (2);
+		CREATE TABLE loose (k int); ALTER TABLE loose REPLICA IDENTITY FULL; INSERT INTO loose VALUES (1)`)
+	const disable = "ALTER TABLE bills DISABLE TRIGGER USER; ALTER TABLE loose DISABLE TRIGGER USER; "
+	f := newFollow(t, source, url, "bills=k")
+
+	// A job that is under way must not commit behind the cut-over's back.
+	job, err := pgconn.Connect(t.Context(), source)
+	require.NoError(t, err)
+	defer func() { _ = job.Close(t.Context()) }()
+	var ending sync.WaitGroup
+	do := func(sql string) { assert.NoError(t, job.Exec(t.Context(), sql).Close()) }
+	err = f.at(compared, func() {
+		do("BEGIN; " + disable + "DELETE FROM bills WHERE k = 2")
+		ending.Go(func() {
+			do(`SET statement_timeout = '3 min'; DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_class WHERE relname = ''shut'') LOOP PERFORM pg_sleep(0.05); END LOOP; END';
+				SELECT pg_sleep(1); COMMIT`)
+		})
+	}).CutOver(t.Context())
+	ending.Wait()
+	require.ErrorIs(t, err, errLateDDL)
+
+	require.NoError(t, f.CutOver(t.Context()))
+	requireAlike(t, source, url, "TABLE bills")
+	for _, sql := range []string{"INSERT INTO bills VALUES (3)", "UPDATE bills SET n = 1", "DELETE FROM bills", "TRUNCATE bills CASCADE", "INSERT INTO loose VALUES (2)"} {
+		assert.Equal(t, readOnly, refusal(t, source, disable+sql), sql)
+	}
+	assert.Equal(t, notSupported, refusal(t, source, disable+"TRUNCATE bills"))
+	t.Run("a delete from a table with no key", func(t *testing.T) {
+		state := refusal(t, source, disable+"DELETE FROM loose")
+		knownbug.Expect(t, "import-passes-the-shutters", terse.Choose(state == readOnly, nil, fmt.Errorf("the source says %q", state)), `says ""`)
+	})
+	psql(t, source, dropOwnSQL+"; INSERT INTO bills VALUES (3); TRUNCATE bills")
+}
+
+func TestRowSecurityMoves(t *testing.T) {
+	source, url := bothSides(t, `CREATE ROLE usher; CREATE TABLE shows (k int PRIMARY KEY, code int UNIQUE);
+		CREATE TABLE notes (k int PRIMARY KEY REFERENCES shows, code int REFERENCES shows (code));
+		INSERT INTO shows SELECT k, k FROM generate_series(1, 9) k; INSERT INTO notes SELECT k, 10 - k FROM shows;
+		CREATE POLICY own ON notes TO usher USING (true); CREATE POLICY few ON notes USING (k < 3);
+		ALTER TABLE notes ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE shows ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	require.NoError(t, newFollow(t, source, url, "shows=k", "notes=k").CutOver(t.Context()))
+	require.Equal(t, "2\n0\n2\nf\n", psql(t, url, `SELECT count(*) FROM notes; SELECT count(*) FROM shows;
+		SELECT count(*) FROM pg_constraint WHERE conname ~ '^notes.*fkey' AND convalidated; SELECT rolcanlogin FROM pg_roles WHERE rolname = 'usher'`))
 }
 
 func TestAnUpdateBesideALargeValueIsFollowed(t *testing.T) {
-	source, url := bothSides(t, "CREATE TABLE scans (k int PRIMARY KEY, seen bool, image bytea); INSERT INTO scans VALUES (1, false, repeat('a', 34000000)::bytea)")
-	f := newFollow(t, source, url, "scans=k").at(compared, func() { psql(t, source, "UPDATE scans SET seen = true") })
-	knownbug.Expect(t, "follow-stops-beside-a-large-value", f.CutOver(t.Context()), "54000")
+	source, url := bothSides(t, `CREATE TABLE scans (k int PRIMARY KEY, seen bool, image bytea);
+		INSERT INTO scans VALUES (1, false, repeat('abcdefghijklmnopq', 2000000)::bytea)`)
+	require.NoError(t, newFollow(t, source, url, "scans=k").at(compared, func() { psql(t, source, "UPDATE scans SET seen = true") }).CutOver(t.Context()))
+	requireAlike(t, source, url, "SELECT seen, md5(image) FROM scans")
 }
 
-func TestWhatPassesItsCheckCutsOver(t *testing.T) {
-	source, url := bothSides(t, `CREATE TABLE shows (k int PRIMARY KEY); CREATE TABLE reviews (id int PRIMARY KEY, show int REFERENCES shows);
-		INSERT INTO shows SELECT generate_series(1, 20); INSERT INTO reviews SELECT k, k FROM shows`)
-	f := newFollow(t, source, url, "shows=k")
-	require.NoError(t, f.Check(t.Context()))
-	knownbug.Expect(t, "check-passes-what-cannot-cut-over", f.CutOver(t.Context()), "0A000")
+func TestDomainsAreFollowed(t *testing.T) {
+	source, url := bothSides(t, `CREATE TYPE side AS ENUM ('left', 'right'); CREATE DOMAIN aisle AS side; CREATE DOMAIN number AS int;
+		CREATE TABLE doors (k int, aisle aisle, n number, open bool, PRIMARY KEY (k, aisle, n)); INSERT INTO doors VALUES (1, 'left', -1);
+		ALTER DOMAIN number ADD CONSTRAINT positive CHECK (VALUE > 0) NOT VALID; COMMENT ON CONSTRAINT positive ON DOMAIN number IS 'New ones'`)
+	require.NoError(t, newFollow(t, source, url, "doors=k").at(compared, func() { psql(t, source, "UPDATE doors SET open = true") }).CutOver(t.Context()))
+	requireAlike(t, source, url, "TABLE doors")
+	require.Equal(t, "23514", refusal(t, url, "INSERT INTO doors VALUES (2, 'left', -1)"))
 }
 
-func TestASourceThatWouldTakeTheFollowerForAStandbyIsRefused(t *testing.T) {
-	source, url := bothSides(t, "CREATE TABLE shows (k int PRIMARY KEY); ALTER SYSTEM SET synchronous_standby_names = '*'; SELECT pg_reload_conf()")
-	err := newFollow(t, source, url, "shows=k").Check(t.Context())
-	if err == nil {
-		err = errors.New("the check has passed")
-	} else if strings.Contains(err.Error(), "synchronous_standby_names") {
-		err = nil
+func TestACheckNamesWhatCouldNotBeCutOver(t *testing.T) {
+	source, url := bothSides(t, `CREATE TABLE shows (k int PRIMARY KEY); CREATE TABLE reviews (id int PRIMARY KEY, show int REFERENCES shows, author int);
+		CREATE TABLE audit (k int PRIMARY KEY, relid oid); INSERT INTO shows SELECT generate_series(1, 20); INSERT INTO reviews SELECT k, k FROM shows`)
+	const unsharded = "public.reviews refers to the key of a sharded table"
+	for key, obstacle := range map[string]string{"shows=k": unsharded, "reviews=author": "whose author is NULL", "audit=k": "could not compare public.audit"} {
+		assert.ErrorContains(t, newFollow(t, source, url, key).Check(t.Context()), obstacle)
 	}
-	knownbug.Expect(t, "follower-becomes-a-standby", err, "has passed")
+	f := newFollow(t, source, url, "shows=k")
+	dump := strings.NewReader(run(t, "", "pg_dump", "--no-owner", source))
+	require.ErrorContains(t, move.Load{URL: url, Dump: dump, Keys: f.Keys, Progress: io.Discard}.Check(t.Context()), unsharded)
+	require.NoError(t, newFollow(t, source, url, "shows=k", "reviews=show").CutOver(t.Context()))
+}
+
+func TestTheFollowerIsNoSynchronousStandby(t *testing.T) {
+	source, url := bothSides(t, "CREATE TABLE shows (k int PRIMARY KEY)")
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { assert.NoError(t, newFollow(t, source, url, "shows=k").Run(ctx)) })
+	await := func(url, sql string) {
+		for began := time.Now(); psql(t, url, sql) != "t\n"; time.Sleep(100 * time.Millisecond) {
+			require.Less(t, time.Since(began), 2*time.Minute, sql)
+		}
+	}
+	await(source, "SELECT bool_or(flush_lsn IS NOT NULL) FROM pg_stat_replication")
+	psql(t, source, "ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (*)'; SELECT pg_reload_conf()")
+	await(source, "SELECT bool_and(write_lsn IS NOT NULL AND flush_lsn IS NULL) FROM pg_stat_replication")
+
+	// No standby has this commit, so it is still waiting when the cluster has it, and when the slot has let go of it.
+	running.Go(func() { assert.Error(t, execute(ctx, source, "INSERT INTO shows VALUES (1)")) })
+	await(url, "SELECT count(*) = 1 FROM shows")
+	await(source, fmt.Sprintf("SELECT confirmed_flush_lsn >= '%s' FROM pg_replication_slots", strings.TrimSpace(psql(t, source, "SELECT pg_current_wal_flush_lsn()"))))
+	require.Equal(t, "SyncRep\n", psql(t, source, "SELECT wait_event FROM pg_stat_activity WHERE query ^@ 'INSERT'"))
 }
 
 func TestARefusedInsertStopsNoLoad(t *testing.T) {
@@ -127,25 +265,21 @@ func TestARefusedInsertStopsNoLoad(t *testing.T) {
 			}
 		})
 	}
-	knownbug.Expect(t, "refused-insert-stops-follow", newFollow(t, source, url, keys...).stopAt(t, tableRead, Follow.Run), "0A000")
+	require.NoError(t, newFollow(t, source, url, keys...).stopAt(t, tableRead, Follow.Run))
 }
 
-func TestTheCheckOfALoadDrawsNothing(t *testing.T) {
-	_, url := bothSides(t, "")
-	psql(t, url, "CREATE SEQUENCE numbers; CREATE TABLE bills (k int); INSERT INTO bills SELECT generate_series(1, 9)")
-	script := move.Whole([]string{"ALTER TABLE public.bills ADD number int DEFAULT nextval('public.numbers');"})
-	require.NoError(t, move.Load{URL: url, Dump: script, AcceptCollation: true, Progress: io.Discard}.Check(t.Context()))
-	next := psql(t, url, "SELECT nextval('numbers')")
-	knownbug.Expect(t, "check-of-a-load-commits", terse.Choose(next == "1\n", nil, errors.New("the next is "+next)), "is 10")
-}
-
-func TestADumpThatNamesOurDomainLoadsIntoPostgreSQL(t *testing.T) {
+func TestADumpThatNamesOurObjectsLoadsAnywhere(t *testing.T) {
 	target, url := bothSides(t, "")
-	psql(t, url, "CREATE FUNCTION day(written text) RETURNS date STABLE RETURN written::zoneproof.timeless::date")
-	var dump strings.Builder
-	require.NoError(t, move.Dump{URL: url, NoRoles: true, Progress: io.Discard}.Run(t.Context(), &dump))
-	load := exec.CommandContext(t.Context(), filepath.Join(pgtest.Bin(t), "psql"), "--no-psqlrc", "--set", "ON_ERROR_STOP=on", target)
-	load.Stdin = strings.NewReader(dump.String())
-	said, err := load.CombinedOutput()
-	knownbug.Expect(t, "dump-names-our-schema", terse.Choose(err == nil, nil, errors.New(string(said))), `schema "zoneproof" does not exist`)
+	psql(t, url, `CREATE FUNCTION day(written text) RETURNS date STABLE RETURN written::zoneproof.timeless::date;
+		CREATE VIEW placed AS SELECT zoneproof.shard_of(7::bigint) >= 0; GRANT SELECT ON placed TO zoneproof_operator`)
+	const read = "SELECT day('2031-02-03'); TABLE placed"
+	dump := dumpOf(t, move.Dump{URL: url})
+	psql(t, target, dump)
+	requireAlike(t, url, target, read)
+
+	psql(t, url, "DROP FUNCTION day; DROP VIEW placed")
+	require.NoError(t, newFollow(t, target, url).Check(t.Context()))
+	require.NoError(t, move.Load{URL: url, Dump: strings.NewReader(dump), Progress: t.Output()}.Check(t.Context()))
+	require.NoError(t, move.Load{URL: url, Dump: strings.NewReader(dump), Progress: io.Discard}.Run(t.Context()))
+	requireAlike(t, target, url, read)
 }

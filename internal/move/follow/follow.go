@@ -33,8 +33,11 @@ type Follow struct {
 	// Source and URL are those of the single PostgreSQL and of a router.
 	Source, URL string
 	// Keys may be left out once the move has begun.
-	Keys            []move.Key
-	AcceptCollation bool
+	Keys []move.Key
+	// These are as for a move.Load.
+	AcceptCollation, AcceptSettings bool
+	// AcceptValues cuts over although some values have changed that no client can store as they were.
+	AcceptValues bool
 	// MaxPause is how long writes may stop before a cut-over gives up.
 	MaxPause time.Duration
 	// Progress gets a line each second.

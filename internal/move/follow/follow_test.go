@@ -28,6 +28,7 @@ func TestTheClusterEndsUpAsTheSource(t *testing.T) {
 	url := devtest.Start(t, dev.Options{Shards: 2, Routers: 1}).Steady().URL(0)
 	f := newFollow(t, source, url, "venues", "gates", "events=id", "seats=event_id", "orders=event_id", `billing."Payments"=customer`, "documents=owner",
 		"drafts=owner", "visits=who", "ranks=league", `"Odd ""name"""=a b`, "animals=id", "hashed=id", "secrets=id", "notes=event_id")
+	f.AcceptSettings = true
 
 	// It changes nothing while the source lacks something, and its advice works.
 	err := f.Run(t.Context())
@@ -60,7 +61,7 @@ func TestTheClusterEndsUpAsTheSource(t *testing.T) {
 	f.Keys = nil
 	require.NoError(t, f.at(compared, func() { psql(t, source, "INSERT INTO orders (event_id, seat_id) VALUES (7, 2)") }).CutOver(t.Context()))
 	require.NoError(t, <-ended)
-	require.Equal(t, readOnly, refusal(t, asSuperuser, "SET LOCAL session_replication_role = replica; TRUNCATE hashed_1"))
+	require.Equal(t, readOnly, refusal(t, asSuperuser, "SET LOCAL session_replication_role = replica; TRUNCATE hashed_1 CASCADE"))
 	require.Empty(t, psql(t, source, "SELECT slot_name FROM pg_replication_slots; SELECT pubname FROM pg_publication"))
 
 	var dump strings.Builder

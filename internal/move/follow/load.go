@@ -23,21 +23,46 @@ func (a *attempt) forgetSteps(ctx context.Context) error {
 }
 
 func (a *attempt) define(ctx context.Context, statements []string, keys []move.Key) error {
+	restarts, err := a.source.restarts(ctx, keys)
+	if err != nil {
+		return err
+	}
 	script := move.Whole(slices.Concat([]string{applyingSQL}, a.cluster.plan.Settings, statements))
-	return move.Load{URL: a.URL, Dump: script, Keys: keys, WithTable: shutTable, Progress: a.command}.RunPart(ctx)
+	return move.Load{URL: a.URL, Dump: script, Keys: keys, WithTable: shutTable, BeforeKey: func(k move.Key) string { return restarts[k] }, Progress: a.command}.RunPart(ctx)
+}
+
+// restartsSQL lists the sequences that feed a table or its descendants.
+const restartsSQL = `
+	WITH RECURSIVE tables (id) AS (SELECT to_regclass(%s)::oid UNION SELECT inhrelid FROM tables JOIN pg_inherits ON inhparent = id)
+	SELECT format('ALTER SEQUENCE %%s RESTART;', oid::regclass) FROM pg_class WHERE relkind = 'S' AND oid IN (
+		SELECT objid FROM tables JOIN pg_depend ON (classid, refclassid, refobjid, deptype) = ('pg_class'::regclass, classid, id, 'i')
+		UNION SELECT refobjid FROM tables JOIN pg_attrdef d ON adrelid = id
+		JOIN pg_depend ON (classid, objid, refclassid) = (d.tableoid, d.oid, 'pg_class'::regclass))`
+
+// restarts gives the SQL that leaves each key's sequences unused, as shard_table needs them. An insert draws from them before it is refused.
+func (s source) restarts(ctx context.Context, keys []move.Key) (map[move.Key]string, error) {
+	restarts := map[move.Key]string{}
+	for _, k := range keys {
+		statements, err := s.texts(ctx, fmt.Sprintf(restartsSQL, pgsql.Literal(k.Table)))
+		if err != nil {
+			return nil, err
+		}
+		if len(statements) > 0 && k.Column != "" { // an insert locks the table first too
+			restarts[k] = move.FirstDDL + "; LOCK " + k.Table + "; " + strings.Join(statements, " ")
+		}
+	}
+	return restarts, nil
 }
 
 func (a *attempt) makeTables(ctx context.Context) error {
 	if a.cluster.stage != makingTables {
 		return nil
 	}
-	if err := a.define(ctx, a.cluster.plan.Tables, a.cluster.plan.Keys); err != nil {
+	if err := a.define(ctx, slices.Concat(a.cluster.plan.makeRoles(), a.cluster.plan.Tables), a.cluster.plan.Keys); err != nil {
 		return err
 	}
-	for _, t := range a.tables {
-		if _, err := a.cluster.content(ctx, t); err != nil {
-			return fmt.Errorf("a cut-over could not compare %s: %w", t.Name, err)
-		}
+	for _, role := range a.cluster.plan.Roles {
+		a.say.Printf("A policy names the role %s. If the cluster lacked that, it now has it, with no login.", role)
 	}
 	a.say.Println("Making a replication slot, which waits for the source's open transactions.")
 	if err := a.source.publish(ctx, a.cluster.id, a.tables); err != nil {
@@ -138,7 +163,7 @@ func (a *attempt) writeRows(ctx context.Context, script *bufio.Writer, from snap
 	for _, t := range tables {
 		fmt.Fprintln(script, t.copyIn())
 		err := from.reading(ctx, t, func() error {
-			_, err := from.PgConn().CopyTo(ctx, script, fmt.Sprintf("COPY (SELECT %s FROM %s) TO STDOUT", t.columnList(), t.only()))
+			_, err := from.PgConn().CopyTo(ctx, script, fmt.Sprintf("COPY (SELECT %s FROM %s) TO STDOUT", wholeList(t.Columns), t.only()))
 			return err
 		})
 		if err != nil {

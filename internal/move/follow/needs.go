@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
 )
@@ -57,17 +59,57 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	case len(lacks) == 0:
 		return plan{}, err
 	}
-	if _, err := s.fitTables(ctx, lacks...); err != nil {
+	tables, err := s.fitTables(ctx, lacks...)
+	if err != nil {
 		return plan{}, err
 	}
 	p, order, err := readPlan(ctx, s, f.Source)
 	if err != nil {
 		return plan{}, err
 	}
+	earlier, err := f.clusterMeanings(ctx)
+	if err != nil {
+		return plan{}, err
+	}
 	p.Keys = f.Keys
-	return p, move.Load{
-		URL: f.URL, Dump: move.Whole(p.statements()), Keys: p.Keys, Source: &order, AcceptCollation: f.AcceptCollation, Progress: f.Progress,
-	}.Check(ctx)
+	trial := move.Load{
+		URL: f.URL, Dump: move.Whole(p.tried()), Keys: p.Keys, Source: &order,
+		AcceptCollation: f.AcceptCollation, AcceptSettings: f.AcceptSettings, Progress: f.Progress,
+		Checked: func(ctx context.Context, cluster *pgconn.PgConn) error {
+			return errors.Join(s.requireKeys(ctx, p.Keys), s.requireSameMeanings(ctx, cluster, earlier), requireComparable(ctx, cluster, tables))
+		},
+	}
+	if p.Defaults, err = trial.CompareDefaults(ctx, f.Source, nil); err != nil {
+		return plan{}, err
+	}
+	for _, t := range tables {
+		filled, err := s.texts(ctx, "SELECT "+pgsql.Literal(t.Name)+" FROM "+t.only()+" LIMIT 1")
+		if err != nil {
+			return plan{}, err
+		}
+		trial.Filled = append(trial.Filled, filled...)
+	}
+	return p, trial.Check(ctx)
+}
+
+// nullKeySQL gives a query for a row with no key, if a table may have one.
+const nullKeySQL = `SELECT format('SELECT 1 FROM %%s WHERE %%I IS NULL LIMIT 1', attrelid::regclass, attname)
+	FROM pg_attribute WHERE attrelid = to_regclass(%s) AND attname = %s AND NOT attnotnull`
+
+func (s source) requireKeys(ctx context.Context, keys []move.Key) error {
+	for _, k := range keys {
+		found, err := s.text(ctx, fmt.Sprintf(nullKeySQL, pgsql.Literal(k.Table), pgsql.Literal(k.Column)))
+		if found != "" {
+			found, err = s.text(ctx, found)
+		}
+		if err != nil {
+			return err
+		}
+		if found != "" {
+			return fmt.Errorf("%s has rows whose %s is NULL, which no shard key may be: fill those in, or choose another key", k.Table, k.Column)
+		}
+	}
+	return nil
 }
 
 // fitTables lists the tables, or else all that the source lacks.

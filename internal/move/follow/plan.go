@@ -22,16 +22,22 @@ var errSchemaChanged = errors.New("the source's schema has changed, and a move c
 // plan is the source's schema, parted by when the cluster gets each statement. It is stored as JSON.
 type plan struct {
 	Keys []move.Key
+	// Defaults are the source's when the move began, and Roles the quoted names of those that its policies need.
+	Defaults []move.Default
+	Roles    []string
 	// Settings begin each script. Tables come before the rows, and Indexes after them.
 	Settings, Tables, Indexes []string
-	// Opening has what would repeat or refuse the source's changes: triggers, foreign keys and forced row security. None of it reads a row.
+	// Opening has what would repeat or refuse the source's changes: triggers, foreign keys and checks that are not valid. None of it reads a row.
 	Opening []string
-	// Afterwards can wait until writes go on, and can be repeated.
-	Afterwards []string
+	// Forcing follows that at once, and forces row security.
+	Forcing []string
+	// The validation of ForeignKeys can wait until writes go on, and can be repeated. So can Afterwards.
+	ForeignKeys []foreignKey
+	Afterwards  []string
 }
 
 func readPlan(ctx context.Context, s source, url string) (p plan, _ collation.Collation, _ error) {
-	schema, err := move.ReadSchema(ctx, url, "--exclude-schema="+ownName)
+	schema, err := move.ReadSchema(ctx, url, "--exclude-schema="+ownName, "--exclude-schema=zoneproof") // a dump's stand-ins are in that
 	if err != nil {
 		return p, schema.Collation, err
 	}
@@ -47,20 +53,27 @@ func (p *plan) add(d move.Definition) {
 	if changes := d.Tree.GetAlterTableStmt().GetCmds(); len(changes) == 1 {
 		change = changes[0].GetAlterTableCmd()
 	}
+	for _, role := range d.Tree.GetCreatePolicyStmt().GetRoles() {
+		if name := role.GetRoleSpec().GetRolename(); name != "" && !strings.HasPrefix(name, "pg_") && !slices.Contains(p.Roles, quote(name)) {
+			p.Roles = append(p.Roles, quote(name))
+		}
+	}
 	constraint, trigger := change.GetDef().GetConstraint(), d.Tree.GetCreateTrigStmt()
 	switch about := d.Tree.GetCommentStmt().GetObjtype(); {
 	case change.GetSubtype() == pg.AlterTableType_AT_ReplicaIdentity: // a cluster has its own
-	case trigger.GetTrigname() == ownName || change.GetName() == ownName:
+	case trigger.GetTrigname() == ownName || change.GetName() == ownName || constraint.GetConname() == ownName:
 	case d.Tree.GetVariableSetStmt() != nil || d.Tree.GetSelectStmt() != nil:
 		p.Settings = append(p.Settings, d.SQL)
-	case trigger != nil || constraint.GetSkipValidation() || slices.Contains(withheldChanges, change.GetSubtype()):
+	case change.GetSubtype() == pg.AlterTableType_AT_ForceRowSecurity:
+		p.Forcing = append(p.Forcing, d.SQL)
+	case trigger != nil || constraint.GetSkipValidation() || d.Tree.GetAlterDomainStmt().GetDef().GetConstraint().GetSkipValidation() ||
+		slices.Contains(withheldChanges, change.GetSubtype()):
 		p.Opening = append(p.Opening, d.SQL)
 	case constraint.GetContype() == pg.ConstrType_CONSTR_FOREIGN:
 		on := d.Tree.GetAlterTableStmt().GetRelation()
 		p.Opening = append(p.Opening, strings.TrimSuffix(d.SQL, ";")+" NOT VALID;")
-		p.Afterwards = append(p.Afterwards, fmt.Sprintf("ALTER TABLE %s VALIDATE CONSTRAINT %s;",
-			pgx.Identifier{on.GetSchemaname(), on.GetRelname()}.Sanitize(), quote(constraint.GetConname())))
-	case about == pg.ObjectType_OBJECT_TRIGGER || about == pg.ObjectType_OBJECT_TABCONSTRAINT:
+		p.ForeignKeys = append(p.ForeignKeys, foreignKey{pgx.Identifier{on.GetSchemaname(), on.GetRelname()}.Sanitize(), constraint.GetConname()})
+	case about == pg.ObjectType_OBJECT_TRIGGER || about == pg.ObjectType_OBJECT_TABCONSTRAINT || about == pg.ObjectType_OBJECT_DOMCONSTRAINT:
 		p.Afterwards = append(p.Afterwards, d.SQL)
 	case len(p.Indexes) > 0 || d.FollowsTables || d.Tree.GetCreatePolicyStmt() != nil:
 		p.Indexes = append(p.Indexes, d.SQL)
@@ -70,12 +83,27 @@ func (p *plan) add(d move.Definition) {
 }
 
 var withheldChanges = []pg.AlterTableType{
-	pg.AlterTableType_AT_ForceRowSecurity, pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_EnableTrig,
+	pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_EnableTrig,
 	pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableReplicaTrig,
 }
 
-func (p *plan) statements() []string {
-	return slices.Concat(p.Settings, p.Tables, p.Indexes, p.Opening, p.Afterwards)
+func (p *plan) statements() []string { return append(p.tried(), p.Forcing...) }
+
+// tried is what a check runs. It forces no row security, since it goes on to read the tables.
+func (p *plan) tried() []string {
+	var validations []string
+	for _, k := range p.ForeignKeys {
+		validations = append(validations, k.validation())
+	}
+	return slices.Concat(p.Settings, p.makeRoles(), p.Tables, p.Indexes, p.Opening, validations, p.Afterwards)
+}
+
+// makeRoles comes before the policies, which can't wait: without one that restricts it, a role that is made meanwhile would read too much.
+func (p *plan) makeRoles() (statements []string) {
+	for _, role := range p.Roles {
+		statements = append(statements, move.UnlessThere("CREATE ROLE "+role))
+	}
+	return statements
 }
 
 // requireSame names a statement that only one of the plans has.

@@ -9,6 +9,16 @@ import (
 // row has the text of each of a table's columns, or nil for NULL.
 type row []*string
 
+func newRow(values [][]byte) row {
+	r := make(row, len(values))
+	for i, value := range values {
+		if value != nil {
+			r[i] = new(string(value))
+		}
+	}
+	return r
+}
+
 var (
 	copyEscapes   = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
 	recordEscapes = strings.NewReplacer(`\`, `\\`, `"`, `""`)

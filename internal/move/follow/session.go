@@ -78,8 +78,12 @@ func (s session) exec(ctx context.Context, sql string) error {
 }
 
 // texts returns the first column of all its statements' rows.
-func (s session) texts(ctx context.Context, sql string) (texts []string, _ error) {
-	results, err := s.PgConn().Exec(ctx, sql).ReadAll()
+func (s session) texts(ctx context.Context, sql string) ([]string, error) {
+	return readTexts(ctx, s.PgConn(), sql)
+}
+
+func readTexts(ctx context.Context, conn *pgconn.PgConn, sql string) (texts []string, _ error) {
+	results, err := conn.Exec(ctx, sql).ReadAll()
 	for _, result := range results {
 		for _, row := range result.Rows {
 			texts = append(texts, string(row[0]))

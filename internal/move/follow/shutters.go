@@ -2,7 +2,9 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,14 +15,18 @@ import (
 // A shutter is a trigger that refuses the writes of a table of the source while the view "shut" exists. Even an old
 // snapshot finds a new relation, once its transaction has taken a new lock. Each writer holds a lock on "writers", by which
 // it can be outlasted. It looks before it takes that too, so that it doesn't queue behind whoever is outlasting the others.
+//
+// An import may disable the triggers of its tables. So each also has a check that does the same for new rows.
 const (
 	isShut    = "to_regclass('zoneproof_follow.shut') IS NOT NULL"
 	shutSQL   = "CREATE OR REPLACE VIEW zoneproof_follow.shut AS SELECT"
 	reopenSQL = "DROP VIEW IF EXISTS zoneproof_follow.shut"
 
 	shutterSQL = `CREATE TABLE IF NOT EXISTS zoneproof_follow.writers ();
-		CREATE OR REPLACE FUNCTION zoneproof_follow.shutter() RETURNS trigger
-		LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
+		CREATE OR REPLACE FUNCTION zoneproof_follow.shutter() RETURNS trigger ` + shutterBody + `;
+		CREATE OR REPLACE FUNCTION zoneproof_follow.admits() RETURNS boolean ` + shutterBody + `;
+		GRANT EXECUTE ON FUNCTION zoneproof_follow.admits() TO PUBLIC`
+	shutterBody = `LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
 			IF NOT ` + isShut + ` THEN
 				LOCK zoneproof_follow.writers IN ROW SHARE MODE;
 				IF NOT ` + isShut + ` THEN
@@ -36,9 +42,28 @@ const (
 	missingShutters = `SELECT format(` + brieflyLocked + ` ||
 		'CREATE OR REPLACE TRIGGER zoneproof_follow BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION zoneproof_follow.shutter();
 		ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER zoneproof_follow', oid::regclass)
-		FROM ` + relations + ` WHERE relkind IN ('r', 'p') AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'zoneproof_follow' AND tgenabled = 'A')`
-	presentShutters = `SELECT format(` + brieflyLocked + ` || 'DROP TRIGGER zoneproof_follow ON %1$s', tgrelid::regclass)
+		FROM ` + relations + ` WHERE relkind IN ('r', 'p') AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'zoneproof_follow' AND tgenabled = 'A');
+		SELECT format(` + brieflyLocked + ` ||
+		'ALTER TABLE ONLY %1$s ADD CONSTRAINT zoneproof_follow CHECK (zoneproof_follow.admits()) NO INHERIT NOT VALID', oid::regclass)
+		FROM ` + relations + ` WHERE relkind = 'r' AND oid NOT IN (SELECT conrelid FROM pg_constraint WHERE conname = 'zoneproof_follow')`
+	presentShutters = `SELECT format(` + brieflyLocked + ` ||
+		'DROP TRIGGER zoneproof_follow ON %1$s; ALTER TABLE ONLY %1$s DROP CONSTRAINT IF EXISTS zoneproof_follow', tgrelid::regclass)
 		FROM pg_trigger WHERE tgname = 'zoneproof_follow'`
+
+	// A bolt is an empty table with a shutter, which refers to a table's key. That table's deletes and truncations cascade to it,
+	// even under DISABLE TRIGGER USER. It would refuse a plain TRUNCATE on an open source too, so it comes after the cut-over.
+	missingBolts = `SELECT DISTINCT ON (oid) format(` + brieflyLocked + ` ||
+		'CREATE TABLE %2$s AS SELECT %3$s FROM %1$s WITH NO DATA; ALTER TABLE %2$s ADD FOREIGN KEY (%3$s) REFERENCES %1$s (%3$s) ON DELETE CASCADE NOT VALID;
+		CREATE TRIGGER bolt BEFORE DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION zoneproof_follow.shutter()', oid::regclass, bolt, (
+			SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = oid AND attnum = ANY (conkey)))
+		FROM ` + relations + ` JOIN (SELECT conrelid, conkey FROM pg_constraint WHERE contype IN ('p', 'u') AND NOT condeferrable) AS keys ON conrelid = oid,
+			concat('zoneproof_follow.bolt_', oid) AS bolt
+		WHERE relkind = 'r' AND has_table_privilege(oid, 'REFERENCES') AND to_regclass(bolt) IS NULL`
+
+	// alteringSQL lists the transactions with a lock under which they could have disabled a trigger. Autovacuum has no role.
+	alteringSQL = `SELECT virtualtransaction FROM pg_locks l JOIN pg_database d ON d.oid = database
+		WHERE d.datname = current_database() AND mode IN ('ShareRowExclusiveLock', 'AccessExclusiveLock') AND granted
+			AND relation IN (SELECT oid FROM ` + relations + `) AND NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = l.pid AND usesysid IS NULL)`
 
 	writersSQL = `SELECT coalesce('process ' || pid, 'a prepared transaction') FROM pg_locks WHERE relation = 'zoneproof_follow.writers'::regclass AND granted`
 )
@@ -50,6 +75,8 @@ func (a *attempt) addShutters(ctx context.Context) error {
 	return a.alterEach(ctx, missingShutters)
 }
 
+func (a *attempt) addBolts(ctx context.Context) error { return a.alterEach(ctx, missingBolts) }
+
 func (a *attempt) removeShutters(ctx context.Context) error {
 	if err := a.alterEach(ctx, presentShutters); err != nil {
 		return err
@@ -59,10 +86,11 @@ func (a *attempt) removeShutters(ctx context.Context) error {
 
 // alterEach takes one table at a time, so that it can't deadlock with the application.
 func (a *attempt) alterEach(ctx context.Context, query string) error {
+	const noSuchForeignKey = "42804" // none can refer to a domain over an enum, so such a table gets no bolt
 	left, err := a.source.texts(ctx, query)
 	for err == nil && len(left) > 0 {
-		if err = a.source.exec(ctx, left[0]); err == nil {
-			left = left[1:]
+		if err = a.source.exec(ctx, left[0]); err == nil || pgsql.State(err) == noSuchForeignKey {
+			left, err = left[1:], nil
 		} else if pgsql.State(err) == lockNotAvailable && chans.Sleep(ctx, time.Second) {
 			table, _, _ := strings.Cut(strings.TrimPrefix(left[0], "LOCK ONLY "), " IN SHARE")
 			a.say.Printf("Waiting for a long transaction that uses %s.", table)
@@ -74,6 +102,7 @@ func (a *attempt) alterEach(ctx context.Context, query string) error {
 
 // shut returns once no write can commit any more.
 func (s source) shut(ctx context.Context, within time.Duration) error {
+	deadline := time.Now().Add(within)
 	if err := s.exec(ctx, shutSQL); err != nil {
 		return err
 	}
@@ -81,6 +110,22 @@ func (s source) shut(ctx context.Context, within time.Duration) error {
 	if pgsql.State(err) == lockNotAvailable {
 		writers, _ := s.texts(ctx, writersSQL) // only to word the error
 		return fmt.Errorf("a transaction that has written to the source did not end within --max-pause: %s", strings.Join(writers, ", "))
+	} else if err != nil {
+		return err
+	}
+	return s.outlastDDL(ctx, deadline)
+}
+
+// outlastDDL makes sure that the stamp shows it if a transaction that is open by now has deleted rows past a disabled shutter.
+func (s source) outlastDDL(ctx context.Context, deadline time.Time) error {
+	left, err := s.texts(ctx, alteringSQL)
+	for err == nil && len(left) > 0 {
+		if time.Now().After(deadline) || !chans.Sleep(ctx, 10*time.Millisecond) {
+			return errors.New("a transaction that has locked or altered a table of the source did not end within --max-pause")
+		}
+		var now []string
+		now, err = s.texts(ctx, alteringSQL)
+		left = slices.DeleteFunc(left, func(id string) bool { return !slices.Contains(now, id) })
 	}
 	return err
 }

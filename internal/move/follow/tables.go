@@ -10,12 +10,13 @@ import (
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 
+	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
 )
 
 const (
 	// schemas and relations are the application's.
-	schemas   = `(SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'zoneproof_follow'))`
+	schemas   = `(SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'zoneproof', 'zoneproof_follow'))`
 	relations = `(SELECT * FROM pg_class WHERE relnamespace IN ` + schemas + `
 		AND oid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e')) AS relations`
 )
@@ -33,8 +34,13 @@ const tablesSQL = `
 			WHERE indrelid = leaf AND indimmediate AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),
 			'Deferrable', ARRAY(SELECT indexrelid::regclass FROM pg_index WHERE indrelid = leaf AND NOT indimmediate))),
 		'Columns', ARRAY(
-			SELECT json_build_object('Name', attname, 'Type', format_type(atttypid, -1)) FROM pg_attribute
-			WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum),
+			SELECT json_build_object('Name', attname, 'TypeID', atttypid::bigint, 'Domain', (SELECT typtype = 'd' FROM pg_type WHERE oid = atttypid), 'Type', (
+				WITH RECURSIVE bases (id) AS (SELECT atttypid UNION SELECT typbasetype FROM bases JOIN pg_type ON oid = id)
+				SELECT format_type(id, -1) FROM bases JOIN pg_type ON oid = id WHERE typtype <> 'd'))
+			FROM pg_attribute WHERE attrelid = whole AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum),
+		'Generated', ARRAY(
+			SELECT json_build_object('Name', attname, 'TypeID', atttypid::bigint)
+			FROM pg_attribute WHERE attrelid = whole AND NOT attisdropped AND attgenerated = 's' ORDER BY attnum),
 		'Key', (
 			SELECT json_object_agg(attname, format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname))
 			FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) AS n
@@ -53,7 +59,7 @@ type table struct {
 	Partitioned bool
 	Leaves      []leaf
 	// Columns leaves out the generated ones.
-	Columns []column
+	Columns, Generated []column
 	// Key has the operator of equality for each column of a key that is unique at every moment, if there is one.
 	Key map[string]string
 
@@ -72,12 +78,39 @@ type leaf struct {
 	Deferrable []string
 }
 
-type column struct{ Name, Type string }
+type column struct {
+	// Type is that beneath any domain.
+	Name, Type string
+	TypeID     uint32
+	Domain     bool
+
+	// whole and altered are the expressions of move.InexactTypes.
+	whole, altered string
+	isXML          bool
+}
+
+func (c column) holdsXML() bool { return c.whole != quote(c.Name) }
 
 func (s source) tables(ctx context.Context) (tables []*table, _ error) {
 	texts, err := s.texts(ctx, tablesSQL)
 	if err == nil {
 		err = json.Unmarshal([]byte("["+strings.Join(texts, ",")+"]"), &tables)
+	}
+	if err != nil {
+		return nil, err
+	}
+	text, err := s.text(ctx, move.InexactTypesSQL)
+	if err != nil {
+		return nil, err
+	}
+	types, err := move.ParseInexactTypes(text)
+	for _, t := range tables {
+		for _, columns := range [][]column{t.Columns, t.Generated} {
+			for i, c := range columns {
+				c.whole, c.altered, c.isXML = types.Whole(quote(c.Name), c.TypeID), types.Altered(quote(c.Name), c.TypeID), types.IsXML(c.TypeID)
+				columns[i] = c
+			}
+		}
 	}
 	return tables, err
 }
@@ -99,12 +132,20 @@ func (t *table) only() string {
 	return "ONLY " + t.Name
 }
 
-func (t *table) columnList() string {
-	names := make([]string, len(t.Columns))
-	for i, c := range t.Columns {
-		names[i] = quote(c.Name)
+func listed(columns []column, between string, word func(column) string) string {
+	words := make([]string, len(columns))
+	for i, c := range columns {
+		words[i] = word(c)
 	}
-	return strings.Join(names, ", ")
+	return strings.Join(words, between)
+}
+
+func (t *table) columnList() string {
+	return listed(t.Columns, ", ", func(c column) string { return quote(c.Name) })
+}
+
+func wholeList(columns []column) string {
+	return listed(columns, ", ", func(c column) string { return c.whole })
 }
 
 func (t *table) copyIn() string {
@@ -115,8 +156,10 @@ func (t *table) copyIn() string {
 }
 
 // digest is the expression for what row.digest computes.
-func (t *table) digest() string {
-	return "encode(sha256(convert_to(ROW(" + t.columnList() + ")::text, 'UTF8')), 'hex')"
+func (t *table) digest() string { return digestOf(t.columnList()) }
+
+func digestOf(list string) string {
+	return "encode(sha256(convert_to(ROW(" + list + ")::text, 'UTF8')), 'hex')"
 }
 
 // astray is the error for a table whose copy can't be kept right.

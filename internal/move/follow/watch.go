@@ -73,7 +73,7 @@ func (a *attempt) watched(ctx context.Context, checks []check, work func(context
 	}
 	wanted, stop := context.WithCancelCause(ctx)
 	var watching sync.WaitGroup
-	checks = append(checks, a.schemaCheck(a.stamp), a.report)
+	checks = append(checks, a.requireSameStandbys, a.schemaCheck(a.stamp), a.report)
 	watching.Go(func() { stop(a.watchSource(wanted, checks)) })
 	err := inTurn(wanted, a.load, work)
 	stop(err)
