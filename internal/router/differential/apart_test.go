@@ -42,6 +42,11 @@ func testOtherSpellings(t *testing.T, s servers) {
 		SELECT plain COLLATE "default" < min(icu) FROM bought GROUP BY plain COLLATE "default"
 		SELECT string_agg(plain COLLATE "default", '') < min(icu) FROM bought
 		SELECT array_agg(r) = array_agg(r ORDER BY r) FROM (SELECT *, to_json(k), random() + 0 * k AS r FROM bought b ORDER BY random() + 0 * b.k LIMIT 20) x
+		SELECT plain COLLATE "default" FROM bought UNION SELECT icu FROM bought ORDER BY 1 LIMIT 1
+		SELECT icu, 1 FROM bought EXCEPT SELECT plain COLLATE "default", NULL FROM bought UNION ALL (SELECT 'a' COLLATE "C", '2' FROM bought LIMIT 1) ORDER BY 1
+		SELECT nullif(b.buyer, 0) * nullif(b.id % 2, 0), cardinality(array_agg(k)) FROM bought b GROUP BY nullif(buyer, 0) * nullif(id % 2, 0) ORDER BY 1
+		UPDATE bought SET plain = CASE WHEN id % 2 = 0 THEN plain END, placed = CASE WHEN id % 2 = 1 THEN placed END
+		SELECT b.plain || b.placed IS NULL, cardinality(array_agg(k)) FROM bought b GROUP BY plain || placed
 		DELETE FROM bought WHERE id IN (SELECT DISTINCT ON (buyer) b.id FROM bought b ORDER BY b.buyer, b.id)`)...)
 }
 

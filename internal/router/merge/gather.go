@@ -93,10 +93,12 @@ func (g *gatherer) subquery(sub *pg.SelectStmt, branch bool) {
 	if g.changed = g.changed || g.reach == subqueries; branch && g.err == nil {
 		g.err = c.keepUntyped(query, sub)
 	}
+	if branch && g.err == nil {
+		g.err = c.keepBranchCollations(query, sub)
+	}
 }
 
-// asInput compiles a query, if need be with divide, and finds its columns.
-func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []Field) (*step, error)) (*step, []column, error) {
+func (c *compiler) columnsOf(query *pg.SelectStmt) ([]Field, []column, error) {
 	text, err := c.render(query)
 	if err != nil {
 		return nil, nil, err
@@ -106,6 +108,12 @@ func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []F
 		return nil, nil, err
 	}
 	columns, err := c.probe(text, len(fields))
+	return fields, columns, err
+}
+
+// asInput compiles a query, if need be with divide, and finds its columns.
+func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []Field) (*step, error)) (*step, []column, error) {
+	fields, columns, err := c.columnsOf(query)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -294,14 +294,25 @@ func (s *splitter) rewriteNode(m proto.Message) bool {
 		if s.grouped && s.keyless {
 			s.finer = append(s.finer, s.part(single(node)))
 		}
-		if s.grouped { // it is the same in all of a group
-			value = builtin("any_value", value)
+		if s.grouped {
+			value = s.ofFirstRow(value)
 		}
 		node.Node = value.GetNode()
 	default:
 		return true
 	}
 	return false
+}
+
+// ofFirstRow takes a part that is no key. It is the same in all of a group, unless it is in a key's expression that is spelled otherwise.
+// All such parts must then come from one row, and any_value passes over nulls.
+func (s *splitter) ofFirstRow(part *pg.Node) *pg.Node {
+	value := builtin("any_value", part)
+	if !slices.ContainsFunc(s.parts[:s.keys], func(key *pg.Node) bool { return key.GetColumnRef() == nil }) {
+		return value
+	}
+	present := builtin("bool", builtin("any_value", builtin("num_nonnulls", proto.CloneOf(part))))
+	return pg.MakeCaseExprNode(nil, []*pg.Node{pg.MakeCaseWhenNode(present, value, 0)}, 0)
 }
 
 // steps makes the shards' step, and returns the one that takes its rows.

@@ -56,10 +56,15 @@ func (c *compiler) keepUntyped(was, branch *pg.SelectStmt) error {
 	if values == nil {
 		return err
 	}
+	selectFromInput(branch, fields, values)
+	return nil
+}
+
+// selectFromInput replaces a branch's star with values, in terms of its columns' numbers.
+func selectFromInput(branch *pg.SelectStmt, fields []Field, values []*pg.Node) {
 	branch.FromClause = []*pg.Node{subquery(newSelect([]*pg.Node{star()}, branch.GetFromClause()...), "zoneproof_rows", dotted(columnNames(len(fields))...)...)}
 	branch.TargetList = nil
 	for i, field := range fields {
 		branch.TargetList = append(branch.TargetList, pg.MakeResTargetNodeWithNameAndVal(field.Name, values[i], 0))
 	}
-	return nil
 }
