@@ -18,9 +18,10 @@
 | Scrub each table that DDL names | Adding a column would read the whole table under its lock |
 
 **Wrong guesses.** The first query called built-ins that a shard refuses in a statement across shards. Only a test with two shards showed that.
+It also listed only tables that still existed. An independent tester of the fix lost rows by copying a table and dropping it in one transaction.
 
 **Cost.** Such a statement reads its table once more, from the disk. DDL holds its locks meanwhile. `CLUSTER` with no name reads the whole database. This was not timed.
 
-**What stays** is part of [reading a stale page](query-reads-a-stale-page.md): damage between the check and the read, and a move's step.
+**What stays** is part of [reading a stale page](query-reads-a-stale-page.md): damage between the check and the read, a move's step, and a copy that is made outside DDL, through an index or by parallel workers.
 
 **Test.** `TestNothingIsBuiltFromAStalePage`. It replaces an expected failure that ran a ledger with no node, where no check could come before the statement.

@@ -17,19 +17,18 @@ type Source struct {
 	Pages uint32
 }
 
-// ListScans describes the tables that the transaction has locked, for ScannedSources. Its value is empty if there are none.
+// ListScans describes the tables that the transaction has locked, dropped ones too, for ScannedSources. Its value is empty if there are none.
 // The backend will be idle while the node reads those, which is not the client's doing.
 func ListScans(pid int) Call {
 	return Call{Params: [][]byte{fmt.Append(nil, pid)}, SQL: `SELECT (SELECT COALESCE(pg_catalog.json_agg(t)::pg_catalog.text, '') FROM (
-		SELECT c.oid AS relation, c.relfilenode AS file,
-			CASE WHEN zoneproof.own_pg_stat_get_xact_numscans(c.oid) OPERATOR(pg_catalog.>) 0 THEN zoneproof.own_pg_stat_get_xact_blocks_fetched(c.oid) END AS pages,
+		SELECT relation, c.relfilenode AS file,
+			CASE WHEN zoneproof.own_pg_stat_get_xact_numscans(relation) OPERATOR(pg_catalog.>) 0 THEN zoneproof.own_pg_stat_get_xact_blocks_fetched(relation) END AS pages,
 			ARRAY(SELECT i.relfilenode FROM pg_catalog.pg_index JOIN pg_catalog.pg_class i ON i.oid OPERATOR(pg_catalog.=) indexrelid
-				WHERE indrelid OPERATOR(pg_catalog.=) c.oid) AS indexes
-		FROM pg_catalog.pg_class c
-		WHERE c.oid OPERATOR(pg_catalog.=) ANY (ARRAY(SELECT relation FROM pg_catalog.pg_locks
-				WHERE pid OPERATOR(pg_catalog.=) $1::pg_catalog.text::integer AND relation OPERATOR(pg_catalog.>=) '16384'))
-			AND c.relkind OPERATOR(pg_catalog.=) ANY ('{r,m}')
-			AND c.relnamespace OPERATOR(pg_catalog.<>) 'zoneproof'::pg_catalog.regnamespace) t)
+				WHERE indrelid OPERATOR(pg_catalog.=) relation) AS indexes
+		FROM (SELECT DISTINCT relation FROM pg_catalog.pg_locks
+				WHERE pid OPERATOR(pg_catalog.=) $1::pg_catalog.text::integer AND relation OPERATOR(pg_catalog.>=) '16384') locked
+			LEFT JOIN LATERAL (SELECT * FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) relation OFFSET 0) c ON true
+		WHERE c.oid IS NULL OR c.relkind OPERATOR(pg_catalog.=) 'r' AND c.relnamespace OPERATOR(pg_catalog.<>) 'zoneproof'::pg_catalog.regnamespace) t)
 		FROM pg_catalog.set_config('idle_in_transaction_session_timeout', '0', true)`}
 }
 

@@ -51,6 +51,17 @@ func (p parties) aDefinersLockRunsNoCodeAsItsCaller() {
 	require.ErrorContains(p, p.owner.Exec(p.Context(), "BEGIN; SELECT hold_rooms()").Close(), "the role cannot lock these rows")
 }
 
+func (p parties) anUnrelatedDefinerRefusesNoLock() {
+	p.owner.ask(`CREATE FUNCTION fine(int) RETURNS bool IMMUTABLE RETURN true; CREATE FUNCTION unrelated() RETURNS int SECURITY DEFINER RETURN 1;
+		CREATE TABLE halls (id int PRIMARY KEY CHECK (fine(id))); SELECT zoneproof.reference_table('halls');
+		CREATE TABLE gigs (k int, hall int REFERENCES halls); SELECT zoneproof.shard_table('gigs', 'k')`, "INSERT INTO halls VALUES (1)",
+		"GRANT ALL ON halls TO shop; ALTER TABLE halls ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON halls USING (id > 0)")
+	err := p.shop.Exec(p.Context(), "BEGIN; DO $$BEGIN EXECUTE 'SELECT FROM ' || lower('halls') || ' FOR UPDATE'; END$$").Close()
+	p.shop.ask("ROLLBACK")
+	p.owner.ask("DROP TABLE gigs, halls; DROP FUNCTION fine, unrelated")
+	knownbug.Expect(p, "unrelated-definer-refuses-a-lock", err, "the role cannot lock these rows")
+}
+
 func (p parties) aKeyThatMeetsCodeLeavesOtherCopiesToTheClient() {
 	p.owner.ask(`CREATE FUNCTION even(int) RETURNS bool IMMUTABLE RETURN $1 % 2 = 0; CREATE TABLE pairs (id int PRIMARY KEY CHECK (even(id)));
 		CREATE TABLE memos (id int CHECK (even(id)), author name CHECK (author = current_user)); SELECT zoneproof.reference_table('memos'); GRANT ALL ON pairs, memos TO shop`)

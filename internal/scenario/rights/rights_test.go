@@ -71,6 +71,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("beyond a cascade", parties.aCascadeLeadsOnAsTheOwner)
 	run("with a definer", parties.aDefinersWriteIsNotCheckedAsItsCaller)
 	run("with a lock in a definer", parties.aDefinersLockRunsNoCodeAsItsCaller)
+	run("with an unrelated definer", parties.anUnrelatedDefinerRefusesNoLock)
 	run("with a key that meets code", parties.aKeyThatMeetsCodeLeavesOtherCopiesToTheClient)
 	run("an owner with no USAGE", parties.anOwnerNeedsNoUsageWithoutCode)
 	run("sharding fires no foreign key", parties.shardingFiresNoForeignKey)
