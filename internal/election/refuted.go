@@ -38,5 +38,5 @@ func (m *Machine) whyRefuted(names [Seats]string) string {
 			return why + "its seats are finding which has the most WAL"
 		}
 	}
-	return why + "put the current ones back and empty every other, since it has followed the old ones; or accept that loss with zoneproof vouch " + advice
+	return why + "put the current ones back and set aside any other that has run beside the old ones; or accept that loss with zoneproof vouch " + advice
 }

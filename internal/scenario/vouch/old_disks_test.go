@@ -126,7 +126,7 @@ func TestCurrentDisksThatArePutBackWin(t *testing.T) {
 	c.LoseMark(c.RollBack(two...)...)
 	c.Start(seatsOfShard0...)
 	c.awaitRefuted()
-	c.awaitWhy("put the current ones back and empty every other")
+	c.awaitWhy("put the current ones back and set aside any other")
 
 	c.LoseMark(c.Kill(seatsOfShard0...)...)
 	c.Wipe(third)
