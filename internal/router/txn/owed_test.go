@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -138,4 +140,24 @@ func TestAPartThatFailedInAStepThatItOwedNeverOpensAgain(t *testing.T) {
 	assert.ErrorIs(t, co.AwaitCatalog(stale), ErrSchemaChanged)
 	write(t, co, 1, "c")
 	assert.Error(t, co.Flush())
+}
+
+func TestAnUndoGoesPastAnInnerTryThatFailed(t *testing.T) {
+	co, c := onScript(t)
+	run := func(sql string) error {
+		write(t, co, 1, sql)
+		return co.Flush()
+	}
+	require.NoError(t, co.Tentatively(func(undo func() error) error {
+		require.NoError(t, run("a"))
+		require.Error(t, co.Tentatively(func(func() error) error {
+			require.NoError(t, run("b"))
+			return ErrSchemaChanged
+		}))
+		return undo()
+	}))
+	names := regexp.MustCompile(`SAVEPOINT "[^"]*"`).FindAllString(strings.Join(c.log, " "), -1)
+	require.Len(t, names, 3)
+	assert.Equal(t, names[0], names[2], "it rolls back to the outer one")
+	assert.NotEqual(t, names[1], names[2], "which the inner one must not hide")
 }

@@ -3,6 +3,7 @@ package txn
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"zoneproof/internal/catalog"
@@ -42,7 +43,8 @@ func (co *Coordinator) savepoint(name string) error {
 // Tentatively runs part of one statement under a savepoint, to which undo returns. No pipeline may be pending.
 func (co *Coordinator) Tentatively(work func(undo func() error) error) error {
 	tx, i := &co.Tx, len(co.Tx.savepoints)
-	if err := co.pushSavepoint("zoneproof tentative"); err != nil {
+	// Shards find a savepoint by its name, and may still have an inner one that has failed.
+	if err := co.pushSavepoint("zoneproof tentative " + strconv.Itoa(i)); err != nil {
 		return err
 	}
 	if err := work(func() error { return co.rollBackToNth(i) }); err != nil {
