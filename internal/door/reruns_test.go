@@ -3,7 +3,6 @@ package door_test
 import (
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 
 	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func awaitLockWait(t *testing.T, watcher client, pattern string) {
@@ -139,9 +137,11 @@ func testFirstProcessID(t *testing.T, r *rig) {
 	require.Eventually(t, func() bool { // until the first router has ended its side
 		return admin.value(fmt.Sprintf("SELECT count(*) FROM pg_stat_activity WHERE pid = %d AND query IS DISTINCT FROM 'SELECT 1'", session.PID())) == "0"
 	}, time.Minute, 10*time.Millisecond)
-	var missed error
-	if answer := admin.ask(signal); !strings.Contains(answer, " t SELECT 1") {
-		missed = fmt.Errorf("the signal was answered with %s", answer)
-	}
-	knownbug.Expect(t, "moved-session-loses-its-process-id", missed, " f SELECT 1")
+	assert.Contains(t, session.ask(signal), "57014", "its own signal")
+	session.send(simple("SELECT pg_sleep(600)"))
+	require.Eventually(t, func() bool {
+		return admin.value("SELECT count(*) FROM pg_stat_activity WHERE query = 'SELECT pg_sleep(600)' AND wait_event = 'PgSleep'") == "1"
+	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, "t", admin.value(signal))
+	assert.Contains(t, session.answer(), "57014")
 }

@@ -2,6 +2,7 @@ package door
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -349,6 +350,7 @@ func (s *session) enter() {
 			takeover.Waited = max(time.Since(s.asked), 1)
 		}
 		open.Ticket, opening = s.ticket, s.bookmark.appendTakeover(slices.Clone(opening), takeover)
+		_, _ = binary.Decode([]byte(s.cancelKey), binary.BigEndian, &open.FirstPID) // with no key there is none
 	}
 	s.lane = lane{trunk: t, id: id, opening: opening, start: uint64(len(opening))}
 	if !s.asked.IsZero() {

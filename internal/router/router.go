@@ -15,6 +15,7 @@ import (
 	"zoneproof/internal/observe"
 	"zoneproof/internal/router/activity"
 	"zoneproof/internal/router/admin"
+	"zoneproof/internal/router/commontime"
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/frontend"
 	"zoneproof/internal/router/mover"
@@ -56,15 +57,18 @@ func Run(ctx context.Context, p *config.Process) error {
 	}
 	defer link.CloseWith(listening, nonces)()
 
+	common := commontime.New(nodes)
+	links.Go(func() { common.Run(linksCtx) })
+
 	// Clients read the cause in their errors.
 	clientsCtx, stop := context.WithCancelCause(linksCtx)
 	defer context.AfterFunc(ctx, func() { stop(errStopping) })()
 	clients := frontend.Config{
 		Identity: p.Identity, Cluster: nodes, Index: p.Index, Ready: readiness.ready, FrontDoors: p.FrontDoors, Counts: &metrics.clients, Log: p.Log,
-		Doors: &frontend.DoorConfig{Cluster: nodes, Fading: nodes.Fading, Hears: nodes.Hears, Replaced: listening.Done()},
+		Doors: &frontend.DoorConfig{Cluster: nodes, Now: common.Now, Fading: nodes.Fading, Hears: nodes.Hears, Replaced: listening.Done()},
 	}
 	desk := question.Desk{}
-	admin.AnswerClock(desk)
+	commontime.Answer(desk)
 	top.Answer(desk, func() int { return len(nodes.Topology().Shards) }, nodes.Waits)
 	sessions := new(activity.Registry)
 	sessions.Answer(desk, nodes.Catalog)

@@ -1,11 +1,14 @@
-# Sessions can't leave a router whose clock is an hour behind (open)
+# Sessions couldn't leave a router whose clock was an hour behind
 
 **Found by** a developer, while fixing related bugs of the door.
 
-**How it showed.** In a unit test only. The tickets of such a router have expired for all the others, so its sessions are closed when they should move. They get 57P03 or 08007, so no outcome is false.
+**How it showed.** In a unit test only. The tickets of such a router had expired for all the others, so its sessions were closed when they should have moved. A router that was an hour ahead likewise took none over.
 
-**Cause.** A ticket's end is set by one wall clock and judged by another.
+**Cause.** A ticket's end was set by one wall clock and judged by another.
 
-**Not fixed.** No fix was tried. A door's word for a ticket's age can't be trusted, and a longer life would weaken what a stolen key is promised not to do. The door could have each linked router countersign its tickets, after asking the issuer.
+**Fix.** Routers date and judge tickets by the median of the first nine routers' clocks (`router/commontime`). A router that has a door asks for those once a minute, and counts on by its monotonic clock.
+A silent router counts as agreeing, so only a majority can move that time. If it jumps, tickets are renewed at once. Their format and their life are the same.
 
-**Test.** `TestATicketOfARouterWhoseClockIsBehindIsGoodElsewhere`, which is expected to fail.
+A router of release 0.3.0 tells its time, but goes by its own.
+
+**Test.** `TestOnlyAMajorityMovesTheClock`. It replaces a test that gave two offices different times, which routers no longer do. No test runs a router under a wrong clock.

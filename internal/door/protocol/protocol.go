@@ -67,6 +67,8 @@ type Open struct {
 	Secured bool `cbor:",omitempty"`
 	// Ticket takes the place of a password, for a session that has logged in before.
 	Ticket []byte `cbor:",omitempty"`
+	// FirstPID is the process ID that such a session's client got at its login.
+	FirstPID uint32 `cbor:",omitempty"`
 }
 
 // Welcome follows a login, and comes again whenever the ticket is renewed.

@@ -25,8 +25,10 @@ var states = map[byte]string{'I': idle, 'T': "idle in transaction", 'E': "idle i
 // Session is one client's. Only its own goroutine calls its methods, which a nil Session ignores.
 type Session struct {
 	// PID is the one in the client's cancel key.
-	PID   uint32
-	Login catalog.Role
+	PID uint32
+	// FirstPID is the one that it had at its login, if a door has moved it since. Any client can be a door, and give a false one.
+	FirstPID uint32
+	Login    catalog.Role
 	// Address is the client's, and Server the router's end of its connection.
 	Address, Server netip.AddrPort
 	// Cancel and Terminate may be called at any time, from any goroutine, and must not block.
@@ -81,6 +83,8 @@ type Row struct {
 	Role        string `json:"usename"`
 	Application string `json:"application_name"`
 	Query       string `json:"query"`
+	// FirstPID is that of the Session, and no column.
+	FirstPID uint32 `json:"first_pid,omitzero"`
 	Private
 }
 
@@ -106,7 +110,7 @@ const Hidden = "<insufficient privilege>"
 func (s *Session) row(role string, viewer Viewer) Row {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	row := Row{PID: s.PID, Role: role, Application: s.application, Query: Hidden}
+	row := Row{PID: s.PID, FirstPID: s.FirstPID, Role: role, Application: s.application, Query: Hidden}
 	if !viewer.Commands(role) {
 		return row
 	}
@@ -118,6 +122,22 @@ func (s *Session) row(role string, viewer Viewer) Row {
 		row.Changed, row.WaitEventType, row.WaitEvent = s.waited, "Client", "ClientRead"
 	}
 	return row
+}
+
+// ByPID returns the session that each process ID names. A first one counts only if no other
+// session has it too, first or now, so a false one takes no signal from a listed session.
+func ByPID(rows []Row) map[uint32]*Row {
+	named, claims := map[uint32]*Row{}, map[uint32]int{}
+	for i := range rows {
+		named[rows[i].PID] = &rows[i]
+		claims[rows[i].FirstPID]++
+	}
+	for i := range rows {
+		if first := rows[i].FirstPID; first != 0 && claims[first] == 1 && named[first] == nil {
+			named[first] = &rows[i]
+		}
+	}
+	return named
 }
 
 // Viewer is the role that asks.

@@ -6,16 +6,9 @@ import (
 	"time"
 
 	"zoneproof/internal/clocks"
-	"zoneproof/internal/router/question"
+	"zoneproof/internal/router/commontime"
 	"zoneproof/internal/topology"
 )
-
-const clockTopic question.Topic[struct{}, time.Time] = "clock"
-
-// AnswerClock has a router tell others its time.
-func AnswerClock(desk question.Desk) {
-	clockTopic.Handle(desk, func(context.Context, struct{}) time.Time { return time.Now() })
-}
 
 // clockSurvey gathers the offsets of other processes' clocks, by name.
 type clockSurvey struct {
@@ -41,7 +34,7 @@ func (c *clockSurvey) askRouters(ctx context.Context, f Fleet) {
 	for router := range f.Topology().Routers {
 		asking.Go(func() {
 			asked := time.Now()
-			if read, err := clockTopic.Ask(ctx, f, router, struct{}{}); err == nil {
+			if read, err := commontime.Topic.Ask(ctx, f, router, struct{}{}); err == nil {
 				c.note(topology.RouterName(router), *read, asked)
 			}
 		})

@@ -42,6 +42,8 @@ type Config struct {
 	Identity *creds.Identity
 	Cluster  Cluster
 	Status   func() protocol.Status
+	// Now dates tickets, and must agree with that of the other routers.
+	Now func() time.Time
 }
 
 // Doors are those that have a link to this router.
@@ -74,17 +76,17 @@ func New(config Config) *Doors {
 
 // Run keeps the doors informed until ctx ends.
 func (ds *Doors) Run(ctx context.Context) {
-	for renewed := time.Now(); chans.Await(ctx, ds.linked); {
+	for renewed := ds.Now(); chans.Await(ctx, ds.linked); {
 		for linked := true; linked && chans.Sleep(ctx, statusInterval); {
 			ds.mu.Lock()
 			ds.inform()
 			ds.listen()
 			doors := slices.Collect(maps.Keys(ds.doors))
 			ds.mu.Unlock()
-			if linked = len(doors) > 0; time.Since(renewed) < ticket.Renewal {
+			if linked = len(doors) > 0; ds.Now().Sub(renewed).Abs() < ticket.Renewal { // that time may jump either way
 				continue
 			}
-			renewed = time.Now()
+			renewed = ds.Now()
 			for _, d := range doors {
 				for _, l := range d.allLanes() {
 					l.renewTicket()

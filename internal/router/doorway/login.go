@@ -3,7 +3,6 @@ package doorway
 import (
 	"crypto/x509"
 	"net/netip"
-	"time"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/door/protocol"
@@ -25,9 +24,12 @@ func (l *Lane) Certificate() *x509.Certificate {
 // TakesOver reports whether the session has logged in before.
 func (l *Lane) TakesOver() bool { return l.open.Ticket != nil }
 
+// FirstPID is the process ID that such a session got at its login, by the door's word alone.
+func (l *Lane) FirstPID() uint32 { return l.open.FirstPID }
+
 // Redeem returns the role of such a session.
 func (l *Lane) Redeem(known *catalog.Catalog) (catalog.Role, error) {
-	return l.door.doors.tickets.Redeem(l.door.name, l.open.Ticket, known, time.Now())
+	return l.door.doors.tickets.Redeem(l.door.name, l.open.Ticket, known, l.door.doors.Now())
 }
 
 // Welcome follows a login. It gives the door a ticket, and the key by which a client would have cancel called.
@@ -48,7 +50,7 @@ func (l *Lane) renewTicket() {
 }
 
 func (l *Lane) sendTicket(cancelKey []byte) {
-	issued, err := l.door.doors.tickets.Issue(l.door.name, l.role, time.Now())
+	issued, err := l.door.doors.tickets.Issue(l.door.name, l.role, l.door.doors.Now())
 	if err != nil {
 		l.door.conn.Fail(err)
 	}

@@ -28,6 +28,8 @@ var errDoor = errors.New("it was a door's link")
 // DoorConfig is what a router needs to serve doors.
 type DoorConfig struct {
 	Cluster doorway.Cluster
+	// Now is that of a [doorway.Config].
+	Now func() time.Time
 	// Fading reports whether the other zones have gone quiet.
 	Fading func() bool
 	// Hears names those that have just been heard.
@@ -41,7 +43,7 @@ func (s *server) openDoors(ctx, accepting context.Context) {
 	if s.Doors == nil {
 		return
 	}
-	s.doors = doorway.New(doorway.Config{Identity: s.Identity, Cluster: s.Doors.Cluster, Status: func() protocol.Status {
+	s.doors = doorway.New(doorway.Config{Identity: s.Identity, Cluster: s.Doors.Cluster, Now: s.Doors.Now, Status: func() protocol.Status {
 		return protocol.Status{Fitness: s.fitness(ctx), Busy: cpu.Pressure() >= 1, Hears: s.Doors.Hears()}
 	}})
 	go s.doors.Run(accepting)

@@ -31,6 +31,9 @@ func (s *session) enlist(registry *activity.Registry, client *frontend.Client) (
 		Cancel:    func() { s.Interrupt.CancelFor(pgmsg.ErrCanceled) },
 		Terminate: func() { line.End(errTerminated) },
 	}
+	if client.Lane != nil {
+		row.FirstPID = client.Lane.FirstPID()
+	}
 	s.Enlist(row, line)
 	client.OnCancel(row.Cancel)
 	return registry.Add(row)

@@ -43,6 +43,8 @@ type Asker struct {
 	Out     *pgmsg.Output
 
 	sessions []activity.Row
+	// named has those that the statement may signal.
+	named map[uint32]*activity.Row
 }
 
 // Gather returns a source as JSON.
@@ -88,6 +90,9 @@ func (a *Asker) Act(ctx context.Context, notice string) {
 	var action string
 	var pid uint32
 	_, _ = fmt.Sscan(notice, &action, &pid) // anything else is no action
+	if row := a.named[pid]; row != nil {
+		pid = row.PID
+	}
 	switch {
 	case action == "reset" && a.Viewer.Operator:
 		_, silent := fromSeats(ctx, a.Fleet, wire.ResetStatements)
@@ -154,9 +159,15 @@ func (a *Asker) activity(ctx context.Context) []activity.Row {
 
 func (a *Asker) standings(ctx context.Context) map[uint32]string {
 	standings := map[uint32]string{}
-	for _, row := range a.listSessions(ctx) {
-		if standings[row.PID] = "denied"; a.Viewer.Commands(row.Role) {
-			standings[row.PID] = "allowed"
+	a.named = activity.ByPID(a.listSessions(ctx))
+	for pid, row := range a.named {
+		switch {
+		case row.PID == a.PID:
+			standings[pid] = "own"
+		case a.Viewer.Commands(row.Role):
+			standings[pid] = "allowed"
+		default:
+			standings[pid] = "denied"
 		}
 	}
 	standings[a.PID] = "own"

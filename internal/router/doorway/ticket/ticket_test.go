@@ -10,23 +10,12 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/creds"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func officeOf(t *testing.T, authority *creds.Identity, name string) *Office {
 	identity, err := authority.Issue(name)
 	require.NoError(t, err)
 	return NewOffice(identity)
-}
-
-func TestATicketOfARouterWhoseClockIsBehindIsGoodElsewhere(t *testing.T) {
-	authority, err := creds.NewAuthority("ours")
-	require.NoError(t, err)
-	role := catalog.Role{Name: "app"}
-	ticket, err := officeOf(t, authority, "router:0").Issue(Door{1}, role, time.Now().Add(-2*time.Hour))
-	require.NoError(t, err)
-	_, err = officeOf(t, authority, "router:1").Redeem(Door{1}, ticket, &catalog.Catalog{Roles: []catalog.Role{role}}, time.Now())
-	knownbug.Expect(t, "ticket-of-a-router-whose-clock-is-behind", err, "its ticket has expired")
 }
 
 func TestWhatEndsATicket(t *testing.T) {
