@@ -1,12 +1,17 @@
-# An insert waits for a duplicate that is only locked
+# An insert waited for a duplicate that was only locked (partly open)
 
-**How it showed.** A locks a row `FOR UPDATE`. B inserts that row's unique key on another shard, and waits, where PostgreSQL answers at once. If A then stores that key on B's shard, one of them gets 40P01.
+**How it showed.** A locks a row `FOR UPDATE`. B inserted that row's unique key on another shard, and waited, where PostgreSQL answers at once. If A then stored that key on B's shard, one of them got 40P01.
 
-**Cause.** The probe must wait for a transaction that has deleted the row or changed its key. It does so with `FOR SHARE`, which waits for a mere lock too. B has stored its own row by then, and A waits for that.
+**Cause.** The probe must wait for a transaction that has deleted the row or changed its key. It did so with `FOR SHARE`, which waits for a mere lock too. B has stored its own row by then, and A waits for that.
 
-**Why it is open.** No lock of a row conflicts with a delete but not with `FOR UPDATE`. A write that frees a key would have to reserve it, which adds work to every `DELETE`.
-And if A had indeed deleted the row, B would still have to undo its whole statement before it waited, and then run it again.
+**Fix.** No lock of a row conflicts with a delete but not with `FOR UPDATE`. So the probe first reads the row's header, with PostgreSQL's library `pageinspect`, under the snapshot that found the row.
+If that shows that nobody has updated or deleted it, it is a duplicate at once. In any other case the probe locks it, as before.
 
-**Meanwhile.** Nothing is applied, and a retry works.
+**Not taken.** `pgrowlocks` tells the same, but reads the whole table. Having each write reserve the keys that it frees would add work to every `DELETE`.
 
-**Test.** `TestSpanningConstraints/locked_rival` is expected to fail.
+**What stays open.** If A has deleted or updated the row, B rightly waits. If A then stores the key on B's shard, one still gets 40P01, with nothing applied. B would have to undo its statement before it waited, and run it again.
+That takes a savepoint for every insert, and would repeat its triggers and draws. It was not tried.
+
+**Cost.** Nodes need `pageinspect`, which comes in the same package as `pgrowlocks`.
+
+**Test.** `TestSpanningConstraints/locked_rival`. Its case `that is deleted and stored anew` is expected to fail.

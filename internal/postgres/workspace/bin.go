@@ -88,7 +88,7 @@ func checkLibraries(bin string) error {
 		if _, err := os.Stat(filepath.Join(folder, "plpgsql.so")); err != nil {
 			continue
 		}
-		for _, library := range []string{"pg_stat_statements.so", "pgrowlocks.so"} {
+		for _, library := range []string{"pg_stat_statements.so", "pgrowlocks.so", "pageinspect.so"} {
 			if _, err := os.Stat(filepath.Join(folder, library)); err != nil {
 				return fmt.Errorf("the PostgreSQL in %s lacks a library: %w; install its contrib package", bin, err)
 			}

@@ -19,7 +19,7 @@ func TestFindBinNamesAMissingLibrary(t *testing.T) {
 	require.NoError(t, os.Symlink(filepath.Join(pgtest.Bin(t), "postgres"), filepath.Join(bin, "postgres")))
 	require.NoError(t, os.WriteFile(filepath.Join(lib, "plpgsql.so"), nil, 0o644))
 	t.Setenv("ZONEPROOF_PG_BIN", bin)
-	for _, library := range []string{"pg_stat_statements.so", "pgrowlocks.so"} {
+	for _, library := range []string{"pg_stat_statements.so", "pgrowlocks.so", "pageinspect.so"} {
 		_, err := workspace.FindBin()
 		require.ErrorContains(t, err, library)
 		require.NoError(t, os.WriteFile(filepath.Join(lib, library), nil, 0o644))

@@ -40,20 +40,41 @@ func testRivalThatLeaves(t *testing.T, s servers) {
 	}
 }
 
-// The insert has stored its row by the time that it waits for the rival's lock.
+// As in PostgreSQL, an insert waits for a duplicate that is being changed, and not for one that is only locked.
 func testLockedRival(t *testing.T, s servers) {
 	const schema = "locked_rival"
 	holder, inserter, watcher := s.patientSession(t, schema), s.patientSession(t, schema), s.patientSession(t, schema)
 	keys := threeKeys(holder)
 	holder.must("CREATE SCHEMA locked_rival; CREATE TABLE sold (id int PRIMARY KEY, k int); SELECT zoneproof.shard_table('sold', 'k')")
 	holder.must(keys.Replace("INSERT INTO sold VALUES (1, KA)"))
-	holder.must("BEGIN; SELECT FROM sold WHERE id = 1 FOR UPDATE")
-	insert, inserted := keys.Replace("INSERT INTO sold VALUES (1, KB) ON CONFLICT DO NOTHING"), make(chan error, 1)
-	go func() { inserted <- inserter.conn.Exec(t.Context(), insert).Close() }()
-	require.Eventually(t, func() bool {
-		return len(inserted) > 0 || len(watcher.must("SELECT 1 FROM pg_locks, zoneproof.shards() WHERE NOT granted AND locktype = 'transactionid'")) > 0
-	}, time.Minute, 10*time.Millisecond)
-	err := holder.conn.Exec(t.Context(), insert).Close()
-	holder.must("ROLLBACK")
-	knownbug.Expect(t, "insert-waits-for-a-locked-rival", errors.Join(err, <-inserted), "40P01")
+	insert := keys.Replace("INSERT INTO sold VALUES (1, KB)")
+	inserter.must("SET lock_timeout = '20s'")
+	for _, hold := range []string{
+		"SELECT FROM sold FOR UPDATE", "SELECT FROM sold FOR NO KEY UPDATE", "SELECT FROM sold FOR KEY SHARE; SAVEPOINT s; SELECT FROM sold FOR UPDATE",
+	} {
+		holder.must("BEGIN; " + hold)
+		require.Equal(t, "23505", inserter.do(request{sql: insert}).Code, hold)
+		inserter.must(insert + " ON CONFLICT DO NOTHING")
+		holder.must("ROLLBACK")
+	}
+	inserter.must("RESET lock_timeout")
+	for _, change := range []string{"DELETE FROM sold", "UPDATE sold SET id = 2", "SELECT FROM sold FOR UPDATE; SAVEPOINT s; DELETE FROM sold"} {
+		for end, want := range map[string]string{"ROLLBACK": "23505", "COMMIT": ""} {
+			holder.must("BEGIN; " + change)
+			inserted := inserter.waiting(watcher, insert)
+			holder.must(end)
+			assert.Equal(t, want, <-inserted, change)
+			holder.must(keys.Replace("DELETE FROM sold; INSERT INTO sold VALUES (1, KA)"))
+		}
+	}
+	t.Run("that is deleted and stored anew", func(t *testing.T) {
+		holder.must("BEGIN; DELETE FROM sold")
+		inserted := inserter.waiting(watcher, insert+" ON CONFLICT DO NOTHING")
+		err := holder.conn.Exec(t.Context(), insert).Close()
+		holder.must("ROLLBACK")
+		if code := <-inserted; code != "" {
+			err = errors.New(code)
+		}
+		knownbug.Expect(t, "insert-waits-for-a-locked-rival", err, "40P01")
+	})
 }

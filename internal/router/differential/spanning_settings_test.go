@@ -97,9 +97,6 @@ func testLateChecksOfOtherRows(t *testing.T, s servers) {
 	w.must(threeKeys(w.cluster).Replace("INSERT INTO tickets VALUES (KA, 1); INSERT INTO seats VALUES (KA, 1), (KB, 1)"))
 	w.must("ALTER TABLE tickets ADD FOREIGN KEY (sale) REFERENCES orders DEFERRABLE INITIALLY DEFERRED NOT VALID")
 	w.must("CREATE OR REPLACE FUNCTION counts(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END'")
-	t.Run("old orphan", func(t *testing.T) {
-		w.expectDifference(t, "deferred-check-blames-an-old-orphan", "INSERT INTO tickets VALUES (KB, 1); DELETE FROM tickets WHERE k = KB", `"23503" in place of ""`)
-	})
 	t.Run("rebuilt index", func(t *testing.T) {
 		w.expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX once", `"" in place of "23505"`)
 	})

@@ -23,7 +23,7 @@ func TestSpanningConstraints(t *testing.T) {
 		"unique definitions": testUniqueDefinitions, "unique races": testUniqueRaces,
 		"foreign keys": testSpanningKeys, "actions": testSpanningActions, "deferred keys": testDeferredSpanningKeys,
 		"key definitions": testSpanningKeyDefinitions, "key races": testSpanningKeyRaces, "generated": testGeneratedSpanning,
-		"rival that leaves": testRivalThatLeaves, "locked rival": testLockedRival,
+		"rival that leaves": testRivalThatLeaves, "locked rival": testLockedRival, "old orphans": testOldOrphans, "explained conflicts": testExplainedConflicts,
 		"encodings": testKeysUnderAnotherEncoding, "unnamed operators": testConditionsWithUnnamedOperators,
 		"names of constraints": testNamesInSetConstraints, "passed keys": testKeysPassedUnderPartialIndexes, "other rows": testLateChecksOfOtherRows,
 	})

@@ -157,6 +157,9 @@ func (o Obligations) WriteEntries(shard int, entries []wire.Entry) error {
 	return co.Tx.entries.Secure(co.Interrupt.Ctx, co.Interrupt.life, co.fleet, shard, entries, ticket)
 }
 
+// Written returns the shards on which the transaction may have written.
+func (o Obligations) Written() []int { return indexReader(o).Written() }
+
 // FindShards asks primaries which shards may have some values.
 func (o Obligations) FindShards(values []wire.Value) ([]int, error) {
 	defer o.co.watchWait(nil)()

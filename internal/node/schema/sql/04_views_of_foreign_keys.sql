@@ -137,7 +137,7 @@ CREATE OR REPLACE FUNCTION zoneproof.describe_foreign_key(id integer) RETURNS js
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     RETURN (SELECT jsonb_build_object('Name', conname, 'Child', zoneproof.describe_side(conrelid, conkey), 'Parent', zoneproof.describe_side(confrelid, confkey),
-        'OnDelete', confdeltype, 'OnUpdate', confupdtype, 'Deferrable', condeferrable, 'Deferred', condeferred,
+        'OnDelete', confdeltype, 'OnUpdate', confupdtype, 'Deferrable', condeferrable, 'Deferred', condeferred, 'NotValid', NOT convalidated,
         'ShowsWhoActs', zoneproof.shows_who_acts(c), 'Reaches', zoneproof.reached_by_actions(conrelid),
         'Cleared', zoneproof.describe_side(conrelid, coalesce(confdelsetcols, conkey)) -> 'Columns')
         FROM pg_constraint c WHERE oid = zoneproof.spanning_constraint(id));

@@ -120,8 +120,10 @@ CREATE OR REPLACE FUNCTION zoneproof.find_rivals(id integer, keys jsonb, manner 
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     u constant record := zoneproof.unique_facts(id);
-    query constant text := format('SELECT pg_catalog.concat_ws('', '', %s) FROM ONLY %s WHERE %s AND %s %s', u.names, u.relation, u.condition, u.match,
-        CASE WHEN has_any_column_privilege(u.relation, 'UPDATE') THEN CASE manner WHEN 'wait' THEN 'FOR SHARE' WHEN 'try' THEN 'FOR SHARE NOWAIT' END END);
+    locks constant text := CASE WHEN has_any_column_privilege(u.relation, 'UPDATE') THEN CASE manner WHEN 'wait' THEN 'FOR SHARE' WHEN 'try' THEN 'FOR SHARE NOWAIT' END END;
+    query constant text := format('SELECT pg_catalog.concat_ws('', '', %s), %s FROM ONLY %s WHERE %s AND %s ', u.names,
+        CASE WHEN locks IS NULL THEN 'true' ELSE 'xmax OPERATOR(pg_catalog.=) 0 OR zoneproof.is_unchanged(tableoid, ctid)' END, u.relation, u.condition, u.match);
+    settled boolean;
 BEGIN
     IF zoneproof.has_strangers_code(u.relation) AND zoneproof.client_reads_all(u.relation) THEN
         RETURN QUERY SELECT r.* FROM zoneproof.continue_as_owner('find_rivals', ARRAY[id::text, keys::text, manner]) AS line, json_to_record(line::json) AS r (key text, detail text);
@@ -133,7 +135,10 @@ BEGIN
     END IF;
     PERFORM zoneproof.take_path(u.path);
     FOR key IN SELECT pg_catalog.jsonb_array_elements_text(keys) LOOP
-        EXECUTE query INTO detail USING key::jsonb;
+        EXECUTE query INTO detail, settled USING key::jsonb;
+        IF NOT settled THEN
+            EXECUTE pg_catalog.concat(query, locks) INTO detail, settled USING key::jsonb;
+        END IF;
         CONTINUE WHEN detail IS NULL;
         detail := pg_catalog.format('Key (%s)=(%s)', u.names, detail);
         RETURN NEXT;

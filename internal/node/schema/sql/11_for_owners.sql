@@ -45,6 +45,8 @@ BEGIN
         WHEN deletes THEN format('DELETE FROM ONLY %s WHERE %s RETURNING NULL', relation, condition)
         WHEN action IS NOT NULL THEN format('UPDATE ONLY %s SET %s WHERE %s RETURNING NULL', relation, following, condition)
         WHEN job = 'list children' THEN format('SELECT DISTINCT %s FROM ONLY %s WHERE ROW(%s) IS NOT NULL', key, relation, names)
+        WHEN job = 'find recent children' THEN format('SELECT %s FROM ONLY %s WHERE %s AND %s', key, relation, condition,
+            '(xmin::pg_catalog.text::bigint OPERATOR(pg_catalog.-) zoneproof.own_pg_current_xact_id_if_assigned()::pg_catalog.text::bigint)::bit(32)::integer OPERATOR(pg_catalog.>=) 0')
         ELSE format('SELECT %s FROM ONLY %s WHERE %s %s', key, relation, condition, CASE WHEN job LIKE 'lock %' THEN 'FOR KEY SHARE' END) END;
 END $$;
 

@@ -100,6 +100,9 @@ func (in *insertion) try(undo func() error) (again bool, _ error) {
 	stored := r.of(wire.StoredKey)
 	found, err := contest(in.Env, in.plan, stored)
 	if err != nil || len(found) == 0 {
+		if in.plan.Explain.Analyze {
+			in.recount(r.of(wire.ProposedKey))
+		}
 		in.rest = r.without(wire.StoredKey, wire.ProposedKey)
 		return false, err
 	}

@@ -44,7 +44,9 @@ func (d *deferred) all() map[uint32]doubts {
 		if doubted[d.id] == nil {
 			doubted[d.id] = doubts{}
 		}
-		maps.Copy(doubted[d.id], d.keys)
+		for key, one := range d.keys {
+			doubted[d.id].add(key, one)
+		}
 	}
 	return doubted
 }
@@ -65,7 +67,7 @@ func (d *deferred) Check(commits bool) error {
 		if later {
 			err = deferChecks(s, id, doubted[id])
 		} else if err == nil {
-			err = f.verify(s, doubted[id])
+			err = f.verifyDeferred(s, doubted[id])
 		}
 		if err != nil {
 			s.Co.Obligations().Defer(d)
@@ -73,4 +75,45 @@ func (d *deferred) Check(commits bool) error {
 		}
 	}
 	return nil
+}
+
+// verifyDeferred is verify, but blames no old orphan for a row that has had its key, and has since lost it.
+func (f *foreignKey) verifyDeferred(s *executor.Env, keys doubts) error {
+	orphans, err := f.lockParents(s, keys)
+	if err != nil {
+		return err
+	}
+	if f.NotValid {
+		stored, err := f.Child.recentlyStored(s, orphans)
+		if err != nil {
+			return err
+		}
+		orphans = slices.DeleteFunc(orphans, func(key string) bool { return !keys[key].everRemoved && !stored[key] })
+		for _, key := range orphans {
+			if !stored[key] { // only its parent's removal is to blame
+				keys.add(key, doubt{removed: true})
+			}
+		}
+	}
+	return f.requireUnreferred(s, keys, orphans)
+}
+
+// isRecent stands for age(xmin) <= 0, which shards refuse to a client's role.
+const isRecent = "(xmin::pg_catalog.text::bigint OPERATOR(pg_catalog.-) zoneproof.own_pg_current_xact_id_if_assigned()::pg_catalog.text::bigint)::bit(32)::integer OPERATOR(pg_catalog.>=) 0"
+
+// recentlyStored returns those of some keys that a row has which is no older than the transaction, as all its own are.
+func (t *side) recentlyStored(s *executor.Env, keys []string) (map[string]bool, error) {
+	stored := map[string]bool{}
+	for some := range slices.Chunk(keys, keysAtOnce) {
+		if err := t.require(t.Open); err != nil {
+			return nil, err
+		}
+		q := t.asOwner(t.where(t.selection(), some, " AND "+isRecent), "read_keys", "find recent "+t.rows)
+		for _, shard := range executor.Where(s.Co.Obligations().Written(), func(shard int) bool { return t.Sharded || shard == 0 }) {
+			if err := searchOn(s, shard, q, func(key string) { stored[key] = true }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return stored, nil
 }

@@ -31,6 +31,8 @@ type foreignKey struct {
 	Child, Parent        side
 	OnDelete, OnUpdate   action
 	Deferrable, Deferred bool
+	// NotValid says that rows which are older than the foreign key may lack their parents.
+	NotValid bool
 	// Cleared are the columns that a delete sets to NULL or to their defaults.
 	Cleared []column
 	// ShowsWhoActs says that code could tell a router's action from PostgreSQL's. Reaches names the tables that one may change.
@@ -69,6 +71,13 @@ type doubt struct {
 	// shard is where a row has got the key, or where the parent has lost it if removed is set.
 	shard   int
 	removed bool
+	// everRemoved also covers the doubts of the same key that this one has replaced.
+	everRemoved bool
+}
+
+func (keys doubts) add(key string, d doubt) {
+	d.everRemoved = d.everRemoved || d.removed || keys[key].everRemoved
+	keys[key] = d
 }
 
 // verify fails if one of them does dangle. It locks the parents that it finds.
@@ -77,6 +86,11 @@ func (f *foreignKey) verify(s *executor.Env, keys doubts) error {
 	if err != nil {
 		return err
 	}
+	return f.requireUnreferred(s, keys, orphans)
+}
+
+// requireUnreferred takes those of the keys that have no parent.
+func (f *foreignKey) requireUnreferred(s *executor.Env, keys doubts, orphans []string) error {
 	switch key, err := f.firstReferred(s, orphans); {
 	case err != nil || key == "":
 		return err
@@ -124,14 +138,22 @@ func (f *foreignKey) lockBeside(s *executor.Env, keys doubts, found func(key str
 	}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		for some := range slices.Chunk(byShard[shard], keysAtOnce) {
-			var rows pgmsg.Answers
-			if err := s.RunOn(shard, txn.Request{Steps: stepsOf(f.Parent.search(some, locking), wire.Writes), Sink: &rows}); err != nil {
+			if err := searchOn(s, shard, f.Parent.search(some, locking), found); err != nil {
 				return err
 			}
-			for _, row := range rows.Rows() {
-				found(string(row[0]))
-			}
 		}
+	}
+	return nil
+}
+
+// searchOn tells of the keys that a query gives in the transaction's part on one shard.
+func searchOn(s *executor.Env, shard int, q executor.Query, found func(key string)) error {
+	var rows pgmsg.Answers
+	if err := s.RunOn(shard, txn.Request{Steps: stepsOf(q, wire.Writes), Sink: &rows}); err != nil {
+		return err
+	}
+	for _, row := range rows.Rows() {
+		found(string(row[0]))
 	}
 	return nil
 }

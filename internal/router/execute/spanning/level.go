@@ -74,7 +74,7 @@ func (c *check) add(b batch, how action) {
 		if key, _ := keysOf(o); how == restrict {
 			c.restricted = append(c.restricted, key)
 		} else {
-			c.keys[key] = doubt{b.shard, b.kind != wire.ReferredKey}
+			c.keys.add(key, doubt{shard: b.shard, removed: b.kind != wire.ReferredKey})
 		}
 	}
 }
