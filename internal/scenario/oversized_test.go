@@ -19,8 +19,16 @@ func TestATransactionThatCanNeverCommitIsToldSo(t *testing.T) {
 	require.Equal(t, "0", s.must("SELECT count(*) FROM wide"))
 }
 
-// The small transaction's backend is slow to exit, and meanwhile another adds all its WAL to PostgreSQL's total.
 func TestASmallTransactionThatPinsTheWALIsToldToRetry(t *testing.T) {
+	pinWALBeside(t, func(busy *client) { busy.must("SELECT pg_stat_force_next_flush(); COMMIT") })
+}
+
+func TestASmallTransactionIsNotBlamedForABackendThatExits(t *testing.T) {
+	pinWALBeside(t, func(busy *client) { hangUp(busy.conn) })
+}
+
+// The small transaction's backend is slow to exit, and meanwhile another adds all its WAL to PostgreSQL's total.
+func pinWALBeside(t *testing.T, addToTotal func(busy *client)) {
 	s := newStage(t, dev.Options{Settings: map[string]string{"max_slot_wal_keep_size": "64MB"}})
 	old, ended := s.near(s.a, "BEGIN", addSQL(1)), s.watchLogs(s.p)
 	const writer = "FROM pg_stat_activity WHERE backend_xid IS NOT NULL AND usename <> current_user"
@@ -30,11 +38,12 @@ func TestASmallTransactionThatPinsTheWALIsToldToRetry(t *testing.T) {
 	s.Signal(pid, syscall.SIGSTOP)
 	s.Steady()
 
-	busy.must("BEGIN; SELECT pg_logical_emit_message(false, 'padding', repeat('x', 1 << 20), true) FROM generate_series(1, 49)")
+	busy.must("BEGIN; SELECT pg_current_xact_id(), pg_sleep(1)")
+	busy.must("SELECT pg_logical_emit_message(false, 'padding', repeat('x', 1 << 20), true) FROM generate_series(1, 49)")
 	s.must(readSQL(2)) // the gate tells the node of that WAL
 	const awaitsExit = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'BackendTermination'"
 	s.awaitBeneath(s.p, awaitsExit, "1")
-	busy.must("SELECT pg_stat_force_next_flush(); COMMIT")
+	addToTotal(busy)
 	const endedIt = "ended the oldest write transaction"
 	before := ended(endedIt)
 	s.await("the limit has judged it", func() bool { return ended(endedIt) > before+1 })

@@ -135,11 +135,14 @@ func (t *term) endOldest(ctx context.Context, limit wal.LSN) (part string, _ err
 
 // endTransaction finds out how much WAL the transaction wrote from PostgreSQL's total, to
 // which a backend adds its share only between transactions, or as it exits. Others may add theirs meanwhile.
+// That of one which exits is not known, so if it had been writing for long, this transaction gets the benefit of the doubt.
 func (t *term) endTransaction(ctx context.Context, pid int, limit wal.LSN) error {
 	t.oversized.mu.Lock()
 	defer t.oversized.mu.Unlock()
 	others := fmt.Sprintf("FROM pg_stat_activity a, pg_stat_get_backend_wal(a.pid) w WHERE a.pid <> %d", pid)
-	before, err := t.session.row(ctx, "SELECT wal_bytes, (SELECT jsonb_object_agg(a.pid, w.wal_bytes) "+others+") FROM pg_stat_wal")
+	before, err := t.session.row(ctx, `SELECT (SELECT wal_bytes FROM pg_stat_wal), jsonb_object_agg(a.pid, w.wal_bytes),
+		coalesce(array_agg(a.pid) FILTER (WHERE xact_start < now() - interval '1 second' AND w.wal_bytes IS NOT NULL
+			AND (backend_xid IS NOT NULL OR a.pid IN (SELECT pid FROM pg_stat_progress_vacuum))), '{}') `+others)
 	if err != nil {
 		return err
 	}
@@ -148,8 +151,9 @@ func (t *term) endTransaction(ctx context.Context, pid int, limit wal.LSN) error
 		return err
 	}
 	t.Log.Warn("ended the oldest write transaction, since the change stream's slot holds nearly max_slot_wal_keep_size")
-	after, err := t.session.row(ctx, fmt.Sprintf(`SELECT wal_bytes - %s -
-		(SELECT coalesce(sum(w.wal_bytes - coalesce(('%s'::jsonb ->> a.pid::text)::numeric, 0)), 0) %s) > %d FROM pg_stat_wal`, before[0], before[1], others, uint64(limit/2)))
+	after, err := t.session.row(ctx, fmt.Sprintf(`SELECT (SELECT wal_bytes FROM pg_stat_wal) - %s -
+			coalesce(sum(w.wal_bytes - coalesce(('%s'::jsonb ->> a.pid::text)::numeric, 0)), 0) > %d
+		AND array_agg(a.pid) FILTER (WHERE w.wal_bytes IS NOT NULL) @> '%s' %s`, before[0], before[1], uint64(limit/2), before[2], others))
 	if err == nil && after[0] == "t" {
 		t.oversized.pid = pid
 	}
