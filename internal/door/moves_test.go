@@ -18,6 +18,7 @@ import (
 	"zoneproof/internal/door/protocol"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 )
 
 // The keys 1 and 5 are on different shards.
@@ -42,7 +43,7 @@ func TestSessionsMove(t *testing.T) {
 		"a lost answer": testLostAnswers, "a late request": testLateRequests, "what a session holds": testWhatASessionHolds,
 		"what cannot move": testWhatCannotMove, "bulk": testBulk, "cancels": testCancels, "tickets": testTickets,
 		"a lost commit": testLostCommits, "its own locks": testOwnLocks, "a newer protocol": testNewerProtocol, "writes of a check": testWritesOfACheck,
-		"the first process ID": testFirstProcessID,
+		"the first process ID": testFirstProcessID, "a lost commit across shards": testLostCommitAcrossShards, "a held cursor": testHeldCursor,
 	}) {
 		t.Run(name, func(t *testing.T) {
 			r.t = t
@@ -256,6 +257,28 @@ func testWhatCannotMove(t *testing.T, r *rig) {
 		assert.Equal(t, "57P03 [closed]", holder.answer(), hold)
 		assert.Equal(t, "1", freed.value("SELECT 1"))
 	}
+}
+
+func testLostCommitAcrossShards(t *testing.T, r *rig) {
+	session := r.connect(t, r.url)
+	session.ask("BEGIN; INSERT INTO t VALUES (1), (5)")
+	r.loseWhen(answered)
+	expectOtherAnswer(t, session.ask("COMMIT"), "COMMIT [I]", "08007")
+}
+
+func testHeldCursor(t *testing.T, r *rig) {
+	session := r.connect(t, r.url)
+	session.ask("DECLARE c CURSOR WITH HOLD FOR SELECT 1")
+	r.loseWhen(answered)
+	expectOtherAnswer(t, session.ask("CLOSE c"), "CLOSE CURSOR [I]", "[closed]")
+}
+
+func expectOtherAnswer(t *testing.T, got, right, symptom string) {
+	var err error
+	if got != right {
+		err = fmt.Errorf("%s in place of %s", got, right)
+	}
+	knownbug.Expect(t, "what-a-door-cannot-carry", err, symptom)
 }
 
 func testBulk(t *testing.T, r *rig) {

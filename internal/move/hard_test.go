@@ -16,6 +16,7 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
 )
@@ -47,6 +48,7 @@ func TestHardCases(t *testing.T) {
 		{"policies that no shard could run alone", site.farPolicies},
 		{"a reference row that is added meanwhile", site.lateReferenceRow},
 		{"an index that is built meanwhile", site.lateIndex},
+		{"DDL that comes meanwhile", site.lateDDL},
 		{"DDL that waits for the dump", site.waitingDDL},
 		{"DDL that the dump waits for", site.awaitedDDL},
 		{"writers that lock in another order", site.writersInOneOrder},
@@ -143,6 +145,16 @@ func (s site) namedIndex() {
 	s.do("CREATE INDEX by_k ON jobs (k)", "INSERT INTO jobs VALUES (1, '{jobs_pkey,by_k}')")
 	s.restore(false, idle)
 	require.Equal(s, "{jobs_pkey,by_k}", s.value("SELECT targets::text FROM jobs"))
+}
+
+func (s site) lateDDL() {
+	s.shard("sold", "k int")
+	_, err := s.dump(true, func(line string) {
+		if strings.HasPrefix(line, "public.sold") {
+			s.do("CREATE TABLE IF NOT EXISTS unrelated ()")
+		}
+	})
+	knownbug.Expect(s, "frequent-ddl-starves-a-dump", err, "the schema changed")
 }
 
 func (s site) lateTruncation() {

@@ -1,4 +1,4 @@
-# Three kinds of deadlock were never found
+# Three kinds of deadlock were never found (partly open)
 
 **Symptom.** An insert that drew its key waited for ever for a migration that waited for it. So did a session's advisory lock and a row lock. A cycle through an `UPDATE` that had left one of its two shards lasted for ever one time in three.
 
@@ -11,4 +11,6 @@ A part kept its name on the node when its transaction stopped searching, and the
 
 **Wrong at first.** It also broke the cycle between a migration's concurrent index and a second migrator that awaits its advisory lock, which ends by itself. A session that waits only for itself now gives way after 5 s.
 
-**Cost.** One PostgreSQL lets the insert and the migration both finish. Here one gets 40P01.
+**What stays open.** A transaction that has called `nextval` inserts a row with a serial shard key, while `ALTER SEQUENCE` waits for it. The key's backend queues behind that DDL, so one of the two gets 40P01, where one PostgreSQL lets both finish.
+Drawing the key in the transaction's own part would end that. It was not tried. A waiting `ALTER TABLE ... ADD` or `TRUNCATE ... RESTART IDENTITY` gave no error.
+`TestWaitsEnd/a_default_key_behind_a_migration` is expected to fail.

@@ -526,6 +526,7 @@ So that run's streams and live reads went unjudged. An earlier one of 5,759 requ
 
 **The staged cases.** Fourteen ask for SQL that is not supported, and get an error. One wants quicker DDL, and failed only in the first pass.
 One reboots a zone's nodes while another zone is down, and failed in both passes, and in six of seven more tries. In those six, the router had closed the case's one connection, and new ones could write to both shards.
+E10 asks that of a router which hears no node of another zone for 500 ms.
 
 - **Held** on 63d4384: the audit's rows, but for I12 and J8, which need a door, and J4.
 - **Held** on both: H23, H24, M1 to M3, N10 and W23.

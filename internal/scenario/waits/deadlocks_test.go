@@ -1,9 +1,12 @@
 package waits
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 const deadlock = "40P01"
@@ -17,6 +20,19 @@ func testDefaultKeyAndMigration(s stage) {
 	awaitBlocked(1)
 	inserted := app.start("INSERT INTO t (v) VALUES (2)")
 	assert.ElementsMatch(s, []string{deadlock, "ok"}, []string{<-migrated, <-inserted})
+}
+
+// PostgreSQL lets a transaction that has drawn from a sequence draw again, ahead of DDL that waits for it.
+func testDefaultKeyBehindMigration(s stage) {
+	app, migration, awaitBlocked := s.patient(), s.patient(), s.blockedOn(0)
+	app.must("BEGIN; UPDATE t SET v = 1 WHERE k IN (KA, KB); SELECT nextval('t_k_seq')")
+	migrated := migration.start("ALTER SEQUENCE t_k_seq MAXVALUE 1000000")
+	awaitBlocked(1)
+	var err error
+	if outcomes := <-app.start("INSERT INTO t (v) VALUES (2)") + " and " + <-migrated; outcomes != "ok and ok" {
+		err = errors.New(outcomes)
+	}
+	knownbug.Expect(s, "deadlocks-outside-the-transaction", err, deadlock)
 }
 
 // On shard 0, one PostgreSQL has the whole cycle, but each session has two backends there.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 // Many streams with a lock_timeout want a row that stays locked, more than there are backends.
@@ -32,6 +34,34 @@ func TestALockTimeoutCountsTheQueue(t *testing.T) {
 			assert.True(t, timeout <= waited && waited <= 2*timeout, waited)
 		}
 	})
+}
+
+// No ticket tells which of its key's rows a stream wants.
+func TestAStreamForAFreeRowGetsNoLockTimeout(t *testing.T) {
+	const backends = 80
+	var refusal error
+	synctest.Test(t, func(*testing.T) {
+		d := New(Limits{Backends: backends}, noPause)
+		run := func(waits bool) error {
+			place, err := d.Enter(Ticket{Kind: KeyWrite, Timed: true, Patience: time.Minute, Supply: endless{}}, nil)
+			if err != nil {
+				return err
+			}
+			if waits {
+				time.Sleep(time.Second)
+				place.TimedOut()
+			}
+			place.Leave()
+			return nil
+		}
+		for range 4 * backends {
+			go func() { _ = run(true) }()
+			time.Sleep(time.Microsecond)
+		}
+		refusal = run(false)
+		time.Sleep(time.Minute)
+	})
+	knownbug.Expect(t, "lock-timeout-strikes-late", refusal, ErrLockTimeout.Error())
 }
 
 // A reader that pauses must give up its backend only to a stream that has no other way to get one.
