@@ -80,6 +80,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("sharding keeps the right to draw", parties.shardingKeepsTheRightToDraw)
 	run("a mere member", parties.aMereMemberOwnsNothing)
 	run("foreign keys", parties.foreignKeysActAsTheOwner)
+	run("old and locked rows", parties.oldAndLockedRowsAreJudgedAsTheOwner)
 	run("copies", parties.copiesAreWrittenAsTheOwner)
 	run("domains", parties.aCascadeChecksDomainsAsTheOwner)
 	run("validation", parties.validationRunsNoCodeAsTheSuperuser)
@@ -107,6 +108,18 @@ func (p parties) shardingFiresNoForeignKey() {
 	require.Equal(p, "[40][40][40]", p.shop.ask(counts))
 	p.shop.ask("DELETE FROM orders WHERE event <= 10")
 	require.Equal(p, "[30][30][30]", p.shop.ask(counts), "the foreign keys act again")
+}
+
+func (p parties) oldAndLockedRowsAreJudgedAsTheOwner() {
+	p.shop.ask(`CREATE FUNCTION sealed(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+		CREATE TABLE crates (id int PRIMARY KEY); CREATE TABLE jars (k bigint, crate int, code int); CREATE UNIQUE INDEX ON jars (code) WHERE sealed(code);
+		GRANT ALL ON crates, jars TO billing`, "SELECT zoneproof.shard_table('jars', 'k')", "INSERT INTO jars VALUES (1, 1, 1)",
+		"ALTER TABLE jars ADD FOREIGN KEY (crate) REFERENCES crates INITIALLY DEFERRED NOT VALID")
+	p.billing.ask("INSERT INTO jars VALUES (1, 1, 2), (5, 1, 3); DELETE FROM jars WHERE code > 1")
+	p.billing.refused("INSERT INTO jars VALUES (5, 1, 3)", "23503")
+	p.shop.ask("SET zoneproof.idle_lock_timeout = 0; BEGIN; SELECT FROM jars FOR UPDATE")
+	p.billing.refused("SET lock_timeout = '20s'; INSERT INTO jars VALUES (5, NULL, 1)", "23505")
+	p.shop.ask("ROLLBACK", "DROP TABLE jars, crates")
 }
 
 func (p parties) shardingWritesNothingElse() {
