@@ -19,6 +19,8 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 	switch dumping := co.dumped != nil && co.dumped == tx.part(0); {
 	case p.Has(effect.CopiesNumbers) && !tx.dumps && at.Shards != nil: // no dump keeps the meaning of an OID
 		return plan.ErrOwnNumber
+	case dumping && slices.ContainsFunc(at.Shards, func(shard int) bool { return !tx.IsOpen(shard) }):
+		return ErrSchemaChanged // that shard has joined since the cut, which has its rows on others
 	case dumping && p.CopiesTable() && !co.Lookups.Narrowed():
 		return nil
 	case dumping:

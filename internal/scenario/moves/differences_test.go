@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"io"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/pgsql"
 	"zoneproof/internal/stop"
 )
 
@@ -28,7 +30,7 @@ const oddDefinitions = `CREATE EXTENSION seg;
 	CREATE TABLE fare (zone int, cents int, PRIMARY KEY (zone));
 	SELECT zoneproof.reference_table('fare');
 	INSERT INTO fare VALUES (1, 10), (2, 20);
-	CREATE FUNCTION fare(zone int) RETURNS int STABLE RETURN (SELECT max(cents) FROM fare WHERE zone = $1);
+	CREATE FUNCTION fare(zone int) RETURNS int STABLE RETURN (SELECT max(cents) FROM fare WHERE zone = $1 AND timestamptz '2020-01-01' + interval '1 day' IS NOT NULL);
 	CREATE FUNCTION latter(OUT chosen int, a int, b int DEFAULT 5) IMMUTABLE BEGIN ATOMIC SELECT $2; END;
 	CREATE TABLE months (k int, old int, kind varchar(9), UNIQUE (k, old),
 		CONSTRAINT sound CHECK (old BETWEEN 1 AND 12 AND kind IN ('a', 'b'))) PARTITION BY LIST (old);
@@ -49,7 +51,6 @@ const oddRows = `CREATE TYPE letter AS ENUM (LETTERS);
 	ALTER TABLE hashed ATTACH PARTITION hashed_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 	INSERT INTO hashed SELECT KEY, unnest(ARRAY[LETTERS]::letter[]), 0;
 	CREATE POLICY not_moves ON hashed USING (current_setting('application_name') <> 'zoneproof move');
-	ALTER TABLE hashed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 	CREATE FUNCTION rate(int) RETURNS int IMMUTABLE RETURN 1;
 	CREATE TABLE filled (k int, form xml, n int, rate int GENERATED ALWAYS AS (rate(n)) STORED, band seg, terms tsquery, about oid, others oid[]);
 	CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.about := tg_relid; RETURN new; END';
@@ -73,15 +74,30 @@ func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 	t.Log("shard_table keeps each value, or names the one that it can't")
 	_, err := s.conn.Exec(t.Context(), "SELECT zoneproof.shard_table('filled', 'k')")
 	require.ErrorContains(t, err, "a value of public.filled.band differs")
-	s.exec("UPDATE filled SET band = '1.50 .. 2';\nSELECT zoneproof.shard_table('filled', 'k')")
+	s.exec("UPDATE filled SET band = '1.50 .. 2';\nSET quote_all_identifiers = on;\nSELECT zoneproof.shard_table('filled', 'k');\nRESET ALL")
 	require.Equal(t, before, s.value("%s", stored))
 	require.Equal(t, "2", s.value("%s", fill("UPDATE filled SET n = 0 WHERE k = KEY RETURNING rate")), "it must be generated again")
 	s.exec(fill("UPDATE filled SET band = '1234567 .. 7654321' WHERE k = KEY"))
+
+	t.Log("a router knows which parameter a body uses")
+	s.exec(`CREATE FUNCTION of_latter(OUT found bigint, a int, b int) STABLE BEGIN ATOMIC SELECT count(*) FROM odd WHERE k = $2; END;
+		CREATE FUNCTION chores(k int) RETURNS bigint STABLE RETURN (SELECT count(*) FROM chores WHERE k = $1)`)
+	require.Equal(t, "1", s.value("SELECT of_latter(%s, %s)", s.keysOn(0)[0], s.keysOn(1)[0]))
+	require.Equal(t, "1", s.value("SELECT chores(%s)", s.keysOn(1)[0]))
+
+	t.Log("no copy of a reference table gets a rounded value")
+	s.exec("CREATE TABLE bands (bands seg[]);\nINSERT INTO bands VALUES ('{1234567}')")
+	s.requireState("22000", "SELECT zoneproof.reference_table('bands')")
+	s.exec("UPDATE bands SET bands = '{123456}';\nSELECT zoneproof.reference_table('bands');\nINSERT INTO bands VALUES ('{1 .. 2}'), (NULL)")
+	s.requireState("22000", "INSERT INTO bands VALUES ('{1234567}')")
 
 	t.Log("a join names a constant that it can't copy")
 	c.StartShard()
 	require.ErrorContains(t, s.join(2), "stored form of the default value for public.odd.form")
 	s.exec("ALTER TABLE odd ALTER form SET DEFAULT '<a/>'")
+	dumping := stageOn(t, c.Shared, 1)
+	dumping.exec("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT zoneproof.begin_dump()")
+	s.exec("ALTER TABLE hashed ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY") // only now, or moves would wait for the dump
 	require.NoError(t, s.join(2))
 
 	t.Log("so does a move, which also follows rows that change partitions")
@@ -97,6 +113,11 @@ func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 	s.finish(moving)
 	require.Equal(t, before, s.value("%s", stored))
 	require.Equal(t, "36 36", s.value("%s", fill("SELECT concat(count(*), ' ', sum(n)) FROM hashed WHERE k = KEY")))
+
+	t.Log("a dump from before the join gets no row twice")
+	_, err = dumping.conn.PgConn().CopyTo(t.Context(), io.Discard, "COPY chores TO STDOUT")
+	require.Equal(t, "40001", pgsql.State(err), err)
+	dumping.exec("ROLLBACK")
 
 	t.Log("the added shard's definitions mean what shard 0's do")
 	require.Equal(t, "t", s.value("%s", fill("INSERT INTO odd VALUES (KEY, 2) RETURNING lasts IS NULL")))

@@ -67,6 +67,25 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.deparse_defaults FROM PUBLIC;
 
+-- The text of a SQL-standard body, or null. PostgreSQL prints a parameter as its function's name and its own, which may read as a table's column,
+-- and after an OUT parameter it prints another's. So those are printed as numbers, by taking their names away for a moment.
+CREATE OR REPLACE FUNCTION zoneproof.body_of(id oid, OUT body text)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    body := pg_get_function_sqlbody(id);
+    PERFORM FROM pg_proc WHERE oid = id AND body IS NOT NULL AND proargnames IS NOT NULL
+        AND (array_to_string(proargmodes, '') ~ 'o.*[ibv]' OR strpos(replace(body, quote_ident(proname) || '.', ''), quote_ident(proname)) > 0);
+    IF FOUND THEN
+        BEGIN
+            UPDATE pg_proc SET proargnames = NULL WHERE oid = id;
+            body := pg_get_function_sqlbody(id);
+            RAISE SQLSTATE 'ZP0RO';
+        EXCEPTION WHEN SQLSTATE 'ZP0RO' THEN
+        END;
+    END IF;
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.body_of FROM PUBLIC;
+
 CREATE OR REPLACE FUNCTION zoneproof.deparse() RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET standard_conforming_strings = on
 SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 AS $$
@@ -76,7 +95,7 @@ DECLARE
 BEGIN
     FOR id IN SELECT zoneproof.touched_in('pg_proc') LOOP
         DELETE FROM zoneproof.deparsed WHERE function = id;
-        INSERT INTO zoneproof.deparsed (function, sql) SELECT oid, pg_get_function_sqlbody(oid) FROM pg_proc WHERE oid = id AND prosqlbody IS NOT NULL;
+        INSERT INTO zoneproof.deparsed (function, sql) SELECT id, body FROM zoneproof.body_of(id) WHERE body IS NOT NULL;
     END LOOP;
     FOR id IN SELECT zoneproof.touched_in('pg_class') LOOP
         DELETE FROM zoneproof.deparsed WHERE relid = id;

@@ -25,7 +25,7 @@ END $$;
 
 -- No dependency is recorded, so that DROP ROLE, DROP OWNED and REASSIGN OWNED pass over it. Only the caller may execute it.
 CREATE OR REPLACE FUNCTION zoneproof.define_runner(name text, role oid, caller oid, definition text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET event_triggers = off AS $$
 BEGIN
     EXECUTE format('CREATE FUNCTION zoneproof.%s_%s %s LANGUAGE plpgsql SECURITY DEFINER', name, role, definition);
     UPDATE pg_proc SET proowner = role, proacl = ARRAY[makeaclitem(caller, caller, 'EXECUTE', false)]

@@ -36,6 +36,23 @@ BEGIN
     UPDATE zoneproof.edits SET claimed = true;
 END $$;
 
+-- Fails if a table's edits have a value of the extension seg that their text would round.
+CREATE OR REPLACE FUNCTION zoneproof.require_unrounded(target regclass) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    rounding constant oid[] := ARRAY(SELECT atttypid FROM pg_attribute, zoneproof.members_of(atttypid) JOIN pg_type ON oid = member
+        WHERE attrelid = target AND atttypid >= 16384 AND typname = 'seg' AND typtype = 'b');
+    lifted oid[];
+BEGIN
+    IF rounding <> '{}' THEN
+        lifted := zoneproof.force_policies(ARRAY[target], false);
+        PERFORM zoneproof.read_as(zoneproof.owner_of(target),
+            format('SELECT concat(ROW(%s)) FROM ONLY %s AS t WHERE zoneproof.spell(t.*) = ANY ($1)', zoneproof.fields_of(target, rounding), target),
+            ARRAY(SELECT becomes FROM zoneproof.edits WHERE relid = target));
+        PERFORM zoneproof.force_policies(lifted, true);
+    END IF;
+END $$;
+
 -- Returns the edits on shard 0, their digest on any other, and null if there are none.
 CREATE OR REPLACE FUNCTION zoneproof.take_edits() RETURNS text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
@@ -44,6 +61,9 @@ DECLARE
 BEGIN
     PERFORM zoneproof.refuse('this shard''s primary runs a release that cannot write a reference table', 'Finish the upgrade.')
     FROM zoneproof.edits WHERE NOT claimed;
+    IF zoneproof.this_shard() = 0 AND EXISTS (SELECT FROM pg_extension WHERE extname = 'seg') THEN
+        PERFORM zoneproof.require_unrounded(relid) FROM zoneproof.edits GROUP BY relid;
+    END IF;
     WITH taken AS (DELETE FROM zoneproof.edits RETURNING *)
     SELECT json_agg(json_build_array(relid::regclass, was, becomes) ORDER BY number) INTO edits FROM taken;
     IF octet_length(edits) > 32 * 1024 * 1024 THEN
@@ -244,4 +264,4 @@ BEGIN
     PERFORM zoneproof.repair_tables();
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.record_edit, zoneproof.require_taken, zoneproof.keep_copies FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.record_edit, zoneproof.require_taken, zoneproof.require_unrounded, zoneproof.keep_copies FROM PUBLIC;

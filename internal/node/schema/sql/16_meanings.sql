@@ -4,19 +4,13 @@ CREATE OR REPLACE VIEW zoneproof.users_relations AS
 SELECT oid AS relid FROM pg_class WHERE oid >= 16384 AND relnamespace NOT IN ('zoneproof'::regnamespace, 'pg_toast'::regnamespace)
 EXCEPT SELECT name FROM zoneproof.moving_indexes;
 
--- A parameter's name may read back as a column's, or as another parameter's. This lists how a dump begins and ends the statement
--- of each function that could have such a body, and that body with numbers for names. It changes nothing.
-CREATE OR REPLACE FUNCTION zoneproof.numbered_bodies(OUT bodies jsonb)
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    SELECT jsonb_object_agg(oid, jsonb_build_object('Named', pg_get_function_sqlbody(oid),
+-- How a dump begins and ends the statement of each function whose body it may misprint, and what that body should be.
+CREATE OR REPLACE FUNCTION zoneproof.numbered_bodies() RETURNS jsonb
+SET search_path = pg_catalog, pg_temp SET IntervalStyle = postgres
+RETURN (SELECT jsonb_agg(jsonb_build_object('Named', named, 'Numbered', body,
         'Head', format('CREATE %s %s.%I(%s)', CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END, pronamespace::regnamespace, proname, pg_get_function_arguments(oid))))
-    INTO bodies FROM pg_proc WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND prosqlbody IS NOT NULL AND proargnames IS NOT NULL;
-    UPDATE pg_proc SET proargnames = NULL WHERE oid = ANY (ARRAY(SELECT jsonb_object_keys(bodies)::oid));
-    bodies := to_jsonb(ARRAY(SELECT value || jsonb_build_object('Numbered', pg_get_function_sqlbody(key::oid)) FROM jsonb_each(bodies)));
-    RAISE SQLSTATE 'ZP0RO';
-EXCEPTION WHEN SQLSTATE 'ZP0RO' THEN
-END $$;
+    FROM pg_proc, pg_get_function_sqlbody(oid) AS named, zoneproof.body_of(oid)
+    WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND prosqlbody IS NOT NULL AND body <> named);
 
 -- The statements that follow the dump's. A new domain takes its base's default, and a new child its parent's.
 CREATE OR REPLACE FUNCTION zoneproof.script_of_dropped_defaults() RETURNS text
