@@ -10,9 +10,9 @@ import (
 // Version is the number that ends a Purpose.
 type Version int
 
-// previous has what the previous release calls a purpose. An upgrade
-// runs two releases side by side, so an endpoint speaks both versions.
-var previous = map[Purpose][]string{Queries: {"zoneproof-queries/3"}, Heartbeats: {"zoneproof-heartbeats/1"}}
+// previous has what earlier releases call a purpose. An upgrade
+// runs two releases side by side, so an endpoint speaks those versions too.
+var previous = map[Purpose][]string{Queries: {"zoneproof-queries/4", "zoneproof-queries/3"}, Heartbeats: {"zoneproof-heartbeats/1"}}
 
 // Version returns the number that ends p.
 func (p Purpose) Version() Version {

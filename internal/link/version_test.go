@@ -31,7 +31,8 @@ func TestALinkSpeaksTheNewestVersionThatBothEndsKnow(t *testing.T) {
 		dials, serves link.Purpose
 		want          link.Version
 	}{
-		{link.Queries, link.Queries, 4}, {previous, link.Queries, 3}, {link.Queries, previous, 3},
+		{link.Queries, link.Queries, 5}, {previous, link.Queries, 3}, {link.Queries, previous, 3},
+		{"zoneproof-queries/4", link.Queries, 4}, {link.Queries, "zoneproof-queries/4", 4},
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)

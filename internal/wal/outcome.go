@@ -24,12 +24,17 @@ type Outcome struct {
 	GID string
 }
 
+const operationMask, commitPrepared = 0x70, 0x30
+
+func (r *Record) commitsPrepared() bool {
+	return r.manager == managerTransaction && r.info&operationMask == commitPrepared
+}
+
 // Outcome reports whether the record prepares or ends a transaction.
 func (r *Record) Outcome() (Outcome, bool) {
 	const (
-		operationMask                                            = 0x70
-		commit, prepare, abort, commitPrepared, rollbackPrepared = 0x00, 0x10, 0x20, 0x30, 0x40
-		preparedAt, preparedNameAt                               = 16, 72
+		commit, prepare, abort, rollbackPrepared = 0x00, 0x10, 0x20, 0x40
+		preparedAt, preparedNameAt               = 16, 72
 	)
 	data := r.mainData()
 	if r.manager != managerTransaction || len(data) < 8 {

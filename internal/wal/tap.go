@@ -1,27 +1,46 @@
 package wal
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // Tap lets one watcher at a time see the records that its owner reads anyway. Those may repeat, or have gaps.
 type Tap struct {
 	mu    sync.Mutex
 	last  LSN
 	visit func(*Record)
+	// stirred is when it was last shown a commit in two phases, or may have missed one.
+	stirred time.Time
 
 	checkpoints Checkpoints
 }
 
 // Show takes a record whose Scanner has kept all of it.
 func (t *Tap) Show(r *Record) {
-	if r.Tail {
-		return
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if r.Tail {
+		t.stirred = time.Now()
+		return
+	}
 	t.checkpoints.Note(r)
+	if r.End > t.last && (r.commitsPrepared() || !r.Follows(t.last)) {
+		t.stirred = time.Now()
+	}
 	if t.last = r.End; t.visit != nil {
 		t.visit(r)
 	}
+}
+
+// Calm is how long it has been shown all records, and no new commit in two phases among them.
+func (t *Tap) Calm() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.stirred.IsZero() {
+		t.stirred = time.Now()
+	}
+	return time.Since(t.stirred)
 }
 
 // Checkpoints are those that it has been shown.

@@ -115,7 +115,7 @@ type HeldReplies struct {
 	Tokens uint64 `cbor:",omitempty"`
 }
 
-// Standing is a primary's answer to a Cut or a Prepare.
+// Standing is a node's answer to a Cut or a Prepare. A replica's has only Paused, Calm and Lag.
 type Standing struct {
 	// Stamp is proposed for a Hold or a Prepare.
 	Stamp Stamp
@@ -128,7 +128,13 @@ type Standing struct {
 	Again bool
 	// Token names the request, if its Cut has Whole or an Errand.
 	Token uint64
+	// Calm is how long the node had had no commit across shards, after the request took its snapshots. Those have
+	// all that any shard had shown, as of Lag before the request came. Both need version 5.
+	Calm, Lag time.Duration
 }
+
+// MaxLag is the most with which any replica answers (rule 3).
+const MaxLag = 4 * time.Second
 
 // Commits counts the commits across shards that a primary has begun to make visible.
 type Commits struct {
@@ -186,6 +192,10 @@ func (s *Standing) code(c *coder) {
 	number(c, &s.Commits.Changes)
 	if c.flag(&s.Again); c.version >= 4 {
 		number(c, &s.Token)
+	}
+	if c.version >= 5 {
+		number(c, &s.Calm)
+		number(c, &s.Lag)
 	}
 }
 

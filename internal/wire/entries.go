@@ -1,6 +1,10 @@
 package wire
 
-import "zoneproof/internal/owners"
+import (
+	"time"
+
+	"zoneproof/internal/owners"
+)
 
 // IndexID names a global index. It is the same on every shard, and is never used again.
 type IndexID uint32
@@ -47,6 +51,8 @@ type Found struct {
 	Unknown bool `cbor:",omitempty"`
 	// Before counts the prunes that had ended before the search, and After those that had begun by its end.
 	Before, After Prunes
+	// Lag is a replica's, as in a Standing.
+	Lag time.Duration `cbor:",omitempty"`
 	// Shown stays in the node. It is no earlier than the tenure that the search saw.
 	Shown owners.Tenure `cbor:"-"`
 	// Tenures is a router's sum of those in which it found each value. A step that moves any raises it.
@@ -63,6 +69,7 @@ type Prunes struct {
 // Add includes the answer of another shard.
 func (f *Found) Add(other *Found) {
 	f.Shards, f.Unknown = append(f.Shards, other.Shards...), f.Unknown || other.Unknown
+	f.Lag = max(f.Lag, other.Lag)
 	f.Before.Epochs, f.Before.Calls = f.Before.Epochs+other.Before.Epochs, f.Before.Calls+other.Before.Calls
 	f.After.Epochs, f.After.Calls = f.After.Epochs+other.After.Epochs, f.After.Calls+other.After.Calls
 }

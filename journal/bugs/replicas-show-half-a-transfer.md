@@ -1,11 +1,19 @@
-# A read of several replicas can show half of a transfer (open)
+# A read of several replicas could show half of a transfer
 
 **Found by** the developers, who took it for a limit. An independent tester of the known list then showed it in release 0.3.0.
 
-**How it shows.** A sum over two shards, read from replicas without the writer's token, gives a total that never existed.
+**How it showed.** A sum over two shards, read from replicas without the writer's token, gave a total that never existed. So could a lookup, a join, a cursor and a `COPY`.
 
-**Cause.** Replicas take no [cut](../decisions/replica-order.md).
+**Cause.** Each replica replays at its own pace, and nothing compared their snapshots.
 
-**Left to try.** Have each replica say which commits across shards are near its snapshot, and go to the primaries unless they agree.
+**Fix.** Replicas [say enough](../decisions/replica-order.md) for a router to tell that their snapshots are a cut. If they aren't, the statement waits a moment, and then reads primaries.
 
-**Test.** `TestWhatShardsDecideAlone/a_transfer_on_replicas` is expected to fail.
+**Cost.**
+
+- Just after a commit across shards, DDL included, such a read can wait for 0.3 s, or 1 s in a block that needs its backends.
+- While those commits keep coming, it reads primaries, and so waits for their failovers. It also does wherever it meets a node of an earlier release.
+- A block that needs its backends then gets 40001 once.
+- A `SELECT` runs twice if such a commit arrives meanwhile, or if it gives a block over 1 MiB of unmerged rows.
+- A large result has all its snapshots from the start, so replicas have longer in which to cancel it.
+
+**Test.** `TestReplicasShowAllOfACommitOrNone`.

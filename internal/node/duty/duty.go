@@ -84,6 +84,8 @@ type Replica interface {
 	Readable() bool
 	// Lapses counts the times that the copy has become too stale.
 	Lapses() uint64
+	// Lag is how stale it is by what other shards show. It counts only while the copy is Readable.
+	Lag() time.Duration
 	// Durable is the last position that the primary said two zones hold.
 	Durable() wal.LSN
 	// Pass is like a primary's. It calls back once no fault can lose what PostgreSQL may have

@@ -16,12 +16,13 @@ import (
 	"zoneproof/internal/postgres"
 	"zoneproof/internal/pulse"
 	"zoneproof/internal/wal"
+	"zoneproof/internal/wire"
 )
 
 // Rule 3's limits on a replica's staleness.
 const (
 	freshLimit    = time.Second
-	readableLimit = 4 * time.Second
+	readableLimit = wire.MaxLag
 )
 
 const (
@@ -78,9 +79,13 @@ func (c *completeness) raise(met expectation) {
 	}
 }
 
-func (c *completeness) readable() bool {
-	at := c.at.Load()
-	return at != nil && at.age() < readableLimit
+func (c *completeness) readable() bool { return c.lag() < readableLimit }
+
+func (c *completeness) lag() time.Duration {
+	if at := c.at.Load(); at != nil {
+		return at.age()
+	}
+	return readableLimit
 }
 
 // lapses also counts one that has not ended.
@@ -163,6 +168,8 @@ func (r *replica) Readable() bool {
 }
 
 func (r *replica) Lapses() uint64 { return r.complete.lapses() }
+
+func (r *replica) Lag() time.Duration { return r.complete.lag() }
 
 func (r *replica) staleness() (_ time.Duration, known bool) {
 	r.mu.Lock()

@@ -134,6 +134,7 @@ func (st *stream) sitOut(wait commits.Wait, patience time.Duration) bool {
 func (j *job) noteSnapshot() {
 	j.standing = j.commits.Snapshot(j.Request, j.standing)
 	j.commits.Keep(j.Request, j.standing, j.ok())
+	j.standing = cmp.Or(j.standing, j.replicaStanding(j.Request))
 }
 
 // outlastCommits comes before a session's advisory locks are freed.

@@ -115,8 +115,9 @@ func (c *cachedReads) answer(m *member) bool {
 		return false
 	}
 	m.duty = now
+	m.noteFreshness()
 	p, read := m.parcel(entry.Data, wire.Done), *m
-	p.Sharable = serves
+	p.Sharable, p.Standing = serves, m.replicaStanding(m.request)
 	p.confirm = func(upTo wal.LSN, err error) bool {
 		if err != nil || !entry.Stands(upTo) {
 			if !s.groups.queue(read) {

@@ -298,15 +298,17 @@ func (b *groups) run(members []member) {
 func answerEach(members []member, j *job, answered *int) {
 	results, order := splitResults(j.output), j.server.orders.Of(j.duty.Primary)
 	for _, m := range members {
-		m.duty = j.duty
+		m.duty, m.began = j.duty, j.began
 		m.countGroup()
 		if m.wanted && j.filling != nil {
 			j.filling.Put(m.request, results[m.answer])
 		}
 		p := m.parcel(results[m.answer], wire.Done)
 		p.Sharable = m.onReplica() && m.server.isTimeless(m.request)
-		if m.request.Cut != nil && order != nil { // a primary that has lost its order has lost its gate
-			p.Standing = &wire.Standing{Commits: order.Commits()}
+		if m.onReplica() {
+			p.Standing = m.replicaStanding(m.request)
+		} else if m.request.Cut != nil && order != nil { // a primary that has lost its order has lost its gate
+			p.Standing = order.Standing()
 		}
 		m.release(p)
 		*answered++

@@ -138,12 +138,15 @@ func (s *Server) answerIndexCall(ctx context.Context, d *duty.Duty, call *wire.C
 }
 
 func (s *Server) search(d *duty.Duty, search *wire.FindEntries) (*wire.Found, error) {
-	if d.Primary == nil && !d.Replica.Readable() {
-		return nil, duty.ErrEnded
+	var lag time.Duration
+	if d.Primary == nil {
+		if lag = d.Replica.Lag(); !d.Replica.Readable() {
+			return nil, duty.ErrEnded
+		}
 	}
 	ended := s.keeper.prunesEnded.Load()
 	found, err := s.keeper.searches.join(s.own, d, search, schema.FindEntries)
-	if d.Primary != nil {
+	if found.Lag = lag; d.Primary != nil {
 		epoch := uint64(d.Primary.Epoch())
 		found.Before, found.After = wire.Prunes{Epochs: epoch, Calls: ended}, wire.Prunes{Epochs: epoch, Calls: s.keeper.prunesBegun.Load()}
 	}

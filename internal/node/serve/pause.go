@@ -85,8 +85,10 @@ func (j *job) paused(steps func()) {
 
 func (j *job) triggerPause(round int) int { return schema.TriggerPause(j.backend.PID(), round) }
 
+func (j *job) mayPause() bool { return j.commits.Joined() || j.takesReplicasCuts() }
+
 func (j *job) pausedAtSnapshot(steps func()) {
-	if j.Cut == nil || !j.Cut.Pause || !j.commits.Joined() {
+	if j.Cut == nil || !j.Cut.Pause || !j.mayPause() {
 		steps()
 		return
 	}
@@ -125,7 +127,7 @@ func (j *job) setPauseLock(pauseLock int, step schema.PauseLock) {
 
 // pause follows each message by which a statement says that it has its snapshot.
 func (j *job) pause() {
-	if j.standing != nil || !j.commits.Joined() {
+	if j.standing != nil || !j.mayPause() {
 		return
 	}
 	j.noteSnapshot()
@@ -169,7 +171,9 @@ func (j *job) awaitTurn(pauseLock int, idle, again bool) (goOn bool) {
 }
 
 // outlastForTriggers ends a pause. Another shard may have waited for a commit's lock, and triggers and foreign keys take new snapshots (rule 19).
-func (j *job) outlastForTriggers() bool { return j.outlast(j.commits.Rearrive(j.Request), false) }
+func (j *job) outlastForTriggers() bool {
+	return j.onReplica() || j.outlast(j.commits.Rearrive(j.Request), false)
+}
 
 // ask sends a reply that a Resume answers, and reports whether that said to go on. If none
 // does, the job has failed or is refused. Idle says that the wait counts as the client's.

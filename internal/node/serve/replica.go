@@ -6,6 +6,7 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/node/duty"
+	"zoneproof/internal/wire"
 )
 
 const (
@@ -46,14 +47,37 @@ func (st *stream) mayRead() bool {
 type freshness struct {
 	replica duty.Replica
 	lapses  uint64
+	lag     time.Duration
 }
 
 func (f freshness) hasLasted() bool { return f.replica == nil || f.replica.Lapses() == f.lapses }
 
 func (st *stream) noteFreshness() {
-	if st.began = (freshness{}); st.duty != nil && st.duty.Replica != nil {
-		st.began = freshness{st.duty.Replica, st.duty.Replica.Lapses()}
+	if st.began = (freshness{lag: wire.MaxLag}); st.duty != nil && st.duty.Replica != nil {
+		st.began = freshness{st.duty.Replica, st.duty.Replica.Lapses(), st.duty.Replica.Lag()}
 	}
+}
+
+// takesReplicasCuts says that the stream began on a replica, for a router that compares those (rule 20).
+func (st *stream) takesReplicasCuts() bool {
+	return st.onReplica() && st.peer != nil && st.peer.conn.Speaks(5)
+}
+
+// replicaStanding follows a request's snapshots. It is nil unless such a stream has asked for one.
+func (st *stream) replicaStanding(r *wire.Request) *wire.Standing {
+	if r.Cut == nil || !st.takesReplicasCuts() || st.duty == nil {
+		return nil
+	}
+	standing := &wire.Standing{Lag: st.began.lag}
+	if st.duty.Replica != nil && st.duty.Log != nil {
+		standing.Calm = st.duty.Log.Calm()
+	} else if order := st.server.orders.Of(st.duty.Primary); order != nil {
+		standing.Calm = order.Standing().Calm
+	}
+	if chans.Closed(endOf(st.duty)) { // its successor may have shown more
+		standing.Calm = 0
+	}
+	return standing
 }
 
 func (st *stream) awaitNextRight() {

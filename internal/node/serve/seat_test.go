@@ -181,6 +181,7 @@ func (s *seat) Await(ctx context.Context, lsn wal.LSN) error {
 }
 
 func (r right) Done() <-chan struct{} { return r.done }
+func (r right) Lag() time.Duration    { return 0 }
 func (r right) Lapses() uint64        { return r.lapses.Load() }
 func (r right) Readable() bool        { return !r.over() && !r.stale.Load() }
 

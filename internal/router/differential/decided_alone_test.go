@@ -1,7 +1,6 @@
 package differential
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zoneproof/internal/lab/dev/devtest"
 	"zoneproof/internal/lab/knownbug"
 )
 
@@ -26,7 +24,6 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 		"a recall of a new sequence": testRecallOfANewSequence,
 		"a subquery's value":         testValueOfASubquery,
 		"today in a made-up zone":    testTodayInAMadeUpZone,
-		"a transfer on replicas":     testTransferOnReplicas,
 		"an extension's wrong value": testWrongValueForAnExtension,
 	})
 }
@@ -140,32 +137,6 @@ func testTodayInAMadeUpZone(t *testing.T, s servers) {
 	c.must(keys.Replace("SELECT date_it(KB)"))
 	c.must("COMMIT")
 	knownbug.Expect(t, "odd-spellings-of-now", unlike("[1]", c.must("SELECT count(DISTINCT at) FROM dates")), "gives [2]")
-}
-
-func testTransferOnReplicas(t *testing.T, s servers) {
-	writer, reader := connect(t, s.URL(0)), connect(t, s.URL(0))
-	keys := keysApart(writer)
-	writer.must("CREATE TABLE purses (k int, coins int); SELECT zoneproof.shard_table('purses', 'k')")
-	writer.must(keys.Replace("INSERT INTO purses VALUES (KA, 0), (KB, 0)"))
-	reader.must("SET zoneproof.read_from = 'replica'; SET zoneproof.token = '" + writer.must("SHOW zoneproof.token")[0][0] + "'")
-	replicas := s.Replicas(1)
-	replay := func(action string) {
-		for _, replica := range replicas {
-			conn, err := devtest.ConnectBeneath(t.Context(), replica)
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(conn.Exec(t.Context(), "SELECT pg_wal_replay_"+action+"()").Close(), conn.Close(t.Context())))
-		}
-	}
-	var err error
-	for try := 0; try < 200 && err == nil; try++ { // a router soon avoids a replica that lags
-		reader.must("TABLE purses")
-		replay("pause")
-		writer.must(keys.Replace("UPDATE purses SET coins = coins + CASE k WHEN KA THEN 1 ELSE -1 END"))
-		time.Sleep(50 * time.Millisecond)
-		err = unlike("[t]", reader.must("SELECT sum(coins) = 0 FROM purses"))
-		replay("resume")
-	}
-	knownbug.Expect(t, "replicas-show-half-a-transfer", err, "gives [f]")
 }
 
 func testWrongValueForAnExtension(t *testing.T, s servers) {

@@ -97,12 +97,12 @@ func (f *fakeTx) Run(fan txn.Fan) error {
 	return nil
 }
 
-func (f *fakeTx) Trial(_ []int, _ bool, run func() error) (bool, error) {
+func (f *fakeTx) Trial(_ []int, _, _ bool, run func() error) (bool, error) {
 	err := run()
 	return err == nil && !f.racing, err
 }
 
-func (f *fakeTx) Cut([]int, *footprint.Footprint, func(int) txn.Request) error {
+func (f *fakeTx) Cut([]int, *footprint.Footprint, bool, func(int) txn.Request) error {
 	f.log = append(f.log, "cut")
 	return nil
 }

@@ -134,6 +134,9 @@ func (s *Stream) land(reply *wire.Reply) {
 		s.disband()
 		return
 	}
+	if reply.Standing != nil && s.leads != nil { // its joiners were sent later
+		reply.Standing.Lag += time.Since(s.leads.sent)
+	}
 	for _, joiner := range s.endFlight() {
 		joiner.joined, joiner.statement = nil, 0
 		own := *reply

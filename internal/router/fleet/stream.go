@@ -81,6 +81,9 @@ func (s *Stream) Send(r *wire.Request) error {
 	if !s.link.upgraded() && flagged(r, wire.NeedsUpgrade) {
 		return ErrUpgrading
 	}
+	if r.Cut != nil && r.Cut.Pause && s.OnReplica() && !s.link.conn.Speaks(5) {
+		return fmt.Errorf("%w to %s, which can't pause a statement", ErrNotSent, s.link.name)
+	}
 	if r.Open != nil {
 		r.Open.Epoch = s.epoch
 		s.limitPatience(r.Open)

@@ -3,7 +3,6 @@ package fleet
 import (
 	"slices"
 
-	"zoneproof/internal/link"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/wire"
 )
@@ -20,9 +19,7 @@ func (f *Fleet) Upgraded() bool {
 }
 
 // upgraded also says that the shard has this release's SQL, without which such a node runs no request.
-func (l *nodeLink) upgraded() bool { return l.conn.Speaks(queriesVersion) }
-
-var queriesVersion = link.Queries.Version()
+func (l *nodeLink) upgraded() bool { return l.conn.Speaks(4) }
 
 // fitToOldNode unnames the key of a lookup by a global index. That is the value's hash, and release 0.2.0 refuses one that its shard doesn't own.
 func (l *nodeLink) fitToOldNode(open *wire.Open) {

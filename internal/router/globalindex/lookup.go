@@ -2,6 +2,7 @@ package globalindex
 
 import (
 	"slices"
+	"time"
 
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/pgmsg"
@@ -29,6 +30,8 @@ type Reader interface {
 	AllShards() []int
 	// AvailableShard returns one that admits requests, if it can.
 	AvailableShard(preferred int) int
+	// OnPrimaries says that its transaction has left the replicas.
+	OnPrimaries() bool
 	// Search reads the index, or a replica of it.
 	Search(values []wire.Value, replica bool) (wire.Found, error)
 	// Unsettled lists the shards on which a fresh replica may lack something that the session has written or seen.
@@ -57,6 +60,8 @@ type attempt struct {
 	// since is the tick of the commit counts from before the first.
 	since snapshot.Tick
 	made  []lookup
+	// horizon is that of their searches.
+	horizon snapshot.Horizon
 	// grew says that one has proved too narrow.
 	grew bool
 }
@@ -73,7 +78,7 @@ type lookup struct {
 func (l *Lookups) With(replica bool, start func() error) error {
 	defer func(outer attempt) { l.attempt = outer }(l.attempt)
 	for tries, startOver := 1, l.reader.Mark(); ; tries++ {
-		l.attempt = attempt{open: tries <= maxLookups, replica: replica}
+		l.attempt = attempt{open: tries <= maxLookups, replica: replica && !l.reader.OnPrimaries()}
 		if err := start(); !l.grew || !startOver() {
 			return err
 		}
@@ -105,10 +110,12 @@ func (l *Lookups) Find(values []wire.Value) ([]int, error) {
 	if !replica {
 		own = nil
 	}
+	sent := time.Now()
 	found, err := l.reader.Search(values, replica)
 	if err != nil {
 		return nil, err
 	}
+	l.horizon.Add(sent, found.Lag)
 	shards := slices.Concat(found.Shards, own, l.reader.Written()) // whose entries may not be written yet
 	if found.Unknown {
 		shards = l.reader.AllShards()
@@ -121,8 +128,25 @@ func (l *Lookups) Find(values []wire.Value) ([]int, error) {
 }
 
 // Confirm follows a global snapshot. If it fails, it ends the statements that have paused.
-func (l *Lookups) Confirm(round snapshot.Round) error {
-	err := l.compare(round)
+func (l *Lookups) Confirm(round snapshot.Round) error { return l.conclude(round, l.compare(round)) }
+
+// ConfirmReplicas is Confirm for one that replicas have agreed on. The index must have had all that they show.
+func (l *Lookups) ConfirmReplicas(round snapshot.Round) error {
+	if l.grew = !l.horizon.Covers(round); l.grew {
+		return l.conclude(round, errIndexGrew)
+	}
+	return nil
+}
+
+// LeaveReplicas has a statement start over if it has made a lookup, which won't do for primaries.
+func (l *Lookups) LeaveReplicas() error {
+	if l.grew = l.Narrowed(); l.grew {
+		return errIndexGrew
+	}
+	return nil
+}
+
+func (l *Lookups) conclude(round snapshot.Round, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -133,6 +157,9 @@ func (l *Lookups) Confirm(round snapshot.Round) error {
 }
 
 func (l *Lookups) compare(round snapshot.Round) error {
+	if l.replica {
+		return l.LeaveReplicas()
+	}
 	if !l.Narrowed() || !l.counts.MovedSince(l.since, round) {
 		return nil
 	}

@@ -17,6 +17,8 @@ type Counts struct {
 	counts map[int]wire.Commits
 	// raced is when a statement last met such a commit, and changed when one last met any.
 	raced, changed time.Time
+	// torn is when replicas last gave a statement no cut.
+	torn time.Time
 	// alone is until when it asks for no courier, and errandPause for how long it won't after the next failure.
 	alone       time.Time
 	errandPause time.Duration

@@ -36,7 +36,7 @@ type ObserverRound interface {
 	Dismiss(ended []wire.HeldReplies) (shards []int)
 }
 
-// Standing is what a shard has answered. That is nil if it told nothing, as a replica doesn't.
+// Standing is what a shard has answered. That is nil if it told nothing.
 type Standing struct {
 	Shard int
 	*wire.Standing

@@ -34,7 +34,7 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 
 func (co *Coordinator) cutAllShards(at *Place) error {
 	tx, shards := &co.Tx, co.AllShards()
-	err := co.Cut(shards, &footprint.Everything, func(shard int) Request {
+	err := co.Cut(shards, &footprint.Everything, false, func(shard int) Request {
 		steps := []wire.Step{{Op: wire.Query, SQL: "SELECT"}}
 		if tx.IsOpen(shard) {
 			steps = append(tx.BeginAgain(), steps...)

@@ -195,7 +195,10 @@ func (x *exchange) finish() error {
 			x.start()
 			continue
 		}
-		if x.part.tied = x.co.Tx.tied; x.request.End != wire.Stay {
+		if !x.co.Tx.tentative {
+			x.part.tied = x.co.Tx.tied
+		}
+		if x.request.End != wire.Stay {
 			x.part.close()
 		}
 		return err

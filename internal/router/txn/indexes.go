@@ -17,6 +17,8 @@ func (r indexReader) Map() *owners.Map                 { return r.co.View.Map() 
 func (r indexReader) AllShards() []int                 { return r.co.AllShards() }
 func (r indexReader) AvailableShard(preferred int) int { return r.co.AvailableShard(preferred) }
 
+func (r indexReader) OnPrimaries() bool { return r.co.Tx.onPrimaries }
+
 func (r indexReader) Search(values []wire.Value, replica bool) (wire.Found, error) {
 	co := r.co
 	co.Interrupt.Watch()

@@ -14,9 +14,9 @@ var errPaused = errors.New("the statement has paused")
 
 // RunPaused is Run on a global snapshot, for a statement from rewrite.Pause. All shards take their snapshots
 // and pause, and then go on one after another.
-func (co *Coordinator) RunPaused(f Fan, rows *footprint.Footprint) error {
+func (co *Coordinator) RunPaused(f Fan, rows *footprint.Footprint, whole bool) error {
 	sinks := make(map[int]pgmsg.Sink, len(f.Shards))
-	round, err := (&reader{co, f.Shards, rows, func(shard int) Request {
+	round, err := (&reader{co, f.Shards, rows, whole, func(shard int) Request {
 		r := f.Request(shard)
 		sinks[shard], r.Sink = r.Sink, new(pgmsg.Answers)
 		return r

@@ -30,7 +30,7 @@ func (x *exchange) leaveReplica(reason error) (again bool, err error) {
 		return false, reason
 	case len(own) == 0 && x.request.End != wire.Stay:
 		return false, nil // each of its answers was sound when it was given
-	case p.tied || !co.mayStartAnew(own) || !x.restart():
+	case p.tied || x.standing != nil && x.standing.Paused || !co.mayStartAnew(own) || !x.restart():
 		co.fleet.Shun(p.shard)
 		return false, ErrReplicaLost
 	}
@@ -52,8 +52,7 @@ func (co *Coordinator) mayStartAnew(next []wire.Step) bool {
 	return co.portals.Movable(next)
 }
 
-// ReadsReplicas reports whether new parts may open on replicas, which make no cut. Lone says that
-// their statement is all of its transaction.
+// ReadsReplicas reports whether new parts may open on replicas. Lone says that their statement is all of its transaction.
 func (s *State) ReadsReplicas(lone bool) bool {
 	if s.needsPrimaries() || s.modes().Isolation == serializable {
 		return false

@@ -23,7 +23,7 @@ func (x *exchange) route() {
 		return
 	}
 	r := &x.request.Routing
-	if *r = x.basis.Routing(x.part.shard, x.request.Cut != nil); !x.opens && (r.Use&owners.Named != 0 || x.basis.Use&owners.Whichever != 0) && x.co.Isolated() {
+	if *r = x.basis.Routing(x.part.shard, x.request.Cut != nil && !x.part.replica); !x.opens && (r.Use&owners.Named != 0 || x.basis.Use&owners.Whichever != 0) && x.co.Isolated() {
 		r.Use |= owners.Lasting
 	}
 	if r.Use != 0 && x.co.Serializable() {
@@ -92,7 +92,7 @@ func (co *Coordinator) blameStep(e *pgconn.PgError) *pgconn.PgError {
 	return e
 }
 
-// ExpectSteps comes before a statement. Replicas make no cut, and their entries may lack a
+// ExpectSteps comes before a statement. The entries on replicas may lack a
 // recent step's, so one with no key reads primaries while rows are moving (rule 33).
 func (s *State) ExpectSteps(basis *owners.Basis) {
 	if basis.Keyless && !s.View.MapSettled(basis.Map) {

@@ -12,26 +12,35 @@ import (
 )
 
 // Trial calls run, and reports whether the requests that it made with Run took a global snapshot.
-// If that is unlikely, it calls nothing. Quick says that they are known to run briefly.
-func (co *Coordinator) Trial(shards []int, quick bool, run func() error) (passed bool, err error) {
+// If that is unlikely, it calls nothing. Quick says that they are known to run briefly, and whole is as in a Request.
+func (co *Coordinator) Trial(shards []int, whole, quick bool, run func() error) (passed bool, err error) {
+	if co.ReadsReplicas(whole) {
+		return co.tryReplicas(run)
+	}
 	trial := co.commits.NewTrial(shards, func() bool { return quick && snapshot.Near(co.fleet.RoundTrip(shards)) })
 	if trial == nil {
 		return false, nil
 	}
-	var tried round
-	co.onTrial = func(x *exchange) { x.request.Cut, tried = &trial.Cut, append(tried, x) }
-	defer func() { co.onTrial = nil }()
-	if err = run(); !trial.Passed(tried) || err != nil {
+	tried, err := co.watchTrial(&trial.Cut, run)
+	if !trial.Passed(tried) || err != nil {
 		return false, err
 	}
 	err = co.Lookups.Confirm(tried)
 	return err == nil, err
 }
 
+// watchTrial gives a cut to the requests that run makes, and returns them.
+func (co *Coordinator) watchTrial(cut *wire.Cut, run func() error) (tried round, err error) {
+	co.onTrial = func(x *exchange) { x.request.Cut, tried = cut, append(tried, x) }
+	defer func() { co.onTrial = nil }()
+	err = run()
+	return tried, err
+}
+
 // Cut has shards take a global snapshot, with requests that it may make several times. Each must
 // replace the snapshot of the one before, and each shard must get another request afterwards.
-func (co *Coordinator) Cut(shards []int, rows *footprint.Footprint, request func(shard int) Request) error {
-	_, err := (&reader{co, shards, rows, request}).take(false)
+func (co *Coordinator) Cut(shards []int, rows *footprint.Footprint, whole bool, request func(shard int) Request) error {
+	_, err := (&reader{co, shards, rows, whole, request}).take(false)
 	return err
 }
 
@@ -40,6 +49,7 @@ type reader struct {
 	co      *Coordinator
 	shards  []int
 	rows    *footprint.Footprint
+	whole   bool
 	request func(shard int) Request
 }
 
@@ -51,6 +61,11 @@ func (r *reader) reading() snapshot.Reading {
 func (r *reader) take(pauses bool) (round, error) {
 	reading := r.reading()
 	reading.Pauses, reading.RoundTrip = pauses, r.co.fleet.RoundTrip(r.shards)
+	if r.co.ReadsReplicas(r.whole) {
+		if taken, err := r.takeOnReplicas(&reading); taken != nil || err != nil {
+			return taken, err
+		}
+	}
 	taken, err := reading.Take()
 	if err != nil {
 		return nil, err
@@ -60,7 +75,7 @@ func (r *reader) take(pauses bool) (round, error) {
 
 // runHeld is Run for a fan that has Held.
 func (co *Coordinator) runHeld(f Fan) error {
-	bare := &reader{co, f.Shards, f.Held, func(shard int) Request {
+	bare := &reader{co, f.Shards, f.Held, false, func(shard int) Request {
 		r := f.Request(shard)
 		r.Steps, r.Sink = nil, nil
 		return r

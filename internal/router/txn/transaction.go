@@ -76,6 +76,8 @@ type transaction struct {
 	tied bool
 	// mayWrite says that some statement was not proved only to read, and onPrimaries that no replica will do from now on.
 	mayWrite, onPrimaries bool
+	// tentative says that the work of the requests at hand may yet be discarded, and so ties no part.
+	tentative bool
 	// onlyReads says that there has been a statement, and that each was so proved.
 	onlyReads bool
 	// unnamedOpen says that the client may yet read its unnamed portal on a shard.

@@ -30,8 +30,10 @@ type Order struct {
 
 	mu sync.Mutex
 	// clock is the highest stamp that the primary has given or heard.
-	clock       wire.Stamp
-	commits     wire.Commits
+	clock   wire.Stamp
+	commits wire.Commits
+	// stirred is when it last began to commit a part.
+	stirred     time.Time
 	parts       map[string]*part
 	holds       map[*hold]struct{}
 	runs        map[*run]struct{}
@@ -75,7 +77,7 @@ func (p *part) concerns(uses *footprint.Footprint) bool {
 // New starts with the parts that earlier primaries left prepared.
 func New(epoch wal.Epoch, inherited []string) *Order {
 	o := &Order{clock: 1, commits: wire.Commits{Epoch: epoch}, parts: map[string]*part{}, holds: map[*hold]struct{}{}, runs: map[*run]struct{}{}, suspended: map[string]footprint.Share{}}
-	o.spans, o.ending = map[string]wire.Span{}, map[string]*part{}
+	o.spans, o.ending, o.stirred = map[string]wire.Span{}, map[string]*part{}, time.Now()
 	o.errands.byName, o.errands.grown = map[uint64]*errand{}, make(chan struct{})
 	for _, gid := range inherited {
 		o.add(gid, 0)
@@ -131,6 +133,7 @@ func (o *Order) committing(ctx context.Context, gid string, stamp wire.Stamp) er
 		}
 	}
 	o.commits.All++
+	o.stirred = time.Now()
 	return nil
 }
 
@@ -254,13 +257,13 @@ func (o *Order) narrow(gid string, affects footprint.Affected) {
 	}
 }
 
-// Commits returns the counts so far.
-func (o *Order) Commits() wire.Commits {
+// Standing is that of a request which has just taken its snapshots.
+func (o *Order) Standing() *wire.Standing {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	counts := o.commits
 	counts.Changes = o.replies.countChanges()
-	return counts
+	return &wire.Standing{Commits: counts, Calm: time.Since(o.stirred)}
 }
 
 // Parts lists the prepared parts.

@@ -125,7 +125,7 @@ func TestARequestWaitsOnlyForEarlierPartsOfItsKeys(t *testing.T) {
 	require.NoError(t, o.committing(t.Context(), ofOldRouter, 0))
 	o.finished(ofOldRouter)
 	require.Nil(t, wait())
-	require.Equal(t, wire.Commits{Epoch: 1}, o.Commits())
+	require.Equal(t, wire.Commits{Epoch: 1}, o.Standing().Commits)
 	require.NoError(t, o.committing(t.Context(), o.Parts()[0], 0))
-	require.Equal(t, wire.Commits{Epoch: 1, All: 1, Unstamped: 1}, o.Commits())
+	require.Equal(t, wire.Commits{Epoch: 1, All: 1, Unstamped: 1}, o.Standing().Commits)
 }

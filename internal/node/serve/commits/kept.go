@@ -36,7 +36,7 @@ func (s *Stream) Kept() bool { return s.kept }
 
 // EndKept ends such a reply hold. Its answer stands for the request's reply: it must pass the gate, and then Answer.
 func (o *Order) EndKept(call *wire.EndKeptHold) wire.HeldReplies {
-	if call.Epoch != o.Commits().Epoch {
+	if call.Epoch != o.Standing().Commits.Epoch {
 		return wire.HeldReplies{}
 	}
 	return o.endKept(call.Token)

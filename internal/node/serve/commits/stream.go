@@ -138,7 +138,7 @@ func (s *Stream) Snapshot(r *wire.Request, standing *wire.Standing) *wire.Standi
 	if r.Cut == nil || s.order == nil || standing != nil {
 		return standing
 	}
-	standing = &wire.Standing{Commits: s.order.Commits()}
+	standing = s.order.Standing()
 	standing.Broken = !s.releaseHold() && r.Cut.Stamp != 0
 	if e := s.errand; e != nil {
 		standing.Token, standing.Broken = e.token, !e.release(s.replyHold.Load())

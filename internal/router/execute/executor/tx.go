@@ -23,9 +23,9 @@ type Tx interface {
 
 	// These run a statement on several shards. No pipeline may be pending.
 	Run(f txn.Fan) error
-	Trial(shards []int, quick bool, run func() error) (passed bool, err error)
-	Cut(shards []int, rows *footprint.Footprint, snapshot func(shard int) txn.Request) error
-	RunPaused(f txn.Fan, rows *footprint.Footprint) error
+	Trial(shards []int, whole, quick bool, run func() error) (passed bool, err error)
+	Cut(shards []int, rows *footprint.Footprint, whole bool, snapshot func(shard int) txn.Request) error
+	RunPaused(f txn.Fan, rows *footprint.Footprint, whole bool) error
 	StartUpload(shard int, r txn.Request) (txn.Upload, error)
 
 	// These ask a shard about a statement, and leave no trace.

@@ -18,7 +18,7 @@ var errBeyondSnapshot = errors.New("the rows that it joins moved to other shards
 func (m *merging) runByKey(query *merge.Query, x *merge.Execution, most []int) (rows *merge.Rows, err error) {
 	s := m.s
 	if m.alone {
-		passed, err := s.Co.Trial(most, false, func() (err error) {
+		passed, err := s.Co.Trial(most, true, false, func() (err error) {
 			m.pinned, m.pinsOnArrival = true, true
 			rows, err = query.Run(x)
 			return err

@@ -154,12 +154,8 @@ func (q *Query) start(all *Session, p Portal, staysOpen bool, read func(*merging
 			}
 			return err
 		})
-		replicaLost := errors.Is(err, txn.ErrReplicaLost) && !s.Tx.OnPrimaries()
-		if !fresh || !replicaLost && (!m.cut && !m.pinned || !again.Allow(s, err)) || !s.Out.Rewind(mark) {
+		if !fresh || !m.cut && !m.pinned && !errors.Is(err, txn.ErrReplicaLost) || !again.Allow(s, err) || !s.Out.Rewind(mark) {
 			break
-		}
-		if replicaLost {
-			s.Tx.KeepToPrimaries()
 		}
 		s.Tx.LeaveAll()
 	}

@@ -164,7 +164,7 @@ func (m *merging) request(shards []int, final bool, steps func(shard int) ([]wir
 		if binds && m.pin != "" && scope != wire.NoKey { // a FETCH, whose cursor would keep DDL from its tables
 			r.Steps = append(r.Steps, executor.CloseStep(stepPortal))
 		}
-		if m.pinsOnArrival && m.alone && !s.Tx.IsOpen(shard) {
+		if m.pinsOnArrival && !s.Tx.IsOpen(shard) {
 			r.Steps = slices.Insert(r.Steps, 0, wire.QuietStep(repeatableReadSQL))
 			r.Footprint, r.Basis = &m.place.Footprint, &m.place.Basis // even if this step reads no table, later ones have its snapshot
 		}

@@ -27,8 +27,7 @@ const repeatableReadSQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"
 
 // run starts a query, on one global snapshot if it is such a one.
 func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, error) {
-	replicas := m.s.ReadsReplicas(m.alone)
-	if m.uncut = m.explains || replicas; m.explains {
+	if m.uncut = m.explains; m.explains {
 		return query.Run(x)
 	}
 	count, shards, err := query.Scans(x)
@@ -39,14 +38,7 @@ func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, erro
 		return query.Run(x)
 	}
 	m.place.Basis.Keyless = false // the map may keep a step to some shards
-	if m.uncut = true; replicas { // which make no global snapshot, but each must still show all of a commit or none
-		m.pinsOnArrival = true
-		if err := m.keepSnapshots(); err != nil {
-			return nil, err
-		}
-		return query.Run(x)
-	}
-	if query.JoinsByKey() {
+	if m.uncut = true; query.JoinsByKey() {
 		return m.runByKey(query, x, shards)
 	}
 	if err := m.pinShards(shards); err != nil {
@@ -58,22 +50,18 @@ func (m *merging) run(query *merge.Query, x *merge.Execution) (*merge.Rows, erro
 // pinShards takes a global snapshot, whose snapshots all later steps use.
 func (m *merging) pinShards(shards []int) error {
 	m.cut, m.pinnedOn = true, shards
-	if err := m.keepSnapshots(); err != nil {
-		return err
-	}
-	if m.alone {
+	if m.pinned = m.alone; m.alone {
 		return m.repeatReads(shards)
+	}
+	defer func() { m.pinned = true }() // until then, its parts may leave their replicas
+	if err := m.namePin(); err != nil {
+		return err
 	}
 	return scatter.BindOnSnapshot(m.s, &m.place, shards, m.bindPin(), false)
 }
 
-// keepSnapshots comes before any shard takes the snapshot that all its steps will use.
-func (m *merging) keepSnapshots() error {
-	s := m.s
-	if m.pinned = true; m.alone {
-		return nil
-	}
-	if s.WritesLossyText() {
+func (m *merging) namePin() error {
+	if m.s.WritesLossyText() {
 		return pgmsg.Unsupported("in a transaction block, this query across shards is not supported with these settings", merge.LossyTextHint)
 	}
 	// A pin stays until its transaction ends, or another query takes its name.
@@ -90,7 +78,7 @@ func (m *merging) bindPin() wire.Step {
 }
 
 func (m *merging) repeatReads(shards []int) error {
-	return m.s.Co.Cut(shards, &m.place.Footprint, func(shard int) txn.Request {
+	return m.s.Co.Cut(shards, &m.place.Footprint, true, func(shard int) txn.Request {
 		begin := []wire.Step{wire.QuietStep(repeatableReadSQL)}
 		if m.s.Tx.IsOpen(shard) {
 			begin = m.s.Tx.BeginAgain()
@@ -101,7 +89,6 @@ func (m *merging) repeatReads(shards []int) error {
 
 // underPin opens a step's cursor on its shards, and returns the Bind that reads it.
 func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
-	pinned := m.pinnedOn
 	if err := m.reach(shards); err != nil || m.pin == "" || shards == nil {
 		return bind, err
 	}
@@ -110,12 +97,7 @@ func (m *merging) underPin(shards []int, bind wire.Step) (wire.Step, error) {
 	described := map[int]*pgmsg.Answers{}
 	err := m.onEach(shards, func(shard int) txn.Request {
 		described[shard] = new(pgmsg.Answers)
-		r := txn.Request{Steps: []wire.Step{{Op: wire.Describe, SQL: bind.SQL, ParamTypes: m.types}}, Sink: described[shard]}
-		if !slices.Contains(pinned, shard) {
-			r.Steps, r.Scope, r.Footprint = append(r.Steps, executor.CloseStep(m.pin), m.bindPin()), wire.ManyShards, &m.place.Footprint
-			r.Basis = &m.place.Basis
-		}
-		return r
+		return txn.Request{Steps: []wire.Step{{Op: wire.Describe, SQL: bind.SQL, ParamTypes: m.types}}, Sink: described[shard]}
 	})
 	if err != nil {
 		return bind, err
@@ -152,7 +134,7 @@ func (m *merging) onSnapshot(shards []int, bind wire.Step, first, rest func() ([
 	var pages []merge.Page
 	err := m.s.Read(m.plan, executor.GlobalRead{
 		Try: func(quick bool) (bool, error) {
-			return m.s.Co.Trial(shards, quick, func() (err error) {
+			return m.s.Co.Trial(shards, m.alone, quick, func() (err error) {
 				pages, err = first()
 				return err
 			})

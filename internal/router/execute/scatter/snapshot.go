@@ -31,7 +31,7 @@ func (sp *Spread) runByKind() error {
 		return sp.runHeld()
 	case p.AnalyzesWrite():
 		return sp.runPaused()
-	case p.Tag == "EXPLAIN", !p.Has(effect.Writes) && s.ReadsReplicas(sp.alone):
+	case p.Tag == "EXPLAIN":
 		return sp.runInOrder()
 	case p.Tag != "SELECT", p.Has(effect.Writes) && rewrite.ModifiesInWith(sp.steps[0].SQL):
 		return sp.runPaused()
@@ -44,7 +44,7 @@ func (sp *Spread) runByKind() error {
 	return sp.runRest()
 }
 
-// NeedsSnapshot reports whether a statement that reads some primaries could see part of a commit.
+// NeedsSnapshot reports whether a statement that reads some shards could see part of a commit.
 func NeedsSnapshot(s *executor.Env, shards []int) bool {
 	return len(shards) > 1 || len(shards) == 1 && s.Lookups.Narrowed()
 }
@@ -67,31 +67,36 @@ func (h *heldOutput) Take(m pgmsg.Message, last bool) {
 
 // try runs a SELECT to its end, and passes on its rows if its snapshots were a global one.
 func (sp *Spread) try(quick bool) (passed bool, err error) {
-	// One that turns out too large ends its parts, so it must be all that they have done.
-	if !sp.alone {
+	// One that turns out too large is cut short only if its parts have done nothing else. Replicas are worth that
+	// risk, since a single request can go on elsewhere if one of them ends it.
+	if !sp.alone && !sp.s.ReadsReplicas(false) {
 		return false, nil
 	}
 	s, shards, size := sp.s, sp.place.Shards, 0
 	held, full := make([]heldOutput, 0, len(shards)), func() bool { return size > maxTrialBytes }
-	passed, err = s.Co.Trial(shards, quick, func() error {
+	passed, err = s.Co.Trial(shards, sp.whole(), quick, func() error {
 		return s.Co.Run(txn.Fan{Shards: shards, Width: sp.width, Request: func(shard int) txn.Request {
 			r := sp.request(shard)
 			held = append(held, heldOutput{bytes: &size})
-			r.Sink, r.Full = &held[len(held)-1], full
+			if r.Sink = &held[len(held)-1]; sp.alone {
+				r.Full = full
+			}
 			if r.Whole && !sp.place.Opaque { // a node runs such a request as cheaply as a read by key
 				r.End, r.OnlyReads = wire.Commit, true
 			}
 			return r
 		}, After: func(shard int) error {
-			s.Tx.Leave(shard)
+			if sp.alone {
+				s.Tx.Leave(shard)
+			}
 			return nil
 		}})
 	})
-	if full() {
+	if full() && sp.alone {
 		s.Tx.LeaveAll()
 		return false, nil
 	}
-	if !passed {
+	if !passed || full() {
 		return false, err
 	}
 	for i, shard := range shards {
@@ -112,7 +117,7 @@ func (sp *Spread) bindFirst() error {
 		rest = []wire.Step{{Op: wire.DescribePortal}, {Op: wire.Execute, Flags: bind.Flags, Sequences: bind.Sequences}}
 	}
 	sp.cut, sp.steps, sp.basis = true, rest, sp.place.OnceOpen()
-	return BindOnSnapshot(sp.s, sp.place, sp.place.Shards, bind, sp.place.Reads && sp.alone)
+	return BindOnSnapshot(sp.s, sp.place, sp.place.Shards, bind, sp.whole())
 }
 
 func (sp *Spread) runRest() error {
@@ -124,7 +129,7 @@ func (sp *Spread) runRest() error {
 
 // BindOnSnapshot opens a portal on each shard, on a global snapshot. That of a SELECT keeps the snapshot of its Bind.
 func BindOnSnapshot(s *executor.Env, at *txn.Place, shards []int, bind wire.Step, whole bool) error {
-	return s.Co.Cut(shards, &at.Footprint, func(int) txn.Request {
+	return s.Co.Cut(shards, &at.Footprint, whole, func(int) txn.Request {
 		return txn.Request{Steps: []wire.Step{executor.CloseStep(bind.Portal), bind}, Catalog: at.Catalog, Basis: &at.Basis, Scope: wire.ManyShards, Whole: whole}
 	})
 }
@@ -150,5 +155,5 @@ func (sp *Spread) runPaused() error {
 	if sp.steps[0].Op == wire.Bind { // an earlier round may have left it
 		sp.steps = append(sp.steps, executor.CloseStep(sp.steps[0].Portal))
 	}
-	return s.Co.RunPaused(sp.fan(), &sp.place.Footprint)
+	return s.Co.RunPaused(sp.fan(), &sp.place.Footprint, sp.whole())
 }

@@ -178,11 +178,14 @@ func (sp *Spread) fan() txn.Fan {
 	}
 }
 
+// whole is as in a [txn.Request].
+func (sp *Spread) whole() bool { return sp.place.Reads && sp.alone }
+
 func (sp *Spread) request(shard int) txn.Request {
 	at := sp.place
 	r := txn.Request{
 		Steps: sp.steps, Last: sp.alone, Sink: cmp.Or[pgmsg.Sink](sp.sink, sp), Embedding: at.Embedding, Catalog: at.Catalog, Basis: &sp.basis,
-		Scope: wire.ManyShards, Whole: at.Reads && sp.alone, NeverIdle: sp.alone && !at.Reads,
+		Scope: wire.ManyShards, Whole: sp.whole(), NeverIdle: sp.alone && !at.Reads,
 	}
 	if sp.stepsOn != nil {
 		r.Steps = sp.stepsOn(shard)
