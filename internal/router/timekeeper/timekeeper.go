@@ -15,6 +15,10 @@ type Keeper struct {
 	asked, answered time.Time
 	// floor is no earlier than any time that the session may have been given.
 	floor int64
+	// refused says that a request has failed on a shard which would not wait for the floor.
+	refused bool
+	// doubtful says that the floor is far ahead of the router's clock, and that no shard has borne it out.
+	doubtful bool
 }
 
 // Hear takes the last reply to a request, and when that was sent and answered.
@@ -22,10 +26,28 @@ func (k *Keeper) Hear(reply *wire.Reply, asked, answered time.Time) {
 	if reply.Time == 0 || reply.Sharable { // a shared one may answer an earlier request
 		return
 	}
-	if reply.Outcome == wire.Failed && k.floor-reply.Time > wire.MaxClockWait.Microseconds() {
-		k.floor, k.highest = 0, 0 // the client is told, and goes on as if one clock had been set back
-	}
+	behind := k.outruns(reply.Time)
+	k.refused, k.doubtful = k.refused || behind && reply.Outcome == wire.Failed, k.doubtful && behind
 	k.heard, k.highest, k.asked, k.answered = reply.Time, max(k.highest, reply.Time), asked, answered
+}
+
+func (k *Keeper) outruns(clock int64) bool { return k.floor-clock > wire.MaxClockWait.Microseconds() }
+
+// Adopt takes a floor that a door has brought, and so may have forged.
+func (k *Keeper) Adopt(floor, now time.Time) {
+	k.Give(floor)
+	k.doubtful = k.outruns(now.UnixMicro())
+}
+
+// Doubtful reports whether a shard must judge the floor before it runs anything.
+func (k *Keeper) Doubtful() bool { return k.doubtful }
+
+// Fail takes each error that the client gets. Only after 40001 does it go on as if one clock had been set back.
+func (k *Keeper) Fail(asksRetry bool) {
+	if k.refused && asksRetry {
+		k.floor, k.highest = 0, 0
+	}
+	k.refused = false
 }
 
 // Estimate is the router's own time, as far as that agrees with the last shard's. It is not below the floor.

@@ -25,7 +25,7 @@ func TestAnEstimateLeavesTheRoutersClockOnlyIfAShardRulesThatOut(t *testing.T) {
 	}
 }
 
-func TestOnlyAFailureLetsTimeGoBack(t *testing.T) {
+func TestOnlyARetryLetsTimeGoBack(t *testing.T) {
 	var k Keeper
 	hear(&k, wire.Done, time.Hour)
 	hear(&k, wire.Done, 0)
@@ -33,8 +33,12 @@ func TestOnlyAFailureLetsTimeGoBack(t *testing.T) {
 	k.GiveShards()
 	hear(&k, wire.Done, 0)
 	hear(&k, wire.Failed, time.Hour-time.Second)
+	k.Fail(true)
+	hear(&k, wire.Failed, 0)
+	k.Fail(false)
 	require.Equal(t, time.Hour, k.Estimate(noon).Sub(noon))
 	hear(&k, wire.Failed, 0)
+	k.Fail(true)
 	k.GiveShards()
 	require.WithinDuration(t, noon, k.Estimate(noon), 0)
 }

@@ -82,7 +82,7 @@ func TestACommitIsSentOnlyWhereTheDoorsBookmarkWouldFenceIt(t *testing.T) {
 
 func TestWhatASessionHasSeenMovesWithIt(t *testing.T) {
 	first, from := behindFakeDoor(t, new(fakeDoor))
-	floor := time.Now().Add(time.Second).UnixMicro()
+	floor := time.Now().Add(time.Hour).UnixMicro() // as the shards' clocks may be
 	first.AdoptFloor(floor)
 	first.token.Cover(0, 70)
 	from.hear(1, &wire.Reply{Shown: 90})
@@ -104,8 +104,8 @@ func TestWhatASessionHasSeenMovesWithIt(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(door.arrived), 8*time.Second, "rule 13's time counts from the first router")
 
 	third, forged := behindFakeDoor(t, new(fakeDoor))
-	forged.Restore(resume.State{Floor: time.Now().Add(time.Hour).UnixMicro(), Flags: resume.Explicit, Modes: resume.Modes{Isolation: "serializable; COMMIT"}})
-	require.LessOrEqual(t, third.NotBefore(wire.Stay), time.Now().Add(wire.MaxClockWait).UnixMicro())
+	forged.Restore(resume.State{Floor: floor, Flags: resume.Explicit, Modes: resume.Modes{Isolation: "serializable; COMMIT"}})
+	require.Equal(t, floor, third.NotBefore(wire.Commit), "no request runs before a shard has judged the floor")
 	require.Equal(t, "BEGIN", third.Tx.begin())
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00zoneproof.pid\x001\x00")))
 	require.Error(t, forged.Adopt(resume.KeptSettings, nil, []byte("\x00ROLE\x00postgres\x00")))

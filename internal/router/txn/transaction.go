@@ -272,7 +272,7 @@ func (co *Coordinator) Fail(e *pgconn.PgError) *pgconn.PgError {
 			e = pgmsg.AsPgError(err)
 		}
 	}
-	if over {
+	if co.FailClock(e.Code); over {
 		co.endTransaction(false)
 	} else {
 		tx.failed, tx.void = true, tx.void || lost

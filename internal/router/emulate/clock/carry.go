@@ -3,6 +3,8 @@ package clock
 import (
 	"time"
 
+	"zoneproof/internal/router/pgmsg"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -13,7 +15,13 @@ func (k *Keeper) CarriedFloor() int64 {
 	return ended.timekeeper.Floor()
 }
 
-// AdoptFloor takes that from another router, as far as a shard would wait for it.
+// AdoptFloor takes that from another router. This one's clock may be the wrong one, so it leaves a forged floor
+// for the shards to refuse, unless some are of release 0.2.0.
 func (k *Keeper) AdoptFloor(floor int64) {
-	k.timekeeper.Give(time.UnixMicro(min(floor, time.Now().Add(wire.MaxClockWait).UnixMicro())))
+	const century = 100 * 365 * 24 * time.Hour // which no Duration overflows
+	latest := time.Now().Add(terse.Choose(k.host.Upgraded(), century, wire.MaxClockWait))
+	k.timekeeper.Adopt(time.UnixMicro(min(floor, latest.UnixMicro())), time.Now())
 }
+
+// FailClock is told of each error that the client gets.
+func (k *Keeper) FailClock(code string) { k.timekeeper.Fail(code == pgmsg.CodeRetry) }

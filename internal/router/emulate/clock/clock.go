@@ -217,7 +217,7 @@ func (k *Keeper) give(moment time.Time) string {
 
 // NotBefore is for a request that opens a part. One that also ends it needn't wait, unless it asks the time.
 func (k *Keeper) NotBefore(end wire.End) int64 {
-	if end != wire.Stay && !k.tx.asked {
+	if end != wire.Stay && !k.tx.asked && !k.timekeeper.Doubtful() {
 		return 0
 	}
 	return k.timekeeper.Floor()
