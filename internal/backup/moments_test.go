@@ -128,7 +128,8 @@ func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
 				missed = append(missed, id)
 			}
 		}
-		knownbug.Expect(t, "lookup-misses-restored-rows", terse.Choose(missed == nil, nil, fmt.Errorf("lookups miss %v", missed)), "lookups miss")
+		require.Empty(t, missed)
+		require.Eventually(t, func() bool { return entries() > 0 }, controltest.Patience, 100*time.Millisecond)
 	})
 	t.Run("transactions", func(t *testing.T) {
 		left := len(readNumbers(t, conn, "SELECT id FROM halves"))

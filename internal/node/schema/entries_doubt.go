@@ -43,3 +43,10 @@ func EntriesDoubts(ctx context.Context, conn *pgconn.PgConn) ([]EntriesDoubt, er
 	}
 	return doubts, err
 }
+
+// HasMarkedIndex reports whether some global index has either kind of mark.
+func HasMarkedIndex(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
+	rows, err := query(ctx, conn, `SELECT FROM zoneproof.global_indexes
+		WHERE relid IS NOT NULL AND EXISTS (SELECT FROM zoneproof.entries WHERE index = id AND hash = '' OFFSET 0) LIMIT 1`)
+	return len(rows) > 0, err
+}

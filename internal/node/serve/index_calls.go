@@ -32,6 +32,7 @@ type keeper struct {
 	prunesBegun, prunesEnded atomic.Uint64
 	// sweeping is held by the one long call that may have a connection.
 	sweeping sync.Mutex
+	indexed  atomic.Pointer[indexed]
 }
 
 // fullConvoy is enough calls to make their statement's cost a small part of each one's.

@@ -30,6 +30,7 @@ func (s *Server) publishLocked() {
 	status.OldRouter = s.hasOldRouter()
 	if now.Primary != nil {
 		status.DoubtsMap, status.AwaitsMap = s.announced.Doubted, s.announced.Waits
+		status.Unindexed = s.unindexed(now)
 		status.Orphans, status.Leftovers, status.LeastCatalog = s.orphans, s.leftovers, s.leastAsked
 		status.Fences, status.Moving = s.fences.Generation(), s.moves.Unfinished()
 	}

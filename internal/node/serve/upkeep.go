@@ -34,7 +34,8 @@ func (s *Server) keepUp(ctx context.Context) {
 		now, _ := s.config.Seat.Current()
 		var err error
 		if writes.worthPolling() {
-			err = errors.Join(s.resize(now), s.findOrphans(now), s.pollTenure(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now), s.pollAdvice(now), s.findMove(now))
+			err = errors.Join(s.resize(now), s.findOrphans(now), s.pollTenure(now), s.pollVersion(ctx, now), s.loadJudge(now), s.steady.prove(s.own, now),
+				s.pollAdvice(now), s.pollIndexed(now), s.findMove(now))
 		}
 		if s.trimPools(now, writes.busy()); err != nil {
 			s.config.Log.Debug("upkeep failed", "err", err)

@@ -64,6 +64,11 @@ func (f *Fleet) FindShards(ctx context.Context, values []wire.Value, replica boo
 	for i := range answers {
 		all.Add(answers[i].Found)
 	}
+	for _, s := range f.joined() {
+		if s.view.Load().unindexed {
+			all.Shards = append(all.Shards, s.index)
+		}
+	}
 	stop.At(stop.AfterLookup)
 	return all
 }

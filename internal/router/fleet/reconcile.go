@@ -100,6 +100,7 @@ func (s *shard) adoptMap(ctx context.Context, merged, own *owners.Map, lost []wi
 	case len(emptied) > 0:
 		f.config.Log.Warn("a vouch has lost all the rows that had been moved to a shard", "shard", shard, "hashes", fmt.Sprint(emptied))
 	}
+	f.spawn(s.mendEntries)
 	return nil
 }
 

@@ -49,6 +49,9 @@ type view struct {
 	orphanedAt time.Time
 	// served is the last primary that had a turn.
 	served tenure
+	// unindexed is from the last status of a primary, under the latest vouch.
+	unindexed      bool
+	unindexedUnder uint64
 
 	// changed is closed when the view is replaced, and turned when the turn is.
 	changed, turned chan struct{}
@@ -68,7 +71,11 @@ func newShard(f *Fleet, index int) *shard {
 func (s *shard) heard(l *nodeLink, status wire.Status) {
 	leadsAnew := l.noteHistory(&status)
 	defer l.noteFences(&status)()
-	s.update(func(v *view) { v.links[l.zone], v.statuses[l.zone] = l, status })
+	s.update(func(v *view) {
+		if v.links[l.zone], v.statuses[l.zone] = l, status; status.Role == wire.Primary && status.Vouch >= v.unindexedUnder {
+			v.unindexed, v.unindexedUnder = status.Unindexed, status.Vouch
+		}
+	})
 	s.fleet.catalogs.announce(&status)
 	if status.DoubtsMap {
 		chans.Signal(s.fleet.owners.doubts)

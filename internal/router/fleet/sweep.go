@@ -27,14 +27,36 @@ const (
 
 // Backfill writes the entries of all the rows that exist. It carries on through failovers.
 func (f *Fleet) Backfill(ctx context.Context, index wire.IndexID) error {
-	return f.onEachShard(ctx, func(ctx context.Context, shard int) error {
-		return f.scan(ctx, shard, index, false, func(_ owners.Range, hashes []uint64) (call wire.Call, needed bool) {
-			entries := make([]wire.Entry, len(hashes))
-			for i, hash := range hashes {
-				entries[i].Value = wire.Value{Index: index, Hash: hash}
+	return f.onEachShard(ctx, func(ctx context.Context, shard int) error { return f.backfill(ctx, shard, index) })
+}
+
+// mendEntries follows a vouch. It is for the routers that have not heard of that, and so don't add the shard to their lookups.
+func (s *shard) mendEntries(ctx context.Context) {
+	for _, index := range s.fleet.indexes() {
+		if err := s.fleet.backfill(ctx, s.index, index); err != nil && ctx.Err() == nil {
+			s.fleet.config.Log.Warn("cannot index the rows that a vouch may have brought back", "shard", s.index, "err", err)
+		}
+	}
+}
+
+func (f *Fleet) indexes() (all []wire.IndexID) {
+	if c := f.Catalog(); c != nil {
+		for i := range c.Relations {
+			for _, index := range c.Relations[i].Indexes {
+				all = append(all, wire.IndexID(index.ID))
 			}
-			return wire.Call{AddEntries: &wire.AddEntries{Shard: shard, Entries: entries}}, len(hashes) > 0
-		})
+		}
+	}
+	return all
+}
+
+func (f *Fleet) backfill(ctx context.Context, shard int, index wire.IndexID) error {
+	return f.scan(ctx, shard, index, false, func(_ owners.Range, hashes []uint64) (call wire.Call, needed bool) {
+		entries := make([]wire.Entry, len(hashes))
+		for i, hash := range hashes {
+			entries[i].Value = wire.Value{Index: index, Hash: hash}
+		}
+		return wire.Call{AddEntries: &wire.AddEntries{Shard: shard, Entries: entries}}, len(hashes) > 0
 	})
 }
 
@@ -76,17 +98,14 @@ func (f *Fleet) keepSwept(ctx context.Context) {
 // sweep removes the entries that point to a shard, are dated before a floor, and have no row (rule 21).
 func (f *Fleet) sweep(ctx context.Context, shard int, floor wire.Date) error {
 	raised, err := f.Ask(ctx, shard, wire.Call{RaiseFloor: &wire.RaiseFloor{To: floor}})
-	if err != nil || f.Catalog() == nil {
+	if err != nil {
 		return err
 	}
-	for _, relation := range f.Catalog().Relations {
-		for _, index := range relation.Indexes {
-			id := wire.IndexID(index.ID)
-			if err := f.scan(ctx, shard, id, true, func(hashes owners.Range, live []uint64) (wire.Call, bool) {
-				return wire.Call{PruneEntries: &wire.PruneEntries{Index: id, Shard: shard, Range: hashes, Floor: raised.Floor, Live: live}}, true
-			}); err != nil {
-				return err
-			}
+	for _, id := range f.indexes() {
+		if err := f.scan(ctx, shard, id, true, func(hashes owners.Range, live []uint64) (wire.Call, bool) {
+			return wire.Call{PruneEntries: &wire.PruneEntries{Index: id, Shard: shard, Range: hashes, Floor: raised.Floor, Live: live}}, true
+		}); err != nil {
+			return err
 		}
 	}
 	return nil
