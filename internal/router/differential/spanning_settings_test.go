@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zoneproof/internal/lab/knownbug"
 )
 
@@ -98,6 +100,15 @@ func testLateChecksOfOtherRows(t *testing.T, s servers) {
 	w.must("ALTER TABLE tickets ADD FOREIGN KEY (sale) REFERENCES orders DEFERRABLE INITIALLY DEFERRED NOT VALID")
 	w.must("CREATE OR REPLACE FUNCTION counts(int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN true; END'")
 	t.Run("rebuilt index", func(t *testing.T) {
-		w.expectDifference(t, "reindex-compares-no-shards", "REINDEX INDEX once", `"" in place of "23505"`)
+		rebuild := func(want string) {
+			for _, what := range []string{"INDEX once", "TABLE seats", "SCHEMA other_rows", "INDEX CONCURRENTLY once"} {
+				require.Equal(t, want, w.cluster.do(request{sql: "REINDEX " + what}).Code, what)
+			}
+		}
+		require.Equal(t, "23505", w.stock.do(request{sql: "REINDEX INDEX once"}).Code)
+		rebuild("23505")
+		w.cluster.must("REINDEX TABLE orders")
+		w.cluster.must(threeKeys(w.cluster).Replace("DELETE FROM seats WHERE k = KB"))
+		rebuild("")
 	})
 }

@@ -61,7 +61,7 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 		return nil, errTemporary
 	}
 	if plan, err := planConcurrent(n, stmt); plan != nil {
-		plan.placement.refusal = checkCodeOfDefinition(n, stmt)
+		plan.placement.refusal, plan.placement.rebuilds = checkCodeOfDefinition(n, stmt), rebuiltBy(stmt)
 		return plan, err
 	}
 	if err := cmp.Or(checkDefinition(stmt), checkStoredCalls(stmt)); err != nil {
@@ -69,12 +69,12 @@ func planDefinition(n naming.Names, stmt proto.Message) (*Plan, error) {
 	}
 	if reindex, ok := stmt.(*pg.ReindexStmt); maintenance[name] || (ok && reindex.GetRelation() == nil) {
 		return &Plan{Kind: Maintenance, placement: placement{
-			everywhere: true, ownTables: locksOwnTables(n, stmt), rewrites: rewrites(stmt), revives: revivedBy(stmt, false),
+			everywhere: true, ownTables: locksOwnTables(n, stmt), rewrites: rewrites(stmt), revives: revivedBy(stmt, false), rebuilds: rebuiltBy(stmt),
 		}}, nil
 	}
 	plan := ddlPlan()
 	plan.placement.refusal, plan.placement.needsIndex = checkCodeOfDefinition(n, stmt), needsIndex(stmt)
-	plan.Alteration = alterationOf(n, stmt)
+	plan.Alteration, plan.placement.rebuilds = alterationOf(n, stmt), rebuiltBy(stmt)
 	plan.Effects.AddIf(plan.Alteration != nil && plan.Alteration.Retyped != nil, effect.ForeignKeyAcross)
 	if alter, ok := stmt.(*pg.AlterTableStmt); ok {
 		var refusal error

@@ -17,8 +17,7 @@ func revivedBy(node proto.Message, concurrently bool) string {
 	stmt, _ := node.(*pg.ReindexStmt)
 	switch kind := stmt.GetKind(); {
 	case kind == pg.ReindexObjectType_REINDEX_OBJECT_INDEX:
-		name := ast.Name{Schema: stmt.GetRelation().GetSchemaname(), Name: stmt.GetRelation().GetRelname()}
-		return "c.oid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(" + pgsql.Literal(name.Quoted()) + ")"
+		return isRelation("c.oid", stmt.GetRelation())
 	case concurrently:
 	case kind == pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
 		return "c.relnamespace OPERATOR(pg_catalog.=) pg_catalog.to_regnamespace(" + pgsql.Literal(ast.Name{Name: stmt.GetName()}.Quoted()) + ")"
@@ -27,6 +26,23 @@ func revivedBy(node proto.Message, concurrently bool) string {
 	}
 	return ""
 }
+
+// rebuiltBy returns the condition for Rebuilds.
+func rebuiltBy(node proto.Message) string {
+	stmt, _ := node.(*pg.ReindexStmt)
+	if stmt.GetKind() != pg.ReindexObjectType_REINDEX_OBJECT_TABLE {
+		return revivedBy(node, false)
+	}
+	return isRelation("i.indrelid", stmt.GetRelation())
+}
+
+func isRelation(oid string, relation *pg.RangeVar) string {
+	name := ast.Name{Schema: relation.GetSchemaname(), Name: relation.GetRelname()}
+	return oid + " OPERATOR(pg_catalog.=) pg_catalog.to_regclass(" + pgsql.Literal(name.Quoted()) + ")"
+}
+
+// Rebuilds returns the condition on pg_class c and pg_index i that picks the indexes of a REINDEX. It is empty for any other statement.
+func (p *Plan) Rebuilds() string { return p.placement.rebuilds }
 
 // Revives returns the condition on pg_class c under which a REINDEX that is Maintenance
 // makes an invalid index valid. It is empty for any other statement.

@@ -101,6 +101,8 @@ type placement struct {
 	snapshotTables, writtenTables footprint.Tables
 	// ownTables is for LocksOwnTables, and rewrites for Rewrites.
 	ownTables, rewrites bool
+	// rebuilds is for Rebuilds.
+	rebuilds string
 	// reindexes is for ReindexesConcurrently.
 	reindexes bool
 	// revives is for Revives, and needsIndex for BeyondFirstShard.

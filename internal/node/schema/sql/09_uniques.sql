@@ -172,6 +172,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Those whose condition calls a function or an operator that isn't built in, and so may come to pick other rows.
+CREATE OR REPLACE FUNCTION zoneproof.fickle_uniques() RETURNS TABLE (id integer, index oid)
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' BEGIN ATOMIC
+    SELECT u.id, objid FROM zoneproof.unique_indexes u JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = ANY (indexes)
+    WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass);
+END;
+
 -- The names in the error for a duplicate.
 CREATE OR REPLACE FUNCTION zoneproof.name_unique(id integer, OUT schema name, OUT "table" name, OUT index name)
 LANGUAGE sql STABLE BEGIN ATOMIC

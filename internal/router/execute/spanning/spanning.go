@@ -69,11 +69,22 @@ func (k *Keeper) collect() (end func()) {
 
 // Concerns reports whether a statement must go through Run.
 func (k *Keeper) Concerns(p *plan.Plan) bool {
-	return (p.HasAny(effect.Obliges, effect.SetsConstraints) && (p.Kind == plan.Query || p.Kind == plan.Call) || p.Kind == plan.DDL || p.Kind == plan.SetConstraints) && !k.collecting
+	return (p.HasAny(effect.Obliges, effect.SetsConstraints) && (p.Kind == plan.Query || p.Kind == plan.Call) || p.Kind == plan.DDL || p.Kind == plan.SetConstraints ||
+		p.Rebuilds() != "") && !k.collecting
 }
 
 // Run runs a statement, and meets its obligations.
 func (k *Keeper) Run(s *executor.Env, p *plan.Plan, statement func() error) error {
+	switch {
+	case p.Rebuilds() == "":
+		return k.run(s, p, statement)
+	case p.Kind == plan.Maintenance:
+		return rebuilding(s, p.Rebuilds(), statement)
+	}
+	return rebuilding(s, p.Rebuilds(), func() error { return k.run(s, p, statement) })
+}
+
+func (k *Keeper) run(s *executor.Env, p *plan.Plan, statement func() error) error {
 	if err := begin(s); err != nil {
 		return err
 	}

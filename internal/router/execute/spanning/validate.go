@@ -116,9 +116,13 @@ func (f *foreignKey) checkAll(s *executor.Env) error {
 	return err
 }
 
-// validateUnique writes the entries of the rows that a new index has, and merges the shards' keys to find any that comes twice.
-// DDL has locked their table on every shard.
+// validateUnique writes the entries of the rows that a new index has, and checks them. DDL has locked their table on every shard.
 func validateUnique(s *executor.Env, id uint32) error {
+	return mergeKeys(s, id, func(sc *scan) error { return s.Co.Obligations().WriteEntries(sc.shard, entriesIn(sc.rows)) })
+}
+
+// mergeKeys fails if any key of an index comes twice.
+func mergeKeys(s *executor.Env, id uint32, eachPage func(*scan) error) error {
 	scans, err := openScans(s, s.AllShards(), fmt.Sprintf("SELECT * FROM zoneproof.list_keys(%d)", id))
 	var last []byte
 	for err == nil && len(scans) > 0 {
@@ -128,7 +132,7 @@ func validateUnique(s *executor.Env, id uint32) error {
 			return duplicated(s, batch{origin{constraint: id, shard: sc.shard}, []wire.Obligation{{Key: string(key)}}})
 		}
 		if last = key; sc.fresh {
-			err = s.Co.Obligations().WriteEntries(sc.shard, entriesIn(sc.rows))
+			err = eachPage(sc)
 		}
 		if err == nil {
 			err = sc.skip(1)
