@@ -7,7 +7,7 @@ type Obligation struct {
 	Constraint uint32
 	// Key has a row's values for that, as JSON. Equal keys have equal texts.
 	// For an update under a foreign key, a second line has those of the row's other version.
-	// For a FreedKey of a row that may only have left a partial index, it has all that the index read of the row, as a row's text.
+	// A FreedKey has a second line if its row has only left a partial index.
 	Key string
 	// Entry is the one that a StoredKey needs.
 	Entry Entry

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"fmt"
-	"strings"
 
 	"zoneproof/internal/wire"
 )
@@ -11,9 +10,6 @@ import (
 
 // obligationPartBytes bounds those of one reply.
 const obligationPartBytes = 1 << 20
-
-// oldRowBytes bounds the rows that a request reports with freed keys. They only show swaps, so they must not use up the room for keys.
-const oldRowBytes = 256 << 10
 
 var (
 	tooManyObligationsError = newError(programLimitExceeded,
@@ -27,17 +23,10 @@ type obligations struct {
 	list  []wire.Obligation
 	count uint64
 	bytes int
-	// oldRows is the size of those that have one, with any that were dropped.
-	oldRows int
 }
 
 // takeObligation counts even a key that there is no room for, so that the transaction can never commit.
 func (j *job) takeObligation(o wire.Obligation) {
-	if o.Kind == wire.FreedKey && strings.Contains(o.Key, "\n") {
-		if j.untold.oldRows += o.Bytes(); j.untold.oldRows > oldRowBytes {
-			return
-		}
-	}
 	j.untold.count++
 	if j.untold.bytes += o.Bytes(); j.untold.bytes <= wire.MaxObligationBytes {
 		j.untold.list = append(j.untold.list, o)

@@ -76,9 +76,18 @@ func testKeysPassedUnderPartialIndexes(t *testing.T, s servers) {
 	w.must("UPDATE letters SET body = '2'")
 
 	w.must(keys.Replace("INSERT INTO essays VALUES (KA, 1, repeat('a', 9000)), (KB, 1, repeat('b', 9000))"))
-	t.Run("large rows", func(t *testing.T) {
-		w.expectDifference(t, "unseen-swap-under-partial-indexes", "UPDATE essays SET body = translate(body, 'ab', 'ba')", `"" in place of "23505"`)
-	})
+	const swap = "UPDATE essays SET body = translate(body, 'ab', 'ba')"
+	w.refusedLines(swap, "essays")
+	w.must(keys.Replace("TRUNCATE essays; INSERT INTO essays SELECT k, -n * (k + 1000), repeat('a', 1500) FROM unnest(ARRAY[KA, KB]) k, generate_series(1, 200) n"))
+	w.must(keys.Replace("INSERT INTO essays VALUES (KA, 1, repeat('a', 1500)), (KB, 1, repeat('b', 1500))"))
+	w.refusedLines(swap, "essays")
+	w.must(swap + " WHERE seat < 0")
+
+	w.create(`CREATE TYPE grade AS (rank int); CREATE DOMAIN shown AS varchar(4); CREATE TABLE posts (k int, seat int, g grade, s shown DEFAULT 'yes');
+		CREATE UNIQUE INDEX ON posts (seat) WHERE (g).rank = 1 AND s = 'yes'; CREATE UNIQUE INDEX ON posts (seat) WHERE (g).rank = 2`, "posts")
+	w.must(keys.Replace("INSERT INTO posts VALUES (KA, 1, ROW(3)), (KB, 1, ROW(4)), (KC, 1, ROW(5))"))
+	w.must("UPDATE posts SET g.rank = (g).rank - 2")
+	w.refusedLines("UPDATE posts SET g.rank = 3 - (g).rank", "posts")
 }
 
 // expectDifference runs a line on both servers, whose outcomes an open bug has differ.

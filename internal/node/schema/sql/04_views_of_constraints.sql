@@ -19,15 +19,29 @@ BEGIN
         THEN zoneproof.oblige(kind, id, pg_catalog.to_jsonb(key)::pg_catalog.text) END;
 END $$;
 
--- Reports what a partial index read of a row that may have left it, unless that is large. Every value has a text, while some have no JSON.
-CREATE OR REPLACE FUNCTION zoneproof.report_old_row(id integer, key record, was record) RETURNS boolean
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 AS $$
+-- Reports a row that has left a partial index, and kept its key. If the role can't evaluate the condition, the row may have.
+CREATE OR REPLACE FUNCTION zoneproof.report_leaver(id integer, key record, becomes record, was record) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET array_nulls = on AS $$
 DECLARE
-    max_bytes constant integer := 8192;
-    spelled constant text := CASE WHEN pg_column_size(was) <= max_bytes THEN was::text END;
+    membership constant record := zoneproof.membership_query(id);
+    report constant text := concat(to_jsonb(key), E'\nleft');
+    had boolean := true;
+    has boolean := false;
 BEGIN
-    RETURN CASE WHEN octet_length(spelled) <= max_bytes THEN zoneproof.oblige('x', id, concat(to_jsonb(key), E'\n', spelled)) END;
+    BEGIN
+        PERFORM zoneproof.take_path(membership.path);
+        EXECUTE membership.query INTO had USING was;
+        IF had THEN
+            EXECUTE membership.query INTO has USING becomes;
+        END IF;
+    EXCEPTION WHEN OTHERS THEN
+    END;
+    RETURN CASE WHEN had AND NOT has THEN zoneproof.oblige('x', id, report) END;
 END $$;
+
+-- All the columns that an index reads, in order.
+CREATE OR REPLACE FUNCTION zoneproof.watched_columns(columns smallint[], predicate text) RETURNS smallint[] IMMUTABLE
+RETURN ARRAY(SELECT unnest(columns) UNION SELECT used[1]::smallint FROM regexp_matches(predicate, ':varattno (-?[0-9]+)', 'g') AS used ORDER BY 1);
 
 -- Two values of these types are equal just if their JSON is, whatever the settings. An enum's labels can be renamed under a writer.
 CREATE OR REPLACE FUNCTION zoneproof.spells_alike(a pg_attribute) RETURNS boolean STABLE
@@ -57,7 +71,7 @@ BEGIN
         valid := i.indisvalid;
         columns := i.indkey[:i.indnkeyatts - 1];
         predicate := concat(i.indpred);
-        watched := ARRAY(SELECT unnest(columns) UNION SELECT used[1]::smallint FROM regexp_matches(predicate, ':varattno (-?[0-9]+)', 'g') AS used ORDER BY 1);
+        watched := zoneproof.watched_columns(columns, predicate);
         SELECT attnum INTO anchor FROM pg_attribute
         WHERE attrelid = relation AND attnum = ANY (columns) AND attnum <> shard_key AND (zoneproof.key_type(atttypid) IS NOT NULL OR atttypid = 'bpchar'::regtype)
             AND NOT i.indisexclusion AND i.indimmediate AND NOT i.indnullsnotdistinct
@@ -98,7 +112,7 @@ BEGIN
     IF NOT pg_catalog.record_image_eq(key, former) THEN
         PERFORM zoneproof.report_mend('x', id, former);
     ELSIF pg_catalog.current_setting('zoneproof.tells_mends', true) OPERATOR(pg_catalog.=) 'on' AND key IS NOT NULL AND NOT pg_catalog.record_image_eq(becomes, was) THEN
-        PERFORM zoneproof.report_old_row(id, key, was);
+        PERFORM zoneproof.report_leaver(id, key, becomes, was);
     END IF;
     RETURN CASE WHEN NOT pg_catalog.record_image_eq(becomes, was) THEN zoneproof.report_unique(id, index, anchor, key) END;
 END $$;

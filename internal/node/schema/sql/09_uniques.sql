@@ -14,25 +14,31 @@ BEGIN
     END IF;
 END $$;
 
--- What those need to know of one. Condition picks the indexed rows, and match compares one with the key $1.
--- Path is for take_path. One that this shard has dropped ahead of the others has no index, and picks no row.
-CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
-    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text, OUT path name[], OUT watched smallint[])
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET DateStyle = 'ISO' SET extra_float_digits = 1 AS $$
+-- An index's condition, which picks no row if there is no index. Path is for take_path.
+CREATE OR REPLACE FUNCTION zoneproof.index_condition(index oid, OUT condition text, OUT path name[])
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET DateStyle = 'ISO' SET extra_float_digits = 1 AS $$
 DECLARE
-    chosen oid;
+    relation oid;
     tree pg_node_tree;
 BEGIN
-    SELECT relid, (SELECT relname FROM pg_class WHERE oid = indexes[1]), zoneproof.column_list(relid, columns, '%I'),
-        u.anchor, zoneproof.column_list(relid, ARRAY[anchor_column], '%I'), (indexes IS NOT NULL)::text, zoneproof.matches_key(relid, columns),
-        u.watched, indexes[1], (SELECT indpred FROM pg_index WHERE indexrelid = indexes[1])
-    INTO relation, index, names, anchor, anchor_name, condition, match, watched, chosen, tree FROM zoneproof.unique_indexes u WHERE id = wanted;
+    SELECT indrelid, indpred INTO relation, tree FROM pg_index WHERE indexrelid = index;
+    condition := (index IS NOT NULL)::text;
     IF tree::text ~ '[{](DISTINCT|NULLIF|CASETEST|ROWCOMPARE)EXPR ' THEN
         SELECT array_agg(DISTINCT zoneproof.schema_name(oprnamespace)) INTO path FROM pg_depend JOIN pg_operator o ON (o.tableoid, o.oid) = (refclassid, refobjid)
-        WHERE classid = 'pg_class'::regclass AND objid = chosen;
+        WHERE classid = 'pg_class'::regclass AND objid = index;
         PERFORM zoneproof.take_path(path);
     END IF;
     condition := coalesce(pg_catalog.pg_get_expr(tree, relation), condition);
+END $$;
+
+-- What those need to know of one. Match compares a row with the key $1. One that this shard has dropped ahead of the others has no index.
+CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
+    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text, OUT path name[])
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
+BEGIN
+    SELECT relid, (SELECT relname FROM pg_class WHERE oid = indexes[1]), zoneproof.column_list(relid, columns, '%I'),
+        u.anchor, zoneproof.column_list(relid, ARRAY[anchor_column], '%I'), c.condition, zoneproof.matches_key(relid, columns), c.path
+    INTO relation, index, names, anchor, anchor_name, condition, match, path FROM zoneproof.unique_indexes u, zoneproof.index_condition(indexes[1]) c WHERE id = wanted;
 END $$;
 
 -- The condition that some columns equal the key $1, which is the JSON of a row.
@@ -185,26 +191,22 @@ LANGUAGE sql STABLE BEGIN ATOMIC
     SELECT zoneproof.schema_name(relnamespace), relname, u.index FROM zoneproof.unique_facts(id) u JOIN pg_class ON oid = u.relation;
 END;
 
--- Splits the text of a row.
-CREATE OR REPLACE FUNCTION zoneproof.fields_of_row(spelled text) RETURNS text[] IMMUTABLE
-RETURN ARRAY(SELECT coalesce(replace(replace(field[1], '""', '"'), E'\\\\', E'\\'), nullif(field[2], ''))
-    FROM regexp_matches(spelled, '[(,](?:"((?:[^"]|"")*)"|([^",)]*))', 'g') WITH ORDINALITY AS found (field, place) ORDER BY place);
-
--- Whether a partial index is known to have any of some rows, as report_old_row spells them.
--- That takes types whose input runs no user's code, and a condition that runs no other role's.
-CREATE OR REPLACE FUNCTION zoneproof.surely_indexes(id integer, rows jsonb, OUT known boolean)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET array_nulls = on SET xmloption = content AS $$
-DECLARE
-    u constant record := zoneproof.unique_facts(id);
-    query text;
+-- Lets a query name the fields of a row that has no type.
+CREATE OR REPLACE FUNCTION zoneproof.as_given(fields record) RETURNS record
+LANGUAGE plpgsql STABLE AS $$
 BEGIN
-    SELECT format('SELECT EXISTS (SELECT FROM (SELECT %s FROM pg_catalog.jsonb_array_elements_text($1) AS r, zoneproof.fields_of_row(r) AS fields) AS given WHERE %s)',
-            string_agg(format('fields[%s]::%s %s AS %I', place, format_type(t.oid, -1), 'COLLATE ' || nullif(attcollation, 0)::regcollation, attname), ', '), u.condition),
-        bool_and(typcategory IN ('E', 'S') OR typnamespace = 'pg_catalog'::regnamespace) IS true AND NOT zoneproof.has_strangers_code(u.relation)
-    INTO query, known FROM unnest(u.watched) WITH ORDINALITY AS listed (number, place)
-    JOIN pg_attribute ON attrelid = u.relation AND attnum = number JOIN pg_type t ON t.oid = pg_basetype(atttypid);
-    IF known THEN
-        PERFORM zoneproof.take_path(u.path);
-        EXECUTE query INTO known USING rows;
-    END IF;
+    RETURN fields;
+END $$;
+
+-- The query that says whether a partial index has the row $1, which is made of the columns that it reads.
+CREATE OR REPLACE FUNCTION zoneproof.membership_query(wanted integer, OUT query text, OUT path name[])
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+    SELECT format('SELECT (%s) IS TRUE FROM zoneproof.as_given($1) AS given (%s)', c.condition, (
+            SELECT string_agg(format('%I %s %s', attname, format_type(atttypid, -1), -- the role may not be able to name a collation that isn't used
+                CASE WHEN strpos(u.predicate, ':inputcollid ' || attcollation) + strpos(u.predicate, ':inputcollids ') > 0
+                    THEN 'COLLATE ' || nullif(attcollation, 0)::regcollation END), ', ' ORDER BY attnum)
+            FROM unnest(zoneproof.watched_columns(u.columns, u.predicate)) AS number JOIN pg_attribute ON attrelid = u.relid AND attnum = number)), c.path
+    INTO query, path FROM zoneproof.uniques u,
+        zoneproof.index_condition((SELECT indexrelid FROM pg_index WHERE indrelid = u.relid AND indpred::text = u.predicate COLLATE "C" LIMIT 1)) c WHERE u.id = wanted;
 END $$;
