@@ -20,7 +20,7 @@ func Near(roundTrip time.Duration) bool { return 0 < roundTrip && roundTrip < di
 func (r *Reading) hasCouriers() bool {
 	r.Counts.mu.Lock()
 	defer r.Counts.mu.Unlock()
-	return r.RoundTrip >= distantRoundTrip && len(r.Shards) > 1 && time.Now().After(r.Counts.alone)
+	return r.RoundTrip >= distantRoundTrip && time.Now().After(r.Counts.alone)
 }
 
 func (r *Reading) newErrand() *wire.Errand {

@@ -42,6 +42,12 @@ type Reading struct {
 
 // Take returns the round that took a global snapshot.
 func (r *Reading) Take() (round Round, err error) {
+	if len(r.Shards) == 1 { // rule 19 orders it, while a stamp would let it pass commits that other shards have shown
+		if round, err = r.Statement.Snapshot(r.plainCut()); err == nil {
+			r.Counts.compare(nil, round.Standings())
+		}
+		return round, err
+	}
 	var outside Observers
 	r.patience = minHold
 	for deadline := time.Now().Add(fleet.MaxWait); ; {
@@ -106,10 +112,12 @@ func (r *Reading) agree(deadline time.Time, observed bool) (round Round, tellers
 	}
 }
 
+func (r *Reading) plainCut() wire.Cut { return wire.Cut{Pause: r.Pauses, Quiet: !r.Pauses} }
+
 // nextCut returns that of the next round. It has a stamp, or an errand for one, if it is given a round to follow.
 func (r *Reading) nextCut(last Round, observed bool) (cut wire.Cut, err error) {
-	cut, couriers := wire.Cut{Pause: r.Pauses, Quiet: !r.Pauses}, r.hasCouriers()
-	if len(r.Shards) > 1 && (last != nil || !observed && !couriers) {
+	cut, couriers := r.plainCut(), r.hasCouriers()
+	if last != nil || !observed && !couriers {
 		cut.ReplyHold = r.patience
 	}
 	switch {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zoneproof/internal/chans"
-	"zoneproof/internal/wire"
 )
 
 // Replicas can hold no commit back. But each knows its lag: it has all that any shard had shown so long ago (rule 3). And each
@@ -77,7 +76,7 @@ func (r *Reading) TakeOnReplicas(ctx context.Context, patience time.Duration) (R
 	var first time.Time
 	for {
 		sent := time.Now()
-		round, err := r.Statement.Snapshot(wire.Cut{Pause: r.Pauses, Quiet: !r.Pauses})
+		round, err := r.Statement.Snapshot(r.plainCut())
 		if err != nil || Agree(round, sent) {
 			return round, err
 		}

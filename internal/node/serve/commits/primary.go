@@ -57,7 +57,7 @@ func (o *Orders) MayRunAtOnce(first *wire.Request) bool {
 		return true
 	}
 	current := o.current.Load()
-	return current != nil && current.primary.Epoch() == first.Open.Epoch && first.Cut == nil && !usesSeveralKeys(first) &&
+	return current != nil && current.primary.Epoch() == first.Open.Epoch && first.Cut == nil && !first.Footprint.SeveralKeys() &&
 		current.arrive(&first.Footprint, &first.Routing.Rows) == nil
 }
 

@@ -53,12 +53,6 @@ func (s *Stream) LocksSession(r *wire.Request) bool {
 // Joined is false but on a primary.
 func (s *Stream) Joined() bool { return s.order != nil }
 
-// usesSeveralKeys leaves out a request that may use any key of any table, and reads no cut.
-// Every commit would have to follow the participants that overtake it, for as long as it runs.
-func usesSeveralKeys(r *wire.Request) bool {
-	return r.Footprint.SeveralKeys() && (!r.Footprint.EveryKey() || !r.Footprint.Tables.Any() || r.Cut != nil)
-}
-
 // Arrive returns the wait for the commits that a request must see, or nil. One that begins a hold gets its standing instead.
 func (s *Stream) Arrive(r *wire.Request, work Work) (Wait, *wire.Standing) {
 	switch s.endErrand(); {
@@ -84,7 +78,7 @@ func (s *Stream) Arrive(r *wire.Request, work Work) (Wait, *wire.Standing) {
 			followed = nil
 		}
 	}
-	if work.Admitted() && len(r.Steps) > 0 && usesSeveralKeys(r) {
+	if work.Admitted() && len(r.Steps) > 0 && r.Footprint.SeveralKeys() {
 		s.exposed = s.order.beginRun(&r.Footprint, work.Abort)
 	}
 	return s.order.arrive(&r.Footprint, &r.Routing.Rows).then(followed), nil
@@ -117,7 +111,7 @@ func (s *Stream) Run(r *wire.Request, work Work, steps func()) {
 	if s.order != nil && r.Cut != nil && r.Cut.ReplyHold > 0 {
 		s.replyHold.Store(s.order.holdReplies(reading{Rows: r.Footprint, Lasting: r.Cut.Lasting}, r.Cut.ReplyHold))
 	}
-	if (s.hold != nil || s.errand != nil) && r.Cut != nil && !r.Cut.Lasting && len(r.Steps) > 0 && usesSeveralKeys(r) {
+	if (s.hold != nil || s.errand != nil) && r.Cut != nil && !r.Cut.Lasting && len(r.Steps) > 0 && r.Footprint.SeveralKeys() {
 		s.exposed.end()
 		s.exposed = s.order.beginStampedRun(&r.Footprint)
 	}
