@@ -1,4 +1,4 @@
-# A lookup misses rows that a shard's restore brings back (open)
+# A lookup missed rows that a shard's restore brings back
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,6 +6,12 @@
 
 **Cause.** A shard that loses commits distrusts only its own entries. The others still answer from theirs. By the code, a vouch for an old disk does the same, and unique constraints across shards rely on the same entries.
 
-**Left to try.** Have a loss on one shard mark the index on all of them.
+**Fix.** From its first status on, such a shard's primary says that it may have rows with no entry. Routers then add it to every lookup, and to every search for a unique key's rivals, until its indexes have no mark.
+The router that compares its map also writes its entries again, for routers that start later and can't reach it.
+Marking the index on all shards was rejected, since every lookup would then ask them all.
 
-**Test.** `TestARestoredShardAgreesWithTheOthers/lookups` is expected to fail.
+**Cost.** Each lookup asks one more shard meanwhile, and waits for its failovers. Each vouch has the shard's indexed columns read once.
+
+**Limit.** Until those entries are written, a router that has not heard from the shard since the vouch can still miss such a row.
+
+**Test.** `TestARestoredShardAgreesWithTheOthers/lookups`.

@@ -1,7 +1,5 @@
 # A lookup saw a commit without its cause
 
-**Partly open.**
-
 **Who found it.** It was a known limit of [an earlier fix](request-overtaken-by-a-commit.md), which a reviewer then showed with a slow link and a wait for a lock.
 
 **How it showed.** A client saw a commit across shards on one of them, and then wrote on the other. A `SELECT` by a global index gave that write without the commit.
@@ -14,7 +12,10 @@ Failing the request afterwards was rejected: on a busy table, every try could fa
 
 **Cost.** While such a statement runs, a commit to its tables can wait for a part that was prepared meanwhile under any key, even through the failover of that one's deciding shard. A commit across shards that has waited a second aborts the statement.
 
-**Still open.** A request with a stamp is guarded only once it runs, and not while it waits for earlier parts or for a backend. Guarding that wait would stop a table's commits behind any part in doubt.
-A statement that runs under a lasting hold has no guard, nor has one that may use any key of any table, such as dynamic SQL. None of these has been shown on a cluster.
+**What that left.** A request with a stamp was guarded only once it ran, and one that may use any key of any table, such as dynamic SQL, not at all. Neither was shown on a cluster.
 
-**Tests.** `TestALookupSeesNoCommitWithoutAnEarlierOne`, and `TestAStampedRequestThatWaitsSeesNoCommitWithoutAnEarlierOne`, which is expected to fail.
+- Every request with several keys now has the guard. So the cost above also comes with dynamic SQL, and with the first statement of a `REPEATABLE READ` block, for all tables.
+- A stamp lets a request pass a part that another shard has shown, even one that was prepared before its hold. So guarding its wait would not have been enough. On several shards, [observer shards](../decisions/reply-holds.md#observer-shards) already covered that.
+  A statement on one shard had none. It now takes no stamp, since one snapshot is always a cut.
+
+**Tests.** `TestALookupSeesNoCommitWithoutAnEarlierOne`, `TestDynamicSQLSeesNoCommitWithoutAnEarlierOne` and `TestAStatementOnOneShardTakesNoStamp`.

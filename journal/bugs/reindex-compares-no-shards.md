@@ -1,6 +1,4 @@
-# `REINDEX` compares no two shards
-
-**Open.**
+# `REINDEX` compared no two shards
 
 **Who found it.** An independent tester of clients and connectors.
 
@@ -8,6 +6,10 @@
 
 **Cause.** Each shard rebuilds its own index, and no router compares their keys. `zoneproof.check_constraints` is what does that.
 
-**Fix.** None was tried. The router would have to merge the shards' keys first, under a lock on all of them.
+**Fix.** After any `REINDEX`, the router merges the shards' keys of each such index whose condition calls a user's function or operator. It holds up writers only to confirm a duplicate.
 
-**Test.** `other rows/rebuilt index`, in `TestSpanningConstraints`, which is expected to fail.
+**Cost.** Those keys are read once more. A `REINDEX` that no transaction holds has rebuilt the index by the time that it fails.
+
+**Limit.** Nothing is compared above `READ COMMITTED`, or for a role that may not read all the table's rows. Refusing those would have stopped sound rebuilds.
+
+**Test.** `other rows/rebuilt index`, in `TestSpanningConstraints`.

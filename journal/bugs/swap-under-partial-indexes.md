@@ -10,6 +10,6 @@
 Refusing without those questions would have stopped an `UPDATE` that picks one of several bids for a seat.
 
 **Cost.** Handing a key from one shard's row to another's in one statement gets 0A000, where PostgreSQL's answer depends on its order. So does a function that frees it first.
-The first fix [refused harmless updates](update-under-a-partial-index-is-refused.md), and [some swaps still pass](unseen-swap-under-partial-indexes.md).
+The first fix [refused harmless updates](update-under-a-partial-index-is-refused.md), and [some swaps still passed](unseen-swap-under-partial-indexes.md).
 
 **Test.** `passed keys`, in `TestSpanningConstraints`.

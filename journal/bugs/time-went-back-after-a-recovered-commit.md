@@ -10,4 +10,11 @@
 
 **Test.** `TestARepeatedCommitTellsItsShardsTime`, `TestAFenceSettlesAnotherRoutersCommits`.
 
-**Still open.** After this fix, an independent tester's record still had a session's `now()` fall six times in 67,122 transactions under wrong clocks. That was not traced, and has no test. It may be the documented fall after a 40001 for a clock that is far behind.
+## Two more causes
+
+After that fix, an independent tester's record still had a door's session's `now()` fall six times under wrong clocks, with no 40001. Its details were not kept. Reading found two ways for that to happen:
+
+- A router that took over a session cut its floor to 5 s past its own clock, which may be the slow one. It now takes the whole floor, and leaves a forged one for the shards to refuse.
+- Any error on a shard that was over 5 s behind dropped the floor, even 23505, or one that the client never saw. Now only a 40001 that reaches the client does.
+
+**Tests.** `TestWhatASessionHasSeenMovesWithIt`, `TestOnlyARetryLetsTimeGoBack`.

@@ -1,6 +1,4 @@
-# Some swaps under partial unique indexes are stored
-
-**Open.**
+# Some swaps under partial unique indexes were stored
 
 **Who found it.** It is what [a correction](update-under-a-partial-index-is-refused.md) left of [an earlier bug](swap-under-partial-indexes.md).
 
@@ -10,8 +8,11 @@
 - The index reads a user's type that is no enum or string, or the table has another role's code.
 - Code takes the row that entered out of the index again.
 
-**Cause.** Triggers don't know the index's condition, so the router must ask about old rows afterwards.
+**Cause.** Triggers didn't know the index's condition, so the router had to ask about old rows afterwards.
 
-**Fix.** Reporting every row and refusing whenever in doubt stopped ordinary updates, which was worse. The trigger would have to evaluate the condition itself.
+**Fix.** Reporting every row and refusing whenever in doubt had stopped ordinary updates. The trigger now evaluates the condition on both versions, and reports just the keys of rows that leave the index. No row goes to the router.
+A key that another shard has both stored and freed counts as passed too. If the role can't name what the condition uses, the row is taken to have left.
 
-**Test.** `passed keys/large rows`, in `TestSpanningConstraints`, which is expected to fail.
+**Cost.** An update that changes what a partial index reads runs up to two more small queries for each row, if its statement could pass a key.
+
+**Test.** `passed keys`, in `TestSpanningConstraints`.

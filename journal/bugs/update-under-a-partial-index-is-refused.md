@@ -8,6 +8,6 @@
 
 **Fix.** Old rows go as text, which keeps every value. A shard reports none above 8 KiB, and 256 KiB in a request. Only a swap that is proved is refused.
 
-**Cost.** [Some swaps pass](unseen-swap-under-partial-indexes.md), as in 0.3.0.
+**Cost.** Some swaps passed, as in 0.3.0, until [a later fix](unseen-swap-under-partial-indexes.md) replaced this one.
 
 **Test.** `passed keys`, in `TestSpanningConstraints`.

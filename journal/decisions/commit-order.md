@@ -51,7 +51,7 @@ Four cases need more.
   overlooked, and a test then missed a commit in its first round. Failing a later statement with 40001 would spare the wait, but one with no known key could then fail for ever.
 - **A deferred trigger** reads during `PREPARE`. That can't wait for prepared parts, or two transactions that prepare on the same shards would wait for each other. So an empty request waits first.
 
-A request waits as it arrives, and one with several keys again once it has a backend. [Later commits wait](../bugs/request-overtaken-by-a-commit.md) for the parts that overtake it after that, [in most cases](../bugs/lookup-overtaken-by-a-commit.md).
+A request waits as it arrives, and one with several keys again once it has a backend. [Later commits wait](../bugs/request-overtaken-by-a-commit.md) for the parts that overtake it after that, [whatever its keys](../bugs/lookup-overtaken-by-a-commit.md).
 The table locks that every read takes are not prepared: a transaction that only read a second shard would pay for two phases.
 
 ## One statement (rule 20)

@@ -68,7 +68,7 @@ Anyone who can log in can play a door, so a router believes nothing that the rol
 |---|---|
 | Settings and statements | Checks and plans them as a client's. |
 | The token and read positions | Takes them. A false one sends only its own reads to a primary. |
-| The floor of `now()` | Takes up to 5 s, which a node waits out. |
+| The floor of `now()` | Takes it. A node waits out up to 5 s, and refuses more. |
 | Levels of serials | Takes none, since one could use up a sequence. The door keeps the shard, which is asked before the next write, and must answer before the next draw. |
 | A claim | Fences it. Its 80 random bits are known only to that session's door. |
 | A certificate to bind SCRAM to | Only one from the cluster's authority. Otherwise anyone in the middle could pose as a door. |

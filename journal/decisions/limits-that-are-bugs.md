@@ -8,9 +8,6 @@ These are the rest. They stay open, and have no such test. No fix was tried, for
 |---|---|---|
 | A consumer that is a day behind, or has another shard's position | It misses changes, and in the second case not always with an error | [The stream's limits](stream-limits.md) has what was weighed |
 | A resumed `load`, after a table was emptied and refilled, if its rows are in CSV or went into a database that had triggers | It skips that table's rows | [Resumed loads](../bugs/resumed-load-skips-truncated-rows.md) |
-| Two concurrent commits | A primary, a replica and the stream can show them in different orders | [Replicas' order](replica-order.md) |
-| A block or cursor on a replica | Its snapshot grows older than 5 s | |
-| A fenced primary | A transaction that has written can read stale rows. Only its `COMMIT` fails | |
 | Several routers | Serials fall between them, so a reader of `id > last` misses rows | [Sequences](sequences-keep-level.md) |
 | A write that reads from other shards | A `BEFORE` trigger can fire fewer times, and draws come in another order | |
 | A vouch that loses writes | Some sequences repeat values, and a reference table's lost cascade is never found | [Sequences](../bugs/vouch-sets-sequences-back.md), [reference tables](../bugs/vouch-splits-reference-table.md) |
