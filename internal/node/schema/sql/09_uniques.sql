@@ -32,13 +32,22 @@ BEGIN
 END $$;
 
 -- What those need to know of one. Match compares a row with the key $1. One that this shard has dropped ahead of the others has no index.
-CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
+CREATE OR REPLACE FUNCTION zoneproof.describe_unique(wanted integer, OUT relation regclass, OUT index name, OUT names text,
     OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text, OUT path name[])
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off AS $$
 BEGIN
     SELECT relid, (SELECT relname FROM pg_class WHERE oid = indexes[1]), zoneproof.column_list(relid, columns, '%I'),
         u.anchor, zoneproof.column_list(relid, ARRAY[anchor_column], '%I'), c.condition, zoneproof.matches_key(relid, columns), c.path
     INTO relation, index, names, anchor, anchor_name, condition, match, path FROM zoneproof.unique_indexes u, zoneproof.index_condition(indexes[1]) c WHERE id = wanted;
+END $$;
+
+-- The same with no path. Release 0.3.0's checks, which a migration may find running, count on these columns.
+CREATE OR REPLACE FUNCTION zoneproof.unique_facts(wanted integer, OUT relation regclass, OUT index name, OUT names text,
+    OUT anchor integer, OUT anchor_name text, OUT condition text, OUT match text)
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    SELECT u.relation, u.index, u.names, u.anchor, u.anchor_name, u.condition, u.match
+    INTO relation, index, names, anchor, anchor_name, condition, match FROM zoneproof.describe_unique(wanted) u;
 END $$;
 
 -- The condition that some columns equal the key $1, which is the JSON of a row.
@@ -125,7 +134,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.find_rivals(id integer, keys jsonb, manner text) RETURNS TABLE (key text, detail text)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    u constant record := zoneproof.unique_facts(id);
+    u constant record := zoneproof.describe_unique(id);
     locks constant text := CASE WHEN has_any_column_privilege(u.relation, 'UPDATE') THEN CASE manner WHEN 'wait' THEN 'FOR SHARE' WHEN 'try' THEN 'FOR SHARE NOWAIT' END END;
     query constant text := format('SELECT pg_catalog.concat_ws('', '', %s), %s FROM ONLY %s WHERE %s AND %s ', u.names,
         CASE WHEN locks IS NULL THEN 'true' ELSE 'xmax OPERATOR(pg_catalog.=) 0 OR zoneproof.is_unchanged(tableoid, ctid)' END, u.relation, u.condition, u.match);
@@ -162,7 +171,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.list_keys(id integer) RETURNS TABLE (key text, anchor integer, hash text, floor bigint)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    u constant record := zoneproof.unique_facts(id);
+    u constant record := zoneproof.describe_unique(id);
 BEGIN
     IF u.index IS NULL OR NOT zoneproof.sees_all_rows(u.relation) THEN -- an exception handler may have undone it
         RETURN;

@@ -5,4 +5,4 @@ ALTER TABLE zoneproof.uniques
     ADD dropped boolean NOT NULL DEFAULT false;
 CREATE INDEX ON zoneproof.uniques (indexid);
 
-DROP FUNCTION IF EXISTS zoneproof.register_uniques, zoneproof.name_unique, zoneproof.unique_facts;
+DROP FUNCTION IF EXISTS zoneproof.register_uniques;
