@@ -38,6 +38,14 @@ func (s *Step) MaySetSequence() bool {
 	return s.Flags&(Writes|DDL) != 0 && (s.Op == Query || s.Op == Execute)
 }
 
+// Runs is true of a step that runs a portal.
+func (s *Step) Runs() bool {
+	return s.Op == Query || s.Op == Execute || s.Op == Copy || s.Op == CopyStream
+}
+
+// MayDraw is true of one that may then draw from a sequence, as far as its router knows.
+func (s *Step) MayDraw() bool { return s.Runs() && s.Flags&(Draws|DrawsUnnamed|ShowsSQL) != 0 }
+
 // NoLevel lies before any other of its sequence, so a CatchUp with it only asks.
 func NoLevel(sequence string) Level { return Level{Sequence: sequence, Position: math.MinInt64} }
 

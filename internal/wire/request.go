@@ -197,7 +197,7 @@ const (
 
 // StepFlags is what the router's parser knows of a statement. None of it is
 // trusted for durability.
-type StepFlags uint16
+type StepFlags uint32
 
 const (
 	// Writes marks a statement that is expected to write or lock rows.
@@ -243,8 +243,13 @@ const (
 	// only what zoneproof.keeps_to_shard allows. A node of version 3 ignores it.
 	ShowsSQL
 	// Recalls marks a statement whose code may call currval or lastval. The node draws nothing for it on its backend.
-	// A node before release 0.3.1 ignores it.
+	// A node before release 0.3.1 ignores it, and those that follow.
 	Recalls
+	// DrawsUnnamed marks a statement that may draw from other sequences than its step's. The node reaches all
+	// the request's levels before it, and then tells those of all that the transaction has used.
+	DrawsUnnamed
+	// Outdrawn says that the transaction may have drawn on another backend since this one's first draw, or before it has made any.
+	Outdrawn
 )
 
 // End says what follows a request's steps.

@@ -3,10 +3,12 @@ package schema
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/wire"
@@ -54,6 +56,29 @@ func ParseParts(last []Part, value []byte) (parts []Part) {
 		}
 	}
 	return parts
+}
+
+// ReadUsedParts follows a statement that may draw from any. ParseUsedParts reads its one value.
+func (k Key) ReadUsedParts() Call {
+	return Call{SQL: "SELECT zoneproof.read_used_parts($1)", Params: [][]byte{k.secret}}
+}
+
+// ParseUsedParts is like ParseParts.
+func ParseUsedParts(value []byte) (parts []Part) {
+	var used []struct {
+		Name pgx.Identifier
+		Part string
+	}
+	_ = json.Unmarshal(value, &used) // the shard's own function wrote it
+	for _, one := range used {
+		parts = append(parts, ParseParts([]Part{{Level: wire.NoLevel(one.Name.Sanitize())}}, []byte(one.Part))...)
+	}
+	return parts
+}
+
+// OutdateDraws has currval and lastval refuse to give anything that the backend has drawn so far.
+func (k Key) OutdateDraws() Call {
+	return Call{SQL: "SELECT zoneproof.outdate_draws($1)", Params: [][]byte{k.secret}}
 }
 
 // LevelsOf returns those of some parts.

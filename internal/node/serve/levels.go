@@ -22,8 +22,8 @@ type leveling struct {
 	left    map[string]int
 	lifted  []string
 	reached []wire.Level
-	// asked has an entry for each call that has yet to answer, with the parts that it reads. Known learns of them.
-	asked [][]schema.Part
+	// asked has an entry for each call that has yet to answer, which finds the parts in its answer. Known learns of them.
+	asked []func(answer []byte) []schema.Part
 	known *levels.Parts
 }
 
@@ -35,13 +35,22 @@ func (j *job) knownParts() *levels.Parts {
 	return nil
 }
 
-func (j *job) queueLeveling(call schema.Call, reads []schema.Part) {
-	j.leveling.asked = append(j.leveling.asked, reads)
+func (j *job) queueLeveling(call schema.Call, parse func([]byte) []schema.Part) {
+	j.leveling.asked = append(j.leveling.asked, parse)
 	j.queueOwn(levelPart, j.backend.OwnPortal(), call)
 }
 
 // catchUp comes once a step's portal is bound. Its tables are then locked before their sequences, as DDL locks them.
 func (j *job) catchUp(step *wire.Step) {
+	j.reachLevels(step)
+	if step.Flags&(wire.Recalls|wire.ShowsSQL) != 0 && (j.draws.forLevels || step.Flags&wire.Outdrawn != 0) {
+		j.queueLeveling(j.key.OutdateDraws(), noParts)
+	}
+}
+
+func noParts([]byte) []schema.Part { return nil }
+
+func (j *job) reachLevels(step *wire.Step) {
 	var owed []wire.Level
 	for _, level := range j.Levels {
 		name := level.Sequence
@@ -49,16 +58,27 @@ func (j *job) catchUp(step *wire.Step) {
 			continue
 		}
 		names := func(s wire.Step) bool { return slices.Contains(s.Sequences, name) }
-		if names(*step) || step.MaySetSequence() && !slices.ContainsFunc(j.Steps, names) {
+		if names(*step) || step.Flags&wire.DrawsUnnamed != 0 || step.MaySetSequence() && !slices.ContainsFunc(j.Steps, names) {
 			j.leveling.lifted, owed = append(j.leveling.lifted, name), append(owed, level)
 		}
 	}
-	if owed == nil || step.Flags&wire.Recalls != 0 && j.catchUpAside(owed) {
+	if owed == nil {
 		return
 	}
-	for _, call := range j.knownParts().CatchUp(*j.key, owed) {
-		j.queueLeveling(call, nil)
+	calls := j.knownParts().CatchUp(*j.key, owed)
+	if calls == nil || j.mayRecall() && j.catchUpAside(owed) {
+		return
 	}
+	j.draws.forLevels = true
+	for _, call := range calls {
+		j.queueLeveling(call, noParts)
+	}
+}
+
+// mayRecall reports whether the transaction is likely to call currval or lastval.
+func (j *job) mayRecall() bool {
+	code, _ := j.server.codeOf(j.Catalog)
+	return flagsOf(j.Steps)&(wire.Recalls|wire.DrawsUnnamed) != 0 || code.Recalls && j.End == wire.Stay
 }
 
 // catchUpAside uses values up on one of the node's own backends, so that currval and lastval don't give them.
@@ -76,7 +96,13 @@ func (j *job) catchUpAside(owed []wire.Level) bool {
 
 // readLevels follows a step that has run a portal.
 func (j *job) readLevels(step *wire.Step) {
-	if len(step.Sequences) == 0 || j.onReplica() || !j.ok() {
+	if j.onReplica() || !j.ok() {
+		return
+	}
+	if step.Flags&wire.DrawsUnnamed != 0 && step.Runs() {
+		j.queueLeveling(j.key.ReadUsedParts(), schema.ParseUsedParts)
+	}
+	if len(step.Sequences) == 0 {
 		return
 	}
 	if j.leveling.left == nil {
@@ -95,12 +121,12 @@ func (j *job) readLevels(step *wire.Step) {
 		}
 	}
 	if last != nil {
-		j.queueLeveling(j.key.ReadParts(last), last)
+		j.queueLeveling(j.key.ReadParts(last), func(answer []byte) []schema.Part { return schema.ParseParts(last, answer) })
 	}
 }
 
 func (l *leveling) take(value []byte) {
-	parts := schema.ParseParts(l.asked[0], value)
+	parts := l.asked[0](value)
 	l.known.Learn(parts)
 	l.asked, l.reached = l.asked[1:], append(l.reached, schema.LevelsOf(parts)...)
 }

@@ -46,7 +46,7 @@ func (s *Server) codeOf(catalog uint64) (inert.Code, *inert.Judge) {
 	if judge := s.judge.Load(); judge != nil && judge.catalog == catalog {
 		return judge.code, judge.Judge
 	}
-	return inert.Code{Exists: true, Folded: true, Timed: true, ByPath: true, Declared: true}, new(inert.Judge)
+	return inert.Code{Exists: true, Folded: true, Timed: true, ByPath: true, Declared: true, Recalls: true}, new(inert.Judge)
 }
 
 func shapesPlans(code inert.Code, name string) bool {

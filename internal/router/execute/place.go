@@ -40,6 +40,7 @@ func (s *Session) locate(at *txn.Place, scope *plan.Scope, p *plan.Plan, route *
 	s.Tx.FollowCursors(p, &at.Basis)
 	at.WritesRows, at.Ticks = p.Has(effect.CodeWrites) && !at.Footprint.Empty(), p.Ticks()
 	s.Tx.Expect(p)
+	s.Tx.FollowSetvals(p)
 	at.Needs = p.Needs(scope.Catalog)
 	s.Tx.Need(at.Needs)
 	if s.Tx.Dynamic.Shown() && (p.Kind == plan.Fetch || p.Has(effect.Fetches)) { // code may have opened the cursor
@@ -87,6 +88,9 @@ func (s *Session) locateCursor(at txn.Place, name string) (_ txn.Place, err erro
 	default:
 		at.Shard, at.Flags = known.place.Shard, at.Flags|known.place.Flags&(wire.Unkeyed|wire.ShowsSQL|wire.Draws)
 		at.Reach, at.Needs, at.Basis = known.place.Reach, known.place.Needs, known.place.OnceOpen()
+		if known.place.Flags&(wire.Draws|wire.DrawsUnnamed) != 0 {
+			at.Flags |= wire.DrawsUnnamed | known.place.Flags&wire.Recalls
+		}
 	}
 	return at, err
 }

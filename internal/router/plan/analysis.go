@@ -87,6 +87,7 @@ func analyze(n naming.Names, s *Statement, plan Plan, node *pg.Node) (*Plan, err
 func (a *analysis) finish() (*Plan, error) {
 	a.concludeClock()
 	a.concludeCalls()
+	a.AddIf(a.Names.Interleaved != nil && a.HasAny(effect.Dynamic, effect.Declared, effect.Fetches), effect.DrawsUnnamed)
 	a.plan.Effects = a.Set
 	return a.plan, a.Err
 }

@@ -124,7 +124,9 @@ func planLock(n naming.Names, stmt *pg.LockStmt) *Plan {
 		case r == nil:
 			plan.Effects.Add(effect.UnknownRelation)
 		case err != nil || r.Key != "" || r.Reference || r.ReadsSharded:
+			const shareMode = 5
 			plan.placement.everywhere = true
+			plan.Effects.AddIf(stmt.GetMode() >= shareMode && !r.Reference && n.NumbersSharded, effect.BarsInserts)
 		}
 	}
 	return plan

@@ -5,10 +5,11 @@ import (
 
 	"zoneproof/internal/router/plan/finding"
 	"zoneproof/internal/router/plan/naming"
+	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/sqlerr"
 )
 
-// maxGuessedSequences bounds those that are all kept level for a nextval whose own is not known.
+// maxGuessedSequences bounds those that are all listed for a nextval whose own is not known. Beyond it, the shard finds out which it was.
 const maxGuessedSequences = 16
 
 // noteNextval finds the interleaved sequences that a call may draw from.
@@ -20,6 +21,8 @@ func (u *drawUses) noteNextval(args []*pg.Node) {
 		u.UseSequences(naming.SequenceName(sequence.Schema, sequence.Name))
 	} else if len(u.Names.Interleaved) <= maxGuessedSequences {
 		u.UseSequences(u.Names.Interleaved...)
+	} else {
+		u.Add(effect.DrawsUnnamed)
 	}
 }
 

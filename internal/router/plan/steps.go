@@ -43,7 +43,7 @@ var stepsByEffect = []struct {
 	{effect.Of(
 		effect.Writes, effect.KeyParams, effect.MayFill, effect.UserTypes, effect.GivesObjects, effect.UnknownRelation, effect.AddressesRows,
 		effect.OneShard, effect.PrefersHome, effect.NeedsHome, effect.NeedsPrimary, effect.AnyKey, effect.ReadsCopies,
-		effect.Draws, effect.DrawsAtHome, effect.Advances, effect.Recalls, effect.WallClock,
+		effect.Draws, effect.DrawsUnnamed, effect.DrawsAtHome, effect.Advances, effect.Recalls, effect.WallClock,
 		effect.Opaque, effect.CallsVolatile, effect.ReachesVolatile, effect.CodeWrites, effect.Sharded, effect.SharesSnapshot, effect.Defers,
 		effect.HookUsesTables, effect.UsesTablesAfterRows, effect.ReadsTables, effect.ReadsAfterRows, effect.CascadesToTables,
 		effect.Obliges, effect.CodeObliges, effect.Refers, effect.CodeRefers, effect.Forgives,

@@ -13,6 +13,9 @@ func (co *Coordinator) Commit() error {
 	if err := co.Obligations().meetDeferred(); err != nil {
 		return err
 	}
+	if err := co.outdateKeys(); err != nil {
+		return err
+	}
 	return co.commitChecked()
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zoneproof/internal/router/fleet"
+	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/wire"
 )
 
@@ -37,12 +38,27 @@ func (u *unheard) add(shard int, sequence string) {
 // recoverLevels follows some steps that were applied, but whose reply was lost.
 func (co *Coordinator) recoverLevels(shard int, steps []wire.Step) {
 	for i := range steps {
-		for _, name := range steps[i].Sequences {
+		for _, name := range co.sequencesOf(&steps[i]) {
 			co.unheard.add(shard, name)
 			co.carried.hear(shard, &wire.Reply{Levels: []wire.Level{wire.NoLevel(name)}})
 		}
 	}
 	co.tryLevels(co.Interrupt.life)
+}
+
+// sequencesOf lists the interleaved ones that a step may have drawn from.
+func (co *Coordinator) sequencesOf(step *wire.Step) []string {
+	const most = 1000 // a question about more would never be answered in time, so those are left to the shard's reminder
+	names := slices.Clip(step.Sequences)
+	if step.Flags&wire.DrawsUnnamed == 0 {
+		return names
+	}
+	for _, r := range co.Catalog().Relations {
+		if r.Stride != 0 && len(names) < most {
+			names = append(names, naming.SequenceName(r.Schema, r.Name))
+		}
+	}
+	return names
 }
 
 func (co *Coordinator) tryLevels(ctx context.Context) {
@@ -69,7 +85,7 @@ func (co *Coordinator) askLevels(ctx context.Context, shard int) (heard bool) {
 // a later question might wait for the session's own locks.
 func (x *exchange) awaitLevels() error {
 	co := x.co
-	if len(co.unheard.byShard) == 0 || !co.Tx.mayWrite {
+	if x.followDraws(); len(co.unheard.byShard) == 0 || !co.Tx.mayWrite {
 		return nil
 	}
 	defer co.Waiting.End(co.Waiting.Begin())
@@ -88,7 +104,7 @@ func (x *exchange) awaitLevels() error {
 
 func (x *exchange) mayDraw(sequences []string) bool {
 	return slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool {
-		return slices.ContainsFunc(step.Sequences, func(name string) bool { return slices.Contains(sequences, name) })
+		return step.Flags&wire.DrawsUnnamed != 0 || slices.ContainsFunc(step.Sequences, func(name string) bool { return slices.Contains(sequences, name) })
 	})
 }
 

@@ -67,6 +67,8 @@ const (
 
 	// Draws takes a value from any sequence, by nextval or by a default.
 	Draws
+	// DrawsUnnamed may draw from an interleaved sequence that its plan doesn't list.
+	DrawsUnnamed
 	// DrawsAtHome calls nextval of a sequence that may live on shard 0 alone.
 	DrawsAtHome
 	// UsesHomeSequence may draw from such a one in any way, or set it. SetsHomeSequence may set it. Both are noted only if a sequence feeds some key.
@@ -173,6 +175,8 @@ const (
 	RepeatsEdits
 	// SetsSequence moves every shard's part of a sequence.
 	SetsSequence
+	// BarsInserts is a LOCK of a sharded table, in a mode for which inserts wait.
+	BarsInserts
 	// CallsInternal calls a function of ours that only a router's own statements may.
 	CallsInternal
 	// NoSnapshot says that SET TRANSACTION may still follow.

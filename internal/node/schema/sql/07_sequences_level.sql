@@ -100,6 +100,16 @@ BEGIN
     RETURN told;
 END $$;
 
+-- Describes each part that the transaction may have drawn from. It keeps such a lock through any rollback to a savepoint.
+CREATE OR REPLACE FUNCTION zoneproof.read_used_parts(secret bytea) RETURNS text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET restrict_nonsystem_relation_kind = '' AS $$
+BEGIN
+    PERFORM zoneproof.require_node(secret);
+    RETURN to_json(ARRAY(
+        SELECT json_build_object('Name', (pg_identify_object_as_address('pg_class'::regclass, relid, 0)).object_names, 'Part', zoneproof.describe_part(relid))
+        FROM zoneproof.interleaved WHERE relid = ANY (ARRAY(SELECT relation FROM zoneproof.own_locks WHERE mode = 'RowExclusiveLock'))));
+END $$;
+
 -- Each part has four numbers: its last reset, the mask that makes its values positions, and the first and the last position from which to draw.
 -- It takes no lock. A setval that comes meanwhile loses one value, or the few up to that last position if it falls between the two.
 CREATE OR REPLACE FUNCTION zoneproof.close_gaps(secret bytea, names text[], numbers bigint[]) RETURNS void

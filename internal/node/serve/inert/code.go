@@ -34,6 +34,8 @@ type Code struct {
 	Sets bool
 	// Declared is set if one has zoneproof.keeps_to_shard, so that no router announces its dynamic SQL.
 	Declared bool
+	// Recalls is set if one may call currval or lastval.
+	Recalls bool
 }
 
 // LoadCode reads the functions, on one of the node's own connections.
@@ -48,7 +50,7 @@ func LoadCode(ctx context.Context, conn *pgconn.PgConn) (Code, error) {
 		return Code{}, fmt.Errorf("read the functions' bodies: %w", err)
 	}
 	return Code{
-		Exists: is(0), Folded: is(1), ByPath: is(2), Sets: is(3), Declared: is(4), SetsPath: is(5),
+		Exists: is(0), Folded: is(1), ByPath: is(2), Sets: is(3), Declared: is(4), SetsPath: is(5), Recalls: is(7),
 		Timed: slices.ContainsFunc(sources, timeword.TimeInSQL),
 	}, nil
 }

@@ -46,5 +46,6 @@ SELECT count(*) > 0,
     EXISTS (TABLE chosen) AND EXISTS (SELECT FROM functions WHERE source ~ 'search_path|\mset\s+((local|session)\s+)?schema\M') OR EXISTS (
         SELECT FROM (SELECT DISTINCT lower(unnest(proconfig)) FROM functions) AS given (clause), chosen
         WHERE starts_with(clause, 'search_path=') AND (strpos(clause, lower(schema::regnamespace::text)) > 0 OR strpos(clause, '$user') > 0)),
-    coalesce(json_agg(prosrc), '[]')
+    coalesce(json_agg(prosrc), '[]'),
+    count(*) FILTER (WHERE source ~ 'currval|lastval') > 0
 FROM functions

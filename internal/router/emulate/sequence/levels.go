@@ -8,6 +8,7 @@ package sequence
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -74,6 +75,16 @@ func (l *Levels) raise(level wire.Level) {
 	} else if p.level.Before(level) {
 		p.level = level
 	}
+}
+
+// names lists the sequences whose level some shard may lack. A nil one has none.
+func (l *Levels) names() []string {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Sorted(maps.Keys(l.furthest))
 }
 
 // appendOwed adds to a list the level that a shard must reach before it draws from a sequence, if it may not have.

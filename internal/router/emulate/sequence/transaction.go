@@ -5,6 +5,10 @@ import "zoneproof/internal/wire"
 // Transaction is one transaction's dealings with its router's Levels. The zero value is ready.
 type Transaction struct {
 	Rivalry Rivalry
+	// BarsInserts says that it has locked a sharded table against inserts, and SetsUnderLock that it may then have set a sequence.
+	BarsInserts, SetsUnderLock bool
+	// DrewApart says that it may have drawn on a backend that is none of its own.
+	DrewApart bool
 	// own is set once it may have set a sequence. Its levels then count for nobody else until it commits,
 	// since a rollback would give their Since and Resets to another setting.
 	own *Levels
@@ -29,7 +33,11 @@ func (t *Transaction) Owed(shared *Levels, shard int, steps []wire.Step) (levels
 				levels, p.told[shard] = t.last.appendOwed(levels, name, shard), p.level
 			}
 		}
-		for _, name := range steps[i].Sequences {
+		names := steps[i].Sequences
+		if steps[i].Flags&wire.DrawsUnnamed != 0 {
+			names = append(shared.names(), t.own.names()...)
+		}
+		for _, name := range names {
 			if levels = shared.appendOwed(levels, name, shard); t.own != nil {
 				levels = t.own.appendOwed(levels, name, shard)
 			}

@@ -146,6 +146,9 @@ func StepFlags(p *plan.Plan) (flags wire.StepFlags) {
 	if p.Has(effect.Draws) || (p.Tag == "COPY" && p.Has(effect.Writes)) {
 		flags |= wire.Draws
 	}
+	if p.Has(effect.DrawsUnnamed) {
+		flags |= wire.DrawsUnnamed
+	}
 	if p.Has(effect.Recalls) {
 		flags |= wire.Recalls
 	}

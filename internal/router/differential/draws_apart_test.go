@@ -1,0 +1,127 @@
+package differential
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+)
+
+func TestDrawsOnSeveralBackends(t *testing.T) {
+	t.Parallel()
+	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
+		"a recalled value":           testRecalledValues,
+		"a recall of a new sequence": testRecallOfANewSequence,
+		"a recall after a commit":    testRecallAfterACommit,
+		"a draw that no plan names":  testUnnamedDraws,
+		"a key behind a lock":        testKeyDrawnBehindALock,
+	})
+}
+
+func testRecalledValues(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE TABLE baskets (k int, id serial); CREATE TABLE items (k int, id serial, basket bigint);
+		SELECT zoneproof.shard_table('baskets', 'k'); SELECT zoneproof.shard_table('items', 'k');
+		CREATE FUNCTION add_item(key int) RETURNS bigint LANGUAGE plpgsql AS
+			'DECLARE last bigint := lastval(); BEGIN INSERT INTO items (k, basket) VALUES (key, last); RETURN last; END';
+		CREATE FUNCTION fill(key int) RETURNS bool LANGUAGE plpgsql AS
+			'DECLARE made int; BEGIN INSERT INTO baskets VALUES (key) RETURNING id INTO made; RETURN add_item(key) = made; END'`)
+	const elsewhere = "INSERT INTO items (k) SELECT KA FROM generate_series(1, 9)"
+	c.must(keys.Replace(elsewhere))
+	assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT fill(KB)")))
+	c.must(keys.Replace(elsewhere))
+	own := c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB) RETURNING id"))
+	require.Equal(t, own, c.must(keys.Replace("SELECT add_item(KB)")))
+	c.must("COMMIT")
+
+	c.must(`CREATE FUNCTION add_quietly(key int, OUT last bigint) LANGUAGE plpgsql AS $$ BEGIN
+		BEGIN last := currval('baskets_id_seq'); EXCEPTION WHEN OTHERS THEN NULL; END; INSERT INTO items (k, basket) VALUES (key, last); END $$`)
+	for _, recall := range []string{"SELECT add_item(KB)", "SELECT add_quietly(KB)"} {
+		for _, first := range []string{"INSERT INTO baskets VALUES (KB)", "SELECT"} {
+			c.must(keys.Replace("BEGIN; " + first + "; INSERT INTO baskets VALUES (KA); SAVEPOINT s"))
+			assert.Equal(t, "0A000", c.do(request{sql: keys.Replace(recall)}).Code, "%s after %s", recall, first)
+			c.must("ROLLBACK TO s")
+			assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT fill(KB)")))
+			c.must("ROLLBACK")
+		}
+		own := c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KA); INSERT INTO baskets VALUES (KB) RETURNING id"))
+		assert.Equal(t, own, c.must(keys.Replace(recall)), recall)
+		c.must("COMMIT")
+	}
+
+	other := connect(t, s.URL(0))
+	own = c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB) RETURNING id"))
+	other.must(keys.Replace(elsewhere))
+	c.must(keys.Replace("INSERT INTO items (k) SELECT KB WHERE false"))
+	if got := c.do(request{sql: keys.Replace("SELECT add_item(KB) = " + own[0][0])}); got.Code != "0A000" {
+		assert.Equal(t, []string{` "t"`}, got.Rows, "after a statement that drew nothing")
+	}
+	c.must("COMMIT")
+}
+
+func testRecallOfANewSequence(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`BEGIN; CREATE TABLE stubs (k int, id serial, copy bigint); SELECT zoneproof.shard_table('stubs', 'k');
+		CREATE FUNCTION copy_id() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.copy := lastval(); RETURN NEW; END';
+		CREATE TRIGGER copy_id BEFORE INSERT ON stubs FOR EACH ROW EXECUTE FUNCTION copy_id()`)
+	for key := range strings.FieldsSeq("KA KA KA KA KB") {
+		c.must(keys.Replace("INSERT INTO stubs (k) VALUES (" + key + ")"))
+	}
+	assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT k = KB FROM stubs ORDER BY id DESC LIMIT 1")))
+	c.must("ROLLBACK")
+}
+
+func testRecallAfterACommit(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	c.must(`CREATE SEQUENCE visits; CREATE FUNCTION visit() RETURNS bigint LANGUAGE plpgsql AS $$
+		BEGIN RETURN currval('visits'); EXCEPTION WHEN object_not_in_prerequisite_state THEN RETURN nextval('visits'); END $$`)
+	require.Equal(t, [][]string{{"1", "1"}}, c.must("SELECT visit(), visit()"))
+	knownbug.Expect(t, "lastval-gives-a-value-never-drawn", unlike("[1]", c.must("SELECT visit()")), "gives [2]")
+}
+
+func testUnnamedDraws(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	var spares strings.Builder
+	for i := range 16 {
+		fmt.Fprintf(&spares, ", s%d serial", i)
+	}
+	c.must(`CREATE TABLE slips (k int, id serial); SELECT zoneproof.shard_table('slips', 'k');
+		CREATE TABLE spares (k int` + spares.String() + `); SELECT zoneproof.shard_table('spares', 'k');
+		CREATE FUNCTION slip(key int, OUT made int) LANGUAGE plpgsql SET zoneproof.keeps_to_shard = on AS $$
+		BEGIN PERFORM FROM slips WHERE k = key; EXECUTE format('INSERT INTO %I VALUES ($1) RETURNING id', lower('SLIPS')) INTO made USING key; END $$;
+		CREATE FUNCTION unkeyed(OUT made int) LANGUAGE plpgsql AS $$
+		BEGIN EXECUTE format('SELECT nextval(%L)', lower('SLIPS_id_seq')); EXECUTE lower('SELECT lastval()') INTO made; END $$;
+		CREATE FUNCTION computed(key int, name text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM slips WHERE k = key; RETURN nextval(name); END $$`)
+	for draw, other := range map[string]string{"slip(KB)": "KA", "unkeyed()": "KB", "computed(KB, 'slips_id_seq')": "KA"} {
+		for range 3 { // routers also spread levels in the background
+			last := c.must(keys.Replace("INSERT INTO slips SELECT " + other + " FROM generate_series(1, 9) RETURNING id"))[8][0]
+			assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("SELECT "+draw+" > "+last)), draw)
+			last = c.must(keys.Replace("SELECT " + draw + " FROM generate_series(1, 9)"))[8][0]
+			assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("INSERT INTO slips VALUES ("+other+") RETURNING id > "+last)), "after %s", draw)
+		}
+	}
+}
+
+func testKeyDrawnBehindALock(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	const insert, setval = "INSERT INTO parcels DEFAULT VALUES RETURNING k", "SELECT setval('parcels_k_seq', 1)"
+	c.must(`CREATE TABLE parcels (k serial PRIMARY KEY); SELECT zoneproof.shard_table('parcels', 'k');
+		CREATE FUNCTION rewind() RETURNS bigint LANGUAGE sql AS $$ ` + setval + " $$")
+	nextKey := func(lock, set string) error {
+		c.must("DELETE FROM parcels; " + setval)
+		waiter := s.behind(t, lock, insert, set)
+		require.Equal(t, []string{` "2"`}, waiter.Rows, "%s: %v", set, waiter.err)
+		return c.conn.Exec(t.Context(), insert).Close()
+	}
+	assert.NoError(t, nextKey("LOCK parcels IN EXCLUSIVE MODE", setval))
+	assert.NoError(t, nextKey("LOCK parcels IN SHARE MODE", "SELECT rewind()"))
+	assert.NoError(t, nextKey("LOCK parcels", "SAVEPOINT s; "+setval+"; ROLLBACK TO s"))
+	knownbug.Expect(t, "key-drawn-before-the-tables-lock", nextKey("LOCK parcels", setval+"; ROLLBACK"), "23505")
+}
