@@ -1,11 +1,22 @@
-# A serial key is given twice despite `LOCK TABLE` (open)
+# A serial key was given twice despite `LOCK TABLE` (open after a rollback)
 
 **Found by** an independent tester of short cuts and pooling, in release 0.3.0.
 
-**How it shows.** A session locks a table and sets its sequence to `max(id)`. An insert that waits for the lock has drawn its key already, so a later one gets 23505.
+**How it showed.** A session locked a table and set its sequence to `max(id)`. An insert that waited for the lock had drawn its key already, so a later one got 23505.
 
-**Cause.** A serial shard key is drawn before the insert reaches any shard.
+**Cause.** A serial shard key is drawn before the insert reaches any shard. So are the serials of rows for several shards.
 
-**Left to try.** [Locking the table first](steps-read-before-the-tables-lock.md) would mend it, but gives every such insert a commit in two phases. A shard could instead refuse a key that is older than its sequence's last reset.
+**Fix.** A transaction that has set a sequence under such a lock commits as an empty statement of DDL. Shards then take its locked tables for changed, and refuse whatever was planned for them before. The router plans the insert again, and draws again.
+That holds however long the insert was on its way, and for the inserts of earlier releases' routers too.
 
-**Test.** `TestWhatShardsDecideAlone/a_key_behind_a_lock` is expected to fail.
+| Not taken | Why |
+|---|---|
+| [Lock the table first](steps-read-before-the-tables-lock.md) | Every such insert would need shard 0, and commit in two phases |
+| Lock on the key's shard, and draw again if that took over 100 ms | One more round trip for each insert, and gaps whenever a machine is slow |
+
+**Cost.** Inserts pay nothing. The transaction that sets the sequence costs what DDL does, and a waiting insert gets 40001 if its block has used that shard before.
+
+**Still open.** A `setval` outlasts a rollback, and the DDL doesn't. So the key is still given twice if the lock's transaction is rolled back or lost, or if only dynamic SQL calls `setval`.
+DDL in a transaction of its own would fail the lock's holder too. Left to try: a number for each reset that shards keep outside transactions, and that each key carries.
+
+**Test.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`. Its last step is expected to fail.

@@ -11,6 +11,13 @@
 **A failed fix.** We first had the backend forget all its draws before such a statement, and turned the error into 0A000. An independent tester of that fix showed that an exception handler then swallowed the error and stored NULL, and that a deferred trigger's `currval` failed. We undid it.
 The next tester found that serials then fell in a block that had made or renamed their sequence, which the node's backend could not see. Such a block now uses its own, as before (`a_recall_of_a_new_sequence`).
 
-**Still open.** `lastval` and `currval` miss an earlier statement's later draw on another shard. They also still see the node's own draws while DDL has the sequence locked, in a block that has run DDL, or after a statement that then drew nothing. The router could give the backend the session's true last values.
+**Second fix.** `lastval` and `currval` still missed a later draw on another shard, and still saw the node's own draws after DDL or after a statement that drew nothing.
+A router now tells the node when the transaction may have drawn elsewhere, and the node knows of its own draws. It then marks what the backend has, before the statement runs. Both functions are wrapped, and refuse a marked or missing value with 0A000, which no handler can catch.
+Nothing is forgotten, so what the statement draws itself is given as before. The manual never promised more.
 
-**Test.** `TestWhatShardsDecideAlone/a_recalled_value`. Its part `after_a_draw_on_another_shard` is expected to fail.
+**Cost.** Each call runs a function of ours. In a database whose functions call either, a block's sequences are brought level on the node's own backend.
+
+**Still open.** A backend forgets its draws when the transaction ends. A later transaction's `currval` then fails with 55000, and code that catches this goes on as if the session had never drawn.
+A refusal would stop every trigger that tries `currval` first and then draws. Left to try: have the router keep the session's last values, and a door's bookmark carry them.
+
+**Tests.** `TestDrawsOnSeveralBackends/a_recalled_value`. Its `a_recall_after_a_commit` is expected to fail.

@@ -1,11 +1,14 @@
-# A serial that dynamic SQL draws can fall (open)
+# A serial that dynamic SQL drew could fall
 
 **Found by** the developers, who took it for a limit. An independent tester of the known list then showed it in release 0.3.0.
 
-**How it shows.** One session inserts rows on one shard, and then one on another through a function with dynamic SQL. That row gets a lower serial.
+**How it showed.** One session inserted rows on one shard, and then one on another through a function with dynamic SQL. That row got a lower serial.
 
-**Cause.** A router brings a shard level only for the sequences that the plan names, and dynamic SQL names none.
+**Cause.** A router brought a shard level only for the sequences that the plan names. Dynamic SQL names none. Nor does a `FETCH`, or a `nextval` of a computed name among more than 16 sequences.
 
-**Left to try.** Send every owed level with such a statement, and have the node report all that it drew from.
+**Fix.** Such a statement brings every level that its shard may lack. Afterwards the node reports each interleaved sequence that the transaction has locked.
+To name all sequences in the plan would have been simpler, but would lock and read thousands.
 
-**Test.** `TestWhatShardsDecideAlone/a_draw_in_dynamic_SQL` is expected to fail.
+**Cost.** A look at `pg_locks` for each such statement, and a query on one of the node's own backends for each sequence that is behind.
+
+**Test.** `TestDrawsOnSeveralBackends/a_draw_that_no_plan_names`.

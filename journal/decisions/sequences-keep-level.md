@@ -35,8 +35,7 @@ Using the catalog's version for the pair was simpler, but any DDL would then hav
 | Sessions that each measure a gap and skip it overshoot, and the other shards then follow that | Each draws until it has arrived, so it overshoots by one value at most |
 | A shard that was migrated after a `setval` has a lower pair for good | The router's call has it take over the higher one |
 
-**Limits.** Two routers' clients are ordered only after about a second. Dynamic SQL brings no level, nor does a `nextval` of a computed name if there are over 16 such sequences:
-those parts catch up at the sequence's next other draw. A session that changes shards with each row uses up to N values of the range for it.
+**Limits.** Two routers' clients are ordered only after about a second. A session that changes shards with each row uses up to N values of the range for it.
 
 **Tests.** `TestSequences/serials_keep_level` and `serials_that_are_set`, `TestAPartFollowsOnlyLevelsThatStillCount`, and those of `router/emulate/sequence`.
 
