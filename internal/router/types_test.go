@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestUsersTypesKeepTheirOIDs(t *testing.T) {
@@ -64,7 +63,10 @@ func TestUsersTypesKeepTheirOIDs(t *testing.T) {
 		_, err := c.conn.Prepare(t.Context(), "rank", "SELECT rank_of($1)", nil)
 		require.NoError(t, err)
 		c.must("CREATE FUNCTION rank_of(tide) RETURNS int RETURN 2")
-		knownbug.Expect(t, "overload-breaks-prepared-statement", c.conn.ExecPrepared(t.Context(), "rank", [][]byte{[]byte("ok")}, nil, nil).Read().Err, "42725")
+		assert.NoError(t, c.conn.ExecPrepared(t.Context(), "rank", [][]byte{[]byte("ok")}, nil, nil).Read().Err)
+		c.must("BEGIN; CREATE TABLE ranks ()")
+		assert.NoError(t, c.conn.ExecPrepared(t.Context(), "rank", [][]byte{[]byte("ok")}, nil, nil).Read().Err)
+		c.must("ROLLBACK")
 	})
 
 	// One whose types are still inferred alike needs no more of shard 0 after DDL than before.

@@ -9,6 +9,7 @@ import (
 	"zoneproof/internal/builtin"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/node/serve/inert"
+	"zoneproof/internal/sql/timeword"
 	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
@@ -23,6 +24,7 @@ const (
 	// mixed stands for settings that no stream has.
 	mixed      uint64 = 1
 	searchPath        = "search_path"
+	timeZone          = "timezone"
 )
 
 // setStep matches the statements by which a router changes a setting, and has its name.
@@ -37,6 +39,8 @@ type planning struct {
 	changes uint64
 	// own is random, for plans that no other stream may use.
 	own uint64
+	// madeUpZone says that it has had a zone under which more strings are times than inert.Code knows of.
+	madeUpZone bool
 	// ranCode says that a statement may have run users' code.
 	ranCode bool
 }
@@ -81,6 +85,10 @@ func (j *job) guardPlans(step *wire.Step) {
 	case set != nil || j.changes != 0 && strings.HasPrefix(step.SQL, "ROLLBACK TO"):
 		j.changes = chain(j.changes, step.SQL)
 		j.mixPlans()
+		if set != nil && set[1] == timeZone {
+			_, value, _ := strings.Cut(step.SQL, "'")
+			j.madeUpZone = j.madeUpZone || timeword.MakesUpNames(value)
+		}
 		if set != nil && set[1] == searchPath && !j.first {
 			j.backend.Path = mixed
 		}
@@ -97,8 +105,9 @@ func (j *job) usePlans(code inert.Code, step *wire.Step) {
 		if shapesPlans(code, setting.Name) {
 			wanted += chain(chain(0, setting.Name), setting.Value)
 		}
+		j.madeUpZone = j.madeUpZone || setting.Name == timeZone && timeword.MakesUpNames(setting.Value)
 	}
-	if code.Timed || code.Sets || code.Declared || j.changedDDL || step.Flags&wire.DDL != 0 {
+	if code.Timed || j.madeUpZone || code.Sets || code.Declared || j.changedDDL || step.Flags&wire.DDL != 0 {
 		if j.own == 0 {
 			j.own = rand.Uint64()
 		}

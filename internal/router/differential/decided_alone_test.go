@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/knownbug"
@@ -16,6 +16,7 @@ func TestWhatShardsDecideAlone(t *testing.T) {
 	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
 		"draws of AFTER triggers":    testDrawsOfAfterTriggers,
 		"a block's first snapshot":   testFirstSnapshotOfABlock,
+		"a skipped partner":          testTriggerThatSkipsAPartner,
 		"a subquery's value":         testValueOfASubquery,
 		"today in a made-up zone":    testTodayInAMadeUpZone,
 		"an extension's wrong value": testWrongValueForAnExtension,
@@ -36,8 +37,22 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 		SELECT zoneproof.shard_table('deeds', 'k'); SELECT zoneproof.shard_table('annals', 'k');
 		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO annals VALUES (new.k, new.n); RETURN NULL; END';
 		CREATE TRIGGER record AFTER INSERT ON deeds FOR EACH ROW EXECUTE FUNCTION record()`)
-	c.must(keysApart(c).Replace("INSERT INTO deeds VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4)"))
-	knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
+	keys := keysApart(c)
+	logged := func() error {
+		defer c.must("DELETE FROM annals")
+		return unlike("[1 2 3 4]", c.must("SELECT n FROM annals ORDER BY id"))
+	}
+	rows := keys.Replace("VALUES (KB, 1), (KB, 2), (KA, 3), (KB, 4)")
+	for _, r := range []request{{}, {extended: true}, {extended: true, inBlock: true}} {
+		r.sql = "INSERT INTO deeds " + rows + " RETURNING n"
+		got := c.do(r)
+		assert.Equal(t, []string{` "1"`, ` "2"`, ` "3"`, ` "4"`}, got.Rows, got.err)
+		assert.NoError(t, logged())
+	}
+	c.must("INSERT INTO deeds SELECT * FROM (" + rows + ") AS listed")
+	knownbug.Expect(t, "after-triggers-draw-out-of-order", logged(), "gives [")
+	c.must("DELETE FROM deeds; ALTER TABLE deeds ADD PRIMARY KEY (k, n), ADD next int, ADD FOREIGN KEY (k, next) REFERENCES deeds")
+	c.must(keys.Replace("INSERT INTO deeds VALUES (KB, 1, 3), (KA, 2, NULL), (KB, 3, NULL)"))
 }
 
 func testFirstSnapshotOfABlock(t *testing.T, s servers) {
@@ -53,34 +68,41 @@ func testValueOfASubquery(t *testing.T, s servers) {
 	s.shuffledCopies(w, "weights", "PRIMARY KEY")
 	w.create("CREATE TABLE loads (k int, total float8)", "loads")
 	w.cluster.must(keysApart(w.cluster).Replace("INSERT INTO loads VALUES (KA), (KB)"))
-	w.cluster.must("UPDATE loads SET total = (SELECT sum(w) FROM (SELECT weight AS w FROM weights) AS renamed)")
+	const sum = "(SELECT sum(w) FROM (SELECT weight AS w FROM weights) AS renamed)"
+	for _, value := range []string{sum, "length((SELECT max(round(1.0, id)) FROM weights)::text)"} {
+		w.cluster.must("UPDATE loads SET total = " + value)
+		assert.NoError(t, unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), value)
+		for _, order := range []string{"", " ORDER BY k"} {
+			rows := w.cluster.must("SELECT " + value + " FROM loads" + order)
+			assert.Equal(t, rows[0], rows[1], value+order)
+		}
+	}
+	w.cluster.must("CREATE VIEW weighed AS SELECT k, " + sum + " FROM loads; UPDATE loads SET total = sum FROM weighed WHERE weighed.k = loads.k")
 	knownbug.Expect(t, "order-of-copies-splits-subquery", unlike("[1]", w.cluster.must("SELECT count(DISTINCT total) FROM loads")), "gives [2]")
 }
 
 func testTodayInAMadeUpZone(t *testing.T, s servers) {
-	const day = 24 * 60 * 60
 	c := connect(t, s.URL(0))
 	keys := keysApart(c)
 	c.must(`CREATE TABLE dates (k int, at timestamptz); SELECT zoneproof.shard_table('dates', 'k');
 		CREATE FUNCTION date_it(key int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO dates VALUES (key, 'today XYZ'); END $$`)
-	c.must(keys.Replace("BEGIN; DELETE FROM dates WHERE k = KA"))
-	midnight := time.Now().Truncate(time.Minute).Add(time.Minute)
-	west := time.FixedZone("", int((midnight.Unix()+day/2)%day-day/2))
-	c.must("SET LOCAL TimeZone = 'XYZ" + midnight.In(west).Format("-07:00") + "'")
-	c.must(keys.Replace("SELECT date_it(KA)"))
-	time.Sleep(time.Until(midnight))
-	c.must(keys.Replace("SELECT date_it(KB)"))
-	c.must("COMMIT")
-	knownbug.Expect(t, "odd-spellings-of-now", unlike("[1]", c.must("SELECT count(DISTINCT at) FROM dates")), "gives [2]")
+	c.must(`CREATE FUNCTION play(key int) RETURNS text LANGUAGE sql AS $$ SELECT 'now playing' FROM dates WHERE k = key $$;
+		CREATE FUNCTION date_afar(key int) RETURNS void LANGUAGE sql SET TimeZone = 'XYZ3' AS 'SELECT date_it(key)'`)
+	for _, try := range []struct{ zone, call, code string }{
+		{"XYZ3", "date_it(KA)", ""}, {"XYZ3", "date_it(KB)", "0A000"}, {"UTC", "date_afar(KB)", "0A000"}, {"GMT+3", "play(KB)", ""},
+	} {
+		c.must(keys.Replace("BEGIN; DELETE FROM dates WHERE k = KA; SET LOCAL TimeZone = '" + try.zone + "'"))
+		assert.Equal(t, try.code, c.do(request{sql: keys.Replace("SELECT " + try.call)}).Code, try)
+		c.must("ROLLBACK")
+	}
 }
 
 func testWrongValueForAnExtension(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
 	c.must("CREATE EXTENSION pg_trgm; CREATE TABLE words (word text)")
-	c.must("BEGIN; INSERT INTO words VALUES (similarity('a', 'b'))")
-	var err error
-	if c.do(request{sql: "SET pg_trgm.similarity_threshold = 30"}).Code != "22023" {
-		err = fmt.Errorf("the SET has passed, and the next statement gives: %w", c.conn.Exec(t.Context(), "TABLE words").Close())
+	for _, before := range []string{"SELECT", "BEGIN; INSERT INTO words VALUES (similarity('a', 'b'))"} {
+		c.must(before + "; SET pg_trgm.similarity_threshold = 0.5")
+		assert.Equal(t, "22023", c.do(request{sql: "SET pg_trgm.similarity_threshold = 30"}).Code)
 	}
-	knownbug.Expect(t, "extensions-setting-goes-unchecked", err, "22023")
+	assert.Equal(t, [][]string{{"0.5"}}, c.must("ROLLBACK; SELECT show_limit()"))
 }

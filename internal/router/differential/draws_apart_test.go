@@ -18,6 +18,7 @@ func TestDrawsOnSeveralBackends(t *testing.T) {
 		"a recall of a new sequence": testRecallOfANewSequence,
 		"a recall after a commit":    testRecallAfterACommit,
 		"a draw that no plan names":  testUnnamedDraws,
+		"a write and its default":    testDrawsOfAWriteAndItsDefault,
 		"a key behind a lock":        testKeyDrawnBehindALock,
 	})
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestWhatOneClientLeavesToTheNext(t *testing.T) {
@@ -66,7 +64,6 @@ func testPlansFromBeforeDDL(t *testing.T, s servers) {
 }
 
 func testTypeFromBeforeTheBlock(t *testing.T, s servers) {
-	var err error
 	s.within(t, []string{"typed"}, func(w twins) {
 		w.must(`CREATE TABLE fees (fee numeric(9,0));
 			CREATE FUNCTION fee() RETURNS text LANGUAGE plpgsql AS 'DECLARE due fees.fee%TYPE := 1.25; BEGIN RETURN due; END'`)
@@ -76,12 +73,14 @@ func testTypeFromBeforeTheBlock(t *testing.T, s servers) {
 		c := s.twins(t, "typed").cluster
 		c.must("BEGIN; DELETE FROM fees")
 		c.must("ALTER TABLE fees ALTER fee TYPE numeric(9,2)")
-		if fee := c.must("SELECT fee()")[0][0]; fee != "1.25" {
-			err = fmt.Errorf("the fee is %s", fee)
-		}
+		assert.Equal(t, [][]string{{"1.25"}}, c.must("SELECT fee()"))
 		c.must("ROLLBACK")
+		assert.Equal(t, [][]string{{"1.3"}}, c.must("SELECT fee()"))
+		c.must("BEGIN; SELECT FROM pg_class LIMIT 0")
+		w.cluster.must("ALTER TABLE fees ALTER fee TYPE numeric(9,3)")
+		assert.Equal(t, [][]string{{"1.250"}}, c.must("SELECT fee()"))
+		c.must("COMMIT")
 	})
-	knownbug.Expect(t, "column-type-kept-within-a-block", err, "the fee is 1.3")
 }
 
 func testTenantsRowTypes(t *testing.T, s servers) {

@@ -105,7 +105,17 @@ func testKeyAndDefault(t *testing.T, s servers) {
 		CREATE TABLE bookings (k int, price int DEFAULT asked(), n int); SELECT zoneproof.shard_table('bookings', 'k')`)
 	c.must(keysApart(c).Replace("INSERT INTO deal VALUES (KA, 10)"))
 	assert.Equal(t, [][]string{{"10"}}, c.must("INSERT INTO bookings VALUES ((SELECT event FROM deal), asked(), tidy(1)) RETURNING asked()"))
-	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ((SELECT event FROM deal WHERE passed())) RETURNING price", "UPDATE deal SET event = 0, price = 20")
+	const key = "(SELECT event FROM deal WHERE passed())"
+	for _, rest := range []string{") RETURNING price", ", 0) RETURNING asked()", ", 0) RETURNING (SELECT price FROM deal)", ", asked(), tidy(1)) RETURNING price"} {
+		sql := "INSERT INTO bookings VALUES (" + key + rest
+		c.must(keysApart(c).Replace("UPDATE deal SET event = KA, price = 10"))
+		assert.Equal(t, []string{` "20"`}, s.behind(t, "LOCK turnstile", sql, "UPDATE deal SET price = 20").Rows, sql)
+		assert.Equal(t, "40001", s.behind(t, "LOCK turnstile", sql, "UPDATE deal SET event = 0, price = 30").Code, sql)
+	}
+
+	c.must(keysApart(c).Replace(`CREATE TABLE rates (price int); INSERT INTO rates VALUES (10); SELECT zoneproof.reference_table('rates');
+		CREATE OR REPLACE FUNCTION asked() RETURNS int STABLE LANGUAGE sql AS 'TABLE rates'; UPDATE deal SET event = KB`))
+	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING price", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
 	require.Empty(t, got.Code, got.err)
 	knownbug.Expect(t, "key-and-default-at-two-moments", unlike(`[ "10"]`, [][]string{got.Rows}), `gives [ "20"]`)
 }

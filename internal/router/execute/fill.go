@@ -78,7 +78,47 @@ func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool)
 		}
 	}
 	filled := &statement{sql: form.SQL, types: x.Params.OIDs, filled: true}
-	return filled, x.BindValues(asked, x.Formats), form, nil
+	values = x.BindValues(asked, x.Formats)
+	if form.Checked != "" && !s.Isolated() {
+		filled, err = s.checkKeys(filled, values, form)
+	}
+	return filled, values, form, merge.Unplaced(err)
+}
+
+// checkKeys is for an insert whose keys were read from a table, and that reads one under its own snapshot too, as by a default or a policy.
+// Its shard then computes the keys again under that snapshot, if it has all that they read.
+func (s *Session) checkKeys(filled *statement, values []byte, form *merge.Filled) (*statement, error) {
+	if err := s.refresh(filled); err != nil {
+		return nil, err
+	}
+	ask, err := s.Planner.Prepare(filled.scope, form.Ask)
+	if err != nil || !readsTable(form, ask) || ask.HasAny(effect.AsksStart, effect.HidesStart) ||
+		!form.NamesTable && !filled.plan.HasAny(effect.SharesSnapshot, effect.Unsharded) {
+		return filled, err
+	}
+	checked := &statement{sql: form.Checked, types: filled.types, filled: true}
+	unrouted, err := s.tryRoute(checked, values)
+	if unrouted != nil || executor.IsRefusal(err) {
+		return filled, nil
+	}
+	return checked, err
+}
+
+// tryRoute returns why a statement has no route for some values, if it has none.
+func (s *Session) tryRoute(st *statement, values []byte) (unrouted, _ error) {
+	if err := s.refresh(st); err != nil {
+		return nil, err
+	}
+	bound, err := s.bound(st, values)
+	if err != nil {
+		return nil, err
+	}
+	_, unrouted = st.plan.Route(s.View.Map(), bound.Params)
+	return unrouted, nil
+}
+
+func readsTable(form *merge.Filled, ask *plan.Plan) bool {
+	return !form.Apart || ask.HasAny(effect.SharesSnapshot, effect.ReadsTables, effect.Unsharded)
 }
 
 var errReadsTwice = errors.New("an insert's keys and its other values both read tables")
@@ -90,7 +130,7 @@ func (s *Session) beginReading(st executor.Bound, form *merge.Filled, choosy boo
 		return nil
 	}
 	ask, err := s.Planner.Prepare(st.Scope, form.Ask)
-	if err != nil || form.Apart && !ask.HasAny(effect.SharesSnapshot, effect.ReadsTables, effect.Unsharded) {
+	if err != nil || !readsTable(form, ask) {
 		return err
 	}
 	if choosy && form.Rest != "" && (!form.Apart || sharesSnapshot(ask)) {

@@ -22,15 +22,11 @@ func (s *Session) chooseSourced(p *portal, refusal error) error {
 
 // chooseFilledOrSourced takes the filled form of an INSERT that reads tables, which may still have no route.
 func (s *Session) chooseFilledOrSourced(p *portal, filled *statement, values []byte, form *merge.Filled, refusal error) error {
-	err := s.refresh(filled)
-	var bound executor.Bound
-	if err == nil {
-		bound, err = s.bound(filled, values)
-	}
+	unrouted, err := s.tryRoute(filled, values)
 	if err != nil {
 		return merge.Unplaced(err)
 	}
-	switch _, unrouted := filled.plan.Route(s.View.Map(), bound.Params); {
+	switch {
 	case unrouted == nil:
 		return s.substitute(p, filled, values, merge.Unplaced)
 	case form.Apart: // it has read no table, so its keys can stay

@@ -2,14 +2,21 @@ package execute
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"zoneproof/internal/router/emulate/usertype"
+	"zoneproof/internal/router/execute/gather"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/timeword"
+	"zoneproof/internal/terse"
+	"zoneproof/internal/wire"
 )
 
 // statement is a prepared statement. No backend belongs to it: a node prepares
@@ -114,11 +121,28 @@ func (s *Session) describeWith(st *statement, told []uint32) error {
 		}
 	}
 	st.types = types
-	if err := s.describeStatement(st); err != nil || slices.Equal(st.description.params, told) {
-		return err
+	if !slices.Equal(types, told) {
+		if inferred, err := s.inferTypes(st); err != nil || slices.Equal(inferred, told) {
+			return err
+		}
 	}
 	st.types, st.description = slices.Clone(told), nil
 	return s.describeStatement(st)
+}
+
+// inferTypes describes a statement. It returns none, and leaves the transaction well, if PostgreSQL can't tell its parameters' types.
+func (s *Session) inferTypes(st *statement) ([]uint32, error) {
+	if !s.Tx.Untouched() && runsOnShards(st.plan) && (s.Tx.DDL() || !s.descriptions.Contains(st.key())) {
+		step := wire.Step{Op: wire.Describe, SQL: gather.Describable(st.plan, st.sql), ParamTypes: st.types}
+		if rejection, err := s.Co.Rehearse(st.scope.Catalog, step); rejection != nil || err != nil {
+			return nil, err
+		}
+	}
+	if err := s.describeStatement(st); err != nil {
+		rejection, _ := errors.AsType[*pgconn.PgError](err)
+		return nil, terse.Choose(rejection != nil && strings.HasPrefix(rejection.Code, "42") && s.Tx.Untouched(), nil, err)
+	}
+	return st.description.params, nil
 }
 
 func sameShape(a, b pgmsg.Message) bool {

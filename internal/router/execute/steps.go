@@ -75,6 +75,9 @@ func (s *Session) takeSteps(p *portal, refusal error) (replaced bool, err error)
 }
 
 func (s *Session) replace(p *portal, refusal error) (replaced bool, err error) {
+	if replaced, err := s.sortInputs(p, refusal); replaced || err != nil {
+		return replaced, err
+	}
 	limits := executor.IsRefusal(refusal) && p.plan.MayPick() || refusal == nil && p.locksAhead()
 	sourcing := p.sourcing(s.Env, refusal)
 	switch fills := fill.Needed(s.Env, p.plan, &p.place, refusal); {

@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/plan/confine"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/terse"
 )
@@ -24,6 +25,10 @@ type Filled struct {
 	Apart bool
 	// SQL takes each value that Ask gave as a further parameter, in text format.
 	SQL string
+	// Checked is SQL, but computes the keys again, and fails with 40001 unless they are the given ones. It is empty if they have no steady value.
+	Checked string
+	// NamesTable says that SQL names a table besides its own.
+	NamesTable bool
 	// Table is an INSERT's, and Rest is what is left of its source beside Ask, if that calls or names anything.
 	Table, Rest    string
 	RestNamesTable bool
@@ -74,7 +79,17 @@ func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error
 			return nil, err
 		}
 	}
-	filled.SQL, err = f.deparse(node)
+	if filled.SQL, err = f.deparse(node); err != nil || f.checks == nil || !upgraded {
+		return filled, err
+	}
+	filled.NamesTable = ast.Holds(node, func(m proto.Message) bool {
+		table, named := m.(*pg.RangeVar)
+		return named && table != target
+	})
+	for cell, value := range f.checks {
+		cell.Node = confine.CheckedKey(&pg.Node{Node: cell.GetNode()}, value).GetNode()
+	}
+	filled.Checked, err = f.deparse(node)
 	return filled, err
 }
 
@@ -110,6 +125,8 @@ type filler struct {
 
 	ask     *pg.SelectStmt
 	changed bool
+	// checks has the expression that each cell for a key had, if that may read a table and is not volatile.
+	checks map[*pg.Node]*pg.Node
 	// drawsKeys says that ask takes some key from a sequence, by its default.
 	drawsKeys bool
 	// onlyKeys and keyDefault are for those of Filled.
@@ -312,6 +329,7 @@ func (f *filler) askListed() error {
 				if valueType = keyTypes[f.table.KeyType]; cell.GetSetToDefault() != nil {
 					value, f.drawsKeys = byDefault, slices.Contains(f.table.Numbered, f.table.Key)
 				}
+				f.noteCheck(cell, cast(value, valueType))
 			case !onlyDraws(cell):
 				continue
 			}
@@ -329,6 +347,16 @@ func (f *filler) askListed() error {
 		f.ask, f.changed = newValues(asked...), true
 	}
 	return nil
+}
+
+func (f *filler) noteCheck(cell, value *pg.Node) {
+	if f.drawsKeys || !has[*pg.RangeVar](value) && !has[*pg.FuncCall](value) || f.Planner.Varies(f.Scope, value) {
+		return
+	}
+	if f.checks == nil {
+		f.checks = map[*pg.Node]*pg.Node{}
+	}
+	f.checks[cell] = value
 }
 
 // askQueryKeys counts the rows of a source that is the same each time, and numbers them.

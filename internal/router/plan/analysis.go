@@ -85,6 +85,7 @@ func analyze(n naming.Names, s *Statement, plan Plan, node *pg.Node) (*Plan, err
 
 // finish returns the plan, with all the effects that were found.
 func (a *analysis) finish() (*Plan, error) {
+	a.concludeZone()
 	a.concludeClock()
 	a.concludeCalls()
 	a.AddIf(a.Names.Interleaved != nil && a.HasAny(effect.Dynamic, effect.Declared, effect.Fetches), effect.DrawsUnnamed)

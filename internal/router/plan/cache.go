@@ -38,9 +38,9 @@ type cache struct {
 // cacheKey names a catalog by number, so that stale plans don't keep it alive.
 // A key with nothing but a text records that the shape has no syntax error.
 type cacheKey struct {
-	catalog                uint64
-	searchPath, role, text string
-	rowSecurityOff         bool
+	catalog                    uint64
+	searchPath, role, text     string
+	rowSecurityOff, madeUpZone bool
 }
 
 func (k cacheKey) cost(plan *Plan) int {
@@ -83,12 +83,12 @@ func (c *cache) get(scope Scope, text string) *Plan {
 	if !ok {
 		return nil
 	}
-	plan, _ := c.plans.Get(cacheKey{x.ID, scope.SearchPath, scope.Role, text, scope.RowSecurityOff})
+	plan, _ := c.plans.Get(cacheKey{x.ID, scope.SearchPath, scope.Role, text, scope.RowSecurityOff, scope.MadeUpZone})
 	return plan
 }
 
 func (c *cache) put(scope Scope, text string, plan *Plan) {
-	c.add(cacheKey{c.indexOf(scope.Catalog).ID, scope.SearchPath, scope.Role, text, scope.RowSecurityOff}, plan)
+	c.add(cacheKey{c.indexOf(scope.Catalog).ID, scope.SearchPath, scope.Role, text, scope.RowSecurityOff, scope.MadeUpZone}, plan)
 }
 
 func (c *cache) add(key cacheKey, plan *Plan) {

@@ -82,6 +82,7 @@ func planCopy(n naming.Names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 	case c.From:
 		a.copyFrom(stmt, c, refusal)
 		a.draws.noteCopiedDefaults(stmt, c)
+		a.concludeZone()
 		c.HiddenClock = a.HasAny(effect.HiddenClock, effect.WrappedClock)
 		if a.Remove(effect.HiddenClock, effect.WrappedClock); c.HiddenClock { // which keeps it to one shard, and to that one's clock
 			a.Remove(effect.ChecksClock)

@@ -44,7 +44,7 @@ func (a *analysis) noteOrderOfCopies(n *confine.Namespace, stmt *pg.SelectStmt, 
 	if a.CopyScans == 0 || a.PerShard { // zoneproof.shards() asks for each one's own value
 		return
 	}
-	q := &copyQuery{a: a, n: n, stmt: stmt}
+	q := &copyQuery{a: a, n: n, stmt: stmt, onlyCopies: onlyCopies}
 	q.readFrom()
 	q.orderCalls(stmt, false)
 	q.orderRows()
@@ -73,6 +73,8 @@ type copyQuery struct {
 	stmt *pg.SelectStmt
 	// tables are those of its FROM. It is nil unless that has nothing but reference tables.
 	tables []copyScan
+	// onlyCopies says that it reads no sharded rows, even through a WITH query.
+	onlyCopies bool
 	// aggregated is set if it surely has an aggregate of its own.
 	aggregated bool
 
@@ -134,6 +136,8 @@ func (q *copyQuery) orderCall(call *pg.FuncCall, nested bool) {
 	q.aggregated = q.aggregated || own
 	if !orderless && !call.GetAggDistinct() && !call.GetAggWithinGroup() { // those sort their inputs
 		q.orderInputs(&call.AggOrder, !own)
+	} else if orderless && own {
+		q.noteRounding(call)
 	}
 }
 

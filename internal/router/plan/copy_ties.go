@@ -18,15 +18,8 @@ import (
 
 // BreakTies gives a statement's subqueries of reference tables one order. It returns "" if that can't help.
 func (p *Planner) BreakTies(scope Scope, sql string) (string, error) {
-	node, err := p.Parse(sql)
+	sql, err := p.reordered(scope, &Statement{SQL: sql, source: sql, shape: sql, breaksTies: true})
 	if err != nil {
-		return "", err
-	}
-	s := &Statement{SQL: sql, source: sql, shape: sql, breaksTies: true}
-	if _, err := classify(naming.New(p.cache.indexOf(scope.Catalog), scope), s, node); err != nil {
-		return "", err
-	}
-	if sql, err = deparser.Deparse(node); err != nil {
 		return "", err
 	}
 	plan, err := p.Prepare(scope, sql)
@@ -34,6 +27,18 @@ func (p *Planner) BreakTies(scope Scope, sql string) (string, error) {
 		return "", err
 	}
 	return sql, nil
+}
+
+// reordered returns a statement's text as its analysis leaves it.
+func (p *Planner) reordered(scope Scope, s *Statement) (string, error) {
+	node, err := p.Parse(s.SQL)
+	if err != nil {
+		return "", err
+	}
+	if _, err := classify(naming.New(p.cache.indexOf(scope.Catalog), scope), s, node); err != nil {
+		return "", err
+	}
+	return deparser.Deparse(node)
 }
 
 // tie is an ORDER BY, and the values that it lacks.

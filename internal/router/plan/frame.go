@@ -17,6 +17,7 @@ import (
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/sqlerr"
+	"zoneproof/internal/sql/timeword"
 	"zoneproof/internal/terse"
 )
 
@@ -97,6 +98,7 @@ func (c code) functionFrame(function *catalog.Function) *frame {
 		case keepsToShard:
 			f.declared = onOff(value) == "on"
 		default:
+			f.AddIf(lexer.LowerASCII(name) == TimeZone && timeword.MakesUpNames(value), effect.NamesZone)
 			f.blinds = f.blinds || slices.Contains(WatchSettings, lexer.LowerASCII(name))
 			f.ownSettings = f.ownSettings || !tunesOnly(lexer.LowerASCII(name))
 		}

@@ -37,7 +37,7 @@ var (
 	// separableText has what such a statement's own text may do. Its code is judged with the part that runs it.
 	separableText = effect.Of(effect.Writes, effect.RepeatsEdits, effect.CallsPure, effect.CallsVolatile, effect.NamesTransaction,
 		effect.Clock, effect.GivenClock, effect.HidesStart, effect.DefaultClock, effect.MayFill, effect.UserTypes, effect.GivesObjects,
-		effect.TakesObjects, effect.KeyParams, effect.SortsLocks)
+		effect.TakesObjects, effect.KeyParams, effect.SortsLocks, effect.LeavesRounding)
 	// entangling effects let one part reach the other by more than its rows.
 	entangling = effect.Of(effect.Dynamic, effect.Declared, effect.TransactionLock, effect.Recalls, effect.GivesOwnNumber,
 		effect.ReadsRowVersion, effect.LeavesTies)

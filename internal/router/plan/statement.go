@@ -27,6 +27,8 @@ type Statement struct {
 	literals []confine.Literal
 	// breaksTies has the analysis change the tree. See [Planner.BreakTies].
 	breaksTies bool
+	// sortsInputs has it sort the inputs of aggregates, for SortInputs.
+	sortsInputs bool
 	// definesPolicy is for [breakPolicyTies].
 	definesPolicy bool
 }

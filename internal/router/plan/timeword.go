@@ -45,8 +45,25 @@ func hasTimeWord(node *pg.Node) bool { return timeword.InTime(node.GetAConst().G
 
 // noteTimeString is for a literal in users' code, whose type no shard can be asked for.
 func (a *analysis) noteTimeString(node *pg.Node) {
-	a.AddIf(a.frame != nil && a.frame.written && timeword.IsTime(node.GetAConst().GetSval().GetSval()), effect.HiddenClock)
+	switch value := node.GetAConst().GetSval().GetSval(); {
+	case a.frame == nil || !a.frame.written:
+	case timeword.IsTime(value):
+		a.Add(effect.HiddenClock)
+	case timeword.IsTimeInSomeZone(value):
+		a.Add(effect.ZonedWord)
+	}
 }
+
+// concludeZone takes any word for a zone's name, if the session or the code may have made one up.
+func (a *analysis) concludeZone() {
+	sets := slices.ContainsFunc(a.Settings, func(change SettingChange) bool { return change.Name == TimeZone })
+	madeUp := a.Names.MadeUpZone || a.Has(effect.NamesZone)
+	a.AddIf((madeUp || sets) && a.Has(effect.ZonedWord) || madeUp && a.HasAny(effect.Dynamic, effect.Declared), effect.HiddenClock)
+	a.Remove(effect.ZonedWord, effect.NamesZone)
+}
+
+// TimeZone is that setting's name.
+const TimeZone = "timezone"
 
 // textTakers are the operators, functions and types that read a literal as text, unless it is an array.
 var textTakers = []string{

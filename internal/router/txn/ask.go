@@ -99,6 +99,14 @@ func (co *Coordinator) QueryAny(steps func(inTransaction bool) []wire.Step) (pgm
 	return co.querySteps(p, steps(p.stream != nil)...)
 }
 
+// QueryApart is QueryAny for steps that should take no snapshot of the transaction's. One that has run DDL has had its first.
+func (co *Coordinator) QueryApart(steps ...wire.Step) (pgmsg.Answers, error) {
+	if co.Tx.ddl {
+		return co.QueryAny(func(bool) []wire.Step { return steps })
+	}
+	return co.querySteps(co.outsider(co.AvailableShard(0)), steps...)
+}
+
 // query is ask for SQL whose meaning doesn't depend on the catalog.
 func (co *Coordinator) query(p *part, sql string) (pgmsg.Answers, error) {
 	return co.querySteps(p, wire.Step{Op: wire.Query, SQL: sql})

@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/router/fleet"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/setting"
+	"zoneproof/internal/sql/timeword"
 )
 
 const maxCatalogPause = 50 * time.Millisecond
@@ -56,7 +57,10 @@ func (s *State) Scope() plan.Scope {
 		c = s.View.LatestCatalog(s.Interrupt.Ctx)
 		s.followRename(c)
 	}
-	return plan.Scope{Catalog: c, SearchPath: s.Config.Parameter(setting.SearchPath), Role: s.role.Name, RowSecurityOff: s.RowSecurityOff()}
+	return plan.Scope{
+		Catalog: c, SearchPath: s.Config.Parameter(setting.SearchPath), Role: s.role.Name, RowSecurityOff: s.RowSecurityOff(),
+		MadeUpZone: timeword.MakesUpNames(s.Config.Parameter(plan.TimeZone)),
+	}
 }
 
 // RowSecurityOff reports whether the session has turned that setting off.

@@ -89,6 +89,9 @@ const (
 	SharedClock
 	// HiddenClock asks when the transaction began, in a text that no router can rewrite.
 	HiddenClock
+	// ZonedWord is for code with a string such as 'today FOO', which is a time in a zone of that name. NamesZone may make up such a name.
+	ZonedWord
+	NamesZone
 	// ChecksClock meets a constraint that asks when the statement began.
 	ChecksClock
 	// StatementClock joins it for a function that asks that.
@@ -122,6 +125,8 @@ const (
 	KeysInTurn
 	// FiresAfterRows fires an AFTER trigger.
 	FiresAfterRows
+	// TriggersShowOrder fires a trigger that draws from a sequence or reads the running clock, and that no commit puts off.
+	TriggersShowOrder
 	// EditsAsAnother calls a function that takes another role than its caller's, and may write a reference table.
 	EditsAsAnother
 
@@ -219,6 +224,8 @@ const (
 	AddressesRows
 	// SortsLocks has a query that waits for its rows' locks in an order, and has no LIMIT.
 	SortsLocks
+	// LeavesRounding has a subquery of reference tables whose value each copy might round or spell differently, unless an aggregate's inputs are sorted.
+	LeavesRounding
 	// AsksType calls pg_typeof.
 	AsksType
 	// ReadsStatistics reads a view of statistics.

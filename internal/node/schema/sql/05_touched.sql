@@ -150,6 +150,23 @@ BEGIN
         AND (SELECT relkind IN ('r', 'p', 'v', 'm', 'S') AND relnamespace <> 'zoneproof'::regnamespace FROM pg_class WHERE oid = relation));
 END $$;
 
+-- PL/pgSQL looks up a %TYPE when a backend first calls the function, and again only if the function's row has changed.
+CREATE OR REPLACE FUNCTION zoneproof.outdate_column_types(relations oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    changed record;
+BEGIN
+    FOR changed IN
+        SELECT lower(replace(relname, '"', '')) AS name, array_agg(lower(replace(attname, '"', '')) || '%type') AS uses
+        FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid WHERE c.oid = ANY (relations) AND attnum > 0 AND age(a.xmin) <= 0 GROUP BY 1
+    LOOP
+        UPDATE pg_proc SET procost = procost WHERE oid >= 16384 AND pronamespace <> 'zoneproof'::regnamespace AND prosrc ~* '%\s*type\M' AND EXISTS (
+            SELECT FROM regexp_replace(lower(prosrc), '"|\s*(%)\s*', '\1', 'g') AS source, unnest(changed.uses) AS use
+            WHERE strpos(source, changed.name) > 0 AND strpos(source, use) > 0);
+    END LOOP;
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.outdate_column_types FROM PUBLIC;
+
 -- Follows each of a client's commands, in its event trigger.
 CREATE OR REPLACE FUNCTION zoneproof.touch_named() RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp
@@ -177,6 +194,9 @@ BEGIN
             relations := relations || zoneproof.holder_of(command.classid, command.objid);
         END IF;
     END LOOP;
+    PERFORM zoneproof.outdate_column_types(ARRAY(
+        SELECT CASE classid WHEN 'pg_class'::regclass THEN objid WHEN 'pg_type'::regclass THEN (SELECT typrelid FROM pg_type WHERE oid = objid) END
+        FROM pg_event_trigger_ddl_commands()));
     IF array_position(relations, NULL) > 0 THEN
         PERFORM zoneproof.touch_everything();
     ELSE

@@ -12,8 +12,9 @@ CREATE OR REPLACE FUNCTION zoneproof.is_at(relid oid, place tid, addresses text[
 STABLE PARALLEL SAFE RETURN place = ANY (zoneproof.places(addresses)) AND zoneproof.address(relid, place) = ANY (addresses);
 
 -- For a row that has changed since it was picked with no lock, and so may no longer belong to the batch.
+-- It also serves an INSERT whose key has changed since it was looked up.
 CREATE OR REPLACE FUNCTION zoneproof.retry_batch() RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE serialization_failure USING MESSAGE = 'a row that a LIMIT had picked was changed meanwhile', HINT = 'Retry the transaction.';
+    RAISE serialization_failure USING MESSAGE = 'a row that the statement had read was changed meanwhile', HINT = 'Retry the transaction.';
 END $$;

@@ -39,6 +39,8 @@ type Backends interface {
 	QueryOn(shard int, sql string) (pgmsg.Answers, error)
 	// QueryAny asks any backend. Steps is told whether that is the transaction's.
 	QueryAny(steps func(inTransaction bool) []wire.Step) (pgmsg.Answers, error)
+	// QueryApart asks one that sees the transaction's catalog, and is not the transaction's unless it must be.
+	QueryApart(steps ...wire.Step) (pgmsg.Answers, error)
 }
 
 // Client is the session whose settings they are.
@@ -361,7 +363,8 @@ func (st *Session) Show(name string) string {
 
 // spell has PostgreSQL check a value, and returns it as SHOW would.
 func (st *Session) spell(name, value string) (string, error) {
-	if setting.IsOwn(name) || IsCustom(name) || name == "application_name" && plainName(value) {
+	library := libraryOf(name)
+	if setting.IsOwn(name) || IsCustom(name) && library == "" || name == "application_name" && plainName(value) {
 		return value, nil
 	}
 	role, version, own := st.client.Identity()
@@ -369,11 +372,16 @@ func (st *Session) spell(name, value string) (string, error) {
 	if spelled, ok := st.shared.spellings.Get(key); ok {
 		return spelled, nil
 	}
-	output, err := st.backends.QueryAny(func(inTransaction bool) []wire.Step { return spellingSteps(name, value, inTransaction) })
-	if err != nil {
+	spelled := value
+	if library == "" {
+		output, err := st.backends.QueryAny(func(inTransaction bool) []wire.Step { return spellingSteps(name, value, inTransaction) })
+		if err != nil {
+			return "", err
+		}
+		spelled = string(output.First())
+	} else if _, err := st.backends.QueryApart(loadingStep(library), wire.Step{Op: wire.Query, SQL: setting.ConfigSQL(name, value)}); err != nil {
 		return "", err
 	}
-	spelled := string(output.First())
 	if len(name)+len(value)+len(spelled) <= maxSpellingBytes && len(key.beside) <= maxSpellingBytes && !own {
 		st.shared.spellings.Add(key, spelled)
 	}

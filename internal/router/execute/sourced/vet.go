@@ -35,7 +35,7 @@ func (w *write) refuse(hint string) error {
 var onlyReading = effect.Of(effect.Sharded, effect.Unsharded, effect.ReadsCopies, effect.NeedsHome, effect.OneShard,
 	effect.SharesSnapshot, effect.HookUsesTables, effect.ReadsTables, effect.Opaque, effect.CallsVolatile, effect.ReachesVolatile,
 	effect.Clock, effect.WrappedClock, effect.HiddenClock, effect.GivenClock, effect.AsksStart, effect.HidesStart, effect.WallClock,
-	effect.Ticks, effect.MakesIDs, effect.CastsToTime, effect.UserTypes, effect.GivesObjects, effect.TakesObjects, effect.KeyParams)
+	effect.Ticks, effect.MakesIDs, effect.CastsToTime, effect.UserTypes, effect.GivesObjects, effect.TakesObjects, effect.KeyParams, effect.LeavesRounding)
 
 // readingStart has the effects of a step that may call statement_timestamp.
 var readingStart = effect.Of(effect.AsksStart, effect.HidesStart)

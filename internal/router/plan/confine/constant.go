@@ -69,6 +69,8 @@ func (s *Text) Constants(node *pg.Node, array bool) []Constant {
 		if array {
 			return s.AllConstants(n.AArrayExpr.GetElements())
 		}
+	case *pg.Node_CaseExpr:
+		return s.Constants(givenKey(n.CaseExpr), array)
 	case *pg.Node_TypeCast:
 		return WithCast(s.Constants(n.TypeCast.GetArg(), array), KeyTypeOf(n.TypeCast.GetTypeName(), array))
 	case *pg.Node_AExpr:

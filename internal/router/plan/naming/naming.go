@@ -66,6 +66,7 @@ type Names struct {
 	SearchPath, Role string
 	Path             []string
 	RowSecurityOff   bool
+	MadeUpZone       bool
 }
 
 // New returns those of a scope, given the index of its catalog.
@@ -76,7 +77,7 @@ func New(x *Index, scope Scope) Names {
 			path[i] = scope.Role
 		}
 	}
-	return Names{x, scope.SearchPath, scope.Role, path, scope.RowSecurityOff}
+	return Names{x, scope.SearchPath, scope.Role, path, scope.RowSecurityOff, scope.MadeUpZone}
 }
 
 // AgreesWith reports whether each name that its path finds means the same to another.
@@ -184,6 +185,8 @@ type Scope struct {
 	Role       string
 	// RowSecurityOff is that setting, under which a statement fails rather than run a policy.
 	RowSecurityOff bool
+	// MadeUpZone says that TimeZone has an abbreviation of the session's own.
+	MadeUpZone bool
 }
 
 // IsVolatile reports whether a call is declared to give another value each time.

@@ -38,6 +38,8 @@ type Claim struct {
 	found []*pg.ResTarget
 	// returned counts the last of those, which are in RETURNING.
 	returned int
+	// pairsParam is set by TryEach.
+	pairsParam int
 }
 
 var errPickKeyShare = sqlerr.Unsupported("FOR KEY SHARE of the rows that a LIMIT picks from several shards",
@@ -142,9 +144,13 @@ func (c *Claim) Last(names, casts []string) (string, error) {
 		return "", errPickBeside
 	}
 	for i, target := range c.found {
-		keys, key := versionsParam, versionOf(rowOf(c.from))
+		row := rowOf(c.from)
+		keys, key := versionsParam, versionOf(row)
 		if i >= len(c.found)-c.returned { // by then the row has another version, but its lock has kept its old address for it
-			keys, key = addressesParam, "zoneproof.address(old.tableoid, old.ctid)"
+			row, keys, key = "old", addressesParam, "zoneproof.address(old.tableoid, old.ctid)"
+		}
+		if c.pairsParam != 0 {
+			keys, key = c.pairsParam, pairOf(row)
 		}
 		target.Name, target.Val = names[i], c.lookUp(keys, valuesParam+i, key, casts[i])
 	}
