@@ -1,4 +1,4 @@
-# Within a block, `%TYPE` can keep a column's old type (open)
+# Within a block, `%TYPE` could keep a column's old type
 
 **Found by** the developer who fixed [its other forms](plans-outlive-ddl.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only the backend's end, or a change of the function's own row, makes PL/pgSQL compile it again. A block can't change its backend.
 
-**Left to try.** DDL that changes a column's type could touch the rows of such functions in `pg_proc`.
+**Fix.** DDL that changes a column gives a new row in `pg_proc` to each function that names its table and its `%TYPE`. Every backend then compiles that again.
 
-**Test.** `TestWhatOneClientLeavesToTheNext/a_type_from_before_the_block` is expected to fail.
+**Cost.** Such DDL counts as DDL on a function, so it can give 40001 to statements on other tables.
+
+**Test.** `TestWhatOneClientLeavesToTheNext/a_type_from_before_the_block`.

@@ -1,4 +1,4 @@
-# A wrong value for an extension's setting fails other statements (open)
+# A wrong value for an extension's setting failed other statements
 
 **Found by** an independent tester of short cuts and pooling, in release 0.3.0.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A router takes any name with a dot for the application's own, and has no shard check its value.
 
-**Left to try.** Have a shard check, with the library loaded, each name that belongs to an installed extension.
+**Fix.** A shard checks each setting of `pg_trgm` and `isn`, with the library loaded if the extension is installed. No other trusted extension has one that a client may set.
 
-**Test.** `TestWhatShardsDecideAlone/an_extension's_wrong_value` is expected to fail.
+**Test.** `TestWhatShardsDecideAlone/an_extension's_wrong_value`.

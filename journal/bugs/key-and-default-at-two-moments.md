@@ -1,4 +1,4 @@
-# An insert reads its key and a default at two moments (open)
+# An insert read its key and a default at two moments (open across shards)
 
 **Found by** an independent tester of [the fix of its other forms](key-and-values-at-two-moments.md). Release 0.3.0 has it too.
 
@@ -7,6 +7,12 @@ A policy, `RETURNING` or `ON CONFLICT` reads that late too. So do the list's oth
 
 **Cause.** The key's query and the rest of the statement each take a snapshot, and one query can't yet compute all of these.
 
-**Left to try.** Write such defaults into the list, and let volatile cells stay in the write.
+**Fix.** If the write may read a table too, it computes its keys again under its own snapshot, and fails with 40001 unless they are the same. All that it stores then comes from one snapshot.
+To write defaults into the list would have needed no retry, but covers no policy, `RETURNING` or `ON CONFLICT`.
 
-**Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default` is expected to fail.
+**Cost.** Such a key is computed twice, and the insert gets 40001 if the key changes in between.
+
+**Still open.** That needs a key that is not volatile, and a shard that has all which the key reads. So the bug stays if the key comes from another shard's table, and the write reads a reference table or its own shard's rows.
+Left to try: check the key on its own shard, at one cut with the write.
+
+**Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`. Its last step is expected to fail.

@@ -16,7 +16,7 @@ That holds however long the insert was on its way, and for the inserts of earlie
 
 **Cost.** Inserts pay nothing. The transaction that sets the sequence costs what DDL does, and a waiting insert gets 40001 if its block has used that shard before.
 
-**Still open.** A `setval` outlasts a rollback, and the DDL doesn't. So the key is still given twice if the lock's transaction is rolled back or lost, or if only dynamic SQL calls `setval`.
+**Still open.** A `setval` outlasts a rollback, and the DDL doesn't. So the key is still given twice if the lock's transaction is rolled back or lost, or if only dynamic SQL under `zoneproof.keeps_to_shard` calls `setval`.
 DDL in a transaction of its own would fail the lock's holder too. Left to try: a number for each reset that shards keep outside transactions, and that each key carries.
 
 **Test.** `TestDrawsOnSeveralBackends/a_key_behind_a_lock`. Its last step is expected to fail.

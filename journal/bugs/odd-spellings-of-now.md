@@ -29,9 +29,10 @@ The domain's check first called a function of ours, which nodes took for a user'
 
 - A string that is a valid time, such as `'Today!'`, counts as one, as `'today'` always has. It doesn't if it is cast to `text`, or given to `||`, `LIKE`, `format` or their like.
 - `IsTime` knows PostgreSQL's zones and the tz database's, but no abbreviation that a session makes up, as with `SET TimeZone = 'FOO3'`. Taking any word for a zone would refuse `'now playing'`.
-  So `'today FOO'` in a body is taken for text unless it is cast, assigned or returned as a time.
 
 **Tests.** `FuzzAgainstPostgreSQL` asks stock PostgreSQL which of 30,000 values read the clock, by reading each under two zones.
 Also `TestAShardFindsTheTimeWordsThatARouterDoes`, `TestUsersTextIsNoTime` and `TestWhatCodeMayDoAndSee/odd_spellings_of_now`.
 
-**Still open.** What is left above is a wrong answer, as an independent tester of the known list showed in release 0.3.0. `TestWhatShardsDecideAlone/today_in_a_made-up_zone` is expected to fail.
+**Made-up zones.** An independent tester of the known list showed in release 0.3.0 that one transaction stored two dates for `'today FOO'`.
+Now any word may be a zone's name, but only while the session or a function has such a zone, or the code sets one. Dynamic SQL then keeps to the first shard too, and backends keep no plan for the next transaction.
+The test is `TestWhatShardsDecideAlone/today_in_a_made-up_zone`.

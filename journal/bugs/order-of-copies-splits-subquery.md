@@ -47,4 +47,7 @@ Each shard's value is one that PostgreSQL could give. A refusal would stop every
 **Tests.** In `TestPartsOfTheWhole`: `order_of_copies`, `order_in_a_policy`, `order_of_floats` and `order_of_spellings`. `TestAnItemOfFromScattersOnlyIfNoOrderShowsInItsValues` has the proof's cases.
 `TestExactSumsAndExtremesOfCopiesScatter` has statements that the undone fix broke. `TestAPolicySortsOnlyByColumnsThatItReads` checks the stored text.
 
-**Still open.** What is left above is a wrong answer, as an independent tester of the known list showed in release 0.3.0. `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.
+**Fix for the second, in a statement's own text.** An independent tester of the known list showed in release 0.3.0 that this difference is a wrong answer. On several shards, such a subquery's sums now take their inputs in the order of their values, and `max` and `min` in that of their text, unless the proof above spares them.
+Unlike the undone fix, it changes no plan, refuses nothing, needs no privilege, and leaves policies alone. It costs a sort, and such a `max` uses no index.
+
+**Still open.** The same in a view, a policy or a function, and the spelling that `DISTINCT`, `GROUP BY` or a window picks in an expression's subquery. The last step of `TestWhatShardsDecideAlone/a_subquery's_value` is expected to fail.

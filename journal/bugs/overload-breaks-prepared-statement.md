@@ -1,4 +1,4 @@
-# A new overload breaks a prepared statement (open)
+# A new overload broke a prepared statement
 
 **Found by** a tester of recent fixes. It is a needless error, and no wrong answer.
 
@@ -6,6 +6,8 @@
 
 **Cause.** After DDL the router first lets a shard infer a user's type again, and names it only if that gives another. Here the inference fails, and inside a block that has already aborted the transaction.
 
-**Failed attempt.** Always naming the type cures this, but then [such a statement needs shard 0 after any DDL](types-of-one-shard-go-unpaired.md), which is worse. Asking the statement's own shard about a named type would end that. It was not tried.
+**Failed attempt.** Always naming the type cures this, but then [such a statement needs shard 0 after any DDL](types-of-one-shard-go-unpaired.md), which is worse.
 
-**Test.** `TestUsersTypesKeepTheirOIDs/beside_a_new_overload` is expected to fail.
+**Fix.** If the inference fails, the router names the types. Inside a block it first tries that under a savepoint, unless it knows the answer.
+
+**Test.** `TestUsersTypesKeepTheirOIDs/beside_a_new_overload`.

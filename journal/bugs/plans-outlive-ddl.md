@@ -13,6 +13,6 @@ A transaction that begins with DDL takes a backend on which no code has run.
 
 **Cost.** With any such function, each DDL replaces all backends, as DDL on functions always did.
 
-**What stays** is [one form with `%TYPE`](column-type-kept-within-a-block.md).
+[One form with `%TYPE`](column-type-kept-within-a-block.md) has its own fix.
 
 **Test.** `TestWhatOneClientLeavesToTheNext/plans_from_before_DDL`.

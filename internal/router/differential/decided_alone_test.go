@@ -91,7 +91,7 @@ func testTodayInAMadeUpZone(t *testing.T, s servers) {
 	for _, try := range []struct{ zone, call, code string }{
 		{"XYZ3", "date_it(KA)", ""}, {"XYZ3", "date_it(KB)", "0A000"}, {"UTC", "date_afar(KB)", "0A000"}, {"GMT+3", "play(KB)", ""},
 	} {
-		c.must(keys.Replace("BEGIN; DELETE FROM dates WHERE k = KA; SET LOCAL TimeZone = '" + try.zone + "'"))
+		c.must(keys.Replace("BEGIN; INSERT INTO dates VALUES (KA, now()); SET LOCAL TimeZone = '" + try.zone + "'"))
 		assert.Equal(t, try.code, c.do(request{sql: keys.Replace("SELECT " + try.call)}).Code, try)
 		c.must("ROLLBACK")
 	}

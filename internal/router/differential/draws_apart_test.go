@@ -14,12 +14,13 @@ import (
 func TestDrawsOnSeveralBackends(t *testing.T) {
 	t.Parallel()
 	startServers(t, 2).runEach(t, map[string]func(*testing.T, servers){
-		"a recalled value":           testRecalledValues,
-		"a recall of a new sequence": testRecallOfANewSequence,
-		"a recall after a commit":    testRecallAfterACommit,
-		"a draw that no plan names":  testUnnamedDraws,
-		"a write and its default":    testDrawsOfAWriteAndItsDefault,
-		"a key behind a lock":        testKeyDrawnBehindALock,
+		"a recalled value":            testRecalledValues,
+		"a recall of a new sequence":  testRecallOfANewSequence,
+		"a recall after a commit":     testRecallAfterACommit,
+		"a draw that no plan names":   testUnnamedDraws,
+		"a write and its default":     testDrawsOfAWriteAndItsDefault,
+		"a setval between two values": testSetvalBetweenTwoValues,
+		"a key behind a lock":         testKeyDrawnBehindALock,
 	})
 }
 
@@ -108,6 +109,21 @@ func testUnnamedDraws(t *testing.T, s servers) {
 			assert.Equal(t, [][]string{{"t"}}, c.must(keys.Replace("INSERT INTO slips VALUES ("+other+") RETURNING id > "+last)), "after %s", draw)
 		}
 	}
+}
+
+func testSetvalBetweenTwoValues(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE SEQUENCE up INCREMENT 50 MAXVALUE 5020; CREATE SEQUENCE down INCREMENT -50;
+		CREATE TABLE blocks (k int, up bigint DEFAULT nextval('up'), down bigint DEFAULT nextval('down')); SELECT zoneproof.shard_table('blocks', 'k')`)
+	for _, value := range []int{1201, 1234, 1284} {
+		for _, key := range []string{"KA", "KB"} {
+			c.must(fmt.Sprintf("SELECT setval('up', %d); SELECT setval('down', -%[1]d)", value))
+			sql := fmt.Sprintf("INSERT INTO blocks VALUES (%s) RETURNING up - %d BETWEEN 50 AND 149, -down - %[2]d BETWEEN 50 AND 149", key, value)
+			assert.Equal(t, [][]string{{"t", "t"}}, c.must(keys.Replace(sql)), sql)
+		}
+	}
+	c.must("SELECT setval('up', 5020)")
 }
 
 func testKeyDrawnBehindALock(t *testing.T, s servers) {

@@ -191,8 +191,11 @@ BEGIN
         RAISE numeric_value_out_of_range USING MESSAGE = format('setval: value %s is out of bounds for sequence %s', value, s.name);
     END IF;
     -- The last of this shard's values that counts as used, or else the first that doesn't.
-    steps := (value::numeric(40, 20) - s.start) / s.increment;
-    steps := CASE WHEN called THEN floor(steps) ELSE ceil(steps) END;
+    -- None may follow within the declared increment, since a client may take each value for a block of so many.
+    steps := ceil((value::numeric(40, 20) + called::integer * zoneproof.declared_increment(sequence, s.increment) - s.start) / s.increment);
+    IF called THEN
+        steps := least(steps - 1, floor((s.final::numeric(40, 20) - s.start) / s.increment));
+    END IF;
     IF s.start + steps * s.increment NOT BETWEEN SYMMETRIC s.origin AND s.final THEN
         steps := steps + CASE WHEN called THEN 1 ELSE -1 END;
         called := NOT called;
