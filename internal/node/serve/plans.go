@@ -116,6 +116,9 @@ func (j *job) usePlans(code inert.Code, step *wire.Step) {
 	b := j.backend
 	if b.Plans != 0 && b.Plans != wanted {
 		j.queueOwn(ownPart, b.OwnPortal(), schema.Call{SQL: "DISCARD PLANS"})
+		if !j.first && j.Catalog != j.catalog && step.Flags&wire.NoSnapshot == 0 { // a block hears of others' DDL only as it takes a new lock, as this does
+			j.queueOwn(ownPart, b.OwnPortal(), schema.Call{SQL: "SELECT pg_catalog.pg_get_triggerdef(0) IS NULL"})
+		}
 		if j.discards = true; j.standsAlone(step) {
 			j.exchange(ownPart)
 		}

@@ -78,8 +78,10 @@ func testTypeFromBeforeTheBlock(t *testing.T, s servers) {
 		assert.Equal(t, [][]string{{"1.3"}}, c.must("SELECT fee()"))
 		c.must("BEGIN; SELECT FROM pg_class LIMIT 0")
 		w.cluster.must("ALTER TABLE fees ALTER fee TYPE numeric(9,3)")
-		assert.Equal(t, [][]string{{"1.250"}}, c.must("SELECT fee()"))
-		c.must("COMMIT")
+		if got := c.do(request{sql: "SELECT fee()"}); got.Code != "40001" { // as after another session's DDL on any function
+			assert.Equal(t, []string{` "1.250"`}, got.Rows, got.err)
+		}
+		c.must("ROLLBACK")
 	})
 }
 
