@@ -6,6 +6,10 @@
 
 **Cause.** The lost shard goes back to the end of its backups, and the others stay where they are. Nothing lists what lies between. A vouch has the same flaw.
 
-**Left to try.** Name the torn transactions from the other shards' WAL, and refuse tables with constraints across shards until they are checked.
+**Why no restore can make it whole.** The lost part was on three disks that are gone, and in no backup. So it can't be put back, unless it was also stored elsewhere before the commit was acknowledged.
+In the backups, that would have writes wait for the storage, and stop in its outages. On the other shards, it would need each part's rows before its commit, with the earlier commits that they rest on.
+Nor can the other parts be taken back alone, since later commits may have read them. Taking those back too is a restore of the whole cluster, which loses sound shards' writes.
+
+**Left to try.** Neither of these was built, and neither would mend the transaction. Name the torn transactions from the other shards' WAL, and refuse tables with constraints across shards until they are checked.
 
 **Test.** `TestARestoredShardAgreesWithTheOthers/transactions` is expected to fail. It doesn't try a unique column.

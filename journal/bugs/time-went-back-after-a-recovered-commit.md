@@ -17,4 +17,6 @@ After that fix, an independent tester's record still had a door's session's `now
 - A router that took over a session cut its floor to 5 s past its own clock, which may be the slow one. It now takes the whole floor, and leaves a forged one for the shards to refuse.
 - Any error on a shard that was over 5 s behind dropped the floor, even 23505, or one that the client never saw. Now only a 40001 that reaches the client does.
 
+The same load, with doors hopping, showed seven falls on release 0.3.0. The one that was examined came after a wait of 5 s, which is the first cause. One run with both fixes showed none.
+
 **Tests.** `TestWhatASessionHasSeenMovesWithIt`, `TestOnlyARetryLetsTimeGoBack`.
