@@ -8,6 +8,10 @@
 
 **Fix.** Every step selects by the hash. Where an index sorts a table by its key, a step of one hash goes through the distinct keys, and hashes each.
 
-**Cost.** With over 25 keys for each millisecond of `--max-hold`, `isolate` now builds the index that other moves build, and so waits for long transactions. To build it always was simpler, but would have made every `isolate` wait for those.
+**Cost.** Nothing but a look at every key can show that a hash has no other. With over 25 keys for each millisecond of `--max-hold`, that takes too long under the hold, so `isolate` now builds the index that other moves build.
 
-**Test.** `TestAStepHidesNoRows/whose_key_has_the_same_hash`.
+A tester showed that this made it wait for any old snapshot. Builds now skip that wait, and mark the index as one that such transactions can't use. So the rows move. But the command returns only once the index is dropped, which waits for the table's readers.
+
+**Not built.** Reading the keys before the hold, while the guard refuses any other key of that hash. An open transaction may keep the old guard, and a failover would leave the new one standing.
+
+**Test.** `TestAStepHidesNoRows/whose_key_has_the_same_hash`, and the case after it.

@@ -7,7 +7,8 @@
 **Cause.** The number is the source shard's own, and is stored as it is.
 
 **Fix.** A line now begins with a legend, which names the objects in its row's `oid` columns, and the target stores its own numbers. That holds for `shard_table` too, and for arrays and domains.
-A number that names nothing stays as it is. If it would name a relation on the target, the move says so and stops, as it does for a `regclass`.
+A number that names nothing stays as it is. If it would name a relation on the target, its top bit is set, so that it still names none.
+The first version stopped the move instead. A tester showed that any audit of dropped partitions would meet that.
 
 **Limits.** A plain number that happens to be an object's OID is taken for that object. Routers show no such column as a number. An `oid` in a composite type or a range, which they do show, keeps its number.
 A number that names nothing may come to name an object that its new shard makes later.

@@ -10,6 +10,8 @@
 
 That comparison had a false alarm, which would have spread to `shard_table`: `plainto_tsquery` stores its words in another order than its text does. A `tsquery` is now compared by its own `=`.
 
-**Not built.** Printing a `seg` with all its digits. No pair of printed bounds has both the value and the precision of `0.3(+-)0.1`, so the check is needed anyway.
+The first version stopped there. A tester found that this refused half of the values like `1.2(+-)0.1`. So a `seg` is now sent as whichever of a few spellings reads back exactly.
+
+**Limit.** One inside an array or a composite type is only checked, and so is one with both a tolerance and over six digits.
 
 **Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

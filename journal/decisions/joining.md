@@ -41,6 +41,7 @@ Testers found three more wrong answers, which all printed alike on both shards. 
 | **Compare what each tree is bound to** | It trusts PostgreSQL to print a tree's shape |
 
 That is its functions, operators, collations, parameters and columns, and the bytes of constants whose text may be inexact. A constant of a composite type is left out.
+So are three things that a tester showed to refuse sound schemas: a bare null default, a cast to a length, and the grouping of a `tsquery`.
 On a database made by 88 of PostgreSQL's regression scripts, 1,686 digests were compared after such a copy. The only ones that differed were of invalid indexes, which refuse a join anyway, and of two foreign keys that the dump did lose.
 
 ## The count

@@ -175,7 +175,7 @@ func (d *Desk) doChore(node Node, call *wire.MoveCall) (answer wire.Moved, _ err
 	defer hangUp(conn)
 	switch call.Op {
 	case wire.IndexHashes:
-		err = indexHashes(ctx, conn, call.Move)
+		err = indexHashes(ctx, node, conn, call.Move)
 	case wire.DropIndexes:
 		err = dropIndexes(ctx, conn, "true")
 	default:

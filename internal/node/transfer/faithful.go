@@ -43,7 +43,8 @@ func keepShape(statement string) string {
 				cast = "::boolean"
 			}
 			joiners = joiners[:last]
-		case word == "]" && i > 2 && words.UpTo(i).From(i-3).String() == "::character varying" && strings.HasPrefix(statement[token.End:], ")::"):
+		case word == "]" && strings.HasSuffix(statement[:token.Start], "::character varying") && strings.HasPrefix(statement[token.End:], ")::") &&
+			words.Word(words.Opening(i)-1) == "array":
 			cast = "::character varying[]"
 		}
 		if cast != "" {

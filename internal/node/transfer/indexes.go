@@ -1,19 +1,26 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/wire"
 )
 
 // keysPerMillisecond is how many distinct keys a step can look through, in about a fifth of that much of its hold.
 const keysPerMillisecond = 25
 
+// buildInterval is about how long a build waits for readers.
+const buildInterval = 500 * time.Millisecond
+
 // indexHashes builds what a move's steps need to find rows quickly. They are right without it.
-func indexHashes(ctx context.Context, conn *pgconn.PgConn, move *wire.Move) error {
+func indexHashes(ctx context.Context, node Store, conn *pgconn.PgConn, move *wire.Move) error {
 	if err := dropIndexes(ctx, conn, "NOT valid"); err != nil {
 		return err
 	}
@@ -23,10 +30,35 @@ func indexHashes(ctx context.Context, conn *pgconn.PgConn, move *wire.Move) erro
 	tables, err := tablesToIndex(ctx, conn, move)
 	for _, t := range tables {
 		if err == nil {
-			_, err = column(ctx, conn, fmt.Sprintf("CREATE INDEX CONCURRENTLY zoneproof_moving_%d ON %s (zoneproof.moving_hash(%s))", t.OID, t.Name, t.Key))
+			err = buildIndex(ctx, node, conn, &t)
 		}
 	}
 	return err
+}
+
+// buildIndex doesn't wait for readers. A concurrent build's last act is to outlast the snapshots whose rows the finished index may lack.
+// So this cancels that, and sets indcheckxmin, which keeps just such transactions from the index. It returns once a new one may use it.
+func buildIndex(ctx context.Context, node Store, conn *pgconn.PgConn, t *table) error {
+	var finished uint32
+	var watching sync.WaitGroup
+	building, stop := context.WithCancel(ctx)
+	watch := fmt.Sprintf(`coalesce(max(index_relid::bigint) FILTER (WHERE pg_cancel_backend(pid)), 0) FROM pg_stat_progress_create_index
+		WHERE pid = %d AND phase = 'waiting for old snapshots' AND current_locker_pid <> 0`, conn.PID())
+	watching.Go(func() {
+		for finished == 0 && chans.Sleep(building, buildInterval) {
+			_ = readOwn(node, &finished, watch) // the next round makes up for an error
+		}
+	})
+	_, err := column(ctx, conn, fmt.Sprintf("CREATE INDEX CONCURRENTLY zoneproof_moving_%d ON %s (zoneproof.moving_hash(%s))", t.OID, t.Name, t.Key))
+	stop()
+	if watching.Wait(); err == nil || finished == 0 {
+		return err
+	}
+	_, err = askOwn(node, fmt.Sprintf("UPDATE pg_index SET indisvalid = true, indcheckxmin = true WHERE indexrelid = %d AND indisready AND indislive", finished))
+	for hidden := true; hidden && err == nil && chans.Sleep(ctx, yieldInterval); {
+		err = readOwn(node, &hidden, fmt.Sprintf("count(*) > 0 FROM pg_index WHERE indexrelid = %d AND age(xmin) <= age(xid(pg_snapshot_xmin(pg_current_snapshot())))", finished))
+	}
+	return cmp.Or(err, conn.Exec(ctx, "SET default_transaction_read_only = off").Close()) // as the build's end would have
 }
 
 // tablesToIndex spares a move of one hash those with few keys.

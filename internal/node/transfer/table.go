@@ -148,8 +148,8 @@ func (t *table) remove(s owners.Range) string {
 }
 
 // localize takes an array of sent lines, and gives each row's text with this shard's OIDs.
-func (t *table) localize(exact bool) string {
-	return fmt.Sprintf("SELECT NULL::tid, NULL::xid, %s, ''::bytea FROM unnest($1::text[]) AS sent (line), zoneproof.read_line(sent.line, NULL::%s, %t) AS t", t.line(), t.Name, exact)
+func (t *table) localize() string {
+	return fmt.Sprintf("SELECT NULL::tid, NULL::xid, %s, ''::bytea FROM unnest($1::text[]) AS sent (line), zoneproof.read_line(sent.line, NULL::%s) AS t", t.line(), t.Name)
 }
 
 // insert takes an array of rows. It gives each as it was stored, with the id and the hash of each indexed value.

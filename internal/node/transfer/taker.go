@@ -81,12 +81,12 @@ func linesOf(rows []record) []byte {
 	return lines.text()
 }
 
-// localize gives some lines this shard's OIDs in place of their legends. A step that is repeated has committed, so no OID may fail it.
+// localize gives some lines this shard's OIDs in place of their legends.
 func (t *taker) localize(ctx context.Context, of *table, rows []record) error {
 	if of.Legend == "" {
 		return nil
 	}
-	return t.run(ctx, of, of.localize(t.displaced == nil), linesOf(rows), func(local row) error {
+	return t.run(ctx, of, of.localize(), linesOf(rows), func(local row) error {
 		rows[0].line, rows = slices.Clone(local.line), rows[1:]
 		return nil
 	})

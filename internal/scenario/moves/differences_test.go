@@ -51,11 +51,14 @@ const oddRows = `CREATE TYPE letter AS ENUM (LETTERS);
 	ALTER TABLE hashed ATTACH PARTITION hashed_1 FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 	INSERT INTO hashed SELECT KEY, unnest(ARRAY[LETTERS]::letter[]), 0;
 	CREATE POLICY not_moves ON hashed USING (current_setting('application_name') <> 'zoneproof move');
+	CREATE TYPE entry AS (about regclass, body xml);
+	CREATE TABLE audit (k int, about oid, entry entry);
+	INSERT INTO audit SELECT KEY, n, '(odd,<a/>)' FROM generate_series(16384, 22000) AS n WHERE n::regclass::text = n::text;
 	CREATE FUNCTION rate(int) RETURNS int IMMUTABLE RETURN 1;
-	CREATE TABLE filled (k int, form xml, n int, rate int GENERATED ALWAYS AS (rate(n)) STORED, band seg, terms tsquery, about oid, others oid[]);
+	CREATE TABLE filled (k int, form xml, n int, rate int GENERATED ALWAYS AS (rate(n)) STORED, band seg, near seg, bands seg[], terms tsquery, about oid, others oid[]);
 	CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.about := tg_relid; RETURN new; END';
 	CREATE TRIGGER sign BEFORE INSERT ON filled FOR EACH ROW EXECUTE FUNCTION sign();
-	INSERT INTO filled (k, form, band, terms, others) VALUES (KEY, '<?xml version="1.0"?><a/>', '1234567 .. 7654321', plainto_tsquery('simple', 'a b c'),
+	INSERT INTO filled (k, form, band, near, bands, terms, others) VALUES (KEY, '<?xml version="1.0"?><a/>', '1234567 .. <7654321', '1.3(+-)0.1', '{1234567}', plainto_tsquery('simple', 'a b c'),
 		ARRAY['letter'::regtype::oid, NULL, 7, 4000000000, CURRENT_USER::regrole::oid]);
 	CREATE OR REPLACE FUNCTION rate(int) RETURNS int IMMUTABLE RETURN 2`
 
@@ -67,17 +70,19 @@ func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 		"LETTERS", "'"+strings.Join(strings.Split("abcdefghijklmnopqrstuvwxyz0123456789", ""), "','")+"'").Replace
 	s.exec(fill(oddDefinitions))
 	s.exec(fill(oddRows))
-	stored := fill(`SELECT concat_ws(' ', form::text, rate, terms, about::regclass, (others::regtype[])[1:4],
-		(others::regrole[])[5]) FROM filled WHERE k = KEY`)
+	stored := fill(`SELECT concat_ws(' ', form::text, rate, band, seg_lower(band), seg_upper(band), near, seg_lower(near), seg_upper(near), terms,
+		about::regclass, (others::regtype[])[1:4], (others::regrole[])[5]) FROM filled WHERE k = KEY`)
 	before := s.value("%s", stored)
 
 	t.Log("shard_table keeps each value, or names the one that it can't")
 	_, err := s.conn.Exec(t.Context(), "SELECT zoneproof.shard_table('filled', 'k')")
-	require.ErrorContains(t, err, "a value of public.filled.band differs")
-	s.exec("UPDATE filled SET band = '1.50 .. 2';\nSET quote_all_identifiers = on;\nSELECT zoneproof.shard_table('filled', 'k');\nRESET ALL")
+	require.ErrorContains(t, err, "a value of public.filled.bands differs")
+	s.exec("UPDATE filled SET bands = '{1.50 .. 2}';\nSET quote_all_identifiers = on;\nSELECT zoneproof.shard_table('filled', 'k');\nRESET ALL")
 	require.Equal(t, before, s.value("%s", stored))
 	require.Equal(t, "2", s.value("%s", fill("UPDATE filled SET n = 0 WHERE k = KEY RETURNING rate")), "it must be generated again")
-	s.exec(fill("UPDATE filled SET band = '1234567 .. 7654321' WHERE k = KEY"))
+	s.exec(fill("UPDATE filled SET bands = '{1234567}' WHERE k = KEY"))
+
+	s.exec("SELECT zoneproof.shard_table('audit', 'k')")
 
 	t.Log("a router knows which parameter a body uses")
 	s.exec(`CREATE FUNCTION of_latter(OUT found bigint, a int, b int) STABLE BEGIN ATOMIC SELECT count(*) FROM odd WHERE k = $2; END;
@@ -102,9 +107,10 @@ func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 
 	t.Log("so does a move, which also follows rows that change partitions")
 	isolate := fill("isolate('odd', KEY, 2, " + patient + ")")
-	require.Contains(t, s.await(s.start("%s", isolate)).Why, "a value of public.filled.band differs")
-	s.exec("UPDATE filled SET band = '1.50 .. 2'")
+	require.Contains(t, s.await(s.start("%s", isolate)).Why, "a value of public.filled.bands differs")
+	s.exec("UPDATE filled SET bands = '{1.50 .. 2}'")
 	before = s.value("%s", stored)
+	s.exec(fill("DELETE FROM audit WHERE about::regclass::text !~ '^[0-9]' AND k = KEY")) // which later tables have taken
 	copied := c.StopAt(stop.AfterCopy)
 	moving := s.start("%s", isolate)
 	release := copied()
@@ -112,6 +118,7 @@ func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 	release()
 	s.finish(moving)
 	require.Equal(t, before, s.value("%s", stored))
+	require.Equal(t, "t", s.value("%s", fill("SELECT bool_and(about::regclass::text ~ '^[0-9]') FROM audit WHERE k = KEY")), "what named no table must name none")
 	require.Equal(t, "36 36", s.value("%s", fill("SELECT concat(count(*), ' ', sum(n)) FROM hashed WHERE k = KEY")))
 
 	t.Log("a dump from before the join gets no row twice")

@@ -61,4 +61,16 @@ func TestAStepHidesNoRows(t *testing.T) {
 			s.rows()
 		}
 	})
+
+	t.Run("if its indexes are built beside an old snapshot", func(t *testing.T) {
+		s, reader := stageOn(t, c, 0), stageOn(t, c, 1)
+		for _, name := range []string{"crowd", "throng"} {
+			s.exec("CREATE TABLE %s (k int);\nSELECT zoneproof.shard_table('%[1]s', 'k');\nINSERT INTO %[1]s SELECT generate_series(1, 10000)", name)
+		}
+		before := s.rows()
+		reader.exec("BEGIN ISOLATION LEVEL REPEATABLE READ;\nSELECT FROM orders WHERE event = 1")
+		s.moveOver("1")
+		require.Equal(t, before, s.rows())
+		s.requireTidy()
+	})
 }

@@ -54,8 +54,6 @@ func TestAShardJoins(t *testing.T) {
 	require.ErrorContains(t, s.join(3), "a shard from 0 to 2")
 	require.ErrorContains(t, s.join(2), "differs from what its text")
 	s.exec("UPDATE shop.prices SET terms = terms::text::tsquery")
-	require.ErrorContains(t, s.join(2), "stored form of the default value for shop.prices.terms")
-	s.exec("ALTER TABLE shop.prices ALTER terms SET DEFAULT 'a & b & c'")
 	require.ErrorContains(t, s.join(2), `stored form of the rule "_RETURN" on shop.counted`)
 	s.exec("DROP VIEW shop.counted")
 

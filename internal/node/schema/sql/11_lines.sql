@@ -25,17 +25,47 @@ BEGIN
     RETURN output;
 END $$;
 
+CREATE OR REPLACE FUNCTION zoneproof.field_text(value anyelement) RETURNS text
+LANGUAGE sql STABLE STRICT SET search_path = pg_catalog, pg_temp AS 'SELECT zoneproof.exact_text(value)';
+
+-- Looks for a text that gives a seg exactly: with all the digits of either bound, or as a middle and a tolerance. Failing that, it returns the output.
+CREATE OR REPLACE FUNCTION zoneproof.seg_text(value anyelement, lower real, upper real) RETURNS text
+LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 AS $$
+DECLARE
+    part constant text[] := regexp_match(concat(value), '^([<>~]?)(-?[0-9][^ ]*)?( ?[.][.] ?[<>~]?)?(-?[0-9][^ ]*)?$');
+    low constant numeric := part[2];
+    high constant numeric := part[4];
+    spelled text;
+    probe value%TYPE;
+BEGIN
+    FOR spelled IN
+        SELECT concat(part[1], one, part[3], other)
+        FROM unnest(ARRAY[part[2], CASE WHEN low IS NOT NULL THEN lower::text END]) AS one, unnest(ARRAY[part[4], CASE WHEN high IS NOT NULL THEN upper::text END]) AS other
+        WHERE part IS NOT NULL AND (one::real > other::real) IS NOT true
+        UNION ALL SELECT format('%s(+-)%s', round(middle, min_scale(middle) + zeros), trim_scale(high - middle)) -- zeros count as precision
+        FROM CAST((low + high) * 0.5 AS numeric) AS middle, generate_series(0, 5) AS zeros WHERE low < high
+    LOOP
+        probe := spelled;
+        IF record_image_eq(ROW(probe), ROW(value)) THEN
+            RETURN spelled;
+        END IF;
+    END LOOP;
+    RETURN concat(value);
+END $$;
+
 -- What stands for each column of the row t in its line. The target computes a generated one of an inexact type, and doesn't read it.
 -- Equal values of tsquery can have their words in another order.
 CREATE OR REPLACE FUNCTION zoneproof.fields_of(relid oid, inexact oid[]) RETURNS text
 STABLE RETURN (SELECT string_agg(format(CASE
         WHEN typoutput = 'xml_out'::regproc THEN 't.%I::pg_catalog.text'
         WHEN atttypid <> ALL (inexact) OR attgenerated <> '' THEN 't.%I'
-        ELSE concat('CASE', CASE WHEN typoutput = 'tsqueryout'::regproc OR typelem = 'tsquery'::regtype THEN
-                ' WHEN t.%1$I OPERATOR(pg_catalog.=) t.%1$I::pg_catalog.text::pg_catalog.tsquery%2$s THEN t.%1$I::pg_catalog.text' END,
-            ' WHEN t.%1$I IS DISTINCT FROM NULL THEN zoneproof.exact_text(t.*, %1$L, zoneproof.exact_text(t.%1$I)) END')
-        END, attname, CASE WHEN typelem <> 0 THEN '[]' END), ', ' ORDER BY attnum)
-    FROM pg_attribute JOIN pg_type ON oid = atttypid WHERE attrelid = relid AND attnum > 0);
+        WHEN typoutput = 'tsqueryout'::regproc OR typelem = 'tsquery'::regtype THEN
+            'CASE WHEN t.%1$I OPERATOR(pg_catalog.=) t.%1$I::pg_catalog.text::pg_catalog.tsquery%2$s THEN t.%1$I::pg_catalog.text'
+            ' ELSE zoneproof.exact_text(t.*, %1$L, t.%1$I::pg_catalog.text) END'
+        WHEN proname = 'seg_out' THEN 'zoneproof.exact_text(t.*, %1$L, zoneproof.seg_text(t.%1$I::%3$s.seg, %3$s.seg_lower(t.%1$I::%3$s.seg), %3$s.seg_upper(t.%1$I::%3$s.seg)))'
+        ELSE 'zoneproof.exact_text(t.*, %1$L, zoneproof.field_text(t.%1$I))'
+        END, attname, CASE WHEN typelem <> 0 THEN '[]' END, pronamespace::regnamespace), ', ' ORDER BY attnum)
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_proc f ON f.oid = typoutput WHERE attrelid = relid AND attnum > 0);
 
 -- The same, or null if t.* will do.
 CREATE OR REPLACE FUNCTION zoneproof.exact_fields(relid oid, inexact oid[]) RETURNS text
@@ -82,9 +112,9 @@ STABLE RETURN (SELECT format('zoneproof.legend(ARRAY[%s], ARRAY[%s])', string_ag
     FROM pg_attribute WHERE attrelid = relid AND CASE WHEN attnum > 0 AND NOT zoneproof.is_plain(atttypid) THEN zoneproof.oid_form(atttypid) = 'number' END
     HAVING count(*) > 0);
 
--- Each column's text with this shard's OIDs. Unless it must be exact, a number that has no match here stays as it is.
+-- Each column's text with this shard's OIDs. A number that names nothing stays, unless it would name a relation here: it then gets its top bit set.
 -- It has privilege since a table's owner may lack the use of an object's schema.
-CREATE OR REPLACE FUNCTION zoneproof.read_legend(legend jsonb, of regtype, exact boolean) RETURNS jsonb
+CREATE OR REPLACE FUNCTION zoneproof.read_legend(legend jsonb) RETURNS jsonb
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     field text;
@@ -102,9 +132,8 @@ BEGIN
                 WHEN 'relation' THEN to_regclass(name)::oid WHEN 'type' THEN to_regtype(name)::oid
                 WHEN 'function' THEN to_regprocedure(name)::oid WHEN 'operator' THEN to_regoperator(name)::oid
                 WHEN 'schema' THEN to_regnamespace(name)::oid WHEN 'role' THEN to_regrole(name)::oid WHEN 'collation' THEN to_regcollation(name)::oid END;
-            IF exact AND id IS NULL AND (name IS NOT NULL OR zoneproof.users_oid(piece)::regclass::text <> piece) THEN
-                RAISE data_exception USING MESSAGE = format('%s.%I has the OID of %s, which would stand for %s on another shard: set it to null or to 0',
-                    of, field, coalesce(name, 'no object, ' || piece), CASE WHEN name IS NULL THEN piece::oid::regclass::text ELSE 'no such object' END);
+            IF id IS NULL AND zoneproof.users_oid(piece)::regclass::text <> piece THEN
+                id := piece::bigint | 0x80000000;
             END IF;
             pieces := pieces || coalesce(id::text, piece);
         END LOOP;
@@ -114,7 +143,7 @@ BEGIN
 END $$;
 
 -- The row that a line stands for on this shard. It checks domains, which may need the caller's search_path.
-CREATE OR REPLACE FUNCTION zoneproof.read_line(line text, INOUT whole anyelement, exact boolean)
+CREATE OR REPLACE FUNCTION zoneproof.read_line(line text, INOUT whole anyelement)
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
     legend pg_catalog.text := '';
@@ -124,7 +153,7 @@ BEGIN
     END IF;
     whole := pg_catalog.record_in(pg_catalog.textout(overlay(line PLACING '' FROM 1 FOR pg_catalog.length(legend))), pg_catalog.pg_typeof(whole), -1);
     IF pg_catalog.textne(legend, '') THEN
-        whole := pg_catalog.jsonb_populate_record(whole, zoneproof.read_legend(legend::pg_catalog.jsonb, pg_catalog.pg_typeof(whole), exact));
+        whole := pg_catalog.jsonb_populate_record(whole, zoneproof.read_legend(legend::pg_catalog.jsonb));
     END IF;
 END $$;
 

@@ -230,7 +230,7 @@ BEGIN
     IF zoneproof.legend_of(target) IS NOT NULL THEN
         role := zoneproof.owner_of_family(target);
         wholes := ARRAY(SELECT zoneproof.read_as(role,
-            format('SELECT %s FROM pg_catalog.unnest($1) AS sent (line), zoneproof.read_line(sent.line, NULL::%s, true) AS t', line, target), wholes, path));
+            format('SELECT %s FROM pg_catalog.unnest($1) AS sent (line), zoneproof.read_line(sent.line, NULL::%s) AS t', line, target), wholes, path));
     END IF;
     WITH plain AS (
         UPDATE pg_attribute SET attgenerated = '' WHERE attrelid = ANY (ARRAY(SELECT zoneproof.family_of(target))) AND attgenerated = 's' AND atttypid <> ALL (inexact)

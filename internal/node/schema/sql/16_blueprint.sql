@@ -116,7 +116,7 @@ END $$;
 
 -- A digest of each listing of the catalog, and of the rest. It leaves out deparsed SQL, since PostgreSQL
 -- prints some expressions differently once it has read them back, such as IN on a varchar. In its place
--- stand the users' operators and functions that each object is bound to.
+-- stand the users' operators and functions that each object is bound to. Those are for release 0.3.0, which doesn't call digest_meanings.
 CREATE OR REPLACE FUNCTION zoneproof.digest_catalog() RETURNS json
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

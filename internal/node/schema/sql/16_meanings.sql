@@ -78,19 +78,22 @@ SELECT classid, objid, tree FROM (
     UNION ALL SELECT tableoid, oid, 0, concat(proargdefaults, prosqlbody) FROM pg_proc WHERE pronamespace <> 'zoneproof'::regnamespace
     UNION ALL SELECT tableoid, oid, 0, typdefaultbin::text FROM pg_type) AS stored (classid, objid, relid, tree)
 WHERE objid >= 16384 AND tree <> '' AND (relid = 0 OR relid IN (TABLE zoneproof.users_relations)) AND concat(classid, ' ', objid) NOT IN (TABLE zoneproof.undumped)
-    AND (classid, objid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e');
+    AND (classid, objid) NOT IN (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
+    AND NOT (classid = 'pg_attrdef'::regclass AND tree ~ '^([{]RELABELTYPE :arg )*[{]CONST [^}]*:constisnull true'); -- which is as good as no default
 
 -- What a tree's names were taken for, and the constants that their text may not hold. Its shape is left out, since PostgreSQL
--- prints that exactly, but may read it back as another that means the same. An array's first 16 bytes have an OID.
+-- prints that exactly, but may read it back as another that means the same.
+-- So are casts to a length, and how a tsquery groups its like operators. An array's first 16 bytes have an OID.
 CREATE OR REPLACE FUNCTION zoneproof.bindings(tree text, inexact oid[]) RETURNS SETOF text
 LANGUAGE sql STABLE BEGIN ATOMIC
     SELECT DISTINCT CASE field[1] WHEN 'opno' THEN id::regoperator::text WHEN 'collOid' THEN id::regcollation::text ELSE id::regprocedure::text END
     FROM regexp_matches(tree, ' :(funcid|aggfnoid|winfnoid|opno|collOid) ([0-9]+)', 'g') AS field, CAST(field[2] AS oid) AS id
+    WHERE id NOT IN (SELECT castfunc FROM pg_cast WHERE castsource = casttarget)
     UNION ALL SELECT string_agg(field[1], ' $') FROM regexp_matches(tree, ' :paramkind 0 :paramid ([0-9]+)', 'g') AS field
     UNION ALL SELECT DISTINCT CASE t.typelem WHEN 0 THEN field[2] ELSE regexp_replace(field[2], '^( [^ ]+){16}', '') END
     FROM regexp_matches(tree, ' :consttype ([0-9]+) [^[}]*[[]([^]]*)', 'g') AS field
     JOIN pg_type t ON t.oid = field[1]::oid JOIN pg_type element ON element.oid = coalesce(nullif(t.typelem, 0), t.oid)
-    WHERE field[1]::oid = ANY (inexact) AND element.typtype = 'b';
+    WHERE field[1]::oid = ANY (inexact) AND element.typtype = 'b' AND element.oid <> 'tsquery'::regtype;
 END;
 
 -- Goes with digest_catalog.
