@@ -92,30 +92,32 @@ func shardAddCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if joined < len(status.Topology.Shards) { // an earlier run was interrupted
-			return reportJoin(cmd, joined, router.Join(ctx, joined, *maxHold))
+		interrupted, t := joined < len(status.Topology.Shards), status.Topology.Next()
+		if !interrupted {
+			t.AddShard([topology.Zones]topology.Seat{})
 		}
-		request, err := requestShard(status.Topology, order, authority)
+		request, err := requestShard(t, order, authority)
 		if err != nil {
 			return err
 		}
-		if _, err := client.Change(ctx, api.AddShardCommand, request); err != nil {
+		if _, err := client.Change(ctx, api.AddShardCommand, request); err != nil && !interrupted {
 			return err
+		} else if err != nil { // it needs them only if etcd has lost the first ones
+			cmd.PrintErrf("The control plane did not take the shard's files again: %v\n", err)
 		}
-		cmd.PrintErrf("Shard %d is starting. If this command fails now, run it again.\n", request.Shard)
-		return reportJoin(cmd, request.Shard, router.Join(ctx, request.Shard, *maxHold))
+		cmd.PrintErrf("Shard %d is starting. If this command fails now, run it again.\n", joined)
+		return reportJoin(cmd, joined, router.Join(ctx, joined, *maxHold))
 	})
 }
 
-// requestShard signs for the next shard's nodes, wherever they will run.
+// requestShard signs for the last shard's nodes, wherever they will run.
 func requestShard(t *topology.Topology, order collation.Collation, authority *creds.Identity) (request api.AddShard, err error) {
 	dir, err := os.MkdirTemp("", "zoneproof-shard-")
 	if err != nil {
 		return request, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	request.Shard, t = len(t.Shards), t.Next()
-	t.AddShard([topology.Zones]topology.Seat{})
+	request.Shard = len(t.Shards) - 1
 	err = provision.WriteShard(t, order, authority, func(p provision.Process) provision.Home { return p.In(dir) })
 	for zone, node := range provision.LastShard(t) {
 		paths := []string{config.CharterPath(node.In(dir).Data())}

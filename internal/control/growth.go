@@ -11,6 +11,7 @@ import (
 	"zoneproof/internal/control/api"
 	"zoneproof/internal/provision"
 	"zoneproof/internal/topology"
+	"zoneproof/internal/wire"
 )
 
 // seatPrefix begins the key of the files of an added shard's node, which no instance has on its disk.
@@ -23,6 +24,9 @@ func addShard(ctx context.Context, l *Leader, request api.AddShard) (any, error)
 		return nil, err
 	case job != "" || l.fleet.Mixed():
 		return nil, errors.New("a shard can be added only once every process runs this release: finish the upgrade")
+	}
+	if t := l.fleet.Topology(); t.Added > 0 && request.Shard == len(t.Shards)-1 {
+		return t, l.resupply(ctx, t, request)
 	}
 	seen := l.survey(ctx)
 	return l.Publish(ctx, func(next *topology.Topology) error {
@@ -61,6 +65,31 @@ func (l *Leader) findKeyless(ctx context.Context, seen *survey) (map[string]bool
 		keyless[node.Name] = !found
 	}
 	return keyless, nil
+}
+
+// resupply replaces the files that etcd has lost of a listed shard that has not joined. Such a shard has no rows, and it gets charters only if it is not known to have had a primary.
+func (l *Leader) resupply(ctx context.Context, t *topology.Topology, request api.AddShard) error {
+	joined, err := l.fleet.CountShards(ctx, 0, wire.ReadMap{})
+	if err != nil || request.Shard < joined {
+		return err
+	}
+	l.versions.mu.Lock()
+	defer l.versions.mu.Unlock()
+	for zone, files := range request.Files {
+		if l.fleet.Shard(request.Shard).Epoch != 0 {
+			delete(files, config.CharterFile)
+		}
+		var kept map[string][]byte
+		key := seatPrefix + t.NodeName(request.Shard, topology.Zone(zone))
+		_, err := l.Load(ctx, key, &kept)
+		if err == nil && len(kept) == 0 || errors.Is(err, errDamaged) {
+			err = l.Save(ctx, key, files)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // filesOfAdded gives the charter only once, and only to a seat that has never moved. Emptied disks could otherwise found the shard anew (rule 11).

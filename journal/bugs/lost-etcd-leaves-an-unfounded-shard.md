@@ -1,4 +1,4 @@
-# A loss of etcd leaves a shard that blocks restores (open)
+# A loss of etcd leaves a shard that blocks restores
 
 **Found by** an independent tester of the operator's tools, in release 0.3.0.
 
@@ -7,7 +7,7 @@
 **Cause.** Only etcd has the new seats' charters, and a second run issues none. A restore wants backups of every shard in the topology, whether it has joined or not.
 
 **Fix.** A head now counts only the shards whose joins its own has prepared, so restores work.
+A second `control shard add` signs the seats' files again. The control plane keeps those that etcd lacks, if shard 0 says that the shard has not joined. It drops the charters if it knows of an epoch of that shard.
+After a `reissue`, hosts get keys with no charter, so the command must come before that.
 
-**Left to try.** Issue charters again for a shard that provably was never founded.
-
-**Test.** `TestAShardThatWasNeverFoundedBlocksNoRestore`.
+**Test.** `TestAShardThatWasNeverFoundedBlocksNoRestore`. It lists a shard with no files, and doesn't empty etcd.
