@@ -98,7 +98,7 @@ func ReadOwnMap(ctx context.Context, conn *pgconn.PgConn, call wire.ReadMap) (*w
 		return nil, err
 	}
 	joined, _ := strconv.Atoi(string(row[0])) // it is an integer
-	eras, err := ReadEras(ctx, conn)          // which only a vouch or a restore begins
+	eras, err := ReadEras(ctx, conn)          // which on a founder only a vouch or a restore begins
 	if err != nil {
 		return nil, err
 	}

@@ -14,9 +14,11 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"zoneproof/internal/changes"
 	"zoneproof/internal/topology"
 )
 
@@ -82,7 +84,11 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 			return fmt.Errorf("%s: %w", next.name, err)
 		}
 	}
-	return conn.Exec(ctx, "COMMIT").Close()
+	if err := conn.Exec(ctx, "COMMIT").Close(); err != nil || f.Shard < len(f.Topology.Founders()) {
+		return err
+	}
+	// This may be the restore of a cluster that had a shard of the same number, whose positions must not pass (rule 14).
+	return RecordEras(ctx, conn, changes.Eras{}.Begin(1, 0, time.Now()))
 }
 
 // rangeStarts is a bytea[] literal of each shard's first hash.
