@@ -1,8 +1,10 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"zoneproof/internal/backup/store"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/terse"
 )
 
 // redate gives another Latest to the first chunk that has a commit from after some time.
@@ -58,13 +61,13 @@ func TestNoRestoreStopsAtACommitThatWasDatedInTheFuture(t *testing.T) {
 	require.Greater(t, cut(began), without, "the seats agreed that the second note was written by then")
 }
 
-// undatePrefaces leaves the chunks as release 0.3.0 wrote them.
-func (o *original) undatePrefaces() {
+// datePrefaces gives an After to each chunk that has a commit from after some time. Release 0.3.0 wrote none.
+func (o *original) datePrefaces(since, after time.Time) {
 	s, _, err := store.OpenCluster(o.t.Context(), o.to)
 	require.NoError(o.t, err)
 	for _, file := range o.files("wal/*") {
 		chunk, whole := backup.ParseChunk(filepath.Base(file))
-		if !whole {
+		if !whole || chunk.Latest <= since.UnixMicro() {
 			continue
 		}
 		name := o.head().Span.WAL(chunk.Name())
@@ -72,7 +75,7 @@ func (o *original) undatePrefaces() {
 		require.NoError(o.t, err)
 		preface, data, err := backup.Split(content)
 		require.NoError(o.t, err)
-		preface.After = time.Time{}
+		preface.After = after
 		content, err = preface.Join(data)
 		require.NoError(o.t, err)
 		require.NoError(o.t, s.Put(o.t.Context(), name, content, 0))
@@ -99,9 +102,67 @@ func TestACommitThatWasDatedInThePastBarsNoEarlierMoment(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, right.Orders[0].Cut, plan.Orders[0].Cut)
 
-	o.undatePrefaces()
+	o.datePrefaces(time.Time{}, time.Time{})
 	t.Run("in backups of 0.3.0", func(t *testing.T) {
 		_, err := restore.NewPlan(t.Context(), o.to, at)
 		knownbug.Expect(t, "slow-clock-barred-earlier-moments", err, "a clock of shard 0 was set back")
 	})
+}
+
+func TestACommitCountsAsNoEarlierThanTheSeatsAgreed(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 1)
+	o.kept(o.write(1))
+	began := time.Now()
+	o.write(2)
+	at := o.kept(time.Now())
+	require.NoError(t, o.Close())
+	// As if the primary's clock had been an hour behind.
+	o.datePrefaces(began, began.Add(time.Hour))
+	for _, file := range slices.Backward(o.files("wal/*")) {
+		if chunk, _ := backup.ParseChunk(filepath.Base(file)); chunk.Latest > began.UnixMicro() {
+			o.redate(time.UnixMicro(chunk.Latest-1), began.Add(time.Hour))
+		}
+	}
+	o.requireRestored(at, 1)
+}
+
+func TestWALIsDatedWhileTheStorageIsAway(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 1)
+	o.kept(o.write(1))
+	var first, second time.Time
+	o.inAnOutage(func() {
+		first = o.write(2)
+		time.Sleep(20 * time.Second) // as much as clocks may differ by
+		second = time.Now()
+		o.write(3)
+		o.Unsteady()
+		o.switchOver()
+	})
+	o.kept(time.Now())
+	s, _, err := store.OpenCluster(t.Context(), o.to)
+	require.NoError(t, err)
+	names, err := s.Names(t.Context(), o.head().Span.WAL(""))
+	require.NoError(t, err)
+	name := names[slices.IndexFunc(names, func(name string) bool {
+		chunk, _ := backup.ParseChunk(name)
+		return chunk.Latest > second.UnixMicro()
+	})]
+	content, err := s.Get(t.Context(), o.head().Span.WAL(name))
+	require.NoError(t, err)
+	preface, _, err := backup.Split(content)
+	require.NoError(t, err)
+	require.WithinRange(t, preface.After, first, time.Now())
+}
+
+func TestARestoreHasNoCommitWithoutAnEarlierOne(t *testing.T) {
+	o := startSteady(t, backup.Source{}, 2)
+	ids, before := o.idsOf(2, 1), time.Now()
+	o.write(int(ids[0][0]))
+	at := o.kept(o.write(int(ids[1][0])))
+	plan, err := restore.NewPlan(t.Context(), o.to, at, at.Sub(before), 0)
+	require.NoError(t, err)
+	exact, err := restore.NewPlan(t.Context(), o.to, at)
+	require.NoError(t, err)
+	skipped := plan.Orders[0].Cut < exact.Orders[0].Cut && plan.Orders[1].Cut == exact.Orders[1].Cut
+	knownbug.Expect(t, "restore-depends-on-clocks", terse.Choose(skipped, errors.New("it has only the later"), nil), "only the later")
 }

@@ -19,6 +19,7 @@ import (
 	"zoneproof/internal/control/controltest"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/provision"
 	"zoneproof/internal/router/admin"
 	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
@@ -57,19 +58,26 @@ func TestARestoreHasNoLaterSetval(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// The draws of the open transaction were acknowledged before the moment, but lie past the last commit.
+// What the open transaction did was acknowledged before the moment, but lies past the last commit.
 func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
-	o := startSteady(t, backup.Source{}, 1)
-	o.exec("CREATE SEQUENCE up", "CREATE SEQUENCE down INCREMENT -3 CACHE 5")
+	o := startSteady(t, backup.Source{}, 2)
+	o.exec("CREATE SEQUENCE up", "CREATE SEQUENCE down INCREMENT -3 CACHE 5", "CREATE SEQUENCE reserved", "CREATE SEQUENCE soon")
 	o.write(1)
-	o.exec("BEGIN", "SELECT nextval('up'), nextval('down') FROM generate_series(1, 500)")
+	o.exec("BEGIN", "SELECT nextval('up'), nextval('down') FROM generate_series(1, 500)", "SELECT setval('reserved', 500)")
 	at := time.Now()
-	o.exec("SELECT setval('up', 9223372036854775807), setval('down', -1)", "COMMIT")
-	conn := o.requireRestored(o.kept(at), 1).Steady().Connect(0)
-	for _, drawn := range readNumbers(t, conn, "VALUES (nextval('up')), ((2 - nextval('down')) / 3)") {
+	o.exec("SELECT setval('down', -1)", "SELECT setval('soon', 1000)", "COMMIT")
+	o.kept(at.Add(20 * time.Second)) // as much as clocks may differ by
+	o.exec("SELECT setval('up', 9223372036854775807)")
+	o.kept(time.Now())
+	conn := o.requireRestored(at, 1).Steady().Connect(0)
+	for _, drawn := range readNumbers(t, conn, "VALUES (nextval('up')), ((2 - nextval('down')) / 3), (nextval('reserved'))") {
 		require.Greater(t, drawn, int64(500))
 		require.Less(t, drawn, int64(600))
 	}
+	t.Run("one that came soon after", func(t *testing.T) {
+		next := readNumbers(t, conn, "SELECT nextval('soon')")[0]
+		knownbug.Expect(t, "restore-has-a-later-setval", terse.Choose(next == 1, nil, fmt.Errorf("it gives %d", next)), "it gives 1001")
+	})
 }
 
 func TestAJoinInAnOutageHidesNoEarlierMoment(t *testing.T) {
@@ -81,6 +89,7 @@ func TestAJoinInAnOutageHidesNoEarlierMoment(t *testing.T) {
 		before = o.write(2)
 		require.NoError(t, admin.Remote(o.URL(2)).Join(t.Context(), 2, "5s"))
 		joined = time.Now()
+		o.beneath(o.Primary(1), "UPDATE zoneproof.joins SET prepared = prepared + interval '1 hour'") // as by a wrong clock
 	})
 	o.kept(joined)
 	for at, shards := range map[time.Time]int{before: 2, {}: 3} {
@@ -90,6 +99,11 @@ func TestAJoinInAnOutageHidesNoEarlierMoment(t *testing.T) {
 	}
 	_, err := restore.NewPlan(t.Context(), o.to, joined)
 	require.ErrorContains(t, err, "the backups of shard 2 have the moments")
+	s, _, err := store.OpenCluster(t.Context(), o.to)
+	require.NoError(t, err)
+	_, head, err := s.Newest(t.Context(), 1)
+	require.NoError(t, err)
+	require.WithinDuration(t, joined, head.Added[0], 30*time.Minute)
 }
 
 func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
@@ -219,4 +233,5 @@ func TestAShardThatWasNeverFoundedBlocksNoRestore(t *testing.T) {
 		return err == nil && (len(head.Added) > 0 || head.Through.After(listed.Add(15*time.Second)))
 	}, 2*controltest.Patience, 100*time.Millisecond)
 	require.NoError(t, planNewest(t, to))
+	require.Contains(t, site.Operator("control", "shard", "add", "--authority", filepath.Join(site.Dir, provision.AuthorityDir), "--url", site.URLs[0], "--max-hold", "5s"), "Shard 2 has joined")
 }

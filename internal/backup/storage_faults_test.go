@@ -243,6 +243,21 @@ func TestABucketsQuirksAndFaultsCostNoBackup(t *testing.T) {
 		require.NoError(t, err)
 	})
 
+	t.Run("no right to write", func(t *testing.T) {
+		var barred atomic.Bool
+		to := behind(t, "barred", func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut && barred.Load() {
+				w.WriteHeader(http.StatusForbidden)
+				return
+			}
+			server.ServeHTTP(w, r)
+		})
+		s, head := sketch(t, to, 0, 1, 0, 30, 10)
+		barred.Store(true)
+		require.Error(t, keepAWeek(t, to))
+		require.NoError(t, s.RequireParts(t.Context(), head.Span, head.Bases[0]))
+	})
+
 	t.Run("no room", func(t *testing.T) {
 		var full atomic.Bool
 		to := behind(t, "full", func(w http.ResponseWriter, r *http.Request) {

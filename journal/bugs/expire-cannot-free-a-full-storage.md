@@ -6,6 +6,7 @@
 
 **Cause.** It records what has expired in a file before it removes any.
 
-**Fix.** If that write fails, it removes what is due, and writes again. A restore to an expired moment meanwhile names a missing file.
+**Fix.** If that write fails for want of room, it removes what is due, and writes again. A restore to an expired moment meanwhile names a missing file.
+A first version did so after any error, and a tester with no right to write then lost moments that `status` still offered.
 
 **Tests.** `TestABucketsQuirksAndFaultsCostNoBackup/no_room`.

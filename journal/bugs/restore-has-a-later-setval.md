@@ -1,4 +1,4 @@
-# A restore has a `setval` from after its moment
+# A restore has a `setval` from after its moment (open in part)
 
 **Found by** an independent tester of backups, in release 0.3.0.
 
@@ -6,13 +6,16 @@
 
 **Cause.** Replay goes on up to the first commit past the moment. What is uncommitted there is rolled back, but a sequence never is.
 
-**Fix.** The cut comes right after the last commit, prepare or rollback within the moment, or after a base backup that had ended by then. Each sequence then moves on to its furthest draw past the cut.
-It used to take the last value there, which a reset could hide, and which could be a jump to the sequence's end. The WAL records a draw and a `setval` alike, so a draw is known by its short stride.
+**Fix.** The cut comes right after the last commit, prepare or rollback within the moment, or after a base backup that had ended by then. Each sequence then moves on to the furthest value that it has past the cut, and never back.
+It used to take the last value there, which a reset could hide. That search ends where a commit's date or a chunk's `After` is 20 s past the moment, or with one shard just past it.
 
 The plan also passed over chunks with no commit, although they may be from after the moment. It now reads from the last earlier commit on.
 
-**Not chosen.** To keep the cut, and take each sequence's furthest value. A later `setval` to the end would leave the restored sequence exhausted.
+**Still open.** A `setval` forward within that search is restored, so the sequence skips values, perhaps all that it has. A `setval` mends that.
 
-**Cost.** A later `setval` forward still makes a sequence skip values, if it is short or draws follow it within 20 s. A plan reads one more chunk, or all the WAL of a long transaction that ran alone.
+**A failed attempt** told draws from `setval` by their short strides, and took only those. An independent tester then got keys twice: rows on another shard can rest on a block that a `setval` past the cut has reserved,
+if its transaction was open or its clock ahead. Its record has no date, so that history and one with a later `setval` leave the same WAL. To skip values is the lesser harm.
 
-**Tests.** `TestARestoreHasNoLaterSetval` and `TestARestoredSequenceHasItsDrawsButNoLaterJump`.
+**Cost.** A plan reads one more chunk, or all the WAL of a long transaction that ran alone.
+
+**Tests.** `TestARestoreHasNoLaterSetval`, and `TestARestoredSequenceHasItsDrawsButNoLaterJump`, whose last part is expected to fail.

@@ -91,7 +91,7 @@ before the oldest one that is still open. If the backups don't reach that far, i
 
 **Entries and sequences.** A row's entry in a global index, or its key from a sequence on shard 0, is an earlier transaction on another shard. With skew, the row can be within its cut while that is beyond.
 A sweep can likewise have removed the entry of a row that another shard's cut still has. All of these were written within S of the moment. So a restored shard adds every entry that its WAL inserts or deletes there,
-and moves each sequence on to its furthest draw there. A spare entry costs a lookup one more shard until the next sweep. Rebuilding the indexes would have been simpler to prove, but scans every table.
+and moves each sequence on to its furthest value there. A spare entry costs a lookup one more shard until the next sweep. Rebuilding the indexes would have been simpler to prove, but scans every table.
 
 **The bound.** S is 20 s. Where the archive ends, the WAL after the moment is only what there is, so a moment counts as restorable once every shard is 2 s past it. An alert fires for a clock that is far off.
 

@@ -11,7 +11,6 @@ These are the rest. They stay open, and have no such test. No fix was tried, for
 | Several routers | Serials fall between them, so a reader of `id > last` misses rows | [Sequences](sequences-keep-level.md) |
 | A write that reads from other shards | A `BEFORE` trigger can fire fewer times, and draws come in another order | |
 | A vouch that loses writes | Some sequences repeat values, and a reference table's lost cascade is never found | [Sequences](../bugs/vouch-sets-sequences-back.md), [reference tables](../bugs/vouch-splits-reference-table.md) |
-| A restore | It can have the later of two transactions without the earlier, and tears one if clocks differed by over 20 s | [Backups](backups.md) |
 | An `oid` column | Dumps, loads and the stream carry each shard's own numbers | [OIDs](../bugs/unseen-oids-and-binary-cursors.md) |
 | A silent or replaced router | `pg_stat_activity` leaves out its clients | [Replaced routers](../bugs/replaced-routers-sessions.md) |
 

@@ -77,6 +77,9 @@ func expireShard(ctx context.Context, s *store.Store, shard int, end wire.Moment
 	if further.Span != "" || err != nil {
 		expired, err = further, s.PutExpired(ctx, shard, further)
 	}
+	if err != nil && !store.IsFull(err) {
+		return oldest, err
+	}
 	oldest, unremoved := remove(ctx, s, shard, heads, expired)
 	if err != nil { // a full storage has room only now
 		err = s.PutExpired(ctx, shard, expired)

@@ -15,7 +15,10 @@ type Joins struct {
 	Shards   int
 	Prepared bool
 	// Dates are from just before it prepared each shard's join. Release 0.3.0 recorded none.
-	Dates map[int]time.Time
+	Dates map[int]struct {
+		Time time.Time
+		LSN  uint64
+	}
 }
 
 // ReadJoins misses none that was prepared before the call.
@@ -26,7 +29,7 @@ func ReadJoins(ctx context.Context, conn *pgconn.PgConn) (joins Joins, _ error) 
 	if err == nil {
 		dates := "NULL"
 		if joins.Prepared = string(row[0]) == "t"; string(row[1]) == "t" {
-			dates = "(SELECT json_object_agg(shard, prepared) FROM zoneproof.joins)"
+			dates = "(SELECT json_object_agg(shard, json_build_object('Time', prepared, 'LSN', lsn - '0/0')) FROM zoneproof.joins)"
 		}
 		row, err = queryRow(ctx, conn, "SELECT json_build_object('Shards', count(*), 'Dates', "+dates+") FROM zoneproof.holdings")
 	}
