@@ -24,6 +24,7 @@ func TestRewrittenStatements(t *testing.T) {
 		"batches beside commits":  testBatchesBesideCommits,
 		"batch of a busy row":     testBatchOfABusyRow,
 		"joined batches":          testJoinedBatches,
+		"names of added outputs":  testNamesOfAddedOutputs,
 		"sourced writes":          testSourcedWrites,
 		"sourced under policies":  testSourcedUnderPolicies,
 		"sourced races":           testSourcedRaces,

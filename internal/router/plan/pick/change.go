@@ -89,7 +89,9 @@ func (b *picker) change(node *pg.Node, params int) *Change {
 	} else { // no array could carry its rows
 		return nil
 	}
-	pick.TargetList = append(pick.TargetList, b.naming(rowOf(pick.GetFromClause()[0].GetRangeVar()))...)
+	added := b.naming(rowOf(pick.GetFromClause()[0].GetRangeVar()))
+	hideFromSort(pick, added)
+	pick.TargetList = append(pick.TargetList, added...)
 	c.Pick = b.deparse(pick)
 	return c
 }

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/deparser"
 	"zoneproof/internal/sql/sqlerr"
 )
@@ -117,7 +118,23 @@ func (c *Claim) searchBy(query *pg.SelectStmt) {
 	rest := b.fragment("SELECT %s AS zoneproof_key LIMIT $%d", b.keyOf(c.from), c.params+1)
 	find.TargetList = slices.Concat(find.GetTargetList(), b.naming(rowOf(c.from)), rest.GetTargetList())
 	find.LimitCount, find.LimitOption, find.LockingClause = rest.GetLimitCount(), rest.GetLimitOption(), nil
+	hideFromSort(query, find.GetTargetList()[len(query.GetTargetList()):])
 	c.Find = b.deparse(find)
+}
+
+// hideFromSort renames the added outputs that a query's ORDER BY would take for the client's columns.
+func hideFromSort(query *pg.SelectStmt, added []*pg.Node) {
+	for _, node := range added {
+		for output := node.GetResTarget(); sortsBy(query, output.GetName()); {
+			output.Name += "_"
+		}
+	}
+}
+
+func sortsBy(query *pg.SelectStmt, name string) bool {
+	return slices.ContainsFunc(query.GetSortClause(), func(order *pg.Node) bool {
+		return ast.NameOf(order.GetSortBy().GetNode().GetColumnRef().GetFields()).Name == name
+	})
 }
 
 // The places of Last's arrays, after the client's parameters.

@@ -100,6 +100,7 @@ func (c *Change) testVersions() {
 	if b.err == nil {
 		picked := test.GetSubLink().GetSubselect()
 		c.picked.TargetList = picked.GetSelectStmt().GetTargetList()
+		hideFromSort(c.picked, c.picked.GetTargetList()[1:])
 		picked.Node, c.test.Node = &pg.Node_SelectStmt{SelectStmt: c.picked}, test.GetNode()
 	}
 }
