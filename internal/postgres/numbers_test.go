@@ -81,6 +81,7 @@ func TestNumberThatAShutdownGaveBackIsNotReserved(t *testing.T) {
 	require.NoError(t, first.server.Stop(first.ctx))
 	p.eventually(func() bool { return p.position() == first.onDisk() })
 	p.promote(3)
+	require.NoError(t, p.server.Checkpoint(p.ctx)) // or the promotion's own could end in the WAL that is lost
 	var stray string
 	end := p.crashAfter(func() {
 		stray = pgtest.Value(t, p.session(postgres.Superuser), "BEGIN; CREATE TABLE public.n (k int); SELECT pg_relation_filepath('public.n')")

@@ -236,6 +236,7 @@ func TestWALRetentionIsBoundedAndAFormerPrimaryStillRejoins(t *testing.T) {
 func TestTimelinesForkInsideATornRecord(t *testing.T) {
 	s := newStage(t, dev.Options{})
 	s.insert(100)
+	routers := s.Kill("router:0", "router:1", "router:2") // or they may hear that the record is durable, and then rightly refuse its loss
 	end := s.beneath(s.p).must(fmt.Sprintf("SELECT pg_logical_emit_message(false, '', repeat('x', %d), true)", 2*wal.SegmentBytes))
 	torn, err := wal.ParseLSN(end)
 	require.NoError(t, err)
@@ -248,7 +249,7 @@ func TestTimelinesForkInsideATornRecord(t *testing.T) {
 		require.NoError(t, os.Remove(walPath(node, wal.SegmentName(s.p.Epoch, torn))))
 	}
 	logged := s.watchLogs(s.p, s.a, s.b)
-	s.Start(seats...)
+	s.Start(append(seats, routers...)...)
 	s.requireRecovery()
 	s.insert(5)
 	s.requireEqualCopies()

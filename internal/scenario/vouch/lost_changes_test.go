@@ -301,6 +301,8 @@ func loseTheWinner(t *testing.T, lossy bool) {
 	c.RollBack(winner.Name)
 	if !lossy {
 		c.LoseMark(winner.Name)
+		c.awaitSavedCatalog()
+		c.Start(c.killWithSightings(everyRouter...)...) // which would show that the disk is old
 	}
 	obstacle := filepath.Join(winner.DataDir, "postgres/data/obstacle")
 	require.NoError(t, os.WriteFile(obstacle, nil, 0o600))

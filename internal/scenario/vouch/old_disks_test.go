@@ -26,11 +26,17 @@ func (c *cluster) sightingsOf(router string) string {
 	return filepath.Join(c.Process(router).DataDir, "sightings.json")
 }
 
-// rollBackUnseenBy reboots shard 0 from its saved disks, and restarts some routers with no sightings.
-func (c *cluster) rollBackUnseenBy(routers ...string) {
+// killWithSightings leaves some routers down, to start again with none.
+func (c *cluster) killWithSightings(routers ...string) []string {
 	for _, router := range c.Kill(routers...) {
 		require.NoError(c.t, os.RemoveAll(c.sightingsOf(router)))
 	}
+	return routers
+}
+
+// rollBackUnseenBy reboots shard 0 from its saved disks, and restarts some routers with no sightings.
+func (c *cluster) rollBackUnseenBy(routers ...string) {
+	c.killWithSightings(routers...)
 	c.Start(append(c.LoseMark(c.RollBack(c.Kill(seatsOfShard0...)...)...), routers...)...)
 }
 
