@@ -8,6 +8,7 @@
 
 **Fix.** If a trigger draws or reads the running clock, a `VALUES` list goes to its shards in the order of its rows, one run of rows at a time.
 That is done only where nothing can tell those statements from one: no code reads or changes a table's rows, there is no `DO UPDATE` or constraint across shards, and no table that it writes refers to the rows.
+An independent tester of the fix found that a list which began on a higher shard deadlocked with DDL. It now first locks its tables in the order of the shards, but for those in a schema that its role can't use.
 
 **Cost.** A round trip for each change of shard. On three overloaded cores, 1,000 rows of mixed keys on two shards took 2.8 s, against 0.2 s as a query.
 

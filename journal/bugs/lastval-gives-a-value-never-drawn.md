@@ -14,6 +14,7 @@ The next tester found that serials then fell in a block that had made or renamed
 **Second fix.** `lastval` and `currval` still missed a later draw on another shard, and still saw the node's own draws after DDL or after a statement that drew nothing.
 A router now tells the node when the transaction may have drawn elsewhere, and the node knows of its own draws. It then marks what the backend has, before the statement runs. Both functions are wrapped, and refuse a marked or missing value with 0A000, which no handler can catch.
 Nothing is forgotten, so what the statement draws itself is given as before. The manual never promised more.
+At first any draw elsewhere outdated every sequence. An independent tester of the fix found that a serial key then stopped a trigger's `currval` of another. The router now names the sequences.
 
 **Cost.** Each call runs a function of ours. In a database whose functions call either, a block's sequences are brought level on the node's own backend.
 

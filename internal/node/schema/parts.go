@@ -76,9 +76,10 @@ func ParseUsedParts(value []byte) (parts []Part) {
 	return parts
 }
 
-// OutdateDraws has currval and lastval refuse to give anything that the backend has drawn so far.
-func (k Key) OutdateDraws() Call {
-	return Call{SQL: "SELECT zoneproof.outdate_draws($1)", Params: [][]byte{k.secret}}
+// OutdateDraws has lastval refuse to give what the backend has drawn so far. So does currval, for these sequences and for those that the router has listed.
+func (k Key) OutdateDraws(sequences []string) Call {
+	list, _ := json.Marshal(append([]string{}, sequences...)) // strings always encode
+	return Call{SQL: "SELECT zoneproof.outdate_draws($1, $2)", Params: [][]byte{k.secret, list}}
 }
 
 // LevelsOf returns those of some parts.

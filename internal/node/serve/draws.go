@@ -14,8 +14,8 @@ var keepsStill = regexp.MustCompile(`(?i)^\s*(savepoint|release|rollback|lock|sh
 type draws struct {
 	// ever says that there may have been one. The backend then remembers it, and reading on in a portal may draw more.
 	ever bool
-	// forLevels says that the node may have made some on the client's backend, to bring a sequence level.
-	forLevels bool
+	// forLevels lists the sequences from which the node may have drawn on the client's backend, to bring them level.
+	forLevels []string
 	// holders may have a value that was drawn since a reply last passed the gate.
 	holders inert.Places
 	// visible says that the current request could show such a value.

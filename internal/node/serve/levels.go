@@ -43,8 +43,8 @@ func (j *job) queueLeveling(call schema.Call, parse func([]byte) []schema.Part) 
 // catchUp comes once a step's portal is bound. Its tables are then locked before their sequences, as DDL locks them.
 func (j *job) catchUp(step *wire.Step) {
 	j.reachLevels(step)
-	if step.Flags&(wire.Recalls|wire.ShowsSQL) != 0 && (j.draws.forLevels || step.Flags&wire.Outdrawn != 0) {
-		j.queueLeveling(j.key.OutdateDraws(), noParts)
+	if step.Flags&(wire.Recalls|wire.ShowsSQL) != 0 && (j.draws.forLevels != nil || step.Flags&wire.Outdrawn != 0) {
+		j.queueLeveling(j.key.OutdateDraws(j.draws.forLevels), noParts)
 	}
 }
 
@@ -69,7 +69,11 @@ func (j *job) reachLevels(step *wire.Step) {
 	if calls == nil || j.mayRecall() && j.catchUpAside(owed) {
 		return
 	}
-	j.draws.forLevels = true
+	for _, level := range owed {
+		if !slices.Contains(j.draws.forLevels, level.Sequence) {
+			j.draws.forLevels = append(j.draws.forLevels, level.Sequence)
+		}
+	}
 	for _, call := range calls {
 		j.queueLeveling(call, noParts)
 	}

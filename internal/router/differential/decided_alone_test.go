@@ -48,6 +48,8 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 		assert.Equal(t, []string{` "1"`, ` "2"`, ` "3"`, ` "4"`}, got.Rows, got.err)
 		assert.NoError(t, logged())
 	}
+	assert.Empty(t, s.behind(t, "LOCK annals", "INSERT INTO deeds "+rows, "ALTER TABLE annals ADD note text").Code)
+	assert.NoError(t, logged())
 	c.must("INSERT INTO deeds SELECT * FROM (" + rows + ") AS listed")
 	knownbug.Expect(t, "after-triggers-draw-out-of-order", logged(), "gives [")
 	c.must("DELETE FROM deeds; ALTER TABLE deeds ADD PRIMARY KEY (k, n), ADD next int, ADD FOREIGN KEY (k, next) REFERENCES deeds")

@@ -56,6 +56,10 @@ func testRecalledValues(t *testing.T, s servers) {
 		c.must("COMMIT")
 	}
 
+	own = c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB) RETURNING id"))
+	assert.Equal(t, own, c.must(keys.Replace(elsewhere+"; SELECT add_quietly(KB)")), "after another sequence's draw")
+	c.must("COMMIT")
+
 	other := connect(t, s.URL(0))
 	own = c.must(keys.Replace("BEGIN; INSERT INTO baskets VALUES (KB) RETURNING id"))
 	other.must(keys.Replace(elsewhere))

@@ -1,18 +1,23 @@
 package txn
 
 import (
+	"encoding/json"
 	"slices"
 
 	"zoneproof/internal/owners"
 	"zoneproof/internal/router/emulate/sequence"
+	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
+	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
 // TakeKeys returns values for a shard key from the router's stock, or nil if the session must draw them itself.
 func (co *Coordinator) TakeKeys(order sequence.Order) ([][]byte, error) {
-	co.Tx.drawsBeside(nil)
+	co.Tx.drawsBeside(nil, order.Sequence)
+	co.Tx.levels.TakesKeys = true
+	defer func() { co.Tx.levels.TakesKeys = false }()
 	return co.levels.Stock.Take(co.Interrupt.Ctx, order)
 }
 
@@ -32,7 +37,7 @@ func (tx *transaction) FollowSetvals(p *plan.Plan) {
 }
 
 // outdateKeys comes before a commit. PostgreSQL draws an insert's values once it has the table's lock, but a router draws them first.
-// So a transaction that has set a sequence under such a lock ends as DDL, which names the tables that it has locked.
+// So a transaction that has set a sequence under such a lock ends as DDL if a write is waiting. That names the tables that it has locked.
 // Their shards then refuse each insert that was planned before, and its router draws again.
 func (co *Coordinator) outdateKeys() error {
 	tx := &co.Tx
@@ -40,6 +45,10 @@ func (co *Coordinator) outdateKeys() error {
 		return nil
 	}
 	if err := co.Flush(); err != nil {
+		return err
+	}
+	waiting, err := co.AskEach("SELECT 1 FROM pg_catalog.pg_lock_status() WHERE NOT granted AND mode OPERATOR(pg_catalog.=) 'RowExclusiveLock' LIMIT 1")
+	if tx.ending = err != nil; tx.ending || !slices.ContainsFunc(waiting, func(rows pgmsg.Answers) bool { return rows.First() != nil }) {
 		return err
 	}
 	under, basis := co.Catalog(), owners.Basis{Map: co.View.Map(), Rows: owners.Rows{Use: owners.Whichever}}
@@ -56,29 +65,55 @@ func (co *Coordinator) outdateKeys() error {
 	return nil
 }
 
-// drawsBeside notes a draw on one backend, of which currval and lastval know nothing on the others.
-func (tx *transaction) drawsBeside(drawing *part) {
-	for _, p := range tx.parts {
-		p.outdrawn = p.outdrawn || p.drew && p != drawing
-	}
-	tx.levels.DrewApart = tx.levels.DrewApart || !slices.Contains(tx.parts, drawing)
-}
+// These stand for sequences whose names are not known. See 07_sequences_recalled.sql in node/schema.
+const anyInterleaved, anyAtHome = "*", "+"
 
-// followDraws tells a node if what its backend remembers of sequences may not be the session's last values.
-func (x *exchange) followDraws() {
-	p, tx := x.part, &x.co.Tx
-	drew := tx.levels.DrewApart || slices.ContainsFunc(tx.parts, func(other *part) bool { return other.drew })
-	if (p.outdrawn || drew && !p.drew) && x.has(wire.Recalls|wire.ShowsSQL) {
-		x.request.Steps = slices.Clone(x.request.Steps)
-		for i := range x.request.Steps {
-			x.request.Steps[i].Flags |= wire.Outdrawn
-			if !p.outdrawn && x.request.Steps[i].MayDraw() {
-				break
+// drawsBeside notes draws on one backend, of which currval and lastval know nothing on the others. The name "" concerns only lastval.
+func (tx *transaction) drawsBeside(drawing *part, sequences ...string) {
+	add := func(list *[]string) {
+		for _, name := range sequences {
+			if !slices.Contains(*list, name) {
+				*list = append(*list, name)
 			}
 		}
 	}
-	if slices.ContainsFunc(x.request.Steps, func(step wire.Step) bool { return step.MayDraw() }) {
-		tx.drawsBeside(p)
+	for _, p := range tx.parts {
+		if p.drew && p != drawing {
+			add(&p.outdrawn)
+		}
+	}
+	add(&tx.levels.Drawn)
+}
+
+// followDraws tells a node of the sequences whose last values its backend may not have.
+func (x *exchange) followDraws() {
+	p, tx, r := x.part, &x.co.Tx, &x.request
+	if x.opens && p.drew { // it is being sent again
+		return
+	}
+	if names := terse.Choose(p.drew, p.outdrawn, tx.levels.Drawn); names != nil && x.has(wire.Recalls|wire.ShowsSQL) {
+		list, _ := json.Marshal(names) // strings always encode
+		r.Steps = slices.Insert(slices.Clone(r.Steps), x.owed, wire.QuietStep(localSQL("zoneproof.drawn_elsewhere", string(list))))
+		x.owed++
+		for i := x.owed; i < len(r.Steps); i++ {
+			if r.Steps[i].Flags |= wire.Outdrawn; !p.drew && r.Steps[i].MayDraw() {
+				break
+			}
+		}
+		x.spareUnnamed()
+	}
+	for i := range r.Steps {
+		step, unnamed := &r.Steps[i], ""
+		switch {
+		case !step.MayDraw():
+			continue
+		case step.Flags&wire.DrawsUnnamed != 0:
+			unnamed = anyInterleaved
+		case p.shard == 0 && tx.part(0) != p && step.Op == wire.Execute && !tx.levels.TakesKeys:
+			unnamed = anyAtHome
+		}
+		tx.drawsBeside(p, unnamed)
+		tx.drawsBeside(p, step.Sequences...)
 		p.drew = true
 	}
 }

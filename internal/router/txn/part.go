@@ -25,8 +25,9 @@ type part struct {
 	// lost is why it ended without passing the gate. Traceless says that this was in its first request, before any write.
 	lost      error
 	traceless bool
-	// drew says that it may have drawn from a sequence, and outdrawn that another backend may have since.
-	drew, outdrawn bool
+	// drew says that it may have drawn from a sequence, and outdrawn lists those from which another backend may have since.
+	drew     bool
+	outdrawn []string
 	// hasSnapshot says that a statement has taken one.
 	hasSnapshot bool
 	// tied is what the transaction's was when the part last answered.

@@ -22,20 +22,28 @@ BEGIN
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.own_currval, zoneproof.own_lastval, zoneproof.mark_of_draw, zoneproof.marks_of_draws FROM PUBLIC;
 
-CREATE OR REPLACE FUNCTION zoneproof.outdate_draws(secret bytea) RETURNS void
+CREATE OR REPLACE FUNCTION zoneproof.outdate_draws(secret bytea, leveled text) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
     PERFORM zoneproof.require_node(secret);
-    PERFORM zoneproof.set_config('zoneproof.outdated_draws', zoneproof.marks_of_draws(), true);
+    PERFORM zoneproof.set_config('zoneproof.outdated_draws', zoneproof.marks_of_draws(), true), zoneproof.set_config('zoneproof.leveled', leveled, true);
 END $$;
 
+-- Two settings list the sequences of such draws. There * stands for any that is interleaved, and + for any other.
 -- Returns its argument. Two sequences may give the same value, so that of lastval is new if any sequence's is.
 CREATE OR REPLACE FUNCTION zoneproof.require_new_draw(source oid) RETURNS oid
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
     outdated constant text := zoneproof.own_current_setting('zoneproof.outdated_draws', true);
 BEGIN
-    IF outdated <> '' IS TRUE AND strpos(outdated, zoneproof.mark_of_draw(source)) > 0 IS NOT FALSE AND (source <> 0 OR outdated = zoneproof.marks_of_draws()) THEN
+    IF outdated <> '' IS NOT TRUE OR strpos(outdated, zoneproof.mark_of_draw(source)) = 0 THEN
+        RETURN source;
+    END IF;
+    IF (CASE WHEN source = 0 THEN outdated = zoneproof.marks_of_draws() ELSE EXISTS (
+        SELECT FROM unnest('{zoneproof.leveled,zoneproof.drawn_elsewhere}'::text[]) AS list,
+            json_array_elements_text(nullif(zoneproof.own_current_setting(list, true), '')::json) AS name
+        WHERE name = CASE WHEN source IN (SELECT relid FROM zoneproof.interleaved) THEN '*' ELSE '+' END OR to_regclass(nullif(name, '')) = source) END)
+    THEN
         PERFORM zoneproof.refuse('currval and lastval are not supported here, since the session may have drawn its last value on another shard',
             'Pass the result of nextval or of INSERT ... RETURNING as an argument.');
     END IF;

@@ -7,8 +7,9 @@ type Transaction struct {
 	Rivalry Rivalry
 	// BarsInserts says that it has locked a sharded table against inserts, and SetsUnderLock that it may then have set a sequence.
 	BarsInserts, SetsUnderLock bool
-	// DrewApart says that it may have drawn on a backend that is none of its own.
-	DrewApart bool
+	// Drawn lists the sequences from which it may have drawn, and TakesKeys says that it is now doing so for the Stock.
+	Drawn     []string
+	TakesKeys bool
 	// own is set once it may have set a sequence. Its levels then count for nobody else until it commits,
 	// since a rollback would give their Since and Resets to another setting.
 	own *Levels

@@ -1,11 +1,19 @@
 package insert
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/execute/executor"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/txn"
+	"zoneproof/internal/wire"
 )
 
 // referrersSQL lists the tables with a foreign key to a table or to one of its partitions, and the tables above those.
@@ -35,5 +43,30 @@ func (in *insertion) turns() (shards, rows []int, _ error) {
 		}
 		rows = append(rows, len(shards)-1)
 	}
-	return shards, rows, nil
+	if slices.IsSorted(shards) {
+		return shards, rows, nil
+	}
+	return shards, rows, in.lockInOrder(runs)
+}
+
+// nameableSQL picks those of some tables whose schema the role may use.
+const nameableSQL = `SELECT pg_catalog.to_json(ARRAY(SELECT name FROM (VALUES %s) AS written (space, name) WHERE pg_catalog.has_schema_privilege(space, 'USAGE')))`
+
+// lockInOrder locks the written tables in the order of the shards, as LOCK and DDL do. The turns could deadlock with those.
+func (in *insertion) lockInOrder(runs *plan.Runs) error {
+	var written, names []string
+	for _, r := range in.place.Catalog.Relations {
+		if r.Key != "" && runs.Writes(r.Schema, r.Name) {
+			written = append(written, "("+pgsql.Literal(r.Schema)+", "+pgsql.Literal(pgx.Identifier{r.Schema, r.Name}.Sanitize())+")")
+		}
+	}
+	list, err := in.s.AskFact(in.s.Scope(), fmt.Sprintf(nameableSQL, strings.Join(written, ", ")))
+	if err := cmp.Or(err, json.Unmarshal([]byte(list), &names)); err != nil {
+		return err
+	}
+	locks := txn.Request{Catalog: in.place.Catalog, Scope: wire.ManyShards, NeverIdle: in.s.Alone()}
+	for _, name := range names {
+		locks.Steps = append(locks.Steps, executor.LockSteps(in.plan, "ONLY "+name)...)
+	}
+	return in.s.Co.Run(txn.Fan{Shards: in.place.Shards, Width: func() int { return 1 }, Request: func(int) txn.Request { return locks }})
 }

@@ -21,6 +21,8 @@ func (c *Claim) TryEach(versions [][]byte, supplied int) (pairs [][]byte) {
 	if most < 2 {
 		return nil
 	}
+	const spareTests = 500_000 // every row is tested for each number
+	most = min(most, (len(versions)+spareTests)/len(met))
 	c.pairsParam = valuesParam + len(c.found) + supplied
 	from := c.picker.fragment("SELECT FROM pg_catalog.generate_series(1, %d) AS %s", most, partnerNumber).GetFromClause()
 	found := &pg.NullTest{Arg: c.lookUp(c.pairsParam, c.pairsParam, pairOf(rowOf(c.from)), ""), Nulltesttype: pg.NullTestType_IS_NOT_NULL}
