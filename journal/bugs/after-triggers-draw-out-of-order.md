@@ -1,4 +1,4 @@
-# An audit log's serials were not in the order of its rows (open for queries and `COPY`)
+# An audit log's serials are not in the order of its rows (open)
 
 **Found by** the developers, who took it for a limit. An independent tester of the known list then showed it in release 0.3.0.
 
@@ -6,13 +6,9 @@
 
 **Cause.** Each shard gets its rows at once, and fires their triggers alone.
 
-**Fix.** If a trigger draws or reads the running clock, a `VALUES` list goes to its shards in the order of its rows, one run of rows at a time.
-That is done only where nothing can tell those statements from one: no code reads or changes a table's rows, there is no `DO UPDATE` or constraint across shards, and no table that it writes refers to the rows.
-An independent tester of the fix found that a list which began on a higher shard deadlocked with DDL. It now first locks its tables in the order of the shards, but for those in a schema that its role can't use.
+**A failed fix.** A `VALUES` list went to its shards one run of rows at a time, if its triggers drew. An independent tester of that found that it deadlocked with `LOCK` and DDL, which take the shards in order, and that 5,000 rows took 8 s and not 0.4 s.
+Locking the tables first ended the deadlock, but not that cost to every audited table. Queries and `COPY` were not covered either. It was undone.
 
-**Cost.** A round trip for each change of shard. On three overloaded cores, 1,000 rows of mixed keys on two shards took 2.8 s, against 0.2 s as a query.
+**Left to try.** Let every shard store its rows, and then pause between their triggers. That takes a trigger of ours on the table, and as many round trips.
 
-**Still open.** The lists that are left out, `INSERT ... SELECT`, `COPY` and deferred triggers. A query would be computed whole for each run.
-Left to try: let every shard store its rows, and then pause between their triggers, which takes a trigger of ours on the table.
-
-**Test.** `TestWhatShardsDecideAlone/draws_of_AFTER_triggers`. Its last step is expected to fail.
+**Test.** `TestWhatShardsDecideAlone/draws_of_AFTER_triggers` is expected to fail.

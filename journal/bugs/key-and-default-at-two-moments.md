@@ -12,7 +12,7 @@ To write defaults into the list would have needed no retry, but covers no policy
 
 **Cost.** Such a key is computed twice, and the insert gets 40001 if the key changes in between.
 
-**Still open.** That needs a key that is not volatile, and a shard that has all which the key reads. So the bug stays if the key comes from another shard's table, and the write reads a reference table or its own shard's rows.
+**Still open.** An independent tester of the fix got 40001 each time from a view with `random()`. So it now needs a key that is not volatile, and uses no view, policy, sample or time word. It also needs a shard that has all which the key reads. So the bug stays too if the key comes from another shard's table, and the write reads a reference table or its own shard's rows.
 Left to try: check the key on its own shard, at one cut with the write.
 
 **Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`. Its last step is expected to fail.

@@ -1,13 +1,13 @@
-# A row that a trigger skipped never met its other partners
+# A row that a trigger skips never meets its other partners (open)
 
 **Found by** the developers, who took it for a limit.
 
-**How it showed.** `UPDATE ... FROM` joined each row with several of other shards, and a `BEFORE` trigger took only some of their values. PostgreSQL tries each partner until one passes. Here the row stayed as it was, unless the last one did.
+**How it shows.** `UPDATE ... FROM` joins each row with several of other shards, and a `BEFORE` trigger takes only some of their values. PostgreSQL tries each partner until one passes. Here the row stays as it was, unless the last one does.
 
-**Cause.** The write that follows the search had one set of values for each row.
+**Cause.** The write that follows the search has one set of values for each row.
 
-**Fix.** If the table may have such a trigger, the write joins each row with the numbers of its partners, and looks the values up by both.
+**A failed fix.** The write joined each row with the numbers of its partners, and looked the values up by both. That gave the right rows, but tested each as often as any had partners. An independent tester found that 5,000 rows took over 15 s and not 0.7 s, under any `BEFORE` trigger, if one had 5,000 partners. It was undone.
 
-**Cost.** It tests each row as often as any row has partners. An independent tester of the fix found that 5,000 rows took over 15 s if one had 5,000 partners. So it now makes at most 500,000 spare tests, and a row with very many more partners than the others still misses its last ones. That has no test.
+**Left to try.** A bound on those tests kept that case quick, but leaves out such a row's last partners. A join with the pairs themselves needs a hash join, which PostgreSQL may not choose.
 
-**Test.** `TestWhatShardsDecideAlone/a_skipped_partner`.
+**Test.** `TestWhatShardsDecideAlone/a_skipped_partner` is expected to fail.

@@ -51,6 +51,7 @@ PostgreSQL itself keeps its first snapshot when it has waited for a row that cha
 
 - A search that repeats can leave [spare locks](../bugs/batch-locks-spare-rows.md).
 - If a default or a trigger draws from the same sequence as the statement, its values come after all the statement's own. An `INSERT` that the router must run again draws again, and so leaves a gap.
+- A `BEFORE` trigger that skips a row fires once, where PostgreSQL fires it again for each of the row's partners in a join.
 - A domain's check runs again on a value that had that domain. So a `NULL` that an outer join has put in a `NOT NULL` domain is rejected.
 
 ## Wrong guesses

@@ -36,24 +36,8 @@ func testDrawsOfAfterTriggers(t *testing.T, s servers) {
 		SELECT zoneproof.shard_table('deeds', 'k'); SELECT zoneproof.shard_table('annals', 'k');
 		CREATE FUNCTION record() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO annals VALUES (new.k, new.n); RETURN NULL; END';
 		CREATE TRIGGER record AFTER INSERT ON deeds FOR EACH ROW EXECUTE FUNCTION record()`)
-	keys := keysApart(c)
-	logged := func() error {
-		defer c.must("DELETE FROM annals")
-		return unlike("[1 2 3 4]", c.must("SELECT n FROM annals ORDER BY id"))
-	}
-	rows := keys.Replace("VALUES (KB, 1), (KB, 2), (KA, 3), (KB, 4)")
-	for _, r := range []request{{}, {extended: true}, {extended: true, inBlock: true}} {
-		r.sql = "INSERT INTO deeds " + rows + " RETURNING n"
-		got := c.do(r)
-		assert.Equal(t, []string{` "1"`, ` "2"`, ` "3"`, ` "4"`}, got.Rows, got.err)
-		assert.NoError(t, logged())
-	}
-	assert.Empty(t, s.behind(t, "LOCK annals", "INSERT INTO deeds "+rows, "ALTER TABLE annals ADD note text").Code)
-	assert.NoError(t, logged())
-	c.must("INSERT INTO deeds SELECT * FROM (" + rows + ") AS listed")
-	knownbug.Expect(t, "after-triggers-draw-out-of-order", logged(), "gives [")
-	c.must("DELETE FROM deeds; ALTER TABLE deeds ADD PRIMARY KEY (k, n), ADD next int, ADD FOREIGN KEY (k, next) REFERENCES deeds")
-	c.must(keys.Replace("INSERT INTO deeds VALUES (KB, 1, 3), (KA, 2, NULL), (KB, 3, NULL)"))
+	c.must(keysApart(c).Replace("INSERT INTO deeds VALUES (KB, 1), (KB, 2), (KB, 3), (KA, 4)"))
+	knownbug.Expect(t, "after-triggers-draw-out-of-order", unlike("[4]", c.must("SELECT n FROM annals ORDER BY id DESC LIMIT 1")), "gives [3]")
 }
 
 func testFirstSnapshotOfABlock(t *testing.T, s servers) {

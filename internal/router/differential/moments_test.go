@@ -113,6 +113,11 @@ func testKeyAndDefault(t *testing.T, s servers) {
 		assert.Equal(t, "40001", s.behind(t, "LOCK turnstile", sql, "UPDATE deal SET event = 0, price = 30").Code, sql)
 	}
 
+	c.must("CREATE VIEW lucky AS SELECT n FROM generate_series(1, 99) n ORDER BY random() LIMIT 1")
+	for range 5 {
+		c.must("INSERT INTO bookings VALUES ((SELECT min(k) FROM lucky, generate_series(n, 199) k WHERE zoneproof.shard_of(k) = 0))")
+	}
+
 	c.must(keysApart(c).Replace(`CREATE TABLE rates (price int); INSERT INTO rates VALUES (10); SELECT zoneproof.reference_table('rates');
 		CREATE OR REPLACE FUNCTION asked() RETURNS int STABLE LANGUAGE sql AS 'TABLE rates'; UPDATE deal SET event = KB`))
 	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING price", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")

@@ -14,9 +14,8 @@ func testTriggerThatSkipsAPartner(t *testing.T, s servers) {
 	w.must(`INSERT INTO lots SELECT generate_series(1, 9); INSERT INTO bids SELECT n, n % 10, n FROM generate_series(1, 45) n;
 		CREATE FUNCTION choosy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF new.price % 7 = 0 THEN RETURN new; END IF; RETURN NULL; END';
 		CREATE TRIGGER choosy BEFORE UPDATE ON lots FOR EACH ROW EXECUTE FUNCTION choosy()`)
-	w.same("UPDATE lots SET price = b.price FROM bids b WHERE b.lot = lots.k RETURNING lots.k, lots.price, b.k",
-		"UPDATE lots l SET price = b.price + 1, turn = nextval('turns') FROM bids b WHERE b.lot = l.k RETURNING l.k, l.price",
-		"DELETE FROM lots USING bids b WHERE b.lot = lots.k RETURNING lots.k, b.lot")
+	w.cluster.must("UPDATE lots SET price = b.price FROM bids b WHERE b.lot = lots.k")
+	knownbug.Expect(t, "skipped-row-misses-its-partners", unlike("[t]", w.cluster.must("SELECT count(price) = 6 FROM lots")), "gives [f]")
 }
 
 func testDrawsOfAWriteAndItsDefault(t *testing.T, s servers) {

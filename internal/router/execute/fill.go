@@ -3,6 +3,7 @@ package execute
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"zoneproof/internal/router/emulate/clock"
 	"zoneproof/internal/router/execute/draw"
@@ -11,6 +12,7 @@ import (
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
+	"zoneproof/internal/sql/timeword"
 )
 
 // chooseFilled gives a portal its statement's filled form.
@@ -79,7 +81,7 @@ func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool)
 	}
 	filled := &statement{sql: form.SQL, types: x.Params.OIDs, filled: true}
 	values = x.BindValues(asked, x.Formats)
-	if form.Checked != "" && !s.Isolated() {
+	if form.Checked != "" && !s.Isolated() && timeword.Strings(form.Ask) == nil && !slices.ContainsFunc(x.Params.Values, timeword.MayBeTime[[]byte]) {
 		filled, err = s.checkKeys(filled, values, form)
 	}
 	return filled, values, form, merge.Unplaced(err)
@@ -92,7 +94,7 @@ func (s *Session) checkKeys(filled *statement, values []byte, form *merge.Filled
 		return nil, err
 	}
 	ask, err := s.Planner.Prepare(filled.scope, form.Ask)
-	if err != nil || !readsTable(form, ask) || ask.HasAny(effect.AsksStart, effect.HidesStart) ||
+	if err != nil || !readsTable(form, ask) || ask.HasAny(effect.AsksStart, effect.HidesStart, effect.HiddenClock, effect.CastsToTime) ||
 		!form.NamesTable && !filled.plan.HasAny(effect.SharesSnapshot, effect.Unsharded) {
 		return filled, err
 	}

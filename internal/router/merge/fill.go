@@ -350,7 +350,7 @@ func (f *filler) askListed() error {
 }
 
 func (f *filler) noteCheck(cell, value *pg.Node) {
-	if f.drawsKeys || !has[*pg.RangeVar](value) && !has[*pg.FuncCall](value) || f.Planner.Varies(f.Scope, value) {
+	if f.drawsKeys || !has[*pg.RangeVar](value) && !has[*pg.FuncCall](value) || has[*pg.RangeTableSample](value) || !f.Planner.Steady(f.Scope, value) {
 		return
 	}
 	if f.checks == nil {

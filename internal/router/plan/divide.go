@@ -34,7 +34,6 @@ type division struct {
 	// width is the number of those outputs.
 	width   int
 	serials *Serials
-	runs    *Runs
 }
 
 // Divided reports whether a route with several shards calls for [Plan.Divide].
@@ -66,7 +65,6 @@ func planInsert(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 			place.division = nil
 			return plan, nil
 		}
-		place.division.runs = a.runsOf(stmt, place.division)
 		plan.Effects.Add(effect.KeyParams) // a share's parameters keep the types that they have in the whole
 	}
 	return plan, nil

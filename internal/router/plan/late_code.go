@@ -14,7 +14,6 @@ func (c code) noteLateCode(hook *catalog.Hook, e *finding.Effects) {
 		usesTables = e.Has(effect.HookUsesTables)
 	}
 	c.AddIf(hook.After && !passes && e.Has(effect.ReadsTables), effect.ReadsAfterRows)
-	c.AddIf(hook.Trigger != catalog.Name{} && !hook.Deferrable && e.Meets(ordered), effect.TriggersShowOrder)
 	if usesTables {
 		c.Add(effect.HookUsesTables)
 		c.AddIf(hook.After, effect.UsesTablesAfterRows)

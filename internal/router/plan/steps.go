@@ -47,7 +47,7 @@ var stepsByEffect = []struct {
 		effect.Opaque, effect.CallsVolatile, effect.ReachesVolatile, effect.CodeWrites, effect.Sharded, effect.SharesSnapshot, effect.Defers,
 		effect.HookUsesTables, effect.UsesTablesAfterRows, effect.ReadsTables, effect.ReadsAfterRows, effect.CascadesToTables,
 		effect.Obliges, effect.CodeObliges, effect.Refers, effect.CodeRefers, effect.Forgives,
-		effect.StoresKeys, effect.FreesKeys, effect.RemovesParents, effect.MendsKeys, effect.KeysInTurn, effect.FiresAfterRows, effect.TriggersShowOrder,
+		effect.StoresKeys, effect.FreesKeys, effect.RemovesParents, effect.MendsKeys, effect.KeysInTurn, effect.FiresAfterRows,
 	), 0},
 	{effect.Of(effect.TakesObjects), CheckObjects},
 	{effect.Of(effect.UsesHomeSequence), ExpectDraws},

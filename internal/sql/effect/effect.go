@@ -125,8 +125,6 @@ const (
 	KeysInTurn
 	// FiresAfterRows fires an AFTER trigger.
 	FiresAfterRows
-	// TriggersShowOrder fires a trigger that draws from a sequence or reads the running clock, and that no commit puts off.
-	TriggersShowOrder
 	// EditsAsAnother calls a function that takes another role than its caller's, and may write a reference table.
 	EditsAsAnother
 

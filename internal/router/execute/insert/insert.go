@@ -32,9 +32,7 @@ type insertion struct {
 	params  *plan.Params
 	formats []int16
 
-	// shares are by shard or by turn, and current says which is a shard's now.
 	shares   map[int]*plan.Share
-	current  func(shard int) int
 	returned []returnedRow
 	bytes    int
 	// held is for the values that were computed beforehand.
@@ -53,22 +51,13 @@ type returnedRow struct {
 func Run(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step, params *plan.Params, formats []int16) error {
 	in := &insertion{s: s, plan: p, place: at, steps: steps, params: params, formats: formats, spread: scatter.New(s, p, at, steps)}
 	defer in.held.Free()
-	turns, rows, err := in.turns()
-	if err != nil {
-		return err
-	}
 	drawn, err := in.drawSerials()
 	if err != nil {
 		return err
 	}
 	in.spread.Divert(in)
 	in.spread.StepsOn(in.shareSteps)
-	if turns == nil {
-		in.shares, in.current = p.Divide(steps[0].SQL, at.Basis.Map, at.Shards, at.Rows, drawn), func(shard int) int { return shard }
-	} else {
-		in.spread.InTurns(turns)
-		in.shares, in.current = p.Divide(steps[0].SQL, at.Basis.Map, slices.Compact(slices.Clone(rows)), rows, drawn), func(int) int { return in.spread.Turn() }
-	}
+	in.shares = p.Divide(steps[0].SQL, at.Basis.Map, at.Shards, at.Rows, drawn)
 	if err := in.spread.Run(); err != nil {
 		return in.locate(err)
 	}
@@ -85,8 +74,8 @@ func Run(s *executor.Env, p *plan.Plan, at *txn.Place, steps []wire.Step, params
 }
 
 func (in *insertion) shareSteps(shard int) []wire.Step {
-	steps, share := slices.Clone(in.steps), in.shares[in.current(shard)]
-	if in.spread.Turn() == 0 { // the statement may be starting over
+	steps, share := slices.Clone(in.steps), in.shares[shard]
+	if shard == in.place.Shards[0] { // the statement may be starting over
 		in.returned, in.bytes = nil, 0
 	}
 	if steps[0].Op == wire.Bind {
@@ -121,7 +110,7 @@ func (in *insertion) shareParams(share *plan.Share) (types []uint32, values []by
 }
 
 func (in *insertion) Take(m pgmsg.Message, last bool) {
-	switch share := in.shares[in.current(in.spread.Shard())]; {
+	switch share := in.shares[in.spread.Shard()]; {
 	case m.Kind() == pgmsg.DataRow:
 		if in.bytes += len(m); in.bytes <= maxReturnedBytes {
 			in.returned = append(in.returned, in.placed(share, m))
@@ -164,6 +153,6 @@ func (in *insertion) locate(err error) error {
 		return err
 	}
 	moved := *e
-	moved.Position = in.shares[in.current(in.spread.Shard())].Position(e.Position)
+	moved.Position = in.shares[in.spread.Shard()].Position(e.Position)
 	return &moved
 }

@@ -10,7 +10,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/limited"
 	"zoneproof/internal/router/plan/pick"
@@ -77,10 +76,6 @@ func (w *write) change(claim *pick.Claim) (last executor.Query, err error) {
 	if err != nil {
 		return last, err
 	}
-	var pairs [][]byte
-	if w.maySkipRows(claim.Table()) {
-		pairs = claim.TryEach(rows.Versions, len(calls))
-	}
 	sql, err := claim.Last(rows.Names, rows.Casts)
 	if err := cmp.Or(err, w.vetWriting(sql)); err != nil {
 		return last, err
@@ -89,19 +84,9 @@ func (w *write) change(claim *pick.Claim) (last executor.Query, err error) {
 	if err != nil {
 		return last, err
 	}
-	if pairs != nil {
-		drawn = append(drawn, executor.ArrayOf(pairs))
-	}
 	last, err = w.withArrays(sql, slices.Concat(rows.Naming, rows.Values, drawn))
 	last.Types, last.Filled = w.x.Params.OIDs, true // the array of keys takes their column's type
 	return last, err
-}
-
-// maySkipRows reports whether a table, or one of its partitions, may have a BEFORE trigger.
-func (w *write) maySkipRows(name *pg.RangeVar) bool {
-	return slices.ContainsFunc(w.Names.Meanings(name), func(table *catalog.Relation) bool {
-		return slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool { return !h.After && h.SQL == "" && h.Spans == "" })
-	})
 }
 
 // assignedDraws returns the calls of nextval in the order of the table's columns, in which PostgreSQL computes them.

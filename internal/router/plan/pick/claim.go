@@ -39,8 +39,6 @@ type Claim struct {
 	found []*pg.ResTarget
 	// returned counts the last of those, which are in RETURNING.
 	returned int
-	// pairsParam is set by TryEach.
-	pairsParam int
 }
 
 var errPickKeyShare = sqlerr.Unsupported("FOR KEY SHARE of the rows that a LIMIT picks from several shards",
@@ -161,13 +159,9 @@ func (c *Claim) Last(names, casts []string) (string, error) {
 		return "", errPickBeside
 	}
 	for i, target := range c.found {
-		row := rowOf(c.from)
-		keys, key := versionsParam, versionOf(row)
+		keys, key := versionsParam, versionOf(rowOf(c.from))
 		if i >= len(c.found)-c.returned { // by then the row has another version, but its lock has kept its old address for it
-			row, keys, key = "old", addressesParam, "zoneproof.address(old.tableoid, old.ctid)"
-		}
-		if c.pairsParam != 0 {
-			keys, key = c.pairsParam, pairOf(row)
+			keys, key = addressesParam, "zoneproof.address(old.tableoid, old.ctid)"
 		}
 		target.Name, target.Val = names[i], c.lookUp(keys, valuesParam+i, key, casts[i])
 	}
