@@ -8,11 +8,13 @@
 
 **Fix.** Replicas [say enough](../decisions/replica-order.md) for a router to tell that their snapshots are a cut. If they aren't, the statement waits a moment, and then reads primaries.
 
+An independent tester found that a lookup which started over in a block met its own portal. That is now closed first.
+
 **Cost.**
 
 - Just after a commit across shards, DDL included, such a read can wait for 0.3 s, or 1 s in a block that needs its backends.
 - While those commits keep coming, it reads primaries, and so waits for their failovers. It also does wherever it meets a node of an earlier release.
-- A block that needs its backends then gets 40001 once.
+- A block that needs its backends then gets 40001, even if the commits are to other tables. The router keeps such blocks on primaries for as long as they meet more.
 - A `SELECT` runs twice if such a commit arrives meanwhile, or if it gives a block over 1 MiB of unmerged rows.
 - A large result has all its snapshots from the start, so replicas have longer in which to cancel it.
 

@@ -11,8 +11,11 @@
 **Cause.** Triggers didn't know the index's condition, so the router had to ask about old rows afterwards.
 
 **Fix.** Reporting every row and refusing whenever in doubt had stopped ordinary updates. The trigger now evaluates the condition on both versions, and reports just the keys of rows that leave the index. No row goes to the router.
-A key that another shard has both stored and freed counts as passed too. If the role can't name what the condition uses, the row is taken to have left.
+A key that another shard has both stored and freed counts as passed too.
+
+**Still open.** The trigger evaluates under a fixed `search_path`. If the condition's function needs the session's, or the role can't name what it uses, the row is taken to have left.
+An independent tester showed that a sound update of two shards' rows with one key then gets 0A000. Release 0.3.0 gave 42704.
 
 **Cost.** An update that changes what a partial index reads runs up to two more small queries for each row, if its statement could pass a key.
 
-**Test.** `passed keys`, in `TestSpanningConstraints`.
+**Test.** `passed keys`, in `TestSpanningConstraints`. Its `a function that needs the path` is expected to fail.

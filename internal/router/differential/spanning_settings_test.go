@@ -88,6 +88,15 @@ func testKeysPassedUnderPartialIndexes(t *testing.T, s servers) {
 	w.must(keys.Replace("INSERT INTO posts VALUES (KA, 1, ROW(3)), (KB, 1, ROW(4)), (KC, 1, ROW(5))"))
 	w.must("UPDATE posts SET g.rank = (g).rank - 2")
 	w.refusedLines("UPDATE posts SET g.rank = 3 - (g).rank", "posts")
+
+	w.create(`CREATE FUNCTION rank_of(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN (ROW(n)::grade).rank; END';
+		CREATE TABLE desks (k int, seat int, n int);
+		CREATE UNIQUE INDEX ON desks (seat) WHERE rank_of(n) = 1; CREATE UNIQUE INDEX ON desks (seat) WHERE rank_of(n) = 2`, "desks")
+	w.must(keys.Replace("INSERT INTO desks VALUES (KA, 1, 3)"))
+	w.must(keys.Replace("INSERT INTO desks VALUES (KB, 1, 4)"))
+	t.Run("a function that needs the path", func(t *testing.T) {
+		w.expectDifference(t, "unseen-swap-under-partial-indexes", "UPDATE desks SET n = n - 2", `"0A000" in place of ""`)
+	})
 }
 
 // expectDifference runs a line on both servers, whose outcomes an open bug has differ.

@@ -42,3 +42,13 @@ func TestOnlyARetryLetsTimeGoBack(t *testing.T) {
 	k.GiveShards()
 	require.WithinDuration(t, noon, k.Estimate(noon), 0)
 }
+
+func TestAnAdoptedFloorIsDoubtedUntilAShardBearsItOut(t *testing.T) {
+	var k Keeper
+	k.Adopt(noon.Add(time.Hour), noon)
+	hear(&k, wire.Failed, 0)
+	k.Fail(false)
+	require.True(t, k.Doubtful())
+	hear(&k, wire.Done, time.Hour)
+	require.False(t, k.Doubtful())
+}

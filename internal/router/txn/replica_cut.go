@@ -40,7 +40,7 @@ func (r *reader) takeOnReplicas(reading *snapshot.Reading) (round, error) {
 	}
 	bound := slices.DeleteFunc(slices.Clone(kept), func(shard int) bool {
 		p := tx.part(shard)
-		return !p.replica || !p.tied && co.mayStartAnew(nil)
+		return !p.tied && co.mayStartAnew(nil)
 	})
 	patience := snapshot.ReplicaPatience
 	if len(bound) > 0 {
@@ -69,9 +69,14 @@ func (r *reader) takeOnReplicas(reading *snapshot.Reading) (round, error) {
 	return nil, co.Lookups.LeaveReplicas()
 }
 
-// tie follows tentative requests whose work counts after all.
+// tie follows tentative requests whose work counts after all. If a tied block would have failed
+// on replicas, those that are shunned stay so.
 func (r round) tie() {
+	stirred := slices.ContainsFunc(r, func(x *exchange) bool { return x.standing != nil && x.standing.Calm < snapshot.ReplicaPatience })
 	for _, x := range r {
-		x.part.tied = x.co.Tx.tied
+		co, p := x.co, x.part
+		if p.tied = co.Tx.tied; stirred && p.tied && co.Tx.explicit && co.fleet.Shunned(p.shard) {
+			co.fleet.Shun(p.shard)
+		}
 	}
 }

@@ -41,6 +41,17 @@ func (c *client) addUp(sql string) (total int, onReplicas bool, err error) {
 	return total, !strings.Contains(answer.String(), "f"), err
 }
 
+// replayOf returns what pauses or resumes a shard's replicas.
+func (s *stage) replayOf(shard int) func(action string) {
+	replicas := s.Replicas(shard)
+	sessions := []*client{s.beneath(replicas[0]), s.beneath(replicas[1])}
+	return func(action string) {
+		for _, c := range sessions {
+			c.do("SELECT pg_wal_replay_" + action + "()")
+		}
+	}
+}
+
 func TestReplicasShowAllOfACommitOrNone(t *testing.T) {
 	const transfer = "UPDATE purses SET v = v + CASE k WHEN K0 THEN 1 ELSE -1 END WHERE k IN (K0, K1)"
 	openings := []string{"SELECT", "BEGIN READ ONLY; SELECT FROM purses WHERE k = K1"}
@@ -49,13 +60,7 @@ func TestReplicasShowAllOfACommitOrNone(t *testing.T) {
 	s.must("ALTER TABLE purses ADD owner int DEFAULT 7", "SELECT zoneproof.global_index('purses', 'owner')", "UPDATE pointers SET v = k")
 
 	s.scene("one shard's replicas lag", func(s *stage) {
-		writer, replicas := s.connect(0), s.Replicas(1)
-		laggards := []*client{s.beneath(replicas[0]), s.beneath(replicas[1])}
-		replay := func(action string) {
-			for _, c := range laggards {
-				c.do("SELECT pg_wal_replay_" + action + "()")
-			}
-		}
+		writer, replay := s.connect(0), s.replayOf(1)
 		for _, opening := range openings {
 			for i, sql := range sums {
 				reader := s.connect(i%3, fromReplica)
@@ -74,6 +79,20 @@ func TestReplicasShowAllOfACommitOrNone(t *testing.T) {
 				assert.Zero(s.t, total, "%s; %s", opening, sql)
 			}
 		}
+	})
+	s.scene("the replicas of an entry's shard lag", func(s *stage) {
+		const lookup = "SELECT count(*) FROM purses WHERE owner = K1"
+		key := s.must("SELECT min(k) FROM generate_series(1000::bigint, 1100) k WHERE zoneproof.shard_of(k) = 0")
+		s.must("INSERT INTO purses VALUES (" + key + ", 0, K1)")
+		replay := s.replayOf(1)
+		defer replay("resume")
+		time.Sleep(2 * time.Second) // for the router to forget the last scene
+		reader, writer := s.onReplica(0, "purses", 0, "BEGIN READ ONLY"), s.connect(0)
+		replay("pause")
+		writer.do("UPDATE pointers SET v = v WHERE k = K1")
+		time.Sleep(300 * time.Millisecond)
+		writer.do(transfer)
+		reader.do(lookup)
 	})
 	s.scene("transfers come in bursts", func(s *stage) {
 		writer, end := s.connect(0), time.Now().Add(6*time.Second)

@@ -97,7 +97,7 @@ func (m *merging) Run(shards []int, st merge.Statement, rows int) ([]merge.Page,
 			if m.alone && !m.pinned && !m.s.Tx.IsOpen(shard) {
 				return []wire.Step{bind, {Op: wire.Execute, MaxRows: uint32(rows)}}, wire.Commit
 			}
-			return append([]wire.Step{named}, rest...), wire.Stay
+			return append([]wire.Step{executor.CloseStep(mergePortal), named}, rest...), wire.Stay
 		})
 	}, func() ([]merge.Page, error) {
 		return m.request(shards, st.Final, func(int) ([]wire.Step, wire.End) {

@@ -80,6 +80,8 @@ func (sp *Spread) try(quick bool) (passed bool, err error) {
 			held = append(held, heldOutput{bytes: &size})
 			if r.Sink = &held[len(held)-1]; sp.alone {
 				r.Full = full
+			} else if portal := r.Steps[0].Portal; portal != "" { // a lookup that starts over may have left it
+				r.Steps = slices.Concat([]wire.Step{executor.CloseStep(portal)}, r.Steps)
 			}
 			if r.Whole && !sp.place.Opaque { // a node runs such a request as cheaply as a read by key
 				r.End, r.OnlyReads = wire.Commit, true
