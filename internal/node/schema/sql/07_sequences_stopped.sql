@@ -5,7 +5,9 @@ DECLARE
     stopped jsonb := '{}';
     s record;
 BEGIN
-    IF to_regprocedure('zoneproof.stopped_sequences()') IS NOT NULL THEN
+    IF to_regprocedure('zoneproof.eras()') IS NULL THEN -- it has had no vouch
+        RETURN;
+    ELSIF to_regprocedure('zoneproof.stopped_sequences()') IS NOT NULL THEN
         EXECUTE 'SELECT zoneproof.stopped_sequences()' INTO stopped;
     END IF;
     FOR s IN
