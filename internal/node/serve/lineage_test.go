@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,27 +12,29 @@ import (
 
 func TestABackendOutlivesDDLThatOnlyChangesTables(t *testing.T) {
 	n := startNode(t, 4)
-	// DDL takes the backend that came back last, and spends it.
-	backendAfter := func(ddl string) (before, after string) {
-		spare, kept := n.begin(block), n.begin(block)
-		spare.do(wire.Stay, query("SELECT 1"))
-		before = kept.do(wire.Stay, prepared("SELECT pg_backend_pid(), * FROM t LIMIT 1")).rows[0]
-		kept.do(wire.Commit)
-		spare.do(wire.Commit)
+	// DDL spends one backend, and the node may open others. Three of four must still have one in common.
+	backends := func() (pids []string) {
+		for range 3 {
+			open := n.begin(block)
+			pids = append(pids, open.do(wire.Stay, prepared("SELECT pg_backend_pid(), * FROM t LIMIT 1")).rows[0])
+			defer open.do(wire.Commit)
+		}
+		return pids
+	}
+	outliving := func(ddl string) []string {
+		before := backends()
 		n.ddl(ddl)
-		return before, n.must(prepared("SELECT pg_backend_pid(), * FROM t LIMIT 1")).rows[0]
+		return slices.DeleteFunc(backends(), func(pid string) bool { return !slices.Contains(before, pid) })
 	}
 	n.ddl("CREATE TABLE first (k int)")
-	before, after := backendAfter("ALTER TABLE t ADD COLUMN note text")
-	require.Equal(t, before, after, "and it has forgotten the statement's old columns")
+	require.NotEmpty(t, outliving("ALTER TABLE t ADD COLUMN note text"), "and it has forgotten the statement's old columns")
 
 	for _, ddl := range []string{
 		"CREATE ROLE other LOGIN",
 		"CREATE FUNCTION typed() RETURNS text LANGUAGE plpgsql AS 'DECLARE v t.note%TYPE; BEGIN RETURN v; END'",
 		"ALTER TABLE t ALTER note TYPE varchar(3)",
 	} {
-		before, after = backendAfter(ddl)
-		require.NotEqual(t, before, after, ddl)
+		require.Empty(t, outliving(ddl), ddl)
 	}
 }
 
