@@ -14,7 +14,6 @@ import (
 	"zoneproof/internal/router/txn"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/rewrite"
-	"zoneproof/internal/terse"
 	"zoneproof/internal/wire"
 )
 
@@ -41,9 +40,8 @@ type Spread struct {
 	// shard is the one whose output is at hand, and first says that it is the first.
 	shard int
 	first bool
-	// turns, if set, has the shard of each request. Turn counts those that have had theirs.
-	turns []int
-	turn  int
+	// ran says that some shard has had its turn.
+	ran bool
 	// tag and count are that shard's, and total is the count of those before.
 	tag          string
 	count, total uint64
@@ -60,12 +58,6 @@ func (sp *Spread) Divert(to pgmsg.Sink) { sp.sink = to }
 
 // StepsOn gives each shard steps of its own.
 func (sp *Spread) StepsOn(steps func(shard int) []wire.Step) { sp.stepsOn = steps }
-
-// InTurns has some shards each run their steps to the end before the next begins. One may have several turns.
-func (sp *Spread) InTurns(shards []int) { sp.turns = shards }
-
-// Turn counts those that are over.
-func (sp *Spread) Turn() int { return sp.turn }
 
 // Shard is the one whose output is at hand.
 func (sp *Spread) Shard() int { return sp.shard }
@@ -146,7 +138,7 @@ func (sp *Spread) Run() error {
 // traceless reports whether the statement has changed nothing, given that a shard has just refused it. A write takes
 // its shards in turn, or pauses on all before it changes any row.
 func (sp *Spread) traceless() bool {
-	return sp.plan.Kind == plan.Query && !sp.place.Opaque && (sp.place.Reads || sp.width() == 1 && sp.turn == 0)
+	return sp.plan.Kind == plan.Query && !sp.place.Opaque && (sp.place.Reads || sp.width() == 1 && !sp.ran)
 }
 
 // closePortal frees the name of the statement's portal, which some shards may have bound.
@@ -158,9 +150,7 @@ func (sp *Spread) closePortal() error {
 }
 
 // addUp follows the output of each shard.
-func (sp *Spread) addUp() {
-	sp.total, sp.count, sp.first, sp.turn = sp.total+sp.count, 0, false, sp.turn+1
-}
+func (sp *Spread) addUp() { sp.total, sp.count, sp.first, sp.ran = sp.total+sp.count, 0, false, true }
 
 // width is how many shards may work at once now. Statements that lock take the
 // shards in order, so that they can't deadlock with each other. DDL needs that
@@ -178,7 +168,7 @@ func (sp *Spread) width() int {
 
 func (sp *Spread) fan() txn.Fan {
 	return txn.Fan{
-		Shards: terse.Choose(sp.turns == nil, sp.place.Shards, sp.turns), Width: sp.width, Request: sp.request,
+		Shards: sp.place.Shards, Width: sp.width, Request: sp.request,
 		Before: func(shard int) {
 			if sp.shard = shard; sp.pausesTriggers { // each shard has several turns
 				sp.first = shard == sp.place.Shards[0]
@@ -194,14 +184,11 @@ func (sp *Spread) whole() bool { return sp.place.Reads && sp.alone }
 func (sp *Spread) request(shard int) txn.Request {
 	at := sp.place
 	r := txn.Request{
-		Steps: sp.steps, Last: sp.alone && sp.turns == nil, Sink: cmp.Or[pgmsg.Sink](sp.sink, sp), Embedding: at.Embedding, Catalog: at.Catalog, Basis: &sp.basis,
+		Steps: sp.steps, Last: sp.alone, Sink: cmp.Or[pgmsg.Sink](sp.sink, sp), Embedding: at.Embedding, Catalog: at.Catalog, Basis: &sp.basis,
 		Scope: wire.ManyShards, Whole: sp.whole(), NeverIdle: sp.alone && !at.Reads,
 	}
 	if sp.stepsOn != nil {
 		r.Steps = sp.stepsOn(shard)
-	}
-	if sp.turns != nil && r.Steps[0].Op == wire.Bind { // a later turn needs the name
-		r.Steps = append(slices.Clip(r.Steps), executor.CloseStep(r.Steps[0].Portal))
 	}
 	if sp.pausesTriggers {
 		r.Steps = sp.withTriggerPause(r.Steps)
