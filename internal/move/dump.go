@@ -51,8 +51,9 @@ type dumper struct {
 	end               string
 	// defined has the text of all that pg_dump gave.
 	defined strings.Builder
-	// path is that of OperatorsPathSQL.
-	path string
+	// path is that of OperatorsPathSQL, and bodies has the rows of bodiesSQL.
+	path   string
+	bodies [][]string
 	// values sets the sequences.
 	values bytes.Buffer
 	// facts are those of factsSQL when the dump began.
@@ -123,7 +124,7 @@ func (w *dumper) begin(ctx context.Context) error {
 	w.tail.Reset()
 	w.start.Reset()
 	w.defined.Reset()
-	err = w.writeTo(ctx, &w.head, w.listTables, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.keepDealt, w.makeIndexes)
+	err = w.writeTo(ctx, &w.head, w.listTables, w.listBodies, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
 		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.handOver)
 	}

@@ -109,8 +109,10 @@ func TestDefinitionsKeepTheirMeaning(t *testing.T) {
 		CREATE FUNCTION bills(k int) RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM bills WHERE bills.k = $1; END`)
 	const read = "TABLE paid; UPDATE bills SET payer = 'aDa' RETURNING k"
 	f := newFollow(t, source, url, "bills=k", "payers")
-	require.ErrorContains(t, f.Run(t.Context()), "public.bills(integer) reads its parameters")
-	psql(t, source, "DROP FUNCTION bills")
+	require.ErrorContains(t, f.Run(t.Context()), "public.bills(integer) reads")
+	psql(t, source, "DROP FUNCTION bills; CREATE FUNCTION second(OUT r int, a int, b int) BEGIN ATOMIC SELECT $2; END")
+	require.ErrorContains(t, f.Run(t.Context()), "public.second(integer,integer) reads $2")
+	psql(t, source, "DROP FUNCTION second")
 	psql(t, url, "CREATE DOMAIN unrelated AS int")
 	stock := run(t, "", "pg_dump", "--no-owner", source)
 	require.NoError(t, f.CutOver(t.Context()))
@@ -266,6 +268,15 @@ func TestARefusedInsertStopsNoLoad(t *testing.T) {
 		})
 	}
 	require.NoError(t, newFollow(t, source, url, keys...).stopAt(t, tableRead, Follow.Run))
+}
+
+func TestADumpKeepsWhatParametersMean(t *testing.T) {
+	target, url := bothSides(t, "")
+	psql(t, url, `CREATE TABLE fees (k int); INSERT INTO fees VALUES (1), (2);
+		CREATE FUNCTION fees(k int) RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM fees WHERE fees.k = $1; END;
+		CREATE FUNCTION second(OUT r int, a int, b int DEFAULT 2) BEGIN ATOMIC SELECT $2; END`)
+	psql(t, target, dumpOf(t, move.Dump{URL: url}))
+	require.Equal(t, "1|2\n", psql(t, target, "SELECT fees(1), second(1)"))
 }
 
 func TestADumpThatNamesOurObjectsLoadsAnywhere(t *testing.T) {

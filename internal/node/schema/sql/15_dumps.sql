@@ -19,3 +19,8 @@ BEGIN
     PERFORM zoneproof.refuse('a transaction cannot commit after zoneproof.begin_dump() has lifted row security', 'Roll it back.');
     RETURN NULL;
 END $$;
+
+-- A SQL-standard body as routers read it: with numbers for its parameters, if their names could read back as something else.
+CREATE OR REPLACE FUNCTION zoneproof.dumped_body(routine oid) RETURNS text
+STABLE STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN (SELECT sql FROM zoneproof.deparsed WHERE function = routine);
