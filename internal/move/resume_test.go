@@ -1,6 +1,15 @@
 package move_test
 
-import "github.com/stretchr/testify/require"
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/terse"
+)
 
 func (s site) emptiedMeanwhile() {
 	const (
@@ -30,6 +39,14 @@ func (s site) emptiedMeanwhile() {
 		require.Equal(s, "1 2 3", s.value(loaded))
 		s.do("TRUNCATE orders")
 	}
+	s.Run("refilled after rows in CSV", func(t *testing.T) {
+		s := site{t, s.url, open(t, s.url)}
+		rows := strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1)
+		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
+		s.do("TRUNCATE orders; INSERT INTO orders VALUES (8)")
+		err := terse.Choose(s.load(rows+mended+endOfDump) == nil, errors.New("the load went on"), nil)
+		knownbug.Expect(t, "resumed-load-skips-truncated-rows", err, "went on")
+	})
 }
 
 // A dump can't be changed before the line at which it stopped, so only a DELETE gets it past a constraint.

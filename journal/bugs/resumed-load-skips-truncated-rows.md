@@ -1,4 +1,4 @@
-# A resumed load skips rows that have since been truncated
+# A resumed load skips rows that have since been truncated (partly open)
 
 **How it showed.** A tester of the operator's tools suspected it. A load stopped, the operator truncated the table to start afresh, and ran the load again. It skipped the batches that its ledger listed, and reported success without their rows.
 
@@ -16,4 +16,4 @@ The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALT
 **Why it doesn't count rows.** Rows that were deleted from a table that still has some stay deleted, as they would after the load. An operator needs that: if a constraint fails on loaded rows,
 the dump can't be changed before that line, so `DELETE` is the only way on. A count would make that a load from the start. `TestScriptsKeepTheData/a_row_that_is_deleted_between_two_runs` takes that way.
 
-**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`.
+**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`, whose subtest with CSV is expected to fail.
