@@ -110,10 +110,10 @@ func (c *checker) judge(ctx context.Context, st *statement) (refusal, err error)
 		return errPassingSetting, nil
 	}
 	if st.hidesOperator() {
-		if path, err := c.operatorsPath(ctx); err != nil {
+		if path, err := ReadPath(ctx, c.conn); err != nil {
 			return nil, err
-		} else if path != "" {
-			return c.try(ctx, LocalPath(path), st.sql, LocalPath(emptyPath))
+		} else if path.schemas != "" {
+			return c.try(ctx, path.Local(), path.Pin(st.sql), emptyPath.Local())
 		}
 	}
 	return c.try(ctx, st.sql)

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/terse"
 )
@@ -37,8 +39,19 @@ const ownDefaultSQL = `
 	FROM (SELECT) AS one LEFT JOIN pg_catalog.pg_settings ON pg_catalog.lower(name) = pg_catalog.lower(%[1]s)
 	WHERE coalesce(category, '') !~ '^(Query Tuning|Resource Usage|Reporting and Logging|Statistics|Write-Ahead Log|Vacuuming)'`
 
+// connectPlainly leaves out PGTZ, which would hide a server's own time zone.
+func connectPlainly(ctx context.Context, url string, settings ...string) (*client, error) {
+	config, err := pgconn.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	delete(config.RuntimeParams, "timezone")
+	c := &client{config: config, settings: settings}
+	return c, c.reconnect(ctx)
+}
+
 func readDefaults(ctx context.Context, url string) (defaults []Default, _ error) {
-	c, err := connect(ctx, url, "SET search_path = ''; SET client_encoding = 'UTF8';")
+	c, err := connectPlainly(ctx, url, "SET search_path = ''; SET client_encoding = 'UTF8';")
 	if err != nil {
 		return nil, err
 	}
@@ -65,26 +78,29 @@ func (l Load) compareDefaults(ctx context.Context, defaults []Default) error {
 	if l.AcceptSettings || len(defaults) == 0 {
 		return nil
 	}
-	return l.connected(ctx, func(w *loader) error {
-		var lines strings.Builder
-		for _, d := range defaults {
-			var own [][]string
-			err := w.insist(ctx, func() (err error) {
-				own, err = w.rows(ctx, fmt.Sprintf(ownDefaultSQL, pgsql.Literal(d.Name)))
-				return err
-			})
-			if err != nil {
-				return fmt.Errorf("read the cluster's %s: %w", d.Name, err)
-			}
-			if len(own) > 0 && plainValue(own[0][0]) != plainValue(d.Value) {
-				fmt.Fprintf(&lines, "\n  %s, where the cluster has %q", d, own[0][0])
-			}
+	w, err := connectPlainly(ctx, l.URL)
+	if err != nil {
+		return err
+	}
+	defer w.close()
+	var lines strings.Builder
+	for _, d := range defaults {
+		var own [][]string
+		err := w.insist(ctx, func() (err error) {
+			own, err = w.rows(ctx, fmt.Sprintf(ownDefaultSQL, pgsql.Literal(d.Name)))
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("read the cluster's %s: %w", d.Name, err)
 		}
-		if lines.Len() == 0 {
-			return nil
+		if len(own) > 0 && plainValue(own[0][0]) != plainValue(d.Value) {
+			fmt.Fprintf(&lines, "\n  %s, where the cluster has %q", d, own[0][0])
 		}
-		return fmt.Errorf("%w:%s\nGive them in the application's URL, as in ?options=-c%%20TimeZone%%3DAsia/Tokyo, and go on with --accept-settings", errOtherDefaults, &lines)
-	})
+	}
+	if lines.Len() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w:%s\nGive them in the application's URL, as in ?options=-c%%20TimeZone%%3DAsia/Tokyo, and go on with --accept-settings", errOtherDefaults, &lines)
 }
 
 // String leaves out the value of a custom setting, which may be a secret.

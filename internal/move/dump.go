@@ -51,8 +51,8 @@ type dumper struct {
 	end               string
 	// defined has the text of all that pg_dump gave.
 	defined strings.Builder
-	// path is that of OperatorsPathSQL, and bodies has the rows of bodiesSQL.
-	path   string
+	path    Path
+	// bodies has the rows of bodiesSQL.
 	bodies [][]string
 	// values sets the sequences.
 	values bytes.Buffer
@@ -116,7 +116,7 @@ func (w *dumper) begin(ctx context.Context) error {
 		return err
 	}
 	w.facts, w.handover = facts[0], handover{owner: facts[0][0], others: map[string]bool{}}
-	if w.path, err = w.operatorsPath(ctx); err != nil {
+	if w.path, err = ReadPath(ctx, w.conn); err != nil {
 		return err
 	}
 	w.head.Reset()

@@ -91,6 +91,8 @@ func (types InexactTypes) Altered(value string, id uint32) string {
 		return "false"
 	case t.Element != 0:
 		return fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s)", elementsOf(value), types.Altered("element", t.Element))
+	case t.Name == "tsquery": // equal ones may differ in bytes that nothing reads
+		return fmt.Sprintf("%[1]s <> concat(%[1]s)::tsquery", value)
 	case len(t.Fields) == 0:
 		return fmt.Sprintf("CASE WHEN %[1]s IS NOT NULL THEN record_image_ne(ROW(%[1]s::%[2]s), ROW(concat(%[1]s)::%[2]s)) END", value, t.Name)
 	}

@@ -111,7 +111,7 @@ func (w *dumper) copyRows(ctx context.Context) error {
 		}
 		fmt.Fprintf(w.out, "COPY %s FROM stdin;\n", cmp.Or(t.entrance, t.name)+t.columnList())
 		rows := t.name + t.columnList()
-		if t.queried {
+		if t.queried && (w.end == endLocks || t.key != "") { // from a snapshot, a router gives only those queries that go to every shard
 			rows = "(SELECT " + t.whole + " FROM ONLY " + t.name + ")"
 		} else if t.whole != t.columns {
 			fmt.Fprintf(w.Progress, "%s: its XML documents lose their declarations, as with pg_dump\n", t.name)

@@ -49,8 +49,8 @@ func (w *dumper) define(st *statement) error {
 	w.defined.WriteString(st.sql)
 	sql, err := w.handover.take(st)
 	sql = w.withRightBody(sql)
-	if w.path != "" && sql != "" && st.hidesOperator() {
-		sql = fmt.Sprintf("SET search_path = %s;\n%s\nSET search_path = %s;", w.path, sql, emptyPath)
+	if w.path.schemas != "" && sql != "" && st.hidesOperator() {
+		sql = fmt.Sprintf("SET search_path = %s;\n%s\nSET search_path = %s;", w.path.schemas, w.path.Pin(sql), emptyPath.schemas)
 	}
 	if w.namesIndexes && st.makesIndex() {
 		fmt.Fprintf(&w.head, "%s\n\n", sql)

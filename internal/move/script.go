@@ -64,8 +64,9 @@ type statement struct {
 	rows []byte
 	// prelude is a query that must come before the rows, in their transaction.
 	prelude string
-	// first is SQL that must come just before it, unless its step is done.
+	// first is SQL that must come just before it, unless its step is done. That may set a path.
 	first string
+	path  Path
 	// heading is the last comment in which pg_dump named an object and its owner.
 	heading string
 }

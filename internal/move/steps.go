@@ -100,8 +100,8 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 	}
 	if st.hidesOperator() {
 		err := s.insist(ctx, func() error {
-			path, err := s.operatorsPath(ctx)
-			st.first = LocalPath(path)
+			path, err := ReadPath(ctx, s.conn)
+			st.first, st.path = path.Local(), path
 			return err
 		})
 		if err != nil {
@@ -233,9 +233,9 @@ func (c *client) define(ctx context.Context, st *statement) error {
 		}
 	}
 	if st.buildsIndex() {
-		return c.exec(ctx, FirstDDL+"; "+st.sql)
+		return c.exec(ctx, FirstDDL+"; "+st.path.Pin(st.sql))
 	}
-	return c.exec(ctx, st.sql)
+	return c.exec(ctx, st.path.Pin(st.sql))
 }
 
 // copyRows gives each COPY at most so many bytes, or one row.

@@ -8,7 +8,7 @@
 
 **Cost.** Such a table is read once more, before the dump takes its locks, to see that a query can give its rows.
 
-**Still open.** Three kinds of table are still copied plainly, and the dump names each. A router gives an `oid` column or a row of over 31 MiB to no query, or may not. And planning a query of another role's table
-that has an index or statistics on an expression would run that role's code as the owner. A cure would have the node cast the values.
+**Still open.** Four kinds of table are still copied plainly, and the dump names each. A router gives an `oid` column or a row of over 31 MiB to no query, or may not. And planning a query of another role's table
+that has an index or statistics on an expression would run that role's code as the owner. From a snapshot, as with `--live`, a router runs no query of a table that is not sharded: the first fix failed there, as an independent tester showed. A cure would have the node cast the values.
 
 **Test.** `TestXMLMovesWhole`, whose subtest with an OID is expected to fail.

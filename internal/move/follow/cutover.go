@@ -72,8 +72,9 @@ type cutOver struct {
 	// readSequences gives statements, and set has the last ones that it gave.
 	readSequences string
 	set           []string
-	// path is that of move.OperatorsPathSQL.
-	path string
+	// withheld are the statements that open the cluster, under path.
+	withheld []string
+	path     move.Path
 	// opening is how long the rehearsal took.
 	opening time.Duration
 }
@@ -84,8 +85,11 @@ func (c *cutOver) rehearse(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.path, err = c.cluster.text(ctx, move.OperatorsPathSQL); err != nil {
+	if c.path, err = move.ReadPath(ctx, c.cluster.PgConn()); err != nil {
 		return err
+	}
+	for _, sql := range slices.Concat(c.cluster.plan.Opening, c.cluster.plan.Forcing) {
+		c.withheld = append(c.withheld, c.path.Pin(sql))
 	}
 	c.readSequences, c.set = strings.Join(queries, "\n"), make([]string, len(queries))
 	if err := c.setSequences(ctx); err != nil {
@@ -138,10 +142,10 @@ func (c *cutOver) setSequences(ctx context.Context) error {
 }
 
 func (c *cutOver) beginOpening(ctx context.Context) error {
-	if err := c.cluster.exec(ctx, "BEGIN; "+openClusterSQL+move.LocalPath(c.path)); err != nil {
+	if err := c.cluster.exec(ctx, "BEGIN; "+openClusterSQL+c.path.Local()); err != nil {
 		return err
 	}
-	for _, block := range inBlocks(slices.Concat(c.cluster.plan.Opening, c.cluster.plan.Forcing)) {
+	for _, block := range inBlocks(c.withheld) {
 		if err := c.cluster.exec(ctx, block); err != nil {
 			return fmt.Errorf("add the triggers and foreign keys: %w", err)
 		}

@@ -57,11 +57,13 @@ func TestXMLMovesWhole(t *testing.T) {
 		SELECT k, form::text FROM loose ORDER BY k, form::text COLLATE "C"`
 	source, url := bothSides(t, `CREATE DOMAIN form AS xml; CREATE TYPE page AS (n int, body form);
 		CREATE TABLE forms (k int PRIMARY KEY, form form, copies xml[], cover page, pages page[]); ALTER TABLE forms ALTER form SET STORAGE EXTERNAL;
-		CREATE TABLE loose (k int, form xml); ALTER TABLE loose REPLICA IDENTITY FULL;`+fmt.Sprintf(rows, 0))
+		CREATE TABLE unsharded (k int PRIMARY KEY, form xml); CREATE TABLE loose (k int, form xml); ALTER TABLE loose REPLICA IDENTITY FULL;
+		INSERT INTO loose VALUES (3, '<e/>');`+fmt.Sprintf(rows, 0))
 	change := func(first int) func() {
 		return func() {
 			assert.NoError(t, execute(t.Context(), source, "DELETE FROM loose WHERE form::text = '<a/>';"+fmt.Sprintf(rows, first)+
-				"UPDATE forms SET k = k + 100 WHERE k % 5 = 0"))
+				`UPDATE forms SET k = k + 100 WHERE k % 5 = 0;
+				INSERT INTO loose SELECT k, '<?xml version="1.0"?><e/>' FROM loose WHERE form::text = '<e/>'; DELETE FROM loose WHERE form::text = '<e/>'`))
 		}
 	}
 	require.NoError(t, newFollow(t, source, url, "forms=k", "loose=k").at(tableRead, change(10)).at(compared, change(20)).CutOver(t.Context()))
@@ -84,7 +86,8 @@ func TestXMLMovesWhole(t *testing.T) {
 func TestValuesThatNoClientCanCarryStopACutOver(t *testing.T) {
 	source, url := bothSides(t, `CREATE EXTENSION seg; CREATE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 1;
 		CREATE TABLE bills (k int PRIMARY KEY, fee int GENERATED ALWAYS AS (fee(k)) STORED); INSERT INTO bills VALUES (1);
-		CREATE TABLE sizes (k int PRIMARY KEY, rough seg, fine seg[]); INSERT INTO sizes VALUES (1, '1.5', '{1.234567}');
+		CREATE TABLE sizes (k int PRIMARY KEY, q tsquery, rough seg, fine seg[]);
+		INSERT INTO sizes VALUES (1, plainto_tsquery('english', 'the seats of a hall'), '1.5', '{1.234567}');
 		CREATE OR REPLACE FUNCTION fee(int) RETURNS int IMMUTABLE RETURN 2`)
 	f := newFollow(t, source, url, "bills=k")
 	err := f.CutOver(t.Context())
@@ -103,7 +106,9 @@ func TestValuesThatNoClientCanCarryStopACutOver(t *testing.T) {
 func TestDefinitionsKeepTheirMeaning(t *testing.T) {
 	source, url := bothSides(t, `CREATE EXTENSION citext; CREATE TABLE payers (payer citext PRIMARY KEY);
 		CREATE TABLE bills (k int PRIMARY KEY, payer citext CHECK (NULLIF(payer, 'ada') IS NULL));
-		CREATE VIEW paid AS SELECT k FROM bills JOIN payers USING (payer); INSERT INTO bills VALUES (1, 'ADA'); INSERT INTO payers VALUES ('Ada');
+		CREATE VIEW paid AS SELECT k FROM bills JOIN payers USING (payer) WHERE cardinality(ARRAY[k]) = 1 AND ARRAY[k::int2] @> '{1}';
+		CREATE FUNCTION cardinality(int[]) RETURNS int RETURN 0; CREATE EXTENSION intarray;
+		INSERT INTO bills VALUES (1, 'ADA'); INSERT INTO payers VALUES ('Ada');
 		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 		CREATE TRIGGER keep BEFORE UPDATE ON bills FOR EACH ROW WHEN (OLD.payer IS DISTINCT FROM NEW.payer) EXECUTE FUNCTION keep();
 		CREATE FUNCTION bills(k int) RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM bills WHERE bills.k = $1; END`)
@@ -149,7 +154,8 @@ func TestALoadNamesTheSettingsThatItLeavesBehind(t *testing.T) {
 }
 
 func TestDisabledTriggersDoNotOpenTheSource(t *testing.T) {
-	source, url := bothSides(t, `CREATE TABLE bills (k int PRIMARY KEY, n int); INSERT INTO bills VALUES (1), (2);
+	source, url := bothSides(t, `CREATE TABLE bills (k int NOT NULL, n int); CREATE UNIQUE INDEX bill ON bills (k);
+		ALTER TABLE bills REPLICA IDENTITY USING INDEX bill; CREATE TABLE reports (k int PRIMARY KEY); INSERT INTO bills VALUES (1), (2);
 		CREATE TABLE loose (k int); ALTER TABLE loose REPLICA IDENTITY FULL; INSERT INTO loose VALUES (1)`)
 	const disable = "ALTER TABLE bills DISABLE TRIGGER USER; ALTER TABLE loose DISABLE TRIGGER USER; "
 	f := newFollow(t, source, url, "bills=k")
@@ -170,7 +176,9 @@ func TestDisabledTriggersDoNotOpenTheSource(t *testing.T) {
 	ending.Wait()
 	require.ErrorIs(t, err, errLateDDL)
 
+	do("BEGIN; TABLE reports") // a reader holds nothing up
 	require.NoError(t, f.CutOver(t.Context()))
+	do("COMMIT")
 	requireAlike(t, source, url, "TABLE bills")
 	for _, sql := range []string{"INSERT INTO bills VALUES (3)", "UPDATE bills SET n = 1", "DELETE FROM bills", "TRUNCATE bills CASCADE", "INSERT INTO loose VALUES (2)"} {
 		assert.Equal(t, readOnly, refusal(t, source, disable+sql), sql)

@@ -58,13 +58,18 @@ func (e *edits) insert(r row) {
 	e.added[id] = alike{r, e.added[id].count + 1}
 }
 
+// hidesDifferences is true if rows that have one identity may differ, in what the stream doesn't show.
+func (e *edits) hidesDifferences() bool {
+	return len(e.Key) == 0 && slices.ContainsFunc(e.Columns, column.holdsXML)
+}
+
 // delete needs only the columns that identify the row.
 func (e *edits) delete(r row) {
 	id := e.identity(r)
-	switch added := e.added[id]; added.count {
-	case 0:
+	switch added := e.added[id]; {
+	case added.count == 0:
 		e.gone[id] = alike{r, e.gone[id].count + 1}
-	case 1:
+	case added.count == 1 && !e.hidesDifferences():
 		delete(e.added, id)
 	default:
 		e.added[id] = alike{added.row, added.count - 1}
@@ -119,7 +124,7 @@ func (e *edits) lacksRows() error {
 
 func (e *edits) write(ctx context.Context, b *batch) (err error) {
 	c, hasXML := b.cluster, slices.ContainsFunc(e.Columns, column.holdsXML)
-	if hasXML && len(e.Key) == 0 { // rows that the stream shows alike may differ, so all of them are written again
+	if e.hidesDifferences() { // so all such rows are written again
 		for id, added := range e.added {
 			e.gone[id] = alike{added.row, e.gone[id].count}
 		}

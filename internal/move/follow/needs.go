@@ -41,6 +41,9 @@ const needsSQL = `
 	FROM ` + relations + ` WHERE relkind = 'r' AND to_regnamespace('zoneproof_follow') IS NOT NULL AND oid NOT IN (
 		SELECT prrelid FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid
 		WHERE pubname = 'zoneproof_follow' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate AND to_jsonb(r) ->> 'prqual' IS NULL);
+	SELECT 'It has objects in the schema zoneproof, which a cluster keeps for itself. Move them to another.'
+	FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = to_regnamespace('zoneproof')
+		AND (pg_identify_object(classid, objid, 0)).identity !~ '^(zoneproof[.](timeless$|shard_of[(]|backend_pid[(])|(zoneproof[.])?pg_stat_statements)' LIMIT 1;
 	SELECT 'It has large objects, which a cluster can''t hold. Put them in bytea columns with lo_get, and remove them with lo_unlink.'
 	FROM pg_largeobject_metadata LIMIT 1`
 
@@ -73,7 +76,7 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	}
 	p.Keys = f.Keys
 	trial := move.Load{
-		URL: f.URL, Dump: move.Whole(p.tried()), Keys: p.Keys, Source: &order,
+		URL: f.URL, Dump: move.Whole(slices.Concat(p.makeRoles(), p.unforced())), Keys: p.Keys, Source: &order,
 		AcceptCollation: f.AcceptCollation, AcceptSettings: f.AcceptSettings, Progress: f.Progress,
 		Checked: func(ctx context.Context, cluster *pgconn.PgConn) error {
 			return errors.Join(s.requireKeys(ctx, p.Keys), s.requireSameMeanings(ctx, cluster, earlier), requireComparable(ctx, cluster, tables))

@@ -61,7 +61,7 @@ func (p *plan) add(d move.Definition) {
 	constraint, trigger := change.GetDef().GetConstraint(), d.Tree.GetCreateTrigStmt()
 	switch about := d.Tree.GetCommentStmt().GetObjtype(); {
 	case change.GetSubtype() == pg.AlterTableType_AT_ReplicaIdentity: // a cluster has its own
-	case trigger.GetTrigname() == ownName || change.GetName() == ownName || constraint.GetConname() == ownName:
+	case trigger.GetTrigname() == ownName || change.GetName() == ownName:
 	case d.Tree.GetVariableSetStmt() != nil || d.Tree.GetSelectStmt() != nil:
 		p.Settings = append(p.Settings, d.SQL)
 	case change.GetSubtype() == pg.AlterTableType_AT_ForceRowSecurity:
@@ -87,15 +87,15 @@ var withheldChanges = []pg.AlterTableType{
 	pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableReplicaTrig,
 }
 
-func (p *plan) statements() []string { return append(p.tried(), p.Forcing...) }
+func (p *plan) statements() []string { return append(p.unforced(), p.Forcing...) }
 
-// tried is what a check runs. It forces no row security, since it goes on to read the tables.
-func (p *plan) tried() []string {
+// unforced is for a check, which goes on to read the tables.
+func (p *plan) unforced() []string {
 	var validations []string
 	for _, k := range p.ForeignKeys {
 		validations = append(validations, k.validation())
 	}
-	return slices.Concat(p.Settings, p.makeRoles(), p.Tables, p.Indexes, p.Opening, validations, p.Afterwards)
+	return slices.Concat(p.Settings, p.Tables, p.Indexes, p.Opening, validations, p.Afterwards)
 }
 
 // makeRoles comes before the policies, which can't wait: without one that restricts it, a role that is made meanwhile would read too much.

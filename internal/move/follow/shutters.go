@@ -16,7 +16,7 @@ import (
 // snapshot finds a new relation, once its transaction has taken a new lock. Each writer holds a lock on "writers", by which
 // it can be outlasted. It looks before it takes that too, so that it doesn't queue behind whoever is outlasting the others.
 //
-// An import may disable the triggers of its tables. So each also has a check that does the same for new rows.
+// An import may disable the triggers of its tables. So after the cut-over each gets a check that does the same for new rows, and a bolt.
 const (
 	isShut    = "to_regclass('zoneproof_follow.shut') IS NOT NULL"
 	shutSQL   = "CREATE OR REPLACE VIEW zoneproof_follow.shut AS SELECT"
@@ -42,21 +42,23 @@ const (
 	missingShutters = `SELECT format(` + brieflyLocked + ` ||
 		'CREATE OR REPLACE TRIGGER zoneproof_follow BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s EXECUTE FUNCTION zoneproof_follow.shutter();
 		ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER zoneproof_follow', oid::regclass)
-		FROM ` + relations + ` WHERE relkind IN ('r', 'p') AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'zoneproof_follow' AND tgenabled = 'A');
-		SELECT format(` + brieflyLocked + ` ||
-		'ALTER TABLE ONLY %1$s ADD CONSTRAINT zoneproof_follow CHECK (zoneproof_follow.admits()) NO INHERIT NOT VALID', oid::regclass)
-		FROM ` + relations + ` WHERE relkind = 'r' AND oid NOT IN (SELECT conrelid FROM pg_constraint WHERE conname = 'zoneproof_follow')`
-	presentShutters = `SELECT format(` + brieflyLocked + ` ||
-		'DROP TRIGGER zoneproof_follow ON %1$s; ALTER TABLE ONLY %1$s DROP CONSTRAINT IF EXISTS zoneproof_follow', tgrelid::regclass)
+		FROM ` + relations + ` WHERE relkind IN ('r', 'p') AND oid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'zoneproof_follow' AND tgenabled = 'A')`
+	presentShutters = `SELECT format(` + brieflyLocked + ` || 'DROP TRIGGER zoneproof_follow ON %1$s', tgrelid::regclass)
 		FROM pg_trigger WHERE tgname = 'zoneproof_follow'`
+
+	// A check needs a lock that even readers would queue behind, so it is never waited for.
+	uncheckedSQL = `SELECT oid::regclass FROM ` + relations + ` WHERE relkind = 'r' AND oid NOT IN (SELECT conrelid FROM pg_constraint WHERE conname = 'zoneproof_follow')`
+	addCheckSQL  = "LOCK ONLY %[1]s IN SHARE UPDATE EXCLUSIVE MODE; LOCK ONLY %[1]s NOWAIT; " +
+		"ALTER TABLE ONLY %[1]s ADD CONSTRAINT zoneproof_follow CHECK (zoneproof_follow.admits()) NO INHERIT NOT VALID"
+	checkPatience = 3 * time.Second
 
 	// A bolt is an empty table with a shutter, which refers to a table's key. That table's deletes and truncations cascade to it,
 	// even under DISABLE TRIGGER USER. It would refuse a plain TRUNCATE on an open source too, so it comes after the cut-over.
 	missingBolts = `SELECT DISTINCT ON (oid) format(` + brieflyLocked + ` ||
 		'CREATE TABLE %2$s AS SELECT %3$s FROM %1$s WITH NO DATA; ALTER TABLE %2$s ADD FOREIGN KEY (%3$s) REFERENCES %1$s (%3$s) ON DELETE CASCADE NOT VALID;
 		CREATE TRIGGER bolt BEFORE DELETE OR TRUNCATE ON %2$s EXECUTE FUNCTION zoneproof_follow.shutter()', oid::regclass, bolt, (
-			SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = oid AND attnum = ANY (conkey)))
-		FROM ` + relations + ` JOIN (SELECT conrelid, conkey FROM pg_constraint WHERE contype IN ('p', 'u') AND NOT condeferrable) AS keys ON conrelid = oid,
+			SELECT string_agg(quote_ident(attname), ', ') FROM pg_attribute WHERE attrelid = oid AND attnum = ANY (indkey[0:indnkeyatts - 1])))
+		FROM ` + relations + ` JOIN pg_index ON indrelid = oid AND indisunique AND indimmediate AND indisvalid AND num_nonnulls(indexprs, indpred) = 0,
 			concat('zoneproof_follow.bolt_', oid) AS bolt
 		WHERE relkind = 'r' AND has_table_privilege(oid, 'REFERENCES') AND to_regclass(bolt) IS NULL`
 
@@ -76,6 +78,26 @@ func (a *attempt) addShutters(ctx context.Context) error {
 }
 
 func (a *attempt) addBolts(ctx context.Context) error { return a.alterEach(ctx, missingBolts) }
+
+func (a *attempt) addChecks(ctx context.Context) error {
+	for began := time.Now(); ; {
+		left, err := a.source.texts(ctx, uncheckedSQL)
+		if err != nil || len(left) == 0 {
+			return err
+		}
+		last := time.Since(began) > checkPatience
+		for _, table := range left {
+			if err := a.source.exec(ctx, fmt.Sprintf(addCheckSQL, table)); err != nil && pgsql.State(err) != lockNotAvailable {
+				return err
+			} else if err != nil && last {
+				a.say.Printf("%s is in use on the source, where it will refuse new rows only while its triggers are enabled.", table)
+			}
+		}
+		if last || !chans.Sleep(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
+}
 
 func (a *attempt) removeShutters(ctx context.Context) error {
 	if err := a.alterEach(ctx, presentShutters); err != nil {
