@@ -108,7 +108,10 @@ func (d Default) String() string {
 	return d.Name + " is " + terse.Choose(strings.Contains(d.Name, "."), "set", strconv.Quote(d.Value)) + terse.Choose(d.Role == "", "", " for the role "+d.Role)
 }
 
-var synonyms = map[string]string{"etc/utc": "utc", "gmt": "utc", "etc/gmt": "utc", "posix": "c", "c.utf-8": "c", "c.utf8": "c"}
+var synonyms = map[string]string{
+	"etc/utc": "utc", "gmt": "utc", "etc/gmt": "utc", "posix": "c", "c.utf-8": "c", "c.utf8": "c",
+	"true": "on", "yes": "on", "false": "off", "no": "off", "0ms": "0", "0s": "0", "0min": "0", "iso": "iso,mdy",
+}
 
 func plainValue(value string) string {
 	value = strings.NewReplacer(" ", "", `"`, "").Replace(strings.ToLower(value))
