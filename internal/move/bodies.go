@@ -5,7 +5,7 @@ import (
 	"strings"
 )
 
-// pg_dump prints the parameters in a SQL-standard body by names that may read back as columns, or as other parameters.
+// pg_dump prints the parameters in a SQL-standard body by names that may read back as columns.
 
 // bodiesSQL gives, for each routine that is at risk, how its statement begins, how that ends, and how it should.
 const bodiesSQL = `

@@ -10,7 +10,7 @@
 
 An independent tester of the fix showed that overloads in those schemas then took the place of built-in functions and operators. So those get their schema in such a statement.
 
-Before `--follow` changes anything, it tries the schema and compares the catalogs: which operators each object is bound to, which parameters a function's body reads, and which domains have no default. It names what differs.
+Before `--follow` changes anything, it tries the schema and compares the catalogs: which operators each object is bound to, how often a function's body means a parameter, and which domains have no default. It names what differs.
 
 **What a dump can't tell.** A view that was defined while `citext` was not on the path compares as text, and has the same text. From a dump it now compares as `citext`. `--follow` names it.
 

@@ -114,10 +114,8 @@ func TestDefinitionsKeepTheirMeaning(t *testing.T) {
 		CREATE FUNCTION bills(k int) RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM bills WHERE bills.k = $1; END`)
 	const read = "TABLE paid; UPDATE bills SET payer = 'aDa' RETURNING k"
 	f := newFollow(t, source, url, "bills=k", "payers")
-	require.ErrorContains(t, f.Run(t.Context()), "public.bills(integer) reads")
-	psql(t, source, "DROP FUNCTION bills; CREATE FUNCTION second(OUT r int, a int, b int) BEGIN ATOMIC SELECT $2; END")
-	require.ErrorContains(t, f.Run(t.Context()), "public.second(integer,integer) reads $2")
-	psql(t, source, "DROP FUNCTION second")
+	require.ErrorContains(t, f.Check(t.Context()), "public.bills(integer) reads its parameters")
+	psql(t, source, "DROP FUNCTION bills")
 	psql(t, url, "CREATE DOMAIN unrelated AS int")
 	stock := run(t, "", "pg_dump", "--no-owner", source)
 	require.NoError(t, f.CutOver(t.Context()))

@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// meaningsSQL gives what a definition's text may not carry: which operators of users and extensions it is bound to, which parameters a function reads,
-// how often one that is named like one of its tables means a parameter rather than a column, and whether a domain has dropped its base's default.
+// meaningsSQL gives what a definition's text may not carry: which operators of users and extensions it is bound to, how often a function
+// that is named like one of its tables means a parameter rather than a column, and whether a domain has dropped its base's default.
 // Stored trees can't be compared, since they differ between PostgreSQL's releases.
 const meaningsSQL = `
 	WITH foreign_objects AS (SELECT classid, objid FROM pg_catalog.pg_depend WHERE deptype = 'e')
@@ -23,9 +23,6 @@ const meaningsSQL = `
 	UNION ALL SELECT format('%s reads its parameters %s times', oid::regprocedure, (SELECT count(*) FROM regexp_matches(prosqlbody::text, '[{]PARAM :paramkind 0 ', 'g')))
 	FROM pg_catalog.pg_proc WHERE strpos(replace(prosqlbody::text, '\', ''), format(':aliasname %s ', proname)) > 0
 		AND pronamespace IN ` + schemas + ` AND (tableoid, oid) NOT IN (TABLE foreign_objects)
-	UNION SELECT format('%s reads $%s', oid::regprocedure, number[1])
-	FROM pg_catalog.pg_proc, regexp_matches(prosqlbody::text, '[{]PARAM :paramkind 0 :paramid ([0-9]+)', 'g') AS number
-	WHERE pronamespace IN ` + schemas + ` AND (tableoid, oid) NOT IN (TABLE foreign_objects)
 	UNION ALL SELECT format('the domain %s has no default', oid::regtype)
 	FROM pg_catalog.pg_type WHERE typtype = 'd' AND typdefaultbin IS NULL AND typnamespace IN ` + schemas + ` AND (tableoid, oid) NOT IN (TABLE foreign_objects)`
 
