@@ -106,28 +106,29 @@ func TestValuesThatNoClientCanCarryStopACutOver(t *testing.T) {
 func TestDefinitionsKeepTheirMeaning(t *testing.T) {
 	source, url := bothSides(t, `CREATE EXTENSION citext; CREATE TABLE payers (payer citext PRIMARY KEY);
 		CREATE TABLE bills (k int PRIMARY KEY, payer citext CHECK (NULLIF(payer, 'ada') IS NULL));
-		CREATE VIEW paid AS SELECT k FROM bills JOIN payers USING (payer) WHERE cardinality(ARRAY[k]) = 1 AND ARRAY[k::int2] @> '{1}';
+		CREATE VIEW paid AS SELECT k FROM bills JOIN payers USING (payer);
+		CREATE VIEW built_in AS SELECT NULLIF(cardinality(ARRAY[7]), 0) WHERE ARRAY[1::int2] @> '{1}';
 		CREATE FUNCTION cardinality(int[]) RETURNS int RETURN 0; CREATE EXTENSION intarray;
 		INSERT INTO bills VALUES (1, 'ADA'); INSERT INTO payers VALUES ('Ada');
 		CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
 		CREATE TRIGGER keep BEFORE UPDATE ON bills FOR EACH ROW WHEN (OLD.payer IS DISTINCT FROM NEW.payer) EXECUTE FUNCTION keep();
 		CREATE FUNCTION bills(k int) RETURNS bigint BEGIN ATOMIC SELECT count(*) FROM bills WHERE bills.k = $1; END`)
-	const read = "TABLE paid; UPDATE bills SET payer = 'aDa' RETURNING k"
+	const read = "TABLE paid; TABLE built_in; UPDATE bills SET payer = 'aDa' RETURNING k"
 	f := newFollow(t, source, url, "bills=k", "payers")
 	require.ErrorContains(t, f.Check(t.Context()), "public.bills(integer) reads its parameters")
 	psql(t, source, "DROP FUNCTION bills")
 	psql(t, url, "CREATE DOMAIN unrelated AS int")
 	stock := run(t, "", "pg_dump", "--no-owner", source)
 	require.NoError(t, f.CutOver(t.Context()))
-	require.Equal(t, "1\n1\n", psql(t, url, read), "after a cut-over")
+	require.Equal(t, "1\n1\n1\n", psql(t, url, read), "after a cut-over")
 
 	back := newDatabase(t, source, "back")
 	psql(t, back, dumpOf(t, move.Dump{URL: url, NoRoles: true}))
-	require.Equal(t, "1\n1\n", psql(t, back, read), "after a dump")
+	require.Equal(t, "1\n1\n1\n", psql(t, back, read), "after a dump")
 
-	psql(t, url, "DROP TABLE bills, payers CASCADE; DROP FUNCTION keep")
+	psql(t, url, "DROP TABLE bills, payers CASCADE; DROP VIEW built_in; DROP FUNCTION keep, public.cardinality")
 	require.NoError(t, move.Load{URL: url, Dump: strings.NewReader(stock), Progress: io.Discard}.Run(t.Context()))
-	require.Equal(t, "1\n1\n", psql(t, url, read), "after a load")
+	require.Equal(t, "1\n1\n1\n", psql(t, url, read), "after a load")
 }
 
 func TestALoadNamesTheSettingsThatItLeavesBehind(t *testing.T) {
