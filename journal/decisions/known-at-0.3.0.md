@@ -1,0 +1,42 @@
+# What became of the losses and wrong answers that 0.3.0 was known to have
+
+A review of that release numbered 37 of them. "Partly" means that a narrower form stays open. Each link has the cause, and what was tried.
+
+| | Bug | Verdict |
+|---|---|---|
+| 1 | A vouch or a shard's restore lost moved rows | [Fixed](consignments.md) |
+| 2 | A shard's restore tears a transaction | [No fix is possible](../bugs/shards-restore-tears-a-transaction.md) for the lost half |
+| 3, 4 | Two or three old disks were believed | [Fixed](../bugs/old-disks-were-believed.md), if some router knows |
+| 5 | A machine that is restored with its memory passes for current | [No fix is possible](../bugs/losses-that-no-process-can-see.md) |
+| 6 | A lost write of a page with no pin is never found | [No fix is possible](../bugs/query-reads-a-stale-page.md) |
+| 7 | A write spreads a page that differs | [Open, with no attempt](../bugs/write-spreads-a-page-that-differs.md) |
+| 8 | Faults in turn stopped the stream | [Fixed](../bugs/faults-in-turn-stop-the-stream.md), but for some seconds |
+| 9 | The stream drops old changes, and has no lines for a rewrite | [No fix is possible](stream-limits.md) |
+| 10 | A wrong `trust_map()`, or a seat of 0.2.0 after a vouch | [No fix is possible](../bugs/losses-that-no-process-can-see.md) |
+| 11 | A slow clock misordered two vouches | [Fixed](sightings.md#vouches-and-clocks), if some router knows |
+| 12 | A resumed load skipped a refilled table | [Partly](../bugs/resumed-load-skips-truncated-rows.md) |
+| 13 | Another shard's position can pass | [No fix is possible](../bugs/another-shards-position.md) |
+| 14 | No snapshot at `set_config` | [Open](../bugs/snapshot-after-set-config.md); the entry argues that no fix is possible |
+| 15 | `'today'` in a made-up zone | [Refused on a second shard](../bugs/odd-spellings-of-now.md) |
+| 16 | Replicas showed half of a transaction | [Fixed](../bugs/replicas-show-half-a-transfer.md) |
+| 17 | Two commits show in two orders | [Open, with no attempt](../bugs/concurrent-commits-in-two-orders.md) |
+| 18 | A replica's block grows stale | [No fix is possible](../bugs/replicas-block-grows-stale.md) |
+| 19 | A writer reads stale rows on a fenced primary | [Open, with no attempt](../bugs/fenced-writer-reads-stale-rows.md) |
+| 20 | Serials fall between routers | [Open, with no attempt](../bugs/serials-fall-between-routers.md) |
+| 21 | Serials fell in dynamic SQL | [Fixed](../bugs/serial-falls-in-dynamic-sql.md) |
+| 22 | `AFTER` triggers draw out of order | [An attempt failed](../bugs/after-triggers-draw-out-of-order.md) |
+| 23 | A subquery gave each shard another value | [Partly](../bugs/order-of-copies-splits-subquery.md) |
+| 24 | A write that reads from other shards fires and draws otherwise | [An attempt failed](../bugs/skipped-row-misses-its-partners.md) for triggers. [Draws](../bugs/write-draws-before-its-defaults.md) are open |
+| 25 | A door ran a statement against its own locks | [Fixed](door.md) |
+| 26 | A session's `now()` fell | [Fixed](../bugs/time-went-back-after-a-recovered-commit.md), but after 40001 |
+| 27 | Queries read a page whose write was lost | [No fix is possible](../bugs/query-reads-a-stale-page.md) |
+| 28 | A vouch or a restore breaks a constraint across shards | [Open](../bugs/shards-restore-tears-a-transaction.md). Refusing such tables until a check is untried |
+| 29 | Sequences repeated values after a vouch | [Partly](../bugs/repeated-ddl-restarts-a-sequence.md) |
+| 30 | A restore depends on clocks | [Partly](../bugs/restore-depends-on-clocks.md) |
+| 31 | A restore named no missing file | [Fixed](../bugs/restore-misses-deleted-head.md), for this release's backups |
+| 32 | Dumps and the stream carry a shard's OIDs | [No fix is possible](../bugs/unseen-oids-and-binary-cursors.md) |
+| 33 | `SET CONSTRAINTS` reached one shard | [Fixed](../bugs/set-constraints-in-code.md) |
+| 34 | A refresh of collations missed rows | [Partly](../bugs/refresh-leaves-orphans.md) |
+| 35 | Statistics leave out a silent router's clients | [Open, with no attempt](../bugs/replaced-routers-sessions.md) |
+| 36 | A lookup saw a commit without its cause | [Fixed](../bugs/lookup-overtaken-by-a-commit.md) |
+| 37 | `load --check` moved a sequence | [Fixed](../bugs/check-of-a-load-commits.md) |
