@@ -16,8 +16,7 @@ The plan also passed over chunks with no commit, although they may be from after
 **A failed attempt** told draws from `setval` by their short strides, and took only those. An independent tester then got keys twice: rows on another shard can rest on a block that a `setval` past the cut has reserved,
 if its transaction was open or its clock ahead. Its record has no date, so that history and one with a later `setval` leave the same WAL. To skip values is the lesser harm.
 
-**A wrong count.** The exception for one shard first counted only founders. Another independent tester found that a cluster which had grown from one shard lost those 20 s. No Go test shows that.
-That tester also judged the second test's staging after the failed attempt as less strict than before it, which is why this entry is open.
+Another independent tester judged the second test's staging after the failed attempt as less strict than before it, which is why this entry is open.
 
 **Cost.** A plan reads one more chunk, or all the WAL of a long transaction that ran alone.
 
