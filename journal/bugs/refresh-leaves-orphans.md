@@ -1,16 +1,18 @@
-# `refresh-collations` passed rows that no longer fit (partly open)
+# `refresh-collations` passed rows that no longer fit
 
 **Found by** the developers, who had listed it as a limit.
 
-**How it showed.** After a library changed a collation's order, a stored range of text could have its bounds reversed, and a domain inside an array or a row could fail its check. The refresh reported neither.
+**How it showed.** After a library changed a collation, a stored range of text could have its bounds reversed, and a domain inside an array or a row could fail its check. Under a nondeterministic collation, a child could cease to match its parent. The refresh reported none of these.
 
-**Cause.** It tested only columns whose own type is a domain.
+**Cause.** It tested only columns whose own type is a domain, and no foreign key.
 
 **Fix.** It writes each such value as text and reads it back, which has PostgreSQL check every range and domain inside.
 
-**Still open.** Under a nondeterministic collation, a child may match its parent only in the old library. The refresh doesn't look for such orphans.
-It runs on each shard alone, while none serves, so it can't see a parent on another shard. And one query of two owners' tables would run the code of one as the other. No check of the remaining keys was built.
+It also tests each foreign key whose equality a library may decide. Such a key has both ends on one shard, since keys that span shards must be deterministic. One query of both tables would run one owner's code as the other,
+which rules out `VALIDATE CONSTRAINT`. So the child's owner lists the keys of 256 pages at a time, and the parent's owner looks them up in the rebuilt index.
 
-**What to do.** After a refresh, drop and add each foreign key that has such a collation.
+**A wrong guess.** The first fix left foreign keys out, in the belief that a parent could be on another shard.
 
-**Tests.** `TestAShardWhoseVersionsHaveDrifted`. `TestARefreshFindsAKeyThatNoLongerMatches` is expected to fail.
+**Cost.** While the cluster is stopped, a refresh reads each such child once more. That includes keys of an extension's or a user's type, such as `citext`.
+
+**Tests.** `TestAShardWhoseVersionsHaveDrifted` and `TestARefreshFindsAKeyThatNoLongerMatches`.

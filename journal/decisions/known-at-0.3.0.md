@@ -36,7 +36,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 31 | A restore named no missing file | [Fixed](../bugs/restore-misses-deleted-head.md), for this release's backups |
 | 32 | Dumps and the stream carry a shard's OIDs | [No fix is possible](../bugs/unseen-oids-and-binary-cursors.md) |
 | 33 | `SET CONSTRAINTS` reached one shard | [Fixed](../bugs/set-constraints-in-code.md) |
-| 34 | A refresh of collations missed rows | [Partly](../bugs/refresh-leaves-orphans.md) |
+| 34 | A refresh of collations missed rows | [Fixed](../bugs/refresh-leaves-orphans.md) |
 | 35 | Statistics leave out a silent router's clients | [Open, with no attempt](../bugs/replaced-routers-sessions.md) |
 | 36 | A lookup saw a commit without its cause | [Fixed](../bugs/lookup-overtaken-by-a-commit.md) |
 | 37 | `load --check` moved a sequence | [Fixed](../bugs/check-of-a-load-commits.md) |

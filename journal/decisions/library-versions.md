@@ -41,7 +41,7 @@ Timed with `psql` on an empty shard and a busy machine, the winner's query took 
 ## Limits
 
 - A function that puts a collation's name together as it runs is not seen, and a query that names one that the schema doesn't is sorted by whichever seat runs it.
-- A refresh doesn't test [foreign keys under a nondeterministic collation](../bugs/refresh-leaves-orphans.md). It doesn't compute stored `tsvector` values or materialized views again.
+- A refresh doesn't compute stored `tsvector` values or materialized views again.
 - A library that changes its order and keeps its version is not noticed.
 
 # Choosing the database's collation

@@ -2,7 +2,6 @@ package libraries_test
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/collation"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/libraries"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/postgres"
@@ -173,17 +171,40 @@ func TestTheDatabasesCollationIsAlwaysInUse(t *testing.T) {
 	require.Equal(t, "t_a_key t_j_key", s.value("SELECT string_agg(relname, ' ' ORDER BY relname) FROM pg_class WHERE relname LIKE 't_%_key' AND relfilenode <> oid"))
 }
 
+// The collation ignores case until its locale is changed. The parent's index has code that only its owner may run.
 func TestARefreshFindsAKeyThatNoLongerMatches(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, collation.Collation{})
-	s.define(`CREATE COLLATION c (provider = icu, locale = 'en-u-ks-level1', deterministic = false);
-		CREATE TABLE parents (a text COLLATE c PRIMARY KEY); CREATE TABLE children (a text COLLATE c REFERENCES parents);
-		INSERT INTO parents VALUES ('x'); INSERT INTO children VALUES ('X')`)
-	s.do("UPDATE pg_collation SET colllocale = 'en' WHERE collname = 'c'")
+	s.do("CREATE ROLE other")
+	s.define(`CREATE COLLATION c (provider = icu, locale = 'en-u-ks-level1', deterministic = false); CREATE EXTENSION btree_gist;
+		CREATE FUNCTION mine() RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN ASSERT current_user = ''app''; RETURN true; END';
+		CREATE TABLE parents (a text COLLATE c PRIMARY KEY); CREATE INDEX ON parents (a) WHERE mine(); INSERT INTO parents VALUES ('x'), ('{"''\,'), ('NULL');
+		CREATE TABLE children (a text COLLATE c REFERENCES parents); INSERT INTO children VALUES ('X');
+		CREATE TABLE long (key varchar COLLATE c, pad char(900) DEFAULT '') WITH (fillfactor = 10);
+		INSERT INTO long SELECT CASE WHEN i = 513 THEN 'X' ELSE 'x' END FROM generate_series(1, 513) AS i; ALTER TABLE long ADD FOREIGN KEY (key) REFERENCES parents;
+		CREATE TABLE holds (a text COLLATE c REFERENCES parents); INSERT INTO holds SELECT a FROM parents UNION ALL SELECT NULL;
+		CREATE TABLE holds_unchecked AS SELECT 'y' COLLATE c AS a; ALTER TABLE holds_unchecked ADD FOREIGN KEY (a) REFERENCES parents NOT VALID;
+
+		CREATE TABLE split (n float8, a text COLLATE c, PRIMARY KEY (n, a)) PARTITION BY LIST (n);
+		CREATE TABLE one PARTITION OF split FOR VALUES IN (1); CREATE TABLE rest PARTITION OF split DEFAULT; INSERT INTO split VALUES (1, 'x'), (0.1::float4, 'x');
+		CREATE TABLE parts (a text COLLATE c, n float4, k int, FOREIGN KEY (n, a) REFERENCES split) PARTITION BY LIST (k);
+		CREATE TABLE part PARTITION OF parts FOR VALUES IN (1); CREATE TABLE part_holds PARTITION OF parts DEFAULT;
+		INSERT INTO parts VALUES ('X', 1, 1), ('x', 1, 2), ('x', 0.1, 2), ('y', NULL, 2);
+
+		CREATE TABLE terms (a text COLLATE c, during int4range, PRIMARY KEY (a, during WITHOUT OVERLAPS));
+		INSERT INTO terms VALUES ('x', '[1,3)'), ('x', '[3,5)'), ('X', '[5,7)');
+		CREATE TABLE stays (LIKE terms, FOREIGN KEY (a, PERIOD during) REFERENCES terms); INSERT INTO stays VALUES ('x', '[2,6)');
+		CREATE TABLE stays_holds (LIKE terms, FOREIGN KEY (a, PERIOD during) REFERENCES terms); INSERT INTO stays_holds VALUES ('x', '[2,4)');
+
+		ALTER TABLE parents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE children ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+		GRANT USAGE ON SCHEMA public TO other`)
+	s.do("ALTER TABLE children OWNER TO other; ALTER TABLE holds OWNER TO other; UPDATE pg_collation SET colllocale = 'en' WHERE collname = 'c'")
+	_, err := s.refresh(false)
+	require.ErrorContains(t, err, "nothing was changed")
 	problems, err := s.refresh(true)
 	require.NoError(t, err)
-	if problems == "" {
-		err = errors.New("the orphan went unseen")
-	}
-	knownbug.Expect(t, "refresh-leaves-orphans", err, "unseen")
+	require.Equal(t, "foreign key children_a_fkey of public.children: the key {X} is no longer in public.parents; "+
+		"foreign key long_key_fkey of public.long: the key {X} is no longer in public.parents; "+
+		"foreign key parts_n_a_fkey of public.part: the key {1,X} is no longer in public.split; "+
+		`foreign key stays_a_during_fkey of public.stays: the key {x,"[2,6)"} is no longer in public.terms`, problems)
 }

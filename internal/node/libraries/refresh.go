@@ -2,7 +2,7 @@ package libraries
 
 import (
 	"context"
-	_ "embed" // for the query
+	_ "embed" // for the queries
 	"errors"
 	"fmt"
 	"strings"
@@ -16,6 +16,9 @@ import (
 //go:embed sql/suspects.sql
 var suspectsSQL string
 
+//go:embed sql/orphans.sql
+var orphansSQL string
+
 const (
 	// The lock waits for DDL that an earlier primary left prepared, which may be the first to use a collation.
 	beginSQL = `BEGIN; SET LOCAL event_triggers = off; SET LOCAL jit = off; SET LOCAL client_connection_check_interval = '1s';
@@ -24,6 +27,7 @@ const (
 		UPDATE pg_database SET datcollversion = pg_database_collation_actual_version(oid)
 		WHERE datcollversion IS DISTINCT FROM pg_database_collation_actual_version(oid);
 		COMMIT`
+	undoSQL = "ROLLBACK TO suspect; RELEASE suspect"
 
 	mostProblems = 20
 )
@@ -99,10 +103,12 @@ func (s session) mendAll(ctx context.Context) (problems string, _ error) {
 	}
 	var found []string
 	for _, row := range rows {
-		next := suspect{what: string(row[0]), table: string(row[1]), index: string(row[2]), valid: string(row[3]) == "t", condition: string(row[4])}
+		next := suspect{what: string(row[0]), table: string(row[1]), index: string(row[2]), valid: string(row[3]) == "t", condition: string(row[4]), foreignKey: string(row[5])}
 		mend := s.test
 		if next.index != "" {
 			mend = s.rebuild
+		} else if next.foreignKey != "" {
+			mend = s.match
 		}
 		problem, err := mend(ctx, next)
 		if err != nil {
@@ -124,6 +130,7 @@ type suspect struct {
 	index       string
 	valid       bool
 	condition   string
+	foreignKey  string // an OID
 }
 
 // rebuild leaves an unfinished index so. PostgreSQL runs an index's code as its table's owner (rule 18).
@@ -133,7 +140,7 @@ func (s session) rebuild(ctx context.Context, x suspect) (problem string, err er
 	}
 	sql := "RELEASE suspect"
 	if problem != "" {
-		sql = "ROLLBACK TO suspect; " + sql
+		sql = undoSQL
 	}
 	if problem != "" || !x.valid {
 		sql += "; UPDATE pg_index SET indisvalid = false, indisreplident = false WHERE indexrelid = " + pgsql.Literal(x.index) + "::regclass"
@@ -158,7 +165,15 @@ func (s session) test(ctx context.Context, x suspect) (problem string, err error
 	} else if problem, err = blame(err); err != nil {
 		return "", err
 	}
-	return problem, s.exec(ctx, "ROLLBACK TO suspect; RELEASE suspect")
+	return problem, s.exec(ctx, undoSQL)
+}
+
+// match looks for a row that has lost its parent.
+func (s session) match(ctx context.Context, x suspect) (problem string, err error) {
+	if problem, err = blame(s.exec(ctx, "SAVEPOINT suspect;\n"+strings.ReplaceAll(orphansSQL, ":key", x.foreignKey))); err != nil {
+		return "", err
+	}
+	return problem, s.exec(ctx, undoSQL)
 }
 
 // blame tells a problem with the rows or a user's code from a failure of the server, which no force should pass over.

@@ -1,6 +1,6 @@
--- Lists all that a drifted collation may have shaped: a description, its table, and an index to rebuild or a condition that no row may meet.
+-- Lists all that a drifted collation may have shaped: a description, its table, and an index to rebuild, a condition that no row may meet or a foreign key.
 -- Users' functions and types may hide any collation, so they count too.
--- A partition's bounds have neither, since writing out their condition runs the code of its parents' keys (rule 18).
+-- A partition's bounds have none of those, since writing out their condition runs the code of its parents' keys (rule 18).
 WITH drifted (oid) AS MATERIALIZED (
     SELECT oid FROM pg_collation WHERE collversion <> coalesce(pg_collation_actual_version(oid), '')
     UNION ALL SELECT 'pg_catalog.default'::regcollation FROM pg_database WHERE datcollversion IS DISTINCT FROM pg_database_collation_actual_version(oid)
@@ -47,6 +47,14 @@ WITH drifted (oid) AS MATERIALIZED (
     UNION SELECT format('the bounds of partition %s', relid), relid, NULL, NULL
     FROM shaped, pg_partition_tree(oid) WHERE catalog = 'key' AND isleaf
 )
-SELECT what, relid::regclass, index, (SELECT indisvalid FROM pg_index WHERE indexrelid = index), condition
-FROM suspects JOIN pg_class ON oid = relid WHERE relkind = 'r' OR relkind = 'm' AND index IS NOT NULL
-ORDER BY index IS NOT NULL, what COLLATE "C"
+SELECT what, relid::regclass, index, (SELECT indisvalid FROM pg_index WHERE indexrelid = index), condition, foreign_key
+FROM (
+    SELECT *, NULL::oid AS foreign_key FROM suspects
+    -- Under a deterministic collation, only the same bytes are equal.
+    UNION ALL SELECT format('foreign key %I of %s', conname, conrelid::regclass), conrelid, NULL, NULL, key.oid
+    FROM pg_constraint AS key JOIN pg_index ON indexrelid = conindid
+    WHERE contype = 'f' AND convalidated
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = key.conparentid AND confrelid <> key.confrelid) -- PostgreSQL's entry for a parent's partition
+        AND (indcollation::oid[] && ARRAY(SELECT oid FROM drifted JOIN pg_collation USING (oid) WHERE NOT collisdeterministic) OR indclass::oid[] && ARRAY(TABLE opaque_classes))
+) AS listed JOIN pg_class ON oid = relid WHERE relkind = 'r' OR relkind = 'm' AND index IS NOT NULL
+ORDER BY foreign_key IS NOT NULL, index IS NOT NULL, what COLLATE "C" -- a foreign key's test reads the rebuilt indexes
