@@ -21,8 +21,8 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 16 | Replicas showed half of a transaction | [Fixed](../bugs/replicas-show-half-a-transfer.md) |
 | 17 | Two commits show in two orders | [Open, with no attempt](../bugs/concurrent-commits-in-two-orders.md) |
 | 18 | A replica's block grows stale | [No fix is possible](../bugs/replicas-block-grows-stale.md) |
-| 19 | A writer reads stale rows on a fenced primary | [Open, with no attempt](../bugs/fenced-writer-reads-stale-rows.md) |
-| 20 | Serials fall between routers | [Open, with no attempt](../bugs/serials-fall-between-routers.md) |
+| 19 | A writer reads stale rows on a fenced primary | [Open, with no attempt](../bugs/fenced-writer-reads-stale-rows.md). The clients' contract makes those results provisional |
+| 20 | Serials fall between routers | [No fix is possible](../bugs/serials-fall-between-routers.md) that keeps promise A4 |
 | 21 | Serials fell in dynamic SQL | [Fixed](../bugs/serial-falls-in-dynamic-sql.md) |
 | 22 | `AFTER` triggers draw out of order | [An attempt failed](../bugs/after-triggers-draw-out-of-order.md) |
 | 23 | A subquery gave each shard another value | [Partly](../bugs/order-of-copies-splits-subquery.md) |
@@ -37,6 +37,6 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 32 | Dumps and the stream carry a shard's OIDs | [No fix is possible](../bugs/unseen-oids-and-binary-cursors.md) |
 | 33 | `SET CONSTRAINTS` reached one shard | [Fixed](../bugs/set-constraints-in-code.md) |
 | 34 | A refresh of collations missed rows | [Fixed](../bugs/refresh-leaves-orphans.md) |
-| 35 | Statistics leave out a silent router's clients | [Open, with no attempt](../bugs/replaced-routers-sessions.md) |
+| 35 | Statistics leave out a silent router's clients | [No fix is possible](../bugs/replaced-routers-sessions.md) for a silent one. None was tried for a replaced one |
 | 36 | A lookup saw a commit without its cause | [Fixed](../bugs/lookup-overtaken-by-a-commit.md) |
 | 37 | `load --check` moved a sequence | [Fixed](../bugs/check-of-a-load-commits.md) |

@@ -10,6 +10,5 @@ These are the rest. They stay open, and have no such test. No fix was tried, for
 | A resumed `load`, after a table was emptied and refilled, if its rows are in CSV or went into a database that had triggers | It skips that table's rows | [Resumed loads](../bugs/resumed-load-skips-truncated-rows.md) |
 | A vouch that loses writes | Some sequences repeat values, and a reference table's lost cascade is never found | [Sequences](../bugs/vouch-sets-sequences-back.md), [reference tables](../bugs/vouch-splits-reference-table.md) |
 | An `oid` column | Dumps, loads and the stream carry each shard's own numbers | [OIDs](../bugs/unseen-oids-and-binary-cursors.md) |
-| A silent or replaced router | `pg_stat_activity` leaves out its clients | [Replaced routers](../bugs/replaced-routers-sessions.md) |
 
 The fixes of 0.3.1 also leave narrower gaps that have no test. [Which pages a seat keeps](pages.md) and [whose rights code runs with](whose-rights.md) describe them.

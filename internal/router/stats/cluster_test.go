@@ -16,6 +16,7 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/pgsql"
 )
 
@@ -206,7 +207,12 @@ func TestStatisticsAreTheClusters(t *testing.T) {
 		})
 	}
 
+	unheard := connect(t, c, 2, "")
 	c.Pause("zone:c")
 	assert.Equal(t, "1", owner.must("SELECT count(*) FROM pg_stat_activity WHERE pid = pg_backend_pid()"))
 	assert.Equal(t, []string{"no answer from router:2 (1 in all), whose sessions are missing"}, owner.notices)
+	t.Run("a silent router's client", func(t *testing.T) {
+		err := owner.QueryRow(t.Context(), "SELECT pid FROM pg_stat_activity WHERE pid = $1", unheard.pid()).Scan(new(int))
+		knownbug.Expect(t, "replaced-routers-sessions", err, "no rows")
+	})
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 // sums give numbers that add up to zero, and whether each came from a replica.
@@ -93,6 +95,20 @@ func TestReplicasShowAllOfACommitOrNone(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		writer.do(transfer)
 		reader.do(lookup)
+	})
+	s.scene("a block that needs its backends", func(s *stage) {
+		replay := s.replayOf(1)
+		defer replay("resume")
+		reader, writer := s.connect(0, fromReplica), s.connect(0)
+		s.await("a block to begin on replicas", func() bool {
+			reader.do("ROLLBACK; BEGIN READ ONLY")
+			return reader.ask("DECLARE c CURSOR FOR SELECT FROM purses WHERE k = K1; SELECT bool_and(pg_is_in_recovery()) FROM purses") == "t"
+		})
+		replay("pause")
+		writer.do(transfer)
+		s.onReplica(0, "purses", 0, "").awaitAnswer("SELECT v FROM purses WHERE k = K0", writer.do("SELECT v FROM purses WHERE k = K0"))
+		_, _, err := reader.addUp(sums[1])
+		knownbug.Expect(s.t, "replicas-show-half-a-transfer", err, notApplied)
 	})
 	s.scene("transfers come in bursts", func(s *stage) {
 		writer, end := s.connect(0), time.Now().Add(6*time.Second)
