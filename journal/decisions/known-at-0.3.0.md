@@ -19,7 +19,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 14 | No snapshot at `set_config` | [Open](../bugs/snapshot-after-set-config.md); the entry argues that no fix is possible |
 | 15 | `'today'` in a made-up zone | [Refused on a second shard](../bugs/odd-spellings-of-now.md) |
 | 16 | Replicas showed half of a transaction | [Fixed](../bugs/replicas-show-half-a-transfer.md) |
-| 17 | Two commits show in two orders | [Open, with no attempt](../bugs/concurrent-commits-in-two-orders.md) |
+| 17 | Two commits show in two orders | [Open](../bugs/concurrent-commits-in-two-orders.md). A prototype was measured, and not finished |
 | 18 | A replica's block grows stale | [No fix is possible](../bugs/replicas-block-grows-stale.md) |
 | 19 | A writer reads stale rows on a fenced primary | [Open, with no attempt](../bugs/fenced-writer-reads-stale-rows.md). The clients' contract makes those results provisional |
 | 20 | Serials fall between routers | [No fix is possible](../bugs/serials-fall-between-routers.md) that keeps promise A4 |
