@@ -13,9 +13,11 @@
 **Fix.** Reporting every row and refusing whenever in doubt had stopped ordinary updates. The trigger now evaluates the condition on both versions, and reports just the keys of rows that leave the index. No row goes to the router.
 A key that another shard has both stored and freed counts as passed too.
 
-**Still open.** The trigger evaluates under a fixed `search_path`. If the condition's function needs the session's, or the role can't name what it uses, the row is taken to have left.
-An independent tester showed that a sound update of two shards' rows with one key then gets 0A000. Release 0.3.0 gave 42704.
+**Wrong at first.** The trigger evaluated under a fixed `search_path`. An independent tester showed that a sound update of two shards' rows with one key got 0A000 if the condition's function needed the session's. Release 0.3.0 gave 42704.
+The query's names are still bound under the fixed path, but it now runs under the writer's.
+
+**Still open.** If the role has no `USAGE` on the schema of something that the condition uses, the row is taken to have left, and such an update gets 0A000. SQL can't call a function that it can't name.
 
 **Cost.** An update that changes what a partial index reads runs up to two more small queries for each row, if its statement could pass a key.
 
-**Test.** `passed keys`, in `TestSpanningConstraints`. Its `a function that needs the path` is expected to fail.
+**Test.** `passed keys`, in `TestSpanningConstraints`. In `TestTablesOfSeveralOwners`, "with a hidden condition" is expected to fail.

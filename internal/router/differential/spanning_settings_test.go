@@ -94,9 +94,8 @@ func testKeysPassedUnderPartialIndexes(t *testing.T, s servers) {
 		CREATE UNIQUE INDEX ON desks (seat) WHERE rank_of(n) = 1; CREATE UNIQUE INDEX ON desks (seat) WHERE rank_of(n) = 2`, "desks")
 	w.must(keys.Replace("INSERT INTO desks VALUES (KA, 1, 3)"))
 	w.must(keys.Replace("INSERT INTO desks VALUES (KB, 1, 4)"))
-	t.Run("a function that needs the path", func(t *testing.T) {
-		w.expectDifference(t, "unseen-swap-under-partial-indexes", "UPDATE desks SET n = n - 2", `"0A000" in place of ""`)
-	})
+	w.must("UPDATE desks SET n = n - 2")
+	w.refusedLines("UPDATE desks SET n = 3 - n", "desks")
 }
 
 // expectDifference runs a line on both servers, whose outcomes an open bug has differ.

@@ -20,19 +20,23 @@ BEGIN
 END $$;
 
 -- Reports a row that has left a partial index, and kept its key. If the role can't evaluate the condition, the row may have.
-CREATE OR REPLACE FUNCTION zoneproof.report_leaver(id integer, key record, becomes record, was record) RETURNS boolean
+-- Path is the writer's search_path, under which PostgreSQL has run the condition's functions.
+CREATE OR REPLACE FUNCTION zoneproof.report_leaver(id integer, key record, becomes record, was record, path text) RETURNS boolean
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET array_nulls = on AS $$
 DECLARE
     membership constant record := zoneproof.membership_query(id);
     report constant text := concat(to_jsonb(key), E'\nleft');
+    fixed_path text;
     had boolean := true;
     has boolean := false;
 BEGIN
     BEGIN
         PERFORM zoneproof.take_path(membership.path);
-        EXECUTE membership.query INTO had USING was;
+        fixed_path := pg_catalog.current_setting('search_path');
+        EXECUTE membership.query INTO had USING was, path;
         IF had THEN
-            EXECUTE membership.query INTO has USING becomes;
+            PERFORM zoneproof.set_config('search_path', fixed_path, true);
+            EXECUTE membership.query INTO has USING becomes, path;
         END IF;
     EXCEPTION WHEN OTHERS THEN
     END;
@@ -112,7 +116,7 @@ BEGIN
     IF NOT pg_catalog.record_image_eq(key, former) THEN
         PERFORM zoneproof.report_mend('x', id, former);
     ELSIF pg_catalog.current_setting('zoneproof.tells_mends', true) OPERATOR(pg_catalog.=) 'on' AND key IS NOT NULL AND NOT pg_catalog.record_image_eq(becomes, was) THEN
-        PERFORM zoneproof.report_leaver(id, key, becomes, was);
+        PERFORM zoneproof.report_leaver(id, key, becomes, was, pg_catalog.current_setting('search_path'));
     END IF;
     RETURN CASE WHEN NOT pg_catalog.record_image_eq(becomes, was) THEN zoneproof.report_unique(id, index, anchor, key) END;
 END $$;

@@ -208,10 +208,11 @@ BEGIN
 END $$;
 
 -- The query that says whether a partial index has the row $1, which is made of the columns that it reads.
+-- Once its names are bound, it takes the search_path $2, for the bodies of the condition's functions.
 CREATE OR REPLACE FUNCTION zoneproof.membership_query(wanted integer, OUT query text, OUT path name[])
 LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
-    SELECT format('SELECT (%s) IS TRUE FROM zoneproof.as_given($1) AS given (%s)', c.condition, (
+    SELECT format('SELECT CASE WHEN zoneproof.set_config(''search_path'', $2, true) IS NOT NULL THEN (%s) IS TRUE END FROM zoneproof.as_given($1) AS given (%s)', c.condition, (
             SELECT string_agg(format('%I %s %s', attname, format_type(atttypid, -1), -- the role may not be able to name a collation that isn't used
                 CASE WHEN strpos(u.predicate, ':inputcollid ' || attcollation) + strpos(u.predicate, ':inputcollids ') > 0
                     THEN 'COLLATE ' || nullif(attcollation, 0)::regcollation END), ', ' ORDER BY attnum)
