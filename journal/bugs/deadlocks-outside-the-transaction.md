@@ -11,6 +11,8 @@ A part kept its name on the node when its transaction stopped searching, and the
 
 **Wrong at first.** It also broke the cycle between a migration's concurrent index and a second migrator that awaits its advisory lock, which ends by itself. A session that waits only for itself now gives way after 5 s.
 
-**What stays open.** A transaction that has called `nextval` inserts a row with a serial shard key, while `ALTER SEQUENCE` waits for it. The key's backend queues behind that DDL, so one of the two gets 40P01, where one PostgreSQL lets both finish.
-Drawing the key in the transaction's own part would end that. It was not tried. A waiting `ALTER TABLE ... ADD` or `TRUNCATE ... RESTART IDENTITY` gave no error.
-`TestWaitsEnd/a_default_key_behind_a_migration` is expected to fail.
+**A needless cycle.** A transaction that had called `nextval` inserted a row with a serial shard key, while `ALTER SEQUENCE` waited for it. The key's backend queued behind that DDL, so one of the two got 40P01, where one PostgreSQL lets both finish.
+A transaction that may hold a sequence's lock on shard 0 now draws in its own part there. That costs nothing, since it already took no keys from the router's stock.
+
+**What stays open.** Past its first MiB, a `COPY` keeps that part busy, and so draws its further keys on another backend, with the same cycle. It would have to end the shard's `COPY` and begin another, which would fire its triggers early. That was not tried.
+The last step of `TestWaitsEnd/a_default_key_behind_a_migration` is expected to fail.

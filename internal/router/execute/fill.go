@@ -158,7 +158,7 @@ func (s *Session) askValues(form *merge.Filled, x merged.Execution) ([][]byte, e
 	if err != nil {
 		return nil, err
 	}
-	if form.Apart && !timed && s.RunsApart(st.plan) {
+	if form.Apart && !timed && s.RunsApart(st.plan) && !s.Co.MayHoldSequence(st.plan) {
 		if keys, err := draw.Keys(s.Env, form, st.planned(values)); keys != nil || err != nil {
 			return keys, err
 		}

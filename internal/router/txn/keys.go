@@ -26,6 +26,13 @@ func (co *Coordinator) ExpectDraws(p *plan.Plan) {
 	co.Tx.levels.Rivalry.Begin(&co.levels.Stock, p.Has(effect.SetsHomeSequence) && co.View.Map().Shards() > 1)
 }
 
+// MayHoldSequence reports whether the part on shard 0 may have locked a sequence from which a query draws.
+// On another backend, that query would queue behind any DDL that waits for the part.
+func (co *Coordinator) MayHoldSequence(p *plan.Plan) bool {
+	home := co.Tx.part(0)
+	return p.Has(effect.UsesHomeSequence) && home != nil && home.drew && co.Tx.levels.Rivalry.Begun()
+}
+
 // OutlastKeys follows a statement that may have set one.
 func (co *Coordinator) OutlastKeys() { co.Tx.levels.Rivalry.Outlast() }
 

@@ -3,6 +3,7 @@ package waits
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/stretchr/testify/assert"
 
@@ -25,14 +26,32 @@ func testDefaultKeyAndMigration(s stage) {
 // PostgreSQL lets a transaction that has drawn from a sequence draw again, ahead of DDL that waits for it.
 func testDefaultKeyBehindMigration(s stage) {
 	app, migration, awaitBlocked := s.patient(), s.patient(), s.blockedOn(0)
-	app.must("BEGIN; UPDATE t SET v = 1 WHERE k IN (KA, KB); SELECT nextval('t_k_seq')")
-	migrated := migration.start("ALTER SEQUENCE t_k_seq MAXVALUE 1000000")
-	awaitBlocked(1)
-	var err error
-	if outcomes := <-app.start("INSERT INTO t (v) VALUES (2)") + " and " + <-migrated; outcomes != "ok and ok" {
-		err = errors.New(outcomes)
+	behindMigration := func(first string, write func() error) error {
+		app.must("BEGIN; " + first + "; SELECT nextval('t_k_seq')")
+		migrated := migration.start("ALTER SEQUENCE t_k_seq MAXVALUE 1000000")
+		awaitBlocked(1)
+		err := write()
+		app.must("COMMIT")
+		if outcome := <-migrated; outcome != "ok" {
+			return errors.New(outcome)
+		}
+		return err
 	}
-	knownbug.Expect(s, "deadlocks-outside-the-transaction", err, deadlock)
+	insert := func() error {
+		return app.conn.Exec(s.Context(), `INSERT INTO t (v) VALUES (2); INSERT INTO t (v) SELECT generate_series(3, 9);
+			INSERT INTO t VALUES (nextval('t_k_seq'), 10); INSERT INTO t (v) SELECT v FROM t`).Close()
+	}
+	copyOf := func(rows int) func() error {
+		return func() error {
+			_, err := app.conn.CopyFrom(s.Context(), strings.NewReader(strings.Repeat(fmt.Sprintf("%999d\n", 1), rows)), "COPY t (v) FROM STDIN")
+			return err
+		}
+	}
+	for _, first := range []string{"", "UPDATE t SET v = 1 WHERE k IN (KA, KB)"} {
+		assert.NoError(s, behindMigration(first, insert), first)
+		assert.NoError(s, behindMigration(first, copyOf(10)), first)
+	}
+	knownbug.Expect(s, "deadlocks-outside-the-transaction", behindMigration("", copyOf(10_000)), deadlock)
 }
 
 // On shard 0, one PostgreSQL has the whole cycle, but each session has two backends there.

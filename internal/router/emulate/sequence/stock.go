@@ -153,6 +153,9 @@ func (r *Rivalry) Begin(s *Stock, sets bool) {
 	}
 }
 
+// Begun reports whether the transaction has run such a statement.
+func (r *Rivalry) Begun() bool { return r.stock != nil }
+
 // Outlast follows a setval, and returns once no other router gives a key that it drew before.
 func (r *Rivalry) Outlast() {
 	if r.fresh {

@@ -41,6 +41,7 @@ type Tx interface {
 	TakeKeys(order sequence.Order) ([][]byte, error)
 	ExpectDraws(p *plan.Plan)
 	OutlastKeys()
+	MayHoldSequence(p *plan.Plan) bool
 
 	// Obligations is for constraints that span shards.
 	Obligations() txn.Obligations

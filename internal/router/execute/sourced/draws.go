@@ -105,7 +105,7 @@ func (d drawing) draw(rows int) ([][][]byte, error) {
 		return nil, err
 	}
 	var values [][]byte
-	if !d.s.RunsApart(q.Plan) {
+	if !d.s.RunsApart(q.Plan) || d.s.Co.MayHoldSequence(q.Plan) {
 		values, err = d.s.NestedValues(q.Query)
 	} else {
 		if q.Plan.Has(effect.UsesHomeSequence) {
