@@ -1,11 +1,15 @@
-# A merge rounds `seg` values (open)
+# A merge rounded `seg` values
 
 **Found by** an independent tester of clients. Release 0.3.0 has it.
 
-**How it shows.** Across shards, `count(DISTINCT s)` counts `1.000001` and `1.000002` as one value. Sorting and grouping round them too.
+**How it showed.** Across shards, `count(DISTINCT s)` counted `1.000001` and `1.000002` as one value. Sorting, grouping and joining rounded them too.
+The same steps regrouped the `tsquery` `a & (b & c)`, and dropped the declaration of an `xml` value. A batch stored such changed values, as did a write that read a `seg` from another shard.
 
-**Cause.** The type has no binary form, so its values go from the shards to the final step as text, which has six digits.
+**Cause.** Values went from one step to the next as their output, which stands for another value.
 
-**No fix was tried.** To refuse the type would end queries that are right today. Each shard could instead test that a value equals its text, and refuse only then.
+**Fix.** `zoneproof.exact_text` now gives a text that reads back exactly, also inside arrays, rows, domains and ranges. A step passes that on for each column that holds one of the three types.
+Earlier releases have a function of that name, so a query that meets their nodes answers as it did.
 
-**Test.** `TestWrittenStatements/values_that_print_alike` is expected to fail.
+**Cost.** About 0.1 ms for each such value. A `seg` that no text gives, such as `seg_union('1.3(+-)0.1', '<5')`, fails the statement.
+
+**Test.** `TestWrittenStatements/values_that_print_alike`.

@@ -1,13 +1,15 @@
-# A reference table's copies rounded values of the type `seg`
+# A reference table's copies rounded a `seg` and regrouped a `tsquery`
 
 **Found by** a developer who looked for [a move's mistake](move-rounds-seg-values.md) elsewhere, in release 0.3.0.
 
-**How it shows.** Shard 0 stores a bound of seven digits, and the other shards one of six. The copies still compare as equal.
+**How it showed.** Shard 0 stored a bound of seven digits, and the other shards one of six. They stored `a & (b & c)` as `a & b & c`. The copies still compared as equal.
 
 **Cause.** Edits travel as text, and are compared as text.
 
-**Fix.** Before a router takes the edits, shard 0 gives such values a step's check. The write fails with 22000 if one would change.
+**Fix.** An edit now has its new row's [exact text](merge-rounds-seg-values.md). A first fix only refused such a `seg`, and left `tsquery` alone.
 
-**Cost.** PostgreSQL would store that value. A `tsquery` is not checked, since `a & (b & c)` matches just what its text does. Only comparing it with another `tsquery`, or rewriting it, can tell the copies apart.
+The old row is still found by its output, or none that an earlier release has copied could be changed. If the primary key holds such a type, the whole row's output counts.
 
-**Test.** `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.
+**Cost.** About 50 µs for each written row on each shard. Such a primary key no longer spares a scan. Unless a table has another kind, a write is refused if it leaves two different rows with one output. A `seg` that no text gives gets 22000.
+
+**Tests.** `TestWrittenStatements/values_that_print_alike` and `TestRowsAndDefinitionsMeanTheSameOnAnotherShard`.

@@ -1,12 +1,9 @@
 package differential
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"zoneproof/internal/lab/knownbug"
 )
 
 // Each of these would take what one shard sees or computes for the whole.
@@ -48,17 +45,6 @@ func testOtherSpellings(t *testing.T, s servers) {
 		UPDATE bought SET plain = CASE WHEN id % 2 = 0 THEN plain END, placed = CASE WHEN id % 2 = 1 THEN placed END
 		SELECT b.plain || b.placed IS NULL, cardinality(array_agg(k)) FROM bought b GROUP BY plain || placed
 		DELETE FROM bought WHERE id IN (SELECT DISTINCT ON (buyer) b.id FROM bought b ORDER BY b.buyer, b.id)`)...)
-}
-
-func testValuesThatPrintAlike(t *testing.T, s servers) {
-	w := s.twins(t, "public")
-	w.create("CREATE EXTENSION IF NOT EXISTS seg; CREATE TABLE lengths (k int, s seg)", "lengths")
-	w.must("INSERT INTO lengths VALUES (1, '1.000001'), (2, '1.000002')")
-	var err error
-	if count := w.cluster.must("SELECT count(DISTINCT s) FROM lengths")[0][0]; count != "2" {
-		err = errors.New("it counts " + count)
-	}
-	knownbug.Expect(t, "merge-rounds-seg-values", err, "it counts 1")
 }
 
 // A handler that caught a refusal would let the statement succeed without its effect.

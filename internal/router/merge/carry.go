@@ -2,15 +2,23 @@ package merge
 
 const regclassOID = 2205
 
-// Casts returns, for each of a query's so many columns, what to write after
-// its text to get its value back: a cast to its type, and its collation.
-func (x *Execution) Casts(query string, width int) ([]string, error) {
+// Carriage says how the columns of a query pass between shards as text.
+type Carriage struct {
+	// Casts has what to write after each one's text to get its value back: a cast to its type, and its collation.
+	Casts []string
+	// Inexact marks those whose text must come from [SpellExactly].
+	Inexact []bool
+}
+
+// Carriage returns that of a query's so many columns.
+func (x *Execution) Carriage(query string, width int) (c Carriage, _ error) {
 	columns, err := (&compiler{Execution: x, carries: true}).probe(text{sql: query}, width)
-	casts := make([]string, len(columns))
-	for i, col := range columns {
-		if casts[i] = "::" + col.typeName; col.collation != "" {
-			casts[i] += " COLLATE " + col.collation
+	for _, col := range columns {
+		cast := "::" + col.typeName
+		if col.collation != "" {
+			cast += " COLLATE " + col.collation
 		}
+		c.Casts, c.Inexact = append(c.Casts, cast), append(c.Inexact, col.inexact)
 	}
-	return casts, err
+	return c, err
 }

@@ -126,6 +126,9 @@ func (c *compiler) asInput(query *pg.SelectStmt, divide func(*pg.SelectStmt, []F
 	} else if err == nil {
 		st, err = divide(query, fields)
 	}
+	if st != nil {
+		st.spellExactly(0, columns)
+	}
 	return st, columns, err
 }
 
@@ -195,7 +198,9 @@ func (c *compiler) table(m *member, whole *pg.SelectStmt) (*step, []column, erro
 		return nil, nil, err
 	}
 	c.bytes += len(text.sql)
-	return &step{text: text, route: unjoined.route, width: unjoined.width, keys: m.join.keys(m), unjoined: unjoined}, columns, nil
+	joined := &step{text: text, route: unjoined.route, width: unjoined.width, keys: m.join.keys(m), unjoined: unjoined}
+	joined.spellExactly(0, columns)
+	return joined, columns, nil
 }
 
 // usedNames returns the names in a query, or says that it may use every column of a table.

@@ -39,6 +39,8 @@ type column struct {
 	bytewise  bool
 	// asText marks a type that no binary array can hold, such as another array.
 	asText bool
+	// inexact marks one of those whose output may stand for another value.
+	inexact bool
 }
 
 // text is SQL whose parameters, after the client's, are those of its inputs.
@@ -124,13 +126,13 @@ func (col column) unnest(array string) string {
 }
 
 // probeSQL describes the columns of a query without running it. COALESCE gives
-// a domain's base type, so that no check runs on a value again. An empty tsquery can't be read back in binary.
+// a domain's base type, so that no check runs on a value again.
 const (
 	probeSQL = `SELECT t.oid, pg_catalog.format_type(t.oid, -1),
 	CASE WHEN t.typcollation OPERATOR(pg_catalog.<>) 0 THEN v.collation_name END,
-	t.typarray OPERATOR(pg_catalog.=) 0 OR t.typreceive::pg_catalog.oid OPERATOR(pg_catalog.=) 0 OR t.typname OPERATOR(pg_catalog.=) 'tsquery',
+	t.typarray OPERATOR(pg_catalog.=) 0 OR t.typreceive::pg_catalog.oid OPERATOR(pg_catalog.=) 0,
 	t.typtype OPERATOR(pg_catalog.=) 'p' OR t.oid OPERATOR(pg_catalog.<) 16384 AND t.typname OPERATOR(pg_catalog.~) '^_?reg',
-	(SELECT pg_catalog.bool_and(datlocprovider OPERATOR(pg_catalog.=) 'b') FROM pg_catalog.pg_database)
+	(SELECT pg_catalog.bool_and(datlocprovider OPERATOR(pg_catalog.=) 'b') FROM pg_catalog.pg_database), ` + inexactSQL + `
 FROM (SELECT) AS one LEFT JOIN (SELECT * FROM (%s) AS q (%s) LIMIT 0) AS q ON true,
 	LATERAL (VALUES %s) AS v (n, type, collation_name), pg_catalog.pg_type AS t
 WHERE t.oid OPERATOR(pg_catalog.=) v.type::pg_catalog.oid ORDER BY v.n`
@@ -159,7 +161,8 @@ func (c *compiler) probe(query text, width int) (columns []column, err error) {
 	for i, body := range pages[0].Rows {
 		values := valuesIn(body)
 		oid, _ := strconv.ParseUint(string(values[0]), 10, 32) // PostgreSQL printed it
-		col := column{name: names[i], oid: uint32(oid), typeName: string(values[1]), collation: string(values[2]), asText: values[3][0] == 't'}
+		col := column{name: names[i], oid: uint32(oid), typeName: string(values[1]), collation: string(values[2]), inexact: values[6][0] == 't'}
+		col.asText = col.inexact || values[3][0] == 't'
 		if values[4][0] == 't' && (!c.carries || col.oid != regclassOID) {
 			return nil, cannotMerge("sorting, grouping or aggregating values of type " + col.typeName)
 		}

@@ -61,11 +61,11 @@ func (c *compiler) standIn(query string) (*pg.Node, error) {
 	if err := c.checkPrivileges(); err != nil {
 		return nil, err
 	}
-	casts, err := c.Casts(query, 1)
+	carriage, err := c.Carriage(query, 1)
 	if err != nil {
 		return nil, err
 	}
-	node, err := c.Planner.Parse("SELECT NULL" + casts[0])
+	node, err := c.Planner.Parse("SELECT NULL" + carriage.Casts[0])
 	if err != nil {
 		return nil, err
 	}

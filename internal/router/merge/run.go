@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"zoneproof/internal/router/plan"
 )
@@ -124,7 +125,7 @@ func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
 
 // formatsOf returns the formats in which values must travel to be read back.
 func (r *run) formatsOf(columns []column) ([]int16, error) {
-	if r.LossyText && slices.ContainsFunc(columns, func(c column) bool { return c.asText }) {
+	if r.LossyText && slices.ContainsFunc(columns, func(c column) bool { return c.asText && c.oid != pgtype.XMLOID }) {
 		return nil, unsupported("merging arrays across shards is not supported with these settings", LossyTextHint)
 	}
 	return formatsOf(columns), nil

@@ -194,6 +194,9 @@ func (c *compiler) wrap(st *step, s *shape) error {
 		st.sql += ", pg_catalog.row_number() OVER ()"
 	}
 	st.sql += s.bounds.clause(len(c.Params.Values) + st.paramCount())
+	if st.order != nil {
+		st.spellExactly(st.width, st.order.columns)
+	}
 	return nil
 }
 

@@ -355,7 +355,11 @@ func (s *splitter) steps(final *pg.SelectStmt, last *shape, windows bool) (*step
 		st.groups, st.inOrder, st.counts = in, true, true
 		partial.keys, partial.peers = []key{{column: s.finer[0]}}, 1
 	}
-	return st, s.wrap(in.step, partial)
+	if err := s.wrap(in.step, partial); err != nil {
+		return nil, err
+	}
+	in.step.spellExactly(0, in.columns)
+	return st, nil
 }
 
 func (s *splitter) compileParts(in *input, route *plan.Plan) error {

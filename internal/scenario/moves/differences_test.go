@@ -91,10 +91,13 @@ func TestRowsAndDefinitionsMeanTheSameOnAnotherShard(t *testing.T) {
 	require.Equal(t, "1", s.value("SELECT chores(%s)", s.keysOn(1)[0]))
 
 	t.Log("no copy of a reference table gets a rounded value")
-	s.exec("CREATE TABLE bands (bands seg[]);\nINSERT INTO bands VALUES ('{1234567}')")
+	const unspellable = "INSERT INTO bands VALUES (ARRAY[seg_union('1.3(+-)0.1', '<5')])"
+	s.exec("CREATE TABLE bands (bands seg[]);\n" + unspellable)
 	s.requireState("22000", "SELECT zoneproof.reference_table('bands')")
-	s.exec("UPDATE bands SET bands = '{123456}';\nSELECT zoneproof.reference_table('bands');\nINSERT INTO bands VALUES ('{1 .. 2}'), (NULL)")
-	s.requireState("22000", "INSERT INTO bands VALUES ('{1234567}')")
+	s.exec("UPDATE bands SET bands = '{1234567}';\nSELECT zoneproof.reference_table('bands');\nINSERT INTO bands VALUES ('{1 .. 2}'), (NULL)")
+	s.requireState("22000", unspellable)
+	require.Equal(t, "1234567", s.value("%s", fill("SELECT max(seg_lower(b.bands[1]))::int FROM bands b, filled WHERE k = KEY")))
+	s.exec("DELETE FROM bands WHERE seg_lower(bands[1]) > 1")
 
 	t.Log("a join names a constant that it can't copy")
 	c.StartShard()

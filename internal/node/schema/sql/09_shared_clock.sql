@@ -29,7 +29,3 @@ BEGIN
     UPDATE pg_proc SET prosrc = replace(prosrc, plain, hard) WHERE oid >= 16384 AND prorettype = 'trigger'::regtype AND strpos(prosrc, plain) > 0;
 END $$;
 REVOKE EXECUTE ON FUNCTION zoneproof.harden_clocks FROM PUBLIC;
-
--- Spells a time, or what was computed from one, so that it reads back as it was whatever the caller's settings.
-CREATE OR REPLACE FUNCTION zoneproof.exact_text(value anyelement) RETURNS text
-LANGUAGE sql STABLE STRICT SET extra_float_digits = 1 SET DateStyle = ISO AS $$ SELECT pg_catalog.concat(value) $$;

@@ -26,32 +26,7 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION zoneproof.field_text(value anyelement) RETURNS text
-LANGUAGE sql STABLE STRICT SET search_path = pg_catalog, pg_temp AS 'SELECT zoneproof.exact_text(value)';
-
--- Looks for a text that gives a seg exactly: with all the digits of either bound, or as a middle and a tolerance. Failing that, it returns the output.
-CREATE OR REPLACE FUNCTION zoneproof.seg_text(value anyelement, lower real, upper real) RETURNS text
-LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 AS $$
-DECLARE
-    part constant text[] := regexp_match(concat(value), '^([<>~]?)(-?[0-9][^ ]*)?( ?[.][.] ?[<>~]?)?(-?[0-9][^ ]*)?$');
-    low constant numeric := part[2];
-    high constant numeric := part[4];
-    spelled text;
-    probe value%TYPE;
-BEGIN
-    FOR spelled IN
-        SELECT concat(part[1], one, part[3], other)
-        FROM unnest(ARRAY[part[2], CASE WHEN low IS NOT NULL THEN lower::text END]) AS one, unnest(ARRAY[part[4], CASE WHEN high IS NOT NULL THEN upper::text END]) AS other
-        WHERE part IS NOT NULL AND (one::real > other::real) IS NOT true
-        UNION ALL SELECT format('%s(+-)%s', round(middle, min_scale(middle) + zeros), trim_scale(high - middle)) -- zeros count as precision
-        FROM CAST((low + high) * 0.5 AS numeric) AS middle, generate_series(0, 5) AS zeros WHERE low < high
-    LOOP
-        probe := spelled;
-        IF record_image_eq(ROW(probe), ROW(value)) THEN
-            RETURN spelled;
-        END IF;
-    END LOOP;
-    RETURN concat(value);
-END $$;
+LANGUAGE sql STABLE STRICT SET search_path = pg_catalog, pg_temp SET extra_float_digits = 1 SET DateStyle = ISO AS 'SELECT concat(value)';
 
 -- What stands for each column of the row t in its line. The target computes a generated one of an inexact type, and doesn't read it.
 -- Equal values of tsquery can have their words in another order.

@@ -10,13 +10,21 @@ BEGIN
     RETURN concat(whole);
 END $$;
 
+-- The text by which a row is stored, and not just found.
+CREATE OR REPLACE FUNCTION zoneproof.spell_exactly(whole anyelement) RETURNS text
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET quote_all_identifiers = off SET TimeZone = 'UTC'
+SET DateStyle = 'ISO' SET IntervalStyle = 'iso_8601' SET extra_float_digits = 1 SET bytea_output = hex AS $$
+BEGIN
+    RETURN coalesce(zoneproof.respelled(whole), concat(whole));
+END $$;
+
 -- The client may not be allowed to read the rows, which PostgreSQL's debugging output would quote.
 CREATE OR REPLACE FUNCTION zoneproof.record_edit() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
     SET CONSTRAINTS zoneproof.require_taken DEFERRED; -- the client may have made all immediate
     INSERT INTO zoneproof.edits (relid, was, becomes) VALUES (tg_relid,
-        CASE WHEN tg_op <> 'INSERT' THEN zoneproof.spell(OLD) END, CASE WHEN tg_op <> 'DELETE' THEN zoneproof.spell(NEW) END);
+        CASE WHEN tg_op <> 'INSERT' THEN zoneproof.spell(OLD) END, CASE WHEN tg_op <> 'DELETE' THEN zoneproof.spell_exactly(NEW) END);
     RETURN NULL;
 END $$;
 
@@ -36,19 +44,18 @@ BEGIN
     UPDATE zoneproof.edits SET claimed = true;
 END $$;
 
--- Fails if a table's edits have a value of the extension seg that their text would round.
-CREATE OR REPLACE FUNCTION zoneproof.require_unrounded(target regclass) RETURNS void
+-- Copies find a row by its output, since an earlier release gave them no more. So this fails if an edit has left two different rows with one output.
+CREATE OR REPLACE FUNCTION zoneproof.require_no_twins(target regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    rounding constant oid[] := ARRAY(SELECT atttypid FROM pg_attribute, zoneproof.members_of(atttypid) JOIN pg_type ON oid = member
-        WHERE attrelid = target AND atttypid >= 16384 AND typname = 'seg' AND typtype = 'b');
     lifted oid[];
 BEGIN
-    IF rounding <> '{}' THEN
+    IF zoneproof.prints_inexactly((SELECT reltype FROM pg_class WHERE oid = target)) AND zoneproof.exact_key(target) IS NULL THEN
         lifted := zoneproof.force_policies(ARRAY[target], false);
-        PERFORM zoneproof.read_as(zoneproof.owner_of(target),
-            format('SELECT concat(ROW(%s)) FROM ONLY %s AS t WHERE zoneproof.spell(t.*) = ANY ($1)', zoneproof.fields_of(target, rounding), target),
-            ARRAY(SELECT becomes FROM zoneproof.edits WHERE relid = target));
+        PERFORM zoneproof.refuse(format('two rows of the reference table %s differ only in what their text leaves out', target), 'Give it a primary key of another type.')
+        FROM zoneproof.read_as(zoneproof.owner_of(target), format('SELECT output FROM (
+                SELECT o.o, coalesce(t.*), count(*) OVER (PARTITION BY o.o) FROM ONLY %s AS t, zoneproof.spell(t.*) AS o) AS spelled (output, whole, alike)
+            WHERE alike > 1 GROUP BY output HAVING count(DISTINCT zoneproof.spell_exactly(whole)) > 1', target));
         PERFORM zoneproof.force_policies(lifted, true);
     END IF;
 END $$;
@@ -61,8 +68,8 @@ DECLARE
 BEGIN
     PERFORM zoneproof.refuse('this shard''s primary runs a release that cannot write a reference table', 'Finish the upgrade.')
     FROM zoneproof.edits WHERE NOT claimed;
-    IF zoneproof.this_shard() = 0 AND EXISTS (SELECT FROM pg_extension WHERE extname = 'seg') THEN
-        PERFORM zoneproof.require_unrounded(relid) FROM zoneproof.edits GROUP BY relid;
+    IF zoneproof.this_shard() = 0 THEN
+        PERFORM zoneproof.require_no_twins(relid) FROM zoneproof.edits WHERE becomes IS NOT NULL GROUP BY relid;
     END IF;
     WITH taken AS (DELETE FROM zoneproof.edits RETURNING *)
     SELECT json_agg(json_build_array(relid::regclass, was, becomes) ORDER BY number) INTO edits FROM taken;
@@ -78,6 +85,11 @@ CREATE OR REPLACE FUNCTION zoneproof.spelled_row(target regclass, parameter inte
 STABLE SET search_path = pg_catalog, pg_temp
 RETURN (SELECT format('pg_catalog.unnest(ARRAY[$%s::%s]) AS %s', parameter, reltype::regtype, alias) FROM pg_class WHERE oid = target);
 
+-- The index of a table's primary key, if a row's output gives that key exactly.
+CREATE OR REPLACE FUNCTION zoneproof.exact_key(target regclass) RETURNS oid
+STABLE RETURN (SELECT indexrelid FROM pg_index WHERE indrelid = target AND indisprimary AND indimmediate AND NOT EXISTS (
+    SELECT FROM pg_attribute WHERE attrelid = target AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND zoneproof.prints_inexactly(atttypid)));
+
 -- The condition that t is the row "was", which is also $1. It runs under the client's
 -- search_path, so it names each operator's schema: the client's own would see the rows.
 CREATE OR REPLACE FUNCTION zoneproof.same_row(target regclass) RETURNS text
@@ -89,7 +101,7 @@ RETURN (SELECT coalesce(string_agg(format('t.%I OPERATOR(%s.%s) was.%1$I', attna
     JOIN pg_opclass c ON c.oid = i.indclass[n]
     JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (c.opcfamily, c.opcintype, c.opcintype, 3)
     JOIN pg_operator o ON o.oid = amopopr
-    WHERE i.indrelid = target AND i.indisprimary AND i.indimmediate);
+    WHERE i.indexrelid = (SELECT zoneproof.exact_key(target)));
 
 -- The statements that turn the row $1 into the row $2.
 CREATE OR REPLACE FUNCTION zoneproof.edit_statements(target regclass, OUT inserts text, OUT updates text, OUT deletes text)
@@ -241,7 +253,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.rows_to_copy(target regclass) RETURNS text[]
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    RETURN ARRAY(SELECT zoneproof.inspect(target, CASE WHEN copied THEN zoneproof.digest_query(target) ELSE format('SELECT zoneproof.spell(t.*) FROM ONLY %s AS t', target) END)
+    RETURN ARRAY(SELECT zoneproof.inspect(target, CASE WHEN copied THEN zoneproof.digest_query(target) ELSE format('SELECT zoneproof.spell_exactly(t.*) FROM ONLY %s AS t', target) END)
         FROM zoneproof.table_to_place(target, NULL));
 END $$;
 
@@ -264,4 +276,4 @@ BEGIN
     PERFORM zoneproof.repair_tables();
 END $$;
 
-REVOKE EXECUTE ON FUNCTION zoneproof.record_edit, zoneproof.require_taken, zoneproof.require_unrounded, zoneproof.keep_copies FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION zoneproof.record_edit, zoneproof.require_taken, zoneproof.require_no_twins, zoneproof.keep_copies FROM PUBLIC;

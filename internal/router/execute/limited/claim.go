@@ -8,6 +8,7 @@ import (
 
 	"zoneproof/internal/router/emulate/usertype"
 	"zoneproof/internal/router/execute/executor"
+	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan/pick"
 )
@@ -19,6 +20,8 @@ const (
 	maxSearches = 1000
 	// spareCandidates is the least that a search adds to the LIMIT, once rows may be passed over.
 	spareCandidates = 32
+	// namingColumns end each row of a search: its version, identity and key.
+	namingColumns = 3
 )
 
 var errRestless = errors.New("the first rows kept changing before they could be locked")
@@ -55,12 +58,21 @@ type claiming struct {
 	retried int
 }
 
-func (b *write) newClaiming(queries *pick.Claim, values int) (*claiming, error) {
+func (b *write) newClaiming(queries *pick.Claim, values Columns) (*claiming, error) {
+	if slices.Contains(values.Inexact, true) {
+		fields, err := b.x.Shards.Describe(queries.Find)
+		if err != nil {
+			return nil, err
+		}
+		inexact := make([]bool, len(fields))
+		copy(inexact[len(fields)-namingColumns-len(values.Inexact):], values.Inexact)
+		queries.Find = merge.SpellExactly(queries.Find, inexact)
+	}
 	limit, err := b.columns(1, executor.Query{SQL: queries.Limit})
 	if err != nil {
 		return nil, err
 	}
-	c := &claiming{write: b, Claim: queries, wanted: maxPickedRows + 1, values: values, passed: map[string]bool{}, moved: map[string]bool{}, locked: map[string]bool{}}
+	c := &claiming{write: b, Claim: queries, wanted: maxPickedRows + 1, values: len(values.Names), passed: map[string]bool{}, moved: map[string]bool{}, locked: map[string]bool{}}
 	if size, err := strconv.Atoi(string(limit[0][0])); err == nil { // or else it is NULL
 		c.wanted = min(size, c.wanted)
 	}
@@ -140,7 +152,7 @@ func (c *claiming) lockFrom(found []candidate) ([]candidate, error) {
 }
 
 func (c *claiming) search(count int) ([]candidate, error) {
-	columns, err := c.columns(c.values+3, executor.Query{SQL: c.Find, Filled: true}, strconv.AppendInt(nil, int64(count), 10))
+	columns, err := c.columns(c.values+namingColumns, executor.Query{SQL: c.Find, Filled: true}, strconv.AppendInt(nil, int64(count), 10))
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -16,6 +15,7 @@ import (
 	"zoneproof/internal/router/pgmsg"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/router/plan/pick"
+	"zoneproof/internal/terse"
 )
 
 // write is one execution.
@@ -143,21 +143,36 @@ func (b *write) pickAlone(c *pick.Change) (*executor.Query, error) {
 	if c.Refusal != nil {
 		return nil, c.Refusal
 	}
-	names, casts, err := b.carried(c.Values)
+	values, err := b.carried(c.Values)
 	if err != nil {
 		return nil, err
 	}
-	var columns [][][]byte
-	if c.Sparing != nil {
-		columns, err = b.pickSparing(c, names, casts)
-	} else {
-		columns, err = b.columns(len(names)+2, executor.Query{SQL: c.Pick})
-	}
+	columns, err := terse.Choose(c.Sparing != nil, b.pickSparing, b.pickAll)(c, values)
 	if err != nil {
 		return nil, err
 	}
-	sql, err := c.With(names, casts, len(b.types))
+	sql, err := c.With(values.Names, values.Casts, len(b.types))
 	return b.withPicked(sql, columns, b.x.Formats), err
+}
+
+// pickAll returns the columns of a change's Pick.
+func (b *write) pickAll(c *pick.Change, values Columns) ([][][]byte, error) {
+	var inexact []int
+	for place := range values.Inexact {
+		if values.Inexact[place] {
+			inexact = append(inexact, place)
+		}
+	}
+	sql, err := c.PickWithTexts(values.Names, inexact)
+	if err != nil {
+		return nil, err
+	}
+	width := len(values.Names) + 2
+	columns, err := b.columns(width+len(inexact), executor.Query{SQL: sql})
+	for i, place := range inexact {
+		columns[place] = columns[width+i]
+	}
+	return columns[:width], err
 }
 
 // withPicked binds a statement that takes a Pick's columns as arrays.
@@ -187,26 +202,34 @@ func (b *write) join(c *pick.Change) (*executor.Query, error) {
 // localTypes have values that mean something on their own shard alone.
 var localTypes = []uint32{pgtype.TIDOID, pgtype.XIDOID, pgtype.CIDOID}
 
-// carried returns the names of a query's columns, and the casts that get their values back from text.
-func (b *write) carried(query string) (names, casts []string, err error) {
+// Columns describes those of a query whose values are passed on as text.
+type Columns struct {
+	Names []string
+	merge.Carriage
+}
+
+func (b *write) carried(query string) (c Columns, err error) {
 	if query == "" {
-		return nil, nil, nil
+		return c, nil
 	}
 	fields, err := b.x.Shards.Describe(query)
 	if len(fields) == 0 {
-		return nil, nil, err
+		return c, err
 	}
 	for _, field := range fields {
-		if names = append(names, field.Name); slices.Contains(localTypes, field.Type) || b.x.LossyText { // the value would not survive the trip
-			return nil, nil, b.refusal
+		if c.Names = append(c.Names, field.Name); slices.Contains(localTypes, field.Type) || b.x.LossyText { // the value would not survive the trip
+			return c, b.refusal
 		}
 	}
-	const separator = "\x00"
-	joined, err := b.s.Fact(executor.KeyOf(b.x.Scope, "casts of "+query, b.types), func() (string, error) {
-		casts, err := b.x.Casts(query, len(fields))
-		return strings.Join(casts, separator), err
+	fact, err := b.s.Fact(executor.KeyOf(b.x.Scope, "carriage of "+query, b.types), func() (string, error) {
+		carriage, err := b.x.Carriage(query, len(fields))
+		encoded, _ := json.Marshal(carriage) // strings and booleans can't fail
+		return string(encoded), err
 	})
-	return names, strings.Split(joined, separator), err
+	if err == nil {
+		err = json.Unmarshal([]byte(fact), &c.Carriage)
+	}
+	return c, err
 }
 
 func addressesOf(versions [][]byte) []byte {

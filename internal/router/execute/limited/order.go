@@ -68,7 +68,7 @@ func (b *write) lockAhead(scope plan.Scope, sql string) error {
 	if objection, err := b.x.Shards.Objection(queries.Find); err != nil || objection != "" { // it names the outer row
 		return err
 	}
-	c, err := b.newClaiming(queries, 0)
+	c, err := b.newClaiming(queries, Columns{})
 	if err == nil {
 		_, err = c.lockPick()
 	}

@@ -61,12 +61,12 @@ func (row candidate) name() string {
 }
 
 // pickSparing returns what a change's Pick would, but locks only the rows that the change will reach.
-func (b *write) pickSparing(change *pick.Change, names, casts []string) ([][][]byte, error) {
-	reached, err := change.Reached(names, casts, len(b.types))
+func (b *write) pickSparing(change *pick.Change, values Columns) ([][][]byte, error) {
+	reached, err := change.Reached(values.Names, values.Casts, len(b.types))
 	if err != nil {
 		return nil, err
 	}
-	c, err := b.newClaiming(change.Sparing, len(names))
+	c, err := b.newClaiming(change.Sparing, values)
 	if err != nil {
 		return nil, err
 	}

@@ -10,10 +10,10 @@ import (
 type Locked struct {
 	// Versions may name a row several times, as a join may.
 	Versions [][]byte
-	// Naming and Values are the arrays that the claim's Last takes. Names and Casts describe the latter.
+	// Naming and Values are the arrays that the claim's Last takes. Columns describes the latter.
 	Naming, Values [][]byte
-	Names, Casts   []string
-	Pace           *Pace
+	Columns
+	Pace *Pace
 }
 
 // LockAll locks the rows of a claim. Refusal is for values that can't be carried, and paced is as for [Lock].
@@ -21,20 +21,20 @@ func LockAll(s *executor.Env, x merged.Execution, queries *pick.Claim, refusal e
 	return (&write{s: s, x: x, types: x.Params.OIDs, refusal: refusal, paced: paced}).lockAll(queries)
 }
 
-// Carried returns the names of a query's columns, and the casts that get their values back from text, or else a refusal.
-func Carried(s *executor.Env, x merged.Execution, query string, refusal error) (names, casts []string, err error) {
+// Carried returns a query's columns, or else a refusal.
+func Carried(s *executor.Env, x merged.Execution, query string, refusal error) (Columns, error) {
 	return (&write{s: s, x: x, types: x.Params.OIDs, refusal: refusal}).carried(query)
 }
 
 func (b *write) lockAll(queries *pick.Claim) (Locked, error) {
-	names, casts, err := b.carried(queries.Values)
+	values, err := b.carried(queries.Values)
 	if err != nil {
 		return Locked{}, err
 	}
-	if err := b.addModifiers(queries.Values, casts); err != nil {
+	if err := b.addModifiers(queries.Values, values.Casts); err != nil {
 		return Locked{}, err
 	}
-	c, err := b.newClaiming(queries, len(casts))
+	c, err := b.newClaiming(queries, values)
 	if err != nil {
 		return Locked{}, err
 	}
@@ -43,7 +43,7 @@ func (b *write) lockAll(queries *pick.Claim) (Locked, error) {
 		return Locked{}, err
 	}
 	columns := c.columnsOf(chosen)
-	rows := Locked{Versions: columns[c.values], Naming: naming(chosen), Names: names, Casts: casts}
+	rows := Locked{Versions: columns[c.values], Naming: naming(chosen), Columns: values}
 	for _, column := range columns[:c.values] {
 		rows.Values = append(rows.Values, executor.ArrayOf(column))
 	}

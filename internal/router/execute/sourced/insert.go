@@ -230,10 +230,11 @@ func (w *write) reading(query *pg.SelectStmt) (sql string, casts []string, err e
 	if err := w.vetReading(sql); err != nil {
 		return "", nil, err
 	}
-	if _, casts, err = limited.Carried(w.s, w.x, sql, w.refuse(valuesHint)); err != nil {
+	columns, err := limited.Carried(w.s, w.x, sql, w.refuse(valuesHint))
+	if err != nil {
 		return "", nil, err
 	}
-	return sql, casts, w.vetCasts(casts)
+	return merge.SpellExactly(sql, columns.Inexact), columns.Casts, w.vetCasts(columns.Casts)
 }
 
 // beginInsert returns the text of the INSERT, which must by now read nothing, and locks its table.

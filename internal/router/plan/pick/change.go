@@ -169,6 +169,42 @@ func addressTest(test *pg.Node, picked *pg.SelectStmt) *pg.ColumnRef {
 		len(targets) == 1 && !slices.ContainsFunc(picked.GetSortClause(), namesOutput) && isAddress(targets[0].GetResTarget().GetVal()) && isAddress(left), left.GetColumnRef(), nil)
 }
 
+// PickWithTexts returns Pick with a further column for each of some places among Values' columns, which has that one's exact text.
+func (c *Change) PickWithTexts(columns []string, places []int) (string, error) {
+	if places == nil {
+		return c.Pick, nil
+	}
+	b := c.picker
+	pick := b.fragment("%s", c.Pick)
+	for _, place := range places {
+		text := b.fragment("SELECT zoneproof.exact_text(NULL) AS zoneproof_text").GetTargetList()
+		if b.err != nil {
+			return "", b.err
+		}
+		text[0].GetResTarget().GetVal().GetFuncCall().Args[0] = outputAt(c.picked.GetTargetList(), columns, place)
+		hideFromSort(pick, text)
+		pick.TargetList = append(pick.TargetList, text...)
+	}
+	sql := b.deparse(pick)
+	return sql, b.err
+}
+
+// outputAt returns the expression for one of a query's columns, which a star may stand for.
+func outputAt(targets []*pg.Node, columns []string, place int) *pg.Node {
+	i := place
+	if star := slices.IndexFunc(targets, ast.IsStarTarget); star >= 0 && star < place {
+		if i = place + len(targets) - len(columns); i < star || slices.ContainsFunc(targets[i+1:], ast.IsStarTarget) {
+			i = star
+		}
+	}
+	value := proto.CloneOf(targets[i].GetResTarget().GetVal())
+	if ast.IsStar(value) {
+		parts := terse.Choose(value.GetColumnRef() != nil, value.GetColumnRef().GetFields(), value.GetAIndirection().GetIndirection())
+		parts[len(parts)-1] = pg.MakeStrNode(columns[place])
+	}
+	return value
+}
+
 // With returns the statement as it takes arrays of texts after so many parameters: one for each of Values' columns, and then
 // identities, versions and addresses. Each column has a name, and a cast that restores it. It can be called once.
 func (c *Change) With(columns, casts []string, params int) (string, error) {
