@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"os"
 	"strconv"
@@ -63,6 +64,16 @@ func (s *seat) blank(block int64) {
 	s.overwrite(s.evict("public.h"), block*relfile.PageBytes, make([]byte, relfile.PageBytes))
 }
 
+// alter changes a page of the table as bad memory would, before PostgreSQL gives it a checksum.
+func (s *seat) alter(block int64, at int, by byte) {
+	const checksumAt = 8
+	path := s.evict("public.h")
+	page := relfile.Page(s.read(path)[block*relfile.PageBytes:][:relfile.PageBytes])
+	page[at] -= by
+	binary.NativeEndian.PutUint16(page[checksumAt:], uint16(page.Checksum(uint32(block))))
+	s.overwrite(path, block*relfile.PageBytes, page)
+}
+
 func TestLedgerFindsDamageThatNoChecksumShows(t *testing.T) {
 	t.Parallel()
 	for _, compression := range []string{"off", "pglz", "lz4", "zstd"} {
@@ -76,6 +87,7 @@ func TestLedgerFindsDamageThatNoChecksumShows(t *testing.T) {
 // findDamage harms a new table each time, with five pages of rows and an index. The scrub must find that, and the next statement's WAL must show it.
 func findDamage(t *testing.T, settings map[string]string) {
 	p, _ := newShard(t, 0, settings)
+	const lowerAt, lastValueAt, otherRows = 12, relfile.PageBytes - 2, "had other rows"
 	var faults []error
 	s := p.keep(func(fault error) { faults = append(faults, fault) })
 	for _, c := range []struct {
@@ -105,6 +117,19 @@ func findDamage(t *testing.T, settings map[string]string) {
 				s.loseWrite("h", "", "UPDATE public.h SET n = 0 WHERE k = 7") // which moves the row to another page
 			},
 			"", "SET enable_indexscan = off; SET enable_bitmapscan = off; DELETE FROM public.h WHERE k = 7", "still had a row",
+		},
+		{"a row that is lost in memory", func() { s.alter(0, lowerAt, 4) }, "", "DELETE FROM public.h WHERE k = 7", otherRows},
+		{"a value that changes in memory", func() { s.alter(4, lastValueAt, 1) }, "", "INSERT INTO public.h VALUES (0)", otherRows},
+		{
+			"a value that changes in a busy page, which a reader then logs", func() {
+				s.value("COPY public.h (k) FROM PROGRAM 'seq 1001 1009'")
+				s.value("UPDATE public.h SET n = 0 WHERE k > 1005; DELETE FROM public.h WHERE k = 999")
+				s.value("VACUUM public.h")
+				s.value("INSERT INTO public.h VALUES (0)")
+				s.alter(4, lastValueAt, 1)
+				s.value("CHECKPOINT")
+			},
+			"", "SELECT sum(n) FROM public.h", otherRows,
 		},
 		{"a zeroed page", func() { s.blank(4) }, "page 4 of", "INSERT INTO public.h VALUES (0)", "taken for empty"},
 		{"a zeroed page that is vacuumed", func() { s.blank(4) }, "page 4 of", "VACUUM (DISABLE_PAGE_SKIPPING) public.h", "cut off as empty"},

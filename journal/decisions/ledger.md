@@ -12,7 +12,8 @@
 ## What it holds
 
 Eight bytes for each page, so 1 MB for each GB: the LSN of its last change, whether it has rows, and whether its bit in the visibility map was cleared. For each page of `pg_xact` it counts the commits, which takes a few bytes where a bitmap would take 4 kB.
-For tables' pages that changed since the last checkpoint began, it also knows which pointers are in use and which rows are deleted, up to 30 MB.
+For tables' pages that changed since the last checkpoint began, it also knows which pointers are in use and which rows are deleted, up to 40 MB.
+Each table's page has two more bytes, a [sum of its rows' values](../bugs/write-spreads-a-page-that-differs.md), and each row of those changed pages has two.
 
 All of that is a lower bound, so to forget is safe. A ledger that is damaged, or whose WAL is gone, costs only protection. The seat begins anew, asks its leader for an older one, and otherwise fills it in from its own disk.
 We had meant to fill it from a comparison in which all seats agree. But sound seats' LSNs differ, since two backends may both log a hint and only one dates the page. So such entries hold only for the disk that they came from, and are never passed on.
@@ -24,6 +25,7 @@ It is saved after each checkpoint, from a snapshot that shares its chunks, so no
 | A record | Is refused if |
 |---|---|
 | With an image | The image's LSN, which is from before the change, is below the ledger's. PostgreSQL logs an image with each page's first change after a checkpoint. |
+| With an image of a table's page | Its rows, less those that the record adds, don't have the ledger's sum. |
 | That begins a table's page anew, or a vacuum's truncation | The page has rows. A `TRUNCATE` logs the same record, but only before the transaction that made the file has committed. |
 | That adds, updates or deletes a row | The pointer is in use, or a committed transaction has already deleted the row. These find a write that was lost between two checkpoints, where no image follows. |
 | That writes a page anew from its old contents, as for a sequence or a split of a GiST index | The page that is still in the file is older than a change that a checkpoint has flushed. That costs a read for the page's first change after each checkpoint. |

@@ -10,7 +10,7 @@ import (
 	"zoneproof/internal/wal"
 )
 
-// mostTracked bounds the pages whose pointers are kept, and the deletions, at up to 120 bytes each.
+// mostTracked bounds the pages whose pointers are kept, and the deletions, at up to 150 bytes each and 2 for a row.
 const mostTracked = 1 << 18
 
 // Operations of the managers, as PostgreSQL's headers number them.
@@ -109,24 +109,26 @@ func (l *ledger) change(record *wal.Record, block *wal.Block, main []byte) (faul
 	if image != nil && !block.Anew && !built && was.Belies(image) {
 		fault = stale(block.File, block.Number, "was older than its last change")
 	}
-	if isHeap := manager == wal.ManagerHeap || manager == wal.ManagerHeap2; !isHeap && !built && was.Binds() && was.LSN() <= l.redo &&
-		(block.Anew || image != nil && image.IsUnlogged()) {
-		l.unshown = append(l.unshown, unshown{block.File, block.Number, was})
+	isHeap, isHint := manager == wal.ManagerHeap || manager == wal.ManagerHeap2, manager == wal.ManagerLog && operation == logHint
+	if !isHeap && !built {
+		l.noteUnshown(block, image, was)
 	}
 	l.noteKills(block.File, image)
-	if image != nil && image.IsHeap() {
-		l.track(r, block.Number, usedIn(image))
-	} else if block.HasImage() {
-		delete(r.pointers, block.Number)
+	l.renewPointers(r, block, image, isHeap)
+	var rows rowChange
+	if isHeap {
+		rows = rowChangeOf(manager, operation, block, main, len(l.blocks) == 1 || l.blocks[1].Fork != wal.MainFork)
+	}
+	if r.sumUp(block, rows) && (isHeap || isHint) {
+		fault = cmp.Or(fault, stale(block.File, block.Number, "had other rows than the WAL has put there"))
 	}
 	switch {
-	case manager == wal.ManagerHeap, manager == wal.ManagerHeap2:
-		onePage := len(l.blocks) == 1 || l.blocks[1].Fork != wal.MainFork
-		flags, how := l.changeRows(record.XID(), r, block, was, rowChangeOf(manager, operation, block, main, onePage))
+	case isHeap:
+		flags, how := l.changeRows(record.XID(), r, block, was, rows)
 		if next |= flags; how != "" {
 			fault = stale(block.File, block.Number, how)
 		}
-	case manager == wal.ManagerLog && operation == logHint:
+	case isHint:
 		return fault // two backends may both log a hint, and only one of them dates the page
 	case manager == wal.ManagerHash && operation >= hashMove && operation <= hashDelete && block.ID <= 1:
 		return fault // these may name a page only to have it locked
@@ -137,10 +139,16 @@ func (l *ledger) change(record *wal.Record, block *wal.Block, main []byte) (faul
 	case manager == wal.ManagerBtree && was.Binds() && takesFreePage(operation, block):
 		fault = stale(block.File, block.Number, "was taken for unused, though it has entries")
 	}
-	r.set(block.Number, next)
+	r.entries.set(block.Number, next)
 	l.lastChange = record.End
 	l.watcher.Changed(block.File, block.Number, record.End, built || manager == wal.ManagerHeap2 && block.Anew)
 	return fault
+}
+
+func (l *ledger) noteUnshown(block *wal.Block, image relfile.Page, was Entry) {
+	if was.Binds() && was.LSN() <= l.redo && (block.Anew || image != nil && image.IsUnlogged()) {
+		l.unshown = append(l.unshown, unshown{block.File, block.Number, was})
+	}
 }
 
 func (l *ledger) noteKills(index wal.File, image relfile.Page) {
@@ -158,11 +166,8 @@ func takesFreePage(operation uint8, block *wal.Block) bool {
 
 // changeRows returns the flags of a table's page, and how it was stale if it was.
 func (l *ledger) changeRows(xid uint32, r *relation, block *wal.Block, was Entry, change rowChange) (flags Entry, how string) {
-	if block.Anew {
-		if was&occupied != 0 {
-			how = "was taken for empty, though it has rows"
-		}
-		l.track(r, block.Number, &pointers{})
+	if block.Anew && was&occupied != 0 {
+		how = "was taken for empty, though it has rows"
 	}
 	used := r.pointers[block.Number]
 	if used != nil && (!block.HasImage() || block.Anew) {
@@ -179,6 +184,18 @@ func (l *ledger) changeRows(xid uint32, r *relation, block *wal.Block, was Entry
 		flags |= changed
 	}
 	return flags, how
+}
+
+// renewPointers begins a page's anew if the record shows all of it, and forgets them if its change can't be followed.
+func (l *ledger) renewPointers(r *relation, block *wal.Block, image relfile.Page, isHeap bool) {
+	switch {
+	case isHeap && block.Anew:
+		l.track(r, block.Number, &pointers{sums: rowSums{}})
+	case image != nil && image.IsHeap():
+		l.track(r, block.Number, usedIn(image))
+	case block.HasImage() || !isHeap:
+		delete(r.pointers, block.Number)
+	}
 }
 
 func (l *ledger) track(r *relation, block uint32, used *pointers) {

@@ -11,6 +11,7 @@ import (
 type pointers struct {
 	// deleted are those of rows that a transaction has updated or deleted, and then committed.
 	used, deleted pointerSet
+	sums          rowSums
 }
 
 func (p *pointers) any() bool { return p.used != pointerSet{} }
@@ -35,7 +36,7 @@ func (p *pointerSet) put(number int, used bool) {
 }
 
 func usedIn(page relfile.Page) *pointers {
-	var p pointers
+	p := pointers{sums: sumsIn(page)}
 	for number := range page.Used() {
 		p.used.put(number, true)
 	}
@@ -65,8 +66,12 @@ type rowChange struct {
 	first        int
 	// deleted is the pointer of a row that is updated or deleted, or zero.
 	deleted int
-	// frees is set even if an image stands in for the list.
-	frees bool
+	// redirected has pairs of pointers. The first of each loses its row, as the dead do.
+	redirected, dead numbers
+	// frees is of pointers, and removes of rows. Both are set even if an image stands in for the lists.
+	frees, removes bool
+	// many is for an insert of several rows. An abridged update leaves out what its two rows share. One that overwrites keeps its row's place.
+	many, abridged, overwrites bool
 	// clearsMap and setsMap are of the page's bit in the visibility map.
 	clearsMap, setsMap bool
 }
@@ -77,6 +82,7 @@ func rowChangeOf(manager wal.Manager, operation uint8, block *wal.Block, main nu
 		operationMask                     = 0x70
 		insert, remove, update, updateHot = 0x00, 0x10, 0x20, 0x40
 		firstPrune, lastPrune             = 0x10, 0x30
+		overwrite, keepsEnds              = 0x70, 1<<5 | 1<<6
 		visible, insertMany               = 0x40, 0x50
 		newPointerAt, countAt, pointersAt = 6, 1, 2
 		insertFlagsAt, rowFlagsAt         = 2, 7
@@ -88,6 +94,7 @@ func rowChangeOf(manager wal.Manager, operation uint8, block *wal.Block, main nu
 	switch operation &= operationMask; {
 	case isUpdate && block.ID == 0:
 		change.taken, change.clearsMap = main.slice(newPointerAt, 1), flag(rowFlagsAt, clearedNew) || onePage && flag(rowFlagsAt, cleared)
+		change.abridged = flag(rowFlagsAt, keepsEnds)
 		if onePage {
 			change.deleted = main.at(oldPointerAt)
 		}
@@ -99,34 +106,33 @@ func rowChangeOf(manager wal.Manager, operation uint8, block *wal.Block, main nu
 	case manager == wal.ManagerHeap && operation == insert:
 		change.taken, change.clearsMap = main.slice(0, 1), flag(insertFlagsAt, cleared)
 	case manager == wal.ManagerHeap:
+		change.overwrites = operation == overwrite
 	case operation == insertMany && block.Anew:
-		change.first, change.clearsMap = main.at(countAt), flag(0, cleared)
+		change.first, change.clearsMap, change.many = main.at(countAt), flag(0, cleared), true
 	case operation == insertMany:
-		change.taken, change.clearsMap = main.slice(pointersAt, main.at(countAt)), flag(0, cleared)
+		change.taken, change.clearsMap, change.many = main.slice(pointersAt, main.at(countAt)), flag(0, cleared), true
 	case operation >= firstPrune && operation <= lastPrune && len(main) > 1:
-		change.freed, change.frees = freedBy(main[1], block.Data)
+		change = pruningOf(main[1], block.Data)
 	case operation == visible:
 		change.setsMap = true
 	}
 	return change
 }
 
-// freedBy skips the lists that come before that of the pointers which a pruning frees.
-func freedBy(flags byte, data numbers) (_ numbers, frees bool) {
-	const hasFreed = 1 << 7
+func pruningOf(flags byte, data numbers) (change rowChange) {
+	const hasPlans, hasRedirected, hasDead, hasFreed = 1 << 4, 1 << 5, 1 << 6, 1 << 7
 	at := 0
-	for _, list := range [...]struct {
-		flag       byte
-		head, item int
-	}{{1 << 4, 2, 6}, {1 << 5, 1, 2}, {1 << 6, 1, 1}} { // plans to freeze, redirections, dead rows
-		if flags&list.flag != 0 {
-			at += list.head + list.item*data.at(at)
+	list := func(flag byte, head, item int) (items numbers) {
+		if flags&flag != 0 {
+			items = data.slice(at+head, item*data.at(at))
+			at += head + items.len()
 		}
+		return items
 	}
-	if flags&hasFreed == 0 {
-		return nil, false
-	}
-	return data.slice(at+1, data.at(at)), true
+	list(hasPlans, 2, 6)
+	change.redirected, change.dead, change.freed = list(hasRedirected, 1, 2), list(hasDead, 1, 1), list(hasFreed, 1, 1)
+	change.frees, change.removes = flags&hasFreed != 0, flags&(hasRedirected|hasDead|hasFreed) != 0
+	return change
 }
 
 // applyTo says how the page must have been stale, if the change makes no sense on it.

@@ -367,8 +367,8 @@ func (k *Keeper) Length(file wal.File) (pages uint32) {
 // Entries returns those of the chunk that begins with a block.
 func (k *Keeper) Entries(file wal.File, first uint32) (entries [ChunkPages]Entry) {
 	k.with(func(l *ledger) {
-		if r := l.relations[file]; r != nil && int(first/ChunkPages) < len(r.chunks) {
-			copy(entries[:], r.chunks[first/ChunkPages].entries)
+		if r := l.relations[file]; r != nil {
+			copy(entries[:], r.entries.from(first))
 		}
 	})
 	return entries
@@ -386,9 +386,9 @@ func (k *Keeper) CommitsOf(page uint32) (commits Commits) {
 	return commits
 }
 
-// Sow gives entries to a chunk's pages that have none. Their file is in the catalog. They were read after a checkpoint that began at redo had ended, from
+// Sow gives entries and sums to a chunk's pages that have none. Their file is in the catalog. They were read after a checkpoint that began at redo had ended, from
 // the data of a run of PostgreSQL that ctx ends with. It reports whether the ledger has followed the WAL over that point.
-func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []Entry, redo wal.LSN) (sown bool) {
+func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []Seed, redo wal.LSN) (sown bool) {
 	k.with(func(l *ledger) {
 		sown = k.hasFollowed(ctx, redo)
 		if !sown || l.relation(file).resized > redo {
@@ -397,8 +397,15 @@ func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []E
 		r := l.relation(file)
 		r.committed = true
 		for i, seed := range seeds {
-			if block := first + uint32(i); seed != 0 && seed.LSN() <= redo && r.get(block) == 0 {
-				r.set(block, seed)
+			block := first + uint32(i)
+			if seed.entry == 0 || max(seed.entry.LSN(), r.get(block).LSN()) > redo {
+				continue
+			}
+			if r.get(block) == 0 {
+				r.entries.set(block, seed.entry)
+			}
+			if seed.sum != 0 && r.sums.get(block) == 0 {
+				r.sums.set(block, seed.sum)
 			}
 		}
 	})

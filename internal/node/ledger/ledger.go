@@ -6,7 +6,6 @@ package ledger
 
 import (
 	"maps"
-	"slices"
 
 	"zoneproof/internal/postgres/relfile"
 	"zoneproof/internal/wal"
@@ -37,30 +36,32 @@ func (e Entry) Belies(page relfile.Page) bool {
 	return e.Binds() && page.LSN() < e.LSN() && !page.IsUnlogged()
 }
 
-// Seed is the entry for a page that the WAL has not mentioned since the ledger began.
-func Seed(page relfile.Page) Entry {
-	if page.LSN() == 0 || page.IsSpare() {
-		return 0
-	}
-	entry := Entry(page.LSN()) | seeded
-	if page.IsHeap() && usedIn(page).any() {
-		entry |= occupied
-	}
-	return entry
+// Seed is what the disk says of a page, for a ledger that has not had that from the WAL.
+type Seed struct {
+	entry Entry
+	sum   Sum
 }
 
-// ChunkPages is how many entries are kept together. It divides the length of a full file.
-const ChunkPages = 128
-
-// chunk is copied before a change if a snapshot shares it, so that saving a ledger holds up no commit.
-type chunk struct {
-	entries []Entry
-	shared  bool
+// SeedOf takes a sound page.
+func SeedOf(page relfile.Page) (seed Seed) {
+	if page.LSN() == 0 || page.IsSpare() {
+		return seed
+	}
+	seed.entry = Entry(page.LSN()) | seeded
+	if page.IsHeap() {
+		used := usedIn(page)
+		if seed.sum = used.sums.total(nil); used.any() {
+			seed.entry |= occupied
+		}
+	}
+	return seed
 }
 
 // relation is the ledger of one main fork.
 type relation struct {
-	chunks []chunk
+	entries column[Entry]
+	// sums hold only for this seat's data. A copy has its source's pages, whatever the WAL once put there.
+	sums column[Sum]
 	// resized is the end of the last record that made or truncated it.
 	resized wal.LSN
 	// maker is the transaction that made it, if that is known. committed says that it has.
@@ -74,38 +75,12 @@ type relation struct {
 	nextCut wal.LSN
 }
 
-func (r *relation) get(block uint32) Entry {
-	if index := int(block / ChunkPages); index < len(r.chunks) && int(block%ChunkPages) < len(r.chunks[index].entries) {
-		return r.chunks[index].entries[block%ChunkPages]
-	}
-	return 0
-}
-
-func (r *relation) set(block uint32, entry Entry) {
-	index, at := int(block/ChunkPages), int(block%ChunkPages)
-	r.chunks = append(r.chunks, make([]chunk, max(index+1-len(r.chunks), 0))...)
-	c := &r.chunks[index]
-	if c.shared {
-		*c = chunk{entries: slices.Clone(c.entries)}
-	}
-	c.entries = append(c.entries, make([]Entry, max(at+1-len(c.entries), 0))...)
-	c.entries[at] = entry
-}
-
-// length is one more than the last block with an entry, or a little more.
-func (r *relation) length() uint32 {
-	if len(r.chunks) == 0 {
-		return 0
-	}
-	return uint32((len(r.chunks)-1)*ChunkPages + len(r.chunks[len(r.chunks)-1].entries))
-}
+func (r *relation) get(block uint32) Entry { return r.entries.get(block) }
+func (r *relation) length() uint32         { return r.entries.length() }
 
 func (r *relation) truncate(pages uint32) {
-	if pages < r.length() {
-		r.chunks = r.chunks[:pages/ChunkPages+1]
-		last := &r.chunks[pages/ChunkPages]
-		last.entries = last.entries[:min(len(last.entries), int(pages%ChunkPages))]
-	}
+	r.entries.truncate(pages)
+	r.sums.truncate(pages)
 	r.pointers = nil
 }
 
@@ -196,11 +171,7 @@ func (l *ledger) relation(file wal.File) *relation {
 func (l *ledger) snapshot(at wal.Position) *stored {
 	s := &stored{Format: format, Position: at, Since: l.since, Seeded: l.seeded, Commits: maps.Clone(l.commits), Multixacts: l.multixacts.clone()}
 	for file, r := range l.relations {
-		chunks := make([][]Entry, len(r.chunks))
-		for i := range r.chunks {
-			chunks[i], r.chunks[i].shared = r.chunks[i].entries, true
-		}
-		s.Relations = append(s.Relations, storedRelation{File: file, Resized: r.resized, Committed: r.committed, Chunks: chunks})
+		s.Relations = append(s.Relations, storedRelation{File: file, Resized: r.resized, Committed: r.committed, Chunks: r.entries.share(), Sums: r.sums.share()})
 	}
 	return s
 }

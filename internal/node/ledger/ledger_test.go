@@ -22,7 +22,7 @@ func TestASavedLedgerIsAsItWasAtItsSnapshot(t *testing.T) {
 			for range rapid.IntRange(0, 20).Draw(t, "changes") {
 				block := rapid.Uint32Range(0, blocks-1).Draw(t, "block")
 				if entry := Entry(rapid.IntRange(0, 5).Draw(t, "entry")); entry > 0 {
-					l.relation(file).set(block, entry)
+					l.relation(file).entries.set(block, entry)
 					model[block] = entry
 				} else {
 					l.relation(file).truncate(block)
@@ -46,7 +46,7 @@ func TestASavedLedgerIsAsItWasAtItsSnapshot(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	l := newLedger(1)
-	l.relation(wal.File{Number: 1}).set(200, 8)
+	l.relation(wal.File{Number: 1}).entries.set(200, 8)
 	l.commit(7, 16)
 	data, err := l.snapshot(wal.Position{}).encode()
 	require.NoError(f, err)

@@ -32,6 +32,7 @@ type storedRelation struct {
 	Resized   wal.LSN
 	Committed bool
 	Chunks    [][]Entry
+	Sums      [][]Sum
 }
 
 var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
@@ -64,9 +65,7 @@ func (s *stored) ledger() *ledger {
 	for _, stored := range s.Relations {
 		r := l.relation(stored.File)
 		r.resized, r.committed = stored.Resized, stored.Committed
-		for _, entries := range stored.Chunks {
-			r.chunks = append(r.chunks, chunk{entries: entries})
-		}
+		r.entries, r.sums = columnOf(stored.Chunks), columnOf(stored.Sums)
 	}
 	return l
 }
@@ -78,7 +77,8 @@ func (s *stored) unseed() {
 		commits.Earlier = 0
 		s.Commits[number] = commits
 	}
-	for _, r := range s.Relations {
+	for at, r := range s.Relations {
+		s.Relations[at].Sums = nil
 		for _, entries := range r.Chunks {
 			for i, entry := range entries {
 				if entry&seeded != 0 {

@@ -52,6 +52,19 @@ func (p Page) Used() iter.Seq[int] {
 	}
 }
 
+// Values yields each row of a table's page, dead or alive: the number of its pointer, and all that follows its fixed header.
+func (p Page) Values() iter.Seq2[int, []byte] {
+	const normal, valuesAt = 1, 23
+	return func(yield func(int, []byte) bool) {
+		number := 0
+		for row := range p.items() {
+			if number++; row.state == normal && !yield(number, row.data[min(valuesAt, len(row.data)):]) {
+				return
+			}
+		}
+	}
+}
+
 // MapPages is how many pages of a table one page of its visibility map covers.
 const MapPages = (PageBytes - pageItemsAt) * 4
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/postgres/relfile"
@@ -31,9 +33,20 @@ func TestNoQueryReadsAStalePage(t *testing.T) {
 
 func TestNoWriteSpreadsAPageThatDiffers(t *testing.T) {
 	s := newShard(t, dev.Options{})
+	s.awaitScrubbed()
 	s.lead(s.p)
 	s.cutCold(s.p)
 	s.must("UPDATE cold SET k = k WHERE k = 1")
+	require.Equal(t, coldRows, s.must(countCold))
+	s.requireMended()
+}
+
+func TestNoWriteSpreadsAPageOfAnIndexThatDiffers(t *testing.T) {
+	const lastLeaf = 4
+	s := newShard(t, dev.Options{})
+	s.lead(s.p)
+	s.dropLastRow(s.evict(s.p, "cold_pkey"), lastLeaf)
+	s.must("INSERT INTO cold VALUES (1001) ON CONFLICT DO NOTHING")
 	s.awaitReplay()
-	s.expectWrong("write-spreads-a-page-that-differs", s.beneath(s.a, countCold), coldRows, "999")
+	s.expectWrong("write-spreads-a-page-that-differs", s.beneath(s.a, "SET enable_seqscan = off; SELECT count(*) FROM cold WHERE k = 1000"), "1", "0")
 }
