@@ -168,6 +168,21 @@ func TestOldLinesGoFromAnIdleLog(t *testing.T) {
 	})
 }
 
+func TestOldLinesGoThoughNoSegmentCanBegin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		log := filled(t, dir, 20)
+		next := filepath.Join(dir, at(20, 3).String()+".log")
+		require.NoError(t, os.Mkdir(next, 0o700)) // which stands for a full disk
+		time.Sleep(2 * limits.Age)
+		log.Second(at(20, 3))
+		require.Error(t, log.Append(transaction(21)))
+		require.True(t, origin.Through.Before(log.Floor()), "nothing was freed")
+		require.NoError(t, os.Remove(next))
+		require.NoError(t, log.Append(transaction(21)))
+	})
+}
+
 func TestATornEndIsCutOff(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		dir := t.TempDir()

@@ -9,17 +9,22 @@ import (
 	"zoneproof/internal/disk"
 )
 
-func (l *Log) trim(now time.Time) error {
+// trim drops old segments even if it can't begin a new one, as on a full disk.
+func (l *Log) trim(now time.Time) error { return errors.Join(l.rotate(now), l.dropExcess(now)) }
+
+func (l *Log) rotate(now time.Time) error {
 	last := l.segments[len(l.segments)-1]
 	full := last.size >= min(l.limits.Bytes/parts, maxSegmentBytes)
-	if !last.first.IsZero() && (full || now.Sub(last.first) > l.limits.Age/parts) {
-		if err := errors.Join(l.syncer.secure(l.file, last.size), l.saveMoved(last)); err != nil {
-			return err
-		}
-		if err := l.begin(l.tip); err != nil {
-			return err
-		}
+	if last.first.IsZero() || !full && now.Sub(last.first) <= l.limits.Age/parts {
+		return nil
 	}
+	if err := errors.Join(l.syncer.secure(l.file, last.size), l.saveMoved(last)); err != nil {
+		return err
+	}
+	return l.begin(l.tip)
+}
+
+func (l *Log) dropExcess(now time.Time) error {
 	var total, moved int64
 	for _, s := range l.segments {
 		total, moved = total+s.size, moved+s.moved
