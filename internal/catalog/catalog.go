@@ -86,6 +86,8 @@ type Relation struct {
 	KeyType KeyType `json:"key_type,omitempty"`
 	// KeyCuts says that the key is a varchar with a length, which cuts the trailing spaces of a longer value.
 	KeyCuts bool `json:"key_cuts,omitempty"`
+	// KeyPlace is the key's place in the primary key, counted from one, if it has one.
+	KeyPlace int `json:"key_place,omitempty"`
 	// Reference marks a table of which every shard has a copy. It has no Key.
 	Reference bool `json:"reference,omitempty"`
 	// Unique lists such a table's columns that a foreign key could refer to. TriggersFirst says that

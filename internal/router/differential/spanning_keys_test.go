@@ -111,10 +111,26 @@ func testSpanningKeyDefinitions(t *testing.T, s servers) {
 		ALTER TABLE tickets DROP CONSTRAINT f
 		DELETE FROM orders WHERE id = 5
 		ALTER TABLE tickets DROP CONSTRAINT g`, "orders", "tickets")
+	w.noShardJudgesAlone()
 	w.same("DELETE FROM orders WHERE id > 5", "TABLE tickets")
 	w.must("CREATE TABLE events (k int PRIMARY KEY); INSERT INTO events SELECT generate_series(1, 30); ALTER TABLE tickets ADD FOREIGN KEY (k) REFERENCES events")
 	w.cluster.must("SELECT zoneproof.shard_table('events', 'k')") // which gives that key back to PostgreSQL
 	w.same("DELETE FROM events", "INSERT INTO tickets VALUES (31)", "DROP TABLE tickets; DELETE FROM orders")
+}
+
+// Each of these keys holds for all rows, though not for any one shard's.
+func (w twins) noShardJudgesAlone() {
+	const add, validate = "ALTER TABLE tickets ADD CONSTRAINT f FOREIGN KEY (other) REFERENCES orders NOT VALID", "VALIDATE CONSTRAINT f"
+	const renamed = "ALTER TABLE orders RENAME TO sales; ALTER TABLE tickets ADD FOREIGN KEY (other) REFERENCES sales"
+	w.create("CREATE TABLE pairs (k int, id int, PRIMARY KEY (k, id))", "pairs")
+	w.must(`INSERT INTO pairs SELECT n, 31 - n FROM generate_series(1, 30) n`)
+	w.cluster.refused(add+", "+validate, "DO 'BEGIN "+add+"; ALTER TABLE tickets "+validate+"; END'",
+		"DO 'BEGIN "+add+"; ALTER TABLE tickets "+validate+"; EXCEPTION WHEN others THEN NULL; END'",
+		"DO 'BEGIN "+renamed+"; END'", "DO 'BEGIN "+renamed+"; EXCEPTION WHEN SQLSTATE ''23503'' THEN NULL; END'",
+		`DO 'BEGIN ALTER TABLE pairs DROP CONSTRAINT pairs_pkey, ADD PRIMARY KEY (id, k); ALTER TABLE tickets ADD FOREIGN KEY (k, "order") REFERENCES pairs; END'`)
+	w.same(`ALTER TABLE tickets ADD FOREIGN KEY ("order", k) REFERENCES pairs`, `ALTER TABLE tickets ADD FOREIGN KEY (k, other) REFERENCES pairs`,
+		`DO 'BEGIN ALTER TABLE pairs RENAME TO couples; ALTER TABLE tickets ADD FOREIGN KEY (k, "order") REFERENCES couples; EXCEPTION WHEN duplicate_object THEN NULL; END'`,
+		"INSERT INTO tickets VALUES (1, 1)", "DROP TABLE couples CASCADE")
 }
 
 func testSpanningKeyRaces(t *testing.T, s servers) {

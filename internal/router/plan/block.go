@@ -27,6 +27,10 @@ func planDo(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		!a.HasAny(effect.Irregular, effect.NeedsHome, effect.Sharded, effect.Dynamic) && len(a.Settings) == 0 {
 		plan := ddlPlan()
 		plan.Tag = "DO"
+		plan.Effects.AddIf(a.Has(effect.ForeignKeyAcross), effect.ForeignKeyAcross)
+		if a.Has(effect.CatchesViolation) {
+			plan.placement.refusal = ErrForeignKeyAcross
+		}
 		return plan, nil
 	}
 	return analyze(n, s, Plan{Kind: Call, Tag: "DO", Effects: effect.Of(effect.Opaque)}, node)
@@ -68,4 +72,5 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	}
 	plan, err := planDefinition(a.Names, stmt)
 	a.AddIf(err != nil || plan.Kind != DDL || plan.Bulk() || plan.Has(effect.ForeignKeyAcross) || plan.placement.refusal != nil, effect.Irregular)
+	f.keyChecks.add(a.Names, stmt)
 }

@@ -16,28 +16,76 @@ import (
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/deparser"
 	"zoneproof/internal/sql/sqlerr"
+	"zoneproof/internal/terse"
 )
 
-// checksForeignKeyAcross reports whether ALTER TABLE adds or validates a foreign key that doesn't pair two shard keys.
-func checksForeignKeyAcross(n naming.Names, stmt *pg.AlterTableStmt) (across bool) {
-	child, _ := n.Relation(stmt.GetRelation())
-	var visit func(proto.Message)
-	visit = func(node proto.Message) {
-		if key, ok := node.(*pg.Constraint); ok && key.GetPktable() != nil && !key.GetSkipValidation() {
-			if parent, _ := n.Relation(key.GetPktable()); parent != nil && child != nil && !parent.Reference && (parent.Key+child.Key != "" || child.Reference) {
-				own := slices.IndexFunc(key.GetFkAttrs(), func(name *pg.Node) bool { return name.GetString_().GetSval() == child.Key })
-				other := key.GetPkAttrs()
-				across = across || own < 0 || parent.Key == "" || own < len(other) && other[own].GetString_().GetSval() != parent.Key ||
-					len(other) == 0 && parent.Uniques != nil
-			}
-		}
-		if command, ok := node.(*pg.AlterTableCmd); ok {
-			across = across || validatedBy(child, command) != 0
-		}
-		ast.EachChild(node, visit)
+// violation has the words of a handler's condition that may catch a foreign key's.
+var violation = terse.SetOf(`others sqlstate foreign_key_violation integrity_constraint_violation`)
+
+// keyChecks is what some DDL does that has each shard check a foreign key by its own rows.
+type keyChecks struct {
+	// any is for all such keys, and across for one that doesn't pair two shard keys.
+	any, across bool
+	// outdates says that it changes what across was judged by.
+	outdates bool
+}
+
+// mayBeAcross reports whether a shard could find a violation that is none.
+func (c *keyChecks) mayBeAcross() bool { return c.across || c.any && c.outdates }
+
+func (c *keyChecks) add(n naming.Names, stmt proto.Message) {
+	switch stmt := stmt.(type) {
+	case *pg.RenameStmt, *pg.AlterObjectSchemaStmt: // a name may come to mean something else
+		c.outdates = true
+	case *pg.DropStmt:
+		c.outdates = c.outdates || stmt.GetRemoveType() == pg.ObjectType_OBJECT_TABLE || stmt.GetRemoveType() == pg.ObjectType_OBJECT_SCHEMA
+	case *pg.AlterTableStmt:
+		child, _ := n.Relation(stmt.GetRelation())
+		c.addClause(n, child, stmt)
 	}
-	visit(stmt)
-	return across
+}
+
+func (c *keyChecks) addClause(n naming.Names, child *catalog.Relation, node proto.Message) {
+	switch node := node.(type) {
+	case *pg.Constraint:
+		c.outdates = c.outdates || node.GetContype() == pg.ConstrType_CONSTR_PRIMARY && child != nil && child.KeyPlace > 0
+		if node.GetPktable() == nil {
+			break
+		}
+		parent, _ := n.Relation(node.GetPktable())
+		if across := spans(node, child, parent); node.GetSkipValidation() {
+			c.outdates = c.outdates || across
+		} else {
+			c.any, c.across = true, c.across || across
+		}
+	case *pg.AlterTableCmd:
+		c.any = c.any || node.GetSubtype() == pg.AlterTableType_AT_ValidateConstraint
+		c.across = c.across || validatedBy(child, node) != 0
+	}
+	ast.EachChild(node, func(part proto.Message) { c.addClause(n, child, part) })
+}
+
+func spans(key *pg.Constraint, child, parent *catalog.Relation) bool {
+	if parent == nil || child == nil || parent.Reference || parent.Key+child.Key == "" && !child.Reference {
+		return false
+	}
+	own := slices.IndexFunc(key.GetFkAttrs(), func(name *pg.Node) bool { return name.GetString_().GetSval() == child.Key })
+	switch other := key.GetPkAttrs(); {
+	case own < 0 || parent.Key == "":
+		return true
+	case len(other) > 0:
+		return own < len(other) && other[own].GetString_().GetSval() != parent.Key
+	case parent.KeyPlace > 0:
+		return parent.KeyPlace != own+1
+	}
+	return parent.Uniques != nil
+}
+
+// checksForeignKeyAcross reports whether ALTER TABLE may add or validate a foreign key that doesn't pair two shard keys.
+func checksForeignKeyAcross(n naming.Names, stmt *pg.AlterTableStmt) bool {
+	var checks keyChecks
+	checks.add(n, stmt)
+	return checks.mayBeAcross()
 }
 
 // validatedBy returns the id of the foreign key that a command validates, or zero unless that spans shards.
@@ -80,18 +128,18 @@ func validationOf(n naming.Names, stmt *pg.AlterTableStmt) *Validation {
 
 // ErrForeignKeyAcross stands for a violation that a shard has found by its own rows alone.
 var ErrForeignKeyAcross = sqlerr.Unsupported("a foreign key that could refer to a row on another shard",
-	"Add or validate it in an ALTER TABLE that does nothing else, and name the columns that it refers to. Drop it before you change their types.")
+	"Add or validate it in an ALTER TABLE that does nothing else. Drop it before you change its columns' types.")
 
 // Reword turns the violation of such a foreign key into its refusal. A shard checks
 // its own rows, and misses the others', before its guards see the key. It also words
 // the errors about objects that the client never made.
-func (p *Plan) Reword(err error) error {
+func (p *Plan) Reword(err error, shards int) error {
 	const foreignKeyViolation = "23503"
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || p.Kind != DDL {
 		return err
 	}
-	if e.Code == foreignKeyViolation && p.Has(effect.ForeignKeyAcross) {
+	if e.Code == foreignKeyViolation && p.Has(effect.ForeignKeyAcross) && shards > 1 {
 		return ErrForeignKeyAcross
 	}
 	return cmp.Or(ownObjectsRefusal(e), err)

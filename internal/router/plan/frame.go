@@ -42,6 +42,9 @@ type frame struct {
 	catchesExhaustion bool
 	// catchesRefusals is set if a handler would catch a shard's refusal of a write.
 	catchesRefusals bool
+	// catchesViolations is set if a handler might catch what a shard finds in keyChecks, which are those of all a block's DDL.
+	catchesViolations bool
+	keyChecks         keyChecks
 	// ownSnapshots is set if each of its queries takes one.
 	ownSnapshots bool
 	// ownSettings is set if it runs under other settings than its caller, in a way that could change what code does.
@@ -160,6 +163,10 @@ func (f *frame) read(body string) *finding.Effects {
 	}
 	if f.Has(effect.DrawsAtHome) && (f.catchesExhaustion || f.catchesRefusals) {
 		f.Add(effect.NeedsHome)
+	}
+	if f.keyChecks.mayBeAcross() {
+		f.Add(effect.ForeignKeyAcross)
+		f.AddIf(f.catchesViolations, effect.CatchesViolation)
 	}
 	checkRowVersions(&f.Effects)
 	if f.catchesRefusals && f.Has(effect.Sharded) {

@@ -148,6 +148,9 @@ const (
 	SkipsLockedCopies
 	// CatchesCopies writes or locks one in code that has an exception handler.
 	CatchesCopies
+	// ForeignKeyAcross adds a foreign key that a row on another shard might have satisfied. CatchesViolation joins it for a block that may catch a shard's error.
+	ForeignKeyAcross
+	CatchesViolation
 	// CascadesToCode runs any code of sharded rows to which a write of one cascades.
 	CascadesToCode
 	// CascadesToHome is for such code that is right only while all those rows are on shard 0.
@@ -232,8 +235,6 @@ const (
 	AsksEachShard
 	// CopiesNumbers is a COPY TO of a sharded table's column of type oid.
 	CopiesNumbers
-	// ForeignKeyAcross adds a foreign key that a row on another shard might have satisfied.
-	ForeignKeyAcross
 
 	count
 )

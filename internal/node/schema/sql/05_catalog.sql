@@ -85,6 +85,7 @@ BEGIN
         'integers', array_agg(attname) FILTER (WHERE placed.key IS NOT NULL AND pg_basetype(atttypid) IN ('int4'::regtype, 'int8'::regtype)),
         'times', jsonb_object_agg(attname, times) FILTER (WHERE times IS NOT NULL),
         'key', any_value(attname) FILTER (WHERE is_key), 'key_type', zoneproof.key_type(any_value(atttypid) FILTER (WHERE is_key)),
+        'key_place', (SELECT array_position(conkey, placed.key) FROM pg_constraint WHERE conrelid = relation AND contype = 'p' AND placed.key IS NOT NULL),
         'key_cuts', nullif(bool_or(is_key AND atttypmod >= 0), false)), bool_or(may_default)
     INTO document, has_defaults FROM (
         SELECT attname, atttypid, atttypmod, attnum = placed.key AS is_key, zoneproof.oid_form(atttypid) AS oids, zoneproof.time_form(atttypid) AS times,

@@ -63,7 +63,7 @@ func (s Runner) spread(p *plan.Plan, at *txn.Place, steps []wire.Step) error {
 		})
 	}
 	if err := sp.Run(); err != nil {
-		return p.Reword(err)
+		return p.Reword(err, len(at.Shards))
 	}
 	if err := reference.Update(s.Env, p); err != nil {
 		return err
