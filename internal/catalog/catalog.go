@@ -88,6 +88,8 @@ type Relation struct {
 	KeyCuts bool `json:"key_cuts,omitempty"`
 	// KeyPlace is the key's place in the primary key, counted from one, if it has one.
 	KeyPlace int `json:"key_place,omitempty"`
+	// Cascading lists a sharded table's columns on whose update a foreign key acts, unless one is generated.
+	Cascading []string `json:"cascading,omitempty"`
 	// Reference marks a table of which every shard has a copy. It has no Key.
 	Reference bool `json:"reference,omitempty"`
 	// Unique lists such a table's columns that a foreign key could refer to. TriggersFirst says that

@@ -25,7 +25,7 @@ func TestPartsOfTheWhole(t *testing.T) {
 		"copies keep up": testCopiesKeepUp, "truncations passed on": testTruncationsPassedOn,
 		"order of copies": testOrderOfCopies, "lock after a reference": testLockAfterReference,
 		"order of spellings": testOrderOfSpellings, "order of floats": testOrderOfFloats, "order in a policy": testOrderInPolicy,
-		"copies that differ": testCopiesThatDiffer, "pids in code": testPIDsInCode,
+		"copies that differ": testCopiesThatDiffer, "pids in code": testPIDsInCode, "whole triggers": testWholeTriggers,
 	}) {
 		t.Run(name, func(t *testing.T) { test(t, s) })
 	}

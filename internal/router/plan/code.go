@@ -221,7 +221,7 @@ func (c code) readHook(r *catalog.Relation, hook *catalog.Hook) *finding.Effects
 	}
 	f.seeRows(r, hook.Rows)
 	e := f.read(body)
-	e.AddIf(hook.PerStatement, effect.OneShard) // each shard would fire it
+	e.AddIf(isWhole(hook), effect.OneShard)
 	if f.mayChangeKey() {
 		e.Add(effect.AnyKey)
 	}

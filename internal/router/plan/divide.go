@@ -94,8 +94,10 @@ type divider struct {
 
 func (v *divider) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *placement) *division {
 	source, events := stmt.GetSelectStmt().GetSelectStmt(), catalog.Insert
-	if len(stmt.GetOnConflictClause().GetTargetList()) > 0 {
-		events += catalog.Update
+	if assigned := stmt.GetOnConflictClause().GetTargetList(); len(assigned) > 0 {
+		if events += catalog.Update; cascadesToWhole(v.Names, table, assigned, map[*catalog.Hook]bool{}) {
+			return nil
+		}
 	}
 	d := &division{key: position(scan{relation: table}, table.Key, stmt.GetCols(), stmt.GetOverride()), keyType: table.KeyType}
 	if d.key < 0 || firesOnce(table, events) {
@@ -122,13 +124,6 @@ func (v *divider) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *pl
 		}
 	}
 	return d
-}
-
-// firesOnce reports whether a table has a statement-level trigger, which each shard would fire.
-func firesOnce(table *catalog.Relation, events catalog.Events) bool {
-	return slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool {
-		return h.PerStatement && strings.ContainsAny(string(h.On), string(events))
-	})
 }
 
 // IsBareList reports whether a VALUES list has no other clause.

@@ -41,7 +41,7 @@ func (c *copyIn) join(shard int) (*copyShare, error) {
 		return nil, c.unsteady
 	}
 	if c.plan.Copy().OneShard && len(c.shares) > 0 {
-		return nil, pgmsg.Unsupported("a COPY into several shards of a table with a statement-level trigger is not supported",
+		return nil, pgmsg.Unsupported("a COPY into several shards of a table with a statement-level trigger or a transition table is not supported",
 			"Each shard would fire it. Copy the rows of one key at a time.")
 	}
 	if c.plan.Has(effect.SharesSnapshot) && len(c.shares) > 0 {
