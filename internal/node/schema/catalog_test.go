@@ -43,7 +43,7 @@ func TestReadCatalog(t *testing.T) {
 			{Schema: "public", Name: "far", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.near;", Owner: `Own"er's`},
 			{Schema: "public", Name: "near", Kind: catalog.View, Columns: id, ReadsSharded: true, Definition: " SELECT id\n   FROM public.seats;", Owner: `Own"er's`},
 			{Schema: "public", Name: "plain", Kind: catalog.View, Columns: id, Hooks: []catalog.Hook{{On: "siud", SQL: " SELECT id\n   FROM public.venues;"}}},
-			{Schema: "public", Name: "seats", Kind: catalog.Table, Columns: []string{"event", "id", "state"}, Key: "event", KeyType: catalog.IntegerKey, Integers: []string{"event", "id"}},
+			{Schema: "public", Name: "seats", Kind: catalog.Table, Columns: []string{"event", "id", "state"}, Key: "event", KeyType: catalog.IntegerKey, KeyPlace: 1, Integers: []string{"event", "id"}},
 			{Schema: "public", Name: "venues", Kind: catalog.Table, Columns: id},
 		},
 		Functions: []catalog.Function{
