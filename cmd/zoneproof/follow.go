@@ -32,7 +32,8 @@ func (l *liveLoad) isAsked(cmd *cobra.Command) bool {
 }
 
 func (l *liveLoad) run(ctx context.Context, load move.Load, check bool, files []string) error {
-	l.URL, l.Keys, l.AcceptCollation, l.AcceptSettings, l.Progress = load.URL, load.Keys, load.AcceptCollation, load.AcceptSettings, load.Progress
+	l.URL, l.Keys, l.Progress = load.URL, load.Keys, load.Progress
+	l.AcceptCollation, l.AcceptSettings, l.AcceptCode = load.AcceptCollation, load.AcceptSettings, load.AcceptCode
 	switch {
 	case l.Source == "":
 		return errors.New("give the source's URL with --follow")

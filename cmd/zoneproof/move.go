@@ -84,6 +84,7 @@ func loadCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&load.AcceptCollation, "accept-collation", false, "go on although text will sort otherwise than in the source")
 	cmd.Flags().BoolVar(&load.AcceptSettings, "accept-settings", false, "go on although sessions will begin with other settings than on the source")
+	cmd.Flags().BoolVar(&load.AcceptCode, "accept-code", false, "run the code of other roles' objects with the rights of the role that loads")
 	cmd.Flags().BoolVar(&check, "check", false, "change nothing, and list the schema's statements that would fail")
 	live.addFlags(cmd)
 	requireFlags(cmd, "url")

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -21,7 +20,6 @@ import (
 	"zoneproof/internal/backup"
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/node/schema"
 	"zoneproof/internal/pgsql"
 )
@@ -193,20 +191,21 @@ func TestNoCommandOrUpkeepRunsOneRolesCodeAsAnother(t *testing.T) {
 }
 
 func TestALoadRunsEachRolesCodeAsThatRole(t *testing.T) {
-	w := startWatch(t, dev.Options{Routers: 1})
+	w := startWatch(t, dev.Options{Shards: 2, Routers: 1})
+	w.placeTables()
+	w.cascade()
 	dump, err := w.command("dump").Output()
 	require.NoError(t, err)
-	w.sql("DROP SCHEMA tenant CASCADE; DROP TABLE events, buyers, lands")
+	w.sql("DROP SCHEMA tenant CASCADE; DROP TABLE events, buyers, lands, claims")
 	load := w.command("load")
 	load.Stdin = bytes.NewReader(dump)
 	output, err := load.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	for n := range w.notes() {
-		if n.role != "tenant" {
-			err = fmt.Errorf("the tenant's code ran as %s", n.role)
-		}
+	notes := w.notes()
+	require.NotEmpty(t, notes)
+	for n := range notes { // TestATenantsCodeGainsNothingByALoad has the rights of a load's deputies
+		assert.Regexp(t, "^(tenant|zoneproof_load_.*)$", n.role, n.place)
 	}
-	knownbug.Expect(t, "load-runs-other-roles-code", err, "ran as app")
 }
 
 func (w *watch) placeTables() {

@@ -17,6 +17,8 @@ const (
 	// patience is how long failures may follow each other before a load gives up.
 	patience   = time.Minute
 	retryPause = 200 * time.Millisecond
+
+	invalidPassword = "28P01"
 	// notApplied is how a router words 40001. pg_dump passes on no code.
 	notApplied = "ERROR:  the transaction was not applied"
 )
@@ -29,6 +31,10 @@ type client struct {
 	config   *pgconn.Config
 	conn     *pgconn.PgConn
 	settings []string
+	// salt is that of a load's ledger.
+	salt string
+	// isNew says that a router may not know its role yet.
+	isNew bool
 }
 
 func connect(ctx context.Context, url string, settings ...string) (*client, error) {
@@ -71,6 +77,18 @@ func (c *client) rows(ctx context.Context, sql string) (rows [][]string, _ error
 	return rows, result.Err
 }
 
+// value insists on a query that gives one.
+func (c *client) value(ctx context.Context, sql string) (value string, _ error) {
+	err := c.insist(ctx, func() error {
+		rows, err := c.rows(ctx, sql)
+		if len(rows) > 0 {
+			value = rows[0][0]
+		}
+		return err
+	})
+	return value, err
+}
+
 // insist repeats work that is safe to repeat, each time in a new session.
 func (c *client) insist(ctx context.Context, work func() error) (err error) {
 	for failing := (time.Time{}); ; c.close() {
@@ -92,7 +110,7 @@ func (c *client) insist(ctx context.Context, work func() error) (err error) {
 
 func (c *client) mayRetry(err error) bool {
 	if code := pgsql.State(err); code != "" {
-		return slices.Contains(retryable, code)
+		return slices.Contains(retryable, code) || c.isNew && c.conn == nil && code == invalidPassword
 	}
 	return err != nil && (c.conn == nil || c.conn.IsClosed() || strings.Contains(err.Error(), notApplied))
 }

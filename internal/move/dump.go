@@ -64,6 +64,7 @@ type dumper struct {
 	namesIndexes bool
 	tables       []table
 	handover     handover
+	early        early
 	// increments has every sequence, by its quoted name.
 	increments map[string]string
 }
@@ -124,9 +125,10 @@ func (w *dumper) begin(ctx context.Context) error {
 	w.tail.Reset()
 	w.start.Reset()
 	w.defined.Reset()
-	err = w.writeTo(ctx, &w.head, w.listTables, w.listBodies, w.listSequences, w.createRoles, w.section("pre-data"), w.shardTables, w.keepDealt, w.makeIndexes)
+	err = w.writeTo(ctx, &w.head, w.listTables, w.listBodies, w.listSequences, w.listOwners,
+		w.createRoles, w.section("pre-data"), w.lendRights, w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
-		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.handOver)
+		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver)
 	}
 	if err == nil {
 		err = w.writeTo(ctx, &w.start, w.nameCollation)

@@ -41,6 +41,7 @@ func TestHardCases(t *testing.T) {
 		{"NOT NULL among parents and children", site.notNulls},
 		{"a value that names an index", site.namedIndex},
 		{"privileges that were passed on", site.passedOnGrants},
+		{"another role's code that needs its grants", site.codeThatNeedsGrants},
 		{"a table that a function truncates meanwhile", site.lateTruncation},
 		{"a large reference table", site.largeReferenceTable},
 		{"a row past a message's limit", site.largeRow},

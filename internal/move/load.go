@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
@@ -20,6 +21,9 @@ import (
 
 // defaultBatchBytes is how much of a table one transaction loads.
 const defaultBatchBytes = 16 << 20
+
+// lastPatience is how long a load that is interrupted may take to settle its loans.
+const lastPatience = 5 * time.Second
 
 // Key names the column by which a table is to be sharded. With no column, it is to be a reference table.
 type Key struct{ Table, Column string }
@@ -70,6 +74,8 @@ type Load struct {
 	AcceptCollation bool
 	// AcceptSettings goes on although the source's sessions begin with other settings than the cluster's.
 	AcceptSettings bool
+	// AcceptCode runs every role's code as the loader, with no deputies.
+	AcceptCode bool
 	// Progress gets a line each second, and a summary.
 	Progress io.Writer
 	// BatchBytes is zero for the default.
@@ -116,9 +122,19 @@ func (s *steps) takeAll(ctx context.Context) error {
 	if err := s.openLedger(ctx); err != nil {
 		return explain(&statement{sql: "record the load's progress"}, err)
 	}
+	if err := s.settle(ctx); err != nil {
+		return err
+	}
 	stop := s.progress.report(s.Progress)
 	err := s.each(ctx, s.apply)
 	err = cmp.Or(s.finishBatches(), err, s.earlier.emptied()) // a batch's error is the earlier
+	if s.loans > 0 {
+		s.close() // its transaction may have failed
+		lasting, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(ctx, func() { time.AfterFunc(lastPatience, cancel) })()
+		err = errors.Join(err, s.settle(lasting))
+	}
 	if stop(); err == nil || errors.Is(err, errEmptied) || errors.Is(err, errUncarried) || errors.Is(err, errOtherCollation) || errors.Is(err, errOtherDefaults) {
 		return err
 	}
@@ -182,7 +198,8 @@ func (w *loader) read(ctx context.Context, yield func(*statement) bool) error {
 	dump, keys := newScript(io.TeeReader(w.Dump, w.progress), w.BatchBytes), w.Keys
 	dump.collated = w.compareOrder
 	dump.defaulted = func(defaults []Default) error { return w.compareDefaults(ctx, defaults) }
-	ordered := &parentsFirst{yield: yield, parents: map[relation][]relation{}}
+	parents := &parentsFirst{yield: yield, parents: map[relation][]relation{}}
+	ordered := &ownersFirst{yield: parents.take}
 	for {
 		st, err := dump.next()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -199,7 +216,7 @@ func (w *loader) read(ctx context.Context, yield func(*statement) bool) error {
 			ordered.take(placing)
 		}
 		if st == nil {
-			ordered.flush()
+			_ = ordered.flush() && parents.flush()
 			return nil
 		}
 		if st.isStatistics() || st.isClustersTrigger() || st.isBracket() ||
@@ -247,6 +264,9 @@ func explain(st *statement, err error) error {
 
 func advice(st *statement, e *pgconn.PgError) string {
 	const undefinedObject = "42704"
+	if e.Code == noPrivilege && st.loader != "" {
+		return deputyAdvice
+	}
 	if (e.Code == undefinedObject || e.Code == noPrivilege) && strings.Contains(e.Message, "role") && st.rows == nil {
 		return "Create the role first, or give pg_dump --no-owner and --no-privileges, or zoneproof dump --no-roles."
 	}

@@ -3,6 +3,7 @@ package move
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -21,8 +22,12 @@ import (
 
 var errEmptied = errors.New("an unfinished load put rows in this table, and they are gone. To start over, remove the rest of what it loaded, and run " + dropLedger)
 
-// lastStepSQL counts a batch in parts once a part is in.
-var lastStepSQL = fmt.Sprintf(`SELECT coalesce(pg_catalog.max(CASE WHEN number < 0 THEN (-number) >> %d WHEN checksum <> %s THEN number END), 0)
+// saltSQL gives none to a ledger that a release before 0.3.1 began.
+const saltSQL = `INSERT INTO zoneproof_load.salt SELECT true, CASE WHEN EXISTS (SELECT FROM zoneproof_load.steps) THEN '' ELSE '%s' END ON CONFLICT DO NOTHING`
+
+// ledgerSQL gives the last step, the salt and the number of loans. It counts a batch in parts once a part is in.
+var ledgerSQL = fmt.Sprintf(`SELECT coalesce(pg_catalog.max(CASE WHEN number < 0 THEN (-number) >> %d WHEN checksum <> %s THEN number END), 0),
+		(SELECT salt FROM zoneproof_load.salt), (SELECT pg_catalog.count(*) FROM zoneproof_load.loans)
 	FROM zoneproof_load.steps`, partBits, inParts)
 
 // earlierLoad is what a load finds of one that stopped.
@@ -43,9 +48,16 @@ func (s *steps) openLedger(ctx context.Context) error {
 		if err := s.exec(ctx, createLedger); err != nil {
 			return err
 		}
-		rows, err := s.rows(ctx, lastStepSQL)
+		if err := s.exec(ctx, fmt.Sprintf(saltSQL, rand.Text())); err != nil {
+			return err
+		}
+		rows, err := s.rows(ctx, ledgerSQL)
 		if err == nil {
 			s.earlier.lastStep, err = strconv.Atoi(rows[0][0])
+		}
+		if err == nil {
+			s.salt = rows[0][1]
+			s.loans, err = strconv.Atoi(rows[0][2])
 		}
 		return err
 	})
@@ -71,7 +83,7 @@ func (s *steps) checkEarlier(ctx context.Context, st *statement) error {
 		return nil
 	}
 	var found bool
-	err := s.insist(ctx, func() (err error) {
+	err := s.worker.insist(ctx, func() (err error) {
 		found, err = s.hasSomeOf(ctx, st)
 		return err
 	})

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
@@ -17,7 +16,7 @@ import (
 )
 
 // Whoever loads a dump takes the place of the database's owner, and need not be a
-// superuser. It owns everything until the rows are in, and then hands it over.
+// superuser. On one PostgreSQL it owns everything until the rows are in, and then hands it over.
 
 // usersRoles leaves out the owner, and those that every cluster has.
 const usersRoles = `
@@ -76,63 +75,69 @@ func (st *statement) isBuiltIn() bool {
 }
 
 // take returns the statement, if it need not wait.
-func (h *handover) take(st *statement) (now string, _ error) {
-	sql, others, err := h.reassign(st)
+func (h *handover) take(st *statement) (now string) {
+	sql, others := h.reassign(st)
 	changed := st.tree.GetAlterOwnerStmt()
 	switch {
-	case err != nil:
-		return "", err
 	case st.tree.GetVariableSetStmt().GetName() == "session_authorization":
 		h.grantor = ""
 		for _, role := range st.tree.GetVariableSetStmt().GetArgs() {
 			h.grantor = role.GetAConst().GetSval().GetSval()
 		}
-		return "", nil
+		return ""
 	case st.isBuiltIn():
-		return "", nil
+		return ""
 	case st.tree.GetGrantStmt().GetObjtype() == pg.ObjectType_OBJECT_SCHEMA:
 		h.lastGrants = append(h.lastGrants, h.inGrantorsName(st, sql))
-		return "", nil
+		return ""
 	case st.tree.GetGrantStmt() != nil:
 		h.grants = append(h.grants, h.inGrantorsName(st, sql))
-		return "", nil
+		return ""
 	case st.tree.GetAlterDefaultPrivilegesStmt() != nil:
 		if h.lastGrants = append(h.lastGrants, sql); strings.HasPrefix(sql, "ALTER DEFAULT PRIVILEGES FOR ROLE CURRENT_USER ") {
-			return "", nil
+			return ""
 		}
 	case changed == nil && !st.altersTable(pg.AlterTableType_AT_ChangeOwner):
-		return sql, nil
+		return sql
 	case len(others) == 0 || changed.GetObjectType() == pg.ObjectType_OBJECT_EVENT_TRIGGER:
-		return "", nil
+		return ""
 	case changed.GetObjectType() == pg.ObjectType_OBJECT_SCHEMA:
 		h.schemas = append(h.schemas, sql)
 	default:
 		h.objects = append(h.objects, sql)
 	}
 	h.others[others[0]] = true
-	return "", nil
+	return ""
 }
 
 // reassign writes CURRENT_USER for the owner, and lists the other roles that a statement names.
-func (h *handover) reassign(st *statement) (sql string, others []string, err error) {
-	if st.tree == nil {
-		return st.sql, nil, nil
-	}
+func (h *handover) reassign(st *statement) (sql string, others []string) {
 	var edits []edit
-	err = protorange.Range(st.tree.ProtoReflect(), func(path protopath.Values) error {
-		message, ok := path.Index(-1).Value.Interface().(protoreflect.Message)
-		if !ok {
-			return nil
-		}
-		switch role, _ := message.Interface().(*pg.RoleSpec); {
-		case role.GetRolename() == h.owner:
+	for _, role := range nodesOf[*pg.RoleSpec](st.tree) {
+		if name := role.GetRolename(); name == h.owner {
 			edits = append(edits, st.tokens.at(role.GetLocation())[:1].replace("CURRENT_USER"))
-		case role.GetRolename() != "":
-			others = append(others, role.GetRolename())
+		} else if name != "" {
+			others = append(others, name)
+		}
+	}
+	return splice(st.sql, edits...), others
+}
+
+// nodesOf lists those of one type in a tree, which may be nil.
+func nodesOf[T any](tree *pg.Node) (all []T) {
+	_ = protorange.Range(tree.ProtoReflect(), func(path protopath.Values) error { // which gives no error
+		if message, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			if node, ok := message.Interface().(T); ok {
+				all = append(all, node)
+			}
 		}
 		return nil
 	})
-	return splice(st.sql, edits...), others, err
+	return all
+}
+
+func borrow(roles []string) string {
+	return "GRANT " + listed(roles, quote) + " TO CURRENT_USER WITH INHERIT true, SET true;"
 }
 
 // handOver needs the loader to be a member of each new owner and each grantor, and those
@@ -147,17 +152,14 @@ func (w *dumper) handOver(ctx context.Context) error {
 	}
 	rights, ownersRights, err := w.rights(ctx)
 	h := w.handover
-	var quoted []string
-	for _, role := range slices.Sorted(maps.Keys(h.others)) {
-		quoted = append(quoted, pgx.Identifier{role}.Sanitize())
-	}
-	others := strings.Join(quoted, ", ")
+	roles := slices.Sorted(maps.Keys(h.others))
+	others := listed(roles, quote)
 	forOthers := func(sql string) {
 		if others != "" {
 			w.write(sql)
 		}
 	}
-	forOthers("GRANT " + others + " TO CURRENT_USER WITH INHERIT true, SET true;")
+	forOthers(borrow(roles))
 	if schemas[0][0] != "" {
 		forOthers("GRANT ALL ON SCHEMA " + schemas[0][0] + " TO " + others + ";")
 	}

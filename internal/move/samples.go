@@ -33,11 +33,11 @@ const tellingSQL = `
 // hasSomeOf reports whether a table has one of the rows that a statement lists for it, going by a sample.
 func (s *steps) hasSomeOf(ctx context.Context, st *statement) (bool, error) {
 	name := pgsql.Literal(st.filledTable())
-	columns, err := s.rows(ctx, fmt.Sprintf(tellingSQL, name, s.bare && !s.triggered))
+	columns, err := s.worker.rows(ctx, fmt.Sprintf(tellingSQL, name, s.bare && !s.triggered))
 	if err != nil {
 		return false, err
 	}
-	entrance, err := s.rows(ctx, "SELECT "+fmt.Sprintf(entranceSQL, "pg_catalog.to_regclass("+name+")"))
+	entrance, err := s.worker.rows(ctx, "SELECT "+fmt.Sprintf(entranceSQL, "pg_catalog.to_regclass("+name+")"))
 	if err != nil {
 		return false, err
 	}
@@ -59,9 +59,9 @@ func (s *steps) hasSomeOf(ctx context.Context, st *statement) (bool, error) {
 		}
 	}
 	query := "SELECT 1 FROM " + cmp.Or(entrance[0][0], st.filledTable())
-	found, err := s.rows(ctx, query+" WHERE "+cmp.Or(strings.Join(conditions, " OR "), "true")+" LIMIT 1")
+	found, err := s.worker.rows(ctx, query+" WHERE "+cmp.Or(strings.Join(conditions, " OR "), "true")+" LIMIT 1")
 	if strings.HasPrefix(pgsql.State(err), invalidValueClass) { // an INSERT may have rounded it
-		found, err = s.rows(ctx, query+" LIMIT 1")
+		found, err = s.worker.rows(ctx, query+" LIMIT 1")
 	}
 	return len(found) > 0, err
 }

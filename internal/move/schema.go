@@ -47,8 +47,8 @@ func (w *dumper) define(st *statement) error {
 		}
 	}
 	w.defined.WriteString(st.sql)
-	sql, err := w.handover.take(st)
-	sql = w.withRightBody(sql)
+	w.handOverEarly(st)
+	sql := w.withRightBody(w.handover.take(st))
 	if w.path.schemas != "" && sql != "" && st.hidesOperator() {
 		sql = fmt.Sprintf("SET search_path = %s;\n%s\nSET search_path = %s;", w.path.schemas, w.path.Pin(sql), emptyPath.schemas)
 	}
@@ -57,7 +57,7 @@ func (w *dumper) define(st *statement) error {
 	} else if sql != "" {
 		w.write(sql)
 	}
-	return err
+	return nil
 }
 
 func pgDump(ctx context.Context, target, password string, args ...string) (string, error) {

@@ -69,6 +69,13 @@ type statement struct {
 	path  Path
 	// heading is the last comment in which pg_dump named an object and its owner.
 	heading string
+	// handover is the later statement that gives its object an owner. That is done once a deputy has run both.
+	handover *statement
+	done     bool
+	// loader is the role for which a deputy runs it, if one does.
+	loader string
+	// entered says that its rows go through the root of the table that it names.
+	entered bool
 }
 
 // script reads the plain format of pg_dump.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -15,13 +17,17 @@ import (
 
 	"zoneproof/internal/chans"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/terse"
 )
 
 // Each step of a load commits together with its number. So one whose outcome was
-// lost can be sent again, and so can a whole dump.
+// lost can be sent again, and so can a whole dump. Code that a deputy runs can add rows too, so checksums have a salt that it can't read.
 const (
 	createLedger = `CREATE SCHEMA IF NOT EXISTS zoneproof_load;
-		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL)`
+		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL);
+		CREATE TABLE IF NOT EXISTS zoneproof_load.salt (one boolean PRIMARY KEY, salt text NOT NULL);
+		CREATE TABLE IF NOT EXISTS zoneproof_load.loans (number bigint PRIMARY KEY, undo text NOT NULL);
+		ALTER TABLE zoneproof_load.salt ENABLE ROW LEVEL SECURITY; ALTER TABLE zoneproof_load.loans ENABLE ROW LEVEL SECURITY` // whatever the default privileges
 	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
 	// FirstDDL does nothing. A transaction's first DDL runs on shard 0 before the others, and any later on all at once.
 	FirstDDL = "COMMENT ON SCHEMA zoneproof_load IS NULL"
@@ -40,6 +46,13 @@ type steps struct {
 	*loader
 	count   int
 	earlier earlierLoad
+	owners  *ownership
+	// worker is the session for the statement at hand: the loader's, or that of one of the deputies, which are kept by their roles.
+	worker   *client
+	deputies map[string]*deputy
+	loans    int
+	// shared says that another role has been given an object, and withheld that definersSQL would list nothing.
+	shared, withheld bool
 	// bare says that the dump made the tables, and has not begun on their indexes.
 	bare bool
 	// triggered says that it has made a trigger.
@@ -54,14 +67,18 @@ type steps struct {
 	// spare has a place for each copier, which holds its session once it has one.
 	spare   chan *client
 	copying *errgroup.Group
-	// failed ends when a batch has.
-	failed context.Context
+	// failed ends when a batch has, and failure is then its error.
+	failed  context.Context
+	failure error
 	// last is closed when the latest has committed.
 	last chan struct{}
 }
 
 func newSteps(w *loader) *steps {
-	s := &steps{loader: w, entrances: map[string]string{}, spare: make(chan *client, copiers)}
+	s := &steps{
+		loader: w, owners: newOwnership(w.config.User), worker: w.client, deputies: map[string]*deputy{},
+		entrances: map[string]string{}, spare: make(chan *client, copiers),
+	}
 	for range copiers {
 		s.spare <- nil
 	}
@@ -69,15 +86,20 @@ func newSteps(w *loader) *steps {
 }
 
 func (s *steps) apply(ctx context.Context, st *statement) error {
-	if err := s.checkEarlier(ctx, st); err != nil {
-		return err
-	}
 	if st.rows != nil {
 		sql, err := s.enter(ctx, st)
 		if err != nil {
 			return explain(st, err)
 		}
-		st.sql = sql
+		st.sql, st.entered = sql, sql != st.sql
+	}
+	if err := s.assign(ctx, st); err != nil {
+		return cmp.Or(s.finishBatches(), explain(st, err))
+	}
+	if err := s.checkEarlier(ctx, st); err != nil {
+		return err
+	}
+	if st.rows != nil {
 		if may, err := s.mayOverlap(ctx, st); err != nil {
 			return explain(st, err)
 		} else if may {
@@ -115,7 +137,7 @@ func (s *steps) apply(ctx context.Context, st *statement) error {
 	if name := st.tokens.createdTable(); name != nil && s.WithTable != nil {
 		st.sql += "\n" + s.WithTable(name.String())
 	}
-	step := func() error { return s.take(ctx, s.client, st, s.count, func() error { return nil }) }
+	step := func() error { return s.take(ctx, s.worker, st, s.count, func() error { return nil }) }
 	if st.runsCode() && !st.isData() {
 		return s.keepingSettings(ctx, st, s.count, step)
 	}
@@ -134,7 +156,8 @@ func (s *steps) startBatch(ctx context.Context, st *statement) error {
 	}
 	s.progress.begin(st)
 	s.count++
-	number, settings, failed, previous, done := s.count, slices.Clone(s.settings), s.failed, s.last, make(chan struct{})
+	number, like, failed, previous, done := s.count, *s.worker, s.failed, s.last, make(chan struct{})
+	like.conn, like.settings = nil, slices.Clone(s.settings)
 	s.last = done
 	// Batches commit in order, so that a dump can be mended from its first error on.
 	awaitTurn := func() error {
@@ -145,7 +168,7 @@ func (s *steps) startBatch(ctx context.Context, st *statement) error {
 	}
 	s.copying.Go(func() error {
 		if c == nil {
-			c = &client{config: s.config, settings: settings}
+			c = &like
 		}
 		defer func() { s.spare <- c }()
 		err := s.take(ctx, c, st, number, awaitTurn)
@@ -160,9 +183,9 @@ func (s *steps) startBatch(ctx context.Context, st *statement) error {
 // finishBatches also ends the copiers' sessions, whose settings may be about to change.
 func (s *steps) finishBatches() error {
 	if s.copying == nil {
-		return nil
+		return s.failure
 	}
-	err := s.copying.Wait()
+	s.failure = s.copying.Wait()
 	s.copying, s.last = nil, nil
 	for range copiers {
 		if c := <-s.spare; c != nil {
@@ -170,7 +193,7 @@ func (s *steps) finishBatches() error {
 		}
 		s.spare <- nil
 	}
-	return err
+	return s.failure
 }
 
 func (s *steps) take(ctx context.Context, c *client, st *statement, number int, awaitTurn func() error) error {
@@ -178,13 +201,25 @@ func (s *steps) take(ctx context.Context, c *client, st *statement, number int, 
 	if st.rows != nil && (pgsql.State(err) == notSupported || errors.Is(err, errInParts)) {
 		err = c.loadInParts(ctx, st, number, awaitTurn, err)
 	}
+	if st.loader != "" && needsAccess(err) && len(st.referred()) > 0 {
+		err = s.withAccess(ctx, st, func() error { return c.commit(ctx, st, number, awaitTurn) })
+	}
 	s.progress.end(st)
 	return explain(st, err)
 }
 
+func (c *client) checksum(st *statement, number int) string {
+	sum := uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows))
+	if c.salt != "" {
+		salted := sha256.Sum256(fmt.Appendln(nil, c.salt, number, sum))
+		sum = binary.BigEndian.Uint64(salted[:]) >> 1
+	}
+	return strconv.FormatUint(sum, 10)
+}
+
 // commit sees a step through failovers.
 func (c *client) commit(ctx context.Context, st *statement, number int, awaitTurn func() error) error {
-	checksum := strconv.FormatUint(uint64(crc32.Update(crc32.ChecksumIEEE([]byte(st.sql)), crc32.IEEETable, st.rows)), 10)
+	checksum := c.checksum(st, number)
 	// A statement may write only so much to a reference table, by a measure that the rows' text doesn't tell.
 	for copyBytes := len(st.rows); ; copyBytes /= 4 {
 		err := c.insist(ctx, func() error { return c.step(ctx, st, number, checksum, copyBytes, awaitTurn) })
@@ -232,10 +267,13 @@ func (c *client) define(ctx context.Context, st *statement) error {
 			return err
 		}
 	}
-	if st.buildsIndex() {
-		return c.exec(ctx, FirstDDL+"; "+st.path.Pin(st.sql))
+	switch {
+	case st.done:
+		return nil
+	case st.buildsIndex():
+		return c.exec(ctx, terse.Choose(st.loader == "", FirstDDL, deputysFirstDDL)+"; "+st.forSession())
 	}
-	return c.exec(ctx, st.path.Pin(st.sql))
+	return c.exec(ctx, st.forSession())
 }
 
 // copyRows gives each COPY at most so many bytes, or one row.

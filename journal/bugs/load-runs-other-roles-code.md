@@ -1,15 +1,30 @@
-# `load` runs every role's code as the loader (open)
+# `load` ran every role's code as the loader (partly open)
 
 **Found by** listing [the statements that have more rights](../decisions/whose-rights.md) than a table's owner.
 
-**How it shows.** A dump has a tenant's table whose check or index calls the tenant's function. During the load that runs as the cluster's owner, and can read or change all that is loaded. Restoring `pg_dump`'s output with `psql` runs checks so too.
+**How it showed.** A dump has a tenant's table whose check or index calls the tenant's function. During the load that ran as the cluster's owner, and could read or change all that was loaded. `psql` runs a dump's checks so too.
 
-**Cause.** The loader owns everything until the rows are in. It is a client, so it has no runner, and `COPY FROM STDIN` could not run in one.
+**Cause.** The loader owned everything until the rows were in. It is a client, so it has no runner, and `COPY FROM STDIN` could not run in one. `SET ROLE` can be undone by any function.
 
-**What would not cure it.** Handing objects over first mends only index builds, since `COPY` runs checks as its caller. `SET ROLE` can be undone by any function. Making the tenant's functions definers for the while misses checks that call only built-ins, such as `query_to_xml`.
-None of these was built. A cure needs a session that has logged in as each owner, and so a way for the cluster's owner to get one.
-The loader could make a login role for the while that is a member of the owner. But that would define its objects before the dump's grants have given it the others' schemas, types and keys that they use. That was not built either.
+**Fix** (`move/deputies.go`). What a dump gives to another role is defined, filled and indexed by a **deputy**: a login with a random name and password, which is a member of that role alone and is dropped again.
 
-**What to do.** Read the functions and checks of any role that you don't trust before you load its objects. Restoring a backup runs no such code.
+| What else would have leaked | So |
+|---|---|
+| `CREATE TABLE` folds expressions, and a constant of a domain's array runs its checks | The load reads ahead to each object's owner. The deputy makes the object, and hands it over in the same transaction |
+| `zoneproof dump` named owners last | It names them at once too, in comments that `psql` skips. Until the grants come, it lends each owner what that may read or call |
+| A dump revokes from `PUBLIC` last | Its `SECURITY DEFINER` routines are withheld from `PUBLIC` while deputies work |
+| A new foreign key's validation plans both tables as its caller | A key to a third role's table is added by a deputy that can't read that table. PostgreSQL then checks each row as its owner |
+| A deputy writes the ledger, so its code could mark a later `REVOKE` as done | Checksums have a salt that it can't read |
 
-**Test.** `TestALoadRunsEachRolesCodeAsThatRole`, expected to fail.
+`load --follow` keeps no owners by design, so no deputy can help it. It now stops before it reads a table, if a role that lacks some table's rights has code that a write would run.
+
+**Cost.** The loader needs `CREATEROLE`, and `ADMIN` on the owners, as the cluster's owner has. Each owner takes a few more statements of DDL, and a key to a third role's table is validated row by row.
+A check that reads another role's table fails with 42501 if the script is `pg_dump`'s, or the table has row security. `--accept-code` gives the old way back, also for `--follow`.
+
+**Still open.**
+
+- A dump by a release up to 0.3.0 names its owners only at its end, which a load from a pipe can't see. Its code runs as the loader, as does that of tables which were there before the load.
+- A statement that joins two owners' tables can run both's code with the rights of both: attaching a partition, inheriting, or adding a foreign key to a table that is partitioned by an expression. So does a `COPY` into a tree of partitions by hash. PostgreSQL has no other way to do those.
+- `--check` folds expressions as the loader, in a transaction that loads no row and is rolled back.
+
+**Tests.** `TestALoadRunsEachRolesCodeAsThatRole`, `TestHardCases/another_role's_code_that_needs_its_grants`, `TestNoRoutineGainsCallersOrLendsThemMore`, and `TestATenantsCodeGainsNothingByALoad`, whose subtest of an earlier dump is expected to fail.

@@ -35,7 +35,7 @@ type Follow struct {
 	// Keys may be left out once the move has begun.
 	Keys []move.Key
 	// These are as for a move.Load.
-	AcceptCollation, AcceptSettings bool
+	AcceptCollation, AcceptSettings, AcceptCode bool
 	// AcceptValues cuts over although some values have changed that no client can store as they were.
 	AcceptValues bool
 	// MaxPause is how long writes may stop before a cut-over gives up.

@@ -66,6 +66,9 @@ func (f Follow) vet(ctx context.Context, s source) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
+	if err := f.requireTrustedCode(ctx, s); err != nil {
+		return plan{}, err
+	}
 	p, order, err := readPlan(ctx, s, f.Source)
 	if err != nil {
 		return plan{}, err

@@ -2,7 +2,9 @@ package follow
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"zoneproof/internal/move"
 	"zoneproof/internal/pgsql"
@@ -22,6 +24,32 @@ const guardedRoutinesSQL = `
 			pronamespace::regnamespace::text = 'public' AND NOT has_schema_privilege('public', pronamespace, 'USAGE')
 			OR EXISTS (SELECT FROM ` + relations + ` WHERE NOT pg_has_role(proowner, relowner, 'USAGE'))))
 	ORDER BY 2`
+
+// lesserCodeSQL lists the tables and types of such roles for which a write calls anything but a built-in or an extension's function that only computes.
+const lesserCodeSQL = `
+	WITH trees (relid, tree) AS (
+		SELECT conrelid, conbin::text FROM pg_constraint UNION ALL SELECT indrelid, concat(indexprs, indpred) FROM pg_index
+		UNION ALL SELECT stxrelid, stxexprs::text FROM pg_statistic_ext UNION ALL SELECT partrelid, partexprs::text FROM pg_partitioned_table
+		UNION ALL SELECT adrelid, adbin::text FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated <> ''),
+	owned (name, role, tree) AS (
+		SELECT oid::regclass::text, relowner, tree FROM trees JOIN ` + relations + ` ON oid = relid
+		UNION ALL SELECT t.oid::regtype::text, typowner, concat(conbin, ':funcid ', rngsubdiff::oid)
+		FROM pg_type t LEFT JOIN pg_constraint ON contypid = t.oid LEFT JOIN pg_range ON rngtypid = t.oid WHERE typtype IN ('d', 'r') AND typnamespace IN ` + schemas + `)
+	SELECT DISTINCT format('%s of %s', name, role::regrole) COLLATE "C"
+	FROM owned, regexp_matches(tree COLLATE "C", 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid JOIN pg_language l ON l.oid = prolang
+	WHERE NOT ((p.oid < 16384 OR lanname IN ('c', 'internal')) AND (provolatile = 'i' OR proname ~ '^(current_setting$|now$|timestamp|date)'))
+		AND EXISTS (SELECT FROM ` + relations + ` WHERE NOT pg_has_role(role, relowner, 'USAGE'))
+	ORDER BY 1`
+
+// requireTrustedCode comes before any query of a table, since even to plan one runs that code.
+func (f Follow) requireTrustedCode(ctx context.Context, s source) error {
+	objects, err := s.texts(ctx, lesserCodeSQL)
+	if len(objects) == 0 || f.AcceptCode {
+		return err
+	}
+	return fmt.Errorf("a move keeps no owners, so the checks, indexes and generated columns of these would run their code with your rights, on both sides:\n  %s\n"+
+		"Review that code and add --accept-code, or load a dump that has its owners", strings.Join(objects, "\n  "))
+}
 
 // withRevocations takes each of those from PUBLIC, right after the last routine of its name is made.
 func (s source) withRevocations(ctx context.Context, definitions []move.Definition) (all []move.Definition, _ error) {

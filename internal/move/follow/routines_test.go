@@ -21,7 +21,16 @@ func TestNoRoutineGainsCallersOrLendsThemMore(t *testing.T) {
 		CREATE FUNCTION clerks() RETURNS name SECURITY DEFINER RETURN current_user;
 		ALTER FUNCTION clerks OWNER TO clerk; REVOKE ALL ON ROUTINE total(wages), late, "Raise" FROM PUBLIC`)
 	url := devtest.Start(t, dev.Options{Routers: 1}).Steady().URL(0)
-	require.NoError(t, newFollow(t, source, url).CutOver(t.Context()))
+	f := newFollow(t, source, url)
+
+	// A lesser role's code runs with the move's rights only if the operator accepts that.
+	psql(t, source, `ALTER TABLE wages ADD CHECK (plain() > 0);
+		CREATE TABLE notes (id int PRIMARY KEY CHECK (id > 0), at timestamp CHECK (at < now())); ALTER TABLE notes OWNER TO clerk`)
+	require.NoError(t, f.Check(t.Context()))
+	psql(t, source, "CREATE INDEX ON notes (abs(id)); CREATE DOMAIN odd AS int CHECK (VALUE > plain()); ALTER DOMAIN odd OWNER TO clerk; ALTER TABLE notes ADD CHECK (id > plain())")
+	require.ErrorContains(t, f.CutOver(t.Context()), "sides:\n  public.notes of clerk\n  public.odd of clerk\nReview")
+	f.AcceptCode = true
+	require.NoError(t, f.CutOver(t.Context()))
 	require.Equal(t, "plain()\ntotal()\n", psql(t, url, `SELECT oid::regprocedure::text FROM pg_proc
 		WHERE proowner = current_user::regrole AND has_function_privilege('public', oid, 'EXECUTE') ORDER BY 1`))
 }
