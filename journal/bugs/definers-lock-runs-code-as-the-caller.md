@@ -13,6 +13,6 @@ The router takes dynamic SQL to call a definer, if the database has one.
 **Not chosen.** A setting could remember that a definer has run, but that definer's next call could reset it.
 
 **Cost.** A caller that may not read every row would have to list them as itself, so that it learns of no hidden one. After a definer's lock of a table with another's code, it now gets 0A000.
-[So can its own lock in dynamic SQL](unrelated-definer-refuses-a-lock.md). Under forced row security, locks that are repeated as the owner take turns.
+[So can its own lock in dynamic SQL](unrelated-definer-refuses-a-lock.md).
 
 **Test.** `TestTablesOfSeveralOwners`: "with a definer" and "with a lock in a definer".

@@ -105,7 +105,7 @@ func (a *analysis) open(v *pg.RangeVar, events catalog.Events, assigned ...*pg.N
 	case r.Stride != 0:
 		a.draws.readSequence(r)
 	case r.Reference:
-		a.copies.useCopies(events, a.system.physical)
+		a.copies.useCopies(v, events, a.system.physical)
 	case r.Key == "":
 		a.Add(effect.NeedsHome, effect.Unsharded)
 	default:

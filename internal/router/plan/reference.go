@@ -9,6 +9,7 @@ import (
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan/finding"
+	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
 	"zoneproof/internal/sql/lexer"
 	"zoneproof/internal/sql/sqlerr"
@@ -29,12 +30,21 @@ type copyUses struct {
 
 // useCopies notes a mention of a reference table. Any shard can read one, but writes start on shard 0,
 // and only its copy may say how a row is stored.
-func (u *copyUses) useCopies(events catalog.Events, physical bool) {
+func (u *copyUses) useCopies(v *pg.RangeVar, events catalog.Events, physical bool) {
 	u.CopyScans++
 	u.AddIf(physical, effect.NeedsHome)
 	if u.Add(effect.ReadsCopies); events != catalog.Select {
 		u.Add(effect.NeedsHome, effect.WritesCopies)
+		if meanings := u.Names.Meanings(v); u.InStatement() && len(meanings) == 1 {
+			u.plan.namedCopies = append(u.plan.namedCopies, ast.Name{Schema: meanings[0].Schema, Name: meanings[0].Name})
+		}
 	}
+}
+
+// WritesByName reports whether the statement's own text writes a reference table, which is spelled as in SQL, with its schema.
+func (p *Plan) WritesByName(table string) bool {
+	parts, _ := lexer.Tokenize(table).Dotted()
+	return len(parts) == 2 && slices.Contains(p.namedCopies, ast.Name{Schema: parts[0], Name: parts[1]})
 }
 
 // lockCopies follows the FROM of a query that has a reference table there. Row locks

@@ -52,14 +52,29 @@ func (p parties) aDefinersLockRunsNoCodeAsItsCaller() {
 }
 
 func (p parties) anUnrelatedDefinerRefusesNoLock() {
-	p.owner.ask(`CREATE FUNCTION fine(int) RETURNS bool IMMUTABLE RETURN true; CREATE FUNCTION unrelated() RETURNS int SECURITY DEFINER RETURN 1;
+	p.owner.ask(`CREATE FUNCTION fine(int) RETURNS bool IMMUTABLE RETURN true;
 		CREATE TABLE halls (id int PRIMARY KEY CHECK (fine(id))); SELECT zoneproof.reference_table('halls');
-		CREATE TABLE gigs (k int, hall int REFERENCES halls); SELECT zoneproof.shard_table('gigs', 'k')`, "INSERT INTO halls VALUES (1)",
-		"GRANT ALL ON halls TO shop; ALTER TABLE halls ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON halls USING (id > 0)")
-	err := p.shop.Exec(p.Context(), "BEGIN; DO $$BEGIN EXECUTE 'SELECT FROM ' || lower('halls') || ' FOR UPDATE'; END$$").Close()
-	p.shop.ask("ROLLBACK")
-	p.owner.ask("DROP TABLE gigs, halls; DROP FUNCTION fine, unrelated")
-	knownbug.Expect(p, "unrelated-definer-refuses-a-lock", err, "the role cannot lock these rows")
+		CREATE TABLE gigs (k int, hall int REFERENCES halls); SELECT zoneproof.shard_table('gigs', 'k');
+		CREATE FUNCTION unrelated() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN INSERT INTO gigs SELECT 1, id FROM halls; END';
+		CREATE SCHEMA aside; CREATE VIEW aside.venues AS TABLE halls;
+		CREATE FUNCTION aside.hold() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM FROM public.halls FOR UPDATE; END'`, "INSERT INTO halls VALUES (1), (2)",
+		"GRANT ALL ON halls TO PUBLIC; ALTER TABLE halls ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY open ON halls USING (id > 0)")
+	defer p.owner.ask("DROP SCHEMA aside CASCADE; DROP TABLE gigs, halls; DROP FUNCTION fine, unrelated")
+	defer p.shop.ask("ROLLBACK")
+	const lock = "BEGIN; DO $$BEGIN EXECUTE 'SELECT FROM ' || lower('halls') || ' WHERE id = 1 FOR UPDATE'; END$$"
+	const refusal = "the role cannot lock these rows"
+	p.shop.ask(lock)
+	p.billing.ask("SET lock_timeout = '30s'", "BEGIN; SELECT FROM halls WHERE id = 2 FOR UPDATE", "COMMIT")
+	p.shop.ask("COMMIT")
+
+	for _, body := range []string{"PERFORM FROM halls FOR UPDATE", "PERFORM FROM venues FOR UPDATE", "PERFORM hold()", "EXECUTE current_setting('app.sql')"} {
+		p.owner.ask("CREATE OR REPLACE FUNCTION unrelated() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$")
+		err := p.shop.Exec(p.Context(), `BEGIN; SET LOCAL search_path = public, aside; SET LOCAL app.sql = 'TABLE halls FOR UPDATE';
+			DO $$BEGIN EXECUTE 'SELECT ' || lower('UNRELATED()'); END$$`).Close()
+		p.shop.ask("ROLLBACK")
+		require.ErrorContains(p, err, refusal, body)
+	}
+	knownbug.Expect(p, "unrelated-definer-refuses-a-lock", p.shop.Exec(p.Context(), lock).Close(), refusal)
 }
 
 func (p parties) aKeyThatMeetsCodeLeavesOtherCopiesToTheClient() {
@@ -67,5 +82,10 @@ func (p parties) aKeyThatMeetsCodeLeavesOtherCopiesToTheClient() {
 		CREATE TABLE memos (id int CHECK (even(id)), author name CHECK (author = current_user)); SELECT zoneproof.reference_table('memos'); GRANT ALL ON pairs, memos TO shop`)
 	p.shop.ask("CREATE TABLE halves (pair int REFERENCES pairs)")
 	defer p.owner.ask("DROP TABLE halves, memos, pairs")
-	knownbug.Expect(p, "unrelated-key-takes-copies-from-the-client", p.shop.Exec(p.Context(), "INSERT INTO memos VALUES (2, 'shop')").Close(), "different answers")
+	defer p.shop.ask("ROLLBACK")
+	const write = "INSERT INTO memos VALUES (2, 'shop')"
+	p.shop.ask(write, inCode(write))
+	p.copiesAreWrittenAsTheClient()
+	p.shop.ask("BEGIN; INSERT INTO pairs VALUES (2); INSERT INTO halves VALUES (2)", write)
+	knownbug.Expect(p, "unrelated-key-takes-copies-from-the-client", p.shop.Exec(p.Context(), inCode(write)).Close(), "different answers")
 }

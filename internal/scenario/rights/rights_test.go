@@ -11,6 +11,7 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 )
 
 type client struct {
@@ -73,6 +74,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("with a lock in a definer", parties.aDefinersLockRunsNoCodeAsItsCaller)
 	run("with an unrelated definer", parties.anUnrelatedDefinerRefusesNoLock)
 	run("with a key that meets code", parties.aKeyThatMeetsCodeLeavesOtherCopiesToTheClient)
+	run("with a hidden condition", parties.aConditionThatCannotBeNamedRefusesNoUpdate)
 	run("an owner with no USAGE", parties.anOwnerNeedsNoUsageWithoutCode)
 	run("sharding fires no foreign key", parties.shardingFiresNoForeignKey)
 	run("sharding writes nothing else", parties.shardingWritesNothingElse)
@@ -120,6 +122,15 @@ func (p parties) oldAndLockedRowsAreJudgedAsTheOwner() {
 	p.shop.ask("SET zoneproof.idle_lock_timeout = 0; BEGIN; SELECT FROM jars FOR UPDATE")
 	p.billing.refused("SET lock_timeout = '20s'; INSERT INTO jars VALUES (5, NULL, 1)", "23505")
 	p.shop.ask("ROLLBACK", "DROP TABLE jars, crates")
+}
+
+func (p parties) aConditionThatCannotBeNamedRefusesNoUpdate() {
+	p.owner.ask(`CREATE SCHEMA closed; CREATE FUNCTION closed.is_first(int) RETURNS boolean IMMUTABLE RETURN $1 = 1;
+		CREATE TABLE desks (k int, seat int, n int); CREATE UNIQUE INDEX ON desks (seat) WHERE closed.is_first(n);
+		CREATE UNIQUE INDEX ON desks (seat) WHERE closed.is_first(n - 1); GRANT ALL ON desks TO shop`,
+		"SELECT zoneproof.shard_table('desks', 'k')", "INSERT INTO desks SELECT k, 1, k + 2 FROM generate_series(1, 9) k")
+	defer p.owner.ask("DROP TABLE desks; DROP SCHEMA closed CASCADE")
+	knownbug.Expect(p, "unseen-swap-under-partial-indexes", p.shop.Exec(p.Context(), "UPDATE desks SET n = n - 2").Close(), "0A000")
 }
 
 func (p parties) shardingWritesNothingElse() {
@@ -224,6 +235,9 @@ func (p parties) aCascadeChecksDomainsAsTheOwner() {
 	p.owner.ask("SELECT zoneproof.reference_table('extras')", "DELETE FROM plans", "DROP TABLE extras, plans")
 }
 
+// inCode hides a write from the statement's own text, whose tables are always left to the client.
+func inCode(sql string) string { return "DO $$BEGIN " + sql + "; END$$" }
+
 func (p parties) copiesAreWrittenAsTheOwner() {
 	p.shop.ask(`CREATE FUNCTION least_size() RETURNS int RETURN 0;
 		CREATE FUNCTION fits(size int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
@@ -232,11 +246,11 @@ func (p parties) copiesAreWrittenAsTheOwner() {
 		CREATE TABLE shows (k int, hall int REFERENCES halls); SELECT zoneproof.shard_table('shows', 'k'); GRANT ALL ON halls TO billing`)
 	p.billing.ask("CREATE TABLE rents (hall int REFERENCES halls)")
 	defer p.shop.ask("DROP TABLE shows, halls CASCADE")
-	require.Equal(p, "[1 6]", p.billing.ask("SET search_path = public, zoneproof", "INSERT INTO halls VALUES (1, 5), (2, 5)",
-		"UPDATE halls SET size = 6", "DELETE FROM halls WHERE id = 2", "SELECT * FROM halls FOR UPDATE"))
+	require.Equal(p, "[1 6]", p.billing.ask("SET search_path = public, zoneproof", inCode("INSERT INTO halls VALUES (1, 5), (2, 5)"),
+		inCode("UPDATE halls SET size = 6"), inCode("DELETE FROM halls WHERE id = 2"), "SELECT * FROM halls FOR UPDATE"))
 	p.shop.ask("CREATE POLICY own ON halls TO billing USING (size < 9); ALTER TABLE halls ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
-	p.billing.ask("UPDATE halls SET size = 7")
-	p.billing.refused("UPDATE halls SET size = 9", "row-level security")
+	p.billing.ask(inCode("UPDATE halls SET size = 7"))
+	p.billing.refused(inCode("UPDATE halls SET size = 9"), "row-level security")
 }
 
 func (p parties) validationRunsNoCodeAsTheSuperuser() {

@@ -196,6 +196,16 @@ BEGIN
                 WHERE tgrelid = child AND NOT tgisinternal AND (pronamespace <> 'zoneproof'::regnamespace OR zoneproof.is_code(tgqual::text)))));
 END $$;
 
+-- Whether the transaction may have taken either way on this shard. A key fires only for a write at one of its ends, whose lock lasts as long as the effects do.
+CREATE OR REPLACE FUNCTION zoneproof.has_crossed_owners() RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET restrict_nonsystem_relation_kind = '' AS $$
+DECLARE
+    ends constant oid[] := ARRAY(SELECT unnest(ARRAY[conrelid, confrelid])
+        FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_class p ON p.oid = confrelid WHERE contype = 'f' AND c.relowner <> p.relowner);
+BEGIN
+    RETURN zoneproof.is_author() OR ends <> '{}' AND EXISTS (SELECT FROM zoneproof.own_locks WHERE relation = ANY (ends) AND mode <> 'AccessShareLock');
+END $$;
+
 -- For what follows a write or a lock of a table. That is as a rule the client's own, and must then be judged alike on every shard.
 CREATE OR REPLACE FUNCTION zoneproof.is_left_to_owner(relation oid) RETURNS boolean STABLE
 RETURN CASE WHEN zoneproof.has_strangers_code(relation) THEN zoneproof.may_reach_strangers(relation) ELSE false END;

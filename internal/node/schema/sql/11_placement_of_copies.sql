@@ -133,7 +133,7 @@ RETURN (SELECT format('UPDATE %s AS t SET (%s) = (SELECT %2$s FROM %s) FROM %s W
     WHERE others IS NOT NULL AND old_keys IS NOT NULL
         AND EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgtype & 19 = 19)); -- BEFORE UPDATE FOR EACH ROW
 
--- This evaluates the table's checks, so it has no privilege (rule 18). Each edit has a fourth item if a function may have made some as another role.
+-- This evaluates the table's checks, so it has no privilege (rule 18). An edit's fourth item, if any, says whether its table's code must not run as the client.
 CREATE OR REPLACE FUNCTION zoneproof.repeat_edits(edits pg_catalog.json) RETURNS void
 LANGUAGE plpgsql SET array_nulls = on SET xmloption = content AS $$
 DECLARE
@@ -150,7 +150,7 @@ BEGIN
             statements := zoneproof.edit_statements(target::pg_catalog.regclass);
             beside_keys := zoneproof.update_beside_keys(target::pg_catalog.regclass);
             strange := CASE WHEN edit[4] IS NULL THEN zoneproof.is_left_to_owner(target::pg_catalog.regclass)
-                ELSE zoneproof.has_strangers_code(target::pg_catalog.regclass) END;
+                ELSE edit[4]::boolean AND zoneproof.has_strangers_code(target::pg_catalog.regclass) END;
         END IF;
         IF strange THEN
             PERFORM zoneproof.continue_as_owner('repeat_edits', edit);

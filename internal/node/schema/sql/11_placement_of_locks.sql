@@ -53,8 +53,9 @@ BEGIN
     IF zoneproof.is_locked_as_owner(target::pg_catalog.regclass) AND zoneproof.client_reads_all(target::pg_catalog.regclass) THEN
         RETURN QUERY SELECT * FROM zoneproof.continue_as_owner('held_rows', ARRAY[target, addresses::pg_catalog.text]);
     ELSE
-        RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*))::pg_catalog.text
-            FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED', target) USING addresses, target;
+        RETURN QUERY EXECUTE pg_catalog.format('SELECT pg_catalog.json_build_array($2, NULL, zoneproof.spell(t.*), $3)::pg_catalog.text
+            FROM %s AS t WHERE t.ctid OPERATOR(pg_catalog.=) ANY ($1) FOR UPDATE SKIP LOCKED', target)
+        USING addresses, target, current_user OPERATOR(pg_catalog.<>) session_user; -- what the client has listed itself, it can repeat
     END IF;
 END $$;
 
@@ -92,13 +93,14 @@ DECLARE
     spellings pg_catalog.text[];
     spelling pg_catalog.text;
     locks pg_catalog.text;
+    own boolean;
 BEGIN
-    FOR target, spellings IN
-        SELECT e OPERATOR(pg_catalog.->>) 0, pg_catalog.array_agg(e OPERATOR(pg_catalog.->>) 2) FROM pg_catalog.json_array_elements(edits) AS e
-        WHERE e OPERATOR(pg_catalog.->>) 2 IS NOT NULL GROUP BY 1
+    FOR target, spellings, own IN
+        SELECT e OPERATOR(pg_catalog.->>) 0, pg_catalog.array_agg(e OPERATOR(pg_catalog.->>) 2), pg_catalog.bool_and((e OPERATOR(pg_catalog.->>) 3)::boolean IS false)
+        FROM pg_catalog.json_array_elements(edits) AS e WHERE e OPERATOR(pg_catalog.->>) 2 IS NOT NULL GROUP BY 1
     LOOP
         CONTINUE WHEN NOT zoneproof.is_referred(target);
-        IF zoneproof.is_locked_as_owner(target) THEN
+        IF NOT own AND zoneproof.is_locked_as_owner(target) THEN
             PERFORM zoneproof.continue_as_owner('repeat_locks', ARRAY[identity, NULL, whole, at_once::pg_catalog.text])
             FROM pg_catalog.pg_identify_object('pg_catalog.pg_class'::pg_catalog.regclass, target, 0), pg_catalog.unnest(spellings) AS whole;
             CONTINUE;

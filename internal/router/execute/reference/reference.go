@@ -1,7 +1,6 @@
 package reference
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -43,7 +42,8 @@ var (
 var (
 	takeEdits = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.take_edits()", Flags: wire.TakesEdits}
 	listLocks = wire.Step{Op: wire.Query, SQL: "SELECT zoneproof.list_locks()"}
-	// listDefinersLocks needs runnersRevision.
+	// These need runnersRevision.
+	takeOwnersEdits   = wire.Step{Op: wire.Query, SQL: takeEdits.SQL + ", zoneproof.has_crossed_owners()", Flags: wire.TakesEdits}
 	listDefinersLocks = wire.Step{Op: wire.Query, SQL: "SELECT CASE WHEN zoneproof.may_list_definers_locks() THEN zoneproof.list_locks() END"}
 )
 
@@ -56,12 +56,15 @@ func Update(s *executor.Env, p *plan.Plan) (err error) {
 	if s.View.Map().Shards() == 1 || !s.Tx.IsOpen(0) {
 		return nil
 	}
+	hasRunners := s.Catalog().Revision >= runnersRevision
 	if p.Has(effect.RepeatsEdits) {
-		err = passOn(s, takeEdits, func(edits []byte) error { return repeatEdits(s, p, edits) })
+		err = passOn(s, terse.Choose(hasRunners, takeOwnersEdits, takeEdits), func(answer [][]byte) error {
+			return repeatEdits(s, p, answer[0], !hasRunners || string(answer[1]) != "f")
+		})
 	}
 	if err == nil && MayLock(s, p) {
-		list := terse.Choose(mayActAsAnother(s, p) && s.Catalog().Revision >= runnersRevision, listDefinersLocks, listLocks)
-		err = passOn(s, list, func(rows []byte) error { return repeatLocks(s, p, rows) })
+		list := terse.Choose(hasRunners && mayLockAsAnother(s, p), listDefinersLocks, listLocks)
+		err = passOn(s, list, func(answer [][]byte) error { return repeatLocks(s, p, answer[0]) })
 	}
 	if txn.IsStale(err) { // the statement can't start over
 		return txn.ErrSchemaChanged
@@ -95,13 +98,13 @@ func MayLock(s *executor.Env, p *plan.Plan) bool {
 		slices.ContainsFunc(s.Catalog().Relations, func(r catalog.Relation) bool { return r.Reference })
 }
 
-// passOn asks shard 0 for some edits, and has them repeated if there are any.
-func passOn(s *executor.Env, question wire.Step, repeat func(edits []byte) error) error {
+// passOn asks shard 0 for a row that begins with some edits, and has them repeated if there are any.
+func passOn(s *executor.Env, question wire.Step, repeat func(answer [][]byte) error) error {
 	var taken pgmsg.Answers
 	if err := s.RunOn(0, txn.Request{Steps: []wire.Step{question}, Sink: &taken}); err != nil || len(taken.First()) == 0 {
 		return err
 	}
-	return repeat(taken.First())
+	return repeat(taken.Rows()[0])
 }
 
 // copiesPortal leaves the unnamed one to the client.
@@ -111,7 +114,7 @@ const copiesPortal = "zoneproof copies"
 type edit [3]*string
 
 // repeatEdits refuses what could tell that the other shards change one row at a time.
-func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
+func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte, crossedOwners bool) error {
 	var rows []edit
 	if err := json.Unmarshal(edits, &rows); err != nil {
 		return err
@@ -119,7 +122,7 @@ func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
 	if len(rows) > 1 && p.Cascade().Watches {
 		return errRowByRow
 	}
-	marked, err := markRole(s, p, edits)
+	marked, err := markRoles(s, p, edits, crossedOwners)
 	if err != nil {
 		return err
 	}
@@ -141,34 +144,9 @@ func repeatEdits(s *executor.Env, p *plan.Plan, edits []byte) error {
 		}
 	}
 	if p.CopyLocks().Taken { // shard 0 no longer shows the lock of a row that has since been changed
-		return repeatLocks(s, p, edits)
+		return repeatLocks(s, p, marked)
 	}
 	return nil
-}
-
-// mayActAsAnother also counts dynamic SQL, which may call any definer.
-func mayActAsAnother(s *executor.Env, p *plan.Plan) bool {
-	return p.Has(effect.EditsAsAnother) || p.HasAny(effect.Dynamic, effect.Declared) &&
-		slices.ContainsFunc(s.Catalog().Functions, func(f catalog.Function) bool { return f.Definer != "" })
-}
-
-// markRole gives each edit a fourth item, if another role than the client's may have made it. Older shards ignore that.
-func markRole(s *executor.Env, p *plan.Plan, edits []byte) ([]byte, error) {
-	if !mayActAsAnother(s, p) {
-		return edits, nil
-	}
-	var rows [][4]json.RawMessage
-	if err := json.Unmarshal(edits, &rows); err != nil {
-		return nil, err
-	}
-	for i := range rows {
-		rows[i][3] = json.RawMessage("true")
-	}
-	var marked bytes.Buffer
-	encoder := json.NewEncoder(&marked)
-	encoder.SetEscapeHTML(false) // which could make them six times as long
-	err := encoder.Encode(rows)
-	return marked.Bytes(), err
 }
 
 // blameRepeat makes a refusal of an error that one PostgreSQL might not have given.
