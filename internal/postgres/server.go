@@ -34,8 +34,15 @@ type Server struct {
 
 // Start starts PostgreSQL, always as a standby (rule 8), and returns at once.
 // It first sets aside what follows the last whole record, and forgets every timeline that has none.
-func (i *Instance) Start(ctx context.Context) (*Server, error) {
-	server, err := i.startStandby(ctx)
+func (i *Instance) Start(ctx context.Context) (*Server, error) { return i.start(ctx) }
+
+// StartOnSlowDisk is Start for a disk whose syncs may be slow. After a kill, it syncs the whole file system once, and not each file.
+func (i *Instance) StartOnSlowDisk(ctx context.Context) (*Server, error) {
+	return i.start(ctx, "--recovery-init-sync-method=syncfs")
+}
+
+func (i *Instance) start(ctx context.Context, args ...string) (*Server, error) {
+	server, err := i.startStandby(ctx, args...)
 	if err != nil {
 		return nil, fmt.Errorf("start PostgreSQL: %w", err)
 	}

@@ -11,16 +11,17 @@
 
 **Fix** of the first. Writes and syncs [count too](../decisions/promotions.md#page-images-after-a-promotion), and the winner keeps looking while it waits. With the primary's next checkpoint held back, the tester's failover takes 6.8 s.
 
-**A wrong guess** was that this was all. As the tester staged it, the failover still takes 55 s. The seats' redo points show that its restartpoint is outdated.
+**A wrong guess** was that this was all. As the tester staged it, the failover still took 55 s. The seats' redo points showed that its restartpoint was outdated.
 
-**Still open,** and the cost of the page images: a winner with an outdated restartpoint first finishes it at full speed. That grows with its dirty buffers and files, after a crash as in a planned failover.
-It also waits if the log has several checkpoints after `pg_control`'s, since it can't tell which one is running.
+**Fix** of the second. A winner that has waited for 3 s kills its PostgreSQL and starts it again, if the WAL to replay would take no longer than that at 32 MB a second. The new run has no restartpoint to finish.
+With more WAL it looks again at each later try, whose wait doubles. The kill is a crash like any other, and the promotion's own conditions are unchanged.
+With 80 tables and their indexes at 200 ms a sync, the next write came after 14.6 s, against 88 s before, in one run each.
 
-**Ways out,** none of them tried:
+**A failed attempt** took over 90 s. After a kill, PostgreSQL syncs each of its thousand files in turn, and the other seat had been killed for a promotion that ran out of time.
+So any start that follows a late promotion now uses one `syncfs`, and the try after a restart gets 12 s.
 
-- Not waiting brings back the torn page that stops a shard for good.
-- Restarting the winner's PostgreSQL abandons the restartpoint, but replays the WAL of two checkpoints or more, which may take longer.
-- A new physical slot starts at the redo point in memory, so it would tell which of several checkpoints is running. It costs syncs, and does nothing for an outdated one.
-- A replica could hurry its restartpoint as soon as it replays a later checkpoint. The wait would be rarer, and no shorter on a slow disk.
+**Cost.** The restart ends the winner's replica reads and empties its buffers. `syncfs` also waits for other programs' writes to that file system.
 
-**Tests.** `TestAPromotionDoesNotWaitOutTheRestartpointOfItsLogsLastCheckpoint`. `TestAPromotionDoesNotWaitOutAnOutdatedRestartpoint` is expected to fail.
+**Still open,** and the cost of the page images: the winner first waits those 3 s, or up to a few times as long as its replay would take. Not to wait at all brings back the torn page that stops a shard for good.
+
+**Tests.** `TestAPromotionDoesNotWaitOutTheRestartpointOfItsLogsLastCheckpoint`. `TestAFailoverDoesNotWaitOutACheckpointerThatIsBehind`. `TestAPromotionDoesNotWaitOutAnOutdatedRestartpoint` is expected to fail.

@@ -41,7 +41,7 @@ Now a winner leaves recovery only once one of these holds:
 
 One look can miss a running restartpoint, so the winner keeps trying the first two while it waits for the third. Its request then stays, and the new primary's first checkpoint may run at full speed.
 
-The first two cost no wait. The third is usual in a planned failover, can follow a crash too, and [first finishes any older restartpoint](../bugs/failover-waits-for-a-restartpoint.md) at full speed. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
+The first two cost no wait. The third is usual in a planned failover, can follow a crash too, and [first finishes any older restartpoint](../bugs/failover-waits-for-a-restartpoint.md) at full speed, unless a restart of PostgreSQL looks quicker. Always waiting for a whole checkpoint would be simpler, but would put a flush of all buffers in every failover.
 
 **What stays.** A standby that takes no session can't be asked. It begins a checkpoint just after its promotion, before any client writes, so only PostgreSQL's own changes in that moment may lack an image.
 Earlier releases' WAL has no such guarantee. So copies and backups must not assume an image across a fork.

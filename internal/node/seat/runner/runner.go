@@ -45,6 +45,8 @@ type Runner struct {
 	seat       Seat
 	run        *Run
 	earlyExits int
+	// slow says that the last run was late, perhaps for its disk.
+	slow bool
 }
 
 // New starts nothing.
@@ -89,8 +91,15 @@ func (s *Runner) ReadyStandby(ctx context.Context, position wal.Position) error 
 		}
 		s.Kill()
 	}
-	return s.Start(context.WithoutCancel(ctx), s.postgres.Start)
+	start := s.postgres.Start
+	if s.slow {
+		start, s.slow = s.postgres.StartOnSlowDisk, false
+	}
+	return s.Start(context.WithoutCancel(ctx), start)
 }
+
+// NoteSlow keeps the next start from syncing each of a thousand files in turn.
+func (s *Runner) NoteSlow() { s.slow = true }
 
 // Start comes only while there is no run.
 func (s *Runner) Start(ctx context.Context, start func(context.Context) (*postgres.Server, error)) error {
