@@ -3,6 +3,7 @@ package scenario
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"zoneproof/internal/health"
 	"zoneproof/internal/lab/dev"
@@ -30,6 +31,19 @@ func TestSurvivorsRebootInTurnWhileAZoneIsDown(t *testing.T) {
 		s.insert(10)
 		s.requireRows()
 	}
+}
+
+// The router in A's zone then hears no node of another zone.
+func TestClientsKeepTheirRouterThroughARebootWhileAZoneIsDown(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	s.Kill("zone:" + s.b.Zone)
+	s.awaitPledges()
+	conn := s.near(s.a)
+	s.Kill(s.p.Name)
+	time.Sleep(several)
+	s.Reboot(s.p.Name)
+	s.awaitSuccessor(0, s.p.Epoch, s.a)
+	conn.must(addSQL(1))
 }
 
 // P's deed outlives its pledge, on a holder that is cut off. An old disk must not redeem it.
