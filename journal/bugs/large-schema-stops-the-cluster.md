@@ -10,6 +10,6 @@
 
 **Other fixed times.** A [failing replay's](winner-cannot-be-promoted.md) was mended too. A promotion's already doubles, and a rewind's grows with its WAL.
 
-**Cost.** Statements still get 40001 for as long as that one reading takes.
+**Cost.** Statements still get 40001 for as long as that one reading takes. `TestAChangeOfRolesFailsNoWriteWhileTheSchemaIsRead` shows that, and is expected to fail.
 
 **Tests.** `TestOwnWorkThatOutgrowsItsTimeStillEnds` and `TestARouterWithNoCatalogFetchesALargeOneInTheEnd`.

@@ -11,4 +11,7 @@ Also, only exits within 10 s of a start used to lead to a copy, so a long replay
 
 **Cost.** The shard waits for two failed promotions. There is a new protocol, which earlier releases refuse.
 
+**Still open** with the third seat down, if the other has diverged. That one would have to rewind or copy, and both need a source whose PostgreSQL runs, which the winner's doesn't. Nothing is lost, and the shard serves once the third seat is back.
+`TestAWinnerThatCannotBePromotedMakesWayForAPeerThatHasDiverged` is expected to fail.
+
 **Tests.** `TestAShardOutlivesAWinnerThatCannotBePromoted`, `TestAWinnerThatCannotBePromotedHandsOnEpochsThatItsPeerHasMissed` and `TestAWinnerThatCannotLeadMakesWay`.

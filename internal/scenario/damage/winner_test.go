@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
 	"zoneproof/internal/wal"
 )
 
@@ -57,6 +58,26 @@ func TestAShardOutlivesAWinnerThatCannotBePromoted(t *testing.T) {
 			require.Equal(t, "2", s.must("SELECT count(DISTINCT note) FROM notes"))
 		})
 	}
+}
+
+// B led first, and flushed WAL that nobody else has. A is down, so the later writes are on no other disk than P's.
+func TestAWinnerThatCannotBePromotedMakesWayForAPeerThatHasDiverged(t *testing.T) {
+	s := newShard(t, dev.Options{})
+	s.lead(s.b)
+	s.Kill(s.p.Name, s.a.Name)
+	s.logMegabytes(s.b, "1")
+	s.Kill(s.b.Name)
+	s.Start(s.p.Name, s.a.Name)
+	s.must("INSERT INTO notes VALUES ('later')")
+	s.Kill(s.p.Name, s.a.Name)
+	s.spoilFileMap(s.p)
+	s.Start(s.p.Name, s.b.Name)
+
+	s.await("P has tried to make way", func() bool { return s.hasSaid(s.p, "keeps failing to lead") })
+	_, err := s.once(strings.Index("abc", s.b.Zone), "INSERT INTO notes VALUES ('last')")
+	s.Start(s.a.Name)
+	require.Equal(t, "later", s.must("SELECT max(note) FROM notes"))
+	knownbug.Expect(t, "winner-cannot-be-promoted", err, "40001")
 }
 
 // B has missed two epochs. A is down, so the writes of those are on no other disk than P's.
