@@ -13,7 +13,8 @@ func TestStreamHasEachChangeOfAReferenceTableOnce(t *testing.T) {
 	s := newStage(t, dev.Options{Shards: 2})
 	s.must("CREATE TABLE venues (k int PRIMARY KEY, n int)")
 	s.near(s.a, "INSERT INTO venues VALUES (1, 0)", "SELECT zoneproof.reference_table('venues')",
-		"INSERT INTO venues VALUES (2, 0)", "UPDATE venues SET n = 1 WHERE k = 1", "DELETE FROM venues WHERE k = 2", "CREATE TABLE last ()")
+		"INSERT INTO venues VALUES (2, 0)", "UPDATE venues SET n = 1 WHERE k = 1", "DELETE FROM venues WHERE k = 2",
+		"TRUNCATE venues", "INSERT INTO venues VALUES (3, 0)", "CREATE TABLE last ()")
 	opsOn := func(args ...string) (ops []changes.Op) {
 		stream := s.command(append([]string{"--url", s.URL(0)}, args...)...)
 		for line := stream.next(); line.Table != "public.last"; line = stream.next() {
@@ -23,7 +24,7 @@ func TestStreamHasEachChangeOfAReferenceTableOnce(t *testing.T) {
 		}
 		return ops
 	}
-	require.Equal(t, []changes.Op{changes.Insert, changes.Insert, changes.Update, changes.Delete}, opsOn("--shard", "0"))
+	require.Equal(t, []changes.Op{changes.Insert, changes.Insert, changes.Update, changes.Delete, changes.Truncate, changes.Insert}, opsOn("--shard", "0"))
 	require.Empty(t, opsOn("--shard", "1"))
 	require.Len(t, opsOn("--shard", "0", "--snapshot"), 1)
 	require.Empty(t, opsOn("--shard", "1", "--snapshot"))

@@ -217,9 +217,12 @@ func (t *translator) truncated(c *cursor) error {
 	}
 	var err error
 	for _, root := range roots {
-		if err = errors.Join(err, t.release(root)); emptied[root] < len(root.Leaves) {
+		switch err = errors.Join(err, t.release(root)); {
+		case emptied[root] < len(root.Leaves):
 			err = errors.Join(err, t.schema(root.Name, root.public(news{RowsChanged: true})))
-		} else {
+		case root.Copy && t.shard != 0: // seats of earlier releases have a line here, and positions must agree
+			err = errors.Join(err, t.schema(root.Name, root.public(news{})))
+		default:
 			err = errors.Join(err, t.truncate(root.Name))
 		}
 	}
