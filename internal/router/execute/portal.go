@@ -156,7 +156,7 @@ func (s *Session) run(p *portal, maxRows uint32) error {
 	if s.constraints.Concerns(p.plan) {
 		return s.constraints.Run(s.Env, p.plan, func() error { return s.runPastKeys(p, maxRows) })
 	}
-	s.constraints.Note(p.plan)
+	s.constraints.Note(s.Env, p.plan)
 	return s.runPastKeys(p, maxRows)
 }
 

@@ -30,6 +30,13 @@ type spanning struct {
 	takers   int
 	deferred Deferred
 	modes    []*ConstraintMode
+	menders  Menders
+}
+
+// Menders are the deferred triggers that may store a parent or delete a child.
+type Menders struct {
+	// Queued says that a statement may have queued one, and Late that a deferred check may have come before it.
+	Queued, Late bool
 }
 
 // Obligations is a transaction, as package spanning uses it.
@@ -103,6 +110,15 @@ func (o Obligations) Defer(d Deferred) { o.co.Tx.spanning.deferred = d }
 
 // Deferred returns them, or nil.
 func (o Obligations) Deferred() Deferred { return o.co.Tx.spanning.deferred }
+
+// NoteMender is told of each statement that may queue one of those.
+func (o Obligations) NoteMender() {
+	k := &o.co.Tx.spanning
+	k.menders = Menders{Queued: true, Late: k.menders.Late || k.deferred != nil}
+}
+
+// Menders also counts those that have since fired, or been rolled back.
+func (o Obligations) Menders() Menders { return o.co.Tx.spanning.menders }
 
 func (o Obligations) meetDeferred() error {
 	tx := &o.co.Tx

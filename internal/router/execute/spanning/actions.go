@@ -27,6 +27,8 @@ var (
 		"The action follows the whole statement. Change or delete the referring rows first, in a statement of their own.")
 	errOtherActor = pgmsg.Unsupported("a foreign key that spans shards cannot take its action as PostgreSQL would, and a trigger or a default could tell",
 		"Run this as the referring table's owner. That table can have no statement-level trigger for the action, and no code may call pg_trigger_depth.")
+	errSplitTrigger = pgmsg.Unsupported("a foreign key that spans shards cannot take its action in several statements that reach a statement-level trigger or a transition table",
+		"Each would show it only some of the rows. Change one parent at a time, or change the referring rows first.")
 	errChainedKeys = pgmsg.Unsupported("a foreign key that spans shards cannot take its action if one row takes the key that another had", "Change the keys in separate statements.")
 )
 

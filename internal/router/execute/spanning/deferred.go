@@ -71,7 +71,7 @@ func (d *deferred) Check(commits bool) error {
 		}
 		if err != nil {
 			s.Co.Obligations().Defer(d)
-			return final(err)
+			return final(excuseByMenders(s, commits, err))
 		}
 	}
 	return nil

@@ -24,6 +24,8 @@ type settlement struct {
 	next []batch
 	// failed repeats a check that has failed beside actions which PostgreSQL might have taken first.
 	failed func() error
+	// firedWhole says that a statement so far may have fired a trigger that runs once for all its rows, or sees them all.
+	firedWhole bool
 	// held is the settlement's share of the router's memory, for bytes of obligations.
 	held  executor.Holding
 	bytes int
@@ -32,9 +34,10 @@ type settlement struct {
 func (k *Keeper) settle(s *executor.Env, p *plan.Plan) error {
 	defer k.collect()()
 	k.code = codeOf(p)
-	st := settlement{Env: s, code: &k.code}
+	st := settlement{Env: s, code: &k.code, firedWhole: p.Has(effect.OneShard)}
 	defer st.held.Free()
 	err := st.run(p)
+	noteMender(s, k.code.mendsLater)
 	if err != nil {
 		take(s) // an action that has failed may have left more
 	}
@@ -150,6 +153,12 @@ func (st *settlement) excuse(l level, failure error, undo func() error) error {
 // change runs one statement of an action.
 func (st *settlement) change(child *side, q executor.Query) error {
 	planned, err := st.Nested.PlanNested(q)
+	if err == nil && planned.Plan.Has(effect.OneShard) { // as only such a trigger can make it
+		if st.firedWhole {
+			return errSplitTrigger
+		}
+		st.firedWhole = true
+	}
 	if err == nil {
 		err = tellingMends(st.Env, planned.Plan, func() error { return child.run(st.Env, q, nil) })
 	}

@@ -43,6 +43,8 @@ type Keeper struct {
 type code struct {
 	// watches says that it may use rows which an action changes, and forgives that it may deal with a violation.
 	watches, forgives bool
+	// mendsLater says that an action may have queued one of the [txn.Menders].
+	mendsLater bool
 }
 
 func codeOf(p *plan.Plan) code {
@@ -54,9 +56,11 @@ func codeOf(p *plan.Plan) code {
 }
 
 // Note is told of each statement that doesn't go through Run. All of an action's code runs later than in PostgreSQL.
-func (k *Keeper) Note(p *plan.Plan) {
+func (k *Keeper) Note(s *executor.Env, p *plan.Plan) {
+	noteMender(s, queuesMender(p))
 	if k.collecting {
 		c := codeOf(p)
+		k.code.mendsLater = k.code.mendsLater || queuesMender(p)
 		k.code.forgives = k.code.forgives || c.forgives
 		k.code.watches = k.code.watches || c.watches || p.Has(effect.HookUsesTables) && p.HasAny(effect.ReadsTables, effect.Unsharded)
 	}
@@ -88,6 +92,10 @@ func (k *Keeper) run(s *executor.Env, p *plan.Plan, statement func() error) erro
 	if err := begin(s); err != nil {
 		return err
 	}
+	violated, err := violatedBeforeMenders(s, p)
+	if err != nil {
+		return err
+	}
 	obligations := s.Co.Obligations()
 	defer obligations.Expect()()
 	if p.Kind != plan.DDL && p.Kind != plan.SetConstraints {
@@ -96,7 +104,7 @@ func (k *Keeper) run(s *executor.Env, p *plan.Plan, statement func() error) erro
 	s.Out.FlushIfDue()
 	mark, held := s.Out.Position(), s.Out.HoldsTag
 	s.Out.HoldsTag = true
-	err := k.attempt(s, p, statement)
+	err = k.attempt(s, p, statement)
 	s.Out.HoldsTag = held
 	if p.Kind == plan.SetConstraints { // only now, since it warns a client that has begun no block
 		defer s.Tx.InBlockAwhile()()
@@ -109,8 +117,9 @@ func (k *Keeper) run(s *executor.Env, p *plan.Plan, statement func() error) erro
 	default:
 		err = holdingAnswer(s, mark, func() error { return k.settle(s, p) })
 	}
+	noteMender(s, queuesMender(p))
 	if later := obligations.Deferred(); err == nil && later != nil && (p.Kind == plan.SetConstraints || p.Has(effect.SetsConstraints)) {
-		return holdingAnswer(s, mark, func() error { return later.Check(false) })
+		return holdingAnswer(s, mark, func() error { return cmp.Or(later.Check(false), requireStillDeferred(s, violated)) })
 	}
 	return err
 }

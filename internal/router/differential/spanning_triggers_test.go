@@ -1,0 +1,41 @@
+package differential
+
+import "testing"
+
+// PostgreSQL fires a statement's trigger once for all the rows that its actions change.
+func testActionsBeforeWholeTriggers(t *testing.T, s servers) {
+	w := s.twins(t, "whole_actions")
+	w.create(`CREATE SCHEMA whole_actions; CREATE TABLE events (k int, id int PRIMARY KEY);
+		CREATE TABLE plans (id int PRIMARY KEY REFERENCES events ON UPDATE CASCADE ON DELETE CASCADE, spare int REFERENCES events ON DELETE CASCADE);
+		CREATE TABLE steps (id int REFERENCES plans ON UPDATE CASCADE ON DELETE CASCADE);
+		CREATE FUNCTION cap() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF (SELECT count(*) FROM batch) > 1 THEN RAISE 'too many'; END IF; RETURN NULL; END $$;
+		CREATE TRIGGER moved AFTER UPDATE ON steps REFERENCING NEW TABLE AS batch FOR EACH STATEMENT EXECUTE FUNCTION cap();
+		CREATE TRIGGER gone AFTER DELETE ON steps REFERENCING OLD TABLE AS batch FOR EACH STATEMENT EXECUTE FUNCTION cap()`, "events")
+	w.script(`INSERT INTO events VALUES (KA, 1), (KB, 2), (KC, 3), (KA, 4); INSERT INTO plans VALUES (1, NULL), (2, NULL), (3, NULL), (4, 3);
+		INSERT INTO steps SELECT id FROM plans`, `
+		UPDATE events SET id = 11 WHERE id = 1
+		DELETE FROM events WHERE id IN (11, 2)`, "events", "steps")
+	w.refusedLines("UPDATE events SET id = id + 20 WHERE id IN (11, 2)\nDELETE FROM events WHERE id = 3", "events", "steps")
+}
+
+// PostgreSQL runs deferred checks and deferred triggers in the order in which they were queued.
+func testDeferredTriggersThatMend(t *testing.T, s servers) {
+	w := s.twins(t, "deferred_mends")
+	w.create(`CREATE SCHEMA deferred_mends; CREATE TABLE buyers (id int PRIMARY KEY); CREATE TABLE signups (buyer int); CREATE TABLE purges (k int);
+		CREATE TABLE orders (k int, buyer int REFERENCES buyers INITIALLY DEFERRED);
+		CREATE FUNCTION sign_up() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO buyers VALUES (NEW.buyer); RETURN NULL; END';
+		CREATE FUNCTION purge() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM orders WHERE k = NEW.k; RETURN NULL; END';
+		CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+		CREATE CONSTRAINT TRIGGER sign_up AFTER INSERT ON signups INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION sign_up();
+		CREATE CONSTRAINT TRIGGER purge AFTER INSERT ON purges INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION purge();
+		CREATE CONSTRAINT TRIGGER pass AFTER INSERT ON buyers INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION pass()`, "orders", "purges")
+	w.script("INSERT INTO buyers VALUES (2); INSERT INTO orders VALUES (KC, 2)", `
+		INSERT INTO buyers VALUES (9); INSERT INTO orders VALUES (KB, 1)
+		INSERT INTO orders VALUES (KB, 2); INSERT INTO signups VALUES (3); INSERT INTO purges VALUES (KB)
+		BEGIN; INSERT INTO signups VALUES (4); INSERT INTO orders VALUES (KB, 4); SET CONSTRAINTS ALL IMMEDIATE; COMMIT
+		BEGIN; INSERT INTO orders VALUES (KB, 5); INSERT INTO signups VALUES (5); SET CONSTRAINTS sign_up IMMEDIATE; COMMIT
+		BEGIN; INSERT INTO orders VALUES (KB, 5); INSERT INTO signups VALUES (6); SET CONSTRAINTS ALL IMMEDIATE; COMMIT`, "buyers", "orders")
+	w.refusedLines(`INSERT INTO signups VALUES (1); INSERT INTO orders VALUES (KB, 1)
+		INSERT INTO purges VALUES (KC); DELETE FROM buyers WHERE id = 2
+		BEGIN; INSERT INTO orders VALUES (KB, 1); INSERT INTO signups VALUES (1); SET CONSTRAINTS ALL IMMEDIATE`, "buyers", "orders")
+}
