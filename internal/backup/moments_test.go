@@ -111,6 +111,7 @@ func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
 	o := startSteady(t, from, 2)
 	ids, seats := o.idsOf(2, 20), []string{"node:1a", "node:1b", "node:1c"}
 	o.exec("SELECT zoneproof.global_index('notes', 'note')", "CREATE TABLE halves (id bigint)", "SELECT zoneproof.shard_table('halves', 'id')")
+	o.exec("CREATE TABLE codes (id bigint, code text UNIQUE)", "SELECT zoneproof.shard_table('codes', 'id')", fmt.Sprintf("INSERT INTO codes VALUES (%d, 'vip')", ids[1][0]))
 	for _, id := range ids[1] {
 		o.exec(fmt.Sprintf("INSERT INTO notes VALUES (%d, '%[1]d')", id))
 	}
@@ -119,6 +120,7 @@ func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
 	o.kept(time.Now())
 	o.inAnOutage(func() {
 		o.exec("DELETE FROM notes", fmt.Sprintf("INSERT INTO halves VALUES (%d), (%d)", ids[0][0], ids[1][0]))
+		o.exec("DELETE FROM codes", fmt.Sprintf("INSERT INTO codes VALUES (%d, 'vip')", ids[0][0]))
 		require.Eventually(t, func() bool {
 			o.exec("SELECT zoneproof.sweep_global_indexes()")
 			return entries() == 0 && len(o.beneath(o.Primary(0), "SELECT FROM public.halves")) == 1
@@ -144,6 +146,15 @@ func TestARestoredShardAgreesWithTheOthers(t *testing.T) {
 		}
 		require.Empty(t, missed)
 		require.Eventually(t, func() bool { return entries() > 0 }, controltest.Patience, 100*time.Millisecond)
+	})
+	t.Run("constraints", func(t *testing.T) {
+		_, err := conn.Exec(t.Context(), "SELECT FROM codes WHERE code = 'vip'")
+		require.ErrorContains(t, err, "broken a constraint of public.codes")
+		_, err = admin.Remote(o.URL(2)).Move(t.Context(), fmt.Sprintf("isolate('codes', %d, 0)", ids[1][0]))
+		require.ErrorContains(t, err, "broken a constraint of public.codes")
+		_, err = conn.Exec(t.Context(), "ALTER TABLE codes DROP CONSTRAINT codes_code_key")
+		require.NoError(t, err)
+		require.Len(t, readNumbers(t, conn, "SELECT id FROM codes"), 2)
 	})
 	t.Run("transactions", func(t *testing.T) {
 		left := len(readNumbers(t, conn, "SELECT id FROM halves"))

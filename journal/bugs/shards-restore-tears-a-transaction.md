@@ -2,7 +2,7 @@
 
 **Found by** the developers, who described it in the manual of release 0.3.0.
 
-**How it shows.** A shard loses all its disks just after a commit across shards. After `backup restore-shard`, only the other shards have that commit. A unique column can then hold a value twice, and its table still serves.
+**How it shows.** A shard loses all its disks just after a commit across shards. After `backup restore-shard`, only the other shards have that commit.
 
 **Cause.** The lost shard goes back to the end of its backups, and the others stay where they are. Nothing lists what lies between. A vouch has the same flaw.
 
@@ -10,6 +10,6 @@
 In the backups, that would have writes wait for the storage, and stop in its outages. On the other shards, it would need each part's rows before its commit, with the earlier commits that they rest on.
 Nor can the other parts be taken back alone, since later commits may have read them. Taking those back too is a restore of the whole cluster, which loses sound shards' writes.
 
-**Left to try.** Neither of these was built, and neither would mend the transaction. Name the torn transactions from the other shards' WAL, and refuse tables with constraints across shards until they are checked.
+**Left to try.** Naming the torn transactions from the other shards' WAL, which would mend none. A constraint that one breaks is [no longer served](lost-writes-break-a-constraint.md).
 
-**Test.** `TestARestoredShardAgreesWithTheOthers/transactions` is expected to fail. It doesn't try a unique column.
+**Test.** `TestARestoredShardAgreesWithTheOthers/transactions` is expected to fail.

@@ -21,9 +21,15 @@ func DoubtCopies(ctx context.Context, conn *pgconn.PgConn) error {
 	return nil
 }
 
+// DoubtsTables reports whether the shard refuses any table, after DoubtCopies or DoubtMarkedTables.
+func DoubtsTables(ctx context.Context, conn *pgconn.PgConn) (bool, error) {
+	rows, err := query(ctx, conn, "SELECT FROM zoneproof.placements WHERE zoneproof.is_doubted(relid) LIMIT 1")
+	return len(rows) > 0, err
+}
+
 // DoubtedCopies lists, for people, the tables whose copies have not been compared since.
 func DoubtedCopies(ctx context.Context, conn *pgconn.PgConn) (string, error) {
-	row, err := queryRow(ctx, conn, "SELECT string_agg(name, ', ' ORDER BY name) FROM zoneproof.relations WHERE zoneproof.is_doubted(relid)")
+	row, err := queryRow(ctx, conn, "SELECT string_agg(name, ', ' ORDER BY name) FROM zoneproof.relations JOIN zoneproof.doubted_tables d USING (relid) WHERE d.copied")
 	if err != nil {
 		return "", fmt.Errorf("list the doubted reference tables: %w", err)
 	}
@@ -33,7 +39,7 @@ func DoubtedCopies(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 // DoubtedTables has the marks of those tables, and of all whose foreign keys lead to one.
 func DoubtedTables(ctx context.Context, conn *pgconn.PgConn) (marks []uint32, err error) {
 	rows, err := query(ctx, conn, `WITH RECURSIVE doubted (relid) AS (
-			SELECT relid FROM zoneproof.placements WHERE zoneproof.doubts_copies() AND zoneproof.is_doubted(relid)
+			SELECT relid FROM zoneproof.doubted_tables WHERE copied
 			UNION SELECT conrelid FROM doubted JOIN pg_constraint ON confrelid = relid)
 		SELECT nspname, relname FROM doubted JOIN zoneproof.relations USING (relid)`)
 	if err != nil {

@@ -36,6 +36,19 @@ func markConstraints(ctx context.Context, conn *pgconn.PgConn, shard int, date i
 	return nil
 }
 
+// DoubtMarkedTables has the shard refuse the tables of those constraints until they are checked.
+func DoubtMarkedTables(ctx context.Context, conn *pgconn.PgConn) error {
+	err := conn.Exec(ctx, `DO $$ BEGIN
+		IF pg_catalog.to_regproc('zoneproof.doubt_marked_tables') IS NOT NULL THEN -- an earlier revision would never end the doubt
+			PERFORM zoneproof.doubt_marked_tables();
+		END IF;
+	END $$`).Close()
+	if err != nil {
+		return fmt.Errorf("withhold the tables whose constraints lost writes may have broken: %w", err)
+	}
+	return nil
+}
+
 // DoubtedConstraints lists, for people, the tables whose constraints have that mark, or whose anchors may lack entries.
 func DoubtedConstraints(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	row, err := queryRow(ctx, conn, `SELECT string_agg(DISTINCT format('%s.%I', relnamespace::regnamespace, relname), ', ')

@@ -49,7 +49,7 @@ func (s *steadiness) endDDL() {
 	s.ended++
 }
 
-// prove looks for a moment at which no DDL is open or prepared, and the check has no reference table to refuse.
+// prove looks for a moment at which no DDL is open or prepared, and the check has no table to refuse.
 func (s *steadiness) prove(own *ownPool, d *duty.Duty) error {
 	s.mu.Lock()
 	ended, open := s.ended, s.begun > s.ended
@@ -61,7 +61,7 @@ func (s *steadiness) prove(own *ownPool, d *duty.Duty) error {
 		if pending, err := schema.DDLPending(ctx, conn); pending || err != nil {
 			return 0, err
 		}
-		if doubted, err := schema.DoubtedCopies(ctx, conn); doubted != "" || err != nil {
+		if doubted, err := schema.DoubtsTables(ctx, conn); doubted || err != nil {
 			return 0, err
 		}
 		return schema.ReadVersion(ctx, conn)

@@ -28,7 +28,7 @@ var callable = []map[string]bool{
 		retry_batch rows_for_update sequence_rows sharded_reads shown_tenure snapshot_may_precede_ddl stays_unfinished stored_bytes tell_router
 		verify_added_columns verify_constraints verify_key watch_unkeyed`),
 	// These wait, lock, or change only the caller's own backend.
-	terse.SetOf(`allow_doubted_reads await_latch await_lock await_rebuilds close_cursors fence_deferred fire_if_read_only list_locks pause pause_round
+	terse.SetOf(`allow_doubted_reads allow_probe await_latch await_lock await_rebuilds close_cursors fence_deferred fire_if_read_only list_locks pause pause_round
 		pause_triggers plan_wait_for_entries scrub seal take_lock`),
 	// These do their work only during DDL.
 	terse.SetOf(`drop_copied_moving_indexes leave_unfinished note_block_ddl repair_tables`),

@@ -25,8 +25,11 @@ const (
 // travel with every transaction.
 const MaxBytes = 64 << 10
 
+// useUnchecked is read by a shard that has lost writes, so it travels as an application's setting does.
+const useUnchecked = "zoneproof.use_unchecked"
+
 // IsOwn reports whether a name is in the router's namespace.
-func IsOwn(name string) bool { return strings.HasPrefix(name, "zoneproof.") }
+func IsOwn(name string) bool { return strings.HasPrefix(name, "zoneproof.") && name != useUnchecked }
 
 // CheckOwn refuses a name in the router's namespace that names no setting.
 func CheckOwn(name string) error {

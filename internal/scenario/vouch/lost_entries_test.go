@@ -79,7 +79,7 @@ func TestConstraintsAreKeptAndCheckedAfterAVouch(t *testing.T) {
 	require.NoError(t, c.Connect(0).QueryRow(t.Context(),
 		"SELECT ARRAY(SELECT min(k) FROM generate_series(1, 99) k GROUP BY zoneproof.shard_of(k) ORDER BY zoneproof.shard_of(k))").Scan(&keys))
 	store := func(first, last, shard int, buyer string) {
-		c.await(fmt.Sprintf("INSERT INTO orders SELECT id, %d, %s FROM generate_series(%d, %d) id ON CONFLICT DO NOTHING", keys[shard], buyer, first, last))
+		c.await(mending + fmt.Sprintf("INSERT INTO orders SELECT id, %d, %s FROM generate_series(%d, %d) id ON CONFLICT DO NOTHING", keys[shard], buyer, first, last))
 	}
 	checkGives := func(code string) {
 		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Equal(t, code, pgsql.State(c.ask(check))) }, patience, tick)
@@ -92,16 +92,36 @@ func TestConstraintsAreKeptAndCheckedAfterAVouch(t *testing.T) {
 	})
 	store(1, rows, 0, "NULL")
 	c.awaitAdvice(`check_constraints on each of these tables: public\.orders$`)
+	const orphans = "SELECT FROM orders WHERE buyer = 1; SELECT FROM buyers WHERE id = 1"
 	checkGives("23505")
-	c.await("DELETE FROM orders WHERE id = 0")
+	for _, sql := range []string{"SELECT FROM orders WHERE id = 0", "SET zoneproof.read_from = replica; COMMIT; TABLE orders", "TABLE buyers", "DELETE FROM orders",
+		fmt.Sprintf("BEGIN; SELECT 1; UPDATE orders SET buyer = NULL WHERE k = %d", keys[0])} {
+		c.requireUnchecked(func() error { return c.ask(sql) })
+	}
+	c.await(fmt.Sprintf("INSERT INTO orders VALUES (99, %d) ON CONFLICT DO NOTHING", keys[1])) // the other shard goes on
+	c.await(fmt.Sprintf("BEGIN; INSERT INTO t VALUES (%d); INSERT INTO orders VALUES (98, %d); COMMIT", keys[0], keys[1]))
+	c.await(mending + "DELETE FROM orders WHERE id IN (0, 98, 99)")
 	checkGives("23503")
-	c.await("INSERT INTO buyers VALUES (1) ON CONFLICT DO NOTHING")
+	c.requireUnchecked(func() error { return c.ask(orphans) })
+	c.await(mending + "INSERT INTO buyers VALUES (1) ON CONFLICT DO NOTHING")
+	c.await("SELECT zoneproof.check_constraints('buyers')")
+	c.requireUnchecked(func() error { return c.ask("TABLE buyers") })
 	c.await(check)
+	c.await(orphans)
 	c.awaitAdvice("^$")
 	for id := 1; id <= rows; id++ {
 		store(id, id, 0, "NULL")
 	}
 	c.await(fmt.Sprintf("SELECT 1 / (count(*) = %d)::int FROM orders", rows))
+}
+
+const mending = "SET zoneproof.use_unchecked = on; "
+
+func (c *cluster) requireUnchecked(try func() error) {
+	c.t.Helper()
+	var err error
+	require.Eventually(c.t, func() bool { err = try(); return pgsql.State(err) != "40001" }, patience, tick)
+	require.ErrorContains(c.t, err, "broken a constraint of public.")
 }
 
 // One replica's machine never comes back from a power cut, until the shard has been vouched for.

@@ -2,12 +2,15 @@
 -- refuses to use that copy until a router has found all of them equal. Two constants map OIDs to the time of a loss:
 --   doubted_copies    is set by a new primary, which could not wait for prepared DDL that had changed it
 --   compared_copies   is set by DDL, and has the doubts that are over
+-- A table there that is no copy is unchecked: see 11_renewed_constraints.sql.
 
 CREATE OR REPLACE FUNCTION zoneproof.doubts_copies() RETURNS boolean
 RETURN NOT zoneproof.doubted_copies() <@ zoneproof.compared_copies();
 
 CREATE OR REPLACE FUNCTION zoneproof.is_doubted(relid oid) RETURNS boolean
 RETURN coalesce(zoneproof.doubted_copies() -> relid::text <> coalesce(zoneproof.compared_copies() -> relid::text, 'null'), false);
+
+CREATE OR REPLACE VIEW zoneproof.doubted_tables AS SELECT relid, copied FROM zoneproof.placements WHERE zoneproof.doubts_copies() AND zoneproof.is_doubted(relid);
 
 -- This backend's counters, which no exception handler undoes. After a failure they fail the reset too, which ends the backend.
 CREATE OR REPLACE FUNCTION zoneproof.doubted_reads() RETURNS jsonb
@@ -30,8 +33,9 @@ BEGIN
             WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'));
         allowed := coalesce(nullif(current_setting('zoneproof.doubted_reads', true), ''), '{}');
         PERFORM set_config('zoneproof.doubted_reads', (allowed || coalesce(jsonb_object_agg(key, value), '{}'))::text, true)
-        FROM jsonb_each(zoneproof.doubted_reads()) WHERE NOT after_ddl OR key = current_setting('zoneproof.digested', true)
-            OR key::oid = ANY (altered) AND NOT EXISTS (SELECT FROM unnest(altered) AS relid WHERE NOT zoneproof.is_doubted(relid));
+        FROM jsonb_each(zoneproof.doubted_reads()) AS read WHERE NOT after_ddl OR key = current_setting('zoneproof.digested', true)
+            OR key::oid = ANY (altered) AND (SELECT NOT copied OR altered <@ ARRAY(SELECT relid FROM zoneproof.placements WHERE copied AND zoneproof.is_doubted(relid))
+                FROM zoneproof.placements WHERE relid = read.key::oid);
     END IF;
 END $$;
 
@@ -43,20 +47,25 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET rest
 DECLARE
     author boolean := zoneproof.is_author();
     allowed jsonb := CASE WHEN author THEN nullif(current_setting('zoneproof.doubted_reads', true), '') END;
+    probed jsonb := nullif(current_setting('zoneproof.probed_reads', true), '')::jsonb - ARRAY(SELECT relid::text FROM zoneproof.doubted_tables WHERE copied);
 BEGIN
     PERFORM pg_stat_force_next_flush();
-    PERFORM zoneproof.refuse(format('a vouch may have lost writes to shard %s''s copy of the reference table %s', zoneproof.this_shard(), relation::regclass),
-        format('Compare its copies with SELECT zoneproof.reference_table(%L).', relation::regclass))
+    PERFORM CASE WHEN copied THEN
+        zoneproof.refuse(format('a vouch may have lost writes to shard %s''s copy of the reference table %s', zoneproof.this_shard(), relation::regclass),
+            format('Compare its copies with SELECT zoneproof.reference_table(%L).', relation::regclass))
+    WHEN nullif(current_setting('zoneproof.use_unchecked', true), '')::boolean IS NOT true THEN
+        zoneproof.refuse(format('shard %s may have lost writes, and so broken a constraint of %s that spans shards', zoneproof.this_shard(), relation::regclass),
+            'Run zoneproof.check_constraints on each table that zoneproof status names. To mend their rows first, SET zoneproof.use_unchecked = on.') END
     FROM (
         SELECT relation FROM zoneproof.own_locks WHERE zoneproof.is_doubted(relation) AND NOT (author AND mode = 'AccessShareLock') GROUP BY relation
         HAVING NOT (author AND bool_or(mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')))
         UNION ALL
-        SELECT key::oid FROM jsonb_each(zoneproof.doubted_reads()) WHERE value > coalesce(allowed -> key, '0')
+        SELECT key::oid FROM jsonb_each(zoneproof.doubted_reads()) WHERE value > coalesce(allowed -> key, '0') AND value > coalesce(probed -> key, '0')
         UNION ALL
         SELECT confrelid FROM zoneproof.own_locks JOIN pg_constraint ON conrelid = relation
         WHERE mode = 'RowExclusiveLock' AND condeferrable AND zoneproof.is_doubted(confrelid)
             AND pg_stat_get_xact_tuples_inserted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) > 0
-    ) AS used;
+    ) AS used JOIN zoneproof.placements ON relid = relation;
     RETURN true;
 END $$;
 

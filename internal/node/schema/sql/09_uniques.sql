@@ -160,10 +160,12 @@ BEGIN
     END LOOP;
     RAISE SQLSTATE 'ZP011';
 EXCEPTION WHEN SQLSTATE 'ZP011' THEN
+    PERFORM zoneproof.allow_probe() WHERE zoneproof.doubts_copies();
 WHEN lock_not_available THEN
     IF manner <> 'try' THEN
         RAISE;
     END IF;
+    PERFORM zoneproof.allow_probe() WHERE zoneproof.doubts_copies();
     RETURN QUERY SELECT NULL::text, NULL::text;
 END $$;
 

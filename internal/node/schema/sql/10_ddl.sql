@@ -61,6 +61,9 @@ BEGIN
     IF zoneproof.repeats_lost_ddl() THEN -- other DDL must take no lock on the entries
         INSERT INTO zoneproof.entries SELECT id, '', -1, 0 FROM zoneproof.global_indexes WHERE relid IS NOT NULL
         UNION ALL SELECT index, ''::bytea, -1, 0 FROM zoneproof.constraint_marks ON CONFLICT DO NOTHING;
+        PERFORM zoneproof.doubt_marked_tables();
+    ELSIF zoneproof.doubts_copies() THEN
+        PERFORM zoneproof.trust_unmarked_tables();
     END IF;
     PERFORM zoneproof.place_sequences(), zoneproof.learn_alphabets();
     PERFORM zoneproof.stop_repeated_sequences() WHERE zoneproof.repeats_lost_ddl();

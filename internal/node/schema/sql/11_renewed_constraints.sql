@@ -4,6 +4,34 @@
 CREATE OR REPLACE VIEW zoneproof.constraint_marks (index, relid) AS
 SELECT -2 * anchor, relid FROM zoneproof.uniques UNION SELECT 1 - 2 * id, conrelid FROM zoneproof.spanning_constraints;
 
+-- The tables whose rows on this shard may break a constraint with such a mark.
+CREATE OR REPLACE VIEW zoneproof.marked_tables AS
+SELECT relid FROM (
+    TABLE zoneproof.constraint_marks UNION SELECT 1 - 2 * id, confrelid FROM zoneproof.spanning_constraints) AS m JOIN zoneproof.placements USING (relid)
+WHERE (key IS NOT NULL OR zoneproof.this_shard() = 0) AND EXISTS (SELECT FROM zoneproof.entries WHERE index = m.index AND hash = '' OFFSET 0);
+
+-- After a loss those are unchecked, and the shard refuses them as it does a doubted copy. A duplicate, or a row and its lost
+-- parent, can be seen only with that shard's help. A search for rivals goes on, so that the others take new rows.
+CREATE OR REPLACE FUNCTION zoneproof.doubt_marked_tables() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.define_constant('doubted_copies', zoneproof.doubted_copies() || jsonb_object_agg(relid, now()))
+    FROM zoneproof.marked_tables WHERE zoneproof.shard_count() > 1 HAVING count(*) > 0;
+END $$;
+
+-- Follows that search, which is a request of its own.
+CREATE OR REPLACE FUNCTION zoneproof.allow_probe() RETURNS text
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp
+RETURN set_config('zoneproof.probed_reads', zoneproof.doubted_reads()::text, true);
+
+-- Follows DDL, which may have renewed or dropped their constraints.
+CREATE OR REPLACE FUNCTION zoneproof.trust_unmarked_tables() RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM zoneproof.end_doubt(relid) FROM (SELECT relid FROM zoneproof.doubted_tables WHERE NOT copied EXCEPT TABLE zoneproof.marked_tables) AS checked;
+END $$;
+REVOKE EXECUTE ON FUNCTION zoneproof.doubt_marked_tables, zoneproof.trust_unmarked_tables FROM PUBLIC;
+
 -- Has a table's constraints that span shards count as new. They get other ids, which no mark names, and a router must check their rows.
 CREATE OR REPLACE FUNCTION zoneproof.renew_constraints(target regclass) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -19,7 +47,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.check_constraints("table" regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM zoneproof.renew_constraints("table");
+    PERFORM zoneproof.renew_constraints("table"), set_config('zoneproof.use_unchecked', 'on', true); -- the check reads its parents too
     PERFORM zoneproof.repair_tables();
 END $$;
 

@@ -84,6 +84,8 @@ FROM written WHERE NOT (has_schema_privilege(relowner, relnamespace, 'USAGE') AN
 UNION ALL
 SELECT 'a load is unfinished, and counts its rows by shard: finish it first' FROM pg_namespace WHERE nspname = 'zoneproof_load'
 UNION ALL
+SELECT format('lost writes may have broken a constraint of %s: see zoneproof status', name) FROM written JOIN zoneproof.doubted_tables USING (relid)
+UNION ALL
 SELECT format('%s stores what zoneproof.shard_of gave, which a move changes: drop it', pg_describe_object(classid, objid, 0))
 FROM pg_depend WHERE refclassid = 'pg_proc'::regclass
     AND refobjid = ANY (ARRAY(SELECT oid FROM pg_proc WHERE proname = 'shard_of' AND pronamespace = 'zoneproof'::regnamespace))

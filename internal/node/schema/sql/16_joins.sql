@@ -17,7 +17,7 @@ CREATE OR REPLACE VIEW zoneproof.join_obstacles (message) AS
 SELECT format('the index %s is unfinished: let its build end, or drop it', indexrelid::regclass) FROM pg_index JOIN pg_class c ON c.oid = indexrelid
 WHERE NOT indisvalid AND relkind = 'i' AND indexrelid NOT IN (SELECT name FROM zoneproof.moving_indexes)
 UNION ALL SELECT 'a load is unfinished, and counts its rows by shard: finish it first' FROM pg_namespace WHERE nspname = 'zoneproof_load'
-UNION ALL SELECT 'a vouch has left its ranges or its reference tables in doubt: see zoneproof status' WHERE zoneproof.doubts_copies() OR EXISTS (TABLE zoneproof.map_doubts);
+UNION ALL SELECT 'a vouch has left its ranges or its tables in doubt: see zoneproof status' WHERE zoneproof.doubts_copies() OR EXISTS (TABLE zoneproof.map_doubts);
 
 CREATE OR REPLACE FUNCTION zoneproof.raise_count(shards integer) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET event_triggers = off AS $$
@@ -50,7 +50,7 @@ BEGIN
     LOCK zoneproof.ddl IN ROW SHARE MODE;
     PERFORM zoneproof.refuse('it has lost that join too', '') WHERE zoneproof.shard_count() <= newcomer;
     PERFORM zoneproof.refuse('a vouch has left its reference tables in doubt: make them right, and run zoneproof.end_doubt for each as its superuser', '')
-    WHERE zoneproof.doubts_copies();
+    FROM zoneproof.doubted_tables WHERE copied;
 END $$;
 
 -- The next few are for the new shard.

@@ -60,6 +60,9 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 	if err := schema.DoubtMap(ctx, conn, u.Won == winner.Proof.Epoch && evidence().hasUnvouched(winner)); err != nil {
 		return err
 	}
+	if err := u.markEntries(ctx, conn, winner); err != nil {
+		return err
+	}
 	if u.Lossy { // this stops inserts, so it is not done for a disk that the operator knows to be current
 		if err := schema.StopSequences(ctx, conn); err != nil {
 			return err
@@ -67,11 +70,14 @@ func (u *Unrecorded) record(ctx context.Context, conn *pgconn.PgConn, winner Win
 		if err := schema.DoubtCopies(ctx, conn); err != nil {
 			return err
 		}
+		if err := schema.DoubtMarkedTables(ctx, conn); err != nil {
+			return err
+		}
 	}
-	if err = u.markEntries(ctx, conn, winner); err == nil && winner.Shard == 0 {
-		err = schema.RetireVersions(ctx, conn, time.Now())
+	if winner.Shard == 0 {
+		return schema.RetireVersions(ctx, conn, time.Now())
 	}
-	return err
+	return nil
 }
 
 // Durable is WAL that a seat knows to be durable, of an epoch in which it was on duty, or that an earlier release saved.

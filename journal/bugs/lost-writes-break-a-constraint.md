@@ -1,0 +1,22 @@
+# After lost writes, a duplicate key or an orphan was served
+
+**Found by** the developers, who described it in the manual of release 0.3.0.
+
+**How it shows.** A unique code passes from a row on shard 1 to one on shard 0. Shard 1 then loses its last writes, by `backup restore-shard` or a vouch. Queries give both rows, and only `status` warns of it.
+
+**Cause.** The shard marked its constraints for a check, and went on serving their tables.
+
+**Fix.** A shard that accepts a loss refuses both sides of each marked constraint, by the check that [guards its reference tables](vouch-splits-reference-table.md). So does one on which lost DDL is repeated.
+One of two duplicates is on that shard, as is an orphan or its missing parent. So no statement can see the breach, and the other shards need refuse nothing. No rows move to or from it meanwhile.
+The refusal ends with the DDL that leaves the table no marked constraint: a `check_constraints` that passes, or a drop. A session that sets `zoneproof.use_unchecked` is let through, to mend the rows.
+
+A first version also refused the search for a key's rivals, which would have stopped every shard's inserts. That search is now exempt.
+
+**Not taken.** To run the check at once, since it locks the table on the sound shards too.
+
+**Still open.** Nothing is refused where no loss is known: after a vouch for a disk that was said to be current, or a restore of the whole cluster, whose [clocks](restore-depends-on-clocks.md) can break a constraint.
+Nor is it if the shard goes back to data from before its upgrade. `status` names the tables in all three cases.
+
+**Cost.** After such a loss, each of those tables needs one statement before that shard serves it, even if nothing of it was lost. Until then, a search for rivals there, or a write that is let through, can cost a backend.
+
+**Tests.** `TestConstraintsAreKeptAndCheckedAfterAVouch` and `TestARestoredShardAgreesWithTheOthers/constraints`.
