@@ -68,11 +68,14 @@ func (c *compiler) expandView(item *pg.Node, depth int) error {
 	return c.expandViews(definition, depth+2)
 }
 
+// overloaded are the operators that an extension, intarray, defines for operands which PostgreSQL's own take too. No catalog lists them.
+var overloaded = []string{"@>", "<@", "&&"}
+
 // keepBuiltins keeps the session's search_path from giving another meaning to a definition's
 // functions and operators. Those that it names with no schema are PostgreSQL's.
 func (c *compiler) keepBuiltins(definition *pg.Node) {
 	qualified := func(name []*pg.Node) []*pg.Node {
-		if len(name) != 1 || c.Planner.Functions(c.Scope, &pg.FuncCall{Funcname: name}) == nil {
+		if len(name) != 1 || c.Planner.Functions(c.Scope, &pg.FuncCall{Funcname: name}) == nil && !slices.Contains(overloaded, name[0].GetString_().GetSval()) {
 			return name
 		}
 		return append(dotted(systemSchema), name...)
