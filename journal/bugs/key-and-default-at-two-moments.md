@@ -12,7 +12,10 @@ To write defaults into the list would have needed no retry, but covers no policy
 
 **Cost.** Such a key is computed twice, and the insert gets 40001 if the key changes in between.
 
-**Still open.** An independent tester of the fix got 40001 each time from a view with `random()`. So it now needs a key that is not volatile, and uses no view, policy, sample or time word. It also needs a shard that has all which the key reads. So the bug stays too if the key comes from another shard's table, and the write reads a reference table or its own shard's rows.
+**Second fix.** An independent tester of the fix got 40001 each time from a view with `random()`. So it needs a key that is not volatile, and uses no view, policy, sample or time word. It also needs a shard that has all which the key reads.
+Otherwise the defaults that call users' functions are written into the list after all, and one query computes them with the keys. That costs a second reading of the key, and a few round trips.
+
+**Still open.** Where the key can't be checked, a policy, `RETURNING` or `ON CONFLICT` still reads late. So does a default if the key calls a volatile function or reads several shards, since no merged query can call a function that uses tables.
 Left to try: check the key on its own shard, at one cut with the write.
 
 **Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`. Its last step is expected to fail.

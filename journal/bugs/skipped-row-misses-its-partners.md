@@ -1,13 +1,15 @@
-# A row that a trigger skips never meets its other partners (open)
+# A row that a trigger skips never met its other partners
 
 **Found by** the developers, who took it for a limit.
 
-**How it shows.** `UPDATE ... FROM` joins each row with several of other shards, and a `BEFORE` trigger takes only some of their values. PostgreSQL tries each partner until one passes. Here the row stays as it was, unless the last one does.
+**How it showed.** `UPDATE ... FROM` joins each row with several of other shards, and a `BEFORE` trigger takes only some of their values. PostgreSQL tries each partner until one passes. Here the row stayed as it was, unless the last one did.
 
-**Cause.** The write that follows the search has one set of values for each row.
+**Cause.** The write that follows the search had one set of values for each row.
 
 **A failed fix.** The write joined each row with the numbers of its partners, and looked the values up by both. That gave the right rows, but tested each as often as any had partners. An independent tester found that 5,000 rows took over 15 s and not 0.7 s, under any `BEFORE` trigger, if one had 5,000 partners. It was undone.
 
-**Left to try.** A bound on those tests kept that case quick, but leaves out such a row's last partners. A join with the pairs themselves needs a hash join, which PostgreSQL may not choose.
+**Fix.** If such a trigger fires and a row has several partners, the write joins the table with the pairs themselves. That is quick only as a hash join. So the pairs are written in a form that PostgreSQL takes for a thousand times as many, which makes a nested loop look dearer even if it expects one row of the table.
 
-**Test.** `TestWhatShardsDecideAlone/a_skipped_partner` is expected to fail.
+**Cost.** The trigger runs as often as in PostgreSQL. With `enable_hashjoin` off, the time can grow with the square of the rows. A `nextval` in `SET` still draws once for each row, not for each partner.
+
+**Test.** `TestWhatShardsDecideAlone/a_skipped_partner`, which has that tester's case under misleading statistics.

@@ -1,11 +1,16 @@
-# A write that reads from other shards draws before its defaults do (open)
+# A write that reads from other shards drew before its defaults did (open for triggers)
 
 **Found by** the developers, who took it for a limit.
 
-**How it shows.** Such a write calls `nextval`, and a default or a trigger draws from the same sequence. PostgreSQL gives the first row 1 and 2, and the second 3 and 4. Here they get 1 and 3, and 2 and 4. Each column's values still rise, and none is given twice.
+**How it showed.** Such a write calls `nextval`, and a default or a trigger draws from the same sequence. PostgreSQL gives the first row 1 and 2, and the second 3 and 4. Here they got 1 and 3, and 2 and 4. Each column's values still rose, and none was given twice.
 
 **Cause.** The router makes all the statement's own calls before the write.
 
-**Not fixed.** No fix was tried. A default could be drawn with them. A trigger's draws come in turn only if each row is a statement of its own, and its `AFTER` triggers would then miss the later rows.
+**Fix.** An insert has each serial or identity of such a sequence written out, so that one query draws all values in PostgreSQL's order.
 
-**Test.** `TestDrawsOnSeveralBackends/a_write_and_its_default` is expected to fail.
+**Cost.** One query of the catalogs for each sequence that the insert names and each serial of its table, until the next DDL.
+
+**Still open.** The same for a trigger, a shard key, an `UPDATE`, a default that is more than the call, a sequence that no literal names, a column that the role may not name, and beside `currval`.
+A trigger's draws come in turn only if each row is a statement of its own, and its `AFTER` triggers would then miss the later rows. No fix was tried for those.
+
+**Test.** `TestDrawsOnSeveralBackends/a_write_and_its_default`. Its last step is expected to fail.

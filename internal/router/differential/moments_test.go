@@ -120,7 +120,12 @@ func testKeyAndDefault(t *testing.T, s servers) {
 
 	c.must(keysApart(c).Replace(`CREATE TABLE rates (price int); INSERT INTO rates VALUES (10); SELECT zoneproof.reference_table('rates');
 		CREATE OR REPLACE FUNCTION asked() RETURNS int STABLE LANGUAGE sql AS 'TABLE rates'; UPDATE deal SET event = KB`))
-	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING price", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
+	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING k = 0, price", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
+	require.Empty(t, got.Code, got.err)
+	assert.Contains(t, [][]string{{` "f" "10"`}, {` "t" "20"`}}, got.Rows)
+
+	c.must(keysApart(c).Replace("UPDATE deal SET event = KB; UPDATE rates SET price = 10"))
+	got = s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING asked()", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
 	require.Empty(t, got.Code, got.err)
 	knownbug.Expect(t, "key-and-default-at-two-moments", unlike(`[ "10"]`, [][]string{got.Rows}), `gives [ "20"]`)
 }

@@ -1,7 +1,10 @@
 package differential
 
 import (
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
@@ -14,15 +17,46 @@ func testTriggerThatSkipsAPartner(t *testing.T, s servers) {
 	w.must(`INSERT INTO lots SELECT generate_series(1, 9); INSERT INTO bids SELECT n, n % 10, n FROM generate_series(1, 45) n;
 		CREATE FUNCTION choosy() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF new.price % 7 = 0 THEN RETURN new; END IF; RETURN NULL; END';
 		CREATE TRIGGER choosy BEFORE UPDATE ON lots FOR EACH ROW EXECUTE FUNCTION choosy()`)
-	w.cluster.must("UPDATE lots SET price = b.price FROM bids b WHERE b.lot = lots.k")
-	knownbug.Expect(t, "skipped-row-misses-its-partners", unlike("[t]", w.cluster.must("SELECT count(price) = 6 FROM lots")), "gives [f]")
+	w.must("CREATE FUNCTION spare() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF old.k > 3 THEN RETURN old; END IF; RETURN NULL; END'")
+	w.each(lines(`
+		UPDATE lots SET price = b.price, turn = sign(nextval('turns')) FROM bids b WHERE b.lot = lots.k RETURNING lots.*, b.k
+		SELECT count(price) FROM lots
+		CREATE TRIGGER spare BEFORE DELETE ON lots FOR EACH ROW EXECUTE FUNCTION spare()
+		DELETE FROM lots USING bids b WHERE b.lot = lots.k RETURNING lots.price, b.lot
+		TABLE lots`)...)
+
+	// The statistics know none of these keys, and one row has as many partners as there are rows.
+	w.cluster.must("TRUNCATE lots, bids; INSERT INTO lots SELECT -(n % 9) FROM generate_series(1, 900) n; ANALYZE lots")
+	w.cluster.must("INSERT INTO lots SELECT generate_series(1, 5000); INSERT INTO bids SELECT n, least(n, 5000), 7 FROM generate_series(1, 10000) n")
+	assert.Len(t, w.cluster.must("SET statement_timeout = '10s'; UPDATE lots SET price = b.price FROM bids b WHERE b.lot = lots.k RETURNING 1"), 5000)
 }
 
 func testDrawsOfAWriteAndItsDefault(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
-	c.must("CREATE TABLE pairs (k int, a int, b serial); SELECT zoneproof.shard_table('pairs', 'k'); CREATE TABLE wanted (k int)")
-	c.must(keysApart(c).Replace("INSERT INTO wanted VALUES (KB), (KB); INSERT INTO pairs SELECT k, nextval('pairs_b_seq') FROM wanted"))
-	knownbug.Expect(t, "write-draws-before-its-defaults", unlike("[t]", c.must("SELECT min(b) < max(a) FROM pairs")), "gives [f]")
+	keys := keysApart(c)
+	c.must(`CREATE TABLE pairs (k int, a int, b serial); CREATE TABLE duos (k int, b int GENERATED ALWAYS AS IDENTITY, a int); CREATE TABLE wanted (k int);
+		SELECT zoneproof.shard_table('pairs', 'k'); SELECT zoneproof.shard_table('duos', 'k')`)
+	c.must(keys.Replace("INSERT INTO wanted VALUES (KB), (KB), (KA)"))
+	turns := func(table, source string) [][]string {
+		c.must(strings.NewReplacer("TABLE", table, "DRAW", "nextval('"+table+"_b_seq')").Replace("DELETE FROM TABLE; INSERT INTO TABLE (k, a) " + keys.Replace(source)))
+		return c.must("SELECT string_agg(name, '' ORDER BY n) FROM " + table + ", LATERAL (VALUES ('a', a), ('b', b)) AS drawn (name, n)")
+	}
+	for _, table := range []string{"pairs", "duos"} {
+		for _, source := range lines(`
+			SELECT k, DRAW FROM wanted
+			SELECT *, DRAW FROM wanted ORDER BY k
+			VALUES (KB, DRAW), (KB, DRAW), (KB, DRAW)
+			VALUES (KB, DRAW), (KA, DRAW), (KB, DRAW)
+			VALUES (KB, DRAW + 0), (KB, DRAW + 0), (KB, DRAW + 0)
+			SELECT k, DRAW FROM unnest(ARRAY[KB, KA, KB]) k`) {
+			assert.NoError(t, unlike("[ababab]", turns(table, source)), "%s %s", table, source)
+		}
+	}
+	assert.NoError(t, unlike("[ba]", turns("duos", "VALUES (KB, DRAW)")))
+
+	c.must(`CREATE FUNCTION pair() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.b := nextval('pairs_b_seq'); RETURN new; END $$;
+		CREATE TRIGGER pair BEFORE INSERT ON pairs FOR EACH ROW EXECUTE FUNCTION pair()`)
+	knownbug.Expect(t, "write-draws-before-its-defaults", unlike("[abab]", turns("pairs", "SELECT KB, DRAW FROM wanted WHERE k = KB")), "gives [aabb]")
 }
 
 func TestSerialsRiseBetweenRouters(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"zoneproof/internal/router/execute/draw"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/merged"
+	"zoneproof/internal/router/execute/sourced"
 	"zoneproof/internal/router/merge"
 	"zoneproof/internal/router/plan"
 	"zoneproof/internal/sql/effect"
@@ -37,6 +38,13 @@ func (s *Session) chooseFilled(p *portal, refusal error) error {
 		}
 		filled, values, form, err = s.fill(p.statement, p.values, refusal, false)
 	}
+	if errors.Is(err, errReadsLater) {
+		if err = nil; form.CallsDefaults && p.plan.Sourcing() == plan.ByCells {
+			if err := s.chooseRewritten(p, p.statement, p.values, refusal, sourced.RewriteWithDefaults); !executor.IsRefusal(err) {
+				return err
+			}
+		}
+	}
 	if maySource {
 		if errors.Is(err, refusal) {
 			return s.chooseSourced(p, refusal)
@@ -52,6 +60,7 @@ func (s *Session) chooseFilled(p *portal, refusal error) error {
 }
 
 // fill returns what to bind in the place of a statement, and its form. If it is choosy, it may fail with errReadsTwice.
+// Its results are good despite errReadsLater.
 func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool) (_ *statement, _ []byte, _ *merge.Filled, _ error) {
 	bound, err := s.bound(st, values)
 	if err != nil {
@@ -71,8 +80,9 @@ func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool)
 		return nil, nil, nil, clock.ErrOwnClock
 	}
 	var asked [][]byte
+	var reading *plan.Plan
 	if form.Ask != "" {
-		if err := s.beginReading(bound, form, choosy); err != nil {
+		if reading, err = s.beginReading(bound, form, choosy); err != nil {
 			return nil, nil, nil, err
 		}
 		if asked, err = s.askValues(form, x); err != nil {
@@ -81,27 +91,29 @@ func (s *Session) fill(st *statement, values []byte, refusal error, choosy bool)
 	}
 	filled := &statement{sql: form.SQL, types: x.Params.OIDs, filled: true}
 	values = x.BindValues(asked, x.Formats)
-	if form.Checked != "" && !s.Isolated() && timeword.Strings(form.Ask) == nil && !slices.ContainsFunc(x.Params.Values, timeword.MayBeTime[[]byte]) {
-		filled, err = s.checkKeys(filled, values, form)
+	if reading != nil {
+		timed := timeword.Strings(form.Ask) != nil || slices.ContainsFunc(x.Params.Values, timeword.MayBeTime[[]byte])
+		filled, err = s.checkKeys(filled, values, form, reading, timed)
+		if errors.Is(err, errReadsLater) && reading.HasAny(effect.CallsVolatile, effect.Draws) { // it must not run again
+			err = nil
+		}
 	}
 	return filled, values, form, merge.Unplaced(err)
 }
 
 // checkKeys is for an insert whose keys were read from a table, and that reads one under its own snapshot too, as by a default or a policy.
-// Its shard then computes the keys again under that snapshot, if it has all that they read.
-func (s *Session) checkKeys(filled *statement, values []byte, form *merge.Filled) (*statement, error) {
-	if err := s.refresh(filled); err != nil {
-		return nil, err
-	}
-	ask, err := s.Planner.Prepare(filled.scope, form.Ask)
-	if err != nil || !readsTable(form, ask) || ask.HasAny(effect.AsksStart, effect.HidesStart, effect.HiddenClock, effect.CastsToTime) ||
-		!form.NamesTable && !filled.plan.HasAny(effect.SharesSnapshot, effect.Unsharded) {
+// Its shard then computes the keys again under that snapshot. If it can't, this returns the statement as it was, and errReadsLater.
+func (s *Session) checkKeys(filled *statement, values []byte, form *merge.Filled, ask *plan.Plan, timed bool) (*statement, error) {
+	if err := s.refresh(filled); err != nil || !form.NamesTable && !filled.plan.HasAny(effect.SharesSnapshot, effect.Unsharded) {
 		return filled, err
+	}
+	if form.Checked == "" || timed || ask.HasAny(effect.AsksStart, effect.HidesStart, effect.HiddenClock, effect.CastsToTime) {
+		return filled, errReadsLater
 	}
 	checked := &statement{sql: form.Checked, types: filled.types, filled: true}
 	unrouted, err := s.tryRoute(checked, values)
 	if unrouted != nil || executor.IsRefusal(err) {
-		return filled, nil
+		return filled, errReadsLater
 	}
 	return checked, err
 }
@@ -123,25 +135,28 @@ func readsTable(form *merge.Filled, ask *plan.Plan) bool {
 	return !form.Apart || ask.HasAny(effect.SharesSnapshot, effect.ReadsTables, effect.Unsharded)
 }
 
-var errReadsTwice = errors.New("an insert's keys and its other values both read tables")
+var (
+	errReadsTwice = errors.New("an insert's keys and its other values both read tables")
+	errReadsLater = errors.New("an insert's keys and its table's code both read tables")
+)
 
-// beginReading comes before a first query that may read tables. That must follow the table's lock. It should be the only reading
-// of the statement's source, since the rest will have a later snapshot.
-func (s *Session) beginReading(st executor.Bound, form *merge.Filled, choosy bool) error {
+// beginReading comes before a first query, and returns its plan if it may read tables under a snapshot of its own. That must follow
+// the table's lock. It should be the only reading of the statement's source, since the rest will have a later snapshot.
+func (s *Session) beginReading(st executor.Bound, form *merge.Filled, choosy bool) (*plan.Plan, error) {
 	if form.Table == "" || s.Isolated() {
-		return nil
+		return nil, nil
 	}
 	ask, err := s.Planner.Prepare(st.Scope, form.Ask)
 	if err != nil || !readsTable(form, ask) {
-		return err
+		return nil, err
 	}
 	if choosy && form.Rest != "" && (!form.Apart || sharesSnapshot(ask)) {
 		rest, err := s.Planner.Prepare(st.Scope, form.Rest)
 		if err != nil || form.RestNamesTable || sharesSnapshot(rest) {
-			return cmp.Or(err, errReadsTwice)
+			return nil, cmp.Or(err, errReadsTwice)
 		}
 	}
-	return merge.Unplaced(s.LockTable(st.Scope, st.Plan, form.Table))
+	return ask, merge.Unplaced(s.LockTable(st.Scope, st.Plan, form.Table))
 }
 
 func sharesSnapshot(p *plan.Plan) bool {

@@ -29,6 +29,8 @@ type Filled struct {
 	Checked string
 	// NamesTable says that SQL names a table besides its own.
 	NamesTable bool
+	// CallsDefaults says that a default of its table calls a user's function.
+	CallsDefaults bool
 	// Table is an INSERT's, and Rest is what is left of its source beside Ask, if that calls or names anything.
 	Table, Rest    string
 	RestNamesTable bool
@@ -42,8 +44,8 @@ type Filled struct {
 // Fill rewrites a statement whose plan has MayFill. It returns nil if that can't help.
 // SchemaOf is asked about a bare name that several schemas of the path have, since the role may not use them all.
 // Upgraded says that no shard has only the functions of release 0.2.0.
-func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error)) (*Filled, error) {
-	f := &filler{compiler: compiler{Execution: x}}
+func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error), ask Ask) (*Filled, error) {
+	f := &filler{compiler: compiler{Execution: x}, askFact: ask}
 	node, err := f.parse()
 	if err != nil {
 		return nil, err
@@ -65,7 +67,7 @@ func Fill(x *Execution, upgraded bool, schemaOf func(name string) (string, error
 	if err := cmp.Or(f.fill(), f.refusal); err != nil || !f.changed && !ambiguous {
 		return nil, ownError(err)
 	}
-	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()}
+	filled := &Filled{Apart: !has[*pg.RangeVar](f.ask), Table: pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize(), CallsDefaults: len(f.table.Called) > 0}
 	if f.drawsKeys {
 		filled.Defaulted, filled.Keys, filled.KeyDefault = f.defaulted(), f.onlyKeys, f.keyDefault
 	}
@@ -117,8 +119,9 @@ func (f *filler) setval(stmt *pg.SelectStmt, call *pg.FuncCall, upgraded bool) (
 
 type filler struct {
 	compiler
-	stmt  *pg.InsertStmt
-	table *catalog.Relation
+	askFact Ask
+	stmt    *pg.InsertStmt
+	table   *catalog.Relation
 	// source is a VALUES list or a query, and names are the columns that it gives.
 	source *pg.SelectStmt
 	names  []string
@@ -274,7 +277,7 @@ func (f *filler) writeDefault(d catalog.Default) error {
 	case len(f.source.GetValuesLists()) > 0:
 		for _, cell := range f.cells(d.Column) {
 			if cell.GetSetToDefault() != nil {
-				cell.Node, f.changed = value.GetNode(), true
+				cell.Node, f.changed = proto.CloneOf(value).GetNode(), true
 			}
 		}
 	case !slices.Contains(f.names, d.Column):

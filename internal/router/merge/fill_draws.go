@@ -49,5 +49,11 @@ func (f *filler) writeDraws() error {
 			}
 		}
 	}
-	return nil
+	drawsWithin := func(cell *pg.Node) bool {
+		return !onlyDraws(cell) && slices.ContainsFunc(find[*pg.Node](cell), onlyDraws)
+	}
+	if slices.ContainsFunc(f.source.GetValuesLists(), func(row *pg.Node) bool { return slices.ContainsFunc(row.GetList().GetItems(), drawsWithin) }) {
+		return nil // a later step makes those calls
+	}
+	return f.writeSharedDraws()
 }

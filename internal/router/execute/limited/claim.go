@@ -98,7 +98,7 @@ func (b *write) claim(queries *pick.Claim) (*executor.Query, error) {
 	further := slices.Concat(rows.Naming, rows.Values)
 	if b.paced {
 		queries.Rank()
-		further, b.pace = append(further, ranks(len(rows.Versions))), rows.Pace
+		further, b.pace = append(further, Ranks(len(rows.Versions))), rows.Pace
 	}
 	sql, err := queries.Last(rows.Names, rows.Casts)
 	return b.filled(sql, further, b.x.Formats), err

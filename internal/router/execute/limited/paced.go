@@ -87,7 +87,8 @@ func (r *Runs) Execute(p *plan.Plan, pace *Pace, maxRows uint32) (check func() e
 	}
 }
 
-func ranks(count int) []byte {
+// Ranks returns an array of so many numbers, from zero.
+func Ranks(count int) []byte {
 	all := make([][]byte, count)
 	for i := range all {
 		all[i] = strconv.AppendInt(nil, int64(i), 10)

@@ -52,6 +52,16 @@ func isNextval(m proto.Message) bool {
 	return ast.NameOf(call.GetFuncname()).Builtin() == "nextval"
 }
 
+func countDraws(tree proto.Message) (count int) {
+	ast.Holds(tree, func(m proto.Message) bool {
+		if isNextval(m) {
+			count++
+		}
+		return false
+	})
+	return count
+}
+
 func isConstant(node *pg.Node) bool {
 	for node.GetTypeCast() != nil {
 		node = node.GetTypeCast().GetArg()
@@ -97,7 +107,7 @@ func (d drawing) draw(rows int) ([][][]byte, error) {
 	switch count := d.calls * rows; {
 	case count == 0:
 		return columns, nil
-	case count > maxDraws:
+	case count-d.serials*rows > maxDraws:
 		return nil, errTooManyDraws
 	}
 	q, err := d.s.Nested.PlanNested(d.bound(d.sql, [][]byte{[]byte(strconv.Itoa(rows))}, pgtype.Int4OID, nil))

@@ -28,6 +28,11 @@ const maxCells = 1600
 // insertRows is for INSERT ... SELECT. The query's rows come back as one array for each column.
 func (w *write) insertRows() (last executor.Query, err error) {
 	stmt := w.Tree.GetInsertStmt()
+	own := countDraws(stmt)
+	if err := w.x.WriteSharedDraws(stmt, w.ask); err != nil {
+		return last, err
+	}
+	w.serials = countDraws(stmt) - own
 	source := stmt.GetSelectStmt().GetSelectStmt()
 	if stmt.GetWithClause() != nil && source.GetWithClause() != nil {
 		return last, w.refuse(sourceHint)
@@ -168,6 +173,9 @@ func (w *write) readArrays(stmt *pg.InsertStmt, casts []string, kept map[int]*pg
 // insertCells is for a VALUES list. One query computes its cells that may read a table, and each becomes a parameter.
 func (w *write) insertCells() (last executor.Query, err error) {
 	stmt := w.Tree.GetInsertStmt()
+	if err := w.writeDefaults(stmt); err != nil {
+		return last, err
+	}
 	var cells, calls []*pg.Node
 	for _, row := range stmt.GetSelectStmt().GetSelectStmt().GetValuesLists() {
 		for _, cell := range row.GetList().GetItems() {
@@ -207,6 +215,21 @@ func (w *write) insertCells() (last executor.Query, err error) {
 		return last, err
 	}
 	return w.last(sql, append(values, slices.Concat(drawn...)...), pgtype.TextOID)
+}
+
+// writeDefaults writes out those of a VALUES list that must be computed with its cells.
+func (w *write) writeDefaults(stmt *pg.InsertStmt) error {
+	if w.readsDefaults {
+		if written, err := w.x.WriteReadingDefaults(stmt, w.ask); written == 0 || err != nil {
+			return cmp.Or(err, w.refusal)
+		}
+	}
+	whole := proto.CloneOf(stmt)
+	err := w.x.WriteSharedDraws(whole, w.ask)
+	if countDraws(whole) < maxCells {
+		stmt.Cols, stmt.SelectStmt, stmt.Override = whole.GetCols(), whole.GetSelectStmt(), whole.GetOverride()
+	}
+	return err
 }
 
 // callsReader reports whether a cell calls a function that reads a table with the statement's snapshot.

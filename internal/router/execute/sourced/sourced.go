@@ -39,19 +39,30 @@ type write struct {
 	refusal error
 	// read has the effects of its query, once that is vetted.
 	read effect.Set
+	// serials counts the calls of nextval for each row that stand for defaults.
+	serials int
+	// readsDefaults is set by RewriteWithDefaults.
+	readsDefaults bool
 }
 
 // Rewrite does a statement's reading and locking, and returns the one to run in its place. Paced is as for [limited.Lock].
-func Rewrite(s *executor.Env, st executor.Bound, refusal error, paced bool) (last executor.Query, pace *limited.Pace, err error) {
-	x, err := merged.NewExecution(s, st)
-	if err != nil {
+func Rewrite(s *executor.Env, st executor.Bound, refusal error, paced bool) (executor.Query, *limited.Pace, error) {
+	return (&write{s: s, refusal: refusal}).rewrite(st, paced)
+}
+
+// RewriteWithDefaults is for a VALUES list that would otherwise read its keys and its defaults at two moments. Its query computes both.
+// Any other code of the table reads as late as it would have.
+func RewriteWithDefaults(s *executor.Env, st executor.Bound, refusal error, paced bool) (executor.Query, *limited.Pace, error) {
+	return (&write{s: s, refusal: refusal, readsDefaults: true}).rewrite(st, paced)
+}
+
+func (w *write) rewrite(st executor.Bound, paced bool) (last executor.Query, pace *limited.Pace, err error) {
+	if w.x, err = merged.NewExecution(w.s, st); err != nil {
 		return last, nil, err
 	}
-	source, err := s.Planner.Pick(st.Scope, st.SQL, len(st.Params.OIDs), limited.Tables(s, st.Scope))
-	if err != nil {
+	if w.Source, err = w.s.Planner.Pick(st.Scope, st.SQL, len(st.Params.OIDs), limited.Tables(w.s, st.Scope)); err != nil {
 		return last, nil, err
 	}
-	w := &write{s: s, x: x, Source: source, refusal: refusal}
 	switch st.Plan.Sourcing() {
 	case plan.ByQuery:
 		last, err = w.insertRows()
@@ -60,10 +71,12 @@ func Rewrite(s *executor.Env, st executor.Bound, refusal error, paced bool) (las
 	case plan.BySearch:
 		last, pace, err = w.search(paced)
 	case plan.Unsourced:
-		err = refusal
+		err = w.refusal
 	}
 	return last, pace, merge.Unplaced(err)
 }
+
+func (w *write) ask(sql string) (string, error) { return w.s.AskFact(w.x.Scope, sql) }
 
 func (w *write) lockTable(name *pg.RangeVar) error {
 	return w.s.LockTable(w.x.Scope, w.x.Plan, ast.Spelled(name))

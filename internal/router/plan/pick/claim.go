@@ -39,6 +39,8 @@ type Claim struct {
 	found []*pg.ResTarget
 	// returned counts the last of those, which are in RETURNING.
 	returned int
+	// placesParam is set by TryEach.
+	placesParam int
 }
 
 var errPickKeyShare = sqlerr.Unsupported("FOR KEY SHARE of the rows that a LIMIT picks from several shards",
@@ -162,6 +164,9 @@ func (c *Claim) Last(names, casts []string) (string, error) {
 		keys, key := versionsParam, versionOf(rowOf(c.from))
 		if i >= len(c.found)-c.returned { // by then the row has another version, but its lock has kept its old address for it
 			keys, key = addressesParam, "zoneproof.address(old.tableoid, old.ctid)"
+		}
+		if c.placesParam != 0 {
+			keys, key = c.placesParam, "zoneproof_place"
 		}
 		target.Name, target.Val = names[i], c.lookUp(keys, valuesParam+i, key, casts[i])
 	}

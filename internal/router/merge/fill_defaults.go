@@ -1,0 +1,151 @@
+package merge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/pgsql"
+	"zoneproof/internal/router/plan"
+	"zoneproof/internal/sql/ast"
+	"zoneproof/internal/sql/effect"
+)
+
+// An INSERT's defaults are computed by its last step. This file writes those out that belong with what an earlier step computes.
+
+// Ask returns the one value of a query of the catalogs, or "".
+type Ask func(sql string) (string, error)
+
+// These are given a table and a column, and have a row only if the role may name that. The second is also given a sequence.
+// It has a row if the default is just that one's next value, for which no other default asks.
+const (
+	fromColumn = ` FROM pg_catalog.pg_attribute LEFT JOIN pg_catalog.pg_attrdef ON adrelid OPERATOR(pg_catalog.=) attrelid AND adnum OPERATOR(pg_catalog.=) attnum
+		WHERE attrelid OPERATOR(pg_catalog.=) %[1]s::pg_catalog.regclass AND attname OPERATOR(pg_catalog.=) %[2]s AND pg_catalog.has_column_privilege(attrelid, attnum, 'INSERT')`
+	defaultSQL = `SELECT pg_catalog.pg_get_expr(adbin, adrelid)` + fromColumn + ` AND atthasdef`
+	drawsSQL   = `SELECT 1` + fromColumn + ` AND CASE WHEN attidentity OPERATOR(pg_catalog.=) ''
+			THEN pg_catalog.pg_get_expr(adbin, adrelid) OPERATOR(pg_catalog.=) pg_catalog.format('nextval(%%L::regclass)', pg_catalog.to_regclass(%[3]s))
+			ELSE pg_catalog.to_regclass(pg_catalog.pg_get_serial_sequence(%[1]s, %[2]s)) OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%[3]s) END
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_attrdef
+			WHERE adrelid OPERATOR(pg_catalog.=) %[1]s::pg_catalog.regclass AND pg_catalog.pg_get_expr(adbin, adrelid) OPERATOR(pg_catalog.~) 'currval|lastval')`
+)
+
+// WriteSharedDraws writes out the serials whose sequence an INSERT's source calls too, so that each row draws all its values in turn.
+func (x *Execution) WriteSharedDraws(stmt *pg.InsertStmt, ask Ask) error {
+	return x.fillerOf(stmt, ask).writeSharedDraws()
+}
+
+// WriteReadingDefaults makes a subquery of each default in a VALUES list that calls users' functions, unless one is volatile.
+// It returns how many columns those are.
+func (x *Execution) WriteReadingDefaults(stmt *pg.InsertStmt, ask Ask) (int, error) {
+	f := x.fillerOf(stmt, ask)
+	if !f.mayWriteDefaults() {
+		return 0, nil
+	}
+	var reading []catalog.Default
+	for _, column := range slices.Sorted(maps.Keys(f.table.Called)) {
+		query, err := f.steadyDefault(column)
+		if err != nil {
+			return 0, err
+		}
+		if query != "" {
+			reading = append(reading, catalog.Default{Column: column, SQL: "(" + query + ")"})
+		}
+	}
+	return len(reading), f.writeDefaults(reading)
+}
+
+// steadyDefault returns a query for a column's default, unless that is volatile or the role could not write it out.
+func (f *filler) steadyDefault(column string) (string, error) {
+	pages, err := f.Shards.Run(nil, Statement{SQL: f.about(defaultSQL, column)}, 0) // no other session may get a text that settings shape
+	if err != nil || len(pages[0].Rows) == 0 {
+		return "", err
+	}
+	query := "SELECT " + string(valuesIn(pages[0].Rows[0])[0])
+	p, err := f.Planner.Prepare(f.Scope, query)
+	if err != nil || p.HasAny(effect.CallsVolatile, effect.ReachesVolatile, effect.Varies, effect.Draws) {
+		return "", err
+	}
+	if objection, err := f.Shards.Objection(query); objection != "" || err != nil { // the role may lack the use of a schema
+		return "", err
+	}
+	return query, nil
+}
+
+func (x *Execution) fillerOf(stmt *pg.InsertStmt, ask Ask) *filler {
+	return &filler{compiler: compiler{Execution: x}, stmt: stmt, table: x.Planner.Table(x.Scope, stmt.GetRelation()), askFact: ask}
+}
+
+func (f *filler) mayWriteDefaults() bool {
+	source := f.stmt.GetSelectStmt().GetSelectStmt()
+	return f.table != nil && f.table.Key != "" && f.stmt.GetOverride() != pg.OverridingKind_OVERRIDING_USER_VALUE &&
+		(len(source.GetValuesLists()) == 0 || plan.IsBareList(source))
+}
+
+func (f *filler) about(query, column string, more ...any) string {
+	table := pgx.Identifier{f.table.Schema, f.table.Name}.Sanitize()
+	return fmt.Sprintf(query, append([]any{pgsql.Literal(table), pgsql.Literal(column)}, more...)...)
+}
+
+func (f *filler) writeSharedDraws() error {
+	if !f.mayWriteDefaults() || f.Plan.HasAny(effect.Recalls, effect.Dynamic, effect.Declared) {
+		return nil
+	}
+	var sequences []string
+	for _, call := range find[*pg.FuncCall](f.stmt.GetSelectStmt()) {
+		if args := call.GetArgs(); ast.NameOf(call.GetFuncname()).Builtin() == "nextval" && len(args) == 1 {
+			if name := cmp.Or(args[0].GetTypeCast().GetArg(), args[0]).GetAConst().GetSval(); name != nil {
+				sequences = append(sequences, pgsql.Literal(name.GetSval()))
+			}
+		}
+	}
+	var shared []catalog.Default
+	for _, column := range f.table.Numbered {
+		for _, sequence := range slices.Compact(slices.Sorted(slices.Values(sequences))) {
+			if draws, err := f.askFact(f.about(drawsSQL, column, sequence)); err != nil {
+				return err
+			} else if draws != "" && column != f.table.Key {
+				shared = append(shared, catalog.Default{Column: column, SQL: "pg_catalog.nextval(" + sequence + ")"})
+			}
+		}
+	}
+	err := f.writeDefaults(shared)
+	if shared != nil && err == nil && len(f.source.GetValuesLists()) == 1 && !f.hasStarRow() {
+		f.sortCells()
+	}
+	return err
+}
+
+func (f *filler) writeDefaults(defaults []catalog.Default) error {
+	if f.source == nil && defaults != nil {
+		if err := f.listColumns(); err != nil {
+			return err
+		}
+	}
+	for _, d := range defaults {
+		if !f.mayOverride() {
+			break
+		}
+		if err := f.writeDefault(d); err != nil {
+			return err
+		}
+	}
+	return f.refusal
+}
+
+// sortCells gives a lone row the order of the table's columns, in which PostgreSQL computes it.
+func (f *filler) sortCells() {
+	row, cells := f.source.GetValuesLists()[0].GetList().GetItems(), map[*pg.Node]*pg.Node{}
+	for i, col := range f.stmt.GetCols() {
+		cells[col] = row[i]
+	}
+	place := func(col *pg.Node) int { return slices.Index(f.table.Columns, col.GetResTarget().GetName()) }
+	slices.SortStableFunc(f.stmt.GetCols(), func(a, b *pg.Node) int { return place(a) - place(b) })
+	for i, col := range f.stmt.GetCols() {
+		row[i], f.names[i] = cells[col], col.GetResTarget().GetName()
+	}
+}
