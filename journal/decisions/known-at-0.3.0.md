@@ -26,7 +26,7 @@ A review of that release numbered 37 of them. "Partly" means that a narrower for
 | 21 | Serials fell in dynamic SQL | [Fixed](../bugs/serial-falls-in-dynamic-sql.md) |
 | 22 | `AFTER` triggers draw out of order | [An attempt failed](../bugs/after-triggers-draw-out-of-order.md) |
 | 23 | A subquery gave each shard another value | [Partly](../bugs/order-of-copies-splits-subquery.md) |
-| 24 | A write that reads from other shards fires and draws otherwise | [An attempt failed](../bugs/skipped-row-misses-its-partners.md) for triggers. [Draws](../bugs/write-draws-before-its-defaults.md) are open |
+| 24 | A write that reads from other shards fires and draws otherwise | [Fixed](../bugs/skipped-row-misses-its-partners.md) for triggers, and [partly](../bugs/write-draws-before-its-defaults.md) for draws |
 | 25 | A door ran a statement against its own locks | [Fixed](door.md) |
 | 26 | A session's `now()` fell | [Fixed](../bugs/time-went-back-after-a-recovered-commit.md), but after 40001 |
 | 27 | Queries read a page whose write was lost | [No fix is possible](../bugs/query-reads-a-stale-page.md) |

@@ -37,7 +37,7 @@ Let C be the cut of the last step 2. The claim is that one PostgreSQL, in `READ 
   Step 1's shard joins the commit, as a `LOCK`'s do, so a failover that drops the lock fails the transaction. A write to another shard thus commits in two phases.
 - **It reads the same.** Under one snapshot, PostgreSQL's reading doesn't see the statement's own writes, so it may as well all come first. The exception is a volatile function that reads a table, which is refused in the query.
 - **It changes the same rows.** Each is locked, and is the version that C shows. So PostgreSQL would find no newer version, check nothing again, and use the values that it computed under C. It would not visit any other row.
-  Of a row's several partners in a join it takes any one, and the router takes the last for all columns.
+  Of a row's several partners in a join it takes any one, and the router takes the last for all columns. Under a `BEFORE` trigger both [try each](../bugs/skipped-row-misses-its-partners.md).
 - **The write's own snapshot decides nothing.** It names locked versions. Unique indexes, `ON CONFLICT`, foreign keys and volatile triggers go by the latest state in PostgreSQL too. Whatever would use that snapshot is refused:
   a table in `ON CONFLICT` or `RETURNING`, and a policy or `STABLE` function that reads one.
 - **Policies and privileges agree.** A search and a lock meet the policies of `SELECT` and `UPDATE`. So the table's must all be `FOR ALL` with one condition, or `FOR INSERT`, and the role must be able to read and lock it.
@@ -50,8 +50,7 @@ PostgreSQL itself keeps its first snapshot when it has waited for a row that cha
 ## Where it falls short
 
 - A search that repeats can leave [spare locks](../bugs/batch-locks-spare-rows.md).
-- If a default or a trigger draws from the same sequence as the statement, its values come after all the statement's own. An `INSERT` that the router must run again draws again, and so leaves a gap.
-- A `BEFORE` trigger that skips a row fires once, where PostgreSQL fires it again for each of the row's partners in a join.
+- If a trigger, or a default other than an insert's serial, draws from the same sequence as the statement, its values come after all the statement's own. An `INSERT` that the router must run again draws again, and so leaves a gap.
 - A domain's check runs again on a value that had that domain. So a `NULL` that an outer join has put in a `NOT NULL` domain is rejected.
 
 ## Wrong guesses
