@@ -29,3 +29,19 @@ func TestStreamHasEachChangeOfAReferenceTableOnce(t *testing.T) {
 	require.Len(t, opsOn("--shard", "0", "--snapshot"), 1)
 	require.Empty(t, opsOn("--shard", "1", "--snapshot"))
 }
+
+func TestOnlyShardsThatStreamATablesRowsStreamItsTruncation(t *testing.T) {
+	s := newStage(t, dev.Options{Shards: 2})
+	s.must("CREATE TABLE notes (k int NOT NULL) PARTITION BY LIST (k); CREATE TABLE note PARTITION OF notes DEFAULT")
+	s.near(s.a, "TRUNCATE notes", "BEGIN; ALTER TABLE notes ADD n int; TRUNCATE notes; TRUNCATE note; COMMIT",
+		"BEGIN; TRUNCATE notes; SELECT zoneproof.shard_table('notes', 'k'); TRUNCATE notes; COMMIT", "CREATE TABLE last ()")
+	for shard, wanted := range map[string]int{"0": 5, "1": 1} {
+		stream := s.command("--url", s.URL(0), "--shard", shard)
+		for line := stream.next(); line.Table != "public.last"; line = stream.next() {
+			if line.Op == changes.Truncate {
+				wanted--
+			}
+		}
+		require.Zero(t, wanted, "on shard %s", shard)
+	}
+}

@@ -74,7 +74,7 @@ func (d *Decoder) fail(ctx context.Context, cause *pgconn.PgError) error {
 func (d *Decoder) omitRest(ctx context.Context, cause error) error {
 	defined, err := d.definedByRest(ctx)
 	if err == nil {
-		err = d.release(nil)
+		err = errors.Join(d.tellTruncations(), d.release(nil))
 	}
 	for _, row := range defined {
 		err = errors.Join(err, d.define(row))

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"slices"
 	"strconv"
 
 	"zoneproof/internal/changes"
@@ -61,8 +60,9 @@ func (c *cursor) tuple(values, old [][]byte) [][]byte {
 
 // relation is a table as pgoutput last described it.
 type relation struct {
-	// take is set for a table of our own whose new rows make lines.
+	// take is set for a table of our own whose new rows make lines, unless it is silent.
 	take   func(row [][]byte) error
+	silent bool
 	fields []field
 	// These are nil until a row needs them.
 	root   *definition
@@ -76,13 +76,14 @@ type translator struct {
 	// defined numbers the last definition, even in an unfinished transaction.
 	defined uint64
 	// tenure is likewise the last, and inStep says that the transaction has begun it.
-	tenure    owners.Tenure
-	inStep    bool
-	relations map[uint32]*relation
-	old, new  [][]byte
-	xid       uint32
-	held      []*heldRows
-	tempDir   string
+	tenure      owners.Tenure
+	inStep      bool
+	relations   map[uint32]*relation
+	old, new    [][]byte
+	xid         uint32
+	held        []*heldRows
+	truncations []*truncation
+	tempDir     string
 }
 
 func (t *translator) inTransaction() bool { return t.at.Commit != 0 }
@@ -95,7 +96,7 @@ func (t *translator) translate(message []byte) (err error) {
 		c.take(8) // its time
 		t.xid = c.uint32()
 	case 'C':
-		if err := t.release(nil); err != nil {
+		if err := errors.Join(t.tellTruncations(), t.release(nil)); err != nil {
 			return err
 		}
 		c.take(1 + 8) // flags, and the start of the commit record
@@ -122,7 +123,8 @@ func (t *translator) describe(c *cursor) {
 	c.byte() // the replica identity
 	r := &relation{fields: make([]field, c.uint16())}
 	if schema == "zoneproof" {
-		r.take = map[string]func([][]byte) error{"definitions": t.define, "tenures": t.beginStep}[name]
+		r.take = map[string]func([][]byte) error{"definitions": t.define, "tenures": t.beginStep, "vacant": t.noteVacant}[name]
+		r.silent = name == "vacant"
 	}
 	for i := range r.fields {
 		c.byte() // flags
@@ -143,6 +145,11 @@ func (t *translator) change(c *cursor, op changes.Op) error {
 			r.layout = r.root.layout(r.fields)
 		} else if r.take == nil || op != changes.Insert {
 			return nil
+		}
+	}
+	if !r.silent && t.truncations != nil {
+		if err := t.tellTruncations(); err != nil {
+			return err
 		}
 	}
 	// The first row gives the key: the old one, or for an insert the new.
@@ -199,32 +206,4 @@ func (t *translator) define(row [][]byte) error {
 		return t.schema(was.Name, changes.Definition{Columns: []changes.Column{}, Dropped: true})
 	}
 	return nil
-}
-
-// truncated tells of a table that lost only some partitions as of any other DDL
-// that changed rows, since a copy can't tell which rows those held.
-func (t *translator) truncated(c *cursor) error {
-	count := c.uint32()
-	c.byte() // options
-	var roots []*definition
-	emptied := map[*definition]int{}
-	for ; count > 0 && !c.short; count-- {
-		if root := t.definitions.rootOf(c.uint32()); root != nil {
-			if emptied[root]++; !slices.Contains(roots, root) {
-				roots = append(roots, root)
-			}
-		}
-	}
-	var err error
-	for _, root := range roots {
-		switch err = errors.Join(err, t.release(root)); {
-		case emptied[root] < len(root.Leaves):
-			err = errors.Join(err, t.schema(root.Name, root.public(news{RowsChanged: true})))
-		case root.Copy && t.shard != 0: // seats of earlier releases have a line here, and positions must agree
-			err = errors.Join(err, t.schema(root.Name, root.public(news{})))
-		default:
-			err = errors.Join(err, t.truncate(root.Name))
-		}
-	}
-	return err
 }

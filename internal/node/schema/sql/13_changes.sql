@@ -271,6 +271,11 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET quote_all_identifiers
 SET TimeZone = 'UTC' SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' SET extra_float_digits = 1 SET bytea_output = hex AS $$
 BEGIN
     PERFORM zoneproof.await_writers_of_types() WHERE zoneproof.has_touched('pg_type');
+    IF NOT NEW.named AND zoneproof.this_shard() <> 0 THEN -- no event trigger sees TRUNCATE
+        INSERT INTO zoneproof.vacant SELECT DISTINCT id FROM zoneproof.touched_in('pg_class') AS id
+        WHERE (SELECT key IS NULL AND NOT copied FROM zoneproof.placements WHERE relid = id);
+        DELETE FROM zoneproof.vacant;
+    END IF;
 
     WITH changed AS (
         SELECT id AS relid, last.number AS replaced, last.facts AS was, fresh.facts
