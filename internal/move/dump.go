@@ -126,7 +126,7 @@ func (w *dumper) begin(ctx context.Context) error {
 	w.start.Reset()
 	w.defined.Reset()
 	err = w.writeTo(ctx, &w.head, w.listTables, w.listBodies, w.listSequences, w.listOwners,
-		w.createRoles, w.section("pre-data"), w.lendRights, w.shardTables, w.keepDealt, w.makeIndexes)
+		w.createRoles, w.section("pre-data"), w.lendRights, w.keepDefaults, w.shardTables, w.keepDealt, w.makeIndexes)
 	if err == nil {
 		err = w.writeTo(ctx, &w.tail, w.section("post-data"), w.recallRights, w.handOver)
 	}

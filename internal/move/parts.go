@@ -2,11 +2,9 @@ package move
 
 import (
 	"context"
-	"errors"
 	"io"
 	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"zoneproof/internal/collation"
@@ -43,24 +41,24 @@ type Definition struct {
 
 // ReadSchema runs pg_dump, with any further arguments.
 func ReadSchema(ctx context.Context, url string, args ...string) (schema Schema, _ error) {
-	config, err := pgconn.ParseConfig(url)
+	source, err := connect(ctx, url, "SET search_path = ''; SET client_encoding = 'UTF8'; SET statement_timeout = 0; SET idle_session_timeout = 0")
 	if err != nil {
 		return schema, err
 	}
-	text, err := pgDump(ctx, url, config.Password, append(args, "--schema-only", "--create", "--encoding=UTF8", "--restrict-key=unused",
+	defer source.close()
+	text, err := pgDump(ctx, url, source.config.Password, append(args, "--schema-only", "--create", "--encoding=UTF8", "--restrict-key=unused",
 		"--no-owner", "--no-privileges", "--no-publications", "--no-subscriptions", "--no-tablespaces")...)
+	if err != nil {
+		return schema, err
+	}
 	dump := newScript(strings.NewReader(text), 0)
 	dump.collated = func(c collation.Collation) error {
 		schema.Collation = c
 		return nil
 	}
-	for err == nil {
-		var st *statement
-		if st, err = dump.next(); err == nil {
-			schema.Definitions = append(schema.Definitions, Definition{st.sql, st.tree, st.followsTables()})
-		} else if errors.Is(err, io.EOF) {
-			return schema, nil
-		}
+	statements, err := source.definitions(ctx, dump)
+	for _, st := range statements {
+		schema.Definitions = append(schema.Definitions, Definition{st.sql, st.tree, st.followsTables()})
 	}
 	return schema, err
 }

@@ -28,15 +28,29 @@ func (w *dumper) section(name string) func(context.Context) error {
 		if err == nil {
 			text, err = w.quoteNotNulls(ctx, text)
 		}
-		for schema := newScript(strings.NewReader(text), 0); err == nil; {
-			var st *statement
-			if st, err = schema.next(); err == nil && !st.isClusters() {
-				err = w.define(st)
-			} else if errors.Is(err, io.EOF) {
-				return nil
+		if err != nil {
+			return err
+		}
+		statements, err := w.definitions(ctx, newScript(strings.NewReader(text), 0))
+		for i := 0; i < len(statements) && err == nil; i++ {
+			if !statements[i].isClusters() {
+				err = w.define(statements[i])
 			}
 		}
 		return err
+	}
+}
+
+// definitions reads what pg_dump has written of the client's database.
+func (c *client) definitions(ctx context.Context, dump *script) (statements []*statement, _ error) {
+	for {
+		st, err := dump.next()
+		if errors.Is(err, io.EOF) {
+			return c.inKeysOrder(ctx, statements)
+		} else if err != nil {
+			return nil, err
+		}
+		statements = append(statements, st)
 	}
 }
 

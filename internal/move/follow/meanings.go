@@ -6,10 +6,12 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"zoneproof/internal/move"
 )
 
 // meaningsSQL gives what a definition's text may not carry: which operators of users and extensions it is bound to, how often a function
-// that is named like one of its tables means a parameter rather than a column, and whether a domain has dropped its base's default.
+// that is named like one of its tables means a parameter rather than a column, whether a domain has dropped its base's default, and XML declarations.
 // Stored trees can't be compared, since they differ between PostgreSQL's releases.
 const meaningsSQL = `
 	WITH foreign_objects AS (SELECT classid, objid FROM pg_catalog.pg_depend WHERE deptype = 'e')
@@ -24,7 +26,8 @@ const meaningsSQL = `
 	FROM pg_catalog.pg_proc WHERE strpos(replace(prosqlbody::text, '\', ''), format(':aliasname %s ', proname)) > 0
 		AND pronamespace IN ` + schemas + ` AND (tableoid, oid) NOT IN (TABLE foreign_objects)
 	UNION ALL SELECT format('the domain %s has no default', oid::regtype)
-	FROM pg_catalog.pg_type WHERE typtype = 'd' AND typdefaultbin IS NULL AND typnamespace IN ` + schemas + ` AND (tableoid, oid) NOT IN (TABLE foreign_objects)`
+	FROM pg_catalog.pg_type WHERE typtype = 'd' AND typdefaultbin IS NULL AND typnamespace IN ` + schemas + ` AND (tableoid, oid) NOT IN (TABLE foreign_objects)
+	UNION ALL` + move.XMLConstantsSQL
 
 // clusterMeanings are those of what a cluster has already.
 func (f Follow) clusterMeanings(ctx context.Context) ([]string, error) {
@@ -51,7 +54,7 @@ func (s source) requireSameMeanings(ctx context.Context, cluster *pgconn.PgConn,
 			return nil
 		}
 		return fmt.Errorf("a definition would mean something else, as pg_dump writes it: only on the %s, %s. "+
-			"Define it again on the source, with its operators, parameters or default spelled out so that they can be taken for no others", side, meaning)
+			"Define it again on the source, with its operators, parameters or default spelled out so that they can be taken for no others, and any XML as '...'::text::xml", side, meaning)
 	}
 	return cmp.Or(lacking("source", firstBeyond(there, here)), lacking("cluster", firstBeyond(here, append(there, earlier...))))
 }

@@ -17,7 +17,7 @@ CREATE OR REPLACE FUNCTION zoneproof.script_of_dropped_defaults() RETURNS text
 STABLE SET search_path = pg_catalog, pg_temp
 RETURN (SELECT string_agg(statement, '') FROM (
     SELECT format('ALTER DOMAIN %s DROP DEFAULT;', t.oid::regtype) FROM pg_type t JOIN pg_type base ON base.oid = t.typbasetype
-    WHERE t.oid >= 16384 AND t.typdefaultbin IS NULL AND base.typdefaultbin IS NOT NULL
+    WHERE t.oid >= 16384 AND t.typdefaultbin IS NULL AND base.typtype = 'd'
     UNION SELECT format('ALTER TABLE ONLY %s ALTER %I DROP DEFAULT;', inhrelid::regclass, attname)
     FROM pg_inherits, pg_attribute own JOIN pg_attribute parents USING (attname)
     WHERE own.attrelid = inhrelid AND parents.attrelid = inhparent AND parents.atthasdef AND NOT own.atthasdef) AS each (statement));
