@@ -11,8 +11,8 @@
 It also tests each foreign key whose equality a library may decide. Such a key has both ends on one shard, since keys that span shards must be deterministic. One query of both tables would run one owner's code as the other,
 which rules out `VALIDATE CONSTRAINT`. So the child's owner lists the keys of 256 pages at a time, and the parent's owner looks them up in the rebuilt index.
 
-**A wrong guess.** The first fix left foreign keys out, in the belief that a parent could be on another shard.
+**Wrong turns.** The first fix left foreign keys out, in the belief that a parent could be on another shard. The second tested keys of every extension's type, and an independent tester showed that it blamed a sound `seg`, whose text is rounded.
 
-**Cost.** While the cluster is stopped, a refresh reads each such child once more. That includes keys of an extension's or a user's type, such as `citext`.
+**Cost.** While the cluster is stopped, a refresh reads each such child once more. That includes keys of any type that holds text, such as `citext`.
 
 **Tests.** `TestAShardWhoseVersionsHaveDrifted` and `TestARefreshFindsAKeyThatNoLongerMatches`.

@@ -196,6 +196,9 @@ func TestARefreshFindsAKeyThatNoLongerMatches(t *testing.T) {
 		CREATE TABLE stays (LIKE terms, FOREIGN KEY (a, PERIOD during) REFERENCES terms); INSERT INTO stays VALUES ('x', '[2,6)');
 		CREATE TABLE stays_holds (LIKE terms, FOREIGN KEY (a, PERIOD during) REFERENCES terms); INSERT INTO stays_holds VALUES ('x', '[2,4)');
 
+		CREATE EXTENSION seg; CREATE TABLE no_text (a seg PRIMARY KEY REFERENCES no_text); INSERT INTO no_text VALUES ('1.2345678');
+		CREATE TYPE pair AS (a text COLLATE c); CREATE TABLE within (a pair PRIMARY KEY, b pair REFERENCES within); INSERT INTO within VALUES ('(x)', '(X)');
+
 		ALTER TABLE parents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; ALTER TABLE children ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
 		GRANT USAGE ON SCHEMA public TO other`)
 	s.do("ALTER TABLE children OWNER TO other; ALTER TABLE holds OWNER TO other; UPDATE pg_collation SET colllocale = 'en' WHERE collname = 'c'")
@@ -206,5 +209,6 @@ func TestARefreshFindsAKeyThatNoLongerMatches(t *testing.T) {
 	require.Equal(t, "foreign key children_a_fkey of public.children: the key {X} is no longer in public.parents; "+
 		"foreign key long_key_fkey of public.long: the key {X} is no longer in public.parents; "+
 		"foreign key parts_n_a_fkey of public.part: the key {1,X} is no longer in public.split; "+
-		`foreign key stays_a_during_fkey of public.stays: the key {x,"[2,6)"} is no longer in public.terms`, problems)
+		`foreign key stays_a_during_fkey of public.stays: the key {x,"[2,6)"} is no longer in public.terms; `+
+		"foreign key within_b_fkey of public.within: the key {(X)} is no longer in public.within", problems)
 }

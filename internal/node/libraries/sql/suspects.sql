@@ -55,6 +55,9 @@ FROM (
     FROM pg_constraint AS key JOIN pg_index ON indexrelid = conindid
     WHERE contype = 'f' AND convalidated
         AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = key.conparentid AND confrelid <> key.confrelid) -- PostgreSQL's entry for a parent's partition
-        AND (indcollation::oid[] && ARRAY(SELECT oid FROM drifted JOIN pg_collation USING (oid) WHERE NOT collisdeterministic) OR indclass::oid[] && ARRAY(TABLE opaque_classes))
+        AND (indcollation::oid[] && ARRAY(SELECT oid FROM drifted JOIN pg_collation USING (oid) WHERE NOT collisdeterministic)
+            OR indclass::oid[] && ARRAY(TABLE opaque_classes) AND EXISTS (
+                SELECT FROM pg_attribute, zoneproof.members_of(atttypid) JOIN pg_type ON oid = member
+                WHERE attrelid = confrelid AND attnum = ANY (confkey) AND typcollation <> 0))
 ) AS listed JOIN pg_class ON oid = relid WHERE relkind = 'r' OR relkind = 'm' AND index IS NOT NULL
 ORDER BY foreign_key IS NOT NULL, index IS NOT NULL, what COLLATE "C" -- a foreign key's test reads the rebuilt indexes
