@@ -18,7 +18,10 @@ At first any draw elsewhere outdated every sequence. An independent tester of th
 
 **Cost.** Each call runs a function of ours. In a database whose functions call either, a block's sequences are brought level on the node's own backend.
 
-**Still open.** A backend forgets its draws when the transaction ends. A later transaction's `currval` then fails with 55000, and code that catches this goes on as if the session had never drawn.
-A refusal would stop every trigger that tries `currval` first and then draws. Left to try: have the router keep the session's last values, and a door's bookmark carry them.
+**Third fix.** A backend forgets its draws when the transaction ends. A later transaction's `currval` then failed with 55000, and code that caught this went on as if the session had never drawn.
+A session now remembers the last 64 sequences of sharded tables that it may have drawn from. For those, and then for `lastval`, the error is a refusal, which no handler can catch. That costs one `SET LOCAL` before a statement that may call either.
 
-**Tests.** `TestDrawsOnSeveralBackends/a_recalled_value`. Its `a_recall_after_a_commit` is expected to fail.
+**Still open.** The same for a sequence that feeds no sharded table, since no plan names it, in dynamic SQL, and after a door has moved the session.
+To refuse for all such sequences would stop every trigger that tries `currval` first and then draws. Left to try: have the router keep the session's last values, and a door's bookmark carry them.
+
+**Tests.** `TestDrawsOnSeveralBackends/a_recalled_value` and `a_recall_after_a_commit`, whose last step is expected to fail.

@@ -85,6 +85,26 @@ func testRecallOfANewSequence(t *testing.T, s servers) {
 
 func testRecallAfterACommit(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE TABLE carts (k int, id serial); SELECT zoneproof.shard_table('carts', 'k'); CREATE SEQUENCE unused;
+		CREATE FUNCTION last_of(key int, name regclass, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN
+			BEGIN id := CASE WHEN name IS NULL THEN lastval() ELSE currval(name) END; EXCEPTION WHEN OTHERS THEN id := 0; END;
+			INSERT INTO carts VALUES (key); END $$`)
+	for _, recall := range []string{"SELECT last_of(KB, 'carts_id_seq')", "SELECT last_of(KB, NULL)"} {
+		for _, discard := range []string{"DISCARD SEQUENCES", "DISCARD ALL"} {
+			recall = keys.Replace(recall)
+			assert.Equal(t, [][]string{{"0"}}, c.must(recall))
+			c.must(keys.Replace("INSERT INTO carts VALUES (KB)"))
+			for _, extended := range []bool{false, true} {
+				assert.Equal(t, "0A000", c.do(request{sql: recall, extended: extended}).Code, recall)
+			}
+			assert.Equal(t, [][]string{{"0"}}, c.must(keys.Replace("SELECT last_of(KB, 'unused')")))
+			assert.Equal(t, c.must(keys.Replace("BEGIN; INSERT INTO carts VALUES (KB) RETURNING id")), c.must(recall))
+			c.must("COMMIT")
+			c.must(discard)
+		}
+	}
+
 	c.must(`CREATE SEQUENCE visits; CREATE FUNCTION visit() RETURNS bigint LANGUAGE plpgsql AS $$
 		BEGIN RETURN currval('visits'); EXCEPTION WHEN object_not_in_prerequisite_state THEN RETURN nextval('visits'); END $$`)
 	require.Equal(t, [][]string{{"1", "1"}}, c.must("SELECT visit(), visit()"))

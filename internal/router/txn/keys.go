@@ -75,6 +75,9 @@ func (co *Coordinator) outdateKeys() error {
 // These stand for sequences whose names are not known. See 07_sequences_recalled.sql in node/schema.
 const anyInterleaved, anyAtHome = "*", "+"
 
+// maxDrawnBefore bounds the sequences that a session remembers. It keeps the latest.
+const maxDrawnBefore = 64
+
 // drawsBeside notes draws on one backend, of which currval and lastval know nothing on the others. The name "" concerns only lastval.
 func (tx *transaction) drawsBeside(drawing *part, sequences ...string) {
 	add := func(list *[]string) {
@@ -92,22 +95,42 @@ func (tx *transaction) drawsBeside(drawing *part, sequences ...string) {
 	add(&tx.levels.Drawn)
 }
 
+// rememberDraws comes at the end of a transaction, whose backends then forget theirs. It keeps only the sequences whose names are known.
+func (co *Coordinator) rememberDraws() {
+	for _, name := range co.Tx.levels.Drawn {
+		if name != "" && name != anyInterleaved && name != anyAtHome && !slices.Contains(co.drawnBefore, name) {
+			co.drawnBefore = append(co.drawnBefore[max(len(co.drawnBefore)+1-maxDrawnBefore, 0):], name)
+		}
+	}
+}
+
+// DiscardDraws is for DISCARD SEQUENCES.
+func (co *Coordinator) DiscardDraws() { co.drawnBefore, co.Tx.levels.Drawn = nil, nil }
+
+// listSequences gives a setting some names before the request's own steps.
+func (x *exchange) listSequences(setting string, names []string) {
+	list, _ := json.Marshal(names) // strings always encode
+	x.request.Steps = slices.Insert(slices.Clone(x.request.Steps), x.owed, wire.QuietStep(localSQL(setting, string(list))))
+	x.owed++
+	x.spareUnnamed()
+}
+
 // followDraws tells a node of the sequences whose last values its backend may not have.
 func (x *exchange) followDraws() {
 	p, tx, r := x.part, &x.co.Tx, &x.request
 	if x.opens && p.drew { // it is being sent again
 		return
 	}
+	if x.co.drawnBefore != nil && x.has(wire.Recalls) {
+		x.listSequences("zoneproof.drawn_before", x.co.drawnBefore)
+	}
 	if names := terse.Choose(p.drew, p.outdrawn, tx.levels.Drawn); names != nil && x.has(wire.Recalls|wire.ShowsSQL) {
-		list, _ := json.Marshal(names) // strings always encode
-		r.Steps = slices.Insert(slices.Clone(r.Steps), x.owed, wire.QuietStep(localSQL("zoneproof.drawn_elsewhere", string(list))))
-		x.owed++
+		x.listSequences("zoneproof.drawn_elsewhere", names)
 		for i := x.owed; i < len(r.Steps); i++ {
 			if r.Steps[i].Flags |= wire.Outdrawn; !p.drew && r.Steps[i].MayDraw() {
 				break
 			}
 		}
-		x.spareUnnamed()
 	}
 	for i := range r.Steps {
 		step, unnamed := &r.Steps[i], ""

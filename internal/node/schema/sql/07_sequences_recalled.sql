@@ -35,7 +35,13 @@ CREATE OR REPLACE FUNCTION zoneproof.require_new_draw(source oid) RETURNS oid
 LANGUAGE plpgsql STRICT SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 DECLARE
     outdated constant text := zoneproof.own_current_setting('zoneproof.outdated_draws', true);
+    earlier constant json := nullif(zoneproof.own_current_setting('zoneproof.drawn_before', true), '');
 BEGIN
+    IF earlier IS NOT NULL AND zoneproof.mark_of_draw(source) IS NULL THEN -- a handler would take PostgreSQL's error to mean that the session never drew
+        PERFORM zoneproof.refuse('currval and lastval are not supported for a value that an earlier transaction drew',
+            'Pass the result of nextval or of INSERT ... RETURNING as an argument.')
+        FROM json_array_elements_text(earlier) AS name WHERE source = 0 OR to_regclass(name) = source;
+    END IF;
     IF outdated <> '' IS NOT TRUE OR strpos(outdated, zoneproof.mark_of_draw(source)) = 0 THEN
         RETURN source;
     END IF;

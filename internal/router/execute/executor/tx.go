@@ -42,6 +42,8 @@ type Tx interface {
 	ExpectDraws(p *plan.Plan)
 	OutlastKeys()
 	MayHoldSequence(p *plan.Plan) bool
+	// DiscardDraws forgets from which sequences the session has drawn.
+	DiscardDraws()
 
 	// Obligations is for constraints that span shards.
 	Obligations() txn.Obligations

@@ -188,6 +188,7 @@ func (s Runner) deallocate(name string) error {
 
 func (s Runner) discard(p *plan.Plan, sql string) error {
 	if p.Name == "sequences" {
+		s.Co.DiscardDraws()
 		return s.Co.Owe(wire.QuietStep(sql))
 	}
 	if p.Name != "all" {
@@ -196,6 +197,7 @@ func (s Runner) discard(p *plan.Plan, sql string) error {
 	if s.Tx.InBlock() {
 		return pgmsg.NewError(pgmsg.CodeActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
+	s.Co.DiscardDraws()
 	s.Names.DropStatements()
 	s.Names.CloseCursors()
 	return s.Co.Apply(p, sql)
