@@ -1,23 +1,27 @@
-# An import that disables triggers writes to a source that was cut over (partly open)
+# A job's DDL let it write to a source that was cut over (partly open)
 
-**Found by** an independent tester of the operator's tools, in release 0.3.0.
+**Found by** two independent testers of the operator's tools, in release 0.3.0.
 
-**How it shows.** After a cut-over, a table's owner runs `DISABLE TRIGGER USER` on the source and inserts. That commits, and never reaches the cluster.
+**How it showed.** After a cut-over, a table's owner ran `DISABLE TRIGGER USER` on the source, or made a partition, and wrote. Or it filled and attached a table in a transaction that straddled the cut-over. Each committed, and never reached the cluster.
 
-**Cause.** Only an ordinary trigger shuts each table.
+**Cause.** Only an ordinary trigger shut each table that was there.
 
-**Fix.** Three things that the statement leaves in force:
+**Fix.** The cut-over outlasts each transaction with a lock under which it could have disabled a trigger or made a table, and then sees its DDL.
+If the move's role may make an event trigger, as a superuser may, that refuses `ALTER TABLE` and `CREATE TABLE` from the same moment as writes. Nothing else is then needed.
 
-- Just after the cut-over, each table gets a check that calls the shutter's code, for inserts and updates.
-- The cut-over outlasts each transaction with a lock under which it could have disabled a trigger, and then sees its DDL.
-- Each table with a unique index then also gets an empty table that refers to it. Deletes and truncations cascade to that, by triggers that are not a user's, and its own shutter refuses them.
+For any other role, these follow just after the cut-over (`follow/bolts.go`):
 
-At first the check was added before the cut-over. An independent tester of the fix showed that its lock then waited for any long reader, and held up the live table. Now it waits for none.
+| Against | Each table gets |
+|---|---|
+| New rows | A check, which new partitions inherit |
+| `TRUNCATE` | An empty child with a shutter of its own |
+| `DELETE` | A foreign key from that child, which cascades. With no key to refer to, a rule |
 
-**Cost.** Afterwards a `TRUNCATE` with no `CASCADE` is refused by that foreign key, with 0A000 in place of 25006.
+**Failed attempts.** A check that was added before the cut-over waited for any long reader, and held up the live table. The foreign key alone refused a plain `TRUNCATE` with 0A000, where 0.3.0 gave 25006.
 
-**Still open.** A `DELETE` or `TRUNCATE` with disabled triggers passes if no foreign key can refer to its table, or in the moment before that key is there. So does a `DELETE` after a superuser's `DISABLE TRIGGER ALL`.
-New rows pass before the check is there, or if readers leave no moment to add it, which the command says.
-An event trigger would need a superuser. A publication that a table's identity doesn't fit refuses deletes, but `DROP SCHEMA` would no longer reopen the source. Neither was built.
+**Cost.** A shut source refuses that DDL. With no event trigger, a few refusals have 0A000: `TRUNCATE` of partitions or with `ONLY`, and on a table with no key, `MERGE` or a `DELETE` in a `WITH`.
 
-**Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest for a table with no key is expected to fail.
+**Still open,** only with no event trigger. Writes with disabled triggers, or to a new partition, pass in the moment before the bolts are there. So they do if readers leave no moment for the check, which the command says.
+A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table. PostgreSQL gives an owner nothing else that outlasts those.
+
+**Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest of a superuser's delete after an owner's move is expected to fail.

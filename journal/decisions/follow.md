@@ -12,7 +12,7 @@ A dump and a load stop an application's writes for as long as they take: minutes
 | Rows with no key? | Delete all with the same digest of their text, and add back those that stay | `json` and `point` have no equality, and 1.0 equals 1.00. Deleting one by one reads the table for each |
 | A large transaction? | Committed in parts, with a count of changes in the position | One transaction would meet a shard's limits, and start over at each failover. It stays whole only after it has touched a deferrable unique constraint |
 | Noticing DDL? | A cheap digest of the catalogs each second. If that changes, `pg_dump` is asked again | An event trigger needs a superuser, and fires for harmless grants and temporary tables. The stream shows no new table |
-| Shutting writers out? | A trigger on each table, and one view as its switch. [Constraints](../bugs/import-passes-the-shutters.md) follow | Any session can override `default_transaction_read_only`. `REVOKE` binds no owner. Locks end with their session. Locking all tables at once deadlocks |
+| Shutting writers out? | A trigger on each table, and one view as its switch. [DDL is shut out too, or else constraints follow](../bugs/import-passes-the-shutters.md) | Any session can override `default_transaction_read_only`. `REVOKE` binds no owner. Locks end with their session. Locking all tables at once deadlocks |
 | Triggers and foreign keys? | Left out, and added in `DO` blocks in the pause | A cluster's owner can't set `session_replication_role`. Separate statements each pay for the checks that follow DDL |
 
 ## Each change once

@@ -117,7 +117,7 @@ func (a *attempt) follow(ctx context.Context) error {
 // finish does what is left once the cluster takes writes.
 func (a *attempt) finish(ctx context.Context) error {
 	a.say.Println("The cluster takes writes, and the source refuses them. Point the application at the cluster.")
-	err := inTurn(ctx, a.source.unpublish, a.addBolts, a.addChecks, a.validate)
+	err := inTurn(ctx, a.source.unpublish, a.addBolts, a.validate)
 	for _, sql := range a.cluster.plan.Afterwards {
 		if err == nil {
 			a.say.Println(sql)

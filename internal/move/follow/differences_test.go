@@ -152,44 +152,6 @@ func TestALoadNamesTheSettingsThatItLeavesBehind(t *testing.T) {
 	require.NoError(t, f.CutOver(t.Context()))
 }
 
-func TestDisabledTriggersDoNotOpenTheSource(t *testing.T) {
-	source, url := bothSides(t, `CREATE TABLE bills (k int NOT NULL, n int); CREATE UNIQUE INDEX bill ON bills (k);
-		ALTER TABLE bills REPLICA IDENTITY USING INDEX bill; CREATE TABLE reports (k int PRIMARY KEY); INSERT INTO bills VALUES (1), (2);
-		CREATE TABLE loose (k int); ALTER TABLE loose REPLICA IDENTITY FULL; INSERT INTO loose VALUES (1)`)
-	const disable = "ALTER TABLE bills DISABLE TRIGGER USER; ALTER TABLE loose DISABLE TRIGGER USER; "
-	f := newFollow(t, source, url, "bills=k")
-
-	// A job that is under way must not commit behind the cut-over's back.
-	job, err := pgconn.Connect(t.Context(), source)
-	require.NoError(t, err)
-	defer func() { _ = job.Close(t.Context()) }()
-	var ending sync.WaitGroup
-	do := func(sql string) { assert.NoError(t, job.Exec(t.Context(), sql).Close()) }
-	err = f.at(compared, func() {
-		do("BEGIN; " + disable + "DELETE FROM bills WHERE k = 2")
-		ending.Go(func() {
-			do(`SET statement_timeout = '3 min'; DO 'BEGIN WHILE NOT EXISTS (SELECT FROM pg_class WHERE relname = ''shut'') LOOP PERFORM pg_sleep(0.05); END LOOP; END';
-				SELECT pg_sleep(1); COMMIT`)
-		})
-	}).CutOver(t.Context())
-	ending.Wait()
-	require.ErrorIs(t, err, errLateDDL)
-
-	do("BEGIN; TABLE reports") // a reader holds nothing up
-	require.NoError(t, f.CutOver(t.Context()))
-	do("COMMIT")
-	requireAlike(t, source, url, "TABLE bills")
-	for _, sql := range []string{"INSERT INTO bills VALUES (3)", "UPDATE bills SET n = 1", "DELETE FROM bills", "TRUNCATE bills CASCADE", "INSERT INTO loose VALUES (2)"} {
-		assert.Equal(t, readOnly, refusal(t, source, disable+sql), sql)
-	}
-	assert.Equal(t, notSupported, refusal(t, source, disable+"TRUNCATE bills"))
-	t.Run("a delete from a table with no key", func(t *testing.T) {
-		state := refusal(t, source, disable+"DELETE FROM loose")
-		knownbug.Expect(t, "import-passes-the-shutters", terse.Choose(state == readOnly, nil, fmt.Errorf("the source says %q", state)), `says ""`)
-	})
-	psql(t, source, dropOwnSQL+"; INSERT INTO bills VALUES (3); TRUNCATE bills")
-}
-
 func TestRowSecurityMoves(t *testing.T) {
 	source, url := bothSides(t, `CREATE ROLE usher; CREATE TABLE shows (k int PRIMARY KEY, code int UNIQUE);
 		CREATE TABLE notes (k int PRIMARY KEY REFERENCES shows, code int REFERENCES shows (code));

@@ -49,7 +49,6 @@ const needsSQL = `
 
 // vet comes before either side is changed.
 func (f Follow) vet(ctx context.Context, s source) (plan, error) {
-	const noPrivilege = "42501"
 	lacks, err := s.texts(ctx, serverNeedsSQL)
 	if err != nil {
 		return plan{}, err

@@ -35,6 +35,7 @@ const (
 	unpublishSQL = freeSlotSQL + "; " + dropSlotSQL + "; DROP PUBLICATION IF EXISTS zoneproof_follow"
 	dropOwnSQL   = "DROP SCHEMA IF EXISTS zoneproof_follow CASCADE"
 
+	noPrivilege      = "42501"
 	lockNotAvailable = "55P03"
 	startOver        = "run this with --abandon, empty the cluster, and start over"
 )
