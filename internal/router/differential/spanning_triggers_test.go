@@ -39,3 +39,27 @@ func testDeferredTriggersThatMend(t *testing.T, s servers) {
 		INSERT INTO purges VALUES (KC); DELETE FROM buyers WHERE id = 2
 		BEGIN; INSERT INTO orders VALUES (KB, 1); INSERT INTO signups VALUES (1); SET CONSTRAINTS ALL IMMEDIATE`, "buyers", "orders")
 }
+
+// PostgreSQL takes an action between the parent's BEFORE and AFTER triggers.
+func testActionsBesideSettings(t *testing.T, s servers) {
+	w := s.twins(t, "flagged_actions")
+	w.create(`CREATE SCHEMA flagged_actions; CREATE TABLE orders (k int, id int PRIMARY KEY); CREATE TABLE tickets (k int, sale int REFERENCES orders ON DELETE CASCADE);
+		CREATE FUNCTION flag() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.deleting', TG_ARGV[0], true); RETURN OLD; END $$;
+		CREATE FUNCTION guard() RETURNS trigger STABLE LANGUAGE plpgsql AS $$ BEGIN IF current_setting('app.deleting', true) = 'on' THEN RETURN OLD; END IF; RETURN NULL; END $$;
+		CREATE TRIGGER a BEFORE DELETE ON orders FOR EACH ROW EXECUTE FUNCTION flag('on');
+		CREATE TRIGGER z AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION flag('off')`, "orders", "tickets")
+	w.script("INSERT INTO orders VALUES (KB, 1), (KB, 2); INSERT INTO tickets VALUES (KB, 1), (KB, 2)", "DELETE FROM orders WHERE k = KB AND id = 1", "tickets")
+	w.must("CREATE TRIGGER guard BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION guard()")
+	w.refusedLines("DELETE FROM orders WHERE k = KB", "orders", "tickets")
+}
+
+func testDDLBeforePendingChecks(t *testing.T, s servers) {
+	w := s.twins(t, "pending_checks")
+	w.create(`CREATE SCHEMA pending_checks; CREATE TABLE buyers (k int, id int PRIMARY KEY); CREATE TABLE orders (buyer int REFERENCES buyers INITIALLY DEFERRED);
+		CREATE SCHEMA idle_tenant; CREATE TABLE idle_tenant.orders (buyer int REFERENCES buyers INITIALLY DEFERRED)`, "buyers")
+	w.script("INSERT INTO buyers VALUES (KB, 1)", `
+		INSERT INTO orders VALUES (1); SET LOCAL search_path = idle_tenant, pending_checks; ALTER TABLE orders ADD note text
+		INSERT INTO orders VALUES (1); ALTER TABLE orders ADD note text
+		INSERT INTO orders VALUES (1); DO 'BEGIN CREATE TYPE state AS ENUM (); END'`, "orders", "idle_tenant.orders")
+	w.refusedLines("INSERT INTO orders VALUES (1); DO 'BEGIN ALTER TABLE orders ADD note text; END'", "orders")
+}

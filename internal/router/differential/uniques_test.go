@@ -18,7 +18,9 @@ func TestSpanningConstraints(t *testing.T) {
 	s := startServers(t, 3)
 	t.Run("deferred trigger", func(t *testing.T) { testDeferredTriggerUnderAKey(t, s) })
 	s.runEach(t, map[string]func(*testing.T, servers){
-		"order": testSpanningOrder, "late actions": testLateActions, "split triggers": testActionsBeforeWholeTriggers, "deferred mends": testDeferredTriggersThatMend,
+		"order": testSpanningOrder, "late actions": testLateActions,
+		"settings and actions": testActionsBesideSettings, "pending checks": testDDLBeforePendingChecks,
+		"split triggers": testActionsBeforeWholeTriggers, "deferred mends": testDeferredTriggersThatMend,
 		"unique writes": testUniqueWrites, "unique shapes": testUniqueShapes, "conflicts": testConflicts,
 		"unique definitions": testUniqueDefinitions, "unique races": testUniqueRaces,
 		"foreign keys": testSpanningKeys, "actions": testSpanningActions, "deferred keys": testDeferredSpanningKeys,

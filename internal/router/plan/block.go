@@ -28,6 +28,9 @@ func planDo(n naming.Names, s *Statement, node *pg.Node) (*Plan, error) {
 		plan := ddlPlan()
 		plan.Tag = "DO"
 		plan.Effects.AddIf(a.Has(effect.ForeignKeyAcross), effect.ForeignKeyAcross)
+		if a.Has(effect.AltersSpanning) {
+			plan.Alteration = &Alteration{Unlisted: true}
+		}
 		if a.Has(effect.CatchesViolation) {
 			plan.placement.refusal = ErrForeignKeyAcross
 		}
@@ -72,5 +75,6 @@ func (f *frame) noteUtility(a *analysis, stmt proto.Message) {
 	}
 	plan, err := planDefinition(a.Names, stmt)
 	a.AddIf(err != nil || plan.Kind != DDL || plan.Bulk() || plan.Has(effect.ForeignKeyAcross) || plan.placement.refusal != nil, effect.Irregular)
+	a.AddIf(err == nil && plan.Alteration != nil, effect.AltersSpanning)
 	f.keyChecks.add(a.Names, stmt)
 }

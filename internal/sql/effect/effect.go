@@ -151,6 +151,8 @@ const (
 	// ForeignKeyAcross adds a foreign key that a row on another shard might have satisfied. CatchesViolation joins it for a block that may catch a shard's error.
 	ForeignKeyAcross
 	CatchesViolation
+	// AltersSpanning is a block's DDL that PostgreSQL may refuse while a foreign key that spans shards has deferred checks.
+	AltersSpanning
 	// CascadesToCode runs any code of sharded rows to which a write of one cascades.
 	CascadesToCode
 	// CascadesToHome is for such code that is right only while all those rows are on shard 0.

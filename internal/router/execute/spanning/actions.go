@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/pgmsg"
@@ -23,7 +24,7 @@ const (
 )
 
 var (
-	errLateAction = pgmsg.Unsupported("a foreign key that spans shards cannot take its action beside code, or another foreign key, that may use the same rows",
+	errLateAction = pgmsg.Unsupported("a foreign key that spans shards cannot take its action beside code, or another foreign key, that may use the same rows or settings",
 		"The action follows the whole statement. Change or delete the referring rows first, in a statement of their own.")
 	errOtherActor = pgmsg.Unsupported("a foreign key that spans shards cannot take its action as PostgreSQL would, and a trigger or a default could tell",
 		"Run this as the referring table's owner. That table can have no statement-level trigger for the action, and no code may call pg_trigger_depth.")
@@ -90,7 +91,7 @@ func (st *settlement) admit(a *loss, keys []string) error {
 	switch {
 	case st.Isolated():
 		return errOldSnapshot
-	case st.code.watches:
+	case st.code.watches, st.code.sets && st.code.follows && a.mayReadSettings(st.Catalog()):
 		return errLateAction
 	case a.ShowsWhoActs:
 		return errOtherActor
@@ -98,6 +99,27 @@ func (st *settlement) admit(a *loss, keys []string) error {
 	var present error
 	err := a.Parent.find(st.Env, keys, "", func(string) { present = errChainedKeys })
 	return cmp.Or(err, present)
+}
+
+// mayReadSettings reports whether its actions may run any code or default.
+func (f *foreignKey) mayReadSettings(known *catalog.Catalog) bool {
+	reached := []catalog.Name{{Schema: f.Child.Schema, Name: f.Child.Name}}
+	for i := 0; i < len(reached); i++ {
+		at := slices.IndexFunc(known.Relations, func(r catalog.Relation) bool { return r.Schema == reached[i].Schema && r.Name == reached[i].Name })
+		if at < 0 {
+			return true
+		}
+		for _, hook := range known.Relations[at].Hooks {
+			switch {
+			case hook.Spans != "":
+			case hook.Relation == catalog.Name{}:
+				return true
+			case !slices.Contains(reached, hook.Relation):
+				reached = append(reached, hook.Relation)
+			}
+		}
+	}
+	return f.OnDelete == setDefault || f.OnUpdate == setDefault
 }
 
 func (f *foreignKey) restrict(s *executor.Env, keys []string) error {

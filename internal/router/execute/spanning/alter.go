@@ -47,11 +47,28 @@ func requireNonePending(s *executor.Env, a *plan.Alteration) error {
 		if f == nil || err != nil { // the commit fails
 			return err
 		}
+		written := map[*side]bool{}
 		for _, key := range keys {
-			written := terse.Choose(key.removed, &f.Parent, &f.Child)
-			if slices.Contains(a.Tables, catalog.Name{Name: written.Name}) || slices.Contains(a.Tables, catalog.Name{Schema: written.Schema, Name: written.Name}) {
-				return pgmsg.NewError(objectInUse, "cannot change %q because it has pending trigger events", written.Name)
+			written[terse.Choose(key.removed, &f.Parent, &f.Child)] = true
+		}
+		for table := range written {
+			if err := table.requireUnnamed(s, a.Tables); err != nil {
+				return err
 			}
+		}
+	}
+	return nil
+}
+
+func (t *side) requireUnnamed(s *executor.Env, names []catalog.Name) (err error) {
+	for _, name := range names {
+		if name == (catalog.Name{Name: t.Name}) {
+			if name.Schema, err = s.SchemaOf(s.Scope(), pgx.Identifier{name.Name}.Sanitize()); err != nil {
+				return err
+			}
+		}
+		if name == (catalog.Name{Schema: t.Schema, Name: t.Name}) {
+			return pgmsg.NewError(objectInUse, "cannot change %q because it has pending trigger events", t.Name)
 		}
 	}
 	return nil

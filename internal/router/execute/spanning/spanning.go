@@ -43,6 +43,8 @@ type Keeper struct {
 type code struct {
 	// watches says that it may use rows which an action changes, and forgives that it may deal with a violation.
 	watches, forgives bool
+	// sets says that it may change a setting, and follows that some of it is in AFTER triggers.
+	sets, follows bool
 	// mendsLater says that an action may have queued one of the [txn.Menders].
 	mendsLater bool
 }
@@ -52,6 +54,8 @@ func codeOf(p *plan.Plan) code {
 		watches: p.HasAny(effect.CodeRefers, effect.ReadsAfterRows, effect.Dynamic, effect.Declared) || p.Has(effect.UsesTablesAfterRows) && p.Has(effect.Unsharded) ||
 			p.Has(effect.CascadesToTables) && p.Has(effect.ReadsTables),
 		forgives: p.Has(effect.Forgives) || p.IsBlock(),
+		sets:     len(p.Settings) > 0,
+		follows:  p.Has(effect.FiresAfterRows),
 	}
 }
 
@@ -62,7 +66,8 @@ func (k *Keeper) Note(s *executor.Env, p *plan.Plan) {
 		c := codeOf(p)
 		k.code.mendsLater = k.code.mendsLater || queuesMender(p)
 		k.code.forgives = k.code.forgives || c.forgives
-		k.code.watches = k.code.watches || c.watches || p.Has(effect.HookUsesTables) && p.HasAny(effect.ReadsTables, effect.Unsharded)
+		k.code.watches = k.code.watches || c.watches || p.Has(effect.HookUsesTables) && p.HasAny(effect.ReadsTables, effect.Unsharded) || c.sets && k.code.follows
+		k.code.sets, k.code.follows = k.code.sets || c.sets, k.code.follows || c.follows
 	}
 }
 

@@ -1,0 +1,13 @@
+# A late action missed a trigger's setting, and left an orphan
+
+**Found by** an independent tester of clients, in release 0.3.0.
+
+**How it showed.** A parent's `BEFORE DELETE` trigger set a flag, and its `AFTER` trigger cleared it. The child's trigger skipped deletes without the flag. A cascade that spans shards ran after both, so the child stayed.
+
+**Cause.** The router refused a late action only beside code that uses tables. Triggers can also talk through settings.
+
+**Fix.** An action gets 0A000 if its tables have code, and the statement or an earlier action has both changed a setting and fired an `AFTER` trigger. So does one that changes a setting after such a trigger.
+
+**Cost.** The refusal doesn't ask whether the two name the same setting. An action on tables with no code still works.
+
+**Test.** `TestSpanningConstraints/settings_and_actions`.
