@@ -54,6 +54,17 @@ func testValuesThatPrintAlike(t *testing.T, s servers) {
 		SELECT k, n, tsquerysend(a.q) FROM lengths, aliases a`), "aliases")
 	w.cluster.refused("UPDATE aliases SET n = 2")
 
+	w.create(`CREATE TABLE forms (k int, x xml, day date, share float8)`, "forms")
+	w.must("INSERT INTO forms SELECT g, '<a/>', date '2026-01-02', g / 3::float8 FROM generate_series(1, 9) g; SET DateStyle = 'SQL, DMY'; SET extra_float_digits = 0")
+	w.same("SELECT json_agg(f ORDER BY k) FROM forms f")
+	w.must("RESET DateStyle; RESET extra_float_digits")
+
+	w.cluster.must("ALTER TABLE norms ADD UNIQUE (id); ALTER TABLE forms ADD norm int REFERENCES norms (id)")
+	w.cluster.must("BEGIN; DO 'BEGIN PERFORM FROM norms WHERE id = 1 FOR UPDATE; UPDATE norms SET x = NULL WHERE id = 1; END'")
+	child := keysApart(w.cluster).Replace("SET lock_timeout = 200; INSERT INTO forms (k, norm) VALUES (KB, 1)")
+	assert.Equal(t, "55P03", connect(t, s.URL(0)).do(request{sql: child}).Code, "each copy of the row must be locked")
+	w.cluster.must("ROLLBACK")
+
 	w.must("UPDATE lengths SET s = seg_union('1.3(+-)0.1', '<5')")
 	assert.Equal(t, "22000", w.cluster.do(request{sql: "SELECT count(DISTINCT s) FROM lengths"}).Code, "no text stands for that value")
 }

@@ -82,6 +82,8 @@ type Execution struct {
 	Formats []int16
 	// LossyText says that the session prints floats, times or arrays in a way that may not read back.
 	LossyText bool
+	// NoArrayNulls is the one such way that lies in how it reads.
+	NoArrayNulls bool
 }
 
 // Query is a statement cut into steps. It is shared, and holds for the same

@@ -125,7 +125,10 @@ func (r *run) start(st *step, formats []int16, final bool) (stream, error) {
 
 // formatsOf returns the formats in which values must travel to be read back.
 func (r *run) formatsOf(columns []column) ([]int16, error) {
-	if r.LossyText && slices.ContainsFunc(columns, func(c column) bool { return c.asText && c.oid != pgtype.XMLOID }) {
+	spoiled := func(c column) bool { // no setting shapes an exact text
+		return c.asText && c.oid != pgtype.XMLOID && (r.NoArrayNulls || !c.inexact)
+	}
+	if r.LossyText && slices.ContainsFunc(columns, spoiled) {
 		return nil, unsupported("merging arrays across shards is not supported with these settings", LossyTextHint)
 	}
 	return formatsOf(columns), nil

@@ -55,7 +55,8 @@ BEGIN
         PERFORM zoneproof.refuse(format('two rows of the reference table %s differ only in what their text leaves out', target), 'Give it a primary key of another type.')
         FROM zoneproof.read_as(zoneproof.owner_of(target), format('SELECT output FROM (
                 SELECT o.o, coalesce(t.*), count(*) OVER (PARTITION BY o.o) FROM ONLY %s AS t, zoneproof.spell(t.*) AS o) AS spelled (output, whole, alike)
-            WHERE alike > 1 GROUP BY output HAVING count(DISTINCT zoneproof.spell_exactly(whole)) > 1', target));
+            WHERE alike > 1 GROUP BY output HAVING count(DISTINCT zoneproof.spell_exactly(whole)) > 1 AND bool_or(zoneproof.spell_exactly(whole) = ANY ($1))', target),
+            ARRAY(SELECT becomes FROM zoneproof.edits WHERE relid = target));
         PERFORM zoneproof.force_policies(lifted, true);
     END IF;
 END $$;
@@ -90,12 +91,13 @@ CREATE OR REPLACE FUNCTION zoneproof.exact_key(target regclass) RETURNS oid
 STABLE RETURN (SELECT indexrelid FROM pg_index WHERE indrelid = target AND indisprimary AND indimmediate AND NOT EXISTS (
     SELECT FROM pg_attribute WHERE attrelid = target AND attnum = ANY (indkey[0:indnkeyatts - 1]) AND zoneproof.prints_inexactly(atttypid)));
 
--- The condition that t is the row "was", which is also $1. It runs under the client's
+-- The condition that t is the row "was", whose output or exact text is $1. It runs under the client's
 -- search_path, so it names each operator's schema: the client's own would see the rows.
 CREATE OR REPLACE FUNCTION zoneproof.same_row(target regclass) RETURNS text
 STABLE SET search_path = pg_catalog, pg_temp
 RETURN (SELECT coalesce(string_agg(format('t.%I OPERATOR(%s.%s) was.%1$I', attname, oprnamespace::regnamespace, oprname), ' AND '),
-        format('t.ctid OPERATOR(pg_catalog.=) (SELECT ctid FROM %s AS u WHERE zoneproof.spell(u.*) OPERATOR(pg_catalog.=) $1 LIMIT 1)', target))
+        format('t.ctid OPERATOR(pg_catalog.=) (SELECT ctid FROM %s AS u WHERE zoneproof.spell(u.*) OPERATOR(pg_catalog.=) ANY (ARRAY[$1, (SELECT zoneproof.spell(was.*) FROM %s)]) LIMIT 1)',
+            target, zoneproof.spelled_row(target, 1, 'was')))
     FROM pg_index i CROSS JOIN generate_series(0, i.indnkeyatts - 1) AS n
     JOIN pg_attribute ON attrelid = i.indrelid AND attnum = i.indkey[n]
     JOIN pg_opclass c ON c.oid = i.indclass[n]

@@ -88,8 +88,11 @@ func (s *Env) ConfirmError(under *catalog.Catalog, err error) error {
 // WritesLossyText reports whether floats, times or arrays may not read back as they were.
 func (s *Env) WritesLossyText() bool {
 	digits, _ := strconv.Atoi(s.Settings().Get("extra_float_digits", "1")) // a shard has checked it
-	return digits < 1 || !strings.HasPrefix(s.Config.Parameter("datestyle"), "ISO") || s.Settings().Get("array_nulls", "on") != "on"
+	return digits < 1 || !strings.HasPrefix(s.Config.Parameter("datestyle"), "ISO") || !s.ReadsArrayNulls()
 }
+
+// ReadsArrayNulls is the setting array_nulls.
+func (s *Env) ReadsArrayNulls() bool { return s.Settings().Get("array_nulls", "on") == "on" }
 
 // CloseStep closes a portal.
 func CloseStep(portal string) wire.Step {

@@ -225,7 +225,7 @@ func (m *merging) execution(st executor.Bound) (*merge.Execution, error) {
 	x := &merge.Execution{
 		Planner: s.Planner, Scope: st.Scope, Owners: m.place.Basis.Map, Shards: m,
 		SQL: st.SQL, Plan: st.Plan, Params: m.params, Fields: fieldsOf(st.Row),
-		LossyText: s.WritesLossyText(),
+		LossyText: s.WritesLossyText(), NoArrayNulls: !s.ReadsArrayNulls(),
 	}
 	if count := len(st.Formats); count > 1 && count != len(x.Fields) {
 		return nil, pgmsg.NewError(pgmsg.CodeProtocol, "bind message has %d result formats but query has %d columns", count, len(x.Fields))
