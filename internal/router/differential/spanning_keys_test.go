@@ -128,6 +128,9 @@ func (w twins) noShardJudgesAlone() {
 		"DO 'BEGIN "+add+"; ALTER TABLE tickets "+validate+"; EXCEPTION WHEN others THEN NULL; END'",
 		"DO 'BEGIN "+renamed+"; END'", "DO 'BEGIN "+renamed+"; EXCEPTION WHEN SQLSTATE ''23503'' THEN NULL; END'",
 		`DO 'BEGIN ALTER TABLE pairs DROP CONSTRAINT pairs_pkey, ADD PRIMARY KEY (id, k); ALTER TABLE tickets ADD FOREIGN KEY (k, "order") REFERENCES pairs; END'`)
+	w.cluster.refused(`ALTER TABLE tickets ADD PRIMARY KEY ("order"), ADD FOREIGN KEY (k) REFERENCES tickets`)
+	w.must(`CREATE TABLE home (id int PRIMARY KEY, n int)`)
+	w.same("DO 'BEGIN ALTER TABLE home RENAME n TO m; ALTER TABLE home ADD FOREIGN KEY (m) REFERENCES home; EXCEPTION WHEN others THEN NULL; END'")
 	w.same(`ALTER TABLE tickets ADD FOREIGN KEY ("order", k) REFERENCES pairs`, `ALTER TABLE tickets ADD FOREIGN KEY (k, other) REFERENCES pairs`,
 		`DO 'BEGIN ALTER TABLE pairs RENAME TO couples; ALTER TABLE tickets ADD FOREIGN KEY (k, "order") REFERENCES couples; EXCEPTION WHEN duplicate_object THEN NULL; END'`,
 		"INSERT INTO tickets VALUES (1, 1)", "DROP TABLE couples CASCADE")

@@ -95,7 +95,7 @@ type divider struct {
 func (v *divider) divide(stmt *pg.InsertStmt, table *catalog.Relation, place *placement) *division {
 	source, events := stmt.GetSelectStmt().GetSelectStmt(), catalog.Insert
 	if assigned := stmt.GetOnConflictClause().GetTargetList(); len(assigned) > 0 {
-		if events += catalog.Update; cascadesToWhole(v.Names, table, assigned, map[*catalog.Hook]bool{}) {
+		if events += catalog.Update; mayCascade(v.Names, table, assigned) && cascadesToWhole(v.Names, table, map[*catalog.Hook]bool{}) {
 			return nil
 		}
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 
 	"zoneproof/internal/sql/effect"
@@ -16,11 +17,10 @@ import (
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/deparser"
 	"zoneproof/internal/sql/sqlerr"
-	"zoneproof/internal/terse"
 )
 
-// violation has the words of a handler's condition that may catch a foreign key's.
-var violation = terse.SetOf(`others sqlstate foreign_key_violation integrity_constraint_violation`)
+// violationCondition matches a word of a handler's condition that catches a foreign key's.
+var violationCondition = regexp.MustCompile(`^"?(others|(foreign_key|integrity_constraint)_violation)"?$|['$]23(503|000)['$]`)
 
 // keyChecks is what some DDL does that has each shard check a foreign key by its own rows.
 type keyChecks struct {
@@ -34,11 +34,14 @@ type keyChecks struct {
 func (c *keyChecks) mayBeAcross() bool { return c.across || c.any && c.outdates }
 
 func (c *keyChecks) add(n naming.Names, stmt proto.Message) {
+	isPlaced := func(v *pg.RangeVar) bool {
+		return v != nil && slices.ContainsFunc(n.Meanings(v), func(r *catalog.Relation) bool { return r.Key != "" || r.Reference })
+	}
 	switch stmt := stmt.(type) {
-	case *pg.RenameStmt, *pg.AlterObjectSchemaStmt: // a name may come to mean something else
-		c.outdates = true
-	case *pg.DropStmt:
-		c.outdates = c.outdates || stmt.GetRemoveType() == pg.ObjectType_OBJECT_TABLE || stmt.GetRemoveType() == pg.ObjectType_OBJECT_SCHEMA
+	case *pg.RenameStmt: // a name may come to mean something else
+		c.outdates = c.outdates || isPlaced(stmt.GetRelation()) || stmt.GetRenameType() == pg.ObjectType_OBJECT_SCHEMA
+	case *pg.AlterObjectSchemaStmt:
+		c.outdates = c.outdates || isPlaced(stmt.GetRelation())
 	case *pg.AlterTableStmt:
 		child, _ := n.Relation(stmt.GetRelation())
 		c.addClause(n, child, stmt)
@@ -48,7 +51,7 @@ func (c *keyChecks) add(n naming.Names, stmt proto.Message) {
 func (c *keyChecks) addClause(n naming.Names, child *catalog.Relation, node proto.Message) {
 	switch node := node.(type) {
 	case *pg.Constraint:
-		c.outdates = c.outdates || node.GetContype() == pg.ConstrType_CONSTR_PRIMARY && child != nil && child.KeyPlace > 0
+		c.outdates = c.outdates || node.GetContype() == pg.ConstrType_CONSTR_PRIMARY && child != nil && child.Key != ""
 		if node.GetPktable() == nil {
 			break
 		}

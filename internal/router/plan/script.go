@@ -62,7 +62,7 @@ func (f *frame) control(p lexer.Phrase) (rest lexer.Phrase) {
 		for i := range head.Tokens {
 			f.catchesExhaustion = f.catchesExhaustion || f.catches && exhaustion[head.Name(i)]
 			f.catchesRefusals = f.catchesRefusals || f.catches && word == "when" && refusalCondition.MatchString(head.Word(i))
-			f.catchesViolations = f.catchesViolations || f.catches && violation[head.Name(i)]
+			f.catchesViolations = f.catchesViolations || f.catches && word == "when" && violationCondition.MatchString(head.Word(i))
 		}
 		f.expression(head)
 	case "case":
