@@ -11,7 +11,7 @@
 **Not chosen.** Recording each row's writer would be exact. But the recording trigger is itself a definer and can't see that role, and routers of earlier releases compare the record's digest.
 Asking whether the database has any definer would have changed the role of unrelated writes.
 
-**Cost.** The mark covers all the statement's tables but those that its own text writes. In one with code, a check on `current_user` then sees the owner off shard 0, and may refuse the write. If that table forces row security, such writers take turns and can deadlock.
+**Cost.** The mark covers the whole statement. In a table with code, a check on `current_user` then sees the owner off shard 0, and may refuse the write. If that table forces row security, such writers take turns and can deadlock.
 
 **Fixed later.** [Locks, and a definer that only dynamic SQL calls](definers-lock-runs-code-as-the-caller.md).
 

@@ -17,6 +17,8 @@ or a trigger or rule of a table that an action writes. The router now leaves an 
 
 Locks that the client has listed as itself are repeated as the client too.
 
+**Wrong at first.** The first case also overrode a definer's mark. A reviewer showed that a definer's trigger could then no longer change rows that row security hides from the client. That mark comes first again.
+
 **Not taken.** A condition on the recording trigger could note each row's writer. But a migration would have to lock every reference table, and shards of two releases would have different triggers.
 
 **Cost.** Each write of a reference table reads the foreign keys on shard 0, in the request that takes its edits. If one is between two owners, it reads `pg_locks` too.

@@ -38,7 +38,7 @@ Row security is lifted only from the owner whose statement is running. Otherwise
 
 A client's foreign keys, unique probes and repeated edits use a runner only if the table has code and another owner. `has_code` lists what is safe: built-in functions that only compute. So the usual table keeps its prepared statements.
 
-Probes and repeated edits mostly follow the client's own write, which has run the same code as the client. So they stay with the client if its statement names the table. Otherwise they do unless it may have come to an owner that it doesn't trust: by [a foreign key between two owners](../bugs/unrelated-key-takes-copies-from-the-client.md), or by [a definer's function](../bugs/definers-write-is-checked-as-the-caller.md).
+Probes and repeated edits mostly follow the client's own write, which has run the same code as the client. So they stay with the client if its statement names the table, and calls no definer that writes. Otherwise they do unless it may have come to an owner that it doesn't trust: by [a foreign key between two owners](../bugs/unrelated-key-takes-copies-from-the-client.md), or by [a definer's function](../bugs/definers-write-is-checked-as-the-caller.md).
 The first version always took the owner. An independent tester showed that a check on `current_user` then failed off shard 0, and that lifting forced row security made writers of different rows wait for each other.
 It also overlooked domains, and failed for any owner with no `USAGE` on its schema. A table with no code is now left to the caller in that case.
 

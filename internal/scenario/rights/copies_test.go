@@ -39,6 +39,16 @@ func (p parties) aDefinersWriteIsNotCheckedAsItsCaller() {
 	p.owner.ask("DO $$BEGIN INSERT INTO rates VALUES (1); EXECUTE 'SELECT add_' || lower('PRICE()'); END$$")
 }
 
+func (p parties) aWriteByNameLeavesADefinersRowsToTheOwner() {
+	p.owner.ask(`CREATE FUNCTION valid(int) RETURNS bool IMMUTABLE RETURN true;
+		CREATE TABLE banners (id int PRIMARY KEY CHECK (valid(id)), live bool DEFAULT true); SELECT zoneproof.reference_table('banners');
+		CREATE FUNCTION only_one() RETURNS trigger SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN UPDATE banners SET live = false WHERE id <> new.id; RETURN NULL; END';
+		CREATE TRIGGER only_one AFTER INSERT ON banners FOR EACH ROW EXECUTE FUNCTION only_one();
+		GRANT ALL ON banners TO shop; ALTER TABLE banners ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON banners USING (id = 2)`, "INSERT INTO banners VALUES (1)")
+	defer p.owner.ask("DROP TABLE banners; DROP FUNCTION only_one, valid")
+	p.shop.ask("INSERT INTO banners VALUES (2)")
+}
+
 func (p parties) aDefinersLockRunsNoCodeAsItsCaller() {
 	p.onlyAsShop()
 	p.shop.ask(`CREATE TABLE rooms (id int PRIMARY KEY); CREATE INDEX ON rooms ((id + as_shop())); SELECT zoneproof.reference_table('rooms');

@@ -71,6 +71,7 @@ func TestTablesOfSeveralOwners(t *testing.T) {
 	run("with an unrelated foreign key", parties.anUnrelatedKeyLeavesCopiesToTheClient)
 	run("beyond a cascade", parties.aCascadeLeadsOnAsTheOwner)
 	run("with a definer", parties.aDefinersWriteIsNotCheckedAsItsCaller)
+	run("with a definer's hidden rows", parties.aWriteByNameLeavesADefinersRowsToTheOwner)
 	run("with a lock in a definer", parties.aDefinersLockRunsNoCodeAsItsCaller)
 	run("with an unrelated definer", parties.anUnrelatedDefinerRefusesNoLock)
 	run("with a key that meets code", parties.aKeyThatMeetsCodeLeavesOtherCopiesToTheClient)
@@ -235,7 +236,7 @@ func (p parties) aCascadeChecksDomainsAsTheOwner() {
 	p.owner.ask("SELECT zoneproof.reference_table('extras')", "DELETE FROM plans", "DROP TABLE extras, plans")
 }
 
-// inCode hides a write from the statement's own text, whose tables are always left to the client.
+// inCode hides a write from the statement's own text, whose tables no foreign key takes from the client.
 func inCode(sql string) string { return "DO $$BEGIN " + sql + "; END$$" }
 
 func (p parties) copiesAreWrittenAsTheOwner() {

@@ -28,15 +28,12 @@ func markRoles(s *executor.Env, p *plan.Plan, edits []byte, crossedOwners bool) 
 	if err := json.Unmarshal(edits, &rows); err != nil {
 		return nil, err
 	}
-	var unnamed any
-	if mayEditAsAnother(s, p) {
-		unnamed = true
-	} else if !crossedOwners {
-		unnamed = false
-	}
+	asAnother := mayEditAsAnother(s, p)
 	for i := range rows {
-		rows[i][3] = unnamed
-		if table, _ := rows[i][0].(string); p.WritesByName(table) {
+		switch table, _ := rows[i][0].(string); {
+		case asAnother: // even in a table that the client names, a definer may write rows that are hidden from it
+			rows[i][3] = true
+		case !crossedOwners || p.WritesByName(table):
 			rows[i][3] = false
 		}
 	}
