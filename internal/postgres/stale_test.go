@@ -131,6 +131,21 @@ func findDamage(t *testing.T, settings map[string]string) {
 			},
 			"", "SELECT sum(n) FROM public.h", otherRows,
 		},
+		{
+			"a value that changes in a page whose sum only a scrub knows", func() {
+				s.value("INSERT INTO public.h VALUES (1001)")
+				s.value("SELECT pg_logical_emit_message(false, 'test', '', true)")
+				s.check()
+				require.NoError(t, s.ledger.Save(math.MaxUint64))
+				s.ledger.Close()
+				s.ledger.Open()
+				s.value("INSERT INTO public.h VALUES (1002)")
+				s.value("CHECKPOINT")
+				require.NoError(t, s.scrub(s.check))
+				s.alter(4, lastValueAt, 1)
+			},
+			"", "INSERT INTO public.h VALUES (0)", otherRows,
+		},
 		{"a zeroed page", func() { s.blank(4) }, "page 4 of", "INSERT INTO public.h VALUES (0)", "taken for empty"},
 		{"a zeroed page that is vacuumed", func() { s.blank(4) }, "page 4 of", "VACUUM (DISABLE_PAGE_SKIPPING) public.h", "cut off as empty"},
 		{

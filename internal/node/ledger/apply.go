@@ -73,6 +73,8 @@ func (l *ledger) apply(record *wal.Record) (fault error) {
 		return l.resize(record)
 	case manager == wal.ManagerStatus && len(main) >= 8:
 		l.resetCommits(operation, uint32(binary.NativeEndian.Uint64(main)), record.End)
+	case manager == wal.ManagerLog && operation == logHint && len(l.blocks) == 1 && !l.blocks[0].HasImage():
+		return nil // another backend has just logged the page
 	case manager == wal.ManagerLog && operation == logRedo:
 		l.redo = record.Start
 		l.forgetPointers()
@@ -120,7 +122,7 @@ func (l *ledger) change(record *wal.Record, block *wal.Block, main []byte) (faul
 		rows = rowChangeOf(manager, operation, block, main, len(l.blocks) == 1 || l.blocks[1].Fork != wal.MainFork)
 	}
 	if r.sumUp(block, rows) && (isHeap || isHint) {
-		fault = cmp.Or(fault, stale(block.File, block.Number, "had other rows than the WAL has put there"))
+		fault = cmp.Or(fault, stale(block.File, block.Number, "had other rows than the WAL has put there, as bad memory can cause"))
 	}
 	switch {
 	case isHeap:

@@ -386,9 +386,9 @@ func (k *Keeper) CommitsOf(page uint32) (commits Commits) {
 	return commits
 }
 
-// Sow gives entries and sums to a chunk's pages that have none. Their file is in the catalog. They were read after a checkpoint that began at redo had ended, from
+// Sow gives entries to a chunk's pages that have none. Their file is in the catalog. They were read after a checkpoint that began at redo had ended, from
 // the data of a run of PostgreSQL that ctx ends with. It reports whether the ledger has followed the WAL over that point.
-func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []Seed, redo wal.LSN) (sown bool) {
+func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []Entry, redo wal.LSN) (sown bool) {
 	k.with(func(l *ledger) {
 		sown = k.hasFollowed(ctx, redo)
 		if !sown || l.relation(file).resized > redo {
@@ -397,19 +397,29 @@ func (k *Keeper) Sow(ctx context.Context, file wal.File, first uint32, seeds []S
 		r := l.relation(file)
 		r.committed = true
 		for i, seed := range seeds {
-			block := first + uint32(i)
-			if seed.entry == 0 || max(seed.entry.LSN(), r.get(block).LSN()) > redo {
-				continue
-			}
-			if r.get(block) == 0 {
-				r.entries.set(block, seed.entry)
-			}
-			if seed.sum != 0 && r.sums.get(block) == 0 {
-				r.sums.set(block, seed.sum)
+			if block := first + uint32(i); seed != 0 && seed.LSN() <= redo && r.get(block) == 0 {
+				r.entries.set(block, seed)
 			}
 		}
 	})
 	return sown
+}
+
+// SowSums is Sow for pages that have an entry but no sum. Read gives one of the chunk's, or nil unless the disk has it as of that entry.
+func (k *Keeper) SowSums(ctx context.Context, file wal.File, first uint32, read func(index int, _ Entry) relfile.Page, redo wal.LSN) {
+	k.with(func(l *ledger) {
+		r := l.relations[file]
+		if r == nil || r.resized > redo || !k.hasFollowed(ctx, redo) {
+			return
+		}
+		for i, entry := range r.entries.from(first) {
+			if block := first + uint32(i); r.sums.get(block) == 0 {
+				if page := read(i, entry); page != nil && page.IsHeap() && page.LSN() <= redo && page.IsSound(block) {
+					r.sums.set(block, sumsIn(page).total(nil))
+				}
+			}
+		}
+	})
 }
 
 // SowCommits is Sow for a page of pg_xact, of whose transactions the first so many are over.

@@ -36,25 +36,16 @@ func (e Entry) Belies(page relfile.Page) bool {
 	return e.Binds() && page.LSN() < e.LSN() && !page.IsUnlogged()
 }
 
-// Seed is what the disk says of a page, for a ledger that has not had that from the WAL.
-type Seed struct {
-	entry Entry
-	sum   Sum
-}
-
-// SeedOf takes a sound page.
-func SeedOf(page relfile.Page) (seed Seed) {
+// Seed is the entry for a page that the WAL has not mentioned since the ledger began.
+func Seed(page relfile.Page) Entry {
 	if page.LSN() == 0 || page.IsSpare() {
-		return seed
+		return 0
 	}
-	seed.entry = Entry(page.LSN()) | seeded
-	if page.IsHeap() {
-		used := usedIn(page)
-		if seed.sum = used.sums.total(nil); used.any() {
-			seed.entry |= occupied
-		}
+	entry := Entry(page.LSN()) | seeded
+	if page.IsHeap() && usedIn(page).any() {
+		entry |= occupied
 	}
-	return seed
+	return entry
 }
 
 // relation is the ledger of one main fork.
@@ -81,7 +72,7 @@ func (r *relation) length() uint32         { return r.entries.length() }
 func (r *relation) truncate(pages uint32) {
 	r.entries.truncate(pages)
 	r.sums.truncate(pages)
-	r.pointers = nil
+	maps.DeleteFunc(r.pointers, func(block uint32, _ *pointers) bool { return block >= pages })
 }
 
 // Commits is what is known of one page of pg_xact.

@@ -221,6 +221,12 @@ func (p *pass) chunk(ctx context.Context, file wal.File, first uint32, redo wal.
 			return fmt.Sprintf("page %d of %s has changed, but is all visible in the table's map", block, ledger.Path(file)), nil
 		}
 	}
+	p.Ledger.SowSums(ctx, file, first, func(i int, entry ledger.Entry) relfile.Page {
+		if page := p.buffer.page(i); entry == before[i] && p.isDue(entry, redo) && !entry.Belies(page) {
+			return page
+		}
+		return nil
+	}, redo)
 	return "", nil
 }
 

@@ -48,11 +48,11 @@ func (p *pass) sow(ctx context.Context, since wal.LSN) error {
 	return nil
 }
 
-func (p *pass) seeds(first uint32, pages int) []ledger.Seed {
-	seeds := make([]ledger.Seed, pages)
+func (p *pass) seeds(first uint32, pages int) []ledger.Entry {
+	seeds := make([]ledger.Entry, pages)
 	for i := range seeds {
 		if page := p.buffer.page(i); page.IsSound(first + uint32(i)) {
-			seeds[i] = ledger.SeedOf(page)
+			seeds[i] = ledger.Seed(page)
 		}
 	}
 	return seeds
