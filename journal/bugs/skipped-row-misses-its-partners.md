@@ -2,7 +2,7 @@
 
 **Found by** the developers, who took it for a limit.
 
-**How it showed.** `UPDATE ... FROM` joins each row with several of other shards, and a `BEFORE` trigger takes only some of their values. PostgreSQL tries each partner until one passes. Here the row stayed as it was, unless the last one did.
+**How it showed.** `UPDATE ... FROM` joins each row with several of other shards, and a `BEFORE` trigger takes only some of their values. PostgreSQL tries each partner until one passes. Here the row stayed as it was, unless the last one did. A batch with such a join had the same fault.
 
 **Cause.** The write that follows the search had one set of values for each row.
 

@@ -19,6 +19,7 @@ func testTriggerThatSkipsAPartner(t *testing.T, s servers) {
 		CREATE TRIGGER choosy BEFORE UPDATE ON lots FOR EACH ROW EXECUTE FUNCTION choosy()`)
 	w.must("CREATE FUNCTION spare() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN IF old.k > 3 THEN RETURN old; END IF; RETURN NULL; END'")
 	w.each(lines(`
+		WITH few AS (SELECT k FROM lots ORDER BY k LIMIT 5) UPDATE lots l SET price = b.price FROM few, bids b WHERE l.k = few.k AND b.lot = l.k RETURNING l.*
 		UPDATE lots SET price = b.price, turn = sign(nextval('turns')) FROM bids b WHERE b.lot = lots.k RETURNING lots.*, b.k
 		SELECT count(price) FROM lots
 		CREATE TRIGGER spare BEFORE DELETE ON lots FOR EACH ROW EXECUTE FUNCTION spare()

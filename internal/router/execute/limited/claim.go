@@ -100,6 +100,9 @@ func (b *write) claim(queries *pick.Claim) (*executor.Query, error) {
 		queries.Rank()
 		further, b.pace = append(further, Ranks(len(rows.Versions))), rows.Pace
 	}
+	if queries.TryEach(rows.Versions, 0) {
+		further = append(further, Ranks(len(rows.Versions)))
+	}
 	sql, err := queries.Last(rows.Names, rows.Casts)
 	return b.filled(sql, further, b.x.Formats), err
 }

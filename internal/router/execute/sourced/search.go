@@ -9,12 +9,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/execute/executor"
 	"zoneproof/internal/router/execute/limited"
 	"zoneproof/internal/router/plan/pick"
-	"zoneproof/internal/sql/ast"
-	"zoneproof/internal/terse"
 )
 
 // search is for a statement that changes or locks rows which are there already.
@@ -78,8 +75,7 @@ func (w *write) change(claim *pick.Claim) (last executor.Query, err error) {
 		return last, err
 	}
 	var places [][]byte
-	if len(placesOf(rows.Versions)) < len(rows.Versions) && slices.ContainsFunc(w.Names.Meanings(claim.Table()), w.maySkipRows) {
-		claim.TryEach(len(calls))
+	if claim.TryEach(rows.Versions, len(calls)) {
 		places = append(places, limited.Ranks(len(rows.Versions)))
 	}
 	sql, err := claim.Last(rows.Names, rows.Casts)
@@ -93,17 +89,6 @@ func (w *write) change(claim *pick.Claim) (last executor.Query, err error) {
 	last, err = w.withArrays(sql, slices.Concat(rows.Naming, rows.Values, drawn, places))
 	last.Types, last.Filled = w.x.Params.OIDs, true // the array of keys takes their column's type
 	return last, err
-}
-
-// maySkipRows reports whether the write fires a trigger before each row of a table, or of one that it passes to.
-func (w *write) maySkipRows(table *catalog.Relation) bool {
-	event := terse.Choose(w.Tree.GetUpdateStmt() != nil, catalog.Update, catalog.Delete)
-	return table != nil && slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool {
-		if h.After || h.PerStatement || !strings.Contains(string(h.On), string(event)) {
-			return false
-		}
-		return h.Trigger != catalog.Name{} || w.maySkipRows(w.Names.Relations[ast.Name{Schema: h.Relation.Schema, Name: h.Relation.Name}])
-	})
 }
 
 // assignedDraws returns the calls of nextval in the order of the table's columns, in which PostgreSQL computes them.
@@ -128,20 +113,14 @@ func (w *write) assignedDraws(claim *pick.Claim) (calls []*pg.Node, _ error) {
 	return calls, nil
 }
 
-// placesOf numbers the different ones among some versions.
-func placesOf(versions [][]byte) map[string]int {
+// forVersions returns an array for each call, with a value for each of some versions. It draws once for one that is repeated.
+func (d drawing) forVersions(versions [][]byte) (arrays [][]byte, _ error) {
 	places := map[string]int{}
 	for _, version := range versions {
 		if _, met := places[string(version)]; !met {
 			places[string(version)] = len(places)
 		}
 	}
-	return places
-}
-
-// forVersions returns an array for each call, with a value for each of some versions. It draws once for one that is repeated.
-func (d drawing) forVersions(versions [][]byte) (arrays [][]byte, _ error) {
-	places := placesOf(versions)
 	columns, err := d.draw(len(places))
 	if err != nil {
 		return nil, err

@@ -1,5 +1,15 @@
 package pick
 
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"zoneproof/internal/catalog"
+	"zoneproof/internal/sql/ast"
+	"zoneproof/internal/terse"
+)
+
 // pairsSQL joins a row with each place at which its version stands in an array. PostgreSQL takes the series of one row for a
 // thousand. So however few rows it expects of the table, a hash join looks cheaper than a loop within a loop.
 const pairsSQL = `SELECT FROM (SELECT pg_catalog.unnest($%d::pg_catalog.text[]), pg_catalog.unnest($%d::pg_catalog.text[])
@@ -7,8 +17,13 @@ const pairsSQL = `SELECT FROM (SELECT pg_catalog.unnest($%d::pg_catalog.text[]),
 	WHERE %s OPERATOR(pg_catalog.=) zoneproof_version`
 
 // TryEach has Last meet each row once for each time that the search has found it, as the join would. A BEFORE trigger that skips the
-// row with one partner's values then gets the next one's. After so many arrays of Supply's, Last takes one that numbers the places.
-func (c *Claim) TryEach(supplied int) {
+// row with one partner's values then gets the next one's. It reports whether that can matter for the found versions.
+// If so, Last takes an array that numbers their places, after so many of Supply's.
+func (c *Claim) TryEach(versions [][]byte, supplied int) bool {
+	if c.last.GetSelectStmt() != nil || !slices.ContainsFunc(c.picker.names.Meanings(c.from), c.maySkipRows) ||
+		len(slices.CompactFunc(slices.SortedFunc(slices.Values(versions), bytes.Compare), bytes.Equal)) == len(versions) {
+		return false
+	}
 	c.placesParam = valuesParam + len(c.found) + supplied
 	pairs := c.picker.fragment(pairsSQL, c.params+versionsParam, c.params+c.placesParam, versionOf(rowOf(c.from)))
 	(&Change{stmt: c.last}).narrow(pairs.GetWhereClause())
@@ -17,4 +32,16 @@ func (c *Claim) TryEach(supplied int) {
 	} else {
 		c.last.GetDeleteStmt().UsingClause = pairs.GetFromClause()
 	}
+	return true
+}
+
+// maySkipRows reports whether Last fires a trigger before each row of a table, or of one that it passes to.
+func (c *Claim) maySkipRows(table *catalog.Relation) bool {
+	event := terse.Choose(c.last.GetUpdateStmt() != nil, catalog.Update, catalog.Delete)
+	return table != nil && slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool {
+		if h.After || h.PerStatement || h.Spans != "" || !strings.Contains(string(h.On), string(event)) {
+			return false
+		}
+		return h.Trigger != catalog.Name{} || c.maySkipRows(c.picker.names.Relations[ast.Name{Schema: h.Relation.Schema, Name: h.Relation.Name}])
+	})
 }
