@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/postgres"
 	"zoneproof/internal/postgres/datadir"
+	"zoneproof/internal/postgres/pgtest"
 	"zoneproof/internal/postgres/verify"
 	"zoneproof/internal/wal"
 )
@@ -67,4 +69,27 @@ func TestCopyHasTheHistoriesOfEarlierEpochs(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, theirs.Text(), string(s.read(filepath.Join(s.Data.WALDir(), wal.HistoryName(epoch)))))
 	}
+}
+
+// A power cut in a checkpoint can leave the file empty. Once that checkpoint has ended, replay no longer prepares the transaction.
+func TestATornFileOfAPreparedTransactionGoesOnlyIfReplayPreparesThatAgain(t *testing.T) {
+	t.Parallel()
+	p, _ := newShard(t, 0, quiet)
+	writer := p.session(postgres.Superuser)
+	name := "pg_twophase/" + pgtest.Value(t, writer, "BEGIN; INSERT INTO public.t VALUES (1); SELECT upper(lpad(to_hex(txid_current()), 16, '0'))")
+	p.value("CHECKPOINT")
+	pgtest.Query(t, writer, "PREPARE TRANSACTION 'p'")
+	tear := func() {
+		p.server.Kill()
+		require.NoError(t, os.WriteFile(p.dataPath(name), nil, 0o644))
+	}
+	tear()
+	p.start()
+	p.promote(3)
+	require.Equal(t, "p", p.value("SELECT gid FROM pg_prepared_xacts"))
+
+	p.value("CHECKPOINT")
+	tear()
+	require.NoError(t, p.Data.PrepareRecovery(p.ctx))
+	require.FileExists(t, p.dataPath(name))
 }

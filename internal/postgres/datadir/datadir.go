@@ -53,7 +53,7 @@ func (d Dir) PrepareRecovery(ctx context.Context) error {
 	if err := d.pruneTimelines(ctx); err != nil {
 		d.ws.Log().Warn("cannot free the files of old timelines", "err", err)
 	}
-	return errors.Join(d.dropFuturePrepared(), d.ensureHorizon())
+	return errors.Join(d.dropFuturePrepared(), d.dropTornPrepared(), d.ensureHorizon())
 }
 
 // Path is where this process finds a file of the data directory.

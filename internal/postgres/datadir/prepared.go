@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -33,6 +34,38 @@ func (d Dir) dropFuturePrepared() error {
 		}
 	}
 	return d.ws.Remove(future...)
+}
+
+// dropTornPrepared removes each damaged file whose transaction replay will prepare again. A checkpoint
+// writes those in place, so a power cut can tear one, and PostgreSQL would then refuse to start.
+func (d Dir) dropTornPrepared() error {
+	torn := map[uint32]string{}
+	for _, path := range d.glob(preparedDir + "/*") {
+		xid, misnamed := strconv.ParseUint(filepath.Base(path), 16, 64)
+		if content, err := os.ReadFile(d.Path(path)); misnamed == nil && err == nil && !IsSealed(path, content) {
+			torn[uint32(xid)] = filepath.Join(d.name, path)
+		}
+	}
+	if len(torn) == 0 || d.HasBackupLabel() {
+		return nil
+	}
+	from, _, unknown := d.ReplayStart()
+	end, err := d.Position()
+	if err = errors.Join(unknown, err); err != nil {
+		return err
+	}
+	var again []string
+	follower := wal.Dir(d.WALDir()).Follow(from)
+	defer follower.Close()
+	for err == nil && follower.Behind(end) { // PostgreSQL will tell of WAL that can't be read
+		err = follower.Step(end, func(record *wal.Record, _ wal.Epoch) {
+			const prepare = 0x10
+			if manager, operation := record.Kind(); manager == wal.ManagerTransaction && operation == prepare && torn[record.XID()] != "" {
+				again = append(again, torn[record.XID()])
+			}
+		})
+	}
+	return d.ws.Remove(again...)
 }
 
 // recoveryXID is the next transaction as of the checkpoint from which recovery starts.
