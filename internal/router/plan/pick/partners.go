@@ -20,7 +20,7 @@ const pairsSQL = `SELECT FROM (SELECT pg_catalog.unnest($%d::pg_catalog.text[]),
 // row with one partner's values then gets the next one's. It reports whether that can matter for the found versions.
 // If so, Last takes an array that numbers their places, after so many of Supply's.
 func (c *Claim) TryEach(versions [][]byte, supplied int) bool {
-	if c.last.GetSelectStmt() != nil || !slices.ContainsFunc(c.picker.names.Meanings(c.from), c.maySkipRows) ||
+	if c.last.GetSelectStmt() != nil || !c.maySkipRows() ||
 		len(slices.CompactFunc(slices.SortedFunc(slices.Values(versions), bytes.Compare), bytes.Equal)) == len(versions) {
 		return false
 	}
@@ -36,12 +36,19 @@ func (c *Claim) TryEach(versions [][]byte, supplied int) bool {
 }
 
 // maySkipRows reports whether Last fires a trigger before each row of a table, or of one that it passes to.
-func (c *Claim) maySkipRows(table *catalog.Relation) bool {
-	event := terse.Choose(c.last.GetUpdateStmt() != nil, catalog.Update, catalog.Delete)
-	return table != nil && slices.ContainsFunc(table.Hooks, func(h catalog.Hook) bool {
-		if h.After || h.PerStatement || h.Spans != "" || !strings.Contains(string(h.On), string(event)) {
-			return false
+func (c *Claim) maySkipRows() bool {
+	event, names := terse.Choose(c.last.GetUpdateStmt() != nil, catalog.Update, catalog.Delete), c.picker.names
+	tables := slices.Clone(names.Meanings(c.from))
+	for i := 0; i < len(tables); i++ {
+		for _, h := range tables[i].Hooks {
+			switch next := names.Relations[ast.Name{Schema: h.Relation.Schema, Name: h.Relation.Name}]; {
+			case h.After || h.PerStatement || !strings.Contains(string(h.On), string(event)):
+			case h.Trigger != catalog.Name{}:
+				return true
+			case next != nil && !slices.Contains(tables, next):
+				tables = append(tables, next)
+			}
 		}
-		return h.Trigger != catalog.Name{} || c.maySkipRows(c.picker.names.Relations[ast.Name{Schema: h.Relation.Schema, Name: h.Relation.Name}])
-	})
+	}
+	return false
 }
