@@ -17,7 +17,7 @@ const bodiesSQL = `
 func (w *dumper) listBodies(ctx context.Context) error {
 	w.bodies = nil
 	known, err := w.rows(ctx, "SELECT FROM pg_proc WHERE proname = 'dumped_body' AND pronamespace = 'zoneproof'::regnamespace")
-	if len(known) > 0 { // releases before 0.3.1 lack it
+	if w.upgraded = len(known) > 0; w.upgraded { // releases before 0.3.1 lack it
 		w.bodies, err = w.rows(ctx, bodiesSQL)
 	}
 	return err

@@ -2,6 +2,7 @@ package move
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -112,5 +113,5 @@ func (c *client) mayRetry(err error) bool {
 	if code := pgsql.State(err); code != "" {
 		return slices.Contains(retryable, code) || c.isNew && c.conn == nil && code == invalidPassword
 	}
-	return err != nil && (c.conn == nil || c.conn.IsClosed() || strings.Contains(err.Error(), notApplied))
+	return err != nil && (c.conn == nil || c.conn.IsClosed() || errors.Is(err, errSchemaChanged) || strings.Contains(err.Error(), notApplied))
 }

@@ -4,22 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 )
 
 const dumpSettings = `SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET extra_float_digits = 3;
 	SET bytea_output = hex; SET client_encoding = 'UTF8'; SET statement_timeout = 0; SET lock_timeout = 0;
 	SET row_security = off; SET zoneproof.read_from = 'primary'; SET zoneproof.idle_lock_timeout = 0;`
-
-// factsSQL gives the database's owner, and then what all DDL changes. Indexes are built and dropped
-// CONCURRENTLY with no new version, and shard 0 has a valid one only while all shards do.
-const factsSQL = `SELECT pg_get_userbyid(datdba), zoneproof.layout()::jsonb ->> 'version',
-		ARRAY(SELECT indexrelid FROM pg_index JOIN pg_class ON oid = indexrelid WHERE indisvalid AND relname !~ '^zoneproof_moving_' ORDER BY 1)
-	FROM pg_database WHERE datname = current_database()`
 
 // declarationsSQL restores what withoutGuards takes from a function.
 const declarationsSQL = `
@@ -56,8 +48,11 @@ type dumper struct {
 	bodies [][]string
 	// values sets the sequences.
 	values bytes.Buffer
-	// facts are those of factsSQL when the dump began.
-	facts []string
+	// facts and stamps are those of factsSQL and stampsSQL when the dump began.
+	facts  []string
+	stamps [][]string
+	// upgraded says that the cluster has the SQL of release 0.3.1.
+	upgraded bool
 	// files are those of filesSQL just before a snapshot was taken.
 	files [][]string
 	// namesIndexes says that a stored value may name an index.
@@ -112,11 +107,11 @@ func accessAdvice(err error) string {
 // begin reads the whole schema before it takes any lock. Later, pg_dump could wait
 // behind DDL that waits for the dump, and no search for deadlocks would see that.
 func (w *dumper) begin(ctx context.Context) error {
-	facts, err := w.rows(ctx, factsSQL)
+	err := w.noteSchema(ctx)
 	if err != nil {
 		return err
 	}
-	w.facts, w.handover = facts[0], handover{owner: facts[0][0], others: map[string]bool{}}
+	w.handover = handover{owner: w.facts[0], others: map[string]bool{}}
 	if w.path, err = ReadPath(ctx, w.conn); err != nil {
 		return err
 	}
@@ -138,27 +133,18 @@ func (w *dumper) begin(ctx context.Context) error {
 		w.end, err = w.holdStill(ctx)
 	}
 	if err == nil {
-		err = w.writeTo(ctx, &w.values, w.setSequences)
+		err = w.writeTo(ctx, &w.values, w.setSequences, w.requireSameSchema)
 	}
 	return err
 }
 
-// finish checks that the parts belong together. A snapshot
-// would hide DDL, so it ends first. Locks end last, since DDL may be waiting for them.
+// finish checks that the parts belong together. The transaction ends last, since DDL may be waiting for its locks.
 func (w *dumper) finish(ctx context.Context) error {
 	end := func(ctx context.Context) error { return w.exec(ctx, w.end) }
 	if w.end == endSnapshot {
-		return w.writeTo(ctx, w.out, w.requireSameFiles, end, w.requireSameSchema)
+		return w.writeTo(ctx, w.out, w.requireSameFiles, w.requireSameObjects, end)
 	}
-	return w.writeTo(ctx, w.out, w.requireSameSchema, end)
-}
-
-func (w *dumper) requireSameSchema(ctx context.Context) error {
-	facts, err := w.rows(ctx, factsSQL)
-	if err == nil && !slices.Equal(facts[0], w.facts) {
-		return errors.New("the schema changed during the dump")
-	}
-	return err
+	return w.writeTo(ctx, w.out, w.requireSameObjects, end)
 }
 
 func (w *dumper) write(statements ...string) {

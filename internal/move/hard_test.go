@@ -149,13 +149,30 @@ func (s site) namedIndex() {
 }
 
 func (s site) lateDDL() {
-	s.shard("sold", "k int")
-	_, err := s.dump(true, func(line string) {
-		if strings.HasPrefix(line, "public.sold") {
-			s.do("CREATE TABLE IF NOT EXISTS unrelated ()")
-		}
-	})
-	knownbug.Expect(s, "frequent-ddl-starves-a-dump", err, "the schema changed")
+	s.do("CREATE TYPE state AS ENUM ('free', 'taken'); CREATE TABLE earlier ()")
+	s.shard("sold", "k int, state state")
+	s.do("INSERT INTO sold SELECT generate_series(1, 4), 'taken'")
+	beside := func(live bool, ddl ...string) (string, error) {
+		return s.dump(live, func(line string) {
+			if strings.HasPrefix(line, "public.earlier") {
+				s.do(ddl[0])
+			} else if strings.HasPrefix(line, "public.sold") {
+				s.do(ddl[1:]...)
+			}
+		})
+	}
+	for _, live := range []bool{true, false} {
+		dump, err := beside(live, "CREATE TABLE unrelated (k serial PRIMARY KEY); SELECT zoneproof.shard_table('unrelated', 'k')")
+		require.NoError(s, err)
+		require.NotContains(s, dump, "unrelated")
+		require.Equal(s, 4, strings.Count(dump, "\ttaken\n"))
+		s.do("DROP TABLE unrelated")
+
+		_, err = beside(live, "SELECT", "ALTER TYPE state RENAME VALUE 'taken' TO 'gone'", "ALTER TYPE state RENAME VALUE 'gone' TO 'taken'")
+		require.ErrorContains(s, err, "the schema changed")
+	}
+	_, err := beside(true, "CREATE FUNCTION fee() RETURNS int RETURN 2")
+	s.Run("a new function", func(t *testing.T) { knownbug.Expect(t, "frequent-ddl-starves-a-dump", err, "the schema changed") })
 }
 
 func (s site) lateTruncation() {

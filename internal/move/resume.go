@@ -87,10 +87,10 @@ func (s *steps) checkEarlier(ctx context.Context, st *statement) error {
 		found, err = s.hasSomeOf(ctx, st)
 		return err
 	})
-	switch code := pgsql.State(err); {
-	case found || code == noPrivilege || code == notSupported: // a role may load what it can't read
+	switch {
+	case found || isUnreadable(err):
 		e.missing = nil
-	case code != undefinedTable:
+	case pgsql.State(err) != undefinedTable:
 		return explain(st, err)
 	}
 	return nil

@@ -1,14 +1,9 @@
 package move_test
 
 import (
-	"errors"
 	"strings"
-	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"zoneproof/internal/lab/knownbug"
-	"zoneproof/internal/terse"
 )
 
 func (s site) emptiedMeanwhile() {
@@ -39,14 +34,21 @@ func (s site) emptiedMeanwhile() {
 		require.Equal(s, "1 2 3", s.value(loaded))
 		s.do("TRUNCATE orders")
 	}
-	s.Run("refilled after rows in CSV", func(t *testing.T) {
-		s := site{t, s.url, open(t, s.url)}
-		rows := strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1)
+
+	// The text of these doesn't tell what they store.
+	refill := func(rows, stored string) {
 		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
 		s.do("TRUNCATE orders; INSERT INTO orders VALUES (8)")
-		err := terse.Choose(s.load(rows+mended+endOfDump) == nil, errors.New("the load went on"), nil)
-		knownbug.Expect(t, "resumed-load-skips-truncated-rows", err, "went on")
-	})
+		require.ErrorContains(s, s.load(rows+mended+endOfDump), "they are gone", rows)
+		s.do("TRUNCATE orders; " + inserted)
+		require.NoError(s, s.load(rows+mended+endOfDump), rows)
+		require.Equal(s, stored, s.value(loaded))
+	}
+	refill(strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1), "1 2 3")
+	s.do(`DROP TABLE orders; CREATE TABLE orders (k int PRIMARY KEY, made timestamptz DEFAULT now());
+		CREATE FUNCTION renumber() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.k := NEW.k + 10; RETURN NEW; END';
+		CREATE TRIGGER renumber BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION renumber()`)
+	refill(copied, "11 12 13")
 }
 
 // A dump can't be changed before the line at which it stopped, so only a DELETE gets it past a constraint.

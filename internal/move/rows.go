@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"zoneproof/internal/pgsql"
 )
 
@@ -17,7 +19,9 @@ var tablesSQL = `
 			SELECT coalesce(json_agg(json_build_object('Name', quote_ident(attname), 'Type', atttypid::bigint) ORDER BY attnum), '[]') FROM pg_attribute
 			WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		pg_get_userbyid(relowner) <> current_user AND c.oid IN (
-			SELECT indrelid FROM pg_index WHERE num_nonnulls(indexprs, indpred) > 0 UNION SELECT stxrelid FROM pg_statistic_ext WHERE stxexprs IS NOT NULL)
+			SELECT relid FROM (SELECT indrelid, concat(indexprs, indpred) FROM pg_index UNION ALL SELECT stxrelid, stxexprs::text FROM pg_statistic_ext) AS planned (relid, tree)
+			WHERE tree ~ '[{](COERCE|JSON)' OR EXISTS (
+				SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE p.oid >= 16384 OR provolatile <> 'i'))
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 	LEFT JOIN jsonb_array_elements(jsonb_path_query_array(zoneproof.layout()::jsonb, '$.relations[*] ? (@.key != null || @.reference == true)')) AS placed
 		ON (placed ->> 'schema', placed ->> 'name') = (nspname, relname)
@@ -38,6 +42,8 @@ type table struct {
 	name, columns, key string
 	// whole has an expression for each of the columns, whose output lacks nothing.
 	whole string
+	// measured has those of them that are no OID, which a router gives to no other query.
+	measured string
 	// entrance is that of entranceSQL.
 	entrance string
 	// A partitioned table holds no rows, and a child is placed as its parent is.
@@ -65,13 +71,16 @@ func (w *dumper) listTables(ctx context.Context) error {
 		if err := json.Unmarshal([]byte(row[6]), &columns); err != nil {
 			return err
 		}
-		var names, whole []string
+		var names, whole, measured []string
 		for _, c := range columns {
 			names, whole = append(names, c.Name), append(whole, types.Whole(c.Name, c.Type))
+			if c.Type != pgtype.OIDOID && c.Type != pgtype.OIDArrayOID {
+				measured = append(measured, whole[len(whole)-1])
+			}
 		}
 		t := table{
 			name: row[0], key: row[1], holdsRows: row[2] == "t", isChild: row[3] == "t", isReference: row[4] == "true", entrance: row[5],
-			columns: strings.Join(names, ", "), whole: strings.Join(whole, ", "), hasOthersCode: row[7] == "t",
+			columns: strings.Join(names, ", "), whole: strings.Join(whole, ", "), measured: strings.Join(measured, ", "), hasOthersCode: row[7] == "t",
 		}
 		if t.queried, err = w.mustQuery(ctx, t); err != nil {
 			return err
@@ -87,15 +96,17 @@ func (w *dumper) mustQuery(ctx context.Context, t table) (bool, error) {
 	if t.whole == t.columns || !t.holdsRows || t.hasOthersCode {
 		return false, nil
 	}
-	large, err := w.rows(ctx, fmt.Sprintf("SELECT 1 FROM ONLY %s WHERE octet_length(ROW(%s)::text) > %d LIMIT 1", t.name, t.whole, mostQueriedBytes))
+	large, err := w.rows(ctx, fmt.Sprintf("SELECT 1 FROM ONLY %s WHERE octet_length(ROW(%s)::text) > %d LIMIT 1", t.name, t.measured, mostQueriedBytes))
 	switch pgsql.State(err) {
-	case notSupported: // as an OID is
+	case notSupported: // as an OID inside another value is
 		return false, nil
 	case noPrivilege: // row security is forced until the dump begins
 		return true, nil
 	}
 	return len(large) == 0, err
 }
+
+func (t table) query() string { return "(SELECT " + t.whole + " FROM ONLY " + t.name + ")" }
 
 func (t table) columnList() string {
 	if t.columns == "" {
@@ -111,8 +122,9 @@ func (w *dumper) copyRows(ctx context.Context) error {
 		}
 		fmt.Fprintf(w.out, "COPY %s FROM stdin;\n", cmp.Or(t.entrance, t.name)+t.columnList())
 		rows := t.name + t.columnList()
-		if t.queried && (w.end == endLocks || t.key != "") { // from a snapshot, a router gives only those queries that go to every shard
-			rows = "(SELECT " + t.whole + " FROM ONLY " + t.name + ")"
+		// Routers before 0.3.1 give a query no OID, and from a snapshot only those queries that go to every shard.
+		if t.queried && (w.upgraded || t.measured == t.whole && (w.end == endLocks || t.key != "")) {
+			rows = t.query()
 		} else if t.whole != t.columns {
 			fmt.Fprintf(w.Progress, "%s: its XML documents lose their declarations, as with pg_dump\n", t.name)
 		}

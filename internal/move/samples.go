@@ -20,26 +20,47 @@ const (
 	samples           = 32
 	mostSampledBytes  = 256
 	invalidValueClass = "22"
+	undefinedColumn   = "42703"
 )
+
+// anyTrigger is given, second, whether the dump rules one out.
+const anyTrigger = `EXISTS (
+	SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+	WHERE NOT %[2]t AND NOT tgisinternal AND nspname NOT IN ('zoneproof', 'zoneproof_follow'))`
 
 // tellingSQL lists a table's columns, each with its type if a row's text says what it stores there. None does if a trigger may change rows.
 const tellingSQL = `
-	SELECT attname, CASE WHEN attgenerated = '' AND atttypid = ANY ('{int2,int4,int8,numeric,uuid,text,varchar}'::pg_catalog.regtype[]) AND NOT EXISTS (
-			SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-			WHERE NOT %[2]t AND NOT tgisinternal AND nspname NOT IN ('zoneproof', 'zoneproof_follow'))
+	SELECT attname, CASE WHEN attgenerated = '' AND atttypid = ANY ('{int2,int4,int8,numeric,uuid,text,varchar}'::pg_catalog.regtype[]) AND NOT ` + anyTrigger + `
 		THEN pg_catalog.format_type(atttypid, atttypmod) END
 	FROM pg_catalog.pg_attribute WHERE attrelid = pg_catalog.to_regclass(%[1]s) AND attnum > 0 AND NOT attisdropped ORDER BY attnum`
 
 // hasSomeOf reports whether a table has one of the rows that a statement lists for it, going by a sample.
 func (s *steps) hasSomeOf(ctx context.Context, st *statement) (bool, error) {
-	name := pgsql.Literal(st.filledTable())
-	columns, err := s.worker.rows(ctx, fmt.Sprintf(tellingSQL, name, s.bare && !s.triggered))
+	entrance, condition, err := s.listedRows(ctx, st)
+	if err == nil && condition == "" {
+		condition, err = s.value(ctx, "SELECT condition FROM zoneproof_load.witnesses WHERE name = "+pgsql.Literal(st.filledTable()))
+	}
 	if err != nil {
 		return false, err
 	}
+	query := "SELECT 1 FROM " + entrance
+	found, err := s.worker.rows(ctx, query+" WHERE "+cmp.Or(condition, "true")+" LIMIT 1")
+	if code := pgsql.State(err); code == undefinedColumn || strings.HasPrefix(code, invalidValueClass) { // an INSERT may have rounded it
+		found, err = s.worker.rows(ctx, query+" LIMIT 1")
+	}
+	return len(found) > 0, err
+}
+
+// listedRows gives the table to search, and a condition for a sample of a statement's rows. That is empty if their text doesn't tell.
+func (s *steps) listedRows(ctx context.Context, st *statement) (table, condition string, _ error) {
+	name := pgsql.Literal(st.filledTable())
+	columns, err := s.worker.rows(ctx, fmt.Sprintf(tellingSQL, name, s.bare && !s.triggered))
+	if err != nil {
+		return "", "", err
+	}
 	entrance, err := s.worker.rows(ctx, "SELECT "+fmt.Sprintf(entranceSQL, "pg_catalog.to_regclass("+name+")"))
 	if err != nil {
-		return false, err
+		return "", "", err
 	}
 	names, rows := st.sample()
 	types, all := map[string]string{}, make([]string, len(columns))
@@ -58,12 +79,10 @@ func (s *steps) hasSomeOf(ctx context.Context, st *statement) (bool, error) {
 			}
 		}
 	}
-	query := "SELECT 1 FROM " + cmp.Or(entrance[0][0], st.filledTable())
-	found, err := s.worker.rows(ctx, query+" WHERE "+cmp.Or(strings.Join(conditions, " OR "), "true")+" LIMIT 1")
-	if strings.HasPrefix(pgsql.State(err), invalidValueClass) { // an INSERT may have rounded it
-		found, err = s.worker.rows(ctx, query+" LIMIT 1")
+	if slices.Contains(conditions, "true") {
+		conditions = nil
 	}
-	return len(found) > 0, err
+	return cmp.Or(entrance[0][0], st.filledTable()), strings.Join(conditions, " OR "), nil
 }
 
 // isPlain is true of a short text that means the same in any encoding, and has no escape.

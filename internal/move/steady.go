@@ -50,13 +50,7 @@ const filesSQL = `SELECT oid::regclass, relfilenode FROM pg_class
 // requireSameFiles finds a table that was truncated before it was read, which even an older snapshot sees empty.
 // It asks in another session while the dump has its locks, since a TRUNCATE that waits for them does no harm.
 func (w *dumper) requireSameFiles(ctx context.Context) error {
-	present := &client{config: w.config, settings: w.settings}
-	defer present.close()
-	var files [][]string
-	err := present.insist(ctx, func() (err error) {
-		files, err = present.rows(ctx, filesSQL)
-		return err
-	})
+	files, err := w.present(ctx, filesSQL)
 	for i, file := range files[:min(len(files), len(w.files))] {
 		if file[0] == w.files[i][0] && file[1] != w.files[i][1] {
 			return fmt.Errorf("%s was truncated or rewritten during the dump", file[0])

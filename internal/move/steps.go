@@ -23,11 +23,13 @@ import (
 // Each step of a load commits together with its number. So one whose outcome was
 // lost can be sent again, and so can a whole dump. Code that a deputy runs can add rows too, so checksums have a salt that it can't read.
 const (
-	createLedger = `CREATE SCHEMA IF NOT EXISTS zoneproof_load;
+	createLedger = `DO $$ BEGIN CREATE SCHEMA IF NOT EXISTS zoneproof_load;
 		CREATE TABLE IF NOT EXISTS zoneproof_load.steps (number bigint PRIMARY KEY, checksum bigint NOT NULL);
 		CREATE TABLE IF NOT EXISTS zoneproof_load.salt (one boolean PRIMARY KEY, salt text NOT NULL);
 		CREATE TABLE IF NOT EXISTS zoneproof_load.loans (number bigint PRIMARY KEY, undo text NOT NULL);
-		ALTER TABLE zoneproof_load.salt ENABLE ROW LEVEL SECURITY; ALTER TABLE zoneproof_load.loans ENABLE ROW LEVEL SECURITY` // whatever the default privileges
+		CREATE TABLE IF NOT EXISTS zoneproof_load.witnesses (name text PRIMARY KEY, condition text NOT NULL);
+		ALTER TABLE zoneproof_load.witnesses ENABLE ROW LEVEL SECURITY;
+		ALTER TABLE zoneproof_load.salt ENABLE ROW LEVEL SECURITY; ALTER TABLE zoneproof_load.loans ENABLE ROW LEVEL SECURITY; END $$` // whatever the default privileges
 	dropLedger = "DROP SCHEMA IF EXISTS zoneproof_load CASCADE"
 	// FirstDDL does nothing. A transaction's first DDL runs on shard 0 before the others, and any later on all at once.
 	FirstDDL = "COMMENT ON SCHEMA zoneproof_load IS NULL"
@@ -64,6 +66,8 @@ type steps struct {
 	sharded bool
 	// entrances has what entranceSQL gave for each table that has had rows.
 	entrances map[string]string
+	// filled counts each table's steps.
+	filled map[string]uint
 	// spare has a place for each copier, which holds its session once it has one.
 	spare   chan *client
 	copying *errgroup.Group
@@ -77,7 +81,7 @@ type steps struct {
 func newSteps(w *loader) *steps {
 	s := &steps{
 		loader: w, owners: newOwnership(w.config.User), worker: w.client, deputies: map[string]*deputy{},
-		entrances: map[string]string{}, spare: make(chan *client, copiers),
+		entrances: map[string]string{}, filled: map[string]uint{}, spare: make(chan *client, copiers),
 	}
 	for range copiers {
 		s.spare <- nil
@@ -86,6 +90,14 @@ func newSteps(w *loader) *steps {
 }
 
 func (s *steps) apply(ctx context.Context, st *statement) error {
+	if err := s.start(ctx, st); err != nil {
+		return err
+	}
+	return s.witness(ctx, st)
+}
+
+// start also ends a statement, unless it is a batch of rows that others may overlap.
+func (s *steps) start(ctx context.Context, st *statement) error {
 	if st.rows != nil {
 		sql, err := s.enter(ctx, st)
 		if err != nil {

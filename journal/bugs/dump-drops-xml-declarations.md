@@ -4,11 +4,11 @@
 
 **Cause.** `COPY` writes the type's output, which leaves that line out.
 
-**Fix.** A table that holds `xml` is dumped by a query that casts it to text.
+**Fix.** A table that holds `xml` is dumped by a query that casts it to text. A router lets a dump's query give plain `oid` columns, and read an unsharded table from its snapshot. The first fix failed on the latter, as an independent tester showed.
 
-**Cost.** Such a table is read once more, before the dump takes its locks, to see that a query can give its rows.
+**Cost.** Such a table is read once more, before the dump takes its locks, to see that a query can give its rows. Once the shards are upgraded, a router of an earlier release refuses those two queries, and the dump fails.
 
-**Still open.** Four kinds of table are still copied plainly, and the dump names each. A router gives an `oid` column or a row of over 31 MiB to no query, or may not. And planning a query of another role's table
-that has an index or statistics on an expression would run that role's code as the owner. From a snapshot, as with `--live`, a router runs no query of a table that is not sharded: the first fix failed there, as an independent tester showed. A cure would have the node cast the values.
+**Still open.** A few tables are still copied plainly, and the dump names each. A router gives no query a row of over 31 MiB, or an `oid` inside another type. And planning a query of another role's table would run any code in its indexes or statistics as the owner.
+`COPY` of a table has no other way: its binary format drops the line too.
 
-**Test.** `TestXMLMovesWhole`, whose subtest with an OID is expected to fail.
+**Test.** `TestXMLMovesWhole`, whose subtest under another role's code is expected to fail.

@@ -1,4 +1,4 @@
-# A resumed load skips rows that have since been truncated (partly open)
+# A resumed load skipped rows that had since been truncated
 
 **How it showed.** A tester of the operator's tools suspected it. A load stopped, the operator truncated the table to start afresh, and ran the load again. It skipped the batches that its ledger listed, and reported success without their rows.
 
@@ -7,7 +7,10 @@
 **Fix.** Before it skips a table's rows, a load asks whether the table has any. If not, it stops before its first new step. A skipped step that may remove rows clears that finding, since a script may fill a table and empty it itself.
 
 A table that was emptied and then got other rows passed that. So the load now looks for one of the very rows that it skips: up to 32 of a batch, by their integers, numerics, UUIDs and short texts.
-If it finds none, it tries the second batch, the fourth, the eighth and so on. Any row will still do where a trigger may have changed them, or the `COPY` has options.
+If it finds none, it tries the second batch, the fourth, the eighth and so on.
+
+Under a trigger, or in CSV, the text doesn't tell what is stored. The load then reads up to 32 of the table's rows back, and keeps their digests in its ledger (`move/witnesses.go`). Under a trigger it takes only the primary key, if there is one.
+Any row will do only if the load was killed between a table's first step and that reading.
 
 The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALTER COLUMN ... TYPE` change the file and keep the rows, and `DELETE` does the opposite.
 
@@ -16,4 +19,4 @@ The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALT
 **Why it doesn't count rows.** Rows that were deleted from a table that still has some stay deleted, as they would after the load. An operator needs that: if a constraint fails on loaded rows,
 the dump can't be changed before that line, so `DELETE` is the only way on. A count would make that a load from the start. `TestScriptsKeepTheData/a_row_that_is_deleted_between_two_runs` takes that way.
 
-**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`, whose subtest with CSV is expected to fail.
+**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`.

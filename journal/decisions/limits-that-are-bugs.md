@@ -7,7 +7,6 @@ These are the rest. They stay open, and have no such test. No fix was tried, for
 | It takes | Then | More |
 |---|---|---|
 | A consumer that is a day behind, or has another shard's position | It misses changes, and in the second case not always with an error | [The stream's limits](stream-limits.md) has what was weighed |
-| A resumed `load`, after a table was emptied and refilled, if its rows are in CSV or went into a database that had triggers | It skips that table's rows | [Resumed loads](../bugs/resumed-load-skips-truncated-rows.md) |
 | A vouch that loses writes | Some sequences repeat values, and a reference table's lost cascade is never found | [Sequences](../bugs/vouch-sets-sequences-back.md), [reference tables](../bugs/vouch-splits-reference-table.md) |
 | An `oid` column | Dumps, loads and the stream carry each shard's own numbers | [OIDs](../bugs/unseen-oids-and-binary-cursors.md) |
 

@@ -74,12 +74,25 @@ func TestXMLMovesWhole(t *testing.T) {
 		psql(t, back, dumpOf(t, move.Dump{URL: url, NoRoles: true, Live: live}))
 		requireAlike(t, source, back, read)
 	}
-	t.Run("beside an OID", func(t *testing.T) {
-		psql(t, url, `CREATE TABLE audit (k int, relid oid, form xml); SELECT zoneproof.shard_table('audit', 'k');
-			INSERT INTO audit (k, form) VALUES (1, '<?xml version="1.0"?><audit/>')`)
-		dump := dumpOf(t, move.Dump{URL: url})
-		require.Contains(t, dump, "<audit/>")
-		knownbug.Expect(t, "dump-drops-xml-declarations", terse.Choose(strings.Contains(dump, "?><audit/>"), nil, errors.New("it has no declaration")), "no declaration")
+
+	psql(t, url, `CREATE TABLE audit (k int, relid oid, form xml); SELECT zoneproof.shard_table('audit', 'k');
+		CREATE ROLE clerk; GRANT clerk TO CURRENT_USER; GRANT ALL ON SCHEMA public TO clerk; CREATE FUNCTION same(k int) RETURNS int IMMUTABLE RETURN k;
+		CREATE TABLE partial (LIKE unsharded); CREATE INDEX ON partial (abs(k)) WHERE k > 0; CREATE TABLE coded (LIKE unsharded); CREATE INDEX ON coded (same(k));
+		ALTER TABLE partial OWNER TO clerk; ALTER TABLE coded OWNER TO clerk`)
+	for _, table := range []string{"audit", "unsharded", "partial", "coded"} {
+		psql(t, url, fmt.Sprintf(`INSERT INTO %[1]s (k, form) VALUES (1, '<?xml version="1.0"?><%[1]s/>')`, table))
+	}
+	require.Equal(t, notSupported, refusal(t, url, "COPY (SELECT relid FROM audit) TO STDOUT"), "only a dump gets a shard's own numbers")
+	var dump string
+	for _, live := range []bool{false, true} {
+		dump = dumpOf(t, move.Dump{URL: url, Live: live})
+		for _, table := range []string{"audit", "unsharded", "partial"} {
+			assert.Contains(t, dump, "?><"+table+"/>")
+		}
+	}
+	t.Run("under another role's code", func(t *testing.T) {
+		require.Contains(t, dump, "<coded/>")
+		knownbug.Expect(t, "dump-drops-xml-declarations", terse.Choose(strings.Contains(dump, "?><coded/>"), nil, errors.New("it has no declaration")), "no declaration")
 	})
 }
 

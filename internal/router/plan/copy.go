@@ -88,7 +88,9 @@ func planCopy(n naming.Names, s *Statement, stmt *pg.CopyStmt) (*Plan, error) {
 			a.Remove(effect.ChecksClock)
 		}
 	case stmt.GetQuery() != nil:
-		a.place(a.query(stmt.GetQuery(), nil).Drivers)
+		rows := a.query(stmt.GetQuery(), nil)
+		a.objects.noteQueriedNumbers(stmt.GetQuery().GetSelectStmt())
+		a.place(rows.Drivers)
 		c.shard, c.pinned = askedShard(stmt.GetQuery().GetSelectStmt())
 		if !a.Has(effect.Writes) && !a.plan.Scatters() && refusal == nil && c.Format.Charset == nil {
 			c.Query = newCopyQuery(s.SQL, stmt.GetOptions())

@@ -12,8 +12,8 @@ func dumpPlan() *Plan {
 // BeginsDump is true of SELECT zoneproof.begin_dump().
 func (p *Plan) BeginsDump() bool { return p.Kind == Query && p.Name == beginDump }
 
-// CopiesTable is true of a COPY TO that the router merges no query for.
-func (p *Plan) CopiesTable() bool {
+// CopiesTable is true of a COPY TO that the router merges no query for. It never does for one shard's unsharded tables.
+func (p *Plan) CopiesTable(oneShard bool) bool {
 	c := p.Copy()
-	return c != nil && !c.From && c.Query == nil && !p.Has(effect.Writes)
+	return c != nil && !c.From && (c.Query == nil || oneShard && !p.Has(effect.Sharded)) && !p.Has(effect.Writes)
 }

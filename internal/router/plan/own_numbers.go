@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/router/plan/confine"
@@ -93,6 +94,24 @@ func (o *objectUses) noteCopiedNumbers(columns []confine.Column, listed []*pg.No
 	for _, c := range columns {
 		named := func(name *pg.Node) bool { return name.GetString_().GetSval() == c.Name }
 		o.AddIf(o.metNumbers && isOwnNumber(c.Lineage()) && (listed == nil || slices.ContainsFunc(listed, named)), effect.CopiesNumbers)
+	}
+}
+
+// noteQueriedNumbers follows the query of a COPY TO. The plain columns of one that gives all of a sharded table count as those of the table's own COPY.
+func (o *objectUses) noteQueriedNumbers(query *pg.SelectStmt) {
+	from := query.GetFromClause()
+	plain := &pg.SelectStmt{TargetList: query.GetTargetList(), FromClause: from, LimitOption: query.GetLimitOption(), Op: query.GetOp()}
+	if len(o.ownNumbers) == 0 || len(from) != 1 || from[0].GetRangeVar() == nil || !proto.Equal(query, plain) {
+		return
+	}
+	if tables := o.Names.Meanings(from[0].GetRangeVar()); len(tables) != 1 || tables[0].Key == "" {
+		return
+	}
+	for _, output := range query.GetTargetList() {
+		if value := output.GetResTarget().GetVal(); value.GetColumnRef() != nil && o.ownNumbers[ast.Unwrap(value)] {
+			o.excuseNumbers(value)
+			o.Add(effect.CopiesNumbers)
+		}
 	}
 }
 

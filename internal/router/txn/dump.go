@@ -21,7 +21,7 @@ func (co *Coordinator) Isolate(p *plan.Plan, at *Place) error {
 		return plan.ErrOwnNumber
 	case dumping && slices.ContainsFunc(at.Shards, func(shard int) bool { return !tx.IsOpen(shard) }):
 		return ErrSchemaChanged // that shard has joined since the cut, which has its rows on others
-	case dumping && p.CopiesTable() && !co.Lookups.Narrowed():
+	case dumping && p.CopiesTable(at.Shards == nil) && !co.Lookups.Narrowed():
 		return nil
 	case dumping:
 		return pgmsg.Unsupported("after zoneproof.begin_dump() a transaction can only copy tables out", "Use COPY table TO STDOUT, or end the transaction.")
