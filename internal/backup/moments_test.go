@@ -70,10 +70,14 @@ func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
 	o.exec("SELECT setval('up', 9223372036854775807)")
 	o.kept(time.Now())
 	conn := o.requireRestored(at, 1).Steady().Connect(0)
-	for _, drawn := range readNumbers(t, conn, "VALUES (nextval('up')), ((2 - nextval('down')) / 3), (nextval('reserved'))") {
-		require.Greater(t, drawn, int64(500))
-		require.Less(t, drawn, int64(600))
+	requireDraws := func(t *testing.T, conn *pgx.Conn) {
+		for _, drawn := range readNumbers(t, conn, "VALUES (nextval('up')), ((2 - nextval('down')) / 3), (nextval('reserved'))") {
+			require.Greater(t, drawn, int64(500))
+			require.Less(t, drawn, int64(600))
+		}
 	}
+	requireDraws(t, conn)
+	whileOpen(t, o.to, 0, at, requireDraws)
 	t.Run("one that came soon after", func(t *testing.T) {
 		next := readNumbers(t, conn, "SELECT nextval('soon')")[0]
 		knownbug.Expect(t, "restore-has-a-later-setval", terse.Choose(next == 1, nil, fmt.Errorf("it gives %d", next)), "it gives 1001")
@@ -182,23 +186,28 @@ func TestTheBackupsAroundAShardsArrival(t *testing.T) {
 		require.NoError(t, err)
 	})
 	t.Run("after", func(t *testing.T) {
-		plan, err := restore.PlanShard(t.Context(), o.to, 2, after)
-		require.NoError(t, err)
-		scratch, err := os.MkdirTemp("", "open") // a socket's path must be short
-		require.NoError(t, err)
-		defer func() { _ = os.RemoveAll(scratch) }()
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		var refusal error
-		require.NoError(t, (&restore.Scratch{Dir: scratch}).Serve(ctx, plan, func(url string) {
-			defer stop()
-			var conn *pgx.Conn
-			if conn, refusal = pgx.Connect(ctx, url); refusal == nil {
-				_ = conn.Close(ctx)
-			}
-		}))
-		require.NoError(t, refusal)
+		whileOpen(t, o.to, 2, after, func(*testing.T, *pgx.Conn) {})
 	})
+}
+
+// whileOpen logs in by the URL that backup open prints.
+func whileOpen(t *testing.T, from backup.Source, shard int, at time.Time, use func(*testing.T, *pgx.Conn)) {
+	plan, err := restore.PlanShard(t.Context(), from, shard, at)
+	require.NoError(t, err)
+	scratch, err := os.MkdirTemp("", "open") // a socket's path must be short
+	require.NoError(t, err)
+	defer func() { _ = os.RemoveAll(scratch) }()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	require.NoError(t, (&restore.Scratch{Dir: scratch}).Serve(ctx, plan, func(url string) {
+		defer stop()
+		t.Run("opened", func(t *testing.T) { // so that a failure lets the server stop
+			conn, err := pgx.Connect(ctx, url)
+			require.NoError(t, err)
+			defer func() { _ = conn.Close(ctx) }()
+			use(t, conn)
+		})
+	}))
 }
 
 func TestTheNewestMomentTellsALostHeadFromOneNeverWritten(t *testing.T) {

@@ -1,0 +1,13 @@
+# `backup open` had sequences from before their last draws
+
+**Found by** a reader of the fixes to restores, before any release had it.
+
+**How it shows.** A transaction that was open at the moment has drawn 500 values. In the opened shard the sequence gives them again, and so would a database that is filled from its dump.
+
+**Cause.** The cut [now comes right after the last commit](restore-has-a-later-setval.md), and only a cluster's restore moved the sequences on from there.
+
+**Fix.** Both finish their cut with one function.
+
+**Cost.** `open` reads the WAL around the moment once more.
+
+**Test.** `TestARestoredSequenceHasItsDrawsButNoLaterJump/opened`.
