@@ -1,12 +1,12 @@
 package release
 
 import (
-	"fmt"
 	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zoneproof/internal/lab/dev/devtest"
-	"zoneproof/internal/lab/knownbug"
 )
 
 func TestAShardJoinsAfterARollback(t *testing.T) {
@@ -15,13 +15,19 @@ func TestAShardJoinsAfterARollback(t *testing.T) {
 	previous := binaryOf(t, releases[len(releases)-1].commit)
 	u := newUpgrade(t, devtest.Binary(t))
 	u.up()
+	u.connect(0)
+	u.makeIndexAndCopies()
+	u.query("ALTER TABLE claims ADD code text UNIQUE")
+	u.query("INSERT INTO claims SELECT k, k, k FROM generate_series(1, 10) k")
 	for _, zone := range []string{"a", "b", "c"} {
 		u.restart(zone, previous)
 	}
 	u.awaitWhole()
 	output, err := exec.CommandContext(t.Context(), u.binary, "dev", "add-shard", "--dir", u.dir).CombinedOutput()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, output)
-	}
-	knownbug.Expect(t, "no-shard-joins-after-a-rollback", err, "revision")
+	require.NoError(t, err, "%s", output)
+	u.connect(0)
+	u.query("ALTER TABLE claims ADD note text")
+	u.query("INSERT INTO halls VALUES (1)")
+	require.Len(t, u.query("SELECT id FROM halls, zoneproof.shards()"), shards+1)
+	require.Len(t, u.query("SELECT k FROM claims WHERE code = '7'"), 1)
 }

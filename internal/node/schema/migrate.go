@@ -67,6 +67,24 @@ var scripts = sync.OnceValues(func() (all []script, digest string) {
 	return append(all, script{"the record", record}), digest
 })
 
+// sinceLastRevision is the statement that stores the migration of a shard that the previous release has founded.
+func sinceLastRevision() string {
+	sql := migration(func(step string) bool { return !strings.Contains(step, fmt.Sprintf("/%03d_", Revision)) })
+	return fmt.Sprintf("DELETE FROM zoneproof.last_migration; INSERT INTO zoneproof.last_migration SELECT %d, %s WHERE zoneproof.this_shard() = 0", Revision, pgsql.Literal(sql))
+}
+
+// migration leaves out the steps that have run.
+func migration(hasRun func(step string) bool) string {
+	statements := []string{scriptSettings}
+	all, _ := scripts()
+	for _, next := range all {
+		if !next.isStep() || !next.isFounding() && !hasRun(next.name) {
+			statements = append(statements, next.sql)
+		}
+	}
+	return strings.Join(statements, "\n;\n")
+}
+
 const scriptSettings = "SET LOCAL search_path = pg_catalog, pg_temp; SET LOCAL event_triggers = off"
 
 // Migrated reports whether a shard has this release's SQL or a later one's. It
@@ -116,15 +134,10 @@ func Migrate(ctx context.Context, conn *pgconn.PgConn) error {
 	if err != nil {
 		return err
 	}
-	var statements []string
-	all, _ := scripts()
-	for _, next := range all {
-		if !next.isFounding() && !slices.ContainsFunc(steps, func(row [][]byte) bool { return string(row[0]) == next.name }) {
-			statements = append(statements, next.sql)
-		}
-	}
-	sql := strings.Join(statements, "\n;\n")
-	if err := conn.Exec(ctx, scriptSettings+"; SET LOCAL lock_timeout = '50ms'; "+locksFor(sql)+";\n"+sql).Close(); err != nil {
+	sql := migration(func(step string) bool {
+		return slices.ContainsFunc(steps, func(row [][]byte) bool { return string(row[0]) == step })
+	})
+	if err := conn.Exec(ctx, scriptSettings+"; SET LOCAL lock_timeout = '50ms'; "+locksFor(sql)+";\n"+sql+";\n"+sinceLastRevision()).Close(); err != nil {
 		return fmt.Errorf("migrate the shard's SQL: %w", err)
 	}
 	return nil

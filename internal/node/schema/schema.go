@@ -84,7 +84,7 @@ func install(ctx context.Context, conn *pgconn.PgConn, f Founding) error {
 			return fmt.Errorf("%s: %w", next.name, err)
 		}
 	}
-	if err := conn.Exec(ctx, "COMMIT").Close(); err != nil || f.Shard < len(f.Topology.Founders()) {
+	if err := conn.Exec(ctx, sinceLastRevision()+"; COMMIT").Close(); err != nil || f.Shard < len(f.Topology.Founders()) {
 		return err
 	}
 	// This may be the restore of a cluster that had a shard of the same number, whose positions must not pass (rule 14).
