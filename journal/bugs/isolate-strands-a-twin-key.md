@@ -10,8 +10,11 @@
 
 **Cost.** Nothing but a look at every key can show that a hash has no other. With over 25 keys for each millisecond of `--max-hold`, that takes too long under the hold, so `isolate` now builds the index that other moves build.
 
-A tester showed that this made it wait for any old snapshot. Builds now skip that wait, and mark the index as one that such transactions can't use. So the rows move. But the command returns only once the index is dropped, which waits for the table's readers.
+A tester showed that this made it wait for any old snapshot. Builds now skip that wait. They first set `indcheckxmin`, but that hid the index from steps too, until every table's open writers had ended.
+The index now has a condition that only steps state, at the price of a second hash for each row that is written meanwhile.
+
+**Still open.** The build waits for its own table's open writers. The command returns only once the index is dropped, which waits for the table's readers.
 
 **Not built.** Reading the keys before the hold, while the guard refuses any other key of that hash. An open transaction may keep the old guard, and a failover would leave the new one standing.
 
-**Test.** `TestAStepHidesNoRows/whose_key_has_the_same_hash`, and the case after it.
+**Test.** `TestAStepHidesNoRows/whose_key_has_the_same_hash`, and the cases after it, of which `beside_another_key's_writer` is expected to fail.

@@ -37,7 +37,7 @@ func indexHashes(ctx context.Context, node Store, conn *pgconn.PgConn, move *wir
 }
 
 // buildIndex doesn't wait for readers. A concurrent build's last act is to outlast the snapshots whose rows the finished index may lack.
-// So this cancels that, and sets indcheckxmin, which keeps just such transactions from the index. It returns once a new one may use it.
+// So this cancels that. The index's condition, which every row meets, keeps all but steps from it, and their snapshots are later.
 func buildIndex(ctx context.Context, node Store, conn *pgconn.PgConn, t *table) error {
 	var finished uint32
 	var watching sync.WaitGroup
@@ -49,15 +49,12 @@ func buildIndex(ctx context.Context, node Store, conn *pgconn.PgConn, t *table) 
 			_ = readOwn(node, &finished, watch) // the next round makes up for an error
 		}
 	})
-	_, err := column(ctx, conn, fmt.Sprintf("CREATE INDEX CONCURRENTLY zoneproof_moving_%d ON %s (zoneproof.moving_hash(%s))", t.OID, t.Name, t.Key))
+	_, err := column(ctx, conn, fmt.Sprintf("CREATE INDEX CONCURRENTLY zoneproof_moving_%d ON %s (zoneproof.moving_hash(%s)) WHERE zoneproof.moving_hash(%[3]s) IS NOT NULL", t.OID, t.Name, t.Key))
 	stop()
 	if watching.Wait(); err == nil || finished == 0 {
 		return err
 	}
-	_, err = askOwn(node, fmt.Sprintf("UPDATE pg_index SET indisvalid = true, indcheckxmin = true WHERE indexrelid = %d AND indisready AND indislive", finished))
-	for hidden := true; hidden && err == nil && chans.Sleep(ctx, yieldInterval); {
-		err = readOwn(node, &hidden, fmt.Sprintf("count(*) > 0 FROM pg_index WHERE indexrelid = %d AND age(xmin) <= age(xid(pg_snapshot_xmin(pg_current_snapshot())))", finished))
-	}
+	_, err = askOwn(node, fmt.Sprintf("UPDATE pg_index SET indisvalid = true WHERE indexrelid = %d AND indisready AND indislive", finished))
 	return cmp.Or(err, conn.Exec(ctx, "SET default_transaction_read_only = off").Close()) // as the build's end would have
 }
 

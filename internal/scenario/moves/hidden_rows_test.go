@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"zoneproof/internal/lab/dev"
 	"zoneproof/internal/lab/dev/devtest"
+	"zoneproof/internal/lab/knownbug"
 )
 
 func TestAStepHidesNoRows(t *testing.T) {
@@ -73,4 +75,29 @@ func TestAStepHidesNoRows(t *testing.T) {
 		require.Equal(t, before, s.rows())
 		s.requireTidy()
 	})
+
+	// The tables of the last case need indexes.
+	for name, table := range map[string]string{"beside another table's writer": "orders", "beside another key's writer": "throng"} {
+		t.Run(name, func(t *testing.T) {
+			s, writer := stageOn(t, c, 0), stageOn(t, c, 1)
+			keys := s.keysOn(0)
+			writer.exec("BEGIN;\nINSERT INTO %s VALUES (%s)", table, keys[0])
+			moving := s.start("isolate('orders', %s, 1, %s)", keys[1], patient)
+			if table == "orders" {
+				s.awaitValue("1", "SELECT zoneproof.shard_of("+keys[1]+")")
+				s.finish(moving)
+				return
+			}
+			var waits error
+			for waits == nil && s.value("SELECT zoneproof.shard_of(%s)", keys[1]) == "0" {
+				if s.beneath("SELECT pid FROM pg_locks WHERE locktype = 'virtualxid' AND waitstart < now() - interval '1 s'") != nil {
+					waits = errors.New("the build waits")
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+			writer.exec("COMMIT")
+			s.finish(moving)
+			knownbug.Expect(t, "isolate-strands-a-twin-key", waits, "the build waits")
+		})
+	}
 }
