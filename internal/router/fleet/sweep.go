@@ -21,8 +21,10 @@ const (
 	sweepPeriod = time.Hour
 	// sweepMargin spares the writes that are under way, and routers with slow clocks, a second entry.
 	sweepMargin = time.Minute
-	// scansAtOnce bounds the shards whose hashes a router holds, at up to 16 MB each.
+	// scansAtOnce bounds the shards whose hashes a router holds, at up to 24 MB each.
 	scansAtOnce = 8
+	// maxHeldHashes is how many of one shard's a sweep gathers before it prunes.
+	maxHeldHashes = 1 << 20
 )
 
 // Backfill writes the entries of all the rows that exist. It carries on through failovers.
@@ -51,12 +53,14 @@ func (f *Fleet) indexes() (all []wire.IndexID) {
 }
 
 func (f *Fleet) backfill(ctx context.Context, shard int, index wire.IndexID) error {
-	return f.scan(ctx, shard, index, false, func(_ owners.Range, hashes []uint64) (call wire.Call, needed bool) {
-		entries := make([]wire.Entry, len(hashes))
-		for i, hash := range hashes {
-			entries[i].Value = wire.Value{Index: index, Hash: hash}
-		}
-		return wire.Call{AddEntries: &wire.AddEntries{Shard: shard, Entries: entries}}, len(hashes) > 0
+	return f.scan(ctx, shard, index, func(p page) error {
+		return f.deal(ctx, p.whole, p.hashes, func(_ owners.Range, hashes []uint64) (call wire.Call, needed bool) {
+			entries := make([]wire.Entry, len(hashes))
+			for i, hash := range hashes {
+				entries[i].Value = wire.Value{Index: index, Hash: hash}
+			}
+			return wire.Call{AddEntries: &wire.AddEntries{Shard: shard, Entries: entries}}, len(hashes) > 0
+		})
 	})
 }
 
@@ -101,9 +105,31 @@ func (f *Fleet) sweep(ctx context.Context, shard int, floor wire.Date) error {
 	if err != nil {
 		return err
 	}
+	var pending []page
+	held := 0
 	for _, id := range f.indexes() {
-		if err := f.scan(ctx, shard, id, true, func(hashes owners.Range, live []uint64) (wire.Call, bool) {
-			return wire.Call{PruneEntries: &wire.PruneEntries{Index: id, Shard: shard, Range: hashes, Floor: raised.Floor, Live: live}}, true
+		if err := f.scan(ctx, shard, id, func(p page) error {
+			if pending, held = append(pending, p), held+len(p.hashes); held < maxHeldHashes {
+				return nil
+			}
+			full := pending
+			pending, held = nil, 0
+			return f.prune(ctx, shard, raised.Floor, full)
+		}); err != nil {
+			return err
+		}
+	}
+	return f.prune(ctx, shard, raised.Floor, pending)
+}
+
+// prune takes many pages, so that they share one wait: a replica of the shard may still show rows that a step has just taken (rule 33).
+func (f *Fleet) prune(ctx context.Context, shard int, floor wire.Date, pages []page) error {
+	if len(pages) > 0 && !f.MapSettled(f.Map()) && !chans.Sleep(ctx, mapSettling) {
+		return context.Cause(ctx)
+	}
+	for _, p := range pages {
+		if err := f.deal(ctx, p.whole, p.hashes, func(hashes owners.Range, live []uint64) (wire.Call, bool) {
+			return wire.Call{PruneEntries: &wire.PruneEntries{Index: p.index, Shard: shard, Range: hashes, Floor: floor, Live: live}}, true
 		}); err != nil {
 			return err
 		}
@@ -111,27 +137,28 @@ func (f *Fleet) sweep(ctx context.Context, shard int, floor wire.Date) error {
 	return nil
 }
 
-// scan cuts all hashes into ranges that have one owner and few of a shard's values. It makes
-// the call that each of those needs.
-func (f *Fleet) scan(ctx context.Context, shard int, index wire.IndexID, prunes bool, callFor func(owners.Range, []uint64) (call wire.Call, needed bool)) error {
+// page has the sorted hashes of all that a shard stores in a range of an index.
+type page struct {
+	index  wire.IndexID
+	whole  owners.Range
+	hashes []uint64
+}
+
+// scan visits pages that together cover all hashes.
+func (f *Fleet) scan(ctx context.Context, shard int, index wire.IndexID, visit func(page) error) error {
 	for first := uint64(0); ; {
 		answer, err := f.Ask(ctx, shard, wire.Call{ScanValues: &wire.ScanValues{Index: index, First: first}})
 		if err != nil {
 			return err
 		}
-		hashes := make([]uint64, len(answer.Scanned.Hashes)/8)
-		if _, err := binary.Decode(answer.Scanned.Hashes, binary.BigEndian, hashes); err != nil {
+		p := page{index, owners.Range{First: first, Last: answer.Scanned.Last}, make([]uint64, len(answer.Scanned.Hashes)/8)}
+		if _, err := binary.Decode(answer.Scanned.Hashes, binary.BigEndian, p.hashes); err != nil {
 			return err
 		}
-		scanned := owners.Range{First: first, Last: answer.Scanned.Last}
-		// A replica of the shard may still show rows that a step has just taken (rule 33).
-		if prunes && !f.MapSettled(f.Map()) && !chans.Sleep(ctx, mapSettling) {
-			return context.Cause(ctx)
-		}
-		if err := f.deal(ctx, scanned, hashes, callFor); err != nil || scanned.Last == math.MaxUint64 {
+		if err := visit(p); err != nil || p.whole.Last == math.MaxUint64 {
 			return err
 		}
-		first = answer.Scanned.Last + 1
+		first = p.whole.Last + 1
 	}
 }
 
