@@ -26,6 +26,8 @@ const (
 	AfterStep Point = "after-step"
 	// BeforeReply is when a write's last reply has passed the gate. Holding it holds the gate too.
 	BeforeReply Point = "before-reply"
+	// BeforePreparing is when a node is about to prepare its part of a step or a join.
+	BeforePreparing Point = "before-preparing"
 	// AfterGift is when a candidate has added a gift to its log, and has not read its position.
 	AfterGift Point = "after-gift"
 	// BeforeBarrier is when a round of the gate has begun, and has flushed nothing.

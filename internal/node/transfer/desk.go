@@ -20,6 +20,8 @@ const (
 	idlePatience = time.Minute
 	// watchPatience is how long a step waits, before its copy, for the transactions that are writing its slice.
 	watchPatience = time.Second
+	// preparePatience is how long PostgreSQL may take to prepare a part, while writers wait.
+	preparePatience = 5 * time.Second
 	// yieldInterval is about how long DDL waits for a move.
 	yieldInterval = 20 * time.Millisecond
 )

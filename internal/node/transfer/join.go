@@ -175,7 +175,8 @@ func (p *joinPart) prepare(node Node, call *wire.JoinCall) (stamp wire.Stamp, _ 
 	if err != nil {
 		return 0, err
 	}
-	ctx := context.WithoutCancel(p.life) // as for a step
+	ctx, cancel := preparing(p.life)
+	defer cancel()
 	stamp = node.Prepare(call.GID, func() { _, err = column(ctx, p.conn, "PREPARE TRANSACTION "+pgsql.Literal(call.GID)) })
 	return stamp, err
 }

@@ -15,6 +15,7 @@ import (
 	"zoneproof/internal/node/serve/holds"
 	"zoneproof/internal/owners"
 	"zoneproof/internal/pgsql"
+	"zoneproof/internal/stop"
 	"zoneproof/internal/wire"
 )
 
@@ -210,7 +211,8 @@ func (p *part) prepare(node Node, call *wire.MoveCall) (answer wire.Moved, _ err
 	if err != nil {
 		return answer, err
 	}
-	ctx := context.WithoutCancel(p.life) // only PostgreSQL's answer, or its end, shows that no prepare is on its way
+	ctx, cancel := preparing(p.life)
+	defer cancel()
 	answer.Stamp = node.Prepare(call.GID, func() { _, err = column(ctx, p.conn, "PREPARE TRANSACTION "+pgsql.Literal(call.GID)) })
 	if err == nil {
 		_, err = column(ctx, p.conn, "SELECT pg_stat_force_next_flush()")
@@ -223,6 +225,13 @@ func (p *part) prepare(node Node, call *wire.MoveCall) (answer wire.Moved, _ err
 		answer.WAL = integer(written[0])
 	}
 	return answer, err
+}
+
+// preparing outlasts a part's life, since it is seldom worth giving up so late. One that does answers with an error, so its
+// router aborts. If a stalled backend prepares it afterwards, the node announces that as it does any part with no router (rule 16).
+func preparing(life context.Context) (context.Context, context.CancelFunc) {
+	stop.At(stop.BeforePreparing)
+	return context.WithTimeout(context.WithoutCancel(life), preparePatience)
 }
 
 // close rolls back what is not prepared.
