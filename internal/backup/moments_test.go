@@ -71,6 +71,8 @@ func TestARestoredSequenceHasItsDrawsButNoLaterJump(t *testing.T) {
 	o.kept(time.Now())
 	conn := o.requireRestored(at, 1).Steady().Connect(0)
 	requireDraws := func(t *testing.T, conn *pgx.Conn) {
+		_, err := conn.Exec(t.Context(), "SET default_transaction_read_only = off")
+		require.NoError(t, err)
 		for _, drawn := range readNumbers(t, conn, "VALUES (nextval('up')), ((2 - nextval('down')) / 3), (nextval('reserved'))") {
 			require.Greater(t, drawn, int64(500))
 			require.Less(t, drawn, int64(600))

@@ -2,7 +2,7 @@
 
 **Found by** a reader of the fixes to restores, before any release had it.
 
-**How it shows.** A transaction that was open at the moment has drawn 500 values. In the opened shard the sequence gives them again, and so would a database that is filled from its dump.
+**How it shows.** A transaction that was open at the moment has drawn 500 values. The opened shard shows the sequence from before them.
 
 **Cause.** The cut [now comes right after the last commit](restore-has-a-later-setval.md), and only a cluster's restore moved the sequences on from there.
 

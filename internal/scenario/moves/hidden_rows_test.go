@@ -76,7 +76,11 @@ func TestAStepHidesNoRows(t *testing.T) {
 		s.requireTidy()
 	})
 
-	// The tables of the last case need indexes.
+	movesBesideWriters(t, c)
+}
+
+// movesBesideWriters follows the making of a table that needs an index.
+func movesBesideWriters(t *testing.T, c *devtest.Shared) {
 	for name, table := range map[string]string{"beside another table's writer": "orders", "beside another key's writer": "throng"} {
 		t.Run(name, func(t *testing.T) {
 			s, writer := stageOn(t, c, 0), stageOn(t, c, 1)

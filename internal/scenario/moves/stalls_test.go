@@ -2,6 +2,7 @@ package moves
 
 import (
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -20,11 +21,11 @@ func TestASweepOfManyIndexesEndsBesideMoves(t *testing.T) {
 	s := stageOn(t, c.Shared, 0)
 	s.exec(sale)
 	s.exec("CREATE TABLE wide (event int);\nSELECT zoneproof.shard_table('wide', 'event')")
-	alter := "ALTER TABLE wide ADD spare int"
+	var columns []string
 	for i := range indexes {
-		alter += ", ADD c" + strconv.Itoa(i) + " int UNIQUE"
+		columns = append(columns, "ADD c"+strconv.Itoa(i)+" int UNIQUE")
 	}
-	s.exec(alter)
+	s.exec("ALTER TABLE wide " + strings.Join(columns, ", "))
 	s.moveOver("1")
 	swept, began := make(chan string, 1), time.Now()
 	sweep := s.later("SELECT zoneproof.sweep_global_indexes()")
