@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"zoneproof/internal/lab/knownbug"
 )
 
 // inexact writes out columns whose output stands for other values, their values for a number g, and what shows those of a row a.
@@ -65,6 +67,23 @@ func testValuesThatPrintAlike(t *testing.T, s servers) {
 	assert.Equal(t, "55P03", connect(t, s.URL(0)).do(request{sql: child}).Code, "each copy of the row must be locked")
 	w.cluster.must("ROLLBACK")
 
+	t.Run("fragments of XML", func(t *testing.T) {
+		w.cluster.must("UPDATE forms SET x = 'words'; SET xmloption = document")
+		defer w.cluster.must("RESET xmloption")
+		expectRefusedText(t, w.cluster, "SELECT a.x FROM forms a JOIN forms b ON a.k = b.k + 1", "2200M")
+	})
+	t.Run("an empty seg", func(t *testing.T) {
+		expectRefusedText(t, w.cluster, "SELECT count(DISTINCT seg_inter(s, '50 .. 51')) FROM lengths", "22023")
+	})
+
 	w.must("UPDATE lengths SET s = seg_union('1.3(+-)0.1', '<5')")
 	assert.Equal(t, "22000", w.cluster.do(request{sql: "SELECT count(DISTINCT s) FROM lengths"}).Code, "no text stands for that value")
+}
+
+func expectRefusedText(t *testing.T, c client, sql, code string) {
+	var err error
+	if got := c.do(request{sql: sql}); got.err != nil {
+		err = got.err
+	}
+	knownbug.Expect(t, "merge-cannot-read-its-own-text", err, code)
 }

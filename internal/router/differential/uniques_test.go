@@ -233,7 +233,10 @@ func testUniqueDefinitions(t *testing.T, s servers) {
 		UPDATE sold SET code = 'twice' WHERE k = KC`, "sold")
 	w.cluster.must("SELECT zoneproof.check_constraints('sold')")
 	assert.Equal(t, []string{"Route: shard 2"}, w.cluster.route(lookup))
-	w.cluster.refused("DO 'BEGIN ALTER TABLE sold ADD UNIQUE (code); EXCEPTION WHEN unique_violation THEN END'")
+	w.cluster.refused("DO 'BEGIN ALTER TABLE sold ADD UNIQUE (code); EXCEPTION WHEN unique_violation THEN END'",
+		"DO 'BEGIN CREATE UNIQUE INDEX tried ON sold (code); DROP INDEX tried; END'",
+		"DO 'BEGIN ALTER TABLE sold ADD CONSTRAINT tried UNIQUE (code); ALTER TABLE sold DROP CONSTRAINT tried; CREATE UNIQUE INDEX ON sold (code, id); END'")
+	w.must("DO 'BEGIN CREATE UNIQUE INDEX kept ON sold (code, id); DROP INDEX IF EXISTS tried; END'; DROP INDEX kept")
 	w.same("DO 'BEGIN ALTER TABLE sold ADD UNIQUE (id, code); RAISE division_by_zero; EXCEPTION WHEN division_by_zero THEN END'")
 	w.must("ALTER TABLE sold DROP code, DROP CONSTRAINT sold_pkey")
 	assert.Equal(t, []string{"Route: all 3 shards"}, w.cluster.route(lookup))

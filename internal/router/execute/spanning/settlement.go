@@ -55,7 +55,7 @@ func isViolation(err error) bool {
 func (st *settlement) run(p *plan.Plan) error {
 	r, err := st.take(p)
 	if err == nil {
-		err = validateNew(st.Env, r)
+		err = validateNew(st.Env, p, r)
 	}
 	if err != nil || p.Survey != "" { // shard_table deletes and stores rows only to move them
 		return err
