@@ -50,6 +50,13 @@ func (s *server) newStandby() (*server, *proxy) {
 	return serve(s.t, s.scratch, "standby"), link
 }
 
+func (s *server) configure(settings ...string) {
+	for _, setting := range settings {
+		pgtest.Query(s.t, s.session, "ALTER SYSTEM SET "+setting)
+	}
+	pgtest.Query(s.t, s.session, "SELECT pg_reload_conf()")
+}
+
 func (s *server) count(from string) int {
 	n, err := strconv.Atoi(pgtest.Value(s.t, s.session, "SELECT count(*) FROM "+from))
 	require.NoError(s.t, err)
@@ -226,7 +233,11 @@ func TestAsynchronousPromotionIsCaught(t *testing.T) {
 func TestStaleStandbyIsCaught(t *testing.T) {
 	primary := newPrimary(t)
 	standby, link := primary.newStandby()
+	// A standby that still lacked the seats after maxStaleness would break another rule too.
+	primary.configure("synchronous_commit = remote_apply", "synchronous_standby_names = '*'")
+	primary.await(1, "pg_stat_replication WHERE sync_state = 'sync'")
 	report, _ := runSale(t, Config{URLs: []string{primary.URL}, ReplicaURLs: []string{standby.URL}}, func(Sale) {
+		primary.configure("synchronous_standby_names = ''")
 		standby.awaitFirstOrder()
 		link.silent.Store(true)
 		primary.awaitOrders(50)
