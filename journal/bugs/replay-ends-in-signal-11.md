@@ -6,4 +6,4 @@
 
 **Cause.** Unknown. It may have been one of the bugs of [copies](../decisions/pages.md) that 0.3.1 fixes.
 
-**Test.** None. No further attempt was made.
+**Test.** None, since it could not be staged. Nine rounds under writes each exhausted a disk with a zone cut off, and then did so again just after a wiped seat had started. No replay crashed, in 20 copies begun.
