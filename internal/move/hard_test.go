@@ -40,6 +40,7 @@ func TestHardCases(t *testing.T) {
 		{"a comment on an added NOT NULL", site.commentedNotNull},
 		{"NOT NULL among parents and children", site.notNulls},
 		{"a value that names an index", site.namedIndex},
+		{"a value that numbers a table", site.numberedTable},
 		{"privileges that were passed on", site.passedOnGrants},
 		{"another role's code that needs its grants", site.codeThatNeedsGrants},
 		{"a table that a function truncates meanwhile", site.lateTruncation},
@@ -146,6 +147,16 @@ func (s site) namedIndex() {
 	s.do("CREATE INDEX by_k ON jobs (k)", "INSERT INTO jobs VALUES (1, '{jobs_pkey,by_k}')")
 	s.restore(false, idle)
 	require.Equal(s, "{jobs_pkey,by_k}", s.value("SELECT targets::text FROM jobs"))
+}
+
+func (s site) numberedTable() {
+	s.do("CREATE TABLE trail (relid oid)", "INSERT INTO trail VALUES ('trail'::regclass)")
+	s.restore(false, idle)
+	var err error
+	if named := s.value("SELECT relid::regclass::text FROM trail"); named != "trail" {
+		err = fmt.Errorf("the old number %s is no table's", named)
+	}
+	knownbug.Expect(s, "limits-of-the-stream", err, "the old number")
 }
 
 func (s site) lateDDL() {

@@ -1,0 +1,14 @@
+# Late consumers, other shards' positions, and `oid` columns (open)
+
+**Found by** a review of release 0.3.0, which counted [documented limits](../decisions/limits-that-are-bugs.md) as bugs. No fix was built. [The stream's limits](../decisions/stream-limits.md) has what was weighed.
+
+| How it shows | Cause | Test, expected to fail |
+|---|---|---|
+| A consumer that is past the retention gets 72000, and needs a new snapshot | A stalled consumer may hold nothing back, and disks are finite | `TestAReaderFarBehindGetsEveryChange` |
+| A shard takes another's position if it has a line there too, and its consumer then misses changes | A line's position doesn't name its shard, and seats of earlier releases must give the same bytes | `TestWhatOnlyItsOwnShardUnderstands/a_position` |
+| A line has its own shard's number in an `oid` column, where clients know shard 0's | The type doesn't say what it numbers | `TestWhatOnlyItsOwnShardUnderstands/an_OID` |
+| After a dump and a load, that number names nothing, as with `pg_dump` | The same | `TestHardCases/a_value_that_numbers_a_table` |
+
+**What to do.** Let `zoneproof changes --state` keep the positions. Give such a column the type `regclass`.
+
+**Cost.** None.
