@@ -152,7 +152,7 @@ func (s *steps) deputyOf(ctx context.Context, owners []string) (*deputy, error) 
 		return nil, err
 	}
 	config := s.config.Copy()
-	config.User, config.Password = deputyPrefix+strings.ToLower(rand.Text()), rand.Text()
+	config.User, config.Password = passingRole(), rand.Text()
 	sql := fmt.Sprintf(`CREATE ROLE %[1]s LOGIN PASSWORD '%[2]s'; GRANT CONNECT ON DATABASE %[3]s TO %[1]s; GRANT USAGE ON SCHEMA zoneproof_load TO %[1]s;
 		GRANT SELECT, INSERT, UPDATE (checksum) ON zoneproof_load.steps TO %[1]s; GRANT %[1]s TO CURRENT_USER WITH INHERIT true, SET true;`,
 		config.User, config.Password, quote(database))
@@ -160,7 +160,7 @@ func (s *steps) deputyOf(ctx context.Context, owners []string) (*deputy, error) 
 		sql += "GRANT " + roles + " TO " + config.User
 	}
 	s.deputies[roles] = &deputy{client: &client{config: config, salt: s.salt, isNew: true}}
-	if err := s.lend(ctx, sql, fmt.Sprintf("DROP OWNED BY %[1]s; DROP ROLE %[1]s", config.User)); pgsql.State(err) == noPrivilege {
+	if err := s.lend(ctx, sql, dismissal(config.User)); pgsql.State(err) == noPrivilege {
 		return nil, fmt.Errorf("make a login with the rights of %s: %w\n%s", roles, err, deputyAdvice)
 	} else if err != nil {
 		return nil, err
@@ -191,6 +191,9 @@ func (s *steps) lendTables(ctx context.Context, st *statement, tables []relation
 	if err == nil {
 		err = s.depute(ctx, st, nil)
 	}
+	if err == nil {
+		err = s.lendSchemas(ctx, slices.DeleteFunc(s.owners.ownersOf(st.referred()), func(owner string) bool { return owner == "" }))
+	}
 	if err != nil {
 		return err
 	}
@@ -200,6 +203,21 @@ func (s *steps) lendTables(ctx context.Context, st *statement, tables []relation
 	}
 	return s.lend(ctx, sql.String(), "REASSIGN OWNED BY "+s.worker.config.User+" TO "+owner)
 }
+
+// lendSchemas lets the owners of referred tables name a key's operators. It takes a role of its own, so that they keep what they had.
+func (s *steps) lendSchemas(ctx context.Context, owners []string) error {
+	schemas, err := s.value(ctx, fmt.Sprintf(lentSchemasSQL, listed(s.owners.schemas, pgsql.Literal)))
+	if schemas == "" {
+		return err
+	}
+	role := passingRole()
+	return s.lend(ctx, fmt.Sprintf("CREATE ROLE %[1]s; GRANT USAGE ON SCHEMA %[2]s TO %[1]s; GRANT %[1]s TO CURRENT_USER, %[3]s WITH INHERIT true",
+		role, schemas, listed(owners, quote)), dismissal(role))
+}
+
+func passingRole() string { return deputyPrefix + strings.ToLower(rand.Text()) }
+
+func dismissal(role string) string { return "DROP OWNED BY " + role + "; DROP ROLE " + role }
 
 // needsAccess is true of the refusal of a key that spans shards. Code could raise the same, but not without a context.
 func needsAccess(err error) bool {

@@ -28,7 +28,8 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 	}
 	before, own := describe(), dumped(t, move.Dump{URL: url})
 	stock := single(t, "CREATE ROLE app SUPERUSER; SET ROLE app;"+script)
-	for _, dump := range []string{own, run(t, "", "pg_dump", stock)} {
+	const made = "CREATE SCHEMA house;\n" // only a superuser could give a table away with no such grant
+	for _, dump := range []string{own, strings.Replace(run(t, "", "pg_dump", stock), made, made+"GRANT CREATE ON SCHEMA house TO pg_database_owner;\n", 1)} {
 		empty()
 		// A load that stops leaves no deputy, and the next goes on.
 		start, _, _ := strings.Cut(dump, "CREATE INDEX")
@@ -37,6 +38,14 @@ func TestATenantsCodeGainsNothingByALoad(t *testing.T) {
 		require.NoError(t, load(dump).Run(t.Context()))
 		require.Equal(t, before, describe())
 	}
+
+	// A load goes on after its last line, where it has given up the owners' roles. It drops a deputy that no ledger lists.
+	empty()
+	psql(t, url, "CREATE ROLE zoneproof_load_"+strings.Repeat("a", 26)+" ROLE CURRENT_USER")
+	disowned := own + `REVOKE lodger, "Next door" FROM CURRENT_USER;` + "\n"
+	require.ErrorContains(t, load(disowned+"SELECT 1 / 0;").Run(t.Context()), "division by zero")
+	require.NoError(t, load(disowned+`GRANT lodger, "Next door" TO CURRENT_USER;`).Run(t.Context()))
+	require.Equal(t, before, describe())
 
 	empty()
 	trusting := load(own)

@@ -6,8 +6,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-
-	"zoneproof/internal/pgsql"
 )
 
 // inertSQL says whether rows can go into a table, with so many columns listed, in any order and whatever other tables hold.
@@ -36,9 +34,8 @@ func (s *steps) mayOverlap(ctx context.Context, st *statement) (bool, error) {
 	if s.asked == st.sql {
 		return s.inert, nil
 	}
-	table := "pg_catalog.to_regclass(" + pgsql.Literal(st.tokens[1:].name().String()) + ")"
 	err := s.insist(ctx, func() error {
-		rows, err := s.rows(ctx, fmt.Sprintf(inertSQL, table, len(stmt.GetAttlist())))
+		rows, err := s.rows(ctx, fmt.Sprintf(inertSQL, st.copiedTable(), len(stmt.GetAttlist())))
 		if err == nil {
 			s.asked, s.inert = st.sql, rows[0][0] == "t"
 		}

@@ -122,7 +122,7 @@ func (s *steps) takeAll(ctx context.Context) error {
 	if err := s.openLedger(ctx); err != nil {
 		return explain(&statement{sql: "record the load's progress"}, err)
 	}
-	if err := s.settle(ctx); err != nil {
+	if err := s.settleEarlier(ctx); err != nil {
 		return err
 	}
 	stop := s.progress.report(s.Progress)

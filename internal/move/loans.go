@@ -64,6 +64,28 @@ func (s *steps) settle(ctx context.Context) error {
 	return nil
 }
 
+// straysSQL lists the loader's passing roles, but for one that still has a table.
+const straysSQL = `SELECT pg_catalog.string_agg(rolname, ' ') FROM pg_catalog.pg_roles
+	WHERE rolname ~ '^` + deputyPrefix + `[a-z2-7]{26}$' AND pg_catalog.pg_has_role(oid, 'USAGE')
+		AND oid NOT IN (SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype = 'o')`
+
+// settleEarlier also drops the roles of a killed load whose ledger is gone.
+func (s *steps) settleEarlier(ctx context.Context) error {
+	const stillUsed = "2BP01"
+	if err := s.settle(ctx); err != nil {
+		return err
+	}
+	strays, err := s.value(ctx, straysSQL)
+	for role := range strings.FieldsSeq(strays) {
+		if err := s.insist(ctx, func() error { return s.exec(ctx, dismissal(role)) }); pgsql.State(err) == stillUsed {
+			fmt.Fprintf(s.Progress, "An earlier load has left the role %s. Revoke its privileges, and drop it.\n", role)
+		} else if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 // endsLoans is true of a statement that may change rights or names, or that needs the rights which the dump gives.
 func (st *statement) endsLoans() bool {
 	return st.mayRemoveRows() || st.has(func(tree *pg.Node) bool {

@@ -116,7 +116,7 @@ func (o *ownership) newOwner(handover *statement) string {
 	if handover == nil {
 		return ""
 	}
-	if _, role := handover.gives(); role != o.loader && role != "pg_database_owner" {
+	if _, role := handover.gives(); role != o.loader && role != ownersRole {
 		return role
 	}
 	return ""

@@ -32,7 +32,12 @@ const rolesSQL = usersRoles + `
 		|| coalesce(format('; COMMENT ON ROLE %I IS ', rolname) || quote_literal(shobj_description(oid, 'pg_authid')), '')
 	FROM roles ORDER BY rolname`
 
-const schemasSQL = `SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname) FROM pg_namespace
+// ownersRole can't be granted, and owns the schema public.
+const ownersRole = "pg_database_owner"
+
+// schemasSQL lists them with public, and without.
+const schemasSQL = `SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname),
+	string_agg(quote_ident(nspname), ', ' ORDER BY nspname) FILTER (WHERE nspname <> 'public') FROM pg_namespace
 	WHERE NOT starts_with(nspname, 'pg_') AND nspname NOT IN ('information_schema', 'zoneproof', 'zoneproof_load')`
 
 // createRoles leaves a role that is there already as it is.
@@ -152,7 +157,7 @@ func (w *dumper) handOver(ctx context.Context) error {
 	}
 	rights, ownersRights, err := w.rights(ctx)
 	h := w.handover
-	roles := slices.Sorted(maps.Keys(h.others))
+	roles := slices.DeleteFunc(slices.Sorted(maps.Keys(h.others)), func(role string) bool { return role == ownersRole })
 	others := listed(roles, quote)
 	forOthers := func(sql string) {
 		if others != "" {
@@ -163,7 +168,11 @@ func (w *dumper) handOver(ctx context.Context) error {
 	if schemas[0][0] != "" {
 		forOthers("GRANT ALL ON SCHEMA " + schemas[0][0] + " TO " + others + ";")
 	}
-	w.write(slices.Concat(h.objects, h.grants)...)
+	given := slices.Concat(h.objects, h.grants)
+	if made := schemas[0][1]; made != "" && h.others[ownersRole] {
+		given = slices.Concat([]string{"GRANT ALL ON SCHEMA " + made + " TO " + ownersRole + ";"}, given, []string{"REVOKE ALL ON SCHEMA " + made + " FROM " + ownersRole + ";"})
+	}
+	w.write(given...)
 	if schemas[0][0] != "" {
 		forOthers("REVOKE ALL ON SCHEMA " + schemas[0][0] + " FROM " + others + ";")
 	}

@@ -19,7 +19,9 @@
 `load --follow` keeps no owners by design, so no deputy can help it. It now stops before it reads a table, if a role that lacks some table's rights has code that a write would run.
 
 **Cost.** The loader needs `CREATEROLE`, and `ADMIN` on the owners, as the cluster's owner has. Each owner takes a few more statements of DDL, and a key to a third role's table is validated row by row.
-A check that reads another role's table fails with 42501 if the script is `pg_dump`'s, or the table has row security. `--accept-code` gives the old way back, also for `--follow`.
+A check, index or generated column fails with 42501 if it reads another role's table that has row security. In a script of `pg_dump`, whose grants come last, so does one that reads any of another role's tables, or calls its `SECURITY DEFINER` routine. `--accept-code` gives the old way back, also for `--follow`.
+
+An independent reviewer found two faults in the fix. A key whose operator is in another schema was refused, so the referred table's owner is lent the schemas too. And deputies outlived a ledger that was dropped, so each load drops such roles first.
 
 **Still open.**
 

@@ -38,6 +38,18 @@ INSERT INTO house.safe VALUES (1);
 INSERT INTO next.diary VALUES (1);
 GRANT SELECT ON house.rooms TO lodger;
 
+-- A key whose operator is in another schema.
+CREATE EXTENSION citext SCHEMA house;
+CREATE TABLE lodger.names (name house.citext PRIMARY KEY);
+CREATE TABLE house.guests (name house.citext REFERENCES lodger.names);
+INSERT INTO lodger.names VALUES ('Ada');
+INSERT INTO house.guests VALUES ('ADA');
+ALTER TABLE lodger.names OWNER TO lodger;
+
+CREATE TABLE house.deeds ();
+GRANT CREATE ON SCHEMA house TO pg_database_owner;
+ALTER TABLE house.deeds OWNER TO pg_database_owner;
+
 ALTER FUNCTION lodger.pry OWNER TO lodger;
 ALTER FUNCTION lodger.pry_as_owner OWNER TO lodger;
 ALTER DOMAIN lodger.size OWNER TO lodger;
