@@ -21,6 +21,8 @@ type fates struct {
 	pinning string
 	// The disposable are the router's, or last for one round, or are rebuilt with no change to any answer.
 	disposable string
+	// The lost change an answer, which is a known bug.
+	lost string
 	// The parts have an entry of their own.
 	parts string
 }
@@ -38,6 +40,7 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 		},
 		reflect.TypeFor[txn.Coordinator](): {
 			carried: "Keeper", pinning: "dumped", disposable: "irrevocable Shared origin heard Guard Translator onTrial outdated observers", parts: "State portals",
+			lost: "drawnBefore", // journal/bugs/lastval-gives-a-value-never-drawn.md
 		},
 		reflect.TypeFor[guc.Session](): {
 			carried: "token reported startup committed customs", pinning: "session current", disposable: "shared backends client",
@@ -54,6 +57,6 @@ func TestAMoveAccountsForEveryFieldOfASession(t *testing.T) {
 		for field := range of.Fields() {
 			fields = append(fields, field.Name)
 		}
-		assert.ElementsMatch(t, strings.Fields(fate.carried+" "+fate.pinning+" "+fate.disposable+" "+fate.parts), fields, "list each field of %v in this test", of)
+		assert.ElementsMatch(t, strings.Fields(fate.carried+" "+fate.pinning+" "+fate.disposable+" "+fate.lost+" "+fate.parts), fields, "list each field of %v in this test", of)
 	}
 }
