@@ -14,7 +14,7 @@ So few runs rule out only a frequent failure.
 
 The first once got an EOF from a router. The benchmark's own process carries the links between zones, and pausing it for 0.9 s cut the routers off and failed the run with 40001.
 A client that is between two statements [sees a cut as an EOF](reboot-cuts-off-a-router.md). That cause is likely, not proved.
-The test's clusters now ignore silence where they measure no fault, as other tests' do. A router's crash would still fail it, but a false suspicion under those two loads no longer would.
+The test was changed to ignore silence where it measures no fault. That was undone, since it would no longer have caught a false suspicion.
 
 The EOF in the audit's `damaged-page` fault was not tried again.
 

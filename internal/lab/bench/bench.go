@@ -35,8 +35,6 @@ const (
 
 // Config describes a run.
 type Config struct {
-	// ignoresSilence is for a test on a busy machine. No process then acts on silence, unless stalls or losses are measured.
-	ignoresSilence bool
 	// Only names experiments or groups of them. Empty means those of both tables.
 	Only []string `json:"only,omitempty"`
 	// Side leaves the other one out.

@@ -27,7 +27,6 @@ func TestSmallRunFillsItsRowsAndLeavesNothing(t *testing.T) {
 	config := DefaultConfig()
 	config.Only, config.Side = []string{"latency", "switchover", "simple-read"}, Ours
 	config.Duration, config.Repeats, config.Shards, config.Rate = time.Second, 1, 1, 100
-	config.ignoresSilence = true
 	summary, err := Run(t.Context(), binary, config, t.Output())
 	require.NoError(t, err)
 	require.NoError(t, summary.Print(t.Output()))

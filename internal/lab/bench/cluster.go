@@ -43,10 +43,7 @@ func startCluster(ctx context.Context, t *trial) (*cluster, error) {
 		}
 		s.GiveCores(zones)
 	}
-	if err = s.Boot(ctx); err == nil && t.ignoresSilence && t.experiment.group != stalls && t.experiment.group != losses {
-		err = errors.Join(s.BeSteady(), s.AwaitWhole(ctx))
-	}
-	if err != nil {
+	if err := s.Boot(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return &cluster{Supervisor: s, urls: s.URLs()}, nil
