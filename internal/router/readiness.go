@@ -65,21 +65,7 @@ func (r *readiness) fitness() admin.Fitness {
 	return admin.Fitness{Lag: r.nodes.LagAtWorst(), Primaries: primaries}
 }
 
-// seekRouters tells a router that is cut off from one whose other zones have only lost their nodes.
-func (r *readiness) seekRouters(ctx context.Context) {
-	var asking sync.WaitGroup // a zone that is down holds up each round
-	defer asking.Wait()
-	for ticker := pulse.NewTicker(ctx, compareInterval); chans.Await(ctx, ticker.C); {
-		if r.nodes.Fading() && r.nodes.Contact().Err() == nil {
-			asking.Go(func() { r.askOthers(ctx) })
-		}
-	}
-}
-
 func (r *readiness) run(ctx context.Context) {
-	var seeking sync.WaitGroup
-	defer seeking.Wait()
-	seeking.Go(func() { r.seekRouters(ctx) })
 	var others admin.Fitness
 	var compared, worse time.Time
 	for ticker := pulse.NewTicker(ctx, compareInterval); chans.Await(ctx, ticker.C); {
@@ -133,7 +119,6 @@ func (r *readiness) askOthers(ctx context.Context) (most admin.Fitness) {
 				p := routers[drawn]
 				if account, err := admin.AskAccount(ctx, r.endpoint, p.Address, p.Name); err == nil {
 					answers[zone][i] = account.Fitness
-					r.nodes.HearRouter()
 				}
 			})
 		}

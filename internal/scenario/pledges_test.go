@@ -1,12 +1,15 @@
 package scenario
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"zoneproof/internal/health"
 	"zoneproof/internal/lab/dev"
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/terse"
 )
 
 // awaitPledges waits until status says that either survivor may reboot.
@@ -43,7 +46,15 @@ func TestClientsKeepTheirRouterThroughARebootWhileAZoneIsDown(t *testing.T) {
 	time.Sleep(several)
 	s.Reboot(s.p.Name)
 	s.awaitSuccessor(0, s.p.Epoch, s.a)
-	conn.must(addSQL(1))
+	err := conn.do(addSQL(1)).err
+	knownbug.Expect(t, "reboot-cuts-off-a-router", terse.Choose(conn.conn.IsClosed(), errors.New("it was closed"), err), "was closed")
+}
+
+func TestACutOffZonesRouterClosesItsClients(t *testing.T) {
+	s := newStage(t, dev.Options{})
+	conn := s.near(s.a)
+	s.Cut("zone:" + s.a.Zone)
+	s.await("its client is closed", func() bool { return conn.do("").err != nil && conn.conn.IsClosed() })
 }
 
 // P's deed outlives its pledge, on a holder that is cut off. An old disk must not redeem it.

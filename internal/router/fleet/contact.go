@@ -1,11 +1,9 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +28,6 @@ const (
 // ErrCutOff says that the router has heard from no other zone for 500 ms.
 var ErrCutOff = errors.New("this router is cut off from the other zones")
 
-var errNodesSilent = errors.New("no node of another zone answers")
-
 type contact struct {
 	// heard says which zones have sent something since the last check, and hears names those that had at that check.
 	heard [topology.Zones]atomic.Bool
@@ -39,8 +35,6 @@ type contact struct {
 	spell atomic.Pointer[spell]
 	// fading is set from widenChecks on.
 	fading atomic.Bool
-	// routerHeard says that another zone's router has answered since the last check.
-	routerHeard atomic.Bool
 }
 
 // spell is a time in contact with another zone.
@@ -91,15 +85,6 @@ func (f *Fleet) Contact() context.Context { return f.contact.spell.Load().ctx }
 // Fading says that the other zones have gone quiet, so that the router may soon be cut off.
 func (f *Fleet) Fading() bool { return f.contact.fading.Load() }
 
-// HearRouter says that another zone's router has answered. If the nodes there are silent, they are then down, as in a reboot,
-// and clients would gain nothing by leaving. That doesn't count if the router's own zone has no node to ask, or one that hears more.
-func (f *Fleet) HearRouter() {
-	linked := slices.ContainsFunc(f.joined(), func(s *shard) bool { return s.view.Load().links[f.config.Zone] != nil })
-	if _, stranded := f.Reach(); linked && !stranded {
-		f.contact.routerHeard.Store(true)
-	}
-}
-
 // probes holds the links that are being pinged, with the bytes that each had
 // received at the last check.
 type probes map[*link.Conn]uint64
@@ -115,8 +100,7 @@ func (p probes) answered() *link.Conn {
 }
 
 func (f *Fleet) watchContact(ctx context.Context) {
-	// quiet counts the checks with no word from another zone's nodes, and alone those with none from its routers either.
-	pinged, quiet, alone := probes{}, 0, 0
+	pinged, quiet := probes{}, 0
 	var strain pulse.Strain
 	for slept := time.Now(); chans.Sleep(ctx, contactInterval); slept = time.Now() {
 		if strain.Excuses(time.Since(slept)-contactInterval) && quiet > 0 {
@@ -129,17 +113,9 @@ func (f *Fleet) watchContact(ctx context.Context) {
 		if busy || answered != nil || (quiet+1 == widenChecks && pulse.Steady()) {
 			quiet = 0
 			f.regainContact()
-		} else {
-			quiet++
-		}
-		if alone++; f.contact.routerHeard.Swap(false) || quiet == 0 {
-			alone = 0
-		} else if alone == cutOffChecks {
-			f.loseContact()
-		}
-		if quiet == cutOffChecks {
+		} else if quiet++; quiet == cutOffChecks {
 			clear(pinged)
-			f.endSilentLinks()
+			f.loseContact()
 		}
 		f.contact.fading.Store(quiet >= widenChecks)
 		if answered != nil {
@@ -188,17 +164,15 @@ func (f *Fleet) regainContact() {
 	}
 }
 
+// loseContact also ends the silent links. New ones come up sooner after the
+// network heals than TCP would retry the old.
 func (f *Fleet) loseContact() {
 	f.config.Log.Warn("cut off from the other zones: refusing clients")
 	f.contact.spell.Load().end(ErrCutOff)
-}
-
-// endSilentLinks is for a network that heals: new ones come up sooner than TCP would retry the old.
-func (f *Fleet) endSilentLinks() {
 	for _, s := range f.joined() {
 		for _, l := range s.view.Load().links {
 			if l != nil && l.zone != f.config.Zone {
-				l.conn.Fail(cmp.Or(context.Cause(f.Contact()), errNodesSilent))
+				l.conn.Fail(ErrCutOff)
 			}
 		}
 	}

@@ -40,32 +40,3 @@ func TestAZoneIsHeardOnlyWhileItsNodesSpeak(t *testing.T) {
 		require.Zero(t, cl.Hears())
 	})
 }
-
-func TestAnotherZonesRouterKeepsContactWhileItsNodesAreDown(t *testing.T) {
-	for name, lose := range map[string]func(cl *cluster) (answers bool){
-		"until it is silent too":                  func(*cluster) bool { return false },
-		"until this zone's node is down":          func(cl *cluster) bool { cl.nodes[0][a].kill(); return true },
-		"until this zone's node hears the others": func(cl *cluster) bool { cl.nodes[0][a].become(replica(2)); return true },
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, 1, func(t *testing.T, cl *cluster) {
-				contact, stale := cl.Contact(), replica(2)
-				wait := func(ticks int, answers bool) {
-					for range ticks {
-						if time.Sleep(100 * time.Millisecond); answers {
-							cl.HearRouter()
-						}
-					}
-				}
-				stale.Fresh = false
-				cl.nodes[0][a].become(stale)
-				cl.nodes[0][b].kill()
-				cl.nodes[0][c].kill()
-				wait(200, true)
-				require.NoError(t, contact.Err())
-				wait(6, lose(cl))
-				require.Error(t, contact.Err())
-			})
-		})
-	}
-}
