@@ -11,6 +11,7 @@ One of two duplicates is on that shard, as is an orphan or its missing parent. S
 The refusal ends with the DDL that leaves the table no marked constraint: a `check_constraints` that passes, or a drop. A session that sets `zoneproof.use_unchecked` is let through, to mend the rows.
 
 A first version also refused the search for a key's rivals, which would have stopped every shard's inserts. That search is now exempt.
+A tester of the fix found that any table's check let the rest of its transaction use all refused tables. Now that holds only for the checked table and its parents.
 
 **Not taken.** To run the check at once, since it locks the table on the sound shards too.
 

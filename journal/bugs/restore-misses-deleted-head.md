@@ -11,6 +11,7 @@ Moments that an earlier epoch's head covers can be restored with `--at`, also if
 
 **What no fix can see.** A storage that has lost the witness too, or has gone back as a whole, is just what it was at an earlier time. Backups of 0.3.0 have no witness.
 
-**Also seen, and not explained.** One `dev up --restore`, to a moment at which shard 0 lacked DDL that a vouch had lost, had not returned after 50 s.
+**Also seen.** One `dev up --restore`, to a moment at which shard 0 lacked DDL that a vouch had lost, had not returned after 50 s.
+Staged again, it returned after 55 s, and `status` named the lost DDL. By the code, `dev up` gives each router two minutes to answer `SELECT 1`, and such a shard refuses every statement.
 
 **Tests.** `TestTheNewestMomentTellsALostHeadFromOneNeverWritten`, `TestALostSpanIsMissedUntilItsWitnessIsRemoved` and `TestAnEarlierEpochsHeadStandsInForADamagedOne`.

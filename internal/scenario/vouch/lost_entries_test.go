@@ -95,6 +95,7 @@ func TestConstraintsAreKeptAndCheckedAfterAVouch(t *testing.T) {
 	const orphans = "SELECT FROM orders WHERE buyer = 1; SELECT FROM buyers WHERE id = 1"
 	checkGives("23505")
 	for _, sql := range []string{"SELECT FROM orders WHERE id = 0", "SET zoneproof.read_from = replica; COMMIT; TABLE orders", "TABLE buyers", "DELETE FROM orders",
+		"BEGIN; SELECT zoneproof.check_constraints('t'); TABLE orders",
 		fmt.Sprintf("BEGIN; SELECT 1; UPDATE orders SET buyer = NULL WHERE k = %d", keys[0])} {
 		c.requireUnchecked(func() error { return c.ask(sql) })
 	}

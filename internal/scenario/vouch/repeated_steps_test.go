@@ -35,8 +35,8 @@ func TestARepeatedStepSetsAsideARowWhoseUniqueValueIsTaken(t *testing.T) {
 		c.await(fmt.Sprintf("INSERT INTO passes VALUES (%d, 6), (%[1]d, 7), (%[1]d, 8)", keys[1]))
 		c.isolate(keys[1], 0)
 	})
-	hasSeats := mending + fmt.Sprintf("SELECT 1 / (count(*) = %%d)::int FROM passes WHERE k = %d", keys[1])
-	c.await(fmt.Sprintf(hasSeats, 2))
+	hasSeats := fmt.Sprintf("SELECT 1 / (count(*) = %%d)::int FROM passes WHERE k = %d", keys[1])
+	c.await(mending + fmt.Sprintf(hasSeats, 2))
 	c.awaitAdvice(`displaced_rows.*: public\.passes`)
 	require.NoError(t, c.beneath(c.Primary(0), fmt.Sprintf("SELECT 1 / (ARRAY(SELECT line FROM zoneproof.displaced_rows) = ARRAY['(%d,7)'])::int", keys[1])))
 
@@ -89,7 +89,8 @@ func TestARowThatWasGivenAwayDisplacesNoMovedRow(t *testing.T) {
 					c.isolate(seller, 0)
 				}
 			})
-			require.NoError(t, c.verdict(mending+"SELECT 1 / (count(*) = 2 AND sum(seat) = 8)::int FROM passes"))
+			c.await("SELECT zoneproof.check_constraints('passes')")
+			require.NoError(t, c.verdict("SELECT 1 / (count(*) = 2 AND sum(seat) = 8)::int FROM passes"))
 			require.NoError(t, c.beneath(c.Primary(0), "SELECT 1 / (count(*) = 0)::int FROM zoneproof.displaced_rows"))
 			stale := c.firstDelete("public.passes")
 			require.Zero(t, stale.Tenure, "a consumer must get it before the row's insert on shard 1")

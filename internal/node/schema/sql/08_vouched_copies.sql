@@ -53,6 +53,7 @@ BEGIN
     PERFORM CASE WHEN copied THEN
         zoneproof.refuse(format('a vouch may have lost writes to shard %s''s copy of the reference table %s', zoneproof.this_shard(), relation::regclass),
             format('Compare its copies with SELECT zoneproof.reference_table(%L).', relation::regclass))
+    WHEN relation = ANY (nullif(current_setting('zoneproof.checking', true), '')::oid[]) THEN NULL
     WHEN nullif(current_setting('zoneproof.use_unchecked', true), '')::boolean IS NOT true THEN
         zoneproof.refuse(format('shard %s may have lost writes, and so broken a constraint of %s that spans shards', zoneproof.this_shard(), relation::regclass),
             'Run zoneproof.check_constraints on each table that zoneproof status names. To mend their rows first, SET zoneproof.use_unchecked = on.') END

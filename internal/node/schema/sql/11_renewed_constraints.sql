@@ -39,6 +39,9 @@ DECLARE
     t constant zoneproof.tables := zoneproof.table_to_place(target, NULL);
 BEGIN
     PERFORM zoneproof.require_direct_call(), zoneproof.forget_uniques(target);
+    -- The check reads these, even if they are unchecked.
+    PERFORM set_config('zoneproof.checking', (nullif(current_setting('zoneproof.checking', true), '')::oid[] || target::oid
+        || ARRAY(SELECT confrelid FROM zoneproof.spanning_constraints WHERE conrelid = target))::text, true) WHERE zoneproof.doubts_copies();
     UPDATE zoneproof.spanning_keys SET conid = NULL WHERE conid IN (SELECT oid FROM pg_constraint WHERE conrelid = target);
     PERFORM zoneproof.verify_constraints(t);
     PERFORM zoneproof.report_constraint('v', id) FROM zoneproof.spanning_constraints WHERE conrelid = target AND convalidated;
@@ -47,7 +50,7 @@ END $$;
 CREATE OR REPLACE FUNCTION zoneproof.check_constraints("table" regclass) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM zoneproof.renew_constraints("table"), set_config('zoneproof.use_unchecked', 'on', true); -- the check reads its parents too
+    PERFORM zoneproof.renew_constraints("table");
     PERFORM zoneproof.repair_tables();
 END $$;
 
