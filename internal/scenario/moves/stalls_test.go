@@ -47,7 +47,7 @@ func TestAStepGivesUpOnABackendThatStallsAsItPrepares(t *testing.T) {
 	moving := s.start("isolate('orders', %s, 1, %s)", key, patient)
 	releases := []func(){next(), next()}
 	lift()
-	pid, err := strconv.Atoi(s.beneath("SELECT pid FROM pg_locks WHERE relation = 'zoneproof.holdings'::regclass AND mode = 'ExclusiveLock' AND zoneproof.this_shard() = 1")[0])
+	pid, err := strconv.Atoi(s.beneath("SELECT pid FROM pg_locks WHERE relation = 'zoneproof.holdings'::regclass AND mode = 'ExclusiveLock' AND zoneproof.this_shard() = 0")[0])
 	require.NoError(t, err)
 	require.NoError(t, syscall.Kill(pid, syscall.SIGSTOP))
 	defer func() { _ = syscall.Kill(pid, syscall.SIGCONT) }() // in case the test fails
@@ -55,8 +55,8 @@ func TestAStepGivesUpOnABackendThatStallsAsItPrepares(t *testing.T) {
 		release()
 	}
 	s.exec("SET statement_timeout = '2s'")
-	s.awaitValue("3", "WITH sold AS (SELECT FROM orders WHERE event = "+key+" FOR UPDATE) SELECT count(*) FROM sold")
-	s.exec("RESET statement_timeout;\nINSERT INTO visits VALUES (%s, 'late')", key)
+	s.awaitValue("late", "INSERT INTO visits VALUES ("+key+", 'late') RETURNING page")
+	s.exec("RESET statement_timeout")
 	before := s.rows()
 
 	require.NoError(t, syscall.Kill(pid, syscall.SIGCONT)) // it now prepares a part that was given up
