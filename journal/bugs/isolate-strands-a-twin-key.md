@@ -11,7 +11,8 @@
 **Cost.** Nothing but a look at every key can show that a hash has no other. With over 25 keys for each millisecond of `--max-hold`, that takes too long under the hold, so `isolate` now builds the index that other moves build.
 
 A tester showed that this made it wait for any old snapshot. Builds now skip that wait. They first set `indcheckxmin`, but that hid the index from steps too, until every table's open writers had ended.
-The index now has a condition that only steps state, at the price of a second hash for each row that is written meanwhile.
+The index now has a condition that only steps state. Release 0.3.0's don't, so a move that is under way at a rollback reads its tables whole: cancel it and begin again.
+A first condition, that the hash is not null, followed from any search by hash. A tester of that fix had an old snapshot miss rows.
 
 **Still open.** The build waits for its own table's open writers. The command returns only once the index is dropped, which waits for the table's readers.
 

@@ -49,7 +49,7 @@ func buildIndex(ctx context.Context, node Store, conn *pgconn.PgConn, t *table) 
 			_ = readOwn(node, &finished, watch) // the next round makes up for an error
 		}
 	})
-	_, err := column(ctx, conn, fmt.Sprintf("CREATE INDEX CONCURRENTLY zoneproof_moving_%d ON %s (zoneproof.moving_hash(%s)) WHERE zoneproof.moving_hash(%[3]s) IS NOT NULL", t.OID, t.Name, t.Key))
+	_, err := column(ctx, conn, fmt.Sprintf("CREATE INDEX CONCURRENTLY zoneproof_moving_%d ON %s (zoneproof.moving_hash(%s)) WHERE %s", t.OID, t.Name, t.Key, onlyForSteps(t.Key)))
 	stop()
 	if watching.Wait(); err == nil || finished == 0 {
 		return err

@@ -76,8 +76,14 @@ func (t *table) from(hashes owners.Range) string {
 	if hashes.First == hashes.Last && t.Unindexed && t.KeySorted {
 		return from + fmt.Sprintf("t.%s = ANY (ARRAY(SELECT * FROM (%s) AS t (%[1]s) WHERE %[3]s))", t.Key, t.keys(), within)
 	}
-	return from + within
+	if t.Key == "" {
+		return from + within
+	}
+	return from + within + " AND " + onlyForSteps("t."+t.Key)
 }
+
+// onlyForSteps is true of any key, but the planner can't prove it from any other condition. So no client's query uses an index that has it.
+func onlyForSteps(key string) string { return "num_nulls(" + key + ", 'only for steps'::text) < 2" }
 
 // fromKey is from for an estimate of a lone hash. If a key is given, as in a [wire.Move], it may leave out any other.
 func (t *table) fromKey(lone owners.Range, key []byte) string {

@@ -76,6 +76,19 @@ func TestAStepHidesNoRows(t *testing.T) {
 		s.requireTidy()
 	})
 
+	t.Run("from an old snapshot that searches by hash", func(t *testing.T) {
+		s, reader := stageOn(t, c, 0), stageOn(t, c, 1)
+		keys := s.keysOn(0)
+		reader.exec("BEGIN ISOLATION LEVEL REPEATABLE READ;\nSELECT FROM crowd WHERE k = %s", keys[0]) // its lock keeps the index
+		s.exec("DELETE FROM crowd WHERE k = %s", keys[0])
+		moving := s.start("isolate('orders', %s, 1, %s)", keys[1], patient)
+		s.awaitValue("1", "SELECT zoneproof.shard_of("+keys[1]+")")
+		found := reader.value("SELECT count(*) FROM crowd WHERE k = %s AND substr(zoneproof.hash(k), 1, 8) = substr(zoneproof.hash(%[1]s), 1, 8)", keys[0])
+		reader.exec("COMMIT")
+		s.finish(moving)
+		require.Equal(t, "1", found)
+	})
+
 	movesBesideWriters(t, c)
 }
 
