@@ -7,6 +7,7 @@
 **Cause.** The router makes all the statement's own calls before the write.
 
 **Fix.** An insert has each serial or identity of such a sequence written out, so that one query draws all values in PostgreSQL's order.
+At first it counted the columns of a `SELECT *` without the insert's `WITH`, and so failed with 42P01. An independent tester of the fix found that.
 
 **Cost.** One query of the catalogs for each sequence that the insert names and each serial of its table, until the next DDL.
 

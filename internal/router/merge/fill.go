@@ -173,7 +173,7 @@ func (f *filler) listColumns() error {
 		}
 		width := len(query.GetTargetList())
 		if query.GetLarg() != nil || slices.ContainsFunc(valuesOf(query.GetTargetList()), ast.IsStar) {
-			fields, err := f.describe(query)
+			fields, err := f.describe(f.underWith(query))
 			if width = len(fields); err != nil {
 				return err
 			}
@@ -187,6 +187,15 @@ func (f *filler) listColumns() error {
 		f.names = append(f.names, col.GetResTarget().GetName())
 	}
 	return nil
+}
+
+// underWith lets a query see the statement's WITH.
+func (f *filler) underWith(query *pg.SelectStmt) *pg.SelectStmt {
+	if with := f.stmt.GetWithClause(); with != nil {
+		query = newSelect([]*pg.Node{star()}, subquery(query, "zoneproof_rows")) // it may have one of its own
+		query.WithClause = with
+	}
+	return query
 }
 
 // selectSets makes a query of a lone row of VALUES that has a set, and so stands for several rows.
