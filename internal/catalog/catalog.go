@@ -88,8 +88,10 @@ type Relation struct {
 	KeyCuts bool `json:"key_cuts,omitempty"`
 	// KeyPlace is the key's place in the primary key, counted from one, if it has one.
 	KeyPlace int `json:"key_place,omitempty"`
-	// Cascading lists a sharded table's columns on whose update a foreign key acts, unless one is generated.
+	// Cascading lists a sharded table's columns on whose update a foreign key acts, unless one is generated, or a built-in trigger may set it.
 	Cascading []string `json:"cascading,omitempty"`
+	// Suppresses says that the table or a partition has suppress_redundant_updates_trigger, which is built in, and so is no hook.
+	Suppresses bool `json:"suppresses,omitempty"`
 	// Reference marks a table of which every shard has a copy. It has no Key.
 	Reference bool `json:"reference,omitempty"`
 	// Unique lists such a table's columns that a foreign key could refer to. TriggersFirst says that

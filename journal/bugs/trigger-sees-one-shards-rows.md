@@ -10,5 +10,6 @@ So did a statement-level trigger that an upsert reached by `ON UPDATE CASCADE`.
 **Fix.** Both get 0A000 on several shards, as any statement-level trigger does. No shard can be given another's transition table.
 
 **Cost.** Such a write must be sent for one key at a time. An update or upsert is spared if it sets no column that cascades, and no trigger could. An independent tester showed that the first fix refused some of those.
+A `tsvector` that cascades always counts as set, since no hook shows `tsvector_update_trigger`.
 
 **Test.** `TestPartsOfTheWhole/whole_triggers`.

@@ -26,6 +26,14 @@ func testTriggerThatSkipsAPartner(t *testing.T, s servers) {
 		DELETE FROM lots USING bids b WHERE b.lot = lots.k RETURNING lots.price, b.lot
 		TABLE lots`)...)
 
+	w.create(`CREATE TABLE tags (k int, price int) PARTITION BY RANGE (k); CREATE TABLE all_tags PARTITION OF tags DEFAULT;
+		CREATE TRIGGER same BEFORE UPDATE ON all_tags FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()`, "tags")
+	w.each(lines(`
+		INSERT INTO tags SELECT generate_series(1, 9), 1
+		UPDATE tags t SET price = sign(b.price % 7) FROM bids b WHERE b.lot = t.k RETURNING t.*
+		UPDATE tags SET price = 1
+		UPDATE all_tags t SET price = sign(b.price % 7) FROM bids b WHERE b.lot = t.k RETURNING t.*`)...)
+
 	// The statistics know none of these keys, and one row has as many partners as there are rows.
 	w.cluster.must("TRUNCATE lots, bids; INSERT INTO lots SELECT -(n % 9) FROM generate_series(1, 900) n; ANALYZE lots")
 	w.cluster.must("INSERT INTO lots SELECT generate_series(1, 5000); INSERT INTO bids SELECT n, least(n, 5000), 7 FROM generate_series(1, 10000) n")
@@ -54,6 +62,8 @@ func testDrawsOfAWriteAndItsDefault(t *testing.T, s servers) {
 		}
 	}
 	assert.NoError(t, unlike("[ba]", turns("duos", "VALUES (KB, DRAW)")))
+	assert.Len(t, c.must("WITH few AS (TABLE wanted) INSERT INTO pairs SELECT *, nextval('pairs_b_seq') FROM few RETURNING k"), 3)
+	assert.Len(t, c.must("WITH duos AS (TABLE wanted) INSERT INTO pairs SELECT *, nextval('pairs_b_seq') FROM duos RETURNING k"), 3)
 
 	c.must(`CREATE FUNCTION pair() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN new.b := nextval('pairs_b_seq'); RETURN new; END $$;
 		CREATE TRIGGER pair BEFORE INSERT ON pairs FOR EACH ROW EXECUTE FUNCTION pair()`)

@@ -28,4 +28,10 @@ func testWholeTriggers(t *testing.T, s servers) {
 		DELETE FROM carts`+upsert+"id = 5", "carts", "children")
 	w.must("CREATE TRIGGER renumber BEFORE UPDATE ON rest FOR EACH ROW EXECUTE FUNCTION renumber()")
 	w.refusedLines("UPDATE parents SET n = 2"+upsert+"n = 2", "children")
+
+	w.create(`CREATE TABLE texts (k int, body text, words tsvector, PRIMARY KEY (k, words));
+		CREATE TABLE quotes (k int, words tsvector, FOREIGN KEY (k, words) REFERENCES texts ON UPDATE CASCADE)`, "texts", "quotes")
+	w.must(`CREATE TRIGGER words BEFORE UPDATE ON texts FOR EACH ROW EXECUTE FUNCTION tsvector_update_trigger(words, 'pg_catalog.simple', body);
+		CREATE TRIGGER u AFTER UPDATE ON quotes REFERENCING NEW TABLE batch EXECUTE FUNCTION cap()`)
+	w.refusedLines("UPDATE texts SET body = 'new'", "quotes")
 }

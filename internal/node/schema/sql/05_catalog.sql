@@ -98,7 +98,12 @@ BEGIN
         document := document || jsonb_build_object('cascading', (
             SELECT array_agg(DISTINCT attname ORDER BY attname) FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
             WHERE confrelid = relation AND confupdtype IN ('c', 'n', 'd') AND oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = relation))
-            HAVING bool_and(attgenerated = '')));
+            HAVING bool_and(attgenerated = '' AND pg_basetype(atttypid) <> 'tsvector'::regtype))); -- tsvector_update_trigger is no hook
+    END IF;
+    IF EXISTS (SELECT FROM unnest(zoneproof.leaves_of(relation)) AS leaf
+        WHERE (SELECT true FROM pg_trigger WHERE tgrelid = leaf AND tgfoid = 'suppress_redundant_updates_trigger'::regproc LIMIT 1))
+    THEN
+        document := document || '{"suppresses": true}';
     END IF;
     IF placed.copied THEN
         document := document || zoneproof.describe_copy(relation);

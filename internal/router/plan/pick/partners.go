@@ -40,6 +40,9 @@ func (c *Claim) maySkipRows() bool {
 	event, names := terse.Choose(c.last.GetUpdateStmt() != nil, catalog.Update, catalog.Delete), c.picker.names
 	tables := slices.Clone(names.Meanings(c.from))
 	for i := 0; i < len(tables); i++ {
+		if tables[i].Suppresses && event == catalog.Update {
+			return true
+		}
 		for _, h := range tables[i].Hooks {
 			switch next := names.Relations[ast.Name{Schema: h.Relation.Schema, Name: h.Relation.Name}]; {
 			case h.After || h.PerStatement || !strings.Contains(string(h.On), string(event)):
