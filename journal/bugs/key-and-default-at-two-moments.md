@@ -14,8 +14,9 @@ To write defaults into the list would have needed no retry, but covers no policy
 
 **Second fix.** An independent tester of the fix got 40001 each time from a view with `random()`. So it needs a key that is not volatile, and uses no view, policy, sample or time word. It also needs a shard that has all which the key reads.
 Otherwise the defaults that call users' functions are written into the list after all, and one query computes them with the keys. That costs a second reading of the key, and a few round trips.
+An independent tester showed that this parted the default from a policy or `RETURNING`, so that 9 of 100 sound inserts failed. It is now left out beside any of those that may read.
 
-**Still open.** Where the key can't be checked, a policy, `RETURNING` or `ON CONFLICT` still reads late. So does a default if the key calls a volatile function or reads several shards, since no merged query can call a function that uses tables.
+**Still open.** Where the key can't be checked, a policy, `RETURNING` or `ON CONFLICT` still reads late. So does a default beside one of those, or if the key calls a volatile function or reads several shards, since no merged query can call a function that uses tables.
 Left to try: check the key on its own shard, at one cut with the write.
 
 **Test.** `TestAStatementOfSeveralStepsReadsAtOneMoment/a_key_and_a_default`. Its last step is expected to fail.

@@ -15,6 +15,6 @@ The first form now works. The others get the 0A000 that the manual gives for che
 
 **Cost.** With several shards, such a statement gets 0A000 for a true violation of a key within one shard too. A block is refused outright if it could also catch the violation.
 
-**Wrong turns.** The first version refused these in a cluster of one shard as well. An independent tester then had a block refused that used only unsharded tables, and found that a table's first primary key was missed.
+**Wrong turns.** The first version refused these in a cluster of one shard as well. An independent tester then had a block refused that used only unsharded tables, and found that a table's first primary key was missed. The mend of that lost sight of a renamed unsharded parent, as the next tester showed.
 
 **Test.** `TestSpanningConstraints/key_definitions`.

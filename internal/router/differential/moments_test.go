@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"zoneproof/internal/chans"
 	"zoneproof/internal/lab/knownbug"
 )
 
@@ -123,6 +124,18 @@ func testKeyAndDefault(t *testing.T, s servers) {
 	got := s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING k = 0, price", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")
 	require.Empty(t, got.Code, got.err)
 	assert.Contains(t, [][]string{{` "f" "10"`}, {` "t" "20"`}}, got.Rows)
+
+	rater, done := s.patientSession(t, "public"), make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 150 {
+			rater.do(request{sql: "UPDATE rates SET price = price + 1"})
+		}
+	}()
+	for agree := true; agree && !chans.Closed(done); {
+		agree = assert.NotEqual(t, []string{` "f"`}, c.do(request{sql: "INSERT INTO bookings VALUES (" + key + ") RETURNING price = asked()"}).Rows)
+	}
+	<-done
 
 	c.must(keysApart(c).Replace("UPDATE deal SET event = KB; UPDATE rates SET price = 10"))
 	got = s.behind(t, "LOCK turnstile", "INSERT INTO bookings VALUES ("+key+") RETURNING asked()", "UPDATE deal SET event = 0; UPDATE rates SET price = 20")

@@ -129,7 +129,8 @@ func (w twins) noShardJudgesAlone() {
 		"DO 'BEGIN "+renamed+"; END'", "DO 'BEGIN "+renamed+"; EXCEPTION WHEN SQLSTATE ''23503'' THEN NULL; END'",
 		`DO 'BEGIN ALTER TABLE pairs DROP CONSTRAINT pairs_pkey, ADD PRIMARY KEY (id, k); ALTER TABLE tickets ADD FOREIGN KEY (k, "order") REFERENCES pairs; END'`)
 	w.cluster.refused(`ALTER TABLE tickets ADD PRIMARY KEY ("order"), ADD FOREIGN KEY (k) REFERENCES tickets`)
-	w.must(`CREATE TABLE home (id int PRIMARY KEY, n int)`)
+	w.must(`CREATE TABLE home (id int PRIMARY KEY, n int); INSERT INTO home SELECT generate_series(1, 30)`)
+	w.cluster.refused("DO 'BEGIN ALTER TABLE home RENAME TO away; ALTER TABLE tickets ADD FOREIGN KEY (k) REFERENCES away; END'")
 	w.same("DO 'BEGIN ALTER TABLE home RENAME n TO m; ALTER TABLE home ADD FOREIGN KEY (m) REFERENCES home; EXCEPTION WHEN others THEN NULL; END'")
 	w.same(`ALTER TABLE tickets ADD FOREIGN KEY ("order", k) REFERENCES pairs`, `ALTER TABLE tickets ADD FOREIGN KEY (k, other) REFERENCES pairs`,
 		`DO 'BEGIN ALTER TABLE pairs RENAME TO couples; ALTER TABLE tickets ADD FOREIGN KEY (k, "order") REFERENCES couples; EXCEPTION WHEN duplicate_object THEN NULL; END'`,

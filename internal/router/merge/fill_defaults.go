@@ -8,10 +8,12 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"zoneproof/internal/catalog"
 	"zoneproof/internal/pgsql"
 	"zoneproof/internal/router/plan"
+	"zoneproof/internal/router/plan/naming"
 	"zoneproof/internal/sql/ast"
 	"zoneproof/internal/sql/effect"
 )
@@ -46,6 +48,9 @@ func (x *Execution) WriteReadingDefaults(stmt *pg.InsertStmt, ask Ask) (int, err
 	if !f.mayWriteDefaults() {
 		return 0, nil
 	}
+	if late, err := f.readsBesideDefaults(ask); late || err != nil {
+		return 0, err
+	}
 	var reading []catalog.Default
 	for _, column := range slices.Sorted(maps.Keys(f.table.Called)) {
 		query, err := f.steadyDefault(column)
@@ -57,6 +62,24 @@ func (x *Execution) WriteReadingDefaults(stmt *pg.InsertStmt, ask Ask) (int, err
 		}
 	}
 	return len(reading), f.writeDefaults(reading)
+}
+
+// stableCodeSQL finds a STABLE function that a table's checks or triggers call.
+const stableCodeSQL = `SELECT 1 FROM pg_catalog.pg_depend own JOIN pg_catalog.pg_depend used USING (classid, objid)
+	JOIN pg_catalog.pg_proc ON oid OPERATOR(pg_catalog.=) used.refobjid
+	WHERE own.refobjid OPERATOR(pg_catalog.=) %[1]s::pg_catalog.regclass AND provolatile OPERATOR(pg_catalog.=) 's'
+		AND classid OPERATOR(pg_catalog.=) ANY ('{pg_catalog.pg_constraint,pg_catalog.pg_trigger}'::pg_catalog.regclass[])
+		AND pronamespace OPERATOR(pg_catalog.<>) 'zoneproof'::pg_catalog.regnamespace LIMIT 1`
+
+// readsBesideDefaults reports whether the last step may still read a table. Its defaults must then share that snapshot.
+func (f *filler) readsBesideDefaults(ask Ask) (bool, error) {
+	rest := &pg.InsertStmt{ReturningList: f.stmt.GetReturningList(), OnConflictClause: f.stmt.GetOnConflictClause()}
+	if ast.Holds(rest, func(m proto.Message) bool { return ast.TypeName(m) == "FuncCall" }) ||
+		slices.ContainsFunc(f.table.Hooks, func(h catalog.Hook) bool { return naming.IsPolicy(&h) }) {
+		return true, nil
+	}
+	found, err := ask(f.about(stableCodeSQL, ""))
+	return found != "", err
 }
 
 // steadyDefault returns a query for a column's default, unless that is volatile or the role could not write it out.

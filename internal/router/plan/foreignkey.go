@@ -28,20 +28,23 @@ type keyChecks struct {
 	any, across bool
 	// outdates says that it changes what across was judged by.
 	outdates bool
+	// renames is for any table. That matters only if placed says that a key has a sharded or reference table at one end.
+	renames, placed bool
 }
 
 // mayBeAcross reports whether a shard could find a violation that is none.
-func (c *keyChecks) mayBeAcross() bool { return c.across || c.any && c.outdates }
+func (c *keyChecks) mayBeAcross() bool {
+	return c.across || c.any && c.outdates || c.placed && c.renames
+}
 
 func (c *keyChecks) add(n naming.Names, stmt proto.Message) {
-	isPlaced := func(v *pg.RangeVar) bool {
-		return v != nil && slices.ContainsFunc(n.Meanings(v), func(r *catalog.Relation) bool { return r.Key != "" || r.Reference })
-	}
+	namesPlaced := func(v *pg.RangeVar) bool { return v != nil && slices.ContainsFunc(n.Meanings(v), isPlaced) }
 	switch stmt := stmt.(type) {
 	case *pg.RenameStmt: // a name may come to mean something else
-		c.outdates = c.outdates || isPlaced(stmt.GetRelation()) || stmt.GetRenameType() == pg.ObjectType_OBJECT_SCHEMA
+		c.outdates = c.outdates || namesPlaced(stmt.GetRelation()) || stmt.GetRenameType() == pg.ObjectType_OBJECT_SCHEMA
+		c.renames = c.renames || stmt.GetRenameType() == pg.ObjectType_OBJECT_TABLE
 	case *pg.AlterObjectSchemaStmt:
-		c.outdates = c.outdates || isPlaced(stmt.GetRelation())
+		c.outdates, c.renames = c.outdates || namesPlaced(stmt.GetRelation()), true
 	case *pg.AlterTableStmt:
 		child, _ := n.Relation(stmt.GetRelation())
 		c.addClause(n, child, stmt)
@@ -59,7 +62,7 @@ func (c *keyChecks) addClause(n naming.Names, child *catalog.Relation, node prot
 		if across := spans(node, child, parent); node.GetSkipValidation() {
 			c.outdates = c.outdates || across
 		} else {
-			c.any, c.across = true, c.across || across
+			c.any, c.across, c.placed = true, c.across || across, c.placed || isPlaced(child) || isPlaced(parent)
 		}
 	case *pg.AlterTableCmd:
 		c.any = c.any || node.GetSubtype() == pg.AlterTableType_AT_ValidateConstraint
@@ -67,6 +70,8 @@ func (c *keyChecks) addClause(n naming.Names, child *catalog.Relation, node prot
 	}
 	ast.EachChild(node, func(part proto.Message) { c.addClause(n, child, part) })
 }
+
+func isPlaced(r *catalog.Relation) bool { return r != nil && (r.Key != "" || r.Reference) }
 
 func spans(key *pg.Constraint, child, parent *catalog.Relation) bool {
 	if parent == nil || child == nil || parent.Reference || parent.Key+child.Key == "" && !child.Reference {
