@@ -8,6 +8,6 @@
 
 **Fix.** Both finish their cut with one function.
 
-**Cost.** `open` reads the WAL around the moment once more.
+**Cost.** `open` reads the WAL around the moment once more. Like a restore, and as in release 0.3.0, it shows [a `setval` forward from the next 20 s](restore-has-a-later-setval.md).
 
 **Test.** `TestARestoredSequenceHasItsDrawsButNoLaterJump/opened`.
