@@ -7,6 +7,7 @@
 **Cause.** The router writes such a view's query out, under the session's `search_path`. It named the schema of an operator only if the catalog listed another of that name, and the catalog has no extension's.
 
 **Fix.** It always names the schema of `@>`, `<@` and `&&`. No other operator of the extensions takes operands that one of PostgreSQL's does.
+At first it missed the operator of `@> ANY (SELECT ...)`, as an independent tester of the fix found.
 
 **Cost.** None.
 

@@ -89,6 +89,7 @@ func testOverloadingExtensions(t *testing.T, s servers) {
 	w.create("CREATE SCHEMA overloads; CREATE TABLE t (k int PRIMARY KEY, v text, a int[])", "t")
 	defer w.must("DROP SCHEMA overloads CASCADE")
 	w.must("CREATE VIEW older AS SELECT k, (a || NULL::int) @> '{1}' AS has, a::int2[] && '{1}' AS meets FROM t ORDER BY k LIMIT 3")
+	w.must("CREATE VIEW older_any AS SELECT k, (a || NULL::int) @> ANY (SELECT ARRAY[1]) AS has FROM t ORDER BY k LIMIT 3")
 	for _, name := range []string{"intarray", "citext", "btree_gist", "hstore", "ltree", "pgcrypto"} {
 		w.must("CREATE EXTENSION IF NOT EXISTS " + name)
 	}
@@ -98,6 +99,7 @@ func testOverloadingExtensions(t *testing.T, s servers) {
 		SELECT a - 7, sort(a) FROM t WHERE k = -'2'::int
 		SELECT max(k), min(v), max(v::citext) FROM t WHERE a @> '{1}'
 		TABLE older
+		TABLE older_any
 		SELECT k, v, a FROM t ORDER BY k <-> 3, k`)...)
 
 	w.must(`CREATE FUNCTION same(bigint) RETURNS bigint IMMUTABLE RETURN $1; CREATE OPERATOR - (RIGHTARG = bigint, FUNCTION = same)`)

@@ -83,6 +83,9 @@ func (c *compiler) keepBuiltins(definition *pg.Node) {
 	for _, call := range find[*pg.FuncCall](definition) {
 		call.Funcname = qualified(call.GetFuncname())
 	}
+	for _, link := range find[*pg.SubLink](definition) {
+		link.OperName = qualified(link.GetOperName())
+	}
 	for _, e := range find[*pg.A_Expr](definition) {
 		if kind := e.GetKind(); kind == pg.A_Expr_Kind_AEXPR_OP || kind == pg.A_Expr_Kind_AEXPR_OP_ANY || kind == pg.A_Expr_Kind_AEXPR_OP_ALL {
 			e.Name = qualified(e.GetName())
