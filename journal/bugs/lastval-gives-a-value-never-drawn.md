@@ -20,6 +20,8 @@ At first any draw elsewhere outdated every sequence. An independent tester of th
 
 **Third fix.** A backend forgets its draws when the transaction ends. A later transaction's `currval` then failed with 55000, and code that caught this went on as if the session had never drawn.
 A session now remembers the last 64 sequences of sharded tables that it may have drawn from. For those, and then for `lastval`, the error is a refusal, which no handler can catch. That costs one `SET LOCAL` before a statement that may call either.
+It has another cost, which an independent tester of it found. The router goes by the plan, so an insert of no rows counts as a draw. A later `lastval` under a handler is then refused, where PostgreSQL runs the handler.
+`DISCARD SEQUENCES` clears that. A cure needs each node to report what it really drew.
 
 **Still open.** The same for a sequence that feeds no sharded table, since no plan names it, in dynamic SQL, and after a door has moved the session.
 To refuse for all such sequences would stop every trigger that tries `currval` first and then draws. Left to try: have the router keep the session's last values, and a door's bookmark carry them.

@@ -17,6 +17,7 @@ func TestDrawsOnSeveralBackends(t *testing.T) {
 		"a recalled value":            testRecalledValues,
 		"a recall of a new sequence":  testRecallOfANewSequence,
 		"a recall after a commit":     testRecallAfterACommit,
+		"a recall after no rows":      testRecallAfterNoRows,
 		"a draw that no plan names":   testUnnamedDraws,
 		"a write and its default":     testDrawsOfAWriteAndItsDefault,
 		"a setval between two values": testSetvalBetweenTwoValues,
@@ -109,6 +110,21 @@ func testRecallAfterACommit(t *testing.T, s servers) {
 		BEGIN RETURN currval('visits'); EXCEPTION WHEN object_not_in_prerequisite_state THEN RETURN nextval('visits'); END $$`)
 	require.Equal(t, [][]string{{"1", "1"}}, c.must("SELECT visit(), visit()"))
 	knownbug.Expect(t, "lastval-gives-a-value-never-drawn", unlike("[1]", c.must("SELECT visit()")), "gives [2]")
+}
+
+func testRecallAfterNoRows(t *testing.T, s servers) {
+	c := connect(t, s.URL(0))
+	keys := keysApart(c)
+	c.must(`CREATE TABLE baskets (k int, id serial); SELECT zoneproof.shard_table('baskets', 'k');
+		CREATE FUNCTION last_or_none(key int, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN
+			BEGIN id := lastval(); EXCEPTION WHEN OTHERS THEN id := 0; END;
+			INSERT INTO baskets VALUES (key); END $$`)
+	c.must(keys.Replace("INSERT INTO baskets SELECT k FROM baskets WHERE k = KB"))
+	var err error
+	if got := c.do(request{sql: keys.Replace("SELECT last_or_none(KB)")}); got.err != nil {
+		err = got.err
+	}
+	knownbug.Expect(t, "lastval-gives-a-value-never-drawn", err, "an earlier transaction drew")
 }
 
 func testUnnamedDraws(t *testing.T, s servers) {
