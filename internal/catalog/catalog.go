@@ -88,7 +88,7 @@ type Relation struct {
 	KeyCuts bool `json:"key_cuts,omitempty"`
 	// KeyPlace is the key's place in the primary key, counted from one, if it has one.
 	KeyPlace int `json:"key_place,omitempty"`
-	// Cascading lists a sharded table's columns on whose update a foreign key acts, unless one is generated, or a built-in trigger may set it.
+	// Cascading lists the columns on whose update a foreign key acts, unless one is generated, or a built-in trigger may set it. A reference table has none.
 	Cascading []string `json:"cascading,omitempty"`
 	// Suppresses says that the table or a partition has suppress_redundant_updates_trigger, which is built in, and so is no hook.
 	Suppresses bool `json:"suppresses,omitempty"`

@@ -9,6 +9,10 @@ A delete under two such foreign keys did the same.
 
 **Fix.** The plan of each of those statements shows whether it reaches one. A second that does gets 0A000, as the manual says of such triggers, and the client's own statement counts too. One alone fires it as PostgreSQL does, and still works.
 
+**Second fix.** An independent tester of the first found that it refused a one-row delete under two `ON DELETE SET NULL` keys, for a grandchild's trigger that neither could fire.
+Only sharded tables listed the columns whose update cascades, and a local `ON DELETE SET NULL` counted as passing updates on. Unsharded tables now list them too, and that action no longer counts.
+
 **Cost.** The refusal also comes if the two statements reach different triggers, or if the client's is a block or has a `WITH` that writes.
+A `BEFORE UPDATE` trigger on the referring table counts as changing any column.
 
 **Test.** `TestSpanningConstraints/split_triggers`.

@@ -8,6 +8,9 @@
 
 **Fix.** An action gets 0A000 if its tables have code, and the statement or an earlier action has both changed a setting and fired an `AFTER` trigger. So does one that changes a setting after such a trigger.
 
-**Cost.** The refusal doesn't ask whether the two name the same setting. An action on tables with no code still works.
+**Second fix.** An independent tester of the first found that a child's `CHECK` which calls `current_setting` still gave a false 23514: the catalog lists only checks that run users' code.
+In that same case the router now asks a shard whether a table that the actions may update, or a domain of its columns, has a check that isn't immutable. If so, it refuses.
+
+**Cost.** The refusal doesn't ask whether the two name the same setting. An action on tables with no code and no such check still works. Until the shards are upgraded, such a check is missed.
 
 **Test.** `TestSpanningConstraints/settings_and_actions`.

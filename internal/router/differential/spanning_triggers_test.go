@@ -16,6 +16,16 @@ func testActionsBeforeWholeTriggers(t *testing.T, s servers) {
 		UPDATE events SET id = 11 WHERE id = 1
 		DELETE FROM events WHERE id IN (11, 2)`, "events", "steps")
 	w.refusedLines("UPDATE events SET id = id + 20 WHERE id IN (11, 2)\nDELETE FROM events WHERE id = 3", "events", "steps")
+
+	// No update of these columns cascades.
+	w.must(`CREATE TABLE bills (id int PRIMARY KEY, made_at int REFERENCES events ON DELETE SET NULL, paid_at int REFERENCES events ON DELETE SET NULL);
+		CREATE TABLE items (bill int REFERENCES bills ON UPDATE CASCADE ON DELETE SET NULL);
+		CREATE TRIGGER moved AFTER UPDATE ON items REFERENCING NEW TABLE AS batch FOR EACH STATEMENT EXECUTE FUNCTION cap()`)
+	w.must("DROP TABLE plans, steps")
+	w.must("INSERT INTO bills VALUES (1, 3, 3), (2, 4, 4); INSERT INTO items VALUES (1), (1), (2), (2)")
+	w.each("DELETE FROM events WHERE id = 3", "SELECT * FROM bills ORDER BY id")
+	w.must("ALTER TABLE items DROP CONSTRAINT items_bill_fkey, ADD FOREIGN KEY (bill) REFERENCES bills ON DELETE SET NULL")
+	w.each("DELETE FROM events WHERE id = 4", "SELECT * FROM bills ORDER BY id")
 }
 
 // PostgreSQL runs deferred checks and deferred triggers in the order in which they were queued.
@@ -51,6 +61,17 @@ func testActionsBesideSettings(t *testing.T, s servers) {
 	w.script("INSERT INTO orders VALUES (KB, 1), (KB, 2); INSERT INTO tickets VALUES (KB, 1), (KB, 2)", "DELETE FROM orders WHERE k = KB AND id = 1", "tickets")
 	w.must("CREATE TRIGGER guard BEFORE DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION guard()")
 	w.refusedLines("DELETE FROM orders WHERE k = KB", "orders", "tickets")
+
+	w.must("DROP TRIGGER guard ON tickets; ALTER TABLE tickets ADD CHECK (sale IS NOT NULL OR current_setting('app.deleting', true) = 'on')")
+	w.must("CREATE DOMAIN flagged AS int CHECK (VALUE IS NOT NULL OR current_setting('app.deleting', true) = 'on'); CREATE DOMAIN nested AS flagged")
+	for _, check := range []string{"CHECK (sale IS NOT NULL OR current_setting('app.deleting', true) = 'on')", "twin nested GENERATED ALWAYS AS (sale) STORED"} {
+		w.must("CREATE TABLE notes (sale int REFERENCES orders ON DELETE SET NULL, " + check + ")")
+		w.must("INSERT INTO notes VALUES (2)")
+		w.refusedLines("DELETE FROM orders WHERE k = KB", "orders", "notes")
+		w.must("DROP TABLE notes")
+	}
+	w.must("CREATE TABLE notes (sale int CHECK (sale > 0) REFERENCES orders ON DELETE SET NULL)")
+	w.script("INSERT INTO notes VALUES (2)", "DELETE FROM orders WHERE k = KB", "tickets", "notes")
 }
 
 func testDDLBeforePendingChecks(t *testing.T, s servers) {

@@ -162,7 +162,8 @@ func (c code) fireHooks(r *catalog.Relation, events catalog.Events, policies boo
 		if hook := &r.Hooks[i]; strings.ContainsAny(string(hook.On), string(events)) && (policies || !naming.IsPolicy(hook)) && mayFire(hook, assigned) {
 			spreads := !c.Has(effect.OneShard)
 			c.runHook(r, hook, events == catalog.Select)
-			if spreads && c.Has(effect.OneShard) && events == catalog.Update && hook.Relation != (catalog.Name{}) && !mayCascade(c.Names, r, assigned) {
+			if spreads && c.Has(effect.OneShard) && events == catalog.Update && hook.Relation != (catalog.Name{}) &&
+				(hook.After && hook.On != catalog.Update || !mayCascade(c.Names, r, assigned)) {
 				c.Remove(effect.OneShard) // no cascade reaches that trigger, and a partition's own doesn't fire
 			}
 		}

@@ -132,6 +132,25 @@ RETURN ARRAY(WITH RECURSIVE reached (relid) AS (
         SELECT relation UNION SELECT conrelid FROM reached JOIN pg_constraint ON confrelid = relid WHERE concat(confdeltype, confupdtype) ~ '[cnd]')
     SELECT relname FROM reached JOIN pg_class ON oid = relid);
 
+CREATE OR REPLACE FUNCTION zoneproof.may_read_settings(tree text) RETURNS boolean STABLE
+RETURN tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO)' OR EXISTS (
+    SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE provolatile <> 'i');
+
+-- Whether a foreign key's actions, or those that follow from them, may update a row under a check that depends on a setting. No hook shows such a check.
+CREATE OR REPLACE FUNCTION zoneproof.actions_check_settings(id integer) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    updated constant oid[] := ARRAY(WITH RECURSIVE reached (relid, on_delete, on_update) AS (
+            SELECT conrelid, confdeltype, confupdtype FROM pg_constraint WHERE oid = zoneproof.spanning_constraint(id)
+            UNION
+            SELECT conrelid, confdeltype, confupdtype FROM reached JOIN pg_constraint ON confrelid = relid WHERE concat(confdeltype, confupdtype) ~ '[cnd]')
+        SELECT unnest(zoneproof.leaves_of(relid)) FROM reached WHERE on_delete IN ('n', 'd') OR on_update IN ('c', 'n', 'd'));
+    types constant oid[] := ARRAY(SELECT member FROM pg_attribute, zoneproof.members_of(atttypid) WHERE attrelid = ANY (updated) AND atttypid >= 16384 AND member >= 16384);
+BEGIN
+    RETURN EXISTS (SELECT FROM pg_constraint
+        WHERE (conrelid = ANY (updated) OR contypid = ANY (types)) AND conname <> 'zoneproof_guard' AND zoneproof.may_read_settings(conbin));
+END $$;
+
 -- In the JSON form of package spanning's foreignKey, as the calling role finds it. Null if it spans shards no more.
 CREATE OR REPLACE FUNCTION zoneproof.describe_foreign_key(id integer) RETURNS jsonb
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$

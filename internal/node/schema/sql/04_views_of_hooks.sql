@@ -82,8 +82,7 @@ BEGIN
     IF EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND 'd' IN (confupdtype, confdeltype)) THEN
         RETURN QUERY
         SELECT zoneproof.hook('u', 'SELECT') FROM zoneproof.cascaded_defaults -- it counts as code if it may depend on a setting
-        WHERE relid = relation AND from_copies AND (tree ~ '[{](SQLVALUEFUNCTION|COERCEVIAIO)' OR EXISTS (
-            SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') AS called JOIN pg_proc p ON p.oid = called[1]::oid WHERE provolatile <> 'i'))
+        WHERE relid = relation AND from_copies AND zoneproof.may_read_settings(tree)
         UNION ALL
         SELECT zoneproof.hook('f', 'SELECT CURRENT_TIMESTAMP') FROM zoneproof.cascaded_defaults WHERE relid = relation AND zoneproof.tree_reads_clock(tree);
     END IF;

@@ -94,7 +94,7 @@ BEGIN
     IF has_defaults THEN
         document := document || zoneproof.describe_defaults(relation, placed.key);
     END IF;
-    IF placed.key IS NOT NULL AND hooks @> '[{"on": "u", "relation": {}}]' THEN
+    IF placed.copied IS NOT TRUE AND hooks @> '[{"on": "u", "relation": {}}]' THEN
         document := document || jsonb_build_object('cascading', (
             SELECT array_agg(DISTINCT attname ORDER BY attname) FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
             WHERE confrelid = relation AND confupdtype IN ('c', 'n', 'd') AND oid = ANY (ARRAY(SELECT tgconstraint FROM pg_trigger WHERE tgrelid = relation))

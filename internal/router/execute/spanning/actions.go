@@ -2,6 +2,7 @@ package spanning
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -95,6 +96,10 @@ func (st *settlement) admit(a *loss, keys []string) error {
 		return errLateAction
 	case a.ShowsWhoActs:
 		return errOtherActor
+	case st.code.sets && st.code.follows && st.Catalog().Revision >= checksRevision:
+		if err := a.requirePlainChecks(st.Env); err != nil {
+			return err
+		}
 	}
 	var present error
 	err := a.Parent.find(st.Env, keys, "", func(string) { present = errChainedKeys })
@@ -120,6 +125,18 @@ func (f *foreignKey) mayReadSettings(known *catalog.Catalog) bool {
 		}
 	}
 	return f.OnDelete == setDefault || f.OnUpdate == setDefault
+}
+
+// checksRevision is the first whose SQL can find the checks that depend on a setting.
+const checksRevision = 5
+
+// requirePlainChecks refuses if its actions may meet a check that depends on a setting.
+func (f *foreignKey) requirePlainChecks(s *executor.Env) error {
+	reads, err := s.AskFact(s.Scope(), fmt.Sprintf("SELECT zoneproof.actions_check_settings(%d)::text", f.id))
+	if err != nil || reads == "false" {
+		return err
+	}
+	return errLateAction
 }
 
 func (f *foreignKey) restrict(s *executor.Env, keys []string) error {
