@@ -1,9 +1,14 @@
 package move_test
 
 import (
+	"errors"
 	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zoneproof/internal/lab/knownbug"
+	"zoneproof/internal/terse"
 )
 
 func (s site) emptiedMeanwhile() {
@@ -45,10 +50,28 @@ func (s site) emptiedMeanwhile() {
 		require.Equal(s, stored, s.value(loaded))
 	}
 	refill(strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1), "1 2 3")
+	s.misleadingWitnesses(strings.Replace(copied, "stdin", "stdin (FORMAT csv)", 1), fails)
 	s.do(`DROP TABLE orders; CREATE TABLE orders (k int PRIMARY KEY, made timestamptz DEFAULT now());
 		CREATE FUNCTION renumber() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.k := NEW.k + 10; RETURN NEW; END';
 		CREATE TRIGGER renumber BEFORE INSERT ON orders FOR EACH ROW EXECUTE FUNCTION renumber()`)
 	refill(copied, "11 12 13")
+}
+
+func (s site) misleadingWitnesses(rows, fails string) {
+	resumed := func(rows, seed, meanwhile string) error {
+		s.do("TRUNCATE orders; " + seed)
+		defer s.do("DROP SCHEMA IF EXISTS zoneproof_load CASCADE")
+		require.ErrorContains(s, s.load(rows+fails+endOfDump), "division by zero")
+		s.do(meanwhile)
+		return s.load(rows + endOfDump)
+	}
+	const entry, seed = "resumed-load-skips-truncated-rows", "INSERT INTO orders VALUES (8)"
+	reseeded := resumed(rows, seed, "TRUNCATE orders; "+seed)
+	s.Run("seeded again", func(t *testing.T) {
+		knownbug.Expect(t, entry, terse.Choose(reseeded == nil, errors.New("the load went on"), nil), "went on")
+	})
+	untouched := resumed(rows+rows+"TRUNCATE public.orders;\n"+strings.Replace(rows, "1\n2", "5\n6", 1), "", "SELECT")
+	s.Run("emptied by its own script", func(t *testing.T) { knownbug.Expect(t, entry, untouched, "they are gone") })
 }
 
 // A dump can't be changed before the line at which it stopped, so only a DELETE gets it past a constraint.

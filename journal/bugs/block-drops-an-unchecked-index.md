@@ -1,4 +1,4 @@
-# A block could make a unique index over duplicates, if it dropped it again
+# A block could make a unique index over duplicates, if it dropped it again (partly open)
 
 **Found by** an independent tester of clients, as a lead, and by a developer.
 
@@ -10,4 +10,8 @@
 
 **Cost.** It is refused even if there is no duplicate. So is a block that drops anything, and whose handler undoes a new unique index.
 
-**Test.** `TestSpanningConstraints/unique_definitions`.
+An independent tester also had one refused that makes a table `LIKE` a sharded one, and drops it.
+
+**Still open.** That tester showed that a block still succeeds if a handler undoes the index. Nothing is stored. To refuse it would end blocks that are right today.
+
+**Test.** `TestSpanningConstraints/unique_definitions`, whose subtest is expected to fail.

@@ -11,6 +11,6 @@ So new tables are harmless, and a label that is renamed and renamed back still f
 
 **Cost.** A list of the catalogs' rows, and two more connections.
 
-**Still open.** A failover fails a dump, and so does DDL on an object that it has. So does a new function, type, schema or role, for which a router ends any transaction that it can't plan anew. Backups are not affected.
+**Still open.** A failover fails a dump, and so does DDL on an object that it has. So does a new function, type, schema or role, for which a router ends any transaction that it can't plan anew. An independent tester showed that new tables do too, if they come faster than the schema is read. Backups are not affected.
 
 **Test.** `TestHardCases/DDL_that_comes_meanwhile`, whose subtest of a new function is expected to fail.

@@ -25,3 +25,5 @@ For any other role, these follow just after the cut-over (`follow/bolts.go`):
 A superuser's `DELETE` after `DISABLE TRIGGER ALL` passes. So does, with disabled triggers, a `TRUNCATE` of a keyless partition or with `ONLY` of a keyless table. PostgreSQL gives an owner nothing else that outlasts those.
 
 **Test.** `TestDisabledTriggersDoNotOpenTheSource`, whose subtest of a superuser's delete after an owner's move is expected to fail.
+
+**A cost that a tester found.** After a superuser's cut-over, the source no longer refuses to drop a partition that has a key. The cluster keeps its rows.

@@ -1,4 +1,4 @@
-# A resumed load skipped rows that had since been truncated
+# A resumed load skipped rows that had since been truncated (partly open)
 
 **How it showed.** A tester of the operator's tools suspected it. A load stopped, the operator truncated the table to start afresh, and ran the load again. It skipped the batches that its ledger listed, and reported success without their rows.
 
@@ -16,7 +16,14 @@ The ledger could have kept each table's file instead. But `VACUUM FULL` and `ALT
 
 **Cost.** A resumed load may read each table, several times if it was emptied. An `UPDATE` of all its rows between two runs counts as emptying it. It doesn't check a table that its role can't read.
 
+**Still open.** An independent tester showed that the rows which are read back can mislead both ways:
+
+- They include rows from before the load. If the table is emptied and seeded again, or under a trigger gets a row with one of those keys, the load still skips its rows in silence.
+- A sound resume is refused if the script's own `UPDATE` or `TRUNCATE` has changed them, or the operator has deleted just those. An error in reading them, as from a view, fails even a first load. These are new.
+
+The reading stays, since those errors lose nothing, and it catches the plain case of a silent loss. Left to try: read only rows that the step itself stored, and forget them at a statement that may remove rows.
+
 **Why it doesn't count rows.** Rows that were deleted from a table that still has some stay deleted, as they would after the load. An operator needs that: if a constraint fails on loaded rows,
 the dump can't be changed before that line, so `DELETE` is the only way on. A count would make that a load from the start. `TestScriptsKeepTheData/a_row_that_is_deleted_between_two_runs` takes that way.
 
-**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`.
+**Test.** `TestScriptsKeepTheData/a_table_that_is_emptied_between_two_runs`, of which two subtests are expected to fail.
