@@ -115,11 +115,11 @@ func testRecallAfterACommit(t *testing.T, s servers) {
 func testRecallAfterNoRows(t *testing.T, s servers) {
 	c := connect(t, s.URL(0))
 	keys := keysApart(c)
-	c.must(`CREATE TABLE baskets (k int, id serial); SELECT zoneproof.shard_table('baskets', 'k');
+	c.must(`CREATE TABLE hampers (k int, id serial); SELECT zoneproof.shard_table('hampers', 'k');
 		CREATE FUNCTION last_or_none(key int, OUT id bigint) LANGUAGE plpgsql AS $$ BEGIN
 			BEGIN id := lastval(); EXCEPTION WHEN OTHERS THEN id := 0; END;
-			INSERT INTO baskets VALUES (key); END $$`)
-	c.must(keys.Replace("INSERT INTO baskets SELECT k FROM baskets WHERE k = KB"))
+			INSERT INTO hampers VALUES (key); END $$`)
+	c.must(keys.Replace("INSERT INTO hampers SELECT k FROM hampers WHERE k = KB"))
 	var err error
 	if got := c.do(request{sql: keys.Replace("SELECT last_or_none(KB)")}); got.err != nil {
 		err = got.err
